@@ -1,0 +1,119 @@
+package api
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// Alert is the record of one violating action: one line of GET /v1/alerts.
+type Alert struct {
+	// Seq counts a cell's alerts from 1 without gaps.
+	Seq      uint64   `json:"seq"`
+	ID       string   `json:"id"`
+	Cluster  string   `json:"cluster"`
+	Version  int64    `json:"version"`
+	Rules    []Rule   `json:"rules"`
+	Severity Severity `json:"severity"`
+	Summary  string   `json:"summary"`
+	// Time is the commit time that the action stated.
+	Time time.Time `json:"time,omitzero"`
+	// RaisedAt is the time of the control entry that committed the alert.
+	RaisedAt      time.Time `json:"raised_at,omitzero"`
+	Actor         string    `json:"actor,omitempty"`
+	ActorInferred bool      `json:"actor_inferred,omitempty"`
+	Tenant        string    `json:"tenant,omitempty"`
+	// Kind is the action's body key, such as "allocate".
+	Kind string `json:"kind"`
+	// Evidence has at least one item for each rule.
+	Evidence []Evidence `json:"evidence"`
+	// OmittedEvidenceCount is the number of further subjects that Evidence leaves out.
+	OmittedEvidenceCount int `json:"omitted_evidence_count,omitempty"`
+}
+
+// Subject identifies what is in a rule's condition. Only the fields that identify it are set.
+type Subject struct {
+	Node      string `json:"node,omitempty"`
+	Pool      string `json:"pool,omitempty"`
+	Device    string `json:"device,omitempty"`
+	Counter   string `json:"counter,omitempty"`
+	Tenant    string `json:"tenant,omitempty"`
+	Namespace string `json:"namespace,omitempty"`
+	Policy    string `json:"policy,omitempty"`
+	Pod       string `json:"pod,omitempty"`
+	Claim     string `json:"claim,omitempty"`
+}
+
+// Evidence shows why one subject breaks one rule.
+type Evidence struct {
+	Rule    Rule    `json:"rule"`
+	Subject Subject `json:"subject"`
+	// Summary states the condition: "node7/gpu memory over-committed: 120Gi of 80Gi".
+	Summary string `json:"summary"`
+	// Change states what the action did, to follow the actor's name: "gave mig-3 (60Gi) to acme-prod/train-4, tenant acme".
+	Change string `json:"change,omitempty"`
+	// Node is the node involved, if one is known.
+	Node string `json:"node,omitempty"`
+	// Tenants lists the tenants involved, sorted.
+	Tenants []string      `json:"tenants,omitempty"`
+	Counter *CounterUsage `json:"counter,omitempty"`
+	// Holders lists the largest of the HolderCount holders, largest first.
+	Holders     []Holder    `json:"holders,omitempty"`
+	HolderCount int         `json:"holder_count,omitempty"`
+	Republishes []Republish `json:"republishes,omitempty"`
+}
+
+// CounterUsage is the state of a counter.
+type CounterUsage struct {
+	// Used is a decimal integer, which can exceed 2^64.
+	Used     json.Number `json:"used"`
+	Limit    int64       `json:"limit"`
+	Baseline int64       `json:"baseline,omitempty"`
+	Unit     string      `json:"unit,omitempty"`
+}
+
+// Holder is a pod or claim with its frozen charge.
+type Holder struct {
+	Pod       string `json:"pod,omitempty"`
+	Claim     string `json:"claim,omitempty"`
+	Namespace string `json:"namespace,omitempty"`
+	Name      string `json:"name,omitempty"`
+	Tenant    string `json:"tenant,omitempty"`
+	Device    string `json:"device,omitempty"`
+	Charge    int64  `json:"charge"`
+	// Version is the action at which the charge was frozen.
+	Version int64 `json:"version"`
+}
+
+// Republish is a put_pool that made the inventory disagree with the ledger.
+type Republish struct {
+	Version int64           `json:"version"`
+	Actor   string          `json:"actor,omitempty"`
+	Effect  RepublishEffect `json:"effect"`
+	Device  string          `json:"device,omitempty"`
+	// Before is the frozen charge or the earlier limit, and After the published value.
+	Before int64 `json:"before"`
+	After  int64 `json:"after"`
+}
+
+// RepublishEffect is what a republish did to a held device or a charged counter.
+type RepublishEffect string
+
+// The republish effects.
+const (
+	EffectDropped        RepublishEffect = "dropped"
+	EffectRepriced       RepublishEffect = "repriced"
+	EffectLimitRaised    RepublishEffect = "limit-raised"
+	EffectSharingChanged RepublishEffect = "sharing-changed"
+)
+
+// FindingInventoryDrift is the Rule of a Finding on which the published inventory and the ledger disagree.
+// No verdict or alert has it.
+const FindingInventoryDrift Rule = "inventory-drift"
+
+// Finding is a condition that holds at Version: one line of GET /v1/findings.
+type Finding struct {
+	Cluster  string   `json:"cluster"`
+	Version  int64    `json:"version"`
+	Severity Severity `json:"severity"`
+	Evidence
+}

@@ -1,0 +1,63 @@
+package api
+
+// Rule is the name of a safety rule.
+type Rule string
+
+// The rules.
+const (
+	RuleCapacityInflated   Rule = "capacity-inflated"
+	RuleCapacityShrunk     Rule = "capacity-shrunk"
+	RuleCounterOvercommit  Rule = "counter-overcommit"
+	RuleCrossTenantWrite   Rule = "cross-tenant-write"
+	RuleDedicatedResource  Rule = "dedicated-resource"
+	RuleDeviceConflict     Rule = "device-conflict"
+	RuleForeignClaim       Rule = "foreign-claim"
+	RuleNamespaceTakeover  Rule = "namespace-takeover"
+	RuleNetworkExposed     Rule = "network-exposed"
+	RuleNetworkUnprotected Rule = "network-unprotected"
+	RuleNodeOvercommit     Rule = "node-overcommit"
+	RuleQuotaExceeded      Rule = "quota-exceeded"
+	RuleReleaseInUse       Rule = "release-in-use"
+	RuleTenantAdminAccess  Rule = "tenant-admin-access"
+	RuleUnallocatedClaim   Rule = "unallocated-claim"
+	RuleUnknownDevice      Rule = "unknown-device"
+)
+
+// Rules lists every rule, sorted by name.
+var Rules = []Rule{
+	RuleCapacityInflated,
+	RuleCapacityShrunk,
+	RuleCounterOvercommit,
+	RuleCrossTenantWrite,
+	RuleDedicatedResource,
+	RuleDeviceConflict,
+	RuleForeignClaim,
+	RuleNamespaceTakeover,
+	RuleNetworkExposed,
+	RuleNetworkUnprotected,
+	RuleNodeOvercommit,
+	RuleQuotaExceeded,
+	RuleReleaseInUse,
+	RuleTenantAdminAccess,
+	RuleUnallocatedClaim,
+	RuleUnknownDevice,
+}
+
+// Severity ranks an alert.
+type Severity string
+
+// The severities.
+const (
+	SeverityCritical Severity = "critical"
+	SeverityWarning  Severity = "warning"
+)
+
+// DefaultSeverity returns the severity that the rule has unless the configuration changes it.
+func (r Rule) DefaultSeverity() Severity {
+	switch r {
+	case RuleQuotaExceeded, RuleCapacityShrunk, RuleCapacityInflated, RuleUnknownDevice:
+		return SeverityWarning
+	default:
+		return SeverityCritical
+	}
+}

@@ -1,0 +1,47 @@
+// Command plimsoll is a live safety checker for cluster controllers.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// exitCode is an error that sets the process exit code and prints nothing.
+type exitCode int
+
+const (
+	exitViolation exitCode = 1
+	exitFailure   exitCode = 2
+	exitUnchecked exitCode = 3
+)
+
+func (c exitCode) Error() string { return fmt.Sprintf("exit code %d", int(c)) }
+
+// rootCommand gets each subcommand from the init function of that subcommand's file.
+var rootCommand = &cobra.Command{
+	Use:           "plimsoll",
+	Short:         "A live safety checker for cluster controllers",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal terminates the process without waiting for a clean shutdown.
+	context.AfterFunc(ctx, stop)
+	err := rootCommand.ExecuteContext(ctx)
+	if err == nil {
+		return
+	}
+	code := exitFailure
+	if !errors.As(err, &code) {
+		fmt.Fprintln(os.Stderr, "plimsoll:", err)
+	}
+	os.Exit(int(code))
+}
