@@ -1,0 +1,55 @@
+package api
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// AlertFilter selects the alerts that match all of its non-zero fields.
+type AlertFilter struct {
+	// Cluster without an epoch suffix matches every epoch of that cluster.
+	Cluster string
+	// Tenant matches the action's tenant and every tenant in the evidence.
+	Tenant string
+	Rule   Rule
+	Node   string
+	Actor  string
+	// Since (inclusive) and Until (exclusive) bound Alert.RaisedAt.
+	Since time.Time
+	Until time.Time
+}
+
+// AlertQuery is the query of GET /v1/alerts. The result is always in ascending order of Alert.Seq.
+type AlertQuery struct {
+	AlertFilter
+	// After excludes the alerts with Seq <= After.
+	After uint64
+	// Limit keeps the oldest Limit matches. 0 means no limit.
+	Limit int
+	// Newest keeps the newest Newest matches. 0 means no limit.
+	Newest int
+}
+
+// Matches reports whether alert passes the filter.
+func (f *AlertFilter) Matches(alert *Alert) bool {
+	return (f.Cluster == "" || alert.Cluster == f.Cluster || strings.HasPrefix(alert.Cluster, f.Cluster+"@")) &&
+		(f.Rule == "" || slices.Contains(alert.Rules, f.Rule)) &&
+		(f.Actor == "" || alert.Actor == f.Actor) &&
+		(f.Since.IsZero() || !alert.RaisedAt.Before(f.Since)) &&
+		(f.Until.IsZero() || alert.RaisedAt.Before(f.Until)) &&
+		(f.Tenant == "" || alert.involvesTenant(f.Tenant)) &&
+		(f.Node == "" || alert.involvesNode(f.Node))
+}
+
+func (a *Alert) involvesTenant(tenant string) bool {
+	return a.Tenant == tenant || slices.ContainsFunc(a.Evidence, func(evidence Evidence) bool {
+		return evidence.Subject.Tenant == tenant || slices.Contains(evidence.Tenants, tenant)
+	})
+}
+
+func (a *Alert) involvesNode(node string) bool {
+	return slices.ContainsFunc(a.Evidence, func(evidence Evidence) bool {
+		return evidence.Node == node || evidence.Subject.Node == node
+	})
+}
