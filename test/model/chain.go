@@ -1,0 +1,199 @@
+package model
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// Chain orders the actions of one cluster and keeps their verdicts. It never discards an action.
+type Chain struct {
+	ledger *Ledger
+	// received maps a version and a snapshot part index to the first action that arrived under them.
+	received    map[int64]map[int]*action.Action
+	verdicts    map[int64]api.Verdict
+	conflicts   set[int64]
+	lostWindows []api.VersionRange
+	end         int64
+	isGapLost   bool
+}
+
+// NewChain returns the chain of a cluster that has sent nothing.
+func NewChain(pricing Pricing) *Chain {
+	return &Chain{
+		ledger:    NewLedger(pricing),
+		received:  map[int64]map[int]*action.Action{},
+		verdicts:  map[int64]api.Verdict{},
+		conflicts: set[int64]{},
+	}
+}
+
+// Receive records the next action in log order, without evaluating it.
+func (c *Chain) Receive(next *action.Action) {
+	if next.IsHeartbeat() {
+		return
+	}
+	partIndex, partCount := getPart(next)
+	parts := c.received[next.Version]
+	if parts == nil {
+		c.received[next.Version] = map[int]*action.Action{partIndex: next}
+		return
+	}
+	first := getAnyPart(parts)
+	_, firstPartCount := getPart(first)
+	switch existing := parts[partIndex]; {
+	case first.PrevVersion != next.PrevVersion || firstPartCount != partCount:
+		c.conflicts[next.Version] = true
+	case existing == nil:
+		parts[partIndex] = next
+	case existing.Tenant != next.Tenant || !reflect.DeepEqual(existing.Body, next.Body):
+		c.conflicts[next.Version] = true
+	}
+}
+
+// Evaluate gives a verdict to every received action that the chain can reach or has passed.
+func (c *Chain) Evaluate() {
+	var waiting []int64
+	for version := range c.received {
+		if _, hasVerdict := c.verdicts[version]; !hasVerdict {
+			waiting = append(waiting, version)
+		}
+	}
+	slices.Sort(waiting)
+	// A version that this loop passes over can never be next: the end only moves to higher versions.
+	for _, version := range waiting {
+		next := mergeParts(c.received[version])
+		if next == nil || version <= c.end {
+			continue
+		}
+		if next.PrevVersion <= c.end || (c.isGapLost && next.Body.Kind() == action.KindSnapshot) {
+			c.applyAction(next)
+		}
+	}
+	c.markUnchecked(func(version int64) bool { return version <= c.end })
+}
+
+func (c *Chain) applyAction(next *action.Action) {
+	if next.Body.Kind() == action.KindSnapshot {
+		c.isGapLost = false
+		if next.Version > c.end+1 {
+			c.lostWindows = append(c.lostWindows, api.VersionRange{From: c.end + 1, To: next.Version - 1})
+		}
+	}
+	c.end = next.Version
+	c.verdicts[next.Version] = NewVerdict(next, c.ledger.Apply(next))
+}
+
+func (c *Chain) markUnchecked(isPassed func(version int64) bool) {
+	for version, parts := range c.received {
+		if _, hasVerdict := c.verdicts[version]; !hasVerdict && isPassed(version) {
+			c.verdicts[version] = api.Verdict{ID: getAnyPart(parts).ID(), Verdict: api.OutcomeUnchecked}
+		}
+	}
+}
+
+// DeclareGapLost lets the next complete snapshot apply, whatever its prev_version.
+func (c *Chain) DeclareGapLost() { c.isGapLost = true }
+
+// HasWaitingAction reports whether a received action has no verdict.
+func (c *Chain) HasWaitingAction() bool { return len(c.verdicts) < len(c.received) }
+
+// End returns the version of the last evaluated action.
+func (c *Chain) End() int64 { return c.end }
+
+// LostWindows returns the versions that snapshots skipped, in ascending order.
+func (c *Chain) LostWindows() []api.VersionRange { return c.lostWindows }
+
+// Verdicts returns the verdicts so far, in version order.
+func (c *Chain) Verdicts() []api.Verdict {
+	var verdicts []api.Verdict
+	for _, version := range slices.Sorted(maps.Keys(c.verdicts)) {
+		verdicts = append(verdicts, c.verdicts[version])
+	}
+	return verdicts
+}
+
+// JudgeWindow returns the result of GET /v1/window for the versions from from to to.
+func (c *Chain) JudgeWindow(from, to int64) api.WindowResult {
+	overlapsWindow := func(lost api.VersionRange) bool { return lost.From <= to && from <= lost.To }
+	if to > c.end || slices.ContainsFunc(c.lostWindows, overlapsWindow) {
+		return api.WindowUnchecked
+	}
+	result := api.WindowClear
+	for version, verdict := range c.verdicts {
+		switch {
+		case version < from || version > to:
+		case verdict.Verdict == api.OutcomeUnchecked || c.conflicts[version]:
+			return api.WindowUnchecked
+		case verdict.Verdict == api.OutcomeViolation:
+			result = api.WindowViolations
+		}
+	}
+	return result
+}
+
+// CheckActions returns what `plimsoll check --all` prints for actions: all verdicts, by cluster and version.
+func CheckActions(actions []action.Action, pricing Pricing) []api.Verdict {
+	chains := map[string]*Chain{}
+	for index := range actions {
+		next := &actions[index]
+		if chains[next.Cluster] == nil {
+			chains[next.Cluster] = NewChain(pricing)
+		}
+		chains[next.Cluster].Receive(next)
+	}
+	var verdicts []api.Verdict
+	for _, cluster := range slices.Sorted(maps.Keys(chains)) {
+		chain := chains[cluster]
+		chain.Evaluate()
+		for previousEnd := int64(-1); previousEnd != chain.end; {
+			previousEnd = chain.end
+			chain.DeclareGapLost()
+			chain.Evaluate()
+		}
+		chain.markUnchecked(func(int64) bool { return true })
+		verdicts = append(verdicts, chain.Verdicts()...)
+	}
+	return verdicts
+}
+
+// NewVerdict returns the verdict of an evaluated action that broke rules.
+func NewVerdict(evaluated *action.Action, rules []api.Rule) api.Verdict {
+	if len(rules) == 0 {
+		return api.Verdict{ID: evaluated.ID(), Verdict: api.OutcomeSafe}
+	}
+	return api.Verdict{ID: evaluated.ID(), Verdict: api.OutcomeViolation, Rules: rules}
+}
+
+// getPart treats an action other than a snapshot as its own only part.
+func getPart(received *action.Action) (partIndex, partCount int) {
+	if snapshot, isSnapshot := received.Body.(*action.Snapshot); isSnapshot {
+		return snapshot.Part, snapshot.Parts
+	}
+	return 0, 1
+}
+
+func getAnyPart(parts map[int]*action.Action) *action.Action {
+	return parts[slices.Min(slices.Collect(maps.Keys(parts)))]
+}
+
+// mergeParts returns the action that parts form, or nil if a part is missing.
+func mergeParts(parts map[int]*action.Action) *action.Action {
+	merged := *getAnyPart(parts)
+	if _, partCount := getPart(&merged); len(parts) < partCount {
+		return nil
+	}
+	if merged.Body.Kind() == action.KindSnapshot {
+		whole := &action.Snapshot{Parts: 1}
+		for partIndex := range len(parts) {
+			part := parts[partIndex].Body.(*action.Snapshot)
+			whole.Objects = append(whole.Objects, part.Objects...)
+			whole.Coverage = append(whole.Coverage, part.Coverage...)
+		}
+		merged.Body = whole
+	}
+	return &merged
+}

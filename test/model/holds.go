@@ -1,0 +1,139 @@
+package model
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// putPool publishes an inventory, and charges each held device for the counters that its frozen charge lacks.
+func (l *Ledger) putPool(body *action.PutPool) {
+	l.pools[body.Name] = &published[action.PutPool]{body: body}
+	for _, device := range body.Devices {
+		if held := l.heldDevices[deviceKey{body.Name, device.Name}]; held != nil {
+			held.define(device)
+		}
+	}
+	maps.Copy(l.lastLimits, l.collectListedLimits())
+}
+
+func (h *heldDevice) define(device action.Device) {
+	h.lastDefinition = device
+	for _, cost := range device.Consumes {
+		if _, isCharged := h.frozenCharge[cost.Name]; !isCharged {
+			h.frozenCharge[cost.Name] = cost.Value
+		}
+	}
+}
+
+// collectListedLimits returns the listed pool and device counters. An omitted device is listed while it is held.
+func (l *Ledger) collectListedLimits() map[counterKey]int64 {
+	limits := map[counterKey]int64{}
+	addDevice := func(pool string, device action.Device) {
+		for _, limit := range device.Capacity {
+			limits[counterKey{deviceCounter, pool, device.Name, limit.Name}] = limit.Value
+		}
+	}
+	for name, pool := range l.pools {
+		for _, limit := range pool.body.Counters {
+			limits[counterKey{poolCounter, name, "", limit.Name}] = limit.Value
+		}
+		for _, device := range pool.body.Devices {
+			addDevice(name, device)
+		}
+	}
+	for key, held := range l.heldDevices {
+		addDevice(key.pool, held.lastDefinition)
+	}
+	return limits
+}
+
+// findPublishedDevice looks key up in the newest put_pool of its pool.
+func (l *Ledger) findPublishedDevice(key deviceKey) (action.Device, bool) {
+	if pool := l.pools[key.pool]; pool != nil {
+		for _, device := range pool.body.Devices {
+			if device.Name == key.device {
+				return device, true
+			}
+		}
+	}
+	return action.Device{}, false
+}
+
+// resolvePendingEntries turns every pending entry whose device is listed into a hold.
+func (l *Ledger) resolvePendingEntries() {
+	for _, claim := range l.claims {
+		for _, entry := range claim.entries {
+			if entry.state == entryPending {
+				l.takeHold(entry)
+			}
+		}
+	}
+}
+
+func (l *Ledger) takeHold(entry *entry) {
+	key := entry.getDeviceKey()
+	if l.heldDevices[key] == nil {
+		device, isPublished := l.findPublishedDevice(key)
+		if !isPublished {
+			return
+		}
+		l.heldDevices[key] = &heldDevice{frozenCharge: map[string]int64{}}
+		l.heldDevices[key].define(device)
+	}
+	entry.state = entryExclusive
+	if l.heldDevices[key].lastDefinition.Shareable {
+		entry.state = entryShare
+	}
+}
+
+// releaseUnheldDevices removes the frozen charge of every device whose last hold is gone.
+func (l *Ledger) releaseUnheldDevices() {
+	isHeld := set[deviceKey]{}
+	for _, claim := range l.claims {
+		for _, entry := range claim.entries {
+			isHeld.addIf(entry.isHold(), entry.getDeviceKey())
+		}
+	}
+	maps.DeleteFunc(l.heldDevices, func(key deviceKey, _ *heldDevice) bool { return !isHeld[key] })
+}
+
+// dropEntries is the first half of an allocate: it records the claim and removes the entries that body omits.
+// It returns the entries of body that are new, and the number of entries that it removed.
+func (l *Ledger) dropEntries(body *action.Allocate) (newEntries []action.Entry, droppedCount int) {
+	if l.claims[body.Claim] == nil {
+		l.claims[body.Claim] = &claim{namespace: body.Namespace, tenant: l.getNamespaceOwner(body.Namespace)}
+	}
+	restated := l.claims[body.Claim]
+	newEntries = slices.Clone(body.Devices)
+	var keptEntries []*entry
+	for _, existing := range restated.entries {
+		index := slices.IndexFunc(newEntries, func(listed action.Entry) bool {
+			return listed.Pool == existing.Pool && listed.Device == existing.Device &&
+				listed.Admin == existing.Admin && slices.Equal(listed.Amounts, existing.Amounts)
+		})
+		if index < 0 {
+			droppedCount++
+			continue
+		}
+		newEntries = slices.Delete(newEntries, index, index+1)
+		keptEntries = append(keptEntries, existing)
+	}
+	restated.entries = keptEntries
+	l.releaseUnheldDevices()
+	return newEntries, droppedCount
+}
+
+// addEntries is the second half of an allocate.
+func (l *Ledger) addEntries(claimID string, newEntries []action.Entry) {
+	for _, listed := range newEntries {
+		added := &entry{Entry: listed}
+		if listed.Admin {
+			added.state = entryAdmin
+		} else {
+			l.takeHold(added)
+		}
+		l.claims[claimID].entries = append(l.claims[claimID].entries, added)
+	}
+}

@@ -1,0 +1,151 @@
+// Package model is an executable specification of Plimsoll's verdicts, for tests only.
+//
+// It follows the reference pages for the ledger, the rules, gaps and snapshots, and shares no logic with the
+// product. It stores only what the reference calls frozen or remembered. Every total and every condition is
+// recomputed from all live objects before and after each action, so an action costs time linear in the state.
+package model
+
+import "github.com/to-harbor/plimsoll/action"
+
+// Pricing selects the values at which held devices are charged to pool counters.
+type Pricing int
+
+const (
+	// PricingFrozen is the specified behavior: a charge is fixed when its device gains its first hold.
+	PricingFrozen Pricing = iota
+	// PricingCurrentInventory is a baseline for comparison. Like a scheduler or an audit of current state, it
+	// prices held devices from the newest put_pool, so it misses capacity resurrection. See journal/trace-tests.md.
+	PricingCurrentInventory
+)
+
+// Ledger is the state of one cluster.
+type Ledger struct {
+	pricing     Pricing
+	namespaces  map[string]*published[action.PutNamespace]
+	nodes       map[string]*published[action.PutNode]
+	pools       map[string]*published[action.PutPool]
+	policies    map[policyKey]*action.PutPolicy
+	quotas      map[string]action.Amounts
+	pods        map[string]*pod
+	claims      map[string]*claim
+	heldDevices map[deviceKey]*heldDevice
+	// lastLimits and baselines cover the pool and device counters that are listed or in use.
+	lastLimits          map[counterKey]int64
+	baselines           map[counterKey]int64
+	reportedUnprotected set[string]
+	coverage            []action.CoverageGap
+}
+
+// published is the newest definition of an object that stays in force after its deletion while it is in use.
+type published[Body any] struct {
+	body      *Body
+	isDeleted bool
+}
+
+type pod struct {
+	namespace, tenant, node string
+	requests                action.Amounts
+	claims                  []string
+}
+
+type claim struct {
+	namespace, tenant string
+	// entries is ordered from oldest to newest.
+	entries []*entry
+}
+
+type entry struct {
+	action.Entry
+	state entryState
+}
+
+type entryState int
+
+const (
+	entryPending entryState = iota
+	entryAdmin
+	entryShare
+	entryExclusive
+)
+
+func (e *entry) isHold() bool { return e.state == entryShare || e.state == entryExclusive }
+
+func (e *entry) getDeviceKey() deviceKey { return deviceKey{e.Pool, e.Device} }
+
+type heldDevice struct {
+	lastDefinition action.Device
+	frozenCharge   map[string]int64
+}
+
+type policyKey struct{ namespace, name string }
+
+type deviceKey struct{ pool, device string }
+
+type counterKind int
+
+const (
+	poolCounter counterKind = iota
+	deviceCounter
+	nodeCounter
+	quotaCounter
+)
+
+// counterKey identifies a counter. Its owner is a pool, a node or a tenant, depending on kind.
+type counterKey struct {
+	kind                counterKind
+	owner, device, name string
+}
+
+func (k counterKey) isInPool() bool { return k.kind == poolCounter || k.kind == deviceCounter }
+
+type set[Key comparable] map[Key]bool
+
+// addIf adds key to the set if condition holds.
+func (s set[Key]) addIf(condition bool, key Key) {
+	if condition {
+		s[key] = true
+	}
+}
+
+// NewLedger returns the state of a cluster before its first action.
+func NewLedger(pricing Pricing) *Ledger {
+	return &Ledger{
+		pricing:             pricing,
+		namespaces:          map[string]*published[action.PutNamespace]{},
+		nodes:               map[string]*published[action.PutNode]{},
+		pools:               map[string]*published[action.PutPool]{},
+		policies:            map[policyKey]*action.PutPolicy{},
+		quotas:              map[string]action.Amounts{},
+		pods:                map[string]*pod{},
+		claims:              map[string]*claim{},
+		heldDevices:         map[deviceKey]*heldDevice{},
+		lastLimits:          map[counterKey]int64{},
+		baselines:           map[counterKey]int64{},
+		reportedUnprotected: set[string]{},
+	}
+}
+
+func (l *Ledger) getNamespaceOwner(name string) string {
+	if namespace := l.namespaces[name]; namespace != nil {
+		return namespace.body.Tenant
+	}
+	return ""
+}
+
+func (l *Ledger) getNodeTenant(name string) string {
+	if node := l.nodes[name]; node != nil {
+		return node.body.Tenant
+	}
+	return ""
+}
+
+func (l *Ledger) getPoolTenant(name string) string {
+	if pool := l.pools[name]; pool != nil {
+		return pool.body.Tenant
+	}
+	return ""
+}
+
+func isAnotherTenant(first, second string) bool {
+	return first != "" && second != "" && first != second
+}
