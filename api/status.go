@@ -9,6 +9,7 @@ type Status struct {
 	Quorum   bool            `json:"quorum"`
 	Ready    bool            `json:"ready"`
 	Clusters []ClusterStatus `json:"clusters"`
+	Health
 }
 
 // ClusterStatus says how far one cluster is checked.
@@ -23,6 +24,8 @@ type ClusterStatus struct {
 	NeedsSnapshot bool                 `json:"needs_snapshot,omitempty"`
 	SourceFaults  []SourceFault        `json:"source_faults,omitempty"`
 	Coverage      []action.CoverageGap `json:"coverage,omitempty"`
+	// Shards lists the tenant logs that carry the cluster's actions.
+	Shards []int `json:"shards,omitempty"`
 	// Retired is set by a later epoch or by the configuration.
 	Retired bool `json:"retired,omitempty"`
 }

@@ -1,0 +1,62 @@
+package api
+
+// Health is the part of a Status that describes the answering node and its view of the cell.
+type Health struct {
+	Phase Phase `json:"phase,omitempty"`
+	// AwaitedPeers names the peers that a node in PhaseRecovering has yet to hear from.
+	AwaitedPeers []string `json:"awaited_peers,omitempty"`
+	// Warnings lists conditions that need an operator's attention.
+	Warnings []string `json:"warnings,omitempty"`
+	// ControlLeader is the leader of the control log, empty if the node knows of none.
+	ControlLeader string        `json:"control_leader,omitempty"`
+	Shards        []ShardStatus `json:"shards,omitempty"`
+	Members       []Member      `json:"members,omitempty"`
+	Disk          DiskStatus    `json:"disk,omitzero"`
+	// BacklogActions is the number of committed actions that the node has yet to evaluate or publish.
+	BacklogActions int64 `json:"backlog_actions"`
+	// FeatureVersion is the format and rule version that is active in the cell.
+	FeatureVersion uint64 `json:"feature_version,omitempty"`
+}
+
+// Phase is the stage of a node's life cycle.
+type Phase string
+
+// The phases.
+const (
+	PhaseRecovering Phase = "recovering"  // waiting for peers, to form the cell or to prove that the disk is current
+	PhaseRebuilding Phase = "rebuilding"  // replacing damaged or divergent state with a peer's checkpoint
+	PhaseCatchingUp Phase = "catching-up" // loading a checkpoint or replaying the logs
+	PhaseServing    Phase = "serving"
+)
+
+// ShardStatus describes one tenant log.
+type ShardStatus struct {
+	// Shard counts from 1. It equals the number of the log's Raft group; group 0 is the control log.
+	Shard int `json:"shard"`
+	// Leader is empty if the node knows of none.
+	Leader      string `json:"leader,omitempty"`
+	Term        uint64 `json:"term"`
+	CommitIndex uint64 `json:"commit_index"`
+	// Available reports that a majority confirmed the leader within the last second.
+	Available bool `json:"available"`
+}
+
+// Member is one node of a cell, as the answering node sees it.
+type Member struct {
+	Name string `json:"name"`
+	// Address is the member's peer address.
+	Address string `json:"address,omitempty"`
+	// Voter is false while a new member is catching up.
+	Voter bool `json:"voter"`
+	// Reachable reports that the member was heard from within the last second. Phase is empty otherwise.
+	Reachable bool  `json:"reachable"`
+	Phase     Phase `json:"phase,omitempty"`
+}
+
+// DiskStatus describes the file system of a node's data directory.
+type DiskStatus struct {
+	TotalBytes     uint64 `json:"total_bytes"`
+	AvailableBytes uint64 `json:"available_bytes"`
+	// ReserveBytes is the free space below which the node accepts only requests that fill a gap.
+	ReserveBytes uint64 `json:"reserve_bytes"`
+}
