@@ -1,0 +1,51 @@
+package ingest
+
+import (
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Limits and defaults of Routing.
+const (
+	DefaultShardCount       = 8
+	DefaultShardsPerCluster = 2
+	MaxShardCount           = 64
+)
+
+// Routing assigns actions to tenant logs. Shards count from 1, as their Raft groups do.
+// A cluster uses ShardsPerCluster consecutive shards, so that a stalled shard delays only some clusters.
+type Routing struct {
+	ShardCount       int `json:"shard_count"`
+	ShardsPerCluster int `json:"shards_per_cluster"`
+}
+
+// Validate checks that both counts are in range.
+func (r Routing) Validate() error {
+	if r.ShardCount < 1 || r.ShardCount > MaxShardCount {
+		return fmt.Errorf("shard count is %d, expected 1 to %d", r.ShardCount, MaxShardCount)
+	}
+	if r.ShardsPerCluster < 1 || r.ShardsPerCluster > r.ShardCount {
+		return fmt.Errorf("shards per cluster is %d, expected 1 to the shard count %d", r.ShardsPerCluster, r.ShardCount)
+	}
+	return nil
+}
+
+// SelectShard returns the shard of the actions of cluster whose Action.ShardKey is shardKey.
+func (r Routing) SelectShard(cluster, shardKey string) int {
+	return r.getShard(cluster, int(xxh3.HashString(shardKey)%uint64(r.ShardsPerCluster)))
+}
+
+// ListShards returns every shard that SelectShard can return for cluster.
+func (r Routing) ListShards(cluster string) []int {
+	shards := make([]int, r.ShardsPerCluster)
+	for offset := range shards {
+		shards[offset] = r.getShard(cluster, offset)
+	}
+	return shards
+}
+
+func (r Routing) getShard(cluster string, offset int) int {
+	first := int(xxh3.HashString(cluster) % uint64(r.ShardCount))
+	return 1 + (first+offset)%r.ShardCount
+}
