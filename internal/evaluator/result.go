@@ -1,0 +1,60 @@
+package evaluator
+
+import (
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// Result is everything that one cut decided. It refers to no memory of the cut's batches.
+type Result struct {
+	// Cut is the cut number.
+	Cut uint64
+	// Clusters has the clusters that changed, sorted by name.
+	Clusters []ClusterResult
+	// NeedsCut reports that a cluster ran out of budget and continues at the next cut, which may be empty.
+	NeedsCut bool
+	// NeedsBarrier is the Cut.SnapshotBarrier that releases every waiting snapshot, or 0 if none waits for one.
+	NeedsBarrier uint64
+}
+
+// ClusterResult is what one cut decided in one cluster. Every list is sorted by version.
+type ClusterResult struct {
+	Cluster string
+	// Evaluated has the version of each evaluated action. One without an alert is safe.
+	Evaluated []int64
+	Alerts    []api.Alert
+	// Unchecked has the version of each action that gets the verdict unchecked.
+	Unchecked []int64
+	// Unmatched has the version of each arrival that is older than the evaluator's history. The verdict store
+	// gives it the verdict unchecked unless it has a verdict already.
+	Unmatched   []int64
+	LostWindows []api.VersionRange
+	Faults      []api.SourceFault
+	// Heartbeat reports that the cut had a heartbeat of the cluster.
+	Heartbeat bool
+	// SnapshotApplied reports that a snapshot was evaluated. Coverage is set only then.
+	SnapshotApplied bool
+	Coverage        []action.CoverageGap
+	// State is the state after the cut.
+	State ChainState
+}
+
+// ChainState says how far a cluster is evaluated.
+type ChainState struct {
+	// End is the end of the evaluated chain.
+	End int64
+	// Highest is the highest version that an action or a heartbeat has named.
+	Highest int64
+	// Gap reports that the chain cannot reach Highest without more input from the source. If End < Highest
+	// without Gap, the cluster waits for a cut or a barrier.
+	Gap bool
+	// GapLost reports that the gap was declared lost. The gap timer runs while Gap && !GapLost, and restarts
+	// when End changes.
+	GapLost bool
+	// NeedsSnapshot is set by a lost gap, a source fault or Failed.
+	NeedsSnapshot bool
+	// Failed reports that evaluation panicked, so that actions get the verdict unchecked.
+	Failed bool
+	// Retired is set by a later epoch or by the configuration.
+	Retired bool
+}
