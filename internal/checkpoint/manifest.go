@@ -1,0 +1,86 @@
+package checkpoint
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	manifestName        = "MANIFEST"
+	manifestMagic       = "PLCK"
+	manifestVersion     = 1
+	manifestHeaderBytes = 16 // magic, checksum, version
+)
+
+// ErrDamaged reports a checkpoint whose files do not match their checksums.
+var ErrDamaged = errors.New("checkpoint is damaged")
+
+// Manifest describes the contents of a checkpoint.
+type Manifest struct {
+	CreatedAt time.Time `json:"created_at"`
+	// Indexes holds the last log index that the checkpoint covers, for each Raft group.
+	Indexes []uint64 `json:"indexes"`
+	Files   []File   `json:"files"`
+}
+
+// File is one file of a checkpoint.
+type File struct {
+	// Path is relative to the checkpoint and separated by slashes.
+	Path string `json:"path"`
+	Size int64  `json:"size"`
+	// Checksum is the 64-bit XXH3 hash of the contents.
+	Checksum uint64 `json:"checksum"`
+}
+
+// Covers reports whether the checkpoint includes every log entry up to indexes.
+func (m *Manifest) Covers(indexes []uint64) bool {
+	for group, index := range indexes {
+		if group >= len(m.Indexes) || m.Indexes[group] < index {
+			return false
+		}
+	}
+	return true
+}
+
+// TotalBytes returns the sum of the file sizes.
+func (m *Manifest) TotalBytes() (total int64) {
+	for _, file := range m.Files {
+		total += file.Size
+	}
+	return total
+}
+
+func encodeManifest(manifest *Manifest) ([]byte, error) {
+	document, err := json.Marshal(manifest)
+	if err != nil {
+		return nil, err
+	}
+	body := append(binary.LittleEndian.AppendUint32(nil, manifestVersion), document...)
+	return append(binary.LittleEndian.AppendUint64([]byte(manifestMagic), xxh3.Hash(body)), body...), nil
+}
+
+func decodeManifest(data []byte) (*Manifest, error) {
+	if len(data) < manifestHeaderBytes || string(data[:4]) != manifestMagic ||
+		binary.LittleEndian.Uint64(data[4:]) != xxh3.Hash(data[12:]) {
+		return nil, fmt.Errorf("%w: manifest checksum mismatch", ErrDamaged)
+	}
+	if version := binary.LittleEndian.Uint32(data[12:]); version != manifestVersion {
+		return nil, fmt.Errorf("checkpoint has format version %d, and this release reads version %d", version, manifestVersion)
+	}
+	var manifest Manifest
+	if err := json.Unmarshal(data[manifestHeaderBytes:], &manifest); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	for _, file := range manifest.Files {
+		if !fs.ValidPath(file.Path) || file.Size < 0 {
+			return nil, fmt.Errorf("%w: manifest lists file %q with size %d", ErrDamaged, file.Path, file.Size)
+		}
+	}
+	return &manifest, nil
+}
