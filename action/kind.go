@@ -1,5 +1,7 @@
 package action
 
+import "fmt"
+
 // Kind identifies the type of a Body. The values are stored on disk.
 type Kind uint8
 
@@ -87,3 +89,14 @@ func (*Snapshot) Kind() Kind { return KindSnapshot }
 
 // Kind implements Body.
 func (*Heartbeat) Kind() Kind { return KindHeartbeat }
+
+// isValid reports whether k is one of the declared kinds.
+func (k Kind) isValid() bool { return k >= KindPutNamespace && k <= KindHeartbeat }
+
+// checkObject returns an error unless a snapshot can list a body of this kind.
+func (k Kind) checkObject() error {
+	if k <= KindPutQuota || k == KindAllocate || k == KindBind {
+		return nil
+	}
+	return fmt.Errorf("%s is not allowed in a snapshot: expected put_*, allocate or bind", k)
+}

@@ -1,0 +1,178 @@
+package action
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+var (
+	errMalformedBinary = errors.New("the Protocol Buffers message is truncated or malformed")
+	errWireType        = errors.New("has the wrong wire type")
+)
+
+// ParseBinary decodes and validates an ActionBatch. An error is a *LineError.
+// The actions alias data, which must not change afterwards.
+func ParseBinary(data []byte) ([]Action, error) {
+	actions := make([]Action, 0, countBinaryActions(data))
+	allocator := new(arena)
+	for record := (wireRecord{rest: data}); len(record.rest) > 0; {
+		actions = append(actions, Action{})
+		if err := allocator.readBatchRecord(&record, &actions[len(actions)-1]); err != nil {
+			return nil, &LineError{len(actions), err}
+		}
+	}
+	return actions, nil
+}
+
+// countBinaryActions counts the leading records of data that are long enough to be valid actions.
+func countBinaryActions(data []byte) int {
+	const minActionBytes = 6
+	count := 0
+	for record := (wireRecord{rest: data}); record.advance() && len(record.payload) >= minActionBytes; {
+		count++
+	}
+	return count
+}
+
+// wireRecord is a cursor over the varint and length-delimited records of a message.
+type wireRecord struct {
+	number   uint64
+	isVarint bool
+	integer  uint64
+	payload  []byte
+	rest     []byte
+}
+
+// advance reads the next record and reports whether it is well-formed.
+func (r *wireRecord) advance() bool {
+	tag, tagBytes := binary.Uvarint(r.rest)
+	if tagBytes <= 0 {
+		return false
+	}
+	integer, integerBytes := binary.Uvarint(r.rest[tagBytes:])
+	if integerBytes <= 0 {
+		return false
+	}
+	rest := r.rest[tagBytes+integerBytes:]
+	r.number, r.integer, r.isVarint = tag>>3, integer, protowire.Type(tag&7) == protowire.VarintType
+	if r.isVarint {
+		r.payload, r.rest = nil, rest
+		return true
+	}
+	if protowire.Type(tag&7) != protowire.BytesType || integer > uint64(len(rest)) {
+		return false
+	}
+	r.payload, r.rest = rest[:integer], rest[integer:]
+	return true
+}
+
+func (a *arena) readBatchRecord(record *wireRecord, decoded *Action) error {
+	if !record.advance() || record.number != batchActionsNumber || record.isVarint {
+		return errMalformedBinary
+	}
+	if len(record.payload) > MaxLineBytes {
+		return ErrTooLarge
+	}
+	if err := a.readBinaryAction(record.payload, decoded); err != nil {
+		return err
+	}
+	return decoded.Normalize()
+}
+
+func (a *arena) readBinaryAction(data []byte, decoded *Action) error {
+	decoded.PrevVersion = absent
+	err := a.readBinaryMessage(data, actionSchema, decoded, &decoded.Body)
+	decoded.applyDefaults()
+	return err
+}
+
+// readBinaryMessage reads data into message. If body is not nil, data may also have one body field.
+func (a *arena) readBinaryMessage(data []byte, fields schema, message any, body *Body) error {
+	record := wireRecord{rest: data}
+	for len(record.rest) > 0 {
+		if !record.advance() {
+			return errMalformedBinary
+		}
+		if index := record.number - 1; index < uint64(len(fields)) {
+			if err := a.readBinaryField(&record, fields[index].locate(message)); err != nil {
+				return wrapField(fields[index].name, err)
+			}
+			continue
+		}
+		kind := Kind(min(record.number-bodyNumberOffset, math.MaxUint8))
+		if body == nil || !kind.isValid() || record.isVarint {
+			return fmt.Errorf("unknown field number %d", record.number)
+		}
+		if err := a.setBody(body, kind, message == nil); err != nil {
+			return err
+		}
+		if err := a.readBinaryMessage(record.payload, bodySchemas[kind], *body, nil); err != nil {
+			return wrapField(kind.String(), err)
+		}
+	}
+	return nil
+}
+
+func (a *arena) readBinaryField(record *wireRecord, pointer any) error {
+	if record.isVarint {
+		return storeBinaryInteger(int64(record.integer), pointer)
+	}
+	switch value := pointer.(type) {
+	case *string:
+		*value = aliasString(record.payload)
+	case *[]string:
+		*a.strings.extend(value) = aliasString(record.payload)
+	case *Amounts:
+		return a.readBinaryMessage(record.payload, amountSchema, a.amounts.extend((*[]Amount)(value)), nil)
+	case *Labels:
+		return a.readBinaryMessage(record.payload, labelSchema, a.labels.extend((*[]Label)(value)), nil)
+	case *[]Body:
+		*value = append(*value, nil)
+		return a.readBinaryMessage(record.payload, nil, nil, &(*value)[len(*value)-1])
+	case *versionField, *prevVersionField, *timeField, *int64, *int, *bool:
+		return errWireType
+	default:
+		fields, message := a.extendMessages(pointer)
+		return a.readBinaryMessage(record.payload, fields, message, nil)
+	}
+	return nil
+}
+
+// The entries of a Protocol Buffers map.
+var (
+	amountSchema = schema{
+		{"key", required, func(m any) any { return &m.(*Amount).Name }},
+		{"value", optional, func(m any) any { return &m.(*Amount).Value }},
+	}
+	labelSchema = schema{
+		{"key", required, func(m any) any { return &m.(*Label).Key }},
+		{"value", optional, func(m any) any { return &m.(*Label).Value }},
+	}
+)
+
+func storeBinaryInteger(integer int64, pointer any) error {
+	switch value := pointer.(type) {
+	case *int64:
+		*value = integer
+	case *versionField:
+		*value = versionField(integer)
+	case *prevVersionField:
+		if integer < 0 {
+			return fmt.Errorf("%d is negative", integer)
+		}
+		value.PrevVersion = integer
+	case *timeField:
+		*value = timeField(integer)
+	case *int:
+		*value = int(integer)
+	case *bool:
+		*value = integer != 0
+	default:
+		return errWireType
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package action
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+)
+
+const maxClusterNameBytes = 63
+
+// ValidateCluster returns an error unless cluster is a valid name with an optional epoch suffix.
+func ValidateCluster(cluster string) error {
+	name, epoch, hasEpoch := strings.Cut(cluster, "@")
+	isValid := name != "" && len(name) <= maxClusterNameBytes
+	for index := 0; isValid && index < len(name); index++ {
+		c := name[index]
+		isValid = 'a' <= c && c <= 'z' || '0' <= c && c <= '9' || index > 0 && (c == '.' || c == '_' || c == '-')
+	}
+	if !isValid {
+		return fmt.Errorf("%s does not match [a-z0-9][a-z0-9._-]{0,62}", quoteInput(name))
+	}
+	if hasEpoch {
+		if _, err := strconv.ParseUint(epoch, 10, 31); err != nil || epoch[0] == '0' {
+			return fmt.Errorf("epoch %s is not an integer from 1 to 2^31-1 without leading zeros", quoteInput(epoch))
+		}
+	}
+	return nil
+}
+
+// SplitEpoch splits a valid cluster such as "eu-1@2" into its name and epoch. Without a suffix the epoch is 1.
+func SplitEpoch(cluster string) (name string, epoch int) {
+	name, suffix, hasEpoch := strings.Cut(cluster, "@")
+	if !hasEpoch {
+		return name, 1
+	}
+	epoch, _ = strconv.Atoi(suffix)
+	return name, epoch
+}
+
+// ParseID is the inverse of FormatID.
+func ParseID(id string) (cluster string, version int64, err error) {
+	cluster, digits, _ := strings.Cut(id, ":")
+	if version, err = parseInteger(digits); err != nil || version < 1 || ValidateCluster(cluster) != nil {
+		return "", 0, fmt.Errorf("invalid action ID %s: expected CLUSTER:VERSION, such as eu-1:1042", quoteInput(id))
+	}
+	return cluster, version, nil
+}
+
+// ShardKey returns the name by which the action is routed: its tenant, or else the object that it writes.
+func (a *Action) ShardKey() string {
+	if a.Tenant != "" {
+		return a.Tenant
+	}
+	if fields := bodySchemas[a.Body.Kind()]; len(fields) > 0 {
+		if name, isName := fields[0].locate(a.Body).(*string); isName {
+			return *name
+		}
+	}
+	return ""
+}
+
+type digestScratch struct {
+	action  Action
+	encoded []byte
+}
+
+var digestScratchPool = sync.Pool{New: func() any { return new(digestScratch) }}
+
+// Digest hashes a canonical action without its time and actor. It is the same in every process and release.
+func (a *Action) Digest() uint64 {
+	scratch := digestScratchPool.Get().(*digestScratch)
+	scratch.action = Action{Cluster: a.Cluster, Version: a.Version, PrevVersion: a.PrevVersion, Tenant: a.Tenant, Body: a.Body}
+	scratch.encoded = appendBinaryAction(scratch.encoded[:0], &scratch.action)
+	digest := xxh3.Hash(scratch.encoded)
+	digestScratchPool.Put(scratch)
+	return digest
+}
+
+// Clone returns a copy of a valid action that shares no memory with it.
+func (a *Action) Clone() *Action {
+	clone := new(Action)
+	if err := new(arena).readBinaryAction(appendBinaryAction(nil, a), clone); err != nil {
+		panic(fmt.Sprintf("action %s cannot be cloned: %v", a.ID(), err))
+	}
+	clone.PrevVersion = a.PrevVersion
+	return clone
+}

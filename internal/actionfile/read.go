@@ -1,0 +1,160 @@
+// Package actionfile reads and writes recordings: actions as JSON lines, compressed if the path ends in .gz or .zst.
+package actionfile
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// StandardStream is the path that stands for standard input or standard output.
+const StandardStream = "-"
+
+const (
+	chunkBytes = 1 << 20
+	// maxLineOverhead is the byte order mark and line ending that action.MaxLineBytes does not count.
+	maxLineOverhead = 5
+)
+
+// chunk is a run of whole lines. Its other fields are valid once parsed is closed.
+type chunk struct {
+	parsed  chan struct{}
+	actions []action.Action
+	err     error
+}
+
+// Read parses the files in parallel and passes their actions to consume, in file and line order. consume may keep
+// the actions. An error names the file, and for an invalid action wraps an *action.LineError.
+func Read(ctx context.Context, paths []string, stdin io.Reader, consume func([]action.Action) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	chunks := make(chan *chunk, 2*runtime.GOMAXPROCS(0))
+	var splitErr error
+	go func() {
+		defer close(chunks)
+		for _, path := range paths {
+			if err := splitFile(ctx, path, stdin, chunks); err != nil {
+				splitErr = wrapPath(path, err)
+				return
+			}
+		}
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case next, isOpen := <-chunks:
+			if !isOpen {
+				return splitErr
+			}
+			if <-next.parsed; next.err != nil {
+				return next.err
+			}
+			if err := consume(next.actions); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// ReadAll returns every action of the files, in file and line order.
+func ReadAll(ctx context.Context, paths ...string) ([]action.Action, error) {
+	var all []action.Action
+	err := Read(ctx, paths, os.Stdin, func(actions []action.Action) error {
+		all = append(all, actions...)
+		return nil
+	})
+	return all, err
+}
+
+func wrapPath(path string, err error) error {
+	if _, namesPath := errors.AsType[*os.PathError](err); namesPath {
+		return err
+	}
+	if path == StandardStream {
+		path = "standard input"
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+func getExtension(path string) string { return strings.ToLower(filepath.Ext(path)) }
+
+func splitFile(ctx context.Context, path string, input io.Reader, chunks chan<- *chunk) (err error) {
+	if path != StandardStream {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		input = file
+	}
+	input = bufio.NewReaderSize(input, 256<<10)
+	switch getExtension(path) {
+	case ".gz":
+		if input, err = gzip.NewReader(input); err != nil {
+			return err
+		}
+	case ".zst":
+		decompressor, err := zstd.NewReader(input)
+		if err != nil {
+			return err
+		}
+		defer decompressor.Close()
+		input = decompressor
+	}
+	return splitLines(ctx, path, transform.NewReader(input, unicode.BOMOverride(transform.Nop)), chunks)
+}
+
+// splitLines cuts input into chunks at line ends, and starts parsing each.
+func splitLines(ctx context.Context, path string, input io.Reader, chunks chan<- *chunk) error {
+	var partialLine []byte
+	for lineCount, isLast := 0, false; !isLast; {
+		buffer := bytes.NewBuffer(append(make([]byte, 0, len(partialLine)+chunkBytes+bytes.MinRead), partialLine...))
+		size, err := buffer.ReadFrom(io.LimitReader(input, chunkBytes))
+		if err != nil {
+			return err
+		}
+		lines := buffer.Bytes()
+		if isLast = size < chunkBytes; !isLast {
+			end := bytes.LastIndexByte(lines, '\n') + 1
+			lines, partialLine = lines[:end], lines[end:]
+		}
+		select {
+		case chunks <- startParsing(path, lines, lineCount):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		lineCount += bytes.Count(lines, []byte{'\n'})
+		if len(partialLine) > action.MaxLineBytes+maxLineOverhead {
+			return &action.LineError{Line: lineCount + 1, Err: action.ErrTooLarge}
+		}
+	}
+	return nil
+}
+
+func startParsing(path string, lines []byte, precedingLineCount int) *chunk {
+	next := &chunk{parsed: make(chan struct{})}
+	go func() {
+		defer close(next.parsed)
+		next.actions, next.err = action.ParseJSONLines(lines)
+		if lineErr, isInvalid := errors.AsType[*action.LineError](next.err); isInvalid {
+			lineErr.Line += precedingLineCount
+			next.err = wrapPath(path, lineErr)
+		}
+	}()
+	return next
+}

@@ -1,0 +1,68 @@
+package actionfile
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// Writer writes a recording. It is not safe for concurrent use.
+type Writer struct {
+	file   *os.File
+	output interface {
+		io.Writer
+		Flush() error
+	}
+	line []byte
+}
+
+// Create creates or truncates the recording at path.
+func Create(path string) (writer *Writer, err error) {
+	writer = &Writer{file: os.Stdout}
+	if path != StandardStream {
+		if writer.file, err = os.Create(path); err != nil {
+			return nil, err
+		}
+	}
+	switch getExtension(path) {
+	case ".gz":
+		writer.output = gzip.NewWriter(writer.file)
+	case ".zst":
+		writer.output, err = zstd.NewWriter(writer.file)
+	default:
+		writer.output = bufio.NewWriterSize(writer.file, 256<<10)
+	}
+	return writer, err
+}
+
+// Write appends actions to the recording.
+func (w *Writer) Write(actions ...action.Action) error {
+	for index := range actions {
+		w.line = action.AppendJSON(w.line[:0], &actions[index])
+		if _, err := w.output.Write(w.line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Flush passes all buffered actions to the operating system.
+func (w *Writer) Flush() error { return w.output.Flush() }
+
+// Close completes the recording.
+func (w *Writer) Close() error {
+	err := w.Flush()
+	if compressor, isCompressed := w.output.(io.Closer); isCompressed {
+		err = errors.Join(err, compressor.Close())
+	}
+	if w.file != os.Stdout {
+		err = errors.Join(err, w.file.Close())
+	}
+	return err
+}
