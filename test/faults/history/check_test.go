@@ -1,0 +1,83 @@
+package history
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// newCorrectHistory returns a run in which versions 1 to 3 are sent at 1 s, and version 2 is a violation.
+func newCorrectHistory() *History {
+	rules := []api.Rule{api.RuleDeviceConflict}
+	newLog := func() VerdictLog {
+		return VerdictLog{Versions: []int64{1, 2, 3}, NotSafe: map[int64]Verdict{2: {api.OutcomeViolation, rules}}}
+	}
+	alerts := []Alert{{Seq: 1, Cluster: "eu-1", Version: 2, Rules: rules, Digest: 7, ReceivedAt: 1100 * time.Millisecond}}
+	return &History{
+		Clusters: map[string]*Cluster{"eu-1": {
+			Expected:     newLog(),
+			DueTimes:     map[int64]time.Duration{2: time.Second},
+			Sent:         Watermark{{time.Second, 3}},
+			Acknowledged: Watermark{{time.Second, 3}},
+		}},
+		Nodes: map[string]*Node{"n1": {
+			Statuses: []Status{
+				{Interval{3 * time.Second, 3 * time.Second}, true, []ClusterStatus{{Cluster: "eu-1", CheckedVersion: 3, IsCurrent: true}}},
+				{Interval{5 * time.Second, 5 * time.Second}, false, []ClusterStatus{{Cluster: "eu-1", CheckedVersion: 3, IsExplained: true}}},
+			},
+			Probes:         []Probe{{Interval{2 * time.Second, 2 * time.Second}, "eu-1", api.VersionRange{From: 1, To: 3}, api.WindowViolations, newLog()}},
+			FollowedAlerts: slices.Clone(alerts),
+			Final:          &FinalState{Alerts: alerts, Verdicts: map[string]VerdictLog{"eu-1": newLog()}},
+		}},
+	}
+}
+
+func TestCheckDetectsEachDefect(t *testing.T) {
+	expectations := Expectations{
+		LatencyLimits:    []LatencyLimit{{Selection: Selection{Interval: Interval{0, time.Minute}, FeedCount: 1}, Max: time.Second}},
+		UncheckedPeriods: []UncheckedPeriod{{Interval{4 * time.Second, 6 * time.Second}, []string{"n1"}}},
+	}
+	require.NoError(t, Check(newCorrectHistory(), expectations))
+
+	setFinalVersions := func(versions ...int64) func(*Node) {
+		return func(node *Node) {
+			node.Final.Verdicts["eu-1"] = VerdictLog{versions, node.Final.Verdicts["eu-1"].NotSafe}
+		}
+	}
+	for name, testCase := range map[string]struct {
+		addDefect func(*Node)
+		expected  error
+	}{
+		"missing verdict":        {setFinalVersions(1, 2), ErrVerdictCount},
+		"repeated verdict":       {setFinalVersions(1, 2, 2, 3), ErrVerdictCount},
+		"verdict of no action":   {setFinalVersions(1, 2, 3, 4), ErrVerdictCount},
+		"wrong final verdict":    {func(n *Node) { clear(n.Final.Verdicts["eu-1"].NotSafe) }, ErrWrongVerdict},
+		"verdict that changed":   {func(n *Node) { clear(n.Probes[0].Verdicts.NotSafe) }, ErrWrongVerdict},
+		"false alert":            {func(n *Node) { n.Final.Alerts[0].Version = 3 }, ErrWrongVerdict},
+		"late alert":             {func(n *Node) { n.FollowedAlerts[0].ReceivedAt = 3 * time.Second }, ErrLatency},
+		"lost alert":             {func(n *Node) { n.Final.Alerts = nil }, ErrAlertFeed},
+		"repeated alert":         {func(n *Node) { n.FollowedAlerts = slices.Repeat(n.FollowedAlerts, 2) }, ErrAlertFeed},
+		"skipped seq":            {func(n *Node) { n.FollowedAlerts[0].Seq = 2 }, ErrAlertFeed},
+		"changed evidence":       {func(n *Node) { n.Final.Alerts[0].Digest++ }, ErrAlertFeed},
+		"current while behind":   {func(n *Node) { n.Statuses[0].Clusters[0].CheckedVersion = 2 }, ErrFalseStatus},
+		"current without quorum": {func(n *Node) { n.Statuses[0].Quorum = false }, ErrFalseStatus},
+		"checked beyond a gap":   {func(n *Node) { n.Statuses[0].Clusters[0].CheckedVersion = 4 }, ErrFalseStatus},
+		"unchecked, no reason":   {func(n *Node) { n.Statuses[1].Clusters[0].IsExplained = false }, ErrFalseStatus},
+		"false lost window":      {func(n *Node) { n.Statuses[0].Clusters[0].LostWindows = []api.VersionRange{{From: 1, To: 1}} }, ErrFalseStatus},
+		"current in a partition": {func(n *Node) { n.Statuses[0].Interval = n.Statuses[1].Interval }, ErrFalseStatus},
+		"silent in a partition":  {func(n *Node) { n.Statuses = n.Statuses[:1] }, ErrFalseStatus},
+		"clear with a violation": {func(n *Node) { n.Probes[0].Window = api.WindowClear }, ErrFalseStatus},
+		"window beyond the end":  {func(n *Node) { n.Probes[0].Range.To = 4 }, ErrFalseStatus},
+		"window lacks a verdict": {func(n *Node) { n.Probes[0].Verdicts.Versions = []int64{1, 2} }, ErrFalseStatus},
+	} {
+		t.Run(name, func(t *testing.T) {
+			defective := newCorrectHistory()
+			testCase.addDefect(defective.Nodes["n1"])
+			require.ErrorIs(t, Check(defective, expectations), testCase.expected)
+		})
+	}
+}
