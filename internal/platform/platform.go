@@ -23,6 +23,8 @@ type Platform struct {
 	Disk vfs.FS
 	// Volatile holds files that survive a process restart but not a reboot.
 	Volatile vfs.FS
+	// VolatilePath is the name of this node's file on Volatile.
+	VolatilePath string
 	// BootID changes at every reboot.
 	BootID string
 	// Random may be used on the loop only.
@@ -67,6 +69,9 @@ const (
 	LaneCount
 )
 
+// MaxMessageBytes limits one message.
+const MaxMessageBytes = 64 << 20
+
 // Network carries messages between the nodes of a cell. It can lose, delay, reorder and duplicate them, but
 // never delivers a corrupt one.
 type Network interface {
@@ -76,4 +81,6 @@ type Network interface {
 	Handle(lane Lane, handler func(peer string, message []byte))
 	// SetPeers replaces the address of each peer, keyed by name.
 	SetPeers(addresses map[string]string)
+	// SetCellID makes the network refuse peers of any other cell. A node that has no cell yet has the ID 0.
+	SetCellID(cellID uint64)
 }
