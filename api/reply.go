@@ -1,0 +1,16 @@
+package api
+
+// Acknowledgement is the reply of POST /v1/actions.
+type Acknowledgement struct {
+	// Acknowledged is the number of actions in the request. Heartbeats are not counted.
+	Acknowledged int `json:"acknowledged"`
+}
+
+// Error is the body of every reply whose status code is not 2xx.
+type Error struct {
+	Message string `json:"error"`
+	// Line is the number, from 1, of the invalid line or binary record.
+	Line int `json:"line,omitempty"`
+	// CellMap is set when the request names a cluster that another cell owns.
+	CellMap *CellMap `json:"cell_map,omitempty"`
+}

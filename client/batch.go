@@ -1,0 +1,94 @@
+package client
+
+import (
+	"bytes"
+	"net/http"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/cellmap"
+)
+
+// defaultBatchBytes is the size at which a batch is closed. The last action can exceed it.
+const defaultBatchBytes = 512 << 10
+
+// Encoding is a format of request bodies. The zero value means EncodingBinary.
+type Encoding string
+
+// The encodings.
+const (
+	EncodingBinary Encoding = "binary"
+	EncodingJSON   Encoding = "json"
+)
+
+// AppendAction appends the encoding of a to body.
+func (e Encoding) AppendAction(body []byte, a *action.Action) []byte {
+	if e == EncodingJSON {
+		return action.AppendJSON(body, a)
+	}
+	return action.AppendBinary(body, a)
+}
+
+// Batch is the encoded body of one request, at most action.MaxRequestBytes before compression.
+type Batch struct {
+	// Body must not be modified once it has been sent: a cancelled attempt can still be reading it.
+	Body     []byte
+	Encoding Encoding
+	// Compressed reports that Body is compressed with zstd.
+	Compressed bool
+	// Cluster is any one cluster of Body, and selects the cell. A batch that reaches the wrong cell, or mixes
+	// cells, is decoded and split.
+	Cluster string
+}
+
+// Compress returns b with a compressed body.
+func (b Batch) Compress() Batch {
+	if !b.Compressed {
+		b.Body, b.Compressed = zstd.EncodeTo(nil, b.Body), true
+	}
+	return b
+}
+
+func (b Batch) buildHeader() http.Header {
+	header := http.Header{"Content-Type": {action.ContentTypeBinary}}
+	if b.Encoding == EncodingJSON {
+		header.Set("Content-Type", action.ContentTypeJSONLines)
+	}
+	if b.Compressed {
+		header.Set("Content-Encoding", "zstd")
+	}
+	return header
+}
+
+func (b Batch) decodeActions() ([]action.Action, error) {
+	body := bytes.Clone(b.Body)
+	if b.Compressed {
+		var err error
+		if body, err = zstd.DecodeTo(nil, body); err != nil {
+			return nil, err
+		}
+	}
+	if b.Encoding == EncodingJSON {
+		return action.ParseJSONLines(body)
+	}
+	return action.ParseBinary(body)
+}
+
+// EncodeBatches encodes actions for SendBatch, split by size and by owning cell.
+func (c *Client) EncodeBatches(actions []action.Action) []Batch {
+	routes := c.routes.Load()
+	var batches []Batch
+	openBatchIndex := map[cellmap.Route]int{}
+	for i := range actions {
+		route := routes.FindRoute(actions[i].Cluster)
+		index, isOpen := openBatchIndex[route]
+		if !isOpen || len(batches[index].Body) >= defaultBatchBytes {
+			index = len(batches)
+			openBatchIndex[route] = index
+			batches = append(batches, Batch{Encoding: c.options.Encoding, Cluster: actions[i].Cluster})
+		}
+		batches[index].Body = c.options.Encoding.AppendAction(batches[index].Body, &actions[i])
+	}
+	return batches
+}

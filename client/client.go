@@ -1,0 +1,148 @@
+// Package client is the Go client of a Plimsoll cell.
+//
+// A Client is safe for concurrent use. Give it the URL of every node: it repeats a slow or failed request on
+// another node, and avoids the slow node until that node is ready again. Sending an action twice is harmless.
+// In a deployment of several cells it learns the cell map from the first redirect, and from then on sends each
+// cluster's requests straight to the owning cell.
+//
+// Send delivers one slice of actions. A Sender batches a stream of them and sends heartbeats.
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cellmap"
+)
+
+// Options configures a Client. Only Servers is required.
+type Options struct {
+	// Servers lists the API URLs of the nodes of one cell. An address without a scheme gets https if TLS is
+	// set, and otherwise http.
+	Servers []string
+	// Token is sent as a bearer token.
+	Token string
+	// TLS is the configuration for https URLs. The default trusts the system's certificate authorities.
+	TLS *tls.Config
+	// Encoding is the encoding of sent actions. The default is EncodingBinary.
+	Encoding Encoding
+	// Compress compresses request bodies with zstd. It saves bandwidth and costs CPU on both sides, so it is
+	// off by default; turn it on between regions. See journal/client.md.
+	Compress bool
+	// HedgeDelay is the least time after which an unanswered batch is also sent to another node. The default
+	// is 150 ms. The delay grows with the batch size and with the observed latency.
+	HedgeDelay time.Duration
+	// FeedTimeout is the silence after which FollowAlerts resumes on another node. The default is 300 ms.
+	FeedTimeout time.Duration
+	// Logger gets a rate-limited warning while requests are being retried. The default discards it.
+	Logger *slog.Logger
+}
+
+// Client calls the HTTP API.
+type Client struct {
+	options    Options
+	httpClient *http.Client
+	// homePool holds Options.Servers.
+	homePool *nodePool
+	routes   atomic.Pointer[cellmap.Index]
+
+	mutex sync.Mutex
+	// cellPools holds the nodes of each cell in routes.
+	cellPools map[string]*nodePool
+}
+
+// New returns a client. It makes no request.
+func New(options Options) (*Client, error) {
+	options.Encoding = cmp.Or(options.Encoding, EncodingBinary)
+	options.HedgeDelay = cmp.Or(options.HedgeDelay, 150*time.Millisecond)
+	options.FeedTimeout = cmp.Or(options.FeedTimeout, 300*time.Millisecond)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Encoding != EncodingBinary && options.Encoding != EncodingJSON {
+		return nil, fmt.Errorf("unknown encoding %q: expected %s or %s", options.Encoding, EncodingBinary, EncodingJSON)
+	}
+	// HTTP/1.1 gives each request its own connection, so a large batch never delays the feed or a heartbeat.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	c := &Client{options: options, httpClient: &http.Client{
+		Transport: &http.Transport{
+			Protocols:           &protocols,
+			TLSClientConfig:     options.TLS.Clone(),
+			TLSHandshakeTimeout: 10 * time.Second,
+			MaxIdleConnsPerHost: 256,
+			IdleConnTimeout:     30 * time.Second,
+			DisableCompression:  true,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+	c.routes.Store(&cellmap.Index{})
+	var err error
+	if c.homePool, err = c.newNodePool(options.Servers); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+func (c *Client) normalizeServerURL(server string) (string, error) {
+	server = strings.TrimSpace(server)
+	if !strings.Contains(server, "://") {
+		if c.options.TLS != nil {
+			server = "https://" + server
+		} else {
+			server = "http://" + server
+		}
+	}
+	if strings.Contains(server, "@") {
+		return "", errors.New("a server URL must not contain credentials: use a token")
+	}
+	parsed, err := url.Parse(server)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return "", fmt.Errorf("invalid server URL %q: expected http://HOST:PORT or https://HOST:PORT", server)
+	}
+	return strings.TrimRight(server, "/"), nil
+}
+
+// findPool returns the nodes of the cell that owns cluster, or homePool if the owner is unknown.
+func (c *Client) findPool(cluster string) *nodePool {
+	if cluster == "" {
+		return c.homePool
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return cmp.Or(c.cellPools[c.routes.Load().FindRoute(cluster).Cell], c.homePool)
+}
+
+// updateRoutes adopts the cells of cellMap, and keeps the newest move of each cluster.
+func (c *Client) updateRoutes(cellMap *api.CellMap) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pools := make(map[string]*nodePool, len(cellMap.Cells))
+	for _, cell := range cellMap.Cells {
+		pool, err := c.newNodePool(cell.Servers)
+		if err != nil {
+			return fmt.Errorf("cell %s of the cell map: %w", cell.Name, err)
+		}
+		if c.homePool.isEncrypted() && !pool.isEncrypted() {
+			return fmt.Errorf("refusing a redirect from https to the http servers of cell %s", cell.Name)
+		}
+		if previous := c.cellPools[cell.Name]; previous != nil && previous.hasSameNodes(pool) {
+			pool = previous
+		}
+		pools[cell.Name] = pool
+	}
+	c.cellPools = pools
+	c.routes.Store(cellmap.NewIndex(*cellMap).MergeMoves(c.routes.Load().CellMap().Moves))
+	return nil
+}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+)
+
+const (
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+// attemptResult is the outcome of a request on one node.
+type attemptResult struct {
+	node *node
+	body *replyBody
+	err  error
+}
+
+// hedgedCall runs one request on the nodes of a pool, with at most one attempt in flight on each node.
+type hedgedCall struct {
+	pool      *nodePool
+	request   *request
+	startTime time.Time
+	// idleNodes have no attempt in flight. The first is tried when timer fires.
+	idleNodes    []*node
+	timer        *time.Timer
+	inFlight     map[*node]attempt
+	results      chan attemptResult
+	failureCount int
+	// recentErrors holds the newest errors, at most one for each node.
+	recentErrors []error
+}
+
+type attempt struct {
+	startTime time.Time
+	cancel    context.CancelFunc
+}
+
+// execute returns the first accepted reply to r and cancels the other attempts.
+func (p *nodePool) execute(ctx context.Context, r *request) (*replyBody, error) {
+	call := &hedgedCall{
+		pool:      p,
+		request:   r,
+		startTime: time.Now(),
+		idleNodes: p.orderNodes(r.roundRobin),
+		timer:     time.NewTimer(0),
+		inFlight:  map[*node]attempt{},
+		results:   make(chan attemptResult),
+	}
+	defer call.cancelAttempts()
+	for {
+		select {
+		case <-call.timer.C:
+			call.startAttempt(ctx)
+		case result := <-call.results:
+			if result.err == nil {
+				return call.acceptReply(result), nil
+			}
+			if ctx.Err() != nil {
+				continue
+			}
+			if err := call.handleFailure(result); err != nil {
+				return nil, err
+			}
+		case <-ctx.Done():
+			if len(call.recentErrors) == 0 {
+				return nil, ctx.Err()
+			}
+			return nil, fmt.Errorf("%w; last error: %w", ctx.Err(), call.recentErrors[len(call.recentErrors)-1])
+		}
+	}
+}
+
+func (h *hedgedCall) startAttempt(ctx context.Context) {
+	for n, running := range h.inFlight {
+		if time.Since(running.startTime) >= h.request.hedgeDelay {
+			n.avoid()
+		}
+	}
+	if len(h.idleNodes) == 0 {
+		return
+	}
+	n := h.idleNodes[0]
+	h.idleNodes = h.idleNodes[1:]
+	ctx, cancel := context.WithCancel(ctx)
+	h.inFlight[n] = attempt{time.Now(), cancel}
+	if h.request.hedgeDelay > 0 {
+		h.timer.Reset(h.request.hedgeDelay)
+	}
+	go func() {
+		body, err := h.pool.client.attemptRequest(ctx, n, h.request)
+		select {
+		case h.results <- attemptResult{n, body, err}:
+		case <-ctx.Done():
+			if err == nil {
+				body.Close()
+			}
+		}
+	}()
+}
+
+// acceptReply transfers the context of the winning attempt to its body.
+func (h *hedgedCall) acceptReply(result attemptResult) *replyBody {
+	result.node.restore()
+	result.body.cancel = h.inFlight[result.node].cancel
+	delete(h.inFlight, result.node)
+	return result.body
+}
+
+// handleFailure schedules the next attempt, or returns the error that ends the call.
+func (h *hedgedCall) handleFailure(result attemptResult) error {
+	h.inFlight[result.node].cancel()
+	delete(h.inFlight, result.node)
+	if !IsRetryable(result.err) {
+		return result.err
+	}
+	nodeCount := len(h.pool.nodes)
+	h.failureCount++
+	h.recentErrors = append(h.recentErrors[max(0, len(h.recentErrors)-nodeCount+1):], result.err)
+	isOverloaded := GetStatusCode(result.err) == http.StatusTooManyRequests
+	if !isOverloaded {
+		result.node.avoid()
+	}
+	if h.request.retry {
+		h.idleNodes = append(h.idleNodes, result.node)
+	} else if h.failureCount == nodeCount {
+		return errors.Join(h.recentErrors...)
+	}
+	if h.failureCount < nodeCount && !isOverloaded {
+		h.timer.Reset(0)
+		return nil
+	}
+	elapsed := time.Since(h.startTime)
+	if elapsed > time.Second {
+		h.pool.warningLimiter.Do(func() { h.pool.client.options.Logger.Warn("retrying request", "error", result.err) })
+	}
+	h.timer.Reset(computeRetryDelay(elapsed))
+	return nil
+}
+
+func (h *hedgedCall) cancelAttempts() {
+	h.timer.Stop()
+	for _, running := range h.inFlight {
+		running.cancel()
+	}
+}
+
+// computeRetryDelay is proportional to the time already spent, so that it lengthens an outage by at most an
+// eighth and a long outage causes few requests.
+func computeRetryDelay(elapsed time.Duration) time.Duration {
+	delay := min(max(elapsed/8, minRetryDelay), maxRetryDelay)
+	return delay/2 + rand.N(delay/2)
+}
+
+// waitBeforeRetry sleeps for the retry delay of an operation that began at startTime.
+func waitBeforeRetry(ctx context.Context, startTime time.Time) error {
+	select {
+	case <-time.After(computeRetryDelay(time.Since(startTime))):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	probeInterval = time.Second
+	// maxAdaptiveHedgeDelay bounds the part of the hedge delay that follows the observed latency.
+	maxAdaptiveHedgeDelay = time.Second
+	// hedgeDelayPerMiB allows for the upload and decoding of a large body.
+	hedgeDelayPerMiB = 100 * time.Millisecond
+)
+
+// node is one server of a cell.
+type node struct {
+	url string
+	// avoidedSince is the time of the last failure or readiness probe, and nil for a healthy node.
+	avoidedSince atomic.Pointer[time.Time]
+}
+
+func (n *node) avoid()   { n.avoidedSince.Store(new(time.Now())) }
+func (n *node) restore() { n.avoidedSince.Store(nil) }
+
+// nodePool tracks the health and latency of the nodes of one cell.
+type nodePool struct {
+	client       *Client
+	nodes        []*node
+	requestCount atomic.Uint64
+	// averageLatency is a moving average of the time to acknowledge a batch, in nanoseconds.
+	averageLatency atomic.Int64
+	warningLimiter rate.Sometimes
+}
+
+func (c *Client) newNodePool(servers []string) (*nodePool, error) {
+	if len(servers) == 0 {
+		return nil, errors.New("no server URL is given")
+	}
+	pool := &nodePool{client: c, warningLimiter: rate.Sometimes{Interval: 5 * time.Second}}
+	for _, server := range servers {
+		serverURL, err := c.normalizeServerURL(server)
+		if err != nil {
+			return nil, err
+		}
+		pool.nodes = append(pool.nodes, &node{url: serverURL})
+	}
+	return pool, nil
+}
+
+func (p *nodePool) isEncrypted() bool {
+	return !slices.ContainsFunc(p.nodes, func(n *node) bool { return !strings.HasPrefix(n.url, "https://") })
+}
+
+func (p *nodePool) hasSameNodes(other *nodePool) bool {
+	return slices.EqualFunc(p.nodes, other.nodes, func(a, b *node) bool { return a.url == b.url })
+}
+
+// orderNodes returns the healthy nodes, then the avoided ones. With roundRobin, successive calls start at
+// successive healthy nodes.
+func (p *nodePool) orderNodes(roundRobin bool) []*node {
+	var healthy, avoided []*node
+	for _, n := range p.nodes {
+		since := n.avoidedSince.Load()
+		if since == nil {
+			healthy = append(healthy, n)
+			continue
+		}
+		avoided = append(avoided, n)
+		if time.Since(*since) > probeInterval && n.avoidedSince.CompareAndSwap(since, new(time.Now())) {
+			go p.probeReadiness(n)
+		}
+	}
+	start := 0
+	if roundRobin && len(healthy) > 0 {
+		start = int(p.requestCount.Add(1) % uint64(len(healthy)))
+	}
+	return slices.Concat(healthy[start:], healthy[:start], avoided)
+}
+
+// probeReadiness restores n if it is ready, so that no action is delayed to find that out.
+func (p *nodePool) probeReadiness(n *node) {
+	probe := &request{method: http.MethodGet, path: "/readyz", timeout: probeInterval}
+	if body, err := p.client.attemptRequest(context.Background(), n, probe); err == nil {
+		body.Close()
+		n.restore()
+	}
+}
+
+// computeHedgeDelay follows the observed latency, so that a busy cell does not get every batch twice.
+func (p *nodePool) computeHedgeDelay(bodyBytes int) time.Duration {
+	adaptiveDelay := min(4*time.Duration(p.averageLatency.Load()), maxAdaptiveHedgeDelay)
+	return max(p.client.options.HedgeDelay, adaptiveDelay) + time.Duration(bodyBytes)*hedgeDelayPerMiB>>20
+}
+
+// recordLatency updates averageLatency. A sample lost to a concurrent update is harmless.
+func (p *nodePool) recordLatency(latency time.Duration) {
+	average := p.averageLatency.Load()
+	p.averageLatency.Store(average + (int64(latency)-average)/16)
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+const maxErrorBodyBytes = 16 << 20
+
+// StatusError is a reply whose status code is not 2xx.
+type StatusError struct {
+	Server     string
+	StatusCode int
+	Reply      api.Error
+}
+
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("%s replied %d %s: %s", e.Server, e.StatusCode, http.StatusText(e.StatusCode), e.Reply.Message)
+}
+
+// GetStatusCode returns the status code of the StatusError in err, or 0 if there is none.
+func GetStatusCode(err error) int {
+	if statusError, isReply := errors.AsType[*StatusError](err); isReply {
+		return statusError.StatusCode
+	}
+	return 0
+}
+
+// IsRetryable reports whether a request that failed with err can succeed later or on another node.
+func IsRetryable(err error) bool {
+	code := GetStatusCode(err)
+	return code == 0 || code == http.StatusRequestTimeout || code == http.StatusTooManyRequests ||
+		code >= http.StatusInternalServerError
+}
+
+// findRedirect returns the cell map with which a cell refused another cell's cluster, or nil.
+func findRedirect(err error) *api.CellMap {
+	if statusError, isReply := errors.AsType[*StatusError](err); isReply {
+		return statusError.Reply.CellMap
+	}
+	return nil
+}
+
+// request is an API call that any node of a cell can answer.
+type request struct {
+	method string
+	// path includes the query string.
+	path   string
+	header http.Header
+	body   []byte
+	// timeout bounds one attempt until its reply is accepted. 0 means no timeout.
+	timeout time.Duration
+	// hedgeDelay is the time after which the next node is tried too. 0 disables hedging.
+	hedgeDelay time.Duration
+	// roundRobin spreads requests over the nodes. Without it the first healthy node is preferred, so that
+	// successive reads do not go back in time.
+	roundRobin bool
+	// retry repeats the request until its context ends. Without it each node is tried once.
+	retry bool
+	// accept, if set, can read the start of a 2xx reply and fail the attempt.
+	accept func(body *bufio.Reader) error
+}
+
+// replyBody is the body of an accepted reply.
+type replyBody struct {
+	*bufio.Reader
+	node    *node
+	latency time.Duration
+	// cancel releases the attempt and interrupts a concurrent read.
+	cancel context.CancelFunc
+	closer io.Closer
+}
+
+func (b *replyBody) Close() error {
+	defer b.cancel()
+	return b.closer.Close()
+}
+
+// attemptRequest sends r to one node.
+func (c *Client) attemptRequest(ctx context.Context, n *node, r *request) (*replyBody, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if r.timeout > 0 {
+		timer := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("no reply within %s", r.timeout)) })
+		defer timer.Stop()
+	}
+	startTime := time.Now()
+	content, err := c.openReply(ctx, n.url, r)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	body := &replyBody{Reader: bufio.NewReader(content), node: n, cancel: func() { cancel(nil) }, closer: content}
+	if r.accept != nil {
+		if err := r.accept(body.Reader); err != nil {
+			body.Close()
+			return nil, fmt.Errorf("%s: %w", n.url, err)
+		}
+	}
+	body.latency = time.Since(startTime)
+	return body, nil
+}
+
+func (c *Client) openReply(ctx context.Context, server string, r *request) (io.ReadCloser, error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, server+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(httpRequest.Header, r.header)
+	if c.options.Token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
+	}
+	response, err := c.httpClient.Do(httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode < http.StatusMultipleChoices {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	statusError := &StatusError{Server: server, StatusCode: response.StatusCode}
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
+	if err != nil {
+		return nil, fmt.Errorf("read the %d reply of %s: %w", response.StatusCode, server, err)
+	}
+	if json.Unmarshal(content, &statusError.Reply) != nil {
+		statusError.Reply.Message = fmt.Sprintf("%.200q", strings.TrimSpace(string(content)))
+	}
+	return nil, statusError
+}

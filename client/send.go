@@ -1,0 +1,109 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+const (
+	// An attempt to send a batch times out after sendTimeout plus sendTimeoutPerMiB for each MiB.
+	sendTimeout       = 5 * time.Second
+	sendTimeoutPerMiB = 20 * time.Second
+	// sendConcurrency bounds the requests of one Send call that are in flight.
+	sendConcurrency = 8
+)
+
+// Send delivers actions, which must be valid and in canonical form (see action.Action.Normalize). It returns
+// nil once all of them are durable on a majority of nodes. It retries until ctx ends or a node refuses the
+// request for good, with a StatusError. After an error some of the actions may be stored.
+func (c *Client) Send(ctx context.Context, actions []action.Action) error {
+	return c.sendBatches(ctx, c.EncodeBatches(actions))
+}
+
+func (c *Client) sendBatches(ctx context.Context, batches []Batch) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(sendConcurrency)
+	for _, batch := range batches {
+		group.Go(func() error { return c.SendBatch(ctx, batch) })
+	}
+	return group.Wait()
+}
+
+// SendBatch is Send for a body that is already encoded.
+func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
+	startTime := time.Now()
+	for redirectCount := 0; ; redirectCount++ {
+		err := c.postBatch(ctx, batch)
+		cellMap := findRedirect(err)
+		if cellMap == nil {
+			return err
+		}
+		if err := c.updateRoutes(cellMap); err != nil {
+			return err
+		}
+		actions, decodeErr := batch.decodeActions()
+		if decodeErr != nil {
+			return fmt.Errorf("decode a redirected batch: %w", decodeErr)
+		}
+		batches := c.EncodeBatches(actions)
+		if len(batches) != 1 {
+			return c.sendBatches(ctx, batches)
+		}
+		batch = batches[0]
+		// Two cells redirect to each other only while their cell maps differ.
+		if redirectCount >= maxRedirects {
+			c.homePool.warningLimiter.Do(func() { c.options.Logger.Warn("cells disagree on an owner", "error", err) })
+			if err := waitBeforeRetry(ctx, startTime); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (c *Client) postBatch(ctx context.Context, batch Batch) error {
+	pool := c.findPool(batch.Cluster)
+	bodyBytes := len(batch.Body)
+	if c.options.Compress {
+		batch = batch.Compress()
+	}
+	hedgeDelay := pool.computeHedgeDelay(bodyBytes)
+	body, err := pool.execute(ctx, &request{
+		method:     http.MethodPost,
+		path:       "/v1/actions",
+		header:     batch.buildHeader(),
+		body:       batch.Body,
+		timeout:    sendTimeout + time.Duration(bodyBytes)*sendTimeoutPerMiB>>20,
+		hedgeDelay: hedgeDelay,
+		roundRobin: true,
+		retry:      true,
+		accept:     readAcknowledgement,
+	})
+	if err != nil {
+		return err
+	}
+	// The cap keeps the latencies of one failover from delaying the hedges of the next.
+	pool.recordLatency(min(body.latency, hedgeDelay))
+	return body.Close()
+}
+
+// readAcknowledgement rejects a 2xx reply that did not come from a node, such as a proxy's login page.
+func readAcknowledgement(body *bufio.Reader) error {
+	content, err := io.ReadAll(io.LimitReader(body, 4096))
+	if err != nil {
+		return err
+	}
+	var reply struct{ Acknowledged *int }
+	if json.Unmarshal(content, &reply) != nil || reply.Acknowledged == nil {
+		return fmt.Errorf("reply %.100q is not an acknowledgement", content)
+	}
+	return nil
+}
