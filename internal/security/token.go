@@ -1,0 +1,98 @@
+package security
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/internal/cellmap"
+)
+
+// Role is what a token may do.
+type Role string
+
+// The roles.
+const (
+	RoleWrite Role = "write" // send the actions and read the status of the token's clusters
+	RoleRead  Role = "read"  // read everything except the configuration and backups
+	RoleAdmin Role = "admin" // everything
+)
+
+var digestPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+// Token describes a bearer token. It does not contain the secret.
+type Token struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// Clusters lists the cluster patterns of a write token.
+	Clusters []string `json:"clusters,omitempty"`
+	// SHA256 is the hexadecimal digest of the secret. The secret is random, so it needs no salt or slow hash.
+	SHA256 string `json:"sha256"`
+}
+
+// CoversCluster reports whether the token's role applies to cluster.
+func (t *Token) CoversCluster(cluster string) bool {
+	return t.Role != RoleWrite ||
+		slices.ContainsFunc(t.Clusters, func(pattern string) bool { return cellmap.MatchPattern(pattern, cluster) })
+}
+
+func (t *Token) validate() error {
+	switch {
+	case t.Name == "":
+		return errors.New("name is missing")
+	case t.Role != RoleWrite && t.Role != RoleRead && t.Role != RoleAdmin:
+		return fmt.Errorf("role must be %s, %s or %s", RoleWrite, RoleRead, RoleAdmin)
+	case t.Role == RoleWrite && len(t.Clusters) == 0:
+		return errors.New("a write token needs at least one cluster")
+	case t.Role != RoleWrite && len(t.Clusters) > 0:
+		return errors.New("only a write token can be limited to clusters")
+	case !digestPattern.MatchString(t.SHA256):
+		return errors.New("sha256 must be 64 lowercase hexadecimal digits")
+	}
+	for _, pattern := range t.Clusters {
+		if err := cellmap.ValidatePattern(pattern); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hashSecret(secret string) string {
+	digest := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(digest[:])
+}
+
+// TokenSet authenticates secrets against a token file.
+type TokenSet struct {
+	watchedFiles[map[string]*Token]
+}
+
+// LoadTokenSet reads the token file at path. Call Watch to keep the set up to date.
+func LoadTokenSet(path string) (*TokenSet, error) {
+	set := &TokenSet{}
+	set.paths = []string{path}
+	set.parse = func(contents [][]byte) (*map[string]*Token, error) {
+		tokens, err := parseTokenFile(path, contents[0])
+		tokenByDigest := make(map[string]*Token, len(tokens))
+		for i := range tokens {
+			tokenByDigest[tokens[i].SHA256] = &tokens[i]
+		}
+		return &tokenByDigest, err
+	}
+	if _, err := set.reload(); err != nil {
+		return nil, err
+	}
+	return set, nil
+}
+
+// Authenticate returns the token of secret, or nil. It looks up the digest, so its timing reveals nothing
+// about a secret.
+func (s *TokenSet) Authenticate(secret string) *Token {
+	if secret == "" {
+		return nil
+	}
+	return (*s.value.Load())[hashSecret(secret)]
+}
