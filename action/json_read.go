@@ -68,7 +68,7 @@ func (r *jsonReader) readAction(line []byte, a *Action) error {
 	if err := r.readMessage(actionSchema, a, &a.Body); err != nil {
 		return err
 	}
-	if !errors.Is(r.decoder.Skip(), io.EOF) {
+	if r.decoder.Next() != jx.Invalid || !errors.Is(r.decoder.Skip(), io.EOF) {
 		return errors.New("invalid JSON: text follows the object; expected one object per line")
 	}
 	if a.Version == absent {

@@ -1,0 +1,126 @@
+package action_test
+
+import (
+	"errors"
+	"math/big"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+const releaseLine = `{"cluster":"eu-1","version":7,"release":{"claim":"c"}}`
+
+func TestInvalidLinesNameFieldAndCause(t *testing.T) {
+	withBody := func(body string) string { return `{"cluster":"eu-1","version":7,` + body + `}` }
+	withCPU := func(amount string) string {
+		return withBody(`"put_node":{"name":"n","capacity":{"cpu":` + amount + `}}`)
+	}
+	for line, expected := range map[string]string{
+		releaseLine[:40]:          "the JSON is incomplete",
+		releaseLine + releaseLine: "text follows the object",
+		releaseLine + `{"a":`:     "text follows the object",
+		releaseLine + ",":         "text follows the object",
+		"[" + releaseLine + "]":   "expected a JSON object, found a JSON array",
+		"cluster,version":         "invalid JSON",
+		withCPU(`1.5`):            `put_node.capacity["cpu"]: "1.5" is not a decimal integer`,
+		withCPU(`1e3`):            "is not a decimal integer",
+		withCPU(`"+1"`):           "is not a decimal integer",
+		withCPU(`""`):             "is not a decimal integer",
+		withCPU(`-1`):             "is negative",
+		withCPU(`true`):           "expected a JSON number",
+		withCPU(`1,"cpu":2`):      `"cpu" is listed twice`,
+		withCPU(`1,"":2`):         "the name is missing",
+		withCPU(`1,`):             "invalid JSON",
+
+		withCPU(`9223372036854775808`):                                                "is above 2^63-1",
+		`{"cluster":"eu-1","heartbeat":{}}`:                                           "version: is missing",
+		`{"cluster":"eu-1@02","version":1,"heartbeat":{}}`:                            "cluster: epoch",
+		withBody(`"prevVersion":1,"prev_version":2`):                                  `field "prev_version" is listed twice`,
+		withBody(`"time":"noon"`):                                                     "time: \"noon\" is not an RFC 3339 time",
+		withBody(`"release":null`):                                                    "there is no body",
+		withBody(`"release":{"claim":"` + "\xff" + `"}`):                              "release.claim: is not valid UTF-8",
+		withBody(`"release":{"\u001b[2J":1}`):                                         `unknown field "\x1b[2J"`,
+		withBody(`"snapshot":{"parts":0}`):                                            "snapshot.parts: 0 is below 1",
+		withBody(`"snapshot":{"part":1}`):                                             "snapshot.part: 1 is not between 0 and 0",
+		withBody(`"snapshot":{"objects":[{}]}`):                                       "snapshot.objects[0]: there is no body",
+		withBody(`"snapshot":{"objects":[{"snapshot":{}}]}`):                          "snapshot is not allowed in a snapshot",
+		withBody(`"put_quota":{"tenant":"t","units":{"cpu":"cores"}}`):                `unknown unit "cores"`,
+		withBody(`"release":{"claim":"` + strings.Repeat("x", 513) + `"}`):            "has 513 bytes",
+		withBody(`"allocate":{"claim":"c","namespace":"n","devices":[{"pool":"p"}]}`): "allocate.devices[0].device: is missing",
+	} {
+		actions, err := action.ParseJSONLines([]byte(releaseLine + "\n\n" + line))
+		require.ErrorContains(t, err, "line 3: ", line)
+		require.ErrorContains(t, err, expected, line)
+		require.Empty(t, actions)
+	}
+}
+
+func TestOversizedActionIsRefused(t *testing.T) {
+	claims := make([]string, action.MaxLineBytes/500)
+	for index := range claims {
+		claims[index] = strings.Repeat("x", 500)
+	}
+	oversized := []action.Action{{Cluster: "eu-1", Version: 1, Body: &action.Bind{Pod: "p", Namespace: "n", Node: "n", Claims: claims}}}
+	for _, format := range []encoding{jsonEncoding, binaryEncoding} {
+		_, err := format.decode(format.encode(oversized))
+		require.ErrorIs(t, err, action.ErrTooLarge)
+	}
+}
+
+func TestSavedFileVariantsReadLikeCleanFile(t *testing.T) {
+	expected, err := action.ParseJSONLines([]byte(releaseLine + "\n" + releaseLine + "\n"))
+	require.NoError(t, err)
+	require.EqualValues(t, 6, expected[1].PrevVersion)
+	actual, err := action.ParseJSONLines([]byte("\ufeff" + releaseLine + "\r\n \t\r\n\n\ufeff " + releaseLine))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestDigestIsStable(t *testing.T) {
+	actions, err := action.ParseJSONLines([]byte(releaseLine))
+	require.NoError(t, err)
+	require.Equal(t, uint64(0x94ed6a8cac512840), actions[0].Digest(), "digests are stored, so they must not change between releases")
+}
+
+func TestParseID(t *testing.T) {
+	cluster, version, err := action.ParseID("eu-1@2:1042")
+	require.NoError(t, err)
+	require.Equal(t, "eu-1@2:1042", action.FormatID(cluster, version))
+	for _, id := range []string{"", "eu-1", "eu-1:0", "EU:1", "eu-1:x"} {
+		_, _, err := action.ParseID(id)
+		require.ErrorContains(t, err, "invalid action ID")
+	}
+}
+
+func TestFormatAmount(t *testing.T) {
+	require.Equal(t, "80Gi", action.FormatAmount(big.NewInt(80<<30), action.UnitBytes))
+	require.Equal(t, "1025", action.FormatAmount(big.NewInt(1025), action.UnitBytes))
+	require.Equal(t, "1024Ei", action.FormatAmount(new(big.Int).Lsh(big.NewInt(1), 70), action.UnitBytes))
+	require.Equal(t, "1500m", action.FormatAmount(big.NewInt(1500), action.UnitMilli))
+	require.Equal(t, "2", action.FormatAmount(big.NewInt(2000), action.UnitMilli))
+}
+
+func fuzzEncoding(f *testing.F, format encoding) {
+	for seed := range 30 {
+		f.Add(format.encode(rapid.SliceOfN(rapid.Custom(drawAction), 1, 2).Example(seed)))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		actions, err := format.decode(data)
+		for index := range actions {
+			err = errors.Join(err, actions[index].Normalize())
+		}
+		if err == nil {
+			requireRoundTrips(t, actions)
+		}
+	})
+}
+
+func FuzzParseJSONLines(f *testing.F) { fuzzEncoding(f, jsonEncoding) }
+
+func FuzzParseBinary(f *testing.F) { fuzzEncoding(f, binaryEncoding) }
+
+func FuzzDecodeBlock(f *testing.F) { fuzzEncoding(f, blockEncoding) }

@@ -1,0 +1,42 @@
+# An example of every setting. All are optional: see docs/configuration.md.
+rules:
+  quota-exceeded: {severity: critical}
+  capacity-shrunk: {mode: record}
+  unknown-device: {mode: off}
+
+oversubscription:
+  - resource: cpu
+    node_selector: {match_labels: {tier: batch}}
+    ratio: 1.5
+
+pinned_limits:
+  - {cluster: eu-1, pool: node7/gpu, counter: memory, limit: 80Gi}
+
+exceptions:
+  - rule: network-exposed
+    cluster: eu-1
+    subject: {namespace: acme-shared}
+    reason: acme and globex share this service until the migration ends
+    expires: 2027-03-01T00:00:00Z
+
+maintenance_windows:
+  - cluster: eu-1
+    rules: [capacity-inflated, cluster-unchecked]
+    start: 2027-02-01T22:00:00Z
+    end: 2027-02-02T02:00:00Z
+    reason: GPU driver upgrade
+
+retired_clusters: [eu-0]
+
+receivers:
+  - name: on-call
+    alertmanager:
+      urls: [https://alertmanager-0.example.com, https://alertmanager-1.example.com]
+      labels: {cell: europe}
+    bearer_token_secret: alertmanager-token
+  - name: tickets
+    webhook: {url: https://tickets.example.com/plimsoll, signing_secret: tickets-key}
+
+incidents: {unchecked_after: 1m, resolve_after: 5m}
+retention: {verdict_age: 30d, verdict_bytes: 8Gi, alert_age: 90d, alert_bytes: 8Gi}
+console_url: https://plimsoll.example.com
