@@ -66,6 +66,10 @@ func (r *jsonReader) readAction(line []byte, a *Action) error {
 	*a = Action{Version: absent, PrevVersion: absent}
 	r.decoder.ResetBytes(line)
 	if err := r.readMessage(actionSchema, a, &a.Body); err != nil {
+		// The decoder reports input that ends after a colon as a misplaced comma.
+		if bytes.HasSuffix(line, []byte{':'}) {
+			return wrapSyntax(io.ErrUnexpectedEOF)
+		}
 		return err
 	}
 	if r.decoder.Next() != jx.Invalid || !errors.Is(r.decoder.Skip(), io.EOF) {
@@ -295,6 +299,6 @@ func wrapSyntax(err error) error {
 	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
 		return errors.New("the JSON is incomplete; expected one whole object per line")
 	default:
-		return fmt.Errorf("invalid JSON: %s", strings.Trim(strconv.Quote(err.Error()), `"`))
+		return fmt.Errorf("invalid JSON: %w", err)
 	}
 }
