@@ -1,0 +1,102 @@
+package mapping
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+func (m *Mapper) applyQuota(quota *corev1.ResourceQuota, isDeleted bool) action.Body {
+	var limits action.Amounts
+	if !isDeleted {
+		limits = convertQuotaLimits(quota)
+	}
+	if slices.Equal(limits, m.quotas[quota.Namespace][quota.Name]) {
+		return nil
+	}
+	if len(limits) == 0 {
+		m.quotas.deleteValue(quota.Namespace, quota.Name)
+	} else {
+		m.quotas.setValue(quota.Namespace, quota.Name, limits)
+	}
+	if tenant := m.getOwner(quota.Namespace); tenant != "" {
+		return m.buildQuota(tenant)
+	}
+	return nil
+}
+
+// restateQuota is called for the creation of a pod, which has no action of its own. A namespace that joins a tenant
+// changes the tenant's limits, but the one action of that revision is the put_namespace. The creation of the
+// namespace's first pod precedes its first charge, so the new limits are stated there.
+func (m *Mapper) restateQuota(namespace string) action.Body {
+	tenant := m.getOwner(namespace)
+	if tenant == "" || len(m.quotas) == 0 || m.podCounts[namespace] > 0 {
+		return nil
+	}
+	return m.buildQuota(tenant)
+}
+
+// buildQuota sums the limits of the namespaces of tenant. A resource is limited only if each namespace limits it.
+func (m *Mapper) buildQuota(tenant string) *action.PutQuota {
+	var totals map[string]int64
+	for name, namespace := range m.namespaces {
+		if namespace.body.Tenant != tenant || (namespace.isTerminating && m.podCounts[name] == 0) {
+			continue
+		}
+		limits := map[string]int64{}
+		for _, quota := range m.quotas[name] {
+			for _, limit := range quota {
+				lowerLimit(limits, limit.Name, limit.Value)
+			}
+		}
+		if totals == nil {
+			totals = limits
+			continue
+		}
+		for resourceName, total := range totals {
+			if limit, isLimited := limits[resourceName]; isLimited {
+				totals[resourceName] = total + min(limit, math.MaxInt64-total)
+			} else {
+				delete(totals, resourceName)
+			}
+		}
+	}
+	amounts := action.NewAmounts(totals)
+	return &action.PutQuota{Tenant: tenant, Limits: amounts, Units: listUnits(getResourceUnit, amounts)}
+}
+
+// convertQuotaLimits returns the limits that quota puts on the requests of all pods in its namespace.
+// It reads status.hard, which is what admission enforces.
+func convertQuotaLimits(quota *corev1.ResourceQuota) action.Amounts {
+	if len(quota.Spec.Scopes) > 0 || (quota.Spec.ScopeSelector != nil && len(quota.Spec.ScopeSelector.MatchExpressions) > 0) {
+		return nil
+	}
+	limits := map[string]int64{}
+	for name, quantity := range quota.Status.Hard {
+		if requestName, limitsRequests := getRequestName(name); limitsRequests {
+			lowerLimit(limits, requestName, convertQuantity(quantity, getResourceUnit(requestName)))
+		}
+	}
+	return action.NewAmounts(limits)
+}
+
+// getRequestName returns the pod request that the quota resource name limits, if it limits one.
+func getRequestName(name corev1.ResourceName) (string, bool) {
+	switch {
+	case name == corev1.ResourcePods, name == corev1.ResourceCPU, name == corev1.ResourceMemory,
+		name == corev1.ResourceEphemeralStorage, strings.HasPrefix(string(name), corev1.ResourceHugePagesPrefix):
+		return string(name), true
+	default:
+		return strings.CutPrefix(string(name), corev1.DefaultResourceRequestsPrefix)
+	}
+}
+
+func lowerLimit(limits map[string]int64, name string, value int64) {
+	if current, found := limits[name]; !found || value < current {
+		limits[name] = value
+	}
+}
