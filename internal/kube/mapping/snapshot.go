@@ -20,7 +20,7 @@ func (m *Mapper) BuildSnapshot(cluster string, revision int64) []action.Action {
 	parts := []*action.Snapshot{{Coverage: m.ListCoverageGaps()}}
 	var partBytes int
 	var encoded []byte
-	for _, object := range m.listObjects() {
+	for _, object := range m.ListObjects() {
 		encoded = action.AppendJSON(encoded[:0], &action.Action{Body: object})
 		if partBytes > 0 && partBytes+len(encoded) > snapshotPartBytes {
 			parts, partBytes = append(parts, &action.Snapshot{Part: len(parts)}), 0
@@ -51,7 +51,8 @@ func (m *Mapper) ListCoverageGaps() []action.CoverageGap {
 	return gaps
 }
 
-func (m *Mapper) listObjects() []action.Body {
+// ListObjects returns the objects of a snapshot of the current state, in a stable order.
+func (m *Mapper) ListObjects() []action.Body {
 	var objects []action.Body
 	tenantsWithQuota := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(m.namespaces)) {

@@ -1,0 +1,17 @@
+package api
+
+// MaxLeaseFieldBytes bounds Lease.Holder and Lease.Cursor.
+const MaxLeaseFieldBytes = 1024
+
+// Lease is the request and the reply of POST /v1/leases/{cluster}: a compare-and-set register with which the
+// sources of one cluster elect a sender and store its position. It affects no verdict and never expires.
+//
+// If the Generation of a request equals the stored one, the cell stores Holder and Cursor and increments the
+// generation. In either case the reply is the stored lease. A cluster starts with the zero Lease.
+type Lease struct {
+	Generation uint64 `json:"generation"`
+	// Holder names the source that sends. It is empty if the lease is free.
+	Holder string `json:"holder"`
+	// Cursor is opaque to the cell.
+	Cursor string `json:"cursor"`
+}

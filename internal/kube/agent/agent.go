@@ -1,0 +1,96 @@
+// Package agent follows a Kubernetes cluster and delivers its actions to a cell or a file.
+//
+// The agent keeps no local state. It resumes from the cursor in the cluster's lease, which the cell stores, and
+// only the holder of that lease sends. See journal/kubernetes-determinism.md.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/actionfile"
+	"github.com/to-harbor/plimsoll/internal/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/kube/mapping"
+)
+
+const (
+	// DefaultBufferBytes is the default of Options.BufferBytes.
+	DefaultBufferBytes = 256 << 20
+	// drainTimeout is how long a stopping agent tries to deliver the commits that preceded the stop.
+	drainTimeout = 15 * time.Second
+)
+
+// Options configures an agent. Every field is required.
+type Options struct {
+	// Cluster is the cluster name, without an epoch.
+	Cluster string
+	Source  commit.Source
+	Mapping mapping.Options
+	// BufferBytes bounds the encoded actions that wait for delivery. At the bound the agent stops reading.
+	BufferBytes int
+	Logger      *slog.Logger
+}
+
+// SendToCell sends the cluster's actions to cell until ctx ends. It stands by while another agent holds the lease.
+func SendToCell(ctx context.Context, options Options, cell Cell) error {
+	for {
+		session, err := openSession(ctx, options, cell)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if err := session.run(ctx); !errors.Is(err, errLeaseLost) {
+			return err
+		}
+		options.Logger.Warn("lost the lease; discarding the buffered actions", "cluster", options.Cluster)
+	}
+}
+
+// RecordToFile writes a snapshot and every later action to writer until ctx ends.
+// If it returns nil, the recording includes every commit that preceded the end of ctx.
+func RecordToFile(ctx context.Context, options Options, writer *actionfile.Writer) error {
+	return runPipeline(ctx, newFollower(options, cursor{Cluster: options.Cluster}, 0), func(_ context.Context, next chunk) error {
+		actions, err := action.ParseBinary(next.body)
+		if err != nil || len(actions) == 0 {
+			return err
+		}
+		return errors.Join(writer.Write(actions...), writer.Flush())
+	})
+}
+
+// runPipeline runs the follower, the delivery of its chunks and tasks, until one fails or ctx ends. After the end
+// of ctx they continue until every earlier commit is delivered.
+func runPipeline(ctx context.Context, f *follower, deliver func(context.Context, chunk) error, tasks ...func(context.Context) error) error {
+	group, groupContext := errgroup.WithContext(context.WithoutCancel(ctx))
+	for _, task := range tasks {
+		group.Go(func() error { return task(groupContext) })
+	}
+	group.Go(func() error { return f.run(groupContext) })
+	group.Go(func() error { return f.outbox.deliverChunks(groupContext, deliver) })
+	errDrained := errors.New("drained")
+	group.Go(func() error {
+		select {
+		case <-groupContext.Done():
+			return nil
+		case <-ctx.Done():
+		}
+		drainContext, cancel := context.WithTimeout(groupContext, drainTimeout)
+		defer cancel()
+		if err := f.outbox.waitForDelivery(drainContext, time.Now()); err != nil {
+			return fmt.Errorf("stopped before the last commits were delivered: no success within %s", drainTimeout)
+		}
+		return errDrained
+	})
+	if err := group.Wait(); !errors.Is(err, errDrained) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+	"k8s.io/apimachinery/pkg/util/wait"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+)
+
+const (
+	callTimeout       = 2 * time.Second
+	callRetryInterval = 100 * time.Millisecond
+)
+
+// Cell is the part of *client.Client that the agent uses.
+type Cell interface {
+	SendBatch(ctx context.Context, batch client.Batch) error
+	ClusterStatus(ctx context.Context, cluster string) (api.Status, error)
+	SwapLease(ctx context.Context, cluster string, lease api.Lease) (api.Lease, error)
+}
+
+// cellCaller adds timeouts and retries to the calls of one cluster's agent.
+type cellCaller struct {
+	cell         Cell
+	cluster      string
+	logger       *slog.Logger
+	retryWarning rate.Sometimes
+}
+
+func (c *cellCaller) swapLease(ctx context.Context, lease api.Lease) (api.Lease, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return c.cell.SwapLease(ctx, c.cluster, lease)
+}
+
+// readNewestEpoch returns the status of the cluster's newest epoch. For an unknown cluster only its name is set.
+func (c *cellCaller) readNewestEpoch(ctx context.Context) (api.ClusterStatus, error) {
+	status, err := c.cell.ClusterStatus(ctx, c.cluster)
+	if err == nil && !status.Ready {
+		err = errors.New("no node of the cell is ready")
+	}
+	newest, newestEpoch := api.ClusterStatus{Cluster: c.cluster}, 0
+	for _, candidate := range status.Clusters {
+		if name, epoch := action.SplitEpoch(candidate.Cluster); name == c.cluster && epoch > newestEpoch {
+			newest, newestEpoch = candidate, epoch
+		}
+	}
+	return newest, err
+}
+
+// filterRetryable logs an error that a retry can resolve and returns nil for it. It returns any other error.
+func (c *cellCaller) filterRetryable(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil || errors.Is(err, errLeaseLost) || !client.IsRetryable(err) {
+		return err
+	}
+	c.retryWarning.Do(func() { c.logger.Warn("the cell is unavailable; retrying", "error", err) })
+	return nil
+}
+
+// retryCall repeats call until it succeeds or fails permanently.
+func (c *cellCaller) retryCall(ctx context.Context, call func(context.Context) error) error {
+	return wait.PollUntilContextCancel(ctx, callRetryInterval, true, func(ctx context.Context) (bool, error) {
+		err := call(ctx)
+		return err == nil, c.filterRetryable(ctx, err)
+	})
+}
+
+// newPeriodicTask returns a task that makes call once per interval, until it fails permanently.
+func (c *cellCaller) newPeriodicTask(interval time.Duration, call func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		return wait.PollUntilContextCancel(ctx, interval, false, func(ctx context.Context) (bool, error) {
+			return false, c.filterRetryable(ctx, call(ctx))
+		})
+	}
+}

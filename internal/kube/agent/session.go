@@ -1,0 +1,110 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+	"k8s.io/utils/ptr"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+)
+
+const (
+	heartbeatInterval = time.Second
+	statusInterval    = time.Second
+	// maxProofAge is the age up to which a freshness proof justifies a heartbeat. With the API server source, the
+	// newest proof of a healthy agent is up to 2.4 s old: two probe intervals, a cache refresh and a bookmark period.
+	maxProofAge = 2500 * time.Millisecond
+)
+
+// session delivers to a cell for as long as it holds the lease.
+type session struct {
+	calls    *cellCaller
+	lease    *lease
+	follower *follower
+}
+
+// openSession acquires the lease and determines where the chain continues.
+func openSession(ctx context.Context, options Options, cell Cell) (*session, error) {
+	calls := &cellCaller{cell: cell, cluster: options.Cluster, logger: options.Logger, retryWarning: rate.Sometimes{Interval: 30 * time.Second}}
+	held, err := acquireLease(ctx, calls)
+	if err != nil {
+		return nil, err
+	}
+	var status api.ClusterStatus
+	err = calls.retryCall(ctx, func(ctx context.Context) (err error) {
+		status, err = calls.readNewestEpoch(ctx)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	start := *held.cursor.Load()
+	name, cursorEpoch := action.SplitEpoch(start.Cluster)
+	if _, newestEpoch := action.SplitEpoch(status.Cluster); name != options.Cluster || cursorEpoch < newestEpoch {
+		start = cursor{Cluster: status.Cluster}
+	}
+	var foreignVersion int64
+	if status.Cluster == start.Cluster {
+		foreignVersion = max(status.CheckedVersion, ptr.Deref(status.UncheckedUpToVersion, 0))
+	}
+	return &session{calls: calls, lease: held, follower: newFollower(options, start, foreignVersion)}, nil
+}
+
+func (s *session) run(ctx context.Context) error {
+	err := runPipeline(ctx, s.follower, s.sendChunk,
+		s.calls.newPeriodicTask(renewInterval, s.lease.renew),
+		s.calls.newPeriodicTask(heartbeatInterval, s.sendHeartbeat),
+		s.calls.newPeriodicTask(statusInterval, s.pollSnapshotRequest))
+	if !errors.Is(err, errLeaseLost) {
+		if err := s.lease.release(context.WithoutCancel(ctx)); err != nil {
+			s.calls.logger.Warn("could not release the lease", "error", err)
+		}
+	}
+	return err
+}
+
+func (s *session) sendChunk(ctx context.Context, next chunk) error {
+	// A successor that resumed from a cursor before this snapshot would link the next action to another prev_version.
+	// So the stored cursor must demand a snapshot before any part is sent.
+	if next.isSnapshot {
+		s.lease.cursor.Store(&next.cursor)
+	}
+	if len(next.body) > 0 {
+		if next.isSnapshot || !s.lease.isValid() {
+			if err := s.calls.retryCall(ctx, s.lease.renew); err != nil {
+				return err
+			}
+		}
+		if err := s.calls.cell.SendBatch(ctx, client.Batch{Body: next.body, Cluster: next.cursor.Cluster}); err != nil {
+			return err
+		}
+	}
+	s.lease.cursor.Store(&next.cursor)
+	return nil
+}
+
+// sendHeartbeat sends a heartbeat if every commit older than maxProofAge is proven to be acknowledged.
+func (s *session) sendHeartbeat(ctx context.Context) error {
+	delivered := s.follower.outbox.getDeliveredProgress()
+	if time.Since(delivered.completeAt) > maxProofAge {
+		return nil
+	}
+	// The timeout keeps retries from delivering the heartbeat after its proof is stale.
+	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
+	defer cancel()
+	heartbeat := action.Action{Cluster: delivered.cursor.Cluster, Version: delivered.cursor.Version, Body: &action.Heartbeat{}}
+	return s.calls.cell.SendBatch(ctx, client.Batch{Body: action.AppendBinary(nil, &heartbeat), Cluster: heartbeat.Cluster})
+}
+
+func (s *session) pollSnapshotRequest(ctx context.Context) error {
+	status, err := s.calls.readNewestEpoch(ctx)
+	if err == nil && status.NeedsSnapshot {
+		s.follower.snapshotRequest.Store(&status)
+	}
+	return err
+}
