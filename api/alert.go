@@ -24,6 +24,8 @@ type Alert struct {
 	Tenant        string    `json:"tenant,omitempty"`
 	// Kind is the action's body key, such as "allocate".
 	Kind string `json:"kind"`
+	// FirstSnapshot marks the snapshot that attached the cluster, whose conditions predate checking.
+	FirstSnapshot bool `json:"first_snapshot,omitempty"`
 	// Evidence has at least one item for each rule.
 	Evidence []Evidence `json:"evidence"`
 	// OmittedEvidenceCount is the number of further subjects that Evidence leaves out.

@@ -1,0 +1,202 @@
+package incident_test
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/incident"
+)
+
+const (
+	rule        = api.RuleNodeOvercommit
+	endpointKey = "pager/incidents"
+)
+
+// fakeCell applies every proposal twice, as a log with retries may.
+type fakeCell struct {
+	t        *testing.T
+	tracker  *incident.Tracker
+	monitor  *incident.Monitor
+	settings config.Config
+	status   api.Status
+	standing []api.Subject
+	now      time.Time
+	seq      uint64
+	// beforeCommit runs between a proposal and its commit.
+	beforeCommit func()
+}
+
+func newFakeCell(t *testing.T) *fakeCell {
+	c := &fakeCell{t: t, tracker: incident.NewTracker(), now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), beforeCommit: func() {}}
+	c.monitor = incident.NewMonitor(c, c.tracker)
+	c.status = api.Status{Quorum: true, Clusters: []api.ClusterStatus{{Cluster: "eu-1", State: api.StateCurrent}}}
+	c.settings.Receivers = []config.Receiver{{Name: "pager", Webhook: &config.Webhook{}}}
+	c.tracker.ApplyConfig(&c.settings)
+	return c
+}
+
+func (c *fakeCell) Status() api.Status     { return c.status }
+func (c *fakeCell) IsControlLeader() bool  { return true }
+func (c *fakeCell) Config() *config.Config { return &c.settings }
+
+func (c *fakeCell) Propose(_ context.Context, _ string, payload []byte) error {
+	c.beforeCommit()
+	c.tracker.ApplyCommand(payload, c.now)
+	c.tracker.ApplyCommand(payload, c.now)
+	return nil
+}
+
+func (c *fakeCell) IsStanding(_ context.Context, _ string, _ api.Rule, subjects []api.Subject) (standing []bool, _ error) {
+	for _, subject := range subjects {
+		standing = append(standing, slices.Contains(c.standing, subject))
+	}
+	return standing, nil
+}
+
+func (c *fakeCell) Findings(context.Context, string) (findings []api.Finding, _ error) {
+	for _, subject := range c.standing {
+		findings = append(findings, api.Finding{Evidence: api.Evidence{Rule: rule, Subject: subject}})
+	}
+	return findings, nil
+}
+
+// raiseAlert raises an alert on a new subject, which then stands.
+func (c *fakeCell) raiseAlert(alert api.Alert) {
+	c.seq++
+	subject := api.Subject{Node: strconv.FormatUint(c.seq, 10)}
+	c.standing = append(c.standing, subject)
+	alert.Seq, alert.ID, alert.Cluster, alert.RaisedAt = c.seq, action.FormatID("eu-1", int64(c.seq)), "eu-1", c.now
+	alert.Rules, alert.Evidence = append(alert.Rules, rule), []api.Evidence{{Rule: rule, Subject: subject}}
+	c.tracker.ApplyAlerts([]api.Alert{alert}, &c.settings)
+}
+
+// reviewLater advances the clock by an hour, passes the state through a checkpoint and returns the open incidents.
+func (c *fakeCell) reviewLater() []api.Incident {
+	c.now = c.now.Add(time.Hour)
+	require.NoError(c.t, c.tracker.Restore(c.tracker.Snapshot()))
+	require.NoError(c.t, c.monitor.Review(c.t.Context(), c.now))
+	return c.tracker.List(false)
+}
+
+func (c *fakeCell) listPendingEvents(key string) (events []string) {
+	position, last := c.tracker.GetCursor(key)
+	for _, event := range c.tracker.ListEvents(key, position, last) {
+		events = append(events, event.Incident.FirstAlertID+" "+string(event.Incident.Resolution))
+	}
+	return events
+}
+
+func TestAlertsGroupByRuleAndActor(t *testing.T) {
+	cell := newFakeCell(t)
+	cell.settings.Rules = map[api.Rule]config.RuleSetting{api.RuleQuotaExceeded: {Mode: config.ModeRecord}}
+	cell.raiseAlert(api.Alert{FirstSnapshot: true})
+	cell.raiseAlert(api.Alert{Actor: "a"})
+	cell.raiseAlert(api.Alert{Actor: "a", Rules: []api.Rule{api.RuleForeignClaim, api.RuleQuotaExceeded}})
+	cell.raiseAlert(api.Alert{Actor: "b"})
+	alertCounts := map[string]int{}
+	for _, open := range cell.tracker.List(true) {
+		alertCounts[open.ID] = open.AlertCount
+	}
+	require.Equal(t, map[string]int{"eu-1:2:node-overcommit": 2, "eu-1:3:foreign-claim": 1, "eu-1:4:node-overcommit": 1}, alertCounts)
+}
+
+func TestResolutionNeedsClearedConditionCurrentClusterAndQuorum(t *testing.T) {
+	cell := newFakeCell(t)
+	cell.raiseAlert(api.Alert{})
+	require.Len(t, cell.reviewLater(), 1)
+	cell.standing, cell.status.Quorum = nil, false
+	require.Len(t, cell.reviewLater(), 1)
+	cell.status.Quorum, cell.status.Clusters[0].State = true, api.StateUnchecked
+	require.Len(t, cell.reviewLater(), 1)
+	cell.status.Clusters[0].State = api.StateCurrent
+	require.Empty(t, cell.reviewLater())
+	cell.raiseAlert(api.Alert{})
+	require.Equal(t, []string{"eu-1:1 ", "eu-1:1 cleared", "eu-1:2 "}, cell.listPendingEvents(endpointKey))
+
+	require.NoError(t, incident.CommitCursor(t.Context(), cell, endpointKey, 2))
+	require.NoError(t, incident.CommitCursor(t.Context(), cell, endpointKey, 1))
+	cell.settings.Receivers = append(cell.settings.Receivers, config.Receiver{Name: "new", Webhook: &config.Webhook{}})
+	cell.tracker.ApplyConfig(&cell.settings)
+	require.Equal(t, []string{"eu-1:2 "}, cell.listPendingEvents(endpointKey))
+	require.Equal(t, []string{"eu-1:2 "}, cell.listPendingEvents("new/incidents"))
+}
+
+func TestAlertBeforeCommitCancelsResolution(t *testing.T) {
+	cell := newFakeCell(t)
+	cell.raiseAlert(api.Alert{})
+	cell.standing, cell.beforeCommit = nil, func() { cell.raiseAlert(api.Alert{}) }
+	require.Len(t, cell.reviewLater(), 1)
+	require.Equal(t, []string{"eu-1:1 "}, cell.listPendingEvents(endpointKey))
+}
+
+func TestUnlistedSubjectKeepsIncidentOpen(t *testing.T) {
+	cell := newFakeCell(t)
+	for range 500 {
+		cell.raiseAlert(api.Alert{})
+	}
+	cell.standing = cell.standing[499:]
+	require.Len(t, cell.reviewLater(), 1)
+	cell.standing = nil
+	require.Empty(t, cell.reviewLater())
+}
+
+func TestIncidentOutlivesItsEpochUntilClusterIsRetired(t *testing.T) {
+	cell := newFakeCell(t)
+	cell.raiseAlert(api.Alert{})
+	cell.status.Clusters = []api.ClusterStatus{{Cluster: "eu-1", Retired: true}, {Cluster: "eu-1@2", State: api.StateCurrent}}
+	require.Len(t, cell.reviewLater(), 1)
+	cell.status.Clusters[1].Retired = true
+	require.Empty(t, cell.reviewLater())
+	require.Equal(t, []string{"eu-1:1 ", "eu-1:1 retired"}, cell.listPendingEvents(endpointKey))
+}
+
+func TestMaintenanceWindowDefersOnlyIncidentsThatOutlastIt(t *testing.T) {
+	cell := newFakeCell(t)
+	cell.settings.MaintenanceWindows = []config.MaintenanceWindow{{Start: cell.now, End: cell.now.Add(90 * time.Minute)}}
+	cell.raiseAlert(api.Alert{Actor: "a"})
+	cell.raiseAlert(api.Alert{Actor: "b"})
+	cell.standing = cell.standing[1:]
+	require.Len(t, cell.reviewLater(), 1)
+	require.Empty(t, cell.listPendingEvents(endpointKey))
+	require.Len(t, cell.reviewLater(), 1)
+	require.Equal(t, []string{"eu-1:2 "}, cell.listPendingEvents(endpointKey))
+}
+
+func TestClusterThatStaysUncheckedOpensOneIncident(t *testing.T) {
+	cell := newFakeCell(t)
+	cell.status.Clusters[0] = api.ClusterStatus{Cluster: "eu-1", State: api.StateUnchecked, Reason: api.ReasonGap, CheckedVersion: 9}
+	require.Empty(t, cell.reviewLater())
+	opened := cell.reviewLater()
+	require.Len(t, opened, 1)
+	require.Equal(t, "eu-1 is unchecked after version 9: gap", opened[0].Summary)
+	require.Equal(t, opened, cell.reviewLater())
+	cell.status.Clusters[0].State = api.StateCurrent
+	require.Empty(t, cell.reviewLater())
+}
+
+func TestUndeliveredIncidentsOutlastHistoryLimit(t *testing.T) {
+	const incidentCount = 1200
+	cell := newFakeCell(t)
+	for index := range incidentCount {
+		cell.raiseAlert(api.Alert{Actor: strconv.Itoa(index)})
+	}
+	cell.standing = nil
+	for range 5 {
+		cell.reviewLater()
+	}
+	require.Len(t, cell.listPendingEvents(endpointKey), 2*incidentCount)
+	require.NoError(t, incident.CommitCursor(t.Context(), cell, endpointKey, 2*incidentCount))
+	cell.raiseAlert(api.Alert{})
+	cell.standing = nil
+	cell.reviewLater()
+	require.Len(t, cell.tracker.List(true), 1000)
+	require.Zero(t, cell.tracker.GetDroppedCount())
+}

@@ -1,0 +1,179 @@
+package incident
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"k8s.io/apimachinery/pkg/util/wait"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+const (
+	reviewInterval = 500 * time.Millisecond
+	// findingsInterval is the least time between two scans of a cluster's findings, each of which delays evaluation.
+	findingsInterval = 10 * time.Second
+	// maxChanges keeps a command within the size limit of a control entry. The rest waits for the next review.
+	maxChanges = 256
+)
+
+// Cell is the node on which a Monitor runs.
+type Cell interface {
+	Proposer
+	Status() api.Status
+	IsControlLeader() bool
+	Config() *config.Config
+	// IsStanding and Findings answer from a ledger that has applied at least every committed verdict.
+	IsStanding(ctx context.Context, cluster string, rule api.Rule, subjects []api.Subject) ([]bool, error)
+	Findings(ctx context.Context, cluster string) ([]api.Finding, error)
+}
+
+// Monitor opens incidents for clusters that stay unchecked, and unmutes and resolves incidents.
+type Monitor struct {
+	cell    Cell
+	tracker *Tracker
+	// uncheckedSince is kept on followers too, so that an election does not restart the delay.
+	uncheckedSince map[string]time.Time
+	scans          map[string]findingsScan
+}
+
+// findingsScan holds the rules that had a finding in one cluster.
+type findingsScan struct {
+	time  time.Time
+	rules map[api.Rule]bool
+}
+
+// NewMonitor returns the monitor of the tracker that is part of cell.
+func NewMonitor(cell Cell, tracker *Tracker) *Monitor {
+	return &Monitor{cell: cell, tracker: tracker, scans: map[string]findingsScan{}}
+}
+
+// Run reviews the incidents until ctx ends.
+func (m *Monitor) Run(ctx context.Context, logger *slog.Logger) {
+	wait.UntilWithContext(ctx, func(ctx context.Context) {
+		if err := m.Review(ctx, time.Now()); err != nil && ctx.Err() == nil {
+			logger.Warn("incident review failed", "error", err)
+		}
+	}, reviewInterval)
+}
+
+// Review proposes the changes that are due at now, if this node is the control leader and has quorum.
+func (m *Monitor) Review(ctx context.Context, now time.Time) error {
+	// The records are read before the ledger, so that an alert raised in between invalidates a resolution.
+	records := m.tracker.copyOpenRecords()
+	status := m.cell.Status()
+	m.recordUnchecked(status, now)
+	if !status.Quorum || !m.cell.IsControlLeader() {
+		return nil
+	}
+	due := command{Open: m.listUncheckedIncidents(status, records, now)}
+	newestEpochs := indexNewestEpochs(status)
+	for key, open := range records {
+		name, _ := action.SplitEpoch(open.Cluster)
+		resolution, err := m.decideResolution(ctx, &open, newestEpochs[name], now)
+		if err != nil {
+			return err
+		}
+		if resolution != "" || open.Muted && !m.cell.Config().IsMuted(open.Cluster, open.Rule, now) {
+			due.Changes = append(due.Changes, change{key, open.ID, open.AlertCount, resolution})
+		}
+		if len(due.Changes) == maxChanges {
+			break
+		}
+	}
+	if len(due.Open)+len(due.Changes) == 0 {
+		return nil
+	}
+	return proposeCommand(ctx, m.cell, due)
+}
+
+// recordUnchecked leaves out the reasons that describe this node rather than a cluster.
+func (m *Monitor) recordUnchecked(status api.Status, now time.Time) {
+	previous := m.uncheckedSince
+	m.uncheckedSince = map[string]time.Time{}
+	for _, cluster := range status.Clusters {
+		if cluster.State == api.StateCurrent || cluster.Retired || cluster.Reason == api.ReasonNoQuorum || cluster.Reason == api.ReasonCatchingUp {
+			continue
+		}
+		m.uncheckedSince[cluster.Cluster] = cmp.Or(previous[cluster.Cluster], now)
+	}
+}
+
+func (m *Monitor) listUncheckedIncidents(status api.Status, records map[string]record, now time.Time) []api.Incident {
+	const rule = api.IncidentClusterUnchecked
+	settings := m.cell.Config()
+	var incidents []api.Incident
+	for _, cluster := range status.Clusters {
+		since, isUnchecked := m.uncheckedSince[cluster.Cluster]
+		_, isOpen := records[formatGroupKey(cluster.Cluster, rule, "")]
+		if !isUnchecked || isOpen || now.Sub(since) < settings.Incidents.GetUncheckedAfter() {
+			continue
+		}
+		incidents = append(incidents, api.Incident{
+			// An idle cluster can become unchecked twice at one version, so the ID includes the time.
+			ID:      fmt.Sprintf("%s:%s:%d", action.FormatID(cluster.Cluster, cluster.CheckedVersion), rule, now.Unix()),
+			Cluster: cluster.Cluster, Rule: rule, Severity: api.SeverityCritical,
+			Summary:     fmt.Sprintf("%s is unchecked after version %d: %s", cluster.Cluster, cluster.CheckedVersion, cluster.Reason),
+			Description: "Violations in this cluster may go unreported. Run plimsoll status.",
+			OpenedAt:    now.UTC(), UpdatedAt: now.UTC(), Muted: settings.IsMuted(cluster.Cluster, rule, now),
+		})
+	}
+	return incidents[:min(len(incidents), maxChanges)]
+}
+
+// indexNewestEpochs returns the status of each cluster's newest epoch, keyed by the name without the epoch.
+func indexNewestEpochs(status api.Status) map[string]api.ClusterStatus {
+	newest := map[string]api.ClusterStatus{}
+	for _, cluster := range status.Clusters {
+		name, epoch := action.SplitEpoch(cluster.Cluster)
+		if _, knownEpoch := action.SplitEpoch(newest[name].Cluster); epoch >= knownEpoch {
+			newest[name] = cluster
+		}
+	}
+	return newest
+}
+
+// decideResolution returns an empty resolution if the incident stays open.
+func (m *Monitor) decideResolution(ctx context.Context, open *record, cluster api.ClusterStatus, now time.Time) (api.Resolution, error) {
+	switch {
+	case cluster.Retired:
+		return api.ResolutionRetired, nil
+	case cluster.State != api.StateCurrent || now.Sub(open.UpdatedAt) < m.cell.Config().Incidents.GetResolveAfter():
+		return "", nil
+	case open.Rule == api.IncidentClusterUnchecked:
+		return api.ResolutionCleared, nil
+	}
+	standing, err := m.cell.IsStanding(ctx, cluster.Cluster, open.Rule, open.Subjects)
+	if err != nil || slices.Contains(standing, true) {
+		return "", err
+	}
+	if open.HasUnlistedSubjects {
+		// An earlier scan may predate the incident's last alert.
+		if scan, err := m.scanFindings(ctx, cluster.Cluster, now); err != nil || !scan.time.Equal(now) || scan.rules[open.Rule] {
+			return "", err
+		}
+	}
+	return api.ResolutionCleared, nil
+}
+
+func (m *Monitor) scanFindings(ctx context.Context, cluster string, now time.Time) (findingsScan, error) {
+	if scan := m.scans[cluster]; now.Sub(scan.time) < findingsInterval {
+		return scan, nil
+	}
+	findings, err := m.cell.Findings(ctx, cluster)
+	if err != nil {
+		return findingsScan{}, err
+	}
+	scan := findingsScan{now, map[api.Rule]bool{}}
+	for index := range findings {
+		scan.rules[findings[index].Rule] = true
+	}
+	m.scans[cluster] = scan
+	return scan, nil
+}

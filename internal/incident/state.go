@@ -1,0 +1,58 @@
+package incident
+
+import (
+	"encoding/json"
+	"fmt"
+)
+
+// formatVersion covers state and command: see docs/formats/incidents.md.
+const formatVersion = 1
+
+// state is what a checkpoint stores of a Tracker.
+type state struct {
+	FormatVersion int `json:"format_version"`
+	// Open is keyed by cluster, rule and actor.
+	Open map[string]*record `json:"open"`
+	// Resolved is in order of resolution.
+	Resolved []*record `json:"resolved"`
+	// Cursors is keyed by config.Endpoint.Key.
+	Cursors      map[string]*cursor `json:"cursors"`
+	LastEvent    uint64             `json:"last_event"`
+	LastAlertSeq uint64             `json:"last_alert_seq"`
+	// DroppedCount counts the resolved incidents that were discarded before every endpoint had them.
+	DroppedCount uint64 `json:"dropped_count"`
+}
+
+func newState() state {
+	return state{FormatVersion: formatVersion, Open: map[string]*record{}, Cursors: map[string]*cursor{}}
+}
+
+// Snapshot encodes the state.
+func (t *Tracker) Snapshot() []byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return encodeJSON(&t.state)
+}
+
+// Restore replaces the state by a snapshot, or by the empty state if there is none.
+func (t *Tracker) Restore(snapshot []byte) error {
+	restored := newState()
+	if len(snapshot) > 0 {
+		if err := json.Unmarshal(snapshot, &restored); err != nil {
+			return fmt.Errorf("decode the incidents: %w", err)
+		}
+	}
+	if restored.FormatVersion != formatVersion {
+		return fmt.Errorf("the incidents have format version %d, expected %d", restored.FormatVersion, formatVersion)
+	}
+	t.updateState(func(s *state) { *s = restored })
+	return nil
+}
+
+func encodeJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return data
+}

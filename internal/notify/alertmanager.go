@@ -1,0 +1,125 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// Alertmanager resolves an alert by itself at its endsAt.
+const (
+	// incidentLifetime is so long that a cell that stops posting never appears to have resolved an incident.
+	incidentLifetime = 10 * 365 * 24 * time.Hour
+	// outageLifetime ends the alert of a node that never returns.
+	outageLifetime   = 24 * time.Hour
+	watchdogLifetime = 3 * refreshInterval
+	// resolutionRepeatPeriod is how long a resolution is posted again, to override a delayed request of an earlier leader.
+	resolutionRepeatPeriod = 15 * time.Minute
+)
+
+// alertmanager speaks to one Alertmanager instance, which keeps alerts in memory only and identifies them by labels.
+type alertmanager struct{ poster }
+
+type postableAlert struct {
+	Labels       map[string]string `json:"labels"`
+	Annotations  map[string]string `json:"annotations"`
+	StartsAt     time.Time         `json:"startsAt"`
+	EndsAt       time.Time         `json:"endsAt"`
+	GeneratorURL string            `json:"generatorURL,omitempty"`
+}
+
+// firingDelay is the time for which an incident fires when its opening and resolution are delivered together.
+// Alertmanager sends nothing for an alert that is resolved before its first notification.
+const firingDelay = time.Second
+
+func (a *alertmanager) deliverWindow(ctx context.Context, after, last uint64) error {
+	var firstEvents, secondEvents []postableAlert
+	isListed := map[string]bool{}
+	for _, event := range a.notifier.Tracker.ListEvents(a.endpoint.Key, after, last) {
+		if isListed[event.Incident.ID] {
+			secondEvents = append(secondEvents, a.convertIncident(&event.Incident))
+		} else {
+			firstEvents = append(firstEvents, a.convertIncident(&event.Incident))
+		}
+		isListed[event.Incident.ID] = true
+	}
+	if err := a.postAlerts(ctx, firstEvents...); err != nil || len(secondEvents) == 0 {
+		return err
+	}
+	waitForChange(ctx, nil, firingDelay)
+	return a.postAlerts(ctx, secondEvents...)
+}
+
+func (a *alertmanager) sendRefresh(ctx context.Context) error {
+	now := time.Now()
+	alerts := []postableAlert{{
+		Labels:      map[string]string{"alertname": "PlimsollWatchdog", "severity": "none"},
+		Annotations: map[string]string{"summary": "Fires for as long as the cell has quorum and can deliver. Route it to a dead-man's switch."},
+		StartsAt:    now, EndsAt: now.Add(watchdogLifetime),
+	}}
+	for _, listed := range a.notifier.Tracker.List(true) {
+		if !listed.Muted && (listed.Resolution == "" || now.Sub(listed.ResolvedAt) < resolutionRepeatPeriod) {
+			alerts = append(alerts, a.convertIncident(&listed))
+		}
+	}
+	return a.postAlerts(ctx, alerts...)
+}
+
+func (a *alertmanager) sendOutage(ctx context.Context, reported outage) error {
+	now := time.Now()
+	alert := postableAlert{
+		Labels:      map[string]string{"alertname": "PlimsollNoQuorum", "severity": string(api.SeverityCritical), "node": a.notifier.NodeName},
+		Annotations: map[string]string{"summary": "Node " + a.notifier.NodeName + " has no quorum. Unless other nodes have it, no cluster is checked."},
+		StartsAt:    now, EndsAt: now,
+	}
+	if !reported.isEnded {
+		alert.EndsAt = now.Add(outageLifetime)
+	}
+	return a.postAlerts(ctx, alert)
+}
+
+// convertIncident derives the labels from fields that never change.
+func (a *alertmanager) convertIncident(converted *api.Incident) postableAlert {
+	return postableAlert{
+		Labels: map[string]string{
+			"alertname": "PlimsollIncident", "incident": converted.ID, "cluster": converted.Cluster,
+			"rule": string(converted.Rule), "actor": converted.Actor, "severity": string(converted.Severity),
+		},
+		Annotations: map[string]string{
+			"summary": converted.Summary, "description": converted.Description, "alert_count": strconv.Itoa(converted.AlertCount),
+		},
+		StartsAt: converted.OpenedAt, EndsAt: cmp.Or(converted.ResolvedAt, converted.OpenedAt.Add(incidentLifetime)),
+		GeneratorURL: a.notifier.formatAlertURL(converted.FirstAlertID),
+	}
+}
+
+func (a *alertmanager) postAlerts(ctx context.Context, alerts ...postableAlert) error {
+	address, err := url.JoinPath(a.endpoint.URL, "api/v2/alerts")
+	if err != nil {
+		return err
+	}
+	for index, alert := range alerts {
+		labels := map[string]string{}
+		maps.Copy(labels, a.endpoint.Alertmanager.Labels)
+		maps.Copy(labels, alert.Labels)
+		alerts[index].Labels = labels
+	}
+	for batch := range slices.Chunk(alerts, windowLength) {
+		body, err := json.Marshal(batch)
+		if err != nil {
+			return err
+		}
+		if err := a.postJSON(ctx, address, http.Header{}, body); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package notify
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+var (
+	pendingDescription = prometheus.NewDesc("plimsoll_delivery_pending", "Notifications beyond the committed cursor of an endpoint.", []string{"endpoint"}, nil)
+	droppedDescription = prometheus.NewDesc("plimsoll_delivery_dropped_total", "Resolved incidents that were discarded before every endpoint had them.", nil, nil)
+	openDescription    = prometheus.NewDesc("plimsoll_incidents_open", "Open incidents.", []string{"severity"}, nil)
+)
+
+type metrics struct{ requests *prometheus.CounterVec }
+
+func newMetrics() metrics {
+	return metrics{prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "plimsoll_delivery_requests_total", Help: "Requests from this node to an endpoint, by outcome.",
+	}, []string{"endpoint", "outcome"})}
+}
+
+func (m metrics) countRequest(endpointKey string, err error) {
+	outcome := "accepted"
+	if err != nil {
+		outcome = "failed"
+	}
+	m.requests.WithLabelValues(endpointKey, outcome).Inc()
+}
+
+// Describe implements prometheus.Collector.
+func (n *Notifier) Describe(descriptions chan<- *prometheus.Desc) {
+	n.requests.Describe(descriptions)
+	descriptions <- pendingDescription
+	descriptions <- droppedDescription
+	descriptions <- openDescription
+}
+
+// Collect implements prometheus.Collector.
+func (n *Notifier) Collect(samples chan<- prometheus.Metric) {
+	n.requests.Collect(samples)
+	for _, endpoint := range n.Cell.Config().ListEndpoints() {
+		position, last := n.Tracker.GetCursor(endpoint.Key)
+		samples <- prometheus.MustNewConstMetric(pendingDescription, prometheus.GaugeValue, float64(last-position), endpoint.Key)
+	}
+	samples <- prometheus.MustNewConstMetric(droppedDescription, prometheus.CounterValue, float64(n.Tracker.GetDroppedCount()))
+	openCounts := map[api.Severity]float64{api.SeverityCritical: 0, api.SeverityWarning: 0}
+	for _, open := range n.Tracker.List(false) {
+		openCounts[open.Severity]++
+	}
+	for severity, count := range openCounts {
+		samples <- prometheus.MustNewConstMetric(openDescription, prometheus.GaugeValue, count, string(severity))
+	}
+}

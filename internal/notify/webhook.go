@@ -1,0 +1,173 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+// webhookConcurrency bounds the requests in flight to one webhook.
+const webhookConcurrency = 16
+
+// webhook speaks Standard Webhooks.
+type webhook struct {
+	poster
+	// acceptedIDs holds the messages after acceptedAfter that a retry need not send again.
+	acceptedIDs   sync.Map
+	acceptedAfter uint64
+	// acceptedOutageStart identifies the last outage whose start was accepted.
+	acceptedOutageStart time.Time
+}
+
+// message is one request. Its id is the same on every node and at every attempt.
+type message struct {
+	id string
+	api.Notification
+}
+
+// newMessage derives the ID from key. Standard Webhooks joins ID, timestamp and body with dots, so an ID has none.
+func newMessage(kind api.NotificationType, key string, at time.Time, data api.NotificationData) message {
+	_, event, _ := strings.Cut(string(kind), ".")
+	return message{strings.ReplaceAll(key, ".", "%2E") + ":" + event, api.Notification{Type: kind, Timestamp: at, Data: data}}
+}
+
+func (w *webhook) deliverWindow(ctx context.Context, after, last uint64) error {
+	if after != w.acceptedAfter {
+		w.acceptedIDs.Clear()
+		w.acceptedAfter = after
+	}
+	if w.endpoint.Webhook.GetMode() == config.WebhookAlerts {
+		return w.deliverAlerts(ctx, after, last)
+	}
+	return w.deliverEvents(ctx, after, last)
+}
+
+func (w *webhook) deliverAlerts(ctx context.Context, after, last uint64) error {
+	alerts, err := w.notifier.ReadAlerts(ctx, after, last)
+	if err != nil {
+		return err
+	}
+	settings := w.notifier.Cell.Config()
+	sequences := map[string][]message{}
+	for _, alert := range alerts {
+		isDelivered := func(rule api.Rule) bool {
+			return settings.IsPaged(rule) && !settings.IsMuted(alert.Cluster, rule, alert.RaisedAt)
+		}
+		if slices.ContainsFunc(alert.Rules, isDelivered) {
+			data := api.NotificationData{Alert: &alert, URL: w.notifier.formatAlertURL(alert.ID)}
+			sequences[alert.ID] = []message{newMessage(api.NotificationAlertRaised, alert.ID, alert.RaisedAt, data)}
+		}
+	}
+	return w.sendSequences(ctx, sequences)
+}
+
+func (w *webhook) deliverEvents(ctx context.Context, after, last uint64) error {
+	sequences := map[string][]message{}
+	for _, event := range w.notifier.Tracker.ListEvents(w.endpoint.Key, after, last) {
+		subject := &event.Incident
+		kind := api.NotificationIncidentOpened
+		if subject.Resolution != "" {
+			kind = api.NotificationIncidentResolved
+		}
+		data := api.NotificationData{Incident: subject, URL: w.notifier.formatAlertURL(subject.FirstAlertID)}
+		sequences[subject.ID] = append(sequences[subject.ID], newMessage(kind, subject.ID, cmp.Or(subject.ResolvedAt, subject.OpenedAt), data))
+	}
+	return w.sendSequences(ctx, sequences)
+}
+
+// sendSequences sends the sequences concurrently, and the messages of each in order.
+func (w *webhook) sendSequences(ctx context.Context, sequences map[string][]message) error {
+	var group errgroup.Group
+	group.SetLimit(webhookConcurrency)
+	for _, sequence := range sequences {
+		group.Go(func() error {
+			for _, next := range sequence {
+				if _, isAccepted := w.acceptedIDs.Load(next.id); isAccepted {
+					continue
+				}
+				if err := w.sendMessage(ctx, next); err != nil {
+					return err
+				}
+				w.acceptedIDs.Store(next.id, nil)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (w *webhook) sendRefresh(ctx context.Context) error {
+	if w.endpoint.Webhook.GetMode() != config.WebhookWatchdog {
+		return nil
+	}
+	return w.sendNodeMessage(ctx, api.NotificationWatchdog, time.Now().UTC())
+}
+
+// sendOutage spares a watchdog, for which any request means that the cell works.
+func (w *webhook) sendOutage(ctx context.Context, reported outage) error {
+	switch {
+	case w.endpoint.Webhook.GetMode() == config.WebhookWatchdog || reported.start.IsZero():
+		return nil
+	case reported.isEnded:
+		return w.sendNodeMessage(ctx, api.NotificationQuorumRestored, reported.start)
+	case reported.start.Equal(w.acceptedOutageStart):
+		return nil
+	}
+	err := w.sendNodeMessage(ctx, api.NotificationQuorumLost, reported.start)
+	if err == nil {
+		w.acceptedOutageStart = reported.start
+	}
+	return err
+}
+
+func (w *webhook) sendNodeMessage(ctx context.Context, kind api.NotificationType, at time.Time) error {
+	node := w.notifier.NodeName
+	return w.sendMessage(ctx, newMessage(kind, fmt.Sprintf("%s:%d", node, at.UnixMilli()), at, api.NotificationData{Node: node}))
+}
+
+func (w *webhook) sendMessage(ctx context.Context, sent message) error {
+	signer, err := w.notifier.loadSigner(w.endpoint.Webhook)
+	if err != nil {
+		w.notifier.countRequest(w.endpoint.Key, err)
+		return err
+	}
+	body, err := json.Marshal(sent.Notification)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	signature, err := signer.Sign(sent.id, now, body)
+	if err != nil {
+		return err
+	}
+	header := http.Header{}
+	header.Set(standardwebhooks.HeaderWebhookID, sent.id)
+	header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	return w.postJSON(ctx, w.endpoint.URL, header, body)
+}
+
+func (n *Notifier) loadSigner(settings *config.Webhook) (*standardwebhooks.Webhook, error) {
+	key, err := n.readSecret(settings.SigningSecret)
+	if err != nil {
+		return nil, err
+	}
+	signer, err := standardwebhooks.NewWebhook(key)
+	if err != nil {
+		return nil, fmt.Errorf("secret %q is not whsec_ followed by a key in base64", settings.SigningSecret)
+	}
+	return signer, nil
+}
