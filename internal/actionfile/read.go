@@ -40,14 +40,31 @@ type chunk struct {
 // Read parses the files in parallel and passes their actions to consume, in file and line order. consume may keep
 // the actions. An error names the file, and for an invalid action wraps an *action.LineError.
 func Read(ctx context.Context, paths []string, stdin io.Reader, consume func([]action.Action) error) error {
+	return ReadFrom(ctx, paths, func(index int) (io.ReadCloser, error) { return Open(paths[index], stdin) }, consume)
+}
+
+// Open opens path, or stdin if path is StandardStream, without decompressing it.
+func Open(path string, stdin io.Reader) (io.ReadCloser, error) {
+	if path == StandardStream {
+		return io.NopCloser(stdin), nil
+	}
+	return os.Open(path)
+}
+
+// ReadFrom is like Read, but gets the bytes of paths[index] from openInput.
+func ReadFrom(ctx context.Context, paths []string, openInput func(index int) (io.ReadCloser, error), consume func([]action.Action) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chunks := make(chan *chunk, 2*runtime.GOMAXPROCS(0))
 	var splitErr error
 	go func() {
 		defer close(chunks)
-		for _, path := range paths {
-			if err := splitFile(ctx, path, stdin, chunks); err != nil {
+		for index, path := range paths {
+			input, err := openInput(index)
+			if err == nil {
+				err = errors.Join(splitFile(ctx, path, input, chunks), input.Close())
+			}
+			if err != nil {
 				splitErr = wrapPath(path, err)
 				return
 			}
@@ -94,14 +111,6 @@ func wrapPath(path string, err error) error {
 func getExtension(path string) string { return strings.ToLower(filepath.Ext(path)) }
 
 func splitFile(ctx context.Context, path string, input io.Reader, chunks chan<- *chunk) (err error) {
-	if path != StandardStream {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		input = file
-	}
 	input = bufio.NewReaderSize(input, 256<<10)
 	switch getExtension(path) {
 	case ".gz":
