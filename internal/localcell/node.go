@@ -45,7 +45,7 @@ type Node struct {
 
 	credentials *Credentials
 	ports       []*Port
-	process     atomic.Pointer[process]
+	process     atomic.Pointer[Process]
 }
 
 func (n *Node) assignAddresses() error {
@@ -86,7 +86,7 @@ func (n *Node) Start() error {
 	command := exec.Command(n.Command[0], slices.Concat(n.Command[1:], n.buildArguments())...)
 	command.Env = append(os.Environ(), n.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile
-	started, err := startProcess(command)
+	started, err := StartProcess(command)
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", n.Name, err)
 	}
@@ -139,7 +139,7 @@ func (n *Node) IsRunning() bool { return n.PID() != 0 }
 
 // PID returns the process ID, or 0 if the node is not running.
 func (n *Node) PID() int {
-	if current := n.process.Load(); current != nil && !current.hasExited() {
+	if current := n.process.Load(); current != nil && !current.HasExited() {
 		return current.Pid
 	}
 	return 0

@@ -6,17 +6,18 @@ import (
 	"runtime"
 )
 
-// process is one run of a node.
-type process struct {
+// Process is one run of a node or of another program.
+type Process struct {
 	*os.Process
 	exited chan struct{}
 	// exitError is valid once exited is closed.
 	exitError error
 }
 
-func startProcess(command *exec.Cmd) (*process, error) {
+// StartProcess starts command. On Linux the process ends when the calling process dies.
+func StartProcess(command *exec.Cmd) (*Process, error) {
 	command.SysProcAttr = buildProcessAttributes()
-	started := &process{exited: make(chan struct{})}
+	started := &Process{exited: make(chan struct{})}
 	startErrors := make(chan error)
 	go func() {
 		// The parent-death signal is sent when the starting thread ends, so that thread must outlive the child.
@@ -33,7 +34,14 @@ func startProcess(command *exec.Cmd) (*process, error) {
 	return started, <-startErrors
 }
 
-func (p *process) hasExited() bool {
+// Wait blocks until the process has exited and returns its exit error.
+func (p *Process) Wait() error {
+	<-p.exited
+	return p.exitError
+}
+
+// HasExited reports whether Wait would return at once.
+func (p *Process) HasExited() bool {
 	select {
 	case <-p.exited:
 		return true
