@@ -1,0 +1,124 @@
+package simulator
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/simulator/truth"
+)
+
+// store is a cluster's versioned object store, together with the source that turns its commits into actions.
+type store struct {
+	cluster *Cluster
+	model   *truth.Model
+	output  queue[Commit]
+	// objects holds the body of each live object at its objectIndex, and nil elsewhere.
+	objects     []action.Body
+	freeIndexes []objectIndex
+	// revision also counts the commits that are not actions, such as leases and status updates.
+	revision    int64
+	lastVersion int64
+	// chainEnd is the last version that a checker can evaluate. It is behind lastVersion after a loss.
+	chainEnd int64
+	losses   *poissonProcess
+}
+
+// objectIndex locates an object in the store. It is 0 if the object does not exist.
+type objectIndex int32
+
+// writer is the actor and the tenant of an action.
+type writer struct{ actor, tenant string }
+
+// maxPartSize bounds the objects plus devices in a snapshot part, which keeps it well below action.MaxLineBytes.
+const maxPartSize = 4000
+
+func newStore(c *Cluster) *store {
+	created := &store{
+		cluster: c, model: truth.NewModel(), objects: []action.Body{nil},
+		revision: c.random.Int64N(int64(c.config.NodeCount) * int64(c.config.NodeCount)),
+		losses:   c.newPoissonProcess(c.config.LossRate),
+	}
+	c.runAtRate(c.config.SnapshotRate, created.sendSnapshot)
+	return created
+}
+
+// putObject creates or replaces the object at index.
+func (s *store) putObject(index *objectIndex, author writer, body action.Body) {
+	if last := len(s.freeIndexes) - 1; *index == 0 && last >= 0 {
+		*index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
+	} else if *index == 0 {
+		*index, s.objects = objectIndex(len(s.objects)), append(s.objects, nil)
+	}
+	s.objects[*index] = body
+	s.commitAction(author, body)
+}
+
+// deleteObject removes the object at index, which must exist.
+func (s *store) deleteObject(index *objectIndex, author writer, body action.Body) {
+	s.objects[*index] = nil
+	s.freeIndexes, *index = append(s.freeIndexes, *index), 0
+	s.commitAction(author, body)
+}
+
+// advanceVersion skips a geometrically distributed number of revisions, so versions are sparse.
+func (s *store) advanceVersion() {
+	randomBits := s.cluster.random.Uint64()
+	s.revision += 1 + int64(bits.TrailingZeros32(uint32(randomBits&(randomBits>>32))))
+	s.lastVersion = s.revision
+}
+
+func (s *store) commitAction(author writer, body action.Body) {
+	if s.cluster.isSteady {
+		s.cluster.steadyActionCount++
+	}
+	next := action.Action{Cluster: s.cluster.Name, PrevVersion: s.lastVersion, Actor: author.actor, Tenant: author.tenant, Body: body}
+	s.advanceVersion()
+	next.Version = s.lastVersion
+	switch {
+	case s.chainEnd != next.PrevVersion:
+		s.output.push(Commit{Action: next, Outcome: api.OutcomeUnchecked})
+	case s.cluster.isDue(s.losses):
+		s.cluster.timer.send(s.sendSnapshot)
+	default:
+		s.output.push(s.judgeAction(next))
+	}
+}
+
+func (s *store) judgeAction(next action.Action) Commit {
+	s.chainEnd = next.Version
+	if rules := s.model.Apply(&next); rules != nil {
+		return Commit{next, api.OutcomeViolation, rules}
+	}
+	return Commit{Action: next, Outcome: api.OutcomeSafe}
+}
+
+func (s *store) sendSnapshot() {
+	objects := slices.DeleteFunc(slices.Clone(s.objects), func(body action.Body) bool { return body == nil })
+	s.advanceVersion()
+	commit := s.judgeAction(action.Action{
+		Cluster: s.cluster.Name, Version: s.lastVersion, PrevVersion: s.chainEnd, Actor: "plimsoll-agent",
+		Body: &action.Snapshot{Parts: 1, Objects: objects},
+	})
+	parts := splitObjects(objects, min(maxPartSize, len(objects)/2))
+	for index, part := range parts {
+		commit.Action.Body = &action.Snapshot{Part: index, Parts: len(parts), Objects: part}
+		s.output.push(commit)
+	}
+}
+
+func splitObjects(objects []action.Body, partSize int) [][]action.Body {
+	var parts [][]action.Body
+	start, size := 0, 0
+	for index, body := range objects {
+		if inventory, isPool := body.(*action.PutPool); isPool {
+			size += len(inventory.Devices)
+		}
+		if size++; size >= partSize || index == len(objects)-1 {
+			parts = append(parts, objects[start:index+1])
+			start, size = index+1, 0
+		}
+	}
+	return parts
+}
