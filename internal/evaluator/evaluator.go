@@ -1,17 +1,46 @@
 // Package evaluator runs the version chain and the ledger of every cluster over a sequence of cuts.
+//
+// The results depend only on the cuts and on Options.Budget. They are byte-identical on every node, whatever its
+// core count, its other options and the points at which it was frozen and restored.
 package evaluator
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/kv"
 	"github.com/to-harbor/plimsoll/internal/ledger"
+	"github.com/to-harbor/plimsoll/internal/sequence"
 )
+
+const (
+	defaultBudget         = 1 << 17
+	defaultSpillThreshold = 1 << 18
+	// spillIntervalCuts bounds the number of cuts between two searches for actions to spill.
+	spillIntervalCuts = 64
+	// minParallelActionCount is the size below which a cut costs less CPU on one goroutine.
+	minParallelActionCount = 1024
+
+	// A digest is kept for 14 to 15 generations: 70 to 75 minutes. The 10 minutes above the promised hour
+	// absorb clock jumps, each of which ages the history by at most maxHistoryClockStep.
+	historyGenerationCount = 15
+	historyGeneration      = 5 * time.Minute
+	maxHistoryClockStep    = 10 * time.Second
+)
+
+// ErrNoLedger reports a cluster that is unknown, or whose ledger was discarded after a panic.
+var ErrNoLedger = errors.New("no ledger")
 
 // Options configures an Evaluator. The zero value keeps everything in memory.
 type Options struct {
@@ -19,68 +48,203 @@ type Options struct {
 	Ledger  ledger.Options
 	// Logger receives the stack of a panic. nil selects slog.Default.
 	Logger *slog.Logger
-	// SpillThreshold is the number of waiting actions of a cluster that stay in memory. 0 selects the default.
+	// SpillThreshold is the number of input actions between two searches for waiting actions to spill. An action is
+	// spilled by the second search that finds it waiting. 0 selects the default.
 	SpillThreshold int
-	// Budget is the number of actions of a cluster that one cut takes from the chain. 0 selects the default.
-	// It must be equal on all nodes of a cell.
+	// Budget is the number of actions that one cut takes from the chain of a cluster, beyond the number that it
+	// adds. 0 selects the default. It must be equal on all nodes of a cell.
 	Budget int
+
+	// beforeApply, unless nil, sees the actions that a ledger is about to apply.
+	beforeApply func(actions []*action.Action)
+}
+
+// position is the state that belongs to no cluster.
+type position struct {
+	Cut             uint64             `json:"cut"`
+	SnapshotBarrier uint64             `json:"snapshot_barrier"`
+	Clock           AgeClock           `json:"clock"`
+	Config          *config.Evaluation `json:"config"`
 }
 
 // Evaluator is the state of all clusters. Its methods must not be called concurrently.
-type Evaluator struct{}
+type Evaluator struct {
+	options  Options
+	store    *kv.Store
+	position position
+	clusters map[string]*cluster
+	// epochs has the clusters of each name without an epoch suffix.
+	epochs map[string][]*cluster
+	// scheduled has the clusters that the next cut evaluates.
+	scheduled []*cluster
 
-// Open restores the state that Frozen.WriteTo wrote to checkpointDirectory, or starts empty if that is "".
-func Open(checkpointDirectory string, options Options) (*Evaluator, error) { panic("not implemented") }
-
-// Apply evaluates cut. After an error, which only storage causes, the evaluator must be closed.
-func (e *Evaluator) Apply(cut Cut) (*Result, error) { panic("not implemented") }
+	actionsSinceSpill, cutsSinceSpill int
+	// isInputEnded declares every gap lost.
+	isInputEnded   bool
+	hasLateArrival bool
+}
 
 // CutNumber returns the number of the last applied cut.
-func (e *Evaluator) CutNumber() uint64 { panic("not implemented") }
-
-// Findings returns the findings of cluster, or of all clusters that are not retired if it is "".
-func (e *Evaluator) Findings(cluster string) ([]api.Finding, error) { panic("not implemented") }
-
-// IsStanding reports whether subject is still in the condition of rule.
-func (e *Evaluator) IsStanding(cluster string, rule api.Rule, subject api.Subject) (bool, error) {
-	panic("not implemented")
-}
-
-// Freeze returns a view of the current state. Only one view can exist at a time.
-func (e *Evaluator) Freeze() (*kv.Checkpoint, error) { panic("not implemented") }
+func (e *Evaluator) CutNumber() uint64 { return e.position.Cut }
 
 // Close releases the storage.
-func (e *Evaluator) Close() error { panic("not implemented") }
+func (e *Evaluator) Close() error { return e.store.Close() }
 
-// AppendBinary appends the encoding of the result to buffer.
-func (r *Result) AppendBinary(buffer []byte) ([]byte, error) { panic("not implemented") }
+// Apply evaluates cut. After a storage error the evaluator must be closed.
+func (e *Evaluator) Apply(cut Cut) (*Result, error) { return e.applyCut(&cut, false) }
 
-// DecodeResult decodes what AppendBinary wrote.
-func DecodeResult(data []byte) (*Result, error) { panic("not implemented") }
-
-// ErrOutOfOrder reports that the results so far depend on the input order.
-var ErrOutOfOrder = errors.New("an action arrived after the chain had passed its version")
-
-// RecordingOptions configures a Recording.
-type RecordingOptions struct {
-	Options
-	Config *config.Evaluation
-	// Now is the time by which exceptions expire.
-	Now time.Time
-	// Unordered defers all evaluation to Finish.
-	Unordered bool
+// applyCut evaluates cut. If isDeferred, its actions only join the waiting ones.
+func (e *Evaluator) applyCut(cut *Cut, isDeferred bool) (*Result, error) {
+	if cut.Number <= e.position.Cut {
+		return nil, fmt.Errorf("cut number %d does not exceed that of the preceding cut, %d", cut.Number, e.position.Cut)
+	}
+	e.position.Cut, e.position.SnapshotBarrier = cut.Number, max(e.position.SnapshotBarrier, cut.SnapshotBarrier)
+	if err := e.advanceClock(cut.Time); err != nil {
+		return nil, err
+	}
+	if cut.Config != nil {
+		e.position.Config = cut.Config
+		for name := range e.epochs {
+			e.scheduleEpochs(name)
+		}
+	}
+	actionCount := e.distributeBatches(cut.Batches)
+	for _, gap := range cut.DeclareLost {
+		if c := e.clusters[gap.Cluster]; c != nil {
+			e.schedule(c)
+			c.input.timedOutEnds = append(c.input.timedOutEnds, gap.ChainEnd)
+		}
+	}
+	result, err := e.evaluateScheduled(cut.Time, isDeferred)
+	if err != nil {
+		return nil, err
+	}
+	return result, e.spillAged(actionCount)
 }
 
-// Recording evaluates finite input.
-type Recording struct{ *Evaluator }
-
-// NewRecording returns a recording that passes each result to handle.
-func NewRecording(options RecordingOptions, handle func(*Result) error) (*Recording, error) {
-	panic("not implemented")
+func (e *Evaluator) advanceClock(now time.Time) error {
+	generation := e.position.Clock.Age / historyGeneration
+	if e.position.Clock.Advance(now, maxHistoryClockStep); e.position.Clock.Age/historyGeneration == generation {
+		return nil
+	}
+	return e.visitChains(func(c *cluster) error { return c.chain.RotateHistory(historyGenerationCount) })
 }
 
-// Add adds the next batch of input.
-func (r *Recording) Add(batch []action.Action) error { panic("not implemented") }
+func (e *Evaluator) distributeBatches(batches [][]action.Action) (actionCount int) {
+	var current *cluster
+	for _, batch := range batches {
+		for index := range batch {
+			arrival := &batch[index]
+			if current == nil || current.name != arrival.Cluster {
+				current = e.getOrCreateCluster(arrival.Cluster)
+				e.schedule(current)
+			}
+			current.addArrival(arrival)
+		}
+		actionCount += len(batch)
+	}
+	return actionCount
+}
 
-// Finish ends the input, and declares every open gap lost.
-func (r *Recording) Finish() error { panic("not implemented") }
+func (e *Evaluator) schedule(c *cluster) {
+	if !c.isScheduled {
+		c.isScheduled = true
+		e.scheduled = append(e.scheduled, c)
+	}
+}
+
+func (e *Evaluator) evaluateScheduled(now time.Time, isDeferred bool) (*Result, error) {
+	actionCount := 0
+	for _, c := range e.scheduled {
+		actionCount += c.estimateWork(e.options.Budget)
+	}
+	isParallel := actionCount >= minParallelActionCount
+	if isParallel {
+		// The largest cluster starts first, because it determines when the cut ends.
+		slices.SortFunc(e.scheduled, func(a, b *cluster) int {
+			return cmp.Compare(b.estimateWork(e.options.Budget), a.estimateWork(e.options.Budget))
+		})
+	}
+	err := visitClusters(e.scheduled, isParallel, func(c *cluster) error { return e.evaluateCluster(c, now, isDeferred) })
+	if err != nil {
+		return nil, err
+	}
+	return e.collectResult(), nil
+}
+
+// collectResult takes the results of the scheduled clusters, and keeps scheduled those with unfinished work.
+func (e *Evaluator) collectResult() *Result {
+	slices.SortFunc(e.scheduled, compareClusterNames)
+	result := &Result{Cut: e.position.Cut, Clusters: slices.Grow([]ClusterResult(nil), len(e.scheduled))}
+	for _, c := range e.scheduled {
+		if c.result.hasEvents() || c.result.State != c.reported {
+			result.Clusters = append(result.Clusters, c.result)
+		}
+		result.NeedsCut = result.NeedsCut || c.stop == sequence.StopBudget
+		result.NeedsBarrier = max(result.NeedsBarrier, c.neededBarrier)
+		e.hasLateArrival = e.hasLateArrival || c.hasLateArrival
+		c.reported, c.result, c.input = c.result.State, ClusterResult{}, clusterInput{}
+		c.isScheduled = c.stop == sequence.StopBudget || c.neededBarrier > 0
+	}
+	e.scheduled = slices.DeleteFunc(e.scheduled, func(c *cluster) bool { return !c.isScheduled })
+	return result
+}
+
+func (e *Evaluator) spillAged(actionCount int) error {
+	e.actionsSinceSpill += actionCount
+	e.cutsSinceSpill++
+	if e.actionsSinceSpill < e.options.SpillThreshold && e.cutsSinceSpill < spillIntervalCuts {
+		return nil
+	}
+	e.actionsSinceSpill, e.cutsSinceSpill = 0, 0
+	return e.visitChains(func(c *cluster) error { return c.chain.SpillAged() })
+}
+
+// visitChains calls visit in parallel for each cluster that has a chain.
+func (e *Evaluator) visitChains(visit func(*cluster) error) error {
+	clusters := slices.DeleteFunc(slices.Collect(maps.Values(e.clusters)), func(c *cluster) bool { return c.chain == nil })
+	return visitClusters(clusters, true, visit)
+}
+
+func visitClusters(clusters []*cluster, isParallel bool, visit func(*cluster) error) error {
+	var group errgroup.Group
+	if isParallel = isParallel && len(clusters) > 1; isParallel {
+		group.SetLimit(runtime.GOMAXPROCS(0))
+	}
+	for _, c := range clusters {
+		if isParallel {
+			group.Go(func() error { return visit(c) })
+		} else if err := visit(c); err != nil {
+			return err
+		}
+	}
+	return group.Wait()
+}
+
+func (e *Evaluator) listClusters() []*cluster {
+	return slices.SortedFunc(maps.Values(e.clusters), compareClusterNames)
+}
+
+// Findings returns the findings of the cluster name, or of all clusters that are not retired if name is "".
+func (e *Evaluator) Findings(name string) (findings []api.Finding, err error) {
+	if c := e.clusters[name]; name != "" && (c == nil || c.ledger == nil) {
+		return nil, fmt.Errorf("cluster %q has %w", name, ErrNoLedger)
+	}
+	for _, c := range e.listClusters() {
+		if c.name == name || name == "" && !c.isRetired && c.ledger != nil {
+			err = errors.Join(err, e.recoverPanic(c, func() { findings = append(findings, c.ledger.Findings()...) }))
+		}
+	}
+	return findings, err
+}
+
+// IsStanding reports whether subject is still in the condition of rule. Without a ledger nothing shows that the
+// condition has cleared, so it reports true.
+func (e *Evaluator) IsStanding(name string, rule api.Rule, subject api.Subject) (bool, error) {
+	c, isStanding := e.clusters[name], true
+	if c == nil || c.ledger == nil {
+		return true, nil
+	}
+	err := e.recoverPanic(c, func() { isStanding = c.ledger.IsStanding(rule, subject) })
+	return isStanding, err
+}

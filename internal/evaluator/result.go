@@ -42,19 +42,27 @@ type ClusterResult struct {
 // ChainState says how far a cluster is evaluated.
 type ChainState struct {
 	// End is the end of the evaluated chain.
-	End int64
+	End int64 `json:"end"`
 	// Highest is the highest version that an action or a heartbeat has named.
-	Highest int64
+	Highest int64 `json:"highest"`
 	// Gap reports that the chain cannot reach Highest without more input from the source. If End < Highest
 	// without Gap, the cluster waits for a cut or a barrier.
-	Gap bool
+	Gap bool `json:"gap,omitempty"`
 	// GapLost reports that the gap was declared lost. The gap timer runs while Gap && !GapLost, and restarts
 	// when End changes.
-	GapLost bool
+	GapLost bool `json:"gap_lost,omitempty"`
 	// NeedsSnapshot is set by a lost gap, a source fault or Failed.
-	NeedsSnapshot bool
+	NeedsSnapshot bool `json:"needs_snapshot,omitempty"`
 	// Failed reports that evaluation panicked, so that actions get the verdict unchecked.
-	Failed bool
+	Failed bool `json:"failed,omitempty"`
 	// Retired is set by a later epoch or by the configuration.
-	Retired bool
+	Retired bool `json:"retired,omitempty"`
+}
+
+func (r *ClusterResult) hasEvents() bool {
+	return len(r.Evaluated) > 0 || r.Heartbeat || r.hasGapEvents()
+}
+
+func (r *ClusterResult) hasGapEvents() bool {
+	return len(r.Unchecked)+len(r.Unmatched)+len(r.LostWindows)+len(r.Faults) > 0
 }

@@ -1,22 +1,168 @@
 // Package kv is an ordered key-value store whose only durable form is a checkpoint.
+//
+// The live data is scratch: it has no write-ahead log, and Open replaces it with a checkpoint. A Store is safe for
+// concurrent use. A disk error, also one of a background task, makes every later call return that error; the
+// caller then closes the store and opens it again. Keys and values are immutable once passed in or returned.
 package kv
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrClosed is returned by every call after Close.
+var ErrClosed = errors.New("store is closed")
+
+// Scan reads pages of at most this many entries, or slightly more than this many bytes.
+const (
+	pageEntryCount = 1024
+	pageBytes      = 1 << 20
+)
 
 // Options says where a Store keeps its data.
 type Options struct {
 	// FS holds Directory and the checkpoints. It may be nil if neither is used.
 	FS vfs.FS
 	// Directory is the scratch directory of the Pebble database; Open deletes its contents. If it is "", the data
-	// stays in memory, and the store starts no goroutine.
+	// stays in memory, and the store starts no goroutine. A checkpoint opens only in the mode that wrote it.
 	Directory string
 }
 
-// Checkpoint is a frozen state. The caller must call either WriteTo or Discard.
-type Checkpoint struct{}
+// Key is a key or a key prefix.
+type Key []byte
 
-// WriteTo creates directory, and writes and syncs the state in it. It may run concurrently with the store.
-func (c *Checkpoint) WriteTo(directory string) error { panic("not implemented") }
+// NewPrefix returns the prefix of table in the key space owner, whose name must have no zero byte.
+func NewPrefix(owner string, table byte) Key { return append(OwnerPrefix(owner), table) }
 
-// Discard releases the state.
-func (c *Checkpoint) Discard() { panic("not implemented") }
+// OwnerPrefix returns the common prefix of all tables of owner.
+func OwnerPrefix(owner string) Key { return append(Key(owner), 0) }
+
+// WithNumber returns a new key that sorts by number among the keys with prefix k.
+func (k Key) WithNumber(number uint64) Key {
+	return binary.BigEndian.AppendUint64(slices.Clip(k), number)
+}
+
+// PrefixEnd returns the lowest key above all keys with prefix k, which must have a byte below 0xff.
+func (k Key) PrefixEnd() Key {
+	end := slices.Clone(k)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+func (k Key) successor() Key { return append(slices.Clip(k), 0) }
+
+// Entry is a key with its value. In a write, a nil Value deletes the key.
+type Entry struct {
+	Key   Key
+	Value []byte
+}
+
+func isLess(a, b Entry) bool { return bytes.Compare(a.Key, b.Key) < 0 }
+
+type backend interface {
+	write(entries []Entry) error
+	deleteRange(start, end Key) error
+	// read returns the first entries in [start, end): at most limit, and at least one if there is one.
+	read(start, end Key, limit int) ([]Entry, error)
+	freeze() (frozenBackend, error)
+	getDiskBytes() int64
+	close() error
+}
+
+type frozenBackend interface {
+	writeTo(directory string) error
+	release() error
+}
+
+// Store is an ordered key-value store.
+type Store struct {
+	fs vfs.FS
+	// mutex is held for reading during each call, so that Close waits for running calls.
+	mutex   sync.RWMutex
+	backend backend
+}
+
+func (s *Store) useBackend(operation func(backend) error) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.backend == nil {
+		return ErrClosed
+	}
+	return operation(s.backend)
+}
+
+// Write applies entries atomically.
+func (s *Store) Write(entries ...Entry) error {
+	return s.useBackend(func(b backend) error { return b.write(entries) })
+}
+
+// DeleteRange deletes the keys in [start, end).
+func (s *Store) DeleteRange(start, end Key) error {
+	return s.useBackend(func(b backend) error { return b.deleteRange(start, end) })
+}
+
+func (s *Store) read(start, end Key, limit int) (entries []Entry, err error) {
+	err = s.useBackend(func(b backend) error {
+		entries, err = b.read(start, end, limit)
+		return err
+	})
+	return entries, err
+}
+
+// GetFirst returns the value of the lowest key in [start, end), or nil if there is none.
+func (s *Store) GetFirst(start, end Key) ([]byte, error) {
+	entries, err := s.read(start, end, 1)
+	if err != nil || len(entries) == 0 {
+		return nil, err
+	}
+	return entries[0].Value, nil
+}
+
+// Get returns the value of key, or nil if there is none.
+func (s *Store) Get(key Key) ([]byte, error) { return s.GetFirst(key, key.successor()) }
+
+// Scan passes the entries in [start, end) to visit, in key order. It holds no lock while visit runs, and may or
+// may not observe concurrent writes.
+func (s *Store) Scan(start, end Key, visit func(Entry) error) error {
+	for {
+		page, err := s.read(start, end, pageEntryCount)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		for _, entry := range page {
+			if err := visit(entry); err != nil {
+				return err
+			}
+		}
+		start = page[len(page)-1].Key.successor()
+	}
+}
+
+// DiskBytes returns the size of the scratch directory, which is 0 in memory and after Close.
+func (s *Store) DiskBytes() (size int64) {
+	_ = s.useBackend(func(b backend) error {
+		size = b.getDiskBytes()
+		return nil
+	})
+	return size
+}
+
+// Close waits for running calls and releases the store. A second call does nothing.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	closed := s.backend
+	s.backend = nil
+	s.mutex.Unlock()
+	if closed == nil {
+		return nil
+	}
+	return closed.close()
+}

@@ -1,0 +1,121 @@
+package evaluator
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/internal/codec"
+	"github.com/to-harbor/plimsoll/internal/kv"
+	"github.com/to-harbor/plimsoll/internal/ledger"
+	"github.com/to-harbor/plimsoll/internal/sequence"
+)
+
+const checkpointFormat = "plimsoll-evaluator/1"
+
+// frozenCluster is the stored form of a cluster. Its ledger follows it in the stream.
+type frozenCluster struct {
+	Name      string          `json:"name"`
+	Chain     *sequence.State `json:"chain"`
+	Reported  ChainState      `json:"reported"`
+	HasLedger bool            `json:"has_ledger"`
+
+	ledger *ledger.Frozen
+}
+
+// Open restores the state of a checkpoint that was written to checkpointDirectory, or starts empty if that is "".
+func Open(checkpointDirectory string, options Options) (*Evaluator, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Budget = cmp.Or(options.Budget, defaultBudget)
+	options.SpillThreshold = cmp.Or(options.SpillThreshold, defaultSpillThreshold)
+	e := &Evaluator{options: options, clusters: map[string]*cluster{}, epochs: map[string][]*cluster{}}
+	store, err := kv.Open(checkpointDirectory, options.Storage, checkpointFormat, e.restoreState)
+	if err != nil {
+		return nil, fmt.Errorf("open evaluator: %w", err)
+	}
+	e.store = store
+	return e, nil
+}
+
+// restoreState leaves every cluster scheduled, so that the next cut finds their unfinished work again.
+func (e *Evaluator) restoreState(store *kv.Store, reader codec.StreamReader) error {
+	e.store = store
+	if err := reader.ReadJSON(&e.position); err != nil {
+		return err
+	}
+	clusters, err := e.readClusters(reader)
+	for _, c := range clusters {
+		e.addCluster(c)
+	}
+	return err
+}
+
+// Freeze returns a checkpoint of the current state, which can be written while later cuts are applied.
+func (e *Evaluator) Freeze() (*kv.Checkpoint, error) {
+	frozen, err := freezeClusters(e.listClusters())
+	if err != nil {
+		return nil, err
+	}
+	position := e.position
+	return e.store.Freeze(checkpointFormat, func(writer codec.StreamWriter) error {
+		if err := writer.WriteJSON(position); err != nil {
+			return err
+		}
+		return writeClusters(writer, frozen)
+	})
+}
+
+// freezeClusters freezes clusters, which are sorted by name.
+func freezeClusters(clusters []*cluster) ([]frozenCluster, error) {
+	frozen := make([]frozenCluster, len(clusters))
+	return frozen, visitClusters(clusters, true, func(c *cluster) error {
+		index, _ := slices.BinarySearchFunc(clusters, c, compareClusterNames)
+		frozen[index] = frozenCluster{Name: c.name, Reported: c.reported, HasLedger: c.ledger != nil}
+		if c.ledger != nil {
+			frozen[index].ledger = c.ledger.Freeze()
+		}
+		if c.chain == nil {
+			return nil
+		}
+		state, err := c.chain.Freeze()
+		frozen[index].Chain = &state
+		return err
+	})
+}
+
+func writeClusters(writer codec.StreamWriter, clusters []frozenCluster) error {
+	if err := writer.WriteJSON(clusters); err != nil {
+		return err
+	}
+	for index := range clusters {
+		if frozen := &clusters[index]; frozen.HasLedger {
+			if _, err := frozen.ledger.WriteTo(writer); err != nil {
+				return fmt.Errorf("write ledger of cluster %s: %w", frozen.Name, err)
+			}
+			frozen.ledger = nil // frees the pages that the live ledger has replaced
+		}
+	}
+	return nil
+}
+
+func (e *Evaluator) readClusters(reader codec.StreamReader) (clusters []*cluster, err error) {
+	var stored []frozenCluster
+	if err := reader.ReadJSON(&stored); err != nil {
+		return nil, err
+	}
+	for _, frozen := range stored {
+		c := &cluster{name: frozen.Name, reported: frozen.Reported}
+		if frozen.Chain != nil {
+			c.chain = sequence.New(c.name, e.store, *frozen.Chain)
+		}
+		if frozen.HasLedger {
+			if c.ledger, err = ledger.Load(reader, c.name, e.options.Ledger); err != nil {
+				return nil, fmt.Errorf("load ledger of cluster %s: %w", c.name, err)
+			}
+			e.configureLedger(c)
+		}
+		clusters = append(clusters, c)
+	}
+	return clusters, nil
+}

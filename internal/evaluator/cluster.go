@@ -1,0 +1,216 @@
+package evaluator
+
+import (
+	"cmp"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/kv"
+	"github.com/to-harbor/plimsoll/internal/ledger"
+	"github.com/to-harbor/plimsoll/internal/sequence"
+)
+
+// cluster is one epoch of a cluster. During a cut only one goroutine uses it.
+type cluster struct {
+	name string
+	// chain is nil for good after a panic in it.
+	chain *sequence.Chain
+	// ledger is nil from a panic until the next snapshot.
+	ledger *ledger.Ledger
+	// config is the configuration that ledger has.
+	config    *config.Evaluation
+	isRetired bool
+	// reported is the state in the cluster's last result.
+	reported ChainState
+
+	isScheduled    bool
+	input          clusterInput
+	result         ClusterResult
+	stop           sequence.Stop
+	neededBarrier  uint64
+	hasLateArrival bool
+}
+
+// clusterInput summarizes what the current cut has for a cluster.
+type clusterInput struct {
+	actionCount  int
+	timedOutEnds []int64
+}
+
+func compareClusterNames(a, b *cluster) int { return cmp.Compare(a.name, b.name) }
+
+func (e *Evaluator) getOrCreateCluster(name string) *cluster {
+	if existing := e.clusters[name]; existing != nil {
+		return existing
+	}
+	name = strings.Clone(name)
+	c := &cluster{name: name, chain: sequence.New(name, e.store, sequence.State{}), ledger: ledger.New(name, e.options.Ledger)}
+	e.addCluster(c)
+	return c
+}
+
+func (e *Evaluator) addCluster(c *cluster) {
+	baseName, _ := action.SplitEpoch(c.name)
+	e.clusters[c.name], e.epochs[baseName] = c, append(e.epochs[baseName], c)
+	e.scheduleEpochs(baseName)
+}
+
+// scheduleEpochs schedules every epoch of baseName, and decides which are retired.
+func (e *Evaluator) scheduleEpochs(baseName string) {
+	newestEpoch := 0
+	for _, c := range e.epochs[baseName] {
+		_, epoch := action.SplitEpoch(c.name)
+		newestEpoch = max(newestEpoch, epoch)
+	}
+	isConfiguredRetired := e.position.Config != nil && slices.Contains(e.position.Config.RetiredClusters, baseName)
+	for _, c := range e.epochs[baseName] {
+		_, epoch := action.SplitEpoch(c.name)
+		c.isRetired = isConfiguredRetired || epoch < newestEpoch
+		e.schedule(c)
+	}
+}
+
+func (c *cluster) addArrival(arrival *action.Action) {
+	c.input.actionCount++
+	isHeartbeat := arrival.IsHeartbeat()
+	c.result.Heartbeat = c.result.Heartbeat || isHeartbeat
+	if c.chain != nil {
+		c.chain.Add(arrival)
+	} else if !isHeartbeat {
+		c.result.Unmatched = append(c.result.Unmatched, arrival.Version)
+	}
+}
+
+// estimateWork returns about how many actions the current cut evaluates.
+func (c *cluster) estimateWork(budget int) int {
+	if c.stop == sequence.StopBudget || c.stop == sequence.StopBarrier {
+		return c.input.actionCount + budget
+	}
+	return c.input.actionCount
+}
+
+func (e *Evaluator) evaluateCluster(c *cluster, now time.Time, isDeferred bool) (err error) {
+	c.result.Cluster = c.name
+	var output sequence.Output
+	if c.chain != nil && e.recoverPanic(c, func() { output, err = c.chain.Advance(e.newStep(c, isDeferred)) }) != nil {
+		c.result.Unmatched, c.chain, c.ledger = c.chain.SalvageVersions(), nil, nil
+		err = e.store.DeleteRange(kv.OwnerPrefix(c.name), kv.OwnerPrefix(c.name).PrefixEnd())
+	}
+	if err != nil {
+		return fmt.Errorf("cluster %s: %w", c.name, err)
+	}
+	c.stop, c.neededBarrier, c.hasLateArrival = output.Stop, output.NeedsBarrier, output.HasLateArrival
+	if c.chain == nil {
+		c.reportWithoutChain()
+		return nil
+	}
+	c.result.Unchecked, c.result.Unmatched = output.Unchecked, output.Unmatched
+	c.result.LostWindows, c.result.Faults = output.LostWindows, output.Faults
+	e.judgeActions(c, output.Ready, now)
+	c.result.State = ChainState{
+		End: c.chain.End(), Highest: c.chain.Highest(), Gap: output.Stop == sequence.StopGap, GapLost: c.chain.IsGapLost(),
+		NeedsSnapshot: c.chain.NeedsSnapshot() || c.ledger == nil, Failed: c.ledger == nil, Retired: c.isRetired,
+	}
+	return nil
+}
+
+func (e *Evaluator) newStep(c *cluster, isDeferred bool) sequence.Step {
+	step := sequence.Step{Cut: e.position.Cut, SnapshotBarrier: e.position.SnapshotBarrier, IsSourceGone: c.isRetired || e.isInputEnded}
+	if !isDeferred {
+		step.Budget = e.options.Budget + c.input.actionCount
+	}
+	if e.isInputEnded || len(c.input.timedOutEnds) > 0 {
+		step.IsGapTimedOut = func(end int64) bool { return e.isInputEnded || slices.Contains(c.input.timedOutEnds, end) }
+	}
+	return step
+}
+
+// reportWithoutChain leaves it to the verdict store to give each new action the verdict unchecked.
+func (c *cluster) reportWithoutChain() {
+	slices.Sort(c.result.Unmatched)
+	c.result.Unmatched = slices.Compact(c.result.Unmatched)
+	c.result.State = ChainState{End: c.reported.End, Highest: c.reported.Highest, NeedsSnapshot: true, Failed: true, Retired: c.isRetired}
+	if count := len(c.result.Unmatched); count > 0 {
+		c.result.State.Highest = max(c.reported.Highest, c.result.Unmatched[count-1])
+	}
+}
+
+// judgeActions applies actions to the ledger, in runs that each start at a snapshot, so that a panic costs only the
+// verdicts up to the next snapshot.
+func (e *Evaluator) judgeActions(c *cluster, actions []*action.Action, now time.Time) {
+	for {
+		runLength := min(1, len(actions))
+		for runLength < len(actions) && !isSnapshot(actions[runLength]) {
+			runLength++
+		}
+		e.judgeRun(c, actions[:runLength], now)
+		if actions = actions[runLength:]; len(actions) == 0 {
+			return
+		}
+	}
+}
+
+func isSnapshot(ready *action.Action) bool {
+	_, isSnapshot := ready.Body.(*action.Snapshot)
+	return isSnapshot
+}
+
+func (e *Evaluator) judgeRun(c *cluster, actions []*action.Action, now time.Time) {
+	startsWithSnapshot := len(actions) > 0 && isSnapshot(actions[0])
+	if c.ledger == nil && startsWithSnapshot {
+		c.ledger, c.config = ledger.New(c.name, e.options.Ledger), nil
+	}
+	if c.ledger == nil || e.recoverPanic(c, func() { e.applyToLedger(c, actions, now) }) != nil {
+		c.ledger, c.result.Unchecked = nil, appendVersions(c.result.Unchecked, actions)
+		slices.Sort(c.result.Unchecked)
+		return
+	}
+	c.result.Evaluated = appendVersions(c.result.Evaluated, actions)
+	if startsWithSnapshot {
+		c.result.SnapshotApplied, c.result.Coverage = true, c.ledger.Coverage()
+	}
+}
+
+func (e *Evaluator) applyToLedger(c *cluster, actions []*action.Action, now time.Time) {
+	e.configureLedger(c)
+	if len(actions) == 0 {
+		return
+	}
+	if e.options.beforeApply != nil {
+		e.options.beforeApply(actions)
+	}
+	c.result.Alerts = append(c.result.Alerts, c.ledger.Apply(actions, now)...)
+}
+
+func (e *Evaluator) configureLedger(c *cluster) {
+	if c.config != e.position.Config {
+		c.config = e.position.Config
+		c.ledger.Configure(c.config)
+	}
+}
+
+func appendVersions(versions []int64, actions []*action.Action) []int64 {
+	versions = slices.Grow(versions, len(actions))
+	for _, ready := range actions {
+		versions = append(versions, ready.Version)
+	}
+	return versions
+}
+
+// recoverPanic runs operation, and logs and returns its panic as an error. Every node evaluates the same input, so
+// an unrecovered panic would stop the whole cell.
+func (e *Evaluator) recoverPanic(c *cluster, operation func()) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("evaluation of cluster %s panicked: %v", c.name, cause)
+			e.options.Logger.Error("evaluation panicked", "cluster", c.name, "cut", e.position.Cut, "cause", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	operation()
+	return nil
+}

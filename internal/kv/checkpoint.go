@@ -1,0 +1,136 @@
+package kv
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/to-harbor/plimsoll/internal/codec"
+)
+
+const (
+	stateFileName = "state"
+	// syncIntervalBytes spreads the write-back of a large file, so that one long sync does not delay the log's.
+	syncIntervalBytes = 1 << 20
+	writeBufferBytes  = 64 << 10
+)
+
+// Open returns the store that Checkpoint.WriteTo wrote to checkpointDirectory, and passes the owner's state, which
+// must have the given format, to readState. If checkpointDirectory is "", the store is empty.
+func Open(checkpointDirectory string, options Options, format string, readState func(*Store, codec.StreamReader) error) (*Store, error) {
+	open := openPebble
+	if options.Directory == "" {
+		open = openMemory
+	}
+	opened, err := open(checkpointDirectory, options)
+	if err != nil {
+		return nil, fmt.Errorf("open key-value store: %w", err)
+	}
+	store := &Store{fs: options.FS, backend: opened}
+	if checkpointDirectory == "" {
+		return store, nil
+	}
+	err = readFile(options.FS, options.FS.PathJoin(checkpointDirectory, stateFileName), format, func(reader codec.StreamReader) error {
+		return readState(store, reader)
+	})
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
+}
+
+// NewInMemory returns an empty store that cannot write checkpoints.
+func NewInMemory() *Store { return &Store{backend: newMemory(nil)} }
+
+// Checkpoint is a frozen store with its owner's state. The caller must call WriteTo or Discard.
+type Checkpoint struct {
+	store      *Store
+	frozen     frozenBackend
+	release    func() error
+	format     string
+	writeState func(codec.StreamWriter) error
+}
+
+// Freeze captures the current contents without disk I/O. writeState runs during Checkpoint.WriteTo. The preceding
+// checkpoint must have been written or discarded.
+func (s *Store) Freeze(format string, writeState func(codec.StreamWriter) error) (*Checkpoint, error) {
+	checkpoint := &Checkpoint{store: s, format: format, writeState: writeState}
+	err := s.useBackend(func(b backend) (err error) {
+		checkpoint.frozen, err = b.freeze()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	checkpoint.release = sync.OnceValue(func() error {
+		return s.useBackend(func(backend) error { return checkpoint.frozen.release() })
+	})
+	return checkpoint, nil
+}
+
+// WriteTo creates directory, and writes and syncs the checkpoint in it. It may run concurrently with the store,
+// which stays usable if only the checkpoint's files cannot be written.
+func (c *Checkpoint) WriteTo(directory string) error {
+	defer c.Discard()
+	fs := c.store.fs
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := c.store.useBackend(func(backend) error { return c.frozen.writeTo(directory) }); err != nil {
+		return err
+	}
+	if err := c.release(); err != nil {
+		return err
+	}
+	if err := writeFile(fs, fs.PathJoin(directory, stateFileName), c.format, c.writeState); err != nil {
+		return err
+	}
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Discard releases the checkpoint. It does nothing after WriteTo.
+func (c *Checkpoint) Discard() {
+	// The store's next call reports a disk error.
+	_ = c.release()
+}
+
+func writeFile(fs vfs.FS, path, format string, write func(codec.StreamWriter) error) (err error) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes})
+	defer func() { err = errors.Join(err, file.Close()) }()
+	buffered := bufio.NewWriterSize(file, writeBufferBytes)
+	stream, err := codec.NewStreamWriter(buffered, format)
+	if err != nil {
+		return err
+	}
+	if err := write(stream); err != nil {
+		return err
+	}
+	return errors.Join(stream.Close(), buffered.Flush(), file.Sync())
+}
+
+func readFile(fs vfs.FS, path, format string, read func(codec.StreamReader) error) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	stream, err := codec.NewStreamReader(file, format)
+	if err == nil {
+		err = read(stream)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,200 @@
+package sequence
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/versionmap"
+)
+
+// Step says what one call of Advance may do.
+type Step struct {
+	// Budget is the number of waiting actions and snapshot objects after which Advance stops.
+	Budget int
+	// Cut is the number of the cut.
+	Cut uint64
+	// SnapshotBarrier lets the snapshots that were complete at a cut number <= SnapshotBarrier skip versions.
+	SnapshotBarrier uint64
+	// IsGapTimedOut reports whether to declare a gap after the chain end lost. It may be nil.
+	IsGapTimedOut func(end int64) bool
+	// IsSourceGone says that no snapshot will follow a lost gap, so the actions behind one are unchecked at once.
+	IsSourceGone bool
+}
+
+// Output is what one call of Advance decided. Every list is sorted by version.
+type Output struct {
+	// Ready has the actions to evaluate. The parts of a snapshot are merged into one action.
+	Ready []*action.Action
+	// Unchecked has the version of each action that gets the verdict unchecked.
+	Unchecked []int64
+	// Unmatched has the version of each arrival that is too old for the history to say whether it has a verdict.
+	Unmatched   []int64
+	LostWindows []api.VersionRange
+	Faults      []api.SourceFault
+	// HasLateArrival reports a new action or snapshot part whose version the chain had passed. If no call reports
+	// one, the verdicts are those of a single call with all arrivals.
+	HasLateArrival bool
+	Stop           Stop
+	// NeedsBarrier is the Step.SnapshotBarrier that releases every complete snapshot, or 0 if none waits for one.
+	NeedsBarrier uint64
+
+	// passed has the digests that are not in the history yet.
+	passed versionmap.Block
+}
+
+// Stop is the reason for which Advance returned.
+type Stop uint8
+
+// The reasons.
+const (
+	StopDrained Stop = iota // the chain has passed every known version
+	StopGap                 // the source has to send more
+	StopBarrier             // the next action is a snapshot that waits for a barrier
+	StopBudget              // the next call continues
+)
+
+// Advance admits the added actions and extends the chain as far as step allows.
+func (c *Chain) Advance(step Step) (Output, error) {
+	if expectedCount := min(len(c.arrivals), step.Budget); expectedCount > 0 {
+		c.output.Ready = make([]*action.Action, 0, expectedCount)
+		c.output.passed = versionmap.Block{Versions: make([]int64, 0, expectedCount), Values: make([]uint64, 0, expectedCount)}
+	}
+	if err := c.admitArrivals(); err != nil {
+		return Output{}, err
+	}
+	c.markCompleteSnapshots(step.Cut)
+	stop, err := c.extend(step)
+	if err != nil {
+		return Output{}, err
+	}
+	c.state.Waiting.dropPopped()
+	output := c.output
+	c.output = Output{}
+	output.Stop, output.NeedsBarrier = stop, c.getNeededBarrier(step.SnapshotBarrier)
+	slices.SortFunc(output.Faults, func(a, b api.SourceFault) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Kind, b.Kind))
+	})
+	output.Faults = slices.Compact(output.Faults)
+	return output, c.state.History.Insert(output.passed)
+}
+
+func (c *Chain) extend(step Step) (Stop, error) {
+	for step.Budget > 0 {
+		if c.state.SkipTo > c.state.Passed {
+			if err := c.skipNext(&step); err != nil {
+				return 0, err
+			}
+			continue
+		}
+		if err := c.takeLinkedActions(&step); err != nil || step.Budget == 0 {
+			return StopBudget, err
+		}
+		if stop, isStopped, err := c.crossGap(&step); err != nil || isStopped {
+			return stop, err
+		}
+	}
+	return StopBudget, nil
+}
+
+// takeLinkedActions takes waiting actions for as long as the lowest one follows the end of the chain.
+func (c *Chain) takeLinkedActions(step *Step) error {
+	state := &c.state
+	for ; step.Budget > 0 && !state.Waiting.isEmpty(); step.Budget-- {
+		head, err := state.Waiting.peek()
+		if err != nil || head.action.PrevVersion > state.End || c.hasSnapshotUpTo(head.version) {
+			return err
+		}
+		if err := c.passAction(); err != nil {
+			return err
+		}
+		c.output.Ready = append(c.output.Ready, head.action)
+		state.End = head.version
+	}
+	return nil
+}
+
+// passAction moves the lowest waiting action to the history, and checks its duplicates.
+func (c *Chain) passAction() error {
+	first, err := c.state.Waiting.pop()
+	if err != nil {
+		return err
+	}
+	digest := computeDigest(first.action)
+	c.passVersion(first.version, digest)
+	for c.state.Waiting.peekVersion() == first.version {
+		duplicate, err := c.state.Waiting.pop()
+		if err != nil {
+			return err
+		}
+		if computeDigest(duplicate.action) != digest {
+			c.addFault(first.version, api.FaultConflictingDuplicate)
+		}
+	}
+	return nil
+}
+
+func (c *Chain) passVersion(version int64, digest uint64) {
+	c.state.Passed = version
+	c.output.passed.Versions = append(c.output.passed.Versions, version)
+	c.output.passed.Values = append(c.output.passed.Values, digest)
+}
+
+// crossGap decides how the chain goes on when the lowest waiting action does not simply follow its end.
+func (c *Chain) crossGap(step *Step) (stop Stop, isStopped bool, err error) {
+	state := &c.state
+	linked, err := state.Waiting.findLinked(state.End)
+	if err != nil {
+		return 0, true, err
+	}
+	snapshot := c.findApplicableSnapshot()
+	isSnapshotNext := snapshot != nil && (linked == 0 || snapshot.Version < linked)
+	switch {
+	case isSnapshotNext && snapshot.Version == state.Passed+1:
+		err = c.takeSnapshot(step)
+	case isSnapshotNext && snapshot.CompletedCut > step.SnapshotBarrier:
+		return StopBarrier, true, nil
+	case isSnapshotNext:
+		c.loseWindowUpTo(snapshot.Version - 1)
+	case linked != 0:
+		state.SkipTo = linked - 1
+	case c.Highest() <= state.Passed:
+		return StopDrained, true, nil
+	case !c.IsGapLost() && step.IsGapTimedOut != nil && step.IsGapTimedOut(state.End):
+		state.GapLostUpTo = c.Highest()
+	case c.IsGapLost() && step.IsSourceGone && state.HighestAction > state.Passed:
+		c.loseWindowUpTo(state.HighestAction)
+	default:
+		return StopGap, true, nil
+	}
+	return 0, false, err
+}
+
+func (c *Chain) loseWindowUpTo(version int64) {
+	window := api.VersionRange{From: c.state.Passed + 1, To: version}
+	c.state.SkipTo = version
+	c.state.LostWindows = append(c.state.LostWindows, window)
+	c.output.LostWindows = append(c.output.LostWindows, window)
+}
+
+// skipNext gives the lowest waiting action the verdict unchecked, or ends the skip if it is above State.SkipTo.
+func (c *Chain) skipNext(step *Step) (err error) {
+	state := &c.state
+	limit, head := state.SkipTo, state.Waiting.peekVersion()
+	if head != 0 {
+		limit = min(limit, head)
+	}
+	switch {
+	case c.hasSnapshotUpTo(limit):
+		err = c.passSnapshot()
+	case head == limit:
+		err = c.passAction()
+	default:
+		state.Passed = state.SkipTo
+		return nil
+	}
+	c.markUnchecked(state.Passed)
+	step.Budget--
+	return err
+}
