@@ -173,3 +173,17 @@ func (r *blockReader) readList(pointer any, length int) {
 		}
 	}
 }
+
+// MeasureBlock returns the number of actions in a block and about its size before compression, without decoding it.
+// Both are 0 for a malformed block.
+func MeasureBlock(data []byte) (actionCount, uncompressedBytes int) {
+	reader := &blockReader{fields: data}
+	reader.readUnsigned() // The format version.
+	count := reader.readUnsigned()
+	reader.readBytes(reader.readUnsigned())
+	var header zstd.Header
+	if header.Decode(data[reader.offset:]) != nil {
+		return 0, 0
+	}
+	return int(count), reader.offset + int(header.FrameContentSize)
+}

@@ -59,4 +59,7 @@ type DiskStatus struct {
 	AvailableBytes uint64 `json:"available_bytes"`
 	// ReserveBytes is the free space below which the node accepts only requests that fill a gap.
 	ReserveBytes uint64 `json:"reserve_bytes"`
+	// LogBytes is the size of the log files, and CheckpointBytes that of the newest checkpoint.
+	LogBytes        int64 `json:"log_bytes"`
+	CheckpointBytes int64 `json:"checkpoint_bytes"`
 }

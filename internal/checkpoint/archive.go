@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"archive/tar"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -43,16 +44,24 @@ func (d *Directory) WriteArchive(output io.Writer, source *Checkpoint) error {
 	return archive.Close()
 }
 
-// ExtractArchive verifies the archive in input and writes its files, without the manifest, to stagingPath.
-func (d *Directory) ExtractArchive(input io.Reader, stagingPath string) (*Manifest, error) {
-	return readArchive(input, func(file File, contents io.Reader) error {
+// RestoreArchive verifies the archive in input and makes it the newest checkpoint.
+func (d *Directory) RestoreArchive(input io.Reader) (*Checkpoint, error) {
+	stagingPath, err := d.CreateStaging()
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := readArchive(input, func(file File, contents io.Reader) error {
 		writer, err := createVerifyingWriter(d.disk, stagingPath, file)
 		if err != nil {
 			return err
 		}
 		_, err = io.Copy(writer, contents)
-		return errors.Join(err, writer.Close())
+		return cmp.Or(err, writer.Close())
 	})
+	if err != nil {
+		return nil, errors.Join(err, d.disk.RemoveAll(stagingPath))
+	}
+	return d.install(stagingPath, manifest)
 }
 
 // VerifyArchive checks that input is a complete archive whose files match their checksums.

@@ -16,8 +16,6 @@ import (
 const (
 	directoryMode = 0o700
 	stagingSuffix = ".staging"
-	// immutableSuffix marks Pebble tables. One name always has the same contents in a checkpoint and its descendants.
-	immutableSuffix = ".sst"
 )
 
 // Checkpoint is a durable checkpoint on the local disk.
@@ -41,10 +39,7 @@ type Directory struct {
 
 // OpenDirectory reads the manifests under path and deletes unfinished checkpoints.
 func OpenDirectory(disk vfs.FS, path string) (*Directory, error) {
-	if err := disk.MkdirAll(path, directoryMode); err != nil {
-		return nil, err
-	}
-	if err := syncAndClose(disk.OpenDir(disk.PathDir(path))); err != nil {
+	if err := CreateDirectory(disk, path); err != nil {
 		return nil, err
 	}
 	names, err := disk.List(path)
@@ -118,7 +113,7 @@ func (d *Directory) allocatePath() (uint64, string) {
 
 // Commit makes the files under stagingPath the newest checkpoint, and fills in manifest.Files. The state in them
 // descends from parent, which may be nil; the checksums of tables that are shared with it are not computed again.
-func (d *Directory) Commit(stagingPath string, manifest Manifest, parent *Manifest) (*Checkpoint, error) {
+func (d *Directory) Commit(stagingPath string, manifest Manifest, parent *Checkpoint) (*Checkpoint, error) {
 	knownFiles := map[string]File{}
 	if parent != nil {
 		for _, file := range parent.Files {
@@ -130,7 +125,7 @@ func (d *Directory) Commit(stagingPath string, manifest Manifest, parent *Manife
 		return nil, err
 	}
 	for index, file := range files {
-		if known, found := knownFiles[file.Path]; found && known.Size == file.Size && strings.HasSuffix(file.Path, immutableSuffix) {
+		if known, found := knownFiles[file.Path]; found && known.Size == file.Size && file.isImmutable() {
 			files[index] = known
 		} else if files[index].Checksum, err = copyFile(io.Discard, d.disk, d.disk.PathJoin(stagingPath, file.Path)); err != nil {
 			return nil, err

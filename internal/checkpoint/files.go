@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
 
@@ -14,6 +15,23 @@ import (
 // writebackBytes is how much a received file may leave unwritten in the page cache. Flushing a large file at once
 // would delay the log's fdatasync on the same disk.
 const writebackBytes = 1 << 20
+
+// CreateDirectory creates a directory and its missing parents durably.
+func CreateDirectory(disk vfs.FS, directory string) error {
+	if _, err := disk.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := disk.PathDir(path.Clean(directory))
+	if parent != directory {
+		if err := CreateDirectory(disk, parent); err != nil {
+			return err
+		}
+	}
+	if err := disk.MkdirAll(directory, directoryMode); err != nil {
+		return err
+	}
+	return syncAndClose(disk.OpenDir(parent))
+}
 
 // WriteFile creates a file with data. Directory.Commit makes it durable.
 func WriteFile(disk vfs.FS, filePath string, data []byte) error {

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/to-harbor/plimsoll/internal/replica"
 )
 
 const (
@@ -24,9 +27,16 @@ var ErrDamaged = errors.New("checkpoint is damaged")
 // Manifest describes the contents of a checkpoint.
 type Manifest struct {
 	CreatedAt time.Time `json:"created_at"`
-	// Indexes holds the last log index that the checkpoint covers, for each Raft group.
-	Indexes []uint64 `json:"indexes"`
-	Files   []File   `json:"files"`
+	// Positions holds the last log entry that the checkpoint covers, for each Raft group.
+	Positions replica.Positions `json:"positions"`
+	Volume    Volume            `json:"volume"`
+	Files     []File            `json:"files"`
+}
+
+// Volume measures the input that a cell has evaluated since it formed, duplicates and heartbeats included.
+type Volume struct {
+	ActionCount int64 `json:"action_count"`
+	LogBytes    int64 `json:"log_bytes"`
 }
 
 // File is one file of a checkpoint.
@@ -41,20 +51,27 @@ type File struct {
 // Covers reports whether the checkpoint includes every log entry up to indexes.
 func (m *Manifest) Covers(indexes []uint64) bool {
 	for group, index := range indexes {
-		if group >= len(m.Indexes) || m.Indexes[group] < index {
+		if group >= len(m.Positions.Groups) || m.Positions.Groups[group].Index < index {
 			return false
 		}
 	}
 	return true
 }
 
-// TotalBytes returns the sum of the file sizes.
-func (m *Manifest) TotalBytes() (total int64) {
+// CountBytes returns the size of all files, and of those that the next checkpoint cannot share with this one.
+func (m *Manifest) CountBytes() (total, unshared int64) {
 	for _, file := range m.Files {
 		total += file.Size
+		if !file.isImmutable() {
+			unshared += file.Size
+		}
 	}
-	return total
+	return total, unshared
 }
+
+// isImmutable reports whether the file is a Pebble table, which is hard-linked. One name has the same contents in a
+// checkpoint and in all its descendants.
+func (f File) isImmutable() bool { return strings.HasSuffix(f.Path, ".sst") }
 
 func encodeManifest(manifest *Manifest) ([]byte, error) {
 	document, err := json.Marshal(manifest)
@@ -83,4 +100,13 @@ func decodeManifest(data []byte) (*Manifest, error) {
 		}
 	}
 	return &manifest, nil
+}
+
+// ListIndexes returns the index of each of Positions.Groups.
+func (m *Manifest) ListIndexes() []uint64 {
+	indexes := make([]uint64, len(m.Positions.Groups))
+	for group, position := range m.Positions.Groups {
+		indexes[group] = position.Index
+	}
+	return indexes
 }

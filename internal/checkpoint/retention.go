@@ -1,0 +1,47 @@
+package checkpoint
+
+import (
+	"slices"
+	"time"
+)
+
+// historyCheckpointCount is about the number of checkpoints that span History.Age.
+const historyCheckpointCount = 3
+
+// History limits the older checkpoints that a node keeps, together with the logs since the oldest of them. They let
+// it export a past window, and fall back if the newest checkpoint is damaged. The zero value keeps none.
+type History struct {
+	Age   time.Duration
+	Bytes int64
+}
+
+// SelectExpired returns those of checkpoints, which are sorted oldest first, that are not worth keeping.
+// It never returns the newest.
+func (h History) SelectExpired(checkpoints []*Checkpoint) (expired []*Checkpoint) {
+	if len(checkpoints) == 0 {
+		return nil
+	}
+	newest, older := checkpoints[len(checkpoints)-1], checkpoints[:len(checkpoints)-1]
+	spacing := h.Age / historyCheckpointCount
+	var candidates []*Checkpoint
+	for index, candidate := range older {
+		isSpaced := len(candidates) == 0 || index == len(older)-1 ||
+			candidate.CreatedAt.Sub(candidates[len(candidates)-1].CreatedAt) >= spacing
+		// A checkpoint is needed for as long as its successor is younger than the age limit.
+		isNeeded := newest.CreatedAt.Sub(checkpoints[index+1].CreatedAt) < h.Age
+		if isSpaced && isNeeded && newest.Covers(candidate.ListIndexes()) {
+			candidates = append(candidates, candidate)
+		} else {
+			expired = append(expired, candidate)
+		}
+	}
+	var checkpointBytes int64
+	for _, candidate := range slices.Backward(candidates) {
+		_, unsharedBytes := candidate.CountBytes()
+		checkpointBytes += unsharedBytes
+		if checkpointBytes+newest.Volume.LogBytes-candidate.Volume.LogBytes > h.Bytes {
+			expired = append(expired, candidate)
+		}
+	}
+	return expired
+}

@@ -1,0 +1,82 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/evaluator"
+)
+
+// ErrOverloaded reports a request that was refused to keep a queue or the disk within its bound.
+var ErrOverloaded = errors.New("the node is overloaded")
+
+// The limits keep the time from acknowledgement to verdict under a second, at any offered load.
+const (
+	maxPendingActions = 128 << 10
+	maxBacklogActions = 512 << 10
+	// maxBacklogAge adapts the limit to slow machines. It applies only above minBacklogActions, so that the pause of
+	// an election refuses nothing at ordinary load.
+	maxBacklogAge     = 300 * time.Millisecond
+	minBacklogActions = 64 << 10
+)
+
+// Load is the unfinished work of a node.
+type Load struct {
+	// PendingActions counts the actions that this node has accepted but not committed.
+	PendingActions int
+	// BacklogActions counts the committed actions that lack a local evaluation or a committed result. The oldest has
+	// waited for BacklogAge.
+	BacklogActions int64
+	BacklogAge     time.Duration
+}
+
+// Check returns ErrOverloaded if the node must refuse every request.
+func (l Load) Check() error {
+	switch {
+	case l.PendingActions >= maxPendingActions:
+		return fmt.Errorf("%w: %d actions are waiting for replication", ErrOverloaded, l.PendingActions)
+	case l.BacklogActions >= maxBacklogActions, l.BacklogActions >= minBacklogActions && l.BacklogAge > maxBacklogAge:
+		return fmt.Errorf("%w: %d actions are waiting for evaluation, the oldest for %s",
+			ErrOverloaded, l.BacklogActions, l.BacklogAge.Round(time.Millisecond))
+	default:
+		return nil
+	}
+}
+
+// DiskLevel says how much of the disk reserve is left.
+type DiskLevel int
+
+// The disk levels.
+const (
+	DiskNormal DiskLevel = iota
+	// DiskLow means that the reserve is in use. Only a request that fills a gap, and so frees the actions that wait
+	// behind it, is accepted.
+	DiskLow
+	// DiskCritical means that half of the reserve is gone. The rest is for control entries and checkpoints.
+	DiskCritical
+)
+
+// Admit returns ErrOverloaded if the request with actions must be refused.
+func Admit(actions []action.Action, load Load, disk DiskLevel, getChain func(cluster string) evaluator.ChainState) error {
+	if disk == DiskCritical || disk == DiskLow && !fillsGap(actions, getChain) {
+		return fmt.Errorf("%w: free disk space is below the reserve", ErrOverloaded)
+	}
+	return load.Check()
+}
+
+func fillsGap(actions []action.Action, getChain func(cluster string) evaluator.ChainState) bool {
+	var chain evaluator.ChainState
+	for index := range actions {
+		candidate := &actions[index]
+		if index == 0 || candidate.Cluster != actions[index-1].Cluster {
+			chain = getChain(candidate.Cluster)
+		}
+		continuesChain := candidate.PrevVersion <= chain.End && !candidate.IsHeartbeat()
+		if chain.Gap && candidate.Version > chain.End && (continuesChain || isSnapshot(candidate)) {
+			return true
+		}
+	}
+	return false
+}

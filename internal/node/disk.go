@@ -1,0 +1,77 @@
+package node
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/ingest"
+	"github.com/to-harbor/plimsoll/internal/platform"
+)
+
+const diskPollInterval = 250 * time.Millisecond
+
+// diskMonitor compares the free space of the data directory with the reserve.
+type diskMonitor struct {
+	*environment
+	gossip *gossip
+	worker platform.Worker
+
+	status     api.DiskStatus // zero until the first measurement
+	isPolling  bool
+	nextPollAt time.Duration
+}
+
+func (m *diskMonitor) runTick() {
+	if m.isPolling || m.Clock.Elapsed() < m.nextPollAt {
+		return
+	}
+	m.isPolling, m.nextPollAt = true, m.Clock.Elapsed()+diskPollInterval
+	var usage vfs.DiskUsage
+	var err error
+	m.worker.Submit(func() { usage, err = m.Disk.GetDiskUsage(m.options.DataDirectory) }, func() {
+		m.isPolling = false
+		if err == nil {
+			m.updateStatus(usage)
+		}
+	})
+}
+
+func (m *diskMonitor) updateStatus(usage vfs.DiskUsage) {
+	previousLevel := m.getLocalLevel()
+	reserveBytes := min(uint64(m.options.DiskReserveBytes), usage.TotalBytes/10)
+	if newest := m.checkpoints.Newest(); newest != nil {
+		_, unsharedBytes := newest.CountBytes()
+		reserveBytes += 2 * uint64(unsharedBytes)
+	}
+	m.status = api.DiskStatus{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes, ReserveBytes: reserveBytes}
+	if m.getLocalLevel() > previousLevel {
+		m.logger.Error("free disk space is below the reserve", "available_bytes", usage.AvailBytes, "reserve_bytes", reserveBytes)
+	}
+}
+
+// isNearReserve reports whether the node should warn, and give up its history.
+func (m *diskMonitor) isNearReserve() bool { return m.status.AvailableBytes < 2*m.status.ReserveBytes }
+
+func (m *diskMonitor) getLocalLevel() ingest.DiskLevel {
+	switch {
+	case m.status.AvailableBytes < m.status.ReserveBytes/2:
+		return ingest.DiskCritical
+	case m.status.AvailableBytes < m.status.ReserveBytes:
+		return ingest.DiskLow
+	default:
+		return ingest.DiskNormal
+	}
+}
+
+// getCellLevel returns the local level, or a worse one if no majority of the cell is above that: whatever this node
+// accepts is written to every disk.
+func (m *diskMonitor) getCellLevel() ingest.DiskLevel {
+	level := m.getLocalLevel()
+	for level < ingest.DiskCritical &&
+		2*m.gossip.countPeers(func(peer *report) bool { return peer.DiskLevel > level }) >= max(1, len(m.gossip.members)) {
+		level++
+	}
+	return level
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/to-harbor/plimsoll/internal/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/kv"
+	"github.com/to-harbor/plimsoll/internal/pipeline"
+	"github.com/to-harbor/plimsoll/internal/platform"
+	"github.com/to-harbor/plimsoll/internal/replica"
+	"github.com/to-harbor/plimsoll/internal/status"
+)
+
+// The entries of a data directory. docs/formats/data-directory.md describes them.
+const (
+	lockFileName             = "LOCK"
+	logDirectoryName         = "log"
+	checkpointsDirectoryName = "checkpoints"
+	liveDirectoryName        = "live"
+)
+
+// environment is what the components of a node share.
+type environment struct {
+	platform.Platform
+	options     Options
+	logger      *slog.Logger
+	log         *replica.Set
+	checkpoints *checkpoint.Directory
+	workers     pipeline.Workers
+	tracker     *status.Tracker
+	metrics     *metrics
+	// pipeline is nil while a checkpoint is being loaded or replaced. It is used on the loop only.
+	pipeline *pipeline.Pipeline
+}
+
+func (e *environment) countGroups() int { return 1 + e.options.Routing.ShardCount }
+
+func (e *environment) buildStorageOptions(name string) kv.Options {
+	if e.options.InMemoryStores {
+		return kv.Options{FS: e.Disk}
+	}
+	return kv.Options{FS: e.Disk, Directory: e.Disk.PathJoin(e.options.DataDirectory, liveDirectoryName, name)}
+}
+
+// openDataDirectory creates and locks a data directory, and opens its checkpoints.
+func openDataDirectory(disk vfs.FS, path string) (io.Closer, *checkpoint.Directory, error) {
+	if err := checkpoint.CreateDirectory(disk, path); err != nil {
+		return nil, nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := disk.Lock(disk.PathJoin(path, lockFileName))
+	if err != nil {
+		return nil, nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", path, err)
+	}
+	checkpoints, err := checkpoint.OpenDirectory(disk, disk.PathJoin(path, checkpointsDirectoryName))
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return lock, checkpoints, nil
+}

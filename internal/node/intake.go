@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/ingest"
+)
+
+// refusalMemory is how long a node counts as refusing after a refusal. It covers a client's longest retry delay.
+const refusalMemory = 2 * time.Second
+
+// Submit returns nil once all of actions, which must be valid, are synced on a majority. The node reads actions
+// until then, even if ctx has ended.
+func (n *Node) Submit(ctx context.Context, actions []action.Action) error {
+	return waitForCallback(ctx, func(done func(error)) { n.SubmitAsync(actions, done) })
+}
+
+// SubmitAsync is Submit with a callback.
+func (n *Node) SubmitAsync(actions []action.Action, done func(error)) {
+	startedAt, actionCount := n.Clock.Elapsed(), len(actions)
+	n.startOperation(func(done func(error)) { n.intake.submit(actions, done) }, func(err error) {
+		n.metrics.observeSubmit(actionCount, n.Clock.Elapsed()-startedAt, err)
+		done(err)
+	})
+}
+
+// CheckOverload returns ErrOverloaded if Submit would very likely do so. A server calls it before it reads a request,
+// so that an overload costs no parsing.
+func (n *Node) CheckOverload() error {
+	overload := n.intake.overload.Load()
+	if overload == nil {
+		return nil
+	}
+	n.metrics.observeSubmit(0, 0, *overload)
+	return *overload
+}
+
+// intake decides which requests reach the ingester.
+type intake struct {
+	*environment
+	freshness *freshness
+	disk      *diskMonitor
+	ingester  *ingest.Ingester
+
+	refusedAt time.Duration
+	overload  atomic.Pointer[error]
+}
+
+func (i *intake) submit(actions []action.Action, done func(error)) {
+	if err := i.freshness.checkReady(); err != nil {
+		done(err)
+		return
+	}
+	if err := ingest.Admit(actions, i.measureLoad(), i.disk.getCellLevel(), i.tracker.GetChain); err != nil {
+		i.refusedAt = i.Clock.Elapsed()
+		i.publishOverload()
+		done(err)
+		return
+	}
+	i.ingester.Submit(*i.pipeline.GetState().Routing, actions, done)
+}
+
+func (i *intake) measureLoad() ingest.Load {
+	load := ingest.Load{PendingActions: i.ingester.CountPendingActions()}
+	if i.pipeline != nil {
+		load.BacklogActions, load.BacklogAge = i.pipeline.MeasureBacklog()
+	}
+	return load
+}
+
+func (i *intake) publishOverload() {
+	var overload *error
+	if err := i.measureLoad().Check(); err != nil && i.freshness.isCaughtUp.Load() {
+		overload, i.refusedAt = &err, i.Clock.Elapsed()
+	}
+	i.overload.Store(overload)
+}
+
+func (i *intake) isRefusing() bool { return i.Clock.Elapsed()-i.refusedAt < refusalMemory }

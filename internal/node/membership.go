@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"fmt"
+)
+
+// AddMember adds a node to the cell. It starts as a learner, and votes once it has caught up.
+func (n *Node) AddMember(ctx context.Context, name, address string) error {
+	return waitForCallback(ctx, func(done func(error)) { n.AddMemberAsync(name, address, done) })
+}
+
+// AddMemberAsync is AddMember with a callback.
+func (n *Node) AddMemberAsync(name, address string, done func(error)) {
+	n.startOperation(func(done func(error)) { n.log.AddMember(name, address, done) }, done)
+}
+
+// RemoveMember removes a node from the cell.
+func (n *Node) RemoveMember(ctx context.Context, name string) error {
+	return waitForCallback(ctx, func(done func(error)) { n.RemoveMemberAsync(name, done) })
+}
+
+// RemoveMemberAsync is RemoveMember with a callback.
+func (n *Node) RemoveMemberAsync(name string, done func(error)) {
+	n.startOperation(func(done func(error)) { n.log.RemoveMember(name, done) }, done)
+}
+
+// ForceRecovery makes the node stop waiting for its awaited peers. If its disk has lost writes, acknowledged actions
+// that only those peers hold are lost.
+func (n *Node) ForceRecovery(ctx context.Context) error {
+	return waitForCallback(ctx, n.ForceRecoveryAsync)
+}
+
+// ForceRecoveryAsync is ForceRecovery with a callback.
+func (n *Node) ForceRecoveryAsync(done func(error)) {
+	n.startOperation(func(done func(error)) {
+		err := n.log.ForceRecovery()
+		if err != nil {
+			err = fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		done(err)
+	}, done)
+}

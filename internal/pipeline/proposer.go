@@ -1,0 +1,135 @@
+package pipeline
+
+import (
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/internal/control"
+	"github.com/to-harbor/plimsoll/internal/evaluator"
+	"github.com/to-harbor/plimsoll/internal/platform"
+	"github.com/to-harbor/plimsoll/internal/replica"
+)
+
+const (
+	// maxCutsAhead is how far cuts run ahead of the leader's evaluation. Under load cuts therefore grow instead of
+	// queueing, which spreads their fixed cost over more actions.
+	maxCutsAhead = 3
+	// maxCutsWithoutResult must stay below maxOpenCuts, or no node could read far enough to reach the next result.
+	maxCutsWithoutResult = 64
+	// maxCutActions is divided evenly among the shards. A cut can exceed a shard's part by one block.
+	maxCutActions = 128 << 10
+	// maxUnappliedEntries bounds the entries that the leader has proposed but not seen committed.
+	maxUnappliedEntries = 8
+)
+
+// proposer proposes cuts and results while this node leads the control group.
+type proposer struct {
+	pipeline *Pipeline
+	pacer    *platform.Pacer
+	// planner is nil until this node leads and has applied every entry of earlier terms.
+	planner       *control.Planner
+	term          uint64
+	proposedIndex uint64
+}
+
+// ObserveLeadership must be called when the leadership of the control group has changed.
+func (p *Pipeline) ObserveLeadership() { p.advance() }
+
+// ObserveRead takes the answer to a ReadIndex request on shard, at which time GetState().LastCut was committedCut.
+func (p *Pipeline) ObserveRead(shard int, committedCut, index uint64) {
+	if planner := p.proposer.getPlanner(); planner != nil {
+		planner.ObserveRead(shard, committedCut, index)
+		p.proposer.trigger()
+	}
+}
+
+// AdvanceGapTimer counts healthyTime against each open gap. The leader declares those lost that reach timeout.
+func (p *Pipeline) AdvanceGapTimer(open []evaluator.Gap, healthyTime, timeout time.Duration) {
+	var expired []evaluator.Gap
+	p.gapTimer, expired = p.gapTimer.Advance(open, healthyTime, timeout)
+	if planner := p.proposer.getPlanner(); planner != nil {
+		planner.DeclareLost(expired)
+		p.proposer.trigger()
+	}
+}
+
+func (r *proposer) getPlanner() *control.Planner {
+	log := r.pipeline.options.Log
+	leadership := log.GetLeadership(replica.ControlGroup)
+	if !leadership.IsLocal || r.pipeline.isStopped.Load() {
+		return nil
+	}
+	if leadership.Term != r.term {
+		if r.pipeline.GetAppliedIndex() < log.GetStatus().Groups[replica.ControlGroup].LastIndex {
+			return nil
+		}
+		r.planner, r.term, r.proposedIndex = control.NewPlanner(&r.pipeline.state), leadership.Term, 0
+	}
+	return r.planner
+}
+
+func (r *proposer) trigger() {
+	if r.getPlanner() != nil {
+		r.pacer.Trigger()
+	}
+}
+
+func (r *proposer) observeResult(result *evaluator.Result) {
+	planner := r.getPlanner()
+	if planner == nil {
+		return
+	}
+	if result.NeedsCut {
+		planner.RequestCut()
+	}
+	if planner.RequestBarrier(result.NeedsBarrier) {
+		r.pipeline.options.RequestReads()
+	}
+	// Safe verdicts travel with the next cut. An alert does not wait for it.
+	if slices.ContainsFunc(result.Clusters, func(c evaluator.ClusterResult) bool { return len(c.Alerts) > 0 }) {
+		r.proposeEntries(planner, nil)
+	}
+}
+
+func (r *proposer) runTick() (didPropose bool) {
+	planner, state := r.getPlanner(), &r.pipeline.state
+	if planner == nil || state.Routing == nil {
+		return false
+	}
+	if state.HasPendingInput() && planner.LastCut().Number == state.LastCut.Number {
+		planner.RequestCut()
+	}
+	return r.proposeEntries(planner, r.selectIndexes(planner.LastCut()))
+}
+
+// selectIndexes returns the indexes of the cut after previous, or nil if evaluation is too far behind for one.
+func (r *proposer) selectIndexes(previous control.Cut) []uint64 {
+	if previous.Number >= min(r.pipeline.evaluatedCut+maxCutsAhead, r.pipeline.state.ResultNumber+maxCutsWithoutResult) {
+		return nil
+	}
+	shards := r.pipeline.evaluation.shards
+	indexes := make([]uint64, len(shards))
+	copy(indexes, previous.Indexes)
+	for shard, buffer := range shards {
+		indexes[shard] = buffer.findCutIndex(indexes[shard], int64(maxCutActions/len(shards)))
+	}
+	return indexes
+}
+
+func (r *proposer) proposeEntries(planner *control.Planner, indexes []uint64) (didPropose bool) {
+	now := r.pipeline.options.GetCellTime()
+	for r.proposedIndex < r.pipeline.GetAppliedIndex()+maxUnappliedEntries &&
+		planner.Propose(now, indexes, r.pipeline.reconciler.Uncommitted(), r.appendEntry) {
+		didPropose, indexes = true, nil
+	}
+	return didPropose
+}
+
+// appendEntry fails during a leadership transfer or an overload. The periodic ObserveRead calls try again.
+func (r *proposer) appendEntry(entry *control.Entry) bool {
+	index, err := r.pipeline.options.Log.ProposeAsLeader(replica.ControlGroup, control.EncodeEntry(entry))
+	if err == nil {
+		r.proposedIndex = index
+	}
+	return err == nil
+}

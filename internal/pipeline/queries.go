@@ -1,0 +1,61 @@
+package pipeline
+
+import (
+	"errors"
+	"time"
+
+	"github.com/to-harbor/plimsoll/internal/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/control"
+	"github.com/to-harbor/plimsoll/internal/evaluator"
+	"github.com/to-harbor/plimsoll/internal/replica"
+	"github.com/to-harbor/plimsoll/internal/verdict"
+)
+
+// ErrStopped reports a request to a pipeline that has failed or was closed.
+var ErrStopped = errors.New("evaluation has stopped")
+
+// GetStore returns the verdict store, whose queries are safe for concurrent use.
+func (p *Pipeline) GetStore() *verdict.Store { return p.publisher.store }
+
+// GetState returns the control state at GetAppliedIndex. The caller must not modify it.
+func (p *Pipeline) GetState() *control.State { return &p.state }
+
+// GetAppliedIndex returns the index of the last applied control entry.
+func (p *Pipeline) GetAppliedIndex() uint64 { return p.buffers[replica.ControlGroup].takenIndex }
+
+// GetEvaluatedCut returns the number of the last cut that this node has evaluated.
+func (p *Pipeline) GetEvaluatedCut() uint64 { return p.evaluatedCut }
+
+// GetVolume measures the input through GetEvaluatedCut.
+func (p *Pipeline) GetVolume() checkpoint.Volume { return p.volume }
+
+// FindLocalDigest returns the digest that this node computed for a recent cut.
+func (p *Pipeline) FindLocalDigest(cutNumber uint64) (uint64, bool) {
+	return p.reconciler.FindLocalDigest(cutNumber)
+}
+
+// MeasureBacklog counts the committed actions that lack a local evaluation or a committed result, up to the size of
+// the buffers, and returns how long the oldest has waited on this node.
+func (p *Pipeline) MeasureBacklog() (actionCount int64, age time.Duration) {
+	now := p.options.Platform.Clock.Elapsed()
+	for _, cut := range p.openCuts {
+		actionCount, age = actionCount+cut.volume.ActionCount, max(age, now-cut.readAt)
+	}
+	for _, buffer := range p.evaluation.shards {
+		if len(buffer.entries) > 0 {
+			actionCount, age = actionCount+buffer.actionCount, max(age, now-buffer.entries[0].readAt)
+		}
+	}
+	return actionCount, age
+}
+
+// WithEvaluator runs task on the evaluation worker, between two cuts, and then calls done.
+func (p *Pipeline) WithEvaluator(task func(*evaluator.Evaluator), done func(error)) {
+	err := ErrStopped
+	p.options.Workers.Evaluate.Submit(func() {
+		if !p.isStopped.Load() {
+			task(p.evaluation.evaluator)
+			err = nil
+		}
+	}, func() { done(err) })
+}
