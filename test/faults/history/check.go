@@ -42,6 +42,7 @@ func Check(h *History, expectations Expectations) error {
 			c.checkFinalState(name, node)
 		}
 	}
+	c.checkFeed("failover feed", h.FailoverAlerts, digests)
 	for _, period := range expectations.UncheckedPeriods {
 		c.checkUncheckedPeriod(period)
 	}
@@ -141,19 +142,4 @@ func (c *checker) checkFeed(origin string, alerts []Alert, digests map[uint64]ui
 			c.reportError(ErrWrongVerdict, "%s alerts %v for %s:%d, expected %v", origin, alert.Rules, alert.Cluster, alert.Version, expected)
 		}
 	}
-}
-
-// Summarize states how much evidence h holds.
-func Summarize(h *History) string {
-	var actionCount, violationCount, statusCount, probeCount int
-	for _, cluster := range h.Clusters {
-		actionCount += len(cluster.Expected.Versions)
-		violationCount += len(cluster.DueTimes)
-	}
-	for _, node := range h.Nodes {
-		statusCount += len(node.Statuses)
-		probeCount += len(node.Probes)
-	}
-	return fmt.Sprintf("%d actions, %d violations, %d status replies and %d window replies from %d nodes",
-		actionCount, violationCount, statusCount, probeCount, len(h.Nodes))
 }

@@ -18,6 +18,7 @@ func newCorrectHistory() *History {
 	}
 	alerts := []Alert{{Seq: 1, Cluster: "eu-1", Version: 2, Rules: rules, Digest: 7, ReceivedAt: 1100 * time.Millisecond}}
 	return &History{
+		FailoverAlerts: slices.Clone(alerts),
 		Clusters: map[string]*Cluster{"eu-1": {
 			Expected:     newLog(),
 			DueTimes:     map[int64]time.Duration{2: time.Second},
@@ -39,7 +40,7 @@ func newCorrectHistory() *History {
 func TestCheckDetectsEachDefect(t *testing.T) {
 	expectations := Expectations{
 		LatencyLimits:    []LatencyLimit{{Selection: Selection{Interval: Interval{0, time.Minute}, FeedCount: 1}, Max: time.Second}},
-		UncheckedPeriods: []UncheckedPeriod{{Interval{4 * time.Second, 6 * time.Second}, []string{"n1"}}},
+		UncheckedPeriods: []UncheckedPeriod{{Interval: Interval{3 * time.Second, 6 * time.Second}, Delay: NoQuorumDelay, Nodes: []string{"n1"}}},
 	}
 	require.NoError(t, Check(newCorrectHistory(), expectations))
 

@@ -17,6 +17,8 @@ type History struct {
 	Start    time.Time
 	Clusters map[string]*Cluster
 	Nodes    map[string]*Node
+	// FailoverAlerts is the live feed of a Go client that knows every node and switches between them.
+	FailoverAlerts []Alert
 	// ProgressErrors lists what the cell failed to complete after the last fault had ended.
 	ProgressErrors []string
 }
@@ -33,7 +35,7 @@ type Cluster struct {
 	Expected VerdictLog
 	// DueTimes maps the version of each violation to the time at which the open-loop schedule committed it.
 	DueTimes map[int64]time.Duration
-	// Sent follows the highest version up to which every action had been put in a request.
+	// Sent follows the highest version that the chain could have reached with the requests so far.
 	Sent Watermark
 	// Acknowledged follows the highest version of any acknowledged action or heartbeat.
 	Acknowledged Watermark
@@ -90,7 +92,7 @@ type Alert struct {
 	Cluster string
 	Version int64
 	Rules   []api.Rule
-	// Digest is a hash of the whole line, evidence included.
+	// Digest is a hash of the whole alert, evidence included.
 	Digest     uint64
 	ReceivedAt time.Duration
 }

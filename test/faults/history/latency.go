@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// neverDelivered is the latency of a violation that too few feeds delivered.
+// neverDelivered is the delivery time of an alert that too few feeds delivered.
 const neverDelivered = time.Duration(math.MaxInt64)
 
 // Selection chooses violations and defines their latency.
@@ -16,12 +16,14 @@ type Selection struct {
 	Interval
 	// Clusters is empty to select every cluster.
 	Clusters []string
-	// FeedCount is the number of nodes whose live feeds must have delivered an alert for it to count as
-	// delivered. With the number of healthy nodes, the latency is that of the slowest healthy node.
+	// FeedCount is the number of nodes whose live feeds must have delivered an alert, besides the failover
+	// feed, for it to count as delivered. The number of healthy nodes gives the latency of the slowest of them.
 	FeedCount int
 }
 
-// LatencyLimit bounds the latency of a Selection. A zero bound is not checked.
+// LatencyLimit bounds the latency around a fault that lasts for Selection.Interval. A zero bound is not checked.
+// The bounds hold for the 10 s around the start of the fault, and also for the whole fault with 2 s before it and
+// 5 s after it.
 type LatencyLimit struct {
 	Name string
 	Selection
@@ -32,63 +34,68 @@ type LatencyLimit struct {
 type Latency struct {
 	AlertCount    int
 	P50, P99, Max time.Duration
+	// SlowestDueTime is the due time of the alert that took Max.
+	SlowestDueTime time.Duration
 }
 
 func (l Latency) String() string {
 	return fmt.Sprintf("p50 %d ms, p99 %d ms, max %d ms of %d alerts", l.P50.Milliseconds(), l.P99.Milliseconds(), l.Max.Milliseconds(), l.AlertCount)
 }
 
-// SurroundInstant returns the 10 s around offset for which latency is reported: 2 s before it and 8 s after it.
-func SurroundInstant(offset time.Duration) Interval {
-	return Interval{offset - 2*time.Second, offset + 8*time.Second}
-}
-
 // MeasureLatency returns the latency of the selected violations.
 func MeasureLatency(h *History, selection Selection) Latency {
-	arrivals := map[string]map[int64][]time.Duration{}
-	for name, cluster := range h.Clusters {
-		if len(selection.Clusters) == 0 || slices.Contains(selection.Clusters, name) {
-			arrivals[name] = map[int64][]time.Duration{}
-			for version, dueTime := range cluster.DueTimes {
-				if selection.Contains(dueTime) {
-					arrivals[name][version] = nil
-				}
-			}
-		}
-	}
-	for _, node := range h.Nodes {
-		for _, alert := range node.FollowedAlerts {
-			if times, isSelected := arrivals[alert.Cluster][alert.Version]; isSelected {
-				arrivals[alert.Cluster][alert.Version] = append(times, alert.ReceivedAt)
-			}
-		}
-	}
+	var result Latency
 	var latencies []time.Duration
-	for name, versions := range arrivals {
-		for version, times := range versions {
-			latency := neverDelivered
-			if len(times) >= selection.FeedCount {
-				slices.Sort(times)
-				latency = times[selection.FeedCount-1] - h.Clusters[name].DueTimes[version]
-			}
+	for index, alert := range h.FailoverAlerts {
+		cluster := h.Clusters[alert.Cluster]
+		if cluster == nil || (len(selection.Clusters) > 0 && !slices.Contains(selection.Clusters, alert.Cluster)) {
+			continue
+		}
+		if dueTime, isViolation := cluster.DueTimes[alert.Version]; isViolation && selection.Contains(dueTime) {
+			latency := max(alert.ReceivedAt, h.findDeliveryTime(index, selection.FeedCount)) - dueTime
 			latencies = append(latencies, latency)
+			if latency > result.Max {
+				result.Max, result.SlowestDueTime = latency, dueTime
+			}
 		}
 	}
-	if len(latencies) == 0 {
-		return Latency{}
+	if count := len(latencies); count > 0 {
+		slices.Sort(latencies)
+		result.AlertCount, result.P50, result.P99 = count, latencies[count/2], latencies[count*99/100]
 	}
-	slices.Sort(latencies)
-	count := len(latencies)
-	return Latency{AlertCount: count, P50: latencies[count/2], P99: latencies[count*99/100], Max: latencies[count-1]}
+	return result
+}
+
+// findDeliveryTime returns the time by which the live feeds of feedCount nodes had delivered the alert at index.
+func (h *History) findDeliveryTime(index, feedCount int) time.Duration {
+	var times []time.Duration
+	for _, node := range h.Nodes {
+		if index < len(node.FollowedAlerts) {
+			times = append(times, node.FollowedAlerts[index].ReceivedAt)
+		}
+	}
+	if len(times) < feedCount {
+		return neverDelivered
+	}
+	slices.Sort(times)
+	return times[feedCount-1]
+}
+
+func (l LatencyLimit) measureWindows(h *History) (aroundStart, whole Latency) {
+	selection := l.Selection
+	selection.Interval = Interval{l.Start - 2*time.Second, l.Start + 8*time.Second}
+	aroundStart = MeasureLatency(h, selection)
+	selection.End = max(selection.End, l.End+5*time.Second)
+	return aroundStart, MeasureLatency(h, selection)
 }
 
 func (c *checker) checkLatency(limit LatencyLimit) {
-	switch latency := MeasureLatency(c.History, limit.Selection); {
-	case latency.AlertCount == 0:
-		c.reportError(ErrLatency, "%s: no violation was due in %+v, so nothing was measured", limit.Name, limit.Interval)
-	case limit.P99 > 0 && latency.P99 > limit.P99:
-		c.reportError(ErrLatency, "%s: %v, expected a p99 of at most %v", limit.Name, latency, limit.P99)
-	case limit.Max > 0 && latency.Max > limit.Max:
-		c.reportError(ErrLatency, "%s: %v, expected a maximum of at most %v", limit.Name, latency, limit.Max)
+	switch aroundStart, whole := limit.measureWindows(c.History); {
+	case aroundStart.AlertCount == 0:
+		c.reportError(ErrLatency, "%s: no violation was due around %v, so nothing was measured", limit.Name, limit.Start)
+	case limit.P99 > 0 && max(aroundStart.P99, whole.P99) > limit.P99:
+		c.reportError(ErrLatency, "%s: p99 is %v, expected at most %v", limit.Name, max(aroundStart.P99, whole.P99), limit.P99)
+	case limit.Max > 0 && whole.Max > limit.Max:
+		c.reportError(ErrLatency, "%s: an alert that was due at %v took %v, expected at most %v", limit.Name, whole.SlowestDueTime, whole.Max, limit.Max)
 	}
 }

@@ -11,9 +11,15 @@ import (
 // maxStatusLag is the age from which an acknowledged action must have its verdict in a current cluster.
 const maxStatusLag = time.Second
 
-// UncheckedPeriod is a time in which each of Nodes must answer status requests, and call no cluster current.
+// NoQuorumDelay is the time in which a node must notice that it has lost its quorum.
+const NoQuorumDelay = 1500 * time.Millisecond
+
+// UncheckedPeriod is the duration of a fault. From Delay after its start, each of Nodes must answer status
+// requests, and call no cluster current.
 type UncheckedPeriod struct {
+	Name string
 	Interval
+	Delay time.Duration
 	Nodes []string
 }
 
@@ -60,21 +66,20 @@ func (c *checker) checkUncheckedPeriod(period UncheckedPeriod) {
 	for _, name := range period.Nodes {
 		replyCount := 0
 		for _, status := range c.Nodes[name].Statuses {
-			if period.Contains(status.Start) && period.Contains(status.End) {
+			if status.Start >= period.Start+period.Delay && status.End <= period.End {
 				replyCount++
-				if status.HasCurrentCluster() {
-					c.reportError(ErrFalseStatus, "at %v, %s calls a cluster current, expected none in %+v", status.Start, name, period.Interval)
+				if status.hasCurrentCluster() {
+					c.reportError(ErrFalseStatus, "at %v, %s calls a cluster current, expected none in %+v", status.Start, name, period)
 				}
 			}
 		}
 		if replyCount == 0 {
-			c.reportError(ErrFalseStatus, "%s answered no status request in %+v", name, period.Interval)
+			c.reportError(ErrFalseStatus, "%s answered no status request in %+v", name, period)
 		}
 	}
 }
 
-// HasCurrentCluster reports whether the reply calls any cluster current.
-func (s Status) HasCurrentCluster() bool {
+func (s Status) hasCurrentCluster() bool {
 	return slices.ContainsFunc(s.Clusters, func(cluster ClusterStatus) bool { return cluster.IsCurrent })
 }
 

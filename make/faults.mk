@@ -1,0 +1,12 @@
+.PHONY: test-faults test-faults-short test-model-long
+
+# Every scenario at 30,000 actions/s, with its time limits. It needs Linux, 16 cores and 48 GiB, and takes over an hour.
+test-faults:
+	go test -tags faults -count 1 -timeout 4h -parallel 3 -v ./test/faults/...
+
+# Safety and progress only, at 1,000 actions/s for each core.
+test-faults-short:
+	go test -tags faults -count 1 -timeout 30m -parallel 2 -short ./test/faults/...
+
+test-model-long:
+	go test -count 1 -timeout 4h -v -run MatchesModel ./test/model -rapid.seed 0 -rapid.checks 100000

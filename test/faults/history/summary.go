@@ -1,0 +1,43 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Summarize returns one line on how much evidence h holds, and one line of figures for each expectation.
+func Summarize(h *History, expectations Expectations) string {
+	var actionCount, violationCount, statusCount, probeCount int
+	for _, cluster := range h.Clusters {
+		actionCount += len(cluster.Expected.Versions)
+		violationCount += len(cluster.DueTimes)
+	}
+	for _, node := range h.Nodes {
+		statusCount += len(node.Statuses)
+		probeCount += len(node.Probes)
+	}
+	lines := []string{fmt.Sprintf("history: %d actions, %d violations, %d status replies and %d window replies from %d nodes",
+		actionCount, violationCount, statusCount, probeCount, len(h.Nodes))}
+	for _, limit := range expectations.LatencyLimits {
+		aroundStart, whole := limit.measureWindows(h)
+		lines = append(lines, fmt.Sprintf("latency: %s (%.1f s to %.1f s) | 10 s around it: %v | whole: %v",
+			limit.Name, limit.Start.Seconds(), limit.End.Seconds(), aroundStart, whole))
+	}
+	for _, period := range expectations.UncheckedPeriods {
+		lines = append(lines, fmt.Sprintf("status: %s | last current after %d ms", period.Name, h.findLastCurrentDelay(period).Milliseconds()))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// findLastCurrentDelay returns the time from the start of period to its last request that got the answer "current".
+func (h *History) findLastCurrentDelay(period UncheckedPeriod) (delay time.Duration) {
+	for _, name := range period.Nodes {
+		for _, status := range h.Nodes[name].Statuses {
+			if period.Contains(status.End) && status.hasCurrentCluster() {
+				delay = max(delay, status.Start-period.Start)
+			}
+		}
+	}
+	return delay
+}

@@ -1,0 +1,119 @@
+//go:build faults
+
+package faults_test
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/test/faults/history"
+)
+
+func addSpareNodes(s *setup) { s.spareCount = 3 }
+
+// changeMembership grows the cell from 3 to 5 nodes, shrinks it to 3, and replaces a dead node under a new name.
+func changeMembership(r *run) {
+	r.addMember(r.spares[0])
+	r.addMember(r.spares[1])
+	// The cell survives this only if both new members vote.
+	r.injectFault(killFault, "two first members,", r.members[:2]...)
+
+	r.removeMember(r.findNode(roleControlLeader))
+	r.removeMember(r.members[0])
+
+	dead := r.findNode(roleShardLeader)
+	r.killNodes(dead)
+	r.removeMember(dead)
+	r.addMember(r.spares[2])
+	require.Len(r, r.getStatus(r.members[0]).Members, 3)
+	r.injectFault(killFault, "oldest member", r.members[0])
+}
+
+func (r *run) addMember(node *localcell.Node) {
+	r.expectLatency(history.LatencyLimit{Name: "add member " + node.Name, P99: promisedP99}, 0, func() {
+		node.Peers = map[string]string{node.Name: node.PeerAddress}
+		for _, member := range r.members {
+			node.Peers[member.Name] = member.PeerAddress
+		}
+		r.startNodes(node)
+		r.runCommand("members", "add", node.Name+"="+node.PeerAddress)
+		r.members = append(r.members, node)
+		r.waitUntil(node.Name+" is a voter", func() bool {
+			for _, member := range r.getStatus(r.members[0]).Members {
+				if member.Name == node.Name {
+					return member.Voter
+				}
+			}
+			return false
+		})
+	})
+}
+
+func (r *run) removeMember(node *localcell.Node) {
+	r.expectLatency(history.LatencyLimit{Name: "remove member " + node.Name, P99: promisedP99}, 1, func() {
+		r.members = r.listOtherMembers(node)
+		r.runCommand("members", "remove", node.Name)
+		node.Kill()
+	})
+}
+
+// restoreBackups restores a backup that was taken under load into a second cell, and compares the two cells.
+// Then it replaces every disk of the first cell with a backup of the idle cell, and the load continues on that.
+func restoreBackups(r *run) {
+	underLoadPath, idlePath := filepath.Join(r.cell.Directory, "under-load.backup"), filepath.Join(r.cell.Directory, "idle.backup")
+	statusBefore := r.getStatus(r.members[0])
+	r.expectLatency(history.LatencyLimit{Name: "backup", P99: promisedP99}, 0, func() { r.runCommand("backup", underLoadPath) })
+	restored := r.createCell(r)
+	r.restoreCell(restored, underLoadPath)
+	r.compareWithOriginal(restored.Nodes[len(restored.Nodes)-1], statusBefore)
+	restored.Kill()
+
+	r.recorder.SetRate(0)
+	time.Sleep(time.Second)
+	r.waitUntilHealthy()
+	r.runCommand("backup", idlePath)
+	r.killNodes(r.members...)
+	r.restoreCell(r.cell, idlePath)
+	r.recorder.SetRate(r.rate)
+	time.Sleep(faultDuration)
+}
+
+func (r *run) restoreCell(cell *localcell.Cell, backupPath string) {
+	r.eraseDisks(cell.Nodes...)
+	for _, node := range cell.Nodes {
+		require.NoError(r, os.RemoveAll(node.RuntimeDirectory))
+		r.runCommand("restore", "--data-dir", node.DataDirectory, backupPath)
+	}
+	require.NoError(r, cell.Start(r.newContext(progressTimeout)))
+}
+
+// compareWithOriginal requires that restored has a prefix of the original's verdicts and alerts, and at least
+// what statusBefore calls checked.
+func (r *run) compareWithOriginal(restored *localcell.Node, statusBefore api.Status) {
+	ctx, original := r.newContext(progressTimeout), r.members[0]
+	violationCount := 0
+	for _, before := range statusBefore.Clusters {
+		end := r.getClusterStatus(restored, before.Cluster).CheckedVersion
+		require.GreaterOrEqual(r, end, before.CheckedVersion, "checked version of %s after the restore", before.Cluster)
+		expected, err := original.Client.Verdicts(ctx, before.Cluster, 1, end)
+		require.NoError(r, err)
+		actual, err := restored.Client.Verdicts(ctx, before.Cluster, 1, end)
+		require.NoError(r, err)
+		require.True(r, reflect.DeepEqual(expected, actual), "the restored verdicts of %s differ", before.Cluster)
+		for _, verdict := range actual {
+			violationCount += min(1, len(verdict.Rules))
+		}
+	}
+	actual, err := restored.Client.Alerts(ctx, api.AlertQuery{})
+	require.NoError(r, err)
+	expected, err := original.Client.Alerts(ctx, api.AlertQuery{})
+	require.NoError(r, err)
+	require.GreaterOrEqual(r, len(actual), violationCount, "restored alert count")
+	require.True(r, reflect.DeepEqual(expected[:min(len(expected), len(actual))], actual), "the restored alerts differ")
+}

@@ -1,0 +1,213 @@
+// Package recorder loads a cell with a simulated fleet, and records what its clients send and get back.
+//
+// It needs only the URLs of an empty cell, and knows nothing of the faults that others inject. Call Start, then
+// Finish exactly once, and pass the result to history.Check.
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/test/faults/history"
+)
+
+// Options configures a Recorder.
+type Options struct {
+	// Client configures the Go client that sends the actions. The recorder observes each of its Servers.
+	Client client.Options
+	Fleet  simulator.Config
+}
+
+// Recorder runs one source for each cluster and one observer for each node.
+type Recorder struct {
+	start   time.Time
+	client  *client.Client
+	sources []*Source
+	// observers is keyed by URL.
+	observers    map[string]*observer
+	failoverFeed feed
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+}
+
+// NewFleetConfig returns the reference fleet at scale. Its bugs are frequent enough to give over 1,000 alerts in
+// 10 s at the reference rate, so that the p99 around a fault is meaningful.
+func NewFleetConfig(scale float64) (simulator.Config, error) {
+	config, err := simulator.NewConfig(simulator.PresetReference)
+	config.Scale, config.Bugs = scale, simulator.NewBugRates(0.0004)
+	return config, err
+}
+
+// Start begins to observe the nodes and to send the fleet's initial state. SetRate starts the steady load.
+func Start(ctx context.Context, options Options) (*Recorder, error) {
+	fleet, err := simulator.NewFleet(options.Fleet)
+	if err != nil {
+		return nil, err
+	}
+	r := &Recorder{start: time.Now(), observers: map[string]*observer{}}
+	if r.client, err = client.New(options.Client); err != nil {
+		return nil, err
+	}
+	ctx, r.cancel = context.WithCancel(ctx)
+	for _, cluster := range fleet.Clusters {
+		source := newSource(r, cluster)
+		r.sources = append(r.sources, source)
+		r.goroutines.Go(func() { source.sendActions(ctx) })
+	}
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: options.Client.TLS, MaxIdleConnsPerHost: 16}}
+	for _, url := range options.Client.Servers {
+		node := &observer{recorder: r, httpClient: httpClient, url: url, token: options.Client.Token}
+		r.observers[url] = node
+		r.goroutines.Go(func() { repeatCall(ctx, statusInterval, node.recordStatus) })
+		r.goroutines.Go(func() { repeatCall(ctx, probeInterval, node.recordProbe) })
+		r.goroutines.Go(func() { repeatCall(ctx, reconnectInterval, node.followAlerts) })
+	}
+	r.goroutines.Go(func() { repeatCall(ctx, reconnectInterval, r.followWithFailover) })
+	return r, nil
+}
+
+// Now returns the current offset in the history.
+func (r *Recorder) Now() time.Duration { return time.Since(r.start) }
+
+// Sources returns the source of each cluster, busiest first.
+func (r *Recorder) Sources() []*Source { return r.sources }
+
+// SetRate sets the open-loop load of the fleet. An action that is already due stays due.
+func (r *Recorder) SetRate(actionsPerSecond float64) {
+	for _, source := range r.sources {
+		source.setRate(actionsPerSecond * source.cluster.Weight)
+	}
+}
+
+// AddBacklog makes the sources send at least actionCount further actions, as fast as the cell accepts them.
+func (r *Recorder) AddBacklog(actionCount int) {
+	for _, source := range r.sources {
+		source.addBacklog(int(float64(actionCount)*source.cluster.Weight) + 1)
+	}
+}
+
+// SetSilent stops or resumes the heartbeats of every source.
+func (r *Recorder) SetSilent(isSilent bool) {
+	for _, source := range r.sources {
+		source.updateState(func() { source.isSilent = isSilent })
+	}
+}
+
+// GetLastVersions returns the version of each cluster's newest action.
+func (r *Recorder) GetLastVersions() map[string]int64 {
+	versions := map[string]int64{}
+	for _, source := range r.sources {
+		versions[source.Name()] = source.getProgress().lastVersion
+	}
+	return versions
+}
+
+// CountActions returns the number of actions that the sources have committed.
+func (r *Recorder) CountActions() int {
+	actionCount := 0
+	for _, source := range r.sources {
+		actionCount += source.getProgress().actionCount
+	}
+	return actionCount
+}
+
+// WaitUntilSent waits until the initial state and every backlog are sent, and no source is behind its schedule.
+func (r *Recorder) WaitUntilSent(ctx context.Context) error {
+	return r.waitForSources(ctx, "has a backlog", func(progress sourceProgress) bool { return !progress.hasBacklog })
+}
+
+func (r *Recorder) waitForSources(ctx context.Context, failure string, isDone func(sourceProgress) bool) error {
+	return retryCall(ctx, func() error {
+		for _, source := range r.sources {
+			if progress := source.getProgress(); !isDone(progress) {
+				return fmt.Errorf("source %s %s: %+v", source.Name(), failure, progress)
+			}
+		}
+		return nil
+	})
+}
+
+// WaitUntilCurrent waits until each node of urls calls every cluster current and has checked all actions so far.
+func (r *Recorder) WaitUntilCurrent(ctx context.Context, urls ...string) error {
+	versions := r.GetLastVersions()
+	for _, url := range urls {
+		if err := retryCall(ctx, func() error { return r.observers[url].checkCurrent(ctx, versions) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Finish stops the load, waits for the nodes of memberURLs to check all of it, and reads every verdict and alert
+// from each. What the cell has not done when ctx ends is recorded in History.ProgressErrors.
+func (r *Recorder) Finish(ctx context.Context, memberURLs []string) *history.History {
+	for _, source := range r.sources {
+		source.stopCommitting()
+	}
+	progressErrors := make([]error, len(memberURLs), len(memberURLs)+2)
+	progressErrors = append(progressErrors, r.waitForSources(ctx, "has unacknowledged actions", func(progress sourceProgress) bool {
+		return !progress.hasBacklog && progress.unacknowledgedCount == 0
+	}))
+	violationCount := 0
+	for _, source := range r.sources {
+		violationCount += source.getProgress().violationCount
+	}
+	var finalReads sync.WaitGroup
+	for index, url := range memberURLs {
+		finalReads.Go(func() { progressErrors[index] = r.observers[url].recordFinalState(ctx, violationCount) })
+	}
+	finalReads.Wait()
+	progressErrors = append(progressErrors, r.failoverFeed.waitForAlerts(ctx, "the failover feed", violationCount))
+	r.cancel()
+	r.goroutines.Wait()
+	r.client.Close()
+	return r.buildHistory(progressErrors)
+}
+
+func (r *Recorder) buildHistory(progressErrors []error) *history.History {
+	result := &history.History{
+		Start: r.start, Clusters: map[string]*history.Cluster{}, Nodes: map[string]*history.Node{},
+		FailoverAlerts: r.failoverFeed.alerts,
+	}
+	for _, source := range r.sources {
+		result.Clusters[source.Name()] = &source.record
+	}
+	for url, node := range r.observers {
+		node.record.FollowedAlerts = node.feed.alerts
+		result.Nodes[url] = &node.record
+	}
+	for _, err := range progressErrors {
+		if err != nil {
+			result.ProgressErrors = append(result.ProgressErrors, err.Error())
+		}
+	}
+	return result
+}
+
+func (r *Recorder) followWithFailover(ctx context.Context) error {
+	return r.client.FollowAlerts(ctx, api.AlertQuery{After: r.failoverFeed.getLastSeq()}, func(alert api.Alert) error {
+		return r.failoverFeed.addAlert(alert, r.Now())
+	})
+}
+
+// repeatCall calls request every interval until ctx ends. It ignores errors: a request may fail during a fault.
+func repeatCall(ctx context.Context, interval time.Duration, request func(context.Context) error) {
+	for ; ctx.Err() == nil; time.Sleep(interval) {
+		_ = request(ctx)
+	}
+}
+
+// retryCall calls attempt until it succeeds or ctx ends, and returns its last error.
+func retryCall(ctx context.Context, attempt func() error) error {
+	for ; ; time.Sleep(reconnectInterval) {
+		if err := attempt(); err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
