@@ -9,6 +9,8 @@ type Status struct {
 	Quorum   bool            `json:"quorum"`
 	Ready    bool            `json:"ready"`
 	Clusters []ClusterStatus `json:"clusters"`
+	// Cell is the name of the node's cell, if the deployment has several.
+	Cell string `json:"cell,omitempty"`
 	Health
 }
 
@@ -50,6 +52,12 @@ const (
 	ReasonGap           Reason = "gap"
 	ReasonBehind        Reason = "behind"
 	ReasonSourceSilent  Reason = "source-silent"
+)
+
+// The reasons that only a deployment of several cells has.
+const (
+	ReasonMoving          Reason = "moving"
+	ReasonCellUnreachable Reason = "cell-unreachable"
 )
 
 // SourceFault is an action that contradicts its cluster's chain.

@@ -84,6 +84,9 @@ func (c *Client) Findings(ctx context.Context, cluster string) ([]api.Finding, e
 // until one answers. It sends input as JSON and decodes the reply into output; either can be nil.
 func (c *Client) Call(ctx context.Context, method, path string, input, output any) error {
 	r := &request{method: method, path: path, timeout: queryTimeout}
+	if method == http.MethodGet {
+		r.hedgeDelay = queryHedgeDelay
+	}
 	if input != nil {
 		var err error
 		if r.body, err = json.Marshal(input); err != nil {

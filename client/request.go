@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -50,6 +51,13 @@ func findRedirect(err error) *api.CellMap {
 		return statusError.Reply.CellMap
 	}
 	return nil
+}
+
+type tokenKey struct{}
+
+// WithToken returns a context whose requests carry token instead of Options.Token.
+func WithToken(ctx context.Context, token string) context.Context {
+	return context.WithValue(ctx, tokenKey{}, token)
 }
 
 // request is an API call that any node of a cell can answer.
@@ -117,8 +125,9 @@ func (c *Client) openReply(ctx context.Context, server string, r *request) (io.R
 		return nil, err
 	}
 	maps.Copy(httpRequest.Header, r.header)
-	if c.options.Token != "" {
-		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
+	contextToken, _ := ctx.Value(tokenKey{}).(string)
+	if token := cmp.Or(contextToken, c.options.Token); token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {

@@ -1,11 +1,10 @@
 package security
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
-	"net"
 	"os"
 )
 
@@ -43,43 +42,60 @@ func LoadNodeIdentity(files CertificateFiles) (*NodeIdentity, error) {
 	return identity, nil
 }
 
-// WrapAPIListener adds TLS to listener. Clients authenticate with tokens.
-func (i *NodeIdentity) WrapAPIListener(listener net.Listener) net.Listener {
-	return i.wrapListener(listener, tls.NoClientCert)
+// NewAPIServerTLS returns the configuration of the API listener. Clients authenticate with tokens.
+func (i *NodeIdentity) NewAPIServerTLS() *tls.Config {
+	return i.newServerTLS(tls.NoClientCert, tls.VersionTLS12)
 }
 
-// WrapPeerListener adds mutual TLS to listener.
-func (i *NodeIdentity) WrapPeerListener(listener net.Listener) net.Listener {
-	return i.wrapListener(listener, tls.RequireAndVerifyClientCert)
+// NewPeerServerTLS returns the configuration of the peer listener, which requires a node certificate.
+func (i *NodeIdentity) NewPeerServerTLS() *tls.Config {
+	return i.newServerTLS(tls.RequireAndVerifyClientCert, tls.VersionTLS13)
 }
 
-func (i *NodeIdentity) wrapListener(listener net.Listener, clientAuth tls.ClientAuthType) net.Listener {
-	return tls.NewListener(listener, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		config := i.buildConfig()
-		config.ClientAuth = clientAuth
-		return config, nil
-	}})
+func (i *NodeIdentity) newServerTLS(clientAuth tls.ClientAuthType, minVersion uint16) *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		material := i.value.Load()
+		return &tls.Config{
+			Certificates: []tls.Certificate{material.certificate},
+			ClientCAs:    material.authorities,
+			ClientAuth:   clientAuth,
+			MinVersion:   minVersion,
+		}, nil
+	}}
 }
 
-// DialPeer connects with mutual TLS to the node at address, whose certificate must be valid for peerName.
-func (i *NodeIdentity) DialPeer(ctx context.Context, peerName, address string) (net.Conn, error) {
-	config := i.buildConfig()
-	config.ServerName = peerName
-	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+// NewPeerClientTLS returns the configuration for dialing peers. The caller sets ServerName to the peer's name.
+func (i *NodeIdentity) NewPeerClientTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &i.value.Load().certificate, nil
+		},
+		// RootCAs cannot be reloaded, so VerifyConnection replaces the built-in verification.
+		InsecureSkipVerify: true,
+		VerifyConnection:   i.verifyPeerServer,
+	}
+}
+
+func (i *NodeIdentity) verifyPeerServer(state tls.ConnectionState) error {
+	if state.ServerName == "" {
+		return errors.New("the peer's name is empty or an IP address")
+	}
+	options := x509.VerifyOptions{DNSName: state.ServerName, Roots: i.Authorities(), Intermediates: x509.NewCertPool()}
+	for _, certificate := range state.PeerCertificates[1:] {
+		options.Intermediates.AddCert(certificate)
+	}
+	_, err := state.PeerCertificates[0].Verify(options)
+	return err
+}
+
+// CheckNodeName returns an error unless peers would accept the certificate's names for the node nodeName.
+func (i *NodeIdentity) CheckNodeName(nodeName string) error {
+	return i.value.Load().certificate.Leaf.VerifyHostname(nodeName)
 }
 
 // Authorities returns the trusted authorities. The pointer changes at each reload.
 func (i *NodeIdentity) Authorities() *x509.CertPool { return i.value.Load().authorities }
-
-func (i *NodeIdentity) buildConfig() *tls.Config {
-	material := i.value.Load()
-	return &tls.Config{
-		Certificates: []tls.Certificate{material.certificate},
-		RootCAs:      material.authorities,
-		ClientCAs:    material.authorities,
-		MinVersion:   tls.VersionTLS13,
-	}
-}
 
 // LoadClientTLS returns a client configuration that trusts only the authorities in the PEM file at path.
 func LoadClientTLS(path string) (*tls.Config, error) {

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+	"golang.org/x/net/netutil"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cellmap"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/node"
+	"github.com/to-harbor/plimsoll/internal/security"
+	"github.com/to-harbor/plimsoll/internal/server"
+	"github.com/to-harbor/plimsoll/internal/transport"
+)
+
+// apiFlags holds the flags of serve that concern listeners, security and the cell map.
+type apiFlags struct {
+	listenAddress string
+	insecure      bool
+	certificates  security.CertificateFiles
+	tokensFile    string
+	cellMapFile   string
+	cell          string
+}
+
+func (f *apiFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.listenAddress, "listen", defaultAPIAddress, "`HOST:PORT` of the API")
+	flags.BoolVar(&f.insecure, "insecure", false, "allow listeners off loopback without TLS or tokens")
+	flags.StringVar(&f.certificates.Certificate, "tls-cert", "", "PEM `file` of this node's certificate, for the API and for peers")
+	flags.StringVar(&f.certificates.Key, "tls-key", "", "PEM `file` of this node's private key")
+	flags.StringVar(&f.certificates.Authority, "tls-ca", "", "PEM `file` of the authority that signs node certificates")
+	flags.StringVar(&f.tokensFile, "tokens", "", "token `file` written by 'plimsoll tokens create'; turns on authentication")
+	flags.StringVar(&f.cellMapFile, "cell-map", "", "`file` that assigns clusters to cells, in a deployment of several cells")
+	flags.StringVar(&f.cell, "cell", "", "`name` of this node's cell in the cell map")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-ca")
+	command.MarkFlagsRequiredTogether("cell-map", "cell")
+}
+
+// apiEndpoint is a bound API listener with the node's credentials.
+type apiEndpoint struct {
+	// serverOptions is complete except for Node and Registry.
+	serverOptions server.Options
+	insecure      bool
+	identity      *security.NodeIdentity
+	listener      net.Listener
+}
+
+// open loads the credentials and the cell map and binds the API listener. The caller must close the endpoint.
+func (f *apiFlags) open(logger *slog.Logger) (*apiEndpoint, error) {
+	e := &apiEndpoint{insecure: f.insecure, serverOptions: server.Options{AllowAnyHost: f.insecure, Logger: logger}}
+	var err error
+	if e.serverOptions.Ownership, err = f.loadOwnership(); err != nil {
+		return nil, err
+	}
+	if f.certificates.Certificate != "" {
+		if e.identity, err = security.LoadNodeIdentity(f.certificates); err != nil {
+			return nil, err
+		}
+		e.serverOptions.GetAuthorities = e.identity.Authorities
+	}
+	if f.tokensFile != "" {
+		if e.serverOptions.Tokens, err = security.LoadTokenSet(f.tokensFile); err != nil {
+			return nil, err
+		}
+	}
+	isSecured := e.identity != nil && e.serverOptions.Tokens != nil
+	if e.listener, err = e.listen(f.listenAddress, isSecured, "--tls-cert, --tls-key, --tls-ca and --tokens"); err != nil {
+		return nil, fmt.Errorf("API listener: %w", err)
+	}
+	e.listener = netutil.LimitListener(e.listener, server.MaxConnections)
+	if e.identity != nil {
+		e.listener = tls.NewListener(e.listener, e.identity.NewAPIServerTLS())
+	}
+	return e, nil
+}
+
+func (f *apiFlags) loadOwnership() (*fleet.Ownership, error) {
+	if f.cellMapFile == "" {
+		return fleet.NewOwnership("", api.CellMap{}), nil
+	}
+	cellMap, err := cellmap.ReadFile(f.cellMapFile)
+	if err != nil {
+		return nil, err
+	}
+	ownership := fleet.NewOwnership(f.cell, cellMap)
+	if _, isListed := ownership.Index().FindCell(f.cell); !isListed {
+		return nil, fmt.Errorf("--cell: %s has no cell named %q", f.cellMapFile, f.cell)
+	}
+	return ownership, nil
+}
+
+// listen refuses an address off loopback unless the listener is secured or --insecure is given.
+func (e *apiEndpoint) listen(address string, isSecured bool, requiredFlags string) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if !resolved.IP.IsLoopback() && !isSecured {
+		if !e.insecure {
+			return nil, fmt.Errorf("%q is not a loopback address: pass %s, or --insecure", address, requiredFlags)
+		}
+		e.serverOptions.Logger.Warn("listening off loopback without TLS or authentication", "address", address)
+	}
+	return net.Listen("tcp", resolved.String())
+}
+
+// ConfigurePeers binds the peer listener and sets it and the mutual TLS configuration in options.
+func (e *apiEndpoint) ConfigurePeers(options *transport.Options, listenAddress string) (err error) {
+	if e.identity != nil {
+		if err := e.identity.CheckNodeName(options.Name); err != nil {
+			return fmt.Errorf("--tls-cert: %w", err)
+		}
+		options.ServerTLS, options.ClientTLS = e.identity.NewPeerServerTLS(), e.identity.NewPeerClientTLS()
+	}
+	if options.Listener, err = e.listen(listenAddress, e.identity != nil, "--tls-cert, --tls-key and --tls-ca"); err != nil {
+		return fmt.Errorf("peer listener: %w", err)
+	}
+	return nil
+}
+
+// Extensions returns the replicated state that the API needs the node to run.
+func (e *apiEndpoint) Extensions() map[string]node.Extension {
+	return map[string]node.Extension{fleet.ExtensionName: e.serverOptions.Ownership}
+}
+
+// Serve answers requests, and reloads the credentials, until ctx ends.
+func (e *apiEndpoint) Serve(ctx context.Context, n server.Node, registry *prometheus.Registry) error {
+	options := e.serverOptions
+	options.Node, options.Registry = n, registry
+	if e.identity != nil {
+		go e.identity.Watch(ctx, options.Logger)
+	}
+	if options.Tokens != nil {
+		go options.Tokens.Watch(ctx, options.Logger)
+	}
+	options.Logger.Info("serving the API", "address", e.listener.Addr().String(), "tls", e.identity != nil, "authentication", options.Tokens != nil)
+	return server.New(options).Serve(ctx, e.listener)
+}
+
+// Close closes the API listener.
+func (e *apiEndpoint) Close() { e.listener.Close() }

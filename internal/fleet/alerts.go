@@ -1,0 +1,234 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+)
+
+// availabilityInterval is how often a followed cell's status is checked.
+const availabilityInterval = 2 * time.Second
+
+var errLimitReached = errors.New("alert limit is reached")
+
+// feed is one read of the fleet's alerts.
+type feed struct {
+	view  *View
+	visit func(*api.FleetAlert) error
+
+	mutex      sync.Mutex
+	query      api.AlertQuery
+	cursor     Cursor
+	alertCount int
+}
+
+// ReadAlerts passes the matching alerts after cursor to visit, one call at a time, with a notice for each cell
+// that cannot be read. Each cell's alerts are in order of Seq. Without follow the cells are merged by RaisedAt;
+// with follow no cell waits for another. It modifies cursor and ignores query.After.
+func (v *View) ReadAlerts(ctx context.Context, cursor Cursor, query api.AlertQuery, follow bool, visit func(*api.FleetAlert) error) (err error) {
+	f := &feed{view: v, visit: visit, query: query, cursor: cursor}
+	switch {
+	case query.Newest > 0:
+		err = f.emitNewest(ctx)
+	case !follow:
+		err = f.mergeCells(ctx, f.emitLine)
+	}
+	if err == nil && follow {
+		err = f.followCells(ctx)
+	}
+	if errors.Is(err, errLimitReached) {
+		return nil
+	}
+	return err
+}
+
+func (f *feed) emitLine(line api.FleetAlert) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isAtLimit() {
+		return errLimitReached
+	}
+	if line.Alert != nil {
+		f.cursor[line.Cell] = line.Seq
+		f.alertCount++
+	}
+	line.Cursor = f.cursor.String()
+	if err := f.visit(&line); err != nil || !f.isAtLimit() {
+		return err
+	}
+	return errLimitReached
+}
+
+func (f *feed) isAtLimit() bool { return f.query.Limit > 0 && f.alertCount == f.query.Limit }
+
+func (f *feed) buildCellQuery(cell string) api.AlertQuery {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	query := f.query
+	query.After = f.cursor[cell]
+	return query
+}
+
+// emitNewest keeps the end of the merged alerts, and moves the cursor past the others.
+func (f *feed) emitNewest(ctx context.Context) error {
+	var newest []api.FleetAlert
+	err := f.mergeCells(ctx, func(line api.FleetAlert) error {
+		if line.Alert == nil {
+			return f.emitLine(line)
+		}
+		if newest = append(newest, line); len(newest) > f.query.Newest {
+			f.cursor[newest[0].Cell] = newest[0].Seq
+			newest = newest[1:]
+		}
+		return nil
+	})
+	f.query.Newest = 0
+	for i := 0; i < len(newest) && err == nil; i++ {
+		err = f.emitLine(newest[i])
+	}
+	return err
+}
+
+// cellScan is the unread alerts of one cell. A notice is its last line.
+type cellScan struct {
+	lines chan api.FleetAlert
+	head  api.FleetAlert
+}
+
+func (s *cellScan) readHead() (hasLine bool) {
+	s.head, hasLine = <-s.lines
+	return hasLine
+}
+
+func (s *cellScan) getHeadTime() time.Time {
+	if s.head.Alert == nil {
+		return time.Time{}
+	}
+	return s.head.RaisedAt
+}
+
+func (f *feed) mergeCells(ctx context.Context, emit func(api.FleetAlert) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var scans []*cellScan
+	for _, cell := range f.view.listCells() {
+		scan := &cellScan{lines: make(chan api.FleetAlert, 16)}
+		go f.view.scanCell(ctx, cell.Name, f.buildCellQuery(cell.Name), scan.lines)
+		scans = append(scans, scan)
+	}
+	scans = slices.DeleteFunc(scans, func(scan *cellScan) bool { return !scan.readHead() })
+	for len(scans) > 0 {
+		oldest := slices.MinFunc(scans, func(a, b *cellScan) int { return a.getHeadTime().Compare(b.getHeadTime()) })
+		if err := emit(oldest.head); err != nil {
+			return err
+		}
+		if !oldest.readHead() {
+			scans = slices.DeleteFunc(scans, func(scan *cellScan) bool { return scan == oldest })
+		}
+	}
+	return ctx.Err()
+}
+
+func (v *View) scanCell(ctx context.Context, cell string, query api.AlertQuery, lines chan<- api.FleetAlert) {
+	defer close(lines)
+	sendLine := func(line api.FleetAlert) error {
+		select {
+		case lines <- line:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	// The status has a short timeout, so a silent cell does not hold up the merge for a whole query timeout.
+	reason := v.fetchReport(ctx, cell).status.Reason
+	if reason == "" {
+		cellClient, err := v.getClient(cell)
+		if err == nil {
+			err = cellClient.ScanAlerts(ctx, query, func(alert api.Alert) error {
+				return sendLine(api.FleetAlert{Cell: cell, Alert: &alert})
+			})
+		}
+		if err == nil {
+			return
+		}
+		reason = api.ReasonCellUnreachable
+	}
+	_ = sendLine(api.FleetAlert{Cell: cell, Unavailable: reason}) // It fails only if the reader is gone.
+}
+
+func (f *feed) followCells(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, cell := range f.view.listCells() {
+		group.Go(func() error { return f.reportOutages(ctx, cell.Name) })
+		group.Go(func() error {
+			cellClient, err := f.view.getClient(cell.Name)
+			if err != nil {
+				return err
+			}
+			return cellClient.FollowAlerts(ctx, f.buildCellQuery(cell.Name), func(alert api.Alert) error {
+				return f.emitLine(api.FleetAlert{Cell: cell.Name, Alert: &alert})
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// reportOutages emits a notice whenever cell becomes unavailable, because FollowAlerts retries silently.
+func (f *feed) reportOutages(ctx context.Context, cell string) error {
+	var lastReason api.Reason
+	for ticks := time.Tick(availabilityInterval); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticks:
+		}
+		reason := f.view.fetchReport(ctx, cell).status.Reason
+		if reason != "" && reason != lastReason && ctx.Err() == nil {
+			if err := f.emitLine(api.FleetAlert{Cell: cell, Unavailable: reason}); err != nil {
+				return err
+			}
+		}
+		lastReason = reason
+	}
+}
+
+// FindAlert asks every cell for the alert of an action, because alerts stay in the cell that raised them.
+func (v *View) FindAlert(ctx context.Context, id string) (*api.Alert, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type lookup struct {
+		alert api.Alert
+		err   error
+	}
+	lookups := forEachCell(v, func(cell string) (result lookup) {
+		var cellClient *client.Client
+		if cellClient, result.err = v.getClient(cell); result.err != nil {
+			return result
+		}
+		result.err = cellClient.Call(ctx, http.MethodGet, "/v1/alerts/"+url.PathEscape(id), nil, &result.alert)
+		if result.err == nil {
+			cancel()
+		}
+		return result
+	})
+	err := fmt.Errorf("%w: no cell has an alert for action %s", ErrNotFound, id)
+	for _, result := range lookups {
+		if result.err == nil {
+			return &result.alert, nil
+		}
+		if code := client.GetStatusCode(result.err); code != http.StatusNotFound && code != http.StatusGone {
+			err = fmt.Errorf("%w: a cell that could have the alert did not answer: %s", ErrUnavailable, result.err.Error())
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,90 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/internal/security"
+)
+
+// access is the role that a route requires. An admin token passes every check.
+type access string
+
+const (
+	accessPublic   access = "public"
+	accessAnyToken access = "any"
+	// accessWrite also requires the handler to call checkClusterAccess.
+	accessWrite = access(security.RoleWrite)
+	accessRead  = access(security.RoleRead)
+	accessAdmin = access(security.RoleAdmin)
+)
+
+type tokenKey struct{}
+
+// checkBrowserRequest keeps a web page in the operator's browser away from the node. Such a page can send a
+// cross-origin POST, or resolve its own host name to loopback and so become same-origin.
+func (s *Server) checkBrowserRequest(r *http.Request) error {
+	if err := s.crossOrigin.Check(r); err != nil {
+		return newHTTPError(http.StatusForbidden, "%w", err)
+	}
+	if s.options.Tokens != nil || s.options.AllowAnyHost {
+		return nil
+	}
+	host := strings.ToLower((&url.URL{Host: r.Host}).Hostname())
+	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" && host != "" {
+		return newHTTPError(http.StatusForbidden,
+			"Host %.100q is refused: a node without tokens answers only to localhost and to IP addresses", r.Host)
+	}
+	return nil
+}
+
+// authorizeRequest returns r with its token in the context.
+func (s *Server) authorizeRequest(w http.ResponseWriter, r *http.Request, required access) (*http.Request, error) {
+	if s.options.Tokens == nil || required == accessPublic {
+		return r, nil
+	}
+	secret := getBearerSecret(r)
+	token := s.options.Tokens.Authenticate(secret)
+	if token == nil {
+		w.Header().Set("WWW-Authenticate", `Bearer realm="plimsoll"`)
+		if secret == "" {
+			return r, newHTTPError(http.StatusUnauthorized, "the request has no bearer token")
+		}
+		return r, newHTTPError(http.StatusUnauthorized, "the bearer token is unknown or revoked")
+	}
+	if token.Role != security.RoleAdmin && required != accessAnyToken && required != access(token.Role) {
+		return r, newHTTPError(http.StatusForbidden,
+			"token %q has role %s, but this endpoint requires role %s", token.Name, token.Role, required)
+	}
+	return r.WithContext(context.WithValue(r.Context(), tokenKey{}, token)), nil
+}
+
+func getBearerSecret(r *http.Request) string {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(secret)
+}
+
+// getWriteToken returns the request's token if it is limited to some clusters, and otherwise nil.
+func getWriteToken(r *http.Request) *security.Token {
+	if token, _ := r.Context().Value(tokenKey{}).(*security.Token); token != nil && token.Role == security.RoleWrite {
+		return token
+	}
+	return nil
+}
+
+// checkClusterAccess returns an error unless the request's token covers all clusters.
+func checkClusterAccess(r *http.Request, clusters ...string) error {
+	token := getWriteToken(r)
+	for _, cluster := range clusters {
+		if token != nil && !token.CoversCluster(cluster) {
+			return newHTTPError(http.StatusForbidden, "token %q does not cover cluster %s", token.Name, cluster)
+		}
+	}
+	return nil
+}

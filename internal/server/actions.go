@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"mime"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// commitTimeout bounds the wait for a majority.
+const commitTimeout = 10 * time.Second
+
+func (s *Server) postActions(w http.ResponseWriter, r *http.Request) error {
+	if err := s.node.CheckOverload(); err != nil {
+		return err
+	}
+	reserved := &reservation{budget: &s.bodyBudget}
+	defer reserved.release()
+	body, err := s.readBody(w, r, reserved)
+	if err != nil {
+		return err
+	}
+	actions, err := parseActions(r.Header.Get("Content-Type"), body)
+	if err != nil {
+		return err
+	}
+	var reply api.Acknowledgement
+	for i := range actions {
+		if !actions[i].IsHeartbeat() {
+			reply.Acknowledged++
+		}
+	}
+	if err := s.commitActions(r, actions); errors.Is(err, context.DeadlineExceeded) {
+		return newHTTPError(http.StatusServiceUnavailable, "no majority confirmed the actions within %s", commitTimeout)
+	} else if err != nil {
+		return err
+	}
+	return writeJSON(w, reply)
+}
+
+// parseActions reads JSON lines unless contentType names the binary encoding, so curl's default type works.
+func parseActions(contentType string, body []byte) ([]action.Action, error) {
+	mediaType, _, _ := mime.ParseMediaType(contentType)
+	if mediaType == action.ContentTypeBinary || mediaType == "application/protobuf" {
+		return action.ParseBinary(body)
+	}
+	return action.ParseJSONLines(body)
+}
+
+func (s *Server) commitActions(r *http.Request, actions []action.Action) error {
+	if len(actions) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
+	defer cancel()
+	ownership := s.options.Ownership
+	ownsAllClusters := ownership.OwnsAllClusters()
+	var clusters []string
+	if !ownsAllClusters || getWriteToken(r) != nil {
+		clusters = listClusters(actions)
+	}
+	if err := checkClusterAccess(r, clusters...); err != nil {
+		return err
+	}
+	admittedBy, err := ownership.CheckClusters(clusters)
+	if err != nil {
+		return err
+	}
+	if err := s.node.Submit(ctx, actions); err != nil || ownsAllClusters {
+		return err
+	}
+	// A move exports only what was committed before its fence. If the control log has no fence after the
+	// commit, every later export includes these actions.
+	if err := s.node.SyncControl(ctx); err != nil {
+		return err
+	}
+	return ownership.RecheckClusters(clusters, admittedBy)
+}
+
+// listClusters returns the distinct clusters of actions, sorted.
+func listClusters(actions []action.Action) []string {
+	isListed := map[string]bool{}
+	for i := range actions {
+		if i == 0 || actions[i].Cluster != actions[i-1].Cluster {
+			isListed[actions[i].Cluster] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(isListed))
+}

@@ -1,0 +1,70 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+)
+
+// requireCellMap wraps a handler that calls other cells. It calls them with the requester's token, so a node
+// needs no credential of its own and grants nothing that the other cell would not.
+func (s *Server) requireCellMap(handle handler) handler {
+	return limitRequestCount(&s.fleetRequestCount, maxFleetRequests, "requests that call other cells",
+		func(w http.ResponseWriter, r *http.Request) error {
+			if s.options.Ownership.Cell() == "" {
+				return newHTTPError(http.StatusNotFound, "the node runs without --cell-map, so there is no fleet")
+			}
+			return handle(w, r.WithContext(client.WithToken(r.Context(), getBearerSecret(r))))
+		})
+}
+
+func (s *Server) getCellMap(w http.ResponseWriter, _ *http.Request) error {
+	cellMap := *s.options.Ownership.Index().CellMap()
+	if cellMap.Cells == nil {
+		cellMap.Cells = []api.Cell{}
+	}
+	return writeJSON(w, cellMap)
+}
+
+func (s *Server) getFleetStatus(w http.ResponseWriter, r *http.Request) error {
+	return writeJSON(w, s.fleetView.GetStatus(r.Context()))
+}
+
+func (s *Server) getFleetAlerts(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	request := p.getFeedRequest()
+	cursor, err := fleet.ParseCursor(p.getString("cursor"))
+	if err != nil {
+		return err
+	}
+	if err := p.check(); err != nil {
+		return err
+	}
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		if request.follow {
+			if err := s.sendKeepAlive(stream); err != nil {
+				return err
+			}
+			defer s.startKeepAlives(stream, request.keepAliveInterval)()
+		}
+		return s.fleetView.ReadAlerts(r.Context(), cursor, request.query, request.follow, func(line *api.FleetAlert) error {
+			if err := stream.writeDocument(line); err != nil || !request.follow {
+				return err
+			}
+			return stream.flush()
+		})
+	})
+}
+
+func (s *Server) getFleetAlert(w http.ResponseWriter, r *http.Request) error {
+	if _, _, err := readActionID(r); err != nil {
+		return err
+	}
+	alert, err := s.fleetView.FindAlert(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, alert)
+}

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// writeTimeout ends a reply whose client has stopped reading.
+const writeTimeout = 30 * time.Second
+
+// writeJSON replies 200 with document.
+func writeJSON(w http.ResponseWriter, document any) error {
+	return writeJSONWithCode(w, http.StatusOK, document)
+}
+
+// writeJSONWithCode returns only an encoding error. After a write error there is no client to tell.
+func writeJSONWithCode(w http.ResponseWriter, code int, document any) error {
+	content, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(content)+1))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
+	w.WriteHeader(code)
+	_, _ = w.Write(append(content, '\n'))
+	return nil
+}
+
+// lineStream is a reply of JSON lines. It is safe for concurrent use.
+type lineStream struct {
+	mutex      sync.Mutex
+	writer     http.ResponseWriter
+	controller *http.ResponseController
+	hasStarted bool
+}
+
+// streamLines replies with the lines that produce writes. If produce fails after the first line, streamLines
+// breaks the connection, so that the client cannot take a truncated reply for a complete one.
+func (s *Server) streamLines(w http.ResponseWriter, r *http.Request, produce func(*lineStream) error) error {
+	w.Header().Set("Content-Type", action.ContentTypeJSONLines)
+	stream := &lineStream{writer: w, controller: http.NewResponseController(w)}
+	err := produce(stream)
+	if err == nil || !stream.hasStarted {
+		return err
+	}
+	if r.Context().Err() == nil {
+		s.options.Logger.Warn("reply aborted", "route", r.Pattern, "error", err)
+	}
+	panic(http.ErrAbortHandler)
+}
+
+// writeLines writes whole lines, each with its newline.
+func (l *lineStream) writeLines(lines []byte) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.beginWrite(); err != nil {
+		return err
+	}
+	_, err := l.writer.Write(lines)
+	return err
+}
+
+func (l *lineStream) writeDocument(document any) error {
+	line, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	return l.writeLines(append(line, '\n'))
+}
+
+func (l *lineStream) flush() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.beginWrite(); err != nil {
+		return err
+	}
+	return l.controller.Flush()
+}
+
+func (l *lineStream) beginWrite() error {
+	l.hasStarted = true
+	return l.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+}

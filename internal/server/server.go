@@ -1,0 +1,147 @@
+// Package server serves the HTTP API of one node.
+//
+// To add an endpoint, add its handler in a file of its own, a row to listRoutes and a path to
+// api/openapi.yaml. A handler returns an error only before it has written anything; errors.go maps the error to
+// a status code. Authentication, cross-origin protection and metrics apply to every row.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/security"
+	"github.com/to-harbor/plimsoll/internal/verdict"
+)
+
+const (
+	headerTimeout = 10 * time.Second
+	// idleTimeout exceeds the client's, so that the client is the side that closes an idle connection.
+	idleTimeout     = time.Minute
+	shutdownTimeout = 2 * time.Second
+)
+
+// Node is the part of *node.Node that the handlers use.
+type Node interface {
+	CheckOverload() error
+	Submit(ctx context.Context, actions []action.Action) error
+	Status() api.Status
+	Ready() bool
+	ControlProofAge() time.Duration
+	Verdicts() (*verdict.Store, error)
+	Findings(ctx context.Context, cluster string) ([]api.Finding, error)
+	SyncControl(ctx context.Context) error
+}
+
+// Options configures a Server. Only Node is required.
+type Options struct {
+	Node Node
+	// Tokens, if set, turns on authentication.
+	Tokens *security.TokenSet
+	// AllowAnyHost turns off the DNS rebinding protection of a server without Tokens.
+	AllowAnyHost bool
+	// Ownership must be the extension that Node runs. The default owns every cluster.
+	Ownership *fleet.Ownership
+	// GetAuthorities returns the authorities of other cells' certificates. The default is the system's.
+	GetAuthorities func() *x509.CertPool
+	// Registry gets the server's metrics and is served at /metrics.
+	Registry *prometheus.Registry
+	Logger   *slog.Logger
+}
+
+// Server is the http.Handler of the API.
+type Server struct {
+	options     Options
+	node        Node
+	mux         *http.ServeMux
+	crossOrigin http.CrossOriginProtection
+	fleetView   *fleet.View
+
+	bodyBudget         bodyBudget
+	decompressionSlots *semaphore.Weighted
+	querySlots         *semaphore.Weighted
+	followerCount      atomic.Int64
+	fleetRequestCount  atomic.Int64
+	requestCounter     *prometheus.CounterVec
+}
+
+// New returns a server.
+func New(options Options) *Server {
+	options.Ownership = cmp.Or(options.Ownership, fleet.NewOwnership("", api.CellMap{}))
+	options.Registry = cmp.Or(options.Registry, prometheus.NewRegistry())
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.GetAuthorities == nil {
+		options.GetAuthorities = func() *x509.CertPool { return nil }
+	}
+	s := &Server{
+		options:            options,
+		node:               options.Node,
+		mux:                http.NewServeMux(),
+		fleetView:          fleet.NewView(options.Ownership, options.GetAuthorities),
+		decompressionSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxDecompressions))),
+		querySlots:         semaphore.NewWeighted(maxConcurrentQueries),
+	}
+	s.registerMetrics()
+	for _, route := range s.listRoutes() {
+		s.mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) { s.serveRoute(w, r, route) })
+	}
+	return s
+}
+
+// Serve answers requests on listener until ctx ends, and then ends the open requests.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	httpServer := &http.Server{
+		Handler:           s,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          newConnectionLog(s.options.Logger),
+	}
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- httpServer.Serve(listener) }()
+	defer httpServer.Close()
+	select {
+	case err := <-serveErrors:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	_ = httpServer.Shutdown(shutdownCtx) // Close ends the connections that outlast the timeout.
+	return nil
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	if err := s.checkBrowserRequest(r); err != nil {
+		s.writeError(w, r, err)
+		return
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+func (s *Server) serveRoute(w http.ResponseWriter, r *http.Request, route route) {
+	r, err := s.authorizeRequest(w, r, route.access)
+	if err == nil {
+		err = route.handle(w, r)
+	}
+	code := http.StatusOK
+	if err != nil {
+		code = s.writeError(w, r, err)
+	}
+	s.countRequest(route, code)
+}
