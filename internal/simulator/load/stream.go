@@ -1,0 +1,91 @@
+package load
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+const (
+	// maxBodyBytes is the size at which a request body is closed.
+	maxBodyBytes = 256 << 10
+	// lookaheadIntervals is how far the generator runs ahead, so that its own pauses do not delay requests.
+	lookaheadIntervals    = 25
+	initialStateChunkSize = 1000
+)
+
+// stream encodes the actions of one source ahead of their time.
+type stream struct {
+	*source
+	intervals        chan interval
+	markPregenerated func()
+	buffer           []byte
+	bodies           [][]byte
+	actionCount      int64
+	byteCount        int64
+}
+
+// interval holds the requests that are due at offset.
+type interval struct {
+	offset time.Duration
+	bodies [][]byte
+	// lastVersion is the cluster's newest version at offset.
+	lastVersion int64
+}
+
+func newStream(s *source, markPregenerated func()) *stream {
+	capacity := lookaheadIntervals + s.options.Pregenerate/s.options.BatchInterval
+	return &stream{source: s, intervals: make(chan interval, capacity), markPregenerated: markPregenerated}
+}
+
+func (s *stream) generateInitialState(ctx context.Context) {
+	for !s.cluster.IsPopulated() && ctx.Err() == nil {
+		s.visitInitialState(initialStateChunkSize, s.encodeAction)
+		s.finishInterval(0)
+	}
+}
+
+func (s *stream) generateLoad(ctx context.Context) {
+	end := cmp.Or(s.options.Duration, math.MaxInt64)
+	// The random phase keeps the clusters' requests from being synchronized.
+	offset := -time.Duration(s.random.Int64N(int64(s.options.BatchInterval)))
+	for offset < end && ctx.Err() == nil {
+		offset = min(end, max(offset+s.options.BatchInterval, time.Duration(s.nextOffset)))
+		s.visitUntil(offset, s.encodeAction)
+		s.finishInterval(offset)
+		if offset >= s.options.Pregenerate {
+			s.markPregenerated()
+		}
+	}
+	s.visitRemainder(s.encodeAction)
+	s.finishInterval(offset)
+}
+
+func (s *stream) encodeAction(next *action.Action) {
+	s.actionCount++
+	if s.buffer = s.options.Encoding.AppendAction(s.buffer, next); len(s.buffer) >= maxBodyBytes {
+		s.finishBody()
+	}
+}
+
+func (s *stream) finishBody() {
+	if len(s.buffer) > 0 {
+		s.byteCount += int64(len(s.buffer))
+		s.bodies, s.buffer = append(s.bodies, bytes.Clone(s.buffer)), s.buffer[:0]
+	}
+}
+
+func (s *stream) finishInterval(offset time.Duration) {
+	s.finishBody()
+	s.intervals <- interval{offset, s.bodies, s.cluster.LastVersion()}
+	s.bodies = nil
+}
+
+func (s *stream) close() {
+	s.markPregenerated()
+	close(s.intervals)
+}
