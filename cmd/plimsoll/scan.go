@@ -1,0 +1,86 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/display"
+	"github.com/to-harbor/plimsoll/internal/kube/agent"
+)
+
+func init() { rootCommand.AddCommand(newScanCommand()) }
+
+type scanFlags struct {
+	kubernetes kubernetesFlags
+	configFile string
+	output     string
+}
+
+func newScanCommand() *cobra.Command {
+	var f scanFlags
+	command := &cobra.Command{
+		Use:   "scan",
+		Short: "Check a Kubernetes cluster once and print what is wrong now",
+		Long: `Reads the current kubeconfig's cluster at one revision and prints its standing problems. It needs no server.
+Without history it cannot see a device whose cost was lowered after its allocation; "plimsoll agent" can.
+
+Exit code 0: no finding; 1: at least one finding; 2: the cluster could not be read.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.runScan(command) },
+	}
+	f.kubernetes.register(command)
+	command.Flags().StringVar(&f.configFile, "config", "", "configuration `file` with rule settings, ratios and exceptions")
+	command.Flags().StringVar(&f.output, "output", "text", "output `format`: text or json")
+	return command
+}
+
+func (f *scanFlags) runScan(command *cobra.Command) error {
+	options, err := f.kubernetes.buildMappingOptions()
+	if err != nil {
+		return err
+	}
+	settings := &config.Config{}
+	if f.configFile != "" {
+		if settings, err = config.ReadFile(f.configFile); err != nil {
+			return err
+		}
+	}
+	source, err := f.kubernetes.newSource()
+	if err != nil {
+		return err
+	}
+	result, err := agent.ScanCluster(command.Context(), defaultKubernetesCluster, source, options, &settings.Evaluation)
+	if err != nil {
+		return err
+	}
+	for index := range result.Findings {
+		if f.output == "json" {
+			err = json.NewEncoder(command.OutOrStdout()).Encode(&result.Findings[index])
+		} else {
+			err = display.WriteFinding(command.OutOrStdout(), &result.Findings[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	writeScanSummary(command.ErrOrStderr(), result)
+	if len(result.Findings) > 0 {
+		return exitViolation
+	}
+	return nil
+}
+
+func writeScanSummary(w io.Writer, result *agent.ScanResult) {
+	counts := result.ObjectCounts
+	fmt.Fprintf(w, "Findings at revision %d: %d (namespaces: %d, nodes: %d, pods: %d, device pools: %d, claims: %d, network policies: %d)\n",
+		result.Revision, len(result.Findings), counts[action.KindPutNamespace], counts[action.KindPutNode], counts[action.KindBind],
+		counts[action.KindPutPool], counts[action.KindAllocate], counts[action.KindPutPolicy])
+	for _, gap := range result.Coverage {
+		fmt.Fprintln(w, "Not checked:", display.Escape(gap.Reason))
+	}
+}

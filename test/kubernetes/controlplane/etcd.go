@@ -1,0 +1,71 @@
+//go:build kubernetes
+
+package controlplane
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/security"
+)
+
+// Etcd is an etcd cluster of one member that requires client certificates, as one set up by kubeadm does.
+type Etcd struct {
+	*Program
+	URL           string
+	DataDirectory string
+	// Certificates is valid for the server and for its clients.
+	Certificates security.CertificateFiles
+	Client       *clientv3.Client
+}
+
+// StartEtcd starts etcd and waits until it serves reads.
+func StartEtcd(t testing.TB, certificates security.CertificateFiles) *Etcd {
+	e := &Etcd{URL: "https://" + reserveAddress(t), DataDirectory: filepath.Join(t.TempDir(), "data"), Certificates: certificates}
+	peerURL := "http://" + reserveAddress(t)
+	e.Program = StartProgram(t, "etcd", "--data-dir="+e.DataDirectory, "--log-level=error", "--quota-backend-bytes=8589934592",
+		"--listen-client-urls="+e.URL, "--advertise-client-urls="+e.URL,
+		"--listen-peer-urls="+peerURL, "--initial-advertise-peer-urls="+peerURL, "--initial-cluster=default="+peerURL,
+		"--client-cert-auth", "--trusted-ca-file="+certificates.Authority, "--cert-file="+certificates.Certificate, "--key-file="+certificates.Key)
+	tlsConfig, err := transport.TLSInfo{TrustedCAFile: certificates.Authority, CertFile: certificates.Certificate, KeyFile: certificates.Key}.ClientConfig()
+	require.NoError(t, err)
+	e.Client, err = clientv3.New(clientv3.Config{Endpoints: []string{e.URL}, TLS: tlsConfig, Logger: zap.NewNop()})
+	require.NoError(t, err)
+	t.Cleanup(func() { e.Client.Close() })
+	e.ReadRevision()
+	return e
+}
+
+// ReadRevision returns the current revision. It waits for a server that is starting.
+func (e *Etcd) ReadRevision() int64 {
+	ctx, cancel := context.WithTimeout(e.t.Context(), WaitTimeout)
+	defer cancel()
+	response, err := e.Client.Get(ctx, "/")
+	require.NoError(e.t, err)
+	return response.Header.Revision
+}
+
+// CompactHistory discards all history before the current revision.
+func (e *Etcd) CompactHistory() {
+	_, err := e.Client.Compact(e.t.Context(), e.ReadRevision(), clientv3.WithCompactPhysical())
+	require.NoError(e.t, err)
+}
+
+// ListAgentArguments returns the flags with which `plimsoll agent` reads this etcd.
+func (e *Etcd) ListAgentArguments() []string {
+	return []string{"--etcd-endpoints=" + e.URL, "--etcd-ca=" + e.Certificates.Authority, "--etcd-cert=" + e.Certificates.Certificate, "--etcd-key=" + e.Certificates.Key}
+}
+
+func reserveAddress(t testing.TB) string {
+	port, err := localcell.ReservePort()
+	require.NoError(t, err)
+	t.Cleanup(port.Release)
+	return port.Address
+}
