@@ -1,4 +1,4 @@
-// Package kubetest builds valid Kubernetes objects for tests.
+// Package kubetest provides valid Kubernetes objects and an in-memory source for tests.
 package kubetest
 
 import (

@@ -79,6 +79,7 @@ func (m *Mapper) newPodRecord(pod *corev1.Pod) *podRecord {
 	maps.DeleteFunc(requests, func(name corev1.ResourceName, quantity resource.Quantity) bool {
 		return quantity.IsZero() || isServedByClaim(pod, name) || slices.Contains(m.options.IgnoredResources, string(name))
 	})
+	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
 	record := &podRecord{hasGrant: hasGrant, bind: action.Bind{
 		Pod:       string(pod.UID),
 		Namespace: pod.Namespace,
