@@ -3,7 +3,28 @@ package node
 import (
 	"context"
 	"fmt"
+	"net"
+	"regexp"
 )
+
+// namePattern admits DNS names, because a node's certificate must hold its name.
+var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,62}$`)
+
+// ValidateName checks the name of a node.
+func ValidateName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("node name %q does not match %s", name, namePattern)
+	}
+	return nil
+}
+
+// ValidateMember checks the name and the peer address of a node.
+func ValidateMember(name, address string) error {
+	if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
+		return fmt.Errorf("peer address %q of node %q is not HOST:PORT", address, name)
+	}
+	return ValidateName(name)
+}
 
 // AddMember adds a node to the cell. It starts as a learner, and votes once it has caught up.
 func (n *Node) AddMember(ctx context.Context, name, address string) error {
@@ -12,7 +33,13 @@ func (n *Node) AddMember(ctx context.Context, name, address string) error {
 
 // AddMemberAsync is AddMember with a callback.
 func (n *Node) AddMemberAsync(name, address string, done func(error)) {
-	n.startOperation(func(done func(error)) { n.log.AddMember(name, address, done) }, done)
+	n.startOperation(func(done func(error)) {
+		if err := ValidateMember(name, address); err != nil {
+			done(fmt.Errorf("%w: %w", ErrInvalid, err))
+			return
+		}
+		n.log.AddMember(name, address, done)
+	}, done)
 }
 
 // RemoveMember removes a node from the cell.

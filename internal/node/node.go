@@ -183,7 +183,9 @@ func (n *Node) handlePublication(publication *pipeline.Publication) {
 	}
 	n.config.Store(publication.Config)
 	n.tracker.Publish(publication.Results, publication.Indexes)
-	n.metrics.observePublication(publication, n.Clock.Now())
+	if n.freshness.isCaughtUp.Load() {
+		n.metrics.observePublication(publication, n.Clock.Now())
+	}
 	n.freshness.published = publication
 	n.freshness.update()
 	n.intake.publishOverload()
