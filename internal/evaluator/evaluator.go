@@ -104,9 +104,7 @@ func (e *Evaluator) applyCut(cut *Cut, isDeferred bool) (*Result, error) {
 	}
 	if cut.Config != nil {
 		e.position.Config = cut.Config
-		for name := range e.epochs {
-			e.scheduleEpochs(name)
-		}
+		e.scheduleAll()
 	}
 	actionCount := e.distributeBatches(cut.Batches)
 	for _, gap := range cut.DeclareLost {
@@ -150,6 +148,12 @@ func (e *Evaluator) schedule(c *cluster) {
 	if !c.isScheduled {
 		c.isScheduled = true
 		e.scheduled = append(e.scheduled, c)
+	}
+}
+
+func (e *Evaluator) scheduleAll() {
+	for baseName := range e.epochs {
+		e.scheduleEpochs(baseName)
 	}
 }
 

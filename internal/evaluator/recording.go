@@ -62,6 +62,7 @@ func (r *Recording) Add(batch []action.Action) error {
 // Finish ends the input, declares every open gap lost, and gives every remaining action its verdict.
 func (r *Recording) Finish() error {
 	r.isInputEnded = true
+	r.scheduleAll()
 	for {
 		if needsCut, err := r.applyBatches(); err != nil || !needsCut {
 			return err

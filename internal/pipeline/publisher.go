@@ -60,7 +60,7 @@ func newPublisher(store *verdict.Store, extensions map[string]Extension) *publis
 func (p *publisher) applyStep(step publishStep, publication *Publication) error {
 	if step.config != p.config {
 		p.config = step.config
-		p.store.SetRetention(convertRetention(step.config.Retention))
+		p.store.SetRetention(step.config.Retention)
 	}
 	for _, committed := range step.Results {
 		if err := p.applyResult(committed.Data, step.time, publication); err != nil {
@@ -81,13 +81,6 @@ func (p *publisher) applyCommand(command *control.Command, committedAt time.Time
 		case command.Kind == control.CommandExtension && command.Name == name:
 			p.extensions[name].ApplyCommand(command.Payload, committedAt)
 		}
-	}
-}
-
-func convertRetention(limits config.Retention) verdict.Retention {
-	return verdict.Retention{
-		VerdictAge: time.Duration(limits.VerdictAge), VerdictBytes: int64(limits.VerdictBytes),
-		AlertAge: time.Duration(limits.AlertAge), AlertBytes: int64(limits.AlertBytes),
 	}
 }
 

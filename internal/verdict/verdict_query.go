@@ -1,0 +1,153 @@
+package verdict
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/versionmap"
+)
+
+// chunkBytes is the size at which ScanVerdicts passes on its lines.
+const chunkBytes = 64 << 10
+
+// Window summarizes the verdicts of the versions from from to to. A window with an expired version is unchecked.
+func (s *Store) Window(name string, from, to int64) (api.WindowResult, error) {
+	from = max(from, 1)
+	c, err := s.copyCluster(name)
+	if err != nil || from > to || to > c.End {
+		return api.WindowUnchecked, err
+	}
+	result, err := c.judgeWindow(from, to)
+	if err != nil {
+		return api.WindowUnchecked, err
+	}
+	// Expiry is checked last, because retention may have removed a violation during the query.
+	if c, err = s.copyCluster(name); err != nil || from <= c.ExpiredVersion {
+		return api.WindowUnchecked, err
+	}
+	return result, nil
+}
+
+func (c *cluster) judgeWindow(from, to int64) (api.WindowResult, error) {
+	if isLost, err := c.overlapsLostWindow(from, to); err != nil || isLost {
+		return api.WindowUnchecked, err
+	}
+	if found, err := containsAny(from, to, &c.Unchecked, &c.Faults); err != nil || found {
+		return api.WindowUnchecked, err
+	}
+	if found, err := containsAny(from, to, &c.Violations); err != nil || found {
+		return api.WindowViolations, err
+	}
+	return api.WindowClear, nil
+}
+
+func (c *cluster) overlapsLostWindow(from, to int64) (bool, error) {
+	windows, err := c.Lost.ReadAfter(from - 1)
+	return len(windows.Versions) > 0 && int64(windows.Values[0]) <= to, err
+}
+
+// containsAny reports whether one of maps has a version from from to to.
+func containsAny(from, to int64, maps ...*versionmap.Map) (bool, error) {
+	for _, entries := range maps {
+		if next, err := entries.ReadAfter(from - 1); err != nil || len(next.Versions) > 0 && next.Versions[0] <= to {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// ScanVerdicts passes the verdicts of the versions from from to to, as chunks of JSON lines, to write, which must
+// not keep a chunk. If from is 0 or 1, the scan starts at the oldest retained verdict; any other expired from is
+// ErrExpired.
+func (s *Store) ScanVerdicts(name string, from, to int64, write func(lines []byte) error) error {
+	c, err := s.copyCluster(name)
+	if err != nil {
+		return err
+	}
+	after := from - 1
+	if from <= 1 {
+		after = c.ExpiredVersion
+	}
+	scan := newVerdictScan(c, after, to)
+	for {
+		last, err := scan.fillChunk()
+		if err != nil {
+			return err
+		}
+		// Retention may have removed a violation since the scan began, which would then read as safe.
+		if c, err = s.copyCluster(name); err != nil {
+			return err
+		}
+		if after < c.ExpiredVersion {
+			return fmt.Errorf("the verdicts of cluster %s up to version %d have %w", name, c.ExpiredVersion, ErrExpired)
+		}
+		if last == 0 {
+			return nil
+		}
+		if err := write(scan.chunk); err != nil {
+			return err
+		}
+		after = last
+	}
+}
+
+// verdictScan merges the maps of a cluster into the JSON form of api.Verdict.
+type verdictScan struct {
+	evaluated, violations, unchecked *versionmap.Cursor
+
+	to    int64
+	chunk []byte
+	// A line is the prefix, the version and a suffix.
+	prefix, safeSuffix, uncheckedSuffix []byte
+	ruleSets                            [][]api.Rule
+	violationSuffixes                   [][]byte
+}
+
+func newVerdictScan(c *cluster, after, to int64) *verdictScan {
+	return &verdictScan{
+		evaluated: c.Evaluated.SeekAfter(after), violations: c.Violations.SeekAfter(after), unchecked: c.Unchecked.SeekAfter(after),
+		to: to, ruleSets: c.RuleSets, violationSuffixes: make([][]byte, len(c.RuleSets)),
+		prefix:     []byte(linePrefix + c.Cluster + ":"), // a cluster name needs no escaping
+		safeSuffix: encodeSuffix(api.OutcomeSafe, nil), uncheckedSuffix: encodeSuffix(api.OutcomeUnchecked, nil),
+	}
+}
+
+const linePrefix = `{"id":"`
+
+// encodeSuffix returns the part of a line that follows the ID.
+func encodeSuffix(outcome api.Outcome, rules []api.Rule) []byte {
+	line, _ := json.Marshal(api.Verdict{Verdict: outcome, Rules: rules}) // strings always encode
+	return append(bytes.TrimPrefix(line, []byte(linePrefix)), '\n')
+}
+
+// fillChunk replaces the chunk with the next lines, and returns the last one's version, or 0 at the end.
+func (s *verdictScan) fillChunk() (last int64, err error) {
+	for s.chunk = s.chunk[:0]; len(s.chunk) < chunkBytes; {
+		next, suffix := s.evaluated, s.safeSuffix
+		if version := s.unchecked.Version(); version != 0 && (next.Version() == 0 || version < next.Version()) {
+			next, suffix = s.unchecked, s.uncheckedSuffix
+		}
+		if next.Version() == 0 || next.Version() > s.to {
+			break
+		}
+		last = next.Version()
+		next.Advance()
+		if last == s.violations.Version() {
+			suffix = s.getViolationSuffix(s.violations.Value() & (1<<ruleSetBits - 1))
+			s.violations.Advance()
+		}
+		s.chunk = append(strconv.AppendInt(append(s.chunk, s.prefix...), last, 10), suffix...)
+	}
+	return last, cmp.Or(s.evaluated.Err(), s.violations.Err(), s.unchecked.Err())
+}
+
+func (s *verdictScan) getViolationSuffix(ruleSet uint64) []byte {
+	if s.violationSuffixes[ruleSet] == nil {
+		s.violationSuffixes[ruleSet] = encodeSuffix(api.OutcomeViolation, s.ruleSets[ruleSet])
+	}
+	return s.violationSuffixes[ruleSet]
+}
