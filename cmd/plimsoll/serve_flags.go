@@ -1,0 +1,87 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/big"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/ingest"
+	"github.com/to-harbor/plimsoll/internal/node"
+	"github.com/to-harbor/plimsoll/internal/replica"
+)
+
+// serveFlags holds the flags of serve.
+type serveFlags struct {
+	api               apiFlags
+	node              node.Options
+	peerListenAddress string
+	runtimeDirectory  string
+	profilingAddress  string
+	logLevel          slog.Level
+}
+
+func (f *serveFlags) register(command *cobra.Command) {
+	f.api.register(command)
+	flags, options := command.Flags(), &f.node
+	sizeVar := func(target *int64, name string, defaultValue int64, usage string) {
+		*target = defaultValue
+		flags.Var((*byteSize)(target), name, usage)
+	}
+	flags.StringVar(&options.Name, "name", "n1", "`name` of this node in its cell")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` of the logs and checkpoints (required)")
+	flags.StringToStringVar(&options.Peers, "peers", nil, "`NAME=HOST:PORT,...` of every node of the cell; omit for a cell of one")
+	flags.StringVar(&f.peerListenAddress, "peer-listen", "", "`HOST:PORT` on which to listen for peers (default: this node's entry in --peers)")
+	flags.StringVar(&f.runtimeDirectory, "runtime-dir", "", "`directory` of the restart proof; never on the data disk (default: under /dev/shm)")
+	flags.StringVar(&f.profilingAddress, "pprof-listen", "", "loopback `HOST:PORT` on which to serve Go profiles")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level` of the log: debug, info, warn or error")
+
+	flags.IntVar(&options.Routing.ShardCount, "shards", ingest.DefaultShardCount, "number of tenant logs; equal on all nodes and fixed when the cell forms")
+	flags.IntVar(&options.Routing.ShardsPerCluster, "shards-per-cluster", 0,
+		fmt.Sprintf("number of tenant logs that one cluster uses; fixed when the cell forms (default %d, at most --shards)", ingest.DefaultShardsPerCluster))
+	flags.IntVar(&options.Evaluator.Ledger.Shards, "ledger-shards", 0, "number of tenant ledgers and of counter owners in each cluster (0 selects the default)")
+	flags.DurationVar(&options.GapTimeout, "gap-timeout", node.DefaultGapTimeout, "time without progress after which a gap is declared lost")
+	flags.DurationVar(&options.Replica.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout, "least time without a leader before an election")
+	flags.DurationVar(&options.BatchInterval, "batch-interval", node.DefaultBatchInterval, "time for which small requests are gathered into one log entry")
+	flags.DurationVar(&options.CutInterval, "cut-interval", node.DefaultCutInterval, "least time between two cuts")
+
+	options.History = &checkpoint.History{}
+	flags.DurationVar(&options.CheckpointInterval, "checkpoint-interval", node.DefaultCheckpointInterval, "time after which a checkpoint is written")
+	sizeVar(&options.CheckpointBytes, "checkpoint-log-size", node.DefaultCheckpointBytes, "log growth after which a checkpoint is written")
+	flags.DurationVar(&options.History.Age, "history-age", node.DefaultHistoryAge, "time for which older checkpoints and logs are kept for export")
+	sizeVar(&options.History.Bytes, "history-size", node.DefaultHistoryBytes, "limit on older checkpoints and logs")
+	sizeVar(&options.DiskReserveBytes, "disk-reserve", node.DefaultDiskReserveBytes, "free space, besides two checkpoints, below which actions are refused (at most 10% of the disk)")
+	sizeVar(&options.CatchUpBytesPerSecond, "catch-up-rate", node.DefaultCatchUpBytesPerSecond, "bytes per second that a node which is behind copies from a peer")
+	flags.Int64Var(&options.MaxReplayActions, "max-replay-actions", node.DefaultMaxReplayActions, "lag above which a node copies a peer's checkpoint instead of replaying the logs")
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+}
+
+func (f *serveFlags) validate() error {
+	if err := node.ValidateName(f.node.Name); err != nil {
+		return fmt.Errorf("--name: %w", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(f.node.Peers)) {
+		if err := node.ValidateMember(name, f.node.Peers[name]); err != nil {
+			return fmt.Errorf("--peers: %w", err)
+		}
+	}
+	if len(f.node.Peers) > 0 && f.node.Peers[f.node.Name] == "" && f.peerListenAddress == "" {
+		return fmt.Errorf("--peers has no entry for --name %s", f.node.Name)
+	}
+	return nil
+}
+
+// byteSize is a flag value such as 512Mi.
+type byteSize int64
+
+func (s *byteSize) Set(text string) error { return (*config.Quantity)(s).UnmarshalJSON([]byte(text)) }
+
+func (s *byteSize) String() string { return action.FormatAmount(big.NewInt(int64(*s)), action.UnitBytes) }
+
+func (*byteSize) Type() string { return "size" }
