@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"time"
+
+	"github.com/to-harbor/plimsoll/internal/wal"
 )
 
 // ControlGroup is the group that decides the membership. The groups from 1 up are tenant logs.
@@ -23,7 +25,7 @@ var (
 	ErrOverloaded        = errors.New("too many bytes are waiting for replication")
 	ErrNotLeader         = errors.New("this node is not the group's leader, or is transferring leadership")
 	ErrEntrySize         = fmt.Errorf("an entry must have 1 to %d bytes", MaxEntryBytes)
-	ErrCompacted         = errors.New("the entries are no longer in this node's log")
+	ErrCompacted         = wal.ErrCompacted
 	ErrInvalidMembership = errors.New("invalid membership change")
 )
 

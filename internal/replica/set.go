@@ -2,125 +2,174 @@ package replica
 
 import (
 	"errors"
+	"fmt"
+	"log/slog"
+	"time"
 
 	"github.com/to-harbor/plimsoll/internal/platform"
+	"github.com/to-harbor/plimsoll/internal/recovery"
+	"github.com/to-harbor/plimsoll/internal/wal"
 )
 
-// Entry is a committed entry. Data must not be modified.
-type Entry struct {
-	Index, Term uint64
-	Data        []byte
-}
-
-// Leadership is a node's view of who leads a group.
-type Leadership struct {
-	// Leader is empty while none is known.
-	Leader string `json:"leader"`
-	Term   uint64 `json:"term"`
-	// IsLocal is set once this node leads and its commit index covers every entry of earlier terms.
-	IsLocal bool `json:"-"`
-}
-
-// Member is a node of the cell.
-type Member struct {
-	Name    string `json:"name"`
-	Address string `json:"address,omitempty"`
-	// IsLearner is set until a new member has caught up. A learner is not part of any quorum.
-	IsLearner bool `json:"learner,omitempty"`
-}
-
-// Positions locates a checkpoint in every group's log. It round-trips through encoding/json.
-type Positions struct {
-	CellID uint64     `json:"cell_id"`
-	Groups []Position `json:"groups"`
-}
-
-// Position is the last entry of one group that a checkpoint covers.
-type Position struct {
-	Index uint64 `json:"index"`
-	Term  uint64 `json:"term"`
-}
-
-// Status describes replication on one node.
-type Status struct {
-	// IsRecovering is set until the cell has formed and this node may vote and acknowledge.
-	IsRecovering bool
-	// AwaitedPeers names the peers without which this node cannot finish starting or cannot vote.
-	AwaitedPeers []string
-	// Members is the control group's membership.
-	Members []Member
-	// IsMembershipSettled is set if every group has that membership and no member is a learner.
-	IsMembershipSettled bool
-	// ConnectedPeers names the peers with which messages currently pass in both directions.
-	ConnectedPeers []string
-	// IsDiskSlow is set while a log write is older than Options.SlowDiskTimeout.
-	IsDiskSlow bool
-	// DiskError is the error of the log write that is being retried, or nil.
-	DiskError error
-	// LogBytes is the size of the log files.
-	LogBytes int64
-	Groups   []GroupStatus
-}
-
-// GroupStatus describes one group on one node.
-type GroupStatus struct {
-	Leadership
-	FirstIndex, CommitIndex, LastIndex uint64
-}
+// electionTicks is the number of ticks in Options.ElectionTimeout. Timers count ticks rather than time, so that a
+// node that resumes after a pause reads its peers' messages before it declares them failed.
+const electionTicks = 6
 
 // Set is one node's replicas of all groups.
-type Set struct{}
+type Set struct {
+	options     Options
+	environment platform.Platform
+	logger      *slog.Logger
+	log         *wal.Log
+	proof       *proofFile
+	groups      []*group
 
-// Open reads the log.
-func Open(platform.Platform, Options) (*Set, error) { return nil, errors.ErrUnsupported }
+	state nodeState
+	// header is the encoded start of every message, derived from state.
+	header []byte
+	// checkpoint is the caller's checkpoint, which is verified when this node learns its cell.
+	checkpoint Positions
+	// founderSettings holds the answers of the peers that have no cell either.
+	founderSettings map[string]cellSettings
+	// round is not nil while this node has a cell and is recovering.
+	round *recovery.Round
+
+	// peers is sorted by name.
+	peers []*peer
+	// newestMembership is the newest that this node has heard of. It only provides addresses.
+	newestMembership Membership
+	health           health
+	requests         requestTable
+
+	tickCount             int64
+	nextCheckpointRequest int64
+	nextCatchUpRead       time.Duration
+	// unsynced holds the Raft messages that must wait for the log writes of the next flush.
+	unsynced         []unsyncedMessages
+	isFlushScheduled bool
+	hasFailed        bool
+}
+
+// Open reads the log and moves it up to options.Checkpoint.
+func Open(environment platform.Platform, options Options) (*Set, error) {
+	options.applyDefaults()
+	if options.Name == "" || options.GroupCount < 1 {
+		return nil, fmt.Errorf("a replica needs a name and at least 1 group, got %q and %d", options.Name, options.GroupCount)
+	}
+	proof, err := openProofFile(environment)
+	if err != nil {
+		return nil, fmt.Errorf("open the restart proof: %w", err)
+	}
+	s := &Set{
+		options: options, environment: environment, logger: options.Logger, proof: proof,
+		founderSettings: map[string]cellSettings{},
+		requests:        requestTable{byID: map[uint64]*request{}},
+	}
+	s.log, err = wal.Open(environment, wal.Options{
+		Directory: options.Directory, GroupCount: options.GroupCount,
+		SegmentBytes: options.SegmentBytes, CacheBytes: options.CacheBytes, AfterSync: proof.write,
+	})
+	if err == nil {
+		err = s.loadState()
+	}
+	if err != nil {
+		return nil, errors.Join(err, proof.file.Close())
+	}
+	return s, nil
+}
 
 // Start handles LaneConsensus and LaneEntries, and from then on keeps Network.SetPeers up to date.
-func (s *Set) Start() {}
+func (s *Set) Start() {
+	s.environment.Network.Handle(platform.LaneConsensus, s.handleMessage)
+	s.environment.Network.Handle(platform.LaneEntries, s.handleMessage)
+	if s.state.IsRecovered {
+		s.saveState()
+		s.activate()
+	} else {
+		s.beginRecovery()
+	}
+	s.watchStallFile()
+	s.environment.Loop.Post(s.tick)
+}
 
 // Close closes the log files. The loop and its workers must have stopped.
-func (s *Set) Close() error { return nil }
+func (s *Set) Close() error { return errors.Join(s.log.Close(), s.proof.file.Close()) }
 
-// Propose commits data to group through its leader and calls done once, with the index or an error.
-func (s *Set) Propose(group int, data []byte, done func(index uint64, err error)) {}
+// isActive reports whether this node takes part in Raft.
+func (s *Set) isActive() bool { return s.state.IsRecovered && !s.hasFailed }
 
-// ProposeAsLeader appends data at the returned index. It commits there unless the leadership changes first.
-func (s *Set) ProposeAsLeader(group int, data []byte) (uint64, error) { return 0, ErrNotLeader }
+func (s *Set) activate() {
+	s.updatePeers()
+	for _, g := range s.groups {
+		g.expireLease()
+	}
+}
 
-// ReadIndex calls done once, with an index that covers every entry committed before the call, or an error.
-func (s *Set) ReadIndex(group int, done func(index uint64, err error)) {}
+func (s *Set) fail(err error) {
+	if s.hasFailed {
+		return
+	}
+	s.stepDownEverywhere()
+	s.hasFailed = true
+	s.environment.Loop.Post(func() { s.options.OnFailure(err) })
+}
 
-// Read passes done the committed entries from first to last inclusive: at least one, and more up to maxBytes.
-func (s *Set) Read(group int, first, last uint64, maxBytes int64, done func([]Entry, error)) {}
+func (s *Set) tick() {
+	s.environment.Loop.PostAfter(s.options.ElectionTimeout/electionTicks, s.tick)
+	s.tickCount++
+	if s.isActive() {
+		s.updateHealth()
+		for _, g := range s.groups {
+			g.tick()
+		}
+		s.sendHeartbeats()
+	} else if !s.hasFailed {
+		s.sendProbes()
+	}
+	s.checkRequestTimers()
+	s.flush()
+}
 
-// GetCommitIndex returns the highest index that Read accepts.
-func (s *Set) GetCommitIndex(group int) uint64 { return 0 }
+// scheduleFlush flushes after the callbacks that are already queued on the loop, which batches their work.
+func (s *Set) scheduleFlush() {
+	if !s.isFlushScheduled {
+		s.isFlushScheduled = true
+		s.environment.Loop.Post(func() {
+			s.isFlushScheduled = false
+			s.flush()
+		})
+	}
+}
 
-// GetLeadership returns this node's view of who leads group.
-func (s *Set) GetLeadership(group int) Leadership { return Leadership{} }
+// flush carries out what Raft has decided, and then calls the caller's callbacks.
+func (s *Set) flush() {
+	s.writeAndSend()
+	for _, g := range s.groups {
+		g.announceChanges()
+	}
+	s.requests.runCallbacks()
+}
 
-// SetMayLead says whether the caller has caught up; initially false. Otherwise it leads only while no peer can.
-func (s *Set) SetMayLead(mayLead bool) {}
-
-// GetPositions describes a checkpoint that covers each group through its committed index in indexes.
-func (s *Set) GetPositions(indexes []uint64) (Positions, error) { return Positions{}, ErrCompacted }
-
-// Truncate deletes log files that the durable checkpoint at positions covers.
-func (s *Set) Truncate(positions Positions) {}
-
-// Reset moves every group that is behind a durable checkpoint from a peer up to its positions.
-func (s *Set) Reset(positions Positions) error { return nil }
-
-// AddMember commits a new learner, which becomes a voter once it has caught up. It works on any node.
-func (s *Set) AddMember(name, address string, done func(error)) {}
-
-// RemoveMember commits the removal of a member. It works on any node.
-func (s *Set) RemoveMember(name string, done func(error)) {}
-
-// ForceRecovery stops waiting for Status.AwaitedPeers. Entries that only they hold can be lost.
-func (s *Set) ForceRecovery() error { return nil }
-
-// SetStalled holds back or releases the requests and commits of group on this node, for fault tests.
-func (s *Set) SetStalled(group int, isStalled bool) {}
-
-// GetStatus returns a copy that may be passed to other goroutines.
-func (s *Set) GetStatus() Status { return Status{} }
+func (s *Set) writeAndSend() {
+	for _, g := range s.groups {
+		for g.isDirty {
+			g.isDirty = false
+			g.sendRequests()
+			g.serveRequests()
+			g.processReady()
+		}
+	}
+	if unsynced := s.unsynced; len(unsynced) > 0 {
+		s.unsynced = nil
+		s.log.Sync(func() {
+			for _, messages := range unsynced {
+				messages.deliver()
+			}
+		})
+	}
+	s.log.Flush()
+	for _, p := range s.peers {
+		s.sendEnvelope(p, platform.LaneConsensus)
+		s.sendEnvelope(p, platform.LaneEntries)
+	}
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/to-harbor/plimsoll/internal/platform"
+)
+
+const (
+	// penaltyTicks is how long a node stays unhealthy after its disk or network has recovered, so that a flapping
+	// node does not get leaderships back between its failures.
+	penaltyTicks = 7 * electionTicks
+	// partialPartitionTicks is how long a node may have fewer connections than a peer before it is unhealthy.
+	// Nodes notice a third node's failure up to two ticks apart.
+	partialPartitionTicks = 4
+)
+
+// health decides whether this node should lead.
+type health struct {
+	mayLead             bool
+	unhealthyUntilTick  int64
+	underconnectedTicks int64
+	connectedCount      uint64
+	isDiskSlow          bool
+}
+
+// SetMayLead says whether the caller has caught up; initially false. Otherwise it leads only while no peer can.
+func (s *Set) SetMayLead(mayLead bool) { s.health.mayLead = mayLead }
+
+func (s *Set) isHealthy() bool {
+	return s.health.mayLead && s.tickCount >= s.health.unhealthyUntilTick && len(s.state.Floors) == 0
+}
+
+func (s *Set) isDiskSlow() bool { return s.log.GetWriteAge() >= s.options.SlowDiskTimeout }
+
+func (s *Set) isHeard(p *peer) bool { return s.tickCount-p.heardAtTick < electionTicks }
+
+// isConnected reports whether messages currently pass to p and back.
+func (s *Set) isConnected(p *peer) bool { return s.isHeard(p) && p.heartbeat.hearsRecipient }
+
+func (s *Set) updateHealth() {
+	h := &s.health
+	h.connectedCount = 0
+	var highestPeerCount uint64
+	for _, p := range s.peers {
+		p.healthyTicks++
+		if !s.isConnected(p) || !p.heartbeat.isHealthy {
+			p.healthyTicks = 0
+		}
+		if s.isConnected(p) {
+			h.connectedCount++
+			highestPeerCount = max(highestPeerCount, p.heartbeat.connectedCount)
+		}
+	}
+	// If only the link between two nodes is cut, each keeps its quorum but cannot follow the groups that the other
+	// leads. Both then yield to a node that reaches everyone.
+	if h.underconnectedTicks++; h.connectedCount >= highestPeerCount {
+		h.underconnectedTicks = 0
+	}
+	if isSlow := s.isDiskSlow(); isSlow != h.isDiskSlow {
+		if h.isDiskSlow = isSlow; isSlow {
+			s.logger.Warn("a log write is slow or failing", "age", s.log.GetWriteAge(), "error", s.log.GetWriteError())
+		}
+	}
+	if h.isDiskSlow || h.underconnectedTicks >= partialPartitionTicks || !s.groups[ControlGroup].isQuorumConnected() {
+		h.unhealthyUntilTick = s.tickCount + penaltyTicks
+	}
+}
+
+func (g *group) isQuorumConnected() bool { return g.set.isMajorityConnected(g.voters) }
+
+// isMajorityConnected reports whether this node and its connected peers include a majority of voters.
+func (s *Set) isMajorityConnected(voters []string) bool {
+	count := 0
+	for _, name := range voters {
+		if p := s.getPeer(name); name == s.options.Name || (p != nil && s.isConnected(p)) {
+			count++
+		}
+	}
+	return 2*count > len(voters)
+}
+
+func (s *Set) sendHeartbeats() {
+	h := heartbeat{isHealthy: s.isHealthy(), connectedCount: s.health.connectedCount, membershipVersion: s.newestMembership.Version}
+	for _, g := range s.groups {
+		if g.role == raft.StateLeader {
+			h.ledGroups = append(h.ledGroups, uint64(g.id))
+		}
+	}
+	for _, p := range s.peers {
+		h.hearsRecipient = s.isHeard(p)
+		e := s.reserveItem(p, platform.LaneConsensus, 2*len(h.ledGroups))
+		e.heartbeats = append(e.heartbeats, h)
+	}
+}
+
+func (s *Set) handleHeartbeat(p *peer, h heartbeat) {
+	for _, g := range s.groups {
+		// A leader that has stepped down or restarted need not be waited for.
+		id := uint64(g.id)
+		if g.leadership.Leader == p.name && slices.Contains(p.heartbeat.ledGroups, id) && !slices.Contains(h.ledGroups, id) {
+			g.expireLease()
+		}
+	}
+	p.heartbeat, p.heardAtTick = h, s.tickCount
+	// A peer that missed a membership change needs the new members' addresses in order to answer a new leader.
+	if h.membershipVersion < s.newestMembership.Version {
+		s.sendNotice(p, notice{Membership: s.newestMembership})
+	}
+}

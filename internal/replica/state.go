@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/to-harbor/plimsoll/internal/platform"
+	"github.com/to-harbor/plimsoll/internal/recovery"
+)
+
+// nodeState is the durable state that belongs to no group. It is the log's metadata.
+type nodeState struct {
+	// Cell is nil until this node has formed or joined one.
+	Cell         *cell                 `json:"cell,omitempty"`
+	Incarnations recovery.Incarnations `json:"incarnations"`
+	IsRecovered  bool                  `json:"recovered"`
+	// Floors holds the vote floors that this node's log has not reached yet, by group.
+	Floors map[int]recovery.Floor `json:"floors"`
+}
+
+// loadState builds the groups from the log, and decides whether the disk is proven to be current.
+func (s *Set) loadState() error {
+	s.state = nodeState{Incarnations: recovery.Incarnations{}, Floors: map[int]recovery.Floor{}}
+	if metadata := s.log.GetMetadata(); len(metadata) > 0 {
+		if err := json.Unmarshal(metadata, &s.state); err != nil {
+			return fmt.Errorf("decode the log's metadata: %w", err)
+		}
+	}
+	for id := range s.options.GroupCount {
+		g := &group{set: s, id: id, appendStreams: map[uint64]*appendStream{}}
+		s.groups = append(s.groups, g)
+		g.loadFromLog()
+	}
+	if err := s.moveToCheckpoint(s.options.Checkpoint); err != nil {
+		return err
+	}
+	damage := s.log.GetDamage()
+	if damage != nil {
+		if len(s.getConfiguredNames()) == 1 {
+			return newIrreparableError(damage)
+		}
+		s.logger.Error("the log is damaged and will be repaired from the peers", "error", damage)
+	}
+	isCurrent := s.proof.isDiskCurrent(s.getIncarnation(), s.log.GetRecordCount())
+	s.state.IsRecovered = s.state.IsRecovered && isCurrent && damage == nil
+	return nil
+}
+
+func newIrreparableError(damage error) error {
+	return fmt.Errorf("a cell of one has no peer to repair its log from, so restore a backup: %w", damage)
+}
+
+// saveState writes s.state to the log and updates what is derived from it.
+func (s *Set) saveState() {
+	s.log.SetMetadata(encodeJSON(s.state))
+	s.proof.incarnation.Store(s.getIncarnation())
+	s.header = encodeJSON(header{CellID: s.getCellID(), Incarnations: s.state.Incarnations})
+	s.environment.Network.SetCellID(s.getCellID())
+	s.scheduleFlush()
+}
+
+func (s *Set) getIncarnation() uint64 { return s.state.Incarnations[s.options.Name] }
+
+func (s *Set) getCellID() uint64 {
+	if s.state.Cell == nil {
+		return 0
+	}
+	return s.state.Cell.ID
+}
+
+// encodeJSON encodes a value of one of this package's types, which cannot fail.
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+// proofFile keeps a recovery.Proof on Platform.Volatile.
+type proofFile struct {
+	file   vfs.File
+	bootID string
+	// stored is what the previous process left.
+	stored      []byte
+	incarnation atomic.Uint64
+}
+
+func openProofFile(environment platform.Platform) (*proofFile, error) {
+	file, err := environment.Volatile.OpenReadWrite(environment.VolatilePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := io.ReadAll(io.LimitReader(file, recovery.ProofBytes))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &proofFile{file: file, bootID: environment.BootID, stored: stored}, nil
+}
+
+func (p *proofFile) isDiskCurrent(incarnation, recordCount uint64) bool {
+	return recovery.IsDiskCurrent(p.stored, recovery.Proof{BootID: p.bootID, Incarnation: incarnation, RecordCount: recordCount})
+}
+
+// write runs on the log's writing worker.
+func (p *proofFile) write(recordCount uint64) error {
+	proof := recovery.Proof{BootID: p.bootID, Incarnation: p.incarnation.Load(), RecordCount: recordCount}
+	_, err := p.file.WriteAt(proof.Encode(), 0)
+	return err
+}

@@ -1,0 +1,60 @@
+package replica
+
+import "slices"
+
+// Status describes replication on one node.
+type Status struct {
+	// IsRecovering is set until the cell has formed and this node may vote and acknowledge.
+	IsRecovering bool
+	// HasVoteFloor is set after a recovery, until this node's logs reach those of its peers at that time.
+	HasVoteFloor bool
+	// AwaitedPeers names the peers without which this node cannot finish starting or cannot vote.
+	AwaitedPeers []string
+	// Members is the control group's membership.
+	Members []Member
+	// IsMembershipSettled is set if every group has that membership and no member is a learner.
+	IsMembershipSettled bool
+	// ConnectedPeers names the peers with which messages currently pass in both directions.
+	ConnectedPeers []string
+	// IsDiskSlow is set while a log write is older than Options.SlowDiskTimeout.
+	IsDiskSlow bool
+	// DiskError is the error of the log write that is being retried, or nil.
+	DiskError error
+	// LogBytes is the size of the log files.
+	LogBytes int64
+	Groups   []GroupStatus
+}
+
+// GroupStatus describes one group on one node.
+type GroupStatus struct {
+	Leadership
+	FirstIndex, CommitIndex, LastIndex uint64
+}
+
+// GetStatus returns a copy that may be passed to other goroutines.
+func (s *Set) GetStatus() Status {
+	control := s.groups[ControlGroup]
+	members := slices.Clone(control.getMembership().Members)
+	status := Status{
+		IsRecovering:        !s.isActive(),
+		HasVoteFloor:        len(s.state.Floors) > 0,
+		AwaitedPeers:        s.getAwaitedPeers(),
+		Members:             members,
+		IsMembershipSettled: len(members) > 0 && len(control.voters) == len(members) && s.isMembershipUniform(),
+		IsDiskSlow:          s.isDiskSlow(),
+		DiskError:           s.log.GetWriteError(),
+		LogBytes:            s.log.GetSize(),
+	}
+	for _, p := range s.peers {
+		if s.isConnected(p) {
+			status.ConnectedPeers = append(status.ConnectedPeers, p.name)
+		}
+	}
+	for _, g := range s.groups {
+		status.Groups = append(status.Groups, GroupStatus{
+			Leadership: g.leadership,
+			FirstIndex: s.log.GetBase(g.id).Index + 1, CommitIndex: g.commitIndex, LastIndex: s.log.GetLastIndex(g.id),
+		})
+	}
+	return status
+}

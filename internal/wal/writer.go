@@ -1,0 +1,96 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/to-harbor/plimsoll/internal/platform"
+)
+
+// maxKeptBufferBytes is the largest frame buffer that is kept for the next write.
+const maxKeptBufferBytes = 32 << 20
+
+// segmentWriter appends frames to segment files. After Open only the writing worker uses it.
+type segmentWriter struct {
+	disk      vfs.FS
+	directory string
+	file      vfs.File
+	buffer    []byte
+
+	// isPrepared is set once the segments after any damage are deleted, and what Open read is synced.
+	isPrepared        bool
+	discardedSegments []uint64
+	unsyncedPath      string
+}
+
+// writeFrame writes and syncs f, in a new file if its offset is 0, and returns its size.
+func (w *segmentWriter) writeFrame(f frame) (int64, error) {
+	if !w.isPrepared {
+		if err := w.prepareDirectory(); err != nil {
+			return 0, err
+		}
+		w.isPrepared = true
+	}
+	if f.offset == 0 {
+		if err := w.createSegment(f.segment); err != nil {
+			return 0, err
+		}
+	}
+	buffer := encodeFrame(w.buffer, f)
+	if cap(buffer) <= maxKeptBufferBytes {
+		w.buffer = buffer
+	}
+	if _, err := w.file.Write(buffer); err != nil {
+		return 0, err
+	}
+	return int64(len(buffer)), w.file.SyncData()
+}
+
+func (w *segmentWriter) prepareDirectory() error {
+	for _, number := range slices.Backward(w.discardedSegments) {
+		if err := removeSegment(w.disk, w.directory, number); err != nil {
+			return err
+		}
+	}
+	if w.unsyncedPath != "" {
+		if err := platform.SyncPath(w.disk, w.unsyncedPath); err != nil {
+			return err
+		}
+	}
+	// The ancestors may be new too. Above the parent, one that cannot be synced was not created by this node.
+	for child := w.directory; w.disk.PathDir(child) != child; child = w.disk.PathDir(child) {
+		err := platform.SyncPath(w.disk, w.disk.PathDir(child))
+		if err != nil && child == w.directory {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *segmentWriter) createSegment(number uint64) error {
+	_ = w.closeFile() // Every frame of it that counts has been synced.
+	file, err := w.disk.Create(getSegmentPath(w.disk, w.directory, number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.file = file
+	return platform.SyncPath(w.disk, w.directory)
+}
+
+func (w *segmentWriter) closeFile() error {
+	file := w.file
+	if w.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+func removeSegment(disk vfs.FS, directory string, number uint64) error {
+	if err := disk.Remove(getSegmentPath(disk, directory, number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return platform.SyncPath(disk, directory)
+}
