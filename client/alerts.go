@@ -54,9 +54,12 @@ func encodeAlertQuery(query api.AlertQuery) url.Values {
 		"node":    {query.Node},
 		"actor":   {query.Actor},
 	}
-	for name, value := range map[string]uint64{"after": query.After, "limit": uint64(query.Limit), "newest": uint64(query.Newest)} {
+	if query.After != 0 {
+		parameters.Set("after", strconv.FormatUint(query.After, 10))
+	}
+	for name, value := range map[string]int{"limit": query.Limit, "newest": query.Newest} {
 		if value != 0 {
-			parameters.Set(name, strconv.FormatUint(value, 10))
+			parameters.Set(name, strconv.Itoa(value))
 		}
 	}
 	for name, value := range map[string]time.Time{"since": query.Since, "until": query.Until} {

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/client"
 )
@@ -168,6 +169,15 @@ func (c *Cell) ClientOptions() client.Options {
 		options.TLS, options.Token = c.Credentials.TLS, c.Credentials.AdminToken
 	}
 	return options
+}
+
+// ClientArguments returns the flags that give a plimsoll command the equivalent of ClientOptions.
+func (c *Cell) ClientArguments() []string {
+	arguments := []string{"--server", strings.Join(c.URLs(), ",")}
+	if c.Credentials != nil {
+		arguments = append(arguments, "--tls-ca", c.Credentials.AuthorityFile, "--token-file", c.Credentials.AdminTokenFile)
+	}
+	return arguments
 }
 
 // NewClient returns a client with ClientOptions.

@@ -50,11 +50,6 @@ func (c *Credentials) IssueCertificate(nodeName string) error {
 	return security.IssueNodeCertificate(c.Directory, nodeName, nil, certificateValidity)
 }
 
-// ClientArguments returns the flags with which a plimsoll command calls the cell as admin.
-func (c *Credentials) ClientArguments() []string {
-	return []string{"--tls-ca", c.AuthorityFile, "--token-file", c.AdminTokenFile}
-}
-
 func (c *Credentials) buildServeArguments(nodeName string) []string {
 	files := security.GetCertificateFiles(c.Directory, nodeName)
 	return []string{

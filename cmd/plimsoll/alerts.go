@@ -1,0 +1,130 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/display"
+)
+
+func init() { rootCommand.AddCommand(newAlertsCommand()) }
+
+type alertsFlags struct {
+	client clientFlags
+	output outputFlag
+	query  api.AlertQuery
+	follow bool
+	fleet  bool
+	cursor string
+}
+
+func newAlertsCommand() *cobra.Command {
+	var f alertsFlags
+	command := &cobra.Command{
+		Use:   "alerts",
+		Short: "List or follow alerts",
+		Example: `  plimsoll alerts --follow --newest 10 --output text
+  plimsoll alerts --cluster eu-1 --rule counter-overcommit --since 2h
+  plimsoll alerts --after 1200 --output json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.printAlerts(command) },
+	}
+	f.client.register(command)
+	f.output.register(command, formatTable, formatText, formatJSON)
+	flags := command.Flags()
+	flags.BoolVarP(&f.follow, "follow", "f", false, "keep printing new alerts")
+	flags.Uint64Var(&f.query.After, "after", 0, "start after the alert with this `seq`")
+	flags.IntVar(&f.query.Limit, "limit", 0, "stop after `N` alerts")
+	flags.IntVar(&f.query.Newest, "newest", 0, "start with the newest `N` alerts")
+	flags.StringVar(&f.query.Cluster, "cluster", "", "only alerts of this cluster")
+	flags.StringVar(&f.query.Tenant, "tenant", "", "only alerts that involve this tenant")
+	flags.StringVar((*string)(&f.query.Rule), "rule", "", "only alerts of this rule")
+	flags.StringVar(&f.query.Node, "node", "", "only alerts that involve this node of a cluster")
+	flags.StringVar(&f.query.Actor, "actor", "", "only alerts of this controller's actions")
+	flags.Func("since", "only alerts raised from this `time` on: RFC 3339, or an age such as 2h", newTimeParser(&f.query.Since))
+	flags.Func("until", "only alerts raised before this `time`", newTimeParser(&f.query.Until))
+	flags.BoolVar(&f.fleet, "fleet", false, "read every cell of the cell map; exit with 3 if one cannot be read")
+	flags.StringVar(&f.cursor, "cursor", "", "read every cell, starting after this cursor from the JSON output")
+	command.MarkFlagsMutuallyExclusive("limit", "newest")
+	command.MarkFlagsMutuallyExclusive("after", "fleet")
+	command.MarkFlagsMutuallyExclusive("after", "cursor")
+	return command
+}
+
+func newTimeParser(destination *time.Time) func(string) error {
+	return func(text string) (err error) {
+		if age, err := time.ParseDuration(text); err == nil && age >= 0 {
+			*destination = time.Now().Add(-age)
+			return nil
+		}
+		if *destination, err = time.Parse(time.RFC3339, text); err != nil {
+			return errors.New("expected a time such as 2027-01-07T12:00:00Z, or an age such as 90m")
+		}
+		return nil
+	}
+}
+
+func (f *alertsFlags) printAlerts(command *cobra.Command) error {
+	printLine := f.newLinePrinter(command)
+	lineCount, isIncomplete := 0, false
+	err := f.readAlerts(command, func(line api.FleetAlert) error {
+		lineCount++
+		if line.Alert != nil {
+			return printLine(line)
+		}
+		isIncomplete = true
+		command.PrintErrln(display.Escape(fmt.Sprintf("The alerts of cell %s are unavailable: %s.", line.Cell, line.Unavailable)))
+		return nil
+	})
+	switch {
+	case f.follow && command.Context().Err() != nil:
+		return nil
+	case client.GetStatusCode(err) == http.StatusTemporaryRedirect:
+		return fmt.Errorf("%w; pass --fleet to read every cell", err)
+	case err == nil && isIncomplete:
+		return exitUnchecked
+	case err == nil && lineCount == 0 && f.output.format != formatJSON:
+		command.PrintErrln("No alerts. 'plimsoll status' shows what has been checked.")
+	}
+	return err
+}
+
+// readAlerts presents a single cell's alerts as fleet lines without a cell.
+func (f *alertsFlags) readAlerts(command *cobra.Command, visit func(api.FleetAlert) error) error {
+	cell, err := f.client.newClient()
+	if err != nil {
+		return err
+	}
+	readCell, readFleet := cell.ScanAlerts, cell.ScanFleetAlerts
+	if f.follow {
+		readCell, readFleet = cell.FollowAlerts, cell.FollowFleetAlerts
+	}
+	if f.fleet || f.cursor != "" {
+		return readFleet(command.Context(), f.cursor, f.query, visit)
+	}
+	return readCell(command.Context(), f.query, func(alert api.Alert) error { return visit(api.FleetAlert{Alert: &alert}) })
+}
+
+func (f *alertsFlags) newLinePrinter(command *cobra.Command) func(api.FleetAlert) error {
+	output := command.OutOrStdout()
+	table, encoder := &display.AlertTable{Output: output}, json.NewEncoder(output)
+	return func(line api.FleetAlert) error {
+		switch {
+		case f.output.format == formatTable:
+			return table.WriteRow(line.Cell, line.Alert)
+		case f.output.format == formatText:
+			return display.WriteAlert(output, line.Alert)
+		case line.Cell == "":
+			return encoder.Encode(line.Alert)
+		default:
+			return encoder.Encode(line)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/display"
+	"github.com/to-harbor/plimsoll/internal/localcell"
+)
+
+func init() { rootCommand.AddCommand(newCellsCommand()) }
+
+func newCellsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cells", Short: "Work with a deployment of several cells"}
+	command.AddCommand(newListCellsCommand(), newMoveClusterCommand(), newStartCellsCommand())
+	return command
+}
+
+func newListCellsCommand() *cobra.Command {
+	var flags clientFlags
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "Show the cell map and the moved clusters",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cell, err := flags.newClient()
+			if err != nil {
+				return err
+			}
+			cellMap, err := cell.CellMap(command.Context())
+			if err != nil {
+				return err
+			}
+			return display.WriteTable(command.OutOrStdout(), formatCellMap(cellMap))
+		},
+	}
+	flags.register(command)
+	return command
+}
+
+func formatCellMap(cellMap api.CellMap) [][]string {
+	if len(cellMap.Cells) == 0 {
+		return [][]string{{"There is no cell map: one cell owns every cluster."}}
+	}
+	rows := [][]string{{"CELL", "DEFAULT", "CLUSTERS", "SERVERS"}}
+	for _, cell := range cellMap.Cells {
+		rows = append(rows, []string{cell.Name, fmt.Sprint(cell.Default), strings.Join(cell.Clusters, ","), strings.Join(cell.Servers, ",")})
+	}
+	if len(cellMap.Moves) > 0 {
+		rows = append(rows, nil, []string{"MOVED CLUSTER", "FROM", "TO", "DONE"})
+	}
+	for _, cluster := range slices.Sorted(maps.Keys(cellMap.Moves)) {
+		move := cellMap.Moves[cluster]
+		rows = append(rows, []string{cluster, move.From, move.To, fmt.Sprint(move.Done)})
+	}
+	return rows
+}
+
+func newMoveClusterCommand() *cobra.Command {
+	var flags clientFlags
+	command := &cobra.Command{
+		Use:   "move CLUSTER CELL",
+		Short: "Move a cluster, with its ledger and verdicts, to another cell",
+		Long: `Move a cluster, with its ledger and verdicts, to another cell. Its sources retry meanwhile and
+then go to the new cell by themselves. If the move is interrupted, run the same command again.`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cell, err := flags.newClient()
+			if err != nil {
+				return err
+			}
+			if _, err := cell.MoveCluster(command.Context(), arguments[0], arguments[1]); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Cell %s owns cluster %s.\n", arguments[1], arguments[0])
+			return nil
+		},
+	}
+	flags.register(command)
+	return command
+}
+
+func newStartCellsCommand() *cobra.Command {
+	var cellCount int
+	var options localcell.Options
+	command := &cobra.Command{
+		Use:   "start",
+		Short: "Run several temporary cells on this machine until interrupted",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			const maxProcessCount = 200
+			if cellCount < 1 || options.NodeCount < 1 || cellCount > maxProcessCount/options.NodeCount {
+				return fmt.Errorf("--cells (%d) and --nodes (%d) must be positive, and their product at most %d", cellCount, options.NodeCount, maxProcessCount)
+			}
+			ctx, stop := catchTerminationSignals(command.Context())
+			defer stop()
+			fleet, err := localcell.StartFleet(ctx, localcell.NewDefaultCells(cellCount), options)
+			if err != nil {
+				return err
+			}
+			defer fleet.Close()
+			rows := append(formatCellMap(fleet.CellMap), nil,
+				[]string{"Try: plimsoll status --fleet " + strings.Join(fleet.Cells[0].ClientArguments(), " ")},
+				[]string{"Press Ctrl-C to stop the cells and remove " + fleet.Directory})
+			if err := display.WriteTable(command.OutOrStdout(), rows); err != nil {
+				return err
+			}
+			<-ctx.Done()
+			return nil
+		},
+	}
+	command.Flags().IntVar(&cellCount, "cells", 2, "number of cells")
+	command.Flags().IntVar(&options.NodeCount, "nodes", 3, "number of nodes in each cell")
+	command.Flags().BoolVar(&options.Secure, "secure", false, "turn on TLS and tokens")
+	return command
+}
