@@ -44,10 +44,11 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return &failStopFile{File: file, fs: fs}, err
 }
 
+// OpenDir covers every directory, because Pebble also panics if it cannot sync that of a checkpoint.
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
 	file, err := fs.FS.OpenDir(name)
-	if err != nil || name != fs.directory {
-		return file, err
+	if err != nil {
+		return nil, err
 	}
 	return &failStopFile{File: file, fs: fs}, nil
 }
