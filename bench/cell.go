@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/security"
+)
+
+type cellOptions struct {
+	local             localcell.Options
+	cpuSets           []string
+	servers           []string
+	caFile, tokenFile string
+}
+
+func (o *cellOptions) register(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&o.servers, "server", nil, "API `URLs` of every node of a running cell (default: start a local cell)")
+	flags.StringVar(&o.caFile, "tls-ca", "", "PEM `file` of the authority that signed the certificates of --server")
+	flags.StringVar(&o.tokenFile, "token-file", "", "`file` with a token that can read and write on --server")
+	flags.StringVar(&o.local.Binary, "binary", "", "plimsoll executable of the local cell (default: build this module's)")
+	flags.IntVar(&o.local.NodeCount, "cell-size", 3, "number of nodes in the local cell")
+	flags.BoolVar(&o.local.Secure, "secure", false, "use TLS and tokens in the local cell")
+	flags.StringVar(&o.local.ParentDirectory, "directory", "", "where the local cell keeps its data (default: the temporary directory)")
+	flags.StringArrayVar(&o.local.Arguments, "serve-argument", nil, "further argument of every local node, in which {index} is the node's index; repeatable")
+	flags.StringSliceVar(&o.cpuSets, "cpu-sets", nil, "one taskset CPU range for each local node, such as 0-7,8-15,16-23")
+}
+
+// cell is the system under test.
+type cell struct {
+	// client calls any node.
+	client *client.Client
+	nodes  []node
+	// local is nil unless this program started the cell.
+	local *localcell.Cell
+}
+
+type node struct {
+	url    string
+	client *client.Client
+}
+
+// runWithCell calls run with the given servers, or with a local cell that it removes afterwards.
+func (o cellOptions) runWithCell(ctx context.Context, run func(*cell) error) (err error) {
+	if len(o.servers) > 0 {
+		clientOptions, err := o.buildClientOptions()
+		if err != nil {
+			return err
+		}
+		return runWithClients(clientOptions, nil, run)
+	}
+	if o.local.Binary == "" {
+		buildDirectory, err := os.MkdirTemp("", "plimsoll-bench-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(buildDirectory)
+		if o.local.Binary, err = localcell.BuildBinary(ctx, buildDirectory); err != nil {
+			return err
+		}
+	}
+	local, err := localcell.New(o.local)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, local.Close()) }()
+	if err := o.startNodes(ctx, local); err != nil {
+		return err
+	}
+	if err = runWithClients(local.ClientOptions(), local, run); err != nil && ctx.Err() == nil {
+		for _, member := range local.Nodes {
+			log.Printf("end of the log of %s:\n%s", member.URL, member.ReadLogTail())
+		}
+	}
+	return err
+}
+
+func (o cellOptions) startNodes(ctx context.Context, local *localcell.Cell) error {
+	if len(o.cpuSets) != 0 && len(o.cpuSets) != len(local.Nodes) {
+		return fmt.Errorf("--cpu-sets has %d ranges for %d nodes", len(o.cpuSets), len(local.Nodes))
+	}
+	for index, member := range local.Nodes {
+		if len(o.cpuSets) > 0 {
+			member.Command = append([]string{"taskset", "-c", o.cpuSets[index]}, member.Command...)
+		}
+		member.Arguments = slices.Clone(member.Arguments)
+		for argumentIndex, argument := range member.Arguments {
+			member.Arguments[argumentIndex] = strings.ReplaceAll(argument, "{index}", strconv.Itoa(index))
+		}
+	}
+	return local.Start(ctx)
+}
+
+func (o cellOptions) buildClientOptions() (options client.Options, err error) {
+	options.Servers = o.servers
+	if o.tokenFile != "" {
+		options.Token, err = security.ReadSecretFile(o.tokenFile)
+	}
+	if o.caFile != "" && err == nil {
+		options.TLS, err = security.LoadClientTLS(o.caFile)
+	}
+	return options, err
+}
+
+func runWithClients(options client.Options, local *localcell.Cell, run func(*cell) error) error {
+	cellClient, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	target := &cell{client: cellClient, local: local}
+	for _, url := range options.Servers {
+		options.Servers = []string{url}
+		nodeClient, err := client.New(options)
+		if err != nil {
+			return err
+		}
+		target.nodes = append(target.nodes, node{url, nodeClient})
+	}
+	return run(target)
+}
+
+// killControlLeader kills the local node that leads the control group.
+func (c *cell) killControlLeader(ctx context.Context) error {
+	for index, member := range c.nodes {
+		if values, err := fetchMetrics(ctx, member); err == nil && values["plimsoll_control_leader"] == 1 {
+			c.local.Nodes[index].Kill()
+			log.Printf("killed %s", member.url)
+			return nil
+		}
+	}
+	return errors.New("--kill-after found no control leader")
+}

@@ -1,0 +1,86 @@
+// Command bench measures a cell under a simulated fleet, and checks every verdict and alert on every node.
+// It exits with code 1 if an answer is wrong. See docs/simulator.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/internal/simulator/load"
+)
+
+type options struct {
+	load         load.Flags
+	cell         cellOptions
+	backlogCount int64
+	startAt      int64
+	killAfter    time.Duration
+	failover     bool
+	printJSON    bool
+}
+
+func parseOptions(arguments []string) (*options, error) {
+	o := &options{}
+	flags := pflag.NewFlagSet("bench", pflag.ExitOnError)
+	o.load.Register(flags, simulator.PresetReference, simulator.ReferenceRate)
+	o.cell.register(flags)
+	flags.DurationVar(&o.load.Options.Pregenerate, "pregenerate", 0, "how much of the load to generate and encode in memory before the clock starts")
+	flags.Int64Var(&o.backlogCount, "backlog", 0, "pregenerate about this many actions and release them at once; replaces --rate and --duration")
+	flags.Int64Var(&o.startAt, "start-at", 0, "Unix time in seconds at which the load starts, to align several generators")
+	flags.DurationVar(&o.killAfter, "kill-after", 0, "kill the local cell's control leader this long into the load, and restart it afterwards; implies --failover")
+	flags.BoolVar(&o.failover, "failover", false, "time alerts on one feed that moves between nodes, instead of on every node's feed")
+	flags.BoolVar(&o.printJSON, "json", false, "print the result as JSON")
+	if err := flags.Parse(arguments); err != nil {
+		return nil, err
+	}
+	if o.backlogCount > 0 {
+		o.load.Options.Duration, o.load.Options.Pregenerate = time.Millisecond, time.Millisecond
+		o.load.Options.Rate = float64(o.backlogCount) / time.Millisecond.Seconds()
+	}
+	o.failover = o.failover || o.killAfter > 0
+	switch {
+	case flags.NArg() > 0:
+		return nil, fmt.Errorf("unexpected argument %q", flags.Arg(0))
+	case o.load.Options.Duration == 0:
+		return nil, errors.New("--duration must be positive")
+	case o.killAfter > 0 && len(o.cell.servers) > 0:
+		return nil, errors.New("--kill-after needs a local cell; with --server use --failover and kill a node yourself")
+	}
+	return o, nil
+}
+
+func runCommand(ctx context.Context) error {
+	o, err := parseOptions(os.Args[1:])
+	if err != nil {
+		return err
+	}
+	measured, err := runBenchmark(ctx, o)
+	switch {
+	case measured == nil:
+		return err
+	case o.printJSON:
+		return errors.Join(err, json.NewEncoder(os.Stdout).Encode(measured))
+	default:
+		return errors.Join(err, measured.writeText(os.Stdout))
+	}
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := runCommand(ctx)
+	stop()
+	if err != nil {
+		log.Fatal("FAILED: ", err)
+	}
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/to-harbor/plimsoll/internal/simulator/load"
+)
+
+const intervalLength = 10 * time.Second
+
+// result is the output of one run.
+type result struct {
+	Preset                string  `json:"preset"`
+	Seed                  uint64  `json:"seed"`
+	ActionCount           int64   `json:"actions"`
+	RequestBytesPerAction float64 `json:"request_bytes_per_action"`
+	// AcknowledgedSeconds and CheckedSeconds run from the start of the load to its last acknowledgement and verdict.
+	AcknowledgedSeconds           float64 `json:"acknowledged_seconds"`
+	AcknowledgedRate              float64 `json:"acknowledged_per_second"`
+	CheckedSeconds                float64 `json:"checked_seconds"`
+	CheckedRate                   float64 `json:"checked_per_second"`
+	MaxGeneratorDelayMilliseconds int64   `json:"max_generator_delay_ms"`
+	Latency                       latency `json:"latency"`
+	// Intervals groups the samples by the time at which their action was due.
+	Intervals []latency   `json:"intervals"`
+	Nodes     []nodeUsage `json:"nodes"`
+	Alerts    string      `json:"alerts"`
+	Verified  bool        `json:"verified"`
+
+	report load.Report
+}
+
+// latency summarizes times from commit to alert, in milliseconds.
+type latency struct {
+	SampleCount int     `json:"samples"`
+	P50         float64 `json:"p50_ms"`
+	P99         float64 `json:"p99_ms"`
+	P999        float64 `json:"p999_ms"`
+	Max         float64 `json:"max_ms"`
+}
+
+func newResult(report load.Report, checkedAfter time.Duration) *result {
+	count := float64(report.ActionCount)
+	return &result{
+		report: report, ActionCount: report.ActionCount, RequestBytesPerAction: float64(report.ByteCount) / max(1, count),
+		AcknowledgedSeconds: report.Elapsed.Seconds(), AcknowledgedRate: count / report.Elapsed.Seconds(),
+		CheckedSeconds: checkedAfter.Seconds(), CheckedRate: count / checkedAfter.Seconds(),
+		MaxGeneratorDelayMilliseconds: report.MaxGeneratorDelay.Milliseconds(),
+	}
+}
+
+func (r *result) setLatencies(samples []sample) {
+	var all []time.Duration
+	var byInterval [][]time.Duration
+	for _, s := range samples {
+		index := max(0, int(s.dueOffset/intervalLength))
+		for len(byInterval) <= index {
+			byInterval = append(byInterval, nil)
+		}
+		all, byInterval[index] = append(all, s.latency), append(byInterval[index], s.latency)
+	}
+	r.Latency = summarizeLatencies(all)
+	for _, latencies := range byInterval {
+		r.Intervals = append(r.Intervals, summarizeLatencies(latencies))
+	}
+}
+
+// summarizeLatencies sorts latencies and returns their nearest-rank percentiles.
+func summarizeLatencies(latencies []time.Duration) latency {
+	if len(latencies) == 0 {
+		return latency{}
+	}
+	slices.Sort(latencies)
+	getPermille := func(permille int) float64 {
+		rank := (permille*len(latencies) + 999) / 1000
+		return math.Round(latencies[rank-1].Seconds()*1e4) / 10
+	}
+	return latency{len(latencies), getPermille(500), getPermille(990), getPermille(999), getPermille(1000)}
+}
+
+func (r *result) writeText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "COMMIT TO ALERT\tSAMPLES\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS")
+	writeRow := func(name string, l latency) {
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n", name, l.SampleCount, l.P50, l.P99, l.P999, l.Max)
+	}
+	for index, interval := range r.Intervals {
+		writeRow(fmt.Sprint("from ", time.Duration(index)*intervalLength), interval)
+	}
+	writeRow("whole run", r.Latency)
+	fmt.Fprintln(table, "\nNODE\tCORES\tCPU US/ACTION\tPEAK RSS MIB\tLOG B/ACTION\tCHECKPOINT MIB\tVERDICTS MIB\tREFUSED\tFAILED SCRAPES")
+	for _, n := range r.Nodes {
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f\t%.1f\t%.1f\t%.2f\t%.0f\t%d\n", n.URL, n.Cores, n.CPUMicrosecondsPerAction,
+			n.PeakResidentMiB, n.LogBytesPerAction, n.CheckpointMiB, n.VerdictStoreMiB, n.RefusedRequests, n.FailedScrapes)
+	}
+	fmt.Fprintf(table, "\nload:\t%d actions of %.0f bytes, preset %s, seed %d\n", r.ActionCount, r.RequestBytesPerAction, r.Preset, r.Seed)
+	fmt.Fprintf(table, "generator:\tat most %d ms late\n", r.MaxGeneratorDelayMilliseconds)
+	fmt.Fprintf(table, "acknowledged:\t%.0f actions/s, all after %.2f s\n", r.AcknowledgedRate, r.AcknowledgedSeconds)
+	fmt.Fprintf(table, "checked:\t%.0f actions/s, all after %.2f s\n", r.CheckedRate, r.CheckedSeconds)
+	fmt.Fprintf(table, "alerts:\t%s\n", r.Alerts)
+	fmt.Fprintf(table, "verified:\t%t (every verdict and alert on every node)\n", r.Verified)
+	return table.Flush()
+}
