@@ -1,8 +1,8 @@
-// Package ledger applies the actions of one cluster in version order and judges each against the rules.
 package ledger
 
 import (
-	"io"
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -10,50 +10,83 @@ import (
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
+// Defaults and limits of Options. journal/ledger-sharding.md has the measurements behind them.
+const (
+	DefaultShards            = 4
+	MaxShards                = 256
+	defaultParallelBatchSize = 2048
+)
+
 // Options tunes a Ledger. No option changes a verdict or its evidence.
 type Options struct {
-	// Shards is the number of tenant ledgers and of counter owners. 0 selects the default.
+	// Shards is the number of tenant ledgers and of counter owners, at most MaxShards. 0 selects DefaultShards.
 	Shards int
 	// ParallelBatchSize is the smallest batch whose shards run in parallel. 0 selects the default.
 	ParallelBatchSize int
 }
 
 // Ledger is the state of one cluster. Its methods must not be called concurrently.
-type Ledger struct{}
+type Ledger struct {
+	state
+	router            *router
+	tenantLedgers     []*tenantLedger
+	owners            []*owner
+	cluster           string
+	version           int64
+	coverage          []action.CoverageGap
+	parallelBatchSize int
+}
 
 // New returns the empty ledger of cluster, whose name may have an epoch suffix.
-func New(cluster string, options Options) *Ledger { panic("not implemented") }
-
-// Load reads what Frozen.WriteTo wrote, and no byte more. The configuration is not stored: call Configure next.
-func Load(reader io.Reader, cluster string, options Options) (*Ledger, error) {
-	panic("not implemented")
+func New(cluster string, options Options) *Ledger {
+	shardCount := min(max(cmp.Or(options.Shards, DefaultShards), 1), MaxShards)
+	l := &Ledger{cluster: cluster, parallelBatchSize: cmp.Or(options.ParallelBatchSize, defaultParallelBatchSize)}
+	l.records = make([]tenantRecords, shardCount)
+	l.tenants.Ensure("") // the first row is noTenant
+	l.router = newRouter(&l.state)
+	for shard := range uint32(shardCount) {
+		l.tenantLedgers = append(l.tenantLedgers, newTenantLedger(&l.state, shard))
+		l.owners = append(l.owners, newOwner(&l.state))
+	}
+	return l
 }
 
 // Configure sets the configuration of all later calls. nil selects the defaults.
-func (l *Ledger) Configure(evaluation *config.Evaluation) { panic("not implemented") }
+// The caller must not modify evaluation afterwards.
+func (l *Ledger) Configure(evaluation *config.Evaluation) {
+	l.settings = newSettings(l.cluster, cmp.Or(evaluation, &config.Evaluation{}))
+}
 
 // Apply applies canonical actions, given in version order, and returns one alert for each violation, in the same order.
 // The parts of a snapshot must be merged into one action. Exceptions expire by now. Apply keeps no reference to
 // actions, and leaves Alert.Seq and Alert.RaisedAt unset. A panic in a shard is raised again in the caller.
-func (l *Ledger) Apply(actions []*action.Action, now time.Time) []api.Alert { panic("not implemented") }
+func (l *Ledger) Apply(actions []*action.Action, now time.Time) []api.Alert {
+	l.now = now
+	chunkSize := inlineChunkSize
+	if l.isParallel(len(actions)) {
+		chunkSize = max(parallelChunkSize, l.parallelBatchSize)
+	}
+	var alerts []api.Alert
+	for len(actions) > 0 {
+		l.batch = actions[:min(len(actions), chunkSize)]
+		if snapshotIndex := slices.IndexFunc(l.batch, isSnapshot); snapshotIndex >= 0 {
+			l.batch = l.batch[:max(snapshotIndex, 1)]
+		}
+		if isSnapshot(l.batch[0]) {
+			l.applySnapshot(l.batch[0].Body.(*action.Snapshot))
+		} else {
+			l.router.routeBatch()
+			l.runShards(len(l.batch))
+		}
+		alerts = l.appendAlerts(alerts)
+		l.version, actions = l.batch[len(l.batch)-1].Version, actions[len(l.batch):]
+	}
+	l.batch = nil
+	return alerts
+}
 
 // Version returns the version of the last applied action, 0 if there is none.
-func (l *Ledger) Version() int64 { panic("not implemented") }
+func (l *Ledger) Version() int64 { return l.version }
 
-// Findings returns the standing conditions and the inventory drift, sorted by rule and subject.
-func (l *Ledger) Findings() []api.Finding { panic("not implemented") }
-
-// IsStanding reports whether subject, taken from an alert's evidence, is still in the condition of rule.
-func (l *Ledger) IsStanding(rule api.Rule, subject api.Subject) bool { panic("not implemented") }
-
-// Coverage returns the coverage gaps that the newest snapshot stated.
-func (l *Ledger) Coverage() []action.CoverageGap { panic("not implemented") }
-
-// Frozen is an immutable view of a Ledger.
-type Frozen struct{}
-
-// Freeze returns a view of the current state, which later calls of Apply do not change.
-func (l *Ledger) Freeze() *Frozen { panic("not implemented") }
-
-// WriteTo encodes the view. It may run concurrently with the methods of the Ledger.
-func (f *Frozen) WriteTo(writer io.Writer) (int64, error) { panic("not implemented") }
+// Coverage returns the coverage gaps that the newest snapshot stated. The caller must not modify them.
+func (l *Ledger) Coverage() []action.CoverageGap { return l.coverage }

@@ -1,0 +1,158 @@
+package ledger
+
+import (
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// accountant changes the counters of one shard, and judges the changes at the end of each action.
+type accountant struct {
+	reporter
+	packer  packer
+	changes []counterChange
+}
+
+// counterChange is what the current action has done to one counter.
+type counterChange struct {
+	counterRef
+	usedBefore uint128
+	// limitBefore is valid if isRepublished is set.
+	limitBefore   uint128
+	isRepublished bool
+	// raisedBy is the newest charge that the action added.
+	raisedBy holder
+}
+
+func (a *accountant) touchCounter(ref counterRef, touched *counter) *counterChange {
+	if touched.changeIndex == 0 {
+		a.changes = append(a.changes, counterChange{counterRef: ref, usedBefore: touched.used})
+		touched.changeIndex = uint32(len(a.changes))
+	}
+	return &a.changes[touched.changeIndex-1]
+}
+
+// touchLimit records a counter's limit before the action changes it.
+func (a *accountant) touchLimit(ref counterRef, touched *counter) {
+	if change := a.touchCounter(ref, touched); !change.isRepublished {
+		change.limitBefore, change.isRepublished = a.getLimit(ref, touched), true
+	}
+}
+
+// addCharges charges amounts to the counters of scope, on behalf of source.
+func (a *accountant) addCharges(scope counterScope, amounts packedAmounts, source holder) {
+	counters := a.getCounters(scope)
+	for name, value := range amounts.all() {
+		if source.charge = value; value == 0 {
+			continue
+		}
+		index := counters.Ensure(name)
+		charged := counters.Get(index)
+		a.touchCounter(counterRef{scope, index}, charged).raisedBy = source
+		if charged.ranking != nil {
+			charged.rankHolder(source)
+		}
+		charged.used = charged.used.add(value)
+		charged.holderCount++
+	}
+}
+
+// removeCharges reverses addCharges.
+func (a *accountant) removeCharges(scope counterScope, amounts packedAmounts, source holder) {
+	counters := a.getCounters(scope)
+	for name, value := range amounts.all() {
+		if source.charge = value; value == 0 {
+			continue
+		}
+		index, _ := counters.Find(name)
+		charged := counters.Get(index)
+		a.touchCounter(counterRef{scope, index}, charged)
+		if charged.ranking != nil {
+			charged.unrankHolder(source)
+		}
+		charged.used = charged.used.subtract(value)
+		charged.holderCount--
+	}
+}
+
+// publishLimits makes limits the listed counters of scope. It touches only the counters that change.
+func (a *accountant) publishLimits(scope counterScope, limits action.Amounts) {
+	counters := a.getCounters(scope)
+	counters.Reserve(len(limits))
+	for _, limit := range limits {
+		index := counters.Ensure(limit.Name)
+		listed := counters.Get(index)
+		if listed.isListed && listed.limit == limit.Value {
+			continue
+		}
+		a.touchLimit(counterRef{scope, index}, listed)
+		if listed.hasBaseline && limit.Value > max(listed.limit, listed.baseline) {
+			listed.raise = new(a.newRepublish(api.EffectLimitRaised, a.getScopeSubject(scope).Device, listed.baseline, limit.Value))
+		}
+		listed.limit, listed.isListed = limit.Value, true
+	}
+	if counters.Len() == len(limits) {
+		return
+	}
+	for index, unlisted := range counters.All() {
+		if _, found := limits.Get(counters.Name(index)); !found && unlisted.isListed {
+			a.touchLimit(counterRef{scope, index}, unlisted)
+			if unlisted.isListed = false; !scope.kind.isInPool() {
+				unlisted.limit = 0
+			}
+		}
+	}
+}
+
+// judgeCounters applies every counter rule to the counters that the action touched.
+func (a *accountant) judgeCounters() {
+	for index := range a.changes {
+		change := &a.changes[index]
+		after := a.getCounter(change.counterRef)
+		isRaised := after.used.exceeds(change.usedBefore)
+		if !isRaised && !change.isRepublished {
+			continue
+		}
+		limit := a.getLimit(change.counterRef, after)
+		switch {
+		case !after.used.exceeds(limit):
+			if isRaised && after.hasBaseline && after.used.exceeds(newUint128(after.baseline)) {
+				a.reportCounter(api.RuleCapacityInflated, change)
+			}
+		case isRaised, isSnapshot(a.getAction()) && !change.usedBefore.exceeds(change.limitBefore):
+			if isRaised || change.kind != quotaCounter {
+				a.reportCounter(change.kind.getOverLimitRule(), change)
+			}
+		case change.kind != quotaCounter && change.limitBefore.exceeds(limit):
+			a.reportCounter(api.RuleCapacityShrunk, change)
+		}
+	}
+}
+
+func (a *accountant) reportCounter(rule api.Rule, change *counterChange) {
+	a.report(a.newCounterCondition(rule, change.counterRef), a.describeCounterChange(rule, change))
+}
+
+// settleCounters ends the action for the counters that it touched: it updates baselines and removes idle counters.
+func (a *accountant) settleCounters() {
+	for index := range a.changes {
+		ref := a.changes[index].counterRef
+		counters := a.getCounters(ref.counterScope)
+		settled := counters.Get(ref.index)
+		settled.changeIndex = 0
+		if !settled.isListed && settled.used.isZero() {
+			counters.Remove(ref.index)
+		} else if ref.kind.isInPool() {
+			settled.updateBaseline()
+		}
+	}
+	truncateQueue(&a.changes)
+}
+
+func (c *counter) updateBaseline() {
+	if !c.hasBaseline || c.used.isZero() || c.used.exceeds(newUint128(c.baseline)) {
+		c.baseline, c.hasBaseline = max(c.baseline, c.limit), true
+	}
+	if c.raise != nil && (c.used.isZero() || c.limit <= c.raise.Before) {
+		c.raise = nil
+	}
+}

@@ -1,0 +1,95 @@
+package exposure
+
+import "slices"
+
+// tenantSearch is one call of FindNewTenants. Each source of candidates contributes at least its first limit
+// results in tenant order, so the first limit of their union do not depend on which sources were chosen.
+type tenantSearch struct {
+	namespaces, previousNamespaces *NamespaceSet
+	policy, previous               *Policy
+	limit                          int
+	results                        []*tenant
+}
+
+func (s *tenantSearch) run() []string {
+	isPolicyChangeOnly := s.previous != nil && s.previousNamespaces == s.namespaces
+	if isPolicyChangeOnly && s.namespaces.isAdmitted(s.policy, s.previous.tenant) {
+		// The former owner is the only tenant that previous can match without admitting it.
+		s.addIfNew(s.namespaces.tenants[s.previous.tenant])
+	}
+	for _, shared := range s.policy.selectors {
+		switch {
+		case isPolicyChangeOnly && slices.Contains(s.previous.selectors, shared):
+		case shared.hasTenantCache:
+			s.searchCache(shared)
+		case isPolicyChangeOnly && s.searchExcluded(shared):
+		default:
+			s.searchAll(shared)
+		}
+	}
+	slices.SortFunc(s.results, compareTenants)
+	var names []string
+	for _, result := range slices.Compact(s.results) {
+		names = append(names, result.name)
+	}
+	return names[:min(len(names), s.limit)]
+}
+
+// addIfNew records a tenant that the policy matches, if the policy newly admits it.
+func (s *tenantSearch) addIfNew(candidate *tenant) bool {
+	isNew := candidate.name != s.policy.tenant &&
+		(s.previous == nil || !s.previousNamespaces.isAdmitted(s.previous, candidate.name))
+	if isNew {
+		s.results = append(s.results, candidate)
+	}
+	return isNew
+}
+
+func (s *tenantSearch) searchCache(shared *selector) {
+	for _, name := range shared.tenantCache {
+		if candidate := s.namespaces.tenants[name]; s.namespaces.matchesTenant(shared, candidate) {
+			s.addIfNew(candidate)
+		}
+	}
+}
+
+// searchExcluded searches only the namespaces that a previous selector without positive terms excluded, since it
+// matched all others. It reports false if there is no such selector, or if searchAll has fewer candidates.
+func (s *tenantSearch) searchExcluded(shared *selector) bool {
+	index := slices.IndexFunc(s.previous.selectors, func(previous *selector) bool { return len(previous.required) == 0 })
+	if index < 0 {
+		return false
+	}
+	excluded := slices.Concat(s.previous.selectors[index].excluded...)
+	if s.namespaces.countMembers(excluded) > s.namespaces.countMembers(s.namespaces.selectTerm(shared)) {
+		return false
+	}
+	s.searchTerm(shared, excluded)
+	return true
+}
+
+// searchAll searches all matches of a selector, and caches their tenants if it has seen all and they are few.
+func (s *tenantSearch) searchAll(shared *selector) {
+	shared.hasTenantCache = true
+	if isComplete := s.searchTerm(shared, s.namespaces.selectTerm(shared)); !isComplete {
+		shared.dropTenantCache()
+	}
+}
+
+func (s *tenantSearch) searchTerm(shared *selector, candidates term) (isComplete bool) {
+	isComplete = true
+	for _, candidate := range candidates {
+		resultCount := 0
+		for match := range s.namespaces.iterateTenants(candidate, shared) {
+			shared.cacheTenant(match.name)
+			if s.addIfNew(match) {
+				resultCount++
+			}
+			if resultCount == s.limit {
+				isComplete = false
+				break
+			}
+		}
+	}
+	return isComplete
+}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"github.com/sourcegraph/conc"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/ledger/store"
+)
+
+const (
+	// inlineChunkSize keeps the records of a chunk in the CPU cache from one stage to the next.
+	inlineChunkSize = 256
+	// parallelChunkSize amortizes the cost of starting and joining the shards' goroutines.
+	parallelChunkSize = 8192
+	// maxRetainedMessages bounds the capacity that a queue keeps after a snapshot has grown it.
+	maxRetainedMessages = 2 * parallelChunkSize
+)
+
+// position tags a message with its rank in version order: the index of its action in the batch, and an ordinal
+// that counts the objects, entries and devices within that action.
+type position struct{ actionIndex, ordinal uint32 }
+
+func (p position) getSortKey() uint64 { return uint64(p.actionIndex)<<32 | uint64(p.ordinal) }
+
+// operation is a message from the router to a tenant ledger.
+type operation struct {
+	position
+	kind action.Kind
+	// isListed reports that a live pod lists the claim of an allocate.
+	isListed bool
+	tenant   uint32
+	// object is the pod or claim, and slot its index in the tenant's objectSlots.
+	object store.Handle
+	slot   uint32
+	// target is the node of a bind, or the offset of an allocate's pools in router.entryPools.
+	target uint32
+	// body is set for bind, allocate and put_quota.
+	body action.Body
+}
+
+// charge is a message to a counter owner. A tenant ledger sends one for each pod (bind, unbind) and each claim entry
+// (allocate, release) that it adds or removes. The router sends the puts and deletes of nodes and pools.
+type charge struct {
+	position
+	kind action.Kind
+	// isRestated reports that the pod of a bind was on the node already.
+	isRestated bool
+	// target is the node or pool.
+	target uint32
+	record recordRef
+	// body is set for put_node and put_pool.
+	body action.Body
+}
+
+// outbox holds one queue of messages for each shard of the next stage.
+type outbox[M any] [][]M
+
+// send queues message for the shard that owns the tenant, node or pool at index.
+func (o outbox[M]) send(index uint32, message M) {
+	queue := &o[getShard(index, len(o))]
+	*queue = append(*queue, message)
+}
+
+// reset empties the queues and drops their references to the batch.
+func (o outbox[M]) reset() {
+	for shard := range o {
+		clear(o[shard])
+		truncateQueue(&o[shard])
+	}
+}
+
+// truncateQueue empties a queue, and releases its memory if it is unusually large.
+func truncateQueue[M any](queue *[]M) {
+	if *queue = (*queue)[:0]; cap(*queue) > maxRetainedMessages {
+		*queue = nil
+	}
+}
+
+// getShard returns the shard that owns the tenant, node or pool at index.
+func getShard(index uint32, shardCount int) uint32 { return index % uint32(shardCount) }
+
+func (l *Ledger) isParallel(operationCount int) bool {
+	return len(l.owners) > 1 && operationCount >= l.parallelBatchSize
+}
+
+// runShards runs the tenant ledgers and the counter owners over what the router has queued.
+func (l *Ledger) runShards(operationCount int) {
+	isParallel := l.isParallel(operationCount)
+	l.runStage((*Ledger).runTenantLedger, isParallel)
+	l.runStage((*Ledger).runOwner, isParallel)
+	l.runStage((*Ledger).reclaimRecords, isParallel)
+	for _, shard := range l.owners {
+		shard.reclaimNames()
+	}
+	l.router.reclaim()
+}
+
+func (l *Ledger) runStage(runShard func(*Ledger, int), isParallel bool) {
+	if !isParallel {
+		for shard := range l.owners {
+			runShard(l, shard)
+		}
+		return
+	}
+	var group conc.WaitGroup
+	defer group.Wait()
+	for shard := 1; shard < len(l.owners); shard++ {
+		group.Go(func() { runShard(l, shard) })
+	}
+	runShard(l, 0)
+}
+
+func (l *Ledger) runTenantLedger(shard int) {
+	l.tenantLedgers[shard].applyOperations(l.router.operations[shard], l.router.entryPools)
+}
+
+func (l *Ledger) runOwner(shard int) {
+	owner := l.owners[shard]
+	owner.addQueue(l.router.charges[shard])
+	for _, sender := range l.tenantLedgers {
+		owner.addQueue(sender.charges[shard])
+	}
+	owner.applyQueues()
+}
+
+func (l *Ledger) reclaimRecords(shard int) { l.tenantLedgers[shard].reclaim() }

@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/ledger/exposure"
+	"github.com/to-harbor/plimsoll/internal/ledger/store"
+)
+
+// router is the first stage. It decides which tenant an object belongs to, so it holds the namespaces, and it
+// judges the rules that need only names and owners.
+type router struct {
+	reporter
+	operations outbox[operation]
+	charges    outbox[charge]
+	// entryPools holds the pool of each entry of the batch's allocates.
+	entryPools []uint32
+	// nextOrdinal is the ordinal of the current action's next message.
+	nextOrdinal uint32
+	exposure    *exposure.Index
+	// exposedPolicies collects the policies to judge at the end of a snapshot. It is nil outside of snapshots.
+	exposedPolicies map[uint32]struct{}
+	// foreignWrites holds the namespaces, policies and quotas whose newest write was a cross-tenant-write.
+	foreignWrites map[api.Subject]struct{}
+	// changedNamespaces lists the namespaces that the current action may have left unprotected or ready to forget.
+	changedNamespaces []uint32
+	// idleNamespaces and idleTenants list the rows that the batch may have left without a use.
+	idleNamespaces, idleTenants []uint32
+	// claimsBefore and claimsAfter are buffers of setListings.
+	claimsBefore, claimsAfter []store.Handle
+}
+
+func newRouter(shared *state) *router {
+	return &router{
+		reporter:      reporter{state: shared},
+		operations:    make(outbox[operation], len(shared.records)),
+		charges:       make(outbox[charge], len(shared.records)),
+		exposure:      exposure.NewIndex(),
+		foreignWrites: map[api.Subject]struct{}{},
+	}
+}
+
+// routeBatch routes a batch that contains no snapshot.
+func (r *router) routeBatch() {
+	for index, current := range r.batch {
+		r.actionIndex, r.nextOrdinal = uint32(index), 0
+		r.routeBody(current.Body)
+		r.finishAction()
+	}
+}
+
+func (r *router) routeBody(body action.Body) {
+	switch body := body.(type) {
+	case *action.Bind:
+		r.bindPod(body)
+	case *action.Unbind:
+		r.unbindPod(body.Pod)
+	case *action.Allocate:
+		r.allocateClaim(body)
+	case *action.Release:
+		r.releaseClaim(body.Claim)
+	case *action.PutNamespace:
+		r.putNamespace(body)
+	case *action.DeleteNamespace:
+		r.deleteNamespace(body.Name)
+	case *action.PutPolicy:
+		r.putPolicy(body)
+	case *action.DeletePolicy:
+		r.deletePolicy(body.Namespace, body.Name)
+	case *action.PutQuota:
+		r.putQuota(body)
+	case *action.PutNode:
+		r.sendInventory(action.KindPutNode, r.nodes.Ensure(body.Name), body)
+	case *action.DeleteNode:
+		r.sendInventory(action.KindDeleteNode, r.nodes.Ensure(body.Name), nil)
+	case *action.PutPool:
+		r.sendInventory(action.KindPutPool, r.pools.Ensure(body.Name), body)
+		r.nextOrdinal += uint32(len(body.Devices))
+	case *action.DeletePool:
+		r.sendInventory(action.KindDeletePool, r.pools.Ensure(body.Name), nil)
+	}
+}
+
+func (r *router) takePosition() position {
+	r.nextOrdinal++
+	return position{r.actionIndex, r.nextOrdinal - 1}
+}
+
+func (r *router) sendInventory(kind action.Kind, target uint32, body action.Body) {
+	r.charges.send(target, charge{position: r.takePosition(), kind: kind, target: target, body: body})
+}
+
+func (r *router) putQuota(body *action.PutQuota) {
+	index := r.tenants.Ensure(body.Tenant)
+	r.judgeDefinitionWrite(api.Subject{Tenant: r.tenants.Name(index)}, index)
+	r.operations.send(index, operation{position: r.takePosition(), kind: action.KindPutQuota, tenant: index, body: body})
+	r.idleTenants = append(r.idleTenants, index)
+}
+
+// isCrossTenantWrite reports whether the current action is made on behalf of a tenant that is not owner.
+func (r *router) isCrossTenantWrite(owner uint32) bool {
+	current := r.getAction()
+	return current.Tenant != "" && current.Tenant != r.tenants.Name(owner) && !isSnapshot(current)
+}
+
+// judgeDefinitionWrite judges a write of a namespace, policy or quota.
+func (r *router) judgeDefinitionWrite(subject api.Subject, owner uint32) {
+	if r.isCrossTenantWrite(owner) {
+		r.foreignWrites[subject] = struct{}{}
+		r.reportCrossTenantWrite(subject, formatDefinition(subject), owner)
+	} else {
+		delete(r.foreignWrites, subject)
+	}
+}
+
+func (r *router) finishAction() {
+	for _, index := range r.changedNamespaces {
+		r.judgeProtection(index)
+	}
+	r.buildResults()
+	for _, index := range r.changedNamespaces {
+		r.settleNamespace(index)
+	}
+	r.changedNamespaces = r.changedNamespaces[:0]
+}
+
+// reclaim frees what the batch removed, once no shard reads it any more.
+func (r *router) reclaim() {
+	r.objects[podKind].Reclaim()
+	r.objects[claimKind].Reclaim()
+	r.listings.Reclaim()
+	r.operations.reset()
+	r.charges.reset()
+	truncateQueue(&r.entryPools)
+	removeIdleRows(&r.namespaces, &r.idleNamespaces, func(n *namespace) bool {
+		return n.definition == nil && n.countObjects() == 0 && n.policies.Len() == 0
+	})
+	removeIdleRows(&r.tenants, &r.idleTenants, func(t *tenant) bool {
+		return t != r.tenants.Get(noTenant) && t.namespaceCount == 0 && t.quota == nil &&
+			t.slots[podKind].isEmpty() && t.slots[claimKind].isEmpty()
+	})
+}
+
+// removeIdleRows removes the candidates that are idle, and empties the list of candidates.
+func removeIdleRows[T any](table *store.Table[T], candidates *[]uint32, isIdle func(*T) bool) {
+	for _, index := range *candidates {
+		if table.Has(index) && isIdle(table.Get(index)) {
+			table.Remove(index)
+		}
+	}
+	truncateQueue(candidates)
+}

@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/ledger/exposure"
+	"github.com/to-harbor/plimsoll/internal/ledger/store"
+)
+
+// usualSnapshotRules are the rules that a snapshot breaks as any action does.
+var usualSnapshotRules = newRuleSet(
+	api.RuleCounterOvercommit, api.RuleNodeOvercommit, api.RuleQuotaExceeded,
+	api.RuleNetworkExposed, api.RuleNetworkUnprotected, api.RuleNamespaceTakeover,
+)
+
+var snapshotCause = cause{change: "sent a snapshot with this state"}
+
+// snapshotPutOrder is the order in which the objects of a snapshot are applied.
+var snapshotPutOrder = [...]action.Kind{
+	action.KindPutNode, action.KindPutPool, action.KindPutNamespace, action.KindPutPolicy, action.KindPutQuota,
+	action.KindAllocate, action.KindBind,
+}
+
+func isSnapshot(a *action.Action) bool {
+	_, isSnapshot := a.Body.(*action.Snapshot)
+	return isSnapshot
+}
+
+// applySnapshot applies the only action of the batch as a sequence of ordinary removals and puts, which the shards
+// judge as one action. The remaining rules compare the conditions before and after it.
+func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
+	l.setCoverage(cloneBody(&action.Snapshot{Parts: 1, Coverage: snapshot.Coverage}).Coverage)
+	before := map[conditionKey]bool{}
+	for key := range l.findPlacementConditions() {
+		before[key.narrowToSnapshotSubject()] = true
+	}
+	l.router.routeSnapshot(newSnapshotIndex(snapshot.Objects))
+	l.runShards(int(l.router.nextOrdinal))
+	for key, after := range l.findPlacementConditions() {
+		if !before[key.narrowToSnapshotSubject()] && key.rule != api.RuleUnallocatedClaim {
+			l.router.addViolation(after, snapshotCause)
+		}
+	}
+	l.router.buildResults()
+}
+
+func (l *Ledger) setCoverage(gaps []action.CoverageGap) {
+	l.coverage, l.uncoveredRules = gaps, 0
+	for _, gap := range gaps {
+		l.uncoveredRules |= newRuleSet(gap.Rules...)
+	}
+}
+
+// narrowToSnapshotSubject keeps the fields by which a snapshot decides whether a condition is new.
+func (k conditionKey) narrowToSnapshotSubject() conditionKey {
+	switch k.rule {
+	case api.RuleUnknownDevice:
+		k.subject.Pool, k.subject.Device = "", ""
+	case api.RuleDedicatedResource:
+		k.subject.Tenant = ""
+	case api.RuleForeignClaim:
+		k.subject.Claim = ""
+	}
+	return k
+}
+
+func (r *router) routeSnapshot(listed *snapshotIndex) {
+	r.actionIndex, r.nextOrdinal = 0, 0
+	namespacesBefore, policiesBefore := r.listOwnedNamespaces(), r.policies.Clone()
+	r.exposedPolicies = map[uint32]struct{}{}
+	r.removeUnlistedObjects(listed)
+	r.removeUnlistedDefinitions(listed)
+	for _, kind := range snapshotPutOrder {
+		for body := range listed.iterateBodies(kind) {
+			r.routeBody(body)
+		}
+	}
+	r.judgeSnapshotExposure(namespacesBefore, &policiesBefore)
+	r.finishAction()
+}
+
+func (r *router) removeUnlistedObjects(listed *snapshotIndex) {
+	for _, pod := range r.objects[podKind].All() {
+		if !listed.has(action.KindBind, "", pod.Key()) {
+			r.unbindPod(pod.Key())
+		}
+	}
+	// Releasing a claim that a pod lists adds a record, so the arena is scanned first.
+	var unlistedClaims []string
+	for _, claim := range r.objects[claimKind].All() {
+		if claim.Header.isLive() && !listed.has(action.KindAllocate, "", claim.Key()) {
+			unlistedClaims = append(unlistedClaims, claim.Key())
+		}
+	}
+	for _, id := range unlistedClaims {
+		r.releaseClaim(id)
+	}
+}
+
+func (r *router) removeUnlistedDefinitions(listed *snapshotIndex) {
+	for _, current := range r.policies.All() {
+		if definition := current.definition; !listed.has(action.KindPutPolicy, definition.Namespace, definition.Name) {
+			r.deletePolicy(definition.Namespace, definition.Name)
+		}
+	}
+	for index, current := range r.tenants.All() {
+		if name := r.tenants.Name(index); current.quota != nil && !listed.has(action.KindPutQuota, "", name) {
+			r.putQuota(&action.PutQuota{Tenant: name})
+		}
+	}
+	for index := range r.namespaces.All() {
+		if name := r.namespaces.Name(index); !listed.has(action.KindPutNamespace, "", name) {
+			r.deleteNamespace(name)
+		}
+	}
+	for index := range r.nodes.All() {
+		if !listed.has(action.KindPutNode, "", r.nodes.Name(index)) {
+			r.sendInventory(action.KindDeleteNode, index, nil)
+		}
+	}
+	for index := range r.pools.All() {
+		if !listed.has(action.KindPutPool, "", r.pools.Name(index)) {
+			r.sendInventory(action.KindDeletePool, index, nil)
+		}
+	}
+}
+
+func (s *state) listOwnedNamespaces() []*action.PutNamespace {
+	var definitions []*action.PutNamespace
+	for _, current := range s.namespaces.All() {
+		if current.tenant != noTenant {
+			definitions = append(definitions, current.definition)
+		}
+	}
+	return definitions
+}
+
+// judgeSnapshotExposure compares each policy that a step of the snapshot opened with the state before the snapshot.
+func (r *router) judgeSnapshotExposure(namespacesBefore []*action.PutNamespace, policiesBefore *store.Slab[policy]) {
+	candidates := r.exposedPolicies
+	if r.exposedPolicies = nil; len(candidates) == 0 {
+		return
+	}
+	indexBefore := exposure.NewNamespaceSet(namespacesBefore)
+	for index := range candidates {
+		after := r.policies.Get(index)
+		var before *exposure.Policy
+		if policiesBefore.Has(index) && policiesBefore.Get(index).getSubject() == after.getSubject() {
+			before = policiesBefore.Get(index).indexed
+		}
+		if after.indexed != nil {
+			r.reportExposure(index, r.exposure.FindNewTenants(after.indexed, before, indexBefore, maxNamedTenants+1))
+		}
+	}
+}

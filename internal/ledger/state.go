@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/ledger/exposure"
+	"github.com/to-harbor/plimsoll/internal/ledger/store"
+)
+
+// state holds the tables that the stages share. Only the router adds and removes their rows.
+type state struct {
+	// The router owns these.
+	objects    [objectKindCount]store.Dictionary[object]
+	listings   store.Arena[listing]
+	namespaces store.Table[namespace]
+	policies   store.Slab[policy]
+	// Tenant ledger i owns records[i], and the tenants for which getShard returns i.
+	records []tenantRecords
+	tenants store.Table[tenant]
+	// Counter owner i owns the nodes and pools for which getShard returns i.
+	nodes store.Table[node]
+	pools store.Table[pool]
+
+	// These are constant during a batch.
+	batch          []*action.Action
+	now            time.Time
+	settings       settings
+	uncoveredRules ruleSet
+	// freezeCount is the number of calls of Freeze.
+	freezeCount uint64
+}
+
+// noTenant is the index of the empty tenant name.
+const noTenant = 0
+
+// isOtherTenant reports whether both tenants, given by name or by index, are non-empty and differ.
+func isOtherTenant[T string | uint32](a, b T) bool {
+	var none T
+	return a != none && b != none && a != b
+}
+
+type objectKind uint8
+
+const (
+	podKind objectKind = iota
+	claimKind
+	objectKindCount
+)
+
+// noSlot is the slot of a claim that pods list but that is not live.
+const noSlot = math.MaxUint32
+
+// object is the router's record of a pod or claim. Its key is the identifier and its value the display name.
+// Only firstListing ever changes, and no shard reads that field.
+type object struct {
+	namespace, tenant uint32
+	// slot is the index in the tenant's objectSlots.
+	slot         uint32
+	firstListing store.Handle
+}
+
+func (o *object) isLive() bool { return o.slot != noSlot }
+
+func (s *state) getObject(kind objectKind, handle store.Handle) *object {
+	return &s.objects[kind].Get(handle).Header
+}
+
+// listing says that a pod lists a claim. It is an element of the pod's list and of the claim's.
+type listing struct{ pod, claim, nextOfPod, previousOfClaim, nextOfClaim store.Handle }
+
+// iterateListedClaims iterates over the claims that a pod lists.
+func (s *state) iterateListedClaims(pod store.Handle) iter.Seq[store.Handle] {
+	return func(yield func(store.Handle) bool) {
+		for handle := s.getObject(podKind, pod).firstListing; handle != 0; {
+			current := &s.listings.Get(handle).Header
+			if handle = current.nextOfPod; !yield(current.claim) {
+				return
+			}
+		}
+	}
+}
+
+// namespace is a namespace that is known, or that a live object or a policy names.
+type namespace struct {
+	tenant       uint32
+	objectCounts [objectKindCount]int32
+	// allPodsCount is the number of its all_pods policies.
+	allPodsCount int32
+	isDeleted    bool
+	// isReported is set from a network-unprotected verdict until the namespace is protected or forgotten.
+	isReported bool
+	// definition is nil while the namespace is unknown.
+	definition *action.PutNamespace
+	// policies maps names to indexes in state.policies.
+	policies store.Table[uint32]
+	// formerOwners counts, by tenant, the live objects whose frozen tenant is not the current owner.
+	formerOwners map[uint32]int32
+}
+
+func (n *namespace) countObjects() int32 { return n.objectCounts[podKind] + n.objectCounts[claimKind] }
+
+func (n *namespace) isUnprotected() bool {
+	return n.tenant != noTenant && n.objectCounts[podKind] > 0 && n.allPodsCount == 0
+}
+
+type policy struct {
+	definition *action.PutPolicy
+	namespace  uint32
+	// indexed is nil if the policy cannot admit a tenant.
+	indexed *exposure.Policy
+}
+
+// tenant is a tenant that owns a namespace, or has a live object or a quota.
+type tenant struct {
+	slots    [objectKindCount]objectSlots
+	counters counterTable
+	// quota is nil if the tenant has no limits.
+	quota *action.PutQuota
+	// namespaceCount belongs to the router.
+	namespaceCount int
+}
+
+// objectSlots lets the router address a record before the tenant ledger has stored it. The router takes and frees
+// slots, and the tenant ledger fills them with the podRecord of a pod or the first entryRecord of a claim.
+type objectSlots struct {
+	records []store.Handle
+	free    []uint32
+}
+
+func (s *objectSlots) take() uint32 {
+	if len(s.free) > 0 {
+		return store.Pop(&s.free)
+	}
+	s.records = append(s.records, 0)
+	return uint32(len(s.records) - 1)
+}
+
+func (s *objectSlots) isEmpty() bool { return len(s.free) == len(s.records) }
+
+// tenantRecords is the storage of one tenant ledger.
+type tenantRecords struct {
+	pods    store.Arena[podRecord]
+	entries store.Arena[entryRecord]
+}
+
+// recordRef locates a podRecord or an entryRecord.
+type recordRef struct {
+	shard  uint32
+	handle store.Handle
+}
+
+// podRecord is the placement of a pod, with its packed requests as the value. A restated pod gets a new record.
+type podRecord struct {
+	version int64
+	ordinal uint32
+	pod     store.Handle
+	node    uint32
+	// ownerSlot is the index in node.pods. The counter owner sets it, in the batch that added the record.
+	ownerSlot uint32
+}
+
+// entryRecord is one entry of a claim, with the device name as the key and the packed amounts as the value.
+type entryRecord struct {
+	version     int64
+	ordinal     uint32
+	claim, next store.Handle
+	pool        uint32
+	// ownerSlot is the index in pool.entries. The counter owner sets it, in the batch that added the record.
+	ownerSlot uint32
+	isAdmin   bool
+}
+
+func (s *state) getPod(ref recordRef) *store.Record[podRecord] {
+	return s.records[ref.shard].pods.Get(ref.handle)
+}
+
+func (s *state) getEntry(ref recordRef) *store.Record[entryRecord] {
+	return s.records[ref.shard].entries.Get(ref.handle)
+}
+
+// cloneBody returns a copy of body that shares no memory with its batch.
+func cloneBody[B action.Body](body B) B {
+	return (&action.Action{Version: 1, Body: body}).Clone().Body.(B)
+}

@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/ledger/store"
+)
+
+// tenantLedger is a shard of the second stage. It holds its tenants' pods, claims and quotas.
+type tenantLedger struct {
+	accountant
+	*tenantRecords
+	shard   uint32
+	charges outbox[charge]
+	diff    entryDiff
+}
+
+func newTenantLedger(shared *state, shard uint32) *tenantLedger {
+	created := &tenantLedger{tenantRecords: &shared.records[shard], shard: shard, charges: make(outbox[charge], len(shared.records))}
+	created.state = shared
+	return created
+}
+
+func (t *tenantLedger) applyOperations(operations []operation, entryPools []uint32) {
+	for index := range operations {
+		current := &operations[index]
+		if current.actionIndex != t.actionIndex {
+			t.finishAction()
+			t.actionIndex = current.actionIndex
+		}
+		switch current.kind {
+		case action.KindBind:
+			t.bindPod(current, t.packer.pack(current.body.(*action.Bind).Requests))
+		case action.KindUnbind:
+			t.removePod(current)
+		case action.KindAllocate:
+			entries := current.body.(*action.Allocate).Devices
+			t.allocateClaim(current, entries, entryPools[current.target:][:len(entries)])
+		case action.KindRelease:
+			t.releaseClaim(current)
+		default:
+			t.putQuota(current.tenant, current.body.(*action.PutQuota))
+		}
+	}
+	t.finishAction()
+}
+
+func (t *tenantLedger) finishAction() {
+	t.judgeCounters()
+	t.buildResults()
+	t.settleCounters()
+}
+
+// reclaim frees what the batch removed, once no counter owner reads it any more.
+func (t *tenantLedger) reclaim() {
+	t.pods.Reclaim()
+	t.entries.Reclaim()
+	t.charges.reset()
+}
+
+func (t *tenantLedger) getSlot(kind objectKind, source *operation) *store.Handle {
+	return &t.tenants.Get(source.tenant).slots[kind].records[source.slot]
+}
+
+func (t *tenantLedger) putQuota(index uint32, body *action.PutQuota) {
+	target := t.tenants.Get(index)
+	if target.quota = nil; len(body.Limits) > 0 {
+		target.quota = cloneBody(body)
+	}
+	t.publishLimits(counterScope{kind: quotaCounter, target: index}, body.Limits)
+}
+
+func (t *tenantLedger) bindPod(source *operation, requests packedAmounts) {
+	isOnNode := false
+	if handle := *t.getSlot(podKind, source); handle != 0 {
+		before := t.pods.Get(handle)
+		if isOnNode = before.Header.node == source.target; isOnNode && packedAmounts(before.Value()) == requests {
+			return
+		}
+		t.removePod(source)
+	}
+	t.charges.send(source.target, charge{
+		position: source.position, kind: action.KindBind, isRestated: isOnNode, target: source.target,
+		record: t.addPod(source, t.getAction().Version, requests),
+	})
+}
+
+// addPod stores a pod and charges its tenant's quota.
+func (t *tenantLedger) addPod(source *operation, version int64, requests packedAmounts) recordRef {
+	handle := t.pods.Add(podRecord{version: version, ordinal: source.ordinal, pod: source.object, node: source.target}, "", string(requests))
+	*t.getSlot(podKind, source) = handle
+	if source.tenant != noTenant {
+		t.addCharges(counterScope{kind: quotaCounter, target: source.tenant}, requests, holder{version: version, ordinal: source.ordinal, slot: source.slot})
+	}
+	return recordRef{t.shard, handle}
+}
+
+func (t *tenantLedger) removePod(source *operation) {
+	slot := t.getSlot(podKind, source)
+	ref, nodeIndex := recordRef{t.shard, *slot}, t.pods.Get(*slot).Header.node
+	if source.tenant != noTenant {
+		removed, requests := t.getPodHolder(ref, source.slot)
+		t.removeCharges(counterScope{kind: quotaCounter, target: source.tenant}, requests, removed)
+	}
+	t.charges.send(nodeIndex, charge{position: source.position, kind: action.KindUnbind, target: nodeIndex, record: ref})
+	t.pods.Delete(*slot)
+	*slot = 0
+}
