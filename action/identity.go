@@ -40,6 +40,12 @@ func SplitEpoch(cluster string) (name string, epoch int) {
 	return name, epoch
 }
 
+// SelectsCluster reports whether filter is empty, is cluster itself, or is the name of cluster without its epoch.
+func SelectsCluster(filter, cluster string) bool {
+	name, _ := SplitEpoch(cluster)
+	return filter == "" || filter == cluster || filter == name
+}
+
 // ParseID is the inverse of FormatID.
 func ParseID(id string) (cluster string, version int64, err error) {
 	cluster, digits, _ := strings.Cut(id, ":")

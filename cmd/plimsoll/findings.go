@@ -1,12 +1,12 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/display"
 )
 
@@ -39,20 +39,12 @@ func (f *findingsFlags) listFindings(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	status, err := cell.ClusterStatus(command.Context(), f.cluster)
-	if err != nil {
+	if err := warnIfUnchecked(command, cell, f.cluster); err != nil {
 		return err
 	}
 	findings, err := cell.Findings(command.Context(), f.cluster)
 	if err != nil {
 		return err
-	}
-	// An empty list must not read as all-clear for a cluster that is not being checked.
-	for _, cluster := range status.Clusters {
-		if cluster.State != api.StateCurrent && !cluster.Retired {
-			command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s is unchecked (%s): its findings are as of version %d.",
-				cluster.Cluster, cluster.Reason, cluster.CheckedVersion)))
-		}
 	}
 	if len(findings) == 0 && f.output.format != formatJSON {
 		command.PrintErrln("No findings.")
@@ -70,12 +62,29 @@ func (f *findingsFlags) printFindings(command *cobra.Command, findings []api.Fin
 		}
 		return display.WriteTable(output, rows)
 	}
+	if f.output.format == formatJSON {
+		return writeJSONLines(output, findings)
+	}
 	for i := 0; i < len(findings) && err == nil; i++ {
-		if f.output.format == formatJSON {
-			err = json.NewEncoder(output).Encode(&findings[i])
-		} else {
-			err = display.WriteFinding(output, &findings[i])
-		}
+		err = display.WriteFinding(output, &findings[i])
 	}
 	return err
+}
+
+// warnIfUnchecked keeps an empty list from reading as all-clear for a cluster that is not being checked.
+func warnIfUnchecked(command *cobra.Command, cell *client.Client, selectedCluster string) error {
+	status, err := cell.ClusterStatus(command.Context(), selectedCluster)
+	if err != nil {
+		return err
+	}
+	if len(status.Clusters) == 0 && selectedCluster != "" {
+		return fmt.Errorf("the cell has no cluster named %q", selectedCluster)
+	}
+	for _, cluster := range status.Clusters {
+		if cluster.State != api.StateCurrent && !cluster.Retired {
+			command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s is unchecked (%s) after version %d.",
+				cluster.Cluster, cluster.Reason, cluster.CheckedVersion)))
+		}
+	}
+	return nil
 }

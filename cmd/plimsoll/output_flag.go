@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -38,3 +40,13 @@ func (f *outputFlag) Set(format string) error {
 
 func (f *outputFlag) String() string { return f.format }
 func (f *outputFlag) Type() string   { return "format" }
+
+func writeJSONLines[T any](output io.Writer, documents []T) error {
+	encoder := json.NewEncoder(output)
+	for index := range documents {
+		if err := encoder.Encode(&documents[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -14,7 +14,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
+	"github.com/to-harbor/plimsoll/internal/incident"
 	"github.com/to-harbor/plimsoll/internal/node"
+	"github.com/to-harbor/plimsoll/internal/notify"
+	"github.com/to-harbor/plimsoll/internal/paging"
 	"github.com/to-harbor/plimsoll/internal/platform"
 	"github.com/to-harbor/plimsoll/internal/platform/host"
 	"github.com/to-harbor/plimsoll/internal/transport"
@@ -62,6 +65,8 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	}
 	options := flags.node
 	options.Extensions, options.Logger, options.OnFailure = endpoint.Extensions(), logger, fail
+	incidents := incident.NewTracker()
+	options.Extensions[incident.ExtensionName] = incidents
 	member, err := node.Open(wrapPlatform(machine.Platform), options)
 	if err != nil {
 		machine.Stop()
@@ -69,8 +74,13 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(member.Collector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	pager := paging.New(member, endpoint.serverOptions.Ownership,
+		notify.Options{NodeName: options.Name, Tracker: incidents, SecretsDirectory: flags.api.secretsDirectory, Logger: logger})
+	endpoint.serverOptions.Configuration, endpoint.serverOptions.Incidents = pager, incidents
+	stopPaging := pager.Start(ctx, registry)
 
 	err = endpoint.Serve(ctx, member, registry)
+	stopPaging()
 	if signalContext.Err() == nil {
 		err = errors.Join(context.Cause(ctx), err)
 	}

@@ -22,12 +22,13 @@ import (
 
 // apiFlags holds the flags of serve that concern listeners, security and the cell map.
 type apiFlags struct {
-	listenAddress string
-	insecure      bool
-	certificates  security.CertificateFiles
-	tokensFile    string
-	cellMapFile   string
-	cell          string
+	listenAddress    string
+	insecure         bool
+	certificates     security.CertificateFiles
+	secretsDirectory string
+	tokensFile       string
+	cellMapFile      string
+	cell             string
 }
 
 func (f *apiFlags) register(command *cobra.Command) {
@@ -38,6 +39,7 @@ func (f *apiFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.certificates.Key, "tls-key", "", "PEM `file` of this node's private key")
 	flags.StringVar(&f.certificates.Authority, "tls-ca", "", "PEM `file` of the authority that signs node certificates")
 	flags.StringVar(&f.tokensFile, "tokens", "", "token `file` written by 'plimsoll tokens create'; turns on authentication")
+	flags.StringVar(&f.secretsDirectory, "secrets-dir", "", "`directory` with one file for each secret that the receivers name")
 	flags.StringVar(&f.cellMapFile, "cell-map", "", "`file` that assigns clusters to cells, in a deployment of several cells")
 	flags.StringVar(&f.cell, "cell", "", "`name` of this node's cell in the cell map")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-ca")

@@ -82,6 +82,8 @@ type byteSize int64
 
 func (s *byteSize) Set(text string) error { return (*config.Quantity)(s).UnmarshalJSON([]byte(text)) }
 
-func (s *byteSize) String() string { return action.FormatAmount(big.NewInt(int64(*s)), action.UnitBytes) }
+func (s *byteSize) String() string {
+	return action.FormatAmount(big.NewInt(int64(*s)), action.UnitBytes)
+}
 
 func (*byteSize) Type() string { return "size" }

@@ -111,7 +111,9 @@ func wrapPath(path string, err error) error {
 func getExtension(path string) string { return strings.ToLower(filepath.Ext(path)) }
 
 func splitFile(ctx context.Context, path string, input io.Reader, chunks chan<- *chunk) (err error) {
-	input = bufio.NewReaderSize(input, 256<<10)
+	buffered := bufio.NewReaderSize(input, 256<<10)
+	input = buffered
+	isIdle := func() bool { return input == buffered && buffered.Buffered() == 0 }
 	switch getExtension(path) {
 	case ".gz":
 		if input, err = gzip.NewReader(input); err != nil {
@@ -125,20 +127,18 @@ func splitFile(ctx context.Context, path string, input io.Reader, chunks chan<- 
 		defer decompressor.Close()
 		input = decompressor
 	}
-	return splitLines(ctx, path, transform.NewReader(input, unicode.BOMOverride(transform.Nop)), chunks)
+	return splitLines(ctx, path, transform.NewReader(input, unicode.BOMOverride(transform.Nop)), isIdle, chunks)
 }
 
 // splitLines cuts input into chunks at line ends, and starts parsing each.
-func splitLines(ctx context.Context, path string, input io.Reader, chunks chan<- *chunk) error {
+func splitLines(ctx context.Context, path string, input io.Reader, isIdle func() bool, chunks chan<- *chunk) error {
 	var partialLine []byte
 	for lineCount, isLast := 0, false; !isLast; {
-		buffer := bytes.NewBuffer(append(make([]byte, 0, len(partialLine)+chunkBytes+bytes.MinRead), partialLine...))
-		size, err := buffer.ReadFrom(io.LimitReader(input, chunkBytes))
-		if err != nil {
-			return err
-		}
-		lines := buffer.Bytes()
-		if isLast = size < chunkBytes; !isLast {
+		lines, err := fillBuffer(partialLine, input, isIdle)
+		if isLast = errors.Is(err, io.EOF); !isLast {
+			if err != nil {
+				return err
+			}
 			end := bytes.LastIndexByte(lines, '\n') + 1
 			lines, partialLine = lines[:end], lines[end:]
 		}
@@ -153,6 +153,21 @@ func splitLines(ctx context.Context, path string, input io.Reader, chunks chan<-
 		}
 	}
 	return nil
+}
+
+// fillBuffer appends input to buffer until that is full. It returns early at a line end if isIdle reports that the
+// next read may block, so that lines from a pipe are passed on as they come.
+func fillBuffer(buffer []byte, input io.Reader, isIdle func() bool) ([]byte, error) {
+	if len(buffer) == cap(buffer) {
+		buffer = append(make([]byte, 0, len(buffer)+chunkBytes), buffer...)
+	}
+	for {
+		size, err := input.Read(buffer[len(buffer):cap(buffer)])
+		buffer = buffer[:len(buffer)+size]
+		if err != nil || len(buffer) == cap(buffer) || isIdle() && bytes.HasSuffix(buffer, []byte{'\n'}) {
+			return buffer, err
+		}
+	}
 }
 
 func startParsing(path string, lines []byte, precedingLineCount int) *chunk {

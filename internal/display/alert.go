@@ -41,7 +41,7 @@ func DescribeAlert(alert *api.Alert) []string {
 		}
 	}
 	if alert.OmittedEvidenceCount > 0 {
-		addLine(fmt.Sprintf("Further subjects not listed: %d.", alert.OmittedEvidenceCount))
+		addLine(describeOmittedEvidence(alert))
 	}
 	return lines
 }
@@ -69,7 +69,7 @@ func writeParagraph(w io.Writer, headline string, lines []string) error {
 	var text strings.Builder
 	text.WriteString(Escape(headline) + "\n")
 	for _, line := range lines {
-		text.WriteString("  " + Escape(line) + "\n")
+		text.WriteString(strings.TrimRight("  "+Escape(line), " ") + "\n")
 	}
 	_, err := io.WriteString(w, text.String())
 	return err
@@ -90,6 +90,10 @@ func describeEvidence(cluster string, evidence *api.Evidence, violatingVersion i
 		lines = append(lines, fmt.Sprintf("At risk: %d more.", unlistedCount))
 	}
 	return lines
+}
+
+func describeOmittedEvidence(alert *api.Alert) string {
+	return fmt.Sprintf("Further subjects not listed: %d.", alert.OmittedEvidenceCount)
 }
 
 func formatActor(alert *api.Alert) string {

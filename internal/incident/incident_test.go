@@ -83,7 +83,7 @@ func (c *fakeCell) reviewLater() []api.Incident {
 	c.now = c.now.Add(time.Hour)
 	require.NoError(c.t, c.tracker.Restore(c.tracker.Snapshot()))
 	require.NoError(c.t, c.monitor.Review(c.t.Context(), c.now))
-	return c.tracker.List(false)
+	return c.tracker.List("", false)
 }
 
 func (c *fakeCell) listPendingEvents(key string) (events []string) {
@@ -102,7 +102,7 @@ func TestAlertsGroupByRuleAndActor(t *testing.T) {
 	cell.raiseAlert(api.Alert{Actor: "a", Rules: []api.Rule{api.RuleForeignClaim, api.RuleQuotaExceeded}})
 	cell.raiseAlert(api.Alert{Actor: "b"})
 	alertCounts := map[string]int{}
-	for _, open := range cell.tracker.List(true) {
+	for _, open := range cell.tracker.List("", true) {
 		alertCounts[open.ID] = open.AlertCount
 	}
 	require.Equal(t, map[string]int{"eu-1:2:node-overcommit": 2, "eu-1:3:foreign-claim": 1, "eu-1:4:node-overcommit": 1}, alertCounts)
@@ -197,6 +197,6 @@ func TestUndeliveredIncidentsOutlastHistoryLimit(t *testing.T) {
 	cell.raiseAlert(api.Alert{})
 	cell.standing = nil
 	cell.reviewLater()
-	require.Len(t, cell.tracker.List(true), 1000)
+	require.Len(t, cell.tracker.List("", true), 1000)
 	require.Zero(t, cell.tracker.GetDroppedCount())
 }

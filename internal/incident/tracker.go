@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/display"
@@ -151,8 +152,9 @@ func (s *state) allocateEvent() uint64 {
 	return s.LastEvent
 }
 
-// List returns the open incidents, newest first, and then the retained resolved ones if includeResolved is set.
-func (t *Tracker) List(includeResolved bool) []api.Incident {
+// List returns the open incidents of cluster, or of all clusters if it is empty, newest first. If includeResolved
+// is set, the retained resolved ones follow.
+func (t *Tracker) List(cluster string, includeResolved bool) []api.Incident {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var incidents []api.Incident
@@ -165,7 +167,7 @@ func (t *Tracker) List(includeResolved bool) []api.Incident {
 			incidents = append(incidents, resolved.Incident)
 		}
 	}
-	return incidents
+	return slices.DeleteFunc(incidents, func(listed api.Incident) bool { return !action.SelectsCluster(cluster, listed.Cluster) })
 }
 
 // copyOpenRecords returns copies whose Subjects stay valid, because that list is only appended to.

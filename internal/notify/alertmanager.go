@@ -65,7 +65,7 @@ func (a *alertmanager) sendRefresh(ctx context.Context) error {
 		Annotations: map[string]string{"summary": "Fires for as long as the cell has quorum and can deliver. Route it to a dead-man's switch."},
 		StartsAt:    now, EndsAt: now.Add(watchdogLifetime),
 	}}
-	for _, listed := range a.notifier.Tracker.List(true) {
+	for _, listed := range a.notifier.Tracker.List("", true) {
 		if !listed.Muted && (listed.Resolution == "" || now.Sub(listed.ResolvedAt) < resolutionRepeatPeriod) {
 			alerts = append(alerts, a.convertIncident(&listed))
 		}

@@ -45,7 +45,7 @@ func (n *Notifier) Collect(samples chan<- prometheus.Metric) {
 	}
 	samples <- prometheus.MustNewConstMetric(droppedDescription, prometheus.CounterValue, float64(n.Tracker.GetDroppedCount()))
 	openCounts := map[api.Severity]float64{api.SeverityCritical: 0, api.SeverityWarning: 0}
-	for _, open := range n.Tracker.List(false) {
+	for _, open := range n.Tracker.List("", false) {
 		openCounts[open.Severity]++
 	}
 	for severity, count := range openCounts {

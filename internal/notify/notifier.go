@@ -27,6 +27,8 @@ type Cell interface {
 	IsControlLeader() bool
 	// ControlProofAge is the age of the newest proof that this node's control state was up to date.
 	ControlProofAge() time.Duration
+	// ReadAlerts returns the retained alerts with a seq above after and up to last.
+	ReadAlerts(after, last uint64) ([]api.Alert, error)
 }
 
 // Options configures a Notifier.
@@ -34,8 +36,6 @@ type Options struct {
 	NodeName string
 	Cell     Cell
 	Tracker  *incident.Tracker
-	// ReadAlerts returns the retained alerts with a seq above after and up to last.
-	ReadAlerts func(ctx context.Context, after, last uint64) ([]api.Alert, error)
 	// SecretsDirectory holds the secrets that receivers name. They are read for each request.
 	SecretsDirectory string
 	Logger           *slog.Logger

@@ -61,7 +61,7 @@ func runFixture(t *testing.T, receivers []config.Receiver, test func(*testing.T,
 			httpClient.Transport = originalTransport
 			require.NotContains(t, f.log.String(), "url-secret")
 		})
-		notifier := New(Options{"n1", f, f.tracker, f.readAlerts, secretsDirectory, slog.New(slog.NewTextHandler(&f.log, nil))})
+		notifier := New(Options{"n1", f, f.tracker, secretsDirectory, slog.New(slog.NewTextHandler(&f.log, nil))})
 		require.NoError(t, notifier.CheckSecrets(&f.settings))
 		group.Go(func() { notifier.Run(t.Context()) })
 		test(t, f)
@@ -104,7 +104,7 @@ func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, err
 }
 
-func (f *fixture) readAlerts(_ context.Context, after, last uint64) ([]api.Alert, error) {
+func (f *fixture) ReadAlerts(after, last uint64) ([]api.Alert, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.alerts[after:last], nil

@@ -56,7 +56,7 @@ func (w *webhook) deliverWindow(ctx context.Context, after, last uint64) error {
 }
 
 func (w *webhook) deliverAlerts(ctx context.Context, after, last uint64) error {
-	alerts, err := w.notifier.ReadAlerts(ctx, after, last)
+	alerts, err := w.notifier.Cell.ReadAlerts(after, last)
 	if err != nil {
 		return err
 	}

@@ -106,19 +106,28 @@ func (s *Server) followAlerts(ctx context.Context, stream *lineStream, store *ve
 }
 
 func (s *Server) getAlert(w http.ResponseWriter, r *http.Request) error {
-	cluster, version, err := readActionID(r)
+	line, err := s.findAlert(r)
 	if err != nil {
 		return err
+	}
+	return writeJSON(w, line)
+}
+
+// findAlert returns the alert that the path parameter "id" names.
+func (s *Server) findAlert(r *http.Request) (json.RawMessage, error) {
+	cluster, version, err := readActionID(r)
+	if err != nil {
+		return nil, err
 	}
 	store, err := s.node.Verdicts()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	line, err := store.FindAlert(cluster, version)
 	if err != nil {
-		return fmt.Errorf("alert of action %s: %w", action.FormatID(cluster, version), err)
+		return nil, fmt.Errorf("alert of action %s: %w", action.FormatID(cluster, version), err)
 	}
-	return writeJSON(w, json.RawMessage(line))
+	return line, nil
 }
 
 // readActionID parses the path parameter "id".

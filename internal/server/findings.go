@@ -12,12 +12,5 @@ func (s *Server) getFindings(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return s.streamLines(w, r, func(stream *lineStream) error {
-		for i := range findings {
-			if err := stream.writeDocument(&findings[i]); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return writeDocuments(s, w, r, findings)
 }

@@ -87,3 +87,15 @@ func (l *lineStream) beginWrite() error {
 	l.hasStarted = true
 	return l.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 }
+
+// writeDocuments replies with one JSON line for each document.
+func writeDocuments[T any](s *Server, w http.ResponseWriter, r *http.Request, documents []T) error {
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		for i := range documents {
+			if err := stream.writeDocument(&documents[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

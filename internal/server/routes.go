@@ -27,6 +27,14 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/alerts", accessRead, s.limitConcurrency(s.getAlerts)},
 		{"GET /v1/alerts/{id}", accessRead, s.limitConcurrency(s.getAlert)},
 		{"GET /v1/findings", accessRead, s.limitConcurrency(s.getFindings)},
+		{"GET /v1/incidents", accessRead, s.limitConcurrency(s.getIncidents)},
+		{"GET /v1/config", accessAdmin, s.getConfig},
+		{"PUT /v1/config", accessAdmin, s.putConfig},
+
+		{"GET /{$}", accessPublic, s.getConsoleAsset},
+		{"GET /console/assets/{name}", accessPublic, s.getConsoleAsset},
+		{"GET /console/overview", accessRead, s.limitConcurrency(s.getConsoleOverview)},
+		{"GET /console/alerts/{id}", accessRead, s.limitConcurrency(s.getConsoleAlert)},
 
 		{"GET /v1/cells", accessAnyToken, s.getCellMap},
 		{"GET /v1/fleet/status", accessRead, s.requireCellMap(s.getFleetStatus)},

@@ -22,6 +22,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/incident"
 	"github.com/to-harbor/plimsoll/internal/security"
 	"github.com/to-harbor/plimsoll/internal/verdict"
 )
@@ -45,7 +46,7 @@ type Node interface {
 	SyncControl(ctx context.Context) error
 }
 
-// Options configures a Server. Only Node is required.
+// Options configures a Server. Only Node and Configuration are required.
 type Options struct {
 	Node Node
 	// Tokens, if set, turns on authentication.
@@ -56,6 +57,9 @@ type Options struct {
 	Ownership *fleet.Ownership
 	// GetAuthorities returns the authorities of other cells' certificates. The default is the system's.
 	GetAuthorities func() *x509.CertPool
+	// Configuration and Incidents serve the endpoints of those names and the console.
+	Configuration Configuration
+	Incidents     *incident.Tracker
 	// Registry gets the server's metrics and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -80,6 +84,7 @@ type Server struct {
 // New returns a server.
 func New(options Options) *Server {
 	options.Ownership = cmp.Or(options.Ownership, fleet.NewOwnership("", api.CellMap{}))
+	options.Incidents = cmp.Or(options.Incidents, incident.NewTracker())
 	options.Registry = cmp.Or(options.Registry, prometheus.NewRegistry())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.GetAuthorities == nil {

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/to-harbor/plimsoll/internal/display"
+)
+
+func init() { rootCommand.AddCommand(newExplainCommand()) }
+
+func newExplainCommand() *cobra.Command {
+	var flags clientFlags
+	command := &cobra.Command{
+		Use:     "explain ID",
+		Short:   "Show what led to an alert, and whether its condition still holds",
+		Example: "  plimsoll explain eu-1:1042",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return explainAlert(command, &flags, arguments[0])
+		},
+	}
+	flags.register(command)
+	return command
+}
+
+func explainAlert(command *cobra.Command, flags *clientFlags, id string) error {
+	cell, err := flags.newClient()
+	if err != nil {
+		return err
+	}
+	ctx := command.Context()
+	var story display.Story
+	if story.Alert, err = cell.Alert(ctx, id); err != nil {
+		return err
+	}
+	status, err := cell.ClusterStatus(ctx, story.Alert.Cluster)
+	if err != nil {
+		return err
+	}
+	for _, cluster := range status.Clusters {
+		if cluster.Cluster == story.Alert.Cluster {
+			story.Cluster = cluster
+		}
+	}
+	if story.Findings, err = cell.Findings(ctx, story.Alert.Cluster); err != nil {
+		return err
+	}
+	if story.Incidents, err = cell.Incidents(ctx, story.Alert.Cluster, true); err != nil {
+		return err
+	}
+	return display.WriteStory(command.OutOrStdout(), &story)
+}
