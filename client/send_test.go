@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cellmap"
+)
+
+func TestNewValidatesOptions(t *testing.T) {
+	for expectedError, options := range map[string]Options{
+		"no server URL":                {},
+		"invalid server URL":           {Servers: []string{"ftp://127.0.0.1:1"}},
+		"must not contain credentials": {Servers: []string{"http://user:hunter2@127.0.0.1:1"}},
+		"unknown encoding":             {Servers: []string{"127.0.0.1:1"}, Encoding: "xml"},
+	} {
+		_, err := New(options)
+		require.ErrorContains(t, err, expectedError)
+		require.NotContains(t, err.Error(), "hunter2")
+	}
+	c, err := New(Options{Servers: []string{"127.0.0.1:1/"}, TLS: &tls.Config{}})
+	require.NoError(t, err)
+	require.Equal(t, "https://127.0.0.1:1", c.homePool.nodes[0].url)
+}
+
+func TestSendSplitsAndDeliversEveryEncoding(t *testing.T) {
+	actions := newActions("eu-1", 12000)
+	for _, options := range []Options{{}, {Encoding: EncodingJSON}, {Compress: true}, {Encoding: EncodingJSON, Compress: true}} {
+		n := startFakeNode(t)
+		require.NoError(t, newTestClient(t, options, n).Send(t.Context(), actions))
+		require.Equal(t, sortIDs(actions), listIDs(false, n))
+		require.Greater(t, n.postCount.Load(), int64(1))
+	}
+}
+
+func TestSendAvoidsPausedNodeUntilItIsReady(t *testing.T) {
+	paused, healthy := startFakeNode(t).setHandler(blockUntilCancelled), startFakeNode(t)
+	c := newTestClient(t, Options{HedgeDelay: 2 * time.Second}, paused, healthy)
+	actions := newActions("eu-1", 20)
+	for single := range slices.Chunk(actions, 1) {
+		require.NoError(t, c.Send(t.Context(), single))
+	}
+	require.Equal(t, sortIDs(actions), listIDs(false, healthy))
+	require.EqualValues(t, 1, paused.postCount.Load())
+
+	paused.setHandler(nil)
+	require.Eventually(t, func() bool {
+		return c.Send(t.Context(), actions) == nil && len(listIDs(false, paused)) > 0
+	}, waitTimeout, pollInterval)
+}
+
+func TestSendRetriesOneNodeWhileAnotherHangs(t *testing.T) {
+	for _, code := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+		paused, refusing := startFakeNode(t).setHandler(blockUntilCancelled), startFakeNode(t)
+		refusing.setHandler(func(w http.ResponseWriter, r *http.Request) {
+			if refusing.postCount.Load() == 3 {
+				refusing.setHandler(nil)
+			}
+			refuseWithCode(code)(w, r)
+		})
+		require.NoError(t, newTestClient(t, Options{}, paused, refusing).Send(t.Context(), newActions("eu-1", 1)))
+		require.EqualValues(t, 4, refusing.postCount.Load())
+		require.EqualValues(t, 1, paused.postCount.Load())
+	}
+}
+
+func TestSendReturnsPermanentRefusal(t *testing.T) {
+	for _, code := range []int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusRequestEntityTooLarge} {
+		n := startFakeNode(t).setHandler(refuseWithCode(code))
+		var statusError *StatusError
+		require.ErrorAs(t, newTestClient(t, Options{}, n).Send(t.Context(), newActions("eu-1", 1)), &statusError)
+		require.Equal(t, &StatusError{n.URL, code, api.Error{Message: "refused by the fake node", Line: 3}}, statusError)
+		require.EqualValues(t, 1, n.postCount.Load())
+	}
+}
+
+func TestSendRejectsSuccessWithoutAcknowledgement(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	proxy := startFakeNode(t)
+	proxy.setHandler(func(w http.ResponseWriter, _ *http.Request) {
+		if proxy.postCount.Load() == 2 {
+			cancel()
+		}
+		_, _ = io.WriteString(w, "<html>Sign in</html>")
+	})
+	err := newTestClient(t, Options{}, proxy).Send(ctx, newActions("eu-1", 1))
+	require.ErrorIs(t, err, context.Canceled)
+	require.ErrorContains(t, err, "not an acknowledgement")
+}
+
+// startFakeCells returns two cells of one node that redirect each other's clusters.
+func startFakeCells(t *testing.T) (europe, america *fakeNode) {
+	europe, america = startFakeNode(t), startFakeNode(t)
+	cellMap := api.CellMap{Cells: []api.Cell{
+		{Name: "europe", Servers: []string{europe.URL}, Clusters: []string{"eu-*"}},
+		{Name: "america", Servers: []string{america.URL}, Default: true},
+	}}
+	index := cellmap.NewIndex(cellMap)
+	for name, n := range map[string]*fakeNode{"europe": europe, "america": america} {
+		n.setHandler(func(w http.ResponseWriter, r *http.Request) {
+			actions := readActions(r)
+			if slices.ContainsFunc(actions, func(a action.Action) bool { return index.FindRoute(a.Cluster).Cell != name }) {
+				writeReply(w, http.StatusMisdirectedRequest, api.Error{CellMap: &cellMap})
+				return
+			}
+			n.acknowledgeActions(w, actions)
+		})
+	}
+	return europe, america
+}
+
+func TestSendGoesStraightToOwnerAfterOneRedirect(t *testing.T) {
+	europe, america := startFakeCells(t)
+	c := newTestClient(t, Options{Compress: true}, europe)
+	european, american := newActions("eu-1", 3), newActions("us-1@2", 3)
+	for range 2 {
+		require.NoError(t, c.Send(t.Context(), slices.Concat(european, american)))
+	}
+	require.Equal(t, sortIDs(european), listIDs(false, europe))
+	require.Equal(t, sortIDs(american), listIDs(false, america))
+	require.EqualValues(t, 3, europe.postCount.Load())
+	require.EqualValues(t, 2, america.postCount.Load())
+}
+
+func TestRedirectCannotDowngradeToPlainHTTP(t *testing.T) {
+	c, err := New(Options{Servers: []string{"https://127.0.0.1:1"}})
+	require.NoError(t, err)
+	err = c.updateRoutes(&api.CellMap{Cells: []api.Cell{{Name: "plain", Servers: []string{"http://127.0.0.1:2"}}}})
+	require.ErrorContains(t, err, "refusing a redirect from https")
+}
