@@ -12,6 +12,8 @@ type Health struct {
 	Shards        []ShardStatus `json:"shards,omitempty"`
 	Members       []Member      `json:"members,omitempty"`
 	Disk          DiskStatus    `json:"disk,omitzero"`
+	// MembershipChanging is set until every log has the membership in Members, and every member votes.
+	MembershipChanging bool `json:"membership_changing,omitempty"`
 	// BacklogActions is the number of committed actions that the node has yet to evaluate or publish.
 	BacklogActions int64 `json:"backlog_actions"`
 	// FeatureVersion is the format and rule version that is active in the cell.
@@ -51,6 +53,12 @@ type Member struct {
 	// Reachable reports that the member was heard from within the last second. Phase is empty otherwise.
 	Reachable bool  `json:"reachable"`
 	Phase     Phase `json:"phase,omitempty"`
+}
+
+// AddMemberRequest is the body of PUT /v1/members/{name}.
+type AddMemberRequest struct {
+	// Address is the HOST:PORT at which the other nodes reach the new one.
+	Address string `json:"address"`
 }
 
 // DiskStatus describes the file system of a node's data directory.

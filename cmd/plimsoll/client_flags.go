@@ -61,3 +61,14 @@ func (f *clientFlags) newClient() (*client.Client, error) {
 	}
 	return client.New(options)
 }
+
+// runWithClient adapts run to cobra.Command.RunE.
+func (f *clientFlags) runWithClient(run func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		cell, err := f.newClient()
+		if err != nil {
+			return err
+		}
+		return run(command, cell, arguments)
+	}
+}

@@ -37,6 +37,7 @@ func NewState() State { return State{FeatureVersion: 1, Config: &config.Config{}
 
 // Effects is what State accepted of an entry.
 type Effects struct {
+	Time    time.Time
 	Cut     *AcceptedCut
 	Results []Result
 	Command *Command
@@ -51,10 +52,22 @@ type AcceptedCut struct {
 	EvaluatorCommands [][]byte
 }
 
+// ApplyEncoded decodes and applies the next committed entry. The entries that Raft itself writes are empty.
+func (s *State) ApplyEncoded(data []byte) (Effects, error) {
+	if len(data) == 0 {
+		return Effects{}, nil
+	}
+	entry, err := DecodeEntry(data)
+	if err != nil {
+		return Effects{}, err
+	}
+	return s.Apply(entry)
+}
+
 // Apply applies the next committed entry. It ignores the parts that fail their compare-and-set, which a former
 // leader or a repeated proposal can leave in the log.
 func (s *State) Apply(entry *Entry) (Effects, error) {
-	var effects Effects
+	effects := Effects{Time: entry.Time}
 	if entry.Cut != nil && s.Routing != nil && entry.Cut.Number == s.LastCut.Number+1 {
 		if len(entry.Cut.Indexes) != s.Routing.ShardCount {
 			return effects, fmt.Errorf("cut %d has %d indexes, expected %d", entry.Cut.Number, len(entry.Cut.Indexes), s.Routing.ShardCount)

@@ -17,20 +17,13 @@ func (n *Node) WriteBackup(ctx context.Context, output io.Writer) error {
 	if err := n.SyncVerdicts(ctx); err != nil {
 		return err
 	}
-	return n.withPinnedCheckpoint(ctx, n.checkpointer.takePinnedCheckpoint, func(pinned *checkpoint.Checkpoint) error {
-		return n.checkpoints.WriteArchive(output, pinned)
-	})
-}
-
-// withPinnedCheckpoint calls use with the checkpoint that pin selects on the loop, and then unpins it.
-func (n *Node) withPinnedCheckpoint(ctx context.Context, pin func(func(*checkpoint.Checkpoint, error)), use func(*checkpoint.Checkpoint) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var pinned *checkpoint.Checkpoint
+	var source *checkpoint.Checkpoint
 	err := n.runOperation(ctx, func(done func(error)) {
-		pin(func(selected *checkpoint.Checkpoint, err error) {
-			if pinned = selected; err == nil {
-				context.AfterFunc(ctx, func() { n.Loop.Post(func() { n.checkpointer.unpin(selected) }) })
+		n.checkpointer.takeCheckpoint(func(written *checkpoint.Checkpoint, err error) {
+			if source = written; err == nil {
+				n.checkpointer.pinUntilDone(ctx, written)
 			}
 			done(err)
 		})
@@ -38,7 +31,7 @@ func (n *Node) withPinnedCheckpoint(ctx context.Context, pin func(func(*checkpoi
 	if err != nil {
 		return err
 	}
-	return use(pinned)
+	return n.checkpoints.WriteArchive(output, source)
 }
 
 // RestoreBackup puts the archive in input into dataDirectory, which must hold no log and no checkpoint. Nodes whose

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,7 +28,7 @@ type checkpointer struct {
 	isRequested bool
 	// waiting gets the next checkpoint that starts, and served the one that is being written.
 	waiting, served []func(*checkpoint.Checkpoint, error)
-	pinCounts       map[*checkpoint.Checkpoint]int
+	pins            []pin
 
 	// savedIndex and savedLogBytes locate the checkpoint that the pipeline last loaded or wrote.
 	savedIndex    uint64
@@ -35,6 +36,11 @@ type checkpointer struct {
 	attemptedAt   time.Duration
 	scrubbedAt    time.Duration
 	lastFailure   error
+}
+
+type pin struct {
+	target          *checkpoint.Checkpoint
+	getContextError func() error
 }
 
 // reset must be called when the pipeline has changed.
@@ -57,15 +63,19 @@ func (c *checkpointer) requestCheckpoint() bool {
 	return canWrite
 }
 
-// takePinnedCheckpoint passes done a checkpoint of the current or a later state. The caller must unpin it.
-func (c *checkpointer) takePinnedCheckpoint(done func(*checkpoint.Checkpoint, error)) {
+// takeCheckpoint passes done a checkpoint of the current or a later state.
+func (c *checkpointer) takeCheckpoint(done func(*checkpoint.Checkpoint, error)) {
 	c.waiting = append(c.waiting, done)
 }
 
-func (c *checkpointer) unpin(pinned *checkpoint.Checkpoint) {
-	if c.pinCounts[pinned]--; c.pinCounts[pinned] == 0 {
-		delete(c.pinCounts, pinned)
-	}
+// pinUntilDone keeps pinned, and the logs after it, from expiring until ctx ends.
+func (c *checkpointer) pinUntilDone(ctx context.Context, pinned *checkpoint.Checkpoint) {
+	c.pins = append(c.pins, pin{pinned, ctx.Err})
+}
+
+func (c *checkpointer) isInUse(candidate *checkpoint.Checkpoint) bool {
+	c.pins = slices.DeleteFunc(c.pins, func(held pin) bool { return held.getContextError() != nil })
+	return c.loader.transfer.IsLeased(candidate) || slices.ContainsFunc(c.pins, func(held pin) bool { return held.target == candidate })
 }
 
 func (c *checkpointer) runTick() {
@@ -130,9 +140,6 @@ func (c *checkpointer) finishCheckpoint(written *checkpoint.Checkpoint, err erro
 		c.scrubIfDue(written)
 	}
 	for _, done := range c.served {
-		if err == nil {
-			c.pinCounts[written]++
-		}
 		done(written, err)
 	}
 	c.served = nil
@@ -162,9 +169,7 @@ func (c *checkpointer) deleteHistory() {
 		history = checkpoint.History{}
 	}
 	checkpoints := c.checkpoints.List()
-	expired := slices.DeleteFunc(history.SelectExpired(checkpoints), func(candidate *checkpoint.Checkpoint) bool {
-		return c.pinCounts[candidate] > 0 || c.loader.transfer.IsLeased(candidate)
-	})
+	expired := slices.DeleteFunc(history.SelectExpired(checkpoints), c.isInUse)
 	oldest := slices.IndexFunc(checkpoints, func(candidate *checkpoint.Checkpoint) bool { return !slices.Contains(expired, candidate) })
 	if oldest < 0 {
 		return

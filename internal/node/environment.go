@@ -40,6 +40,15 @@ type environment struct {
 
 func (e *environment) countGroups() int { return 1 + e.options.Routing.ShardCount }
 
+// listTruncatedIndexes returns the index of each group that a checkpoint must cover to continue into the local log.
+func (e *environment) listTruncatedIndexes() []uint64 {
+	indexes := make([]uint64, e.countGroups())
+	for number, group := range e.log.GetStatus().Groups {
+		indexes[number] = max(group.FirstIndex, 1) - 1
+	}
+	return indexes
+}
+
 func (e *environment) buildStorageOptions(name string) kv.Options {
 	if e.options.InMemoryStores {
 		return kv.Options{FS: e.Disk}

@@ -11,6 +11,7 @@ func (n *Node) describeHealth(replication replica.Status) *api.Health {
 	health := &api.Health{
 		Phase: n.determinePhase(replication), AwaitedPeers: replication.AwaitedPeers, Warnings: n.listWarnings(replication),
 		Disk: n.disk.status, BacklogActions: n.intake.measureLoad().BacklogActions,
+		MembershipChanging: !replication.IsRecovering && !replication.IsMembershipSettled,
 	}
 	health.Disk.LogBytes = replication.LogBytes
 	if newest := n.checkpoints.Newest(); newest != nil {

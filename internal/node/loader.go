@@ -168,13 +168,9 @@ func (l *loader) requestDownload(fallbackPeer string) {
 	if source = cmp.Or(source, fallbackPeer); source == "" || l.isDownloading || l.downloaded != nil || l.Clock.Elapsed() < l.retryAt {
 		return
 	}
-	var minimumIndexes []uint64
-	for _, group := range l.log.GetStatus().Groups {
-		minimumIndexes = append(minimumIndexes, max(group.FirstIndex, 1)-1)
-	}
 	l.isDownloading = true
 	startedAt := l.Clock.Elapsed()
-	l.transfer.Download(source, minimumIndexes, func(downloaded *checkpoint.Checkpoint, err error) {
+	l.transfer.Download(source, l.listTruncatedIndexes(), func(downloaded *checkpoint.Checkpoint, err error) {
 		l.isDownloading, l.downloaded, l.lastFailedPeer = false, downloaded, ""
 		if err != nil {
 			l.lastFailedPeer, l.retryAt = source, l.Clock.Elapsed()+reloadDelay

@@ -102,7 +102,7 @@ func (n *Node) assembleComponents() {
 		ingester: ingest.NewIngester(n.Platform, n.log, n.workers.Codec, n.options.BatchInterval),
 	}
 	n.loader = loader{environment: shared, gossip: &n.gossip, pipelineOptions: n.buildPipelineOptions(), onChange: n.handlePipelineChange}
-	n.checkpointer = checkpointer{environment: shared, loader: &n.loader, disk: &n.disk, pinCounts: map[*checkpoint.Checkpoint]int{}}
+	n.checkpointer = checkpointer{environment: shared, loader: &n.loader, disk: &n.disk}
 }
 
 func (n *Node) buildPipelineOptions() pipeline.Options {

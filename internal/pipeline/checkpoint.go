@@ -110,15 +110,9 @@ func (f *Frozen) Discard() {
 // Open returns a pipeline of groupCount logs that continues from source, or from their start if source is nil.
 func Open(source *checkpoint.Checkpoint, groupCount int, options Options) (*Pipeline, error) {
 	disk := options.Platform.Disk
-	saved := savedControl{State: control.NewState(), Extensions: maps.Clone(options.InitialExtensions)}
-	var manifest checkpoint.Manifest
-	var evaluatorPath, verdictsPath string
-	if source != nil {
-		manifest = source.Manifest
-		evaluatorPath, verdictsPath = disk.PathJoin(source.Path, evaluatorDirectoryName), disk.PathJoin(source.Path, verdictsDirectoryName)
-		if err := readControl(disk, source, &saved); err != nil {
-			return nil, err
-		}
+	saved, err := readControl(disk, source, options.InitialExtensions)
+	if err != nil {
+		return nil, err
 	}
 	if err := saved.State.CheckSupport(options.FeatureVersion); err != nil {
 		return nil, err
@@ -128,25 +122,41 @@ func Open(source *checkpoint.Checkpoint, groupCount int, options Options) (*Pipe
 			return nil, fmt.Errorf("restore extension %q: %w", name, err)
 		}
 	}
-	restored, err := evaluator.Open(evaluatorPath, options.Evaluator)
+	restored, err := evaluator.Open(joinCheckpointPath(disk, source, evaluatorDirectoryName), options.Evaluator)
 	if err != nil {
 		return nil, fmt.Errorf("open the evaluator: %w", err)
 	}
-	store, err := verdict.Open(verdictsPath, options.Verdicts)
+	store, err := verdict.Open(joinCheckpointPath(disk, source, verdictsDirectoryName), options.Verdicts)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the verdict store: %w", err), restored.Close())
 	}
 	p := assemble(restored, store, groupCount, options)
-	p.restore(&saved, &manifest)
+	p.state = saved.State
+	if source != nil {
+		p.restore(saved, &source.Manifest)
+	}
 	return p, nil
 }
 
-func readControl(disk vfs.FS, source *checkpoint.Checkpoint, saved *savedControl) error {
-	document, err := checkpoint.ReadFile(disk, disk.PathJoin(source.Path, controlFileName))
-	if err != nil {
-		return err
+// joinCheckpointPath returns "", which opens an empty state, if source is nil.
+func joinCheckpointPath(disk vfs.FS, source *checkpoint.Checkpoint, name string) string {
+	if source == nil {
+		return ""
 	}
-	return json.Unmarshal(document, saved)
+	return disk.PathJoin(source.Path, name)
+}
+
+// readControl uses initialExtensions for each extension that source, which may be nil, does not hold.
+func readControl(disk vfs.FS, source *checkpoint.Checkpoint, initialExtensions map[string][]byte) (*savedControl, error) {
+	saved := &savedControl{State: control.NewState(), Extensions: maps.Clone(initialExtensions)}
+	if source == nil {
+		return saved, nil
+	}
+	document, err := checkpoint.ReadFile(disk, joinCheckpointPath(disk, source, controlFileName))
+	if err != nil {
+		return nil, err
+	}
+	return saved, json.Unmarshal(document, saved)
 }
 
 func assemble(restored *evaluator.Evaluator, store *verdict.Store, groupCount int, options Options) *Pipeline {
@@ -164,7 +174,7 @@ func assemble(restored *evaluator.Evaluator, store *verdict.Store, groupCount in
 }
 
 func (p *Pipeline) restore(saved *savedControl, manifest *checkpoint.Manifest) {
-	p.state, p.resultIndexes, p.gapTimer = saved.State, saved.ResultIndexes, saved.GapTimer
+	p.resultIndexes, p.gapTimer = saved.ResultIndexes, saved.GapTimer
 	p.evaluatedCut, p.volume = saved.State.LastCut.Number, manifest.Volume
 	for group, position := range manifest.Positions.Groups {
 		p.buffers[group].takenIndex = position.Index

@@ -139,13 +139,7 @@ func (s *evaluationStage) submitDecodedCuts() {
 }
 
 func (s *evaluationStage) evaluateCut(cut *cutProgress) (*evaluator.Result, error) {
-	input := evaluator.Cut{
-		Number: cut.Number, Time: cut.Time, Batches: cut.batches,
-		SnapshotBarrier: cut.SnapshotBarrier, DeclareLost: cut.LostGaps,
-	}
-	if cut.Config != nil {
-		input.Config = &cut.Config.Evaluation
-	}
+	input := buildEvaluatorCut(&cut.AcceptedCut, cut.batches)
 	cut.batches = nil
 	result, err := s.evaluator.Apply(input)
 	if err != nil {
@@ -154,4 +148,15 @@ func (s *evaluationStage) evaluateCut(cut *cutProgress) (*evaluator.Result, erro
 	data, err := result.AppendBinary(nil)
 	cut.localResult = control.NewResult(cut.Number, data)
 	return result, err
+}
+
+func buildEvaluatorCut(cut *control.AcceptedCut, batches [][]action.Action) evaluator.Cut {
+	input := evaluator.Cut{
+		Number: cut.Number, Time: cut.Time, Batches: batches,
+		SnapshotBarrier: cut.SnapshotBarrier, DeclareLost: cut.LostGaps,
+	}
+	if cut.Config != nil {
+		input.Config = &cut.Config.Evaluation
+	}
+	return input
 }

@@ -108,9 +108,6 @@ func (p *Pipeline) applyControlEntries() error {
 	for len(buffer.entries) > 0 && len(p.openCuts) < maxOpenCuts &&
 		p.publishingBatches < maxPublishBatches && p.publishingBytes+byteCount < maxPublishBytes {
 		data := buffer.take().data
-		if len(data) == 0 {
-			continue
-		}
 		step, err := p.applyControlEntry(data)
 		if err != nil {
 			return err
@@ -124,11 +121,7 @@ func (p *Pipeline) applyControlEntries() error {
 }
 
 func (p *Pipeline) applyControlEntry(data []byte) (publishStep, error) {
-	entry, err := control.DecodeEntry(data)
-	if err != nil {
-		return publishStep{}, err
-	}
-	effects, err := p.state.Apply(entry)
+	effects, err := p.state.ApplyEncoded(data)
 	if err != nil {
 		return publishStep{}, err
 	}
@@ -144,7 +137,7 @@ func (p *Pipeline) applyControlEntry(data []byte) (publishStep, error) {
 		}
 	}
 	p.dropFinishedCuts()
-	return publishStep{Effects: effects, time: entry.Time, config: p.state.Config}, p.state.CheckSupport(p.options.FeatureVersion)
+	return publishStep{Effects: effects, config: p.state.Config}, p.state.CheckSupport(p.options.FeatureVersion)
 }
 
 func (p *Pipeline) publish(steps []publishStep, byteCount int) {

@@ -41,7 +41,6 @@ type Publication struct {
 // publishStep is what the control log accepted of one entry.
 type publishStep struct {
 	control.Effects
-	time   time.Time
 	config *config.Config
 }
 
@@ -63,12 +62,12 @@ func (p *publisher) applyStep(step publishStep, publication *Publication) error 
 		p.store.SetRetention(step.config.Retention)
 	}
 	for _, committed := range step.Results {
-		if err := p.applyResult(committed.Data, step.time, publication); err != nil {
+		if err := p.applyResult(committed.Data, step.Time, publication); err != nil {
 			return fmt.Errorf("publish the result of cut %d: %w", committed.CutNumber, err)
 		}
 	}
 	if step.Command != nil {
-		p.applyCommand(step.Command, step.time)
+		p.applyCommand(step.Command, step.Time)
 	}
 	return nil
 }

@@ -36,6 +36,11 @@ func (s *Server) listRoutes() []route {
 		{"GET /console/overview", accessRead, s.limitConcurrency(s.getConsoleOverview)},
 		{"GET /console/alerts/{id}", accessRead, s.limitConcurrency(s.getConsoleAlert)},
 
+		{"PUT /v1/members/{name}", accessAdmin, s.putMember},
+		{"DELETE /v1/members/{name}", accessAdmin, s.deleteMember},
+		{"POST /v1/recovery/force", accessAdmin, s.postForcedRecovery},
+		{"GET /v1/backup", accessAdmin, s.limitConcurrency(s.getBackup)},
+
 		{"GET /v1/cells", accessAnyToken, s.getCellMap},
 		{"GET /v1/fleet/status", accessRead, s.requireCellMap(s.getFleetStatus)},
 		{"GET /v1/fleet/alerts", accessRead, s.requireCellMap(s.getFleetAlerts)},

@@ -36,6 +36,7 @@ const (
 
 // Node is the part of *node.Node that the handlers use.
 type Node interface {
+	Operations
 	CheckOverload() error
 	Submit(ctx context.Context, actions []action.Action) error
 	Status() api.Status

@@ -1,0 +1,53 @@
+package server
+
+import (
+	"context"
+	"io"
+	"net/http"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// Operations is the part of *node.Node that administrators use.
+type Operations interface {
+	AddMember(ctx context.Context, name, address string) error
+	RemoveMember(ctx context.Context, name string) error
+	ForceRecovery(ctx context.Context) error
+	WriteBackup(ctx context.Context, output io.Writer) error
+}
+
+func (s *Server) putMember(w http.ResponseWriter, r *http.Request) error {
+	var request api.AddMemberRequest
+	if err := readJSON(w, r, &request); err != nil {
+		return err
+	}
+	return writeEmptyReply(w, s.node.AddMember(r.Context(), r.PathValue("name"), request.Address))
+}
+
+func (s *Server) deleteMember(w http.ResponseWriter, r *http.Request) error {
+	return writeEmptyReply(w, s.node.RemoveMember(r.Context(), r.PathValue("name")))
+}
+
+func (s *Server) postForcedRecovery(w http.ResponseWriter, r *http.Request) error {
+	return writeEmptyReply(w, s.node.ForceRecovery(r.Context()))
+}
+
+// writeEmptyReply replies {} unless the operation failed.
+func writeEmptyReply(w http.ResponseWriter, operationErr error) error {
+	if operationErr != nil {
+		return operationErr
+	}
+	return writeJSON(w, struct{}{})
+}
+
+func (s *Server) getBackup(w http.ResponseWriter, r *http.Request) error {
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		w.Header().Set("Content-Type", "application/x-tar")
+		return s.node.WriteBackup(r.Context(), streamWriter{stream})
+	})
+}
+
+// streamWriter sends bytes that are not lines through a lineStream, for its deadlines and its abort on failure.
+type streamWriter struct{ stream *lineStream }
+
+func (w streamWriter) Write(data []byte) (int, error) { return len(data), w.stream.writeLines(data) }
