@@ -129,5 +129,5 @@ func (o *outbox) getDeliveredProgress() progress {
 func (o *outbox) waitForDelivery(ctx context.Context, commitTime time.Time) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return condition.WaitUntil(ctx, o.changed, func() bool { return !o.delivered.completeAt.Before(commitTime) })
+	return condition.WaitUntil(ctx, o.changed, func() bool { return o.delivered.completeAt.After(commitTime) })
 }

@@ -52,9 +52,9 @@ func (e *Etcd) ReadRevision() int64 {
 	return response.Header.Revision
 }
 
-// CompactHistory discards all history before the current revision.
-func (e *Etcd) CompactHistory() {
-	_, err := e.Client.Compact(e.t.Context(), e.ReadRevision(), clientv3.WithCompactPhysical())
+// CompactHistory discards all history before revision.
+func (e *Etcd) CompactHistory(revision int64) {
+	_, err := e.Client.Compact(e.t.Context(), revision, clientv3.WithCompactPhysical())
 	require.NoError(e.t, err)
 }
 

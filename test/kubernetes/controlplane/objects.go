@@ -3,11 +3,17 @@
 package controlplane
 
 import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
 	"github.com/stretchr/testify/require"
 	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/util/yaml"
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/kubernetes/scheme"
 
@@ -57,4 +63,21 @@ func (c *ControlPlane) getRevision(written *unstructured.Unstructured, err error
 	revision, err := commit.ParseRevision(written.GetResourceVersion())
 	require.NoError(c.t, err)
 	return revision
+}
+
+// ParseManifest returns the objects of a YAML stream.
+func ParseManifest(t testing.TB, manifest string) []commit.Object {
+	var objects []commit.Object
+	decoder := yaml.NewYAMLToJSONDecoder(strings.NewReader(manifest))
+	for {
+		var fields map[string]any
+		err := decoder.Decode(&fields)
+		if errors.Is(err, io.EOF) {
+			return objects
+		}
+		require.NoError(t, err)
+		if fields != nil {
+			objects = append(objects, &unstructured.Unstructured{Object: fields})
+		}
+	}
 }

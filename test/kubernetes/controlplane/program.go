@@ -3,6 +3,7 @@
 package controlplane
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -68,4 +69,17 @@ func (p *Program) ReadLog() string {
 	output, err := os.ReadFile(p.logPath)
 	require.NoError(p.t, err)
 	return string(output)
+}
+
+// WaitForOutput waits until the output contains text.
+func (p *Program) WaitForOutput(text string) {
+	p.t.Helper()
+	WaitForSuccess(p.t, func() error {
+		hasExited := p.HasExited()
+		if strings.Contains(p.ReadLog(), text) {
+			return nil
+		}
+		require.False(p.t, hasExited, "%s exited", p.Command[0])
+		return fmt.Errorf("the output of %s does not contain %q", p.Command[0], text)
+	})
 }

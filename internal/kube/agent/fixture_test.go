@@ -1,0 +1,198 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/util/wait"
+	"k8s.io/apimachinery/pkg/watch"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/evaluator"
+	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/kube/mapping"
+	leasetable "github.com/to-harbor/plimsoll/internal/lease"
+)
+
+const (
+	testCluster = "eu-1"
+	// settleTime covers a takeover, a retry and a change of scope.
+	settleTime = 30 * time.Second
+)
+
+var errDisconnected = errors.New("disconnected")
+
+type clusterRecord struct {
+	api.ClusterStatus
+	evaluated     []int64
+	snapshotCount int
+	heartbeatAt   time.Time
+}
+
+// fixture is a store and a cell in one synctest bubble. The cell has the real evaluator and lease table.
+type fixture struct {
+	t       *testing.T
+	store   *kubetest.Store
+	options Options
+	leases  *leasetable.Table
+	// committed holds the revision of each commitNodes write.
+	committed []int64
+
+	mutex     sync.Mutex
+	evaluator *evaluator.Evaluator
+	clusters  map[string]clusterRecord
+}
+
+func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, store: kubetest.NewStore(), leases: leasetable.NewTable(), clusters: map[string]clusterRecord{}}
+		f.options = Options{
+			Cluster: testCluster, Source: f.store, Mapping: mapping.NewDefaultOptions(),
+			BufferBytes: DefaultBufferBytes, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		}
+		var err error
+		f.evaluator, err = evaluator.Open("", evaluator.Options{})
+		require.NoError(t, err)
+		t.Cleanup(func() { f.evaluator.Close() })
+		test(t, f)
+	})
+}
+
+func (f *fixture) Propose(_ context.Context, _ string, payload []byte) error {
+	f.leases.ApplyCommand(payload, time.Now())
+	return nil
+}
+
+func (f *fixture) applyActions(actions ...action.Action) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	number := f.evaluator.CutNumber() + 1
+	result, err := f.evaluator.Apply(evaluator.Cut{Number: number, SnapshotBarrier: number, Time: time.Now(), Batches: [][]action.Action{actions}})
+	if err != nil {
+		return err
+	}
+	for _, changed := range result.Clusters {
+		record := f.clusters[changed.Cluster]
+		record.Cluster, record.CheckedVersion, record.UncheckedUpToVersion = changed.Cluster, changed.State.End, &changed.State.Highest
+		record.NeedsSnapshot = changed.State.NeedsSnapshot
+		record.LostWindows = append(record.LostWindows, changed.LostWindows...)
+		record.SourceFaults = append(record.SourceFaults, changed.Faults...)
+		record.evaluated = append(record.evaluated, changed.Evaluated...)
+		if changed.SnapshotApplied {
+			record.snapshotCount++
+			record.Coverage = changed.Coverage
+		}
+		if changed.Heartbeat {
+			record.heartbeatAt = time.Now()
+		}
+		f.clusters[changed.Cluster] = record
+	}
+	return nil
+}
+
+func (f *fixture) getRecord(cluster string) clusterRecord {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.clusters[cluster]
+}
+
+// commitNodes creates count nodes, interval apart.
+func (f *fixture) commitNodes(count int, interval time.Duration) {
+	for range count {
+		node := kubetest.NewNode(fmt.Sprintf("node-%d-%d", len(f.committed), time.Now().Unix()), "8")
+		f.committed = append(f.committed, f.store.CommitChange(watch.Modified, node).Revision)
+		time.Sleep(interval)
+	}
+}
+
+// requireCurrent checks, once the agents have settled, that every revision of f.committed has a verdict.
+func (f *fixture) requireCurrent(cluster string, expectedSnapshotCount, expectedFaultCount int) clusterRecord {
+	f.t.Helper()
+	time.Sleep(settleTime)
+	f.commitNodes(1, settleTime)
+	record := f.getRecord(cluster)
+	require.Len(f.t, record.SourceFaults, expectedFaultCount)
+	require.False(f.t, record.NeedsSnapshot)
+	require.Equal(f.t, expectedSnapshotCount, record.snapshotCount)
+	require.Subset(f.t, record.evaluated, f.committed)
+	require.LessOrEqual(f.t, time.Since(record.heartbeatAt), heartbeatInterval)
+	return record
+}
+
+// testAgent is a running agent and its connection to the cell.
+type testAgent struct {
+	*fixture
+	isDisconnected atomic.Bool
+	// disconnectsAfterSend makes the connection fail between the next stored batch and its acknowledgement.
+	disconnectsAfterSend bool
+	// losesLeaseReplies makes a swap take effect and return an error.
+	losesLeaseReplies atomic.Bool
+	stop              func() error
+}
+
+func (f *fixture) startAgent(edits ...func(*testAgent)) *testAgent {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	a := &testAgent{fixture: f, stop: sync.OnceValue(func() error {
+		cancel()
+		return <-result
+	})}
+	for _, edit := range edits {
+		edit(a)
+	}
+	options := f.options
+	go func() { result <- SendToCell(ctx, options, a) }()
+	f.t.Cleanup(func() { _ = a.stop() })
+	synctest.Wait()
+	return a
+}
+
+func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
+	actions, err := action.ParseBinary(batch.Body)
+	if err != nil {
+		return err
+	}
+	return wait.PollUntilContextCancel(ctx, callRetryInterval, true, func(context.Context) (bool, error) {
+		if a.isDisconnected.Load() {
+			return false, nil
+		}
+		if a.disconnectsAfterSend {
+			a.isDisconnected.Store(true)
+		}
+		return !a.disconnectsAfterSend, a.applyActions(actions...)
+	})
+}
+
+func (a *testAgent) ClusterStatus(context.Context, string) (api.Status, error) {
+	if a.isDisconnected.Load() {
+		return api.Status{}, errDisconnected
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	status := api.Status{Ready: true}
+	for _, record := range a.clusters {
+		status.Clusters = append(status.Clusters, record.ClusterStatus)
+	}
+	return status, nil
+}
+
+func (a *testAgent) SwapLease(ctx context.Context, cluster string, request api.Lease) (api.Lease, error) {
+	if a.isDisconnected.Load() {
+		return api.Lease{}, errDisconnected
+	}
+	stored, err := a.leases.SwapLease(ctx, a.fixture, cluster, request)
+	if a.losesLeaseReplies.Load() {
+		return api.Lease{}, errDisconnected
+	}
+	return stored, err
+}

@@ -1,0 +1,105 @@
+//go:build kubernetes
+
+package kubernetes
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/display"
+	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
+)
+
+const driverActor = "gpu-driver"
+
+// driverBug is a republish of an 80Gi GPU whose partition "held" is allocated at 60Gi. It makes the scheduler
+// compute that the partition "second" fits.
+type driverBug struct {
+	effect         api.RepublishEffect
+	memoryByDevice map[string]string
+}
+
+var (
+	droppedDevice = driverBug{api.EffectDropped, map[string]string{"second": "60Gi"}}
+	loweredCost   = driverBug{api.EffectRepriced, map[string]string{"held": "10Gi", "second": "60Gi"}}
+	driverBugs    = []driverBug{droppedDevice, loweredCost}
+)
+
+// injectedBug is a driverBug on a node of its own.
+type injectedBug struct {
+	driverBug
+	node             string
+	republishVersion int64
+}
+
+func (e *environment) injectBug(bug driverBug, node string) injectedBug {
+	e.CreateObjects(newReservedNode(node), kubetest.NewSlice(node, map[string]string{"held": "60Gi"}))
+	e.runPodOnNode("globex", "holder-"+node, node)
+	return injectedBug{bug, node, e.ReplaceObject(driverActor, kubetest.NewSlice(node, bug.memoryByDevice))}
+}
+
+// triggerOvercommit submits the pod that the scheduler wrongly fits on the node of bug.
+func (e *environment) triggerOvercommit(bug injectedBug) {
+	e.runPodOnNode("acme", bug.node, bug.node)
+}
+
+func requireOvercommitAlert(t testing.TB, bug injectedBug, alert api.Alert) {
+	t.Helper()
+	require.Equal(t, []api.Rule{api.RuleCounterOvercommit}, alert.Rules)
+	require.Equal(t, "kube-scheduler", alert.Actor)
+	require.True(t, alert.ActorInferred)
+	require.Len(t, alert.Evidence, 1)
+	evidence := alert.Evidence[0]
+	require.Contains(t, evidence.Summary, "120Gi of 80Gi")
+	require.Contains(t, evidence.Change, "acme/"+bug.node)
+	require.Len(t, evidence.Republishes, 1)
+	require.Equal(t, bug.republishVersion, evidence.Republishes[0].Version)
+	require.Equal(t, bug.effect, evidence.Republishes[0].Effect)
+	require.Equal(t, driverActor, evidence.Republishes[0].Actor)
+}
+
+func TestSchedulerOvercommitRaisesOneAlertThatNamesRepublish(t *testing.T) {
+	t.Parallel()
+	e := startEnvironment(t, controlplane.Options{WithControllers: true})
+	e.startBothAgents()
+	recorder, recordingPath := e.startRecorder(apiServerCluster)
+	runCommand(t, 0, plimsollBinary, "scan", "--kubeconfig="+e.Kubeconfig)
+
+	var bugs []injectedBug
+	for _, bug := range driverBugs {
+		bugs = append(bugs, e.injectBug(bug, "node-"+string(bug.effect)))
+		e.triggerOvercommit(bugs[len(bugs)-1])
+	}
+	require.NoError(t, recorder.Stop())
+	e.waitUntilCurrent(bothClusters...)
+	var text strings.Builder
+	for _, cluster := range bothClusters {
+		alerts := e.listAlerts(cluster)
+		require.Len(t, alerts, len(bugs))
+		for index, bug := range bugs {
+			requireOvercommitAlert(t, bug, alerts[index])
+			require.NoError(t, display.WriteAlert(&text, &alerts[index]))
+		}
+	}
+	t.Log(&text)
+
+	output, _ := runCommand(t, 1, plimsollBinary, "check", "--output=json", recordingPath)
+	var expected []api.Verdict
+	for _, alert := range e.listAlerts(apiServerCluster) {
+		expected = append(expected, api.Verdict{ID: alert.ID, Verdict: api.OutcomeViolation, Rules: alert.Rules})
+	}
+	require.Equal(t, expected, decodeLines[api.Verdict](t, output))
+
+	// Without history, a scan sees the dropped device but not the lowered cost.
+	output, _ = runCommand(t, 1, plimsollBinary, "scan", "--kubeconfig="+e.Kubeconfig, "--output=json")
+	findings := decodeLines[api.Finding](t, output)
+	require.Len(t, findings, 1)
+	require.Equal(t, api.RuleUnknownDevice, findings[0].Rule)
+	output, summary := runCommand(t, 1, plimsollBinary, "scan", "--kubeconfig="+e.Kubeconfig)
+	require.Contains(t, output, "globex/holder-node-dropped")
+	t.Log(output, summary)
+}
