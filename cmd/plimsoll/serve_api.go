@@ -14,6 +14,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cellmap"
 	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/lease"
 	"github.com/to-harbor/plimsoll/internal/node"
 	"github.com/to-harbor/plimsoll/internal/security"
 	"github.com/to-harbor/plimsoll/internal/server"
@@ -57,7 +58,7 @@ type apiEndpoint struct {
 
 // open loads the credentials and the cell map and binds the API listener. The caller must close the endpoint.
 func (f *apiFlags) open(logger *slog.Logger) (*apiEndpoint, error) {
-	e := &apiEndpoint{insecure: f.insecure, serverOptions: server.Options{AllowAnyHost: f.insecure, Logger: logger}}
+	e := &apiEndpoint{insecure: f.insecure, serverOptions: server.Options{AllowAnyHost: f.insecure, Leases: lease.NewTable(), Logger: logger}}
 	var err error
 	if e.serverOptions.Ownership, err = f.loadOwnership(); err != nil {
 		return nil, err
@@ -130,7 +131,7 @@ func (e *apiEndpoint) ConfigurePeers(options *transport.Options, listenAddress s
 
 // Extensions returns the replicated state that the API needs the node to run.
 func (e *apiEndpoint) Extensions() map[string]node.Extension {
-	return map[string]node.Extension{fleet.ExtensionName: e.serverOptions.Ownership}
+	return map[string]node.Extension{fleet.ExtensionName: e.serverOptions.Ownership, lease.ExtensionName: e.serverOptions.Leases}
 }
 
 // Serve answers requests, and reloads the credentials, until ctx ends.

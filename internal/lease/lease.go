@@ -74,6 +74,9 @@ func (t *Table) canStore(cluster string) bool {
 	return isStored || len(t.leases) < MaxClusters
 }
 
+// ApplyConfig implements node.Extension. The configuration does not affect leases.
+func (*Table) ApplyConfig(*config.Config) {}
+
 // ApplyAlerts implements node.Extension. Alerts do not affect leases.
 func (*Table) ApplyAlerts([]api.Alert, *config.Config) {}
 

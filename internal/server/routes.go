@@ -22,6 +22,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/status", accessAnyToken, s.getStatus},
 
 		{"POST /v1/actions", accessWrite, s.postActions},
+		{"POST /v1/leases/{cluster}", accessWrite, s.postLease},
 		{"GET /v1/verdicts", accessRead, s.limitConcurrency(s.getVerdicts)},
 		{"GET /v1/window", accessRead, s.limitConcurrency(s.getWindow)},
 		{"GET /v1/alerts", accessRead, s.limitConcurrency(s.getAlerts)},

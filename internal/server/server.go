@@ -23,6 +23,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/incident"
+	"github.com/to-harbor/plimsoll/internal/lease"
 	"github.com/to-harbor/plimsoll/internal/security"
 	"github.com/to-harbor/plimsoll/internal/verdict"
 )
@@ -45,6 +46,7 @@ type Node interface {
 	Verdicts() (*verdict.Store, error)
 	Findings(ctx context.Context, cluster string) ([]api.Finding, error)
 	SyncControl(ctx context.Context) error
+	Propose(ctx context.Context, extensionName string, payload []byte) error
 }
 
 // Options configures a Server. Only Node and Configuration are required.
@@ -56,6 +58,8 @@ type Options struct {
 	AllowAnyHost bool
 	// Ownership must be the extension that Node runs. The default owns every cluster.
 	Ownership *fleet.Ownership
+	// Leases must be the extension that Node runs.
+	Leases *lease.Table
 	// GetAuthorities returns the authorities of other cells' certificates. The default is the system's.
 	GetAuthorities func() *x509.CertPool
 	// Configuration and Incidents serve the endpoints of those names and the console.
@@ -86,6 +90,7 @@ type Server struct {
 func New(options Options) *Server {
 	options.Ownership = cmp.Or(options.Ownership, fleet.NewOwnership("", api.CellMap{}))
 	options.Incidents = cmp.Or(options.Incidents, incident.NewTracker())
+	options.Leases = cmp.Or(options.Leases, lease.NewTable())
 	options.Registry = cmp.Or(options.Registry, prometheus.NewRegistry())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.GetAuthorities == nil {

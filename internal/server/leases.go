@@ -1,0 +1,44 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/lease"
+)
+
+func (s *Server) postLease(w http.ResponseWriter, r *http.Request) error {
+	if err := action.ValidateCluster(r.PathValue("cluster")); err != nil {
+		return newHTTPError(http.StatusBadRequest, "cluster: %w", err)
+	}
+	// All epochs of a cluster share one lease.
+	cluster, _ := action.SplitEpoch(r.PathValue("cluster"))
+	if err := checkClusterAccess(r, cluster); err != nil {
+		return err
+	}
+	var request api.Lease
+	if err := readJSON(w, r, &request); err != nil {
+		return err
+	}
+	if max(len(request.Holder), len(request.Cursor)) > api.MaxLeaseFieldBytes {
+		return newHTTPError(http.StatusRequestEntityTooLarge, "holder and cursor are limited to %d bytes each", api.MaxLeaseFieldBytes)
+	}
+	if _, err := s.options.Ownership.CheckClusters([]string{cluster}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
+	defer cancel()
+	stored, err := s.options.Leases.SwapLease(ctx, s.node, cluster, request)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return newHTTPError(http.StatusServiceUnavailable, "no majority confirmed the lease within %s", commitTimeout)
+	case errors.Is(err, lease.ErrFull):
+		return newHTTPError(http.StatusConflict, "%w", err)
+	case err != nil:
+		return err
+	}
+	return writeJSON(w, stored)
+}
