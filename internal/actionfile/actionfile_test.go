@@ -82,3 +82,15 @@ func TestEndlessLineIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, action.ErrTooLarge)
 	require.ErrorContains(t, err, "standard input: line 3")
 }
+
+func TestLinesFromOpenPipeArePassedOn(t *testing.T) {
+	const line = `{"cluster":"eu-1","version":0,"heartbeat":{}}` + "\n"
+	rest, writer := io.Pipe()
+	actionCount := 0
+	err := actionfile.Read(t.Context(), []string{"-"}, io.MultiReader(strings.NewReader(line), rest), func(actions []action.Action) error {
+		actionCount += len(actions)
+		return writer.Close()
+	})
+	require.NoError(t, err)
+	require.Equal(t, 1, actionCount)
+}

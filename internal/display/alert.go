@@ -20,7 +20,8 @@ func WriteAlert(w io.Writer, alert *api.Alert) error {
 	return writeParagraph(w, formatHeadline(alert.Severity, alert.ID, alert.Summary, alert.Rules...), DescribeAlert(alert))
 }
 
-// DescribeAlert returns unescaped sentences on what the action did, its likely cause and who is at risk.
+// DescribeAlert returns unescaped sentences on what the action did, its likely cause and who is at risk. Of each
+// rule it details the first subject, and the first one with a likely cause.
 func DescribeAlert(alert *api.Alert) []string {
 	var lines []string
 	addLine := func(line string) {
@@ -32,6 +33,11 @@ func DescribeAlert(alert *api.Alert) []string {
 		evidence := &alert.Evidence[index]
 		if !strings.Contains(alert.Summary, evidence.Summary) {
 			addLine("Also: " + evidence.Summary + ".")
+		}
+		if slices.ContainsFunc(alert.Evidence[:index], func(earlier api.Evidence) bool {
+			return earlier.Rule == evidence.Rule && len(earlier.Republishes) >= min(1, len(evidence.Republishes))
+		}) {
+			continue
 		}
 		if evidence.Change != "" {
 			addLine(formatActor(alert) + " " + evidence.Change + ".")
