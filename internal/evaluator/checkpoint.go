@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/internal/codec"
@@ -29,7 +30,11 @@ func Open(checkpointDirectory string, options Options) (*Evaluator, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Budget = cmp.Or(options.Budget, defaultBudget)
 	options.SpillThreshold = cmp.Or(options.SpillThreshold, defaultSpillThreshold)
+	if options.ApplyActions == nil {
+		options.ApplyActions = (*ledger.Ledger).Apply
+	}
 	e := &Evaluator{options: options, clusters: map[string]*cluster{}, epochs: map[string][]*cluster{}}
+	e.position.Moves = map[string]MoveState{}
 	store, err := kv.Open(checkpointDirectory, options.Storage, checkpointFormat, e.restoreState)
 	if err != nil {
 		return nil, fmt.Errorf("open evaluator: %w", err)
@@ -58,6 +63,7 @@ func (e *Evaluator) Freeze() (*kv.Checkpoint, error) {
 		return nil, err
 	}
 	position := e.position
+	position.Moves = maps.Clone(position.Moves)
 	return e.store.Freeze(checkpointFormat, func(writer codec.StreamWriter) error {
 		if err := writer.WriteJSON(position); err != nil {
 			return err
@@ -115,7 +121,9 @@ func (e *Evaluator) readClusters(reader codec.StreamReader) (clusters []*cluster
 			}
 			e.configureLedger(c)
 		}
-		clusters = append(clusters, c)
+		if e.isSelected(c.name) {
+			clusters = append(clusters, c)
+		}
 	}
 	return clusters, nil
 }

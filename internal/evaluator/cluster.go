@@ -25,6 +25,7 @@ type cluster struct {
 	// config is the configuration that ledger has.
 	config    *config.Evaluation
 	isRetired bool
+	isSealed  bool
 	// reported is the state in the cluster's last result.
 	reported ChainState
 
@@ -44,14 +45,31 @@ type clusterInput struct {
 
 func compareClusterNames(a, b *cluster) int { return cmp.Compare(a.name, b.name) }
 
-func (e *Evaluator) getOrCreateCluster(name string) *cluster {
-	if existing := e.clusters[name]; existing != nil {
+// scheduleByName schedules the cluster name, which it creates if necessary. It returns nil if the evaluator ignores
+// the cluster's actions.
+func (e *Evaluator) scheduleByName(name string) *cluster {
+	if existing := e.clusters[name]; existing != nil && !existing.isSealed {
+		e.schedule(existing)
 		return existing
 	}
+	if baseName, _ := action.SplitEpoch(name); e.position.Moves[baseName].Sealed || !e.isSelected(name) {
+		return nil
+	}
 	name = strings.Clone(name)
-	c := &cluster{name: name, chain: sequence.New(name, e.store, sequence.State{}), ledger: ledger.New(name, e.options.Ledger)}
-	e.addCluster(c)
-	return c
+	e.StartCluster(name, ledger.New(name, e.options.Ledger))
+	return e.clusters[name]
+}
+
+func (e *Evaluator) isSelected(name string) bool {
+	baseName, _ := action.SplitEpoch(name)
+	return e.options.OnlyName == "" || e.options.OnlyName == baseName
+}
+
+// StartCluster adds a cluster that the evaluator does not have. Its chain ends at the version of initial.
+func (e *Evaluator) StartCluster(name string, initial *ledger.Ledger) {
+	end := initial.Version()
+	chain := sequence.New(name, e.store, sequence.State{End: end, Passed: end, HighestAction: end, Horizon: end})
+	e.addCluster(&cluster{name: name, chain: chain, ledger: initial})
 }
 
 func (e *Evaluator) addCluster(c *cluster) {
@@ -60,7 +78,7 @@ func (e *Evaluator) addCluster(c *cluster) {
 	e.scheduleEpochs(baseName)
 }
 
-// scheduleEpochs schedules every epoch of baseName, and decides which are retired.
+// scheduleEpochs schedules every epoch of baseName, and decides which are retired or sealed.
 func (e *Evaluator) scheduleEpochs(baseName string) {
 	newestEpoch := 0
 	for _, c := range e.epochs[baseName] {
@@ -70,7 +88,8 @@ func (e *Evaluator) scheduleEpochs(baseName string) {
 	isConfiguredRetired := e.position.Config != nil && slices.Contains(e.position.Config.RetiredClusters, baseName)
 	for _, c := range e.epochs[baseName] {
 		_, epoch := action.SplitEpoch(c.name)
-		c.isRetired = isConfiguredRetired || epoch < newestEpoch
+		c.isSealed = e.position.Moves[baseName].Sealed
+		c.isRetired = c.isSealed || isConfiguredRetired || epoch < newestEpoch
 		e.schedule(c)
 	}
 }
@@ -96,10 +115,14 @@ func (c *cluster) estimateWork(budget int) int {
 
 func (e *Evaluator) evaluateCluster(c *cluster, now time.Time, isDeferred bool) (err error) {
 	c.result.Cluster = c.name
+	if c.isSealed {
+		c.result.State, c.stop, c.neededBarrier = ChainState{End: c.reported.End, Highest: c.reported.Highest, Retired: true}, sequence.StopDrained, 0
+		return nil
+	}
 	var output sequence.Output
 	if c.chain != nil && e.recoverPanic(c, func() { output, err = c.chain.Advance(e.newStep(c, isDeferred)) }) != nil {
 		c.result.Unmatched, c.chain, c.ledger = c.chain.SalvageVersions(), nil, nil
-		err = e.store.DeleteRange(kv.OwnerPrefix(c.name), kv.OwnerPrefix(c.name).PrefixEnd())
+		err = e.store.DeletePrefixes(kv.OwnerPrefix(c.name))
 	}
 	if err != nil {
 		return fmt.Errorf("cluster %s: %w", c.name, err)
@@ -178,13 +201,9 @@ func (e *Evaluator) judgeRun(c *cluster, actions []*action.Action, now time.Time
 
 func (e *Evaluator) applyToLedger(c *cluster, actions []*action.Action, now time.Time) {
 	e.configureLedger(c)
-	if len(actions) == 0 {
-		return
+	if len(actions) > 0 {
+		c.result.Alerts = append(c.result.Alerts, e.options.ApplyActions(c.ledger, actions, now)...)
 	}
-	if e.options.beforeApply != nil {
-		e.options.beforeApply(actions)
-	}
-	c.result.Alerts = append(c.result.Alerts, c.ledger.Apply(actions, now)...)
 }
 
 func (e *Evaluator) configureLedger(c *cluster) {

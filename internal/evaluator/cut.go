@@ -7,7 +7,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
-// Cut is one step of input. Its fields take effect in this order: Config, Batches, DeclareLost.
+// Cut is one step of input. Its fields take effect in this order: Config, Commands, Batches, DeclareLost.
 type Cut struct {
 	// Number is at least 1 and exceeds that of the preceding cut.
 	Number uint64
@@ -23,6 +23,8 @@ type Cut struct {
 	DeclareLost []Gap
 	// Config replaces the configuration unless it is nil.
 	Config *config.Evaluation
+	// Commands holds results of Command.Encode.
+	Commands [][]byte
 }
 
 // Gap identifies the gap of a cluster. Declaring it lost has no effect if the chain has advanced since.

@@ -55,8 +55,10 @@ type Options struct {
 	// adds. 0 selects the default. It must be equal on all nodes of a cell.
 	Budget int
 
-	// beforeApply, unless nil, sees the actions that a ledger is about to apply.
-	beforeApply func(actions []*action.Action)
+	// OnlyName, unless it is "", makes the evaluator ignore all clusters but the epochs of that name.
+	OnlyName string
+	// ApplyActions, unless it is nil, is called instead of target.Apply. Only the first action can be a snapshot.
+	ApplyActions func(target *ledger.Ledger, actions []*action.Action, now time.Time) []api.Alert
 }
 
 // position is the state that belongs to no cluster.
@@ -65,6 +67,8 @@ type position struct {
 	SnapshotBarrier uint64             `json:"snapshot_barrier"`
 	Clock           AgeClock           `json:"clock"`
 	Config          *config.Evaluation `json:"config"`
+	// Moves has the clusters that have moved, by name without an epoch suffix.
+	Moves map[string]MoveState `json:"moves"`
 }
 
 // Evaluator is the state of all clusters. Its methods must not be called concurrently.
@@ -77,6 +81,7 @@ type Evaluator struct {
 	epochs map[string][]*cluster
 	// scheduled has the clusters that the next cut evaluates.
 	scheduled []*cluster
+	imports   []Command
 
 	actionsSinceSpill, cutsSinceSpill int
 	// isInputEnded declares every gap lost.
@@ -86,6 +91,9 @@ type Evaluator struct {
 
 // CutNumber returns the number of the last applied cut.
 func (e *Evaluator) CutNumber() uint64 { return e.position.Cut }
+
+// Config returns the current configuration, which is nil until a cut has set one.
+func (e *Evaluator) Config() *config.Evaluation { return e.position.Config }
 
 // Close releases the storage.
 func (e *Evaluator) Close() error { return e.store.Close() }
@@ -105,6 +113,11 @@ func (e *Evaluator) applyCut(cut *Cut, isDeferred bool) (*Result, error) {
 	if cut.Config != nil {
 		e.position.Config = cut.Config
 		e.scheduleAll()
+	}
+	for _, command := range cut.Commands {
+		if err := e.applyCommand(command); err != nil {
+			return nil, err
+		}
 	}
 	actionCount := e.distributeBatches(cut.Batches)
 	for _, gap := range cut.DeclareLost {
@@ -129,15 +142,17 @@ func (e *Evaluator) advanceClock(now time.Time) error {
 }
 
 func (e *Evaluator) distributeBatches(batches [][]action.Action) (actionCount int) {
+	var name string
 	var current *cluster
 	for _, batch := range batches {
 		for index := range batch {
 			arrival := &batch[index]
-			if current == nil || current.name != arrival.Cluster {
-				current = e.getOrCreateCluster(arrival.Cluster)
-				e.schedule(current)
+			if name != arrival.Cluster {
+				name, current = arrival.Cluster, e.scheduleByName(arrival.Cluster)
 			}
-			current.addArrival(arrival)
+			if current != nil {
+				current.addArrival(arrival)
+			}
 		}
 		actionCount += len(batch)
 	}
@@ -179,7 +194,8 @@ func (e *Evaluator) evaluateScheduled(now time.Time, isDeferred bool) (*Result, 
 // collectResult takes the results of the scheduled clusters, and keeps scheduled those with unfinished work.
 func (e *Evaluator) collectResult() *Result {
 	slices.SortFunc(e.scheduled, compareClusterNames)
-	result := &Result{Cut: e.position.Cut, Clusters: slices.Grow([]ClusterResult(nil), len(e.scheduled))}
+	result := &Result{Cut: e.position.Cut, Imports: e.imports, Clusters: slices.Grow([]ClusterResult(nil), len(e.scheduled))}
+	e.imports = nil
 	for _, c := range e.scheduled {
 		if c.result.hasEvents() || c.result.State != c.reported {
 			result.Clusters = append(result.Clusters, c.result)
@@ -204,9 +220,9 @@ func (e *Evaluator) spillAged(actionCount int) error {
 	return e.visitChains(func(c *cluster) error { return c.chain.SpillAged() })
 }
 
-// visitChains calls visit in parallel for each cluster that has a chain.
+// visitChains calls visit in parallel for each cluster that has a chain and is not sealed.
 func (e *Evaluator) visitChains(visit func(*cluster) error) error {
-	clusters := slices.DeleteFunc(slices.Collect(maps.Values(e.clusters)), func(c *cluster) bool { return c.chain == nil })
+	clusters := slices.DeleteFunc(slices.Collect(maps.Values(e.clusters)), func(c *cluster) bool { return c.chain == nil || c.isSealed })
 	return visitClusters(clusters, true, visit)
 }
 

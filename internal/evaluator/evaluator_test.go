@@ -13,6 +13,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/kv"
+	"github.com/to-harbor/plimsoll/internal/ledger"
 	"github.com/to-harbor/plimsoll/internal/sequence/sequencetest"
 )
 
@@ -123,10 +124,11 @@ func TestConflictingDuplicateIsNoticedForAnHourDespiteClockJumps(t *testing.T) {
 }
 
 func TestLedgerPanicLeavesOneClusterUncheckedUntilSnapshot(t *testing.T) {
-	e := newTestEvaluator(t, Options{beforeApply: func(actions []*action.Action) {
+	e := newTestEvaluator(t, Options{ApplyActions: func(target *ledger.Ledger, actions []*action.Action, now time.Time) []api.Alert {
 		if actions[0].ID() == "a:1" {
 			panic("injected")
 		}
+		return target.Apply(actions, now)
 	}})
 	results := e.applyActions(newSafeAction("a", 0, 1), newViolation("b", 0, 1))
 	failed := ChainState{End: 1, Highest: 1, NeedsSnapshot: true, Failed: true}

@@ -45,7 +45,7 @@ func NewRecording(options RecordingOptions, handle func(*Result) error) (*Record
 	if err != nil {
 		return nil, err
 	}
-	e.position = position{Config: options.Config, SnapshotBarrier: math.MaxUint64}
+	e.position.Config, e.position.SnapshotBarrier = options.Config, math.MaxUint64
 	return &Recording{Evaluator: e, options: options, handle: handle}, nil
 }
 

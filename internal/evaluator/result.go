@@ -9,6 +9,8 @@ import (
 type Result struct {
 	// Cut is the cut number.
 	Cut uint64
+	// Imports has the import commands that took effect, for the verdict store to apply before Clusters.
+	Imports []Command
 	// Clusters has the clusters that changed, sorted by name.
 	Clusters []ClusterResult
 	// NeedsCut reports that a cluster ran out of budget and continues at the next cut, which may be empty.
@@ -55,7 +57,7 @@ type ChainState struct {
 	NeedsSnapshot bool `json:"needs_snapshot,omitempty"`
 	// Failed reports that evaluation panicked, so that actions get the verdict unchecked.
 	Failed bool `json:"failed,omitempty"`
-	// Retired is set by a later epoch or by the configuration.
+	// Retired is set by a later epoch, by the configuration, or by a move to another cell.
 	Retired bool `json:"retired,omitempty"`
 }
 

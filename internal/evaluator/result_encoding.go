@@ -55,6 +55,10 @@ func readFlags(decoder *codec.Decoder, flags ...*bool) {
 func (r *Result) AppendBinary(buffer []byte) (_ []byte, err error) {
 	buffer = binary.AppendUvarint(append(buffer, resultFormatVersion), r.Cut)
 	buffer = binary.AppendUvarint(appendFlags(buffer, &r.NeedsCut), r.NeedsBarrier)
+	buffer = codec.AppendInt(buffer, len(r.Imports))
+	for _, command := range r.Imports {
+		buffer = command.appendBinary(buffer)
+	}
 	buffer = codec.AppendInt(buffer, len(r.Clusters))
 	for index := range r.Clusters {
 		if buffer, err = r.Clusters[index].appendBinary(buffer); err != nil {
@@ -101,7 +105,7 @@ func (r *ClusterResult) appendGapEvents(buffer []byte) []byte {
 	return buffer
 }
 
-// DecodeResult decodes what AppendBinary wrote. The result does not alias data.
+// DecodeResult decodes what AppendBinary wrote. Only the Data of its imports aliases data.
 func DecodeResult(data []byte) (*Result, error) {
 	decoder := codec.NewDecoder(data)
 	if version := decoder.ReadUint(); version != resultFormatVersion {
@@ -110,6 +114,7 @@ func DecodeResult(data []byte) (*Result, error) {
 	result := &Result{Cut: decoder.ReadUint()}
 	readFlags(decoder, &result.NeedsCut)
 	result.NeedsBarrier = decoder.ReadUint()
+	result.Imports = codec.ReadList(decoder, func() Command { return readCommand(decoder) })
 	result.Clusters = codec.ReadList(decoder, func() ClusterResult { return readClusterResult(decoder) })
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("decode result of cut %d: %w", result.Cut, err)

@@ -34,7 +34,8 @@ func openMemory(checkpointDirectory string, options Options) (backend, error) {
 	}
 	path := options.FS.PathJoin(checkpointDirectory, entriesFileName)
 	return memory, readFile(options.FS, path, entriesFormat, func(reader codec.StreamReader) error {
-		return (&Store{backend: memory}).Load(reader, nil)
+		_, err := (&Store{backend: memory}).Load(reader, Key{})
+		return err
 	})
 }
 

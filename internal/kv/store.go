@@ -109,6 +109,17 @@ func (s *Store) DeleteRange(start, end Key) error {
 	return s.useBackend(func(b backend) error { return b.deleteRange(start, end) })
 }
 
+// DeletePrefixes deletes the keys that have one of prefixes.
+func (s *Store) DeletePrefixes(prefixes ...Key) (err error) {
+	for _, prefix := range prefixes {
+		err = errors.Join(err, s.DeleteRange(prefix, prefix.PrefixEnd()))
+	}
+	return err
+}
+
+// Err returns the disk error that has stopped the store, if any.
+func (s *Store) Err() error { return s.Write() }
+
 func (s *Store) read(start, end Key, limit int) (entries []Entry, err error) {
 	err = s.useBackend(func(b backend) error {
 		entries, err = b.read(start, end, limit)

@@ -153,7 +153,7 @@ func (s *evaluationStage) evaluateCut(cut *cutProgress) (*evaluator.Result, erro
 func buildEvaluatorCut(cut *control.AcceptedCut, batches [][]action.Action) evaluator.Cut {
 	input := evaluator.Cut{
 		Number: cut.Number, Time: cut.Time, Batches: batches,
-		SnapshotBarrier: cut.SnapshotBarrier, DeclareLost: cut.LostGaps,
+		SnapshotBarrier: cut.SnapshotBarrier, DeclareLost: cut.LostGaps, Commands: cut.EvaluatorCommands,
 	}
 	if cut.Config != nil {
 		input.Config = &cut.Config.Evaluation

@@ -104,6 +104,13 @@ func (c *Chain) markCompleteSnapshots(cut uint64) {
 	}
 }
 
+// ForgetCutNumbers prepares a restored chain for a cell whose cuts are numbered differently.
+func (c *Chain) ForgetCutNumbers() {
+	for index := range c.state.Snapshots {
+		c.state.Snapshots[index].CompletedCut = 0
+	}
+}
+
 func (c *Chain) getNeededBarrier(barrier uint64) (needed uint64) {
 	for _, snapshot := range c.state.Snapshots {
 		if snapshot.CompletedCut > barrier {

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"encoding/json"
 	"fmt"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -138,6 +139,15 @@ func (s *Store) FindAlert(name string, version int64) ([]byte, error) {
 	if seq <= view.ExpiredSeq {
 		return nil, fmt.Errorf("alert %s has %w", id, ErrExpired)
 	}
-	line, err := (&lineReader{feed: &view}).readLine(seq)
-	return line, s.recheckCursor(seq-1, err)
+	if seq <= view.LastSeq {
+		line, err := (&lineReader{feed: &view}).readLine(seq)
+		if err != nil {
+			return nil, s.recheckCursor(seq-1, err)
+		}
+		var stored struct{ ID string }
+		if err := json.Unmarshal(line, &stored); err != nil || stored.ID == id {
+			return line, err
+		}
+	}
+	return nil, fmt.Errorf("alert %s: %w; another cell raised it before the cluster moved here", id, ErrNotFound)
 }

@@ -41,6 +41,7 @@ type Options struct {
 
 // state is what a checkpoint holds besides the key-value store.
 type state struct {
+	Cut       uint64              `json:"cut"`
 	Clusters  map[string]*cluster `json:"clusters"`
 	Feed      feed                `json:"feed"`
 	Retention retention           `json:"retention"`
@@ -142,6 +143,12 @@ func (s *Store) Apply(result *evaluator.Result, committedAt time.Time) ([]api.Al
 }
 
 func (s *Store) addResult(result *evaluator.Result, entries []feedEntry, committedAt time.Time) error {
+	s.state.Cut = result.Cut
+	for _, command := range result.Imports {
+		if err := s.applyImport(command); err != nil {
+			return fmt.Errorf("import cluster %s: %w", command.Name, err)
+		}
+	}
 	seq := s.state.Feed.LastSeq + 1
 	for index := range result.Clusters {
 		if err := s.applyClusterResult(&result.Clusters[index], seq); err != nil {

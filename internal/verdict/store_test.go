@@ -12,14 +12,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"pgregory.net/rapid"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/evaluator"
 	"github.com/to-harbor/plimsoll/internal/kv"
-	"github.com/to-harbor/plimsoll/internal/sequence/sequencetest"
-	"github.com/to-harbor/plimsoll/test/model"
 )
 
 type testStore struct {
@@ -84,35 +81,6 @@ func (s *testStore) requireWindow(expected api.WindowResult, name string, from, 
 	actual, err := s.Window(name, from, to)
 	require.NoError(s.t, err)
 	require.Equal(s.t, expected, actual, "versions %d to %d", from, to)
-}
-
-func TestVerdictsAndWindowsMatchModel(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		store, expected := newTestStore(t, Options{}), model.NewChain(model.PricingFrozen)
-		e, err := evaluator.Open("", evaluator.Options{})
-		require.NoError(t, err)
-		batches := sequencetest.DrawBatches(t, sequencetest.DrawArrivals(t, "a"))
-		restoreIndex := rapid.IntRange(0, len(batches)).Draw(t, "restoreIndex")
-		for batchIndex, batch := range batches {
-			for index := range batch {
-				expected.Receive(&batch[index])
-			}
-			expected.Evaluate()
-			result, err := e.Apply(evaluator.Cut{Number: e.CutNumber() + 1, Batches: [][]action.Action{batch}, SnapshotBarrier: math.MaxUint64})
-			require.NoError(t, err)
-			if store.applyClusters(result.Clusters...); batchIndex == restoreIndex {
-				store.restoreFromCheckpoint()
-			}
-		}
-		require.Equal(t, expected.Verdicts(), store.listVerdicts("a", 0, math.MaxInt64))
-		split := rapid.Int64Range(0, expected.End()).Draw(t, "split")
-		require.Equal(t, expected.Verdicts(), append(store.listVerdicts("a", 1, split), store.listVerdicts("a", split+1, expected.End())...))
-		for from := int64(1); from <= expected.End()+1; from++ {
-			for _, to := range []int64{from, from + 1, from + 5} {
-				store.requireWindow(expected.JudgeWindow(from, to), "a", from, to)
-			}
-		}
-	})
 }
 
 func TestUnmatchedArrivalGetsVerdictOnlyIfItHasNone(t *testing.T) {

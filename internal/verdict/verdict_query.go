@@ -78,21 +78,24 @@ func (s *Store) ScanVerdicts(name string, from, to int64, write func(lines []byt
 		if err != nil {
 			return err
 		}
-		// Retention may have removed a violation since the scan began, which would then read as safe.
-		if c, err = s.copyCluster(name); err != nil {
+		if err := s.recheckRetained(name, after); err != nil || last == 0 {
 			return err
-		}
-		if after < c.ExpiredVersion {
-			return fmt.Errorf("the verdicts of cluster %s up to version %d have %w", name, c.ExpiredVersion, ErrExpired)
-		}
-		if last == 0 {
-			return nil
 		}
 		if err := write(scan.chunk); err != nil {
 			return err
 		}
 		after = last
 	}
+}
+
+// recheckRetained returns ErrExpired unless the verdicts above version are still retained. It follows a read, during
+// which retention can remove a violation that would then count as safe.
+func (s *Store) recheckRetained(name string, version int64) error {
+	c, err := s.copyCluster(name)
+	if err == nil && version < c.ExpiredVersion {
+		err = fmt.Errorf("the verdicts of cluster %s up to version %d have %w", name, c.ExpiredVersion, ErrExpired)
+	}
+	return err
 }
 
 // verdictScan merges the maps of a cluster into the JSON form of api.Verdict.
