@@ -191,6 +191,9 @@ func (n *Node) handlePublication(publication *pipeline.Publication) {
 	n.intake.publishOverload()
 }
 
+// GetLog returns the replicated logs, which may be used on the loop only. A simulation inspects and stalls them.
+func (n *Node) GetLog() *replica.Set { return n.log }
+
 // Close releases the data directory. The loop and its workers must have stopped.
 func (n *Node) Close() error {
 	var err error

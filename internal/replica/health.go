@@ -30,7 +30,8 @@ type health struct {
 func (s *Set) SetMayLead(mayLead bool) { s.health.mayLead = mayLead }
 
 func (s *Set) isHealthy() bool {
-	return s.health.mayLead && s.tickCount >= s.health.unhealthyUntilTick && len(s.state.Floors) == 0
+	_, isMember := s.newestMembership.findMember(s.options.Name)
+	return isMember && s.health.mayLead && s.tickCount >= s.health.unhealthyUntilTick && len(s.state.Floors) == 0
 }
 
 func (s *Set) isDiskSlow() bool { return s.log.GetWriteAge() >= s.options.SlowDiskTimeout }

@@ -220,7 +220,7 @@ func (g *group) getRequestedMembership(r acceptedRequest) (Membership, error) {
 
 // reconcileMembership makes a tenant log follow the control group, and the control group promote healthy learners.
 func (g *group) reconcileMembership() {
-	current, target := g.getMembership(), g.set.groups[ControlGroup].getMembership()
+	current, target := g.getMembership(), g.set.newestMembership
 	if g.id == ControlGroup {
 		for index, member := range current.Members {
 			if p := g.set.getPeer(member.Name); member.IsLearner && p != nil && p.healthyTicks > 0 && g.isCaughtUp(p) {

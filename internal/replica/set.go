@@ -36,7 +36,7 @@ type Set struct {
 
 	// peers is sorted by name.
 	peers []*peer
-	// newestMembership is the newest that this node has heard of. It only provides addresses.
+	// newestMembership is the newest committed one that this node has heard of, which its groups may not have yet.
 	newestMembership Membership
 	health           health
 	requests         requestTable

@@ -41,6 +41,8 @@ type record struct {
 	data        []byte
 	// location is set by encodeFrame and decodeFrame.
 	location location
+	// isCorrupt is set by decodeFrame if the data of an ordinary entry does not match its checksum.
+	isCorrupt bool
 }
 
 func (r record) isEntry() bool { return r.kind == kindEntry || r.kind == kindMembershipEntry }
@@ -151,7 +153,8 @@ func decodeFrame(content []byte, segment uint64, offset int64) (frame, int64, er
 		r.index, r.term = decoder.ReadUint(), decoder.ReadUint()
 		size := decoder.ReadUint()
 		r.location = location{segment: segment, offset: end, checksum: uint32(decoder.ReadUint())}
-		if r.data, isValid = takeVerified(size, r.location.checksum); !isValid {
+		r.data, isValid = takeVerified(size, r.location.checksum)
+		if r.isCorrupt = !isValid; r.isCorrupt && (r.kind != kindEntry || r.data == nil) {
 			decoder.Fail()
 		}
 		if r.kind != kindEntry {

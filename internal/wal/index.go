@@ -54,6 +54,9 @@ func (g *groupLog) applyRecord(r record) {
 			g.firstIndex = r.index
 		}
 		added := slot{term: r.term, size: uint32(len(r.data)), isMembership: r.kind == kindMembershipEntry, data: r.data}
+		if r.isCorrupt {
+			added.data = nil
+		}
 		g.slots = append(g.slots[:r.index-g.firstIndex], added)
 	case kindHardState:
 		g.hardState = r.hardState

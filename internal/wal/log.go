@@ -3,8 +3,8 @@
 //
 // A Log belongs to the platform.Loop. A change is visible to readers at once, and durable when a later Sync calls
 // back. Changes become durable in order, and those made in one loop callback between two calls of Sync do so
-// atomically. So Open always returns a state that the Log once had, even from damaged files. A failed write is
-// retried until it succeeds.
+// atomically. So after a crash Open returns a state that the Log once had. Damaged files can cost synced changes,
+// but never yield wrong data. A failed write is retried until it succeeds.
 package wal
 
 import (

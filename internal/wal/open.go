@@ -19,6 +19,7 @@ func getSegmentPath(disk vfs.FS, directory string, number uint64) string {
 }
 
 // Open reads and verifies the segments up to the first invalid frame. It blocks, and changes no file.
+// A committed entry with corrupt data stays in the log, and fails each Read.
 func Open(environment platform.Platform, options Options) (*Log, error) {
 	l := &Log{
 		options: options, disk: environment.Disk, clock: environment.Clock, loop: environment.Loop,
@@ -37,7 +38,7 @@ func Open(environment platform.Platform, options Options) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the log in %s: %w", options.Directory, err)
 	}
-	l.dropDisconnectedEntries()
+	l.dropIncompleteGroups()
 	// What was read may still be in the page cache only. With this record, the first Sync makes it durable.
 	l.SetMetadata(l.metadata)
 	return l, nil
@@ -84,7 +85,9 @@ func (l *Log) replaySegment(number uint64, laterNumbers []uint64) error {
 	var offset int64
 	for isLast || l.recordCount != laterNumbers[0] {
 		f, end, err := decodeFrame(content, number, offset)
-		if errors.Is(err, errInvalidFrame) || (err == nil && f.firstRecord != l.recordCount) {
+		// Corrupt entry data in a frame that was synced costs only that entry. In the last frame it is a torn write.
+		isTorn := isLast && slices.ContainsFunc(f.records, func(r record) bool { return r.isCorrupt }) && !hasHeaderAt(content, end)
+		if isTorn || errors.Is(err, errInvalidFrame) || (err == nil && f.firstRecord != l.recordCount) {
 			hasLostState := offset == 0 && number > 0 && len(l.segments) == 0
 			if !isLast || hasLostState || hasHeaderAfter(content, offset) {
 				l.damage = fmt.Errorf("%s has no valid frame at offset %d", path, offset)
@@ -112,16 +115,24 @@ func (l *Log) replaySegment(number uint64, laterNumbers []uint64) error {
 	return nil
 }
 
-// dropDisconnectedEntries handles entries whose predecessors were in a segment that is missing.
-func (l *Log) dropDisconnectedEntries() {
+// dropIncompleteGroups empties each group whose entries Raft cannot use, which counts as damage.
+func (l *Log) dropIncompleteGroups() {
 	for group := range l.groups {
-		g := &l.groups[group]
-		if (len(g.slots) > 0 && g.firstIndex != g.base.Index+1) || g.hardState.Commit > g.getLastIndex() {
+		if g := &l.groups[group]; !g.isComplete() {
 			if l.damage == nil {
-				l.damage = fmt.Errorf("%s lacks the entries of group %d after index %d", l.options.Directory, group, g.base.Index)
+				l.damage = fmt.Errorf("%s lacks entries of group %d after index %d", l.options.Directory, group, g.base.Index)
 			}
 			l.Reset(group, g.base)
 			g.hardState.Commit = g.base.Index
 		}
 	}
+}
+
+// isComplete reports whether the entries reach from the base to the commit index, and all later ones have their data.
+func (g *groupLog) isComplete() bool {
+	if (len(g.slots) > 0 && g.firstIndex != g.base.Index+1) || g.hardState.Commit > g.getLastIndex() {
+		return false
+	}
+	uncommitted := g.slots[max(g.hardState.Commit, g.base.Index)-g.base.Index:]
+	return !slices.ContainsFunc(uncommitted, func(s slot) bool { return len(s.data) < int(s.size) })
 }

@@ -13,6 +13,8 @@ type FaultTarget interface {
 	// StopNode is called after the process on a machine has ended, and StartNode when a new one should start.
 	StopNode(name string)
 	StartNode(name string)
+	// StallGroup stalls a random replicated log on every node for duration.
+	StallGroup(duration time.Duration)
 	// ReserveDiskLoss reports whether the cell can tolerate that the node loses synced writes now. If so, it will.
 	ReserveDiskLoss(name string) bool
 }
@@ -58,6 +60,7 @@ var faultKinds = []faultKind{
 	{"empty disk", func(f *faultInjector, m *Machine, d time.Duration) {
 		f.damageDisk(m, d, func() { m.ReplaceDisk(DiskImage{}) })
 	}},
+	{"stalled group", func(f *faultInjector, _ *Machine, d time.Duration) { f.target.StallGroup(d) }},
 	{"flipped bit", func(f *faultInjector, m *Machine, d time.Duration) { f.damageDisk(m, d, func() { m.FlipBit("/") }) }},
 }
 

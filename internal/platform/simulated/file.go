@@ -41,7 +41,7 @@ func (f *file) Write(data []byte) (int, error) {
 func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	f.fileSystem.mutex.Lock()
 	defer f.fileSystem.mutex.Unlock()
-	if machine := f.fileSystem.machine; machine.isDiskFull.Load() && !machine.world.IsScratchPath(f.name) {
+	if f.fileSystem.machine.isDiskFull.Load() {
 		data, err = data[:len(data)/2], newPathError(f.name, syscall.ENOSPC)
 	}
 	content := f.inode.data
@@ -50,14 +50,14 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	}
 	content = append(content, make([]byte, max(int(offset)+len(data)-len(content), 0))...)
 	count = copy(content[offset:], data)
-	f.fileSystem.apply(f.name, f.inode, &operation{data: content})
+	f.fileSystem.apply(f.inode, &operation{data: content})
 	return count, err
 }
 
 func (f *file) Sync() error {
 	f.fileSystem.mutex.Lock()
 	defer f.fileSystem.mutex.Unlock()
-	f.fileSystem.apply(f.name, f.inode, &operation{isSync: true})
+	f.fileSystem.apply(f.inode, &operation{isSync: true})
 	return nil
 }
 

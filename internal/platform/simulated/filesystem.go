@@ -31,12 +31,9 @@ func (m *Machine) mount(root *inode) *fileSystem {
 	return &fileSystem{machine: m, root: root}
 }
 
-// apply performs o on n, and charges it to the running task unless name is a scratch path.
-func (f *fileSystem) apply(name string, n *inode, o *operation) {
+// apply performs o on n, and charges it to the running task.
+func (f *fileSystem) apply(n *inode, o *operation) {
 	n.apply(o)
-	if f.machine.world.IsScratchPath(name) {
-		return
-	}
 	if p := f.machine.process; p != nil && p.runningTask != nil {
 		p.runningTask.operations = append(p.runningTask.operations, o)
 	}
@@ -66,7 +63,7 @@ func (f *fileSystem) setEntry(name string, n *inode) error {
 	if parent == nil || !parent.isDirectory() {
 		return newPathError(name, syscall.ENOENT)
 	}
-	f.apply(name, parent, &operation{entries: map[string]*inode{path.Base(name): n}})
+	f.apply(parent, &operation{entries: map[string]*inode{path.Base(name): n}})
 	return nil
 }
 
@@ -141,7 +138,7 @@ func (f *fileSystem) Rename(oldName, newName string) error {
 		}
 		if path.Dir(oldName) == path.Dir(newName) {
 			entries := map[string]*inode{path.Base(oldName): nil, path.Base(newName): n}
-			f.apply(newName, f.findInode(path.Dir(newName)), &operation{entries: entries})
+			f.apply(f.findInode(path.Dir(newName)), &operation{entries: entries})
 			return nil
 		}
 		if err := f.setEntry(newName, n); err != nil {
@@ -164,7 +161,7 @@ func (f *fileSystem) MkdirAll(name string, _ fs.FileMode) error {
 	n := f.root
 	for _, element := range splitPath(name) {
 		if n.entries[element] == nil {
-			f.apply(name, n, &operation{entries: map[string]*inode{element: newDirectory()}})
+			f.apply(n, &operation{entries: map[string]*inode{element: newDirectory()}})
 		}
 		if n = n.entries[element]; !n.isDirectory() {
 			return newPathError(name, syscall.ENOTDIR)

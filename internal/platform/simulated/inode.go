@@ -136,10 +136,10 @@ func (f *fileSystem) flipBit(directory string, random *rand.Rand) string {
 	return name
 }
 
-// listFiles returns the paths of the files at or below name that are neither empty nor scratch files, in order.
+// listFiles returns the paths of the non-empty files at or below name, in order.
 func (f *fileSystem) listFiles(name string) []string {
 	n := f.findInode(name)
-	if n == nil || f.machine.world.IsScratchPath(name) {
+	if n == nil {
 		return nil
 	}
 	if len(n.data) > 0 {

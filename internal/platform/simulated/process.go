@@ -42,6 +42,9 @@ func (p *process) run(callback func()) {
 	case p.pauseCount > 0:
 		p.backlog = append(p.backlog, callback)
 	default:
+		if hook := p.machine.world.BeforeCallback; hook != nil {
+			hook(p.machine.name)
+		}
 		callback()
 	}
 }

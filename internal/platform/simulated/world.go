@@ -17,9 +17,8 @@ import (
 type World struct {
 	// Network may be changed at any time, and applies to the messages sent from then on.
 	Network NetworkConditions
-	// IsScratchPath selects files that a library changes from goroutines of its own. To keep the run deterministic,
-	// operations on them take no time and never fail. It must be set before the first AddMachine.
-	IsScratchPath func(path string) bool
+	// BeforeCallback, if set, is called with the machine's name before each callback of a process.
+	BeforeCallback func(name string)
 
 	random   *rand.Rand
 	now      atomic.Int64
@@ -35,11 +34,10 @@ type World struct {
 // NewWorld returns a world with a fast network that loses nothing.
 func NewWorld(seed uint64) *World {
 	return &World{
-		Network:       ReliableNetwork,
-		IsScratchPath: func(string) bool { return false },
-		random:        rand.New(rand.NewPCG(seed, 0)),
-		machines:      map[string]*Machine{},
-		links:         map[linkKey]*link{},
+		Network:  ReliableNetwork,
+		random:   rand.New(rand.NewPCG(seed, 0)),
+		machines: map[string]*Machine{},
+		links:    map[linkKey]*link{},
 	}
 }
 

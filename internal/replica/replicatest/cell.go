@@ -20,6 +20,7 @@ type Node interface {
 	GetStatus() replica.Status
 	AddMember(name, address string, done func(error))
 	RemoveMember(name string, done func(error))
+	SetStalled(group int, isStalled bool)
 	// IsStateDurable reports whether the node could rebuild its state from its own checkpoint and log.
 	IsStateDurable() bool
 	Close() error
@@ -133,6 +134,17 @@ func (c *Cell) ReserveDiskLoss(name string) bool {
 	c.logger.Info("losing synced writes", "node", name)
 	c.damaged = append(c.damaged, name)
 	return true
+}
+
+// StallGroup stalls a random tenant log on the nodes that are running, for duration.
+func (c *Cell) StallGroup(duration time.Duration) {
+	fraction := c.random.Float64()
+	for _, name := range c.GetRunning() {
+		node := c.nodes[name]
+		group := 1 + int(fraction*float64(len(node.GetStatus().Groups)-1))
+		node.SetStalled(group, true)
+		c.world.Schedule(duration, func() { node.SetStalled(group, false) })
+	}
 }
 
 // ScheduleFaults schedules random faults, and optionally membership changes, that start within period.
