@@ -1,0 +1,78 @@
+// Package harness builds the plimsoll binary once for a test package, and runs its commands and cells.
+package harness
+
+import (
+	"context"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/localcell"
+)
+
+// Binary is the path of the executable that RunTests has built.
+var Binary string
+
+// RunTests is the body of TestMain.
+func RunTests(m *testing.M, buildFlags ...string) {
+	directory, err := os.MkdirTemp("", "plimsoll-test-")
+	if err != nil {
+		log.Panic(err)
+	}
+	defer os.RemoveAll(directory)
+	if Binary, err = localcell.BuildBinary(context.Background(), directory, buildFlags...); err != nil {
+		log.Panic(err)
+	}
+	m.Run()
+}
+
+// RunCommand runs plimsoll to its end and checks its exit code.
+func RunCommand(t testing.TB, expectedExitCode int, arguments ...string) (stdout, stderr string) {
+	t.Helper()
+	return RunCommandWithInput(t, "", expectedExitCode, arguments...)
+}
+
+// RunCommandWithInput is RunCommand with standard input.
+func RunCommandWithInput(t testing.TB, stdin string, expectedExitCode int, arguments ...string) (stdout, stderr string) {
+	t.Helper()
+	var output, errorOutput strings.Builder
+	command := exec.CommandContext(t.Context(), Binary, arguments...)
+	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(stdin), &output, &errorOutput
+	err := command.Run()
+	require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), "plimsoll %v: %v\n%s", arguments, err, &errorOutput)
+	return output.String(), errorOutput.String()
+}
+
+// StartCell starts a cell that ends with the test, and returns it with a client of all its nodes.
+func StartCell(t testing.TB, options localcell.Options) (*localcell.Cell, *client.Client) {
+	t.Helper()
+	options.Binary = Binary
+	cell, err := localcell.Start(t.Context(), options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		for _, node := range cell.Nodes {
+			if t.Failed() {
+				t.Logf("log of node %s:\n%s", node.Name, node.ReadLogTail())
+			}
+		}
+		require.NoError(t, cell.Close())
+	})
+	cellClient, err := cell.NewClient()
+	require.NoError(t, err)
+	t.Cleanup(cellClient.Close)
+	return cell, cellClient
+}
+
+// WriteFile writes content to a file in a new temporary directory and returns its path.
+func WriteFile(t testing.TB, name, content string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), name)
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
