@@ -82,7 +82,7 @@ type Holder struct {
 	Tenant    string `json:"tenant,omitempty"`
 	Device    string `json:"device,omitempty"`
 	Charge    int64  `json:"charge"`
-	// Version is the action at which the charge was frozen.
+	// Version is the action at which the charge was frozen. It is 0 for a pod that only lists a claim.
 	Version int64 `json:"version"`
 }
 

@@ -122,8 +122,8 @@ func (s *state) isOverLimit(ref counterRef) bool {
 	return current.used.exceeds(s.getLimit(ref, current))
 }
 
-// isInflated reports whether a counter's charges fit only because a republish raised its limit under live charges.
+// isInflated reports whether a counter's charges exceed the baseline from which a republish raised its limit.
 func (s *state) isInflated(ref counterRef) bool {
 	current := s.getCounter(ref)
-	return current.raise != nil && current.used.exceeds(newUint128(current.raise.Before)) && !s.isOverLimit(ref)
+	return current.raise != nil && current.used.exceeds(newUint128(current.raise.Before))
 }

@@ -68,6 +68,7 @@ func (r *router) routeSnapshot(listed *snapshotIndex) {
 	r.actionIndex, r.nextOrdinal = 0, 0
 	namespacesBefore, policiesBefore := r.listOwnedNamespaces(), r.policies.Clone()
 	r.exposedPolicies = map[uint32]struct{}{}
+	clear(r.foreignWrites)
 	r.removeUnlistedObjects(listed)
 	r.removeUnlistedDefinitions(listed)
 	for _, kind := range snapshotPutOrder {

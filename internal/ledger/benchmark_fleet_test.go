@@ -1,0 +1,220 @@
+//go:build unix
+
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/simulator"
+)
+
+const (
+	// roundSize is the number of actions in one benchmark iteration.
+	roundSize = 600_000
+	// The sizes of a 5 ms cut at 30,000 and at 2,000,000 actions per second.
+	referenceCutSize, peakCutSize = 150, 10_000
+)
+
+// fleetBenchmark holds a simulated fleet and the ledgers of its clusters, which one goroutine applies in turn.
+type fleetBenchmark struct {
+	*testing.B
+	fleet   *simulator.Fleet
+	ledgers map[string]*Ledger
+}
+
+// clusterBatch is one cluster's part of a cut.
+type clusterBatch struct {
+	ledger        *Ledger
+	actions       []*action.Action
+	expectedRules map[int64][]api.Rule
+	alerts        []api.Alert
+}
+
+func newFleetBenchmark(b *testing.B, preset simulator.Preset, options Options, adjust func(*simulator.Config)) *fleetBenchmark {
+	configuration, err := simulator.NewConfig(preset)
+	require.NoError(b, err)
+	if adjust != nil {
+		adjust(&configuration)
+	}
+	f := &fleetBenchmark{B: b, ledgers: map[string]*Ledger{}}
+	f.fleet, err = simulator.NewFleet(configuration)
+	require.NoError(b, err)
+	for _, cluster := range f.fleet.Clusters {
+		f.ledgers[cluster.Name] = New(cluster.Name, options)
+		var actions []*action.Action
+		for !cluster.IsPopulated() {
+			actions = append(actions, new(takeCommit(cluster).Action))
+		}
+		require.Empty(b, f.ledgers[cluster.Name].Apply(actions, time.Time{}))
+	}
+	return f
+}
+
+// generateCut returns the next cut. Its actions are decoded from one block, so they lie in memory as they do in a node.
+func (f *fleetBenchmark) generateCut(cutSize int) (batches []*clusterBatch) {
+	commits, generated := make([]simulator.Commit, cutSize), make([]*action.Action, cutSize)
+	for index := range commits {
+		commits[index] = f.fleet.Next(0)
+		generated[index] = &commits[index].Action
+	}
+	decoded, err := action.DecodeBlock(action.AppendBlock(nil, generated))
+	require.NoError(f, err)
+	byCluster := map[string]*clusterBatch{}
+	for index, commit := range commits {
+		batch := byCluster[commit.Action.Cluster]
+		if batch == nil {
+			batch = &clusterBatch{ledger: f.ledgers[commit.Action.Cluster], expectedRules: map[int64][]api.Rule{}}
+			byCluster[commit.Action.Cluster], batches = batch, append(batches, batch)
+		}
+		if batch.actions = append(batch.actions, &decoded[index]); commit.Rules != nil {
+			batch.expectedRules[commit.Action.Version] = commit.Rules
+		}
+	}
+	return batches
+}
+
+func (f *fleetBenchmark) readProcessorTime() time.Duration {
+	var usage syscall.Rusage
+	require.NoError(f, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// applyBatches is not inlined, so that a profile can be restricted to it.
+//
+//go:noinline
+func applyBatches(batches []*clusterBatch) {
+	for _, batch := range batches {
+		batch.alerts = batch.ledger.Apply(batch.actions, time.Time{})
+	}
+}
+
+// measureChurn times the ledgers over new actions, checks every verdict, and discards the ledgers to measure their size.
+func (f *fleetBenchmark) measureChurn(cutSize int) {
+	var processorTime time.Duration
+	alertCount := 0
+	for f.Loop() {
+		f.StopTimer()
+		var batches []*clusterBatch
+		for range roundSize / cutSize {
+			batches = append(batches, f.generateCut(cutSize)...)
+		}
+		runtime.GC()
+		f.StartTimer()
+		processorTime -= f.readProcessorTime()
+		applyBatches(batches)
+		processorTime += f.readProcessorTime()
+		f.StopTimer()
+		for _, batch := range batches {
+			require.Equal(f, batch.expectedRules, collectRules(batch.alerts))
+			alertCount += len(batch.alerts)
+		}
+		clear(batches)
+		f.StartTimer()
+	}
+	actionCount := float64(f.N * roundSize)
+	f.ReportMetric(0, "ns/op")
+	f.ReportMetric(float64(f.Elapsed())/actionCount, "ns/action")
+	f.ReportMetric(float64(processorTime)/actionCount, "cpu-ns/action")
+	f.ReportMetric(100*float64(alertCount)/actionCount, "%violations")
+	f.measureMemory()
+}
+
+func (f *fleetBenchmark) measureMemory() {
+	objectCount := 0
+	for _, measured := range f.ledgers {
+		objectCount += countElements(measured.objects[podKind].All()) + countElements(measured.objects[claimKind].All())
+	}
+	before := measureLiveHeap()
+	for _, measured := range f.ledgers {
+		*measured = Ledger{}
+	}
+	byteCount := before - measureLiveHeap()
+	f.ReportMetric(float64(objectCount), "objects")
+	f.ReportMetric(byteCount/float64(objectCount), "B/object")
+}
+
+func measureLiveHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+func BenchmarkReferenceFleet(b *testing.B) {
+	for _, cutSize := range []int{referenceCutSize, peakCutSize} {
+		for _, shardCount := range []int{1, 4} {
+			b.Run(fmt.Sprintf("cut=%d/shards=%d", cutSize, shardCount), func(b *testing.B) {
+				newFleetBenchmark(b, simulator.PresetReference, Options{Shards: shardCount}, nil).measureChurn(cutSize)
+			})
+		}
+	}
+}
+
+func BenchmarkHotCluster(b *testing.B) {
+	for _, shardCount := range []int{1, 4, 16} {
+		b.Run(fmt.Sprintf("shards=%d", shardCount), func(b *testing.B) {
+			newFleetBenchmark(b, simulator.PresetHotCluster, Options{Shards: shardCount}, nil).measureChurn(peakCutSize)
+		})
+	}
+}
+
+func BenchmarkAlertStorm(b *testing.B) {
+	newFleetBenchmark(b, simulator.PresetAlertStorm, Options{}, nil).measureChurn(peakCutSize)
+}
+
+// benchmarkScales runs one cluster of a preset with its nodes and tenants multiplied by each scale.
+func benchmarkScales(b *testing.B, preset simulator.Preset, scales ...float64) {
+	for _, scale := range scales {
+		b.Run(fmt.Sprintf("scale=%g", scale), func(b *testing.B) {
+			newFleetBenchmark(b, preset, Options{Shards: 1}, func(configuration *simulator.Config) {
+				configuration.NodeCount = int(float64(configuration.NodeCount) * scale)
+				configuration.TenantCount = int(float64(configuration.TenantCount) * scale)
+			}).measureChurn(peakCutSize)
+		})
+	}
+}
+
+func BenchmarkObjectChurn(b *testing.B) { benchmarkScales(b, simulator.PresetHotCluster, 0.1, 1) }
+
+func BenchmarkPolicyChurn(b *testing.B) { benchmarkScales(b, simulator.PresetPolicyChurn, 0.1, 1, 10) }
+
+func BenchmarkCheckpoint(b *testing.B) {
+	f := newFleetBenchmark(b, simulator.PresetReference, Options{}, nil)
+	totals := map[string]float64{}
+	addDuration := func(unit string, run func()) {
+		start := time.Now()
+		run()
+		totals[unit] += time.Since(start).Seconds() * 1000
+	}
+	var checkpoint bytes.Buffer
+	for b.Loop() {
+		cut := f.generateCut(referenceCutSize)
+		runtime.GC()
+		var views []*Frozen
+		for _, live := range f.ledgers {
+			addDuration("freeze-ms", func() { views = append(views, live.Freeze()) })
+		}
+		addDuration("next-cut-ms", func() { applyBatches(cut) })
+		for _, view := range views {
+			var writeErr, loadErr error
+			addDuration("write-ms", func() { _, writeErr = view.WriteTo(&checkpoint) })
+			totals["MB"] += float64(checkpoint.Len()) / 1e6
+			addDuration("load-ms", func() { _, loadErr = Load(&checkpoint, view.cluster, Options{}) })
+			require.NoError(b, errors.Join(writeErr, loadErr))
+		}
+	}
+	b.ReportMetric(0, "ns/op")
+	for unit, total := range totals {
+		b.ReportMetric(total/float64(b.N), unit)
+	}
+}

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+type storedValue struct {
+	header int64
+	text   string
+}
+
+var keyGenerator = rapid.Map(rapid.IntRange(0, 60), strconv.Itoa)
+
+func collectRecords(arena *Arena[int64]) map[string]storedValue {
+	records := map[string]storedValue{}
+	for _, record := range arena.All() {
+		records[record.Key()] = storedValue{record.Header, record.Value()}
+	}
+	return records
+}
+
+func TestDictionaryAndItsFrozenViewsMatchMaps(t *testing.T) {
+	const pageBytes = pageWords * wordBytes
+	rapid.Check(t, func(t *rapid.T) {
+		var dictionary Dictionary[int64]
+		expected := map[string]storedValue{}
+		views := map[*Arena[int64]]map[string]storedValue{}
+		for step := range int64(300) {
+			key := keyGenerator.Draw(t, "key")
+			handle := dictionary.Find(HashKey(key), key)
+			value, found := expected[key]
+			require.Equal(t, found, handle != 0)
+			switch choice := rapid.IntRange(0, 9).Draw(t, "choice"); {
+			case choice == 9:
+				dictionary.Reclaim()
+				views[new(dictionary.Freeze())] = maps.Clone(expected)
+			case !found:
+				length := rapid.SampledFrom([]int{0, 7, 900, pageBytes - 18, pageBytes - 17, 3 * pageBytes}).Draw(t, "length")
+				expected[key] = storedValue{step, strings.Repeat(key[:1], length)}
+				dictionary.Insert(HashKey(key), step, key, expected[key].text)
+			case choice < 5:
+				dictionary.Remove(HashKey(key), handle)
+				delete(expected, key)
+				require.Equal(t, value.text, dictionary.Get(handle).Value(), "a removed record stays readable")
+			default:
+				dictionary.Edit(handle).Header = step
+				expected[key] = storedValue{step, value.text}
+			}
+		}
+		dictionary.Reclaim()
+		views[&dictionary.Arena] = expected
+		for view, expectedRecords := range views {
+			require.True(t, maps.Equal(expectedRecords, collectRecords(view)))
+		}
+	})
+}
+
+func TestIndexKeepsCollidingValuesAcrossRemovals(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var index Index
+		isInserted := map[uint32]bool{}
+		// These hashes collide and start their probes at the end of the table, so the probes wrap around.
+		getHash := func(value uint32) Hash { return ^Hash(value % 5) }
+		for _, value := range rapid.SliceOfN(rapid.Uint32Range(0, 40), 100, 100).Draw(t, "values") {
+			if isInserted[value] = !isInserted[value]; isInserted[value] {
+				index.Insert(getHash(value), value)
+			} else {
+				index.Remove(getHash(value), value)
+			}
+		}
+		for value, expected := range isInserted {
+			require.Equal(t, expected, slices.Contains(slices.Collect(index.Lookup(getHash(value))), value))
+		}
+	})
+}
+
+func TestTableKeepsIndexesStableAndReusesThem(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var table Table[string]
+		expected, peakCount := map[string]uint32{}, 0
+		for _, name := range rapid.SliceOfN(keyGenerator, 1, 200).Draw(t, "names") {
+			index, found := table.Find(name)
+			if expectedIndex, isExpected := expected[name]; isExpected {
+				require.True(t, found)
+				require.Equal(t, expectedIndex, index)
+				table.Remove(index)
+				delete(expected, name)
+				continue
+			}
+			require.False(t, found)
+			expected[name] = table.Ensure(name)
+			require.Empty(t, *table.Get(expected[name]))
+			*table.Get(expected[name]) = name
+			peakCount = max(peakCount, len(expected))
+			require.Less(t, int(expected[name]), peakCount)
+		}
+		actual := map[string]uint32{}
+		for index, name := range table.All() {
+			actual[*name] = index
+		}
+		require.Equal(t, expected, actual)
+		require.Equal(t, len(expected), table.Len())
+	})
+}
