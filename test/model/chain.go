@@ -13,26 +13,32 @@ import (
 type Chain struct {
 	ledger *Ledger
 	// received maps a version and a snapshot part index to the first action that arrived under them.
-	received    map[int64]map[int]*action.Action
-	verdicts    map[int64]api.Verdict
-	conflicts   set[int64]
-	lostWindows []api.VersionRange
-	end         int64
-	isGapLost   bool
+	received  map[int64]map[int]*action.Action
+	verdicts  map[int64]api.Verdict
+	conflicts set[int64]
+	// maySkipVersions holds the versions of the snapshots that ReleaseSnapshots has covered.
+	maySkipVersions set[int64]
+	lostWindows     []api.VersionRange
+	end             int64
+	// highestVersion is the highest version that has been named. A gap that was declared lost stays so until a
+	// snapshot applies, or until the chain reaches lostUpToVersion, the highestVersion of that time.
+	highestVersion, lostUpToVersion int64
 }
 
 // NewChain returns the chain of a cluster that has sent nothing.
 func NewChain(pricing Pricing) *Chain {
 	return &Chain{
-		ledger:    NewLedger(pricing),
-		received:  map[int64]map[int]*action.Action{},
-		verdicts:  map[int64]api.Verdict{},
-		conflicts: set[int64]{},
+		ledger:          NewLedger(pricing),
+		received:        map[int64]map[int]*action.Action{},
+		verdicts:        map[int64]api.Verdict{},
+		conflicts:       set[int64]{},
+		maySkipVersions: set[int64]{},
 	}
 }
 
 // Receive records the next action in log order, without evaluating it.
 func (c *Chain) Receive(next *action.Action) {
+	c.highestVersion = max(c.highestVersion, next.Version)
 	if next.IsHeartbeat() {
 		return
 	}
@@ -69,16 +75,21 @@ func (c *Chain) Evaluate() {
 		if next == nil || version <= c.end {
 			continue
 		}
-		if next.PrevVersion <= c.end || (c.isGapLost && next.Body.Kind() == action.KindSnapshot) {
-			c.applyAction(next)
+		isSnapshot := next.Body.Kind() == action.KindSnapshot
+		if isNext := next.PrevVersion <= c.end || (isSnapshot && c.end < c.lostUpToVersion); !isNext {
+			continue
 		}
+		if isSnapshot && version > c.end+1 && !c.maySkipVersions[version] {
+			break
+		}
+		c.applyAction(next)
 	}
 	c.markUnchecked(func(version int64) bool { return version <= c.end })
 }
 
 func (c *Chain) applyAction(next *action.Action) {
 	if next.Body.Kind() == action.KindSnapshot {
-		c.isGapLost = false
+		c.lostUpToVersion = 0
 		if next.Version > c.end+1 {
 			c.lostWindows = append(c.lostWindows, api.VersionRange{From: c.end + 1, To: next.Version - 1})
 		}
@@ -95,8 +106,16 @@ func (c *Chain) markUnchecked(isPassed func(version int64) bool) {
 	}
 }
 
+// ReleaseSnapshots states that everything which was acknowledged before the complete snapshots has been received.
+// Until then such a snapshot skips no version, because it must not overtake an acknowledged action.
+func (c *Chain) ReleaseSnapshots() {
+	for version, parts := range c.received {
+		c.maySkipVersions[version] = mergeParts(parts) != nil
+	}
+}
+
 // DeclareGapLost lets the next complete snapshot apply, whatever its prev_version.
-func (c *Chain) DeclareGapLost() { c.isGapLost = true }
+func (c *Chain) DeclareGapLost() { c.lostUpToVersion = c.highestVersion }
 
 // HasWaitingAction reports whether a received action has no verdict.
 func (c *Chain) HasWaitingAction() bool { return len(c.verdicts) < len(c.received) }
@@ -148,6 +167,7 @@ func CheckActions(actions []action.Action, pricing Pricing) []api.Verdict {
 	var verdicts []api.Verdict
 	for _, cluster := range slices.Sorted(maps.Keys(chains)) {
 		chain := chains[cluster]
+		chain.ReleaseSnapshots()
 		chain.Evaluate()
 		for previousEnd := int64(-1); previousEnd != chain.end; {
 			previousEnd = chain.end
