@@ -127,13 +127,18 @@ func encodeRange(cluster string, from, to int64) url.Values {
 // executeAtOwner runs r on the cell that owns cluster, following redirects.
 func (c *Client) executeAtOwner(ctx context.Context, cluster string, r *request) (*replyBody, error) {
 	for redirectCount := 0; ; redirectCount++ {
-		body, err := c.findPool(cluster).execute(ctx, r)
+		pool := c.findPool(cluster)
+		body, err := pool.execute(ctx, r)
 		cellMap := findRedirect(err)
-		if cellMap == nil || redirectCount == maxRedirects {
+		if cellMap == nil || cluster == "" || redirectCount == maxRedirects {
 			return body, err
 		}
 		if err := c.updateRoutes(cellMap); err != nil {
 			return nil, err
+		}
+		if c.findPool(cluster) == pool {
+			// The node has yet to apply a move that the client knows of, so ask the others.
+			r.roundRobin = true
 		}
 	}
 }

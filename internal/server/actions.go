@@ -60,9 +60,8 @@ func (s *Server) commitActions(r *http.Request, actions []action.Action) error {
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
 	ownership := s.options.Ownership
-	ownsAllClusters := ownership.OwnsAllClusters()
 	var clusters []string
-	if !ownsAllClusters || getWriteToken(r) != nil {
+	if !ownership.OwnsAllClusters() || getWriteToken(r) != nil {
 		clusters = listClusters(actions)
 	}
 	if err := checkClusterAccess(r, clusters...); err != nil {
@@ -72,7 +71,7 @@ func (s *Server) commitActions(r *http.Request, actions []action.Action) error {
 	if err != nil {
 		return err
 	}
-	if err := s.node.Submit(ctx, actions); err != nil || ownsAllClusters {
+	if err := s.node.Submit(ctx, actions); err != nil || ownership.OwnsAllClusters() {
 		return err
 	}
 	// A move exports only what was committed before its fence. If the control log has no fence after the

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -125,7 +124,7 @@ func (s *Server) findAlert(r *http.Request) (json.RawMessage, error) {
 	}
 	line, err := store.FindAlert(cluster, version)
 	if err != nil {
-		return nil, fmt.Errorf("alert of action %s: %w", action.FormatID(cluster, version), err)
+		return nil, err
 	}
 	return line, nil
 }

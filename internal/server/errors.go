@@ -17,6 +17,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/evaluator"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/node"
 	"github.com/to-harbor/plimsoll/internal/verdict"
@@ -31,6 +32,7 @@ var statusCodes = []struct {
 	code int
 }{
 	{action.ErrTooLarge, http.StatusRequestEntityTooLarge},
+	{evaluator.ErrNoLedger, http.StatusNotFound},
 	{node.ErrInvalid, http.StatusBadRequest},
 	{node.ErrOverloaded, http.StatusTooManyRequests},
 	{node.ErrUnavailable, http.StatusServiceUnavailable},

@@ -46,5 +46,8 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/fleet/status", accessRead, s.requireCellMap(s.getFleetStatus)},
 		{"GET /v1/fleet/alerts", accessRead, s.requireCellMap(s.getFleetAlerts)},
 		{"GET /v1/fleet/alerts/{id}", accessRead, s.requireCellMap(s.getFleetAlert)},
+		{"POST /v1/moves", accessAdmin, s.requireCellMap(s.postMove)},
+		{"PUT /v1/moves/{cluster}", accessAdmin, s.requireCellMap(s.putMove)},
+		{"GET /v1/moves/{cluster}/state", accessAdmin, s.requireCellMap(s.getMoveState)},
 	}
 }

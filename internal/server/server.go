@@ -45,7 +45,7 @@ type Node interface {
 	ControlProofAge() time.Duration
 	Verdicts() (*verdict.Store, error)
 	Findings(ctx context.Context, cluster string) ([]api.Finding, error)
-	SyncControl(ctx context.Context) error
+	fleet.Node
 	Propose(ctx context.Context, extensionName string, payload []byte) error
 }
 
@@ -77,6 +77,7 @@ type Server struct {
 	mux         *http.ServeMux
 	crossOrigin http.CrossOriginProtection
 	fleetView   *fleet.View
+	mover       *fleet.Mover
 
 	bodyBudget         bodyBudget
 	decompressionSlots *semaphore.Weighted
@@ -104,6 +105,7 @@ func New(options Options) *Server {
 		decompressionSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxDecompressions))),
 		querySlots:         semaphore.NewWeighted(maxConcurrentQueries),
 	}
+	s.mover = fleet.NewMover(options.Node, s.fleetView)
 	s.registerMetrics()
 	for _, route := range s.listRoutes() {
 		s.mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) { s.serveRoute(w, r, route) })

@@ -46,8 +46,8 @@ func NewConfig(preset Preset) (Config, error) {
 		config.Bugs = NewBugRates(0.005)
 	case PresetDemo:
 		config.ClusterCount, config.NodeCount, config.TenantCount, config.PodsPerNode, config.MaxGPUsPerNode = 3, 60, 16, 20, 4
-		config.Bugs = NewBugRates(0.00003)
-		config.Bugs[BugDeviceDropped], config.Bugs[BugCostLowered] = 0.0003, 0.0002
+		config.Bugs = NewBugRates(0.0001)
+		config.Bugs[BugDeviceDropped], config.Bugs[BugCostLowered] = 0.002, 0.001
 	case PresetHotCluster:
 		config.ClusterCount, config.FabricFraction, config.PodsPerNode = 1, 0.25, 128
 	case PresetPolicyChurn:
