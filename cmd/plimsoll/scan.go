@@ -18,7 +18,7 @@ func init() { rootCommand.AddCommand(newScanCommand()) }
 type scanFlags struct {
 	kubernetes kubernetesFlags
 	configFile string
-	output     string
+	output     outputFlag
 }
 
 func newScanCommand() *cobra.Command {
@@ -35,7 +35,7 @@ Exit code 0: no finding; 1: at least one finding; 2: the cluster could not be re
 	}
 	f.kubernetes.register(command)
 	command.Flags().StringVar(&f.configFile, "config", "", "configuration `file` with rule settings, ratios and exceptions")
-	command.Flags().StringVar(&f.output, "output", "text", "output `format`: text or json")
+	f.output.register(command, formatText, formatJSON)
 	return command
 }
 
@@ -59,7 +59,7 @@ func (f *scanFlags) runScan(command *cobra.Command) error {
 		return err
 	}
 	for index := range result.Findings {
-		if f.output == "json" {
+		if f.output.format == formatJSON {
 			err = json.NewEncoder(command.OutOrStdout()).Encode(&result.Findings[index])
 		} else {
 			err = display.WriteFinding(command.OutOrStdout(), &result.Findings[index])

@@ -36,13 +36,34 @@ var bothClusters = []string{apiServerCluster, etcdCluster}
 // environment is a control plane with the tenants acme and globex, and a cell.
 type environment struct {
 	*controlplane.ControlPlane
-	t          testing.TB
-	kubelets   *workload.Kubelets
-	cell       *localcell.Cell
-	cellClient *client.Client
+	t        testing.TB
+	kubelets *workload.Kubelets
+	cell     *localcell.Cell
+	// servers is the value of --server.
+	servers     string
+	cellClient  *client.Client
+	nodeClients []*client.Client
 }
 
 func startEnvironment(t testing.TB, options controlplane.Options) *environment {
+	e := startControlPlane(t, options)
+	var err error
+	e.cell, err = localcell.Start(t.Context(), localcell.Options{Binary: plimsollBinary})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		for _, node := range e.cell.Nodes {
+			if t.Failed() {
+				t.Logf("output of node %s:\n%s", node.Name, node.ReadLogTail())
+			}
+		}
+		e.cell.Close()
+	})
+	e.connectToCell(e.cell.ClientOptions())
+	return e
+}
+
+// startControlPlane returns an environment without a cell.
+func startControlPlane(t testing.TB, options controlplane.Options) *environment {
 	e := &environment{t: t, ControlPlane: controlplane.Start(t, options)}
 	if options.WithControllers {
 		e.kubelets = workload.StartKubelets(t, e.Client)
@@ -50,14 +71,20 @@ func startEnvironment(t testing.TB, options controlplane.Options) *environment {
 	}
 	e.createTenantNamespace("acme", "acme")
 	e.createTenantNamespace("globex", "globex")
-	var err error
-	e.cell, err = localcell.Start(t.Context(), localcell.Options{Binary: plimsollBinary})
-	require.NoError(t, err)
-	t.Cleanup(func() { e.cell.Close() })
-	e.cellClient, err = e.cell.NewClient()
-	require.NoError(t, err)
-	t.Cleanup(e.cellClient.Close)
 	return e
+}
+
+func (e *environment) connectToCell(options client.Options) {
+	newClient := func(servers ...string) *client.Client {
+		connected, err := client.New(client.Options{Servers: servers, TLS: options.TLS, Token: options.Token})
+		require.NoError(e.t, err)
+		e.t.Cleanup(connected.Close)
+		return connected
+	}
+	e.servers, e.cellClient = strings.Join(options.Servers, ","), newClient(options.Servers...)
+	for _, server := range options.Servers {
+		e.nodeClients = append(e.nodeClients, newClient(server))
+	}
 }
 
 func (e *environment) createTenantNamespace(name, tenant string) {
@@ -74,7 +101,7 @@ func (e *environment) buildAgentCommand(cluster string) []string {
 }
 
 func (e *environment) startAgent(cluster string) *controlplane.Program {
-	return controlplane.StartProgram(e.t, append(e.buildAgentCommand(cluster), "--server="+strings.Join(e.cell.URLs(), ","))...)
+	return controlplane.StartProgram(e.t, append(e.buildAgentCommand(cluster), "--server="+e.servers)...)
 }
 
 // startBothAgents returns one agent for each of bothClusters, once they are current.
@@ -108,9 +135,9 @@ func (e *environment) waitUntilCurrent(clusters ...string) int64 {
 // waitForStatus waits until the status of cluster is as expected on every node, so that a later read may use any.
 func (e *environment) waitForStatus(cluster string, isExpected func(api.ClusterStatus) bool) (matched api.ClusterStatus) {
 	e.t.Helper()
-	for _, node := range e.cell.Nodes {
+	for _, node := range e.nodeClients {
 		controlplane.WaitForSuccess(e.t, func() error {
-			status, err := node.Client.Status(e.t.Context())
+			status, err := node.Status(e.t.Context())
 			for _, matched = range status.Clusters {
 				if matched.Cluster == cluster && isExpected(matched) {
 					return nil

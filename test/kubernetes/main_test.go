@@ -41,6 +41,8 @@ func runCommand(t testing.TB, expectedExitCode int, arguments ...string) (stdout
 	ctx, cancel := context.WithTimeout(t.Context(), controlplane.WaitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	// helm would otherwise write its discovery cache to the home directory.
+	command.Env = append(os.Environ(), "KUBECACHEDIR="+t.TempDir())
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.Output()

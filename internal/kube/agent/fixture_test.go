@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,6 +32,15 @@ const (
 )
 
 var errDisconnected = errors.New("disconnected")
+
+// TestMain initializes the shared block codec, whose channels would otherwise belong to the first synctest bubble.
+func TestMain(m *testing.M) {
+	block := action.AppendBlock(nil, []*action.Action{{Cluster: testCluster, Version: 1, Body: &action.DeleteNode{Name: strings.Repeat("n", 500)}}})
+	if _, err := action.DecodeBlock(block); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 type clusterRecord struct {
 	api.ClusterStatus

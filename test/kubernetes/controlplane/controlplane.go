@@ -55,7 +55,7 @@ func Start(t testing.TB, options Options) *ControlPlane {
 	directory := t.TempDir()
 	require.NoError(t, security.IssueNodeCertificate(directory, "loopback", []string{"127.0.0.1"}, 24*time.Hour))
 	certificates := security.GetCertificateFiles(directory, "loopback")
-	address := reserveAddress(t)
+	address := ReserveAddress(t)
 	c := &ControlPlane{t: t, Etcd: StartEtcd(t, certificates), Config: &rest.Config{
 		Host:            "https://" + address,
 		BearerToken:     rand.Text(),

@@ -28,8 +28,8 @@ type Etcd struct {
 
 // StartEtcd starts etcd and waits until it serves reads.
 func StartEtcd(t testing.TB, certificates security.CertificateFiles) *Etcd {
-	e := &Etcd{URL: "https://" + reserveAddress(t), DataDirectory: filepath.Join(t.TempDir(), "data"), Certificates: certificates}
-	peerURL := "http://" + reserveAddress(t)
+	e := &Etcd{URL: "https://" + ReserveAddress(t), DataDirectory: filepath.Join(t.TempDir(), "data"), Certificates: certificates}
+	peerURL := "http://" + ReserveAddress(t)
 	e.Program = StartProgram(t, "etcd", "--data-dir="+e.DataDirectory, "--log-level=error", "--quota-backend-bytes=8589934592",
 		"--listen-client-urls="+e.URL, "--advertise-client-urls="+e.URL,
 		"--listen-peer-urls="+peerURL, "--initial-advertise-peer-urls="+peerURL, "--initial-cluster=default="+peerURL,
@@ -63,7 +63,8 @@ func (e *Etcd) ListAgentArguments() []string {
 	return []string{"--etcd-endpoints=" + e.URL, "--etcd-ca=" + e.Certificates.Authority, "--etcd-cert=" + e.Certificates.Certificate, "--etcd-key=" + e.Certificates.Key}
 }
 
-func reserveAddress(t testing.TB) string {
+// ReserveAddress returns a loopback HOST:PORT that is reserved until the end of the test.
+func ReserveAddress(t testing.TB) string {
 	port, err := localcell.ReservePort()
 	require.NoError(t, err)
 	t.Cleanup(port.Release)

@@ -1,0 +1,72 @@
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: {{ .Release.Name }}
+  namespace: {{ .Release.Namespace | quote }}
+  labels: {{- include "plimsoll-agent.labels" . | nindent 4 }}
+spec:
+  replicas: {{ .Values.replicas }}
+  # A misconfigured agent exits at its start, so an update does not replace a working agent with it.
+  minReadySeconds: 10
+  selector:
+    matchLabels: {{- include "plimsoll-agent.labels" . | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "plimsoll-agent.labels" . | nindent 8 }}
+    spec:
+      serviceAccountName: {{ .Release.Name }}
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      priorityClassName: {{ .Values.priorityClassName | quote }}
+      nodeSelector: {{ toJson .Values.nodeSelector }}
+      tolerations: {{ toJson .Values.tolerations }}
+      topologySpreadConstraints:
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {{- include "plimsoll-agent.labels" . | nindent 14 }}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        runAsGroup: 65532
+        fsGroup: 65532
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: agent
+          image: "{{ required "image.repository is required" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
+          args:
+            - agent
+            - {{ print "--cluster=" (required "cluster is required" .Values.cluster) | quote }}
+            - {{ print "--server=" (join "," .Values.servers | required "servers is required") | quote }}
+            - --tls-ca=/etc/plimsoll/credentials/ca.crt
+            - --token-file=/etc/plimsoll/credentials/token
+            {{- with .Values.etcd.endpoints }}
+            - {{ print "--etcd-endpoints=" (join "," .) | quote }}
+            - --etcd-ca=/etc/plimsoll/etcd/ca.crt
+            - --etcd-cert=/etc/plimsoll/etcd/tls.crt
+            - --etcd-key=/etc/plimsoll/etcd/tls.key
+            {{- end }}
+            {{- range .Values.extraArgs }}
+            - {{ quote . }}
+            {{- end }}
+          resources: {{ toJson .Values.resources }}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: credentials, mountPath: /etc/plimsoll/credentials, readOnly: true}
+            {{- if .Values.etcd.endpoints }}
+            - {name: etcd, mountPath: /etc/plimsoll/etcd, readOnly: true}
+            {{- end }}
+      volumes:
+        - name: credentials
+          secret:
+            secretName: {{ required "credentialsSecret is required; see docs/helm.md" .Values.credentialsSecret | quote }}
+            defaultMode: 0440
+        {{- if .Values.etcd.endpoints }}
+        - name: etcd
+          secret:
+            secretName: {{ required "etcd.tlsSecret is required with etcd.endpoints" .Values.etcd.tlsSecret | quote }}
+            defaultMode: 0440
+        {{- end }}

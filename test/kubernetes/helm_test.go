@@ -1,0 +1,192 @@
+//go:build kubernetes
+
+package kubernetes
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	authenticationv1 "k8s.io/api/authentication/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/security"
+	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
+)
+
+const (
+	chartDirectory = "../../deploy/helm/"
+	chartNamespace = "plimsoll"
+	cellRelease    = "plimsoll"
+)
+
+var cellPods = []string{"plimsoll-0", "plimsoll-1", "plimsoll-2"}
+
+// TestChartsInstallWorkingCellAndAgents follows docs/helm.md. There is no container runtime, so the test runs the
+// arguments of each container as a process, with directories for its volumes and loopback addresses for its hosts.
+func TestChartsInstallWorkingCellAndAgents(t *testing.T) {
+	t.Parallel()
+	e := startControlPlane(t, controlplane.Options{WithControllers: true})
+	e.CreateObjects(&corev1.Namespace{ObjectMeta: metav1.ObjectMeta{
+		Name: chartNamespace, Labels: map[string]string{"pod-security.kubernetes.io/enforce": "restricted"},
+	}})
+	clientOptions := e.createChartSecrets()
+	e.connectToCell(e.installCell(clientOptions))
+	e.installAgent(apiServerCluster)
+	e.installAgent(etcdCluster, "etcd.endpoints={"+e.Etcd.URL+"}", "etcd.tlsSecret=etcd")
+	e.waitUntilCurrent(bothClusters...)
+
+	bug := e.injectBug(droppedDevice, "node")
+	e.triggerOvercommit(bug)
+	e.waitUntilCurrent(bothClusters...)
+	for _, cluster := range bothClusters {
+		alerts := e.listAlerts(cluster)
+		require.Len(t, alerts, 1)
+		requireOvercommitAlert(t, bug, alerts[0])
+		for _, gap := range e.readStatus(cluster).Coverage {
+			require.Subset(t, []string{string(api.RuleCrossTenantWrite)}, gap.Rules, gap.Reason)
+		}
+	}
+	e.requireLeastPrivilege(apiServerCluster)
+}
+
+func TestChartsRequireCredentials(t *testing.T) {
+	t.Parallel()
+	for chart, expectedMessage := range map[string]string{"plimsoll": "tlsSecret is required", "plimsoll-agent": "credentialsSecret is required"} {
+		_, message := runCommand(t, 1, "helm", "template", chartDirectory+chart, "--set=image.repository=plimsoll,cluster=eu-1,servers={https://cell}")
+		require.Contains(t, message, expectedMessage)
+	}
+}
+
+// createChartSecrets returns the options, without servers, of a client with a read token.
+func (e *environment) createChartSecrets() client.Options {
+	directory := e.t.TempDir()
+	authority, tokensFile, agentToken := filepath.Join(directory, "ca.crt"), filepath.Join(directory, "tokens.yaml"), filepath.Join(directory, "token")
+	runCommand(e.t, 0, append([]string{plimsollBinary, "certs", "--dir=" + directory}, cellPods...)...)
+	writeToken, _ := runCommand(e.t, 0, plimsollBinary, "tokens", "create", "agent", "--file="+tokensFile, "--role=write", "--cluster="+strings.Join(bothClusters, ","))
+	readToken, _ := runCommand(e.t, 0, plimsollBinary, "tokens", "create", "reader", "--file="+tokensFile, "--role=read")
+	require.NoError(e.t, os.WriteFile(agentToken, []byte(writeToken), 0o600))
+
+	certificates := map[string]string{"ca.crt": authority}
+	for _, pod := range cellPods {
+		files := security.GetCertificateFiles(directory, pod)
+		certificates[pod+".crt"], certificates[pod+".key"] = files.Certificate, files.Key
+	}
+	e.createSecret("tls", certificates)
+	e.createSecret("tokens", map[string]string{"tokens.yaml": tokensFile})
+	e.createSecret("receivers", nil)
+	e.createSecret("credentials", map[string]string{"ca.crt": authority, "token": agentToken})
+	e.createSecret("etcd", map[string]string{"ca.crt": e.Etcd.Certificates.Authority, "tls.crt": e.Etcd.Certificates.Certificate, "tls.key": e.Etcd.Certificates.Key})
+	tlsConfig, err := security.LoadClientTLS(authority)
+	require.NoError(e.t, err)
+	return client.Options{TLS: tlsConfig, Token: strings.TrimSpace(readToken)}
+}
+
+func (e *environment) createSecret(name string, pathsByKey map[string]string) {
+	secret := &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Namespace: chartNamespace, Name: name}, Data: map[string][]byte{}}
+	for key, path := range pathsByKey {
+		var err error
+		secret.Data[key], err = os.ReadFile(path)
+		require.NoError(e.t, err)
+	}
+	e.CreateObjects(secret)
+}
+
+func (e *environment) installChart(chart, release string, values ...string) {
+	valuesFlag := "--set=image.repository=plimsoll," + strings.Join(values, ",")
+	runCommand(e.t, 0, "helm", "lint", "--strict", chartDirectory+chart, valuesFlag)
+	_, warnings := runCommand(e.t, 0, "helm", "install", release, chartDirectory+chart, valuesFlag, "--kubeconfig="+e.Kubeconfig, "--namespace="+chartNamespace)
+	require.Empty(e.t, warnings)
+}
+
+// installCell returns options with the addresses of the nodes.
+func (e *environment) installCell(options client.Options) client.Options {
+	e.installChart("plimsoll", cellRelease, "tlsSecret=tls", "tokensSecret=tokens", "receiversSecret=receivers")
+	set, err := e.Client.AppsV1().StatefulSets(chartNamespace).Get(e.t.Context(), cellRelease, metav1.GetOptions{})
+	require.NoError(e.t, err)
+	require.Len(e.t, cellPods, int(*set.Spec.Replicas))
+	peerAddresses := map[string]string{}
+	var peerReplacements []string
+	for _, pod := range cellPods {
+		peerAddresses[pod] = controlplane.ReserveAddress(e.t)
+		peerReplacements = append(peerReplacements, fmt.Sprintf("%s.%s.%s.svc:7421", pod, set.Spec.ServiceName, chartNamespace), peerAddresses[pod])
+	}
+	for _, pod := range cellPods {
+		apiAddress := controlplane.ReserveAddress(e.t)
+		options.Servers = append(options.Servers, "https://"+apiAddress)
+		replacements := slices.Concat(peerReplacements, []string{"$(POD_NAME)", pod, "0.0.0.0:7420", apiAddress, "0.0.0.0:7421", peerAddresses[pod]})
+		controlplane.StartProgram(e.t, e.buildContainerCommand(set.Spec.Template.Spec, replacements...)...)
+	}
+	return options
+}
+
+func (e *environment) installAgent(cluster string, values ...string) {
+	e.installChart("plimsoll-agent", cluster, append(values, "cluster="+cluster, "credentialsSecret=credentials", "servers={"+e.servers+"}")...)
+	deployment, err := e.Client.AppsV1().Deployments(chartNamespace).Get(e.t.Context(), cluster, metav1.GetOptions{})
+	require.NoError(e.t, err)
+	spec := deployment.Spec.Template.Spec
+	token, err := e.Client.CoreV1().ServiceAccounts(chartNamespace).CreateToken(e.t.Context(), spec.ServiceAccountName, &authenticationv1.TokenRequest{}, metav1.CreateOptions{})
+	require.NoError(e.t, err)
+	controlplane.StartProgram(e.t, append(e.buildContainerCommand(spec), "--kubeconfig="+e.WriteKubeconfig(token.Status.Token))...)
+}
+
+// buildContainerCommand checks that the API server admits a pod of spec, and returns its command line for this host.
+// replacements are pairs for strings.NewReplacer.
+func (e *environment) buildContainerCommand(spec corev1.PodSpec, replacements ...string) []string {
+	for _, mount := range spec.Containers[0].VolumeMounts {
+		directory := e.t.TempDir()
+		replacements = append(replacements, mount.MountPath, directory)
+		index := slices.IndexFunc(spec.Volumes, func(volume corev1.Volume) bool { return volume.Name == mount.Name })
+		if index < 0 {
+			// The StatefulSet controller adds the volume of a claim template.
+			spec.Volumes = append(slices.Clone(spec.Volumes), corev1.Volume{Name: mount.Name})
+		} else if source := spec.Volumes[index].Secret; source != nil {
+			secret, err := e.Client.CoreV1().Secrets(chartNamespace).Get(e.t.Context(), source.SecretName, metav1.GetOptions{})
+			require.NoError(e.t, err)
+			for key, content := range secret.Data {
+				require.NoError(e.t, os.WriteFile(filepath.Join(directory, key), content, os.FileMode(*source.DefaultMode)))
+			}
+		}
+	}
+	pod := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "dry-run"}, Spec: spec}
+	_, err := e.Client.CoreV1().Pods(chartNamespace).Create(e.t.Context(), pod, metav1.CreateOptions{DryRun: []string{metav1.DryRunAll}})
+	require.NoError(e.t, err)
+	command := []string{plimsollBinary}
+	for _, argument := range spec.Containers[0].Args {
+		argument = strings.NewReplacer(replacements...).Replace(argument)
+		require.NotRegexp(e.t, `\.svc|0\.0\.0\.0|=:`, argument, "an address was not replaced by a loopback address")
+		command = append(command, argument)
+	}
+	return command
+}
+
+// requireLeastPrivilege checks that the role of release grants nothing but the reads of commit.AllKinds, and that
+// the agent states what it loses without one of the rules.
+func (e *environment) requireLeastPrivilege(release string) {
+	role, err := e.Client.RbacV1().ClusterRoles().Get(e.t.Context(), chartNamespace+"-"+release, metav1.GetOptions{})
+	require.NoError(e.t, err)
+	var granted []schema.GroupResource
+	for _, rule := range role.Rules {
+		require.Equal(e.t, []string{"list", "watch"}, rule.Verbs)
+		require.Len(e.t, rule.APIGroups, 1)
+		for _, resource := range rule.Resources {
+			granted = append(granted, schema.GroupResource{Group: rule.APIGroups[0], Resource: resource})
+		}
+	}
+	require.Equal(e.t, fmt.Sprint(commit.AllKinds), fmt.Sprint(granted))
+
+	role.Rules = slices.Delete(role.Rules, 1, 2)
+	e.ReplaceObject("administrator", role)
+	e.waitForStatus(release, func(status api.ClusterStatus) bool {
+		return strings.Contains(fmt.Sprint(status.Coverage), "do not permit listing networkpolicies")
+	})
+}

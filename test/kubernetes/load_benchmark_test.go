@@ -1,0 +1,240 @@
+//go:build kubernetes
+
+package kubernetes
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
+)
+
+const (
+	writerCount    = 128
+	loadDuration   = 30 * time.Second
+	sampleInterval = 50 * time.Millisecond
+	largeNodeCount = 5000
+	largePodCount  = 150000
+)
+
+// BenchmarkTopWriteRate saturates the API server and measures how far the verdicts lag.
+func BenchmarkTopWriteRate(b *testing.B) {
+	b.Run("namespace-updates", func(b *testing.B) {
+		e := startEnvironment(b, controlplane.Options{})
+		for writer := range writerCount {
+			e.CreateObjects(kubetest.NewNamespace(fmt.Sprint("writer-", writer), "acme"))
+		}
+		e.measureSaturation(b, e.startBothAgents(), func(ctx context.Context, writer, index int) error {
+			namespace := kubetest.NewNamespace(fmt.Sprint("writer-", writer), "acme")
+			namespace.Labels["index"] = strconv.Itoa(index)
+			_, err := e.Client.CoreV1().Namespaces().Update(ctx, namespace, metav1.UpdateOptions{})
+			return err
+		})
+	})
+	b.Run("pod-lifecycles", func(b *testing.B) {
+		e := startEnvironment(b, controlplane.Options{})
+		e.measureSaturation(b, e.startBothAgents(), e.runPodLifecycle)
+	})
+}
+
+// BenchmarkLargeCluster measures the agents, and the load that they add, with 5,000 nodes and 150,000 pods.
+func BenchmarkLargeCluster(b *testing.B) {
+	e := startEnvironment(b, controlplane.Options{})
+	require.NoError(b, runWriters(b.Context(), func(index int) bool { return index < largePodCount }, func(ctx context.Context, _, index int) error {
+		if index < largeNodeCount {
+			if _, err := e.Client.CoreV1().Nodes().Create(ctx, kubetest.NewNode(fmt.Sprint("node-", index), "64"), metav1.CreateOptions{}); err != nil {
+				return err
+			}
+		}
+		return e.createBoundPod(ctx, fmt.Sprint("resident-", index), index)
+	}))
+	var agents []*controlplane.Program
+	for _, cluster := range bothClusters {
+		startTime, serverCPU := time.Now(), e.readControlPlaneCPU()
+		agent := e.startAgent(cluster)
+		e.waitUntilCurrent(cluster)
+		b.ReportMetric(time.Since(startTime).Seconds(), cluster+"-attach-s")
+		b.ReportMetric(readCPUSeconds(b, agent), cluster+"-attach-cpu-s")
+		b.ReportMetric(e.readControlPlaneCPU()-serverCPU, cluster+"-attach-control-plane-cpu-s")
+		agents = append(agents, agent)
+	}
+	reportAgentUsage := measureAgentUsage(b, "idle", agents)
+	time.Sleep(10 * time.Second)
+	reportAgentUsage()
+	e.measureSaturation(b, agents, e.runPodLifecycle)
+}
+
+// BenchmarkAddedLoad measures an idle control plane with no agent and with each source, alternately.
+func BenchmarkAddedLoad(b *testing.B) {
+	const roundCount, duration = 3, 15 * time.Second
+	e := startEnvironment(b, controlplane.Options{})
+	measure := func(name string) {
+		requestCount, cpuSeconds := e.readRequestCount(), e.readControlPlaneCPU()
+		time.Sleep(duration)
+		b.ReportMetric((e.readControlPlaneCPU()-cpuSeconds)/duration.Seconds(), name+"-control-plane-cores")
+		b.ReportMetric((e.readRequestCount()-requestCount)/duration.Seconds(), name+"-requests/s")
+	}
+	for round := range roundCount {
+		measure(fmt.Sprint("none-", round))
+		for _, cluster := range bothClusters {
+			agent := e.startAgent(cluster)
+			e.waitUntilCurrent(cluster)
+			measure(fmt.Sprint(cluster, "-", round))
+			require.NoError(b, agent.Stop())
+		}
+	}
+}
+
+type writeFunc func(ctx context.Context, writer, index int) error
+
+// runWriters calls write from writerCount goroutines, with consecutive indexes, while shouldContinue returns true.
+func runWriters(ctx context.Context, shouldContinue func(index int) bool, write writeFunc) error {
+	var nextIndex atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for writer := range writerCount {
+		group.Go(func() (err error) {
+			for index := int(nextIndex.Add(1) - 1); err == nil && shouldContinue(index); index = int(nextIndex.Add(1) - 1) {
+				err = write(ctx, writer, index)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (e *environment) createBoundPod(ctx context.Context, name string, index int) error {
+	pod := kubetest.NewPod("acme", name, "100m")
+	// With these, a stored pod has about 3 KiB.
+	for variable := range 25 {
+		pod.Spec.Containers[0].Env = append(pod.Spec.Containers[0].Env, corev1.EnvVar{Name: fmt.Sprint("SETTING_", variable), Value: name})
+	}
+	pods := e.Client.CoreV1().Pods(pod.Namespace)
+	if _, err := pods.Create(ctx, pod, metav1.CreateOptions{}); err != nil {
+		return err
+	}
+	target := corev1.ObjectReference{Name: fmt.Sprint("node-", index%largeNodeCount)}
+	return pods.Bind(ctx, &corev1.Binding{ObjectMeta: pod.ObjectMeta, Target: target}, metav1.CreateOptions{})
+}
+
+func (e *environment) runPodLifecycle(ctx context.Context, _, index int) error {
+	name := fmt.Sprint("transient-", index)
+	if err := e.createBoundPod(ctx, name, index); err != nil {
+		return err
+	}
+	return e.Client.CoreV1().Pods("acme").Delete(ctx, name, *metav1.NewDeleteOptions(0))
+}
+
+// progressSample is the store's revision and the cell's status at one time.
+type progressSample struct {
+	time     time.Time
+	revision int64
+	status   api.Status
+}
+
+// measureSaturation writes as fast as possible for loadDuration, and checks that every commit was checked and safe.
+func (e *environment) measureSaturation(b *testing.B, agents []*controlplane.Program, write writeFunc) {
+	first, startTime := e.waitUntilCurrent(bothClusters...), time.Now()
+	isLoading := func(int) bool { return time.Since(startTime) < loadDuration }
+	reportAgentUsage := measureAgentUsage(b, "load", agents)
+	var writers errgroup.Group
+	writers.Go(func() error { return runWriters(b.Context(), isLoading, write) })
+	var samples []progressSample
+	for ; isLoading(0); time.Sleep(sampleInterval) {
+		status, err := e.cellClient.Status(b.Context())
+		require.NoError(b, err)
+		samples = append(samples, progressSample{time.Now(), e.Etcd.ReadRevision(), status})
+	}
+	require.NoError(b, writers.Wait())
+	b.ReportMetric(float64(e.Etcd.ReadRevision()-first)/time.Since(startTime).Seconds(), "writes/s")
+	reportAgentUsage()
+	last := e.waitUntilCurrent(bothClusters...)
+	for _, cluster := range bothClusters {
+		result, err := e.cellClient.Window(b.Context(), cluster, first, last)
+		require.NoError(b, err)
+		require.Equal(b, api.WindowClear, result, cluster)
+		reportLag(b, cluster, samples)
+	}
+}
+
+// reportLag reports, over samples, the age of the oldest sampled revision that was not checked yet.
+func reportLag(b *testing.B, cluster string, samples []progressSample) {
+	var lags []time.Duration
+	var uncheckedCount, oldestIndex int
+	for index, sample := range samples {
+		for _, status := range sample.status.Clusters {
+			if status.Cluster != cluster {
+				continue
+			}
+			for oldestIndex < index && samples[oldestIndex].revision <= status.CheckedVersion {
+				oldestIndex++
+			}
+			lags = append(lags, sample.time.Sub(samples[oldestIndex].time))
+			if status.State != api.StateCurrent {
+				uncheckedCount++
+			}
+		}
+	}
+	reportLatencies(b, cluster+"-lag", lags)
+	b.ReportMetric(100*float64(uncheckedCount)/float64(len(lags)), cluster+"-unchecked-%")
+}
+
+// measureAgentUsage returns a function that reports the agents' CPU use since this call, and their memory.
+func measureAgentUsage(b *testing.B, phase string, agents []*controlplane.Program) func() {
+	startTime := time.Now()
+	var startCPU []float64
+	for _, agent := range agents {
+		startCPU = append(startCPU, readCPUSeconds(b, agent))
+	}
+	return func() {
+		for index, agent := range agents {
+			name := bothClusters[index] + "-" + phase
+			b.ReportMetric((readCPUSeconds(b, agent)-startCPU[index])/time.Since(startTime).Seconds(), name+"-cores")
+			status, err := openProcess(b, agent).NewStatus()
+			require.NoError(b, err)
+			b.ReportMetric(float64(status.VmHWM>>20), name+"-peak-MiB")
+		}
+	}
+}
+
+func openProcess(t testing.TB, program *controlplane.Program) procfs.Proc {
+	process, err := procfs.NewProc(program.Pid)
+	require.NoError(t, err)
+	return process
+}
+
+func readCPUSeconds(t testing.TB, program *controlplane.Program) float64 {
+	stat, err := openProcess(t, program).Stat()
+	require.NoError(t, err)
+	return stat.CPUTime()
+}
+
+func (e *environment) readControlPlaneCPU() float64 {
+	return readCPUSeconds(e.t, e.APIServer) + readCPUSeconds(e.t, e.Etcd.Program)
+}
+
+func (e *environment) readRequestCount() (count float64) {
+	text, err := e.Client.CoreV1().RESTClient().Get().AbsPath("/metrics").DoRaw(e.t.Context())
+	require.NoError(e.t, err)
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(strings.NewReader(string(text)))
+	require.NoError(e.t, err)
+	for _, metric := range families["apiserver_request_total"].GetMetric() {
+		count += metric.GetCounter().GetValue()
+	}
+	return count
+}
