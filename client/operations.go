@@ -30,3 +30,9 @@ func (c *Client) ForceRecovery(ctx context.Context) error {
 func (c *Client) DownloadBackup(ctx context.Context) (io.ReadCloser, error) {
 	return c.Download(ctx, "", "/v1/backup")
 }
+
+// DownloadExport returns the actions of cluster with from <= version <= to and their starting ledger, as a file for
+// "plimsoll check". A from of 0 selects the oldest version in the node's history. The caller must close the result.
+func (c *Client) DownloadExport(ctx context.Context, cluster string, from, to int64) (io.ReadCloser, error) {
+	return c.Download(ctx, cluster, "/v1/export?"+encodeRange(cluster, from, to).Encode())
+}

@@ -110,10 +110,8 @@ func wrapPath(path string, err error) error {
 
 func getExtension(path string) string { return strings.ToLower(filepath.Ext(path)) }
 
-func splitFile(ctx context.Context, path string, input io.Reader, chunks chan<- *chunk) (err error) {
-	buffered := bufio.NewReaderSize(input, 256<<10)
-	input = buffered
-	isIdle := func() bool { return input == buffered && buffered.Buffered() == 0 }
+// ReadDecompressed passes input to read, decompressed if the extension of path asks for that.
+func ReadDecompressed(path string, input io.Reader, read func(text io.Reader) error) (err error) {
 	switch getExtension(path) {
 	case ".gz":
 		if input, err = gzip.NewReader(input); err != nil {
@@ -127,7 +125,15 @@ func splitFile(ctx context.Context, path string, input io.Reader, chunks chan<- 
 		defer decompressor.Close()
 		input = decompressor
 	}
-	return splitLines(ctx, path, transform.NewReader(input, unicode.BOMOverride(transform.Nop)), isIdle, chunks)
+	return read(input)
+}
+
+func splitFile(ctx context.Context, path string, input io.Reader, chunks chan<- *chunk) error {
+	buffered := bufio.NewReaderSize(input, 256<<10)
+	return ReadDecompressed(path, buffered, func(text io.Reader) error {
+		isIdle := func() bool { return text == buffered && buffered.Buffered() == 0 }
+		return splitLines(ctx, path, transform.NewReader(text, unicode.BOMOverride(transform.Nop)), isIdle, chunks)
+	})
 }
 
 // splitLines cuts input into chunks at line ends, and starts parsing each.

@@ -52,6 +52,12 @@ func (w *Writer) Write(actions ...action.Action) error {
 	return nil
 }
 
+// CopyLines appends lines that are already encoded.
+func (w *Writer) CopyLines(lines io.Reader) error {
+	_, err := io.Copy(w.output, lines)
+	return err
+}
+
 // Flush passes all buffered actions to the operating system.
 func (w *Writer) Flush() error { return w.output.Flush() }
 

@@ -33,7 +33,7 @@ type Options struct {
 	ReportProgress func(readCount, verdictCount int)
 }
 
-// Run checks the files, whose order and line order do not matter.
+// Run checks the files, whose order and line order do not matter, or one export.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	directory, err := os.MkdirTemp("", "plimsoll-check-")
 	if err != nil {
@@ -41,6 +41,11 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	defer os.RemoveAll(directory)
 	c := checker{Options: options, directory: directory, copyPaths: map[int]string{}}
+	if isExport, err := c.detectExport(); err != nil {
+		return nil, err
+	} else if isExport {
+		return c.checkExport(ctx)
+	}
 	// The first pass evaluates while it reads, which is valid unless an action comes after a snapshot has skipped it.
 	report, err := c.runPass(ctx, false)
 	if errors.Is(err, evaluator.ErrOutOfOrder) {
@@ -54,6 +59,15 @@ type checker struct {
 	directory string
 	// copyPaths has a copy of each input that cannot be read twice, keyed by its index in Paths.
 	copyPaths map[int]string
+	// firstInput is Paths[0], until a pass takes it.
+	firstInput io.ReadCloser
+}
+
+func (c *checker) getEvaluatorOptions() evaluator.Options {
+	return evaluator.Options{
+		Storage: kv.Options{FS: vfs.Default, Directory: filepath.Join(c.directory, "history")},
+		Ledger:  ledger.Options{Shards: c.Shards},
+	}
 }
 
 func (c *checker) runPass(ctx context.Context, isUnordered bool) (*Report, error) {
@@ -65,11 +79,7 @@ func (c *checker) runPass(ctx context.Context, isUnordered bool) (*Report, error
 		return ctx.Err()
 	}
 	recording, err := evaluator.NewRecording(evaluator.RecordingOptions{
-		Options: evaluator.Options{
-			Storage: kv.Options{FS: vfs.Default, Directory: filepath.Join(c.directory, "history")},
-			Ledger:  ledger.Options{Shards: c.Shards},
-		},
-		Config: c.Config, Now: time.Now(), Unordered: isUnordered,
+		Options: c.getEvaluatorOptions(), Config: c.Config, Now: time.Now(), Unordered: isUnordered,
 	}, func(result *evaluator.Result) error {
 		report.addResult(result)
 		return reportProgress()

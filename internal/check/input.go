@@ -9,12 +9,14 @@ import (
 )
 
 // openInput opens Paths[index]. A pipe is copied as it is read, and a second call opens the copy.
-func (c *checker) openInput(index int) (io.ReadCloser, error) {
+func (c *checker) openInput(index int) (input io.ReadCloser, err error) {
 	if copyPath, isCopied := c.copyPaths[index]; isCopied {
 		return os.Open(copyPath)
 	}
 	path := c.Paths[index]
-	input, err := actionfile.Open(path, c.Stdin)
+	if input, c.firstInput = c.firstInput, nil; input == nil {
+		input, err = actionfile.Open(path, c.Stdin)
+	}
 	if err != nil || isRegularFile(path) {
 		return input, err
 	}

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/to-harbor/plimsoll/internal/codec"
 	"github.com/to-harbor/plimsoll/internal/kv"
 	"github.com/to-harbor/plimsoll/internal/ledger"
@@ -54,6 +56,23 @@ func (e *Evaluator) restoreState(store *kv.Store, reader codec.StreamReader) err
 		e.addCluster(c)
 	}
 	return err
+}
+
+// ReadChainEnd returns the chain end that the cluster name has after Open(checkpointDirectory), and loads no ledger.
+func ReadChainEnd(fs vfs.FS, checkpointDirectory, name string) (int64, error) {
+	if checkpointDirectory == "" {
+		return 0, nil
+	}
+	var stored []frozenCluster
+	err := kv.ReadState(fs, checkpointDirectory, checkpointFormat, func(reader codec.StreamReader) error {
+		return cmp.Or(reader.ReadJSON(&position{}), reader.ReadJSON(&stored))
+	})
+	for _, frozen := range stored {
+		if frozen.Name == name {
+			return frozen.Reported.End, err
+		}
+	}
+	return 0, err
 }
 
 // Freeze returns a checkpoint of the current state, which can be written while later cuts are applied.

@@ -33,13 +33,18 @@ func Open(checkpointDirectory string, options Options, format string, readState 
 	if checkpointDirectory == "" {
 		return store, nil
 	}
-	err = readFile(options.FS, options.FS.PathJoin(checkpointDirectory, stateFileName), format, func(reader codec.StreamReader) error {
+	err = ReadState(options.FS, checkpointDirectory, format, func(reader codec.StreamReader) error {
 		return readState(store, reader)
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
+}
+
+// ReadState passes the owner's state in a checkpoint to read, without opening the store.
+func ReadState(fs vfs.FS, checkpointDirectory, format string, read func(codec.StreamReader) error) error {
+	return readFile(fs, fs.PathJoin(checkpointDirectory, stateFileName), format, read)
 }
 
 // NewInMemory returns an empty store that cannot write checkpoints.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,8 @@ const tickInterval = 100 * time.Millisecond
 // Node is one member of a cell.
 type Node struct {
 	*environment
-	lock io.Closer
+	lock        io.Closer
+	exportMutex sync.Mutex
 
 	intake       intake
 	freshness    freshness

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/export"
 )
 
 // Operations is the part of *node.Node that administrators use.
@@ -14,6 +15,7 @@ type Operations interface {
 	RemoveMember(ctx context.Context, name string) error
 	ForceRecovery(ctx context.Context) error
 	WriteBackup(ctx context.Context, output io.Writer) error
+	WriteExport(ctx context.Context, window export.Window, output io.Writer) error
 }
 
 func (s *Server) putMember(w http.ResponseWriter, r *http.Request) error {

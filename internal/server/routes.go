@@ -41,6 +41,7 @@ func (s *Server) listRoutes() []route {
 		{"DELETE /v1/members/{name}", accessAdmin, s.deleteMember},
 		{"POST /v1/recovery/force", accessAdmin, s.postForcedRecovery},
 		{"GET /v1/backup", accessAdmin, s.limitConcurrency(s.getBackup)},
+		{"GET /v1/export", accessAdmin, s.limitConcurrency(s.getExport)},
 
 		{"GET /v1/cells", accessAnyToken, s.getCellMap},
 		{"GET /v1/fleet/status", accessRead, s.requireCellMap(s.getFleetStatus)},

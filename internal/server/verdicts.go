@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/export"
 	"github.com/to-harbor/plimsoll/internal/verdict"
 )
 
@@ -54,4 +55,14 @@ func (s *Server) getWindow(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return writeJSON(w, api.Window{Result: result})
+}
+
+func (s *Server) getExport(w http.ResponseWriter, r *http.Request) error {
+	query, err := s.readRangeQuery(r, "cluster")
+	if err != nil {
+		return err
+	}
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		return s.node.WriteExport(r.Context(), export.Window{Cluster: query.cluster, From: query.from, To: query.to}, streamWriter{stream})
+	})
 }

@@ -88,6 +88,30 @@ func (s *Store) ScanVerdicts(name string, from, to int64, write func(lines []byt
 	}
 }
 
+// ScanUnchecked passes the unchecked versions from from, which is 1 or more, to to, in chunks, to visit.
+func (s *Store) ScanUnchecked(name string, from, to int64, visit func(versions []int64) error) error {
+	c, err := s.copyCluster(name)
+	for after := from - 1; err == nil; {
+		var next versionmap.Block
+		next, err = c.Unchecked.ReadAfter(after)
+		next, _ = next.SplitAfter(to)
+		if err = cmp.Or(err, s.recheckRetained(name, after)); err != nil || len(next.Versions) == 0 {
+			break
+		}
+		after, err = next.Versions[len(next.Versions)-1], visit(next.Versions)
+	}
+	return err
+}
+
+// GetLastVersions returns the version of the cluster's last evaluated action and of its last verdict, or 0.
+func (s *Store) GetLastVersions(name string) (lastEvaluated, lastDecided int64, err error) {
+	c, err := s.copyCluster(name)
+	if err != nil {
+		return 0, 0, err
+	}
+	return c.End, c.getLastDecided(), nil
+}
+
 // recheckRetained returns ErrExpired unless the verdicts above version are still retained. It follows a read, during
 // which retention can remove a violation that would then count as safe.
 func (s *Store) recheckRetained(name string, version int64) error {

@@ -22,8 +22,8 @@ func (b Block) slice(start, end int) Block {
 	return Block{Versions: b.Versions[start:end], Values: b.Values[start:end]}
 }
 
-// splitAfter returns the entries up to version, and the rest.
-func (b Block) splitAfter(version int64) (Block, Block) {
+// SplitAfter returns the entries up to version, and the rest.
+func (b Block) SplitAfter(version int64) (Block, Block) {
 	index, found := slices.BinarySearch(b.Versions, version)
 	if found {
 		index++
@@ -43,7 +43,7 @@ func mergeBlocks(existing, added Block) Block {
 	var merged Block
 	for index, version := range added.Versions {
 		var lower Block
-		lower, existing = existing.splitAfter(version)
+		lower, existing = existing.SplitAfter(version)
 		merged.appendBlock(lower)
 		if len(lower.Versions) == 0 || lower.getLastVersion() != version {
 			merged.appendBlock(added.slice(index, index+1))

@@ -51,7 +51,7 @@ func (m *Map) Insert(entries Block) error {
 			end = existing.getLastVersion()
 		}
 		var added Block
-		added, entries = entries.splitAfter(end)
+		added, entries = entries.SplitAfter(end)
 		m.cached = Block{}
 		if err := m.writeBlocks(mergeBlocks(existing, added)); err != nil {
 			return err
@@ -116,7 +116,7 @@ func (m *Map) ReadAfter(version int64) (Block, error) {
 			block = stored
 		}
 	}
-	_, block = block.splitAfter(version)
+	_, block = block.SplitAfter(version)
 	return block, nil
 }
 
@@ -132,7 +132,7 @@ func (m *Map) Get(version int64) (value uint64, found bool, err error) {
 
 // ReleaseUpTo frees the storage of the entries up to version. Those in the same block as a later entry remain.
 func (m *Map) ReleaseUpTo(version int64) error {
-	_, kept := m.Tail.splitAfter(version)
+	_, kept := m.Tail.SplitAfter(version)
 	m.Tail, m.cached = Block{Versions: slices.Clone(kept.Versions), Values: slices.Clone(kept.Values)}, Block{}
 	if m.SealedEnd == 0 {
 		return nil
