@@ -50,7 +50,7 @@ func TestInvalidConfigurationNamesCause(t *testing.T) {
 	for _, test := range [][2]string{
 		{"# nothing", "is empty"},
 		{"rules: {}\n---\nreceivers: []", "more than one YAML document"},
-		{"rules: {}\nrules: {}", `"rules" already set`},
+		{"rules: {}\nrules: {}", `"rules" already defined`},
 		{"rules:\n\tx: 1", "line 2"},
 		{"rules: {device-conflict: {sevrity: warning}}", `unknown field "rules.device-conflict.sevrity"`},
 		{"rules: {device-conflicts: {}}", `Unsupported value: "device-conflicts"`},

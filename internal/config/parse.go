@@ -2,16 +2,16 @@ package config
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 
-	yamlstream "go.yaml.in/yaml/v2"
+	"go.yaml.in/yaml/v3"
 	"k8s.io/apimachinery/pkg/api/resource"
 	strictjson "sigs.k8s.io/json"
-	"sigs.k8s.io/yaml"
 )
 
 // MaxBytes is the size limit of a configuration file.
@@ -40,10 +40,7 @@ func Read(input io.Reader) (*Config, error) {
 	if len(data) > MaxBytes {
 		return nil, fmt.Errorf("the configuration is larger than the limit of %d MiB", MaxBytes>>20)
 	}
-	if err := checkSingleDocument(data); err != nil {
-		return nil, err
-	}
-	if data, err = yaml.YAMLToJSONStrict(data); err != nil {
+	if data, err = convertToJSON(data); err != nil {
 		return nil, err
 	}
 	parsed := new(Config)
@@ -53,22 +50,27 @@ func Read(input io.Reader) (*Config, error) {
 	return parsed, parsed.Validate()
 }
 
-// checkSingleDocument refuses a file whose later documents would be ignored, and an empty one, which would
-// silently remove every receiver.
-func checkSingleDocument(data []byte) error {
-	decoder := yamlstream.NewDecoder(bytes.NewReader(data))
-	for index := 0; ; index++ {
+// convertToJSON reads YAML 1.2, in which off and no are strings. It refuses a file whose later documents would be
+// ignored, and an empty one, which would silently remove every receiver.
+func convertToJSON(data []byte) ([]byte, error) {
+	var documents []any
+	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
 		var document any
-		switch err := decoder.Decode(&document); {
-		case err != nil && !errors.Is(err, io.EOF):
-			return err
-		case index == 0 && document == nil:
-			return errors.New("the configuration is empty: write {} for the defaults")
-		case index > 0 && document != nil:
-			return errors.New("the configuration has more than one YAML document")
-		case err != nil:
-			return nil
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		} else if document != nil {
+			documents = append(documents, document)
 		}
+	}
+	switch len(documents) {
+	case 0:
+		return nil, errors.New("the configuration is empty: write {} for the defaults")
+	case 1:
+		return json.Marshal(documents[0])
+	default:
+		return nil, errors.New("the configuration has more than one YAML document")
 	}
 }
 
@@ -107,13 +109,4 @@ func (p *PinnedLimit) UnmarshalJSON(data []byte) error {
 	*p = PinnedLimit(decoded.plainFields)
 	p.Limit = int64(decoded.Limit)
 	return nil
-}
-
-// UnmarshalJSON also accepts false, which is how YAML 1.1 reads an unquoted off.
-func (m *Mode) UnmarshalJSON(data []byte) error {
-	if string(data) == "false" {
-		*m = ModeOff
-		return nil
-	}
-	return unmarshalStrict(data, (*string)(m))
 }

@@ -7,7 +7,7 @@ import (
 )
 
 var (
-	pendingDescription = prometheus.NewDesc("plimsoll_delivery_pending", "Notifications beyond the committed cursor of an endpoint.", []string{"endpoint"}, nil)
+	pendingDescription = prometheus.NewDesc("plimsoll_delivery_pending", "Notifications beyond the committed cursor of an endpoint.", []string{"receiver"}, nil)
 	droppedDescription = prometheus.NewDesc("plimsoll_delivery_dropped_total", "Resolved incidents that were discarded before every endpoint had them.", nil, nil)
 	openDescription    = prometheus.NewDesc("plimsoll_incidents_open", "Open incidents.", []string{"severity"}, nil)
 )
@@ -17,7 +17,7 @@ type metrics struct{ requests *prometheus.CounterVec }
 func newMetrics() metrics {
 	return metrics{prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "plimsoll_delivery_requests_total", Help: "Requests from this node to an endpoint, by outcome.",
-	}, []string{"endpoint", "outcome"})}
+	}, []string{"receiver", "outcome"})}
 }
 
 func (m metrics) countRequest(endpointKey string, err error) {

@@ -1,0 +1,22 @@
+# Add these routes to your Alertmanager configuration, and give the two receivers their integrations.
+route:
+  receiver: on-call
+  routes:
+    - matchers: ['alertname="PlimsollWatchdog"']
+      receiver: dead-mans-switch
+      group_by: ['...']
+      group_wait: 0s
+      group_interval: 30s
+      repeat_interval: 1m
+    # Plimsoll has grouped the alerts already, so each incident is a group of its own and is sent at once.
+    - matchers: ['alertname=~"PlimsollIncident|PlimsollNoQuorum"']
+      receiver: on-call
+      group_by: ['...']
+      group_wait: 0s
+      group_interval: 10s
+      # The longest interval that works with the default --data.retention.
+      repeat_interval: 120h
+
+receivers:
+  - name: dead-mans-switch
+  - name: on-call

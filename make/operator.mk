@@ -1,0 +1,10 @@
+.PHONY: test-browser test-delivery
+
+# Needs chromium on PATH. Set PLIMSOLL_SCREENSHOT_DIRECTORY to keep screenshots.
+test-browser:
+	go test -tags browser -count 1 $(TEST_FLAGS) ./test/browser
+
+# Needs promtool and $(ALERTMANAGER) on PATH: Debian's packages prometheus and prometheus-alertmanager.
+ALERTMANAGER ?= prometheus-alertmanager
+test-delivery:
+	go test -tags alertmanager -count 1 $(TEST_FLAGS) ./test/delivery -alertmanager $(ALERTMANAGER)
