@@ -50,19 +50,19 @@ func (f *findingsFlags) listFindings(command *cobra.Command) error {
 		command.PrintErrln("No findings.")
 		return nil
 	}
-	return f.printFindings(command, findings)
+	return printFindings(command, f.output.format, findings)
 }
 
-func (f *findingsFlags) printFindings(command *cobra.Command, findings []api.Finding) (err error) {
+func printFindings(command *cobra.Command, format string, findings []api.Finding) (err error) {
 	output := command.OutOrStdout()
-	if f.output.format == formatTable {
+	if format == formatTable {
 		rows := [][]string{{"CLUSTER", "SEVERITY", "RULE", "SUMMARY"}}
 		for _, finding := range findings {
 			rows = append(rows, []string{finding.Cluster, string(finding.Severity), string(finding.Rule), finding.Summary})
 		}
 		return display.WriteTable(output, rows)
 	}
-	if f.output.format == formatJSON {
+	if format == formatJSON {
 		return writeJSONLines(output, findings)
 	}
 	for i := 0; i < len(findings) && err == nil; i++ {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 
@@ -35,7 +34,7 @@ Exit code 0: no finding; 1: at least one finding; 2: the cluster could not be re
 	}
 	f.kubernetes.register(command)
 	command.Flags().StringVar(&f.configFile, "config", "", "configuration `file` with rule settings, ratios and exceptions")
-	f.output.register(command, formatText, formatJSON)
+	f.output.register(command, formatText, formatTable, formatJSON)
 	return command
 }
 
@@ -58,15 +57,8 @@ func (f *scanFlags) runScan(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	for index := range result.Findings {
-		if f.output.format == formatJSON {
-			err = json.NewEncoder(command.OutOrStdout()).Encode(&result.Findings[index])
-		} else {
-			err = display.WriteFinding(command.OutOrStdout(), &result.Findings[index])
-		}
-		if err != nil {
-			return err
-		}
+	if err := printFindings(command, f.output.format, result.Findings); err != nil {
+		return err
 	}
 	writeScanSummary(command.ErrOrStderr(), result)
 	if len(result.Findings) > 0 {

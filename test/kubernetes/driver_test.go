@@ -11,6 +11,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/display"
 	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
@@ -67,7 +68,7 @@ func TestSchedulerOvercommitRaisesOneAlertThatNamesRepublish(t *testing.T) {
 	e := startEnvironment(t, controlplane.Options{WithControllers: true})
 	e.startBothAgents()
 	recorder, recordingPath := e.startRecorder(apiServerCluster)
-	runCommand(t, 0, plimsollBinary, "scan", "--kubeconfig="+e.Kubeconfig)
+	harness.RunCommand(t, 0, "scan", "--kubeconfig="+e.Kubeconfig)
 
 	var bugs []injectedBug
 	for _, bug := range driverBugs {
@@ -87,7 +88,7 @@ func TestSchedulerOvercommitRaisesOneAlertThatNamesRepublish(t *testing.T) {
 	}
 	t.Log(&text)
 
-	output, _ := runCommand(t, 1, plimsollBinary, "check", "--output=json", recordingPath)
+	output, _ := harness.RunCommand(t, 1, "check", "--output=json", recordingPath)
 	var expected []api.Verdict
 	for _, alert := range e.listAlerts(apiServerCluster) {
 		expected = append(expected, api.Verdict{ID: alert.ID, Verdict: api.OutcomeViolation, Rules: alert.Rules})
@@ -95,11 +96,11 @@ func TestSchedulerOvercommitRaisesOneAlertThatNamesRepublish(t *testing.T) {
 	require.Equal(t, expected, decodeLines[api.Verdict](t, output))
 
 	// Without history, a scan sees the dropped device but not the lowered cost.
-	output, _ = runCommand(t, 1, plimsollBinary, "scan", "--kubeconfig="+e.Kubeconfig, "--output=json")
+	output, _ = harness.RunCommand(t, 1, "scan", "--kubeconfig="+e.Kubeconfig, "--output=json")
 	findings := decodeLines[api.Finding](t, output)
 	require.Len(t, findings, 1)
 	require.Equal(t, api.RuleUnknownDevice, findings[0].Rule)
-	output, summary := runCommand(t, 1, plimsollBinary, "scan", "--kubeconfig="+e.Kubeconfig)
+	output, summary := harness.RunCommand(t, 1, "scan", "--kubeconfig="+e.Kubeconfig)
 	require.Contains(t, output, "globex/holder-node-dropped")
 	t.Log(output, summary)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
 	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 	"github.com/to-harbor/plimsoll/test/kubernetes/workload"
 )
@@ -47,17 +48,7 @@ type environment struct {
 
 func startEnvironment(t testing.TB, options controlplane.Options) *environment {
 	e := startControlPlane(t, options)
-	var err error
-	e.cell, err = localcell.Start(t.Context(), localcell.Options{Binary: plimsollBinary})
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		for _, node := range e.cell.Nodes {
-			if t.Failed() {
-				t.Logf("output of node %s:\n%s", node.Name, node.ReadLogTail())
-			}
-		}
-		e.cell.Close()
-	})
+	e.cell, _ = harness.StartCell(t, localcell.Options{})
 	e.connectToCell(e.cell.ClientOptions())
 	return e
 }
@@ -93,7 +84,7 @@ func (e *environment) createTenantNamespace(name, tenant string) {
 
 // buildAgentCommand returns the command line, without a destination, of the agent of one of bothClusters.
 func (e *environment) buildAgentCommand(cluster string) []string {
-	command := []string{plimsollBinary, "agent", "--cluster=" + cluster, "--kubeconfig=" + e.Kubeconfig}
+	command := []string{harness.Binary, "agent", "--cluster=" + cluster, "--kubeconfig=" + e.Kubeconfig}
 	if cluster == etcdCluster {
 		command = append(command, e.Etcd.ListAgentArguments()...)
 	}

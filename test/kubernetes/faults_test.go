@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 	"github.com/to-harbor/plimsoll/test/kubernetes/workload"
 )
@@ -66,7 +67,7 @@ func TestFaultsEndInRightVerdictsOrLostWindow(t *testing.T) {
 	last := e.waitUntilCurrent(bothClusters...)
 	require.NoError(t, recorder.Stop())
 	require.NotContains(t, recorder.ReadLog(), "reading the cluster again", "the reference recording was interrupted")
-	output, _ := runCommand(t, 1, plimsollBinary, "check", "--all", "--output=json", referencePath)
+	output, _ := harness.RunCommand(t, 1, "check", "--all", "--output=json", referencePath)
 	reference := indexVerdicts(t, decodeLines[api.Verdict](t, output), first, last)
 	for _, cluster := range bothClusters {
 		r.requireReferenceVerdicts(cluster, reference, first, last)

@@ -5,6 +5,7 @@ package kubernetes
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/security"
+	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
@@ -62,18 +64,29 @@ func TestChartsInstallWorkingCellAndAgents(t *testing.T) {
 func TestChartsRequireCredentials(t *testing.T) {
 	t.Parallel()
 	for chart, expectedMessage := range map[string]string{"plimsoll": "tlsSecret is required", "plimsoll-agent": "credentialsSecret is required"} {
-		_, message := runCommand(t, 1, "helm", "template", chartDirectory+chart, "--set=image.repository=plimsoll,cluster=eu-1,servers={https://cell}")
+		message := runHelm(t, 1, "template", chartDirectory+chart, "--set=image.repository=plimsoll,cluster=eu-1,servers={https://cell}")
 		require.Contains(t, message, expectedMessage)
 	}
+}
+
+// runHelm checks the exit code of helm and returns its standard error.
+func runHelm(t testing.TB, expectedExitCode int, arguments ...string) string {
+	t.Helper()
+	var errorOutput strings.Builder
+	command := exec.CommandContext(t.Context(), "helm", arguments...)
+	command.Env, command.Stderr = append(os.Environ(), "HOME="+t.TempDir(), "KUBECONFIG="), &errorOutput
+	err := command.Run()
+	require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), "helm %v: %v\n%s", arguments, err, &errorOutput)
+	return errorOutput.String()
 }
 
 // createChartSecrets returns the options, without servers, of a client with a read token.
 func (e *environment) createChartSecrets() client.Options {
 	directory := e.t.TempDir()
 	authority, tokensFile, agentToken := filepath.Join(directory, "ca.crt"), filepath.Join(directory, "tokens.yaml"), filepath.Join(directory, "token")
-	runCommand(e.t, 0, append([]string{plimsollBinary, "certs", "--dir=" + directory}, cellPods...)...)
-	writeToken, _ := runCommand(e.t, 0, plimsollBinary, "tokens", "create", "agent", "--file="+tokensFile, "--role=write", "--cluster="+strings.Join(bothClusters, ","))
-	readToken, _ := runCommand(e.t, 0, plimsollBinary, "tokens", "create", "reader", "--file="+tokensFile, "--role=read")
+	harness.RunCommand(e.t, 0, append([]string{"certs", "--dir=" + directory}, cellPods...)...)
+	writeToken, _ := harness.RunCommand(e.t, 0, "tokens", "create", "agent", "--file="+tokensFile, "--role=write", "--cluster="+strings.Join(bothClusters, ","))
+	readToken, _ := harness.RunCommand(e.t, 0, "tokens", "create", "reader", "--file="+tokensFile, "--role=read")
 	require.NoError(e.t, os.WriteFile(agentToken, []byte(writeToken), 0o600))
 
 	certificates := map[string]string{"ca.crt": authority}
@@ -103,8 +116,8 @@ func (e *environment) createSecret(name string, pathsByKey map[string]string) {
 
 func (e *environment) installChart(chart, release string, values ...string) {
 	valuesFlag := "--set=image.repository=plimsoll," + strings.Join(values, ",")
-	runCommand(e.t, 0, "helm", "lint", "--strict", chartDirectory+chart, valuesFlag)
-	_, warnings := runCommand(e.t, 0, "helm", "install", release, chartDirectory+chart, valuesFlag, "--kubeconfig="+e.Kubeconfig, "--namespace="+chartNamespace)
+	runHelm(e.t, 0, "lint", "--strict", chartDirectory+chart, valuesFlag)
+	warnings := runHelm(e.t, 0, "install", release, chartDirectory+chart, valuesFlag, "--kubeconfig="+e.Kubeconfig, "--namespace="+chartNamespace)
 	require.Empty(e.t, warnings)
 }
 
@@ -160,7 +173,7 @@ func (e *environment) buildContainerCommand(spec corev1.PodSpec, replacements ..
 	pod := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "dry-run"}, Spec: spec}
 	_, err := e.Client.CoreV1().Pods(chartNamespace).Create(e.t.Context(), pod, metav1.CreateOptions{DryRun: []string{metav1.DryRunAll}})
 	require.NoError(e.t, err)
-	command := []string{plimsollBinary}
+	command := []string{harness.Binary}
 	for _, argument := range spec.Containers[0].Args {
 		argument = strings.NewReplacer(replacements...).Replace(argument)
 		require.NotRegexp(e.t, `\.svc|0\.0\.0\.0|=:`, argument, "an address was not replaced by a loopback address")

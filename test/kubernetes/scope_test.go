@@ -15,6 +15,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
@@ -61,7 +62,7 @@ func TestAgentRefusesStoreThatItCannotOrder(t *testing.T) {
 	outputPath := filepath.Join(t.TempDir(), "actions.jsonl")
 	requireRefusal := func(expectedMessage string, arguments ...string) {
 		t.Helper()
-		_, message := runCommand(t, 2, slices.Concat([]string{plimsollBinary, "agent", "--kubeconfig=" + plane.Kubeconfig, "--output=" + outputPath}, arguments)...)
+		_, message := harness.RunCommand(t, 2, slices.Concat([]string{"agent", "--kubeconfig=" + plane.Kubeconfig, "--output=" + outputPath}, arguments)...)
 		require.Contains(t, message, expectedMessage)
 		require.NoFileExists(t, outputPath)
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,15 +33,6 @@ const (
 
 var errDisconnected = errors.New("disconnected")
 
-// TestMain initializes the shared block codec, whose channels would otherwise belong to the first synctest bubble.
-func TestMain(m *testing.M) {
-	block := action.AppendBlock(nil, []*action.Action{{Cluster: testCluster, Version: 1, Body: &action.DeleteNode{Name: strings.Repeat("n", 500)}}})
-	if _, err := action.DecodeBlock(block); err != nil {
-		panic(err)
-	}
-	m.Run()
-}
-
 type clusterRecord struct {
 	api.ClusterStatus
 	evaluated     []int64
@@ -64,6 +55,9 @@ type fixture struct {
 }
 
 func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	// Two collections empty every sync.Pool. A pooled block encoder has a channel of the preceding bubble.
+	runtime.GC()
+	runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, store: kubetest.NewStore(), leases: leasetable.NewTable(), clusters: map[string]clusterRecord{}}
 		f.options = Options{

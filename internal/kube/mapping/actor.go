@@ -24,8 +24,10 @@ func inferActor(object commit.Object, body action.Body) string {
 		return findManager(object, "labels")
 	case *action.PutNode:
 		return findManager(object, "allocatable", "labels")
-	case *action.PutPool, *action.PutPolicy:
-		return findManager(object, "spec", "metadata")
+	case *action.PutPool:
+		return findManager(object, "devices", "sharedCounters", "pool", "labels")
+	case *action.PutPolicy:
+		return findManager(object, "ingress", "spec", "annotations")
 	default:
 		return ""
 	}
@@ -49,15 +51,15 @@ func inferBindActor(pod *corev1.Pod) string {
 	return pod.Spec.SchedulerName
 }
 
-// findManager returns the most recent manager that owns a field with one of fieldNames.
+// findManager returns the most recent manager that owns a field with one of fieldNames. The times of managedFields
+// are whole seconds, so among equal times the owner of the earlier name is selected.
 func findManager(object commit.Object, fieldNames ...string) string {
 	var newest metav1.ManagedFieldsEntry
-	for _, entry := range object.GetManagedFields() {
-		if entry.FieldsV1 == nil || entry.Time.Before(newest.Time) {
-			continue
-		}
-		for _, name := range fieldNames {
-			if bytes.Contains(entry.FieldsV1.GetRawBytes(), []byte(`"f:`+name+`":`)) {
+	for _, name := range fieldNames {
+		key := []byte(`"f:` + name + `":`)
+		for _, entry := range object.GetManagedFields() {
+			isNewer := newest.Manager == "" || newest.Time.Before(entry.Time)
+			if isNewer && entry.FieldsV1 != nil && bytes.Contains(entry.FieldsV1.GetRawBytes(), key) {
 				newest = entry
 			}
 		}
