@@ -70,4 +70,8 @@ type DiskStatus struct {
 	// LogBytes is the size of the log files, and CheckpointBytes that of the newest checkpoint.
 	LogBytes        int64 `json:"log_bytes"`
 	CheckpointBytes int64 `json:"checkpoint_bytes"`
+	// VerdictStoreBytes is the part of CheckpointBytes that holds verdicts and alerts.
+	VerdictStoreBytes int64 `json:"verdict_store_bytes"`
+	// LogWrittenBytes counts the bytes appended to the log files since the process started.
+	LogWrittenBytes int64 `json:"log_written_bytes"`
 }

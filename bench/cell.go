@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"log/slog"
 	"os"
 	"slices"
 	"strconv"
@@ -113,6 +114,7 @@ func (o cellOptions) buildClientOptions() (options client.Options, err error) {
 }
 
 func runWithClients(options client.Options, local *localcell.Cell, run func(*cell) error) error {
+	options.Logger = slog.Default()
 	cellClient, err := client.New(options)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/pipeline"
 	"github.com/to-harbor/plimsoll/internal/replica"
 )
 
@@ -13,9 +14,10 @@ func (n *Node) describeHealth(replication replica.Status) *api.Health {
 		Disk: n.disk.status, BacklogActions: n.intake.measureLoad().BacklogActions,
 		MembershipChanging: !replication.IsRecovering && !replication.IsMembershipSettled,
 	}
-	health.Disk.LogBytes = replication.LogBytes
+	health.Disk.LogBytes, health.Disk.LogWrittenBytes = replication.LogBytes, replication.LogWrittenBytes
 	if newest := n.checkpoints.Newest(); newest != nil {
 		health.Disk.CheckpointBytes, _ = newest.CountBytes()
+		health.Disk.VerdictStoreBytes = pipeline.CountVerdictStoreBytes(newest.Files)
 	}
 	if n.pipeline != nil {
 		health.FeatureVersion = n.pipeline.GetState().FeatureVersion

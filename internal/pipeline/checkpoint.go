@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,6 +24,16 @@ const (
 	evaluatorDirectoryName = "evaluator"
 	verdictsDirectoryName  = "verdicts"
 )
+
+// CountVerdictStoreBytes returns the size of those files of a checkpoint that hold verdicts and alerts.
+func CountVerdictStoreBytes(files []checkpoint.File) (total int64) {
+	for _, file := range files {
+		if strings.HasPrefix(file.Path, verdictsDirectoryName+"/") {
+			total += file.Size
+		}
+	}
+	return total
+}
 
 // savedControl is the contents of control.json. The evaluator of the same checkpoint is at cut State.LastCut, and
 // the verdict store and the extensions are at cut State.ResultNumber.

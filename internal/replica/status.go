@@ -22,7 +22,9 @@ type Status struct {
 	DiskError error
 	// LogBytes is the size of the log files.
 	LogBytes int64
-	Groups   []GroupStatus
+	// LogWrittenBytes counts the bytes appended to the log files since they were opened.
+	LogWrittenBytes int64
+	Groups          []GroupStatus
 }
 
 // GroupStatus describes one group on one node.
@@ -44,6 +46,7 @@ func (s *Set) GetStatus() Status {
 		IsDiskSlow:          s.isDiskSlow(),
 		DiskError:           s.log.GetWriteError(),
 		LogBytes:            s.log.GetSize(),
+		LogWrittenBytes:     s.log.GetWrittenBytes(),
 	}
 	for _, p := range s.peers {
 		if s.isConnected(p) {

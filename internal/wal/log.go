@@ -68,7 +68,8 @@ type Log struct {
 	writer                                  *segmentWriter
 	writeWorker, readWorker, deletionWorker platform.Worker
 	// recordCount is the number of records ever synced, which is also the next record's number.
-	recordCount uint64
+	recordCount  uint64
+	writtenBytes int64
 	// next collects changes while current, if not nil, is being written.
 	next, current  *batch
 	writeStartedAt time.Duration

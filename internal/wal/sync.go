@@ -42,6 +42,9 @@ func (l *Log) GetPendingBytes() int64 {
 	return l.next.size + l.current.size
 }
 
+// GetWrittenBytes returns the number of bytes that were appended since the log was opened.
+func (l *Log) GetWrittenBytes() int64 { return l.writtenBytes }
+
 // GetWriteAge returns how long the write in progress has taken, retries included, or 0.
 func (l *Log) GetWriteAge() time.Duration {
 	if l.current == nil {
@@ -110,6 +113,7 @@ func (l *Log) finishWrite(f frame, size int64) {
 		l.segments = append(l.segments, segment{number: f.segment})
 	}
 	l.segments[len(l.segments)-1].size += size
+	l.writtenBytes += size
 	l.needsSegment = f.offset+size >= l.options.SegmentBytes
 	l.recordCount += uint64(len(f.records))
 	for _, r := range f.records {
