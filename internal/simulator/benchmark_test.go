@@ -3,19 +3,8 @@ package simulator_test
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/to-harbor/plimsoll/internal/simulator"
 )
-
-func newFleet(t testing.TB, preset simulator.Preset, edit func(*simulator.Config)) *simulator.Fleet {
-	config, err := simulator.NewConfig(preset)
-	require.NoError(t, err)
-	edit(&config)
-	fleet, err := simulator.NewFleet(config)
-	require.NoError(t, err)
-	return fleet
-}
 
 // BenchmarkNext times one action, with its ground truth, in the largest cluster of each preset.
 func BenchmarkNext(b *testing.B) {

@@ -56,7 +56,7 @@ func NewConfig(preset Preset) (Config, error) {
 	case PresetAlertStorm:
 		config.TenantChangeRate = 0.005
 		config.Bugs = NewBugRates(0.0005)
-		config.Bugs[BugStaleCache], config.Bugs[BugEarlyRelease], config.Bugs[BugFailover] = 0.04, 0.04, 0.01
+		config.Bugs[BugStaleCache], config.Bugs[BugEarlyRelease], config.Bugs[BugFailover] = 0.045, 0.05, 0.01
 	default:
 		return Config{}, fmt.Errorf("unknown preset %q, expected one of %v", preset, Presets)
 	}

@@ -15,7 +15,7 @@ type pool struct {
 	inventory      *action.PutPool
 }
 
-// device is a device that the newest inventory lists, or that still has a hold.
+// device is a device that some inventory has listed.
 type device struct {
 	*action.Device
 	// inventory is the newest put_pool that lists the device.
@@ -50,7 +50,7 @@ func (m *Model) putPool(body *action.PutPool) *pool {
 		m.putDevice(target, &body.Devices[index])
 	}
 	for _, existing := range target.devices {
-		m.forgetDeviceIfUnused(target, existing)
+		m.updateListing(target, existing)
 	}
 	return target
 }
@@ -68,9 +68,16 @@ func (m *Model) putDevice(parent *pool, definition *action.Device) {
 	}
 }
 
-func (m *Model) forgetDeviceIfUnused(parent *pool, target *device) {
-	if target.holdCount == 0 && target.inventory != parent.inventory {
-		delete(parent.devices, target.Name)
+// isListed reports whether the newest inventory lists target, or target still has a hold.
+func (p *pool) isListed(target *device) bool {
+	return target.inventory == p.inventory || target.holdCount > 0
+}
+
+// updateListing unlists the counters of a device that is not listed. They keep their baselines until the end of
+// the action, because a snapshot can remove a device's last hold and then list the device again.
+func (m *Model) updateListing(parent *pool, target *device) {
+	if !parent.isListed(target) {
+		m.setLimits(&target.counters, nil)
 	}
 }
 
@@ -91,7 +98,7 @@ func (m *Model) holdPendingEntries(target *pool) {
 // tryHold gives holder a hold on its device, and returns false if the device is not listed.
 func (m *Model) tryHold(holder *entry) bool {
 	held := holder.pool.devices[holder.Device]
-	if held == nil {
+	if held == nil || !holder.pool.isListed(held) {
 		return false
 	}
 	holder.device, holder.isShare = held, held.Shareable
@@ -118,6 +125,6 @@ func (m *Model) removeHold(holder *entry) {
 	if held.holdCount--; held.holdCount == 0 {
 		m.addCharges(&holder.pool.counters, held.frozenCharge, -1)
 		held.frozenCharge = held.frozenCharge[:0]
-		m.forgetDeviceIfUnused(holder.pool, held)
+		m.updateListing(holder.pool, held)
 	}
 }

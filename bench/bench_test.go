@@ -1,0 +1,35 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLatenciesAreGroupedByDueTime(t *testing.T) {
+	var samples []sample
+	for milliseconds := time.Duration(1000); milliseconds > 0; milliseconds-- {
+		samples = append(samples, sample{9 * time.Second, milliseconds * time.Millisecond})
+	}
+	var measured result
+	measured.setLatencies(append(samples, sample{20 * time.Second, 5 * time.Second}))
+	require.Equal(t, []latency{{1000, 500, 990, 999, 1000}, {}, {1, 5000, 5000, 5000, 5000}}, measured.Intervals)
+	require.Equal(t, latency{1001, 501, 991, 1000, 5000}, measured.Latency)
+}
+
+func TestBenchmarkVerifiesALocalCell(t *testing.T) {
+	o, err := parseOptions([]string{
+		"--preset=tiny", "--seed=1", "--rate=1000", "--duration=2s", "--jitter=50ms", "--duplicate-rate=0.1",
+		"--loss-rate=0.002", "--secure", "--directory", t.TempDir(),
+	})
+	require.NoError(t, err)
+	measured, err := runBenchmark(t.Context(), o)
+	require.NoError(t, err)
+	require.True(t, measured.Verified)
+	require.Positive(t, measured.Latency.P50)
+	require.Len(t, measured.Nodes, 3)
+	for _, usage := range measured.Nodes {
+		require.Positive(t, usage.LogBytesPerAction)
+	}
+}
