@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
 )
 
 var (
@@ -79,6 +79,8 @@ var scenarios = []scenario{
 	{name: "BackupAndRestore", injectFaults: restoreBackups, shortNodeCount: 3},
 }
 
+func TestMain(m *testing.M) { harness.RunTests(m, "-tags=faults") }
+
 func TestFaults(t *testing.T) { runScenarios(t, scenarios...) }
 
 // TestCatchUp sends its actions as fast as the cell accepts them, so it does not share the machine with TestFaults.
@@ -98,25 +100,15 @@ func TestLongRuns(t *testing.T) {
 }
 
 func runScenarios(t *testing.T, selected ...scenario) {
-	binary := ""
 	for _, nodeCount := range []int{3, 5} {
 		for _, s := range selected {
 			if (s.onlyNodeCount != 0 && s.onlyNodeCount != nodeCount) || (testing.Short() && s.shortNodeCount != nodeCount) {
 				continue
 			}
-			if binary == "" {
-				binary = buildBinary(t)
-			}
 			t.Run(fmt.Sprintf("%s-%d", s.name, nodeCount), func(t *testing.T) {
 				t.Parallel()
-				require.NoError(t, runScenario(t, binary, s, nodeCount))
+				require.NoError(t, runScenario(t, harness.Binary, s, nodeCount))
 			})
 		}
 	}
-}
-
-func buildBinary(t *testing.T, buildFlags ...string) string {
-	binary, err := localcell.BuildBinary(t.Context(), t.TempDir(), append(buildFlags, "-tags=faults")...)
-	require.NoError(t, err)
-	return binary
 }
