@@ -84,7 +84,9 @@ func (s *Set) isMajorityConnected(voters []string) bool {
 }
 
 func (s *Set) sendHeartbeats() {
-	h := heartbeat{isHealthy: s.isHealthy(), connectedCount: s.health.connectedCount, membershipVersion: s.newestMembership.Version}
+	h := heartbeat{connectedCount: s.health.connectedCount, membershipVersion: s.newestMembership.Version}
+	// When all disks slow down at once, a leader must know that of its peers before it notices its own.
+	h.isHealthy = s.isHealthy() && s.log.GetWriteAge() < s.options.SlowDiskTimeout/2
 	for _, g := range s.groups {
 		if g.role == raft.StateLeader {
 			h.ledGroups = append(h.ledGroups, uint64(g.id))
