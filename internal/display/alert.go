@@ -90,7 +90,11 @@ func describeEvidence(cluster string, evidence *api.Evidence, violatingVersion i
 	atRisk := slices.DeleteFunc(slices.Clone(evidence.Holders), func(holder api.Holder) bool { return holder.Version == violatingVersion })
 	listed := atRisk[:min(len(atRisk), maxBriefHolders)]
 	for _, holder := range listed {
-		lines = append(lines, fmt.Sprintf("At risk: %s since %s.", describeHolder(evidence, holder), action.FormatID(cluster, holder.Version)))
+		line := "At risk: " + describeHolder(evidence, holder)
+		if holder.Version != 0 {
+			line += " since " + action.FormatID(cluster, holder.Version)
+		}
+		lines = append(lines, line+".")
 	}
 	if unlistedCount := max(0, evidence.HolderCount-len(evidence.Holders)) + len(atRisk) - len(listed); unlistedCount > 0 {
 		lines = append(lines, fmt.Sprintf("At risk: %d more.", unlistedCount))
