@@ -25,7 +25,6 @@ import (
 	"github.com/to-harbor/plimsoll/internal/incident"
 	"github.com/to-harbor/plimsoll/internal/lease"
 	"github.com/to-harbor/plimsoll/internal/security"
-	"github.com/to-harbor/plimsoll/internal/verdict"
 )
 
 const (
@@ -43,10 +42,8 @@ type Node interface {
 	Status() api.Status
 	Ready() bool
 	ControlProofAge() time.Duration
-	Verdicts() (*verdict.Store, error)
 	Findings(ctx context.Context, cluster string) ([]api.Finding, error)
 	fleet.Node
-	Propose(ctx context.Context, extensionName string, payload []byte) error
 }
 
 // Options configures a Server. Only Node and Configuration are required.
