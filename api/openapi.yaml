@@ -773,6 +773,10 @@ components:
             total_bytes: {$ref: "#/components/schemas/Count"}
             available_bytes: {$ref: "#/components/schemas/Count"}
             reserve_bytes: {$ref: "#/components/schemas/Count"}
+            log_bytes: {$ref: "#/components/schemas/Count"}
+            checkpoint_bytes: {$ref: "#/components/schemas/Count"}
+            verdict_store_bytes: {$ref: "#/components/schemas/Count"}
+            log_written_bytes: {$ref: "#/components/schemas/Count"}
         backlog_actions: {$ref: "#/components/schemas/Count"}
         feature_version: {$ref: "#/components/schemas/Count"}
     ClusterStatus:

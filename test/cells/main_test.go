@@ -85,7 +85,9 @@ func startWorkload(t *testing.T, fleetClient *client.Client) *workload {
 		w.loadErrors <- err
 	}()
 	followErrors := make(chan error)
-	go func() { followErrors <- fleetClient.FollowFleetAlerts(t.Context(), "", api.AlertQuery{}, w.recordAlert) }()
+	go func() {
+		followErrors <- fleetClient.FollowFleetAlerts(t.Context(), "", api.AlertQuery{}, w.recordAlert)
+	}()
 	t.Cleanup(func() { require.ErrorIs(t, <-followErrors, context.Canceled) })
 	return w
 }

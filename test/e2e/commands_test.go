@@ -24,9 +24,9 @@ func TestQueryCommands(t *testing.T) {
 	})
 
 	for arguments, expectedOutput := range map[string]string{
-		"status":                                   `has quorum(.*\n)+CLUSTER +STATE.*\neu-1 +unchecked +source-silent +2`,
-		"status --output json":                     `^\{.*"quorum":true`,
-		"alerts":                                   `^SEQ .*\n1 .* critical +eu-1:2 +node-overcommit +node\\x1b`,
+		"status":               `has quorum(.*\n)+CLUSTER +STATE.*\neu-1 +unchecked +source-silent +2`,
+		"status --output json": `^\{.*"quorum":true`,
+		"alerts":               `^SEQ .*\n1 .* critical +eu-1:2 +node-overcommit +node\\x1b`,
 		"alerts -o text --since 1h --cluster eu-1": `^CRITICAL eu-1:2 node\\x1b`,
 		"alerts -o json --actor scheduler":         `^\{"seq":1,"id":"eu-1:2"`,
 		"alerts --until 1h":                        `^No alerts`,
