@@ -100,7 +100,7 @@ func (r *run) startCell() {
 	if *logDirectoryFlag != "" {
 		r.t.Cleanup(r.saveLogs)
 	}
-	require.NoError(r.t, r.cell.Start(r.newContext(progressTimeout)))
+	require.NoError(r.t, (&localcell.Cell{Nodes: r.members}).Start(r.newContext(progressTimeout)))
 }
 
 // createCell returns a cell whose nodes have empty fault files and are not started.
