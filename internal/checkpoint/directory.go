@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/to-harbor/plimsoll/internal/platform"
 )
 
 const (
@@ -67,7 +69,7 @@ func (d *Directory) loadEntry(name string) error {
 	}
 	d.lastSequence = max(d.lastSequence, sequence)
 	var manifest *Manifest
-	data, err := ReadFile(d.disk, d.disk.PathJoin(entryPath, manifestName))
+	data, err := platform.ReadFile(d.disk, d.disk.PathJoin(entryPath, manifestName))
 	if err == nil {
 		manifest, err = decodeManifest(data)
 	}
@@ -152,7 +154,7 @@ func (d *Directory) install(stagingPath string, manifest *Manifest) (*Checkpoint
 	if err := d.disk.Rename(stagingPath, installed.Path); err != nil {
 		return nil, err
 	}
-	if err := syncAndClose(d.disk.OpenDir(d.path)); err != nil {
+	if err := platform.SyncPath(d.disk, d.path); err != nil {
 		return nil, err
 	}
 	d.mutex.Lock()

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"github.com/to-harbor/plimsoll/internal/platform"
 )
 
 // writebackBytes is how much a received file may leave unwritten in the page cache. Flushing a large file at once
@@ -30,7 +32,7 @@ func CreateDirectory(disk vfs.FS, directory string) error {
 	if err := disk.MkdirAll(directory, directoryMode); err != nil {
 		return err
 	}
-	return syncAndClose(disk.OpenDir(parent))
+	return platform.SyncPath(disk, parent)
 }
 
 // WriteFile creates a file with data. Directory.Commit makes it durable.
@@ -41,16 +43,6 @@ func WriteFile(disk vfs.FS, filePath string, data []byte) error {
 	}
 	_, err = file.Write(slices.Clone(data)) // A vfs.File may modify the buffer.
 	return errors.Join(err, file.Close())
-}
-
-// ReadFile returns the contents of a file.
-func ReadFile(disk vfs.FS, filePath string) ([]byte, error) {
-	file, err := disk.Open(filePath)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(file)
 }
 
 // syncTree makes the directory root/relativePath durable, with all that it contains. It returns the files, sorted by
@@ -72,21 +64,14 @@ func syncTree(disk vfs.FS, root, relativePath string) ([]File, error) {
 		if info.IsDir() {
 			children, err = syncTree(disk, root, children[0].Path)
 		} else {
-			err = syncAndClose(disk.Open(disk.PathJoin(directory, name)))
+			err = platform.SyncPath(disk, disk.PathJoin(directory, name))
 		}
 		if err != nil {
 			return nil, err
 		}
 		files = append(files, children...)
 	}
-	return files, syncAndClose(disk.OpenDir(directory))
-}
-
-func syncAndClose(file vfs.File, openErr error) error {
-	if openErr != nil {
-		return openErr
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return files, platform.SyncPath(disk, directory)
 }
 
 // copyFile writes the file at filePath to output, and returns its checksum.

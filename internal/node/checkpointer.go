@@ -136,7 +136,7 @@ func (c *checkpointer) finishCheckpoint(written *checkpoint.Checkpoint, err erro
 		totalBytes, _ := written.CountBytes()
 		c.savedIndex, c.savedLogBytes = written.ListIndexes()[0], written.Volume.LogBytes
 		c.metrics.checkpointDuration.Observe(duration.Seconds())
-		c.logger.Debug("wrote a checkpoint", "path", written.Path, "bytes", totalBytes, "duration", duration)
+		c.logger.Info("wrote a checkpoint", "path", written.Path, "bytes", totalBytes, "duration", duration)
 		c.scrubIfDue(written)
 	}
 	for _, done := range c.served {

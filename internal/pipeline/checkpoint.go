@@ -163,7 +163,7 @@ func readControl(disk vfs.FS, source *checkpoint.Checkpoint, initialExtensions m
 	if source == nil {
 		return saved, nil
 	}
-	document, err := checkpoint.ReadFile(disk, joinCheckpointPath(disk, source, controlFileName))
+	document, err := platform.ReadFile(disk, joinCheckpointPath(disk, source, controlFileName))
 	if err != nil {
 		return nil, err
 	}
