@@ -103,9 +103,9 @@ func (e *environment) startBothAgents() []*controlplane.Program {
 }
 
 // startRecorder starts `plimsoll agent --output` and waits for its snapshot.
-func (e *environment) startRecorder(cluster string) (recorder *controlplane.Program, path string) {
+func (e *environment) startRecorder(cluster string, arguments ...string) (recorder *controlplane.Program, path string) {
 	path = filepath.Join(e.t.TempDir(), "actions.jsonl.zst")
-	recorder = controlplane.StartProgram(e.t, append(e.buildAgentCommand(cluster), "--output="+path)...)
+	recorder = controlplane.StartProgram(e.t, slices.Concat(e.buildAgentCommand(cluster), []string{"--output=" + path}, arguments)...)
 	recorder.WaitForOutput("following the cluster")
 	return recorder, path
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -25,7 +23,6 @@ import (
 )
 
 const (
-	writerCount    = 128
 	loadDuration   = 30 * time.Second
 	sampleInterval = 50 * time.Millisecond
 	largeNodeCount = 5000
@@ -63,6 +60,9 @@ func BenchmarkLargeCluster(b *testing.B) {
 		}
 		return e.createBoundPod(ctx, fmt.Sprint("resident-", index), index)
 	}))
+	stored, err := e.Etcd.Client.Get(b.Context(), "/registry/pods/acme/resident-0")
+	require.NoError(b, err)
+	b.ReportMetric(float64(len(stored.Kvs[0].Value)), "pod-bytes")
 	var agents []*controlplane.Program
 	for _, cluster := range bothClusters {
 		startTime, serverCPU := time.Now(), e.readControlPlaneCPU()
@@ -100,43 +100,31 @@ func BenchmarkAddedLoad(b *testing.B) {
 	}
 }
 
-type writeFunc func(ctx context.Context, writer, index int) error
+// BenchmarkCellOutage kills the whole cell for 20 minutes, during which the API server compacts etcd several times.
+func BenchmarkCellOutage(b *testing.B) {
+	e := startEnvironment(b, controlplane.Options{WithControllers: true})
+	agents := e.startBothAgents()
+	e.startBothAgents()
+	first := e.waitUntilCurrent(bothClusters...)
+	e.startChurn(time.Second, 0)
+	e.cell.Kill()
+	reportAgentUsage := measureAgentUsage(b, "outage", agents)
+	bug := e.injectBug(loweredCost, "node")
+	e.triggerOvercommit(bug)
+	time.Sleep(20 * time.Minute)
+	reportAgentUsage()
 
-// runWriters calls write from writerCount goroutines, with consecutive indexes, while shouldContinue returns true.
-func runWriters(ctx context.Context, shouldContinue func(index int) bool, write writeFunc) error {
-	var nextIndex atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	for writer := range writerCount {
-		group.Go(func() (err error) {
-			for index := int(nextIndex.Add(1) - 1); err == nil && shouldContinue(index); index = int(nextIndex.Add(1) - 1) {
-				err = write(ctx, writer, index)
-			}
-			return err
-		})
+	startTime := time.Now()
+	require.NoError(b, e.cell.Start(b.Context()))
+	last := e.waitUntilCurrent(bothClusters...)
+	b.ReportMetric(time.Since(startTime).Seconds(), "catch-up-s")
+	for _, cluster := range bothClusters {
+		require.Empty(b, e.listLostWindows(cluster, first))
+		alerts := e.listAlerts(cluster)
+		require.Len(b, alerts, 1)
+		requireOvercommitAlert(b, bug, alerts[0])
+		b.ReportMetric(float64(len(e.readVerdicts(cluster, first, last))), cluster+"-actions")
 	}
-	return group.Wait()
-}
-
-func (e *environment) createBoundPod(ctx context.Context, name string, index int) error {
-	pod := kubetest.NewPod("acme", name, "100m")
-	// With these, a stored pod has about 3 KiB.
-	for variable := range 25 {
-		pod.Spec.Containers[0].Env = append(pod.Spec.Containers[0].Env, corev1.EnvVar{Name: fmt.Sprint("SETTING_", variable), Value: name})
-	}
-	pods := e.Client.CoreV1().Pods(pod.Namespace)
-	if _, err := pods.Create(ctx, pod, metav1.CreateOptions{}); err != nil {
-		return err
-	}
-	target := corev1.ObjectReference{Name: fmt.Sprint("node-", index%largeNodeCount)}
-	return pods.Bind(ctx, &corev1.Binding{ObjectMeta: pod.ObjectMeta, Target: target}, metav1.CreateOptions{})
-}
-
-func (e *environment) runPodLifecycle(ctx context.Context, _, index int) error {
-	name := fmt.Sprint("transient-", index)
-	if err := e.createBoundPod(ctx, name, index); err != nil {
-		return err
-	}
-	return e.Client.CoreV1().Pods("acme").Delete(ctx, name, *metav1.NewDeleteOptions(0))
 }
 
 // progressSample is the store's revision and the cell's status at one time.

@@ -106,11 +106,11 @@ func TestRoutineWorkRaisesNoFalseCriticalAlert(t *testing.T) {
 	}
 	require.NoError(t, etcdRecorder.Stop())
 	require.NoError(t, apiServerRecorder.Stop())
-	requireIdenticalActions(t, etcdPath, apiServerPath, last)
+	requireIdenticalActions(t, etcdPath, apiServerPath, last, routinePodCount)
 }
 
 // requireIdenticalActions checks that a recording that started later has the actions of an earlier one, up to last.
-func requireIdenticalActions(t *testing.T, earlierPath, laterPath string, last int64) {
+func requireIdenticalActions(t *testing.T, earlierPath, laterPath string, last int64, minimumCount int) {
 	readLines := func(path string) (lines []string) {
 		actions, err := actionfile.ReadAll(t.Context(), path)
 		require.NoError(t, err)
@@ -123,7 +123,7 @@ func requireIdenticalActions(t *testing.T, earlierPath, laterPath string, last i
 		return lines
 	}
 	earlier, later := readLines(earlierPath), readLines(laterPath)
-	require.Greater(t, len(later), routinePodCount)
+	require.Greater(t, len(later), minimumCount)
 	require.Equal(t, earlier[len(earlier)-len(later):], later)
 }
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/actionfile"
@@ -24,6 +26,8 @@ const (
 	DefaultBufferBytes = 256 << 20
 	// drainTimeout is how long a stopping agent tries to deliver the commits that preceded the stop.
 	drainTimeout = 15 * time.Second
+	// warningInterval is the minimum time between two warnings about one lasting condition.
+	warningInterval = 30 * time.Second
 )
 
 // Options configures an agent. Every field is required.
@@ -47,11 +51,28 @@ func SendToCell(ctx context.Context, options Options, cell Cell) error {
 		if err != nil {
 			return err
 		}
-		if err := session.run(ctx); !errors.Is(err, errLeaseLost) {
+		switch err := session.run(ctx); {
+		case errors.Is(err, errLeaseLost):
+			options.Logger.Warn("lost the lease; discarding the buffered actions", "cluster", options.Cluster)
+		case errors.Is(err, errSourceUnreachable):
+			options.Logger.Warn("released the lease, because the cluster is unreachable", "cluster", options.Cluster)
+		default:
 			return err
 		}
-		options.Logger.Warn("lost the lease; discarding the buffered actions", "cluster", options.Cluster)
 	}
+}
+
+// waitForSource blocks until the source is reachable.
+func waitForSource(ctx context.Context, options Options) error {
+	warning := rate.Sometimes{Interval: warningInterval}
+	return wait.PollUntilContextCancel(ctx, retryInterval, true, func(ctx context.Context) (bool, error) {
+		_, err := options.Source.DiscoverScope(ctx)
+		if err == nil || errors.Is(err, commit.ErrUnsupported) {
+			return true, err
+		}
+		warning.Do(func() { options.Logger.Warn("the cluster is unreachable; retrying", "error", err) })
+		return false, nil
+	})
 }
 
 // RecordToFile writes a snapshot and every later action to writer until ctx ends.

@@ -58,6 +58,35 @@ func TestCrashAfterUnacknowledgedSnapshotCausesNoConflict(t *testing.T) {
 	})
 }
 
+// partitionedSource is a source that fails once partition is cancelled.
+type partitionedSource struct {
+	commit.Source
+	partition context.Context
+}
+
+func (s partitionedSource) DiscoverScope(ctx context.Context) (commit.Scope, error) {
+	scope, _ := s.Source.DiscoverScope(ctx)
+	return scope, s.partition.Err()
+}
+
+func (s partitionedSource) WatchCommits(_ context.Context, kinds []*commit.Kind, receiver commit.Receiver) error {
+	return s.Source.WatchCommits(s.partition, kinds, receiver)
+}
+
+func TestAgentThatCannotReachClusterYieldsToStandby(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		partition, startPartition := context.WithCancel(t.Context())
+		f.options.Source = partitionedSource{f.store, partition}
+		f.startAgent()
+		f.options.Source = f.store
+		f.startAgent()
+		f.commitNodes(30, commitInterval)
+		startPartition()
+		f.commitNodes(30, commitInterval)
+		f.requireCurrent(testCluster, 1, 0)
+	})
+}
+
 func TestLostLeaseRepliesKeepSession(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		a := f.startAgent()

@@ -27,6 +27,8 @@ type follower struct {
 	outbox  *outbox
 	// snapshotRequest is the newest status that asks for a snapshot. Other goroutines may set it.
 	snapshotRequest atomic.Pointer[api.ClusterStatus]
+	// isSourceUnreachable reports that the last attempt to contact the source failed. Other goroutines may read it.
+	isSourceUnreachable atomic.Bool
 
 	cursor cursor
 	// foreignVersion is the highest version that the cell knew in this epoch before this follower started.
@@ -56,6 +58,7 @@ func (f *follower) run(ctx context.Context) error {
 
 func (f *follower) followSource(ctx context.Context) error {
 	scope, err := f.options.Source.DiscoverScope(ctx)
+	f.isSourceUnreachable.Store(err != nil)
 	if err != nil {
 		return err
 	}
@@ -86,8 +89,9 @@ func (f *follower) followSource(ctx context.Context) error {
 func (f *follower) watchScope(ctx context.Context, scope commit.Scope) error {
 	fingerprint := computeFingerprint(f.options.Mapping, scope)
 	return wait.PollUntilContextCancel(ctx, scopeInterval, false, func(ctx context.Context) (bool, error) {
-		// An error is ignored, because the etcd source continues while the API server is down.
-		if current, err := f.options.Source.DiscoverScope(ctx); err == nil && computeFingerprint(f.options.Mapping, current) != fingerprint {
+		// Other errors are ignored, because the etcd source continues while the API server is down.
+		current, err := f.options.Source.DiscoverScope(ctx)
+		if errors.Is(err, commit.ErrUnsupported) || (err == nil && computeFingerprint(f.options.Mapping, current) != fingerprint) {
 			return false, errScopeChanged
 		}
 		return false, nil

@@ -45,7 +45,7 @@ type outbox struct {
 }
 
 func newOutbox(maxBytes int, logger *slog.Logger) *outbox {
-	o := &outbox{maxBytes: maxBytes, logger: logger, fullWarning: rate.Sometimes{Interval: time.Minute}}
+	o := &outbox{maxBytes: maxBytes, logger: logger, fullWarning: rate.Sometimes{Interval: warningInterval}}
 	o.changed = sync.NewCond(&o.mutex)
 	return o
 }
@@ -117,6 +117,12 @@ func (o *outbox) recordDelivery(delivered chunk) {
 		o.delivered.completeAt = delivered.completeAt
 	}
 	o.changed.Broadcast()
+}
+
+func (o *outbox) isEmpty() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.queuedBytes == 0
 }
 
 func (o *outbox) getDeliveredProgress() progress {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -21,6 +22,8 @@ const (
 	maxProofAge = 2500 * time.Millisecond
 )
 
+var errSourceUnreachable = errors.New("the cluster is unreachable")
+
 // session delivers to a cell for as long as it holds the lease.
 type session struct {
 	calls    *cellCaller
@@ -30,7 +33,10 @@ type session struct {
 
 // openSession acquires the lease and determines where the chain continues.
 func openSession(ctx context.Context, options Options, cell Cell) (*session, error) {
-	calls := &cellCaller{cell: cell, cluster: options.Cluster, logger: options.Logger, retryWarning: rate.Sometimes{Interval: 30 * time.Second}}
+	if err := waitForSource(ctx, options); err != nil {
+		return nil, err
+	}
+	calls := &cellCaller{cell: cell, cluster: options.Cluster, logger: options.Logger, retryWarning: rate.Sometimes{Interval: warningInterval}}
 	held, err := acquireLease(ctx, calls)
 	if err != nil {
 		return nil, err
@@ -59,13 +65,25 @@ func (s *session) run(ctx context.Context) error {
 	err := runPipeline(ctx, s.follower, s.sendChunk,
 		s.calls.newPeriodicTask(renewInterval, s.lease.renew),
 		s.calls.newPeriodicTask(heartbeatInterval, s.sendHeartbeat),
-		s.calls.newPeriodicTask(statusInterval, s.pollSnapshotRequest))
+		s.calls.newPeriodicTask(statusInterval, s.pollSnapshotRequest),
+		s.watchSourceContact)
 	if !errors.Is(err, errLeaseLost) {
 		if err := s.lease.release(context.WithoutCancel(ctx)); err != nil {
 			s.calls.logger.Warn("could not release the lease", "error", err)
 		}
 	}
 	return err
+}
+
+// watchSourceContact ends the session if the source is unreachable and nothing is left to send, so that a standby
+// that can reach it takes over while the history is still available.
+func (s *session) watchSourceContact(ctx context.Context) error {
+	return wait.PollUntilContextCancel(ctx, retryInterval, false, func(context.Context) (bool, error) {
+		if s.follower.isSourceUnreachable.Load() && s.follower.outbox.isEmpty() {
+			return false, errSourceUnreachable
+		}
+		return false, nil
+	})
 }
 
 func (s *session) sendChunk(ctx context.Context, next chunk) error {

@@ -76,8 +76,8 @@ type Receiver interface {
 	// ProbeRevision calls read, a linearizable read of the store's revision, and records the result as the
 	// basis of a freshness proof. It fails if the store is behind a revision that was already received.
 	ProbeRevision(ctx context.Context, read func(context.Context) (int64, error)) error
-	// WaitForDemand blocks until an event or a probe is waiting for the progress of some kind.
-	WaitForDemand(ctx context.Context) error
+	// WaitForDemand blocks until an event or a probe is waiting for the progress of kind.
+	WaitForDemand(ctx context.Context, kind *Kind) error
 }
 
 // ParseRevision converts a resourceVersion.

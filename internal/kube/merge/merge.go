@@ -119,10 +119,10 @@ func (m *Merger) ProbeRevision(ctx context.Context, read func(context.Context) (
 }
 
 // WaitForDemand implements commit.Receiver.
-func (m *Merger) WaitForDemand(ctx context.Context) error {
+func (m *Merger) WaitForDemand(ctx context.Context, kind *commit.Kind) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.waitUntil(ctx, func() bool { return m.getLowestWatermark() < m.highestRevision })
+	return m.waitUntil(ctx, func() bool { return m.queues[kind].watermark < m.highestRevision })
 }
 
 // ReadBatch blocks until Batch.Revision or Batch.CompleteAt can advance.

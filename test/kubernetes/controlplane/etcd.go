@@ -4,6 +4,7 @@ package controlplane
 
 import (
 	"context"
+	"crypto/tls"
 	"path/filepath"
 	"testing"
 
@@ -23,6 +24,7 @@ type Etcd struct {
 	DataDirectory string
 	// Certificates is valid for the server and for its clients.
 	Certificates security.CertificateFiles
+	TLS          *tls.Config
 	Client       *clientv3.Client
 }
 
@@ -34,9 +36,10 @@ func StartEtcd(t testing.TB, certificates security.CertificateFiles) *Etcd {
 		"--listen-client-urls="+e.URL, "--advertise-client-urls="+e.URL,
 		"--listen-peer-urls="+peerURL, "--initial-advertise-peer-urls="+peerURL, "--initial-cluster=default="+peerURL,
 		"--client-cert-auth", "--trusted-ca-file="+certificates.Authority, "--cert-file="+certificates.Certificate, "--key-file="+certificates.Key)
-	tlsConfig, err := transport.TLSInfo{TrustedCAFile: certificates.Authority, CertFile: certificates.Certificate, KeyFile: certificates.Key}.ClientConfig()
+	var err error
+	e.TLS, err = transport.TLSInfo{TrustedCAFile: certificates.Authority, CertFile: certificates.Certificate, KeyFile: certificates.Key}.ClientConfig()
 	require.NoError(t, err)
-	e.Client, err = clientv3.New(clientv3.Config{Endpoints: []string{e.URL}, TLS: tlsConfig, Logger: zap.NewNop()})
+	e.Client, err = clientv3.New(clientv3.Config{Endpoints: []string{e.URL}, TLS: e.TLS, Logger: zap.NewNop()})
 	require.NoError(t, err)
 	t.Cleanup(func() { e.Client.Close() })
 	e.ReadRevision()

@@ -86,6 +86,7 @@ func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, rece
 		return err
 	}
 	defer stream.Stop()
+	var previousRevision int64
 	for event := range stream.ResultChan() {
 		object, isObject := event.Object.(commit.Object)
 		if !isObject {
@@ -99,6 +100,10 @@ func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, rece
 			receiver.AddProgress(kind, revision)
 			return nil
 		}
+		if revision == previousRevision {
+			return commit.NewSharedRevisionError(revision)
+		}
+		previousRevision = revision
 		err = receiver.AddEvent(ctx, commit.Event{Kind: kind, Type: event.Type, Revision: revision, Object: object, ReceivedAt: time.Now()})
 		if err != nil {
 			return err
