@@ -43,7 +43,7 @@ func planEntry(planner *Planner, indexes []uint64, results []Result) (planned *E
 func FuzzDecodeEntry(f *testing.F) {
 	entry := &Entry{
 		Time:        testTime,
-		Cut:         &Cut{Number: 7, Indexes: []uint64{3, 1 << 40}, SnapshotBarrier: 5, LostGaps: []evaluator.Gap{{Cluster: "eu-1", ChainEnd: 9}}},
+		Cut:         &Cut{Number: 7, Indexes: []uint64{3, 1 << 40}, SnapshotBarrier: 5, LostGaps: []evaluator.Gap{{Cluster: "eu-1", ChainEnd: 9, TimeoutCount: 2}}},
 		ResultParts: []ResultPart{{Result: NewResult(6, []byte("result")), Offset: 2, TotalBytes: 8}},
 		Command:     &Command{Kind: CommandExtension, ID: 11, Name: "incidents", Payload: []byte("payload")},
 	}

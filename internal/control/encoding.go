@@ -24,7 +24,7 @@ func EncodeEntry(entry *Entry) []byte {
 		data = appendVarints(data, cut.Number, cut.SnapshotBarrier, uint64(len(cut.Indexes)))
 		data = appendVarints(appendVarints(data, cut.Indexes...), uint64(len(cut.LostGaps)))
 		for _, gap := range cut.LostGaps {
-			data = appendVarints(protowire.AppendString(data, gap.Cluster), uint64(gap.ChainEnd))
+			data = appendVarints(protowire.AppendString(data, gap.Cluster), uint64(gap.ChainEnd), uint64(gap.TimeoutCount))
 		}
 	}
 	if command := entry.Command; command == nil {
@@ -83,7 +83,9 @@ func (r *entryReader) readCut() *Cut {
 	cut := &Cut{Number: number, SnapshotBarrier: r.readVarint()}
 	r.readList(func() { cut.Indexes = append(cut.Indexes, r.readVarint()) })
 	r.readList(func() {
-		cut.LostGaps = append(cut.LostGaps, evaluator.Gap{Cluster: string(r.readBytes()), ChainEnd: int64(r.readVarint())})
+		cut.LostGaps = append(cut.LostGaps, evaluator.Gap{
+			Cluster: string(r.readBytes()), ChainEnd: int64(r.readVarint()), TimeoutCount: int64(r.readVarint()),
+		})
 	})
 	return cut
 }

@@ -12,17 +12,18 @@ type GapTimer map[string]GapAge
 
 // GapAge is the counted age of one gap.
 type GapAge struct {
-	ChainEnd int64         `json:"chain_end"`
-	Age      time.Duration `json:"age"`
+	ChainEnd     int64         `json:"chain_end"`
+	TimeoutCount int64         `json:"timeout_count,omitempty"`
+	Age          time.Duration `json:"age"`
 }
 
 // Advance returns the timer for the open gaps after healthyTime more has passed, and the gaps that have reached
-// timeout. A gap whose chain end has moved starts again at 0. It does not modify the receiver.
+// timeout. A gap whose chain end or timeout count has changed starts again at 0. It does not modify the receiver.
 func (t GapTimer) Advance(open []evaluator.Gap, healthyTime, timeout time.Duration) (next GapTimer, expired []evaluator.Gap) {
 	next = make(GapTimer, len(open))
 	for _, gap := range open {
-		current := GapAge{ChainEnd: gap.ChainEnd}
-		if previous, found := t[gap.Cluster]; found && previous.ChainEnd == gap.ChainEnd {
+		current := GapAge{ChainEnd: gap.ChainEnd, TimeoutCount: gap.TimeoutCount}
+		if previous, found := t[gap.Cluster]; found && previous.ChainEnd == gap.ChainEnd && previous.TimeoutCount == gap.TimeoutCount {
 			current.Age = previous.Age + healthyTime
 		}
 		next[gap.Cluster] = current

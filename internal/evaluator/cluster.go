@@ -39,8 +39,8 @@ type cluster struct {
 
 // clusterInput summarizes what the current cut has for a cluster.
 type clusterInput struct {
-	actionCount  int
-	timedOutEnds []int64
+	actionCount int
+	timedOut    []sequence.GapPeriod
 }
 
 func compareClusterNames(a, b *cluster) int { return cmp.Compare(a.name, b.name) }
@@ -136,19 +136,19 @@ func (e *Evaluator) evaluateCluster(c *cluster, now time.Time, isDeferred bool) 
 	c.result.LostWindows, c.result.Faults = output.LostWindows, output.Faults
 	e.judgeActions(c, output.Ready, now)
 	c.result.State = ChainState{
-		End: c.chain.End(), Highest: c.chain.Highest(), Gap: output.Stop == sequence.StopGap, GapLost: c.chain.IsGapLost(),
+		End: c.chain.End(), Highest: c.chain.Highest(), Gap: output.Stop == sequence.StopGap, TimeoutCount: c.chain.TimeoutCount(),
 		NeedsSnapshot: c.chain.NeedsSnapshot() || c.ledger == nil, Failed: c.ledger == nil, Retired: c.isRetired,
 	}
 	return nil
 }
 
 func (e *Evaluator) newStep(c *cluster, isDeferred bool) sequence.Step {
-	step := sequence.Step{Cut: e.position.Cut, SnapshotBarrier: e.position.SnapshotBarrier, IsSourceGone: c.isRetired || e.isInputEnded}
+	step := sequence.Step{
+		Cut: e.position.Cut, SnapshotBarrier: e.position.SnapshotBarrier, TimedOut: c.input.timedOut,
+		IsInputEnded: e.isInputEnded, IsSourceGone: c.isRetired || e.isInputEnded,
+	}
 	if !isDeferred {
 		step.Budget = e.options.Budget + c.input.actionCount
-	}
-	if e.isInputEnded || len(c.input.timedOutEnds) > 0 {
-		step.IsGapTimedOut = func(end int64) bool { return e.isInputEnded || slices.Contains(c.input.timedOutEnds, end) }
 	}
 	return step
 }

@@ -27,8 +27,10 @@ type Cut struct {
 	Commands [][]byte
 }
 
-// Gap identifies the gap of a cluster. Declaring it lost has no effect if the chain has advanced since.
+// Gap identifies one run of a cluster's gap timer. Declaring it lost has no effect unless ChainEnd and TimeoutCount
+// are still those of the cluster's ChainState.
 type Gap struct {
-	Cluster  string
-	ChainEnd int64
+	Cluster      string
+	ChainEnd     int64
+	TimeoutCount int64
 }

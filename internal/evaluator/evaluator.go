@@ -123,7 +123,7 @@ func (e *Evaluator) applyCut(cut *Cut, isDeferred bool) (*Result, error) {
 	for _, gap := range cut.DeclareLost {
 		if c := e.clusters[gap.Cluster]; c != nil {
 			e.schedule(c)
-			c.input.timedOutEnds = append(c.input.timedOutEnds, gap.ChainEnd)
+			c.input.timedOut = append(c.input.timedOut, sequence.GapPeriod{ChainEnd: gap.ChainEnd, TimeoutCount: gap.TimeoutCount})
 		}
 	}
 	result, err := e.evaluateScheduled(cut.Time, isDeferred)

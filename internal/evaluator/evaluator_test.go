@@ -67,9 +67,9 @@ func TestHeartbeatBeyondChainOpensGap(t *testing.T) {
 	e := newTestEvaluator(t, Options{})
 	expected := ClusterResult{Cluster: "a", Evaluated: []int64{1}, Heartbeat: true, State: ChainState{End: 1, Highest: 5, Gap: true}}
 	require.Equal(t, []ClusterResult{expected}, e.applyActions(newSafeAction("a", 0, 1), newHeartbeat("a", 5)))
-	require.Empty(t, e.applyNext(Cut{DeclareLost: []Gap{{"a", 0}, {"unknown", 0}}}).Clusters)
-	state := e.applyNext(Cut{DeclareLost: []Gap{{"a", 1}}}).Clusters[0].State
-	require.Equal(t, ChainState{End: 1, Highest: 5, Gap: true, GapLost: true, NeedsSnapshot: true}, state)
+	require.Empty(t, e.applyNext(Cut{DeclareLost: []Gap{{"a", 0, 0}, {"a", 1, 1}, {"unknown", 0, 0}}}).Clusters)
+	state := e.applyNext(Cut{DeclareLost: []Gap{{"a", 1, 0}, {"a", 1, 0}}}).Clusters[0].State
+	require.Equal(t, ChainState{End: 1, Highest: 5, Gap: true, TimeoutCount: 1, NeedsSnapshot: true}, state)
 }
 
 func TestRetiredEpochGivesWaitingActionsVerdictsAfterGapTimeout(t *testing.T) {
@@ -79,7 +79,7 @@ func TestRetiredEpochGivesWaitingActionsVerdictsAfterGapTimeout(t *testing.T) {
 	require.Equal(t, ChainState{End: 2, Highest: 4, Gap: true, Retired: true}, results[0].State)
 	require.Len(t, results[1].Alerts, 1, "the new epoch has its own ledger")
 	require.False(t, results[1].State.Retired)
-	require.Equal(t, []int64{4}, e.applyNext(Cut{DeclareLost: []Gap{{"a", 2}}}).Clusters[0].Unchecked)
+	require.Equal(t, []int64{4}, e.applyNext(Cut{DeclareLost: []Gap{{"a", 2, 0}}}).Clusters[0].Unchecked)
 
 	findings, err := e.Findings("")
 	require.NoError(t, err)

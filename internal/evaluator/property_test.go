@@ -35,7 +35,7 @@ func drawCuts(t *rapid.T, e *testEvaluator) (cuts []Cut, results []*Result) {
 			cut.SnapshotBarrier = e.CutNumber()
 		case 2:
 			for _, c := range e.listClusters() {
-				cut.DeclareLost = append(cut.DeclareLost, Gap{c.name, c.reported.End})
+				cut.DeclareLost = append(cut.DeclareLost, Gap{c.name, c.reported.End, c.reported.TimeoutCount})
 			}
 		case 3:
 			mode := rapid.SampledFrom([]config.Mode{config.ModePage, config.ModeOff}).Draw(t, "mode")

@@ -50,9 +50,9 @@ type ChainState struct {
 	// Gap reports that the chain cannot reach Highest without more input from the source. If End < Highest
 	// without Gap, the cluster waits for a cut or a barrier.
 	Gap bool `json:"gap,omitempty"`
-	// GapLost reports that the gap was declared lost. The gap timer runs while Gap && !GapLost, and restarts
-	// when End changes.
-	GapLost bool `json:"gap_lost,omitempty"`
+	// TimeoutCount counts the gap timeouts. The gap timer runs while Gap is set, and restarts when End or
+	// TimeoutCount changes.
+	TimeoutCount int64 `json:"timeout_count,omitempty"`
 	// NeedsSnapshot is set by a lost gap, a source fault or Failed.
 	NeedsSnapshot bool `json:"needs_snapshot,omitempty"`
 	// Failed reports that evaluation panicked, so that actions get the verdict unchecked.

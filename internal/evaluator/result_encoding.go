@@ -24,9 +24,9 @@ type resultDocuments struct {
 }
 
 // listFlags returns the flags in the order of their bits. The frequent ones come first, to fit one varint byte.
-func (r *ClusterResult) listFlags(hasGapEvents, hasDocuments *bool) [9]*bool {
+func (r *ClusterResult) listFlags(hasGapEvents, hasDocuments *bool) [8]*bool {
 	return [...]*bool{
-		&r.Heartbeat, &r.State.Gap, hasDocuments, hasGapEvents, &r.State.GapLost, &r.State.NeedsSnapshot,
+		&r.Heartbeat, &r.State.Gap, hasDocuments, hasGapEvents, &r.State.NeedsSnapshot,
 		&r.State.Retired, &r.State.Failed, &r.SnapshotApplied,
 	}
 }
@@ -82,6 +82,7 @@ func (r *ClusterResult) appendBinary(buffer []byte) ([]byte, error) {
 	buffer = codec.AppendVersions(buffer, r.Evaluated)
 	buffer = codec.AppendInt(buffer, r.State.End-r.getLastEvaluated())
 	buffer = codec.AppendInt(buffer, r.State.Highest-r.State.End)
+	buffer = codec.AppendInt(buffer, r.State.TimeoutCount)
 	if hasGapEvents {
 		buffer = r.appendGapEvents(buffer)
 	}
@@ -130,6 +131,7 @@ func readClusterResult(decoder *codec.Decoder) ClusterResult {
 	r.Evaluated = decoder.ReadVersions()
 	r.State.End = r.getLastEvaluated() + int64(decoder.ReadUint())
 	r.State.Highest = r.State.End + int64(decoder.ReadUint())
+	r.State.TimeoutCount = decoder.ReadInt()
 	if hasGapEvents {
 		r.readGapEvents(decoder)
 	}

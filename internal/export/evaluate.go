@@ -130,7 +130,7 @@ func (r *reader) addActions(actions []action.Action, decodeErr error) error {
 func (r *reader) applyCut(evaluatedAt time.Time) error {
 	cut := r.cut
 	cut.Number, cut.Time, cut.SnapshotBarrier = r.evaluator.CutNumber()+1, evaluatedAt, math.MaxUint64
-	cut.DeclareLost, r.cut = []evaluator.Gap{{Cluster: r.cluster, ChainEnd: r.state.End}}, evaluator.Cut{}
+	cut.DeclareLost, r.cut = []evaluator.Gap{{Cluster: r.cluster, ChainEnd: r.state.End, TimeoutCount: r.state.TimeoutCount}}, evaluator.Cut{}
 	result, err := r.evaluator.Apply(cut)
 	if err != nil || len(result.Clusters) == 0 {
 		return err

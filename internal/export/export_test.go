@@ -117,7 +117,7 @@ func evaluateExport(text string, options Options) (decisions, error) {
 
 func TestExportReproducesVerdictsAndAlerts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		cell, lastEvaluated, lastDecided := newTestCell(t), int64(0), int64(0)
+		cell := newTestCell(t)
 		for index, batch := range sequencetest.DrawBatches(t, sequencetest.DrawArrivals(t, testCluster, rapid.SampledFrom([]string{"b", "a@2"}).Draw(t, "other"))) {
 			var cut evaluator.Cut
 			switch rapid.IntRange(0, 7).Draw(t, "event") {
@@ -125,15 +125,16 @@ func TestExportReproducesVerdictsAndAlerts(t *testing.T) {
 				expires := startTime.Add(time.Duration(index+rapid.IntRange(0, 5).Draw(t, "lifetime")) * time.Second)
 				cut.Config = &config.Evaluation{Exceptions: []config.Exception{{Rule: api.RuleUnknownDevice, Reason: "test", Expires: expires}}}
 			case 5:
-				cut.DeclareLost = []evaluator.Gap{{Cluster: testCluster, ChainEnd: lastEvaluated}}
+				for _, state := range cell.Verdicts.Clusters() {
+					cut.DeclareLost = append(cut.DeclareLost, evaluator.Gap{Cluster: state.Cluster, ChainEnd: state.End, TimeoutCount: state.TimeoutCount})
+				}
 			}
 			if cell.applyCut(cut, batch...); index%8 == 1 {
 				cell.takeCheckpoint()
 			}
-			var err error
-			lastEvaluated, lastDecided, err = cell.Verdicts.GetLastVersions(testCluster)
-			require.NoError(t, err)
 		}
+		_, lastDecided, err := cell.Verdicts.GetLastVersions(testCluster)
+		require.NoError(t, err)
 		from := rapid.Int64Range(0, lastDecided).Draw(t, "from")
 		expected := decisions{window: Window{testCluster, from, lastDecided + 1 - rapid.Int64Range(0, lastDecided-from).Draw(t, "omittedCount")}}
 		text, err := cell.exportWindow(from, expected.window.To)

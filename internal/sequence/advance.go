@@ -17,10 +17,19 @@ type Step struct {
 	Cut uint64
 	// SnapshotBarrier lets the snapshots that were complete at a cut number <= SnapshotBarrier skip versions.
 	SnapshotBarrier uint64
-	// IsGapTimedOut reports whether to declare a gap after the chain end lost. It may be nil.
-	IsGapTimedOut func(end int64) bool
+	// TimedOut lists the timer periods that have ended. Those that are not the chain's current one have no effect.
+	TimedOut []GapPeriod
+	// IsInputEnded declares every gap lost.
+	IsInputEnded bool
 	// IsSourceGone says that no snapshot will follow a lost gap, so the actions behind one are unchecked at once.
 	IsSourceGone bool
+}
+
+// GapPeriod identifies one run of the gap timer, so that a late or repeated timeout has no effect.
+type GapPeriod struct {
+	ChainEnd int64
+	// TimeoutCount is the number of earlier timeouts of the chain.
+	TimeoutCount int64
 }
 
 // Output is what one call of Advance decided. Every list is sorted by version.
@@ -33,8 +42,8 @@ type Output struct {
 	Unmatched   []int64
 	LostWindows []api.VersionRange
 	Faults      []api.SourceFault
-	// HasLateArrival reports a new action or snapshot part whose version the chain had passed. If no call reports
-	// one, the verdicts are those of a single call with all arrivals.
+	// HasLateArrival reports a new action or snapshot part whose version the chain had passed or was skipping.
+	// If no call reports one, the verdicts are those of a single call with all arrivals.
 	HasLateArrival bool
 	Stop           Stop
 	// NeedsBarrier is the Step.SnapshotBarrier that releases every complete snapshot, or 0 if none waits for one.
@@ -161,14 +170,24 @@ func (c *Chain) crossGap(step *Step) (stop Stop, isStopped bool, err error) {
 		state.SkipTo = linked - 1
 	case c.Highest() <= state.Passed:
 		return StopDrained, true, nil
-	case !c.IsGapLost() && step.IsGapTimedOut != nil && step.IsGapTimedOut(state.End):
-		state.GapLostUpTo = c.Highest()
+	case step.IsInputEnded && !c.IsGapLost(), slices.Contains(step.TimedOut, GapPeriod{state.End, state.TimeoutCount}):
+		c.declareGapLost()
 	case c.IsGapLost() && step.IsSourceGone && state.HighestAction > state.Passed:
 		c.loseWindowUpTo(state.HighestAction)
 	default:
 		return StopGap, true, nil
 	}
 	return 0, false, err
+}
+
+// declareGapLost handles a timeout. The first asks for a snapshot. If none comes, each later one gives up the actions
+// that waited at the preceding one, so that every action gets a verdict and the spilled ones stay bounded.
+func (c *Chain) declareGapLost() {
+	if overdue := min(c.state.GapLostUpTo, c.state.HighestAction); overdue > c.state.Passed {
+		c.loseWindowUpTo(overdue)
+	}
+	c.state.GapLostUpTo = c.Highest()
+	c.state.TimeoutCount++
 }
 
 func (c *Chain) loseWindowUpTo(version int64) {

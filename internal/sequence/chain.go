@@ -33,8 +33,9 @@ type State struct {
 	SkipTo           int64 `json:"skip_to,omitempty"`
 	HighestAction    int64 `json:"highest_action"`
 	HighestHeartbeat int64 `json:"highest_heartbeat"`
-	// GapLostUpTo is the highest known version when the gap was declared lost, or 0 after a snapshot.
-	GapLostUpTo int64 `json:"gap_lost_up_to,omitempty"`
+	// GapLostUpTo is the highest known version at the last gap timeout, or 0 after a snapshot.
+	GapLostUpTo  int64 `json:"gap_lost_up_to,omitempty"`
+	TimeoutCount int64 `json:"timeout_count,omitempty"`
 	// HighestFault is the version of the highest source fault that no snapshot has followed, or 0.
 	HighestFault int64             `json:"highest_fault,omitempty"`
 	Waiting      queue             `json:"waiting"`
@@ -98,6 +99,9 @@ func (c *Chain) End() int64 { return c.state.End }
 // Highest returns the highest version that an action or a heartbeat has named.
 func (c *Chain) Highest() int64 { return max(c.state.HighestAction, c.state.HighestHeartbeat) }
 
+// TimeoutCount returns the number of gap timeouts that have taken effect.
+func (c *Chain) TimeoutCount() int64 { return c.state.TimeoutCount }
+
 // IsGapLost reports that a gap was declared lost, and that neither a snapshot nor the missing actions have come since.
 func (c *Chain) IsGapLost() bool { return c.state.GapLostUpTo > c.state.End }
 
@@ -117,6 +121,9 @@ func (c *Chain) admitArrivals() error {
 	}
 	err := c.matchHistory(c.arrivals[:passedCount])
 	waiting := c.arrivals[passedCount:]
+	if len(waiting) > 0 && waiting[0].version <= c.state.SkipTo {
+		c.output.HasLateArrival = true
+	}
 	if err == nil && (c.hasSnapshotArrival || len(c.state.Snapshots) > 0) {
 		waiting, err = c.extractSnapshotParts(waiting)
 	}

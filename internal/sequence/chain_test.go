@@ -74,7 +74,7 @@ func (c *testChain) requireOutcome(expected outcome, arrivals ...action.Action) 
 }
 
 func (c *testChain) declareLost(end int64) {
-	c.step.IsGapTimedOut = func(actual int64) bool { return actual == end }
+	c.step.TimedOut = []GapPeriod{{end, c.TimeoutCount()}}
 }
 
 func (c *testChain) restoreFromJSON() {
@@ -137,6 +137,24 @@ func TestActionsBehindLostGapOfGoneSourceAreUncheckedOnce(t *testing.T) {
 	chain.declareLost(1)
 	chain.requireOutcome(outcome{unchecked: []int64{3}, lost: []api.VersionRange{{From: 2, To: 3}}})
 	chain.requireOutcome(outcome{unchecked: []int64{2, 4}, lost: []api.VersionRange{{From: 4, To: 4}}}, newAction(1, 2), newAction(2, 3), newAction(3, 4))
+}
+
+func TestActionsAreUncheckedAfterWaitingWholeTimeoutForSnapshot(t *testing.T) {
+	chain := newTestChain(t)
+	chain.declareLost(0)
+	chain.requireOutcome(outcome{stop: StopGap}, newAction(1, 2))
+	chain.requireOutcome(outcome{stop: StopGap}, newAction(2, 3), newPart(3, 5, 0, 2), newAction(5, 6))
+	chain.declareLost(0)
+	chain.requireOutcome(outcome{unchecked: []int64{2}, lost: []api.VersionRange{{From: 1, To: 2}}, stop: StopGap})
+	require.True(t, chain.NeedsSnapshot())
+	chain.requireOutcome(outcome{ready: []int64{5, 6}, unchecked: []int64{3}, lost: []api.VersionRange{{From: 3, To: 4}}}, newPart(3, 5, 1, 2))
+}
+
+func TestArrivalInUnfinishedSkipIsLate(t *testing.T) {
+	chain := newTestChain(t)
+	chain.step.Budget = 1
+	require.False(t, chain.applyCut(newAction(1, 2), newPart(0, 9, 0, 1)).HasLateArrival)
+	require.True(t, chain.applyCut(newAction(0, 5)).HasLateArrival)
 }
 
 func TestSourceFaultsAskForSnapshot(t *testing.T) {

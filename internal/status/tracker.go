@@ -128,14 +128,14 @@ func (t *Tracker) GetChain(name string) evaluator.ChainState {
 	return evaluator.ChainState{}
 }
 
-// ListOpenGaps returns the gaps that are not declared lost, sorted by cluster.
+// ListOpenGaps returns the gaps whose timer runs, sorted by cluster.
 func (t *Tracker) ListOpenGaps() []evaluator.Gap {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var gaps []evaluator.Gap
 	for name, candidate := range t.clusters {
-		if candidate.chain.Gap && !candidate.chain.GapLost {
-			gaps = append(gaps, evaluator.Gap{Cluster: name, ChainEnd: candidate.chain.End})
+		if candidate.chain.Gap {
+			gaps = append(gaps, evaluator.Gap{Cluster: name, ChainEnd: candidate.chain.End, TimeoutCount: candidate.chain.TimeoutCount})
 		}
 	}
 	slices.SortFunc(gaps, func(a, b evaluator.Gap) int { return cmp.Compare(a.Cluster, b.Cluster) })

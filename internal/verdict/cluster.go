@@ -111,9 +111,13 @@ func (c *cluster) addLostWindows(added *insertion, windows []api.VersionRange) {
 	var entries versionmap.Block
 	for _, window := range windows {
 		entries.Versions, entries.Values = append(entries.Versions, window.To), append(entries.Values, uint64(window.From))
+		// A gap that timed out repeatedly is listed as one window.
+		if last := len(c.LostWindows) - 1; last >= 0 && c.LostWindows[last].To+1 == window.From {
+			window.From, c.LostWindows = c.LostWindows[last].From, slices.Clip(c.LostWindows[:last])
+		}
+		c.LostWindows = keepLast(append(c.LostWindows, window), maxListedLostWindows)
 	}
 	added.insert(&c.Lost, entries)
-	c.LostWindows = keepLast(append(c.LostWindows, windows...), maxListedLostWindows)
 }
 
 func (c *cluster) addFaults(added *insertion, faults []api.SourceFault) {
