@@ -37,6 +37,7 @@ func TestChainMatchesModel(t *testing.T) {
 			for index := range batch {
 				expected.Receive(&batch[index])
 			}
+			expected.ReleaseSnapshots()
 			expected.Evaluate()
 			for stop := StopBudget; stop == StopBudget; batch = nil {
 				output := chain.applyCut(batch...)

@@ -69,6 +69,7 @@ func TestVerdictsAndWindowsMatchModelAcrossCheckpointsAndMoves(t *testing.T) {
 			for index := range batch {
 				expected.Receive(&batch[index])
 			}
+			expected.ReleaseSnapshots()
 			expected.Evaluate()
 			owner.applyCut(batch)
 			switch generation := uint64(batchIndex + 1); rapid.IntRange(-len(batches), 2).Draw(t, "event") {

@@ -65,8 +65,6 @@ func TestConformanceCasesInBothEncodings(t *testing.T) {
 	cell, cellClient := harness.StartCell(t, localcell.Options{Arguments: []string{"--gap-timeout", "1s"}})
 	expectedPaths, err := filepath.Glob(caseDirectory + "*.expected.jsonl")
 	require.NoError(t, err)
-	// In a cell, the actions behind a lost gap get their verdicts only at the next snapshot, and this case has none.
-	expectedPaths = slices.DeleteFunc(expectedPaths, func(path string) bool { return strings.Contains(path, "gap-leaves-later") })
 	var expectedVerdicts strings.Builder
 	for i, expectedPath := range expectedPaths {
 		for _, encoding := range []string{"json", "binary"} {

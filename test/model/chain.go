@@ -23,6 +23,8 @@ type Chain struct {
 	// highestVersion is the highest version that has been named. A gap that was declared lost stays so until a
 	// snapshot applies, or until the chain reaches lostUpToVersion, the highestVersion of that time.
 	highestVersion, lostUpToVersion int64
+	// passedVersion is the end, or the higher version up to which repeated timeouts have given up.
+	passedVersion, timeoutCount int64
 }
 
 // NewChain returns the chain of a cluster that has sent nothing.
@@ -72,30 +74,40 @@ func (c *Chain) Evaluate() {
 	// A version that this loop passes over can never be next: the end only moves to higher versions.
 	for _, version := range waiting {
 		next := mergeParts(c.received[version])
-		if next == nil || version <= c.end {
+		if next == nil || version <= c.passedVersion {
 			continue
 		}
 		isSnapshot := next.Body.Kind() == action.KindSnapshot
 		if isNext := next.PrevVersion <= c.end || (isSnapshot && c.end < c.lostUpToVersion); !isNext {
 			continue
 		}
-		if isSnapshot && version > c.end+1 && !c.maySkipVersions[version] {
+		if isSnapshot && version > c.passedVersion+1 && !c.maySkipVersions[version] {
 			break
 		}
 		c.applyAction(next)
 	}
-	c.markUnchecked(func(version int64) bool { return version <= c.end })
+	c.markUnchecked(func(version int64) bool { return version <= c.passedVersion })
 }
 
 func (c *Chain) applyAction(next *action.Action) {
 	if next.Body.Kind() == action.KindSnapshot {
 		c.lostUpToVersion = 0
-		if next.Version > c.end+1 {
-			c.lostWindows = append(c.lostWindows, api.VersionRange{From: c.end + 1, To: next.Version - 1})
-		}
+		c.loseVersionsUpTo(next.Version - 1)
 	}
-	c.end = next.Version
+	c.end, c.passedVersion = next.Version, next.Version
 	c.verdicts[next.Version] = NewVerdict(next, c.ledger.Apply(next))
+}
+
+func (c *Chain) loseVersionsUpTo(version int64) {
+	switch {
+	case version <= c.passedVersion:
+		return
+	case c.passedVersion > c.end:
+		c.lostWindows[len(c.lostWindows)-1].To = version
+	default:
+		c.lostWindows = append(c.lostWindows, api.VersionRange{From: c.end + 1, To: version})
+	}
+	c.passedVersion = version
 }
 
 func (c *Chain) markUnchecked(isPassed func(version int64) bool) {
@@ -116,6 +128,15 @@ func (c *Chain) ReleaseSnapshots() {
 
 // DeclareGapLost lets the next complete snapshot apply, whatever its prev_version.
 func (c *Chain) DeclareGapLost() { c.lostUpToVersion = c.highestVersion }
+
+// TimeOutGap declares the gap lost, and gives up the actions that were known when it was last declared lost.
+// It returns the number of earlier timeouts.
+func (c *Chain) TimeOutGap() int64 {
+	c.loseVersionsUpTo(min(c.lostUpToVersion, slices.Max(slices.Collect(maps.Keys(c.received)))))
+	c.DeclareGapLost()
+	c.timeoutCount++
+	return c.timeoutCount - 1
+}
 
 // HasWaitingAction reports whether a received action has no verdict.
 func (c *Chain) HasWaitingAction() bool { return len(c.verdicts) < len(c.received) }

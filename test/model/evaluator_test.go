@@ -99,8 +99,8 @@ func (m *evaluatorMachine) declareGapLost(t *rapid.T) {
 	if !chain.HasWaitingAction() {
 		t.Skip("no gap")
 	}
-	chain.DeclareGapLost()
-	m.evaluateCut(t, evaluator.Cut{DeclareLost: []evaluator.Gap{{Cluster: cluster, ChainEnd: chain.End()}}}, nil)
+	timeoutCount := chain.TimeOutGap()
+	m.evaluateCut(t, evaluator.Cut{DeclareLost: []evaluator.Gap{{Cluster: cluster, ChainEnd: chain.End(), TimeoutCount: timeoutCount}}}, nil)
 }
 
 // applyArrivals spreads arrivals over several cuts and grants the snapshot barrier only after the last, as a
