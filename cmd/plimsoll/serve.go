@@ -9,6 +9,7 @@ import (
 	"net/http"
 	_ "net/http/pprof" // Registers on http.DefaultServeMux, which only --pprof-listen serves.
 	"path/filepath"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -22,6 +23,8 @@ import (
 	"github.com/to-harbor/plimsoll/internal/platform/host"
 	"github.com/to-harbor/plimsoll/internal/transport"
 )
+
+const drainTimeout = 500 * time.Millisecond
 
 // wrapPlatform is replaced in builds with the tag faults, to inject disk and clock faults.
 var wrapPlatform = func(original platform.Platform) platform.Platform { return original }
@@ -84,6 +87,9 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	if signalContext.Err() == nil {
 		err = errors.Join(context.Cause(ctx), err)
 	}
+	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	_ = member.Drain(drainContext) // If this fails, the peers elect leaders as they do after a crash.
 	machine.Stop()
 	return errors.Join(err, member.Close())
 }

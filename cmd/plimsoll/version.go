@@ -19,6 +19,8 @@ func init() {
 		Use:   "version",
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
-		Run:   func(command *cobra.Command, _ []string) { fmt.Fprintln(command.OutOrStdout(), "plimsoll version", rootCommand.Version) },
+		Run: func(command *cobra.Command, _ []string) {
+			fmt.Fprintln(command.OutOrStdout(), "plimsoll version", rootCommand.Version)
+		},
 	})
 }

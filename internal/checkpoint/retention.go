@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// historyCheckpointCount is about the number of checkpoints that span History.Age.
+// historyCheckpointCount is about the number of checkpoints that span the history.
 const historyCheckpointCount = 3
 
 // History limits the older checkpoints that a node keeps, together with the logs since the oldest of them. They let
@@ -22,11 +22,9 @@ func (h History) SelectExpired(checkpoints []*Checkpoint) (expired []*Checkpoint
 		return nil
 	}
 	newest, older := checkpoints[len(checkpoints)-1], checkpoints[:len(checkpoints)-1]
-	spacing := h.Age / historyCheckpointCount
 	var candidates []*Checkpoint
 	for index, candidate := range older {
-		isSpaced := len(candidates) == 0 || index == len(older)-1 ||
-			candidate.CreatedAt.Sub(candidates[len(candidates)-1].CreatedAt) >= spacing
+		isSpaced := len(candidates) == 0 || index == len(older)-1 || h.areSpaced(candidates[len(candidates)-1], candidate)
 		// A checkpoint is needed for as long as its successor is younger than the age limit.
 		isNeeded := newest.CreatedAt.Sub(checkpoints[index+1].CreatedAt) < h.Age
 		if isSpaced && isNeeded && newest.Covers(candidate.ListIndexes()) {
@@ -44,4 +42,10 @@ func (h History) SelectExpired(checkpoints []*Checkpoint) (expired []*Checkpoint
 		}
 	}
 	return expired
+}
+
+func (h History) areSpaced(earlier, later *Checkpoint) bool {
+	_, unsharedBytes := earlier.CountBytes()
+	return later.CreatedAt.Sub(earlier.CreatedAt) >= h.Age/historyCheckpointCount ||
+		unsharedBytes+later.Volume.LogBytes-earlier.Volume.LogBytes >= h.Bytes/historyCheckpointCount
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/internal/ingest"
+	"github.com/to-harbor/plimsoll/internal/replica"
 )
 
 func TestDuplicatesInAnyOrderGetOneVerdict(t *testing.T) {
@@ -112,4 +113,15 @@ func TestFullDiskRefusesWarnsAndRecovers(t *testing.T) {
 	c.machines[full].SetDiskFull(false)
 	c.machines[others[1]].SetDiskFull(false)
 	c.requireChecked(c.lastVersion)
+}
+
+func TestDrainedNodeStopsWithoutAnElection(t *testing.T) {
+	c := startCell(t, 3, useDefaults)
+	leader, followers := c.findRoles()
+	require.NoError(t, c.runRequest(c.nodes[leader].drain))
+	c.killNode(leader)
+	stoppedAt := c.GetElapsed()
+	require.NoError(t, c.submitActions(followers[0], buildActions(1, 30)...))
+	c.requireChecked(30)
+	require.Less(t, c.GetElapsed()-stoppedAt, replica.DefaultElectionTimeout/2)
 }

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +38,7 @@ type Node struct {
 	commands     commands
 	loader       loader
 	checkpointer checkpointer
+	isDraining   bool
 
 	// The loop publishes these to other goroutines.
 	health atomic.Pointer[api.Health]
@@ -150,7 +153,7 @@ func (n *Node) runTick() {
 		n.pipeline.AdvanceGapTimer(n.tracker.ListOpenGaps(), n.measureHealthyTime(), n.options.GapTimeout)
 	}
 	n.intake.publishOverload()
-	n.log.SetMayLead(n.freshness.mayLead() && !n.arbiter.isInDoubt())
+	n.log.SetMayLead(n.freshness.mayLead() && !n.arbiter.isInDoubt() && !n.isDraining)
 	health := n.describeHealth(replication)
 	n.health.Store(health)
 	n.gossip.broadcast(n.buildReport(health.Phase))
@@ -195,6 +198,23 @@ func (n *Node) handlePublication(publication *pipeline.Publication) {
 
 // GetLog returns the replicated logs, which may be used on the loop only. A simulation inspects and stalls them.
 func (n *Node) GetLog() *replica.Set { return n.log }
+
+// Drain transfers the node's leaderships to its peers, so that stopping it costs the cell no election timeout.
+// It returns once the node leads nothing, no peer can take over, or ctx ends.
+func (n *Node) Drain(ctx context.Context) error { return n.runOperation(ctx, n.drain) }
+
+func (n *Node) drain(done func(error)) {
+	n.isDraining = true
+	n.log.SetMayLead(false)
+	if err := n.freshness.checkReady(); err != nil {
+		done(err)
+		return
+	}
+	n.freshness.waitUntil(func() bool {
+		leadsNothing := !slices.ContainsFunc(n.log.GetStatus().Groups, func(group replica.GroupStatus) bool { return group.IsLocal })
+		return leadsNothing || n.gossip.countPeers(func(peer *report) bool { return peer.Phase == api.PhaseServing }) == 0
+	}, done)
+}
 
 // Close releases the data directory. The loop and its workers must have stopped.
 func (n *Node) Close() error {

@@ -25,8 +25,8 @@ const (
 	DefaultGapTimeout            = 30 * time.Minute
 	DefaultCheckpointInterval    = time.Minute
 	DefaultCheckpointBytes       = 1 << 30
-	DefaultHistoryAge            = 15 * time.Minute
-	DefaultHistoryBytes          = 2 << 30
+	DefaultHistoryAge            = 6 * time.Hour
+	DefaultHistoryBytes          = 1536 << 20
 	DefaultDiskReserveBytes      = 1 << 30
 	DefaultCatchUpBytesPerSecond = 200 << 20
 	DefaultMaxReplayActions      = 2_000_000
