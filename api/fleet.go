@@ -31,6 +31,8 @@ type FleetAlert struct {
 	Cursor string `json:"cursor"`
 	// Unavailable is set on a notice, and Alert is then nil. The cursor does not pass the missing alerts.
 	Unavailable Reason `json:"unavailable,omitempty"`
+	// Error is the cause of a notice, if it is an error.
+	Error string `json:"error,omitempty"`
 	*Alert
 }
 

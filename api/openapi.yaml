@@ -869,4 +869,6 @@ components:
         cursor: {type: string, example: "c1:17,c2:4"}
       oneOf:
         - $ref: "#/components/schemas/Alert"
-        - {type: object, required: [unavailable], properties: {unavailable: {$ref: "#/components/schemas/Reason"}}}
+        - type: object
+          required: [unavailable]
+          properties: {unavailable: {$ref: "#/components/schemas/Reason"}, error: {type: string}}

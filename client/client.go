@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -76,6 +77,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{options: options, httpClient: &http.Client{
 		Transport: &http.Transport{
 			Protocols:           &protocols,
+			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 			TLSClientConfig:     options.TLS.Clone(),
 			TLSHandshakeTimeout: 10 * time.Second,
 			MaxIdleConnsPerHost: 256,

@@ -80,15 +80,3 @@ func followOneNode[T any](ctx context.Context, c *Client, r *request, deliver fu
 		}
 	}
 }
-
-// timedReader fails a read that takes longer than timeout. Time between reads does not count, so a slow
-// consumer does not look like a silent node.
-type timedReader struct {
-	body    *replyBody
-	timeout time.Duration
-}
-
-func (r *timedReader) Read(buffer []byte) (int, error) {
-	defer time.AfterFunc(r.timeout, r.body.cancel).Stop()
-	return r.body.Read(buffer)
-}

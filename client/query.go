@@ -149,7 +149,7 @@ func (c *Client) fetchDocument(ctx context.Context, cluster string, r *request, 
 		return err
 	}
 	defer body.Close()
-	if err := decodeDocument(body, output); err != nil {
+	if err := decodeDocument(&timedReader{body, queryTimeout}, output); err != nil {
 		return fmt.Errorf("read the reply of %s: %w", body.node.url, err)
 	}
 	return nil
@@ -170,7 +170,7 @@ func scanLines[T any](ctx context.Context, c *Client, cluster string, r *request
 		return err
 	}
 	defer body.Close()
-	decoder := json.NewDecoder(body)
+	decoder := json.NewDecoder(&timedReader{body, queryTimeout})
 	for {
 		var item T
 		if err := decoder.Decode(&item); errors.Is(err, io.EOF) {

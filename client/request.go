@@ -95,6 +95,18 @@ func (b *replyBody) Close() error {
 	return b.closer.Close()
 }
 
+// timedReader fails a read that takes longer than timeout. Time between reads does not count, so a slow
+// consumer does not look like a silent node.
+type timedReader struct {
+	body    *replyBody
+	timeout time.Duration
+}
+
+func (r *timedReader) Read(buffer []byte) (int, error) {
+	defer time.AfterFunc(r.timeout, r.body.cancel).Stop()
+	return r.body.Read(buffer)
+}
+
 // attemptRequest sends r to one node.
 func (c *Client) attemptRequest(ctx context.Context, n *node, r *request) (*replyBody, error) {
 	ctx, cancel := context.WithCancelCause(ctx)

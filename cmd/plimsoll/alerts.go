@@ -80,7 +80,7 @@ func (f *alertsFlags) printAlerts(command *cobra.Command) error {
 			return printLine(line)
 		}
 		isIncomplete = true
-		command.PrintErrln(display.Escape(fmt.Sprintf("The alerts of cell %s are unavailable: %s.", line.Cell, line.Unavailable)))
+		command.PrintErrln(display.Escape(fmt.Sprintf("The alerts of cell %s are unavailable (%s). %s", line.Cell, line.Unavailable, line.Error)))
 		return nil
 	})
 	switch {

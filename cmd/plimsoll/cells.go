@@ -97,8 +97,7 @@ func newStartCellsCommand() *cobra.Command {
 			if cellCount < 1 || options.NodeCount < 1 || cellCount > maxProcessCount/options.NodeCount {
 				return fmt.Errorf("--cells (%d) and --nodes (%d) must be positive, and their product at most %d", cellCount, options.NodeCount, maxProcessCount)
 			}
-			ctx, stop := catchTerminationSignals(command.Context())
-			defer stop()
+			ctx := catchTerminationSignals(command.Context())
 			fleet, err := localcell.StartFleet(ctx, localcell.NewDefaultCells(cellCount), options)
 			if err != nil {
 				return err

@@ -35,9 +35,7 @@ func newDemoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ctx, stop := catchTerminationSignals(command.Context())
-			defer stop()
-			return demo.Run(ctx, command.OutOrStdout(), fleet, options)
+			return demo.Run(catchTerminationSignals(command.Context()), command.OutOrStdout(), fleet, options)
 		},
 	}
 	command.Flags().DurationVar(&options.Duration, "duration", 0, "stop after this time and compare the alerts with the ground truth (default: run until interrupted)")
@@ -46,9 +44,10 @@ func newDemoCommand() *cobra.Command {
 	return command
 }
 
-// catchTerminationSignals keeps the process alive until stop is called, so that a command can remove its local
+// catchTerminationSignals keeps signals from ending the process, so that a command can remove its local
 // cell even after a hangup, a repeated interrupt or a closed output pipe.
-func catchTerminationSignals(parent context.Context) (ctx context.Context, stop context.CancelFunc) {
+func catchTerminationSignals(parent context.Context) context.Context {
 	signal.Ignore(syscall.SIGPIPE)
-	return signal.NotifyContext(parent, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	ctx, _ := signal.NotifyContext(parent, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	return ctx
 }

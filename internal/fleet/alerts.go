@@ -16,8 +16,11 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 )
 
-// availabilityInterval is how often a followed cell's status is checked.
-const availabilityInterval = 2 * time.Second
+const (
+	// availabilityInterval is how often a followed cell's status is checked.
+	availabilityInterval = 2 * time.Second
+	refusalRetryInterval = 10 * time.Second
+)
 
 var errLimitReached = errors.New("alert limit is reached")
 
@@ -141,6 +144,7 @@ func (f *feed) mergeCells(ctx context.Context, emit func(api.FleetAlert) error) 
 
 func (v *View) scanCell(ctx context.Context, cell string, query api.AlertQuery, lines chan<- api.FleetAlert) {
 	defer close(lines)
+	// sendLine fails only if the reader is gone.
 	sendLine := func(line api.FleetAlert) error {
 		select {
 		case lines <- line:
@@ -150,37 +154,55 @@ func (v *View) scanCell(ctx context.Context, cell string, query api.AlertQuery, 
 		}
 	}
 	// The status has a short timeout, so a silent cell does not hold up the merge for a whole query timeout.
-	reason := v.fetchReport(ctx, cell).status.Reason
-	if reason == "" {
-		cellClient, err := v.getClient(cell)
-		if err == nil {
-			err = cellClient.ScanAlerts(ctx, query, func(alert api.Alert) error {
-				return sendLine(api.FleetAlert{Cell: cell, Alert: &alert})
-			})
-		}
-		if err == nil {
-			return
-		}
-		reason = api.ReasonCellUnreachable
+	if status := v.fetchReport(ctx, cell).status; status.Reason != "" {
+		_ = sendLine(api.FleetAlert{Cell: cell, Unavailable: status.Reason, Error: status.Error})
+		return
 	}
-	_ = sendLine(api.FleetAlert{Cell: cell, Unavailable: reason}) // It fails only if the reader is gone.
+	cellClient, err := v.getClient(cell)
+	if err == nil {
+		err = cellClient.ScanAlerts(ctx, query, func(alert api.Alert) error {
+			return sendLine(api.FleetAlert{Cell: cell, Alert: &alert})
+		})
+	}
+	if err != nil {
+		_ = sendLine(newErrorNotice(cell, err))
+	}
+}
+
+func newErrorNotice(cell string, err error) api.FleetAlert {
+	return api.FleetAlert{Cell: cell, Unavailable: api.ReasonCellUnreachable, Error: err.Error()}
 }
 
 func (f *feed) followCells(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, cell := range f.view.listCells() {
 		group.Go(func() error { return f.reportOutages(ctx, cell.Name) })
-		group.Go(func() error {
-			cellClient, err := f.view.getClient(cell.Name)
-			if err != nil {
-				return err
-			}
-			return cellClient.FollowAlerts(ctx, f.buildCellQuery(cell.Name), func(alert api.Alert) error {
-				return f.emitLine(api.FleetAlert{Cell: cell.Name, Alert: &alert})
-			})
-		})
+		group.Go(func() error { return f.followCell(ctx, cell.Name) })
 	}
 	return group.Wait()
+}
+
+// followCell turns a refusal, such as that of an expired cursor, into a notice, so that the other cells go on.
+func (f *feed) followCell(ctx context.Context, cell string) error {
+	for {
+		cellClient, err := f.view.getClient(cell)
+		if err == nil {
+			err = cellClient.FollowAlerts(ctx, f.buildCellQuery(cell), func(alert api.Alert) error {
+				return f.emitLine(api.FleetAlert{Cell: cell, Alert: &alert})
+			})
+		}
+		if ctx.Err() != nil || client.GetStatusCode(err) == 0 {
+			return err
+		}
+		if err := f.emitLine(newErrorNotice(cell, err)); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(refusalRetryInterval):
+		}
+	}
 }
 
 // reportOutages emits a notice whenever cell becomes unavailable, because FollowAlerts retries silently.
@@ -192,13 +214,13 @@ func (f *feed) reportOutages(ctx context.Context, cell string) error {
 			return ctx.Err()
 		case <-ticks:
 		}
-		reason := f.view.fetchReport(ctx, cell).status.Reason
-		if reason != "" && reason != lastReason && ctx.Err() == nil {
-			if err := f.emitLine(api.FleetAlert{Cell: cell, Unavailable: reason}); err != nil {
+		status := f.view.fetchReport(ctx, cell).status
+		if status.Reason != "" && status.Reason != lastReason && ctx.Err() == nil {
+			if err := f.emitLine(api.FleetAlert{Cell: cell, Unavailable: status.Reason, Error: status.Error}); err != nil {
 				return err
 			}
 		}
-		lastReason = reason
+		lastReason = status.Reason
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -148,6 +149,10 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 		case move.Generation > 0 && !move.Done:
 			cluster.State, cluster.Reason, cluster.Retired = api.StateUnchecked, api.ReasonMoving, false
 			setUncheckedVersion(&cluster)
+		case !cluster.Retired && index.FindRoute(cluster.Cluster).Cell != o.cell:
+			status.Warnings = append(slices.Clip(status.Warnings), fmt.Sprintf(
+				"this cell has the history of cluster %s, but the cell map does not assign it here: restore the map, then move the cluster",
+				cluster.Cluster))
 		}
 		clusters = append(clusters, cluster)
 	}

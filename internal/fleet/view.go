@@ -108,7 +108,11 @@ func (v *View) fetchStatus(ctx context.Context, cell string) (api.Status, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, cellStatusTimeout)
 	defer cancel()
-	return cellClient.Status(ctx)
+	status, err := cellClient.Status(ctx)
+	if err == nil && status.Cell != cell {
+		return api.Status{}, fmt.Errorf("the cell map lists node %s of cell %q as a server of cell %s", status.Node, status.Cell, cell)
+	}
+	return status, err
 }
 
 func (v *View) fetchReport(ctx context.Context, cell string) cellReport {

@@ -23,8 +23,8 @@ import (
 	"github.com/to-harbor/plimsoll/internal/verdict"
 )
 
-// drainTimeout bounds the time spent discarding the body of a refused request.
-const drainTimeout = 2 * time.Second
+// maxDiscardedBytes bounds how much of a refused request's body is read.
+const maxDiscardedBytes = 4 * action.MaxRequestBytes
 
 // statusCodes maps the errors of other packages. The first match applies.
 var statusCodes = []struct {
@@ -107,14 +107,8 @@ func (s *Server) writeError(w http.ResponseWriter, r *http.Request, err error) i
 func refuseUnreadBody(w http.ResponseWriter, r *http.Request, code int, reply api.Error) {
 	controller := http.NewResponseController(w)
 	w.Header().Set("Connection", "close")
-	err := errors.Join(
-		controller.EnableFullDuplex(),
-		writeJSONWithCode(w, code, reply),
-		controller.Flush(),
-		controller.SetReadDeadline(time.Now().Add(drainTimeout)),
-	)
-	if err == nil {
-		_, _ = io.Copy(io.Discard, r.Body) // The connection closes either way.
+	if errors.Join(controller.EnableFullDuplex(), writeJSONWithCode(w, code, reply), controller.Flush()) == nil {
+		_, _ = io.CopyN(io.Discard, newPacedReader(w, r), maxDiscardedBytes) // The connection closes either way.
 	}
 }
 

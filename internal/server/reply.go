@@ -46,6 +46,9 @@ func (s *Server) streamLines(w http.ResponseWriter, r *http.Request, produce fun
 	w.Header().Set("Content-Type", action.ContentTypeJSONLines)
 	stream := &lineStream{writer: w, controller: http.NewResponseController(w)}
 	err := produce(stream)
+	if err == nil {
+		err = stream.beginWrite() // net/http writes the buffered end of the reply after the handler returns.
+	}
 	if err == nil || !stream.hasStarted {
 		return err
 	}
