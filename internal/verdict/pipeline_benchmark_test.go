@@ -1,0 +1,138 @@
+package verdict
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"runtime/pprof"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/evaluator"
+	"github.com/to-harbor/plimsoll/internal/ingest"
+	"github.com/to-harbor/plimsoll/internal/kv"
+	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/internal/simulator/load"
+)
+
+// recordCuts returns the log blocks of each cut of a simulated fleet, and the number of actions after the first cut,
+// which has the initial snapshots.
+func recordCuts(b *testing.B, preset simulator.Preset, cutSize int) (cuts [][][]byte, actionCount int) {
+	settings, err := simulator.NewConfig(preset)
+	require.NoError(b, err)
+	settings.Seed = 1
+	fleet, err := simulator.NewFleet(settings)
+	require.NoError(b, err)
+	routing := ingest.Routing{ShardCount: ingest.DefaultShardCount, ShardsPerCluster: ingest.DefaultShardsPerCluster}
+	logs := make([][]*action.Action, routing.ShardCount)
+	cuts = make([][][]byte, 1)
+	require.NoError(b, load.Record(b.Context(), fleet, load.Options{Rate: 30_000, Duration: 40 * time.Second}, func(actions ...action.Action) error {
+		for _, next := range actions {
+			if next.Body.Kind() == action.KindSnapshot {
+				cuts[0] = append(cuts[0], action.AppendBlock(nil, []*action.Action{&next}))
+				continue
+			}
+			log := &logs[routing.SelectShard(next.Cluster, next.ShardKey())-1]
+			*log = append(*log, &next)
+			if actionCount++; actionCount%cutSize == 0 {
+				cuts = append(cuts, nil)
+				for shard := range logs {
+					cuts[len(cuts)-1], logs[shard] = append(cuts[len(cuts)-1], action.AppendBlock(nil, logs[shard])), nil
+				}
+			}
+		}
+		return nil
+	}))
+	return cuts, actionCount - actionCount%cutSize
+}
+
+// stageTimer sums the wall time of each stage, and labels its profile samples.
+type stageTimer map[string]time.Duration
+
+func (s stageTimer) runStage(b *testing.B, name string, stage func() error) {
+	start := time.Now()
+	pprof.Do(b.Context(), pprof.Labels("stage", name), func(context.Context) { require.NoError(b, stage()) })
+	s[name] += time.Since(start)
+}
+
+func (c testCell) processCut(blocks [][]byte, runStage func(name string, stage func() error)) (resultBytes int) {
+	cut := evaluator.Cut{Number: c.evaluator.CutNumber() + 1, SnapshotBarrier: math.MaxUint64, Batches: make([][]action.Action, len(blocks))}
+	var result *evaluator.Result
+	runStage("decode", func() (err error) {
+		for index := 0; index < len(blocks) && err == nil; index++ {
+			cut.Batches[index], err = action.DecodeBlock(blocks[index])
+		}
+		return err
+	})
+	runStage("evaluate", func() (err error) {
+		result, err = c.evaluator.Apply(cut)
+		return err
+	})
+	runStage("result", func() error {
+		encoded, err := result.AppendBinary(nil)
+		if resultBytes = len(encoded); err == nil {
+			result, err = evaluator.DecodeResult(encoded)
+		}
+		return err
+	})
+	runStage("store", func() error {
+		_, err := c.Apply(result, c.now)
+		return err
+	})
+	return resultBytes
+}
+
+func readProcessTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkPipeline runs what a node does with committed log entries, one stage after another. Cuts of 150 actions
+// correspond to 30,000 actions/s, and cuts of 20,000 to full load.
+func BenchmarkPipeline(b *testing.B) {
+	for _, setting := range []struct {
+		preset  simulator.Preset
+		cutSize int
+	}{{simulator.PresetReference, 150}, {simulator.PresetReference, 20_000}, {simulator.PresetHotCluster, 20_000}} {
+		b.Run(fmt.Sprintf("%s-%d", setting.preset, setting.cutSize), func(b *testing.B) {
+			cuts, actionCount := recordCuts(b, setting.preset, setting.cutSize)
+			for b.Loop() {
+				measurePipeline(b, cuts, float64(actionCount))
+			}
+		})
+	}
+}
+
+func measurePipeline(b *testing.B, cuts [][][]byte, actionCount float64) {
+	state, err := evaluator.Open("", evaluator.Options{Storage: kv.Options{FS: vfs.Default, Directory: b.TempDir()}})
+	require.NoError(b, err)
+	defer state.Close()
+	cell := testCell{newTestStore(b, Options{Storage: kv.Options{FS: vfs.Default, Directory: b.TempDir()}}), state}
+	defer cell.Close()
+	cell.processCut(cuts[0], func(_ string, stage func() error) { require.NoError(b, stage()) })
+	runtime.GC()
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	timer, resultBytes, startTime := stageTimer{}, 0, readProcessTime(b)
+	for _, blocks := range cuts[1:] {
+		resultBytes += cell.processCut(blocks, func(name string, stage func() error) { timer.runStage(b, name, stage) })
+	}
+	b.ReportMetric(float64(readProcessTime(b)-startTime)/actionCount, "cpu-ns/action")
+	runtime.ReadMemStats(&after)
+	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/actionCount, "allocated-B/action")
+	b.ReportMetric(float64(resultBytes)/actionCount, "result-B/action")
+	for name, elapsed := range timer {
+		b.ReportMetric(float64(elapsed)/actionCount, name+"-ns/action")
+	}
+	for _, c := range cell.Clusters() {
+		require.Equal(b, c.Highest, c.End, "cluster %s is not fully evaluated", c.Cluster)
+	}
+}
