@@ -24,6 +24,7 @@ type options struct {
 	cell         cellOptions
 	backlogCount int64
 	startAt      int64
+	garbageGiB   int64
 	killAfter    time.Duration
 	failover     bool
 	printJSON    bool
@@ -39,6 +40,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.Int64Var(&o.startAt, "start-at", 0, "Unix time in seconds at which the load starts, to align several generators")
 	flags.DurationVar(&o.killAfter, "kill-after", 0, "kill the local cell's control leader this long into the load, and restart it afterwards; implies --failover")
 	flags.BoolVar(&o.failover, "failover", false, "time alerts on one feed that moves between nodes, instead of on every node's feed")
+	flags.Int64Var(&o.garbageGiB, "garbage-gib", 8, "GiB that the generator allocates between two garbage collections during the load")
 	flags.BoolVar(&o.printJSON, "json", false, "print the result as JSON")
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err
@@ -51,8 +53,8 @@ func parseOptions(arguments []string) (*options, error) {
 	switch {
 	case flags.NArg() > 0:
 		return nil, fmt.Errorf("unexpected argument %q", flags.Arg(0))
-	case o.load.Options.Duration == 0:
-		return nil, errors.New("--duration must be positive")
+	case o.load.Options.Duration == 0 || o.garbageGiB <= 0:
+		return nil, errors.New("--duration and --garbage-gib must be positive")
 	case o.killAfter > 0 && len(o.cell.servers) > 0:
 		return nil, errors.New("--kill-after needs a local cell; with --server use --failover and kill a node yourself")
 	}

@@ -61,8 +61,6 @@ func (b *benchmark) loadInitialState(ctx context.Context) error {
 		return err
 	}
 	log.Print("loading the initial state")
-	// Fewer collections keep the generator's own pauses out of the latency.
-	debug.SetGCPercent(400)
 	if err := load.Populate(ctx, b.target.client, b.fleet, b.load.Options); err != nil {
 		return err
 	}
@@ -81,7 +79,7 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 	var monitor *resourceMonitor
 	var background errgroup.Group
 	startMeasuring := func() {
-		runtime.GC()
+		postponeCollection(b.garbageGiB << 30)
 		if b.startAt != 0 && time.Now().Unix() >= b.startAt {
 			log.Printf("warning: --start-at passed %v ago", time.Since(time.Unix(b.startAt, 0)))
 		}
@@ -113,6 +111,16 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 		return nil, err
 	}
 	return measured, nil
+}
+
+// postponeCollection collects now, and then only after each garbageBytes of allocation. Marking the simulated fleet
+// takes seconds of CPU time, during which requests can be late.
+func postponeCollection(garbageBytes int64) {
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(memory.Sys-memory.HeapIdle) + garbageBytes)
 }
 
 // verifyAnswers compares every node with the ground truth, and completes measured with the feeds' latencies.
