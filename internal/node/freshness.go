@@ -17,6 +17,8 @@ const (
 	waitTimeout = 10 * time.Second
 	// maxEvaluationLagCuts is how far local evaluation may trail the committed results on a node that is to lead.
 	maxEvaluationLagCuts = 64
+	// maxEvaluationDelay is how long a committed cut may wait for evaluation on such a node. It exceeds an election.
+	maxEvaluationDelay = 750 * time.Millisecond
 )
 
 // Ready reports whether the node has caught up and is in a quorum.
@@ -137,7 +139,8 @@ func (f *freshness) checkReady() error {
 
 // mayLead reports whether the node could cut and evaluate every log without delay.
 func (f *freshness) mayLead() bool {
-	return f.holdsForEveryGroup(status.GroupProgress.IsAvailable) && !f.isEvaluationLagging()
+	return f.holdsForEveryGroup(status.GroupProgress.IsAvailable) && !f.isEvaluationLagging() &&
+		f.pipeline.MeasureEvaluationDelay() <= maxEvaluationDelay
 }
 
 func (f *freshness) isEveryGroupFresh() bool {

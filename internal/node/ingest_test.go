@@ -125,3 +125,13 @@ func TestDrainedNodeStopsWithoutAnElection(t *testing.T) {
 	c.requireChecked(30)
 	require.Less(t, c.GetElapsed()-stoppedAt, replica.DefaultElectionTimeout/2)
 }
+
+func TestLeaderWhoseEvaluationHangsHandsOver(t *testing.T) {
+	c := startCell(t, 3, useDefaults)
+	leader, followers := c.findRoles()
+	c.suspendEvaluation(leader)
+	startedAt := c.GetElapsed()
+	require.NoError(t, c.submitActions(followers[0], buildActions(1, 30)...))
+	c.requireChecked(30)
+	require.Less(t, c.GetElapsed()-startedAt, 1500*time.Millisecond)
+}

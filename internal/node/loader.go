@@ -48,15 +48,16 @@ func (l *loader) isSettled() bool {
 }
 
 func (l *loader) runTick(memberCount int) {
+	if l.rebuildReason != nil && !l.isSwitching || l.isDownloadFaster() {
+		l.requestDownload("")
+	}
 	switch {
 	case l.isSwitching || l.Clock.Elapsed() < l.retryAt:
 	case l.downloaded != nil:
 		l.installDownloaded()
 	case l.rebuildReason != nil && memberCount == 1:
 		l.options.OnFailure(fmt.Errorf("no intact checkpoint continues into the log, and the cell has no other node; restore a backup: %w", l.rebuildReason))
-	case l.rebuildReason != nil || l.isDownloadFaster():
-		l.requestDownload("")
-	case l.pipeline == nil:
+	case l.rebuildReason == nil && l.pipeline == nil:
 		l.openPipeline()
 	}
 }
@@ -188,7 +189,11 @@ func (l *loader) installDownloaded() {
 	l.closePipeline(func() error {
 		return l.checkpoints.Prune(slices.DeleteFunc(l.checkpoints.List(), func(c *checkpoint.Checkpoint) bool { return c == installed }))
 	}, func() {
-		l.downloaded, l.rebuildReason = nil, nil
+		l.downloaded = nil
+		if l.checkpoints.Newest() != installed {
+			return // rebuildFromPeer has deleted it, and the logs must not move to a checkpoint that is gone.
+		}
+		l.rebuildReason = nil
 		if err := l.log.Reset(installed.Positions); err != nil {
 			l.options.OnFailure(fmt.Errorf("install a peer's checkpoint: %w", err))
 			return

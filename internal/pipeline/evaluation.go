@@ -22,6 +22,7 @@ const (
 // cutProgress follows one committed cut until it is both evaluated here and has a committed result.
 type cutProgress struct {
 	control.AcceptedCut
+	appliedAt time.Duration
 	// volume and readAt describe the cut's entries, from the time that they are taken from the buffers.
 	volume checkpoint.Volume
 	readAt time.Duration

@@ -126,12 +126,13 @@ func (p *Pipeline) applyControlEntry(data []byte) (publishStep, error) {
 		return publishStep{}, err
 	}
 	if effects.Cut != nil {
-		cut := &cutProgress{AcceptedCut: *effects.Cut, readAt: p.options.Platform.Clock.Elapsed()}
+		now := p.options.Platform.Clock.Elapsed()
+		cut := &cutProgress{AcceptedCut: *effects.Cut, appliedAt: now, readAt: now}
 		p.openCuts = append(p.openCuts, cut)
 		p.evaluation.addCut(cut)
 	}
 	for _, result := range effects.Results {
-		p.resultIndexes = p.openCuts[result.CutNumber-p.openCuts[0].Number].Indexes
+		p.resultIndexes = p.getOpenCut(result.CutNumber).Indexes
 		if p.reconciler.AddCommitted(result) {
 			p.options.OnMismatch(result.CutNumber)
 		}
@@ -173,6 +174,10 @@ func (p *Pipeline) handleEvaluated(cut *cutProgress, result *evaluator.Result) {
 	p.proposer.observeResult(result)
 	p.options.OnEvaluated()
 	p.advance()
+}
+
+func (p *Pipeline) getOpenCut(number uint64) *cutProgress {
+	return p.openCuts[number-p.openCuts[0].Number]
 }
 
 func (p *Pipeline) dropFinishedCuts() {

@@ -49,6 +49,14 @@ func (p *Pipeline) MeasureBacklog() (actionCount int64, age time.Duration) {
 	return actionCount, age
 }
 
+// MeasureEvaluationDelay returns how long the first committed cut that is not evaluated has waited.
+func (p *Pipeline) MeasureEvaluationDelay() time.Duration {
+	if p.evaluatedCut == p.state.LastCut.Number {
+		return 0
+	}
+	return p.options.Platform.Clock.Elapsed() - p.getOpenCut(p.evaluatedCut+1).appliedAt
+}
+
 // WithEvaluator runs task on the evaluation worker, between two cuts, and then calls done.
 func (p *Pipeline) WithEvaluator(task func(*evaluator.Evaluator), done func(error)) {
 	err := ErrStopped
