@@ -95,7 +95,8 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 }
 
 func startHost(flags *serveFlags, endpoint *apiEndpoint, logger *slog.Logger) (*host.Host, error) {
-	networkOptions := transport.Options{Name: flags.node.Name, Logger: logger}
+	// A dead connection is replaced before the last candidate's election timeout, which is twice the first's.
+	networkOptions := transport.Options{Name: flags.node.Name, Timeout: flags.node.Replica.ElectionTimeout * 5 / 3, Logger: logger}
 	if address := cmp.Or(flags.peerListenAddress, flags.node.Peers[flags.node.Name]); address != "" {
 		if err := endpoint.ConfigurePeers(&networkOptions, address); err != nil {
 			return nil, err

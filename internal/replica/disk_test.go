@@ -64,6 +64,13 @@ func TestCellOfOneRefusesADamagedLog(t *testing.T) {
 	require.ErrorContains(t, err, "restore a backup")
 }
 
+func TestOpenRefusesTheLogOfAnotherNode(t *testing.T) {
+	c := startTestCell(t, 1, 1)
+	n := &testNode{name: "renamed", environment: c.GetMachine("n1").Start()}
+	_, err := replica.Open(n.environment, c.getOptions(n, nil))
+	require.ErrorContains(t, err, `belongs to node "n1"`)
+}
+
 func TestTruncationBoundsTheLog(t *testing.T) {
 	c := startTestCell(t, 1, 3)
 	c.StopNode("n3")

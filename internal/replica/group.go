@@ -104,17 +104,19 @@ func (g *group) handleMessage(p *peer, m *raftpb.Message) {
 		}
 		*m.Type = raftpb.MsgApp
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if len(m.Entries) > 0 && g.set.isLogFull() {
-			return
-		}
 		if m.GetTerm() >= g.leadership.Term {
 			g.election.silentTicks = 0
 		}
 	}
-	g.step(m)
+	if m.GetType() != raftpb.MsgApp || !g.set.isLogFull() {
+		g.step(m)
+	}
 }
 
-func (s *Set) isLogFull() bool { return s.log.GetPendingBytes() >= s.options.MaxPendingBytes }
+// isLogFull reports whether so much waits for the disk that this node takes no further appends.
+func (s *Set) isLogFull() bool {
+	return s.log.GetPendingBytes()+int64(s.unsyncedMessageCount)*requestOverheadBytes >= s.options.MaxPendingBytes
+}
 
 func (g *group) hasEntry(index, term uint64) bool {
 	actual, exists := g.set.log.GetTerm(g.id, index)
@@ -209,10 +211,12 @@ func (g *group) sendAfterSync(messages []*raftpb.Message) {
 	if hasVote {
 		g.election.unsyncedVoteCount++
 	}
+	g.set.unsyncedMessageCount += len(messages)
 	g.set.unsynced = append(g.set.unsynced, unsyncedMessages{group: g, raft: g.raft, messages: messages, hasVote: hasVote})
 }
 
 func (u unsyncedMessages) deliver() {
+	u.group.set.unsyncedMessageCount -= len(u.messages)
 	if u.hasVote {
 		u.group.election.unsyncedVoteCount--
 	}

@@ -41,6 +41,12 @@ func (s *Set) isHeard(p *peer) bool { return s.tickCount-p.heardAtTick < electio
 // isConnected reports whether messages currently pass to p and back.
 func (s *Set) isConnected(p *peer) bool { return s.isHeard(p) && p.heartbeat.hearsRecipient }
 
+// isReachable reports whether name is this node or a connected peer.
+func (s *Set) isReachable(name string) bool {
+	p := s.getPeer(name)
+	return name == s.options.Name || (p != nil && s.isConnected(p))
+}
+
 func (s *Set) updateHealth() {
 	h := &s.health
 	h.connectedCount = 0
@@ -76,7 +82,7 @@ func (g *group) isQuorumConnected() bool { return g.set.isMajorityConnected(g.vo
 func (s *Set) isMajorityConnected(voters []string) bool {
 	count := 0
 	for _, name := range voters {
-		if p := s.getPeer(name); name == s.options.Name || (p != nil && s.isConnected(p)) {
+		if s.isReachable(name) {
 			count++
 		}
 	}

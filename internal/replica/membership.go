@@ -158,16 +158,21 @@ func (g *group) applyMembershipEntry(entry wal.Entry) {
 		g.raft.ApplyConfChange(change)
 		// The flush that is in progress still tells a removed member about this commit.
 		g.set.environment.Loop.Post(g.set.updatePeers)
+		// Commit indexes are otherwise written lazily. After a power cut, recovery would wait for a removed member.
+		g.set.saveState()
+		g.set.unsyncedMembershipCount++
+		g.set.log.Sync(func() { g.set.unsyncedMembershipCount-- })
 		if g.id == ControlGroup {
 			g.set.logger.Info("the membership has changed", "membership", string(change.Context))
 		}
 	}
 }
 
-// isMembershipUniform reports whether every group has committed the same membership.
+// isMembershipUniform reports whether every group has durably committed the same membership.
 func (s *Set) isMembershipUniform() bool {
 	version := s.groups[ControlGroup].getMembership().Version
-	return !slices.ContainsFunc(s.groups, func(g *group) bool { return g.getMembership().Version != version })
+	return s.unsyncedMembershipCount == 0 &&
+		!slices.ContainsFunc(s.groups, func(g *group) bool { return g.getMembership().Version != version })
 }
 
 func (g *group) canChangeMembership() bool {

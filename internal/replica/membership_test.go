@@ -71,6 +71,23 @@ func TestReplaceDeadNodeUnderANewName(t *testing.T) {
 	c.requireProgress()
 }
 
+func TestSettledRemovalSurvivesAPowerCut(t *testing.T) {
+	c := startTestCell(t, 1, 4)
+	c.shrinkCell("n4")
+	for _, name := range c.GetMembers() {
+		c.reboot(name)
+	}
+	c.requireProgress()
+}
+
+func TestRemovedLeaderThatMissedTheCommitLeaves(t *testing.T) {
+	c := startTestCell(t, 1, 4)
+	require.Equal(t, "n2", c.getLeader(1))
+	c.world.Schedule(20*time.Millisecond, c.world.Block([]string{"n1"}, []string{"n2"}))
+	c.shrinkCell("n2")
+	c.requireProgress()
+}
+
 func TestInvalidMembershipChanges(t *testing.T) {
 	c := startTestCell(t, 1, 3)
 	require.ErrorContains(t, c.removeMember("n2"), "fewer than 3 voters")

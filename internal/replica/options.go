@@ -19,6 +19,8 @@ const MaxEntryBytes = 48 << 20
 // DefaultElectionTimeout is the default of Options.ElectionTimeout.
 const DefaultElectionTimeout = 300 * time.Millisecond
 
+const minElectionTimeout = 30 * time.Millisecond
+
 // The errors of requests.
 var (
 	ErrTimeout           = errors.New("no leader with a quorum answered before the request timeout")

@@ -10,6 +10,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/recovery"
 )
 
+const (
+	waitingLogTicks = 30 * electionTicks
+	// blockedElectionTicks is how long a group has no leader before a vote floor is reported as the cause.
+	blockedElectionTicks = 4 * electionTicks
+)
+
 // probe asks a peer for its state. Its header has already fenced the sender's earlier incarnations there.
 type probe struct {
 	Incarnation uint64 `json:"incarnation"`
@@ -38,7 +44,7 @@ func (s *Set) ForceRecovery() error {
 	s.logger.Warn("recovery was forced; entries that only the awaited peers hold are lost", "peers", awaited)
 	s.stepDownEverywhere()
 	for _, name := range awaited {
-		if p := s.getPeer(name); p == nil || !s.isConnected(p) {
+		if !s.isReachable(name) {
 			s.state.Incarnations.Revoke(name)
 		}
 	}
@@ -58,14 +64,18 @@ func (s *Set) getAwaitedPeers() []string {
 	if s.round != nil {
 		return s.round.GetAwaitedPeers()
 	}
-	var holders []string
-	for id, floor := range s.state.Floors {
-		if g := s.groups[id]; g.leadership.Leader == "" && g.election.silentTicks > 4*electionTicks {
-			holders = append(holders, floor.Holder)
+	for _, g := range s.groups {
+		floor, hasFloor := s.state.Floors[g.id]
+		if !hasFloor || g.leadership.Leader != "" || g.election.silentTicks <= blockedElectionTicks {
+			continue
 		}
+		// Any absent voter may have a log that reaches the floor. If none is absent, the holder has lost its log too.
+		if absent := slices.DeleteFunc(slices.Sorted(slices.Values(g.voters)), s.isReachable); len(absent) > 0 {
+			return absent
+		}
+		return []string{floor.Holder}
 	}
-	slices.Sort(holders)
-	return slices.Compact(holders)
+	return nil
 }
 
 // beginRecovery starts a new incarnation, which takes no part in Raft until finishRecovery.
@@ -119,6 +129,9 @@ func (s *Set) getReport() recovery.Report {
 }
 
 func (s *Set) sendProbes() {
+	if s.tickCount%waitingLogTicks == 0 {
+		s.logger.Warn("this node cannot start until more peers have answered", "peers", s.getAwaitedPeers())
+	}
 	for _, p := range s.peers {
 		s.sendNotice(p, notice{Probe: &probe{Incarnation: s.getIncarnation()}})
 	}

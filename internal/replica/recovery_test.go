@@ -89,18 +89,20 @@ func TestOldDiskWaitsForTheOnlyOtherCopy(t *testing.T) {
 	c.requireProgress()
 }
 
-// loseDiskOfOnlyOtherCopy leaves entries on holders only, and victim recovered from an empty disk without them.
+// loseDiskOfOnlyOtherCopy leaves entries on holders only, and victim recovered from an old disk without them.
 func (c *testCell) loseDiskOfOnlyOtherCopy(victim string, holders, laggards []string) {
+	c.world.RunFor(time.Second)
 	for _, name := range laggards {
 		c.StopNode(name)
 	}
+	oldDisk := c.GetMachine(victim).CopyDisk()
 	c.commitMany(victim, 10)
 	c.StopNode(victim)
 	defer c.world.Partition(holders, laggards)()
 	for _, name := range laggards {
 		c.StartNode(name)
 	}
-	c.restartWithDisk(victim, simulated.DiskImage{})
+	c.restartWithDisk(victim, oldDisk)
 	c.waitForRecovery(victim)
 	for _, name := range holders {
 		c.StopNode(name)

@@ -10,7 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/platform"
 )
 
-// requestOverheadBytes is charged per request, so that Options.MaxPendingBytes also bounds their number.
+// requestOverheadBytes is charged per request or waiting message, so that Options.MaxPendingBytes also bounds their number.
 const requestOverheadBytes = 512
 
 type requestKind uint8

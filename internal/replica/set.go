@@ -45,7 +45,10 @@ type Set struct {
 	nextCheckpointRequest int64
 	nextCatchUpRead       time.Duration
 	// unsynced holds the Raft messages that must wait for the log writes of the next flush.
-	unsynced         []unsyncedMessages
+	unsynced []unsyncedMessages
+	// These count the messages and the membership changes that wait for any log write.
+	unsyncedMessageCount, unsyncedMembershipCount int
+
 	isFlushScheduled bool
 	hasFailed        bool
 }
@@ -55,6 +58,9 @@ func Open(environment platform.Platform, options Options) (*Set, error) {
 	options.applyDefaults()
 	if options.Name == "" || options.GroupCount < 1 {
 		return nil, fmt.Errorf("a replica needs a name and at least 1 group, got %q and %d", options.Name, options.GroupCount)
+	}
+	if options.ElectionTimeout < minElectionTimeout {
+		return nil, fmt.Errorf("the election timeout is %v, but must be at least %v", options.ElectionTimeout, minElectionTimeout)
 	}
 	proof, err := openProofFile(environment)
 	if err != nil {
@@ -100,6 +106,11 @@ func (s *Set) isActive() bool { return s.state.IsRecovered && !s.hasFailed }
 
 func (s *Set) activate() {
 	s.updatePeers()
+	for _, name := range s.getConfiguredNames() {
+		if _, isMember := s.newestMembership.findMember(name); !isMember {
+			s.logger.Warn("a configured peer is not a member of the cell, and is ignored until it is added", "peer", name)
+		}
+	}
 	for _, g := range s.groups {
 		g.expireLease()
 	}

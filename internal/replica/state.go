@@ -15,6 +15,7 @@ import (
 
 // nodeState is the durable state that belongs to no group. It is the log's metadata.
 type nodeState struct {
+	Name string `json:"name"`
 	// Cell is nil until this node has formed or joined one.
 	Cell         *cell                 `json:"cell,omitempty"`
 	Incarnations recovery.Incarnations `json:"incarnations"`
@@ -25,11 +26,14 @@ type nodeState struct {
 
 // loadState builds the groups from the log, and decides whether the disk is proven to be current.
 func (s *Set) loadState() error {
-	s.state = nodeState{Incarnations: recovery.Incarnations{}, Floors: map[int]recovery.Floor{}}
+	s.state = nodeState{Name: s.options.Name, Incarnations: recovery.Incarnations{}, Floors: map[int]recovery.Floor{}}
 	if metadata := s.log.GetMetadata(); len(metadata) > 0 {
 		if err := json.Unmarshal(metadata, &s.state); err != nil {
 			return fmt.Errorf("decode the log's metadata: %w", err)
 		}
+	}
+	if s.state.Name != s.options.Name {
+		return fmt.Errorf("the log in %s belongs to node %q, but this node is named %q", s.options.Directory, s.state.Name, s.options.Name)
 	}
 	for id := range s.options.GroupCount {
 		g := &group{set: s, id: id, appendStreams: map[uint64]*appendStream{}}
@@ -41,7 +45,7 @@ func (s *Set) loadState() error {
 	}
 	damage := s.log.GetDamage()
 	if damage != nil {
-		if len(s.getConfiguredNames()) == 1 {
+		if len(s.getConfiguredNames()) == 1 || len(s.groups[ControlGroup].voters) == 1 {
 			return newIrreparableError(damage)
 		}
 		s.logger.Error("the log is damaged and will be repaired from the peers", "error", damage)
