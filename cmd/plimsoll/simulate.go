@@ -110,15 +110,9 @@ func verifySimulation(ctx context.Context, output io.Writer, cell *client.Client
 	if err := load.WaitUntilChecked(ctx, cell, fleet); err != nil {
 		return err
 	}
-	var alerts []api.Alert
-	for _, cluster := range fleet.Clusters {
-		var query api.AlertQuery
-		query.Cluster = cluster.Name
-		clusterAlerts, err := cell.Alerts(ctx, query)
-		if err != nil {
-			return err
-		}
-		alerts = append(alerts, clusterAlerts...)
+	alerts, err := fetchSimulatedAlerts(ctx, cell, fleet)
+	if err != nil {
+		return err
 	}
 	comparison := fleet.CompareAlerts(alerts)
 	fmt.Fprintf(output, "%s.\n", comparison)
@@ -127,4 +121,28 @@ func verifySimulation(ctx context.Context, output io.Writer, cell *client.Client
 	}
 	fmt.Fprintln(output, "Every verdict matches the ground truth.")
 	return nil
+}
+
+// fetchSimulatedAlerts returns the alerts of the fleet's clusters, from every cell if there are several.
+func fetchSimulatedAlerts(ctx context.Context, cell *client.Client, fleet *simulator.Fleet) (alerts []api.Alert, err error) {
+	addAlert := func(alert api.Alert) error {
+		alerts = append(alerts, alert)
+		return nil
+	}
+	addFleetLine := func(line api.FleetAlert) error {
+		if line.Alert == nil {
+			return fmt.Errorf("the alerts of cell %s are unavailable: %s", line.Cell, line.Unavailable)
+		}
+		return addAlert(*line.Alert)
+	}
+	cellMap, err := cell.CellMap(ctx)
+	for i := 0; i < len(fleet.Clusters) && err == nil; i++ {
+		query := api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: fleet.Clusters[i].Name}}
+		if len(cellMap.Cells) == 0 {
+			err = cell.ScanAlerts(ctx, query, addAlert)
+		} else {
+			err = cell.ScanFleetAlerts(ctx, "", query, addFleetLine)
+		}
+	}
+	return alerts, err
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // alertRowFormat has fixed widths, because a followed feed is printed row by row.
-const alertRowFormat = "%-8s  %-20s  %-8s  %-18s  %-19s  %s\n"
+const alertRowFormat = "%-8s  %-20s  %-8s  %-20s  %-19s  %s\n"
 
 // AlertTable writes one row for each alert, and a header before the first.
 type AlertTable struct {

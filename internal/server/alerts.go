@@ -54,15 +54,14 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	p := readParameters(r)
 	request := p.getFeedRequest()
 	request.query.After = uint64(p.getInteger("after", 0, 0, math.MaxInt64))
-	ownedCluster := request.query.Cluster
-	if s.options.Ownership.Index().FindMove(ownedCluster).Generation > 0 {
-		ownedCluster = "" // A moved cluster's alerts stay in each cell that raised them.
-	}
-	if err := s.checkQuery(p, ownedCluster); err != nil {
+	if err := p.check(); err != nil {
 		return err
 	}
 	store, err := s.node.Verdicts()
 	if err != nil {
+		return err
+	}
+	if err := s.checkAlertOwner(store, request.query.Cluster); err != nil {
 		return err
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
@@ -73,6 +72,16 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 		_, err := store.ScanAlerts(request.query, func(_ uint64, line []byte) error { return stream.writeLines(line) })
 		return err
 	})
+}
+
+// checkAlertOwner redirects a filter for another cell's cluster, because an empty list would read as all-clear.
+// A former owner answers, since it keeps the alerts that it raised.
+func (s *Server) checkAlertOwner(store *verdict.Store, cluster string) error {
+	isSelected := func(state verdict.ClusterState) bool { return action.SelectsCluster(cluster, state.Cluster) }
+	if cluster == "" || slices.ContainsFunc(store.Clusters(), isSelected) {
+		return nil
+	}
+	return s.options.Ownership.CheckRead(cluster)
 }
 
 // followAlerts keeps no queue: a slow follower only falls behind in the store.

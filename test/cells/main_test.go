@@ -4,6 +4,7 @@ package cells_test
 import (
 	"context"
 	"flag"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -22,6 +23,8 @@ import (
 const (
 	waitTimeout  = time.Minute
 	pollInterval = 50 * time.Millisecond
+	// movedClusterCount is the number of simulated clusters that move, again and again.
+	movedClusterCount = 2
 )
 
 var (
@@ -101,6 +104,18 @@ func (w *workload) recordAlert(line api.FleetAlert) error {
 	return nil
 }
 
+// logSlowestAlerts logs the longest time from a commit to its alert, for the clusters that move and the others.
+func (w *workload) logSlowestAlerts(t *testing.T) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	slowest := map[bool]time.Duration{}
+	for _, alert := range w.alerts {
+		isMoved := slices.ContainsFunc(w.simulation.Clusters[:movedClusterCount], func(c *simulator.Cluster) bool { return c.Name == alert.Cluster })
+		slowest[isMoved] = max(slowest[isMoved], alert.RaisedAt.Sub(alert.Time))
+	}
+	t.Logf("slowest alert: %v in a moved cluster, %v in another", slowest[true], slowest[false])
+}
+
 // stopAndVerify requires every verdict and the followed alerts to match the simulator's ground truth.
 func (w *workload) stopAndVerify(t *testing.T) {
 	w.stopLoad()
@@ -115,6 +130,7 @@ func (w *workload) stopAndVerify(t *testing.T) {
 		require.Positive(c, comparison.Expected)
 		t.Log(comparison)
 	}, waitTimeout, pollInterval)
+	w.logSlowestAlerts(t)
 
 	status, err := w.client.FleetStatus(t.Context())
 	require.NoError(t, err)

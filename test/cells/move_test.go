@@ -33,7 +33,7 @@ func TestMovesUnderLoadAndCrashes(t *testing.T) {
 	owners := cellmap.NewIndex(fleet.CellMap)
 	faultFreeDuration := time.Millisecond
 	for round := range *moveCount {
-		cluster, fault := running.simulation.Clusters[random.IntN(2)].Name, moveFaults[round%len(moveFaults)]
+		cluster, fault := running.simulation.Clusters[random.IntN(movedClusterCount)].Name, moveFaults[round%len(moveFaults)]
 		sourceIndex := slices.IndexFunc(definitions, func(cell api.Cell) bool { return cell.Name == owners.FindRoute(cluster).Cell })
 		targetIndex := (sourceIndex + 1 + random.IntN(len(definitions)-1)) % len(definitions)
 		source, target := fleet.Cells[sourceIndex], fleet.Cells[targetIndex]

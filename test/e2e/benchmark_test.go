@@ -125,31 +125,48 @@ func BenchmarkFailover(b *testing.B) {
 // BenchmarkOneActionPerRequest is a closed loop, so it measures throughput.
 func BenchmarkOneActionPerRequest(b *testing.B) {
 	for _, concurrency := range []int{1, 64, 768} {
-		b.Run(strconv.Itoa(concurrency), func(b *testing.B) {
-			cell, cellClient := harness.StartCell(b, localcell.Options{})
-			startSeconds, startTime := sumMetric(b, cell, "process_cpu_seconds_total"), time.Now()
-			var lastVersion atomic.Int64
-			var senders errgroup.Group
-			for range concurrency {
-				senders.Go(func() (err error) {
-					for err == nil && time.Since(startTime) < benchmarkDuration {
-						version := lastVersion.Add(1)
-						err = cellClient.Send(b.Context(), []action.Action{{
-							Cluster: "eu-1", Version: version, PrevVersion: version - 1,
-							Body: &action.Bind{Pod: fmt.Sprint("pod-", version), Namespace: "system", Node: fmt.Sprint("node-", version%1000)},
-						}})
-					}
-					return err
-				})
-			}
-			require.NoError(b, senders.Wait())
-			requestCount := float64(lastVersion.Load())
-			b.ReportMetric(requestCount/time.Since(startTime).Seconds(), "requests/s")
-			b.ReportMetric((sumMetric(b, cell, "process_cpu_seconds_total")-startSeconds)/requestCount*1e6, "cell-cpu-µs/request")
-			require.Eventually(b, func() bool {
-				result, _ := cellClient.Window(b.Context(), "eu-1", 1, lastVersion.Load())
-				return result == api.WindowClear
-			}, waitTimeout, pollInterval)
+		b.Run(fmt.Sprint("plain/", concurrency), func(b *testing.B) {
+			cell, _ := harness.StartCell(b, localcell.Options{})
+			measureRequestRate(b, cell, concurrency)
+		})
+		b.Run(fmt.Sprint("tls/", concurrency), func(b *testing.B) {
+			cell, _ := harness.StartCell(b, localcell.Options{Secure: true})
+			measureRequestRate(b, cell, concurrency)
+		})
+		b.Run(fmt.Sprint("cell-map/", concurrency), func(b *testing.B) {
+			fleet, err := localcell.StartFleet(b.Context(), localcell.NewDefaultCells(1), localcell.Options{Binary: harness.Binary})
+			require.NoError(b, err)
+			defer fleet.Close()
+			measureRequestRate(b, fleet.Cells[0], concurrency)
 		})
 	}
+}
+
+func measureRequestRate(b *testing.B, cell *localcell.Cell, concurrency int) {
+	cellClient, err := cell.NewClient()
+	require.NoError(b, err)
+	defer cellClient.Close()
+	startSeconds, startTime := sumMetric(b, cell, "process_cpu_seconds_total"), time.Now()
+	var lastVersion atomic.Int64
+	var senders errgroup.Group
+	for range concurrency {
+		senders.Go(func() (err error) {
+			for err == nil && time.Since(startTime) < benchmarkDuration {
+				version := lastVersion.Add(1)
+				err = cellClient.Send(b.Context(), []action.Action{{
+					Cluster: "eu-1", Version: version, PrevVersion: version - 1,
+					Body: &action.Bind{Pod: fmt.Sprint("pod-", version), Namespace: "system", Node: fmt.Sprint("node-", version%1000)},
+				}})
+			}
+			return err
+		})
+	}
+	require.NoError(b, senders.Wait())
+	requestCount := float64(lastVersion.Load())
+	b.ReportMetric(requestCount/time.Since(startTime).Seconds(), "requests/s")
+	b.ReportMetric((sumMetric(b, cell, "process_cpu_seconds_total")-startSeconds)/requestCount*1e6, "cell-cpu-µs/request")
+	require.Eventually(b, func() bool {
+		result, _ := cellClient.Window(b.Context(), "eu-1", 1, lastVersion.Load())
+		return result == api.WindowClear
+	}, waitTimeout, pollInterval)
 }
