@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"sync"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 )
@@ -28,6 +30,7 @@ type Cluster struct {
 	random   *random
 	bugs     map[Bug]*poissonProcess
 	store    *store
+	judge    *judge
 	topology *topology
 	history  history
 
@@ -35,11 +38,12 @@ type Cluster struct {
 	tasks      []func()
 	podWatches [podEventKindCount][]*watch[podEvent]
 	// timer runs a function after a delay that lets every controller observe and act on what precedes it.
-	timer             *watch[func()]
-	step              int
-	isSteady          bool
-	steadyActionCount int
-	isAwaitingPart    bool
+	timer              *watch[func()]
+	step               int
+	isSteady           bool
+	lastInitialVersion int64
+	steadyActionCount  int
+	isAwaitingPart     bool
 }
 
 // Lags, as multiples of Config.WatchLag.
@@ -52,6 +56,11 @@ const (
 	timerLag              = 12
 )
 
+const (
+	minParallelNodeCount = 500
+	parallelBatchSize    = 2048
+)
+
 // maxEventsPerStep bounds a task whose actions make further events of its own due.
 const maxEventsPerStep = 64
 
@@ -60,13 +69,10 @@ func (c *Cluster) Next(commitTime int64) Commit {
 	if c.store == nil {
 		c.startControllers()
 	}
-	for c.store.output.isEmpty() {
-		c.step++
-		for _, task := range c.tasks {
-			task()
-		}
+	for c.judge.output.isEmpty() {
+		c.advancePipeline()
 	}
-	commit := c.store.output.pop()
+	commit := c.judge.output.pop()
 	commit.Action.Time = commitTime
 	snapshot, isSnapshot := commit.Action.Body.(*action.Snapshot)
 	c.isAwaitingPart = commit.Outcome == api.OutcomeUnchecked || isSnapshot && snapshot.Part < snapshot.Parts-1
@@ -74,8 +80,32 @@ func (c *Cluster) Next(commitTime int64) Commit {
 	return commit
 }
 
+// advancePipeline judges one batch of commits while the controllers produce the next. The two stages share no
+// mutable state, so a large cluster runs them in parallel.
+func (c *Cluster) advancePipeline() {
+	c.judge.input, c.store.output = c.store.output, c.judge.input[:0]
+	if len(c.topology.nodes) < minParallelNodeCount {
+		c.judge.judgeInput()
+		c.runControllers(1)
+		return
+	}
+	var judging sync.WaitGroup
+	judging.Go(c.judge.judgeInput)
+	c.runControllers(parallelBatchSize)
+	judging.Wait()
+}
+
+func (c *Cluster) runControllers(minCommitCount int) {
+	for len(c.store.output) < minCommitCount {
+		c.step++
+		for _, task := range c.tasks {
+			task()
+		}
+	}
+}
+
 // IsPopulated reports whether Next has returned the actions that create the initial state, which are all safe.
-func (c *Cluster) IsPopulated() bool { return c.isSteady }
+func (c *Cluster) IsPopulated() bool { return c.isSteady && c.LastVersion() >= c.lastInitialVersion }
 
 // CanStop reports whether every action so far gets its verdict without a further one. It is false from a lost
 // action until the last part of the next snapshot.
@@ -101,7 +131,7 @@ func (c *Cluster) startControllers() {
 		}
 	}
 	c.timer = newWatch(c, timerLag, func(run func()) { run() })
-	c.store = newStore(c)
+	c.store, c.judge = newStore(c), newJudge()
 	c.topology = newTopology(c)
 	startKubelets(c, startScheduler(c))
 	startDrivers(c, startAllocator(c))

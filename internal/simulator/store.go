@@ -6,14 +6,13 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/simulator/truth"
 )
 
 // store is a cluster's versioned object store, together with the source that turns its commits into actions.
 type store struct {
 	cluster *Cluster
-	model   *truth.Model
-	output  queue[Commit]
+	// output holds the commits that the judge has not taken yet.
+	output []Commit
 	// objects holds the body of each live object at its objectIndex, and nil elsewhere.
 	objects     []action.Body
 	freeIndexes []objectIndex
@@ -31,12 +30,9 @@ type objectIndex int32
 // writer is the actor and the tenant of an action.
 type writer struct{ actor, tenant string }
 
-// maxPartSize bounds the objects plus devices in a snapshot part, which keeps it well below action.MaxLineBytes.
-const maxPartSize = 4000
-
 func newStore(c *Cluster) *store {
 	created := &store{
-		cluster: c, model: truth.NewModel(), objects: []action.Body{nil},
+		cluster: c, objects: []action.Body{nil},
 		revision: c.random.Int64N(int64(c.config.NodeCount) * int64(c.config.NodeCount)),
 		losses:   c.newPoissonProcess(c.config.LossRate),
 	}
@@ -78,47 +74,23 @@ func (s *store) commitAction(author writer, body action.Body) {
 	next.Version = s.lastVersion
 	switch {
 	case s.chainEnd != next.PrevVersion:
-		s.output.push(Commit{Action: next, Outcome: api.OutcomeUnchecked})
+		s.output = append(s.output, Commit{Action: next, Outcome: api.OutcomeUnchecked})
 	case s.cluster.isDue(s.losses):
 		s.cluster.timer.send(s.sendSnapshot)
 	default:
-		s.output.push(s.judgeAction(next))
+		s.extendChain(next)
 	}
 }
 
-func (s *store) judgeAction(next action.Action) Commit {
-	s.chainEnd = next.Version
-	if rules := s.model.Apply(&next); rules != nil {
-		return Commit{next, api.OutcomeViolation, rules}
-	}
-	return Commit{Action: next, Outcome: api.OutcomeSafe}
+func (s *store) extendChain(next action.Action) {
+	s.chainEnd, s.output = next.Version, append(s.output, Commit{Action: next})
 }
 
 func (s *store) sendSnapshot() {
 	objects := slices.DeleteFunc(slices.Clone(s.objects), func(body action.Body) bool { return body == nil })
 	s.advanceVersion()
-	commit := s.judgeAction(action.Action{
+	s.extendChain(action.Action{
 		Cluster: s.cluster.Name, Version: s.lastVersion, PrevVersion: s.chainEnd, Actor: "plimsoll-agent",
 		Body: &action.Snapshot{Parts: 1, Objects: objects},
 	})
-	parts := splitObjects(objects, min(maxPartSize, len(objects)/2))
-	for index, part := range parts {
-		commit.Action.Body = &action.Snapshot{Part: index, Parts: len(parts), Objects: part}
-		s.output.push(commit)
-	}
-}
-
-func splitObjects(objects []action.Body, partSize int) [][]action.Body {
-	var parts [][]action.Body
-	start, size := 0, 0
-	for index, body := range objects {
-		if inventory, isPool := body.(*action.PutPool); isPool {
-			size += len(inventory.Devices)
-		}
-		if size++; size >= partSize || index == len(objects)-1 {
-			parts = append(parts, objects[start:index+1])
-			start, size = index+1, 0
-		}
-	}
-	return parts
 }

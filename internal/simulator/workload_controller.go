@@ -46,7 +46,7 @@ func (w *workloadController) createInitialPods() {
 		w.initialCounts[index]--
 		w.createPod(w.topology.classes[index])
 		if w.initialTotal--; w.initialTotal == 0 {
-			w.timer.send(func() { w.isSteady = true })
+			w.timer.send(func() { w.isSteady, w.lastInitialVersion = true, w.store.lastVersion })
 		}
 	}
 }
