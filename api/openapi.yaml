@@ -802,6 +802,8 @@ components:
               version: {$ref: "#/components/schemas/Count"}
               kind: {type: string, enum: [skipped-version, conflicting-duplicate]}
         coverage: {type: array, items: {$ref: "#/components/schemas/CoverageGap"}}
+        expired_up_to_version: {type: integer, format: int64}
+        evaluation_failed: {type: boolean}
         shards: {type: array, items: {type: integer}}
         retired: {type: boolean}
     AddMemberRequest:

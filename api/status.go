@@ -26,6 +26,10 @@ type ClusterStatus struct {
 	NeedsSnapshot bool                 `json:"needs_snapshot,omitempty"`
 	SourceFaults  []SourceFault        `json:"source_faults,omitempty"`
 	Coverage      []action.CoverageGap `json:"coverage,omitempty"`
+	// ExpiredUpToVersion is the version up to which retention has removed the verdicts.
+	ExpiredUpToVersion int64 `json:"expired_up_to_version,omitempty"`
+	// EvaluationFailed reports a panic, after which the cluster's actions get the verdict unchecked.
+	EvaluationFailed bool `json:"evaluation_failed,omitempty"`
 	// Shards lists the tenant logs that carry the cluster's actions.
 	Shards []int `json:"shards,omitempty"`
 	// Retired is set by a later epoch or by the configuration.

@@ -59,6 +59,10 @@ groups:
         expr: increase(plimsoll_digest_mismatches_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} computed verdicts that differ from the committed ones."}
+      - alert: PlimsollAlertRetentionNearlyFull
+        expr: max by (job) (plimsoll_retained_bytes{data="alerts"} / plimsoll_retention_limit_bytes) > 0.8
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.job }} will remove alerts before their age limit unless retention.alert_bytes is raised."}
       - alert: PlimsollDeliveryFailing
         expr: |
           max by (job, receiver) (plimsoll_delivery_pending) > 0

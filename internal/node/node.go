@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -63,6 +65,7 @@ func Open(host platform.Platform, options Options) (*Node, error) {
 	n.workers = pipeline.NewWorkers(host.Loop, options.Parallelism)
 	n.tracker = status.NewTracker(n.countGroups())
 	n.metrics = newMetrics(n.Status)
+	n.metrics.registry.MustRegister(prometheus.CollectorFunc(n.collectRetentionMetrics))
 	n.health.Store(&api.Health{Phase: api.PhaseRecovering})
 	n.config.Store(&config.Config{})
 	n.assembleComponents()

@@ -171,6 +171,7 @@ func describeCluster(state verdict.ClusterState, shards []int, reason api.Reason
 		Cluster: state.Cluster, State: api.StateCurrent, Reason: reason, CheckedVersion: state.End,
 		LostWindows: state.LostWindows, NeedsSnapshot: state.NeedsSnapshot, SourceFaults: state.SourceFaults,
 		Coverage: state.Coverage, Shards: shards, Retired: state.Retired,
+		ExpiredUpToVersion: state.ExpiredVersion, EvaluationFailed: state.Failed,
 	}
 	if reason != "" {
 		described.State = api.StateUnchecked
