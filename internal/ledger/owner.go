@@ -21,6 +21,9 @@ type owner struct {
 	idleNodes, idlePools []uint32
 	// listedDevices is a buffer of putPool.
 	listedDevices []uint32
+	// window and prefetchedDevices are buffers of applyQueues.
+	window            []charge
+	prefetchedDevices []prefetchedDevice
 }
 
 func newOwner(shared *state) *owner {
@@ -35,31 +38,40 @@ func (o *owner) addQueue(queue []charge) {
 	}
 }
 
-// applyQueues merges the queues and applies their charges in version order.
+// applyQueues applies the charges of all queues in version order.
 func (o *owner) applyQueues() {
 	for len(o.queues) > 0 {
-		current := o.takeNextCharge()
-		if current.actionIndex != o.actionIndex {
-			o.finishAction()
-			o.actionIndex = current.actionIndex
+		window := o.takeWindow()
+		o.prefetchCharges(window)
+		for index := range window {
+			current := &window[index]
+			if current.actionIndex != o.actionIndex {
+				o.finishAction()
+				o.actionIndex = current.actionIndex
+			}
+			o.applyCharge(current)
 		}
-		o.applyCharge(current)
+		clear(window)
 	}
 	o.finishAction()
 }
 
-func (o *owner) takeNextCharge() *charge {
-	next := 0
-	for index := 1; index < len(o.queues); index++ {
-		if o.queues[index][0].getSortKey() < o.queues[next][0].getSortKey() {
-			next = index
+// takeWindow merges the queues until it has prefetchWindow charges.
+func (o *owner) takeWindow() []charge {
+	o.window = o.window[:0]
+	for len(o.window) < prefetchWindow && len(o.queues) > 0 {
+		next := 0
+		for index := 1; index < len(o.queues); index++ {
+			if o.queues[index][0].getSortKey() < o.queues[next][0].getSortKey() {
+				next = index
+			}
+		}
+		o.window = append(o.window, o.queues[next][0])
+		if o.queues[next] = o.queues[next][1:]; len(o.queues[next]) == 0 {
+			o.queues = slices.Delete(o.queues, next, next+1)
 		}
 	}
-	taken := &o.queues[next][0]
-	if o.queues[next] = o.queues[next][1:]; len(o.queues[next]) == 0 {
-		o.queues = slices.Delete(o.queues, next, next+1)
-	}
-	return taken
+	return o.window
 }
 
 func (o *owner) applyCharge(current *charge) {

@@ -28,6 +28,9 @@ type router struct {
 	idleNamespaces, idleTenants []uint32
 	// claimsBefore and claimsAfter are buffers of setListings.
 	claimsBefore, claimsAfter []store.Handle
+	// keys and prefetchedTenants are buffers of prefetchActions.
+	keys              routerKeys
+	prefetchedTenants []uint32
 }
 
 func newRouter(shared *state) *router {
@@ -43,6 +46,9 @@ func newRouter(shared *state) *router {
 // routeBatch routes a batch that contains no snapshot.
 func (r *router) routeBatch() {
 	for index, current := range r.batch {
+		if index%prefetchWindow == 0 {
+			r.prefetchActions(getWindow(r.batch, index))
+		}
 		r.actionIndex, r.nextOrdinal = uint32(index), 0
 		r.routeBody(current.Body)
 		r.finishAction()

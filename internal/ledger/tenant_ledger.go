@@ -22,6 +22,9 @@ func newTenantLedger(shared *state, shard uint32) *tenantLedger {
 
 func (t *tenantLedger) applyOperations(operations []operation, entryPools []uint32) {
 	for index := range operations {
+		if index%prefetchWindow == 0 {
+			t.prefetchOperations(getWindow(operations, index))
+		}
 		current := &operations[index]
 		if current.actionIndex != t.actionIndex {
 			t.finishAction()

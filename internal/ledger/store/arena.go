@@ -55,6 +55,8 @@ type Arena[H any] struct {
 	freeByWords    [][]Handle
 	freePages      []Handle
 	deleted        []Handle
+	// recentRecordBytes is the size of the newest record. It estimates that of a record that is not in the cache.
+	recentRecordBytes uintptr
 }
 
 // Get returns a record for reading. The pointer does not observe later calls of Edit.
@@ -83,6 +85,7 @@ func (a *Arena[H]) Add(header H, key, value string) Handle {
 	}
 	prefix := Record[H]{valueLength: uint32(len(value)), keyLength: uint16(len(key)), isLive: true, Header: header}
 	wordCount := prefix.countWords()
+	a.recentRecordBytes = uintptr(wordCount * wordBytes)
 	handle := a.allocate(wordCount)
 	record := a.Edit(handle)
 	*record = prefix
@@ -93,7 +96,11 @@ func (a *Arena[H]) Add(header H, key, value string) Handle {
 
 func (a *Arena[H]) allocate(wordCount int) Handle {
 	if wordCount < len(a.freeByWords) && len(a.freeByWords[wordCount]) > 0 {
-		return Pop(&a.freeByWords[wordCount])
+		handle := Pop(&a.freeByWords[wordCount])
+		if free := a.freeByWords[wordCount]; len(free) > 0 {
+			a.Prefetch(free[len(free)-1])
+		}
+		return handle
 	}
 	if wordCount > pageWords {
 		return a.addPage(wordCount)

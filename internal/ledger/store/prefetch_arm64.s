@@ -1,0 +1,14 @@
+#include "textflag.h"
+
+// func prefetchLines(start, end uintptr)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD end+8(FP), R1
+	AND  $-64, R0
+
+next:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  next
+	RET
