@@ -10,6 +10,8 @@ type accountant struct {
 	reporter
 	packer  packer
 	changes []counterChange
+	// isRemovalOnly reports that the current action is an unbind or a release, which breaks no counter rule.
+	isRemovalOnly bool
 }
 
 // counterChange is what the current action has done to one counter.
@@ -47,13 +49,22 @@ func (a *accountant) addCharges(scope counterScope, amounts packedAmounts, sourc
 		}
 		index := counters.Ensure(name)
 		charged := counters.Get(index)
-		a.touchCounter(counterRef{scope, index}, charged).raisedBy = source
+		used := charged.used.add(value)
+		if ref := (counterRef{scope, index}); a.isSnapshotBatch || !a.isWithinBounds(ref, charged, used) {
+			a.touchCounter(ref, charged).raisedBy = source
+		}
 		if charged.ranking != nil {
 			charged.rankHolder(source)
 		}
-		charged.used = charged.used.add(value)
+		charged.used = used
 		charged.holderCount++
 	}
+}
+
+// isWithinBounds reports whether raising a counter to used neither breaks a rule nor moves the baseline. Such a charge
+// needs no counterChange, because any action but a snapshot adds its charges after its removals and new limits.
+func (a *accountant) isWithinBounds(ref counterRef, charged *counter, used uint128) bool {
+	return !used.exceeds(a.getLimit(ref, charged)) && (!ref.kind.isInPool() || !used.exceeds(newUint128(charged.baseline)))
 }
 
 // removeCharges reverses addCharges.
@@ -65,11 +76,14 @@ func (a *accountant) removeCharges(scope counterScope, amounts packedAmounts, so
 		}
 		index, _ := counters.Find(name)
 		charged := counters.Get(index)
-		a.touchCounter(counterRef{scope, index}, charged)
+		used := charged.used.subtract(value)
+		if !a.isRemovalOnly || used.isZero() {
+			a.touchCounter(counterRef{scope, index}, charged)
+		}
 		if charged.ranking != nil {
 			charged.unrankHolder(source)
 		}
-		charged.used = charged.used.subtract(value)
+		charged.used = used
 		charged.holderCount--
 	}
 }
@@ -118,7 +132,7 @@ func (a *accountant) judgeCounters() {
 			if isRaised && after.hasBaseline && after.used.exceeds(newUint128(after.baseline)) {
 				a.reportCounter(api.RuleCapacityInflated, change)
 			}
-		case isRaised, isSnapshot(a.getAction()) && !change.usedBefore.exceeds(change.limitBefore):
+		case isRaised, a.isSnapshotBatch && !change.usedBefore.exceeds(change.limitBefore):
 			if isRaised || change.kind != quotaCounter {
 				a.reportCounter(change.kind.getOverLimitRule(), change)
 			}

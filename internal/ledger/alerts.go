@@ -37,7 +37,7 @@ func (l *Ledger) buildAlert(results []*result) api.Alert {
 		ActorInferred: source.ActorInferred,
 		Tenant:        strings.Clone(source.Tenant),
 		Kind:          source.Body.Kind().String(),
-		FirstSnapshot: l.version == 0 && isSnapshot(source),
+		FirstSnapshot: l.version == 0 && l.isSnapshotBatch,
 	}
 	if source.Time != 0 {
 		alert.Time = time.Unix(0, source.Time).UTC()

@@ -61,7 +61,7 @@ func (d *decoder) readCheckpoint() error {
 }
 
 func (d *decoder) useRestoreBatch() {
-	d.batch, d.router.actionIndex = restoreBatch, 0
+	d.batch, d.isSnapshotBatch, d.router.actionIndex = restoreBatch, true, 0
 	for shard := range d.owners {
 		d.tenantLedgers[shard].actionIndex, d.owners[shard].actionIndex = 0, 0
 	}

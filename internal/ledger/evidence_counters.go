@@ -102,7 +102,7 @@ func (s *state) describeHolder(scope counterScope, charged holder) api.Holder {
 func (r *reporter) describeCounterChange(rule api.Rule, change *counterChange) cause {
 	unit := r.getUnit(change.counterRef)
 	switch {
-	case isSnapshot(r.getAction()):
+	case r.isSnapshotBatch:
 		return snapshotCause
 	case rule != api.RuleCapacityShrunk:
 		amount := formatAmount(newUint128(change.raisedBy.charge), unit)

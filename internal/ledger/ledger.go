@@ -72,7 +72,7 @@ func (l *Ledger) Apply(actions []*action.Action, now time.Time) []api.Alert {
 		if snapshotIndex := slices.IndexFunc(l.batch, isSnapshot); snapshotIndex >= 0 {
 			l.batch = l.batch[:max(snapshotIndex, 1)]
 		}
-		if isSnapshot(l.batch[0]) {
+		if l.isSnapshotBatch = isSnapshot(l.batch[0]); l.isSnapshotBatch {
 			l.applySnapshot(l.batch[0].Body.(*action.Snapshot))
 		} else {
 			l.router.routeBatch()

@@ -75,6 +75,7 @@ func (o *owner) takeWindow() []charge {
 }
 
 func (o *owner) applyCharge(current *charge) {
+	o.isRemovalOnly = current.isRemovalOnly
 	switch current.kind {
 	case action.KindBind:
 		o.addPod(current.record, current.isRestated)

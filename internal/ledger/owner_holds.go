@@ -104,7 +104,7 @@ func (o *owner) releaseHold(poolIndex, slot uint32) {
 // judgeEntries applies the rules on the entries and holds that the action added.
 func (o *owner) judgeEntries() {
 	// A snapshot is judged by state, and may have removed an entry again after its put_pool turned it into a hold.
-	if len(o.poolChanges) == 0 || isSnapshot(o.getAction()) {
+	if o.isSnapshotBatch {
 		return
 	}
 	for _, change := range o.deviceChanges {

@@ -45,6 +45,8 @@ type charge struct {
 	kind action.Kind
 	// isRestated reports that the pod of a bind was on the node already.
 	isRestated bool
+	// isRemovalOnly is accountant.isRemovalOnly.
+	isRemovalOnly bool
 	// target is the node or pool.
 	target uint32
 	record recordRef

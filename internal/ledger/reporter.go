@@ -101,7 +101,7 @@ func (r *reporter) getAction() *action.Action { return r.batch[r.actionIndex] }
 
 // report records that the current action breaks a rule. An action must report a rule and subject at most once.
 func (r *reporter) report(broken condition, origin cause) {
-	if !isSnapshot(r.getAction()) {
+	if !r.isSnapshotBatch {
 		r.addViolation(broken, origin)
 	} else if usualSnapshotRules.has(broken.rule) {
 		r.addViolation(broken, snapshotCause)

@@ -106,7 +106,7 @@ func (r *router) putQuota(body *action.PutQuota) {
 // isCrossTenantWrite reports whether the current action is made on behalf of a tenant that is not owner.
 func (r *router) isCrossTenantWrite(owner uint32) bool {
 	current := r.getAction()
-	return current.Tenant != "" && current.Tenant != r.tenants.Name(owner) && !isSnapshot(current)
+	return current.Tenant != "" && current.Tenant != r.tenants.Name(owner) && !r.isSnapshotBatch
 }
 
 // judgeDefinitionWrite judges a write of a namespace, policy or quota.

@@ -25,10 +25,12 @@ type state struct {
 	pools store.Table[pool]
 
 	// These are constant during a batch.
-	batch          []*action.Action
-	now            time.Time
-	settings       settings
-	uncoveredRules ruleSet
+	batch []*action.Action
+	// isSnapshotBatch reports that the batch is one snapshot. Any other batch contains none.
+	isSnapshotBatch bool
+	now             time.Time
+	settings        settings
+	uncoveredRules  ruleSet
 	// freezeCount is the number of calls of Freeze.
 	freezeCount uint64
 }

@@ -22,7 +22,7 @@ func (t *tenantLedger) allocateClaim(source *operation, entries []action.Entry, 
 		entry := &entries[index]
 		header := entryRecord{version: t.getAction().Version, ordinal: source.ordinal + uint32(index), pool: pools[index], isAdmin: entry.Admin}
 		ref := t.addEntry(source, header, entry.Device, t.packer.pack(entry.Amounts))
-		t.charges.send(header.pool, charge{position: source.position, kind: action.KindAllocate, target: header.pool, record: ref})
+		t.sendCharge(source, charge{kind: action.KindAllocate, target: header.pool, record: ref})
 		if entry.Admin {
 			newAdminEntry = entry
 		}
@@ -50,7 +50,7 @@ func (t *tenantLedger) releaseClaim(source *operation) {
 
 func (t *tenantLedger) removeEntry(source *operation, handle store.Handle) {
 	poolIndex := t.entries.Get(handle).Header.pool
-	t.charges.send(poolIndex, charge{position: source.position, kind: action.KindRelease, target: poolIndex, record: recordRef{t.shard, handle}})
+	t.sendCharge(source, charge{kind: action.KindRelease, target: poolIndex, record: recordRef{t.shard, handle}})
 	t.entries.Delete(handle)
 }
 

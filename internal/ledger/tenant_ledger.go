@@ -30,6 +30,7 @@ func (t *tenantLedger) applyOperations(operations []operation, entryPools []uint
 			t.finishAction()
 			t.actionIndex = current.actionIndex
 		}
+		t.isRemovalOnly = current.body == nil && !t.isSnapshotBatch
 		switch current.kind {
 		case action.KindBind:
 			t.bindPod(current, t.packer.pack(current.body.(*action.Bind).Requests))
@@ -81,10 +82,8 @@ func (t *tenantLedger) bindPod(source *operation, requests packedAmounts) {
 		}
 		t.removePod(source)
 	}
-	t.charges.send(source.target, charge{
-		position: source.position, kind: action.KindBind, isRestated: isOnNode, target: source.target,
-		record: t.addPod(source, t.getAction().Version, requests),
-	})
+	ref := t.addPod(source, t.getAction().Version, requests)
+	t.sendCharge(source, charge{kind: action.KindBind, isRestated: isOnNode, target: source.target, record: ref})
 }
 
 // addPod stores a pod and charges its tenant's quota.
@@ -104,7 +103,13 @@ func (t *tenantLedger) removePod(source *operation) {
 		removed, requests := t.getPodHolder(ref, source.slot)
 		t.removeCharges(counterScope{kind: quotaCounter, target: source.tenant}, requests, removed)
 	}
-	t.charges.send(nodeIndex, charge{position: source.position, kind: action.KindUnbind, target: nodeIndex, record: ref})
+	t.sendCharge(source, charge{kind: action.KindUnbind, target: nodeIndex, record: ref})
 	t.pods.Delete(*slot)
 	*slot = 0
+}
+
+// sendCharge tags a charge with the position of its source and sends it to the owner of its target.
+func (t *tenantLedger) sendCharge(source *operation, message charge) {
+	message.position, message.isRemovalOnly = source.position, t.isRemovalOnly
+	t.charges.send(message.target, message)
 }
