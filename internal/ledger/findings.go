@@ -120,7 +120,7 @@ func (r *router) addNamespaceConditions(conditions conditionSet) {
 // findAdmittedTenants returns the first few tenants that a policy admits.
 func (r *router) findAdmittedTenants(index uint32) []string {
 	if indexed := r.policies.Get(index).indexed; indexed != nil {
-		return r.exposure.FindNewTenants(indexed, nil, nil, maxNamedTenants+1)
+		return r.exposure.FindNewTenants(indexed, nil, maxNamedTenants+1)
 	}
 	return nil
 }

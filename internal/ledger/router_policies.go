@@ -42,7 +42,7 @@ func (r *router) indexPolicy(index uint32) {
 	target.indexed = nil
 	if owner != noTenant && !target.definition.Public && len(target.definition.FromNamespaces) > 0 {
 		target.indexed = r.exposure.AddPolicy(index, r.tenants.Name(owner), target.definition.FromNamespaces)
-		r.reportExposure(index, r.exposure.FindNewTenants(target.indexed, before, nil, maxNamedTenants+1))
+		r.reportExposure(index, r.exposure.FindNewTenants(target.indexed, before, maxNamedTenants+1))
 	}
 	if before != nil {
 		r.exposure.RemovePolicy(before)

@@ -66,7 +66,7 @@ func (k conditionKey) narrowToSnapshotSubject() conditionKey {
 
 func (r *router) routeSnapshot(listed *snapshotIndex) {
 	r.actionIndex, r.nextOrdinal = 0, 0
-	namespacesBefore, policiesBefore := r.listOwnedNamespaces(), r.policies.Clone()
+	labelsBefore, policiesBefore := r.groupLabelsByTenant(), r.policies.Clone()
 	r.exposedPolicies = map[uint32]struct{}{}
 	clear(r.foreignWrites)
 	r.removeUnlistedObjects(listed)
@@ -76,7 +76,7 @@ func (r *router) routeSnapshot(listed *snapshotIndex) {
 			r.routeBody(body)
 		}
 	}
-	r.judgeSnapshotExposure(namespacesBefore, &policiesBefore)
+	r.judgeSnapshotExposure(labelsBefore, &policiesBefore)
 	r.finishAction()
 }
 
@@ -126,23 +126,22 @@ func (r *router) removeUnlistedDefinitions(listed *snapshotIndex) {
 	}
 }
 
-func (s *state) listOwnedNamespaces() []*action.PutNamespace {
-	var definitions []*action.PutNamespace
+func (s *state) groupLabelsByTenant() map[string][]action.Labels {
+	labels := map[string][]action.Labels{}
 	for _, current := range s.namespaces.All() {
-		if current.tenant != noTenant {
-			definitions = append(definitions, current.definition)
+		if definition := current.definition; current.tenant != noTenant {
+			labels[definition.Tenant] = append(labels[definition.Tenant], definition.Labels)
 		}
 	}
-	return definitions
+	return labels
 }
 
 // judgeSnapshotExposure compares each policy that a step of the snapshot opened with the state before the snapshot.
-func (r *router) judgeSnapshotExposure(namespacesBefore []*action.PutNamespace, policiesBefore *store.Slab[policy]) {
+func (r *router) judgeSnapshotExposure(labelsBefore map[string][]action.Labels, policiesBefore *store.Slab[policy]) {
 	candidates := r.exposedPolicies
 	if r.exposedPolicies = nil; len(candidates) == 0 {
 		return
 	}
-	indexBefore := exposure.NewNamespaceSet(namespacesBefore)
 	for index := range candidates {
 		after := r.policies.Get(index)
 		var before *exposure.Policy
@@ -150,7 +149,7 @@ func (r *router) judgeSnapshotExposure(namespacesBefore []*action.PutNamespace, 
 			before = policiesBefore.Get(index).indexed
 		}
 		if after.indexed != nil {
-			r.reportExposure(index, r.exposure.FindNewTenants(after.indexed, before, indexBefore, maxNamedTenants+1))
+			r.reportExposure(index, r.exposure.FindNewTenantsSince(labelsBefore, after.indexed, before, maxNamedTenants+1))
 		}
 	}
 }

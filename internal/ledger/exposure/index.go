@@ -11,10 +11,12 @@ package exposure
 import (
 	"slices"
 
+	"github.com/google/btree"
+
 	"github.com/to-harbor/plimsoll/action"
 )
 
-// Policy is an indexed network policy. It remains valid as the previous argument of FindNewTenants after its removal.
+// Policy is an indexed network policy.
 type Policy struct {
 	// ID is the caller's identifier.
 	ID        uint32
@@ -24,20 +26,34 @@ type Policy struct {
 
 // Index holds the namespaces and policies of one cluster.
 type Index struct {
-	namespaces *NamespaceSet
-	selectors  *selectorSet
+	features  featureTable
+	members   map[string]*member
+	tenants   map[string]*tenant
+	selectors map[string]*selector
+	freeList  *btree.FreeListG[posting]
+	// putCount is the number of calls of PutNamespace.
+	putCount uint64
+	// These are buffers.
+	selectorKey  []byte
+	gained, lost []featureID
 }
 
 // NewIndex returns an empty index.
-func NewIndex() *Index { return &Index{NewNamespaceSet(nil), newSelectorSet()} }
+func NewIndex() *Index {
+	return &Index{
+		features:  newFeatureTable(),
+		members:   map[string]*member{},
+		tenants:   map[string]*tenant{},
+		selectors: map[string]*selector{},
+		freeList:  btree.NewFreeListG[posting](btree.DefaultFreeListSize),
+	}
+}
 
 // AddPolicy adds a policy whose namespace belongs to tenant.
 func (x *Index) AddPolicy(id uint32, tenant string, selectors []action.Selector) *Policy {
 	policy := &Policy{ID: id, tenant: tenant}
 	for index := range selectors {
-		shared := x.selectors.ensure(&selectors[index], x.namespaces)
-		if _, isDuplicate := shared.policies[policy]; !isDuplicate {
-			shared.policies[policy] = struct{}{}
+		if shared := x.ensureSelector(&selectors[index]); shared.policies.add(policy) {
 			policy.selectors = append(policy.selectors, shared)
 		}
 	}
@@ -47,8 +63,8 @@ func (x *Index) AddPolicy(id uint32, tenant string, selectors []action.Selector)
 // RemovePolicy removes a policy.
 func (x *Index) RemovePolicy(policy *Policy) {
 	for _, shared := range policy.selectors {
-		if delete(shared.policies, policy); len(shared.policies) == 0 {
-			x.selectors.remove(shared)
+		if shared.policies.remove(policy); len(shared.policies.elements) == 0 {
+			x.removeSelector(shared)
 		}
 	}
 }
@@ -56,42 +72,66 @@ func (x *Index) RemovePolicy(policy *Policy) {
 // PutNamespace adds or replaces a namespace. It calls onExposed once, in no particular order, for each policy that
 // admits the namespace's owner only as a result.
 func (x *Index) PutNamespace(definition *action.PutNamespace, onExposed func(*Policy)) {
-	owner := x.namespaces.tenants[definition.Tenant]
-	gained := x.selectors.findNewMatches(definition.Labels, x.namespaces.findReference(definition))
-	gained = slices.DeleteFunc(gained, func(s *selector) bool { return x.namespaces.matchesTenant(s, owner) })
-	for _, shared := range gained {
-		shared.cacheTenant(definition.Tenant)
-		for policy := range shared.policies {
-			if policy.tenant != definition.Tenant && x.isOpenedBy(policy, shared, definition) {
+	x.putCount++
+	existing, owner := x.members[definition.Name], x.ensureTenant(definition.Tenant)
+	if existing != nil && existing.tenant != owner {
+		x.RemoveNamespace(definition.Name)
+		existing = nil
+	}
+	// A selector that newly matches the owner does not match reference, so it mentions a feature in which they differ.
+	reference := existing
+	if reference == nil && len(owner.members.elements) > 0 {
+		reference = owner.members.elements[0]
+	}
+	features := x.deriveFeatures(definition.Labels, reference)
+	for _, shared := range x.findNewMatches(features, reference) {
+		if x.matchesTenant(shared, owner) {
+			continue
+		}
+		shared.cacheTenant(owner.name)
+		for _, policy := range shared.policies.elements {
+			if policy.tenant != owner.name && x.isOpenedBy(policy, shared, features, owner) {
 				onExposed(policy)
 			}
 		}
 	}
-	x.namespaces.put(definition)
+	if existing != nil {
+		x.relabelMember(existing, definition.Labels, features)
+	} else {
+		x.addMember(definition, owner, features)
+	}
 }
 
-// isOpenedBy reports whether gained is the policy's first selector to match the namespace, and the policy does not
-// admit the owner yet. gained matches none of the owner's current namespaces.
-func (x *Index) isOpenedBy(policy *Policy, gained *selector, definition *action.PutNamespace) bool {
+// isOpenedBy reports whether gained is the policy's first selector to match features, and the policy does not
+// admit owner yet. gained matches none of the owner's current namespaces.
+func (x *Index) isOpenedBy(policy *Policy, gained *selector, features []featureID, owner *tenant) bool {
 	if len(policy.selectors) == 1 {
 		return true
 	}
-	first := slices.IndexFunc(policy.selectors, func(s *selector) bool { return s.Matches(definition.Labels) })
-	return policy.selectors[first] == gained && !x.namespaces.isAdmitted(policy, definition.Tenant)
+	first := slices.IndexFunc(policy.selectors, func(s *selector) bool { return s.matches(features) })
+	return policy.selectors[first] == gained && !x.isAdmitted(policy, owner)
 }
 
-// RemoveNamespace removes a namespace if it is indexed.
-func (x *Index) RemoveNamespace(name string) { x.namespaces.remove(name) }
+// isAdmitted reports whether policy admits owner, which may be nil.
+func (x *Index) isAdmitted(policy *Policy, owner *tenant) bool {
+	return owner != nil && owner.name != policy.tenant &&
+		slices.ContainsFunc(policy.selectors, func(s *selector) bool { return x.matchesTenant(s, owner) })
+}
 
-// FindNewTenants returns up to limit tenants that policy admits and that previous, which may be nil, did not admit
-// among previousNamespaces. A nil previousNamespaces stands for the current namespaces. The result is the start of
-// a fixed order of all tenant names.
-func (x *Index) FindNewTenants(policy, previous *Policy, previousNamespaces *NamespaceSet, limit int) []string {
-	search := tenantSearch{
-		namespaces: x.namespaces, previousNamespaces: previousNamespaces, policy: policy, previous: previous, limit: limit,
-	}
-	if previousNamespaces == nil {
-		search.previousNamespaces = x.namespaces
-	}
+// FindNewTenants returns up to limit tenants that policy admits and previous does not. previous is nil or in the index.
+// The result is the start of a fixed order of all tenant names.
+func (x *Index) FindNewTenants(policy, previous *Policy, limit int) []string {
+	search := tenantSearch{Index: x, policy: policy, previous: previous, limit: limit}
+	return search.run()
+}
+
+// FindNewTenantsSince is FindNewTenants against an earlier state, which is given by the labels of each tenant's
+// namespaces. previous is the policy in that state, or nil. It may have been removed from the index since.
+func (x *Index) FindNewTenantsSince(labelsByTenant map[string][]action.Labels, policy, previous *Policy, limit int) []string {
+	search := tenantSearch{Index: x, policy: policy, limit: limit, wasAdmitted: func(name string) bool {
+		return previous != nil && name != previous.tenant && slices.ContainsFunc(previous.selectors, func(s *selector) bool {
+			return slices.ContainsFunc(labelsByTenant[name], s.definition.Matches)
+		})
+	}}
 	return search.run()
 }

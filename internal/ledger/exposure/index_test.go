@@ -101,7 +101,7 @@ func (s *scenario) changePolicy() {
 	after.indexed = s.index.AddPolicy(id, after.tenant, after.selectors)
 	s.policies[id] = after
 	limit := 1 + s.random.IntN(30)
-	s.requireNewTenants(s.index.FindNewTenants(after.indexed, before.indexed, nil, limit), before.findAdmitted(s.namespaces), after.findAdmitted(s.namespaces), limit)
+	s.requireNewTenants(s.index.FindNewTenants(after.indexed, before.indexed, limit), before.findAdmitted(s.namespaces), after.findAdmitted(s.namespaces), limit)
 	if before.indexed != nil {
 		s.index.RemovePolicy(before.indexed)
 	}
@@ -115,10 +115,13 @@ func (s *scenario) runRound(labelProbability float64) {
 		s.changeNamespace(labelProbability)
 		s.changePolicy()
 	}
-	setBefore := NewNamespaceSet(slices.Collect(maps.Values(namespacesBefore)))
+	labelsBefore := map[string][]action.Labels{}
+	for _, namespace := range namespacesBefore {
+		labelsBefore[namespace.Tenant] = append(labelsBefore[namespace.Tenant], namespace.Labels)
+	}
 	for id, after := range s.policies {
 		before := policiesBefore[id]
-		s.requireNewTenants(s.index.FindNewTenants(after.indexed, before.indexed, setBefore, 3), before.findAdmitted(namespacesBefore), after.findAdmitted(s.namespaces), 3)
+		s.requireNewTenants(s.index.FindNewTenantsSince(labelsBefore, after.indexed, before.indexed, 3), before.findAdmitted(namespacesBefore), after.findAdmitted(s.namespaces), 3)
 	}
 }
 
@@ -134,11 +137,9 @@ func TestIndexMatchesRecomputationAndEmpties(t *testing.T) {
 		for name := range s.namespaces {
 			s.index.RemoveNamespace(name)
 		}
-		empty := NewIndex()
-		require.Equal(t, empty.selectors.anchored, s.index.selectors.anchored)
-		require.Equal(t, empty.selectors.unanchored, s.index.selectors.unanchored)
-		require.Empty(t, s.index.selectors.byKey)
-		require.Empty(t, s.index.namespaces.postings)
-		require.Empty(t, s.index.namespaces.tenants)
+		require.Equal(t, 1, s.index.features.Len(), "only universalFeature remains")
+		require.Empty(t, s.index.features.byName)
+		require.Empty(t, s.index.selectors)
+		require.Empty(t, s.index.tenants)
 	}
 }

@@ -5,24 +5,28 @@ import "slices"
 // tenantSearch is one call of FindNewTenants. Each source of candidates contributes at least its first limit
 // results in tenant order, so the first limit of their union do not depend on which sources were chosen.
 type tenantSearch struct {
-	namespaces, previousNamespaces *NamespaceSet
-	policy, previous               *Policy
-	limit                          int
-	results                        []*tenant
+	*Index
+	policy *Policy
+	// previous and wasAdmitted each rule out tenants, unless they are nil.
+	previous    *Policy
+	wasAdmitted func(name string) bool
+	limit       int
+	results     []*tenant
 }
 
 func (s *tenantSearch) run() []string {
-	isPolicyChangeOnly := s.previous != nil && s.previousNamespaces == s.namespaces
-	if isPolicyChangeOnly && s.namespaces.isAdmitted(s.policy, s.previous.tenant) {
+	if s.previous != nil && s.previous.tenant != s.policy.tenant {
 		// The former owner is the only tenant that previous can match without admitting it.
-		s.addIfNew(s.namespaces.tenants[s.previous.tenant])
+		if formerOwner := s.tenants[s.previous.tenant]; s.isAdmitted(s.policy, formerOwner) {
+			s.addIfNew(formerOwner)
+		}
 	}
 	for _, shared := range s.policy.selectors {
 		switch {
-		case isPolicyChangeOnly && slices.Contains(s.previous.selectors, shared):
+		case s.previous != nil && slices.Contains(s.previous.selectors, shared):
 		case shared.hasTenantCache:
 			s.searchCache(shared)
-		case isPolicyChangeOnly && s.searchExcluded(shared):
+		case s.previous != nil && s.searchExcluded(shared):
 		default:
 			s.searchAll(shared)
 		}
@@ -38,7 +42,7 @@ func (s *tenantSearch) run() []string {
 // addIfNew records a tenant that the policy matches, if the policy newly admits it.
 func (s *tenantSearch) addIfNew(candidate *tenant) bool {
 	isNew := candidate.name != s.policy.tenant &&
-		(s.previous == nil || !s.previousNamespaces.isAdmitted(s.previous, candidate.name))
+		(s.previous == nil || !s.isAdmitted(s.previous, candidate)) && (s.wasAdmitted == nil || !s.wasAdmitted(candidate.name))
 	if isNew {
 		s.results = append(s.results, candidate)
 	}
@@ -47,7 +51,10 @@ func (s *tenantSearch) addIfNew(candidate *tenant) bool {
 
 func (s *tenantSearch) searchCache(shared *selector) {
 	for _, name := range shared.tenantCache {
-		if candidate := s.namespaces.tenants[name]; s.namespaces.matchesTenant(shared, candidate) {
+		if name == s.policy.tenant {
+			continue
+		}
+		if candidate := s.tenants[name]; candidate != nil && s.matchesTenant(shared, candidate) {
 			s.addIfNew(candidate)
 		}
 	}
@@ -61,7 +68,7 @@ func (s *tenantSearch) searchExcluded(shared *selector) bool {
 		return false
 	}
 	excluded := slices.Concat(s.previous.selectors[index].excluded...)
-	if s.namespaces.countMembers(excluded) > s.namespaces.countMembers(s.namespaces.selectTerm(shared)) {
+	if s.features.countMembers(excluded) > s.features.countMembers(s.selectTerm(shared)) {
 		return false
 	}
 	s.searchTerm(shared, excluded)
@@ -71,7 +78,7 @@ func (s *tenantSearch) searchExcluded(shared *selector) bool {
 // searchAll searches all matches of a selector, and caches their tenants if it has seen all and they are few.
 func (s *tenantSearch) searchAll(shared *selector) {
 	shared.hasTenantCache = true
-	if isComplete := s.searchTerm(shared, s.namespaces.selectTerm(shared)); !isComplete {
+	if isComplete := s.searchTerm(shared, s.selectTerm(shared)); !isComplete {
 		shared.dropTenantCache()
 	}
 }
@@ -80,7 +87,7 @@ func (s *tenantSearch) searchTerm(shared *selector, candidates term) (isComplete
 	isComplete = true
 	for _, candidate := range candidates {
 		resultCount := 0
-		for match := range s.namespaces.iterateTenants(candidate, shared) {
+		for match := range s.iterateTenants(candidate, shared) {
 			shared.cacheTenant(match.name)
 			if s.addIfNew(match) {
 				resultCount++

@@ -12,46 +12,69 @@ const maxCachedTenants = 16
 
 // selector is a label selector, shared by the policies that have it.
 type selector struct {
-	action.Selector
-	key string
 	// A namespace matches if it has a feature of every required term and of no excluded term.
 	required, excluded []term
-	// anchor is the term under which selectorGroup.byAnchor lists the selector.
+	// lastPut is the putCount at which findNewMatches last examined the selector.
+	lastPut uint64
+	// anchor is one term that every match satisfies.
 	anchor   term
-	policies map[*Policy]struct{}
+	policies set[*Policy]
 	// tenantCache is a superset of the tenants that the selector matches, if hasTenantCache is set.
 	tenantCache    []string
 	hasTenantCache bool
-	// lastQuery is the newest query of the selectorSet that examined the selector.
-	lastQuery uint64
+	definition     *action.Selector
+	key            string
 }
 
-func newSelector(definition *action.Selector, key string) *selector {
-	created := &selector{Selector: *definition, key: key, policies: map[*Policy]struct{}{}}
+// matches reports whether a namespace with the sorted features matches.
+func (s *selector) matches(features []featureID) bool {
+	isSatisfied := func(ids term) bool {
+		return slices.ContainsFunc(ids, func(id featureID) bool { return hasFeature(features, id) })
+	}
+	return !slices.ContainsFunc(s.required, func(ids term) bool { return !isSatisfied(ids) }) && !slices.ContainsFunc(s.excluded, isSatisfied)
+}
+
+// ensureSelector returns the shared selector that equals definition, and adds it if there is none.
+func (x *Index) ensureSelector(definition *action.Selector) *selector {
+	x.selectorKey = appendSelectorKey(x.selectorKey[:0], definition)
+	if existing := x.selectors[string(x.selectorKey)]; existing != nil {
+		return existing
+	}
+	added := &selector{definition: definition, key: string(x.selectorKey)}
 	for _, label := range definition.MatchLabels {
-		created.required = append(created.required, term{{label.Key, label.Value, featureKeyAndValue}})
+		added.required = append(added.required, term{x.features.ensure(featureName{label.Key, label.Value, true})})
 	}
 	for _, expression := range definition.MatchExpressions {
-		switch expression.Operator {
-		case action.OperatorIn:
-			created.required = append(created.required, newValueTerm(expression))
-		case action.OperatorNotIn:
-			created.excluded = append(created.excluded, newValueTerm(expression))
-		case action.OperatorExists:
-			created.required = append(created.required, term{{key: expression.Key, kind: featureKey}})
-		case action.OperatorDoesNotExist:
-			created.excluded = append(created.excluded, term{{key: expression.Key, kind: featureKey}})
+		if expression.Operator == action.OperatorIn || expression.Operator == action.OperatorExists {
+			added.required = append(added.required, x.ensureTerm(expression))
+		} else {
+			added.excluded = append(added.excluded, x.ensureTerm(expression))
 		}
 	}
-	return created
+	added.anchor = x.selectAnchor(added)
+	x.selectors[added.key] = added
+	x.updateSelectorLists(added, (*set[*selector]).add)
+	return added
 }
 
-func newValueTerm(expression action.Expression) term {
-	features := make(term, 0, len(expression.Values))
-	for _, value := range slices.Compact(slices.Sorted(slices.Values(expression.Values))) {
-		features = append(features, feature{expression.Key, value, featureKeyAndValue})
+func (x *Index) ensureTerm(expression action.Expression) term {
+	if expression.Operator == action.OperatorExists || expression.Operator == action.OperatorDoesNotExist {
+		return term{x.features.ensure(featureName{key: expression.Key})}
 	}
-	return features
+	ids := make(term, len(expression.Values))
+	for index, value := range expression.Values {
+		ids[index] = x.features.ensure(featureName{expression.Key, value, true})
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func (x *Index) removeSelector(shared *selector) {
+	delete(x.selectors, shared.key)
+	x.updateSelectorLists(shared, (*set[*selector]).remove)
+	for _, ids := range slices.Concat(shared.required, shared.excluded) {
+		x.features.removeUnused(ids)
+	}
 }
 
 // cacheTenant adds a matched tenant to the cache, if there is one, or drops a cache that is full.
