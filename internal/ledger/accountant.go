@@ -92,8 +92,8 @@ func (a *accountant) removeCharges(scope counterScope, amounts packedAmounts, so
 func (a *accountant) publishLimits(scope counterScope, limits action.Amounts) {
 	counters := a.getCounters(scope)
 	counters.Reserve(len(limits))
-	for _, limit := range limits {
-		index := counters.Ensure(limit.Name)
+	for offset, limit := range limits {
+		index := counters.EnsureAt(uint32(offset), limit.Name)
 		listed := counters.Get(index)
 		if listed.isListed && listed.limit == limit.Value {
 			continue

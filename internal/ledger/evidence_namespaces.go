@@ -50,7 +50,7 @@ func (r *router) reportTakeover(index, formerOwner uint32) {
 		evidence.Tenants = []string{before, after}
 		evidence.Summary = formatDefinition(evidence.Subject) + " passed from " + formatTenant(before) + " to " + formatTenant(after) +
 			" with " + formatCount(int(target.objectCounts[podKind]), "live pod") + " and " + formatCount(int(target.objectCounts[claimKind]), "claim")
-	}}, cause{change: describeBody(r.getAction().Body)})
+	}}, cause{})
 }
 
 // newFormerOwnerCondition returns what remains of a namespace-takeover: live objects of a former owner.

@@ -51,8 +51,10 @@ func (o *owner) putPool(index uint32, body *action.PutPool, firstOrdinal uint32)
 	o.publishLimits(scope, body.Counters)
 	target.devices.Reserve(len(body.Devices))
 	o.listedDevices = o.listedDevices[:0]
+	var nextIndex uint32 // a republish usually lists its devices in the same order
 	for offset := range body.Devices {
-		deviceIndex := target.devices.Ensure(body.Devices[offset].Name)
+		deviceIndex := target.devices.EnsureAt(nextIndex, body.Devices[offset].Name)
+		nextIndex = deviceIndex + 1
 		o.publishDevice(index, deviceIndex, &body.Devices[offset], firstOrdinal+uint32(offset))
 		o.listedDevices = append(o.listedDevices, deviceIndex)
 	}

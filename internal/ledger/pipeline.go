@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/sourcegraph/conc"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -60,6 +62,10 @@ type outbox[M any] [][]M
 // send queues message for the shard that owns the tenant, node or pool at index.
 func (o outbox[M]) send(index uint32, message M) {
 	queue := &o[getShard(index, len(o))]
+	if len(*queue) == cap(*queue) {
+		// append grows a large slice by a quarter, which would copy a snapshot's messages four times.
+		*queue = slices.Grow(*queue, len(*queue)+1)
+	}
 	*queue = append(*queue, message)
 }
 

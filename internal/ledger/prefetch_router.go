@@ -31,7 +31,16 @@ func (r *router) prefetchActions(actions []*action.Action) {
 	if len(actions) < minPrefetchCount {
 		return
 	}
-	r.keys.collect(actions)
+	var bodies [prefetchWindow]action.Body
+	for index, current := range actions {
+		bodies[index] = current.Body
+		store.PrefetchString(current.Tenant)
+	}
+	r.prefetchBodies(bodies[:len(actions)])
+}
+
+func (r *router) prefetchBodies(bodies []action.Body) {
+	r.keys.collect(bodies)
 	var objects [objectKindCount][]uint32
 	for kind := range objectKindCount {
 		objects[kind] = r.objects[kind].PrefetchKeys(&r.keys.objects[kind])
@@ -69,10 +78,10 @@ func (r *router) prefetchActions(actions []*action.Action) {
 	r.prefetchedTenants = tenants
 }
 
-// collect prefetches the actions themselves and adds their names.
-func (k *routerKeys) collect(actions []*action.Action) {
-	for _, current := range actions {
-		switch body := current.Body.(type) {
+// collect prefetches the bodies themselves and adds their names.
+func (k *routerKeys) collect(bodies []action.Body) {
+	for _, body := range bodies {
+		switch body := body.(type) {
 		case *action.Bind:
 			store.Prefetch(body)
 		case *action.Unbind:
@@ -82,13 +91,12 @@ func (k *routerKeys) collect(actions []*action.Action) {
 		case *action.Release:
 			store.Prefetch(body)
 		}
-		store.PrefetchString(current.Tenant)
 	}
-	for _, current := range actions {
-		k.collectFields(current.Body)
+	for _, body := range bodies {
+		k.collectFields(body)
 	}
-	for _, current := range actions {
-		k.collectElements(current.Body)
+	for _, body := range bodies {
+		k.collectElements(body)
 	}
 }
 

@@ -27,6 +27,7 @@ type condition struct {
 }
 
 // cause is what an action did to bring about a condition, and to which tenant's object.
+// An empty change stands for the description of the whole body.
 type cause struct{ change, tenant string }
 
 func (c *condition) buildEvidence(origin cause) api.Evidence {
@@ -117,7 +118,9 @@ func (r *reporter) addViolation(broken condition, origin cause) {
 		index, r.brokenRules = len(r.brokenRules), append(r.brokenRules, brokenRule{rule: broken.rule})
 	}
 	group := &r.brokenRules[index]
-	group.count++
+	if group.count++; group.count > maxSubjectsPerRule && compareSubjects(&broken.subject, &group.violations[maxSubjectsPerRule-1].subject) > 0 {
+		return
+	}
 	group.violations = insertBounded(group.violations, &violation{broken, origin}, maxSubjectsPerRule,
 		func(a, b *violation) int { return compareSubjects(&a.subject, &b.subject) })
 }
@@ -131,6 +134,9 @@ func (s *state) isJudged(rule api.Rule) bool {
 func (r *reporter) buildResults() {
 	for index, group := range r.brokenRules {
 		for _, kept := range group.violations {
+			if kept.cause.change == "" {
+				kept.cause.change = describeBody(r.getAction().Body)
+			}
 			r.results = append(r.results, &result{r.actionIndex, 1, kept.buildEvidence(kept.cause)})
 		}
 		r.results[len(r.results)-1].violationCount += group.count - len(group.violations)

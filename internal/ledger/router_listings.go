@@ -27,7 +27,7 @@ func (r *router) setListings(pod store.Handle, claimIDs []string) {
 		first = r.addListing(pod, claim, first)
 		if _, wasListed := slices.BinarySearch(r.claimsBefore, claim); !wasListed {
 			if rule := r.getListingRule(pod, claim); rule != "" {
-				r.report(r.newListingCondition(rule, pod, claim), cause{change: describeBody(r.getAction().Body)})
+				r.report(r.newListingCondition(rule, pod, claim), cause{})
 			}
 		}
 	}

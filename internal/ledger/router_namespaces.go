@@ -23,10 +23,11 @@ func (r *router) putNamespace(body *action.PutNamespace) {
 	if definition.Tenant == "" {
 		r.exposure.RemoveNamespace(definition.Name)
 	} else {
+		admitted := []string{definition.Tenant}
 		r.exposure.PutNamespace(definition, func(exposed *exposure.Policy) {
 			// The namespace's own policies are still indexed under its former owner. changeOwner judges them.
 			if r.policies.Get(exposed.ID).namespace != index {
-				r.reportExposure(exposed.ID, []string{definition.Tenant})
+				r.reportExposure(exposed.ID, admitted)
 			}
 		})
 	}
@@ -86,7 +87,7 @@ func (r *router) judgeProtection(index uint32) {
 		target.isReported = false
 	case target.isUnprotected() && !target.isReported:
 		target.isReported = true
-		r.report(r.newUnprotectedCondition(index), cause{change: describeBody(r.getAction().Body)})
+		r.report(r.newUnprotectedCondition(index), cause{})
 	}
 }
 

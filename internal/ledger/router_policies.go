@@ -57,7 +57,7 @@ func (r *router) reportExposure(index uint32, admitted []string) {
 	case r.exposedPolicies != nil:
 		r.exposedPolicies[index] = struct{}{}
 	default:
-		r.report(r.newExposedCondition(index, admitted), cause{change: describeBody(r.getAction().Body)})
+		r.report(r.newExposedCondition(index, admitted), cause{})
 	}
 }
 

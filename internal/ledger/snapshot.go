@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/ledger/exposure"
@@ -72,8 +74,11 @@ func (r *router) routeSnapshot(listed *snapshotIndex) {
 	r.removeUnlistedObjects(listed)
 	r.removeUnlistedDefinitions(listed)
 	for _, kind := range snapshotPutOrder {
-		for body := range listed.iterateBodies(kind) {
-			r.routeBody(body)
+		for window := range slices.Chunk(listed.listBodies(kind), prefetchWindow) {
+			r.prefetchBodies(window)
+			for _, body := range window {
+				r.routeBody(body)
+			}
 		}
 	}
 	r.judgeSnapshotExposure(labelsBefore, &policiesBefore)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -39,15 +38,11 @@ func (x *snapshotIndex) has(kind action.Kind, qualifier, name string) bool {
 	return false
 }
 
-// iterateBodies iterates over the objects of one kind in listing order.
-func (x *snapshotIndex) iterateBodies(kind action.Kind) iter.Seq[action.Body] {
-	return func(yield func(action.Body) bool) {
-		for _, body := range slices.Backward(x.kinds[kind].bodies) {
-			if !yield(body) {
-				return
-			}
-		}
-	}
+// listBodies returns the objects of one kind in listing order.
+func (x *snapshotIndex) listBodies(kind action.Kind) []action.Body {
+	bodies := slices.Clone(x.kinds[kind].bodies)
+	slices.Reverse(bodies)
+	return bodies
 }
 
 // getBodyName returns what identifies a snapshot object within its kind. Only a policy has a qualifier, its namespace.

@@ -60,6 +60,14 @@ func (t *Table[T]) Ensure(name string) uint32 {
 	return t.add(name)
 }
 
+// EnsureAt is Ensure for a name that is probably at index guess.
+func (t *Table[T]) EnsureAt(guess uint32, name string) uint32 {
+	if t.Has(guess) && t.Name(guess) == name {
+		return guess
+	}
+	return t.Ensure(name)
+}
+
 func (t *Table[T]) add(name string) uint32 {
 	added := t.rows.Add(row[T]{name: Intern(name)})
 	if t.index != nil {
