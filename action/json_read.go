@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,14 +87,18 @@ func (r *jsonReader) readAction(line []byte, a *Action) error {
 func (r *jsonReader) readMessage(fields schema, message any, body *Body) error {
 	var seenFields uint
 	return r.readObject(func(name string) error {
-		index, kind := resolveName(fields, name)
+		// Most writers keep the order of the schema.
+		index, kind := bits.Len(seenFields), Kind(0)
+		if index >= len(fields) || fields[index].name != name {
+			index, kind = resolveName(fields, name)
+		}
 		if index < 0 && (body == nil || !kind.isValid()) {
 			return fmt.Errorf("unknown field %s", quoteInput(name))
 		}
-		if r.decoder.Next() == jx.Null {
-			return wrapSyntax(r.decoder.Null())
-		}
 		if index < 0 {
+			if r.decoder.Next() == jx.Null {
+				return wrapSyntax(r.decoder.Null())
+			}
 			return r.readBody(kind, body, message == nil)
 		}
 		f := &fields[index]
@@ -101,7 +106,7 @@ func (r *jsonReader) readMessage(fields schema, message any, body *Body) error {
 			return fmt.Errorf("field %q is listed twice", f.name)
 		}
 		seenFields |= 1 << index
-		if err := r.readField(f.locate(message), f.flags); err != nil {
+		if err := r.readField(f.locate(message), f.flags); err != nil && !isNull(err) {
 			return wrapField(f.name, err)
 		}
 		return nil
@@ -149,10 +154,11 @@ func (r *jsonReader) readField(pointer any, flags fieldFlags) (err error) {
 		}
 		*value = int(number)
 	case *bool:
-		if err = r.expectType(jx.Bool); err == nil {
-			*value, err = r.decoder.Bool()
-			err = wrapSyntax(err)
+		if r.decoder.Next() != jx.Bool {
+			return r.describeMismatch(jx.Bool)
 		}
+		*value, err = r.decoder.Bool()
+		return wrapSyntax(err)
 	case *[]string:
 		return r.readArray(func() error { return r.readString(r.strings.extend(value)) })
 	case *Amounts:
@@ -182,12 +188,9 @@ func (r *jsonReader) readField(pointer any, flags fieldFlags) (err error) {
 }
 
 func (r *jsonReader) readObject(readValue func(key string) error) error {
-	if err := r.expectType(jx.Object); err != nil {
-		return err
-	}
 	members, err := r.decoder.ObjIter()
 	if err != nil {
-		return wrapSyntax(err)
+		return r.describeMismatch(jx.Object)
 	}
 	for members.Next() {
 		if err := readValue(aliasString(members.Key())); err != nil {
@@ -210,12 +213,9 @@ func (r *jsonReader) readMap(readValue func(key string) error) error {
 }
 
 func (r *jsonReader) readArray(readElement func() error) error {
-	if err := r.expectType(jx.Array); err != nil {
-		return err
-	}
 	elements, err := r.decoder.ArrIter()
 	if err != nil {
-		return wrapSyntax(err)
+		return r.describeMismatch(jx.Array)
 	}
 	for index := 0; elements.Next(); index++ {
 		if err := readElement(); err != nil {
@@ -226,8 +226,8 @@ func (r *jsonReader) readArray(readElement func() error) error {
 }
 
 func (r *jsonReader) readString(value *string) error {
-	if err := r.expectType(jx.String); err != nil {
-		return err
+	if r.decoder.Next() != jx.String {
+		return r.describeMismatch(jx.String)
 	}
 	data, err := r.decoder.StrBytes()
 	*value = aliasString(data)
@@ -242,7 +242,7 @@ func (r *jsonReader) readInteger(value *int64) (err error) {
 	case jx.String:
 		digits, err = r.decoder.StrBytes()
 	default:
-		return r.expectType(jx.Number)
+		return r.describeMismatch(jx.Number)
 	}
 	if err != nil {
 		return wrapSyntax(err)
@@ -271,7 +271,10 @@ func (r *jsonReader) readTime(value *timeField) error {
 	if err := r.readString(&text); err != nil {
 		return err
 	}
-	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(text))
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		parsed, err = time.Parse(time.RFC3339, strings.ToUpper(text)) // RFC 3339 allows a lowercase t and z.
+	}
 	if err != nil {
 		return fmt.Errorf("%s is not an RFC 3339 time such as 2027-01-07T12:00:00Z", quoteInput(text))
 	}
@@ -281,24 +284,38 @@ func (r *jsonReader) readTime(value *timeField) error {
 	return nil
 }
 
-func (r *jsonReader) expectType(expected jx.Type) error {
-	switch actual := r.decoder.Next(); actual {
-	case expected:
-		return nil
-	case jx.Invalid:
-		return wrapSyntax(r.decoder.Skip())
-	default:
-		return fmt.Errorf("expected a JSON %s, found a JSON %s", expected, actual)
+// typeError reports a JSON value of the wrong type.
+type typeError struct{ expected, actual jx.Type }
+
+func (e typeError) Error() string {
+	return fmt.Sprintf("expected a JSON %s, found a JSON %s", e.expected, e.actual)
+}
+
+// isNull reports whether err says that the value itself, not a part of it, was null.
+func isNull(err error) bool {
+	mismatch, _ := errors.AsType[typeError](err)
+	return mismatch.actual == jx.Null
+}
+
+// describeMismatch skips the next value, which does not have the expected type.
+func (r *jsonReader) describeMismatch(expected jx.Type) error {
+	actual := r.decoder.Next()
+	if err := r.decoder.Skip(); err != nil {
+		return describeSyntaxError(err)
 	}
+	return typeError{expected, actual}
 }
 
 func wrapSyntax(err error) error {
-	switch {
-	case err == nil:
+	if err == nil {
 		return nil
-	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
-		return errors.New("the JSON is incomplete; expected one whole object per line")
-	default:
-		return fmt.Errorf("invalid JSON: %w", err)
 	}
+	return describeSyntaxError(err)
+}
+
+func describeSyntaxError(err error) error {
+	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+		return errors.New("the JSON is incomplete; expected one whole object per line")
+	}
+	return fmt.Errorf("invalid JSON: %w", err)
 }
