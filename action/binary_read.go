@@ -1,13 +1,15 @@
 package action
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
+
+// varintContinuation is set in every byte of a varint but the last.
+const varintContinuation = 0x80
 
 var (
 	errMalformedBinary = errors.New("the Protocol Buffers message is truncated or malformed")
@@ -49,15 +51,20 @@ type wireRecord struct {
 
 // advance reads the next record and reports whether it is well-formed.
 func (r *wireRecord) advance() bool {
-	tag, tagBytes := binary.Uvarint(r.rest)
-	if tagBytes <= 0 {
-		return false
+	var tag, integer uint64
+	rest := r.rest
+	if len(rest) >= 2 && rest[0]|rest[1] < varintContinuation {
+		tag, integer, rest = uint64(rest[0]), uint64(rest[1]), rest[2:]
+	} else {
+		var tagBytes, integerBytes int
+		if tag, tagBytes = protowire.ConsumeVarint(rest); tagBytes < 0 {
+			return false
+		}
+		if integer, integerBytes = protowire.ConsumeVarint(rest[tagBytes:]); integerBytes < 0 {
+			return false
+		}
+		rest = rest[tagBytes+integerBytes:]
 	}
-	integer, integerBytes := binary.Uvarint(r.rest[tagBytes:])
-	if integerBytes <= 0 {
-		return false
-	}
-	rest := r.rest[tagBytes+integerBytes:]
 	r.number, r.integer, r.isVarint = tag>>3, integer, protowire.Type(tag&7) == protowire.VarintType
 	if r.isVarint {
 		r.payload, r.rest = nil, rest

@@ -1,5 +1,7 @@
 package action
 
+import "encoding/binary"
+
 // The block format is described in docs/formats/action-block.md.
 
 const (
@@ -56,8 +58,25 @@ func packUUID(text string) (packed [uuidBytes]byte, isUUID bool) {
 }
 
 func unpackUUID(text *[uuidTextBytes]byte, packed *[uuidBytes]byte) {
+	order := binary.BigEndian
+	high, low := order.Uint64(packed[:8]), order.Uint64(packed[8:])
+	second, third := formatHexDigits(uint32(high)), formatHexDigits(uint32(low>>32))
+	order.PutUint64(text[0:], formatHexDigits(uint32(high>>32)))
+	order.PutUint32(text[9:], uint32(second>>32))
+	order.PutUint32(text[14:], uint32(second))
+	order.PutUint32(text[19:], uint32(third>>32))
+	order.PutUint32(text[24:], uint32(third))
+	order.PutUint64(text[28:], formatHexDigits(uint32(low)))
 	text[8], text[13], text[18], text[23] = '-', '-', '-', '-'
-	for index, offset := range uuidDigitOffsets {
-		text[offset], text[offset+1] = hexDigits[packed[index]>>4], hexDigits[packed[index]&15]
-	}
+}
+
+// formatHexDigits returns the eight lowercase hexadecimal digits of value, one in each byte.
+func formatHexDigits(value uint32) uint64 {
+	const eachByte = 0x0101010101010101
+	nibbles := uint64(value)
+	nibbles = (nibbles<<16 | nibbles) & 0x0000ffff0000ffff
+	nibbles = (nibbles<<8 | nibbles) & 0x00ff00ff00ff00ff
+	nibbles = (nibbles<<4 | nibbles) & (0x0f * eachByte)
+	isLetter := (nibbles + 6*eachByte) >> 4 & eachByte
+	return nibbles + '0'*eachByte + isLetter*('a'-'0'-10)
 }

@@ -1,7 +1,6 @@
 package action
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -57,7 +56,11 @@ type blockReader struct {
 func (r *blockReader) markMalformed() { r.isMalformed, r.offset = true, len(r.fields) }
 
 func (r *blockReader) readUnsigned() uint64 {
-	value, size := binary.Uvarint(r.fields[r.offset:])
+	if offset := r.offset; offset < len(r.fields) && r.fields[offset] < varintContinuation {
+		r.offset++
+		return uint64(r.fields[offset])
+	}
+	value, size := protowire.ConsumeVarint(r.fields[r.offset:])
 	if size <= 0 {
 		r.markMalformed()
 		return 0
