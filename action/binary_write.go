@@ -34,7 +34,7 @@ func appendBinaryBody(dst []byte, body Body) []byte {
 		return dst
 	}
 	kind := body.Kind()
-	dst = beginNested(dst, bodyNumberOffset+protowire.Number(kind))
+	dst = append(protowire.AppendTag(dst, bodyNumberOffset+protowire.Number(kind), protowire.BytesType), 0)
 	return endNested(appendBinaryMessage(dst, bodySchemas[kind], body), len(dst))
 }
 
@@ -95,9 +95,9 @@ func appendBinaryRepeated(dst []byte, number protowire.Number, pointer any) []by
 	return dst
 }
 
-// appendTag equals protowire.AppendTag, but is small enough to be inlined.
+// appendTag appends the one-byte tag of a number below 16.
 func appendTag(dst []byte, number protowire.Number, wireType protowire.Type) []byte {
-	return binary.AppendUvarint(dst, protowire.EncodeTag(number, wireType))
+	return append(dst, byte(number)<<3|byte(wireType))
 }
 
 func appendBinaryString(dst []byte, number protowire.Number, value string) []byte {

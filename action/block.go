@@ -80,3 +80,15 @@ func formatHexDigits(value uint32) uint64 {
 	isLetter := (nibbles + 6*eachByte) >> 4 & eachByte
 	return nibbles + '0'*eachByte + isLetter*('a'-'0'-10)
 }
+
+const mebibyteBits = 20
+
+// packAmount shortens a multiple of 2^20, as most amounts of memory are, and marks it in the lowest bit.
+func packAmount(amount int64) uint64 {
+	if amount%(1<<mebibyteBits) == 0 {
+		return uint64(amount)>>mebibyteBits<<1 | 1
+	}
+	return uint64(amount) << 1
+}
+
+func unpackAmount(packed uint64) int64 { return int64(packed >> 1 << (packed & 1 * mebibyteBits)) }

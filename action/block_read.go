@@ -158,7 +158,7 @@ func (r *blockReader) readList(pointer any, length int) {
 	case *Amounts:
 		*list = r.amounts.take(length)
 		for index := range length {
-			(*list)[index] = Amount{r.readString(), int64(r.readUnsigned())}
+			(*list)[index] = Amount{r.readString(), unpackAmount(r.readUnsigned())}
 		}
 	case *Labels:
 		*list = r.labels.take(length)

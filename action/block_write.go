@@ -133,7 +133,7 @@ func (w *blockWriter) writeList(pointer any) {
 		w.writeUnsigned(uint64(len(*list)))
 		for _, amount := range *list {
 			w.writeString(amount.Name)
-			w.writeUnsigned(uint64(amount.Value))
+			w.writeUnsigned(packAmount(amount.Value))
 		}
 	case *Labels:
 		w.writeUnsigned(uint64(len(*list)))
