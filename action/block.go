@@ -28,6 +28,8 @@ const (
 	uuidTextBytes = 36
 	hexDigits     = "0123456789abcdef"
 	invalidDigit  = 0xff
+	// eachByte times a byte repeats it through a 64-bit word.
+	eachByte = 0x0101010101010101
 )
 
 // uuidDigitOffsets holds the offset of each byte's two digits in the text of a UUID.
@@ -72,7 +74,6 @@ func unpackUUID(text *[uuidTextBytes]byte, packed *[uuidBytes]byte) {
 
 // formatHexDigits returns the eight lowercase hexadecimal digits of value, one in each byte.
 func formatHexDigits(value uint32) uint64 {
-	const eachByte = 0x0101010101010101
 	nibbles := uint64(value)
 	nibbles = (nibbles<<16 | nibbles) & 0x0000ffff0000ffff
 	nibbles = (nibbles<<8 | nibbles) & 0x00ff00ff00ff00ff

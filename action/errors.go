@@ -26,7 +26,7 @@ func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e
 
 func (e *LineError) Unwrap() error { return e.Err }
 
-// fieldError locates a cause inside an action. It has no Unwrap, so that isNull ignores a nested null.
+// fieldError locates a cause inside an action.
 type fieldError struct {
 	path  string
 	cause error

@@ -2,6 +2,7 @@ package action
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -47,34 +48,22 @@ func (a *Action) UnmarshalJSON(data []byte) error {
 // UnmarshalJSON decodes and validates a selector.
 func (s *Selector) UnmarshalJSON(data []byte) error {
 	*s = Selector{}
-	reader := new(jsonReader)
-	reader.decoder.ResetBytes(bytes.Clone(data))
-	if err := reader.readMessage(selectorSchema, s, nil); err != nil {
+	if err := new(jsonReader).readLine(bytes.Clone(data), selectorSchema, s, nil); err != nil {
 		return err
 	}
 	return normalizeMessage(selectorSchema, s)
 }
 
+// jsonReader reads the values of line. Its methods take the offset of a value and return the offset after it.
 type jsonReader struct {
 	arena
-	decoder jx.Decoder
+	line []byte
 }
 
 func (r *jsonReader) readAction(line []byte, a *Action) error {
-	if len(line) > MaxLineBytes {
-		return ErrTooLarge
-	}
 	*a = Action{Version: absent, PrevVersion: absent}
-	r.decoder.ResetBytes(line)
-	if err := r.readMessage(actionSchema, a, &a.Body); err != nil {
-		// The decoder reports input that ends after a colon as a misplaced comma.
-		if bytes.HasSuffix(line, []byte{':'}) {
-			return wrapSyntax(io.ErrUnexpectedEOF)
-		}
+	if err := r.readLine(line, actionSchema, a, &a.Body); err != nil {
 		return err
-	}
-	if r.decoder.Next() != jx.Invalid || !errors.Is(r.decoder.Skip(), io.EOF) {
-		return errors.New("invalid JSON: text follows the object; expected one object per line")
 	}
 	if a.Version == absent {
 		return wrapField("version", errMissing)
@@ -83,34 +72,62 @@ func (r *jsonReader) readAction(line []byte, a *Action) error {
 	return a.Normalize()
 }
 
+func (r *jsonReader) readLine(line []byte, fields schema, message any, body *Body) error {
+	if len(line) > MaxLineBytes {
+		return ErrTooLarge
+	}
+	r.line = line
+	end, err := r.readMessage(skipSpace(line, 0), fields, message, body)
+	if err != nil || skipSpace(line, end) != len(line) {
+		return cmp.Or(checkSyntax(line), err, errors.New("invalid JSON: text follows the object; expected one object per line"))
+	}
+	return nil
+}
+
+// checkSyntax checks the first value of line.
+func checkSyntax(line []byte) error {
+	switch err := jx.DecodeBytes(line).Skip(); {
+	case err == nil:
+		return nil
+	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
+		return errors.New("the JSON is incomplete; expected one whole object per line")
+	default:
+		return fmt.Errorf("invalid JSON: %w", err)
+	}
+}
+
 // readMessage reads an object into message. If body is not nil, the object may also have one body key.
-func (r *jsonReader) readMessage(fields schema, message any, body *Body) error {
-	var seenFields uint
-	return r.readObject(func(name string) error {
+func (r *jsonReader) readMessage(offset int, fields schema, message any, body *Body) (_ int, err error) {
+	line, seenFields := r.line, uint(0)
+	if peekByte(line, offset) != '{' {
+		return r.reportMismatch(offset, jx.Object)
+	}
+	offset, hasItem := findFirstItem(line, offset, '}')
+	for ; hasItem && err == nil; offset, hasItem = findNextItem(line, offset, '}') {
+		var name string
+		name, offset = scanKey(line, offset)
 		// Most writers keep the order of the schema.
 		index, kind := bits.Len(seenFields), Kind(0)
 		if index >= len(fields) || fields[index].name != name {
 			index, kind = resolveName(fields, name)
 		}
-		if index < 0 && (body == nil || !kind.isValid()) {
-			return fmt.Errorf("unknown field %s", quoteInput(name))
-		}
-		if index < 0 {
-			if r.decoder.Next() == jx.Null {
-				return wrapSyntax(r.decoder.Null())
+		switch {
+		case index < 0 && (body == nil || !kind.isValid()):
+			err = fmt.Errorf("unknown field %s", quoteInput(name))
+		case isNull(line, offset):
+			offset += len(nullLiteral)
+		case index < 0:
+			offset, err = r.readBody(offset, kind, body, message == nil)
+		case seenFields&(1<<index) != 0:
+			err = fmt.Errorf("field %q is listed twice", fields[index].name)
+		default:
+			seenFields |= 1 << index
+			if offset, err = r.readField(offset, fields[index].locate(message), fields[index].flags); err != nil {
+				err = wrapField(fields[index].name, err)
 			}
-			return r.readBody(kind, body, message == nil)
 		}
-		f := &fields[index]
-		if seenFields&(1<<index) != 0 {
-			return fmt.Errorf("field %q is listed twice", f.name)
-		}
-		seenFields |= 1 << index
-		if err := r.readField(f.locate(message), f.flags); err != nil && !isNull(err) {
-			return wrapField(f.name, err)
-		}
-		return nil
-	})
+	}
+	return offset, err
 }
 
 // resolveName returns the index of a field, or else -1 and the kind of a body, which is invalid if name is neither.
@@ -127,128 +144,129 @@ func resolveName(fields schema, name string) (int, Kind) {
 	return -1, 0
 }
 
-func (r *jsonReader) readBody(kind Kind, body *Body, isObject bool) error {
+func (r *jsonReader) readBody(offset int, kind Kind, body *Body, isObject bool) (int, error) {
 	if err := r.setBody(body, kind, isObject); err != nil {
-		return err
+		return invalidOffset, err
 	}
-	if err := r.readMessage(bodySchemas[kind], *body, nil); err != nil {
-		return wrapField(kind.String(), err)
+	offset, err := r.readMessage(offset, bodySchemas[kind], *body, nil)
+	if err != nil {
+		err = wrapField(kind.String(), err)
 	}
-	return nil
+	return offset, err
 }
 
-func (r *jsonReader) readField(pointer any, flags fieldFlags) (err error) {
+func (r *jsonReader) readField(offset int, pointer any, flags fieldFlags) (int, error) {
 	switch value := pointer.(type) {
 	case *string:
-		return r.readString(value)
+		return r.readString(offset, value)
 	case *versionField:
-		return r.readInteger((*int64)(value))
+		return r.readInteger(offset, (*int64)(value))
 	case *prevVersionField:
-		return r.readInteger(&value.PrevVersion)
+		return r.readInteger(offset, &value.PrevVersion)
 	case *timeField:
-		return r.readTime(value)
+		return r.readTime(offset, value)
 	case *int:
 		var number int64
-		if err = r.readInteger(&number); err == nil && number == 0 && flags&positive != 0 {
-			return errors.New("0 is below 1")
+		offset, err := r.readInteger(offset, &number)
+		if *value = int(number); err == nil && number == 0 && flags&positive != 0 {
+			err = errors.New("0 is below 1")
 		}
-		*value = int(number)
+		return offset, err
 	case *bool:
-		if r.decoder.Next() != jx.Bool {
-			return r.describeMismatch(jx.Bool)
+		return r.readBool(offset, value)
+	case *Amounts, *Labels:
+		return r.readMap(offset, pointer)
+	default:
+		return r.readArray(offset, pointer)
+	}
+}
+
+func (r *jsonReader) readMap(offset int, pointer any) (_ int, err error) {
+	line := r.line
+	if peekByte(line, offset) != '{' {
+		return r.reportMismatch(offset, jx.Object)
+	}
+	offset, hasItem := findFirstItem(line, offset, '}')
+	for ; hasItem; offset, hasItem = findNextItem(line, offset, '}') {
+		var key string
+		if key, offset = scanKey(line, offset); isNull(line, offset) {
+			offset += len(nullLiteral)
+		} else if offset, err = r.readMapValue(offset, pointer, key); err != nil {
+			return invalidOffset, wrapKey(key, err)
 		}
-		*value, err = r.decoder.Bool()
-		return wrapSyntax(err)
+	}
+	return offset, nil
+}
+
+func (r *jsonReader) readMapValue(offset int, pointer any, key string) (int, error) {
+	if amounts, isAmounts := pointer.(*Amounts); isAmounts {
+		amount := r.amounts.extend((*[]Amount)(amounts))
+		amount.Name = key
+		return r.readInteger(offset, &amount.Value)
+	}
+	label := r.labels.extend((*[]Label)(pointer.(*Labels)))
+	label.Key = key
+	return r.readString(offset, &label.Value)
+}
+
+func (r *jsonReader) readArray(offset int, pointer any) (_ int, err error) {
+	if peekByte(r.line, offset) != '[' {
+		return r.reportMismatch(offset, jx.Array)
+	}
+	offset, hasItem := findFirstItem(r.line, offset, ']')
+	for index := 0; hasItem; index++ {
+		if offset, err = r.readElement(offset, pointer); err != nil {
+			return invalidOffset, wrapIndex(index, err)
+		}
+		offset, hasItem = findNextItem(r.line, offset, ']')
+	}
+	return offset, nil
+}
+
+func (r *jsonReader) readElement(offset int, pointer any) (int, error) {
+	switch list := pointer.(type) {
 	case *[]string:
-		return r.readArray(func() error { return r.readString(r.strings.extend(value)) })
-	case *Amounts:
-		return r.readMap(func(key string) error {
-			amount := r.amounts.extend((*[]Amount)(value))
-			amount.Name = key
-			return r.readInteger(&amount.Value)
-		})
-	case *Labels:
-		return r.readMap(func(key string) error {
-			label := r.labels.extend((*[]Label)(value))
-			label.Key = key
-			return r.readString(&label.Value)
-		})
+		return r.readString(offset, r.strings.extend(list))
 	case *[]Body:
-		return r.readArray(func() error {
-			*value = append(*value, nil)
-			return r.readMessage(nil, nil, &(*value)[len(*value)-1])
-		})
+		*list = append(*list, nil)
+		return r.readMessage(offset, nil, nil, &(*list)[len(*list)-1])
 	default:
-		return r.readArray(func() error {
-			fields, message := r.extendMessages(pointer)
-			return r.readMessage(fields, message, nil)
-		})
+		fields, message := r.extendMessages(pointer)
+		return r.readMessage(offset, fields, message, nil)
 	}
-	return err
 }
 
-func (r *jsonReader) readObject(readValue func(key string) error) error {
-	members, err := r.decoder.ObjIter()
-	if err != nil {
-		return r.describeMismatch(jx.Object)
+func (r *jsonReader) readString(offset int, value *string) (int, error) {
+	if peekByte(r.line, offset) != '"' {
+		return r.reportMismatch(offset, jx.String)
 	}
-	for members.Next() {
-		if err := readValue(aliasString(members.Key())); err != nil {
-			return err
+	*value, offset = scanString(r.line, offset)
+	return offset, nil
+}
+
+func (r *jsonReader) readBool(offset int, value *bool) (int, error) {
+	*value = peekByte(r.line, offset) == 't'
+	if literal := strconv.FormatBool(*value); hasLiteral(r.line, offset, literal) {
+		return offset + len(literal), nil
+	}
+	return r.reportMismatch(offset, jx.Bool)
+}
+
+func (r *jsonReader) readInteger(offset int, value *int64) (next int, err error) {
+	var isInteger bool
+	if *value, next, isInteger = scanInteger(r.line, offset); isInteger {
+		return next, nil
+	}
+	digits, next := scanString(r.line, offset)
+	if next == invalidOffset {
+		number, err := r.newDecoder(offset).Num()
+		if err != nil {
+			return r.reportMismatch(offset, jx.Number)
 		}
+		digits, next = string(number), offset+len(number)
 	}
-	return wrapSyntax(members.Err())
-}
-
-func (r *jsonReader) readMap(readValue func(key string) error) error {
-	return r.readObject(func(key string) error {
-		if r.decoder.Next() == jx.Null {
-			return wrapSyntax(r.decoder.Null())
-		}
-		if err := readValue(key); err != nil {
-			return wrapKey(key, err)
-		}
-		return nil
-	})
-}
-
-func (r *jsonReader) readArray(readElement func() error) error {
-	elements, err := r.decoder.ArrIter()
-	if err != nil {
-		return r.describeMismatch(jx.Array)
-	}
-	for index := 0; elements.Next(); index++ {
-		if err := readElement(); err != nil {
-			return wrapIndex(index, err)
-		}
-	}
-	return wrapSyntax(elements.Err())
-}
-
-func (r *jsonReader) readString(value *string) error {
-	if r.decoder.Next() != jx.String {
-		return r.describeMismatch(jx.String)
-	}
-	data, err := r.decoder.StrBytes()
-	*value = aliasString(data)
-	return wrapSyntax(err)
-}
-
-func (r *jsonReader) readInteger(value *int64) (err error) {
-	var digits []byte
-	switch r.decoder.Next() {
-	case jx.Number:
-		digits, err = r.decoder.Raw()
-	case jx.String:
-		digits, err = r.decoder.StrBytes()
-	default:
-		return r.describeMismatch(jx.Number)
-	}
-	if err != nil {
-		return wrapSyntax(err)
-	}
-	*value, err = parseInteger(aliasString(digits))
-	return err
+	*value, err = parseInteger(digits)
+	return next, err
 }
 
 func parseInteger(digits string) (int64, error) {
@@ -266,56 +284,29 @@ func parseInteger(digits string) (int64, error) {
 }
 
 // readTime reads an RFC 3339 time. One that Unix nanoseconds cannot hold, such as year 1, counts as unknown.
-func (r *jsonReader) readTime(value *timeField) error {
+func (r *jsonReader) readTime(offset int, value *timeField) (int, error) {
 	var text string
-	if err := r.readString(&text); err != nil {
-		return err
+	offset, err := r.readString(offset, &text)
+	if err != nil {
+		return invalidOffset, err
 	}
 	parsed, err := time.Parse(time.RFC3339, text)
 	if err != nil {
 		parsed, err = time.Parse(time.RFC3339, strings.ToUpper(text)) // RFC 3339 allows a lowercase t and z.
 	}
 	if err != nil {
-		return fmt.Errorf("%s is not an RFC 3339 time such as 2027-01-07T12:00:00Z", quoteInput(text))
+		return invalidOffset, fmt.Errorf("%s is not an RFC 3339 time such as 2027-01-07T12:00:00Z", quoteInput(text))
 	}
 	if nanoseconds := parsed.UnixNano(); time.Unix(0, nanoseconds).Equal(parsed) {
 		*value = timeField(nanoseconds)
 	}
-	return nil
+	return offset, nil
 }
 
-// typeError reports a JSON value of the wrong type.
-type typeError struct{ expected, actual jx.Type }
-
-func (e typeError) Error() string {
-	return fmt.Sprintf("expected a JSON %s, found a JSON %s", e.expected, e.actual)
+func (r *jsonReader) newDecoder(offset int) *jx.Decoder {
+	return jx.DecodeBytes(r.line[min(offset, len(r.line)):])
 }
 
-// isNull reports whether err says that the value itself, not a part of it, was null.
-func isNull(err error) bool {
-	mismatch, _ := errors.AsType[typeError](err)
-	return mismatch.actual == jx.Null
-}
-
-// describeMismatch skips the next value, which does not have the expected type.
-func (r *jsonReader) describeMismatch(expected jx.Type) error {
-	actual := r.decoder.Next()
-	if err := r.decoder.Skip(); err != nil {
-		return describeSyntaxError(err)
-	}
-	return typeError{expected, actual}
-}
-
-func wrapSyntax(err error) error {
-	if err == nil {
-		return nil
-	}
-	return describeSyntaxError(err)
-}
-
-func describeSyntaxError(err error) error {
-	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
-		return errors.New("the JSON is incomplete; expected one whole object per line")
-	}
-	return fmt.Errorf("invalid JSON: %w", err)
+func (r *jsonReader) reportMismatch(offset int, expected jx.Type) (int, error) {
+	return invalidOffset, fmt.Errorf("expected a JSON %s, found a JSON %s", expected, r.newDecoder(offset).Next())
 }

@@ -1,8 +1,11 @@
 package action_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"math/big"
+	"slices"
 	"strings"
 	"testing"
 
@@ -102,6 +105,25 @@ func TestFormatAmount(t *testing.T) {
 	require.Equal(t, "1024Ei", action.FormatAmount(new(big.Int).Lsh(big.NewInt(1), 70), action.UnitBytes))
 	require.Equal(t, "1500m", action.FormatAmount(big.NewInt(1500), action.UnitMilli))
 	require.Equal(t, "2", action.FormatAmount(big.NewInt(2000), action.UnitMilli))
+}
+
+func TestOnlyValidJSONIsAccepted(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		original := drawAction(t)
+		var indented bytes.Buffer
+		require.NoError(t, json.Indent(&indented, action.AppendJSON(nil, &original), "\r", "\t"))
+		var decoded action.Action
+		require.NoError(t, decoded.UnmarshalJSON(indented.Bytes()))
+		require.Equal(t, original, decoded)
+
+		line := action.AppendJSON(nil, &original)
+		for range 200 {
+			offset := rapid.IntRange(0, len(line)-1).Draw(t, "offset")
+			replacement := rapid.SliceOfN(rapid.SampledFrom([]byte("{}[]\",:\\0-.e \x00")), 0, 2).Draw(t, "replacement")
+			mutated := slices.Concat(line[:offset], replacement, line[offset+rapid.IntRange(0, 1).Draw(t, "removed"):])
+			require.True(t, json.Valid(mutated) || decoded.UnmarshalJSON(mutated) != nil, "%s", mutated)
+		}
+	})
 }
 
 func fuzzEncoding(f *testing.F, format encoding) {

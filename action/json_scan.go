@@ -1,0 +1,118 @@
+package action
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/go-faster/jx"
+)
+
+// The functions of this file locate the tokens of a line of JSON. They pass the offset by value, which keeps it in
+// a register and makes them faster than a decoder object: see journal/action-encodings.md. Escape sequences
+// and the description of syntax errors are left to jx.
+
+// invalidOffset is returned after a syntax error. It is past the end of every line, where no token is found.
+const invalidOffset = math.MaxInt32
+
+// peekByte returns 0 past the end of line.
+func peekByte(line []byte, offset int) byte {
+	if uint(offset) < uint(len(line)) {
+		return line[offset]
+	}
+	return 0
+}
+
+func skipSpace(line []byte, offset int) int {
+	const spaceSet uint64 = 1<<' ' | 1<<'\t' | 1<<'\r' | 1<<'\n'
+	for spaceSet>>peekByte(line, offset)&1 != 0 {
+		offset++
+	}
+	return offset
+}
+
+// findFirstItem enters the object or array that opens at offset. If that is empty, it returns the offset after it.
+func findFirstItem(line []byte, offset int, closer byte) (next int, hasItem bool) {
+	if offset = skipSpace(line, offset+1); peekByte(line, offset) == closer {
+		return offset + 1, false
+	}
+	return offset, true
+}
+
+// findNextItem continues after the item that ends at offset.
+func findNextItem(line []byte, offset int, closer byte) (next int, hasItem bool) {
+	switch offset = skipSpace(line, offset); peekByte(line, offset) {
+	case ',':
+		return skipSpace(line, offset+1), true
+	case closer:
+		return offset + 1, false
+	default:
+		return invalidOffset, false
+	}
+}
+
+// scanKey returns the key of the object member at offset, and the offset of its value.
+func scanKey(line []byte, offset int) (key string, next int) {
+	key, offset = scanString(line, offset)
+	if offset = skipSpace(line, offset); peekByte(line, offset) != ':' {
+		return "", invalidOffset
+	}
+	return key, skipSpace(line, offset+1)
+}
+
+// scanString returns the string at offset, which aliases line unless it has an escape sequence.
+func scanString(line []byte, offset int) (text string, next int) {
+	if peekByte(line, offset) != '"' {
+		return "", invalidOffset
+	}
+	if end := findSpecialByte(line, offset+1); peekByte(line, end) == '"' {
+		return aliasString(line[offset+1 : end]), end + 1
+	}
+	return scanEscapedString(line, offset)
+}
+
+func scanEscapedString(line []byte, offset int) (text string, next int) {
+	raw, err := jx.DecodeBytes(line[offset:]).Raw()
+	if err == nil {
+		text, err = jx.DecodeBytes(raw).Str()
+	}
+	if err != nil {
+		return "", invalidOffset
+	}
+	return text, offset + len(raw)
+}
+
+// findSpecialByte returns the offset of the next quote, backslash or control character, or the length of line.
+func findSpecialByte(line []byte, offset int) int {
+	for ; offset+8 <= len(line); offset += 8 {
+		word := binary.LittleEndian.Uint64(line[offset:])
+		// A byte below 0x80 gets its high bit from a subtraction only if it is less than what is subtracted.
+		borrows := ((word ^ '"'*eachByte) - eachByte) | ((word ^ '\\'*eachByte) - eachByte) | (word - ' '*eachByte)
+		if matches := borrows &^ word & (0x80 * eachByte); matches != 0 {
+			return offset + bits.TrailingZeros64(matches)/8
+		}
+	}
+	for offset < len(line) && line[offset] != '"' && line[offset] != '\\' && line[offset] >= ' ' {
+		offset++
+	}
+	return offset
+}
+
+// scanInteger reads a JSON number of at most 18 digits, which cannot overflow. It reports false for anything else.
+func scanInteger(line []byte, start int) (value int64, next int, isInteger bool) {
+	const maxDigits = 18
+	for next = start; peekByte(line, next)-'0' <= 9; next++ {
+		value = 10*value + int64(line[next]-'0')
+	}
+	digitCount, following := next-start, peekByte(line, next)
+	isInteger = digitCount == 1 || digitCount > 1 && digitCount <= maxDigits && line[start] != '0'
+	return value, next, isInteger && following != '.' && following != 'e' && following != 'E'
+}
+
+const nullLiteral = "null"
+
+func isNull(line []byte, offset int) bool { return hasLiteral(line, offset, nullLiteral) }
+
+func hasLiteral(line []byte, offset int, literal string) bool {
+	return offset <= len(line)-len(literal) && string(line[offset:offset+len(literal)]) == literal
+}
