@@ -10,7 +10,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -26,6 +25,8 @@ const StandardStream = "-"
 
 const (
 	chunkBytes = 1 << 20
+	// readAheadChunks keeps the parsers busy while the consumer evaluates a large batch.
+	readAheadChunks = 64
 	// maxLineOverhead is the byte order mark and line ending that action.MaxLineBytes does not count.
 	maxLineOverhead = 5
 )
@@ -55,7 +56,7 @@ func Open(path string, stdin io.Reader) (io.ReadCloser, error) {
 func ReadFrom(ctx context.Context, paths []string, openInput func(index int) (io.ReadCloser, error), consume func([]action.Action) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	chunks := make(chan *chunk, 2*runtime.GOMAXPROCS(0))
+	chunks := make(chan *chunk, readAheadChunks)
 	var splitErr error
 	go func() {
 		defer close(chunks)
