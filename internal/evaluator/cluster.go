@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/sourcegraph/conc"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/kv"
@@ -119,27 +121,41 @@ func (e *Evaluator) evaluateCluster(c *cluster, now time.Time, isDeferred bool) 
 		c.result.State, c.stop, c.neededBarrier = ChainState{End: c.reported.End, Highest: c.reported.Highest, Retired: true}, sequence.StopDrained, 0
 		return nil
 	}
-	var output sequence.Output
-	if c.chain != nil && e.recoverPanic(c, func() { output, err = c.chain.Advance(e.newStep(c, isDeferred)) }) != nil {
-		c.result.Unmatched, c.chain, c.ledger = c.chain.SalvageVersions(), nil, nil
-		err = e.store.DeletePrefixes(kv.OwnerPrefix(c.name))
+	if c.chain != nil && e.recoverPanic(c, func() { err = e.advanceChain(c, now, isDeferred) }) != nil {
+		c.result.Unmatched, c.chain, c.ledger = append(c.result.Unmatched, c.chain.SalvageVersions()...), nil, nil
+		c.stop, c.neededBarrier, err = sequence.StopDrained, 0, e.store.DeletePrefixes(kv.OwnerPrefix(c.name))
 	}
 	if err != nil {
 		return fmt.Errorf("cluster %s: %w", c.name, err)
 	}
-	c.stop, c.neededBarrier, c.hasLateArrival = output.Stop, output.NeedsBarrier, output.HasLateArrival
 	if c.chain == nil {
 		c.reportWithoutChain()
-		return nil
 	}
+	return nil
+}
+
+func (e *Evaluator) advanceChain(c *cluster, now time.Time, isDeferred bool) error {
+	output, err := c.chain.Advance(e.newStep(c, isDeferred))
+	if err != nil {
+		return err
+	}
+	c.stop, c.neededBarrier, c.hasLateArrival = output.Stop, output.NeedsBarrier, output.HasLateArrival
 	c.result.Unchecked, c.result.Unmatched = output.Unchecked, output.Unmatched
 	c.result.LostWindows, c.result.Faults = output.LostWindows, output.Faults
-	e.judgeActions(c, output.Ready, now)
+	if len(output.Ready) >= minParallelActionCount {
+		var history conc.WaitGroup
+		history.Go(func() { err = c.chain.RecordHistory() })
+		e.judgeActions(c, output.Ready, now)
+		history.Wait()
+	} else {
+		e.judgeActions(c, output.Ready, now)
+		err = c.chain.RecordHistory()
+	}
 	c.result.State = ChainState{
 		End: c.chain.End(), Highest: c.chain.Highest(), Gap: output.Stop == sequence.StopGap, TimeoutCount: c.chain.TimeoutCount(),
 		NeedsSnapshot: c.chain.NeedsSnapshot() || c.ledger == nil, Failed: c.ledger == nil, Retired: c.isRetired,
 	}
-	return nil
+	return err
 }
 
 func (e *Evaluator) newStep(c *cluster, isDeferred bool) sequence.Step {
@@ -157,7 +173,10 @@ func (e *Evaluator) newStep(c *cluster, isDeferred bool) sequence.Step {
 func (c *cluster) reportWithoutChain() {
 	slices.Sort(c.result.Unmatched)
 	c.result.Unmatched = slices.Compact(c.result.Unmatched)
-	c.result.State = ChainState{End: c.reported.End, Highest: c.reported.Highest, NeedsSnapshot: true, Failed: true, Retired: c.isRetired}
+	c.result.State = ChainState{
+		End: max(c.reported.End, c.result.getLastEvaluated()), Highest: c.reported.Highest,
+		NeedsSnapshot: true, Failed: true, Retired: c.isRetired,
+	}
 	if count := len(c.result.Unmatched); count > 0 {
 		c.result.State.Highest = max(c.reported.Highest, c.result.Unmatched[count-1])
 	}

@@ -142,7 +142,7 @@ func TestLedgerPanicLeavesOneClusterUncheckedUntilSnapshot(t *testing.T) {
 	require.Equal(t, ChainState{End: 4, Highest: 4}, result.State)
 }
 
-// invalidBody makes the digest panic.
+// invalidBody makes the chain panic when it compares two copies.
 type invalidBody struct{}
 
 func (invalidBody) Kind() action.Kind { return action.KindBind }
@@ -151,7 +151,8 @@ func TestChainPanicHandsEveryActionOfOneClusterToVerdictStore(t *testing.T) {
 	e := newTestEvaluator(t, Options{})
 	e.applyActions(newSafeAction("a", 0, 1), newSafeAction("a", 4, 5))
 	e.restoreFrom(e.freezeState())
-	results := e.applyActions(newSafeAction("a", 1, 2), action.Action{Cluster: "a", PrevVersion: 2, Version: 3, Body: invalidBody{}}, newSafeAction("b", 0, 1))
+	invalid := action.Action{Cluster: "a", PrevVersion: 2, Version: 3, Body: invalidBody{}}
+	results := e.applyActions(newSafeAction("a", 1, 2), invalid, invalid, newSafeAction("b", 0, 1))
 	failed := ChainState{End: 1, Highest: 5, NeedsSnapshot: true, Failed: true}
 	require.Equal(t, ClusterResult{Cluster: "a", Unmatched: []int64{2, 3, 5}, State: failed}, results[0])
 	require.Equal(t, []int64{1}, results[1].Evaluated)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/versionmap"
 )
 
 // Step says what one call of Advance may do.
@@ -48,9 +47,6 @@ type Output struct {
 	Stop           Stop
 	// NeedsBarrier is the Step.SnapshotBarrier that releases every complete snapshot, or 0 if none waits for one.
 	NeedsBarrier uint64
-
-	// passed has the digests that are not in the history yet.
-	passed versionmap.Block
 }
 
 // Stop is the reason for which Advance returned.
@@ -64,11 +60,10 @@ const (
 	StopBudget              // the next call continues
 )
 
-// Advance admits the added actions and extends the chain as far as step allows.
+// Advance admits the added actions and extends the chain as far as step allows. RecordHistory must be the next call.
 func (c *Chain) Advance(step Step) (Output, error) {
 	if expectedCount := min(len(c.arrivals), step.Budget); expectedCount > 0 {
 		c.output.Ready = make([]*action.Action, 0, expectedCount)
-		c.output.passed = versionmap.Block{Versions: make([]int64, 0, expectedCount), Values: make([]uint64, 0, expectedCount)}
 	}
 	if err := c.admitArrivals(); err != nil {
 		return Output{}, err
@@ -86,7 +81,7 @@ func (c *Chain) Advance(step Step) (Output, error) {
 		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Kind, b.Kind))
 	})
 	output.Faults = slices.Compact(output.Faults)
-	return output, c.state.History.Insert(output.passed)
+	return output, nil
 }
 
 func (c *Chain) extend(step Step) (Stop, error) {
@@ -130,24 +125,21 @@ func (c *Chain) passAction() error {
 	if err != nil {
 		return err
 	}
-	digest := computeDigest(first.action)
-	c.passVersion(first.version, digest)
+	c.passEntry(first)
 	for c.state.Waiting.peekVersion() == first.version {
 		duplicate, err := c.state.Waiting.pop()
 		if err != nil {
 			return err
 		}
-		if computeDigest(duplicate.action) != digest {
+		if computeDigest(duplicate.action) != computeDigest(first.action) {
 			c.addFault(first.version, api.FaultConflictingDuplicate)
 		}
 	}
 	return nil
 }
 
-func (c *Chain) passVersion(version int64, digest uint64) {
-	c.state.Passed = version
-	c.output.passed.Versions = append(c.output.passed.Versions, version)
-	c.output.passed.Values = append(c.output.passed.Values, digest)
+func (c *Chain) passEntry(passed entry) {
+	c.state.Passed, c.passed = passed.version, append(c.passed, passed)
 }
 
 // crossGap decides how the chain goes on when the lowest waiting action does not simply follow its end.

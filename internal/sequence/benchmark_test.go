@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -58,7 +59,8 @@ func BenchmarkAdvance(b *testing.B) {
 			for index := range cut {
 				chain.Add(&cut[index])
 			}
-			if output, err := chain.Advance(chain.step); err != nil || len(output.Ready) != len(cut) {
+			output, err := chain.Advance(chain.step)
+			if err = cmp.Or(err, chain.RecordHistory()); err != nil || len(output.Ready) != len(cut) {
 				b.Errorf("%d of %d actions are ready: %v", len(output.Ready), len(cut), err)
 			}
 		})

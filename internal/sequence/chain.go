@@ -1,8 +1,8 @@
 // Package sequence turns the actions of one cluster, which arrive in any order and any number of times, into the
 // order in which they are evaluated. It decides which of them are unchecked, and finds lost windows and source faults.
 //
-// The caller passes the actions of a cut to Add in log order, and then calls Advance. The outputs depend only on
-// the calls of Add, Advance and RotateHistory: never on a clock, on spilling, or on where the chain was frozen and
+// The caller passes the actions of a cut to Add in log order, and then calls Advance and RecordHistory. The outputs
+// depend only on those calls and RotateHistory: never on a clock, on spilling, or on where the chain was frozen and
 // restored. After an error, which only the key-value store causes, the chain is unusable.
 package sequence
 
@@ -59,6 +59,9 @@ type Chain struct {
 	arrivals, sortBuffer []entry
 	hasSnapshotArrival   bool
 	output               Output
+	// passed has the actions that are not in the history yet, and digests is a buffer for them.
+	passed  []entry
+	digests versionmap.Block
 	// agedVersion is State.HighestAction at the last call of SpillAged.
 	agedVersion int64
 	mergeBytes  int
@@ -135,10 +138,10 @@ func (c *Chain) admitArrivals() error {
 	return nil
 }
 
-// SalvageVersions returns, unsorted and with repeats, the versions of the actions that were in no Output when
-// Advance panicked. It leaves out spilled blocks that it cannot read. The chain is unusable after a panic.
+// SalvageVersions returns, unsorted and with repeats, the versions of the actions that were waiting or being
+// passed when a call panicked. It leaves out spilled blocks that it cannot read. The chain is unusable after a panic.
 func (c *Chain) SalvageVersions() []int64 {
-	versions := slices.Concat(c.output.passed.Versions, c.output.Unchecked, c.output.Unmatched)
+	versions := slices.Concat(c.output.Unchecked, c.output.Unmatched)
 	for _, snapshot := range c.state.Snapshots {
 		versions = append(versions, snapshot.Version)
 	}
@@ -148,6 +151,7 @@ func (c *Chain) SalvageVersions() []int64 {
 		}
 	}
 	collect(c.arrivals)
+	collect(c.passed)
 	collect(c.state.Waiting.recent)
 	for _, spilled := range c.state.Waiting.Blocks {
 		entries, _ := c.state.Waiting.readBlock(&spilled)

@@ -54,6 +54,7 @@ func (c *testChain) applyCut(arrivals ...action.Action) Output {
 	c.step.Cut++
 	output, err := c.Advance(c.step)
 	require.NoError(c.t, err)
+	require.NoError(c.t, c.RecordHistory())
 	return output
 }
 

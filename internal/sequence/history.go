@@ -17,12 +17,26 @@ const digestBytes = 4
 // parts share; each part has a further digest of its own.
 func computeDigest(arrival *action.Action) uint64 {
 	if part, isPart := arrival.Body.(*action.Snapshot); isPart {
-		arrival = &action.Action{
-			Cluster: arrival.Cluster, Version: arrival.Version, PrevVersion: arrival.PrevVersion,
-			Body: &action.Snapshot{Parts: part.Parts},
-		}
+		arrival = newSnapshotHeader(arrival.PrevVersion, part.Parts)
 	}
 	return arrival.Digest() & (1<<(8*digestBytes) - 1)
+}
+
+func newSnapshotHeader(prevVersion int64, partCount int) *action.Action {
+	return &action.Action{PrevVersion: prevVersion, Body: &action.Snapshot{Parts: partCount}}
+}
+
+// RecordHistory stores the digests of the actions that Advance has passed. That takes several times as long as
+// Advance, so the caller can evaluate Output.Ready concurrently.
+func (c *Chain) RecordHistory() error {
+	digests := versionmap.Block{Versions: c.digests.Versions[:0], Values: c.digests.Values[:0]}
+	for _, passed := range c.passed {
+		digests.Versions, digests.Values = append(digests.Versions, passed.version), append(digests.Values, computeDigest(passed.action))
+	}
+	if c.passed = resetEntries(c.passed); c.passed != nil {
+		c.digests = digests
+	}
+	return c.state.History.Insert(digests)
 }
 
 // matchHistory handles sorted arrivals whose versions the chain has passed.

@@ -13,11 +13,10 @@ import (
 
 // pendingSnapshot is a snapshot that the chain has not passed. Its parts are in the key-value store.
 type pendingSnapshot struct {
-	Version       int64  `json:"version"`
-	PrevVersion   int64  `json:"prev_version"`
-	Digest        uint64 `json:"digest"`
-	PartCount     int    `json:"part_count"`
-	ReceivedCount int    `json:"received_count"`
+	Version       int64 `json:"version"`
+	PrevVersion   int64 `json:"prev_version"`
+	PartCount     int   `json:"part_count"`
+	ReceivedCount int   `json:"received_count"`
 	// CompletedCut is the number of the cut that had the last part, or 0.
 	CompletedCut uint64 `json:"completed_cut,omitempty"`
 }
@@ -54,8 +53,7 @@ func (c *Chain) extractSnapshotParts(arrivals []entry) ([]entry, error) {
 				continue
 			}
 			c.state.Snapshots = slices.Insert(c.state.Snapshots, index, pendingSnapshot{
-				Version: arrival.version, PrevVersion: arrival.action.PrevVersion,
-				Digest: computeDigest(arrival.action), PartCount: arrival.action.Body.(*action.Snapshot).Parts,
+				Version: arrival.version, PrevVersion: arrival.action.PrevVersion, PartCount: arrival.action.Body.(*action.Snapshot).Parts,
 			})
 		}
 		if err := c.addPart(&c.state.Snapshots[index], arrival.action); err != nil {
@@ -160,6 +158,6 @@ func (c *Chain) takeSnapshot(step *Step) error {
 func (c *Chain) passSnapshot() error {
 	snapshot := c.state.Snapshots[0]
 	c.state.Snapshots = c.state.Snapshots[1:]
-	c.passVersion(snapshot.Version, snapshot.Digest)
+	c.passEntry(entry{snapshot.Version, newSnapshotHeader(snapshot.PrevVersion, snapshot.PartCount)})
 	return c.store.DeleteRange(c.getPartKey(tableParts, snapshot.Version, 0), c.getPartKey(tableParts, snapshot.Version, snapshot.PartCount))
 }
