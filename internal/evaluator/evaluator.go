@@ -12,6 +12,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -226,19 +227,22 @@ func (e *Evaluator) visitChains(visit func(*cluster) error) error {
 	return visitClusters(clusters, true, visit)
 }
 
+// visitClusters starts the visits in order. Each goroutine takes the next cluster as soon as it is free.
 func visitClusters(clusters []*cluster, isParallel bool, visit func(*cluster) error) error {
-	var group errgroup.Group
-	if isParallel = isParallel && len(clusters) > 1; isParallel {
-		group.SetLimit(runtime.GOMAXPROCS(0))
-	}
-	for _, c := range clusters {
-		if isParallel {
-			group.Go(func() error { return visit(c) })
-		} else if err := visit(c); err != nil {
-			return err
+	var takenCount atomic.Int64
+	visitRemaining := func() error {
+		for index := takenCount.Add(1) - 1; index < int64(len(clusters)); index = takenCount.Add(1) - 1 {
+			if err := visit(clusters[index]); err != nil {
+				return err
+			}
 		}
+		return nil
 	}
-	return group.Wait()
+	var group errgroup.Group
+	for count := 1; isParallel && count < min(len(clusters), runtime.GOMAXPROCS(0)); count++ {
+		group.Go(visitRemaining)
+	}
+	return cmp.Or(visitRemaining(), group.Wait())
 }
 
 func (e *Evaluator) listClusters() []*cluster {
