@@ -2,7 +2,8 @@
 //
 // The live data is scratch: it has no write-ahead log, and Open replaces it with a checkpoint. A Store is safe for
 // concurrent use. A disk error, also one of a background task, makes every later call return that error; the
-// caller then closes the store and opens it again. Keys and values are immutable once passed in or returned.
+// caller then closes the store and opens it again. Keys are not empty.
+// Keys and values are immutable once passed in or returned.
 package kv
 
 import (

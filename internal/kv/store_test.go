@@ -44,7 +44,7 @@ func writeCheckpoint(store *Store, directory string) error {
 
 func readAll(store *Store) (map[string]string, error) {
 	contents := map[string]string{}
-	return contents, store.Scan(Key{}, Key{0xff}, func(entry Entry) error {
+	return contents, store.Scan(Key{0}, Key{0xff}, func(entry Entry) error {
 		contents[string(entry.Key)] = string(entry.Value)
 		return nil
 	})

@@ -184,7 +184,7 @@ func TestExpiredHistoryLeavesDuplicatesUnmatchedAndFreesStorage(t *testing.T) {
 	}
 	require.NoError(t, chain.RotateHistory(2))
 	chain.requireOutcome(outcome{unmatched: []int64{7, 8}}, newOtherAction(6, 7), newAction(7, 8), newAction(7, 8))
-	remaining, err := chain.store.GetFirst(kv.Key{}, kv.Key{0xff})
+	remaining, err := chain.store.GetFirst(kv.Key{0}, kv.Key{0xff})
 	require.NoError(t, err)
 	require.Nil(t, remaining)
 }

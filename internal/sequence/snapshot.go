@@ -159,5 +159,10 @@ func (c *Chain) passSnapshot() error {
 	snapshot := c.state.Snapshots[0]
 	c.state.Snapshots = c.state.Snapshots[1:]
 	c.passEntry(entry{snapshot.Version, newSnapshotHeader(snapshot.PrevVersion, snapshot.PartCount)})
-	return c.store.DeleteRange(c.getPartKey(tableParts, snapshot.Version, 0), c.getPartKey(tableParts, snapshot.Version, snapshot.PartCount))
+	// Pebble sorts all recent range deletions at each read, so one for each snapshot would take quadratic time.
+	start, end := c.getPartKey(tablePartDigests, snapshot.Version, 0), c.getPartKey(tablePartDigests, snapshot.Version, snapshot.PartCount)
+	parts := kv.NewPrefix(c.cluster, tableParts)
+	return c.store.Scan(start, end, func(digest kv.Entry) error {
+		return c.store.Write(kv.Entry{Key: slices.Concat(parts, digest.Key[len(parts):])})
+	})
 }

@@ -93,7 +93,7 @@ func TestSizeLimitsBoundStorageAndAgreeBetweenNodes(t *testing.T) {
 		require.Greater(t, usage.EvictedBytes, int64(5*limitBytes))
 	}
 	storedBytes := 0
-	require.NoError(t, stores[1].store.Scan(kv.Key{}, kv.Key{0xff}, func(entry kv.Entry) error {
+	require.NoError(t, stores[1].store.Scan(kv.Key{0}, kv.Key{0xff}, func(entry kv.Entry) error {
 		storedBytes += len(entry.Key) + len(entry.Value)
 		return nil
 	}))
