@@ -75,6 +75,7 @@ func startCell(t *testing.T, world *simulated.World, size int, options node.Opti
 	c.checker = &checker{t: t, world: world, source: c.source, random: world.NewRandom()}
 	world.BeforeCallback = func(name string) { c.checker.checkProcess(c.processes[name]) }
 	c.StartAll()
+	c.source.start()
 	return c
 }
 

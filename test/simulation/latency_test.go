@@ -56,7 +56,6 @@ func TestAlertDelayThroughSingleFault(t *testing.T) {
 	replicatest.RunSeeds(t, uint64(len(singleFaults)), func(t *testing.T, seed uint64) {
 		fault := singleFaults[seed%uint64(len(singleFaults))]
 		c := startCell(t, simulated.NewWorld(seed), 3+2*int(seed%2), node.Options{Routing: ingest.Routing{ShardCount: 4}})
-		c.source.start()
 		c.world.RunFor(warmUpPeriod + simulated.DrawDuration(c.random, 0, time.Second))
 
 		victim := simulated.Pick(c.random, c.GetMembers())

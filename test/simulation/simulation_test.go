@@ -16,7 +16,6 @@ const faultPeriod = 20 * time.Second
 func runRandomFaults(t *testing.T, seed uint64) *cell {
 	world := simulated.NewWorld(seed)
 	c := startCell(t, world, 3+2*int(seed%2), drawOptions(world.NewRandom()))
-	c.source.start()
 	c.ScheduleFaults(faultPeriod, seed%3 == 0)
 	world.RunFor(faultPeriod + simulated.MaxFaultDuration)
 	c.requireCompletion()
