@@ -72,19 +72,31 @@ func (p *Planner) Propose(now time.Time, indexes []uint64, results []Result, pro
 	return true
 }
 
-func (p *Planner) takeCut(indexes []uint64) *Cut {
-	if indexes == nil {
-		return nil
-	}
-	coversBarrier := p.barrier != 0
+// HasUnproposedResult reports whether a result up to that of evaluatedCut has yet to be proposed.
+func (p *Planner) HasUnproposedResult(evaluatedCut uint64) bool {
+	return p.resultNumber <= evaluatedCut
+}
+
+// NeedsCut reports whether Propose would make a cut at indexes.
+func (p *Planner) NeedsCut(indexes []uint64) bool {
+	return indexes != nil && (p.cutRequested || p.coversBarrier(indexes) || len(p.lostGaps) > 0 || !slices.Equal(indexes, p.lastCut.Indexes))
+}
+
+func (p *Planner) coversBarrier(indexes []uint64) bool {
 	for shard, required := range p.barrierIndexes {
-		coversBarrier = coversBarrier && indexes[shard] >= required
+		if indexes[shard] < required {
+			return false
+		}
 	}
-	if !p.cutRequested && !coversBarrier && len(p.lostGaps) == 0 && slices.Equal(indexes, p.lastCut.Indexes) {
+	return p.barrier != 0
+}
+
+func (p *Planner) takeCut(indexes []uint64) *Cut {
+	if !p.NeedsCut(indexes) {
 		return nil
 	}
 	cut := Cut{Number: p.lastCut.Number + 1, Indexes: indexes, SnapshotBarrier: p.lastCut.SnapshotBarrier, LostGaps: p.lostGaps}
-	if coversBarrier {
+	if p.coversBarrier(indexes) {
 		cut.SnapshotBarrier, p.barrier, p.barrierIndexes = p.barrier, 0, nil
 	}
 	p.lastCut, p.cutRequested, p.lostGaps = cut, false, nil

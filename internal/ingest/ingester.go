@@ -20,7 +20,7 @@ type Log interface {
 type Ingester struct {
 	log     Log
 	encoder platform.Worker
-	pacer   *platform.Pacer
+	pacer   platform.Pacer
 
 	routing        Routing
 	waiting        []*request
@@ -40,7 +40,7 @@ type request struct {
 // NewIngester returns an ingester that encodes on encoder, and under load gathers requests for up to interval.
 func NewIngester(host platform.Platform, log Log, encoder platform.Worker, interval time.Duration) *Ingester {
 	ingester := &Ingester{log: log, encoder: encoder}
-	ingester.pacer = platform.NewPacer(host, interval, ingester.flush)
+	ingester.pacer = platform.Pacer{Platform: host, Period: interval, Run: ingester.flush}
 	return ingester
 }
 
@@ -64,10 +64,10 @@ func (i *Ingester) Submit(routing Routing, actions []action.Action, done func(er
 	}
 }
 
-func (i *Ingester) flush() bool {
+func (i *Ingester) flush() {
 	requests, routing := i.waiting, i.routing
 	if len(requests) == 0 {
-		return false
+		return
 	}
 	i.waiting, i.waitingActions = nil, 0
 	var blocks []block
@@ -80,7 +80,6 @@ func (i *Ingester) flush() bool {
 			i.proposeBlock(encoded)
 		}
 	})
-	return true
 }
 
 func (i *Ingester) proposeBlock(proposed block) {

@@ -20,8 +20,8 @@ const FeatureVersion = 1
 
 // The defaults of Options. journal/cut-pipeline.md and journal/catch-up.md have the measurements behind them.
 const (
-	DefaultBatchInterval         = 8 * time.Millisecond
-	DefaultCutInterval           = 8 * time.Millisecond
+	DefaultBatchInterval         = 20 * time.Millisecond
+	DefaultCutInterval           = 2 * time.Millisecond
 	DefaultGapTimeout            = 30 * time.Minute
 	DefaultCheckpointInterval    = time.Minute
 	DefaultCheckpointBytes       = 1 << 30

@@ -180,7 +180,11 @@ func assemble(restored *evaluator.Evaluator, store *verdict.Store, groupCount in
 	p.evaluation = evaluationStage{
 		lifetime: &p.lifetime, workers: options.Workers, evaluator: restored, shards: p.buffers[1:], onEvaluated: p.handleEvaluated,
 	}
-	p.proposer = proposer{pipeline: p, pacer: platform.NewPacer(options.Platform, options.CutInterval, p.proposer.runTick)}
+	p.proposer = proposer{
+		pipeline:    p,
+		cutPacer:    platform.Pacer{Platform: options.Platform, Delay: options.CutInterval, Run: p.proposer.proposeCut},
+		resultPacer: platform.Pacer{Platform: options.Platform, Period: resultInterval, Run: p.proposer.proposeResults},
+	}
 	return p
 }
 

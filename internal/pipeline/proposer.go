@@ -20,12 +20,14 @@ const (
 	maxCutActions = 128 << 10
 	// maxUnappliedEntries bounds the entries that the leader has proposed but not seen committed.
 	maxUnappliedEntries = 8
+	// resultInterval is the longest that a result without alerts waits for a cut with which to share an entry.
+	resultInterval = 50 * time.Millisecond
 )
 
 // proposer proposes cuts and results while this node leads the control group.
 type proposer struct {
-	pipeline *Pipeline
-	pacer    *platform.Pacer
+	pipeline              *Pipeline
+	cutPacer, resultPacer platform.Pacer
 	// planner is nil until this node leads and has applied every entry of earlier terms.
 	planner       *control.Planner
 	term          uint64
@@ -69,8 +71,17 @@ func (r *proposer) getPlanner() *control.Planner {
 }
 
 func (r *proposer) trigger() {
-	if r.getPlanner() != nil {
-		r.pacer.Trigger()
+	planner, state := r.getPlanner(), &r.pipeline.state
+	if planner == nil || state.Routing == nil {
+		return
+	}
+	if state.HasPendingInput() && planner.LastCut().Number == state.LastCut.Number {
+		planner.RequestCut()
+	}
+	if planner.NeedsCut(r.selectIndexes(planner.LastCut())) {
+		r.cutPacer.Trigger()
+	} else if planner.HasUnproposedResult(r.pipeline.evaluatedCut) {
+		r.resultPacer.Trigger()
 	}
 }
 
@@ -87,19 +98,20 @@ func (r *proposer) observeResult(result *evaluator.Result) {
 	}
 	// Safe verdicts travel with the next cut. An alert does not wait for it.
 	if slices.ContainsFunc(result.Clusters, func(c evaluator.ClusterResult) bool { return len(c.Alerts) > 0 }) {
-		r.proposeEntries(planner, nil)
+		r.proposeResults()
 	}
 }
 
-func (r *proposer) runTick() (didPropose bool) {
-	planner, state := r.getPlanner(), &r.pipeline.state
-	if planner == nil || state.Routing == nil {
-		return false
+func (r *proposer) proposeCut() {
+	if planner := r.getPlanner(); planner != nil {
+		r.proposeEntries(planner, r.selectIndexes(planner.LastCut()))
 	}
-	if state.HasPendingInput() && planner.LastCut().Number == state.LastCut.Number {
-		planner.RequestCut()
+}
+
+func (r *proposer) proposeResults() {
+	if planner := r.getPlanner(); planner != nil {
+		r.proposeEntries(planner, nil)
 	}
-	return r.proposeEntries(planner, r.selectIndexes(planner.LastCut()))
 }
 
 // selectIndexes returns the indexes of the cut after previous, or nil if evaluation is too far behind for one.
@@ -116,13 +128,12 @@ func (r *proposer) selectIndexes(previous control.Cut) []uint64 {
 	return indexes
 }
 
-func (r *proposer) proposeEntries(planner *control.Planner, indexes []uint64) (didPropose bool) {
+func (r *proposer) proposeEntries(planner *control.Planner, indexes []uint64) {
 	now := r.pipeline.options.GetCellTime()
 	for r.proposedIndex < r.pipeline.GetAppliedIndex()+maxUnappliedEntries &&
 		planner.Propose(now, indexes, r.pipeline.reconciler.Uncommitted(), r.appendEntry) {
-		didPropose, indexes = true, nil
+		indexes = nil
 	}
-	return didPropose
 }
 
 // appendEntry fails during a leadership transfer or an overload. The periodic ObserveRead calls try again.

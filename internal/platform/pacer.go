@@ -2,19 +2,18 @@ package platform
 
 import "time"
 
-// Pacer batches work on the loop. The first trigger after an idle period runs the function at once, and later
-// ones are merged into one run per interval. Its methods must be called on the loop.
+// Pacer merges triggers into few runs of a function. Its methods must be called on the loop.
 type Pacer struct {
-	platform    Platform
-	interval    time.Duration
-	run         func() (didWork bool)
-	nextRunAt   time.Duration
-	isScheduled bool
-}
+	Platform Platform
+	// Delay is the least time from the first trigger to the run.
+	Delay time.Duration
+	// Period, if set, defers a run that follows another closely to a multiple of Period on the wall clock. Under load
+	// the nodes of a cell then run in phase, as far as their clocks agree, and an idle node waits for nothing.
+	Period time.Duration
+	Run    func()
 
-// NewPacer returns a pacer of run. A run that did no work does not delay the next one.
-func NewPacer(platform Platform, interval time.Duration, run func() (didWork bool)) *Pacer {
-	return &Pacer{platform: platform, interval: interval, run: run}
+	idleAt      time.Duration
+	isScheduled bool
 }
 
 // Trigger schedules a run unless one is scheduled already.
@@ -23,16 +22,13 @@ func (p *Pacer) Trigger() {
 		return
 	}
 	p.isScheduled = true
-	if delay := p.nextRunAt - p.platform.Clock.Elapsed(); delay > 0 {
-		p.platform.Loop.PostAfter(delay, p.runScheduled)
-	} else {
-		p.platform.Loop.Post(p.runScheduled)
+	delay, clock := p.Delay, p.Platform.Clock
+	if clock.Elapsed() < p.idleAt {
+		now := clock.Now()
+		delay = max(delay, p.Period-now.Sub(now.Truncate(p.Period)))
 	}
-}
-
-func (p *Pacer) runScheduled() {
-	p.isScheduled = false
-	if p.run() {
-		p.nextRunAt = p.platform.Clock.Elapsed() + p.interval
-	}
+	p.Platform.Loop.PostAfter(delay, func() {
+		p.isScheduled, p.idleAt = false, clock.Elapsed()+p.Period
+		p.Run()
+	})
 }
