@@ -47,7 +47,7 @@ func newServeCommand() *cobra.Command {
   plimsoll serve --name n1 --data-dir n1 --listen 127.0.0.1:7401 \
     --peers n1=127.0.0.1:7501,n2=127.0.0.1:7502,n3=127.0.0.1:7503`,
 		Args:    cobra.NoArgs,
-		PreRunE: func(*cobra.Command, []string) error { return flags.validate() },
+		PreRunE: flags.validate,
 		RunE: func(command *cobra.Command, _ []string) error {
 			handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: flags.logLevel})
 			return runServe(command.Context(), &flags, slog.New(handler).With("node", flags.node.Name))

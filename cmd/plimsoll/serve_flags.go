@@ -6,8 +6,10 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/checkpoint"
@@ -62,7 +64,15 @@ func (f *serveFlags) register(command *cobra.Command) {
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 }
 
-func (f *serveFlags) validate() error {
+func (f *serveFlags) validate(command *cobra.Command, _ []string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.Type() != "string" && strings.HasPrefix(flag.Value.String(), "-") {
+			err = fmt.Errorf("--%s must not be negative", flag.Name)
+		}
+	})
+	if err != nil {
+		return err
+	}
 	if err := node.ValidateName(f.node.Name); err != nil {
 		return fmt.Errorf("--name: %w", err)
 	}

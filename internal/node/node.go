@@ -51,7 +51,7 @@ type Node struct {
 // Open reads the data directory and starts the node on the loop of host. It blocks on the disk.
 func Open(host platform.Platform, options Options) (*Node, error) {
 	options.applyDefaults()
-	if err := options.validate(); err != nil {
+	if err := options.Routing.Validate(); err != nil {
 		return nil, err
 	}
 	lock, checkpoints, err := openDataDirectory(host.Disk, options.DataDirectory)

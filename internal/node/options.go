@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"runtime"
 	"time"
@@ -35,7 +34,7 @@ const (
 // Extension is replicated state that another package keeps on top of the control log.
 type Extension = pipeline.Extension
 
-// Options configures a Node. A zero field selects its default.
+// Options configures a Node. A zero field selects its default, and none may be negative.
 type Options struct {
 	// Name identifies the node in its cell. Required.
 	Name string
@@ -97,12 +96,4 @@ func (o *Options) applyDefaults() {
 	o.FeatureVersion = cmp.Or(o.FeatureVersion, FeatureVersion)
 	o.Parallelism = cmp.Or(o.Parallelism, runtime.GOMAXPROCS(0))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-}
-
-func (o *Options) validate() error {
-	if min(o.BatchInterval, o.CutInterval, o.GapTimeout, o.CheckpointInterval, o.History.Age) < 0 ||
-		min(o.CheckpointBytes, o.History.Bytes, o.DiskReserveBytes, o.CatchUpBytesPerSecond, o.MaxReplayActions) < 0 {
-		return errors.New("a duration, size or count is negative")
-	}
-	return o.Routing.Validate()
 }
