@@ -14,6 +14,7 @@ import (
 // input that is damaged or inconsistent. The configuration is not stored: call Configure next.
 func Load(reader io.Reader, cluster string, options Options) (*Ledger, error) {
 	d := &decoder{Ledger: New(cluster, options), frames: frameReader{reader: reader}}
+	d.tenantLedger, d.owner = d.tenantLedgers[0], d.owners[0]
 	d.settings.disabledRules = newRuleSet(api.Rules...)
 	if err := d.readCheckpoint(); err != nil {
 		return nil, fmt.Errorf("load the ledger of cluster %s: %w", cluster, err)
@@ -27,6 +28,9 @@ type decoder struct {
 	*Ledger
 	fieldReader
 	frames frameReader
+	// These workers serve all shards.
+	tenantLedger *tenantLedger
+	owner        *owner
 	// scope is the pool or device of the newest such record. Its kind is quotaCounter if there is none.
 	scope counterScope
 	// isHeld reports that the device of scope has holds, and republishes is what is recorded about them.
@@ -62,9 +66,7 @@ func (d *decoder) readCheckpoint() error {
 
 func (d *decoder) useRestoreBatch() {
 	d.batch, d.isSnapshotBatch, d.router.actionIndex = restoreBatch, true, 0
-	for shard := range d.owners {
-		d.tenantLedgers[shard].actionIndex, d.owners[shard].actionIndex = 0, 0
-	}
+	d.tenantLedger.actionIndex, d.owner.actionIndex = 0, 0
 }
 
 func (d *decoder) readTag() recordTag {
@@ -124,13 +126,12 @@ func (d *decoder) readObject(kind objectKind) store.Handle {
 	return d.router.addObject(key, displayName, namespaceIndex, tenantIndex)
 }
 
-// locateObject returns the ledger of an object's tenant, and an operation that addresses the object there.
-func (d *decoder) locateObject(kind objectKind, handle store.Handle) (*tenantLedger, operation) {
-	located := d.getObject(kind, handle)
-	return d.tenantLedgers[getShard(located.tenant, len(d.records))], operation{tenant: located.tenant, object: handle, slot: located.slot}
+// selectObject selects an object's tenant in the tenant ledger, and returns an operation that addresses the object.
+func (d *decoder) selectObject(kind objectKind, handle store.Handle) operation {
+	selected := d.getObject(kind, handle)
+	d.tenantLedger.selectTenant(selected.tenant)
+	return operation{tenant: selected.tenant, object: handle, slot: selected.slot}
 }
-
-func (d *decoder) getOwner(index uint32) *owner { return d.owners[getShard(index, len(d.owners))] }
 
 func (d *decoder) readPod() {
 	pod := d.readObject(podKind)
@@ -143,9 +144,9 @@ func (d *decoder) readPod() {
 		return
 	}
 	d.router.setListings(pod, d.claimIDs)
-	shard, source := d.locateObject(podKind, pod)
+	source := d.selectObject(podKind, pod)
 	source.ordinal, source.target = ordinal, nodeIndex
-	d.getOwner(nodeIndex).addPod(shard.addPod(&source, version, requests), true)
-	d.getOwner(nodeIndex).settleCounters()
-	shard.settleCounters()
+	d.owner.addPod(d.tenantLedger.addPod(&source, version, requests), true)
+	d.owner.settleCounters()
+	d.tenantLedger.settleCounters()
 }

@@ -18,7 +18,7 @@ func readRow[T any](d *decoder, table *store.Table[T], noun string) (uint32, *T)
 func (d *decoder) readPool() {
 	index, restored := readRow(d, &d.pools, "pool")
 	d.scope = counterScope{kind: poolCounter, target: index}
-	d.getOwner(index).editPool(index)
+	d.owner.editPool(index)
 	restored.tenant, restored.node = d.readInterned(), d.readInterned()
 	restored.isKnown, restored.isDeleted = d.readFlag(), d.readFlag()
 	for name := d.readInterned(); name != ""; name = d.readInterned() {
@@ -29,7 +29,7 @@ func (d *decoder) readPool() {
 // finishPool settles the current pool, if there is one. Baselines must not be settled before all charges are restored.
 func (d *decoder) finishPool() {
 	if d.scope.kind.isInPool() {
-		d.getOwner(d.scope.target).finishAction()
+		d.owner.finishAction()
 		d.scope = counterScope{}
 	}
 }
@@ -50,7 +50,7 @@ func (d *decoder) readPoolMember(tag recordTag) {
 func (d *decoder) readDevice() {
 	index, restored := readRow(d, &d.pools.Get(d.scope.target).devices, "device")
 	d.scope.kind, d.scope.device = deviceCounter, index
-	d.getOwner(d.scope.target).touchDevice(d.scope.target, index)
+	d.owner.touchDevice(d.scope.target, index)
 	restored.consumes = store.Intern(d.readAmounts())
 	restored.isListed, restored.isShareable, d.isHeld, d.republishes = d.readFlag(), d.readFlag(), d.readFlag(), nil
 	if !d.isHeld {
@@ -80,15 +80,15 @@ func (d *decoder) readEntry() {
 	if d.err != nil {
 		return
 	}
-	shard, source := d.locateObject(claimKind, claim)
-	ref := shard.addEntry(&source, header, deviceName, amounts)
+	source := d.selectObject(claimKind, claim)
+	ref := d.tenantLedger.addEntry(&source, header, deviceName, amounts)
 	if header.isAdmin {
-		d.getOwner(header.pool).addEntry(ref)
+		d.owner.addEntry(ref)
 		return
 	}
 	slot := d.pools.Get(header.pool).linkEntry(ref, d.scope.device)
 	if d.getEntry(ref).Header.ownerSlot = slot; state != entryPending {
-		d.getOwner(header.pool).chargeHold(header.pool, slot, state)
+		d.owner.chargeHold(header.pool, slot, state)
 		d.pools.Get(header.pool).setRepublishes(d.scope.device, d.republishes)
 	}
 }

@@ -108,11 +108,12 @@ func (r *reporter) describeCounterChange(rule api.Rule, change *counterChange) c
 		amount := formatAmount(newUint128(change.raisedBy.charge), unit)
 		return r.describePlacement(r.describeHolder(change.counterScope, change.raisedBy), amount)
 	}
+	name := r.getCounterName(change.counterRef)
 	limitAfter := formatAmount(r.getLimit(change.counterRef, r.getCounter(change.counterRef)), unit)
 	if change.limitBefore == noLimit {
-		return cause{change: "published a first " + r.getCounterName(change.counterRef) + " limit of " + limitAfter}
+		return cause{change: "published a first " + name + " limit of " + limitAfter}
 	}
-	return cause{change: "lowered the " + r.getCounterName(change.counterRef) + " limit from " + formatAmount(change.limitBefore, unit) + " to " + limitAfter}
+	return cause{change: "lowered the " + name + " limit from " + formatAmount(change.limitBefore, unit) + " to " + limitAfter}
 }
 
 // iterateRepublishes iterates, in no particular order, over the republishes that still hide or misprice a charge on

@@ -25,7 +25,8 @@ func (s *state) newExposedCondition(index uint32, admitted []string) condition {
 	subject := s.getNamespaceSubject(exposed.namespace)
 	subject.Policy = exposed.definition.Name
 	return condition{api.RuleNetworkExposed, subject, func(evidence *api.Evidence) {
-		evidence.Summary = formatDefinition(evidence.Subject) + " of " + formatTenant(evidence.Subject.Tenant) + " admits " + listTenants(evidence, admitted)
+		evidence.Summary = formatDefinition(evidence.Subject) + " of " + formatTenant(evidence.Subject.Tenant) +
+			" admits " + listTenants(evidence, admitted)
 	}}
 }
 

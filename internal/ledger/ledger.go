@@ -28,7 +28,8 @@ type Options struct {
 // Ledger is the state of one cluster. Its methods must not be called concurrently.
 type Ledger struct {
 	state
-	router            *router
+	router *router
+	// tenantLedgers and owners hold the workers of the current batch. Their capacity holds one for each shard.
 	tenantLedgers     []*tenantLedger
 	owners            []*owner
 	cluster           string
@@ -44,8 +45,8 @@ func New(cluster string, options Options) *Ledger {
 	l.records = make([]tenantRecords, shardCount)
 	l.tenants.Ensure("") // the first row is noTenant
 	l.router = newRouter(&l.state)
-	for shard := range uint32(shardCount) {
-		l.tenantLedgers = append(l.tenantLedgers, newTenantLedger(&l.state, shard))
+	for range shardCount {
+		l.tenantLedgers = append(l.tenantLedgers, newTenantLedger(&l.state))
 		l.owners = append(l.owners, newOwner(&l.state))
 	}
 	return l
@@ -62,27 +63,34 @@ func (l *Ledger) Configure(evaluation *config.Evaluation) {
 // actions, and leaves Alert.Seq and Alert.RaisedAt unset. A panic in a shard is raised again in the caller.
 func (l *Ledger) Apply(actions []*action.Action, now time.Time) []api.Alert {
 	l.now = now
-	chunkSize := inlineChunkSize
-	if l.isParallel(len(actions)) {
-		chunkSize = max(parallelChunkSize, l.parallelBatchSize)
-	}
 	var alerts []api.Alert
 	for len(actions) > 0 {
-		l.batch = actions[:min(len(actions), chunkSize)]
-		if snapshotIndex := slices.IndexFunc(l.batch, isSnapshot); snapshotIndex >= 0 {
-			l.batch = l.batch[:max(snapshotIndex, 1)]
-		}
+		l.batch = l.selectBatch(actions)
 		if l.isSnapshotBatch = isSnapshot(l.batch[0]); l.isSnapshotBatch {
 			l.applySnapshot(l.batch[0].Body.(*action.Snapshot))
 		} else {
+			l.selectWorkers(len(l.batch))
 			l.router.routeBatch()
-			l.runShards(len(l.batch))
+			l.runShards()
 		}
 		alerts = l.appendAlerts(alerts)
 		l.version, actions = l.batch[len(l.batch)-1].Version, actions[len(l.batch):]
 	}
 	l.batch = nil
 	return alerts
+}
+
+// selectBatch returns the first actions, which pass through the stages together. A snapshot is a batch by itself.
+func (l *Ledger) selectBatch(actions []*action.Action) []*action.Action {
+	size := inlineChunkSize
+	if l.isParallel(len(actions)) {
+		size = max(parallelChunkSize, l.parallelBatchSize)
+	}
+	batch := actions[:min(len(actions), size)]
+	if snapshotIndex := slices.IndexFunc(batch, isSnapshot); snapshotIndex >= 0 {
+		return batch[:max(snapshotIndex, 1)]
+	}
+	return batch
 }
 
 // Version returns the version of the last applied action, 0 if there is none.

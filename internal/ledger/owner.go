@@ -6,7 +6,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 )
 
-// owner is a shard of the third stage. It holds nodes and pools, and judges the rules on their counters and holds.
+// owner is a worker of the third stage. It keeps its shard's nodes and pools, and judges the rules on their counters and holds.
 type owner struct {
 	accountant
 	// queues holds the non-empty queues of the batch, each in version order.

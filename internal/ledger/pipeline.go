@@ -13,9 +13,9 @@ const (
 	// inlineChunkSize keeps the records of a chunk in the CPU cache from one stage to the next.
 	inlineChunkSize = 256
 	// parallelChunkSize amortizes the cost of starting and joining the shards' goroutines.
-	parallelChunkSize = 8192
+	parallelChunkSize = 16384
 	// maxRetainedMessages bounds the capacity that a queue keeps after a snapshot has grown it.
-	maxRetainedMessages = 2 * parallelChunkSize
+	maxRetainedMessages = parallelChunkSize
 )
 
 // position tags a message with its rank in version order: the index of its action in the batch, and an ordinal
@@ -56,7 +56,7 @@ type charge struct {
 	body action.Body
 }
 
-// outbox holds one queue of messages for each shard of the next stage.
+// outbox holds one queue of messages for each worker of the next stage.
 type outbox[M any] [][]M
 
 // send queues message for the shard that owns the tenant, node or pool at index.
@@ -91,31 +91,45 @@ func (l *Ledger) isParallel(operationCount int) bool {
 	return len(l.owners) > 1 && operationCount >= l.parallelBatchSize
 }
 
+// selectWorkers prepares the queues for a batch of operationCount operations. In a large batch each shard has its own
+// worker. In a small one the first worker of each stage serves all shards, which keeps its prefetch windows full.
+func (l *Ledger) selectWorkers(operationCount int) {
+	workerCount := 1
+	if l.isParallel(operationCount) {
+		workerCount = len(l.records)
+	}
+	l.tenantLedgers, l.owners = l.tenantLedgers[:workerCount], l.owners[:workerCount]
+	l.router.operations, l.router.charges = l.router.operations[:workerCount], l.router.charges[:workerCount]
+	for _, sender := range l.tenantLedgers {
+		sender.charges = sender.charges[:workerCount]
+	}
+}
+
 // runShards runs the tenant ledgers and the counter owners over what the router has queued.
-func (l *Ledger) runShards(operationCount int) {
-	isParallel := l.isParallel(operationCount)
-	l.runStage((*Ledger).runTenantLedger, isParallel)
-	l.runStage((*Ledger).runOwner, isParallel)
-	l.runStage((*Ledger).reclaimRecords, isParallel)
-	for _, shard := range l.owners {
-		shard.reclaimNames()
+func (l *Ledger) runShards() {
+	l.runStage((*Ledger).runTenantLedger, len(l.tenantLedgers))
+	l.runStage((*Ledger).runOwner, len(l.owners))
+	l.runStage((*Ledger).reclaimRecords, len(l.records))
+	for worker := range l.owners {
+		l.tenantLedgers[worker].charges.reset()
+		l.owners[worker].reclaimNames()
 	}
 	l.router.reclaim()
 }
 
-func (l *Ledger) runStage(runShard func(*Ledger, int), isParallel bool) {
-	if !isParallel {
-		for shard := range l.owners {
-			runShard(l, shard)
+// runStage calls run for each index below count, in parallel if the batch has several workers.
+func (l *Ledger) runStage(run func(*Ledger, int), count int) {
+	if len(l.owners) == 1 {
+		for index := range count {
+			run(l, index)
 		}
 		return
 	}
 	var group conc.WaitGroup
 	defer group.Wait()
-	for shard := 1; shard < len(l.owners); shard++ {
-		group.Go(func() { runShard(l, shard) })
+	for index := range count {
+		group.Go(func() { run(l, index) })
 	}
-	runShard(l, 0)
 }
 
 func (l *Ledger) runTenantLedger(shard int) {
@@ -131,4 +145,8 @@ func (l *Ledger) runOwner(shard int) {
 	owner.applyQueues()
 }
 
-func (l *Ledger) reclaimRecords(shard int) { l.tenantLedgers[shard].reclaim() }
+// reclaimRecords frees what the batch removed, once no counter owner reads it any more.
+func (l *Ledger) reclaimRecords(shard int) {
+	l.records[shard].pods.Reclaim()
+	l.records[shard].entries.Reclaim()
+}

@@ -35,7 +35,8 @@ func (t *tenantLedger) prefetchOperations(operations []operation) {
 		}
 	}
 	for index := range operations {
-		switch current := &operations[index]; current.kind {
+		current := &operations[index]
+		switch t.selectTenant(current.tenant); current.kind {
 		case action.KindUnbind:
 			t.pods.Prefetch(*t.getSlot(podKind, current))
 		case action.KindRelease:

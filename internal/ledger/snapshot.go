@@ -36,8 +36,9 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
 	for key := range l.findPlacementConditions() {
 		before[key.narrowToSnapshotSubject()] = true
 	}
+	l.selectWorkers(len(snapshot.Objects))
 	l.router.routeSnapshot(newSnapshotIndex(snapshot.Objects))
-	l.runShards(int(l.router.nextOrdinal))
+	l.runShards()
 	for key, after := range l.findPlacementConditions() {
 		if !before[key.narrowToSnapshotSubject()] && key.rule != api.RuleUnallocatedClaim {
 			l.router.addViolation(after, snapshotCause)

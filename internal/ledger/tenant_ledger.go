@@ -5,19 +5,25 @@ import (
 	"github.com/to-harbor/plimsoll/internal/ledger/store"
 )
 
-// tenantLedger is a shard of the second stage. It holds its tenants' pods, claims and quotas.
+// tenantLedger is a worker of the second stage. It keeps the pods, claims and quotas of its shard's tenants.
 type tenantLedger struct {
 	accountant
+	// tenantRecords and shard are those of the current operation's tenant.
 	*tenantRecords
 	shard   uint32
 	charges outbox[charge]
 	diff    entryDiff
 }
 
-func newTenantLedger(shared *state, shard uint32) *tenantLedger {
-	created := &tenantLedger{tenantRecords: &shared.records[shard], shard: shard, charges: make(outbox[charge], len(shared.records))}
+func newTenantLedger(shared *state) *tenantLedger {
+	created := &tenantLedger{charges: make(outbox[charge], len(shared.records))}
 	created.state = shared
 	return created
+}
+
+func (t *tenantLedger) selectTenant(index uint32) {
+	t.shard = getShard(index, len(t.records))
+	t.tenantRecords = &t.records[t.shard]
 }
 
 func (t *tenantLedger) applyOperations(operations []operation, entryPools []uint32) {
@@ -30,6 +36,7 @@ func (t *tenantLedger) applyOperations(operations []operation, entryPools []uint
 			t.finishAction()
 			t.actionIndex = current.actionIndex
 		}
+		t.selectTenant(current.tenant)
 		t.isRemovalOnly = current.body == nil && !t.isSnapshotBatch
 		switch current.kind {
 		case action.KindBind:
@@ -52,13 +59,6 @@ func (t *tenantLedger) finishAction() {
 	t.judgeCounters()
 	t.buildResults()
 	t.settleCounters()
-}
-
-// reclaim frees what the batch removed, once no counter owner reads it any more.
-func (t *tenantLedger) reclaim() {
-	t.pods.Reclaim()
-	t.entries.Reclaim()
-	t.charges.reset()
 }
 
 func (t *tenantLedger) getSlot(kind objectKind, source *operation) *store.Handle {
@@ -91,7 +91,8 @@ func (t *tenantLedger) addPod(source *operation, version int64, requests packedA
 	handle := t.pods.Add(podRecord{version: version, ordinal: source.ordinal, pod: source.object, node: source.target}, "", string(requests))
 	*t.getSlot(podKind, source) = handle
 	if source.tenant != noTenant {
-		t.addCharges(counterScope{kind: quotaCounter, target: source.tenant}, requests, holder{version: version, ordinal: source.ordinal, slot: source.slot})
+		added := holder{version: version, ordinal: source.ordinal, slot: source.slot}
+		t.addCharges(counterScope{kind: quotaCounter, target: source.tenant}, requests, added)
 	}
 	return recordRef{t.shard, handle}
 }
