@@ -51,7 +51,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.DurationVar(&options.GapTimeout, "gap-timeout", node.DefaultGapTimeout, "time without progress after which a gap is declared lost")
 	flags.DurationVar(&options.Replica.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout, "least time without a leader before an election")
 	flags.DurationVar(&options.BatchInterval, "batch-interval", node.DefaultBatchInterval, "time for which small requests are gathered into one log entry")
-	flags.DurationVar(&options.CutInterval, "cut-interval", node.DefaultCutInterval, "least time between two cuts")
+	flags.DurationVar(&options.CutDelay, "cut-delay", node.DefaultCutDelay, "time from a commit to the cut that includes it")
 
 	options.History = &checkpoint.History{}
 	flags.DurationVar(&options.CheckpointInterval, "checkpoint-interval", node.DefaultCheckpointInterval, "time after which a checkpoint is written")

@@ -32,17 +32,9 @@ type Load struct {
 	BacklogAge     time.Duration
 }
 
-// Check returns ErrOverloaded if the node must refuse every request.
-func (l Load) Check() error {
-	switch {
-	case l.PendingActions >= maxPendingActions:
-		return fmt.Errorf("%w: %d actions are waiting for replication", ErrOverloaded, l.PendingActions)
-	case l.BacklogActions >= maxBacklogActions, l.BacklogActions >= minBacklogActions && l.BacklogAge > maxBacklogAge:
-		return fmt.Errorf("%w: %d actions are waiting for evaluation, the oldest for %s",
-			ErrOverloaded, l.BacklogActions, l.BacklogAge.Round(time.Millisecond))
-	default:
-		return nil
-	}
+func (l Load) isFull() bool {
+	return l.PendingActions >= maxPendingActions || l.BacklogActions >= maxBacklogActions ||
+		l.BacklogActions >= minBacklogActions && l.BacklogAge > maxBacklogAge
 }
 
 // DiskLevel says how much of the disk reserve is left.
@@ -58,12 +50,12 @@ const (
 	DiskCritical
 )
 
-// Admit returns ErrOverloaded if the request with actions must be refused.
-func Admit(actions []action.Action, load Load, disk DiskLevel, getChain func(cluster string) evaluator.ChainState) error {
+// CheckDiskReserve returns ErrOverloaded if the request with actions must be refused to save disk space.
+func CheckDiskReserve(actions []action.Action, disk DiskLevel, getChain func(cluster string) evaluator.ChainState) error {
 	if disk == DiskCritical || disk == DiskLow && !fillsGap(actions, getChain) {
 		return fmt.Errorf("%w: free disk space is below the reserve", ErrOverloaded)
 	}
-	return load.Check()
+	return nil
 }
 
 func fillsGap(actions []action.Action, getChain func(cluster string) evaluator.ChainState) bool {

@@ -69,9 +69,9 @@ func TestSmallRequestsShareABlockAndSnapshotsGoLast(t *testing.T) {
 func TestDiskReserveAdmitsOnlyRequestsThatFillAGap(t *testing.T) {
 	getChain := func(string) evaluator.ChainState { return evaluator.ChainState{End: 2, Highest: 9, Gap: true} }
 	actions := buildRequest("eu-1", 5, &action.Unbind{Pod: "p"}).actions
-	require.NoError(t, Admit(actions[3:], Load{}, DiskNormal, getChain))
-	require.ErrorIs(t, Admit(actions[3:], Load{}, DiskLow, getChain), ErrOverloaded)
-	require.ErrorIs(t, Admit(actions[:2], Load{}, DiskLow, getChain), ErrOverloaded)
-	require.NoError(t, Admit(actions[2:], Load{}, DiskLow, getChain))
-	require.ErrorIs(t, Admit(actions[2:], Load{}, DiskCritical, getChain), ErrOverloaded)
+	require.NoError(t, CheckDiskReserve(actions[3:], DiskNormal, getChain))
+	require.ErrorIs(t, CheckDiskReserve(actions[3:], DiskLow, getChain), ErrOverloaded)
+	require.ErrorIs(t, CheckDiskReserve(actions[:2], DiskLow, getChain), ErrOverloaded)
+	require.NoError(t, CheckDiskReserve(actions[2:], DiskLow, getChain))
+	require.ErrorIs(t, CheckDiskReserve(actions[2:], DiskCritical, getChain), ErrOverloaded)
 }

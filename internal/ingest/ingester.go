@@ -47,7 +47,7 @@ func NewIngester(host platform.Platform, log Log, encoder platform.Worker, inter
 // CountPendingActions returns the number of accepted actions that have neither committed nor failed.
 func (i *Ingester) CountPendingActions() int { return i.pendingActions }
 
-// Submit stores valid actions, which Admit has accepted, and calls done with nil once all of them are durable.
+// Submit stores valid actions, which have passed a Gate, and calls done with nil once all of them are durable.
 func (i *Ingester) Submit(routing Routing, actions []action.Action, done func(error)) {
 	if len(actions) == 0 {
 		done(nil)

@@ -8,7 +8,7 @@ import (
 
 // Limits and defaults of Routing.
 const (
-	DefaultShardCount       = 8
+	DefaultShardCount       = 4
 	DefaultShardsPerCluster = 2
 	MaxShardCount           = 64
 )

@@ -73,7 +73,7 @@ func TestOverloadIsRefusedBeforeAcknowledgement(t *testing.T) {
 		})
 	}
 	c.waitUntil("every request has ended", func() bool { return acknowledgedCount+refusedCount == 80 })
-	require.Equal(t, 8, acknowledgedCount)
+	require.Equal(t, 8+15, acknowledgedCount, "8 requests are replicated at once, and 15 can wait")
 	c.requireChecked(9)
 }
 
@@ -87,7 +87,7 @@ func TestLaggingEvaluationRefusesRequests(t *testing.T) {
 	require.NoError(t, c.submitActions("n1", actions...))
 	c.RunFor(500 * time.Millisecond)
 	for _, name := range c.names {
-		require.ErrorIs(t, c.nodes[name].CheckOverload(), ErrOverloaded)
+		c.Schedule(700*time.Millisecond, func() { require.ErrorIs(t, c.nodes[name].CheckOverload(), ErrOverloaded) })
 		require.ErrorIs(t, c.submitActions(name, buildActions(11, 20)...), ErrOverloaded)
 	}
 

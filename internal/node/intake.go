@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +45,7 @@ type intake struct {
 	*environment
 	freshness *freshness
 	disk      *diskMonitor
+	gate      ingest.Gate
 	ingester  *ingest.Ingester
 
 	refusedAt time.Duration
@@ -50,17 +53,28 @@ type intake struct {
 }
 
 func (i *intake) submit(actions []action.Action, done func(error)) {
-	if err := i.freshness.checkReady(); err != nil {
+	refuse := func(err error) {
+		if errors.Is(err, ErrOverloaded) {
+			i.refusedAt = i.Clock.Elapsed()
+		}
 		done(err)
+	}
+	if err := cmp.Or(i.freshness.checkReady(), ingest.CheckDiskReserve(actions, i.disk.getCellLevel(), i.tracker.GetChain)); err != nil {
+		refuse(err)
 		return
 	}
-	if err := ingest.Admit(actions, i.measureLoad(), i.disk.getCellLevel(), i.tracker.GetChain); err != nil {
-		i.refusedAt = i.Clock.Elapsed()
-		i.publishOverload()
-		done(err)
-		return
-	}
-	i.ingester.Submit(*i.pipeline.GetState().Routing, actions, done)
+	routing := *i.pipeline.GetState().Routing
+	i.gate.Enter(len(actions), func(err error) {
+		if err != nil {
+			refuse(err)
+			return
+		}
+		i.ingester.Submit(routing, actions, func(err error) {
+			done(err)
+			i.advance()
+		})
+	})
+	i.advance()
 }
 
 func (i *intake) measureLoad() ingest.Load {
@@ -71,9 +85,11 @@ func (i *intake) measureLoad() ingest.Load {
 	return load
 }
 
-func (i *intake) publishOverload() {
+// advance must be called when the load may have fallen, and at every tick.
+func (i *intake) advance() {
+	i.gate.Advance()
 	var overload *error
-	if err := i.measureLoad().Check(); err != nil && i.freshness.isCaughtUp.Load() {
+	if err := i.gate.CheckRoom(); err != nil {
 		overload, i.refusedAt = &err, i.Clock.Elapsed()
 	}
 	i.overload.Store(overload)

@@ -107,6 +107,7 @@ func (n *Node) assembleComponents() {
 	n.commands = commands{environment: shared, freshness: &n.freshness, gossip: &n.gossip}
 	n.intake = intake{
 		environment: shared, freshness: &n.freshness, disk: &n.disk, refusedAt: status.Never,
+		gate:     ingest.Gate{Clock: n.Clock, MeasureLoad: n.intake.measureLoad},
 		ingester: ingest.NewIngester(n.Platform, n.log, n.workers.Codec, n.options.BatchInterval),
 	}
 	n.loader = loader{environment: shared, gossip: &n.gossip, pipelineOptions: n.buildPipelineOptions(), onChange: n.handlePipelineChange}
@@ -120,10 +121,10 @@ func (n *Node) buildPipelineOptions() pipeline.Options {
 		Platform: n.Platform, Workers: n.workers, Log: n.log,
 		Evaluator: evaluatorOptions, Verdicts: verdict.Options{Storage: n.buildStorageOptions("verdicts")},
 		Extensions: n.options.Extensions, InitialExtensions: pipeline.SnapshotExtensions(n.options.Extensions),
-		FeatureVersion: n.options.FeatureVersion, CutInterval: n.options.CutInterval, GetCellTime: n.gossip.getCellTime,
+		FeatureVersion: n.options.FeatureVersion, CutDelay: n.options.CutDelay, GetCellTime: n.gossip.getCellTime,
 		RequestReads: func() { n.freshness.requestProofs(n.countGroups()) },
 		OnPublished:  n.handlePublication,
-		OnEvaluated:  n.freshness.update,
+		OnEvaluated:  n.handleProgress,
 		OnMismatch:   n.arbiter.handleMismatch,
 		OnFailure:    n.loader.handleFailure,
 	}
@@ -155,7 +156,7 @@ func (n *Node) runTick() {
 		n.checkpointer.runTick()
 		n.pipeline.AdvanceGapTimer(n.tracker.ListOpenGaps(), n.measureHealthyTime(), n.options.GapTimeout)
 	}
-	n.intake.publishOverload()
+	n.intake.advance()
 	n.log.SetMayLead(n.freshness.mayLead() && !n.arbiter.isInDoubt() && !n.isDraining)
 	health := n.describeHealth(replication)
 	n.health.Store(health)
@@ -195,8 +196,12 @@ func (n *Node) handlePublication(publication *pipeline.Publication) {
 		n.metrics.observePublication(publication, n.Clock.Now())
 	}
 	n.freshness.published = publication
+	n.handleProgress()
+}
+
+func (n *Node) handleProgress() {
 	n.freshness.update()
-	n.intake.publishOverload()
+	n.intake.advance()
 }
 
 // GetLog returns the replicated logs, which may be used on the loop only. A simulation inspects and stalls them.

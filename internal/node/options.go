@@ -20,7 +20,7 @@ const FeatureVersion = 1
 // The defaults of Options. journal/cut-pipeline.md and journal/catch-up.md have the measurements behind them.
 const (
 	DefaultBatchInterval         = 20 * time.Millisecond
-	DefaultCutInterval           = 2 * time.Millisecond
+	DefaultCutDelay              = 2 * time.Millisecond
 	DefaultGapTimeout            = 30 * time.Minute
 	DefaultCheckpointInterval    = time.Minute
 	DefaultCheckpointBytes       = 1 << 30
@@ -47,8 +47,8 @@ type Options struct {
 
 	// BatchInterval is how long small requests are gathered into one block under load.
 	BatchInterval time.Duration
-	// CutInterval is the least time between two cuts.
-	CutInterval time.Duration
+	// CutDelay is how long the leader waits after a commit, so that one cut covers the other blocks of that batch.
+	CutDelay time.Duration
 	// GapTimeout is how long a chain may make no progress on a gap before the gap is declared lost.
 	GapTimeout time.Duration
 
@@ -85,7 +85,7 @@ func (o *Options) applyDefaults() {
 	o.Routing.ShardCount = cmp.Or(o.Routing.ShardCount, ingest.DefaultShardCount)
 	o.Routing.ShardsPerCluster = cmp.Or(o.Routing.ShardsPerCluster, min(ingest.DefaultShardsPerCluster, o.Routing.ShardCount))
 	o.BatchInterval = cmp.Or(o.BatchInterval, DefaultBatchInterval)
-	o.CutInterval = cmp.Or(o.CutInterval, DefaultCutInterval)
+	o.CutDelay = cmp.Or(o.CutDelay, DefaultCutDelay)
 	o.GapTimeout = cmp.Or(o.GapTimeout, DefaultGapTimeout)
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, DefaultCheckpointInterval)
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, DefaultCheckpointBytes)

@@ -182,7 +182,7 @@ func assemble(restored *evaluator.Evaluator, store *verdict.Store, groupCount in
 	}
 	p.proposer = proposer{
 		pipeline:    p,
-		cutPacer:    platform.Pacer{Platform: options.Platform, Delay: options.CutInterval, Run: p.proposer.proposeCut},
+		cutPacer:    platform.Pacer{Platform: options.Platform, Delay: options.CutDelay, Run: p.proposer.proposeCut},
 		resultPacer: platform.Pacer{Platform: options.Platform, Period: resultInterval, Run: p.proposer.proposeResults},
 	}
 	return p

@@ -16,7 +16,7 @@ const (
 	maxDecodedCuts    = 64
 	maxDecodedActions = 128 << 10
 	// decodeTaskBytes is the amount of block data that is worth a task of its own.
-	decodeTaskBytes = 64 << 10
+	decodeTaskBytes = 8 << 10
 )
 
 // cutProgress follows one committed cut until it is both evaluated here and has a committed result.

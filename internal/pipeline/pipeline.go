@@ -32,8 +32,8 @@ type Options struct {
 	InitialExtensions map[string][]byte
 	// FeatureVersion is the highest format and rule version that this node supports.
 	FeatureVersion uint64
-	// CutInterval is the least time between two cuts.
-	CutInterval time.Duration
+	// CutDelay is how long the leader waits after a commit, so that one cut covers the other blocks of that batch.
+	CutDelay time.Duration
 	// GetCellTime returns the wall time for a control entry.
 	GetCellTime func() time.Time
 

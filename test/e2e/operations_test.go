@@ -101,7 +101,7 @@ func TestServeRefusesInvalidFlags(t *testing.T) {
 		"--peers=n1=localhost":   "is not HOST:PORT",
 		"--name=Node 1":          "does not match",
 		"--shards=65":            "expected 1 to 64",
-		"--shards-per-cluster=9": "expected 1 to the shard count 8",
+		"--shards-per-cluster=9": "expected 1 to the shard count 4",
 		"--gap-timeout=-1s":      "negative",
 		"--disk-reserve=much":    "--disk-reserve",
 	} {
