@@ -39,6 +39,8 @@ type Cluster struct {
 	Sent Watermark
 	// Acknowledged follows the highest version of any acknowledged action or heartbeat.
 	Acknowledged Watermark
+	// SlowRequests lists the requests that waited long for their acknowledgement, to explain late alerts.
+	SlowRequests []Interval
 	// LostWindows lists the versions that the source gave up.
 	LostWindows []api.VersionRange
 }

@@ -34,8 +34,8 @@ type LatencyLimit struct {
 type Latency struct {
 	AlertCount    int
 	P50, P99, Max time.Duration
-	// SlowestDueTime is the due time of the alert that took Max.
-	SlowestDueTime time.Duration
+	// slowestIndex is the index in the feeds of the alert that took Max.
+	slowestIndex int
 }
 
 func (l Latency) String() string {
@@ -55,7 +55,7 @@ func MeasureLatency(h *History, selection Selection) Latency {
 			latency := max(alert.ReceivedAt, h.findDeliveryTime(index, selection.FeedCount)) - dueTime
 			latencies = append(latencies, latency)
 			if latency > result.Max {
-				result.Max, result.SlowestDueTime = latency, dueTime
+				result.Max, result.slowestIndex = latency, index
 			}
 		}
 	}
@@ -94,8 +94,30 @@ func (c *checker) checkLatency(limit LatencyLimit) {
 	case aroundStart.AlertCount == 0:
 		c.reportError(ErrLatency, "%s: no violation was due around %v, so nothing was measured", limit.Name, limit.Start)
 	case limit.P99 > 0 && max(aroundStart.P99, whole.P99) > limit.P99:
-		c.reportError(ErrLatency, "%s: p99 is %v, expected at most %v", limit.Name, max(aroundStart.P99, whole.P99), limit.P99)
+		c.reportError(ErrLatency, "%s: p99 is %v, expected at most %v; %s", limit.Name, max(aroundStart.P99, whole.P99), limit.P99, c.explainLatency(whole.slowestIndex, limit.FeedCount))
 	case limit.Max > 0 && whole.Max > limit.Max:
-		c.reportError(ErrLatency, "%s: an alert that was due at %v took %v, expected at most %v", limit.Name, whole.SlowestDueTime, whole.Max, limit.Max)
+		c.reportError(ErrLatency, "%s: the maximum is %v, expected at most %v; %s", limit.Name, whole.Max, limit.Max, c.explainLatency(whole.slowestIndex, limit.FeedCount))
 	}
+}
+
+// explainLatency shows whether an alert was delayed in the source, before its acknowledgement, in the cell or in a feed.
+func (h *History) explainLatency(index, feedCount int) string {
+	alert := h.FailoverAlerts[index]
+	cluster := h.Clusters[alert.Cluster]
+	dueTime := cluster.DueTimes[alert.Version]
+	sentTime := dueTime
+	if step := slices.IndexFunc(cluster.Sent, func(step WatermarkStep) bool { return step.Version >= alert.Version }); step >= 0 {
+		sentTime = cluster.Sent[step].Time
+	}
+	acknowledgedTime := sentTime
+	for _, request := range cluster.SlowRequests {
+		// An action that the source reorders travels in the next request.
+		if request.Start <= sentTime+20*time.Millisecond {
+			acknowledgedTime = max(acknowledgedTime, request.End)
+		}
+	}
+	sinceDue := func(offset time.Duration) int64 { return (offset - dueTime).Milliseconds() }
+	return fmt.Sprintf("the slowest (%s, due at %.2f s) was sent after %d ms, acknowledged after about %d, first delivered after %d, on %d nodes after %d, in the failover feed after %d",
+		alert.Cluster, dueTime.Seconds(), sinceDue(sentTime), sinceDue(acknowledgedTime), sinceDue(h.findDeliveryTime(index, 1)),
+		feedCount, sinceDue(h.findDeliveryTime(index, feedCount)), sinceDue(alert.ReceivedAt))
 }

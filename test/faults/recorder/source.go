@@ -19,6 +19,7 @@ const (
 	maxBatchActions     = 2000
 	maxInFlightRequests = 8
 	heartbeatInterval   = time.Second
+	slowRequestDuration = 100 * time.Millisecond
 	// One batch in reorderPeriod holds an action back for the next batch, and one repeats an earlier action.
 	reorderPeriod = 8
 )
@@ -74,7 +75,7 @@ func (s *Source) sendActions(ctx context.Context) {
 		requests.Go(func() {
 			defer inFlight.Release(1)
 			if len(batch) > 0 {
-				s.recordReply(batch, actionCount, s.recorder.client.Send(ctx, batch))
+				s.sendBatch(ctx, batch, actionCount)
 			}
 		})
 		if len(batch) < maxBatchActions/2 {
@@ -154,7 +155,9 @@ func (s *Source) recordCommit(commit *simulator.Commit, dueTime time.Duration) {
 	}
 }
 
-func (s *Source) recordReply(batch []action.Action, actionCount int, err error) {
+func (s *Source) sendBatch(ctx context.Context, batch []action.Action, actionCount int) {
+	start := s.recorder.Now()
+	err := s.recorder.client.Send(ctx, batch)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
@@ -166,7 +169,11 @@ func (s *Source) recordReply(batch []action.Action, actionCount int, err error) 
 	for index := range batch {
 		highestVersion = max(highestVersion, batch[index].Version)
 	}
-	s.record.Acknowledged.Raise(s.recorder.Now(), highestVersion)
+	now := s.recorder.Now()
+	s.record.Acknowledged.Raise(now, highestVersion)
+	if now-start >= slowRequestDuration {
+		s.record.SlowRequests = append(s.record.SlowRequests, history.Interval{Start: start, End: now})
+	}
 }
 
 func (s *Source) getProgress() sourceProgress {
