@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -78,8 +77,10 @@ func (b *benchmark) waitUntilChecked(ctx context.Context) error {
 func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 	var monitor *resourceMonitor
 	var background errgroup.Group
+	collectionContext, stopCollection := context.WithCancel(ctx)
+	defer stopCollection()
 	startMeasuring := func() {
-		postponeCollection(b.garbageGiB << 30)
+		startManualCollection(collectionContext, uint64(b.garbageGiB)<<30)
 		if b.startAt != 0 && time.Now().Unix() >= b.startAt {
 			log.Printf("warning: --start-at passed %v ago", time.Since(time.Unix(b.startAt, 0)))
 		}
@@ -111,16 +112,6 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 		return nil, err
 	}
 	return measured, nil
-}
-
-// postponeCollection collects now, and then only after each garbageBytes of allocation. Marking the simulated fleet
-// takes seconds of CPU time, during which requests can be late.
-func postponeCollection(garbageBytes int64) {
-	runtime.GC()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(int64(memory.Sys-memory.HeapIdle) + garbageBytes)
 }
 
 // verifyAnswers compares every node with the ground truth, and completes measured with the feeds' latencies.
