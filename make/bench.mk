@@ -5,4 +5,4 @@ bench:
 	go run ./bench $(BENCH_FLAGS)
 
 bench-opa:
-	cd bench/opa && go run -mod=mod .
+	cd bench/opa && go run -mod=mod . -actions 100000
