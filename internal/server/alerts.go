@@ -14,7 +14,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/verdict"
 )
 
-const maxNewestAlerts = 10000
+const (
+	maxNewestAlerts = 10000
+	// maxFeedWritesPerSecond bounds the CPU that all followers together take from evaluation. Above it, each
+	// write carries more alerts.
+	maxFeedWritesPerSecond = 40_000
+)
 
 // feedRequest holds the parameters that the feeds of a cell and of the fleet share.
 type feedRequest struct {
@@ -105,6 +110,7 @@ func (s *Server) followAlerts(ctx context.Context, stream *lineStream, store *ve
 		if err != nil {
 			return err
 		}
+		time.Sleep(time.Duration(s.followerCount.Load()) * time.Second / maxFeedWritesPerSecond)
 		select {
 		case <-nextAlert:
 		case <-ctx.Done():
