@@ -57,5 +57,5 @@ The first attempt had a latency spike about every 40 s. The generator has 0.8 GB
 
 The last row ran on quieter cores than the one before it, so the two are not a clean comparison.
 Making collections rarer was the wrong guess: a collection with a heap goal starts shortly before that goal, and then makes each allocating goroutine mark.
-The baseline's p99 and maximum therefore overstate the cell's own. In the median 10 s interval of that run, p99 was 77 ms. To compare a later commit,
+The baseline's p99 and maximum therefore overstate the cell's own. The median of the thirty 10 s intervals' p99 was 73 ms. To compare a later commit,
 time the `baseline` binary again with the current benchmark.

@@ -4,6 +4,7 @@ go 1.26.0
 
 require (
 	github.com/open-policy-agent/opa v1.22.4
+	github.com/stretchr/testify v1.12.1
 	github.com/to-harbor/plimsoll v0.0.0
 )
 
