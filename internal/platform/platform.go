@@ -57,7 +57,7 @@ type Worker interface {
 	Submit(task, completion func())
 }
 
-// Lane is an independent ordered stream to a peer, so that bulk data does not delay heartbeats.
+// Lane is an independent stream to a peer, so that bulk data does not delay heartbeats.
 type Lane uint8
 
 // The lanes.

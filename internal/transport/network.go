@@ -2,7 +2,7 @@
 //
 // A node dials one connection for each peer and lane, and sends on it only. Peers are identified by the name in the
 // handshake, never by address, so a proxy may sit in between. A message is dropped when its lane's queue is full or
-// its peer is unreachable; the layers above resend.
+// its peer is unreachable; the layers above resend. The checkpoint lane adds connections under load, and so reorders.
 package transport
 
 import (
@@ -123,9 +123,7 @@ func (n *Network) startPeer(name, address string) *peer {
 	ctx, cancel := context.WithCancel(n.ctx)
 	started := &peer{address: address, cancel: cancel}
 	for lane := range platform.LaneCount {
-		s := &sender{network: n, peer: name, address: address, lane: lane, wakeup: make(chan struct{}, 1)}
-		started.senders[lane] = s
-		n.goroutines.Go(func() { s.run(ctx) })
+		started.senders[lane] = n.startSender(ctx, name, address, lane)
 	}
 	return started
 }

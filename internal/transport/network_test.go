@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -36,14 +37,14 @@ func (w logWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func listen(t *testing.T) net.Listener {
+func listen(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
 }
 
-func startNode(t *testing.T, options transport.Options) *testNode {
+func startNode(t testing.TB, options transport.Options) *testNode {
 	options.Listener = listen(t)
 	n := &testNode{address: options.Listener.Addr().String(), messages: make(chan string, 10_000), logLines: make(logWriter, 100)}
 	options.Logger = slog.New(slog.NewTextHandler(n.logLines, nil))
@@ -58,7 +59,7 @@ func startNode(t *testing.T, options transport.Options) *testNode {
 	return n
 }
 
-func receive(t *testing.T, channel chan string) string {
+func receive(t testing.TB, channel chan string) string {
 	select {
 	case text := <-channel:
 		return text
@@ -177,4 +178,30 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 		}, testTimeout, 10*time.Millisecond)
 		p.silenceConnections()
 	}
+}
+
+// streamChunks sends count checkpoint chunks, 16 at a time, and requires that each arrives once.
+func streamChunks(t testing.TB, count int) {
+	const chunkBytes, windowChunks = 512 << 10, 16
+	a, b := startNode(t, transport.Options{Name: "a"}), startNode(t, transport.Options{Name: "b"})
+	a.SetPeers(map[string]string{"b": b.address})
+	b.Handle(platform.LaneCheckpoint, func(_ string, message []byte) { b.messages <- string(message[chunkBytes:]) })
+	received := map[string]bool{}
+	for index := range count + windowChunks {
+		for index >= windowChunks && !received[strconv.Itoa(index-windowChunks)] {
+			number := receive(t, b.messages)
+			require.False(t, received[number])
+			received[number] = true
+		}
+		if index < count {
+			a.Send("b", platform.LaneCheckpoint, strconv.AppendInt(make([]byte, chunkBytes, chunkBytes+20), int64(index), 10))
+		}
+	}
+}
+
+func TestCheckpointLaneDeliversEveryChunk(t *testing.T) { streamChunks(t, 100) }
+
+func BenchmarkCheckpointLane(b *testing.B) {
+	b.SetBytes(512 << 10)
+	streamChunks(b, b.N)
 }

@@ -3,7 +3,9 @@ package transport
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -14,19 +16,45 @@ import (
 	"github.com/to-harbor/plimsoll/internal/platform"
 )
 
-// maxQueuedBytes is the queue size of one peer and lane at which further messages are dropped.
-const maxQueuedBytes = 128 << 20
+const (
+	// maxQueuedBytes is the queue size of one peer and lane at which further messages are dropped.
+	maxQueuedBytes = 128 << 20
+	// extraConnectionCount connections join the checkpoint lane while it carries large messages. Packet loss limits
+	// the rate of each TCP connection separately; journal/peer-transport.md has the figures.
+	extraConnectionCount = 7
+)
 
-// sender owns the queue and the connection of one peer and lane.
+var errIdle = errors.New("the connection is idle")
+
+// sender owns the queue and the connections of one peer and lane.
 type sender struct {
 	network       *Network
 	peer, address string
 	lane          platform.Lane
-	wakeup        chan struct{}
+	// wakeup signals a queued message, and demand a large one.
+	wakeup, demand chan struct{}
 
 	mutex       sync.Mutex
 	queue       [][]byte
 	queuedBytes int
+}
+
+func (n *Network) startSender(ctx context.Context, peer, address string, lane platform.Lane) *sender {
+	s := &sender{network: n, peer: peer, address: address, lane: lane, wakeup: make(chan struct{}, 1), demand: make(chan struct{})}
+	n.goroutines.Go(func() { s.run(ctx) })
+	if lane == platform.LaneCheckpoint {
+		for range extraConnectionCount {
+			n.goroutines.Go(func() { s.runOnDemand(ctx) })
+		}
+	}
+	return s
+}
+
+func trySignal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
 }
 
 func (s *sender) enqueue(message []byte) {
@@ -36,25 +64,43 @@ func (s *sender) enqueue(message []byte) {
 		s.queuedBytes += len(message) + messageOverheadBytes
 	}
 	s.mutex.Unlock()
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
+	trySignal(s.wakeup)
+	if len(message) >= bufferBytes {
+		trySignal(s.demand)
 	}
 }
 
-func (s *sender) takeQueue() [][]byte {
+// dequeue removes messages until they reach maxBytes, and leaves the others to the next free connection.
+func (s *sender) dequeue(maxBytes int) (messages [][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	messages := s.queue
-	s.queue, s.queuedBytes = nil, 0
+	for remainingBytes := s.queuedBytes - maxBytes; len(s.queue) > 0 && s.queuedBytes > remainingBytes; s.queue = s.queue[1:] {
+		s.queuedBytes -= len(s.queue[0]) + messageOverheadBytes
+		messages, s.queue[0] = append(messages, s.queue[0]), nil
+	}
+	if len(s.queue) > 0 {
+		trySignal(s.wakeup)
+	}
 	return messages
+}
+
+// runOnDemand opens a connection for each burst of large messages. The permanent connection reports failures.
+func (s *sender) runOnDemand(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.demand:
+			_ = s.runConnection(ctx, idleTimeoutFactor*pingsPerTimeout)
+		}
+	}
 }
 
 // run keeps a connection open until ctx ends.
 func (s *sender) run(ctx context.Context) {
 	failureLog := rate.Sometimes{Interval: logInterval}
 	for {
-		err := s.runConnection(ctx)
+		err := s.runConnection(ctx, math.MaxInt)
 		if ctx.Err() != nil {
 			return
 		}
@@ -63,12 +109,13 @@ func (s *sender) run(ctx context.Context) {
 				s.network.options.Logger.Warn("no connection to peer", "peer", s.peer, "address", s.address, "error", err)
 			})
 		}
-		s.takeQueue() // A backlog of stale messages would delay the new ones after reconnecting.
+		s.dequeue(math.MaxInt) // A backlog of stale messages would delay the new ones after reconnecting.
 		time.Sleep(retryDelay)
 	}
 }
 
-func (s *sender) runConnection(ctx context.Context) error {
+// runConnection dials and sends until the connection fails or has carried maxIdlePings pings in a row.
+func (s *sender) runConnection(ctx context.Context, maxIdlePings int) error {
 	dialer := net.Dialer{Timeout: s.network.options.Timeout}
 	socket, err := dialer.DialContext(ctx, "tcp", s.address)
 	if err != nil {
@@ -82,7 +129,7 @@ func (s *sender) runConnection(ctx context.Context) error {
 			return err
 		}
 		group.Go(func() error { return s.readAcknowledgements(connection) })
-		return s.writeMessages(ctx, connection)
+		return s.writeMessages(ctx, connection, maxIdlePings)
 	})
 	return group.Wait()
 }
@@ -101,11 +148,11 @@ func (s *sender) readAcknowledgements(connection net.Conn) error {
 	}
 }
 
-func (s *sender) writeMessages(ctx context.Context, connection net.Conn) error {
+func (s *sender) writeMessages(ctx context.Context, connection net.Conn, maxIdlePings int) error {
 	writer := bufio.NewWriterSize(connection, bufferBytes)
 	pings := time.NewTicker(s.network.options.Timeout / pingsPerTimeout)
 	defer pings.Stop()
-	for {
+	for idlePings := 0; idlePings < maxIdlePings; idlePings++ {
 		var messages [][]byte
 		select {
 		case <-ctx.Done():
@@ -113,7 +160,7 @@ func (s *sender) writeMessages(ctx context.Context, connection net.Conn) error {
 		case <-pings.C:
 			messages = [][]byte{nil}
 		case <-s.wakeup:
-			messages = s.takeQueue()
+			messages, idlePings = s.dequeue(bufferBytes), 0
 		}
 		for _, message := range messages {
 			if err := writeFrame(writer, message); err != nil {
@@ -124,4 +171,5 @@ func (s *sender) writeMessages(ctx context.Context, connection net.Conn) error {
 			return err
 		}
 	}
+	return errIdle
 }

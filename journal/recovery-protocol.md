@@ -1,0 +1,65 @@
+# Recovery from an old or empty disk
+
+Raft assumes that a disk never forgets. A restored volume, a replaced disk or a cut log breaks that: the node votes twice
+in a term, or elects a peer that lacks an entry which it once acknowledged. Without recovery, 12 of 40 whole-cell seeds
+fail. [docs/replication.md](../docs/replication.md#starting) has the protocol.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Remove the node and add it under a new ID | It needs an operator who knows that the disk is old. After a power cut of the whole cell no node can prove its disk, and there is no quorum to make the change. |
+| Ask a majority, counting the node itself | Of three, the peer that is not asked can hold the only other copy. |
+| No vote floor; stay a learner until caught up | After a power cut of the whole cell there is no leader to catch up with. |
+| Fence by moving everyone to the highest term + 1 | Enough for three nodes, where every peer is asked. Of five, the peer that is not asked can be a candidate in any higher term, holding the forgotten vote: pre-votes do not raise the terms of those who grant them. |
+| **Incarnations on every message (crash vectors), and a vote floor** | Chosen. Any majority that the unasked peer completes includes a fenced node, whose message makes it step down first. |
+
+The fence costs one election per group. On separate machines all nine groups had their leader back 14 ms after a
+recovery finished.
+
+Decisions that came from working through schedules by hand:
+
+- **Three of four peers are not always enough.** If two of five nodes lose their disks, each can hear the other and the two
+  nodes that never had an entry. So one peer may be missing only if the other three have recovered. The price: after a
+  power cut of the whole cell, five nodes wait for all five.
+- **A report includes the reporter's floor.** Otherwise two disks that are lost one after the other lose an entry.
+- **A report covers only durable state.** A floor from an unsynced position can be unreachable after a power cut.
+- **The restart proof names the incarnation**, and counts only if the log says that this incarnation has recovered.
+- **Vote requests wait for the candidate's own sync.** With asynchronous writes the library sends them at once, and the
+  peers alone can elect a node that then forgets its term. No test reproduces this one.
+- **The override revokes the awaited peer.** Its log may hold committed entries that the cell has replaced, and Raft
+  does not compare entries below the commit index, so the two would diverge without an error.
+
+## Is each part needed?
+
+`make simulation-mutants` removes one part at a time. All 16 mutants fail a test.
+
+| Removed | Failing seeds of 30 random | Directed test that fails |
+|---|---|---|
+| Recovery | 12 | Old disk waits for the only other copy |
+| Sync before acknowledging | 12 | Whole-cell power cut |
+| Record count in the proof | 3 | Old disk waits for the only other copy |
+| Ignoring messages of and for old incarnations | 1 | None |
+| Proof valid only after recovery; asking more than a majority | not caught; not recorded | Old disk waits for the only other copy |
+| Distrust of recovering peers | 0 | Two empty disks of five |
+| Stepping down at a fence | not reached | The test of a damaged log |
+| Passing the fence on | 0 | Forgotten acknowledgement |
+| The floor for votes; for campaigns; its durability; passing it on | 0 | The two vote floor tests |
+| Forming only with all nodes | 0 | Wiped majority |
+| Giving up the vote; discarding superseded reports | 0 | Only checks of state; no schedule shows a lost entry |
+
+Random faults rarely reach the schedules that these parts exist for, since each needs three or four faults in order. The
+directed tests carry that weight.
+
+## Elections
+
+The library draws its election jitter from `crypto/rand`, so a seed could not replay a run, and random timeouts allow split
+votes, each of which costs another timeout. Followers are therefore never ticked. They campaign 100 ms apart, in an
+order derived from the heartbeats. In 1,000 simulated kills of a leader (`TestElectionTakesOneTerm`) every election took
+one term: 260 ms at least, 327 ms at the median and 358 ms at most.
+
+The library's quorum check takes up to two timeouts, during which a leader that can send but not receive keeps its followers
+from campaigning. A node-level heartbeat that says "I hear you" and lists the groups led ends that after one.
+
+If only the link between two nodes is cut, both keep a quorum, but the control leader cannot read a tenant log that the
+other leads. Hence the rule that a node with fewer connections than a peer hands over.
