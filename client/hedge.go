@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -26,7 +27,7 @@ type hedgedCall struct {
 	pool      *nodePool
 	request   *request
 	startTime time.Time
-	// idleNodes have no attempt in flight. The first is tried when timer fires.
+	// idleNodes have no attempt in flight. The first healthy one is tried when timer fires.
 	idleNodes    []*node
 	timer        *time.Timer
 	inFlight     map[*node]attempt
@@ -76,17 +77,29 @@ func (p *nodePool) execute(ctx context.Context, r *request) (*replyBody, error) 
 	}
 }
 
-func (h *hedgedCall) startAttempt(ctx context.Context) {
-	for n, running := range h.inFlight {
-		if time.Since(running.startTime) >= h.request.hedgeDelay {
-			n.avoid()
+// mayAttempt reports whether an attempt may start on n. During an election every request is slow, and hedging
+// all of them would multiply the load just as the cell recovers. So a hedge takes from the pool's budget, unless
+// it leaves nodes that are known to be slow for one that is not.
+func (h *hedgedCall) mayAttempt(n *node) bool {
+	for running := range h.inFlight {
+		if h.request.limitHedges && (n.isAvoided() || !running.isAvoided()) {
+			return h.pool.hedgeBudget.Allow()
 		}
 	}
+	return true
+}
+
+func (h *hedgedCall) startAttempt(ctx context.Context) {
 	if len(h.idleNodes) == 0 {
 		return
 	}
-	n := h.idleNodes[0]
-	h.idleNodes = h.idleNodes[1:]
+	index := max(slices.IndexFunc(h.idleNodes, func(n *node) bool { return !n.isAvoided() }), 0)
+	n := h.idleNodes[index]
+	if !h.mayAttempt(n) {
+		h.timer.Reset(hedgeBudgetInterval)
+		return
+	}
+	h.idleNodes = slices.Delete(h.idleNodes, index, index+1)
 	ctx, cancel := context.WithCancel(ctx)
 	h.inFlight[n] = attempt{time.Now(), cancel}
 	if h.request.hedgeDelay > 0 {
@@ -104,11 +117,16 @@ func (h *hedgedCall) startAttempt(ctx context.Context) {
 	}()
 }
 
-// acceptReply transfers the context of the winning attempt to its body.
+// acceptReply transfers the context of the winning attempt to its body, and avoids the nodes that were much slower.
 func (h *hedgedCall) acceptReply(result attemptResult) *replyBody {
 	result.node.restore()
 	result.body.cancel = h.inFlight[result.node].cancel
 	delete(h.inFlight, result.node)
+	for n, losing := range h.inFlight {
+		if time.Since(losing.startTime) >= max(h.request.hedgeDelay, 2*result.body.latency) {
+			n.avoid()
+		}
+	}
 	return result.body
 }
 

@@ -18,6 +18,9 @@ const (
 	maxAdaptiveHedgeDelay = time.Second
 	// hedgeDelayPerMiB allows for the upload and decoding of a large body.
 	hedgeDelayPerMiB = 100 * time.Millisecond
+	// The hedge budget gains one hedge in each hedgeBudgetInterval, up to hedgeBudgetBurst.
+	hedgeBudgetInterval = 20 * time.Millisecond
+	hedgeBudgetBurst    = 4
 )
 
 // node is one server of a cell.
@@ -27,8 +30,9 @@ type node struct {
 	avoidedSince atomic.Pointer[time.Time]
 }
 
-func (n *node) avoid()   { n.avoidedSince.Store(new(time.Now())) }
-func (n *node) restore() { n.avoidedSince.Store(nil) }
+func (n *node) avoid()          { n.avoidedSince.Store(new(time.Now())) }
+func (n *node) isAvoided() bool { return n.avoidedSince.Load() != nil }
+func (n *node) restore()        { n.avoidedSince.Store(nil) }
 
 // nodePool tracks the health and latency of the nodes of one cell.
 type nodePool struct {
@@ -37,6 +41,7 @@ type nodePool struct {
 	requestCount atomic.Uint64
 	// averageLatency is a moving average of the time to acknowledge a batch, in nanoseconds.
 	averageLatency atomic.Int64
+	hedgeBudget    *rate.Limiter
 	warningLimiter rate.Sometimes
 }
 
@@ -44,7 +49,11 @@ func (c *Client) newNodePool(servers []string) (*nodePool, error) {
 	if len(servers) == 0 {
 		return nil, errors.New("no server URL is given")
 	}
-	pool := &nodePool{client: c, warningLimiter: rate.Sometimes{Interval: 5 * time.Second}}
+	pool := &nodePool{
+		client:         c,
+		hedgeBudget:    rate.NewLimiter(rate.Every(hedgeBudgetInterval), hedgeBudgetBurst),
+		warningLimiter: rate.Sometimes{Interval: 5 * time.Second},
+	}
 	for _, server := range servers {
 		serverURL, err := c.normalizeServerURL(server)
 		if err != nil {

@@ -71,6 +71,8 @@ type request struct {
 	timeout time.Duration
 	// hedgeDelay is the time after which the next node is tried too. 0 disables hedging.
 	hedgeDelay time.Duration
+	// limitHedges subjects the hedges to the budget of the pool.
+	limitHedges bool
 	// roundRobin spreads requests over the nodes. Without it the first healthy node is preferred, so that
 	// successive reads do not go back in time.
 	roundRobin bool

@@ -77,15 +77,16 @@ func (c *Client) postBatch(ctx context.Context, batch Batch) error {
 	}
 	hedgeDelay := pool.computeHedgeDelay(bodyBytes)
 	body, err := pool.execute(ctx, &request{
-		method:     http.MethodPost,
-		path:       "/v1/actions",
-		header:     batch.buildHeader(),
-		body:       batch.Body,
-		timeout:    sendTimeout + time.Duration(bodyBytes)*sendTimeoutPerMiB>>20,
-		hedgeDelay: hedgeDelay,
-		roundRobin: true,
-		retry:      true,
-		accept:     readAcknowledgement,
+		method:      http.MethodPost,
+		path:        "/v1/actions",
+		header:      batch.buildHeader(),
+		body:        batch.Body,
+		timeout:     sendTimeout + time.Duration(bodyBytes)*sendTimeoutPerMiB>>20,
+		hedgeDelay:  hedgeDelay,
+		limitHedges: true,
+		roundRobin:  true,
+		retry:       true,
+		accept:      readAcknowledgement,
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -56,6 +58,48 @@ func TestSendAvoidsPausedNodeUntilItIsReady(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return c.Send(t.Context(), actions) == nil && len(listIDs(false, paused)) > 0
 	}, waitTimeout, pollInterval)
+}
+
+func sendConcurrently(ctx context.Context, c *Client, actions []action.Action) error {
+	var senders errgroup.Group
+	for single := range slices.Chunk(actions, 1) {
+		senders.Go(func() error { return c.Send(ctx, single) })
+	}
+	return senders.Wait()
+}
+
+func TestSlowCellGetsOnlyTheBudgetedHedges(t *testing.T) {
+	const requestCount, budget = 60, 2
+	nodes := []*fakeNode{startFakeNode(t), startFakeNode(t), startFakeNode(t)}
+	for _, n := range nodes {
+		n.setHandler(blockUntilCancelled)
+	}
+	c := newTestClient(t, Options{HedgeDelay: time.Millisecond}, nodes...)
+	c.homePool.hedgeBudget = rate.NewLimiter(0, budget)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.ErrorIs(t, sendConcurrently(ctx, c, newActions("eu-1", requestCount)), context.DeadlineExceeded)
+	require.LessOrEqual(t, nodes[0].postCount.Load()+nodes[1].postCount.Load()+nodes[2].postCount.Load(), int64(requestCount+budget))
+}
+
+func TestRequestsLeaveAnAvoidedNodeWithoutBudget(t *testing.T) {
+	paused, healthy := startFakeNode(t).setHandler(blockUntilCancelled), startFakeNode(t)
+	c := newTestClient(t, Options{}, paused, healthy)
+	c.homePool.hedgeBudget = rate.NewLimiter(0, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	var senders errgroup.Group
+	for range 20 {
+		senders.Go(func() error {
+			// The request has no timeout, so only a hedge completes it.
+			body, err := c.homePool.execute(ctx, &request{method: http.MethodPost, hedgeDelay: 2 * time.Second, limitHedges: true})
+			if err == nil {
+				err = body.Close()
+			}
+			return err
+		})
+	}
+	require.NoError(t, senders.Wait())
 }
 
 func TestSendRetriesOneNodeWhileAnotherHangs(t *testing.T) {
