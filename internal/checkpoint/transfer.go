@@ -14,7 +14,7 @@ import (
 const (
 	chunkBytes = 512 << 10
 	// windowChunks bounds the chunks that a download has requested but not written.
-	windowChunks = 16
+	windowChunks = 48
 	// maxPendingReads bounds the disk reads that all peers together can have queued at a sender.
 	maxPendingReads = 4 * windowChunks
 	// leaseDuration is how long a checkpoint counts as in use after a peer asked for a part of it.

@@ -25,6 +25,7 @@ type report struct {
 	Phase          api.Phase         `json:"phase"`
 	UnixMilli      int64             `json:"unix_milli"`
 	FeatureVersion uint64            `json:"feature_version"`
+	AppliedIndex   uint64            `json:"applied_index"`
 	Checkpoint     checkpointSummary `json:"checkpoint,omitzero"`
 	IsRefusing     bool              `json:"refusing,omitempty"`
 	DiskLevel      ingest.DiskLevel  `json:"disk_level,omitempty"`
@@ -51,6 +52,9 @@ func (n *Node) buildReport(phase api.Phase) *report {
 		Phase: phase, UnixMilli: n.Clock.Now().UnixMilli(), FeatureVersion: n.options.FeatureVersion,
 		IsRefusing: n.intake.isRefusing(), DiskLevel: n.disk.getLocalLevel(),
 		DisputedCut: n.arbiter.disputedCut, Digests: n.arbiter.digests,
+	}
+	if n.pipeline != nil {
+		built.AppliedIndex = n.pipeline.GetAppliedIndex()
 	}
 	if newest := n.checkpoints.Newest(); newest != nil {
 		totalBytes, _ := newest.CountBytes()

@@ -17,8 +17,10 @@ import (
 const (
 	// reloadDelay separates attempts after a failure, which a full disk repeats.
 	reloadDelay = time.Second
+	// firstReportTimeout is how long a starting node waits to learn how far it is behind.
+	firstReportTimeout = 500 * time.Millisecond
 	// replayActionsPerSecond is the speed of replay at ordinary block sizes (journal/catch-up.md).
-	replayActionsPerSecond = 500_000
+	replayActionsPerSecond = 250_000
 )
 
 // loader keeps a pipeline running: from the newest local checkpoint that is intact, or else from a peer's.
@@ -28,6 +30,7 @@ type loader struct {
 	transfer        *checkpoint.Transfer
 	pipelineOptions pipeline.Options
 	onChange        func()
+	startedAt       time.Duration
 
 	// isSwitching is set while a pipeline is being opened or closed.
 	isSwitching   bool
@@ -57,18 +60,24 @@ func (l *loader) runTick(memberCount int) {
 		l.installDownloaded()
 	case l.rebuildReason != nil && memberCount == 1:
 		l.options.OnFailure(fmt.Errorf("no intact checkpoint continues into the log, and the cell has no other node; restore a backup: %w", l.rebuildReason))
-	case l.rebuildReason == nil && l.pipeline == nil:
-		l.openPipeline()
+	case l.rebuildReason == nil && l.pipeline == nil && !l.expectsDownload(memberCount):
+		l.openPipeline(l.findIntactCheckpoint)
 	}
 }
 
-func (l *loader) openPipeline() {
+// expectsDownload reports whether loading the local checkpoint, which cannot be interrupted, is likely to be wasted.
+func (l *loader) expectsDownload(memberCount int) bool {
+	awaitsReports := memberCount != 1 && len(l.gossip.reports) == 0 && l.Clock.Elapsed()-l.startedAt < firstReportTimeout
+	return awaitsReports || l.isDownloading && l.lastFailedPeer == ""
+}
+
+func (l *loader) openPipeline(selectCheckpoint func() *checkpoint.Checkpoint) {
 	l.isSwitching = true
 	startedAt := l.Clock.Elapsed()
 	var opened *pipeline.Pipeline
 	var err error
 	l.workers.Checkpoint.Submit(func() {
-		opened, err = pipeline.Open(l.findIntactCheckpoint(), l.countGroups(), l.pipelineOptions)
+		opened, err = pipeline.Open(selectCheckpoint(), l.countGroups(), l.pipelineOptions)
 	}, func() {
 		l.isSwitching = false
 		if err != nil {
@@ -140,15 +149,16 @@ func (l *loader) rebuildFromPeer(reason error) {
 	l.closePipeline(func() error { return l.checkpoints.Prune(l.checkpoints.List()) }, func() {})
 }
 
-// selectSource returns the serving peer with the newest checkpoint, or "". A peer that has just failed comes last.
-func (l *loader) selectSource() (source string, summary checkpointSummary) {
+// selectSource returns the peer with the newest checkpoint, or "". A peer that has just failed comes last.
+func (l *loader) selectSource() (source string, sourceReport report) {
 	for name, peer := range l.gossip.listPeers() {
-		isBetter := source == "" || source == l.lastFailedPeer || name != l.lastFailedPeer && peer.Checkpoint.ControlIndex > summary.ControlIndex
+		isBetter := source == "" || source == l.lastFailedPeer ||
+			name != l.lastFailedPeer && peer.Checkpoint.ControlIndex > sourceReport.Checkpoint.ControlIndex
 		if isBetter && peer.Phase != api.PhaseRebuilding && peer.Phase != api.PhaseRecovering {
-			source, summary = name, peer.Checkpoint
+			source, sourceReport = name, *peer
 		}
 	}
-	return source, summary
+	return source, sourceReport
 }
 
 // isDownloadFaster reports whether a peer's checkpoint is so far ahead that copying it beats replaying the logs.
@@ -159,19 +169,26 @@ func (l *loader) isDownloadFaster() bool {
 	} else if newest := l.checkpoints.Newest(); newest != nil {
 		localActions = newest.Volume.ActionCount
 	}
-	_, summary := l.selectSource()
-	return summary.ActionCount-localActions-summary.Bytes*replayActionsPerSecond/l.options.CatchUpBytesPerSecond > l.options.MaxReplayActions
+	_, peer := l.selectSource()
+	replayedDuringDownload := peer.Checkpoint.Bytes * replayActionsPerSecond / l.options.CatchUpBytesPerSecond
+	return peer.Checkpoint.ActionCount-localActions > l.options.MaxReplayActions+replayedDuringDownload
 }
 
 // requestDownload starts to copy the best peer's checkpoint, or that of fallbackPeer if no peer has reported.
 func (l *loader) requestDownload(fallbackPeer string) {
-	source, _ := l.selectSource()
+	source, sourceReport := l.selectSource()
 	if source = cmp.Or(source, fallbackPeer); source == "" || l.isDownloading || l.downloaded != nil || l.Clock.Elapsed() < l.retryAt {
 		return
 	}
+	minimumIndexes := l.listTruncatedIndexes()
+	if l.lastFailedPeer == "" {
+		// The peer writes a new checkpoint faster than this node replays the logs since its last one. After a failure
+		// any checkpoint will do, because the peers may be unable to write.
+		minimumIndexes[replica.ControlGroup] = max(minimumIndexes[replica.ControlGroup], sourceReport.AppliedIndex)
+	}
 	l.isDownloading = true
 	startedAt := l.Clock.Elapsed()
-	l.transfer.Download(source, l.listTruncatedIndexes(), func(downloaded *checkpoint.Checkpoint, err error) {
+	l.transfer.Download(source, minimumIndexes, func(downloaded *checkpoint.Checkpoint, err error) {
 		l.isDownloading, l.downloaded, l.lastFailedPeer = false, downloaded, ""
 		if err != nil {
 			l.lastFailedPeer, l.retryAt = source, l.Clock.Elapsed()+reloadDelay
@@ -198,6 +215,6 @@ func (l *loader) installDownloaded() {
 			l.options.OnFailure(fmt.Errorf("install a peer's checkpoint: %w", err))
 			return
 		}
-		l.openPipeline()
+		l.openPipeline(func() *checkpoint.Checkpoint { return installed }) // The download has verified it.
 	})
 }

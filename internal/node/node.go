@@ -137,6 +137,7 @@ func (n *Node) start() {
 		RequestCheckpoint: n.checkpointer.requestCheckpoint,
 		OnDamage:          n.loader.handleFailure,
 	})
+	n.loader.startedAt = n.Clock.Elapsed()
 	n.log.Start()
 	n.runTick()
 }
