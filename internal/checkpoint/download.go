@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	pollInterval   = 10 * time.Millisecond
-	resendInterval = 500 * time.Millisecond
+	pollInterval    = 10 * time.Millisecond
+	requestInterval = 100 * time.Millisecond
+	resendInterval  = 500 * time.Millisecond
 	// replyTimeout ends a download whose peer has stopped answering.
 	replyTimeout = 3 * time.Second
 )
@@ -65,7 +66,7 @@ func (d *download) poll() {
 		d.finish(fmt.Errorf("no reply for %s", replyTimeout))
 		return
 	case d.manifest == nil && now >= d.nextRequestAt:
-		d.nextRequestAt = now + resendInterval
+		d.nextRequestAt = now + requestInterval
 		d.send(d.peer, header{Kind: kindRequest, DownloadID: d.id, MinimumIndexes: d.minimumIndexes}, nil)
 	}
 	d.requestChunks(now)

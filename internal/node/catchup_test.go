@@ -95,7 +95,8 @@ func TestDamagedCheckpointIsRepairedFromAPeer(t *testing.T) {
 func TestDamagedCheckpointOfAPeerIsNotInstalled(t *testing.T) {
 	c := startCell(t, 3, truncateEagerly)
 	c.appendActions("n1", 3*time.Second)
-	c.RunFor(3 * time.Second)
+	c.machines["n3"].Kill()
+	c.RunFor(5 * time.Second) // The peers become idle, so that they offer their existing checkpoints.
 	c.damageNewestCheckpoint("n1")
 	c.damageNewestCheckpoint("n3")
 	for _, name := range c.names {
