@@ -1,13 +1,16 @@
 package evaluator
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/to-harbor/plimsoll/internal/codec"
 	"github.com/to-harbor/plimsoll/internal/kv"
@@ -19,10 +22,9 @@ const checkpointFormat = "plimsoll-evaluator/1"
 
 // frozenCluster is the stored form of a cluster. Its ledger follows it in the stream.
 type frozenCluster struct {
-	Name      string          `json:"name"`
-	Chain     *sequence.State `json:"chain"`
-	Reported  ChainState      `json:"reported"`
-	HasLedger bool            `json:"has_ledger"`
+	Name     string          `json:"name"`
+	Chain    *sequence.State `json:"chain"`
+	Reported ChainState      `json:"reported"`
 
 	ledger *ledger.Frozen
 }
@@ -94,9 +96,9 @@ func (e *Evaluator) Freeze() (*kv.Checkpoint, error) {
 // freezeClusters freezes clusters, which are sorted by name.
 func freezeClusters(clusters []*cluster) ([]frozenCluster, error) {
 	frozen := make([]frozenCluster, len(clusters))
-	return frozen, visitClusters(clusters, true, func(c *cluster) error {
+	return frozen, visitInParallel(clusters, len(clusters), func(c *cluster) error {
 		index, _ := slices.BinarySearchFunc(clusters, c, compareClusterNames)
-		frozen[index] = frozenCluster{Name: c.name, Reported: c.reported, HasLedger: c.ledger != nil}
+		frozen[index] = frozenCluster{Name: c.name, Reported: c.reported}
 		if c.ledger != nil {
 			frozen[index].ledger = c.ledger.Freeze()
 		}
@@ -113,36 +115,48 @@ func writeClusters(writer codec.StreamWriter, clusters []frozenCluster) error {
 	if err := writer.WriteJSON(clusters); err != nil {
 		return err
 	}
+	var record bytes.Buffer
 	for index := range clusters {
-		if frozen := &clusters[index]; frozen.HasLedger {
-			if _, err := frozen.ledger.WriteTo(writer); err != nil {
+		record.Reset()
+		if frozen := &clusters[index]; frozen.ledger != nil {
+			if _, err := frozen.ledger.WriteTo(&record); err != nil {
 				return fmt.Errorf("write ledger of cluster %s: %w", frozen.Name, err)
 			}
 			frozen.ledger = nil // frees the pages that the live ledger has replaced
+		}
+		if err := writer.WriteRecord(record.Bytes()); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+// readClusters loads the ledgers in parallel.
 func (e *Evaluator) readClusters(reader codec.StreamReader) (clusters []*cluster, err error) {
 	var stored []frozenCluster
-	if err := reader.ReadJSON(&stored); err != nil {
-		return nil, err
+	var loads errgroup.Group
+	loads.SetLimit(runtime.GOMAXPROCS(0))
+	for err = reader.ReadJSON(&stored); err == nil && len(stored) > 0; stored = stored[1:] {
+		var record []byte
+		if record, err = reader.ReadRecord(); err != nil || !e.isSelected(stored[0].Name) {
+			continue
+		}
+		c := &cluster{name: stored[0].Name, reported: stored[0].Reported}
+		if stored[0].Chain != nil {
+			c.chain = sequence.New(c.name, e.store, *stored[0].Chain)
+		}
+		if len(record) > 0 {
+			loads.Go(func() error { return e.loadLedger(c, record) })
+		}
+		clusters = append(clusters, c)
 	}
-	for _, frozen := range stored {
-		c := &cluster{name: frozen.Name, reported: frozen.Reported}
-		if frozen.Chain != nil {
-			c.chain = sequence.New(c.name, e.store, *frozen.Chain)
-		}
-		if frozen.HasLedger {
-			if c.ledger, err = ledger.Load(reader, c.name, e.options.Ledger); err != nil {
-				return nil, fmt.Errorf("load ledger of cluster %s: %w", c.name, err)
-			}
-			e.configureLedger(c)
-		}
-		if e.isSelected(c.name) {
-			clusters = append(clusters, c)
-		}
+	return clusters, cmp.Or(loads.Wait(), err)
+}
+
+func (e *Evaluator) loadLedger(c *cluster, record []byte) (err error) {
+	if c.ledger, err = ledger.Load(bytes.NewReader(record), c.name, e.options.Ledger); err != nil {
+		return fmt.Errorf("load ledger of cluster %s: %w", c.name, err)
 	}
-	return clusters, nil
+	e.configureLedger(c)
+	return nil
 }

@@ -31,18 +31,14 @@ type cluster struct {
 	// reported is the state in the cluster's last result.
 	reported ChainState
 
-	isScheduled    bool
-	input          clusterInput
+	isScheduled bool
+	// estimatedWork is about the number of actions that the next run evaluates.
+	estimatedWork  int
+	outcomes       []outcome
 	result         ClusterResult
 	stop           sequence.Stop
 	neededBarrier  uint64
 	hasLateArrival bool
-}
-
-// clusterInput summarizes what the current cut has for a cluster.
-type clusterInput struct {
-	actionCount int
-	timedOut    []sequence.GapPeriod
 }
 
 func compareClusterNames(a, b *cluster) int { return cmp.Compare(a.name, b.name) }
@@ -97,7 +93,6 @@ func (e *Evaluator) scheduleEpochs(baseName string) {
 }
 
 func (c *cluster) addArrival(arrival *action.Action) {
-	c.input.actionCount++
 	isHeartbeat := arrival.IsHeartbeat()
 	c.result.Heartbeat = c.result.Heartbeat || isHeartbeat
 	if c.chain != nil {
@@ -107,21 +102,20 @@ func (c *cluster) addArrival(arrival *action.Action) {
 	}
 }
 
-// estimateWork returns about how many actions the current cut evaluates.
-func (c *cluster) estimateWork(budget int) int {
-	if c.stop == sequence.StopBudget || c.stop == sequence.StopBarrier {
-		return c.input.actionCount + budget
-	}
-	return c.input.actionCount
+func (c *cluster) hasUnfinishedWork() bool {
+	return c.stop == sequence.StopBudget || c.neededBarrier > 0
 }
 
-func (e *Evaluator) evaluateCluster(c *cluster, now time.Time, isDeferred bool) (err error) {
+func (e *Evaluator) evaluateCluster(c *cluster, arrivals []*action.Action, step sequence.Step, now time.Time) (err error) {
 	c.result.Cluster = c.name
 	if c.isSealed {
 		c.result.State, c.stop, c.neededBarrier = ChainState{End: c.reported.End, Highest: c.reported.Highest, Retired: true}, sequence.StopDrained, 0
 		return nil
 	}
-	if c.chain != nil && e.recoverPanic(c, func() { err = e.advanceChain(c, now, isDeferred) }) != nil {
+	for _, arrival := range arrivals {
+		c.addArrival(arrival)
+	}
+	if c.chain != nil && e.recoverPanic(c, func() { err = e.advanceChain(c, step, now) }) != nil {
 		c.result.Unmatched, c.chain, c.ledger = append(c.result.Unmatched, c.chain.SalvageVersions()...), nil, nil
 		c.stop, c.neededBarrier, err = sequence.StopDrained, 0, e.store.DeletePrefixes(kv.OwnerPrefix(c.name))
 	}
@@ -134,15 +128,15 @@ func (e *Evaluator) evaluateCluster(c *cluster, now time.Time, isDeferred bool) 
 	return nil
 }
 
-func (e *Evaluator) advanceChain(c *cluster, now time.Time, isDeferred bool) error {
-	output, err := c.chain.Advance(e.newStep(c, isDeferred))
+func (e *Evaluator) advanceChain(c *cluster, step sequence.Step, now time.Time) error {
+	output, err := c.chain.Advance(step)
 	if err != nil {
 		return err
 	}
-	c.stop, c.neededBarrier, c.hasLateArrival = output.Stop, output.NeedsBarrier, output.HasLateArrival
+	c.stop, c.neededBarrier, c.hasLateArrival = output.Stop, output.NeedsBarrier, c.hasLateArrival || output.HasLateArrival
 	c.result.Unchecked, c.result.Unmatched = output.Unchecked, output.Unmatched
 	c.result.LostWindows, c.result.Faults = output.LostWindows, output.Faults
-	if len(output.Ready) >= minParallelActionCount {
+	if len(output.Ready) >= minParallelDigestCount {
 		var history conc.WaitGroup
 		history.Go(func() { err = c.chain.RecordHistory() })
 		e.judgeActions(c, output.Ready, now)
@@ -158,13 +152,15 @@ func (e *Evaluator) advanceChain(c *cluster, now time.Time, isDeferred bool) err
 	return err
 }
 
-func (e *Evaluator) newStep(c *cluster, isDeferred bool) sequence.Step {
-	step := sequence.Step{
-		Cut: e.position.Cut, SnapshotBarrier: e.position.SnapshotBarrier, TimedOut: c.input.timedOut,
-		IsInputEnded: e.isInputEnded, IsSourceGone: c.isRetired || e.isInputEnded,
+func (e *Evaluator) newStep(c *cluster, cut *groupedCut, arrivalCount int) sequence.Step {
+	step := sequence.Step{Cut: cut.Number, SnapshotBarrier: cut.barrier, IsInputEnded: e.isInputEnded, IsSourceGone: c.isRetired || e.isInputEnded}
+	if !e.isDeferred {
+		step.Budget = e.options.Budget + arrivalCount
 	}
-	if !isDeferred {
-		step.Budget = e.options.Budget + c.input.actionCount
+	for _, gap := range cut.DeclareLost {
+		if gap.Cluster == c.name {
+			step.TimedOut = append(step.TimedOut, sequence.GapPeriod{ChainEnd: gap.ChainEnd, TimeoutCount: gap.TimeoutCount})
+		}
 	}
 	return step
 }

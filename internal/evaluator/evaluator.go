@@ -5,24 +5,18 @@
 package evaluator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/kv"
 	"github.com/to-harbor/plimsoll/internal/ledger"
-	"github.com/to-harbor/plimsoll/internal/sequence"
 )
 
 const (
@@ -30,8 +24,8 @@ const (
 	defaultSpillThreshold = 1 << 18
 	// spillIntervalCuts bounds the number of cuts between two searches for actions to spill.
 	spillIntervalCuts = 64
-	// minParallelActionCount is the size below which a cut costs less CPU on one goroutine.
-	minParallelActionCount = 1024
+	// minParallelDigestCount is the number of digests that repays a goroutine of their own.
+	minParallelDigestCount = 1024
 
 	// A digest is kept for 14 to 15 generations: 70 to 75 minutes. The 10 minutes above the promised hour
 	// absorb clock jumps, each of which ages the history by at most maxHistoryClockStep.
@@ -85,6 +79,8 @@ type Evaluator struct {
 	imports   []Command
 
 	actionsSinceSpill, cutsSinceSpill int
+	// isDeferred makes all actions wait.
+	isDeferred bool
 	// isInputEnded declares every gap lost.
 	isInputEnded   bool
 	hasLateArrival bool
@@ -99,67 +95,6 @@ func (e *Evaluator) Config() *config.Evaluation { return e.position.Config }
 // Close releases the storage.
 func (e *Evaluator) Close() error { return e.store.Close() }
 
-// Apply evaluates cut. After a storage error the evaluator must be closed.
-func (e *Evaluator) Apply(cut Cut) (*Result, error) { return e.applyCut(&cut, false) }
-
-// applyCut evaluates cut. If isDeferred, its actions only join the waiting ones.
-func (e *Evaluator) applyCut(cut *Cut, isDeferred bool) (*Result, error) {
-	if cut.Number <= e.position.Cut {
-		return nil, fmt.Errorf("cut number %d does not exceed that of the preceding cut, %d", cut.Number, e.position.Cut)
-	}
-	e.position.Cut, e.position.SnapshotBarrier = cut.Number, max(e.position.SnapshotBarrier, cut.SnapshotBarrier)
-	if err := e.advanceClock(cut.Time); err != nil {
-		return nil, err
-	}
-	if cut.Config != nil {
-		e.position.Config = cut.Config
-		e.scheduleAll()
-	}
-	for _, command := range cut.Commands {
-		if err := e.applyCommand(command); err != nil {
-			return nil, err
-		}
-	}
-	actionCount := e.distributeBatches(cut.Batches)
-	for _, gap := range cut.DeclareLost {
-		if c := e.clusters[gap.Cluster]; c != nil {
-			e.schedule(c)
-			c.input.timedOut = append(c.input.timedOut, sequence.GapPeriod{ChainEnd: gap.ChainEnd, TimeoutCount: gap.TimeoutCount})
-		}
-	}
-	result, err := e.evaluateScheduled(cut.Time, isDeferred)
-	if err != nil {
-		return nil, err
-	}
-	return result, e.spillAged(actionCount)
-}
-
-func (e *Evaluator) advanceClock(now time.Time) error {
-	generation := e.position.Clock.Age / historyGeneration
-	if e.position.Clock.Advance(now, maxHistoryClockStep); e.position.Clock.Age/historyGeneration == generation {
-		return nil
-	}
-	return e.visitChains(func(c *cluster) error { return c.chain.RotateHistory(historyGenerationCount) })
-}
-
-func (e *Evaluator) distributeBatches(batches [][]action.Action) (actionCount int) {
-	var name string
-	var current *cluster
-	for _, batch := range batches {
-		for index := range batch {
-			arrival := &batch[index]
-			if name != arrival.Cluster {
-				name, current = arrival.Cluster, e.scheduleByName(arrival.Cluster)
-			}
-			if current != nil {
-				current.addArrival(arrival)
-			}
-		}
-		actionCount += len(batch)
-	}
-	return actionCount
-}
-
 func (e *Evaluator) schedule(c *cluster) {
 	if !c.isScheduled {
 		c.isScheduled = true
@@ -173,47 +108,7 @@ func (e *Evaluator) scheduleAll() {
 	}
 }
 
-func (e *Evaluator) evaluateScheduled(now time.Time, isDeferred bool) (*Result, error) {
-	actionCount := 0
-	for _, c := range e.scheduled {
-		actionCount += c.estimateWork(e.options.Budget)
-	}
-	isParallel := actionCount >= minParallelActionCount
-	if isParallel {
-		// The largest cluster starts first, because it determines when the cut ends.
-		slices.SortFunc(e.scheduled, func(a, b *cluster) int {
-			return cmp.Compare(b.estimateWork(e.options.Budget), a.estimateWork(e.options.Budget))
-		})
-	}
-	err := visitClusters(e.scheduled, isParallel, func(c *cluster) error { return e.evaluateCluster(c, now, isDeferred) })
-	if err != nil {
-		return nil, err
-	}
-	return e.collectResult(), nil
-}
-
-// collectResult takes the results of the scheduled clusters, and keeps scheduled those with unfinished work.
-func (e *Evaluator) collectResult() *Result {
-	slices.SortFunc(e.scheduled, compareClusterNames)
-	result := &Result{Cut: e.position.Cut, Imports: e.imports, Clusters: slices.Grow([]ClusterResult(nil), len(e.scheduled))}
-	e.imports = nil
-	for _, c := range e.scheduled {
-		if c.result.hasEvents() || c.result.State != c.reported {
-			result.Clusters = append(result.Clusters, c.result)
-		}
-		result.NeedsCut = result.NeedsCut || c.stop == sequence.StopBudget
-		result.NeedsBarrier = max(result.NeedsBarrier, c.neededBarrier)
-		e.hasLateArrival = e.hasLateArrival || c.hasLateArrival
-		c.reported, c.result, c.input = c.result.State, ClusterResult{}, clusterInput{}
-		c.isScheduled = c.stop == sequence.StopBudget || c.neededBarrier > 0
-	}
-	e.scheduled = slices.DeleteFunc(e.scheduled, func(c *cluster) bool { return !c.isScheduled })
-	return result
-}
-
-func (e *Evaluator) spillAged(actionCount int) error {
-	e.actionsSinceSpill += actionCount
-	e.cutsSinceSpill++
+func (e *Evaluator) spillAged() error {
 	if e.actionsSinceSpill < e.options.SpillThreshold && e.cutsSinceSpill < spillIntervalCuts {
 		return nil
 	}
@@ -224,25 +119,7 @@ func (e *Evaluator) spillAged(actionCount int) error {
 // visitChains calls visit in parallel for each cluster that has a chain and is not sealed.
 func (e *Evaluator) visitChains(visit func(*cluster) error) error {
 	clusters := slices.DeleteFunc(slices.Collect(maps.Values(e.clusters)), func(c *cluster) bool { return c.chain == nil || c.isSealed })
-	return visitClusters(clusters, true, visit)
-}
-
-// visitClusters starts the visits in order. Each goroutine takes the next cluster as soon as it is free.
-func visitClusters(clusters []*cluster, isParallel bool, visit func(*cluster) error) error {
-	var takenCount atomic.Int64
-	visitRemaining := func() error {
-		for index := takenCount.Add(1) - 1; index < int64(len(clusters)); index = takenCount.Add(1) - 1 {
-			if err := visit(clusters[index]); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	var group errgroup.Group
-	for count := 1; isParallel && count < min(len(clusters), runtime.GOMAXPROCS(0)); count++ {
-		group.Go(visitRemaining)
-	}
-	return cmp.Or(visitRemaining(), group.Wait())
+	return visitInParallel(clusters, len(clusters), visit)
 }
 
 func (e *Evaluator) listClusters() []*cluster {

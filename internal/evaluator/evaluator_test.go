@@ -105,10 +105,13 @@ func TestConfigurationSurvivesCheckpoint(t *testing.T) {
 func TestConflictingDuplicateIsNoticedForAnHourDespiteClockJumps(t *testing.T) {
 	e := newTestEvaluator(t, Options{})
 	advanceTime := func(step time.Duration, count int) {
-		for range count {
+		cuts := make([]Cut, count)
+		for index := range cuts {
 			e.now = e.now.Add(step)
-			e.applyActions()
+			cuts[index] = Cut{Number: e.CutNumber() + uint64(index) + 1, Time: e.now}
 		}
+		_, err := e.ApplyAll(cuts)
+		require.NoError(t, err)
 	}
 	advanceTime(time.Second, 289)
 	e.applyActions(newSafeAction("a", 0, 1))

@@ -44,12 +44,14 @@ func drawCuts(t *rapid.T, e *testEvaluator) (cuts []Cut, results []*Result) {
 				RetiredClusters: rapid.SampledFrom([][]string{nil, {"b"}}).Draw(t, "retired"),
 			}
 		}
+		e.now = e.now.Add(maxHistoryClockStep)
+		cut.Number, cut.Time = e.CutNumber()+1, e.now
 		cuts, results = append(cuts, cut), append(results, e.applyNext(cut))
 	}
 	return cuts, results
 }
 
-// The second node freezes at random points, goes on, and later falls back to the checkpoint and replays.
+// The second node applies several cuts at once, freezes at random points, goes on, and later falls back to the checkpoint and replays.
 func TestResultsAreByteIdenticalOnEveryNode(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		budget := rapid.SampledFrom([]int{1, 0}).Draw(t, "budget")
@@ -62,10 +64,14 @@ func TestResultsAreByteIdenticalOnEveryNode(t *testing.T) {
 		defer func() { require.NoError(t, e.Close()) }()
 		var checkpoint *kv.Checkpoint
 		for restoreCount := 0; int(e.CutNumber()) < len(cuts); {
-			index := e.CutNumber()
-			require.Equal(t, encodeResult(t, results[index]), encodeResult(t, e.applyNext(cuts[index])), "cut %d", index+1)
+			next := cuts[e.CutNumber():]
+			actual, err := e.ApplyAll(next[:min(len(next), rapid.SampledFrom([]int{1, 1, 3, 20}).Draw(t, "cutCount"))])
+			require.NoError(t, err)
+			for _, result := range actual {
+				require.Equal(t, encodeResult(t, results[result.Cut-1]), encodeResult(t, result), "cut %d", result.Cut)
+			}
 			switch {
-			case restoreCount == 4 || rapid.IntRange(0, len(cuts)/4).Draw(t, "checkpoint") != 1:
+			case restoreCount == 4 || rapid.IntRange(0, len(cuts)/10).Draw(t, "checkpoint") != 1:
 			case checkpoint == nil:
 				checkpoint = e.freezeState()
 			default:

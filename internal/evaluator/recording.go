@@ -45,7 +45,7 @@ func NewRecording(options RecordingOptions, handle func(*Result) error) (*Record
 	if err != nil {
 		return nil, err
 	}
-	e.position.Config, e.position.SnapshotBarrier = options.Config, math.MaxUint64
+	e.position.Config, e.position.SnapshotBarrier, e.isDeferred = options.Config, math.MaxUint64, options.Unordered
 	return &Recording{Evaluator: e, options: options, handle: handle}, nil
 }
 
@@ -61,7 +61,7 @@ func (r *Recording) Add(batch []action.Action) error {
 
 // Finish ends the input, declares every open gap lost, and gives every remaining action its verdict.
 func (r *Recording) Finish() error {
-	r.isInputEnded = true
+	r.isInputEnded, r.isDeferred = true, false
 	r.scheduleAll()
 	for {
 		if needsCut, err := r.applyBatches(); err != nil || !needsCut {
@@ -73,7 +73,7 @@ func (r *Recording) Finish() error {
 func (r *Recording) applyBatches() (needsCut bool, err error) {
 	cut := Cut{Number: r.CutNumber() + 1, Time: r.options.Now, Batches: r.batches}
 	r.batches, r.actionCount = nil, 0
-	result, err := r.applyCut(&cut, r.options.Unordered && !r.isInputEnded)
+	result, err := r.Apply(cut)
 	if err != nil {
 		return false, err
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -61,28 +62,38 @@ func (s stageTimer) runStage(b *testing.B, name string, stage func() error) {
 	s[name] += time.Since(start)
 }
 
-func (c testCell) processCut(blocks [][]byte, runStage func(name string, stage func() error)) (resultBytes int) {
-	cut := evaluator.Cut{Number: c.evaluator.CutNumber() + 1, SnapshotBarrier: math.MaxUint64, Batches: make([][]action.Action, len(blocks))}
-	var result *evaluator.Result
-	runStage("decode", func() (err error) {
-		for index := 0; index < len(blocks) && err == nil; index++ {
-			cut.Batches[index], err = action.DecodeBlock(blocks[index])
+func (c testCell) processCuts(blocksByCut [][][]byte, runStage func(name string, stage func() error)) (resultBytes int) {
+	cuts := make([]evaluator.Cut, len(blocksByCut))
+	var results []*evaluator.Result
+	runForEachCut := func(name string, stage func(index int) error) {
+		runStage(name, func() (err error) {
+			for index := 0; index < len(cuts) && err == nil; index++ {
+				err = stage(index)
+			}
+			return err
+		})
+	}
+	runForEachCut("decode", func(index int) (err error) {
+		batches := make([][]action.Action, len(blocksByCut[index]))
+		for shard := 0; shard < len(batches) && err == nil; shard++ {
+			batches[shard], err = action.DecodeBlock(blocksByCut[index][shard])
 		}
+		cuts[index] = evaluator.Cut{Number: c.evaluator.CutNumber() + uint64(index) + 1, SnapshotBarrier: math.MaxUint64, Batches: batches}
 		return err
 	})
 	runStage("evaluate", func() (err error) {
-		result, err = c.evaluator.Apply(cut)
+		results, err = c.evaluator.ApplyAll(cuts)
 		return err
 	})
-	runStage("result", func() error {
-		encoded, err := result.AppendBinary(nil)
-		if resultBytes = len(encoded); err == nil {
-			result, err = evaluator.DecodeResult(encoded)
+	runForEachCut("result", func(index int) error {
+		encoded, err := results[index].AppendBinary(nil)
+		if resultBytes += len(encoded); err == nil {
+			results[index], err = evaluator.DecodeResult(encoded)
 		}
 		return err
 	})
-	runStage("store", func() error {
-		_, err := c.Apply(result, c.now)
+	runForEachCut("store", func(index int) error {
+		_, err := c.Apply(results[index], c.now)
 		return err
 	})
 	return resultBytes
@@ -95,35 +106,38 @@ func readProcessTime(b *testing.B) time.Duration {
 }
 
 // BenchmarkPipeline runs what a node does with committed log entries, one stage after another. Cuts of 150 actions
-// correspond to 30,000 actions/s, and cuts of 20,000 to full load.
+// correspond to 30,000 actions/s, and cuts of 20,000 to full load. A node that catches up applies 64 cuts at once.
 func BenchmarkPipeline(b *testing.B) {
 	for _, setting := range []struct {
-		preset  simulator.Preset
-		cutSize int
-	}{{simulator.PresetReference, 150}, {simulator.PresetReference, 20_000}, {simulator.PresetHotCluster, 20_000}} {
-		b.Run(fmt.Sprintf("%s-%d", setting.preset, setting.cutSize), func(b *testing.B) {
+		preset               simulator.Preset
+		cutSize, cutsPerCall int
+	}{
+		{simulator.PresetReference, 150, 1}, {simulator.PresetReference, 150, 64},
+		{simulator.PresetReference, 20_000, 1}, {simulator.PresetHotCluster, 20_000, 1},
+	} {
+		b.Run(fmt.Sprintf("%s-%dx%d", setting.preset, setting.cutSize, setting.cutsPerCall), func(b *testing.B) {
 			cuts, actionCount := recordCuts(b, setting.preset, setting.cutSize)
 			for b.Loop() {
-				measurePipeline(b, cuts, float64(actionCount))
+				measurePipeline(b, cuts, setting.cutsPerCall, float64(actionCount))
 			}
 		})
 	}
 }
 
-func measurePipeline(b *testing.B, cuts [][][]byte, actionCount float64) {
+func measurePipeline(b *testing.B, cuts [][][]byte, cutsPerCall int, actionCount float64) {
 	state, err := evaluator.Open("", evaluator.Options{Storage: kv.Options{FS: vfs.Default, Directory: b.TempDir()}})
 	require.NoError(b, err)
 	defer state.Close()
 	cell := testCell{newTestStore(b, Options{Storage: kv.Options{FS: vfs.Default, Directory: b.TempDir()}}), state}
 	defer cell.Close()
-	cell.processCut(cuts[0], func(_ string, stage func() error) { require.NoError(b, stage()) })
+	cell.processCuts(cuts[:1], func(_ string, stage func() error) { require.NoError(b, stage()) })
 	runtime.GC()
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	timer, resultBytes, startTime := stageTimer{}, 0, readProcessTime(b)
-	for _, blocks := range cuts[1:] {
-		resultBytes += cell.processCut(blocks, func(name string, stage func() error) { timer.runStage(b, name, stage) })
+	for blocks := range slices.Chunk(cuts[1:], cutsPerCall) {
+		resultBytes += cell.processCuts(blocks, func(name string, stage func() error) { timer.runStage(b, name, stage) })
 	}
 	b.ReportMetric(float64(readProcessTime(b)-startTime)/actionCount, "cpu-ns/action")
 	runtime.ReadMemStats(&after)
@@ -135,4 +149,20 @@ func measurePipeline(b *testing.B, cuts [][][]byte, actionCount float64) {
 	for _, c := range cell.Clusters() {
 		require.Equal(b, c.Highest, c.End, "cluster %s is not fully evaluated", c.Cluster)
 	}
+	measureCheckpoint(b, state)
+}
+
+func measureCheckpoint(b *testing.B, state *evaluator.Evaluator) {
+	directory, start := b.TempDir(), time.Now()
+	reportStep := func(unit string, err error) {
+		require.NoError(b, err)
+		b.ReportMetric(time.Since(start).Seconds()*1000, unit)
+		start = time.Now()
+	}
+	checkpoint, err := state.Freeze()
+	reportStep("freeze-ms", err)
+	reportStep("write-ms", checkpoint.WriteTo(directory))
+	restored, err := evaluator.Open(directory, evaluator.Options{Storage: kv.Options{FS: vfs.Default, Directory: b.TempDir()}})
+	reportStep("open-ms", err)
+	require.NoError(b, restored.Close())
 }
