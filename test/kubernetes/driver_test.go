@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/display"
@@ -103,4 +104,16 @@ func TestSchedulerOvercommitRaisesOneAlertThatNamesRepublish(t *testing.T) {
 	output, summary := harness.RunCommand(t, 1, "scan", "--kubeconfig="+e.Kubeconfig)
 	require.Contains(t, output, "globex/holder-node-dropped")
 	t.Log(output, summary)
+
+	// The scheduler's double allocation is rare, so one is written directly to exercise its confirmation.
+	history, claim := e.recordClaimHistory(), kubetest.NewClaim("acme", "duplicate")
+	e.CreateObjects(claim)
+	_, err := e.Client.ResourceV1().ResourceClaims("acme").UpdateStatus(t.Context(), kubetest.AllocateClaim(claim, bugs[1].node, "held"), metav1.UpdateOptions{})
+	require.NoError(t, err)
+	e.waitUntilCurrent(bothClusters...)
+	for _, cluster := range bothClusters {
+		alerts := e.listAlerts(cluster)
+		require.Len(t, alerts, len(bugs)+1)
+		e.requireDoubleAllocation(history, alerts[len(bugs)])
+	}
 }

@@ -39,7 +39,7 @@ func (e *environment) recordClaimHistory() *claimHistory {
 	return history
 }
 
-// requireDoubleAllocation checks in history that the scheduler really caused alert: at its version, a claim got a
+// requireDoubleAllocation checks in history that alert is right: at its version, a claim got a
 // device that another claim had.
 func (e *environment) requireDoubleAllocation(history *claimHistory, alert api.Alert) {
 	require.Equal(e.t, []api.Rule{api.RuleDeviceConflict}, alert.Rules, "%+v", alert)
@@ -49,7 +49,7 @@ func (e *environment) requireDoubleAllocation(history *claimHistory, alert api.A
 		return err
 	})
 	require.Greater(e.t, holderCount, 1, "the history does not confirm %+v", alert)
-	e.t.Logf("confirmed a double allocation by the scheduler: %s %s", alert.ID, alert.Summary)
+	e.t.Logf("confirmed a double allocation: %s %s", alert.ID, alert.Summary)
 }
 
 // countHolders returns the number of claims that, at version, have the device of the claim written at version.

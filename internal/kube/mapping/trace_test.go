@@ -34,9 +34,11 @@ func TestRecordedEventsGiveExpectedViolations(t *testing.T) {
 
 	f := newFixture(t)
 	var actions []*action.Action
+	kindCounts := map[action.Kind]int{}
 	for decoder := json.NewDecoder(events); decoder.More(); {
 		if mapped := f.mapEvent(decodeEvent(t, decoder)); mapped.Body != nil {
 			mapped.Cluster = "kube-1"
+			kindCounts[mapped.Body.Kind()]++
 			actions = append(actions, &mapped)
 		}
 	}
@@ -46,7 +48,7 @@ func TestRecordedEventsGiveExpectedViolations(t *testing.T) {
 	}
 	expected, err := os.ReadFile(filepath.Join(directory, "kube-scheduler.expected.jsonl"))
 	require.NoError(t, err)
-	t.Logf("%d actions", len(actions))
+	t.Logf("%d actions: %v", len(actions), kindCounts)
 	require.Equal(t, string(expected), verdicts.String())
 }
 
