@@ -31,104 +31,125 @@ func (r *router) prefetchActions(actions []*action.Action) {
 	if len(actions) < minPrefetchCount {
 		return
 	}
+	var p store.Prefetcher
+	for _, current := range actions {
+		store.Prefetch(&p, current)
+	}
+	p.Flush()
 	var bodies [prefetchWindow]action.Body
 	for index, current := range actions {
 		bodies[index] = current.Body
-		store.PrefetchString(current.Tenant)
+		store.PrefetchString(&p, current.Tenant)
 	}
-	r.prefetchBodies(bodies[:len(actions)])
+	r.prefetchBodies(&p, bodies[:len(actions)])
 }
 
-func (r *router) prefetchBodies(bodies []action.Body) {
-	r.keys.collect(bodies)
-	var objects [objectKindCount][]uint32
-	for kind := range objectKindCount {
-		objects[kind] = r.objects[kind].PrefetchKeys(&r.keys.objects[kind])
-	}
-	namespaces := r.namespaces.PrefetchKeys(&r.keys.namespaces)
-	tenants := r.prefetchedTenants[:0]
+func (r *router) prefetchBodies(p *store.Prefetcher, bodies []action.Body) {
+	r.keys.collect(p, bodies)
+	pods := r.objects[podKind].PrefetchKeys(p, &r.keys.objects[podKind])
+	claims := r.objects[claimKind].PrefetchKeys(p, &r.keys.objects[claimKind])
+	namespaces := r.namespaces.PrefetchKeys(p, &r.keys.namespaces)
+	nodes, pools := r.nodes.PrefetchKeys(p, &r.keys.nodes), r.pools.PrefetchKeys(p, &r.keys.pools)
+	r.objects[podKind].PrefetchFree(p, len(nodes))
+	r.objects[claimKind].PrefetchFree(p, len(pools))
+	r.listings.PrefetchFree(p, len(pools))
+	p.Flush()
+
+	tenants := r.prefetchReferences(p, podKind, pods, r.prefetchedTenants[:0])
+	tenants = r.prefetchReferences(p, claimKind, claims, tenants)
 	for _, index := range namespaces {
 		tenants = append(tenants, r.namespaces.Get(index).tenant)
 	}
-	for kind := range objectKindCount {
-		for _, handle := range objects[kind] {
-			existing := r.getObject(kind, store.Handle(handle))
-			if r.listings.Prefetch(existing.firstListing); existing.isLive() {
-				store.Prefetch(r.namespaces.Get(existing.namespace))
-				tenants = append(tenants, existing.tenant)
-			}
-		}
-	}
 	for _, index := range tenants {
-		r.tenants.Prefetch(index)
+		r.tenants.Prefetch(p, index)
 	}
-	r.nodes.PrefetchKeys(&r.keys.nodes)
-	r.pools.PrefetchKeys(&r.keys.pools)
-	for _, handle := range objects[podKind] {
+	r.namespaces.PrefetchNames(p, namespaces)
+	r.nodes.PrefetchNames(p, nodes)
+	r.pools.PrefetchNames(p, pools)
+	p.Flush()
+
+	for _, handle := range pods {
 		if first := r.getObject(podKind, store.Handle(handle)).firstListing; first != 0 {
-			r.objects[claimKind].Prefetch(r.listings.Get(first).Header.claim)
+			r.objects[claimKind].Prefetch(p, r.listings.Get(first).Header.claim)
 		}
 	}
 	for _, index := range tenants {
-		store.PrefetchString(r.tenants.Name(index))
-		for _, slots := range &r.tenants.Get(index).slots {
-			store.PrefetchSlice(slots.free[max(len(slots.free)-1, 0):])
+		for kind := range objectKindCount {
+			free := r.tenants.Get(index).slots[kind].free
+			store.PrefetchSlice(p, free[max(len(free)-1, 0):])
 		}
 	}
+	r.tenants.PrefetchNames(p, tenants)
+	p.Flush()
 	r.prefetchedTenants = tenants
 }
 
+// prefetchReferences queues the namespaces and listings of objects, and appends their tenants to tenants.
+func (r *router) prefetchReferences(p *store.Prefetcher, kind objectKind, objects, tenants []uint32) []uint32 {
+	for _, handle := range objects {
+		existing := r.getObject(kind, store.Handle(handle))
+		if r.listings.Prefetch(p, existing.firstListing); existing.isLive() {
+			store.Prefetch(p, &r.namespaces.Get(existing.namespace).objectCounts)
+			tenants = append(tenants, existing.tenant)
+		}
+	}
+	return tenants
+}
+
 // collect prefetches the bodies themselves and adds their names.
-func (k *routerKeys) collect(bodies []action.Body) {
+func (k *routerKeys) collect(p *store.Prefetcher, bodies []action.Body) {
 	for _, body := range bodies {
 		switch body := body.(type) {
 		case *action.Bind:
-			store.Prefetch(body)
+			store.Prefetch(p, body)
 		case *action.Unbind:
-			store.Prefetch(body)
+			store.Prefetch(p, body)
 		case *action.Allocate:
-			store.Prefetch(body)
+			store.Prefetch(p, body)
 		case *action.Release:
-			store.Prefetch(body)
+			store.Prefetch(p, body)
 		}
 	}
+	p.Flush()
 	for _, body := range bodies {
-		k.collectFields(body)
+		k.collectFields(p, body)
 	}
+	p.Flush()
 	for _, body := range bodies {
-		k.collectElements(body)
+		k.collectElements(p, body)
 	}
+	p.Flush()
 }
 
-func (k *routerKeys) collectFields(body action.Body) {
+func (k *routerKeys) collectFields(p *store.Prefetcher, body action.Body) {
 	switch body := body.(type) {
 	case *action.Bind:
-		k.objects[podKind].Add(body.Pod)
-		k.namespaces.Add(body.Namespace)
-		k.nodes.Add(body.Node)
-		store.PrefetchString(body.Name)
-		store.PrefetchSlice(body.Claims)
+		k.objects[podKind].Add(p, body.Pod)
+		k.namespaces.Add(p, body.Namespace)
+		k.nodes.Add(p, body.Node)
+		store.PrefetchString(p, body.Name)
+		store.PrefetchSlice(p, body.Claims)
 	case *action.Unbind:
-		k.objects[podKind].Add(body.Pod)
+		k.objects[podKind].Add(p, body.Pod)
 	case *action.Allocate:
-		k.objects[claimKind].Add(body.Claim)
-		k.namespaces.Add(body.Namespace)
-		store.PrefetchString(body.Name)
-		store.PrefetchSlice(body.Devices)
+		k.objects[claimKind].Add(p, body.Claim)
+		k.namespaces.Add(p, body.Namespace)
+		store.PrefetchString(p, body.Name)
+		store.PrefetchSlice(p, body.Devices)
 	case *action.Release:
-		k.objects[claimKind].Add(body.Claim)
+		k.objects[claimKind].Add(p, body.Claim)
 	}
 }
 
-func (k *routerKeys) collectElements(body action.Body) {
+func (k *routerKeys) collectElements(p *store.Prefetcher, body action.Body) {
 	switch body := body.(type) {
 	case *action.Bind:
 		for _, id := range body.Claims[:min(len(body.Claims), maxPrefetchedElements)] {
-			k.objects[claimKind].Add(id)
+			k.objects[claimKind].Add(p, id)
 		}
 	case *action.Allocate:
 		for index := range min(len(body.Devices), maxPrefetchedElements) {
-			k.pools.Add(body.Devices[index].Pool)
+			k.pools.Add(p, body.Devices[index].Pool)
 		}
 	}
 }

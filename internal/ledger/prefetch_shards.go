@@ -9,45 +9,49 @@ func (t *tenantLedger) prefetchOperations(operations []operation) {
 	if len(operations) < minPrefetchCount {
 		return
 	}
+	p := new(store.Prefetcher)
 	for index := range operations {
 		switch current := &operations[index]; body := current.body.(type) {
 		case *action.Bind:
-			store.Prefetch(&body.Requests)
+			store.Prefetch(p, &body.Requests)
 		case *action.Allocate:
-			store.Prefetch(&body.Devices)
+			store.Prefetch(p, &body.Devices)
 		}
-		t.tenants.Prefetch(operations[index].tenant)
+		t.tenants.Prefetch(p, operations[index].tenant)
 	}
+	p.Flush()
 	for index := range operations {
 		current := &operations[index]
 		switch body := current.body.(type) {
 		case *action.Bind:
-			store.PrefetchSlice(body.Requests)
+			store.PrefetchSlice(p, body.Requests)
 		case *action.Allocate:
-			store.PrefetchSlice(body.Devices)
+			store.PrefetchSlice(p, body.Devices)
 		}
 		switch current.kind {
 		case action.KindBind, action.KindUnbind:
-			store.Prefetch(t.getSlot(podKind, current))
-			t.tenants.Get(current.tenant).counters.PrefetchRows()
+			store.Prefetch(p, t.getSlot(podKind, current))
+			t.tenants.Get(current.tenant).counters.PrefetchRows(p)
 		case action.KindAllocate, action.KindRelease:
-			store.Prefetch(t.getSlot(claimKind, current))
+			store.Prefetch(p, t.getSlot(claimKind, current))
 		}
 	}
+	p.Flush()
 	for index := range operations {
 		current := &operations[index]
 		switch t.selectTenant(current.tenant); current.kind {
 		case action.KindUnbind:
-			t.pods.Prefetch(*t.getSlot(podKind, current))
+			t.pods.Prefetch(p, *t.getSlot(podKind, current))
 		case action.KindRelease:
-			t.entries.Prefetch(*t.getSlot(claimKind, current))
+			t.entries.Prefetch(p, *t.getSlot(claimKind, current))
 		case action.KindAllocate:
 			if entries := current.body.(*action.Allocate).Devices; len(entries) > 0 {
-				store.PrefetchString(entries[0].Device)
-				store.PrefetchSlice(entries[0].Amounts)
+				store.PrefetchString(p, entries[0].Device)
+				store.PrefetchSlice(p, entries[0].Amounts)
 			}
 		}
 	}
+	p.Flush()
 }
 
 // prefetchedDevice is the device of an entry that a window adds or removes.
@@ -64,71 +68,82 @@ func (o *owner) prefetchCharges(charges []charge) {
 	if len(charges) < minPrefetchCount {
 		return
 	}
+	p := new(store.Prefetcher)
 	for index := range charges {
 		switch current := &charges[index]; current.kind {
 		case action.KindBind, action.KindUnbind:
-			o.nodes.Prefetch(current.target)
-			o.records[current.record.shard].pods.Prefetch(current.record.handle)
+			o.nodes.Prefetch(p, current.target)
+			o.records[current.record.shard].pods.Prefetch(p, current.record.handle)
 		case action.KindAllocate, action.KindRelease:
-			o.pools.Prefetch(current.target)
-			o.records[current.record.shard].entries.Prefetch(current.record.handle)
+			o.pools.Prefetch(p, current.target)
+			o.records[current.record.shard].entries.Prefetch(p, current.record.handle)
 		}
 	}
+	p.Flush()
 	devices := o.prefetchedDevices[:0]
 	for index := range charges {
 		switch current := &charges[index]; current.kind {
 		case action.KindBind, action.KindUnbind:
 			target := o.nodes.Get(current.target)
-			target.counters.PrefetchRows()
-			prefetchSlot(&target.pods, current.kind == action.KindBind, o.getPod(current.record).Header.ownerSlot)
+			target.counters.PrefetchRows(p)
+			prefetchSlot(p, &target.pods, current.kind == action.KindBind, o.getPod(current.record).Header.ownerSlot)
 		case action.KindAllocate, action.KindRelease:
 			record, target := o.getEntry(current.record), o.pools.Get(current.target)
 			next := prefetchedDevice{pool: target, name: record.Key(), hash: store.HashKey(record.Key())}
-			next.entry = prefetchSlot(&target.entries, current.kind == action.KindAllocate, record.Header.ownerSlot)
-			target.devices.PrefetchIndex(next.hash)
+			next.entry = prefetchSlot(p, &target.entries, current.kind == action.KindAllocate, record.Header.ownerSlot)
+			target.devices.PrefetchIndexHeader(p)
+			target.counters.PrefetchIndexHeader(p)
 			devices = append(devices, next)
 		}
 	}
-	prefetchDevices(devices)
+	p.Flush()
+	prefetchDevices(p, devices)
 	clear(devices)
 	o.prefetchedDevices = devices
 }
 
 // prefetchSlot prefetches the slot that a charge takes, or prefetches and returns the one that it frees.
 // slot is not valid yet if the same window adds the record.
-func prefetchSlot[T any](slab *store.Slab[T], isAdded bool, slot uint32) *T {
+func prefetchSlot[T any](p *store.Prefetcher, slab *store.Slab[T], isAdded bool, slot uint32) *T {
 	if isAdded || slab.Len() == 0 {
-		slab.PrefetchFree()
+		slab.PrefetchFree(p)
 		return nil
 	}
-	store.Prefetch(slab.Get(slot))
+	store.Prefetch(p, slab.Get(slot))
 	return slab.Get(slot)
 }
 
-func prefetchDevices(devices []prefetchedDevice) {
+func prefetchDevices(p *store.Prefetcher, devices []prefetchedDevice) {
+	for index := range devices {
+		devices[index].pool.devices.PrefetchIndex(p, devices[index].hash)
+	}
+	p.Flush()
 	for index := range devices {
 		current := &devices[index]
-		if row, found := current.pool.devices.PrefetchRow(current.hash, current.name); found {
+		if row, found := current.pool.devices.PrefetchRow(p, current.hash, current.name); found {
 			current.device = current.pool.devices.Get(row)
 		}
 		if current.entry != nil {
-			store.Prefetch(current.pool.entries.Get(current.entry.previous))
-			store.Prefetch(current.pool.entries.Get(current.entry.next))
+			store.Prefetch(p, current.pool.entries.Get(current.entry.previous))
+			store.Prefetch(p, current.pool.entries.Get(current.entry.next))
 		}
 	}
+	p.Flush()
 	for index := range devices {
 		if current := &devices[index]; current.device != nil {
-			current.device.counters.PrefetchRows()
+			current.device.counters.PrefetchRows(p)
 			for name := range current.device.consumes.all() {
-				current.pool.counters.PrefetchIndex(store.HashKey(name))
+				current.pool.counters.PrefetchIndex(p, store.HashKey(name))
 			}
 		}
 	}
+	p.Flush()
 	for index := range devices {
 		if current := &devices[index]; current.device != nil {
 			for name := range current.device.consumes.all() {
-				current.pool.counters.PrefetchRow(store.HashKey(name), name)
+				current.pool.counters.PrefetchRow(p, store.HashKey(name), name)
 			}
 		}
 	}
+	p.Flush()
 }

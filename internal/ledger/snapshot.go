@@ -76,7 +76,7 @@ func (r *router) routeSnapshot(listed *snapshotIndex) {
 	r.removeUnlistedDefinitions(listed)
 	for _, kind := range snapshotPutOrder {
 		for window := range slices.Chunk(listed.listBodies(kind), prefetchWindow) {
-			r.prefetchBodies(window)
+			r.prefetchBodies(new(store.Prefetcher), window)
 			for _, body := range window {
 				r.routeBody(body)
 			}

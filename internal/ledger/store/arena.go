@@ -54,7 +54,8 @@ type Arena[H any] struct {
 	remainingWords int
 	freeByWords    [][]Handle
 	freePages      []Handle
-	deleted        []Handle
+	// deleted lists the records for the next Reclaim, and reclaimed those of the last that are not prefetched yet.
+	deleted, reclaimed []Handle
 	// recentRecordBytes is the size of the newest record. It estimates that of a record that is not in the cache.
 	recentRecordBytes uintptr
 }
@@ -96,11 +97,7 @@ func (a *Arena[H]) Add(header H, key, value string) Handle {
 
 func (a *Arena[H]) allocate(wordCount int) Handle {
 	if wordCount < len(a.freeByWords) && len(a.freeByWords[wordCount]) > 0 {
-		handle := Pop(&a.freeByWords[wordCount])
-		if free := a.freeByWords[wordCount]; len(free) > 0 {
-			a.Prefetch(free[len(free)-1])
-		}
-		return handle
+		return Pop(&a.freeByWords[wordCount])
 	}
 	if wordCount > pageWords {
 		return a.addPage(wordCount)
@@ -147,7 +144,7 @@ func (a *Arena[H]) Reclaim() {
 		}
 		a.freeByWords[wordCount] = append(a.freeByWords[wordCount], handle)
 	}
-	a.deleted = a.deleted[:0]
+	a.deleted, a.reclaimed = a.reclaimed[:0], a.deleted
 }
 
 // All iterates in address order over the records that have not been reclaimed.

@@ -1,14 +1,14 @@
 #include "textflag.h"
 
-// func prefetchLines(start, end uintptr)
-TEXT ·prefetchLines(SB), NOSPLIT, $0-16
-	MOVQ start+0(FP), AX
-	MOVQ end+8(FP), BX
-	ANDQ $-64, AX
+// func prefetchAddresses(first *uintptr, count int)
+TEXT ·prefetchAddresses(SB), NOSPLIT, $0-16
+	MOVQ first+0(FP), AX
+	MOVQ count+8(FP), BX
 
 next:
-	PREFETCHT0 (AX)
-	ADDQ       $64, AX
-	CMPQ       AX, BX
-	JCS        next
+	MOVQ       (AX), CX
+	PREFETCHT0 (CX)
+	ADDQ       $8, AX
+	DECQ       BX
+	JNE        next
 	RET

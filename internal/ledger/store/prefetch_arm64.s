@@ -1,14 +1,13 @@
 #include "textflag.h"
 
-// func prefetchLines(start, end uintptr)
-TEXT ·prefetchLines(SB), NOSPLIT, $0-16
-	MOVD start+0(FP), R0
-	MOVD end+8(FP), R1
-	AND  $-64, R0
+// func prefetchAddresses(first *uintptr, count int)
+TEXT ·prefetchAddresses(SB), NOSPLIT, $0-16
+	MOVD first+0(FP), R0
+	MOVD count+8(FP), R1
 
 next:
-	PRFM (R0), PLDL1KEEP
-	ADD  $64, R0
-	CMP  R1, R0
-	BLO  next
+	MOVD.P 8(R0), R2
+	PRFM   (R2), PLDL1KEEP
+	SUB    $1, R1
+	CBNZ   R1, next
 	RET

@@ -2,5 +2,7 @@
 
 package store
 
-// prefetchLines issues a prefetch instruction for each cache line from start to end. It never faults.
-func prefetchLines(start, end uintptr)
+// prefetchAddresses issues a prefetch instruction, which never faults, for each of count > 0 addresses.
+//
+//go:noescape
+func prefetchAddresses(first *uintptr, count int)

@@ -2,4 +2,4 @@
 
 package store
 
-func prefetchLines(_, _ uintptr) {}
+func prefetchAddresses(*uintptr, int) {}
