@@ -36,6 +36,8 @@ type Ledger struct {
 	version           int64
 	coverage          []action.CoverageGap
 	parallelBatchSize int
+	// batchesUntilRelease counts down to releaseQueues.
+	batchesUntilRelease int
 }
 
 // New returns the empty ledger of cluster, whose name may have an epoch suffix.

@@ -15,7 +15,9 @@ const (
 	// parallelChunkSize amortizes the cost of starting and joining the shards' goroutines.
 	parallelChunkSize = 16384
 	// maxRetainedMessages bounds the capacity that a queue keeps after a snapshot has grown it.
-	maxRetainedMessages = parallelChunkSize
+	maxRetainedMessages = 2 * parallelChunkSize
+	// queueRetentionBatches is the number of small batches after which the queues of a large one are released.
+	queueRetentionBatches = 64
 )
 
 // position tags a message with its rank in version order: the index of its action in the batch, and an ordinal
@@ -94,6 +96,11 @@ func (l *Ledger) isParallel(operationCount int) bool {
 // selectWorkers prepares the queues for a batch of operationCount operations. In a large batch each shard has its own
 // worker. In a small one the first worker of each stage serves all shards, which keeps its prefetch windows full.
 func (l *Ledger) selectWorkers(operationCount int) {
+	if operationCount > inlineChunkSize {
+		l.batchesUntilRelease = queueRetentionBatches
+	} else if l.batchesUntilRelease--; l.batchesUntilRelease == 0 {
+		l.releaseQueues()
+	}
 	workerCount := 1
 	if l.isParallel(operationCount) {
 		workerCount = len(l.records)
@@ -102,6 +109,15 @@ func (l *Ledger) selectWorkers(operationCount int) {
 	l.router.operations, l.router.charges = l.router.operations[:workerCount], l.router.charges[:workerCount]
 	for _, sender := range l.tenantLedgers {
 		sender.charges = sender.charges[:workerCount]
+	}
+}
+
+func (l *Ledger) releaseQueues() {
+	shardCount := len(l.records)
+	clear(l.router.operations[:shardCount])
+	clear(l.router.charges[:shardCount])
+	for _, sender := range l.tenantLedgers[:shardCount] {
+		clear(sender.charges[:shardCount])
 	}
 }
 
