@@ -24,6 +24,8 @@ kill_node() {
 
 wait_until_ready() { until curl -sf -o /dev/null "127.0.0.1:1742$1/readyz"; do kill -0 "${pids[n$1]}"; sleep 0.05; done; }
 
+force_checkpoint() { curl -sf -o /dev/null "127.0.0.1:1742$1/v1/backup"; }
+
 count_verdicts() { curl -s 127.0.0.1:17421/metrics | awk '/^plimsoll_verdicts_total/ { sum += $2 } END { printf "%d", sum }'; }
 
 for index in 1 2 3; do start_node $index; done
@@ -31,14 +33,15 @@ wait_until_ready 1
 "$binary" simulate --preset reference --rate "$rate" --duration 0 --server 127.0.0.1:17421,127.0.0.1:17422 &>"$directory/load.log" &
 pids[load]=$!
 until (($(count_verdicts) > 1800000)); do kill -0 "${pids[load]}"; sleep 0.5; done
-for index in 1 2 3; do curl -sf -o /dev/null "127.0.0.1:1742$index/v1/backup"; done # This forces a checkpoint.
+for index in 1 2 3; do force_checkpoint $index; done
 kill_node 3
 mv "$directory/n3" "$directory/old-disk"
 stopped_at=$SECONDS stopped_count=$(count_verdicts)
 
 for downtime in "$@"; do
   while ((SECONDS - stopped_at < downtime)); do sleep 0.2; done
-  for method in replay:1000000000000 checkpoint:1; do
+  force_checkpoint 1 # A node downloads only if the existing checkpoint of a peer is ahead of its own.
+  for method in checkpoint:1 replay:1000000000000; do
     rm -rf "$directory/n3" "$directory/n3.log"
     cp -a "$directory/old-disk" "$directory/n3"
     missed_count=$(($(count_verdicts) - stopped_count)) started_at=$(date +%s%3N)

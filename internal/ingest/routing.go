@@ -14,7 +14,8 @@ const (
 )
 
 // Routing assigns actions to tenant logs. Shards count from 1, as their Raft groups do.
-// A cluster uses ShardsPerCluster consecutive shards, so that a stalled shard delays only some clusters.
+// A cluster uses ShardsPerCluster consecutive shards, so that a stalled shard delays only some clusters. If
+// ShardsPerCluster divides ShardCount, the others share no shard with them, and never queue behind their backlog.
 type Routing struct {
 	ShardCount       int `json:"shard_count"`
 	ShardsPerCluster int `json:"shards_per_cluster"`
@@ -46,6 +47,6 @@ func (r Routing) ListShards(cluster string) []int {
 }
 
 func (r Routing) getShard(cluster string, offset int) int {
-	first := int(xxh3.HashString(cluster) % uint64(r.ShardCount))
+	first := int(xxh3.HashString(cluster)%uint64(r.ShardCount)) * r.ShardsPerCluster
 	return 1 + (first+offset)%r.ShardCount
 }

@@ -182,6 +182,7 @@ func assemble(restored *evaluator.Evaluator, store *verdict.Store, groupCount in
 	}
 	p.proposer = proposer{
 		pipeline:    p,
+		shardLimits: slices.Repeat([]int64{minShardCutActions}, groupCount-1),
 		cutPacer:    platform.Pacer{Platform: options.Platform, Delay: options.CutDelay, Run: p.proposer.proposeCut},
 		resultPacer: platform.Pacer{Platform: options.Platform, Period: resultInterval, Run: p.proposer.proposeResults},
 	}

@@ -15,6 +15,8 @@ const (
 	// Decoding runs ahead of evaluation by at most maxDecodedCuts cuts, and starts no cut above maxDecodedActions.
 	maxDecodedCuts    = 64
 	maxDecodedActions = 128 << 10
+	// maxEvaluationTasks keeps one task queued behind the running one.
+	maxEvaluationTasks = 2
 	// decodeTaskBytes is the amount of block data that is worth a task of its own.
 	decodeTaskBytes = 8 << 10
 )
@@ -46,6 +48,7 @@ type evaluationStage struct {
 	decoding       []*cutProgress
 	decodedCuts    int // from the start of decoding to the end of evaluation
 	decodedActions int64
+	taskCount      int
 }
 
 func (s *evaluationStage) addCut(cut *cutProgress) { s.unread = append(s.unread, cut) }
@@ -120,35 +123,61 @@ func (s *evaluationStage) decodeBlocks(cut *cutProgress, blocks [][]byte) {
 	}
 }
 
+// submitDecodedCuts makes one task of all cuts that are ready. Under ordinary load that is one cut. During replay it is
+// many, through which each cluster runs without waiting for the others.
 func (s *evaluationStage) submitDecodedCuts() {
-	for len(s.decoding) > 0 && s.decoding[0].remainingDecodes == 0 {
-		cut := s.decoding[0]
-		s.decoding = s.decoding[1:]
-		var result *evaluator.Result
+	for s.taskCount < maxEvaluationTasks {
+		cuts := s.takeDecodedCuts()
+		if len(cuts) == 0 {
+			return
+		}
+		s.taskCount++
+		var results []*evaluator.Result
 		s.submit(s.workers.Evaluate, func() (err error) {
-			result, err = s.evaluateCut(cut)
+			results, err = s.evaluateCuts(cuts)
 			return err
 		}, func() {
-			s.decodedCuts--
-			s.decodedActions -= cut.volume.ActionCount
-			s.onEvaluated(cut, result)
+			s.taskCount--
+			for index, cut := range cuts {
+				s.decodedCuts--
+				s.decodedActions -= cut.volume.ActionCount
+				s.onEvaluated(cut, results[index])
+			}
 		})
-		if cut.afterSubmit != nil {
-			cut.afterSubmit()
+		if afterSubmit := cuts[len(cuts)-1].afterSubmit; afterSubmit != nil {
+			afterSubmit()
 		}
 	}
 }
 
-func (s *evaluationStage) evaluateCut(cut *cutProgress) (*evaluator.Result, error) {
-	input := buildEvaluatorCut(&cut.AcceptedCut, cut.batches)
-	cut.batches = nil
-	result, err := s.evaluator.Apply(input)
-	if err != nil {
-		return nil, fmt.Errorf("evaluate cut %d: %w", cut.Number, err)
+func (s *evaluationStage) takeDecodedCuts() (cuts []*cutProgress) {
+	for _, cut := range s.decoding {
+		if cut.remainingDecodes > 0 || len(cuts) > 0 && cuts[len(cuts)-1].afterSubmit != nil {
+			break
+		}
+		cuts = append(cuts, cut)
 	}
-	data, err := result.AppendBinary(nil)
-	cut.localResult = control.NewResult(cut.Number, data)
-	return result, err
+	s.decoding = slices.Delete(s.decoding, 0, len(cuts))
+	return cuts
+}
+
+func (s *evaluationStage) evaluateCuts(cuts []*cutProgress) ([]*evaluator.Result, error) {
+	inputs := make([]evaluator.Cut, len(cuts))
+	for index, cut := range cuts {
+		inputs[index], cut.batches = buildEvaluatorCut(&cut.AcceptedCut, cut.batches), nil
+	}
+	results, err := s.evaluator.ApplyAll(inputs)
+	if err != nil {
+		return nil, fmt.Errorf("evaluate %d cuts from cut %d: %w", len(cuts), cuts[0].Number, err)
+	}
+	for index, cut := range cuts {
+		data, err := results[index].AppendBinary(nil)
+		if err != nil {
+			return nil, err
+		}
+		cut.localResult = control.NewResult(cut.Number, data)
+	}
+	return results, nil
 }
 
 func buildEvaluatorCut(cut *control.AcceptedCut, batches [][]action.Action) evaluator.Cut {

@@ -18,6 +18,9 @@ const (
 	maxCutsWithoutResult = 64
 	// maxCutActions is divided evenly among the shards. A cut can exceed a shard's part by one block.
 	maxCutActions = 128 << 10
+	// A shard's part starts at minShardCutActions and grows only while it is used up. The backlog of a shard that was
+	// stalled is then spread over short cuts, and does not delay the clusters of the other shards.
+	minShardCutActions = 1024
 	// maxUnappliedEntries bounds the entries that the leader has proposed but not seen committed.
 	maxUnappliedEntries = 8
 	// resultInterval is the longest that a result without alerts waits for a cut with which to share an entry.
@@ -32,6 +35,8 @@ type proposer struct {
 	planner       *control.Planner
 	term          uint64
 	proposedIndex uint64
+	// shardLimits holds the number of actions that each shard may add to the next cut.
+	shardLimits []int64
 }
 
 // ObserveLeadership must be called when the leadership of the control group has changed.
@@ -123,7 +128,7 @@ func (r *proposer) selectIndexes(previous control.Cut) []uint64 {
 	indexes := make([]uint64, len(shards))
 	copy(indexes, previous.Indexes)
 	for shard, buffer := range shards {
-		indexes[shard] = buffer.findCutIndex(indexes[shard], int64(maxCutActions/len(shards)))
+		indexes[shard] = buffer.findCutIndex(indexes[shard], r.shardLimits[shard])
 	}
 	return indexes
 }
@@ -139,8 +144,22 @@ func (r *proposer) proposeEntries(planner *control.Planner, indexes []uint64) {
 // appendEntry fails during a leadership transfer or an overload. The periodic ObserveRead calls try again.
 func (r *proposer) appendEntry(entry *control.Entry) bool {
 	index, err := r.pipeline.options.Log.ProposeAsLeader(replica.ControlGroup, control.EncodeEntry(entry))
-	if err == nil {
-		r.proposedIndex = index
+	if err != nil {
+		return false
 	}
-	return err == nil
+	r.proposedIndex = index
+	if entry.Cut != nil {
+		r.adjustShardLimits(entry.Cut)
+	}
+	return true
+}
+
+func (r *proposer) adjustShardLimits(proposed *control.Cut) {
+	for shard, limit := range r.shardLimits {
+		if proposed.Indexes[shard] < r.pipeline.evaluation.shards[shard].getLastIndex() {
+			r.shardLimits[shard] = min(limit+limit/4, int64(maxCutActions/len(r.shardLimits)))
+		} else {
+			r.shardLimits[shard] = max(limit-limit/32, minShardCutActions)
+		}
+	}
 }
