@@ -17,7 +17,7 @@ actions/s the budget is a p99 of 50 ms, 1 core, 1.5 GiB and 60 log bytes an acti
 | Proofs for `current` | The control log and the cluster's own logs | Every log: one stalled log would make all clusters unchecked |
 | Heartbeat age | The node's monotonic clock, bounded below by its proofs | The cut's wall time: wrong after a clock jump |
 | A gap younger than a second | Still `current` | `unchecked` at once: with several logs, ordinary reordering opens a gap in most cuts |
-| Time in control entries | The median of the members' clocks, if the leader's is 5 s off | The leader's clock alone: one jump of 90 days would expire every alert |
+| Time in control entries | The median of the members' clocks, if the leader's is 5 s off | The leader's clock alone: one jump would expire exceptions and misdate alerts |
 
 ## Cost at the reference load
 

@@ -81,7 +81,7 @@ func TestFeatureVersionActivatesOnceEveryMemberSupportsIt(t *testing.T) {
 	clear(c.failures)
 }
 
-func TestClockJumpOfTheLeaderExpiresNothing(t *testing.T) {
+func TestClockJumpOfTheLeaderDoesNotDateAlerts(t *testing.T) {
 	c := startCell(t, 3, useDefaults)
 	leader, _ := c.findRoles()
 	c.appendActions("n1", time.Second)

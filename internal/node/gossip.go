@@ -121,7 +121,7 @@ func (g *gossip) countPeers(matches func(*report) bool) (count int) {
 }
 
 // getCellTime returns the local wall time, unless that is far from the median of the members' clocks. The time of
-// control entries drives retention, so one clock that jumps must not set it.
+// control entries expires exceptions and dates alerts, so one clock that jumps must not set it.
 func (g *gossip) getCellTime() time.Time {
 	local, median := g.Clock.Now().Round(0), g.cellEpoch.Add(g.Clock.Elapsed())
 	if local.Sub(median).Abs() > maxClockSkew {
