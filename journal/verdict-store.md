@@ -1,0 +1,36 @@
+# Storing verdicts and alerts
+
+## Problem
+
+30,000 actions/s are 2.6 billion verdicts a day, in at most 2 bytes each. Kubernetes versions are sparse (the recorded scheduler trace has 11,969 actions in 63,862 versions), so
+"safe ranges" do not say which versions were actions. The store must also be checkpointed at an exact log position without stopping, and survive a full disk.
+
+## Layout
+
+Verdicts are lists of version differences, 1,024 or more to a key. Violations, unchecked actions, faults and lost windows are separate lists, so a window query is four seeks whatever its width. Entropy coding would
+roughly halve the one byte an action; it was left out because retention has to count sizes that are equal on all nodes and library versions.
+
+Alerts are compressed 64 at a time, with one 64-bit bitmap for each filter value in a block. Index keys start with a partition number, not with the value. That costs a query one seek for each 16,384 alerts,
+and lets retention delete one key range instead of reading every expired alert to find its keys.
+
+With 100 million actions and a million alerts, verdicts take 1.12 bytes an action and a window query 30 to 45 µs. The block size is a trade-off: a filter that matches one alert in each of several hundred blocks
+decompresses them all, and takes 55 to 80 ms. [Performance](../docs/performance.md) has the other queries.
+
+## Pebble without a log
+
+Pebble checkpoints only its newest state. Two ways to get an exact position were weighed. Letting later writes into the checkpoint and trimming them on restore needs a rule for every table, and a restored backup has a
+different future. So between the freeze and the end of the flush, writes go to an indexed batch and reads go through it.
+
+On a disk error Pebble 2.1 exits the process if it was writing its manifest, and retries a flush for ever while writers block. The live database is scratch, so a file system wrapper records the first error and reports
+success to Pebble, and every call returns the recorded error. A test fails the disk at each operation in turn. My guess that only the live directory needed this was wrong: that test
+hit a panic when Pebble synced the checkpoint's directory.
+
+The whole-cell simulation uses a B-tree behind the same interface, because Pebble's background goroutines would touch the simulated disk in an order that no seed fixes. Opening, checkpointing and closing take 0.17 ms with it,
+and 3.1 ms with Pebble on an in-memory file system (one run on a busy machine).
+
+## Retention and clocks
+
+Expiring by committed wall time lets one leader with a clock set to next year erase all alerts on every node. Age therefore adds up the differences between committed times, each capped at an hour. Data can stay
+too long after an idle period, but a jump removes it at most an hour early.
+
+A query holds no lock while it reads, so retention can delete a block of violations under it, and those actions would read as safe. Each query therefore checks the expired version after it has read.
