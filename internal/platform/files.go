@@ -3,12 +3,16 @@ package platform
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ReadFile returns the content of the file at path.
-func ReadFile(disk vfs.FS, path string) ([]byte, error) {
+func ReadFile(disk vfs.FS, path string) ([]byte, error) { return ReadFileInto(nil, disk, path) }
+
+// ReadFileInto is ReadFile, but overwrites buffer if that is large enough.
+func ReadFileInto(buffer []byte, disk vfs.FS, path string) ([]byte, error) {
 	file, err := disk.Open(path)
 	if err != nil {
 		return nil, err
@@ -18,7 +22,7 @@ func ReadFile(disk vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content := make([]byte, info.Size())
+	content := slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
 	_, err = io.ReadFull(file, content)
 	return content, err
 }

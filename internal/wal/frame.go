@@ -58,6 +58,8 @@ type frame struct {
 	firstRecord uint64
 	groupCount  int
 	records     []record
+	// end is set by decodeFrame.
+	end int64
 }
 
 func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, checksumTable) }
@@ -115,15 +117,15 @@ func hasHeaderAfter(content []byte, offset int64) bool {
 	return false
 }
 
-// decodeFrame verifies the frame at offset in the content of a segment, and returns it with its end offset.
+// decodeFrame verifies the frame at offset in the content of a segment.
 // The data of ordinary entries aliases content.
-func decodeFrame(content []byte, segment uint64, offset int64) (frame, int64, error) {
+func decodeFrame(content []byte, segment uint64, offset int64) (frame, error) {
 	if !hasHeaderAt(content, offset) {
-		return frame{}, 0, errInvalidFrame
+		return frame{}, errInvalidFrame
 	}
 	header := content[offset:]
 	if header[3] != formatVersion {
-		return frame{}, 0, fmt.Errorf("log format version is %d, but this release reads only %d", header[3], formatVersion)
+		return frame{}, fmt.Errorf("log format version is %d, but this release reads only %d", header[3], formatVersion)
 	}
 	end := offset + headerBytes
 	takeVerified := func(size uint64, checksum uint32) ([]byte, bool) {
@@ -136,7 +138,7 @@ func decodeFrame(content []byte, segment uint64, offset int64) (frame, int64, er
 	}
 	table, isValid := takeVerified(uint64(binary.LittleEndian.Uint32(header[12:])), binary.LittleEndian.Uint32(header[16:]))
 	if !isValid {
-		return frame{}, 0, errInvalidFrame
+		return frame{}, errInvalidFrame
 	}
 	decoder := codec.NewDecoder(table)
 	f := frame{segment: segment, offset: offset, firstRecord: binary.LittleEndian.Uint64(header[4:])}
@@ -163,7 +165,8 @@ func decodeFrame(content []byte, segment uint64, offset int64) (frame, int64, er
 		return r
 	})
 	if decoder.Finish() != nil {
-		return frame{}, 0, errInvalidFrame
+		return frame{}, errInvalidFrame
 	}
-	return f, end, nil
+	f.end = end
+	return f, nil
 }

@@ -96,9 +96,9 @@ type cacheItem struct {
 	size  int64
 }
 
-// evictEntries hands the newly committed and synced entries to the cache, and shrinks that to its limit.
+// evictEntries hands the newly committed and synced entries to the cache, and shrinks that to maxBytes.
 // Uncommitted entries stay in memory, so a failed read only ever concerns an entry that a majority has.
-func (l *Log) evictEntries() {
+func (l *Log) evictEntries(maxBytes int64) {
 	for group := range l.groups {
 		g := &l.groups[group]
 		for index := max(g.evictableIndex+1, g.firstIndex); index <= g.hardState.Commit; index++ {
@@ -112,7 +112,7 @@ func (l *Log) evictEntries() {
 			g.evictableIndex = index
 		}
 	}
-	for l.cache.size > l.options.CacheBytes {
+	for l.cache.size > maxBytes {
 		item := l.cache.items[0]
 		l.cache.items = l.cache.items[1:]
 		l.cache.size -= item.size

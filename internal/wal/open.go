@@ -1,18 +1,22 @@
 package wal
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/to-harbor/plimsoll/internal/platform"
 )
 
-const segmentSuffix = ".wal"
+const (
+	segmentSuffix     = ".wal"
+	parallelReadCount = 4
+)
 
 func getSegmentPath(disk vfs.FS, directory string, number uint64) string {
 	return disk.PathJoin(directory, fmt.Sprintf("%016x%s", number, segmentSuffix))
@@ -60,10 +64,19 @@ func (l *Log) listSegments() ([]uint64, error) {
 	return numbers, err
 }
 
+// replaySegments reads and verifies several segments at a time in parallel, and applies them in order.
 func (l *Log) replaySegments(numbers []uint64) error {
+	var readers [parallelReadCount]segmentReader
 	for i, number := range numbers {
+		if i%len(readers) == 0 {
+			var group sync.WaitGroup
+			for j := range min(len(readers), len(numbers)-i) {
+				group.Go(func() { readers[j].readSegment(l.disk, l.options.Directory, numbers[i+j]) })
+			}
+			group.Wait()
+		}
 		l.recordCount = number
-		if err := l.replaySegment(number, numbers[i+1:]); err != nil {
+		if err := l.replaySegment(&readers[i%len(readers)], numbers[i+1:]); err != nil {
 			return err
 		}
 		if l.damage != nil {
@@ -75,27 +88,17 @@ func (l *Log) replaySegments(numbers []uint64) error {
 }
 
 // replaySegment applies the frames of a segment that precede the first of laterNumbers.
-func (l *Log) replaySegment(number uint64, laterNumbers []uint64) error {
-	path := getSegmentPath(l.disk, l.options.Directory, number)
-	content, err := platform.ReadFile(l.disk, path)
-	if err != nil {
-		return err
+func (l *Log) replaySegment(reader *segmentReader, laterNumbers []uint64) error {
+	if reader.err != nil {
+		return reader.err
 	}
-	isLast := len(laterNumbers) == 0
-	var offset int64
-	for isLast || l.recordCount != laterNumbers[0] {
-		f, end, err := decodeFrame(content, number, offset)
+	number, isLast := l.recordCount, len(laterNumbers) == 0
+	var end int64
+	for _, f := range reader.frames {
 		// Corrupt entry data in a frame that was synced costs only that entry. In the last frame it is a torn write.
-		isTorn := isLast && slices.ContainsFunc(f.records, func(r record) bool { return r.isCorrupt }) && !hasHeaderAt(content, end)
-		if isTorn || errors.Is(err, errInvalidFrame) || (err == nil && f.firstRecord != l.recordCount) {
-			hasLostState := offset == 0 && number > 0 && len(l.segments) == 0
-			if !isLast || hasLostState || hasHeaderAfter(content, offset) {
-				l.damage = fmt.Errorf("%s has no valid frame at offset %d", path, offset)
-			}
+		isTorn := slices.ContainsFunc(f.records, func(r record) bool { return r.isCorrupt }) && !hasHeaderAt(reader.content, f.end)
+		if (isLast && isTorn) || (!isLast && l.recordCount == laterNumbers[0]) {
 			break
-		}
-		if err != nil {
-			return err
 		}
 		if f.groupCount != len(l.groups) {
 			return fmt.Errorf("it has %d tenant logs, but %d are configured", f.groupCount-1, len(l.groups)-1)
@@ -104,15 +107,29 @@ func (l *Log) replaySegment(number uint64, laterNumbers []uint64) error {
 			l.applyRecord(r)
 			l.groups[r.group].setLocation(r)
 		}
-		l.recordCount += uint64(len(f.records))
-		offset = end
+		l.recordCount, end = l.recordCount+uint64(len(f.records)), f.end
 	}
-	if offset > 0 {
-		l.segments = append(l.segments, segment{number: number, size: int64(len(content))})
-		l.writer.unsyncedPath = path
+	hasLostState := end == 0 && number > 0 && len(l.segments) == 0
+	if hasLostState || (isLast && hasHeaderAfter(reader.content, end)) || (!isLast && l.recordCount != laterNumbers[0]) {
+		l.damage = fmt.Errorf("%s has no valid frame at offset %d", reader.path, end)
 	}
-	l.evictEntries()
+	if end > 0 {
+		l.segments = append(l.segments, segment{number: number, size: int64(len(reader.content))})
+		l.writer.unsyncedPath = reader.path
+	}
+	l.releaseReadBuffer()
 	return nil
+}
+
+// releaseReadBuffer evicts the committed entries and copies the others, because the reader reuses its buffer.
+func (l *Log) releaseReadBuffer() {
+	l.evictEntries(0)
+	for group := range l.groups {
+		g := &l.groups[group]
+		for index := max(g.hardState.Commit+1, g.firstIndex); g.getSlot(index) != nil; index++ {
+			g.getSlot(index).data = bytes.Clone(g.getSlot(index).data)
+		}
+	}
 }
 
 // dropIncompleteGroups empties each group whose entries Raft cannot use, which counts as damage.

@@ -119,7 +119,7 @@ func (l *Log) finishWrite(f frame, size int64) {
 	for _, r := range f.records {
 		l.groups[r.group].setLocation(r)
 	}
-	l.evictEntries()
+	l.evictEntries(l.options.CacheBytes)
 	callbacks := l.current.callbacks
 	l.current = nil
 	l.Flush()
