@@ -23,7 +23,7 @@ The recorded scheduler trace (52,034 events) was labelled with the first design.
 I expected some versions to move, but none of the violations depends on an incomplete pool. It gives 12,036 actions instead of 11,969. The 67 more are all `put_pool`
 (960 against 893): a pool that becomes whole is published even if it equals its last whole inventory.
 
-The cost shows on a live scheduler, which in 1.34 allocates from incomplete pools. During a driver restart with 300 ms between slices, four runs gave 2, 1, 1 and 0
+The cost shows on a live scheduler, which in 1.34 allocates from incomplete pools. During a driver restart with 300 ms between slices, six runs each gave 0 to 2
 `unknown-device` warnings, and no critical alert.
 
 ## Snapshots need agreement

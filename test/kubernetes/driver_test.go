@@ -67,6 +67,7 @@ func requireOvercommitAlert(t testing.TB, bug injectedBug, alert api.Alert) {
 func TestSchedulerOvercommitRaisesOneAlertThatNamesRepublish(t *testing.T) {
 	t.Parallel()
 	e := startEnvironment(t, controlplane.Options{WithControllers: true})
+	history := e.recordClaimHistory()
 	e.startBothAgents()
 	recorder, recordingPath := e.startRecorder(apiServerCluster)
 	harness.RunCommand(t, 0, "scan", "--kubeconfig="+e.Kubeconfig)
@@ -106,7 +107,7 @@ func TestSchedulerOvercommitRaisesOneAlertThatNamesRepublish(t *testing.T) {
 	t.Log(output, summary)
 
 	// The scheduler's double allocation is rare, so one is written directly to exercise its confirmation.
-	history, claim := e.recordClaimHistory(), kubetest.NewClaim("acme", "duplicate")
+	claim := kubetest.NewClaim("acme", "duplicate")
 	e.CreateObjects(claim)
 	_, err := e.Client.ResourceV1().ResourceClaims("acme").UpdateStatus(t.Context(), kubetest.AllocateClaim(claim, bugs[1].node, "held"), metav1.UpdateOptions{})
 	require.NoError(t, err)
