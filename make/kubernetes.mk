@@ -18,9 +18,8 @@ kubernetes-tools: .tools/kubernetes/installed .tools/etcd/etcd
 .tools/etcd/etcd: test/kubernetes/etcd/go.mod
 	go build -C test/kubernetes/etcd -o "$(ETCD_TOOLS)/etcd" go.etcd.io/etcd/server/v3
 
-# On two cores the control plane is limited by CPU, and GOGC trades some of that for memory.
 test-kubernetes: kubernetes-tools
-	GOGC=400 $(KUBERNETES_TEST) -timeout 20m $(TEST_FLAGS) ./test/kubernetes
+	$(KUBERNETES_TEST) -timeout 20m $(TEST_FLAGS) ./test/kubernetes
 
 bench-kubernetes: kubernetes-tools
 	$(KUBERNETES_TEST) -timeout 60m -run '^$$' -bench . -benchtime 1x $(TEST_FLAGS) ./test/kubernetes
