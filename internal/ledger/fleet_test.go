@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,4 +104,12 @@ func TestFrozenViewIsWrittenWhileTheLedgerChanges(t *testing.T) {
 		require.Equal(t, expectedAlerts, loadedDuring.Apply(batch, time.Time{}))
 		require.Equal(t, expectedAlerts, reloadLedger(t, frozen, Options{}).Apply(batch, time.Time{}))
 	}
+}
+
+func TestPanicInAWorkerReachesTheCaller(t *testing.T) {
+	broken := New(scriptCluster, Options{ParallelBatchSize: 1})
+	// Validation refuses this name, so only a defect can pass it on. The tenant ledger cannot store it.
+	invalid := &action.Allocate{Claim: "c1", Namespace: "batch", Devices: []action.Entry{{Pool: "gpu", Device: strings.Repeat("x", 1<<16)}}}
+	defer func() { require.Contains(t, fmt.Sprint(recover()), "key is longer than 65535 bytes") }()
+	broken.Apply(wrapBodies(invalid), time.Time{})
 }

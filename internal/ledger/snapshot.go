@@ -36,9 +36,12 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
 	for key := range l.findPlacementConditions() {
 		before[key.narrowToSnapshotSubject()] = true
 	}
-	l.selectWorkers(len(snapshot.Objects))
-	l.router.routeSnapshot(newSnapshotIndex(snapshot.Objects))
-	l.runShards()
+	route := func(int) { l.router.routeSnapshot(newSnapshotIndex(snapshot.Objects)) }
+	if len(snapshot.Objects) < l.parallelBatchSize {
+		l.runInline(route)
+	} else {
+		l.runParallel(1, route)
+	}
 	for key, after := range l.findPlacementConditions() {
 		if !before[key.narrowToSnapshotSubject()] && key.rule != api.RuleUnallocatedClaim {
 			l.router.addViolation(after, snapshotCause)
