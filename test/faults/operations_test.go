@@ -115,5 +115,8 @@ func (r *run) compareWithOriginal(restored *localcell.Node, statusBefore api.Sta
 	expected, err := original.Client.Alerts(ctx, api.AlertQuery{})
 	require.NoError(r, err)
 	require.GreaterOrEqual(r, len(actual), violationCount, "restored alert count")
-	require.True(r, reflect.DeepEqual(expected[:min(len(expected), len(actual))], actual), "the restored alerts differ")
+	require.GreaterOrEqual(r, len(expected), len(actual))
+	for index := range actual {
+		require.Equal(r, expected[index], actual[index], "restored alert %d of %d", index+1, len(actual))
+	}
 }
