@@ -29,9 +29,10 @@ var errCheckpointTooSlow = fmt.Errorf("more than %d bytes were written to the st
 type pebbleBackend struct {
 	fs *failStopFS
 	db *pebble.DB
-	// mutex guards deferred, including its contents.
+	// mutex guards the next two fields, including their contents.
 	mutex    sync.Mutex
 	deferred *pebble.Batch
+	deleted  deletedSpans
 }
 
 func openPebble(checkpointDirectory string, options Options) (backend, error) {
@@ -61,7 +62,7 @@ func openPebble(checkpointDirectory string, options Options) (backend, error) {
 	if err := fs.mergeError(nil); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &pebbleBackend{fs: fs, db: db}, nil
+	return &pebbleBackend{fs: fs, db: db, deleted: deletedSpans{}}, nil
 }
 
 // prepareDirectory makes the scratch directory a copy of the checkpoint. Tables are immutable, so they are linked.
@@ -101,6 +102,7 @@ func (p *pebbleBackend) write(entries []Entry) error {
 		for _, entry := range entries {
 			if entry.Value == nil {
 				err = cmp.Or(err, batch.Delete(entry.Key, nil))
+				p.deleted.addKey(entry.Key)
 			} else {
 				err = cmp.Or(err, batch.Set(entry.Key, entry.Value, nil))
 			}
@@ -168,18 +170,26 @@ func (p *pebbleBackend) freeze() (frozenBackend, error) {
 		return nil, errors.New("the preceding checkpoint is neither written nor discarded")
 	}
 	p.deferred = p.db.NewIndexedBatch()
-	return frozenPebble{p}, nil
+	return frozenPebble{p, p.deleted.takeAll()}, nil
 }
 
 func (p *pebbleBackend) getDiskBytes() int64 { return int64(p.db.Metrics().DiskSpaceUsage()) }
 
 func (p *pebbleBackend) close() error { return p.db.Close() }
 
-type frozenPebble struct{ *pebbleBackend }
+type frozenPebble struct {
+	*pebbleBackend
+	reclaimable deletedSpans
+}
 
 func (f frozenPebble) writeTo(directory string) error {
 	if err := f.fs.mergeError(f.db.Flush()); err != nil {
 		return err
+	}
+	for _, span := range f.reclaimable {
+		if err := f.fs.mergeError(span.reclaimSpace(f.db)); err != nil {
+			return err
+		}
 	}
 	return errors.Join(f.db.Checkpoint(f.fs.PathJoin(directory, pebbleDirectoryName)), f.fs.mergeError(nil))
 }

@@ -251,3 +251,35 @@ func BenchmarkOpenAndCheckpoint(b *testing.B) {
 		})
 	}
 }
+
+// A node whose disk is nearly full accepts only the action that fills a gap. No later write starts a compaction.
+func TestCheckpointOmitsDeletedValues(t *testing.T) {
+	const valueBytes, entryCount = 16 << 10, 512
+	store := openStore(t, "", Options{FS: vfs.NewMem(), Directory: "live"})
+	defer store.Close()
+	measureCheckpoint := func(directory string) (size int64) {
+		require.NoError(t, writeCheckpoint(store, directory))
+		names, err := store.fs.List(store.fs.PathJoin(directory, pebbleDirectoryName))
+		require.NoError(t, err)
+		for _, name := range names {
+			info, err := store.fs.Stat(store.fs.PathJoin(directory, pebbleDirectoryName, name))
+			require.NoError(t, err)
+			size += info.Size()
+		}
+		return size
+	}
+	source, prefix := rand.NewChaCha8([32]byte{}), NewPrefix("a", 'w')
+	for number := range uint64(entryCount) {
+		value := make([]byte, valueBytes)
+		_, _ = source.Read(value)
+		require.NoError(t, store.Write(Entry{prefix.WithNumber(number), value}))
+	}
+	require.Greater(t, measureCheckpoint("full"), int64(valueBytes*entryCount))
+	for number := range uint64(entryCount - 1) {
+		require.NoError(t, store.Write(Entry{Key: prefix.WithNumber(number)}))
+	}
+	require.Less(t, measureCheckpoint("drained"), int64(2*valueBytes))
+	remaining, err := readAll(store)
+	require.NoError(t, err)
+	require.Len(t, remaining, 1)
+}
