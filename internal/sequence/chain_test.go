@@ -2,6 +2,7 @@ package sequence
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"runtime"
 	"testing"
@@ -225,4 +226,26 @@ func TestActionsBehindGapReleaseTheirBatchAndDrainWithinBudget(t *testing.T) {
 	require.Equal(t, StopBudget, chain.applyCut().Stop)
 	require.Equal(t, StopDrained, chain.applyCut().Stop)
 	require.EqualValues(t, 1+batchCount*batchSize, chain.End())
+}
+
+// Draining decodes a whole block, and action.DecodeBlock refuses one that decompresses to more than 1 GiB.
+func TestSpilledBlockIsBoundedBeforeCompression(t *testing.T) {
+	c := newTestChain(t)
+	var waiting []action.Action
+	for version := int64(2); version < 10; version++ {
+		node := &action.PutNode{Name: "node"}
+		for index := range 1000 {
+			node.Labels = append(node.Labels, action.Label{Key: fmt.Sprintf("%d-%0500d", version, index)})
+		}
+		waiting = append(waiting, action.Action{Cluster: testCluster, Version: version, PrevVersion: version - 1, Body: node})
+	}
+	c.applyCut(waiting...)
+	require.NoError(t, c.Spill())
+	prefix := c.state.Waiting.prefix
+	require.NoError(t, c.store.Scan(prefix, prefix.PrefixEnd(), func(spilled kv.Entry) error {
+		_, size := action.MeasureBlock(spilled.Value)
+		require.LessOrEqual(t, size, maxBlockBytes)
+		return nil
+	}))
+	require.Len(t, c.applyCut(newAction(0, 1)).Ready, 1+len(waiting))
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	maxBlockActionCount = 256
-	maxBlockBytes       = 1 << 20
+	maxBlockBytes       = 1 << 20 // before compression
 	// defaultMergeBytes is the size at which the blocks of separate spills are sorted into one run. Draining loads
 	// one block of each run that overlaps the head, so without long runs shuffled input would load all blocks.
 	defaultMergeBytes = 1 << 20
@@ -87,7 +87,7 @@ func (q *queue) mergeRuns() error {
 func (q *queue) writeRun(entries []entry) (int, error) {
 	if len(entries) <= maxBlockActionCount {
 		spilled, data := encodeBlock(entries)
-		if len(data) <= maxBlockBytes || len(entries) == 1 {
+		if _, size := action.MeasureBlock(data); size <= maxBlockBytes || len(entries) == 1 {
 			spilled.ID = q.NextBlockID
 			q.NextBlockID++
 			heap.Push(&q.Blocks, spilled)
