@@ -142,3 +142,12 @@ func TestHistorySpansItsAgeWithFewCheckpoints(t *testing.T) {
 		require.Len(t, runFor(History{}, minutes), 1)
 	}
 }
+
+func TestHistorySizeCountsTablesThatOnlyOlderCheckpointsHold(t *testing.T) {
+	withTable := func(path string) *Checkpoint {
+		return &Checkpoint{Manifest: Manifest{Files: []File{{Path: path, Size: 1000}}}}
+	}
+	history := History{Age: time.Hour, Bytes: 999}
+	require.Empty(t, history.SelectExpired([]*Checkpoint{withTable("1.sst"), withTable("1.sst")}))
+	require.Len(t, history.SelectExpired([]*Checkpoint{withTable("1.sst"), withTable("2.sst")}), 1)
+}

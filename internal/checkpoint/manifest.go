@@ -69,6 +69,21 @@ func (m *Manifest) CountBytes() (total, unshared int64) {
 	return total, unshared
 }
 
+// countBytesNotIn returns the size of the files that are not shared with successor. A compaction between the two
+// checkpoints leaves the older one as the only holder of the replaced tables.
+func (m *Manifest) countBytesNotIn(successor *Manifest) (size int64) {
+	isShared := map[File]bool{}
+	for _, file := range successor.Files {
+		isShared[file] = file.isImmutable()
+	}
+	for _, file := range m.Files {
+		if !isShared[file] {
+			size += file.Size
+		}
+	}
+	return size
+}
+
 // isImmutable reports whether the file is a Pebble table, which is hard-linked. One name has the same contents in a
 // checkpoint and in all its descendants.
 func (f File) isImmutable() bool { return strings.HasSuffix(f.Path, ".sst") }

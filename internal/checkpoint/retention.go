@@ -34,9 +34,9 @@ func (h History) SelectExpired(checkpoints []*Checkpoint) (expired []*Checkpoint
 		}
 	}
 	var checkpointBytes int64
+	successor := newest
 	for _, candidate := range slices.Backward(candidates) {
-		_, unsharedBytes := candidate.CountBytes()
-		checkpointBytes += unsharedBytes
+		checkpointBytes, successor = checkpointBytes+candidate.countBytesNotIn(&successor.Manifest), candidate
 		if checkpointBytes+newest.Volume.LogBytes-candidate.Volume.LogBytes > h.Bytes {
 			expired = append(expired, candidate)
 		}
