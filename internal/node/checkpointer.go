@@ -102,7 +102,8 @@ func (c *checkpointer) isDue() bool {
 	case c.isRequested || len(c.waiting) > 0:
 		return true
 	case c.pipeline.GetAppliedIndex() == c.savedIndex:
-		return false
+		// The newest checkpoint may link tables that Pebble has dropped since, and nothing else would free them.
+		return c.savedIndex > 0 && c.disk.isNearReserve() && age >= c.options.CheckpointInterval
 	case c.lastFailure != nil || c.disk.isNearReserve():
 		return age >= min(urgentCheckpointInterval, c.options.CheckpointInterval)
 	default:
