@@ -61,6 +61,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	sizeVar(&options.DiskReserveBytes, "disk-reserve", node.DefaultDiskReserveBytes, "free space, besides two checkpoints, below which actions are refused (at most 10% of the disk)")
 	sizeVar(&options.CatchUpBytesPerSecond, "catch-up-rate", node.DefaultCatchUpBytesPerSecond, "bytes per second that a node which is behind copies from a peer")
 	flags.Int64Var(&options.MaxReplayActions, "max-replay-actions", node.DefaultMaxReplayActions, "lag above which a node copies a peer's checkpoint instead of replaying the logs")
+	flags.IntVar(&options.MaxClusters, "max-clusters", node.DefaultMaxClusters, "number of clusters, epochs included, at which actions of new ones are refused")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +24,12 @@ func (n *Node) Submit(ctx context.Context, actions []action.Action) error {
 // SubmitAsync is Submit with a callback.
 func (n *Node) SubmitAsync(actions []action.Action, done func(error)) {
 	startedAt, actionCount := n.Clock.Elapsed(), len(actions)
-	n.startOperation(func(done func(error)) { n.intake.submit(actions, done) }, func(err error) {
+	submit := func(done func(error)) { n.intake.submit(actions, done) }
+	// The limit reads every action, so it is checked off the loop.
+	if err := n.intake.clusterLimit.AdmitClusters(actions); err != nil {
+		submit = func(done func(error)) { done(fmt.Errorf("%w: %w", ErrInvalid, err)) }
+	}
+	n.startOperation(submit, func(err error) {
 		n.metrics.observeSubmit(actionCount, n.Clock.Elapsed()-startedAt, err)
 		done(err)
 	})
@@ -43,10 +49,11 @@ func (n *Node) CheckOverload() error {
 // intake decides which requests reach the ingester.
 type intake struct {
 	*environment
-	freshness *freshness
-	disk      *diskMonitor
-	gate      ingest.Gate
-	ingester  *ingest.Ingester
+	freshness    *freshness
+	disk         *diskMonitor
+	clusterLimit ingest.ClusterLimit
+	gate         ingest.Gate
+	ingester     *ingest.Ingester
 
 	refusedAt time.Duration
 	overload  atomic.Pointer[error]

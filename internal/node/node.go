@@ -107,8 +107,9 @@ func (n *Node) assembleComponents() {
 	n.commands = commands{environment: shared, freshness: &n.freshness, gossip: &n.gossip}
 	n.intake = intake{
 		environment: shared, freshness: &n.freshness, disk: &n.disk, refusedAt: status.Never,
-		gate:     ingest.Gate{Clock: n.Clock, MeasureLoad: n.intake.measureLoad},
-		ingester: ingest.NewIngester(n.Platform, n.log, n.workers.Codec, n.options.BatchInterval),
+		clusterLimit: ingest.ClusterLimit{MaxCount: n.options.MaxClusters, ListPublished: n.tracker.ListClusterNames},
+		gate:         ingest.Gate{Clock: n.Clock, MeasureLoad: n.intake.measureLoad},
+		ingester:     ingest.NewIngester(n.Platform, n.log, n.workers.Codec, n.options.BatchInterval),
 	}
 	n.loader = loader{environment: shared, gossip: &n.gossip, pipelineOptions: n.buildPipelineOptions(), onChange: n.handlePipelineChange}
 	n.checkpointer = checkpointer{environment: shared, loader: &n.loader, disk: &n.disk}
@@ -119,7 +120,7 @@ func (n *Node) buildPipelineOptions() pipeline.Options {
 	evaluatorOptions.Storage, evaluatorOptions.Logger = n.buildStorageOptions("evaluator"), n.logger
 	return pipeline.Options{
 		Platform: n.Platform, Workers: n.workers, Log: n.log,
-		Evaluator: evaluatorOptions, Verdicts: verdict.Options{Storage: n.buildStorageOptions("verdicts")},
+		Evaluator: evaluatorOptions, Verdicts: verdict.Options{Storage: n.buildStorageOptions("verdicts"), Logger: n.logger},
 		Extensions: n.options.Extensions, InitialExtensions: pipeline.SnapshotExtensions(n.options.Extensions),
 		FeatureVersion: n.options.FeatureVersion, CutDelay: n.options.CutDelay, GetCellTime: n.gossip.getCellTime,
 		RequestReads: func() { n.freshness.requestProofs(n.countGroups()) },

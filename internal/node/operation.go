@@ -19,6 +19,9 @@ var (
 	ErrInvalid = errors.New("invalid request")
 )
 
+// ErrTooManyClusters is the ErrInvalid of a request that would exceed Options.MaxClusters.
+var ErrTooManyClusters = ingest.ErrTooManyClusters
+
 var (
 	errCatchingUp = fmt.Errorf("%w: it is starting or catching up", ErrUnavailable)
 	errNoQuorum   = fmt.Errorf("%w: it is not in a quorum", ErrUnavailable)

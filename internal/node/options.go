@@ -28,6 +28,7 @@ const (
 	DefaultHistoryBytes          = 1536 << 20
 	DefaultDiskReserveBytes      = 1 << 30
 	DefaultCatchUpBytesPerSecond = 200 << 20
+	DefaultMaxClusters           = 4096
 	DefaultMaxReplayActions      = 2_000_000
 )
 
@@ -63,6 +64,8 @@ type Options struct {
 	CatchUpBytesPerSecond int64
 	// MaxReplayActions is the lag up to which a node replays the logs instead of downloading a small checkpoint.
 	MaxReplayActions int64
+	// MaxClusters is the number of clusters, epochs included, at which the node refuses actions of new ones.
+	MaxClusters int
 
 	// Replica and Evaluator hold tuning values of those packages. Open fills in identity, storage and callbacks.
 	Replica   replica.Options
@@ -93,6 +96,7 @@ func (o *Options) applyDefaults() {
 	o.DiskReserveBytes = cmp.Or(o.DiskReserveBytes, DefaultDiskReserveBytes)
 	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, DefaultCatchUpBytesPerSecond)
 	o.MaxReplayActions = cmp.Or(o.MaxReplayActions, DefaultMaxReplayActions)
+	o.MaxClusters = cmp.Or(o.MaxClusters, DefaultMaxClusters)
 	o.FeatureVersion = cmp.Or(o.FeatureVersion, FeatureVersion)
 	o.Parallelism = cmp.Or(o.Parallelism, runtime.GOMAXPROCS(0))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))

@@ -33,6 +33,7 @@ var statusCodes = []struct {
 }{
 	{action.ErrTooLarge, http.StatusRequestEntityTooLarge},
 	{evaluator.ErrNoLedger, http.StatusNotFound},
+	{node.ErrTooManyClusters, http.StatusRequestEntityTooLarge},
 	{node.ErrInvalid, http.StatusBadRequest},
 	{node.ErrOverloaded, http.StatusTooManyRequests},
 	{node.ErrUnavailable, http.StatusServiceUnavailable},

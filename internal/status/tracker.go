@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -126,6 +127,13 @@ func (t *Tracker) GetChain(name string) evaluator.ChainState {
 		return found.chain
 	}
 	return evaluator.ChainState{}
+}
+
+// ListClusterNames returns the published clusters, in no particular order.
+func (t *Tracker) ListClusterNames() []string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.clusters))
 }
 
 // ListOpenGaps returns the gaps whose timer runs, sorted by cluster.
