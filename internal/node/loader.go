@@ -19,8 +19,8 @@ const (
 	reloadDelay = time.Second
 	// firstReportTimeout is how long a starting node waits to learn how far it is behind.
 	firstReportTimeout = 500 * time.Millisecond
-	// replayActionsPerSecond is the speed of replay at ordinary block sizes (journal/catch-up.md).
-	replayActionsPerSecond = 250_000
+	// replayActionsPerSecond estimates the speed of replay on a few cores (journal/catch-up.md).
+	replayActionsPerSecond = 500_000
 )
 
 // loader keeps a pipeline running: from the newest local checkpoint that is intact, or else from a peer's.
