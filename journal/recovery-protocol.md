@@ -17,7 +17,7 @@ fail. [docs/replication.md](../docs/replication.md#starting) has the protocol.
 The fence costs one election per group. On separate machines all nine groups had their leader back 14 ms after a
 recovery finished.
 
-Decisions that came from working through schedules by hand:
+Decisions that came from reasoning about schedules, before any test:
 
 - **Three of four peers are not always enough.** If two of five nodes lose their disks, each can hear the other and the two
   nodes that never had an entry. So one peer may be missing only if the other three have recovered. The price: after a
@@ -40,15 +40,15 @@ Decisions that came from working through schedules by hand:
 | Sync before acknowledging | 12 | Whole-cell power cut |
 | Record count in the proof | 3 | Old disk waits for the only other copy |
 | Ignoring messages of and for old incarnations | 1 | None |
-| Proof valid only after recovery; asking more than a majority | not caught; not recorded | Old disk waits for the only other copy |
+| Proof valid only after recovery; asking more than a majority | 0 | Old disk waits for the only other copy |
 | Distrust of recovering peers | 0 | Two empty disks of five |
-| Stepping down at a fence | not reached | The test of a damaged log |
+| Stepping down at a fence | 25 | Forgotten acknowledgement |
 | Passing the fence on | 0 | Forgotten acknowledgement |
 | The floor for votes; for campaigns; its durability; passing it on | 0 | The two vote floor tests |
 | Forming only with all nodes | 0 | Wiped majority |
 | Giving up the vote; discarding superseded reports | 0 | Only checks of state; no schedule shows a lost entry |
 
-Random faults rarely reach the schedules that these parts exist for, since each needs three or four faults in order. The
+Random faults rarely reach the schedules that most of these parts exist for, since each needs three or four faults in order. The
 directed tests carry that weight.
 
 ## Elections

@@ -33,6 +33,8 @@ Four deliberate bugs, 40 whole-cell seeds each:
 | Whole cell, 1 of 750 seeds | Commit indexes are written with the next entry. After a removal had been reported as finished, a power cut took that commit back in an idle tenant log, and recovery waited for the removed node. | A committed membership is synced before it counts as settled. |
 | A directed test with 700 ms disks | When all disks slowed down at once, leaders handed over to peers that had not yet noticed their own slow disk, and requests timed out during the elections. | A node tells its peers about a slow write after half the limit. |
 
+After these fixes, whole-cell seeds 1 to 10,000 all passed on commit `bdd98d0`, in 42 minutes on 12 to 16 shared vCPUs.
+
 ## Alert delay through one fault
 
 The longest time from a commit to its alert on the unaffected nodes, in virtual time, over 30 seeds per fault with 3 and 5
