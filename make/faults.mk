@@ -1,8 +1,8 @@
 .PHONY: test-faults test-faults-short test-model-long
 
-# Every scenario at 30,000 actions/s, with its time limits. It needs Linux, 16 cores and 48 GiB, and takes over an hour.
+# Every scenario at 30,000 actions/s, with its time limits. It needs Linux, 16 idle cores and 24 GiB, and takes about two hours.
 test-faults:
-	go test -tags faults -count 1 -timeout 4h -parallel 3 -v ./test/faults/...
+	go test -tags faults -count 1 -timeout 4h -parallel 1 -v ./test/faults/...
 
 # Safety and progress only, at 1,000 actions/s for each core.
 test-faults-short:

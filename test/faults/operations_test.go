@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -29,16 +30,17 @@ func changeMembership(r *run) {
 
 	dead := r.findNode(roleShardLeader)
 	r.killNodes(dead)
+	r.members = r.listOtherMembers(dead)
+	r.addMember(r.spares[2], dead)
 	r.removeMember(dead)
-	r.addMember(r.spares[2])
 	require.Len(r, r.getStatus(r.members[0]).Members, 3)
 	r.injectFault(killFault, "oldest member", r.members[0])
 }
 
-func (r *run) addMember(node *localcell.Node) {
+func (r *run) addMember(node *localcell.Node, deadMembers ...*localcell.Node) {
 	r.expectLatency(history.LatencyLimit{Name: "add member " + node.Name, P99: promisedP99}, 0, func() {
 		node.Peers = map[string]string{node.Name: node.PeerAddress}
-		for _, member := range r.members {
+		for _, member := range slices.Concat(r.members, deadMembers) {
 			node.Peers[member.Name] = member.PeerAddress
 		}
 		r.startNodes(node)
@@ -56,8 +58,8 @@ func (r *run) addMember(node *localcell.Node) {
 }
 
 func (r *run) removeMember(node *localcell.Node) {
-	r.expectLatency(history.LatencyLimit{Name: "remove member " + node.Name, P99: promisedP99}, 1, func() {
-		r.members = r.listOtherMembers(node)
+	r.members = r.listOtherMembers(node)
+	r.expectLatency(history.LatencyLimit{Name: "remove member " + node.Name, P99: promisedP99}, 0, func() {
 		r.runCommand("members", "remove", node.Name)
 		node.Kill()
 	})
@@ -67,11 +69,12 @@ func (r *run) removeMember(node *localcell.Node) {
 // Then it replaces every disk of the first cell with a backup of the idle cell, and the load continues on that.
 func restoreBackups(r *run) {
 	underLoadPath, idlePath := filepath.Join(r.cell.Directory, "under-load.backup"), filepath.Join(r.cell.Directory, "idle.backup")
-	statusBefore := r.getStatus(r.members[0])
+	statusBefore, alertsBefore := r.getStatus(r.members[0]), r.readAlerts(r.members[0])
 	r.expectLatency(history.LatencyLimit{Name: "backup", P99: promisedP99}, 0, func() { r.runCommand("backup", underLoadPath) })
 	restored := r.createCell(r)
 	r.restoreCell(restored, underLoadPath)
-	r.compareWithOriginal(restored.Nodes[len(restored.Nodes)-1], statusBefore)
+	r.compareVerdicts(restored.Nodes[1], statusBefore)
+	r.compareAlerts(restored.Nodes[2], alertsBefore)
 	restored.Kill()
 
 	r.recorder.SetRate(0)
@@ -93,11 +96,10 @@ func (r *run) restoreCell(cell *localcell.Cell, backupPath string) {
 	require.NoError(r, cell.Start(r.newContext(progressTimeout)))
 }
 
-// compareWithOriginal requires that restored has a prefix of the original's verdicts and alerts, and at least
+// compareVerdicts requires that restored has a prefix of the original's verdicts, and at least
 // what statusBefore calls checked.
-func (r *run) compareWithOriginal(restored *localcell.Node, statusBefore api.Status) {
+func (r *run) compareVerdicts(restored *localcell.Node, statusBefore api.Status) {
 	ctx, original := r.newContext(progressTimeout), r.members[0]
-	violationCount := 0
 	for _, before := range statusBefore.Clusters {
 		end := r.getClusterStatus(restored, before.Cluster).CheckedVersion
 		require.GreaterOrEqual(r, end, before.CheckedVersion, "checked version of %s after the restore", before.Cluster)
@@ -106,17 +108,32 @@ func (r *run) compareWithOriginal(restored *localcell.Node, statusBefore api.Sta
 		actual, err := restored.Client.Verdicts(ctx, before.Cluster, 1, end)
 		require.NoError(r, err)
 		require.True(r, reflect.DeepEqual(expected, actual), "the restored verdicts of %s differ", before.Cluster)
-		for _, verdict := range actual {
-			violationCount += min(1, len(verdict.Rules))
+	}
+}
+
+// compareAlerts requires that the feed of restored starts with alertsBefore. An alert that was not committed at the
+// time of the backup is raised again, so it may differ from the original in seq and raised_at, but in nothing else.
+func (r *run) compareAlerts(restored *localcell.Node, alertsBefore []api.Alert) {
+	actual := r.readAlerts(restored)
+	require.GreaterOrEqual(r, len(actual), len(alertsBefore), "restored alert count")
+	originals := map[string]api.Alert{}
+	for _, alert := range r.readAlerts(r.members[0]) {
+		originals[alert.ID] = alert
+	}
+	for index, alert := range actual {
+		expected := originals[alert.ID]
+		delete(originals, alert.ID)
+		if index < len(alertsBefore) {
+			expected = alertsBefore[index]
+		} else {
+			expected.Seq, expected.RaisedAt = uint64(index+1), alert.RaisedAt
 		}
+		require.Equal(r, expected, alert, "restored alert %d of %d", index+1, len(actual))
 	}
-	actual, err := restored.Client.Alerts(ctx, api.AlertQuery{})
+}
+
+func (r *run) readAlerts(node *localcell.Node) []api.Alert {
+	alerts, err := node.Client.Alerts(r.newContext(progressTimeout), api.AlertQuery{})
 	require.NoError(r, err)
-	expected, err := original.Client.Alerts(ctx, api.AlertQuery{})
-	require.NoError(r, err)
-	require.GreaterOrEqual(r, len(actual), violationCount, "restored alert count")
-	require.GreaterOrEqual(r, len(expected), len(actual))
-	for index := range actual {
-		require.Equal(r, expected[index], actual[index], "restored alert %d of %d", index+1, len(actual))
-	}
+	return alerts
 }

@@ -133,10 +133,14 @@ func (r *Recorder) waitForSources(ctx context.Context, failure string, isDone fu
 	})
 }
 
-// WaitUntilCurrent waits until each node of urls calls every cluster current and has checked all actions so far.
+// WaitUntilCurrent waits until each node of urls calls every cluster current, has checked all actions so far, and
+// has delivered all alerts so far in its live feed.
 func (r *Recorder) WaitUntilCurrent(ctx context.Context, urls ...string) error {
-	versions := r.GetLastVersions()
+	versions, alertCount := r.GetLastVersions(), int(r.failoverFeed.getLastSeq())
 	for _, url := range urls {
+		if err := r.observers[url].feed.waitForAlerts(ctx, "the feed of "+url, alertCount); err != nil {
+			return err
+		}
 		if err := retryCall(ctx, func() error { return r.observers[url].checkCurrent(ctx, versions) }); err != nil {
 			return err
 		}
