@@ -16,6 +16,14 @@ func AppendInt[T int | int64](buffer []byte, value T) []byte {
 	return binary.AppendUvarint(buffer, uint64(value))
 }
 
+// AppendUints appends each of values as a varint.
+func AppendUints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
 // AppendBytes appends value with its length.
 func AppendBytes[T []byte | ~string](buffer []byte, value T) []byte {
 	return append(AppendInt(buffer, len(value)), value...)

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -17,33 +16,26 @@ var ErrNewerFormat = errors.New("the control log needs a newer release of Plimso
 
 // EncodeEntry returns the stored form of entry. The log adds the checksum.
 func EncodeEntry(entry *Entry) []byte {
-	data := appendVarints(nil, entryFormatVersion, uint64(entry.Time.UnixMicro()))
+	data := codec.AppendUints(nil, entryFormatVersion, uint64(entry.Time.UnixMicro()))
 	if cut := entry.Cut; cut == nil {
-		data = appendVarints(data, 0)
+		data = codec.AppendUints(data, 0)
 	} else {
-		data = appendVarints(data, cut.Number, cut.SnapshotBarrier, uint64(len(cut.Indexes)))
-		data = appendVarints(appendVarints(data, cut.Indexes...), uint64(len(cut.LostGaps)))
+		data = codec.AppendUints(data, cut.Number, cut.SnapshotBarrier, uint64(len(cut.Indexes)))
+		data = codec.AppendUints(codec.AppendUints(data, cut.Indexes...), uint64(len(cut.LostGaps)))
 		for _, gap := range cut.LostGaps {
-			data = appendVarints(codec.AppendBytes(data, gap.Cluster), uint64(gap.ChainEnd), uint64(gap.TimeoutCount))
+			data = codec.AppendUints(codec.AppendBytes(data, gap.Cluster), uint64(gap.ChainEnd), uint64(gap.TimeoutCount))
 		}
 	}
 	if command := entry.Command; command == nil {
-		data = appendVarints(data, 0)
+		data = codec.AppendUints(data, 0)
 	} else {
-		data = appendVarints(data, uint64(command.Kind), command.ID)
+		data = codec.AppendUints(data, uint64(command.Kind), command.ID)
 		data = codec.AppendBytes(codec.AppendBytes(data, command.Name), command.Payload)
 	}
-	data = appendVarints(data, uint64(len(entry.ResultParts)))
+	data = codec.AppendUints(data, uint64(len(entry.ResultParts)))
 	for _, part := range entry.ResultParts {
-		data = appendVarints(data, part.CutNumber, part.Digest, uint64(part.Offset), uint64(part.TotalBytes))
+		data = codec.AppendUints(data, part.CutNumber, part.Digest, uint64(part.Offset), uint64(part.TotalBytes))
 		data = codec.AppendBytes(data, part.Data)
-	}
-	return data
-}
-
-func appendVarints(data []byte, values ...uint64) []byte {
-	for _, value := range values {
-		data = binary.AppendUvarint(data, value)
 	}
 	return data
 }

@@ -1,8 +1,6 @@
 package evaluator
 
 import (
-	"encoding/binary"
-
 	"github.com/to-harbor/plimsoll/internal/codec"
 )
 
@@ -40,9 +38,7 @@ type Command struct {
 func (c Command) Encode() []byte { return c.appendBinary(nil) }
 
 func (c Command) appendBinary(buffer []byte) []byte {
-	for _, number := range []uint64{uint64(c.Kind), c.Generation, c.TransferID, c.Index} {
-		buffer = binary.AppendUvarint(buffer, number)
-	}
+	buffer = codec.AppendUints(buffer, uint64(c.Kind), c.Generation, c.TransferID, c.Index)
 	return codec.AppendBytes(codec.AppendBytes(buffer, c.Name), c.Data)
 }
 

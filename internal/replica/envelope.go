@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/to-harbor/plimsoll/internal/codec"
@@ -64,13 +62,6 @@ type envelope struct {
 // itemBytes is an upper bound of an item's or entry's encoding without its data.
 const itemBytes = 64
 
-func appendUints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
 func encodeBool(value bool) uint64 {
 	if value {
 		return 1
@@ -86,20 +77,20 @@ func (e *envelope) encode(header []byte) []byte {
 	}
 	buffer = codec.AppendInt(buffer, len(e.heartbeats))
 	for _, h := range e.heartbeats {
-		buffer = appendUints(buffer, encodeBool(h.hearsRecipient), encodeBool(h.isHealthy), h.connectedCount, h.membershipVersion)
-		buffer = appendUints(codec.AppendInt(buffer, len(h.ledGroups)), h.ledGroups...)
+		buffer = codec.AppendUints(buffer, encodeBool(h.hearsRecipient), encodeBool(h.isHealthy), h.connectedCount, h.membershipVersion)
+		buffer = codec.AppendUints(codec.AppendInt(buffer, len(h.ledGroups)), h.ledGroups...)
 	}
 	buffer = codec.AppendInt(buffer, len(e.messages))
 	for _, m := range e.messages {
-		buffer = appendRaftMessage(appendUints(buffer, m.group), m.message)
+		buffer = appendRaftMessage(codec.AppendUints(buffer, m.group), m.message)
 	}
 	buffer = codec.AppendInt(buffer, len(e.requests))
 	for _, r := range e.requests {
-		buffer = codec.AppendBytes(appendUints(buffer, r.id, r.group, uint64(r.kind)), r.data)
+		buffer = codec.AppendBytes(codec.AppendUints(buffer, r.id, r.group, uint64(r.kind)), r.data)
 	}
 	buffer = codec.AppendInt(buffer, len(e.replies))
 	for _, r := range e.replies {
-		buffer = codec.AppendBytes(appendUints(buffer, r.id, r.index), r.refusal)
+		buffer = codec.AppendBytes(codec.AppendUints(buffer, r.id, r.index), r.refusal)
 	}
 	return buffer
 }
@@ -122,11 +113,11 @@ func decodeEnvelope(data []byte) ([]byte, envelope, error) {
 
 // appendRaftMessage replaces the library's Protocol Buffers encoding, whose decoder copies every entry's data.
 func appendRaftMessage(buffer []byte, m *raftpb.Message) []byte {
-	buffer = appendUints(buffer, uint64(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(),
+	buffer = codec.AppendUints(buffer, uint64(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(),
 		encodeBool(m.GetReject()), m.GetRejectHint())
 	buffer = codec.AppendInt(codec.AppendBytes(buffer, m.Context), len(m.Entries))
 	for _, entry := range m.Entries {
-		buffer = codec.AppendBytes(appendUints(buffer, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
+		buffer = codec.AppendBytes(codec.AppendUints(buffer, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
 	}
 	return buffer
 }

@@ -80,9 +80,7 @@ func encodeFrame(buffer []byte, f frame) []byte {
 		if r.kind == kindHardState {
 			fields = append(fields[:2], r.hardState.Term, r.hardState.Vote, r.hardState.Commit)
 		}
-		for _, field := range fields {
-			buffer = binary.AppendUvarint(buffer, field)
-		}
+		buffer = codec.AppendUints(buffer, fields...)
 	}
 	copy(buffer, frameMagic)
 	buffer[3] = formatVersion
