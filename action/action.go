@@ -37,6 +37,12 @@ type Action struct {
 // ID returns "<cluster>:<version>".
 func (a *Action) ID() string { return FormatID(a.Cluster, a.Version) }
 
+// IsSnapshot reports whether a is a snapshot or a part of one.
+func (a *Action) IsSnapshot() bool {
+	_, isSnapshot := a.Body.(*Snapshot)
+	return isSnapshot
+}
+
 // IsHeartbeat reports whether the body is a Heartbeat, which gets no verdict.
 func (a *Action) IsHeartbeat() bool {
 	_, isHeartbeat := a.Body.(*Heartbeat)

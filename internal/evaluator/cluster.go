@@ -183,7 +183,7 @@ func (c *cluster) reportWithoutChain() {
 func (e *Evaluator) judgeActions(c *cluster, actions []*action.Action, now time.Time) {
 	for {
 		runLength := min(1, len(actions))
-		for runLength < len(actions) && !isSnapshot(actions[runLength]) {
+		for runLength < len(actions) && !actions[runLength].IsSnapshot() {
 			runLength++
 		}
 		e.judgeRun(c, actions[:runLength], now)
@@ -193,13 +193,8 @@ func (e *Evaluator) judgeActions(c *cluster, actions []*action.Action, now time.
 	}
 }
 
-func isSnapshot(ready *action.Action) bool {
-	_, isSnapshot := ready.Body.(*action.Snapshot)
-	return isSnapshot
-}
-
 func (e *Evaluator) judgeRun(c *cluster, actions []*action.Action, now time.Time) {
-	startsWithSnapshot := len(actions) > 0 && isSnapshot(actions[0])
+	startsWithSnapshot := len(actions) > 0 && actions[0].IsSnapshot()
 	if c.ledger == nil && startsWithSnapshot {
 		c.ledger, c.config = ledger.New(c.name, e.options.Ledger), nil
 	}

@@ -66,7 +66,7 @@ func fillsGap(actions []action.Action, getChain func(cluster string) evaluator.C
 			chain = getChain(candidate.Cluster)
 		}
 		continuesChain := candidate.PrevVersion <= chain.End && !candidate.IsHeartbeat()
-		if chain.Gap && candidate.Version > chain.End && (continuesChain || isSnapshot(candidate)) {
+		if chain.Gap && candidate.Version > chain.End && (continuesChain || candidate.IsSnapshot()) {
 			return true
 		}
 	}

@@ -31,10 +31,10 @@ func buildBlocks(routing Routing, requests []*request) []block {
 	}
 	inputs := make([]shardInput, routing.ShardCount+1)
 	for _, current := range requests {
-		hasOtherActions := slices.ContainsFunc(current.actions, func(a action.Action) bool { return !isSnapshot(&a) })
+		hasOtherActions := slices.ContainsFunc(current.actions, func(a action.Action) bool { return !a.IsSnapshot() })
 		for index := range current.actions {
 			routed := &current.actions[index]
-			if hasOtherActions && isSnapshot(routed) {
+			if hasOtherActions && routed.IsSnapshot() {
 				current.heldBack = append(current.heldBack, *routed)
 				continue
 			}
@@ -52,11 +52,6 @@ func buildBlocks(routing Routing, requests []*request) []block {
 		}
 	}
 	return blocks
-}
-
-func isSnapshot(candidate *action.Action) bool {
-	_, matches := candidate.Body.(*action.Snapshot)
-	return matches
 }
 
 func appendBlocks(blocks []block, template block, actions []*action.Action) []block {

@@ -45,7 +45,9 @@ type testChain struct {
 }
 
 func newTestChain(t require.TestingT) *testChain {
-	return &testChain{New(testCluster, kv.NewInMemory(), State{}), t, Step{Budget: math.MaxInt, SnapshotBarrier: math.MaxUint64}}
+	store, err := kv.Open("", kv.Options{}, "", nil)
+	require.NoError(t, err)
+	return &testChain{New(testCluster, store, State{}), t, Step{Budget: math.MaxInt, SnapshotBarrier: math.MaxUint64}}
 }
 
 func (c *testChain) applyCut(arrivals ...action.Action) Output {

@@ -65,7 +65,7 @@ func (c *Chain) matchHistory(arrivals []entry) error {
 		}
 		if digest != firstDigest {
 			c.addFault(arrival.version, api.FaultConflictingDuplicate)
-		} else if isSnapshotPart(arrival.action) {
+		} else if arrival.action.IsSnapshot() {
 			isNew, err := c.recordPartDigest(arrival.action)
 			if err != nil {
 				return err

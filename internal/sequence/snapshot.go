@@ -21,8 +21,6 @@ type pendingSnapshot struct {
 	CompletedCut uint64 `json:"completed_cut,omitempty"`
 }
 
-func isSnapshotPart(arrival *action.Action) bool { return arrival.Body.Kind() == action.KindSnapshot }
-
 func (c *Chain) getPartKey(table byte, version int64, part int) kv.Key {
 	return kv.NewPrefix(c.cluster, table).WithNumber(uint64(version)).WithNumber(uint64(part))
 }
@@ -39,7 +37,7 @@ func (c *Chain) extractSnapshotParts(arrivals []entry) ([]entry, error) {
 		index, found := slices.BinarySearchFunc(c.state.Snapshots, arrival.version, func(snapshot pendingSnapshot, version int64) int {
 			return cmp.Compare(snapshot.Version, version)
 		})
-		if !found && !isSnapshotPart(arrival.action) {
+		if !found && !arrival.action.IsSnapshot() {
 			others = append(others, arrival)
 			continue
 		}
