@@ -27,9 +27,9 @@ func stageFiles(t testing.TB, directory *Directory, size int) string {
 	require.NoError(t, err)
 	table := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(table)
-	require.NoError(t, directory.disk.MkdirAll(path+"/store", directoryMode))
-	require.NoError(t, WriteFile(directory.disk, path+"/store/1.sst", table))
-	require.NoError(t, WriteFile(directory.disk, path+"/empty", nil))
+	require.NoError(t, directory.disk.MkdirAll(path+"/store", platform.DirectoryMode))
+	require.NoError(t, platform.WriteFile(directory.disk, path+"/store/1.sst", table))
+	require.NoError(t, platform.WriteFile(directory.disk, path+"/empty", nil))
 	return path
 }
 

@@ -15,10 +15,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/platform"
 )
 
-const (
-	directoryMode = 0o700
-	stagingSuffix = ".staging"
-)
+const stagingSuffix = ".staging"
 
 // Checkpoint is a durable checkpoint on the local disk.
 type Checkpoint struct {
@@ -41,7 +38,7 @@ type Directory struct {
 
 // OpenDirectory reads the manifests under path and deletes unfinished checkpoints.
 func OpenDirectory(disk vfs.FS, path string) (*Directory, error) {
-	if err := CreateDirectory(disk, path); err != nil {
+	if err := platform.CreateDirectory(disk, path); err != nil {
 		return nil, err
 	}
 	names, err := disk.List(path)
@@ -103,7 +100,7 @@ func (d *Directory) Newest() *Checkpoint {
 // CreateStaging creates an empty staging directory. The caller passes it to Commit or deletes it.
 func (d *Directory) CreateStaging() (string, error) {
 	_, path := d.allocatePath()
-	return path + stagingSuffix, d.disk.MkdirAll(path+stagingSuffix, directoryMode)
+	return path + stagingSuffix, d.disk.MkdirAll(path+stagingSuffix, platform.DirectoryMode)
 }
 
 func (d *Directory) allocatePath() (uint64, string) {
@@ -122,7 +119,7 @@ func (d *Directory) Commit(stagingPath string, manifest Manifest, parent *Checkp
 			knownFiles[file.Path] = file
 		}
 	}
-	files, err := syncTree(d.disk, stagingPath, "")
+	files, err := walkTree(d.disk, stagingPath, "", func(vfs.FS, string) error { return nil })
 	if err != nil {
 		return nil, err
 	}
@@ -143,10 +140,10 @@ func (d *Directory) install(stagingPath string, manifest *Manifest) (*Checkpoint
 	if err != nil {
 		return nil, err
 	}
-	if err := WriteFile(d.disk, d.disk.PathJoin(stagingPath, manifestName), data); err != nil {
+	if err := platform.WriteFile(d.disk, d.disk.PathJoin(stagingPath, manifestName), data); err != nil {
 		return nil, err
 	}
-	if _, err := syncTree(d.disk, stagingPath, ""); err != nil {
+	if _, err := walkTree(d.disk, stagingPath, "", platform.SyncPath); err != nil {
 		return nil, err
 	}
 	installed := &Checkpoint{Manifest: *manifest}

@@ -1,10 +1,8 @@
 package checkpoint
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"path"
 	"slices"
 
@@ -18,36 +16,9 @@ import (
 // would delay the log's fdatasync on the same disk.
 const writebackBytes = 1 << 20
 
-// CreateDirectory creates a directory and its missing parents durably.
-func CreateDirectory(disk vfs.FS, directory string) error {
-	if _, err := disk.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := disk.PathDir(path.Clean(directory))
-	if parent != directory {
-		if err := CreateDirectory(disk, parent); err != nil {
-			return err
-		}
-	}
-	if err := disk.MkdirAll(directory, directoryMode); err != nil {
-		return err
-	}
-	return platform.SyncPath(disk, parent)
-}
-
-// WriteFile creates a file with data. Directory.Commit makes it durable.
-func WriteFile(disk vfs.FS, filePath string, data []byte) error {
-	file, err := disk.Create(filePath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(slices.Clone(data)) // A vfs.File may modify the buffer.
-	return errors.Join(err, file.Close())
-}
-
-// syncTree makes the directory root/relativePath durable, with all that it contains. It returns the files, sorted by
-// path and without checksums.
-func syncTree(disk vfs.FS, root, relativePath string) ([]File, error) {
+// walkTree passes visit the path of all that the directory root/relativePath contains, and then its own. It returns
+// the files, sorted by path and without checksums.
+func walkTree(disk vfs.FS, root, relativePath string, visit func(vfs.FS, string) error) ([]File, error) {
 	directory := disk.PathJoin(root, relativePath)
 	names, err := disk.List(directory)
 	if err != nil {
@@ -62,16 +33,16 @@ func syncTree(disk vfs.FS, root, relativePath string) ([]File, error) {
 		}
 		children := []File{{Path: path.Join(relativePath, name), Size: info.Size()}}
 		if info.IsDir() {
-			children, err = syncTree(disk, root, children[0].Path)
+			children, err = walkTree(disk, root, children[0].Path, visit)
 		} else {
-			err = platform.SyncPath(disk, disk.PathJoin(directory, name))
+			err = visit(disk, disk.PathJoin(directory, name))
 		}
 		if err != nil {
 			return nil, err
 		}
 		files = append(files, children...)
 	}
-	return files, platform.SyncPath(disk, directory)
+	return files, visit(disk, directory)
 }
 
 // copyFile writes the file at filePath to output, and returns its checksum.
@@ -106,7 +77,7 @@ type verifyingWriter struct {
 
 func createVerifyingWriter(disk vfs.FS, stagingPath string, expected File) (*verifyingWriter, error) {
 	filePath := disk.PathJoin(stagingPath, expected.Path)
-	if err := disk.MkdirAll(disk.PathDir(filePath), directoryMode); err != nil {
+	if err := disk.MkdirAll(disk.PathDir(filePath), platform.DirectoryMode); err != nil {
 		return nil, err
 	}
 	file, err := disk.Create(filePath, vfs.WriteCategoryUnspecified)

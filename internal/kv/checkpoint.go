@@ -47,9 +47,6 @@ func ReadState(fs vfs.FS, checkpointDirectory, format string, read func(codec.St
 	return readFile(fs, fs.PathJoin(checkpointDirectory, stateFileName), format, read)
 }
 
-// NewInMemory returns an empty store that cannot write checkpoints.
-func NewInMemory() *Store { return &Store{backend: newMemory(nil)} }
-
 // Checkpoint is a frozen store with its owner's state. The caller must call WriteTo or Discard.
 type Checkpoint struct {
 	store      *Store
@@ -76,8 +73,8 @@ func (s *Store) Freeze(format string, writeState func(codec.StreamWriter) error)
 	return checkpoint, nil
 }
 
-// WriteTo creates directory, and writes and syncs the checkpoint in it. It may run concurrently with the store,
-// which stays usable if only the checkpoint's files cannot be written.
+// WriteTo creates directory, and writes the checkpoint in it; the caller makes it durable. It may run concurrently
+// with the store, which stays usable if only the checkpoint's files cannot be written.
 func (c *Checkpoint) WriteTo(directory string) error {
 	defer c.Discard()
 	fs := c.store.fs
@@ -90,14 +87,7 @@ func (c *Checkpoint) WriteTo(directory string) error {
 	if err := c.release(); err != nil {
 		return err
 	}
-	if err := writeFile(fs, fs.PathJoin(directory, stateFileName), c.format, c.writeState); err != nil {
-		return err
-	}
-	file, err := fs.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return writeFile(fs, fs.PathJoin(directory, stateFileName), c.format, c.writeState)
 }
 
 // Discard releases the checkpoint. It does nothing after WriteTo.
@@ -121,7 +111,7 @@ func writeFile(fs vfs.FS, path, format string, write func(codec.StreamWriter) er
 	if err := write(stream); err != nil {
 		return err
 	}
-	return errors.Join(stream.Close(), buffered.Flush(), file.Sync())
+	return errors.Join(stream.Close(), buffered.Flush())
 }
 
 func readFile(fs vfs.FS, path, format string, read func(codec.StreamReader) error) error {

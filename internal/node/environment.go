@@ -58,7 +58,7 @@ func (e *environment) buildStorageOptions(name string) kv.Options {
 
 // openDataDirectory creates and locks a data directory, and opens its checkpoints.
 func openDataDirectory(disk vfs.FS, path string) (io.Closer, *checkpoint.Directory, error) {
-	if err := checkpoint.CreateDirectory(disk, path); err != nil {
+	if err := platform.CreateDirectory(disk, path); err != nil {
 		return nil, nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock, err := disk.Lock(disk.PathJoin(path, lockFileName))

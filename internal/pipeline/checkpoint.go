@@ -106,7 +106,7 @@ func (f *Frozen) WriteTo(disk vfs.FS, stagingPath string) error {
 	return errors.Join(err,
 		f.verdicts.WriteTo(disk.PathJoin(stagingPath, verdictsDirectoryName)),
 		f.evaluator.WriteTo(disk.PathJoin(stagingPath, evaluatorDirectoryName)),
-		checkpoint.WriteFile(disk, disk.PathJoin(stagingPath, controlFileName), document))
+		platform.WriteFile(disk, disk.PathJoin(stagingPath, controlFileName), document))
 }
 
 // Discard releases the view.

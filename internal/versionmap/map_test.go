@@ -30,7 +30,7 @@ func requireEntriesAfter(t require.TestingT, expected map[int64]uint64, actual *
 
 func TestMapMatchesBuiltInMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		store, actual, expected, released := kv.NewInMemory(), new(Map), map[int64]uint64{}, int64(0)
+		store, actual, expected, released := openEmptyStore(t), new(Map), map[int64]uint64{}, int64(0)
 		actual.Attach(store, kv.Key("m"), 4)
 		t.Repeat(map[string]func(*rapid.T){
 			"insert": func(t *rapid.T) {
@@ -75,7 +75,7 @@ func TestMapMatchesBuiltInMap(t *testing.T) {
 
 func TestCopyKeepsItsEntriesWhileOriginalGrows(t *testing.T) {
 	var original Map
-	original.Attach(kv.NewInMemory(), kv.Key("m"), 8)
+	original.Attach(openEmptyStore(t), kv.Key("m"), 8)
 	expected := map[int64]uint64{}
 	var copied Map
 	for version := int64(1); version <= 5000; version++ {
@@ -100,4 +100,10 @@ func FuzzDecodeBlock(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, block, decoded)
 	})
+}
+
+func openEmptyStore(t require.TestingT) *kv.Store {
+	store, err := kv.Open("", kv.Options{}, "", nil)
+	require.NoError(t, err)
+	return store
 }
