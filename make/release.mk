@@ -1,4 +1,4 @@
-.PHONY: release
+.PHONY: release fixture
 
 RELEASE_PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 
@@ -14,3 +14,7 @@ archive-%:
 	cp -R LICENSE README.md CHANGELOG.md deploy docs dist/$(NAME)
 	tar -C dist -czf dist/$(NAME).tar.gz $(NAME)
 	rm -r dist/$(NAME)
+
+# Writes the stored data that every later release must open.
+fixture:
+	go test -count 1 ./test/compatibility -run TestWriteFixture -write-release $(or $(RELEASE),$(error set RELEASE, such as RELEASE=v0.2.0))

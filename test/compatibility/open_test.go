@@ -1,0 +1,151 @@
+// Package compatibility_test opens the data directory, the backup and the export that each release has written.
+// The files of a published release never change. `make fixture RELEASE=NAME` writes those of a new one.
+package compatibility_test
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+// The entries of testdata/RELEASE.
+const (
+	dataDirectoryName    = "data"
+	backupFileName       = "backup.tar"
+	exportFileName       = "export.jsonl.gz"
+	expectationsFileName = "expected.json.gz"
+)
+
+// expectations is what the release answered when it wrote the files, and how its chains continue.
+type expectations struct {
+	BackupState, DirectoryState cellState
+	// LoggedActions follow the backup, and the data directory has them only in its log. LaterActions follow those.
+	LoggedActions, LaterActions string
+	FinalVerdicts               []api.Verdict
+	ExportedVerdicts            []api.Verdict
+}
+
+func TestMain(m *testing.M) { harness.RunTests(m) }
+
+func runForEachRelease(t *testing.T, test func(t *testing.T, directory string, expected *expectations)) {
+	releases, err := os.ReadDir("testdata")
+	require.NoError(t, err)
+	require.NotEmpty(t, releases)
+	for _, release := range releases {
+		directory := filepath.Join("testdata", release.Name())
+		t.Run(release.Name(), func(t *testing.T) { test(t, directory, readExpectations(t, directory)) })
+	}
+}
+
+func readExpectations(t *testing.T, directory string) (expected *expectations) {
+	file, err := os.Open(filepath.Join(directory, expectationsFileName))
+	require.NoError(t, err)
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	require.NoError(t, json.NewDecoder(decompressor).Decode(&expected))
+	return expected
+}
+
+func sendLines(t *testing.T, cellClient *client.Client, lines string) {
+	actions, err := action.ParseJSONLines([]byte(lines))
+	require.NoError(t, err)
+	require.NoError(t, cellClient.Send(t.Context(), actions))
+}
+
+// startNode starts a cell of one on the data directory that fillDirectory has written.
+func startNode(t *testing.T, fillDirectory func(dataDirectory string)) *localcell.Cell {
+	cell, err := localcell.New(localcell.Options{Binary: harness.Binary, NodeCount: 1})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cell.Close()) })
+	fillDirectory(cell.Nodes[0].DataDirectory)
+	require.NoError(t, cell.Start(t.Context()))
+	require.NotContains(t, cell.Nodes[0].ReadLogTail(), "damaged", "the node must not skip the checkpoint and replay the log instead")
+	waitForEvaluation(t, cell)
+	return cell
+}
+
+func runOnCell(t *testing.T, cell *localcell.Cell, arguments ...string) {
+	harness.RunCommand(t, 0, append(arguments, cell.ClientArguments()...)...)
+}
+
+// waitForEvaluation waits until only gaps hold back acknowledged actions.
+func waitForEvaluation(t *testing.T, cell *localcell.Cell) {
+	// An export first waits for the results of all acknowledged actions.
+	_, err := cell.Nodes[0].Client.DownloadExport(t.Context(), "unknown", 1, 1)
+	require.ErrorContains(t, err, "not found")
+	// A snapshot that skips versions takes a further cut.
+	require.Eventually(t, func() bool {
+		status, err := cell.Nodes[0].Client.Status(t.Context())
+		return err == nil && !slices.ContainsFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
+			return cluster.Reason != api.ReasonGap && cluster.UncheckedUpToVersion != nil && *cluster.UncheckedUpToVersion > cluster.CheckedVersion
+		})
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func requireChainsContinue(t *testing.T, cell *localcell.Cell, expected *expectations) {
+	cellClient := cell.Nodes[0].Client
+	sendLines(t, cellClient, expected.LaterActions)
+	waitForEvaluation(t, cell)
+	require.Equal(t, expected.FinalVerdicts, readState(t, cellClient).Verdicts)
+
+	// Only the stored digest shows that this action differs from the first with its ID.
+	sendLines(t, cellClient, formatAction(tableCluster, 1, `"unbind":{"pod":"other"}`))
+	waitForEvaluation(t, cell)
+	window, err := cellClient.Window(t.Context(), tableCluster, 1, 1)
+	require.NoError(t, err)
+	require.Equal(t, api.WindowUnchecked, window)
+	window, err = cellClient.Window(t.Context(), tableCluster, 2, 2)
+	require.NoError(t, err)
+	require.Equal(t, api.WindowClear, window, "LaterActions has an identical duplicate of this action")
+}
+
+func TestDataDirectoryOpens(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, directory string, expected *expectations) {
+		cell := startNode(t, func(dataDirectory string) {
+			require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(filepath.Join(directory, dataDirectoryName))))
+		})
+		require.Equal(t, expected.DirectoryState, readState(t, cell.Nodes[0].Client))
+		requireChainsContinue(t, cell, expected)
+	})
+}
+
+func TestBackupRestores(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, directory string, expected *expectations) {
+		cell := startNode(t, func(dataDirectory string) {
+			harness.RunCommand(t, 0, "restore", "--data-dir", dataDirectory, filepath.Join(directory, backupFileName))
+		})
+		require.Equal(t, expected.BackupState, readState(t, cell.Nodes[0].Client))
+		sendLines(t, cell.Nodes[0].Client, expected.LoggedActions)
+		requireChainsContinue(t, cell, expected)
+	})
+}
+
+func TestExportIsEvaluated(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, directory string, expected *expectations) {
+		require.Equal(t, expected.ExportedVerdicts, runCheck(t, filepath.Join(directory, exportFileName)))
+	})
+}
+
+// runCheck returns the verdicts of `plimsoll check` for input that has a violation.
+func runCheck(t *testing.T, arguments ...string) (verdicts []api.Verdict) {
+	stdout, _ := harness.RunCommand(t, 1, append([]string{"check", "--all", "--output", "json"}, arguments...)...)
+	for line := range strings.Lines(stdout) {
+		verdicts = append(verdicts, api.Verdict{})
+		require.NoError(t, json.Unmarshal([]byte(line), &verdicts[len(verdicts)-1]))
+	}
+	return verdicts
+}
