@@ -76,7 +76,7 @@ func (s *Server) commitActions(r *http.Request, actions []action.Action) error {
 	}
 	// A move exports only what was committed before its fence. If the control log has no fence after the
 	// commit, every later export includes these actions.
-	if err := s.node.SyncControl(ctx); err != nil {
+	if err := s.controlBarrier.wait(ctx, s.node.SyncControl); err != nil {
 		return err
 	}
 	return ownership.RecheckClusters(clusters, admittedBy)

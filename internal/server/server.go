@@ -77,6 +77,7 @@ type Server struct {
 	mover       *fleet.Mover
 
 	bodyBudget         bodyBudget
+	controlBarrier     sharedBarrier
 	decompressionSlots *semaphore.Weighted
 	querySlots         *semaphore.Weighted
 	followerCount      atomic.Int64
