@@ -39,7 +39,16 @@ The second check compares the move's generation, not only the owner. A slow requ
 while the cluster was away, and be acknowledged after it had moved back.
 
 The read comes after the commit, so it delays the acknowledgement and not the alert. It runs only with a cell map.
-[docs/performance.md](../docs/performance.md#api-and-client) has its cost.
+
+It was assumed to be nearly free. With 768 concurrent requests of one action, it cut throughput from 23,300-26,700 to
+14,000-16,100 requests/s, because each finished read made the node recheck all waiting ones. Requests now share the next read
+that starts. CPU of the whole cell for each request, in three alternating runs on 6 busy vCPUs of a shared AMD EPYC machine:
+
+| Version | µs |
+|---|---|
+| One read for each request | 351, 379, 419 |
+| Shared reads | 222, 267, 303 |
+| No cell map | 229, 243, 282 |
 
 ## Alerts stay where they were raised
 
