@@ -62,6 +62,11 @@ the event loop 0.10, block codecs 0.07, peer sockets 0.06 and log writes 0.03.
 - A control leader whose evaluator hung, with a healthy disk and network, stalled every verdict for good: only lag
   behind *committed* results made a node give up leadership, and none were being committed. Found by reading the code
   against the rule that slow is failed. A node now also hands over when a committed cut has waited 750 ms.
+- When a log resumed after a stall of 2 s, the fault suite measured a p99 of 100.3 ms, against a limit of 100, in clusters
+  that did not use it. Its backlog went into one long cut, and the sources' backlog into a second log that those clusters
+  shared. Clusters now use disjoint pairs of logs, and a log's part of a cut starts at 1,024 actions and grows by a quarter.
+- When a gap of 30 minutes filled, all other clusters got 429. Each cut took 131,072 of the 11.5 million waiting actions,
+  and three cuts are in flight. It now takes 8,192. Both faults are the price of evaluating in lock step.
 - The first test of the snapshot barrier failed, wrongly. It stalled a log on the control leader, but that hook acts only
   on the log's own leader, so the action was never hidden. The test now cuts the link between the two leaders, and
   checks that the control leader has seen the snapshot but not the action.

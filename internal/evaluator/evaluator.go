@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	defaultBudget         = 1 << 17
+	// defaultBudget is about 20 ms of work. Every other cluster waits for that in each cut while a long gap drains.
+	defaultBudget         = 1 << 13
 	defaultSpillThreshold = 1 << 18
 	// spillIntervalCuts bounds the number of cuts between two searches for actions to spill.
 	spillIntervalCuts = 64

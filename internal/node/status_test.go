@@ -127,3 +127,21 @@ func TestMetricsFollowTheStatus(t *testing.T) {
 	c.sendHeartbeats(c.lastVersion, testCluster)
 	require.Zero(t, testutil.CollectAndCount(c.nodes["n1"].Collector(), "plimsoll_cluster_unchecked"))
 }
+
+func TestDrainingGapDoesNotHoldUpOtherClusters(t *testing.T) {
+	const lastVersion = 100_000
+	c := startCell(t, 1, useDefaults)
+	actions := buildActions(1, lastVersion)
+	for index := range actions {
+		actions[index].Tenant = "" // Without a tenant, no action is a violation.
+	}
+	require.NoError(t, c.submitActions("n1", actions[1:]...))
+	c.RunFor(time.Second)
+	require.NoError(t, c.submitActions("n1", actions[0]))
+	c.waitUntil("the gap starts to drain", func() bool { return c.getClusterStatus("n1", testCluster).CheckedVersion > 0 })
+
+	require.NoError(t, c.submitActions("n1", buildAction("other", "tenant", 1)))
+	c.waitUntil("the other cluster is checked", func() bool { return c.getClusterStatus("n1", "other").CheckedVersion == 1 })
+	require.Less(t, c.getClusterStatus("n1", testCluster).CheckedVersion, int64(lastVersion))
+	c.waitUntil("the gap has drained", func() bool { return c.getClusterStatus("n1", testCluster).CheckedVersion == lastVersion })
+}
