@@ -39,7 +39,7 @@ Decisions that came from reasoning about schedules, before any test:
 | Recovery | 12 | Old disk waits for the only other copy |
 | Sync before acknowledging | 12 | Whole-cell power cut |
 | Record count in the proof | 3 | Old disk waits for the only other copy |
-| Ignoring messages of and for old incarnations | 1 | None |
+| Ignoring messages of and for old incarnations | 1, and 0 on a later commit | Delayed heartbeat, added when this mutant survived |
 | Proof valid only after recovery; asking more than a majority | 0 | Old disk waits for the only other copy |
 | Distrust of recovering peers | 0 | Two empty disks of five |
 | Stepping down at a fence | 25 | Forgotten acknowledgement |

@@ -234,3 +234,20 @@ func TestRecoverySpendsTheVoteOfTheReportedTerm(t *testing.T) {
 	require.GreaterOrEqual(t, state.Term, term)
 	require.NotZero(t, state.Vote)
 }
+
+// A heartbeat for the earlier incarnation carries a commit index that the empty log does not reach.
+func TestDelayedHeartbeatForAnOldIncarnationIsIgnored(t *testing.T) {
+	c := startTestCell(t, 1, 3)
+	c.world.Network.ReorderRate, c.world.Network.ReorderDelay = 1, 2*time.Second
+	c.world.RunFor(150 * time.Millisecond)
+	c.world.Network = simulated.ReliableNetwork
+	for _, name := range c.getOthers("n2") { // Slow disks keep the next term from reaching n2 before the partition.
+		c.GetMachine(name).DiskLatency = 20 * time.Millisecond
+	}
+	c.restartWithDisk("n2", simulated.DiskImage{})
+	c.waitForRecovery("n2")
+	heal := c.world.Partition([]string{"n2"}, c.getOthers("n2"))
+	c.world.RunFor(2 * time.Second)
+	heal()
+	c.requireProgress()
+}
