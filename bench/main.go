@@ -36,6 +36,7 @@ func parseOptions(arguments []string) (*options, error) {
 	o.load.Register(flags, simulator.PresetReference, simulator.ReferenceRate)
 	o.cell.register(flags)
 	flags.DurationVar(&o.load.Options.Pregenerate, "pregenerate", 0, "how much of the load to generate and encode in memory before the clock starts")
+	flags.BoolVar(&o.load.Options.Compress, "compress", false, "compress every request with zstd as it is generated")
 	flags.Int64Var(&o.backlogCount, "backlog", 0, "pregenerate about this many actions and release them at once; replaces --rate and --duration")
 	flags.Int64Var(&o.startAt, "start-at", 0, "Unix time in seconds at which the load starts, to align several generators")
 	flags.DurationVar(&o.killAfter, "kill-after", 0, "kill the local cell's control leader this long into the load, and restart it afterwards; implies --failover")

@@ -49,6 +49,7 @@ func runBenchmark(ctx context.Context, o *options) (measured *result, err error)
 		if measured, err = b.measureLoad(ctx); err != nil {
 			return err
 		}
+		log.Printf("checked %.0f actions/s", measured.CheckedRate)
 		measured.Preset, measured.Seed = o.load.Preset, seed
 		return b.verifyAnswers(ctx, feeds, measured)
 	})
@@ -131,13 +132,18 @@ func (b *benchmark) verifyAnswers(ctx context.Context, feeds *feedSet, measured 
 			return err
 		}
 	}
+	var group errgroup.Group
 	for _, member := range b.target.nodes {
-		if err := b.verifyNode(ctx, member, feeds); err != nil {
-			return fmt.Errorf("%s: %w", member.url, err)
-		}
+		group.Go(func() error {
+			if err := b.verifyNode(ctx, member, feeds); err != nil {
+				return fmt.Errorf("%s: %w", member.url, err)
+			}
+			return nil
+		})
 	}
-	measured.Verified = true
-	return nil
+	err := group.Wait()
+	measured.Verified = err == nil
+	return err
 }
 
 func (b *benchmark) verifyNode(ctx context.Context, member node, feeds *feedSet) error {

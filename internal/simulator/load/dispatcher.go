@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// fleetWindowBytes bounds the unacknowledged requests. Clusters share it by weight.
-	fleetWindowBytes = 48 << 20
+	// fleetWindowBytes bounds the unacknowledged requests, before compression. Clusters share it by weight.
+	fleetWindowBytes = 64 << 20
 	minWindowBytes   = 2 * maxBodyBytes
 	// minRequestCost is the least part of a window that one request takes, which bounds the number of connections.
 	minRequestCost    = 32 << 10
@@ -27,7 +27,7 @@ type dispatcher struct {
 	requests *errgroup.Group
 	window   *semaphore.Weighted
 	// overdueBody collects the intervals that became due while the window was full.
-	overdueBody       []byte
+	overdueBody       body
 	lastVersion       int64
 	generatorDelay    time.Duration
 	maxGeneratorDelay time.Duration
@@ -79,22 +79,24 @@ func (d *dispatcher) waitUntil(ctx context.Context, dueTime time.Time, flush <-c
 	}
 }
 
-func (d *dispatcher) addOverdueBody(ctx context.Context, body []byte) {
-	if len(d.overdueBody)+len(body) > maxBodyBytes {
+func (d *dispatcher) addOverdueBody(ctx context.Context, added body) {
+	if d.overdueBody.uncompressedBytes+added.uncompressedBytes > maxBodyBytes {
 		d.sendOverdueBody(ctx)
 	}
-	if d.overdueBody == nil {
-		d.overdueBody = body
+	if d.overdueBody.data == nil {
+		d.overdueBody = added
 	} else {
-		d.overdueBody = append(d.overdueBody, body...)
+		d.overdueBody.data = append(d.overdueBody.data, added.data...)
+		d.overdueBody.uncompressedBytes += added.uncompressedBytes
 	}
 }
 
 // sendOverdueBody blocks while the window is full. It discards the body if ctx has ended.
 func (d *dispatcher) sendOverdueBody(ctx context.Context) {
-	batch := d.buildBatch(d.overdueBody)
-	d.overdueBody = nil
-	cost := int64(min(max(len(batch.Body), minRequestCost), maxBodyBytes))
+	batch := d.buildBatch(d.overdueBody.data)
+	batch.Compressed = d.stream.options.Compress
+	cost := int64(min(max(d.overdueBody.uncompressedBytes, minRequestCost), maxBodyBytes))
+	d.overdueBody = body{}
 	if len(batch.Body) > 0 && d.window.Acquire(ctx, cost) == nil {
 		d.requests.Go(func() error {
 			defer d.window.Release(cost)

@@ -30,6 +30,8 @@ type Options struct {
 	// Duration is the length of the load. 0 means until the context ends.
 	Duration time.Duration
 	Encoding client.Encoding
+	// Compress compresses each body as it is generated, so that pregeneration includes that work.
+	Compress bool
 	Delivery simulator.DeliveryOptions
 	// BatchInterval is the least time between two requests of one cluster. The default is DefaultBatchInterval.
 	BatchInterval time.Duration
@@ -78,9 +80,10 @@ type Report struct {
 	MaxGeneratorDelay time.Duration
 }
 
-// Populate sends the initial state of fleet as fast as sender accepts it. It uses only options.Encoding.
+// Populate sends the initial state of fleet as fast as sender accepts it. It uses only options.Encoding and
+// options.Compress.
 func Populate(ctx context.Context, sender Sender, fleet *simulator.Fleet, options Options) error {
-	_, err := runStreams(ctx, sender, fleet, Options{Rate: maxRate, Encoding: options.Encoding}, (*stream).generateInitialState)
+	_, err := runStreams(ctx, sender, fleet, Options{Rate: maxRate, Encoding: options.Encoding, Compress: options.Compress}, (*stream).generateInitialState)
 	return cmp.Or(ctx.Err(), err)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/client"
 )
 
 const (
@@ -24,15 +25,21 @@ type stream struct {
 	intervals        chan interval
 	markPregenerated func()
 	buffer           []byte
-	bodies           [][]byte
+	bodies           []body
 	actionCount      int64
 	byteCount        int64
+}
+
+// body is the body of a request. Bodies can be concatenated, compressed ones too.
+type body struct {
+	data              []byte
+	uncompressedBytes int
 }
 
 // interval holds the requests that are due at offset.
 type interval struct {
 	offset time.Duration
-	bodies [][]byte
+	bodies []body
 	// lastVersion is the cluster's newest version at offset.
 	lastVersion int64
 }
@@ -74,8 +81,12 @@ func (s *stream) encodeAction(next *action.Action) {
 
 func (s *stream) finishBody() {
 	if len(s.buffer) > 0 {
-		s.byteCount += int64(len(s.buffer))
-		s.bodies, s.buffer = append(s.bodies, bytes.Clone(s.buffer)), s.buffer[:0]
+		data := s.buffer
+		if s.options.Compress {
+			data = client.Batch{Body: data}.Compress().Body
+		}
+		s.byteCount += int64(len(data))
+		s.bodies, s.buffer = append(s.bodies, body{bytes.Clone(data), len(s.buffer)}), s.buffer[:0]
 	}
 }
 
