@@ -10,7 +10,6 @@ import (
 	_ "net/http/pprof" // Registers on http.DefaultServeMux, which only --pprof-listen serves.
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,11 +25,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/transport"
 )
 
-const (
-	drainTimeout = 500 * time.Millisecond
-	// gcPercent applies unless GOGC is set. The ledgers hold no pointers, so a collection is cheap (journal/cut-pipeline.md).
-	gcPercent = 50
-)
+const drainTimeout = 500 * time.Millisecond
 
 // wrapPlatform is replaced in builds with the tag faults, to inject disk and clock faults.
 var wrapPlatform = func(original platform.Platform) platform.Platform { return original }
@@ -59,7 +54,7 @@ func newServeCommand() *cobra.Command {
 
 func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		go host.TuneGarbageCollection(signalContext)
 	}
 	ctx, fail := context.WithCancelCause(signalContext)
 	defer fail(nil)
