@@ -32,6 +32,9 @@ type Action struct {
 	Body   Body
 	// ActorInferred reports that the source deduced Actor instead of observing it.
 	ActorInferred bool
+
+	// cachedDigest is 0 unless CacheDigests has set it.
+	cachedDigest uint64
 }
 
 // ID returns "<cluster>:<version>".

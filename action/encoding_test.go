@@ -164,6 +164,15 @@ func TestEveryEncodingRoundTrips(t *testing.T) {
 	})
 }
 
+func TestCachedDigestEqualsComputedDigest(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		first, second := drawAction(t), drawAction(t)
+		cached := []action.Action{first, second}
+		action.CacheDigests(cached)
+		require.Equal(t, []uint64{first.Digest(), second.Digest()}, []uint64{cached[0].Digest(), cached[1].Digest()})
+	})
+}
+
 func TestDigestIgnoresOnlyTimeAndActor(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		original, other := drawAction(t), drawAction(t)

@@ -114,6 +114,7 @@ func (s *evaluationStage) decodeBlocks(cut *cutProgress, blocks [][]byte) {
 				if output[index], err = action.DecodeBlock(block); err != nil {
 					return fmt.Errorf("decode cut %d: %w", cut.Number, err)
 				}
+				action.CacheDigests(output[index])
 			}
 			return nil
 		}, func() {
