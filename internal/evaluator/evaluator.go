@@ -25,6 +25,9 @@ const (
 	defaultSpillThreshold = 1 << 18
 	// spillIntervalCuts bounds the number of cuts between two searches for actions to spill.
 	spillIntervalCuts = 64
+	// maxSpillDeferral multiplies Options.SpillThreshold while less than twice as many actions wait in memory. At top
+	// load, concurrent requests overtake each other by more than the threshold (journal/throughput.md).
+	maxSpillDeferral = 4
 	// minParallelDigestCount is the number of digests that repays a goroutine of their own.
 	minParallelDigestCount = 1024
 
@@ -110,11 +113,28 @@ func (e *Evaluator) scheduleAll() {
 }
 
 func (e *Evaluator) spillAged() error {
-	if e.actionsSinceSpill < e.options.SpillThreshold && e.cutsSinceSpill < spillIntervalCuts {
+	if !e.isSpillDue() {
 		return nil
 	}
 	e.actionsSinceSpill, e.cutsSinceSpill = 0, 0
 	return e.visitChains(func(c *cluster) error { return c.chain.SpillAged() })
+}
+
+func (e *Evaluator) isSpillDue() bool {
+	threshold := e.options.SpillThreshold
+	if e.cutsSinceSpill >= spillIntervalCuts || e.actionsSinceSpill/maxSpillDeferral >= threshold {
+		return true
+	}
+	if e.actionsSinceSpill < threshold {
+		return false
+	}
+	waitingCount := 0
+	for _, c := range e.clusters {
+		if c.chain != nil {
+			waitingCount += c.chain.CountUnspilled()
+		}
+	}
+	return waitingCount/2 >= threshold
 }
 
 // visitChains calls visit in parallel for each cluster that has a chain and is not sealed.

@@ -142,13 +142,9 @@ func (e *Evaluator) applySharedEffects(cut *groupedCut, startsGeneration bool) e
 
 // evaluateRun appends the result of each cut of a started run.
 func (e *Evaluator) evaluateRun(results []*Result, cuts []*groupedCut) ([]*Result, error) {
-	estimatedWork := 0
-	for _, c := range e.scheduled {
-		estimatedWork += c.estimatedWork
-	}
 	// The largest cluster starts first, because it determines when the run ends.
 	slices.SortFunc(e.scheduled, func(a, b *cluster) int { return cmp.Compare(b.estimatedWork, a.estimatedWork) })
-	err := visitInParallel(e.scheduled, estimatedWork/actionsPerGoroutine, func(c *cluster) error { return e.evaluateCuts(c, cuts) })
+	err := visitInParallel(e.scheduled, countUsefulGoroutines(e.scheduled), func(c *cluster) error { return e.evaluateCuts(c, cuts) })
 	if err != nil {
 		return nil, err
 	}
@@ -158,6 +154,16 @@ func (e *Evaluator) evaluateRun(results []*Result, cuts []*groupedCut) ([]*Resul
 	}
 	e.collectOutcomes(results[len(results)-len(cuts):])
 	return results, e.spillAged()
+}
+
+// countUsefulGoroutines returns enough goroutines to finish the other clusters before the largest. More would only
+// compete with the largest for a core.
+func countUsefulGoroutines(clusters []*cluster) int {
+	totalWork, largestWork := 0, 1
+	for _, c := range clusters {
+		totalWork, largestWork = totalWork+c.estimatedWork, max(largestWork, c.estimatedWork)
+	}
+	return min(totalWork/actionsPerGoroutine, totalWork/largestWork+1)
 }
 
 // evaluateCuts skips the cuts that have nothing for c, since they would not change it.

@@ -75,7 +75,8 @@ type Options struct {
 	InMemoryStores bool
 	// FeatureVersion replaces the constant of that name, to test upgrades.
 	FeatureVersion uint64
-	// Parallelism is the number of blocks that are encoded or decoded at once.
+	// Parallelism is the number of blocks that are encoded or decoded at once. The default leaves half of the cores to
+	// the evaluation, which is the critical path.
 	Parallelism int
 
 	Extensions map[string]Extension
@@ -98,6 +99,6 @@ func (o *Options) applyDefaults() {
 	o.MaxReplayActions = cmp.Or(o.MaxReplayActions, DefaultMaxReplayActions)
 	o.MaxClusters = cmp.Or(o.MaxClusters, DefaultMaxClusters)
 	o.FeatureVersion = cmp.Or(o.FeatureVersion, FeatureVersion)
-	o.Parallelism = cmp.Or(o.Parallelism, runtime.GOMAXPROCS(0))
+	o.Parallelism = cmp.Or(o.Parallelism, max(2, runtime.GOMAXPROCS(0)/2))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 }

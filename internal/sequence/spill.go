@@ -22,6 +22,9 @@ const (
 // Spill moves the waiting actions to the key-value store, so that the chain refers to no added action.
 func (c *Chain) Spill() error { return c.state.Waiting.spill(c.mergeBytes) }
 
+// CountUnspilled returns the number of waiting actions in memory.
+func (c *Chain) CountUnspilled() int { return len(c.state.Waiting.recent) }
+
 // SpillAged calls Spill if an action in memory may have waited since before the preceding call of SpillAged.
 // Actions that wait only briefly for a slower log are thus never encoded.
 func (c *Chain) SpillAged() error {
