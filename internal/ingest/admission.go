@@ -14,8 +14,10 @@ var ErrOverloaded = errors.New("the node is overloaded")
 
 // The limits keep the time from acknowledgement to verdict under a second, at any offered load.
 const (
-	maxPendingActions = 128 << 10
+	// maxPendingActions also bounds the burst that a node sends to its peers when room opens.
+	maxPendingActions = 32 << 10
 	maxBacklogActions = 512 << 10
+	maxLagActions     = 256 << 10
 	// maxBacklogAge adapts the limit to slow machines. It applies only above minBacklogActions, so that the pause of
 	// an election refuses nothing at ordinary load.
 	maxBacklogAge     = 300 * time.Millisecond
@@ -26,15 +28,25 @@ const (
 type Load struct {
 	// PendingActions counts the actions that this node has accepted but not committed.
 	PendingActions int
-	// BacklogActions counts the committed actions that lack a local evaluation or a committed result. The oldest has
-	// waited for BacklogAge.
+	// BacklogActions counts the committed actions that lack a committed result. The oldest has waited for BacklogAge.
 	BacklogActions int64
 	BacklogAge     time.Duration
+	// LagActions counts the actions that have a committed result but no local evaluation. LagAge is how long the first
+	// cut without a local evaluation has waited.
+	LagActions int64
+	LagAge     time.Duration
 }
+
+// CountUnfinishedActions returns the number of committed actions that lack a local evaluation or a committed result.
+func (l Load) CountUnfinishedActions() int64 { return l.BacklogActions + l.LagActions }
 
 func (l Load) isFull() bool {
 	return l.PendingActions >= maxPendingActions || l.BacklogActions >= maxBacklogActions ||
 		l.BacklogActions >= minBacklogActions && l.BacklogAge > maxBacklogAge
+}
+
+func (l Load) isLagging() bool {
+	return l.LagActions >= maxLagActions || l.LagActions >= minBacklogActions && l.LagAge > maxBacklogAge
 }
 
 // DiskLevel says how much of the disk reserve is left.

@@ -11,8 +11,10 @@ import (
 // therefore waits for room, and only a lasting overload is refused (journal/overload.md).
 const (
 	maxQueuedActions = 256 << 10
-	// maxQueueDelay is the wait of the oldest request at which new ones are refused. It is refused at twice that.
+	// maxQueueDelay is the wait of the oldest request at which new ones are refused.
 	maxQueueDelay = 500 * time.Millisecond
+	// queueTimeout is the wait at which a queued request is refused. Later requests may depend on it, so it is long.
+	queueTimeout = 2 * time.Second
 )
 
 // Gate lets requests through in arrival order while the node has room for them. It must be used on the loop.
@@ -41,9 +43,10 @@ func (g *Gate) Enter(actionCount int, proceed func(error)) {
 	g.Advance()
 }
 
-// CheckRoom returns ErrOverloaded if Enter would refuse a request at once.
+// CheckRoom returns ErrOverloaded if Enter would refuse a request at once. A node that lags behind the cell queues
+// nothing: its peers have room, and later requests would overtake the queued ones there (journal/throughput.md).
 func (g *Gate) CheckRoom() error {
-	if g.queuedActions >= maxQueuedActions || g.MeasureDelay() > maxQueueDelay {
+	if g.queuedActions >= maxQueuedActions || g.MeasureDelay() > maxQueueDelay || g.MeasureLoad().isLagging() {
 		return g.describeOverload()
 	}
 	return nil
@@ -62,7 +65,7 @@ func (g *Gate) Advance() {
 	for len(g.queue) > 0 {
 		var err error
 		if g.MeasureLoad().isFull() {
-			if g.MeasureDelay() <= 2*maxQueueDelay {
+			if g.MeasureDelay() <= queueTimeout {
 				return
 			}
 			err = g.describeOverload()
@@ -77,5 +80,5 @@ func (g *Gate) Advance() {
 func (g *Gate) describeOverload() error {
 	load := g.MeasureLoad()
 	return fmt.Errorf("%w: %d actions wait for admission, %d for replication and %d for evaluation",
-		ErrOverloaded, g.queuedActions, load.PendingActions, load.BacklogActions)
+		ErrOverloaded, g.queuedActions, load.PendingActions, load.CountUnfinishedActions())
 }

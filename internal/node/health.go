@@ -11,7 +11,7 @@ import (
 func (n *Node) describeHealth(replication replica.Status) *api.Health {
 	health := &api.Health{
 		Phase: n.determinePhase(replication), AwaitedPeers: replication.AwaitedPeers, Warnings: n.listWarnings(replication),
-		Disk: n.disk.status, BacklogActions: n.intake.measureLoad().BacklogActions,
+		Disk: n.disk.status, BacklogActions: n.intake.measureLoad().CountUnfinishedActions(),
 		MembershipChanging: !replication.IsRecovering && !replication.IsMembershipSettled,
 	}
 	health.Disk.LogBytes, health.Disk.LogWrittenBytes = replication.LogBytes, replication.LogWrittenBytes

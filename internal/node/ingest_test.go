@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -73,7 +74,7 @@ func TestOverloadIsRefusedBeforeAcknowledgement(t *testing.T) {
 		})
 	}
 	c.waitUntil("every request has ended", func() bool { return acknowledgedCount+refusedCount == 80 })
-	require.Equal(t, 8+15, acknowledgedCount, "8 requests are replicated at once, and 15 can wait")
+	require.Equal(t, 2+15, acknowledgedCount, "2 requests are replicated at once, and 15 can wait")
 	c.requireChecked(9)
 }
 
@@ -95,6 +96,19 @@ func TestLaggingEvaluationRefusesRequests(t *testing.T) {
 	c.requireChecked(10)
 	c.RunFor(time.Second)
 	require.NoError(t, c.submitActions("n2", buildActions(11, 20)...))
+	c.requireChecked(20)
+}
+
+func TestNodeThatLagsBehindTheCellRefusesWithoutQueueing(t *testing.T) {
+	c := startCell(t, 3, useDefaults)
+	leader, followers := c.findRoles()
+	resume := c.suspendEvaluation(followers[0])
+	require.NoError(t, c.submitActions(leader, slices.Repeat(buildActions(1, 10), 7000)...))
+	c.RunFor(600 * time.Millisecond)
+	require.ErrorContains(t, c.submitActions(followers[0], buildActions(11, 20)...), "overloaded: 0 actions wait for admission")
+	require.ErrorIs(t, c.nodes[followers[0]].CheckOverload(), ErrOverloaded)
+	require.NoError(t, c.submitActions(followers[1], buildActions(11, 20)...))
+	resume()
 	c.requireChecked(20)
 }
 

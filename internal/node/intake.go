@@ -87,7 +87,9 @@ func (i *intake) submit(actions []action.Action, done func(error)) {
 func (i *intake) measureLoad() ingest.Load {
 	load := ingest.Load{PendingActions: i.ingester.CountPendingActions()}
 	if i.pipeline != nil {
-		load.BacklogActions, load.BacklogAge = i.pipeline.MeasureBacklog()
+		load.BacklogActions, load.BacklogAge = i.pipeline.MeasureCellBacklog()
+		localActions, _ := i.pipeline.MeasureBacklog()
+		load.LagActions, load.LagAge = localActions-load.BacklogActions, i.pipeline.MeasureEvaluationDelay()
 	}
 	return load
 }

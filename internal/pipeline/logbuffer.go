@@ -19,6 +19,8 @@ type bufferedEntry struct {
 	data        []byte
 	actionCount int64
 	readAt      time.Duration
+	// precedingActionCount is logBuffer.readActionCount before this entry.
+	precedingActionCount int64
 }
 
 // logBuffer reads the committed entries of one group ahead of their use.
@@ -32,11 +34,11 @@ type logBuffer struct {
 	// takenIndex is the index before that of entries[0].
 	takenIndex uint64
 	// requiredIndex is read even if that exceeds maxBytes.
-	requiredIndex uint64
-	entries       []bufferedEntry
-	byteCount     int
-	actionCount   int64
-	isReading     bool
+	requiredIndex   uint64
+	entries         []bufferedEntry
+	byteCount       int
+	readActionCount int64
+	isReading       bool
 }
 
 func (b *logBuffer) getLastIndex() uint64 { return b.takenIndex + uint64(len(b.entries)) }
@@ -56,9 +58,9 @@ func (b *logBuffer) fill() {
 			if b.group != replica.ControlGroup {
 				actionCount, _ = action.MeasureBlock(entry.Data)
 			}
-			b.entries = append(b.entries, bufferedEntry{entry.Data, int64(actionCount), now})
+			b.entries = append(b.entries, bufferedEntry{entry.Data, int64(actionCount), now, b.readActionCount})
 			b.byteCount += len(entry.Data)
-			b.actionCount += int64(actionCount)
+			b.readActionCount += int64(actionCount)
 		}
 		b.onRead(err)
 	})
@@ -78,7 +80,6 @@ func (b *logBuffer) take() bufferedEntry {
 	b.entries = b.entries[1:]
 	b.takenIndex++
 	b.byteCount -= len(entry.data)
-	b.actionCount -= entry.actionCount
 	return entry
 }
 

@@ -37,13 +37,29 @@ func (p *Pipeline) FindLocalDigest(cutNumber uint64) (uint64, bool) {
 // MeasureBacklog counts the committed actions that lack a local evaluation or a committed result, up to the size of
 // the buffers, and returns how long the oldest has waited on this node.
 func (p *Pipeline) MeasureBacklog() (actionCount int64, age time.Duration) {
+	return p.measureBacklogAfter(0, nil)
+}
+
+// MeasureCellBacklog is MeasureBacklog for the actions that lack a committed result, which are the same on all nodes.
+func (p *Pipeline) MeasureCellBacklog() (actionCount int64, age time.Duration) {
+	return p.measureBacklogAfter(p.state.ResultNumber, p.resultIndexes)
+}
+
+// measureBacklogAfter leaves out the cuts through cutNumber, and the entries of each shard through indexes.
+func (p *Pipeline) measureBacklogAfter(cutNumber uint64, indexes []uint64) (actionCount int64, age time.Duration) {
 	now := p.options.Platform.Clock.Elapsed()
 	for _, cut := range p.openCuts {
-		actionCount, age = actionCount+cut.volume.ActionCount, max(age, now-cut.readAt)
+		if cut.Number > cutNumber {
+			actionCount, age = actionCount+cut.volume.ActionCount, max(age, now-cut.readAt)
+		}
 	}
-	for _, buffer := range p.evaluation.shards {
-		if len(buffer.entries) > 0 {
-			actionCount, age = actionCount+buffer.actionCount, max(age, now-buffer.entries[0].readAt)
+	for shard, buffer := range p.evaluation.shards {
+		entries := buffer.entries
+		if shard < len(indexes) && indexes[shard] > buffer.takenIndex {
+			entries = entries[min(indexes[shard], buffer.getLastIndex())-buffer.takenIndex:]
+		}
+		if len(entries) > 0 {
+			actionCount, age = actionCount+buffer.readActionCount-entries[0].precedingActionCount, max(age, now-entries[0].readAt)
 		}
 	}
 	return actionCount, age
