@@ -111,6 +111,24 @@ func TestPostMapsNodeErrors(t *testing.T) {
 	}
 }
 
+func TestRefusalOfAnUnreadBodyKeepsTheConnection(t *testing.T) {
+	s := startServer(t, Options{})
+	s.handler.bodyBudget.usedBytes.Store(maxBufferedBytes)
+	connection, err := net.Dial("tcp", s.Listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	replies := bufio.NewReader(connection)
+	for range 3 {
+		request, err := http.NewRequest(http.MethodPost, s.URL+"/v1/actions", strings.NewReader(strings.Repeat(" ", 1<<20)))
+		require.NoError(t, err)
+		require.NoError(t, request.Write(connection))
+		response, err := http.ReadResponse(replies, request)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
+		require.NoError(t, response.Body.Close())
+	}
+}
+
 func TestConcurrentBodiesStayWithinBudget(t *testing.T) {
 	const requestCount, requestBytes = 200, 1_000_000
 	s := startServer(t, Options{})

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -65,15 +66,16 @@ func (r *reservation) grow(byteCount int64) error {
 func (r *reservation) release() { r.budget.usedBytes.Add(-r.heldBytes) }
 
 // readAll reads up to action.MaxRequestBytes into a buffer that grows within the budget. expectedBytes is -1
-// if the size is unknown.
-func (r *reservation) readAll(source io.Reader, expectedBytes int64) ([]byte, error) {
+// if the size is unknown, and estimatedBytes then sizes the first buffer.
+func (r *reservation) readAll(source io.Reader, expectedBytes int64, estimatedBytes uint64) ([]byte, error) {
 	// One spare byte lets the last read report the end of input, or input over the limit.
 	capacity, maxCapacity := min(expectedBytes+1, maxInitialBufferBytes), expectedBytes+1
 	switch {
 	case expectedBytes > action.MaxRequestBytes:
 		return nil, errRequestTooLarge
 	case expectedBytes < 0:
-		capacity, maxCapacity = smallRequestBytes/4, action.MaxRequestBytes+1
+		capacity = int64(min(cmp.Or(estimatedBytes, smallRequestBytes/4-1), maxInitialBufferBytes)) + 1
+		maxCapacity = action.MaxRequestBytes + 1
 	}
 	var buffer []byte
 	for {
@@ -143,7 +145,7 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, reserved *rese
 	if !isCompressed && encoding != "" && encoding != "identity" {
 		return nil, newHTTPError(http.StatusUnsupportedMediaType, "Content-Encoding %.100q is not zstd or gzip", encoding)
 	}
-	body, err := reserved.readAll(newPacedReader(w, r), r.ContentLength)
+	body, err := reserved.readAll(newPacedReader(w, r), r.ContentLength, 0)
 	if err != nil || !isCompressed {
 		return body, err
 	}
@@ -167,14 +169,16 @@ func (s *Server) decompressBody(ctx context.Context, body []byte, encoding strin
 		if err != nil {
 			return nil, describeReadError(err)
 		}
-		return reserved.readAll(decoder, -1)
+		return reserved.readAll(decoder, -1, 0)
 	}
 	decoder := zstdDecoders.Get().(*zstd.Decoder)
 	defer zstdDecoders.Put(decoder)
 	if err := decoder.Reset(bytes.NewReader(body)); err != nil {
 		return nil, describeReadError(err)
 	}
-	return reserved.readAll(decoder, -1)
+	var firstFrame zstd.Header
+	_ = firstFrame.Decode(body) // The decoder reports a malformed header.
+	return reserved.readAll(decoder, -1, firstFrame.FrameContentSize)
 }
 
 // readJSON decodes a body of at most maxDocumentBytes into document. An unknown field is an error.

@@ -107,9 +107,12 @@ func (s *Server) writeError(w http.ResponseWriter, r *http.Request, err error) i
 // reads would otherwise get a connection reset instead of the reply.
 func refuseUnreadBody(w http.ResponseWriter, r *http.Request, code int, reply api.Error) {
 	controller := http.NewResponseController(w)
-	w.Header().Set("Connection", "close")
+	// A client retries a 429 soon, so a body of a known and allowed size leaves the connection open.
+	if code != http.StatusTooManyRequests || r.ContentLength < 0 || r.ContentLength > action.MaxRequestBytes {
+		w.Header().Set("Connection", "close")
+	}
 	if errors.Join(controller.EnableFullDuplex(), writeJSONWithCode(w, code, reply), controller.Flush()) == nil {
-		_, _ = io.CopyN(io.Discard, newPacedReader(w, r), maxDiscardedBytes) // The connection closes either way.
+		_, _ = io.CopyN(io.Discard, newPacedReader(w, r), maxDiscardedBytes) // After an error, net/http closes the connection.
 	}
 }
 
