@@ -141,7 +141,9 @@ func (h *hedgedCall) handleFailure(result attemptResult) error {
 	h.failureCount++
 	h.recentErrors = append(h.recentErrors[max(0, len(h.recentErrors)-nodeCount+1):], result.err)
 	isOverloaded := GetStatusCode(result.err) == http.StatusTooManyRequests
-	if !isOverloaded {
+	if isOverloaded {
+		result.node.overloadedAt.Store(new(time.Now()))
+	} else {
 		result.node.avoid()
 	}
 	if h.request.retry {
@@ -149,7 +151,9 @@ func (h *hedgedCall) handleFailure(result attemptResult) error {
 	} else if h.failureCount == nodeCount {
 		return errors.Join(h.recentErrors...)
 	}
-	if h.failureCount < nodeCount && !isOverloaded {
+	// A batch that waits opens a gap behind which the newer ones wait too, so it goes at once to a node that has room.
+	hasRoom := func(n *node) bool { return !n.isOverloaded() && !n.isAvoided() }
+	if h.failureCount < nodeCount && (!isOverloaded || slices.ContainsFunc(h.idleNodes, hasRoom)) {
 		h.timer.Reset(0)
 		return nil
 	}

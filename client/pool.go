@@ -14,6 +14,8 @@ import (
 
 const (
 	probeInterval = time.Second
+	// overloadDuration is how long new batches prefer other nodes after a 429 reply.
+	overloadDuration = 100 * time.Millisecond
 	// maxAdaptiveHedgeDelay bounds the part of the hedge delay that follows the observed latency.
 	maxAdaptiveHedgeDelay = time.Second
 	// hedgeDelayPerMiB allows for the upload and decoding of a large body.
@@ -28,6 +30,13 @@ type node struct {
 	url string
 	// avoidedSince is the time of the last failure or readiness probe, and nil for a healthy node.
 	avoidedSince atomic.Pointer[time.Time]
+	// overloadedAt is the time of the last 429 reply.
+	overloadedAt atomic.Pointer[time.Time]
+}
+
+func (n *node) isOverloaded() bool {
+	overloadedAt := n.overloadedAt.Load()
+	return overloadedAt != nil && time.Since(*overloadedAt) < overloadDuration
 }
 
 func (n *node) avoid()          { n.avoidedSince.Store(new(time.Now())) }
@@ -42,6 +51,7 @@ type nodePool struct {
 	// averageLatency is a moving average of the time to acknowledge a batch, in nanoseconds.
 	averageLatency atomic.Int64
 	hedgeBudget    *rate.Limiter
+	congestion     *congestionWindow
 	warningLimiter rate.Sometimes
 }
 
@@ -51,6 +61,7 @@ func (c *Client) newNodePool(servers []string) (*nodePool, error) {
 	}
 	pool := &nodePool{
 		client:         c,
+		congestion:     newCongestionWindow(),
 		hedgeBudget:    rate.NewLimiter(rate.Every(hedgeBudgetInterval), hedgeBudgetBurst),
 		warningLimiter: rate.Sometimes{Interval: 5 * time.Second},
 	}
@@ -73,11 +84,15 @@ func (p *nodePool) hasSameNodes(other *nodePool) bool {
 }
 
 // orderNodes returns the healthy nodes, then the avoided ones. With roundRobin, successive calls start at
-// successive healthy nodes.
+// successive healthy nodes that are not overloaded.
 func (p *nodePool) orderNodes(roundRobin bool) []*node {
-	var healthy, avoided []*node
+	var healthy, overloaded, avoided []*node
 	for _, n := range p.nodes {
 		since := n.avoidedSince.Load()
+		if since == nil && roundRobin && n.isOverloaded() {
+			overloaded = append(overloaded, n)
+			continue
+		}
 		if since == nil {
 			healthy = append(healthy, n)
 			continue
@@ -91,7 +106,7 @@ func (p *nodePool) orderNodes(roundRobin bool) []*node {
 	if roundRobin && len(healthy) > 0 {
 		start = int(p.requestCount.Add(1) % uint64(len(healthy)))
 	}
-	return slices.Concat(healthy[start:], healthy[:start], avoided)
+	return slices.Concat(healthy[start:], healthy[:start], overloaded, avoided)
 }
 
 // probeReadiness restores n if it is ready, so that no action is delayed to find that out.

@@ -75,6 +75,11 @@ func (c *Client) postBatch(ctx context.Context, batch Batch) error {
 	if c.options.Compress {
 		batch = batch.Compress()
 	}
+	return pool.congestion.runRequest(ctx, len(batch.Body), func() error { return postToPool(ctx, pool, batch, bodyBytes) })
+}
+
+// postToPool takes the size of the body before compression as bodyBytes.
+func postToPool(ctx context.Context, pool *nodePool, batch Batch, bodyBytes int) error {
 	hedgeDelay := pool.computeHedgeDelay(bodyBytes)
 	body, err := pool.execute(ctx, &request{
 		method:      http.MethodPost,

@@ -22,7 +22,8 @@ type SenderOptions struct {
 	BatchInterval time.Duration
 	// MaxBatchBytes is the encoded size at which a batch is sent without delay. The default is 512 KiB.
 	MaxBatchBytes int
-	// MaxInFlightBytes bounds the batches that are sent and not acknowledged. The default is 32 MiB.
+	// MaxInFlightBytes bounds the batches that are sent, from the oldest unacknowledged one on, and so the actions that
+	// wait behind a gap in the cell. The default is 32 MiB.
 	MaxInFlightBytes int
 	// MaxBufferedBytes bounds all unacknowledged actions; Add blocks above it. The default is 64 MiB.
 	MaxBufferedBytes int

@@ -25,6 +25,8 @@ type queuedBatch struct {
 	number    uint64
 	createdAt time.Time
 	actionIDs []ActionID
+	// startOffset is sendQueue.sentBytes before this batch was sent.
+	startOffset int64
 }
 
 // heartbeatBatch holds the newest heartbeat version of each cluster.
@@ -39,16 +41,22 @@ type sendQueue struct {
 	sender *Sender
 	route  cellmap.Route
 	// inFlight and waiting are in order of number. Actions are appended to the last waiting batch.
-	inFlight, waiting            []*queuedBatch
-	inFlightBytes, bufferedBytes int
-	lastDispatchTime             time.Time
-	lastBatchBytes               int
-	isTimerSet                   bool
+	inFlight, waiting []*queuedBatch
+	bufferedBytes     int
+	sentBytes         int64
+	lastDispatchTime  time.Time
+	lastBatchBytes    int
+	isTimerSet        bool
 
 	inFlightHeartbeats, waitingHeartbeats *heartbeatBatch
 }
 
 func (q *sendQueue) hasSpace() bool { return q.bufferedBytes < q.sender.options.MaxBufferedBytes }
+
+func (q *sendQueue) isWindowOpen() bool {
+	return len(q.inFlight) == 0 ||
+		len(q.inFlight) < maxInFlightBatches && q.sentBytes-q.inFlight[0].startOffset < int64(q.sender.options.MaxInFlightBytes)
+}
 
 func (q *sendQueue) isFull(batch *queuedBatch) bool {
 	return len(batch.Body) >= q.sender.options.MaxBatchBytes
@@ -101,7 +109,7 @@ func (q *sendQueue) addAction(a *action.Action) {
 // dispatchBatches starts a request for each waiting batch that is due and within the in-flight limits.
 func (q *sendQueue) dispatchBatches() {
 	s := q.sender
-	for len(q.waiting) > 0 && len(q.inFlight) < maxInFlightBatches && q.inFlightBytes < s.options.MaxInFlightBytes {
+	for len(q.waiting) > 0 && q.isWindowOpen() {
 		batch := q.waiting[0]
 		if !q.isFull(batch) && q.deferUntilInterval() || s.Err() != nil {
 			return
@@ -109,7 +117,7 @@ func (q *sendQueue) dispatchBatches() {
 		q.waiting[0] = nil
 		q.waiting = q.waiting[1:]
 		q.inFlight = append(q.inFlight, batch)
-		q.inFlightBytes += len(batch.Body)
+		batch.startOffset, q.sentBytes = q.sentBytes, q.sentBytes+int64(len(batch.Body))
 		q.lastDispatchTime, q.lastBatchBytes = time.Now(), min(len(batch.Body), s.options.MaxBatchBytes)
 		s.requests.Go(func() { q.deliverBatch(batch) })
 	}
@@ -151,7 +159,6 @@ func (q *sendQueue) deliverBatch(batch *queuedBatch) {
 	defer s.mutex.Unlock()
 	index := slices.Index(q.inFlight, batch)
 	q.inFlight = slices.Delete(q.inFlight, index, index+1)
-	q.inFlightBytes -= len(batch.Body)
 	q.bufferedBytes -= len(batch.Body)
 	q.dispatchBatches()
 	s.progress.Broadcast()

@@ -58,6 +58,23 @@ func TestSenderBlocksAtBufferLimitAndRecovers(t *testing.T) {
 	require.Equal(t, sortIDs(actions), listIDs(false, n))
 }
 
+func TestSenderWindowStartsAtTheOldestUnacknowledgedBatch(t *testing.T) {
+	n := startFakeNode(t)
+	actions := newActions("eu-1", 500)
+	n.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		if received := readActions(r); len(received) > 0 && received[0].Version == actions[0].Version {
+			blockUntilCancelled(w, r)
+		} else {
+			n.acknowledgeActions(w, received)
+		}
+	})
+	actionBytes := len(action.AppendBinary(nil, &actions[0]))
+	sender := newTestSender(t, SenderOptions{MaxBatchBytes: 1, MaxInFlightBytes: 5 * actionBytes}, n)
+	require.NoError(t, sender.Add(t.Context(), actions...))
+	require.Eventually(t, func() bool { return len(listIDs(false, n)) >= 3 }, waitTimeout, pollInterval)
+	require.Never(t, func() bool { return len(listIDs(false, n)) > 4 }, 200*time.Millisecond, pollInterval)
+}
+
 func TestSenderStopsAtPermanentRefusal(t *testing.T) {
 	sender := newTestSender(t, SenderOptions{}, startFakeNode(t).setHandler(refuseWithCode(http.StatusForbidden)))
 	require.NoError(t, sender.Add(t.Context(), newActions("eu-1", 1)...))

@@ -15,6 +15,8 @@ const (
 	// fleetWindowBytes bounds the unacknowledged requests, before compression. Clusters share it by weight.
 	fleetWindowBytes = 64 << 20
 	minWindowBytes   = 2 * maxBodyBytes
+	// maxWindowBytes is the default window of a client.Sender.
+	maxWindowBytes = 32 << 20
 	// minRequestCost is the least part of a window that one request takes, which bounds the number of connections.
 	minRequestCost    = 32 << 10
 	heartbeatInterval = time.Second
@@ -25,7 +27,10 @@ type dispatcher struct {
 	stream   *stream
 	sender   Sender
 	requests *errgroup.Group
-	window   *semaphore.Weighted
+	// window slides, as that of a client.Sender does: a request releases its part after all earlier ones have.
+	window *semaphore.Weighted
+	// lastReleased is closed once the newest request has released its part. It is nil before the first request.
+	lastReleased chan struct{}
 	// overdueBody collects the intervals that became due while the window was full.
 	overdueBody       body
 	lastVersion       int64
@@ -34,7 +39,7 @@ type dispatcher struct {
 }
 
 func newDispatcher(s *stream, sender Sender, requests *errgroup.Group) *dispatcher {
-	windowBytes := max(minWindowBytes, int64(fleetWindowBytes*s.cluster.Weight))
+	windowBytes := min(max(minWindowBytes, int64(fleetWindowBytes*s.cluster.Weight)), maxWindowBytes)
 	return &dispatcher{
 		stream: s, sender: sender, requests: requests, lastVersion: s.cluster.LastVersion(),
 		window: semaphore.NewWeighted(windowBytes),
@@ -98,9 +103,16 @@ func (d *dispatcher) sendOverdueBody(ctx context.Context) {
 	cost := int64(min(max(d.overdueBody.uncompressedBytes, minRequestCost), maxBodyBytes))
 	d.overdueBody = body{}
 	if len(batch.Body) > 0 && d.window.Acquire(ctx, cost) == nil {
+		previous, released := d.lastReleased, make(chan struct{})
+		d.lastReleased = released
 		d.requests.Go(func() error {
+			defer close(released)
 			defer d.window.Release(cost)
-			return d.sender.SendBatch(ctx, batch)
+			err := d.sender.SendBatch(ctx, batch)
+			if err == nil && previous != nil {
+				<-previous
+			}
+			return err
 		})
 	}
 }
