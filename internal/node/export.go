@@ -28,10 +28,14 @@ func (n *Node) WriteExport(ctx context.Context, window export.Window, output io.
 	if source.Verdicts, err = n.Verdicts(); err != nil {
 		return err
 	}
-	return n.WithHistory(ctx, func(histories []pipeline.History) error {
+	err = n.WithHistory(ctx, func(histories []pipeline.History) error {
 		for _, history := range histories {
 			source.Histories = append(source.Histories, history)
 		}
 		return export.Write(output, source, window)
 	})
+	if err != nil && n.store.Load() != source.Verdicts {
+		return errCatchingUp // A peer's checkpoint has replaced the history during the export.
+	}
+	return err
 }
