@@ -149,13 +149,14 @@ func (e *Evaluator) listClusters() []*cluster {
 
 // Findings returns the findings of the cluster name, or of all clusters that are not retired if name is "".
 func (e *Evaluator) Findings(name string) (findings []api.Finding, err error) {
-	if c := e.clusters[name]; name != "" && (c == nil || c.ledger == nil) {
+	selected := []*cluster{e.clusters[name]}
+	if name == "" {
+		selected = slices.DeleteFunc(e.listClusters(), func(c *cluster) bool { return c.isRetired || c.ledger == nil })
+	} else if selected[0] == nil || selected[0].ledger == nil {
 		return nil, fmt.Errorf("cluster %q has %w", name, ErrNoLedger)
 	}
-	for _, c := range e.listClusters() {
-		if c.name == name || name == "" && !c.isRetired && c.ledger != nil {
-			err = errors.Join(err, e.recoverPanic(c, func() { findings = append(findings, c.ledger.Findings()...) }))
-		}
+	for _, c := range selected {
+		err = errors.Join(err, e.recoverPanic(c, func() { findings = append(findings, c.ledger.Findings()...) }))
 	}
 	return findings, err
 }

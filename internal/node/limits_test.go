@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/evaluator"
 )
 
 // nearlyFullDisk accepts writes, but reports less free space than the reserve.
@@ -39,4 +41,20 @@ func TestClusterBeyondTheLimitIsRefused(t *testing.T) {
 	require.NoError(t, c.submitActions("n3", buildActions(11, 20)...), "a known cluster is accepted at the limit")
 	c.requireChecked(20)
 	require.Len(t, c.nodes["n1"].Status().Clusters, 2)
+}
+
+func TestQueriesDoNotDelayEvaluation(t *testing.T) {
+	const queryCount = 64
+	c := startCell(t, 1, useDefaults)
+	resume, queried := c.suspendEvaluation("n1"), c.nodes["n1"].pipeline
+	var cutNumbers []uint64
+	for range queryCount {
+		queried.WithEvaluator(func(state *evaluator.Evaluator) { cutNumbers = append(cutNumbers, state.CutNumber()) },
+			func(err error) { require.NoError(t, err) })
+	}
+	require.NoError(t, c.submitActions("n1", buildActions(1, 10)...))
+	c.RunFor(100 * time.Millisecond)
+	resume()
+	c.waitUntil("every query has run", func() bool { return len(cutNumbers) == queryCount })
+	require.Greater(t, cutNumbers[1], cutNumbers[0], "the cut waits for the first query only")
 }

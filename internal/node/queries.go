@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -71,7 +72,26 @@ func queryEvaluator[T any](ctx context.Context, n *Node, query func(*evaluator.E
 
 // Findings returns the standing conditions of cluster, or of every cluster if it is "".
 func (n *Node) Findings(ctx context.Context, cluster string) ([]api.Finding, error) {
-	return queryEvaluator(ctx, n, func(state *evaluator.Evaluator) ([]api.Finding, error) { return state.Findings(cluster) })
+	if cluster != "" {
+		return queryEvaluator(ctx, n, func(state *evaluator.Evaluator) ([]api.Finding, error) { return state.Findings(cluster) })
+	}
+	store, err := n.Verdicts()
+	if err != nil {
+		return nil, err
+	}
+	// Evaluation waits while a ledger is scanned, so each cluster is a query of its own.
+	var findings []api.Finding
+	for _, state := range store.Clusters() {
+		if state.Retired {
+			continue
+		}
+		clusterFindings, err := n.Findings(ctx, state.Cluster)
+		if err != nil && !errors.Is(err, evaluator.ErrNoLedger) {
+			return nil, err
+		}
+		findings = append(findings, clusterFindings...)
+	}
+	return findings, nil
 }
 
 // IsStanding reports, for each subject, whether it is still in the condition of rule.

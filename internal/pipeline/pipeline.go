@@ -69,6 +69,8 @@ type Pipeline struct {
 
 	publishingBytes, publishingBatches int
 	freezing                           *Frozen
+	// queries[0] is on the evaluation worker, and the others wait for it.
+	queries []evaluatorQuery
 }
 
 // Start publishes the state of the checkpoint, and then begins to read the logs.

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/checkpoint"
@@ -73,13 +74,30 @@ func (p *Pipeline) MeasureEvaluationDelay() time.Duration {
 	return p.options.Platform.Clock.Elapsed() - p.getOpenCut(p.evaluatedCut+1).appliedAt
 }
 
-// WithEvaluator runs task on the evaluation worker, between two cuts, and then calls done.
+type evaluatorQuery struct {
+	task func(*evaluator.Evaluator)
+	done func(error)
+}
+
+// WithEvaluator runs task on the evaluation worker, between two cuts, and then calls done. Only one such task is
+// submitted at a time, so that a cut waits for at most one, however many queries are open.
 func (p *Pipeline) WithEvaluator(task func(*evaluator.Evaluator), done func(error)) {
-	err := ErrStopped
+	if p.queries = append(p.queries, evaluatorQuery{task, done}); len(p.queries) == 1 {
+		p.submitFirstQuery()
+	}
+}
+
+func (p *Pipeline) submitFirstQuery() {
+	query, err := p.queries[0], ErrStopped
 	p.options.Workers.Evaluate.Submit(func() {
 		if !p.isStopped.Load() {
-			task(p.evaluation.evaluator)
+			query.task(p.evaluation.evaluator)
 			err = nil
 		}
-	}, func() { done(err) })
+	}, func() {
+		if p.queries = slices.Delete(p.queries, 0, 1); len(p.queries) > 0 {
+			p.submitFirstQuery()
+		}
+		query.done(err)
+	})
 }
