@@ -14,8 +14,6 @@ type accountant struct {
 	isRemovalOnly bool
 }
 
-func newAccountant(shared *state) accountant { return accountant{reporter: reporter{state: shared}} }
-
 // counterChange is what the current action has done to one counter.
 type counterChange struct {
 	counterRef

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"runtime"
 	"syscall"
 	"testing"
@@ -151,25 +150,16 @@ func measureLiveHeap() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
-// inlineOptions keeps all work on the calling goroutine, which is what sharding only by cluster would do.
-var inlineOptions = Options{Shards: 1, ParallelBatchSize: math.MaxInt}
-
 func BenchmarkReferenceFleet(b *testing.B) {
 	for _, cutSize := range []int{referenceCutSize, peakCutSize} {
 		b.Run(fmt.Sprintf("cut=%d", cutSize), func(b *testing.B) {
 			newFleetBenchmark(b, simulator.PresetReference, Options{}, nil).measureChurn(cutSize)
 		})
 	}
-	b.Run("inline", func(b *testing.B) {
-		newFleetBenchmark(b, simulator.PresetReference, inlineOptions, nil).measureChurn(peakCutSize)
-	})
 }
 
 func BenchmarkHotCluster(b *testing.B) {
-	b.Run("inline", func(b *testing.B) {
-		newFleetBenchmark(b, simulator.PresetHotCluster, inlineOptions, nil).measureChurn(peakCutSize)
-	})
-	for _, shardCount := range []int{1, 2, 4, 16} {
+	for _, shardCount := range []int{1, 4, 16} {
 		b.Run(fmt.Sprintf("shards=%d", shardCount), func(b *testing.B) {
 			newFleetBenchmark(b, simulator.PresetHotCluster, Options{Shards: shardCount}, nil).measureChurn(peakCutSize)
 		})
@@ -184,7 +174,7 @@ func BenchmarkAlertStorm(b *testing.B) {
 func benchmarkScales(b *testing.B, preset simulator.Preset, scales ...float64) {
 	for _, scale := range scales {
 		b.Run(fmt.Sprintf("scale=%g", scale), func(b *testing.B) {
-			newFleetBenchmark(b, preset, inlineOptions, func(configuration *simulator.Config) {
+			newFleetBenchmark(b, preset, Options{Shards: 1}, func(configuration *simulator.Config) {
 				configuration.NodeCount = int(float64(configuration.NodeCount) * scale)
 				configuration.TenantCount = int(float64(configuration.TenantCount) * scale)
 			}).measureChurn(peakCutSize)

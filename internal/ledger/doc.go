@@ -4,7 +4,7 @@
 // version order, with the parts of a snapshot merged into one action. Alerts, evidence included, depend only on
 // the actions and the configuration: not on the shard count, the batch boundaries or a checkpoint in between.
 //
-// A batch passes through three stages, which overlap if the batch is large:
+// A batch passes through three stages, each of which finishes before the next starts:
 //
 //  1. The router resolves names, holds namespaces, policies and the index of live objects, and sends each
 //     operation to a tenant ledger.

@@ -21,18 +21,23 @@ const (
 type Options struct {
 	// Shards is the number of tenant ledgers and of counter owners, at most MaxShards. 0 selects DefaultShards.
 	Shards int
-	// ParallelBatchSize is the smallest batch whose stages and shards run in parallel. 0 selects the default.
+	// ParallelBatchSize is the smallest batch whose shards run in parallel. 0 selects the default.
 	ParallelBatchSize int
 }
 
 // Ledger is the state of one cluster. Its methods must not be called concurrently.
 type Ledger struct {
 	state
-	*pipeline
+	router *router
+	// tenantLedgers and owners hold the workers of the current batch. Their capacity holds one for each shard.
+	tenantLedgers     []*tenantLedger
+	owners            []*owner
 	cluster           string
 	version           int64
 	coverage          []action.CoverageGap
 	parallelBatchSize int
+	// batchesUntilRelease counts down to releaseQueues.
+	batchesUntilRelease int
 }
 
 // New returns the empty ledger of cluster, whose name may have an epoch suffix.
@@ -41,7 +46,11 @@ func New(cluster string, options Options) *Ledger {
 	l := &Ledger{cluster: cluster, parallelBatchSize: cmp.Or(options.ParallelBatchSize, defaultParallelBatchSize)}
 	l.records = make([]tenantRecords, shardCount)
 	l.tenants.Ensure("") // the first row is noTenant
-	l.pipeline = newPipeline(&l.state)
+	l.router = newRouter(&l.state)
+	for range shardCount {
+		l.tenantLedgers = append(l.tenantLedgers, newTenantLedger(&l.state))
+		l.owners = append(l.owners, newOwner(&l.state))
+	}
 	return l
 }
 
@@ -62,7 +71,9 @@ func (l *Ledger) Apply(actions []*action.Action, now time.Time) []api.Alert {
 		if l.isSnapshotBatch = isSnapshot(l.batch[0]); l.isSnapshotBatch {
 			l.applySnapshot(l.batch[0].Body.(*action.Snapshot))
 		} else {
-			l.applyBatch()
+			l.selectWorkers(len(l.batch))
+			l.router.routeBatch()
+			l.runShards()
 		}
 		alerts = l.appendAlerts(alerts)
 		l.version, actions = l.batch[len(l.batch)-1].Version, actions[len(l.batch):]
@@ -73,26 +84,15 @@ func (l *Ledger) Apply(actions []*action.Action, now time.Time) []api.Alert {
 
 // selectBatch returns the first actions, which pass through the stages together. A snapshot is a batch by itself.
 func (l *Ledger) selectBatch(actions []*action.Action) []*action.Action {
-	size := maxInlineBatchSize
-	if len(actions) >= l.parallelBatchSize {
-		size = max(maxParallelBatchSize, l.parallelBatchSize)
+	size := inlineChunkSize
+	if l.isParallel(len(actions)) {
+		size = max(parallelChunkSize, l.parallelBatchSize)
 	}
 	batch := actions[:min(len(actions), size)]
 	if snapshotIndex := slices.IndexFunc(batch, isSnapshot); snapshotIndex >= 0 {
 		return batch[:max(snapshotIndex, 1)]
 	}
 	return batch
-}
-
-// applyBatch applies a batch that contains no snapshot.
-func (l *Ledger) applyBatch() {
-	size := len(l.batch)
-	if size < l.parallelBatchSize {
-		l.runInline(func(int) { l.router.routeActions(0, size) })
-		return
-	}
-	count := min(size, max(minSegmentCount, (size+maxSegmentSize-1)/maxSegmentSize))
-	l.runParallel(count, func(index int) { l.router.routeActions(size*index/count, size*(index+1)/count) })
 }
 
 // Version returns the version of the last applied action, 0 if there is none.

@@ -1,114 +1,168 @@
 package ledger
 
-import "github.com/sourcegraph/conc"
+import (
+	"slices"
 
-// journal/ledger-sharding.md has the measurements behind these sizes.
-const (
-	// maxInlineBatchSize keeps the records of a batch in the CPU cache from one stage to the next.
-	maxInlineBatchSize = 256
-	// maxParallelBatchSize bounds the records that are removed but not reclaimed yet.
-	maxParallelBatchSize = 32768
-	// maxSegmentSize amortizes the cost of starting and joining the workers' goroutines.
-	maxSegmentSize = 1024
-	// minSegmentCount keeps the last two steps of a batch, in which the router is idle, short.
-	minSegmentCount = 6
-	stageCount      = 3
+	"github.com/sourcegraph/conc"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/ledger/store"
 )
 
-// pipeline moves batches through the stages.
-//
-// While the stages overlap, each reads tables and arenas that an earlier one extends. That is safe except when a row
-// or a page moves, so the earlier stage first waits for the later ones to finish their segments.
-type pipeline struct {
-	router        *router
-	tenantLedgers []*tenantLedger
-	owners        []*owner
-	// inline has queues for one worker of each stage, which serves all shards. That keeps its prefetch windows full.
-	inline *segment
-	// segments have queues for one worker of each shard.
-	segments                    [stageCount]*segment
-	tenantWorkers, ownerWorkers conc.WaitGroup
+const (
+	// inlineChunkSize keeps the records of a chunk in the CPU cache from one stage to the next.
+	inlineChunkSize = 256
+	// parallelChunkSize amortizes the cost of starting and joining the shards' goroutines.
+	parallelChunkSize = 16384
+	// maxRetainedMessages bounds the capacity that a queue keeps after a snapshot has grown it.
+	maxRetainedMessages = 2 * parallelChunkSize
+	// queueRetentionBatches is the number of small batches after which the queues of a large one are released.
+	queueRetentionBatches = 64
+)
+
+// position tags a message with its rank in version order: the index of its action in the batch, and an ordinal
+// that counts the objects, entries and devices within that action.
+type position struct{ actionIndex, ordinal uint32 }
+
+func (p position) getSortKey() uint64 { return uint64(p.actionIndex)<<32 | uint64(p.ordinal) }
+
+// operation is a message from the router to a tenant ledger.
+type operation struct {
+	position
+	kind action.Kind
+	// isListed reports that a live pod lists the claim of an allocate.
+	isListed bool
+	tenant   uint32
+	// object is the pod or claim, and slot its index in the tenant's objectSlots.
+	object store.Handle
+	slot   uint32
+	// target is the node of a bind, or the offset of an allocate's pools in router.entryPools.
+	target uint32
+	// body is set for bind, allocate and put_quota.
+	body action.Body
 }
 
-func newPipeline(shared *state) *pipeline {
-	p := &pipeline{inline: newSegment(1)}
-	p.router = newRouter(shared, p.waitForWorkers)
-	for kind := range shared.objects {
-		shared.objects[kind].BeforeMove = p.waitForWorkers
-	}
-	for shard := range shared.records {
-		shared.records[shard].pods.BeforeMove, shared.records[shard].entries.BeforeMove = p.ownerWorkers.Wait, p.ownerWorkers.Wait
-		p.tenantLedgers = append(p.tenantLedgers, &tenantLedger{accountant: newAccountant(shared)})
-		p.owners = append(p.owners, &owner{accountant: newAccountant(shared)})
-	}
-	for index := range p.segments {
-		p.segments[index] = newSegment(len(shared.records))
-	}
-	return p
+// charge is a message to a counter owner. A tenant ledger sends one for each pod (bind, unbind) and each claim entry
+// (allocate, release) that it adds or removes. The router sends the puts and deletes of nodes and pools.
+type charge struct {
+	position
+	kind action.Kind
+	// isRestated reports that the pod of a bind was on the node already.
+	isRestated bool
+	// isRemovalOnly is accountant.isRemovalOnly.
+	isRemovalOnly bool
+	// target is the node or pool.
+	target uint32
+	record recordRef
+	// body is set for put_node and put_pool.
+	body action.Body
 }
 
-// runInline passes one segment, which route fills, through the stages on the calling goroutine.
-func (p *pipeline) runInline(route func(index int)) {
-	p.router.output = p.inline
-	route(0)
-	p.runTenantLedger(0, p.inline)
-	p.runOwner(0, p.inline)
-	p.inline.reset()
-	for shard := range p.owners {
-		p.reclaimRecords(shard)
+// outbox holds one queue of messages for each worker of the next stage.
+type outbox[M any] [][]M
+
+// send queues message for the shard that owns the tenant, node or pool at index.
+func (o outbox[M]) send(index uint32, message M) {
+	queue := &o[getShard(index, len(o))]
+	if len(*queue) == cap(*queue) {
+		// append grows a large slice by a quarter, which would copy a snapshot's messages four times.
+		*queue = slices.Grow(*queue, len(*queue)+1)
 	}
-	p.owners[0].reclaimNames()
-	p.router.reclaim()
+	*queue = append(*queue, message)
 }
 
-// runParallel passes segmentCount segments through the stages. In each step the router fills one segment, while the
-// tenant ledgers work on the one before it and the counter owners on the one before that.
-func (p *pipeline) runParallel(segmentCount int, route func(index int)) {
-	// No worker may outlive a panic.
-	defer p.ownerWorkers.Wait()
-	defer p.tenantWorkers.Wait()
-	for step := range segmentCount + stageCount - 1 {
-		for worker := 0; step >= 2 && worker < len(p.owners); worker++ {
-			p.ownerWorkers.Go(func() { p.runOwner(worker, p.segments[(step-2)%stageCount]) })
+// reset empties the queues and drops their references to the batch.
+func (o outbox[M]) reset() {
+	for shard := range o {
+		clear(o[shard])
+		truncateQueue(&o[shard])
+	}
+}
+
+// truncateQueue empties a queue, and releases its memory if it is unusually large.
+func truncateQueue[M any](queue *[]M) {
+	if *queue = (*queue)[:0]; cap(*queue) > maxRetainedMessages {
+		*queue = nil
+	}
+}
+
+// getShard returns the shard that owns the tenant, node or pool at index.
+func getShard(index uint32, shardCount int) uint32 { return index % uint32(shardCount) }
+
+func (l *Ledger) isParallel(operationCount int) bool {
+	return len(l.owners) > 1 && operationCount >= l.parallelBatchSize
+}
+
+// selectWorkers prepares the queues for a batch of operationCount operations. In a large batch each shard has its own
+// worker. In a small one the first worker of each stage serves all shards, which keeps its prefetch windows full.
+func (l *Ledger) selectWorkers(operationCount int) {
+	if operationCount > inlineChunkSize {
+		l.batchesUntilRelease = queueRetentionBatches
+	} else if l.batchesUntilRelease--; l.batchesUntilRelease == 0 {
+		l.releaseQueues()
+	}
+	workerCount := 1
+	if l.isParallel(operationCount) {
+		workerCount = len(l.records)
+	}
+	l.tenantLedgers, l.owners = l.tenantLedgers[:workerCount], l.owners[:workerCount]
+	l.router.operations, l.router.charges = l.router.operations[:workerCount], l.router.charges[:workerCount]
+	for _, sender := range l.tenantLedgers {
+		sender.charges = sender.charges[:workerCount]
+	}
+}
+
+func (l *Ledger) releaseQueues() {
+	shardCount := len(l.records)
+	clear(l.router.operations[:shardCount])
+	clear(l.router.charges[:shardCount])
+	for _, sender := range l.tenantLedgers[:shardCount] {
+		clear(sender.charges[:shardCount])
+	}
+}
+
+// runShards runs the tenant ledgers and the counter owners over what the router has queued.
+func (l *Ledger) runShards() {
+	l.runStage((*Ledger).runTenantLedger, len(l.tenantLedgers))
+	l.runStage((*Ledger).runOwner, len(l.owners))
+	l.runStage((*Ledger).reclaimRecords, len(l.records))
+	for worker := range l.owners {
+		l.tenantLedgers[worker].charges.reset()
+		l.owners[worker].reclaimNames()
+	}
+	l.router.reclaim()
+}
+
+// runStage calls run for each index below count, in parallel if the batch has several workers.
+func (l *Ledger) runStage(run func(*Ledger, int), count int) {
+	if len(l.owners) == 1 {
+		for index := range count {
+			run(l, index)
 		}
-		for worker := 0; step >= 1 && step <= segmentCount && worker < len(p.owners); worker++ {
-			p.tenantWorkers.Go(func() { p.runTenantLedger(worker, p.segments[(step-1)%stageCount]) })
-		}
-		if step < segmentCount {
-			p.router.output = p.segments[step%stageCount]
-			route(step)
-		}
-		if p.waitForWorkers(); step >= 2 {
-			p.segments[(step-2)%stageCount].reset()
-		}
+		return
 	}
-	for shard, worker := range p.owners {
-		p.tenantWorkers.Go(func() { p.reclaimRecords(shard) })
-		worker.reclaimNames()
+	var group conc.WaitGroup
+	defer group.Wait()
+	for index := range count {
+		group.Go(func() { run(l, index) })
 	}
-	p.router.reclaim()
 }
 
-func (p *pipeline) waitForWorkers() {
-	p.tenantWorkers.Wait()
-	p.ownerWorkers.Wait()
+func (l *Ledger) runTenantLedger(shard int) {
+	l.tenantLedgers[shard].applyOperations(l.router.operations[shard], l.router.entryPools)
 }
 
-func (p *pipeline) runTenantLedger(worker int, input *segment) {
-	p.tenantLedgers[worker].charges = input.charges[worker]
-	p.tenantLedgers[worker].applyOperations(input.operations[worker], input.entryPools)
-}
-
-func (p *pipeline) runOwner(worker int, input *segment) {
-	p.owners[worker].addQueue(input.inventory[worker])
-	for _, charges := range input.charges {
-		p.owners[worker].addQueue(charges[worker])
+func (l *Ledger) runOwner(shard int) {
+	owner := l.owners[shard]
+	owner.addQueue(l.router.charges[shard])
+	for _, sender := range l.tenantLedgers {
+		owner.addQueue(sender.charges[shard])
 	}
-	p.owners[worker].applyQueues()
+	owner.applyQueues()
 }
 
 // reclaimRecords frees what the batch removed, once no counter owner reads it any more.
-func (p *pipeline) reclaimRecords(shard int) {
-	p.router.records[shard].pods.Reclaim()
-	p.router.records[shard].entries.Reclaim()
+func (l *Ledger) reclaimRecords(shard int) {
+	l.records[shard].pods.Reclaim()
+	l.records[shard].entries.Reclaim()
 }

@@ -77,7 +77,7 @@ func (s *state) iterateHolders(scope counterScope) iter.Seq2[holder, packedAmoun
 		switch scope.kind {
 		case quotaCounter:
 			shard := getShard(scope.target, len(s.records))
-			for slot, handle := range s.tenants.Get(scope.target).records[podKind] {
+			for slot, handle := range s.tenants.Get(scope.target).slots[podKind].records {
 				if handle != 0 && !yield(s.getPodHolder(recordRef{shard, handle}, uint32(slot))) {
 					return
 				}

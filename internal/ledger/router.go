@@ -11,9 +11,10 @@ import (
 // judges the rules that need only names and owners.
 type router struct {
 	reporter
-	output *segment
-	// waitForWorkers returns once no later stage is running.
-	waitForWorkers func()
+	operations outbox[operation]
+	charges    outbox[charge]
+	// entryPools holds the pool of each entry of the batch's allocates.
+	entryPools []uint32
 	// nextOrdinal is the ordinal of the current action's next message.
 	nextOrdinal uint32
 	exposure    *exposure.Index
@@ -32,35 +33,26 @@ type router struct {
 	prefetchedTenants []uint32
 }
 
-func newRouter(shared *state, waitForWorkers func()) *router {
+func newRouter(shared *state) *router {
 	return &router{
-		reporter:       reporter{state: shared},
-		waitForWorkers: waitForWorkers,
-		exposure:       exposure.NewIndex(),
-		foreignWrites:  map[api.Subject]struct{}{},
+		reporter:      reporter{state: shared},
+		operations:    make(outbox[operation], len(shared.records)),
+		charges:       make(outbox[charge], len(shared.records)),
+		exposure:      exposure.NewIndex(),
+		foreignWrites: map[api.Subject]struct{}{},
 	}
 }
 
-// routeActions routes the actions of the batch from start up to end.
-func (r *router) routeActions(start, end int) {
-	actions := r.batch[start:end]
-	for index, current := range actions {
+// routeBatch routes a batch that contains no snapshot.
+func (r *router) routeBatch() {
+	for index, current := range r.batch {
 		if index%prefetchWindow == 0 {
-			r.prefetchActions(getWindow(actions, index))
+			r.prefetchActions(getWindow(r.batch, index))
 		}
-		r.actionIndex, r.nextOrdinal = uint32(start+index), 0
+		r.actionIndex, r.nextOrdinal = uint32(index), 0
 		r.routeBody(current.Body)
 		r.finishAction()
 	}
-}
-
-// ensureRow is Ensure for a table that later stages read. A new row can move all rows.
-func ensureRow[T any](r *router, table *store.Table[T], name string) uint32 {
-	if index, found := table.Find(name); found {
-		return index
-	}
-	r.waitForWorkers()
-	return table.Ensure(name)
 }
 
 func (r *router) routeBody(body action.Body) {
@@ -84,14 +76,14 @@ func (r *router) routeBody(body action.Body) {
 	case *action.PutQuota:
 		r.putQuota(body)
 	case *action.PutNode:
-		r.sendInventory(action.KindPutNode, ensureRow(r, &r.nodes, body.Name), body)
+		r.sendInventory(action.KindPutNode, r.nodes.Ensure(body.Name), body)
 	case *action.DeleteNode:
-		r.sendInventory(action.KindDeleteNode, ensureRow(r, &r.nodes, body.Name), nil)
+		r.sendInventory(action.KindDeleteNode, r.nodes.Ensure(body.Name), nil)
 	case *action.PutPool:
-		r.sendInventory(action.KindPutPool, ensureRow(r, &r.pools, body.Name), body)
+		r.sendInventory(action.KindPutPool, r.pools.Ensure(body.Name), body)
 		r.nextOrdinal += uint32(len(body.Devices))
 	case *action.DeletePool:
-		r.sendInventory(action.KindDeletePool, ensureRow(r, &r.pools, body.Name), nil)
+		r.sendInventory(action.KindDeletePool, r.pools.Ensure(body.Name), nil)
 	}
 }
 
@@ -101,13 +93,13 @@ func (r *router) takePosition() position {
 }
 
 func (r *router) sendInventory(kind action.Kind, target uint32, body action.Body) {
-	r.output.inventory.send(target, charge{position: r.takePosition(), kind: kind, target: target, body: body})
+	r.charges.send(target, charge{position: r.takePosition(), kind: kind, target: target, body: body})
 }
 
 func (r *router) putQuota(body *action.PutQuota) {
-	index := ensureRow(r, &r.tenants, body.Tenant)
+	index := r.tenants.Ensure(body.Tenant)
 	r.judgeDefinitionWrite(api.Subject{Tenant: r.tenants.Name(index)}, index)
-	r.output.operations.send(index, operation{position: r.takePosition(), kind: action.KindPutQuota, tenant: index, body: body})
+	r.operations.send(index, operation{position: r.takePosition(), kind: action.KindPutQuota, tenant: index, body: body})
 	r.idleTenants = append(r.idleTenants, index)
 }
 
@@ -143,6 +135,9 @@ func (r *router) reclaim() {
 	r.objects[podKind].Reclaim()
 	r.objects[claimKind].Reclaim()
 	r.listings.Reclaim()
+	r.operations.reset()
+	r.charges.reset()
+	truncateQueue(&r.entryPools)
 	removeIdleRows(&r.namespaces, &r.idleNamespaces, func(n *namespace) bool {
 		return n.definition == nil && n.countObjects() == 0 && n.policies.Len() == 0
 	})

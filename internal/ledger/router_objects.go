@@ -29,11 +29,11 @@ func (r *router) bindPod(body *action.Bind) {
 	key := newObjectKey(podKind, body.Pod)
 	pod := r.findObject(key)
 	if pod == 0 {
-		index := ensureRow(r, &r.namespaces, body.Namespace)
+		index := r.namespaces.Ensure(body.Namespace)
 		pod = r.addObject(key, body.Name, index, r.namespaces.Get(index).tenant)
 	}
 	r.setListings(pod, body.Claims)
-	r.sendOperation(podKind, operation{kind: action.KindBind, object: pod, target: ensureRow(r, &r.nodes, body.Node), body: body})
+	r.sendOperation(podKind, operation{kind: action.KindBind, object: pod, target: r.nodes.Ensure(body.Node), body: body})
 }
 
 func (r *router) unbindPod(id string) {
@@ -49,7 +49,7 @@ func (r *router) allocateClaim(body *action.Allocate) {
 	key := newObjectKey(claimKind, body.Claim)
 	claim := r.findObject(key)
 	if !r.isLiveClaim(claim) {
-		listedClaim, index := claim, ensureRow(r, &r.namespaces, body.Namespace)
+		listedClaim, index := claim, r.namespaces.Ensure(body.Namespace)
 		claim = r.addObject(key, body.Name, index, r.namespaces.Get(index).tenant)
 		if listedClaim != 0 {
 			r.moveListings(listedClaim, claim)
@@ -58,10 +58,10 @@ func (r *router) allocateClaim(body *action.Allocate) {
 	}
 	isListed := r.getObject(claimKind, claim).firstListing != 0
 	r.sendOperation(claimKind, operation{
-		kind: action.KindAllocate, object: claim, target: uint32(len(r.output.entryPools)), isListed: isListed, body: body,
+		kind: action.KindAllocate, object: claim, target: uint32(len(r.entryPools)), isListed: isListed, body: body,
 	})
 	for index := range body.Devices {
-		r.output.entryPools = append(r.output.entryPools, ensureRow(r, &r.pools, body.Devices[index].Pool))
+		r.entryPools = append(r.entryPools, r.pools.Ensure(body.Devices[index].Pool))
 	}
 	r.nextOrdinal += uint32(len(body.Devices))
 }
@@ -88,7 +88,7 @@ func (r *router) sendOperation(kind objectKind, message operation) {
 		r.reportCrossTenantWrite(getObjectSubject(identity), formatObject(identity), owner)
 	}
 	message.position, message.tenant, message.slot = r.takePosition(), written.tenant, written.slot
-	r.output.operations.send(written.tenant, message)
+	r.operations.send(written.tenant, message)
 }
 
 // addObject records a live object in a namespace, with its frozen tenant.

@@ -36,12 +36,9 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
 	for key := range l.findPlacementConditions() {
 		before[key.narrowToSnapshotSubject()] = true
 	}
-	route := func(int) { l.router.routeSnapshot(newSnapshotIndex(snapshot.Objects)) }
-	if len(snapshot.Objects) < l.parallelBatchSize {
-		l.runInline(route)
-	} else {
-		l.runParallel(1, route)
-	}
+	l.selectWorkers(len(snapshot.Objects))
+	l.router.routeSnapshot(newSnapshotIndex(snapshot.Objects))
+	l.runShards()
 	for key, after := range l.findPlacementConditions() {
 		if !before[key.narrowToSnapshotSubject()] && key.rule != api.RuleUnallocatedClaim {
 			l.router.addViolation(after, snapshotCause)

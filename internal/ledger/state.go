@@ -59,7 +59,7 @@ const noSlot = math.MaxUint32
 // Only firstListing ever changes, and no shard reads that field.
 type object struct {
 	namespace, tenant uint32
-	// slot is the index in tenant.records.
+	// slot is the index in the tenant's objectSlots.
 	slot         uint32
 	firstListing store.Handle
 }
@@ -117,31 +117,30 @@ type policy struct {
 
 // tenant is a tenant that owns a namespace, or has a live object or a quota.
 type tenant struct {
-	// The router owns these.
-	slots          [objectKindCount]slotAllocator
-	namespaceCount int
-	// The tenant ledger owns these. quota is nil if the tenant has no limits.
-	quota *action.PutQuota
-	// records holds, by slot, the podRecord of each pod and the first entryRecord of each claim.
-	records  [objectKindCount][]store.Handle
+	slots    [objectKindCount]objectSlots
 	counters counterTable
+	// quota is nil if the tenant has no limits.
+	quota *action.PutQuota
+	// namespaceCount belongs to the router.
+	namespaceCount int
 }
 
-// slotAllocator hands out indexes in tenant.records, by which the router addresses a record before it is stored.
-type slotAllocator struct {
-	free  []uint32
-	count uint32
+// objectSlots lets the router address a record before the tenant ledger has stored it. The router takes and frees
+// slots, and the tenant ledger fills them with the podRecord of a pod or the first entryRecord of a claim.
+type objectSlots struct {
+	records []store.Handle
+	free    []uint32
 }
 
-func (s *slotAllocator) take() uint32 {
+func (s *objectSlots) take() uint32 {
 	if len(s.free) > 0 {
 		return store.Pop(&s.free)
 	}
-	s.count++
-	return s.count - 1
+	s.records = append(s.records, 0)
+	return uint32(len(s.records) - 1)
 }
 
-func (s *slotAllocator) isEmpty() bool { return len(s.free) == int(s.count) }
+func (s *objectSlots) isEmpty() bool { return len(s.free) == len(s.records) }
 
 // tenantRecords is the storage of one tenant ledger.
 type tenantRecords struct {

@@ -15,6 +15,12 @@ type tenantLedger struct {
 	diff    entryDiff
 }
 
+func newTenantLedger(shared *state) *tenantLedger {
+	created := &tenantLedger{charges: make(outbox[charge], len(shared.records))}
+	created.state = shared
+	return created
+}
+
 func (t *tenantLedger) selectTenant(index uint32) {
 	t.shard = getShard(index, len(t.records))
 	t.tenantRecords = &t.records[t.shard]
@@ -56,11 +62,7 @@ func (t *tenantLedger) finishAction() {
 }
 
 func (t *tenantLedger) getSlot(kind objectKind, source *operation) *store.Handle {
-	records := &t.tenants.Get(source.tenant).records[kind]
-	for len(*records) <= int(source.slot) {
-		*records = append(*records, 0)
-	}
-	return &(*records)[source.slot]
+	return &t.tenants.Get(source.tenant).slots[kind].records[source.slot]
 }
 
 func (t *tenantLedger) putQuota(index uint32, body *action.PutQuota) {

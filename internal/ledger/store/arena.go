@@ -45,10 +45,6 @@ type page = [pageWords]uint64
 
 // Arena stores variable-length records in copy-on-write pages.
 type Arena[H any] struct {
-	// BeforeMove, if set, is called before a page is copied or the list of pages grows. At any other time, other
-	// goroutines may call Get on existing records while Add, Edit and Delete run.
-	BeforeMove func()
-
 	// pages[0] is always nil, which reserves the zero Handle.
 	pages []*page
 	// isShared marks the pages that a frozen view refers to.
@@ -60,6 +56,8 @@ type Arena[H any] struct {
 	freePages      []Handle
 	// deleted lists the records for the next Reclaim, and reclaimed those of the last that are not prefetched yet.
 	deleted, reclaimed []Handle
+	// recentRecordBytes is the size of the newest record. It estimates that of a record that is not in the cache.
+	recentRecordBytes uintptr
 }
 
 // Get returns a record for reading. The pointer does not observe later calls of Edit.
@@ -75,14 +73,7 @@ func (a *Arena[H]) Edit(handle Handle) *Record[H] {
 	return a.Get(handle)
 }
 
-func (a *Arena[H]) announceMove() {
-	if a.BeforeMove != nil {
-		a.BeforeMove()
-	}
-}
-
 func (a *Arena[H]) copyPage(pageIndex Handle) {
-	a.announceMove()
 	wordCount := max(pageWords, a.Get(pageIndex*pageWords).countWords())
 	a.pages[pageIndex] = (*page)(slices.Clone(unsafe.Slice(&a.pages[pageIndex][0], wordCount)))
 	a.isShared[pageIndex] = false
@@ -95,6 +86,7 @@ func (a *Arena[H]) Add(header H, key, value string) Handle {
 	}
 	prefix := Record[H]{valueLength: uint32(len(value)), keyLength: uint16(len(key)), isLive: true, Header: header}
 	wordCount := prefix.countWords()
+	a.recentRecordBytes = uintptr(wordCount * wordBytes)
 	handle := a.allocate(wordCount)
 	record := a.Edit(handle)
 	*record = prefix
@@ -119,22 +111,15 @@ func (a *Arena[H]) allocate(wordCount int) Handle {
 	return handle
 }
 
-func (a *Arena[H]) growPageList() {
-	start := len(a.pages)
-	if start == maxPages {
-		panic("store: arena exceeds 32 GiB")
-	}
-	a.announceMove()
-	addedCount := min(2+start/8, maxPages-start)
-	a.pages, a.isShared = append(a.pages, make([]*page, addedCount)...), append(a.isShared, make([]bool, addedCount)...)
-	for pageIndex := len(a.pages) - 1; pageIndex >= max(start, 1); pageIndex-- {
-		a.freePages = append(a.freePages, Handle(pageIndex))
-	}
-}
-
 func (a *Arena[H]) addPage(wordCount int) Handle {
-	if len(a.freePages) == 0 {
-		a.growPageList()
+	for len(a.freePages) == 0 {
+		if len(a.pages) == maxPages {
+			panic("store: arena exceeds 32 GiB")
+		}
+		if len(a.pages) > 0 {
+			a.freePages = append(a.freePages, Handle(len(a.pages)))
+		}
+		a.pages, a.isShared = append(a.pages, nil), append(a.isShared, false)
 	}
 	pageIndex := Pop(&a.freePages)
 	a.pages[pageIndex], a.isShared[pageIndex] = (*page)(make([]uint64, wordCount)), false

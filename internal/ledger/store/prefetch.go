@@ -6,8 +6,6 @@ const (
 	cacheLineBytes = 64
 	// maxPrefetchBytes bounds one prefetch. The processor detects longer sequential reads by itself.
 	maxPrefetchBytes = 512
-	// typicalRecordBytes stands in for the size of a record, which is unknown until the record is in the cache.
-	typicalRecordBytes = 88
 )
 
 // Prefetcher queues memory that is about to be read, and loads it into the CPU cache.
@@ -61,7 +59,7 @@ func PrefetchString(p *Prefetcher, text string) {
 // Prefetch queues a record. handle may be zero.
 func (a *Arena[H]) Prefetch(p *Prefetcher, handle Handle) {
 	if handle != 0 {
-		p.addRange(unsafe.Pointer(a.Get(handle)), typicalRecordBytes)
+		p.addRange(unsafe.Pointer(a.Get(handle)), a.recentRecordBytes)
 	}
 }
 
