@@ -14,6 +14,18 @@ type Status struct {
 	Health
 }
 
+// IndexNewestEpochs returns the status of each cluster's newest epoch, keyed by the name without the epoch.
+func (s *Status) IndexNewestEpochs() map[string]ClusterStatus {
+	newest := map[string]ClusterStatus{}
+	for _, cluster := range s.Clusters {
+		name, epoch := action.SplitEpoch(cluster.Cluster)
+		if _, knownEpoch := action.SplitEpoch(newest[name].Cluster); epoch >= knownEpoch {
+			newest[name] = cluster
+		}
+	}
+	return newest
+}
+
 // ClusterStatus says how far one cluster is checked.
 type ClusterStatus struct {
 	Cluster              string         `json:"cluster"`
@@ -35,6 +47,9 @@ type ClusterStatus struct {
 	// Retired is set by a later epoch or by the configuration.
 	Retired bool `json:"retired,omitempty"`
 }
+
+// IsUnchecked reports whether the cluster is neither current nor retired.
+func (c ClusterStatus) IsUnchecked() bool { return c.State != StateCurrent && !c.Retired }
 
 // State says whether a cluster's verdicts are up to date.
 type State string

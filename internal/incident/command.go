@@ -70,7 +70,7 @@ func (s *state) applyChange(requested change, at time.Time) {
 	switch open := s.Open[requested.GroupKey]; {
 	case open == nil || open.ID != requested.ID:
 	case requested.Resolution == "" && open.Muted:
-		open.Muted, open.OpenedEvent = false, s.allocateEvent()
+		s.unmuteIncident(open)
 	case requested.Resolution != "" && open.AlertCount == requested.AlertCount:
 		s.resolveIncident(open, requested.Resolution, at)
 	}

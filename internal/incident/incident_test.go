@@ -2,9 +2,11 @@ package incident_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -32,10 +34,13 @@ type fakeCell struct {
 	seq      uint64
 	// beforeCommit runs between a proposal and its commit.
 	beforeCommit func()
+	// queryLedger returns the error of a query about the ledger.
+	queryLedger func(context.Context) error
 }
 
 func newFakeCell(t *testing.T) *fakeCell {
 	c := &fakeCell{t: t, tracker: incident.NewTracker(), now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), beforeCommit: func() {}}
+	c.queryLedger = func(context.Context) error { return nil }
 	c.monitor = incident.NewMonitor(c, c.tracker)
 	c.status = api.Status{Quorum: true, Clusters: []api.ClusterStatus{{Cluster: "eu-1", State: api.StateCurrent}}}
 	c.settings.Receivers = []config.Receiver{{Name: "pager", Webhook: &config.Webhook{}}}
@@ -54,11 +59,11 @@ func (c *fakeCell) Propose(_ context.Context, _ string, payload []byte) error {
 	return nil
 }
 
-func (c *fakeCell) IsStanding(_ context.Context, _ string, _ api.Rule, subjects []api.Subject) (standing []bool, _ error) {
+func (c *fakeCell) IsStanding(ctx context.Context, _ string, _ api.Rule, subjects []api.Subject) (standing []bool, _ error) {
 	for _, subject := range subjects {
 		standing = append(standing, slices.Contains(c.standing, subject))
 	}
-	return standing, nil
+	return standing, c.queryLedger(ctx)
 }
 
 func (c *fakeCell) Findings(context.Context, string) (findings []api.Finding, _ error) {
@@ -199,4 +204,65 @@ func TestUndeliveredIncidentsOutlastHistoryLimit(t *testing.T) {
 	cell.reviewLater()
 	require.Len(t, cell.tracker.List("", true), 1000)
 	require.Zero(t, cell.tracker.GetDroppedCount())
+}
+
+func TestFailedLedgerQueryDoesNotSuppressUncheckedIncident(t *testing.T) {
+	for name, queryLedger := range map[string]func(context.Context) error{
+		"error":   func(context.Context) error { return errors.New("the cluster has no ledger") },
+		"blocked": func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cell := newFakeCell(t)
+			cell.raiseAlert(api.Alert{})
+			cell.status.Clusters = append(cell.status.Clusters, api.ClusterStatus{Cluster: "us-1", State: api.StateUnchecked, Reason: api.ReasonBehind})
+			cell.reviewLater()
+			cell.standing, cell.queryLedger = nil, queryLedger
+			require.Error(t, cell.monitor.Review(t.Context(), cell.now.Add(time.Hour)), name)
+			require.Len(t, cell.tracker.List("us-1", false), 1, name)
+			require.Len(t, cell.tracker.List("eu-1", false), 1, name)
+		})
+	}
+}
+
+func TestUnlistedSubjectOfShrunkCapacityKeepsIncidentOpen(t *testing.T) {
+	cell := newFakeCell(t)
+	alert := api.Alert{ID: "eu-1:1", Cluster: "eu-1", Rules: []api.Rule{api.RuleCapacityShrunk}, OmittedEvidenceCount: 1, RaisedAt: cell.now}
+	cell.tracker.ApplyAlerts([]api.Alert{alert}, &cell.settings)
+	cell.standing = []api.Subject{{Node: "unlisted"}}
+	require.Len(t, cell.reviewLater(), 1)
+	cell.standing = nil
+	require.Empty(t, cell.reviewLater())
+}
+
+func TestCoverageGapKeepsIncidentOpenUnlessRuleIsOff(t *testing.T) {
+	cell := newFakeCell(t)
+	cell.raiseAlert(api.Alert{})
+	cell.standing, cell.status.Clusters[0].Coverage = nil, []action.CoverageGap{{Rules: []string{string(rule)}}}
+	require.Len(t, cell.reviewLater(), 1)
+	cell.settings.Rules = map[api.Rule]config.RuleSetting{rule: {Mode: config.ModeOff}}
+	require.Empty(t, cell.reviewLater())
+}
+
+func TestAlertAfterMaintenanceWindowIsDelivered(t *testing.T) {
+	cell := newFakeCell(t)
+	cell.settings.MaintenanceWindows = []config.MaintenanceWindow{{Start: cell.now, End: cell.now.Add(time.Minute)}}
+	cell.raiseAlert(api.Alert{})
+	cell.now = cell.now.Add(time.Minute)
+	cell.raiseAlert(api.Alert{})
+	cell.standing = nil
+	require.Empty(t, cell.reviewLater())
+	require.Equal(t, []string{"eu-1:1 ", "eu-1:1 cleared"}, cell.listPendingEvents(endpointKey))
+}
+
+func TestDistinctActorsOpenBoundedNumberOfIncidents(t *testing.T) {
+	const alertCount, limit = 6000, 5000
+	cell := newFakeCell(t)
+	for index := range alertCount {
+		cell.now = cell.now.Add(time.Millisecond)
+		cell.raiseAlert(api.Alert{Actor: strconv.Itoa(index)})
+	}
+	open := cell.tracker.List("", false)
+	require.Equal(t, limit+1, len(open))
+	require.Empty(t, open[0].Actor)
+	require.Equal(t, alertCount-limit, open[0].AlertCount)
 }

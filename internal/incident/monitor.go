@@ -3,9 +3,9 @@ package incident
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"k8s.io/apimachinery/pkg/util/wait"
@@ -17,8 +17,6 @@ import (
 
 const (
 	reviewInterval = 500 * time.Millisecond
-	// findingsInterval is the least time between two scans of a cluster's findings, each of which delays evaluation.
-	findingsInterval = 10 * time.Second
 	// maxChanges keeps a command within the size limit of a control entry. The rest waits for the next review.
 	maxChanges = 256
 )
@@ -41,12 +39,6 @@ type Monitor struct {
 	// uncheckedSince is kept on followers too, so that an election does not restart the delay.
 	uncheckedSince map[string]time.Time
 	scans          map[string]findingsScan
-}
-
-// findingsScan holds the rules that had a finding in one cluster.
-type findingsScan struct {
-	time  time.Time
-	rules map[api.Rule]bool
 }
 
 // NewMonitor returns the monitor of the tracker that is part of cell.
@@ -72,25 +64,34 @@ func (m *Monitor) Review(ctx context.Context, now time.Time) error {
 	if !status.Quorum || !m.cell.IsControlLeader() {
 		return nil
 	}
-	due := command{Open: m.listUncheckedIncidents(status, records, now)}
-	newestEpochs := indexNewestEpochs(status)
+	changes, queryErr := m.listChanges(ctx, status, records, now)
+	due := command{Open: m.listUncheckedIncidents(status, records, now), Changes: changes}
+	if len(due.Open)+len(due.Changes) == 0 {
+		return queryErr
+	}
+	return errors.Join(queryErr, proposeCommand(ctx, m.cell, due))
+}
+
+// listChanges returns the due changes and the first failed ledger query. Such a failure keeps only that incident open.
+func (m *Monitor) listChanges(ctx context.Context, status api.Status, records map[string]record, now time.Time) (changes []change, queryErr error) {
+	newestEpochs := status.IndexNewestEpochs()
+	var isEvaluatorBlocked bool
 	for key, open := range records {
-		name, _ := action.SplitEpoch(open.Cluster)
-		resolution, err := m.decideResolution(ctx, &open, newestEpochs[name], now)
-		if err != nil {
-			return err
+		var resolution api.Resolution
+		if !isEvaluatorBlocked {
+			var err error
+			name, _ := action.SplitEpoch(open.Cluster)
+			resolution, err = m.decideResolution(ctx, &open, newestEpochs[name], now)
+			queryErr, isEvaluatorBlocked = cmp.Or(queryErr, err), errors.Is(err, context.DeadlineExceeded)
 		}
 		if resolution != "" || open.Muted && !m.cell.Config().IsMuted(open.Cluster, open.Rule, now) {
-			due.Changes = append(due.Changes, change{key, open.ID, open.AlertCount, resolution})
+			changes = append(changes, change{key, open.ID, open.AlertCount, resolution})
 		}
-		if len(due.Changes) == maxChanges {
+		if len(changes) == maxChanges {
 			break
 		}
 	}
-	if len(due.Open)+len(due.Changes) == 0 {
-		return nil
-	}
-	return proposeCommand(ctx, m.cell, due)
+	return changes, queryErr
 }
 
 // recordUnchecked leaves out the reasons that describe this node rather than a cluster.
@@ -98,7 +99,7 @@ func (m *Monitor) recordUnchecked(status api.Status, now time.Time) {
 	previous := m.uncheckedSince
 	m.uncheckedSince = map[string]time.Time{}
 	for _, cluster := range status.Clusters {
-		if cluster.State == api.StateCurrent || cluster.Retired || cluster.Reason == api.ReasonNoQuorum || cluster.Reason == api.ReasonCatchingUp {
+		if !cluster.IsUnchecked() || cluster.Reason == api.ReasonNoQuorum || cluster.Reason == api.ReasonCatchingUp {
 			continue
 		}
 		m.uncheckedSince[cluster.Cluster] = cmp.Or(previous[cluster.Cluster], now)
@@ -125,55 +126,4 @@ func (m *Monitor) listUncheckedIncidents(status api.Status, records map[string]r
 		})
 	}
 	return incidents[:min(len(incidents), maxChanges)]
-}
-
-// indexNewestEpochs returns the status of each cluster's newest epoch, keyed by the name without the epoch.
-func indexNewestEpochs(status api.Status) map[string]api.ClusterStatus {
-	newest := map[string]api.ClusterStatus{}
-	for _, cluster := range status.Clusters {
-		name, epoch := action.SplitEpoch(cluster.Cluster)
-		if _, knownEpoch := action.SplitEpoch(newest[name].Cluster); epoch >= knownEpoch {
-			newest[name] = cluster
-		}
-	}
-	return newest
-}
-
-// decideResolution returns an empty resolution if the incident stays open.
-func (m *Monitor) decideResolution(ctx context.Context, open *record, cluster api.ClusterStatus, now time.Time) (api.Resolution, error) {
-	switch {
-	case cluster.Retired:
-		return api.ResolutionRetired, nil
-	case cluster.State != api.StateCurrent || now.Sub(open.UpdatedAt) < m.cell.Config().Incidents.GetResolveAfter():
-		return "", nil
-	case open.Rule == api.IncidentClusterUnchecked:
-		return api.ResolutionCleared, nil
-	}
-	standing, err := m.cell.IsStanding(ctx, cluster.Cluster, open.Rule, open.Subjects)
-	if err != nil || slices.Contains(standing, true) {
-		return "", err
-	}
-	if open.HasUnlistedSubjects {
-		// An earlier scan may predate the incident's last alert.
-		if scan, err := m.scanFindings(ctx, cluster.Cluster, now); err != nil || !scan.time.Equal(now) || scan.rules[open.Rule] {
-			return "", err
-		}
-	}
-	return api.ResolutionCleared, nil
-}
-
-func (m *Monitor) scanFindings(ctx context.Context, cluster string, now time.Time) (findingsScan, error) {
-	if scan := m.scans[cluster]; now.Sub(scan.time) < findingsInterval {
-		return scan, nil
-	}
-	findings, err := m.cell.Findings(ctx, cluster)
-	if err != nil {
-		return findingsScan{}, err
-	}
-	scan := findingsScan{now, map[api.Rule]bool{}}
-	for index := range findings {
-		scan.rules[findings[index].Rule] = true
-	}
-	m.scans[cluster] = scan
-	return scan, nil
 }

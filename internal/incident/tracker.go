@@ -23,6 +23,9 @@ const ExtensionName = "incidents"
 const (
 	// maxSubjects bounds the subjects that an incident lists. Beyond it, every finding of the rule keeps it open.
 	maxSubjects = 64
+	// maxOpenIncidents is the count from which new incidents are grouped by cluster and rule alone, because a source
+	// can name any number of actors.
+	maxOpenIncidents = 5000
 	// maxDescriptionLines keeps a description short enough for a page.
 	maxDescriptionLines = 8
 )
@@ -86,11 +89,25 @@ func (t *Tracker) ApplyAlerts(alerts []api.Alert, settings *config.Config) {
 	})
 }
 
-func (s *state) addAlert(alert *api.Alert, rule api.Rule, settings *config.Config) {
-	open := s.Open[formatGroupKey(alert.Cluster, rule, alert.Actor)]
+// ensureIncident returns the open incident to which alert belongs for rule, and opens it if there is none.
+func (s *state) ensureIncident(alert *api.Alert, rule api.Rule, settings *config.Config) *record {
+	actor := alert.Actor
+	if len(s.Open) >= maxOpenIncidents && s.Open[formatGroupKey(alert.Cluster, rule, actor)] == nil {
+		actor = ""
+	}
+	open := s.Open[formatGroupKey(alert.Cluster, rule, actor)]
 	if open == nil {
 		open = &record{Incident: describeIncident(*alert, rule, settings)}
+		open.Actor = actor
 		s.openIncident(open)
+	}
+	return open
+}
+
+func (s *state) addAlert(alert *api.Alert, rule api.Rule, settings *config.Config) {
+	open := s.ensureIncident(alert, rule, settings)
+	if open.Muted && !settings.IsMuted(alert.Cluster, rule, alert.RaisedAt) {
+		s.unmuteIncident(open)
 	}
 	open.AlertCount++
 	open.LastAlertID, open.UpdatedAt = alert.ID, alert.RaisedAt
@@ -132,6 +149,8 @@ func (s *state) openIncident(open *record) {
 		open.OpenedEvent = s.allocateEvent()
 	}
 }
+
+func (s *state) unmuteIncident(open *record) { open.Muted, open.OpenedEvent = false, s.allocateEvent() }
 
 func (s *state) resolveIncident(open *record, resolution api.Resolution, at time.Time) {
 	delete(s.Open, open.getGroupKey())
