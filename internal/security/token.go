@@ -96,3 +96,9 @@ func (s *TokenSet) Authenticate(secret string) *Token {
 	}
 	return (*s.value.Load())[hashSecret(secret)]
 }
+
+// Contains reports whether token, which Authenticate returned, is still in the set with the same role.
+func (s *TokenSet) Contains(token *Token) bool {
+	current := (*s.value.Load())[token.SHA256]
+	return current != nil && current.Role == token.Role
+}

@@ -70,9 +70,23 @@ func getBearerSecret(r *http.Request) string {
 	return strings.TrimSpace(secret)
 }
 
+// getToken returns the request's token, or nil if the request needed none.
+func getToken(r *http.Request) *security.Token {
+	token, _ := r.Context().Value(tokenKey{}).(*security.Token)
+	return token
+}
+
+// checkRevocation returns an error if token, which may be nil, was revoked after its request was authorized.
+func (s *Server) checkRevocation(token *security.Token) error {
+	if token != nil && !s.options.Tokens.Contains(token) {
+		return newHTTPError(http.StatusUnauthorized, "token %q is revoked", token.Name)
+	}
+	return nil
+}
+
 // getWriteToken returns the request's token if it is limited to some clusters, and otherwise nil.
 func getWriteToken(r *http.Request) *security.Token {
-	if token, _ := r.Context().Value(tokenKey{}).(*security.Token); token != nil && token.Role == security.RoleWrite {
+	if token := getToken(r); token != nil && token.Role == security.RoleWrite {
 		return token
 	}
 	return nil

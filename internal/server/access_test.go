@@ -1,6 +1,9 @@
 package server
 
 import (
+	"context"
+	"io"
+	"log/slog"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -9,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/security"
 )
 
@@ -96,4 +100,23 @@ func TestWebPageCannotUseLoopbackNode(t *testing.T) {
 	}
 	insecure := startServer(t, Options{AllowAnyHost: true})
 	requireReply(t, insecure.sendRequest("GET /healthz", nil, "Host", "n1.example"), http.StatusOK, "")
+}
+
+func TestRevokedTokenLosesItsOpenFeed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens.yaml")
+	secret, err := security.CreateToken(path, security.Token{Name: "reader", Role: security.RoleRead})
+	require.NoError(t, err)
+	tokens, err := security.LoadTokenSet(path)
+	require.NoError(t, err)
+	go tokens.Watch(t.Context(), slog.New(slog.DiscardHandler))
+	s := startServer(t, Options{Tokens: tokens})
+
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	feed, err := s.client.Download(client.WithToken(ctx, secret), "", "/v1/alerts?follow=true&keepalive=50ms")
+	require.NoError(t, err)
+	defer feed.Close()
+	require.NoError(t, security.RevokeToken(path, "reader"))
+	_, err = io.Copy(io.Discard, feed)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }

@@ -71,8 +71,9 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
 		if request.follow {
-			defer s.startKeepAlives(stream, request.keepAliveInterval)()
-			return s.followAlerts(r.Context(), stream, store, request.query)
+			return s.runWithKeepAlives(r.Context(), stream, request.keepAliveInterval, func(ctx context.Context) error {
+				return s.followAlerts(ctx, stream, store, request.query)
+			})
 		}
 		_, err := store.ScanAlerts(request.query, func(_ uint64, line []byte) error { return stream.writeLines(line) })
 		return err

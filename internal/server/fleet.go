@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -43,18 +44,21 @@ func (s *Server) getFleetAlerts(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
-		if request.follow {
-			if err := s.sendKeepAlive(stream); err != nil {
-				return err
-			}
-			defer s.startKeepAlives(stream, request.keepAliveInterval)()
+		writeAlerts := func(ctx context.Context) error {
+			return s.fleetView.ReadAlerts(ctx, cursor, request.query, request.follow, func(line *api.FleetAlert) error {
+				if err := stream.writeDocument(line); err != nil || !request.follow {
+					return err
+				}
+				return stream.flush()
+			})
 		}
-		return s.fleetView.ReadAlerts(r.Context(), cursor, request.query, request.follow, func(line *api.FleetAlert) error {
-			if err := stream.writeDocument(line); err != nil || !request.follow {
-				return err
-			}
-			return stream.flush()
-		})
+		if !request.follow {
+			return writeAlerts(r.Context())
+		}
+		if err := s.sendKeepAlive(stream); err != nil {
+			return err
+		}
+		return s.runWithKeepAlives(r.Context(), stream, request.keepAliveInterval, writeAlerts)
 	})
 }
 

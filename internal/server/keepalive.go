@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -13,28 +14,27 @@ const (
 	maxControlProofAge = 300 * time.Millisecond
 )
 
-// startKeepAlives sends keep-alives from a goroutine of its own, so that a long scan does not look like a
-// failed node. The returned function stops them.
-func (s *Server) startKeepAlives(stream *lineStream, interval time.Duration) (stop func()) {
-	stopped := make(chan struct{})
+// runWithKeepAlives calls follow and sends keep-alives from another goroutine, so that a long scan does not look like
+// a failed node. A keep-alive that fails cancels the context of follow.
+func (s *Server) runWithKeepAlives(ctx context.Context, stream *lineStream, interval time.Duration, follow func(context.Context) error) error {
 	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	sender.Go(func() {
+		defer cancel()
 		for ticks := time.Tick(interval); ; {
 			select {
-			case <-stopped:
+			case <-ctx.Done():
 				return
 			case <-ticks:
 			}
-			// A write error also cancels the request's context, which ends the handler.
 			if s.sendKeepAlive(stream) != nil {
 				return
 			}
 		}
 	})
-	return func() {
-		close(stopped)
-		sender.Wait()
-	}
+	return follow(ctx)
 }
 
 // sendKeepAlive flushes stream, with an empty line if the node is in contact with its cell.

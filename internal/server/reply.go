@@ -38,13 +38,16 @@ type lineStream struct {
 	writer     http.ResponseWriter
 	controller *http.ResponseController
 	hasStarted bool
+	// checkAccess is called before each write, because a reply can stay open without limit.
+	checkAccess func() error
 }
 
 // streamLines replies with the lines that produce writes. If produce fails after the first line, streamLines
 // breaks the connection, so that the client cannot take a truncated reply for a complete one.
 func (s *Server) streamLines(w http.ResponseWriter, r *http.Request, produce func(*lineStream) error) error {
 	w.Header().Set("Content-Type", action.ContentTypeJSONLines)
-	stream := &lineStream{writer: w, controller: http.NewResponseController(w)}
+	token := getToken(r)
+	stream := &lineStream{writer: w, controller: http.NewResponseController(w), checkAccess: func() error { return s.checkRevocation(token) }}
 	err := produce(stream)
 	if err == nil {
 		err = stream.beginWrite() // net/http writes the buffered end of the reply after the handler returns.
@@ -87,6 +90,9 @@ func (l *lineStream) flush() error {
 }
 
 func (l *lineStream) beginWrite() error {
+	if err := l.checkAccess(); err != nil {
+		return err
+	}
 	l.hasStarted = true
 	return l.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 }
