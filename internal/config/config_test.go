@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/api/resource"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -20,7 +21,7 @@ func TestExampleParsesAndRoundTrips(t *testing.T) {
 	parsed, err := config.ReadFile(examplePath)
 	require.NoError(t, err)
 	require.Equal(t, config.ModeOff, parsed.Rules[api.RuleUnknownDevice].Mode)
-	require.Equal(t, config.PinnedLimit{Cluster: "eu-1", Pool: "node7/gpu", Counter: "memory", Limit: 80 << 30}, parsed.PinnedLimits[0])
+	require.Equal(t, config.PinnedLimit{Cluster: "eu-1", Pool: "node7/gpu", Counter: "memory", Limit: resource.MustParse("80Gi")}, parsed.PinnedLimits[0])
 	require.EqualValues(t, 90*24*time.Hour, parsed.Retention.AlertAge)
 	require.Len(t, parsed.ListEndpoints(), 3)
 
@@ -58,7 +59,8 @@ func TestInvalidConfigurationNamesCause(t *testing.T) {
 		{"oversubscription: [{resource: cpu}]", "oversubscription[0].ratio"},
 		{"oversubscription: [{node_selector: {match_expressions: [{key: a, operator: Gt}]}}]", `unknown operator "Gt"`},
 		{"pinned_limits: [{pool: p, counter: c}]", "pinned_limits[0].limit"},
-		{"pinned_limits: [{pool: p, counter: c, limit: 500m}]", "not a whole"},
+		{"pinned_limits: [{pool: p, counter: c, limit: -1}]", "not a non-negative quantity"},
+		{"retention: {alert_bytes: 500m}", "not a whole"},
 		{"pinned_limits: [{pool: p, node: a, counter: c, limit: 0}]", "exactly one of node and pool"},
 		{"exceptions: [{rule: foreign-claim, reason: r}]", "exceptions[0].expires"},
 		{"retired_clusters: [eu-1@2]", "without an epoch"},

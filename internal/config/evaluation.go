@@ -4,6 +4,8 @@ package config
 import (
 	"time"
 
+	"k8s.io/apimachinery/pkg/api/resource"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 )
@@ -49,7 +51,8 @@ type PinnedLimit struct {
 	Pool    string `json:"pool,omitempty"`
 	Device  string `json:"device,omitempty"`
 	Counter string `json:"counter"`
-	Limit   int64  `json:"limit"`
+	// Limit is written as alerts print it. The ledger converts it to the unit of the counter.
+	Limit resource.Quantity `json:"limit"`
 }
 
 // Exception excuses the violations of Rule that match all of its non-empty fields, until Expires.

@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"go.yaml.in/yaml/v3"
-	"k8s.io/apimachinery/pkg/api/resource"
 	strictjson "sigs.k8s.io/json"
 )
 
@@ -74,39 +72,7 @@ func convertToJSON(data []byte) ([]byte, error) {
 	}
 }
 
-// Quantity is a whole number that may be written as a Kubernetes quantity, such as 80Gi.
-type Quantity int64
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (q *Quantity) UnmarshalJSON(data []byte) error {
-	text := strings.Trim(string(data), `"`)
-	// ParseQuantity takes unbounded time on a large decimal exponent.
-	if !strings.ContainsAny(text, "eE") {
-		parsed, err := resource.ParseQuantity(text)
-		if err == nil && parsed.Sign() >= 0 && parsed.CmpInt64(parsed.Value()) == 0 {
-			*q = Quantity(parsed.Value())
-			return nil
-		}
-	}
-	return fmt.Errorf("%q is not a whole, non-negative quantity such as 4000 or 80Gi", text)
-}
-
 func unmarshalStrict(data []byte, target any) error {
 	strictErrors, err := strictjson.UnmarshalStrict(data, target)
 	return errors.Join(append(strictErrors, err)...)
-}
-
-// UnmarshalJSON reads the limit as a Quantity. An absent limit becomes -1, which Validate refuses.
-func (p *PinnedLimit) UnmarshalJSON(data []byte) error {
-	type plainFields PinnedLimit
-	decoded := struct {
-		plainFields
-		Limit Quantity `json:"limit"`
-	}{Limit: -1}
-	if err := unmarshalStrict(data, &decoded); err != nil {
-		return fmt.Errorf("pinned_limits: %w", err)
-	}
-	*p = PinnedLimit(decoded.plainFields)
-	p.Limit = int64(decoded.Limit)
-	return nil
 }

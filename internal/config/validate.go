@@ -97,7 +97,7 @@ func (v *validator) checkPinnedLimit(path *field.Path, pin PinnedLimit) {
 	v.requireThat(path, (pin.Node == "") != (pin.Pool == ""), "must have exactly one of node and pool")
 	v.requireThat(path.Child("device"), pin.Device == "" || pin.Pool != "", "needs pool")
 	v.requireThat(path.Child("counter"), pin.Counter != "", "must be set")
-	v.requireThat(path.Child("limit"), pin.Limit >= 0, "must be set")
+	v.requireThat(path.Child("limit"), pin.Limit.Sign() >= 0, "must be set")
 }
 
 func (v *validator) checkException(path *field.Path, exception Exception) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/quantity"
 )
 
 // counter is a counter that is listed or in use.
@@ -98,7 +99,7 @@ func (s *state) getLimit(ref counterRef, current *counter) uint128 {
 		return limit
 	case ref.kind != nodeCounter:
 	case !current.isListed && s.nodes.Get(ref.target).definition == nil:
-		limit = noLimit
+		return noLimit
 	case len(s.settings.oversubscription) > 0:
 		limit = s.settings.oversubscribe(s.getCounterName(ref), s.nodes.Get(ref.target).definition.Labels, current.limit)
 	}
@@ -111,8 +112,11 @@ func (s *state) getLimit(ref counterRef, current *counter) uint128 {
 func (s *state) applyPin(ref counterRef, limit uint128) uint128 {
 	subject := s.getScopeSubject(ref.counterScope)
 	pin, found := s.settings.pinnedLimits[counterName{subject.Node, subject.Pool, subject.Device, s.getCounterName(ref)}]
-	if found && limit.exceeds(newUint128(pin)) {
-		return newUint128(pin)
+	if !found {
+		return limit
+	}
+	if pinned := newUint128(quantity.ConvertToUnit(pin, s.getUnit(ref))); limit.exceeds(pinned) {
+		return pinned
 	}
 	return limit
 }

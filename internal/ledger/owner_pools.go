@@ -45,7 +45,7 @@ func (o *owner) putPool(index uint32, body *action.PutPool, firstOrdinal uint32)
 	target.isKnown, target.isDeleted = true, false
 	isNewTenant := target.tenant != body.Tenant
 	if isNewTenant || target.node != body.Node || !slices.Equal(target.units, body.Units) {
-		header := cloneBody(&action.PutPool{Name: body.Name, Tenant: body.Tenant, Node: body.Node, Units: body.Units})
+		header := cloneBody(&action.PutPool{Name: body.Name, Tenant: body.Tenant, Node: body.Node, Units: target.mergeUnits(body.Units)})
 		target.tenant, target.node, target.units = header.Tenant, header.Node, header.Units
 	}
 	o.publishLimits(scope, body.Counters)
@@ -64,6 +64,34 @@ func (o *owner) putPool(index uint32, body *action.PutPool, firstOrdinal uint32)
 	if isNewTenant {
 		o.judgeNewDedication(scope)
 	}
+}
+
+// mergeUnits returns published, plus the units that it omits of the counters that are charged or belong to a held device.
+func (p *pool) mergeUnits(published action.Units) action.Units {
+	units := map[string]string{}
+	for _, unit := range p.units {
+		if p.isCounterInUse(unit.Key) {
+			units[unit.Key] = unit.Value
+		}
+	}
+	for _, unit := range published {
+		units[unit.Key] = unit.Value
+	}
+	return action.NewLabels(units)
+}
+
+func (p *pool) isCounterInUse(name string) bool {
+	if index, found := p.counters.Find(name); found && !p.counters.Get(index).used.isZero() {
+		return true
+	}
+	for _, current := range p.devices.All() {
+		if index, found := current.counters.Find(name); found && current.holdCount > 0 {
+			if held := current.counters.Get(index); held.isListed || !held.used.isZero() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (o *owner) publishDevice(poolIndex, deviceIndex uint32, definition *action.Device, ordinal uint32) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"k8s.io/apimachinery/pkg/api/resource"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -35,7 +37,7 @@ type settings struct {
 	rules            map[api.Rule]config.RuleSetting
 	disabledRules    ruleSet
 	oversubscription []config.Oversubscription
-	pinnedLimits     map[counterName]int64
+	pinnedLimits     map[counterName]resource.Quantity
 	exceptions       map[api.Rule][]config.Exception
 }
 
@@ -44,7 +46,7 @@ type counterName struct{ node, pool, device, counter string }
 
 func newSettings(cluster string, evaluation *config.Evaluation) settings {
 	clusterName, _ := action.SplitEpoch(cluster)
-	s := settings{rules: evaluation.Rules, pinnedLimits: map[counterName]int64{}, exceptions: map[api.Rule][]config.Exception{}}
+	s := settings{rules: evaluation.Rules, pinnedLimits: map[counterName]resource.Quantity{}, exceptions: map[api.Rule][]config.Exception{}}
 	for rule, setting := range evaluation.Rules {
 		if setting.Mode == config.ModeOff {
 			s.disabledRules |= newRuleSet(rule)
@@ -57,7 +59,7 @@ func newSettings(cluster string, evaluation *config.Evaluation) settings {
 	}
 	for _, item := range evaluation.PinnedLimits {
 		name := counterName{item.Node, item.Pool, item.Device, item.Counter}
-		if lowest, found := s.pinnedLimits[name]; matchesField(item.Cluster, clusterName) && (!found || item.Limit < lowest) {
+		if lowest, found := s.pinnedLimits[name]; matchesField(item.Cluster, clusterName) && (!found || item.Limit.Cmp(lowest) < 0) {
 			s.pinnedLimits[name] = item.Limit
 		}
 	}
@@ -93,9 +95,9 @@ func (s *settings) isExcused(rule api.Rule, subject *api.Subject, actor string, 
 }
 
 // oversubscribe returns the limit of a resource on a node with labels and capacity.
-func (s *settings) oversubscribe(resource string, labels action.Labels, capacity int64) uint128 {
+func (s *settings) oversubscribe(resourceName string, labels action.Labels, capacity int64) uint128 {
 	for index := range s.oversubscription {
-		if item := &s.oversubscription[index]; item.Resource == resource && item.NodeSelector.Matches(labels) {
+		if item := &s.oversubscription[index]; item.Resource == resourceName && item.NodeSelector.Matches(labels) {
 			return scaleAmount(capacity, uint64(math.Round(item.Ratio*ratioDenominator)), ratioDenominator)
 		}
 	}

@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/api/resource"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -58,10 +60,10 @@ func TestPinnedLimitCapsEveryRepublish(t *testing.T) {
 	s.Configure(&config.Evaluation{
 		Oversubscription: []config.Oversubscription{{Resource: "cpu", Ratio: 2}},
 		PinnedLimits: []config.PinnedLimit{
-			{Node: "node1", Counter: "cpu", Limit: 10},
-			{Cluster: "us-1", Node: "node1", Counter: "cpu", Limit: 1},
-			{Pool: "gpu", Counter: "memory", Limit: 3},
-			{Pool: "gpu", Device: "gpu-0", Counter: "memory", Limit: 5},
+			{Node: "node1", Counter: "cpu", Limit: resource.MustParse("10")},
+			{Cluster: "us-1", Node: "node1", Counter: "cpu", Limit: resource.MustParse("1")},
+			{Pool: "gpu", Counter: "memory", Limit: resource.MustParse("3")},
+			{Pool: "gpu", Device: "gpu-0", Counter: "memory", Limit: resource.MustParse("5")},
 		},
 	})
 	s.requireSafe(`"put_node":{"name":"node1","capacity":{"cpu":100}}`, formatBind("p1", "node1", 10))
@@ -72,6 +74,24 @@ func TestPinnedLimitCapsEveryRepublish(t *testing.T) {
 	alert := s.requireRules(`"allocate":{"claim":"c1","namespace":"batch","devices":[{"pool":"gpu","device":"gpu-0","amounts":{"memory":6}}]}`, api.RuleCounterOvercommit)
 	require.Equal(t, "gpu memory over-committed: 4 of 3", alert.Evidence[0].Summary)
 	require.Equal(t, "gpu gpu-0 memory over-committed: 6 of 5", alert.Evidence[1].Summary)
+}
+
+func TestPinnedLimitIsConvertedToCounterUnit(t *testing.T) {
+	settings, err := config.Read(strings.NewReader("pinned_limits: [{node: node1, counter: cpu, limit: 4}, {pool: gpu, counter: slices, limit: 7}]"))
+	require.NoError(t, err)
+	s := newScript(t)
+	s.Configure(&settings.Evaluation)
+	s.requireSafe(formatBind("p1", "node1", 4000), `"put_node":{"name":"node1","capacity":{"cpu":8000},"units":{"cpu":"milli"}}`)
+	require.Equal(t, "node1 cpu over-committed: 4001m of 4", s.requireRules(formatBind("p2", "node1", 1), api.RuleNodeOvercommit).Summary)
+
+	const devices = `"devices":[{"name":"a","consumes":{"slices":4000}},{"name":"b","consumes":{"slices":3000}},{"name":"c","consumes":{"slices":1000}}]`
+	formatAllocate := func(device string) string {
+		return `"allocate":{"claim":"` + device + `","namespace":"batch","devices":[{"pool":"gpu","device":"` + device + `"}]}`
+	}
+	s.requireSafe(`"put_pool":{"name":"gpu","counters":{"slices":14000},"units":{"slices":"milli"},`+devices+`}`, formatAllocate("a"))
+	// The counter keeps its unit while it is charged, although this republish omits it.
+	s.requireSafe(`"put_pool":{"name":"gpu",`+devices+`}`, formatAllocate("b"))
+	require.Equal(t, "gpu slices over-committed: 8 of 7", s.requireRules(formatAllocate("c"), api.RuleCounterOvercommit).Summary)
 }
 
 func TestExceptionExcusesOnlyWhatItMatchesUntilItExpires(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 // subdirectories. It may import only components of lower layers.
 var layers = [][]string{
 	{"action", "codec", "platform", "recovery"},
-	{"api", "kv", "transport", "wal"},
+	{"api", "kv", "quantity", "transport", "wal"},
 	{"actionfile", "cellmap", "config", "display", "platform/host", "replica", "versionmap"},
 	{"checkpoint", "client", "incident", "lease", "ledger", "security", "sequence"},
 	{"evaluator", "kube", "localcell", "notify", "simulator", "upload"},

@@ -1,7 +1,6 @@
 package mapping
 
 import (
-	"math"
 	"path"
 	"regexp"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"k8s.io/apimachinery/pkg/api/resource"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/quantity"
 )
 
 // The unit of an amount depends on its name alone. A limit and its charges come from different objects at
@@ -39,31 +39,14 @@ func getCounterUnit(name string) string {
 	return action.UnitMilli
 }
 
-// convertQuantity returns quantity in unit, rounded up and clamped to the range of an amount.
-func convertQuantity(quantity resource.Quantity, unit string) int64 {
-	var scale resource.Scale
-	if unit == action.UnitMilli {
-		scale = resource.Milli
-	}
-	switch {
-	case quantity.Sign() <= 0:
-		return 0
-	// Quantity.Cmp would compute every digit of a value such as 1e1000000000.
-	case quantity.AsApproximateFloat64() >= math.MaxInt64*math.Pow10(int(scale)):
-		return math.MaxInt64
-	default:
-		return quantity.ScaledValue(scale)
-	}
-}
-
 func convertResources(resources corev1.ResourceList) action.Amounts {
 	return convertQuantities(resources, getResourceUnit)
 }
 
 func convertQuantities[Name ~string](quantities map[Name]resource.Quantity, getUnit func(string) string) action.Amounts {
 	values := make(map[string]int64, len(quantities))
-	for name, quantity := range quantities {
-		values[string(name)] = convertQuantity(quantity, getUnit(string(name)))
+	for name, value := range quantities {
+		values[string(name)] = quantity.ConvertToUnit(value, getUnit(string(name)))
 	}
 	return action.NewAmounts(values)
 }

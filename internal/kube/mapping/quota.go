@@ -8,6 +8,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/quantity"
 )
 
 func (m *Mapper) applyQuota(quota *corev1.ResourceQuota, isDeleted bool) action.Body {
@@ -76,9 +77,9 @@ func convertQuotaLimits(quota *corev1.ResourceQuota) action.Amounts {
 		return nil
 	}
 	limits := map[string]int64{}
-	for name, quantity := range quota.Status.Hard {
+	for name, value := range quota.Status.Hard {
 		if requestName, limitsRequests := getRequestName(name); limitsRequests {
-			lowerLimit(limits, requestName, convertQuantity(quantity, getResourceUnit(requestName)))
+			lowerLimit(limits, requestName, quantity.ConvertToUnit(value, getResourceUnit(requestName)))
 		}
 	}
 	return action.NewAmounts(limits)

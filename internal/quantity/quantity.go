@@ -1,0 +1,27 @@
+// Package quantity converts Kubernetes quantities, such as 80Gi or 500m, to the integer amounts of actions.
+package quantity
+
+import (
+	"math"
+
+	"k8s.io/apimachinery/pkg/api/resource"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// ConvertToUnit returns value in unit, rounded up and clamped to the range of an amount.
+func ConvertToUnit(value resource.Quantity, unit string) int64 {
+	var scale resource.Scale
+	if unit == action.UnitMilli {
+		scale = resource.Milli
+	}
+	switch {
+	case value.Sign() <= 0:
+		return 0
+	// Quantity.Cmp would compute every digit of a value such as 1e1000000000.
+	case value.AsApproximateFloat64() >= math.MaxInt64*math.Pow10(int(scale)):
+		return math.MaxInt64
+	default:
+		return value.ScaledValue(scale)
+	}
+}
