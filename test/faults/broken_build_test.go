@@ -72,12 +72,15 @@ func TestBrokenBuildsAreDetected(t *testing.T) {
 			t.Parallel()
 			binary, err := localcell.BuildBinary(t.Context(), t.TempDir(), "-tags=faults", "-overlay", writeOverlay(t, build.substitutions))
 			require.NoError(t, err)
-			err = runScenario(t, binary, scenario{injectFaults: build.injectFaults}, 3)
+			err = runScenario(t, binary, scenario{injectFaults: build.injectFaults, configureRun: reduceLoad}, 3)
 			require.ErrorIs(t, err, build.expectedError)
 			t.Logf("detected:\n%v", err)
 		})
 	}
 }
+
+// reduceLoad makes a defect harder to detect, and lets the broken builds run side by side.
+func reduceLoad(s *setup) { s.rate, s.fleet.Scale = s.rate/5, s.fleet.Scale/5 }
 
 func writeOverlay(t *testing.T, substitutions []substitution) string {
 	replacementPaths := map[string]string{}

@@ -165,7 +165,8 @@ func (r *run) addLatencyLimits(limits ...history.LatencyLimit) {
 		limit.End = r.recorder.Now()
 		r.expectations.LatencyLimits = append(r.expectations.LatencyLimits, limit)
 	}
-	time.Sleep(max(5*time.Second, limits[0].Start+8*time.Second-r.recorder.Now()))
+	// The margin keeps the next fault from delaying the last measured alerts.
+	time.Sleep(time.Second/2 + max(5*time.Second, limits[0].Start+8*time.Second-r.recorder.Now()))
 }
 
 // expectUnchecked sleeps for duration, in which nodes have no quorum.
