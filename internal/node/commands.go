@@ -74,6 +74,11 @@ func (c *commands) propose(command *control.Command, done func(error)) {
 	}
 	command.ID = c.Random.Uint64()
 	data := control.EncodeEntry(&control.Entry{Time: c.gossip.getCellTime(), Command: command})
+	// An entry that cannot be applied would stop every node permanently.
+	if _, err := new(control.NewState()).ApplyEncoded(data); err != nil {
+		done(fmt.Errorf("%w: %w", ErrInvalid, err))
+		return
+	}
 	c.log.Propose(replica.ControlGroup, data, func(index uint64, err error) {
 		if err != nil {
 			done(err)

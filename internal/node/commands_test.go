@@ -91,3 +91,13 @@ func TestClockJumpOfTheLeaderDoesNotDateAlerts(t *testing.T) {
 		require.WithinDuration(t, simulated.Epoch, alert.RaisedAt, time.Hour)
 	}
 }
+
+// A committed entry that cannot be applied would stop every node, again at each replay.
+func TestCommandThatCannotBeAppliedIsNotCommitted(t *testing.T) {
+	c := startCell(t, 1, useDefaults)
+	require.ErrorIs(t, c.runRequest(func(done func(error)) {
+		c.nodes["n1"].commands.proposeJSON(control.CommandConfigure, "not a configuration", done)
+	}), ErrInvalid)
+	c.appendActions("n1", time.Second)
+	c.requireChecked(c.lastVersion)
+}
