@@ -73,7 +73,8 @@ func restoreBackups(r *run) {
 	r.expectLatency(history.LatencyLimit{Name: "backup", P99: promisedP99}, 0, func() { r.runCommand("backup", underLoadPath) })
 	restored := r.createCell(r)
 	r.restoreCell(restored, underLoadPath)
-	r.compareVerdicts(restored.Nodes[1], statusBefore)
+	violationCount := r.compareVerdicts(restored.Nodes[1], statusBefore)
+	require.GreaterOrEqual(r, len(r.readAlerts(restored.Nodes[1])), violationCount, "alert count for the restored violations")
 	r.compareAlerts(restored.Nodes[2], alertsBefore)
 	restored.Kill()
 
@@ -97,8 +98,8 @@ func (r *run) restoreCell(cell *localcell.Cell, backupPath string) {
 }
 
 // compareVerdicts requires that restored has a prefix of the original's verdicts, and at least
-// what statusBefore calls checked.
-func (r *run) compareVerdicts(restored *localcell.Node, statusBefore api.Status) {
+// what statusBefore calls checked. It returns the number of violations in that prefix.
+func (r *run) compareVerdicts(restored *localcell.Node, statusBefore api.Status) (violationCount int) {
 	ctx, original := r.newContext(progressTimeout), r.members[0]
 	for _, before := range statusBefore.Clusters {
 		end := r.getClusterStatus(restored, before.Cluster).CheckedVersion
@@ -108,7 +109,11 @@ func (r *run) compareVerdicts(restored *localcell.Node, statusBefore api.Status)
 		actual, err := restored.Client.Verdicts(ctx, before.Cluster, 1, end)
 		require.NoError(r, err)
 		require.True(r, reflect.DeepEqual(expected, actual), "the restored verdicts of %s differ", before.Cluster)
+		for _, verdict := range actual {
+			violationCount += min(1, len(verdict.Rules))
+		}
 	}
+	return violationCount
 }
 
 // compareAlerts requires that the feed of restored starts with alertsBefore. An alert that was not committed at the
