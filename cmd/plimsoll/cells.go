@@ -2,13 +2,11 @@ package main
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/display"
 	"github.com/to-harbor/plimsoll/internal/localcell"
 )
@@ -27,38 +25,16 @@ func newListCellsCommand() *cobra.Command {
 		Use:   "list",
 		Short: "Show the cell map and the moved clusters",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			cell, err := flags.newClient()
-			if err != nil {
-				return err
-			}
+		RunE: flags.runWithClient(func(command *cobra.Command, cell *client.Client, _ []string) error {
 			cellMap, err := cell.CellMap(command.Context())
 			if err != nil {
 				return err
 			}
-			return display.WriteTable(command.OutOrStdout(), formatCellMap(cellMap))
-		},
+			return display.WriteTable(command.OutOrStdout(), display.FormatCellMap(cellMap))
+		}),
 	}
 	flags.register(command)
 	return command
-}
-
-func formatCellMap(cellMap api.CellMap) [][]string {
-	if len(cellMap.Cells) == 0 {
-		return [][]string{{"There is no cell map: one cell owns every cluster."}}
-	}
-	rows := [][]string{{"CELL", "DEFAULT", "CLUSTERS", "SERVERS"}}
-	for _, cell := range cellMap.Cells {
-		rows = append(rows, []string{cell.Name, fmt.Sprint(cell.Default), strings.Join(cell.Clusters, ","), strings.Join(cell.Servers, ",")})
-	}
-	if len(cellMap.Moves) > 0 {
-		rows = append(rows, nil, []string{"MOVED CLUSTER", "FROM", "TO", "DONE"})
-	}
-	for _, cluster := range slices.Sorted(maps.Keys(cellMap.Moves)) {
-		move := cellMap.Moves[cluster]
-		rows = append(rows, []string{cluster, move.From, move.To, fmt.Sprint(move.Done)})
-	}
-	return rows
 }
 
 func newMoveClusterCommand() *cobra.Command {
@@ -69,11 +45,7 @@ func newMoveClusterCommand() *cobra.Command {
 		Long: `Move a cluster, with its ledger and verdicts, to another cell. Its sources retry meanwhile and
 then go to the new cell by themselves. If the move is interrupted, run the same command again.`,
 		Args: cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			cell, err := flags.newClient()
-			if err != nil {
-				return err
-			}
+		RunE: flags.runWithClient(func(command *cobra.Command, cell *client.Client, arguments []string) error {
 			if _, err := cell.MoveCluster(command.Context(), arguments[0], arguments[1]); err != nil {
 				return err
 			}
@@ -82,7 +54,7 @@ then go to the new cell by themselves. If the move is interrupted, run the same 
 				command.PrintErrln("No cluster of that name has sent anything yet.")
 			}
 			return nil
-		},
+		}),
 	}
 	flags.register(command)
 	return command
@@ -106,7 +78,7 @@ func newStartCellsCommand() *cobra.Command {
 				return err
 			}
 			defer fleet.Close()
-			rows := append(formatCellMap(fleet.CellMap), nil,
+			rows := append(display.FormatCellMap(fleet.CellMap), nil,
 				[]string{"Try: plimsoll status --fleet " + strings.Join(fleet.Cells[0].ClientArguments(), " ")},
 				[]string{"Press Ctrl-C to stop the cells and remove " + fleet.Directory})
 			if err := display.WriteTable(command.OutOrStdout(), rows); err != nil {

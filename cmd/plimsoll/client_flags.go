@@ -69,6 +69,7 @@ func (f *clientFlags) runWithClient(run func(*cobra.Command, *client.Client, []s
 		if err != nil {
 			return err
 		}
+		defer cell.Close()
 		return run(command, cell, arguments)
 	}
 }

@@ -6,21 +6,22 @@ import (
 	"github.com/spf13/cobra"
 	"sigs.k8s.io/yaml"
 
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
 func init() { rootCommand.AddCommand(newConfigCommand()) }
 
-type configFlags struct{ client clientFlags }
+const configPath = "/v1/config"
 
 func newConfigCommand() *cobra.Command {
-	var f configFlags
+	var flags clientFlags
 	command := &cobra.Command{Use: "config", Short: "Validate, apply or print the configuration of a cell"}
-	f.client.register(command)
+	flags.register(command)
 	command.AddCommand(
 		&cobra.Command{Use: "validate FILE", Short: "Validate a configuration file without a server", Args: cobra.ExactArgs(1), RunE: validateConfig},
-		&cobra.Command{Use: "apply FILE", Short: "Replace the cell's configuration", Args: cobra.ExactArgs(1), RunE: f.applyConfig},
-		&cobra.Command{Use: "get", Short: "Print the cell's configuration", Args: cobra.NoArgs, RunE: f.printConfig},
+		&cobra.Command{Use: "apply FILE", Short: "Replace the cell's configuration", Args: cobra.ExactArgs(1), RunE: flags.runWithClient(applyConfig)},
+		&cobra.Command{Use: "get", Short: "Print the cell's configuration", Args: cobra.NoArgs, RunE: flags.runWithClient(printConfig)},
 	)
 	return command
 }
@@ -33,20 +34,20 @@ func validateConfig(command *cobra.Command, arguments []string) error {
 	return err
 }
 
-func (f *configFlags) applyConfig(command *cobra.Command, arguments []string) error {
+func applyConfig(command *cobra.Command, cell *client.Client, arguments []string) error {
 	settings, err := config.ReadFile(arguments[0])
 	if err != nil {
 		return err
 	}
-	if _, err = f.callEndpoint(command, http.MethodPut, settings); err == nil {
+	if err = cell.Call(command.Context(), http.MethodPut, configPath, settings, nil); err == nil {
 		command.PrintErrln("The configuration is applied.")
 	}
 	return err
 }
 
-func (f *configFlags) printConfig(command *cobra.Command, _ []string) error {
-	settings, err := f.callEndpoint(command, http.MethodGet, nil)
-	if err != nil {
+func printConfig(command *cobra.Command, cell *client.Client, _ []string) error {
+	var settings config.Config
+	if err := cell.Call(command.Context(), http.MethodGet, configPath, nil, &settings); err != nil {
 		return err
 	}
 	text, err := yaml.Marshal(settings)
@@ -54,13 +55,4 @@ func (f *configFlags) printConfig(command *cobra.Command, _ []string) error {
 		_, err = command.OutOrStdout().Write(text)
 	}
 	return err
-}
-
-func (f *configFlags) callEndpoint(command *cobra.Command, method string, input any) (*config.Config, error) {
-	cell, err := f.client.newClient()
-	if err != nil {
-		return nil, err
-	}
-	settings := new(config.Config)
-	return settings, cell.Call(command.Context(), method, "/v1/config", input, settings)
 }

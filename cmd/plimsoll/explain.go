@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/display"
 )
 
@@ -15,22 +16,16 @@ func newExplainCommand() *cobra.Command {
 		Short:   "Show what led to an alert, and whether its condition still holds",
 		Example: "  plimsoll explain eu-1:1042",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return explainAlert(command, &flags, arguments[0])
-		},
+		RunE:    flags.runWithClient(explainAlert),
 	}
 	flags.register(command)
 	return command
 }
 
-func explainAlert(command *cobra.Command, flags *clientFlags, id string) error {
-	cell, err := flags.newClient()
-	if err != nil {
-		return err
-	}
+func explainAlert(command *cobra.Command, cell *client.Client, arguments []string) (err error) {
 	ctx := command.Context()
 	var story display.Story
-	if story.Alert, err = cell.Alert(ctx, id); err != nil {
+	if story.Alert, err = cell.Alert(ctx, arguments[0]); err != nil {
 		return err
 	}
 	status, err := cell.ClusterStatus(ctx, story.Alert.Cluster)

@@ -26,7 +26,7 @@ func newFindingsCommand() *cobra.Command {
 		Long: `List the conditions that hold now, by subject, and each counter on which the published inventory
 and the ledger disagree (inventory-drift).`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return f.listFindings(command) },
+		RunE: f.client.runWithClient(f.listFindings),
 	}
 	f.client.register(command)
 	f.output.register(command, formatText, formatTable, formatJSON)
@@ -34,11 +34,7 @@ and the ledger disagree (inventory-drift).`,
 	return command
 }
 
-func (f *findingsFlags) listFindings(command *cobra.Command) error {
-	cell, err := f.client.newClient()
-	if err != nil {
-		return err
-	}
+func (f *findingsFlags) listFindings(command *cobra.Command, cell *client.Client, _ []string) error {
 	if err := warnIfUnchecked(command, cell, f.cluster); err != nil {
 		return err
 	}
@@ -53,22 +49,15 @@ func (f *findingsFlags) listFindings(command *cobra.Command) error {
 	return printFindings(command, f.output.format, findings)
 }
 
-func printFindings(command *cobra.Command, format string, findings []api.Finding) (err error) {
-	output := command.OutOrStdout()
-	if format == formatTable {
-		rows := [][]string{{"CLUSTER", "SEVERITY", "RULE", "SUMMARY"}}
-		for _, finding := range findings {
-			rows = append(rows, []string{finding.Cluster, string(finding.Severity), string(finding.Rule), finding.Summary})
-		}
-		return display.WriteTable(output, rows)
-	}
-	if format == formatJSON {
+func printFindings(command *cobra.Command, format string, findings []api.Finding) error {
+	switch output := command.OutOrStdout(); format {
+	case formatTable:
+		return display.WriteFindingTable(output, findings)
+	case formatJSON:
 		return writeJSONLines(output, findings)
+	default:
+		return display.WriteFindings(output, findings)
 	}
-	for i := 0; i < len(findings) && err == nil; i++ {
-		err = display.WriteFinding(output, &findings[i])
-	}
-	return err
 }
 
 // warnIfUnchecked keeps an empty list from reading as all-clear for a cluster that is not being checked.
@@ -81,7 +70,7 @@ func warnIfUnchecked(command *cobra.Command, cell *client.Client, selectedCluste
 		return fmt.Errorf("the cell has no cluster named %q", selectedCluster)
 	}
 	for _, cluster := range status.Clusters {
-		if cluster.State != api.StateCurrent && !cluster.Retired {
+		if cluster.IsUnchecked() {
 			command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s is unchecked (%s) after version %d.",
 				cluster.Cluster, cluster.Reason, cluster.CheckedVersion)))
 		}

@@ -1,12 +1,9 @@
 package main
 
 import (
-	"cmp"
-	"strconv"
-	"time"
-
 	"github.com/spf13/cobra"
 
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/display"
 )
 
@@ -25,7 +22,7 @@ func newIncidentsCommand() *cobra.Command {
 		Use:   "incidents",
 		Short: "List the open incidents: alerts grouped by cluster, rule and actor",
 		Args:  cobra.NoArgs,
-		RunE:  f.listIncidents,
+		RunE:  f.client.runWithClient(f.listIncidents),
 	}
 	f.client.register(command)
 	f.output.register(command, formatTable, formatJSON)
@@ -34,11 +31,7 @@ func newIncidentsCommand() *cobra.Command {
 	return command
 }
 
-func (f *incidentsFlags) listIncidents(command *cobra.Command, _ []string) error {
-	cell, err := f.client.newClient()
-	if err != nil {
-		return err
-	}
+func (f *incidentsFlags) listIncidents(command *cobra.Command, cell *client.Client, _ []string) error {
 	if err := warnIfUnchecked(command, cell, f.cluster); err != nil {
 		return err
 	}
@@ -52,16 +45,5 @@ func (f *incidentsFlags) listIncidents(command *cobra.Command, _ []string) error
 		command.PrintErrln("No incidents.")
 		return nil
 	}
-	rows := [][]string{{"INCIDENT", "STATE", "SEVERITY", "OPENED (UTC)", "ALERTS", "ACTOR", "SUMMARY"}}
-	for _, listed := range incidents {
-		state := cmp.Or(string(listed.Resolution), "open")
-		if listed.Muted {
-			state += ", muted"
-		}
-		rows = append(rows, []string{
-			listed.ID, state, string(listed.Severity), listed.OpenedAt.UTC().Format(time.DateTime),
-			strconv.Itoa(listed.AlertCount), listed.Actor, listed.Summary,
-		})
-	}
-	return display.WriteTable(command.OutOrStdout(), rows)
+	return display.WriteIncidentTable(command.OutOrStdout(), incidents)
 }

@@ -7,12 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/actionfile"
 	"github.com/to-harbor/plimsoll/internal/simulator"
 	"github.com/to-harbor/plimsoll/internal/simulator/load"
@@ -91,58 +88,5 @@ func (f *simulateFlags) sendToCell(ctx context.Context, output io.Writer, fleet 
 		return err
 	}
 	defer cell.Close()
-	if err := load.CheckClustersAreNew(ctx, cell, fleet); err != nil {
-		return err
-	}
-	if err := load.Populate(ctx, cell, fleet, f.load.Options); err != nil {
-		return err
-	}
-	report, err := load.Run(ctx, cell, fleet, f.load.Options)
-	if err != nil {
-		return err
-	}
-	fmt.Fprintf(output, "Sent the initial state, then %d actions in %v.\n", report.ActionCount, report.Elapsed.Round(time.Millisecond))
-	// The first interrupt ends only the load.
-	return verifySimulation(context.WithoutCancel(ctx), output, cell, fleet)
-}
-
-func verifySimulation(ctx context.Context, output io.Writer, cell *client.Client, fleet *simulator.Fleet) error {
-	if err := load.WaitUntilChecked(ctx, cell, fleet); err != nil {
-		return err
-	}
-	alerts, err := fetchSimulatedAlerts(ctx, cell, fleet)
-	if err != nil {
-		return err
-	}
-	comparison := fleet.CompareAlerts(alerts)
-	fmt.Fprintf(output, "%s.\n", comparison)
-	if err := errors.Join(comparison.Err(), load.VerifyVerdicts(ctx, cell, fleet)); err != nil {
-		return err
-	}
-	fmt.Fprintln(output, "Every verdict matches the ground truth.")
-	return nil
-}
-
-// fetchSimulatedAlerts returns the alerts of the fleet's clusters, from every cell if there are several.
-func fetchSimulatedAlerts(ctx context.Context, cell *client.Client, fleet *simulator.Fleet) (alerts []api.Alert, err error) {
-	addAlert := func(alert api.Alert) error {
-		alerts = append(alerts, alert)
-		return nil
-	}
-	addFleetLine := func(line api.FleetAlert) error {
-		if line.Alert == nil {
-			return fmt.Errorf("the alerts of cell %s are unavailable: %s", line.Cell, line.Unavailable)
-		}
-		return addAlert(*line.Alert)
-	}
-	cellMap, err := cell.CellMap(ctx)
-	for i := 0; i < len(fleet.Clusters) && err == nil; i++ {
-		query := api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: fleet.Clusters[i].Name}}
-		if len(cellMap.Cells) == 0 {
-			err = cell.ScanAlerts(ctx, query, addAlert)
-		} else {
-			err = cell.ScanFleetAlerts(ctx, "", query, addFleetLine)
-		}
-	}
-	return alerts, err
+	return load.RunAndVerify(ctx, output, cell, fleet, f.load.Options)
 }

@@ -26,11 +26,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show how far each cluster is checked",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			cell, err := f.client.newClient()
-			if err != nil {
-				return err
-			}
+		RunE: f.client.runWithClient(func(command *cobra.Command, cell *client.Client, _ []string) error {
 			printStatus := f.printCellStatus
 			if f.fleet {
 				printStatus = f.printFleetStatus
@@ -40,7 +36,7 @@ func newStatusCommand() *cobra.Command {
 				return exitUnchecked
 			}
 			return err
-		},
+		}),
 	}
 	f.client.register(command)
 	f.output.register(command, formatTable, formatText, formatJSON)
@@ -54,9 +50,7 @@ func (f *statusFlags) printCellStatus(command *cobra.Command, cell *client.Clien
 	if err != nil {
 		return false, err
 	}
-	isCurrent = status.Ready && !slices.ContainsFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
-		return cluster.State != api.StateCurrent && !cluster.Retired
-	})
+	isCurrent = status.Ready && !slices.ContainsFunc(status.Clusters, api.ClusterStatus.IsUnchecked)
 	if f.output.format == formatJSON {
 		return isCurrent, json.NewEncoder(command.OutOrStdout()).Encode(status)
 	}

@@ -52,12 +52,6 @@ func DescribeAlert(alert *api.Alert) []string {
 	return lines
 }
 
-// WriteFinding writes a headline and, indented, the finding's likely cause and who is at risk.
-func WriteFinding(w io.Writer, finding *api.Finding) error {
-	headline := formatHeadline(finding.Severity, finding.Cluster, finding.Summary, finding.Rule)
-	return writeParagraph(w, headline, describeEvidence(finding.Cluster, &finding.Evidence, 0))
-}
-
 // JoinRules lists rules with commas.
 func JoinRules(rules []api.Rule) string {
 	names := make([]string, len(rules))
