@@ -5,14 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
-	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"strings"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -125,20 +120,4 @@ func setRedirect(w http.ResponseWriter, r *http.Request, misdirected *fleet.Misd
 	server := owner.Servers[rand.IntN(len(owner.Servers))]
 	w.Header().Set("Location", strings.TrimRight(server, "/")+r.URL.RequestURI())
 	return http.StatusTemporaryRedirect
-}
-
-// connectionLog passes the messages of net/http to a logger. Anyone can cause a TLS handshake error, so it
-// logs at most one message a second.
-type connectionLog struct {
-	logger  *slog.Logger
-	limiter rate.Sometimes
-}
-
-func newConnectionLog(logger *slog.Logger) *log.Logger {
-	return log.New(&connectionLog{logger: logger, limiter: rate.Sometimes{Interval: time.Second}}, "", 0)
-}
-
-func (l *connectionLog) Write(message []byte) (int, error) {
-	l.limiter.Do(func() { l.logger.Warn("API connection failed", "error", strings.TrimSpace(string(message))) })
-	return len(message), nil
 }

@@ -34,14 +34,6 @@ func (s *Server) postForcedRecovery(w http.ResponseWriter, r *http.Request) erro
 	return writeEmptyReply(w, s.node.ForceRecovery(r.Context()))
 }
 
-// writeEmptyReply replies {} unless the operation failed.
-func writeEmptyReply(w http.ResponseWriter, operationErr error) error {
-	if operationErr != nil {
-		return operationErr
-	}
-	return writeJSON(w, struct{}{})
-}
-
 func (s *Server) getBackup(w http.ResponseWriter, r *http.Request) error {
 	return s.streamLines(w, r, func(stream *lineStream) error {
 		w.Header().Set("Content-Type", "application/x-tar")
@@ -49,7 +41,12 @@ func (s *Server) getBackup(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
-// streamWriter sends bytes that are not lines through a lineStream, for its deadlines and its abort on failure.
-type streamWriter struct{ stream *lineStream }
-
-func (w streamWriter) Write(data []byte) (int, error) { return len(data), w.stream.writeLines(data) }
+func (s *Server) getExport(w http.ResponseWriter, r *http.Request) error {
+	query, err := s.readRangeQuery(r, "cluster")
+	if err != nil {
+		return err
+	}
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		return s.node.WriteExport(r.Context(), export.Window{Cluster: query.cluster, From: query.from, To: query.to}, streamWriter{stream})
+	})
+}

@@ -108,3 +108,16 @@ func writeDocuments[T any](s *Server, w http.ResponseWriter, r *http.Request, do
 		return nil
 	})
 }
+
+// streamWriter sends bytes that are not lines through a lineStream, for its deadlines and its abort on failure.
+type streamWriter struct{ stream *lineStream }
+
+func (w streamWriter) Write(data []byte) (int, error) { return len(data), w.stream.writeLines(data) }
+
+// writeEmptyReply replies {} unless the operation failed.
+func writeEmptyReply(w http.ResponseWriter, operationErr error) error {
+	if operationErr != nil {
+		return operationErr
+	}
+	return writeJSON(w, struct{}{})
+}

@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/export"
 	"github.com/to-harbor/plimsoll/internal/verdict"
 )
 
@@ -27,14 +26,6 @@ func (s *Server) readRangeQuery(r *http.Request, requiredNames ...string) (query
 	return query, err
 }
 
-// checkQuery returns the error of p, or a redirect if cluster is not empty and belongs to another cell.
-func (s *Server) checkQuery(p *parameters, cluster string) error {
-	if err := p.check(); err != nil || cluster == "" {
-		return err
-	}
-	return s.options.Ownership.CheckRead(cluster)
-}
-
 func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 	query, err := s.readRangeQuery(r, "cluster")
 	if err != nil {
@@ -55,14 +46,4 @@ func (s *Server) getWindow(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return writeJSON(w, api.Window{Result: result})
-}
-
-func (s *Server) getExport(w http.ResponseWriter, r *http.Request) error {
-	query, err := s.readRangeQuery(r, "cluster")
-	if err != nil {
-		return err
-	}
-	return s.streamLines(w, r, func(stream *lineStream) error {
-		return s.node.WriteExport(r.Context(), export.Window{Cluster: query.cluster, From: query.from, To: query.to}, streamWriter{stream})
-	})
 }
