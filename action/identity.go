@@ -14,6 +14,19 @@ const maxClusterNameBytes = 63
 // ValidateCluster returns an error unless cluster is a valid name with an optional epoch suffix.
 func ValidateCluster(cluster string) error {
 	name, epoch, hasEpoch := strings.Cut(cluster, "@")
+	if err := ValidateClusterName(name); err != nil {
+		return err
+	}
+	if hasEpoch {
+		if _, err := strconv.ParseUint(epoch, 10, 31); err != nil || epoch[0] == '0' {
+			return fmt.Errorf("epoch %s is not an integer from 1 to 2^31-1 without leading zeros", quoteInput(epoch))
+		}
+	}
+	return nil
+}
+
+// ValidateClusterName returns an error unless name is a valid cluster without an epoch suffix.
+func ValidateClusterName(name string) error {
 	isValid := name != "" && len(name) <= maxClusterNameBytes
 	for index := 0; isValid && index < len(name); index++ {
 		c := name[index]
@@ -21,11 +34,6 @@ func ValidateCluster(cluster string) error {
 	}
 	if !isValid {
 		return fmt.Errorf("%s does not match [a-z0-9][a-z0-9._-]{0,62}", quoteInput(name))
-	}
-	if hasEpoch {
-		if _, err := strconv.ParseUint(epoch, 10, 31); err != nil || epoch[0] == '0' {
-			return fmt.Errorf("epoch %s is not an integer from 1 to 2^31-1 without leading zeros", quoteInput(epoch))
-		}
 	}
 	return nil
 }

@@ -2,8 +2,9 @@ package api
 
 import (
 	"slices"
-	"strings"
 	"time"
+
+	"github.com/to-harbor/plimsoll/action"
 )
 
 // AlertFilter selects the alerts that match all of its non-zero fields.
@@ -33,7 +34,7 @@ type AlertQuery struct {
 
 // Matches reports whether alert passes the filter.
 func (f *AlertFilter) Matches(alert *Alert) bool {
-	return (f.Cluster == "" || alert.Cluster == f.Cluster || strings.HasPrefix(alert.Cluster, f.Cluster+"@")) &&
+	return action.SelectsCluster(f.Cluster, alert.Cluster) &&
 		(f.Rule == "" || slices.Contains(alert.Rules, f.Rule)) &&
 		(f.Actor == "" || alert.Actor == f.Actor) &&
 		(f.Since.IsZero() || !alert.RaisedAt.Before(f.Since)) &&

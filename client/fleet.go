@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"net/url"
 	"time"
@@ -52,18 +51,11 @@ func encodeFleetQuery(cursor string, query api.AlertQuery) url.Values {
 
 // MoveCluster moves cluster to the cell named to, or resumes that move, and retries until it is done.
 func (c *Client) MoveCluster(ctx context.Context, cluster, to string) (api.Move, error) {
-	var move api.Move
-	body, err := json.Marshal(api.MoveRequest{Cluster: cluster, To: to})
-	if err != nil {
-		return move, err
+	r := &request{method: http.MethodPost, path: "/v1/moves", hedgeDelay: moveHedgeDelay, retry: true}
+	if err := r.setJSONBody(api.MoveRequest{Cluster: cluster, To: to}); err != nil {
+		return api.Move{}, err
 	}
-	err = c.fetchDocument(ctx, cluster, &request{
-		method:     http.MethodPost,
-		path:       "/v1/moves",
-		header:     http.Header{"Content-Type": {"application/json"}},
-		body:       body,
-		hedgeDelay: moveHedgeDelay,
-		retry:      true,
-	}, &move)
+	var move api.Move
+	err := c.fetchDocument(ctx, cluster, r, &move)
 	return move, err
 }

@@ -88,11 +88,9 @@ func (c *Client) Call(ctx context.Context, method, path string, input, output an
 		r.hedgeDelay = queryHedgeDelay
 	}
 	if input != nil {
-		var err error
-		if r.body, err = json.Marshal(input); err != nil {
+		if err := r.setJSONBody(input); err != nil {
 			return err
 		}
-		r.header = http.Header{"Content-Type": {"application/json"}}
 	}
 	return c.fetchDocument(ctx, "", r, output)
 }

@@ -82,6 +82,13 @@ type request struct {
 	accept func(body *bufio.Reader) error
 }
 
+// setJSONBody makes the encoding of document the body of r.
+func (r *request) setJSONBody(document any) (err error) {
+	r.header = http.Header{"Content-Type": {"application/json"}}
+	r.body, err = json.Marshal(document)
+	return err
+}
+
 // replyBody is the body of an accepted reply.
 type replyBody struct {
 	*bufio.Reader

@@ -10,6 +10,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/cellmap"
+	"github.com/to-harbor/plimsoll/internal/condition"
 )
 
 // ErrSenderClosed is returned by a Sender after Close.
@@ -160,16 +161,10 @@ func (s *Sender) dispatchAll() {
 	}
 }
 
-// waitUntil releases the mutex until condition holds, ctx ends or the sender stops.
-func (s *Sender) waitUntil(ctx context.Context, condition func() bool) error {
-	defer context.AfterFunc(ctx, s.wakeWaiters)()
-	for s.Err() == nil && !condition() {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		s.progress.Wait()
-	}
-	return s.Err()
+// waitUntil releases the mutex until isSatisfied returns true, ctx ends or the sender stops.
+func (s *Sender) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+	err := condition.WaitUntil(ctx, s.progress, func() bool { return s.Err() != nil || isSatisfied() })
+	return cmp.Or(s.Err(), err)
 }
 
 func (s *Sender) wakeWaiters() {

@@ -61,7 +61,7 @@ func (v *validator) requireThat(path *field.Path, isSatisfied bool, requirement 
 }
 
 func (v *validator) checkCluster(path *field.Path, cluster string) {
-	v.requireThat(path, action.ValidateCluster(cluster) == nil && !strings.Contains(cluster, "@"), "must be a cluster name without an epoch")
+	v.requireThat(path, action.ValidateClusterName(cluster) == nil, "must be a cluster name without an epoch")
 }
 
 func (v *validator) checkOptionalCluster(parent *field.Path, cluster string) {

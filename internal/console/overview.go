@@ -59,7 +59,7 @@ func (o *Overview) ListTiles() []Tile {
 // CountUnchecked returns the number of clusters that are neither current nor retired.
 func (o *Overview) CountUnchecked() (count int) {
 	for _, cluster := range o.Status.Clusters {
-		if cluster.State != api.StateCurrent && !cluster.Retired {
+		if cluster.IsUnchecked() {
 			count++
 		}
 	}

@@ -92,7 +92,7 @@ func (v *View) GetStatus(ctx context.Context) api.FleetStatus {
 		}
 		for _, cluster := range report.clusters {
 			fleet.Clusters = append(fleet.Clusters, api.FleetClusterStatus{Cell: report.status.Cell, ClusterStatus: cluster})
-			if cluster.State != api.StateCurrent && !cluster.Retired {
+			if cluster.IsUnchecked() {
 				fleet.State = api.StateUnchecked
 			}
 		}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -9,7 +10,6 @@ import (
 	"golang.org/x/time/rate"
 	"k8s.io/apimachinery/pkg/util/wait"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 )
@@ -46,12 +46,8 @@ func (c *cellCaller) readNewestEpoch(ctx context.Context) (api.ClusterStatus, er
 	if err == nil && !status.Ready {
 		err = errors.New("no node of the cell is ready")
 	}
-	newest, newestEpoch := api.ClusterStatus{Cluster: c.cluster}, 0
-	for _, candidate := range status.Clusters {
-		if name, epoch := action.SplitEpoch(candidate.Cluster); name == c.cluster && epoch > newestEpoch {
-			newest, newestEpoch = candidate, epoch
-		}
-	}
+	newest := status.IndexNewestEpochs()[c.cluster]
+	newest.Cluster = cmp.Or(newest.Cluster, c.cluster)
 	return newest, err
 }
 

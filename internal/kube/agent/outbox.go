@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/kube/condition"
+	"github.com/to-harbor/plimsoll/internal/condition"
 )
 
 // chunkBytes is the size at which a chunk stops growing.

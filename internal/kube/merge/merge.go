@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/to-harbor/plimsoll/internal/condition"
 	"github.com/to-harbor/plimsoll/internal/kube/commit"
-	"github.com/to-harbor/plimsoll/internal/kube/condition"
 )
 
 const (

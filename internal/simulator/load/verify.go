@@ -29,12 +29,7 @@ const (
 
 func fetchClusterStatus(ctx context.Context, cell *client.Client, cluster string) (api.ClusterStatus, error) {
 	status, err := cell.ClusterStatus(ctx, cluster)
-	for _, candidate := range status.Clusters {
-		if name, _ := action.SplitEpoch(candidate.Cluster); name == cluster {
-			return candidate, nil
-		}
-	}
-	return api.ClusterStatus{}, err
+	return status.IndexNewestEpochs()[cluster], err
 }
 
 // CheckClustersAreNew fails if cell already has a cluster with the name of one of fleet's, whose history the
