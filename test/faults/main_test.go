@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	secureFlag       = flag.Bool("secure", false, "run every cell with TLS and tokens")
+	secureFlag       = flag.Bool("secure", false, "run every cell with TLS, tokens and signed webhooks")
 	logDirectoryFlag = flag.String("log-directory", "", "directory that receives the node logs of every scenario")
 )
 

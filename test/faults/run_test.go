@@ -4,6 +4,8 @@ package faults_test
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -21,6 +23,7 @@ import (
 	"github.com/to-harbor/plimsoll/test/faults/history"
 	"github.com/to-harbor/plimsoll/test/faults/inject"
 	"github.com/to-harbor/plimsoll/test/faults/recorder"
+	"github.com/to-harbor/plimsoll/test/harness"
 )
 
 const shortRatePerCore = 1000
@@ -69,8 +72,14 @@ func runScenario(t *testing.T, binary string, s scenario, nodeCount int) error {
 	if s.configureRun != nil {
 		s.configureRun(&r.setup)
 	}
+	webhookAddress := ""
+	if *secureFlag {
+		webhookAddress = "127.0.0.1:0"
+		keyPath := harness.WriteFile(t, recorder.WebhookSecretName, "whsec_"+base64.StdEncoding.EncodeToString([]byte(rand.Text())))
+		r.cellOptions.Arguments = append(r.cellOptions.Arguments, "--secrets-dir", filepath.Dir(keyPath))
+	}
 	r.startCell()
-	r.recorder, err = recorder.Start(t.Context(), recorder.Options{Client: r.cell.ClientOptions(), Fleet: r.fleet})
+	r.recorder, err = recorder.Start(t.Context(), recorder.Options{Client: r.cell.ClientOptions(), Fleet: r.fleet, WebhookAddress: webhookAddress})
 	require.NoError(t, err)
 
 	var steps sync.WaitGroup

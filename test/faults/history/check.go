@@ -43,6 +43,9 @@ func Check(h *History, expectations Expectations) error {
 		}
 	}
 	c.checkFeed("failover feed", h.FailoverAlerts, digests)
+	if h.PushCounts != nil {
+		c.checkPushes()
+	}
 	for _, period := range expectations.UncheckedPeriods {
 		c.checkUncheckedPeriod(period)
 	}
@@ -80,6 +83,23 @@ func (c *checker) checkFinalState(name string, node *Node) {
 	if len(node.FollowedAlerts) != violationCount || len(node.Final.Alerts) != violationCount {
 		c.reportError(ErrAlertFeed, "%s has %d alerts in its live feed and %d in its final feed, expected %d",
 			name, len(node.FollowedAlerts), len(node.Final.Alerts), violationCount)
+	}
+}
+
+// checkPushes allows a push to repeat, but only under the same key.
+func (c *checker) checkPushes() {
+	unmatched := maps.Clone(c.PushCounts)
+	for name, cluster := range c.Clusters {
+		for version := range cluster.DueTimes {
+			key := fmt.Sprintf("%s:%d:raised", name, version)
+			if unmatched[key] == 0 {
+				c.reportError(ErrAlertFeed, "the webhook never received %s", key)
+			}
+			delete(unmatched, key)
+		}
+	}
+	for key := range unmatched {
+		c.reportError(ErrAlertFeed, "the webhook received %s, which is no violation", key)
 	}
 }
 

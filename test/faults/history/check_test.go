@@ -37,6 +37,16 @@ func newCorrectHistory() *History {
 	}
 }
 
+func TestCheckRequiresOneWebhookKeyForEachViolation(t *testing.T) {
+	recorded := newCorrectHistory()
+	recorded.PushCounts = map[string]int{}
+	require.ErrorIs(t, Check(recorded, Expectations{}), ErrAlertFeed)
+	recorded.PushCounts["eu-1:2:raised"] = 2
+	require.NoError(t, Check(recorded, Expectations{}))
+	recorded.PushCounts["eu-1:3:raised"] = 1
+	require.ErrorIs(t, Check(recorded, Expectations{}), ErrAlertFeed)
+}
+
 func TestCheckDetectsEachDefect(t *testing.T) {
 	expectations := Expectations{
 		LatencyLimits:    []LatencyLimit{{Selection: Selection{Interval: Interval{0, time.Minute}, FeedCount: 1}, Max: time.Second}},

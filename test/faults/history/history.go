@@ -19,6 +19,8 @@ type History struct {
 	Nodes    map[string]*Node
 	// FailoverAlerts is the live feed of a Go client that knows every node and switches between them.
 	FailoverAlerts []Alert
+	// PushCounts counts the requests to a webhook in the mode "alerts" by webhook-id. It is nil without a webhook.
+	PushCounts map[string]int
 	// ProgressErrors lists what the cell failed to complete after the last fault had ended.
 	ProgressErrors []string
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Summarize returns one line on how much evidence h holds, and one line of figures for each expectation.
+// Summarize states how much evidence h holds, followed by one line of figures for each expectation.
 func Summarize(h *History, expectations Expectations) string {
 	var actionCount, violationCount, statusCount, probeCount int
 	for _, cluster := range h.Clusters {
@@ -19,6 +19,13 @@ func Summarize(h *History, expectations Expectations) string {
 	}
 	lines := []string{fmt.Sprintf("history: %d actions, %d violations, %d status replies and %d window replies from %d nodes",
 		actionCount, violationCount, statusCount, probeCount, len(h.Nodes))}
+	if h.PushCounts != nil {
+		repeatCount := 0
+		for _, count := range h.PushCounts {
+			repeatCount += count - 1
+		}
+		lines = append(lines, fmt.Sprintf("webhook: %d keys, %d repeated pushes", len(h.PushCounts), repeatCount))
+	}
 	for _, limit := range expectations.LatencyLimits {
 		aroundStart, whole := limit.measureWindows(h)
 		lines = append(lines, fmt.Sprintf("latency: %s (%.1f s to %.1f s) | 10 s around it: %v | whole: %v",

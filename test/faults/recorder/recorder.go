@@ -22,6 +22,9 @@ type Options struct {
 	// Client configures the Go client that sends the actions. The recorder observes each of its Servers.
 	Client client.Options
 	Fleet  simulator.Config
+	// WebhookAddress, if set, is a local HOST:PORT that the nodes can reach. The recorder then replaces the
+	// configuration of the cell, so that it pushes every alert and incident there.
+	WebhookAddress string
 }
 
 // Recorder runs one source for each cluster and one observer for each node.
@@ -32,6 +35,7 @@ type Recorder struct {
 	// observers is keyed by URL.
 	observers    map[string]*observer
 	failoverFeed feed
+	webhook      webhookReceiver
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
 }
@@ -55,6 +59,12 @@ func Start(ctx context.Context, options Options) (*Recorder, error) {
 		return nil, err
 	}
 	ctx, r.cancel = context.WithCancel(ctx)
+	if options.WebhookAddress != "" {
+		if err := r.webhook.startServing(ctx, options.WebhookAddress, r.client); err != nil {
+			r.cancel()
+			return nil, fmt.Errorf("start the webhook receiver: %w", err)
+		}
+	}
 	for _, cluster := range fleet.Clusters {
 		source := newSource(r, cluster)
 		r.sources = append(r.sources, source)
@@ -154,7 +164,7 @@ func (r *Recorder) Finish(ctx context.Context, memberURLs []string) *history.His
 	for _, source := range r.sources {
 		source.stopCommitting()
 	}
-	progressErrors := make([]error, len(memberURLs), len(memberURLs)+2)
+	progressErrors := make([]error, len(memberURLs))
 	progressErrors = append(progressErrors, r.waitForSources(ctx, "has unacknowledged actions", func(progress sourceProgress) bool {
 		return !progress.hasBacklog && progress.unacknowledgedCount == 0
 	}))
@@ -167,7 +177,7 @@ func (r *Recorder) Finish(ctx context.Context, memberURLs []string) *history.His
 		finalReads.Go(func() { progressErrors[index] = r.observers[url].recordFinalState(ctx, violationCount) })
 	}
 	finalReads.Wait()
-	progressErrors = append(progressErrors, r.failoverFeed.waitForAlerts(ctx, "the failover feed", violationCount))
+	progressErrors = append(progressErrors, r.failoverFeed.waitForAlerts(ctx, "the failover feed", violationCount), r.webhook.waitForAlerts(ctx, violationCount))
 	r.cancel()
 	r.goroutines.Wait()
 	r.client.Close()
@@ -177,7 +187,7 @@ func (r *Recorder) Finish(ctx context.Context, memberURLs []string) *history.His
 func (r *Recorder) buildHistory(progressErrors []error) *history.History {
 	result := &history.History{
 		Start: r.start, Clusters: map[string]*history.Cluster{}, Nodes: map[string]*history.Node{},
-		FailoverAlerts: r.failoverFeed.alerts,
+		FailoverAlerts: r.failoverFeed.alerts, PushCounts: r.webhook.getPushCounts(),
 	}
 	for _, source := range r.sources {
 		result.Clusters[source.Name()] = &source.record

@@ -21,6 +21,7 @@ import (
 type recordFlags struct {
 	servers                   []string
 	caFile, tokenFile         string
+	webhookAddress            string
 	rate, scale               float64
 	seed                      uint64
 	backlogCount              int
@@ -50,6 +51,8 @@ func newRecordCommand() *cobra.Command {
 	flags.StringSliceVar(&f.servers, "server", nil, "comma-separated API `URLs` of all nodes, with their scheme")
 	flags.StringVar(&f.caFile, "tls-ca", "", "PEM `file` of the authority that signed the nodes' certificates")
 	flags.StringVar(&f.tokenFile, "token-file", "", "`file` that contains an admin token")
+	flags.StringVar(&f.webhookAddress, "webhook-listen", "",
+		"`HOST:PORT` to which the cell must push every alert; replaces its configuration, and needs the secret "+recorder.WebhookSecretName+" on each node")
 	flags.Float64Var(&f.rate, "rate", simulator.ReferenceRate, "actions per second")
 	flags.Float64Var(&f.scale, "scale", 1, "size of the fleet, relative to the reference fleet")
 	flags.Uint64Var(&f.seed, "seed", 1, "seed of the fleet")
@@ -61,7 +64,7 @@ func newRecordCommand() *cobra.Command {
 }
 
 func (f *recordFlags) buildOptions() (options recorder.Options, err error) {
-	options.Client.Servers = f.servers
+	options.Client.Servers, options.WebhookAddress = f.servers, f.webhookAddress
 	if f.caFile != "" {
 		if options.Client.TLS, err = security.LoadClientTLS(f.caFile); err != nil {
 			return options, err
