@@ -12,7 +12,7 @@ None loses an acknowledged action or changes a verdict. They delay alerts, stall
 |---|---|---|
 | Queries for findings stopped evaluation. Each scanned every ledger on the evaluation worker, and all of them queued ahead of the next cut. | Reference fleet on one node, 200 ms jitter, 64 queries at once (the server's limit): 7 s without evaluation, 48 of 384 alerts later than 3 s, and 429 replies. | One query on the worker at a time, and one cluster for each. All 344 alerts took under 1 s; the 64 queries took 10.8 s instead of 7.0 s. The two changes were measured only together. |
 | Nothing bounded the number of clusters. | A cluster with one action takes 28 kB of heap on every node, permanently. One 32 MiB request can name over 500,000, and a restart replays it. | `--max-clusters`, default 4,096, checked before acknowledgement. |
-| Filling a gap freed no disk space. Pebble compacts single deletions only when later writes arrive, and a node below its reserve refuses those. | 98 MB written and deleted again: four successive checkpoints all held 107 MB, of which 8 MB were live. | A checkpoint first compacts each key range of 4 MiB or more in which most entries were deleted. |
+| Filling a gap freed no disk space. Pebble compacts single deletions only when later writes arrive, and a node below its reserve refuses those. | 98 MB written and deleted again: four successive checkpoints all held 107 MB, of which 8 MB were live. | A checkpoint first compacts each key range of 4 MiB or more in which most entries were deleted. On a real node, draining 3 million actions now shrinks the store from 153 to 12 MB, in checkpoints of 0.2 to 0.5 s. |
 | A node that refused everything never replaced its checkpoint, which kept expired tables linked. Lowering the retention could not end the refusal. | After a range deletion the first checkpoint held 99 MB and the second 15 MB. An idle node never wrote the second. | Near the reserve, a checkpoint is due even without new entries. |
 | A command that cannot be applied stopped every node for good. | Proposed directly in a test. No input through the API is known to cause it, but any setting that does not round-trip through JSON would. | The proposer first applies the entry to an empty state. |
 | `--history-size` ignored tables that only an older checkpoint still held. | A test with one replaced table | They count. |
