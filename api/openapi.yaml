@@ -403,7 +403,7 @@ components:
     keepalive:
       name: keepalive
       in: query
-      description: The interval of keep-alives, 50ms or more. They stop while the node is out of touch with its cell.
+      description: The interval of keep-alives, 50ms or more. They stop while the node has no contact to the control leader.
       schema: {type: string, default: 1s}
 
   responses:

@@ -47,7 +47,7 @@ func followFeed[T any](
 }
 
 // followOneNode reads the first feed that sends a byte, and returns nil when it breaks or is silent for
-// FeedTimeout. A node that is out of touch with its cell sends no keep-alive, so a healthy node wins.
+// FeedTimeout. A node without contact to the control leader sends no keep-alive, so a healthy node wins.
 func followOneNode[T any](ctx context.Context, c *Client, r *request, deliver func(T) error) error {
 	r.timeout, r.hedgeDelay, r.retry = feedConnectTimeout+c.options.FeedTimeout, c.options.FeedTimeout/6, true
 	r.accept = func(body *bufio.Reader) error {

@@ -24,24 +24,24 @@ func newExplainCommand() *cobra.Command {
 
 func explainAlert(command *cobra.Command, cell *client.Client, arguments []string) (err error) {
 	ctx := command.Context()
-	var story display.Story
-	if story.Alert, err = cell.Alert(ctx, arguments[0]); err != nil {
+	var explanation display.Explanation
+	if explanation.Alert, err = cell.Alert(ctx, arguments[0]); err != nil {
 		return err
 	}
-	status, err := cell.ClusterStatus(ctx, story.Alert.Cluster)
+	status, err := cell.ClusterStatus(ctx, explanation.Alert.Cluster)
 	if err != nil {
 		return err
 	}
 	for _, cluster := range status.Clusters {
-		if cluster.Cluster == story.Alert.Cluster {
-			story.Cluster = cluster
+		if cluster.Cluster == explanation.Alert.Cluster {
+			explanation.Cluster = cluster
 		}
 	}
-	if story.Findings, err = cell.Findings(ctx, story.Alert.Cluster); err != nil {
+	if explanation.Findings, err = cell.Findings(ctx, explanation.Alert.Cluster); err != nil {
 		return err
 	}
-	if story.Incidents, err = cell.Incidents(ctx, story.Alert.Cluster, true); err != nil {
+	if explanation.Incidents, err = cell.Incidents(ctx, explanation.Alert.Cluster, true); err != nil {
 		return err
 	}
-	return display.WriteStory(command.OutOrStdout(), &story)
+	return display.WriteExplanation(command.OutOrStdout(), &explanation)
 }

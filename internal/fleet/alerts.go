@@ -153,7 +153,7 @@ func (v *View) scanCell(ctx context.Context, cell string, query api.AlertQuery, 
 			return ctx.Err()
 		}
 	}
-	// The status has a short timeout, so a silent cell does not hold up the merge for a whole query timeout.
+	// The status has a short timeout, so a silent cell does not delay the merge for a whole query timeout.
 	if status := v.fetchReport(ctx, cell).status; status.Reason != "" {
 		_ = sendLine(api.FleetAlert{Cell: cell, Unavailable: status.Reason, Error: status.Error})
 		return

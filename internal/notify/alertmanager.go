@@ -25,7 +25,7 @@ const (
 	resolutionRepeatPeriod = 15 * time.Minute
 )
 
-// alertmanager speaks to one Alertmanager instance, which keeps alerts in memory only and identifies them by labels.
+// alertmanager posts to one Alertmanager instance, which keeps alerts in memory only and identifies them by labels.
 type alertmanager struct{ poster }
 
 type postableAlert struct {

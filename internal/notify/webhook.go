@@ -22,7 +22,7 @@ import (
 // webhookConcurrency bounds the requests in flight to one webhook.
 const webhookConcurrency = 16
 
-// webhook speaks Standard Webhooks.
+// webhook implements Standard Webhooks.
 type webhook struct {
 	poster
 	// acceptedIDs holds the messages after acceptedAfter that a retry need not send again.
@@ -116,7 +116,7 @@ func (w *webhook) sendRefresh(ctx context.Context) error {
 	return w.sendNodeMessage(ctx, api.NotificationWatchdog, time.Now().UTC())
 }
 
-// sendOutage spares a watchdog, for which any request means that the cell works.
+// sendOutage skips a watchdog, for which any request means that the cell works.
 func (w *webhook) sendOutage(ctx context.Context, reported outage) error {
 	switch {
 	case w.endpoint.Webhook.GetMode() == config.WebhookWatchdog || reported.start.IsZero():

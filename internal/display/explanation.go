@@ -60,8 +60,8 @@ func DescribeIncidents(alert *api.Alert, incidents []api.Incident) []string {
 // FormatTime renders a time in UTC with milliseconds.
 func FormatTime(at time.Time) string { return at.UTC().Format("2006-01-02 15:04:05.000 UTC") }
 
-// Story is an alert with what has become of it.
-type Story struct {
+// Explanation is an alert with the current state of its subjects.
+type Explanation struct {
 	Alert api.Alert
 	// Incidents and Findings are those of the alert's cluster.
 	Incidents []api.Incident
@@ -69,16 +69,16 @@ type Story struct {
 	Cluster   api.ClusterStatus
 }
 
-// WriteStory writes how each subject of the alert came to break its rule, and its state now.
-func WriteStory(w io.Writer, story *Story) error {
-	alert := &story.Alert
+// WriteExplanation writes how each subject of the alert came to break its rule, and its state now.
+func WriteExplanation(w io.Writer, explanation *Explanation) error {
+	alert := &explanation.Alert
 	lines := []string{"Raised at " + FormatTime(alert.RaisedAt) + "."}
 	if !alert.Time.IsZero() {
 		lines[0] = "Committed at " + FormatTime(alert.Time) + ". " + lines[0]
 	}
-	lines = append(lines, DescribeIncidents(alert, story.Incidents)...)
+	lines = append(lines, DescribeIncidents(alert, explanation.Incidents)...)
 	for index := range alert.Evidence {
-		lines = append(append(lines, ""), story.describeSubject(&alert.Evidence[index])...)
+		lines = append(append(lines, ""), explanation.describeSubject(&alert.Evidence[index])...)
 	}
 	if alert.OmittedEvidenceCount > 0 {
 		lines = append(lines, "", describeOmittedEvidence(alert))
@@ -86,14 +86,14 @@ func WriteStory(w io.Writer, story *Story) error {
 	return writeParagraph(w, formatHeadline(alert.Severity, alert.ID, alert.Summary, alert.Rules...), lines)
 }
 
-func (s *Story) describeSubject(evidence *api.Evidence) []string {
+func (e *Explanation) describeSubject(evidence *api.Evidence) []string {
 	lines := []string{string(evidence.Rule) + ": " + evidence.Summary}
 	if unlistedCount := evidence.HolderCount - len(evidence.Holders); unlistedCount > 0 {
 		lines = append(lines, "  ("+english.Plural(unlistedCount, "smaller holder", "")+" not listed)")
 	}
-	width := len(s.Alert.ID)
-	for _, step := range ListSteps(&s.Alert, evidence) {
-		line := fmt.Sprintf("  %-*s  %s.", width, action.FormatID(s.Alert.Cluster, step.Version), step.Text)
+	width := len(e.Alert.ID)
+	for _, step := range ListSteps(&e.Alert, evidence) {
+		line := fmt.Sprintf("  %-*s  %s.", width, action.FormatID(e.Alert.Cluster, step.Version), step.Text)
 		if step.IsCause {
 			line += "  <- likely cause"
 		} else if step.IsViolation {
@@ -101,18 +101,18 @@ func (s *Story) describeSubject(evidence *api.Evidence) []string {
 		}
 		lines = append(lines, line)
 	}
-	return append(lines, "  "+s.describeState(evidence))
+	return append(lines, "  "+e.describeState(evidence))
 }
 
-func (s *Story) describeState(evidence *api.Evidence) string {
+func (e *Explanation) describeState(evidence *api.Evidence) string {
 	state := "no finding on this subject"
-	for _, finding := range s.Findings {
+	for _, finding := range e.Findings {
 		if finding.Rule == evidence.Rule && finding.Subject == evidence.Subject {
 			state = "still standing: " + finding.Summary
 		}
 	}
-	if s.Cluster.State != api.StateCurrent {
-		return fmt.Sprintf("At version %d, after which the cluster is unchecked (%s): %s.", s.Cluster.CheckedVersion, s.Cluster.Reason, state)
+	if e.Cluster.State != api.StateCurrent {
+		return fmt.Sprintf("At version %d, after which the cluster is unchecked (%s): %s.", e.Cluster.CheckedVersion, e.Cluster.Reason, state)
 	}
 	return "Now: " + state + "."
 }
