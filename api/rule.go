@@ -61,3 +61,17 @@ func (r Rule) DefaultSeverity() Severity {
 		return SeverityCritical
 	}
 }
+
+// ListFindingRules returns the rules of the findings that can report a subject in the condition of r.
+func (r Rule) ListFindingRules() []Rule {
+	switch r {
+	case RuleCapacityInflated:
+		return []Rule{r, RuleCounterOvercommit}
+	case RuleCapacityShrunk:
+		return []Rule{RuleCounterOvercommit, RuleNodeOvercommit}
+	case RuleReleaseInUse:
+		return []Rule{RuleUnallocatedClaim}
+	default:
+		return []Rule{r}
+	}
+}

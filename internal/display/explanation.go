@@ -107,7 +107,7 @@ func (e *Explanation) describeSubject(evidence *api.Evidence) []string {
 func (e *Explanation) describeState(evidence *api.Evidence) string {
 	state := "no finding on this subject"
 	for _, finding := range e.Findings {
-		if finding.Rule == evidence.Rule && finding.Subject == evidence.Subject {
+		if isSameCondition(evidence, &finding) {
 			state = "still standing: " + finding.Summary
 		}
 	}
@@ -115,4 +115,10 @@ func (e *Explanation) describeState(evidence *api.Evidence) string {
 		return fmt.Sprintf("At version %d, after which the cluster is unchecked (%s): %s.", e.Cluster.CheckedVersion, e.Cluster.Reason, state)
 	}
 	return "Now: " + state + "."
+}
+
+func isSameCondition(evidence *api.Evidence, finding *api.Finding) bool {
+	// The subject of release-in-use is a claim, and that of its finding is a pod that lists the claim.
+	return slices.Contains(evidence.Rule.ListFindingRules(), finding.Rule) &&
+		(finding.Subject == evidence.Subject || evidence.Rule == api.RuleReleaseInUse && finding.Subject.Claim == evidence.Subject.Claim)
 }

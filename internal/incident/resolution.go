@@ -17,13 +17,6 @@ const (
 	queryTimeout = 5 * time.Second
 )
 
-// relatedFindingRules lists the other rules under which the findings report a subject that is in a rule's condition.
-var relatedFindingRules = map[api.Rule][]api.Rule{
-	api.RuleCapacityInflated: {api.RuleCounterOvercommit},
-	api.RuleCapacityShrunk:   {api.RuleCounterOvercommit, api.RuleNodeOvercommit},
-	api.RuleReleaseInUse:     {api.RuleUnallocatedClaim},
-}
-
 // findingsScan holds the rules that had a finding in one cluster.
 type findingsScan struct {
 	time  time.Time
@@ -31,7 +24,7 @@ type findingsScan struct {
 }
 
 func (s findingsScan) hasCondition(rule api.Rule) bool {
-	return s.rules[rule] || slices.ContainsFunc(relatedFindingRules[rule], func(related api.Rule) bool { return s.rules[related] })
+	return slices.ContainsFunc(rule.ListFindingRules(), func(related api.Rule) bool { return s.rules[related] })
 }
 
 // decideResolution returns an empty resolution if the incident stays open.
