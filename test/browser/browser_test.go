@@ -8,18 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/test/harness"
-)
-
-const (
-	waitTimeout  = time.Minute
-	pollInterval = 50 * time.Millisecond
 )
 
 // countGreenScript counts the visible elements that are painted green, whatever their classes.
@@ -77,11 +71,11 @@ func (p page) clickElement(selector string) {
 
 func (p page) waitForText(expected string) {
 	p.t.Helper()
-	require.EventuallyWithT(p.t, func(t *assert.CollectT) {
+	harness.WaitUntil(p.t, func(t *assert.CollectT) {
 		text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string]("document.body.innerText"))
 		require.NoError(t, err)
 		require.Contains(t, text, expected)
-	}, waitTimeout, pollInterval)
+	})
 }
 
 func (p page) saveScreenshot(name string) {

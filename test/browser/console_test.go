@@ -47,7 +47,7 @@ func openHealthyCell(t *testing.T) (*localcell.Cell, page) {
 	p.waitForText("No cluster is being checked")
 	attachCluster(t, cellClient, `{"cluster":"eu-1","version":1,"put_node":{"name":"node7"}}`)
 	p.waitForText("1 cluster current. 0 open incidents.")
-	require.Eventually(t, func() bool { return p.evaluateNumber(countGreenScript) > 0 }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return p.evaluateNumber(countGreenScript) > 0 }, harness.WaitTimeout, harness.PollInterval)
 	return cell, p
 }
 
@@ -142,7 +142,7 @@ func TestOverviewShowsGapsAndFiltersByCluster(t *testing.T) {
 	p := openPage(t, cell.Nodes[0].URL)
 	p.waitForText("Checked to 1500, unchecked up to version 2000")
 	require.Equal(t, 3, p.countElements(`.unchecked[href$="lab-1"] rect`))
-	require.Eventually(t, func() bool { return p.countElements("#incidents a") >= 8 }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return p.countElements("#incidents a") >= 8 }, harness.WaitTimeout, harness.PollInterval)
 	p.saveScreenshot("overview")
 	p.clickElement(`[href$="lab-1"]`)
 	p.waitForText("Newest alerts in lab-1")

@@ -20,12 +20,8 @@ import (
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-const (
-	waitTimeout  = time.Minute
-	pollInterval = 50 * time.Millisecond
-	// movedClusterCount is the number of simulated clusters that move, again and again.
-	movedClusterCount = 2
-)
+// movedClusterCount is the number of simulated clusters that move, again and again.
+const movedClusterCount = 2
 
 var (
 	cellCount = flag.Int("cells", 2, "number of three-node cells in the tests under load")
@@ -122,14 +118,14 @@ func (w *workload) stopAndVerify(t *testing.T) {
 	require.NoError(t, <-w.loadErrors)
 	require.NoError(t, load.WaitUntilChecked(t.Context(), w.client, w.simulation))
 	require.NoError(t, load.VerifyVerdicts(t.Context(), w.client, w.simulation))
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
+	harness.WaitUntil(t, func(c *assert.CollectT) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		comparison := w.simulation.CompareAlerts(w.alerts)
 		require.NoError(c, comparison.Err())
 		require.Positive(c, comparison.Expected)
 		t.Log(comparison)
-	}, waitTimeout, pollInterval)
+	})
 	w.logSlowestAlerts(t)
 
 	status, err := w.client.FleetStatus(t.Context())

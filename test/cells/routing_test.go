@@ -34,7 +34,7 @@ func formatViolations(ids ...string) string {
 // waitForFleetAlerts waits for exactly the expected action IDs and notices, and returns the last cursor.
 func waitForFleetAlerts(t *testing.T, fleetClient *client.Client, cursor string, query api.AlertQuery, expected ...string) (lastCursor string) {
 	t.Helper()
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
+	harness.WaitUntil(t, func(c *assert.CollectT) {
 		var actual []string
 		require.NoError(c, fleetClient.ScanFleetAlerts(t.Context(), cursor, query, func(line api.FleetAlert) error {
 			if lastCursor = line.Cursor; line.Alert == nil {
@@ -45,7 +45,7 @@ func waitForFleetAlerts(t *testing.T, fleetClient *client.Client, cursor string,
 			return nil
 		}))
 		require.Equal(c, expected, actual)
-	}, waitTimeout, pollInterval)
+	})
 	return lastCursor
 }
 

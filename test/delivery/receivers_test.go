@@ -25,11 +25,7 @@ import (
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-const (
-	signingKey   = "whsec_dGVzdC1rZXktb2YtMjQtYnl0ZXMtLi4u"
-	waitTimeout  = time.Minute
-	pollInterval = 50 * time.Millisecond
-)
+const signingKey = "whsec_dGVzdC1rZXktb2YtMjQtYnl0ZXMtLi4u"
 
 var alertmanagerBinary = flag.String("alertmanager", "alertmanager", "the Alertmanager executable")
 
@@ -129,7 +125,7 @@ func startAlertmanager(t *testing.T) (url string, pager *receiver) {
 	require.Eventually(t, func() bool {
 		reply, err := http.Get(url + "/-/ready")
 		return err == nil && reply.Body.Close() == nil && reply.StatusCode == http.StatusOK
-	}, waitTimeout, pollInterval)
+	}, harness.WaitTimeout, harness.PollInterval)
 	return url, pager
 }
 

@@ -92,7 +92,7 @@ func killControlLeader(t *testing.T, cell *localcell.Cell, cellClient *client.Cl
 		status, err := cellClient.Status(t.Context())
 		leaderIndex = slices.IndexFunc(cell.Nodes, func(node *localcell.Node) bool { return node.Name == status.ControlLeader && node.IsRunning() })
 		return err == nil && leaderIndex >= 0
-	}, waitTimeout, pollInterval)
+	}, harness.WaitTimeout, harness.PollInterval)
 	cell.Nodes[leaderIndex].Kill()
 }
 
@@ -137,7 +137,7 @@ func TestStormThroughLeaderKillAndQuorumLoss(t *testing.T) {
 			maps.DeleteFunc(resolved, func(_ string, recorded history) bool { return recorded.resolvedAt.IsZero() })
 			require.Equal(t, incidentCount, len(resolved), name)
 		}
-	}, waitTimeout, 10*pollInterval)
+	}, harness.WaitTimeout, 10*harness.PollInterval)
 
 	incidents, err := cellClient.Incidents(t.Context(), "", true)
 	require.NoError(t, err)

@@ -64,7 +64,7 @@ func measureAlertLatency(b *testing.B, cell *localcell.Cell, options client.Opti
 		})
 	}
 	for sumMetric(b, cell, "plimsoll_feed_followers") < float64(followerCount) {
-		time.Sleep(pollInterval)
+		time.Sleep(harness.PollInterval)
 	}
 	onConnected()
 	sender := cellClient.NewSender(client.SenderOptions{})
@@ -168,5 +168,5 @@ func measureRequestRate(b *testing.B, cell *localcell.Cell, concurrency int) {
 	require.Eventually(b, func() bool {
 		result, _ := cellClient.Window(b.Context(), "eu-1", 1, lastVersion.Load())
 		return result == api.WindowClear
-	}, waitTimeout, pollInterval)
+	}, harness.WaitTimeout, harness.PollInterval)
 }

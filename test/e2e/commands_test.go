@@ -19,7 +19,7 @@ func TestQueryCommands(t *testing.T) {
 	path := harness.WriteFile(t, "actions.jsonl", overcommitActions)
 	stdout, _ := runOnCell(t, cell, 0, "send", "--encoding", "json", "--compress", path)
 	require.Contains(t, stdout, "2 actions acknowledged")
-	waitUntil(t, func(t *assert.CollectT) {
+	harness.WaitUntil(t, func(t *assert.CollectT) {
 		require.Contains(t, getBody(t, cell.Nodes[0].URL+"/v1/status"), `"reason":"source-silent","checked_version":2`)
 	})
 
@@ -55,7 +55,7 @@ func TestQueryCommands(t *testing.T) {
 
 	runOnCell(t, cell, 3, "status", "--exit-code")
 	startCommand(t, nil, slices.Concat([]string{"send", "--heartbeat", path}, cell.ClientArguments())...)
-	waitUntil(t, func(t *assert.CollectT) {
+	harness.WaitUntil(t, func(t *assert.CollectT) {
 		require.Contains(t, getBody(t, cell.Nodes[0].URL+"/v1/status"), `"state":"current"`)
 	})
 	runOnCell(t, cell, 0, "status", "--exit-code")

@@ -36,7 +36,7 @@ func requireVerdictsAndAlerts(t *testing.T, cell *localcell.Cell, expectedVerdic
 	}
 	clusters = slices.Compact(clusters)
 	for _, node := range cell.Nodes {
-		waitUntil(t, func(t *assert.CollectT) {
+		harness.WaitUntil(t, func(t *assert.CollectT) {
 			var actual strings.Builder
 			for _, cluster := range clusters {
 				actual.WriteString(getBody(t, node.URL+"/v1/verdicts?cluster="+cluster))
@@ -106,7 +106,7 @@ func TestInvalidInputStoresNothing(t *testing.T) {
 	postActions(t, cell.Nodes[0], overcommitActions+strings.Repeat("\n", action.MaxRequestBytes), http.StatusRequestEntityTooLarge)
 
 	// A current cluster proves that the status covers everything that was stored before its heartbeat.
-	waitUntil(t, func(c *assert.CollectT) {
+	harness.WaitUntil(t, func(c *assert.CollectT) {
 		require.NoError(c, cellClient.Send(t.Context(), []action.Action{{Cluster: "marker", Body: &action.Heartbeat{}}}))
 		status, err := cellClient.Status(t.Context())
 		require.NoError(c, err)

@@ -15,7 +15,7 @@ func TestConfigurationAndIncidentsSurviveReplay(t *testing.T) {
 	t.Parallel()
 	cell, _ := harness.StartCell(t, localcell.Options{})
 	postActions(t, cell.Nodes[0], overcommitActions, http.StatusOK)
-	waitUntil(t, func(c *assert.CollectT) {
+	harness.WaitUntil(t, func(c *assert.CollectT) {
 		require.Contains(c, getBody(c, cell.Nodes[0].URL+"/v1/incidents"), `"id":"eu-1:2:node-overcommit"`)
 	})
 
@@ -32,7 +32,7 @@ func TestConfigurationAndIncidentsSurviveReplay(t *testing.T) {
 			require.NoError(t, cell.Start(t.Context()))
 		}
 		for _, node := range cell.Nodes {
-			waitUntil(t, func(c *assert.CollectT) {
+			harness.WaitUntil(t, func(c *assert.CollectT) {
 				require.Equal(c, `{"id":"eu-1:1","verdict":"safe"}
 {"id":"eu-1:2","verdict":"violation","rules":["node-overcommit"]}
 {"id":"eu-1:3","verdict":"safe"}
@@ -48,7 +48,7 @@ func TestConfigurationAndIncidentsSurviveReplay(t *testing.T) {
 	require.Contains(t, printed, `mode: "off"`)
 	harness.RunCommand(t, 0, "config", "validate", harness.WriteFile(t, "config.yaml", printed))
 	runOnCell(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", "{}"))
-	waitUntil(t, func(c *assert.CollectT) {
+	harness.WaitUntil(t, func(c *assert.CollectT) {
 		stdout, _ := runOnCell(t, cell, 0, "explain", "eu-1:2")
 		require.Regexp(c, `(?s)Incident eu-1:2:node-overcommit has 1 alert and is open.*<- violation.*still standing: .* 20 of 10`, stdout)
 		require.NotContains(c, stdout, "\x1b")

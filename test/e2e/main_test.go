@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/internal/localcell"
@@ -21,8 +20,6 @@ import (
 )
 
 const (
-	waitTimeout   = time.Minute
-	pollInterval  = 20 * time.Millisecond
 	caseDirectory = "../conformance/testdata/"
 	// overcommitActions raises one alert, eu-1:2, and leaves one finding. The node's name has a terminal escape.
 	overcommitActions = `{"cluster":"eu-1","version":1,"put_node":{"name":"node\u001b[2J","capacity":{"cpu":10}}}
@@ -31,12 +28,6 @@ const (
 )
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
-
-// waitUntil repeats check until its assertions pass.
-func waitUntil(t *testing.T, check func(*assert.CollectT)) {
-	t.Helper()
-	require.EventuallyWithT(t, check, waitTimeout, pollInterval)
-}
 
 func readFile(t *testing.T, path string) string {
 	content, err := os.ReadFile(path)
@@ -60,7 +51,7 @@ func getBody(t require.TestingT, url string) string {
 
 // postActions sends lines with curl's default Content-Type.
 func postActions(t *testing.T, node *localcell.Node, lines string, expectedCode int) string {
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+	for deadline := time.Now().Add(harness.WaitTimeout); ; time.Sleep(harness.PollInterval) {
 		response, err := http.Post(node.URL+"/v1/actions", "application/x-www-form-urlencoded", strings.NewReader(lines))
 		require.NoError(t, err)
 		if response.Header.Get("Retry-After") == "" || time.Now().After(deadline) {
@@ -89,7 +80,7 @@ func startCommand(t *testing.T, environment []string, arguments ...string) *back
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
-	timeout := time.AfterFunc(2*waitTimeout, func() { _ = command.Process.Kill() })
+	timeout := time.AfterFunc(2*harness.WaitTimeout, func() { _ = command.Process.Kill() })
 	t.Cleanup(func() {
 		timeout.Stop()
 		_ = command.Wait()

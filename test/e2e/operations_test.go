@@ -19,7 +19,7 @@ const secondOvercommit = `{"cluster":"eu-1","version":3,"bind":{"pod":"q","names
 func requireSecondOvercommitIsDetected(t *testing.T, node *localcell.Node) {
 	t.Helper()
 	postActions(t, node, secondOvercommit, http.StatusOK)
-	waitUntil(t, func(t *assert.CollectT) {
+	harness.WaitUntil(t, func(t *assert.CollectT) {
 		require.Regexp(t, `^{"seq":1,"id":"eu-1:2".*\n{"seq":2,"id":"eu-1:3".*\n$`, getBody(t, node.URL+"/v1/alerts"))
 	})
 }
@@ -33,7 +33,7 @@ func TestNodeIsReplacedUnderANewName(t *testing.T) {
 	_, stderr = runOnCell(t, cell, 2, "members", "add", "n4")
 	require.Contains(t, stderr, "HOST:PORT")
 	waitForMembers := func(pattern string) {
-		waitUntil(t, func(collect *assert.CollectT) {
+		harness.WaitUntil(t, func(collect *assert.CollectT) {
 			stdout, _ := harness.RunCommand(t, 0, "members", "--server", cell.Nodes[1].URL)
 			require.Regexp(collect, pattern, stdout)
 		})
@@ -63,7 +63,7 @@ func TestOperatorOverridesRecovery(t *testing.T) {
 	rebooted.Kill()
 	require.NoError(t, os.RemoveAll(rebooted.RuntimeDirectory))
 	require.NoError(t, rebooted.Start())
-	waitUntil(t, func(collect *assert.CollectT) {
+	harness.WaitUntil(t, func(collect *assert.CollectT) {
 		_, stderr := harness.RunCommand(t, 2, "recover", "--server", rebooted.URL)
 		require.Contains(collect, stderr, "waiting for n3; pass --accept-data-loss")
 	})

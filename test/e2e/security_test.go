@@ -23,7 +23,7 @@ func TestSecuredCell(t *testing.T) {
 	secret = strings.TrimSpace(secret)
 	waitForTokenReply := func(t *testing.T, expectedCode int) {
 		for _, node := range cell.Nodes {
-			waitUntil(t, func(c *assert.CollectT) {
+			harness.WaitUntil(t, func(c *assert.CollectT) {
 				_, err := node.Client.Status(client.WithToken(t.Context(), secret))
 				require.Equal(c, expectedCode, client.GetStatusCode(err))
 			})
@@ -53,7 +53,7 @@ func TestSecuredCell(t *testing.T) {
 		harness.RunCommand(t, 0, "certs", "--dir", credentials.Directory, "n1=renewed.test")
 		config := credentials.TLS.Clone()
 		config.ServerName = "renewed.test"
-		waitUntil(t, func(c *assert.CollectT) {
+		harness.WaitUntil(t, func(c *assert.CollectT) {
 			connection, err := tls.Dial("tcp", node.APIAddress, config)
 			require.NoError(c, err)
 			connection.Close()

@@ -9,11 +9,19 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/localcell"
+)
+
+// WaitTimeout and PollInterval apply to a test that waits for a cell.
+const (
+	WaitTimeout  = time.Minute
+	PollInterval = 50 * time.Millisecond
 )
 
 // Binary is the path of the executable that RunTests has built.
@@ -75,4 +83,10 @@ func WriteFile(t testing.TB, name, content string) string {
 	path := filepath.Join(t.TempDir(), name)
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
+}
+
+// WaitUntil repeats check until its assertions pass, and fails the test after WaitTimeout.
+func WaitUntil(t testing.TB, check func(*assert.CollectT)) {
+	t.Helper()
+	require.EventuallyWithT(t, check, WaitTimeout, PollInterval)
 }
