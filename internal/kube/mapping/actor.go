@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"bytes"
+	"unicode/utf8"
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -44,8 +45,8 @@ func inferBindActor(pod *corev1.Pod) string {
 	if pod.Spec.SchedulerName == corev1.DefaultSchedulerName {
 		return "kube-scheduler"
 	}
-	// The API server does not limit the length of schedulerName.
-	if len(pod.Spec.SchedulerName) > action.MaxNameBytes {
+	// The API server does not validate schedulerName, and an action that the cell refuses stops the agent.
+	if len(pod.Spec.SchedulerName) > action.MaxNameBytes || !utf8.ValidString(pod.Spec.SchedulerName) {
 		return ""
 	}
 	return pod.Spec.SchedulerName

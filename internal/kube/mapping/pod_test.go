@@ -2,6 +2,7 @@ package mapping_test
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -138,4 +139,12 @@ func TestActionNamesTenantAndInferredActor(t *testing.T) {
 	pod := newBoundPod("1")
 	pod.Spec.SchedulerName = corev1.DefaultSchedulerName
 	require.Equal(t, "kube-scheduler", f.mapEvent(f.store.CommitChange(watch.Modified, pod)).Actor)
+}
+
+func TestInvalidSchedulerNameGivesValidAction(t *testing.T) {
+	for _, schedulerName := range []string{strings.Repeat("a", action.MaxNameBytes+1), "\xff"} {
+		pod := newBoundPod("1")
+		pod.Spec.SchedulerName = schedulerName
+		requireCPUCharge(t, 1000, newFixture(t).putObject(pod))
+	}
 }
