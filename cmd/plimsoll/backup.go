@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/client"
@@ -31,28 +30,22 @@ func newBackupCommand() *cobra.Command {
 
 // saveBackup replaces the file only with an archive that is complete and matches its checksums.
 func saveBackup(command *cobra.Command, cell *client.Client, arguments []string) error {
-	output, err := renameio.NewPendingFile(arguments[0], renameio.WithPermissions(0o600))
-	if err != nil {
+	var manifest *checkpoint.Manifest
+	err := replaceFile(arguments[0], func(output io.Writer) error {
+		archive, err := cell.DownloadBackup(command.Context())
+		if err != nil {
+			return err
+		}
+		defer archive.Close()
+		if manifest, err = checkpoint.VerifyArchive(io.TeeReader(archive, output)); err == nil {
+			_, err = io.Copy(output, archive)
+		}
 		return err
+	})
+	if err == nil {
+		totalBytes, _ := manifest.CountBytes()
+		command.PrintErrf("Saved the state of %s (%d bytes).\n", manifest.CreatedAt.Format(time.RFC3339), totalBytes)
 	}
-	defer output.Cleanup() //nolint:errcheck // It only removes the temporary file after another error.
-	archive, err := cell.DownloadBackup(command.Context())
-	if err != nil {
-		return err
-	}
-	defer archive.Close()
-	manifest, err := checkpoint.VerifyArchive(io.TeeReader(archive, output))
-	if err != nil {
-		return err
-	}
-	if _, err := io.Copy(output, archive); err != nil {
-		return err
-	}
-	if err := output.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	totalBytes, _ := manifest.CountBytes()
-	_, err = fmt.Fprintf(command.OutOrStdout(), "Saved the state of %s (%d bytes).\n", manifest.CreatedAt.Format(time.RFC3339), totalBytes)
 	return err
 }
 

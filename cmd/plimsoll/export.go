@@ -1,8 +1,8 @@
 package main
 
 import (
-	"errors"
-	"fmt"
+	"cmp"
+	"io"
 	"math"
 
 	"github.com/spf13/cobra"
@@ -43,17 +43,16 @@ func (f *exportFlags) writeExport(command *cobra.Command, cell *client.Client, a
 	if f.to == 0 {
 		f.to = math.MaxInt64
 	}
-	lines, err := cell.DownloadExport(command.Context(), f.cluster, f.from, f.to)
-	if err != nil {
-		return err
-	}
-	defer lines.Close()
-	output, err := actionfile.Create(arguments[0])
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(output.CopyLines(lines), output.Close()); err != nil {
-		return fmt.Errorf("the export is incomplete: %w", err)
-	}
-	return nil
+	return replaceFile(arguments[0], func(file io.Writer) error {
+		lines, err := cell.DownloadExport(command.Context(), f.cluster, f.from, f.to)
+		if err != nil {
+			return err
+		}
+		defer lines.Close()
+		output, err := actionfile.NewWriter(file, arguments[0])
+		if err != nil {
+			return err
+		}
+		return cmp.Or(output.CopyLines(lines), output.Close())
+	})
 }

@@ -23,20 +23,29 @@ type Writer struct {
 }
 
 // Create creates or truncates the recording at path.
-func Create(path string) (writer *Writer, err error) {
-	writer = &Writer{file: os.Stdout}
-	if path != StandardStream {
-		if writer.file, err = os.Create(path); err != nil {
-			return nil, err
-		}
+func Create(path string) (*Writer, error) {
+	if path == StandardStream {
+		return NewWriter(os.Stdout, path)
 	}
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	writer, err := NewWriter(file, path)
+	writer.file = file
+	return writer, err
+}
+
+// NewWriter writes a recording to destination, compressed as the extension of path says. Close leaves destination open.
+func NewWriter(destination io.Writer, path string) (writer *Writer, err error) {
+	writer = new(Writer)
 	switch getExtension(path) {
 	case ".gz":
-		writer.output = gzip.NewWriter(writer.file)
+		writer.output = gzip.NewWriter(destination)
 	case ".zst":
-		writer.output, err = zstd.NewWriter(writer.file)
+		writer.output, err = zstd.NewWriter(destination)
 	default:
-		writer.output = bufio.NewWriterSize(writer.file, 256<<10)
+		writer.output = bufio.NewWriterSize(destination, 256<<10)
 	}
 	return writer, err
 }
@@ -67,7 +76,7 @@ func (w *Writer) Close() error {
 	if compressor, isCompressed := w.output.(io.Closer); isCompressed {
 		err = errors.Join(err, compressor.Close())
 	}
-	if w.file != os.Stdout {
+	if w.file != nil {
 		err = errors.Join(err, w.file.Close())
 	}
 	return err
