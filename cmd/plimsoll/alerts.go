@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -34,7 +35,7 @@ func newAlertsCommand() *cobra.Command {
   plimsoll alerts --cluster eu-1 --rule counter-overcommit --since 2h
   plimsoll alerts --after 1200 --output json`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return f.printAlerts(command) },
+		RunE: f.client.runWithClient(f.printAlerts),
 	}
 	f.client.register(command)
 	f.output.register(command, formatTable, formatText, formatJSON)
@@ -60,21 +61,21 @@ func newAlertsCommand() *cobra.Command {
 
 func newTimeParser(destination *time.Time) func(string) error {
 	return func(text string) (err error) {
-		if age, err := time.ParseDuration(text); err == nil && age >= 0 {
-			*destination = time.Now().Add(-age)
+		if age, err := model.ParseDuration(text); err == nil {
+			*destination = time.Now().Add(-time.Duration(age))
 			return nil
 		}
 		if *destination, err = time.Parse(time.RFC3339, text); err != nil {
-			return errors.New("expected a time such as 2027-01-07T12:00:00Z, or an age such as 90m")
+			return errors.New("expected a time such as 2027-01-07T12:00:00Z, or an age such as 90m or 7d")
 		}
 		return nil
 	}
 }
 
-func (f *alertsFlags) printAlerts(command *cobra.Command) error {
+func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _ []string) error {
 	printLine := f.newLinePrinter(command)
 	lineCount, isIncomplete := 0, false
-	err := f.readAlerts(command, func(line api.FleetAlert) error {
+	err := f.readAlerts(command, cell, func(line api.FleetAlert) error {
 		lineCount++
 		if line.Alert != nil {
 			return printLine(line)
@@ -90,18 +91,27 @@ func (f *alertsFlags) printAlerts(command *cobra.Command) error {
 		return fmt.Errorf("%w; pass --fleet to read every cell", err)
 	case err == nil && isIncomplete:
 		return exitUnchecked
-	case err == nil && lineCount == 0 && f.output.format != formatJSON:
-		command.PrintErrln("No alerts. 'plimsoll status' shows what has been checked.")
+	case err == nil && lineCount == 0:
+		return f.reportNoAlerts(command, cell)
 	}
 	return err
 }
 
-// readAlerts presents a single cell's alerts as fleet lines without a cell.
-func (f *alertsFlags) readAlerts(command *cobra.Command, visit func(api.FleetAlert) error) error {
-	cell, err := f.client.newClient()
-	if err != nil {
-		return err
+// reportNoAlerts keeps an empty list from reading as all-clear for a misspelled or unchecked cluster.
+func (f *alertsFlags) reportNoAlerts(command *cobra.Command, cell *client.Client) error {
+	if f.query.Cluster != "" {
+		if err := warnIfUnchecked(command, cell, f.query.Cluster); err != nil {
+			return err
+		}
 	}
+	if f.output.format != formatJSON {
+		command.PrintErrln("No alerts. 'plimsoll status' shows what has been checked.")
+	}
+	return nil
+}
+
+// readAlerts presents a single cell's alerts as fleet lines without a cell.
+func (f *alertsFlags) readAlerts(command *cobra.Command, cell *client.Client, visit func(api.FleetAlert) error) error {
 	readCell, readFleet := cell.ScanAlerts, cell.ScanFleetAlerts
 	if f.follow {
 		readCell, readFleet = cell.FollowAlerts, cell.FollowFleetAlerts

@@ -35,9 +35,19 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal terminates the process without waiting for a clean shutdown.
 	context.AfterFunc(ctx, stop)
-	err := rootCommand.ExecuteContext(ctx)
+	rootCommand.InitDefaultCompletionCmd()
+	rootCommand.SetFlagErrorFunc(wrapUsageError)
+	addUsageErrors(rootCommand)
+	command, err := rootCommand.ExecuteContextC(ctx)
 	if err == nil {
 		return
+	}
+	if ctx.Err() != nil && err == ctx.Err() { //nolint:errorlint // A wrapped error has a message worth keeping.
+		err = context.Cause(ctx)
+	}
+	// A connection error of a command that reads Kubernetes may not concern the cell.
+	if command.Flag("server") != nil && command.Flag("kubeconfig") == nil {
+		err = addConnectionHint(err)
 	}
 	code := exitFailure
 	if !errors.As(err, &code) {

@@ -31,7 +31,7 @@ func newSendCommand() *cobra.Command {
 
 FILE holds JSON lines; .gz and .zst are decompressed, and - is standard input. Files are validated
 before anything is sent. A pipe is sent as it arrives. Sending an action twice is harmless.`,
-		Example: "  plimsoll send --server 127.0.0.1:7420,127.0.0.1:7421,127.0.0.1:7422 actions.jsonl.gz",
+		Example: "  plimsoll send --server 127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403 actions.jsonl.gz",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    f.sendFiles,
 	}

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -15,9 +16,13 @@ import (
 	"github.com/to-harbor/plimsoll/internal/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/ingest"
+	"github.com/to-harbor/plimsoll/internal/ledger"
 	"github.com/to-harbor/plimsoll/internal/node"
 	"github.com/to-harbor/plimsoll/internal/replica"
 )
+
+// maxBatchingDelay bounds --batch-interval and --cut-delay. A cluster whose verdicts take longer is never current.
+const maxBatchingDelay = time.Second
 
 // serveFlags holds the flags of serve.
 type serveFlags struct {
@@ -47,7 +52,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.IntVar(&options.Routing.ShardCount, "shards", ingest.DefaultShardCount, "number of tenant logs; equal on all nodes and fixed when the cell forms")
 	flags.IntVar(&options.Routing.ShardsPerCluster, "shards-per-cluster", 0,
 		fmt.Sprintf("number of tenant logs that one cluster uses; fixed when the cell forms (default %d, at most --shards)", ingest.DefaultShardsPerCluster))
-	flags.IntVar(&options.Evaluator.Ledger.Shards, "ledger-shards", 0, "number of tenant ledgers and of counter owners in each cluster (0 selects the default)")
+	flags.IntVar(&options.Evaluator.Ledger.Shards, "ledger-shards", ledger.DefaultShards, "number of tenant ledgers and of counter owners in each cluster")
 	flags.DurationVar(&options.GapTimeout, "gap-timeout", node.DefaultGapTimeout, "time without progress after which a gap is declared lost")
 	flags.DurationVar(&options.Replica.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout, "least time without a leader before an election")
 	flags.DurationVar(&options.BatchInterval, "batch-interval", node.DefaultBatchInterval, "time for which small requests are gathered into one log entry")
@@ -73,6 +78,12 @@ func (f *serveFlags) validate(command *cobra.Command, _ []string) (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if shardCount := f.node.Evaluator.Ledger.Shards; shardCount > ledger.MaxShards {
+		return fmt.Errorf("--ledger-shards is %d, expected at most %d", shardCount, ledger.MaxShards)
+	}
+	if max(f.node.BatchInterval, f.node.CutDelay) > maxBatchingDelay {
+		return fmt.Errorf("--batch-interval (%s) and --cut-delay (%s) must be at most %s", f.node.BatchInterval, f.node.CutDelay, maxBatchingDelay)
 	}
 	if err := node.ValidateName(f.node.Name); err != nil {
 		return fmt.Errorf("--name: %w", err)

@@ -51,8 +51,9 @@ const (
 )
 
 const (
-	maxScale = 1000
-	maxCount = 10_000_000
+	maxScale        = 1000
+	maxCount        = 10_000_000
+	maxClusterCount = 10_000
 )
 
 var clusterPrefixPattern = regexp.MustCompile(`^([a-z0-9][a-z0-9._-]{0,31})?$`)

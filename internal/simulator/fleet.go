@@ -32,6 +32,9 @@ func NewFleet(config Config) (*Fleet, error) {
 	for _, count := range []*int{&config.ClusterCount, &config.NodeCount, &config.TenantCount} {
 		*count = max(1, int(math.Round(float64(*count)*config.Scale)))
 	}
+	if config.ClusterCount > maxClusterCount {
+		return nil, fmt.Errorf("cluster count is %d after scaling, expected at most %d", config.ClusterCount, maxClusterCount)
+	}
 	fleet := &Fleet{random: newRandom(config.Seed, config.ClusterPrefix), weights: newZipf(config.ClusterCount, 1)}
 	for index := range config.ClusterCount {
 		name := fmt.Sprintf("%s%s-%d", config.ClusterPrefix, regions[index%len(regions)], index/len(regions)+1)
