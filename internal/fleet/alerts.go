@@ -20,6 +20,8 @@ const (
 	// availabilityInterval is how often a followed cell's status is checked.
 	availabilityInterval = 2 * time.Second
 	refusalRetryInterval = 10 * time.Second
+	// redirectRetryInterval is how often a cell is asked whether a followed cluster has moved to it.
+	redirectRetryInterval = 500 * time.Millisecond
 )
 
 var errLimitReached = errors.New("alert limit is reached")
@@ -164,10 +166,13 @@ func (v *View) scanCell(ctx context.Context, cell string, query api.AlertQuery, 
 			return sendLine(api.FleetAlert{Cell: cell, Alert: &alert})
 		})
 	}
-	if err != nil {
+	if err != nil && !isRedirect(err) {
 		_ = sendLine(newErrorNotice(cell, err))
 	}
 }
+
+// isRedirect reports whether a cell has never owned the cluster of an alert query, and so has no alert of it.
+func isRedirect(err error) bool { return client.GetStatusCode(err) == http.StatusTemporaryRedirect }
 
 func newErrorNotice(cell string, err error) api.FleetAlert {
 	return api.FleetAlert{Cell: cell, Unavailable: api.ReasonCellUnreachable, Error: err.Error()}
@@ -194,13 +199,16 @@ func (f *feed) followCell(ctx context.Context, cell string) error {
 		if ctx.Err() != nil || client.GetStatusCode(err) == 0 {
 			return err
 		}
-		if err := f.emitLine(newErrorNotice(cell, err)); err != nil {
+		retryInterval := refusalRetryInterval
+		if isRedirect(err) {
+			retryInterval = redirectRetryInterval
+		} else if err := f.emitLine(newErrorNotice(cell, err)); err != nil {
 			return err
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(refusalRetryInterval):
+		case <-time.After(retryInterval):
 		}
 	}
 }

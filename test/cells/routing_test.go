@@ -76,6 +76,31 @@ func TestWrongCellRedirectsAndStoresNothing(t *testing.T) {
 	require.Equal(t, "us-1:1", alert.ID)
 }
 
+func TestFleetAlertsOfOneClusterIncludeItsNextOwner(t *testing.T) {
+	_, europe := startFleet(t, regions, localcell.Options{NodeCount: 1})
+	sendViolation := func(id string) error {
+		return europe.SendBatch(t.Context(), client.Batch{Body: []byte(formatViolations(id)), Encoding: client.EncodingJSON})
+	}
+	require.NoError(t, sendViolation("us-1:1"))
+	query := api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: "us-1"}, Limit: 2}
+	waitForFleetAlerts(t, europe, "", query, "us-1:1")
+
+	var cursors []string
+	require.NoError(t, europe.FollowFleetAlerts(t.Context(), "", query, func(line api.FleetAlert) error {
+		if line.Alert == nil {
+			require.NotContains(t, line.Error, "owned by cell")
+			return nil
+		}
+		if cursors = append(cursors, line.Cursor); len(cursors) > 1 {
+			return nil
+		}
+		_, err := europe.MoveCluster(t.Context(), "us-1", "europe")
+		require.NoError(t, err)
+		return sendViolation("us-1:2")
+	}))
+	require.Equal(t, []string{"america:1", "america:1,europe:1"}, cursors)
+}
+
 func TestFleetViewThroughLossOfOneCell(t *testing.T) {
 	fleet, europe := startFleet(t, regions, localcell.Options{NodeCount: 1})
 	var sentIDs []string
