@@ -35,6 +35,9 @@ func (s *Source) verifyEndpointVersions(ctx context.Context) error {
 			status, err := s.client.Status(ctx, endpoint)
 			if err == nil {
 				err = verifyVersion(status.Version)
+			} else if errors.Is(err, context.DeadlineExceeded) {
+				// The etcd client reports a refused connection and a failed TLS handshake only as a timeout.
+				err = fmt.Errorf("no connection; check the address, the CA file and the client certificate: %w", err)
 			}
 			if err != nil {
 				results[index] = fmt.Errorf("etcd at %s: %w", endpoint, err)
