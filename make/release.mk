@@ -11,7 +11,7 @@ archive-%:
 		go build -trimpath -ldflags "-s $(VERSION_FLAG)" -o dist/$(NAME)/plimsoll ./cmd/plimsoll
 	mkdir -p dist/$(NAME)/api
 	cp api/action.proto api/openapi.yaml dist/$(NAME)/api
-	cp -R LICENSE README.md CHANGELOG.md deploy docs dist/$(NAME)
+	cp -R LICENSE README.md CHANGELOG.md deploy docs journal dist/$(NAME)
 	tar -C dist -czf dist/$(NAME).tar.gz $(NAME)
 	rm -r dist/$(NAME)
 
