@@ -1,6 +1,6 @@
 # Design review of the cell
 
-The node, pipeline, replication, evaluator and storage packages were read against the design, independently of their authors (all of them models).
+The node, pipeline, replication, evaluator and storage packages were compared with the [architecture](../docs/architecture.md) by a model that wrote none of them.
 The whole-cell simulation uses in-memory stores, one goroutine and virtual time, so the review looked at what that hides: Pebble, real concurrency,
 the cost of queries, and limits. Figures are from single runs on a shared 32-vCPU AMD EPYC.
 

@@ -3,18 +3,19 @@
 ## Problem
 
 The ledger is incremental, sharded and parallel, so most of its code keeps indexes in step. Conformance cases test the
-situations that someone thought of. We needed an oracle for the others, written from the specification and not from the ledger.
+situations that someone thought of. The others need an oracle that is written from the definitions of the [ledger](../docs/ledger.md)
+and the [rules](../docs/rules.md), not from their implementation.
 
 ## The model
 
-`test/model` stores only what the specification calls frozen or remembered: holds, frozen charges, last limits, baselines and
+`test/model` stores only what those definitions call frozen or remembered: holds, frozen charges, last limits, baselines and
 the namespaces already reported. Everything else is recomputed from all live objects before and after each action, with
 `big.Int` sums. It was written before the ledger existed, and passed every conformance case and the recorded kube-scheduler
 trace (11,969 actions, 43 violations) at its first run. That trace took it 125 s on a busy machine, about 100 actions/s, so the
 fault suite uses the simulator's ground truth instead, and a test compares that with the model.
 
 One part is not independent: repeated gap timeouts (`TimeOutGap`) were added to the model together with the product feature.
-The withdrawal of a lost gap whose actions arrive after all follows the evaluator's choice, because the specification was silent.
+The withdrawal of a lost gap whose actions arrive after all follows `internal/evaluator`, because it had no definition then.
 
 ## Generating actions
 
