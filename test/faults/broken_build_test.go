@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -39,18 +38,24 @@ var brokenBuilds = map[string]brokenBuild{
 				if err := c.admitArrivals()`},
 			{"internal/sequence/advance.go", "output := c.output", `output := c.output
 				slices.SortStableFunc(output.Ready, func(a, b *action.Action) int { return arrivalIndexes[a] - arrivalIndexes[b] })`},
+			{"internal/evaluator/cluster.go", "appendVersions(c.result.Evaluated, actions)", `slices.Sorted(slices.Values(appendVersions(c.result.Evaluated, actions)))
+				slices.SortFunc(c.result.Alerts, func(a, b alerts.Alert) int { return int(a.Version - b.Version) })`},
+			{"internal/evaluator/cluster.go", "import (", `import (alerts "github.com/to-harbor/plimsoll/api"`},
 		},
 		injectIntoLeaders(killFault), history.ErrWrongVerdict,
 	},
-	// A new leader also waits until it has applied the entries of earlier terms, which hides a missing
-	// compare-and-set. This build removes both.
+	// The compare-and-set matters only if a result is in the log twice, which a correct leader avoids. So this
+	// build also repeats each proposal, and keeps the repeat from the digest comparison, which would stop the node.
 	"NoResultCompareAndSet": {
 		[]substitution{
-			{"internal/control/state.go", "part.CutNumber != s.ResultNumber+1 || ", ""},
-			{"internal/control/state.go", "s.ResultNumber++", "s.ResultNumber = part.CutNumber"},
-			{"internal/pipeline/proposer.go", "if r.pipeline.GetAppliedIndex() < ", "if false && r.pipeline.GetAppliedIndex() < "},
+			{"internal/control/state.go", "case part.CutNumber != s.ResultNumber+1", `case part.CutNumber <= s.ResultNumber:
+				return Result{CutNumber: part.CutNumber, Data: part.Data}, len(part.Data) == part.TotalBytes
+				case part.CutNumber != s.ResultNumber+1`},
+			{"internal/pipeline/proposer.go", "r.proposedIndex = index", `r.proposedIndex = index
+				r.pipeline.options.Log.ProposeAsLeader(replica.ControlGroup, control.EncodeEntry(entry))`},
+			{"internal/pipeline/pipeline.go", "p.resultIndexes = p.getOpenCut", "if result.Digest == 0 { continue }; p.resultIndexes = p.getOpenCut"},
 		},
-		injectIntoRoles(slices.Repeat([]role{roleControlLeader}, 8), []nodeFault{inboundPartitionFault}), history.ErrAlertFeed,
+		injectIntoLeaders(killFault), history.ErrAlertFeed,
 	},
 	"NoRecovery": {
 		[]substitution{{"internal/recovery/round.go", "len(missing) > r.getMissingLimit(group)", "false"}},
