@@ -26,10 +26,13 @@ import (
 	"github.com/to-harbor/plimsoll/internal/cellmap"
 )
 
+// DefaultPort is the port on which a node serves the API by default.
+const DefaultPort = "7420"
+
 // Options configures a Client. Only Servers is required.
 type Options struct {
 	// Servers lists the API URLs of the nodes of one cell. An address without a scheme gets https if TLS is
-	// set, and otherwise http.
+	// set, and otherwise http. If it has no port either, it gets DefaultPort.
 	Servers []string
 	// Token is sent as a bearer token.
 	Token string
@@ -99,7 +102,8 @@ func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
 func (c *Client) normalizeServerURL(server string) (string, error) {
 	server = strings.TrimSpace(server)
-	if !strings.Contains(server, "://") {
+	hasScheme := strings.Contains(server, "://")
+	if !hasScheme {
 		if c.options.TLS != nil {
 			server = "https://" + server
 		} else {
@@ -113,7 +117,10 @@ func (c *Client) normalizeServerURL(server string) (string, error) {
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return "", fmt.Errorf("invalid server URL %q: expected http://HOST:PORT or https://HOST:PORT", server)
 	}
-	return strings.TrimRight(server, "/"), nil
+	if !hasScheme && parsed.Port() == "" {
+		parsed.Host = net.JoinHostPort(parsed.Hostname(), DefaultPort)
+	}
+	return strings.TrimRight(parsed.String(), "/"), nil
 }
 
 // findPool returns the nodes of the cell that owns cluster, or homePool if the owner is unknown.

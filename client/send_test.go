@@ -18,6 +18,19 @@ import (
 	"github.com/to-harbor/plimsoll/internal/cellmap"
 )
 
+func TestOnlyABareHostGetsTheDefaultPort(t *testing.T) {
+	for server, expectedURL := range map[string]string{
+		"localhost":         "http://localhost:7420",
+		"[::1]":             "http://[::1]:7420",
+		"localhost:80":      "http://localhost:80",
+		"https://localhost": "https://localhost",
+	} {
+		actualURL, err := new(Client).normalizeServerURL(server)
+		require.NoError(t, err)
+		require.Equal(t, expectedURL, actualURL)
+	}
+}
+
 func TestNewValidatesOptions(t *testing.T) {
 	for expectedError, options := range map[string]Options{
 		"no server URL":                {},

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/actionfile"
 	"github.com/to-harbor/plimsoll/internal/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/node"
 )
@@ -56,12 +57,14 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Fill a new data directory from a backup",
 		Long:  "Fill a new data directory from a backup. Restore the same file on every node of the new cell, then start them.",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			archive, err := os.Open(arguments[0])
-			if err != nil {
-				return err
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			archive := os.Stdin
+			if arguments[0] != actionfile.StandardStream {
+				if archive, err = os.Open(arguments[0]); err != nil {
+					return err
+				}
+				defer archive.Close()
 			}
-			defer archive.Close()
 			restored, err := node.RestoreBackup(vfs.Default, dataDirectory, archive)
 			if err != nil {
 				return err

@@ -13,7 +13,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/security"
 )
 
-const defaultAPIAddress = "127.0.0.1:7420"
+const defaultAPIAddress = "127.0.0.1:" + client.DefaultPort
 
 // clientFlags holds the flags of every command that calls a cell.
 type clientFlags struct {

@@ -86,7 +86,8 @@ func TestBackupOfOneNodeRestoresACellOfThree(t *testing.T) {
 	defer restored.Close()
 	backup := readFile(t, backupPath)
 	truncatedPath := harness.WriteFile(t, "truncated.tar", backup[:len(backup)/2])
-	for _, node := range restored.Nodes {
+	harness.RunCommandWithInput(t, backup, 0, "restore", "--data-dir", restored.Nodes[0].DataDirectory, "-")
+	for _, node := range restored.Nodes[1:] {
 		harness.RunCommand(t, 2, "restore", "--data-dir", node.DataDirectory, truncatedPath)
 		harness.RunCommand(t, 0, "restore", "--data-dir", node.DataDirectory, backupPath)
 	}
@@ -102,6 +103,8 @@ func TestServeRefusesInvalidFlags(t *testing.T) {
 		"--name=Node 1":          "does not match",
 		"--shards=65":            "expected 1 to 64",
 		"--shards-per-cluster=9": "expected 1 to the shard count 4",
+		"--ledger-shards=257":    "expected at most 256",
+		"--cut-delay=1h":         "must be at most 1s",
 		"--gap-timeout=-1s":      "negative",
 		"--disk-reserve=much":    "--disk-reserve",
 	} {
