@@ -59,7 +59,7 @@ func TestEmptyAlertListNamesAnUnknownCluster(t *testing.T) {
 	t.Parallel()
 	cell, _ := harness.StartCell(t, localcell.Options{NodeCount: 1})
 	postActions(t, cell.Nodes[0], overcommitActions, http.StatusOK)
-	waitUntil(t, func(collect *assert.CollectT) {
+	harness.WaitUntil(t, func(collect *assert.CollectT) {
 		stdout, _ := runOnCell(t, cell, 0, "alerts", "--cluster", "eu-1", "--since", "2d")
 		require.Contains(collect, stdout, "eu-1:2")
 	})
