@@ -38,9 +38,10 @@ type request struct {
 }
 
 // NewIngester returns an ingester that encodes on encoder, and under load gathers requests for up to interval.
-func NewIngester(host platform.Platform, log Log, encoder platform.Worker, interval time.Duration) *Ingester {
+// getPhaseTime returns a time on which the nodes agree, so that their batches share syncs and cuts.
+func NewIngester(host platform.Platform, log Log, encoder platform.Worker, interval time.Duration, getPhaseTime func() time.Time) *Ingester {
 	ingester := &Ingester{log: log, encoder: encoder}
-	ingester.pacer = platform.Pacer{Platform: host, Period: interval, Run: ingester.flush}
+	ingester.pacer = platform.Pacer{Platform: host, Period: interval, GetPhaseTime: getPhaseTime, Run: ingester.flush}
 	return ingester
 }
 

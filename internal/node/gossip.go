@@ -120,10 +120,13 @@ func (g *gossip) countPeers(matches func(*report) bool) (count int) {
 	return count
 }
 
+// getMedianTime returns the median of the members' wall clocks. The nodes agree on it to within the network delay.
+func (g *gossip) getMedianTime() time.Time { return g.cellEpoch.Add(g.Clock.Elapsed()) }
+
 // getCellTime returns the local wall time, unless that is far from the median of the members' clocks. The time of
 // control entries expires exceptions and dates alerts, so one clock that jumps must not set it.
 func (g *gossip) getCellTime() time.Time {
-	local, median := g.Clock.Now().Round(0), g.cellEpoch.Add(g.Clock.Elapsed())
+	local, median := g.Clock.Now().Round(0), g.getMedianTime()
 	if local.Sub(median).Abs() > maxClockSkew {
 		return median
 	}

@@ -109,7 +109,7 @@ func (n *Node) assembleComponents() {
 		environment: shared, freshness: &n.freshness, disk: &n.disk, refusedAt: status.Never,
 		clusterLimit: ingest.ClusterLimit{MaxCount: n.options.MaxClusters, ListPublished: n.tracker.ListClusterNames},
 		gate:         ingest.Gate{Clock: n.Clock, MeasureLoad: n.intake.measureLoad},
-		ingester:     ingest.NewIngester(n.Platform, n.log, n.workers.Codec, n.options.BatchInterval),
+		ingester:     ingest.NewIngester(n.Platform, n.log, n.workers.Codec, n.options.BatchInterval, n.gossip.getMedianTime),
 	}
 	n.loader = loader{environment: shared, gossip: &n.gossip, pipelineOptions: n.buildPipelineOptions(), onChange: n.handlePipelineChange}
 	n.checkpointer = checkpointer{environment: shared, loader: &n.loader, disk: &n.disk}

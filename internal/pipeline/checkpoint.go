@@ -184,7 +184,7 @@ func assemble(restored *evaluator.Evaluator, store *verdict.Store, groupCount in
 		pipeline:    p,
 		shardLimits: slices.Repeat([]int64{minShardCutActions}, groupCount-1),
 		cutPacer:    platform.Pacer{Platform: options.Platform, Delay: options.CutDelay, Run: p.proposer.proposeCut},
-		resultPacer: platform.Pacer{Platform: options.Platform, Period: resultInterval, Run: p.proposer.proposeResults},
+		resultPacer: platform.Pacer{Platform: options.Platform, Period: resultInterval, GetPhaseTime: options.GetCellTime, Run: p.proposer.proposeResults},
 	}
 	return p
 }

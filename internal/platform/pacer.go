@@ -7,10 +7,11 @@ type Pacer struct {
 	Platform Platform
 	// Delay is the least time from the first trigger to the run.
 	Delay time.Duration
-	// Period, if set, defers a run that follows another closely to a multiple of Period on the wall clock. Under load
-	// the nodes of a cell then run in phase, as far as their clocks agree, and an idle node waits for nothing.
-	Period time.Duration
-	Run    func()
+	// Period, if set, defers a run that follows another closely to a multiple of Period on the clock GetPhaseTime. Under
+	// load the nodes that share that clock then run in phase, and an idle node waits for nothing.
+	Period       time.Duration
+	GetPhaseTime func() time.Time
+	Run          func()
 
 	idleAt      time.Duration
 	isScheduled bool
@@ -24,7 +25,7 @@ func (p *Pacer) Trigger() {
 	p.isScheduled = true
 	delay, clock := p.Delay, p.Platform.Clock
 	if clock.Elapsed() < p.idleAt {
-		now := clock.Now()
+		now := p.GetPhaseTime()
 		delay = max(delay, p.Period-now.Sub(now.Truncate(p.Period)))
 	}
 	p.Platform.Loop.PostAfter(delay, func() {
