@@ -19,8 +19,11 @@ import (
 )
 
 const (
-	testDirectory  = "/data/log"
-	testGroupCount = 2
+	testDirectory     = "/data/log"
+	testGroupCount    = 2
+	smallSegmentBytes = 2 << 10
+	// paddedSegmentBytes is the least size at which segments are padded.
+	paddedSegmentBytes = paddingsPerSegment * pageBytes
 )
 
 // testLog is a Log on a simulated machine.
@@ -29,6 +32,8 @@ type testLog struct {
 	t       require.TestingT
 	world   *simulated.World
 	machine *simulated.Machine
+
+	segmentBytes int64
 }
 
 // groupState is everything that a Log says about one group.
@@ -39,15 +44,19 @@ type groupState struct {
 }
 
 func newTestLog(t require.TestingT, seed uint64) *testLog {
+	return newTestLogWithSegments(t, seed, smallSegmentBytes)
+}
+
+func newTestLogWithSegments(t require.TestingT, seed uint64, segmentBytes int64) *testLog {
 	world := simulated.NewWorld(seed)
-	l := &testLog{t: t, world: world, machine: world.AddMachine("n1")}
+	l := &testLog{t: t, world: world, machine: world.AddMachine("n1"), segmentBytes: segmentBytes}
 	require.NoError(t, l.reopen(testGroupCount))
 	return l
 }
 
 func (l *testLog) reopen(groupCount int) (err error) {
 	l.Log, err = Open(l.machine.Start(), Options{
-		Directory: testDirectory, GroupCount: groupCount, SegmentBytes: 2 << 10, CacheBytes: 1 << 10,
+		Directory: testDirectory, GroupCount: groupCount, SegmentBytes: l.segmentBytes, CacheBytes: 1 << 10,
 		AfterSync: func(uint64) error { return nil },
 	})
 	return err
@@ -91,9 +100,11 @@ func (l *testLog) appendCommitted(count int) {
 	}
 }
 
-func TestCrashKeepsAStateSinceTheLastSync(t *testing.T) {
+func TestCrashKeepsAStateSinceTheLastSync(t *testing.T) { checkCrashes(t, smallSegmentBytes) }
+
+func checkCrashes(t *testing.T, segmentBytes int64) {
 	rapid.Check(t, func(t *rapid.T) {
-		l := newTestLog(t, rapid.Uint64().Draw(t, "seed"))
+		l := newTestLogWithSegments(t, rapid.Uint64().Draw(t, "seed"), segmentBytes)
 		var model [testGroupCount]groupState
 		history, syncedIndex := [][testGroupCount]groupState{model}, 0
 		change := func(apply func(t *rapid.T, group int, g *groupState, commit *uint64)) func(*rapid.T) {

@@ -28,7 +28,7 @@ func Open(environment platform.Platform, options Options) (*Log, error) {
 	l := &Log{
 		options: options, disk: environment.Disk, clock: environment.Clock, loop: environment.Loop,
 		groups:         make([]groupLog, options.GroupCount),
-		writer:         &segmentWriter{disk: environment.Disk, directory: options.Directory},
+		writer:         &segmentWriter{disk: environment.Disk, directory: options.Directory, paddingBytes: computePaddingBytes(options.SegmentBytes)},
 		writeWorker:    environment.Loop.NewWorker("log-write", 1),
 		readWorker:     environment.Loop.NewWorker("log-read", 4),
 		deletionWorker: environment.Loop.NewWorker("log-delete", 1),

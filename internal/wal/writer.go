@@ -13,12 +13,26 @@ import (
 // maxKeptBufferBytes is the largest frame buffer that is kept for the next write.
 const maxKeptBufferBytes = 32 << 20
 
+// A sync that extends a file also commits the file system's journal, which takes several times as long. So a small
+// frame extends the file by a padding of zeros, which the next frames overwrite (journal/throughput.md).
+const (
+	pageBytes           = 4096
+	paddingsPerSegment  = 128
+	minFramesPerPadding = 8
+)
+
+func computePaddingBytes(segmentBytes int64) int64 {
+	return segmentBytes / paddingsPerSegment / pageBytes * pageBytes
+}
+
 // segmentWriter appends frames to segment files. After Open only the writing worker uses it.
 type segmentWriter struct {
 	disk      vfs.FS
 	directory string
 	file      vfs.File
-	buffer    []byte
+	// fileBytes is the size of file, its padding included.
+	fileBytes, paddingBytes int64
+	buffer                  []byte
 
 	// isPrepared is set once the segments after any damage are deleted, and what Open read is synced.
 	isPrepared        bool
@@ -43,10 +57,15 @@ func (w *segmentWriter) writeFrame(f frame) (int64, error) {
 	if cap(buffer) <= maxKeptBufferBytes {
 		w.buffer = buffer
 	}
-	if _, err := w.file.Write(buffer); err != nil {
+	frameBytes := int64(len(buffer))
+	if frameBytes*minFramesPerPadding <= w.paddingBytes && f.offset+frameBytes > w.fileBytes {
+		buffer = append(buffer, make([]byte, w.paddingBytes)...)
+	}
+	if _, err := w.file.WriteAt(buffer, f.offset); err != nil {
 		return 0, err
 	}
-	return int64(len(buffer)), w.file.SyncData()
+	w.fileBytes = max(w.fileBytes, f.offset+int64(len(buffer)))
+	return frameBytes, w.file.SyncData()
 }
 
 func (w *segmentWriter) prepareDirectory() error {
@@ -76,7 +95,7 @@ func (w *segmentWriter) createSegment(number uint64) error {
 	if err != nil {
 		return err
 	}
-	w.file = file
+	w.file, w.fileBytes = file, 0
 	return platform.SyncPath(w.disk, w.directory)
 }
 
