@@ -44,7 +44,7 @@ checked. The machine was most contended in the first run of the first four rows.
 - **Batching in phase** removes the second wait. Every node flushes at the same multiples of the wall clock, so the
   blocks share fdatasyncs, and one cut 2 ms later covers nearly all of them. Safe results ride with the next cut.
   Against the same interval out of phase it saves 0.1 core and about 10 ms of p99. With unsynchronized clocks the cell
-  behaves like that row; nothing else depends on them.
+  behaved like that row, until the nodes [took the phase from their median clock](throughput.md#latency-at-the-reference-load).
 - **Four logs instead of eight** save 4.5 bytes and 2 ms. The cost: a stalled log delays half of the clusters instead of
   a quarter. The usual stall is a failed node, which leads a third of the logs at any count. `--shards` selects either.
 - **`GOGC=50`**, in the last four rows, lowers peak memory from 1.30–1.46 GiB to 1.01–1.13 GiB. Marking took 0.02 to
