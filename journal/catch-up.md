@@ -22,6 +22,12 @@ Replay was slow because it repeats the live cuts, of a few hundred actions each,
 all clusters. Cuts cannot be merged, since verdicts at gaps and the digests depend on their boundaries. Now up to 64
 decoded cuts form one task, and each cluster runs through them alone and still gives one result per cut.
 
+After these changes the fault suite measured 10.8 s with the old disk (41.7 million actions missed) and 7.7 s with an empty
+one (44.3 million), and 7.6 s from a power cut of the cell to the first new verdict. That was one run on one machine,
+saturated by other cells, so it is not comparable with the figures above. In that run p99 on the other nodes was 280 ms,
+a miss. The download's disk writes are not the cause: writing 300 MB at 200 MB/s with `sync_file_range` after each MiB
+left the p99 of a small fdatasync at 7 ms, as when idle (12 to 26 ms with fdatasync after each MiB instead).
+
 ## Replay against checkpoint
 
 `bench/catch-up.sh bin/plimsoll 30000 25`: three nodes and the reference fleet on 16 vCPUs of one AMD EPYC machine, whose
