@@ -43,3 +43,25 @@ Nanoseconds an action for decoding batches of 1,000, three alternating runs on o
 
 - Text after the object was accepted if it was itself truncated (`{...}{"a":`), because the decoder reports both cases as the end of input.
 - The file reader waited for a whole 1 MiB chunk, so `tail -f | plimsoll send -` stalled.
+
+## `plimsoll check` against 2M actions/s
+
+Eight vCPUs give 4 µs an action if all stay busy. `check` keeps 7.0 busy and takes 4.2 to 4.7 µs, so it misses the target; `docs/performance.md` has the rates.
+Lines of the reference fleet average 310 bytes.
+
+| Share of the profile | |
+|---|---|
+| Parsing, of which validation is 9 points | 41% |
+| Ledger | 36% |
+| Digests for conflicting duplicates | 7% |
+| Garbage collection | 6% |
+| Reading the file | 3% |
+
+Tried afterwards, in alternating runs on an otherwise idle machine whose own speed drifted by 40%. None was kept.
+
+| Change | Seconds without | Seconds with |
+|---|---|---|
+| `GOGC=300` (10.6M actions) | 6.90, 8.03, 6.86 | 9.03, 7.40, 7.03: page faults cost what the collector saves |
+| One ledger shard (10.6M actions) | the same | 7.48, 7.54, 6.65 |
+| Profile-guided optimization (7.6M actions) | 5.84, 5.71, 6.20, 5.71, 4.36 | 5.84, 5.96, 5.81, 5.36, 4.24: about 2%, for a second build of every dependency |
+| A branch-free ASCII test before UTF-8 validation (7.6M actions) | the same | 6.07, 6.35, 5.81, 4.93, 4.18 |

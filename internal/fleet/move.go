@@ -133,12 +133,12 @@ func (m *Mover) AcceptMove(ctx context.Context, cluster string, move api.Move) e
 		return err
 	}
 	switch index := m.ownership.Index(); {
-	case m.isFinished(cluster, move):
-		return nil
 	case move.To == m.ownership.cell && move.From != move.To:
 		return m.runDetached(ctx, cluster, move, func(ctx context.Context) error {
 			return m.runTargetSteps(ctx, cluster, move, source)
 		})
+	case m.isFinished(cluster, move):
+		return nil
 	case !move.Done || move.Generation == 0 || move.From == move.To || index.FindRoute(cluster).Cell == m.ownership.cell:
 		return fmt.Errorf("%w: cell %s records only finished moves between other cells", ErrConflict, m.ownership.cell)
 	default:

@@ -10,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/evaluator"
+	"github.com/to-harbor/plimsoll/internal/incident"
 )
 
 const (
@@ -45,9 +46,26 @@ func (m *Mover) ExportCluster(ctx context.Context, cluster string, generation ui
 	return store.WriteTransfer(transfer, output)
 }
 
-// runTargetSteps takes ownership only after the evaluator confirms the import. It trusts the evaluator over the
-// outcome of its own transfer, because another node can run the same import concurrently.
+// runTargetSteps adopts the incidents last: the source retires them only after this has succeeded.
 func (m *Mover) runTargetSteps(ctx context.Context, cluster string, move api.Move, source *client.Client) error {
+	if !m.isFinished(cluster, move) {
+		if err := m.takeOwnership(ctx, cluster, move, source); err != nil {
+			return err
+		}
+	}
+	if m.ownership.Index().FindMove(cluster) != markDone(move) {
+		return nil // A later move has superseded this one.
+	}
+	incidents, err := source.Incidents(ctx, "", false)
+	if err != nil {
+		return wrapCellError(move.From, err)
+	}
+	return incident.Adopt(ctx, m.node, incidents, cluster, move.Generation)
+}
+
+// takeOwnership takes ownership only after the evaluator confirms the import. It trusts the evaluator over the
+// outcome of its own transfer, because another node can run the same import concurrently.
+func (m *Mover) takeOwnership(ctx context.Context, cluster string, move api.Move, source *client.Client) error {
 	isImported, err := m.isImported(ctx, cluster, move)
 	var transferErr error
 	if err == nil && !isImported {

@@ -47,9 +47,7 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) {
 	}
 	t.updateState(func(s *state) {
 		for _, opened := range committed.Open {
-			if open := (&record{Incident: opened}); s.Open[open.getGroupKey()] == nil && !s.isResolved(opened.ID) {
-				s.openIncident(open)
-			}
+			s.applyOpening(opened)
 		}
 		for _, requested := range committed.Changes {
 			s.applyChange(requested, at.UTC())
@@ -60,6 +58,18 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) {
 			}
 		}
 	})
+}
+
+// applyOpening opens an incident that no alert of this cell describes. If it has alerts, their subjects are unknown.
+func (s *state) applyOpening(opened api.Incident) {
+	added := &record{Incident: opened, HasUnlistedSubjects: opened.AlertCount > 0}
+	switch open := s.Open[added.getGroupKey()]; {
+	case s.isResolved(opened.ID):
+	case open == nil:
+		s.openIncident(added)
+	case added.HasUnlistedSubjects:
+		open.HasUnlistedSubjects = true
+	}
 }
 
 func (s *state) isResolved(id string) bool {

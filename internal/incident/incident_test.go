@@ -266,3 +266,18 @@ func TestDistinctActorsOpenBoundedNumberOfIncidents(t *testing.T) {
 	require.Empty(t, open[0].Actor)
 	require.Equal(t, alertCount-limit, open[0].AlertCount)
 }
+
+func TestAdoptedIncidentOpensOnceAndResolvesByFindings(t *testing.T) {
+	source, target := newFakeCell(t), newFakeCell(t)
+	source.raiseAlert(api.Alert{})
+	adoptIncidents := func() {
+		require.NoError(t, incident.Adopt(t.Context(), target, source.tracker.List("", false), "eu-1", 1))
+	}
+	target.standing = source.standing
+	adoptIncidents()
+	require.Len(t, target.reviewLater(), 1)
+	target.standing = nil
+	require.Empty(t, target.reviewLater())
+	adoptIncidents()
+	require.Equal(t, []string{"eu-1:1 ", "eu-1:1 cleared"}, target.listPendingEvents(endpointKey))
+}

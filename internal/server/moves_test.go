@@ -134,3 +134,13 @@ func TestUnfinishedMoveReadsUncheckedAndExcludesOtherMoves(t *testing.T) {
 	requireReply(t, source.postMove("eu-2", "c3"), http.StatusServiceUnavailable, "cell c3 is not ready")
 	requireReply(t, source.postActions(formatOvercommit("eu-2", 1)), http.StatusOK, "")
 }
+
+func TestTargetContinuesTheOpenIncidentsOfAMovedCluster(t *testing.T) {
+	cells := startCells(t, 2)
+	cells[0].checkActions(t, formatOvercommit("eu-1", 1)+formatOvercommit("eu-2", 1))
+	requireReply(t, cells[0].postMove("eu-1", "c2"), http.StatusOK, `"done":true`)
+	incidents, err := cells[1].client.Incidents(t.Context(), "", false)
+	require.NoError(t, err)
+	require.Len(t, incidents, 1)
+	require.Equal(t, "eu-1:2:node-overcommit:move-1", incidents[0].ID)
+}
