@@ -48,3 +48,14 @@ None loses an acknowledged action or changes a verdict. They delay alerts, stall
 
 The log, the manifest, the restart proof and the peer frames each have their own checksummed header. They were not merged: the log needs checksums seeded with the
 offset to find a torn tail, the proof needs one seeded with the boot ID, and the other two are a few lines each.
+
+## Padded log segments
+
+Small frames overwrite zeros instead of extending the file. That is as durable as appending:
+
+- No frame is overwritten with other bytes, because a segment is never reused, also not after a restart or a failed write.
+- A frame is written only after its predecessor is synced, so only the last can be torn. Its missing sectors read as zeros and fail a checksum.
+- The sector that a frame shares with its predecessor is rewritten, as in an append. Both assume that an interrupted write leaves a sector old or new.
+
+The simulation had covered none of this: its segments were too small to be padded, and its disk tore only appends. Segments of every size are now padded (the default
+is unchanged), and a power cut keeps any subset of the overwritten sectors.

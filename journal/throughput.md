@@ -118,9 +118,8 @@ That is 50 ms on average, as measured. Runs of 20 s on three cells, as p50 / p99
   77 ms. The nodes already exchanged their clocks, so they now use the median. It helped one cell of two.
 - **Padding.** A synced append of 4 KiB took 1.0 to 2.6 ms, and a synced overwrite 0.24 to 0.45 ms, because only the append
   commits ext4's journal. Small frames now overwrite zeros that an earlier frame wrote. The first version padded segments of
-  any size, and three tests failed because their random bit flips hit the padding. The padding is now a 128th of the segment
-  size in whole pages, so the simulation's tiny segments have none and those tests are unchanged. `internal/wal/padding_test.go`
-  and the fault suite cover it.
+  any size, and three tests failed because their random bit flips hit the padding. Those flips now skip it, and the simulation
+  tears the overwrites ([review](design-review-cell.md#padded-log-segments)).
 - **A shorter batch interval** costs 7 more log bytes an action and about 0.2 core. It stays a flag.
 
 The node's CPU at this load is 1.4 to 1.6 cores here, against 1.0 on one machine. System calls and futexes are 24% of the

@@ -22,8 +22,8 @@ const (
 	testDirectory     = "/data/log"
 	testGroupCount    = 2
 	smallSegmentBytes = 2 << 10
-	// paddedSegmentBytes is the least size at which segments are padded.
-	paddedSegmentBytes = paddingsPerSegment * pageBytes
+	// paddedSegmentBytes is a size at which most frames of these tests overwrite padding.
+	paddedSegmentBytes = 64 << 10
 )
 
 // testLog is a Log on a simulated machine.

@@ -26,8 +26,8 @@ func TestZerosAreATornWriteOnlyInTheLastFrame(t *testing.T) {
 		path := getSegmentPath(l.disk, testDirectory, l.segments[0].number)
 		content, err := platform.ReadFile(l.disk, path)
 		require.NoError(t, err)
-		require.Greater(t, len(content), pageBytes)
-		require.LessOrEqual(t, int64(len(content)), l.GetSize()+pageBytes)
+		require.Greater(t, int64(len(content)), l.writer.paddingBytes)
+		require.LessOrEqual(t, int64(len(content)), l.GetSize()+l.writer.paddingBytes)
 		tearOffset := rapid.Int64Range(frameStart+1, frameEnd-1).Draw(t, "tearOffset")
 		if laterCount > 0 || rapid.Bool().Draw(t, "isStartLost") {
 			clear(content[frameStart:tearOffset])

@@ -16,13 +16,12 @@ const maxKeptBufferBytes = 32 << 20
 // A sync that extends a file also commits the file system's journal, which takes several times as long. So a small
 // frame extends the file by a padding of zeros, which the next frames overwrite (journal/throughput.md).
 const (
-	pageBytes           = 4096
-	paddingsPerSegment  = 128
+	maxPaddingBytes     = 256 << 10
 	minFramesPerPadding = 8
 )
 
 func computePaddingBytes(segmentBytes int64) int64 {
-	return segmentBytes / paddingsPerSegment / pageBytes * pageBytes
+	return min(maxPaddingBytes, segmentBytes/2)
 }
 
 // segmentWriter appends frames to segment files. After Open only the writing worker uses it.

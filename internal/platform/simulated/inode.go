@@ -103,7 +103,8 @@ func (n *inode) splitOperations() (*operation, []*operation) {
 	return &operation{data: synced.data, entries: synced.entries}, unsynced
 }
 
-// drawSurvivors returns a synced prefix of unsynced. A file's last write may be cut short, or lack a sector.
+// drawSurvivors returns a synced prefix of unsynced. A file's last write may be cut short, or lack a sector. Of the
+// sectors that it overwrites, any subset may survive.
 func drawSurvivors(synced *operation, unsynced []*operation, random *rand.Rand) []*operation {
 	survivors := slices.Clone(unsynced[:random.IntN(len(unsynced)+1)])
 	if len(survivors) > 0 && len(survivors[len(survivors)-1].data) > len(synced.data) {
@@ -117,7 +118,23 @@ func drawSurvivors(synced *operation, unsynced []*operation, random *rand.Rand) 
 		}
 		survivors = append(survivors, &operation{data: data})
 	}
+	if len(survivors) > 0 {
+		last := survivors[len(survivors)-1].data
+		if overlap := min(len(last), len(synced.data)); !bytes.Equal(last[:overlap], synced.data[:overlap]) {
+			survivors = append(survivors, &operation{data: revertRandomSectors(last, synced.data[:overlap], random)})
+		}
+	}
 	return append(survivors, &operation{isSync: true})
+}
+
+func revertRandomSectors(written, synced []byte, random *rand.Rand) []byte {
+	torn := bytes.Clone(written)
+	for offset := 0; offset < len(synced); offset += sectorBytes {
+		if random.IntN(2) == 0 {
+			copy(torn[offset:], synced[offset:min(offset+sectorBytes, len(synced))])
+		}
+	}
+	return torn
 }
 
 func (f *fileSystem) flipBit(directory string, random *rand.Rand) string {
@@ -130,7 +147,8 @@ func (f *fileSystem) flipBit(directory string, random *rand.Rand) string {
 	name := paths[random.IntN(len(paths))]
 	n := f.findInode(name)
 	data := bytes.Clone(n.data)
-	data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+	// Trailing zeros are padding, in which a flipped bit would damage nothing.
+	data[random.IntN(max(1, len(bytes.TrimRight(data, "\x00"))))] ^= 1 << random.IntN(8)
 	n.apply(&operation{data: data})
 	n.apply(&operation{isSync: true})
 	return name

@@ -1,6 +1,8 @@
 package simulated
 
 import (
+	"bytes"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -76,4 +78,22 @@ func TestPauseDelaysAndBlockDropsMessages(t *testing.T) {
 	require.Empty(t, received)
 	world.RunFor(2 * time.Second)
 	require.Equal(t, []string{"first", "second"}, received)
+}
+
+func TestPowerCutKeepsAnySubsetOfOverwrittenSectors(t *testing.T) {
+	outcomes := map[string]bool{}
+	for seed := range uint64(100) {
+		machine := NewWorld(seed).AddMachine("n1")
+		file, err := machine.GetDisk().Create("file", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(bytes.Repeat([]byte("o"), 2*sectorBytes))
+		require.NoError(t, errors.Join(err, file.Sync(), platform.SyncPath(machine.GetDisk(), "/")))
+		_, err = file.WriteAt(bytes.Repeat([]byte("n"), 2*sectorBytes), 0)
+		require.NoError(t, err)
+		machine.CutPower()
+		content, err := platform.ReadFile(machine.GetDisk(), "file")
+		require.NoError(t, err)
+		outcomes[string(content[sectorBytes-1:sectorBytes+1])] = true
+	}
+	require.Equal(t, map[string]bool{"oo": true, "on": true, "no": true, "nn": true}, outcomes)
 }
