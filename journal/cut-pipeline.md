@@ -70,3 +70,12 @@ the event loop 0.10, block codecs 0.07, peer sockets 0.06 and log writes 0.03.
 - The first test of the snapshot barrier failed, wrongly. It stalled a log on the control leader, but that hook acts only
   on the log's own leader, so the action was never hidden. The test now cuts the link between the two leaders, and
   checks that the control leader has seen the snapshot but not the action.
+
+## Still open: other clusters when a stalled log resumes
+
+The limit of 100 ms has not been shown to hold. Every run after the change above was on a contended machine, with a median
+of 50 to 64 ms instead of 30. `cut-pipeline.patch` also keeps cuts small for the first 16 full ones. In alternate runs of
+two stalls each, p99 in the other clusters was 130, 203, 206 and 209 ms without it, and 137, 148, 177 and 155 ms with it.
+Of the eight slowest alerts, five were due as the stall ended and three at unrelated times, so part of the delay is the
+cell's and part is the machine's. The gain is within that noise, and the patch was not applied. Isolation needs results that
+commit for each cluster separately.
