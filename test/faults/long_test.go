@@ -44,10 +44,11 @@ func keepGapsOpen(r *run) {
 	r.expectLatency(limit, 0, func() {
 		start, lastVersion := time.Now(), r.recorder.GetLastVersions()[filled.Name()]
 		filled.FillGap()
-		r.waitUntil("the actions behind the filled gap are checked", func() bool {
-			return r.getClusterStatus(r.members[0], filled.Name()).CheckedVersion >= lastVersion
-		})
+		for r.getClusterStatus(r.members[0], filled.Name()).CheckedVersion < lastVersion && time.Since(start) < backlogTimeout {
+			time.Sleep(pollInterval)
+		}
 		r.t.Logf("gap: the waiting actions were checked %.1f s after it was filled", time.Since(start).Seconds())
+		assert.Less(r, time.Since(start), progressTimeout, "time to check the actions behind the filled gap")
 		r.waitUntil("the status asks for a snapshot", func() bool { return r.getClusterStatus(r.members[0], abandoned.Name()).NeedsSnapshot })
 		abandoned.AbandonGap()
 	})
