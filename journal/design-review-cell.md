@@ -59,3 +59,4 @@ Small frames overwrite zeros instead of extending the file. That is as durable a
 
 The simulation had covered none of this: its segments were too small to be padded, and its disk tore only appends. Segments of every size are now padded (the default
 is unchanged), and a power cut keeps any subset of the overwritten sectors.
+With that, 1,000 seeds of whole cells and 1,000 of the replication layer pass. Without the check for a torn last frame, the crash test of padded segments fails within 40 cases.
