@@ -47,7 +47,7 @@ func CheckClustersAreNew(ctx context.Context, cell *client.Client, fleet *simula
 	return nil
 }
 
-// WaitUntilChecked waits until cell has evaluated every action that fleet has generated.
+// WaitUntilChecked waits until cell has evaluated every action that fleet has generated, and answers queries.
 func WaitUntilChecked(ctx context.Context, cell *client.Client, fleet *simulator.Fleet) error {
 	for _, cluster := range fleet.Clusters {
 		if err := waitForVersion(ctx, cell, cluster.Name, cluster.LastVersion()); err != nil {
@@ -60,9 +60,10 @@ func WaitUntilChecked(ctx context.Context, cell *client.Client, fleet *simulator
 func waitForVersion(ctx context.Context, cell *client.Client, cluster string, version int64) error {
 	checkedVersion, progressTime := int64(0), time.Now()
 	for {
-		status, err := fetchClusterStatus(ctx, cell, cluster)
+		cellStatus, err := cell.ClusterStatus(ctx, cluster)
+		status := cellStatus.IndexNewestEpochs()[cluster]
 		switch {
-		case status.CheckedVersion >= version:
+		case status.CheckedVersion >= version && cellStatus.Ready:
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
