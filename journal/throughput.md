@@ -124,3 +124,22 @@ That is 50 ms on average, as measured. Runs of 20 s on three cells, as p50 / p99
 
 The node's CPU at this load is 1.4 to 1.6 cores here, against 1.0 on one machine. System calls and futexes are 24% of the
 profile. `GOMAXPROCS=2` brought it to 1.15 cores, but the p99 to 161 ms.
+
+## What the final runs showed
+
+They ran on new VMs, up to 16 cells side by side, and the ten-cell runs on a build from before the phase and the padding.
+
+- **A tail in the first 20 s.** Most reference runs had a p99 of 100 to 300 ms, which the earlier VMs had not shown. The guess
+  was the heap: after the initial state its headroom shrinks, and a goal below the heap's size makes every allocation
+  wait for marking. Three other cells then ran each variant for 20 s. The p99 was 50, 101 and 60 ms as built; 51, 79 and 57 when the
+  goal falls only right after a collection; and 52, 80 and 56 with `GOGC=50`. None had the tail, and `baseline` has it too, so
+  the guess is not confirmed and **the cause is unknown**. `GOGC=50` did lower the peak memory from 1,400 to 950 MiB.
+- **A checkpoint of one very large cluster can stall a node** for over a second. Not fixed. The likely cause is that a
+  cluster's ledger is encoded into one growing buffer, here 150 MB, and new memory is slow on these VMs. Streaming it in
+  bounded records would avoid that.
+- **Compression is not needed at 1M/s.** One run without it checked 1.08M a second.
+- **Lost runs.** The script restarted the cells on a fixed schedule that was too short for the first round. That cut off
+  one reference run, three sustained runs (1M/s; 900,000/s, which had checked 846,000 a second; JSON, 679,000), the first
+  hot-cluster runs, and the verification of one `baseline` run.
+- **A bug in `bench`.** It queried a restarted node as soon as that reported the newest versions, and got 503 in two of the
+  three kill runs. It now waits until the node is ready. Those runs were not repeated.
