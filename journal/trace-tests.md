@@ -40,6 +40,8 @@ by position. Deleting lines and snapshot objects one at a time against `plimsoll
 | Ledger, `-rapid.steps 100` | 20,000 | The rarest rule, `capacity-inflated`, was broken 2,492 times |
 | Evaluator and verdict store | 8,000 | 320,584 safe, 226,742 violating and 106,596 unchecked actions |
 
+After the speed work, 10,000 further ledger histories and 4,000 evaluator histories passed with new seeds.
+
 **A wrong guess in the test.** The first evaluator test gave the model several cuts' arrivals at once. With a stray action whose
 `prev_version` skips a real one, the verdicts rightly depend on which cut brings which action. The model now evaluates after every
 cut, and has its own notion of the snapshot barrier.

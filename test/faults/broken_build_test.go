@@ -28,7 +28,7 @@ type substitution struct{ path, original, replacement string }
 
 var brokenBuilds = map[string]brokenBuild{
 	"AcknowledgeBeforeSync": {
-		[]substitution{{"internal/wal/writer.go", "return int64(len(buffer)), w.file.SyncData()", "go w.file.SyncData(); return int64(len(buffer)), nil"}},
+		[]substitution{{"internal/wal/writer.go", "w.file.SyncData()", "func() error { go w.file.SyncData(); return nil }()"}},
 		cutCellPower, history.ErrVerdictCount,
 	},
 	"ArrivalOrder": {

@@ -1,0 +1,163 @@
+# The fault suite
+
+## Problem
+
+The simulation runs the node code, but not real sockets, disks, schedulers, TLS or the Go client, and not at full load. The
+promises needed a check that sees only what clients see. The suite was written from the specification before a cell could run.
+Its limits and workloads were committed before its first run, and none has changed since. The steps that were
+corrected are [listed below](#mistakes-in-the-suite).
+
+## Design
+
+| Decision | Alternative | Why |
+|---|---|---|
+| Record first, check afterwards | Assert inside each scenario | Every promise is checked under every fault. The checker has its own tests, on 23 defective histories, and the same code serves on separate machines. |
+| One source for each cluster: a batch every 10 ms, 8 in flight | One sender for the fleet | That is how agents behave. It makes thousands of requests a second, which exposed the hedging bug below. It also costs CPU: a cell of 3 with its recorder needs 5 to 8 vCPUs. |
+| A source never repeats an acknowledged request | Send everything twice | A repeat would repair a lost acknowledged action. |
+| 20 times the reference fleet's bug rate | The preset's rate | About 1,250 alerts in each 10 s window instead of 80, so p99 means something. |
+| An alert has arrived when every healthy node and a failover client have delivered it | First delivery anywhere | A reader cannot know which node is fastest. |
+| A status is compared with acknowledgements before its request, and with actions sent before its reply | One timestamp | A slow request can then never cause a false failure. None occurred, even with a run queue of 200. |
+| Power loss undoes unsynced writes, creations and renames from an undo log, after syncs have hung for 100 ms | SIGKILL | SIGKILL keeps the page cache. A sync takes 0.5 ms, so without the hang there is almost nothing to lose. |
+
+The injected power loss keeps removals, and tears no write. The simulation covers both.
+
+## Can it fail?
+
+`TestBrokenBuildsAreDetected` applies each defect with `go build -overlay`, at a fifth of the load.
+
+| Defect | Scenario | What the checker reported |
+|---|---|---|
+| Acknowledge before the sync has finished | `CellPowerCut` | Acknowledged actions without a verdict; one delivered alert gone from the feed; 146 false statuses |
+| Evaluate a cut in arrival order | Kill | 25,359 alerts instead of 778 |
+| No compare-and-set on results | Kill | Alerts repeated under a second `seq` |
+| No recovery | `LostDiskWithLaggingPeers` | Acknowledged actions without a verdict; 54 delivered alerts gone; 135 false statuses |
+| Status from stale state | `QuorumLoss` | 1,929 false `current` |
+
+Two first attempts failed the suite for the wrong reason. Reordering the evaluated actions also reordered the result, which its
+decoder refused. Removing the compare-and-set together with a new leader's wait for earlier terms made the leader panic. A correct leader
+proposes no result twice, so that build now also repeats each proposal. These runs were on 8d895e3 and d156e95. The first
+defect was later adapted to a change of the log writer, and since then has only been compiled.
+
+## Bugs found
+
+No run of a correct build has shown a lost, wrong or changed verdict, a missing or repeated alert, or a false `current` or `clear`.
+All findings are about time. The model tests found [one panic](trace-tests.md).
+
+| Finding | Before | Cause and fix | After |
+|---|---|---|---|
+| Late alerts through one node's failure on separate machines, although elections took 0.4 s | Up to 7.8 s with 3 nodes and 4.2 s with 5; 15.2 s with two of five down | The client hedged every request to every node during an election. It now has a [hedge budget](client.md). | Up to 1.3 s (once 3.1 s) and 1.4 s; 0.5 s |
+| Catch-up on separate machines | 64 to 70 s with the old disk, 31 to 37 s empty | A node loaded its own checkpoint first, and then fetched a stale one. See [catch-up](catch-up.md). | 12 to 13 s, and 10 to 15 s |
+| Restart of the whole cell there | Ready after 18 to 28 s | The same changes | 9 to 12 s |
+| When a 30-minute gap filled, all other clusters got 429 | Not drained after 120 s | Each cut took 131,072 waiting actions. It now takes 8,192. See [cuts](cut-pipeline.md). | Other clusters keep up. The drain still takes just over 120 s. |
+| After a stall, clusters on other logs are delayed | p99 71 and 100.3 ms, against a limit of 100 | The backlog shared their cuts. Cuts now grow gradually. | Not fixed: p99 75 to 222 ms |
+
+Other changes landed between the two runs on separate machines (4 tenant logs instead of 8, batches in phase), so the gains
+there cannot be attributed to one fix each. In the first run, the cell of 3 was still receiving the end of its backlog when the
+old disk returned.
+
+## Mistakes in the suite
+
+- **Too many cells on one machine.** We guessed 3 vCPUs for a cell. With four cells on 20 vCPUs the median latency without any
+  fault was 200 to 600 ms, against 35 ms alone, and `Kill-5`, `TwoOfFiveDown`, `LostDisk-3`, `StalledShard-3` and `AlertStorm-3`
+  missed their limits, with alerts up to 5.3 s late. Two 30-minute random runs ended after 5 minutes, on cores with a run queue over 100,
+  because the cell could not take the load at all. Those runs count for safety only. `make test-faults` runs one cell at a time.
+- **Windows that touched the next fault.** An alert due at the end of one window was delayed by the next fault, and so a catch-up was
+  charged 8 s of the power cut after it. A reader that was still working off 70,000 alerts from a restarted node was counted as
+  healthy (12.9 s). The next fault now waits 0.5 s longer, and for the readers.
+- **A restored backup was required to be a prefix of the original feed.** That failed once. Alerts that were evaluated but not
+  committed at the time of the backup are raised again, so they may now differ in `seq` and `raised_at`, and in nothing else. The failing
+  run did not record the difference, so this cause is inferred from the checkpoint format.
+- **The replacement of a dead node removed it first.** The cell refuses to go below 3 voters, as documented.
+
+## Results
+
+### One machine
+
+This is the newest run of each scenario at 30,000 actions/s, on an AMD EPYC machine with 32 vCPUs that ran up to three other cells at
+the same time. There was no time to repeat the whole suite on one commit. The node's code is the same in e67d01c, 2da8385 and 4dc98d4. "TLS" runs
+from d156e95 on also had webhooks. Times are in ms.
+
+| Scenario | Result | Commit | p99/maximum in the 10 s around each fault, in order | Maximum until healthy again |
+|---|---|---|---|---|
+| `Kill-3` | pass | 29a4c4c TLS | 249/361, 283/365, 420/510 | 510 |
+| `Kill-5` | pass | e67d01c TLS | 433/480, 555/791, 507/569 | 904 |
+| `ShortPause-3` | pass | ae08653 | 369/434, 348/429, 307/481 | 481 |
+| `ShortPause-5` | pass | e67d01c TLS | 262/369, 186/367, 345/412 | 412 |
+| `LongPause-3` | pass | 353a7e0 TLS | 490/608, 686/802, 331/416 | 802 |
+| `LongPause-5` | pass | e67d01c TLS | 280/352, 260/361, 330/377 | 377 |
+| `PowerLoss-3` | pass | 353a7e0 TLS | 445/524, 335/446, 557/658 | 658 |
+| `PowerLoss-5` | pass | e67d01c TLS | 343/404, 186/349, 390/415 | 415 |
+| `SymmetricPartition-3` | pass | 29a4c4c TLS | 228/386, 438/547, 527/726 | 726 |
+| `SymmetricPartition-5` | pass | e67d01c TLS | 252/371, 163/379, 441/541 | 541 |
+| `OneWayPartition-3` | pass | ae08653 | 333/421, 381/472, 553/647, 475/679 | 679 |
+| `OneWayPartition-5` | pass | e67d01c TLS | 141/365, 417/558, 242/368, 377/424 | 558 |
+| `UnstablePartition-3` | pass | ae08653 | 709/1023, 600/869, 386/501, 260/361 | 1023 |
+| `UnstablePartition-5` | pass | e67d01c TLS | 946/1115, 1117/1182, 576/707, 643/676 | 1182 |
+| `HungDisk-3` | pass | ae08653 | 1510/1877, 851/935 | 1877 |
+| `HungDisk-5` | pass | e67d01c TLS | 384/447, 552/649 | 649 |
+| `SlowDisk-3` | pass | ae08653 | 300/322, 145/161, 430/502, 1340/1627 | 1627 |
+| `SlowDisk-5` | pass | 353a7e0 TLS | 352/440, 264/291, 312/379, 484/566 | 566 |
+| `FullDisk-3` | pass | 4dc98d4 TLS | 77/94, 365/515 | 515 |
+| `FullDisk-5` | pass | 353a7e0 TLS | 293/345, 391/572 | 572 |
+| `LostDisk-3` | pass | 4dc98d4 TLS | 367/430, 330/387, 318/355, 310/376 | 430 |
+| `LostDisk-5` | pass | 353a7e0 TLS | 473/553, 714/957, 798/953, 654/755 | 1050 |
+| `LostDiskWithLaggingPeers-3` | pass | 353a7e0 TLS |  |  |
+| `LostDiskWithLaggingPeers-5` | pass | e67d01c TLS |  |  |
+| `FlippedBits-3` | pass | cd3be3c | 1071/1300, 432/496, 423/490, 620/767 | 1300 |
+| `FlippedBits-5` | pass | 353a7e0 TLS | 727/913, 546/628, 653/773, 573/696 | 1337 |
+| `ClockJumps-3` | pass | 353a7e0 TLS | 258/336, 188/260, 335/464, 206/252, 230/304, 286/352 | 464 |
+| `ClockJumps-5` | pass | 353a7e0 TLS | 419/465, 350/425, 416/515, 403/485, 423/500, 368/436 | 515 |
+| `StalledShard-3` | **fail** | 4dc98d4 TLS | 1994/2037, 149/188, 2004/2070, 75/96 | 2070 |
+| `StalledShard-5` | **fail** | e67d01c TLS | 2090/2153, 168/202, 2035/2175, 222/258 | 2175 |
+| `QuorumLoss-3` | pass | 4dc98d4 TLS |  |  |
+| `QuorumLoss-5` | pass | e67d01c TLS |  |  |
+| `TwoOfFiveDown-5` | pass | e67d01c TLS | 454/494, 323/410, 242/345, 539/633 | 633 |
+| `CellPowerCut-3` | pass | e67d01c TLS |  |  |
+| `CellPowerCut-5` | pass | e67d01c TLS |  |  |
+| `RollingRestart-3` | pass | cd3be3c | 571/680 | 1402 |
+| `RollingRestart-5` | pass | e67d01c TLS | 239/275 | 275 |
+| `AlertStorm-3` | **fail** | 353a7e0 TLS | 784/910, 769/875 | 2745 |
+| `AlertStorm-5` | **fail** | e67d01c TLS | 1495/1872, 2098/2484 | 2770 |
+| `LostHistory-3` | pass | cd3be3c |  |  |
+| `LostHistory-5` | **fail** | e67d01c TLS |  |  |
+| `Overload-3` | pass | 353a7e0 TLS |  |  |
+| `Overload-5` | pass | e67d01c TLS |  |  |
+| `Membership-3` | pass | d156e95 TLS | 341/448, 516/590, 511/541, 461/637, 184/224, 344/409, 390/610, 659/916 | 1097 |
+| `BackupAndRestore-3` | pass | cd3be3c | 502/549 | 549 |
+| `BackupAndRestore-5` | pass | e67d01c TLS | 498/610 | 610 |
+
+| Failure | What is known |
+|---|---|
+| `StalledShard` | Every second pair above is for the clusters that do not use the log. Their p99 is 75 to 222 ms against a limit of 100. The stalled clusters meet their 2.3 s. |
+| `AlertStorm` | With 3,000 alerts/s, each also pushed to a webhook, the latest alert took 2.8 s against 1.5 s. p99 stayed under 2.5 s. The cause is not established; the recorder's own readers may be part of it. |
+| `LostHistory-5` | On 10 vCPUs, the busiest source still had a backlog 2 minutes after a fault. Once the load stopped, the history was complete and correct. Not investigated. |
+| `TestCatchUp` (fa1279f, 2da8385) | Ready after 10.8 s (old disk) and 7.7 s (empty) with 3 nodes, and 18.6 and 14.9 s with 5, having missed 42 to 46 million actions. But p99 on the others was 255 to 312 ms against 100. |
+| `RandomFaults` (d2a1e99) | 95 faults and 56 million actions in 30 minutes. The node that was never restarted had a median of 1,304, 1,369 and 1,378 MiB in the three thirds, and at most 2,580 MiB on disk. p99 was under 3 s around every fault, but 13 had an alert later than 1.5 s (at most 3.2 s), all while four cells shared 20 vCPUs. Not repeated. |
+| `OpenGap` (8d895e3) | Other clusters had p99 476 ms during the 30 minutes. The 11.5 million waiting actions then took a little over the 120 s that the test allows, and all got the right verdict. The failure skipped the snapshot that ends the second gap, and the memory and disk limits, so those have passed only with a gap of 30 s and a small fleet. |
+
+### Separate machines
+
+Each node and each recorder had its own virtual machine with 4 vCPUs (AMD EPYC), 70 to 85% busy, network tunnels included. The round
+trip was set to 2 ms with 1 ms of jitter and 0.1% loss each way; in the last two runs the network's own minimum was 3 ms. All runs used
+TLS, and the last two webhooks. Each fault hit a fixed node, whatever it led. Cells show p99/maximum in the 10 s around the fault, and
+in parentheses a higher maximum until the node was back.
+
+| Fault | ae08653, 3 nodes | 5 nodes | d156e95, 3 nodes | 5 nodes | 2da8385, 3 nodes | 5 nodes |
+|---|---|---|---|---|---|---|
+| None, just after the initial state | 241/564 | 1465/1912 | 186/268 | 352/665 | 468/2096 | 171/296 |
+| Kill (worst) | 1962/2413 | 2850/3007 | 375/445 (654) | 432/474 (533) | 355/424 (714) | 468/568 |
+| Pause of 2 s (worst) | 569/960 | 2153/2240 | 435/565 | 756/939 | 396/439 | 487/715 |
+| Pause of 30 s | 581/1213 (1530) | 357/814 (1140) | | | | |
+| Partition (worst) | 685/1177 (1334) | 1825/1909 | 491/573 (1001) | 494/581 | 1064/1285 | 382/433 |
+| One-way partition | 879/1148 | 493/643 | | | 478/642 | 403/470 |
+| Power loss (worst) | 7652/7757 | 4115/4226 | 296/441 | 702/1378 | 354/447 (**3089**) | 415/504 |
+| Power loss of two | | 15094/15239 | | 468/539 | | |
+| Disk capped at 20 IOPS | 634/733 | 2484/2540 | | | 445/608 | 457/573 |
+| Disk capped at 1 MiB/s | 855/1262 | 2649/2855 | | | 285/343 (611) | 192/224 (476) |
+| Catch-up, old disk | 1007/1229 (2470) | 234/329 (1015) | 438/512 | 610/753 | | |
+| Catch-up, empty disk | 298/350 (584) | 205/280 (333) | 242/291 | 198/304 | | |
+| Last `current` after losing quorum | 843 | 805 | | | 839 | 922 |
+| Actions checked on every node | 64M | 64M | 50M | 50M | 13M | 13M |
+
+Every run ended with a power cut of the whole cell. The 3,089 ms is an unexplained miss: 13 s after the power loss, one request waited
+3.1 s for its acknowledgement. The same cell had a 2.1 s outlier before any fault.
