@@ -161,3 +161,12 @@ in parentheses a higher maximum until the node was back.
 
 Every run ended with a power cut of the whole cell. The 3,089 ms is an unexplained miss: 13 s after the power loss, one request waited
 3.1 s for its acknowledgement. The same cell had a 2.1 s outlier before any fault.
+
+### Two failing scenarios alone on the idle machine
+
+One run each on the final code, to tell the product from the contention:
+
+| Scenario | Result |
+|---|---|
+| `AlertStorm-3` | Passes, with latest alerts of 480 and 604 ms. Its misses above came with too little CPU. |
+| `StalledShard-3` | Still fails, so this miss is the product's. The other clusters have a p99 of 106 and 160 ms, and the stalled ones a latest alert of 2,144 and 2,300.1 ms. |
