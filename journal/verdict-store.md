@@ -34,3 +34,18 @@ Expiring by committed wall time lets one leader with a clock set to next year er
 too long after an idle period, but a jump removes it at most an hour early.
 
 A query holds no lock while it reads, so retention can delete a block of violations under it, and those actions would read as safe. Each query therefore checks the expired version after it has read.
+
+## Arrivals in the expired range
+
+Retention removed verdicts by version, and the store ignored an arrival at or below the expired version. So an action of a lost window that
+came late enough was acknowledged and got no verdict. The test for it showed two more cases: a late verdict just above the expired version
+lasted only until the next expiry step, and one that the evaluator gave below it was stored but could not be read.
+
+| Option | Outcome |
+|---|---|
+| `unchecked` for every such arrival | A duplicate of an expired `violation` would change its verdict. |
+| Refuse the request | Sending a recording twice would fail and stop a `Sender`. Expiry can also pass the version between the acknowledgement and the result. |
+| Keep every evaluated version | One byte an action without bound |
+| **Keep the bounds of lost windows, and expire late verdicts in their order of arrival** | Chosen. In a lost window `unchecked` is the only possible verdict, so giving it again changes nothing. |
+
+Outside a lost window, the chain proves that an arrival is a duplicate unless its source contradicts its own `prev_version`. That fault is not noticed after expiry.

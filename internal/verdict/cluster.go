@@ -41,9 +41,11 @@ type cluster struct {
 	Violations versionmap.Map `json:"violations"`
 	Unchecked  versionmap.Map `json:"unchecked"`
 	Faults     versionmap.Map `json:"faults"`
-	// Lost maps the last version of each lost window to its first.
+	// Lost maps the last version of each lost window to its first. It never expires, because an action in a lost
+	// window can arrive at any time.
 	Lost     versionmap.Map `json:"lost"`
 	RuleSets [][]api.Rule   `json:"rule_sets,omitempty"`
+	Late     lateVerdicts   `json:"late,omitzero"`
 	// ExpiredAlertVersion is the version up to which retention has removed the alerts.
 	ExpiredAlertVersion int64 `json:"expired_alert_version,omitempty"`
 	// HasUnmatchedFault reports a skipped version, since the last snapshot, that was too old for the evaluator to notice.
@@ -56,6 +58,7 @@ func (c *cluster) attach(store *kv.Store) {
 	c.Unchecked.Attach(store, kv.NewPrefix(c.Cluster, 'u'), 0)
 	c.Faults.Attach(store, kv.NewPrefix(c.Cluster, 'f'), 0)
 	c.Lost.Attach(store, kv.NewPrefix(c.Cluster, 'l'), valueBytes)
+	c.Late.Ordinals.Attach(store, kv.NewPrefix(c.Cluster, 'a'), valueBytes)
 }
 
 // insertion adds entries to maps, and sums their logical size: the varint differences and the values.
@@ -80,9 +83,9 @@ func (i *insertion) insert(target *versionmap.Map, entries versionmap.Block) {
 // applyResult adds result, whose first alert has firstSeq.
 func (c *cluster) applyResult(result *evaluator.ClusterResult, firstSeq uint64) (addedBytes int64, err error) {
 	var added insertion
+	c.addUnchecked(&added, result.Unchecked)
 	added.insert(&c.Evaluated, versionmap.Block{Versions: result.Evaluated})
 	added.insert(&c.Violations, c.encodeViolations(result.Alerts, firstSeq))
-	added.insert(&c.Unchecked, versionmap.Block{Versions: result.Unchecked})
 	c.addLostWindows(&added, result.LostWindows)
 	c.addFaults(&added, result.Faults)
 	err = c.addUnmatched(&added, result)
@@ -133,15 +136,20 @@ func (c *cluster) addFaults(added *insertion, faults []api.SourceFault) {
 	}
 }
 
-// addUnmatched gives the verdict unchecked to each unmatched arrival that is retained and has no verdict.
+func (c *cluster) addUnchecked(added *insertion, versions []int64) {
+	entries := versionmap.Block{Versions: versions}
+	late, _ := entries.SplitAfter(c.getLastDecided())
+	c.Late.add(added, late.Versions)
+	_, unexpired := entries.SplitAfter(c.ExpiredVersion)
+	added.insert(&c.Unchecked, unexpired)
+}
+
+// addUnmatched gives the verdict unchecked to each unmatched arrival that has no verdict.
 func (c *cluster) addUnmatched(added *insertion, result *evaluator.ClusterResult) error {
 	var unchecked []int64
 	var faults []api.SourceFault
 	for _, version := range result.Unmatched {
-		if version <= c.ExpiredVersion {
-			continue
-		}
-		hasVerdict, err := containsAny(version, version, &c.Evaluated, &c.Unchecked)
+		hasVerdict, err := c.hasRetainedVerdict(version)
 		if err != nil {
 			return err
 		}
@@ -152,19 +160,30 @@ func (c *cluster) addUnmatched(added *insertion, result *evaluator.ClusterResult
 		if err != nil {
 			return err
 		}
+		// Outside its lost windows the chain had every action, so this is a duplicate whose verdict has expired.
+		if !isLost && version <= min(c.ExpiredVersion, result.State.End) {
+			continue
+		}
 		if unchecked = append(unchecked, version); !isLost && !result.State.Failed {
 			faults = append(faults, api.SourceFault{Version: version, Kind: api.FaultSkippedVersion})
 			c.HasUnmatchedFault = true
 		}
 	}
-	added.insert(&c.Unchecked, versionmap.Block{Versions: unchecked})
+	c.addUnchecked(added, unchecked)
 	c.addFaults(added, faults)
 	return nil
 }
 
+func (c *cluster) hasRetainedVerdict(version int64) (bool, error) {
+	if version <= c.ExpiredVersion {
+		return containsAny(version, version, &c.Late.Ordinals)
+	}
+	return containsAny(version, version, &c.Evaluated, &c.Unchecked)
+}
+
 // getLastDecided returns the version above which no action has a verdict.
 func (c *cluster) getLastDecided() int64 {
-	last := max(c.End, c.Unchecked.SealedEnd)
+	last := max(c.End, c.ExpiredVersion, c.Unchecked.SealedEnd)
 	for _, version := range keepLast(c.Unchecked.Tail.Versions, 1) {
 		last = max(last, version)
 	}
@@ -181,7 +200,7 @@ func (c *cluster) expireUpTo(version, alertVersion int64) error {
 	c.ExpiredVersion = version
 	c.LostWindows = slices.DeleteFunc(slices.Clone(c.LostWindows), func(window api.VersionRange) bool { return window.To <= version })
 	c.SourceFaults = slices.DeleteFunc(slices.Clone(c.SourceFaults), func(fault api.SourceFault) bool { return fault.Version <= version })
-	for _, entries := range []*versionmap.Map{&c.Evaluated, &c.Unchecked, &c.Faults, &c.Lost} {
+	for _, entries := range []*versionmap.Map{&c.Evaluated, &c.Unchecked, &c.Faults} {
 		if err := entries.ReleaseUpTo(version); err != nil {
 			return err
 		}

@@ -33,6 +33,8 @@ type segment struct {
 	// LastSeq and LastVersions, by cluster, are the newest alert and verdicts at that time.
 	LastSeq      uint64           `json:"last_seq"`
 	LastVersions map[string]int64 `json:"last_versions"`
+	// LateCounts is lateVerdicts.Count at that time, for each cluster that has had a late verdict.
+	LateCounts map[string]uint64 `json:"late_counts,omitempty"`
 }
 
 // timeline has the segments of either the verdicts or the alerts. Its sizes are logical: they leave out compression
@@ -110,6 +112,9 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 		if err := c.expireUpTo(verdicts.LastVersions[name], alerts.LastVersions[name]); err != nil {
 			return err
 		}
+		if err := c.Late.expireUpTo(verdicts.LateCounts[name]); err != nil {
+			return err
+		}
 		s.publishSummary(c)
 	}
 	return nil
@@ -119,9 +124,15 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 func (s *Store) advanceTimeline(t *timeline, limit limits, sizeSetting string) *segment {
 	age, evictedBytes := s.state.Retention.Clock.Age, t.EvictedBytes
 	if t.isOpenSegmentFull(age, limit) {
-		ended := segment{Age: age, TotalBytes: t.TotalBytes, LastSeq: s.state.Feed.LastSeq, LastVersions: map[string]int64{}}
+		ended := segment{
+			Age: age, TotalBytes: t.TotalBytes, LastSeq: s.state.Feed.LastSeq,
+			LastVersions: map[string]int64{}, LateCounts: map[string]uint64{},
+		}
 		for name, c := range s.state.Clusters {
 			ended.LastVersions[name] = c.getLastDecided()
+			if c.Late.Count > 0 {
+				ended.LateCounts[name] = c.Late.Count
+			}
 		}
 		t.Segments, t.OpenSince = append(t.Segments, ended), age
 	}

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/evaluator"
 	"github.com/to-harbor/plimsoll/internal/kv"
 )
 
@@ -116,4 +118,65 @@ func TestExpiryDuringScanIsAnError(t *testing.T) {
 	store, expireAll = newStore()
 	_, err := store.ScanAlerts(api.AlertQuery{}, func(uint64, []byte) error { return expireAll() })
 	require.ErrorIs(t, err, ErrExpired)
+}
+
+// newStoreWithLostWindow returns a store whose cluster a has lost versions 1 to 5000 and evaluated 5010 and 5020.
+func newStoreWithLostWindow(t *testing.T) (*testStore, evaluator.ChainState) {
+	store, state := newTestStore(t, Options{}), evaluator.ChainState{End: 5020, Highest: 5020}
+	store.applyClusters(evaluator.ClusterResult{
+		Cluster: "a", Evaluated: []int64{5010, 5020}, LostWindows: []api.VersionRange{{From: 1, To: 5000}}, State: state,
+	})
+	return store, state
+}
+
+func newUncheckedVerdicts(versions ...int64) (verdicts []api.Verdict) {
+	for _, version := range versions {
+		verdicts = append(verdicts, api.Verdict{ID: action.FormatID("a", version), Verdict: api.OutcomeUnchecked})
+	}
+	return verdicts
+}
+
+func TestArrivalInExpiredRangeGetsVerdictUnlessItWasEvaluated(t *testing.T) {
+	store, state := newStoreWithLostWindow(t)
+	store.advanceDays(31)
+	require.EqualValues(t, 5020, store.Clusters()[0].ExpiredVersion)
+	for range 2 {
+		store.applyClusters(evaluator.ClusterResult{Cluster: "a", Unmatched: []int64{7, 5010}, State: state})
+	}
+	state.End, state.Highest = 5030, 5030
+	store.applyClusters(evaluator.ClusterResult{Cluster: "a", Evaluated: []int64{5030}, Unchecked: []int64{5015, 5025}, State: state})
+	store.restoreFromCheckpoint()
+
+	expected := append(newUncheckedVerdicts(7, 5015, 5025), api.Verdict{ID: "a:5030", Verdict: api.OutcomeSafe})
+	require.Equal(t, expected, store.listVerdicts("a", 1, math.MaxInt64))
+	require.Equal(t, expected[:1], store.listVerdicts("a", 1, 5014))
+	require.Equal(t, expected[:1], store.listVerdicts("a", 7, 7))
+	require.ErrorIs(t, store.ScanVerdicts("a", 5010, 5010, nil), ErrExpired)
+	require.ErrorIs(t, store.ScanVerdicts("a", 7, 5010, nil), ErrExpired)
+}
+
+func TestArrivalInExpiredRangeOfFailedClusterGetsVerdict(t *testing.T) {
+	store, state := newTestStore(t, Options{}), evaluator.ChainState{End: 1, Highest: 9, Failed: true}
+	store.applyClusters(evaluator.ClusterResult{Cluster: "a", Evaluated: []int64{1}, Unmatched: []int64{9}, State: state})
+	store.advanceDays(31)
+	store.applyClusters(evaluator.ClusterResult{Cluster: "a", Unmatched: []int64{1, 5}, State: state})
+	require.Equal(t, newUncheckedVerdicts(5), store.listVerdicts("a", 1, math.MaxInt64))
+}
+
+func TestLateVerdictExpiresByItsOwnAge(t *testing.T) {
+	store, state := newStoreWithLostWindow(t)
+	var odd, even []int64
+	for version := int64(1); version < 5000; version += 2 {
+		odd, even = append(odd, version), append(even, version+1)
+	}
+	store.advanceDays(29)
+	store.applyClusters(evaluator.ClusterResult{Cluster: "a", Unmatched: even, State: state})
+	store.advanceDays(29)
+	require.Equal(t, newUncheckedVerdicts(even...), store.listVerdicts("a", 1, math.MaxInt64))
+
+	store.applyClusters(evaluator.ClusterResult{Cluster: "a", Unmatched: odd, State: state})
+	store.advanceDays(2)
+	require.Equal(t, newUncheckedVerdicts(odd...), store.listVerdicts("a", 1, math.MaxInt64))
+	store.advanceDays(29)
+	require.Empty(t, store.listVerdicts("a", 1, math.MaxInt64))
 }

@@ -61,18 +61,32 @@ func containsAny(from, to int64, maps ...*versionmap.Map) (bool, error) {
 }
 
 // ScanVerdicts passes the verdicts of the versions from from to to, as chunks of JSON lines, to write, which must
-// not keep a chunk. If from is 0 or 1, the scan starts at the oldest retained verdict; any other expired from is
-// ErrExpired.
+// not keep a chunk. If from is 0 or 1, the scan starts at the oldest retained verdict. Any other expired from is
+// ErrExpired, unless the range is one version whose late verdict is retained.
 func (s *Store) ScanVerdicts(name string, from, to int64, write func(lines []byte) error) error {
 	c, err := s.copyCluster(name)
 	if err != nil {
 		return err
 	}
-	after := from - 1
-	if from <= 1 {
+	after, includesLate := max(from-1, 0), from <= 1
+	if !includesLate && from == to {
+		if includesLate, err = containsAny(from, to, &c.Late.Ordinals); err != nil {
+			return err
+		}
+	}
+	if includesLate && after < c.ExpiredVersion {
+		expired := &cluster{ClusterState: c.ClusterState, Unchecked: c.Late.Ordinals}
+		lateScan := newVerdictScan(expired, after, min(to, c.ExpiredVersion))
+		if err := s.writeChunks(name, lateScan, c.ExpiredVersion, write); err != nil {
+			return err
+		}
 		after = c.ExpiredVersion
 	}
-	scan := newVerdictScan(c, after, to)
+	return s.writeChunks(name, newVerdictScan(c, after, to), after, write)
+}
+
+// writeChunks passes the chunks of scan to write, for as long as the verdicts above after are retained.
+func (s *Store) writeChunks(name string, scan *verdictScan, after int64, write func(lines []byte) error) error {
 	for {
 		last, err := scan.fillChunk()
 		if err != nil {
@@ -84,7 +98,7 @@ func (s *Store) ScanVerdicts(name string, from, to int64, write func(lines []byt
 		if err := write(scan.chunk); err != nil {
 			return err
 		}
-		after = last
+		after = max(after, last)
 	}
 }
 

@@ -38,6 +38,16 @@ func (b *Block) appendBlock(other Block) {
 	b.Values = append(b.Values, other.Values...)
 }
 
+// selectValuesAbove returns the entries whose value exceeds limit, in new memory.
+func (b Block) selectValuesAbove(limit uint64) (selected Block) {
+	for index, value := range b.Values {
+		if value > limit {
+			selected.appendBlock(b.slice(index, index+1))
+		}
+	}
+	return selected
+}
+
 // mergeBlocks returns the union in new memory. Of two entries with one version, that of existing stands.
 func mergeBlocks(existing, added Block) Block {
 	var merged Block

@@ -142,3 +142,36 @@ func (m *Map) ReleaseUpTo(version int64) error {
 	}
 	return m.store.DeleteRange(m.prefix, m.prefix.WithNumber(uint64(version)+1))
 }
+
+// DeleteValuesUpTo deletes the entries whose value is maxValue or less. It reads the whole map.
+func (m *Map) DeleteValuesUpTo(maxValue uint64) error {
+	for after := int64(0); after < m.SealedEnd; {
+		block, err := m.loadBlock(after + 1)
+		if err != nil {
+			return err
+		}
+		if len(block.Versions) == 0 {
+			break
+		}
+		after, m.cached = block.getLastVersion(), Block{}
+		if err := m.replaceBlock(block, block.selectValuesAbove(maxValue)); err != nil {
+			return err
+		}
+	}
+	m.Tail = m.Tail.selectValuesAbove(maxValue)
+	return nil
+}
+
+// replaceBlock replaces a stored block with a subset of it. It writes before it deletes, so that a concurrent
+// reader misses no entry of the subset.
+func (m *Map) replaceBlock(stored, subset Block) error {
+	if len(subset.Versions) == len(stored.Versions) {
+		return nil
+	}
+	if len(subset.Versions) > 0 {
+		if err := m.writeBlocks(subset); err != nil || subset.getLastVersion() == stored.getLastVersion() {
+			return err
+		}
+	}
+	return m.store.Write(kv.Entry{Key: m.prefix.WithNumber(uint64(stored.getLastVersion()))})
+}
