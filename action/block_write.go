@@ -13,7 +13,6 @@ import (
 // AppendBlock appends valid actions in the compact form in which they are stored. The result depends only on actions.
 func AppendBlock(dst []byte, actions []*Action) []byte {
 	writer := blockWriterPool.Get().(*blockWriter)
-	defer blockWriterPool.Put(writer)
 	writer.reset(len(actions))
 	for _, a := range actions {
 		writer.writeMessage(actionSchema, a)
@@ -23,7 +22,9 @@ func AppendBlock(dst []byte, actions []*Action) []byte {
 	dst = append(dst, blockFormatVersion)
 	dst = binary.AppendUvarint(dst, uint64(len(actions)))
 	dst = protowire.AppendBytes(dst, writer.uuids)
-	return writer.compressor.EncodeAll(writer.fields, dst)
+	dst = writer.compressor.EncodeAll(writer.fields, dst)
+	blockWriterPool.Put(writer) // Not deferred: after a panic, recentStrings would corrupt the next block.
+	return dst
 }
 
 // Bounds on the slot count of blockWriter.recentStrings.

@@ -42,6 +42,7 @@ Nanoseconds an action for decoding batches of 1,000, three alternating runs on o
 ## Bugs that tests found
 
 - Text after the object was accepted if it was itself truncated (`{...}{"a":`), because the decoder reports both cases as the end of input.
+- A panic while a block was encoded returned the writer to its pool with a filled string cache. The next block, of any cluster, then referred to the wrong strings.
 - The file reader waited for a whole 1 MiB chunk, so `tail -f | plimsoll send -` stalled.
 
 ## `plimsoll check` against 2M actions/s
