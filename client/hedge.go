@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -35,6 +37,8 @@ type hedgedCall struct {
 	failureCount int
 	// recentErrors holds the newest errors, at most one for each node.
 	recentErrors []error
+	// certificateErrors has a key for each node that has failed. The value is nil unless its certificate was the cause.
+	certificateErrors map[*node]error
 }
 
 type attempt struct {
@@ -137,6 +141,9 @@ func (h *hedgedCall) handleFailure(result attemptResult) error {
 	if !IsRetryable(result.err) {
 		return result.err
 	}
+	if err := h.checkCertificates(result); err != nil {
+		return err
+	}
 	nodeCount := len(h.pool.nodes)
 	h.failureCount++
 	h.recentErrors = append(h.recentErrors[max(0, len(h.recentErrors)-nodeCount+1):], result.err)
@@ -163,6 +170,27 @@ func (h *hedgedCall) handleFailure(result attemptResult) error {
 	}
 	h.timer.Reset(computeRetryDelay(elapsed))
 	return nil
+}
+
+// checkCertificates returns errUntrustedCell once every node has failed, most of them because of their certificates.
+// That means a wrong Options.TLS, unless a node has ever replied: a certificate that expired or is being rotated
+// must not stop a Sender that holds actions.
+func (h *hedgedCall) checkCertificates(result attemptResult) error {
+	if slices.ContainsFunc(h.pool.nodes, func(n *node) bool { return n.hasReplied.Load() }) {
+		return nil
+	}
+	if h.certificateErrors == nil {
+		h.certificateErrors = map[*node]error{}
+	}
+	h.certificateErrors[result.node] = nil
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](result.err); isUntrusted {
+		h.certificateErrors[result.node] = result.err
+	}
+	causes := slices.DeleteFunc(slices.Collect(maps.Values(h.certificateErrors)), func(err error) bool { return err == nil })
+	if nodeCount := len(h.pool.nodes); len(h.certificateErrors) < nodeCount || len(causes) <= nodeCount/2 {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errUntrustedCell, causes[0])
 }
 
 func (h *hedgedCall) cancelAttempts() {

@@ -32,6 +32,7 @@ type node struct {
 	avoidedSince atomic.Pointer[time.Time]
 	// overloadedAt is the time of the last 429 reply.
 	overloadedAt atomic.Pointer[time.Time]
+	hasReplied   atomic.Bool
 }
 
 func (n *node) isOverloaded() bool {

@@ -19,6 +19,8 @@ import (
 
 const maxErrorBodyBytes = 16 << 20
 
+var errUntrustedCell = errors.New("the certificates of the cell are not trusted")
+
 // StatusError is a reply whose status code is not 2xx.
 type StatusError struct {
 	Server     string
@@ -41,8 +43,8 @@ func GetStatusCode(err error) int {
 // IsRetryable reports whether a request that failed with err can succeed later or on another node.
 func IsRetryable(err error) bool {
 	code := GetStatusCode(err)
-	return code == 0 || code == http.StatusRequestTimeout || code == http.StatusTooManyRequests ||
-		code >= http.StatusInternalServerError
+	return code == 0 && !errors.Is(err, errUntrustedCell) || code == http.StatusRequestTimeout ||
+		code == http.StatusTooManyRequests || code >= http.StatusInternalServerError
 }
 
 // findRedirect returns the cell map with which a cell refused another cell's cluster, or nil.
@@ -125,6 +127,9 @@ func (c *Client) attemptRequest(ctx context.Context, n *node, r *request) (*repl
 	}
 	startTime := time.Now()
 	content, err := c.openReply(ctx, n.url, r)
+	if err == nil || GetStatusCode(err) != 0 {
+		n.hasReplied.Store(true)
+	}
 	if err != nil {
 		cancel(nil)
 		return nil, err

@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
+	"log"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -194,4 +197,29 @@ func TestRedirectCannotDowngradeToPlainHTTP(t *testing.T) {
 	require.NoError(t, err)
 	err = c.updateRoutes(&api.CellMap{Cells: []api.Cell{{Name: "plain", Servers: []string{"http://127.0.0.1:2"}}}})
 	require.ErrorContains(t, err, "refusing a redirect from https")
+}
+
+func TestUntrustedCertificatesEndOnlyACallThatCannotSucceed(t *testing.T) {
+	untrusted := &fakeNode{Server: httptest.NewUnstartedServer(nil)}
+	untrusted.Config.ErrorLog = log.New(io.Discard, "", 0)
+	untrusted.StartTLS()
+	defer untrusted.Close()
+	stopped, healthy := startFakeNode(t), startFakeNode(t)
+	stopped.Close()
+	send := func(c *Client, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return c.Send(ctx, newActions("eu-1", 1))
+	}
+	for _, nodes := range [][]*fakeNode{{untrusted}, {untrusted, stopped, untrusted}} {
+		err := send(newTestClient(t, Options{}, nodes...), waitTimeout)
+		require.ErrorAs(t, err, new(x509.UnknownAuthorityError))
+		require.NotErrorIs(t, err, context.DeadlineExceeded)
+		require.False(t, IsRetryable(err))
+	}
+
+	c := newTestClient(t, Options{}, untrusted, untrusted, healthy)
+	require.NoError(t, send(c, waitTimeout))
+	healthy.Close()
+	require.ErrorIs(t, send(c, 300*time.Millisecond), context.DeadlineExceeded, "a cell that has replied may be rotating its certificates")
 }
