@@ -38,6 +38,7 @@ func main() {
 	rootCommand.InitDefaultCompletionCmd()
 	rootCommand.SetFlagErrorFunc(wrapUsageError)
 	addUsageErrors(rootCommand)
+	extendDurationFlags(rootCommand)
 	command, err := rootCommand.ExecuteContextC(ctx)
 	if err == nil {
 		return

@@ -35,8 +35,18 @@ func TestUnknownAuthorityNamesItsFlag(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewTLSServer(http.NotFoundHandler())
 	defer server.Close()
-	_, stderr := harness.RunCommand(t, 2, "status", "--server", server.URL)
-	require.Contains(t, stderr, "--tls-ca")
+	for _, command := range [][]string{{"status"}, {"send", "--timeout", "1m", harness.WriteFile(t, "actions.jsonl", overcommitActions)}} {
+		_, stderr := harness.RunCommand(t, 2, append(command, "--server", server.URL)...)
+		require.Contains(t, stderr, "--tls-ca")
+	}
+}
+
+func TestDurationFlagsAcceptDays(t *testing.T) {
+	t.Parallel()
+	for duration, expected := range map[string]string{"7d": "(168h0m0s)", "1.5h": "(1h30m0s)", "7days": "expected a duration such as"} {
+		_, stderr := harness.RunCommand(t, 2, "serve", "--data-dir", t.TempDir(), "--history-age", "1w", "--cut-delay", duration)
+		require.Contains(t, stderr, expected)
+	}
 }
 
 func TestFailedDownloadKeepsTheExistingFile(t *testing.T) {
