@@ -18,16 +18,21 @@ var (
 
 // ParseBinary decodes and validates an ActionBatch. An error is a *LineError.
 // The actions alias data, which must not change afterwards.
-func ParseBinary(data []byte) ([]Action, error) {
-	actions := make([]Action, 0, countBinaryActions(data))
-	allocator := new(arena)
+func ParseBinary(data []byte) ([]Action, error) { return new(Parser).ParseBinary(data) }
+
+// ParseBinary is the function ParseBinary, and can also return the error of Reserve.
+func (p *Parser) ParseBinary(data []byte) ([]Action, error) {
+	actions, err := p.newActions(countBinaryActions(data))
+	if err != nil {
+		return nil, err
+	}
 	for record := (wireRecord{rest: data}); len(record.rest) > 0; {
 		actions = append(actions, Action{})
-		if err := allocator.readBatchRecord(&record, &actions[len(actions)-1]); err != nil {
+		if err := p.readBatchRecord(&record, &actions[len(actions)-1]); err != nil {
 			return nil, &LineError{len(actions), err}
 		}
 	}
-	return actions, nil
+	return p.finishActions(actions)
 }
 
 // countBinaryActions counts the leading records of data that are long enough to be valid actions.
@@ -77,35 +82,35 @@ func (r *wireRecord) advance() bool {
 	return true
 }
 
-func (a *arena) readBatchRecord(record *wireRecord, decoded *Action) error {
+func (p *Parser) readBatchRecord(record *wireRecord, decoded *Action) error {
 	if !record.advance() || record.number != batchActionsNumber || record.isVarint {
 		return errMalformedBinary
 	}
 	if len(record.payload) > MaxLineBytes {
 		return ErrTooLarge
 	}
-	if err := a.readBinaryAction(record.payload, decoded); err != nil {
+	if err := p.readBinaryAction(record.payload, decoded); err != nil {
 		return err
 	}
 	return decoded.Normalize()
 }
 
-func (a *arena) readBinaryAction(data []byte, decoded *Action) error {
+func (p *Parser) readBinaryAction(data []byte, decoded *Action) error {
 	decoded.PrevVersion = absent
-	err := a.readBinaryMessage(data, actionSchema, decoded, &decoded.Body)
+	err := p.readBinaryMessage(data, actionSchema, decoded, &decoded.Body)
 	decoded.applyDefaults()
 	return err
 }
 
 // readBinaryMessage reads data into message. If body is not nil, data may also have one body field.
-func (a *arena) readBinaryMessage(data []byte, fields schema, message any, body *Body) error {
+func (p *Parser) readBinaryMessage(data []byte, fields schema, message any, body *Body) error {
 	record := wireRecord{rest: data}
 	for len(record.rest) > 0 {
 		if !record.advance() {
 			return errMalformedBinary
 		}
 		if index := record.number - 1; index < uint64(len(fields)) {
-			if err := a.readBinaryField(&record, fields[index].locate(message)); err != nil {
+			if err := p.readBinaryField(&record, fields[index].locate(message)); err != nil {
 				return wrapField(fields[index].name, err)
 			}
 			continue
@@ -114,37 +119,40 @@ func (a *arena) readBinaryMessage(data []byte, fields schema, message any, body 
 		if body == nil || !kind.isValid() || record.isVarint {
 			return fmt.Errorf("unknown field number %d", record.number)
 		}
-		if err := a.setBody(body, kind, message == nil); err != nil {
+		if err := p.addBody(body, kind, message == nil); err != nil {
 			return err
 		}
-		if err := a.readBinaryMessage(record.payload, bodySchemas[kind], *body, nil); err != nil {
+		if err := p.readBinaryMessage(record.payload, bodySchemas[kind], *body, nil); err != nil {
 			return wrapField(kind.String(), err)
 		}
 	}
 	return nil
 }
 
-func (a *arena) readBinaryField(record *wireRecord, pointer any) error {
+func (p *Parser) readBinaryField(record *wireRecord, pointer any) error {
 	if record.isVarint {
 		return storeBinaryInteger(int64(record.integer), pointer)
+	}
+	if err := p.addItem(pointer); err != nil {
+		return err
 	}
 	switch value := pointer.(type) {
 	case *string:
 		*value = aliasString(record.payload)
 	case *[]string:
-		*a.strings.extend(value) = aliasString(record.payload)
+		*p.strings.extend(value) = aliasString(record.payload)
 	case *Amounts:
-		return a.readBinaryMessage(record.payload, amountSchema, a.amounts.extend((*[]Amount)(value)), nil)
+		return p.readBinaryMessage(record.payload, amountSchema, p.amounts.extend((*[]Amount)(value)), nil)
 	case *Labels:
-		return a.readBinaryMessage(record.payload, labelSchema, a.labels.extend((*[]Label)(value)), nil)
+		return p.readBinaryMessage(record.payload, labelSchema, p.labels.extend((*[]Label)(value)), nil)
 	case *[]Body:
 		*value = append(*value, nil)
-		return a.readBinaryMessage(record.payload, nil, nil, &(*value)[len(*value)-1])
+		return p.readBinaryMessage(record.payload, nil, nil, &(*value)[len(*value)-1])
 	case *versionField, *prevVersionField, *timeField, *int64, *int, *bool:
 		return errWireType
 	default:
-		fields, message := a.extendMessages(pointer)
-		return a.readBinaryMessage(record.payload, fields, message, nil)
+		fields, message := p.extendMessages(pointer)
+		return p.readBinaryMessage(record.payload, fields, message, nil)
 	}
 	return nil
 }

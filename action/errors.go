@@ -36,6 +36,8 @@ func (e *fieldError) Error() string {
 	return strings.TrimPrefix(e.path, ".") + ": " + e.cause.Error()
 }
 
+func (e *fieldError) Unwrap() error { return e.cause }
+
 func prependPath(step string, err error) error {
 	if located, isLocated := errors.AsType[*fieldError](err); isLocated {
 		return &fieldError{step + located.path, located.cause}

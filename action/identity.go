@@ -112,7 +112,7 @@ func (s *digestScratch) computeDigest(a *Action) uint64 {
 // Clone returns a copy of a valid action that shares no memory with it.
 func (a *Action) Clone() *Action {
 	clone := new(Action)
-	if err := new(arena).readBinaryAction(appendBinaryAction(nil, a), clone); err != nil {
+	if err := new(Parser).readBinaryAction(appendBinaryAction(nil, a), clone); err != nil {
 		panic(fmt.Sprintf("action %s cannot be cloned: %v", a.ID(), err))
 	}
 	clone.PrevVersion = a.PrevVersion

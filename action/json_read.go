@@ -23,9 +23,15 @@ const minLineBytes = 40
 
 // ParseJSONLines decodes and validates one action per line. It skips blank lines and byte order marks.
 // An error is a *LineError. The actions alias data, which must not change afterwards.
-func ParseJSONLines(data []byte) ([]Action, error) {
-	actions := make([]Action, 0, min(bytes.Count(data, []byte{'\n'}), len(data)/minLineBytes)+1)
-	reader := new(jsonReader)
+func ParseJSONLines(data []byte) ([]Action, error) { return new(Parser).ParseJSONLines(data) }
+
+// ParseJSONLines is the function ParseJSONLines, and can also return the error of Reserve.
+func (p *Parser) ParseJSONLines(data []byte) ([]Action, error) {
+	actions, err := p.newActions(min(bytes.Count(data, []byte{'\n'}), len(data)/minLineBytes) + 1)
+	if err != nil {
+		return nil, err
+	}
+	reader := &jsonReader{Parser: p}
 	lineNumber := 0
 	for line := range bytes.Lines(data) {
 		lineNumber++
@@ -37,18 +43,18 @@ func ParseJSONLines(data []byte) ([]Action, error) {
 			return nil, &LineError{lineNumber, err}
 		}
 	}
-	return actions, nil
+	return p.finishActions(actions)
 }
 
 // UnmarshalJSON decodes and validates one action.
 func (a *Action) UnmarshalJSON(data []byte) error {
-	return new(jsonReader).readAction(bytes.Clone(data), a)
+	return newJSONReader().readAction(bytes.Clone(data), a)
 }
 
 // UnmarshalJSON decodes and validates a selector.
 func (s *Selector) UnmarshalJSON(data []byte) error {
 	*s = Selector{}
-	if err := new(jsonReader).readLine(bytes.Clone(data), selectorSchema, s, nil); err != nil {
+	if err := newJSONReader().readLine(bytes.Clone(data), selectorSchema, s, nil); err != nil {
 		return err
 	}
 	return normalizeMessage(selectorSchema, s)
@@ -56,9 +62,11 @@ func (s *Selector) UnmarshalJSON(data []byte) error {
 
 // jsonReader reads the values of line. Its methods take the offset of a value and return the offset after it.
 type jsonReader struct {
-	arena
+	*Parser
 	line []byte
 }
+
+func newJSONReader() *jsonReader { return &jsonReader{Parser: new(Parser)} }
 
 func (r *jsonReader) readAction(line []byte, a *Action) error {
 	*a = Action{Version: absent, PrevVersion: absent}
@@ -145,7 +153,7 @@ func resolveName(fields schema, name string) (int, Kind) {
 }
 
 func (r *jsonReader) readBody(offset int, kind Kind, body *Body, isObject bool) (int, error) {
-	if err := r.setBody(body, kind, isObject); err != nil {
+	if err := r.addBody(body, kind, isObject); err != nil {
 		return invalidOffset, err
 	}
 	offset, err := r.readMessage(offset, bodySchemas[kind], *body, nil)
@@ -199,6 +207,9 @@ func (r *jsonReader) readMap(offset int, pointer any) (_ int, err error) {
 }
 
 func (r *jsonReader) readMapValue(offset int, pointer any, key string) (int, error) {
+	if err := r.addItem(pointer); err != nil {
+		return invalidOffset, err
+	}
 	if amounts, isAmounts := pointer.(*Amounts); isAmounts {
 		amount := r.amounts.extend((*[]Amount)(amounts))
 		amount.Name = key
@@ -224,6 +235,9 @@ func (r *jsonReader) readArray(offset int, pointer any) (_ int, err error) {
 }
 
 func (r *jsonReader) readElement(offset int, pointer any) (int, error) {
+	if err := r.addItem(pointer); err != nil {
+		return invalidOffset, err
+	}
 	switch list := pointer.(type) {
 	case *[]string:
 		return r.readString(offset, r.strings.extend(list))

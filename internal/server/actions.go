@@ -26,7 +26,7 @@ func (s *Server) postActions(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	actions, err := parseActions(r.Header.Get("Content-Type"), body)
+	actions, err := parseActions(&action.Parser{Reserve: reserved.grow}, r.Header.Get("Content-Type"), body)
 	if err != nil {
 		return err
 	}
@@ -45,12 +45,12 @@ func (s *Server) postActions(w http.ResponseWriter, r *http.Request) error {
 }
 
 // parseActions reads JSON lines unless contentType names the binary encoding, so curl's default type works.
-func parseActions(contentType string, body []byte) ([]action.Action, error) {
+func parseActions(parser *action.Parser, contentType string, body []byte) ([]action.Action, error) {
 	mediaType, _, _ := mime.ParseMediaType(contentType)
 	if mediaType == action.ContentTypeBinary || mediaType == "application/protobuf" {
-		return action.ParseBinary(body)
+		return parser.ParseBinary(body)
 	}
-	return action.ParseJSONLines(body)
+	return parser.ParseJSONLines(body)
 }
 
 func (s *Server) commitActions(r *http.Request, actions []action.Action) error {

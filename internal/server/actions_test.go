@@ -130,7 +130,7 @@ func TestRefusalOfAnUnreadBodyKeepsTheConnection(t *testing.T) {
 }
 
 func TestConcurrentBodiesStayWithinBudget(t *testing.T) {
-	const requestCount, requestBytes = 200, 1_000_000
+	const requestCount, requestBytes = 260, 1_000_000
 	s := startServer(t, Options{})
 	var submitCount atomic.Int64
 	release := make(chan struct{})
@@ -160,4 +160,24 @@ func TestConcurrentBodiesStayWithinBudget(t *testing.T) {
 		codeCounts[<-codes]++
 	}
 	require.Equal(t, map[int]int{http.StatusOK: admittedCount + 1, http.StatusTooManyRequests: requestCount - admittedCount}, codeCounts)
+}
+
+// encodeEmptySelectors returns policies that take 24 times their encoded size in memory.
+func encodeEmptySelectors(actionCount, selectorCount int) (body []byte) {
+	policy := &action.PutPolicy{Namespace: "n", Name: "p", FromNamespaces: make([]action.Selector, selectorCount)}
+	return bytes.Repeat(action.AppendBinary(nil, &action.Action{Cluster: "eu-1", Version: 1, Body: policy}), actionCount)
+}
+
+func TestDecodedActionsCountTowardsBudget(t *testing.T) {
+	s := startServer(t, Options{})
+	s.node.setInterceptor(func(string, func() error) error { return nil })
+	postBinary := func(body []byte) reply { return s.postActions(string(body), "Content-Type", action.ContentTypeBinary) }
+	requireReply(t, postBinary(encodeEmptySelectors(5, 1_000_000)), http.StatusRequestEntityTooLarge, "send fewer actions")
+	line := `{"cluster":"eu-1","version":1,"put_policy":{"namespace":"n","name":"p","from_namespaces":[{}` + strings.Repeat(",{}", 1_000_000) + "]}}\n"
+	requireReply(t, s.postActions(strings.Repeat(line, 5)), http.StatusRequestEntityTooLarge, "send fewer actions")
+	require.Zero(t, s.handler.bodyBudget.usedBytes.Load())
+
+	requireReply(t, postBinary(encodeEmptySelectors(1, 100_000)), http.StatusOK, `{"acknowledged":1}`)
+	s.handler.bodyBudget.usedBytes.Add(maxBufferedBytes - smallRequestReserve - 1<<20)
+	requireReply(t, postBinary(encodeEmptySelectors(1, 100_000)), http.StatusTooManyRequests, "buffers are full")
 }

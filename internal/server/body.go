@@ -21,11 +21,13 @@ import (
 )
 
 const (
-	// maxBufferedBytes bounds the bodies of all open requests. Only small requests may use the last
-	// smallRequestReserve bytes, so that a bulk upload does not refuse heartbeats and live actions.
-	maxBufferedBytes    = 160 << 20
+	// maxBufferedBytes bounds the bodies and decoded actions of all open requests. Only small requests may use the
+	// last smallRequestReserve bytes, so that a bulk upload does not refuse heartbeats and live actions.
+	maxBufferedBytes    = 256 << 20
 	smallRequestReserve = 32 << 20
-	smallRequestBytes   = 64 << 10
+	smallRequestBytes   = 256 << 10
+	// maxReservationBytes bounds one request. It holds action.MaxRequestBytes of the shortest JSON lines.
+	maxReservationBytes = 192 << 20
 	// maxInitialBufferBytes is the most that a Content-Length reserves before the bytes arrive.
 	maxInitialBufferBytes = 1 << 20
 	maxDecompressions     = 8
@@ -38,10 +40,12 @@ const (
 var (
 	errRequestTooLarge = newHTTPError(http.StatusRequestEntityTooLarge,
 		"the request body is larger than the limit of %d MiB", action.MaxRequestBytes>>20)
+	errDecodedTooLarge = newHTTPError(http.StatusRequestEntityTooLarge,
+		"the decoded request needs more than %d MiB of memory: send fewer actions in each request", maxReservationBytes>>20)
 	errBuffersFull = newHTTPError(http.StatusTooManyRequests, "the node's request buffers are full")
 )
 
-// bodyBudget counts the bytes of all body buffers.
+// bodyBudget counts the bytes of all body buffers and decoded actions.
 type bodyBudget struct{ usedBytes atomic.Int64 }
 
 // reservation is the part of a bodyBudget that one request holds.
@@ -51,6 +55,9 @@ type reservation struct {
 }
 
 func (r *reservation) grow(byteCount int64) error {
+	if r.heldBytes+byteCount > maxReservationBytes {
+		return errDecodedTooLarge
+	}
 	limit := int64(maxBufferedBytes)
 	if r.heldBytes+byteCount > smallRequestBytes {
 		limit -= smallRequestReserve

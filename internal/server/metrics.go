@@ -17,7 +17,7 @@ func (s *Server) registerMetrics() {
 	}, []string{"route", "code"})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "plimsoll_http_buffered_bytes",
-		Help: "Size of the body buffers of open requests.",
+		Help: "Size of the bodies and decoded actions of open requests.",
 	}, func() float64 { return float64(s.bodyBudget.usedBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "plimsoll_feed_followers",

@@ -1,0 +1,68 @@
+package action
+
+import (
+	"reflect"
+	"unsafe"
+)
+
+// reservationStepBytes is the decoded size after which a Parser calls Reserve again.
+const reservationStepBytes = 64 << 10
+
+// Parser decodes and validates requests within a memory budget. The zero value has no budget.
+// It is not safe for concurrent use.
+type Parser struct {
+	// Reserve, if set, is called as the decoded actions grow, with the added size in bytes. An error ends the
+	// parsing. Decoded actions are about twice as large as typical binary input, but can be 36 times as large.
+	Reserve func(byteCount int64) error
+
+	arena
+	unreservedBytes uintptr
+}
+
+// addBytes counts byteCount towards the decoded size.
+func (p *Parser) addBytes(byteCount uintptr) error {
+	if p.unreservedBytes += byteCount; p.unreservedBytes < reservationStepBytes {
+		return nil
+	}
+	return p.reserveBytes()
+}
+
+func (p *Parser) reserveBytes() error {
+	byteCount := int64(p.unreservedBytes)
+	if p.unreservedBytes = 0; p.Reserve == nil {
+		return nil
+	}
+	return p.Reserve(byteCount)
+}
+
+// newActions returns an empty list with room for maxCount actions.
+func (p *Parser) newActions(maxCount int) ([]Action, error) {
+	if err := p.addBytes(uintptr(maxCount) * unsafe.Sizeof(Action{})); err != nil {
+		return nil, err
+	}
+	return make([]Action, 0, maxCount), nil
+}
+
+// finishActions reserves the rest of the size of actions, and returns them.
+func (p *Parser) finishActions(actions []Action) ([]Action, error) {
+	if err := p.reserveBytes(); err != nil {
+		return nil, err
+	}
+	return actions, nil
+}
+
+// addItem counts one item of the list that pointer locates.
+func (p *Parser) addItem(pointer any) error {
+	if target := reflect.TypeOf(pointer).Elem(); target.Kind() == reflect.Slice {
+		return p.addBytes(target.Elem().Size())
+	}
+	return nil
+}
+
+// addBody is setBody within the budget.
+func (p *Parser) addBody(body *Body, kind Kind, isObject bool) error {
+	if err := p.setBody(body, kind, isObject); err != nil {
+		return err
+	}
+	return p.addBytes(reflect.TypeOf(*body).Elem().Size())
+}
