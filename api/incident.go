@@ -35,6 +35,7 @@ type Resolution string
 const (
 	ResolutionCleared Resolution = "cleared" // no subject is in the condition, and the cluster is current
 	ResolutionRetired Resolution = "retired" // the cell has been told to stop checking the cluster
+	ResolutionMoved   Resolution = "moved"   // the cluster has moved, and its new cell continues the incident
 )
 
 // Notification is the body of a webhook request.

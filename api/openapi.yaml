@@ -325,6 +325,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/moves/{cluster}/incidents:
+    post:
+      operationId: postMoveIncidents
+      summary: Called by the target cell of a move, to continue the cluster's open incidents.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/clusterInPath"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, description: The hand_over command of docs/formats/incidents.md.}}}
+      responses:
+        "200": {description: The records of the incidents., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/moves/{cluster}/state:
     get:
       operationId: getMoveState
@@ -730,7 +743,7 @@ components:
         opened_at: {$ref: "#/components/schemas/Time"}
         updated_at: {$ref: "#/components/schemas/Time"}
         resolved_at: {$ref: "#/components/schemas/Time"}
-        resolution: {type: string, enum: [cleared, retired]}
+        resolution: {type: string, enum: [cleared, retired, moved]}
         muted: {type: boolean}
 
     Status:

@@ -38,7 +38,7 @@ These were weighed on paper.
 | Kubernetes 1.34 allocates from an incomplete pool whose costs changed | Publishing the mix of generations drops a device that moves between slices. Merging with the last whole inventory needs history, which a resumed agent lacks. |
 | A kubelet's reports of two pods commit in reverse order | The store does hold the over-commit. Only a timer could excuse it, and then two agents would produce different chains. |
 | One stale request from an agent that lost its lease | A fence would have to order every tenant log against the lease in the control log. The worst result is a stated source fault. |
-| A message that a webhook always refuses blocks those more than 256 positions later | Skipping it cannot be told from skipping everything for a misconfigured receiver. `PlimsollDeliveryFailing` reports it. |
+| A message that a webhook always refuses blocks those more than 256 positions later | Fixed later: see `incidents-and-delivery.md`. |
 | Moving a cluster ends its incidents as `retired`, even if their conditions stand | Incidents and delivery cursors belong to a cell. Since fixed in part: the new cell reopens each under a new ID first. Handing one over silently would leave it firing for good where the cells have different receivers or labels. |
 | A `cross-tenant-write` incident can resolve while a subject beyond its first 64 stands | That rule has no findings. |
 | The request budget counts encoded bytes | An empty selector is 2 bytes encoded and 48 decoded, so a 32 MiB request of them takes a calculated 768 MiB. It needs write access, and a limit on list lengths would let one tenant's policy stop the agent. |

@@ -35,3 +35,22 @@ The tail is the election after the first kill. No push was repeated, lost or fal
 
 - The configuration was first read as YAML 1.1, where `mode: off` is `false`. A special case hid that until a test named a node `n`. It is now YAML 1.2, and the special case is gone.
 - The first alert text listed cause and holders for every counter. A partitioned GPU breaks its memory and compute counters together, so alerts had 13 lines that said the same twice.
+- A cursor was one position, so a message that a webhook always refused blocked everything more than 256 positions later. Skipping it after some attempts was rejected:
+  that cannot be told from skipping everything for a misconfigured receiver. A cursor is now a set of accepted spans, and retries have their own goroutine. A dead receiver still commits nothing.
+- An incident with more than 64 subjects resolves by findings, and `cross-tenant-write` had none, so it resolved falsely once its first 64 subjects had cleared.
+  Listing every subject would make replicated state unbounded. The ledger now marks the written objects and reports them as findings.
+
+## Incidents of a moved cluster
+
+The first version reopened each incident in the target under a new ID, which paged again. A second reading found four more faults:
+
+- The target adopted after it took ownership, so a new alert could open the group first, and the moved incident was lost in it.
+- Subjects did not move. Any finding of the rule kept the incident open, and a `cross-tenant-write` incident resolved falsely.
+- After a move back, the cluster is listed as retired until the import's result commits, which could resolve the adopted incident.
+- The source's `retired` told the receiver that a standing violation had ended.
+
+| Option | Verdict |
+|---|---|
+| Keep the ID and let receivers deduplicate | Not enough. Alertmanager identifies an alert by all its labels, and each cell has its own. |
+| Leave the incident in the source, which asks the target's ledger | The source could never be shut down, and the next alert would page from the target. |
+| Move the record, with what each shared URL has accepted and under which labels | Chosen. The source stops sending to those URLs before it replies, so the two cells overlap only by a request in flight. |

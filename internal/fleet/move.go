@@ -13,6 +13,7 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cellmap"
 	"github.com/to-harbor/plimsoll/internal/evaluator"
+	"github.com/to-harbor/plimsoll/internal/incident"
 	"github.com/to-harbor/plimsoll/internal/verdict"
 )
 
@@ -37,12 +38,13 @@ type Mover struct {
 	node      Node
 	ownership *Ownership
 	view      *View
+	incidents *incident.Tracker
 	running   singleflight.Group
 }
 
 // NewMover returns the mover of the cell of node.
-func NewMover(node Node, view *View) *Mover {
-	return &Mover{node: node, ownership: view.ownership, view: view}
+func NewMover(node Node, view *View, incidents *incident.Tracker) *Mover {
+	return &Mover{node: node, ownership: view.ownership, view: view, incidents: incidents}
 }
 
 // MoveCluster moves a cluster of this cell to another cell, or resumes that move. The move goes on if ctx ends.

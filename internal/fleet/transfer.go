@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -46,26 +47,40 @@ func (m *Mover) ExportCluster(ctx context.Context, cluster string, generation ui
 	return store.WriteTransfer(transfer, output)
 }
 
-// runTargetSteps adopts the incidents last: the source retires them only after this has succeeded.
-func (m *Mover) runTargetSteps(ctx context.Context, cluster string, move api.Move, source *client.Client) error {
-	if !m.isFinished(cluster, move) {
-		if err := m.takeOwnership(ctx, cluster, move, source); err != nil {
-			return err
-		}
+// HandOverIncidents returns the open incidents of a cluster whose state the target of its move has imported.
+func (m *Mover) HandOverIncidents(ctx context.Context, request incident.HandoverRequest) (incident.Handover, error) {
+	if err := m.syncCluster(ctx, request.Cluster); err != nil {
+		return incident.Handover{}, err
 	}
-	if m.ownership.Index().FindMove(cluster) != markDone(move) {
-		return nil // A later move has superseded this one.
+	if move := m.ownership.Index().FindMove(request.Cluster); move.Generation != request.Generation || move.From != m.ownership.cell {
+		return incident.Handover{}, fmt.Errorf("%w: cluster %s does not leave this cell at generation %d", ErrConflict, request.Cluster, request.Generation)
 	}
-	incidents, err := source.Incidents(ctx, "", false)
-	if err != nil {
-		return wrapCellError(move.From, err)
-	}
-	return incident.Adopt(ctx, m.node, incidents, cluster, move.Generation)
+	return m.incidents.HandOver(ctx, m.node, request)
 }
 
-// takeOwnership takes ownership only after the evaluator confirms the import. It trusts the evaluator over the
+// runTargetSteps adopts the incidents after the import, when the source has raised its last alert, and before it
+// takes ownership, when this cell can raise its first.
+func (m *Mover) runTargetSteps(ctx context.Context, cluster string, move api.Move, source *client.Client) error {
+	if m.isFinished(cluster, move) {
+		return nil
+	}
+	if err := m.ensureImported(ctx, cluster, move, source); err != nil {
+		return err
+	}
+	var handover incident.Handover
+	request := m.incidents.NewHandoverRequest(cluster, move.Generation)
+	if err := source.Call(ctx, http.MethodPost, "/v1/moves/"+cluster+"/incidents", request, &handover); err != nil {
+		return wrapCellError(move.From, err)
+	}
+	if err := incident.Adopt(ctx, m.node, handover); err != nil {
+		return err
+	}
+	return m.recordMove(ctx, cluster, markDone(move))
+}
+
+// ensureImported returns nil only after the evaluator confirms the import. It trusts the evaluator over the
 // outcome of its own transfer, because another node can run the same import concurrently.
-func (m *Mover) takeOwnership(ctx context.Context, cluster string, move api.Move, source *client.Client) error {
+func (m *Mover) ensureImported(ctx context.Context, cluster string, move api.Move, source *client.Client) error {
 	isImported, err := m.isImported(ctx, cluster, move)
 	var transferErr error
 	if err == nil && !isImported {
@@ -76,7 +91,7 @@ func (m *Mover) takeOwnership(ctx context.Context, cluster string, move api.Move
 	case err != nil:
 		return err
 	case isImported:
-		return m.recordMove(ctx, cluster, markDone(move))
+		return nil
 	case transferErr != nil:
 		return transferErr
 	default:

@@ -20,9 +20,11 @@ type Proposer interface {
 
 // command is a batch of changes. The log can hold it more than once, and after it has become obsolete.
 type command struct {
-	Open    []api.Incident    `json:"open,omitempty"`
-	Changes []change          `json:"changes,omitempty"`
-	Cursors map[string]uint64 `json:"cursors,omitempty"`
+	Open     []api.Incident      `json:"open,omitempty"`
+	Changes  []change            `json:"changes,omitempty"`
+	Accepted map[string][]uint64 `json:"accepted,omitempty"`
+	HandOver *HandoverRequest    `json:"hand_over,omitempty"`
+	Adopt    *record             `json:"adopt,omitempty"`
 }
 
 // change resolves the incident ID unless it has gained an alert, or unmutes it if Resolution is empty.
@@ -52,28 +54,30 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) {
 		for _, requested := range committed.Changes {
 			s.applyChange(requested, at.UTC())
 		}
-		for key, position := range committed.Cursors {
-			if advanced := s.Cursors[key]; advanced != nil {
-				advanced.Position = max(advanced.Position, position)
+		for key, positions := range committed.Accepted {
+			for index := 0; s.Cursors[key] != nil && index < len(positions); index++ {
+				s.Cursors[key].acceptPosition(positions[index])
 			}
+		}
+		if committed.HandOver != nil {
+			s.applyHandover(committed.HandOver)
+		}
+		if committed.Adopt != nil {
+			s.applyAdoption(committed.Adopt)
 		}
 	})
 }
 
-// applyOpening opens an incident that no alert of this cell describes. If it has alerts, their subjects are unknown.
+// applyOpening opens an incident that has no alert.
 func (s *state) applyOpening(opened api.Incident) {
-	added := &record{Incident: opened, HasUnlistedSubjects: opened.AlertCount > 0}
-	switch open := s.Open[added.getGroupKey()]; {
-	case s.isResolved(opened.ID):
-	case open == nil:
+	if added := (&record{Incident: opened}); s.Open[added.getGroupKey()] == nil && s.findResolved(opened.ID) < 0 {
 		s.openIncident(added)
-	case added.HasUnlistedSubjects:
-		open.HasUnlistedSubjects = true
 	}
 }
 
-func (s *state) isResolved(id string) bool {
-	return slices.ContainsFunc(s.Resolved, func(resolved *record) bool { return resolved.ID == id })
+// findResolved returns the index in s.Resolved of the incident id, or -1.
+func (s *state) findResolved(id string) int {
+	return slices.IndexFunc(s.Resolved, func(resolved *record) bool { return resolved.ID == id })
 }
 
 func (s *state) applyChange(requested change, at time.Time) {

@@ -3,6 +3,7 @@ package incident_test
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -24,14 +26,15 @@ const (
 
 // fakeCell applies every proposal twice, as a log with retries may.
 type fakeCell struct {
-	t        *testing.T
-	tracker  *incident.Tracker
-	monitor  *incident.Monitor
-	settings config.Config
-	status   api.Status
-	standing []api.Subject
-	now      time.Time
-	seq      uint64
+	t                   *testing.T
+	tracker             *incident.Tracker
+	monitor             *incident.Monitor
+	settings            config.Config
+	status              api.Status
+	standing            []api.Subject
+	now                 time.Time
+	seq                 uint64
+	departureGeneration uint64
 	// beforeCommit runs between a proposal and its commit.
 	beforeCommit func()
 	// queryLedger returns the error of a query about the ledger.
@@ -51,6 +54,8 @@ func newFakeCell(t *testing.T) *fakeCell {
 func (c *fakeCell) Status() api.Status     { return c.status }
 func (c *fakeCell) IsControlLeader() bool  { return true }
 func (c *fakeCell) Config() *config.Config { return &c.settings }
+
+func (c *fakeCell) GetDepartureGeneration(string) uint64 { return c.departureGeneration }
 
 func (c *fakeCell) Propose(_ context.Context, _ string, payload []byte) error {
 	c.beforeCommit()
@@ -91,9 +96,17 @@ func (c *fakeCell) reviewLater() []api.Incident {
 	return c.tracker.List("", false)
 }
 
+func (c *fakeCell) listPendingPositions(key string) []uint64 {
+	return c.tracker.ListPending(key, 0, c.tracker.GetProgress(key).LastDeliverable, math.MaxInt)
+}
+
+func (c *fakeCell) acceptPositions(key string, positions ...uint64) {
+	require.NoError(c.t, incident.CommitAccepted(c.t.Context(), c, key, positions))
+}
+
 func (c *fakeCell) listPendingEvents(key string) (events []string) {
-	position, last := c.tracker.GetCursor(key)
-	for _, event := range c.tracker.ListEvents(key, position, last) {
+	pending, _ := c.tracker.ListEvents(key, c.listPendingPositions(key))
+	for _, event := range pending {
 		events = append(events, event.Incident.FirstAlertID+" "+string(event.Incident.Resolution))
 	}
 	return events
@@ -126,8 +139,7 @@ func TestResolutionNeedsClearedConditionCurrentClusterAndQuorum(t *testing.T) {
 	cell.raiseAlert(api.Alert{})
 	require.Equal(t, []string{"eu-1:1 ", "eu-1:1 cleared", "eu-1:2 "}, cell.listPendingEvents(endpointKey))
 
-	require.NoError(t, incident.CommitCursor(t.Context(), cell, endpointKey, 2))
-	require.NoError(t, incident.CommitCursor(t.Context(), cell, endpointKey, 1))
+	cell.acceptPositions(endpointKey, 2, 1)
 	cell.settings.Receivers = append(cell.settings.Receivers, config.Receiver{Name: "new", Webhook: &config.Webhook{}})
 	cell.tracker.ApplyConfig(&cell.settings)
 	require.Equal(t, []string{"eu-1:2 "}, cell.listPendingEvents(endpointKey))
@@ -158,7 +170,7 @@ func TestIncidentOutlivesItsEpochUntilClusterIsRetired(t *testing.T) {
 	cell.raiseAlert(api.Alert{})
 	cell.status.Clusters = []api.ClusterStatus{{Cluster: "eu-1", Retired: true}, {Cluster: "eu-1@2", State: api.StateCurrent}}
 	require.Len(t, cell.reviewLater(), 1)
-	cell.status.Clusters[1].Retired = true
+	cell.status.Clusters[1].Retired, cell.settings.RetiredClusters = true, []string{"eu-1"}
 	require.Empty(t, cell.reviewLater())
 	require.Equal(t, []string{"eu-1:1 ", "eu-1:1 retired"}, cell.listPendingEvents(endpointKey))
 }
@@ -198,7 +210,7 @@ func TestUndeliveredIncidentsOutlastHistoryLimit(t *testing.T) {
 		cell.reviewLater()
 	}
 	require.Len(t, cell.listPendingEvents(endpointKey), 2*incidentCount)
-	require.NoError(t, incident.CommitCursor(t.Context(), cell, endpointKey, 2*incidentCount))
+	cell.acceptPositions(endpointKey, cell.listPendingPositions(endpointKey)...)
 	cell.raiseAlert(api.Alert{})
 	cell.standing = nil
 	cell.reviewLater()
@@ -267,17 +279,32 @@ func TestDistinctActorsOpenBoundedNumberOfIncidents(t *testing.T) {
 	require.Equal(t, alertCount-limit, open[0].AlertCount)
 }
 
-func TestAdoptedIncidentOpensOnceAndResolvesByFindings(t *testing.T) {
-	source, target := newFakeCell(t), newFakeCell(t)
-	source.raiseAlert(api.Alert{})
-	adoptIncidents := func() {
-		require.NoError(t, incident.Adopt(t.Context(), target, source.tracker.List("", false), "eu-1", 1))
-	}
-	target.standing = source.standing
-	adoptIncidents()
-	require.Len(t, target.reviewLater(), 1)
-	target.standing = nil
-	require.Empty(t, target.reviewLater())
-	adoptIncidents()
-	require.Equal(t, []string{"eu-1:1 ", "eu-1:1 cleared"}, target.listPendingEvents(endpointKey))
+func TestCursorRecordsPositionsInAnyOrder(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		cell := newFakeCell(t)
+		var expected []uint64
+		for index := range 12 {
+			cell.raiseAlert(api.Alert{Actor: strconv.Itoa(index)})
+			expected = append(expected, cell.seq)
+		}
+		for _, accepted := range rapid.SliceOf(rapid.Uint64Range(1, cell.seq)).Draw(r, "accepted") {
+			cell.acceptPositions(endpointKey, accepted)
+			require.NoError(r, cell.tracker.Restore(cell.tracker.Snapshot()))
+			expected = slices.DeleteFunc(expected, func(position uint64) bool { return position == accepted })
+			require.ElementsMatch(r, expected, cell.listPendingPositions(endpointKey))
+			require.EqualValues(r, len(expected), cell.tracker.GetProgress(endpointKey).PendingCount)
+		}
+	})
+}
+
+func TestResolutionIsDeferredUntilItsOpeningIsAccepted(t *testing.T) {
+	cell := newFakeCell(t)
+	cell.raiseAlert(api.Alert{})
+	cell.standing = nil
+	require.Empty(t, cell.reviewLater())
+	events, deferred := cell.tracker.ListEvents(endpointKey, []uint64{2})
+	require.Empty(t, events)
+	require.Equal(t, []uint64{2}, deferred)
+	cell.acceptPositions(endpointKey, 1)
+	require.Equal(t, []string{"eu-1:1 cleared"}, cell.listPendingEvents(endpointKey))
 }

@@ -27,6 +27,8 @@ type Cell interface {
 	Status() api.Status
 	IsControlLeader() bool
 	Config() *config.Config
+	// GetDepartureGeneration returns the generation of the finished move by which another cell owns cluster, or 0.
+	GetDepartureGeneration(cluster string) uint64
 	// IsStanding and Findings answer from a ledger that has applied at least every committed verdict.
 	IsStanding(ctx context.Context, cluster string, rule api.Rule, subjects []api.Subject) ([]bool, error)
 	Findings(ctx context.Context, cluster string) ([]api.Finding, error)

@@ -29,10 +29,14 @@ func (s findingsScan) hasCondition(rule api.Rule) bool {
 
 // decideResolution returns an empty resolution if the incident stays open.
 func (m *Monitor) decideResolution(ctx context.Context, open *record, cluster api.ClusterStatus, now time.Time) (api.Resolution, error) {
+	name, _ := action.SplitEpoch(open.Cluster)
 	switch settings := m.cell.Config(); {
-	case cluster.Retired:
+	case m.cell.GetDepartureGeneration(open.Cluster) > open.Generation:
+		return api.ResolutionMoved, nil
+	// A cluster that has moved back is listed as retired until the result of its import is committed.
+	case cluster.Retired && slices.Contains(settings.RetiredClusters, name):
 		return api.ResolutionRetired, nil
-	case cluster.State != api.StateCurrent || now.Sub(open.UpdatedAt) < settings.Incidents.GetResolveAfter():
+	case cluster.Retired || cluster.State != api.StateCurrent || now.Sub(open.UpdatedAt) < settings.Incidents.GetResolveAfter():
 		return "", nil
 	case open.Rule == api.IncidentClusterUnchecked || settings.Rules[open.Rule].Mode == config.ModeOff:
 		return api.ResolutionCleared, nil

@@ -38,6 +38,12 @@ type record struct {
 	// OpenedEvent and ResolvedEvent are positions in the sequence of notifications, 0 if there is no such event.
 	OpenedEvent   uint64 `json:"opened_event,omitempty"`
 	ResolvedEvent uint64 `json:"resolved_event,omitempty"`
+	// Generation is that of the move which brought the incident to this cell, 0 if it opened here. Inherited holds
+	// what the destinations that both cells notify knew of it then.
+	Generation uint64              `json:"generation,omitempty"`
+	Inherited  map[string]delivery `json:"inherited,omitempty"`
+	// HandedOver lists the destinations to which another cell sends the incident instead of this one.
+	HandedOver []string `json:"handed_over,omitempty"`
 }
 
 func formatGroupKey(cluster string, rule api.Rule, actor string) string {

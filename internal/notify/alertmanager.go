@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"time"
 
+	"k8s.io/apimachinery/pkg/labels"
+
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/incident"
 )
 
 // Alertmanager resolves an alert by itself at its endsAt.
@@ -40,14 +42,22 @@ type postableAlert struct {
 // Alertmanager sends nothing for an alert that is resolved before its first notification.
 const firingDelay = time.Second
 
-func (a *alertmanager) deliverWindow(ctx context.Context, after, last uint64) error {
+func (a *alertmanager) deliverWindow(ctx context.Context, positions []uint64) ([]uint64, error) {
+	events, deferred := a.notifier.Tracker.ListEvents(a.endpoint.Key, positions)
+	if err := a.postEvents(ctx, events); err != nil {
+		return nil, err
+	}
+	return excludePositions(positions, deferred), nil
+}
+
+func (a *alertmanager) postEvents(ctx context.Context, events []incident.Event) error {
 	var firstEvents, secondEvents []postableAlert
 	isListed := map[string]bool{}
-	for _, event := range a.notifier.Tracker.ListEvents(a.endpoint.Key, after, last) {
+	for _, event := range events {
 		if isListed[event.Incident.ID] {
-			secondEvents = append(secondEvents, a.convertIncident(&event.Incident))
+			secondEvents = append(secondEvents, a.convertEvent(&event))
 		} else {
-			firstEvents = append(firstEvents, a.convertIncident(&event.Incident))
+			firstEvents = append(firstEvents, a.convertEvent(&event))
 		}
 		isListed[event.Incident.ID] = true
 	}
@@ -61,14 +71,12 @@ func (a *alertmanager) deliverWindow(ctx context.Context, after, last uint64) er
 func (a *alertmanager) sendRefresh(ctx context.Context) error {
 	now := time.Now()
 	alerts := []postableAlert{{
-		Labels:      map[string]string{"alertname": "PlimsollWatchdog", "severity": "none"},
+		Labels:      labels.Merge(a.endpoint.Alertmanager.Labels, labels.Set{"alertname": "PlimsollWatchdog", "severity": "none"}),
 		Annotations: map[string]string{"summary": "Fires for as long as the cell has quorum and can deliver. Route it to a dead-man's switch."},
 		StartsAt:    now, EndsAt: now.Add(watchdogLifetime),
 	}}
-	for _, listed := range a.notifier.Tracker.List("", true) {
-		if !listed.Muted && (listed.Resolution == "" || now.Sub(listed.ResolvedAt) < resolutionRepeatPeriod) {
-			alerts = append(alerts, a.convertIncident(&listed))
-		}
+	for _, event := range a.notifier.Tracker.ListNewestEvents(a.endpoint.Key, now.Add(-resolutionRepeatPeriod)) {
+		alerts = append(alerts, a.convertEvent(&event))
 	}
 	return a.postAlerts(ctx, alerts...)
 }
@@ -76,7 +84,9 @@ func (a *alertmanager) sendRefresh(ctx context.Context) error {
 func (a *alertmanager) sendOutage(ctx context.Context, reported outage) error {
 	now := time.Now()
 	alert := postableAlert{
-		Labels:      map[string]string{"alertname": "PlimsollNoQuorum", "severity": string(api.SeverityCritical), "node": a.notifier.NodeName},
+		Labels: labels.Merge(a.endpoint.Alertmanager.Labels, labels.Set{
+			"alertname": "PlimsollNoQuorum", "severity": string(api.SeverityCritical), "node": a.notifier.NodeName,
+		}),
 		Annotations: map[string]string{"summary": "Node " + a.notifier.NodeName + " has no quorum. Unless other nodes have it, no cluster is checked."},
 		StartsAt:    now, EndsAt: now,
 	}
@@ -86,13 +96,14 @@ func (a *alertmanager) sendOutage(ctx context.Context, reported outage) error {
 	return a.postAlerts(ctx, alert)
 }
 
-// convertIncident derives the labels from fields that never change.
-func (a *alertmanager) convertIncident(converted *api.Incident) postableAlert {
+// convertEvent derives the labels from fields that never change.
+func (a *alertmanager) convertEvent(event *incident.Event) postableAlert {
+	converted := &event.Incident
 	return postableAlert{
-		Labels: map[string]string{
+		Labels: labels.Merge(event.Labels, labels.Set{
 			"alertname": "PlimsollIncident", "incident": converted.ID, "cluster": converted.Cluster,
 			"rule": string(converted.Rule), "actor": converted.Actor, "severity": string(converted.Severity),
-		},
+		}),
 		Annotations: map[string]string{
 			"summary": converted.Summary, "description": converted.Description, "alert_count": strconv.Itoa(converted.AlertCount),
 		},
@@ -105,12 +116,6 @@ func (a *alertmanager) postAlerts(ctx context.Context, alerts ...postableAlert) 
 	address, err := url.JoinPath(a.endpoint.URL, "api/v2/alerts")
 	if err != nil {
 		return err
-	}
-	for index, alert := range alerts {
-		labels := map[string]string{}
-		maps.Copy(labels, a.endpoint.Alertmanager.Labels)
-		maps.Copy(labels, alert.Labels)
-		alerts[index].Labels = labels
 	}
 	for batch := range slices.Chunk(alerts, windowLength) {
 		body, err := json.Marshal(batch)

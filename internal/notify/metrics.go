@@ -7,7 +7,7 @@ import (
 )
 
 var (
-	pendingDescription = prometheus.NewDesc("plimsoll_delivery_pending", "Notifications beyond the committed cursor of an endpoint.", []string{"receiver"}, nil)
+	pendingDescription = prometheus.NewDesc("plimsoll_delivery_pending", "Notifications that an endpoint has not accepted.", []string{"receiver"}, nil)
 	droppedDescription = prometheus.NewDesc("plimsoll_delivery_dropped_total", "Resolved incidents that were discarded before every endpoint had them.", nil, nil)
 	openDescription    = prometheus.NewDesc("plimsoll_incidents_open", "Open incidents.", []string{"severity"}, nil)
 )
@@ -40,8 +40,8 @@ func (n *Notifier) Describe(descriptions chan<- *prometheus.Desc) {
 func (n *Notifier) Collect(samples chan<- prometheus.Metric) {
 	n.requests.Collect(samples)
 	for _, endpoint := range n.Cell.Config().ListEndpoints() {
-		position, last := n.Tracker.GetCursor(endpoint.Key)
-		samples <- prometheus.MustNewConstMetric(pendingDescription, prometheus.GaugeValue, float64(last-position), endpoint.Key)
+		pendingCount := n.Tracker.GetProgress(endpoint.Key).PendingCount
+		samples <- prometheus.MustNewConstMetric(pendingDescription, prometheus.GaugeValue, float64(pendingCount), endpoint.Key)
 	}
 	samples <- prometheus.MustNewConstMetric(droppedDescription, prometheus.CounterValue, float64(n.Tracker.GetDroppedCount()))
 	openCounts := map[api.Severity]float64{api.SeverityCritical: 0, api.SeverityWarning: 0}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -166,9 +167,8 @@ func TestFailingReceiversDelayNoOtherAndKeepTheirCursors(t *testing.T) {
 		require.Equal(t, []string{"eu%2E1:1:foreign-claim:opened"}, f.takeMessageIDs("healthy", 0))
 		require.ElementsMatch(t, []string{"eu%2E1:1:raised", "eu%2E1:2:raised"}, f.takeMessageIDs("archive", 0))
 		require.Empty(t, f.takeMessageIDs("healthy", time.Minute))
-		for key, expected := range map[string]uint64{"hung/incidents": 0, "redirecting/incidents": 0, "healthy/incidents": 1, "archive/alerts": 2} {
-			position, _ := f.tracker.GetCursor(key)
-			require.Equal(t, expected, position, key)
+		for key, expected := range map[string]uint64{"hung/incidents": 1, "redirecting/incidents": 1, "healthy/incidents": 0, "archive/alerts": 0} {
+			require.Equal(t, expected, f.tracker.GetProgress(key).PendingCount, key)
 		}
 	})
 }
@@ -183,6 +183,25 @@ func TestRetrySendsOnlyRefusedMessage(t *testing.T) {
 		f.refusedID.Store("none")
 		require.Equal(t, []string{"eu%2E1:1:foreign-claim:opened"}, f.takeMessageIDs("pager", time.Minute))
 	})
+}
+
+func TestRefusedMessageDelaysNoLaterOne(t *testing.T) {
+	const laterCount = 3 * windowLength
+	for mode, refusedID := range map[config.WebhookMode]string{
+		config.WebhookIncidents: "eu%2E1:1:foreign-claim:opened", config.WebhookAlerts: "eu%2E1:1:raised",
+	} {
+		runFixture(t, []config.Receiver{newWebhookReceiver("pager", mode)}, func(t *testing.T, f *fixture) {
+			f.refusedID.Store(refusedID)
+			f.raiseAlerts("refused")
+			require.Empty(t, f.takeMessageIDs("pager", time.Minute))
+			for index := range laterCount {
+				f.raiseAlerts(strconv.Itoa(index))
+			}
+			require.Equal(t, laterCount, len(f.takeMessageIDs("pager", 0)))
+			f.refusedID.Store("none")
+			require.Equal(t, []string{refusedID}, f.takeMessageIDs("pager", time.Minute))
+		})
+	}
 }
 
 func TestFollowerDeliversOnlyOnceElected(t *testing.T) {

@@ -19,15 +19,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
-// webhookConcurrency bounds the requests in flight to one webhook.
+// webhookConcurrency bounds the requests in flight for one window.
 const webhookConcurrency = 16
 
 // webhook implements Standard Webhooks.
 type webhook struct {
 	poster
-	// acceptedIDs holds the messages after acceptedAfter that a retry need not send again.
-	acceptedIDs   sync.Map
-	acceptedAfter uint64
 	// acceptedOutageStart identifies the last outage whose start was accepted.
 	acceptedOutageStart time.Time
 }
@@ -44,69 +41,95 @@ func newMessage(kind api.NotificationType, key string, at time.Time, data api.No
 	return message{strings.ReplaceAll(key, ".", "%2E") + ":" + event, api.Notification{Type: kind, Timestamp: at, Data: data}}
 }
 
-func (w *webhook) deliverWindow(ctx context.Context, after, last uint64) error {
-	if after != w.acceptedAfter {
-		w.acceptedIDs.Clear()
-		w.acceptedAfter = after
-	}
-	if w.endpoint.Webhook.GetMode() == config.WebhookAlerts {
-		return w.deliverAlerts(ctx, after, last)
-	}
-	return w.deliverEvents(ctx, after, last)
+// queuedMessage is a message with its position in the cursor.
+type queuedMessage struct {
+	message
+	position uint64
 }
 
-func (w *webhook) deliverAlerts(ctx context.Context, after, last uint64) error {
-	alerts, err := w.notifier.Cell.ReadAlerts(after, last)
-	if err != nil {
-		return err
+func (w *webhook) deliverWindow(ctx context.Context, positions []uint64) (accepted []uint64, err error) {
+	var sequences map[string][]queuedMessage
+	var deferred []uint64
+	if w.endpoint.Webhook.GetMode() != config.WebhookAlerts {
+		sequences, deferred = w.listEventSequences(positions)
+	} else if sequences, err = w.listAlertSequences(positions); err != nil {
+		return nil, err
 	}
+	failed, err := w.sendSequences(ctx, sequences)
+	return excludePositions(positions, append(failed, deferred...)), err
+}
+
+// readAlerts reads each run of consecutive positions with one query.
+func (w *webhook) readAlerts(positions []uint64) (alerts []api.Alert, err error) {
+	start := 0
+	for index, position := range positions {
+		if index+1 < len(positions) && positions[index+1] == position+1 {
+			continue
+		}
+		run, err := w.notifier.Cell.ReadAlerts(positions[start]-1, position)
+		if err != nil {
+			return nil, err
+		}
+		alerts, start = append(alerts, run...), index+1
+	}
+	return alerts, nil
+}
+
+func (w *webhook) listAlertSequences(positions []uint64) (map[string][]queuedMessage, error) {
+	alerts, err := w.readAlerts(positions)
 	settings := w.notifier.Cell.Config()
-	sequences := map[string][]message{}
+	sequences := map[string][]queuedMessage{}
 	for _, alert := range alerts {
 		isDelivered := func(rule api.Rule) bool {
 			return settings.IsPaged(rule) && !settings.IsMuted(alert.Cluster, rule, alert.RaisedAt)
 		}
 		if slices.ContainsFunc(alert.Rules, isDelivered) {
 			data := api.NotificationData{Alert: &alert, URL: w.notifier.formatAlertURL(alert.ID)}
-			sequences[alert.ID] = []message{newMessage(api.NotificationAlertRaised, alert.ID, alert.RaisedAt, data)}
+			sequences[alert.ID] = []queuedMessage{{newMessage(api.NotificationAlertRaised, alert.ID, alert.RaisedAt, data), alert.Seq}}
 		}
 	}
-	return w.sendSequences(ctx, sequences)
+	return sequences, err
 }
 
-func (w *webhook) deliverEvents(ctx context.Context, after, last uint64) error {
-	sequences := map[string][]message{}
-	for _, event := range w.notifier.Tracker.ListEvents(w.endpoint.Key, after, last) {
+func (w *webhook) listEventSequences(positions []uint64) (sequences map[string][]queuedMessage, deferred []uint64) {
+	events, deferred := w.notifier.Tracker.ListEvents(w.endpoint.Key, positions)
+	sequences = map[string][]queuedMessage{}
+	for _, event := range events {
 		subject := &event.Incident
 		kind := api.NotificationIncidentOpened
 		if subject.Resolution != "" {
 			kind = api.NotificationIncidentResolved
 		}
 		data := api.NotificationData{Incident: subject, URL: w.notifier.formatAlertURL(subject.FirstAlertID)}
-		sequences[subject.ID] = append(sequences[subject.ID], newMessage(kind, subject.ID, cmp.Or(subject.ResolvedAt, subject.OpenedAt), data))
+		next := newMessage(kind, subject.ID, cmp.Or(subject.ResolvedAt, subject.OpenedAt), data)
+		sequences[subject.ID] = append(sequences[subject.ID], queuedMessage{next, event.Position})
 	}
-	return w.sendSequences(ctx, sequences)
+	return sequences, deferred
 }
 
-// sendSequences sends the sequences concurrently, and the messages of each in order.
-func (w *webhook) sendSequences(ctx context.Context, sequences map[string][]message) error {
+// sendSequences sends the sequences concurrently, and the messages of each in order until one fails. It returns the
+// positions that were not accepted.
+func (w *webhook) sendSequences(ctx context.Context, sequences map[string][]queuedMessage) (failed []uint64, err error) {
+	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(webhookConcurrency)
 	for _, sequence := range sequences {
-		group.Go(func() error {
+		group.Go(func() (err error) {
 			for _, next := range sequence {
-				if _, isAccepted := w.acceptedIDs.Load(next.id); isAccepted {
-					continue
+				if err == nil {
+					err = w.sendMessage(ctx, next.message)
 				}
-				if err := w.sendMessage(ctx, next); err != nil {
-					return err
+				if err != nil {
+					mutex.Lock()
+					failed = append(failed, next.position)
+					mutex.Unlock()
 				}
-				w.acceptedIDs.Store(next.id, nil)
 			}
-			return nil
+			return err
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	return failed, err
 }
 
 func (w *webhook) sendRefresh(ctx context.Context) error {

@@ -55,17 +55,15 @@ func (s *Service) ApplyConfig(ctx context.Context, settings *config.Config) erro
 	return s.Node.ApplyConfig(ctx, settings)
 }
 
-// Status lists a cluster that is moving as unchecked, and one that has moved to another cell as retired.
-func (s *Service) Status() api.Status {
-	local := s.Node.Status()
-	adjusted := s.ownership.AdjustStatus(local)
-	for _, cluster := range local.Clusters {
-		if !slices.ContainsFunc(adjusted.Clusters, func(owned api.ClusterStatus) bool { return owned.Cluster == cluster.Cluster }) {
-			cluster.Retired = true
-			adjusted.Clusters = append(adjusted.Clusters, cluster)
-		}
+// Status lists a cluster that is moving as unchecked, and leaves out one that has moved to another cell.
+func (s *Service) Status() api.Status { return s.ownership.AdjustStatus(s.Node.Status()) }
+
+// GetDepartureGeneration implements incident.Cell.
+func (s *Service) GetDepartureGeneration(cluster string) uint64 {
+	if move := s.ownership.Index().FindMove(cluster); move.Done && move.To != s.ownership.Cell() {
+		return move.Generation
 	}
-	return adjusted
+	return 0
 }
 
 // ReadAlerts implements notify.Cell.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/incident"
 )
 
 func (s *Server) postMove(w http.ResponseWriter, r *http.Request) error {
@@ -38,4 +39,17 @@ func (s *Server) getMoveState(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		return s.mover.ExportCluster(r.Context(), r.PathValue("cluster"), uint64(generation), streamWriter{stream})
 	})
+}
+
+func (s *Server) postMoveIncidents(w http.ResponseWriter, r *http.Request) error {
+	var request incident.HandoverRequest
+	if err := readJSON(w, r, &request); err != nil {
+		return err
+	}
+	request.Cluster = r.PathValue("cluster")
+	handover, err := s.mover.HandOverIncidents(r.Context(), request)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, handover)
 }

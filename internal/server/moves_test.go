@@ -142,5 +142,14 @@ func TestTargetContinuesTheOpenIncidentsOfAMovedCluster(t *testing.T) {
 	incidents, err := cells[1].client.Incidents(t.Context(), "", false)
 	require.NoError(t, err)
 	require.Len(t, incidents, 1)
-	require.Equal(t, "eu-1:2:node-overcommit:move-1", incidents[0].ID)
+	require.Equal(t, "eu-1:2:node-overcommit", incidents[0].ID)
+
+	cells[1].checkActions(t, formatOvercommit("eu-1", 2))
+	requireReply(t, cells[1].postMove("eu-1", "c1"), http.StatusOK, `"done":true`)
+	incidents, err = cells[0].client.Incidents(t.Context(), "eu-1", true)
+	require.NoError(t, err)
+	require.Len(t, incidents, 1)
+	require.Equal(t, "eu-1:2:node-overcommit", incidents[0].ID)
+	require.Equal(t, 2, incidents[0].AlertCount)
+	requireReply(t, cells[0].sendRequest("POST /v1/moves/eu-1/incidents", strings.NewReader(`{"generation":1}`)), http.StatusConflict, "does not leave")
 }

@@ -92,6 +92,7 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "GET /v1/moves/eu-2/state?generation=1", code: http.StatusConflict},
 		{requestLine: "GET /v1/verdicts?cluster=eu-2", code: http.StatusTemporaryRedirect},
 		{requestLine: "GET /v1/cells"},
+		{requestLine: "POST /v1/moves/eu-2/incidents", body: `{"generation":1}`},
 		{requestLine: "GET /v1/fleet/status"},
 		{requestLine: "GET /v1/fleet/alerts?cursor=c1:1"},
 		{requestLine: "GET /v1/fleet/alerts/eu-2:2"},

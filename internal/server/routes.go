@@ -49,6 +49,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/fleet/alerts/{id}", accessRead, s.requireCellMap(s.getFleetAlert)},
 		{"POST /v1/moves", accessAdmin, s.requireCellMap(s.postMove)},
 		{"PUT /v1/moves/{cluster}", accessAdmin, s.requireCellMap(s.putMove)},
+		{"POST /v1/moves/{cluster}/incidents", accessAdmin, s.requireCellMap(s.postMoveIncidents)},
 		{"GET /v1/moves/{cluster}/state", accessAdmin, s.requireCellMap(s.getMoveState)},
 	}
 }

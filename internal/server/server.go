@@ -103,7 +103,7 @@ func New(options Options) *Server {
 		decompressionSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxDecompressions))),
 		querySlots:         semaphore.NewWeighted(maxConcurrentQueries),
 	}
-	s.mover = fleet.NewMover(options.Node, s.fleetView)
+	s.mover = fleet.NewMover(options.Node, s.fleetView, options.Incidents)
 	s.registerMetrics()
 	for _, route := range s.listRoutes() {
 		s.mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) { s.serveRoute(w, r, route) })
