@@ -26,6 +26,7 @@ const (
 	tagEntry
 	tagReportedNamespace
 	tagForeignWrite
+	tagForeignObject
 )
 
 // fieldWriter appends the fields of checkpoint records to a buffer.

@@ -96,6 +96,8 @@ func (d *decoder) readRecord(tag recordTag) {
 		}
 	case tagForeignWrite:
 		d.router.foreignWrites[api.Subject{Tenant: d.readInterned(), Namespace: d.readInterned(), Policy: d.readInterned()}] = struct{}{}
+	case tagForeignObject:
+		d.readForeignObject()
 	default:
 		d.fail("record has the unknown tag %d", tag)
 	}
@@ -149,4 +151,13 @@ func (d *decoder) readPod() {
 	d.owner.addPod(d.tenantLedger.addPod(&source, version, requests), true)
 	d.owner.settleCounters()
 	d.tenantLedger.settleCounters()
+}
+
+func (d *decoder) readForeignObject() {
+	key := newObjectKey(objectKind(d.readBounded(uint64(claimKind))), d.readString())
+	if handle := d.findObject(key); handle != 0 && d.getObject(key.kind, handle).isLive() {
+		d.router.foreignObjects[objectRef{key.kind, handle}] = struct{}{}
+	} else {
+		d.fail("object %q has a cross-tenant write but is not live", key.id)
+	}
 }

@@ -16,17 +16,21 @@ const definitionsPerRecord = 32
 // Frozen is an immutable view of a Ledger.
 type Frozen struct {
 	state
-	cluster       string
-	version       int64
-	coverage      []action.CoverageGap
-	foreignWrites map[api.Subject]struct{}
+	cluster        string
+	version        int64
+	coverage       []action.CoverageGap
+	foreignWrites  map[api.Subject]struct{}
+	foreignObjects map[objectRef]struct{}
 }
 
 // Freeze returns a view of the current state, which later calls of Apply do not change. It copies the rows of
 // namespaces, policies, tenants, nodes and pools. Pods, claims and devices are copied on write.
 func (l *Ledger) Freeze() *Frozen {
 	l.freezeCount++
-	frozen := &Frozen{cluster: l.cluster, version: l.version, coverage: l.coverage, foreignWrites: maps.Clone(l.router.foreignWrites)}
+	frozen := &Frozen{
+		cluster: l.cluster, version: l.version, coverage: l.coverage,
+		foreignWrites: maps.Clone(l.router.foreignWrites), foreignObjects: maps.Clone(l.router.foreignObjects),
+	}
 	frozen.state = state{
 		listings: l.listings.Freeze(), namespaces: l.namespaces.Freeze(), policies: l.policies.Clone(),
 		tenants: l.tenants.Freeze(), nodes: l.nodes.Freeze(), pools: l.pools.Freeze(),
@@ -225,5 +229,10 @@ func (e *encoder) writeMarks() {
 	for subject := range e.foreignWrites {
 		e.startRecord(tagForeignWrite)
 		e.writeStrings(subject.Tenant, subject.Namespace, subject.Policy)
+	}
+	for written := range e.foreignObjects {
+		e.startRecord(tagForeignObject)
+		e.writeIntegers(int64(written.kind))
+		e.writeStrings(e.objects[written.kind].Get(written.handle).Key())
 	}
 }

@@ -78,3 +78,10 @@ func (r *router) reportCrossTenantWrite(subject api.Subject, name string, owner 
 		evidence.Summary = formatTenant(writer) + " wrote " + name + ", which belongs to " + formatTenant(r.tenants.Name(owner))
 	}}, cause{"committed " + current.Body.Kind().String() + " on behalf of " + formatTenant(writer), writer})
 }
+
+// newForeignWriteCondition returns what remains of a cross-tenant-write: the written subject, which is called name.
+func newForeignWriteCondition(subject api.Subject, name string) condition {
+	return condition{api.RuleCrossTenantWrite, subject, func(evidence *api.Evidence) {
+		evidence.Summary = name + " was written on behalf of a tenant that did not own it"
+	}}
+}

@@ -144,3 +144,17 @@ func TestAlertDescribesItsAction(t *testing.T) {
 		"summary":"tenant acme wrote claim batch/c1, which belongs to no tenant","time":"2027-01-07T12:00:00.123Z",
 		"actor":"operator","tenant":"acme","kind":"allocate","evidence":null}`, string(encoded))
 }
+
+// An incident with more subjects than it lists resolves by the findings.
+func TestCrossTenantWriteIsAFindingUntilItClears(t *testing.T) {
+	s := newScript(t)
+	s.requireRules(`"tenant":"acme",`+formatBind("p1", "node1", 1), api.RuleCrossTenantWrite)
+	s.requireRules(`"tenant":"acme","put_quota":{"tenant":"other","limits":{"cpu":1}}`, api.RuleCrossTenantWrite)
+	require.Len(t, s.Findings(), 2)
+	for _, finding := range s.Findings() {
+		require.True(t, s.IsStanding(api.RuleCrossTenantWrite, finding.Subject))
+	}
+	s.requireRules(`"unbind":{"pod":"p1"}`)
+	s.requireRules(`"put_quota":{"tenant":"other"}`)
+	require.Empty(t, s.Findings())
+}

@@ -25,6 +25,7 @@ func (l *Ledger) Findings() []api.Finding {
 	conditions := l.findPlacementConditions()
 	l.addCounterConditions(conditions)
 	l.router.addNamespaceConditions(conditions)
+	l.router.addForeignWriteConditions(conditions)
 	for index := range l.pools.All() {
 		conditions.add(l.findDriftConditions(index)...)
 	}
@@ -114,6 +115,16 @@ func (r *router) addNamespaceConditions(conditions conditionSet) {
 		if admitted := r.findAdmittedTenants(index); len(admitted) > 0 {
 			conditions.add(r.newExposedCondition(index, admitted))
 		}
+	}
+}
+
+func (r *router) addForeignWriteConditions(conditions conditionSet) {
+	for subject := range r.foreignWrites {
+		conditions.add(newForeignWriteCondition(subject, formatDefinition(subject)))
+	}
+	for written := range r.foreignObjects {
+		identity := r.describeObject(written.kind, written.handle)
+		conditions.add(newForeignWriteCondition(getObjectSubject(identity), formatObject(identity)))
 	}
 }
 

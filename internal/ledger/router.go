@@ -22,6 +22,8 @@ type router struct {
 	exposedPolicies map[uint32]struct{}
 	// foreignWrites holds the namespaces, policies and quotas whose newest write was a cross-tenant-write.
 	foreignWrites map[api.Subject]struct{}
+	// foreignObjects holds the live pods and claims that a cross-tenant-write has written.
+	foreignObjects map[objectRef]struct{}
 	// changedNamespaces lists the namespaces that the current action may have left unprotected or ready to forget.
 	changedNamespaces []uint32
 	// idleNamespaces and idleTenants list the rows that the batch may have left without a use.
@@ -35,11 +37,12 @@ type router struct {
 
 func newRouter(shared *state) *router {
 	return &router{
-		reporter:      reporter{state: shared},
-		operations:    make(outbox[operation], len(shared.records)),
-		charges:       make(outbox[charge], len(shared.records)),
-		exposure:      exposure.NewIndex(),
-		foreignWrites: map[api.Subject]struct{}{},
+		reporter:       reporter{state: shared},
+		operations:     make(outbox[operation], len(shared.records)),
+		charges:        make(outbox[charge], len(shared.records)),
+		exposure:       exposure.NewIndex(),
+		foreignWrites:  map[api.Subject]struct{}{},
+		foreignObjects: map[objectRef]struct{}{},
 	}
 }
 

@@ -84,6 +84,7 @@ func (r *router) releaseClaim(id string) {
 func (r *router) sendOperation(kind objectKind, message operation) {
 	written := r.getObject(kind, message.object)
 	if owner := r.namespaces.Get(written.namespace).tenant; r.isCrossTenantWrite(owner) {
+		r.foreignObjects[objectRef{kind, message.object}] = struct{}{}
 		identity := r.describeObject(kind, message.object)
 		r.reportCrossTenantWrite(getObjectSubject(identity), formatObject(identity), owner)
 	}
@@ -105,6 +106,7 @@ func (r *router) removeObject(key objectKey, handle store.Handle) {
 		r.idleTenants = append(r.idleTenants, removed.tenant)
 	}
 	r.countObject(key.kind, removed, -1)
+	delete(r.foreignObjects, objectRef{key.kind, handle})
 	r.objects[key.kind].Remove(key.hash, handle)
 }
 

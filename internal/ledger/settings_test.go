@@ -28,7 +28,9 @@ func TestRuleSettingsApplyFromConfigureOn(t *testing.T) {
 
 	s.Configure(&config.Evaluation{Rules: map[api.Rule]config.RuleSetting{api.RuleNodeOvercommit: {Mode: config.ModeOff}}})
 	s.requireSafe(formatBind("p4", "node1", 1))
-	require.Empty(t, s.Findings())
+	for _, finding := range s.Findings() {
+		require.Equal(t, api.RuleCrossTenantWrite, finding.Rule)
+	}
 	require.False(t, s.IsStanding(api.RuleNodeOvercommit, alert.Evidence[0].Subject))
 
 	s.Configure(nil)

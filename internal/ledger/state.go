@@ -44,7 +44,7 @@ func isOtherTenant[T string | uint32](a, b T) bool {
 	return a != none && b != none && a != b
 }
 
-type objectKind uint8
+type objectKind uint32
 
 const (
 	podKind objectKind = iota
@@ -62,6 +62,12 @@ type object struct {
 	// slot is the index in the tenant's objectSlots.
 	slot         uint32
 	firstListing store.Handle
+}
+
+// objectRef locates an object.
+type objectRef struct {
+	kind   objectKind
+	handle store.Handle
 }
 
 func (o *object) isLive() bool { return o.slot != noSlot }

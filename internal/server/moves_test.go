@@ -144,7 +144,7 @@ func TestTargetContinuesTheOpenIncidentsOfAMovedCluster(t *testing.T) {
 	require.Len(t, incidents, 1)
 	require.Equal(t, "eu-1:2:node-overcommit", incidents[0].ID)
 
-	cells[1].checkActions(t, formatOvercommit("eu-1", 2))
+	cells[1].checkActions(t, strings.ReplaceAll(formatOvercommit("eu-1", 2), "actor-2", "actor-1"))
 	requireReply(t, cells[1].postMove("eu-1", "c1"), http.StatusOK, `"done":true`)
 	incidents, err = cells[0].client.Incidents(t.Context(), "eu-1", true)
 	require.NoError(t, err)
