@@ -21,8 +21,8 @@ import (
 const (
 	// roundSize is the number of actions in one benchmark iteration.
 	roundSize = 600_000
-	// The sizes of a 5 ms cut at 30,000 and at 2,000,000 actions per second.
-	referenceCutSize, peakCutSize = 150, 10_000
+	// The sizes of a 5 ms cut at 30,000, 120,000 and 2,000,000 actions per second.
+	referenceCutSize, busyCutSize, peakCutSize = 150, 600, 10_000
 )
 
 // fleetBenchmark holds a simulated fleet and the ledgers of its clusters, which one goroutine applies in turn.
@@ -151,7 +151,7 @@ func measureLiveHeap() float64 {
 }
 
 func BenchmarkReferenceFleet(b *testing.B) {
-	for _, cutSize := range []int{referenceCutSize, peakCutSize} {
+	for _, cutSize := range []int{referenceCutSize, busyCutSize, peakCutSize} {
 		b.Run(fmt.Sprintf("cut=%d", cutSize), func(b *testing.B) {
 			newFleetBenchmark(b, simulator.PresetReference, Options{}, nil).measureChurn(cutSize)
 		})
@@ -187,32 +187,45 @@ func BenchmarkObjectChurn(b *testing.B) { benchmarkScales(b, simulator.PresetHot
 func BenchmarkPolicyChurn(b *testing.B) { benchmarkScales(b, simulator.PresetPolicyChurn, 0.1, 1, 10) }
 
 func BenchmarkCheckpoint(b *testing.B) {
-	f := newFleetBenchmark(b, simulator.PresetReference, Options{}, nil)
+	for _, preset := range []simulator.Preset{simulator.PresetReference, simulator.PresetHotCluster} {
+		b.Run(string(preset), func(b *testing.B) { newFleetBenchmark(b, preset, Options{}, nil).measureCheckpoint() })
+	}
+}
+
+// measureCheckpoint reports the time and the allocations of each step. One second of the reference load is applied
+// while the views exist, and one after they are written.
+func (f *fleetBenchmark) measureCheckpoint() {
+	const cutSize = 200 * referenceCutSize
 	totals := map[string]float64{}
-	addDuration := func(unit string, run func()) {
+	measureStep := func(name string, run func()) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
 		start := time.Now()
 		run()
-		totals[unit] += time.Since(start).Seconds() * 1000
+		totals[name+"-ms"] += time.Since(start).Seconds() * 1000
+		runtime.ReadMemStats(&after)
+		totals[name+"-MB"] += float64(after.TotalAlloc-before.TotalAlloc) / 1e6
 	}
-	var checkpoint bytes.Buffer
-	for b.Loop() {
-		cut := f.generateCut(referenceCutSize)
+	checkpoint := bytes.NewBuffer(make([]byte, 0, 256<<20))
+	for f.Loop() {
+		during, after := f.generateCut(cutSize), f.generateCut(cutSize)
 		runtime.GC()
-		var views []*Frozen
-		for _, live := range f.ledgers {
-			addDuration("freeze-ms", func() { views = append(views, live.Freeze()) })
+		views := map[string]*Frozen{}
+		for cluster, live := range f.ledgers {
+			measureStep("freeze", func() { views[cluster] = live.Freeze() })
 		}
-		addDuration("next-cut-ms", func() { applyBatches(cut) })
-		for _, view := range views {
+		measureStep("apply-during", func() { applyBatches(during) })
+		for cluster, view := range views {
 			var writeErr, loadErr error
-			addDuration("write-ms", func() { _, writeErr = view.WriteTo(&checkpoint) })
-			totals["MB"] += float64(checkpoint.Len()) / 1e6
-			addDuration("load-ms", func() { _, loadErr = Load(&checkpoint, view.cluster, Options{}) })
-			require.NoError(b, errors.Join(writeErr, loadErr))
+			measureStep("write", func() { _, writeErr = view.WriteTo(checkpoint) })
+			totals["output-MB"] += float64(checkpoint.Len()) / 1e6
+			measureStep("load", func() { _, loadErr = Load(checkpoint, cluster, Options{}) })
+			require.NoError(f, errors.Join(writeErr, loadErr))
 		}
+		measureStep("apply-after", func() { applyBatches(after) })
 	}
-	b.ReportMetric(0, "ns/op")
+	f.ReportMetric(0, "ns/op")
 	for unit, total := range totals {
-		b.ReportMetric(total/float64(b.N), unit)
+		f.ReportMetric(total/float64(f.N), unit)
 	}
 }
