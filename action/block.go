@@ -5,7 +5,7 @@ import "encoding/binary"
 // The block format is described in docs/formats/action-block.md.
 
 const (
-	blockFormatVersion = 1
+	blockFormatVersion = 2
 	// maxBlockFieldBytes bounds the decompressed field stream of a block.
 	maxBlockFieldBytes = 1 << 30
 )

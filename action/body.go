@@ -96,6 +96,8 @@ type Bind struct {
 	Node     string
 	Requests Amounts
 	Claims   []string
+	// Admitted reports that the node itself granted Requests, possibly from capacity whose release commits later.
+	Admitted bool
 }
 
 // Unbind removes a pod.

@@ -74,7 +74,7 @@ func drawBody(t *rapid.T, isObject bool) action.Body {
 			return &action.Allocate{Claim: name(), Namespace: name(), Name: optional(), Devices: drawList(t, entry)}
 		},
 		func() action.Body {
-			return &action.Bind{Pod: name(), Namespace: name(), Name: optional(), Node: name(), Requests: amounts(), Claims: drawList(t, name)}
+			return &action.Bind{Pod: name(), Namespace: name(), Name: optional(), Node: name(), Requests: amounts(), Claims: drawList(t, name), Admitted: rapid.Bool().Draw(t, "admitted")}
 		},
 	}
 	if !isObject {

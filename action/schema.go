@@ -115,6 +115,7 @@ var bodySchemas = [...]schema{
 		{"node", required, func(m any) any { return &m.(*Bind).Node }},
 		{"requests", optional, func(m any) any { return &m.(*Bind).Requests }},
 		{"claims", required, func(m any) any { return &m.(*Bind).Claims }},
+		{"admitted", optional, func(m any) any { return &m.(*Bind).Admitted }},
 	},
 	KindUnbind: {
 		{"pod", required, func(m any) any { return &m.(*Unbind).Pod }},

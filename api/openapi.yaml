@@ -63,6 +63,10 @@ paths:
       x-role: write
       parameters:
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [identity, zstd, gzip]}}
+        - name: Plimsoll-Lease-Holder
+          in: header
+          description: If it is set, the reply is 503 unless this is the holder of the lease of every cluster in the request.
+          schema: {type: string}
       requestBody:
         required: true
         content:
@@ -459,6 +463,7 @@ components:
     Rule:
       type: string
       enum:
+        - admission-overcommit
         - capacity-inflated
         - capacity-shrunk
         - counter-overcommit
@@ -592,6 +597,7 @@ components:
             node: {$ref: "#/components/schemas/Name"}
             requests: {$ref: "#/components/schemas/Amounts"}
             claims: {$ref: "#/components/schemas/Strings"}
+            admitted: {type: boolean}
     Selector:
       type: object
       properties:

@@ -5,26 +5,28 @@ type Rule string
 
 // The rules.
 const (
-	RuleCapacityInflated   Rule = "capacity-inflated"
-	RuleCapacityShrunk     Rule = "capacity-shrunk"
-	RuleCounterOvercommit  Rule = "counter-overcommit"
-	RuleCrossTenantWrite   Rule = "cross-tenant-write"
-	RuleDedicatedResource  Rule = "dedicated-resource"
-	RuleDeviceConflict     Rule = "device-conflict"
-	RuleForeignClaim       Rule = "foreign-claim"
-	RuleNamespaceTakeover  Rule = "namespace-takeover"
-	RuleNetworkExposed     Rule = "network-exposed"
-	RuleNetworkUnprotected Rule = "network-unprotected"
-	RuleNodeOvercommit     Rule = "node-overcommit"
-	RuleQuotaExceeded      Rule = "quota-exceeded"
-	RuleReleaseInUse       Rule = "release-in-use"
-	RuleTenantAdminAccess  Rule = "tenant-admin-access"
-	RuleUnallocatedClaim   Rule = "unallocated-claim"
-	RuleUnknownDevice      Rule = "unknown-device"
+	RuleAdmissionOvercommit Rule = "admission-overcommit"
+	RuleCapacityInflated    Rule = "capacity-inflated"
+	RuleCapacityShrunk      Rule = "capacity-shrunk"
+	RuleCounterOvercommit   Rule = "counter-overcommit"
+	RuleCrossTenantWrite    Rule = "cross-tenant-write"
+	RuleDedicatedResource   Rule = "dedicated-resource"
+	RuleDeviceConflict      Rule = "device-conflict"
+	RuleForeignClaim        Rule = "foreign-claim"
+	RuleNamespaceTakeover   Rule = "namespace-takeover"
+	RuleNetworkExposed      Rule = "network-exposed"
+	RuleNetworkUnprotected  Rule = "network-unprotected"
+	RuleNodeOvercommit      Rule = "node-overcommit"
+	RuleQuotaExceeded       Rule = "quota-exceeded"
+	RuleReleaseInUse        Rule = "release-in-use"
+	RuleTenantAdminAccess   Rule = "tenant-admin-access"
+	RuleUnallocatedClaim    Rule = "unallocated-claim"
+	RuleUnknownDevice       Rule = "unknown-device"
 )
 
 // Rules lists every rule, sorted by name.
 var Rules = []Rule{
+	RuleAdmissionOvercommit,
 	RuleCapacityInflated,
 	RuleCapacityShrunk,
 	RuleCounterOvercommit,
@@ -55,7 +57,7 @@ const (
 // DefaultSeverity returns the severity that the rule has unless the configuration changes it.
 func (r Rule) DefaultSeverity() Severity {
 	switch r {
-	case RuleQuotaExceeded, RuleCapacityShrunk, RuleCapacityInflated, RuleUnknownDevice:
+	case RuleQuotaExceeded, RuleCapacityShrunk, RuleCapacityInflated, RuleUnknownDevice, RuleAdmissionOvercommit:
 		return SeverityWarning
 	default:
 		return SeverityCritical
@@ -69,6 +71,8 @@ func (r Rule) ListFindingRules() []Rule {
 		return []Rule{r, RuleCounterOvercommit}
 	case RuleCapacityShrunk:
 		return []Rule{RuleCounterOvercommit, RuleNodeOvercommit}
+	case RuleAdmissionOvercommit:
+		return []Rule{RuleNodeOvercommit}
 	case RuleReleaseInUse:
 		return []Rule{RuleUnallocatedClaim}
 	default:

@@ -113,6 +113,11 @@ func (r *reporter) addViolation(broken condition, origin cause) {
 	if !r.isJudged(broken.rule) || r.settings.isExcused(broken.rule, &broken.subject, r.getAction().Actor, r.now) {
 		return
 	}
+	if broken.rule == api.RuleNodeOvercommit && r.isAdmittedByNode(broken.subject.Node) {
+		broken.rule = api.RuleAdmissionOvercommit
+		r.addViolation(broken, origin)
+		return
+	}
 	index := slices.IndexFunc(r.brokenRules, func(other brokenRule) bool { return other.rule == broken.rule })
 	if index < 0 {
 		index, r.brokenRules = len(r.brokenRules), append(r.brokenRules, brokenRule{rule: broken.rule})
@@ -123,6 +128,12 @@ func (r *reporter) addViolation(broken condition, origin cause) {
 	}
 	group.violations = insertBounded(group.violations, &violation{broken, origin}, maxSubjectsPerRule,
 		func(a, b *violation) int { return compareSubjects(&a.subject, &b.subject) })
+}
+
+// isAdmittedByNode reports whether the current action is, or lists, an admitted bind on nodeName.
+func (r *reporter) isAdmittedByNode(nodeName string) bool {
+	bind, isBind := r.getAction().Body.(*action.Bind)
+	return isBind && bind.Admitted || r.admittingNodes[nodeName]
 }
 
 // isJudged reports whether neither the configuration nor a coverage gap switches the rule off.

@@ -32,6 +32,7 @@ func isSnapshot(a *action.Action) bool {
 // judge as one action. The remaining rules compare the conditions before and after it.
 func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
 	l.setCoverage(cloneBody(&action.Snapshot{Parts: 1, Coverage: snapshot.Coverage}).Coverage)
+	l.admittingNodes = indexAdmittingNodes(snapshot.Objects)
 	before := map[conditionKey]bool{}
 	for key := range l.findPlacementConditions() {
 		before[key.narrowToSnapshotSubject()] = true
@@ -45,6 +46,17 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
 		}
 	}
 	l.router.buildResults()
+	l.admittingNodes = nil
+}
+
+func indexAdmittingNodes(objects []action.Body) map[string]bool {
+	nodes := map[string]bool{}
+	for _, object := range objects {
+		if bind, isBind := object.(*action.Bind); isBind && bind.Admitted {
+			nodes[bind.Node] = true
+		}
+	}
+	return nodes
 }
 
 func (l *Ledger) setCoverage(gaps []action.CoverageGap) {

@@ -12,7 +12,7 @@ func (l *Ledger) IsStanding(rule api.Rule, subject api.Subject) bool {
 		return false
 	}
 	switch rule {
-	case api.RuleCounterOvercommit, api.RuleNodeOvercommit, api.RuleQuotaExceeded, api.RuleCapacityShrunk:
+	case api.RuleCounterOvercommit, api.RuleNodeOvercommit, api.RuleAdmissionOvercommit, api.RuleQuotaExceeded, api.RuleCapacityShrunk:
 		ref, found := l.findCounter(subject)
 		return found && l.isOverLimit(ref)
 	case api.RuleCapacityInflated:

@@ -28,9 +28,11 @@ type state struct {
 	batch []*action.Action
 	// isSnapshotBatch reports that the batch is one snapshot. Any other batch contains none.
 	isSnapshotBatch bool
-	now             time.Time
-	settings        settings
-	uncoveredRules  ruleSet
+	// admittingNodes holds the node of each admitted bind of that snapshot.
+	admittingNodes map[string]bool
+	now            time.Time
+	settings       settings
+	uncoveredRules ruleSet
 	// freezeCount is the number of calls of Freeze.
 	freezeCount uint64
 }

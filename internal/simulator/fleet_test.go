@@ -67,7 +67,8 @@ func TestEachBugBreaksItsRules(t *testing.T) {
 		simulator.BugWrongTenant:        {api.RuleCrossTenantWrite, api.RuleNamespaceTakeover, api.RuleTenantAdminAccess},
 	}
 	require.ElementsMatch(t, simulator.Bugs, slices.Collect(maps.Keys(expectedRules)))
-	require.Subset(t, slices.Concat(slices.Collect(maps.Values(expectedRules))...), api.Rules)
+	// No simulated node grants requests itself.
+	require.Subset(t, append(slices.Concat(slices.Collect(maps.Values(expectedRules))...), api.RuleAdmissionOvercommit), api.Rules)
 	for bug, rules := range expectedRules {
 		fleet := newFleet(t, simulator.PresetTiny, func(config *simulator.Config) {
 			config.NodeCount, config.Bugs = 30, map[simulator.Bug]float64{bug: 0.02}

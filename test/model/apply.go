@@ -20,10 +20,10 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 	l.applyBody(next.Body, broken)
 	after := l.measureState()
 
-	l.judgeCounters(next.Body.Kind(), before, after, broken)
+	l.judgeCounters(next.Body, before, after, broken)
 	l.judgeNetwork(before, after, broken)
 	if next.Body.Kind() == action.KindSnapshot {
-		judgeSnapshot(before, after, broken)
+		judgeSnapshot(next.Body, before, after, broken)
 	} else {
 		judgeHolds(before, after, broken)
 	}
@@ -33,6 +33,9 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 	for _, gap := range l.coverage {
 		for _, rule := range gap.Rules {
 			delete(broken, api.Rule(rule))
+			if api.Rule(rule) == api.RuleNodeOvercommit {
+				delete(broken, api.RuleAdmissionOvercommit)
+			}
 		}
 	}
 	return slices.Sorted(maps.Keys(broken))

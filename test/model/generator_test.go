@@ -120,6 +120,7 @@ func drawBodyOfKind(t *rapid.T, kind action.Kind) action.Body {
 		return &action.Bind{
 			Pod: podID.Draw(t, "pod"), Namespace: namespaceName.Draw(t, "namespace"), Node: nodeName.Draw(t, "node"),
 			Requests: amounts.Draw(t, "requests"), Claims: listOf(claimID, 2).Draw(t, "claims"),
+			Admitted: rapid.IntRange(0, 3).Draw(t, "admitted") == 3,
 		}
 	default:
 		return &action.Unbind{Pod: podID.Draw(t, "pod")}

@@ -110,11 +110,12 @@ func (l *Ledger) judgeAllocation(claimID string, addedCount, droppedCount int, b
 }
 
 // judgeCounters adds the rules on limits. It runs before the baselines are updated.
-func (l *Ledger) judgeCounters(kind action.Kind, before, after *measurement, broken set[api.Rule]) {
+func (l *Ledger) judgeCounters(body action.Body, before, after *measurement, broken set[api.Rule]) {
+	kind := body.Kind()
 	for key, limit := range after.limits {
 		isRaised := after.getUsed(key).Cmp(before.getUsed(key)) > 0
 		isOverLimit := after.isUsedAbove(key, limit)
-		broken.addIf(isRaised && isOverLimit, overLimitRules[key.kind])
+		broken.addIf(isRaised && isOverLimit, selectRule(overLimitRules[key.kind], key.owner, body))
 
 		if baseline, hasBaseline := l.baselines[key]; hasBaseline && kind != action.KindSnapshot {
 			broken.addIf(isRaised && !isOverLimit && after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
@@ -124,6 +125,21 @@ func (l *Ledger) judgeCounters(kind action.Kind, before, after *measurement, bro
 			broken.addIf(!isRaised && isOverLimit && (!hadLimit || limit < previousLimit), api.RuleCapacityShrunk)
 		}
 	}
+}
+
+// selectRule replaces node-overcommit by admission-overcommit if body is, or lists, an admitted bind on node.
+func selectRule(rule api.Rule, node string, body action.Body) api.Rule {
+	switch body := body.(type) {
+	case *action.Bind:
+		if rule == api.RuleNodeOvercommit && body.Admitted && body.Node == node {
+			return api.RuleAdmissionOvercommit
+		}
+	case *action.Snapshot:
+		for _, object := range body.Objects {
+			rule = selectRule(rule, node, object)
+		}
+	}
+	return rule
 }
 
 // judgeHolds adds device-conflict for an action other than a snapshot.
@@ -154,9 +170,9 @@ func (l *Ledger) judgeNetwork(before, after *measurement, broken set[api.Rule]) 
 }
 
 // judgeSnapshot adds the rules by which only a snapshot is judged.
-func judgeSnapshot(before, after *measurement, broken set[api.Rule]) {
+func judgeSnapshot(body action.Body, before, after *measurement, broken set[api.Rule]) {
 	for current := range after.conditions {
-		broken.addIf(!before.conditions[current], current.rule)
+		broken.addIf(!before.conditions[current], selectRule(current.rule, current.counter.owner, body))
 	}
 	for member, namespace := range after.namespaceOf {
 		_, wasLive := before.namespaceOf[member]
