@@ -40,7 +40,7 @@ func drawObject(t *rapid.T) commit.Object {
 	case commit.ResourceSlices:
 		first, second := kubetest.NewSlicePair("a", drawOne[int64](t, 1, 2))
 		first.Spec.Devices = first.Spec.Devices[:drawOne(t, 1, 2)]
-		return drawOne(t, first, second)
+		return drawOne(t, first, second, newPoolSlice(name, drawOne(t, "x", "y"), drawOne[int64](t, 1, 2), map[string]string{drawOne(t, "a", "b"): cpu}))
 	default:
 		return drawOne(t, kubetest.NewClaim(namespace, name), kubetest.AllocateClaim(kubetest.NewClaim(namespace, name), "a", "gpu-0-a"))
 	}
@@ -52,6 +52,7 @@ func TestMapperLoadedFromListEqualsMapperThatFollowedHistory(t *testing.T) {
 		for range 50 {
 			event := f.store.CommitChange(drawOne(t, watch.Modified, watch.Modified, watch.Deleted), drawObject(t))
 			restarted := newMapper()
+			restarted.ReusedSetNames = f.mapper.ReusedSetNames
 			for _, kind := range rapid.Permutation(commit.AllKinds).Draw(t, "listOrder") {
 				require.NoError(t, f.store.ListObjects(t.Context(), kind, event.Revision-1, restarted.LoadObject))
 			}

@@ -1,8 +1,9 @@
 // Package mapping converts Kubernetes commits to actions. It has no I/O and no clock.
 //
-// The action of an event depends only on the event and on the objects that were in the store just before it, never
-// on earlier history. A Mapper that was loaded from a list at some revision therefore produces the same actions
-// and snapshots as one that followed every event up to that revision. Every change here must keep that property.
+// The action of an event depends only on the event, on the objects that were in the store just before it, and on
+// Mapper.ReusedSetNames. A Mapper that was given that value and loaded from a list at some revision therefore
+// produces the same actions and snapshots as one that followed every event up to that revision. Every change here
+// must keep that property.
 package mapping
 
 import (
@@ -23,7 +24,7 @@ import (
 
 // Version identifies the mapping rules. Increment it when the same objects give different actions, so that an
 // upgraded agent sends a snapshot instead of continuing the chain of its predecessor.
-const Version = 1
+const Version = 2
 
 // Well-known labels and annotations.
 const (
@@ -52,6 +53,10 @@ func NewDefaultOptions() Options {
 
 // Mapper holds the mapped state of one cluster. The bodies that it returns are immutable.
 type Mapper struct {
+	// ReusedSetNames holds the counter set names that a driver has ever defined in two slices of one pool, which the
+	// slices of an incomplete pool need not show. A Mapper that continues the work of another must start with its value.
+	ReusedSetNames SetNameFilter
+
 	options       Options
 	coverage      []action.CoverageGap
 	followsClaims bool
@@ -90,7 +95,14 @@ func New(options Options, scope commit.Scope) *Mapper {
 }
 
 // LoadObject adds an object of the initial state. The order of the objects does not matter.
-func (m *Mapper) LoadObject(object commit.Object) { m.applyChange(object, false) }
+func (m *Mapper) LoadObject(object commit.Object) {
+	if slice, isSlice := object.(*resourcev1.ResourceSlice); isSlice {
+		// Building the inventory after each slice would take quadratic time.
+		m.storeSlice(slice)
+	} else {
+		m.applyChange(object, false)
+	}
+}
 
 // MapEvent applies event and returns its action, or nil if the mapped state did not change.
 // The caller sets Cluster and PrevVersion.

@@ -21,6 +21,8 @@ type podRecord struct {
 	claimNames []string
 	// hasGrant reports that the requests come from the kubelet's status instead of the spec.
 	hasGrant bool
+	// isGrantedByKubelet reports that no scheduler decided the requests: the pod bypassed it or may have been resized.
+	isGrantedByKubelet bool
 }
 
 func (m *Mapper) applyPod(pod *corev1.Pod, isDeleted bool) action.Body {
@@ -43,7 +45,7 @@ func (m *Mapper) applyPod(pod *corev1.Pod, isDeleted bool) action.Body {
 	} else if !needsRestatement(previous, current, pod.Generation) {
 		return nil
 	}
-	return m.buildBind(current)
+	return m.buildBind(current, isAdmitted(pod) || current.hasGrant)
 }
 
 // needsRestatement reports whether a change of a charged pod gives a bind.
@@ -68,10 +70,14 @@ func isCharged(pod *corev1.Pod) bool {
 	if pod.Spec.NodeName == "" || pod.Status.Phase == corev1.PodSucceeded || pod.Status.Phase == corev1.PodFailed {
 		return false
 	}
-	return pod.Status.Phase == corev1.PodRunning || pod.Status.StartTime != nil ||
+	return isAdmitted(pod) ||
 		slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool {
 			return condition.Type == corev1.PodScheduled && condition.Status == corev1.ConditionTrue
 		})
+}
+
+func isAdmitted(pod *corev1.Pod) bool {
+	return pod.Status.Phase == corev1.PodRunning || pod.Status.StartTime != nil
 }
 
 func (m *Mapper) newPodRecord(pod *corev1.Pod) *podRecord {
@@ -87,6 +93,7 @@ func (m *Mapper) newPodRecord(pod *corev1.Pod) *podRecord {
 		Node:      pod.Spec.NodeName,
 		Requests:  convertResources(requests),
 	}}
+	record.isGrantedByKubelet = hasGrant && pod.Generation > 1 || isAdmitted(pod) && findManager(pod, "nodeName") != ""
 	if m.followsClaims {
 		record.claimNames = listClaimNames(pod)
 	}
@@ -144,8 +151,9 @@ func listClaimNames(pod *corev1.Pod) []string {
 
 // buildBind resolves the claim names of record to UIDs. A missing claim is listed as "namespace/name", which is
 // never live, so that the bind breaks unallocated-claim.
-func (m *Mapper) buildBind(record *podRecord) *action.Bind {
+func (m *Mapper) buildBind(record *podRecord, isGrantedByKubelet bool) *action.Bind {
 	bind := record.bind
+	bind.Admitted = isGrantedByKubelet
 	for _, name := range record.claimNames {
 		key := types.NamespacedName{Namespace: bind.Namespace, Name: name}
 		if claim, found := m.claims[key]; found {

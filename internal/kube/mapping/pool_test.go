@@ -21,13 +21,13 @@ func newSplitSlices(node string, generation int64) (counters, devices *resourcev
 	return counters, devices
 }
 
-func TestIncompletePoolDropsNothing(t *testing.T) {
+func TestMissingSliceDropsNothing(t *testing.T) {
 	layouts := map[string]func(string, int64) (first, second *resourcev1.ResourceSlice){"1.34": kubetest.NewSlicePair, "1.35": newSplitSlices}
 	for name, newSlices := range layouts {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			first, second := newSlices("node", 5)
-			require.Nil(t, f.putObject(second))
+			f.putObject(second)
 			whole := f.putObject(first).(*action.PutPool)
 			require.Equal(t, action.NewAmounts(map[string]int64{"gpu-0/memory": 80 * gibibyte, "gpu-1/memory": 80 * gibibyte}), whole.Counters)
 			require.Len(t, whole.Devices, 4)
@@ -36,14 +36,13 @@ func TestIncompletePoolDropsNothing(t *testing.T) {
 
 			first, second = newSlices("node", 6)
 			require.Nil(t, f.putObject(first))
-			require.Empty(t, f.mapper.ListObjects(), "a snapshot omits an incomplete pool")
 			require.Equal(t, whole, f.putObject(second))
 
 			// A restarting driver deletes its slices and resets the generation.
 			require.Nil(t, f.deleteObject(first))
 			require.Equal(t, &action.DeletePool{Name: poolName}, f.deleteObject(second))
 			first, second = newSlices("node", 1)
-			require.Nil(t, f.putObject(first))
+			require.Equal(t, name == "1.34", f.putObject(first) != nil, "only 1.34 allocates from an incomplete pool")
 			require.Equal(t, whole, f.putObject(second))
 		})
 	}

@@ -11,6 +11,7 @@ import (
 // sliceRecord is the part of a ResourceSlice that affects its pool.
 type sliceRecord struct {
 	name       string
+	driver     string
 	node       string
 	tenant     string
 	generation int64
@@ -30,6 +31,7 @@ type deviceRecord struct {
 func (m *Mapper) newSliceRecord(slice *resourcev1.ResourceSlice) *sliceRecord {
 	record := &sliceRecord{
 		name:        slice.Name,
+		driver:      slice.Spec.Driver,
 		node:        ptr.Deref(slice.Spec.NodeName, ""),
 		tenant:      slice.Labels[m.options.DedicatedLabel],
 		generation:  slice.Spec.Pool.Generation,

@@ -67,8 +67,8 @@ func (m *Mapper) ListObjects() []action.Body {
 		objects = append(objects, m.nodes[name].body)
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.poolSlices)) {
-		// An incomplete pool is left out. The checker keeps its inventory for as long as a claim names it.
-		if pool := m.buildPool(name); pool != nil {
+		// A pool without a usable inventory is left out. The checker keeps the last one for as long as a claim names it.
+		if pool := m.buildInventory(name).body; pool != nil {
 			objects = append(objects, pool)
 		}
 	}
@@ -81,7 +81,7 @@ func (m *Mapper) ListObjects() []action.Body {
 		}
 	}
 	for _, key := range sortKeys(m.pods) {
-		objects = append(objects, m.buildBind(m.pods[key]))
+		objects = append(objects, m.buildBind(m.pods[key], m.pods[key].isGrantedByKubelet))
 	}
 	return objects
 }

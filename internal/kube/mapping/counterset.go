@@ -1,0 +1,71 @@
+package mapping
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// setResolver returns the prefix of the counters of the set that slice calls setName. It is "set/", or "slice/set/"
+// if several slices each define a set of that name, as Kubernetes 1.34 permits. The shorter form is preferred,
+// because a restarted driver generates new slice names.
+type setResolver func(slice *sliceRecord, setName string) (prefix string, isDefined bool)
+
+func resolveLocalSet(slice *sliceRecord, setName string, isReused bool) (prefix string, isDefined bool) {
+	_, isDefined = slice.counterSets[setName]
+	if isReused {
+		return slice.name + "/" + setName + "/", isDefined
+	}
+	return setName + "/", isDefined
+}
+
+// counterSetIndex maps the name of a counter set to the number of slices of a whole pool that define it.
+type counterSetIndex map[string]int
+
+func indexCounterSets(generation []*sliceRecord) counterSetIndex {
+	index := counterSetIndex{}
+	for _, slice := range generation {
+		for setName := range slice.counterSets {
+			index[setName]++
+		}
+	}
+	return index
+}
+
+// resolveSet is the setResolver of a whole pool.
+func (index counterSetIndex) resolveSet(slice *sliceRecord, setName string) (prefix string, isDefined bool) {
+	prefix, isDefined = resolveLocalSet(slice, setName, index[setName] > 1)
+	return prefix, isDefined || index[setName] == 1
+}
+
+// SetNameFilter is a Bloom filter of the pairs of a driver and a counter set name. It has a fixed size so that it
+// fits in the agent's cursor. A false positive gives a set both prefixes, each with the same limits.
+type SetNameFilter uint64
+
+func newSetNameFilter(driver, setName string) SetNameFilter {
+	hash := xxh3.HashString(driver + "/" + setName)
+	return 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
+}
+
+// resolveSet is the setResolver of an incomplete pool. It knows no set of another slice: that is the layout of
+// Kubernetes 1.35, which does not allocate from an incomplete pool.
+func (f SetNameFilter) resolveSet(slice *sliceRecord, setName string) (prefix string, isDefined bool) {
+	return resolveLocalSet(slice, setName, newSetNameFilter(slice.driver, setName)&^f == 0)
+}
+
+// findReusedSetNames returns the set names that two slices of one generation both define, for different devices.
+func findReusedSetNames(first, second *sliceRecord) (reused SetNameFilter) {
+	if first == second || first.generation != second.generation {
+		return 0
+	}
+	for setName := range first.counterSets {
+		if _, isReused := second.counterSets[setName]; isReused {
+			reused |= newSetNameFilter(first.driver, setName)
+		}
+	}
+	// A driver with a stale cache can create one slice twice.
+	if slices.EqualFunc(first.devices, second.devices, func(a, b deviceRecord) bool { return a.device.Name == b.device.Name }) {
+		return 0
+	}
+	return reused
+}
