@@ -3,6 +3,10 @@ package api
 // MaxLeaseFieldBytes bounds Lease.Holder and Lease.Cursor.
 const MaxLeaseFieldBytes = 1024
 
+// HeaderLeaseHolder is an optional header of POST /v1/actions. A node answers 503 unless, as far as it has applied
+// the control log, the value is the Lease.Holder of every cluster in the request.
+const HeaderLeaseHolder = "Plimsoll-Lease-Holder"
+
 // Lease is the request and the reply of POST /v1/leases/{cluster}: a compare-and-set register with which the
 // sources of one cluster elect a sender and store its position. It affects no verdict and never expires.
 //

@@ -7,6 +7,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cellmap"
 )
 
@@ -40,6 +41,8 @@ type Batch struct {
 	// Cluster is any one cluster of Body, and selects the cell. A batch that reaches the wrong cell, or mixes
 	// cells, is decoded and split.
 	Cluster string
+	// LeaseHolder, if it is set, is sent as api.HeaderLeaseHolder.
+	LeaseHolder string
 }
 
 // Compress returns b with a compressed body.
@@ -57,6 +60,9 @@ func (b Batch) buildHeader() http.Header {
 	}
 	if b.Compressed {
 		header.Set("Content-Encoding", "zstd")
+	}
+	if b.LeaseHolder != "" {
+		header.Set(api.HeaderLeaseHolder, b.LeaseHolder)
 	}
 	return header
 }

@@ -55,6 +55,9 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 			return fmt.Errorf("decode a redirected batch: %w", decodeErr)
 		}
 		batches := c.EncodeBatches(actions)
+		for index := range batches {
+			batches[index].LeaseHolder = batch.LeaseHolder
+		}
 		if len(batches) != 1 {
 			return c.sendBatches(ctx, batches)
 		}

@@ -56,6 +56,13 @@ func (t *Table) SwapLease(ctx context.Context, proposer Proposer, cluster string
 	return t.leases[cluster], nil
 }
 
+// GetHolder returns the holder of the lease of cluster, as far as the local node has applied the commands.
+func (t *Table) GetHolder(cluster string) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.leases[cluster].Holder
+}
+
 // ApplyCommand implements node.Extension. Every node ignores a command that it cannot decode.
 func (t *Table) ApplyCommand(payload []byte, _ time.Time) {
 	requests, _ := decodeLeases(payload)

@@ -71,6 +71,9 @@ func (s *Server) commitActions(r *http.Request, actions []action.Action) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkLeaseHolder(r, actions); err != nil {
+		return err
+	}
 	if err := s.node.Submit(ctx, actions); err != nil || ownership.OwnsAllClusters() {
 		return err
 	}

@@ -42,3 +42,18 @@ func (s *Server) postLease(w http.ResponseWriter, r *http.Request) error {
 	}
 	return writeJSON(w, stored)
 }
+
+// checkLeaseHolder implements api.HeaderLeaseHolder. Its error is retryable, because this node may not have applied
+// the sender's acquisition yet.
+func (s *Server) checkLeaseHolder(r *http.Request, actions []action.Action) error {
+	sender := r.Header.Get(api.HeaderLeaseHolder)
+	if sender == "" {
+		return nil
+	}
+	for _, cluster := range listClusters(actions) {
+		if name, _ := action.SplitEpoch(cluster); s.options.Leases.GetHolder(name) != sender {
+			return newHTTPError(http.StatusServiceUnavailable, "%.100q does not hold the lease of cluster %s", sender, name)
+		}
+	}
+	return nil
+}

@@ -48,10 +48,10 @@ func SendToCell(ctx context.Context, options Options, cell Cell) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			err = session.run(ctx)
 		}
-		switch err := session.run(ctx); {
+		switch {
 		case errors.Is(err, errLeaseLost):
 			options.Logger.Warn("lost the lease; discarding the buffered actions", "cluster", options.Cluster)
 		case errors.Is(err, errSourceUnreachable):
@@ -67,6 +67,9 @@ func waitForSource(ctx context.Context, options Options) error {
 	warning := rate.Sometimes{Interval: warningInterval}
 	return wait.PollUntilContextCancel(ctx, retryInterval, true, func(ctx context.Context) (bool, error) {
 		_, err := options.Source.DiscoverScope(ctx)
+		if err == nil {
+			_, err = options.Source.ReadRevision(ctx)
+		}
 		if err == nil || errors.Is(err, commit.ErrUnsupported) {
 			return true, err
 		}

@@ -51,9 +51,13 @@ func TestCrashAfterUnacknowledgedSnapshotCausesNoConflict(t *testing.T) {
 		originalOptions := f.options
 		f.options.Mapping.TenantLabels = []string{"team"}
 		f.startAgent(func(a *testAgent) { a.disconnectsAfterSend = true })
-		f.commitNodes(1, 0)
-		f.options, f.committed = originalOptions, nil
+		// A successor sends its snapshot only after the store's next commit.
+		f.commitNodes(1, time.Second)
+		f.options = originalOptions
 		f.startAgent()
+		time.Sleep(settleTime)
+		f.commitNodes(1, 0)
+		f.committed = nil
 		f.requireCurrent(testCluster, 3, 0)
 	})
 }

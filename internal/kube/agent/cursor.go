@@ -20,6 +20,13 @@ type cursor struct {
 	Fingerprint uint64 `json:"fingerprint,string"`
 	// StateDigest identifies the objects of the store at Revision.
 	StateDigest uint64 `json:"state_digest,string"`
+	// ReusedSetNames is the value of the mapper at Revision.
+	ReusedSetNames mapping.SetNameFilter `json:"reused_set_names,string"`
+}
+
+// advanceToRevision moves c to revision, at which the store has state.
+func (c *cursor) advanceToRevision(revision int64, state *storeState) {
+	c.Revision, c.StateDigest, c.ReusedSetNames = revision, state.digest, state.mapper.ReusedSetNames
 }
 
 // computeFingerprint hashes every input of the mapping other than the objects.

@@ -36,6 +36,7 @@ var errDisconnected = errors.New("disconnected")
 type clusterRecord struct {
 	api.ClusterStatus
 	evaluated     []int64
+	alerts        []api.Alert
 	snapshotCount int
 	heartbeatAt   time.Time
 }
@@ -92,6 +93,7 @@ func (f *fixture) applyActions(actions ...action.Action) error {
 		record.LostWindows = append(record.LostWindows, changed.LostWindows...)
 		record.SourceFaults = append(record.SourceFaults, changed.Faults...)
 		record.evaluated = append(record.evaluated, changed.Evaluated...)
+		record.alerts = append(record.alerts, changed.Alerts...)
 		if changed.SnapshotApplied {
 			record.snapshotCount++
 			record.Coverage = changed.Coverage
@@ -141,19 +143,21 @@ type testAgent struct {
 	disconnectsAfterSend bool
 	// losesLeaseReplies makes a swap take effect and return an error.
 	losesLeaseReplies atomic.Bool
+	beforeFirstSend   func()
 	stop              func() error
 }
 
 func (f *fixture) startAgent(edits ...func(*testAgent)) *testAgent {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
-	a := &testAgent{fixture: f, stop: sync.OnceValue(func() error {
+	a := &testAgent{fixture: f, beforeFirstSend: func() {}, stop: sync.OnceValue(func() error {
 		cancel()
 		return <-result
 	})}
 	for _, edit := range edits {
 		edit(a)
 	}
+	a.beforeFirstSend = sync.OnceFunc(a.beforeFirstSend)
 	options := f.options
 	go func() { result <- SendToCell(ctx, options, a) }()
 	f.t.Cleanup(func() { _ = a.stop() })
@@ -167,9 +171,10 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 		return err
 	}
 	return wait.PollUntilContextCancel(ctx, callRetryInterval, true, func(context.Context) (bool, error) {
-		if a.isDisconnected.Load() {
+		if a.isDisconnected.Load() || batch.LeaseHolder != "" && batch.LeaseHolder != a.leases.GetHolder(testCluster) {
 			return false, nil
 		}
+		a.beforeFirstSend()
 		if a.disconnectsAfterSend {
 			a.isDisconnected.Store(true)
 		}

@@ -31,7 +31,7 @@ type follower struct {
 	isSourceUnreachable atomic.Bool
 
 	cursor cursor
-	// foreignVersion is the highest version that the cell knew in this epoch before this follower started.
+	// foreignVersion is the highest version that another agent can have sent in this epoch.
 	foreignVersion int64
 	// snapshotVersion is the version of this follower's newest snapshot in this epoch.
 	snapshotVersion int64
@@ -105,12 +105,13 @@ func (f *follower) appendBatch(ctx context.Context, state *storeState, batch mer
 			continue
 		}
 		mapped.Cluster, mapped.PrevVersion = f.cursor.Cluster, f.cursor.Version
-		f.cursor.Version, f.cursor.Revision, f.cursor.StateDigest = event.Revision, event.Revision, state.digest
+		f.cursor.Version = event.Revision
+		f.cursor.advanceToRevision(event.Revision, state)
 		if err := f.outbox.addAction(ctx, mapped, f.cursor); err != nil {
 			return err
 		}
 	}
-	f.cursor.Revision, f.cursor.StateDigest = batch.Revision, state.digest
+	f.cursor.advanceToRevision(batch.Revision, state)
 	if f.isSnapshotDue() {
 		if err := f.appendSnapshot(ctx, state); err != nil {
 			return err
@@ -136,9 +137,11 @@ func (f *follower) appendSnapshot(ctx context.Context, state *storeState) error 
 	if !state.mapper.HasTenants() {
 		f.options.Logger.Warn(describeMissingTenants(f.options.Mapping))
 	}
+	// Another agent can resume only from a cursor that follows the last part.
+	unfinished := f.cursor
+	unfinished.Fingerprint = 0
 	for index := range parts {
-		// Another agent can resume only from a cursor that follows the last part.
-		if err := f.outbox.addAction(ctx, &parts[index], cursor{Cluster: f.cursor.Cluster, Version: f.cursor.Version, Revision: f.cursor.Revision}); err != nil {
+		if err := f.outbox.addAction(ctx, &parts[index], unfinished); err != nil {
 			return err
 		}
 	}

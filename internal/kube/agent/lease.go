@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -45,7 +46,7 @@ type lease struct {
 // acquireLease blocks until the cluster's lease is free or no longer renewed, and takes it.
 func acquireLease(ctx context.Context, calls *cellCaller) (*lease, error) {
 	hostname, _ := os.Hostname()
-	l := &lease{calls: calls, holder: hostname + "/" + rand.Text()}
+	l := &lease{calls: calls, holder: url.PathEscape(hostname) + "/" + rand.Text()}
 	var observed api.Lease
 	var unchangedCount int
 	standbyLog := rate.Sometimes{Interval: 10 * time.Minute}

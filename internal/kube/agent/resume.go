@@ -26,7 +26,7 @@ func (f *follower) restoreState(ctx context.Context, scope commit.Scope) (*store
 	}
 	fingerprint := computeFingerprint(f.options.Mapping, scope)
 	if f.cursor.Fingerprint == fingerprint {
-		state, err := loadState(ctx, f.options.Source, f.options.Mapping, scope, f.cursor.Revision)
+		state, err := f.loadState(ctx, scope, f.cursor.Revision)
 		switch {
 		case errors.Is(err, commit.ErrHistoryLost):
 			f.options.Logger.Warn("cannot resume", "cause", err)
@@ -41,12 +41,22 @@ func (f *follower) restoreState(ctx context.Context, scope commit.Scope) (*store
 	if revision, err = f.waitForUnusedRevision(ctx); err != nil {
 		return nil, err
 	}
-	state, err := loadState(ctx, f.options.Source, f.options.Mapping, scope, revision)
+	state, err := f.loadState(ctx, scope, revision)
 	if err != nil {
 		return nil, err
 	}
-	f.cursor.Revision, f.cursor.Fingerprint, f.cursor.StateDigest = revision, fingerprint, state.digest
+	f.cursor.Fingerprint = fingerprint
+	f.cursor.advanceToRevision(revision, state)
 	return state, f.appendSnapshot(ctx, state)
+}
+
+// loadState returns the state at revision, with the history that the cursor carries.
+func (f *follower) loadState(ctx context.Context, scope commit.Scope, revision int64) (*storeState, error) {
+	state, err := loadState(ctx, f.options.Source, f.options.Mapping, scope, revision)
+	if err == nil {
+		state.mapper.ReusedSetNames |= f.cursor.ReusedSetNames
+	}
+	return state, err
 }
 
 // startEpoch abandons the chain, because the store reuses its versions.

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -58,6 +59,15 @@ func openSession(ctx context.Context, options Options, cell Cell) (*session, err
 	if status.Cluster == start.Cluster {
 		foreignVersion = max(status.CheckedVersion, ptr.Deref(status.UncheckedUpToVersion, 0))
 	}
+	if held.generation > 1 {
+		// A request of an earlier holder can still commit. Its versions are at most the store's present revision, so
+		// above that a snapshot can neither share a version with it nor be followed by it.
+		revision, err := options.Source.ReadRevision(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errSourceUnreachable, errors.Join(err, held.release(ctx)))
+		}
+		foreignVersion = max(foreignVersion, revision)
+	}
 	return &session{calls: calls, lease: held, follower: newFollower(options, start, foreignVersion)}, nil
 }
 
@@ -98,7 +108,7 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 				return err
 			}
 		}
-		if err := s.calls.cell.SendBatch(ctx, client.Batch{Body: next.body, Cluster: next.cursor.Cluster}); err != nil {
+		if err := s.calls.cell.SendBatch(ctx, client.Batch{Body: next.body, Cluster: next.cursor.Cluster, LeaseHolder: s.lease.holder}); err != nil {
 			return err
 		}
 	}
@@ -108,15 +118,15 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 
 // sendHeartbeat sends a heartbeat if every commit older than maxProofAge is proven to be acknowledged.
 func (s *session) sendHeartbeat(ctx context.Context) error {
+	// The timeout keeps a pause or retries from delivering the heartbeat after its proof is stale.
+	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
+	defer cancel()
 	delivered := s.follower.outbox.getDeliveredProgress()
 	if time.Since(delivered.completeAt) > maxProofAge {
 		return nil
 	}
-	// The timeout keeps retries from delivering the heartbeat after its proof is stale.
-	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
-	defer cancel()
 	heartbeat := action.Action{Cluster: delivered.cursor.Cluster, Version: delivered.cursor.Version, Body: &action.Heartbeat{}}
-	return s.calls.cell.SendBatch(ctx, client.Batch{Body: action.AppendBinary(nil, &heartbeat), Cluster: heartbeat.Cluster})
+	return s.calls.cell.SendBatch(ctx, client.Batch{Body: action.AppendBinary(nil, &heartbeat), Cluster: heartbeat.Cluster, LeaseHolder: s.lease.holder})
 }
 
 func (s *session) pollSnapshotRequest(ctx context.Context) error {
