@@ -12,7 +12,11 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-const streamBlockBytes = 64 << 10
+const (
+	streamBlockBytes = 64 << 10
+	// maxPreallocatedBytes bounds what ReadRecord allocates before the input has delivered it.
+	maxPreallocatedBytes = 512 << 10
+)
 
 // StreamWriter writes length-prefixed records to an S2 stream, whose blocks are compressed and checksummed.
 // Close flushes the last block.
@@ -60,6 +64,7 @@ func (r StreamReader) ReadRecord() ([]byte, error) {
 	var record bytes.Buffer
 	size, err := binary.ReadUvarint(r)
 	if err == nil {
+		record.Grow(int(min(size, maxPreallocatedBytes)) + bytes.MinRead)
 		_, err = io.CopyN(&record, r, int64(min(size, math.MaxInt64)))
 	}
 	if errors.Is(err, io.EOF) {

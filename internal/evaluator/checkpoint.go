@@ -1,11 +1,12 @@
 package evaluator
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
+	"net"
 	"runtime"
 	"slices"
 
@@ -111,20 +112,37 @@ func freezeClusters(clusters []*cluster) ([]frozenCluster, error) {
 	})
 }
 
+// chunkWriter writes each chunk of a ledger as a record, so that no buffer holds all of it. An empty record ends them.
+type chunkWriter struct{ stream codec.StreamWriter }
+
+func (w chunkWriter) Write(chunk []byte) (int, error) {
+	if len(chunk) == 0 {
+		return 0, nil
+	}
+	return len(chunk), w.stream.WriteRecord(chunk)
+}
+
+func readChunks(reader codec.StreamReader) (chunks net.Buffers, err error) {
+	for {
+		chunk, err := reader.ReadRecord()
+		if err != nil || len(chunk) == 0 {
+			return chunks, err
+		}
+		chunks = append(chunks, chunk)
+	}
+}
+
 func writeClusters(writer codec.StreamWriter, clusters []frozenCluster) error {
 	if err := writer.WriteJSON(clusters); err != nil {
 		return err
 	}
-	var record bytes.Buffer
 	for index := range clusters {
-		record.Reset()
 		if frozen := &clusters[index]; frozen.ledger != nil {
-			if _, err := frozen.ledger.WriteTo(&record); err != nil {
+			if _, err := frozen.ledger.WriteTo(chunkWriter{writer}); err != nil {
 				return fmt.Errorf("write ledger of cluster %s: %w", frozen.Name, err)
 			}
-			frozen.ledger = nil // frees the pages that the live ledger has replaced
 		}
-		if err := writer.WriteRecord(record.Bytes()); err != nil {
+		if err := writer.WriteRecord(nil); err != nil {
 			return err
 		}
 	}
@@ -137,24 +155,24 @@ func (e *Evaluator) readClusters(reader codec.StreamReader) (clusters []*cluster
 	var loads errgroup.Group
 	loads.SetLimit(runtime.GOMAXPROCS(0))
 	for err = reader.ReadJSON(&stored); err == nil && len(stored) > 0; stored = stored[1:] {
-		var record []byte
-		if record, err = reader.ReadRecord(); err != nil || !e.isSelected(stored[0].Name) {
+		var chunks net.Buffers
+		if chunks, err = readChunks(reader); err != nil || !e.isSelected(stored[0].Name) {
 			continue
 		}
 		c := &cluster{name: stored[0].Name, reported: stored[0].Reported}
 		if stored[0].Chain != nil {
 			c.chain = sequence.New(c.name, e.store, *stored[0].Chain)
 		}
-		if len(record) > 0 {
-			loads.Go(func() error { return e.loadLedger(c, record) })
+		if len(chunks) > 0 {
+			loads.Go(func() error { return e.loadLedger(c, &chunks) })
 		}
 		clusters = append(clusters, c)
 	}
 	return clusters, cmp.Or(loads.Wait(), err)
 }
 
-func (e *Evaluator) loadLedger(c *cluster, record []byte) (err error) {
-	if c.ledger, err = ledger.Load(bytes.NewReader(record), c.name, e.options.Ledger); err != nil {
+func (e *Evaluator) loadLedger(c *cluster, encoded io.Reader) (err error) {
+	if c.ledger, err = ledger.Load(encoded, c.name, e.options.Ledger); err != nil {
 		return fmt.Errorf("load ledger of cluster %s: %w", c.name, err)
 	}
 	e.configureLedger(c)

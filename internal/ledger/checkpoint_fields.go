@@ -27,6 +27,9 @@ const (
 	tagReportedNamespace
 	tagForeignWrite
 	tagForeignObject
+	tagPlacement
+	tagListing
+	tagListedClaim
 )
 
 // fieldWriter appends the fields of checkpoint records to a buffer.

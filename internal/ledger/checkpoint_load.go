@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -34,9 +35,12 @@ type decoder struct {
 	// scope is the pool or device of the newest such record. Its kind is quotaCounter if there is none.
 	scope counterScope
 	// isHeld reports that the device of scope has holds, and republishes is what is recorded about them.
-	isHeld      bool
-	republishes []deviceRepublish
-	claimIDs    []string
+	isHeld         bool
+	republishes    []deviceRepublish
+	placementCount int
+	// numbers holds the ascending numbers of the objects in the input, and handles their records.
+	numbers [objectKindCount][]uint32
+	handles [objectKindCount][]store.Handle
 }
 
 // restoreBatch stands in for the current action while records are restored.
@@ -56,6 +60,9 @@ func (d *decoder) readCheckpoint() error {
 	d.useRestoreBatch()
 	for tag := d.readTag(); tag != tagEnd && d.err == nil; tag = d.readTag() {
 		d.readRecord(tag)
+	}
+	if podCount := len(d.handles[podKind]); d.placementCount != podCount {
+		d.fail("input has %d pods but %d placements", podCount, d.placementCount)
 	}
 	if d.err == nil {
 		d.finishPool()
@@ -87,7 +94,15 @@ func (d *decoder) readRecord(tag recordTag) {
 	case tagClaim:
 		d.readObject(claimKind)
 	case tagPod:
-		d.readPod()
+		d.readObject(podKind)
+	case tagListedClaim:
+		d.handles[claimKind] = append(d.handles[claimKind], d.router.ensureClaim(d.readObjectKey(claimKind)))
+	case tagPlacement:
+		d.readPlacement()
+	case tagListing:
+		if pod, claim := d.readReference(podKind), d.readReference(claimKind); d.err == nil {
+			d.router.addListing(pod, claim)
+		}
 	case tagPool:
 		d.readPool()
 	case tagReportedNamespace:
@@ -117,15 +132,36 @@ func (d *decoder) readDefinitions() {
 	d.useRestoreBatch()
 }
 
-// readObject returns the zero handle after an error.
-func (d *decoder) readObject(kind objectKind) store.Handle {
-	key, displayName := newObjectKey(kind, d.readString()), d.readString()
-	namespaceIndex, tenantIndex := d.namespaces.Ensure(d.readString()), d.tenants.Ensure(d.readString())
-	if key.id == "" || d.findObject(key) != 0 {
-		d.fail("object identifier %q is empty or repeated", key.id)
+// readObjectKey reads the number and the identifier of a new object, whose handle the caller appends to d.handles.
+func (d *decoder) readObjectKey(kind objectKind) objectKey {
+	var previous uint32
+	if count := len(d.numbers[kind]); count > 0 {
+		previous = d.numbers[kind][count-1]
+	}
+	number, key := previous+d.readOrdinal(), newObjectKey(kind, d.readString())
+	if number <= previous || key.id == "" || d.findObject(key) != 0 {
+		d.fail("object identifier %q is empty or repeated, or its number %d is not above %d", key.id, number, previous)
+	}
+	d.numbers[kind] = append(d.numbers[kind], number)
+	return key
+}
+
+func (d *decoder) readObject(kind objectKind) {
+	key, displayName := d.readObjectKey(kind), d.readString()
+	namespaceIndex := d.namespaces.Ensure(d.readString())
+	tenantIndex := d.tenants.EnsureAt(d.namespaces.Get(namespaceIndex).tenant, d.readString())
+	d.handles[kind] = append(d.handles[kind], d.router.addObject(key, displayName, namespaceIndex, tenantIndex))
+}
+
+// readReference returns the object whose number is the next field, or the zero handle after an error.
+func (d *decoder) readReference(kind objectKind) store.Handle {
+	number := d.readOrdinal()
+	index, found := slices.BinarySearch(d.numbers[kind], number)
+	if !found {
+		d.fail("record refers to the unknown object number %d", number)
 		return 0
 	}
-	return d.router.addObject(key, displayName, namespaceIndex, tenantIndex)
+	return d.handles[kind][index]
 }
 
 // selectObject selects an object's tenant in the tenant ledger, and returns an operation that addresses the object.
@@ -135,18 +171,16 @@ func (d *decoder) selectObject(kind objectKind, handle store.Handle) operation {
 	return operation{tenant: selected.tenant, object: handle, slot: selected.slot}
 }
 
-func (d *decoder) readPod() {
-	pod := d.readObject(podKind)
+func (d *decoder) readPlacement() {
+	pod := d.readReference(podKind)
 	version, ordinal, nodeIndex, requests := d.readInteger(), d.readOrdinal(), d.nodes.Ensure(d.readString()), d.readAmounts()
-	d.claimIDs = d.claimIDs[:0]
-	for id := d.readString(); id != ""; id = d.readString() {
-		d.claimIDs = append(d.claimIDs, id)
-	}
 	if d.err != nil {
 		return
 	}
-	d.router.setListings(pod, d.claimIDs)
 	source := d.selectObject(podKind, pod)
+	if d.placementCount++; *d.tenantLedger.getSlot(podKind, &source) != 0 {
+		d.fail("pod %q has two placements", d.objects[podKind].Get(pod).Key())
+	}
 	source.ordinal, source.target = ordinal, nodeIndex
 	d.owner.addPod(d.tenantLedger.addPod(&source, version, requests), true)
 	d.owner.settleCounters()
@@ -154,10 +188,10 @@ func (d *decoder) readPod() {
 }
 
 func (d *decoder) readForeignObject() {
-	key := newObjectKey(objectKind(d.readBounded(uint64(claimKind))), d.readString())
-	if handle := d.findObject(key); handle != 0 && d.getObject(key.kind, handle).isLive() {
-		d.router.foreignObjects[objectRef{key.kind, handle}] = struct{}{}
+	kind := objectKind(d.readBounded(uint64(claimKind)))
+	if handle := d.readReference(kind); handle != 0 && d.getObject(kind, handle).isLive() {
+		d.router.foreignObjects[objectRef{kind, handle}] = struct{}{}
 	} else {
-		d.fail("object %q has a cross-tenant write but is not live", key.id)
+		d.fail("a claim that is not live has a cross-tenant write")
 	}
 }

@@ -71,11 +71,11 @@ func (d *decoder) readCounter() {
 }
 
 func (d *decoder) readEntry() {
-	claimID, deviceName, state := d.readString(), d.readString(), entryState(d.readBounded(uint64(entryAdmin)))
+	claim, deviceName, state := d.readReference(claimKind), d.readString(), entryState(d.readBounded(uint64(entryAdmin)))
 	header := entryRecord{version: d.readInteger(), ordinal: d.readOrdinal(), pool: d.scope.target, isAdmin: state == entryAdmin}
-	amounts, claim := d.readAmounts(), d.findObject(newObjectKey(claimKind, claimID))
+	amounts := d.readAmounts()
 	if !d.isLiveClaim(claim) || !header.isAdmin && !d.isEntryConsistent(deviceName, state) {
-		d.fail("entry of claim %q on device %q contradicts the records before it", claimID, deviceName)
+		d.fail("entry on device %q of pool %q contradicts the records before it", deviceName, d.pools.Name(header.pool))
 	}
 	if d.err != nil {
 		return

@@ -64,6 +64,7 @@ func (w *frameWriter) writeFrame(records []byte) {
 type frameReader struct {
 	reader   io.Reader
 	buffer   bytes.Buffer
+	records  []byte
 	checksum uint32
 }
 
@@ -91,7 +92,7 @@ func (r *frameReader) readFileHeader() error {
 	return nil
 }
 
-// readFrame returns the records of the next frame, in memory of their own.
+// readFrame returns the records of the next frame, which are valid until the next call.
 func (r *frameReader) readFrame() ([]byte, error) {
 	header, err := r.read(frameHeaderBytes)
 	if err != nil {
@@ -111,5 +112,6 @@ func (r *frameReader) readFrame() ([]byte, error) {
 	if length, err = s2.DecodedLen(compressed); err == nil && length > maxFrameBytes {
 		return nil, fmt.Errorf("decompressed frame length %d exceeds the limit of %d", length, maxFrameBytes)
 	}
-	return s2.Decode(nil, compressed)
+	r.records, err = s2.Decode(r.records, compressed)
+	return r.records, err
 }

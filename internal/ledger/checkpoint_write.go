@@ -1,59 +1,38 @@
 package ledger
 
 import (
+	"errors"
 	"io"
-	"maps"
 	"slices"
+	"sync"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/codec"
 	"github.com/to-harbor/plimsoll/internal/ledger/store"
 )
 
 // definitionsPerRecord keeps a record of the largest definitions below maxFrameBytes.
 const definitionsPerRecord = 32
 
-// Frozen is an immutable view of a Ledger.
-type Frozen struct {
-	state
-	cluster        string
-	version        int64
-	coverage       []action.CoverageGap
-	foreignWrites  map[api.Subject]struct{}
-	foreignObjects map[objectRef]struct{}
-}
-
-// Freeze returns a view of the current state, which later calls of Apply do not change. It copies the rows of
-// namespaces, policies, tenants, nodes and pools. Pods, claims and devices are copied on write.
-func (l *Ledger) Freeze() *Frozen {
-	l.freezeCount++
-	frozen := &Frozen{
-		cluster: l.cluster, version: l.version, coverage: l.coverage,
-		foreignWrites: maps.Clone(l.router.foreignWrites), foreignObjects: maps.Clone(l.router.foreignObjects),
-	}
-	frozen.state = state{
-		listings: l.listings.Freeze(), namespaces: l.namespaces.Freeze(), policies: l.policies.Clone(),
-		tenants: l.tenants.Freeze(), nodes: l.nodes.Freeze(), pools: l.pools.Freeze(),
-	}
-	for kind := range l.objects {
-		frozen.objects[kind].Arena = l.objects[kind].Freeze()
-	}
-	for shard := range l.records {
-		frozen.records = append(frozen.records, tenantRecords{l.records[shard].pods.Freeze(), l.records[shard].entries.Freeze()})
-	}
-	return frozen
-}
-
-// WriteTo encodes the view. It may run concurrently with the methods of the Ledger.
-// It writes only what cannot be recomputed, and nothing that depends on the shard count.
+// WriteTo encodes the view and releases it, so it can be called only once. It may run concurrently with the methods
+// of the Ledger. It writes only what cannot be recomputed, and nothing that ties it to a shard count.
 func (f *Frozen) WriteTo(writer io.Writer) (int64, error) {
+	if f.release == nil {
+		return 0, errors.New("the frozen ledger has been written already")
+	}
+	defer f.releaseRecords()
 	e := &encoder{Frozen: f, frames: newFrameWriter(writer)}
+	buffers := bufferPool.Get().(*encoderBuffers)
+	e.buffer, e.frames.buffer = buffers.records[:0], buffers.frame[:0]
+	defer bufferPool.Put(buffers)
 	e.startRecord(tagLedger)
 	e.writeStrings(f.cluster)
 	e.writeIntegers(f.version)
 	e.writeDefinitions(e.listPuts())
-	e.writeClaims()
-	e.writePods()
+	e.writeObjects(claimKind, tagClaim)
+	e.writeObjects(podKind, tagPod)
+	e.writePlacements()
+	e.writeListings()
 	for index := range f.pools.All() {
 		e.writePool(index)
 	}
@@ -63,6 +42,13 @@ func (f *Frozen) WriteTo(writer io.Writer) (int64, error) {
 	e.frames.writeFrame(e.buffer)
 	return e.frames.byteCount, e.frames.err
 }
+
+// encoderBuffers holds a frame of the usual size, before and after compression.
+type encoderBuffers struct {
+	records, frame [targetFrameBytes * 5 / 4]byte
+}
+
+var bufferPool = sync.Pool{New: func() any { return new(encoderBuffers) }}
 
 type encoder struct {
 	*Frozen
@@ -119,41 +105,54 @@ func (f *Frozen) listDeletes() []action.Body {
 }
 
 func (e *encoder) writeDefinitions(bodies []action.Body) {
+	var block []byte
+	actions := make([]*action.Action, min(len(bodies), definitionsPerRecord))
+	for index := range actions {
+		actions[index] = &action.Action{Cluster: e.cluster, Version: 1}
+	}
 	for chunk := range slices.Chunk(bodies, definitionsPerRecord) {
-		actions := make([]*action.Action, len(chunk))
 		for index, body := range chunk {
-			actions[index] = &action.Action{Cluster: e.cluster, Version: 1, Body: body}
+			actions[index].Body = body
 		}
+		block = action.AppendBlock(block[:0], actions[:len(chunk)])
 		e.startRecord(tagDefinitions)
-		e.writeStrings(string(action.AppendBlock(nil, actions)))
+		e.buffer = codec.AppendBytes(e.buffer, block)
 	}
 }
 
-func (e *encoder) writeObject(tag recordTag, record *store.Record[object]) {
-	e.startRecord(tag)
-	e.writeStrings(record.Key(), record.Value(), e.namespaces.Name(record.Header.namespace), e.tenants.Name(record.Header.tenant))
-}
-
-func (e *encoder) writeClaims() {
-	for _, claim := range e.objects[claimKind].All() {
-		if claim.Header.isLive() {
-			e.writeObject(tagClaim, claim)
+// writeObjects writes each object with its handle, by which later records refer to it. So no record is written from
+// two arenas, and each arena is read in address order.
+func (e *encoder) writeObjects(kind objectKind, liveTag recordTag) {
+	var previous store.Handle
+	for handle, record := range e.objects[kind].All() {
+		tag := liveTag
+		if !record.Header.isLive() {
+			tag = tagListedClaim
 		}
+		e.startRecord(tag)
+		e.writeIntegers(int64(handle - previous))
+		if e.writeStrings(record.Key()); tag == liveTag {
+			e.writeStrings(record.Value(), e.namespaces.Name(record.Header.namespace), e.tenants.Name(record.Header.tenant))
+		}
+		previous = handle
 	}
 }
 
-func (e *encoder) writePods() {
-	for shard := range e.records {
-		for _, pod := range e.records[shard].pods.All() {
-			e.writeObject(tagPod, e.objects[podKind].Get(pod.Header.pod))
-			e.writeIntegers(pod.Header.version, int64(pod.Header.ordinal))
+func (e *encoder) writePlacements() {
+	for _, pods := range e.pods {
+		for _, pod := range pods.All() {
+			e.startRecord(tagPlacement)
+			e.writeIntegers(int64(pod.Header.pod), pod.Header.version, int64(pod.Header.ordinal))
 			e.writeStrings(e.nodes.Name(pod.Header.node))
 			e.writeAmounts(packedAmounts(pod.Value()))
-			for claim := range e.iterateListedClaims(pod.Header.pod) {
-				e.writeStrings(e.objects[claimKind].Get(claim).Key())
-			}
-			e.writeStrings("")
 		}
+	}
+}
+
+func (e *encoder) writeListings() {
+	for _, record := range e.listings.All() {
+		e.startRecord(tagListing)
+		e.writeIntegers(int64(record.Header.pod), int64(record.Header.claim))
 	}
 }
 
@@ -211,9 +210,10 @@ func (e *encoder) writeCounters(counters *counterTable) {
 }
 
 func (e *encoder) writeEntry(entry *poolEntry) {
-	record := e.getEntry(entry.record)
+	record := e.entries[entry.record.shard].Get(entry.record.handle)
 	e.startRecord(tagEntry)
-	e.writeStrings(e.objects[claimKind].Get(record.Header.claim).Key(), record.Key())
+	e.writeIntegers(int64(record.Header.claim))
+	e.writeStrings(record.Key())
 	e.writeIntegers(int64(entry.state), record.Header.version, int64(record.Header.ordinal))
 	e.writeAmounts(packedAmounts(record.Value()))
 }
@@ -232,7 +232,6 @@ func (e *encoder) writeMarks() {
 	}
 	for written := range e.foreignObjects {
 		e.startRecord(tagForeignObject)
-		e.writeIntegers(int64(written.kind))
-		e.writeStrings(e.objects[written.kind].Get(written.handle).Key())
+		e.writeIntegers(int64(written.kind), int64(written.handle))
 	}
 }

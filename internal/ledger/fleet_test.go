@@ -55,7 +55,8 @@ func encodeCheckpoint(t testing.TB, frozen *Frozen) []byte {
 }
 
 func reloadLedger(t testing.TB, frozen *Frozen, options Options) *Ledger {
-	loaded, err := Load(bytes.NewReader(encodeCheckpoint(t, frozen)), frozen.cluster, options)
+	cluster := frozen.cluster
+	loaded, err := Load(bytes.NewReader(encodeCheckpoint(t, frozen)), cluster, options)
 	require.NoError(t, err)
 	return loaded
 }
@@ -96,13 +97,13 @@ func TestFrozenViewIsWrittenWhileTheLedgerChanges(t *testing.T) {
 	actions, _ := generateTrace(t, 20_000)
 	live := New(actions[0].Cluster, Options{ParallelBatchSize: 1})
 	for start := 0; start < len(actions); start += 5000 {
-		frozen, batch := live.Freeze(), actions[start:start+5000]
+		frozen, writtenLater, batch := live.Freeze(), live.Freeze(), actions[start:start+5000]
 		expected := make(chan []api.Alert)
 		go func() { expected <- live.Apply(batch, time.Time{}) }()
 		loadedDuring := reloadLedger(t, frozen, Options{})
 		expectedAlerts := <-expected
 		require.Equal(t, expectedAlerts, loadedDuring.Apply(batch, time.Time{}))
-		require.Equal(t, expectedAlerts, reloadLedger(t, frozen, Options{}).Apply(batch, time.Time{}))
+		require.Equal(t, expectedAlerts, reloadLedger(t, writtenLater, Options{}).Apply(batch, time.Time{}))
 	}
 }
 

@@ -25,7 +25,7 @@ type pool struct {
 	entries  store.Slab[poolEntry]
 	// adminCount is the number of admin entries.
 	adminCount int
-	// freezeCount equals state.freezeCount unless a frozen view shares the pool's tables.
+	// freezeCount equals state.freezeCount unless a frozen view may share the pool's tables.
 	freezeCount uint64
 	// changeIndex is the index in owner.poolChanges plus 1, or 0 if the current action has not touched the pool.
 	changeIndex        uint32

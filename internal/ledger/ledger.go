@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -36,6 +37,8 @@ type Ledger struct {
 	version           int64
 	coverage          []action.CoverageGap
 	parallelBatchSize int
+	// viewCount is the number of Frozen views that are neither written nor garbage collected.
+	viewCount *atomic.Int32
 	// batchesUntilRelease counts down to releaseQueues.
 	batchesUntilRelease int
 }
@@ -43,7 +46,7 @@ type Ledger struct {
 // New returns the empty ledger of cluster, whose name may have an epoch suffix.
 func New(cluster string, options Options) *Ledger {
 	shardCount := min(max(cmp.Or(options.Shards, DefaultShards), 1), MaxShards)
-	l := &Ledger{cluster: cluster, parallelBatchSize: cmp.Or(options.ParallelBatchSize, defaultParallelBatchSize)}
+	l := &Ledger{cluster: cluster, viewCount: new(atomic.Int32), parallelBatchSize: cmp.Or(options.ParallelBatchSize, defaultParallelBatchSize)}
 	l.records = make([]tenantRecords, shardCount)
 	l.tenants.Ensure("") // the first row is noTenant
 	l.router = newRouter(&l.state)
@@ -64,7 +67,7 @@ func (l *Ledger) Configure(evaluation *config.Evaluation) {
 // The parts of a snapshot must be merged into one action. Exceptions expire by now. Apply keeps no reference to
 // actions, and leaves Alert.Seq and Alert.RaisedAt unset. A panic in a shard is raised again in the caller.
 func (l *Ledger) Apply(actions []*action.Action, now time.Time) []api.Alert {
-	l.now = now
+	l.now, l.hasViews = now, l.hasViews && l.viewCount.Load() > 0
 	var alerts []api.Alert
 	for len(actions) > 0 {
 		l.batch = l.selectBatch(actions)

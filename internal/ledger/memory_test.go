@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"fmt"
+	"io"
 	"iter"
+	"runtime"
 	"testing"
 	"time"
 
@@ -39,6 +41,21 @@ func TestSteadyChurnDoesNotAllocate(t *testing.T) {
 	churned := New(scriptCluster, Options{})
 	require.Empty(t, churned.Apply(actions, time.Time{}))
 	require.Zero(t, testing.AllocsPerRun(20, func() { churned.Apply(renumberActions(churned, actions), time.Time{}) }))
+
+	_, err := churned.Freeze().WriteTo(io.Discard)
+	require.NoError(t, err)
+	sharedDevice := churned.pools.Get(0).devices.Get(0)
+	churned.Apply(renumberActions(churned, actions), time.Time{})
+	require.Same(t, sharedDevice, churned.pools.Get(0).devices.Get(0), "a written view causes no copy")
+}
+
+func TestUnwrittenViewIsReleasedByTheGarbageCollector(t *testing.T) {
+	live := New(scriptCluster, Options{})
+	live.Freeze()
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return live.viewCount.Load() == 0
+	}, time.Minute, time.Millisecond)
 }
 
 func wrapBodies(bodies ...action.Body) []*action.Action {

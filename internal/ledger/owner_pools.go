@@ -23,7 +23,7 @@ func (o *owner) editPool(index uint32) *pool {
 		o.poolChanges = append(o.poolChanges, poolChange{index, noSlot})
 		target.changeIndex = uint32(len(o.poolChanges))
 	}
-	if target.freezeCount != o.freezeCount {
+	if o.hasViews && target.freezeCount != o.freezeCount {
 		target.unshare()
 		target.freezeCount = o.freezeCount
 	}

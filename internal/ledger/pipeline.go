@@ -163,6 +163,6 @@ func (l *Ledger) runOwner(shard int) {
 
 // reclaimRecords frees what the batch removed, once no counter owner reads it any more.
 func (l *Ledger) reclaimRecords(shard int) {
-	l.records[shard].pods.Reclaim()
-	l.records[shard].entries.Reclaim()
+	l.records[shard].pods.Reclaim(l.hasViews)
+	l.records[shard].entries.Reclaim(l.hasViews)
 }

@@ -135,9 +135,9 @@ func (r *router) finishAction() {
 
 // reclaim frees what the batch removed, once no shard reads it any more.
 func (r *router) reclaim() {
-	r.objects[podKind].Reclaim()
-	r.objects[claimKind].Reclaim()
-	r.listings.Reclaim()
+	r.objects[podKind].Reclaim(r.hasViews)
+	r.objects[claimKind].Reclaim(r.hasViews)
+	r.listings.Reclaim(r.hasViews)
 	r.operations.reset()
 	r.charges.reset()
 	truncateQueue(&r.entryPools)

@@ -22,16 +22,14 @@ func (r *router) setListings(pod store.Handle, claimIDs []string) {
 	}
 	slices.Sort(r.claimsBefore)
 	slices.Sort(r.claimsAfter)
-	var first store.Handle
 	for _, claim := range slices.Compact(r.claimsAfter) {
-		first = r.addListing(pod, claim, first)
+		r.addListing(pod, claim)
 		if _, wasListed := slices.BinarySearch(r.claimsBefore, claim); !wasListed {
 			if rule := r.getListingRule(pod, claim); rule != "" {
 				r.report(r.newListingCondition(rule, pod, claim), cause{})
 			}
 		}
 	}
-	r.objects[podKind].Edit(pod).Header.firstListing = first
 	r.removeListings(replaced)
 }
 
@@ -55,43 +53,56 @@ func (r *router) ensureClaim(key objectKey) store.Handle {
 	return r.objects[claimKind].Insert(key.hash, object{slot: noSlot}, key.id, "")
 }
 
-func (r *router) addListing(pod, claim, nextOfPod store.Handle) store.Handle {
-	listed := &r.objects[claimKind].Edit(claim).Header
-	added := r.listings.Add(listing{pod: pod, claim: claim, nextOfPod: nextOfPod, nextOfClaim: listed.firstListing}, "", "")
-	if listed.firstListing != 0 {
-		r.listings.Edit(listed.firstListing).Header.previousOfClaim = added
+// addListing adds a listing at the start of the pod's list and of the claim's.
+func (r *router) addListing(pod, claim store.Handle) {
+	firstOfPod, firstOfClaim := &r.getObject(podKind, pod).firstListing, &r.getObject(claimKind, claim).firstListing
+	added := r.listings.Add(listing{pod: pod, claim: claim, nextOfPod: *firstOfPod, nextOfClaim: *firstOfClaim}, "", "")
+	if *firstOfPod != 0 {
+		r.getListing(*firstOfPod).previousOfPod = added
 	}
-	listed.firstListing = added
-	return added
+	if *firstOfClaim != 0 {
+		r.getListing(*firstOfClaim).previousOfClaim = added
+	}
+	*firstOfPod, *firstOfClaim = added, added
 }
 
-// removeListings removes the listings of a pod, given the first, and the records of claims that only they kept.
+func (s *state) getListing(handle store.Handle) *listing { return &s.listings.Get(handle).Header }
+
+// removeListings removes the listings of a pod from first on.
 func (r *router) removeListings(first store.Handle) {
-	claims := &r.objects[claimKind]
-	for handle := first; handle != 0; {
-		removed := r.listings.Get(handle).Header
-		r.listings.Delete(handle)
-		handle = removed.nextOfPod
-		if removed.nextOfClaim != 0 {
-			r.listings.Edit(removed.nextOfClaim).Header.previousOfClaim = removed.previousOfClaim
-		}
-		if removed.previousOfClaim != 0 {
-			r.listings.Edit(removed.previousOfClaim).Header.nextOfClaim = removed.nextOfClaim
-			continue
-		}
-		claim := claims.Edit(removed.claim)
-		if claim.Header.firstListing = removed.nextOfClaim; removed.nextOfClaim == 0 && !claim.Header.isLive() {
-			claims.Remove(store.HashKey(claim.Key()), removed.claim)
-		}
+	for handle := first; handle != 0; handle = r.getListing(handle).nextOfPod {
+		r.removeListing(handle)
+	}
+}
+
+// removeListing also removes the record of a claim that only this listing kept.
+func (r *router) removeListing(handle store.Handle) {
+	removed := r.getListing(handle)
+	r.listings.Delete(handle)
+	if removed.nextOfPod != 0 {
+		r.getListing(removed.nextOfPod).previousOfPod = removed.previousOfPod
+	}
+	if removed.previousOfPod != 0 {
+		r.getListing(removed.previousOfPod).nextOfPod = removed.nextOfPod
+	} else {
+		r.getObject(podKind, removed.pod).firstListing = removed.nextOfPod
+	}
+	if removed.nextOfClaim != 0 {
+		r.getListing(removed.nextOfClaim).previousOfClaim = removed.previousOfClaim
+	}
+	if removed.previousOfClaim != 0 {
+		r.getListing(removed.previousOfClaim).nextOfClaim = removed.nextOfClaim
+		return
+	}
+	claim := r.objects[claimKind].Get(removed.claim)
+	if claim.Header.firstListing = removed.nextOfClaim; removed.nextOfClaim == 0 && !claim.Header.isLive() {
+		r.objects[claimKind].Remove(store.HashKey(claim.Key()), removed.claim)
 	}
 }
 
 // moveListings moves a claim's listings to its new record, when the claim becomes or stops being live.
 func (r *router) moveListings(source, destination store.Handle) {
-	first := r.getObject(claimKind, source).firstListing
-	r.objects[claimKind].Edit(destination).Header.firstListing = first
-	for handle := first; handle != 0; {
-		moved := &r.listings.Edit(handle).Header
-		moved.claim, handle = destination, moved.nextOfClaim
+	for first := &r.getObject(claimKind, source).firstListing; *first != 0; r.removeListing(*first) {
+		r.addListing(r.getListing(*first).pod, destination)
 	}
 }

@@ -53,7 +53,6 @@ func (r *router) allocateClaim(body *action.Allocate) {
 		claim = r.addObject(key, body.Name, index, r.namespaces.Get(index).tenant)
 		if listedClaim != 0 {
 			r.moveListings(listedClaim, claim)
-			r.objects[claimKind].Remove(key.hash, listedClaim)
 		}
 	}
 	isListed := r.getObject(claimKind, claim).firstListing != 0

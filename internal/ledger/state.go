@@ -33,6 +33,8 @@ type state struct {
 	now            time.Time
 	settings       settings
 	uncoveredRules ruleSet
+	// hasViews reports that a Frozen may still be read.
+	hasViews bool
 	// freezeCount is the number of calls of Freeze.
 	freezeCount uint64
 }
@@ -79,7 +81,8 @@ func (s *state) getObject(kind objectKind, handle store.Handle) *object {
 }
 
 // listing says that a pod lists a claim. It is an element of the pod's list and of the claim's.
-type listing struct{ pod, claim, nextOfPod, previousOfClaim, nextOfClaim store.Handle }
+// Only its links ever change.
+type listing struct{ pod, claim, previousOfPod, nextOfPod, previousOfClaim, nextOfClaim store.Handle }
 
 // iterateListedClaims iterates over the claims that a pod lists.
 func (s *state) iterateListedClaims(pod store.Handle) iter.Seq[store.Handle] {

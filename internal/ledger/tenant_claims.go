@@ -104,7 +104,7 @@ func (t *tenantLedger) dropUnlistedEntries(source *operation, entries []action.E
 	isReported := false
 	for _, stored := range before {
 		if stored.isKept {
-			t.entries.Edit(stored.handle).Header.next = *first
+			t.entries.Get(stored.handle).Header.next = *first
 			*first = stored.handle
 			continue
 		}

@@ -3,7 +3,6 @@ package store
 import (
 	"iter"
 	"math"
-	"slices"
 	"unsafe"
 )
 
@@ -21,8 +20,9 @@ type Handle uint32
 type Record[H any] struct {
 	valueLength uint32
 	keyLength   uint16
-	isLive      bool
-	Header      H
+	// generation is that of the arena when the record was added, or 0 once it is reclaimed.
+	generation uint16
+	Header     H
 }
 
 // Key returns the key. The string aliases the arena: it is valid until the record is reclaimed.
@@ -43,12 +43,16 @@ func (r *Record[H]) countWords() int {
 // page holds consecutive records. A record that exceeds pageWords is alone in a longer allocation.
 type page = [pageWords]uint64
 
-// Arena stores variable-length records in copy-on-write pages.
+// extent is the space of one record.
+type extent struct {
+	handle    Handle
+	wordCount uint32
+}
+
+// Arena stores variable-length records, which never move.
 type Arena[H any] struct {
 	// pages[0] is always nil, which reserves the zero Handle.
 	pages []*page
-	// isShared marks the pages that a frozen view refers to.
-	isShared []bool
 	// next is the start of the unused words of the newest page, and remainingWords is their count.
 	next           Handle
 	remainingWords int
@@ -56,39 +60,31 @@ type Arena[H any] struct {
 	freePages      []Handle
 	// deleted lists the records for the next Reclaim, and reclaimed those of the last that are not prefetched yet.
 	deleted, reclaimed []Handle
+	// freezeCount is the number of calls of Freeze since the generations were last reset.
+	freezeCount uint16
+	// retained lists the reclaimed records that a View may still read.
+	retained []extent
 	// recentRecordBytes is the size of the newest record. It estimates that of a record that is not in the cache.
 	recentRecordBytes uintptr
 }
 
-// Get returns a record for reading. The pointer does not observe later calls of Edit.
+// Get returns a record. The caller must not write a field of its Header that the reader of a View reads.
 func (a *Arena[H]) Get(handle Handle) *Record[H] {
 	return (*Record[H])(unsafe.Add(unsafe.Pointer(a.pages[handle/pageWords]), handle%pageWords*wordBytes))
 }
 
-// Edit returns a record whose Header may be written.
-func (a *Arena[H]) Edit(handle Handle) *Record[H] {
-	if a.isShared[handle/pageWords] {
-		a.copyPage(handle / pageWords)
-	}
-	return a.Get(handle)
-}
-
-func (a *Arena[H]) copyPage(pageIndex Handle) {
-	wordCount := max(pageWords, a.Get(pageIndex*pageWords).countWords())
-	a.pages[pageIndex] = (*page)(slices.Clone(unsafe.Slice(&a.pages[pageIndex][0], wordCount)))
-	a.isShared[pageIndex] = false
-}
+func (a *Arena[H]) getGeneration() uint16 { return a.freezeCount + 1 }
 
 // Add stores a record with copies of key and value.
 func (a *Arena[H]) Add(header H, key, value string) Handle {
 	if len(key) > math.MaxUint16 {
 		panic("store: key is longer than 65535 bytes")
 	}
-	prefix := Record[H]{valueLength: uint32(len(value)), keyLength: uint16(len(key)), isLive: true, Header: header}
+	prefix := Record[H]{valueLength: uint32(len(value)), keyLength: uint16(len(key)), generation: a.getGeneration(), Header: header}
 	wordCount := prefix.countWords()
 	a.recentRecordBytes = uintptr(wordCount * wordBytes)
 	handle := a.allocate(wordCount)
-	record := a.Edit(handle)
+	record := a.Get(handle)
 	*record = prefix
 	text := unsafe.Slice((*byte)(unsafe.Pointer(record)), wordCount*wordBytes)[unsafe.Sizeof(prefix):]
 	copy(text[copy(text, key):], value)
@@ -103,6 +99,9 @@ func (a *Arena[H]) allocate(wordCount int) Handle {
 		return a.addPage(wordCount)
 	}
 	if wordCount > a.remainingWords {
+		if a.remainingWords > 0 {
+			a.freeExtent(extent{a.next, uint32(a.remainingWords)})
+		}
 		a.next, a.remainingWords = a.addPage(pageWords), pageWords
 	}
 	handle := a.next
@@ -119,59 +118,52 @@ func (a *Arena[H]) addPage(wordCount int) Handle {
 		if len(a.pages) > 0 {
 			a.freePages = append(a.freePages, Handle(len(a.pages)))
 		}
-		a.pages, a.isShared = append(a.pages, nil), append(a.isShared, false)
+		a.pages = append(a.pages, nil)
 	}
 	pageIndex := Pop(&a.freePages)
-	a.pages[pageIndex], a.isShared[pageIndex] = (*page)(make([]uint64, wordCount)), false
+	a.pages[pageIndex] = (*page)(make([]uint64, wordCount))
 	return pageIndex * pageWords
 }
 
 // Delete schedules a record for removal. It stays readable until Reclaim.
 func (a *Arena[H]) Delete(handle Handle) { a.deleted = append(a.deleted, handle) }
 
-// Reclaim makes the space of the deleted records reusable.
-func (a *Arena[H]) Reclaim() {
+// Reclaim makes the space of the deleted records reusable. If hasViews is set, the records from before the newest
+// Freeze keep their space until a call without it.
+func (a *Arena[H]) Reclaim(hasViews bool) {
 	for _, handle := range a.deleted {
-		wordCount := a.Get(handle).countWords()
-		if wordCount > pageWords {
-			a.pages[handle/pageWords] = nil
-			a.freePages = append(a.freePages, handle/pageWords)
-			continue
+		record := a.Get(handle)
+		space := extent{handle, uint32(record.countWords())}
+		if hasViews && record.generation != a.getGeneration() {
+			a.retained = append(a.retained, space)
+		} else {
+			a.freeExtent(space)
 		}
-		a.Edit(handle).isLive = false
-		for len(a.freeByWords) <= wordCount {
-			a.freeByWords = append(a.freeByWords, nil)
-		}
-		a.freeByWords[wordCount] = append(a.freeByWords[wordCount], handle)
+		record.generation = 0
 	}
 	a.deleted, a.reclaimed = a.reclaimed[:0], a.deleted
-}
-
-// All iterates in address order over the records that have not been reclaimed.
-func (a *Arena[H]) All() iter.Seq2[Handle, *Record[H]] {
-	return func(yield func(Handle, *Record[H]) bool) {
-		lastOffset := pageWords - new(Record[H]).countWords()
-		for pageIndex := range a.pages {
-			// The unused end of a page is zeroed, so it reads as empty records that are not live.
-			for offset := 0; a.pages[pageIndex] != nil && offset <= lastOffset; {
-				handle := Handle(pageIndex*pageWords + offset)
-				record := a.Get(handle)
-				if record.isLive && !yield(handle, record) {
-					return
-				}
-				offset += record.countWords()
-			}
+	if !hasViews && a.retained != nil {
+		for _, space := range a.retained {
+			a.freeExtent(space)
 		}
+		a.retained = nil
 	}
 }
 
-// Freeze returns a read-only view that shares the arena's pages. The arena copies a page before it next writes it.
-func (a *Arena[H]) Freeze() Arena[H] {
-	for pageIndex := range a.isShared {
-		a.isShared[pageIndex] = true
+func (a *Arena[H]) freeExtent(space extent) {
+	if space.wordCount > pageWords {
+		a.pages[space.handle/pageWords] = nil
+		a.freePages = append(a.freePages, space.handle/pageWords)
+		return
 	}
-	return Arena[H]{pages: slices.Clone(a.pages)}
+	for len(a.freeByWords) <= int(space.wordCount) {
+		a.freeByWords = append(a.freeByWords, nil)
+	}
+	a.freeByWords[space.wordCount] = append(a.freeByWords[space.wordCount], space.handle)
 }
+
+// All iterates in address order over the records that have not been reclaimed when it is called.
+func (a *Arena[H]) All() iter.Seq2[Handle, *Record[H]] { return a.newView().All() }
 
 // Pop removes and returns the last element of a non-empty stack.
 func Pop[T any](stack *[]T) T {

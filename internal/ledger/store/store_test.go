@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,9 +19,9 @@ type storedValue struct {
 
 var keyGenerator = rapid.Map(rapid.IntRange(0, 60), strconv.Itoa)
 
-func collectRecords(arena *Arena[int64]) map[string]storedValue {
+func collectRecords(view *View[int64]) map[string]storedValue {
 	records := map[string]storedValue{}
-	for _, record := range arena.All() {
+	for _, record := range view.All() {
 		records[record.Key()] = storedValue{record.Header, record.Value()}
 	}
 	return records
@@ -31,7 +32,14 @@ func TestDictionaryAndItsFrozenViewsMatchMaps(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var dictionary Dictionary[int64]
 		expected := map[string]storedValue{}
-		views := map[*Arena[int64]]map[string]storedValue{}
+		views := map[*View[int64]]map[string]storedValue{}
+		releaseViews := func() {
+			for view, expectedRecords := range views {
+				require.True(t, maps.Equal(expectedRecords, collectRecords(view)))
+			}
+			clear(views)
+		}
+		dictionary.freezeCount = math.MaxUint16 - 10 // the generations are reset during the test
 		for step := range int64(300) {
 			key := keyGenerator.Draw(t, "key")
 			handle := dictionary.Find(HashKey(key), key)
@@ -39,8 +47,10 @@ func TestDictionaryAndItsFrozenViewsMatchMaps(t *testing.T) {
 			require.Equal(t, found, handle != 0)
 			switch choice := rapid.IntRange(0, 9).Draw(t, "choice"); {
 			case choice == 9:
-				dictionary.Reclaim()
-				views[new(dictionary.Freeze())] = maps.Clone(expected)
+				dictionary.Reclaim(len(views) > 0)
+				views[dictionary.Freeze()] = maps.Clone(expected)
+			case choice == 8 && step%4 == 0:
+				releaseViews()
 			case !found:
 				length := rapid.SampledFrom([]int{0, 7, 900, pageBytes - 18, pageBytes - 17, 3 * pageBytes}).Draw(t, "length")
 				expected[key] = storedValue{step, strings.Repeat(key[:1], length)}
@@ -50,15 +60,13 @@ func TestDictionaryAndItsFrozenViewsMatchMaps(t *testing.T) {
 				delete(expected, key)
 				require.Equal(t, value.text, dictionary.Get(handle).Value(), "a removed record stays readable")
 			default:
-				dictionary.Edit(handle).Header = step
-				expected[key] = storedValue{step, value.text}
+				dictionary.Reclaim(len(views) > 0)
 			}
 		}
-		dictionary.Reclaim()
-		views[&dictionary.Arena] = expected
-		for view, expectedRecords := range views {
-			require.True(t, maps.Equal(expectedRecords, collectRecords(view)))
-		}
+		releaseViews()
+		dictionary.Reclaim(false)
+		require.Empty(t, dictionary.retained)
+		require.True(t, maps.Equal(expected, collectRecords(dictionary.Freeze())))
 	})
 }
 
