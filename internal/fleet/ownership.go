@@ -179,8 +179,11 @@ func (o *Ownership) ApplyCommand(payload []byte, _ time.Time) {
 	}
 }
 
-// Snapshot implements node.Extension.
-func (o *Ownership) Snapshot() []byte { return encodeMoves(o.Index().CellMap().Moves) }
+// Freeze implements node.Extension.
+func (o *Ownership) Freeze() (encode func() []byte) {
+	index := o.Index()
+	return func() []byte { return encodeMoves(index.CellMap().Moves) }
+}
 
 // Restore implements node.Extension. It merges instead of replacing: every known move is committed, and a
 // fence must hold while the node replays its log.

@@ -13,12 +13,12 @@ var testCellMap = api.CellMap{Cells: []api.Cell{{Name: "a", Clusters: []string{"
 
 func TestFenceSurvivesSnapshotsAndAMissingCellMap(t *testing.T) {
 	ownership := NewOwnership("a", testCellMap)
-	beforeFence := ownership.Snapshot()
+	beforeFence := ownership.Freeze()()
 	ownership.ApplyCommand(encodeMoves(map[string]api.Move{"eu-1": {Generation: 1, From: "a", To: "b"}}), time.Time{})
-	require.JSONEq(t, `{"version":1,"moves":{"eu-1":{"generation":1,"from":"a","to":"b","done":false}}}`, string(ownership.Snapshot()))
+	require.JSONEq(t, `{"version":1,"moves":{"eu-1":{"generation":1,"from":"a","to":"b","done":false}}}`, string(ownership.Freeze()()))
 
 	for _, restored := range []*Ownership{NewOwnership("a", testCellMap), NewOwnership("", api.CellMap{})} {
-		require.NoError(t, restored.Restore(ownership.Snapshot()))
+		require.NoError(t, restored.Restore(ownership.Freeze()()))
 		require.NoError(t, restored.Restore(beforeFence))
 		_, err := restored.CheckClusters([]string{"eu-1@2"})
 		require.ErrorIs(t, err, ErrUnavailable)

@@ -91,7 +91,7 @@ func (c *fakeCell) raiseAlert(alert api.Alert) {
 // reviewLater advances the clock by an hour, passes the state through a checkpoint and returns the open incidents.
 func (c *fakeCell) reviewLater() []api.Incident {
 	c.now = c.now.Add(time.Hour)
-	require.NoError(c.t, c.tracker.Restore(c.tracker.Snapshot()))
+	require.NoError(c.t, c.tracker.Restore(c.tracker.Freeze()()))
 	require.NoError(c.t, c.monitor.Review(c.t.Context(), c.now))
 	return c.tracker.List("", false)
 }
@@ -289,7 +289,7 @@ func TestCursorRecordsPositionsInAnyOrder(t *testing.T) {
 		}
 		for _, accepted := range rapid.SliceOf(rapid.Uint64Range(1, cell.seq)).Draw(r, "accepted") {
 			cell.acceptPositions(endpointKey, accepted)
-			require.NoError(r, cell.tracker.Restore(cell.tracker.Snapshot()))
+			require.NoError(r, cell.tracker.Restore(cell.tracker.Freeze()()))
 			expected = slices.DeleteFunc(expected, func(position uint64) bool { return position == accepted })
 			require.ElementsMatch(r, expected, cell.listPendingPositions(endpointKey))
 			require.EqualValues(r, len(expected), cell.tracker.GetProgress(endpointKey).PendingCount)
@@ -307,4 +307,18 @@ func TestResolutionIsDeferredUntilItsOpeningIsAccepted(t *testing.T) {
 	require.Equal(t, []uint64{2}, deferred)
 	cell.acceptPositions(endpointKey, 1)
 	require.Equal(t, []string{"eu-1:1 cleared"}, cell.listPendingEvents(endpointKey))
+}
+
+func TestFrozenStateIgnoresLaterChanges(t *testing.T) {
+	cell := newFakeCell(t)
+	for _, actor := range []string{"a", "b", "c"} {
+		cell.raiseAlert(api.Alert{Actor: actor})
+	}
+	cell.acceptPositions(endpointKey, 2)
+	expected, encode := cell.tracker.Freeze()(), cell.tracker.Freeze()
+	cell.raiseAlert(api.Alert{Actor: "a"})
+	cell.acceptPositions(endpointKey, 3)
+	cell.standing = nil
+	require.Empty(t, cell.reviewLater())
+	require.JSONEq(t, string(expected), string(encode()))
 }

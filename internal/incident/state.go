@@ -3,6 +3,7 @@ package incident
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // formatVersion covers state and command: see docs/formats/incidents.md.
@@ -27,11 +28,27 @@ func newState() state {
 	return state{FormatVersion: formatVersion, Open: map[string]*record{}, Cursors: map[string]*cursor{}}
 }
 
-// Snapshot encodes the state.
-func (t *Tracker) Snapshot() []byte {
+// Freeze returns a function that encodes the current state. It copies only what later changes write in place.
+func (t *Tracker) Freeze() (encode func() []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return encodeJSON(&t.state)
+	frozen := t.state
+	frozen.Resolved, frozen.Cursors = slices.Clone(frozen.Resolved), map[string]*cursor{}
+	for key, progress := range t.state.Cursors {
+		frozen.Cursors[key] = new(*progress)
+		frozen.Cursors[key].Accepted = slices.Clone(progress.Accepted)
+	}
+	records := make([]record, 0, len(frozen.Open))
+	for _, open := range frozen.Open {
+		records = append(records, *open)
+	}
+	return func() []byte {
+		frozen.Open = make(map[string]*record, len(records))
+		for index := range records {
+			frozen.Open[records[index].getGroupKey()] = &records[index]
+		}
+		return encodeJSON(&frozen)
+	}
 }
 
 // Restore replaces the state by a snapshot, or by the empty state if there is none.

@@ -87,11 +87,12 @@ func (*Table) ApplyConfig(*config.Config) {}
 // ApplyAlerts implements node.Extension. Alerts do not affect leases.
 func (*Table) ApplyAlerts([]api.Alert, *config.Config) {}
 
-// Snapshot implements node.Extension.
-func (t *Table) Snapshot() []byte {
+// Freeze implements node.Extension.
+func (t *Table) Freeze() (encode func() []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return encodeLeases(t.leases)
+	encoded := encodeLeases(t.leases)
+	return func() []byte { return encoded }
 }
 
 // Restore implements node.Extension. An empty snapshot is an empty table.

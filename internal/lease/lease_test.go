@@ -40,7 +40,7 @@ func TestRestoreReplacesLeases(t *testing.T) {
 	table, restored := NewTable(), NewTable()
 	expected := swapLease(t, table, "eu-1", api.Lease{Holder: "a", Cursor: "1"})
 	swapLease(t, restored, "eu-2", api.Lease{Holder: "b"})
-	require.NoError(t, restored.Restore(table.Snapshot()))
+	require.NoError(t, restored.Restore(table.Freeze()()))
 	require.Equal(t, map[string]api.Lease{"eu-1": expected}, restored.leases)
 	require.ErrorContains(t, restored.Restore([]byte(`{"version":2}`)), "format version is 2")
 }

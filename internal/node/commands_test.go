@@ -31,7 +31,10 @@ func (e *recordingExtension) ApplyConfig(*config.Config) {
 	e.transcript = append(e.transcript, "config;"...)
 }
 
-func (e *recordingExtension) Snapshot() []byte { return slices.Clone(e.transcript) }
+func (e *recordingExtension) Freeze() func() []byte {
+	frozen := slices.Clone(e.transcript)
+	return func() []byte { return frozen }
+}
 
 func (e *recordingExtension) Restore(snapshot []byte) error {
 	e.transcript = slices.Clone(snapshot)

@@ -121,7 +121,7 @@ func (n *Node) buildPipelineOptions() pipeline.Options {
 	return pipeline.Options{
 		Platform: n.Platform, Workers: n.workers, Log: n.log,
 		Evaluator: evaluatorOptions, Verdicts: verdict.Options{Storage: n.buildStorageOptions("verdicts"), Logger: n.logger},
-		Extensions: n.options.Extensions, InitialExtensions: pipeline.SnapshotExtensions(n.options.Extensions),
+		Extensions: n.options.Extensions, InitialExtensions: pipeline.FreezeExtensions(n.options.Extensions)(),
 		FeatureVersion: n.options.FeatureVersion, CutDelay: n.options.CutDelay, GetCellTime: n.gossip.getCellTime,
 		RequestReads: func() { n.freshness.requestProofs(n.countGroups()) },
 		OnPublished:  n.handlePublication,

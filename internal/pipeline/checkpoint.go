@@ -58,6 +58,7 @@ type Frozen struct {
 	Manifest            checkpoint.Manifest
 	control             savedControl
 	evaluator, verdicts *kv.Checkpoint
+	encodeExtensions    func() map[string][]byte
 }
 
 // Freeze captures the state at the last applied control entry, without stopping the stages: each takes its view
@@ -87,7 +88,7 @@ func (p *Pipeline) Freeze(done func(*Frozen)) {
 		done(frozen)
 	}
 	p.submit(p.options.Workers.Publish, func() (err error) {
-		frozen.control.Extensions = SnapshotExtensions(p.options.Extensions)
+		frozen.encodeExtensions = FreezeExtensions(p.options.Extensions)
 		frozen.verdicts, err = p.publisher.store.Freeze()
 		return err
 	}, finishView)
@@ -102,6 +103,7 @@ func (p *Pipeline) Freeze(done func(*Frozen)) {
 
 // WriteTo writes the view into the existing directory stagingPath.
 func (f *Frozen) WriteTo(disk vfs.FS, stagingPath string) error {
+	f.control.Extensions = f.encodeExtensions()
 	document, err := json.Marshal(&f.control)
 	return errors.Join(err,
 		f.verdicts.WriteTo(disk.PathJoin(stagingPath, verdictsDirectoryName)),

@@ -22,9 +22,9 @@ type Extension interface {
 	ApplyCommand(payload []byte, at time.Time)
 	// ApplyConfig takes a newly committed configuration.
 	ApplyConfig(*config.Config)
-	// Snapshot encodes the whole state.
-	Snapshot() []byte
-	// Restore replaces the whole state with a result of Snapshot, which can be older than the current state.
+	// Freeze quickly captures the whole state. encode may run concurrently with later calls of the other methods.
+	Freeze() (encode func() []byte)
+	// Restore replaces the whole state with a result of encode, which can be older than the current state.
 	Restore([]byte) error
 }
 
@@ -101,11 +101,17 @@ func (p *publisher) applyResult(data []byte, committedAt time.Time, publication 
 	return nil
 }
 
-// SnapshotExtensions returns the state of each extension, by name.
-func SnapshotExtensions(extensions map[string]Extension) map[string][]byte {
-	snapshots := make(map[string][]byte, len(extensions))
+// FreezeExtensions returns a function that encodes the current state of each extension.
+func FreezeExtensions(extensions map[string]Extension) (encode func() map[string][]byte) {
+	encoders := map[string]func() []byte{}
 	for name, extension := range extensions {
-		snapshots[name] = extension.Snapshot()
+		encoders[name] = extension.Freeze()
 	}
-	return snapshots
+	return func() map[string][]byte {
+		snapshots := map[string][]byte{}
+		for name, encodeState := range encoders {
+			snapshots[name] = encodeState()
+		}
+		return snapshots
+	}
 }
