@@ -67,8 +67,12 @@ func (l *loader) runTick(memberCount int) {
 
 // expectsDownload reports whether loading the local checkpoint, which cannot be interrupted, is likely to be wasted.
 func (l *loader) expectsDownload(memberCount int) bool {
-	awaitsReports := memberCount != 1 && len(l.gossip.reports) == 0 && l.Clock.Elapsed()-l.startedAt < firstReportTimeout
-	return awaitsReports || l.isDownloading && l.lastFailedPeer == ""
+	return memberCount != 1 && l.awaitsReports() || l.isDownloading && l.lastFailedPeer == ""
+}
+
+func (l *loader) awaitsReports() bool {
+	source, _ := l.selectSource()
+	return source == "" && l.Clock.Elapsed()-l.startedAt < firstReportTimeout
 }
 
 func (l *loader) openPipeline(selectCheckpoint func() *checkpoint.Checkpoint) {
@@ -174,8 +178,12 @@ func (l *loader) isDownloadFaster() bool {
 	return peer.Checkpoint.ActionCount-localActions > l.options.MaxReplayActions+replayedDuringDownload
 }
 
-// requestDownload starts to copy the best peer's checkpoint, or that of fallbackPeer if no peer has reported.
+// requestDownload starts to copy the best peer's checkpoint, or that of fallbackPeer if no peer has reported. Without
+// a report it cannot ask for a recent checkpoint, so a starting node leaves that to the next call.
 func (l *loader) requestDownload(fallbackPeer string) {
+	if l.awaitsReports() {
+		return
+	}
 	source, sourceReport := l.selectSource()
 	if source = cmp.Or(source, fallbackPeer); source == "" || l.isDownloading || l.downloaded != nil || l.Clock.Elapsed() < l.retryAt {
 		return
