@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net"
 	"runtime"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -40,6 +39,7 @@ func Open(checkpointDirectory string, options Options) (*Evaluator, error) {
 	}
 	e := &Evaluator{options: options, clusters: map[string]*cluster{}, epochs: map[string][]*cluster{}}
 	e.position.Moves = map[string]MoveState{}
+	e.scheduler = scheduler{runTask: e.runTask, queues: map[*cluster][]*task{}}
 	store, err := kv.Open(checkpointDirectory, options.Storage, checkpointFormat, e.restoreState)
 	if err != nil {
 		return nil, fmt.Errorf("open evaluator: %w", err)
@@ -97,8 +97,7 @@ func (e *Evaluator) Freeze() (*kv.Checkpoint, error) {
 // freezeClusters freezes clusters, which are sorted by name.
 func freezeClusters(clusters []*cluster) ([]frozenCluster, error) {
 	frozen := make([]frozenCluster, len(clusters))
-	return frozen, visitInParallel(clusters, len(clusters), func(c *cluster) error {
-		index, _ := slices.BinarySearchFunc(clusters, c, compareClusterNames)
+	return frozen, visitInParallel(clusters, func(index int, c *cluster) error {
 		frozen[index] = frozenCluster{Name: c.name, Reported: c.reported}
 		if c.ledger != nil {
 			frozen[index].ledger = c.ledger.Freeze()

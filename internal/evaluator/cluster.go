@@ -17,7 +17,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/sequence"
 )
 
-// cluster is one epoch of a cluster. During a cut only one goroutine uses it.
+// cluster is one epoch of a cluster. Only one task uses it at a time.
 type cluster struct {
 	name string
 	// chain is nil for good after a panic in it.
@@ -31,31 +31,41 @@ type cluster struct {
 	// reported is the state in the cluster's last result.
 	reported ChainState
 
-	isScheduled bool
-	// estimatedWork is about the number of actions that the next run evaluates.
-	estimatedWork  int
-	outcomes       []outcome
+	// outcome belongs to the running task.
+	outcome
+
+	// Tasks do not use the other fields. The cluster is in Evaluator.scheduled until Evaluator.finishedCutCount
+	// reaches scheduledThrough.
+	scheduledThrough int
+	// lastRemainder is that of the last finished cut.
+	lastRemainder remainder
+}
+
+// outcome is what one cut decided in one cluster.
+type outcome struct {
 	result         ClusterResult
-	stop           sequence.Stop
-	neededBarrier  uint64
+	isChanged      bool
 	hasLateArrival bool
+	remainder      remainder
+}
+
+// remainder is the work that a cut leaves in a cluster.
+type remainder struct {
+	isOverBudget   bool
+	neededBarrier  uint64
+	unspilledCount int
 }
 
 func compareClusterNames(a, b *cluster) int { return cmp.Compare(a.name, b.name) }
 
-// scheduleByName schedules the cluster name, which it creates if necessary. It returns nil if the evaluator ignores
-// the cluster's actions.
-func (e *Evaluator) scheduleByName(name string) *cluster {
+// scheduleByName schedules the cluster name, which it creates if necessary, unless the evaluator ignores its actions.
+func (e *Evaluator) scheduleByName(name string) {
 	if existing := e.clusters[name]; existing != nil && !existing.isSealed {
 		e.schedule(existing)
-		return existing
+	} else if baseName, _ := action.SplitEpoch(name); !e.position.Moves[baseName].Sealed && e.isSelected(name) {
+		name = strings.Clone(name)
+		e.StartCluster(name, ledger.New(name, e.options.Ledger))
 	}
-	if baseName, _ := action.SplitEpoch(name); e.position.Moves[baseName].Sealed || !e.isSelected(name) {
-		return nil
-	}
-	name = strings.Clone(name)
-	e.StartCluster(name, ledger.New(name, e.options.Ledger))
-	return e.clusters[name]
 }
 
 func (e *Evaluator) isSelected(name string) bool {
@@ -102,30 +112,41 @@ func (c *cluster) addArrival(arrival *action.Action) {
 	}
 }
 
-func (c *cluster) hasUnfinishedWork() bool {
-	return c.stop == sequence.StopBudget || c.neededBarrier > 0
+func (e *Evaluator) runTask(t *task) error {
+	c := t.cluster
+	if err := e.evaluateCluster(t); err != nil {
+		return fmt.Errorf("cut %d of cluster %s: %w", t.cut.Number, c.name, err)
+	}
+	c.isChanged = c.result.hasEvents() || c.result.State != c.reported
+	t.outcome, c.reported, c.outcome = c.outcome, c.result.State, outcome{}
+	return nil
 }
 
-func (e *Evaluator) evaluateCluster(c *cluster, arrivals []*action.Action, step sequence.Step, now time.Time) (err error) {
+func (e *Evaluator) evaluateCluster(t *task) (err error) {
+	c := t.cluster
 	c.result.Cluster = c.name
 	if c.isSealed {
-		c.result.State, c.stop, c.neededBarrier = ChainState{End: c.reported.End, Highest: c.reported.Highest, Retired: true}, sequence.StopDrained, 0
+		c.result.State = ChainState{End: c.reported.End, Highest: c.reported.Highest, Retired: true}
 		return nil
 	}
-	for _, arrival := range arrivals {
-		c.addArrival(arrival)
+	for _, run := range t.arrivals {
+		for index := range run {
+			c.addArrival(&run[index])
+		}
 	}
-	if c.chain != nil && e.recoverPanic(c, func() { err = e.advanceChain(c, step, now) }) != nil {
+	if c.chain != nil && e.recoverPanic(c, func() { err = e.advanceChain(c, e.newStep(t), t.cut.Time) }) != nil {
 		c.result.Unmatched, c.chain, c.ledger = append(c.result.Unmatched, c.chain.SalvageVersions()...), nil, nil
-		c.stop, c.neededBarrier, err = sequence.StopDrained, 0, e.store.DeletePrefixes(kv.OwnerPrefix(c.name))
-	}
-	if err != nil {
-		return fmt.Errorf("cluster %s: %w", c.name, err)
+		c.remainder, err = remainder{}, e.store.DeletePrefixes(kv.OwnerPrefix(c.name))
 	}
 	if c.chain == nil {
 		c.reportWithoutChain()
+		return err
 	}
-	return nil
+	if err == nil && t.cut.spillsAged {
+		err = c.chain.SpillAged()
+	}
+	c.remainder.unspilledCount = c.chain.CountUnspilled()
+	return err
 }
 
 func (e *Evaluator) advanceChain(c *cluster, step sequence.Step, now time.Time) error {
@@ -133,7 +154,7 @@ func (e *Evaluator) advanceChain(c *cluster, step sequence.Step, now time.Time) 
 	if err != nil {
 		return err
 	}
-	c.stop, c.neededBarrier, c.hasLateArrival = output.Stop, output.NeedsBarrier, c.hasLateArrival || output.HasLateArrival
+	c.remainder.isOverBudget, c.remainder.neededBarrier, c.hasLateArrival = output.Stop == sequence.StopBudget, output.NeedsBarrier, output.HasLateArrival
 	c.result.Unchecked, c.result.Unmatched = output.Unchecked, output.Unmatched
 	c.result.LostWindows, c.result.Faults = output.LostWindows, output.Faults
 	if len(output.Ready) >= minParallelDigestCount {
@@ -152,10 +173,11 @@ func (e *Evaluator) advanceChain(c *cluster, step sequence.Step, now time.Time) 
 	return err
 }
 
-func (e *Evaluator) newStep(c *cluster, cut *groupedCut, arrivalCount int) sequence.Step {
-	step := sequence.Step{Cut: cut.Number, SnapshotBarrier: cut.barrier, IsInputEnded: e.isInputEnded, IsSourceGone: c.isRetired || e.isInputEnded}
+func (e *Evaluator) newStep(t *task) sequence.Step {
+	c, cut := t.cluster, t.cut
+	step := sequence.Step{Cut: cut.Number, SnapshotBarrier: cut.SnapshotBarrier, IsInputEnded: e.isInputEnded, IsSourceGone: c.isRetired || e.isInputEnded}
 	if !e.isDeferred {
-		step.Budget = e.options.Budget + arrivalCount
+		step.Budget = e.options.Budget + t.arrivalCount
 	}
 	for _, gap := range cut.DeclareLost {
 		if gap.Cluster == c.name {
@@ -237,7 +259,7 @@ func (e *Evaluator) recoverPanic(c *cluster, operation func()) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("evaluation of cluster %s panicked: %v", c.name, cause)
-			e.options.Logger.Error("evaluation panicked", "cluster", c.name, "cut", e.position.Cut, "cause", cause, "stack", string(debug.Stack()))
+			e.options.Logger.Error("evaluation panicked", "cluster", c.name, "checked_version", c.reported.End, "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()
 	operation()

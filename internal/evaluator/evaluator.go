@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -82,6 +84,11 @@ type Evaluator struct {
 	scheduled []*cluster
 	imports   []Command
 
+	scheduler scheduler
+	// started has the cuts between startCut and finishCut, oldest first.
+	started          []*startedCut
+	finishedCutCount int
+
 	actionsSinceSpill, cutsSinceSpill int
 	// isDeferred makes all actions wait.
 	isDeferred bool
@@ -97,13 +104,17 @@ func (e *Evaluator) CutNumber() uint64 { return e.position.Cut }
 func (e *Evaluator) Config() *config.Evaluation { return e.position.Config }
 
 // Close releases the storage.
-func (e *Evaluator) Close() error { return e.store.Close() }
+func (e *Evaluator) Close() error {
+	_ = e.waitForStartedCuts() // The caller has abandoned their results.
+	return e.store.Close()
+}
 
+// schedule makes the next cut that starts evaluate c.
 func (e *Evaluator) schedule(c *cluster) {
-	if !c.isScheduled {
-		c.isScheduled = true
+	if c.scheduledThrough <= e.finishedCutCount {
 		e.scheduled = append(e.scheduled, c)
 	}
+	c.scheduledThrough = e.finishedCutCount + len(e.started) + 1
 }
 
 func (e *Evaluator) scheduleAll() {
@@ -112,12 +123,19 @@ func (e *Evaluator) scheduleAll() {
 	}
 }
 
-func (e *Evaluator) spillAged() error {
-	if !e.isSpillDue() {
-		return nil
+// advanceSpillInterval counts a cut of actionCount actions, and reports whether it ends with a search for actions to
+// spill. It then schedules the clusters that may have some.
+func (e *Evaluator) advanceSpillInterval(actionCount int) bool {
+	if e.actionsSinceSpill, e.cutsSinceSpill = e.actionsSinceSpill+actionCount, e.cutsSinceSpill+1; !e.isSpillDue() {
+		return false
 	}
 	e.actionsSinceSpill, e.cutsSinceSpill = 0, 0
-	return e.visitChains(func(c *cluster) error { return c.chain.SpillAged() })
+	for _, c := range e.clusters {
+		if c.lastRemainder.unspilledCount > 0 {
+			e.schedule(c)
+		}
+	}
+	return true
 }
 
 func (e *Evaluator) isSpillDue() bool {
@@ -130,17 +148,26 @@ func (e *Evaluator) isSpillDue() bool {
 	}
 	waitingCount := 0
 	for _, c := range e.clusters {
-		if c.chain != nil {
-			waitingCount += c.chain.CountUnspilled()
-		}
+		waitingCount += c.lastRemainder.unspilledCount
 	}
 	return waitingCount/2 >= threshold
 }
 
-// visitChains calls visit in parallel for each cluster that has a chain and is not sealed.
-func (e *Evaluator) visitChains(visit func(*cluster) error) error {
-	clusters := slices.DeleteFunc(slices.Collect(maps.Values(e.clusters)), func(c *cluster) bool { return c.chain == nil || c.isSealed })
-	return visitInParallel(clusters, len(clusters), visit)
+func (e *Evaluator) rotateHistories() error {
+	return visitInParallel(e.listClusters(), func(_ int, c *cluster) error {
+		if c.chain == nil || c.isSealed {
+			return nil
+		}
+		return c.chain.RotateHistory(historyGenerationCount)
+	})
+}
+
+func visitInParallel(clusters []*cluster, visit func(index int, c *cluster) error) error {
+	var group errgroup.Group
+	for index, c := range clusters {
+		group.Go(func() error { return visit(index, c) })
+	}
+	return group.Wait()
 }
 
 func (e *Evaluator) listClusters() []*cluster {

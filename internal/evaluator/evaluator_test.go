@@ -110,7 +110,7 @@ func TestConflictingDuplicateIsNoticedForAnHourDespiteClockJumps(t *testing.T) {
 			e.now = e.now.Add(step)
 			cuts[index] = Cut{Number: e.CutNumber() + uint64(index) + 1, Time: e.now}
 		}
-		_, err := e.ApplyAll(cuts)
+		_, err := e.applyAll(cuts)
 		require.NoError(t, err)
 	}
 	advanceTime(time.Second, 289)
@@ -168,4 +168,16 @@ func TestRepeatedCutIsRefused(t *testing.T) {
 	e.applyActions()
 	_, err := e.Apply(Cut{Number: 1})
 	require.ErrorContains(t, err, "cut number 1 does not exceed")
+}
+
+func (e *Evaluator) applyAll(cuts []Cut) (results []*Result, err error) {
+	queue := make(chan Cut, len(cuts))
+	for _, cut := range cuts {
+		queue <- cut
+	}
+	err = e.ApplyQueued(queue, func(result *Result) error {
+		results = append(results, result)
+		return nil
+	})
+	return results, err
 }

@@ -65,7 +65,7 @@ func TestResultsAreByteIdenticalOnEveryNode(t *testing.T) {
 		var checkpoint *kv.Checkpoint
 		for restoreCount := 0; int(e.CutNumber()) < len(cuts); {
 			next := cuts[e.CutNumber():]
-			actual, err := e.ApplyAll(next[:min(len(next), rapid.SampledFrom([]int{1, 1, 3, 20}).Draw(t, "cutCount"))])
+			actual, err := e.applyAll(next[:min(len(next), rapid.SampledFrom([]int{1, 1, 3, 20}).Draw(t, "cutCount"))])
 			require.NoError(t, err)
 			for _, result := range actual {
 				require.Equal(t, encodeResult(t, results[result.Cut-1]), encodeResult(t, result), "cut %d", result.Cut)

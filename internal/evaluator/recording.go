@@ -9,8 +9,11 @@ import (
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
-// recordingCutActionCount makes a cut large enough to keep all cores busy.
-const recordingCutActionCount = 1 << 16
+// A Recording evaluates up to recordingCutCount cuts at once, each large enough to repay its scheduling.
+const (
+	recordingCutActionCount = 1 << 15
+	recordingCutCount       = 4
+)
 
 // ErrOutOfOrder reports that the results of a Recording so far depend on the input order. The caller discards them,
 // and adds the whole input to a new Recording with RecordingOptions.Unordered.
@@ -30,6 +33,7 @@ type RecordingOptions struct {
 //
 // It evaluates each action as soon as the chain reaches it. That is wrong only if later input has a version that
 // the chain has skipped by then, which it reports as ErrOutOfOrder.
+// Only Add, Finish and Close may be called until Finish has returned.
 type Recording struct {
 	*Evaluator
 	options RecordingOptions
@@ -55,30 +59,37 @@ func (r *Recording) Add(batch []action.Action) error {
 	if r.actionCount += len(batch); r.actionCount < min(recordingCutActionCount, r.Evaluator.options.SpillThreshold) {
 		return nil
 	}
-	_, err := r.applyBatches()
+	_, err := r.applyBatches(recordingCutCount - 1)
 	return err
 }
 
 // Finish ends the input, declares every open gap lost, and gives every remaining action its verdict.
 func (r *Recording) Finish() error {
+	if err := r.waitForStartedCuts(); err != nil {
+		return err
+	}
 	r.isInputEnded, r.isDeferred = true, false
 	r.scheduleAll()
 	for {
-		if needsCut, err := r.applyBatches(); err != nil || !needsCut {
+		if needsCut, err := r.applyBatches(0); err != nil || !needsCut {
 			return err
 		}
 	}
 }
 
-func (r *Recording) applyBatches() (needsCut bool, err error) {
-	cut := Cut{Number: r.CutNumber() + 1, Time: r.options.Now, Batches: r.batches}
+// applyBatches starts a cut, and finishes all but the newest maxUnfinishedCount cuts.
+func (r *Recording) applyBatches(maxUnfinishedCount int) (needsCut bool, err error) {
+	err = r.startCut(Cut{Number: r.CutNumber() + 1, Time: r.options.Now, Batches: r.batches})
 	r.batches, r.actionCount = nil, 0
-	result, err := r.Apply(cut)
-	if err != nil {
-		return false, err
+	for err == nil && len(r.started) > maxUnfinishedCount {
+		var result *Result
+		if result, err = r.finishCut(); err != nil {
+			return false, err
+		}
+		if r.hasLateArrival {
+			return false, ErrOutOfOrder
+		}
+		needsCut, err = result.NeedsCut, r.handle(result)
 	}
-	if r.hasLateArrival {
-		return false, ErrOutOfOrder
-	}
-	return result.NeedsCut, r.handle(result)
+	return needsCut, err
 }

@@ -180,7 +180,8 @@ func assemble(restored *evaluator.Evaluator, store *verdict.Store, groupCount in
 		})
 	}
 	p.evaluation = evaluationStage{
-		lifetime: &p.lifetime, workers: options.Workers, evaluator: restored, shards: p.buffers[1:], onEvaluated: p.handleEvaluated,
+		lifetime: &p.lifetime, workers: options.Workers, loop: options.Platform.Loop,
+		evaluator: restored, shards: p.buffers[1:], onEvaluated: p.handleEvaluated,
 	}
 	p.proposer = proposer{
 		pipeline:    p,

@@ -9,14 +9,13 @@ import (
 	"github.com/to-harbor/plimsoll/internal/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/control"
 	"github.com/to-harbor/plimsoll/internal/evaluator"
+	"github.com/to-harbor/plimsoll/internal/platform"
 )
 
 const (
 	// Decoding runs ahead of evaluation by at most maxDecodedCuts cuts, and starts no cut above maxDecodedActions.
 	maxDecodedCuts    = 64
 	maxDecodedActions = 128 << 10
-	// maxEvaluationTasks keeps one task queued behind the running one.
-	maxEvaluationTasks = 2
 	// decodeTaskBytes is the amount of block data that is worth a task of its own.
 	decodeTaskBytes = 8 << 10
 )
@@ -40,22 +39,30 @@ type cutProgress struct {
 type evaluationStage struct {
 	*lifetime
 	workers     Workers
+	loop        platform.Loop
 	evaluator   *evaluator.Evaluator // used on workers.Evaluate only
 	shards      []*logBuffer
 	onEvaluated func(*cutProgress, *evaluator.Result)
 
 	unread         []*cutProgress
 	decoding       []*cutProgress
-	decodedCuts    int // from the start of decoding to the end of evaluation
-	decodedActions int64
-	taskCount      int
+	evaluating     []*cutProgress
+	decodedActions int64 // in decoding and evaluating
+	// stream passes cuts to the evaluation task while that runs.
+	stream chan evaluator.Cut
+}
+
+// endStream returns the evaluation worker, for a task that runs after the submitted cuts and before all later ones.
+func (s *evaluationStage) endStream() platform.Worker {
+	s.stream = nil
+	return s.workers.Evaluate
 }
 
 func (s *evaluationStage) addCut(cut *cutProgress) { s.unread = append(s.unread, cut) }
 
 // runAfterLastCut runs task on the evaluation worker, between the last added cut and the next one.
 func (s *evaluationStage) runAfterLastCut(task func() error, completion func()) {
-	submit := func() { s.submit(s.workers.Evaluate, task, completion) }
+	submit := func() { s.submit(s.endStream(), task, completion) }
 	if queued := slices.Concat(s.decoding, s.unread); len(queued) > 0 {
 		queued[len(queued)-1].afterSubmit = submit
 	} else {
@@ -65,11 +72,10 @@ func (s *evaluationStage) runAfterLastCut(task func() error, completion func()) 
 
 // advance starts to decode every cut whose entries are buffered, as far as the limits allow.
 func (s *evaluationStage) advance() {
-	for len(s.unread) > 0 && s.decodedCuts < maxDecodedCuts && s.decodedActions < maxDecodedActions && s.isBuffered(s.unread[0]) {
+	for len(s.unread) > 0 && len(s.decoding)+len(s.evaluating) < maxDecodedCuts && s.decodedActions < maxDecodedActions && s.isBuffered(s.unread[0]) {
 		cut := s.unread[0]
 		s.unread, s.decoding = s.unread[1:], append(s.decoding, cut)
 		s.decodeBlocks(cut, s.takeBlocks(cut))
-		s.decodedCuts++
 		s.decodedActions += cut.volume.ActionCount
 	}
 	for _, shard := range s.shards {
@@ -124,61 +130,42 @@ func (s *evaluationStage) decodeBlocks(cut *cutProgress, blocks [][]byte) {
 	}
 }
 
-// submitDecodedCuts makes one task of all cuts that are ready. Under ordinary load that is one cut. During replay it is
-// many, through which each cluster runs without waiting for the others.
+// submitDecodedCuts submits a task for each cut that is ready. It finds the stream empty if an earlier task was still
+// running, and has taken the cut.
 func (s *evaluationStage) submitDecodedCuts() {
-	for s.taskCount < maxEvaluationTasks {
-		cuts := s.takeDecodedCuts()
-		if len(cuts) == 0 {
+	for len(s.decoding) > 0 && s.decoding[0].remainingDecodes == 0 {
+		cut := s.decoding[0]
+		s.decoding, s.evaluating = slices.Delete(s.decoding, 0, 1), append(s.evaluating, cut)
+		if s.stream == nil {
+			s.stream = make(chan evaluator.Cut, maxDecodedCuts)
+		}
+		stream := s.stream
+		stream <- buildEvaluatorCut(&cut.AcceptedCut, cut.batches)
+		cut.batches = nil
+		s.submit(s.workers.Evaluate, func() error { return s.evaluator.ApplyQueued(stream, s.postResult) }, func() {})
+		if cut.afterSubmit != nil {
+			cut.afterSubmit()
+		}
+	}
+}
+
+// postResult runs on the evaluation worker.
+func (s *evaluationStage) postResult(result *evaluator.Result) error {
+	data, err := result.AppendBinary(nil)
+	if err != nil {
+		return err
+	}
+	encoded := control.NewResult(result.Cut, data)
+	s.loop.Post(func() {
+		if s.isStopped.Load() {
 			return
 		}
-		s.taskCount++
-		var results []*evaluator.Result
-		s.submit(s.workers.Evaluate, func() (err error) {
-			results, err = s.evaluateCuts(cuts)
-			return err
-		}, func() {
-			s.taskCount--
-			for index, cut := range cuts {
-				s.decodedCuts--
-				s.decodedActions -= cut.volume.ActionCount
-				s.onEvaluated(cut, results[index])
-			}
-		})
-		if afterSubmit := cuts[len(cuts)-1].afterSubmit; afterSubmit != nil {
-			afterSubmit()
-		}
-	}
-}
-
-func (s *evaluationStage) takeDecodedCuts() (cuts []*cutProgress) {
-	for _, cut := range s.decoding {
-		if cut.remainingDecodes > 0 || len(cuts) > 0 && cuts[len(cuts)-1].afterSubmit != nil {
-			break
-		}
-		cuts = append(cuts, cut)
-	}
-	s.decoding = slices.Delete(s.decoding, 0, len(cuts))
-	return cuts
-}
-
-func (s *evaluationStage) evaluateCuts(cuts []*cutProgress) ([]*evaluator.Result, error) {
-	inputs := make([]evaluator.Cut, len(cuts))
-	for index, cut := range cuts {
-		inputs[index], cut.batches = buildEvaluatorCut(&cut.AcceptedCut, cut.batches), nil
-	}
-	results, err := s.evaluator.ApplyAll(inputs)
-	if err != nil {
-		return nil, fmt.Errorf("evaluate %d cuts from cut %d: %w", len(cuts), cuts[0].Number, err)
-	}
-	for index, cut := range cuts {
-		data, err := results[index].AppendBinary(nil)
-		if err != nil {
-			return nil, err
-		}
-		cut.localResult = control.NewResult(cut.Number, data)
-	}
-	return results, nil
+		cut := s.evaluating[0]
+		s.evaluating, cut.localResult = slices.Delete(s.evaluating, 0, 1), encoded
+		s.decodedActions -= cut.volume.ActionCount
+		s.onEvaluated(cut, result)
+	})
+	return nil
 }
 
 func buildEvaluatorCut(cut *control.AcceptedCut, batches [][]action.Action) evaluator.Cut {

@@ -13,7 +13,7 @@ import (
 const (
 	// maxCutsAhead is how far cuts run ahead of the leader's evaluation. Under load cuts therefore grow instead of
 	// queueing, which spreads their fixed cost over more actions.
-	maxCutsAhead = 3
+	maxCutsAhead = 6
 	// maxCutsWithoutResult must stay below maxOpenCuts, or no node could read far enough to reach the next result.
 	maxCutsWithoutResult = 64
 	// maxCutActions is divided evenly among the shards. A cut can exceed a shard's part by one block.

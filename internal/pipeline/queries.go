@@ -89,7 +89,7 @@ func (p *Pipeline) WithEvaluator(task func(*evaluator.Evaluator), done func(erro
 
 func (p *Pipeline) submitFirstQuery() {
 	query, err := p.queries[0], ErrStopped
-	p.options.Workers.Evaluate.Submit(func() {
+	p.evaluation.endStream().Submit(func() {
 		if !p.isStopped.Load() {
 			query.task(p.evaluation.evaluator)
 			err = nil

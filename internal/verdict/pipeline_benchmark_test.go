@@ -81,9 +81,15 @@ func (c testCell) processCuts(blocksByCut [][][]byte, runStage func(name string,
 		cuts[index] = evaluator.Cut{Number: c.evaluator.CutNumber() + uint64(index) + 1, SnapshotBarrier: math.MaxUint64, Batches: batches}
 		return err
 	})
-	runStage("evaluate", func() (err error) {
-		results, err = c.evaluator.ApplyAll(cuts)
-		return err
+	runStage("evaluate", func() error {
+		queue := make(chan evaluator.Cut, len(cuts))
+		for _, cut := range cuts {
+			queue <- cut
+		}
+		return c.evaluator.ApplyQueued(queue, func(result *evaluator.Result) error {
+			results = append(results, result)
+			return nil
+		})
 	})
 	runForEachCut("result", func(index int) error {
 		encoded, err := results[index].AppendBinary(nil)
