@@ -179,6 +179,8 @@ func TestRecordingThatStartsWithSnapshotIsEvaluatedBeforeItEnds(t *testing.T) {
 			batch = append(batch, newSafeAction(name, version-1, version))
 		}
 	}
-	require.NoError(t, recording.Add(batch))
+	for range recordingCutCount {
+		require.NoError(t, recording.Add(batch))
+	}
 	require.Equal(t, len(batch), evaluatedCount)
 }

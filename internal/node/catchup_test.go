@@ -70,6 +70,24 @@ func TestNodeCatchesUpFromAPeerCheckpoint(t *testing.T) {
 	}
 }
 
+func TestStartingNodeDownloadsACurrentCheckpoint(t *testing.T) {
+	c := startCell(t, 3, truncateEagerly)
+	for attempt := range 8 {
+		c.killNode("n3")
+		for _, interval := range []time.Duration{time.Second, time.Hour} {
+			c.nodes["n1"].options.CheckpointInterval, c.nodes["n2"].options.CheckpointInterval = interval, interval
+			c.appendActions("n1", 4*time.Second)
+		}
+		recentIndex := c.nodes["n1"].pipeline.GetAppliedIndex()
+		// The delay decides whether a peer's report or its Raft messages arrive first.
+		c.RunFor(time.Second + time.Duration(attempt)*tickInterval/8)
+		c.startNodes("n3")
+		c.waitUntil("n3 has a peer's checkpoint", func() bool { return c.countDownloads("n3") == 1 })
+		require.GreaterOrEqual(t, c.nodes["n3"].checkpoints.Newest().ListIndexes()[0], recentIndex)
+		c.requireEqualEvaluation()
+	}
+}
+
 func TestLagDecidesBetweenReplayAndDownload(t *testing.T) {
 	c := startCell(t, 3, func(options *Options) { options.CheckpointInterval, options.MaxReplayActions = time.Second, 400 })
 	for downloadCount, downtime := range []time.Duration{3 * time.Second, 20 * time.Second} {
