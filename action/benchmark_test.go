@@ -63,7 +63,8 @@ func BenchmarkEncodings(b *testing.B) {
 				encoded = append(encoded, format.encode(batch))
 			}
 			b.Run(fmt.Sprintf("%s/%d/encode", format.name, batchLength), func(b *testing.B) {
-				runPerAction(b, batches, batchLength, func(batch []action.Action) { format.encode(batch) })
+				var buffer []byte
+				runPerAction(b, batches, batchLength, func(batch []action.Action) { buffer = format.appendActions(buffer[:0], batch) })
 				b.ReportMetric(float64(len(slices.Concat(encoded...)))/float64(len(batches)*batchLength), "encoded-B/op")
 			})
 			b.Run(fmt.Sprintf("%s/%d/decode", format.name, batchLength), func(b *testing.B) {

@@ -17,7 +17,7 @@ func newRelease(version int64, claim string) action.Action {
 // The evaluator recovers from a panic in one cluster, and then encodes the blocks of the others.
 func TestPanicWhileEncodingDoesNotCorruptLaterBlocks(t *testing.T) {
 	for range 10 {
-		require.Panics(t, func() { encodeBlock([]action.Action{newRelease(1, "a"), {Cluster: "eu-1"}}) })
+		require.Panics(t, func() { blockEncoding.encode([]action.Action{newRelease(1, "a"), {Cluster: "eu-1"}}) })
 		requireRoundTrips(t, []action.Action{newRelease(1, "b"), newRelease(2, "a")})
 	}
 }
@@ -32,7 +32,7 @@ func TestBlockWithMoreStringsThanCacheSlotsRoundTrips(t *testing.T) {
 }
 
 func TestTruncatedOrExtendedBlockIsRefused(t *testing.T) {
-	block := encodeBlock([]action.Action{newRelease(1, "a"), newRelease(2, "6f1c1f0e-8a52-4c7b-9d3e-000000000001")})
+	block := blockEncoding.encode([]action.Action{newRelease(1, "a"), newRelease(2, "6f1c1f0e-8a52-4c7b-9d3e-000000000001")})
 	for length := range block {
 		_, err := action.DecodeBlock(block[:length])
 		require.Error(t, err, "%d of %d bytes", length, len(block))

@@ -112,13 +112,15 @@ func drawAction(t *rapid.T) action.Action {
 }
 
 type encoding struct {
-	name   string
-	encode func([]action.Action) []byte
-	decode func([]byte) ([]action.Action, error)
+	name          string
+	appendActions func([]byte, []action.Action) []byte
+	decode        func([]byte) ([]action.Action, error)
 }
 
-func newBatchEncoder(appendAction func([]byte, *action.Action) []byte) func([]action.Action) []byte {
-	return func(actions []action.Action) (data []byte) {
+func (e encoding) encode(actions []action.Action) []byte { return e.appendActions(nil, actions) }
+
+func newBatchEncoder(appendAction func([]byte, *action.Action) []byte) func([]byte, []action.Action) []byte {
+	return func(data []byte, actions []action.Action) []byte {
 		for index := range actions {
 			data = appendAction(data, &actions[index])
 		}
@@ -126,18 +128,18 @@ func newBatchEncoder(appendAction func([]byte, *action.Action) []byte) func([]ac
 	}
 }
 
-func encodeBlock(actions []action.Action) []byte {
+func appendBlock(data []byte, actions []action.Action) []byte {
 	pointers := make([]*action.Action, len(actions))
 	for index := range actions {
 		pointers[index] = &actions[index]
 	}
-	return action.AppendBlock(nil, pointers)
+	return action.AppendBlock(data, pointers)
 }
 
 var (
 	jsonEncoding   = encoding{"json", newBatchEncoder(action.AppendJSON), action.ParseJSONLines}
 	binaryEncoding = encoding{"binary", newBatchEncoder(action.AppendBinary), action.ParseBinary}
-	blockEncoding  = encoding{"block", encodeBlock, action.DecodeBlock}
+	blockEncoding  = encoding{"block", appendBlock, action.DecodeBlock}
 	encodings      = []encoding{jsonEncoding, binaryEncoding, blockEncoding}
 )
 
