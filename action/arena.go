@@ -1,9 +1,6 @@
 package action
 
-import (
-	"fmt"
-	"unsafe"
-)
+import "unsafe"
 
 // maxSlabLength bounds the elements that one allocation of a slab holds in reserve.
 const maxSlabLength = 256
@@ -14,15 +11,25 @@ type slab[T any] struct {
 	used  int
 }
 
+func (s *slab[T]) grow(count int) {
+	s.items, s.used = make([]T, max(count, min(2*len(s.items), maxSlabLength))), 0
+}
+
+// take returns count elements, which is 1 or more.
 func (s *slab[T]) take(count int) []T {
-	if count == 0 {
-		return nil
-	}
 	if s.used+count > len(s.items) {
-		s.items, s.used = make([]T, max(count, min(2*len(s.items), maxSlabLength))), 0
+		s.grow(count)
 	}
 	s.used += count
 	return s.items[s.used-count : s.used : s.used]
+}
+
+func (s *slab[T]) takeOne() *T { return &s.take(1)[0] }
+
+// takeInto is take, and also stores the result in the slice at list.
+func (s *slab[T]) takeInto(list unsafe.Pointer, count int) []T {
+	*(*[]T)(list) = s.take(count)
+	return *(*[]T)(list)
 }
 
 // extend appends a zero element to *list, without copying if the list ends the slab, and returns that element.
@@ -47,6 +54,7 @@ type arena struct {
 	releases    slab[Release]
 	binds       slab[Bind]
 	unbinds     slab[Unbind]
+	bodies      slab[Body]
 	strings     slab[string]
 	amounts     slab[Amount]
 	labels      slab[Label]
@@ -57,69 +65,49 @@ type arena struct {
 	gaps        slab[CoverageGap]
 }
 
-// newBody returns a zero body of a valid kind.
-func (a *arena) newBody(kind Kind) Body {
+func storeBody[T any, P interface {
+	*T
+	Body
+}](body *Body, message P) unsafe.Pointer {
+	*body = message
+	return unsafe.Pointer(message)
+}
+
+// allocateBody stores a zero body of a valid kind in *body, and returns its address.
+func (a *arena) allocateBody(body *Body, kind Kind) unsafe.Pointer {
 	switch kind {
 	case KindAllocate:
-		return &a.allocates.take(1)[0]
+		return storeBody(body, a.allocates.takeOne())
 	case KindRelease:
-		return &a.releases.take(1)[0]
+		return storeBody(body, a.releases.takeOne())
 	case KindBind:
-		return &a.binds.take(1)[0]
+		return storeBody(body, a.binds.takeOne())
 	case KindUnbind:
-		return &a.unbinds.take(1)[0]
+		return storeBody(body, a.unbinds.takeOne())
 	case KindPutNamespace:
-		return new(PutNamespace)
+		return storeBody(body, new(PutNamespace))
 	case KindPutNode:
-		return new(PutNode)
+		return storeBody(body, new(PutNode))
 	case KindPutPool:
-		return new(PutPool)
+		return storeBody(body, new(PutPool))
 	case KindPutPolicy:
-		return new(PutPolicy)
+		return storeBody(body, new(PutPolicy))
 	case KindPutQuota:
-		return new(PutQuota)
+		return storeBody(body, new(PutQuota))
 	case KindDeleteNamespace:
-		return new(DeleteNamespace)
+		return storeBody(body, new(DeleteNamespace))
 	case KindDeleteNode:
-		return new(DeleteNode)
+		return storeBody(body, new(DeleteNode))
 	case KindDeletePool:
-		return new(DeletePool)
+		return storeBody(body, new(DeletePool))
 	case KindDeletePolicy:
-		return new(DeletePolicy)
+		return storeBody(body, new(DeletePolicy))
 	case KindSnapshot:
-		return new(Snapshot)
+		return storeBody(body, new(Snapshot))
 	default:
-		return new(Heartbeat)
+		return storeBody(body, new(Heartbeat))
 	}
 }
 
 // aliasString returns data as a string without copying. data must not change afterwards.
 func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
-
-// setBody stores a zero body of kind in *body, which belongs to a snapshot object if isObject is set.
-func (a *arena) setBody(body *Body, kind Kind, isObject bool) error {
-	if *body != nil {
-		return fmt.Errorf("there is more than one body: %s and %s", (*body).Kind(), kind)
-	}
-	*body = a.newBody(kind)
-	if isObject {
-		return kind.checkObject()
-	}
-	return nil
-}
-
-// extendMessages appends a zero message to the list that pointer locates, and returns its schema and address.
-func (a *arena) extendMessages(pointer any) (schema, any) {
-	switch list := pointer.(type) {
-	case *[]Entry:
-		return entrySchema, a.entries.extend(list)
-	case *[]Device:
-		return deviceSchema, a.devices.extend(list)
-	case *[]Selector:
-		return selectorSchema, a.selectors.extend(list)
-	case *[]Expression:
-		return expressionSchema, a.expressions.extend(list)
-	default:
-		return coverageGapSchema, a.gaps.extend(pointer.(*[]CoverageGap))
-	}
-}

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
-
-// varintContinuation is set in every byte of a varint but the last.
-const varintContinuation = 0x80
 
 var (
 	errMalformedBinary = errors.New("the Protocol Buffers message is truncated or malformed")
@@ -22,13 +20,17 @@ func ParseBinary(data []byte) ([]Action, error) { return new(Parser).ParseBinary
 
 // ParseBinary is the function ParseBinary, and can also return the error of Reserve.
 func (p *Parser) ParseBinary(data []byte) ([]Action, error) {
-	actions, err := p.newActions(countBinaryActions(data))
+	actions, err := p.newActions(countBinaryActions(data) + 1) // An invalid action needs room too.
 	if err != nil {
 		return nil, err
 	}
-	for record := (wireRecord{rest: data}); len(record.rest) > 0; {
+	for offset := 0; offset < len(data); {
+		var payload []byte
 		actions = append(actions, Action{})
-		if err := p.readBatchRecord(&record, &actions[len(actions)-1]); err != nil {
+		if payload, offset = readBatchRecord(data, offset); offset < 0 {
+			return nil, &LineError{len(actions), errMalformedBinary}
+		}
+		if err := p.readValidAction(payload, &actions[len(actions)-1]); err != nil {
 			return nil, &LineError{len(actions), err}
 		}
 	}
@@ -39,57 +41,44 @@ func (p *Parser) ParseBinary(data []byte) ([]Action, error) {
 func countBinaryActions(data []byte) int {
 	const minActionBytes = 6
 	count := 0
-	for record := (wireRecord{rest: data}); record.advance() && len(record.payload) >= minActionBytes; {
+	for payload, offset := readBatchRecord(data, 0); len(payload) >= minActionBytes; payload, offset = readBatchRecord(data, offset) {
 		count++
 	}
 	return count
 }
 
-// wireRecord is a cursor over the varint and length-delimited records of a message.
-type wireRecord struct {
-	number   uint64
-	isVarint bool
-	integer  uint64
-	payload  []byte
-	rest     []byte
+// readRecord reads the varint or length-delimited record at offset. integer is its value or the length of its
+// payload, which ends at next. next is negative if the record is malformed.
+func readRecord(data []byte, offset int) (tag, integer uint64, next int) {
+	if next = offset + 2; next <= len(data) && data[offset]|data[offset+1] < varintContinuation {
+		tag, integer = uint64(data[offset]), uint64(data[offset+1])
+	} else if tag, next = readVarint(data, offset); next >= 0 {
+		integer, next = readVarint(data, next)
+	}
+	switch {
+	case next < 0 || tag&7 == uint64(protowire.VarintType):
+		return tag, integer, next
+	case tag&7 == uint64(protowire.BytesType) && integer <= uint64(len(data)-next):
+		return tag, integer, next + int(integer)
+	default:
+		return 0, 0, -1
+	}
 }
 
-// advance reads the next record and reports whether it is well-formed.
-func (r *wireRecord) advance() bool {
-	var tag, integer uint64
-	rest := r.rest
-	if len(rest) >= 2 && rest[0]|rest[1] < varintContinuation {
-		tag, integer, rest = uint64(rest[0]), uint64(rest[1]), rest[2:]
-	} else {
-		var tagBytes, integerBytes int
-		if tag, tagBytes = protowire.ConsumeVarint(rest); tagBytes < 0 {
-			return false
-		}
-		if integer, integerBytes = protowire.ConsumeVarint(rest[tagBytes:]); integerBytes < 0 {
-			return false
-		}
-		rest = rest[tagBytes+integerBytes:]
+// readBatchRecord returns the encoded action at offset of an ActionBatch. next is negative if there is none.
+func readBatchRecord(data []byte, offset int) (payload []byte, next int) {
+	tag, length, next := readRecord(data, offset)
+	if next < 0 || tag != protowire.EncodeTag(batchActionsNumber, protowire.BytesType) {
+		return nil, -1
 	}
-	r.number, r.integer, r.isVarint = tag>>3, integer, protowire.Type(tag&7) == protowire.VarintType
-	if r.isVarint {
-		r.payload, r.rest = nil, rest
-		return true
-	}
-	if protowire.Type(tag&7) != protowire.BytesType || integer > uint64(len(rest)) {
-		return false
-	}
-	r.payload, r.rest = rest[:integer], rest[integer:]
-	return true
+	return data[next-int(length) : next], next
 }
 
-func (p *Parser) readBatchRecord(record *wireRecord, decoded *Action) error {
-	if !record.advance() || record.number != batchActionsNumber || record.isVarint {
-		return errMalformedBinary
-	}
-	if len(record.payload) > MaxLineBytes {
+func (p *Parser) readValidAction(data []byte, decoded *Action) error {
+	if len(data) > MaxLineBytes {
 		return ErrTooLarge
 	}
-	if err := p.readBinaryAction(record.payload, decoded); err != nil {
+	if err := p.readBinaryAction(data, decoded); err != nil {
 		return err
 	}
 	return decoded.Normalize()
@@ -97,95 +86,95 @@ func (p *Parser) readBatchRecord(record *wireRecord, decoded *Action) error {
 
 func (p *Parser) readBinaryAction(data []byte, decoded *Action) error {
 	decoded.PrevVersion = absent
-	err := p.readBinaryMessage(data, actionSchema, decoded, &decoded.Body)
+	err := p.readBinaryMessage(data, actionSchema, unsafe.Pointer(decoded), &decoded.Body)
 	decoded.applyDefaults()
 	return err
 }
 
 // readBinaryMessage reads data into message. If body is not nil, data may also have one body field.
-func (p *Parser) readBinaryMessage(data []byte, fields schema, message any, body *Body) error {
-	record := wireRecord{rest: data}
-	for len(record.rest) > 0 {
-		if !record.advance() {
+func (p *Parser) readBinaryMessage(data []byte, s *schema, message unsafe.Pointer, body *Body) error {
+	for offset := 0; offset < len(data); {
+		tag, integer, next := readRecord(data, offset)
+		if offset = next; offset < 0 {
 			return errMalformedBinary
 		}
-		if index := record.number - 1; index < uint64(len(fields)) {
-			if err := p.readBinaryField(&record, fields[index].locate(message)); err != nil {
-				return wrapField(fields[index].name, err)
+		isVarint, index := tag&7 == uint64(protowire.VarintType), tag>>3-1
+		var payload []byte
+		if !isVarint {
+			payload = data[offset-int(integer) : offset]
+		}
+		if index >= uint64(len(s.fields)) {
+			if err := p.readBinaryBody(tag, payload, s, body); err != nil {
+				return err
 			}
 			continue
 		}
-		kind := Kind(min(record.number-bodyNumberOffset, math.MaxUint8))
-		if body == nil || !kind.isValid() || record.isVarint {
-			return fmt.Errorf("unknown field number %d", record.number)
+		var err error
+		switch f := &s.fields[index]; {
+		case isVarint:
+			err = storeBinaryInteger(int64(integer), f, f.locate(message))
+		case f.valueType == typeString:
+			*(*string)(f.locate(message)) = aliasString(payload)
+		default:
+			err = p.readBinaryItem(payload, f, f.locate(message))
 		}
-		if err := p.addBody(body, kind, message == nil); err != nil {
-			return err
-		}
-		if err := p.readBinaryMessage(record.payload, bodySchemas[kind], *body, nil); err != nil {
-			return wrapField(kind.String(), err)
+		if err != nil {
+			return wrapField(s.fields[index].name, err)
 		}
 	}
 	return nil
 }
 
-func (p *Parser) readBinaryField(record *wireRecord, pointer any) error {
-	if record.isVarint {
-		return storeBinaryInteger(int64(record.integer), pointer)
+func (p *Parser) readBinaryBody(tag uint64, payload []byte, parent *schema, body *Body) error {
+	kind := Kind(min(tag>>3-bodyNumberOffset, math.MaxUint8))
+	if body == nil || !kind.isValid() || tag&7 != uint64(protowire.BytesType) {
+		return fmt.Errorf("unknown field number %d", tag>>3)
 	}
-	if err := p.addItem(pointer); err != nil {
+	message, err := p.addBody(parent, body, kind)
+	if err != nil {
 		return err
 	}
-	switch value := pointer.(type) {
-	case *string:
-		*value = aliasString(record.payload)
-	case *[]string:
-		*p.strings.extend(value) = aliasString(record.payload)
-	case *Amounts:
-		return p.readBinaryMessage(record.payload, amountSchema, p.amounts.extend((*[]Amount)(value)), nil)
-	case *Labels:
-		return p.readBinaryMessage(record.payload, labelSchema, p.labels.extend((*[]Label)(value)), nil)
-	case *[]Body:
-		*value = append(*value, nil)
-		return p.readBinaryMessage(record.payload, nil, nil, &(*value)[len(*value)-1])
-	case *versionField, *prevVersionField, *timeField, *int64, *int, *bool:
-		return errWireType
-	default:
-		fields, message := p.extendMessages(pointer)
-		return p.readBinaryMessage(record.payload, fields, message, nil)
+	if err := p.readBinaryMessage(payload, bodySchemas[kind], message, nil); err != nil {
+		return wrapField(kind.String(), err)
 	}
 	return nil
 }
 
-// The entries of a Protocol Buffers map.
-var (
-	amountSchema = schema{
-		{"key", required, func(m any) any { return &m.(*Amount).Name }},
-		{"value", optional, func(m any) any { return &m.(*Amount).Value }},
+// readBinaryItem appends the item in payload to list.
+func (p *Parser) readBinaryItem(payload []byte, f *field, list unsafe.Pointer) error {
+	if err := p.addBytes(f.itemBytes); err != nil {
+		return err
 	}
-	labelSchema = schema{
-		{"key", required, func(m any) any { return &m.(*Label).Key }},
-		{"value", optional, func(m any) any { return &m.(*Label).Value }},
+	switch f.valueType {
+	case typeStrings:
+		*p.strings.extend((*[]string)(list)) = aliasString(payload)
+		return nil
+	case typeAmounts:
+		return p.readBinaryMessage(payload, amountSchema, unsafe.Pointer(p.amounts.extend((*[]Amount)(list))), nil)
+	case typeLabels:
+		return p.readBinaryMessage(payload, labelSchema, unsafe.Pointer(p.labels.extend((*[]Label)(list))), nil)
+	case typeBodies:
+		return p.readBinaryMessage(payload, objectSchema, nil, p.bodies.extend((*[]Body)(list)))
+	case typeMessages:
+		return p.readBinaryMessage(payload, f.items, f.extend(&p.arena, list), nil)
+	default:
+		return errWireType
 	}
-)
+}
 
-func storeBinaryInteger(integer int64, pointer any) error {
-	switch value := pointer.(type) {
-	case *int64:
-		*value = integer
-	case *versionField:
-		*value = versionField(integer)
-	case *prevVersionField:
+func storeBinaryInteger(integer int64, f *field, value unsafe.Pointer) error {
+	switch f.valueType {
+	case typeAmount, typeVersion, typeTime:
+		*(*int64)(value) = integer
+	case typePrevVersion:
 		if integer < 0 {
 			return fmt.Errorf("%d is negative", integer)
 		}
-		value.PrevVersion = integer
-	case *timeField:
-		*value = timeField(integer)
-	case *int:
-		*value = int(integer)
-	case *bool:
-		*value = integer != 0
+		*(*int64)(value) = integer
+	case typeInt:
+		*(*int)(value) = int(integer)
+	case typeBool:
+		*(*bool)(value) = integer != 0
 	default:
 		return errWireType
 	}

@@ -2,7 +2,7 @@ package action
 
 import (
 	"encoding/binary"
-	"slices"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -26,70 +26,70 @@ func AppendBinary(dst []byte, a *Action) []byte {
 }
 
 func appendBinaryAction(dst []byte, a *Action) []byte {
-	return appendBinaryBody(appendBinaryMessage(dst, actionSchema, a), a.Body)
+	return appendBinaryBody(appendBinaryMessage(dst, actionSchema, unsafe.Pointer(a)), a.Body)
 }
 
 func appendBinaryBody(dst []byte, body Body) []byte {
 	if body == nil {
 		return dst
 	}
-	kind := body.Kind()
-	dst = append(protowire.AppendTag(dst, bodyNumberOffset+protowire.Number(kind), protowire.BytesType), 0)
-	return endNested(appendBinaryMessage(dst, bodySchemas[kind], body), len(dst))
+	s, message := inspectBody(body)
+	dst = append(protowire.AppendTag(dst, bodyNumberOffset+protowire.Number(s.kind), protowire.BytesType), 0)
+	return endNested(appendBinaryMessage(dst, s, message), len(dst))
 }
 
-func appendBinaryMessage(dst []byte, fields schema, message any) []byte {
-	for index := range fields {
-		number := protowire.Number(index + 1)
-		switch value := fields[index].locate(message).(type) {
-		case *string:
-			if *value != "" {
-				dst = appendBinaryString(dst, number, *value)
+func appendBinaryMessage(dst []byte, s *schema, message unsafe.Pointer) []byte {
+	for index := range s.fields {
+		f, number := &s.fields[index], protowire.Number(index+1)
+		switch value := f.locate(message); f.valueType {
+		case typeString:
+			if text := *(*string)(value); text != "" {
+				dst = appendBinaryString(dst, number, text)
 			}
-		case *versionField:
-			dst = appendBinaryInteger(dst, number, uint64(*value))
-		case *prevVersionField:
-			if !value.isDefault() {
-				dst = binary.AppendUvarint(appendTag(dst, number, protowire.VarintType), uint64(value.PrevVersion))
+		case typeVersion, typeTime:
+			dst = appendBinaryInteger(dst, number, uint64(*(*int64)(value)))
+		case typePrevVersion:
+			if a := (*Action)(message); !a.hasDefaultPrevVersion() {
+				dst = binary.AppendUvarint(appendTag(dst, number, protowire.VarintType), uint64(a.PrevVersion))
 			}
-		case *timeField:
-			dst = appendBinaryInteger(dst, number, uint64(*value))
-		case *int:
-			dst = appendBinaryInteger(dst, number, uint64(*value))
-		case *bool:
-			dst = appendBinaryInteger(dst, number, protowire.EncodeBool(*value))
+		case typeInt:
+			dst = appendBinaryInteger(dst, number, uint64(*(*int)(value)))
+		case typeBool:
+			dst = appendBinaryInteger(dst, number, protowire.EncodeBool(*(*bool)(value)))
 		default:
-			dst = appendBinaryRepeated(dst, number, value)
+			if countItems(value) > 0 {
+				dst = appendBinaryRepeated(dst, number, f, value)
+			}
 		}
 	}
 	return dst
 }
 
-func appendBinaryRepeated(dst []byte, number protowire.Number, pointer any) []byte {
-	switch list := pointer.(type) {
-	case *[]string:
-		for _, item := range *list {
+func appendBinaryRepeated(dst []byte, number protowire.Number, f *field, list unsafe.Pointer) []byte {
+	switch f.valueType {
+	case typeStrings:
+		for _, item := range *(*[]string)(list) {
 			dst = appendBinaryString(dst, number, item)
 		}
-	case *Amounts:
-		for _, amount := range *list {
+	case typeAmounts:
+		for _, amount := range *(*[]Amount)(list) {
 			dst = beginNested(dst, number)
 			dst = endNested(appendBinaryInteger(appendBinaryString(dst, mapKeyNumber, amount.Name), mapValueNumber, uint64(amount.Value)), len(dst))
 		}
-	case *Labels:
-		for _, label := range *list {
+	case typeLabels:
+		for _, label := range *(*[]Label)(list) {
 			dst = beginNested(dst, number)
 			dst = endNested(appendBinaryString(appendBinaryString(dst, mapKeyNumber, label.Key), mapValueNumber, label.Value), len(dst))
 		}
-	case *[]Body:
-		for _, object := range *list {
+	case typeBodies:
+		for _, object := range *(*[]Body)(list) {
 			dst = beginNested(dst, number)
 			dst = endNested(appendBinaryBody(dst, object), len(dst))
 		}
 	default:
-		for fields, message := range iterateMessages(pointer) {
+		for index := range countItems(list) {
 			dst = beginNested(dst, number)
-			dst = endNested(appendBinaryMessage(dst, fields, message), len(dst))
+			dst = endNested(appendBinaryMessage(dst, f.items, f.locateItem(list, index)), len(dst))
 		}
 	}
 	return dst
@@ -117,12 +117,21 @@ func beginNested(dst []byte, number protowire.Number) []byte {
 	return append(appendTag(dst, number, protowire.BytesType), 0)
 }
 
-// endNested stores the length of the nested message dst[start:], moving the message if the length needs more bytes.
+// endNested stores the length of the nested message dst[start:].
 func endNested(dst []byte, start int) []byte {
-	length := uint64(len(dst) - start)
-	if extraBytes := protowire.SizeVarint(length) - 1; extraBytes > 0 {
-		dst = slices.Insert(dst, start, make([]byte, extraBytes)...)
+	if len(dst)-start >= varintContinuation {
+		return endLongNested(dst, start)
 	}
+	dst[start-1] = byte(len(dst) - start)
+	return dst
+}
+
+// endLongNested moves the message, because its length needs more than the one reserved byte.
+func endLongNested(dst []byte, start int) []byte {
+	length := uint64(len(dst) - start)
+	extraBytes := protowire.SizeVarint(length) - 1
+	dst = append(dst, dst[:extraBytes]...)
+	copy(dst[start+extraBytes:], dst[start:])
 	binary.PutUvarint(dst[start-1:], length)
 	return dst
 }

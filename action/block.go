@@ -28,8 +28,6 @@ const (
 	uuidTextBytes = 36
 	hexDigits     = "0123456789abcdef"
 	invalidDigit  = 0xff
-	// eachByte times a byte repeats it through a 64-bit word.
-	eachByte = 0x0101010101010101
 )
 
 // uuidDigitOffsets holds the offset of each byte's two digits in the text of a UUID.

@@ -3,6 +3,7 @@ package action
 import (
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -31,7 +32,7 @@ func DecodeBlock(data []byte) ([]Action, error) {
 	reader.table = append(make([]string, 0, len(predefinedStrings)+3*int(actionCount)), predefinedStrings...)
 	actions := make([]Action, actionCount)
 	for index := range actions {
-		reader.readMessage(actionSchema, &actions[index])
+		reader.readMessage(actionSchema, unsafe.Pointer(&actions[index]))
 		reader.readBody(&actions[index].Body, false)
 	}
 	if reader.isMalformed || reader.offset != len(fields) {
@@ -116,63 +117,64 @@ func (r *blockReader) readUUID() string {
 
 func (r *blockReader) readBody(body *Body, isObject bool) {
 	kind := Kind(r.readUnsigned())
-	if !kind.isValid() || r.setBody(body, kind, isObject) != nil {
+	if !kind.isValid() || isObject && kind.checkObject() != nil {
 		r.markMalformed()
 		return
 	}
-	r.readMessage(bodySchemas[kind], *body)
+	r.readMessage(bodySchemas[kind], r.allocateBody(body, kind))
 }
 
-func (r *blockReader) readMessage(fields schema, message any) {
-	for index := range fields {
-		switch value := fields[index].locate(message).(type) {
-		case *string:
-			*value = r.readString()
-		case *versionField:
+func (r *blockReader) readMessage(s *schema, message unsafe.Pointer) {
+	for index := range s.fields {
+		f := &s.fields[index]
+		switch value := f.locate(message); f.valueType {
+		case typeString:
+			*(*string)(value) = r.readString()
+		case typeVersion:
 			r.version += protowire.DecodeZigZag(r.readUnsigned())
-			*value = versionField(r.version)
-		case *prevVersionField:
-			value.PrevVersion = value.Version - int64(r.readUnsigned())
-		case *timeField:
+			*(*int64)(value) = r.version
+		case typePrevVersion:
+			*(*int64)(value) = r.version - int64(r.readUnsigned())
+		case typeTime:
 			r.time += protowire.DecodeZigZag(r.readUnsigned())
-			*value = timeField(r.time)
-		case *int:
-			*value = int(r.readUnsigned())
-		case *bool:
-			*value = r.readUnsigned() != 0
+			*(*int64)(value) = r.time
+		case typeInt:
+			*(*int)(value) = int(r.readUnsigned())
+		case typeBool:
+			*(*bool)(value) = r.readUnsigned() != 0
 		default:
 			if length := r.limitLength(r.readUnsigned()); length > 0 {
-				r.readList(value, length)
+				r.readList(f, value, length)
 			}
 		}
 	}
 }
 
-func (r *blockReader) readList(pointer any, length int) {
-	switch list := pointer.(type) {
-	case *[]string:
-		*list = r.strings.take(length)
-		for index := range length {
-			(*list)[index] = r.readString()
+func (r *blockReader) readList(f *field, list unsafe.Pointer, length int) {
+	switch f.valueType {
+	case typeStrings:
+		items := r.strings.takeInto(list, length)
+		for index := range items {
+			items[index] = r.readString()
 		}
-	case *Amounts:
-		*list = r.amounts.take(length)
-		for index := range length {
-			(*list)[index] = Amount{r.readString(), unpackAmount(r.readUnsigned())}
+	case typeAmounts:
+		amounts := r.amounts.takeInto(list, length)
+		for index := range amounts {
+			amounts[index] = Amount{r.readString(), unpackAmount(r.readUnsigned())}
 		}
-	case *Labels:
-		*list = r.labels.take(length)
-		for index := range length {
-			(*list)[index] = Label{r.readString(), r.readString()}
+	case typeLabels:
+		labels := r.labels.takeInto(list, length)
+		for index := range labels {
+			labels[index] = Label{r.readString(), r.readString()}
 		}
-	case *[]Body:
-		*list = make([]Body, length)
-		for index := range length {
-			r.readBody(&(*list)[index], true)
+	case typeBodies:
+		objects := r.bodies.takeInto(list, length)
+		for index := range objects {
+			r.readBody(&objects[index], true)
 		}
 	default:
 		for range length {
-			r.readMessage(r.extendMessages(pointer))
+			r.readMessage(f.items, f.extend(&r.arena, list))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"sync"
+	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
@@ -15,7 +16,7 @@ func AppendBlock(dst []byte, actions []*Action) []byte {
 	writer := blockWriterPool.Get().(*blockWriter)
 	writer.reset(len(actions))
 	for _, a := range actions {
-		writer.writeMessage(actionSchema, a)
+		writer.writeMessage(actionSchema, unsafe.Pointer(a))
 		writer.writeBody(a.Body)
 	}
 	clear(writer.recentStrings)
@@ -97,60 +98,57 @@ func (w *blockWriter) writeString(text string) {
 }
 
 func (w *blockWriter) writeBody(body Body) {
-	kind := body.Kind()
-	w.writeUnsigned(uint64(kind))
-	w.writeMessage(bodySchemas[kind], body)
+	s, message := inspectBody(body)
+	w.writeUnsigned(uint64(s.kind))
+	w.writeMessage(s, message)
 }
 
-func (w *blockWriter) writeMessage(fields schema, message any) {
-	for index := range fields {
-		switch value := fields[index].locate(message).(type) {
-		case *string:
-			w.writeString(*value)
-		case *versionField:
-			w.writeDelta(&w.version, int64(*value))
-		case *prevVersionField:
-			w.writeUnsigned(uint64(value.Version - value.PrevVersion))
-		case *timeField:
-			w.writeDelta(&w.time, int64(*value))
-		case *int:
-			w.writeUnsigned(uint64(*value))
-		case *bool:
-			w.writeUnsigned(protowire.EncodeBool(*value))
+func (w *blockWriter) writeMessage(s *schema, message unsafe.Pointer) {
+	for index := range s.fields {
+		f := &s.fields[index]
+		switch value := f.locate(message); f.valueType {
+		case typeString:
+			w.writeString(*(*string)(value))
+		case typeVersion:
+			w.writeDelta(&w.version, *(*int64)(value))
+		case typePrevVersion:
+			w.writeUnsigned(uint64(w.version - *(*int64)(value)))
+		case typeTime:
+			w.writeDelta(&w.time, *(*int64)(value))
+		case typeInt:
+			w.writeUnsigned(uint64(*(*int)(value)))
+		case typeBool:
+			w.writeUnsigned(protowire.EncodeBool(*(*bool)(value)))
 		default:
-			w.writeList(value)
+			w.writeList(f, value)
 		}
 	}
 }
 
-func (w *blockWriter) writeList(pointer any) {
-	switch list := pointer.(type) {
-	case *[]string:
-		w.writeUnsigned(uint64(len(*list)))
-		for _, item := range *list {
+func (w *blockWriter) writeList(f *field, list unsafe.Pointer) {
+	w.writeUnsigned(uint64(countItems(list)))
+	switch f.valueType {
+	case typeStrings:
+		for _, item := range *(*[]string)(list) {
 			w.writeString(item)
 		}
-	case *Amounts:
-		w.writeUnsigned(uint64(len(*list)))
-		for _, amount := range *list {
+	case typeAmounts:
+		for _, amount := range *(*[]Amount)(list) {
 			w.writeString(amount.Name)
 			w.writeUnsigned(packAmount(amount.Value))
 		}
-	case *Labels:
-		w.writeUnsigned(uint64(len(*list)))
-		for _, label := range *list {
+	case typeLabels:
+		for _, label := range *(*[]Label)(list) {
 			w.writeString(label.Key)
 			w.writeString(label.Value)
 		}
-	case *[]Body:
-		w.writeUnsigned(uint64(len(*list)))
-		for _, object := range *list {
+	case typeBodies:
+		for _, object := range *(*[]Body)(list) {
 			w.writeBody(object)
 		}
 	default:
-		w.writeUnsigned(uint64(countMessages(pointer)))
-		for fields, message := range iterateMessages(pointer) {
-			w.writeMessage(fields, message)
+		for index := range countItems(list) {
+			w.writeMessage(f.items, f.locateItem(list, index))
 		}
 	}
 }

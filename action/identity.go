@@ -68,10 +68,8 @@ func (a *Action) ShardKey() string {
 	if a.Tenant != "" {
 		return a.Tenant
 	}
-	if fields := bodySchemas[a.Body.Kind()]; len(fields) > 0 {
-		if name, isName := fields[0].locate(a.Body).(*string); isName {
-			return *name
-		}
+	if s, message := inspectBody(a.Body); len(s.fields) > 0 && s.fields[0].valueType == typeString {
+		return *(*string)(s.fields[0].locate(message))
 	}
 	return ""
 }

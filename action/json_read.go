@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/go-faster/jx"
 )
@@ -54,10 +55,10 @@ func (a *Action) UnmarshalJSON(data []byte) error {
 // UnmarshalJSON decodes and validates a selector.
 func (s *Selector) UnmarshalJSON(data []byte) error {
 	*s = Selector{}
-	if err := newJSONReader().readLine(bytes.Clone(data), selectorSchema, s, nil); err != nil {
+	if err := newJSONReader().readLine(bytes.Clone(data), selectorSchema, unsafe.Pointer(s), nil); err != nil {
 		return err
 	}
-	return normalizeMessage(selectorSchema, s)
+	return normalizeMessage(selectorSchema, unsafe.Pointer(s))
 }
 
 // jsonReader reads the values of line. Its methods take the offset of a value and return the offset after it.
@@ -70,7 +71,7 @@ func newJSONReader() *jsonReader { return &jsonReader{Parser: new(Parser)} }
 
 func (r *jsonReader) readAction(line []byte, a *Action) error {
 	*a = Action{Version: absent, PrevVersion: absent}
-	if err := r.readLine(line, actionSchema, a, &a.Body); err != nil {
+	if err := r.readLine(line, actionSchema, unsafe.Pointer(a), &a.Body); err != nil {
 		return err
 	}
 	if a.Version == absent {
@@ -80,12 +81,12 @@ func (r *jsonReader) readAction(line []byte, a *Action) error {
 	return a.Normalize()
 }
 
-func (r *jsonReader) readLine(line []byte, fields schema, message any, body *Body) error {
+func (r *jsonReader) readLine(line []byte, s *schema, message unsafe.Pointer, body *Body) error {
 	if len(line) > MaxLineBytes {
 		return ErrTooLarge
 	}
 	r.line = line
-	end, err := r.readMessage(skipSpace(line, 0), fields, message, body)
+	end, err := r.readMessage(skipSpace(line, 0), s, message, body)
 	if err != nil || skipSpace(line, end) != len(line) {
 		return cmp.Or(checkSyntax(line), err, errors.New("invalid JSON: text follows the object; expected one object per line"))
 	}
@@ -105,7 +106,7 @@ func checkSyntax(line []byte) error {
 }
 
 // readMessage reads an object into message. If body is not nil, the object may also have one body key.
-func (r *jsonReader) readMessage(offset int, fields schema, message any, body *Body) (_ int, err error) {
+func (r *jsonReader) readMessage(offset int, s *schema, message unsafe.Pointer, body *Body) (_ int, err error) {
 	line, seenFields := r.line, uint(0)
 	if peekByte(line, offset) != '{' {
 		return r.reportMismatch(offset, jx.Object)
@@ -116,8 +117,8 @@ func (r *jsonReader) readMessage(offset int, fields schema, message any, body *B
 		name, offset = scanKey(line, offset)
 		// Most writers keep the order of the schema.
 		index, kind := bits.Len(seenFields), Kind(0)
-		if index >= len(fields) || fields[index].name != name {
-			index, kind = resolveName(fields, name)
+		if index >= len(s.fields) || s.fields[index].name != name {
+			index, kind = resolveName(s, name)
 		}
 		switch {
 		case index < 0 && (body == nil || !kind.isValid()):
@@ -125,13 +126,13 @@ func (r *jsonReader) readMessage(offset int, fields schema, message any, body *B
 		case isNull(line, offset):
 			offset += len(nullLiteral)
 		case index < 0:
-			offset, err = r.readBody(offset, kind, body, message == nil)
+			offset, err = r.readBody(offset, s, body, kind)
 		case seenFields&(1<<index) != 0:
-			err = fmt.Errorf("field %q is listed twice", fields[index].name)
+			err = fmt.Errorf("field %q is listed twice", s.fields[index].name)
 		default:
 			seenFields |= 1 << index
-			if offset, err = r.readField(offset, fields[index].locate(message), fields[index].flags); err != nil {
-				err = wrapField(fields[index].name, err)
+			if offset, err = r.readField(offset, &s.fields[index], message); err != nil {
+				err = wrapField(s.fields[index].name, err)
 			}
 		}
 	}
@@ -139,57 +140,56 @@ func (r *jsonReader) readMessage(offset int, fields schema, message any, body *B
 }
 
 // resolveName returns the index of a field, or else -1 and the kind of a body, which is invalid if name is neither.
-func resolveName(fields schema, name string) (int, Kind) {
-	if index := fields.findField(name); index >= 0 {
+func resolveName(s *schema, name string) (int, Kind) {
+	if index := s.findField(name); index >= 0 {
 		return index, 0
 	}
 	if kind := slices.Index(kindNames[:], name); kind > 0 {
 		return -1, Kind(kind)
 	}
 	if snakeCase, found := snakeCaseNames[name]; found {
-		return resolveName(fields, snakeCase)
+		return resolveName(s, snakeCase)
 	}
 	return -1, 0
 }
 
-func (r *jsonReader) readBody(offset int, kind Kind, body *Body, isObject bool) (int, error) {
-	if err := r.addBody(body, kind, isObject); err != nil {
+func (r *jsonReader) readBody(offset int, parent *schema, body *Body, kind Kind) (int, error) {
+	message, err := r.addBody(parent, body, kind)
+	if err != nil {
 		return invalidOffset, err
 	}
-	offset, err := r.readMessage(offset, bodySchemas[kind], *body, nil)
+	offset, err = r.readMessage(offset, bodySchemas[kind], message, nil)
 	if err != nil {
 		err = wrapField(kind.String(), err)
 	}
 	return offset, err
 }
 
-func (r *jsonReader) readField(offset int, pointer any, flags fieldFlags) (int, error) {
-	switch value := pointer.(type) {
-	case *string:
-		return r.readString(offset, value)
-	case *versionField:
+func (r *jsonReader) readField(offset int, f *field, message unsafe.Pointer) (int, error) {
+	switch value := f.locate(message); f.valueType {
+	case typeString:
+		return r.readString(offset, (*string)(value))
+	case typeVersion, typePrevVersion:
 		return r.readInteger(offset, (*int64)(value))
-	case *prevVersionField:
-		return r.readInteger(offset, &value.PrevVersion)
-	case *timeField:
-		return r.readTime(offset, value)
-	case *int:
+	case typeTime:
+		return r.readTime(offset, (*int64)(value))
+	case typeInt:
 		var number int64
 		offset, err := r.readInteger(offset, &number)
-		if *value = int(number); err == nil && number == 0 && flags&positive != 0 {
+		if *(*int)(value) = int(number); err == nil && number == 0 && f.flags&positive != 0 {
 			err = errors.New("0 is below 1")
 		}
 		return offset, err
-	case *bool:
-		return r.readBool(offset, value)
-	case *Amounts, *Labels:
-		return r.readMap(offset, pointer)
+	case typeBool:
+		return r.readBool(offset, (*bool)(value))
+	case typeAmounts, typeLabels:
+		return r.readMap(offset, f, value)
 	default:
-		return r.readArray(offset, pointer)
+		return r.readArray(offset, f, value)
 	}
 }
 
-func (r *jsonReader) readMap(offset int, pointer any) (_ int, err error) {
+func (r *jsonReader) readMap(offset int, f *field, list unsafe.Pointer) (_ int, err error) {
 	line := r.line
 	if peekByte(line, offset) != '{' {
 		return r.reportMismatch(offset, jx.Object)
@@ -199,34 +199,34 @@ func (r *jsonReader) readMap(offset int, pointer any) (_ int, err error) {
 		var key string
 		if key, offset = scanKey(line, offset); isNull(line, offset) {
 			offset += len(nullLiteral)
-		} else if offset, err = r.readMapValue(offset, pointer, key); err != nil {
+		} else if offset, err = r.readMapValue(offset, f, list, key); err != nil {
 			return invalidOffset, wrapKey(key, err)
 		}
 	}
 	return offset, nil
 }
 
-func (r *jsonReader) readMapValue(offset int, pointer any, key string) (int, error) {
-	if err := r.addItem(pointer); err != nil {
+func (r *jsonReader) readMapValue(offset int, f *field, list unsafe.Pointer, key string) (int, error) {
+	if err := r.addBytes(f.itemBytes); err != nil {
 		return invalidOffset, err
 	}
-	if amounts, isAmounts := pointer.(*Amounts); isAmounts {
-		amount := r.amounts.extend((*[]Amount)(amounts))
+	if f.valueType == typeAmounts {
+		amount := r.amounts.extend((*[]Amount)(list))
 		amount.Name = key
 		return r.readInteger(offset, &amount.Value)
 	}
-	label := r.labels.extend((*[]Label)(pointer.(*Labels)))
+	label := r.labels.extend((*[]Label)(list))
 	label.Key = key
 	return r.readString(offset, &label.Value)
 }
 
-func (r *jsonReader) readArray(offset int, pointer any) (_ int, err error) {
+func (r *jsonReader) readArray(offset int, f *field, list unsafe.Pointer) (_ int, err error) {
 	if peekByte(r.line, offset) != '[' {
 		return r.reportMismatch(offset, jx.Array)
 	}
 	offset, hasItem := findFirstItem(r.line, offset, ']')
 	for index := 0; hasItem; index++ {
-		if offset, err = r.readElement(offset, pointer); err != nil {
+		if offset, err = r.readElement(offset, f, list); err != nil {
 			return invalidOffset, wrapIndex(index, err)
 		}
 		offset, hasItem = findNextItem(r.line, offset, ']')
@@ -234,19 +234,17 @@ func (r *jsonReader) readArray(offset int, pointer any) (_ int, err error) {
 	return offset, nil
 }
 
-func (r *jsonReader) readElement(offset int, pointer any) (int, error) {
-	if err := r.addItem(pointer); err != nil {
+func (r *jsonReader) readElement(offset int, f *field, list unsafe.Pointer) (int, error) {
+	if err := r.addBytes(f.itemBytes); err != nil {
 		return invalidOffset, err
 	}
-	switch list := pointer.(type) {
-	case *[]string:
-		return r.readString(offset, r.strings.extend(list))
-	case *[]Body:
-		*list = append(*list, nil)
-		return r.readMessage(offset, nil, nil, &(*list)[len(*list)-1])
+	switch f.valueType {
+	case typeStrings:
+		return r.readString(offset, r.strings.extend((*[]string)(list)))
+	case typeBodies:
+		return r.readMessage(offset, objectSchema, nil, r.bodies.extend((*[]Body)(list)))
 	default:
-		fields, message := r.extendMessages(pointer)
-		return r.readMessage(offset, fields, message, nil)
+		return r.readMessage(offset, f.items, f.extend(&r.arena, list), nil)
 	}
 }
 
@@ -298,7 +296,7 @@ func parseInteger(digits string) (int64, error) {
 }
 
 // readTime reads an RFC 3339 time. One that Unix nanoseconds cannot hold, such as year 1, counts as unknown.
-func (r *jsonReader) readTime(offset int, value *timeField) (int, error) {
+func (r *jsonReader) readTime(offset int, value *int64) (int, error) {
 	var text string
 	offset, err := r.readString(offset, &text)
 	if err != nil {
@@ -312,7 +310,7 @@ func (r *jsonReader) readTime(offset int, value *timeField) (int, error) {
 		return invalidOffset, fmt.Errorf("%s is not an RFC 3339 time such as 2027-01-07T12:00:00Z", quoteInput(text))
 	}
 	if nanoseconds := parsed.UnixNano(); time.Unix(0, nanoseconds).Equal(parsed) {
-		*value = timeField(nanoseconds)
+		*value = nanoseconds
 	}
 	return offset, nil
 }

@@ -2,6 +2,7 @@ package action
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/go-faster/jx"
 )
@@ -9,7 +10,7 @@ import (
 // AppendJSON appends the action as one line of JSON, with its newline. Fields with default values are omitted.
 func AppendJSON(dst []byte, a *Action) []byte {
 	writer := jsonWriter{jx.Writer{Buf: dst}}
-	writer.writeMessage(actionSchema, a, a.Body)
+	writer.writeMessage(actionSchema, unsafe.Pointer(a), a.Body)
 	return append(writer.Buf, '\n')
 }
 
@@ -19,107 +20,98 @@ func (a Action) MarshalJSON() ([]byte, error) { return AppendJSON(nil, &a), nil 
 // MarshalJSON encodes the selector as it appears in an action.
 func (s Selector) MarshalJSON() ([]byte, error) {
 	var writer jsonWriter
-	writer.writeMessage(selectorSchema, &s, nil)
+	writer.writeMessage(selectorSchema, unsafe.Pointer(&s), nil)
 	return writer.Buf, nil
 }
 
 type jsonWriter struct{ jx.Writer }
 
-func (w *jsonWriter) writeMessage(fields schema, message any, body Body) {
+func (w *jsonWriter) writeMessage(s *schema, message unsafe.Pointer, body Body) {
 	w.ObjStart()
-	for index := range fields {
-		if pointer := fields[index].locate(message); !isDefaultValue(pointer) {
-			w.writeKey(fields[index].name)
-			w.writeField(pointer)
+	for index := range s.fields {
+		if f := &s.fields[index]; !hasDefaultValue(f, message) {
+			w.writeName(f.name)
+			w.writeField(f, f.locate(message))
 		}
 	}
 	if body != nil {
-		w.writeKey(body.Kind().String())
-		w.writeMessage(bodySchemas[body.Kind()], body, nil)
+		s, message = inspectBody(body)
+		w.writeName(s.kind.String())
+		w.writeMessage(s, message, nil)
 	}
 	w.ObjEnd()
 }
 
-func isDefaultValue(pointer any) bool {
-	switch value := pointer.(type) {
-	case *string:
-		return *value == ""
-	case *versionField:
+func hasDefaultValue(f *field, message unsafe.Pointer) bool {
+	switch value := f.locate(message); f.valueType {
+	case typeString:
+		return *(*string)(value) == ""
+	case typeVersion:
 		return false
-	case *prevVersionField:
-		return value.isDefault()
-	case *timeField:
-		return *value == 0
-	case *int:
-		return *value == 0
-	case *bool:
-		return !*value
-	case *[]string:
-		return len(*value) == 0
-	case *Amounts:
-		return len(*value) == 0
-	case *Labels:
-		return len(*value) == 0
-	case *[]Body:
-		return len(*value) == 0
+	case typePrevVersion:
+		return (*Action)(message).hasDefaultPrevVersion()
+	case typeTime:
+		return *(*int64)(value) == 0
+	case typeInt:
+		return *(*int)(value) == 0
+	case typeBool:
+		return !*(*bool)(value)
 	default:
-		return countMessages(pointer) == 0
+		return countItems(value) == 0
 	}
 }
 
-func (w *jsonWriter) writeField(pointer any) {
-	switch value := pointer.(type) {
-	case *string:
-		w.Str(*value)
-	case *versionField:
-		w.Int64(int64(*value))
-	case *prevVersionField:
-		w.Int64(value.PrevVersion)
-	case *timeField:
-		w.Buf = append(time.Unix(0, int64(*value)).UTC().AppendFormat(append(w.Buf, '"'), time.RFC3339Nano), '"')
-	case *int:
-		w.Int(*value)
-	case *bool:
-		w.Bool(*value)
-	case *Amounts:
+func (w *jsonWriter) writeField(f *field, value unsafe.Pointer) {
+	switch f.valueType {
+	case typeString:
+		w.Str(*(*string)(value))
+	case typeVersion, typePrevVersion:
+		w.Int64(*(*int64)(value))
+	case typeTime:
+		w.Buf = append(time.Unix(0, *(*int64)(value)).UTC().AppendFormat(append(w.Buf, '"'), time.RFC3339Nano), '"')
+	case typeInt:
+		w.Int(*(*int)(value))
+	case typeBool:
+		w.Bool(*(*bool)(value))
+	case typeAmounts:
 		w.ObjStart()
-		for _, amount := range *value {
+		for _, amount := range *(*[]Amount)(value) {
 			w.writeKey(amount.Name)
 			w.Int64(amount.Value)
 		}
 		w.ObjEnd()
-	case *Labels:
+	case typeLabels:
 		w.ObjStart()
-		for _, label := range *value {
+		for _, label := range *(*[]Label)(value) {
 			w.writeKey(label.Key)
 			w.Str(label.Value)
 		}
 		w.ObjEnd()
 	default:
 		w.ArrStart()
-		w.writeElements(pointer)
+		for index := range countItems(value) {
+			w.writeSeparator()
+			w.writeElement(f, f.locateItem(value, index))
+		}
 		w.ArrEnd()
 	}
 }
 
-func (w *jsonWriter) writeElements(pointer any) {
-	switch list := pointer.(type) {
-	case *[]string:
-		for _, item := range *list {
-			w.writeSeparator()
-			w.Str(item)
-		}
-	case *[]Body:
-		for _, object := range *list {
-			w.writeSeparator()
-			w.writeMessage(nil, nil, object)
-		}
+func (w *jsonWriter) writeElement(f *field, item unsafe.Pointer) {
+	switch f.valueType {
+	case typeStrings:
+		w.Str(*(*string)(item))
+	case typeBodies:
+		w.writeMessage(objectSchema, nil, *(*Body)(item))
 	default:
-		for fields, message := range iterateMessages(pointer) {
-			w.writeSeparator()
-			w.writeMessage(fields, message, nil)
-		}
+		w.writeMessage(f.items, item, nil)
 	}
+}
+
+// writeName is writeKey for the name of a field or body, which needs no escaping.
+func (w *jsonWriter) writeName(name string) {
+	w.writeSeparator()
+	w.Buf = append(append(append(w.Buf, '"'), name...), '"', ':')
 }
 
 func (w *jsonWriter) writeKey(key string) {

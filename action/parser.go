@@ -1,7 +1,7 @@
 package action
 
 import (
-	"reflect"
+	"fmt"
 	"unsafe"
 )
 
@@ -51,18 +51,15 @@ func (p *Parser) finishActions(actions []Action) ([]Action, error) {
 	return actions, nil
 }
 
-// addItem counts one item of the list that pointer locates.
-func (p *Parser) addItem(pointer any) error {
-	if target := reflect.TypeOf(pointer).Elem(); target.Kind() == reflect.Slice {
-		return p.addBytes(target.Elem().Size())
+// addBody stores a zero body of kind in *body, which belongs to a message of parent, and returns its address.
+func (p *Parser) addBody(parent *schema, body *Body, kind Kind) (unsafe.Pointer, error) {
+	if *body != nil {
+		return nil, fmt.Errorf("there is more than one body: %s and %s", (*body).Kind(), kind)
 	}
-	return nil
-}
-
-// addBody is setBody within the budget.
-func (p *Parser) addBody(body *Body, kind Kind, isObject bool) error {
-	if err := p.setBody(body, kind, isObject); err != nil {
-		return err
+	if parent == objectSchema {
+		if err := kind.checkObject(); err != nil {
+			return nil, err
+		}
 	}
-	return p.addBytes(reflect.TypeOf(*body).Elem().Size())
+	return p.allocateBody(body, kind), p.addBytes(bodySchemas[kind].size)
 }

@@ -1,172 +1,211 @@
 package action
 
 import (
-	"iter"
+	"fmt"
 	"strings"
+	"unsafe"
 )
 
-// A schema lists the fields of one message type. Validation and all three encodings are driven by it.
-//
-// A field's Protocol Buffers number is its index plus 1, and blocks store fields in this order: a new field goes
-// at the end of its schema and needs a new block format version.
-type schema []field
-
-// field describes one field of a message.
-type field struct {
-	name  string
-	flags fieldFlags
-	// locate returns a pointer to the field, given a pointer to the message.
-	locate func(message any) any
-}
-
-type fieldFlags uint8
-
-const (
-	optional fieldFlags = 0
-	required fieldFlags = 1 << iota // a string that must not be empty
-	positive                        // an integer that must not be 0 when it is stated
-	unitMap                         // labels whose values are display units
-)
-
-// Field types that have an encoding of their own.
-type (
-	versionField     int64
-	timeField        int64
-	prevVersionField Action // defaults to, and is stored relative to, Version
-)
-
-// absent marks a version that the input has not stated.
-const absent = -1
-
-// isDefault reports whether an encoding can omit the field.
-func (f *prevVersionField) isDefault() bool {
-	return f.PrevVersion == f.Version-1 || (*Action)(f).IsHeartbeat()
-}
-
-var actionSchema = schema{
-	{"cluster", required, func(m any) any { return &m.(*Action).Cluster }},
-	{"version", optional, func(m any) any { return (*versionField)(&m.(*Action).Version) }},
-	{"prev_version", optional, func(m any) any { return (*prevVersionField)(m.(*Action)) }},
-	{"time", optional, func(m any) any { return (*timeField)(&m.(*Action).Time) }},
-	{"actor", optional, func(m any) any { return &m.(*Action).Actor }},
-	{"tenant", optional, func(m any) any { return &m.(*Action).Tenant }},
-	{"actor_inferred", optional, func(m any) any { return &m.(*Action).ActorInferred }},
-}
-
-var bodySchemas = [...]schema{
-	KindPutNamespace: {
-		{"name", required, func(m any) any { return &m.(*PutNamespace).Name }},
-		{"tenant", optional, func(m any) any { return &m.(*PutNamespace).Tenant }},
-		{"labels", optional, func(m any) any { return &m.(*PutNamespace).Labels }},
-	},
-	KindPutNode: {
-		{"name", required, func(m any) any { return &m.(*PutNode).Name }},
-		{"tenant", optional, func(m any) any { return &m.(*PutNode).Tenant }},
-		{"capacity", optional, func(m any) any { return &m.(*PutNode).Capacity }},
-		{"labels", optional, func(m any) any { return &m.(*PutNode).Labels }},
-		{"units", unitMap, func(m any) any { return &m.(*PutNode).Units }},
-	},
-	KindPutPool: {
-		{"name", required, func(m any) any { return &m.(*PutPool).Name }},
-		{"tenant", optional, func(m any) any { return &m.(*PutPool).Tenant }},
-		{"node", optional, func(m any) any { return &m.(*PutPool).Node }},
-		{"counters", optional, func(m any) any { return &m.(*PutPool).Counters }},
-		{"devices", optional, func(m any) any { return &m.(*PutPool).Devices }},
-		{"units", unitMap, func(m any) any { return &m.(*PutPool).Units }},
-	},
-	KindPutPolicy: {
-		{"namespace", required, func(m any) any { return &m.(*PutPolicy).Namespace }},
-		{"name", required, func(m any) any { return &m.(*PutPolicy).Name }},
-		{"all_pods", optional, func(m any) any { return &m.(*PutPolicy).AllPods }},
-		{"from_namespaces", optional, func(m any) any { return &m.(*PutPolicy).FromNamespaces }},
-		{"public", optional, func(m any) any { return &m.(*PutPolicy).Public }},
-	},
-	KindPutQuota: {
-		{"tenant", required, func(m any) any { return &m.(*PutQuota).Tenant }},
-		{"limits", optional, func(m any) any { return &m.(*PutQuota).Limits }},
-		{"units", unitMap, func(m any) any { return &m.(*PutQuota).Units }},
-	},
-	KindDeleteNamespace: {
-		{"name", required, func(m any) any { return &m.(*DeleteNamespace).Name }},
-	},
-	KindDeleteNode: {
-		{"name", required, func(m any) any { return &m.(*DeleteNode).Name }},
-	},
-	KindDeletePool: {
-		{"name", required, func(m any) any { return &m.(*DeletePool).Name }},
-	},
-	KindDeletePolicy: {
-		{"namespace", required, func(m any) any { return &m.(*DeletePolicy).Namespace }},
-		{"name", required, func(m any) any { return &m.(*DeletePolicy).Name }},
-	},
-	KindAllocate: {
-		{"claim", required, func(m any) any { return &m.(*Allocate).Claim }},
-		{"namespace", required, func(m any) any { return &m.(*Allocate).Namespace }},
-		{"name", optional, func(m any) any { return &m.(*Allocate).Name }},
-		{"devices", optional, func(m any) any { return &m.(*Allocate).Devices }},
-	},
-	KindRelease: {
-		{"claim", required, func(m any) any { return &m.(*Release).Claim }},
-	},
-	KindBind: {
-		{"pod", required, func(m any) any { return &m.(*Bind).Pod }},
-		{"namespace", required, func(m any) any { return &m.(*Bind).Namespace }},
-		{"name", optional, func(m any) any { return &m.(*Bind).Name }},
-		{"node", required, func(m any) any { return &m.(*Bind).Node }},
-		{"requests", optional, func(m any) any { return &m.(*Bind).Requests }},
-		{"claims", required, func(m any) any { return &m.(*Bind).Claims }},
-		{"admitted", optional, func(m any) any { return &m.(*Bind).Admitted }},
-	},
-	KindUnbind: {
-		{"pod", required, func(m any) any { return &m.(*Unbind).Pod }},
-	},
-	KindSnapshot: {
-		{"part", optional, func(m any) any { return &m.(*Snapshot).Part }},
-		{"parts", positive, func(m any) any { return &m.(*Snapshot).Parts }},
-		{"objects", optional, func(m any) any { return &m.(*Snapshot).Objects }},
-		{"coverage", optional, func(m any) any { return &m.(*Snapshot).Coverage }},
-	},
-	KindHeartbeat: {},
-}
-
-var deviceSchema = schema{
-	{"name", required, func(m any) any { return &m.(*Device).Name }},
-	{"consumes", optional, func(m any) any { return &m.(*Device).Consumes }},
-	{"shareable", optional, func(m any) any { return &m.(*Device).Shareable }},
-	{"capacity", optional, func(m any) any { return &m.(*Device).Capacity }},
-}
-
-var entrySchema = schema{
-	{"pool", required, func(m any) any { return &m.(*Entry).Pool }},
-	{"device", required, func(m any) any { return &m.(*Entry).Device }},
-	{"amounts", optional, func(m any) any { return &m.(*Entry).Amounts }},
-	{"admin", optional, func(m any) any { return &m.(*Entry).Admin }},
-}
-
-var selectorSchema = schema{
-	{"match_labels", optional, func(m any) any { return &m.(*Selector).MatchLabels }},
-	{"match_expressions", optional, func(m any) any { return &m.(*Selector).MatchExpressions }},
-}
-
-var expressionSchema = schema{
-	{"key", required, func(m any) any { return &m.(*Expression).Key }},
-	{"operator", required, func(m any) any { return (*string)(&m.(*Expression).Operator) }},
-	{"values", optional, func(m any) any { return &m.(*Expression).Values }},
-}
-
-var coverageGapSchema = schema{
-	{"reason", required, func(m any) any { return &m.(*CoverageGap).Reason }},
-	{"rules", required, func(m any) any { return &m.(*CoverageGap).Rules }},
-}
-
-// findField returns the index of the field called name, or -1.
-func (s schema) findField(name string) int {
-	for index := range s {
-		if s[index].name == name {
-			return index
-		}
+// actionSchema leaves out the body, which every encoding writes after these fields.
+var actionSchema = defineSchema(func(m *Action) []field {
+	return []field{
+		newField("cluster", required, &m.Cluster),
+		newInt64Field("version", typeVersion, &m.Version),
+		newInt64Field("prev_version", typePrevVersion, &m.PrevVersion),
+		newInt64Field("time", typeTime, &m.Time),
+		newField("actor", optional, &m.Actor),
+		newField("tenant", optional, &m.Tenant),
+		newField("actor_inferred", optional, &m.ActorInferred),
 	}
-	return -1
+}, nil)
+
+// objectSchema describes an object of a snapshot, which has only a body.
+var objectSchema = &schema{}
+
+var bodySchemas = [...]*schema{
+	KindPutNamespace: defineSchema(func(m *PutNamespace) []field {
+		return []field{
+			newField("name", required, &m.Name),
+			newField("tenant", optional, &m.Tenant),
+			newField("labels", optional, &m.Labels),
+		}
+	}, nil),
+	KindPutNode: defineSchema(func(m *PutNode) []field {
+		return []field{
+			newField("name", required, &m.Name),
+			newField("tenant", optional, &m.Tenant),
+			newField("capacity", optional, &m.Capacity),
+			newField("labels", optional, &m.Labels),
+			newField("units", unitMap, &m.Units),
+		}
+	}, nil),
+	KindPutPool: defineSchema(func(m *PutPool) []field {
+		return []field{
+			newField("name", required, &m.Name),
+			newField("tenant", optional, &m.Tenant),
+			newField("node", optional, &m.Node),
+			newField("counters", optional, &m.Counters),
+			newMessagesField("devices", &m.Devices, deviceSchema, func(a *arena) *slab[Device] { return &a.devices }),
+			newField("units", unitMap, &m.Units),
+		}
+	}, checkDeviceNames),
+	KindPutPolicy: defineSchema(func(m *PutPolicy) []field {
+		return []field{
+			newField("namespace", required, &m.Namespace),
+			newField("name", required, &m.Name),
+			newField("all_pods", optional, &m.AllPods),
+			newMessagesField("from_namespaces", &m.FromNamespaces, selectorSchema, func(a *arena) *slab[Selector] { return &a.selectors }),
+			newField("public", optional, &m.Public),
+		}
+	}, nil),
+	KindPutQuota: defineSchema(func(m *PutQuota) []field {
+		return []field{
+			newField("tenant", required, &m.Tenant),
+			newField("limits", optional, &m.Limits),
+			newField("units", unitMap, &m.Units),
+		}
+	}, nil),
+	KindDeleteNamespace: defineSchema(func(m *DeleteNamespace) []field {
+		return []field{newField("name", required, &m.Name)}
+	}, nil),
+	KindDeleteNode: defineSchema(func(m *DeleteNode) []field {
+		return []field{newField("name", required, &m.Name)}
+	}, nil),
+	KindDeletePool: defineSchema(func(m *DeletePool) []field {
+		return []field{newField("name", required, &m.Name)}
+	}, nil),
+	KindDeletePolicy: defineSchema(func(m *DeletePolicy) []field {
+		return []field{
+			newField("namespace", required, &m.Namespace),
+			newField("name", required, &m.Name),
+		}
+	}, nil),
+	KindAllocate: defineSchema(func(m *Allocate) []field {
+		return []field{
+			newField("claim", required, &m.Claim),
+			newField("namespace", required, &m.Namespace),
+			newField("name", optional, &m.Name),
+			newMessagesField("devices", &m.Devices, entrySchema, func(a *arena) *slab[Entry] { return &a.entries }),
+		}
+	}, nil),
+	KindRelease: defineSchema(func(m *Release) []field {
+		return []field{newField("claim", required, &m.Claim)}
+	}, nil),
+	KindBind: defineSchema(func(m *Bind) []field {
+		return []field{
+			newField("pod", required, &m.Pod),
+			newField("namespace", required, &m.Namespace),
+			newField("name", optional, &m.Name),
+			newField("node", required, &m.Node),
+			newField("requests", optional, &m.Requests),
+			newField("claims", required, &m.Claims),
+			newField("admitted", optional, &m.Admitted),
+		}
+	}, nil),
+	KindUnbind: defineSchema(func(m *Unbind) []field {
+		return []field{newField("pod", required, &m.Pod)}
+	}, nil),
+	KindSnapshot: defineSchema(func(m *Snapshot) []field {
+		return []field{
+			newField("part", optional, &m.Part),
+			newField("parts", positive, &m.Parts),
+			newField("objects", optional, &m.Objects),
+			newMessagesField("coverage", &m.Coverage, coverageGapSchema, func(a *arena) *slab[CoverageGap] { return &a.gaps }),
+		}
+	}, normalizeParts),
+	KindHeartbeat: defineSchema(func(*Heartbeat) []field { return nil }, nil),
+}
+
+var deviceSchema = defineSchema(func(m *Device) []field {
+	return []field{
+		newField("name", required, &m.Name),
+		newField("consumes", optional, &m.Consumes),
+		newField("shareable", optional, &m.Shareable),
+		newField("capacity", optional, &m.Capacity),
+	}
+}, nil)
+
+var entrySchema = defineSchema(func(m *Entry) []field {
+	return []field{
+		newField("pool", required, &m.Pool),
+		newField("device", required, &m.Device),
+		newField("amounts", optional, &m.Amounts),
+		newField("admin", optional, &m.Admin),
+	}
+}, nil)
+
+var selectorSchema = defineSchema(func(m *Selector) []field {
+	return []field{
+		newField("match_labels", optional, &m.MatchLabels),
+		newMessagesField("match_expressions", &m.MatchExpressions, expressionSchema, func(a *arena) *slab[Expression] { return &a.expressions }),
+	}
+}, nil)
+
+var expressionSchema = defineSchema(func(m *Expression) []field {
+	return []field{
+		newField("key", required, &m.Key),
+		newField("operator", required, &m.Operator),
+		newField("values", optional, &m.Values),
+	}
+}, checkOperator)
+
+var coverageGapSchema = defineSchema(func(m *CoverageGap) []field {
+	return []field{
+		newField("reason", required, &m.Reason),
+		newField("rules", required, &m.Rules),
+	}
+}, nil)
+
+// amountSchema and labelSchema describe the entries of a Protocol Buffers map.
+var amountSchema = defineSchema(func(m *Amount) []field {
+	return []field{
+		newField("key", required, &m.Name),
+		newInt64Field("value", typeAmount, &m.Value),
+	}
+}, nil)
+
+var labelSchema = defineSchema(func(m *Label) []field {
+	return []field{
+		newField("key", required, &m.Key),
+		newField("value", optional, &m.Value),
+	}
+}, nil)
+
+// inspectBody returns the schema and the address of body.
+func inspectBody(body Body) (*schema, unsafe.Pointer) {
+	switch message := body.(type) {
+	case *PutNamespace:
+		return bodySchemas[KindPutNamespace], unsafe.Pointer(message)
+	case *PutNode:
+		return bodySchemas[KindPutNode], unsafe.Pointer(message)
+	case *PutPool:
+		return bodySchemas[KindPutPool], unsafe.Pointer(message)
+	case *PutPolicy:
+		return bodySchemas[KindPutPolicy], unsafe.Pointer(message)
+	case *PutQuota:
+		return bodySchemas[KindPutQuota], unsafe.Pointer(message)
+	case *DeleteNamespace:
+		return bodySchemas[KindDeleteNamespace], unsafe.Pointer(message)
+	case *DeleteNode:
+		return bodySchemas[KindDeleteNode], unsafe.Pointer(message)
+	case *DeletePool:
+		return bodySchemas[KindDeletePool], unsafe.Pointer(message)
+	case *DeletePolicy:
+		return bodySchemas[KindDeletePolicy], unsafe.Pointer(message)
+	case *Allocate:
+		return bodySchemas[KindAllocate], unsafe.Pointer(message)
+	case *Release:
+		return bodySchemas[KindRelease], unsafe.Pointer(message)
+	case *Bind:
+		return bodySchemas[KindBind], unsafe.Pointer(message)
+	case *Unbind:
+		return bodySchemas[KindUnbind], unsafe.Pointer(message)
+	case *Snapshot:
+		return bodySchemas[KindSnapshot], unsafe.Pointer(message)
+	case *Heartbeat:
+		return bodySchemas[KindHeartbeat], unsafe.Pointer(message)
+	}
+	panic(fmt.Sprintf("%T is not a body type of package action", body))
 }
 
 // snakeCaseNames maps the lowerCamelCase spelling of every field and body to its name.
@@ -184,59 +223,23 @@ var snakeCaseNames = func() map[string]string {
 	for _, name := range kindNames {
 		addName(name)
 	}
-	for _, fields := range append(bodySchemas[:], actionSchema, deviceSchema, entrySchema, selectorSchema, expressionSchema, coverageGapSchema) {
-		for _, f := range fields {
+	for _, s := range append(bodySchemas[KindPutNamespace:], actionSchema, deviceSchema, entrySchema, selectorSchema, expressionSchema, coverageGapSchema) {
+		for _, f := range s.fields {
 			addName(f.name)
 		}
 	}
 	return names
 }()
 
+// absent marks a version that the input has not stated.
+const absent = -1
+
+// hasDefaultPrevVersion reports whether an encoding can omit PrevVersion.
+func (a *Action) hasDefaultPrevVersion() bool { return a.PrevVersion == a.Version-1 || a.IsHeartbeat() }
+
 // applyDefaults fills the fields that a decoder left absent.
 func (a *Action) applyDefaults() {
 	if a.PrevVersion == absent {
 		a.PrevVersion = a.Version - 1
 	}
-}
-
-// getMessage returns the schema and address of message index of the list that pointer locates, and the list's
-// length. The address is nil past the end of the list.
-func getMessage(pointer any, index int) (fields schema, message any, length int) {
-	switch list := pointer.(type) {
-	case *[]Entry:
-		return entrySchema, getElement(*list, index), len(*list)
-	case *[]Device:
-		return deviceSchema, getElement(*list, index), len(*list)
-	case *[]Selector:
-		return selectorSchema, getElement(*list, index), len(*list)
-	case *[]Expression:
-		return expressionSchema, getElement(*list, index), len(*list)
-	default:
-		gaps := *pointer.(*[]CoverageGap)
-		return coverageGapSchema, getElement(gaps, index), len(gaps)
-	}
-}
-
-func getElement[T any](list []T, index int) any {
-	if index >= len(list) {
-		return nil
-	}
-	return &list[index]
-}
-
-// iterateMessages yields the schema and address of each message of the list that pointer locates.
-func iterateMessages(pointer any) iter.Seq2[schema, any] {
-	return func(yield func(schema, any) bool) {
-		for index := 0; ; index++ {
-			if fields, message, _ := getMessage(pointer, index); message == nil || !yield(fields, message) {
-				return
-			}
-		}
-	}
-}
-
-// countMessages returns the length of the list that pointer locates.
-func countMessages(pointer any) int {
-	_, _, length := getMessage(pointer, 0)
-	return length
 }

@@ -6,12 +6,13 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 )
 
 // Normalize puts the action in canonical form, or returns an error that names the invalid field.
 // It does not write to an action that is canonical already.
 func (a *Action) Normalize() error {
-	if err := normalizeMessage(actionSchema, a); err != nil {
+	if err := normalizeMessage(actionSchema, unsafe.Pointer(a)); err != nil {
 		return err
 	}
 	if err := ValidateCluster(a.Cluster); err != nil {
@@ -36,62 +37,56 @@ func (a *Action) Normalize() error {
 }
 
 func normalizeBody(body Body) error {
-	if err := normalizeMessage(bodySchemas[body.Kind()], body); err != nil {
+	if err := normalizeMessage(inspectBody(body)); err != nil {
 		return wrapField(body.Kind().String(), err)
 	}
 	return nil
 }
 
-func normalizeMessage(fields schema, message any) error {
-	for index := range fields {
-		f := &fields[index]
-		if err := normalizeField(f.locate(message), f.flags); err != nil {
+func normalizeMessage(s *schema, message unsafe.Pointer) error {
+	for index := range s.fields {
+		var err error
+		f := &s.fields[index]
+		if value := f.locate(message); f.valueType == typeString {
+			err = checkString(*(*string)(value), f.flags)
+		} else if f.isList() && countItems(value) > 0 {
+			err = normalizeList(f, value)
+		}
+		if err != nil {
 			return wrapField(f.name, err)
 		}
 	}
-	switch message := message.(type) {
-	case *PutPool:
-		return checkDeviceNames(message.Devices)
-	case *Expression:
-		return checkOperator(message.Operator)
-	case *Snapshot:
-		return normalizeParts(message)
+	if s.check != nil {
+		return s.check(message)
 	}
 	return nil
 }
 
-func normalizeField(pointer any, flags fieldFlags) error {
-	switch value := pointer.(type) {
-	case *string:
-		return checkString(*value, flags)
-	case *[]string:
-		return checkEach(*value, func(item *string) error { return checkString(*item, flags) })
-	case *Amounts:
-		return normalizeMap(*value, func(a Amount) string { return a.Name }, checkAmount)
-	case *Labels:
-		return normalizeMap(*value, func(l Label) string { return l.Key }, func(l Label) error { return checkLabelValue(l.Value, flags) })
-	case *[]Body:
-		return checkEach(*value, normalizeObject)
-	case *versionField, *prevVersionField, *timeField, *int, *bool:
+func normalizeList(f *field, list unsafe.Pointer) error {
+	switch f.valueType {
+	case typeAmounts:
+		return normalizeMap(*(*[]Amount)(list), func(a Amount) string { return a.Name }, checkAmount)
+	case typeLabels:
+		return normalizeMap(*(*[]Label)(list), func(l Label) string { return l.Key }, func(l Label) error { return checkLabelValue(l.Value, f.flags) })
+	default:
+		for index := range countItems(list) {
+			if err := normalizeItem(f, f.locateItem(list, index)); err != nil {
+				return wrapIndex(index, err)
+			}
+		}
 		return nil
 	}
-	index := 0
-	for fields, message := range iterateMessages(pointer) {
-		if err := normalizeMessage(fields, message); err != nil {
-			return wrapIndex(index, err)
-		}
-		index++
-	}
-	return nil
 }
 
-func checkEach[T any](items []T, check func(*T) error) error {
-	for index := range items {
-		if err := check(&items[index]); err != nil {
-			return wrapIndex(index, err)
-		}
+func normalizeItem(f *field, item unsafe.Pointer) error {
+	switch f.valueType {
+	case typeStrings:
+		return checkString(*(*string)(item), f.flags)
+	case typeBodies:
+		return normalizeObject((*Body)(item))
+	default:
+		return normalizeMessage(f.items, item)
 	}
-	return nil
 }
 
 func normalizeObject(object *Body) error {
@@ -151,7 +146,8 @@ func checkLabelValue(value string, flags fieldFlags) error {
 	return checkString(value, optional)
 }
 
-func checkDeviceNames(devices []Device) error {
+func checkDeviceNames(pool *PutPool) error {
+	devices := pool.Devices
 	names := make(map[string]struct{}, len(devices))
 	for index := range devices {
 		if names[devices[index].Name] = struct{}{}; len(names) <= index {
@@ -161,7 +157,8 @@ func checkDeviceNames(devices []Device) error {
 	return nil
 }
 
-func checkOperator(operator Operator) error {
+func checkOperator(expression *Expression) error {
+	operator := expression.Operator
 	switch operator {
 	case OperatorIn, OperatorNotIn, OperatorExists, OperatorDoesNotExist:
 		return nil
