@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
-
-	"github.com/zeebo/xxh3"
 )
 
 const maxClusterNameBytes = 63
@@ -72,39 +69,6 @@ func (a *Action) ShardKey() string {
 		return *(*string)(s.fields[0].locate(message))
 	}
 	return ""
-}
-
-type digestScratch struct {
-	action  Action
-	encoded []byte
-}
-
-var digestScratchPool = sync.Pool{New: func() any { return new(digestScratch) }}
-
-// Digest hashes a canonical action without its time and actor. It is the same in every process and release.
-func (a *Action) Digest() uint64 {
-	if a.cachedDigest != 0 {
-		return a.cachedDigest
-	}
-	scratch := digestScratchPool.Get().(*digestScratch)
-	defer digestScratchPool.Put(scratch)
-	return scratch.computeDigest(a)
-}
-
-// CacheDigests computes the result of each action's Digest now, which is cheapest right after decoding, while the
-// actions are in the CPU cache. Neither the actions nor copies of them may be modified afterwards.
-func CacheDigests(actions []Action) {
-	scratch := digestScratchPool.Get().(*digestScratch)
-	defer digestScratchPool.Put(scratch)
-	for index := range actions {
-		actions[index].cachedDigest = scratch.computeDigest(&actions[index])
-	}
-}
-
-func (s *digestScratch) computeDigest(a *Action) uint64 {
-	s.action = Action{Cluster: a.Cluster, Version: a.Version, PrevVersion: a.PrevVersion, Tenant: a.Tenant, Body: a.Body}
-	s.encoded = appendBinaryAction(s.encoded[:0], &s.action)
-	return xxh3.Hash(s.encoded)
 }
 
 // Clone returns a copy of a valid action that shares no memory with it.
