@@ -65,6 +65,64 @@ type arena struct {
 	gaps        slab[CoverageGap]
 }
 
+// slabID names a slab of the frequent kinds of actions. A block states their lengths, so that none is oversized.
+type slabID uint8
+
+const (
+	slabUncounted slabID = iota
+	slabAllocates
+	slabReleases
+	slabBinds
+	slabUnbinds
+	slabStrings
+	slabAmounts
+	slabEntries
+)
+
+func findSlab(message any) slabID {
+	switch message.(type) {
+	case *Allocate:
+		return slabAllocates
+	case *Release:
+		return slabReleases
+	case *Bind:
+		return slabBinds
+	case *Unbind:
+		return slabUnbinds
+	case *Entry:
+		return slabEntries
+	default:
+		return slabUncounted
+	}
+}
+
+// slabCounts has a length for each slabID from slabAllocates on.
+type slabCounts [slabEntries]int
+
+func (c *slabCounts) add(id slabID, count int) {
+	if id != slabUncounted {
+		c[id-slabAllocates] += count
+	}
+}
+
+type anySlab interface{ grow(count int) }
+
+// listSlabs starts with the slabs of slabCounts, in their order.
+func (a *arena) listSlabs() [13]anySlab {
+	return [...]anySlab{
+		&a.allocates, &a.releases, &a.binds, &a.unbinds, &a.strings, &a.amounts, &a.entries,
+		&a.bodies, &a.labels, &a.devices, &a.selectors, &a.expressions, &a.gaps,
+	}
+}
+
+// reserve sizes the slabs of an empty arena.
+func (a *arena) reserve(counts slabCounts) {
+	slabs := a.listSlabs()
+	for index, count := range counts {
+		slabs[index].grow(count)
+	}
+}
+
 func storeBody[T any, P interface {
 	*T
 	Body

@@ -1,20 +1,29 @@
 package action
 
-import "encoding/binary"
-
 // The block format is described in docs/formats/action-block.md.
 
 const (
-	blockFormatVersion = 2
-	// maxBlockFieldBytes bounds the decompressed field stream of a block.
-	maxBlockFieldBytes = 1 << 30
+	blockFormatVersion = 3
+	// maxBlockStreamBytes bounds the decompressed streams of a block.
+	maxBlockStreamBytes = 1 << 30
 )
 
-// A string is stored as one code: empty, a UUID, or a number whose low bit tells a literal from a reference.
+// The first code of an action is its kind with these flags.
 const (
-	codeEmpty = iota
-	codeUUID
-	codeFirstNumbered
+	kindMask          = 0x0f
+	flagUnlinked      = 0x10 // PrevVersion is not the Version of the preceding action
+	flagNewCluster    = 0x20
+	flagActorInferred = 0x40
+)
+
+// The first code of a string.
+const (
+	codeEmpty          = iota
+	codePrevious       // the previous value
+	codeUUID           // 16 random bytes
+	codeAfterPrevious  // a prefix of the previous value, then text
+	codeAfterTenant    // the last tenant, then text
+	codeFirstReference // plus an index of the string table
 )
 
 // predefinedStrings are the first entries of every block's string table.
@@ -23,61 +32,21 @@ var predefinedStrings = []string{
 	"kube-scheduler", "kube-controller-manager", "kubelet", "kubernetes.io/metadata.name", "plimsoll.io/tenant",
 }
 
-const (
-	uuidBytes     = 16
-	uuidTextBytes = 36
-	hexDigits     = "0123456789abcdef"
-	invalidDigit  = 0xff
-)
+// contextsPerName is the number of strings at the start of a list that each have a previous value of their own.
+const contextsPerName = 4
 
-// uuidDigitOffsets holds the offset of each byte's two digits in the text of a UUID.
-var uuidDigitOffsets = [uuidBytes]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
-
-var hexDigitValues = func() (values [256]byte) {
-	for index := range values {
-		values[index] = invalidDigit
-	}
-	for value, digit := range hexDigits {
-		values[digit] = byte(value)
-	}
-	return values
-}()
-
-// packUUID converts text to bytes if it is a lowercase hyphenated UUID, the only form that unpackUUID restores.
-func packUUID(text string) (packed [uuidBytes]byte, isUUID bool) {
-	if len(text) != uuidTextBytes || text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-' {
-		return packed, false
-	}
-	var union byte
-	for index, offset := range uuidDigitOffsets {
-		high, low := hexDigitValues[text[offset]], hexDigitValues[text[offset+1]]
-		packed[index] = high<<4 | low
-		union |= high | low
-	}
-	return packed, union != invalidDigit
+// blockContext has the previous values, relative to which a block stores the next ones.
+type blockContext struct {
+	version, time   int64
+	cluster, tenant string
+	actors          [kindMask + 1]string
+	// previous is indexed by field.context.
+	previous [maxFieldNames][contextsPerName]string
 }
 
-func unpackUUID(text *[uuidTextBytes]byte, packed *[uuidBytes]byte) {
-	order := binary.BigEndian
-	high, low := order.Uint64(packed[:8]), order.Uint64(packed[8:])
-	second, third := formatHexDigits(uint32(high)), formatHexDigits(uint32(low>>32))
-	order.PutUint64(text[0:], formatHexDigits(uint32(high>>32)))
-	order.PutUint32(text[9:], uint32(second>>32))
-	order.PutUint32(text[14:], uint32(second))
-	order.PutUint32(text[19:], uint32(third>>32))
-	order.PutUint32(text[24:], uint32(third))
-	order.PutUint64(text[28:], formatHexDigits(uint32(low)))
-	text[8], text[13], text[18], text[23] = '-', '-', '-', '-'
-}
-
-// formatHexDigits returns the eight lowercase hexadecimal digits of value, one in each byte.
-func formatHexDigits(value uint32) uint64 {
-	nibbles := uint64(value)
-	nibbles = (nibbles<<16 | nibbles) & 0x0000ffff0000ffff
-	nibbles = (nibbles<<8 | nibbles) & 0x00ff00ff00ff00ff
-	nibbles = (nibbles<<4 | nibbles) & (0x0f * eachByte)
-	isLetter := (nibbles + 6*eachByte) >> 4 & eachByte
-	return nibbles + '0'*eachByte + isLetter*('a'-'0'-10)
+// getPrevious returns the previous value of string number index of f.
+func (c *blockContext) getPrevious(f *field, index int) *string {
+	return &c.previous[f.context][min(index, contextsPerName-1)]
 }
 
 const mebibyteBits = 20

@@ -3,6 +3,7 @@ package action
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
@@ -11,117 +12,185 @@ import (
 
 var errMalformedBlock = errors.New("the action block is malformed")
 
-// The options are constant and valid.
-var blockDecompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlockFieldBytes))
+var blockReaderPool = sync.Pool{New: func() any {
+	// The options are constant and valid.
+	decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockStreamBytes))
+	return &blockReader{decompressor: decompressor}
+}}
 
 // DecodeBlock is the inverse of AppendBlock. It checks the structure of data but does not validate the actions
 // again. The actions do not alias data.
 func DecodeBlock(data []byte) ([]Action, error) {
-	reader := &blockReader{fields: data}
-	if version := reader.readUnsigned(); version != blockFormatVersion {
-		return nil, fmt.Errorf("the action block has format version %d, expected %d", version, blockFormatVersion)
+	input := stream{data: data}
+	header, err := readBlockHeader(&input)
+	if err != nil {
+		return nil, err
 	}
-	actionCount := reader.readUnsigned()
-	reader.uuids = reader.readBytes(reader.readUnsigned())
-	fields, err := blockDecompressor.DecodeAll(reader.fields[reader.offset:], nil)
-	if err != nil || actionCount > uint64(len(fields)) {
-		return nil, errors.Join(errMalformedBlock, err)
+	r := blockReaderPool.Get().(*blockReader)
+	if err := r.start(header, &input); err != nil {
+		return nil, err
 	}
-	reader.fields, reader.offset = fields, 0
-	reader.uuidTexts = make([]byte, len(reader.uuids)/uuidBytes*uuidTextBytes)
-	reader.table = append(make([]string, 0, len(predefinedStrings)+3*int(actionCount)), predefinedStrings...)
-	actions := make([]Action, actionCount)
+	actions := make([]Action, header.actionCount)
 	for index := range actions {
-		reader.readMessage(actionSchema, unsafe.Pointer(&actions[index]))
-		reader.readBody(&actions[index].Body, false)
+		r.readAction(&actions[index])
 	}
-	if reader.isMalformed || reader.offset != len(fields) {
+	if !r.codes.isConsumed() || !r.text.isConsumed() || !r.random.isConsumed() || !r.output.isConsumed() {
 		return nil, errMalformedBlock
 	}
+	clear(r.table)
+	r.arena, r.blockContext, r.random, r.output = arena{}, blockContext{}, stream{}, stream{}
+	blockReaderPool.Put(r)
 	return actions, nil
 }
 
-// blockReader returns zero values once isMalformed is set.
-type blockReader struct {
-	arena
-	fields        []byte
-	offset        int
-	uuids         []byte
-	uuidTexts     []byte
-	uuidCount     int
-	table         []string
-	version, time int64
-	isMalformed   bool
+// MeasureBlock returns the number of actions in a block and about its size before compression, without decoding it.
+// Both are 0 for a malformed block.
+func MeasureBlock(data []byte) (actionCount, uncompressedBytes int) {
+	header, _ := readBlockHeader(&stream{data: data})
+	return header.actionCount, header.stringBytes + header.codeBytes
 }
 
-func (r *blockReader) markMalformed() { r.isMalformed, r.offset = true, len(r.fields) }
+type blockHeader struct {
+	actionCount, stringBytes, codeBytes int
+	counts                              slabCounts
+}
 
-func (r *blockReader) readUnsigned() uint64 {
-	if offset := r.offset; offset < len(r.fields) && r.fields[offset] < varintContinuation {
-		r.offset++
-		return uint64(r.fields[offset])
+// readBlockHeader bounds every count by codeBytes, which blockReader.start checks before it allocates.
+func readBlockHeader(input *stream) (header blockHeader, err error) {
+	if version := input.readUnsigned(); version != blockFormatVersion {
+		return header, fmt.Errorf("the action block has format version %d, expected %d", version, blockFormatVersion)
 	}
-	value, size := protowire.ConsumeVarint(r.fields[r.offset:])
-	if size <= 0 {
-		r.markMalformed()
-		return 0
+	header.actionCount = input.readCount(maxBlockStreamBytes)
+	header.stringBytes = input.readCount(maxBlockStreamBytes)
+	header.codeBytes = input.readCount(maxBlockStreamBytes)
+	for index := range header.counts {
+		header.counts[index] = input.readCount(header.codeBytes)
 	}
-	r.offset += size
+	if input.isMalformed || header.actionCount > header.codeBytes || header.stringBytes > header.codeBytes*MaxNameBytes {
+		return blockHeader{}, errMalformedBlock
+	}
+	return header, nil
+}
+
+// stream is a cursor that returns zero values once isMalformed is set.
+type stream struct {
+	data        []byte
+	offset      int
+	isMalformed bool
+}
+
+func (s *stream) markMalformed() { s.isMalformed, s.offset = true, len(s.data) }
+
+func (s *stream) isConsumed() bool { return !s.isMalformed && s.offset == len(s.data) }
+
+func (s *stream) readUnsigned() uint64 {
+	if offset := s.offset; uint(offset) < uint(len(s.data)) && s.data[offset] < varintContinuation {
+		s.offset++
+		return uint64(s.data[offset])
+	}
+	value, next := readVarint(s.data, s.offset)
+	if s.offset = next; next < 0 {
+		s.markMalformed()
+	}
 	return value
 }
 
-// limitLength returns length if the remaining bytes can hold that many elements, and otherwise 0.
-func (r *blockReader) limitLength(length uint64) int {
-	if length > uint64(len(r.fields)-r.offset) {
-		r.markMalformed()
+// readCount reads an integer that must not exceed limit.
+func (s *stream) readCount(limit int) int {
+	count := s.readUnsigned()
+	if count > uint64(limit) {
+		s.markMalformed()
 		return 0
 	}
-	return int(length)
+	return int(count)
 }
 
-func (r *blockReader) readBytes(length uint64) []byte {
-	size := r.limitLength(length)
-	r.offset += size
-	return r.fields[r.offset-size : r.offset]
-}
-
-func (r *blockReader) readString() (text string) {
-	code := r.readUnsigned()
-	number := (code - codeFirstNumbered) >> 1
-	switch {
-	case code == codeEmpty:
-		return ""
-	case code == codeUUID:
-		text = r.readUUID()
-	case code&1 == 1:
-		text = aliasString(r.readBytes(number))
-	case number < uint64(len(r.table)):
-		return r.table[number]
-	default:
-		r.markMalformed()
+func (s *stream) takeBytes(count int) []byte {
+	if count > len(s.data)-s.offset {
+		s.markMalformed()
+		return nil
 	}
-	r.table = append(r.table, text)
-	return text
+	s.offset += count
+	return s.data[s.offset-count : s.offset]
 }
 
-func (r *blockReader) readUUID() string {
-	if r.uuidCount >= len(r.uuids)/uuidBytes {
-		r.markMalformed()
-		return ""
+type blockReader struct {
+	arena
+	blockContext
+	decompressor        *zstd.Decoder
+	codes, text, random stream
+	// output is the memory of the decoded strings.
+	output stream
+	table  []string
+}
+
+func (r *blockReader) start(header blockHeader, input *stream) error {
+	random := input.takeBytes(input.readCount(len(input.data)))
+	// The capacity of r.codes includes the text that followed it.
+	data, err := r.decompressor.DecodeAll(input.data[input.offset:], r.codes.data[:0])
+	if err != nil || input.isMalformed || len(data) < header.codeBytes {
+		return errors.Join(errMalformedBlock, err)
 	}
-	text := (*[uuidTextBytes]byte)(r.uuidTexts[r.uuidCount*uuidTextBytes:])
-	unpackUUID(text, (*[uuidBytes]byte)(r.uuids[r.uuidCount*uuidBytes:]))
-	r.uuidCount++
-	return aliasString(text[:])
+	r.codes, r.text, r.random = stream{data: data[:header.codeBytes]}, stream{data: data[header.codeBytes:]}, stream{data: random}
+	r.output = stream{data: make([]byte, header.stringBytes)}
+	r.table = append(r.table[:0], predefinedStrings...)
+	r.reserve(header.counts)
+	return nil
 }
 
-func (r *blockReader) readBody(body *Body, isObject bool) {
-	kind := Kind(r.readUnsigned())
-	if !kind.isValid() || isObject && kind.checkObject() != nil {
-		r.markMalformed()
+func (r *blockReader) readAction(a *Action) {
+	flags := r.codes.readUnsigned()
+	kind := Kind(flags & kindMask)
+	if !kind.isValid() {
+		r.codes.markMalformed()
 		return
 	}
-	r.readMessage(bodySchemas[kind], r.allocateBody(body, kind))
+	if a.Cluster = r.cluster; flags&flagNewCluster != 0 {
+		a.Cluster = r.readString(&r.cluster)
+	}
+	if a.PrevVersion = r.version; flags&flagUnlinked != 0 {
+		a.PrevVersion += protowire.DecodeZigZag(r.codes.readUnsigned())
+	}
+	r.version = a.PrevVersion + int64(r.codes.readUnsigned())
+	r.time += protowire.DecodeZigZag(r.random.readUnsigned())
+	a.Version, a.Time, a.ActorInferred = r.version, r.time, flags&flagActorInferred != 0
+	a.Actor = r.readString(&r.actors[kind])
+	a.Tenant = r.readString(&r.tenant)
+	r.readMessage(bodySchemas[kind], r.allocateBody(&a.Body, kind))
+}
+
+func (r *blockReader) readString(previous *string) string {
+	switch code := r.codes.readUnsigned(); {
+	case code == codeEmpty:
+		return ""
+	case code == codePrevious:
+	case code < codeFirstReference:
+		*previous = r.readNewString(code, *previous)
+		r.table = append(r.table, *previous)
+	case code-codeFirstReference < uint64(len(r.table)):
+		*previous = r.table[code-codeFirstReference]
+	default:
+		r.codes.markMalformed()
+	}
+	return *previous
+}
+
+func (r *blockReader) readNewString(code uint64, previous string) string {
+	if code == codeUUID {
+		packed, text := r.random.takeBytes(uuidBytes), r.output.takeBytes(uuidTextBytes)
+		if len(packed) == uuidBytes && len(text) == uuidTextBytes {
+			unpackUUID((*[uuidTextBytes]byte)(text), (*[uuidBytes]byte)(packed))
+		}
+		return aliasString(text)
+	}
+	prefix := r.tenant
+	if code == codeAfterPrevious {
+		prefix = previous[:r.codes.readCount(len(previous))]
+	}
+	suffix := r.text.takeBytes(r.codes.readCount(len(r.text.data)))
+	text := r.output.takeBytes(len(prefix) + len(suffix))
+	copy(text[copy(text, prefix):], suffix)
+	return aliasString(text)
 }
 
 func (r *blockReader) readMessage(s *schema, message unsafe.Pointer) {
@@ -129,66 +198,54 @@ func (r *blockReader) readMessage(s *schema, message unsafe.Pointer) {
 		f := &s.fields[index]
 		switch value := f.locate(message); f.valueType {
 		case typeString:
-			*(*string)(value) = r.readString()
-		case typeVersion:
-			r.version += protowire.DecodeZigZag(r.readUnsigned())
-			*(*int64)(value) = r.version
-		case typePrevVersion:
-			*(*int64)(value) = r.version - int64(r.readUnsigned())
-		case typeTime:
-			r.time += protowire.DecodeZigZag(r.readUnsigned())
-			*(*int64)(value) = r.time
+			*(*string)(value) = r.readString(r.getPrevious(f, 0))
 		case typeInt:
-			*(*int)(value) = int(r.readUnsigned())
+			*(*int)(value) = int(r.codes.readUnsigned())
 		case typeBool:
-			*(*bool)(value) = r.readUnsigned() != 0
+			*(*bool)(value) = r.codes.readUnsigned() != 0
 		default:
-			if length := r.limitLength(r.readUnsigned()); length > 0 {
-				r.readList(f, value, length)
+			// Each item has a code.
+			if count := r.codes.readCount(len(r.codes.data) - r.codes.offset); count > 0 {
+				r.readList(f, value, count)
 			}
 		}
 	}
 }
 
-func (r *blockReader) readList(f *field, list unsafe.Pointer, length int) {
+func (r *blockReader) readList(f *field, list unsafe.Pointer, count int) {
 	switch f.valueType {
 	case typeStrings:
-		items := r.strings.takeInto(list, length)
+		items := r.strings.takeInto(list, count)
 		for index := range items {
-			items[index] = r.readString()
+			items[index] = r.readString(r.getPrevious(f, index))
 		}
 	case typeAmounts:
-		amounts := r.amounts.takeInto(list, length)
+		amounts := r.amounts.takeInto(list, count)
 		for index := range amounts {
-			amounts[index] = Amount{r.readString(), unpackAmount(r.readUnsigned())}
+			amounts[index] = Amount{r.readString(r.getPrevious(f, index)), unpackAmount(r.codes.readUnsigned())}
 		}
 	case typeLabels:
-		labels := r.labels.takeInto(list, length)
+		labels := r.labels.takeInto(list, count)
 		for index := range labels {
-			labels[index] = Label{r.readString(), r.readString()}
+			labels[index] = Label{r.readString(r.getPrevious(f, 2*index)), r.readString(r.getPrevious(f, 2*index+1))}
 		}
 	case typeBodies:
-		objects := r.bodies.takeInto(list, length)
+		objects := r.bodies.takeInto(list, count)
 		for index := range objects {
-			r.readBody(&objects[index], true)
+			r.readObject(&objects[index])
 		}
 	default:
-		for range length {
+		for range count {
 			r.readMessage(f.items, f.extend(&r.arena, list))
 		}
 	}
 }
 
-// MeasureBlock returns the number of actions in a block and about its size before compression, without decoding it.
-// Both are 0 for a malformed block.
-func MeasureBlock(data []byte) (actionCount, uncompressedBytes int) {
-	reader := &blockReader{fields: data}
-	reader.readUnsigned() // The format version.
-	count := reader.readUnsigned()
-	reader.readBytes(reader.readUnsigned())
-	var header zstd.Header
-	if header.Decode(data[reader.offset:]) != nil {
-		return 0, 0
+func (r *blockReader) readObject(object *Body) {
+	kind := Kind(r.codes.readCount(kindMask))
+	if !kind.isValid() || kind.checkObject() != nil {
+		r.codes.markMalformed()
+		return
 	}
-	return int(count), reader.offset + int(header.FrameContentSize)
+	r.readMessage(bodySchemas[kind], r.allocateBody(object, kind))
 }

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/to-harbor/plimsoll/action"
 )
@@ -39,4 +41,31 @@ func TestTruncatedOrExtendedBlockIsRefused(t *testing.T) {
 	}
 	_, err := action.DecodeBlock(append(slices.Clone(block), 0))
 	require.Error(t, err)
+}
+
+func TestOnlyExactUUIDsArePacked(t *testing.T) {
+	const uuid = "6f1c1f0e-8a52-4c7b-9d3e-0123456789ab"
+	var actions []action.Action
+	for offset := range len(uuid) {
+		for character := range rune(utf8.RuneSelf) {
+			actions = append(actions, newRelease(1, uuid[:offset]+string(character)+uuid[offset+1:]))
+		}
+	}
+	requireRoundTrips(t, append(actions, newRelease(1, "é"+uuid[2:])))
+}
+
+func TestStringsWithCommonPrefixesRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		drawName := func(minLength int) string {
+			return rapid.StringOfN(rapid.RuneFrom([]rune("aéè")), minLength, 4, -1).Draw(t, "name")
+		}
+		var actions []action.Action
+		for version := range int64(30) {
+			actions = append(actions, action.Action{
+				Cluster: "eu-1", Version: version + 1, PrevVersion: version, Actor: drawName(0), Tenant: drawName(0),
+				Body: &action.Bind{Pod: drawName(1), Namespace: drawName(1), Name: drawName(0), Node: drawName(1)},
+			})
+		}
+		requireRoundTrips(t, actions)
+	})
 }

@@ -13,94 +13,154 @@ import (
 
 // AppendBlock appends valid actions in the compact form in which they are stored. The result depends only on actions.
 func AppendBlock(dst []byte, actions []*Action) []byte {
-	writer := blockWriterPool.Get().(*blockWriter)
-	writer.reset(len(actions))
+	w := blockWriterPool.Get().(*blockWriter)
+	w.start(len(actions))
 	for _, a := range actions {
-		writer.writeMessage(actionSchema, unsafe.Pointer(a))
-		writer.writeBody(a.Body)
+		body, message := w.writeKind(a.Body)
+		w.writeHeader(a, body.kind)
+		w.writeMessage(body, message)
 	}
-	clear(writer.recentStrings)
-	dst = append(dst, blockFormatVersion)
-	dst = binary.AppendUvarint(dst, uint64(len(actions)))
-	dst = protowire.AppendBytes(dst, writer.uuids)
-	dst = writer.compressor.EncodeAll(writer.fields, dst)
-	blockWriterPool.Put(writer) // Not deferred: after a panic, recentStrings would corrupt the next block.
+	block := binary.AppendUvarint(append(w.block[:0], blockFormatVersion), uint64(len(actions)))
+	block = binary.AppendUvarint(block, uint64(w.stringBytes))
+	block = binary.AppendUvarint(block, uint64(len(w.codes)))
+	for _, count := range w.counts {
+		block = binary.AppendUvarint(block, uint64(count))
+	}
+	block = protowire.AppendBytes(block, w.random)
+	// Codes and text have different byte frequencies, so each gets a frame with its own entropy tables.
+	w.block = w.compressor.EncodeAll(w.text, w.compressor.EncodeAll(w.codes, block))
+	dst = append(dst, w.block...)
+
+	clear(w.stringCache)
+	w.blockContext = blockContext{}
+	blockWriterPool.Put(w) // Not deferred: after a panic, the writer's state would corrupt the next block.
 	return dst
 }
 
-// Bounds on the slot count of blockWriter.recentStrings.
+// Bounds on the slot count of blockWriter.stringCache.
 const (
-	minStringSlots = 1 << 9
+	minStringSlots = 1 << 10
 	maxStringSlots = 1 << 13
 )
 
 type blockWriter struct {
-	compressor *zstd.Encoder
-	fields     []byte
-	uuids      []byte
-	// recentStrings is a direct-mapped cache of the string table. A string that it has lost is stored again.
-	recentStrings []tableEntry
-	stringCount   int
-	version, time int64
+	blockContext
+	compressor                 *zstd.Encoder
+	codes, text, random, block []byte
+	// stringCache is a direct-mapped cache of the string table. A string that it has lost is stored again.
+	stringCache              []tableEntry
+	stringCount, stringBytes int
+	counts                   slabCounts
 }
 
 type tableEntry struct {
 	text  string
-	index int
+	index uint32
+	// hash saves reading the text of another string, which has often left the CPU cache.
+	hash uint32
 }
 
 var blockWriterPool = sync.Pool{New: func() any {
 	// The options are constant and valid. The container of a block checksums it.
 	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<18), zstd.WithAllLitEntropyCompression(true))
-	return &blockWriter{compressor: compressor, recentStrings: make([]tableEntry, maxStringSlots)}
+	return &blockWriter{compressor: compressor, stringCache: make([]tableEntry, maxStringSlots)}
 }}
 
-func (w *blockWriter) reset(actionCount int) {
-	w.fields, w.uuids, w.version, w.time = w.fields[:0], w.uuids[:0], 0, 0
-	w.recentStrings = w.recentStrings[:min(max(minStringSlots, 8<<bits.Len(uint(actionCount))), maxStringSlots)]
-	for index, text := range predefinedStrings {
-		*w.findSlot(text) = tableEntry{text, index}
+func (w *blockWriter) start(actionCount int) {
+	w.codes, w.text, w.random = w.codes[:0], w.text[:0], w.random[:0]
+	w.stringCount, w.stringBytes, w.counts = 0, 0, slabCounts{}
+	w.stringCache = w.stringCache[:min(max(minStringSlots, 16<<bits.Len(uint(actionCount))), maxStringSlots)]
+	for _, text := range predefinedStrings {
+		w.internString(text)
 	}
-	w.stringCount = len(predefinedStrings)
 }
 
-func (w *blockWriter) findSlot(text string) *tableEntry {
-	return &w.recentStrings[xxh3.HashString(text)&uint64(len(w.recentStrings)-1)]
-}
-
-func (w *blockWriter) writeUnsigned(value uint64) { w.fields = binary.AppendUvarint(w.fields, value) }
-
-func (w *blockWriter) writeDelta(previous *int64, value int64) {
-	w.fields = binary.AppendVarint(w.fields, value-*previous)
-	*previous = value
-}
-
-func (w *blockWriter) writeString(text string) {
-	if text == "" {
-		w.writeUnsigned(codeEmpty)
-		return
+// internString returns the index of text in the string table, or adds it there.
+func (w *blockWriter) internString(text string) (index uint32, found bool) {
+	hash := xxh3.HashString(text)
+	slot := &w.stringCache[hash>>32&uint64(len(w.stringCache)-1)]
+	if slot.hash == uint32(hash) && slot.text == text {
+		return slot.index, true
 	}
-	slot := w.findSlot(text)
-	if slot.text == text {
-		w.writeUnsigned(codeFirstNumbered + uint64(slot.index)<<1)
-		return
-	}
-	*slot = tableEntry{text, w.stringCount}
+	*slot = tableEntry{text, uint32(w.stringCount), uint32(hash)}
 	w.stringCount++
-	if packed, isUUID := packUUID(text); isUUID {
-		w.writeUnsigned(codeUUID)
-		w.uuids = append(w.uuids, packed[:]...)
-		return
-	}
-	w.writeUnsigned(codeFirstNumbered + uint64(len(text))<<1 + 1)
-	w.fields = append(w.fields, text...)
+	return 0, false
 }
 
-func (w *blockWriter) writeBody(body Body) {
+func (w *blockWriter) writeCode(value uint64) { w.codes = binary.AppendUvarint(w.codes, value) }
+
+func (w *blockWriter) writeKind(body Body) (*schema, unsafe.Pointer) {
 	s, message := inspectBody(body)
-	w.writeUnsigned(uint64(s.kind))
-	w.writeMessage(s, message)
+	w.writeCode(uint64(s.kind))
+	w.counts.add(s.slab, 1)
+	return s, message
+}
+
+// writeHeader adds flags to the last code, which is kind.
+func (w *blockWriter) writeHeader(a *Action, kind Kind) {
+	flagsOffset := len(w.codes) - 1
+	var flags byte
+	if a.Cluster != w.cluster {
+		flags |= flagNewCluster
+		w.writeString(a.Cluster, &w.cluster)
+	}
+	if a.ActorInferred {
+		flags |= flagActorInferred
+	}
+	if a.PrevVersion != w.version {
+		flags |= flagUnlinked
+		w.writeCode(protowire.EncodeZigZag(a.PrevVersion - w.version))
+	}
+	w.codes[flagsOffset] |= flags
+	w.writeCode(uint64(a.Version - a.PrevVersion))
+	w.random = binary.AppendVarint(w.random, a.Time-w.time)
+	w.version, w.time = a.Version, a.Time
+	w.writeString(a.Actor, &w.actors[kind])
+	w.writeString(a.Tenant, &w.tenant)
+}
+
+// writeString writes text relative to *previous, which it replaces unless it is empty.
+func (w *blockWriter) writeString(text string, previous *string) {
+	switch text {
+	case "":
+		w.codes = append(w.codes, codeEmpty)
+		return
+	case *previous:
+		w.codes = append(w.codes, codePrevious)
+		return
+	}
+	if index, found := w.internString(text); found {
+		w.writeCode(codeFirstReference + uint64(index))
+	} else {
+		w.writeNewString(text, *previous)
+	}
+	*previous = text
+}
+
+func (w *blockWriter) writeNewString(text, previous string) {
+	w.stringBytes += len(text)
+	var isUUID bool
+	if w.random, isUUID = appendPackedUUID(w.random, text); isUUID {
+		w.codes = append(w.codes, codeUUID)
+		return
+	}
+	code, prefixBytes := uint64(codeAfterPrevious), measureCommonPrefix(text, previous)
+	if tenantBytes := measureCommonPrefix(text, w.tenant); tenantBytes > prefixBytes && tenantBytes == len(w.tenant) {
+		code, prefixBytes = codeAfterTenant, tenantBytes
+	}
+	if w.writeCode(code); code == codeAfterPrevious {
+		w.writeCode(uint64(prefixBytes))
+	}
+	w.writeCode(uint64(len(text) - prefixBytes))
+	w.text = append(w.text, text[prefixBytes:]...)
+}
+
+func measureCommonPrefix(a, b string) (byteCount int) {
+	for byteCount < len(a) && byteCount < len(b) && a[byteCount] == b[byteCount] {
+		byteCount++
+	}
+	return byteCount
 }
 
 func (w *blockWriter) writeMessage(s *schema, message unsafe.Pointer) {
@@ -108,47 +168,36 @@ func (w *blockWriter) writeMessage(s *schema, message unsafe.Pointer) {
 		f := &s.fields[index]
 		switch value := f.locate(message); f.valueType {
 		case typeString:
-			w.writeString(*(*string)(value))
-		case typeVersion:
-			w.writeDelta(&w.version, *(*int64)(value))
-		case typePrevVersion:
-			w.writeUnsigned(uint64(w.version - *(*int64)(value)))
-		case typeTime:
-			w.writeDelta(&w.time, *(*int64)(value))
+			w.writeString(*(*string)(value), w.getPrevious(f, 0))
 		case typeInt:
-			w.writeUnsigned(uint64(*(*int)(value)))
+			w.writeCode(uint64(*(*int)(value)))
 		case typeBool:
-			w.writeUnsigned(protowire.EncodeBool(*(*bool)(value)))
+			w.codes = append(w.codes, byte(protowire.EncodeBool(*(*bool)(value))))
 		default:
-			w.writeList(f, value)
+			count := countItems(value)
+			if w.writeCode(uint64(count)); count > 0 {
+				w.counts.add(f.slab, count)
+				w.writeList(f, value)
+			}
 		}
 	}
 }
 
 func (w *blockWriter) writeList(f *field, list unsafe.Pointer) {
-	w.writeUnsigned(uint64(countItems(list)))
-	switch f.valueType {
-	case typeStrings:
-		for _, item := range *(*[]string)(list) {
-			w.writeString(item)
-		}
-	case typeAmounts:
-		for _, amount := range *(*[]Amount)(list) {
-			w.writeString(amount.Name)
-			w.writeUnsigned(packAmount(amount.Value))
-		}
-	case typeLabels:
-		for _, label := range *(*[]Label)(list) {
-			w.writeString(label.Key)
-			w.writeString(label.Value)
-		}
-	case typeBodies:
-		for _, object := range *(*[]Body)(list) {
-			w.writeBody(object)
-		}
-	default:
-		for index := range countItems(list) {
-			w.writeMessage(f.items, f.locateItem(list, index))
+	for index := range countItems(list) {
+		switch item := f.locateItem(list, index); f.valueType {
+		case typeStrings:
+			w.writeString(*(*string)(item), w.getPrevious(f, index))
+		case typeAmounts:
+			w.writeString((*Amount)(item).Name, w.getPrevious(f, index))
+			w.writeCode(packAmount((*Amount)(item).Value))
+		case typeLabels:
+			w.writeString((*Label)(item).Key, w.getPrevious(f, 2*index))
+			w.writeString((*Label)(item).Value, w.getPrevious(f, 2*index+1))
+		case typeBodies:
+			w.writeMessage(w.writeKind(*(*Body)(item)))
+		default:
+			w.writeMessage(f.items, item)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package action
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"unsafe"
 )
 
@@ -19,6 +20,7 @@ type schema struct {
 	size uintptr
 	// kind is 0 unless the message is a body.
 	kind Kind
+	slab slabID
 	// check, if set, validates a message whose fields are each valid.
 	check func(message unsafe.Pointer) error
 }
@@ -27,8 +29,12 @@ type schema struct {
 type field struct {
 	valueType valueType
 	flags     fieldFlags
-	offset    uintptr
-	name      string
+	// context is equal for the fields of one name, and below maxFieldNames.
+	context uint8
+	// slab holds the items of a list or map.
+	slab   slabID
+	offset uintptr
+	name   string
 	// itemBytes is the size of an item of a list or map.
 	itemBytes uintptr
 	// items and extend are set for typeMessages. extend appends a zero message to list, and returns its address.
@@ -66,9 +72,10 @@ const (
 // defineSchema returns the schema of T. listFields describes the fields of the T that it gets. check may be nil.
 func defineSchema[T any](listFields func(*T) []field, check func(*T) error) *schema {
 	prototype := new(T)
-	s := &schema{fields: listFields(prototype), size: unsafe.Sizeof(*prototype)}
+	s := &schema{fields: listFields(prototype), size: unsafe.Sizeof(*prototype), slab: findSlab(prototype)}
 	for index := range s.fields {
-		s.fields[index].offset -= uintptr(unsafe.Pointer(prototype))
+		f := &s.fields[index]
+		f.offset, f.context = f.offset-uintptr(unsafe.Pointer(prototype)), registerFieldName(f.name)
 	}
 	if body, isBody := any(prototype).(Body); isBody {
 		s.kind = body.Kind()
@@ -77,6 +84,21 @@ func defineSchema[T any](listFields func(*T) []field, check func(*T) error) *sch
 		s.check = func(message unsafe.Pointer) error { return check((*T)(message)) }
 	}
 	return s
+}
+
+const maxFieldNames = 48
+
+// fieldNames is only appended to while the package initializes.
+var fieldNames []string
+
+func registerFieldName(name string) (index uint8) {
+	if !slices.Contains(fieldNames, name) {
+		fieldNames = append(fieldNames, name)
+	}
+	if len(fieldNames) > maxFieldNames {
+		panic("the schemas have more than maxFieldNames distinct field names")
+	}
+	return uint8(slices.Index(fieldNames, name))
 }
 
 // newField describes the string, bool, int, map or list at pointer.
@@ -90,9 +112,9 @@ func newField[T any](name string, flags fieldFlags, pointer *T) field {
 	case *int:
 		f.valueType = typeInt
 	case *[]string:
-		f.valueType = typeStrings
+		f.valueType, f.slab = typeStrings, slabStrings
 	case *Amounts:
-		f.valueType = typeAmounts
+		f.valueType, f.slab = typeAmounts, slabAmounts
 	case *Labels:
 		f.valueType = typeLabels
 	case *[]Body:
@@ -113,7 +135,8 @@ func newInt64Field(name string, encoding valueType, pointer *int64) field {
 // newMessagesField describes a list of the messages that items describes, allocated from the slab of getSlab.
 func newMessagesField[T any](name string, pointer *[]T, items *schema, getSlab func(*arena) *slab[T]) field {
 	return field{
-		name: name, valueType: typeMessages, offset: uintptr(unsafe.Pointer(pointer)), itemBytes: items.size, items: items,
+		name: name, valueType: typeMessages, offset: uintptr(unsafe.Pointer(pointer)),
+		itemBytes: items.size, items: items, slab: items.slab,
 		extend: func(a *arena, list unsafe.Pointer) unsafe.Pointer {
 			return unsafe.Pointer(getSlab(a).extend((*[]T)(list)))
 		},
