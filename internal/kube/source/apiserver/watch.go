@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,10 +38,11 @@ func (s *Source) WatchCommits(ctx context.Context, kinds []*commit.Kind, receive
 			return s.readLowestRevision(ctx, kinds)
 		})
 	})
+	eventRevisions := make([]atomic.Int64, len(kinds))
 	wait.UntilWithContext(ctx, func(ctx context.Context) {
-		for _, kind := range kinds {
+		for index, kind := range kinds {
 			group.Go(func() error {
-				err := classifyError(s.watchUntilBookmark(ctx, kind, receiver))
+				err := classifyError(s.watchUntilBookmark(ctx, kind, receiver, &eventRevisions[index]))
 				if err == nil || isTransient(err) {
 					return nil
 				}
@@ -72,14 +74,19 @@ func (s *Source) readLowestRevision(ctx context.Context, kinds []*commit.Kind) (
 }
 
 // watchUntilBookmark runs one watch from the watermark of kind. Concurrent watches deliver the same events, and the
-// receiver drops the repetitions.
-func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, receiver commit.Receiver) error {
+// receiver drops the repetitions. They share eventRevision, the revision of the newest event of kind.
+func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, eventRevision *atomic.Int64) error {
 	ctx, cancel := context.WithTimeout(ctx, watchDeadline)
 	defer cancel()
+	startRevision := receiver.GetWatermark(kind)
+	if startRevision == eventRevision.Load() {
+		// An earlier watch may have ended between two events of that revision, so it is read again.
+		startRevision--
+	}
 	stream, err := s.newRequest(kind, &metav1.ListOptions{
 		Watch:               true,
 		AllowWatchBookmarks: true,
-		ResourceVersion:     strconv.FormatInt(receiver.GetWatermark(kind), 10),
+		ResourceVersion:     strconv.FormatInt(startRevision, 10),
 		TimeoutSeconds:      new(watchTimeoutSeconds),
 	}).MaxRetries(0).Watch(ctx)
 	if err != nil {
@@ -104,6 +111,9 @@ func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, rece
 			return commit.NewSharedRevisionError(revision)
 		}
 		previousRevision = revision
+		if revision >= receiver.GetWatermark(kind) {
+			eventRevision.Store(revision)
+		}
 		err = receiver.AddEvent(ctx, commit.Event{Kind: kind, Type: event.Type, Revision: revision, Object: object, ReceivedAt: time.Now()})
 		if err != nil {
 			return err
