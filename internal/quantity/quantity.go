@@ -11,11 +11,7 @@ import (
 
 // ConvertToUnit returns value in unit, rounded up and clamped to the range of an amount.
 func ConvertToUnit(value resource.Quantity, unit string) int64 {
-	var scale resource.Scale
-	if unit == action.UnitMilli {
-		scale = resource.Milli
-	}
-	switch {
+	switch scale := getScale(unit); {
 	case value.Sign() <= 0:
 		return 0
 	// Quantity.Cmp would compute every digit of a value such as 1e1000000000.
@@ -24,4 +20,20 @@ func ConvertToUnit(value resource.Quantity, unit string) int64 {
 	default:
 		return value.ScaledValue(scale)
 	}
+}
+
+// TruncateToUnit is ConvertToUnit, but rounds down.
+func TruncateToUnit(value resource.Quantity, unit string) int64 {
+	amount := ConvertToUnit(value, unit)
+	if 0 < amount && amount < math.MaxInt64 && resource.NewScaledQuantity(amount, getScale(unit)).Cmp(value) > 0 {
+		amount--
+	}
+	return amount
+}
+
+func getScale(unit string) resource.Scale {
+	if unit == action.UnitMilli {
+		return resource.Milli
+	}
+	return 0
 }

@@ -3,10 +3,13 @@
 package kubernetes
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	resourcev1 "k8s.io/api/resource/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -116,5 +119,32 @@ func TestSchedulerOvercommitRaisesOneAlertThatNamesRepublish(t *testing.T) {
 		alerts := e.listAlerts(cluster)
 		require.Len(t, alerts, len(bugs)+1)
 		e.requireDoubleAllocation(history, alerts[len(bugs)])
+	}
+}
+
+func TestIncompleteAndOversizedPoolsRaiseNoFalseCriticalAlert(t *testing.T) {
+	t.Parallel()
+	e := startEnvironment(t, controlplane.Options{WithControllers: true})
+	e.startBothAgents()
+
+	// Only the first slice of generation 2 exists. Its limit fits both devices, and that of generation 1 only one.
+	first, second := kubetest.NewSlicePair("incomplete", 1)
+	first.Spec.SharedCounters[0].Counters["memory"] = resourcev1.Counter{Value: resource.MustParse("40Gi")}
+	e.CreateObjects(first, second)
+	first, _ = kubetest.NewSlicePair("incomplete", 2)
+	e.ReplaceObject(driverActor, first)
+	for _, slice := range kubetest.NewOversizedPool("oversized") {
+		e.CreateObjects(slice)
+	}
+	e.CreateObjects(newReservedNode("incomplete"), newReservedNode("oversized"))
+	e.runPodOnNode("acme", "large", "oversized")
+	e.runPodOnNode("acme", "first", "incomplete")
+	e.runPodOnNode("acme", "second", "incomplete")
+	e.waitUntilCurrent(bothClusters...)
+	for _, cluster := range bothClusters {
+		alerts := e.listAlerts(cluster)
+		require.Len(t, alerts, 1)
+		require.Equal(t, []api.Rule{api.RuleUnknownDevice}, alerts[0].Rules)
+		require.Contains(t, fmt.Sprint(e.readStatus(cluster).Coverage), kubetest.Driver+"/oversized")
 	}
 }

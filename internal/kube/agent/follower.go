@@ -100,13 +100,18 @@ func (f *follower) watchScope(ctx context.Context, scope commit.Scope) error {
 
 func (f *follower) appendBatch(ctx context.Context, state *storeState, batch merge.Batch) error {
 	for _, event := range batch.Events {
-		mapped := state.applyEvent(event)
+		mapped, needsSnapshot := state.applyEvent(event)
+		f.cursor.advanceToRevision(event.Revision, state)
+		if needsSnapshot {
+			if err := f.appendSnapshot(ctx, state); err != nil {
+				return err
+			}
+		}
 		if mapped == nil {
 			continue
 		}
 		mapped.Cluster, mapped.PrevVersion = f.cursor.Cluster, f.cursor.Version
 		f.cursor.Version = event.Revision
-		f.cursor.advanceToRevision(event.Revision, state)
 		if err := f.outbox.addAction(ctx, mapped, f.cursor); err != nil {
 			return err
 		}

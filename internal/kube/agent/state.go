@@ -35,7 +35,7 @@ func loadState(ctx context.Context, source commit.Source, options mapping.Option
 }
 
 // applyEvent returns the result of mapping.Mapper.MapEvent.
-func (s *storeState) applyEvent(event commit.Event) *action.Action {
+func (s *storeState) applyEvent(event commit.Event) (mapped *action.Action, needsSnapshot bool) {
 	s.updateDigest(event.Kind, event.Object, event.Type == watch.Deleted)
 	return s.mapper.MapEvent(event)
 }

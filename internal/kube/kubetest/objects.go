@@ -2,8 +2,10 @@
 package kubetest
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	corev1 "k8s.io/api/core/v1"
 	networkingv1 "k8s.io/api/networking/v1"
@@ -122,6 +124,25 @@ func NewSlicePair(node string, generation int64) (first, second *resourcev1.Reso
 		return slice
 	}
 	return newHalf("gpu-0"), newHalf("gpu-1")
+}
+
+// NewOversizedPool returns the slices of a pool whose put_pool exceeds action.MaxLineBytes.
+func NewOversizedPool(node string) []*resourcev1.ResourceSlice {
+	capacity := map[resourcev1.QualifiedName]resourcev1.DeviceCapacity{}
+	for index := range resourcev1.ResourceSliceMaxAttributesAndCapacitiesPerDevice {
+		name := fmt.Sprintf("%s/c%031d", strings.Repeat("d", resourcev1.DeviceMaxDomainLength), index)
+		capacity[resourcev1.QualifiedName(name)] = resourcev1.DeviceCapacity{Value: resource.MustParse("1")}
+	}
+	pool := make([]*resourcev1.ResourceSlice, 11)
+	for index := range pool {
+		slice := NewSlice(node, nil)
+		slice.Name, slice.Spec.SharedCounters, slice.Spec.Pool.ResourceSliceCount = fmt.Sprint(node, "-", index), nil, int64(len(pool))
+		for deviceIndex := range resourcev1.ResourceSliceMaxDevices {
+			slice.Spec.Devices = append(slice.Spec.Devices, resourcev1.Device{Name: fmt.Sprint("gpu-", index, "-", deviceIndex), Capacity: capacity})
+		}
+		pool[index] = slice
+	}
+	return pool
 }
 
 // NewDeviceClass returns the class DeviceClass, which selects every device.

@@ -39,7 +39,7 @@ func convertAllocation(claim *resourcev1.ResourceClaim) *action.Allocate {
 		allocation.Devices = append(allocation.Devices, action.Entry{
 			Pool:    formatPoolName(result.Driver, result.Pool),
 			Device:  result.Device,
-			Amounts: convertQuantities(result.ConsumedCapacity, getCounterUnit),
+			Amounts: convertDeviceCharges(result.ConsumedCapacity),
 			Admin:   ptr.Deref(result.AdminAccess, false),
 		})
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// setResolver returns the prefix of the counters of the set that slice calls setName. It is "set/", or "slice/set/"
+// setResolver returns the prefix of the counters of the set that slice calls setName. It is "set", or "slice/set"
 // if several slices each define a set of that name, as Kubernetes 1.34 permits. The shorter form is preferred,
 // because a restarted driver generates new slice names.
 type setResolver func(slice *sliceRecord, setName string) (prefix string, isDefined bool)
@@ -14,9 +14,9 @@ type setResolver func(slice *sliceRecord, setName string) (prefix string, isDefi
 func resolveLocalSet(slice *sliceRecord, setName string, isReused bool) (prefix string, isDefined bool) {
 	_, isDefined = slice.counterSets[setName]
 	if isReused {
-		return slice.name + "/" + setName + "/", isDefined
+		return slice.name + "/" + setName, isDefined
 	}
-	return setName + "/", isDefined
+	return setName, isDefined
 }
 
 // counterSetIndex maps the name of a counter set to the number of slices of a whole pool that define it.
@@ -47,10 +47,14 @@ func newSetNameFilter(driver, setName string) SetNameFilter {
 	return 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
 }
 
+func (f SetNameFilter) containsName(driver, setName string) bool {
+	return newSetNameFilter(driver, setName)&^f == 0
+}
+
 // resolveSet is the setResolver of an incomplete pool. It knows no set of another slice: that is the layout of
 // Kubernetes 1.35, which does not allocate from an incomplete pool.
 func (f SetNameFilter) resolveSet(slice *sliceRecord, setName string) (prefix string, isDefined bool) {
-	return resolveLocalSet(slice, setName, newSetNameFilter(slice.driver, setName)&^f == 0)
+	return resolveLocalSet(slice, setName, f.containsName(slice.driver, setName))
 }
 
 // findReusedSetNames returns the set names that two slices of one generation both define, for different devices.

@@ -57,7 +57,7 @@ func TestMapperLoadedFromListEqualsMapperThatFollowedHistory(t *testing.T) {
 				require.NoError(t, f.store.ListObjects(t.Context(), kind, event.Revision-1, restarted.LoadObject))
 			}
 			require.Equal(t, f.mapper.BuildSnapshot("test", 1), restarted.BuildSnapshot("test", 1))
-			require.Equal(t, f.mapper.MapEvent(event), restarted.MapEvent(event))
+			require.Equal(t, f.mapEvent(event), (&fixture{t: t, mapper: restarted}).mapEvent(event))
 		}
 	})
 }

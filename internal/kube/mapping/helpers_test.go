@@ -33,7 +33,10 @@ func newFixture(t require.TestingT, edits ...func(*mapping.Options)) *fixture {
 
 // mapEvent returns the validated action of event, with a nil Body if it has none.
 func (f *fixture) mapEvent(event commit.Event) action.Action {
-	mapped := f.mapper.MapEvent(event)
+	mapped, needsSnapshot := f.mapper.MapEvent(event)
+	if needsSnapshot {
+		mapped = &f.mapper.BuildSnapshot("test", event.Revision)[0]
+	}
 	if mapped == nil {
 		return action.Action{}
 	}

@@ -76,6 +76,9 @@ type Mapper struct {
 	quotas nestedMap[action.Amounts]
 }
 
+// snapshotMarker is the result of applyChange for a change that no single action can state.
+var snapshotMarker action.Body = &action.Snapshot{}
+
 // New returns a Mapper with no objects.
 func New(options Options, scope commit.Scope) *Mapper {
 	return &Mapper{
@@ -105,16 +108,16 @@ func (m *Mapper) LoadObject(object commit.Object) {
 }
 
 // MapEvent applies event and returns its action, or nil if the mapped state did not change.
-// The caller sets Cluster and PrevVersion.
-func (m *Mapper) MapEvent(event commit.Event) *action.Action {
+// The caller sets Cluster and PrevVersion. If needsSnapshot is set, the action is that of BuildSnapshot instead.
+func (m *Mapper) MapEvent(event commit.Event) (mapped *action.Action, needsSnapshot bool) {
 	body := m.applyChange(event.Object, event.Type == watch.Deleted)
 	if body == nil && event.Kind == commit.Pods && event.Type == watch.Added {
 		body = m.restateQuota(event.Object.GetNamespace())
 	}
-	if body == nil {
-		return nil
+	if body == nil || body == snapshotMarker {
+		return nil, body == snapshotMarker
 	}
-	mapped := &action.Action{Version: event.Revision, Tenant: m.getOwner(event.Object.GetNamespace()), Body: body}
+	mapped = &action.Action{Version: event.Revision, Tenant: m.getOwner(event.Object.GetNamespace()), Body: body}
 	if !event.ReceivedAt.IsZero() {
 		mapped.Time = event.ReceivedAt.UnixNano()
 	}
@@ -122,7 +125,7 @@ func (m *Mapper) MapEvent(event commit.Event) *action.Action {
 		mapped.Actor = inferActor(event.Object, body)
 		mapped.ActorInferred = mapped.Actor != ""
 	}
-	return mapped
+	return mapped, false
 }
 
 func (m *Mapper) applyChange(object commit.Object, isDeleted bool) action.Body {

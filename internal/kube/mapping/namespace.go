@@ -24,7 +24,11 @@ func (m *Mapper) applyNamespace(namespace *corev1.Namespace, isDeleted bool) act
 	}
 	previous := m.namespaces[namespace.Name]
 	m.namespaces[namespace.Name] = namespaceRecord{body: body, isTerminating: namespace.DeletionTimestamp != nil}
-	return omitUnchanged(previous.body, body)
+	changed := omitUnchanged(previous.body, body)
+	if changed == nil && namespace.DeletionTimestamp != nil {
+		return m.restateQuota(namespace.Name)
+	}
+	return changed
 }
 
 func (m *Mapper) getOwner(namespace string) string {

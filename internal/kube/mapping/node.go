@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"net/netip"
+	"slices"
 
 	corev1 "k8s.io/api/core/v1"
 
@@ -14,6 +15,15 @@ type nodeRecord struct {
 }
 
 func (m *Mapper) applyNode(node *corev1.Node, isDeleted bool) action.Body {
+	previousCIDRs := m.nodes[node.Name].podCIDRs
+	body := m.storeNode(node, isDeleted)
+	if !slices.Equal(previousCIDRs, m.nodes[node.Name].podCIDRs) && m.isPolicyChangedByNode(node.Name, previousCIDRs) {
+		return snapshotMarker
+	}
+	return body
+}
+
+func (m *Mapper) storeNode(node *corev1.Node, isDeleted bool) action.Body {
 	if isDeleted {
 		delete(m.nodes, node.Name)
 		return &action.DeleteNode{Name: node.Name}

@@ -93,7 +93,7 @@ func (m *Mapper) newPodRecord(pod *corev1.Pod) *podRecord {
 		Node:      pod.Spec.NodeName,
 		Requests:  convertResources(requests),
 	}}
-	record.isGrantedByKubelet = hasGrant && pod.Generation > 1 || isAdmitted(pod) && findManager(pod, "nodeName") != ""
+	record.isGrantedByKubelet = (hasGrant || isAdmitted(pod)) && (pod.Generation > 1 || findManager(pod, "nodeName") != "")
 	if m.followsClaims {
 		record.claimNames = listClaimNames(pod)
 	}

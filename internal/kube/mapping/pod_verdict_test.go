@@ -45,3 +45,26 @@ func TestSnapshotOfSchedulerOvercommitIsCritical(t *testing.T) {
 	c.putObject(newScheduledPod("second", "6"))
 	c.requireSnapshot(api.RuleNodeOvercommit)
 }
+
+func TestSnapshotOfResizeWithoutReportedGrantIsNotCritical(t *testing.T) {
+	c := newCheckedCluster(t)
+	pod := newScheduledPod("web", "100")
+	pod.Generation, pod.Status.StartTime = 2, new(metav1.Now())
+	c.putObject(kubetest.NewNode("node", "8"))
+	c.putObject(pod)
+	c.requireSnapshot(api.RuleAdmissionOvercommit)
+}
+
+func TestQuotaAppliesAgainAfterUnlimitedNamespaceIsDeleted(t *testing.T) {
+	c := newCheckedCluster(t)
+	unlimited := kubetest.NewNamespace("dev", "acme")
+	c.requirePut(unlimited)
+	c.requirePut(kubetest.NewNamespace("prod", "acme"))
+	c.requirePut(kubetest.NewPolicy("prod", "deny"))
+	c.requirePut(kubetest.NewQuota("prod", "compute", "cpu", "3"))
+	c.requirePut(newScheduledPod("first", "2"))
+	unlimited.DeletionTimestamp = new(metav1.Now())
+	c.requirePut(unlimited)
+	c.requireDelete(unlimited)
+	c.requirePut(newScheduledPod("second", "2"), api.RuleQuotaExceeded)
+}

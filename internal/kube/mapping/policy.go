@@ -3,6 +3,7 @@ package mapping
 import (
 	"net/netip"
 	"slices"
+	"sync"
 
 	"go4.org/netipx"
 	networkingv1 "k8s.io/api/networking/v1"
@@ -32,11 +33,7 @@ func (m *Mapper) applyPolicy(policy *networkingv1.NetworkPolicy, isDeleted bool)
 	}
 	previous, current := m.policies[key], newPolicyRecord(policy)
 	m.policies[key] = current
-	if len(previous.ipBlocks)+len(current.ipBlocks) > 0 {
-		// The pod addresses may have changed since the last put_policy, so its body is unknown.
-		return m.buildPolicy(current)
-	}
-	return omitUnchanged(&previous.body, &current.body)
+	return omitUnchanged(m.buildPolicy(previous), m.buildPolicy(current))
 }
 
 func newPolicyRecord(policy *networkingv1.NetworkPolicy) policyRecord {
@@ -66,27 +63,55 @@ func newPolicyRecord(policy *networkingv1.NetworkPolicy) policyRecord {
 }
 
 func (m *Mapper) buildPolicy(record policyRecord) *action.PutPolicy {
-	if slices.ContainsFunc(record.ipBlocks, m.coversPodAddresses) {
+	if len(record.ipBlocks) > 0 && record.admitsPodAddresses(m.listPodCIDRs("")) {
 		record.body.FromNamespaces = []action.Selector{{}}
 	}
 	return &record.body
 }
 
-// coversPodAddresses reports whether block contains an address that a pod can have. If no pod range is known, only
-// a block that contains every private range of its family is certain to.
-func (m *Mapper) coversPodAddresses(block *netipx.IPSet) bool {
-	if podCIDRs := m.listPodCIDRs(); len(podCIDRs) > 0 {
-		return slices.ContainsFunc(podCIDRs, block.OverlapsPrefix)
+// isPolicyChangedByNode reports whether some result of buildPolicy differed while nodeName had previousCIDRs.
+func (m *Mapper) isPolicyChangedByNode(nodeName string, previousCIDRs []netip.Prefix) bool {
+	currentCIDRs := m.nodes[nodeName].podCIDRs
+	listOtherCIDRs := sync.OnceValue(func() []netip.Prefix { return m.listPodCIDRs(nodeName) })
+	for _, record := range m.policies {
+		switch {
+		case len(record.ipBlocks) == 0 || record.body.Public:
+		case len(listOtherCIDRs()) == 0:
+			if record.admitsPodAddresses(previousCIDRs) != record.admitsPodAddresses(currentCIDRs) {
+				return true
+			}
+		case record.overlapsAny(previousCIDRs) != record.overlapsAny(currentCIDRs) && !record.overlapsAny(listOtherCIDRs()):
+			return true
+		}
 	}
+	return false
+}
+
+func (r *policyRecord) overlapsAny(prefixes []netip.Prefix) bool {
+	return slices.ContainsFunc(r.ipBlocks, func(block *netipx.IPSet) bool { return slices.ContainsFunc(prefixes, block.OverlapsPrefix) })
+}
+
+// admitsPodAddresses reports whether an ipBlock contains an address that a pod can have. If no pod range is known, only
+// a block that contains every private range of its family is certain to.
+func (r *policyRecord) admitsPodAddresses(podCIDRs []netip.Prefix) bool {
+	if len(podCIDRs) > 0 {
+		return r.overlapsAny(podCIDRs)
+	}
+	return slices.ContainsFunc(r.ipBlocks, containsPrivateRanges)
+}
+
+func containsPrivateRanges(block *netipx.IPSet) bool {
 	return slices.ContainsFunc(privateRanges, func(family []netip.Prefix) bool {
 		return !slices.ContainsFunc(family, func(prefix netip.Prefix) bool { return !block.ContainsPrefix(prefix) })
 	})
 }
 
-func (m *Mapper) listPodCIDRs() []netip.Prefix {
+func (m *Mapper) listPodCIDRs(excludedNode string) []netip.Prefix {
 	podCIDRs := slices.Clone(m.options.PodCIDRs)
-	for _, node := range m.nodes {
-		podCIDRs = append(podCIDRs, node.podCIDRs...)
+	for name, node := range m.nodes {
+		if name != excludedNode {
+			podCIDRs = append(podCIDRs, node.podCIDRs...)
+		}
 	}
 	return podCIDRs
 }

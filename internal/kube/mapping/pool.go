@@ -26,10 +26,15 @@ func (m *Mapper) applySlice(slice *resourcev1.ResourceSlice, isDeleted bool) act
 		m.storeSlice(slice)
 	}
 	switch current := m.buildInventory(poolName); {
+	case current.isOversized != previous.isOversized:
+		// Only a snapshot can change the coverage.
+		return snapshotMarker
 	case len(m.poolSlices[poolName]) == 0:
 		return &action.DeletePool{Name: poolName}
 	case current.body == nil:
 		return nil
+	case current.isOversized:
+		return current.body
 	case current.isWhole && previous.isWhole:
 		return omitUnchanged(previous.body, current.body)
 	case !current.isWhole && previous.body != nil && containsInventory(previous.body, current.body):

@@ -1,10 +1,12 @@
 package mapping_test
 
 import (
+	"fmt"
 	"testing"
 
 	resourcev1 "k8s.io/api/resource/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
+	"pgregory.net/rapid"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
@@ -89,4 +91,77 @@ func TestLimitsAndCostsOfTwoGenerationsAreNotCombined(t *testing.T) {
 	counters.Spec.SharedCounters[0].Counters["memory"] = resourcev1.Counter{Value: resource.MustParse("8Gi")}
 	c.requirePut(counters)
 	c.requirePut(newAllocation("gpu-0-a"))
+}
+
+func TestRoundingOfFractionalCostsCausesNoOvercommit(t *testing.T) {
+	c := newCheckedCluster(t)
+	slice := kubetest.NewSlice("node", map[string]string{"a": "500m", "b": "500m"})
+	slice.Spec.SharedCounters[0].Counters["memory"] = resourcev1.Counter{Value: resource.MustParse("1")}
+	c.requirePut(slice)
+	c.requirePut(newAllocation("a"))
+	c.requirePut(newAllocation("b"))
+}
+
+func TestFractionalSharesAreExactIfNameOnlyContainsRAM(t *testing.T) {
+	c := newCheckedCluster(t)
+	slice := kubetest.NewSlice("node", map[string]string{"a": "1Gi"})
+	slice.Spec.Devices[0].AllowMultipleAllocations = new(true)
+	slice.Spec.Devices[0].Capacity = map[resourcev1.QualifiedName]resourcev1.DeviceCapacity{"frameRate": {Value: resource.MustParse("1")}}
+	newShare := func(name string) *resourcev1.ResourceClaim {
+		claim := kubetest.AllocateClaim(kubetest.NewClaim("prod", name), "node", "a")
+		claim.Status.Allocation.Devices.Results[0].ConsumedCapacity = map[resourcev1.QualifiedName]resource.Quantity{"frameRate": resource.MustParse("500m")}
+		return claim
+	}
+	c.requirePut(slice)
+	c.requirePut(newShare("first"))
+	c.requirePut(newShare("second"))
+	c.requirePut(newShare("third"), api.RuleCounterOvercommit)
+}
+
+func TestDuplicateSliceOfOldGenerationIsIgnored(t *testing.T) {
+	c := newCheckedCluster(t)
+	for _, name := range []string{"second", "duplicate"} {
+		c.requirePut(newPoolSlice(name, "gpu-1", 1, map[string]string{"c": "60Gi"}))
+	}
+	c.requirePut(newPoolSlice("first", "gpu-0", 2, map[string]string{"a": "60Gi"}))
+	c.requirePut(newAllocation("a"))
+}
+
+// The driver replaces and deletes slices in any order, and never changes the cost of an allocated device. The
+// allocator takes any device that fits its own slice, as that of Kubernetes 1.34 does.
+func TestCorrectDriverAndAllocatorRaiseNoAlert(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newCheckedCluster(t)
+		stored := map[string]*resourcev1.ResourceSlice{}
+		costs, charges := map[string]int{}, map[string]int{}
+		for step := range 60 {
+			gpu := drawOne(t, "gpu-0", "gpu-1")
+			device := gpu + drawOne(t, "-a", "-b")
+			switch operation := drawOne(t, "publish", "delete", "claim", "claim"); {
+			case operation == "publish":
+				name, memoryByDevice := fmt.Sprint("slice-", step), map[string]string{}
+				if stored[gpu] != nil {
+					name = stored[gpu].Name
+				}
+				for _, listed := range []string{gpu + "-a", gpu + "-b"} {
+					if charges[listed] == 0 {
+						costs[listed] = drawOne(t, 20, 40, 60)
+					}
+					memoryByDevice[listed] = fmt.Sprint(costs[listed], "Gi")
+				}
+				stored[gpu] = newPoolSlice(name, gpu, drawOne[int64](t, 1, 2, 3), memoryByDevice)
+				c.requirePut(stored[gpu])
+			case stored[gpu] == nil:
+			case operation == "delete":
+				c.requireDelete(stored[gpu])
+				delete(stored, gpu)
+			case charges[device] > 0:
+				c.requireDelete(newAllocation(device))
+				delete(charges, device)
+			case charges[gpu+"-a"]+charges[gpu+"-b"]+costs[device] <= 80:
+				c.requirePut(newAllocation(device))
+				charges[device] = costs[device]
+			}
+		}
+	})
 }

@@ -15,7 +15,7 @@ import (
 // The unit of an amount depends on its name alone. A limit and its charges come from different objects at
 // different revisions, so a unit that depended on a value could differ between them.
 
-var byteCounterPattern = regexp.MustCompile(`(?i)mem|ram|hbm|cache|storage|disk|hugepages|bytes|size`)
+var byteCounterPattern = regexp.MustCompile(`(?i:mem|(\b|_|[dsv])ram|hbm|cache|storage|disk|hugepages|buffer|bytes|size)|Ram|RAM`)
 
 // getResourceUnit returns the unit of a node resource, with the precision that kube-scheduler uses.
 func getResourceUnit(name string) string {
@@ -40,13 +40,22 @@ func getCounterUnit(name string) string {
 }
 
 func convertResources(resources corev1.ResourceList) action.Amounts {
-	return convertQuantities(resources, getResourceUnit)
+	return convertQuantities(resources, getResourceUnit, quantity.ConvertToUnit)
 }
 
-func convertQuantities[Name ~string](quantities map[Name]resource.Quantity, getUnit func(string) string) action.Amounts {
+func convertDeviceLimits[Name ~string](limits map[Name]resource.Quantity) action.Amounts {
+	return convertQuantities(limits, getCounterUnit, quantity.ConvertToUnit)
+}
+
+// convertDeviceCharges rounds down. The allocator adds exact quantities, so rounding up could exceed a limit that they fit.
+func convertDeviceCharges[Name ~string](charges map[Name]resource.Quantity) action.Amounts {
+	return convertQuantities(charges, getCounterUnit, quantity.TruncateToUnit)
+}
+
+func convertQuantities[Name ~string](quantities map[Name]resource.Quantity, getUnit func(string) string, convert func(resource.Quantity, string) int64) action.Amounts {
 	values := make(map[string]int64, len(quantities))
 	for name, value := range quantities {
-		values[string(name)] = quantity.ConvertToUnit(value, getUnit(string(name)))
+		values[string(name)] = convert(value, getUnit(string(name)))
 	}
 	return action.NewAmounts(values)
 }

@@ -30,9 +30,9 @@ func (m *Mapper) applyQuota(quota *corev1.ResourceQuota, isDeleted bool) action.
 	return nil
 }
 
-// restateQuota is called for the creation of a pod, which has no action of its own. A namespace that joins a tenant
-// changes the tenant's limits, but the one action of that revision is the put_namespace. The creation of the
-// namespace's first pod precedes its first charge, so the new limits are stated there.
+// restateQuota is called for commits that have no action of their own. A namespace that is created or deleted changes
+// its tenant's limits, but that revision has another action. So the limits are stated at the creation of the
+// namespace's first pod, which precedes its first charge, and at the updates of its termination.
 func (m *Mapper) restateQuota(namespace string) action.Body {
 	tenant := m.getOwner(namespace)
 	if tenant == "" || len(m.quotas) == 0 || m.podCounts[namespace] > 0 {

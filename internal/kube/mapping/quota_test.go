@@ -42,6 +42,6 @@ func TestTenantLimitFollowsItsNamespaces(t *testing.T) {
 	quota := kubetest.NewQuota("dev", "a", "cpu", "1")
 	requireLimits(t, map[string]int64{"cpu": 5000}, f.putObject(quota))
 	namespace.DeletionTimestamp = new(metav1.Now())
-	require.Nil(t, f.putObject(namespace))
+	requireLimits(t, map[string]int64{"cpu": 4000}, f.putObject(namespace))
 	requireLimits(t, map[string]int64{"cpu": 4000}, f.deleteObject(quota))
 }

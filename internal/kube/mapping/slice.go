@@ -1,6 +1,8 @@
 package mapping
 
 import (
+	"slices"
+
 	resourcev1 "k8s.io/api/resource/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
 	"k8s.io/utils/ptr"
@@ -19,13 +21,28 @@ type sliceRecord struct {
 	// counterSets maps the name of a counter set to its limits.
 	counterSets map[string]action.Amounts
 	devices     []deviceRecord
+	size        sliceSize
 }
 
 type deviceRecord struct {
-	// device has no Consumes, because the name of a counter depends on the other slices of the pool.
-	device action.Device
-	// consumption maps the name of a counter set to the amounts that the device takes from it.
-	consumption map[string]action.Amounts
+	// device has the Consumes that apply if no counter set name is reused.
+	device      action.Device
+	consumption []setConsumption
+}
+
+// setConsumption is what a device takes from one counter set.
+type setConsumption struct {
+	setName string
+	amounts action.Amounts
+}
+
+func (d *deviceRecord) listCosts(slice *sliceRecord, resolveSet setResolver) action.Amounts {
+	costs := map[string]int64{}
+	for _, consumed := range d.consumption {
+		prefix, _ := resolveSet(slice, consumed.setName)
+		addPrefixedAmounts(costs, prefix, consumed.amounts)
+	}
+	return action.NewAmounts(costs)
 }
 
 func (m *Mapper) newSliceRecord(slice *resourcev1.ResourceSlice) *sliceRecord {
@@ -39,34 +56,37 @@ func (m *Mapper) newSliceRecord(slice *resourcev1.ResourceSlice) *sliceRecord {
 		counterSets: map[string]action.Amounts{},
 	}
 	for _, set := range slice.Spec.SharedCounters {
-		record.counterSets[set.Name] = convertCounters(set.Counters)
+		record.counterSets[set.Name] = convertDeviceLimits(getCounterValues(set.Counters))
 	}
 	for index := range slice.Spec.Devices {
-		record.devices = append(record.devices, newDeviceRecord(&slice.Spec.Devices[index]))
+		record.devices = append(record.devices, newDeviceRecord(record, &slice.Spec.Devices[index]))
 	}
+	slices.SortFunc(record.devices, func(a, b deviceRecord) int { return compareDeviceNames(a.device, b.device) })
+	record.size = measureSlice(record)
 	return record
 }
 
-func newDeviceRecord(device *resourcev1.Device) deviceRecord {
+func newDeviceRecord(slice *sliceRecord, device *resourcev1.Device) deviceRecord {
 	capacity := map[resourcev1.QualifiedName]resource.Quantity{}
 	for name, value := range device.Capacity {
 		capacity[name] = value.Value
 	}
-	record := deviceRecord{consumption: map[string]action.Amounts{}, device: action.Device{
+	record := deviceRecord{device: action.Device{
 		Name:      device.Name,
-		Capacity:  convertQuantities(capacity, getCounterUnit),
+		Capacity:  convertDeviceLimits(capacity),
 		Shareable: ptr.Deref(device.AllowMultipleAllocations, false),
 	}}
 	for _, consumption := range device.ConsumesCounters {
-		record.consumption[consumption.CounterSet] = convertCounters(consumption.Counters)
+		record.consumption = append(record.consumption, setConsumption{consumption.CounterSet, convertDeviceCharges(getCounterValues(consumption.Counters))})
 	}
+	record.device.Consumes = record.listCosts(slice, SetNameFilter(0).resolveSet)
 	return record
 }
 
-func convertCounters(counters map[string]resourcev1.Counter) action.Amounts {
+func getCounterValues(counters map[string]resourcev1.Counter) map[string]resource.Quantity {
 	quantities := make(map[string]resource.Quantity, len(counters))
 	for name, counter := range counters {
 		quantities[name] = counter.Value
 	}
-	return convertQuantities(quantities, getCounterUnit)
+	return quantities
 }

@@ -42,13 +42,15 @@ func (m *Mapper) ListCoverageGaps() []action.CoverageGap {
 	gaps := append(slices.Clone(m.coverage), action.CoverageGap{
 		Reason: "a Kubernetes commit does not record the tenant that requested it",
 		Rules:  []string{string(api.RuleCrossTenantWrite)},
+	}, action.CoverageGap{
+		Reason: "unscoped ResourceQuotas are checked as one sum for each tenant, and scoped ones are not checked",
 	})
-	if len(m.listPodCIDRs()) == 0 {
+	if len(m.listPodCIDRs("")) == 0 {
 		gaps = append(gaps, action.CoverageGap{
 			Reason: "no node had spec.podCIDRs and --pod-cidr is not set, so an ipBlock that covers only some pod addresses may be missed",
 		})
 	}
-	return gaps
+	return append(gaps, m.listOversizeGaps()...)
 }
 
 // ListObjects returns the objects of a snapshot of the current state, in a stable order.

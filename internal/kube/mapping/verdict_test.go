@@ -1,7 +1,6 @@
 package mapping_test
 
 import (
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +19,7 @@ type checkedCluster struct {
 	revision int64
 }
 
-func newCheckedCluster(t testing.TB) *checkedCluster {
+func newCheckedCluster(t require.TestingT) *checkedCluster {
 	return &checkedCluster{fixture: newFixture(t), ledger: ledger.New("test", ledger.Options{})}
 }
 

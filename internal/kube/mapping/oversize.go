@@ -1,0 +1,128 @@
+package mapping
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// maxBodyBytes leaves room for the fields of the action or snapshot part that contains a body.
+const maxBodyBytes = action.MaxLineBytes - 64<<10
+
+func measureBody(body action.Body) int {
+	measured := &action.Action{Body: body}
+	return max(len(action.AppendJSON(nil, measured)), len(action.AppendBinary(nil, measured)))
+}
+
+// sliceSize bounds what one slice adds to the encoding of a put_pool.
+type sliceSize struct {
+	bytes int
+	// prefixBytes is added if the names of its counters start with the name of the slice.
+	prefixBytes int
+}
+
+func measureSlice(slice *sliceRecord) sliceSize {
+	counters := map[string]int64{}
+	for setName, limits := range slice.counterSets {
+		addPrefixedAmounts(counters, setName, limits)
+	}
+	pool := &action.PutPool{Counters: action.NewAmounts(counters)}
+	// Each counter is also named in Units.
+	nameCount := 2 * len(counters)
+	for _, record := range slice.devices {
+		pool.Devices, nameCount = append(pool.Devices, record.device), nameCount+len(record.device.Consumes)
+	}
+	pool.Units = listPoolUnits(pool)
+	// The margin covers the separator and longer length fields.
+	const prefixMargin = 4
+	return sliceSize{bytes: measureBody(pool), prefixBytes: nameCount * (len(slice.name) + prefixMargin)}
+}
+
+func (m *Mapper) isPoolOversized(records []*sliceRecord) bool {
+	var totalBytes int
+	for _, slice := range records {
+		totalBytes += slice.size.bytes
+		for setName := range slice.counterSets {
+			if m.ReusedSetNames.containsName(slice.driver, setName) {
+				totalBytes += slice.size.prefixBytes
+				break
+			}
+		}
+	}
+	return totalBytes > maxBodyBytes
+}
+
+// buildReducedPool is mergeSlices for an oversized pool. It keeps the allocated devices, or if those do not fit, the
+// shareable ones among them, whose capacity a later share is compared with. Allocating any other device breaks
+// unknown-device, so it never reads as safe.
+func (m *Mapper) buildReducedPool(poolName string, records []*sliceRecord, resolveSet setResolver) (pool *action.PutPool) {
+	isAllocated := m.indexAllocatedDevices(poolName)
+	for _, isKept := range []func(action.Device) bool{
+		func(device action.Device) bool { return isAllocated[device.Name] },
+		func(device action.Device) bool { return device.Shareable },
+		func(action.Device) bool { return false },
+	} {
+		records = filterDevices(records, isKept)
+		if pool = mergeSlices(poolName, records, resolveSet); pool == nil {
+			return nil
+		}
+		if removeUnusedCounters(pool); measureBody(pool) <= maxBodyBytes {
+			break
+		}
+	}
+	return pool
+}
+
+func (m *Mapper) indexAllocatedDevices(poolName string) map[string]bool {
+	isAllocated := map[string]bool{}
+	for _, claim := range m.claims {
+		if claim.allocation == nil {
+			continue
+		}
+		for _, entry := range claim.allocation.Devices {
+			if entry.Pool == poolName {
+				isAllocated[entry.Device] = true
+			}
+		}
+	}
+	return isAllocated
+}
+
+// filterDevices returns copies of records that have only the selected devices.
+func filterDevices(records []*sliceRecord, isKept func(action.Device) bool) []*sliceRecord {
+	filtered := make([]*sliceRecord, len(records))
+	for index, slice := range records {
+		filtered[index] = new(*slice)
+		filtered[index].devices = nil
+		for _, record := range slice.devices {
+			if isKept(record.device) {
+				filtered[index].devices = append(filtered[index].devices, record)
+			}
+		}
+	}
+	return filtered
+}
+
+func removeUnusedCounters(pool *action.PutPool) {
+	isConsumed := map[string]bool{}
+	for _, device := range pool.Devices {
+		for _, cost := range device.Consumes {
+			isConsumed[cost.Name] = true
+		}
+	}
+	pool.Counters = slices.DeleteFunc(pool.Counters, func(limit action.Amount) bool { return !isConsumed[limit.Name] })
+	pool.Units = listPoolUnits(pool)
+}
+
+// listOversizeGaps returns a coverage gap for each oversized pool.
+func (m *Mapper) listOversizeGaps() (gaps []action.CoverageGap) {
+	for _, name := range slices.Sorted(maps.Keys(m.poolSlices)) {
+		if records, _ := m.selectSlices(name); m.isPoolOversized(records) {
+			gaps = append(gaps, action.CoverageGap{Reason: fmt.Sprintf(
+				"the inventory of pool %s exceeds %d MiB, so an allocation from it raises unknown-device instead of being checked", name, action.MaxLineBytes>>20)})
+		}
+	}
+	return gaps
+}
