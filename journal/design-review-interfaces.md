@@ -35,9 +35,9 @@ These were weighed on paper.
 
 | Fault | Why |
 |---|---|
-| Kubernetes 1.34 allocates from an incomplete pool whose costs changed | Publishing the mix of generations drops a device that moves between slices. Merging with the last whole inventory needs history, which a resumed agent lacks. |
-| A kubelet's reports of two pods commit in reverse order | The store does hold the over-commit. Only a timer could excuse it, and then two agents would produce different chains. |
-| One stale request from an agent that lost its lease | A fence would have to order every tenant log against the lease in the control log. The worst result is a stated source fault. |
+| Kubernetes 1.34 allocates from an incomplete pool whose costs changed | Publishing the mix of generations drops a device that moves between slices. Merging with the last whole inventory needs history, which a resumed agent lacks. [Since fixed](kubernetes-false-alerts.md#incomplete-pools). |
+| A kubelet's reports of two pods commit in reverse order | The store does hold the over-commit. Only a timer could excuse it, and then two agents would produce different chains. [Now a warning](kubernetes-false-alerts.md#reversed-kubelet-reports). |
+| One stale request from an agent that lost its lease | A fence would have to order every tenant log against the lease in the control log. The worst result is a stated source fault. That was wrong, and the lease [is now a fence](kubernetes-determinism.md#fencing). |
 | A message that a webhook always refuses blocks those more than 256 positions later | Fixed later: see `incidents-and-delivery.md`. |
 | Moving a cluster ends its incidents as `retired`, even if their conditions stand | Incidents and delivery cursors belong to a cell. Since fixed in part: the new cell reopens each under a new ID first. Handing one over silently would leave it firing for good where the cells have different receivers or labels. |
 | A `cross-tenant-write` incident can resolve while a subject beyond its first 64 stands | That rule has no findings. |

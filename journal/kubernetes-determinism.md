@@ -24,7 +24,7 @@ I expected some versions to move, but none of the violations depends on an incom
 (960 against 893): a pool that becomes whole is published even if it equals its last whole inventory.
 
 The cost shows on a live scheduler, which in 1.34 allocates from incomplete pools. During a driver restart with 300 ms between slices, six runs each gave 0 to 2
-`unknown-device` warnings, and no critical alert.
+`unknown-device` warnings, and no critical alert. It could give wrong verdicts too, so [incomplete pools are now published](kubernetes-false-alerts.md#incomplete-pools).
 
 ## Snapshots need agreement
 
@@ -41,13 +41,29 @@ Two replicas start together and get a 410 together, so this is the common case. 
 
 The cell has no clock for it. A standby takes over after five successful polls without a renewal. A failed poll restarts the count, so after an outage of the cell the holder
 renews first. Before a snapshot the holder stores a cursor that demands a snapshot; otherwise a successor could resume from before it and link differently.
-The lease is not a fence: an agent that is paused between its check and its send can still deliver one stale request. That ends in a stated source fault and a new snapshot.
 
 The register also solved three problems that resuming from `checked_version` has:
 
 - In a quiet cluster the last action is older than the last compaction, so every restart would be a lost window. The cursor has the last proven revision instead.
 - An agent restarted with another `--tenant-label` would continue a chain that was built with the old one. The cursor has a fingerprint of the mapping.
 - A restored store that has already passed its old revision looks normal. The cursor has a digest of all objects at its revision.
+
+## Fencing
+
+At first the lease was no fence, and I claimed that a former holder's request could cause at worst a source fault. That was wrong.
+
+| The stale request | Effect |
+|---|---|
+| The successor continues the same chain | Identical duplicates: none. |
+| Its versions are below the successor's snapshot | Right verdicts, or `unchecked` in the lost window. |
+| It has the version of the successor's snapshot, in an idle store | It stands, and the successor's actions are judged against it until the next snapshot. With another `--tenant-label`, a test got a false critical `dedicated-resource`. |
+| Its versions are above that snapshot | Its actions can be evaluated after the snapshot, with the old mapping. This needs a request that was built after the takeover, so a clock that stopped during the pause. |
+
+Two changes close the last two rows. A successor reads the store's revision after it has the lease, and its first snapshot is above that. No request that was built before the takeover
+can then reach it, however late it commits. And every request names its holder, which the receiving node compares with its own copy of the lease.
+
+That copy can lag. Reading it through the control log, or renewing before each request, would be exact, but would add a round of consensus to every request of the etcd source, whose median is about 20 ms.
+What remains needs a lagging node, a stopped clock and another mapping at once. The cost of the first change is a wait for the store's next commit.
 
 ## Measured
 
