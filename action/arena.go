@@ -9,10 +9,23 @@ const maxSlabLength = 256
 type slab[T any] struct {
 	items []T
 	used  int
+	// earlierCount is the number of elements that were taken from earlier allocations.
+	earlierCount int
 }
 
 func (s *slab[T]) grow(count int) {
+	s.earlierCount += s.used
 	s.items, s.used = make([]T, max(count, min(2*len(s.items), maxSlabLength))), 0
+}
+
+// reset takes back every element, and makes room for as many in one allocation.
+func (s *slab[T]) reset() {
+	if count := s.earlierCount + s.used; count > len(s.items) {
+		*s = slab[T]{items: make([]T, count+count/4)}
+		return
+	}
+	clear(s.items[:s.used])
+	s.used, s.earlierCount = 0, 0
 }
 
 // take returns count elements, which is 1 or more.
@@ -105,7 +118,10 @@ func (c *slabCounts) add(id slabID, count int) {
 	}
 }
 
-type anySlab interface{ grow(count int) }
+type anySlab interface {
+	grow(count int)
+	reset()
+}
 
 // listSlabs starts with the slabs of slabCounts, in their order.
 func (a *arena) listSlabs() [13]anySlab {

@@ -50,11 +50,12 @@ func countBinaryActions(data []byte) int {
 // readRecord reads the varint or length-delimited record at offset. integer is its value or the length of its
 // payload, which ends at next. next is negative if the record is malformed.
 func readRecord(data []byte, offset int) (tag, integer uint64, next int) {
-	if next = offset + 2; next <= len(data) && data[offset]|data[offset+1] < varintContinuation {
-		tag, integer = uint64(data[offset]), uint64(data[offset+1])
-	} else if tag, next = readVarint(data, offset); next >= 0 {
-		integer, next = readVarint(data, next)
+	if offset < len(data) && data[offset] < varintContinuation {
+		tag, next = uint64(data[offset]), offset+1
+	} else if tag, next = readVarint(data, offset); next < 0 {
+		return 0, 0, next
 	}
+	integer, next = readVarint(data, next)
 	switch {
 	case next < 0 || tag&7 == uint64(protowire.VarintType):
 		return tag, integer, next
@@ -81,7 +82,7 @@ func (p *Parser) readValidAction(data []byte, decoded *Action) error {
 	if err := p.readBinaryAction(data, decoded); err != nil {
 		return err
 	}
-	return decoded.Normalize()
+	return p.normalizeAction(decoded)
 }
 
 func (p *Parser) readBinaryAction(data []byte, decoded *Action) error {
@@ -94,6 +95,14 @@ func (p *Parser) readBinaryAction(data []byte, decoded *Action) error {
 // readBinaryMessage reads data into message. If body is not nil, data may also have one body field.
 func (p *Parser) readBinaryMessage(data []byte, s *schema, message unsafe.Pointer, body *Body) error {
 	for offset := 0; offset < len(data); {
+		// Most records are a short string.
+		if rest := data[offset:]; len(rest) >= 2 && rest[0]|rest[1] < varintContinuation && int(rest[1]) <= len(rest)-2 {
+			if index := uint(rest[0]>>3) - 1; index < uint(len(s.fields)) && s.fields[index].valueType == typeString && rest[0]&7 == byte(protowire.BytesType) {
+				*(*string)(s.fields[index].locate(message)) = aliasString(rest[2:][:rest[1]])
+				offset += 2 + int(rest[1])
+				continue
+			}
+		}
 		tag, integer, next := readRecord(data, offset)
 		if offset = next; offset < 0 {
 			return errMalformedBinary

@@ -78,7 +78,7 @@ func (r *jsonReader) readAction(line []byte, a *Action) error {
 		return wrapField("version", errMissing)
 	}
 	a.applyDefaults()
-	return a.Normalize()
+	return r.normalizeAction(a)
 }
 
 func (r *jsonReader) readLine(line []byte, s *schema, message unsafe.Pointer, body *Body) error {

@@ -16,7 +16,26 @@ type Parser struct {
 	Reserve func(byteCount int64) error
 
 	arena
+	actions         slab[Action]
 	unreservedBytes uintptr
+	validCluster    string
+}
+
+// Reset lets later calls reuse the memory of all actions that the parser has returned. Nothing may use those again.
+func (p *Parser) Reset() {
+	for _, reused := range p.listSlabs() {
+		reused.reset()
+	}
+	p.actions.reset()
+	p.unreservedBytes, p.validCluster = 0, ""
+}
+
+func (p *Parser) normalizeAction(a *Action) error {
+	err := a.normalize(p.validCluster)
+	if err == nil {
+		p.validCluster = a.Cluster
+	}
+	return err
 }
 
 // addBytes counts byteCount towards the decoded size.
@@ -40,7 +59,7 @@ func (p *Parser) newActions(maxCount int) ([]Action, error) {
 	if err := p.addBytes(uintptr(maxCount) * unsafe.Sizeof(Action{})); err != nil {
 		return nil, err
 	}
-	return make([]Action, 0, maxCount), nil
+	return p.actions.take(maxCount)[:0], nil
 }
 
 // finishActions reserves the rest of the size of actions, and returns them.

@@ -1,6 +1,7 @@
 package action
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,12 +12,17 @@ import (
 
 // Normalize puts the action in canonical form, or returns an error that names the invalid field.
 // It does not write to an action that is canonical already.
-func (a *Action) Normalize() error {
+func (a *Action) Normalize() error { return a.normalize("") }
+
+// normalize is Normalize, given a cluster that is known to be valid.
+func (a *Action) normalize(validCluster string) error {
 	if err := normalizeMessage(actionSchema, unsafe.Pointer(a)); err != nil {
 		return err
 	}
-	if err := ValidateCluster(a.Cluster); err != nil {
-		return wrapField("cluster", err)
+	if a.Cluster != validCluster {
+		if err := ValidateCluster(a.Cluster); err != nil {
+			return wrapField("cluster", err)
+		}
 	}
 	switch {
 	case a.Body == nil:
@@ -48,7 +54,9 @@ func normalizeMessage(s *schema, message unsafe.Pointer) error {
 		var err error
 		f := &s.fields[index]
 		if value := f.locate(message); f.valueType == typeString {
-			err = checkString(*(*string)(value), f.flags)
+			if text := *(*string)(value); !isASCIIName(text) {
+				err = checkString(text, f.flags)
+			}
 		} else if f.isList() && countItems(value) > 0 {
 			err = normalizeList(f, value)
 		}
@@ -65,6 +73,9 @@ func normalizeMessage(s *schema, message unsafe.Pointer) error {
 func normalizeList(f *field, list unsafe.Pointer) error {
 	switch f.valueType {
 	case typeAmounts:
+		if areAmountsCanonical(*(*[]Amount)(list)) {
+			return nil
+		}
 		return normalizeMap(*(*[]Amount)(list), func(a Amount) string { return a.Name }, checkAmount)
 	case typeLabels:
 		return normalizeMap(*(*[]Label)(list), func(l Label) string { return l.Key }, func(l Label) error { return checkLabelValue(l.Value, f.flags) })
@@ -99,6 +110,36 @@ func normalizeObject(object *Body) error {
 	return normalizeBody(*object)
 }
 
+// areAmountsCanonical is a fast test that misses only amounts with a name that is not ASCII.
+func areAmountsCanonical(amounts []Amount) bool {
+	for index, amount := range amounts {
+		if !isASCIIName(amount.Name) || amount.Value < 0 || index > 0 && amounts[index-1].Name >= amount.Name {
+			return false
+		}
+	}
+	return true
+}
+
+// isASCIIName is a fast test for the usual valid string. Its last word overlaps the others, so that it needs no loop
+// over the remaining bytes.
+func isASCIIName(text string) bool {
+	data, order := unsafe.Slice(unsafe.StringData(text), len(text)), binary.LittleEndian
+	var union uint64
+	switch length := len(data); {
+	case length == 0 || length > MaxNameBytes:
+		return false
+	case length < 4:
+		union = uint64(data[0] | data[length/2] | data[length-1])
+	case length < 8:
+		union = uint64(order.Uint32(data) | order.Uint32(data[length-4:]))
+	default:
+		for union = order.Uint64(data[length-8:]); len(data) > 8; data = data[8:] {
+			union |= order.Uint64(data)
+		}
+	}
+	return union&(utf8.RuneSelf*eachByte) == 0
+}
+
 func normalizeMap[T any](items []T, getKey func(T) string, checkValue func(T) error) error {
 	if len(items) > 1 {
 		slices.SortFunc(items, func(a, b T) int { return strings.Compare(getKey(a), getKey(b)) })
@@ -122,6 +163,8 @@ func normalizeMap[T any](items []T, getKey func(T) string, checkValue func(T) er
 
 func checkString(value string, flags fieldFlags) error {
 	switch {
+	case isASCIIName(value):
+		return nil
 	case value == "" && flags&required != 0:
 		return errMissing
 	case len(value) > MaxNameBytes:
