@@ -34,6 +34,7 @@ type field struct {
 	// slab holds the items of a list or map.
 	slab   slabID
 	offset uintptr
+	key    keyPattern
 	name   string
 	// itemBytes is the size of an item of a list or map.
 	itemBytes uintptr
@@ -76,6 +77,7 @@ func defineSchema[T any](listFields func(*T) []field, check func(*T) error) *sch
 	for index := range s.fields {
 		f := &s.fields[index]
 		f.offset, f.context = f.offset-uintptr(unsafe.Pointer(prototype)), registerFieldName(f.name)
+		f.key = newKeyPattern(f.name)
 	}
 	if body, isBody := any(prototype).(Body); isBody {
 		s.kind = body.Kind()

@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
-	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unsafe"
 
 	"github.com/go-faster/jx"
@@ -64,7 +62,8 @@ func (s *Selector) UnmarshalJSON(data []byte) error {
 // jsonReader reads the values of line. Its methods take the offset of a value and return the offset after it.
 type jsonReader struct {
 	*Parser
-	line []byte
+	line  []byte
+	times timeParser
 }
 
 func newJSONReader() *jsonReader { return &jsonReader{Parser: new(Parser)} }
@@ -112,16 +111,13 @@ func (r *jsonReader) readMessage(offset int, s *schema, message unsafe.Pointer, 
 		return r.reportMismatch(offset, jx.Object)
 	}
 	offset, hasItem := findFirstItem(line, offset, '}')
-	for ; hasItem && err == nil; offset, hasItem = findNextItem(line, offset, '}') {
-		var name string
-		name, offset = scanKey(line, offset)
-		// Most writers keep the order of the schema.
-		index, kind := bits.Len(seenFields), Kind(0)
-		if index >= len(s.fields) || s.fields[index].name != name {
-			index, kind = resolveName(s, name)
-		}
+	for hasItem && err == nil {
+		keyOffset := offset
+		index, kind, next := resolveKey(line, offset, s, bits.Len(seenFields))
+		offset = next
 		switch {
 		case index < 0 && (body == nil || !kind.isValid()):
+			name, _ := scanKey(line, keyOffset)
 			err = fmt.Errorf("unknown field %s", quoteInput(name))
 		case isNull(line, offset):
 			offset += len(nullLiteral)
@@ -129,28 +125,22 @@ func (r *jsonReader) readMessage(offset int, s *schema, message unsafe.Pointer, 
 			offset, err = r.readBody(offset, s, body, kind)
 		case seenFields&(1<<index) != 0:
 			err = fmt.Errorf("field %q is listed twice", s.fields[index].name)
+		case s.fields[index].valueType == typeString && peekByte(line, offset) == '"':
+			seenFields |= 1 << index
+			*(*string)(s.fields[index].locate(message)), offset = scanString(line, offset)
 		default:
 			seenFields |= 1 << index
 			if offset, err = r.readField(offset, &s.fields[index], message); err != nil {
 				err = wrapField(s.fields[index].name, err)
 			}
 		}
+		if hasLiteral(line, offset, `,"`) {
+			offset++
+		} else {
+			offset, hasItem = findNextItem(line, offset, '}')
+		}
 	}
 	return offset, err
-}
-
-// resolveName returns the index of a field, or else -1 and the kind of a body, which is invalid if name is neither.
-func resolveName(s *schema, name string) (int, Kind) {
-	if index := s.findField(name); index >= 0 {
-		return index, 0
-	}
-	if kind := slices.Index(kindNames[:], name); kind > 0 {
-		return -1, Kind(kind)
-	}
-	if snakeCase, found := snakeCaseNames[name]; found {
-		return resolveName(s, snakeCase)
-	}
-	return -1, 0
 }
 
 func (r *jsonReader) readBody(offset int, parent *schema, body *Body, kind Kind) (int, error) {
@@ -295,24 +285,13 @@ func parseInteger(digits string) (int64, error) {
 	}
 }
 
-// readTime reads an RFC 3339 time. One that Unix nanoseconds cannot hold, such as year 1, counts as unknown.
 func (r *jsonReader) readTime(offset int, value *int64) (int, error) {
 	var text string
 	offset, err := r.readString(offset, &text)
-	if err != nil {
-		return invalidOffset, err
+	if err == nil {
+		*value, err = r.times.parseTime(text)
 	}
-	parsed, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		parsed, err = time.Parse(time.RFC3339, strings.ToUpper(text)) // RFC 3339 allows a lowercase t and z.
-	}
-	if err != nil {
-		return invalidOffset, fmt.Errorf("%s is not an RFC 3339 time such as 2027-01-07T12:00:00Z", quoteInput(text))
-	}
-	if nanoseconds := parsed.UnixNano(); time.Unix(0, nanoseconds).Equal(parsed) {
-		*value = nanoseconds
-	}
-	return offset, nil
+	return offset, err
 }
 
 func (r *jsonReader) newDecoder(offset int) *jx.Decoder {

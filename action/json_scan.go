@@ -25,7 +25,7 @@ func peekByte(line []byte, offset int) byte {
 
 func skipSpace(line []byte, offset int) int {
 	const spaceSet uint64 = 1<<' ' | 1<<'\t' | 1<<'\r' | 1<<'\n'
-	for spaceSet>>peekByte(line, offset)&1 != 0 {
+	for uint(offset) < uint(len(line)) && line[offset] <= ' ' && spaceSet>>line[offset]&1 != 0 {
 		offset++
 	}
 	return offset

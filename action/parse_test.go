@@ -146,3 +146,47 @@ func FuzzParseJSONLines(f *testing.F) { fuzzEncoding(f, jsonEncoding) }
 func FuzzParseBinary(f *testing.F) { fuzzEncoding(f, binaryEncoding) }
 
 func FuzzDecodeBlock(f *testing.F) { fuzzEncoding(f, blockEncoding) }
+
+func TestTimeDoesNotDependOnPrecedingLine(t *testing.T) {
+	seconds := []string{"2027-01-07T12:00:00", "2027-01-07t12:00:00", "1969-12-31T23:59:59", "2262-04-11T23:47:16", "1677-09-21T00:12:43", "0001-01-01T00:00:00"}
+	endings := []string{"Z", ".Z", ".1Z", ".9Z", ".123456789Z", ".1234567891Z", ".5z", ".5+01:00", ".5xZ", ",5Z"}
+	formatLine := func(text string) string { return `{"time":"` + text + `",` + releaseLine[1:] + "\n" }
+	for _, second := range seconds {
+		for _, ending := range endings {
+			expected, expectedErr := action.ParseJSONLines([]byte("\n" + formatLine(second+ending)))
+			for _, precedingEnding := range []string{".5Z", ".5-02:00"} {
+				actual, err := action.ParseJSONLines([]byte(formatLine(second+precedingEnding) + formatLine(second+ending)))
+				require.Equal(t, expectedErr, err, second+ending)
+				if err == nil {
+					require.Equal(t, expected, actual[1:], second+ending)
+				}
+			}
+		}
+	}
+}
+
+func TestInvalidUTF8IsRefusedAtEveryOffset(t *testing.T) {
+	for length := range 40 {
+		for offset := range length + 1 {
+			invalid := newRelease(1, strings.Repeat("a", offset)+"\xff"+strings.Repeat("a", length-offset))
+			require.ErrorContains(t, invalid.Normalize(), "is not valid UTF-8")
+		}
+	}
+}
+
+func TestResetParserReadsLikeNewParser(t *testing.T) {
+	var parser action.Parser
+	rapid.Check(t, func(t *rapid.T) {
+		expected := rapid.SliceOfN(rapid.Custom(drawAction), 1, 12).Draw(t, "actions")
+		for _, format := range []encoding{{"json", jsonEncoding.appendActions, parser.ParseJSONLines}, {"binary", binaryEncoding.appendActions, parser.ParseBinary}} {
+			data := format.encode(expected)
+			_, err := format.decode(data[:len(data)-2])
+			require.Error(t, err, format.name)
+			parser.Reset()
+			actual, err := format.decode(data)
+			require.NoError(t, err, format.name)
+			require.Equal(t, expected, actual, format.name)
+			parser.Reset()
+		}
+	})
+}

@@ -2,7 +2,6 @@ package action
 
 import (
 	"fmt"
-	"strings"
 	"unsafe"
 )
 
@@ -207,29 +206,6 @@ func inspectBody(body Body) (*schema, unsafe.Pointer) {
 	}
 	panic(fmt.Sprintf("%T is not a body type of package action", body))
 }
-
-// snakeCaseNames maps the lowerCamelCase spelling of every field and body to its name.
-var snakeCaseNames = func() map[string]string {
-	names := map[string]string{}
-	addName := func(name string) {
-		words := strings.Split(name, "_")
-		for index, word := range words[1:] {
-			words[index+1] = strings.ToUpper(word[:1]) + word[1:]
-		}
-		if len(words) > 1 {
-			names[strings.Join(words, "")] = name
-		}
-	}
-	for _, name := range kindNames {
-		addName(name)
-	}
-	for _, s := range append(bodySchemas[KindPutNamespace:], actionSchema, deviceSchema, entrySchema, selectorSchema, expressionSchema, coverageGapSchema) {
-		for _, f := range s.fields {
-			addName(f.name)
-		}
-	}
-	return names
-}()
 
 // absent marks a version that the input has not stated.
 const absent = -1
