@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/evaluator"
 )
 
@@ -62,23 +61,22 @@ const (
 	DiskCritical
 )
 
-// CheckDiskReserve returns ErrOverloaded if the request with actions must be refused to save disk space.
-func CheckDiskReserve(actions []action.Action, disk DiskLevel, getChain func(cluster string) evaluator.ChainState) error {
-	if disk == DiskCritical || disk == DiskLow && !fillsGap(actions, getChain) {
+// CheckDiskReserve returns ErrOverloaded if request must be refused to save disk space.
+func CheckDiskReserve(request *Request, disk DiskLevel, getChain func(cluster string) evaluator.ChainState) error {
+	if disk == DiskCritical || disk == DiskLow && !request.fillsGap(getChain) {
 		return fmt.Errorf("%w: free disk space is below the reserve", ErrOverloaded)
 	}
 	return nil
 }
 
-func fillsGap(actions []action.Action, getChain func(cluster string) evaluator.ChainState) bool {
+func (r *Request) fillsGap(getChain func(cluster string) evaluator.ChainState) bool {
 	var chain evaluator.ChainState
-	for index := range actions {
-		candidate := &actions[index]
-		if index == 0 || candidate.Cluster != actions[index-1].Cluster {
-			chain = getChain(candidate.Cluster)
+	for index, candidate := range r.runs {
+		if index == 0 || candidate.cluster != r.runs[index-1].cluster {
+			chain = getChain(candidate.cluster)
 		}
-		continuesChain := candidate.PrevVersion <= chain.End && !candidate.IsHeartbeat()
-		if chain.Gap && candidate.Version > chain.End && (continuesChain || candidate.IsSnapshot()) {
+		continuesChain := candidate.prevVersion <= chain.End && !candidate.isHeartbeat
+		if chain.Gap && candidate.lastVersion > chain.End && (continuesChain || candidate.isSnapshot) {
 			return true
 		}
 	}

@@ -19,26 +19,27 @@ type block struct {
 	data        []byte
 	actionCount int
 	// requests lists the requests that wait for the block.
-	requests []*request
+	requests []*Request
 }
 
-// buildBlocks routes and encodes the actions of requests. It sets aside the snapshot parts of a request that has
-// other actions too, in request.heldBack.
-func buildBlocks(routing Routing, requests []*request) []block {
+// buildBlocks routes and encodes the actions of requests.
+func buildBlocks(routing Routing, requests []*Request) []block {
 	type shardInput struct {
 		actions  []*action.Action
-		requests []*request
+		requests []*Request
 	}
 	inputs := make([]shardInput, routing.ShardCount+1)
+	cluster, firstShard := "", 0
 	for _, current := range requests {
-		hasOtherActions := slices.ContainsFunc(current.actions, func(a action.Action) bool { return !a.IsSnapshot() })
 		for index := range current.actions {
 			routed := &current.actions[index]
-			if hasOtherActions && routed.IsSnapshot() {
-				current.heldBack = append(current.heldBack, *routed)
-				continue
+			if routed.Cluster != cluster {
+				cluster, firstShard = routed.Cluster, routing.locateCluster(routed.Cluster)
 			}
-			input := &inputs[routing.SelectShard(routed.Cluster, routed.ShardKey())]
+			input := &inputs[routing.selectShardFrom(firstShard, routed.ShardKey())]
+			if input.actions == nil {
+				input.actions = make([]*action.Action, 0, min(len(current.actions), maxBlockActions))
+			}
 			input.actions = append(input.actions, routed)
 			if len(input.requests) == 0 || input.requests[len(input.requests)-1] != current {
 				input.requests = append(input.requests, current)

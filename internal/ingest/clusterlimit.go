@@ -4,10 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strings"
 	"sync"
-
-	"github.com/to-harbor/plimsoll/action"
 )
 
 // ErrTooManyClusters reports a request that would add a cluster beyond ClusterLimit.MaxCount.
@@ -25,10 +22,10 @@ type ClusterLimit struct {
 	admitted map[string]bool
 }
 
-// AdmitClusters admits the clusters of all actions, or returns ErrTooManyClusters and admits none.
-func (l *ClusterLimit) AdmitClusters(actions []action.Action) error {
+// AdmitClusters admits all clusters of request, or returns ErrTooManyClusters and admits none.
+func (l *ClusterLimit) AdmitClusters(request *Request) error {
 	l.mutex.RLock()
-	added, err := l.findNewClusters(actions)
+	added, err := l.findNewClusters(request)
 	l.mutex.RUnlock()
 	if len(added) == 0 && err == nil {
 		return nil
@@ -41,23 +38,23 @@ func (l *ClusterLimit) AdmitClusters(actions []action.Action) error {
 	for _, name := range l.ListPublished() {
 		l.admitted[name] = true
 	}
-	added, err = l.findNewClusters(actions)
+	added, err = l.findNewClusters(request)
 	maps.Copy(l.admitted, added)
 	return err
 }
 
-func (l *ClusterLimit) findNewClusters(actions []action.Action) (map[string]bool, error) {
+func (l *ClusterLimit) findNewClusters(request *Request) (map[string]bool, error) {
 	added := map[string]bool{}
-	for index := range actions {
-		name := actions[index].Cluster
-		if index > 0 && name == actions[index-1].Cluster || l.admitted[name] || added[name] {
+	for index := range request.runs {
+		name := request.runs[index].cluster
+		if index > 0 && name == request.runs[index-1].cluster || l.admitted[name] || added[name] {
 			continue
 		}
 		if len(l.admitted)+len(added) >= l.MaxCount {
 			return nil, fmt.Errorf("%w: cluster %s would exceed the cell's limit of %d, epochs included (--max-clusters)",
 				ErrTooManyClusters, name, l.MaxCount)
 		}
-		added[strings.Clone(name)] = true
+		added[name] = true
 	}
 	return added, nil
 }

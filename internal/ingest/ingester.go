@@ -1,9 +1,10 @@
 package ingest
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/platform"
 )
 
@@ -23,18 +24,9 @@ type Ingester struct {
 	pacer   platform.Pacer
 
 	routing        Routing
-	waiting        []*request
+	waiting        []*Request
 	waitingActions int
 	pendingActions int
-}
-
-type request struct {
-	actions []action.Action
-	// heldBack holds snapshot parts. They are proposed after the other actions have committed, so that a snapshot
-	// cannot overtake an action of its own request.
-	heldBack        []action.Action
-	remainingBlocks int
-	done            func(error) // nil once it has been called
 }
 
 // NewIngester returns an ingester that encodes on encoder, and under load gathers requests for up to interval.
@@ -48,16 +40,21 @@ func NewIngester(host platform.Platform, log Log, encoder platform.Worker, inter
 // CountPendingActions returns the number of accepted actions that have neither committed nor failed.
 func (i *Ingester) CountPendingActions() int { return i.pendingActions }
 
-// Submit stores valid actions, which have passed a Gate, and calls done with nil once all of them are durable.
-func (i *Ingester) Submit(routing Routing, actions []action.Action, done func(error)) {
-	if len(actions) == 0 {
+// Submit stores a request, which has passed a Gate, and calls done with nil once all of it is durable.
+func (i *Ingester) Submit(routing Routing, request *Request, done func(error)) {
+	if request == nil || request.actionCount == 0 {
 		done(nil)
 		return
 	}
-	i.routing = routing
-	i.waiting = append(i.waiting, &request{actions: actions, done: done})
-	i.waitingActions += len(actions)
-	i.pendingActions += len(actions)
+	i.routing, request.done = routing, done
+	i.pendingActions += request.actionCount
+	if blocks := request.blocks; blocks != nil {
+		request.blocks = nil
+		i.proposeBlocks(blocks)
+		return
+	}
+	i.waiting = append(i.waiting, request)
+	i.waitingActions += request.actionCount
 	if i.waitingActions >= flushActions {
 		i.flush()
 	} else {
@@ -72,21 +69,31 @@ func (i *Ingester) flush() {
 	}
 	i.waiting, i.waitingActions = nil, 0
 	var blocks []block
-	i.encoder.Submit(func() { blocks = buildBlocks(routing, requests) }, func() {
+	i.encoder.Submit(func() {
+		// A block is smaller, and cheaper to evaluate, if it has the actions of a cluster together.
+		slices.SortStableFunc(requests, func(a, b *Request) int { return cmp.Compare(a.actions[0].Cluster, b.actions[0].Cluster) })
+		blocks = buildBlocks(routing, requests)
+	}, func() {
 		for _, encoded := range requests {
 			encoded.actions = nil
-			i.pendingActions -= len(encoded.heldBack)
 		}
-		for _, encoded := range blocks {
-			i.proposeBlock(encoded)
-		}
+		i.proposeBlocks(blocks)
 	})
 }
 
-func (i *Ingester) proposeBlock(proposed block) {
-	for _, waiting := range proposed.requests {
-		waiting.remainingBlocks++
+// proposeBlocks counts every block before it proposes one, so that no request finishes early.
+func (i *Ingester) proposeBlocks(blocks []block) {
+	for _, counted := range blocks {
+		for _, waiting := range counted.requests {
+			waiting.remainingBlocks++
+		}
 	}
+	for _, proposed := range blocks {
+		i.proposeBlock(proposed)
+	}
+}
+
+func (i *Ingester) proposeBlock(proposed block) {
 	i.log.Propose(proposed.shard, proposed.data, func(_ uint64, err error) {
 		i.pendingActions -= proposed.actionCount
 		for _, waiting := range proposed.requests {
@@ -95,7 +102,7 @@ func (i *Ingester) proposeBlock(proposed block) {
 	})
 }
 
-func (i *Ingester) finishBlock(waiting *request, err error) {
+func (i *Ingester) finishBlock(waiting *Request, err error) {
 	waiting.remainingBlocks--
 	done := waiting.done
 	if done == nil || err == nil && waiting.remainingBlocks > 0 {
@@ -106,5 +113,5 @@ func (i *Ingester) finishBlock(waiting *request, err error) {
 		done(err)
 		return
 	}
-	i.Submit(i.routing, waiting.heldBack, done)
+	i.Submit(i.routing, waiting.snapshotParts, done)
 }

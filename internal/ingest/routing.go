@@ -34,19 +34,25 @@ func (r Routing) Validate() error {
 
 // SelectShard returns the shard of the actions of cluster whose Action.ShardKey is shardKey.
 func (r Routing) SelectShard(cluster, shardKey string) int {
-	return r.getShard(cluster, int(xxh3.HashString(shardKey)%uint64(r.ShardsPerCluster)))
+	return r.selectShardFrom(r.locateCluster(cluster), shardKey)
+}
+
+func (r Routing) selectShardFrom(first int, shardKey string) int {
+	return r.getShard(first, int(xxh3.HashString(shardKey)%uint64(r.ShardsPerCluster)))
 }
 
 // ListShards returns every shard that SelectShard can return for cluster.
 func (r Routing) ListShards(cluster string) []int {
 	shards := make([]int, r.ShardsPerCluster)
 	for offset := range shards {
-		shards[offset] = r.getShard(cluster, offset)
+		shards[offset] = r.getShard(r.locateCluster(cluster), offset)
 	}
 	return shards
 }
 
-func (r Routing) getShard(cluster string, offset int) int {
-	first := int(xxh3.HashString(cluster)%uint64(r.ShardCount)) * r.ShardsPerCluster
-	return 1 + (first+offset)%r.ShardCount
+// locateCluster returns the position of the first shard of cluster.
+func (r Routing) locateCluster(cluster string) int {
+	return int(xxh3.HashString(cluster)%uint64(r.ShardCount)) * r.ShardsPerCluster
 }
+
+func (r Routing) getShard(first, offset int) int { return 1 + (first+offset)%r.ShardCount }

@@ -123,7 +123,7 @@ func (c *testCell) runRequest(start func(done func(error))) (err error) {
 
 func (c *testCell) submitActions(name string, actions ...action.Action) error {
 	c.t.Helper()
-	return c.runRequest(func(done func(error)) { c.nodes[name].SubmitAsync(actions, done) })
+	return c.runRequest(func(done func(error)) { c.nodes[name].SubmitAsync(ingest.NewRequest(actions), done) })
 }
 
 // appendActions continues testCluster through one node, with 7 actions every 100 ms for duration.

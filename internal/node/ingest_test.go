@@ -64,7 +64,7 @@ func TestOverloadIsRefusedBeforeAcknowledgement(t *testing.T) {
 	}
 	var acknowledgedCount, refusedCount int
 	for range 80 {
-		c.nodes["n1"].SubmitAsync(actions, func(err error) {
+		c.nodes["n1"].SubmitAsync(ingest.NewRequest(actions), func(err error) {
 			if err == nil {
 				acknowledgedCount++
 			} else {

@@ -8,25 +8,34 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/ingest"
 )
 
 // refusalMemory is how long a node counts as refusing after a refusal. It covers a client's longest retry delay.
 const refusalMemory = 2 * time.Second
 
-// Submit returns nil once all of actions, which must be valid, are synced on a majority. The node reads actions
-// until then, even if ctx has ended.
-func (n *Node) Submit(ctx context.Context, actions []action.Action) error {
-	return waitForCallback(ctx, func(done func(error)) { n.SubmitAsync(actions, done) })
+// EncodeRequest encodes request on the caller's goroutine, and reports whether it did. It cannot until the node
+// has admitted its first request. Afterwards the node no longer reads the request's actions.
+func (n *Node) EncodeRequest(request *ingest.Request) bool {
+	routing := n.intake.routing.Load()
+	if routing != nil {
+		request.Encode(*routing)
+	}
+	return routing != nil
+}
+
+// Submit returns nil once all of request is synced on a majority. The node uses request until then, even if ctx
+// has ended.
+func (n *Node) Submit(ctx context.Context, request *ingest.Request) error {
+	return waitForCallback(ctx, func(done func(error)) { n.SubmitAsync(request, done) })
 }
 
 // SubmitAsync is Submit with a callback.
-func (n *Node) SubmitAsync(actions []action.Action, done func(error)) {
-	startedAt, actionCount := n.Clock.Elapsed(), len(actions)
-	submit := func(done func(error)) { n.intake.submit(actions, done) }
-	// The limit reads every action, so it is checked off the loop.
-	if err := n.intake.clusterLimit.AdmitClusters(actions); err != nil {
+func (n *Node) SubmitAsync(request *ingest.Request, done func(error)) {
+	startedAt, actionCount := n.Clock.Elapsed(), request.CountActions()
+	submit := func(done func(error)) { n.intake.submit(request, done) }
+	// The limit may read every action, so it is checked off the loop.
+	if err := n.intake.clusterLimit.AdmitClusters(request); err != nil {
 		submit = func(done func(error)) { done(fmt.Errorf("%w: %w", ErrInvalid, err)) }
 	}
 	n.startOperation(submit, func(err error) {
@@ -57,26 +66,29 @@ type intake struct {
 
 	refusedAt time.Duration
 	overload  atomic.Pointer[error]
+	// routing is that of the cell, which never changes, for use off the loop.
+	routing atomic.Pointer[ingest.Routing]
 }
 
-func (i *intake) submit(actions []action.Action, done func(error)) {
+func (i *intake) submit(request *ingest.Request, done func(error)) {
 	refuse := func(err error) {
 		if errors.Is(err, ErrOverloaded) {
 			i.refusedAt = i.Clock.Elapsed()
 		}
 		done(err)
 	}
-	if err := cmp.Or(i.freshness.checkReady(), ingest.CheckDiskReserve(actions, i.disk.getCellLevel(), i.tracker.GetChain)); err != nil {
+	if err := cmp.Or(i.freshness.checkReady(), ingest.CheckDiskReserve(request, i.disk.getCellLevel(), i.tracker.GetChain)); err != nil {
 		refuse(err)
 		return
 	}
 	routing := *i.pipeline.GetState().Routing
-	i.gate.Enter(len(actions), func(err error) {
+	i.routing.Store(&routing)
+	i.gate.Enter(request.CountActions(), func(err error) {
 		if err != nil {
 			refuse(err)
 			return
 		}
-		i.ingester.Submit(routing, actions, func(err error) {
+		i.ingester.Submit(routing, request, func(err error) {
 			done(err)
 			i.advance()
 		})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/ingest"
 )
 
 func (c *testCell) requireReason(expected api.Reason, cluster string, names ...string) {
@@ -75,7 +76,7 @@ func TestStalledShardAffectsOnlyItsClusters(t *testing.T) {
 	for _, name := range c.names {
 		c.nodes[name].log.SetStalled(shard, true)
 	}
-	c.nodes["n1"].SubmitAsync(buildActions(1, 30), func(error) { t.Error("a request that uses the stalled shard has ended") })
+	c.nodes["n1"].SubmitAsync(ingest.NewRequest(buildActions(1, 30)), func(error) { t.Error("a request that uses the stalled shard has ended") })
 	require.NoError(t, c.submitActions("n1", buildAction(unaffected, "tenant", 1)))
 	c.RunFor(1010 * time.Millisecond)
 	c.requireReason(api.ReasonGap, testCluster, c.names...)

@@ -3,14 +3,13 @@ package server
 import (
 	"context"
 	"errors"
-	"maps"
 	"mime"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/ingest"
 )
 
 // commitTimeout bounds the wait for a majority.
@@ -26,7 +25,7 @@ func (s *Server) postActions(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	actions, err := parseActions(&action.Parser{Reserve: reserved.grow}, r.Header.Get("Content-Type"), body)
+	actions, err := parseActions(reserved.newParser(len(body)), r.Header.Get("Content-Type"), body)
 	if err != nil {
 		return err
 	}
@@ -36,7 +35,7 @@ func (s *Server) postActions(w http.ResponseWriter, r *http.Request) error {
 			reply.Acknowledged++
 		}
 	}
-	if err := s.commitActions(r, actions); errors.Is(err, context.DeadlineExceeded) {
+	if err := s.commitActions(r, actions, reserved); errors.Is(err, context.DeadlineExceeded) {
 		return newHTTPError(http.StatusServiceUnavailable, "no majority confirmed the actions within %s", commitTimeout)
 	} else if err != nil {
 		return err
@@ -53,16 +52,17 @@ func parseActions(parser *action.Parser, contentType string, body []byte) ([]act
 	return parser.ParseJSONLines(body)
 }
 
-func (s *Server) commitActions(r *http.Request, actions []action.Action) error {
+// commitActions may recycle the memory of actions.
+func (s *Server) commitActions(r *http.Request, actions []action.Action, reserved *reservation) error {
 	if len(actions) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
-	ownership := s.options.Ownership
+	request, ownership := ingest.NewRequest(actions), s.options.Ownership
 	var clusters []string
 	if !ownership.OwnsAllClusters() || getWriteToken(r) != nil {
-		clusters = listClusters(actions)
+		clusters = request.ListClusters()
 	}
 	if err := checkClusterAccess(r, clusters...); err != nil {
 		return err
@@ -71,10 +71,13 @@ func (s *Server) commitActions(r *http.Request, actions []action.Action) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkLeaseHolder(r, actions); err != nil {
+	if err := s.checkLeaseHolder(r, request); err != nil {
 		return err
 	}
-	if err := s.node.Submit(ctx, actions); err != nil || ownership.OwnsAllClusters() {
+	if reserved.parser != nil && s.node.EncodeRequest(request) {
+		reserved.recycle(int64(request.MeasureEncodedBytes()))
+	}
+	if err := s.node.Submit(ctx, request); err != nil || ownership.OwnsAllClusters() {
 		return err
 	}
 	// A move exports only what was committed before its fence. If the control log has no fence after the
@@ -83,15 +86,4 @@ func (s *Server) commitActions(r *http.Request, actions []action.Action) error {
 		return err
 	}
 	return ownership.RecheckClusters(clusters, admittedBy)
-}
-
-// listClusters returns the distinct clusters of actions, sorted.
-func listClusters(actions []action.Action) []string {
-	isListed := map[string]bool{}
-	for i := range actions {
-		if i == 0 || actions[i].Cluster != actions[i-1].Cluster {
-			isListed[actions[i].Cluster] = true
-		}
-	}
-	return slices.Sorted(maps.Keys(isListed))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/node"
 )
 
@@ -180,4 +181,40 @@ func TestDecodedActionsCountTowardsBudget(t *testing.T) {
 	requireReply(t, postBinary(encodeEmptySelectors(1, 100_000)), http.StatusOK, `{"acknowledged":1}`)
 	s.handler.bodyBudget.usedBytes.Add(maxBufferedBytes - smallRequestReserve - 1<<20)
 	requireReply(t, postBinary(encodeEmptySelectors(1, 100_000)), http.StatusTooManyRequests, "buffers are full")
+}
+
+func TestLargeRequestsStayIntactWhileTheirMemoryIsReused(t *testing.T) {
+	const requestCount, actionCount = 12, 2000
+	s := startServer(t, Options{})
+	requireReply(t, s.postActions(`{"cluster":"first","version":0,"heartbeat":{}}`), http.StatusOK, `{"acknowledged":0}`)
+	submitted, release := make(chan struct{}), make(chan struct{})
+	s.node.setInterceptor(func(_ string, call func() error) error {
+		submitted <- struct{}{}
+		<-release
+		return call()
+	})
+	codes, totalBytes := make(chan int), 0
+	for index := range requestCount {
+		cluster := fmt.Sprint("eu-", index)
+		body := []byte(formatOvercommit(cluster, 1))
+		for version := 3; version <= actionCount; version++ {
+			body = fmt.Appendf(body, `{"cluster":%q,"version":%d,"release":{"claim":"c"}}`+"\n", cluster, version)
+		}
+		totalBytes += len(body)
+		go func() { codes <- s.postActions(compressZstd(string(body)), "Content-Encoding", "zstd").code }()
+		<-submitted
+	}
+	require.Less(t, s.handler.bodyBudget.usedBytes.Load(), int64(totalBytes/10))
+	s.node.setInterceptor(nil)
+	close(release)
+	for range requestCount {
+		require.Equal(t, http.StatusOK, <-codes)
+	}
+	require.NoError(t, s.node.SyncVerdicts(t.Context()))
+	for index := range requestCount {
+		verdicts, err := s.client.Verdicts(t.Context(), fmt.Sprint("eu-", index), 1, actionCount)
+		require.NoError(t, err)
+		require.Len(t, verdicts, actionCount)
+		require.Equal(t, api.OutcomeViolation, verdicts[1].Verdict)
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -21,15 +20,9 @@ import (
 )
 
 const (
-	// maxBufferedBytes bounds the bodies and decoded actions of all open requests. Only small requests may use the
-	// last smallRequestReserve bytes, so that a bulk upload does not refuse heartbeats and live actions.
-	maxBufferedBytes    = 256 << 20
-	smallRequestReserve = 32 << 20
-	smallRequestBytes   = 256 << 10
-	// maxReservationBytes bounds one request. It holds action.MaxRequestBytes of the shortest JSON lines.
-	maxReservationBytes = 192 << 20
 	// maxInitialBufferBytes is the most that a Content-Length reserves before the bytes arrive.
 	maxInitialBufferBytes = 1 << 20
+	defaultBufferBytes    = 16 << 10
 	maxDecompressions     = 8
 	maxDocumentBytes      = 1 << 20
 	// A body must arrive within bodyTimeout plus one second for every minUploadRate bytes.
@@ -37,40 +30,8 @@ const (
 	minUploadRate = 32 << 10
 )
 
-var (
-	errRequestTooLarge = newHTTPError(http.StatusRequestEntityTooLarge,
-		"the request body is larger than the limit of %d MiB", action.MaxRequestBytes>>20)
-	errDecodedTooLarge = newHTTPError(http.StatusRequestEntityTooLarge,
-		"the decoded request needs more than %d MiB of memory: send fewer actions in each request", maxReservationBytes>>20)
-	errBuffersFull = newHTTPError(http.StatusTooManyRequests, "the node's request buffers are full")
-)
-
-// bodyBudget counts the bytes of all body buffers and decoded actions.
-type bodyBudget struct{ usedBytes atomic.Int64 }
-
-// reservation is the part of a bodyBudget that one request holds.
-type reservation struct {
-	budget    *bodyBudget
-	heldBytes int64
-}
-
-func (r *reservation) grow(byteCount int64) error {
-	if r.heldBytes+byteCount > maxReservationBytes {
-		return errDecodedTooLarge
-	}
-	limit := int64(maxBufferedBytes)
-	if r.heldBytes+byteCount > smallRequestBytes {
-		limit -= smallRequestReserve
-	}
-	if r.budget.usedBytes.Add(byteCount) > limit {
-		r.budget.usedBytes.Add(-byteCount)
-		return errBuffersFull
-	}
-	r.heldBytes += byteCount
-	return nil
-}
-
-func (r *reservation) release() { r.budget.usedBytes.Add(-r.heldBytes) }
+var errRequestTooLarge = newHTTPError(http.StatusRequestEntityTooLarge,
+	"the request body is larger than the limit of %d MiB", action.MaxRequestBytes>>20)
 
 // readAll reads up to action.MaxRequestBytes into a buffer that grows within the budget. expectedBytes is -1
 // if the size is unknown, and estimatedBytes then sizes the first buffer.
@@ -81,7 +42,7 @@ func (r *reservation) readAll(source io.Reader, expectedBytes int64, estimatedBy
 	case expectedBytes > action.MaxRequestBytes:
 		return nil, errRequestTooLarge
 	case expectedBytes < 0:
-		capacity = int64(min(cmp.Or(estimatedBytes, smallRequestBytes/4-1), maxInitialBufferBytes)) + 1
+		capacity = int64(min(cmp.Or(estimatedBytes, defaultBufferBytes-1), maxInitialBufferBytes)) + 1
 		maxCapacity = action.MaxRequestBytes + 1
 	}
 	var buffer []byte
@@ -90,10 +51,10 @@ func (r *reservation) readAll(source io.Reader, expectedBytes int64, estimatedBy
 			if int64(len(buffer)) == maxCapacity {
 				return nil, errRequestTooLarge
 			}
-			if err := r.grow(capacity - int64(len(buffer))); err != nil {
+			var err error
+			if buffer, err = r.growBuffer(buffer, capacity); err != nil {
 				return nil, err
 			}
-			buffer = append(make([]byte, 0, capacity), buffer...)
 			capacity = min(4*capacity, maxCapacity)
 		}
 		readCount, err := source.Read(buffer[len(buffer):cap(buffer)])

@@ -15,12 +15,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/evaluator"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/incident"
+	"github.com/to-harbor/plimsoll/internal/ingest"
 	"github.com/to-harbor/plimsoll/internal/lease"
 	"github.com/to-harbor/plimsoll/internal/node"
 	"github.com/to-harbor/plimsoll/internal/platform/host"
@@ -51,8 +51,8 @@ func (n *testNode) interceptCall(method string, call func() error) error {
 	return call()
 }
 
-func (n *testNode) Submit(ctx context.Context, actions []action.Action) error {
-	return n.interceptCall("Submit", func() error { return n.Node.Submit(ctx, actions) })
+func (n *testNode) Submit(ctx context.Context, request *ingest.Request) error {
+	return n.interceptCall("Submit", func() error { return n.Node.Submit(ctx, request) })
 }
 
 func (n *testNode) SyncVerdicts(ctx context.Context) error {

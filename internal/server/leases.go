@@ -7,6 +7,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/ingest"
 	"github.com/to-harbor/plimsoll/internal/lease"
 )
 
@@ -45,12 +46,12 @@ func (s *Server) postLease(w http.ResponseWriter, r *http.Request) error {
 
 // checkLeaseHolder implements api.HeaderLeaseHolder. Its error is retryable, because this node may not have applied
 // the sender's acquisition yet.
-func (s *Server) checkLeaseHolder(r *http.Request, actions []action.Action) error {
+func (s *Server) checkLeaseHolder(r *http.Request, request *ingest.Request) error {
 	sender := r.Header.Get(api.HeaderLeaseHolder)
 	if sender == "" {
 		return nil
 	}
-	for _, cluster := range listClusters(actions) {
+	for _, cluster := range request.ListClusters() {
 		if name, _ := action.SplitEpoch(cluster); s.options.Leases.GetHolder(name) != sender {
 			return newHTTPError(http.StatusServiceUnavailable, "%.100q does not hold the lease of cluster %s", sender, name)
 		}

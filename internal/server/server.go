@@ -19,10 +19,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/incident"
+	"github.com/to-harbor/plimsoll/internal/ingest"
 	"github.com/to-harbor/plimsoll/internal/lease"
 	"github.com/to-harbor/plimsoll/internal/security"
 )
@@ -38,7 +38,8 @@ const (
 type Node interface {
 	Operations
 	CheckOverload() error
-	Submit(ctx context.Context, actions []action.Action) error
+	EncodeRequest(request *ingest.Request) bool
+	Submit(ctx context.Context, request *ingest.Request) error
 	Status() api.Status
 	Ready() bool
 	ControlProofAge() time.Duration

@@ -9,6 +9,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/ingest"
 	"github.com/to-harbor/plimsoll/internal/platform/simulated"
 	"github.com/to-harbor/plimsoll/internal/simulator"
 )
@@ -120,7 +121,7 @@ func (s *source) sendBatch(batch []action.Action, done func()) {
 			return
 		}
 		members := s.cell.GetMembers()
-		s.cell.processes[members[memberIndex%len(members)]].node.SubmitAsync(slices.Clone(batch), acknowledge)
+		s.cell.processes[members[memberIndex%len(members)]].node.SubmitAsync(ingest.NewRequest(slices.Clone(batch)), acknowledge)
 		s.cell.world.Schedule(hedgeDelay, func() { send(memberIndex + 1) })
 	}
 	send(s.cell.random.IntN(1 << 20))
