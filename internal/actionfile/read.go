@@ -41,7 +41,8 @@ type chunk struct {
 // Read parses the files in parallel and passes their actions to consume, in file and line order. consume may keep
 // the actions. An error names the file, and for an invalid action wraps an *action.LineError.
 func Read(ctx context.Context, paths []string, stdin io.Reader, consume func([]action.Action) error) error {
-	return ReadFrom(ctx, paths, func(index int) (io.ReadCloser, error) { return Open(paths[index], stdin) }, consume)
+	openInput := func(index int) (io.ReadCloser, error) { return Open(paths[index], stdin) }
+	return Reader{OpenInput: openInput}.Read(ctx, paths, consume)
 }
 
 // Open opens path, or stdin if path is StandardStream, without decompressing it.
@@ -52,8 +53,16 @@ func Open(path string, stdin io.Reader) (io.ReadCloser, error) {
 	return os.Open(path)
 }
 
-// ReadFrom is like Read, but gets the bytes of paths[index] from openInput.
-func ReadFrom(ctx context.Context, paths []string, openInput func(index int) (io.ReadCloser, error), consume func([]action.Action) error) error {
+// Reader is a configurable Read.
+type Reader struct {
+	// OpenInput returns the bytes of paths[index].
+	OpenInput func(index int) (io.ReadCloser, error)
+	// CacheDigests calls action.CacheDigests right after parsing.
+	CacheDigests bool
+}
+
+// Read is like the function Read.
+func (r Reader) Read(ctx context.Context, paths []string, consume func([]action.Action) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chunks := make(chan *chunk, readAheadChunks)
@@ -61,9 +70,9 @@ func ReadFrom(ctx context.Context, paths []string, openInput func(index int) (io
 	go func() {
 		defer close(chunks)
 		for index, path := range paths {
-			input, err := openInput(index)
+			input, err := r.OpenInput(index)
 			if err == nil {
-				err = errors.Join(splitFile(ctx, path, input, chunks), input.Close())
+				err = errors.Join(r.splitFile(ctx, path, input, chunks), input.Close())
 			}
 			if err != nil {
 				splitErr = wrapPath(path, err)
@@ -129,19 +138,34 @@ func ReadDecompressed(path string, input io.Reader, read func(text io.Reader) er
 	return read(input)
 }
 
-func splitFile(ctx context.Context, path string, input io.Reader, chunks chan<- *chunk) error {
-	buffered := bufio.NewReaderSize(input, 256<<10)
-	return ReadDecompressed(path, buffered, func(text io.Reader) error {
-		isIdle := func() bool { return text == buffered && buffered.Buffered() == 0 }
-		return splitLines(ctx, path, transform.NewReader(text, unicode.BOMOverride(transform.Nop)), isIdle, chunks)
+func (r Reader) splitFile(ctx context.Context, path string, input io.Reader, chunks chan<- *chunk) error {
+	return ReadDecompressed(path, input, func(text io.Reader) error {
+		text, err := decodeUTF16(text)
+		if err != nil {
+			return err
+		}
+		return r.splitLines(ctx, path, text, chunks)
 	})
 }
 
+// decodeUTF16 converts text to UTF-8 if it starts with the byte order mark of UTF-16. Other text is not copied.
+func decodeUTF16(text io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReader(text)
+	switch mark, err := buffered.Peek(2); {
+	case err != nil && !errors.Is(err, io.EOF):
+		return nil, err
+	case string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff":
+		return transform.NewReader(buffered, unicode.BOMOverride(transform.Nop)), nil
+	default:
+		return buffered, nil
+	}
+}
+
 // splitLines cuts input into chunks at line ends, and starts parsing each.
-func splitLines(ctx context.Context, path string, input io.Reader, isIdle func() bool, chunks chan<- *chunk) error {
+func (r Reader) splitLines(ctx context.Context, path string, input io.Reader, chunks chan<- *chunk) error {
 	var partialLine []byte
 	for lineCount, isLast := 0, false; !isLast; {
-		lines, err := fillBuffer(partialLine, input, isIdle)
+		lines, err := fillBuffer(partialLine, input)
 		if isLast = errors.Is(err, io.EOF); !isLast {
 			if err != nil {
 				return err
@@ -150,7 +174,7 @@ func splitLines(ctx context.Context, path string, input io.Reader, isIdle func()
 			lines, partialLine = lines[:end], lines[end:]
 		}
 		select {
-		case chunks <- startParsing(path, lines, lineCount):
+		case chunks <- r.startParsing(path, lines, lineCount):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -162,26 +186,29 @@ func splitLines(ctx context.Context, path string, input io.Reader, isIdle func()
 	return nil
 }
 
-// fillBuffer appends input to buffer until that is full. It returns early at a line end if isIdle reports that the
-// next read may block, so that lines from a pipe are passed on as they come.
-func fillBuffer(buffer []byte, input io.Reader, isIdle func() bool) ([]byte, error) {
+// fillBuffer appends input to buffer until that is full. It returns early if a read ends with a line, so that
+// lines from a pipe are passed on as they come.
+func fillBuffer(buffer []byte, input io.Reader) ([]byte, error) {
 	if len(buffer) == cap(buffer) {
 		buffer = append(make([]byte, 0, len(buffer)+chunkBytes), buffer...)
 	}
 	for {
 		size, err := input.Read(buffer[len(buffer):cap(buffer)])
 		buffer = buffer[:len(buffer)+size]
-		if err != nil || len(buffer) == cap(buffer) || isIdle() && bytes.HasSuffix(buffer, []byte{'\n'}) {
+		if err != nil || len(buffer) == cap(buffer) || bytes.HasSuffix(buffer, []byte{'\n'}) {
 			return buffer, err
 		}
 	}
 }
 
-func startParsing(path string, lines []byte, precedingLineCount int) *chunk {
+func (r Reader) startParsing(path string, lines []byte, precedingLineCount int) *chunk {
 	next := &chunk{parsed: make(chan struct{})}
 	go func() {
 		defer close(next.parsed)
 		next.actions, next.err = action.ParseJSONLines(lines)
+		if r.CacheDigests {
+			action.CacheDigests(next.actions)
+		}
 		if lineErr, isInvalid := errors.AsType[*action.LineError](next.err); isInvalid {
 			lineErr.Line += precedingLineCount
 			next.err = wrapPath(path, lineErr)

@@ -90,7 +90,8 @@ func (c *checker) runPass(ctx context.Context, isUnordered bool) (*Report, error
 	defer recording.Close()
 
 	var orderErr error
-	err = actionfile.ReadFrom(ctx, c.Paths, c.openInput, func(actions []action.Action) error {
+	reader := actionfile.Reader{OpenInput: c.openInput, CacheDigests: true}
+	err = reader.Read(ctx, c.Paths, func(actions []action.Action) error {
 		readCount += len(actions)
 		// After orderErr the rest is only read, to complete the copies for the second pass.
 		if orderErr == nil {
