@@ -75,3 +75,5 @@ Listing no device would have been simpler, but a held shareable device would the
 | Missed `quota-exceeded` | A tenant stayed unlimited after its only namespace without a quota was deleted. | The namespace's termination restates the quota. |
 | Missed commits | A watch that ended between two events of one revision was resumed after both. | The next watch reads that revision again, and finds the second event. |
 | `current` claimed too much | Quotas are checked only as a tenant's sum. | The coverage says so. |
+
+After all these changes, one run of `BenchmarkCommitToAlert` on 4 vCPUs gave a p99 of 1.64 s through the API server and 59 ms through etcd. Earlier runs on 16 gave 1.64 to 1.66 s and 27 to 54 ms.
