@@ -168,7 +168,7 @@ func (d *decoder) readReference(kind objectKind) store.Handle {
 func (d *decoder) selectObject(kind objectKind, handle store.Handle) operation {
 	selected := d.getObject(kind, handle)
 	d.tenantLedger.selectTenant(selected.tenant)
-	return operation{tenant: selected.tenant, object: handle, slot: selected.slot}
+	return operation{tenant: selected.tenant, object: handle}
 }
 
 func (d *decoder) readPlacement() {
@@ -178,7 +178,7 @@ func (d *decoder) readPlacement() {
 		return
 	}
 	source := d.selectObject(podKind, pod)
-	if d.placementCount++; *d.tenantLedger.getSlot(podKind, &source) != 0 {
+	if d.placementCount++; *d.tenantLedger.getRecordHandle(podKind, &source) != 0 {
 		d.fail("pod %q has two placements", d.objects[podKind].Get(pod).Key())
 	}
 	source.ordinal, source.target = ordinal, nodeIndex

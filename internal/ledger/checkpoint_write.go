@@ -142,7 +142,7 @@ func (e *encoder) writePlacements() {
 	for _, pods := range e.pods {
 		for _, pod := range pods.All() {
 			e.startRecord(tagPlacement)
-			e.writeIntegers(int64(pod.Header.pod), pod.Header.version, int64(pod.Header.ordinal))
+			e.writeIntegers(int64(pod.Header.pod), pod.Header.getVersion(), int64(pod.Header.ordinal))
 			e.writeStrings(e.nodes.Name(pod.Header.node))
 			e.writeAmounts(packedAmounts(pod.Value()))
 		}

@@ -86,7 +86,7 @@ func (s *state) describeHolder(scope counterScope, charged holder) api.Holder {
 	var described api.Holder
 	switch scope.kind {
 	case quotaCounter:
-		handle := s.tenants.Get(scope.target).slots[podKind].records[charged.slot]
+		handle := s.tenants.Get(scope.target).pods.records[charged.slot]
 		described = s.describePod(recordRef{getShard(scope.target, len(s.records)), handle})
 	case poolCounter:
 		described = s.describeEntry(scope.target, s.pools.Get(scope.target).devices.Get(charged.slot).firstEntry)

@@ -26,7 +26,7 @@ func (s *state) describeObject(kind objectKind, handle store.Handle) api.Holder 
 func (s *state) describePod(ref recordRef) api.Holder {
 	header := &s.getPod(ref).Header
 	identity := s.describeObject(podKind, header.pod)
-	identity.Version = header.version
+	identity.Version = header.getVersion()
 	return identity
 }
 

@@ -33,9 +33,8 @@ type operation struct {
 	// isListed reports that a live pod lists the claim of an allocate.
 	isListed bool
 	tenant   uint32
-	// object is the pod or claim, and slot its index in the tenant's objectSlots.
+	// object is the pod or claim.
 	object store.Handle
-	slot   uint32
 	// target is the node of a bind, or the offset of an allocate's pools in router.entryPools.
 	target uint32
 	// body is set for bind, allocate and put_quota.

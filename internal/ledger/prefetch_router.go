@@ -55,15 +55,10 @@ func (r *router) prefetchBodies(p *store.Prefetcher, bodies []action.Body) {
 	r.listings.PrefetchFree(p, len(pools))
 	p.Flush()
 
-	tenants := r.prefetchReferences(p, podKind, pods, r.prefetchedTenants[:0])
-	tenants = r.prefetchReferences(p, claimKind, claims, tenants)
-	for _, index := range namespaces {
-		tenants = append(tenants, r.namespaces.Get(index).tenant)
-	}
-	for _, index := range tenants {
-		r.tenants.Prefetch(p, index)
-	}
 	r.namespaces.PrefetchNames(p, namespaces)
+	namespaces = append(r.prefetchedNamespaces[:0], namespaces...)
+	namespaces = r.prefetchReferences(p, podKind, pods, namespaces)
+	namespaces = r.prefetchReferences(p, claimKind, claims, namespaces)
 	r.nodes.PrefetchNames(p, nodes)
 	r.pools.PrefetchNames(p, pools)
 	p.Flush()
@@ -73,27 +68,23 @@ func (r *router) prefetchBodies(p *store.Prefetcher, bodies []action.Body) {
 			r.objects[claimKind].Prefetch(p, r.listings.Get(first).Header.claim)
 		}
 	}
-	for _, index := range tenants {
-		for kind := range objectKindCount {
-			free := r.tenants.Get(index).slots[kind].free
-			store.PrefetchSlice(p, free[max(len(free)-1, 0):])
-		}
+	for _, index := range namespaces {
+		store.PrefetchString(p, r.namespaces.Get(index).tenantName)
 	}
-	r.tenants.PrefetchNames(p, tenants)
 	p.Flush()
-	r.prefetchedTenants = tenants
+	r.prefetchedNamespaces = namespaces
 }
 
-// prefetchReferences queues the namespaces and listings of objects, and appends their tenants to tenants.
-func (r *router) prefetchReferences(p *store.Prefetcher, kind objectKind, objects, tenants []uint32) []uint32 {
+// prefetchReferences queues the namespaces and listings of objects, and appends the former to namespaces.
+func (r *router) prefetchReferences(p *store.Prefetcher, kind objectKind, objects, namespaces []uint32) []uint32 {
 	for _, handle := range objects {
 		existing := r.getObject(kind, store.Handle(handle))
 		if r.listings.Prefetch(p, existing.firstListing); existing.isLive() {
 			store.Prefetch(p, &r.namespaces.Get(existing.namespace).objectCounts)
-			tenants = append(tenants, existing.tenant)
+			namespaces = append(namespaces, existing.namespace)
 		}
 	}
-	return tenants
+	return namespaces
 }
 
 // collect prefetches the bodies themselves and adds their names.

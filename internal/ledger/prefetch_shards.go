@@ -30,10 +30,10 @@ func (t *tenantLedger) prefetchOperations(operations []operation) {
 		}
 		switch current.kind {
 		case action.KindBind, action.KindUnbind:
-			store.Prefetch(p, t.getSlot(podKind, current))
+			store.Prefetch(p, t.getRecordHandle(podKind, current))
 			t.tenants.Get(current.tenant).counters.PrefetchRows(p)
 		case action.KindAllocate, action.KindRelease:
-			store.Prefetch(p, t.getSlot(claimKind, current))
+			store.Prefetch(p, t.getRecordHandle(claimKind, current))
 		}
 	}
 	p.Flush()
@@ -41,9 +41,9 @@ func (t *tenantLedger) prefetchOperations(operations []operation) {
 		current := &operations[index]
 		switch t.selectTenant(current.tenant); current.kind {
 		case action.KindUnbind:
-			t.pods.Prefetch(p, *t.getSlot(podKind, current))
+			t.pods.Prefetch(p, *t.getRecordHandle(podKind, current))
 		case action.KindRelease:
-			t.entries.Prefetch(p, *t.getSlot(claimKind, current))
+			t.entries.Prefetch(p, *t.getRecordHandle(claimKind, current))
 		case action.KindAllocate:
 			if entries := current.body.(*action.Allocate).Devices; len(entries) > 0 {
 				store.PrefetchString(p, entries[0].Device)

@@ -77,7 +77,7 @@ func (s *state) iterateHolders(scope counterScope) iter.Seq2[holder, packedAmoun
 		switch scope.kind {
 		case quotaCounter:
 			shard := getShard(scope.target, len(s.records))
-			for slot, handle := range s.tenants.Get(scope.target).slots[podKind].records {
+			for slot, handle := range s.tenants.Get(scope.target).pods.records {
 				if handle != 0 && !yield(s.getPodHolder(recordRef{shard, handle}, uint32(slot))) {
 					return
 				}
@@ -107,7 +107,7 @@ func (s *state) iterateHolders(scope counterScope) iter.Seq2[holder, packedAmoun
 
 func (s *state) getPodHolder(ref recordRef, slot uint32) (holder, packedAmounts) {
 	record := s.getPod(ref)
-	return holder{version: record.Header.version, ordinal: record.Header.ordinal, slot: slot}, packedAmounts(record.Value())
+	return holder{version: record.Header.getVersion(), ordinal: record.Header.ordinal, slot: slot}, packedAmounts(record.Value())
 }
 
 func (s *state) getEntryHolder(ref recordRef, slot uint32) (holder, packedAmounts) {

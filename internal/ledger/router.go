@@ -30,9 +30,9 @@ type router struct {
 	idleNamespaces, idleTenants []uint32
 	// claimsBefore and claimsAfter are buffers of setListings.
 	claimsBefore, claimsAfter []store.Handle
-	// keys and prefetchedTenants are buffers of prefetchActions.
-	keys              routerKeys
-	prefetchedTenants []uint32
+	// keys and prefetchedNamespaces are buffers of prefetchActions.
+	keys                 routerKeys
+	prefetchedNamespaces []uint32
 }
 
 func newRouter(shared *state) *router {
@@ -107,14 +107,14 @@ func (r *router) putQuota(body *action.PutQuota) {
 }
 
 // isCrossTenantWrite reports whether the current action is made on behalf of a tenant that is not owner.
-func (r *router) isCrossTenantWrite(owner uint32) bool {
+func (r *router) isCrossTenantWrite(owner string) bool {
 	current := r.getAction()
-	return current.Tenant != "" && current.Tenant != r.tenants.Name(owner) && !r.isSnapshotBatch
+	return current.Tenant != "" && current.Tenant != owner && !r.isSnapshotBatch
 }
 
 // judgeDefinitionWrite judges a write of a namespace, policy or quota.
 func (r *router) judgeDefinitionWrite(subject api.Subject, owner uint32) {
-	if r.isCrossTenantWrite(owner) {
+	if r.isCrossTenantWrite(r.tenants.Name(owner)) {
 		r.foreignWrites[subject] = struct{}{}
 		r.reportCrossTenantWrite(subject, formatDefinition(subject), owner)
 	} else {
@@ -145,8 +145,7 @@ func (r *router) reclaim() {
 		return n.definition == nil && n.countObjects() == 0 && n.policies.Len() == 0
 	})
 	removeIdleRows(&r.tenants, &r.idleTenants, func(t *tenant) bool {
-		return t != r.tenants.Get(noTenant) && t.namespaceCount == 0 && t.quota == nil &&
-			t.slots[podKind].isEmpty() && t.slots[claimKind].isEmpty()
+		return t != r.tenants.Get(noTenant) && t.namespaceCount == 0 && t.quota == nil
 	})
 }
 

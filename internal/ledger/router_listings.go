@@ -50,7 +50,7 @@ func (r *router) ensureClaim(key objectKey) store.Handle {
 	if claim := r.findObject(key); claim != 0 {
 		return claim
 	}
-	return r.objects[claimKind].Insert(key.hash, object{slot: noSlot}, key.id, "")
+	return r.objects[claimKind].Insert(key.hash, object{namespace: noSlot}, key.id, "")
 }
 
 // addListing adds a listing at the start of the pod's list and of the claim's.

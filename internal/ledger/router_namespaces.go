@@ -43,8 +43,8 @@ func (r *router) changeOwner(index, owner uint32) {
 		for _, count := range target.formerOwners {
 			ownedCount -= count
 		}
-		target.countFormerOwner(target.tenant, ownedCount)
-		delete(target.formerOwners, owner)
+		r.countFormerOwner(target, target.tenant, ownedCount)
+		r.countFormerOwner(target, owner, -target.formerOwners[owner])
 	}
 	r.setOwner(target, owner)
 	for _, policyIndex := range target.policies.All() {
@@ -54,18 +54,26 @@ func (r *router) changeOwner(index, owner uint32) {
 }
 
 func (r *router) setOwner(target *namespace, owner uint32) {
-	r.tenants.Get(target.tenant).namespaceCount--
+	r.releaseTenant(target.tenant)
 	r.tenants.Get(owner).namespaceCount++
-	r.idleTenants = append(r.idleTenants, target.tenant)
-	target.tenant = owner
+	target.tenant, target.tenantName = owner, r.tenants.Name(owner)
 }
 
-func (n *namespace) countFormerOwner(tenantIndex uint32, delta int32) {
-	if n.formerOwners == nil {
-		n.formerOwners = map[uint32]int32{}
+func (r *router) releaseTenant(index uint32) {
+	r.tenants.Get(index).namespaceCount--
+	r.idleTenants = append(r.idleTenants, index)
+}
+
+func (r *router) countFormerOwner(target *namespace, tenantIndex uint32, delta int32) {
+	if target.formerOwners == nil {
+		target.formerOwners = map[uint32]int32{}
 	}
-	if n.formerOwners[tenantIndex] += delta; n.formerOwners[tenantIndex] == 0 {
-		delete(n.formerOwners, tenantIndex)
+	if target.formerOwners[tenantIndex] == 0 {
+		r.tenants.Get(tenantIndex).namespaceCount++
+	}
+	if target.formerOwners[tenantIndex] += delta; target.formerOwners[tenantIndex] == 0 {
+		delete(target.formerOwners, tenantIndex)
+		r.releaseTenant(tenantIndex)
 	}
 }
 

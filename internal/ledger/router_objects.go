@@ -82,28 +82,24 @@ func (r *router) releaseClaim(id string) {
 // sendOperation judges a write of message.object, and sends it to the ledger of the object's tenant.
 func (r *router) sendOperation(kind objectKind, message operation) {
 	written := r.getObject(kind, message.object)
-	if owner := r.namespaces.Get(written.namespace).tenant; r.isCrossTenantWrite(owner) {
+	if parent := r.namespaces.Get(written.namespace); r.isCrossTenantWrite(parent.tenantName) {
 		r.foreignObjects[objectRef{kind, message.object}] = struct{}{}
 		identity := r.describeObject(kind, message.object)
-		r.reportCrossTenantWrite(getObjectSubject(identity), formatObject(identity), owner)
+		r.reportCrossTenantWrite(getObjectSubject(identity), formatObject(identity), parent.tenant)
 	}
-	message.position, message.tenant, message.slot = r.takePosition(), written.tenant, written.slot
+	message.position, message.tenant = r.takePosition(), written.tenant
 	r.operations.send(written.tenant, message)
 }
 
 // addObject records a live object in a namespace, with its frozen tenant.
 func (r *router) addObject(key objectKey, displayName string, namespaceIndex, tenantIndex uint32) store.Handle {
-	added := object{namespace: namespaceIndex, tenant: tenantIndex, slot: r.tenants.Get(tenantIndex).slots[key.kind].take()}
+	added := object{namespace: namespaceIndex, tenant: tenantIndex}
 	r.countObject(key.kind, &added, 1)
 	return r.objects[key.kind].Insert(key.hash, added, key.id, displayName)
 }
 
 func (r *router) removeObject(key objectKey, handle store.Handle) {
 	removed := r.getObject(key.kind, handle)
-	slots := &r.tenants.Get(removed.tenant).slots[key.kind]
-	if slots.free = append(slots.free, removed.slot); slots.isEmpty() {
-		r.idleTenants = append(r.idleTenants, removed.tenant)
-	}
 	r.countObject(key.kind, removed, -1)
 	delete(r.foreignObjects, objectRef{key.kind, handle})
 	r.objects[key.kind].Remove(key.hash, handle)
@@ -116,6 +112,6 @@ func (r *router) countObject(kind objectKind, counted *object, delta int32) {
 		r.changedNamespaces = append(r.changedNamespaces, counted.namespace)
 	}
 	if counted.tenant != parent.tenant {
-		parent.countFormerOwner(counted.tenant, delta)
+		r.countFormerOwner(parent, counted.tenant, delta)
 	}
 }

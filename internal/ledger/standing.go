@@ -99,7 +99,7 @@ func (s *state) hasEntry(subject api.Subject, expected entryState) bool {
 		return false
 	}
 	claim := s.getObject(claimKind, handle)
-	ref := recordRef{getShard(claim.tenant, len(s.records)), s.tenants.Get(claim.tenant).slots[claimKind].records[claim.slot]}
+	ref := recordRef{getShard(claim.tenant, len(s.records)), claim.record}
 	for ; ref.handle != 0; ref.handle = s.getEntry(ref).Header.next {
 		record := s.getEntry(ref)
 		if s.pools.Get(record.Header.pool).entries.Get(record.Header.ownerSlot).state == expected &&

@@ -56,16 +56,17 @@ const (
 	objectKindCount
 )
 
-// noSlot is the slot of a claim that pods list but that is not live.
+// noSlot is an index that refers to nothing.
 const noSlot = math.MaxUint32
 
 // object is the router's record of a pod or claim. Its key is the identifier and its value the display name.
-// Only firstListing ever changes, and no shard reads that field.
 type object struct {
+	// These never change. namespace is noSlot for a claim that pods list but that is not live.
 	namespace, tenant uint32
-	// slot is the index in the tenant's objectSlots.
-	slot         uint32
+	// firstListing belongs to the router.
 	firstListing store.Handle
+	// record belongs to the tenant ledger. It is the podRecord of a pod or the first entryRecord of a claim.
+	record store.Handle
 }
 
 // objectRef locates an object.
@@ -74,7 +75,7 @@ type objectRef struct {
 	handle store.Handle
 }
 
-func (o *object) isLive() bool { return o.slot != noSlot }
+func (o *object) isLive() bool { return o.namespace != noSlot }
 
 func (s *state) getObject(kind objectKind, handle store.Handle) *object {
 	return &s.objects[kind].Get(handle).Header
@@ -98,6 +99,8 @@ func (s *state) iterateListedClaims(pod store.Handle) iter.Seq[store.Handle] {
 
 // namespace is a namespace that is known, or that a live object or a policy names.
 type namespace struct {
+	// tenantName is the name of tenant, which spares each write a read of the tenant's row.
+	tenantName   string
 	tenant       uint32
 	objectCounts [objectKindCount]int32
 	// allPodsCount is the number of its all_pods policies.
@@ -128,30 +131,31 @@ type policy struct {
 
 // tenant is a tenant that owns a namespace, or has a live object or a quota.
 type tenant struct {
-	slots    [objectKindCount]objectSlots
 	counters counterTable
+	pods     podSlots
 	// quota is nil if the tenant has no limits.
 	quota *action.PutQuota
-	// namespaceCount belongs to the router.
+	// namespaceCount belongs to the router. It counts the namespaces of which the tenant is the owner or a former owner.
 	namespaceCount int
 }
 
-// objectSlots lets the router address a record before the tenant ledger has stored it. The router takes and frees
-// slots, and the tenant ledger fills them with the podRecord of a pod or the first entryRecord of a claim.
-type objectSlots struct {
+// podSlots lists the podRecords of a tenant at stable indexes. Unlike a store.Slab it reads no slot to add or remove one.
+type podSlots struct {
 	records []store.Handle
 	free    []uint32
 }
 
-func (s *objectSlots) take() uint32 {
-	if len(s.free) > 0 {
-		return store.Pop(&s.free)
+func (s *podSlots) add(handle store.Handle) uint32 {
+	if len(s.free) == 0 {
+		s.records = append(s.records, handle)
+		return uint32(len(s.records) - 1)
 	}
-	s.records = append(s.records, 0)
-	return uint32(len(s.records) - 1)
+	slot := store.Pop(&s.free)
+	s.records[slot] = handle
+	return slot
 }
 
-func (s *objectSlots) isEmpty() bool { return len(s.free) == len(s.records) }
+func (s *podSlots) remove(slot uint32) { s.records[slot], s.free = 0, append(s.free, slot) }
 
 // tenantRecords is the storage of one tenant ledger.
 type tenantRecords struct {
@@ -167,13 +171,18 @@ type recordRef struct {
 
 // podRecord is the placement of a pod, with its packed requests as the value. A restated pod gets a new record.
 type podRecord struct {
-	version int64
-	ordinal uint32
-	pod     store.Handle
-	node    uint32
+	// The version is split, because the alignment of an int64 would add 4 bytes of padding.
+	versionHigh, versionLow uint32
+	ordinal                 uint32
+	pod                     store.Handle
+	node                    uint32
+	// tenantSlot is the index in tenant.pods, unless the pod has no tenant.
+	tenantSlot uint32
 	// ownerSlot is the index in node.pods. The counter owner sets it, in the batch that added the record.
 	ownerSlot uint32
 }
+
+func (r *podRecord) getVersion() int64 { return int64(r.versionHigh)<<32 | int64(r.versionLow) }
 
 // entryRecord is one entry of a claim, with the device name as the key and the packed amounts as the value.
 type entryRecord struct {

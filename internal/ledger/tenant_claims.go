@@ -11,7 +11,7 @@ import (
 // allocateClaim makes entries, whose pools have the indexes pools, the entries of a claim.
 func (t *tenantLedger) allocateClaim(source *operation, entries []action.Entry, pools []uint32) {
 	var isKept []bool
-	if *t.getSlot(claimKind, source) != 0 {
+	if *t.getRecordHandle(claimKind, source) != 0 {
 		isKept = t.dropUnlistedEntries(source, entries, pools)
 	}
 	var newAdminEntry *action.Entry
@@ -34,14 +34,14 @@ func (t *tenantLedger) allocateClaim(source *operation, entries []action.Entry, 
 
 // addEntry stores an entry at the start of its claim's list.
 func (t *tenantLedger) addEntry(source *operation, header entryRecord, deviceName string, amounts packedAmounts) recordRef {
-	first := t.getSlot(claimKind, source)
+	first := t.getRecordHandle(claimKind, source)
 	header.claim, header.next = source.object, *first
 	*first = t.entries.Add(header, deviceName, string(amounts))
 	return recordRef{t.shard, *first}
 }
 
 func (t *tenantLedger) releaseClaim(source *operation) {
-	first := t.getSlot(claimKind, source)
+	first := t.getRecordHandle(claimKind, source)
 	for handle := *first; handle != 0; handle = t.entries.Get(handle).Header.next {
 		t.removeEntry(source, handle)
 	}
@@ -93,7 +93,7 @@ func compareEntryContent(a comparedEntry, b entryContent) int {
 // dropUnlistedEntries compares a claim's entries with the restated ones as multisets, and removes those that are not
 // restated. It returns, for each restated entry, whether the claim has it already.
 func (t *tenantLedger) dropUnlistedEntries(source *operation, entries []action.Entry, pools []uint32) []bool {
-	first := t.getSlot(claimKind, source)
+	first := t.getRecordHandle(claimKind, source)
 	before := t.sortEntries(*first)
 	t.diff.isKept = t.diff.isKept[:0]
 	for index, entry := range entries {

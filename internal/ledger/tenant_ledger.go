@@ -61,8 +61,8 @@ func (t *tenantLedger) finishAction() {
 	t.settleCounters()
 }
 
-func (t *tenantLedger) getSlot(kind objectKind, source *operation) *store.Handle {
-	return &t.tenants.Get(source.tenant).slots[kind].records[source.slot]
+func (t *tenantLedger) getRecordHandle(kind objectKind, source *operation) *store.Handle {
+	return &t.getObject(kind, source.object).record
 }
 
 func (t *tenantLedger) putQuota(index uint32, body *action.PutQuota) {
@@ -75,7 +75,7 @@ func (t *tenantLedger) putQuota(index uint32, body *action.PutQuota) {
 
 func (t *tenantLedger) bindPod(source *operation, requests packedAmounts) {
 	isOnNode := false
-	if handle := *t.getSlot(podKind, source); handle != 0 {
+	if handle := *t.getRecordHandle(podKind, source); handle != 0 {
 		before := t.pods.Get(handle)
 		if isOnNode = before.Header.node == source.target; isOnNode && packedAmounts(before.Value()) == requests {
 			return
@@ -88,25 +88,28 @@ func (t *tenantLedger) bindPod(source *operation, requests packedAmounts) {
 
 // addPod stores a pod and charges its tenant's quota.
 func (t *tenantLedger) addPod(source *operation, version int64, requests packedAmounts) recordRef {
-	handle := t.pods.Add(podRecord{version: version, ordinal: source.ordinal, pod: source.object, node: source.target}, "", string(requests))
-	*t.getSlot(podKind, source) = handle
+	header := podRecord{versionHigh: uint32(version >> 32), versionLow: uint32(version), ordinal: source.ordinal, pod: source.object, node: source.target}
+	handle := t.pods.Add(header, "", string(requests))
+	*t.getRecordHandle(podKind, source) = handle
 	if source.tenant != noTenant {
-		added := holder{version: version, ordinal: source.ordinal, slot: source.slot}
+		added := holder{version: version, ordinal: source.ordinal, slot: t.tenants.Get(source.tenant).pods.add(handle)}
+		t.pods.Get(handle).Header.tenantSlot = added.slot
 		t.addCharges(counterScope{kind: quotaCounter, target: source.tenant}, requests, added)
 	}
 	return recordRef{t.shard, handle}
 }
 
 func (t *tenantLedger) removePod(source *operation) {
-	slot := t.getSlot(podKind, source)
-	ref, nodeIndex := recordRef{t.shard, *slot}, t.pods.Get(*slot).Header.node
+	handle := t.getRecordHandle(podKind, source)
+	ref, header := recordRef{t.shard, *handle}, &t.pods.Get(*handle).Header
 	if source.tenant != noTenant {
-		removed, requests := t.getPodHolder(ref, source.slot)
+		removed, requests := t.getPodHolder(ref, header.tenantSlot)
 		t.removeCharges(counterScope{kind: quotaCounter, target: source.tenant}, requests, removed)
+		t.tenants.Get(source.tenant).pods.remove(header.tenantSlot)
 	}
-	t.sendCharge(source, charge{kind: action.KindUnbind, target: nodeIndex, record: ref})
-	t.pods.Delete(*slot)
-	*slot = 0
+	t.sendCharge(source, charge{kind: action.KindUnbind, target: header.node, record: ref})
+	t.pods.Delete(*handle)
+	*handle = 0
 }
 
 // sendCharge tags a charge with the position of its source and sends it to the owner of its target.
