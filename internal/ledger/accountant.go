@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/ledger/store"
 )
 
 // accountant changes the counters of one shard, and judges the changes at the end of each action.
@@ -12,6 +13,7 @@ type accountant struct {
 	changes []counterChange
 	// isRemovalOnly reports that the current action is an unbind or a release, which breaks no counter rule.
 	isRemovalOnly bool
+	prefetcher    store.Prefetcher
 }
 
 // counterChange is what the current action has done to one counter.

@@ -52,6 +52,7 @@ func New(cluster string, options Options) *Ledger {
 	l.router = newRouter(&l.state)
 	for range shardCount {
 		l.tenantLedgers = append(l.tenantLedgers, newTenantLedger(&l.state))
+		l.router.resolvers = append(l.router.resolvers, &resolver{state: &l.state})
 		l.owners = append(l.owners, newOwner(&l.state))
 	}
 	return l
@@ -75,7 +76,7 @@ func (l *Ledger) Apply(actions []*action.Action, now time.Time) []api.Alert {
 			l.applySnapshot(l.batch[0].Body.(*action.Snapshot))
 		} else {
 			l.selectWorkers(len(l.batch))
-			l.router.routeBatch()
+			l.runRouter()
 			l.runShards()
 		}
 		alerts = l.appendAlerts(alerts)

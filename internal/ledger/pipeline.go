@@ -120,6 +120,22 @@ func (l *Ledger) releaseQueues() {
 	}
 }
 
+// runRouter routes a batch that contains no snapshot.
+func (l *Ledger) runRouter() {
+	l.router.lookups = slices.Grow(l.router.lookups[:0], len(l.batch))[:len(l.batch)]
+	isParallel := len(l.owners) > 1
+	if isParallel {
+		l.runStage((*Ledger).runResolver, len(l.owners))
+	}
+	l.router.routeBatch(isParallel)
+}
+
+func (l *Ledger) runResolver(worker int) {
+	for start := worker * prefetchWindow; start < len(l.batch); start += len(l.owners) * prefetchWindow {
+		l.router.resolveActions(l.router.resolvers[worker], start)
+	}
+}
+
 // runShards runs the tenant ledgers and the counter owners over what the router has queued.
 func (l *Ledger) runShards() {
 	l.runStage((*Ledger).runTenantLedger, len(l.tenantLedgers))

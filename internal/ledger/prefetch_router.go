@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"reflect"
+	"unsafe"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/ledger/store"
 )
@@ -12,8 +15,6 @@ const (
 	prefetchWindow = 128
 	// minPrefetchCount is the smallest window in which enough misses overlap to pay for prefetching.
 	minPrefetchCount = 2
-	// maxPrefetchedElements bounds the claims and entries of one action that are prefetched.
-	maxPrefetchedElements = 4
 )
 
 // getWindow returns the window of messages that starts at start.
@@ -21,126 +22,50 @@ func getWindow[M any](messages []M, start int) []M {
 	return messages[start:min(len(messages), start+prefetchWindow)]
 }
 
-// routerKeys holds the names that the router will look up in a window.
-type routerKeys struct {
-	objects                  [objectKindCount]store.KeyBatch
-	namespaces, nodes, pools store.KeyBatch
+// prefetchBody queues as many bytes as the largest frequent body has, which costs less than a branch on its type.
+func prefetchBody(p *store.Prefetcher, body action.Body) {
+	p.AddRange(reflect.ValueOf(body).UnsafePointer(), unsafe.Sizeof(action.Bind{}))
 }
 
-func (r *router) prefetchActions(actions []*action.Action) {
-	if len(actions) < minPrefetchCount {
-		return
+// prefetchResolved loads what a resolver on another core has loaded for the window.
+func (r *router) prefetchResolved(p *store.Prefetcher, window []lookup) {
+	for index := range window {
+		prefetchBody(p, window[index].body)
 	}
-	var p store.Prefetcher
-	for _, current := range actions {
-		store.Prefetch(&p, current)
+	for index := range window {
+		r.objects[podKind].PrefetchHinted(p, window[index].objects[podKind])
+		r.objects[claimKind].PrefetchHinted(p, window[index].objects[claimKind])
 	}
 	p.Flush()
-	var bodies [prefetchWindow]action.Body
-	for index, current := range actions {
-		bodies[index] = current.Body
-		store.PrefetchString(&p, current.Tenant)
-	}
-	r.prefetchBodies(&p, bodies[:len(actions)])
 }
 
-func (r *router) prefetchBodies(p *store.Prefetcher, bodies []action.Body) {
-	r.keys.collect(p, bodies)
-	pods := r.objects[podKind].PrefetchKeys(p, &r.keys.objects[podKind])
-	claims := r.objects[claimKind].PrefetchKeys(p, &r.keys.objects[claimKind])
-	namespaces := r.namespaces.PrefetchKeys(p, &r.keys.namespaces)
-	nodes, pools := r.nodes.PrefetchKeys(p, &r.keys.nodes), r.pools.PrefetchKeys(p, &r.keys.pools)
-	r.objects[podKind].PrefetchFree(p, len(nodes))
-	r.objects[claimKind].PrefetchFree(p, len(pools))
-	r.listings.PrefetchFree(p, len(pools))
-	p.Flush()
-
-	r.namespaces.PrefetchNames(p, namespaces)
-	namespaces = append(r.prefetchedNamespaces[:0], namespaces...)
-	namespaces = r.prefetchReferences(p, podKind, pods, namespaces)
-	namespaces = r.prefetchReferences(p, claimKind, claims, namespaces)
-	r.nodes.PrefetchNames(p, nodes)
-	r.pools.PrefetchNames(p, pools)
-	p.Flush()
-
-	for _, handle := range pods {
-		if first := r.getObject(podKind, store.Handle(handle)).firstListing; first != 0 {
-			r.objects[claimKind].Prefetch(p, r.listings.Get(first).Header.claim)
+// prefetchReferences loads what the objects of a resolved window refer to, and the space for new ones.
+func (r *router) prefetchReferences(p *store.Prefetcher, window []lookup) {
+	var listings [prefetchWindow + 1]store.Handle
+	listingCount := 0
+	for kind := range objectKindCount {
+		for index := range window {
+			handle := window[index].objects[kind].GetHandle()
+			if handle == 0 {
+				continue
+			}
+			existing := r.getObject(kind, handle)
+			if existing.isLive() {
+				p.AddRange(unsafe.Pointer(r.namespaces.Get(existing.namespace)), unsafe.Offsetof(namespace{}.allPodsCount))
+			}
+			if listings[listingCount] = existing.firstListing; kind == podKind {
+				listingCount += int(min(existing.firstListing, 1))
+			}
 		}
+		r.objects[kind].PrefetchFree(p, len(window)/2)
 	}
-	for _, index := range namespaces {
-		store.PrefetchString(p, r.namespaces.Get(index).tenantName)
+	for _, handle := range listings[:listingCount] {
+		r.listings.Prefetch(p, handle)
+	}
+	r.listings.PrefetchFree(p, len(window)/2)
+	p.Flush()
+	for _, handle := range listings[:listingCount] {
+		store.Prefetch(p, r.objects[claimKind].Get(r.getListing(handle).claim))
 	}
 	p.Flush()
-	r.prefetchedNamespaces = namespaces
-}
-
-// prefetchReferences queues the namespaces and listings of objects, and appends the former to namespaces.
-func (r *router) prefetchReferences(p *store.Prefetcher, kind objectKind, objects, namespaces []uint32) []uint32 {
-	for _, handle := range objects {
-		existing := r.getObject(kind, store.Handle(handle))
-		if r.listings.Prefetch(p, existing.firstListing); existing.isLive() {
-			store.Prefetch(p, &r.namespaces.Get(existing.namespace).objectCounts)
-			namespaces = append(namespaces, existing.namespace)
-		}
-	}
-	return namespaces
-}
-
-// collect prefetches the bodies themselves and adds their names.
-func (k *routerKeys) collect(p *store.Prefetcher, bodies []action.Body) {
-	for _, body := range bodies {
-		switch body := body.(type) {
-		case *action.Bind:
-			store.Prefetch(p, body)
-		case *action.Unbind:
-			store.Prefetch(p, body)
-		case *action.Allocate:
-			store.Prefetch(p, body)
-		case *action.Release:
-			store.Prefetch(p, body)
-		}
-	}
-	p.Flush()
-	for _, body := range bodies {
-		k.collectFields(p, body)
-	}
-	p.Flush()
-	for _, body := range bodies {
-		k.collectElements(p, body)
-	}
-	p.Flush()
-}
-
-func (k *routerKeys) collectFields(p *store.Prefetcher, body action.Body) {
-	switch body := body.(type) {
-	case *action.Bind:
-		k.objects[podKind].Add(p, body.Pod)
-		k.namespaces.Add(p, body.Namespace)
-		k.nodes.Add(p, body.Node)
-		store.PrefetchString(p, body.Name)
-		store.PrefetchSlice(p, body.Claims)
-	case *action.Unbind:
-		k.objects[podKind].Add(p, body.Pod)
-	case *action.Allocate:
-		k.objects[claimKind].Add(p, body.Claim)
-		k.namespaces.Add(p, body.Namespace)
-		store.PrefetchString(p, body.Name)
-		store.PrefetchSlice(p, body.Devices)
-	case *action.Release:
-		k.objects[claimKind].Add(p, body.Claim)
-	}
-}
-
-func (k *routerKeys) collectElements(p *store.Prefetcher, body action.Body) {
-	switch body := body.(type) {
-	case *action.Bind:
-		for _, id := range body.Claims[:min(len(body.Claims), maxPrefetchedElements)] {
-			k.objects[claimKind].Add(p, id)
-		}
-	case *action.Allocate:
-		for index := range min(len(body.Devices), maxPrefetchedElements) {
-			k.pools.Add(p, body.Devices[index].Pool)
-		}
-	}
 }

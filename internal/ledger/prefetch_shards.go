@@ -9,7 +9,7 @@ func (t *tenantLedger) prefetchOperations(operations []operation) {
 	if len(operations) < minPrefetchCount {
 		return
 	}
-	p := new(store.Prefetcher)
+	p := &t.prefetcher
 	for index := range operations {
 		switch current := &operations[index]; body := current.body.(type) {
 		case *action.Bind:
@@ -46,7 +46,7 @@ func (t *tenantLedger) prefetchOperations(operations []operation) {
 			t.entries.Prefetch(p, *t.getRecordHandle(claimKind, current))
 		case action.KindAllocate:
 			if entries := current.body.(*action.Allocate).Devices; len(entries) > 0 {
-				store.PrefetchString(p, entries[0].Device)
+				store.PrefetchName(p, entries[0].Device)
 				store.PrefetchSlice(p, entries[0].Amounts)
 			}
 		}
@@ -68,7 +68,7 @@ func (o *owner) prefetchCharges(charges []charge) {
 	if len(charges) < minPrefetchCount {
 		return
 	}
-	p := new(store.Prefetcher)
+	p := &o.prefetcher
 	for index := range charges {
 		switch current := &charges[index]; current.kind {
 		case action.KindBind, action.KindUnbind:

@@ -30,9 +30,9 @@ type router struct {
 	idleNamespaces, idleTenants []uint32
 	// claimsBefore and claimsAfter are buffers of setListings.
 	claimsBefore, claimsAfter []store.Handle
-	// keys and prefetchedNamespaces are buffers of prefetchActions.
-	keys                 routerKeys
-	prefetchedNamespaces []uint32
+	// lookups holds one element for each action of the batch, or for each body of a snapshot's current window.
+	lookups   []lookup
+	resolvers []*resolver
 }
 
 func newRouter(shared *state) *router {
@@ -46,28 +46,46 @@ func newRouter(shared *state) *router {
 	}
 }
 
-// routeBatch routes a batch that contains no snapshot.
-func (r *router) routeBatch() {
-	for index, current := range r.batch {
-		if index%prefetchWindow == 0 {
-			r.prefetchActions(getWindow(r.batch, index))
+// resolveActions resolves the window of the batch that starts at start.
+func (r *router) resolveActions(worker *resolver, start int) {
+	window := getWindow(r.lookups, start)
+	for index, current := range getWindow(r.batch, start) {
+		window[index].body = current.Body
+		store.PrefetchName(&worker.prefetcher, current.Tenant)
+	}
+	worker.resolveWindow(window)
+}
+
+// routeBatch routes a batch that contains no snapshot. Unless isResolved is set, it resolves each window first.
+func (r *router) routeBatch(isResolved bool) {
+	worker := r.resolvers[0]
+	for start := 0; start < len(r.batch); start += prefetchWindow {
+		window := getWindow(r.lookups, start)
+		if isResolved {
+			r.prefetchResolved(&worker.prefetcher, window)
+		} else {
+			r.resolveActions(worker, start)
 		}
-		r.actionIndex, r.nextOrdinal = uint32(index), 0
-		r.routeBody(current.Body)
-		r.finishAction()
+		r.prefetchReferences(&worker.prefetcher, window)
+		for index := range window {
+			r.actionIndex, r.nextOrdinal = uint32(start+index), 0
+			r.routeBody(&window[index])
+			r.finishAction()
+		}
+		clear(window)
 	}
 }
 
-func (r *router) routeBody(body action.Body) {
-	switch body := body.(type) {
+func (r *router) routeBody(hints *lookup) {
+	switch body := hints.body.(type) {
 	case *action.Bind:
-		r.bindPod(body)
+		r.bindPod(body, hints)
 	case *action.Unbind:
-		r.unbindPod(body.Pod)
+		r.unbindPod(hints.getObjectKey(podKind, body.Pod))
 	case *action.Allocate:
-		r.allocateClaim(body)
+		r.allocateClaim(body, hints)
 	case *action.Release:
-		r.releaseClaim(body.Claim)
+		r.releaseClaim(hints.getObjectKey(claimKind, body.Claim))
 	case *action.PutNamespace:
 		r.putNamespace(body)
 	case *action.DeleteNamespace:

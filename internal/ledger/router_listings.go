@@ -8,7 +8,7 @@ import (
 )
 
 // setListings replaces the claims that a pod lists, and judges those that it newly lists.
-func (r *router) setListings(pod store.Handle, claimIDs []string) {
+func (r *router) setListings(pod store.Handle, claimIDs []string, hints *lookup) {
 	replaced := r.getObject(podKind, pod).firstListing
 	if replaced == 0 && len(claimIDs) == 0 {
 		return
@@ -17,8 +17,12 @@ func (r *router) setListings(pod store.Handle, claimIDs []string) {
 	for claim := range r.iterateListedClaims(pod) {
 		r.claimsBefore = append(r.claimsBefore, claim)
 	}
-	for _, id := range claimIDs {
-		r.claimsAfter = append(r.claimsAfter, r.ensureClaim(newObjectKey(claimKind, id)))
+	for index, id := range claimIDs {
+		key := hints.getObjectKey(claimKind, id)
+		if index > 0 {
+			key = newObjectKey(claimKind, id)
+		}
+		r.claimsAfter = append(r.claimsAfter, r.ensureClaim(key))
 	}
 	slices.Sort(r.claimsBefore)
 	slices.Sort(r.claimsAfter)

@@ -25,19 +25,18 @@ func (s *state) isLiveClaim(claim store.Handle) bool {
 	return claim != 0 && s.getObject(claimKind, claim).isLive()
 }
 
-func (r *router) bindPod(body *action.Bind) {
-	key := newObjectKey(podKind, body.Pod)
+func (r *router) bindPod(body *action.Bind, hints *lookup) {
+	key := hints.getObjectKey(podKind, body.Pod)
 	pod := r.findObject(key)
 	if pod == 0 {
-		index := r.namespaces.Ensure(body.Namespace)
+		index := r.namespaces.EnsureHinted(hints.namespace, body.Namespace)
 		pod = r.addObject(key, body.Name, index, r.namespaces.Get(index).tenant)
 	}
-	r.setListings(pod, body.Claims)
-	r.sendOperation(podKind, operation{kind: action.KindBind, object: pod, target: r.nodes.Ensure(body.Node), body: body})
+	r.setListings(pod, body.Claims, hints)
+	r.sendOperation(podKind, operation{kind: action.KindBind, object: pod, target: r.nodes.EnsureHinted(hints.target, body.Node), body: body})
 }
 
-func (r *router) unbindPod(id string) {
-	key := newObjectKey(podKind, id)
+func (r *router) unbindPod(key objectKey) {
 	if pod := r.findObject(key); pod != 0 {
 		r.removeListings(r.getObject(podKind, pod).firstListing)
 		r.sendOperation(podKind, operation{kind: action.KindUnbind, object: pod})
@@ -45,11 +44,11 @@ func (r *router) unbindPod(id string) {
 	}
 }
 
-func (r *router) allocateClaim(body *action.Allocate) {
-	key := newObjectKey(claimKind, body.Claim)
+func (r *router) allocateClaim(body *action.Allocate, hints *lookup) {
+	key := hints.getObjectKey(claimKind, body.Claim)
 	claim := r.findObject(key)
 	if !r.isLiveClaim(claim) {
-		listedClaim, index := claim, r.namespaces.Ensure(body.Namespace)
+		listedClaim, index := claim, r.namespaces.EnsureHinted(hints.namespace, body.Namespace)
 		claim = r.addObject(key, body.Name, index, r.namespaces.Get(index).tenant)
 		if listedClaim != 0 {
 			r.moveListings(listedClaim, claim)
@@ -60,13 +59,13 @@ func (r *router) allocateClaim(body *action.Allocate) {
 		kind: action.KindAllocate, object: claim, target: uint32(len(r.entryPools)), isListed: isListed, body: body,
 	})
 	for index := range body.Devices {
-		r.entryPools = append(r.entryPools, r.pools.Ensure(body.Devices[index].Pool))
+		r.entryPools = append(r.entryPools, r.pools.EnsureHinted(hints.target, body.Devices[index].Pool))
+		hints.target = store.Hint{}
 	}
 	r.nextOrdinal += uint32(len(body.Devices))
 }
 
-func (r *router) releaseClaim(id string) {
-	key := newObjectKey(claimKind, id)
+func (r *router) releaseClaim(key objectKey) {
 	claim := r.findObject(key)
 	if !r.isLiveClaim(claim) {
 		return

@@ -88,20 +88,30 @@ func (r *router) routeSnapshot(listed *snapshotIndex) {
 	r.removeUnlistedDefinitions(listed)
 	for _, kind := range snapshotPutOrder {
 		for window := range slices.Chunk(listed.listBodies(kind), prefetchWindow) {
-			r.prefetchBodies(new(store.Prefetcher), window)
-			for _, body := range window {
-				r.routeBody(body)
-			}
+			r.routeBodies(window)
 		}
 	}
 	r.judgeSnapshotExposure(labelsBefore, &policiesBefore)
 	r.finishAction()
 }
 
+func (r *router) routeBodies(bodies []action.Body) {
+	r.lookups = r.lookups[:0]
+	for _, body := range bodies {
+		r.lookups = append(r.lookups, lookup{body: body})
+	}
+	r.resolvers[0].resolveWindow(r.lookups)
+	r.prefetchReferences(&r.resolvers[0].prefetcher, r.lookups)
+	for index := range r.lookups {
+		r.routeBody(&r.lookups[index])
+	}
+	clear(r.lookups)
+}
+
 func (r *router) removeUnlistedObjects(listed *snapshotIndex) {
 	for _, pod := range r.objects[podKind].All() {
 		if !listed.has(action.KindBind, "", pod.Key()) {
-			r.unbindPod(pod.Key())
+			r.unbindPod(newObjectKey(podKind, pod.Key()))
 		}
 	}
 	// Releasing a claim that a pod lists adds a record, so the arena is scanned first.
@@ -112,7 +122,7 @@ func (r *router) removeUnlistedObjects(listed *snapshotIndex) {
 		}
 	}
 	for _, id := range unlistedClaims {
-		r.releaseClaim(id)
+		r.releaseClaim(newObjectKey(claimKind, id))
 	}
 }
 

@@ -82,7 +82,7 @@ func (a *Arena[H]) Add(header H, key, value string) Handle {
 	}
 	prefix := Record[H]{valueLength: uint32(len(value)), keyLength: uint16(len(key)), generation: a.getGeneration(), Header: header}
 	wordCount := prefix.countWords()
-	a.recentRecordBytes = uintptr(wordCount * wordBytes)
+	a.recentRecordBytes = min(uintptr(wordCount*wordBytes), maxPrefetchBytes)
 	handle := a.allocate(wordCount)
 	record := a.Get(handle)
 	*record = prefix

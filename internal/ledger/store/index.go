@@ -39,6 +39,13 @@ func (x *Index) Lookup(hash Hash) iter.Seq[uint32] {
 	}
 }
 
+func (x *Index) findFirst(hash Hash) (value uint32, found bool) {
+	for value := range x.Lookup(hash) {
+		return value, true
+	}
+	return 0, false
+}
+
 // Insert adds value under hash.
 func (x *Index) Insert(hash Hash, value uint32) {
 	if x.count++; x.count*8 > len(x.slots)*5 {

@@ -1,60 +1,108 @@
 package store
 
-// KeyBatch collects keys that are about to be looked up. A lookup is a chain of dependent cache misses. PrefetchKeys
-// takes each step of the chain for all keys before the next step, so that their misses overlap.
-type KeyBatch struct {
-	keys   []string
-	hashes []Hash
-	found  []uint32
+// Hint is what a KeyBatch has found out about a key.
+type Hint struct {
+	Hash Hash
+	// value is the row or the handle of the key plus 1, or 0 if none was found.
+	value uint32
 }
 
-// Add adds a key and queues its bytes.
-func (b *KeyBatch) Add(p *Prefetcher, key string) {
-	PrefetchString(p, key)
-	b.keys = append(b.keys, key)
+// GetHandle returns the record that a key of a Dictionary probably had, or the zero Handle.
+func (h Hint) GetHandle() Handle { return Handle(max(h.value, 1) - 1) }
+
+type hintedKey struct {
+	key  string
+	hint *Hint
 }
 
-// findValues empties the batch, and returns the first value that index has for the hash of each key.
-func (b *KeyBatch) findValues(p *Prefetcher, index *Index) []uint32 {
-	b.hashes, b.found = b.hashes[:0], b.found[:0]
-	for position := 0; index != nil && position < len(b.keys); position++ {
-		b.hashes = append(b.hashes, HashKey(b.keys[position]))
-		index.prefetch(p, b.hashes[position])
-	}
-	p.Flush()
+// KeyBatch looks up many keys of one Table or Dictionary. A lookup is a chain of dependent cache misses. The batch
+// takes each step of the chain for all keys before the next step, so that their misses overlap. The caller flushes
+// the Prefetcher between the steps.
+type KeyBatch struct{ keys []hintedKey }
+
+// Add adds a key whose result goes to hint, which must be zero, and queues its bytes.
+func (b *KeyBatch) Add(p *Prefetcher, key string, hint *Hint) {
+	PrefetchName(p, key)
+	b.keys = append(b.keys, hintedKey{key, hint})
+}
+
+// Reset empties the batch.
+func (b *KeyBatch) Reset() {
 	clear(b.keys)
 	b.keys = b.keys[:0]
-	for _, hash := range b.hashes {
-		for value := range index.Lookup(hash) {
-			b.found = append(b.found, value)
-			break
+}
+
+func (b *KeyBatch) hashKeys(p *Prefetcher, index *Index) {
+	for _, current := range b.keys {
+		current.hint.Hash = HashKey(current.key)
+		index.prefetch(p, current.hint.Hash)
+	}
+}
+
+// HashKeys is the first step for the keys of a table.
+func (t *Table[T]) HashKeys(p *Prefetcher, batch *KeyBatch) {
+	if t.index == nil {
+		batch.Reset()
+	}
+	batch.hashKeys(p, t.index)
+}
+
+// ProbeKeys is the second step. It queues the name and the first valueBytes of the row that each key probably has.
+func (t *Table[T]) ProbeKeys(p *Prefetcher, batch *KeyBatch, valueBytes uintptr) {
+	for _, current := range batch.keys {
+		if index, found := t.index.findFirst(current.hint.Hash); found {
+			current.hint.value = index + 1
+			t.PrefetchPrefix(p, index, valueBytes)
 		}
 	}
-	return b.found
 }
 
-// PrefetchKeys empties batch, queues the rows that its keys probably have, and returns their indexes.
-// The result is valid until the batch is used again.
-func (t *Table[T]) PrefetchKeys(p *Prefetcher, batch *KeyBatch) []uint32 {
-	indexes := batch.findValues(p, t.index)
-	for _, index := range indexes {
-		t.Prefetch(p, index)
-	}
-	return indexes
-}
-
-// PrefetchNames queues the names of rows that have been prefetched.
-func (t *Table[T]) PrefetchNames(p *Prefetcher, indexes []uint32) {
-	for _, index := range indexes {
-		PrefetchString(p, t.Name(index))
+// PrefetchNames is the third step.
+func (t *Table[T]) PrefetchNames(p *Prefetcher, batch *KeyBatch) {
+	for _, current := range batch.keys {
+		if current.hint.value != 0 {
+			PrefetchName(p, t.Name(current.hint.value-1))
+		}
 	}
 }
 
-// PrefetchKeys is Table.PrefetchKeys for a Dictionary. It returns handles.
-func (d *Dictionary[H]) PrefetchKeys(p *Prefetcher, batch *KeyBatch) []uint32 {
-	handles := batch.findValues(p, &d.index)
-	for _, handle := range handles {
-		d.Prefetch(p, Handle(handle))
+// CompareKeys is the last step, and empties the batch. After it, each hint is valid until a row is removed.
+func (t *Table[T]) CompareKeys(batch *KeyBatch) {
+	for _, current := range batch.keys {
+		if current.hint.value != 0 && t.Name(current.hint.value-1) != current.key {
+			current.hint.value = 0
+		}
 	}
-	return handles
+	batch.Reset()
+}
+
+// GetRow returns the row of a key of a Table, if the batch found it.
+func (h Hint) GetRow() (index uint32, found bool) { return h.value - 1, h.value != 0 }
+
+// EnsureHinted is Ensure for a name with a hint that is valid or zero.
+func (t *Table[T]) EnsureHinted(hint Hint, name string) uint32 {
+	if index, found := hint.GetRow(); found {
+		return index
+	}
+	return t.Ensure(name)
+}
+
+// HashKeys is the first step for the keys of a dictionary.
+func (d *Dictionary[H]) HashKeys(p *Prefetcher, batch *KeyBatch) { batch.hashKeys(p, &d.index) }
+
+// ProbeKeys is the last step, and empties the batch. It queues the record that each key probably has.
+func (d *Dictionary[H]) ProbeKeys(p *Prefetcher, batch *KeyBatch) {
+	for _, current := range batch.keys {
+		if handle, found := d.index.findFirst(current.hint.Hash); found {
+			current.hint.value = handle + 1
+			d.Prefetch(p, Handle(handle))
+		}
+	}
+	batch.Reset()
+}
+
+// PrefetchHinted queues what Find reads for a key with hint, which may be zero.
+func (d *Dictionary[H]) PrefetchHinted(p *Prefetcher, hint Hint) {
+	d.index.prefetch(p, hint.Hash)
+	d.Prefetch(p, hint.GetHandle())
 }

@@ -13,53 +13,55 @@ const (
 // A prefetch instruction that misses the TLB overlaps only with those that closely follow it. So the addresses are
 // collected first and issued in one tight loop. journal/ledger-speed.md has the measurements.
 type Prefetcher struct {
-	count     uint8
-	addresses [256]uintptr
+	count uint
+	// addresses is a ring: the oldest are overwritten, which keeps addAddress small enough to be inlined.
+	addresses [2048]uintptr
 }
 
 // Flush starts to load what is queued, and does not wait for it.
 func (p *Prefetcher) Flush() {
 	if p.count > 0 {
-		prefetchAddresses(&p.addresses[0], int(p.count))
+		prefetchAddresses(&p.addresses[0], min(int(p.count), len(p.addresses)))
 		p.count = 0
 	}
 }
 
-// addRange queues a number of addresses that depends only on length, which keeps its branches predictable.
-func (p *Prefetcher) addRange(start unsafe.Pointer, length uintptr) {
-	if length == 0 {
-		return
-	}
-	count, last := p.count, uintptr(start)+min(length, maxPrefetchBytes)-1
-	for address := uintptr(start); address+wordBytes <= last; address += cacheLineBytes {
-		p.addresses[count] = address
-		count++
-	}
-	p.addresses[count], p.count = last, count+1
-	if int(p.count) >= len(p.addresses)-maxPrefetchBytes/cacheLineBytes-1 {
-		p.Flush()
+func (p *Prefetcher) addAddress(address uintptr) {
+	p.addresses[p.count%uint(len(p.addresses))] = address
+	p.count++
+}
+
+// AddRange queues length > 0 bytes. The number of addresses depends only on length, which keeps its branches predictable.
+func (p *Prefetcher) AddRange(start unsafe.Pointer, length uintptr) {
+	for offset := uintptr(0); offset < length+cacheLineBytes-wordBytes; offset += cacheLineBytes {
+		p.addAddress(uintptr(start) + min(offset, length-1))
 	}
 }
 
 // Prefetch queues *value.
 func Prefetch[T any](p *Prefetcher, value *T) {
-	p.addRange(unsafe.Pointer(value), unsafe.Sizeof(*value))
+	p.AddRange(unsafe.Pointer(value), unsafe.Sizeof(*value))
 }
 
 // PrefetchSlice queues the first elements of a slice.
 func PrefetchSlice[T any](p *Prefetcher, values []T) {
-	p.addRange(unsafe.Pointer(unsafe.SliceData(values)), uintptr(len(values))*unsafe.Sizeof(values[0]))
+	if len(values) > 0 {
+		p.AddRange(unsafe.Pointer(&values[0]), min(uintptr(len(values))*unsafe.Sizeof(values[0]), maxPrefetchBytes))
+	}
 }
 
-// PrefetchString queues the bytes of a string.
-func PrefetchString(p *Prefetcher, text string) {
-	p.addRange(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
+// PrefetchName queues the first and the last byte of a string, and so all of a short one.
+func PrefetchName(p *Prefetcher, name string) {
+	if start := uintptr(unsafe.Pointer(unsafe.StringData(name))); name != "" {
+		p.addAddress(start)
+		p.addAddress(start + uintptr(len(name)) - 1)
+	}
 }
 
 // Prefetch queues a record. handle may be zero.
 func (a *Arena[H]) Prefetch(p *Prefetcher, handle Handle) {
 	if handle != 0 {
-		p.addRange(unsafe.Pointer(a.Get(handle)), a.recentRecordBytes)
+		p.AddRange(unsafe.Pointer(a.Get(handle)), a.recentRecordBytes)
 	}
 }
 
@@ -79,6 +81,11 @@ func (s *Slab[T]) PrefetchFree(p *Prefetcher) {
 
 // Prefetch queues the row at index.
 func (t *Table[T]) Prefetch(p *Prefetcher, index uint32) { Prefetch(p, &t.rows.slots[index]) }
+
+// PrefetchPrefix queues the name of the row at index and the first valueBytes of its value.
+func (t *Table[T]) PrefetchPrefix(p *Prefetcher, index uint32, valueBytes uintptr) {
+	p.AddRange(unsafe.Pointer(&t.rows.slots[index].value), unsafe.Sizeof("")+valueBytes)
+}
 
 // PrefetchRows queues the first rows of a table, which are all rows of a small one.
 func (t *Table[T]) PrefetchRows(p *Prefetcher) { PrefetchSlice(p, t.rows.slots) }
@@ -114,6 +121,6 @@ func (t *Table[T]) PrefetchRow(p *Prefetcher, hash Hash, name string) (index uin
 // prefetch queues the slots that most probes for hash read.
 func (x *Index) prefetch(p *Prefetcher, hash Hash) {
 	if len(x.slots) > 0 {
-		p.addRange(unsafe.Pointer(&x.slots[int(hash)&(len(x.slots)-1)]), 4*unsafe.Sizeof(indexSlot{}))
+		p.AddRange(unsafe.Pointer(&x.slots[int(hash)&(len(x.slots)-1)]), 4*unsafe.Sizeof(indexSlot{}))
 	}
 }
