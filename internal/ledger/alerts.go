@@ -12,8 +12,8 @@ import (
 // appendAlerts merges what the router and the shards found in the batch into one alert for each violating action.
 func (l *Ledger) appendAlerts(alerts []api.Alert) []api.Alert {
 	results := l.router.moveResults(nil)
-	for shard := range l.owners {
-		results = l.owners[shard].moveResults(l.tenantLedgers[shard].moveResults(results))
+	for shard := range l.router.owners {
+		results = l.router.owners[shard].moveResults(l.router.tenantLedgers[shard].moveResults(results))
 	}
 	slices.SortFunc(results, compareResults)
 	for len(results) > 0 {

@@ -15,7 +15,7 @@ import (
 // input that is damaged or inconsistent. The configuration is not stored: call Configure next.
 func Load(reader io.Reader, cluster string, options Options) (*Ledger, error) {
 	d := &decoder{Ledger: New(cluster, options), frames: frameReader{reader: reader}}
-	d.tenantLedger, d.owner = d.tenantLedgers[0], d.owners[0]
+	d.tenantLedger.state, d.owner.state = &d.state, &d.state
 	d.settings.disabledRules = newRuleSet(api.Rules...)
 	if err := d.readCheckpoint(); err != nil {
 		return nil, fmt.Errorf("load the ledger of cluster %s: %w", cluster, err)
@@ -30,8 +30,8 @@ type decoder struct {
 	fieldReader
 	frames frameReader
 	// These workers serve all shards.
-	tenantLedger *tenantLedger
-	owner        *owner
+	tenantLedger tenantLedger
+	owner        owner
 	// scope is the pool or device of the newest such record. Its kind is quotaCounter if there is none.
 	scope counterScope
 	// isHeld reports that the device of scope has holds, and republishes is what is recorded about them.
@@ -73,7 +73,6 @@ func (d *decoder) readCheckpoint() error {
 
 func (d *decoder) useRestoreBatch() {
 	d.batch, d.isSnapshotBatch, d.router.actionIndex = restoreBatch, true, 0
-	d.tenantLedger.actionIndex, d.owner.actionIndex = 0, 0
 }
 
 func (d *decoder) readTag() recordTag {

@@ -29,18 +29,13 @@ type Options struct {
 // Ledger is the state of one cluster. Its methods must not be called concurrently.
 type Ledger struct {
 	state
-	router *router
-	// tenantLedgers and owners hold the workers of the current batch. Their capacity holds one for each shard.
-	tenantLedgers     []*tenantLedger
-	owners            []*owner
+	router            router
 	cluster           string
 	version           int64
 	coverage          []action.CoverageGap
 	parallelBatchSize int
 	// viewCount is the number of Frozen views that are neither written nor garbage collected.
 	viewCount *atomic.Int32
-	// batchesUntilRelease counts down to releaseQueues.
-	batchesUntilRelease int
 }
 
 // New returns the empty ledger of cluster, whose name may have an epoch suffix.
@@ -50,11 +45,6 @@ func New(cluster string, options Options) *Ledger {
 	l.records = make([]tenantRecords, shardCount)
 	l.tenants.Ensure("") // the first row is noTenant
 	l.router = newRouter(&l.state)
-	for range shardCount {
-		l.tenantLedgers = append(l.tenantLedgers, newTenantLedger(&l.state))
-		l.router.resolvers = append(l.router.resolvers, &resolver{state: &l.state})
-		l.owners = append(l.owners, newOwner(&l.state))
-	}
 	return l
 }
 
@@ -68,7 +58,15 @@ func (l *Ledger) Configure(evaluation *config.Evaluation) {
 // The parts of a snapshot must be merged into one action. Exceptions expire by now. Apply keeps no reference to
 // actions, and leaves Alert.Seq and Alert.RaisedAt unset. A panic in a shard is raised again in the caller.
 func (l *Ledger) Apply(actions []*action.Action, now time.Time) []api.Alert {
+	workers := workspacePool.Get().(*workspace)
+	alerts := l.applyInWorkspace(workers, actions, now)
+	workspacePool.Put(workers) // not after a panic, which leaves its queues in use
+	return alerts
+}
+
+func (l *Ledger) applyInWorkspace(workers *workspace, actions []*action.Action, now time.Time) []api.Alert {
 	l.now, l.hasViews = now, l.hasViews && l.viewCount.Load() > 0
+	l.router.workspace = workers
 	var alerts []api.Alert
 	for len(actions) > 0 {
 		l.batch = l.selectBatch(actions)
@@ -80,9 +78,10 @@ func (l *Ledger) Apply(actions []*action.Action, now time.Time) []api.Alert {
 			l.runShards()
 		}
 		alerts = l.appendAlerts(alerts)
+		workers.unbindWorkers()
 		l.version, actions = l.batch[len(l.batch)-1].Version, actions[len(l.batch):]
 	}
-	l.batch = nil
+	l.batch, l.router.workspace = nil, nil
 	return alerts
 }
 

@@ -40,7 +40,8 @@ func TestSteadyChurnDoesNotAllocate(t *testing.T) {
 	actions := wrapBodies(append(bodies, removals...)...)
 	churned := New(scriptCluster, Options{})
 	require.Empty(t, churned.Apply(actions, time.Time{}))
-	require.Zero(t, testing.AllocsPerRun(20, func() { churned.Apply(renumberActions(churned, actions), time.Time{}) }))
+	workers := new(workspace) // the race detector makes a sync.Pool drop its elements
+	require.Zero(t, testing.AllocsPerRun(20, func() { churned.applyInWorkspace(workers, renumberActions(churned, actions), time.Time{}) }))
 
 	_, err := churned.Freeze().WriteTo(io.Discard)
 	require.NoError(t, err)

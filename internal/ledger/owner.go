@@ -26,12 +26,6 @@ type owner struct {
 	prefetchedDevices []prefetchedDevice
 }
 
-func newOwner(shared *state) *owner {
-	created := new(owner)
-	created.state = shared
-	return created
-}
-
 func (o *owner) addQueue(queue []charge) {
 	if len(queue) > 0 {
 		o.queues = append(o.queues, queue)

@@ -16,8 +16,6 @@ const (
 	parallelChunkSize = 16384
 	// maxRetainedMessages bounds the capacity that a queue keeps after a snapshot has grown it.
 	maxRetainedMessages = 2 * parallelChunkSize
-	// queueRetentionBatches is the number of small batches after which the queues of a large one are released.
-	queueRetentionBatches = 64
 )
 
 // position tags a message with its rank in version order: the index of its action in the batch, and an ordinal
@@ -89,68 +87,50 @@ func truncateQueue[M any](queue *[]M) {
 func getShard(index uint32, shardCount int) uint32 { return index % uint32(shardCount) }
 
 func (l *Ledger) isParallel(operationCount int) bool {
-	return len(l.owners) > 1 && operationCount >= l.parallelBatchSize
+	return len(l.router.owners) > 1 && operationCount >= l.parallelBatchSize
 }
 
 // selectWorkers prepares the queues for a batch of operationCount operations. In a large batch each shard has its own
 // worker. In a small one the first worker of each stage serves all shards, which keeps its prefetch windows full.
 func (l *Ledger) selectWorkers(operationCount int) {
-	if operationCount > inlineChunkSize {
-		l.batchesUntilRelease = queueRetentionBatches
-	} else if l.batchesUntilRelease--; l.batchesUntilRelease == 0 {
-		l.releaseQueues()
-	}
 	workerCount := 1
 	if l.isParallel(operationCount) {
 		workerCount = len(l.records)
 	}
-	l.tenantLedgers, l.owners = l.tenantLedgers[:workerCount], l.owners[:workerCount]
-	l.router.operations, l.router.charges = l.router.operations[:workerCount], l.router.charges[:workerCount]
-	for _, sender := range l.tenantLedgers {
-		sender.charges = sender.charges[:workerCount]
-	}
-}
-
-func (l *Ledger) releaseQueues() {
-	shardCount := len(l.records)
-	clear(l.router.operations[:shardCount])
-	clear(l.router.charges[:shardCount])
-	for _, sender := range l.tenantLedgers[:shardCount] {
-		clear(sender.charges[:shardCount])
-	}
+	l.router.bindWorkers(&l.state, workerCount)
 }
 
 // runRouter routes a batch that contains no snapshot.
 func (l *Ledger) runRouter() {
-	l.router.lookups = slices.Grow(l.router.lookups[:0], len(l.batch))[:len(l.batch)]
-	isParallel := len(l.owners) > 1
+	resize(&l.router.lookups, len(l.batch))
+	isParallel := len(l.router.owners) > 1
 	if isParallel {
-		l.runStage((*Ledger).runResolver, len(l.owners))
+		l.runStage((*Ledger).runResolver, len(l.router.owners))
 	}
 	l.router.routeBatch(isParallel)
 }
 
 func (l *Ledger) runResolver(worker int) {
-	for start := worker * prefetchWindow; start < len(l.batch); start += len(l.owners) * prefetchWindow {
+	for start := worker * prefetchWindow; start < len(l.batch); start += len(l.router.owners) * prefetchWindow {
 		l.router.resolveActions(l.router.resolvers[worker], start)
 	}
 }
 
 // runShards runs the tenant ledgers and the counter owners over what the router has queued.
 func (l *Ledger) runShards() {
-	l.runStage((*Ledger).runTenantLedger, len(l.tenantLedgers))
-	l.runStage((*Ledger).runOwner, len(l.owners))
+	l.runStage((*Ledger).runTenantLedger, len(l.router.tenantLedgers))
+	l.runStage((*Ledger).runOwner, len(l.router.owners))
 	l.runStage((*Ledger).reclaimRecords, len(l.records))
-	for worker := range l.owners {
-		l.tenantLedgers[worker].charges.reset()
-		l.owners[worker].reclaimNames()
+	for worker := range l.router.owners {
+		l.router.tenantLedgers[worker].charges.reset()
+		l.router.owners[worker].reclaimNames()
 	}
 	l.router.reclaim()
 }
 
 // runStage calls run for each index below count, in parallel if the batch has several workers.
 func (l *Ledger) runStage(run func(*Ledger, int), count int) {
-	if len(l.owners) == 1 {
+	if len(l.router.owners) == 1 {
 		for index := range count {
 			run(l, index)
 		}
@@ -164,13 +144,13 @@ func (l *Ledger) runStage(run func(*Ledger, int), count int) {
 }
 
 func (l *Ledger) runTenantLedger(shard int) {
-	l.tenantLedgers[shard].applyOperations(l.router.operations[shard], l.router.entryPools)
+	l.router.tenantLedgers[shard].applyOperations(l.router.operations[shard], l.router.entryPools)
 }
 
 func (l *Ledger) runOwner(shard int) {
-	owner := l.owners[shard]
+	owner := l.router.owners[shard]
 	owner.addQueue(l.router.charges[shard])
-	for _, sender := range l.tenantLedgers {
+	for _, sender := range l.router.tenantLedgers {
 		owner.addQueue(sender.charges[shard])
 	}
 	owner.applyQueues()

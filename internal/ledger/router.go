@@ -11,10 +11,8 @@ import (
 // judges the rules that need only names and owners.
 type router struct {
 	reporter
-	operations outbox[operation]
-	charges    outbox[charge]
-	// entryPools holds the pool of each entry of the batch's allocates.
-	entryPools []uint32
+	// workspace is nil between calls of Apply.
+	*workspace
 	// nextOrdinal is the ordinal of the current action's next message.
 	nextOrdinal uint32
 	exposure    *exposure.Index
@@ -28,18 +26,11 @@ type router struct {
 	changedNamespaces []uint32
 	// idleNamespaces and idleTenants list the rows that the batch may have left without a use.
 	idleNamespaces, idleTenants []uint32
-	// claimsBefore and claimsAfter are buffers of setListings.
-	claimsBefore, claimsAfter []store.Handle
-	// lookups holds one element for each action of the batch, or for each body of a snapshot's current window.
-	lookups   []lookup
-	resolvers []*resolver
 }
 
-func newRouter(shared *state) *router {
-	return &router{
+func newRouter(shared *state) router {
+	return router{
 		reporter:       reporter{state: shared},
-		operations:     make(outbox[operation], len(shared.records)),
-		charges:        make(outbox[charge], len(shared.records)),
 		exposure:       exposure.NewIndex(),
 		foreignWrites:  map[api.Subject]struct{}{},
 		foreignObjects: map[objectRef]struct{}{},

@@ -15,12 +15,6 @@ type tenantLedger struct {
 	diff    entryDiff
 }
 
-func newTenantLedger(shared *state) *tenantLedger {
-	created := &tenantLedger{charges: make(outbox[charge], len(shared.records))}
-	created.state = shared
-	return created
-}
-
 func (t *tenantLedger) selectTenant(index uint32) {
 	t.shard = getShard(index, len(t.records))
 	t.tenantRecords = &t.records[t.shard]
