@@ -14,6 +14,7 @@ type accountant struct {
 	// isRemovalOnly reports that the current action is an unbind or a release, which breaks no counter rule.
 	isRemovalOnly bool
 	prefetcher    store.Prefetcher
+	groups        messageGroups
 }
 
 // counterChange is what the current action has done to one counter.

@@ -47,6 +47,15 @@ func (p packedAmounts) unpack() action.Amounts {
 	return amounts
 }
 
+// countPackedBytes returns the length of the packed form of amounts.
+func countPackedBytes(amounts action.Amounts) int {
+	count := packedHeaderBytes * len(amounts)
+	for index := range amounts {
+		count += len(amounts[index].Name)
+	}
+	return count
+}
+
 // packer is a reusable buffer for packing amounts.
 type packer []byte
 

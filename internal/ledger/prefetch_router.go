@@ -41,31 +41,46 @@ func (r *router) prefetchResolved(p *store.Prefetcher, window []lookup) {
 
 // prefetchReferences loads what the objects of a resolved window refer to, and the space for new ones.
 func (r *router) prefetchReferences(p *store.Prefetcher, window []lookup) {
-	var listings [prefetchWindow + 1]store.Handle
-	listingCount := 0
-	for kind := range objectKindCount {
-		for index := range window {
-			handle := window[index].objects[kind].GetHandle()
-			if handle == 0 {
-				continue
-			}
-			existing := r.getObject(kind, handle)
-			if existing.isLive() {
-				p.AddRange(unsafe.Pointer(r.namespaces.Get(existing.namespace)), unsafe.Offsetof(namespace{}.allPodsCount))
-			}
-			if listings[listingCount] = existing.firstListing; kind == podKind {
-				listingCount += int(min(existing.firstListing, 1))
+	r.prefetchedNamespaces, r.prefetchedListings = r.prefetchedNamespaces[:0], r.prefetchedListings[:0]
+	var objectAdditions [objectKindCount]store.Additions
+	var listingAdditions store.Additions
+	for index := range window {
+		current, kind := &window[index], podKind
+		if current.objects[podKind].Hash == 0 {
+			kind = claimKind
+		} else if current.objects[claimKind].Hash != 0 {
+			r.listings.PrefetchAddition(p, &listingAdditions, 0)
+		}
+		if handle := current.objects[kind].GetHandle(); handle != 0 {
+			r.prefetchObject(p, kind, r.getObject(kind, handle))
+		} else if current.textBytes[kind] > 0 {
+			r.objects[kind].PrefetchAddition(p, &objectAdditions[kind], int(current.textBytes[kind]))
+			if row, found := current.namespace.GetRow(); found {
+				r.prefetchNamespace(p, row)
 			}
 		}
-		r.objects[kind].PrefetchFree(p, len(window)/2)
-	}
-	for _, handle := range listings[:listingCount] {
-		r.listings.Prefetch(p, handle)
-	}
-	r.listings.PrefetchFree(p, len(window)/2)
-	p.Flush()
-	for _, handle := range listings[:listingCount] {
-		store.Prefetch(p, r.objects[claimKind].Get(r.getListing(handle).claim))
 	}
 	p.Flush()
+	for _, parent := range r.prefetchedNamespaces {
+		store.PrefetchName(p, r.namespaces.Get(parent).tenantName)
+	}
+	for _, handle := range r.prefetchedListings {
+		store.Prefetch(p, &r.getObject(claimKind, r.getListing(handle).claim).firstListing)
+	}
+	p.Flush()
+}
+
+func (r *router) prefetchObject(p *store.Prefetcher, kind objectKind, existing *object) {
+	if existing.isLive() {
+		r.prefetchNamespace(p, existing.namespace)
+	}
+	if kind == podKind && existing.firstListing != 0 {
+		r.listings.Prefetch(p, existing.firstListing)
+		r.prefetchedListings = append(r.prefetchedListings, existing.firstListing)
+	}
+}
+
+func (r *router) prefetchNamespace(p *store.Prefetcher, index uint32) {
+	p.AddRange(unsafe.Pointer(r.namespaces.Get(index)), unsafe.Offsetof(namespace{}.allPodsCount))
+	r.prefetchedNamespaces = append(r.prefetchedNamespaces, index)
 }

@@ -14,6 +14,8 @@ type lookup struct {
 	objects [objectKindCount]store.Hint
 	// target is the node of a bind, or the first pool of an allocate.
 	namespace, target store.Hint
+	// textBytes is, for the kind of a bind or allocate, the length of its identifier and display name.
+	textBytes [objectKindCount]uint16
 }
 
 func (l *lookup) getObjectKey(kind objectKind, id string) objectKey {
@@ -86,6 +88,7 @@ func (r *resolver) collectFields(current *lookup) {
 	case *action.Bind:
 		r.objectKeys[podKind].Add(p, body.Pod, &current.objects[podKind])
 		r.namespaceKeys.Add(p, body.Namespace, &current.namespace)
+		current.textBytes[podKind] = uint16(len(body.Pod) + len(body.Name))
 		r.nodeKeys.Add(p, body.Node, &current.target)
 		if store.PrefetchName(p, body.Name); len(body.Claims) > 0 {
 			store.Prefetch(p, &body.Claims[0])
@@ -96,6 +99,7 @@ func (r *resolver) collectFields(current *lookup) {
 	case *action.Allocate:
 		r.objectKeys[claimKind].Add(p, body.Claim, &current.objects[claimKind])
 		r.namespaceKeys.Add(p, body.Namespace, &current.namespace)
+		current.textBytes[claimKind] = uint16(len(body.Claim) + len(body.Name))
 		if store.PrefetchName(p, body.Name); len(body.Devices) > 0 {
 			store.Prefetch(p, &body.Devices[0])
 			r.allocates = append(r.allocates, current)

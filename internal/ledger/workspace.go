@@ -23,6 +23,9 @@ type workspace struct {
 	entryPools []uint32
 	// claimsBefore and claimsAfter are buffers of setListings.
 	claimsBefore, claimsAfter []store.Handle
+	// prefetchedNamespaces and prefetchedListings are buffers of prefetchReferences.
+	prefetchedNamespaces []uint32
+	prefetchedListings   []store.Handle
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}

@@ -58,8 +58,8 @@ type Arena[H any] struct {
 	remainingWords int
 	freeByWords    [][]Handle
 	freePages      []Handle
-	// deleted lists the records for the next Reclaim, and reclaimed those of the last that are not prefetched yet.
-	deleted, reclaimed []Handle
+	// deleted lists the records for the next Reclaim.
+	deleted []Handle
 	// freezeCount is the number of calls of Freeze since the generations were last reset.
 	freezeCount uint16
 	// retained lists the reclaimed records that a View may still read.
@@ -141,7 +141,7 @@ func (a *Arena[H]) Reclaim(hasViews bool) {
 		}
 		record.generation = 0
 	}
-	a.deleted, a.reclaimed = a.reclaimed[:0], a.deleted
+	a.deleted = a.deleted[:0]
 	if !hasViews && a.retained != nil {
 		for _, space := range a.retained {
 			a.freeExtent(space)

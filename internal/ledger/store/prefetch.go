@@ -65,10 +65,18 @@ func (a *Arena[H]) Prefetch(p *Prefetcher, handle Handle) {
 	}
 }
 
-// PrefetchFree queues up to count of the records that the last Reclaim freed, which Add reuses first.
-func (a *Arena[H]) PrefetchFree(p *Prefetcher, count int) {
-	for range min(count, len(a.reclaimed)) {
-		a.Prefetch(p, Pop(&a.reclaimed))
+// Additions counts, by size in words, the records that are about to be added to one Arena.
+type Additions [32]uint8
+
+// PrefetchAddition queues the space that Add reuses after earlier for a key and a value of textBytes together.
+func (a *Arena[H]) PrefetchAddition(p *Prefetcher, earlier *Additions, textBytes int) {
+	wordCount := (int(unsafe.Sizeof(Record[H]{})) + textBytes + wordBytes - 1) / wordBytes
+	if wordCount >= min(len(earlier), len(a.freeByWords)) {
+		return
+	}
+	if free := a.freeByWords[wordCount]; int(earlier[wordCount]) < len(free) {
+		p.AddRange(unsafe.Pointer(a.Get(free[len(free)-1-int(earlier[wordCount])])), uintptr(wordCount*wordBytes))
+		earlier[wordCount]++
 	}
 }
 

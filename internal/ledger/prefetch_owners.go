@@ -5,55 +5,6 @@ import (
 	"github.com/to-harbor/plimsoll/internal/ledger/store"
 )
 
-func (t *tenantLedger) prefetchOperations(operations []operation) {
-	if len(operations) < minPrefetchCount {
-		return
-	}
-	p := &t.prefetcher
-	for index := range operations {
-		switch current := &operations[index]; body := current.body.(type) {
-		case *action.Bind:
-			store.Prefetch(p, &body.Requests)
-		case *action.Allocate:
-			store.Prefetch(p, &body.Devices)
-		}
-		t.tenants.Prefetch(p, operations[index].tenant)
-	}
-	p.Flush()
-	for index := range operations {
-		current := &operations[index]
-		switch body := current.body.(type) {
-		case *action.Bind:
-			store.PrefetchSlice(p, body.Requests)
-		case *action.Allocate:
-			store.PrefetchSlice(p, body.Devices)
-		}
-		switch current.kind {
-		case action.KindBind, action.KindUnbind:
-			store.Prefetch(p, t.getRecordHandle(podKind, current))
-			t.tenants.Get(current.tenant).counters.PrefetchRows(p)
-		case action.KindAllocate, action.KindRelease:
-			store.Prefetch(p, t.getRecordHandle(claimKind, current))
-		}
-	}
-	p.Flush()
-	for index := range operations {
-		current := &operations[index]
-		switch t.selectTenant(current.tenant); current.kind {
-		case action.KindUnbind:
-			t.pods.Prefetch(p, *t.getRecordHandle(podKind, current))
-		case action.KindRelease:
-			t.entries.Prefetch(p, *t.getRecordHandle(claimKind, current))
-		case action.KindAllocate:
-			if entries := current.body.(*action.Allocate).Devices; len(entries) > 0 {
-				store.PrefetchName(p, entries[0].Device)
-				store.PrefetchSlice(p, entries[0].Amounts)
-			}
-		}
-	}
-	p.Flush()
-}
-
 // prefetchedDevice is the device of an entry that a window adds or removes.
 type prefetchedDevice struct {
 	pool   *pool
