@@ -3,13 +3,16 @@ package store
 import (
 	"iter"
 	"math"
+	"math/bits"
 	"unsafe"
 )
 
 const (
 	wordBytes = 8
-	pageWords = 1024
-	maxPages  = (math.MaxUint32 + 1) / pageWords
+	pageWords = 8192
+	// The first pages are shorter, from minPageWords on, so that a small arena stays small.
+	minPageWords = 128
+	maxPages     = (math.MaxUint32 + 1) / pageWords
 )
 
 // Handle is the address of a record in an Arena, in words. The zero Handle refers to no record.
@@ -40,8 +43,8 @@ func (r *Record[H]) countWords() int {
 	return (int(unsafe.Sizeof(*r)) + int(r.keyLength) + int(r.valueLength) + wordBytes - 1) / wordBytes
 }
 
-// page holds consecutive records. A record that exceeds pageWords is alone in a longer allocation.
-type page = [pageWords]uint64
+// page is the first word of consecutive records. A record that exceeds pageWords is alone in a longer allocation.
+type page = uint64
 
 // extent is the space of one record.
 type extent struct {
@@ -58,6 +61,8 @@ type Arena[H any] struct {
 	remainingWords int
 	freeByWords    [][]Handle
 	freePages      []Handle
+	// unallocated lists the missing ends of the short pages.
+	unallocated []extent
 	// deleted lists the records for the next Reclaim.
 	deleted []Handle
 	// freezeCount is the number of calls of Freeze since the generations were last reset.
@@ -102,7 +107,10 @@ func (a *Arena[H]) allocate(wordCount int) Handle {
 		if a.remainingWords > 0 {
 			a.freeExtent(extent{a.next, uint32(a.remainingWords)})
 		}
-		a.next, a.remainingWords = a.addPage(pageWords), pageWords
+		a.remainingWords = min(max(wordCount, minPageWords<<min(len(a.pages)/4, bits.Len(pageWords))), pageWords)
+		if a.next = a.addPage(a.remainingWords); a.remainingWords < pageWords {
+			a.unallocated = append(a.unallocated, extent{a.next + Handle(a.remainingWords), uint32(pageWords - a.remainingWords)})
+		}
 	}
 	handle := a.next
 	a.next += Handle(wordCount)
@@ -121,7 +129,7 @@ func (a *Arena[H]) addPage(wordCount int) Handle {
 		a.pages = append(a.pages, nil)
 	}
 	pageIndex := Pop(&a.freePages)
-	a.pages[pageIndex] = (*page)(make([]uint64, wordCount))
+	a.pages[pageIndex] = &make([]uint64, wordCount)[0]
 	return pageIndex * pageWords
 }
 

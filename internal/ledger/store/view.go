@@ -27,11 +27,11 @@ func (a *Arena[H]) Freeze() *View[H] {
 }
 
 func (a *Arena[H]) newView() *View[H] {
-	unusedCount := len(a.retained) + 1
+	unusedCount := len(a.retained) + len(a.unallocated) + 1
 	for _, handles := range a.freeByWords {
 		unusedCount += len(handles)
 	}
-	unused := append(make([]extent, 0, unusedCount), a.retained...)
+	unused := append(append(make([]extent, 0, unusedCount), a.retained...), a.unallocated...)
 	for wordCount, handles := range a.freeByWords {
 		for _, handle := range handles {
 			unused = append(unused, extent{handle, uint32(wordCount)})
