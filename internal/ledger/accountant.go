@@ -43,14 +43,24 @@ func (a *accountant) touchLimit(ref counterRef, touched *counter) {
 	}
 }
 
+// guessFirstCounter returns the probable index of the first counter that source charges. Amounts and limits are both
+// sorted by name, so the others usually follow it.
+func (s *state) guessFirstCounter(scope counterScope, source holder) uint32 {
+	if scope.kind == poolCounter {
+		return s.pools.Get(scope.target).devices.Get(source.slot).firstCounter
+	}
+	return 0
+}
+
 // addCharges charges amounts to the counters of scope, on behalf of source.
 func (a *accountant) addCharges(scope counterScope, amounts packedAmounts, source holder) {
-	counters := a.getCounters(scope)
+	counters, guess := a.getCounters(scope), a.guessFirstCounter(scope, source)
 	for name, value := range amounts.all() {
 		if source.charge = value; value == 0 {
 			continue
 		}
-		index := counters.Ensure(name)
+		index := counters.EnsureAt(guess, name)
+		guess = index + 1
 		charged := counters.Get(index)
 		used := charged.used.add(value)
 		if ref := (counterRef{scope, index}); a.isSnapshotBatch || !a.isWithinBounds(ref, charged, used) {
@@ -67,17 +77,22 @@ func (a *accountant) addCharges(scope counterScope, amounts packedAmounts, sourc
 // isWithinBounds reports whether raising a counter to used neither breaks a rule nor moves the baseline. Such a charge
 // needs no counterChange, because any action but a snapshot adds its charges after its removals and new limits.
 func (a *accountant) isWithinBounds(ref counterRef, charged *counter, used uint128) bool {
-	return !used.exceeds(a.getLimit(ref, charged)) && (!ref.kind.isInPool() || !used.exceeds(newUint128(charged.baseline)))
+	limit := newUint128(charged.limit)
+	if !charged.isListed || a.settings.changesLimits() {
+		limit = a.getLimit(ref, charged)
+	}
+	return !used.exceeds(limit) && (!ref.kind.isInPool() || !used.exceeds(newUint128(charged.baseline)))
 }
 
 // removeCharges reverses addCharges.
 func (a *accountant) removeCharges(scope counterScope, amounts packedAmounts, source holder) {
-	counters := a.getCounters(scope)
+	counters, guess := a.getCounters(scope), a.guessFirstCounter(scope, source)
 	for name, value := range amounts.all() {
 		if source.charge = value; value == 0 {
 			continue
 		}
-		index, _ := counters.Find(name)
+		index := counters.EnsureAt(guess, name)
+		guess = index + 1
 		charged := counters.Get(index)
 		used := charged.used.subtract(value)
 		if !a.isRemovalOnly || used.isZero() {

@@ -51,7 +51,7 @@ func (d *decoder) readDevice() {
 	index, restored := readRow(d, &d.pools.Get(d.scope.target).devices, "device")
 	d.scope.kind, d.scope.device = deviceCounter, index
 	d.owner.touchDevice(d.scope.target, index)
-	restored.consumes = store.Intern(d.readAmounts())
+	d.pools.Get(d.scope.target).setConsumes(restored, d.readAmounts())
 	restored.isListed, restored.isShareable, d.isHeld, d.republishes = d.readFlag(), d.readFlag(), d.readFlag(), nil
 	if !d.isHeld {
 		return

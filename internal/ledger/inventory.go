@@ -12,9 +12,9 @@ import (
 type node struct {
 	counters counterTable
 	pods     store.Slab[recordRef]
+	tenant   string
 	// definition is nil while the node is unknown.
 	definition *action.PutNode
-	tenant     string
 	isDeleted  bool
 }
 
@@ -30,10 +30,10 @@ type pool struct {
 	// changeIndex is the index in owner.poolChanges plus 1, or 0 if the current action has not touched the pool.
 	changeIndex        uint32
 	isKnown, isDeleted bool
-	tenant, node       string
-	units              action.Units
 	// republishes holds, by device index, what republishes have done to held devices. The slices are immutable.
-	republishes map[uint32][]deviceRepublish
+	republishes  map[uint32][]deviceRepublish
+	tenant, node string
+	units        action.Units
 }
 
 // device is a device that is listed, held, or named by a pending entry.
@@ -48,6 +48,8 @@ type device struct {
 	holdCount, exclusiveCount uint32
 	// changeIndex is the index in owner.deviceChanges plus 1, or 0 if the current action has not touched the device.
 	changeIndex uint32
+	// firstCounter is the probable index in pool.counters of the first counter of consumes.
+	firstCounter uint32
 	// isListed reports that the newest put_pool lists the device.
 	isListed, isShareable bool
 	counters              counterTable
@@ -79,6 +81,15 @@ type poolEntry struct {
 type deviceRepublish struct {
 	api.Republish
 	counter string
+}
+
+// setConsumes sets the published cost of a device.
+func (p *pool) setConsumes(target *device, consumes packedAmounts) {
+	target.consumes = store.Intern(consumes)
+	for name := range consumes.all() {
+		target.firstCounter, _ = p.counters.Find(name)
+		break
+	}
 }
 
 // iterateEntries iterates over the indexes of a device's entries, oldest first.

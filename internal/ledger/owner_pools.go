@@ -6,7 +6,6 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/ledger/store"
 )
 
 // poolChange is a pool that the current action touched.
@@ -103,7 +102,8 @@ func (o *owner) publishDevice(poolIndex, deviceIndex uint32, definition *action.
 		if listed.holdCount > 0 {
 			o.republishHeldDevice(poolIndex, deviceIndex, definition)
 		}
-		listed.consumes, listed.isListed, listed.isShareable = store.Intern(consumes), true, definition.Shareable
+		target.setConsumes(listed, consumes)
+		listed.isListed, listed.isShareable = true, definition.Shareable
 	}
 	if listed.counters.Len() > 0 || len(definition.Capacity) > 0 {
 		o.publishLimits(counterScope{deviceCounter, poolIndex, deviceIndex}, definition.Capacity)

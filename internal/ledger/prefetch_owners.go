@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"unsafe"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/ledger/store"
 )
@@ -8,92 +10,105 @@ import (
 // prefetchedDevice is the device of an entry that a window adds or removes.
 type prefetchedDevice struct {
 	pool   *pool
-	name   string
-	hash   store.Hash
 	device *device
-	// entry is set if the window removes the entry.
+	// entry is set if the window removes the entry, and otherwise name and hash are.
 	entry *poolEntry
+	name  string
+	hash  store.Hash
 }
 
-func (o *owner) prefetchCharges(charges []charge) {
-	if len(charges) < minPrefetchCount {
-		return
+func (o *owner) prefetchCharges(window []charge) {
+	p, groups := &o.prefetcher, &o.groups
+	clear(groups.counts[:])
+	for index := range window {
+		groups.add(window[index].kind, index)
 	}
-	p := &o.prefetcher
-	for index := range charges {
-		switch current := &charges[index]; current.kind {
-		case action.KindBind, action.KindUnbind:
-			o.nodes.Prefetch(p, current.target)
-			o.records[current.record.shard].pods.Prefetch(p, current.record.handle)
-		case action.KindAllocate, action.KindRelease:
-			o.pools.Prefetch(p, current.target)
+	for _, kind := range [...]action.Kind{action.KindAllocate, action.KindRelease} {
+		for _, index := range groups.list(kind) {
+			current := &window[index]
+			p.AddRange(unsafe.Pointer(o.pools.Get(current.target)), unsafe.Offsetof(pool{}.node))
 			o.records[current.record.shard].entries.Prefetch(p, current.record.handle)
 		}
 	}
-	p.Flush()
-	devices := o.prefetchedDevices[:0]
-	for index := range charges {
-		switch current := &charges[index]; current.kind {
-		case action.KindBind, action.KindUnbind:
-			target := o.nodes.Get(current.target)
-			target.counters.PrefetchRows(p)
-			prefetchSlot(p, &target.pods, current.kind == action.KindBind, o.getPod(current.record).Header.ownerSlot)
-		case action.KindAllocate, action.KindRelease:
-			record, target := o.getEntry(current.record), o.pools.Get(current.target)
-			next := prefetchedDevice{pool: target, name: record.Key(), hash: store.HashKey(record.Key())}
-			next.entry = prefetchSlot(p, &target.entries, current.kind == action.KindAllocate, record.Header.ownerSlot)
-			target.devices.PrefetchIndexHeader(p)
-			target.counters.PrefetchIndexHeader(p)
-			devices = append(devices, next)
+	for _, kind := range [...]action.Kind{action.KindBind, action.KindUnbind} {
+		for _, index := range groups.list(kind) {
+			current := &window[index]
+			p.AddRange(unsafe.Pointer(o.nodes.Get(current.target)), unsafe.Offsetof(node{}.definition))
+			o.records[current.record.shard].pods.Prefetch(p, current.record.handle)
 		}
 	}
 	p.Flush()
-	prefetchDevices(p, devices)
-	clear(devices)
-	o.prefetchedDevices = devices
-}
-
-// prefetchSlot prefetches the slot that a charge takes, or prefetches and returns the one that it frees.
-// slot is not valid yet if the same window adds the record.
-func prefetchSlot[T any](p *store.Prefetcher, slab *store.Slab[T], isAdded bool, slot uint32) *T {
-	if isAdded || slab.Len() == 0 {
-		slab.PrefetchFree(p)
-		return nil
-	}
-	store.Prefetch(p, slab.Get(slot))
-	return slab.Get(slot)
-}
-
-func prefetchDevices(p *store.Prefetcher, devices []prefetchedDevice) {
-	for index := range devices {
-		devices[index].pool.devices.PrefetchIndex(p, devices[index].hash)
+	added, removed := o.prefetchPoolTables(window)
+	o.prefetchNodeTables(window)
+	p.Flush()
+	prefetchDevices(p, added, removed)
+	for _, current := range o.prefetchedDevices {
+		if current.device != nil {
+			current.device.counters.PrefetchRows(p)
+			if current.device.consumes != "" {
+				current.pool.counters.PrefetchPair(p, current.device.firstCounter)
+				store.PrefetchName(p, string(current.device.consumes))
+			}
+		}
 	}
 	p.Flush()
-	for index := range devices {
-		current := &devices[index]
+	clear(o.prefetchedDevices)
+}
+
+func (o *owner) prefetchNodeTables(window []charge) {
+	p := &o.prefetcher
+	for _, index := range o.groups.list(action.KindBind) {
+		target := o.nodes.Get(window[index].target)
+		target.counters.PrefetchRows(p)
+		target.pods.PrefetchFree(p)
+	}
+	for _, index := range o.groups.list(action.KindUnbind) {
+		target := o.nodes.Get(window[index].target)
+		// ownerSlot is still 0 if the same window adds the record.
+		if target.counters.PrefetchRows(p); target.pods.Len() > 0 {
+			store.Prefetch(p, target.pods.Get(o.getPod(window[index].record).Header.ownerSlot))
+		}
+	}
+}
+
+// prefetchPoolTables fills prefetchedDevices, and returns its two parts.
+func (o *owner) prefetchPoolTables(window []charge) (added, removed []prefetchedDevice) {
+	p, devices := &o.prefetcher, o.prefetchedDevices[:0]
+	for _, index := range o.groups.list(action.KindAllocate) {
+		target, name := o.pools.Get(window[index].target), o.getEntry(window[index].record).Key()
+		target.entries.PrefetchFree(p)
+		target.devices.PrefetchIndexHeader(p)
+		devices = append(devices, prefetchedDevice{pool: target, name: name, hash: store.HashKey(name)})
+	}
+	addedCount := len(devices)
+	for _, index := range o.groups.list(action.KindRelease) {
+		if target := o.pools.Get(window[index].target); target.entries.Len() > 0 {
+			entry := target.entries.Get(o.getEntry(window[index].record).Header.ownerSlot)
+			store.Prefetch(p, entry)
+			devices = append(devices, prefetchedDevice{pool: target, entry: entry})
+		}
+	}
+	o.prefetchedDevices = devices
+	return devices[:addedCount], devices[addedCount:]
+}
+
+func prefetchDevices(p *store.Prefetcher, added, removed []prefetchedDevice) {
+	for index := range added {
+		added[index].pool.devices.PrefetchIndex(p, added[index].hash)
+	}
+	for index := range removed {
+		if current := &removed[index]; current.pool.devices.Len() > 0 {
+			current.device = current.pool.devices.Get(current.entry.device)
+			store.Prefetch(p, current.device)
+			store.Prefetch(p, &current.pool.entries.Get(current.entry.previous).next)
+			store.Prefetch(p, &current.pool.entries.Get(current.entry.next).previous)
+		}
+	}
+	p.Flush()
+	for index := range added {
+		current := &added[index]
 		if row, found := current.pool.devices.PrefetchRow(p, current.hash, current.name); found {
 			current.device = current.pool.devices.Get(row)
-		}
-		if current.entry != nil {
-			store.Prefetch(p, current.pool.entries.Get(current.entry.previous))
-			store.Prefetch(p, current.pool.entries.Get(current.entry.next))
-		}
-	}
-	p.Flush()
-	for index := range devices {
-		if current := &devices[index]; current.device != nil {
-			current.device.counters.PrefetchRows(p)
-			for name := range current.device.consumes.all() {
-				current.pool.counters.PrefetchIndex(p, store.HashKey(name))
-			}
-		}
-	}
-	p.Flush()
-	for index := range devices {
-		if current := &devices[index]; current.device != nil {
-			for name := range current.device.consumes.all() {
-				current.pool.counters.PrefetchRow(p, store.HashKey(name), name)
-			}
 		}
 	}
 	p.Flush()

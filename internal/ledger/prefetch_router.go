@@ -11,11 +11,7 @@ import (
 // With a large state, an action's time goes to dependent cache misses. So each stage works in windows, and first
 // prefetches what the window will read, one level of pointers at a time for all its messages. The prefetch code only
 // reads, and no result depends on it. journal/ledger-speed.md has the measurements.
-const (
-	prefetchWindow = 128
-	// minPrefetchCount is the smallest window in which enough misses overlap to pay for prefetching.
-	minPrefetchCount = 2
-)
+const prefetchWindow = 128
 
 // getWindow returns the window of messages that starts at start.
 func getWindow[M any](messages []M, start int) []M {

@@ -103,3 +103,8 @@ func (s *settings) oversubscribe(resourceName string, labels action.Labels, capa
 	}
 	return newUint128(capacity)
 }
+
+// changesLimits reports whether the limit in force of a listed counter can differ from the published one.
+func (s *settings) changesLimits() bool {
+	return len(s.oversubscription) > 0 || len(s.pinnedLimits) > 0
+}

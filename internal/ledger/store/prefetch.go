@@ -98,6 +98,11 @@ func (t *Table[T]) PrefetchPrefix(p *Prefetcher, index uint32, valueBytes uintpt
 // PrefetchRows queues the first rows of a table, which are all rows of a small one.
 func (t *Table[T]) PrefetchRows(p *Prefetcher) { PrefetchSlice(p, t.rows.slots) }
 
+// PrefetchPair queues the rows at index and after it, as far as they exist.
+func (t *Table[T]) PrefetchPair(p *Prefetcher, index uint32) {
+	PrefetchSlice(p, t.rows.slots[min(int(index), len(t.rows.slots)):min(int(index)+2, len(t.rows.slots))])
+}
+
 // PrefetchIndex queues what Find reads first for a name with hash.
 func (t *Table[T]) PrefetchIndex(p *Prefetcher, hash Hash) {
 	if t.index == nil {
