@@ -1,9 +1,6 @@
 package store
 
-import (
-	"iter"
-	"unique"
-)
+import "iter"
 
 // maxScannedRows is the size up to which a Table is searched linearly and has no hash index.
 const maxScannedRows = 8
@@ -18,9 +15,6 @@ type row[T any] struct {
 	name  string
 	value T
 }
-
-// Intern returns a copy of text that it shares with other recent callers. The garbage collector reclaims it.
-func Intern[S ~string](text S) S { return S(unique.Make(string(text)).Value()) }
 
 // Len returns the number of values.
 func (t *Table[T]) Len() int { return t.rows.Len() }
