@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/to-harbor/plimsoll/action"
 )
 
@@ -43,10 +41,6 @@ func (o *owner) putNode(index uint32, body *action.PutNode) {
 	if target.tenant != tenantBefore {
 		o.judgeNewDedication(scope)
 	}
-}
-
-func isSameNode(a, b *action.PutNode) bool {
-	return a.Tenant == b.Tenant && slices.Equal(a.Capacity, b.Capacity) && slices.Equal(a.Labels, b.Labels) && slices.Equal(a.Units, b.Units)
 }
 
 func (o *owner) deleteNode(index uint32) {

@@ -18,7 +18,7 @@ func (r *router) putNamespace(body *action.PutNamespace) {
 			return
 		}
 	}
-	definition := cloneBody(body)
+	definition := cloneNamespace(body)
 	target.definition = definition
 	if definition.Tenant == "" {
 		r.exposure.RemoveNamespace(definition.Name)

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"reflect"
-
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 )
@@ -17,8 +15,8 @@ func (r *router) putPolicy(body *action.PutPolicy) {
 	}
 	r.judgeDefinitionWrite(api.Subject{Namespace: r.namespaces.Name(namespaceIndex), Policy: parent.policies.Name(row)}, parent.tenant)
 	index := *parent.policies.Get(row)
-	if target := r.policies.Get(index); !found || !reflect.DeepEqual(target.definition, body) {
-		r.setPolicyDefinition(target, cloneBody(body))
+	if target := r.policies.Get(index); !found || !isSamePolicy(target.definition, body) {
+		r.setPolicyDefinition(target, clonePolicy(body))
 		r.indexPolicy(index)
 	}
 }

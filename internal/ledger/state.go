@@ -202,8 +202,3 @@ func (s *state) getPod(ref recordRef) *store.Record[podRecord] {
 func (s *state) getEntry(ref recordRef) *store.Record[entryRecord] {
 	return s.records[ref.shard].entries.Get(ref.handle)
 }
-
-// cloneBody returns a copy of body that shares no memory with its batch.
-func cloneBody[B action.Body](body B) B {
-	return (&action.Action{Version: 1, Body: body}).Clone().Body.(B)
-}
