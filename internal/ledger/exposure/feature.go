@@ -1,8 +1,6 @@
 package exposure
 
 import (
-	"github.com/google/btree"
-
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/ledger/store"
 )
@@ -26,20 +24,13 @@ type featureName struct {
 
 // feature is a property that a namespace has or that a selector mentions.
 type feature struct {
-	// members lists the namespaces that have the feature. It is nil until there is one.
-	members *btree.BTreeG[posting]
+	// members lists the namespaces that have the feature.
+	members postingList
 	// anchored holds the selectors whose anchor has the feature, and required those with a required term that has it.
 	anchored, required set[*selector]
 	// excluded holds the selectors with an excluded term that has the feature, by selectorGroup.
 	excluded [selectorGroupCount]set[*selector]
 	name     featureName
-}
-
-func (f *feature) countMembers() int {
-	if f.members == nil {
-		return 0
-	}
-	return f.members.Len()
 }
 
 // featureTable interns features.
@@ -67,7 +58,7 @@ func (t *featureTable) ensure(name featureName) featureID {
 func (t *featureTable) removeUnused(ids []featureID) {
 	for _, id := range ids {
 		f := t.Get(id)
-		useCount := f.countMembers() + len(f.required.elements) + len(f.excluded[anchoredGroup].elements) + len(f.excluded[unanchoredGroup].elements)
+		useCount := f.members.count + len(f.required.elements) + len(f.excluded[anchoredGroup].elements) + len(f.excluded[unanchoredGroup].elements)
 		if useCount == 0 && id != universalFeature && t.Has(id) {
 			delete(t.byName, f.name)
 			t.Remove(id)
@@ -96,7 +87,7 @@ func (t *featureTable) appendDifference(ids []featureID, labels, other action.La
 func (t *featureTable) countMembers(ids []featureID) int {
 	count := 0
 	for _, id := range ids {
-		count += t.Get(id).countMembers()
+		count += t.Get(id).members.count
 	}
 	return count
 }

@@ -11,9 +11,8 @@ package exposure
 import (
 	"slices"
 
-	"github.com/google/btree"
-
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/ledger/store"
 )
 
 // Policy is an indexed network policy.
@@ -26,11 +25,12 @@ type Policy struct {
 
 // Index holds the namespaces and policies of one cluster.
 type Index struct {
-	features  featureTable
-	members   map[string]*member
-	tenants   map[string]*tenant
-	selectors map[string]*selector
-	freeList  *btree.FreeListG[posting]
+	features    featureTable
+	members     map[string]*member
+	tenants     map[string]*tenant
+	selectors   map[string]*selector
+	membersByID store.Slab[*member]
+	tenantsByID store.Slab[*tenant]
 	// putCount is the number of calls of PutNamespace.
 	putCount uint64
 	// These are buffers.
@@ -45,7 +45,6 @@ func NewIndex() *Index {
 		members:   map[string]*member{},
 		tenants:   map[string]*tenant{},
 		selectors: map[string]*selector{},
-		freeList:  btree.NewFreeListG[posting](btree.DefaultFreeListSize),
 	}
 }
 

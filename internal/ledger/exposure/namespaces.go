@@ -6,22 +6,19 @@ import (
 	"math"
 	"slices"
 
-	"github.com/google/btree"
 	"github.com/zeebo/xxh3"
 
 	"github.com/to-harbor/plimsoll/action"
 )
 
-const (
-	btreeDegree = 16
-	// maxScannedMembers is the number of namespaces up to which a tenant's are matched without the member lists.
-	maxScannedMembers = 8
-)
+// maxScannedMembers is the number of namespaces up to which a tenant's are matched without the member lists.
+const maxScannedMembers = 8
 
 // tenant is the owner of at least one namespace.
 type tenant struct {
 	name    string
 	hash    uint64
+	id      uint32
 	members set[*member]
 }
 
@@ -36,35 +33,14 @@ type member struct {
 	// features is sorted.
 	features []featureID
 	labels   action.Labels
-	// serial is unique and positive.
-	serial uint64
-}
-
-// posting is an element of a feature's member list, which is sorted by tenant.
-type posting struct {
-	tenantHash, serial uint64
-	tenant             *tenant
-	member             *member
-}
-
-func (m *member) getPosting() posting { return posting{m.tenant.hash, m.serial, m.tenant, m} }
-
-func isPostingLess(a, b posting) bool {
-	switch {
-	case a.tenantHash != b.tenantHash:
-		return a.tenantHash < b.tenantHash
-	case a.tenant != b.tenant:
-		return compareTenants(a.tenant, b.tenant) < 0
-	default:
-		return a.serial < b.serial
-	}
+	id       uint32
 }
 
 func (x *Index) ensureTenant(name string) *tenant {
 	owner := x.tenants[name]
 	if owner == nil {
 		owner = &tenant{name: name, hash: xxh3.HashString(name)}
-		x.tenants[name] = owner
+		x.tenants[name], owner.id = owner, x.tenantsByID.Add(owner)
 	}
 	return owner
 }
@@ -87,7 +63,8 @@ func hasFeature(sorted []featureID, id featureID) bool {
 }
 
 func (x *Index) addMember(definition *action.PutNamespace, owner *tenant, features []featureID) {
-	added := &member{tenant: owner, features: features, labels: definition.Labels, serial: x.putCount}
+	added := &member{tenant: owner, features: features, labels: definition.Labels}
+	added.id = x.membersByID.Add(added)
 	owner.members.add(added)
 	x.members[definition.Name] = added
 	x.addPostings(added, features)
@@ -108,24 +85,22 @@ func (x *Index) RemoveNamespace(name string) {
 	}
 	delete(x.members, name)
 	x.removePostings(removed, removed.features)
+	x.membersByID.Remove(removed.id)
 	if removed.tenant.members.remove(removed); len(removed.tenant.members.elements) == 0 {
 		delete(x.tenants, removed.tenant.name)
+		x.tenantsByID.Remove(removed.tenant.id)
 	}
 }
 
 func (x *Index) addPostings(namespace *member, ids []featureID) {
 	for _, id := range ids {
-		added := x.features.Get(id)
-		if added.members == nil {
-			added.members = btree.NewWithFreeListG(btreeDegree, isPostingLess, x.freeList)
-		}
-		added.members.ReplaceOrInsert(namespace.getPosting())
+		x.insertPosting(&x.features.Get(id).members, namespace.getPosting())
 	}
 }
 
 func (x *Index) removePostings(namespace *member, ids []featureID) {
 	for _, id := range ids {
-		x.features.Get(id).members.Delete(namespace.getPosting())
+		x.removePosting(&x.features.Get(id).members, namespace.getPosting())
 	}
 	x.features.removeUnused(ids)
 }
@@ -151,36 +126,35 @@ func (x *Index) matchesTenant(shared *selector, owner *tenant) bool {
 	if len(owner.members.elements) <= maxScannedMembers {
 		return slices.ContainsFunc(owner.members.elements, func(m *member) bool { return shared.matches(m.features) })
 	}
-	isMatched := false
 	for _, id := range x.selectTerm(shared) {
-		if list := x.features.Get(id).members; list != nil && !isMatched {
-			list.AscendGreaterOrEqual(posting{tenantHash: owner.hash, tenant: owner}, func(next posting) bool {
-				isMatched = next.tenant == owner && shared.matches(next.member.features)
-				return next.tenant == owner && !isMatched
-			})
+		for next := range x.iterateMembers(id, &posting{tenantHash: owner.hash, tenant: owner.id}) {
+			if next.tenant != owner {
+				break
+			}
+			if shared.matches(next.features) {
+				return true
+			}
 		}
 	}
-	return isMatched
+	return false
 }
 
 // iterateTenants iterates in tenant order over the owners of the namespaces that have a feature and match a selector.
 func (x *Index) iterateTenants(id featureID, shared *selector) iter.Seq[*tenant] {
 	return func(yield func(*tenant) bool) {
-		list := x.features.Get(id).members
-		if list == nil {
-			return
-		}
-		var match *tenant
-		findMatch := func(next posting) bool {
-			if shared.matches(next.member.features) {
-				match = next.tenant
-			}
-			return match == nil
-		}
-		for list.Ascend(findMatch); match != nil && yield(match); {
-			endOfTenant := posting{tenantHash: match.hash, serial: math.MaxUint64, tenant: match}
-			match = nil
-			list.AscendGreaterOrEqual(endOfTenant, findMatch)
+		match := x.findMatch(id, shared, nil)
+		for match != nil && yield(match) {
+			match = x.findMatch(id, shared, &posting{match.hash, match.id, math.MaxUint32})
 		}
 	}
+}
+
+// findMatch returns the owner of the first member of a feature, from start on, that matches a selector, or nil.
+func (x *Index) findMatch(id featureID, shared *selector, start *posting) *tenant {
+	for next := range x.iterateMembers(id, start) {
+		if shared.matches(next.features) {
+			return next.tenant
+		}
+	}
+	return nil
 }
