@@ -12,6 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/localcell"
 	"github.com/to-harbor/plimsoll/internal/simulator"
 	"github.com/to-harbor/plimsoll/test/faults/history"
+	"github.com/to-harbor/plimsoll/test/faults/recorder"
 )
 
 // backlogTimeout bounds the wait for a cell that works off tens of millions of actions.
@@ -74,6 +75,7 @@ func catchUpAfterMissedActions(r *run) {
 
 // measureCatchUp starts node, whose disk holds at most storedCount actions.
 func (r *run) measureCatchUp(node *localcell.Node, disk string, storedCount int) {
+	recorder.CollectGarbage()
 	time.Sleep(faultDuration) // The measured time starts 2 s before the node does, and must not include the kill.
 	missedCount := r.recorder.CountActions() - storedCount
 	require.GreaterOrEqual(r, missedCount, missedActionCount)

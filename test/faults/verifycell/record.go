@@ -104,6 +104,7 @@ func (f *recordFlags) runSteadyLoad(running *recorder.Recorder) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGUSR1)
 	defer signal.Stop(signals)
+	recorder.CollectGarbage()
 	running.SetRate(f.rate)
 	for end := time.After(f.duration); ; {
 		fmt.Printf("Unix time %d: steady load, %d actions so far\n", time.Now().Unix(), running.CountActions())
