@@ -12,7 +12,7 @@ import (
 )
 
 // resultFormatVersion starts every encoded result. docs/formats/result.md describes the format.
-const resultFormatVersion = 1
+const resultFormatVersion = 2
 
 // faultKinds gives each fault kind its stored number.
 var faultKinds = []api.FaultKind{api.FaultSkippedVersion, api.FaultConflictingDuplicate}
@@ -60,12 +60,33 @@ func (r *Result) AppendBinary(buffer []byte) (_ []byte, err error) {
 		buffer = command.appendBinary(buffer)
 	}
 	buffer = codec.AppendInt(buffer, len(r.Clusters))
+	previousName := ""
 	for index := range r.Clusters {
+		name := r.Clusters[index].Cluster
+		buffer, previousName = appendName(buffer, name, previousName), name
 		if buffer, err = r.Clusters[index].appendBinary(buffer); err != nil {
 			return nil, fmt.Errorf("encode result of cut %d: %w", r.Cut, err)
 		}
 	}
 	return buffer, nil
+}
+
+// appendName writes the prefix that name shares with previous as its length. Names would be half of a small result.
+func appendName(buffer []byte, name, previous string) []byte {
+	length := 0
+	for length < min(len(name), len(previous)) && name[length] == previous[length] {
+		length++
+	}
+	return codec.AppendBytes(codec.AppendInt(buffer, length), name[length:])
+}
+
+func readName(decoder *codec.Decoder, previous string) string {
+	length := decoder.ReadUint()
+	if length > uint64(len(previous)) {
+		decoder.Fail()
+		return ""
+	}
+	return previous[:length] + string(decoder.ReadBytes())
 }
 
 func (r *ClusterResult) getLastEvaluated() int64 {
@@ -78,7 +99,7 @@ func (r *ClusterResult) getLastEvaluated() int64 {
 func (r *ClusterResult) appendBinary(buffer []byte) ([]byte, error) {
 	hasGapEvents, hasDocuments := r.hasGapEvents(), len(r.Alerts)+len(r.Coverage) > 0
 	flags := r.listFlags(&hasGapEvents, &hasDocuments)
-	buffer = appendFlags(codec.AppendBytes(buffer, r.Cluster), flags[:]...)
+	buffer = appendFlags(buffer, flags[:]...)
 	buffer = codec.AppendVersions(buffer, r.Evaluated)
 	buffer = codec.AppendInt(buffer, r.State.End-r.getLastEvaluated())
 	buffer = codec.AppendInt(buffer, r.State.Highest-r.State.End)
@@ -116,15 +137,19 @@ func DecodeResult(data []byte) (*Result, error) {
 	readFlags(decoder, &result.NeedsCut)
 	result.NeedsBarrier = decoder.ReadUint()
 	result.Imports = codec.ReadList(decoder, func() Command { return readCommand(decoder) })
-	result.Clusters = codec.ReadList(decoder, func() ClusterResult { return readClusterResult(decoder) })
+	name := ""
+	result.Clusters = codec.ReadList(decoder, func() ClusterResult {
+		name = readName(decoder, name)
+		return readClusterResult(decoder, name)
+	})
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("decode result of cut %d: %w", result.Cut, err)
 	}
 	return result, nil
 }
 
-func readClusterResult(decoder *codec.Decoder) ClusterResult {
-	r := ClusterResult{Cluster: string(decoder.ReadBytes())}
+func readClusterResult(decoder *codec.Decoder, name string) ClusterResult {
+	r := ClusterResult{Cluster: name}
 	var hasGapEvents, hasDocuments bool
 	flags := r.listFlags(&hasGapEvents, &hasDocuments)
 	readFlags(decoder, flags[:]...)

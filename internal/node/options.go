@@ -19,7 +19,7 @@ const FeatureVersion = 1
 
 // The defaults of Options. journal/cut-pipeline.md and journal/catch-up.md have the measurements behind them.
 const (
-	DefaultBatchInterval         = 20 * time.Millisecond
+	DefaultBatchInterval         = 12 * time.Millisecond
 	DefaultCutDelay              = 2 * time.Millisecond
 	DefaultGapTimeout            = 30 * time.Minute
 	DefaultCheckpointInterval    = time.Minute
