@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,4 +114,13 @@ func TestPanicInAWorkerReachesTheCaller(t *testing.T) {
 	invalid := &action.Allocate{Claim: "c1", Namespace: "batch", Devices: []action.Entry{{Pool: "gpu", Device: strings.Repeat("x", 1<<16)}}}
 	defer func() { require.Contains(t, fmt.Sprint(recover()), "key is longer than 65535 bytes") }()
 	broken.Apply(wrapBodies(invalid), time.Time{})
+}
+
+func TestOnlyALargeBatchHasAWorkerForEachShard(t *testing.T) {
+	sharded, workers := New(scriptCluster, Options{Shards: 3, ParallelBatchSize: 2}), new(workspace)
+	for actionCount, expected := range map[int]int{1: 1, 2: 3} {
+		bodies := slices.Repeat([]action.Body{&action.Unbind{Pod: "p1"}}, actionCount)
+		sharded.applyInWorkspace(workers, renumberActions(sharded, wrapBodies(bodies...)), time.Time{})
+		require.Len(t, workers.owners, expected)
+	}
 }

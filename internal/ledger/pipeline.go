@@ -87,7 +87,7 @@ func truncateQueue[M any](queue *[]M) {
 func getShard(index uint32, shardCount int) uint32 { return index % uint32(shardCount) }
 
 func (l *Ledger) isParallel(operationCount int) bool {
-	return len(l.router.owners) > 1 && operationCount >= l.parallelBatchSize
+	return len(l.records) > 1 && operationCount >= l.parallelBatchSize
 }
 
 // selectWorkers prepares the queues for a batch of operationCount operations. In a large batch each shard has its own
