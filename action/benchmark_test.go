@@ -56,7 +56,7 @@ func runPerAction[T any](b *testing.B, batches []T, batchLength int, process fun
 
 func BenchmarkEncodings(b *testing.B) {
 	for _, format := range encodings {
-		for _, batchLength := range []int{10, 1000} {
+		for _, batchLength := range []int{10, 400, 1000} {
 			batches := splitTrace(b, batchLength)
 			var encoded [][]byte
 			for _, batch := range batches {

@@ -1,22 +1,18 @@
 package action
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
 	"unsafe"
 
-	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
 var errMalformedBlock = errors.New("the action block is malformed")
 
-var blockReaderPool = sync.Pool{New: func() any {
-	// The options are constant and valid.
-	decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockStreamBytes))
-	return &blockReader{decompressor: decompressor}
-}}
+var blockReaderPool = sync.Pool{New: func() any { return &blockReader{decompressor: newStreamDecompressor()} }}
 
 // DecodeBlock is the inverse of AppendBlock. It checks the structure of data but does not validate the actions
 // again. The actions do not alias data.
@@ -114,10 +110,13 @@ func (s *stream) takeBytes(count int) []byte {
 	return s.data[s.offset-count : s.offset]
 }
 
+// readBytes reads a length and that many bytes.
+func (s *stream) readBytes() []byte { return s.takeBytes(s.readCount(len(s.data))) }
+
 type blockReader struct {
 	arena
 	blockContext
-	decompressor        *zstd.Decoder
+	decompressor        streamDecompressor
 	codes, text, random stream
 	// output is the memory of the decoded strings.
 	output stream
@@ -125,11 +124,11 @@ type blockReader struct {
 }
 
 func (r *blockReader) start(header blockHeader, input *stream) error {
-	random := input.takeBytes(input.readCount(len(input.data)))
+	random := input.readBytes()
 	// The capacity of r.codes includes the text that followed it.
-	data, err := r.decompressor.DecodeAll(input.data[input.offset:], r.codes.data[:0])
-	if err != nil || input.isMalformed || len(data) < header.codeBytes {
-		return errors.Join(errMalformedBlock, err)
+	data, err := r.decompressor.appendStreams(r.codes.data[:0], input)
+	if err != nil || len(data) < header.codeBytes {
+		return cmp.Or(err, errMalformedBlock)
 	}
 	r.codes, r.text, r.random = stream{data: data[:header.codeBytes]}, stream{data: data[header.codeBytes:]}, stream{data: random}
 	r.output = stream{data: make([]byte, header.stringBytes)}

@@ -33,14 +33,35 @@ func TestBlockWithMoreStringsThanCacheSlotsRoundTrips(t *testing.T) {
 	requireRoundTrips(t, actions)
 }
 
-func TestTruncatedOrExtendedBlockIsRefused(t *testing.T) {
-	block := blockEncoding.encode([]action.Action{newRelease(1, "a"), newRelease(2, "6f1c1f0e-8a52-4c7b-9d3e-000000000001")})
-	for length := range block {
-		_, err := action.DecodeBlock(block[:length])
-		require.Error(t, err, "%d of %d bytes", length, len(block))
+// newReleases returns enough small actions for a block to use Huffman coding.
+func newReleases(getClaim func(index int64) string) (actions []action.Action) {
+	for index := range int64(300) {
+		actions = append(actions, newRelease(index+1, getClaim(index)))
 	}
-	_, err := action.DecodeBlock(append(slices.Clone(block), 0))
-	require.Error(t, err)
+	return actions
+}
+
+func formatClaim(index int64) string { return fmt.Sprint(index*7919, "-claim") }
+
+func TestBlocksOfManySmallActionsRoundTrip(t *testing.T) {
+	requireRoundTrips(t, newReleases(formatClaim))
+	requireRoundTrips(t, newReleases(func(int64) string { return "cpu" }))
+	rapid.Check(t, func(t *rapid.T) {
+		actions := newReleases(func(int64) string { return rapid.StringN(1, 8, -1).Draw(t, "claim") })
+		requireRoundTrips(t, append(actions, drawAction(t)))
+	})
+}
+
+func TestTruncatedOrExtendedBlockIsRefused(t *testing.T) {
+	for _, actions := range [][]action.Action{{newRelease(1, "a"), newRelease(2, "6f1c1f0e-8a52-4c7b-9d3e-000000000001")}, newReleases(formatClaim)} {
+		block := blockEncoding.encode(actions)
+		for length := range block {
+			_, err := action.DecodeBlock(block[:length])
+			require.Error(t, err, "%d of %d bytes", length, len(block))
+		}
+		_, err := action.DecodeBlock(append(slices.Clone(block), 0))
+		require.Error(t, err)
+	}
 }
 
 func TestOnlyExactUUIDsArePacked(t *testing.T) {

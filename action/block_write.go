@@ -6,7 +6,6 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -27,8 +26,7 @@ func AppendBlock(dst []byte, actions []*Action) []byte {
 		block = binary.AppendUvarint(block, uint64(count))
 	}
 	block = protowire.AppendBytes(block, w.random)
-	// Codes and text have different byte frequencies, so each gets a frame with its own entropy tables.
-	w.block = w.compressor.EncodeAll(w.text, w.compressor.EncodeAll(w.codes, block))
+	w.block = w.compressor.appendStreams(block, w.codes, w.text, len(actions))
 	dst = append(dst, w.block...)
 
 	clear(w.stringCache)
@@ -45,7 +43,7 @@ const (
 
 type blockWriter struct {
 	blockContext
-	compressor                 *zstd.Encoder
+	compressor                 streamCompressor
 	codes, text, random, block []byte
 	// stringCache is a direct-mapped cache of the string table. A string that it has lost is stored again.
 	stringCache              []tableEntry
@@ -61,10 +59,7 @@ type tableEntry struct {
 }
 
 var blockWriterPool = sync.Pool{New: func() any {
-	// The options are constant and valid. The container of a block checksums it.
-	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<18), zstd.WithAllLitEntropyCompression(true))
-	return &blockWriter{compressor: compressor, stringCache: make([]tableEntry, maxStringSlots)}
+	return &blockWriter{compressor: newStreamCompressor(), stringCache: make([]tableEntry, maxStringSlots)}
 }}
 
 func (w *blockWriter) start(actionCount int) {

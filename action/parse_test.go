@@ -130,6 +130,7 @@ func fuzzEncoding(f *testing.F, format encoding) {
 	for seed := range 30 {
 		f.Add(format.encode(rapid.SliceOfN(rapid.Custom(drawAction), 1, 2).Example(seed)))
 	}
+	f.Add(format.encode(newReleases(formatClaim)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		actions, err := format.decode(data)
 		for index := range actions {
