@@ -2,7 +2,7 @@ package action
 
 import (
 	"encoding/binary"
-	"math/bits"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -13,7 +13,7 @@ import (
 // AppendBlock appends valid actions in the compact form in which they are stored. The result depends only on actions.
 func AppendBlock(dst []byte, actions []*Action) []byte {
 	w := blockWriterPool.Get().(*blockWriter)
-	w.start(len(actions))
+	w.start()
 	for _, a := range actions {
 		body, message := w.writeKind(a.Body)
 		w.writeHeader(a, body.kind)
@@ -29,58 +29,56 @@ func AppendBlock(dst []byte, actions []*Action) []byte {
 	w.block = w.compressor.appendStreams(block, w.codes, w.text, len(actions))
 	dst = append(dst, w.block...)
 
-	clear(w.stringCache)
+	w.table.reset()
 	w.blockContext = blockContext{}
 	blockWriterPool.Put(w) // Not deferred: after a panic, the writer's state would corrupt the next block.
 	return dst
 }
 
-// Bounds on the slot count of blockWriter.stringCache.
-const (
-	minStringSlots = 1 << 10
-	maxStringSlots = 1 << 13
-)
-
 type blockWriter struct {
 	blockContext
 	compressor                 streamCompressor
 	codes, text, random, block []byte
-	// stringCache is a direct-mapped cache of the string table. A string that it has lost is stored again.
-	stringCache              []tableEntry
-	stringCount, stringBytes int
-	counts                   slabCounts
+	table                      stringTable
+	stringBytes                int
+	counts                     slabCounts
 }
 
-type tableEntry struct {
-	text  string
-	index uint32
-	// hash saves reading the text of another string, which has often left the CPU cache.
-	hash uint32
-}
+var blockWriterPool = sync.Pool{New: func() any { return &blockWriter{compressor: newStreamCompressor()} }}
 
-var blockWriterPool = sync.Pool{New: func() any {
-	return &blockWriter{compressor: newStreamCompressor(), stringCache: make([]tableEntry, maxStringSlots)}
-}}
-
-func (w *blockWriter) start(actionCount int) {
+func (w *blockWriter) start() {
 	w.codes, w.text, w.random = w.codes[:0], w.text[:0], w.random[:0]
-	w.stringCount, w.stringBytes, w.counts = 0, 0, slabCounts{}
-	w.stringCache = w.stringCache[:min(max(minStringSlots, 16<<bits.Len(uint(actionCount))), maxStringSlots)]
+	w.stringBytes, w.counts = 0, slabCounts{}
 	for _, text := range predefinedStrings {
-		w.internString(text)
+		w.table.internString(text)
 	}
 }
 
-// internString returns the index of text in the string table, or adds it there.
-func (w *blockWriter) internString(text string) (index uint32, found bool) {
+// stringTable has the strings that a block can refer to.
+type stringTable struct {
+	strings []string
+	// slots is a direct-mapped index of strings that fits the first-level CPU cache. A slot has an index plus 1 in
+	// slotIndexMask, and bits of the string's hash above. A string whose slot is lost is stored again.
+	slots [1 << 13]uint32
+}
+
+const slotIndexMask = 1<<20 - 1
+
+// internString returns the index of text, or appends it.
+func (t *stringTable) internString(text string) (index uint32, found bool) {
 	hash := xxh3.HashString(text)
-	slot := &w.stringCache[hash>>32&uint64(len(w.stringCache)-1)]
-	if slot.hash == uint32(hash) && slot.text == text {
-		return slot.index, true
+	slot, tag := &t.slots[hash%uint64(len(t.slots))], uint32(hash)&^slotIndexMask
+	if index = (*slot ^ tag) - 1; uint(index) < uint(len(t.strings)) && t.strings[index] == text {
+		return index, true
 	}
-	*slot = tableEntry{text, uint32(w.stringCount), uint32(hash)}
-	w.stringCount++
+	t.strings = append(t.strings, text)
+	*slot = tag | uint32(len(t.strings))&slotIndexMask
 	return 0, false
+}
+
+func (t *stringTable) reset() {
+	t.strings = slices.Delete(t.strings, 0, len(t.strings))
+	clear(t.slots[:])
 }
 
 func (w *blockWriter) writeCode(value uint64) { w.codes = binary.AppendUvarint(w.codes, value) }
@@ -125,7 +123,7 @@ func (w *blockWriter) writeString(text string, previous *string) {
 		w.codes = append(w.codes, codePrevious)
 		return
 	}
-	if index, found := w.internString(text); found {
+	if index, found := w.table.internString(text); found {
 		w.writeCode(codeFirstReference + uint64(index))
 	} else {
 		w.writeNewString(text, *previous)
