@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -53,11 +54,12 @@ func (p *nodePool) execute(ctx context.Context, r *request) (*replyBody, error) 
 		request:   r,
 		startTime: time.Now(),
 		idleNodes: p.orderNodes(r.roundRobin),
-		timer:     time.NewTimer(0),
+		timer:     time.NewTimer(math.MaxInt64),
 		inFlight:  map[*node]attempt{},
 		results:   make(chan attemptResult),
 	}
 	defer call.cancelAttempts()
+	call.startAttempt(ctx)
 	for {
 		select {
 		case <-call.timer.C:

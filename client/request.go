@@ -17,7 +17,10 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 )
 
-const maxErrorBodyBytes = 16 << 20
+const (
+	maxErrorBodyBytes  = 16 << 20
+	defaultBufferBytes = 4 << 10
+)
 
 var errUntrustedCell = errors.New("the certificates of the cell are not trusted")
 
@@ -82,6 +85,8 @@ type request struct {
 	retry bool
 	// accept, if set, can read the start of a 2xx reply and fail the attempt.
 	accept func(body *bufio.Reader) error
+	// bufferBytes is the size of the reply's buffer. 0 selects defaultBufferBytes.
+	bufferBytes int
 }
 
 // setJSONBody makes the encoding of document the body of r.
@@ -134,7 +139,8 @@ func (c *Client) attemptRequest(ctx context.Context, n *node, r *request) (*repl
 		cancel(nil)
 		return nil, err
 	}
-	body := &replyBody{Reader: bufio.NewReader(content), node: n, cancel: func() { cancel(nil) }, closer: content}
+	buffered := bufio.NewReaderSize(content, cmp.Or(r.bufferBytes, defaultBufferBytes))
+	body := &replyBody{Reader: buffered, node: n, cancel: func() { cancel(nil) }, closer: content}
 	if r.accept != nil {
 		if err := r.accept(body.Reader); err != nil {
 			body.Close()

@@ -20,6 +20,8 @@ const (
 	sendTimeoutPerMiB = 20 * time.Second
 	// sendConcurrency bounds the requests of one Send call that are in flight.
 	sendConcurrency = 8
+	// acknowledgementBytes holds the usual acknowledgement.
+	acknowledgementBytes = 64
 )
 
 // Send delivers actions, which must be valid and in canonical form (see action.Action.Normalize). It returns
@@ -30,6 +32,9 @@ func (c *Client) Send(ctx context.Context, actions []action.Action) error {
 }
 
 func (c *Client) sendBatches(ctx context.Context, batches []Batch) error {
+	if len(batches) == 1 {
+		return c.SendBatch(ctx, batches[0])
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(sendConcurrency)
 	for _, batch := range batches {
@@ -95,6 +100,7 @@ func postToPool(ctx context.Context, pool *nodePool, batch Batch, bodyBytes int)
 		roundRobin:  true,
 		retry:       true,
 		accept:      readAcknowledgement,
+		bufferBytes: acknowledgementBytes,
 	})
 	if err != nil {
 		return err

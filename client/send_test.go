@@ -223,3 +223,14 @@ func TestUntrustedCertificatesEndOnlyACallThatCannotSucceed(t *testing.T) {
 	healthy.Close()
 	require.ErrorIs(t, send(c, 300*time.Millisecond), context.DeadlineExceeded, "a cell that has replied may be rotating its certificates")
 }
+
+// BenchmarkSmallRequest includes a server that only discards the body. Run it with -cpu 1 to measure CPU time.
+func BenchmarkSmallRequest(b *testing.B) {
+	c, err := New(Options{Servers: []string{startDiscardingServer(b)}})
+	require.NoError(b, err)
+	actions := newActions("eu-1", 5)
+	b.ReportAllocs()
+	for b.Loop() {
+		require.NoError(b, c.Send(b.Context(), actions))
+	}
+}

@@ -146,16 +146,20 @@ func TestSenderKeepsCellsIndependent(t *testing.T) {
 }
 
 // BenchmarkSender measures one goroutine that adds actions for a server that discards them.
-func BenchmarkSender(b *testing.B) {
+func startDiscardingServer(b *testing.B) (url string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		writeReply(w, http.StatusOK, api.Acknowledgement{})
 	}))
-	defer server.Close()
-	actions := newActions("eu-1", 1000)
+	b.Cleanup(server.Close)
+	return server.URL
+}
+
+func BenchmarkSender(b *testing.B) {
+	url, actions := startDiscardingServer(b), newActions("eu-1", 1000)
 	for name, options := range map[string]Options{"binary": {}, "json": {Encoding: EncodingJSON}, "binary-zstd": {Compress: true}} {
 		b.Run(name, func(b *testing.B) {
-			options.Servers = []string{server.URL}
+			options.Servers = []string{url}
 			c, err := New(options)
 			require.NoError(b, err)
 			sender := c.NewSender(SenderOptions{})
