@@ -13,6 +13,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/actionfile"
+	"github.com/to-harbor/plimsoll/test/recording"
 )
 
 // recordingLength makes a recording span several chunks.
@@ -40,12 +41,12 @@ func rewriteFile(t *testing.T, path string, change func([]byte) []byte) {
 func TestRecordingRoundTripsAndTruncationIsReported(t *testing.T) {
 	for _, name := range []string{"a.jsonl", "a.jsonl.gz", "a.ZST"} {
 		path, expected := writeRecording(t, name)
-		actual, err := actionfile.ReadAll(t.Context(), path)
+		actual, err := recording.ReadAll(t.Context(), path)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 
 		rewriteFile(t, path, func(data []byte) []byte { return data[:len(data)-3] })
-		_, err = actionfile.ReadAll(t.Context(), path)
+		_, err = recording.ReadAll(t.Context(), path)
 		require.ErrorContains(t, err, name)
 	}
 }
@@ -57,7 +58,7 @@ func TestUTF16ReadsLikeUTF8(t *testing.T) {
 		require.NoError(t, err)
 		return encoded
 	})
-	actual, err := actionfile.ReadAll(t.Context(), path)
+	actual, err := recording.ReadAll(t.Context(), path)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
@@ -65,7 +66,7 @@ func TestUTF16ReadsLikeUTF8(t *testing.T) {
 func TestErrorCountsLinesAcrossChunks(t *testing.T) {
 	path, _ := writeRecording(t, "a.jsonl")
 	rewriteFile(t, path, func(data []byte) []byte { return bytes.Replace(data, []byte(":45678,"), []byte(":0,"), 1) })
-	_, err := actionfile.ReadAll(t.Context(), path)
+	_, err := recording.ReadAll(t.Context(), path)
 	require.ErrorContains(t, err, "a.jsonl: line 45678: version")
 }
 

@@ -98,16 +98,6 @@ func (r Reader) Read(ctx context.Context, paths []string, consume func([]action.
 	}
 }
 
-// ReadAll returns every action of the files, in file and line order.
-func ReadAll(ctx context.Context, paths ...string) ([]action.Action, error) {
-	var all []action.Action
-	err := Read(ctx, paths, os.Stdin, func(actions []action.Action) error {
-		all = append(all, actions...)
-		return nil
-	})
-	return all, err
-}
-
 func wrapPath(path string, err error) error {
 	if _, namesPath := errors.AsType[*os.PathError](err); namesPath {
 		return err

@@ -17,7 +17,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/actionfile"
+	"github.com/to-harbor/plimsoll/test/recording"
 )
 
 // loadOpenAPI returns the document, and its operations by route pattern.
@@ -185,7 +185,7 @@ func TestOpenAPIActionSchemaAcceptsConformanceCases(t *testing.T) {
 	paths, err := filepath.Glob("../../test/conformance/testdata/*.jsonl")
 	require.NoError(t, err)
 	paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".expected.jsonl") })
-	actions, err := actionfile.ReadAll(t.Context(), paths...)
+	actions, err := recording.ReadAll(t.Context(), paths...)
 	require.NoError(t, err)
 	var lines []byte
 	for i := range actions {

@@ -13,9 +13,9 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/actionfile"
 	"github.com/to-harbor/plimsoll/internal/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
+	"github.com/to-harbor/plimsoll/test/recording"
 )
 
 var regions = []api.Cell{{Name: "europe", Clusters: []string{"eu-*"}}, {Name: "america", Default: true}, {Name: "spare"}}
@@ -135,7 +135,7 @@ func TestFleetViewThroughLossOfOneCell(t *testing.T) {
 
 func TestMoveCommandKeepsFrozenCharges(t *testing.T) {
 	fleet, europe := startFleet(t, regions, localcell.Options{NodeCount: 1})
-	actions, err := actionfile.ReadAll(t.Context(), "../conformance/testdata/held-device-dropped-from-inventory.jsonl")
+	actions, err := recording.ReadAll(t.Context(), "../conformance/testdata/held-device-dropped-from-inventory.jsonl")
 	require.NoError(t, err)
 	var republishIndex int
 	for i := range actions {

@@ -12,13 +12,14 @@ import (
 	"github.com/to-harbor/plimsoll/internal/actionfile"
 	"github.com/to-harbor/plimsoll/internal/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
+	"github.com/to-harbor/plimsoll/test/recording"
 )
 
 // runShuffledTrace sends the trace twice in different orders, and checks every node before and after all are
 // killed, and after a third delivery.
 func runShuffledTrace(t *testing.T, tracePath, expectedVerdicts string) {
 	cell, _ := harness.StartCell(t, localcell.Options{})
-	actions, err := actionfile.ReadAll(t.Context(), tracePath)
+	actions, err := recording.ReadAll(t.Context(), tracePath)
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(1, 2))
 	sendShuffled := func() {

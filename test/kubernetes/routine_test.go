@@ -18,10 +18,10 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/actionfile"
 	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 	"github.com/to-harbor/plimsoll/test/kubernetes/workload"
+	"github.com/to-harbor/plimsoll/test/recording"
 )
 
 const (
@@ -112,7 +112,7 @@ func TestRoutineWorkRaisesNoFalseCriticalAlert(t *testing.T) {
 // requireIdenticalActions checks that a recording that started later has the actions of an earlier one, up to last.
 func requireIdenticalActions(t *testing.T, earlierPath, laterPath string, last int64, minimumCount int) {
 	readLines := func(path string) (lines []string) {
-		actions, err := actionfile.ReadAll(t.Context(), path)
+		actions, err := recording.ReadAll(t.Context(), path)
 		require.NoError(t, err)
 		// The first action is the snapshot, and the second links to it.
 		for _, recorded := range actions[2:] {

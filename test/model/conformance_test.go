@@ -10,12 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/actionfile"
 	"github.com/to-harbor/plimsoll/test/model"
+	"github.com/to-harbor/plimsoll/test/recording"
 )
 
 func checkFile(t *testing.T, path string) []api.Verdict {
-	actions, err := actionfile.ReadAll(t.Context(), path)
+	actions, err := recording.ReadAll(t.Context(), path)
 	require.NoError(t, err)
 	return model.CheckActions(actions, model.PricingFrozen)
 }

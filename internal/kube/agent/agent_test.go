@@ -11,6 +11,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/actionfile"
 	"github.com/to-harbor/plimsoll/internal/kube/commit"
+	"github.com/to-harbor/plimsoll/test/recording"
 )
 
 const commitInterval = 70 * time.Millisecond
@@ -225,7 +226,7 @@ func TestRecordingIncludesCommitJustBeforeStop(t *testing.T) {
 		})
 		require.NoError(t, RecordToFile(ctx, f.options, writer))
 		require.NoError(t, writer.Close())
-		actions, err := actionfile.ReadAll(t.Context(), path)
+		actions, err := recording.ReadAll(t.Context(), path)
 		require.NoError(t, err)
 		require.Len(t, actions, 2)
 		require.Equal(t, action.KindSnapshot, actions[0].Body.Kind())

@@ -14,8 +14,8 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/actionfile"
 	"github.com/to-harbor/plimsoll/internal/simulator/truth"
+	"github.com/to-harbor/plimsoll/test/recording"
 )
 
 func TestModelMatchesConformanceCases(t *testing.T) {
@@ -65,7 +65,7 @@ func requireViolations(t *testing.T, actionsPath, expectedPath string) {
 
 // readInVersionOrder returns the first action of each ID, with the parts of a snapshot merged.
 func readInVersionOrder(t *testing.T, path string) []*action.Action {
-	actions, err := actionfile.ReadAll(t.Context(), path)
+	actions, err := recording.ReadAll(t.Context(), path)
 	require.NoError(t, err)
 	var ordered []*action.Action
 	firstByID := map[string]*action.Action{}
