@@ -92,3 +92,26 @@ func TestCheckDetectsEachDefect(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckBoundsWhenALostWindowIsListed(t *testing.T) {
+	lost := []api.VersionRange{{From: 4, To: 8}}
+	for name, testCase := range map[string]struct {
+		reported    ClusterStatus
+		sentVersion int64
+		isValid     bool
+	}{
+		"after the snapshot":          {ClusterStatus{CheckedVersion: 9, LostWindows: lost}, 9, true},
+		"absent after the snapshot":   {ClusterStatus{CheckedVersion: 9}, 9, false},
+		"while the chain passes it":   {ClusterStatus{CheckedVersion: 3, LostWindows: lost}, 9, true},
+		"absent before the snapshot":  {ClusterStatus{CheckedVersion: 3}, 9, true},
+		"before the snapshot is sent": {ClusterStatus{CheckedVersion: 3, LostWindows: lost}, 8, false},
+		"before the chain reaches it": {ClusterStatus{CheckedVersion: 2, LostWindows: lost}, 9, false},
+		"in a current cluster":        {ClusterStatus{CheckedVersion: 3, LostWindows: lost, IsCurrent: true}, 9, false},
+	} {
+		cluster := &Cluster{LostWindows: lost, Sent: Watermark{{0, testCase.sentVersion}}}
+		c := checker{History: &History{Clusters: map[string]*Cluster{"": cluster}}}
+		testCase.reported.IsExplained = true
+		defect := c.findStatusDefect(Status{Interval: Interval{time.Second, time.Second}, Quorum: true}, testCase.reported)
+		require.Equal(t, testCase.isValid, defect == "", "%s: %s", name, defect)
+	}
+}

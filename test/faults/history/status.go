@@ -43,7 +43,10 @@ func (c *checker) findStatusDefect(status Status, reported ClusterStatus) string
 	acknowledgedVersion := cluster.Acknowledged.getVersionAt(status.Start - maxStatusLag)
 	sentVersion := cluster.Sent.getVersionAt(status.End)
 	expectedLostWindows := slices.DeleteFunc(slices.Clone(cluster.LostWindows), func(lost api.VersionRange) bool {
-		return lost.To > reported.CheckedVersion
+		// A window is lost once its snapshot is in, but the chain passes it only after giving a verdict to every action
+		// that waited in it, which can take several cuts.
+		isBeingPassed := !reported.IsCurrent && reported.CheckedVersion == lost.From-1 && sentVersion > lost.To
+		return lost.To > reported.CheckedVersion && (!isBeingPassed || !slices.Contains(reported.LostWindows, lost))
 	})
 	switch {
 	case reported.IsCurrent && !status.Quorum:
