@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/ledger/exposure"
 	"github.com/to-harbor/plimsoll/internal/ledger/store"
@@ -161,6 +163,7 @@ func (s *podSlots) remove(slot uint32) { s.records[slot], s.free = 0, append(s.f
 type tenantRecords struct {
 	pods    store.Arena[podRecord]
 	entries store.Arena[entryRecord]
+	_       cpu.CacheLinePad
 }
 
 // recordRef locates a podRecord or an entryRecord.

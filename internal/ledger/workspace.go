@@ -45,6 +45,8 @@ func (w *workspace) bindWorkers(shared *state, workerCount int) {
 	for index := range workerCount {
 		if w.owners[index] == nil {
 			w.resolvers[index], w.tenantLedgers[index], w.owners[index] = new(resolver), new(tenantLedger), new(owner)
+			// Each send writes a queue's length. This capacity fills whole cache lines, which no other worker shares.
+			w.tenantLedgers[index].charges = make(outbox[charge], 16)
 		}
 		w.resolvers[index].state, w.tenantLedgers[index].state, w.owners[index].state = shared, shared, shared
 		resize(&w.tenantLedgers[index].charges, workerCount)
