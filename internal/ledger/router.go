@@ -53,7 +53,7 @@ func (r *router) routeBatch(isResolved bool) {
 	for start := 0; start < len(r.batch); start += prefetchWindow {
 		window := getWindow(r.lookups, start)
 		if isResolved {
-			r.prefetchResolved(&worker.prefetcher, window)
+			r.prefetchResolved(&worker.prefetcher, window, getWindow(r.batch, start))
 		} else {
 			r.resolveActions(worker, start)
 		}

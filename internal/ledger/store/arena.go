@@ -23,7 +23,7 @@ type Handle uint32
 type Record[H any] struct {
 	valueLength uint32
 	keyLength   uint16
-	// generation is that of the arena when the record was added, or 0 once it is reclaimed.
+	// generation is that of the arena when the record was added.
 	generation uint16
 	Header     H
 }
@@ -52,6 +52,11 @@ type extent struct {
 	wordCount uint32
 }
 
+type deletion struct {
+	extent
+	generation uint16
+}
+
 // Arena stores variable-length records, which never move.
 type Arena[H any] struct {
 	// pages[0] is always nil, which reserves the zero Handle.
@@ -64,9 +69,9 @@ type Arena[H any] struct {
 	// unallocated lists the missing ends of the short pages.
 	unallocated []extent
 	// deleted lists the records for the next Reclaim.
-	deleted []Handle
-	// freezeCount is the number of calls of Freeze since the generations were last reset.
-	freezeCount uint16
+	deleted []deletion
+	// generation is the number of calls of Freeze since the generations were last reset.
+	generation uint16
 	// retained lists the reclaimed records that a View may still read.
 	retained []extent
 	// recentRecordBytes is the size of the newest record. It estimates that of a record that is not in the cache.
@@ -78,14 +83,12 @@ func (a *Arena[H]) Get(handle Handle) *Record[H] {
 	return (*Record[H])(unsafe.Add(unsafe.Pointer(a.pages[handle/pageWords]), handle%pageWords*wordBytes))
 }
 
-func (a *Arena[H]) getGeneration() uint16 { return a.freezeCount + 1 }
-
 // Add stores a record with copies of key and value.
 func (a *Arena[H]) Add(header H, key, value string) Handle {
 	if len(key) > math.MaxUint16 {
 		panic("store: key is longer than 65535 bytes")
 	}
-	prefix := Record[H]{valueLength: uint32(len(value)), keyLength: uint16(len(key)), generation: a.getGeneration(), Header: header}
+	prefix := Record[H]{valueLength: uint32(len(value)), keyLength: uint16(len(key)), generation: a.generation, Header: header}
 	wordCount := prefix.countWords()
 	a.recentRecordBytes = min(uintptr(wordCount*wordBytes), maxPrefetchBytes)
 	handle := a.allocate(wordCount)
@@ -134,20 +137,20 @@ func (a *Arena[H]) addPage(wordCount int) Handle {
 }
 
 // Delete schedules a record for removal. It stays readable until Reclaim.
-func (a *Arena[H]) Delete(handle Handle) { a.deleted = append(a.deleted, handle) }
+func (a *Arena[H]) Delete(handle Handle) {
+	record := a.Get(handle)
+	a.deleted = append(a.deleted, deletion{extent{handle, uint32(record.countWords())}, record.generation})
+}
 
 // Reclaim makes the space of the deleted records reusable. If hasViews is set, the records from before the newest
 // Freeze keep their space until a call without it.
 func (a *Arena[H]) Reclaim(hasViews bool) {
-	for _, handle := range a.deleted {
-		record := a.Get(handle)
-		space := extent{handle, uint32(record.countWords())}
-		if hasViews && record.generation != a.getGeneration() {
-			a.retained = append(a.retained, space)
+	for _, deleted := range a.deleted {
+		if hasViews && deleted.generation != a.generation {
+			a.retained = append(a.retained, deleted.extent)
 		} else {
-			a.freeExtent(space)
+			a.freeExtent(deleted.extent)
 		}
-		record.generation = 0
 	}
 	a.deleted = a.deleted[:0]
 	if !hasViews && a.retained != nil {

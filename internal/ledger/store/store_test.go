@@ -39,7 +39,7 @@ func TestDictionaryAndItsFrozenViewsMatchMaps(t *testing.T) {
 			}
 			clear(views)
 		}
-		dictionary.freezeCount = math.MaxUint16 - 10 // the generations are reset during the test
+		dictionary.generation = math.MaxUint16 - 10 // the generations are reset during the test
 		for step := range int64(300) {
 			key := keyGenerator.Draw(t, "key")
 			handle := dictionary.Find(HashKey(key), key)

@@ -16,13 +16,13 @@ type View[H any] struct {
 
 // Freeze returns a view, which is valid for as long as every call of Reclaim has hasViews set.
 func (a *Arena[H]) Freeze() *View[H] {
-	if a.getGeneration() == math.MaxUint16 {
-		a.freezeCount = 0
+	if a.generation == math.MaxUint16 {
+		a.generation = 0
 		for _, record := range a.All() {
-			record.generation = a.getGeneration()
+			record.generation = a.generation
 		}
 	}
-	a.freezeCount++
+	a.generation++
 	return a.newView()
 }
 
