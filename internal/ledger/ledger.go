@@ -45,6 +45,9 @@ func New(cluster string, options Options) *Ledger {
 	l.records = make([]tenantRecords, shardCount)
 	l.tenants.Ensure("") // the first row is noTenant
 	l.router = newRouter(&l.state)
+	for kind := range l.objects {
+		l.objects[kind].BeforeGrowth = l.router.shards.Wait
+	}
 	return l
 }
 
@@ -75,7 +78,7 @@ func (l *Ledger) applyInWorkspace(workers *workspace, actions []*action.Action, 
 		} else {
 			l.selectWorkers(len(l.batch))
 			l.runRouter()
-			l.runShards()
+			l.finishBatch()
 		}
 		alerts = l.appendAlerts(alerts)
 		workers.unbindWorkers()
