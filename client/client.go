@@ -44,7 +44,7 @@ type Options struct {
 	// off by default; turn it on between regions. See journal/client.md.
 	Compress bool
 	// HedgeDelay is the least time after which an unanswered batch is also sent to another node. The default
-	// is 150 ms. The delay grows with the batch size and with the observed latency.
+	// is 40 ms, well below a TCP retransmission timeout. The delay grows with the batch size and with the observed latency.
 	HedgeDelay time.Duration
 	// FeedTimeout is the silence after which FollowAlerts resumes on another node. The default is 300 ms.
 	FeedTimeout time.Duration
@@ -68,7 +68,7 @@ type Client struct {
 // New returns a client. It makes no request.
 func New(options Options) (*Client, error) {
 	options.Encoding = cmp.Or(options.Encoding, EncodingBinary)
-	options.HedgeDelay = cmp.Or(options.HedgeDelay, 150*time.Millisecond)
+	options.HedgeDelay = cmp.Or(options.HedgeDelay, 40*time.Millisecond)
 	options.FeedTimeout = cmp.Or(options.FeedTimeout, 300*time.Millisecond)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.Encoding != EncodingBinary && options.Encoding != EncodingJSON {

@@ -129,7 +129,7 @@ func (h *hedgedCall) acceptReply(result attemptResult) *replyBody {
 	result.body.cancel = h.inFlight[result.node].cancel
 	delete(h.inFlight, result.node)
 	for n, losing := range h.inFlight {
-		if time.Since(losing.startTime) >= max(h.request.hedgeDelay, 2*result.body.latency) {
+		if time.Since(losing.startTime) >= max(h.request.hedgeDelay, 2*result.body.latency) && n.lostHedgeCount.Add(1) >= maxLostHedges {
 			n.avoid()
 		}
 	}

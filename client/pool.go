@@ -20,6 +20,10 @@ const (
 	maxAdaptiveHedgeDelay = time.Second
 	// hedgeDelayPerMiB allows for the upload and decoding of a large body.
 	hedgeDelayPerMiB = 100 * time.Millisecond
+	// bulkHedgeFactor makes hedges of bulk batches rare, because each costs the cell as much as many live batches.
+	bulkHedgeFactor = 3
+	// maxLostHedges is the number of hedges in a row that a node must lose to be avoided. One lost packet causes one.
+	maxLostHedges = 2
 	// The hedge budget gains one hedge in each hedgeBudgetInterval, up to hedgeBudgetBurst.
 	hedgeBudgetInterval = 20 * time.Millisecond
 	hedgeBudgetBurst    = 4
@@ -32,7 +36,9 @@ type node struct {
 	avoidedSince atomic.Pointer[time.Time]
 	// overloadedAt is the time of the last 429 reply.
 	overloadedAt atomic.Pointer[time.Time]
-	hasReplied   atomic.Bool
+	// lostHedgeCount counts the attempts that a hedge has overtaken since the last accepted reply.
+	lostHedgeCount atomic.Int64
+	hasReplied     atomic.Bool
 }
 
 func (n *node) isOverloaded() bool {
@@ -42,7 +48,11 @@ func (n *node) isOverloaded() bool {
 
 func (n *node) avoid()          { n.avoidedSince.Store(new(time.Now())) }
 func (n *node) isAvoided() bool { return n.avoidedSince.Load() != nil }
-func (n *node) restore()        { n.avoidedSince.Store(nil) }
+
+func (n *node) restore() {
+	n.avoidedSince.Store(nil)
+	n.lostHedgeCount.Store(0)
+}
 
 // nodePool tracks the health and latency of the nodes of one cell.
 type nodePool struct {
@@ -121,8 +131,12 @@ func (p *nodePool) probeReadiness(n *node) {
 
 // computeHedgeDelay follows the observed latency, so that a busy cell does not get every batch twice.
 func (p *nodePool) computeHedgeDelay(bodyBytes int) time.Duration {
-	adaptiveDelay := min(4*time.Duration(p.averageLatency.Load()), maxAdaptiveHedgeDelay)
-	return max(p.client.options.HedgeDelay, adaptiveDelay) + time.Duration(bodyBytes)*hedgeDelayPerMiB>>20
+	minDelay := p.client.options.HedgeDelay
+	adaptiveDelay := max(minDelay, 2*time.Duration(p.averageLatency.Load()))
+	if bodyBytes >= minBulkBytes {
+		adaptiveDelay *= bulkHedgeFactor
+	}
+	return max(minDelay, min(adaptiveDelay, maxAdaptiveHedgeDelay)) + time.Duration(bodyBytes)*hedgeDelayPerMiB>>20
 }
 
 // recordLatency updates averageLatency. A sample lost to a concurrent update is harmless.

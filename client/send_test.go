@@ -68,12 +68,24 @@ func TestSendAvoidsPausedNodeUntilItIsReady(t *testing.T) {
 		require.NoError(t, c.Send(t.Context(), single))
 	}
 	require.Equal(t, sortIDs(actions), listIDs(false, healthy))
-	require.EqualValues(t, 1, paused.postCount.Load())
+	require.EqualValues(t, maxLostHedges, paused.postCount.Load())
 
 	paused.setHandler(nil)
 	require.Eventually(t, func() bool {
 		return c.Send(t.Context(), actions) == nil && len(listIDs(false, paused)) > 0
 	}, waitTimeout, pollInterval)
+}
+
+func TestSeparateLostRequestsDoNotMakeANodeAvoided(t *testing.T) {
+	lossy, healthy := startFakeNode(t), startFakeNode(t)
+	c := newTestClient(t, Options{HedgeDelay: time.Second}, lossy, healthy)
+	for _, handler := range []http.HandlerFunc{blockUntilCancelled, nil, blockUntilCancelled} {
+		lossy.setHandler(handler)
+		for postCount := lossy.postCount.Load(); lossy.postCount.Load() == postCount; {
+			require.NoError(t, c.Send(t.Context(), newActions("eu-1", 1)))
+		}
+		require.False(t, c.homePool.nodes[0].isAvoided())
+	}
 }
 
 func sendConcurrently(ctx context.Context, c *Client, actions []action.Action) error {
@@ -101,7 +113,7 @@ func TestSlowCellGetsOnlyTheBudgetedHedges(t *testing.T) {
 func TestRequestsLeaveAnAvoidedNodeWithoutBudget(t *testing.T) {
 	paused, healthy := startFakeNode(t).setHandler(blockUntilCancelled), startFakeNode(t)
 	c := newTestClient(t, Options{}, paused, healthy)
-	c.homePool.hedgeBudget = rate.NewLimiter(0, 1)
+	c.homePool.hedgeBudget = rate.NewLimiter(0, maxLostHedges)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	var senders errgroup.Group
