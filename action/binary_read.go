@@ -26,7 +26,7 @@ func (p *Parser) ParseBinary(data []byte) ([]Action, error) {
 	}
 	for offset := 0; offset < len(data); {
 		var payload []byte
-		actions = append(actions, Action{})
+		actions = extendActions(actions)
 		if payload, offset = readBatchRecord(data, offset); offset < 0 {
 			return nil, &LineError{len(actions), errMalformedBinary}
 		}

@@ -41,7 +41,8 @@ var bodyKeyPatterns = func() (patterns [len(kindNames)]keyPattern) {
 // order of the schema, so it first tries the fields from expectedIndex on, and then the frequent bodies.
 func resolveKey(line []byte, offset int, s *schema, expectedIndex int) (index int, kind Kind, next int) {
 	if offset <= len(line)-16 {
-		first, second := binary.LittleEndian.Uint64(line[offset:]), binary.LittleEndian.Uint64(line[offset+8:])
+		text := line[offset : offset+16 : offset+16]
+		first, second := binary.LittleEndian.Uint64(text), binary.LittleEndian.Uint64(text[8:])
 		for index = expectedIndex; index < len(s.fields); index++ {
 			if key := &s.fields[index].key; key.matches(first, second) {
 				return index, 0, skipSpace(line, offset+key.length)

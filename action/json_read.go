@@ -34,10 +34,10 @@ func (p *Parser) ParseJSONLines(data []byte) ([]Action, error) {
 	lineNumber := 0
 	for line := range bytes.Lines(data) {
 		lineNumber++
-		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff"))); len(line) == 0 {
+		if line = trimLine(line); len(line) == 0 {
 			continue
 		}
-		actions = append(actions, Action{})
+		actions = extendActions(actions)
 		if err := reader.readAction(line, &actions[len(actions)-1]); err != nil {
 			return nil, &LineError{lineNumber, err}
 		}
@@ -45,8 +45,17 @@ func (p *Parser) ParseJSONLines(data []byte) ([]Action, error) {
 	return p.finishActions(actions)
 }
 
+// trimLine removes a byte order mark and surrounding space from a line that is not empty.
+func trimLine(line []byte) []byte {
+	if line[0] == '{' && bytes.HasSuffix(line, []byte("}\n")) {
+		return line[:len(line)-1]
+	}
+	return bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff")))
+}
+
 // UnmarshalJSON decodes and validates one action.
 func (a *Action) UnmarshalJSON(data []byte) error {
+	*a = Action{}
 	return newJSONReader().readAction(bytes.Clone(data), a)
 }
 
@@ -68,8 +77,9 @@ type jsonReader struct {
 
 func newJSONReader() *jsonReader { return &jsonReader{Parser: new(Parser)} }
 
+// readAction reads line into the zero action a.
 func (r *jsonReader) readAction(line []byte, a *Action) error {
-	*a = Action{Version: absent, PrevVersion: absent}
+	a.Version, a.PrevVersion = absent, absent
 	if err := r.readLine(line, actionSchema, unsafe.Pointer(a), &a.Body); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"unsafe"
 
 	"github.com/go-faster/jx"
 )
@@ -65,8 +66,25 @@ func scanString(line []byte, offset int) (text string, next int) {
 	if peekByte(line, offset) != '"' {
 		return "", invalidOffset
 	}
-	if end := findSpecialByte(line, offset+1); peekByte(line, end) == '"' {
-		return aliasString(line[offset+1 : end]), end + 1
+	// The loops stop at the next quote, backslash or control character.
+	end := offset + 1
+	for end <= len(line)-8 {
+		word := binary.LittleEndian.Uint64(line[end : end+8 : end+8])
+		// A byte below 0x80 gets its high bit from a subtraction only if it is less than what is subtracted. Flipping
+		// bit 1 makes a quote the next value after the control characters.
+		borrows := ((word ^ 2*eachByte) - 0x21*eachByte) | ((word ^ '\\'*eachByte) - eachByte)
+		if matches := borrows &^ word & (0x80 * eachByte); matches != 0 {
+			end += bits.TrailingZeros64(matches) / 8
+			break
+		}
+		end += 8
+	}
+	for ; end < len(line); end++ {
+		if line[end] == '"' {
+			return unsafe.String(&line[offset+1], end-offset-1), end + 1
+		} else if line[end] == '\\' || line[end] < ' ' {
+			break
+		}
 	}
 	return scanEscapedString(line, offset)
 }
@@ -82,26 +100,10 @@ func scanEscapedString(line []byte, offset int) (text string, next int) {
 	return text, offset + len(raw)
 }
 
-// findSpecialByte returns the offset of the next quote, backslash or control character, or the length of line.
-func findSpecialByte(line []byte, offset int) int {
-	for ; offset+8 <= len(line); offset += 8 {
-		word := binary.LittleEndian.Uint64(line[offset:])
-		// A byte below 0x80 gets its high bit from a subtraction only if it is less than what is subtracted.
-		borrows := ((word ^ '"'*eachByte) - eachByte) | ((word ^ '\\'*eachByte) - eachByte) | (word - ' '*eachByte)
-		if matches := borrows &^ word & (0x80 * eachByte); matches != 0 {
-			return offset + bits.TrailingZeros64(matches)/8
-		}
-	}
-	for offset < len(line) && line[offset] != '"' && line[offset] != '\\' && line[offset] >= ' ' {
-		offset++
-	}
-	return offset
-}
-
 // scanInteger reads a JSON number of at most 18 digits, which cannot overflow. It reports false for anything else.
 func scanInteger(line []byte, start int) (value int64, next int, isInteger bool) {
 	const maxDigits = 18
-	for next = start; peekByte(line, next)-'0' <= 9; next++ {
+	for next = start; uint(next) < uint(len(line)) && line[next]-'0' <= 9; next++ {
 		value = 10*value + int64(line[next]-'0')
 	}
 	digitCount, following := next-start, peekByte(line, next)

@@ -2,6 +2,7 @@ package action
 
 import (
 	"fmt"
+	"slices"
 	"unsafe"
 )
 
@@ -61,6 +62,9 @@ func (p *Parser) newActions(maxCount int) ([]Action, error) {
 	}
 	return p.actions.take(maxCount)[:0], nil
 }
+
+// extendActions appends a zero action to a list from newActions, whose spare capacity is zero already.
+func extendActions(actions []Action) []Action { return slices.Grow(actions, 1)[:len(actions)+1] }
 
 // finishActions reserves the rest of the size of actions, and returns them.
 func (p *Parser) finishActions(actions []Action) ([]Action, error) {

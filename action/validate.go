@@ -133,7 +133,7 @@ func isASCIIName(text string) bool {
 	case length < 8:
 		union = uint64(order.Uint32(data) | order.Uint32(data[length-4:]))
 	default:
-		for union = order.Uint64(data[length-8:]); len(data) > 8; data = data[8:] {
+		for union = order.Uint64(data[length-8 : length : length]); len(data) > 8; data = data[8:] {
 			union |= order.Uint64(data)
 		}
 	}

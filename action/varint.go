@@ -18,7 +18,7 @@ const (
 // bytes, no branch depends on its length, which the processor could not predict.
 func readVarint(data []byte, offset int) (value uint64, next int) {
 	if offset+8 <= len(data) {
-		word := binary.LittleEndian.Uint64(data[offset:])
+		word := binary.LittleEndian.Uint64(data[offset : offset+8 : offset+8])
 		if lastBytes := ^word & (varintContinuation * eachByte); lastBytes != 0 {
 			word &= lastBytes ^ (lastBytes - 1)
 			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
