@@ -24,9 +24,9 @@ import (
 const StandardStream = "-"
 
 const (
-	chunkBytes = 1 << 20
+	chunkBytes = 256 << 10
 	// readAheadChunks keeps the parsers busy while the consumer evaluates a large batch.
-	readAheadChunks = 64
+	readAheadChunks = 32
 	// maxLineOverhead is the byte order mark and line ending that action.MaxLineBytes does not count.
 	maxLineOverhead = 5
 )

@@ -11,7 +11,7 @@ import (
 
 // A Recording evaluates up to recordingCutCount cuts at once, each large enough to repay its scheduling.
 const (
-	recordingCutActionCount = 1 << 15
+	recordingCutActionCount = 1 << 13
 	recordingCutCount       = 4
 )
 
