@@ -83,7 +83,7 @@ func TestAlertsDoNotDependOnShardsBatchesOrCheckpoints(t *testing.T) {
 		varied := New(actions[0].Cluster, Options{Shards: 16, ParallelBatchSize: 1})
 		var actual []api.Alert
 		for rest := actions; len(rest) > 0; {
-			count := min(len(rest), 1+random.IntN(1<<random.IntN(14)))
+			count := min(len(rest), 1+random.IntN(1<<random.IntN(12)))
 			actual, rest = append(actual, varied.Apply(rest[:count], time.Time{})...), rest[count:]
 			if random.Float64() < checkpointProbability {
 				varied = reloadLedger(t, varied.Freeze(), drawOptions())

@@ -45,9 +45,6 @@ func New(cluster string, options Options) *Ledger {
 	l.records = make([]tenantRecords, shardCount)
 	l.tenants.Ensure("") // the first row is noTenant
 	l.router = newRouter(&l.state)
-	for kind := range l.objects {
-		l.objects[kind].BeforeGrowth = l.router.shards.Wait
-	}
 	return l
 }
 
@@ -78,7 +75,7 @@ func (l *Ledger) applyInWorkspace(workers *workspace, actions []*action.Action, 
 		} else {
 			l.selectWorkers(len(l.batch))
 			l.runRouter()
-			l.finishBatch()
+			l.runShards()
 		}
 		alerts = l.appendAlerts(alerts)
 		workers.unbindWorkers()

@@ -14,8 +14,6 @@ const (
 	inlineChunkSize = 256
 	// parallelChunkSize amortizes the cost of starting and joining the shards' goroutines.
 	parallelChunkSize = 16384
-	// segmentSize is the number of actions that the router passes on at a time, a multiple of prefetchWindow.
-	segmentSize = 1024
 	// maxRetainedMessages bounds the capacity that a queue keeps after a snapshot has grown it.
 	maxRetainedMessages = 2 * parallelChunkSize
 )
@@ -70,10 +68,12 @@ func (o outbox[M]) send(index uint32, message M) {
 	*queue = append(*queue, message)
 }
 
-// reset empties a queue and drops its references to the batch.
-func (o outbox[M]) reset(shard int) {
-	clear(o[shard])
-	truncateQueue(&o[shard])
+// reset empties the queues and drops their references to the batch.
+func (o outbox[M]) reset() {
+	for shard := range o {
+		clear(o[shard])
+		truncateQueue(&o[shard])
+	}
 }
 
 // truncateQueue empties a queue, and releases its memory if it is unusually large.
@@ -100,27 +100,14 @@ func (l *Ledger) selectWorkers(operationCount int) {
 	l.router.bindWorkers(&l.state, workerCount)
 }
 
-// runRouter routes a batch that contains no snapshot. The shards apply each segment but the last beside it.
+// runRouter routes a batch that contains no snapshot.
 func (l *Ledger) runRouter() {
-	r := &l.router
-	resize(&r.lookups, len(l.batch))
-	isParallel := len(r.owners) > 1
+	resize(&l.router.lookups, len(l.batch))
+	isParallel := len(l.router.owners) > 1
 	if isParallel {
-		l.runStage((*Ledger).runResolver)
+		l.runStage((*Ledger).runResolver, len(l.router.owners))
 	}
-	defer r.shards.Wait()
-	for first := 0; first < len(l.batch); first += segmentSize {
-		if first > 0 {
-			r.sendOutput()
-			r.shards.Go(l.applySegment)
-		}
-		r.routeSegment(first, isParallel)
-	}
-}
-
-func (r *router) sendOutput() {
-	r.shards.Wait()
-	r.routerOutput, r.sent = r.sent, r.routerOutput
+	l.router.routeBatch(isParallel)
 }
 
 func (l *Ledger) runResolver(worker int) {
@@ -129,57 +116,48 @@ func (l *Ledger) runResolver(worker int) {
 	}
 }
 
-// applySegment runs the tenant ledgers and the counter owners over what the router has sent.
-func (l *Ledger) applySegment() {
-	l.runStage((*Ledger).runTenantLedger)
-	l.runStage((*Ledger).runOwner)
-	truncateQueue(&l.router.sent.entryPools)
-}
-
-// finishBatch applies the last segment, and frees what the batch removed.
-func (l *Ledger) finishBatch() {
-	l.router.sendOutput()
-	l.applySegment()
-	for shard := range l.records {
-		l.records[shard].pods.Reclaim(l.hasViews)
-		l.records[shard].entries.Reclaim(l.hasViews)
-	}
-	for _, worker := range l.router.owners {
-		worker.reclaimNames()
+// runShards runs the tenant ledgers and the counter owners over what the router has queued.
+func (l *Ledger) runShards() {
+	l.runStage((*Ledger).runTenantLedger, len(l.router.tenantLedgers))
+	l.runStage((*Ledger).runOwner, len(l.router.owners))
+	l.runStage((*Ledger).reclaimRecords, len(l.records))
+	for worker := range l.router.owners {
+		l.router.tenantLedgers[worker].charges.reset()
+		l.router.owners[worker].reclaimNames()
 	}
 	l.router.reclaim()
 }
 
-// runStage calls run for each worker of the batch, in parallel.
-func (l *Ledger) runStage(run func(*Ledger, int)) {
-	count := len(l.router.owners)
-	if count == 1 {
-		run(l, 0)
+// runStage calls run for each index below count, in parallel if the batch has several workers.
+func (l *Ledger) runStage(run func(*Ledger, int), count int) {
+	if len(l.router.owners) == 1 {
+		for index := range count {
+			run(l, index)
+		}
 		return
 	}
 	var group conc.WaitGroup
 	defer group.Wait()
-	for index := 1; index < count; index++ {
+	for index := range count {
 		group.Go(func() { run(l, index) })
 	}
-	run(l, 0)
 }
 
 func (l *Ledger) runTenantLedger(shard int) {
-	sent := &l.router.sent
-	l.router.tenantLedgers[shard].applyOperations(sent.operations[shard], sent.entryPools)
-	sent.operations.reset(shard)
+	l.router.tenantLedgers[shard].applyOperations(l.router.operations[shard], l.router.entryPools)
 }
 
 func (l *Ledger) runOwner(shard int) {
 	owner := l.router.owners[shard]
-	owner.addQueue(l.router.sent.charges[shard])
+	owner.addQueue(l.router.charges[shard])
 	for _, sender := range l.router.tenantLedgers {
 		owner.addQueue(sender.charges[shard])
 	}
 	owner.applyQueues()
-	l.router.sent.charges.reset(shard)
-	for _, sender := range l.router.tenantLedgers {
-		truncateQueue(&sender.charges[shard]) // these have no bodies
-	}
+}
+
+// reclaimRecords frees what the batch removed, once no counter owner reads it any more.
+func (l *Ledger) reclaimRecords(shard int) {
+	l.records[shard].pods.Reclaim(l.hasViews)
+	l.records[shard].entries.Reclaim(l.hasViews)
 }

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"github.com/sourcegraph/conc"
-
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/ledger/exposure"
@@ -15,8 +13,6 @@ type router struct {
 	reporter
 	// workspace is nil between calls of Apply.
 	*workspace
-	// shards runs the later stages of the preceding segment.
-	shards conc.WaitGroup
 	// nextOrdinal is the ordinal of the current action's next message.
 	nextOrdinal uint32
 	exposure    *exposure.Index
@@ -51,10 +47,10 @@ func (r *router) resolveActions(worker *resolver, start int) {
 	worker.resolveWindow(window)
 }
 
-// routeSegment routes the segment that starts at first. Unless isResolved is set, it resolves each window first.
-func (r *router) routeSegment(first int, isResolved bool) {
+// routeBatch routes a batch that contains no snapshot. Unless isResolved is set, it resolves each window first.
+func (r *router) routeBatch(isResolved bool) {
 	worker := r.resolvers[0]
-	for start := first; start < min(first+segmentSize, len(r.batch)); start += prefetchWindow {
+	for start := 0; start < len(r.batch); start += prefetchWindow {
 		window := getWindow(r.lookups, start)
 		if isResolved {
 			r.prefetchResolved(&worker.prefetcher, window, getWindow(r.batch, start))
@@ -92,31 +88,15 @@ func (r *router) routeBody(hints *lookup) {
 	case *action.PutQuota:
 		r.putQuota(body)
 	case *action.PutNode:
-		r.sendInventory(action.KindPutNode, ensureRow(r, &r.nodes, body.Name), body)
+		r.sendInventory(action.KindPutNode, r.nodes.Ensure(body.Name), body)
 	case *action.DeleteNode:
-		r.sendInventory(action.KindDeleteNode, ensureRow(r, &r.nodes, body.Name), nil)
+		r.sendInventory(action.KindDeleteNode, r.nodes.Ensure(body.Name), nil)
 	case *action.PutPool:
-		r.sendInventory(action.KindPutPool, ensureRow(r, &r.pools, body.Name), body)
+		r.sendInventory(action.KindPutPool, r.pools.Ensure(body.Name), body)
 		r.nextOrdinal += uint32(len(body.Devices))
 	case *action.DeletePool:
-		r.sendInventory(action.KindDeletePool, ensureRow(r, &r.pools, body.Name), nil)
+		r.sendInventory(action.KindDeletePool, r.pools.Ensure(body.Name), nil)
 	}
-}
-
-// ensureRow returns the row of name in a table that the shards read. It adds one only while they are idle.
-func ensureRow[T any](r *router, table *store.Table[T], name string) uint32 {
-	if index, found := table.Find(name); found {
-		return index
-	}
-	r.shards.Wait()
-	return table.Ensure(name)
-}
-
-func ensureHintedRow[T any](r *router, table *store.Table[T], hint store.Hint, name string) uint32 {
-	if index, found := hint.GetRow(); found {
-		return index
-	}
-	return ensureRow(r, table, name)
 }
 
 func (r *router) takePosition() position {
@@ -129,7 +109,7 @@ func (r *router) sendInventory(kind action.Kind, target uint32, body action.Body
 }
 
 func (r *router) putQuota(body *action.PutQuota) {
-	index := ensureRow(r, &r.tenants, body.Tenant)
+	index := r.tenants.Ensure(body.Tenant)
 	r.judgeDefinitionWrite(api.Subject{Tenant: r.tenants.Name(index)}, index)
 	r.operations.send(index, operation{position: r.takePosition(), kind: action.KindPutQuota, tenant: index, body: body})
 	r.idleTenants = append(r.idleTenants, index)
@@ -167,6 +147,9 @@ func (r *router) reclaim() {
 	r.objects[podKind].Reclaim(r.hasViews)
 	r.objects[claimKind].Reclaim(r.hasViews)
 	r.listings.Reclaim(r.hasViews)
+	r.operations.reset()
+	r.charges.reset()
+	truncateQueue(&r.entryPools)
 	removeIdleRows(&r.namespaces, &r.idleNamespaces, func(n *namespace) bool {
 		return n.definition == nil && n.countObjects() == 0 && n.policies.Len() == 0
 	})

@@ -39,7 +39,7 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
 	}
 	l.selectWorkers(len(snapshot.Objects))
 	l.router.routeSnapshot(newSnapshotIndex(snapshot.Objects))
-	l.finishBatch()
+	l.runShards()
 	for key, after := range l.findPlacementConditions() {
 		if !before[key.narrowToSnapshotSubject()] && key.rule != api.RuleUnallocatedClaim {
 			l.router.addViolation(after, snapshotCause)

@@ -14,24 +14,18 @@ type workspace struct {
 	resolvers     []*resolver
 	tenantLedgers []*tenantLedger
 	owners        []*owner
-	// The router fills routerOutput while the shards read sent.
-	routerOutput
-	sent routerOutput
+	// operations and charges hold the router's messages.
+	operations outbox[operation]
+	charges    outbox[charge]
 	// lookups holds one element for each action of the batch, or for each body of a snapshot's current window.
 	lookups []lookup
+	// entryPools holds the pool of each entry of the batch's allocates.
+	entryPools []uint32
 	// claimsBefore and claimsAfter are buffers of setListings.
 	claimsBefore, claimsAfter []store.Handle
 	// prefetchedNamespaces and prefetchedListings are buffers of prefetchReferences.
 	prefetchedNamespaces []uint32
 	prefetchedListings   []store.Handle
-}
-
-// routerOutput holds the router's messages for one segment of a batch.
-type routerOutput struct {
-	operations outbox[operation]
-	charges    outbox[charge]
-	// entryPools holds the pool of each entry of the segment's allocates.
-	entryPools []uint32
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
@@ -48,8 +42,6 @@ func (w *workspace) bindWorkers(shared *state, workerCount int) {
 	resize(&w.owners, workerCount)
 	resize(&w.operations, workerCount)
 	resize(&w.charges, workerCount)
-	resize(&w.sent.operations, workerCount)
-	resize(&w.sent.charges, workerCount)
 	for index := range workerCount {
 		if w.owners[index] == nil {
 			w.resolvers[index], w.tenantLedgers[index], w.owners[index] = new(resolver), new(tenantLedger), new(owner)

@@ -59,8 +59,6 @@ type deletion struct {
 
 // Arena stores variable-length records, which never move.
 type Arena[H any] struct {
-	// BeforeGrowth, unless it is nil, is called before Add changes what Get reads.
-	BeforeGrowth func()
 	// pages[0] is always nil, which reserves the zero Handle.
 	pages []*page
 	// next is the start of the unused words of the newest page, and remainingWords is their count.
@@ -124,9 +122,6 @@ func (a *Arena[H]) allocate(wordCount int) Handle {
 }
 
 func (a *Arena[H]) addPage(wordCount int) Handle {
-	if a.BeforeGrowth != nil {
-		a.BeforeGrowth()
-	}
 	for len(a.freePages) == 0 {
 		if len(a.pages) == maxPages {
 			panic("store: arena exceeds 32 GiB")
