@@ -15,7 +15,7 @@ import (
 const (
 	DefaultShards            = 4
 	MaxShards                = 256
-	defaultParallelBatchSize = 2048
+	defaultParallelBatchSize = 8192
 )
 
 // Options tunes a Ledger. No option changes a verdict or its evidence.
