@@ -53,3 +53,18 @@ a second, a node is millions behind again after any download, and would otherwis
 
 Copying only the tables that a node lacks. Each node compacts its own databases, so no two nodes have a file in common.
 With the verdict and alert stores at their default limits, a download is therefore up to 16 GiB, or 80 s.
+
+## A stale checkpoint, again
+
+On an idle machine the other nodes still had a p99 of 114 and 203 ms, and the old disk took 17.1 s. A trace of every task
+longer than 20 ms, merged with the times of the slow alerts and of all garbage collections, showed four causes:
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Raft asked for a checkpoint before any peer's report had arrived, so the request named no recent index | The node copied a checkpoint 30 s old and replayed for 12 s on all cores. With an empty disk it copied two. | A starting node waits for a report, for up to 500 ms |
+| The incidents were encoded on the publishing worker | `publish` took 78 to 110 ms at the start of each checkpoint | They are frozen there, and encoded with the checkpoint |
+| A checkpoint allocated a buffer for each ledger and copied most pages | `evaluate` took 37 to 62 ms right after it, and once 357 ms during the collection that followed | The ledgers are streamed |
+| The [recorder's garbage collection](fault-suite.md#mistakes-in-the-suite) | Both bursts of slow alerts coincided with one, of 1.1 s on 16 cores | It runs before the measurement |
+
+With all four, and faster codecs and ledgers, the node was ready after 7.7 and 8.0 s, with a p99 of 78 and 86 ms. The fixes were
+not timed apart.

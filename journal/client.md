@@ -76,3 +76,10 @@ The reference fleet's batches have about five actions and need 5 MB/s in all, so
 `BenchmarkSender` with one producer goroutine gives 2.5 to 2.9M actions/s in binary and 0.7 to 0.9M in JSON. Compression was
 expected to lower that and raised it to 3.1 to 4.0M; it runs on the requests' goroutines, and that benchmark's actions are
 nearly identical.
+
+## Hedging against packet loss
+
+With 0.1% loss, 10 to 12 requests a second took 100 to 190 ms, and none did without loss. A request is alone on its connection,
+so only TCP's 200 ms timeout or the hedge at 150 ms recovered it, and its cluster's chain waited meanwhile. Small batches are now
+hedged after 40 ms. A node used to be avoided after one lost hedge, which at this rate would leave every node avoided, so it
+now takes two in a row. [The runs on separate machines](separate-machine-faults.md) have the figures.

@@ -71,11 +71,23 @@ the event loop 0.10, block codecs 0.07, peer sockets 0.06 and log writes 0.03.
   on the log's own leader, so the action was never hidden. The test now cuts the link between the two leaders, and
   checks that the control leader has seen the snapshot but not the action.
 
-## Still open: other clusters when a stalled log resumes
+## Other clusters when a stalled log resumes
 
-The limit of 100 ms has not been shown to hold. Every run after the change above was on a contended machine, with a median
+The first runs after the change above were on a contended machine, with a median
 of 50 to 64 ms instead of 30. `cut-pipeline.patch` also keeps cuts small for the first 16 full ones. In alternate runs of
 two stalls each, p99 in the other clusters was 130, 203, 206 and 209 ms without it, and 137, 148, 177 and 155 ms with it.
 Of the eight slowest alerts, five were due as the stall ended and three at unrelated times, so part of the delay is the
-cell's and part is the machine's. The gain is within that noise, and the patch was not applied. Isolation needs results that
-commit for each cluster separately.
+cell's and part is the machine's. The gain is within that noise, and the patch was not applied.
+
+We concluded that isolation needed a result for each cluster. A trace showed otherwise. The backlog is 35,000 actions, whose largest
+cluster takes about 30 ms. The rest of the delay was CPU: five nodes and the recorder all work off that backlog at once, and the
+recorder collected garbage meanwhile. p99 of the other clusters, two stalls each, with five nodes and TLS on 16 vCPUs of a busy machine:
+
+| Build | p99, ms |
+|---|---|
+| [No barrier between cuts](throughput.md#no-barrier-between-cuts) | 97, 121 |
+| And the recorder's collection moved, while the machine was busier (p50 52 to 56 ms instead of 33) | 145, 155 |
+| And the cheaper block codec (p50 45 to 47) | 106, 133 |
+| And cheaper parsing and ledgers, and batches of 12 ms (p50 25) | 62, 96 |
+
+A result for each cluster was not built. A cut's result still waits for its slowest cluster.

@@ -34,7 +34,7 @@ Wall time of evaluation, each row against the one before:
 | Digests on their own goroutine, beside the ledger | 711, 665, 628 | 1,736, 1,705, 2,482 | The ranges overlap. Relative to the same run's decoding time, which tracks the machine's speed, it gains 2 to 16% and 8 to 19%. Kept. |
 | A fixed set of goroutines instead of one for each cluster | 700, 683, 594 | not affected | No measurable gain. Kept, because it lets the goroutine count follow the size of the cut. |
 
-A node that replays its log gets the small cuts of normal load, and they kept it on one core. `ApplyAll` lets each cluster run through many cuts without waiting for the others. With cuts of 150 actions, 64 at a time take
+A node that replays its log gets the small cuts of normal load, and they kept it on one core. `ApplyQueued` lets each cluster run through many cuts without waiting for the others. With cuts of 150 actions, 64 at a time take
 842, 779 and 1,024 against 1,989, 2,037 and 2,318 one at a time, for the same CPU. The ledger still gets each cut's actions separately: joining them would be faster, but the time for exceptions and the extent of a panic belong to the cut.
 
 Restoring loaded the ledgers one after another. In parallel, the reference fleet opens in 0.8 to 1.6 s. The serial version was not timed in this benchmark; the same fleet in one ledger takes 3.1 to 4.0 s.
