@@ -41,7 +41,7 @@ func TestQueryCommands(t *testing.T) {
 		require.NotContains(t, stdout+stderr, "\x1b", arguments)
 	}
 	for arguments, expectedError := range map[string]string{
-		"alerts --rule overcommit": "expected one of capacity-inflated",
+		"alerts --rule overcommit": "expected one of admission-overcommit, capacity-inflated",
 		"alerts --since yesterday": "expected a time such as",
 		"alerts --limit -1":        "parameter limit",
 		"alerts --fleet":           "without --cell-map",
