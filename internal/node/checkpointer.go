@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/pipeline"
 )
@@ -106,9 +107,13 @@ func (c *checkpointer) isDue() bool {
 		return c.savedIndex > 0 && c.disk.isNearReserve() && age >= c.options.CheckpointInterval
 	case c.lastFailure != nil || c.disk.isNearReserve():
 		return age >= min(urgentCheckpointInterval, c.options.CheckpointInterval)
-	default:
-		return age >= c.options.CheckpointInterval || c.pipeline.GetVolume().LogBytes-c.savedLogBytes >= c.options.CheckpointBytes
 	}
+	interval := c.options.CheckpointInterval
+	if c.loader.gossip.countPeers(func(peer *report) bool { return peer.Phase != api.PhaseServing }) > 0 {
+		// The cell has one node less, and another may be writing a checkpoint for it, so every delay reaches the alerts.
+		interval += interval / 2
+	}
+	return age >= interval || c.pipeline.GetVolume().LogBytes-c.savedLogBytes >= c.options.CheckpointBytes
 }
 
 // writeCheckpoint runs on the checkpoint worker.

@@ -67,6 +67,7 @@ type Log struct {
 
 	writer                                  *segmentWriter
 	writeWorker, readWorker, deletionWorker platform.Worker
+	isDeleting                              bool
 	// recordCount is the number of records ever synced, which is also the next record's number.
 	recordCount  uint64
 	writtenBytes int64

@@ -2,7 +2,11 @@ package wal
 
 import "time"
 
-const retryDelay = 100 * time.Millisecond
+const (
+	retryDelay = 100 * time.Millisecond
+	// deletionBytesPerSecond spreads a large truncation, because freeing blocks delays the syncs of the same file system.
+	deletionBytesPerSecond = 128 << 20
+)
 
 // batch is the changes of one group commit, and the callbacks that wait for it.
 type batch struct {
@@ -130,19 +134,22 @@ func (l *Log) finishWrite(f frame, size int64) {
 
 // deleteSegments deletes the count oldest segments.
 func (l *Log) deleteSegments(count int) {
-	if count == 0 {
-		return
+	if l.segments = l.segments[count:]; count > 0 && !l.isDeleting {
+		l.isDeleting = true
+		l.deleteOldestFile()
 	}
-	l.segments = l.segments[count:]
-	firstNumber := l.segments[0].number
+}
+
+// deleteOldestFile repeats until no file precedes l.segments. A hole in the sequence would read as damage, so each
+// deletion is synced, and a failure waits for the next call of deleteSegments.
+func (l *Log) deleteOldestFile() {
+	firstNumber, isDeleted := l.segments[0].number, false
 	l.deletionWorker.Submit(func() {
-		// A hole in the segment sequence would read as damage, so each deletion is synced and a failure ends the
-		// task. The next task lists the directory again, and so retries.
 		numbers, _ := l.listSegments()
-		for _, number := range numbers {
-			if number >= firstNumber || removeSegment(l.disk, l.options.Directory, number) != nil {
-				return
-			}
+		isDeleted = len(numbers) > 0 && numbers[0] < firstNumber && removeSegment(l.disk, l.options.Directory, numbers[0]) == nil
+	}, func() {
+		if l.isDeleting = isDeleted || l.segments[0].number != firstNumber; l.isDeleting {
+			l.loop.PostAfter(time.Duration(l.options.SegmentBytes)*time.Second/deletionBytesPerSecond, l.deleteOldestFile)
 		}
-	}, nil)
+	})
 }
