@@ -3,6 +3,8 @@
 **Problem.** At 2M actions/s, an 8-core node has 4 µs for an action. Each action is parsed and re-encoded on one node, and decoded and hashed on all.
 The log may take 60 bytes an action. JSON must be strict, with the field in every error. There are 20 message types and three encodings.
 
+The figures below are those of the first design. [A later entry](ingest-speed.md) has the present block format and the faster codecs.
+
 ## One schema table
 
 | Option | Outcome |
@@ -47,7 +49,7 @@ Nanoseconds an action for decoding batches of 1,000, three alternating runs on o
 
 ## `plimsoll check` against 2M actions/s
 
-Eight vCPUs give 4 µs an action if all stay busy. `check` keeps 7.0 busy and takes 4.2 to 4.7 µs, so it misses the target; `docs/performance.md` has the rates.
+Eight vCPUs give 4 µs an action if all stay busy. `check` kept 7.0 busy and took 4.2 to 4.7 µs, so it missed the target, at 1.32M to 1.55M actions/s.
 Lines of the reference fleet average 310 bytes.
 
 | Share of the profile | |

@@ -83,3 +83,8 @@ With 0.1% loss, 10 to 12 requests a second took 100 to 190 ms, and none did with
 so only TCP's 200 ms timeout or the hedge at 150 ms recovered it, and its cluster's chain waited meanwhile. Small batches are now
 hedged after 40 ms. A node used to be avoided after one lost hedge, which at this rate would leave every node avoided, so it
 now takes two in a row. [The runs on separate machines](separate-machine-faults.md) have the figures.
+
+## Untrusted certificates
+
+A certificate error was retried like any connection error, so `plimsoll send` without `--tls-ca` never ended. Failing at the first one would let one misconfigured node stop
+every client, and a late rotation would discard what a `Sender` holds. A call now fails only if no node has ever replied, all have failed, and most failed on their certificates.

@@ -31,7 +31,7 @@ None loses an acknowledged action or changes a verdict. They delay alerts, stall
 ## Left as it is
 
 - A retired epoch keeps its ledger, because actions that its chain can reach must still be evaluated. It counts towards `--max-clusters`, and nothing deletes a cluster.
-- An arrival in the expired range gets no verdict. It cannot be told from a duplicate, and windows there already read `unchecked`.
+- An arrival in the expired range gets no verdict. It cannot be told from a duplicate, and windows there already read `unchecked`. [Fixed later](verdict-store.md#arrivals-in-the-expired-range).
 - Each node applies `--max-clusters` to its own requests, so simultaneous requests can reach it once for each node. An exact limit would have to drop acknowledged actions.
 - A scan for findings still delays evaluation by the time for one cluster, which grows with its size. All 60 reference clusters take 110 to 220 ms.
 - Deletions are remembered only until the next checkpoint, so a gap that drains by less than 4 MiB between checkpoints is left to Pebble.

@@ -41,4 +41,4 @@ These were weighed on paper.
 | A message that a webhook always refuses blocks those more than 256 positions later | Fixed later: see `incidents-and-delivery.md`. |
 | Moving a cluster ends its incidents as `retired`, even if their conditions stand | Incidents and delivery cursors belong to a cell. Since fixed in part: the new cell reopens each under a new ID first. Handing one over silently would leave it firing for good where the cells have different receivers or labels. |
 | A `cross-tenant-write` incident can resolve while a subject beyond its first 64 stands | That rule has no findings. |
-| The request budget counts encoded bytes | An empty selector is 2 bytes encoded and 48 decoded, so a 32 MiB request of them takes a calculated 768 MiB. It needs write access, and a limit on list lengths would let one tenant's policy stop the agent. |
+| The request budget counts encoded bytes ([fixed later](http-server.md#request-bodies)) | An empty selector is 2 bytes encoded and 48 decoded, so a 32 MiB request of them takes a calculated 768 MiB. It needs write access, and a limit on list lengths would let one tenant's policy stop the agent. |

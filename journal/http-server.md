@@ -15,6 +15,10 @@ they are decoded.
 With 100 concurrent requests of 32 MB, a node accepted 2, refused 98 and peaked at 630 MiB resident. The same number of
 requests that held only `{}` lines or empty binary records did not raise that peak.
 
+That budget counted only encoded bytes. An empty selector is 2 bytes encoded and 48 decoded, so one request could take 768 MiB. Refusing actions that expand
+too much would refuse valid input, and measuring after each action is too late, because one of 4 MiB can expand to over 100. The parser therefore reserves from
+the same budget for every 64 KiB that it decodes. A request that needs more than 192 MiB by itself gets 413, so that its client does not retry it.
+
 A server that replies and closes without reading the body resets the connection, and a client that writes before it reads
 then never sees the 413 or 429. The node replies first and discards the body afterwards.
 
