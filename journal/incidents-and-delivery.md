@@ -54,3 +54,7 @@ The first version reopened each incident in the target under a new ID, which pag
 | Keep the ID and let receivers deduplicate | Not enough. Alertmanager identifies an alert by all its labels, and each cell has its own. |
 | Leave the incident in the source, which asks the target's ledger | The source could never be shut down, and the next alert would page from the target. |
 | Move the record, with what each shared URL has accepted and under which labels | Chosen. The source stops sending to those URLs before it replies, so the two cells overlap only by a request in flight. |
+
+## Checkpoints
+
+After 157,000 alerts, encoding the incidents took 80 to 110 ms on the worker that publishes alerts. That worker now copies only the open records and the cursors, and the checkpoint's worker encodes them.

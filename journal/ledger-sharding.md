@@ -36,14 +36,29 @@ An unsharded ledger is already about ten times as fast as one etcd commits.
 
 The guess was that with the router working on one segment of 1,024 actions while the shards worked on the two before it, elapsed time would fall to the router's 0.65 µs.
 Instead the router's own cost rose to 1.1 µs. The likely causes, which weren't separated: it writes tenant rows and queues that other cores are reading, and each step waits for the slowest
-goroutine to wake. It also needs a barrier before any page or row moves. It was removed and is kept in `ledger-sharding.patch`.
+goroutine to wake. It also needs a barrier before any page or row moves. It was removed.
+
+A second attempt removed the suspected causes: the router no longer writes tenant rows, records never move, and names are looked up in parallel before the router starts.
+It failed too, and is kept in `ledger-sharding.patch`. Four processes ran side by side on 8 vCPUs each, with 4 shards, on a host that was short of CPU in the first two runs:
+
+| Variant | Elapsed µs an action | CPU µs an action |
+|---|---|---|
+| No overlap | 1.20, 1.17, 1.10 | 1.79, 1.78, 1.80 |
+| Segments of 1,024 | 1.53, 1.36, 1.06 | 2.20, 2.24, 2.25 |
+| Segments of 2,048 | 1.44, 1.44, 1.16 | 2.05, 2.09, 2.11 |
+| The same with `PREFETCHW` | 1.73, 1.37, 1.15 | 2.17, 2.02, 2.09 |
+
+The router alone took about 1 µs an action or more, where it takes about 0.3 µs after the lookups on one goroutine. The likely cause is that each line it writes was last used by another core.
+
+Two smaller changes were kept. With 4 shards, alternating in one process on a loaded machine, padding between the shards' fields took 1.45 to 1.32 µs.
+Prefetching the identifiers again in the router, and not reading deleted records again after the batch, together took 1.73 to 1.56 µs.
 
 What could still reach the target is sharding the router's object index by identifier, with the counts of namespaces and the listings of claims as further messages. That wasn't built.
 
 ## Small batches
 
 At first each shard had its own queues at every batch size. At 30,000 actions a second a cluster gets two or three actions in a cut, and walking 16 cold queues cost more than it was worth.
-Now one worker serves all shards of a batch below 2,048 actions. With cuts of 150 actions on the reference fleet:
+Now one worker serves all shards of a small batch. With cuts of 150 actions on the reference fleet:
 
 | Variant | CPU µs an action |
 |---|---|
@@ -53,5 +68,6 @@ Now one worker serves all shards of a batch below 2,048 actions. With cuts of 15
 
 ## Decision
 
+A batch runs in parallel from 8,192 actions, formerly 2,048: that saves at most 22% of the elapsed time for 33 to 72% more CPU, which pays only for a cluster that is behind.
 The default is 4 shards. They cost next to nothing at ordinary load, and shorten the largest cluster's batch, which is a cut's critical path at peak load.
 `--ledger-shards 1` is the design that shards only by cluster. Use it where CPU is scarcer than time.

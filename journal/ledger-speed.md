@@ -52,7 +52,51 @@ overlaps only with instructions close behind it:
 So the usual rolling prefetch would be the worst choice, and addresses are now collected and issued together. In the ledger that gained 14% on a hot cluster
 on the loaded machine (2.18 to 1.87 µs, one run, before a small rewrite of the queueing loop) and nothing in set 2: building the lists costs about what it saves unless page walks are slow.
 
+## Fewer misses and less repeated work
+
+In a busy cell the ledger was 1.7 of a node's 4.6 µs an action, and the aim was half of that. On a hot cluster the profile had 26% in the prefetch instructions,
+32% in the rest of the prefetch passes, and 42% in the work itself.
+
+Separate processes on a shared machine differed by more than most changes gain. So copies of the package were linked into one program, which applied the same
+180,000 actions to each in rotating order. These are its medians of 11 rounds, in CPU µs an action, on a loaded machine. Each row adds to the one above.
+Compare rows only within a set, and treat under 5% as noise.
+
+| Set | Change | Hot cluster, 1 shard | Fleet, cuts of 10,000 | Cuts of 600 |
+|---|---|---|---|---|
+| 4 | Start | 1.85 | 2.66 | 5.87 |
+| 4 | An object links to its tenant's record, without a slot between them | 1.98 | 2.77 | 6.00 |
+| 4 | The prefetch pass keeps its hashes and rows for the router | 1.83 | 2.62 | 5.17 |
+| 4 | All ledgers share workers and queues | 1.88 | 2.34 | 4.90 |
+| 5 | Start | 1.68 | 2.32 | 4.55 |
+| 5 | Set 4 | 1.89 | 2.05 | 4.13 |
+| 5 | Prefetch the exact free space that new records take; group a window by kind | 1.46 | 1.75 | 2.80 |
+| 5 | Pages that grow to 64 KiB | 1.40 | 1.66 | 3.27 |
+| 5 | Counters found by position, and a released device by its entry | 1.50 | 1.70 | 3.18 |
+| 5 | The three changes in `ledger-exposure.md` | 1.35 | 1.61 | 2.72 |
+
+- The first change removes three dependent loads, and was expected to gain most. It lost, because its new misses weren't prefetched. What paid was covering every miss that a line profile showed, stores included.
+- Sharing the workers had a bug: no batch ran in parallel any more. Every test passed, since alerts don't depend on it, and only equal elapsed and CPU times showed it. It has a test now.
+  The bug is in the last row of set 4 and every later row of set 5, and explains part of their gain in cuts of 10,000.
+- Larger pages and counters by position show no gain beyond the noise. They were kept because they remove loads and hashes.
+
+| Tried and dropped | Result |
+|---|---|
+| Windows of 48 instead of 128 | 1.19 against 1.17 µs on the hot cluster, 1.65 against 1.71 on the fleet |
+| Chunks of 128 or 1,024 instead of 256 | 1.22 and 1.24 against 1.17; 1.80 and 1.71 against 1.71 |
+| `MADV_COLLAPSE` on the heap in the middle of a run | 9 to 24% less in cuts of 10,000 and up to 40% in cuts of 600, but not alternated, while the machine's load changed. In a cell, huge pages set to `always` gave no clear gain. |
+
+All changes together, timed alternately on a machine that ran only these benchmarks:
+
+| µs an action | Before | After |
+|---|---|---|
+| Fleet, CPU, cuts of 10,000 | 1.66, 1.63, 1.87 | 1.17, 1.10, 1.16 |
+| Cuts of 600 | 2.87, 2.39, 2.66 | 1.52, 1.44, 1.74 |
+| Cuts of 150 | 2.73, 2.86, 2.73 | 2.21, 2.05, 1.91 |
+| Hot cluster, elapsed, 1 shard | 1.25, 1.55, 1.53 | 1.03, 0.98, 0.96 |
+| 4 shards | 1.48, 1.46, 1.62 | 0.96, 0.84, 1.00 |
+| Policy churn, elapsed | 4.20, 4.21, 4.42 | 2.90, 2.14, 2.19 |
+
 ## What is left
 
-About half of the time is now the prefetch passes, and no other function has more than 4%. Going further takes fewer cache lines: 64-byte counter rows instead of 88,
-names stored in their rows, and actions decoded into one contiguous record. Each is worth a few percent by the line count, and none was built.
+The gain is 30 to 43%, not half. A quarter of the time is still the prefetch instructions, and no other function has more than 4%. An `unbind` reads about
+12 separate pages. Fewer would take one record for a pod instead of one in each stage, which gives up the tenant shards' own storage. That wasn't built.

@@ -16,7 +16,7 @@ These options were weighed on paper.
 | Don't reuse records while a view is open | No copying, but memory grows with the action rate for as long as a slow disk takes, and a view that is never written pins it for good. |
 | Append-only chunks with compaction | Writes are sequential, but records move, so every index needs back-pointers, and space overhead is 1.3 to 2 times. |
 | Intern each vector of requests | Small while pods repeat a few shapes. Autoscaled requests are all distinct, and the intern table would sit in the serial stage. |
-| **Variable-length records in copy-on-write 8 KiB pages** | Chosen. Memory at most doubles after a freeze, and the collector frees an abandoned view. |
+| **Variable-length records in copy-on-write 8 KiB pages** | Chosen first, and replaced as described below. Memory at most doubles after a freeze, and the collector frees an abandoned view. |
 
 A checkpoint stores only what can't be recomputed. Loading replays it through the code that applies actions, with the rules off.
 So it loads at any shard count, and no stored total can disagree with its parts.
@@ -36,6 +36,25 @@ Memory misses the aim of 200 bytes for each live object. A heap profile of the r
 
 A pod costs about 215 bytes, of which about 60 are its UID and name. Packing UIDs into 16 bytes and amounts into varints would save about 36
 bytes, an eighth of the total, at the price of more code and branches on the hot path. That wasn't built.
+
+## Checkpoints that stalled a node
+
+A checkpoint of one 14,000-node cluster delayed alerts by over a second. Memory that is touched for the first time costs up to 5 s a GiB on the virtual machines, and a checkpoint touched much of it:
+the evaluator encoded each ledger into one growing buffer, one write copied a page of 70 records, and the copying went on after the checkpoint was written.
+
+So the second option above won after all, with its two objections answered. Only records that existed at the freeze are retained, which a generation in each record tells, so memory still at most doubles.
+The collector releases a view that is never written. A view copies the list of free space and skips it, so the ledger can reuse that space without a lock. The price: space that an arena gains during a slow write is reused, but not returned.
+
+A view may read no field that changes, so it can't follow a pod's list of claims. Records now refer to objects by number, and each arena is written in address order. The ledger goes to the file frame by frame.
+
+| Hot cluster, three alternating runs | Before | After |
+|---|---|---|
+| 30,000 actions while the view exists | 158 MB, 72 to 84 ms | 39 MB, 26 to 32 ms |
+| The next 30,000 | 48 MB, 60 to 142 ms | 4 MB, 29 to 31 ms |
+| Write, without the evaluator's former buffer | 140 MB in 0.91 to 0.99 s | 126 MB in 0.68 to 0.85 s |
+| Load | 2.3 to 2.9 s | 1.9 to 2.3 s |
+
+The times after include the changes in `ledger-speed.md`. The format alone made loading no faster. Pools are still copied on their first write, and compression is about 30% of the write.
 
 ## Largest holders
 
