@@ -67,6 +67,7 @@ On 100,000 actions of the reference fleet, grouped as three nodes would at 30,00
 
 These encoding times include cache misses on the actions. The first choice was Zstandard throughout, for its size and simplicity. In a cell it then took 0.22 µs of the
 encoder's 0.47, against 0.05 for Huffman coding. The price is a log of 39 instead of 35 bytes an action at top load, where the disk is not the limit.
+Spilled blocks pay too: the 5.4M repetitive actions of `BenchmarkLongGap` take 116 MiB of disk, against 89 in the old format.
 Raising `minHuffmanActions` in `action/block_compress.go` restores the first choice without a format change.
 
 A trained dictionary was not tried: it would learn the simulator's names. Nor were times rounded to microseconds, which would save about a byte but change exported actions.
