@@ -23,6 +23,9 @@ type Event struct {
 	Incident api.Incident
 	// Labels are the Alertmanager labels that are configured in the cell which first sent the incident to the endpoint.
 	Labels map[string]string
+	// Generation is that of the last move whose source did not notify the endpoint, 0 if there is none. It
+	// distinguishes the event from those that the endpoint received before the incident was resolved as moved.
+	Generation uint64
 }
 
 // listRecords returns the incidents that this cell delivers to an endpoint, whose cursor may be nil.
@@ -46,10 +49,10 @@ func (t *Tracker) ListEvents(endpointKey string, positions []uint64) (events []E
 		if isOpeningListed && !delivered.HasOpening {
 			opened := listed.Incident
 			opened.Resolution, opened.ResolvedAt = "", time.Time{}
-			events = append(events, Event{listed.OpenedEvent, opened, delivered.Labels})
+			events = append(events, Event{listed.OpenedEvent, opened, delivered.Labels, delivered.Generation})
 		}
 		if isResolutionListed && (isOpeningListed || delivered.HasOpening) {
-			events = append(events, Event{listed.ResolvedEvent, listed.Incident, delivered.Labels})
+			events = append(events, Event{listed.ResolvedEvent, listed.Incident, delivered.Labels, delivered.Generation})
 		} else if isResolutionListed {
 			deferred = append(deferred, listed.ResolvedEvent)
 		}
@@ -65,7 +68,8 @@ func (t *Tracker) ListNewestEvents(endpointKey string, since time.Time) (events 
 	progress := t.state.Cursors[endpointKey]
 	for _, listed := range t.state.listRecords(progress) {
 		if listed.Resolution == "" || listed.ResolvedAt.After(since) {
-			events = append(events, Event{max(listed.OpenedEvent, listed.ResolvedEvent), listed.Incident, listed.getDelivery(progress).Labels})
+			delivered := listed.getDelivery(progress)
+			events = append(events, Event{max(listed.OpenedEvent, listed.ResolvedEvent), listed.Incident, delivered.Labels, delivered.Generation})
 		}
 	}
 	return events

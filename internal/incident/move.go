@@ -2,6 +2,7 @@ package incident
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,12 +18,13 @@ const adoptionConcurrency = 16
 type delivery struct {
 	HasOpening bool              `json:"has_opening,omitempty"`
 	Labels     map[string]string `json:"labels,omitempty"`
+	Generation uint64            `json:"generation,omitempty"`
 }
 
 func (r *record) getDelivery(progress *cursor) delivery {
 	delivered, isInherited := r.Inherited[progress.Destination]
 	if !isInherited {
-		delivered.Labels = progress.Labels
+		delivered = delivery{Labels: progress.Labels, Generation: r.Generation}
 	}
 	delivered.HasOpening = delivered.HasOpening || !r.Muted && progress.isAccepted(r.OpenedEvent)
 	return delivered
@@ -70,25 +72,30 @@ func (t *Tracker) HandOver(ctx context.Context, proposer Proposer, request Hando
 		if !request.selectsRecord(open) {
 			continue
 		}
-		inherited := map[string]delivery{}
-		for _, progress := range t.state.Cursors {
-			if slices.Contains(request.Destinations, progress.Destination) {
-				inherited[progress.Destination] = open.getDelivery(progress)
-			}
-		}
 		handover.Records = append(handover.Records, record{
 			Incident: open.Incident, Subjects: open.Subjects, HasUnlistedSubjects: open.HasUnlistedSubjects,
-			Generation: request.Generation, Inherited: inherited,
+			Generation: request.Generation, Inherited: open.HandoverDeliveries,
 		})
 	}
 	return handover, nil
 }
 
+// applyHandover records each destination's delivery only once, because its cursor then skips the incident's events.
 func (s *state) applyHandover(request *HandoverRequest) {
+	// Endpoints can share a destination, and every node must select the same one.
+	endpointKeys := slices.Sorted(maps.Keys(s.Cursors))
 	for _, open := range s.Open {
-		if request.selectsRecord(open) {
-			open.HandedOver = request.Destinations
+		if !request.selectsRecord(open) {
+			continue
 		}
+		deliveries := map[string]delivery{}
+		for _, key := range endpointKeys {
+			if progress := s.Cursors[key]; slices.Contains(request.Destinations, progress.Destination) {
+				deliveries[progress.Destination] = open.getDelivery(progress)
+			}
+		}
+		maps.Copy(deliveries, open.HandoverDeliveries)
+		open.HandedOver, open.HandoverDeliveries = request.Destinations, deliveries
 	}
 }
 

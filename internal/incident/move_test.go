@@ -76,3 +76,16 @@ func TestIncidentStaysOpenWhileItsClusterMovesBack(t *testing.T) {
 	require.Len(t, first.tracker.List("", true), 1)
 	require.Empty(t, first.listPendingEvents(endpointKey))
 }
+
+func TestRepeatedHandoverKeepsAPendingOpening(t *testing.T) {
+	source, target := newNamedCell(t, "source"), newNamedCell(t, "target")
+	source.raiseAlert(api.Alert{})
+	_, err := source.tracker.HandOver(t.Context(), source, target.tracker.NewHandoverRequest("eu-1", 1))
+	require.NoError(t, err)
+	// The notifier commits a position without an event as accepted.
+	require.Empty(t, source.listPendingEvents(endpointKey))
+	source.acceptPositions(endpointKey, 1)
+	require.NoError(t, source.tracker.Restore(source.tracker.Freeze()()))
+	moveCluster(t, source, target, 1)
+	require.Equal(t, []string{"eu-1:1 "}, target.listPendingEvents(endpointKey))
+}

@@ -44,6 +44,8 @@ type record struct {
 	Inherited  map[string]delivery `json:"inherited,omitempty"`
 	// HandedOver lists the destinations to which another cell sends the incident instead of this one.
 	HandedOver []string `json:"handed_over,omitempty"`
+	// HandoverDeliveries becomes Inherited in that cell. The map is replaced, never modified.
+	HandoverDeliveries map[string]delivery `json:"handover_deliveries,omitempty"`
 }
 
 func formatGroupKey(cluster string, rule api.Rule, actor string) string {

@@ -101,7 +101,11 @@ func (w *webhook) listEventSequences(positions []uint64) (sequences map[string][
 			kind = api.NotificationIncidentResolved
 		}
 		data := api.NotificationData{Incident: subject, URL: w.notifier.formatAlertURL(subject.FirstAlertID)}
-		next := newMessage(kind, subject.ID, cmp.Or(subject.ResolvedAt, subject.OpenedAt), data)
+		key := subject.ID
+		if event.Generation > 0 {
+			key = fmt.Sprintf("%s:%d", key, event.Generation)
+		}
+		next := newMessage(kind, key, cmp.Or(subject.ResolvedAt, subject.OpenedAt), data)
 		sequences[subject.ID] = append(sequences[subject.ID], queuedMessage{next, event.Position})
 	}
 	return sequences, deferred
