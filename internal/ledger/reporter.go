@@ -130,7 +130,7 @@ func (r *reporter) addViolation(broken condition, origin cause) {
 		func(a, b *violation) int { return compareSubjects(&a.subject, &b.subject) })
 }
 
-// isAdmittedByNode reports whether the current action is, or lists, an admitted bind on nodeName.
+// isAdmittedByNode reports whether the current action is an admitted bind, or lists a new or changed one on nodeName.
 func (r *reporter) isAdmittedByNode(nodeName string) bool {
 	bind, isBind := r.getAction().Body.(*action.Bind)
 	return isBind && bind.Admitted || r.admittingNodes[nodeName]

@@ -32,13 +32,14 @@ func isSnapshot(a *action.Action) bool {
 // judge as one action. The remaining rules compare the conditions before and after it.
 func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
 	l.setCoverage(cloneBody(&action.Snapshot{Parts: 1, Coverage: snapshot.Coverage}).Coverage)
-	l.admittingNodes = indexAdmittingNodes(snapshot.Objects)
+	listed := newSnapshotIndex(snapshot.Objects)
+	l.admittingNodes = l.indexAdmittingNodes(listed)
 	before := map[conditionKey]bool{}
 	for key := range l.findPlacementConditions() {
 		before[key.narrowToSnapshotSubject()] = true
 	}
 	l.selectWorkers(len(snapshot.Objects))
-	l.router.routeSnapshot(newSnapshotIndex(snapshot.Objects))
+	l.router.routeSnapshot(listed)
 	l.runShards()
 	for key, after := range l.findPlacementConditions() {
 		if !before[key.narrowToSnapshotSubject()] && key.rule != api.RuleUnallocatedClaim {
@@ -49,14 +50,26 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
 	l.admittingNodes = nil
 }
 
-func indexAdmittingNodes(objects []action.Body) map[string]bool {
+// indexAdmittingNodes must run before the snapshot is applied.
+func (s *state) indexAdmittingNodes(listed *snapshotIndex) map[string]bool {
 	nodes := map[string]bool{}
-	for _, object := range objects {
-		if bind, isBind := object.(*action.Bind); isBind && bind.Admitted {
+	for _, object := range listed.kinds[action.KindBind].bodies {
+		if bind := object.(*action.Bind); bind.Admitted && !s.hasPlacement(bind) {
 			nodes[bind.Node] = true
 		}
 	}
 	return nodes
+}
+
+// hasPlacement reports whether the pod of bind is live with the same node and requests.
+func (s *state) hasPlacement(bind *action.Bind) bool {
+	handle := s.findObject(newObjectKey(podKind, bind.Pod))
+	if handle == 0 {
+		return false
+	}
+	pod := s.getObject(podKind, handle)
+	placement := s.getPod(recordRef{getShard(pod.tenant, len(s.records)), pod.record})
+	return s.nodes.Name(placement.Header.node) == bind.Node && slices.Equal(packedAmounts(placement.Value()).unpack(), bind.Requests)
 }
 
 func (l *Ledger) setCoverage(gaps []action.CoverageGap) {

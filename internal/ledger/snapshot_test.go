@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -24,4 +25,28 @@ func TestSnapshotThatMovesALabelWithinATenantExposesNothingNew(t *testing.T) {
 	s := newScript(t)
 	s.requireRules(formatSnapshot("globex-dev", "globex-prod"), api.RuleNetworkExposed)
 	s.requireSafe(formatSnapshot("globex-prod", "globex-dev"))
+}
+
+func TestOnlyANewOrChangedAdmittedBindLowersTheSeverityOfASnapshot(t *testing.T) {
+	const putNode = `"put_node":{"name":"node","capacity":{"cpu":10}}`
+	formatAdmittedBind := func(pod, node string, cpu int64) string {
+		return strings.TrimSuffix(formatBind(pod, node, cpu), "}") + `,"admitted":true}`
+	}
+	unchanged := formatAdmittedBind("static", "node", 1)
+	for name, test := range map[string]struct {
+		binds    []string
+		expected api.Rule
+	}{
+		"unchanged":  {[]string{unchanged, formatBind("new", "node", 100)}, api.RuleNodeOvercommit},
+		"superseded": {[]string{formatAdmittedBind("new", "node", 100), formatBind("new", "node", 100)}, api.RuleNodeOvercommit},
+		"new":        {[]string{unchanged, formatAdmittedBind("new", "node", 100)}, api.RuleAdmissionOvercommit},
+		"resized":    {[]string{formatAdmittedBind("static", "node", 100)}, api.RuleAdmissionOvercommit},
+		"moved":      {[]string{formatAdmittedBind("remote", "node", 100)}, api.RuleAdmissionOvercommit},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(putNode, unchanged, formatAdmittedBind("remote", "other-node", 100))
+			s.requireRules(`"snapshot":{"objects":[{`+putNode+`},{`+strings.Join(test.binds, "},{")+`}]}`, test.expected)
+		})
+	}
 }

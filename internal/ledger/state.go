@@ -30,7 +30,7 @@ type state struct {
 	batch []*action.Action
 	// isSnapshotBatch reports that the batch is one snapshot. Any other batch contains none.
 	isSnapshotBatch bool
-	// admittingNodes holds the node of each admitted bind of that snapshot.
+	// admittingNodes holds the node of each admitted bind of that snapshot that changes its pod's node or requests.
 	admittingNodes map[string]bool
 	now            time.Time
 	settings       settings

@@ -15,15 +15,15 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 	owner, isOwned := l.findWrittenOwner(next.Body)
 	broken.addIf(isOwned && next.Tenant != "" && next.Tenant != owner, api.RuleCrossTenantWrite)
 
-	before := l.measureState()
+	before, admittingNodes := l.measureState(), l.findAdmittingNodes(next.Body)
 	l.judgeBody(next.Body, before, broken)
 	l.applyBody(next.Body, broken)
 	after := l.measureState()
 
-	l.judgeCounters(next.Body, before, after, broken)
+	l.judgeCounters(next.Body.Kind(), admittingNodes, before, after, broken)
 	l.judgeNetwork(before, after, broken)
 	if next.Body.Kind() == action.KindSnapshot {
-		judgeSnapshot(next.Body, before, after, broken)
+		judgeSnapshot(admittingNodes, before, after, broken)
 	} else {
 		judgeHolds(before, after, broken)
 	}

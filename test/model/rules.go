@@ -110,12 +110,11 @@ func (l *Ledger) judgeAllocation(claimID string, addedCount, droppedCount int, b
 }
 
 // judgeCounters adds the rules on limits. It runs before the baselines are updated.
-func (l *Ledger) judgeCounters(body action.Body, before, after *measurement, broken set[api.Rule]) {
-	kind := body.Kind()
+func (l *Ledger) judgeCounters(kind action.Kind, admittingNodes set[string], before, after *measurement, broken set[api.Rule]) {
 	for key, limit := range after.limits {
 		isRaised := after.getUsed(key).Cmp(before.getUsed(key)) > 0
 		isOverLimit := after.isUsedAbove(key, limit)
-		broken.addIf(isRaised && isOverLimit, selectRule(overLimitRules[key.kind], key.owner, body))
+		broken.addIf(isRaised && isOverLimit, selectRule(overLimitRules[key.kind], admittingNodes[key.owner]))
 
 		if baseline, hasBaseline := l.baselines[key]; hasBaseline && kind != action.KindSnapshot {
 			broken.addIf(isRaised && !isOverLimit && after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
@@ -127,17 +126,27 @@ func (l *Ledger) judgeCounters(body action.Body, before, after *measurement, bro
 	}
 }
 
-// selectRule replaces node-overcommit by admission-overcommit if body is, or lists, an admitted bind on node.
-func selectRule(rule api.Rule, node string, body action.Body) api.Rule {
-	switch body := body.(type) {
-	case *action.Bind:
-		if rule == api.RuleNodeOvercommit && body.Admitted && body.Node == node {
-			return api.RuleAdmissionOvercommit
+// findAdmittingNodes returns the nodes on which body adds an admitted bind or changes its requests.
+// It runs before body is applied.
+func (l *Ledger) findAdmittingNodes(body action.Body) set[string] {
+	bodies := []action.Body{body}
+	if snapshot, isSnapshot := body.(*action.Snapshot); isSnapshot {
+		bodies = snapshot.Objects
+	}
+	nodes := set[string]{}
+	for _, object := range indexObjects(bodies) {
+		if bind, isBind := object.(*action.Bind); isBind && bind.Admitted {
+			live := l.pods[bind.Pod]
+			nodes.addIf(live == nil || live.node != bind.Node || !slices.Equal(live.requests, bind.Requests), bind.Node)
 		}
-	case *action.Snapshot:
-		for _, object := range body.Objects {
-			rule = selectRule(rule, node, object)
-		}
+	}
+	return nodes
+}
+
+// selectRule replaces node-overcommit by admission-overcommit if isAdmitted is set.
+func selectRule(rule api.Rule, isAdmitted bool) api.Rule {
+	if rule == api.RuleNodeOvercommit && isAdmitted {
+		return api.RuleAdmissionOvercommit
 	}
 	return rule
 }
@@ -170,9 +179,9 @@ func (l *Ledger) judgeNetwork(before, after *measurement, broken set[api.Rule]) 
 }
 
 // judgeSnapshot adds the rules by which only a snapshot is judged.
-func judgeSnapshot(body action.Body, before, after *measurement, broken set[api.Rule]) {
+func judgeSnapshot(admittingNodes set[string], before, after *measurement, broken set[api.Rule]) {
 	for current := range after.conditions {
-		broken.addIf(!before.conditions[current], selectRule(current.rule, current.counter.owner, body))
+		broken.addIf(!before.conditions[current], selectRule(current.rule, admittingNodes[current.counter.owner]))
 	}
 	for member, namespace := range after.namespaceOf {
 		_, wasLive := before.namespaceOf[member]

@@ -8,10 +8,7 @@ import (
 
 // applySnapshot replaces the state. No step depends on the order of the objects.
 func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
-	objects := map[objectKey]action.Body{}
-	for _, body := range snapshot.Objects {
-		objects[getObjectKey(body)] = body
-	}
+	objects := indexObjects(snapshot.Objects)
 	l.coverage = snapshot.Coverage
 	l.removeUnlistedObjects(objects)
 	for _, body := range objects {
@@ -53,6 +50,15 @@ func (l *Ledger) removeUnlistedObjects(objects map[objectKey]action.Body) {
 	for _, pool := range l.pools {
 		markDeleted(pool)
 	}
+}
+
+// indexObjects keeps the last body of each object.
+func indexObjects(bodies []action.Body) map[objectKey]action.Body {
+	objects := map[objectKey]action.Body{}
+	for _, body := range bodies {
+		objects[getObjectKey(body)] = body
+	}
+	return objects
 }
 
 func getObjectKey(body action.Body) objectKey {
