@@ -18,7 +18,7 @@ func (s *slab[T]) grow(count int) {
 	s.items, s.used = make([]T, max(count, min(2*len(s.items), maxSlabLength))), 0
 }
 
-// reset takes back every element, and makes room for as many in one allocation.
+// reset frees every element, and ensures that one allocation has the capacity for as many.
 func (s *slab[T]) reset() {
 	if count := s.earlierCount + s.used; count > len(s.items) {
 		*s = slab[T]{items: make([]T, count+count/4)}
@@ -28,8 +28,8 @@ func (s *slab[T]) reset() {
 	s.used, s.earlierCount = 0, 0
 }
 
-// take returns count elements, which is 1 or more.
-func (s *slab[T]) take(count int) []T {
+// allocateItems returns count elements, which is 1 or more.
+func (s *slab[T]) allocateItems(count int) []T {
 	if s.used+count > len(s.items) {
 		s.grow(count)
 	}
@@ -37,11 +37,11 @@ func (s *slab[T]) take(count int) []T {
 	return s.items[s.used-count : s.used : s.used]
 }
 
-func (s *slab[T]) takeOne() *T { return &s.take(1)[0] }
+func (s *slab[T]) allocateItem() *T { return &s.allocateItems(1)[0] }
 
-// takeInto is take, and also stores the result in the slice at list.
-func (s *slab[T]) takeInto(list unsafe.Pointer, count int) []T {
-	*(*[]T)(list) = s.take(count)
+// allocateItemsInto is allocateItems, and also stores the result in the slice at list.
+func (s *slab[T]) allocateItemsInto(list unsafe.Pointer, count int) []T {
+	*(*[]T)(list) = s.allocateItems(count)
 	return *(*[]T)(list)
 }
 
@@ -50,7 +50,7 @@ func (s *slab[T]) extend(list *[]T) *T {
 	length := len(*list)
 	switch {
 	case length == 0:
-		*list = s.take(1)
+		*list = s.allocateItems(1)
 	case s.used < len(s.items) && &(*list)[length-1] == &s.items[s.used-1]:
 		s.used++
 		*list = s.items[s.used-length-1 : s.used : s.used]
@@ -151,13 +151,13 @@ func storeBody[T any, P interface {
 func (a *arena) allocateBody(body *Body, kind Kind) unsafe.Pointer {
 	switch kind {
 	case KindAllocate:
-		return storeBody(body, a.allocates.takeOne())
+		return storeBody(body, a.allocates.allocateItem())
 	case KindRelease:
-		return storeBody(body, a.releases.takeOne())
+		return storeBody(body, a.releases.allocateItem())
 	case KindBind:
-		return storeBody(body, a.binds.takeOne())
+		return storeBody(body, a.binds.allocateItem())
 	case KindUnbind:
-		return storeBody(body, a.unbinds.takeOne())
+		return storeBody(body, a.unbinds.allocateItem())
 	case KindPutNamespace:
 		return storeBody(body, new(PutNamespace))
 	case KindPutNode:

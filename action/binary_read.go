@@ -20,7 +20,7 @@ func ParseBinary(data []byte) ([]Action, error) { return new(Parser).ParseBinary
 
 // ParseBinary is the function ParseBinary, and can also return the error of Reserve.
 func (p *Parser) ParseBinary(data []byte) ([]Action, error) {
-	actions, err := p.newActions(countBinaryActions(data) + 1) // An invalid action needs room too.
+	actions, err := p.newActions(countBinaryActions(data) + 1) // An invalid action needs an element too.
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (p *Parser) readBinaryMessage(data []byte, s *schema, message unsafe.Pointe
 		// Most records are a short string.
 		if rest := data[offset:]; len(rest) >= 2 && rest[0]|rest[1] < varintContinuation && int(rest[1]) <= len(rest)-2 {
 			if index := uint(rest[0]>>3) - 1; index < uint(len(s.fields)) && s.fields[index].valueType == typeString && rest[0]&7 == byte(protowire.BytesType) {
-				*(*string)(s.fields[index].locate(message)) = aliasString(rest[2:][:rest[1]])
+				*(*string)(s.fields[index].getAddress(message)) = aliasString(rest[2:][:rest[1]])
 				offset += 2 + int(rest[1])
 				continue
 			}
@@ -121,11 +121,11 @@ func (p *Parser) readBinaryMessage(data []byte, s *schema, message unsafe.Pointe
 		var err error
 		switch f := &s.fields[index]; {
 		case isVarint:
-			err = storeBinaryInteger(int64(integer), f, f.locate(message))
+			err = storeBinaryInteger(int64(integer), f, f.getAddress(message))
 		case f.valueType == typeString:
-			*(*string)(f.locate(message)) = aliasString(payload)
+			*(*string)(f.getAddress(message)) = aliasString(payload)
 		default:
-			err = p.readBinaryItem(payload, f, f.locate(message))
+			err = p.readBinaryItem(payload, f, f.getAddress(message))
 		}
 		if err != nil {
 			return wrapField(s.fields[index].name, err)

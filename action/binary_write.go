@@ -41,7 +41,7 @@ func appendBinaryBody(dst []byte, body Body) []byte {
 func appendBinaryMessage(dst []byte, s *schema, message unsafe.Pointer) []byte {
 	for index := range s.fields {
 		f, number := &s.fields[index], protowire.Number(index+1)
-		switch value := f.locate(message); f.valueType {
+		switch value := f.getAddress(message); f.valueType {
 		case typeString:
 			if text := *(*string)(value); text != "" {
 				dst = appendBinaryString(dst, number, text)

@@ -23,7 +23,7 @@ func DecodeBlock(data []byte) ([]Action, error) {
 		return nil, err
 	}
 	r := blockReaderPool.Get().(*blockReader)
-	if err := r.start(header, &input); err != nil {
+	if err := r.startBlock(header, &input); err != nil {
 		return nil, err
 	}
 	actions := make([]Action, header.actionCount)
@@ -123,7 +123,7 @@ type blockReader struct {
 	table  []string
 }
 
-func (r *blockReader) start(header blockHeader, input *stream) error {
+func (r *blockReader) startBlock(header blockHeader, input *stream) error {
 	random := input.readBytes()
 	// The capacity of r.codes includes the text that followed it.
 	data, err := r.decompressor.appendStreams(r.codes.data[:0], input)
@@ -195,7 +195,7 @@ func (r *blockReader) readNewString(code uint64, previous string) string {
 func (r *blockReader) readMessage(s *schema, message unsafe.Pointer) {
 	for index := range s.fields {
 		f := &s.fields[index]
-		switch value := f.locate(message); f.valueType {
+		switch value := f.getAddress(message); f.valueType {
 		case typeString:
 			*(*string)(value) = r.readString(r.getPrevious(f, 0))
 		case typeInt:
@@ -214,22 +214,22 @@ func (r *blockReader) readMessage(s *schema, message unsafe.Pointer) {
 func (r *blockReader) readList(f *field, list unsafe.Pointer, count int) {
 	switch f.valueType {
 	case typeStrings:
-		items := r.strings.takeInto(list, count)
+		items := r.strings.allocateItemsInto(list, count)
 		for index := range items {
 			items[index] = r.readString(r.getPrevious(f, index))
 		}
 	case typeAmounts:
-		amounts := r.amounts.takeInto(list, count)
+		amounts := r.amounts.allocateItemsInto(list, count)
 		for index := range amounts {
 			amounts[index] = Amount{r.readString(r.getPrevious(f, index)), unpackAmount(r.codes.readUnsigned())}
 		}
 	case typeLabels:
-		labels := r.labels.takeInto(list, count)
+		labels := r.labels.allocateItemsInto(list, count)
 		for index := range labels {
 			labels[index] = Label{r.readString(r.getPrevious(f, 2*index)), r.readString(r.getPrevious(f, 2*index+1))}
 		}
 	case typeBodies:
-		objects := r.bodies.takeInto(list, count)
+		objects := r.bodies.allocateItemsInto(list, count)
 		for index := range objects {
 			r.readObject(&objects[index])
 		}

@@ -13,7 +13,7 @@ import (
 // AppendBlock appends valid actions in the compact form in which they are stored. The result depends only on actions.
 func AppendBlock(dst []byte, actions []*Action) []byte {
 	w := blockWriterPool.Get().(*blockWriter)
-	w.start()
+	w.startBlock()
 	for _, a := range actions {
 		body, message := w.writeKind(a.Body)
 		w.writeHeader(a, body.kind)
@@ -46,7 +46,7 @@ type blockWriter struct {
 
 var blockWriterPool = sync.Pool{New: func() any { return &blockWriter{compressor: newStreamCompressor()} }}
 
-func (w *blockWriter) start() {
+func (w *blockWriter) startBlock() {
 	w.codes, w.text, w.random = w.codes[:0], w.text[:0], w.random[:0]
 	w.stringBytes, w.counts = 0, slabCounts{}
 	for _, text := range predefinedStrings {
@@ -159,7 +159,7 @@ func measureCommonPrefix(a, b string) (byteCount int) {
 func (w *blockWriter) writeMessage(s *schema, message unsafe.Pointer) {
 	for index := range s.fields {
 		f := &s.fields[index]
-		switch value := f.locate(message); f.valueType {
+		switch value := f.getAddress(message); f.valueType {
 		case typeString:
 			w.writeString(*(*string)(value), w.getPrevious(f, 0))
 		case typeInt:

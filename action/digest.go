@@ -57,7 +57,7 @@ func (d digest) addMessage(s *schema, message unsafe.Pointer) digest {
 	for index := range s.fields {
 		f := &s.fields[index]
 		var word uint64
-		switch value := f.locate(message); f.valueType {
+		switch value := f.getAddress(message); f.valueType {
 		case typeString:
 			if text := *(*string)(value); text != "" {
 				word = xxh3.HashString(text)

@@ -147,8 +147,10 @@ func newMessagesField[T any](name string, pointer *[]T, items *schema, getSlab f
 
 func (f *field) isList() bool { return f.valueType >= typeStrings }
 
-// locate returns the address of the field in message.
-func (f *field) locate(message unsafe.Pointer) unsafe.Pointer { return unsafe.Add(message, f.offset) }
+// getAddress returns the address of the field in message.
+func (f *field) getAddress(message unsafe.Pointer) unsafe.Pointer {
+	return unsafe.Add(message, f.offset)
+}
 
 // countItems returns the length of the slice at list, whatever its item type.
 func countItems(list unsafe.Pointer) int { return len(*(*[]struct{})(list)) }

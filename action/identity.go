@@ -66,7 +66,7 @@ func (a *Action) ShardKey() string {
 		return a.Tenant
 	}
 	if s, message := inspectBody(a.Body); len(s.fields) > 0 && s.fields[0].valueType == typeString {
-		return *(*string)(s.fields[0].locate(message))
+		return *(*string)(s.fields[0].getAddress(message))
 	}
 	return ""
 }

@@ -137,7 +137,7 @@ func (r *jsonReader) readMessage(offset int, s *schema, message unsafe.Pointer, 
 			err = fmt.Errorf("field %q is listed twice", s.fields[index].name)
 		case s.fields[index].valueType == typeString && peekByte(line, offset) == '"':
 			seenFields |= 1 << index
-			*(*string)(s.fields[index].locate(message)), offset = scanString(line, offset)
+			*(*string)(s.fields[index].getAddress(message)), offset = scanString(line, offset)
 		default:
 			seenFields |= 1 << index
 			if offset, err = r.readField(offset, &s.fields[index], message); err != nil {
@@ -166,7 +166,7 @@ func (r *jsonReader) readBody(offset int, parent *schema, body *Body, kind Kind)
 }
 
 func (r *jsonReader) readField(offset int, f *field, message unsafe.Pointer) (int, error) {
-	switch value := f.locate(message); f.valueType {
+	switch value := f.getAddress(message); f.valueType {
 	case typeString:
 		return r.readString(offset, (*string)(value))
 	case typeVersion, typePrevVersion:

@@ -31,7 +31,7 @@ func (w *jsonWriter) writeMessage(s *schema, message unsafe.Pointer, body Body) 
 	for index := range s.fields {
 		if f := &s.fields[index]; !hasDefaultValue(f, message) {
 			w.writeName(f.name)
-			w.writeField(f, f.locate(message))
+			w.writeField(f, f.getAddress(message))
 		}
 	}
 	if body != nil {
@@ -43,7 +43,7 @@ func (w *jsonWriter) writeMessage(s *schema, message unsafe.Pointer, body Body) 
 }
 
 func hasDefaultValue(f *field, message unsafe.Pointer) bool {
-	switch value := f.locate(message); f.valueType {
+	switch value := f.getAddress(message); f.valueType {
 	case typeString:
 		return *(*string)(value) == ""
 	case typeVersion:

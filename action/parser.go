@@ -55,15 +55,15 @@ func (p *Parser) reserveBytes() error {
 	return p.Reserve(byteCount)
 }
 
-// newActions returns an empty list with room for maxCount actions.
+// newActions returns an empty list with capacity for maxCount actions.
 func (p *Parser) newActions(maxCount int) ([]Action, error) {
 	if err := p.addBytes(uintptr(maxCount) * unsafe.Sizeof(Action{})); err != nil {
 		return nil, err
 	}
-	return p.actions.take(maxCount)[:0], nil
+	return p.actions.allocateItems(maxCount)[:0], nil
 }
 
-// extendActions appends a zero action to a list from newActions, whose spare capacity is zero already.
+// extendActions appends a zero action to a list from newActions, whose unused capacity is zero already.
 func extendActions(actions []Action) []Action { return slices.Grow(actions, 1)[:len(actions)+1] }
 
 // finishActions reserves the rest of the size of actions, and returns them.

@@ -53,7 +53,7 @@ func normalizeMessage(s *schema, message unsafe.Pointer) error {
 	for index := range s.fields {
 		var err error
 		f := &s.fields[index]
-		if value := f.locate(message); f.valueType == typeString {
+		if value := f.getAddress(message); f.valueType == typeString {
 			if text := *(*string)(value); !isASCIIName(text) {
 				err = checkString(text, f.flags)
 			}

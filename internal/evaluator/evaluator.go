@@ -30,7 +30,7 @@ const (
 	// maxSpillDeferral multiplies Options.SpillThreshold while less than twice as many actions wait in memory. At top
 	// load, concurrent requests overtake each other by more than the threshold (journal/throughput.md).
 	maxSpillDeferral = 4
-	// minParallelDigestCount is the number of digests that repays a goroutine of their own.
+	// minParallelDigestCount is the number of digests that amortizes the cost of a goroutine of their own.
 	minParallelDigestCount = 1024
 
 	// A digest is kept for 14 to 15 generations: 70 to 75 minutes. The 10 minutes above the promised hour

@@ -9,7 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
-// A Recording evaluates up to recordingCutCount cuts at once, each large enough to repay its scheduling.
+// A Recording evaluates up to recordingCutCount cuts at once, each large enough to amortize its scheduling cost.
 const (
 	recordingCutActionCount = 1 << 13
 	recordingCutCount       = 4

@@ -9,7 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 )
 
-// actionsPerGoroutine is the amount of work that repays waking another core.
+// actionsPerGoroutine is the amount of work that amortizes the cost of waking another core.
 const actionsPerGoroutine = 128
 
 // startedCut is a cut whose result has not been collected. done is closed when its last task has ended.

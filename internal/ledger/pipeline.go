@@ -102,7 +102,7 @@ func (l *Ledger) selectWorkers(operationCount int) {
 
 // runRouter routes a batch that contains no snapshot.
 func (l *Ledger) runRouter() {
-	resize(&l.router.lookups, len(l.batch))
+	resizeSlice(&l.router.lookups, len(l.batch))
 	isParallel := len(l.router.owners) > 1
 	if isParallel {
 		l.runStage((*Ledger).runResolver, len(l.router.owners))

@@ -24,14 +24,14 @@ func (o *owner) prefetchCharges(window []charge) {
 		groups.add(window[index].kind, index)
 	}
 	for _, kind := range [...]action.Kind{action.KindAllocate, action.KindRelease} {
-		for _, index := range groups.list(kind) {
+		for _, index := range groups.listIndexes(kind) {
 			current := &window[index]
 			p.AddRange(unsafe.Pointer(o.pools.Get(current.target)), unsafe.Offsetof(pool{}.node))
 			o.records[current.record.shard].entries.Prefetch(p, current.record.handle)
 		}
 	}
 	for _, kind := range [...]action.Kind{action.KindBind, action.KindUnbind} {
-		for _, index := range groups.list(kind) {
+		for _, index := range groups.listIndexes(kind) {
 			current := &window[index]
 			p.AddRange(unsafe.Pointer(o.nodes.Get(current.target)), unsafe.Offsetof(node{}.definition))
 			o.records[current.record.shard].pods.Prefetch(p, current.record.handle)
@@ -57,12 +57,12 @@ func (o *owner) prefetchCharges(window []charge) {
 
 func (o *owner) prefetchNodeTables(window []charge) {
 	p := &o.prefetcher
-	for _, index := range o.groups.list(action.KindBind) {
+	for _, index := range o.groups.listIndexes(action.KindBind) {
 		target := o.nodes.Get(window[index].target)
 		target.counters.PrefetchRows(p)
 		target.pods.PrefetchFree(p)
 	}
-	for _, index := range o.groups.list(action.KindUnbind) {
+	for _, index := range o.groups.listIndexes(action.KindUnbind) {
 		target := o.nodes.Get(window[index].target)
 		// ownerSlot is still 0 if the same window adds the record.
 		if target.counters.PrefetchRows(p); target.pods.Len() > 0 {
@@ -74,14 +74,14 @@ func (o *owner) prefetchNodeTables(window []charge) {
 // prefetchPoolTables fills prefetchedDevices, and returns its two parts.
 func (o *owner) prefetchPoolTables(window []charge) (added, removed []prefetchedDevice) {
 	p, devices := &o.prefetcher, o.prefetchedDevices[:0]
-	for _, index := range o.groups.list(action.KindAllocate) {
+	for _, index := range o.groups.listIndexes(action.KindAllocate) {
 		target, name := o.pools.Get(window[index].target), o.getEntry(window[index].record).Key()
 		target.entries.PrefetchFree(p)
 		target.devices.PrefetchIndexHeader(p)
 		devices = append(devices, prefetchedDevice{pool: target, name: name, hash: store.HashKey(name)})
 	}
 	addedCount := len(devices)
-	for _, index := range o.groups.list(action.KindRelease) {
+	for _, index := range o.groups.listIndexes(action.KindRelease) {
 		if target := o.pools.Get(window[index].target); target.entries.Len() > 0 {
 			entry := target.entries.Get(o.getEntry(window[index].record).Header.ownerSlot)
 			store.Prefetch(p, entry)

@@ -27,8 +27,8 @@ func compareHolders(a, b holder) int {
 	return cmp.Or(cmp.Compare(b.version, a.version), cmp.Compare(b.ordinal, a.ordinal))
 }
 
-// ranking is an exact prefix of a counter's sorted holders. It spares repeated alerts on one counter a scan of all
-// holders each, and is dropped once maintaining it has cost as much as a scan.
+// ranking is an exact prefix of a counter's sorted holders. It avoids a scan of all holders for each repeated
+// alert on one counter, and is dropped once maintaining it has cost as much as a scan.
 type ranking struct {
 	holders []holder
 	// updateCount is the number of charges added since the ranking was last read.

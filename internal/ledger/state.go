@@ -101,7 +101,7 @@ func (s *state) iterateListedClaims(pod store.Handle) iter.Seq[store.Handle] {
 
 // namespace is a namespace that is known, or that a live object or a policy names.
 type namespace struct {
-	// tenantName is the name of tenant, which spares each write a read of the tenant's row.
+	// tenantName caches the name of tenant, so that a write does not read the tenant's row.
 	tenantName   string
 	tenant       uint32
 	objectCounts [objectKindCount]int32

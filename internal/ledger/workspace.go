@@ -30,18 +30,18 @@ type workspace struct {
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 
-// resize sets the length of a slice, and keeps the elements in its capacity.
-func resize[S ~[]E, E any](slice *S, length int) {
+// resizeSlice sets the length of a slice, and keeps the elements in its capacity.
+func resizeSlice[S ~[]E, E any](slice *S, length int) {
 	*slice = slices.Grow((*slice)[:0], length)[:length]
 }
 
 // bindWorkers gives each stage workerCount workers on shared.
 func (w *workspace) bindWorkers(shared *state, workerCount int) {
-	resize(&w.resolvers, workerCount)
-	resize(&w.tenantLedgers, workerCount)
-	resize(&w.owners, workerCount)
-	resize(&w.operations, workerCount)
-	resize(&w.charges, workerCount)
+	resizeSlice(&w.resolvers, workerCount)
+	resizeSlice(&w.tenantLedgers, workerCount)
+	resizeSlice(&w.owners, workerCount)
+	resizeSlice(&w.operations, workerCount)
+	resizeSlice(&w.charges, workerCount)
 	for index := range workerCount {
 		if w.owners[index] == nil {
 			w.resolvers[index], w.tenantLedgers[index], w.owners[index] = new(resolver), new(tenantLedger), new(owner)
@@ -49,7 +49,7 @@ func (w *workspace) bindWorkers(shared *state, workerCount int) {
 			w.tenantLedgers[index].charges = make(outbox[charge], 16)
 		}
 		w.resolvers[index].state, w.tenantLedgers[index].state, w.owners[index].state = shared, shared, shared
-		resize(&w.tenantLedgers[index].charges, workerCount)
+		resizeSlice(&w.tenantLedgers[index].charges, workerCount)
 	}
 }
 

@@ -75,7 +75,7 @@ func (s *Server) commitActions(r *http.Request, actions []action.Action, reserve
 		return err
 	}
 	if reserved.parser != nil && s.node.EncodeRequest(request) {
-		reserved.recycle(int64(request.MeasureEncodedBytes()))
+		reserved.recycleMemory(int64(request.MeasureEncodedBytes()))
 	}
 	if err := s.node.Submit(ctx, request); err != nil || ownership.OwnsAllClusters() {
 		return err

@@ -99,9 +99,9 @@ func (r *reservation) newParser(bodyBytes int) *action.Parser {
 	return r.parser
 }
 
-// recycle passes the memory of a body of minEncodedBytes or more, and of its actions, to later requests. The
+// recycleMemory passes the memory of a body of minEncodedBytes or more, and of its actions, to later requests. The
 // reservation shrinks to keptBytes. Nothing may use the body or the actions afterwards.
-func (r *reservation) recycle(keptBytes int64) {
+func (r *reservation) recycleMemory(keptBytes int64) {
 	for _, buffer := range r.buffers {
 		bufferPools[bits.Len(uint(len(*buffer)-1))].Put(buffer)
 	}

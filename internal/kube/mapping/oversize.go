@@ -8,7 +8,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 )
 
-// maxBodyBytes leaves room for the fields of the action or snapshot part that contains a body.
+// maxBodyBytes reserves bytes for the fields of the action or snapshot part that contains a body.
 const maxBodyBytes = action.MaxLineBytes - 64<<10
 
 func measureBody(body action.Body) int {
