@@ -18,7 +18,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/sequence"
 )
 
-const checkpointFormat = "plimsoll-evaluator/1"
+const checkpointFormat = "plimsoll-evaluator/2"
 
 // frozenCluster is the stored form of a cluster. Its ledger follows it in the stream.
 type frozenCluster struct {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// transferFormat is described in docs/formats/transfer.md.
-	transferFormat = "plimsoll-transfer/1"
+	transferFormat = "plimsoll-transfer/2"
 	// checksumResidue is the CRC-32 of any data that ends in its own little-endian CRC-32.
 	checksumResidue = 0x2144df1c
 )

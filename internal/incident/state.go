@@ -7,7 +7,7 @@ import (
 )
 
 // formatVersion covers state and command: see docs/formats/incidents.md.
-const formatVersion = 1
+const formatVersion = 2
 
 // state is what a checkpoint stores of a Tracker.
 type state struct {

@@ -14,7 +14,7 @@ import (
 // The checkpoint format, which docs/formats/ledger.md describes.
 const (
 	checkpointMagic   = "PLIMLDGR"
-	checkpointVersion = 1
+	checkpointVersion = 2
 	// frameHeaderBytes is the size of a frame's length and checksum.
 	frameHeaderBytes = 8
 	// A frame ends with the record that takes it past targetFrameBytes, before compression.

@@ -21,7 +21,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/kv"
 )
 
-const checkpointFormat = "plimsoll-verdicts/1"
+const checkpointFormat = "plimsoll-verdicts/2"
 
 // Query errors.
 var (
