@@ -1,6 +1,6 @@
 .PHONY: test-faults test-faults-short test-model-long
 
-# Every scenario at 30,000 actions/s, with its time limits. It needs Linux, 16 idle cores and 24 GiB, and takes about two hours.
+# Every scenario at 30,000 actions/s, with its time limits. It needs Linux, 32 idle vCPUs and 48 GiB, and takes about two hours.
 test-faults:
 	go test -tags faults -count 1 -timeout 4h -parallel 1 -v ./test/faults/...
 
