@@ -1,0 +1,156 @@
+# Faults on separate machines
+
+## Problem
+
+The [first runs on separate machines](fault-suite.md) used nodes with 4 vCPUs that were 70 to 85% busy. They left two misses: a p99
+of 198 to 610 ms during a catch-up, against a limit of 100, and one alert 3.09 s late after a power loss. These runs repeat the faults
+on nodes with 8 vCPUs. They and the [review](#review-of-the-changes-to-the-suite) were done by a model that wrote none of the product's code.
+
+**Result on c20810f:** no history broke a promise. Through the faults of one node the latest alert took 871 ms, and the 3.09 s did not
+recur, so its cause stays unknown. **The 100 ms during a catch-up is missed in 4 of 8 cases**, with 100 to 132 ms. Later commits were not run here.
+
+## Method
+
+A cell of 3 and a cell of 5 ran side by side under the reference fleet at 30,000 actions/s, with TLS, a token and signed webhooks.
+Each node and each recorder (`verifycell record`) had its own virtual machine with 8 vCPUs (AMD EPYC) and 32 GiB. The round trip was 3 ms,
+the least that this network offers, with 1 ms of jitter and 0.1% loss each way, for clients too. Traffic went through tunnels
+that use the nodes' own cores, and the machines' speed varies. An uncapped sync takes under 1 ms.
+
+Latency runs from an action's due time until every healthy node and a failover client have delivered its alert. The limits are the suite's.
+`verifycell check` cannot require `unchecked` from only some nodes, so an uncommitted program passed the fault times to the same
+`history.Check` and `history.MeasureLatency`. Faults followed a fixed timetable, where the suite waits for a healthy cell. Times are in ms unless marked.
+
+Two machines lost 30 to 70% of their CPU time to the hypervisor (`st` in `vmstat`). Both were replaced before the runs on c20810f,
+and none after those began. The remaining nodes averaged 2 to 7%.
+
+## Catch-up
+
+The node was killed, missed about 39 million actions, and returned with its old disk and then with an empty one. Both were repeated
+without packet loss, from a copy of the old disk. The p99 is that of the other nodes, from 2 s before the start until 5 s after `/readyz`.
+For c20810f it is the worse of that and the 10 s around the start. Each history has 47 million actions.
+
+| | a348083, 3 nodes | 5 nodes | c20810f, 3 nodes | 5 nodes |
+|---|---|---|---|---|
+| **0.1% loss:** p50/p99 with no fault | 40/81 | 69/115 | 53/83 | 65/100 |
+| Old disk: ready, p99 | 15.6 s, **141** | 12.4 s, **175** | 10.7 s, **100** | 15.6 s, **118** |
+| Empty disk: ready, p99 | 14.0 s, **102** | 13.7 s, **121** | 17.1 s, 82 | 14.1 s, 79 |
+| **No loss:** p50/p99 with no fault | 43/61 | 52/79 | 44/64 | 53/76 |
+| Old disk: ready, p99 | 10.5 s, 75 | 11.5 s, 75 | 12.1 s, **102** | 12.4 s, 85 |
+| Empty disk: ready, p99 | 11.4 s, 80 | 11.6 s, 85 | 10.1 s, 83 | 9.4 s, **132** |
+
+Bold figures miss the limit. The 20 s is met. On c20810f the download of the 430 to 450 MB checkpoint took 7.4 to 13.2 s with loss, and 5.6 to 8.3 s without.
+
+| Miss on c20810f | What the history and the logs show |
+|---|---|
+| 100 and 102, 3 nodes | A garbage collection of the recorder began at the slowest alert, whose action was sent 134 and 119 ms late. What the p99 would be without it was not measured. |
+| 118, 5 nodes | The p99 was 118 already in the 2 s before the node started, and 100 with no fault. |
+| 132, 5 nodes | 104 requests took 100 to 129 ms. The slowest alert was due during the download. No log explains it, and the recorder was not collecting. |
+
+The run on c20810f ended with a power cut of the whole cell, which was restarted at once. The first alert for a later action
+arrived 10.3 s (3 nodes) and 8.1 s (5 nodes) after the cut, of which about 1.5 s passed before the processes started. Every node was ready 6.0 to 9.2 s after its start.
+
+### Packet loss and the hedge delay
+
+On a348083 the tail came from packet loss, and not from the catch-up. With loss, 10 to 12 requests a second took over 100 ms, and with no
+loss and no fault none did. In most 2 s periods the slowest took 180 to 190 ms: the client's hedge delay of 150 ms plus one normal request.
+We inferred, without a packet capture, that the lost packet waited for TCP's retransmission timeout of 200 ms.
+The [client](client.md) now hedges after 40 ms.
+
+Each run below had 20 s with no fault, then a 2 s pause and a kill of the control leader. Cells show the p99 with no fault, the
+requests over 100 ms in that time, and the latest alert through the two faults. Within each group only the client differs.
+
+| Nodes | Client | 3 nodes | 5 nodes |
+|---|---|---|---|
+| bbc35a9 | 150 ms | 78, 242, 422 | 434, 11,417, 644 (a) |
+| | 40 ms, prototype | 72, 2, 435 | 507, 2,211, 549 (a) |
+| e11da9c | 40 ms | 111, 76, 509 (b) | 93, 153, 465 |
+| | 150 ms | 134, 413, 489 (b) | 94, 291, 463 |
+| | 40 ms | 97, 212, 525 (b) | 81, 11, 432 |
+
+One node lost 30 to 70% (a) or about 30% (b) of its CPU time. A first run of the prototype recorded nothing, because the recorder started before the cell.
+The shorter delay gave fewer slow requests in every comparison, and no hedge storm. The runs are too few and too noisy to quantify its gain in p99.
+
+## Fixed faults
+
+One history of 22 minutes for each cell covers this section and the next: 40 million actions, 145,000 alerts, and 34,000 or 60,000 status
+replies. The webhook got every alert, and 55 or 86 pushes were repeats under the same key.
+
+Cells show p99/maximum in the 10 s around the fault. No alert was later than that until every node was current again. The figures
+are for the preferred control leader, a shard leader and the last node, in that order. Every node leads a log, so there is no pure follower.
+
+| Fault | Limit | 3 nodes | 5 nodes |
+|---|---|---|---|
+| Kill | 1,500 | 324/394, 356/408, 293/386 | 689/871, 337/414, 250/365 |
+| Pause of 2 s | 1,500 | 334/387, 394/462, 236/370 | 344/382, 273/377, 219/362 |
+| Pause of 30 s | 1,500 | 270/408, 309/403, 246/375 | 309/395, 252/399, 205/375 |
+| Power loss | 1,500 | 230/388, 308/365, 180/362 | 380/441, 331/379, 190/334 |
+| Power loss that resets no connection | 1,500 | 306/401 | 309/433 |
+| Power loss of two, 0.6 s apart | p99 3,000 | | 341/419 |
+| Partition from the peers | 1,500 | 379/494, 437/545 | 329/430, 453/489 |
+| Partition from peers and clients | 1,500 | 472/523 | 351/398 |
+| Outbound partition | 1,500 | 439/582, 551/672 | 628/668, 317/409 |
+| Inbound partition | 1,500 | 573/645, 617/698 | 494/570, 582/621 |
+| Disk capped at 20 IOPS | p99 3,000 | 64/80 | 85/114 |
+| Disk of a shard leader capped at 1 MiB/s | p99 3,000 | 68/75 | 555/631 |
+
+Each capped node began to hand over its logs within 0.7 s.
+
+| Loss of quorum | Last `current` (limit 1,500), 3 and 5 nodes | Every node current after the repair |
+|---|---|---|
+| One node partitioned from its peers (worst of 9, random faults included) | 941, 906 | 1.6 s, 1.6 s |
+| Every node partitioned | 906, 961 | 1.4 s, 1.5 s |
+| Majority paused | 1,220, 1,265 | 1.0 s, 0.9 s |
+| Majority killed | 1,273, 1,389 | 6.1 s, 9.7 s |
+
+The last two rows count from the request to inject the fault, which was 0.4 to 0.5 s before the last signal.
+
+## Random faults
+
+24 faults for each cell in 10 minutes, one at a time, with the kind and the node drawn from seed 1. Over the whole 10 minutes,
+p50/p99/maximum were 40/149/546 with 3 nodes and 45/148/573 with 5. Cells show the worst p99/maximum in the 10 s around a fault, and in
+parentheses a higher maximum until 5 s after every node was current.
+
+| Fault | Count | 3 nodes | 5 nodes |
+|---|---|---|---|
+| Kill | 2 | 311/421 | 336/399 |
+| SIGTERM and restart | 2 | 62/88 | 87/109 (119) |
+| Kill and empty disk | 1 | 383/445 | 283/396 |
+| Pause of 30 s | 3 | 306/378 | 275/392 (441) |
+| Power loss, four without connection resets | 5 | 382/511 | 403/474 |
+| Symmetric partition, four also from the clients | 5 | 372/434 | 352/446 |
+| One-way partition | 2 | 474/546 | 451/573 |
+| Capped disk | 4 | 420/527 | 100/517 (543) |
+
+At the end each node had 1.2 to 1.3 GiB resident, and 1.5 to 2.3 GiB on disk. The one node that was never restarted peaked at 1.5 GiB.
+
+Flapping partitions, hung and full disks, flipped bits, clock jumps, stalled shards, alert storms, overload, open gaps, rolling restarts, membership
+changes and backups were not run on separate machines.
+
+## Review of the changes to the suite
+
+The limits in `main_test.go` are unchanged since the suite's first commit.
+
+| Change | As strict? | Why |
+|---|---|---|
+| The recorder collects its garbage before a measurement, and then at `GOGC=400` (f07584c) | Yes | The nodes' collector is untouched. Latency counts from the due time, so a stall of the recorder can only add to it. |
+| 0.5 s more before the next fault (8d895e3) | Yes | No window is shorter. The next one starts 2 s before its fault, so it covers the margin. |
+| The next fault waits for the readers (c8b9ab9) | Yes, for the maximum and the 10 s window | The window until the cell is healthy gets longer, which can only raise its maximum but can lower its p99. |
+| A replacement is added before the dead node is removed (c8b9ab9) | Stricter | That is the documented order. Every remaining member must now deliver in time, where one was exempt. |
+| A slow drain of a gap no longer ends the scenario (2da8385) | Yes | The same 120 s still fails it. |
+| Alerts of a restored backup may differ in `seq` and `raised_at` (c8b9ab9, 3655122) | **Slightly weaker** | The exemption is meant for uncommitted alerts, but also covers those committed between the start of the command and its checkpoint. Content, count and uniqueness are still checked, and the restore of an idle cell is still exact. |
+| A status may list a lost window while the chain passes it (3ff5877) | **Slightly weaker** than it could be | The product is right: the window is lost for good once its snapshot is next, and listing it errs towards `unchecked`. Wrong bounds, a missing window and one in a `current` cluster still fail. But the check accepts it from the snapshot's first part, where the last would be exact. |
+
+The forced collection postpones the next one by only about 27 s, and further ones follow every 30 to 60 s. One of them delayed an alert
+by 449 ms, a second before a fault. The recorder's heap reached 13 GB during the backlog, and 15 GB during the final check.
+
+### Coverage of the promises
+
+The history checker covers each of the five promises. [Guarantees](../docs/guarantees.md) claimed a latency limit in every
+scenario, and left out promises that other pages make. It now names the test of each, and these limits of the checker:
+
+| Promise | Checked by |
+|---|---|
+| The values of `reason` and `unchecked_up_to_version` | Unit tests only. A history records only that both are present. |
+| A verdict after two gap timeouts; late actions; expired windows and cursors; a snapshot overtakes nothing; a panic affects one cluster | Tests of their packages, not histories |
+| Moves between cells, and the fleet's status | `test/cells` |
+| Time until a push arrives; latency after a loss of quorum or an overload; a reader that stays on the failed node | Nothing promises a limit. The suite requires only progress. |
