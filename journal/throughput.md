@@ -83,7 +83,7 @@ window that halves on delay was not built, because every election would shrink i
 | 8 cuts ahead of the evaluation instead of 3 | 959,000 to 1,074,000, like the default |
 | One hot cluster: ledger stages overlapped, with 4, 2 or 1 shards; no parallelism at all | 581,000, 559,000, 492,000; 530,000. Without the overlap: 549,000 to 688,000. See [ledger sharding](ledger-sharding.md). |
 
-Not built, in the order of their likely gain: evaluation without a barrier between cuts (up to the 15 to 30% of idle time);
+Not built at that point, in the order of their likely gain: evaluation without a barrier between cuts (up to the 15 to 30% of idle time);
 sources that send blocks, so that a node need not parse and encode (up to 20% of the CPU); decoding straight into the ledger's
 messages, without an `Action`. Together they would reach about 2M/s by this estimate.
 
@@ -125,7 +125,7 @@ That is 50 ms on average, as measured. Runs of 20 s on three cells, as p50 / p99
 The node's CPU at this load is 1.4 to 1.6 cores here, against 1.0 on one machine. System calls and futexes are 24% of the
 profile. `GOMAXPROCS=2` brought it to 1.15 cores, but the p99 to 161 ms.
 
-## What the final runs showed
+## What the runs of 245b87d showed
 
 They ran on new VMs, up to 16 cells side by side, and the ten-cell runs on a build from before the phase and the padding.
 
@@ -143,3 +143,138 @@ They ran on new VMs, up to 16 cells side by side, and the ten-cell runs on a bui
   hot-cluster runs, and the verification of one `baseline` run.
 - **A bug in `bench`.** It queried a restarted node as soon as that reported the newest versions, and got 503 in two of the
   three kill runs. It now waits until the node is ready. Those runs were not repeated.
+
+### Reference load: 30,000 actions/s
+
+`--duration 120s --bugs all=0.0001`, which starts right after 1.6M actions of initial state and includes checkpoints:
+
+| | Target | 8 cores | With TLS and tokens | 2 cores |
+|---|---|---|---|---|
+| Commit to alert, p50, ms | | 44, 43 | 47, 42, 43 | 107, 93, 93 |
+| p99 | 50: **missed** | 186, 180 | 307, 102, 272 | 809, 636, 564 |
+| p99.9 | 150: **missed** | 358, 423 | 524, 246, 521 | 1,044, 780, 836 |
+| Maximum | 3,000 | 404, 477 | 591, 337, 585 | 1,187, 857, 1,052; 1,837 with TLS |
+| Cores of a node | 1: **missed** | 1.5 to 1.7 | 1.6 to 1.8 | 0.7 to 0.9 |
+| Peak memory, MiB | 1,536 | 1,400 | 1,437 | 1,345 |
+| Log bytes an action | 60: **missed** | 62 | 63 | 61 |
+| Verdict store bytes an action, alerts included | 2 | about 1 | about 1 | about 1 |
+
+The tail is mostly from the first 20 s. In two of these runs, every later 10 s interval had a p99 of 51 to 86 ms.
+`serve --batch-interval 10ms` lowers the p50 by about 7 ms, for 0.2 core and 7 log bytes an action.
+
+### Throughput
+
+"Sustained" is `--rate N --duration 60s --pregenerate 60s --batch-interval 50ms`. Every row has `--compress` unless it says otherwise.
+
+| Load | Target | Result |
+|---|---|---|
+| Sustained, binary | 2M/s with a p99 under 1 s: **missed** | 800,000/s: p99 0.50, 0.60 s. 900,000/s: 1.09 s. 1M/s: 1.64 s. |
+| Sustained, `--encoding json` | 700,000/s, the same: **met in one run** | 700,000/s: p99 0.93, 1.30 s |
+| `--backlog 36000000` | 30 s: **met in one run** | 35.3, 34.8, 30.0 s, which is 1.02M to 1.20M/s |
+| `--backlog 20000000`, not compressed | | 1.08M/s |
+| `--preset hot-cluster --backlog 5000000` | 1M/s: **missed** | 520,000, 335,000, 498,000/s, on three cells |
+| `--preset policy-churn --backlog 3000000` | 200,000/s: **missed** | 171,000, 169,000, 168,000/s |
+| Control leader killed at 500,000/s, `--duration 30s --failover` | No alert later than 3 s | 0.70, 1.14, 0.49 s |
+
+At top throughput a node uses 4 to 5 µs of CPU and 34 log bytes an action, and 2.1 GiB.
+
+One more sustained run each at 900,000/s and in JSON ended 3.8 and 1.9 s behind, and was stopped before it was verified. In
+the last two kill runs the feed matched the ground truth, but the restarted node was still catching up, so its verdicts were not compared.
+
+### Against the tag `baseline`
+
+Alternately, on the same machines. `bench` is the current one in both columns, so only the last row shows the client's gain.
+
+| | `baseline` | Now |
+|---|---|---|
+| `--backlog 12000000 --compress`, actions/s | 556,000, 553,000, 541,000 | 979,000, 1,147,000, 1,027,000 |
+| CPU of a node, µs an action | 6.9 to 8.2 | 4.4 to 5.4 |
+| Reference load for 70 s, p50, ms | 39, 40, 49 | 38, 41, 40 |
+| p99 | 58 (not fully verified), 124, 122 | 239, 72, 66 |
+| Peak memory, MiB; log bytes an action | 1,647; 76 | 1,409; 62 |
+| `plimsoll send` of 9.6M actions, validation of the file included, verdicts not compared | 37, 41 s | 24, 22 s; 20, 16 s with `--compress` |
+
+### Sharding
+
+`--preset hot-cluster`, against `serve --shards N --shards-per-cluster N --ledger-shards N`:
+
+| N | Backlog, actions/s on three cells | p50 at 30,000/s, ms | p99, ms | Log bytes an action at 30,000/s |
+|---|---|---|---|---|
+| 1 | 530,000, 301,000, 575,000 | 34, 37, 40 | 49, 55, 424 | 44 |
+| 4 | 540,000, 432,000, 526,000 | 36, 34, 46 | 1,090, 548, 84 | 48 to 51 |
+| 16 | 510,000, 324,000, 493,000 | 37, 29, 37 | 149, 46, 932 | 60 |
+
+The two high p99s that were examined coincide with a checkpoint of this 14,000-node cluster.
+
+### A cell on one machine
+
+`go run ./bench --secure --cpu-sets 0-7,8-15,16-23 --duration 65s --binary BINARY`: the reference load with TLS and tokens, one checkpoint included, in three
+alternating runs on an otherwise idle AMD EPYC machine with 32 vCPUs.
+
+| | `baseline` | Now |
+|---|---|---|
+| Commit to alert, p50, ms | 25.5, 24.8, 25.1 | 24.6, 24.7, 24.5 |
+| p99 | 36.7, 33.6, 34.1 | 39.6, 39.0, 38.1 |
+| Maximum | 57, 38, 37 | 59, 42, 61 |
+| Cores of a node | 1.31 to 1.43 | 0.97 to 1.08 |
+| Peak memory, MiB; log bytes an action | 1,492; 74 | 1,432; 59.5 |
+
+### Ten cells
+
+30 nodes with 2 vCPUs each and one cell map; 600 clusters and 35,000 tenants. Each cell had its own generator:
+`--backlog 4000000 --compress --cluster-prefix PREFIX --start-at TIME`. One run of each:
+
+| | Checked actions/s |
+|---|---|
+| One cell at a time | 229,000 on average (200,000 to 285,000) |
+| All at once: the sum of the cells' rates | 2,214,000, or 9.7 times one cell; the target is 9 |
+| All at once: until the slowest cell has finished | 2,000,000, or 8.7 times |
+
+With every cell at the reference load, all three nodes of one were killed after 30 s. The other nine gave every verdict. Their
+p99, by 10 s interval, was 0.21 to 1.35 s before and 0.15 to 1.45 s afterwards.
+
+## The second round
+
+Single runs on one cell of three 8-core VMs. The same binary later gave 1.55M and 1.12M actions/s on the same machines, so only
+large steps mean anything. [Ledger speed](ledger-speed.md) and [ingest speed](ingest-speed.md) have the gain of each change in those parts.
+
+| Build | Backlog, actions/s | CPU, µs an action |
+|---|---|---|
+| Before this round's speed work | 1.00M | 4.6 to 5.4 |
+| Streamed checkpoints (but hardly a checkpoint fell into this shorter run) | 1.28M | 3.9 to 4.5 |
+| And no barrier between cuts | 1.33M | 4.1 to 4.4 |
+| And the new block format, digest and parsers | 1.55M; 1.12M | 3.4 to 3.9; 3.8 to 4.4 |
+| The same with transparent huge pages set to `always` | 1.51M | 3.0 to 3.7 |
+| f716e8f, with the faster ledger, on three other cells | 1.47M to 1.61M | 3.2 to 3.9 |
+
+### No barrier between cuts
+
+At top load, evaluation tasks of over 20 ms filled three quarters of the time, while the nodes used 5 of 8 cores. Each cluster
+now has its own queue of cuts, and a cut's result is assembled when its last cluster has passed it. Only a new cluster, a
+configuration, a move or a rotation of the history waits for all of them. Cuts run 6 ahead instead of 3.
+
+We expected 15 to 30%. It gained 4% in one pair of runs, which is within the noise, and the idle time of the two busiest nodes went from
+14 and 20% to 13%. It was kept because the barrier's share grows as every other stage gets cheaper. Pipelining a cluster's chain with its ledger was not
+built: the chain is 7% of a hot cluster's evaluation.
+
+### The tail at the reference load
+
+A trace of slow tasks found one tail of 378 ms. A checkpoint's buffers started a collection, during which one evaluation took
+357 ms. With streamed ledgers no run has shown that again, nor the tail of the first 20 s, whose cause remains unconfirmed.
+
+| `--batch-interval` | p50 / p99 / maximum, ms | Log bytes an action | Notes |
+|---|---|---|---|
+| 20 ms | 33 / 49 / 378 | 62.6 | Before the streaming |
+| 10 ms | 28 / 41 / 54 | 69.9 | |
+| 15 ms | 33 / 62 / 87 | 58.6 | New block format; one node had 9% steal time |
+| **12 ms** | 28 to 39 / 43 to 59 / 79 to 130 | 58.4 to 59.1 | And shared prefixes of cluster names in results; six other cells, with TLS |
+
+12 ms is about the shortest interval that keeps the log under 60 bytes.
+
+### What is still missed
+
+| Target | Roofline | Why, and what would be next |
+|---|---|---|
+| 2M/s sustained | 7.4 cores at 3.5 µs are 2.1M/s, before steal time. A backlog reaches 70 to 76% of that. | 11 to 29% of the cores are idle, and the slowest node sets the rate. A sustained load also needs slack for checkpoints. Sources that send blocks would remove parsing and encoding. |
+| 1M/s in one cluster | The ledger alone does 1.0M to 1.2M/s | Its router is serial and bound by memory latency. Overlapping it with the shards [gained nothing](ledger-sharding.md), twice. |
+| 1 core at the reference load | The work for each action is 0.1 core at top-load prices | The rest is fixed cost: 1,300 requests a second, Raft rounds, cold caches and wake-ups. System calls and futexes are a quarter of the profile. With 2 vCPUs a node uses 0.9 core, at three times the latency. |
