@@ -273,6 +273,9 @@ A trace of slow tasks found one tail of 378 ms. A checkpoint's buffers started a
 
 ### What is still missed
 
+A node's CPU at 1.6M actions/s on f716e8f: router 14%, counter owners 11%, tenant ledgers 9%, chain and history 5%; block decoding 12%,
+digests 3%; HTTP and parsing 11%, block encoding 7%; log writes 6%; the collector's workers 5%. No function but the system call has more than 5%.
+
 | Target | Roofline | Why, and what would be next |
 |---|---|---|
 | 2M/s sustained | 7.4 cores at 3.5 µs are 2.1M/s, before steal time. A backlog reaches 70 to 76% of that. | 11 to 29% of the cores are idle, and the slowest node sets the rate. A sustained load also needs slack for checkpoints. Sources that send blocks would remove parsing and encoding. |
