@@ -6,8 +6,12 @@ The [first runs on separate machines](fault-suite.md) used nodes with 4 vCPUs th
 of 198 to 610 ms during a catch-up, against a limit of 100, and one alert 3.09 s late after a power loss. These runs repeat the faults
 on nodes with 8 vCPUs. They and the [review](#review-of-the-changes-to-the-suite) were done by a model that wrote none of the product's code.
 
-**Result on c20810f:** no history broke a promise. Through the faults of one node the latest alert took 871 ms, and the 3.09 s did not
-recur, so its cause stays unknown. **The 100 ms during a catch-up is missed in 4 of 8 cases**, with 100 to 132 ms. Later commits were not run here.
+**Result on [f716e8f](#runs-on-f716e8f), the latest commit run here:** promises 1, 2, 4 and 5 held in all four histories. Through the faults of one node
+the latest alert took 625 ms, against a limit of 1,500. A node that had missed 39 million actions or more was ready in 7.6 to 14.2 s, against 20.
+**The 100 ms during a catch-up, which the checker counts under promise 3, is missed in 1 of 4 cases**, with 113 ms.
+
+**Result on the earlier c20810f:** apart from that same limit, no history broke a promise. Through the faults of one node the latest alert took 871 ms, and the 3.09 s did not
+recur, so its cause stays unknown. **The 100 ms during a catch-up is missed in 4 of 8 cases**, with 100 to 132 ms.
 
 ## Method
 
@@ -23,7 +27,73 @@ Latency runs from an action's due time until every healthy node and a failover c
 Two machines lost 30 to 70% of their CPU time to the hypervisor (`st` in `vmstat`). Both were replaced before the runs on c20810f,
 and none after those began. The remaining nodes averaged 2 to 7%.
 
-## Catch-up
+## Runs on f716e8f
+
+Each cell recorded two histories, on new machines, and none was repeated or discarded. Under a busy loop before each history, no machine lost more
+than 2% of its CPU time, so none was replaced. During the histories they averaged 1 to 8%. No node logged an error or a panic.
+
+| History | Nodes | Actions | Alerts, all received by the webhook | Repeated pushes, same key | Status replies | Result |
+|---|---|---|---|---|---|---|
+| Random faults, loss of quorum | 3 | 18,744,601 | 66,163 | 195 | 15,772 | Passes |
+| | 5 | 18,770,836 | 66,288 | 60 | 26,951 | Passes |
+| Catch-up, power cut | 3 | 45,210,447 | 163,962 | 0 | 6,633 | **Misses the 100 ms once** |
+| | 5 | 45,184,481 | 163,872 | 0 | 13,025 | Passes |
+
+### Random faults and loss of quorum
+
+Each cell had 23 faults in 8 minutes, one at a time. Seed 616 gave the order and the nodes of a fixed list of 22, and one more power loss
+filled the remaining time. The limit of 1,500 applied to every alert, capped disks included. Over the whole 8 minutes, p50/p99/maximum were 38/226/586
+with 3 nodes and 40/174/625 with 5. In the 25 s before the first fault, p50/p99 were 54/85 and 52/83.
+
+Cells show the worst p99/maximum in the 10 s around a fault, and in parentheses a higher maximum before the next fault.
+
+| Fault | Count | 3 nodes | 5 nodes |
+|---|---|---|---|
+| Kill | 3 | 369/400 | 257/410 |
+| Kill and empty disk | 2 | 351/405 | 298/393 (458) |
+| Pause of 2 s | 2 | 252/374 | 241/412 |
+| Pause of 30 s | 2 | 376/428 | 219/388 |
+| Power loss, one without connection resets | 5 | 355/476 | 357/480 |
+| Symmetric partition, one also from the clients | 3 | 440/511 | 480/543 |
+| One-way partition, two in each direction | 4 | 448/586 | 529/625 |
+| Disk capped for 8 s, at 20 IOPS or 1 MiB/s | 2 | 92/118 | 75/101 (108) |
+
+| Loss of quorum | Last `current` (limit 1,500), 3 and 5 nodes | Every node current after the repair |
+|---|---|---|
+| One node partitioned from its peers (worst of 6) | 952, 969 | 1.4 s, 1.4 s |
+| Every node partitioned | 956, 1,004 | 1.6 s, 1.4 s |
+| Majority paused | 1,234, 1,240 | 2.6 s, 1.6 s |
+| Majority killed | 1,222, 1,213 | 4.9 s, 7.3 s |
+
+These count from the request to inject or repair the fault, which took 0.1 s for a partition and 0.4 to 0.6 s otherwise.
+
+### Catch-up and power cut
+
+The [procedure](#catch-up-on-earlier-commits) is that of c20810f, with packet loss throughout. The p99 is the worse of the two windows.
+
+| | 3 nodes | 5 nodes |
+|---|---|---|
+| p50/p99 with no fault, 33 s before the first kill | 36/56 | 59/91 |
+| Old disk: ready, p99, maximum | 9.1 s, **113**, 297 | 14.2 s, 85, 127 |
+| Empty disk: ready, p99, maximum | 7.6 s, 74, 262 | 11.3 s, 61, 85 |
+| p50/p99 with no fault, 28 s before the power cut | 34/55 | 40/62 |
+| Latest alert through the two kills | 379 | 384 |
+| Power cut of the whole cell: first alert for a later action | 4.7 s | 6.1 s |
+
+The download of the 425 to 432 MB checkpoint took 4.8 to 10.5 s. The processes started 1.1 to 1.3 s after the request for the power cut,
+and were ready 3.4 to 6.9 s later.
+
+The miss is in both windows: 102 in the 10 s around the start, and 113 until 5 s after `/readyz`. The recorder was not collecting garbage.
+Alerts took over 100 ms at four times. The logs show what coincided with them, which does not prove a cause.
+
+| Due after the node's start | Slowest alert | At that time |
+|---|---|---|
+| 0.3 to 2.3 s | 149 | Both healthy nodes were writing a checkpoint of over 425 MB. |
+| 5.3 to 6.3 s | 101 | The download was ending. |
+| 9.3 to 10.3 s | 135 | The node had just become ready. |
+| 12.7 s | 297, of which about 270 passed before the acknowledgement | The node had taken over the leadership of a log 0.6 s earlier. |
+
+## Catch-up on earlier commits
 
 The node was killed, missed about 39 million actions, and returned with its old disk and then with an empty one. Both were repeated
 without packet loss, from a copy of the old disk. The p99 is that of the other nodes, from 2 s before the start until 5 s after `/readyz`.
@@ -70,7 +140,7 @@ requests over 100 ms in that time, and the latest alert through the two faults. 
 One node lost 30 to 70% (a) or about 30% (b) of its CPU time. A first run of the prototype recorded nothing, because the recorder started before the cell.
 The shorter delay gave fewer slow requests in every comparison, and no hedge storm. The runs are too few and too noisy to quantify its gain in p99.
 
-## Fixed faults
+## Fixed faults on c20810f
 
 One history of 22 minutes for each cell covers this section and the next: 40 million actions, 145,000 alerts, and 34,000 or 60,000 status
 replies. The webhook got every alert, and 55 or 86 pushes were repeats under the same key.
@@ -104,7 +174,7 @@ Each capped node began to hand over its logs within 0.7 s.
 
 The last two rows count from the request to inject the fault, which was 0.4 to 0.5 s before the last signal.
 
-## Random faults
+## Random faults on c20810f
 
 24 faults for each cell in 10 minutes, one at a time, with the kind and the node drawn from seed 1. Over the whole 10 minutes,
 p50/p99/maximum were 40/149/546 with 3 nodes and 45/148/573 with 5. Cells show the worst p99/maximum in the 10 s around a fault, and in
