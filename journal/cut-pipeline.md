@@ -89,5 +89,6 @@ recorder collected garbage meanwhile. p99 of the other clusters, two stalls each
 | And the recorder's collection moved, while the machine was busier (p50 52 to 56 ms instead of 33) | 145, 155 |
 | And the cheaper block codec (p50 45 to 47) | 106, 133 |
 | And cheaper parsing and ledgers, and batches of 12 ms (p50 25) | 62, 96 |
+| c20810f and f716e8f, alone on all 32 vCPUs; their hot paths are the same | 93, 80 and 40, 39 |
 
 A result for each cluster was not built. A cut's result still waits for its slowest cluster.

@@ -36,7 +36,7 @@ The injected power loss keeps removals, and tears no write. The simulation cover
 Two first attempts failed the suite for the wrong reason. Reordering the evaluated actions also reordered the result, which its
 decoder refused. Removing the compare-and-set together with a new leader's wait for earlier terms made the leader panic. A correct leader
 proposes no result twice, so that build now also repeats each proposal. These runs were on 8d895e3 and d156e95. The first
-defect was later adapted to a change of the log writer, and since then has only been compiled.
+defect was later adapted to a change of the log writer. All five were detected again on 3ff5877.
 
 ## Bugs found
 
@@ -48,8 +48,9 @@ All findings are about time. The model tests found [one panic](trace-tests.md).
 | Late alerts through one node's failure on separate machines, although elections took 0.4 s | Up to 7.8 s with 3 nodes and 4.2 s with 5; 15.2 s with two of five down | The client hedged every request to every node during an election. It now has a [hedge budget](client.md). | Up to 1.3 s (once 3.1 s) and 1.4 s; 0.5 s |
 | Catch-up on separate machines | 64 to 70 s with the old disk, 31 to 37 s empty | A node loaded its own checkpoint first, and then fetched a stale one. See [catch-up](catch-up.md). | 12 to 13 s, and 10 to 15 s |
 | Restart of the whole cell there | Ready after 18 to 28 s | The same changes | 9 to 12 s |
-| When a 30-minute gap filled, all other clusters got 429 | Not drained after 120 s | Each cut took 131,072 waiting actions. It now takes 8,192. See [cuts](cut-pipeline.md). | Other clusters keep up. The drain still takes just over 120 s. |
-| After a stall, clusters on other logs are delayed | p99 71 and 100.3 ms, against a limit of 100 | The backlog shared their cuts. Cuts now grow gradually. | Not fixed: p99 75 to 222 ms |
+| When a 30-minute gap filled, all other clusters got 429 | Not drained after 120 s | Each cut took 131,072 waiting actions. It now takes 8,192. See [cuts](cut-pipeline.md). | Other clusters keep up. The drain took just over 120 s on contended cores, and 35 s with faster codecs and ledgers. |
+| After a stall, clusters on other logs are delayed | p99 71 and 100.3 ms, against a limit of 100 | The backlog shared their cuts. Cuts now grow gradually. | p99 75 to 222 ms; [38 to 40 ms](cut-pipeline.md#other-clusters-when-a-stalled-log-resumes) with less CPU for each action |
+| A returning node delays the others | p99 255 to 312 ms | [A stale checkpoint, and three other causes](catch-up.md#a-stale-checkpoint-again) | 52 to 74 ms |
 
 Other changes landed between the two runs on separate machines (4 tenant logs instead of 8, batches in phase), so the gains
 there cannot be attributed to one fix each. In the first run, the cell of 3 was still receiving the end of its backlog when the
@@ -69,11 +70,82 @@ old disk returned.
   run did not record the difference, so this cause is inferred from the checkpoint format.
 - **The replacement of a dead node removed it first.** The cell refuses to go below 3 voters, as documented.
 
+- **The recorder's garbage collection** took every core for 0.3 to 1.8 s, every 7 to 28 s, in the process that also forwards the peer
+  traffic. It now collects before a measurement, and less often.
+- **A lost window had to appear together with its snapshot.** The first full-size run of that step showed it some 50 ms earlier, while the
+  chain gave `unchecked` to the actions in it. The contract allows that, and the checker now does.
+- **Too many cells, again.** Three cells with TLS on the 32 vCPUs had a median of up to 268 ms around harmless faults. We stopped the third after
+  7 minutes and four passed scenarios. The `RandomFaults` run next to it (c20810f) failed in those minutes, with one alert after 2.6 s during a pause of 30 s,
+  of which 1.6 s passed in the source. Its latest alert afterwards took 1.07 s. It was run once more, on the final code with one other cell.
+
+These changes were [reviewed independently](separate-machine-faults.md#review-of-the-changes-to-the-suite).
+
 ## Results
+
+One run of each scenario on f716e8f at 30,000 actions/s, with TLS and webhooks, on an AMD EPYC machine with 32 vCPUs. Two cells ran at a time, and
+`StalledShard` alone. Times are in ms.
+
+| Scenario | Result | p99/maximum in the 10 s around each fault, in order | Maximum until healthy again |
+|---|---|---|---|
+| `AlertStorm-3` | pass | 340/450, 326/414 | 450 |
+| `AlertStorm-5` | pass | 148/374, 319/414 | 414 |
+| `BackupAndRestore-3` | pass | 44/85 | 85 |
+| `BackupAndRestore-5` | pass | 100/149 | 149 |
+| `CellPowerCut-3` | pass |  |  |
+| `CellPowerCut-5` | pass |  |  |
+| `ClockJumps-3` | pass | 36/48, 38/43, 37/44, 38/43, 37/41, 45/80 | 80 |
+| `ClockJumps-5` | pass | 42/52, 43/55, 42/57, 42/60, 75/94, 48/63 | 94 |
+| `FlippedBits-3` | pass | 376/439, 302/367, 250/355, 289/337 | 439 |
+| `FlippedBits-5` | pass | 303/367, 252/371, 229/357, 271/365 | 371 |
+| `FullDisk-3` | pass | 84/111, 513/577 | 577 |
+| `FullDisk-5` | pass | 45/64, 386/504 | 504 |
+| `HungDisk-3` | pass | 42/54, 478/563 | 563 |
+| `HungDisk-5` | pass | 40/60, 387/503 | 503 |
+| `Kill-3` | pass | 236/331, 305/368, 234/338 | 368 |
+| `Kill-5` | pass | 249/347, 178/353, 310/382 | 382 |
+| `LongPause-3` | pass | 240/325, 325/393, 315/387 | 393 |
+| `LongPause-5` | pass | 243/333, 223/334, 193/388 | 388 |
+| `LostDisk-3` | pass | 243/363, 330/358, 277/360, 255/359 | 363 |
+| `LostDisk-5` | pass | 288/412, 364/430, 207/353, 275/364 | 430 |
+| `LostDiskWithLaggingPeers-3` | pass |  |  |
+| `LostDiskWithLaggingPeers-5` | pass |  |  |
+| `LostHistory-3` | pass |  |  |
+| `LostHistory-5` | pass |  |  |
+| `Membership-3` | pass | 43/57, 42/49, 388/461, 229/350, 41/71, 240/368, 39/57, 267/364 | 461 |
+| `OneWayPartition-3` | pass | 256/335, 455/564, 314/388, 326/484 | 564 |
+| `OneWayPartition-5` | pass | 44/312, 357/473, 191/351, 274/368 | 473 |
+| `Overload-3` | pass |  |  |
+| `Overload-5` | pass |  |  |
+| `PowerLoss-3` | pass | 300/365, 258/349, 308/375 | 375 |
+| `PowerLoss-5` | pass | 368/419, 188/364, 170/336 | 419 |
+| `QuorumLoss-3` | pass |  |  |
+| `QuorumLoss-5` | pass |  |  |
+| `RollingRestart-3` | pass | 44/89 | 89 |
+| `RollingRestart-5` | pass | 78/109 | 234 |
+| `ShortPause-3` | pass | 233/320, 237/367, 305/371 | 371 |
+| `ShortPause-5` | pass | 259/341, 87/350, 300/373 | 373 |
+| `SlowDisk-3` | pass | 59/73, 61/80, 42/51, 500/607 | 607 |
+| `SlowDisk-5` | pass | 46/63, 54/71, 39/56, 487/608 | 608 |
+| `StalledShard-3` | pass | 1939/2004, 39/45, 1960/2032, 38/49 | 2032 |
+| `StalledShard-5` | pass | 1948/2004, 40/47, 1943/2022, 39/53 | 2022 |
+| `SymmetricPartition-3` | pass | 256/344, 271/365, 436/546 | 546 |
+| `SymmetricPartition-5` | pass | 302/391, 126/367, 402/511 | 511 |
+| `TwoOfFiveDown-5` | pass | 354/425, 322/466, 501/614, 732/834 | 834 |
+| `UnstablePartition-3` | pass | 224/334, 481/566, 388/442, 288/415 | 566 |
+| `UnstablePartition-5` | pass | 167/307, 459/533, 319/422, 309/438 | 533 |
+
+| Test | Commit | Result |
+|---|---|---|
+| `RandomFaults` | f716e8f | Passes: 142 faults and 56M actions, latest alert 810 ms. The node that was never restarted had medians of 1,225, 1,336 and 1,352 MiB in the three thirds, and at most 2,525 MiB on disk. |
+| `OpenGap` | c20810f | Passes: drained in 35 s, during which the other clusters had a p50 of 187 ms and a p99 of 386. Memory grew by 17% at most, and the disk to 3,041 MiB. |
+| `TestCatchUp`, alone | c20810f | Passes: ready after 7.1 to 7.5 s, with a p99 on the others of 74 and 52 ms (3 nodes), and 57 and 57 ms (5 nodes) |
+| `StalledShard`, alone | c20810f | Passes, with a p99 in the other clusters of 66 and 60 ms (3 nodes), and 93 and 80 ms (5 nodes) |
+
+## Earlier results
 
 ### One machine
 
-This is the newest run of each scenario at 30,000 actions/s, on an AMD EPYC machine with 32 vCPUs that ran up to three other cells at
+This was then the newest run of each scenario at 30,000 actions/s, on an AMD EPYC machine with 32 vCPUs that ran up to three other cells at
 the same time. There was no time to repeat the whole suite on one commit. The node's code is the same in e67d01c, 2da8385 and 4dc98d4. "TLS" runs
 from d156e95 on also had webhooks. Times are in ms.
 
