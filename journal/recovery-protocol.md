@@ -63,3 +63,20 @@ from campaigning. A node-level heartbeat that says "I hear you" and lists the gr
 
 If only the link between two nodes is cut, both keep a quorum, but the control leader cannot read a tenant log that the
 other leads. Hence the rule that a node with fewer connections than a peer hands over.
+
+## A floor that no log reaches
+
+Seed 2131 of the replica simulation stalled one group of five nodes for good. n2 returned with an old disk and took its floor from n3, the
+only node with some uncommitted entries. n3 lost its disk 7 ms later. The other three could still have elected a leader, but a power cut
+of the cell made them inherit the floor. Nothing was lost, and the status named n3.
+
+| Option | Why not |
+|---|---|
+| Ignore inherited floors once every voter has reported | The reports are not simultaneous. A peer can report, catch up, and become the only holder within one round. |
+| The same after two identical rounds | Correct if only a minority of the disks was lost. After a power cut no node can prove that, and a majority's loss would pass silently. |
+| Keep the term of each disk loss, to count them | Not designed yet |
+
+So the wait stays, as a documented limit. The simulation now applies the operator's override if, after overlapping disk losses, every node has had a
+floor beyond all logs for 10 s. It still requires progress and every committed entry afterwards. An independent review found its safety
+checks as strict and its progress check weaker; the condition was then narrowed as that review asked. This schedule has no test apart from that
+seed, and the whole-cell simulation has no override.
