@@ -76,7 +76,6 @@ of the cell made them inherit the floor. Nothing was lost, and the status named 
 | The same after two identical rounds | Correct if only a minority of the disks was lost. After a power cut no node can prove that, and a majority's loss would pass silently. |
 | Keep the term of each disk loss, to count them | Not designed yet |
 
-So the wait stays, as a documented limit. The simulation now applies the operator's override if, after overlapping disk losses, every node has had a
-floor beyond all logs for 10 s. It still requires progress and every committed entry afterwards. An independent review found its safety
-checks as strict and its progress check weaker; the condition was then narrowed as that review asked. This schedule has no test apart from that
-seed, and the whole-cell simulation has no override.
+We first let the replica simulation apply the operator's override in this state. The seed then passed, with every committed entry. An independent
+review found that check of progress weaker, and the stall within the stated assumptions, so we withdrew the change. Whole-cell seed 2555 ends
+the same way, with three of five nodes holding the floor. **Both seeds still fail**, until the protocol can lower such a floor.

@@ -47,3 +47,6 @@ nodes and a source that hedges after 250 ms. It shows what the timers allow, not
 | Power loss; pause; kill | 417; 426; 434 ms |
 | One link cut | 468 ms |
 | Flapping partition | 876 ms |
+
+On f716e8f, 9,999 of the whole-cell seeds 1 to 10,000 pass, and as many replica seeds. The other two are safe but
+[make no progress](recovery-protocol.md#a-floor-that-no-log-reaches).

@@ -40,9 +40,7 @@ type Cell struct {
 	nodes    map[string]Node
 	// damaged names the nodes that have lost synced writes since the cell was last fully recovered.
 	damaged []string
-	// overlappingLosses names the nodes that lost their disk while another still recovered from such a loss.
-	overlappingLosses []string
-	change            *membershipChange
+	change  *membershipChange
 }
 
 // NewCell adds size machines to world, and starts no node.
@@ -112,7 +110,7 @@ func (c *Cell) StopNode(name string) {
 }
 
 // ReserveDiskLoss admits the loss of a minority of the disks, counted since every member last had a complete log.
-// Each loss needs the undamaged nodes to have recovered, or their vote floors could become unreachable: that is safe,
+// Each loss needs the other nodes to have recovered, or their vote floors could become unreachable: that is safe,
 // but needs the operator's override.
 func (c *Cell) ReserveDiskLoss(name string) bool {
 	unrecovered := slices.DeleteFunc(c.GetMembers(), func(member string) bool {
@@ -123,7 +121,7 @@ func (c *Cell) ReserveDiskLoss(name string) bool {
 		return !status.IsRecovering && !status.HasVoteFloor && c.nodes[member].IsStateDurable()
 	})
 	if len(unrecovered) == 0 {
-		c.damaged, c.overlappingLosses = nil, nil
+		c.damaged = nil
 	}
 	voterCount := len(c.members)
 	if c.change != nil {
@@ -135,14 +133,8 @@ func (c *Cell) ReserveDiskLoss(name string) bool {
 	}
 	c.logger.Info("losing synced writes", "node", name)
 	c.damaged = append(c.damaged, name)
-	if slices.ContainsFunc(unrecovered, func(member string) bool { return member != name }) {
-		c.overlappingLosses = append(c.overlappingLosses, name)
-	}
 	return true
 }
-
-// MayHaveLostFloor reports whether name lost its disk while another node's vote floor may have depended on it.
-func (c *Cell) MayHaveLostFloor(name string) bool { return slices.Contains(c.overlappingLosses, name) }
 
 // StallGroup stalls a random tenant log on the nodes that are running, for duration.
 func (c *Cell) StallGroup(duration time.Duration) {
