@@ -138,6 +138,7 @@ One run of each scenario on f716e8f at 30,000 actions/s, with TLS and webhooks, 
 |---|---|---|
 | `RandomFaults` | f716e8f | Passes: 142 faults and 56M actions, latest alert 810 ms. The node that was never restarted had medians of 1,225, 1,336 and 1,352 MiB in the three thirds, and at most 2,525 MiB on disk. |
 | `OpenGap` | c20810f | Passes: drained in 35 s, during which the other clusters had a p50 of 187 ms and a p99 of 386. Memory grew by 17% at most, and the disk to 3,041 MiB. |
+| `TestCatchUp`, alone | f716e8f | Passes: ready after 4.8 to 5.5 s, with a p99 on the others of 37 to 39 ms |
 | `TestCatchUp`, alone | c20810f | Passes: ready after 7.1 to 7.5 s, with a p99 on the others of 74 and 52 ms (3 nodes), and 57 and 57 ms (5 nodes) |
 | `StalledShard`, alone | c20810f | Passes, with a p99 in the other clusters of 66 and 60 ms (3 nodes), and 93 and 80 ms (5 nodes) |
 
