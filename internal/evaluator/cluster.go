@@ -31,8 +31,8 @@ type cluster struct {
 	// reported is the state in the cluster's last result.
 	reported ChainState
 
-	// outcome belongs to the running task.
-	outcome
+	// result belongs to the running task.
+	result ClusterResult
 
 	// Tasks do not use the other fields. The cluster is in Evaluator.scheduled until Evaluator.finishedCutCount
 	// reaches scheduledThrough.
@@ -117,8 +117,8 @@ func (e *Evaluator) runTask(t *task) error {
 	if err := e.evaluateCluster(t); err != nil {
 		return fmt.Errorf("cut %d of cluster %s: %w", t.cut.Number, c.name, err)
 	}
-	c.isChanged = c.result.hasEvents() || c.result.State != c.reported
-	t.outcome, c.reported, c.outcome = c.outcome, c.result.State, outcome{}
+	t.isChanged = c.result.hasEvents() || c.result.State != c.reported
+	t.result, c.reported, c.result = c.result, c.result.State, ClusterResult{}
 	return nil
 }
 
@@ -134,9 +134,9 @@ func (e *Evaluator) evaluateCluster(t *task) (err error) {
 			c.addArrival(&run[index])
 		}
 	}
-	if c.chain != nil && e.recoverPanic(c, func() { err = e.advanceChain(c, e.newStep(t), t.cut.Time) }) != nil {
+	if c.chain != nil && e.recoverPanic(c, func() { err = e.advanceChain(t) }) != nil {
 		c.result.Unmatched, c.chain, c.ledger = append(c.result.Unmatched, c.chain.SalvageVersions()...), nil, nil
-		c.remainder, err = remainder{}, e.store.DeletePrefixes(kv.OwnerPrefix(c.name))
+		t.remainder, err = remainder{}, e.store.DeletePrefixes(kv.OwnerPrefix(c.name))
 	}
 	if c.chain == nil {
 		c.reportWithoutChain()
@@ -145,16 +145,18 @@ func (e *Evaluator) evaluateCluster(t *task) (err error) {
 	if err == nil && t.cut.spillsAged {
 		err = c.chain.SpillAged()
 	}
-	c.remainder.unspilledCount = c.chain.CountUnspilled()
+	t.remainder.unspilledCount = c.chain.CountUnspilled()
 	return err
 }
 
-func (e *Evaluator) advanceChain(c *cluster, step sequence.Step, now time.Time) error {
-	output, err := c.chain.Advance(step)
+func (e *Evaluator) advanceChain(t *task) error {
+	c, now := t.cluster, t.cut.Time
+	output, err := c.chain.Advance(e.newStep(t))
 	if err != nil {
 		return err
 	}
-	c.remainder.isOverBudget, c.remainder.neededBarrier, c.hasLateArrival = output.Stop == sequence.StopBudget, output.NeedsBarrier, output.HasLateArrival
+	t.remainder = remainder{isOverBudget: output.Stop == sequence.StopBudget, neededBarrier: output.NeedsBarrier}
+	t.hasLateArrival = output.HasLateArrival
 	c.result.Unchecked, c.result.Unmatched = output.Unchecked, output.Unmatched
 	c.result.LostWindows, c.result.Faults = output.LostWindows, output.Faults
 	if len(output.Ready) >= minParallelDigestCount {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -164,6 +165,7 @@ func (e *Evaluator) rotateHistories() error {
 
 func visitInParallel(clusters []*cluster, visit func(index int, c *cluster) error) error {
 	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, c := range clusters {
 		group.Go(func() error { return visit(index, c) })
 	}
