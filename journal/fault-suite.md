@@ -71,7 +71,8 @@ old disk returned.
 - **The replacement of a dead node removed it first.** The cell refuses to go below 3 voters, as documented.
 
 - **The recorder's garbage collection** took every core for 0.3 to 1.8 s, every 7 to 28 s, in the process that also forwards the peer
-  traffic. It now collects before a measurement, and less often.
+  traffic. It now collects before a measurement, and less often. That call blocked at first, which lengthened two waits by
+  its duration, also in the results below. It now runs during those waits.
 - **A lost window had to appear together with its snapshot.** The first full-size run of that step showed it some 50 ms earlier, while the
   chain gave `unchecked` to the actions in it. The contract allows that, and the checker now does.
 - **Too many cells, again.** Three cells with TLS on the 32 vCPUs had a median of up to 268 ms around harmless faults. We stopped the third after

@@ -75,7 +75,7 @@ func catchUpAfterMissedActions(r *run) {
 
 // measureCatchUp starts node, whose disk holds at most storedCount actions.
 func (r *run) measureCatchUp(node *localcell.Node, disk string, storedCount int) {
-	recorder.CollectGarbage()
+	go recorder.CollectGarbage()
 	time.Sleep(faultDuration) // The measured time starts 2 s before the node does, and must not include the kill.
 	missedCount := r.recorder.CountActions() - storedCount
 	require.GreaterOrEqual(r, missedCount, missedActionCount)

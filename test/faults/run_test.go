@@ -85,7 +85,7 @@ func runScenario(t *testing.T, binary string, s scenario, nodeCount int) error {
 	var steps sync.WaitGroup
 	steps.Go(func() {
 		r.waitUntilHealthy()
-		recorder.CollectGarbage()
+		go recorder.CollectGarbage()
 		r.recorder.SetRate(r.rate)
 		time.Sleep(3 * time.Second)
 		s.injectFaults(r)
