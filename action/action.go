@@ -14,7 +14,7 @@ const (
 	MaxNameBytes    = 512
 	MaxLineBytes    = 4 << 20
 	MaxRequestBytes = 32 << 20
-	// MaxSnapshotParts bounds Snapshot.Parts.
+	// MaxSnapshotParts bounds Snapshot.Parts and Transaction.Parts.
 	MaxSnapshotParts = 1 << 16
 )
 
@@ -44,6 +44,18 @@ func (a *Action) ID() string { return FormatID(a.Cluster, a.Version) }
 func (a *Action) IsSnapshot() bool {
 	_, isSnapshot := a.Body.(*Snapshot)
 	return isSnapshot
+}
+
+// GetPart returns the index of a among the parts of its snapshot or transaction. Any other action is part 0 of 1.
+func (a *Action) GetPart() (part, parts int) {
+	switch body := a.Body.(type) {
+	case *Snapshot:
+		return body.Part, body.Parts
+	case *Transaction:
+		return body.Part, body.Parts
+	default:
+		return 0, 1
+	}
 }
 
 // IsHeartbeat reports whether the body is a Heartbeat, which gets no verdict.

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/simulator"
-	"github.com/to-harbor/plimsoll/internal/simulator/load"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 )
 
 // recordTrace returns steady-state actions of one cluster of the reference fleet.
@@ -80,4 +80,21 @@ func BenchmarkEncodings(b *testing.B) {
 
 func BenchmarkDigest(b *testing.B) {
 	runPerAction(b, splitTrace(b, 1), 1, func(batch []action.Action) { batch[0].Digest() })
+}
+
+// BenchmarkReusedDecoding does what a node does with each committed action before its step.
+func BenchmarkReusedDecoding(b *testing.B) {
+	const batchLength = 1000
+	var blocks [][]byte
+	for _, batch := range splitTrace(b, batchLength) {
+		blocks = append(blocks, blockEncoding.encode(batch))
+	}
+	var buffer action.BlockBuffer
+	runPerAction(b, blocks, batchLength, func(block []byte) {
+		actions, err := buffer.Decode(block, action.BlockBase{})
+		if err != nil {
+			b.Fatal(err)
+		}
+		action.CacheDigests(actions)
+	})
 }

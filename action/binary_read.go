@@ -27,7 +27,8 @@ func (p *Parser) ParseBinary(data []byte) ([]Action, error) {
 	for offset := 0; offset < len(data); {
 		var payload []byte
 		actions = extendActions(actions)
-		if payload, offset = readBatchRecord(data, offset); offset < 0 {
+		payload, offset = readBatchRecord(data, offset)
+		if offset < 0 {
 			return nil, &LineError{len(actions), errMalformedBinary}
 		}
 		if err := p.readValidAction(payload, &actions[len(actions)-1]); err != nil {
@@ -52,8 +53,11 @@ func countBinaryActions(data []byte) int {
 func readRecord(data []byte, offset int) (tag, integer uint64, next int) {
 	if offset < len(data) && data[offset] < varintContinuation {
 		tag, next = uint64(data[offset]), offset+1
-	} else if tag, next = readVarint(data, offset); next < 0 {
-		return 0, 0, next
+	} else {
+		tag, next = readVarint(data, offset)
+		if next < 0 {
+			return 0, 0, next
+		}
 	}
 	integer, next = readVarint(data, next)
 	switch {
@@ -104,7 +108,8 @@ func (p *Parser) readBinaryMessage(data []byte, s *schema, message unsafe.Pointe
 			}
 		}
 		tag, integer, next := readRecord(data, offset)
-		if offset = next; offset < 0 {
+		offset = next
+		if offset < 0 {
 			return errMalformedBinary
 		}
 		isVarint, index := tag&7 == uint64(protowire.VarintType), tag>>3-1
@@ -143,7 +148,7 @@ func (p *Parser) readBinaryBody(tag uint64, payload []byte, parent *schema, body
 	if err != nil {
 		return err
 	}
-	if err := p.readBinaryMessage(payload, bodySchemas[kind], message, nil); err != nil {
+	if err := p.readBinaryMessage(payload, kindTable[kind].schema, message, nil); err != nil {
 		return wrapField(kind.String(), err)
 	}
 	return nil
@@ -163,7 +168,7 @@ func (p *Parser) readBinaryItem(payload []byte, f *field, list unsafe.Pointer) e
 	case typeLabels:
 		return p.readBinaryMessage(payload, labelSchema, unsafe.Pointer(p.labels.extend((*[]Label)(list))), nil)
 	case typeBodies:
-		return p.readBinaryMessage(payload, objectSchema, nil, p.bodies.extend((*[]Body)(list)))
+		return p.readBinaryMessage(payload, f.items, nil, p.bodies.extend((*[]Body)(list)))
 	case typeMessages:
 		return p.readBinaryMessage(payload, f.items, f.extend(&p.arena, list), nil)
 	default:

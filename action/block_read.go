@@ -3,12 +3,15 @@ package action
 import (
 	"cmp"
 	"errors"
+	"math/bits"
+	"slices"
 	"sync"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/to-harbor/plimsoll/internal/codec"
+	"github.com/to-harbor/plimsoll/internal/base/codec"
+	"github.com/to-harbor/plimsoll/internal/base/uuidtext"
 )
 
 var errMalformedBlock = errors.New("the action block is malformed")
@@ -18,6 +21,20 @@ var blockReaderPool = sync.Pool{New: func() any { return &blockReader{decompress
 // DecodeBlock is the inverse of AppendBlock. It checks the structure of data but does not validate the actions
 // again. The actions do not alias data.
 func DecodeBlock(data []byte) ([]Action, error) {
+	buffer := BlockBuffer{actions: slab[Action]{items: []Action{}}}
+	return buffer.Decode(data, BlockBase{})
+}
+
+// BlockBuffer is the memory of one decoded block, which a later block can reuse. The zero value is empty.
+type BlockBuffer struct {
+	arena   arena
+	actions slab[Action]
+	text    []byte
+}
+
+// Decode is the inverse of base.AppendBlock. It overwrites the actions of the preceding call, with all their strings
+// and lists.
+func (b *BlockBuffer) Decode(data []byte, base BlockBase) ([]Action, error) {
 	input := stream{data: data}
 	header, err := readBlockHeader(&input)
 	if err != nil {
@@ -27,7 +44,13 @@ func DecodeBlock(data []byte) ([]Action, error) {
 	if err := r.startBlock(header, &input); err != nil {
 		return nil, err
 	}
-	actions := make([]Action, header.actionCount)
+	b.arena.resetSlabs()
+	b.actions.reset(header.actionCount)
+	b.text = slices.Grow(b.text[:0], header.stringBytes)[:header.stringBytes]
+	r.arena = &b.arena
+	r.setBase(base)
+	r.output = stream{data: b.text}
+	actions := b.actions.allocateItems(header.actionCount)
 	for index := range actions {
 		r.readAction(&actions[index])
 	}
@@ -35,9 +58,28 @@ func DecodeBlock(data []byte) ([]Action, error) {
 		return nil, errMalformedBlock
 	}
 	clear(r.table)
-	r.arena, r.blockContext, r.random, r.output = arena{}, blockContext{}, stream{}, stream{}
+	r.arena, r.random, r.output = nil, stream{}, stream{}
+	r.resetContext()
 	blockReaderPool.Put(r)
 	return actions, nil
+}
+
+// Invalidate destroys the decoded actions, so that code which has kept one gives wrong results at once.
+func (b *BlockBuffer) Invalidate() {
+	b.arena.resetSlabs()
+	b.actions.reset(0)
+	for index := range b.text {
+		b.text[index] = '?'
+	}
+}
+
+// MeasureBytes returns the memory of the buffer, besides that of infrequent bodies.
+func (b *BlockBuffer) MeasureBytes() int {
+	byteCount := int(unsafe.Sizeof(*b)) + cap(b.text) + b.actions.measureBytes()
+	for _, measured := range b.arena.listSlabs() {
+		byteCount += measured.measureBytes()
+	}
+	return byteCount
 }
 
 // MeasureBlock returns the number of actions in a block and about its size before compression, without decoding it.
@@ -48,20 +90,21 @@ func MeasureBlock(data []byte) (actionCount, uncompressedBytes int) {
 }
 
 type blockHeader struct {
+	version                             uint64
 	actionCount, stringBytes, codeBytes int
-	counts                              slabCounts
 }
 
 // readBlockHeader bounds every count by codeBytes, which blockReader.startBlock checks before it allocates.
 func readBlockHeader(input *stream) (header blockHeader, err error) {
-	if version := input.readUnsigned(); version != blockFormatVersion {
-		return header, codec.NewVersionError("action block", version, blockFormatVersion)
+	header.version = input.readUnsigned()
+	if header.version < oldestBlockFormatVersion || header.version > blockFormatVersion {
+		return blockHeader{}, codec.NewVersionError("action block", header.version, blockFormatVersion)
 	}
 	header.actionCount = input.readCount(maxBlockStreamBytes)
 	header.stringBytes = input.readCount(maxBlockStreamBytes)
 	header.codeBytes = input.readCount(maxBlockStreamBytes)
-	for index := range header.counts {
-		header.counts[index] = input.readCount(header.codeBytes)
+	for index := 0; header.version == oldestBlockFormatVersion && index < obsoleteHeaderFieldCount; index++ {
+		input.readUnsigned()
 	}
 	if input.isMalformed || header.actionCount > header.codeBytes || header.stringBytes > header.codeBytes*MaxNameBytes {
 		return blockHeader{}, errMalformedBlock
@@ -86,7 +129,8 @@ func (s *stream) readUnsigned() uint64 {
 		return uint64(s.data[offset])
 	}
 	value, next := readVarint(s.data, s.offset)
-	if s.offset = next; next < 0 {
+	s.offset = next
+	if next < 0 {
 		s.markMalformed()
 	}
 	return value
@@ -115,13 +159,14 @@ func (s *stream) takeBytes(count int) []byte {
 func (s *stream) readBytes() []byte { return s.takeBytes(s.readCount(len(s.data))) }
 
 type blockReader struct {
-	arena
+	*arena
 	blockContext
 	decompressor        streamDecompressor
 	codes, text, random stream
 	// output is the memory of the decoded strings.
-	output stream
-	table  []string
+	output          stream
+	table           []string
+	hasSparseFields bool
 }
 
 func (r *blockReader) startBlock(header blockHeader, input *stream) error {
@@ -132,23 +177,24 @@ func (r *blockReader) startBlock(header blockHeader, input *stream) error {
 		return cmp.Or(err, errMalformedBlock)
 	}
 	r.codes, r.text, r.random = stream{data: data[:header.codeBytes]}, stream{data: data[header.codeBytes:]}, stream{data: random}
-	r.output = stream{data: make([]byte, header.stringBytes)}
 	r.table = append(r.table[:0], predefinedStrings...)
-	r.reserve(header.counts)
+	r.hasSparseFields = header.version > oldestBlockFormatVersion
 	return nil
 }
 
 func (r *blockReader) readAction(a *Action) {
 	flags := r.codes.readUnsigned()
-	kind := Kind(flags & kindMask)
+	kind := unpackKind(flags)
 	if !kind.isValid() {
 		r.codes.markMalformed()
 		return
 	}
-	if a.Cluster = r.cluster; flags&flagNewCluster != 0 {
+	a.Cluster = r.cluster
+	if flags&flagNewCluster != 0 {
 		a.Cluster = r.readString(&r.cluster)
 	}
-	if a.PrevVersion = r.version; flags&flagUnlinked != 0 {
+	a.PrevVersion = r.version
+	if flags&flagUnlinked != 0 {
 		a.PrevVersion += protowire.DecodeZigZag(r.codes.readUnsigned())
 	}
 	r.version = a.PrevVersion + int64(r.codes.readUnsigned())
@@ -156,7 +202,7 @@ func (r *blockReader) readAction(a *Action) {
 	a.Version, a.Time, a.ActorInferred = r.version, r.time, flags&flagActorInferred != 0
 	a.Actor = r.readString(&r.actors[kind])
 	a.Tenant = r.readString(&r.tenant)
-	r.readMessage(bodySchemas[kind], r.allocateBody(&a.Body, kind))
+	r.readMessage(kindTable[kind].schema, r.allocateBody(&a.Body, kind))
 }
 
 func (r *blockReader) readString(previous *string) string {
@@ -177,9 +223,9 @@ func (r *blockReader) readString(previous *string) string {
 
 func (r *blockReader) readNewString(code uint64, previous string) string {
 	if code == codeUUID {
-		packed, text := r.random.takeBytes(uuidBytes), r.output.takeBytes(uuidTextBytes)
-		if len(packed) == uuidBytes && len(text) == uuidTextBytes {
-			unpackUUID((*[uuidTextBytes]byte)(text), (*[uuidBytes]byte)(packed))
+		packed, text := r.random.takeBytes(uuidtext.PackedBytes), r.output.takeBytes(uuidtext.TextBytes)
+		if len(packed) == uuidtext.PackedBytes && len(text) == uuidtext.TextBytes {
+			uuidtext.Unpack((*[uuidtext.TextBytes]byte)(text), (*[uuidtext.PackedBytes]byte)(packed))
 		}
 		return aliasString(text)
 	}
@@ -194,8 +240,12 @@ func (r *blockReader) readNewString(code uint64, previous string) string {
 }
 
 func (r *blockReader) readMessage(s *schema, message unsafe.Pointer) {
-	for index := range s.fields {
-		f := &s.fields[index]
+	var sparseFields uint64
+	if s.denseCount < len(s.fields) && r.hasSparseFields {
+		sparseFields = uint64(r.codes.readCount(1<<(len(s.fields)-s.denseCount) - 1))
+	}
+	for remaining := s.listStoredFields(sparseFields); remaining != 0; remaining &= remaining - 1 {
+		f := &s.fields[bits.TrailingZeros64(remaining)]
 		switch value := f.getAddress(message); f.valueType {
 		case typeString:
 			*(*string)(value) = r.readString(r.getPrevious(f, 0))
@@ -232,20 +282,20 @@ func (r *blockReader) readList(f *field, list unsafe.Pointer, count int) {
 	case typeBodies:
 		objects := r.bodies.allocateItemsInto(list, count)
 		for index := range objects {
-			r.readObject(&objects[index])
+			r.readNestedBody(&objects[index], f.items.container)
 		}
 	default:
 		for range count {
-			r.readMessage(f.items, f.extend(&r.arena, list))
+			r.readMessage(f.items, f.extend(r.arena, list))
 		}
 	}
 }
 
-func (r *blockReader) readObject(object *Body) {
-	kind := Kind(r.codes.readCount(kindMask))
-	if !kind.isValid() || kind.checkObject() != nil {
+func (r *blockReader) readNestedBody(object *Body, container containers) {
+	kind := Kind(r.codes.readCount(int(kindCount)))
+	if !kind.isValid() || kind.checkContainer(container) != nil {
 		r.codes.markMalformed()
 		return
 	}
-	r.readMessage(bodySchemas[kind], r.allocateBody(object, kind))
+	r.readMessage(kindTable[kind].schema, r.allocateBody(object, kind))
 }

@@ -2,6 +2,7 @@ package action_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"unicode/utf8"
@@ -16,7 +17,7 @@ func newRelease(version int64, claim string) action.Action {
 	return action.Action{Cluster: "eu-1", Version: version, PrevVersion: version - 1, Body: &action.Release{Claim: claim}}
 }
 
-// The evaluator recovers from a panic in one cluster, and then encodes the blocks of the others.
+// A node recovers from a panic in one cluster, and then encodes the blocks of the others.
 func TestPanicWhileEncodingDoesNotCorruptLaterBlocks(t *testing.T) {
 	for range 10 {
 		require.Panics(t, func() { blockEncoding.encode([]action.Action{newRelease(1, "a"), {Cluster: "eu-1"}}) })
@@ -89,4 +90,22 @@ func TestStringsWithCommonPrefixesRoundTrip(t *testing.T) {
 		}
 		requireRoundTrips(t, actions)
 	})
+}
+
+// Release 0.1.0 encoded the block and computed the digests.
+func TestBlockOfFormat3DecodesWithTheSameDigests(t *testing.T) {
+	lines, err := os.ReadFile("testdata/format3.jsonl")
+	require.NoError(t, err)
+	expected, err := action.ParseJSONLines(lines)
+	require.NoError(t, err)
+	block, err := os.ReadFile("testdata/format3.block")
+	require.NoError(t, err)
+	actual, err := action.DecodeBlock(block)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	var digestSum uint64
+	for index := range actual {
+		digestSum += actual[index].Digest()
+	}
+	require.Equal(t, uint64(0xc3a964c0c98256eb), digestSum)
 }

@@ -2,35 +2,39 @@ package action
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/to-harbor/plimsoll/internal/base/uuidtext"
 )
 
 // AppendBlock appends valid actions in the compact form in which they are stored. The result depends only on actions.
-func AppendBlock(dst []byte, actions []*Action) []byte {
+func AppendBlock(dst []byte, actions []*Action) []byte { return BlockBase{}.AppendBlock(dst, actions) }
+
+// AppendBlock is the function AppendBlock, but the result can be decoded only with base.
+func (base BlockBase) AppendBlock(dst []byte, actions []*Action) []byte {
 	w := blockWriterPool.Get().(*blockWriter)
 	w.startBlock()
+	w.setBase(base)
 	for _, a := range actions {
-		body, message := w.writeKind(a.Body)
+		body, message := inspectBody(a.Body)
 		w.writeHeader(a, body.kind)
 		w.writeMessage(body, message)
 	}
 	block := binary.AppendUvarint(append(w.block[:0], blockFormatVersion), uint64(len(actions)))
 	block = binary.AppendUvarint(block, uint64(w.stringBytes))
 	block = binary.AppendUvarint(block, uint64(len(w.codes)))
-	for _, count := range w.counts {
-		block = binary.AppendUvarint(block, uint64(count))
-	}
 	block = protowire.AppendBytes(block, w.random)
 	w.block = w.compressor.appendStreams(block, w.codes, w.text, len(actions))
 	dst = append(dst, w.block...)
 
 	w.table.reset()
-	w.blockContext = blockContext{}
+	w.resetContext()
 	blockWriterPool.Put(w) // Not deferred: after a panic, the writer's state would corrupt the next block.
 	return dst
 }
@@ -41,17 +45,13 @@ type blockWriter struct {
 	codes, text, random, block []byte
 	table                      stringTable
 	stringBytes                int
-	counts                     slabCounts
 }
 
-var blockWriterPool = sync.Pool{New: func() any { return &blockWriter{compressor: newStreamCompressor()} }}
+var blockWriterPool = sync.Pool{New: func() any { return &blockWriter{compressor: newStreamCompressor(), table: newStringTable()} }}
 
 func (w *blockWriter) startBlock() {
 	w.codes, w.text, w.random = w.codes[:0], w.text[:0], w.random[:0]
-	w.stringBytes, w.counts = 0, slabCounts{}
-	for _, text := range predefinedStrings {
-		w.table.internString(text)
-	}
+	w.stringBytes = 0
 }
 
 // stringTable has the strings that a block can refer to.
@@ -60,6 +60,24 @@ type stringTable struct {
 	// slots is a direct-mapped index of strings that fits the first-level CPU cache. A slot has an index plus 1 in
 	// slotIndexMask, and bits of the string's hash above. A string whose slot is lost is stored again.
 	slots [1 << 13]uint32
+	// undoLog has the former values of the first slots that a block has written.
+	undoLog []slotValue
+}
+
+type slotValue struct{ index, value uint32 }
+
+// maxUndoCount is the number of writes from which copying all slots is faster than undoing them.
+const maxUndoCount = 512
+
+var initialStringTable = func() (t stringTable) {
+	for _, text := range predefinedStrings {
+		t.internString(text)
+	}
+	return t
+}()
+
+func newStringTable() stringTable {
+	return stringTable{strings: slices.Clone(predefinedStrings), slots: initialStringTable.slots}
 }
 
 const slotIndexMask = 1<<20 - 1
@@ -67,32 +85,38 @@ const slotIndexMask = 1<<20 - 1
 // internString returns the index of text, or appends it.
 func (t *stringTable) internString(text string) (index uint32, found bool) {
 	hash := xxh3.HashString(text)
-	slot, tag := &t.slots[hash%uint64(len(t.slots))], uint32(hash)&^slotIndexMask
-	if index = (*slot ^ tag) - 1; uint(index) < uint(len(t.strings)) && t.strings[index] == text {
+	slotIndex := uint32(hash % uint64(len(t.slots)))
+	slot, tag := &t.slots[slotIndex], uint32(hash)&^slotIndexMask
+	index = (*slot ^ tag) - 1
+	if uint(index) < uint(len(t.strings)) && t.strings[index] == text {
 		return index, true
+	}
+	if len(t.undoLog) < maxUndoCount {
+		t.undoLog = append(t.undoLog, slotValue{slotIndex, *slot})
 	}
 	t.strings = append(t.strings, text)
 	*slot = tag | uint32(len(t.strings))&slotIndexMask
 	return 0, false
 }
 
+// reset leaves only predefinedStrings.
 func (t *stringTable) reset() {
-	t.strings = slices.Delete(t.strings, 0, len(t.strings))
-	clear(t.slots[:])
+	t.strings = slices.Delete(t.strings, len(predefinedStrings), len(t.strings))
+	if len(t.undoLog) == maxUndoCount {
+		t.slots = initialStringTable.slots
+	} else {
+		for _, former := range slices.Backward(t.undoLog) {
+			t.slots[former.index] = former.value
+		}
+	}
+	t.undoLog = t.undoLog[:0]
 }
 
 func (w *blockWriter) writeCode(value uint64) { w.codes = binary.AppendUvarint(w.codes, value) }
 
-func (w *blockWriter) writeKind(body Body) (*schema, unsafe.Pointer) {
-	s, message := inspectBody(body)
-	w.writeCode(uint64(s.kind))
-	w.counts.add(s.slab, 1)
-	return s, message
-}
-
-// writeHeader adds flags to the last code, which is kind.
 func (w *blockWriter) writeHeader(a *Action, kind Kind) {
-	flagsOffset := len(w.codes) - 1
+	flagsOffset := len(w.codes) // the flags are in the first byte of the varint
+	w.writeCode(packKind(kind))
 	var flags byte
 	if a.Cluster != w.cluster {
 		flags |= flagNewCluster
@@ -133,8 +157,9 @@ func (w *blockWriter) writeString(text string, previous *string) {
 
 func (w *blockWriter) writeNewString(text, previous string) {
 	w.stringBytes += len(text)
-	var isUUID bool
-	if w.random, isUUID = appendPackedUUID(w.random, text); isUUID {
+	var packed [uuidtext.PackedBytes]byte
+	if uuidtext.Pack(&packed, text) {
+		w.random = append(w.random, packed[:]...)
 		w.codes = append(w.codes, codeUUID)
 		return
 	}
@@ -142,7 +167,8 @@ func (w *blockWriter) writeNewString(text, previous string) {
 	if tenantBytes := measureCommonPrefix(text, w.tenant); tenantBytes > prefixBytes && tenantBytes == len(w.tenant) {
 		code, prefixBytes = codeAfterTenant, tenantBytes
 	}
-	if w.writeCode(code); code == codeAfterPrevious {
+	w.writeCode(code)
+	if code == codeAfterPrevious {
 		w.writeCode(uint64(prefixBytes))
 	}
 	w.writeCode(uint64(len(text) - prefixBytes))
@@ -157,8 +183,17 @@ func measureCommonPrefix(a, b string) (byteCount int) {
 }
 
 func (w *blockWriter) writeMessage(s *schema, message unsafe.Pointer) {
-	for index := range s.fields {
-		f := &s.fields[index]
+	var sparseFields uint64
+	for index := s.denseCount; index < len(s.fields); index++ {
+		if !hasDefaultValue(&s.fields[index], message) {
+			sparseFields |= 1 << (index - s.denseCount)
+		}
+	}
+	if s.denseCount < len(s.fields) {
+		w.writeCode(sparseFields)
+	}
+	for remaining := s.listStoredFields(sparseFields); remaining != 0; remaining &= remaining - 1 {
+		f := &s.fields[bits.TrailingZeros64(remaining)]
 		switch value := f.getAddress(message); f.valueType {
 		case typeString:
 			w.writeString(*(*string)(value), w.getPrevious(f, 0))
@@ -168,8 +203,8 @@ func (w *blockWriter) writeMessage(s *schema, message unsafe.Pointer) {
 			w.codes = append(w.codes, byte(protowire.EncodeBool(*(*bool)(value))))
 		default:
 			count := countItems(value)
-			if w.writeCode(uint64(count)); count > 0 {
-				w.counts.add(f.slab, count)
+			w.writeCode(uint64(count))
+			if count > 0 {
 				w.writeList(f, value)
 			}
 		}
@@ -188,7 +223,9 @@ func (w *blockWriter) writeList(f *field, list unsafe.Pointer) {
 			w.writeString((*Label)(item).Key, w.getPrevious(f, 2*index))
 			w.writeString((*Label)(item).Value, w.getPrevious(f, 2*index+1))
 		case typeBodies:
-			w.writeMessage(w.writeKind(*(*Body)(item)))
+			s, message := inspectBody(*(*Body)(item))
+			w.writeCode(uint64(s.kind))
+			w.writeMessage(s, message)
 		default:
 			w.writeMessage(f.items, item)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"maps"
+	"math/big"
 	"slices"
 	"testing"
 
@@ -33,7 +34,16 @@ func drawList[T any](t *rapid.T, drawItem func() T) (items []T) {
 	return items
 }
 
-func drawBody(t *rapid.T, isObject bool) action.Body {
+// container is what a drawn body is listed in.
+type container int
+
+const (
+	inSnapshot container = iota
+	inTransaction
+	inAction
+)
+
+func drawBody(t *rapid.T, parent container) action.Body {
 	name := func() string { return nameGenerator.Draw(t, "name") }
 	optional := func() string { return optionalNameGenerator.Draw(t, "optional") }
 	flag := func() bool { return rapid.Bool().Draw(t, "flag") }
@@ -50,16 +60,43 @@ func drawBody(t *rapid.T, isObject bool) action.Body {
 	}
 	devices := func() (devices []action.Device) {
 		for _, device := range slices.Sorted(maps.Keys(rapid.MapOfN(nameGenerator, rapid.Bool(), 0, 4).Draw(t, "devices"))) {
-			devices = append(devices, action.Device{Name: device, Consumes: amounts(), Capacity: amounts(), Shareable: flag()})
+			devices = append(devices, action.Device{Name: device, UUID: optional(), Consumes: amounts(), Capacity: amounts(), Shareable: flag()})
 		}
 		return devices
 	}
 	entry := func() action.Entry {
-		return action.Entry{Pool: name(), Device: name(), Amounts: amounts(), Admin: flag()}
+		return action.Entry{Pool: name(), Device: name(), Amounts: amounts(), Admin: flag(), Exclusive: flag()}
 	}
 	units := action.Units{{Key: "memory", Value: action.UnitBytes}}
+	gap := func() action.CoverageGap { return action.CoverageGap{Reason: name(), Rules: drawList(t, name)} }
+	charge := func() action.Charge {
+		if flag() {
+			return action.Charge{Family: action.FamilyVolume, Counter: name(), Shared: flag(), Erases: flag()}
+		}
+		return action.Charge{Family: action.FamilyQuota, Counter: name(), Amounts: amounts()}
+	}
 	constructors := []func() action.Body{
-		func() action.Body { return &action.PutNamespace{Name: name(), Tenant: optional(), Labels: labels()} },
+		func() action.Body { return &action.PutNamespace{Name: name(), Adoptable: true} },
+		func() action.Body { return &action.PutNode{Name: name(), UID: optional(), Retained: drawList(t, name)} },
+		func() action.Body { return &action.PutPool{Name: name(), Retain: flag(), Incomplete: flag()} },
+		func() action.Body {
+			return &action.PutCounter{
+				Family: action.FamilyCohort, Name: name(), Parent: optional(), Node: optional(),
+				Limits: amounts(), LendLimits: amounts(), BorrowLimits: amounts(), Units: units, UID: optional(),
+			}
+		},
+		func() action.Body {
+			return &action.PutCharges{
+				Holder: name(), Namespace: optional(), Name: optional(), Charges: drawList(t, charge),
+				DrawsFrom: rapid.SampledFrom([]string{"", "reservation"}).Draw(t, "source"), Existing: flag(), Admitted: flag(),
+			}
+		},
+		func() action.Body {
+			return &action.PutRoleBinding{Namespace: optional(), Name: name(), Role: optional(), SubjectNamespaces: drawList(t, name), AllNamespaces: flag()}
+		},
+		func() action.Body {
+			return &action.PutNamespace{Name: name(), Tenant: optional(), Labels: labels(), System: flag()}
+		},
 		func() action.Body {
 			return &action.PutNode{Name: name(), Tenant: optional(), Capacity: amounts(), Labels: labels(), Units: units}
 		},
@@ -74,23 +111,46 @@ func drawBody(t *rapid.T, isObject bool) action.Body {
 			return &action.Allocate{Claim: name(), Namespace: name(), Name: optional(), Devices: drawList(t, entry)}
 		},
 		func() action.Body {
-			return &action.Bind{Pod: name(), Namespace: name(), Name: optional(), Node: name(), Requests: amounts(), Claims: drawList(t, name), Admitted: rapid.Bool().Draw(t, "admitted")}
+			return &action.Bind{
+				Pod: name(), Namespace: name(), Name: optional(), Node: name(), Requests: amounts(), Claims: drawList(t, name),
+				Admitted: flag(), Ungranted: flag(), Existing: flag(), Infrastructure: flag(), Workload: optional(), HostAccess: drawList(t, name),
+				Ingress: rapid.SampledFrom([]action.Ingress{"", action.IngressOpen, action.IngressClosed}).Draw(t, "ingress"),
+			}
 		},
 	}
-	if !isObject {
+	if parent != inSnapshot {
 		constructors = append(constructors,
+			func() action.Body {
+				return &action.PutPool{Name: name(), Devices: devices(), Partial: true, DroppedCounters: drawList(t, name), DroppedDevices: drawList(t, name)}
+			},
 			func() action.Body { return &action.DeleteNamespace{Name: name()} },
 			func() action.Body { return &action.DeleteNode{Name: name()} },
 			func() action.Body { return &action.DeletePool{Name: name()} },
 			func() action.Body { return &action.DeletePolicy{Namespace: name(), Name: name()} },
 			func() action.Body { return &action.Release{Claim: name()} },
 			func() action.Body { return &action.Unbind{Pod: name()} },
-			func() action.Body { return &action.Heartbeat{} },
+			func() action.Body { return &action.DeleteCounter{Family: action.FamilyDevice, Name: name()} },
+			func() action.Body { return &action.DeleteCharges{Holder: name()} },
+			func() action.Body { return &action.DeleteRoleBinding{Namespace: optional(), Name: name()} },
+			func() action.Body { return &action.PutCoverage{Gaps: drawList(t, gap)} },
+			func() action.Body {
+				return &action.Reject{Pod: name(), Namespace: name(), Name: optional(), Node: name(), Resource: name()}
+			})
+	}
+	if parent == inAction {
+		constructors = append(constructors,
+			func() action.Body { return &action.Heartbeat{Identity: optional()} },
+			func() action.Body {
+				return &action.Transaction{
+					Part: rapid.IntRange(0, 2).Draw(t, "part"), Parts: 3,
+					Changes: drawList(t, func() action.Body { return drawBody(t, inTransaction) }),
+				}
+			},
 			func() action.Body {
 				return &action.Snapshot{
 					Part: rapid.IntRange(0, 2).Draw(t, "part"), Parts: 3,
-					Objects:  drawList(t, func() action.Body { return drawBody(t, true) }),
-					Coverage: drawList(t, func() action.CoverageGap { return action.CoverageGap{Reason: name(), Rules: drawList(t, name)} }),
+					Objects:  drawList(t, func() action.Body { return drawBody(t, inSnapshot) }),
+					Coverage: drawList(t, gap), Identity: optional(),
 				}
 			})
 	}
@@ -105,7 +165,7 @@ func drawAction(t *rapid.T) action.Action {
 		Time:  rapid.Int64().Draw(t, "time"),
 		Actor: optionalNameGenerator.Draw(t, "actor"), ActorInferred: rapid.Bool().Draw(t, "inferred"),
 		Tenant: optionalNameGenerator.Draw(t, "tenant"),
-		Body:   drawBody(t, false),
+		Body:   drawBody(t, inAction),
 	}
 	require.NoError(t, drawn.Normalize())
 	return drawn
@@ -207,4 +267,27 @@ func TestBinaryEncodingMatchesProtoFile(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []action.Action{original}, decoded)
 	})
+}
+
+// The tests of the encodings cover a kind only if drawBody generates it.
+func TestEveryKindIsGenerated(t *testing.T) {
+	generator, isGenerated := rapid.Custom(drawAction), map[action.Kind]bool{}
+	for seed := range 2000 {
+		isGenerated[generator.Example(seed).Body.Kind()] = true
+	}
+	for _, kind := range action.ListKinds() {
+		require.True(t, isGenerated[kind], kind)
+	}
+}
+
+func TestAmountsAreFormattedExactly(t *testing.T) {
+	for expected, amount := range map[string]struct {
+		value int64
+		unit  string
+	}{
+		"1Gi": {1000 << 30, action.UnitMilliBytes}, "1288490188800m": {1288490188800, action.UnitMilliBytes},
+		"250m": {250_000, action.UnitMicro}, "2": {2_000_000, action.UnitMicro}, "333333u": {333_333, action.UnitMicro},
+	} {
+		require.Equal(t, expected, action.FormatAmount(big.NewInt(amount.value), amount.unit))
+	}
 }

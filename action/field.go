@@ -16,11 +16,14 @@ type schema struct {
 	// A field's Protocol Buffers number is its index plus 1, and blocks store fields in this order: a new field goes
 	// at the end and needs a new block format version.
 	fields []field
+	// denseCount is the number of leading fields without sinceFormat4.
+	denseCount int
+	// container is set for a message that consists of one body.
+	container containers
 	// size is that of the Go struct.
 	size uintptr
 	// kind is 0 unless the message is a body.
 	kind Kind
-	slab slabID
 	// check, if set, validates a message whose fields are each valid.
 	check func(message unsafe.Pointer) error
 }
@@ -31,14 +34,12 @@ type field struct {
 	flags     fieldFlags
 	// context is equal for the fields of one name, and below maxFieldNames.
 	context uint8
-	// slab holds the items of a list or map.
-	slab   slabID
-	offset uintptr
-	key    keyPattern
-	name   string
+	offset  uintptr
+	key     keyPattern
+	name    string
 	// itemBytes is the size of an item of a list or map.
 	itemBytes uintptr
-	// items and extend are set for typeMessages. extend appends a zero message to list, and returns its address.
+	// items is set for typeMessages and typeBodies, and extend for typeMessages. extend appends a zero message to list, and returns its address.
 	items  *schema
 	extend func(a *arena, list unsafe.Pointer) unsafe.Pointer
 }
@@ -64,20 +65,24 @@ const (
 type fieldFlags uint8
 
 const (
-	optional fieldFlags = 0
-	required fieldFlags = 1 << iota // a string that must not be empty
-	positive                        // an integer that must not be 0 when it is stated
-	unitMap                         // labels whose values are display units
+	optional     fieldFlags = 0
+	required     fieldFlags = 1 << iota // a string that must not be empty
+	positive                            // an integer that must not be 0 when it is stated
+	unitMap                             // labels whose values are display units
+	sinceFormat4                        // a field that blocks store only if it is set, and those of format 3 never
 )
 
 // defineSchema returns the schema of T. listFields describes the fields of the T that it gets. check may be nil.
 func defineSchema[T any](listFields func(*T) []field, check func(*T) error) *schema {
 	prototype := new(T)
-	s := &schema{fields: listFields(prototype), size: unsafe.Sizeof(*prototype), slab: findSlab(prototype)}
+	s := &schema{fields: listFields(prototype), size: unsafe.Sizeof(*prototype)}
 	for index := range s.fields {
 		f := &s.fields[index]
 		f.offset, f.context = f.offset-uintptr(unsafe.Pointer(prototype)), registerFieldName(f.name)
 		f.key = newKeyPattern(f.name)
+		if f.flags&sinceFormat4 == 0 {
+			s.denseCount = index + 1
+		}
 	}
 	if body, isBody := any(prototype).(Body); isBody {
 		s.kind = body.Kind()
@@ -88,7 +93,7 @@ func defineSchema[T any](listFields func(*T) []field, check func(*T) error) *sch
 	return s
 }
 
-const maxFieldNames = 48
+const maxFieldNames = 80
 
 // fieldNames is only appended to while the package initializes.
 var fieldNames []string
@@ -107,20 +112,18 @@ func registerFieldName(name string) (index uint8) {
 func newField[T any](name string, flags fieldFlags, pointer *T) field {
 	f := field{name: name, flags: flags, offset: uintptr(unsafe.Pointer(pointer))}
 	switch any(pointer).(type) {
-	case *string, *Operator:
+	case *string, *Operator, *Family, *Ingress:
 		f.valueType = typeString
 	case *bool:
 		f.valueType = typeBool
 	case *int:
 		f.valueType = typeInt
 	case *[]string:
-		f.valueType, f.slab = typeStrings, slabStrings
+		f.valueType = typeStrings
 	case *Amounts:
-		f.valueType, f.slab = typeAmounts, slabAmounts
+		f.valueType = typeAmounts
 	case *Labels:
 		f.valueType = typeLabels
-	case *[]Body:
-		f.valueType = typeBodies
 	default:
 		panic(fmt.Sprintf("field %s has the unsupported type %T", name, *pointer))
 	}
@@ -134,11 +137,16 @@ func newInt64Field(name string, encoding valueType, pointer *int64) field {
 	return field{name: name, valueType: encoding, offset: uintptr(unsafe.Pointer(pointer))}
 }
 
+// newBodiesField describes a list of the bodies that items admits.
+func newBodiesField(name string, pointer *[]Body, items *schema) field {
+	return field{name: name, valueType: typeBodies, offset: uintptr(unsafe.Pointer(pointer)), itemBytes: unsafe.Sizeof(Body(nil)), items: items}
+}
+
 // newMessagesField describes a list of the messages that items describes, allocated from the slab of getSlab.
 func newMessagesField[T any](name string, pointer *[]T, items *schema, getSlab func(*arena) *slab[T]) field {
 	return field{
 		name: name, valueType: typeMessages, offset: uintptr(unsafe.Pointer(pointer)),
-		itemBytes: items.size, items: items, slab: items.slab,
+		itemBytes: items.size, items: items,
 		extend: func(a *arena, list unsafe.Pointer) unsafe.Pointer {
 			return unsafe.Pointer(getSlab(a).extend((*[]T)(list)))
 		},

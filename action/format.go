@@ -13,12 +13,21 @@ func FormatAmount(value *big.Int, unit string) string {
 		exponent := min(value.TrailingZeroBits()/10, uint(len(suffixes)-1))
 		return new(big.Int).Rsh(value, 10*exponent).String() + suffixes[exponent]
 	case UnitMilli:
-		whole, remainder := new(big.Int).QuoRem(value, big.NewInt(1000), new(big.Int))
-		if remainder.Sign() == 0 {
-			return whole.String()
-		}
-		return value.String() + "m"
+		return formatThousandths(value, "m", UnitCount)
+	case UnitMilliBytes:
+		return formatThousandths(value, "m", UnitBytes)
+	case UnitMicro:
+		return formatThousandths(value, "u", UnitMilli)
 	default:
 		return value.String()
 	}
+}
+
+// formatThousandths renders value in wholeUnit if it is a multiple of 1000, and otherwise with suffix.
+func formatThousandths(value *big.Int, suffix, wholeUnit string) string {
+	whole, remainder := new(big.Int).QuoRem(value, big.NewInt(1000), new(big.Int))
+	if remainder.Sign() == 0 {
+		return FormatAmount(whole, wholeUnit)
+	}
+	return value.String() + suffix
 }

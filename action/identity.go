@@ -54,7 +54,8 @@ func SelectsCluster(filter, cluster string) bool {
 // ParseID is the inverse of FormatID.
 func ParseID(id string) (cluster string, version int64, err error) {
 	cluster, digits, _ := strings.Cut(id, ":")
-	if version, err = parseInteger(digits); err != nil || version < 1 || ValidateCluster(cluster) != nil {
+	version, err = parseInteger(digits)
+	if err != nil || version < 1 || ValidateCluster(cluster) != nil {
 		return "", 0, fmt.Errorf("invalid action ID %s: expected CLUSTER:VERSION, such as eu-1:1042", quoteInput(id))
 	}
 	return cluster, version, nil

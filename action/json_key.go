@@ -88,10 +88,18 @@ var snakeCaseNames = func() map[string]string {
 	for _, name := range kindNames {
 		addName(name)
 	}
-	for _, s := range append(bodySchemas[KindPutNamespace:], actionSchema, deviceSchema, entrySchema, selectorSchema, expressionSchema, coverageGapSchema) {
+	var addFields func(s *schema)
+	addFields = func(s *schema) {
 		for _, f := range s.fields {
 			addName(f.name)
+			if f.items != nil {
+				addFields(f.items)
+			}
 		}
+	}
+	addFields(actionSchema)
+	for _, row := range kindTable[1:] {
+		addFields(row.schema)
 	}
 	return names
 }()

@@ -34,7 +34,8 @@ func (p *Parser) ParseJSONLines(data []byte) ([]Action, error) {
 	lineNumber := 0
 	for line := range bytes.Lines(data) {
 		lineNumber++
-		if line = trimLine(line); len(line) == 0 {
+		line = trimLine(line)
+		if len(line) == 0 {
 			continue
 		}
 		actions = extendActions(actions)
@@ -158,7 +159,7 @@ func (r *jsonReader) readBody(offset int, parent *schema, body *Body, kind Kind)
 	if err != nil {
 		return invalidOffset, err
 	}
-	offset, err = r.readMessage(offset, bodySchemas[kind], message, nil)
+	offset, err = r.readMessage(offset, kindTable[kind].schema, message, nil)
 	if err != nil {
 		err = wrapField(kind.String(), err)
 	}
@@ -176,7 +177,8 @@ func (r *jsonReader) readField(offset int, f *field, message unsafe.Pointer) (in
 	case typeInt:
 		var number int64
 		offset, err := r.readInteger(offset, &number)
-		if *(*int)(value) = int(number); err == nil && number == 0 && f.flags&positive != 0 {
+		*(*int)(value) = int(number)
+		if err == nil && number == 0 && f.flags&positive != 0 {
 			err = errors.New("0 is below 1")
 		}
 		return offset, err
@@ -197,7 +199,8 @@ func (r *jsonReader) readMap(offset int, f *field, list unsafe.Pointer) (_ int, 
 	offset, hasItem := findFirstItem(line, offset, '}')
 	for ; hasItem; offset, hasItem = findNextItem(line, offset, '}') {
 		var key string
-		if key, offset = scanKey(line, offset); isNull(line, offset) {
+		key, offset = scanKey(line, offset)
+		if isNull(line, offset) {
 			offset += len(nullLiteral)
 		} else if offset, err = r.readMapValue(offset, f, list, key); err != nil {
 			return invalidOffset, wrapKey(key, err)
@@ -242,7 +245,7 @@ func (r *jsonReader) readElement(offset int, f *field, list unsafe.Pointer) (int
 	case typeStrings:
 		return r.readString(offset, r.strings.extend((*[]string)(list)))
 	case typeBodies:
-		return r.readMessage(offset, objectSchema, nil, r.bodies.extend((*[]Body)(list)))
+		return r.readMessage(offset, f.items, nil, r.bodies.extend((*[]Body)(list)))
 	default:
 		return r.readMessage(offset, f.items, f.extend(&r.arena, list), nil)
 	}
@@ -266,7 +269,8 @@ func (r *jsonReader) readBool(offset int, value *bool) (int, error) {
 
 func (r *jsonReader) readInteger(offset int, value *int64) (next int, err error) {
 	var isInteger bool
-	if *value, next, isInteger = scanInteger(r.line, offset); isInteger {
+	*value, next, isInteger = scanInteger(r.line, offset)
+	if isInteger {
 		return next, nil
 	}
 	digits, next := scanString(r.line, offset)

@@ -34,7 +34,8 @@ func skipSpace(line []byte, offset int) int {
 
 // findFirstItem enters the object or array that opens at offset. If that is empty, it returns the offset after it.
 func findFirstItem(line []byte, offset int, closer byte) (next int, hasItem bool) {
-	if offset = skipSpace(line, offset+1); peekByte(line, offset) == closer {
+	offset = skipSpace(line, offset+1)
+	if peekByte(line, offset) == closer {
 		return offset + 1, false
 	}
 	return offset, true
@@ -55,7 +56,8 @@ func findNextItem(line []byte, offset int, closer byte) (next int, hasItem bool)
 // scanKey returns the key of the object member at offset, and the offset of its value.
 func scanKey(line []byte, offset int) (key string, next int) {
 	key, offset = scanString(line, offset)
-	if offset = skipSpace(line, offset); peekByte(line, offset) != ':' {
+	offset = skipSpace(line, offset)
+	if peekByte(line, offset) != ':' {
 		return "", invalidOffset
 	}
 	return key, skipSpace(line, offset+1)

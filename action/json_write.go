@@ -102,7 +102,7 @@ func (w *jsonWriter) writeElement(f *field, item unsafe.Pointer) {
 	case typeStrings:
 		w.Str(*(*string)(item))
 	case typeBodies:
-		w.writeMessage(objectSchema, nil, *(*Body)(item))
+		w.writeMessage(f.items, nil, *(*Body)(item))
 	default:
 		w.writeMessage(f.items, item, nil)
 	}

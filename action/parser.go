@@ -24,10 +24,8 @@ type Parser struct {
 
 // Reset lets later calls reuse the memory of all actions that the parser has returned. Nothing may use those again.
 func (p *Parser) Reset() {
-	for _, reused := range p.listSlabs() {
-		reused.reset()
-	}
-	p.actions.reset()
+	p.resetSlabs()
+	p.actions.reset(0)
 	p.unreservedBytes, p.validCluster = 0, ""
 }
 
@@ -41,7 +39,8 @@ func (p *Parser) normalizeAction(a *Action) error {
 
 // addBytes counts byteCount towards the decoded size.
 func (p *Parser) addBytes(byteCount uintptr) error {
-	if p.unreservedBytes += byteCount; p.unreservedBytes < reservationStepBytes {
+	p.unreservedBytes += byteCount
+	if p.unreservedBytes < reservationStepBytes {
 		return nil
 	}
 	return p.reserveBytes()
@@ -49,7 +48,8 @@ func (p *Parser) addBytes(byteCount uintptr) error {
 
 func (p *Parser) reserveBytes() error {
 	byteCount := int64(p.unreservedBytes)
-	if p.unreservedBytes = 0; p.Reserve == nil {
+	p.unreservedBytes = 0
+	if p.Reserve == nil {
 		return nil
 	}
 	return p.Reserve(byteCount)
@@ -79,10 +79,8 @@ func (p *Parser) addBody(parent *schema, body *Body, kind Kind) (unsafe.Pointer,
 	if *body != nil {
 		return nil, fmt.Errorf("there is more than one body: %s and %s", (*body).Kind(), kind)
 	}
-	if parent == objectSchema {
-		if err := kind.checkObject(); err != nil {
-			return nil, err
-		}
+	if err := kind.checkContainer(parent.container); err != nil {
+		return nil, err
 	}
-	return p.allocateBody(body, kind), p.addBytes(bodySchemas[kind].size)
+	return p.allocateBody(body, kind), p.addBytes(kindTable[kind].schema.size)
 }

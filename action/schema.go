@@ -1,10 +1,5 @@
 package action
 
-import (
-	"fmt"
-	"unsafe"
-)
-
 // actionSchema leaves out the body, which every encoding writes after these fields.
 var actionSchema = defineSchema(func(m *Action) []field {
 	return []field{
@@ -18,102 +13,222 @@ var actionSchema = defineSchema(func(m *Action) []field {
 	}
 }, nil)
 
-// objectSchema describes an object of a snapshot, which has only a body.
-var objectSchema = &schema{}
+// objectSchema and changeSchema describe an object of a snapshot and a change of a transaction, which have only a body.
+var (
+	objectSchema = &schema{container: inSnapshot}
+	changeSchema = &schema{container: inTransaction}
+)
 
-var bodySchemas = [...]*schema{
-	KindPutNamespace: defineSchema(func(m *PutNamespace) []field {
-		return []field{
-			newField("name", required, &m.Name),
-			newField("tenant", optional, &m.Tenant),
-			newField("labels", optional, &m.Labels),
-		}
-	}, nil),
-	KindPutNode: defineSchema(func(m *PutNode) []field {
-		return []field{
-			newField("name", required, &m.Name),
-			newField("tenant", optional, &m.Tenant),
-			newField("capacity", optional, &m.Capacity),
-			newField("labels", optional, &m.Labels),
-			newField("units", unitMap, &m.Units),
-		}
-	}, nil),
-	KindPutPool: defineSchema(func(m *PutPool) []field {
-		return []field{
-			newField("name", required, &m.Name),
-			newField("tenant", optional, &m.Tenant),
-			newField("node", optional, &m.Node),
-			newField("counters", optional, &m.Counters),
-			newMessagesField("devices", &m.Devices, deviceSchema, func(a *arena) *slab[Device] { return &a.devices }),
-			newField("units", unitMap, &m.Units),
-		}
-	}, checkDeviceNames),
-	KindPutPolicy: defineSchema(func(m *PutPolicy) []field {
-		return []field{
-			newField("namespace", required, &m.Namespace),
-			newField("name", required, &m.Name),
-			newField("all_pods", optional, &m.AllPods),
-			newMessagesField("from_namespaces", &m.FromNamespaces, selectorSchema, func(a *arena) *slab[Selector] { return &a.selectors }),
-			newField("public", optional, &m.Public),
-		}
-	}, nil),
-	KindPutQuota: defineSchema(func(m *PutQuota) []field {
-		return []field{
-			newField("tenant", required, &m.Tenant),
-			newField("limits", optional, &m.Limits),
-			newField("units", unitMap, &m.Units),
-		}
-	}, nil),
-	KindDeleteNamespace: defineSchema(func(m *DeleteNamespace) []field {
-		return []field{newField("name", required, &m.Name)}
-	}, nil),
-	KindDeleteNode: defineSchema(func(m *DeleteNode) []field {
-		return []field{newField("name", required, &m.Name)}
-	}, nil),
-	KindDeletePool: defineSchema(func(m *DeletePool) []field {
-		return []field{newField("name", required, &m.Name)}
-	}, nil),
-	KindDeletePolicy: defineSchema(func(m *DeletePolicy) []field {
-		return []field{
-			newField("namespace", required, &m.Namespace),
-			newField("name", required, &m.Name),
-		}
-	}, nil),
-	KindAllocate: defineSchema(func(m *Allocate) []field {
-		return []field{
-			newField("claim", required, &m.Claim),
-			newField("namespace", required, &m.Namespace),
-			newField("name", optional, &m.Name),
-			newMessagesField("devices", &m.Devices, entrySchema, func(a *arena) *slab[Entry] { return &a.entries }),
-		}
-	}, nil),
-	KindRelease: defineSchema(func(m *Release) []field {
-		return []field{newField("claim", required, &m.Claim)}
-	}, nil),
-	KindBind: defineSchema(func(m *Bind) []field {
-		return []field{
-			newField("pod", required, &m.Pod),
-			newField("namespace", required, &m.Namespace),
-			newField("name", optional, &m.Name),
-			newField("node", required, &m.Node),
-			newField("requests", optional, &m.Requests),
-			newField("claims", required, &m.Claims),
-			newField("admitted", optional, &m.Admitted),
-		}
-	}, nil),
-	KindUnbind: defineSchema(func(m *Unbind) []field {
-		return []field{newField("pod", required, &m.Pod)}
-	}, nil),
-	KindSnapshot: defineSchema(func(m *Snapshot) []field {
-		return []field{
-			newField("part", optional, &m.Part),
-			newField("parts", positive, &m.Parts),
-			newField("objects", optional, &m.Objects),
-			newMessagesField("coverage", &m.Coverage, coverageGapSchema, func(a *arena) *slab[CoverageGap] { return &a.gaps }),
-		}
-	}, normalizeParts),
-	KindHeartbeat: defineSchema(func(*Heartbeat) []field { return nil }, nil),
-}
+var putNamespaceSchema = defineSchema(func(m *PutNamespace) []field {
+	return []field{
+		newField("name", required, &m.Name),
+		newField("tenant", optional, &m.Tenant),
+		newField("labels", optional, &m.Labels),
+		newField("system", sinceFormat4, &m.System),
+		newField("adoptable", sinceFormat4, &m.Adoptable),
+	}
+}, checkNamespace)
+
+var putNodeSchema = defineSchema(func(m *PutNode) []field {
+	return []field{
+		newField("name", required, &m.Name),
+		newField("tenant", optional, &m.Tenant),
+		newField("capacity", optional, &m.Capacity),
+		newField("labels", optional, &m.Labels),
+		newField("units", unitMap, &m.Units),
+		newField("uid", sinceFormat4, &m.UID),
+		newField("retained", required|sinceFormat4, &m.Retained),
+	}
+}, checkNode)
+
+var putPoolSchema = defineSchema(func(m *PutPool) []field {
+	return []field{
+		newField("name", required, &m.Name),
+		newField("tenant", optional, &m.Tenant),
+		newField("node", optional, &m.Node),
+		newField("counters", optional, &m.Counters),
+		newMessagesField("devices", &m.Devices, deviceSchema, func(a *arena) *slab[Device] { return &a.devices }),
+		newField("units", unitMap, &m.Units),
+		newField("retain", sinceFormat4, &m.Retain),
+		newField("incomplete", sinceFormat4, &m.Incomplete),
+		newField("continued", sinceFormat4, &m.Continued),
+		newField("partial", sinceFormat4, &m.Partial),
+		newField("dropped_counters", required|sinceFormat4, &m.DroppedCounters),
+		newField("dropped_devices", required|sinceFormat4, &m.DroppedDevices),
+	}
+}, checkPool)
+
+var putPolicySchema = defineSchema(func(m *PutPolicy) []field {
+	return []field{
+		newField("namespace", required, &m.Namespace),
+		newField("name", required, &m.Name),
+		newField("all_pods", optional, &m.AllPods),
+		newMessagesField("from_namespaces", &m.FromNamespaces, selectorSchema, func(a *arena) *slab[Selector] { return &a.selectors }),
+		newField("public", optional, &m.Public),
+	}
+}, nil)
+
+var putQuotaSchema = defineSchema(func(m *PutQuota) []field {
+	return []field{
+		newField("tenant", required, &m.Tenant),
+		newField("limits", optional, &m.Limits),
+		newField("units", unitMap, &m.Units),
+	}
+}, nil)
+
+var deleteNamespaceSchema = defineSchema(func(m *DeleteNamespace) []field {
+	return []field{newField("name", required, &m.Name)}
+}, nil)
+
+var deleteNodeSchema = defineSchema(func(m *DeleteNode) []field {
+	return []field{newField("name", required, &m.Name)}
+}, nil)
+
+var deletePoolSchema = defineSchema(func(m *DeletePool) []field {
+	return []field{newField("name", required, &m.Name)}
+}, nil)
+
+var deletePolicySchema = defineSchema(func(m *DeletePolicy) []field {
+	return []field{
+		newField("namespace", required, &m.Namespace),
+		newField("name", required, &m.Name),
+	}
+}, nil)
+
+var allocateSchema = defineSchema(func(m *Allocate) []field {
+	return []field{
+		newField("claim", required, &m.Claim),
+		newField("namespace", required, &m.Namespace),
+		newField("name", optional, &m.Name),
+		newMessagesField("devices", &m.Devices, entrySchema, func(a *arena) *slab[Entry] { return &a.entries }),
+	}
+}, nil)
+
+var releaseSchema = defineSchema(func(m *Release) []field {
+	return []field{newField("claim", required, &m.Claim)}
+}, nil)
+
+var bindSchema = defineSchema(func(m *Bind) []field {
+	return []field{
+		newField("pod", required, &m.Pod),
+		newField("namespace", required, &m.Namespace),
+		newField("name", optional, &m.Name),
+		newField("node", required, &m.Node),
+		newField("requests", optional, &m.Requests),
+		newField("claims", required, &m.Claims),
+		newField("admitted", optional, &m.Admitted),
+		newField("ungranted", sinceFormat4, &m.Ungranted),
+		newField("existing", sinceFormat4, &m.Existing),
+		newField("infrastructure", sinceFormat4, &m.Infrastructure),
+		newField("ingress", sinceFormat4, &m.Ingress),
+		newField("workload", sinceFormat4, &m.Workload),
+		newField("host_access", required|sinceFormat4, &m.HostAccess),
+	}
+}, checkIngress)
+
+var unbindSchema = defineSchema(func(m *Unbind) []field {
+	return []field{newField("pod", required, &m.Pod)}
+}, nil)
+
+var snapshotSchema = defineSchema(func(m *Snapshot) []field {
+	return []field{
+		newField("part", optional, &m.Part),
+		newField("parts", positive, &m.Parts),
+		newBodiesField("objects", &m.Objects, objectSchema),
+		newMessagesField("coverage", &m.Coverage, coverageGapSchema, func(a *arena) *slab[CoverageGap] { return &a.gaps }),
+		newField("identity", sinceFormat4, &m.Identity),
+	}
+}, checkSnapshot)
+
+var heartbeatSchema = defineSchema(func(m *Heartbeat) []field {
+	return []field{newField("identity", sinceFormat4, &m.Identity)}
+}, nil)
+
+var transactionSchema = defineSchema(func(m *Transaction) []field {
+	return []field{
+		newField("part", optional, &m.Part),
+		newField("parts", positive, &m.Parts),
+		newBodiesField("changes", &m.Changes, changeSchema),
+	}
+}, checkTransaction)
+
+var putCoverageSchema = defineSchema(func(m *PutCoverage) []field {
+	return []field{newMessagesField("gaps", &m.Gaps, coverageGapSchema, func(a *arena) *slab[CoverageGap] { return &a.gaps })}
+}, nil)
+
+var putCounterSchema = defineSchema(func(m *PutCounter) []field {
+	return []field{
+		newField("family", required, &m.Family),
+		newField("name", required, &m.Name),
+		newField("parent", optional, &m.Parent),
+		newField("node", optional, &m.Node),
+		newField("limits", optional, &m.Limits),
+		newField("lend_limits", optional, &m.LendLimits),
+		newField("borrow_limits", optional, &m.BorrowLimits),
+		newField("units", unitMap, &m.Units),
+		newField("uid", optional, &m.UID),
+	}
+}, checkCounter)
+
+var deleteCounterSchema = defineSchema(func(m *DeleteCounter) []field {
+	return []field{
+		newField("family", required, &m.Family),
+		newField("name", required, &m.Name),
+	}
+}, func(m *DeleteCounter) error { return m.Family.checkDefinable() })
+
+var putChargesSchema = defineSchema(func(m *PutCharges) []field {
+	return []field{
+		newField("holder", required, &m.Holder),
+		newField("namespace", optional, &m.Namespace),
+		newField("name", optional, &m.Name),
+		newMessagesField("charges", &m.Charges, chargeSchema, func(a *arena) *slab[Charge] { return &a.charges }),
+		newField("draws_from", optional, &m.DrawsFrom),
+		newField("existing", optional, &m.Existing),
+		newField("admitted", optional, &m.Admitted),
+	}
+}, checkDrawsFrom)
+
+var deleteChargesSchema = defineSchema(func(m *DeleteCharges) []field {
+	return []field{newField("holder", required, &m.Holder)}
+}, nil)
+
+var putRoleBindingSchema = defineSchema(func(m *PutRoleBinding) []field {
+	return []field{
+		newField("namespace", optional, &m.Namespace),
+		newField("name", required, &m.Name),
+		newField("role", optional, &m.Role),
+		newField("subject_namespaces", required, &m.SubjectNamespaces),
+		newField("all_namespaces", optional, &m.AllNamespaces),
+	}
+}, nil)
+
+var deleteRoleBindingSchema = defineSchema(func(m *DeleteRoleBinding) []field {
+	return []field{
+		newField("namespace", optional, &m.Namespace),
+		newField("name", required, &m.Name),
+	}
+}, nil)
+
+var rejectSchema = defineSchema(func(m *Reject) []field {
+	return []field{
+		newField("pod", required, &m.Pod),
+		newField("namespace", required, &m.Namespace),
+		newField("name", optional, &m.Name),
+		newField("node", required, &m.Node),
+		newField("resource", required, &m.Resource),
+	}
+}, nil)
+
+var chargeSchema = defineSchema(func(m *Charge) []field {
+	return []field{
+		newField("family", required, &m.Family),
+		newField("counter", required, &m.Counter),
+		newField("amounts", optional, &m.Amounts),
+		newField("shared", optional, &m.Shared),
+		newField("erases", optional, &m.Erases),
+	}
+}, checkCharge)
 
 var deviceSchema = defineSchema(func(m *Device) []field {
 	return []field{
@@ -121,6 +236,7 @@ var deviceSchema = defineSchema(func(m *Device) []field {
 		newField("consumes", optional, &m.Consumes),
 		newField("shareable", optional, &m.Shareable),
 		newField("capacity", optional, &m.Capacity),
+		newField("uuid", sinceFormat4, &m.UUID),
 	}
 }, nil)
 
@@ -130,6 +246,7 @@ var entrySchema = defineSchema(func(m *Entry) []field {
 		newField("device", required, &m.Device),
 		newField("amounts", optional, &m.Amounts),
 		newField("admin", optional, &m.Admin),
+		newField("exclusive", sinceFormat4, &m.Exclusive),
 	}
 }, nil)
 
@@ -169,43 +286,6 @@ var labelSchema = defineSchema(func(m *Label) []field {
 		newField("value", optional, &m.Value),
 	}
 }, nil)
-
-// inspectBody returns the schema and the address of body.
-func inspectBody(body Body) (*schema, unsafe.Pointer) {
-	switch message := body.(type) {
-	case *PutNamespace:
-		return bodySchemas[KindPutNamespace], unsafe.Pointer(message)
-	case *PutNode:
-		return bodySchemas[KindPutNode], unsafe.Pointer(message)
-	case *PutPool:
-		return bodySchemas[KindPutPool], unsafe.Pointer(message)
-	case *PutPolicy:
-		return bodySchemas[KindPutPolicy], unsafe.Pointer(message)
-	case *PutQuota:
-		return bodySchemas[KindPutQuota], unsafe.Pointer(message)
-	case *DeleteNamespace:
-		return bodySchemas[KindDeleteNamespace], unsafe.Pointer(message)
-	case *DeleteNode:
-		return bodySchemas[KindDeleteNode], unsafe.Pointer(message)
-	case *DeletePool:
-		return bodySchemas[KindDeletePool], unsafe.Pointer(message)
-	case *DeletePolicy:
-		return bodySchemas[KindDeletePolicy], unsafe.Pointer(message)
-	case *Allocate:
-		return bodySchemas[KindAllocate], unsafe.Pointer(message)
-	case *Release:
-		return bodySchemas[KindRelease], unsafe.Pointer(message)
-	case *Bind:
-		return bodySchemas[KindBind], unsafe.Pointer(message)
-	case *Unbind:
-		return bodySchemas[KindUnbind], unsafe.Pointer(message)
-	case *Snapshot:
-		return bodySchemas[KindSnapshot], unsafe.Pointer(message)
-	case *Heartbeat:
-		return bodySchemas[KindHeartbeat], unsafe.Pointer(message)
-	}
-	panic(fmt.Sprintf("%T is not a body type of package action", body))
-}
 
 // absent marks a version that the input has not stated.
 const absent = -1

@@ -31,7 +31,6 @@ func (a *Action) normalize(validCluster string) error {
 		if a.PrevVersion != 0 {
 			a.PrevVersion = 0
 		}
-		return nil
 	case a.Version < 1:
 		return wrapField("version", fmt.Errorf("%d is below 1", a.Version))
 	case a.PrevVersion < 0:
@@ -39,10 +38,14 @@ func (a *Action) normalize(validCluster string) error {
 	case a.PrevVersion >= a.Version:
 		return wrapField("prev_version", fmt.Errorf("%d is not less than version %d", a.PrevVersion, a.Version))
 	}
-	return normalizeBody(a.Body)
+	if pool, isPool := a.Body.(*PutPool); isPool && pool.Continued {
+		return wrapField("put_pool", errNothingToContinue)
+	}
+	return NormalizeBody(a.Body)
 }
 
-func normalizeBody(body Body) error {
+// NormalizeBody is Action.Normalize for one body.
+func NormalizeBody(body Body) error {
 	if err := normalizeMessage(inspectBody(body)); err != nil {
 		return wrapField(body.Kind().String(), err)
 	}
@@ -94,20 +97,20 @@ func normalizeItem(f *field, item unsafe.Pointer) error {
 	case typeStrings:
 		return checkString(*(*string)(item), f.flags)
 	case typeBodies:
-		return normalizeObject((*Body)(item))
+		return normalizeNestedBody(*(*Body)(item), f.items.container)
 	default:
 		return normalizeMessage(f.items, item)
 	}
 }
 
-func normalizeObject(object *Body) error {
-	if *object == nil {
+func normalizeNestedBody(body Body, container containers) error {
+	if body == nil {
 		return errNoBody
 	}
-	if err := (*object).Kind().checkObject(); err != nil {
+	if err := body.Kind().checkContainer(container); err != nil {
 		return err
 	}
-	return normalizeBody(*object)
+	return NormalizeBody(body)
 }
 
 // areAmountsCanonical is a fast test that misses only amounts with a name that is not ASCII.
@@ -183,41 +186,8 @@ func checkAmount(amount Amount) error {
 }
 
 func checkLabelValue(value string, flags fieldFlags) error {
-	if flags&unitMap != 0 && value != UnitBytes && value != UnitMilli && value != UnitCount {
-		return fmt.Errorf("unknown unit %s: expected bytes, milli or count", quoteInput(value))
+	if flags&unitMap != 0 && value != UnitBytes && value != UnitMilli && value != UnitCount && value != UnitMilliBytes && value != UnitMicro {
+		return fmt.Errorf("unknown unit %s: expected bytes, milli, count, millibytes or micro", quoteInput(value))
 	}
 	return checkString(value, optional)
-}
-
-func checkDeviceNames(pool *PutPool) error {
-	devices := pool.Devices
-	names := make(map[string]struct{}, len(devices))
-	for index := range devices {
-		if names[devices[index].Name] = struct{}{}; len(names) <= index {
-			return wrapField("devices", fmt.Errorf("device %s is listed twice", quoteInput(devices[index].Name)))
-		}
-	}
-	return nil
-}
-
-func checkOperator(expression *Expression) error {
-	operator := expression.Operator
-	switch operator {
-	case OperatorIn, OperatorNotIn, OperatorExists, OperatorDoesNotExist:
-		return nil
-	}
-	return wrapField("operator", fmt.Errorf("unknown operator %s: expected In, NotIn, Exists or DoesNotExist", quoteInput(string(operator))))
-}
-
-func normalizeParts(snapshot *Snapshot) error {
-	if snapshot.Parts == 0 {
-		snapshot.Parts = 1
-	}
-	if snapshot.Parts < 1 || snapshot.Parts > MaxSnapshotParts {
-		return wrapField("parts", fmt.Errorf("%d is not between 1 and %d", snapshot.Parts, MaxSnapshotParts))
-	}
-	if snapshot.Part < 0 || snapshot.Part >= snapshot.Parts {
-		return wrapField("part", fmt.Errorf("%d is not between 0 and %d (parts - 1)", snapshot.Part, snapshot.Parts-1))
-	}
-	return nil
 }

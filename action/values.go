@@ -62,12 +62,14 @@ func (l Labels) Get(key string) (string, bool) {
 
 func compareLabels(a, b Label) int { return cmp.Compare(a.Key, b.Key) }
 
-// Units maps a resource or counter name to UnitBytes, UnitMilli or UnitCount, for display only.
+// Units maps a resource or counter name to one of the display units.
 type Units = Labels
 
 // Display units of an amount.
 const (
-	UnitBytes = "bytes" // 85899345920 reads "80Gi"
-	UnitMilli = "milli" // 500 reads "500m"
-	UnitCount = "count" // the default
+	UnitBytes      = "bytes"      // 85899345920 reads "80Gi"
+	UnitMilli      = "milli"      // 500 reads "500m"
+	UnitCount      = "count"      // the default
+	UnitMilliBytes = "millibytes" // 1073741824000 reads "1Gi"
+	UnitMicro      = "micro"      // 250000 reads "250m"
 )

@@ -22,6 +22,8 @@ type Alert struct {
 	Actor         string    `json:"actor,omitempty"`
 	ActorInferred bool      `json:"actor_inferred,omitempty"`
 	Tenant        string    `json:"tenant,omitempty"`
+	// DeletedBy is the user who requested the deletion, from an audit stream. It is learnt later, so no feed has it.
+	DeletedBy string `json:"deleted_by,omitempty"`
 	// Kind is the action's body key, such as "allocate".
 	Kind string `json:"kind"`
 	// FirstSnapshot marks the snapshot that attached the cluster, whose conditions predate checking.
@@ -30,6 +32,24 @@ type Alert struct {
 	Evidence []Evidence `json:"evidence"`
 	// OmittedEvidenceCount is the number of further subjects that Evidence leaves out.
 	OmittedEvidenceCount int `json:"omitted_evidence_count,omitempty"`
+	// OmittedEvidence has one item for each rule with such subjects.
+	OmittedEvidence []OmittedEvidence `json:"omitted_evidence,omitempty"`
+	// Tenants lists, sorted, the first MaxAlertTenants of the tenants that any subject affects, omitted ones too.
+	Tenants []string `json:"tenants,omitempty"`
+}
+
+// MaxAlertTenants bounds Alert.Tenants.
+const MaxAlertTenants = 1000
+
+// ConditionKey identifies a lasting condition of one cluster, through all its epochs.
+type ConditionKey string
+
+// OmittedEvidence stands for the subjects of one rule that an alert has no evidence for.
+type OmittedEvidence struct {
+	Rule  Rule `json:"rule"`
+	Count int  `json:"count"`
+	// Condition clears when all their conditions have. It is empty if they left none.
+	Condition ConditionKey `json:"condition,omitempty"`
 }
 
 // Subject identifies what is in a rule's condition. Only the fields that identify it are set.
@@ -43,12 +63,19 @@ type Subject struct {
 	Policy    string `json:"policy,omitempty"`
 	Pod       string `json:"pod,omitempty"`
 	Claim     string `json:"claim,omitempty"`
+	// Family is set for a named counter. Counter is then its name, and Resource is one of its resources.
+	Family      string `json:"family,omitempty"`
+	Resource    string `json:"resource,omitempty"`
+	Workload    string `json:"workload,omitempty"`
+	RoleBinding string `json:"role_binding,omitempty"`
 }
 
 // Evidence shows why one subject breaks one rule.
 type Evidence struct {
 	Rule    Rule    `json:"rule"`
 	Subject Subject `json:"subject"`
+	// Condition is the lasting condition that the subject is in. It is empty for an event that leaves none.
+	Condition ConditionKey `json:"condition,omitempty"`
 	// Summary states the condition: "node7/gpu memory over-committed: 120Gi of 80Gi".
 	Summary string `json:"summary"`
 	// Change states what the action did, to follow the actor's name: "gave mig-3 (60Gi) to acme-prod/train-4, tenant acme".
@@ -73,8 +100,9 @@ type CounterUsage struct {
 	Unit     string      `json:"unit,omitempty"`
 }
 
-// Holder is a pod or claim with its frozen charge.
+// Holder is a pod, a claim or a holder of named counters, with its frozen charge.
 type Holder struct {
+	Holder    string `json:"holder,omitempty"`
 	Pod       string `json:"pod,omitempty"`
 	Claim     string `json:"claim,omitempty"`
 	Namespace string `json:"namespace,omitempty"`
@@ -117,5 +145,7 @@ type Finding struct {
 	Cluster  string   `json:"cluster"`
 	Version  int64    `json:"version"`
 	Severity Severity `json:"severity"`
+	// Excepted reports that the condition began under an exception which still applies.
+	Excepted bool `json:"excepted,omitempty"`
 	Evidence
 }

@@ -3,32 +3,103 @@ package api
 // CellMap assigns clusters to cells. It is the reply of GET /v1/cells.
 type CellMap struct {
 	Cells []Cell `json:"cells"`
-	// Moves holds the newest known move of each cluster, by name without an epoch. It overrides Cells.
+	// Revision rises with each change of Cells or Pins. It is 0 until the directory has stored the map.
+	Revision uint64 `json:"revision,omitempty"`
+	// Directory is the name of the cell that keeps the fleet's directory.
+	Directory string `json:"directory,omitempty"`
+	// Pins maps cluster names, and prefixes that end in "*", to the cell in which those clusters belong.
+	Pins map[string]string `json:"pins,omitempty"`
+	// Moves holds the assignment or the newest known move of each cluster, by name without an epoch. It overrides Cells.
 	Moves map[string]Move `json:"moves,omitempty"`
 }
 
-// Cell is one group of nodes and the clusters that it owns.
+// Cell is one group of nodes. Clusters and Default never change. They select the home cell of a cluster, which
+// assigns it to its first owner.
 type Cell struct {
 	Name string `json:"name"`
 	// Servers lists the API URLs of the nodes.
 	Servers []string `json:"servers"`
 	// Clusters lists names without an epoch, and prefixes that end in "*".
 	Clusters []string `json:"clusters,omitempty"`
-	// Default gives the cell a share, by hash, of the clusters that no cell lists.
+	// Default makes the cell the home of a share, by hash, of the clusters that no cell lists. It implies Shared.
 	Default bool `json:"default,omitempty"`
+	// Shared lets the cell take clusters that are not pinned to it.
+	Shared bool      `json:"shared,omitempty"`
+	State  CellState `json:"state,omitempty"`
+}
+
+// TakesUnpinnedClusters reports whether new clusters and a rebalance can select the cell.
+func (c Cell) TakesUnpinnedClusters() bool { return (c.Default || c.Shared) && c.State == CellActive }
+
+// CellState is how far a cell is drained.
+type CellState string
+
+// The states, in the order of a drain.
+const (
+	CellActive   CellState = ""
+	CellDraining CellState = "draining" // it gets no further cluster
+	CellClosed   CellState = "closed"   // it acknowledges no action
+	CellRemoved  CellState = "removed"  // the directory's cell has its alerts, and it can be switched off
+)
+
+// CellChange is the body of PUT /v1/cells/{name}. With Servers it adds a cell, or replaces its servers and makes it active.
+type CellChange struct {
+	Servers []string `json:"servers,omitempty"`
+	// Dedicated makes an added cell take only the clusters that are pinned or moved to it.
+	Dedicated bool      `json:"dedicated,omitempty"`
+	State     CellState `json:"state,omitempty"`
+}
+
+// Pin is the body of POST /v1/pins.
+type Pin struct {
+	// Pattern is a cluster name without an epoch, or a prefix that ends in "*".
+	Pattern string `json:"pattern"`
+	// Cell is empty to remove the pin.
+	Cell string `json:"cell,omitempty"`
 }
 
 // Move is the transfer of one cluster between two cells.
 type Move struct {
-	// Generation counts the cluster's moves from 1.
+	// Generation rises with each move. It is 0 in the assignment of a new cluster by its home cell.
 	Generation uint64 `json:"generation"`
 	From       string `json:"from"`
 	To         string `json:"to"`
 	// Done is false while neither cell accepts the cluster's actions, and true once To owns the cluster.
 	Done bool `json:"done"`
+	// Cancelled marks the cancellation of the previous generation, which would have moved the cluster from To to From.
+	Cancelled bool `json:"cancelled,omitempty"`
 }
 
 // Supersedes reports whether m is newer than other.
 func (m Move) Supersedes(other Move) bool {
 	return m.Generation > other.Generation || m.Generation == other.Generation && m.Done && !other.Done
+}
+
+// IsPending reports whether the move has begun and is neither decided nor cancelled.
+func (m Move) IsPending() bool { return m.Generation > 0 && !m.Done }
+
+// Plan is the reply of GET /v1/fleet/plan.
+type Plan struct {
+	Cells []CellLoad    `json:"cells"`
+	Moves []PlannedMove `json:"moves"`
+}
+
+// CellLoad is the share of a cell's ledger memory or of its cores that its clusters use, whichever is higher, before and after a plan.
+type CellLoad struct {
+	Cell         string  `json:"cell"`
+	ClusterCount int     `json:"cluster_count"`
+	Load         float64 `json:"load"`
+	PlannedLoad  float64 `json:"planned_load"`
+}
+
+// PlannedMove is one step of a Plan.
+type PlannedMove struct {
+	Cluster string `json:"cluster"`
+	From    string `json:"from"`
+	// To is empty if no cell can take the cluster.
+	To string `json:"to"`
+	// Reason is "pin", "drain" or "load".
+	Reason string `json:"reason"`
+	// MemoryBytes is the cluster's size. The pause of the move grows with it.
+	MemoryBytes int64 `json:"memory_bytes"`
 }

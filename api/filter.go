@@ -26,6 +26,8 @@ type AlertQuery struct {
 	AlertFilter
 	// After excludes the alerts with Seq <= After.
 	After uint64
+	// Before, unless it is 0, excludes the alerts with Seq >= Before. With Newest, it pages backwards.
+	Before uint64
 	// Limit keeps the oldest Limit matches. 0 means no limit.
 	Limit int
 	// Newest keeps the newest Newest matches. 0 means no limit.
@@ -44,7 +46,7 @@ func (f *AlertFilter) Matches(alert *Alert) bool {
 }
 
 func (a *Alert) involvesTenant(tenant string) bool {
-	return a.Tenant == tenant || slices.ContainsFunc(a.Evidence, func(evidence Evidence) bool {
+	return a.Tenant == tenant || slices.Contains(a.Tenants, tenant) || slices.ContainsFunc(a.Evidence, func(evidence Evidence) bool {
 		return evidence.Subject.Tenant == tenant || slices.Contains(evidence.Tenants, tenant)
 	})
 }

@@ -5,6 +5,9 @@ type Health struct {
 	Phase Phase `json:"phase,omitempty"`
 	// AwaitedPeers names the peers that a node in PhaseRecovering has yet to hear from.
 	AwaitedPeers []string `json:"awaited_peers,omitempty"`
+	// Waits lists the nodes that have been unable to take part in the cell for over a second: the answering node, and
+	// its peers while it knows of no leader.
+	Waits []Wait `json:"waits,omitempty"`
 	// Warnings lists conditions that need an operator's attention.
 	Warnings []string `json:"warnings,omitempty"`
 	// ControlLeader is the leader of the control log, empty if the node knows of none.
@@ -12,12 +15,24 @@ type Health struct {
 	Shards        []ShardStatus `json:"shards,omitempty"`
 	Members       []Member      `json:"members,omitempty"`
 	Disk          DiskStatus    `json:"disk,omitzero"`
+	Memory        MemoryStatus  `json:"memory,omitzero"`
+	// MembershipVersion rises with each change of Members.
+	MembershipVersion uint64 `json:"membership_version,omitempty"`
 	// MembershipChanging is set until every log has the membership in Members, and every member votes.
 	MembershipChanging bool `json:"membership_changing,omitempty"`
 	// BacklogActions is the number of committed actions that the node has yet to evaluate or publish.
 	BacklogActions int64 `json:"backlog_actions"`
 	// FeatureVersion is the format and rule version that is active in the cell.
 	FeatureVersion uint64 `json:"feature_version,omitempty"`
+}
+
+// Wait says for whom a node waits.
+type Wait struct {
+	Node string `json:"node"`
+	// Reason is "formation", "unproven-disk", "vote-floor" or "lost-writes".
+	Reason string `json:"reason"`
+	// Peers names the awaited nodes or, with "lost-writes", the other nodes that have lost writes.
+	Peers []string `json:"peers"`
 }
 
 // Phase is the stage of a node's life cycle.
@@ -28,10 +43,14 @@ const (
 	PhaseRecovering Phase = "recovering"  // waiting for peers, to form the cell or to prove that the disk is current
 	PhaseRebuilding Phase = "rebuilding"  // replacing damaged or divergent state with a peer's checkpoint
 	PhaseCatchingUp Phase = "catching-up" // loading a checkpoint or replaying the logs
+	PhaseRepairing  Phase = "repairing"   // ready, but still fetching older verdicts, alerts and digests from its peers
 	PhaseServing    Phase = "serving"
 )
 
-// ShardStatus describes one tenant log.
+// IsCaughtUp reports whether a node in phase p evaluates and publishes what the cell commits.
+func (p Phase) IsCaughtUp() bool { return p == PhaseRepairing || p == PhaseServing }
+
+// ShardStatus describes one action log.
 type ShardStatus struct {
 	// Shard counts from 1. It equals the number of the log's Raft group; group 0 is the control log.
 	Shard int `json:"shard"`
@@ -59,6 +78,15 @@ type Member struct {
 type AddMemberRequest struct {
 	// Address is the HOST:PORT at which the other nodes reach the new one.
 	Address string `json:"address"`
+}
+
+// MemoryStatus describes the memory that a node's ledgers use.
+type MemoryStatus struct {
+	LedgerBytes int64 `json:"ledger_bytes"`
+	// ReservedBytes is reserved for the actions that are acknowledged but not evaluated, other than those behind a gap.
+	ReservedBytes int64 `json:"reserved_bytes"`
+	// LimitBytes bounds the sum of both. Actions that could exceed it are refused.
+	LimitBytes int64 `json:"limit_bytes"`
 }
 
 // DiskStatus describes the file system of a node's data directory.

@@ -2,20 +2,52 @@ package api
 
 import "time"
 
-// IncidentClusterUnchecked is the Rule of an Incident about a cluster that stays unchecked. No verdict has it.
-const IncidentClusterUnchecked Rule = "cluster-unchecked"
+// The rules of the incidents that no single verdict causes.
+const (
+	// IncidentClusterUnchecked is about a cluster that stays unchecked.
+	IncidentClusterUnchecked Rule = "cluster-unchecked"
+	// IncidentExistingConditions summarizes critical conditions that no action is blamed for.
+	IncidentExistingConditions Rule = "existing-conditions"
+	// IncidentFleetLimitExceeded is about a tenant that holds too much in several clusters together.
+	IncidentFleetLimitExceeded Rule = "fleet-limit-exceeded"
+	// IncidentLedgerStopped is about a ledger that has failed or outgrown its limit.
+	IncidentLedgerStopped Rule = "ledger-stopped"
+	// IncidentNotificationsDropped is about a receiver that was down for longer than its notifications were kept.
+	IncidentNotificationsDropped Rule = "notifications-dropped"
+	// IncidentWindowDisputed is about published verdicts that a majority of the nodes computed differently.
+	IncidentWindowDisputed Rule = "window-disputed"
+	// IncidentWindowLost is about versions of an attached cluster that can never be checked.
+	IncidentWindowLost Rule = "window-lost"
+)
 
-// Incident groups the alerts of one cluster, rule and actor: one line of GET /v1/incidents.
+// IncidentRules lists the rules that only incidents have.
+var IncidentRules = []Rule{
+	IncidentClusterUnchecked, IncidentExistingConditions, IncidentFleetLimitExceeded, IncidentLedgerStopped,
+	IncidentNotificationsDropped, IncidentWindowDisputed, IncidentWindowLost,
+}
+
+// Incident is one breach, which pages once: one line of GET /v1/incidents.
 type Incident struct {
-	// ID is the ID of the first action, a colon and the rule.
-	ID       string   `json:"id"`
+	// ID is the ID of the action that opened it, a colon and the rule. A time follows if no action opened it.
+	ID string `json:"id"`
+	// Cluster is empty for an incident about the cell.
 	Cluster  string   `json:"cluster"`
 	Rule     Rule     `json:"rule"`
 	Actor    string   `json:"actor,omitempty"`
 	Severity Severity `json:"severity"`
-	// Summary and Description are those of the first alert.
-	Summary      string    `json:"summary"`
-	Description  string    `json:"description,omitempty"`
+	// Summary and Description describe what still stands, or else what stood last.
+	Summary     string `json:"summary"`
+	Description string `json:"description,omitempty"`
+	// Tenants lists the affected tenants, sorted.
+	Tenants []string `json:"tenants,omitempty"`
+	// Subjects lists the first of its subjects, the active ones first.
+	Subjects []IncidentSubject `json:"subjects,omitempty"`
+	// ActiveCount is the number of its conditions that still stand. The subjects that its alerts omit count as one.
+	ActiveCount int `json:"active_count,omitempty"`
+	// Deletions lists the newest of its alerts that an audit stream has attributed to a user's deletion.
+	Deletions []AuditedDeletion `json:"deletions,omitempty"`
+	// Storm marks the incident that takes the breaches of a cluster, rule and actor past the first ten.
+	Storm        bool      `json:"storm,omitempty"`
 	AlertCount   int       `json:"alert_count"`
 	FirstAlertID string    `json:"first_alert_id,omitempty"`
 	LastAlertID  string    `json:"last_alert_id,omitempty"`
@@ -24,8 +56,63 @@ type Incident struct {
 	// ResolvedAt and Resolution are absent while the incident is open.
 	ResolvedAt time.Time  `json:"resolved_at,omitzero"`
 	Resolution Resolution `json:"resolution,omitempty"`
-	// Muted reports that a maintenance window has held back every notification so far.
-	Muted bool `json:"muted,omitempty"`
+	// Muted reports that a maintenance window or a silence has held back every notification so far.
+	Muted        bool          `json:"muted,omitempty"`
+	Acknowledged *OperatorNote `json:"acknowledged,omitempty"`
+	Closed       *OperatorNote `json:"closed,omitempty"`
+}
+
+// IncidentSubject is one subject of an incident.
+type IncidentSubject struct {
+	Rule    Rule    `json:"rule"`
+	Subject Subject `json:"subject,omitzero"`
+	// Node is the node involved, if one is known.
+	Node      string       `json:"node,omitempty"`
+	Condition ConditionKey `json:"condition,omitempty"`
+	Summary   string       `json:"summary"`
+	// Active reports that its condition still stands.
+	Active bool `json:"active,omitempty"`
+}
+
+// OperatorNote records who changed an incident or a silence.
+type OperatorNote struct {
+	// By is the name of the token. It is empty on a cell without authentication.
+	By      string    `json:"by,omitempty"`
+	At      time.Time `json:"at"`
+	Comment string    `json:"comment,omitempty"`
+}
+
+// IncidentChange is the body of POST /v1/incidents/{id}/acknowledge and /close.
+type IncidentChange struct {
+	Comment string `json:"comment,omitempty"`
+}
+
+// IncidentFilter selects the incidents that match all of its non-empty fields.
+type IncidentFilter struct {
+	// Cluster without an epoch suffix matches every epoch of that cluster.
+	Cluster string `json:"cluster,omitempty"`
+	Tenant  string `json:"tenant,omitempty"`
+	Node    string `json:"node,omitempty"`
+	Rule    Rule   `json:"rule,omitempty"`
+}
+
+// Silence holds back the notifications of the incidents that open before End and match its filter.
+type Silence struct {
+	// ID is chosen by the client, so that a repeated request creates one silence.
+	ID string `json:"id"`
+	IncidentFilter
+	End     time.Time    `json:"end"`
+	Created OperatorNote `json:"created"`
+	// Expired is set if an operator ended the silence early.
+	Expired *OperatorNote `json:"expired,omitempty"`
+}
+
+// SilenceRequest is the body of PUT /v1/silences/{id}.
+type SilenceRequest struct {
+	IncidentFilter
+	// Duration is written as in "90m" or "2d", and counts from the cell's time.
+	Duration string `json:"duration"`
+	Comment  string `json:"comment"`
 }
 
 // Resolution says why an incident ended.
@@ -34,6 +121,7 @@ type Resolution string
 // The resolutions.
 const (
 	ResolutionCleared Resolution = "cleared" // no subject is in the condition, and the cluster is current
+	ResolutionClosed  Resolution = "closed"  // an operator closed it
 	ResolutionRetired Resolution = "retired" // the cell has been told to stop checking the cluster
 	ResolutionMoved   Resolution = "moved"   // the cluster has moved, and its new cell continues the incident
 )
@@ -50,6 +138,12 @@ type NotificationData struct {
 	Incident *Incident `json:"incident,omitempty"`
 	Alert    *Alert    `json:"alert,omitempty"`
 	Node     string    `json:"node,omitempty"`
+	// Waits says which nodes must return before Node can have quorum.
+	Waits []Wait `json:"waits,omitempty"`
+	// OpenIncidents has, by the name of a cluster, the IDs of all its open incidents. The cell has lost every other
+	// incident of those clusters that opened before OpenedBefore, and will send no resolution for it.
+	OpenIncidents map[string][]string `json:"open_incidents,omitempty"`
+	OpenedBefore  time.Time           `json:"opened_before,omitzero"`
 	// URL is a page of the web console, if its address is configured.
 	URL string `json:"url,omitempty"`
 }
@@ -59,10 +153,11 @@ type NotificationType string
 
 // The notification types.
 const (
-	NotificationIncidentOpened   NotificationType = "incident.opened"
-	NotificationIncidentResolved NotificationType = "incident.resolved"
-	NotificationAlertRaised      NotificationType = "alert.raised"
-	NotificationQuorumLost       NotificationType = "node.quorum_lost"
-	NotificationQuorumRestored   NotificationType = "node.quorum_restored"
-	NotificationWatchdog         NotificationType = "node.watchdog"
+	NotificationIncidentOpened      NotificationType = "incident.opened"
+	NotificationIncidentResolved    NotificationType = "incident.resolved"
+	NotificationIncidentsReconciled NotificationType = "incidents.reconciled"
+	NotificationAlertRaised         NotificationType = "alert.raised"
+	NotificationQuorumLost          NotificationType = "node.quorum_lost"
+	NotificationQuorumRestored      NotificationType = "node.quorum_restored"
+	NotificationWatchdog            NotificationType = "node.watchdog"
 )

@@ -3,6 +3,10 @@ package api
 // MaxLeaseFieldBytes bounds Lease.Holder and Lease.Cursor.
 const MaxLeaseFieldBytes = 1024
 
+// HeaderLeader is in every acknowledgement: "true" if the node leads its cell, and otherwise "false". Actions that are
+// sent to the leader save a round trip.
+const HeaderLeader = "Plimsoll-Leader"
+
 // HeaderLeaseHolder is an optional header of POST /v1/actions. A node answers 503 unless, as far as it has applied
 // the control log, the value is the Lease.Holder of every cluster in the request.
 const HeaderLeaseHolder = "Plimsoll-Lease-Holder"
@@ -18,4 +22,9 @@ type Lease struct {
 	Holder string `json:"holder"`
 	// Cursor is opaque to the cell.
 	Cursor string `json:"cursor"`
+	// Note is what the holder says about itself, such as why it is slow. It appears as ClusterStatus.SourceNote.
+	Note string `json:"note,omitempty"`
+	// DeletedEpoch, in a reply, is the highest epoch of the cluster that was deleted, or 0. The cell accepts only
+	// later ones. A request cannot set it.
+	DeletedEpoch int `json:"deleted_epoch,omitempty"`
 }

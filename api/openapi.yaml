@@ -76,7 +76,21 @@ paths:
       responses:
         "200":
           description: All actions are durable on a majority.
+          headers:
+            Plimsoll-Leader:
+              description: Whether this node leads the cell, "true" or "false". Actions that are sent to the leader save a round trip.
+              schema: {type: string}
           content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgement"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/actions/stream:
+    get:
+      operationId: openActionStream
+      summary: Upgrade the connection to a stream of small batches, which docs/formats/action-stream.md describes.
+      x-role: write
+      parameters:
+        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [plimsoll-actions/1]}}
+      responses:
+        "101": {description: The connection now carries frames.}
         default: {$ref: "#/components/responses/Error"}
   /v1/leases/{cluster}:
     post:
@@ -93,6 +107,21 @@ paths:
           description: The stored lease, which was replaced if the request had its generation.
           content: {application/json: {schema: {$ref: "#/components/schemas/Lease"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/audit/{cluster}:
+    post:
+      operationId: sendAuditReport
+      summary: Report who wrote across tenants, and who requested deletions. It changes no verdict, and can be repeated.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/clusterInPath"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AuditReport"}}}
+      responses:
+        "200":
+          description: The report is stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuditReply"}}}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/verdicts:
     get:
@@ -103,6 +132,7 @@ paths:
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/allowStale"
       responses:
         "200":
           description: One line for each action that has a verdict.
@@ -128,7 +158,9 @@ paths:
       summary: The cell's alerts, in order of seq.
       x-role: read
       parameters:
-        - {name: after, in: query, description: Start after this seq., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: after, in: query, description: Start after this seq. 409 if the feed ends before it., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: before, in: query, description: End before this seq. It excludes follow., schema: {type: integer, minimum: 1}}
+        - $ref: "#/components/parameters/allowStale"
         - $ref: "#/components/parameters/clusterFilter"
         - $ref: "#/components/parameters/tenant"
         - $ref: "#/components/parameters/rule"
@@ -158,27 +190,110 @@ paths:
   /v1/findings:
     get:
       operationId: getFindings
-      summary: The conditions that hold now.
+      summary: The conditions that hold now, cluster by cluster.
       x-role: read
       parameters:
         - $ref: "#/components/parameters/clusterFilter"
+        - $ref: "#/components/parameters/tenant"
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/anyRule"
+        - {name: condition, in: query, description: Only the finding of this key. It needs cluster., schema: {type: string}}
+        - {name: limit, in: query, description: End after this many findings., schema: {type: integer, minimum: 1}}
+        - {name: after, in: query, description: The next of the previous page., schema: {type: string}}
+        - $ref: "#/components/parameters/allowStale"
       responses:
         "200":
-          description: One line for each rule and subject.
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Finding"}}}
+          description: One line for each rule and subject, and one of the rule ledger-stopped for a cluster whose findings are unknown.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/FindingLine"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/incidents:
     get:
       operationId: getIncidents
-      summary: The open incidents.
+      summary: The open incidents, newest first.
       x-role: read
       parameters:
         - $ref: "#/components/parameters/clusterFilter"
-        - {name: resolved, in: query, description: Include recently resolved incidents., schema: {type: boolean}}
+        - $ref: "#/components/parameters/tenant"
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/anyRule"
+        - $ref: "#/components/parameters/resolved"
+        - $ref: "#/components/parameters/allowStale"
       responses:
         "200":
           description: One line for each incident.
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Incident"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incidents/{id}:
+    get:
+      operationId: getIncident
+      summary: An open or recently resolved incident.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/incidentID"
+      responses:
+        "200": {description: The incident., content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incidents/{id}/acknowledge:
+    post:
+      operationId: acknowledgeIncident
+      summary: Record that the token's owner works on an open incident.
+      x-role: operator
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - $ref: "#/components/parameters/incidentID"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/IncidentChange"}}}
+      responses:
+        "200": {description: The incident., content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incidents/{id}/close:
+    post:
+      operationId: closeIncident
+      summary: Resolve an incident whether or not its conditions stand.
+      x-role: operator
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - $ref: "#/components/parameters/incidentID"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/IncidentChange"}}}
+      responses:
+        "200": {description: The incident., content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/silences:
+    get:
+      operationId: getSilences
+      summary: The silences in force, oldest first.
+      x-role: read
+      parameters:
+        - {name: ended, in: query, description: Include those that have ended., schema: {type: boolean}}
+      responses:
+        "200":
+          description: One line for each silence.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Silence"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/silences/{id}:
+    put:
+      operationId: putSilence
+      summary: Create a silence. Repeating the request changes nothing.
+      x-role: operator
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - $ref: "#/components/parameters/silenceID"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SilenceRequest"}}}
+      responses:
+        "200": {description: The silence., content: {application/json: {schema: {$ref: "#/components/schemas/Silence"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: expireSilence
+      summary: End a silence now.
+      x-role: operator
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - $ref: "#/components/parameters/silenceID"
+      responses:
+        "200": {description: The silence., content: {application/json: {schema: {$ref: "#/components/schemas/Silence"}}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/export:
@@ -193,6 +308,22 @@ paths:
       responses:
         "200": {description: The export., content: {application/x-ndjson: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/limits:
+    get:
+      operationId: listLimits
+      summary: The state of each limit across clusters, over all cells.
+      x-role: read
+      responses:
+        "200": {description: One limit a line., content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/LimitStatus"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: Called by other cells, for the shares of this cell's clusters in the limits.
+      x-role: read
+      responses:
+        "200": {description: Each cluster with its version and amounts., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/config:
     get:
       operationId: getConfig
@@ -203,8 +334,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putConfig
-      summary: Replace the cell's configuration.
+      summary: Replace the cell's configuration. It answers 409 if the cell has another revision and another configuration.
       x-role: admin
+      parameters:
+        - {name: revision, in: query, description: "The expected revision.", schema: {type: integer, minimum: 1, default: 1}}
+        - {name: fleet, in: query, description: "Applies it to every cell. It is required from then on.", schema: {type: boolean}}
+        - {name: allow_deletion, in: query, description: "Confirms a retention setting that deletes most verdicts or alerts.", schema: {type: boolean}}
       requestBody:
         required: true
         content:
@@ -213,6 +348,57 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Config"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/config/revision:
+    get:
+      operationId: getConfigRevision
+      summary: The revision of the cell's configuration.
+      x-role: admin
+      responses:
+        "200":
+          description: The revision.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConfigRevision"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/clusters/{name}/state:
+    get:
+      operationId: getClusterState
+      summary: The cluster's present ledger, as an export without actions.
+      x-role: admin
+      parameters:
+        - {name: name, in: path, required: true, description: A cluster without an epoch suffix., schema: {type: string}}
+      responses:
+        "200": {description: The export., content: {application/x-ndjson: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/clusters/{cluster}/own-counters:
+    get:
+      operationId: getOwnCounters
+      summary: The own counters that the cluster's agent evaluates.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/clusterInPath"
+      responses:
+        "200": {description: See docs/own-counters.md., content: {application/json: {schema: {type: array, items: {type: object}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/clusters/{name}:
+    parameters:
+      - {name: name, in: path, required: true, description: A cluster without an epoch suffix., schema: {type: string}}
+    get:
+      operationId: getCluster
+      summary: The epochs, the generation and the size of a cluster.
+      x-role: read
+      responses:
+        "200":
+          description: The cluster.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterDescription"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteCluster
+      summary: Delete the ledger, the verdicts and the lease of a cluster. It answers 409 if the cluster has another generation.
+      x-role: admin
+      parameters:
+        - {name: generation, in: query, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/members/{name}:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string}}
@@ -220,6 +406,8 @@ paths:
       operationId: putMember
       summary: Add a node to the cell.
       x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/membershipVersion"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AddMemberRequest"}}}
@@ -230,6 +418,8 @@ paths:
       operationId: deleteMember
       summary: Remove a node from the cell.
       x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/membershipVersion"
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -238,6 +428,8 @@ paths:
       operationId: forceRecovery
       summary: Make this node stop waiting for its awaited peers. Acknowledged actions can be lost.
       x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/revision"
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -255,10 +447,125 @@ paths:
       operationId: getCellMap
       summary: The cell map. It has no cells in a deployment of one cell.
       x-role: any
+      parameters:
+        - {name: cluster, in: query, description: Limits `moves` to the record of this cluster., schema: {type: string}}
       responses:
         "200":
           description: The cell map.
           content: {application/json: {schema: {$ref: "#/components/schemas/CellMap"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cells/{name}:
+    put:
+      operationId: changeCell
+      summary: Add a cell, replace its servers, or take it one step through a drain.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CellChange"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cells/{name}/alerts:
+    get:
+      operationId: getArchivedAlerts
+      summary: The alerts of a removed cell. Only the directory's cell has them.
+      x-role: read
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Count"}}
+        - $ref: "#/components/parameters/clusterFilter"
+        - $ref: "#/components/parameters/tenant"
+        - $ref: "#/components/parameters/rule"
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/actor"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+      responses:
+        "200": {description: One line for each alert., content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Alert"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/pins:
+    post:
+      operationId: setPin
+      summary: Add, replace or remove a pin.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/revision"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Pin"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/fleet/plan:
+    get:
+      operationId: getPlan
+      summary: The moves that would rebalance the fleet.
+      x-role: admin
+      responses:
+        "200": {description: The plan., content: {application/json: {schema: {$ref: "#/components/schemas/Plan"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/directory:
+    get:
+      operationId: getDirectory
+      summary: Called by another cell, for this cell's copy of the directory.
+      x-role: admin
+      parameters:
+        - {name: digest, in: query, schema: {type: string}}
+      responses:
+        "200": {description: The report of docs/formats/moves.md., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: updateDirectory
+      summary: Called by a cell, to register or to publish its records.
+      x-role: admin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/directory/sync:
+    post:
+      operationId: syncDirectory
+      summary: Called by another cell, to make this one synchronize with the directory now.
+      x-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/directory/load:
+    get:
+      operationId: getLoad
+      summary: Called by another cell, for the sizes of this cell's clusters.
+      x-role: admin
+      responses:
+        "200": {description: The load of docs/formats/moves.md., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/moves/{cluster}/history:
+    get:
+      operationId: getMoveHistory
+      summary: Called by the target cell before a move.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/clusterInPath"
+        - {name: generation, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: copied, in: query, description: The blocks that the target has already., schema: {type: string}}
+      responses:
+        "200": {description: The final verdicts of the cluster., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: copyMoveHistory
+      summary: Called by the source cell before a move, to make this cell copy the final verdicts.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/clusterInPath"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
   /v1/fleet/status:
     get:
@@ -308,6 +615,8 @@ paths:
       operationId: moveCluster
       summary: Move a cluster to another cell, or resume that move.
       x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/revision"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MoveRequest"}}}
@@ -317,9 +626,28 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/moves/{cluster}:
+    delete:
+      operationId: cancelMove
+      summary: Cancel the move of a cluster. It answers 409 once the move is decided.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - $ref: "#/components/parameters/clusterInPath"
+      responses:
+        "200": {description: The cancellation., content: {application/json: {schema: {$ref: "#/components/schemas/Move"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getMoveCluster
+      summary: Called by the source cell before a move, for what this cell has of the cluster.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/clusterInPath"
+      responses:
+        "200": {description: The cluster state of docs/formats/moves.md., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: acceptMove
-      summary: Called by the source cell of a move. The target imports the cluster; another cell records the move.
+      summary: Called by another cell. The target of the move prepares or commits it, and the source resumes it.
       x-role: admin
       parameters:
         - $ref: "#/components/parameters/clusterInPath"
@@ -342,6 +670,17 @@ paths:
       responses:
         "200": {description: The records of the incidents., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/moves/{cluster}/lease:
+    get:
+      operationId: getMoveLease
+      summary: Called by the target cell of a move.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/clusterInPath"
+        - {name: generation, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200": {description: The lease of the fenced cluster., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/moves/{cluster}/state:
     get:
       operationId: getMoveState
@@ -351,7 +690,19 @@ paths:
         - $ref: "#/components/parameters/clusterInPath"
         - {name: generation, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
       responses:
-        "200": {description: The state of the sealed cluster., content: {application/octet-stream: {}}}
+        "200": {description: The state of the fenced cluster., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/moves/{cluster}/verdicts:
+    get:
+      operationId: getMoveVerdicts
+      summary: Called by the target cell of a move.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/clusterInPath"
+        - {name: generation, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: copied, in: query, description: The blocks that the target has already., schema: {type: string}}
+      responses:
+        "200": {description: The verdicts of the fenced cluster., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
 
   /:
@@ -379,6 +730,76 @@ paths:
       x-role: read
       parameters:
         - $ref: "#/components/parameters/clusterFilter"
+        - $ref: "#/components/parameters/tenant"
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/anyRule"
+      responses:
+        "200": {$ref: "#/components/responses/HTML"}
+        default: {$ref: "#/components/responses/Error"}
+  /console/incidents:
+    get:
+      operationId: getConsoleIncidents
+      summary: A part of the console's page. It is not a stable interface.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/clusterFilter"
+        - $ref: "#/components/parameters/tenant"
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/anyRule"
+        - $ref: "#/components/parameters/resolved"
+        - {name: search, in: query, schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer}}
+      responses:
+        "200": {$ref: "#/components/responses/HTML"}
+        default: {$ref: "#/components/responses/Error"}
+  /console/incidents/{id}:
+    get:
+      operationId: getConsoleIncident
+      summary: A part of the console's page. It is not a stable interface.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/incidentID"
+      responses:
+        "200": {$ref: "#/components/responses/HTML"}
+        default: {$ref: "#/components/responses/Error"}
+  /console/findings:
+    get:
+      operationId: getConsoleFindings
+      summary: A part of the console's page. It is not a stable interface.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/clusterFilter"
+        - $ref: "#/components/parameters/tenant"
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/anyRule"
+        - {name: after, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/HTML"}
+        default: {$ref: "#/components/responses/Error"}
+  /console/silences:
+    get:
+      operationId: getConsoleSilences
+      summary: A part of the console's page. It is not a stable interface.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/clusterFilter"
+        - $ref: "#/components/parameters/tenant"
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/anyRule"
+      responses:
+        "200": {$ref: "#/components/responses/HTML"}
+        default: {$ref: "#/components/responses/Error"}
+  /console/alerts:
+    get:
+      operationId: getConsoleAlerts
+      summary: A part of the console's page. It is not a stable interface.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/clusterFilter"
+        - $ref: "#/components/parameters/tenant"
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/anyRule"
+        - {name: before, in: query, schema: {type: integer}}
       responses:
         "200": {$ref: "#/components/responses/HTML"}
         default: {$ref: "#/components/responses/Error"}
@@ -399,6 +820,21 @@ components:
 
   parameters:
     actionID: {name: id, in: path, required: true, schema: {type: string}, example: "eu-1:1042"}
+    incidentID: {name: id, in: path, required: true, schema: {type: string}, example: "eu-1:1042:counter-overcommit"}
+    silenceID: {name: id, in: path, required: true, description: The client chooses it., schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}}
+    revision:
+      name: revision
+      in: query
+      description: The revision that the write replaces. With any other the reply is 409, and has the current one.
+      schema: {type: integer, minimum: 1, default: 1}
+    membershipVersion: {name: version, in: query, description: The expected membership_version., schema: {type: integer, minimum: 1, default: 1}}
+    allowStale:
+      name: allow_stale
+      in: query
+      description: Answer with what this node has, even if it cannot prove that to be complete.
+      schema: {type: boolean}
+    anyRule: {name: rule, in: query, description: "A Rule, or the rule of a finding or an incident.", schema: {type: string}}
+    resolved: {name: resolved, in: query, description: Include recently resolved incidents., schema: {type: boolean}}
     cluster: {name: cluster, in: query, required: true, schema: {$ref: "#/components/schemas/Cluster"}}
     clusterFilter: {name: cluster, in: query, description: Only this cluster., schema: {$ref: "#/components/schemas/Cluster"}}
     clusterInPath: {name: cluster, in: path, required: true, schema: {$ref: "#/components/schemas/Cluster"}}
@@ -456,38 +892,53 @@ components:
     Amounts: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
     Severity: {type: string, enum: [critical, warning]}
     State: {type: string, enum: [current, unchecked]}
-    Phase: {type: string, enum: [recovering, rebuilding, catching-up, serving]}
+    Phase: {type: string, enum: [recovering, rebuilding, catching-up, repairing, serving]}
     Reason:
       type: string
-      enum: [no-quorum, catching-up, needs-snapshot, gap, behind, source-silent, moving, cell-unreachable]
-    Rule:
-      type: string
-      enum:
-        - admission-overcommit
-        - capacity-inflated
-        - capacity-shrunk
-        - counter-overcommit
-        - cross-tenant-write
-        - dedicated-resource
-        - device-conflict
-        - foreign-claim
-        - namespace-takeover
-        - network-exposed
-        - network-unprotected
-        - node-overcommit
-        - quota-exceeded
-        - release-in-use
-        - tenant-admin-access
-        - unallocated-claim
-        - unknown-device
+      enum: [no-quorum, catching-up, disputed, ledger-limit, needs-snapshot, gap, behind, source-behind, source-silent, moving, cell-unreachable, awaiting-directory]
+    Rule: {type: string, description: "The name of a rule in docs/rules.md, such as counter-overcommit. Releases add rules."}
     Config: {type: object, description: See docs/configuration.md.}
+    LimitStatus:
+      type: object
+      required: [name, state, limit, unit]
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [within, exceeded, unchecked]}
+        limit: {$ref: "#/components/schemas/Count"}
+        unit: {type: string}
+        unchecked: {type: array, items: {type: string}, description: The clusters and cells whose shares are unknown.}
+        tenants: {type: array, items: {$ref: "#/components/schemas/TenantUsage"}}
+    TenantUsage:
+      type: object
+      required: [tenant, used, shares]
+      properties:
+        tenant: {type: string}
+        used: {$ref: "#/components/schemas/Count"}
+        shares: {type: array, items: {$ref: "#/components/schemas/ClusterShare"}}
+    ClusterShare:
+      type: object
+      required: [cluster, version, amount]
+      properties:
+        cluster: {$ref: "#/components/schemas/Cluster"}
+        version: {$ref: "#/components/schemas/Count"}
+        amount: {$ref: "#/components/schemas/Count"}
+    ConfigRevision: {type: object, required: [revision], properties: {revision: {$ref: "#/components/schemas/Count"}}}
+    ClusterDescription:
+      type: object
+      required: [name, generation, epochs, ledger_bytes, reserved_bytes]
+      properties:
+        name: {$ref: "#/components/schemas/Cluster"}
+        generation: {$ref: "#/components/schemas/Count"}
+        epochs: {type: array, items: {$ref: "#/components/schemas/Cluster"}}
+        ledger_bytes: {$ref: "#/components/schemas/Count"}
+        reserved_bytes: {$ref: "#/components/schemas/Count"}
 
     Action:
       description: |
-        An action has exactly one body: a property of ObjectBody, or one from delete_namespace to heartbeat. The server
+        An action has exactly one body: a property of ChangeBody, snapshot, transaction or heartbeat. The server
         also accepts lowerCamelCase names, integers as decimal strings, and null for an absent field.
       allOf:
-        - $ref: "#/components/schemas/ObjectBody"
+        - $ref: "#/components/schemas/ChangeBody"
         - type: object
           required: [cluster, version]
           properties:
@@ -498,6 +949,29 @@ components:
             actor: {type: string}
             actor_inferred: {type: boolean}
             tenant: {type: string}
+            snapshot:
+              type: object
+              properties:
+                part: {type: integer, default: 0}
+                parts: {type: integer, default: 1}
+                objects: {type: array, items: {$ref: "#/components/schemas/ObjectBody"}}
+                coverage: {type: array, items: {$ref: "#/components/schemas/CoverageGap"}}
+                identity: {type: string}
+            transaction:
+              type: object
+              properties:
+                part: {type: integer, default: 0}
+                parts: {type: integer, default: 1}
+                changes: {type: array, items: {$ref: "#/components/schemas/ChangeBody"}}
+            heartbeat:
+              type: object
+              properties:
+                identity: {type: string}
+    ChangeBody:
+      allOf:
+        - $ref: "#/components/schemas/ObjectBody"
+        - type: object
+          properties:
             delete_namespace: {$ref: "#/components/schemas/Deletion"}
             delete_node: {$ref: "#/components/schemas/Deletion"}
             delete_pool: {$ref: "#/components/schemas/Deletion"}
@@ -507,14 +981,48 @@ components:
               properties: {namespace: {$ref: "#/components/schemas/Name"}, name: {$ref: "#/components/schemas/Name"}}
             release: {type: object, required: [claim], properties: {claim: {$ref: "#/components/schemas/Name"}}}
             unbind: {type: object, required: [pod], properties: {pod: {$ref: "#/components/schemas/Name"}}}
-            snapshot:
+            delete_counter:
+              type: object
+              required: [family, name]
+              properties:
+                family: {$ref: "#/components/schemas/Family"}
+                name: {$ref: "#/components/schemas/Name"}
+            delete_charges:
+              type: object
+              required: [holder]
+              properties:
+                holder: {$ref: "#/components/schemas/Name"}
+            delete_role_binding:
+              type: object
+              required: [name]
+              properties:
+                namespace: {type: string}
+                name: {$ref: "#/components/schemas/Name"}
+            put_coverage:
               type: object
               properties:
-                part: {type: integer, default: 0}
-                parts: {type: integer, default: 1}
-                objects: {type: array, items: {$ref: "#/components/schemas/ObjectBody"}}
-                coverage: {type: array, items: {$ref: "#/components/schemas/CoverageGap"}}
-            heartbeat: {type: object}
+                gaps: {type: array, items: {$ref: "#/components/schemas/CoverageGap"}}
+            reject:
+              type: object
+              required: [pod, namespace, node, resource]
+              properties:
+                pod: {$ref: "#/components/schemas/Name"}
+                namespace: {$ref: "#/components/schemas/Name"}
+                name: {type: string}
+                node: {$ref: "#/components/schemas/Name"}
+                resource: {$ref: "#/components/schemas/Name"}
+    Family:
+      type: string
+      enum: [device, fraction, quota, queue, cohort, host-port, address, virtual-function, volume]
+    Charge:
+      type: object
+      required: [family, counter]
+      properties:
+        family: {$ref: "#/components/schemas/Family"}
+        counter: {$ref: "#/components/schemas/Name"}
+        amounts: {$ref: "#/components/schemas/Amounts"}
+        shared: {type: boolean}
+        erases: {type: boolean}
     Deletion: {type: object, required: [name], properties: {name: {$ref: "#/components/schemas/Name"}}}
     ObjectBody:
       type: object
@@ -526,6 +1034,8 @@ components:
             name: {$ref: "#/components/schemas/Name"}
             tenant: {type: string}
             labels: {$ref: "#/components/schemas/StringMap"}
+            system: {type: boolean}
+            adoptable: {type: boolean}
         put_node:
           type: object
           required: [name]
@@ -535,6 +1045,8 @@ components:
             capacity: {$ref: "#/components/schemas/Amounts"}
             labels: {$ref: "#/components/schemas/StringMap"}
             units: {$ref: "#/components/schemas/StringMap"}
+            uid: {type: string}
+            retained: {$ref: "#/components/schemas/Strings"}
         put_pool:
           type: object
           required: [name]
@@ -554,6 +1066,13 @@ components:
                   consumes: {$ref: "#/components/schemas/Amounts"}
                   capacity: {$ref: "#/components/schemas/Amounts"}
                   shareable: {type: boolean}
+                  uuid: {type: string}
+            retain: {type: boolean}
+            incomplete: {type: boolean}
+            partial: {type: boolean}
+            dropped_counters: {$ref: "#/components/schemas/Strings"}
+            dropped_devices: {$ref: "#/components/schemas/Strings"}
+            continued: {type: boolean}
         put_policy:
           type: object
           required: [namespace, name]
@@ -587,6 +1106,7 @@ components:
                   device: {$ref: "#/components/schemas/Name"}
                   amounts: {$ref: "#/components/schemas/Amounts"}
                   admin: {type: boolean}
+                  exclusive: {type: boolean}
         bind:
           type: object
           required: [pod, namespace, node]
@@ -598,6 +1118,45 @@ components:
             requests: {$ref: "#/components/schemas/Amounts"}
             claims: {$ref: "#/components/schemas/Strings"}
             admitted: {type: boolean}
+            ungranted: {type: boolean}
+            existing: {type: boolean}
+            infrastructure: {type: boolean}
+            ingress: {type: string, enum: [open, closed]}
+            workload: {type: string}
+            host_access: {$ref: "#/components/schemas/Strings"}
+        put_counter:
+          type: object
+          required: [family, name]
+          properties:
+            family: {$ref: "#/components/schemas/Family"}
+            name: {$ref: "#/components/schemas/Name"}
+            parent: {type: string}
+            node: {type: string}
+            limits: {$ref: "#/components/schemas/Amounts"}
+            lend_limits: {$ref: "#/components/schemas/Amounts"}
+            borrow_limits: {$ref: "#/components/schemas/Amounts"}
+            uid: {type: string}
+            units: {$ref: "#/components/schemas/StringMap"}
+        put_charges:
+          type: object
+          required: [holder]
+          properties:
+            holder: {$ref: "#/components/schemas/Name"}
+            namespace: {type: string}
+            name: {type: string}
+            charges: {type: array, items: {$ref: "#/components/schemas/Charge"}}
+            draws_from: {type: string}
+            existing: {type: boolean}
+            admitted: {type: boolean}
+        put_role_binding:
+          type: object
+          required: [name]
+          properties:
+            namespace: {type: string}
+            name: {$ref: "#/components/schemas/Name"}
+            role: {type: string}
+            subject_namespaces: {$ref: "#/components/schemas/Strings"}
+            all_namespaces: {type: boolean}
     Selector:
       type: object
       properties:
@@ -629,6 +1188,7 @@ components:
       properties:
         error: {type: string}
         line: {type: integer, description: The number of the invalid line or binary record.}
+        revision: {type: integer, description: "The current revision, if a write has expected another."}
         cell_map: {$ref: "#/components/schemas/CellMap"}
     Lease:
       type: object
@@ -636,6 +1196,43 @@ components:
         generation: {$ref: "#/components/schemas/Count"}
         holder: {type: string, maxLength: 1024}
         cursor: {type: string, maxLength: 1024}
+        note: {type: string, maxLength: 1024, description: "What the holder says about itself. The status shows it as source_note."}
+        deleted_epoch: {type: integer, minimum: 0, description: "In a reply, the highest epoch of the cluster that was deleted. The cell accepts only later ones."}
+    AuditReport:
+      type: object
+      description: At most 32 writes and deletions together. No string exceeds 512 bytes.
+      properties:
+        is_receiving: {type: boolean, description: The audit stream has just delivered an event of any kind.}
+        writes: {type: array, items: {$ref: "#/components/schemas/ForeignWrite"}}
+        deletions: {type: array, items: {$ref: "#/components/schemas/AuditedVersion"}}
+    ForeignWrite:
+      type: object
+      required: [id, time, user, tenant, namespace, request]
+      properties:
+        id: {type: string, description: The same in each report of one write.}
+        time: {type: string, format: date-time}
+        user: {type: string}
+        tenant: {type: string, description: The tenant of the user.}
+        namespace: {type: string}
+        owner: {type: string, description: The tenant of the namespace. Absent for the platform.}
+        request: {type: string}
+    AuditedVersion:
+      type: object
+      required: [version, user]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        user: {type: string}
+    AuditReply:
+      type: object
+      required: [checked_version]
+      properties:
+        checked_version: {$ref: "#/components/schemas/Count", description: Deletions after this version were ignored. Send them again later.}
+    AuditedDeletion:
+      type: object
+      required: [alert_id, user]
+      properties:
+        alert_id: {type: string}
+        user: {type: string}
     Verdict:
       type: object
       required: [id, verdict]
@@ -664,16 +1261,28 @@ components:
         raised_at: {$ref: "#/components/schemas/Time"}
         actor: {type: string}
         actor_inferred: {type: boolean}
+        deleted_by: {type: string, description: "The user who requested the deletion, from an audit stream. Only GET /v1/alerts/{id} has it."}
         tenant: {type: string}
         kind: {type: string, description: The action's body key.}
         first_snapshot: {type: boolean}
         evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
         omitted_evidence_count: {type: integer}
+        omitted_evidence:
+          type: array
+          items:
+            type: object
+            required: [rule, count]
+            properties:
+              rule: {type: string}
+              count: {type: integer}
+              condition: {type: string, description: Clears when the conditions of all these subjects have.}
+        tenants: {type: array, items: {type: string}, description: "Every affected tenant, up to 1,000."}
     Evidence:
       type: object
       required: [rule, subject, summary]
       properties:
-        rule: {type: string, description: "A Rule or, in a finding, inventory-drift."}
+        rule: {type: string, description: "A Rule or, in a finding, inventory-drift or capacity-withdrawn."}
+        condition: {type: string, description: The key of the lasting condition. An event has none.}
         subject:
           type: object
           properties:
@@ -686,6 +1295,10 @@ components:
             policy: {type: string}
             pod: {type: string}
             claim: {type: string}
+            family: {type: string}
+            resource: {type: string}
+            workload: {type: string}
+            role_binding: {type: string}
         summary: {type: string}
         change: {type: string}
         node: {type: string}
@@ -705,6 +1318,7 @@ components:
       type: object
       required: [charge, version]
       properties:
+        holder: {type: string}
         pod: {type: string}
         claim: {type: string}
         namespace: {type: string}
@@ -732,13 +1346,23 @@ components:
             cluster: {$ref: "#/components/schemas/Cluster"}
             version: {$ref: "#/components/schemas/Count"}
             severity: {$ref: "#/components/schemas/Severity"}
+            excepted: {type: boolean, description: The condition began under an exception which still applies.}
+    FindingLine:
+      allOf:
+        - $ref: "#/components/schemas/Evidence"
+        - $ref: "#/components/schemas/Finding/allOf/1"
+        - type: object
+          properties:
+            next: {type: string, description: In the last line of a page after which more findings may follow.}
     Incident:
       type: object
       required: [id, cluster, rule, severity, summary, alert_count, opened_at, updated_at]
       properties:
         id: {type: string}
-        cluster: {$ref: "#/components/schemas/Cluster"}
-        rule: {type: string, description: A Rule or cluster-unchecked.}
+        cluster: {type: string, description: Empty for an incident about the cell.}
+        rule:
+          type: string
+          description: A Rule, cluster-unchecked, existing-conditions, fleet-limit-exceeded, ledger-stopped, notifications-dropped, window-disputed or window-lost.
         actor: {type: string}
         severity: {$ref: "#/components/schemas/Severity"}
         summary: {type: string}
@@ -749,8 +1373,64 @@ components:
         opened_at: {$ref: "#/components/schemas/Time"}
         updated_at: {$ref: "#/components/schemas/Time"}
         resolved_at: {$ref: "#/components/schemas/Time"}
-        resolution: {type: string, enum: [cleared, retired, moved]}
+        resolution: {type: string, enum: [cleared, closed, retired, moved]}
         muted: {type: boolean}
+        deletions: {type: array, items: {$ref: "#/components/schemas/AuditedDeletion"}}
+        storm: {type: boolean}
+        tenants: {$ref: "#/components/schemas/Strings"}
+        active_count: {type: integer, description: The number of its conditions that still stand.}
+        subjects:
+          type: array
+          description: The first 16, the active ones first.
+          items:
+            type: object
+            required: [rule, summary]
+            properties:
+              rule: {type: string}
+              subject: {$ref: "#/components/schemas/Evidence/properties/subject"}
+              node: {type: string}
+              condition: {type: string}
+              summary: {type: string}
+              active: {type: boolean}
+        acknowledged: {$ref: "#/components/schemas/OperatorNote"}
+        closed: {$ref: "#/components/schemas/OperatorNote"}
+    OperatorNote:
+      type: object
+      required: [at]
+      properties:
+        by: {type: string, description: The name of the token.}
+        at: {$ref: "#/components/schemas/Time"}
+        comment: {type: string}
+    IncidentChange:
+      type: object
+      properties:
+        comment: {type: string, maxLength: 1024}
+    IncidentFilter:
+      type: object
+      properties:
+        cluster: {type: string}
+        tenant: {type: string}
+        node: {type: string}
+        rule: {type: string}
+    SilenceRequest:
+      description: It needs at least one field of the filter.
+      allOf:
+        - $ref: "#/components/schemas/IncidentFilter"
+        - type: object
+          required: [duration, comment]
+          properties:
+            duration: {type: string, description: Up to 30d., example: 90m}
+            comment: {type: string, maxLength: 1024}
+    Silence:
+      allOf:
+        - $ref: "#/components/schemas/IncidentFilter"
+        - type: object
+          required: [id, end, created]
+          properties:
+            id: {type: string}
+            end: {$ref: "#/components/schemas/Time"}
+            created: {$ref: "#/components/schemas/OperatorNote"}
+            expired: {$ref: "#/components/schemas/OperatorNote"}
 
     Status:
       type: object
@@ -758,11 +1438,21 @@ components:
       properties:
         node: {type: string}
         cell: {type: string}
+        awaits_directory: {type: boolean, description: The cell is new or restored and acknowledges nothing yet.}
         quorum: {type: boolean}
         ready: {type: boolean}
         clusters: {type: array, items: {$ref: "#/components/schemas/ClusterStatus"}}
         phase: {$ref: "#/components/schemas/Phase"}
         awaited_peers: {$ref: "#/components/schemas/Strings"}
+        waits:
+          type: array
+          description: Nodes that have been unable to take part in the cell for over a second
+          items:
+            type: object
+            properties:
+              node: {type: string}
+              reason: {type: string, enum: [formation, unproven-disk, vote-floor, lost-writes]}
+              peers: {$ref: "#/components/schemas/Strings"}
         warnings: {$ref: "#/components/schemas/Strings"}
         control_leader: {type: string}
         shards:
@@ -785,6 +1475,7 @@ components:
               voter: {type: boolean}
               reachable: {type: boolean}
               phase: {$ref: "#/components/schemas/Phase"}
+        membership_version: {type: integer}
         membership_changing: {type: boolean}
         disk:
           type: object
@@ -796,6 +1487,12 @@ components:
             checkpoint_bytes: {$ref: "#/components/schemas/Count"}
             verdict_store_bytes: {$ref: "#/components/schemas/Count"}
             log_written_bytes: {$ref: "#/components/schemas/Count"}
+        memory:
+          type: object
+          properties:
+            ledger_bytes: {$ref: "#/components/schemas/Count"}
+            reserved_bytes: {$ref: "#/components/schemas/Count"}
+            limit_bytes: {$ref: "#/components/schemas/Count"}
         backlog_actions: {$ref: "#/components/schemas/Count"}
         feature_version: {$ref: "#/components/schemas/Count"}
     ClusterStatus:
@@ -812,6 +1509,21 @@ components:
           items:
             type: object
             properties: {from: {$ref: "#/components/schemas/Count"}, to: {$ref: "#/components/schemas/Count"}}
+        lost_window_count: {type: integer, format: int64, description: All lost windows. lost_windows has only the newest.}
+        disputed_windows: {$ref: "#/components/schemas/ClusterStatus/properties/lost_windows"}
+        findings:
+          type: array
+          items:
+            type: object
+            required: [rule, severity, count]
+            properties:
+              rule: {type: string}
+              severity: {$ref: "#/components/schemas/Severity"}
+              count: {type: integer}
+              excepted_count: {type: integer, description: Those of count that an exception covers.}
+        open_incident_count: {type: integer}
+        ledger_over_limit: {type: boolean}
+        source_note: {type: string, description: "The note in the cluster's lease, such as why its agent's revision proof is not in use."}
         needs_snapshot: {type: boolean}
         source_faults:
           type: array
@@ -822,6 +1534,7 @@ components:
               kind: {type: string, enum: [skipped-version, conflicting-duplicate]}
         coverage: {type: array, items: {$ref: "#/components/schemas/CoverageGap"}}
         expired_up_to_version: {type: integer, format: int64}
+        windows_expired_up_to_version: {type: integer, format: int64}
         evaluation_failed: {type: boolean}
         shards: {type: array, items: {type: integer}}
         retired: {type: boolean}
@@ -845,6 +1558,11 @@ components:
               servers: {$ref: "#/components/schemas/Strings"}
               clusters: {$ref: "#/components/schemas/Strings"}
               default: {type: boolean}
+              shared: {type: boolean}
+              state: {type: string, enum: [draining, closed, removed]}
+        revision: {$ref: "#/components/schemas/Count"}
+        directory: {type: string}
+        pins: {type: object, additionalProperties: {type: string}}
         moves: {type: object, additionalProperties: {$ref: "#/components/schemas/Move"}}
     MoveRequest:
       type: object
@@ -860,6 +1578,42 @@ components:
         from: {type: string}
         to: {type: string}
         done: {type: boolean}
+        cancelled: {type: boolean}
+    CellChange:
+      type: object
+      properties:
+        servers: {$ref: "#/components/schemas/Strings"}
+        dedicated: {type: boolean}
+        state: {type: string, enum: [draining, closed, removed]}
+    Pin:
+      type: object
+      required: [pattern]
+      properties:
+        pattern: {type: string, description: "A cluster name without an epoch, or a prefix and *."}
+        cell: {type: string, description: Without it the pin is removed.}
+    Plan:
+      type: object
+      required: [cells, moves]
+      properties:
+        cells:
+          type: array
+          items:
+            type: object
+            properties:
+              cell: {type: string}
+              cluster_count: {type: integer}
+              load: {type: number}
+              planned_load: {type: number}
+        moves:
+          type: array
+          items:
+            type: object
+            properties:
+              cluster: {type: string}
+              from: {type: string}
+              to: {type: string, description: Empty if no cell can take the cluster.}
+              reason: {type: string, enum: [pin, drain, load]}
+              memory_bytes: {$ref: "#/components/schemas/Count"}
     FleetStatus:
       type: object
       required: [state, cells, clusters]

@@ -11,6 +11,8 @@ type Error struct {
 	Message string `json:"error"`
 	// Line is the number, from 1, of the invalid line or binary record.
 	Line int `json:"line,omitempty"`
+	// Revision is set when a write has expected another revision than this, the current one.
+	Revision uint64 `json:"revision,omitempty"`
 	// CellMap is set when the request names a cluster that another cell owns.
 	CellMap *CellMap `json:"cell_map,omitempty"`
 }

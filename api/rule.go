@@ -24,26 +24,26 @@ const (
 	RuleUnknownDevice       Rule = "unknown-device"
 )
 
-// Rules lists every rule, sorted by name.
-var Rules = []Rule{
-	RuleAdmissionOvercommit,
-	RuleCapacityInflated,
-	RuleCapacityShrunk,
-	RuleCounterOvercommit,
-	RuleCrossTenantWrite,
-	RuleDedicatedResource,
-	RuleDeviceConflict,
-	RuleForeignClaim,
-	RuleNamespaceTakeover,
-	RuleNetworkExposed,
-	RuleNetworkUnprotected,
-	RuleNodeOvercommit,
-	RuleQuotaExceeded,
-	RuleReleaseInUse,
-	RuleTenantAdminAccess,
-	RuleUnallocatedClaim,
-	RuleUnknownDevice,
-}
+// The rules on named counters, role bindings, host access and unlabelled namespaces.
+const (
+	RuleAddressConflict         Rule = "address-conflict"
+	RuleAdmissionPortConflict   Rule = "admission-port-conflict"
+	RuleClusterRoleBinding      Rule = "cluster-role-binding"
+	RuleDedicatedHostAccess     Rule = "dedicated-host-access"
+	RuleForeignRoleBinding      Rule = "foreign-role-binding"
+	RuleHostAccess              Rule = "host-access"
+	RuleHostPortConflict        Rule = "host-port-conflict"
+	RuleNodeRejection           Rule = "node-rejection"
+	RuleQueueExceeded           Rule = "queue-exceeded"
+	RuleSystemNamespaceOwned    Rule = "system-namespace-owned"
+	RuleUntrustedPod            Rule = "untrusted-pod"
+	RuleVirtualFunctionConflict Rule = "virtual-function-conflict"
+	RuleVolumeConflict          Rule = "volume-conflict"
+)
+
+// FindingCapacityWithdrawn is the Rule of a Finding on a limit that has not been published for five minutes.
+// No verdict or alert has it.
+const FindingCapacityWithdrawn Rule = "capacity-withdrawn"
 
 // Severity ranks an alert.
 type Severity string
@@ -53,29 +53,3 @@ const (
 	SeverityCritical Severity = "critical"
 	SeverityWarning  Severity = "warning"
 )
-
-// DefaultSeverity returns the severity that the rule has unless the configuration changes it.
-func (r Rule) DefaultSeverity() Severity {
-	switch r {
-	case RuleQuotaExceeded, RuleCapacityShrunk, RuleCapacityInflated, RuleUnknownDevice, RuleAdmissionOvercommit:
-		return SeverityWarning
-	default:
-		return SeverityCritical
-	}
-}
-
-// ListFindingRules returns the rules of the findings that can report a subject in the condition of r.
-func (r Rule) ListFindingRules() []Rule {
-	switch r {
-	case RuleCapacityInflated:
-		return []Rule{r, RuleCounterOvercommit}
-	case RuleCapacityShrunk:
-		return []Rule{RuleCounterOvercommit, RuleNodeOvercommit}
-	case RuleAdmissionOvercommit:
-		return []Rule{RuleNodeOvercommit}
-	case RuleReleaseInUse:
-		return []Rule{RuleUnallocatedClaim}
-	default:
-		return []Rule{r}
-	}
-}

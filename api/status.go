@@ -5,22 +5,33 @@ import "github.com/to-harbor/plimsoll/action"
 // Status is the reply of GET /v1/status.
 type Status struct {
 	// Node is the name of the node that answered.
-	Node     string          `json:"node"`
-	Quorum   bool            `json:"quorum"`
-	Ready    bool            `json:"ready"`
+	Node   string `json:"node"`
+	Quorum bool   `json:"quorum"`
+	Ready  bool   `json:"ready"`
+	// Clusters is complete only if Ready is set.
 	Clusters []ClusterStatus `json:"clusters"`
 	// Cell is the name of the node's cell, if the deployment has several.
 	Cell string `json:"cell,omitempty"`
+	// AwaitsDirectory is set in a new or restored cell of a fleet, which acknowledges nothing until the directory confirms it.
+	AwaitsDirectory bool `json:"awaits_directory,omitempty"`
 	Health
 }
 
 // IndexNewestEpochs returns the status of each cluster's newest epoch, keyed by the name without the epoch.
+// Its Findings are those of the cluster's ledger, which an earlier epoch has until the newest evaluates an action.
 func (s *Status) IndexNewestEpochs() map[string]ClusterStatus {
 	newest := map[string]ClusterStatus{}
 	for _, cluster := range s.Clusters {
 		name, epoch := action.SplitEpoch(cluster.Cluster)
 		if _, knownEpoch := action.SplitEpoch(newest[name].Cluster); epoch >= knownEpoch {
 			newest[name] = cluster
+		}
+	}
+	for _, cluster := range s.Clusters {
+		if name, _ := action.SplitEpoch(cluster.Cluster); len(cluster.Findings) > 0 {
+			status := newest[name]
+			status.Findings = cluster.Findings
+			newest[name] = status
 		}
 	}
 	return newest
@@ -34,22 +45,66 @@ type ClusterStatus struct {
 	CheckedVersion       int64          `json:"checked_version"`
 	UncheckedUpToVersion *int64         `json:"unchecked_up_to_version,omitempty"`
 	LostWindows          []VersionRange `json:"lost_windows,omitempty"`
+	// LostWindowCount counts all lost windows. LostWindows lists only the newest.
+	LostWindowCount int64 `json:"lost_window_count,omitempty"`
+	// DisputedWindows has the versions whose published verdicts a majority of the nodes computed differently.
+	DisputedWindows []VersionRange `json:"disputed_windows,omitempty"`
 	// NeedsSnapshot asks the source for a snapshot, whatever Reason is.
 	NeedsSnapshot bool                 `json:"needs_snapshot,omitempty"`
 	SourceFaults  []SourceFault        `json:"source_faults,omitempty"`
 	Coverage      []action.CoverageGap `json:"coverage,omitempty"`
+	// SourceNote is the Lease.Note of the source that sends.
+	SourceNote string `json:"source_note,omitempty"`
 	// ExpiredUpToVersion is the version up to which retention has removed the verdicts.
 	ExpiredUpToVersion int64 `json:"expired_up_to_version,omitempty"`
+	// WindowsExpiredUpToVersion is the version up to which windows read unchecked. It is at most ExpiredUpToVersion.
+	WindowsExpiredUpToVersion int64 `json:"windows_expired_up_to_version,omitempty"`
 	// EvaluationFailed reports a panic, after which the cluster's actions get the verdict unchecked.
 	EvaluationFailed bool `json:"evaluation_failed,omitempty"`
-	// Shards lists the tenant logs that carry the cluster's actions.
+	// LedgerOverLimit reports that actions wait, because the ledger would exceed its size limit.
+	LedgerOverLimit bool `json:"ledger_over_limit,omitempty"`
+	// Shards lists the action logs that carry the cluster's actions.
 	Shards []int `json:"shards,omitempty"`
 	// Retired is set by a later epoch or by the configuration.
 	Retired bool `json:"retired,omitempty"`
+	// Findings counts the conditions that stand at CheckedVersion, by rule.
+	Findings          []FindingCount `json:"findings,omitempty"`
+	OpenIncidentCount int            `json:"open_incident_count,omitempty"`
 }
+
+// FindingCount is the number of findings of one rule.
+type FindingCount struct {
+	Rule     Rule     `json:"rule"`
+	Severity Severity `json:"severity"`
+	Count    int      `json:"count"`
+	// ExceptedCount is the number of those that an exception covers.
+	ExceptedCount int `json:"excepted_count,omitempty"`
+}
+
+// CountFindings returns the number of findings of a severity that no exception covers.
+func (c ClusterStatus) CountFindings(severity Severity) (count int) {
+	for _, listed := range c.Findings {
+		if listed.Severity == severity {
+			count += listed.Count - listed.ExceptedCount
+		}
+	}
+	return count
+}
+
+// HasReported is false for a cluster that the status lists only because the configuration expects it.
+func (c ClusterStatus) HasReported() bool { return len(c.Shards) > 0 }
 
 // IsUnchecked reports whether the cluster is neither current nor retired.
 func (c ClusterStatus) IsUnchecked() bool { return c.State != StateCurrent && !c.Retired }
+
+// ListWindowsLostSinceAttachment leaves out the windows before the first checked version, which nobody expects to be checked.
+func (c ClusterStatus) ListWindowsLostSinceAttachment() []VersionRange {
+	windows := c.LostWindows
+	for next := int64(1); len(windows) > 0 && windows[0].From <= next; windows = windows[1:] {
+		next = windows[0].To + 1
+	}
+	return windows
+}
 
 // State says whether a cluster's verdicts are up to date.
 type State string
@@ -67,16 +122,20 @@ type Reason string
 const (
 	ReasonNoQuorum      Reason = "no-quorum"
 	ReasonCatchingUp    Reason = "catching-up"
+	ReasonDisputed      Reason = "disputed"
+	ReasonLedgerLimit   Reason = "ledger-limit"
 	ReasonNeedsSnapshot Reason = "needs-snapshot"
 	ReasonGap           Reason = "gap"
 	ReasonBehind        Reason = "behind"
+	ReasonSourceBehind  Reason = "source-behind"
 	ReasonSourceSilent  Reason = "source-silent"
 )
 
 // The reasons that only a deployment of several cells has.
 const (
-	ReasonMoving          Reason = "moving"
-	ReasonCellUnreachable Reason = "cell-unreachable"
+	ReasonMoving            Reason = "moving"
+	ReasonCellUnreachable   Reason = "cell-unreachable"
+	ReasonAwaitingDirectory Reason = "awaiting-directory"
 )
 
 // SourceFault is an action that contradicts its cluster's chain.

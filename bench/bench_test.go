@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 )
 
 func TestLatenciesAreGroupedByDueTime(t *testing.T) {
@@ -32,4 +34,22 @@ func TestBenchmarkVerifiesALocalCell(t *testing.T) {
 	for _, usage := range measured.Nodes {
 		require.Positive(t, usage.LogBytesPerAction)
 	}
+}
+
+func TestBenchmarkVerifiesEachDisturbance(t *testing.T) {
+	binary, err := localcell.BuildBinary(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	for kind := range disturbanceDefaults {
+		o, err := parseOptions([]string{
+			"--preset=tiny", "--seed=1", "--rate=1000", "--duration=500ms", "--cell-size=1", "--binary", binary, "--directory", t.TempDir(),
+			"--disturbance", kind, "--disturbance-after=100ms", "--disturbance-nodes=20", "--disturbance-actions=5000",
+		})
+		require.NoError(t, err)
+		measured, err := runBenchmark(t.Context(), o)
+		require.NoError(t, err, kind)
+		require.True(t, measured.Verified)
+		require.Positive(t, measured.Disturbance.Seconds)
+	}
+	_, err = parseOptions([]string{"--disturbance=flood"})
+	require.ErrorContains(t, err, "expected snapshot, storm or gap")
 }

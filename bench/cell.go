@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/security"
 )
 
@@ -41,7 +41,9 @@ func (o *cellOptions) register(flags *pflag.FlagSet) {
 type cell struct {
 	// client calls any node.
 	client *client.Client
-	nodes  []node
+	// clientOptions are those of client.
+	clientOptions client.Options
+	nodes         []node
 	// local is nil unless this program started the cell.
 	local *localcell.Cell
 }
@@ -119,7 +121,7 @@ func runWithClients(options client.Options, local *localcell.Cell, run func(*cel
 	if err != nil {
 		return err
 	}
-	target := &cell{client: cellClient, local: local}
+	target := &cell{client: cellClient, clientOptions: options, local: local}
 	for _, url := range options.Servers {
 		options.Servers = []string{url}
 		nodeClient, err := client.New(options)

@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/simulator"
-	"github.com/to-harbor/plimsoll/internal/simulator/load"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 )
 
 const feedTimeout = time.Minute
@@ -54,6 +55,10 @@ func followFeeds(ctx context.Context, nodes []node) (*feedSet, error) {
 	if err != nil {
 		return nil, err
 	}
+	return followFeedsAfter(ctx, nodes, startSeq), nil
+}
+
+func followFeedsAfter(ctx context.Context, nodes []node, startSeq uint64) *feedSet {
 	s := &feedSet{startSeq: startSeq}
 	ctx, s.cancel = context.WithCancel(ctx)
 	for _, source := range nodes {
@@ -61,7 +66,7 @@ func followFeeds(ctx context.Context, nodes []node) (*feedSet, error) {
 		s.feeds = append(s.feeds, f)
 		s.followers.Go(func() { f.err = source.client.FollowAlerts(ctx, api.AlertQuery{After: startSeq}, f.recordAlert) })
 	}
-	return s, nil
+	return s
 }
 
 func (s *feedSet) stop() {
@@ -106,6 +111,18 @@ func (s *feedSet) checkEqual() error {
 	return nil
 }
 
+// fetchStoredAlerts fails unless the alerts that source has stored start with those of the first feed.
+func (s *feedSet) fetchStoredAlerts(ctx context.Context, source node) ([]api.Alert, error) {
+	var stored feed
+	if err := source.client.ScanAlerts(ctx, api.AlertQuery{After: s.startSeq}, stored.recordAlert); err != nil {
+		return nil, err
+	}
+	if followed := s.feeds[0].alerts; !slices.EqualFunc(followed, stored.alerts[:min(len(followed), len(stored.alerts))], isSameAlert) {
+		return nil, errors.New("the stored alerts differ from the followed feed")
+	}
+	return stored.alerts, nil
+}
+
 // sample is one arrival of an alert whose action was due at dueOffset into the load.
 type sample struct{ dueOffset, latency time.Duration }
 
@@ -124,3 +141,17 @@ func (s *feedSet) listSamples(fleet *simulator.Fleet, report load.Report) []samp
 	}
 	return samples
 }
+
+// writeSamples does nothing if path is empty.
+func writeSamples(path string, start time.Time, samples []sample) error {
+	if path == "" {
+		return nil
+	}
+	var lines []byte
+	for _, s := range samples {
+		lines = fmt.Appendf(lines, "%.3f %.1f\n", toUnixSeconds(start.Add(s.dueOffset)), s.latency.Seconds()*1000)
+	}
+	return os.WriteFile(path, lines, 0o600)
+}
+
+func toUnixSeconds(instant time.Time) float64 { return float64(instant.UnixMilli()) / 1000 }

@@ -2,19 +2,27 @@ package main
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
-const allocationPollInterval = 100 * time.Millisecond
+const (
+	allocationPollInterval = 100 * time.Millisecond
+	// garbageBytesPerAction is about what the generator allocates for an action that is not pregenerated.
+	garbageBytesPerAction = 2 << 10
+)
 
 // startManualCollection replaces automatic garbage collection, until ctx ends, with one explicit collection now and
 // one after each garbageBytes of allocation. An automatic collection has a heap goal, which it meets by making
 // every goroutine that allocates mark the simulated fleet, so it delays requests (journal/baseline.md).
-func startManualCollection(ctx context.Context, garbageBytes uint64) {
+// The load is expected to allocate expectedBytes.
+func startManualCollection(ctx context.Context, garbageBytes, expectedBytes uint64) {
 	previousPercent := debug.SetGCPercent(-1)
+	touchMemory(min(garbageBytes, expectedBytes))
 	runtime.GC()
 	go func() {
 		defer debug.SetGCPercent(previousPercent)
@@ -25,6 +33,23 @@ func startManualCollection(ctx context.Context, garbageBytes uint64) {
 			}
 		}
 	}()
+}
+
+// touchMemory allocates and writes byteCount bytes of garbage. On a virtual machine, the page faults of fresh memory would
+// otherwise be a third of the generator's CPU time during the load (journal/simulator.md).
+func touchMemory(byteCount uint64) {
+	var workers sync.WaitGroup
+	workerCount := uint64(runtime.GOMAXPROCS(0))
+	for range workerCount {
+		workers.Go(func() {
+			memory := make([]byte, byteCount/workerCount)
+			for offset := 0; offset < len(memory); offset += os.Getpagesize() {
+				memory[offset] = 1
+			}
+			runtime.KeepAlive(memory)
+		})
+	}
+	workers.Wait()
 }
 
 func readAllocatedBytes() uint64 {

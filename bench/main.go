@@ -15,19 +15,23 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/to-harbor/plimsoll/internal/simulator"
-	"github.com/to-harbor/plimsoll/internal/simulator/load"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 )
 
 type options struct {
-	load         load.Flags
-	cell         cellOptions
-	backlogCount int64
-	startAt      int64
-	garbageGiB   int64
-	killAfter    time.Duration
-	failover     bool
-	printJSON    bool
+	load               load.Flags
+	cell               cellOptions
+	disturbanceOptions disturbanceOptions
+	configPath         string
+	backlogCount       int64
+	startAt, endAt     int64
+	samplesPath        string
+	isFleet            bool
+	garbageGiB         int64
+	killAfter          time.Duration
+	failover           bool
+	printJSON          bool
 }
 
 func parseOptions(arguments []string) (*options, error) {
@@ -35,13 +39,18 @@ func parseOptions(arguments []string) (*options, error) {
 	flags := pflag.NewFlagSet("bench", pflag.ExitOnError)
 	o.load.Register(flags, simulator.PresetReference, simulator.ReferenceRate)
 	o.cell.register(flags)
+	o.disturbanceOptions.register(flags)
 	flags.DurationVar(&o.load.Options.Pregenerate, "pregenerate", 0, "how much of the load to generate and encode in memory before the clock starts")
 	flags.BoolVar(&o.load.Options.Compress, "compress", false, "compress every request with zstd as it is generated")
 	flags.Int64Var(&o.backlogCount, "backlog", 0, "pregenerate about this many actions and release them at once; replaces --rate and --duration")
 	flags.Int64Var(&o.startAt, "start-at", 0, "Unix time in seconds at which the load starts, to align several generators")
+	flags.Int64Var(&o.endAt, "end-at", 0, "Unix time in seconds at which the load ends; replaces --duration")
+	flags.BoolVar(&o.isFleet, "fleet", false, "--server is one cell of a fleet, whose cells can be added and whose clusters can move during the run")
+	flags.StringVar(&o.samplesPath, "samples", "", "`file` that gets the due time in Unix seconds and the latency in milliseconds of each alert")
 	flags.DurationVar(&o.killAfter, "kill-after", 0, "kill the local cell's control leader this long into the load, and restart it afterwards; implies --failover")
 	flags.BoolVar(&o.failover, "failover", false, "time alerts on one feed that moves between nodes, instead of on every node's feed")
 	flags.Int64Var(&o.garbageGiB, "garbage-gib", 8, "GiB that the generator allocates between two garbage collections during the load")
+	flags.StringVar(&o.configPath, "config", "", "configuration `file` to apply first, such as bench/own-rules.yaml; it must change no verdict")
 	flags.BoolVar(&o.printJSON, "json", false, "print the result as JSON")
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err
@@ -50,16 +59,18 @@ func parseOptions(arguments []string) (*options, error) {
 		o.load.Options.Duration, o.load.Options.Pregenerate = time.Millisecond, time.Millisecond
 		o.load.Options.Rate = float64(o.backlogCount) / time.Millisecond.Seconds()
 	}
-	o.failover = o.failover || o.killAfter > 0
+	o.failover = o.failover || o.killAfter > 0 || o.isFleet
 	switch {
 	case flags.NArg() > 0:
 		return nil, fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	case o.load.Options.Duration == 0 || o.garbageGiB <= 0:
 		return nil, errors.New("--duration and --garbage-gib must be positive")
+	case o.isFleet && (len(o.cell.servers) == 0 || o.disturbanceOptions.kind != "" || o.load.GetLossRate() > 0):
+		return nil, errors.New("--fleet needs --server, and takes neither --disturbance nor --loss-rate")
 	case o.killAfter > 0 && len(o.cell.servers) > 0:
 		return nil, errors.New("--kill-after needs a local cell; with --server use --failover and kill a node yourself")
 	}
-	return o, nil
+	return o, o.disturbanceOptions.validate()
 }
 
 func runCommand(ctx context.Context) error {

@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/to-harbor/plimsoll/internal/simulator/load"
+	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 )
 
 const intervalLength = 10 * time.Second
@@ -17,6 +17,7 @@ const intervalLength = 10 * time.Second
 type result struct {
 	Preset                string  `json:"preset"`
 	Seed                  uint64  `json:"seed"`
+	StartTime             float64 `json:"start_time"`
 	ActionCount           int64   `json:"actions"`
 	RequestBytesPerAction float64 `json:"request_bytes_per_action"`
 	// AcknowledgedSeconds and CheckedSeconds run from the start of the load to its last acknowledgement and verdict.
@@ -27,10 +28,13 @@ type result struct {
 	MaxGeneratorDelayMilliseconds int64   `json:"max_generator_delay_ms"`
 	Latency                       latency `json:"latency"`
 	// Intervals groups the samples by the time at which their action was due.
-	Intervals []latency   `json:"intervals"`
-	Nodes     []nodeUsage `json:"nodes"`
-	Alerts    string      `json:"alerts"`
-	Verified  bool        `json:"verified"`
+	Intervals   []latency          `json:"intervals"`
+	Disturbance *disturbanceResult `json:"disturbance,omitempty"`
+	Nodes       []nodeUsage        `json:"nodes"`
+	Alerts      string             `json:"alerts"`
+	// StatusCount is the number of cluster statuses that --fleet has checked.
+	StatusCount int  `json:"statuses,omitempty"`
+	Verified    bool `json:"verified"`
 
 	report load.Report
 }
@@ -47,7 +51,7 @@ type latency struct {
 func newResult(report load.Report, checkedAfter time.Duration) *result {
 	count := float64(report.ActionCount)
 	return &result{
-		report: report, ActionCount: report.ActionCount, RequestBytesPerAction: float64(report.ByteCount) / max(1, count),
+		report: report, StartTime: toUnixSeconds(report.Start), ActionCount: report.ActionCount, RequestBytesPerAction: float64(report.ByteCount) / max(1, count),
 		AcknowledgedSeconds: report.Elapsed.Seconds(), AcknowledgedRate: count / report.Elapsed.Seconds(),
 		CheckedSeconds: checkedAfter.Seconds(), CheckedRate: count / checkedAfter.Seconds(),
 		MaxGeneratorDelayMilliseconds: report.MaxGeneratorDelay.Milliseconds(),
@@ -93,6 +97,9 @@ func (r *result) writeText(output io.Writer) error {
 		writeRow(fmt.Sprint("from ", time.Duration(index)*intervalLength), interval)
 	}
 	writeRow("whole run", r.Latency)
+	if d := r.Disturbance; d != nil {
+		writeRow("during the "+d.Kind, d.Latency)
+	}
 	fmt.Fprintln(table, "\nNODE\tCORES\tCPU US/ACTION\tPEAK RSS MIB\tLOG B/ACTION\tCHECKPOINT MIB\tVERDICTS MIB\tREFUSED\tFAILED SCRAPES")
 	for _, n := range r.Nodes {
 		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f\t%.1f\t%.1f\t%.2f\t%.0f\t%d\n", n.URL, n.Cores, n.CPUMicrosecondsPerAction,
@@ -102,7 +109,10 @@ func (r *result) writeText(output io.Writer) error {
 	fmt.Fprintf(table, "generator:\tat most %d ms late\n", r.MaxGeneratorDelayMilliseconds)
 	fmt.Fprintf(table, "acknowledged:\t%.0f actions/s, all after %.2f s\n", r.AcknowledgedRate, r.AcknowledgedSeconds)
 	fmt.Fprintf(table, "checked:\t%.0f actions/s, all after %.2f s\n", r.CheckedRate, r.CheckedSeconds)
+	if d := r.Disturbance; d != nil {
+		fmt.Fprintf(table, "%s:\tchecked after %.2f s; %d of %d statuses of the other clusters were not current\n", d.Kind, d.Seconds, d.UncheckedCount, d.StatusCount)
+	}
 	fmt.Fprintf(table, "alerts:\t%s\n", r.Alerts)
-	fmt.Fprintf(table, "verified:\t%t (every verdict and alert on every node)\n", r.Verified)
+	fmt.Fprintf(table, "verified:\t%t (every verdict and alert)\n", r.Verified)
 	return table.Flush()
 }

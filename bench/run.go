@@ -7,15 +7,18 @@ import (
 	"fmt"
 	"log"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/simulator"
-	"github.com/to-harbor/plimsoll/internal/simulator/load"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 )
+
+// maxConnectingClients keeps the handshakes from delaying a load that other processes already send.
+const maxConnectingClients = 16
 
 // benchmark is one run of a load against a cell.
 type benchmark struct {
@@ -24,6 +27,8 @@ type benchmark struct {
 	target *cell
 	// timedNodes are the nodes whose feeds and checked versions are timed.
 	timedNodes []node
+	// disturbance is nil without --disturbance.
+	disturbance *disturbance
 }
 
 // runBenchmark returns a result whenever the load completed, also together with a verification error.
@@ -34,11 +39,20 @@ func runBenchmark(ctx context.Context, o *options) (measured *result, err error)
 	}
 	log.Printf("preset %s, seed %d", o.load.Preset, seed)
 	err = o.cell.runWithCell(ctx, func(target *cell) (err error) {
-		b := &benchmark{o, fleet, target, target.nodes}
+		b := &benchmark{options: o, fleet: fleet, target: target, timedNodes: target.nodes}
 		if o.failover {
 			b.timedNodes = []node{{"any node", target.client}}
 		}
-		if err := b.loadInitialState(ctx); err != nil {
+		if o.disturbanceOptions.kind != "" {
+			if b.disturbance, err = b.prepareDisturbance(ctx, seed); err != nil {
+				return err
+			}
+		}
+		if err := b.loadInitialState(ctx, fleet); err != nil {
+			return err
+		}
+		if o.isFleet {
+			measured, err = b.runFleetLoad(ctx)
 			return err
 		}
 		feeds, err := followFeeds(ctx, b.timedNodes)
@@ -50,44 +64,125 @@ func runBenchmark(ctx context.Context, o *options) (measured *result, err error)
 			return err
 		}
 		log.Printf("checked %.0f actions/s", measured.CheckedRate)
-		measured.Preset, measured.Seed = o.load.Preset, seed
 		return b.verifyAnswers(ctx, feeds, measured)
 	})
+	if measured != nil {
+		measured.Preset, measured.Seed = o.load.Preset, seed
+	}
 	return measured, err
 }
 
-func (b *benchmark) loadInitialState(ctx context.Context) error {
-	if err := load.CheckClustersAreNew(ctx, b.target.client, b.fleet); err != nil {
+func (b *benchmark) applyConfig(ctx context.Context) error {
+	if b.configPath == "" {
+		return nil
+	}
+	settings, err := config.ReadFile(b.configPath)
+	if err != nil {
+		return err
+	}
+	revision, err := b.target.client.GetConfigRevision(ctx)
+	if err != nil {
+		return err
+	}
+	return b.target.client.ApplyConfig(ctx, settings, client.ConfigChange{ExpectedRevision: revision})
+}
+
+func (b *benchmark) loadInitialState(ctx context.Context, fleet *simulator.Fleet) error {
+	if err := load.CheckClustersAreNew(ctx, b.target.client, fleet); err != nil {
+		return err
+	}
+	if err := b.applyConfig(ctx); err != nil {
 		return err
 	}
 	log.Print("loading the initial state")
-	if err := load.Populate(ctx, b.target.client, b.fleet, b.load.Options); err != nil {
+	if err := load.Populate(ctx, b.target.client, fleet, b.load.Options); err != nil {
 		return err
 	}
-	return b.waitUntilChecked(ctx)
+	return b.waitUntilChecked(ctx, fleet)
 }
 
-func (b *benchmark) waitUntilChecked(ctx context.Context) error {
+func (b *benchmark) waitUntilChecked(ctx context.Context, fleet *simulator.Fleet) error {
 	var group errgroup.Group
 	for _, member := range b.timedNodes {
-		group.Go(func() error { return load.WaitUntilChecked(ctx, member.client, b.fleet) })
+		group.Go(func() error { return load.WaitUntilChecked(ctx, member.client, fleet) })
 	}
 	return group.Wait()
 }
 
+// agentClients gives each cluster a client, as its agent would have. One shared stream would save the cell system calls.
+type agentClients map[string]*client.Client
+
+func (c agentClients) SendBatch(ctx context.Context, batch client.Batch) error {
+	return c[batch.Cluster].SendBatch(ctx, batch)
+}
+
+func (c agentClients) GetBatchInterval(cluster string) time.Duration {
+	return c[cluster].GetBatchInterval(cluster)
+}
+
+// buildSender returns one client for a pregenerated load, whose bulk batches then share a congestion window.
+func (b *benchmark) buildSender(ctx context.Context) (load.Sender, error) {
+	if b.load.Options.Pregenerate > 0 {
+		return b.target.client, nil
+	}
+	clients := agentClients{}
+	var connecting errgroup.Group
+	connecting.SetLimit(maxConnectingClients)
+	for _, cluster := range b.fleet.Clusters {
+		created, err := client.New(b.target.clientOptions)
+		if err != nil {
+			return nil, err
+		}
+		clients[cluster.Name] = created
+		connecting.Go(func() error {
+			// An empty batch is never redirected, so a query finds the cluster's cell first. If a move fails it, the first action does.
+			if b.isFleet {
+				_, _ = created.ClusterStatus(ctx, cluster.Name)
+			}
+			return connectClient(ctx, created, cluster.Name, len(b.target.nodes))
+		})
+	}
+	return clients, connecting.Wait()
+}
+
+// connectClient sends empty batches until the client has a stream to the leader, as an agent that has been running does.
+func connectClient(ctx context.Context, connected *client.Client, cluster string, nodeCount int) error {
+	for range nodeCount + 1 {
+		if err := connected.SendBatch(ctx, client.Batch{Cluster: cluster}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
+	sender, err := b.buildSender(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var monitor *resourceMonitor
+	monitoredNodes := b.target.nodes
+	if b.isFleet {
+		monitoredNodes = nil // They do not have this load alone, or all of it.
+	}
 	var background errgroup.Group
 	collectionContext, stopCollection := context.WithCancel(ctx)
 	defer stopCollection()
 	startMeasuring := func() {
-		startManualCollection(collectionContext, uint64(b.garbageGiB)<<30)
+		liveActionCount := b.load.Options.Rate * max(b.load.Options.Duration-b.load.Options.Pregenerate, 0).Seconds()
+		startManualCollection(collectionContext, uint64(b.garbageGiB)<<30, uint64(liveActionCount)*garbageBytesPerAction)
 		if b.startAt != 0 && time.Now().Unix() >= b.startAt {
 			log.Printf("warning: --start-at passed %v ago", time.Since(time.Unix(b.startAt, 0)))
 		}
 		time.Sleep(time.Until(time.Unix(b.startAt, 0)))
 		log.Print("sending the load")
-		monitor = startResourceMonitor(ctx, b.target.nodes)
+		monitor = startResourceMonitor(ctx, monitoredNodes)
+		if b.disturbance != nil {
+			background.Go(func() error {
+				time.Sleep(b.disturbanceOptions.delay)
+				return b.runDisturbance(ctx, b.disturbance)
+			})
+		}
 		if b.killAfter > 0 {
 			background.Go(func() error {
 				time.Sleep(b.killAfter)
@@ -103,9 +198,14 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 		// Pregenerated bodies can fill most of the memory.
 		debug.SetGCPercent(40)
 	}
-	report, err := load.Run(ctx, b.target.client, b.fleet, loadOptions)
+	if b.endAt != 0 {
+		if loadOptions.Duration = time.Until(time.Unix(b.endAt, 0)); loadOptions.Duration <= 0 {
+			return nil, fmt.Errorf("--end-at passed %v before the load could start", -loadOptions.Duration)
+		}
+	}
+	report, err := load.Run(ctx, sender, b.fleet, loadOptions)
 	if err = cmp.Or(err, ctx.Err()); err == nil {
-		err = b.waitUntilChecked(ctx)
+		err = b.waitUntilChecked(ctx, b.fleet)
 	}
 	measured := newResult(report, time.Since(report.Start))
 	measured.Nodes = monitor.stop(report.ActionCount)
@@ -121,7 +221,17 @@ func (b *benchmark) verifyAnswers(ctx context.Context, feeds *feedSet, measured 
 	if err := feeds.waitForNewestAlert(ctx); err != nil {
 		return err
 	}
-	measured.setLatencies(feeds.listSamples(b.fleet, measured.report))
+	samples := feeds.listSamples(b.fleet, measured.report)
+	measured.setLatencies(samples)
+	if err := writeSamples(b.samplesPath, measured.report.Start, samples); err != nil {
+		return err
+	}
+	if d := b.disturbance; d != nil {
+		measured.Disturbance = d.summarize(b.disturbanceOptions.kind, samples, measured.report.Start)
+		if d.end.After(measured.report.Start.Add(b.load.Options.Duration)) {
+			log.Print("warning: the disturbance outlasted the load: raise --duration")
+		}
+	}
 	comparison := b.fleet.CompareAlerts(feeds.feeds[0].alerts)
 	measured.Alerts = comparison.String()
 	if err := errors.Join(comparison.Err(), feeds.checkEqual()); err != nil {
@@ -135,7 +245,11 @@ func (b *benchmark) verifyAnswers(ctx context.Context, feeds *feedSet, measured 
 	var group errgroup.Group
 	for _, member := range b.target.nodes {
 		group.Go(func() error {
-			if err := b.verifyNode(ctx, member, feeds); err != nil {
+			err := verifyNode(ctx, member, b.fleet, feeds)
+			if err == nil && b.disturbance != nil {
+				err = verifyNode(ctx, member, b.disturbance.fleet, feeds)
+			}
+			if err != nil {
 				return fmt.Errorf("%s: %w", member.url, err)
 			}
 			return nil
@@ -146,19 +260,16 @@ func (b *benchmark) verifyAnswers(ctx context.Context, feeds *feedSet, measured 
 	return err
 }
 
-func (b *benchmark) verifyNode(ctx context.Context, member node, feeds *feedSet) error {
-	if err := load.WaitUntilChecked(ctx, member.client, b.fleet); err != nil {
+func verifyNode(ctx context.Context, member node, fleet *simulator.Fleet, feeds *feedSet) error {
+	if err := load.WaitUntilChecked(ctx, member.client, fleet); err != nil {
 		return err
 	}
-	var stored feed
-	if err := member.client.ScanAlerts(ctx, api.AlertQuery{After: feeds.startSeq}, stored.recordAlert); err != nil {
+	stored, err := feeds.fetchStoredAlerts(ctx, member)
+	if err != nil {
 		return err
 	}
-	if err := b.fleet.CompareAlerts(stored.alerts).Err(); err != nil {
+	if err := fleet.CompareAlerts(stored).Err(); err != nil {
 		return err
 	}
-	if followed := feeds.feeds[0].alerts; !slices.EqualFunc(followed, stored.alerts[:min(len(followed), len(stored.alerts))], isSameAlert) {
-		return errors.New("the stored alerts differ from the followed feed")
-	}
-	return load.VerifyVerdicts(ctx, member.client, b.fleet)
+	return load.VerifyVerdicts(ctx, member.client, fleet)
 }

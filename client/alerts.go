@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/url"
@@ -37,13 +38,26 @@ func (c *Client) ScanAlerts(ctx context.Context, query api.AlertQuery, visit fun
 }
 
 // FollowAlerts is ScanAlerts that goes on with new alerts, each exactly once, until ctx ends, visit fails or
-// query.Limit is reached. When its node fails, is paused or loses quorum, it resumes on another.
+// query.Limit is reached. It reads from two nodes, and replaces one that fails, is paused or loses quorum.
 func (c *Client) FollowAlerts(ctx context.Context, query api.AlertQuery, visit func(api.Alert) error) error {
+	lastSeq := query.After
 	return followFeed(ctx, c, "/v1/alerts", encodeAlertQuery(query), query.Limit,
 		func(alert api.Alert, parameters url.Values) (bool, error) {
+			if alert.Seq <= lastSeq {
+				return false, nil
+			}
+			lastSeq = alert.Seq
 			parameters.Set("after", strconv.FormatUint(alert.Seq, 10))
 			return true, visit(alert)
-		})
+		}, func(line []byte) bool { return hasSeqUpTo(line, lastSeq) }, followTwoNodes)
+}
+
+// hasSeqUpTo reports whether line starts with a seq of at most lastSeq. A node writes that field first.
+func hasSeqUpTo(line []byte, lastSeq uint64) bool {
+	rest, hasPrefix := bytes.CutPrefix(line, []byte(`{"seq":`))
+	digits, _, _ := bytes.Cut(rest, []byte(","))
+	seq, err := strconv.ParseUint(string(digits), 10, 64)
+	return hasPrefix && err == nil && seq <= lastSeq
 }
 
 func encodeAlertQuery(query api.AlertQuery) url.Values {
@@ -54,8 +68,10 @@ func encodeAlertQuery(query api.AlertQuery) url.Values {
 		"node":    {query.Node},
 		"actor":   {query.Actor},
 	}
-	if query.After != 0 {
-		parameters.Set("after", strconv.FormatUint(query.After, 10))
+	for name, seq := range map[string]uint64{"after": query.After, "before": query.Before} {
+		if seq != 0 {
+			parameters.Set(name, strconv.FormatUint(seq, 10))
+		}
 	}
 	for name, value := range map[string]int{"limit": query.Limit, "newest": query.Newest} {
 		if value != 0 {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/cellmap"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
 // defaultBatchBytes is the size at which a batch is closed. The last action can exceed it.

@@ -2,7 +2,7 @@
 //
 // A Client is safe for concurrent use. Give it the URL of every node: it repeats a slow or failed request on
 // another node, and avoids the slow node until that node is ready again. Sending an action twice is harmless.
-// In a deployment of several cells it learns the cell map from the first redirect, and from then on sends each
+// In a deployment of several cells it learns the owner of a cluster from a redirect, and from then on sends that
 // cluster's requests straight to the owning cell.
 //
 // Send delivers one slice of actions. A Sender batches a stream of them and sends heartbeats.
@@ -14,17 +14,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/cellmap"
-	"github.com/to-harbor/plimsoll/internal/tcp"
+	"github.com/to-harbor/plimsoll/internal/base/tcp"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
 // DefaultPort is the port on which a node serves the API by default.
@@ -45,7 +49,7 @@ type Options struct {
 	// off by default; turn it on between regions. See journal/client.md.
 	Compress bool
 	// HedgeDelay is the least time after which an unanswered batch is also sent to another node. The default
-	// is 40 ms, well below a TCP retransmission timeout. The delay grows with the batch size and with the observed latency.
+	// is 20 ms, well below a TCP retransmission timeout. The delay grows with the batch size and with the observed latency.
 	HedgeDelay time.Duration
 	// FeedTimeout is the silence after which FollowAlerts resumes on another node. The default is 300 ms.
 	FeedTimeout time.Duration
@@ -61,7 +65,11 @@ type Client struct {
 	homePool *nodePool
 	routes   atomic.Pointer[cellmap.Index]
 	// hasReceivedReply is set once a node of any cell has replied.
-	hasReceivedReply atomic.Bool
+	hasReceivedReply    atomic.Bool
+	routeRefreshLimiter *rate.Limiter
+	// refreshedCluster is the cluster of the last call of refreshRoutes, and hasSeveralClusters is set once that has changed.
+	refreshedCluster   atomic.Pointer[string]
+	hasSeveralClusters atomic.Bool
 
 	mutex sync.Mutex
 	// cellPools holds the nodes of each cell in routes.
@@ -71,7 +79,7 @@ type Client struct {
 // New returns a client. It makes no request.
 func New(options Options) (*Client, error) {
 	options.Encoding = cmp.Or(options.Encoding, EncodingBinary)
-	options.HedgeDelay = cmp.Or(options.HedgeDelay, 40*time.Millisecond)
+	options.HedgeDelay = cmp.Or(options.HedgeDelay, 20*time.Millisecond)
 	options.FeedTimeout = cmp.Or(options.FeedTimeout, 300*time.Millisecond)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.Encoding != EncodingBinary && options.Encoding != EncodingJSON {
@@ -86,13 +94,14 @@ func New(options Options) (*Client, error) {
 			DialContext:         tcp.NewDialer(5 * time.Second).DialContext,
 			TLSClientConfig:     options.TLS.Clone(),
 			TLSHandshakeTimeout: 10 * time.Second,
-			MaxIdleConnsPerHost: 256,
+			MaxIdleConnsPerHost: 2 * maxSendsPerNode,
 			IdleConnTimeout:     30 * time.Second,
 			DisableCompression:  true,
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	c.routes.Store(&cellmap.Index{})
+	c.routeRefreshLimiter = rate.NewLimiter(rate.Every(routeRefreshInterval), 1)
 	var err error
 	if c.homePool, err = c.newNodePool(options.Servers); err != nil {
 		return nil, err
@@ -100,8 +109,17 @@ func New(options Options) (*Client, error) {
 	return c, nil
 }
 
-// Close closes the idle connections.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+// Close closes the idle connections and the streams.
+func (c *Client) Close() {
+	c.httpClient.CloseIdleConnections()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, pool := range append(slices.Collect(maps.Values(c.cellPools)), c.homePool) {
+		for _, n := range pool.nodes {
+			n.streamSlot.closeStream()
+		}
+	}
+}
 
 func (c *Client) normalizeServerURL(server string) (string, error) {
 	server = strings.TrimSpace(server)
@@ -136,10 +154,14 @@ func (c *Client) findPool(cluster string) *nodePool {
 	return cmp.Or(c.cellPools[c.routes.Load().FindRoute(cluster).Cell], c.homePool)
 }
 
-// updateRoutes adopts the cells of cellMap, and keeps the newest move of each cluster.
+// updateRoutes adopts the cells of cellMap unless they are outdated, and keeps the newest move of each cluster.
 func (c *Client) updateRoutes(cellMap *api.CellMap) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if known := c.routes.Load(); cellMap.Revision < known.CellMap().Revision {
+		c.routes.Store(known.MergeMoves(cellMap.Moves))
+		return nil
+	}
 	pools := make(map[string]*nodePool, len(cellMap.Cells))
 	for _, cell := range cellMap.Cells {
 		pool, err := c.newNodePool(cell.Servers)

@@ -2,23 +2,34 @@ package client
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
+
+	// With encoding/json, a follower falls behind in a storm (journal/alert-storms.md).
+	"github.com/segmentio/encoding/json"
 )
 
-const feedConnectTimeout = 3 * time.Second
+const (
+	feedConnectTimeout = 3 * time.Second
+	// feedBufferBytes holds about 30 alerts.
+	feedBufferBytes = 64 << 10
+)
 
 var errLimitReached = errors.New("alert limit is reached")
 
 // followFeed passes each line of a feed to handle, across reconnections, until limit alerts (0 for no limit)
 // are handled. handle stores the position to resume from in parameters, and reports whether the line is an alert.
+// follow is followOneNode or followTwoNodes. A line for which isHandled is true is not decoded.
 func followFeed[T any](
 	ctx context.Context, c *Client, path string, parameters url.Values, limit int,
-	handle func(line T, parameters url.Values) (bool, error),
+	handle func(line T, parameters url.Values) (bool, error), isHandled func(line []byte) bool,
+	follow func(ctx context.Context, c *Client, buildRequest func() *request, deliver func(feedChunk) error) error,
 ) (err error) {
 	deliver := func(line T) error {
 		isAlert, err := handle(line, parameters)
@@ -29,6 +40,21 @@ func followFeed[T any](
 		}
 		return err
 	}
+	deliverChunk := func(chunk feedChunk) error {
+		for line := range bytes.Lines(chunk.lines) {
+			if len(line) == 1 || isHandled(line) {
+				continue
+			}
+			var item T
+			if err := json.Unmarshal(line, &item); err != nil {
+				return fmt.Errorf("decode the feed of %s: %w", chunk.node.url, err)
+			}
+			if err := deliver(item); err != nil || ctx.Err() != nil {
+				return cmp.Or(err, ctx.Err())
+			}
+		}
+		return nil
+	}
 	// "newest" is not a position: repeated after a failover, it could skip the alerts raised in between.
 	if parameters.Has("newest") {
 		err = scanLines(ctx, c, "", newQuery(path, parameters), deliver)
@@ -38,7 +64,7 @@ func followFeed[T any](
 	parameters.Set("follow", "true")
 	parameters.Set("keepalive", (c.options.FeedTimeout / 3).String())
 	for err == nil {
-		err = followOneNode(ctx, c, newQuery(path, parameters), deliver)
+		err = follow(ctx, c, func() *request { return newQuery(path, parameters) }, deliverChunk)
 	}
 	if errors.Is(err, errLimitReached) {
 		return nil
@@ -46,36 +72,118 @@ func followFeed[T any](
 	return err
 }
 
-// followOneNode reads the first feed that sends a byte, and returns nil when it breaks or is silent for
-// FeedTimeout. A node without contact to the control leader sends no keep-alive, so a healthy node wins.
-func followOneNode[T any](ctx context.Context, c *Client, r *request, deliver func(T) error) error {
+// feedChunk is whole lines of a node's feed. In a storm, passing each line to another goroutine takes longer than
+// decoding it.
+type feedChunk struct {
+	node  *node
+	lines []byte
+}
+
+// openFeed returns the first feed that sends a byte. A node without contact to the control leader sends no keep-alive,
+// so a healthy node wins.
+func (c *Client) openFeed(ctx context.Context, r *request) (*replyBody, error) {
 	r.timeout, r.hedgeDelay, r.retry = feedConnectTimeout+c.options.FeedTimeout, c.options.FeedTimeout/6, true
 	r.accept = func(body *bufio.Reader) error {
 		_, err := body.Peek(1)
 		return err
 	}
-	body, err := c.homePool.execute(ctx, r)
+	return c.homePool.execute(ctx, r)
+}
+
+// followOneNode returns nil when its feed breaks or is silent for FeedTimeout.
+func followOneNode(ctx context.Context, c *Client, buildRequest func() *request, deliver func(feedChunk) error) error {
+	body, err := c.openFeed(ctx, buildRequest())
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	lines := bufio.NewReader(&timedReader{body, c.options.FeedTimeout})
+	return readFeed(ctx, c, body, deliver)
+}
+
+// followTwoNodes is followOneNode, but also reads the same feed from a second node, so that a failure delays no line.
+// deliver gets most lines twice, and each feed in order. It replaces a feed that breaks while the other goes on, and
+// returns nil once both have broken.
+func followTwoNodes(ctx context.Context, c *Client, buildRequest func() *request, deliver func(feedChunk) error) error {
+	if len(c.homePool.nodes) == 1 {
+		return followOneNode(ctx, c, buildRequest, deliver)
+	}
+	first, err := c.openFeed(ctx, buildRequest())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	chunks, opened, ended := make(chan feedChunk), make(chan *replyBody), make(chan endedFeed, 2)
+	// openNodes has the node of each feed that is being read.
+	var openNodes []*node
+	startReading := func(body *replyBody) {
+		openNodes = append(openNodes, body.node)
+		go func() {
+			defer context.AfterFunc(ctx, body.cancel)()
+			ended <- endedFeed{body.node, readFeed(ctx, c, body, func(chunk feedChunk) error { return sendValue(ctx, chunks, chunk) })}
+		}()
+	}
+	startOpening := func() {
+		r := buildRequest()
+		r.excludedNode = openNodes[0]
+		go func() {
+			// Only the first feed decides that the query has failed.
+			if body, err := c.openFeed(ctx, r); err == nil && sendValue(ctx, opened, body) != nil {
+				body.Close()
+			}
+		}()
+	}
+	startReading(first)
+	startOpening()
 	for {
-		line, err := lines.ReadBytes('\n')
+		select {
+		case chunk := <-chunks:
+			if err := deliver(chunk); err != nil {
+				return err
+			}
+		case body := <-opened:
+			startReading(body)
+		case result := <-ended:
+			openNodes = slices.DeleteFunc(openNodes, func(n *node) bool { return n == result.node })
+			if result.err != nil || len(openNodes) == 0 {
+				return result.err
+			}
+			startOpening()
+		}
+	}
+}
+
+type endedFeed struct {
+	node *node
+	err  error
+}
+
+func sendValue[T any](ctx context.Context, channel chan<- T, value T) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// readFeed closes body, and returns nil when it breaks or is silent for FeedTimeout.
+func readFeed(ctx context.Context, c *Client, body *replyBody, deliver func(feedChunk) error) error {
+	defer body.Close()
+	reader := bufio.NewReaderSize(&timedReader{body, c.options.FeedTimeout}, feedBufferBytes)
+	for {
+		lines, err := reader.ReadBytes('\n')
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case err != nil:
 			body.node.avoid()
 			return waitBeforeRetry(ctx, time.Now())
-		case len(line) == 1:
-			continue
 		}
-		var item T
-		if err := json.Unmarshal(line, &item); err != nil {
-			return fmt.Errorf("decode the feed of %s: %w", body.node.url, err)
-		}
-		if err := deliver(item); err != nil {
+		buffered, _ := reader.Peek(reader.Buffered()) // Neither Peek nor Discard can fail within the buffer.
+		buffered = buffered[:bytes.LastIndexByte(buffered, '\n')+1]
+		lines = append(lines, buffered...)
+		_, _ = reader.Discard(len(buffered))
+		if err := deliver(feedChunk{body.node, lines}); err != nil {
 			return err
 		}
 	}

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -11,6 +13,8 @@ import (
 
 // moveHedgeDelay is long because a second node repeats the transfer that the first is still making.
 const moveHedgeDelay = 30 * time.Second
+
+const routeRefreshInterval = time.Second
 
 // CellMap returns the cell map, which is empty in a deployment of one cell. The client routes by it from then on.
 func (c *Client) CellMap(ctx context.Context) (api.CellMap, error) {
@@ -40,7 +44,7 @@ func (c *Client) FollowFleetAlerts(ctx context.Context, cursor string, query api
 		func(line api.FleetAlert, parameters url.Values) (bool, error) {
 			parameters.Set("cursor", line.Cursor)
 			return line.Alert != nil, visit(line)
-		})
+		}, func([]byte) bool { return false }, followOneNode)
 }
 
 func encodeFleetQuery(cursor string, query api.AlertQuery) url.Values {
@@ -51,11 +55,101 @@ func encodeFleetQuery(cursor string, query api.AlertQuery) url.Values {
 
 // MoveCluster moves cluster to the cell named to, or resumes that move, and retries until it is done.
 func (c *Client) MoveCluster(ctx context.Context, cluster, to string) (api.Move, error) {
-	r := &request{method: http.MethodPost, path: "/v1/moves", hedgeDelay: moveHedgeDelay, retry: true}
-	if err := r.setJSONBody(api.MoveRequest{Cluster: cluster, To: to}); err != nil {
-		return api.Move{}, err
-	}
+	r := &request{method: http.MethodPost, path: "/v1/moves", hedgeDelay: moveHedgeDelay, isLong: true, retry: true}
 	var move api.Move
-	err := c.fetchDocument(ctx, cluster, r, &move)
+	err := c.writeAtCurrentRevision(ctx, cluster, r, api.MoveRequest{Cluster: cluster, To: to}, &move)
 	return move, err
+}
+
+// CancelMove cancels the move of cluster, which stays in its cell. GetStatusCode is 409 if the move is decided already.
+func (c *Client) CancelMove(ctx context.Context, cluster string) (api.Move, error) {
+	r := &request{method: http.MethodDelete, path: "/v1/moves/" + url.PathEscape(cluster), timeout: queryTimeout, hedgeDelay: queryHedgeDelay}
+	var move api.Move
+	err := c.writeAtCurrentRevision(ctx, cluster, r, nil, &move)
+	return move, err
+}
+
+// ChangeCell adds a cell to the fleet, replaces its servers, or takes it one step through a drain.
+func (c *Client) ChangeCell(ctx context.Context, name string, change api.CellChange) error {
+	return c.writeAtCurrentRevision(ctx, "", newWrite(http.MethodPut, "/v1/cells/"+url.PathEscape(name)), change, nil)
+}
+
+// SetPin adds, replaces or removes a pin. A cluster that exists moves only when the plan is carried out.
+func (c *Client) SetPin(ctx context.Context, pin api.Pin) error {
+	return c.writeAtCurrentRevision(ctx, "", newWrite(http.MethodPost, "/v1/pins"), pin, nil)
+}
+
+// GetPlan returns the moves that would rebalance the fleet.
+func (c *Client) GetPlan(ctx context.Context) (api.Plan, error) {
+	var plan api.Plan
+	err := c.fetchDocument(ctx, "", newQuery("/v1/fleet/plan", nil), &plan)
+	return plan, err
+}
+
+// ScanArchivedAlerts passes visit the matching alerts of a removed cell above the seq after. Options.Servers must be
+// those of the directory's cell. ScanFleetAlerts includes them from any cell.
+func (c *Client) ScanArchivedAlerts(ctx context.Context, cell string, after uint64, filter api.AlertFilter, visit func(api.Alert) error) error {
+	parameters := encodeAlertQuery(api.AlertQuery{After: after, AlertFilter: filter})
+	return scanLines(ctx, c, "", newQuery("/v1/cells/"+url.PathEscape(cell)+"/alerts", parameters), visit)
+}
+
+// PostHedged is Call for a quick, idempotent POST without a reply. It also tries the next node if one is slow.
+func (c *Client) PostHedged(ctx context.Context, path string, input any) error {
+	r := &request{method: http.MethodPost, path: path, timeout: queryTimeout, hedgeDelay: queryHedgeDelay}
+	if err := r.setJSONBody(input); err != nil {
+		return err
+	}
+	return c.fetchDocument(ctx, "", r, nil)
+}
+
+// refreshRoutes asks the other cells for the cell map, because no node of failed answers. That cell may have been drained
+// and switched off, and so cannot redirect. It does nothing more than once in routeRefreshInterval.
+func (c *Client) refreshRoutes(ctx context.Context, cluster string, failed *nodePool) {
+	// A client of one cluster, such as an agent, asks only for its record. A cell that is down can have hundreds of those.
+	if previous := c.refreshedCluster.Swap(&cluster); previous != nil && *previous != cluster {
+		c.hasSeveralClusters.Store(true)
+	}
+	if c.hasSeveralClusters.Load() {
+		cluster = ""
+	}
+	if !c.routeRefreshLimiter.Allow() {
+		return
+	}
+	c.mutex.Lock()
+	pools := []*nodePool{c.cellPools[c.routes.Load().CellMap().Directory], c.homePool}
+	pools = slices.AppendSeq(pools, maps.Values(c.cellPools))
+	c.mutex.Unlock()
+	for _, pool := range pools {
+		if pool != nil && !pool.hasSameNodes(failed) && c.fetchRoutes(ctx, cluster, pool) == nil {
+			return
+		}
+	}
+}
+
+func (c *Client) fetchRoutes(ctx context.Context, cluster string, pool *nodePool) error {
+	ctx, cancel := context.WithTimeout(ctx, routeRefreshInterval)
+	defer cancel()
+	body, err := pool.execute(ctx, newQuery("/v1/cells", url.Values{"cluster": {cluster}}))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	var cellMap api.CellMap
+	if err := decodeDocument(body, &cellMap); err != nil {
+		return err
+	}
+	return c.updateRoutes(&cellMap)
+}
+
+// checkRoute returns a redirect if cluster no longer belongs to the cell of pool, which has failed a request for it.
+func (c *Client) checkRoute(cluster string, pool *nodePool) error {
+	if cluster == "" || len(c.routes.Load().CellMap().Cells) == 0 {
+		return nil
+	}
+	if c.findPool(cluster).hasSameNodes(pool) {
+		go c.refreshRoutes(context.Background(), cluster, pool)
+		return nil
+	}
+	reply := api.Error{Message: "cluster " + cluster + " is in another cell", CellMap: c.routes.Load().CellMap()}
+	return &StatusError{Server: pool.nodes[0].url, StatusCode: http.StatusTemporaryRedirect, Reply: reply}
 }

@@ -2,27 +2,48 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/to-harbor/plimsoll/api"
 )
 
 // AddMember adds a node, whose peers reach it at address, to the cell. It votes once it has caught up.
 func (c *Client) AddMember(ctx context.Context, name, address string) error {
-	return c.Call(ctx, http.MethodPut, "/v1/members/"+url.PathEscape(name), api.AddMemberRequest{Address: address}, nil)
+	return c.changeMembership(ctx, http.MethodPut, name, api.AddMemberRequest{Address: address})
 }
 
 // RemoveMember removes a node from the cell.
 func (c *Client) RemoveMember(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodDelete, "/v1/members/"+url.PathEscape(name), nil, nil)
+	return c.changeMembership(ctx, http.MethodDelete, name, nil)
+}
+
+// changeMembership names the version that it changes, so that a copy of the request which waits at a paused node cannot
+// undo a later change. The status can lag, and learners are promoted at any time, so it tries again after a conflict.
+func (c *Client) changeMembership(ctx context.Context, method, name string, body any) error {
+	const maxAttemptCount, retryDelay = 30, 100 * time.Millisecond
+	for attemptCount := 1; ; attemptCount++ {
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		// A node that has no cell yet reports 0. The first version is safe, because a wrong one is only refused.
+		path := fmt.Sprintf("/v1/members/%s?version=%d", url.PathEscape(name), max(status.MembershipVersion, 1))
+		err = c.Call(ctx, method, path, body, nil)
+		if GetStatusCode(err) != http.StatusConflict || attemptCount == maxAttemptCount {
+			return err
+		}
+		time.Sleep(retryDelay)
+	}
 }
 
 // ForceRecovery makes a starting node stop waiting for its awaited peers, which can lose acknowledged actions.
 // Options.Servers should name only that node.
 func (c *Client) ForceRecovery(ctx context.Context) error {
-	return c.Call(ctx, http.MethodPost, "/v1/recovery/force", struct{}{}, nil)
+	return c.writeAtCurrentRevision(ctx, "", newWrite(http.MethodPost, "/v1/recovery/force"), struct{}{}, nil)
 }
 
 // DownloadBackup returns an archive of the cell that includes every action acknowledged before the call.

@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 )
 
@@ -24,20 +26,39 @@ const (
 	bulkHedgeFactor = 3
 	// maxLostHedges is the number of hedges in a row that a node must lose to be avoided. One lost packet causes one.
 	maxLostHedges = 2
-	// The hedge budget gains one hedge in each hedgeBudgetInterval, up to hedgeBudgetBurst.
-	hedgeBudgetInterval = 20 * time.Millisecond
+	// The hedge budget gains one hedge in each hedgeBudgetInterval, up to hedgeBudgetBurst. Hundreds of clients hedge at
+	// once when a cell is slow, so the rate is low, and a hedge that wins is refunded (journal/ten-times-the-fleet.md).
+	hedgeBudgetInterval = 500 * time.Millisecond
 	hedgeBudgetBurst    = 4
+	// The retry budget lets every batch in flight change its node at once, and then bounds the load of a long outage.
+	retryBudgetInterval = time.Millisecond
+	retryBudgetBurst    = 4 * maxSendsPerNode
+	// maxSendsPerNode bounds the batches in flight on a node, and so the connections that a stall opens.
+	maxSendsPerNode = 256
+	// maxFirstSendsPerNode bounds the small batches that are posted before the cell has acknowledged one.
+	// The bound ends maxFirstSendDelay after the first batch, because the first ones may be for a stalled log.
+	maxFirstSendsPerNode = 2
+	maxFirstSendDelay    = time.Second
 )
 
 // node is one server of a cell.
 type node struct {
 	url string
+	// sendSlots has maxSendsPerNode slots.
+	sendSlots *semaphore.Weighted
+	// firstSendSlots has the capacity maxFirstSendsPerNode.
+	firstSendSlots chan struct{}
+	streamSlot     streamSlot
 	// avoidedSince is the time of the last failure or readiness probe, and nil for a healthy node.
 	avoidedSince atomic.Pointer[time.Time]
 	// overloadedAt is the time of the last 429 reply.
 	overloadedAt atomic.Pointer[time.Time]
+	// acknowledgedAt is the time of the last acknowledgement of a bulk batch.
+	acknowledgedAt atomic.Pointer[time.Time]
 	// lostHedgeCount counts the attempts that a hedge has overtaken since the last accepted reply.
 	lostHedgeCount atomic.Int64
+	// isAwaited is set while the node has a leadership request.
+	isAwaited atomic.Bool
 }
 
 func (n *node) isOverloaded() bool {
@@ -58,10 +79,23 @@ type nodePool struct {
 	client       *Client
 	nodes        []*node
 	requestCount atomic.Uint64
+	leadership   leaderTracker
+	// acknowledged is closed by the first acknowledgement. hasStreams is set before if it has api.HeaderLeader, which
+	// every release with streams sends.
+	acknowledged         chan struct{}
+	closeAcknowledged    sync.Once
+	getFirstSendDeadline func() time.Time
+	hasStreams           atomic.Bool
 	// averageLatency is a moving average of the time to acknowledge a batch, in nanoseconds.
 	averageLatency atomic.Int64
+	// batchInterval is what the last reply on a stream has asked for, in nanoseconds.
+	batchInterval atomic.Int64
+	// refundedHedges has a token for each hedge that has won, up to hedgeBudgetBurst.
+	refundedHedges chan struct{}
 	hedgeBudget    *rate.Limiter
+	retryBudget    *rate.Limiter
 	congestion     *congestionWindow
+	bulkBalancer   bulkBalancer
 	warningLimiter rate.Sometimes
 }
 
@@ -70,17 +104,21 @@ func (c *Client) newNodePool(servers []string) (*nodePool, error) {
 		return nil, errors.New("no server URL is given")
 	}
 	pool := &nodePool{
-		client:         c,
-		congestion:     newCongestionWindow(),
-		hedgeBudget:    rate.NewLimiter(rate.Every(hedgeBudgetInterval), hedgeBudgetBurst),
-		warningLimiter: rate.Sometimes{Interval: 5 * time.Second},
+		client:               c,
+		acknowledged:         make(chan struct{}),
+		getFirstSendDeadline: sync.OnceValue(func() time.Time { return time.Now().Add(maxFirstSendDelay) }),
+		congestion:           newCongestionWindow(),
+		refundedHedges:       make(chan struct{}, hedgeBudgetBurst),
+		hedgeBudget:          rate.NewLimiter(rate.Every(hedgeBudgetInterval), hedgeBudgetBurst),
+		retryBudget:          rate.NewLimiter(rate.Every(retryBudgetInterval), retryBudgetBurst),
+		warningLimiter:       rate.Sometimes{Interval: 5 * time.Second},
 	}
 	for _, server := range servers {
 		serverURL, err := c.normalizeServerURL(server)
 		if err != nil {
 			return nil, err
 		}
-		pool.nodes = append(pool.nodes, &node{url: serverURL})
+		pool.nodes = append(pool.nodes, &node{url: serverURL, sendSlots: semaphore.NewWeighted(maxSendsPerNode), firstSendSlots: make(chan struct{}, maxFirstSendsPerNode)})
 	}
 	return pool, nil
 }
@@ -93,13 +131,16 @@ func (p *nodePool) hasSameNodes(other *nodePool) bool {
 	return slices.EqualFunc(p.nodes, other.nodes, func(a, b *node) bool { return a.url == b.url })
 }
 
-// orderNodes returns the healthy nodes, then the avoided ones. With roundRobin, successive calls start at
+// orderNodes returns the healthy nodes, then the avoided ones. With r.roundRobin, successive calls start at
 // successive healthy nodes that are not overloaded.
-func (p *nodePool) orderNodes(roundRobin bool) []*node {
+func (p *nodePool) orderNodes(r *request) []*node {
 	var healthy, overloaded, avoided []*node
 	for _, n := range p.nodes {
+		if n == r.excludedNode {
+			continue
+		}
 		since := n.avoidedSince.Load()
-		if since == nil && roundRobin && n.isOverloaded() {
+		if since == nil && r.roundRobin && n.isOverloaded() {
 			overloaded = append(overloaded, n)
 			continue
 		}
@@ -113,7 +154,11 @@ func (p *nodePool) orderNodes(roundRobin bool) []*node {
 		}
 	}
 	start := 0
-	if roundRobin && len(healthy) > 0 {
+	if leaderIndex := slices.Index(healthy, p.leadership.getLeader()); r.prefersLeader && leaderIndex >= 0 {
+		start = leaderIndex
+	} else if assignedIndex := slices.Index(healthy, r.assignedNode); assignedIndex >= 0 {
+		start = assignedIndex
+	} else if r.roundRobin && len(healthy) > 0 {
 		start = int(p.requestCount.Add(1) % uint64(len(healthy)))
 	}
 	return slices.Concat(healthy[start:], healthy[:start], overloaded, avoided)
@@ -136,6 +181,53 @@ func (p *nodePool) computeHedgeDelay(bodyBytes int) time.Duration {
 		adaptiveDelay *= bulkHedgeFactor
 	}
 	return max(minDelay, min(adaptiveDelay, maxAdaptiveHedgeDelay)) + time.Duration(bodyBytes)*hedgeDelayPerMiB>>20
+}
+
+// recordAcknowledgement takes the value of api.HeaderLeader in an acknowledgement of n.
+func (p *nodePool) recordAcknowledgement(n *node, leaderHeader string) {
+	p.leadership.record(n, leaderHeader == "true")
+	if leaderHeader != "" {
+		p.hasStreams.Store(true)
+	}
+	p.closeAcknowledged.Do(func() { close(p.acknowledged) })
+}
+
+// selectTransport returns the stream on which to send a small batch to n, or nil to post it. The caller must call
+// release afterwards, also after an error.
+func (p *nodePool) selectTransport(ctx context.Context, n *node) (stream *actionStream, release func(), err error) {
+	release = func() {}
+	if !p.hasStreams.Load() {
+		select {
+		case <-p.acknowledged:
+		case n.firstSendSlots <- struct{}{}:
+			release = func() { <-n.firstSendSlots }
+		case <-time.After(time.Until(p.getFirstSendDeadline())):
+		case <-ctx.Done():
+			return nil, release, ctx.Err()
+		}
+	}
+	if p.hasStreams.Load() {
+		stream, err = n.streamSlot.waitForStream(ctx, p.client, n.url)
+	}
+	return stream, release, err
+}
+
+// takeHedge reports whether the budget allows one more hedge, and charges it.
+func (p *nodePool) takeHedge() bool {
+	select {
+	case <-p.refundedHedges:
+		return true
+	default:
+		return p.hedgeBudget.Allow()
+	}
+}
+
+// refundHedge lets the batches on a silent node follow a hedge that has won, without waiting for the budget.
+func (p *nodePool) refundHedge() {
+	select {
+	case p.refundedHedges <- struct{}{}:
+	default:
+	}
 }
 
 // recordLatency updates averageLatency. A sample lost to a concurrent update is harmless.

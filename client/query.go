@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -76,14 +77,29 @@ func (c *Client) Window(ctx context.Context, cluster string, from, to int64) (ap
 // Findings returns the conditions that hold now in cluster, or in every cluster of the cell if it is empty.
 func (c *Client) Findings(ctx context.Context, cluster string) ([]api.Finding, error) {
 	var findings []api.Finding
-	err := scanLines(ctx, c, cluster, newQuery("/v1/findings", url.Values{"cluster": {cluster}}), appendTo(&findings))
+	err := c.ScanFindings(ctx, api.FindingQuery{IncidentFilter: api.IncidentFilter{Cluster: cluster}}, func(line api.FindingLine) error {
+		findings = append(findings, line.Finding)
+		return nil
+	})
 	return findings, err
+}
+
+// ScanFindings passes the matching findings to visit, in constant memory. It stops at the first error of visit and
+// returns it.
+func (c *Client) ScanFindings(ctx context.Context, query api.FindingQuery, visit func(api.FindingLine) error) error {
+	parameters := encodeIncidentFilter(query.IncidentFilter)
+	parameters.Set("condition", string(query.Condition))
+	parameters.Set("after", query.After)
+	if query.Limit != 0 {
+		parameters.Set("limit", strconv.Itoa(query.Limit))
+	}
+	return scanLines(ctx, c, query.Cluster, newQuery("/v1/findings", parameters), visit)
 }
 
 // Call makes an idempotent request to an endpoint that has no method of its own, on one node after another
 // until one answers. It sends input as JSON and decodes the reply into output; either can be nil.
 func (c *Client) Call(ctx context.Context, method, path string, input, output any) error {
-	r := &request{method: method, path: path, timeout: queryTimeout}
+	r := &request{method: method, path: path, timeout: queryTimeout, isLong: method != http.MethodGet}
 	if method == http.MethodGet {
 		r.hedgeDelay = queryHedgeDelay
 	}
@@ -98,7 +114,7 @@ func (c *Client) Call(ctx context.Context, method, path string, input, output an
 // Download returns the body of GET path from the cell that owns cluster, or from Options.Servers if cluster
 // is empty. The caller must close it.
 func (c *Client) Download(ctx context.Context, cluster, path string) (io.ReadCloser, error) {
-	body, err := c.executeAtOwner(ctx, cluster, &request{method: http.MethodGet, path: path})
+	body, err := c.executeAtOwner(ctx, cluster, &request{method: http.MethodGet, path: path, isLong: true})
 	if err != nil {
 		return nil, err
 	}
@@ -124,9 +140,14 @@ func encodeRange(cluster string, from, to int64) url.Values {
 
 // executeAtOwner runs r on the cell that owns cluster, following redirects.
 func (c *Client) executeAtOwner(ctx context.Context, cluster string, r *request) (*replyBody, error) {
+	r.cluster = cluster
 	for redirectCount := 0; ; redirectCount++ {
 		pool := c.findPool(cluster)
 		body, err := pool.execute(ctx, r)
+		if err != nil && GetStatusCode(err) == 0 && cluster != "" && ctx.Err() == nil {
+			c.refreshRoutes(ctx, cluster, pool)
+			err = cmp.Or(c.checkRoute(cluster, pool), err)
+		}
 		cellMap := findRedirect(err)
 		if cellMap == nil || cluster == "" || redirectCount == maxRedirects {
 			return body, err

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -48,6 +49,20 @@ func TestFollowAlertsResumesOnAnotherNode(t *testing.T) {
 			require.Equal(t, []uint64{2, 3, 4, 5, 6}, seqs)
 		})
 	}
+}
+
+func TestFollowAlertsDoesNotWaitForTheTimeoutOfASilentNode(t *testing.T) {
+	silent := startFakeNode(t).setHandler(serveFeed(3, blockUntilCancelled))
+	healthy := startFakeNode(t).setHandler(serveFeed(9, blockUntilCancelled))
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	var seqs []uint64
+	err := newTestClient(t, Options{FeedTimeout: time.Hour}, silent, healthy).FollowAlerts(ctx, api.AlertQuery{Limit: 6}, func(alert api.Alert) error {
+		seqs = append(seqs, alert.Seq)
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1, 2, 3, 4, 5, 6}, seqs)
 }
 
 func TestFollowAlertsKeepsItsNodeWhileTheConsumerIsSlow(t *testing.T) {

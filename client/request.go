@@ -72,15 +72,28 @@ type request struct {
 	path   string
 	header http.Header
 	body   []byte
+	// cluster, if it is set, ends the retries once that cluster is known to be in another cell.
+	cluster string
 	// timeout bounds one attempt until its reply is accepted. 0 means no timeout.
 	timeout time.Duration
 	// hedgeDelay is the time after which the next node is tried too. 0 disables hedging.
 	hedgeDelay time.Duration
-	// limitHedges subjects the hedges to the budget of the pool.
-	limitHedges bool
+	// isLong marks a request that takes long on a healthy node too. The next node is then tried as soon as one is silent.
+	isLong bool
+	// isBatch subjects the attempts to the budgets of the pool and the send slots of its nodes. accept must read the
+	// whole reply.
+	isBatch bool
+	// streamableBatch, if set, is the content of the request, which a node's open stream carries instead.
+	streamableBatch *Batch
 	// roundRobin spreads requests over the nodes. Without it the first healthy node is preferred, so that
 	// successive reads do not go back in time.
 	roundRobin bool
+	// prefersLeader starts at the node that has last acknowledged a batch as the leader, if that is healthy.
+	prefersLeader bool
+	// assignedNode, if it is healthy, is the node at which roundRobin starts.
+	assignedNode *node
+	// excludedNode, unless it is nil, is never tried. It must not be the only node.
+	excludedNode *node
 	// retry repeats the request until its context ends. Without it each node is tried once.
 	retry bool
 	// accept, if set, can read the start of a 2xx reply and fail the attempt.
@@ -101,6 +114,8 @@ type replyBody struct {
 	*bufio.Reader
 	node    *node
 	latency time.Duration
+	// leaderHeader is the value of api.HeaderLeader.
+	leaderHeader string
 	// cancel releases the attempt and interrupts a concurrent read.
 	cancel context.CancelFunc
 	closer io.Closer
@@ -131,7 +146,7 @@ func (c *Client) attemptRequest(ctx context.Context, n *node, r *request) (*repl
 		defer timer.Stop()
 	}
 	startTime := time.Now()
-	content, err := c.openReply(ctx, n.url, r)
+	response, err := c.openReply(ctx, n.url, r) //nolint:bodyclose // The replyBody closes it.
 	if err == nil || GetStatusCode(err) != 0 {
 		c.hasReceivedReply.Store(true)
 	}
@@ -139,8 +154,9 @@ func (c *Client) attemptRequest(ctx context.Context, n *node, r *request) (*repl
 		cancel(nil)
 		return nil, err
 	}
-	buffered := bufio.NewReaderSize(content, cmp.Or(r.bufferBytes, defaultBufferBytes))
-	body := &replyBody{Reader: buffered, node: n, cancel: func() { cancel(nil) }, closer: content}
+	buffered := bufio.NewReaderSize(response.Body, cmp.Or(r.bufferBytes, defaultBufferBytes))
+	body := &replyBody{Reader: buffered, node: n, cancel: func() { cancel(nil) }, closer: response.Body}
+	body.leaderHeader = response.Header.Get(api.HeaderLeader)
 	if r.accept != nil {
 		if err := r.accept(body.Reader); err != nil {
 			body.Close()
@@ -151,7 +167,7 @@ func (c *Client) attemptRequest(ctx context.Context, n *node, r *request) (*repl
 	return body, nil
 }
 
-func (c *Client) openReply(ctx context.Context, server string, r *request) (io.ReadCloser, error) {
+func (c *Client) openReply(ctx context.Context, server string, r *request) (*http.Response, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, server+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err
@@ -166,16 +182,20 @@ func (c *Client) openReply(ctx context.Context, server string, r *request) (io.R
 		return nil, err
 	}
 	if response.StatusCode < http.StatusMultipleChoices {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
-	statusError := &StatusError{Server: server, StatusCode: response.StatusCode}
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes))
 	if err != nil {
 		return nil, fmt.Errorf("read the %d reply of %s: %w", response.StatusCode, server, err)
 	}
+	return nil, newStatusError(server, response.StatusCode, content)
+}
+
+func newStatusError(server string, statusCode int, content []byte) *StatusError {
+	statusError := &StatusError{Server: server, StatusCode: statusCode}
 	if json.Unmarshal(content, &statusError.Reply) != nil {
 		statusError.Reply.Message = fmt.Sprintf("%.200q", strings.TrimSpace(string(content)))
 	}
-	return nil, statusError
+	return statusError
 }

@@ -20,6 +20,8 @@ const (
 	sendTimeoutPerMiB = 20 * time.Second
 	// sendConcurrency bounds the requests of one Send call that are in flight.
 	sendConcurrency = 8
+	// typicalCompressionRatio estimates the size of a body that the caller has compressed.
+	typicalCompressionRatio = 3
 	// acknowledgementBytes holds the usual acknowledgement.
 	acknowledgementBytes = 64
 )
@@ -77,9 +79,18 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 	}
 }
 
+// GetBatchInterval returns the least time between two small batches that the cell of cluster asks each source for. It is
+// 0 unless that cell has many busy sources. A Sender follows it, and so should a program that streams with SendBatch.
+func (c *Client) GetBatchInterval(cluster string) time.Duration {
+	return time.Duration(c.findPool(cluster).batchInterval.Load())
+}
+
 func (c *Client) postBatch(ctx context.Context, batch Batch) error {
 	pool := c.findPool(batch.Cluster)
 	bodyBytes := len(batch.Body)
+	if batch.Compressed {
+		bodyBytes *= typicalCompressionRatio
+	}
 	if c.options.Compress {
 		batch = batch.Compress()
 	}
@@ -89,21 +100,36 @@ func (c *Client) postBatch(ctx context.Context, batch Batch) error {
 // postToPool takes the size of the body before compression as bodyBytes.
 func postToPool(ctx context.Context, pool *nodePool, batch Batch, bodyBytes int) error {
 	hedgeDelay := pool.computeHedgeDelay(bodyBytes)
-	body, err := pool.execute(ctx, &request{
-		method:      http.MethodPost,
-		path:        "/v1/actions",
-		header:      batch.buildHeader(),
-		body:        batch.Body,
-		timeout:     sendTimeout + time.Duration(bodyBytes)*sendTimeoutPerMiB>>20,
-		hedgeDelay:  hedgeDelay,
-		limitHedges: true,
-		roundRobin:  true,
-		retry:       true,
-		accept:      readAcknowledgement,
-		bufferBytes: acknowledgementBytes,
-	})
+	r := &request{
+		method:        http.MethodPost,
+		path:          "/v1/actions",
+		cluster:       batch.Cluster,
+		header:        batch.buildHeader(),
+		body:          batch.Body,
+		timeout:       sendTimeout + time.Duration(bodyBytes)*sendTimeoutPerMiB>>20,
+		hedgeDelay:    hedgeDelay,
+		isBatch:       true,
+		roundRobin:    true,
+		prefersLeader: bodyBytes < minBulkBytes,
+		retry:         true,
+		accept:        readAcknowledgement,
+		bufferBytes:   acknowledgementBytes,
+	}
+	if !r.prefersLeader {
+		var release func()
+		r.assignedNode, release = pool.bulkBalancer.assignNode(pool.nodes, batch.Cluster, bodyBytes)
+		defer release()
+	}
+	if isStreamable(ctx, &batch) {
+		r.streamableBatch = &batch
+	}
+	body, err := pool.execute(ctx, r)
 	if err != nil {
 		return err
+	}
+	pool.recordAcknowledgement(body.node, body.leaderHeader)
+	if !r.prefersLeader {
+		body.node.acknowledgedAt.Store(new(time.Now()))
 	}
 	// The cap keeps the latencies of one failover from delaying the hedges of the next.
 	pool.recordLatency(min(body.latency, hedgeDelay))

@@ -18,7 +18,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/cellmap"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
 func TestOnlyABareHostGetsTheDefaultPort(t *testing.T) {
@@ -110,6 +110,27 @@ func TestSlowCellGetsOnlyTheBudgetedHedges(t *testing.T) {
 	require.LessOrEqual(t, nodes[0].postCount.Load()+nodes[1].postCount.Load()+nodes[2].postCount.Load(), int64(requestCount+budget))
 }
 
+func TestHedgeThatWinsIsRefunded(t *testing.T) {
+	paused, healthy := startFakeNode(t).setHandler(blockUntilCancelled), startFakeNode(t)
+	c := newTestClient(t, Options{}, paused, healthy)
+	c.homePool.hedgeBudget = rate.NewLimiter(0, 1)
+	body, err := c.homePool.execute(t.Context(), &request{method: http.MethodPost, hedgeDelay: time.Millisecond, isBatch: true})
+	require.NoError(t, err)
+	require.NoError(t, body.Close())
+	require.True(t, c.homePool.takeHedge())
+	require.False(t, c.homePool.takeHedge())
+}
+
+func TestBulkBatchIsHedgedOnlyIfItsNodeAcknowledgesNoOthers(t *testing.T) {
+	c := newTestClient(t, Options{}, startFakeNode(t), startFakeNode(t))
+	busy, idle := c.homePool.nodes[0], c.homePool.nodes[1]
+	call := &hedgedCall{pool: c.homePool, request: &request{hedgeDelay: time.Hour, isBatch: true}, inFlight: map[*node]attempt{busy: {}}}
+	busy.acknowledgedAt.Store(new(time.Now()))
+	require.False(t, call.mayAttempt(idle))
+	busy.acknowledgedAt.Store(new(time.Now().Add(-2 * time.Hour)))
+	require.True(t, call.mayAttempt(idle))
+}
+
 func TestRequestsLeaveAnAvoidedNodeWithoutBudget(t *testing.T) {
 	paused, healthy := startFakeNode(t).setHandler(blockUntilCancelled), startFakeNode(t)
 	c := newTestClient(t, Options{}, paused, healthy)
@@ -120,7 +141,7 @@ func TestRequestsLeaveAnAvoidedNodeWithoutBudget(t *testing.T) {
 	for range 20 {
 		senders.Go(func() error {
 			// The request has no timeout, so only a hedge completes it.
-			body, err := c.homePool.execute(ctx, &request{method: http.MethodPost, hedgeDelay: 2 * time.Second, limitHedges: true})
+			body, err := c.homePool.execute(ctx, &request{method: http.MethodPost, hedgeDelay: 2 * time.Second, isBatch: true})
 			if err == nil {
 				err = body.Close()
 			}

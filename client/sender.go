@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/cellmap"
-	"github.com/to-harbor/plimsoll/internal/condition"
+	"github.com/to-harbor/plimsoll/internal/base/actionstream"
+	"github.com/to-harbor/plimsoll/internal/base/condition"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
 // ErrSenderClosed is returned by a Sender after Close.
@@ -19,7 +20,7 @@ var ErrSenderClosed = errors.New("sender is closed")
 // SenderOptions configures a Sender. The zero value is valid. The limits apply to each cell separately.
 type SenderOptions struct {
 	// BatchInterval is the least time between two requests that are not full. An action that is added after
-	// a longer idle time is sent at once. The default is 2 ms.
+	// a longer idle time is sent at once. The default is 5 ms. A busy cell can ask for more.
 	BatchInterval time.Duration
 	// MaxBatchBytes is the encoded size at which a batch is sent without delay. The default is 512 KiB.
 	MaxBatchBytes int
@@ -60,7 +61,7 @@ type Sender struct {
 
 // NewSender returns a sender, which the caller must close.
 func (c *Client) NewSender(options SenderOptions) *Sender {
-	options.BatchInterval = cmp.Or(options.BatchInterval, 2*time.Millisecond)
+	options.BatchInterval = cmp.Or(options.BatchInterval, actionstream.DefaultBatchInterval)
 	options.MaxBatchBytes = min(cmp.Or(options.MaxBatchBytes, defaultBatchBytes), action.MaxRequestBytes/2)
 	options.MaxInFlightBytes = cmp.Or(options.MaxInFlightBytes, 32<<20)
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, 64<<20)

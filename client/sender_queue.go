@@ -7,15 +7,19 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/cellmap"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
 const (
 	maxInFlightBatches = 256
 	// batchesPerInterval is the number of batches in flight above which the batch interval grows in
-	// proportion. A stalled tenant log then slows the other clusters' batches instead of blocking them.
+	// proportion. A stalled action log then slows the other clusters' batches instead of blocking them.
 	batchesPerInterval = 8
-	heartbeatLifetime  = time.Second
+	// While congestedBatchCount batches are in flight, the batch interval is at least congestedInterval. A batch costs
+	// the cell as much as several actions, so sources that send fewer let a slow cell catch up.
+	congestedBatchCount = 4
+	congestedInterval   = 50 * time.Millisecond
+	heartbeatLifetime   = time.Second
 )
 
 // queuedBatch is a batch that is not acknowledged yet.
@@ -46,7 +50,9 @@ type sendQueue struct {
 	sentBytes         int64
 	lastDispatchTime  time.Time
 	lastBatchBytes    int
-	isTimerSet        bool
+	// isTimerSet reports that timer will fire at the end of the current batch interval.
+	isTimerSet bool
+	timer      *time.Timer
 
 	inFlightHeartbeats, waitingHeartbeats *heartbeatBatch
 }
@@ -128,14 +134,21 @@ func (q *sendQueue) deferUntilInterval() bool {
 	if q.isTimerSet {
 		return true
 	}
-	interval := q.sender.options.BatchInterval
+	interval := max(q.sender.options.BatchInterval, q.sender.client.GetBatchInterval(q.waiting[0].Cluster))
 	interval = max(interval, interval*time.Duration(len(q.inFlight))/batchesPerInterval)
+	if len(q.inFlight) >= congestedBatchCount {
+		interval = max(interval, congestedInterval)
+	}
 	remaining := interval - time.Since(q.lastDispatchTime)
 	if remaining <= 0 {
 		return false
 	}
 	q.isTimerSet = true
-	time.AfterFunc(remaining, func() {
+	if q.timer != nil {
+		q.timer.Reset(remaining)
+		return true
+	}
+	q.timer = time.AfterFunc(remaining, func() {
 		q.sender.mutex.Lock()
 		defer q.sender.mutex.Unlock()
 		q.isTimerSet = false
@@ -160,6 +173,7 @@ func (q *sendQueue) deliverBatch(batch *queuedBatch) {
 	index := slices.Index(q.inFlight, batch)
 	q.inFlight = slices.Delete(q.inFlight, index, index+1)
 	q.bufferedBytes -= len(batch.Body)
+	q.isTimerSet = false // The interval may have become shorter.
 	q.dispatchBatches()
 	s.progress.Broadcast()
 }

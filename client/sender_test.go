@@ -102,6 +102,18 @@ func TestSenderDeliversLaterBatchesWhileEarlierOnesAreStalled(t *testing.T) {
 	}
 }
 
+func TestSenderMergesBatchesWhileSeveralAreUnacknowledged(t *testing.T) {
+	sender := newTestSender(t, SenderOptions{BatchInterval: time.Nanosecond}, startFakeNode(t).setHandler(blockUntilCancelled))
+	startTime := time.Now()
+	for _, a := range newActions("eu-1", 100) {
+		require.NoError(t, sender.Add(t.Context(), a))
+	}
+	sender.mutex.Lock()
+	defer sender.mutex.Unlock()
+	// At most one further batch waits.
+	require.LessOrEqual(t, sender.batchCount, uint64(congestedBatchCount+time.Since(startTime)/congestedInterval+1))
+}
+
 func TestSenderDropsHeartbeatsDuringBacklog(t *testing.T) {
 	n := startFakeNode(t)
 	n.setHandler(func(w http.ResponseWriter, r *http.Request) {

@@ -2,7 +2,27 @@
 rules:
   quota-exceeded: {severity: critical}
   capacity-shrunk: {mode: record}
-  unknown-device: {mode: off}
+  unknown-device: {mode: off, clusters: [{cluster: "eu-*", mode: record}]}
+
+own_rules:
+  - name: own-acme-in-eu
+    subject: pod
+    when: pod.tenant == 'acme'
+    require: pod.node.labels[?'topology.kubernetes.io/region'].orValue('') == 'eu-west-1'
+    message: acme may run only in eu-west-1
+    severity: critical
+
+own_counters:
+  - name: seats
+    limits: {resource: licenseservers.example.com, counter: object.metadata.name, amount: object.spec.seats}
+    charges:
+      resource: pods
+      when: "'example.com/license' in object.metadata.labels"
+      counter: object.metadata.labels['example.com/license']
+      amount: 1
+
+fleet_limits:
+  - {name: h100, limit: 8, resource: nvidia.com/gpu, node_selector: {match_labels: {nvidia.com/gpu.product: NVIDIA-H100-80GB-HBM3}}}
 
 oversubscription:
   - resource: cpu
@@ -27,6 +47,7 @@ maintenance_windows:
     reason: GPU driver upgrade
 
 retired_clusters: [eu-0]
+expected_clusters: [eu-1, eu-2]
 
 receivers:
   - name: on-call
@@ -36,6 +57,7 @@ receivers:
     bearer_token_secret: alertmanager-token
   - name: tickets
     webhook: {url: https://tickets.example.com/plimsoll, signing_secret: tickets-key}
+    filter: {clusters: ["eu-*"], rules: [quota-exceeded, queue-exceeded], severity: warning}
 
 incidents: {unchecked_after: 1m, resolve_after: 5m}
 retention: {verdict_age: 30d, verdict_bytes: 8Gi, alert_age: 90d, alert_bytes: 8Gi}

@@ -49,10 +49,10 @@ about 2 million actions, which is the default of `--max-replay-actions`; replayi
 The decision compares the node with a peer's *existing* checkpoint, not with its current position. At a million actions
 a second, a node is millions behind again after any download, and would otherwise download forever.
 
-## Not built
+## The stores
 
-Copying only the tables that a node lacks. Each node compacts its own databases, so no two nodes have a file in common.
-With the verdict and alert stores at their default limits, a download is therefore up to 16 GiB, or 80 s.
+These runs had almost no history. Each node compacts its own databases, so no two nodes have a file in common, and a download at the default limits was the whole store.
+It is now [fetched afterwards, by key](lazy-history.md), and the threshold above counts only the files that are copied first.
 
 ## A stale checkpoint, again
 

@@ -3,6 +3,8 @@
 Each cluster must have one owner at a time, although no cell may wait for another. A move must lose no acknowledged action and
 repeat no alert, whatever crashes.
 
+The steps below are those of release 0.1.0. [two-phase-moves.md](two-phase-moves.md) has the present ones.
+
 ## Who owns a cluster
 
 | Option | Outcome |
@@ -66,7 +68,7 @@ target has not taken over. It checks that the target is ready before it fences.
 ## Evidence
 
 - `TestMoveResumesAfterCrashAtEveryStep` fails each call to a node, before and after it takes effect, and resumes.
-- `TestActionCommittedAfterTheSealIsNotAcknowledged` runs the hard case. With the second check removed, it gets 200 and fails.
+- `TestActionCommittedAfterTheFenceIsNotAcknowledged` runs the hard case. With the second check removed, it gets 200 and fails.
 - `make test-cells`: ten cells of three processes with TLS, 10,000 actions/s delivered out of order, and 100 moves, 80 of them
   with a node or a whole cell killed at a random time. Every verdict and all 8,314 alerts matched the ground truth. It ran on
   16 vCPUs of a shared AMD EPYC machine with a load average above 100, so its times say nothing about a move's duration.

@@ -322,3 +322,155 @@ One run each on the final code, to tell the product from the contention:
 |---|---|
 | `AlertStorm-3` | Passes, with latest alerts of 480 and 604 ms. Its misses above came with too little CPU. |
 | `StalledShard-3` | Still fails, so this miss is the product's. The other clusters have a p99 of 106 and 160 ms, and the stalled ones a latest alert of 2,144 and 2,300.1 ms. |
+
+## The new core on 8-core machines
+
+The suite asks for 32 idle cores. These runs had one 8-core machine for each scenario, shared by the nodes and the recorder, so a missed time limit is inconclusive.
+Three results do not depend on that:
+
+- **`OpenGap` fails.** Admission reserves the worst-case growth of waiting actions, so the busiest cluster was refused once they could add 1.9 GiB. The recorder
+  sends the missing action behind its refused batches, and the gap was still open 7 minutes after it should have filled. Release 0.1.0 reserved nothing and drained in 35 s.
+  One option is to count waiting actions only against the node's total, since one ledger's limit already has a deterministic fallback.
+- **`RandomFaults` fails its memory limit:** the node that never restarts grew by 29 to 34% in 30 minutes, against 25%. The cause is not known. That run had the `gpu-cloud` fleet.
+- Ports from 16384 on are ephemeral on those machines, and outgoing connections took those of stopped nodes. Tests now reserve lower ports.
+
+On 48c2d38, 44 of the 52 scenarios outside the long runs passed. The other eight:
+
+| Scenario | Failure |
+|---|---|
+| `StalledShard-5` | The other clusters had a p99 of 148 ms, against 100 ms |
+| `CatchUp-3` | The other nodes had a p99 of 381 ms with the old disk and 103 ms with an empty one, against 100 ms |
+| `CatchUp-5` | Ready after 20.6 s, against 20 s, and a later wait timed out |
+| `AlertStorm-3`, `AlertStorm-5` | The cell did not work off its backlog in time. `AlertStorm-3` passed on 32 cores. |
+| `Overload-5` | A final read got 503, because the node had no recent proof of a quorum |
+| `LostHistory-5` | The cell was still behind at the timeout and at the final read. Its logs were in terms 56 to 61, so CPU starvation and the 90 ms election timeout are suspected. Not diagnosed. |
+| `LiveDamage-3` | The test restores a backup into a second cell, whose pages reach the same webhook |
+
+On 425974b, where the client hedges less, `LostHistory-5` passed twice and `Overload-5` once. `LiveDamage` now allows the restored cell's keys, and only its short form has run since.
+
+## The whole suite on 8-vCPU machines
+
+One run of each scenario on ee5dd2e, without TLS, one cell and its recorder on each of seven AMD EPYC virtual machines. Steal time was at most 6.3%.
+A cell of 5 keeps such a machine 70% busy in the mildest scenarios. Times are in ms.
+
+| Scenario | Result | p99/maximum in the 10 s around each fault, in order | Maximum until healthy again |
+|---|---|---|---|
+| `AlertStorm-3` | pass | 129/181, 202/291 | 316 |
+| `AlertStorm-5` | **fail** | 184/232, 875/970 | 4945 |
+| `BackupAndRestore-3` | pass | 64/115 | 115 |
+| `BackupAndRestore-5` | pass | 62/141 | 141 |
+| `CatchUp-3` | pass | 68/96, 74/117 | 139 |
+| `CatchUp-5` | **fail** | 268/363, 136/204 | 465 |
+| `CellPowerCut-3` | pass |  |  |
+| `CellPowerCut-5` | pass |  |  |
+| `ClockJumps-3` | pass | 28/36, 29/35, 28/44, 29/48, 28/33, 27/32 | 48 |
+| `ClockJumps-5` | pass | 36/43, 49/61, 60/87, 74/99, 82/99, 74/101 | 101 |
+| `EveryDiskReplaced-3` | pass |  |  |
+| `FlippedBits-3` | pass | 55/130, 85/127, 578/618, 95/153 | 618 |
+| `FlippedBits-5` | pass | 75/136, 78/152, 346/427, 479/544 | 544 |
+| `FullDisk-3` | pass | 30/81, 33/45 | 81 |
+| `FullDisk-5` | pass | 57/97, 44/68 | 97 |
+| `GPUCloud-3` | pass | 74/86, 115/152, 107/132, 139/201, 90/115, 133/164 | 201 |
+| `GPUCloud-5` | pass | 71/124, 148/229, 168/196, 193/263, 97/113, 270/299 | 299 |
+| `GPUCloudLostHistory-3` | pass |  |  |
+| `GPUCloudPowerCut-3` | pass |  |  |
+| `HungDisk-3` | pass | 28/34, 32/49 | 49 |
+| `HungDisk-5` | pass | 51/65, 43/57 | 65 |
+| `Kill-3` | pass | 40/52, 60/86, 51/127 | 127 |
+| `Kill-5` | pass | 65/85, 76/88, 133/169 | 169 |
+| `LiveDamage-3` | pass |  |  |
+| `LongPause-3` | pass | 29/45, 129/175, 40/135 | 215 |
+| `LongPause-5` | pass | 33/49, 49/70, 108/207 | 379 |
+| `LostDisk-3` | pass | 43/56, 81/138, 72/155, 88/143 | 155 |
+| `LostDisk-5` | pass | 53/67, 112/139, 105/145, 84/161 | 161 |
+| `LostDiskWithLaggingPeers-3` | pass |  |  |
+| `LostDiskWithLaggingPeers-5` | pass |  |  |
+| `LostHistory-3` | pass |  |  |
+| `LostHistory-5` | pass |  |  |
+| `Membership-3` | pass | 71/85, 92/131, 226/253, 33/48, 37/49, 77/103, 29/38, 76/136 | 253 |
+| `OneWayPartition-3` | pass | 36/55, 59/122, 39/96, 53/132 | 132 |
+| `OneWayPartition-5` | pass | 54/73, 70/116, 61/79, 84/166 | 166 |
+| `Operator-3` | pass | 39/55, 65/130, 72/135, 132/188, 62/145, 107/162 | 188 |
+| `Operator-5` | pass | 101/135, 107/207, 85/110, 159/218, 98/169, 120/163 | 218 |
+| `Overload-3` | pass |  |  |
+| `Overload-5` | pass |  |  |
+| `PowerLoss-3` | pass | 43/54, 39/57, 58/139 | 139 |
+| `PowerLoss-5` | pass | 65/82, 68/99, 107/150 | 150 |
+| `QuorumLoss-3` | pass |  |  |
+| `QuorumLoss-5` | pass |  |  |
+| `RollingRestart-3` | pass | 48/83 | 83 |
+| `RollingRestart-5` | pass | 113/146 | 159 |
+| `RollingUpgrade-3` | pass | 43/62, 50/157, 54/70, 43/61, 52/75 | 157 |
+| `ShortPause-3` | pass | 29/34, 28/34, 83/142 | 142 |
+| `ShortPause-5` | pass | 34/47, 39/57, 88/143 | 143 |
+| `SlowDisk-3` | pass | 27/32, 27/35, 28/32, 34/52 | 52 |
+| `SlowDisk-5` | pass | 34/45, 39/46, 41/52, 47/72 | 72 |
+| `StalledShard-3` | pass | 1942/2006, 33/51 | 2006 |
+| `StalledShard-5` | pass | 2028/2059, 73/100 | 2059 |
+| `SymmetricPartition-3` | pass | 39/57, 28/36, 65/113 | 113 |
+| `SymmetricPartition-5` | pass | 59/70, 42/49, 101/196 | 196 |
+| `TwoOfFiveDown-5` | pass | 345/426, 166/200, 220/242, 737/822 | 822 |
+| `UnstablePartition-3` | pass | 29/78, 44/138, 29/36, 27/36 | 138 |
+| `UnstablePartition-5` | pass | 37/44, 79/142, 40/52, 63/83 | 142 |
+
+`TestLargeInput`, `TestManyClusters`, `TestShardPause`, the slow clock and `TestMigration` passed, and all eight broken builds were detected.
+`RandomFaults` passed, with 56M actions and a latest alert of 568 ms. The node that was never restarted had medians of 1,125, 1,267 and 1,279 MiB.
+`OpenGap` passed, and drained in 84 s. Earlier builds took 57 and 63 s on other machines of that kind, and the difference is not explained.
+
+| Failure | What is known |
+|---|---|
+| `AlertStorm-5` | The restarted leader took about 50 s to catch up, and the latest alert came 4.9 s late, with 12% of the machine idle over the run. One run on 32 vCPUs also failed, but their load average rose to 170 from other work. |
+| `CatchUp-5` | The other nodes had a p99 of 356 and 146 ms, and the history took 23.6 s with the old disk, with 9% idle. Lack of CPU is the likely cause, and is not shown to be the only one. |
+
+Both then ran once on ee5dd2e on the machine that the limits assume, 32 vCPUs with no other work, and passed. So lack of CPU is enough to explain them.
+
+| Scenario | Result on 32 idle vCPUs |
+|---|---|
+| `AlertStorm-5` | p99/maximum around the two kills: 30/57 and 76/162 ms |
+| `CatchUp-5` | 31/51 and 30/40 ms. With the old disk, ready after 3.6 s and repaired after 8.0 s. |
+
+### On the way there
+
+| Finding | Cause | Change |
+|---|---|---|
+| `OpenGap` never filled | Reservations for waiting actions | [A budget in each batch](memory-admission.md) |
+| Both long runs grew by 28 to 45% | Incidents, their encoding and the log's index | [Three changes](alert-storms.md#memory-under-a-steady-rate-of-alerts). On b2916ba `OpenGap` then grew by 9 to 11%, and `RandomFaults` by 7 to 18%. |
+| `AlertStorm-3` never caught up | The publisher, the Go client and the recorder | [Less time for each alert](alert-storms.md). It passed on d3922f5. |
+| With TLS and webhooks on 81b3293, a false `quorum_lost` page and an alert after 2.5 s | A follower caught up for over a minute | The page is fixed. That configuration was not run again. |
+| `AlertStorm-3` on 39d2a71: an alert after 2.6 s | A node that was catching up won an election, and led for 3.9 s | Nodes that have caught up campaign first |
+| `AlertStorm-3` on 9d53fdf: the busiest cluster's alerts after 3.1 s | A new limit on one cluster's unpublished results was fixed for each round trip, and that trip took about 200 ms | The limit follows the last round trip. Two runs then had 0.4 and 1.2 s. |
+| `CatchUp-3` had its history after 22.4 and 22.8 s on d3922f5, and a p99 of 105 ms on 9d53fdf | Not established. These were two different machines. | |
+
+### The cost of the short suite
+
+| Change | Effect on 8 vCPUs |
+|---|---|
+| No higher garbage collection target, since a short run measures no latency | The test process still took 9.2 GiB |
+| Dropping the recorder when a scenario ends. The testing package keeps a finished parallel test's cleanup functions, and through them every simulated fleet. | 1.4 GiB |
+| Running the large inputs beside the scenarios | 561 s against 523, because the suite is bound by CPU time. Taken back. |
+
+Its time has hardly changed: about 9 minutes on 8 vCPUs, and 18 on 2, of which one scenario spent nearly 7 building its second binary without a cache. On 2 the test process took 0.5 GiB.
+Its scenarios passed in all of 8 runs, three of them on 2 vCPUs, and `TestMigration` in all of 8, four of them on 2.
+
+## Release 0.1.0 in one table
+
+"One machine" is an AMD EPYC with 32 vCPUs that ran up to two cells. "Separate" is one 8-vCPU virtual machine for each node,
+with a round trip of 3 ms, jitter and 0.1% loss. Ranges cover cells of 3 and 5. Misses are bold.
+
+| Measure | Limit | One machine | Separate |
+|---|---|---|---|
+| Kill, pause, partition or power loss of one node: highest p99 in the 10 s around it | 3 s | 0.50 s | 0.52 s |
+| The same: latest alert | 1.5 s | 0.68 s | 0.70 s |
+| Hung, slow, capped or full disk: highest p99 | 3 s | 0.53 s | 0.62 s |
+| Two of five nodes down: highest p99 | 3 s | 0.47 s | 0.45 s |
+| Kill during an alert storm: latest alert | 1.5 s | 1.02 s | |
+| A log stalled for 2 s: latest alert, seven runs | 2.3 s | 2.0 to 2.14 s, and once **2.41 s** | |
+| The same: p99 of the other clusters | 100 ms | 49, 53, 71, 83, **110, 139, 420 ms** | |
+| Last `current` after losing quorum | 1.5 s | 0.98 s | 1.34 s, with up to 0.5 s of injection |
+| Ready after missing over 36M actions, with the old disk or an empty one | 20 s | 9.2 to 9.9 s | 11.1 to 15.9 s |
+| The same: p99 on the other nodes | 100 ms | 44 to 48 ms | 77, 79, 85, **110 ms** (62 to 72 with no fault); 57 to 84 in [16 more cases](catch-up-latency.md#series-3-all-changes) |
+| Power cut of the cell to the first new verdict, at 2M actions; at over 40M | | 3.0 to 4.3 s; 4.4 to 4.5 s | 6.3 to 11.1 s at over 40M |
+| Ten times the capacity of one-core nodes: throughput kept; peak memory | 3 GiB | 90 to 101%; 1.4 GiB | |
+| 30 minutes of random faults: memory growth; peak disk | 25%; 3 GiB | 7%; 2.3 GiB | |
+| The same: latest alert | 1.5 s | 1.12 s | 0.68 s in 11 minutes |
+| Checking the 11.5M actions behind a 30-minute gap; p99 of the other clusters meanwhile | 120 s; 3 s | 26 s; 0.22 s | |

@@ -77,3 +77,15 @@ With the whole cell killed for 20 minutes, an active and a standby agent for eac
 - An agent that could reach the cell but not the cluster kept renewing, and so blocked a healthy standby until the history was gone. Found by reading. It now releases the lease once its buffer is empty.
 - A device share of `250m` of a capacity of `1` rounds up to 1 in whole units, and two such shares would be a false over-commit. The unit cannot depend on the value, because the limit and
   the charge come from different commits. So every DRA counter that is not named like a size is in thousandths.
+
+## A changed mapping without a lost window
+
+An agent with another fingerprint sent its snapshot at the store's present revision, because a request of its predecessor could still commit below that. So every upgrade, and
+every change of a flag or permission, cost a lost window and a warning incident.
+
+The cell records a lost window unless a snapshot has the version after the chain's end. That version is free if no agent has sent a higher one, which is known in two cases:
+the same process continues, or the predecessor stopped on a signal and wrote `used_version` into the released lease. The agent then loads the state at its cursor's revision,
+labels it with that version, and follows the commits from there. If the cursor's revision is that of the last action, the snapshot absorbs the next commit.
+
+On a busy cluster the first draft would nearly always have fallen back, since a stopping agent went on reading and had a request in flight. It now stops reading first, and then empties its buffer.
+A killed predecessor still costs a lost window if the mapping changes too.

@@ -114,3 +114,12 @@ Two cases remain.
 
 **Running pods of a namespace that changes its owner.** The ledger freezes their tenant, and no Kubernetes object records it. The mapper therefore cannot keep their namespace in the former tenant's limit until they end.
 That change is already a critical `namespace-takeover`.
+
+## A lost response to a binding
+
+The fault test on a real control plane once failed on an eighth alert, a `node-overcommit` just after the API server was killed. The alert was right. The binding had committed,
+its response was lost, and the scheduler forgot the pod and used its CPU again. The test now compares such alerts, in both directions, with a replay of etcd's writes that shares no code with the agent.
+
+That replay then found over-commits **without** an alert, in 2 of 30 runs. We first suspected the replay, and then the alert store; 100 plain restarts gave four over-commits, all alerted.
+The cause was in the scheduler's failure handler: it sets `PodScheduled` to `False`, also on a pod that is bound. The agent took that for a pod that no scheduler had placed, and released its charge until the kubelet reported it.
+So the very pod that the scheduler had forgotten was missing from the ledger too. A bound pod is now charged whatever the condition's status.

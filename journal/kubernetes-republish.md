@@ -39,14 +39,50 @@ An oversized pool is never patched. Besides the cache, its filter now copies no 
 
 The cache costs 88 bytes a device, 333 instead of 245, in each pool that has had a commit since the agent's last list.
 
-## What remains
+## What remained
 
 A slice that changes a cost still gives a `put_pool` of the whole pool. For 16,384 devices that is a copy of 1.2 MB and an encoding of 603 kB, 128 times: 77 MB for the cell in one republish.
 Every commit also sorts the pool's slices, and that of an oversized pool scans its devices and the cluster's claims.
 
+## After oversized pools were split instead of filtered
+
+A pool of any size is now sent whole, in continued pieces. That made a republish of 76,800 devices take about 50 s, and one of 16,384 take 0.64 to 0.74 s.
+Nearly half of the latter was `splitBodies`, which encoded the pool to learn its size, and again at each level of splitting. An arithmetic upper bound replaced that: 0.41 to 0.45 s for the smaller pool and 7.4 to 14 s for the larger, in three runs at a load average of 110 on 32 vCPUs. The builds did not alternate.
+
+One commit is linear in the pool, so a republish in which every slice changes a device is still quadratic. The rest is five passes over the devices of about equal cost: the patch, the units, two comparisons and the bound.
+
+| Option for a linear republish | Why it was not built |
+|---|---|
+| A `put_pool` that states only a difference | It is the right one. The ledger's owner, its inventory and UUID trackers and the reference model all take a whole inventory, and the mapper would have to build the whole body only for snapshots. |
+| Keep the last inventory while a large pool is incomplete | The scheduler of 1.34 allocates from an incomplete pool, so that gives wrong verdicts there. It would be exact for kube-scheduler from 1.35. |
+| Send the pool with the first allocation from it, in one transaction | Every allocation from a pool that stays incomplete would then cost the whole pool, and a fault of the slice itself would be reported at another version. |
+
+## The partial put_pool
+
+The first of those options is now built. A `put_pool` with `partial` lists the counters and devices of the affected slices, and names those that they no longer have.
+The agent keeps no merged body up to date. It merges a whole pool for a snapshot, and when a generation begins or becomes whole, which is twice in a republish.
+
+| Decision | Why |
+|---|---|
+| The action is a function of the two inventories, never of a cache | A standby that has just listed the cluster must send the same bytes. The property test compares the two at every commit. |
+| An index from device names and UUIDs to slices, after all | Comparing the changed slice with each other one is a pass over the pool when their names interleave. Only a pool of over 256 devices has it, from its first change on. It selects slices, and states no precedence. |
+| Counters are differential too | Sending them whole was simpler, but a pool of partitions has nearly as many counters as devices. |
+| A partial body cannot drop a unit | The agent would have to know whether any other slice uses it. A whole pool that loses a name is sent whole, and an incomplete one keeps the unit until it is whole. |
+
+`BenchmarkRepublishAndEncode`, in ms, alternately on 4 of 32 vCPUs at a load average of 33 to 52:
+
+| Devices | Whole pools | Partial |
+|---|---|---|
+| 2,048 | 14, 13, 12 | 11, 11, 12 |
+| 16,384 | 395, 443, 363 | 104, 109, 94 |
+| 76,800 | 8,163, 9,280, 7,931 | 630, 775, 584 |
+
+That is 6 to 10 µs a device, of which converting the slice takes about a fifth. What still grows faster is in the number of slices, which each commit sorts and scans. A pool whose slices are all connected, or whose driver renames a counter in each
+slice without a new generation, is still sent whole at each commit.
+
 ## The actions are the same
 
-The old and the new mapper ran side by side on 20,000 random histories of 60 slice commits, and on 100 with an oversized pool and claims. Every body was identical.
+When the cache was added, the old and the new mapper ran side by side on 20,000 random histories of 60 slice commits, and on 100 with an oversized pool and claims. Every body was identical.
 `TestPatchedPoolEqualsPoolOfSnapshot` keeps that generator, and compares each patched body with a full merge. It fails if connections by device or by counter set are ignored, or if a unit that another slice uses is removed.
 
 My first draft kept a unit if any slice had a capacity of that name. That is wrong for a device that a newer generation's counter set supersedes: it is in its slice but not in the body.

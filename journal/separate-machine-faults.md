@@ -1,5 +1,7 @@
 # Faults on separate machines
 
+This entry has three parts: the check of release 0.1.0, that of [the rewritten core](#the-rewritten-core), and at the end that of [lazy history and the ledger outside the Go heap](#lazy-history-and-the-ledger-outside-the-go-heap).
+
 ## Problem
 
 The [first runs on separate machines](fault-suite.md) used nodes with 4 vCPUs that were 70 to 85% busy. They left two misses: a p99
@@ -308,3 +310,179 @@ scenario, and left out promises that other pages make. It now names the test of 
 | Gaps and lost windows; overload; full disks; membership; backups | Histories on one machine only |
 | Moves between cells, and the fleet's status | `test/cells` |
 | Time until a push arrives; latency after a loss of quorum or an overload; a reader that stays on the failed node | Nothing promises a limit. The suite requires only progress. |
+
+## The rewritten core
+
+The core, recovery, moves, incidents and migration were rewritten after release 0.1.0. A model that wrote none of that code listed the promises, extended the
+checker, reviewed the changes to the suite, and recorded these histories.
+
+### Promises that no history checked
+
+| Promise | Check | Broken build that it detects |
+|---|---|---|
+| Each distinct breach pages once, and resolves only on evidence | A further source over-commits three new nodes a second, twice each, and repairs nine in ten later. The webhook must get one opening for each, and the resolution only after the repair was sent. Each incident of the fleet needs a cause in the ground truth, and one key. | `ResolutionWithoutEvidence` |
+| No stale or short list looks complete | A list of alerts, verdicts, incidents or findings must include what any feed or status had shown before the request. A status that calls a cluster current must list every acknowledged cluster. | `UnconfirmedLists`; also release 0.1.0 itself, with no fault, in the upgrade below |
+| A write of the configuration never applies late | One writer sends numbered writes to random nodes, half of them with a revision, and abandons each after 500 ms. No node may serve an older write than one that was acknowledged or read before. | `LateConfiguration` |
+
+The first idea was to derive the pages from the simulator's ground truth. That knows each verdict but not when a condition ends, and at 120 alerts a second
+most breaches join a storm, so the checker would have had to repeat the grouping logic. A source whose breaches each have their own node and actor needs none of it.
+So the grouping of storms and the delays of warnings are checked only by `internal/alerting/incident` and the simulation.
+
+The first version of the key check failed `BackupAndRestore`, on the documented `:restored-TIME` keys. Only scenarios that restore a backup now allow them.
+
+### Review of the suite since release 0.1.0
+
+| Change | Judgement |
+|---|---|
+| Limits, durations and seeds | Unchanged |
+| The workload became `gpu-cloud` | **Reverted.** The limits were fixed for `reference`, and in `gpu-cloud` a third of the actions are of other kinds. Three further scenarios run it. `simulate --preset reference --scale 0.1 --seed 1 --bugs all=0.0004` gives the same 249,861 actions as release 0.1.0, times aside. |
+| The roles became leader, successor and follower | As strict: the leader now has every log. In a cell of three every node is still hit. |
+| `StalledShard` stalls one log instead of two in turn | It follows from a cluster having one log. `TestShardPause` adds a pause of a tenant shard. |
+| The webhook may receive `quorum_lost` and `quorum_restored` | Stricter: the node's status must confirm each within 2 s, and `LostDiskWithLaggingPeers` requires one. |
+| The broken builds patch the new code | The same five defects and expected errors |
+| Every scenario fails on a digest mismatch | Stricter |
+
+### Faults found
+
+- `config apply` waited a minute when its first node was paused. The request is now hedged, which its compare-and-set allows.
+- Only a benchmark would have shown a quadratic ledger. `TestNoInputHasQuadraticCost` has four inputs that take 1 to 7 s, and over a minute each on release 0.1.0.
+- Fixed later, by listing the clusters of the local log and checkpoint until a pipeline runs: a node that is killed within milliseconds of its cell's very first result, and restarts without quorum, lists no cluster until quorum returns.
+  It cannot yet tell whether release 0.1.0 wrote its log. It reports no quorum, and `status --exit-code` gives 3.
+
+### Histories
+
+Three nodes and the recorder each had a virtual machine with 8 vCPUs, about 2 ms apart with no injected loss, on hosts that steal CPU time. The load was 30,000 actions/s, with TLS, a token
+and signed webhooks. No history was repeated or discarded. Times are in ms unless marked.
+
+**Fixed faults, reference fleet, `--operator`**. 14,810,575 actions, 54,369 alerts, 36,947 incidents, 1,493 known breaches, 30,048 lists and 2,441 writes of the configuration.
+This history is incomplete. Two machines delayed each command by 22 s, so faults overlapped, and the last one, a power cut of the cell, broke the final read of all verdicts.
+Every other safety check passed. Eight pushes were repeats under the same key.
+
+| Fault | p99/maximum |
+|---|---|
+| None | 92/136 |
+| Kill of the leader; of a follower | 747/807; 287/361 |
+| Pause and then power loss of the leader | 502/587 |
+| Partition of the leader, also from the clients | 761/1,079 |
+| One-way partitions of the leader | 530/723, 650/831 |
+| Empty disk on the leader | 376/438 |
+| Pause of a second node while that one refilled | 2,640/**2,786** on two nodes. That was a double fault, and the failover feed had the same alert after 457. |
+| One node dead, and SIGTERM and a reboot of each other node | First new alert 1.6 and 2.8 s after the signal |
+| One node dead, and a power loss of a second | The cell waited, and both nodes paged. First new alert 2.2 s after the dead node's start. |
+| Loss of quorum | Last `current` after at most 961 |
+
+**Upgrade, reference fleet**. Every node of release 0.1.0 was killed after a minute of load, and started with the new build. 9,401,827 actions, 31,039 alerts, no repeated push,
+and no promise broken. Before the upgrade, release 0.1.0 twice served a short list of alerts.
+
+| Event | Result |
+|---|---|
+| Upgrade | The migration took 12 to 14 s. First new alert 14.9 s after the kill. |
+| One node dead, and SIGTERM and a reboot of each other node | First new alert 1.2 and 1.4 s after the signal |
+| Power cut of the cell | First new alert after 5.8 s |
+| No fault, p50/p99 | 36/62 before the upgrade, and 28/51 after it |
+
+**Random faults, `gpu-cloud` fleet, `--operator`** (a8665ed). 18 faults of one node in 7 minutes: pauses of 3 and 15 s, power losses, reboots, empty disks and partitions. 16,626,865 actions, 138,271 alerts,
+46,903 incidents, 1,697 known breaches, 44,155 lists and 3,545 writes of the configuration, 381 of them failed or abandoned. No promise was broken, and 54 pushes were repeats under the same key.
+Over the faults, p50/p99/maximum were 29/225/867, and without one 22/58/92. The last `current` in a partition came after 810. A node's peak memory was 1.8 GiB.
+
+In the first history the median was about 150 while the leader was away, which looked like a fault of the successor. Here it stayed at 30.
+One of the two remaining machines had logged slow writes in that run, and was replaced after it.
+
+**Faults of several nodes, reference fleet, `--operator`.** 9,259,503 actions, 32,270 alerts, 19,216 incidents, 866 known breaches, 16,763 lists and 1,229 writes of the configuration.
+No promise was broken, and 3 pushes were repeats under the same key.
+
+| Fault | Result |
+|---|---|
+| Power cut of the cell; the same while one node refilled an empty disk; kill of every node | First new alert after 3.9, 6.7 and 4.8 s |
+| Every node partitioned for 66 s | Last `current` after 717. Each node paged after a minute. First new alert 1.8 s after the repair. |
+| Majority paused | Last `current` after 609 |
+| One node dead, and a power loss of a second | Both remaining nodes paged. First new alert 1.4 s after the dead node's start. |
+
+**Random faults after the last change of the product, reference fleet, `--operator`** (425974b). 25 faults of one node in 10.4 minutes, 23 drawn at random and two chosen: kills, pauses, power losses, reboots, empty disks and partitions.
+21,116,017 actions, 79,318 alerts, 54,586 incidents, 2,205 known breaches, 52,128 lists and 4,185 writes of the configuration, 461 of them failed or abandoned.
+**No promise was broken.** Over the faults, p50/p99/maximum were 30/99/552, against a limit of 1,500. The last `current` in a partition came after 803, and 41 pushes were repeats under the same key.
+
+These runs cover no cell of five, no slow disk, no packet loss and no catch-up over 36 million actions.
+
+## Lazy history and the ledger outside the Go heap
+
+Since f33961b, a node became ready before it has its history, ledgers left the Go heap, decoded blocks are reused, budgets replaced reservations, and followers commit the control log.
+Own rules, own counters, fleet limits and the audit stream are new. A model that wrote none of that code read it, reviewed the changes to the tests, and recorded a history on ee5dd2e.
+
+### Review of the code
+
+| Fault found | Fix |
+|---|---|
+| One audit report with the time `9999-12-31T23:59:59-01:00` was committed. In UTC that year has no JSON encoding, so encoding the incidents panicked, which every node does at each checkpoint. A zone of `+24:00` panicked in the handler. | 400 for a time that cannot be encoded |
+| Once 1,024 newer writes were known, a late write across tenants was dropped as a repeat, and never paged. That included writes that an exception permits, so a busy operator could hide another tenant's write. | Permitted writes are not remembered, and the time up to which a write counts as a repeat is kept for each tenant. |
+
+One imprecision remains. The cells of a fleet are asked for their usage one after another, so a cluster that completes a move in between is in neither answer, and one `plimsoll limits` can read `within`.
+The hold time keeps that from ending an incident. This follows from the code, and was not reproduced.
+
+| Suspicion that did not hold | How it was checked |
+|---|---|
+| The ledger keeps a string of a decoded block. Evidence copies only what aliases the ledger's own heap. | The ledger's tests, the model tests and the conformance cases passed with an overlay in which `Ledger.Apply` decodes its actions from a block, and overwrites that afterwards. Snapshots are never in reused memory. |
+| CEL turns the error of a hidden field into a value, or reads a field that the memo's key lacks | `TestExemptionsAndEncodedInputsAgreeWithEvaluation`, on 39 conditions with optionals, presence tests, literals and loops |
+| A panic frees a ledger's heap while a shard still runs | Read only: every path that starts a shard defers the wait for it. |
+| A returning node keeps sealed entries from before `recover --accept-data-loss`, whose alert numbers were used again | Read only: its peers refuse it until its directory is empty. |
+| Digests are sealed again at each load although one was rewritten | Read only: a late digest goes to the chain's state, never into a stored block. |
+
+### Review of the tests
+
+| Change | Judgement |
+|---|---|
+| `TestCatchUp` applied its 20 s to readiness, which no longer includes the history | **Weaker, restored.** The limit applies to `serving` too. That took 10.5 to 16.2 s on one virtual machine, and 22.4 to 23.7 s on others, which is a miss. |
+| `injectFault` waits for `serving` | Needed, since the next disk may be replaced only then. But the fetch could end after the window of the latency limit: **restored**. |
+| The simulation delayed no task of the new worker for pipelined clusters | **Weaker, restored.** 200 further seeds pass with the delay. |
+| The simulation accepts a refusal from a node that lacks history, and replaces the next disk only after `serving` | As strict: a refusal by a `serving` node fails it, and the end requires `serving` and every verdict. Old batches are now resent. |
+| `checkIncidents` accepts the incident of the joined rule | As strict for the new grouping: only if the alert violates that rule on each of the same nodes |
+| `TestWrongClocksChangeNoVerdict` fails any minority at once | Stricter |
+| Three of four writes of the configuration name a revision, instead of half | As strict: a write without one now expects the first revision, and stays as a write that must be refused. `TestNodeThatMissedAChangeRefusesWritesWithoutARevision` went with its mechanism, and the test of a request that waited for a paused node expects 409. |
+| `gap_memory_test.go` replaces the test that input behind a gap is refused | As strict: the same bound on the ledgers and the same admissions, now with three gaps, and without a lost window |
+| The test of faults of a real control plane accepts over-commits of CPU | As strict: they must be exactly those in etcd's history, and each run causes one. At a snapshot that ends a lost window, an alert must be confirmed but is not required. |
+| The recorder digests each node's alert line instead of its decoded form | Stricter |
+| `TestDamagedCheckpointOfAPeerIsNotInstalled` damages a follower | Stricter: that is the first source now, and the download must fail. |
+| Other limits, durations, workloads and seeds | Unchanged |
+
+### Promises
+
+| Promise | Check in the history |
+|---|---|
+| [1](../docs/guarantees.md): each acknowledged action has exactly one verdict | Every node serves every verdict at the end, although each had its disk emptied. Verdicts read during the faults equal the final ones. |
+| 2: verdicts follow version order | Each verdict and each alert's rules equal the simulator's ground truth. |
+| 2: a write of the configuration never applies late | No node serves a refused write, or an older one than was acknowledged or read before. |
+| 3: p99 under 3 s with a majority, and no alert later than 1.5 s through a fault of one node | From the due time until the failover feed and the feeds of two nodes have the alert |
+| 4: no false `current` or `clear`, also while a node lacks history | Each status and window against what was acknowledged. No `current` from 1.5 s after a loss of quorum. |
+| 4: a list is complete or fails | Lists of alerts, verdicts, incidents and findings against what was shown before the request |
+| 5: alerts are durable and never repeated | All feeds are identical, with each violation once. The webhook gets each key, and no other. |
+| 5: each breach pages once, and resolves only on evidence | One opening for each known breach, and its resolution after the repair |
+| Own rules and counters, fleet limits, the audit stream, moves, gaps, retention, and the page for a lost quorum | **Not in this history.** Only their own tests and the fault suite check them. |
+
+### History
+
+Three nodes and the recorder each had a virtual machine with 6 vCPUs, and the nodes lost 1 to 6% of their CPU time to steal. The reference fleet sent 30,000 actions/s for 16 minutes,
+with TLS, a token, signed webhooks and `--operator`. This is the only history of ee5dd2e, and its limits were written down before it was checked. Times are in ms unless marked.
+
+It has 30,423,013 actions, 115,833 alerts, 80,119 incidents, 3,256 known breaches, 83,577 lists and 6,572 writes of the configuration, of which 1,563 were refused and 315 failed or were abandoned.
+**No safety promise was broken**, no digest differed, and 22 pushes were repeats under the same key. **One latency limit was exceeded**, in a fault of two nodes.
+
+The first 9.8 minutes of faults had 23 of one node, drawn at random: 4 kills, 5 pauses of 2 or 12 s, 4 power losses, 4 empty disks, and 6 partitions between the nodes, 2 of them one-way. The others were chosen.
+
+| Fault | p50/p99/maximum, or result |
+|---|---|
+| None, at the start; at the end | 19/37/75; 23/44/111 |
+| The 23 random faults | 20/49/189. On 425974b, with other machines and another draw, it was 30/99/552. |
+| Kill of the leader while a node with an empty disk was `repairing` | 22/2,334/**2,951**, against 1,500 |
+| Power cut of the cell while a node with an empty disk was `repairing` | First new alert after 4.4 s. That node was `serving` 6.5 s after its start. |
+| Every node partitioned for 8 s | First new alert 0.9 s after the repair |
+| The leader's disk limited to 50 operations/s for 12 s | 22/42/59 |
+| 5% of the leader's packets lost for 15 s | 20/39/62 |
+| Last `current` in the 7 partitions and a pause of the majority | After 846 to 1,188, with up to 500 of injection |
+| The last three timed starts with an empty disk, at 16 to 22 million actions | Ready after 2.9 to 3.4 s, and `serving` after 5.4 to 7.1 s |
+
+The alert that took 2,951 reached the first node's feed and the failover feed after 26. With the leader dead, the second feed was that of the `repairing` node, and it delivered the alert just when that node had fetched its history.
+Its reader resumed at a `seq` from before the copied checkpoint, so by the [documented rule](../docs/retention.md#history-after-a-catch-up) it got 503 until then. That is inferred from the node's log, since the history keeps no failed read.
+Promise 3 excludes a reader that stays on a failed node, so the limit was stricter than the promise. But it shows a cost of lazy history: a ready node may be unable to resume a feed for as long as its fetch takes, which grows with the history.
+The fetch starts with the digests, and fills each span from its oldest key. Fetching the newest alerts first would bound the wait, and was not tried.
+
+This run covers no cell of five, no partition from the clients and no catch-up over 36 million actions.

@@ -51,3 +51,36 @@ On f716e8f, 9,999 of the whole-cell seeds 1 to 10,000 passed, and as many replic
 [made no progress](recovery-protocol.md#a-floor-that-no-log-reaches).
 
 On d2011fc, which lowers such a floor, `make simulation` passes: seeds 1 to 10,000 of all three tests, in 20 minutes on 32 vCPUs.
+
+## 10,008 seeds of the new core
+
+On 425974b, 8 of the whole-cell seeds 1 to 10,008 fail. The 10,000 seeds of the replication layer, 2,000 of moves and 800 of wrong clocks pass.
+
+| Seeds | Failure |
+|---|---|
+| 4400, 4480, 5630, 6320, 9360 | In a cell of three, a verdict that the simulation falsified on one node reads `clear`. Peers had copied the wrong state. Traced and fixed in [confirmed-checkpoints.md](confirmed-checkpoints.md). |
+| 1830, 3405 | A cell with four members makes no progress. Two earlier seeds did that through a tied dispute, for the same reason. |
+| 8391 | A `release-in-use` incident stays open without a finding. The ledger was right. Three of five clocks were wrong, and the cell's time stepped back by 17 minutes, so the incident's last alert was in the future. That also held back delayed pages, and hid recurrences. A review now rewinds such times. And with four members left, one node kept the other of the two middle clocks for good; a new entry of the control log now decides. |
+
+## 10,000 seeds of every test
+
+On a6f9315, with assertions, in about 30 core-hours of virtual machines:
+
+| Test | Failing seeds | Cause | Fix |
+|---|---|---|---|
+| Whole cell | 410 | A queued batch was proposed while the node replaced its state, and its memory budget dereferenced the missing pipeline. | The batch waits. |
+| Wrong clocks | 8511, 9243 | A node of five that resumed from a pause had fresh reports of only two peers. Two of those three clocks were wrong, and for one tick their median dated an entry, which expired an exception. | Every reading that a minority of wrong clocks leaves possible is a candidate, and the one that continues the agreed time wins. |
+| Moves, and the four tests of the replication layer | None | | |
+
+The test of wrong clocks had avoided two failed nodes for that very reason, in a comment. It now fails any minority. Of 3,300 such seeds two failed, through an outdated check:
+an over-commit of a card and of its node had become one incident. The check now accepts that, if the alert has both on the same node.
+On 96a7217, which has the fixes of the product, seeds 1 to 1,000 of whole cells and of moves pass.
+
+Two mutants survived: a node that sends its new incarnation before it is synced, and admission that ignores the actions in parts of other clusters. Each now has a directed test.
+
+## 10,000 seeds with lazy history, the follower's commit and ledgers outside the Go heap
+
+On ee5dd2e, with assertions, all 10,000 seeds of each of the seven tests pass.
+
+Of 88 mutants, 87 were caught. `checkpoint ignores the peer's truncated log` survived its directed test and 1,410 whole-cell seeds. We first guessed that the test had too little input, and then that it lacked an older file.
+In fact it killed the third node just after that had answered a peer's checkpoint, and this last report confirmed the steps that the test meant to leave unconfirmed. The test now waits for a report without an answer, and catches the mutant.

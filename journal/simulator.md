@@ -41,3 +41,12 @@ starts (`--pregenerate`, `--backlog`). That took 20 s for 6M actions on 4 vCPUs.
   a baseline changes only at the end of an action. The model then expected a `capacity-inflated` that the ledger rightly didn't raise.
   Seed 155 of the whole-cell simulation found it. After the fix, 4,000 seeds with loss, snapshots, reordering and duplicates agree with `plimsoll check`
   (`go test ./test/conformance -run SimulatedFleets -seeds 4000`).
+
+## A cheaper generator
+
+At the reference load a generator took 2.6 cores, in a profile beside an alert storm. Allocation was 30% of that, nearly all of it page faults: it collects only after 8 GiB, so every page was fresh, and these virtual
+machines take seconds for a GiB. `bench` now touches that memory before the clock starts. Each cluster's generator woke for every request and found its state cold; it now works in bursts of 50 requests.
+Generation went from 2.4 to 1.0 s of CPU time in 5 s. What remains, 1.6 cores, is mostly the client: a TLS write and three goroutine switches for each request. The two changes were not measured apart.
+
+Pregeneration gave all 60 clusters equal shares of the cores, so the largest ended alone. The largest now start first, and keep a core each. 15M actions took 46 s, where 10M had taken 33, but the machine also had transparent huge pages by then.
+The controllers and the ground truth take 2.1 and 3.5 µs an action, nearly all in cache misses of Go maps and pointers. They were left as they are, since the ground truth should stay simple.

@@ -240,7 +240,7 @@ large steps mean anything. [Ledger speed](ledger-speed.md) and [ingest speed](in
 
 | Build | Backlog, actions/s | CPU, µs an action |
 |---|---|---|
-| Before this round's speed work | 1.00M | 4.6 to 5.4 |
+| Before the speed work | 1.00M | 4.6 to 5.4 |
 | Streamed checkpoints (but hardly a checkpoint fell into this shorter run) | 1.28M | 3.9 to 4.5 |
 | And no barrier between cuts | 1.33M | 4.1 to 4.4 |
 | And the new block format, digest and parsers | 1.55M; 1.12M | 3.4 to 3.9; 3.8 to 4.4 |

@@ -14,7 +14,7 @@ Alerts are compressed 64 at a time, with one 64-bit bitmap for each filter value
 and lets retention delete one key range instead of reading every expired alert to find its keys.
 
 With 100 million actions and a million alerts, verdicts take 1.12 bytes an action and a window query 30 to 45 µs. The block size is a trade-off: a filter that matches one alert in each of several hundred blocks
-decompresses them all, and takes 55 to 80 ms. [Performance](../docs/performance.md) has the other queries.
+decompresses them all, and takes 65 to 86 ms. [Performance](../docs/performance.md) has the other queries.
 
 ## Pebble without a log
 
@@ -34,6 +34,21 @@ Expiring by committed wall time lets one leader with a clock set to next year er
 too long after an idle period, but a jump removes it at most an hour early.
 
 A query holds no lock while it reads, so retention can delete a block of violations under it, and those actions would read as safe. Each query therefore checks the expired version after it has read.
+
+## Thirty days that lasted three
+
+The default was 30 days or 8 GiB, and at a byte an action the size came first: after 3 days at the reference load, and 8 hours at ten times that. Thirty days of the
+latter would be 780 GB. But a window query never reads the evaluated versions, only the exceptions to "safe".
+
+| Option | Outcome |
+|---|---|
+| Raise the size limit | 78 GB for each node at the reference load |
+| Entropy coding | Half of that |
+| A second size setting for windows | `verdict_bytes` would no longer bound the verdicts |
+| **A segment that the size limit removes keeps its exceptions until the age limit, within half of the same size limit** | Chosen |
+
+Two things followed. An arrival in a range whose list has expired may be a skipped version (below), so it is now recorded, and its windows read `unchecked`.
+And the replay of 0.1.0's results must expire as that release did: each node replays from another checkpoint, so the new rule would have left each with other windows.
 
 ## Arrivals in the expired range
 

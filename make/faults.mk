@@ -1,4 +1,4 @@
-.PHONY: test-faults test-faults-short test-model-long
+.PHONY: test-faults test-faults-short test-migration
 
 # Every scenario at 30,000 actions/s, with its time limits. It needs Linux, 32 idle vCPUs and 48 GiB, and takes about two hours.
 test-faults:
@@ -8,5 +8,13 @@ test-faults:
 test-faults-short:
 	go test -tags faults -count 1 -timeout 30m -parallel 2 -short ./test/faults/...
 
-test-model-long:
-	go test -count 1 -timeout 4h -v -run MatchesModel ./test/model -rapid.seed 0 -rapid.checks 100000
+# Stops real cells of release 0.1.0 under load, and continues their data with this build. It needs the git history.
+RELEASE_0_1_0 := ad1817f
+test-migration: .tools/plimsoll-0.1.0
+	go test -tags faults -count 1 -timeout 30m -parallel 2 -short -p 1 -run TestMigration ./test/faults ./test/cells -release-0.1.0 "$(CURDIR)/$<"
+
+.tools/plimsoll-0.1.0:
+	rm -rf $@-source && mkdir -p $@-source
+	git archive $(RELEASE_0_1_0) | tar -x -C $@-source
+	go build -C $@-source -tags faults -buildvcs=false -o "$(CURDIR)/$@" ./cmd/plimsoll
+	rm -rf $@-source

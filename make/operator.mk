@@ -1,8 +1,8 @@
 .PHONY: test-browser test-delivery
 
-# Needs chromium on PATH. Set PLIMSOLL_SCREENSHOT_DIRECTORY to keep screenshots.
+# Needs chromium and $(ALERTMANAGER) on PATH. Set PLIMSOLL_SCREENSHOT_DIRECTORY to keep screenshots.
 test-browser:
-	go test -tags browser -count 1 $(TEST_FLAGS) ./test/browser
+	go test -tags browser -count 1 $(TEST_FLAGS) ./test/browser -alertmanager $(ALERTMANAGER)
 
 # Needs promtool and $(ALERTMANAGER) on PATH: Debian's packages prometheus and prometheus-alertmanager.
 ALERTMANAGER ?= prometheus-alertmanager

@@ -13,8 +13,8 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/ledger"
-	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 )
 
 const batchSize = 256
@@ -35,7 +35,7 @@ type engine interface {
 	prepareBatch(actions []*action.Action) (evaluate func(answers) error, err error)
 }
 
-// ledgerEngine judges every rule and builds the evidence of each alert.
+// ledgerEngine evaluates every rule and builds the evidence of each alert.
 type ledgerEngine struct{ *ledger.Ledger }
 
 func newLedgerEngine() (engine, error) {
@@ -44,7 +44,7 @@ func newLedgerEngine() (engine, error) {
 
 func (e ledgerEngine) prepareBatch(actions []*action.Action) (func(answers) error, error) {
 	return func(found answers) error {
-		for _, alert := range e.Apply(actions, time.Time{}) {
+		for _, alert := range e.Apply(actions, time.Time{}).Alerts {
 			found.addRules(alert.Version, alert.Rules)
 		}
 		return nil

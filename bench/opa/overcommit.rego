@@ -1,4 +1,4 @@
-# Judges one action for node-overcommit and counter-overcommit, with frozen charges.
+# Evaluates one action for node-overcommit and counter-overcommit, with frozen charges.
 #
 # Rego has no state, so the policy also returns the writes and removals that bring `data` up to date. It keeps
 # running totals and uses only keyed lookups, so its cost does not grow with the number of pods and claims.

@@ -5,31 +5,61 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"k8s.io/apimachinery/pkg/util/validation"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/actionfile"
-	"github.com/to-harbor/plimsoll/internal/kube/agent"
-	"github.com/to-harbor/plimsoll/internal/kube/commit"
-	"github.com/to-harbor/plimsoll/internal/kube/source/etcd"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/source/actionfile"
+	"github.com/to-harbor/plimsoll/internal/source/agent"
+	"github.com/to-harbor/plimsoll/internal/source/kube"
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/audit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/etcd"
+	"github.com/to-harbor/plimsoll/internal/source/kube/proof"
 )
 
 // defaultKubernetesCluster is the cluster name of a recording or scan. In a cell, names must be distinct.
 const defaultKubernetesCluster = "kubernetes"
+
+// agentGCPercent is half of Go's default. Most of the agent's heap has no pointers, so a collection is cheap.
+const agentGCPercent = 50
+
+const monitorTimeout = 10 * time.Second
+
+// The values of --order-proof.
+const (
+	orderProofBookmarks = "bookmarks"
+	orderProofRevisions = "revisions"
+)
 
 func init() { rootCommand.AddCommand(newAgentCommand()) }
 
 type agentFlags struct {
 	client     clientFlags
 	kubernetes kubernetesFlags
+	audit      auditFlags
 	cluster    string
 	output     string
 	bufferMiB  uint16
+	listen     string
 	etcd       etcd.Options
 	etcdTLS    transport.TLSInfo
+	orderProof string
+	// separateResources lists the resources that the API server stores in another etcd.
+	separateResources  []string
+	printsEtcdPrefixes bool
 }
 
 func newAgentCommand() *cobra.Command {
@@ -42,7 +72,12 @@ The agent keeps no local state. If several run for one cluster, one sends and th
 		Example: `  plimsoll agent --cluster eu-1 --server https://plimsoll.example.com:7420 --token-file token
   plimsoll agent --output actions.jsonl.zst    # until interrupted; then: plimsoll check actions.jsonl.zst`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return f.runAgent(command.Context()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			if f.printsEtcdPrefixes {
+				return printEtcdPrefixes(command.OutOrStdout(), f.etcd.Prefix)
+			}
+			return f.runAgent(command.Context())
+		},
 	}
 	f.client.register(command)
 	f.kubernetes.register(command)
@@ -50,14 +85,30 @@ The agent keeps no local state. If several run for one cluster, one sends and th
 	flags.StringVar(&f.cluster, "cluster", "", "`name` of the cluster in the cell (required, except with --output)")
 	flags.StringVar(&f.output, "output", "", "record to this `file` instead of sending (.gz and .zst compress; - is standard output)")
 	flags.Uint16Var(&f.bufferMiB, "buffer-mib", agent.DefaultBufferBytes>>20, "`MiB` of actions to buffer while the cell is unavailable")
+	flags.StringVar(&f.listen, "listen", "", "serve /healthz, /readyz, /status and /metrics on this `address`, such as :7422")
+	flags.StringVar(&f.orderProof, "order-proof", orderProofBookmarks,
+		"`proof` of commit order through the API server: bookmarks, or revisions, which is faster and watches the metadata of most kinds")
+	flags.StringSliceVar(&f.separateResources, "separate-resource", nil,
+		"with --order-proof revisions, all `resources` in the API server's --etcd-servers-overrides, such as events")
 	flags.StringSliceVar(&f.etcd.Endpoints, "etcd-endpoints", nil, "read commits from the API server's etcd at these `URLs`, for lower latency")
 	flags.StringVar(&f.etcd.Prefix, "etcd-prefix", etcd.DefaultPrefix, "key `prefix` of the API server in etcd")
 	flags.StringVar(&f.etcdTLS.TrustedCAFile, "etcd-ca", "", "PEM `file` of the authority that signed etcd's certificate")
 	flags.StringVar(&f.etcdTLS.CertFile, "etcd-cert", "", "PEM `file` of the etcd client certificate")
 	flags.StringVar(&f.etcdTLS.KeyFile, "etcd-key", "", "PEM `file` of the etcd client key")
+	flags.BoolVar(&f.printsEtcdPrefixes, "print-etcd-prefixes", false, "print the etcd key prefixes that the agent reads, and exit")
+	f.audit.register(command)
 	command.MarkFlagsMutuallyExclusive("output", "server")
 	command.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	return command
+}
+
+func printEtcdPrefixes(output io.Writer, storePrefix string) error {
+	for _, kind := range adapters.ListKinds() {
+		if _, err := fmt.Fprintln(output, etcd.FormatKeyPrefix(storePrefix, kind)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *agentFlags) runAgent(ctx context.Context) error {
@@ -65,16 +116,59 @@ func (f *agentFlags) runAgent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(agentGCPercent)
+	}
+	var source kube.Source
+	if source.Options, err = f.kubernetes.buildMappingOptions(); err != nil {
+		return err
+	}
+	apiServer, err := f.kubernetes.newSource()
+	if err != nil {
+		return err
+	}
+	source.Store = apiServer
+	if f.orderProof == orderProofRevisions {
+		source.Prover = proof.New(apiServer, f.separateResources, options.Logger)
+		options.Monitor.AddComponent(source.Prover)
+	}
 	if len(f.etcd.Endpoints) > 0 {
-		source, err := f.newEtcdSource(options.Source)
+		store, err := f.newEtcdSource(source.Store)
 		if err != nil {
 			return err
 		}
-		defer source.Close()
-		options.Source = source
+		defer store.Close()
+		source.Store = store
+	}
+	options.Source = source
+	var cell *client.Client
+	if f.output == "" {
+		if cell, err = f.client.newClient(); err != nil {
+			return err
+		}
+		defer cell.Close()
+	}
+	if f.audit.listen != "" {
+		receiver, err := f.audit.startReceiver(ctx, audit.Options{
+			Cluster: options.Cluster, Cell: cell, Client: apiServer.GetMetadataClient(), Mapping: source.Options, Logger: options.Logger,
+		})
+		if err != nil {
+			return err
+		}
+		options.Monitor.AddComponent(receiver)
+	}
+	if f.listen != "" {
+		listener, err := net.Listen("tcp", f.listen)
+		if err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+		server := &http.Server{Handler: options.Monitor.NewHandler(), ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout}
+		defer server.Close()
+		// Serve returns only after Close, or if the listener fails, which the probes then show.
+		go func() { _ = server.Serve(listener) }()
 	}
 	// A running agent retries every failure, so wrong addresses and credentials are reported here.
-	if _, err := options.Source.DiscoverScope(ctx); err != nil {
+	if _, err := source.Connect(ctx); err != nil {
 		return err
 	}
 	if f.output != "" {
@@ -84,16 +178,13 @@ func (f *agentFlags) runAgent(ctx context.Context) error {
 		}
 		return errors.Join(agent.RecordToFile(ctx, options, writer), writer.Close())
 	}
-	cell, err := f.client.newClient()
-	if err != nil {
-		return err
-	}
-	defer cell.Close()
+	source.Counters = &kube.CounterFeed{Cell: cell, Cluster: options.Cluster}
+	options.Source = source
 	return agent.SendToCell(ctx, options, cell)
 }
 
 func (f *agentFlags) buildOptions() (options agent.Options, err error) {
-	options = agent.Options{Cluster: cmp.Or(f.cluster, defaultKubernetesCluster), BufferBytes: int(f.bufferMiB) << 20, Logger: slog.Default()}
+	options = agent.Options{Cluster: cmp.Or(f.cluster, defaultKubernetesCluster), BufferBytes: int(f.bufferMiB) << 20, Logger: slog.Default(), Monitor: agent.NewMonitor()}
 	if err := action.ValidateCluster(options.Cluster); err != nil {
 		return options, fmt.Errorf("--cluster: %w", err)
 	}
@@ -102,14 +193,20 @@ func (f *agentFlags) buildOptions() (options agent.Options, err error) {
 		return options, errors.New("pass --cluster NAME to send to a cell, or --output FILE to record")
 	case name != options.Cluster:
 		return options, fmt.Errorf("--cluster: %q has an epoch, but the agent selects the epoch itself; pass %q", f.cluster, name)
+	case f.audit.listen == "" && len(f.audit.users)+len(f.audit.groups) > 0:
+		return options, errors.New("--tenant-user and --tenant-group apply only with --audit-listen")
 	case f.bufferMiB == 0:
 		return options, errors.New("--buffer-mib must be at least 1")
+	case f.orderProof != orderProofBookmarks && f.orderProof != orderProofRevisions:
+		return options, fmt.Errorf("--order-proof: %q is neither %s nor %s", f.orderProof, orderProofBookmarks, orderProofRevisions)
+	case f.orderProof == orderProofRevisions && len(f.etcd.Endpoints) > 0:
+		return options, errors.New("--order-proof revisions does not apply with --etcd-endpoints, because etcd proves the order itself")
+	case f.orderProof != orderProofRevisions && len(f.separateResources) > 0:
+		return options, errors.New("--separate-resource applies only with --order-proof revisions")
+	case slices.ContainsFunc(f.separateResources, func(name string) bool { return len(validation.IsDNS1035Label(name)) > 0 }):
+		return options, fmt.Errorf("--separate-resource: expected lowercase plural names without a group, such as events, but got %q", f.separateResources)
 	}
-	if options.Mapping, err = f.kubernetes.buildMappingOptions(); err != nil {
-		return options, err
-	}
-	options.Source, err = f.kubernetes.newSource()
-	return options, err
+	return options, nil
 }
 
 func (f *agentFlags) newEtcdSource(apiServer commit.Source) (source *etcd.Source, err error) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,10 +10,11 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
+	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/display"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 )
 
 func init() { rootCommand.AddCommand(newAlertsCommand()) }
@@ -74,6 +76,11 @@ func newTimeParser(destination *time.Time) func(string) error {
 
 func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _ []string) error {
 	printLine := f.newLinePrinter(command)
+	if f.follow {
+		ctx, stop := context.WithCancel(command.Context())
+		defer stop()
+		go reportOutages(ctx, command, cell)
+	}
 	lineCount, isIncomplete := 0, false
 	err := f.readAlerts(command, cell, func(line api.FleetAlert) error {
 		lineCount++
@@ -97,9 +104,28 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 	return err
 }
 
+// reportOutages keeps the silence of a followed feed from reading as all-clear, until ctx ends.
+func reportOutages(ctx context.Context, command *cobra.Command, cell *client.Client) {
+	const outageCheckInterval = 3 * time.Second
+	wasReady := true
+	_ = wait.PollUntilContextCancel(ctx, outageCheckInterval, false, func(ctx context.Context) (bool, error) {
+		status, err := cell.Status(ctx)
+		isReady := err == nil && status.Ready
+		switch {
+		case ctx.Err() != nil || isReady == wasReady:
+		case isReady:
+			command.PrintErrln("The feed is current again, and has missed nothing.")
+		default:
+			command.PrintErrln("No node that answers has quorum. Alerts are delayed until one has.")
+		}
+		wasReady = isReady
+		return false, nil
+	})
+}
+
 // reportNoAlerts keeps an empty list from reading as all-clear for a misspelled or unchecked cluster.
 func (f *alertsFlags) reportNoAlerts(command *cobra.Command, cell *client.Client) error {
-	if f.query.Cluster != "" {
+	if f.query.Cluster != "" || !f.fleet && f.cursor == "" {
 		if err := warnIfUnchecked(command, cell, f.query.Cluster); err != nil {
 			return err
 		}

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/actionfile"
-	"github.com/to-harbor/plimsoll/internal/checkpoint"
-	"github.com/to-harbor/plimsoll/internal/node"
+	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/source/actionfile"
 )
 
 func init() { rootCommand.AddCommand(newBackupCommand(), newRestoreCommand()) }

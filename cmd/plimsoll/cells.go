@@ -7,15 +7,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/display"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 )
 
 func init() { rootCommand.AddCommand(newCellsCommand()) }
 
 func newCellsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cells", Short: "Work with a deployment of several cells"}
-	command.AddCommand(newListCellsCommand(), newMoveClusterCommand(), newStartCellsCommand())
+	command.AddCommand(newListCellsCommand(), newAddCellCommand(), newDrainCellCommand(), newRebalanceCommand(),
+		newPinCommand(), newUnpinCommand(), newMoveClusterCommand(), newCancelMoveCommand(), newStartCellsCommand())
 	return command
 }
 
@@ -23,7 +24,7 @@ func newListCellsCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
 		Use:   "list",
-		Short: "Show the cell map and the moved clusters",
+		Short: "Show the cells, the pins and the owner of each cluster",
 		Args:  cobra.NoArgs,
 		RunE: flags.runWithClient(func(command *cobra.Command, cell *client.Client, _ []string) error {
 			cellMap, err := cell.CellMap(command.Context())
@@ -43,7 +44,7 @@ func newMoveClusterCommand() *cobra.Command {
 		Use:   "move CLUSTER CELL",
 		Short: "Move a cluster, with its ledger and verdicts, to another cell",
 		Long: `Move a cluster, with its ledger and verdicts, to another cell. Its sources retry meanwhile and
-then go to the new cell by themselves. If the move is interrupted, run the same command again.`,
+then go to the new cell by themselves. A move that is interrupted is finished or cancelled by its cell.`,
 		Args: cobra.ExactArgs(2),
 		RunE: flags.runWithClient(func(command *cobra.Command, cell *client.Client, arguments []string) error {
 			if _, err := cell.MoveCluster(command.Context(), arguments[0], arguments[1]); err != nil {

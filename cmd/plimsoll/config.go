@@ -1,6 +1,9 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"io"
 	"net/http"
 
 	"github.com/spf13/cobra"
@@ -12,15 +15,24 @@ import (
 
 func init() { rootCommand.AddCommand(newConfigCommand()) }
 
-const configPath = "/v1/config"
-
 func newConfigCommand() *cobra.Command {
 	var flags clientFlags
-	command := &cobra.Command{Use: "config", Short: "Validate, apply or print the configuration of a cell"}
+	command := &cobra.Command{Use: "config", Short: "Validate, test, apply or print the configuration of a cell"}
 	flags.register(command)
+	var change client.ConfigChange
+	applyCommand := &cobra.Command{
+		Use: "apply FILE", Short: "Replace the cell's configuration, and print the difference", Args: cobra.ExactArgs(1),
+		RunE: flags.runWithClient(func(command *cobra.Command, cell *client.Client, arguments []string) error {
+			return applyConfig(command, cell, arguments[0], change)
+		}),
+	}
+	applyCommand.Flags().Uint64Var(&change.ExpectedRevision, "revision", 0, "fail unless the cell still has this `revision`, which 'config get' prints (default: the current one)")
+	applyCommand.Flags().BoolVar(&change.AllowDeletion, "allow-deletion", false, "confirm a retention setting that deletes most verdicts or alerts")
+	applyCommand.Flags().BoolVar(&change.ForFleet, "fleet", false, "apply it to every cell; from then on the fleet has one configuration")
 	command.AddCommand(
 		&cobra.Command{Use: "validate FILE", Short: "Validate a configuration file without a server", Args: cobra.ExactArgs(1), RunE: validateConfig},
-		&cobra.Command{Use: "apply FILE", Short: "Replace the cell's configuration", Args: cobra.ExactArgs(1), RunE: flags.runWithClient(applyConfig)},
+		newConfigTestCommand(&flags),
+		applyCommand,
 		&cobra.Command{Use: "get", Short: "Print the cell's configuration", Args: cobra.NoArgs, RunE: flags.runWithClient(printConfig)},
 	)
 	return command
@@ -34,22 +46,45 @@ func validateConfig(command *cobra.Command, arguments []string) error {
 	return err
 }
 
-func applyConfig(command *cobra.Command, cell *client.Client, arguments []string) error {
-	settings, err := config.ReadFile(arguments[0])
+func applyConfig(command *cobra.Command, cell *client.Client, path string, change client.ConfigChange) error {
+	settings, err := config.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if err = cell.Call(command.Context(), http.MethodPut, configPath, settings, nil); err == nil {
-		command.PrintErrln("The configuration is applied.")
+	current, revision, err := fetchConfig(command.Context(), cell)
+	if err != nil {
+		return err
 	}
-	return err
+	difference, err := config.FormatDifference(current, settings)
+	if err != nil {
+		return err
+	}
+	change.ExpectedRevision = cmp.Or(change.ExpectedRevision, revision)
+	if err := cell.ApplyConfig(command.Context(), settings, change); err != nil {
+		return err
+	}
+	if _, err := io.WriteString(command.OutOrStdout(), difference); err != nil {
+		return err
+	}
+	command.PrintErrln("The configuration is applied.")
+	return nil
+}
+
+// fetchConfig reads the revision first: after a change between the two reads, an apply with it fails instead of undoing that.
+func fetchConfig(ctx context.Context, cell *client.Client) (settings *config.Config, revision uint64, err error) {
+	revision, err = cell.GetConfigRevision(ctx)
+	if err == nil {
+		err = cell.Call(ctx, http.MethodGet, "/v1/config", nil, &settings)
+	}
+	return settings, revision, err
 }
 
 func printConfig(command *cobra.Command, cell *client.Client, _ []string) error {
-	var settings config.Config
-	if err := cell.Call(command.Context(), http.MethodGet, configPath, nil, &settings); err != nil {
+	settings, revision, err := fetchConfig(command.Context(), cell)
+	if err != nil {
 		return err
 	}
+	command.PrintErrf("# revision %d\n", revision)
 	text, err := yaml.Marshal(settings)
 	if err == nil {
 		_, err = command.OutOrStdout().Write(text)

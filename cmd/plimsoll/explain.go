@@ -1,10 +1,14 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/display"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 )
 
 func init() { rootCommand.AddCommand(newExplainCommand()) }
@@ -13,35 +17,59 @@ func newExplainCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
 		Use:     "explain ID",
-		Short:   "Show what led to an alert, and whether its condition still holds",
-		Example: "  plimsoll explain eu-1:1042",
+		Short:   "Show what led to an alert or an incident, whether it still holds, and what to do",
+		Example: "  plimsoll explain eu-1:1042\n  plimsoll explain eu-1:1042:counter-overcommit",
 		Args:    cobra.ExactArgs(1),
-		RunE:    flags.runWithClient(explainAlert),
+		RunE:    flags.runWithClient(explainID),
 	}
 	flags.register(command)
 	return command
 }
 
-func explainAlert(command *cobra.Command, cell *client.Client, arguments []string) (err error) {
+func explainID(command *cobra.Command, cell *client.Client, arguments []string) error {
+	// An incident's ID is that of an action with a rule appended.
+	if strings.Count(arguments[0], ":") > 1 {
+		return explainIncident(command, cell, arguments[0])
+	}
+	return explainAlert(command, cell, arguments[0])
+}
+
+func explainIncident(command *cobra.Command, cell *client.Client, id string) error {
+	found, err := cell.Incident(command.Context(), id)
+	if err != nil {
+		return err
+	}
+	if found.Cluster != "" && found.Resolution == "" {
+		if err := warnIfUnchecked(command, cell, found.Cluster); err != nil {
+			return err
+		}
+	}
+	return display.WriteIncident(command.OutOrStdout(), &found)
+}
+
+func explainAlert(command *cobra.Command, cell *client.Client, id string) (err error) {
 	ctx := command.Context()
 	var explanation display.Explanation
-	if explanation.Alert, err = cell.Alert(ctx, arguments[0]); err != nil {
+	if explanation.Alert, err = cell.Alert(ctx, id); err != nil {
 		return err
 	}
 	status, err := cell.ClusterStatus(ctx, explanation.Alert.Cluster)
 	if err != nil {
 		return err
 	}
-	for _, cluster := range status.Clusters {
-		if cluster.Cluster == explanation.Alert.Cluster {
-			explanation.Cluster = cluster
+	name, _ := action.SplitEpoch(explanation.Alert.Cluster)
+	explanation.Cluster = status.IndexNewestEpochs()[name]
+	// A deleted cluster keeps its alerts, and a node without quorum can show them, but neither has a present state.
+	if status.Ready && len(status.Clusters) > 0 {
+		scan := func(query api.FindingQuery, visit func(api.FindingLine) error) error {
+			return cell.ScanFindings(ctx, query, visit)
 		}
-	}
-	if explanation.Findings, err = cell.Findings(ctx, explanation.Alert.Cluster); err != nil {
-		return err
-	}
-	if explanation.Incidents, err = cell.Incidents(ctx, explanation.Alert.Cluster, true); err != nil {
-		return err
+		if err := explanation.LoadFindings(scan); err != nil {
+			return err
+		}
+		if explanation.Incidents, err = cell.Incidents(ctx, name, true); err != nil {
+			return err
+		}
 	}
 	return display.WriteExplanation(command.OutOrStdout(), &explanation)
 }

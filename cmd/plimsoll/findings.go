@@ -5,17 +5,18 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/display"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 )
 
 func init() { rootCommand.AddCommand(newFindingsCommand()) }
 
 type findingsFlags struct {
-	client  clientFlags
-	output  outputFlag
-	cluster string
+	client clientFlags
+	output outputFlag
+	query  api.FindingQuery
 }
 
 func newFindingsCommand() *cobra.Command {
@@ -30,15 +31,30 @@ and the ledger disagree (inventory-drift).`,
 	}
 	f.client.register(command)
 	f.output.register(command, formatText, formatTable, formatJSON)
-	command.Flags().StringVar(&f.cluster, "cluster", "", "only this cluster (default: every cluster of the cell)")
+	registerIncidentFilter(command, &f.query.IncidentFilter, "only those")
+	command.Flags().IntVar(&f.query.Limit, "limit", 0, "stop after `N` findings, and print the cursor of the rest")
+	command.Flags().StringVar(&f.query.After, "after", "", "continue at this `cursor`")
 	return command
 }
 
+// findingsPerWrite bounds the findings that the command holds. A table is aligned within each such group.
+const findingsPerWrite = 10_000
+
 func (f *findingsFlags) listFindings(command *cobra.Command, cell *client.Client, _ []string) error {
-	if err := warnIfUnchecked(command, cell, f.cluster); err != nil {
+	if err := warnIfUnchecked(command, cell, f.query.Cluster); err != nil {
 		return err
 	}
-	findings, err := cell.Findings(command.Context(), f.cluster)
+	var findings []api.Finding
+	var next string
+	err := cell.ScanFindings(command.Context(), f.query, func(line api.FindingLine) (err error) {
+		if len(findings) == findingsPerWrite {
+			err = printFindings(command, f.output.format, findings)
+			findings = nil
+		}
+		findings = append(findings, line.Finding)
+		next = line.Next
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -46,7 +62,11 @@ func (f *findingsFlags) listFindings(command *cobra.Command, cell *client.Client
 		command.PrintErrln("No findings.")
 		return nil
 	}
-	return printFindings(command, f.output.format, findings)
+	err = printFindings(command, f.output.format, findings)
+	if next != "" {
+		command.PrintErrln(display.Escape("More findings may follow: pass --after " + next))
+	}
+	return err
 }
 
 func printFindings(command *cobra.Command, format string, findings []api.Finding) error {
@@ -60,20 +80,30 @@ func printFindings(command *cobra.Command, format string, findings []api.Finding
 	}
 }
 
-// warnIfUnchecked keeps an empty list from reading as all-clear for a cluster that is not being checked.
-func warnIfUnchecked(command *cobra.Command, cell *client.Client, selectedCluster string) error {
+// getKnownClusterStatus returns the status of selectedCluster, which must exist, or of the cell if it is empty.
+func getKnownClusterStatus(command *cobra.Command, cell *client.Client, selectedCluster string) (api.Status, error) {
 	status, err := cell.ClusterStatus(command.Context(), selectedCluster)
+	if err == nil && status.Ready && len(status.Clusters) == 0 && selectedCluster != "" {
+		err = fmt.Errorf("the cell has no cluster named %q", selectedCluster)
+	}
+	return status, err
+}
+
+// warnIfUnchecked keeps a list from reading as complete for a cluster that is not being checked.
+func warnIfUnchecked(command *cobra.Command, cell *client.Client, selectedCluster string) error {
+	status, err := getKnownClusterStatus(command, cell, selectedCluster)
 	if err != nil {
 		return err
-	}
-	if len(status.Clusters) == 0 && selectedCluster != "" {
-		return fmt.Errorf("the cell has no cluster named %q", selectedCluster)
 	}
 	for _, cluster := range status.Clusters {
 		if cluster.IsUnchecked() {
 			command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s is unchecked (%s) after version %d.",
 				cluster.Cluster, cluster.Reason, cluster.CheckedVersion)))
 		}
+	}
+	name, _ := action.SplitEpoch(selectedCluster)
+	if newest := status.IndexNewestEpochs()[name]; newest.Retired {
+		command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s is retired, and unchecked after version %d.", newest.Cluster, newest.CheckedVersion)))
 	}
 	return nil
 }

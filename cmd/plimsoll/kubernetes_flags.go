@@ -13,8 +13,8 @@ import (
 	"k8s.io/client-go/tools/clientcmd"
 	"k8s.io/klog/v2"
 
-	"github.com/to-harbor/plimsoll/internal/kube/mapping"
-	"github.com/to-harbor/plimsoll/internal/kube/source/apiserver"
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/apiserver"
 )
 
 // kubernetesFlags holds the flags of every command that reads a Kubernetes cluster.
@@ -22,21 +22,23 @@ type kubernetesFlags struct {
 	kubeconfig string
 	context    string
 	podCIDRs   []string
-	mapping    mapping.Options
+	mapping    adapters.Options
 }
 
 func (f *kubernetesFlags) register(command *cobra.Command) {
-	defaults := mapping.NewDefaultOptions()
+	defaults := adapters.NewDefaultOptions()
 	flags := command.Flags()
 	flags.StringVar(&f.kubeconfig, "kubeconfig", "", "kubeconfig `file` (default $KUBECONFIG, ~/.kube/config or the pod's service account)")
 	flags.StringVar(&f.context, "context", "", "`name` of the kubeconfig context (default the current one)")
 	flags.StringSliceVar(&f.mapping.TenantLabels, "tenant-label", defaults.TenantLabels, "namespace `labels` that name the tenant, in order of precedence")
 	flags.StringVar(&f.mapping.DedicatedLabel, "dedicated-label", defaults.DedicatedLabel, "`label` that dedicates a node or a ResourceSlice's pool to a tenant")
+	flags.StringSliceVar(&f.mapping.SystemNamespaces, "system-namespace", defaults.SystemNamespaces, "`namespaces` that are trusted and must have no tenant")
 	flags.StringSliceVar(&f.podCIDRs, "pod-cidr", nil, "pod address `ranges`, in addition to the nodes' spec.podCIDRs")
-	flags.StringSliceVar(&f.mapping.IgnoredResources, "ignore-resource", nil, "`names` of pod requests that nodes do not publish, such as a scheduler extender's")
+	flags.StringSliceVar(&f.mapping.IgnoredResources, "ignore-resource", nil, "`names` of pod requests that are not compared with their node, although some node publishes them")
+	flags.Uint32Var(&f.mapping.HAMiMemoryFactor, "hami-memory-factor", 0, "`memoryFactor` of HAMi's scheduler, for quotas (default inferred from pods that request nvidia.com/gpumem)")
 }
 
-func (f *kubernetesFlags) buildMappingOptions() (mapping.Options, error) {
+func (f *kubernetesFlags) buildMappingOptions() (adapters.Options, error) {
 	options := f.mapping
 	for _, label := range append(slices.Clone(options.TenantLabels), options.DedicatedLabel) {
 		if problems := content.IsLabelKey(label); len(problems) > 0 {

@@ -7,18 +7,23 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 )
 
 // exitCode is an error that sets the process exit code and prints nothing.
 type exitCode int
 
 const (
-	exitViolation exitCode = 1
-	exitFailure   exitCode = 2
-	exitUnchecked exitCode = 3
+	exitSuccess    exitCode = 0
+	exitViolation  exitCode = 1
+	exitFailure    exitCode = 2
+	exitUnchecked  exitCode = 3
+	exitLostWindow exitCode = 4
 )
 
 func (c exitCode) Error() string { return fmt.Sprintf("exit code %d", int(c)) }
@@ -52,7 +57,10 @@ func main() {
 	}
 	code := exitFailure
 	if !errors.As(err, &code) {
-		fmt.Fprintln(os.Stderr, "plimsoll:", err)
+		// An error can quote a file or a server's reply.
+		for line := range strings.SplitSeq("plimsoll: "+err.Error(), "\n") {
+			fmt.Fprintln(os.Stderr, display.Escape(line))
+		}
 	}
 	os.Exit(int(code))
 }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/display"
-	"github.com/to-harbor/plimsoll/internal/node"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
 )
 
 func init() { rootCommand.AddCommand(newMembersCommand()) }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/to-harbor/plimsoll/internal/actionfile"
+	"github.com/to-harbor/plimsoll/internal/source/actionfile"
 )
 
 // replaceFile replaces the file at path only if write succeeds. The path "-" is standard output.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/display"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 )
 
 func init() { rootCommand.AddCommand(newRecoverCommand()) }
@@ -21,9 +21,12 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Make a starting node stop waiting for peers that are gone",
 		Long: `Make a starting node stop waiting for peers that are gone.
 
-After a reboot a node cannot prove that its disk has every write that it confirmed, so it
-waits for the peers that may hold them. If its disk is intact, this command loses nothing.
-If the disk was replaced or rolled back, actions that only those peers hold are lost.`,
+After a crash and a reboot a node cannot prove that its disk has every write that it confirmed,
+so it waits for the peers that may hold them. If its disk is intact, this command loses nothing.
+If the disk was replaced or rolled back, actions that only those peers hold are lost.
+
+A node also waits when half of the disks or more have lost writes. The cell then continues from
+the logs that remain.`,
 		Args: cobra.NoArgs,
 		RunE: flags.runWithClient(func(command *cobra.Command, waitingNode *client.Client, _ []string) error {
 			if len(flags.servers) > 1 {

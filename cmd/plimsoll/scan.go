@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 	"github.com/to-harbor/plimsoll/internal/config"
-	"github.com/to-harbor/plimsoll/internal/display"
-	"github.com/to-harbor/plimsoll/internal/kube/agent"
+	"github.com/to-harbor/plimsoll/internal/source/kube"
 )
 
 func init() { rootCommand.AddCommand(newScanCommand()) }
@@ -25,7 +25,7 @@ func newScanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scan",
 		Short: "Check a Kubernetes cluster once and print what is wrong now",
-		Long: `Reads the current kubeconfig's cluster at one revision and prints its standing problems. It needs no server.
+		Long: `Reads the current kubeconfig's cluster at one revision and prints its findings. It needs no server.
 Without history it cannot see a device whose cost was lowered after its allocation; "plimsoll agent" can.
 
 Exit code 0: no finding; 1: at least one finding; 2: the cluster could not be read.`,
@@ -33,7 +33,7 @@ Exit code 0: no finding; 1: at least one finding; 2: the cluster could not be re
 		RunE: func(command *cobra.Command, _ []string) error { return f.runScan(command) },
 	}
 	f.kubernetes.register(command)
-	command.Flags().StringVar(&f.configFile, "config", "", "configuration `file` with rule settings, ratios and exceptions")
+	command.Flags().StringVar(&f.configFile, "config", "", "configuration `file` with rule settings, own rules and counters, ratios and exceptions")
 	f.output.register(command, formatText, formatTable, formatJSON)
 	return command
 }
@@ -49,11 +49,12 @@ func (f *scanFlags) runScan(command *cobra.Command) error {
 			return err
 		}
 	}
+	options.OwnCounters = settings.ListOwnCounters(defaultKubernetesCluster)
 	source, err := f.kubernetes.newSource()
 	if err != nil {
 		return err
 	}
-	result, err := agent.ScanCluster(command.Context(), defaultKubernetesCluster, source, options, &settings.Evaluation)
+	result, err := kube.Source{Store: source, Options: options}.ScanCluster(command.Context(), defaultKubernetesCluster, &settings.Evaluation)
 	if err != nil {
 		return err
 	}
@@ -67,11 +68,14 @@ func (f *scanFlags) runScan(command *cobra.Command) error {
 	return nil
 }
 
-func writeScanSummary(w io.Writer, result *agent.ScanResult) {
+func writeScanSummary(w io.Writer, result *kube.ScanResult) {
 	counts := result.ObjectCounts
 	fmt.Fprintf(w, "Findings at revision %d: %d (namespaces: %d, nodes: %d, pods: %d, device pools: %d, claims: %d, network policies: %d)\n",
 		result.Revision, len(result.Findings), counts[action.KindPutNamespace], counts[action.KindPutNode], counts[action.KindBind],
 		counts[action.KindPutPool], counts[action.KindAllocate], counts[action.KindPutPolicy])
+	if result.ExceptedCount > 0 {
+		fmt.Fprintln(w, "Findings that an exception covers:", result.ExceptedCount)
+	}
 	for _, gap := range result.Coverage {
 		fmt.Fprintln(w, "Not checked:", display.Escape(gap.Reason))
 	}

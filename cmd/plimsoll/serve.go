@@ -12,21 +12,25 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
-	"github.com/to-harbor/plimsoll/internal/codec"
-	"github.com/to-harbor/plimsoll/internal/incident"
-	"github.com/to-harbor/plimsoll/internal/node"
-	"github.com/to-harbor/plimsoll/internal/notify"
-	"github.com/to-harbor/plimsoll/internal/paging"
-	"github.com/to-harbor/plimsoll/internal/platform"
-	"github.com/to-harbor/plimsoll/internal/platform/host"
-	"github.com/to-harbor/plimsoll/internal/transport"
+	"github.com/to-harbor/plimsoll/internal/alerting/notify"
+	"github.com/to-harbor/plimsoll/internal/alerting/paging"
+	"github.com/to-harbor/plimsoll/internal/base/codec"
+	"github.com/to-harbor/plimsoll/internal/base/platform"
+	"github.com/to-harbor/plimsoll/internal/base/platform/host"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/raftlog/transport"
 )
 
-const drainTimeout = 500 * time.Millisecond
+const (
+	drainTimeout = 500 * time.Millisecond
+	// deliveryDrainTimeout exceeds the timeout of a request to a receiver.
+	deliveryDrainTimeout = 16 * time.Second
+)
 
 // wrapPlatform is replaced in builds with the tag faults, to inject disk and clock faults.
 var wrapPlatform = func(original platform.Platform) platform.Platform { return original }
@@ -71,43 +75,70 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	if err := serveProfiles(ctx, endpoint, flags.profilingAddress); err != nil {
 		return err
 	}
-	machine, err := startHost(flags, endpoint, logger)
+	options := flags.node
+	options.StateMachines = endpoint.ListStateMachines()
+	options.Logger = logger
+	options.OnFailure = fail
+	if options.MemoryLimitBytes, err = findMemoryLimit(options.MemoryLimitBytes); err != nil {
+		return err
+	}
+	go host.LimitMemory(ctx, options.MemoryLimitBytes)
+	machine, err := startHost(ctx, flags, endpoint, logger)
 	if err != nil {
 		return err
 	}
-	options := flags.node
-	options.Extensions, options.Logger, options.OnFailure = endpoint.Extensions(), logger, fail
-	incidents := incident.NewTracker()
-	options.Extensions[incident.ExtensionName] = incidents
-	member, err := node.Open(wrapPlatform(machine.Platform), options)
+	environment := wrapPlatform(machine.Platform)
+	member, err := node.Open(environment, options)
 	if err != nil {
 		machine.Stop()
 		return err
 	}
+	delivery, pagingLoop := notify.NewHTTPTransport(flags.api.secretsDirectory), host.StartLoop()
+	pager := paging.Start(paging.Options{
+		NodeName: options.Name, Node: member, Tracker: endpoint.serverOptions.Incidents, Loop: pagingLoop, Clock: environment.Clock,
+		Transport: delivery, AdjustStatus: endpoint.serverOptions.Ownership.AdjustStatus, Logger: logger,
+	})
+	endpoint.serverOptions.CheckSecrets = delivery.CheckSecrets
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(member.Collector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	pager := paging.New(member, endpoint.serverOptions.Ownership,
-		notify.Options{NodeName: options.Name, Tracker: incidents, SecretsDirectory: flags.api.secretsDirectory, Logger: logger})
-	endpoint.serverOptions.Configuration, endpoint.serverOptions.Incidents = pager, incidents
-	stopPaging := pager.Start(ctx, registry)
+	registry.MustRegister(member.Collector(), pager.Collector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	err = endpoint.Serve(ctx, member, registry)
-	stopPaging()
+	deliveryContext, finishDelivery := context.WithTimeout(context.Background(), deliveryDrainTimeout)
+	pager.Drain(finishDelivery)
 	if signalContext.Err() == nil {
 		err = errors.Join(context.Cause(ctx), err)
 	}
 	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	_ = member.Drain(drainContext) // If this fails, the peers elect leaders as they do after a crash.
+	// The next leader delivers meanwhile, so a slow receiver holds up no other page.
+	<-deliveryContext.Done()
+	pagingLoop.Stop()
+	if err := member.Shutdown(context.Background()); err != nil {
+		logger.Warn("the shutdown did not finish; after a reboot this node may need all its peers", "error", err)
+	}
 	machine.Stop()
 	return errors.Join(err, member.Close())
 }
 
-func startHost(flags *serveFlags, endpoint *apiEndpoint, logger *slog.Logger) (*host.Host, error) {
-	// A dead connection is replaced before the last candidate's election timeout, which is twice the first's.
-	networkOptions := transport.Options{Name: flags.node.Name, Timeout: flags.node.Replica.ElectionTimeout * 5 / 3, Logger: logger}
+// findMemoryLimit returns requestedBytes, or the default if that is 0.
+func findMemoryLimit(requestedBytes int64) (int64, error) {
+	if requestedBytes > 0 {
+		return requestedBytes, nil
+	}
+	limit, err := memlimit.Set(memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)))
+	if err != nil {
+		return 0, fmt.Errorf("find the memory limit; pass --memory-limit instead: %w", err)
+	}
+	return limit, nil
+}
+
+func startHost(ctx context.Context, flags *serveFlags, endpoint *apiEndpoint, logger *slog.Logger) (*host.Host, error) {
+	// A cell that needs a long election timeout has a slow network, on which connections need a long timeout too.
+	timeout := max(transport.DefaultTimeout, flags.node.Replica.ElectionTimeout*5/3)
+	networkOptions := transport.Options{Name: flags.node.Name, Timeout: timeout, Logger: logger}
 	if address := cmp.Or(flags.peerListenAddress, flags.node.Peers[flags.node.Name]); address != "" {
-		if err := endpoint.ConfigurePeers(&networkOptions, address); err != nil {
+		if err := endpoint.ConfigurePeers(ctx, &networkOptions, address, flags.node.Peers); err != nil {
 			return nil, err
 		}
 	}

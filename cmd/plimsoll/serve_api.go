@@ -3,23 +3,26 @@ package main
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
-	"golang.org/x/net/netutil"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/cellmap"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/base/tcp"
+	"github.com/to-harbor/plimsoll/internal/cell/lease"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/cell/server"
 	"github.com/to-harbor/plimsoll/internal/fleet"
-	"github.com/to-harbor/plimsoll/internal/lease"
-	"github.com/to-harbor/plimsoll/internal/node"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+	"github.com/to-harbor/plimsoll/internal/raftlog/transport"
 	"github.com/to-harbor/plimsoll/internal/security"
-	"github.com/to-harbor/plimsoll/internal/server"
-	"github.com/to-harbor/plimsoll/internal/tcp"
-	"github.com/to-harbor/plimsoll/internal/transport"
 )
 
 // apiFlags holds the flags of serve that concern listeners, security and the cell map.
@@ -31,6 +34,7 @@ type apiFlags struct {
 	tokensFile       string
 	cellMapFile      string
 	cell             string
+	fleetTokenFile   string
 }
 
 func (f *apiFlags) register(command *cobra.Command) {
@@ -42,7 +46,8 @@ func (f *apiFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.certificates.Authority, "tls-ca", "", "PEM `file` of the authority that signs node certificates")
 	flags.StringVar(&f.tokensFile, "tokens", "", "token `file` written by 'plimsoll tokens create'; turns on authentication")
 	flags.StringVar(&f.secretsDirectory, "secrets-dir", "", "`directory` with one file for each secret that the receivers name")
-	flags.StringVar(&f.cellMapFile, "cell-map", "", "`file` that assigns clusters to cells, in a deployment of several cells")
+	flags.StringVar(&f.cellMapFile, "cell-map", "", "`file` that seeds or locates the directory, in a deployment of several cells")
+	flags.StringVar(&f.fleetTokenFile, "fleet-token-file", "", "`file` with an admin token for calls to other cells (default: the node's certificate)")
 	flags.StringVar(&f.cell, "cell", "", "`name` of this node's cell in the cell map")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key", "tls-ca")
 	command.MarkFlagsRequiredTogether("cell-map", "cell")
@@ -59,7 +64,7 @@ type apiEndpoint struct {
 
 // open loads the credentials and the cell map and binds the API listener. The caller must close the endpoint.
 func (f *apiFlags) open(logger *slog.Logger) (*apiEndpoint, error) {
-	e := &apiEndpoint{insecure: f.insecure, serverOptions: server.Options{AllowAnyHost: f.insecure, Leases: lease.NewTable(), Logger: logger}}
+	e := &apiEndpoint{insecure: f.insecure, serverOptions: server.Options{AllowAnyHost: f.insecure, Leases: lease.NewTable(), Incidents: incident.NewTracker(), Logger: logger}}
 	var err error
 	if e.serverOptions.Ownership, err = f.loadOwnership(); err != nil {
 		return nil, err
@@ -68,22 +73,43 @@ func (f *apiFlags) open(logger *slog.Logger) (*apiEndpoint, error) {
 		if e.identity, err = security.LoadNodeIdentity(f.certificates); err != nil {
 			return nil, err
 		}
-		e.serverOptions.GetAuthorities = e.identity.Authorities
+		e.serverOptions.CellCredentials = fleet.Credentials{GetAuthorities: e.identity.Authorities, GetCertificate: e.identity.GetClientCertificate}
 	}
 	if f.tokensFile != "" {
 		if e.serverOptions.Tokens, err = security.LoadTokenSet(f.tokensFile); err != nil {
 			return nil, err
 		}
 	}
+	if e.serverOptions.CellCredentials.Token, err = f.readFleetToken(); err != nil {
+		return nil, err
+	}
 	isSecured := e.identity != nil && e.serverOptions.Tokens != nil
 	if e.listener, err = e.listen(f.listenAddress, isSecured, "--tls-cert, --tls-key, --tls-ca and --tokens"); err != nil {
 		return nil, fmt.Errorf("API listener: %w", err)
 	}
-	e.listener = netutil.LimitListener(e.listener, server.MaxConnections)
-	if e.identity != nil {
+	if e.listener, err = server.LimitConnections(e.listener); err != nil {
+		return nil, err
+	}
+	if e.identity != nil && f.cell != "" {
+		e.listener = tls.NewListener(e.listener, e.identity.NewFleetAPIServerTLS())
+	} else if e.identity != nil {
 		e.listener = tls.NewListener(e.listener, e.identity.NewAPIServerTLS())
 	}
 	return e, nil
+}
+
+func (f *apiFlags) readFleetToken() (string, error) {
+	if f.fleetTokenFile == "" {
+		if f.cell != "" && f.tokensFile != "" && f.certificates.Certificate == "" {
+			return "", errors.New("with --tokens and without --tls-cert, a node of a fleet needs --fleet-token-file to call the directory")
+		}
+		return "", nil
+	}
+	content, err := os.ReadFile(f.fleetTokenFile)
+	if err != nil {
+		return "", fmt.Errorf("--fleet-token-file: %w", err)
+	}
+	return strings.TrimSpace(string(content)), nil
 }
 
 func (f *apiFlags) loadOwnership() (*fleet.Ownership, error) {
@@ -116,13 +142,18 @@ func (e *apiEndpoint) listen(address string, isSecured bool, requiredFlags strin
 	return tcp.Listen(resolved.String())
 }
 
-// ConfigurePeers binds the peer listener and sets it and the mutual TLS configuration in options.
-func (e *apiEndpoint) ConfigurePeers(options *transport.Options, listenAddress string) (err error) {
+// ConfigurePeers binds the peer listener and sets it and the mutual TLS configuration in options. It fails if peers
+// still run a release with an older peer protocol.
+func (e *apiEndpoint) ConfigurePeers(ctx context.Context, options *transport.Options, listenAddress string, peers map[string]string) (err error) {
 	if e.identity != nil {
 		if err := e.identity.CheckNodeName(options.Name); err != nil {
 			return fmt.Errorf("--tls-cert: %w", err)
 		}
 		options.ServerTLS, options.ClientTLS = e.identity.NewPeerServerTLS(), e.identity.NewPeerClientTLS()
+	}
+	// Nodes that start together would wait for each other's handshake timeouts if their listeners were bound already.
+	if err := transport.CheckPeerVersions(ctx, *options, peers); err != nil {
+		return fmt.Errorf("the data directory is unchanged: %w", err)
 	}
 	if options.Listener, err = e.listen(listenAddress, e.identity != nil, "--tls-cert, --tls-key and --tls-ca"); err != nil {
 		return fmt.Errorf("peer listener: %w", err)
@@ -130,9 +161,11 @@ func (e *apiEndpoint) ConfigurePeers(options *transport.Options, listenAddress s
 	return nil
 }
 
-// Extensions returns the replicated state that the API needs the node to run.
-func (e *apiEndpoint) Extensions() map[string]node.Extension {
-	return map[string]node.Extension{fleet.ExtensionName: e.serverOptions.Ownership, lease.ExtensionName: e.serverOptions.Leases}
+// ListStateMachines returns the replicated state that the API needs the node to run.
+func (e *apiEndpoint) ListStateMachines() map[string]node.StateMachine {
+	return map[string]node.StateMachine{
+		fleet.MachineName: e.serverOptions.Ownership, lease.MachineName: e.serverOptions.Leases, incident.MachineName: e.serverOptions.Incidents,
+	}
 }
 
 // Serve answers requests, and reloads the credentials, until ctx ends.
@@ -141,6 +174,8 @@ func (e *apiEndpoint) Serve(ctx context.Context, n server.Node, registry *promet
 	options.Node, options.Registry = n, registry
 	if e.identity != nil {
 		go e.identity.Watch(ctx, options.Logger)
+		go e.identity.WarnOfExpiry(ctx, options.Logger)
+		registry.MustRegister(e.identity.NewExpiryMetric())
 	}
 	if options.Tokens != nil {
 		go options.Tokens.Watch(ctx, options.Logger)

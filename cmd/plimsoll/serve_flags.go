@@ -7,22 +7,18 @@ import (
 	"math/big"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/config"
-	"github.com/to-harbor/plimsoll/internal/ingest"
-	"github.com/to-harbor/plimsoll/internal/ledger"
-	"github.com/to-harbor/plimsoll/internal/node"
-	"github.com/to-harbor/plimsoll/internal/replica"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
-
-// maxBatchingDelay bounds --batch-interval and --cut-delay. A cluster whose verdicts take longer is never current.
-const maxBatchingDelay = time.Second
 
 // serveFlags holds the flags of serve.
 type serveFlags struct {
@@ -49,14 +45,10 @@ func (f *serveFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.profilingAddress, "pprof-listen", "", "loopback `HOST:PORT` on which to serve Go profiles")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level` of the log: debug, info, warn or error")
 
-	flags.IntVar(&options.Routing.ShardCount, "shards", ingest.DefaultShardCount, "number of tenant logs; equal on all nodes and fixed when the cell forms")
-	flags.IntVar(&options.Routing.ShardsPerCluster, "shards-per-cluster", 0,
-		fmt.Sprintf("number of tenant logs that one cluster uses; fixed when the cell forms (default %d, at most --shards)", ingest.DefaultShardsPerCluster))
-	flags.IntVar(&options.Evaluator.Ledger.Shards, "ledger-shards", ledger.DefaultShards, "number of tenant ledgers and of counter owners in each cluster")
+	flags.IntVar(&options.Routing.ShardCount, "shards", ingest.DefaultShardCount, "number of action logs; equal on all nodes and fixed when the cell forms")
+	flags.IntVar(&options.Cluster.Ledger.Shards, "ledger-shards", ledger.DefaultShards, "number of tenant ledgers and of counter owners in each cluster")
 	flags.DurationVar(&options.GapTimeout, "gap-timeout", node.DefaultGapTimeout, "time without progress after which a gap is declared lost")
 	flags.DurationVar(&options.Replica.ElectionTimeout, "election-timeout", replica.DefaultElectionTimeout, "least time without a leader before an election")
-	flags.DurationVar(&options.BatchInterval, "batch-interval", node.DefaultBatchInterval, "time for which small requests are gathered into one log entry")
-	flags.DurationVar(&options.CutDelay, "cut-delay", node.DefaultCutDelay, "time from a commit to the cut that includes it")
 
 	options.History = &checkpoint.History{}
 	flags.DurationVar(&options.CheckpointInterval, "checkpoint-interval", node.DefaultCheckpointInterval, "time after which a checkpoint is written")
@@ -67,6 +59,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	sizeVar(&options.CatchUpBytesPerSecond, "catch-up-rate", node.DefaultCatchUpBytesPerSecond, "bytes per second that a node which is behind copies from a peer")
 	flags.Int64Var(&options.MaxReplayActions, "max-replay-actions", node.DefaultMaxReplayActions, "lag above which a node copies a peer's checkpoint instead of replaying the logs")
 	flags.IntVar(&options.MaxClusters, "max-clusters", node.DefaultMaxClusters, "number of clusters, epochs included, at which actions of new ones are refused")
+	sizeVar(&options.MemoryLimitBytes, "memory-limit", 0, "memory of the process, half of which is for ledgers (default: GOMEMLIMIT, or 90% of the cgroup's limit or of the machine)")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 }
 
@@ -79,11 +72,8 @@ func (f *serveFlags) validate(command *cobra.Command, _ []string) (err error) {
 	if err != nil {
 		return err
 	}
-	if shardCount := f.node.Evaluator.Ledger.Shards; shardCount > ledger.MaxShards {
+	if shardCount := f.node.Cluster.Ledger.Shards; shardCount > ledger.MaxShards {
 		return fmt.Errorf("--ledger-shards is %d, expected at most %d", shardCount, ledger.MaxShards)
-	}
-	if max(f.node.BatchInterval, f.node.CutDelay) > maxBatchingDelay {
-		return fmt.Errorf("--batch-interval (%s) and --cut-delay (%s) must be at most %s", f.node.BatchInterval, f.node.CutDelay, maxBatchingDelay)
 	}
 	if err := node.ValidateName(f.node.Name); err != nil {
 		return fmt.Errorf("--name: %w", err)

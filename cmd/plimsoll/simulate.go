@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/to-harbor/plimsoll/internal/actionfile"
-	"github.com/to-harbor/plimsoll/internal/simulator"
-	"github.com/to-harbor/plimsoll/internal/simulator/load"
+	"github.com/to-harbor/plimsoll/internal/source/actionfile"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 )
 
 func init() { rootCommand.AddCommand(newSimulateCommand()) }

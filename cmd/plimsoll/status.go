@@ -8,7 +8,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/display"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 )
 
 func init() { rootCommand.AddCommand(newStatusCommand()) }
@@ -16,6 +16,7 @@ func init() { rootCommand.AddCommand(newStatusCommand()) }
 type statusFlags struct {
 	client      clientFlags
 	output      outputFlag
+	cluster     string
 	fleet       bool
 	setExitCode bool
 }
@@ -31,9 +32,9 @@ func newStatusCommand() *cobra.Command {
 			if f.fleet {
 				printStatus = f.printFleetStatus
 			}
-			isCurrent, err := printStatus(command, cell)
-			if err == nil && f.setExitCode && !isCurrent {
-				return exitUnchecked
+			code, err := printStatus(command, cell)
+			if err == nil && f.setExitCode && code != exitSuccess {
+				return code
 			}
 			return err
 		}),
@@ -41,30 +42,53 @@ func newStatusCommand() *cobra.Command {
 	f.client.register(command)
 	f.output.register(command, formatTable, formatText, formatJSON)
 	command.Flags().BoolVar(&f.fleet, "fleet", false, "show every cell of the cell map")
-	command.Flags().BoolVar(&f.setExitCode, "exit-code", false, "exit with 3 unless every cluster is current or retired")
+	command.Flags().BoolVar(&f.setExitCode, "exit-code", false, "exit with 3 if a cluster is unchecked, else 1 if a critical finding stands, else 4 if versions were lost")
+	command.Flags().StringVar(&f.cluster, "cluster", "", "only the epochs of this cluster, from whichever cell owns it")
+	command.MarkFlagsMutuallyExclusive("cluster", "fleet")
 	return command
 }
 
-func (f *statusFlags) printCellStatus(command *cobra.Command, cell *client.Client) (isCurrent bool, err error) {
-	status, err := cell.Status(command.Context())
+func (f *statusFlags) printCellStatus(command *cobra.Command, cell *client.Client) (exitCode, error) {
+	status, err := getKnownClusterStatus(command, cell, f.cluster)
 	if err != nil {
-		return false, err
+		return exitFailure, err
 	}
-	isCurrent = status.Ready && !slices.ContainsFunc(status.Clusters, api.ClusterStatus.IsUnchecked)
+	code := selectStatusExitCode(status.Ready, status.Clusters)
 	if f.output.format == formatJSON {
-		return isCurrent, json.NewEncoder(command.OutOrStdout()).Encode(status)
+		return code, json.NewEncoder(command.OutOrStdout()).Encode(status)
 	}
-	return isCurrent, display.WriteStatus(command.OutOrStdout(), &status)
+	return code, display.WriteStatus(command.OutOrStdout(), &status)
 }
 
-func (f *statusFlags) printFleetStatus(command *cobra.Command, cell *client.Client) (isCurrent bool, err error) {
+func (f *statusFlags) printFleetStatus(command *cobra.Command, cell *client.Client) (exitCode, error) {
 	status, err := cell.FleetStatus(command.Context())
 	if err != nil {
-		return false, err
+		return exitFailure, err
 	}
-	isCurrent = status.State == api.StateCurrent
+	var clusters []api.ClusterStatus
+	for _, listed := range status.Clusters {
+		clusters = append(clusters, listed.ClusterStatus)
+	}
+	code := selectStatusExitCode(status.State == api.StateCurrent, clusters)
 	if f.output.format == formatJSON {
-		return isCurrent, json.NewEncoder(command.OutOrStdout()).Encode(status)
+		return code, json.NewEncoder(command.OutOrStdout()).Encode(status)
 	}
-	return isCurrent, display.WriteFleetStatus(command.OutOrStdout(), &status)
+	return code, display.WriteFleetStatus(command.OutOrStdout(), &status)
+}
+
+func selectStatusExitCode(isReady bool, clusters []api.ClusterStatus) exitCode {
+	if !isReady || slices.ContainsFunc(clusters, api.ClusterStatus.IsUnchecked) {
+		return exitUnchecked
+	}
+	code := exitSuccess
+	for _, newest := range (&api.Status{Clusters: clusters}).IndexNewestEpochs() {
+		switch {
+		case newest.Retired:
+		case newest.CountFindings(api.SeverityCritical) > 0:
+			return exitViolation
+		case len(newest.ListWindowsLostSinceAttachment())+len(newest.DisputedWindows) > 0:
+			code = exitLostWindow
+		}
+	}
+	return code
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/to-harbor/plimsoll/internal/display"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 	"github.com/to-harbor/plimsoll/internal/security"
 )
 
@@ -45,7 +45,7 @@ func newCreateTokenCommand(path *string) *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar((*string)(&token.Role), "role", "", "write, read or admin")
+	command.Flags().StringVar((*string)(&token.Role), "role", "", "write, read, operator or admin")
 	command.Flags().StringSliceVar(&token.Clusters, "cluster", nil, "`clusters` of a write token: names, or prefixes that end in *")
 	return command
 }

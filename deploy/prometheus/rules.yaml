@@ -12,11 +12,19 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.job }} has no quorum, so no cluster is checked."}
+      - alert: PlimsollNodeAwaited
+        expr: max by (job, peer) (plimsoll_awaited_peer{reason!="formation"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.job }} waits for node {{ $labels.peer }}. Run plimsoll status."}
       - alert: PlimsollMemberUnreachable
         expr: min by (job, member) (plimsoll_member_reachable and on (job, instance) plimsoll_quorum == 1) == 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.member }} of {{ $labels.job }} is unreachable."}
+      - alert: PlimsollCertificateExpiring
+        expr: plimsoll_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} or its authority expires within 14 days."}
       - alert: PlimsollNodeNotReady
         expr: plimsoll_ready == 0
         for: 10m
@@ -36,6 +44,11 @@ groups:
         expr: max by (job, cluster) (plimsoll_cluster_lost_windows) > max by (job, cluster) (plimsoll_cluster_lost_windows offset 15m)
         labels: {severity: warning}
         annotations: {summary: "Some versions of cluster {{ $labels.cluster }} can never be checked."}
+      - alert: PlimsollRuleNotCovered
+        expr: max by (job, cluster, rule) (plimsoll_cluster_uncovered_rule) unless max by (job, cluster, rule) (plimsoll_cluster_uncovered_rule offset 1h)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The source of cluster {{ $labels.cluster }} has begun to report that {{ $labels.rule }} cannot be checked."}
       - alert: PlimsollAlertLatencyHigh
         expr: histogram_quantile(0.99, sum by (job, le) (rate(plimsoll_alert_latency_seconds_bucket[5m]))) > 3
         for: 10m
@@ -59,18 +72,30 @@ groups:
         expr: increase(plimsoll_digest_mismatches_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} computed verdicts that differ from the committed ones."}
+      - alert: PlimsollRepairStuck
+        expr: plimsoll_repairing == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} still lacks older verdicts or alerts. Replace no other disk."}
       - alert: PlimsollAlertRetentionNearlyFull
         expr: max by (job) (plimsoll_retained_bytes{data="alerts"} / plimsoll_retention_limit_bytes) > 0.8
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.job }} will remove alerts before their age limit unless retention.alert_bytes is raised."}
+      - alert: PlimsollWindowRetentionNearlyFull
+        expr: max by (job) (plimsoll_retained_bytes{data="windows"} / plimsoll_retention_limit_bytes) > 0.8
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.job }} will stop answering for windows before their age limit unless retention.verdict_bytes is raised."}
       - alert: PlimsollDeliveryFailing
         expr: |
           max by (job, receiver) (plimsoll_delivery_pending) > 0
-          and sum by (job, receiver) (rate(plimsoll_delivery_requests_total{outcome="failed"}[2m])) > 0
+          unless (
+            sum by (job, receiver) (rate(plimsoll_delivery_requests_total{outcome="accepted"}[2m])) > 0
+            unless sum by (job, receiver) (rate(plimsoll_delivery_requests_total{outcome="failed"}[2m])) > 0
+          )
         for: 3m
         labels: {severity: critical}
         annotations: {summary: "Receiver {{ $labels.receiver }} does not accept its notifications."}
       - alert: PlimsollNotificationsDropped
         expr: delta(plimsoll_delivery_dropped_total[1h]) > 0
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.job }} discarded resolved incidents that an endpoint never accepted."}
+        annotations: {summary: "{{ $labels.job }} discarded notifications that an endpoint never accepted."}

@@ -15,10 +15,14 @@ import (
 // Config is the whole configuration of a cell. The zero value is the default. It round-trips through encoding/json.
 type Config struct {
 	Evaluation
+	OwnCounters []OwnCounter `json:"own_counters,omitempty"`
+	// ExpectedClusters names the clusters that read unchecked, and page, even if they have never reported.
+	ExpectedClusters   []string            `json:"expected_clusters,omitempty"`
 	MaintenanceWindows []MaintenanceWindow `json:"maintenance_windows,omitempty"`
 	Receivers          []Receiver          `json:"receivers,omitempty"`
 	Incidents          Incidents           `json:"incidents,omitzero"`
 	Retention          Retention           `json:"retention,omitzero"`
+	Limits             Limits              `json:"limits,omitzero"`
 	// ConsoleURL is the address under which notifications link to the web console.
 	ConsoleURL string `json:"console_url,omitempty"`
 }
@@ -63,13 +67,15 @@ type MaintenanceWindow struct {
 func (c *Config) IsMuted(cluster string, rule api.Rule, at time.Time) bool {
 	name, _ := action.SplitEpoch(cluster)
 	return slices.ContainsFunc(c.MaintenanceWindows, func(window MaintenanceWindow) bool {
-		return (window.Cluster == "" || window.Cluster == name) && (len(window.Rules) == 0 || slices.Contains(window.Rules, rule)) &&
+		return MatchGlob(window.Cluster, name) && (len(window.Rules) == 0 || slices.Contains(window.Rules, rule)) &&
 			!at.Before(window.Start) && at.Before(window.End)
 	})
 }
 
-// IsPaged reports whether breaking rule opens an incident.
-func (c *Config) IsPaged(rule api.Rule) bool { return cmp.Or(c.Rules[rule].Mode, ModePage) == ModePage }
+// IsPaged reports whether breaking rule in cluster opens an incident.
+func (c *Config) IsPaged(cluster string, rule api.Rule) bool {
+	return c.GetMode(cluster, rule) == ModePage
+}
 
 // Receiver is a destination of notifications. Exactly one of Alertmanager and Webhook is set.
 // A secret is named, not included: it is a file in the secrets directory of each node.
@@ -79,6 +85,7 @@ type Receiver struct {
 	Webhook      *Webhook      `json:"webhook,omitempty"`
 	// BearerTokenSecret names the secret that is sent in the Authorization header.
 	BearerTokenSecret string `json:"bearer_token_secret,omitempty"`
+	Filter            Filter `json:"filter,omitzero"`
 }
 
 // Alertmanager lists every instance of one Alertmanager cluster.

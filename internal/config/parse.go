@@ -1,14 +1,11 @@
 package config
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
-	"go.yaml.in/yaml/v3"
 	strictjson "sigs.k8s.io/json"
 )
 
@@ -46,30 +43,6 @@ func Read(input io.Reader) (*Config, error) {
 		return nil, err
 	}
 	return parsed, parsed.Validate()
-}
-
-// convertToJSON reads YAML 1.2, in which off and no are strings. It refuses a file whose later documents would be
-// ignored, and an empty one, which would silently remove every receiver.
-func convertToJSON(data []byte) ([]byte, error) {
-	var documents []any
-	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
-		var document any
-		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, err
-		} else if document != nil {
-			documents = append(documents, document)
-		}
-	}
-	switch len(documents) {
-	case 0:
-		return nil, errors.New("the configuration is empty: write {} for the defaults")
-	case 1:
-		return json.Marshal(documents[0])
-	default:
-		return nil, errors.New("the configuration has more than one YAML document")
-	}
 }
 
 func unmarshalStrict(data []byte, target any) error {

@@ -1,16 +1,19 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
@@ -20,11 +23,16 @@ const (
 	// availabilityInterval is how often a followed cell's status is checked.
 	availabilityInterval = 2 * time.Second
 	refusalRetryInterval = 10 * time.Second
+	// cellMapInterval is how often a followed feed looks for cells that were added, moved or removed.
+	cellMapInterval = 100 * time.Millisecond
 	// redirectRetryInterval is how often a cell is asked whether a followed cluster has moved to it.
 	redirectRetryInterval = 500 * time.Millisecond
 )
 
-var errLimitReached = errors.New("alert limit is reached")
+var (
+	errLimitReached = errors.New("alert limit is reached")
+	errCellChanged  = errors.New("the cell has other servers, or has been removed")
+)
 
 // feed is one read of the fleet's alerts.
 type feed struct {
@@ -91,7 +99,8 @@ func (f *feed) emitNewest(ctx context.Context) error {
 		if line.Alert == nil {
 			return f.emitLine(line)
 		}
-		if newest = append(newest, line); len(newest) > f.query.Newest {
+		newest = append(newest, line)
+		if len(newest) > f.query.Newest {
 			f.cursor[newest[0].Cell] = newest[0].Seq
 			newest = newest[1:]
 		}
@@ -126,7 +135,7 @@ func (f *feed) mergeCells(ctx context.Context, emit func(api.FleetAlert) error) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var scans []*cellScan
-	for _, cell := range f.view.listCells() {
+	for _, cell := range f.view.listAllCells() {
 		scan := &cellScan{lines: make(chan api.FleetAlert, 16)}
 		go f.view.scanCell(ctx, cell.Name, f.buildCellQuery(cell.Name), scan.lines)
 		scans = append(scans, scan)
@@ -155,6 +164,13 @@ func (v *View) scanCell(ctx context.Context, cell string, query api.AlertQuery, 
 			return ctx.Err()
 		}
 	}
+	sendAlert := func(alert api.Alert) error { return sendLine(api.FleetAlert{Cell: cell, Alert: &alert}) }
+	if v.isRemoved(cell) {
+		if err := v.scanArchive(ctx, cell, query, sendAlert); err != nil {
+			_ = sendLine(newErrorNotice(cell, err))
+		}
+		return
+	}
 	// The status has a short timeout, so a silent cell does not delay the merge for a whole query timeout.
 	if status := v.fetchReport(ctx, cell).status; status.Reason != "" {
 		_ = sendLine(api.FleetAlert{Cell: cell, Unavailable: status.Reason, Error: status.Error})
@@ -162,13 +178,20 @@ func (v *View) scanCell(ctx context.Context, cell string, query api.AlertQuery, 
 	}
 	cellClient, err := v.getClient(cell)
 	if err == nil {
-		err = cellClient.ScanAlerts(ctx, query, func(alert api.Alert) error {
-			return sendLine(api.FleetAlert{Cell: cell, Alert: &alert})
-		})
+		err = cellClient.ScanAlerts(ctx, query, sendAlert)
 	}
 	if err != nil && !isRedirect(err) {
 		_ = sendLine(newErrorNotice(cell, err))
 	}
+}
+
+// scanArchive reads the alerts of a removed cell from the directory's cell. It ignores the limits of query.
+func (v *View) scanArchive(ctx context.Context, cell string, query api.AlertQuery, visit func(api.Alert) error) error {
+	directory, err := v.getClient(v.ownership.Index().CellMap().Directory)
+	if err != nil {
+		return err
+	}
+	return directory.ScanArchivedAlerts(ctx, cell, query.After, query.AlertFilter, visit)
 }
 
 // isRedirect reports whether a cell has never owned the cluster of an alert query, and so has no alert of it.
@@ -178,13 +201,51 @@ func newErrorNotice(cell string, err error) api.FleetAlert {
 	return api.FleetAlert{Cell: cell, Unavailable: api.ReasonCellUnreachable, Error: err.Error()}
 }
 
+// followCells has one follower for each cell, and replaces it when the cell's servers change or the cell is removed.
 func (f *feed) followCells(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, cell := range f.view.listCells() {
-		group.Go(func() error { return f.reportOutages(ctx, cell.Name) })
-		group.Go(func() error { return f.followCell(ctx, cell.Name) })
+	isFollowed := map[string]bool{}
+	for ticks := time.Tick(cellMapInterval); ctx.Err() == nil; {
+		for _, cell := range f.view.listAllCells() {
+			if !isFollowed[cell.Name] {
+				isFollowed[cell.Name] = true
+				group.Go(func() error { return f.followUntilRemoved(ctx, cell.Name) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+		}
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+func (f *feed) followUntilRemoved(ctx context.Context, cell string) error {
+	for !f.view.isRemoved(cell) {
+		servers := f.view.ownership.ListServers(cell)
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return f.reportOutages(ctx, cell) })
+		group.Go(func() error { return f.followCell(ctx, cell) })
+		group.Go(func() error {
+			return cmp.Or(wait.PollUntilContextCancel(ctx, cellMapInterval, false, func(context.Context) (bool, error) {
+				return f.view.isRemoved(cell) || !slices.Equal(servers, f.view.ownership.ListServers(cell)), nil
+			}), errCellChanged)
+		})
+		if err := group.Wait(); !errors.Is(err, errCellChanged) {
+			return err
+		}
+	}
+	return wait.PollUntilContextCancel(ctx, availabilityInterval, true, func(ctx context.Context) (bool, error) {
+		var emitErr error
+		err := f.view.scanArchive(ctx, cell, f.buildCellQuery(cell), func(alert api.Alert) error {
+			emitErr = f.emitLine(api.FleetAlert{Cell: cell, Alert: &alert})
+			return emitErr
+		})
+		if err == nil || emitErr != nil {
+			return true, emitErr
+		}
+		return !client.IsRetryable(err), f.emitLine(newErrorNotice(cell, err))
+	})
 }
 
 // followCell turns a refusal, such as that of an expired cursor, into a notice, so that the other cells go on.
@@ -240,7 +301,11 @@ func (v *View) FindAlert(ctx context.Context, id string) (*api.Alert, error) {
 		alert api.Alert
 		err   error
 	}
-	lookups := forEachCell(v, func(cell string) (result lookup) {
+	lookups := forEachCell(v.listAllCells(), func(cell string) (result lookup) {
+		if v.isRemoved(cell) {
+			result.alert, result.err = v.findArchivedAlert(ctx, cell, id)
+			return result
+		}
 		var cellClient *client.Client
 		if cellClient, result.err = v.getClient(cell); result.err != nil {
 			return result
@@ -256,9 +321,23 @@ func (v *View) FindAlert(ctx context.Context, id string) (*api.Alert, error) {
 		if result.err == nil {
 			return &result.alert, nil
 		}
-		if code := client.GetStatusCode(result.err); code != http.StatusNotFound && code != http.StatusGone {
+		if code := client.GetStatusCode(result.err); code != http.StatusNotFound && code != http.StatusGone && !errors.Is(result.err, ErrNotFound) {
 			err = fmt.Errorf("%w: a cell that could have the alert did not answer: %s", ErrUnavailable, result.err.Error())
 		}
 	}
 	return nil, err
+}
+
+func (v *View) findArchivedAlert(ctx context.Context, cell, id string) (found api.Alert, err error) {
+	cluster, _, _ := strings.Cut(id, ":")
+	err = v.scanArchive(ctx, cell, api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: cluster}}, func(alert api.Alert) error {
+		if alert.ID == id {
+			found = alert
+		}
+		return nil
+	})
+	if err == nil && found.ID == "" {
+		err = ErrNotFound
+	}
+	return found, err
 }

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/to-harbor/plimsoll/internal/cellmap"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
 // Cursor is a position in the fleet's alerts: the last delivered Seq of each cell.

@@ -1,36 +1,39 @@
-// Package fleet is a node's part in a deployment of several cells: which clusters its cell may accept, the
-// status and alerts of all cells, and moving a cluster between cells.
+// Package fleet is a node's part in a deployment of several cells: the directory of cells and clusters, which clusters
+// its cell may accept, moving a cluster between cells, and the status and alerts of all cells.
 //
-// Calls to other cells carry the token that client.WithToken put in the context. Ingest never calls another cell.
+// Each cell has a copy of the directory in its own control log, so ingest calls another cell only for a new cluster.
 package fleet
 
 import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/cellmap"
-	"github.com/to-harbor/plimsoll/internal/codec"
+	"github.com/to-harbor/plimsoll/internal/base/codec"
 	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
-// ExtensionName is the key of Ownership among a node's extensions.
-const ExtensionName = "moves"
-
-const movesFormatVersion = 1
+// MachineName is the key of Ownership among a node's state machines.
+const MachineName = "moves"
 
 // Errors that refuse a request.
 var (
 	ErrNoOwner     = errors.New("no cell owns the cluster")
 	ErrUnavailable = errors.New("temporarily unavailable")
 	ErrInvalid     = errors.New("invalid request")
-	ErrConflict    = errors.New("conflicting move")
+	ErrConflict    = errors.New("conflicting change")
 	ErrNotFound    = errors.New("not found")
+
+	// ErrUnassigned reports a new cluster of which this cell is the home. Mover.AssignClusters resolves it.
+	ErrUnassigned = fmt.Errorf("%w: a new cluster is being assigned to a cell", ErrUnavailable)
 )
 
 // MisdirectedError refuses a request that names a cluster which this cell does not accept.
@@ -39,13 +42,19 @@ type MisdirectedError struct {
 	Route   cellmap.Route
 	// IsMixed reports that the request's clusters have different routes, so no one cell accepts it.
 	IsMixed bool
-	Index   *cellmap.Index
+	// Index has only the records of the request's clusters. Those of a whole fleet would not fit a frame.
+	Index *cellmap.Index
+}
+
+// newRedirect returns the refusal of a request about cluster, which the source answers during a move.
+func newRedirect(index *cellmap.Index, cluster string) error {
+	return &MisdirectedError{Cluster: cluster, Route: cellmap.Route{Cell: index.FindRoute(cluster).Cell}, Index: index.SelectMoves(cluster)}
 }
 
 func (e *MisdirectedError) Error() string {
 	message := fmt.Sprintf("cluster %s is owned by cell %s", e.Cluster, e.Route.Cell)
 	if e.Route.MovingCluster != "" {
-		message = fmt.Sprintf("cluster %s is moving to another cell", e.Cluster)
+		message = fmt.Sprintf("cluster %s is moving between cells", e.Cluster)
 	}
 	if e.IsMixed {
 		message += "; split the request by cell"
@@ -53,66 +62,170 @@ func (e *MisdirectedError) Error() string {
 	return message
 }
 
-// movesRecord is the format of both a command and a snapshot. See docs/formats/moves.md.
-type movesRecord struct {
-	Version int                 `json:"version"`
-	Moves   map[string]api.Move `json:"moves"`
-}
-
-// Ownership is the configured cell map together with the moves in this cell's control log. It is a
-// node.Extension, and is safe for concurrent use.
+// Ownership decides which clusters a cell accepts. It is a pipeline.Observer, and is safe for concurrent use.
 type Ownership struct {
-	cell  string
-	index atomic.Pointer[cellmap.Index]
+	cell string
+	// seed is the cell map of the file. It applies until the control log has one.
+	seed api.CellMap
+	// applied is the state at the node's position in the control log. Only the state machine's methods use it.
+	applied state
+	// current is the newest state that this process has applied. A node can go back to a checkpoint and replay its log,
+	// and a fence must hold meanwhile.
+	current atomic.Pointer[snapshot]
+	// getInstance returns the ID of this cell. NewMover sets it.
+	getInstance atomic.Pointer[func() uint64]
 }
 
-// NewOwnership returns the ownership of cell. In a deployment of one cell, both arguments are zero.
-func NewOwnership(cell string, cellMap api.CellMap) *Ownership {
-	ownership := &Ownership{cell: cell}
-	ownership.index.Store(cellmap.NewIndex(cellMap))
+// snapshot is an immutable state, with the index of the cell map that is in force.
+type snapshot struct {
+	state
+	index     *cellmap.Index
+	getDigest func() *Digest
+}
+
+// NewOwnership returns the ownership of cell. The first cell of seed keeps the directory. In a deployment of one cell,
+// both arguments are zero.
+func NewOwnership(cell string, seed api.CellMap) *Ownership {
+	if len(seed.Cells) > 0 {
+		seed.Directory = seed.Cells[0].Name
+	}
+	ownership := &Ownership{cell: cell, seed: seed, applied: state{Version: formatVersion}}
+	ownership.publishState()
 	return ownership
+}
+
+func (o *Ownership) publishState() {
+	if current := o.current.Load(); current != nil && o.applied.ChangeCount < current.ChangeCount {
+		return
+	}
+	cellMap := o.applied.CellMap
+	if cellMap.Revision == 0 || o.cell == "" {
+		cellMap = o.seed
+		cellMap.Moves = o.applied.Moves
+	}
+	published := &snapshot{state: o.applied, index: cellmap.NewIndex(cellMap)}
+	published.getDigest = sync.OnceValue(func() *Digest { return computeDigest(&published.state) })
+	o.current.Store(published)
 }
 
 // Cell returns the name of this cell, which is empty in a deployment of one cell.
 func (o *Ownership) Cell() string { return o.cell }
 
 // Index returns the current cell map.
-func (o *Ownership) Index() *cellmap.Index { return o.index.Load() }
+func (o *Ownership) Index() *cellmap.Index { return o.current.Load().index }
+
+// ListServers returns the API URLs of cell: those in the cell map, and then those that only the file has. With the
+// latter, a cell finds a directory whose addresses have all changed.
+func (o *Ownership) ListServers(cell string) []string {
+	listed, _ := o.Index().FindCell(cell)
+	servers := slices.Clone(listed.Servers)
+	if cell != o.Index().CellMap().Directory || cell == o.cell {
+		return servers
+	}
+	seeded, _ := cellmap.NewIndex(o.seed).FindCell(cell)
+	for _, server := range seeded.Servers {
+		if !slices.Contains(servers, server) {
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
 
 // OwnsAllClusters reports that no request needs CheckClusters.
-func (o *Ownership) OwnsAllClusters() bool {
-	return o.cell == "" && len(o.Index().CellMap().Moves) == 0
+func (o *Ownership) OwnsAllClusters() bool { return o.cell == "" && !o.current.Load().isInFleet() }
+
+// HasSharedConfig reports whether all cells have one configuration.
+func (o *Ownership) HasSharedConfig() bool {
+	return o.cell != "" && o.current.Load().Config.Revision > 0
+}
+
+func (s *snapshot) isInFleet() bool { return len(s.Moves) > 0 }
+
+func (o *Ownership) getIdentity() identity {
+	own := identity{Cell: o.cell}
+	if getInstance := o.getInstance.Load(); getInstance != nil {
+		own.Instance = (*getInstance)()
+	}
+	return own
+}
+
+func (o *Ownership) isConfirmed(s *snapshot) bool {
+	own := o.getIdentity()
+	return own.Instance != 0 && own == identity{s.Confirmation.Cell, s.Confirmation.Instance}
+}
+
+func (o *Ownership) isRegistered(s *snapshot) bool {
+	return o.isConfirmed(s) && s.Confirmation.IsRegistered
+}
+
+func (o *Ownership) checkConfirmed(s *snapshot) error {
+	switch directory := s.index.CellMap().Directory; {
+	case o.isConfirmed(s):
+		return nil
+	case directory == o.cell:
+		return fmt.Errorf("%w: cell %s is new or restored, and waits for every other cell to rebuild the directory", ErrUnavailable, o.cell)
+	default:
+		return fmt.Errorf("%w: cell %s is new or restored, and waits for the directory in cell %s", ErrUnavailable, o.cell, directory)
+	}
+}
+
+// isUnfenced reports whether the action log has caught up with a record that makes this cell the owner of epoch. Before
+// that, it would ignore an action.
+func (s *snapshot) isUnfenced(epoch string) bool {
+	name, _ := action.SplitEpoch(epoch)
+	local := s.Local[name]
+	return local.Generation >= s.Moves[name].Generation && !local.IsFenced
 }
 
 // CheckClusters returns an error unless this cell accepts the actions of all clusters. It returns the index by
 // which it decided.
 func (o *Ownership) CheckClusters(clusters []string) (*cellmap.Index, error) {
-	index := o.Index()
-	if o.cell == "" && len(index.CellMap().Moves) > 0 {
-		return nil, fmt.Errorf("%w: the cell has taken part in a move, but this node runs without a cell map", ErrUnavailable)
+	s := o.current.Load()
+	if o.cell == "" && s.isInFleet() {
+		return nil, fmt.Errorf("%w: the cell is part of a fleet, but this node runs without a cell map", ErrUnavailable)
+	}
+	if o.cell == "" {
+		return s.index, nil
+	}
+	if err := o.checkConfirmed(s); err != nil {
+		return nil, err
 	}
 	var refusal *MisdirectedError
-	routes := map[cellmap.Route]bool{}
-	for _, cluster := range clusters {
-		route := index.FindRoute(cluster)
+	routes, hasUnassigned := map[cellmap.Route]bool{}, false
+	for _, epoch := range clusters {
+		route := s.index.FindRoute(epoch)
+		if route == (cellmap.Route{Cell: o.cell}) && !s.isUnfenced(epoch) {
+			route.MovingCluster, _ = action.SplitEpoch(epoch)
+		}
 		routes[route] = true
 		switch {
 		case route == cellmap.Route{Cell: o.cell}:
+			hasUnassigned = hasUnassigned || s.isUnassigned(epoch)
 		case route.Cell == "":
-			return nil, fmt.Errorf("%w: the cell map neither lists %s nor has a default cell", ErrNoOwner, cluster)
+			return nil, fmt.Errorf("%w: %s is not pinned, and no cell takes other clusters", ErrNoOwner, epoch)
 		case refusal == nil:
-			refusal = &MisdirectedError{Cluster: cluster, Route: route, Index: index}
+			refusal = &MisdirectedError{Cluster: epoch, Route: route}
 		}
 	}
 	switch {
-	case refusal == nil:
-		return index, nil
-	case len(routes) == 1 && refusal.Route.MovingCluster != "":
+	case refusal != nil && len(routes) == 1 && refusal.Route.MovingCluster != "":
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, refusal.Error())
-	default:
+	case refusal != nil:
 		refusal.IsMixed = len(routes) > 1
+		refusal.Index = s.index.SelectMoves(clusters...)
 		return nil, refusal
+	case hasUnassigned:
+		return nil, ErrUnassigned
+	case s.isClosed(o.cell):
+		return nil, fmt.Errorf("%w: cell %s is being drained", ErrUnavailable, o.cell)
+	default:
+		return s.index, nil
 	}
+}
+
+// isUnassigned is false until the directory exists, because each cluster then stays in its home cell.
+func (s *snapshot) isUnassigned(epoch string) bool {
+	return s.Revision > 0 && s.index.FindMove(epoch) == api.Move{}
 }
 
 // RecheckClusters returns an error unless this cell has owned clusters without interruption since CheckClusters
@@ -132,28 +245,39 @@ func (o *Ownership) RecheckClusters(clusters []string, admittedBy *cellmap.Index
 
 // CheckRead returns a MisdirectedError if another cell answers queries about cluster. During a move the source does.
 func (o *Ownership) CheckRead(cluster string) error {
-	index := o.Index()
-	if route := index.FindRoute(cluster); route.Cell != o.cell && route.Cell != "" {
-		return &MisdirectedError{Cluster: cluster, Route: cellmap.Route{Cell: route.Cell}, Index: index}
+	s := o.current.Load()
+	// The source may have finished the move already, and would then redirect back.
+	if move := s.index.FindMove(cluster); move.Generation > 0 && move.To == o.cell && !move.Cancelled && (!move.Done || !s.isUnfenced(cluster)) {
+		return fmt.Errorf("%w: cluster %s is moving to this cell", ErrUnavailable, cluster)
+	}
+	if route := s.index.FindRoute(cluster); route.Cell != o.cell && route.Cell != "" {
+		return newRedirect(s.index, cluster)
 	}
 	return nil
 }
 
-// AdjustStatus leaves out the clusters that have moved away, and marks those that are moving as unchecked.
+// AdjustStatus leaves out the clusters that have moved away, and marks those that this cell refuses as unchecked.
 func (o *Ownership) AdjustStatus(status api.Status) api.Status {
-	index := o.Index()
+	s := o.current.Load()
+	if err := o.checkConfirmed(s); o.cell != "" && status.Ready && err != nil {
+		status.AwaitsDirectory = true
+		status.Warnings = append(slices.Clip(status.Warnings), err.Error())
+	}
 	clusters := make([]api.ClusterStatus, 0, len(status.Clusters))
 	for _, cluster := range status.Clusters {
-		switch move := index.FindMove(cluster.Cluster); {
-		case move.Done && move.To != o.cell:
+		switch move := s.index.FindMove(cluster.Cluster); {
+		case move.Generation > 0 && move.Done && move.To != o.cell:
 			continue
-		case move.Generation > 0 && !move.Done:
-			cluster.State, cluster.Reason, cluster.Retired = api.StateUnchecked, api.ReasonMoving, false
-			setUncheckedVersion(&cluster)
-		case !cluster.Retired && index.FindRoute(cluster.Cluster).Cell != o.cell:
+		case !cluster.HasReported() && s.index.FindRoute(cluster.Cluster).Cell != o.cell:
+			continue // The cells of a fleet can share one list of expected clusters.
+		case move.Generation > 0 && (!move.Done || !s.isUnfenced(cluster.Cluster)):
+			markUnchecked(&cluster, api.ReasonMoving)
+			cluster.Retired = false
+		case status.AwaitsDirectory:
+			markUnchecked(&cluster, api.ReasonAwaitingDirectory)
+		case !cluster.Retired && s.index.FindRoute(cluster.Cluster).Cell != o.cell:
 			status.Warnings = append(slices.Clip(status.Warnings), fmt.Sprintf(
-				"this cell has the history of cluster %s, but the cell map does not assign it here: restore the map, then move the cluster",
-				cluster.Cluster))
+				"this cell has a history of cluster %s, but the cell map does not assign it here", cluster.Cluster))
 		}
 		clusters = append(clusters, cluster)
 	}
@@ -161,49 +285,65 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 	return status
 }
 
-func setUncheckedVersion(cluster *api.ClusterStatus) {
+func markUnchecked(cluster *api.ClusterStatus, reason api.Reason) {
+	cluster.State = api.StateUnchecked
+	cluster.Reason = reason
 	if cluster.UncheckedUpToVersion == nil {
 		cluster.UncheckedUpToVersion = new(cluster.CheckedVersion)
 	}
 }
 
-// ApplyAlerts implements node.Extension.
-func (o *Ownership) ApplyAlerts([]api.Alert, *config.Config) {}
+// ApplyConfig implements pipeline.Observer.
+func (o *Ownership) ApplyConfig(*config.Config, time.Time) {}
 
-// ApplyConfig implements node.Extension.
-func (o *Ownership) ApplyConfig(*config.Config) {}
+// ApplyDispute implements pipeline.Observer.
+func (o *Ownership) ApplyDispute(string, api.VersionRange, time.Time) {}
 
-// ApplyCommand implements node.Extension. Of two moves with one generation, the first stands.
-func (o *Ownership) ApplyCommand(payload []byte, _ time.Time) {
-	if err := o.Restore(payload); err != nil {
-		slog.Error("ignoring a move command", "error", err)
+// ApplyResult implements pipeline.Observer. The result of an Unfence opens the cluster for actions. If that took a second
+// entry, a crash between the two would leave the gap timer running while no cell accepts the missing action.
+func (o *Ownership) ApplyResult(result *cluster.Result, _ time.Time) {
+	if result.Outcome.Lifecycle != nil {
+		// Only a command of the directory can be refused.
+		_ = o.applied.applyCommand(&command{Local: map[string]cluster.Ownership{result.Name: result.Outcome.State.Ownership}})
+		o.publishState()
 	}
 }
 
-// Freeze implements node.Extension.
-func (o *Ownership) Freeze() (encode func() []byte) {
-	index := o.Index()
-	return func() []byte { return encodeMoves(index.CellMap().Moves) }
-}
-
-// Restore implements node.Extension. It merges instead of replacing: every known move is committed, and a
-// fence must hold while the node replays its log.
-func (o *Ownership) Restore(snapshot []byte) error {
-	if len(snapshot) == 0 {
-		return nil
+// ApplyCommand implements pipeline.StateMachine.
+func (o *Ownership) ApplyCommand(payload []byte, _ time.Time) error {
+	var decoded command
+	if err := json.Unmarshal(payload, &decoded); err != nil {
+		return fmt.Errorf("decode a command of the directory: %w", err)
 	}
-	var record movesRecord
-	if err := json.Unmarshal(snapshot, &record); err != nil {
-		return fmt.Errorf("decode moves: %w", err)
+	if decoded.Version != formatVersion {
+		return codec.NewVersionError("moves", decoded.Version, formatVersion)
 	}
-	if record.Version != movesFormatVersion {
-		return codec.NewVersionError("moves", record.Version, movesFormatVersion)
+	if err := o.applied.applyCommand(&decoded); err != nil {
+		return err
 	}
-	o.index.Store(o.Index().MergeMoves(record.Moves))
+	o.publishState()
 	return nil
 }
 
-func encodeMoves(moves map[string]api.Move) []byte {
-	payload, _ := json.Marshal(movesRecord{movesFormatVersion, moves}) // Strings and integers always encode.
-	return payload
+// Freeze implements pipeline.StateMachine.
+func (o *Ownership) Freeze() (encode func() []byte) {
+	frozen := o.applied
+	return func() []byte { return encodeJSON(frozen) }
+}
+
+// Restore implements pipeline.StateMachine.
+func (o *Ownership) Restore(encoded []byte) error {
+	restored := state{Version: formatVersion}
+	if len(encoded) > 0 {
+		if err := json.Unmarshal(encoded, &restored); err != nil {
+			return fmt.Errorf("decode the directory: %w", err)
+		}
+	}
+	if restored.Version < 1 || restored.Version > formatVersion {
+		return codec.NewVersionError("moves", restored.Version, formatVersion)
+	}
+	restored.Version = formatVersion
+	o.applied = restored
+	o.publishState()
+	return nil
 }

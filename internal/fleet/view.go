@@ -17,56 +17,91 @@ import (
 // cellStatusTimeout bounds how stale the other cells' answers get while one cell is silent.
 const cellStatusTimeout = time.Second
 
+// Credentials are those of a node in its calls to other cells. A token that client.WithToken put in the context of a call
+// takes precedence.
+type Credentials struct {
+	// GetAuthorities returns the authorities of the other cells' certificates. nil selects the system's.
+	GetAuthorities func() *x509.CertPool
+	// GetCertificate returns the node's certificate. It is nil without TLS.
+	GetCertificate func(*tls.CertificateRequestInfo) (*tls.Certificate, error)
+	// Token is an admin token, for cells that cannot verify the certificate.
+	Token string
+}
+
 // View reads from every cell of the cell map, this one included. It is safe for concurrent use.
 type View struct {
-	ownership      *Ownership
-	getAuthorities func() *x509.CertPool
+	ownership   *Ownership
+	credentials Credentials
 
 	mutex sync.Mutex
 	// clients were created with authorities.
-	clients     map[string]*client.Client
+	clients     map[string]cachedClient
 	authorities *x509.CertPool
 	// lastClusters holds each cell's last reported clusters, to name them while it is unreachable.
 	lastClusters map[string][]api.ClusterStatus
+	// loadTimeouts holds the last time at which each cell did not answer ListLoads in time.
+	loadTimeouts map[string]time.Time
 }
 
-// NewView returns a view. getAuthorities returns the authorities of the other cells' certificates, or nil for
-// the system's.
-func NewView(ownership *Ownership, getAuthorities func() *x509.CertPool) *View {
+type cachedClient struct {
+	*client.Client
+	servers []string
+}
+
+// NewView returns a view.
+func NewView(ownership *Ownership, credentials Credentials) *View {
 	return &View{
-		ownership:      ownership,
-		getAuthorities: getAuthorities,
-		clients:        map[string]*client.Client{},
-		lastClusters:   map[string][]api.ClusterStatus{},
+		ownership:    ownership,
+		credentials:  credentials,
+		clients:      map[string]cachedClient{},
+		lastClusters: map[string][]api.ClusterStatus{},
+		loadTimeouts: map[string]time.Time{},
 	}
 }
 
-func (v *View) listCells() []api.Cell { return v.ownership.Index().CellMap().Cells }
+// listCells leaves out the removed cells.
+func (v *View) listCells() []api.Cell {
+	return slices.DeleteFunc(slices.Clone(v.listAllCells()), func(cell api.Cell) bool { return cell.State == api.CellRemoved })
+}
 
-func (v *View) getClient(cellName string) (*client.Client, error) {
-	cell, isKnown := v.ownership.Index().FindCell(cellName)
-	if !isKnown {
-		return nil, fmt.Errorf("%w: the cell map has no cell %q", ErrInvalid, cellName)
+func (v *View) listAllCells() []api.Cell { return v.ownership.Index().CellMap().Cells }
+
+func (v *View) isRemoved(cell string) bool {
+	listed, _ := v.ownership.Index().FindCell(cell)
+	return listed.State == api.CellRemoved
+}
+
+func (v *View) getClient(cell string) (*client.Client, error) {
+	servers := v.ownership.ListServers(cell)
+	if len(servers) == 0 {
+		return nil, fmt.Errorf("%w: the cell map has no cell %q", ErrInvalid, cell)
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if authorities := v.getAuthorities(); authorities != v.authorities {
-		v.authorities = authorities
+	if getAuthorities := v.credentials.GetAuthorities; getAuthorities != nil && getAuthorities() != v.authorities {
+		v.authorities = getAuthorities()
 		clear(v.clients)
 	}
-	if v.clients[cellName] == nil {
-		created, err := client.New(client.Options{Servers: cell.Servers, TLS: &tls.Config{RootCAs: v.authorities}})
+	if !slices.Equal(v.clients[cell].servers, servers) {
+		created, err := v.newClient(servers)
 		if err != nil {
 			return nil, err
 		}
-		v.clients[cellName] = created
+		v.clients[cell] = cachedClient{created, servers}
 	}
-	return v.clients[cellName], nil
+	return v.clients[cell].Client, nil
 }
 
-// forEachCell calls visit concurrently and returns its results in the order of the cell map.
-func forEachCell[T any](v *View, visit func(cell string) T) []T {
-	cells := v.listCells()
+func (v *View) newClient(servers []string) (*client.Client, error) {
+	settings := &tls.Config{GetClientCertificate: v.credentials.GetCertificate}
+	if v.credentials.GetAuthorities != nil {
+		settings.RootCAs = v.credentials.GetAuthorities()
+	}
+	return client.New(client.Options{Servers: servers, Token: v.credentials.Token, TLS: settings})
+}
+
+// forEachCell calls visit concurrently and returns its results in the order of cells.
+func forEachCell[T any](cells []api.Cell, visit func(cell string) T) []T {
 	results := make([]T, len(cells))
 	var calls sync.WaitGroup
 	for i, cell := range cells {
@@ -85,7 +120,7 @@ type cellReport struct {
 // GetStatus asks every cell. A cell that does not answer is unchecked, and so are its last known clusters.
 func (v *View) GetStatus(ctx context.Context) api.FleetStatus {
 	fleet := api.FleetStatus{State: api.StateCurrent, Clusters: []api.FleetClusterStatus{}}
-	for _, report := range forEachCell(v, func(cell string) cellReport { return v.fetchReport(ctx, cell) }) {
+	for _, report := range forEachCell(v.listCells(), func(cell string) cellReport { return v.fetchReport(ctx, cell) }) {
 		fleet.Cells = append(fleet.Cells, report.status)
 		if report.status.State != api.StateCurrent {
 			fleet.State = api.StateUnchecked
@@ -127,17 +162,22 @@ func (v *View) fetchReport(ctx context.Context, cell string) cellReport {
 		summary.Reason = api.ReasonNoQuorum
 	case !status.Ready:
 		summary.Reason = api.ReasonCatchingUp
+	case status.AwaitsDirectory:
+		summary.Reason = api.ReasonAwaitingDirectory
 	default:
 		summary.State = api.StateCurrent
 		v.lastClusters[cell] = status.Clusters
 	}
-	if len(status.Clusters) > 0 {
-		return cellReport{summary, status.Clusters}
+	// A node that is not ready may list only some of its clusters.
+	isListed := map[string]bool{}
+	for _, cluster := range status.Clusters {
+		isListed[cluster.Cluster] = true
 	}
-	clusters := slices.Clone(v.lastClusters[cell])
+	clusters := slices.DeleteFunc(slices.Clone(v.lastClusters[cell]), func(cluster api.ClusterStatus) bool {
+		return isListed[cluster.Cluster] || v.ownership.Index().FindRoute(cluster.Cluster).Cell != cell
+	})
 	for i := range clusters {
-		clusters[i].State, clusters[i].Reason = api.StateUnchecked, summary.Reason
-		setUncheckedVersion(&clusters[i])
+		markUnchecked(&clusters[i], summary.Reason)
 	}
-	return cellReport{summary, clusters}
+	return cellReport{summary, slices.Concat(status.Clusters, clusters)}
 }

@@ -1,14 +1,19 @@
 package security
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 )
 
@@ -147,4 +152,34 @@ func TestMisplacedSecretStaysOutOfErrors(t *testing.T) {
 	_, err := ReadSecretFile(secret)
 	require.ErrorContains(t, err, "not the token itself")
 	require.NotContains(t, err.Error(), secret)
+}
+
+func TestEmptyTokenFileKeepsThePreviousTokens(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens.yaml")
+	secret, err := CreateToken(path, Token{Name: "reader", Role: RoleRead})
+	require.NoError(t, err)
+	set, err := LoadTokenSet(path)
+	require.NoError(t, err)
+	for _, content := range []string{"", "tokens:\n"} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err = set.reload()
+		require.ErrorContains(t, err, "is empty")
+		require.NotNil(t, set.Authenticate(secret))
+	}
+}
+
+func TestExpiryIsReportedInAdvance(t *testing.T) {
+	const day, century = 24 * time.Hour, 100 * 365 * 24 * time.Hour
+	directory := t.TempDir()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for validity, expectsWarning := range map[time.Duration]bool{20 * day: true, 40 * day: false} {
+		identity := issueIdentity(t, directory, fmt.Sprint("n", int(validity/day)), validity)
+		require.InDelta(t, time.Now().Add(validity).Unix(), testutil.ToFloat64(identity.NewExpiryMetric()), 60)
+		var output strings.Builder
+		identity.WarnOfExpiry(ctx, slog.New(slog.NewTextHandler(&output, nil)))
+		require.Equal(t, expectsWarning, strings.Contains(output.String(), "renew"))
+	}
+	expiry := issueIdentity(t, directory, "n1", century).value.Load().expiry
+	require.Less(t, time.Until(expiry), century/2, "the authority expires first")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 )
 
 // CertificateFiles names the PEM files of one node.
@@ -22,6 +23,7 @@ type NodeIdentity struct{ watchedFiles[keyMaterial] }
 type keyMaterial struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	expiry      time.Time
 }
 
 // LoadNodeIdentity reads files. Call Watch to keep the identity up to date.
@@ -34,7 +36,11 @@ func LoadNodeIdentity(files CertificateFiles) (*NodeIdentity, error) {
 			return nil, fmt.Errorf("load certificate %s with key %s: %w", files.Certificate, files.Key, err)
 		}
 		authorities, err := parseAuthorities(files.Authority, contents[2])
-		return &keyMaterial{certificate, authorities}, err
+		if err != nil {
+			return nil, err
+		}
+		expiry, err := findExpiry(certificate.Certificate, contents[2])
+		return &keyMaterial{certificate, authorities, expiry}, err
 	}
 	if _, err := identity.reload(); err != nil {
 		return nil, err
@@ -45,6 +51,17 @@ func LoadNodeIdentity(files CertificateFiles) (*NodeIdentity, error) {
 // NewAPIServerTLS returns the configuration of the API listener. Clients authenticate with tokens.
 func (i *NodeIdentity) NewAPIServerTLS() *tls.Config {
 	return i.newServerTLS(tls.NoClientCert, tls.VersionTLS12)
+}
+
+// NewFleetAPIServerTLS is NewAPIServerTLS for a cell that the nodes of other cells call. It asks for a client certificate,
+// which the handler must verify.
+func (i *NodeIdentity) NewFleetAPIServerTLS() *tls.Config {
+	return i.newServerTLS(tls.RequestClientCert, tls.VersionTLS12)
+}
+
+// GetClientCertificate is a tls.Config.GetClientCertificate that presents the node's certificate.
+func (i *NodeIdentity) GetClientCertificate(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+	return &i.value.Load().certificate, nil
 }
 
 // NewPeerServerTLS returns the configuration of the peer listener, which requires a node certificate.
@@ -67,10 +84,8 @@ func (i *NodeIdentity) newServerTLS(clientAuth tls.ClientAuthType, minVersion ui
 // NewPeerClientTLS returns the configuration for dialing peers. The caller sets ServerName to the peer's name.
 func (i *NodeIdentity) NewPeerClientTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &i.value.Load().certificate, nil
-		},
+		MinVersion:           tls.VersionTLS13,
+		GetClientCertificate: i.GetClientCertificate,
 		// RootCAs cannot be reloaded, so VerifyConnection replaces the built-in verification.
 		InsecureSkipVerify: true,
 		VerifyConnection:   i.verifyPeerServer,

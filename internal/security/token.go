@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/to-harbor/plimsoll/internal/cellmap"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
 // Role is what a token may do.
@@ -16,9 +16,10 @@ type Role string
 
 // The roles.
 const (
-	RoleWrite Role = "write" // send the actions and read the status of the token's clusters
-	RoleRead  Role = "read"  // read everything except the configuration and backups
-	RoleAdmin Role = "admin" // everything
+	RoleWrite    Role = "write"    // send the actions and read the status of the token's clusters
+	RoleRead     Role = "read"     // read everything except the configuration and backups
+	RoleOperator Role = "operator" // read, and acknowledge, close and silence incidents
+	RoleAdmin    Role = "admin"    // everything
 )
 
 var digestPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
@@ -43,8 +44,8 @@ func (t *Token) validate() error {
 	switch {
 	case t.Name == "":
 		return errors.New("name is missing")
-	case t.Role != RoleWrite && t.Role != RoleRead && t.Role != RoleAdmin:
-		return fmt.Errorf("role must be %s, %s or %s", RoleWrite, RoleRead, RoleAdmin)
+	case t.Role != RoleWrite && t.Role != RoleRead && t.Role != RoleOperator && t.Role != RoleAdmin:
+		return fmt.Errorf("role must be %s, %s, %s or %s", RoleWrite, RoleRead, RoleOperator, RoleAdmin)
 	case t.Role == RoleWrite && len(t.Clusters) == 0:
 		return errors.New("a write token needs at least one cluster")
 	case t.Role != RoleWrite && len(t.Clusters) > 0:
@@ -76,6 +77,10 @@ func LoadTokenSet(path string) (*TokenSet, error) {
 	set.paths = []string{path}
 	set.parse = func(contents [][]byte) (*map[string]*Token, error) {
 		tokens, err := parseTokenFile(path, contents[0])
+		if err == nil && tokens == nil && set.value.Load() != nil {
+			// A file is empty while it is being copied.
+			return nil, fmt.Errorf("token file %s is empty: write \"tokens: []\" to revoke every token", path)
+		}
 		tokenByDigest := make(map[string]*Token, len(tokens))
 		for i := range tokens {
 			tokenByDigest[tokens[i].SHA256] = &tokens[i]
@@ -96,6 +101,9 @@ func (s *TokenSet) Authenticate(secret string) *Token {
 	}
 	return (*s.value.Load())[hashSecret(secret)]
 }
+
+// IsUnchanged reports whether the set has not been reloaded since Authenticate returned token.
+func (s *TokenSet) IsUnchanged(token *Token) bool { return (*s.value.Load())[token.SHA256] == token }
 
 // Contains reports whether token, which Authenticate returned, is still in the set with the same role.
 func (s *TokenSet) Contains(token *Token) bool {

@@ -6,6 +6,7 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"slices"
@@ -21,37 +22,25 @@ const (
 	modulePrefix   = "github.com/to-harbor/plimsoll/"
 )
 
-// layers lists every component, lowest first. A component is a directory at the top level or in internal/, with its
-// subdirectories. It may import only components of lower layers.
-var layers = [][]string{
-	{"codec", "tcp"},
-	{"action", "condition", "platform", "recovery"},
-	{"api", "kv", "quantity", "transport", "wal"},
-	{"actionfile", "cellmap", "config", "display", "platform/host", "replica", "versionmap"},
-	{"checkpoint", "client", "incident", "lease", "ledger", "security", "sequence"},
-	{"evaluator", "kube", "localcell", "notify", "simulator", "upload"},
-	{"demo", "ingest", "verdict"},
-	{"control", "export", "fleet", "status"},
-	{"check", "pipeline"},
-	{"console", "node"},
-	{"paging", "server"},
-	{"test/faults/inject"}, // linked into the command only under the build tag faults
-	{"cmd"},
-	{"test"},
-	{"bench"},
+// forbiddenDependencies lists, for each directory, the directories that no package in or below it may depend on,
+// directly or not. Imports follow the path of an action: source, cell, raftlog, engine, alerting.
+var forbiddenDependencies = map[string][]string{
+	"action":            {"api", "client", "internal/alerting", "internal/cell", "internal/config", "internal/engine", "internal/source"},
+	"api":               {"client", "internal/alerting", "internal/cell", "internal/config", "internal/engine", "internal/source"},
+	"client":            {"internal/alerting", "internal/cell", "internal/engine", "internal/raftlog", "internal/source"},
+	"internal/base":     {"api", "internal/alerting", "internal/cell", "internal/config", "internal/engine", "internal/source"},
+	"internal/config":   {"internal/alerting", "internal/cell", "internal/raftlog", "internal/source"},
+	"internal/engine":   {"client", "internal/cell", "internal/fleet", "internal/raftlog", "internal/source/agent", "internal/source/kube"},
+	"internal/raftlog":  {"action", "internal/alerting", "internal/cell", "internal/engine"},
+	"internal/source":   {"internal/alerting", "internal/cell", "internal/migrate", "internal/raftlog"},
+	"internal/security": {"internal/alerting", "internal/cell", "internal/engine", "internal/source"},
+
+	// The ground truth of the tests is independent of the checker.
+	"internal/source/simulator": {"internal/engine"},
+	"test/model":                {"internal/engine"},
 }
 
-func findLayer(component string) int {
-	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, component) })
-}
-
-func getComponent(directory string) string {
-	directory = strings.TrimPrefix(directory, "internal/")
-	if findLayer(directory) < 0 {
-		directory, _, _ = strings.Cut(directory, "/")
-	}
-	return directory
-}
+func isWithin(directory, root string) bool { return strings.HasPrefix(directory+"/", root+"/") }
 
 // importGraph maps the directory of each package to its import paths, under all build tags.
 type importGraph map[string][]string
@@ -77,24 +66,25 @@ func readImportGraph(t *testing.T) importGraph {
 	return graph
 }
 
-// listDependencies returns the components that the package in directory imports, directly or not.
-func (g importGraph) listDependencies(directory string) (components []string) {
-	for index, reached := 0, []string{directory}; index < len(reached); index++ {
+// listDependencies returns the packages that the package in directory imports, directly or not.
+func (g importGraph) listDependencies(directory string) []string {
+	reached := []string{directory}
+	for index := 0; index < len(reached); index++ {
 		for _, imported := range g[reached[index]] {
 			if next, isLocal := strings.CutPrefix(imported, modulePrefix); isLocal && !slices.Contains(reached, next) {
-				reached, components = append(reached, next), append(components, getComponent(next))
+				reached = append(reached, next)
 			}
 		}
 	}
-	return components
+	return reached[1:]
 }
 
 // listPackages returns the packages in and below each of roots.
 func (g importGraph) listPackages(t *testing.T, roots ...string) (directories []string) {
 	for _, root := range roots {
-		require.Contains(t, g, root)
+		require.DirExists(t, filepath.Join(repositoryRoot, root))
 		for directory := range g {
-			if strings.HasPrefix(directory+"/", root+"/") {
+			if isWithin(directory, root) {
 				directories = append(directories, directory)
 			}
 		}
@@ -102,31 +92,58 @@ func (g importGraph) listPackages(t *testing.T, roots ...string) (directories []
 	return directories
 }
 
-func TestImportsPointToLowerLayers(t *testing.T) {
+func TestImportsFollowThePathOfAnAction(t *testing.T) {
 	graph := readImportGraph(t)
-	for directory := range graph {
-		component := getComponent(directory)
-		require.NotEqual(t, -1, findLayer(component), "add %s to layers", component)
-		for _, dependency := range graph.listDependencies(directory) {
-			assert.True(t, dependency == component || findLayer(dependency) < findLayer(component),
-				"%s depends on %s, which is not in a lower layer", directory, dependency)
+	for root, forbiddenRoots := range forbiddenDependencies {
+		for _, directory := range graph.listPackages(t, root) {
+			for _, dependency := range graph.listDependencies(directory) {
+				for _, forbiddenRoot := range forbiddenRoots {
+					assert.False(t, isWithin(dependency, forbiddenRoot), "%s depends on %s", directory, dependency)
+				}
+			}
 		}
 	}
 }
 
-func TestReplicationKnowsNothingOfActions(t *testing.T) {
+func TestAgentKnowsNothingOfKubernetes(t *testing.T) {
 	graph := readImportGraph(t)
-	for _, directory := range graph.listPackages(t,
-		"internal/checkpoint", "internal/platform", "internal/recovery", "internal/replica", "internal/transport", "internal/wal") {
-		assert.NotContains(t, graph.listDependencies(directory), "action", directory)
+	for _, directory := range append(graph.listDependencies("internal/source/agent"), "internal/source/agent") {
+		for _, imported := range graph[directory] {
+			assert.NotRegexp(t, `^k8s\.io/|/source/kube`, imported, directory)
+		}
 	}
 }
 
-func TestGroundTruthIsIndependentOfTheChecker(t *testing.T) {
+// migrationImports lists the imports of internal/migrate from outside it: each package that is handed stored data, and
+// the one package to which it passes that of an earlier release.
+var migrationImports = map[string]string{
+	"internal/cell/checkpoint":       "internal/migrate/legacy/manifest",
+	"internal/cell/node":             "internal/migrate",
+	"internal/engine/offline/export": "internal/migrate/ledgerv2",
+}
+
+func TestOldFormatsStayBehindMigrate(t *testing.T) {
 	graph := readImportGraph(t)
-	for _, directory := range graph.listPackages(t, "internal/simulator", "test/model") {
-		assert.NotContains(t, graph.listDependencies(directory), "ledger", directory)
-		assert.NotContains(t, graph.listDependencies(directory), "sequence", directory)
+	for directory, imports := range graph {
+		for _, imported := range imports {
+			imported = strings.TrimPrefix(imported, modulePrefix)
+			if isWithin(imported, "internal/migrate") && !isWithin(directory, "internal/migrate") {
+				assert.Equal(t, migrationImports[directory], imported, "import in %s", directory)
+			}
+		}
+	}
+}
+
+// The import graph covers all build tags, so this asks go list for that of a release build.
+func TestReleaseBuildHasNoTestCode(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-tags=", "-deps", modulePrefix+"cmd/plimsoll").Output()
+	require.NoError(t, err)
+	dependencies := strings.Fields(string(output))
+	require.Contains(t, dependencies, modulePrefix+"internal/cell/node")
+	for _, dependency := range dependencies {
+		if directory, isLocal := strings.CutPrefix(dependency, modulePrefix); isLocal {
+			assert.NotRegexp(t, `^test/|test$|/simulated$`, directory)
+		}
 	}
 }
 
@@ -134,9 +151,9 @@ func TestGroundTruthIsIndependentOfTheChecker(t *testing.T) {
 func TestPurePackagesImportNoIO(t *testing.T) {
 	graph := readImportGraph(t)
 	for _, directory := range graph.listPackages(t,
-		"action", "internal/control", "internal/ledger", "internal/recovery", "internal/sequence", "internal/status", "internal/versionmap") {
+		"action", "internal/source/kube/mapping", "internal/cell/control", "internal/engine/ledger", "internal/raftlog/recovery", "internal/engine/chain", "internal/cell/status", "internal/base/versionmap") {
 		for _, imported := range graph[directory] {
-			assert.NotRegexp(t, `^(os|net|syscall|log|io/fs|(math|crypto)/rand)(/|$)|/pebble/|/internal/(platform|replica|transport|wal)`, imported, directory)
+			assert.NotRegexp(t, `^(os|net|syscall|log|io/fs|(math|crypto)/rand)(/|$)|/pebble/|/internal/(base/platform|raftlog)`, imported, directory)
 		}
 	}
 }

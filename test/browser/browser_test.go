@@ -85,3 +85,9 @@ func (p page) saveScreenshot(name string) {
 		require.NoError(p.t, os.WriteFile(filepath.Join(directory, name+".png"), image, 0o644))
 	}
 }
+
+func (p page) openView(path string) { p.evaluateNumber("location.hash = `#/" + path + "`, 0") }
+
+func (p page) isVisible(selector string) bool {
+	return p.evaluateNumber("+document.querySelector(`"+selector+"`).checkVisibility()") == 1
+}

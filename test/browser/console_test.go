@@ -16,9 +16,9 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/localcell"
-	"github.com/to-harbor/plimsoll/internal/simulator"
-	"github.com/to-harbor/plimsoll/internal/simulator/load"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -41,31 +41,33 @@ func attachCluster(t *testing.T, cellClient *client.Client, lines string) {
 }
 
 // openHealthyCell returns the console of the first node, at a time when it shows green.
-func openHealthyCell(t *testing.T) (*localcell.Cell, page) {
+func openHealthyCell(t *testing.T) (*localcell.Cell, *client.Client, page) {
 	cell, cellClient := harness.StartCell(t, localcell.Options{})
 	p := openPage(t, cell.Nodes[0].URL)
 	p.waitForText("No cluster is being checked")
 	attachCluster(t, cellClient, `{"cluster":"eu-1","version":1,"put_node":{"name":"node7"}}`)
 	p.waitForText("1 cluster current. 0 open incidents.")
 	require.Eventually(t, func() bool { return p.evaluateNumber(countGreenScript) > 0 }, harness.WaitTimeout, harness.PollInterval)
-	return cell, p
+	return cell, cellClient, p
 }
 
 func TestNothingIsGreenWithoutQuorum(t *testing.T) {
-	cell, p := openHealthyCell(t)
+	cell, _, p := openHealthyCell(t)
 	cell.Nodes[1].Kill()
 	cell.Nodes[2].Kill()
 	p.waitForText("has no quorum")
 	p.waitForText("unchecked up to version 1")
 	require.Zero(t, p.evaluateNumber(countGreenScript))
 	p.saveScreenshot("no-quorum")
+	p.openView("incidents")
+	p.waitForText("Unknown")
 	require.NoError(t, cell.Start(t.Context()))
 	p.waitForText("1 cluster current")
 }
 
 func TestNothingIsGreenWhileNodeDoesNotAnswer(t *testing.T) {
-	cell, p := openHealthyCell(t)
-	require.NoError(t, cell.Nodes[0].Pause())
+	cell, _, p := openHealthyCell(t)
+	harness.PauseNode(t, cell.Nodes[0])
 	p.waitForText("This page has no current data")
 	require.Zero(t, p.evaluateNumber(countGreenScript))
 	p.saveScreenshot("stale")
@@ -77,7 +79,11 @@ func TestAlertPagePlotsChargesAndRepublish(t *testing.T) {
 	attachCluster(t, cellClient, resurrection)
 	p.waitForText("eu-1:6:counter-overcommit")
 	p.clickElement("#incidents a")
+	p.waitForText("Still standing: 1 condition.")
 	p.waitForText("Likely cause: the republish eu-1:5 dropped mig-0, which is still held.")
+	p.saveScreenshot("incident")
+	p.clickElement("#first-alert")
+	p.waitForText("Now: still standing")
 	p.waitForText("limit 80Gi")
 	p.waitForText("globex 60Gi")
 	require.Equal(t, 2, p.countElements(".plot g"))
@@ -92,9 +98,11 @@ func TestNamesWithMarkupStayText(t *testing.T) {
 	p := openPage(t, cell.Nodes[0].URL)
 	p.waitForText(markup + "/gpu memory over-committed")
 	require.Zero(t, p.countElements("main img, main script"))
-	p.clickElement("#alerts a")
-	p.waitForText("dropped " + markup)
-	require.Zero(t, p.countElements("main img, main script"))
+	for _, path := range []string{"findings", "incidents/eu-1:6:counter-overcommit", "alerts/eu-1:6"} {
+		p.openView(path)
+		p.waitForText("dropped " + markup)
+		require.Zero(t, p.countElements("main img, main script"), path)
+	}
 	p.saveScreenshot("markup")
 }
 
@@ -102,11 +110,15 @@ func TestSecuredConsoleAsksForToken(t *testing.T) {
 	cell, cellClient := harness.StartCell(t, localcell.Options{Secure: true})
 	attachCluster(t, cellClient, resurrection)
 	p := openPage(t, cell.Nodes[0].URL+"/#/alerts/eu-1:6")
-	p.waitForText("has no bearer token")
+	p.waitForText("Sign in")
+	require.False(t, p.isVisible("#stale"), "a first visit shows an error")
 	for _, attempt := range [][2]string{{"wrong", "unknown or revoked"}, {cell.Credentials.AdminToken, "120Gi of 80Gi"}} {
 		p.runSteps(chromedp.SendKeys("#token", attempt[0]+"\r"))
 		p.waitForText(attempt[1])
 	}
+	p.clickElement("#sign-out")
+	p.waitForText("Sign in")
+	require.Zero(t, p.countElements("main *"))
 }
 
 func TestOtherOriginCannotWriteToLoopbackNode(t *testing.T) {
@@ -145,6 +157,51 @@ func TestOverviewShowsGapsAndFiltersByCluster(t *testing.T) {
 	require.Eventually(t, func() bool { return p.countElements("#incidents a") >= 8 }, harness.WaitTimeout, harness.PollInterval)
 	p.saveScreenshot("overview")
 	p.clickElement(`[href$="lab-1"]`)
-	p.waitForText("Newest alerts in lab-1")
+	p.waitForText("Newest alerts of cluster lab-1")
 	require.Zero(t, p.countElements("#alerts li a"))
+}
+
+func TestOperatorWorksAnIncidentAndNothingIsGreenWhileItsFindingStands(t *testing.T) {
+	_, cellClient, p := openHealthyCell(t)
+	attachCluster(t, cellClient, strings.ReplaceAll(resurrection, "eu-1", "us-1"))
+	p.waitForText("1 open incident. 1 critical finding.")
+	p.clickElement("#incidents a")
+	p.waitForText("Still standing")
+	// What is typed survives the refreshes.
+	p.runSteps(chromedp.SendKeys("#acknowledge input", "draining "), chromedp.Sleep(2*time.Second), chromedp.SendKeys("#acknowledge input", "node7\r"))
+	p.waitForText(": draining node7")
+	p.runSteps(chromedp.SendKeys("#close input", "accepted\r"))
+	p.waitForText("was resolved (closed)")
+
+	p.openView("")
+	p.waitForText("2 clusters current. 0 open incidents. 1 critical finding.")
+	require.Zero(t, p.evaluateNumber(countGreenScript))
+	require.Equal(t, 1, p.countElements(".tile:first-child#cluster-us-1"))
+
+	p.openView("silences?tenant=acme")
+	p.waitForText("None")
+	p.runSteps(chromedp.SendKeys("#add-silence [name=comment]", "migration\r"))
+	p.waitForText("tenant acme, until")
+	p.clickElement("#silences li button")
+	p.waitForText("None")
+}
+
+func TestAlertsArePagedAndANewOneKeepsTheFocus(t *testing.T) {
+	cell, cellClient := harness.StartCell(t, localcell.Options{})
+	sendViolations := func(first, last int64) {
+		for version := first; version <= last; version++ {
+			violation := action.Action{Cluster: "eu-1", Version: version, PrevVersion: version - 1, Tenant: "acme", Body: &action.PutQuota{Tenant: "globex"}}
+			require.NoError(t, cellClient.Send(t.Context(), []action.Action{violation}))
+		}
+	}
+	sendViolations(1, 60)
+	p := openPage(t, cell.Nodes[0].URL+"/#/alerts")
+	p.waitForText("eu-1:60 ")
+	p.evaluateNumber(`document.querySelector("#alert-30 a").focus(), 0`)
+	sendViolations(61, 65)
+	p.waitForText("eu-1:65 ")
+	require.Equal(t, 1, p.evaluateNumber(`+document.activeElement.matches("#alert-30 a")`))
+	p.clickElement(".more a")
+	p.waitForText("eu-1:1 ")
+	require.Equal(t, []int{15, 0}, []int{p.countElements("#alerts li"), p.countElements(".more")})
 }

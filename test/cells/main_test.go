@@ -2,6 +2,7 @@
 package cells_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"slices"
@@ -14,9 +15,10 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/localcell"
-	"github.com/to-harbor/plimsoll/internal/simulator"
-	"github.com/to-harbor/plimsoll/internal/simulator/load"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -34,8 +36,8 @@ var (
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
 // startFleet returns a fleet that ends with the test, and a client that knows only its first cell.
-func startFleet(t *testing.T, cells []api.Cell, options localcell.Options) (*localcell.Fleet, *client.Client) {
-	options.Binary = harness.Binary
+func startFleet(t testing.TB, cells []api.Cell, options localcell.Options) (*localcell.Fleet, *client.Client) {
+	options.Binary = cmp.Or(options.Binary, harness.Binary)
 	fleet, err := localcell.StartFleet(t.Context(), cells, options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -49,11 +51,24 @@ func startFleet(t *testing.T, cells []api.Cell, options localcell.Options) (*loc
 	return fleet, newClient(t, fleet.Cells[0])
 }
 
-func newClient(t *testing.T, cell *localcell.Cell) *client.Client {
+func newClient(t testing.TB, cell *localcell.Cell) *client.Client {
 	cellClient, err := cell.NewClient()
 	require.NoError(t, err)
 	t.Cleanup(cellClient.Close)
 	return cellClient
+}
+
+// fetchOwners returns the cell map once it has an owner for every cluster of running.
+func fetchOwners(t *testing.T, operator *client.Client, running *workload) (owners *cellmap.Index) {
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		cellMap, err := operator.CellMap(t.Context())
+		require.NoError(c, err)
+		for _, cluster := range running.simulation.Clusters {
+			require.Contains(c, cellMap.Moves, cluster.Name)
+		}
+		owners = cellmap.NewIndex(cellMap)
+	})
+	return owners
 }
 
 // workload is a running simulation with a follower of the fleet's alerts.

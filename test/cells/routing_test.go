@@ -13,7 +13,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/recording"
 )
@@ -113,7 +113,7 @@ func TestFleetViewThroughLossOfOneCell(t *testing.T) {
 	cursor := waitForFleetAlerts(t, europe, "", api.AlertQuery{Limit: 1}, "us-1:1")
 
 	america := fleet.Cells[1].Nodes[0]
-	require.NoError(t, america.Pause())
+	harness.PauseNode(t, america)
 	harness.RunCommandWithInput(t, formatViolations("eu-1:2"), 0, append(fleet.Cells[0].ClientArguments(), "send", "-")...)
 	cursor = waitForFleetAlerts(t, europe, cursor, api.AlertQuery{}, "america cell-unreachable", "eu-1:1", "eu-1:2")
 	stdout, _ := harness.RunCommand(t, 3, append(fleet.Cells[0].ClientArguments(), "status", "--fleet", "--exit-code")...)

@@ -6,19 +6,20 @@ import (
 	"compress/gzip"
 	"context"
 	"encoding/json"
+	"math"
+	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -77,6 +78,7 @@ func startNode(t *testing.T, fillDirectory func(dataDirectory string)) *localcel
 	defer cancel()
 	require.NoError(t, cell.Start(ctx))
 	require.NotContains(t, cell.Nodes[0].ReadLogTail(), "damaged", "the node must not skip the checkpoint and replay the log instead")
+	require.NotContains(t, cell.Nodes[0].ReadLogTail(), "differs", "the replay must decide as the release did")
 	waitForEvaluation(t, cell)
 	return cell
 }
@@ -85,18 +87,24 @@ func runOnCell(t *testing.T, cell *localcell.Cell, arguments ...string) {
 	harness.RunCommand(t, 0, append(arguments, cell.ClientArguments()...)...)
 }
 
-// waitForEvaluation waits until only gaps hold back acknowledged actions.
+// waitForEvaluation waits until only gaps hold back acknowledged actions. An export first waits for the results of its
+// cluster. The second pass covers the clusters that the node has listed only during the first.
 func waitForEvaluation(t *testing.T, cell *localcell.Cell) {
-	// An export first waits for the results of all acknowledged actions.
-	_, err := cell.Nodes[0].Client.DownloadExport(t.Context(), "unknown", 1, 1)
-	require.ErrorContains(t, err, "not found")
-	// A snapshot that skips versions takes a further cut.
-	require.Eventually(t, func() bool {
-		status, err := cell.Nodes[0].Client.Status(t.Context())
-		return err == nil && !slices.ContainsFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
-			return cluster.Reason != api.ReasonGap && cluster.UncheckedUpToVersion != nil && *cluster.UncheckedUpToVersion > cluster.CheckedVersion
+	cellClient := cell.Nodes[0].Client
+	for range 2 {
+		harness.WaitUntil(t, func(collected *assert.CollectT) {
+			status, err := cellClient.Status(t.Context())
+			require.NoError(collected, err)
+			require.NotEmpty(collected, status.Clusters)
+			for _, cluster := range status.Clusters {
+				if body, err := cellClient.DownloadExport(t.Context(), cluster.Cluster, math.MaxInt64, math.MaxInt64); err == nil {
+					require.NoError(collected, body.Close())
+				} else {
+					require.ErrorContains(collected, err, "not found")
+				}
+			}
 		})
-	}, time.Minute, 10*time.Millisecond)
+	}
 }
 
 func requireChainsContinue(t *testing.T, cell *localcell.Cell, expected *expectations) {
@@ -121,7 +129,32 @@ func TestDataDirectoryOpens(t *testing.T) {
 		cell := startNode(t, func(dataDirectory string) {
 			require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(filepath.Join(directory, dataDirectoryName))))
 		})
-		require.Equal(t, expected.DirectoryState, readState(t, cell.Nodes[0].Client))
+		requireState(t, expected.DirectoryState, cell)
+		requireChainsContinue(t, cell, expected)
+	})
+}
+
+// The log of each fixture is complete, so the same state must result without the checkpoint.
+func TestLogAloneOpens(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, directory string, expected *expectations) {
+		cell := startNode(t, func(dataDirectory string) {
+			require.NoError(t, os.CopyFS(filepath.Join(dataDirectory, "log"), os.DirFS(filepath.Join(directory, dataDirectoryName, "log"))))
+		})
+		requireState(t, expected.DirectoryState, cell)
+		requireChainsContinue(t, cell, expected)
+	})
+}
+
+func TestMigratedStateSurvivesARestart(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, directory string, expected *expectations) {
+		cell := startNode(t, func(dataDirectory string) {
+			require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(filepath.Join(directory, dataDirectoryName))))
+		})
+		runOnCell(t, cell, "backup", filepath.Join(t.TempDir(), backupFileName)) // This writes a checkpoint.
+		cell.Kill()
+		require.NoError(t, cell.Start(t.Context()))
+		waitForEvaluation(t, cell)
+		requireState(t, expected.DirectoryState, cell)
 		requireChainsContinue(t, cell, expected)
 	})
 }
@@ -131,10 +164,22 @@ func TestBackupRestores(t *testing.T) {
 		cell := startNode(t, func(dataDirectory string) {
 			harness.RunCommand(t, 0, "restore", "--data-dir", dataDirectory, filepath.Join(directory, backupFileName))
 		})
-		require.Equal(t, expected.BackupState, readState(t, cell.Nodes[0].Client))
+		requireState(t, expected.BackupState, cell)
 		sendLines(t, cell.Nodes[0].Client, expected.LoggedActions)
 		requireChainsContinue(t, cell, expected)
 	})
+}
+
+func TestExportOfAWindowFromBeforeTheUpgradeNamesTheCause(t *testing.T) {
+	cell := startNode(t, func(dataDirectory string) {
+		require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(filepath.Join("testdata", "v0.1.0", dataDirectoryName))))
+	})
+	waitForEvaluation(t, cell)
+	for _, from := range []int64{0, 1} {
+		_, err := cell.Nodes[0].Client.DownloadExport(t.Context(), tableCluster, from, 2)
+		require.ErrorContains(t, err, "release 0.1.0 evaluated cluster "+tableCluster)
+		require.Equal(t, http.StatusGone, client.GetStatusCode(err))
+	}
 }
 
 func TestExportIsEvaluated(t *testing.T) {

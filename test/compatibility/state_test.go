@@ -2,14 +2,18 @@ package compatibility_test
 
 import (
 	"cmp"
+	"encoding/json"
+	"fmt"
 	"math"
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
@@ -51,8 +55,55 @@ func readState(t *testing.T, cellClient *client.Client) (state cellState) {
 	require.NoError(t, err)
 	state.Findings, err = cellClient.Findings(t.Context(), "")
 	require.NoError(t, err)
+	for index := range state.Findings {
+		state.Findings[index].Condition = "" // release 0.1.0 has no such field
+	}
 	state.Incidents, err = cellClient.Incidents(t.Context(), "", true)
 	require.NoError(t, err)
 	require.NoError(t, cellClient.Call(t.Context(), http.MethodGet, "/v1/config", nil, &state.Config))
 	return state
+}
+
+// requireState requires that the cell answers with every field of expected. It may add fields that the release which
+// wrote expected did not have.
+func requireState(t *testing.T, expected cellState, cell *localcell.Cell) {
+	t.Helper()
+	actual := readState(t, cell.Nodes[0].Client)
+	for _, state := range []cellState{expected, actual} {
+		// A release may assign a cluster to other logs, and an open incident describes what stands at the time of reading.
+		for index := range state.Clusters {
+			state.Clusters[index].Shards = nil
+		}
+		for index := range state.Incidents {
+			require.NotEmpty(t, state.Incidents[index].Summary)
+			state.Incidents[index].Summary = ""
+			state.Incidents[index].Description = ""
+		}
+	}
+	requireSubset(t, "state", toDocument(t, expected), toDocument(t, actual))
+}
+
+func toDocument(t *testing.T, value any) (document any) {
+	encoded, err := json.Marshal(value)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(encoded, &document))
+	return document
+}
+
+func requireSubset(t *testing.T, path string, expected, actual any) {
+	t.Helper()
+	switch expected := expected.(type) {
+	case map[string]any:
+		fields, _ := actual.(map[string]any)
+		for name, value := range expected {
+			requireSubset(t, path+"."+name, value, fields[name])
+		}
+	case []any:
+		require.Len(t, actual, len(expected), path)
+		for index, value := range expected {
+			requireSubset(t, fmt.Sprintf("%s[%d]", path, index), value, actual.([]any)[index])
+		}
+	default:
+		assert.Equal(t, expected, actual, path)
+	}
 }

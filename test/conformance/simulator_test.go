@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/actionfile"
-	"github.com/to-harbor/plimsoll/internal/check"
-	"github.com/to-harbor/plimsoll/internal/simulator"
-	"github.com/to-harbor/plimsoll/internal/simulator/load"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/check"
+	"github.com/to-harbor/plimsoll/internal/source/actionfile"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 )
 
 var seedCount = flag.Uint64("seeds", 50, "number of simulated fleets to check")
@@ -23,7 +23,7 @@ func TestCheckMatchesSimulatedFleets(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			config, err := simulator.NewConfig(simulator.PresetTiny)
+			config, err := simulator.NewConfig([]simulator.Preset{simulator.PresetTiny, simulator.PresetTinyGPUCloud}[seed%2])
 			require.NoError(t, err)
 			config.Seed, config.LossRate, config.SnapshotRate = seed, 0.005, 0.002
 			config.PoliciesPerNamespace = 2 + int(seed%3)

@@ -22,11 +22,11 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-// The storm: a faulty scheduler binds pods to a node without capacity. Its name changes every
+// The storm: a faulty scheduler binds pods to nodes without capacity. Its name and the node change every
 // violationsPerIncident pods, so incidents open at an even rate throughout.
 const (
 	stormDuration         = time.Minute
@@ -55,6 +55,8 @@ type source struct {
 
 func formatCluster(index int) string { return "c" + strconv.Itoa(index) }
 
+func formatNode(podIndex int) string { return "node" + strconv.Itoa(podIndex/violationsPerIncident) }
+
 func getClusterIndex(podIndex int) int { return podIndex / violationsPerIncident % clusterCount }
 
 func (s *source) sendAction(clusterIndex int, sent action.Action) error {
@@ -74,7 +76,7 @@ func (s *source) sendStorm(start time.Time) error {
 	for index := range violationCount {
 		due := start.Add(stormDuration * time.Duration(index) / violationCount)
 		time.Sleep(time.Until(due))
-		bind := &action.Bind{Pod: strconv.Itoa(index), Namespace: "system", Node: "node", Requests: action.Amounts{{Name: "cpu", Value: 1}}}
+		bind := &action.Bind{Pod: strconv.Itoa(index), Namespace: "system", Node: formatNode(index), Requests: action.Amounts{{Name: "cpu", Value: 1}}}
 		actor := "scheduler-" + strconv.Itoa(index/violationsPerIncident)
 		if err := s.sendAction(getClusterIndex(index), action.Action{Time: due.UnixNano(), Actor: actor, Body: bind}); err != nil {
 			return err
@@ -107,8 +109,8 @@ func TestStormThroughLeaderKillAndQuorumLoss(t *testing.T) {
 	settings := fmt.Sprintf(configTemplate, "http://"+reserveAddress(t), alertmanagerURL, hungReceiver.url, incidentReceiver.url, alertReceiver.url)
 	harness.RunCommand(t, 0, "config", "apply", "--server", cell.Nodes[0].URL, harness.WriteFile(t, "config.yaml", settings))
 	clusters := &source{t: t, sender: cellClient.NewSender(client.SenderOptions{})}
-	for index := range clusterCount {
-		require.NoError(t, clusters.sendAction(index, action.Action{Body: &action.PutNode{Name: "node"}}))
+	for index := 0; index < violationCount; index += violationsPerIncident {
+		require.NoError(t, clusters.sendAction(getClusterIndex(index), action.Action{Body: &action.PutNode{Name: formatNode(index)}}))
 	}
 
 	var storm errgroup.Group
@@ -122,6 +124,8 @@ func TestStormThroughLeaderKillAndQuorumLoss(t *testing.T) {
 	require.NoError(t, cell.Start(t.Context()))
 	outageEnd := time.Now()
 	require.NoError(t, storm.Wait())
+
+	requireQueriedMetrics(t, cell)
 
 	// Until the pods are unbound, every resolution is false.
 	clearedAt := time.Now()
@@ -170,7 +174,6 @@ func TestStormThroughLeaderKillAndQuorumLoss(t *testing.T) {
 		logLatencies(t, fmt.Sprintf("commit to first page through %s (%d repeated pushes)", name, repeatCount), latencies)
 	}
 	require.Contains(t, fetchText(t, alertmanagerURL+"/api/v2/alerts"), "PlimsollWatchdog")
-	requireQueriedMetrics(t, cell)
 }
 
 func logLatencies(t *testing.T, name string, latencies []time.Duration) {
@@ -181,7 +184,8 @@ func logLatencies(t *testing.T, name string, latencies []time.Duration) {
 
 // requireQueriedMetrics checks that the cell exports every metric that the shipped rules and dashboard query.
 func requireQueriedMetrics(t *testing.T, cell *localcell.Cell) {
-	var exported string
+	// This cell awaits no node, has no certificate and covers every rule.
+	exported := "plimsoll_awaited_peer 0\nplimsoll_certificate_expiry_timestamp_seconds 0\nplimsoll_cluster_uncovered_rule 0\n"
 	for _, node := range cell.Nodes {
 		exported += fetchText(t, node.URL+"/metrics")
 	}

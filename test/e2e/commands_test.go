@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -29,8 +29,8 @@ func TestQueryCommands(t *testing.T) {
 		"alerts":               `^SEQ .*\n1 .* critical +eu-1:2 +node-overcommit +node\\x1b`,
 		"alerts -o text --since 1h --cluster eu-1": `^CRITICAL eu-1:2 node\\x1b`,
 		"alerts -o json --actor scheduler":         `^\{"seq":1,"id":"eu-1:2"`,
-		"alerts --until 1h":                        `^No alerts`,
-		"alerts --after 1":                         `^No alerts`,
+		"alerts --until 1h":                        `^Cluster eu-1 is unchecked .*\nNo alerts`,
+		"alerts --after 1":                         `^Cluster eu-1 is unchecked .*\nNo alerts`,
 		"findings":                                 `^CRITICAL eu-1 node\\x1b(.*\n)+Cluster eu-1 is unchecked`,
 		"findings -o table --cluster eu-1":         `^CLUSTER .*\neu-1 +critical +node-overcommit`,
 		"findings -o json":                         `^\{"cluster":"eu-1","version":2`,
@@ -41,7 +41,7 @@ func TestQueryCommands(t *testing.T) {
 		require.NotContains(t, stdout+stderr, "\x1b", arguments)
 	}
 	for arguments, expectedError := range map[string]string{
-		"alerts --rule overcommit": "expected one of admission-overcommit, capacity-inflated",
+		"alerts --rule overcommit": "expected one of address-conflict, admission-overcommit",
 		"alerts --since yesterday": "expected a time such as",
 		"alerts --limit -1":        "parameter limit",
 		"alerts --fleet":           "without --cell-map",
@@ -58,7 +58,7 @@ func TestQueryCommands(t *testing.T) {
 	harness.WaitUntil(t, func(t *assert.CollectT) {
 		require.Contains(t, getBody(t, cell.Nodes[0].URL+"/v1/status"), `"state":"current"`)
 	})
-	runOnCell(t, cell, 0, "status", "--exit-code")
+	runOnCell(t, cell, 1, "status", "--exit-code")
 }
 
 func TestSendHonorsRateAndTimeout(t *testing.T) {
@@ -79,7 +79,7 @@ func TestSendAndFollowSurviveEachPausedNode(t *testing.T) {
 	cell, _ := harness.StartCell(t, localcell.Options{})
 	follower := startCommand(t, nil, slices.Concat([]string{"alerts", "--follow", "-o", "json"}, cell.ClientArguments())...)
 	for _, node := range cell.Nodes {
-		require.NoError(t, node.Pause())
+		harness.PauseNode(t, node)
 		input := strings.ReplaceAll(overcommitActions, "eu-1", node.Name)
 		harness.RunCommandWithInput(t, input, 0, slices.Concat([]string{"send", "-"}, cell.ClientArguments())...)
 		require.Equal(t, node.Name+":2", follower.readUntil(t, `"id":"([^"]+)"`)[1])

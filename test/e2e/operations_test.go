@@ -1,15 +1,19 @@
 package e2e_test
 
 import (
+	"bufio"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -102,13 +106,36 @@ func TestServeRefusesInvalidFlags(t *testing.T) {
 		"--peers=n1=localhost":   "is not HOST:PORT",
 		"--name=Node 1":          "does not match",
 		"--shards=65":            "expected 1 to 64",
-		"--shards-per-cluster=9": "expected 1 to the shard count 4",
 		"--ledger-shards=257":    "expected at most 256",
-		"--cut-delay=1h":         "must be at most 1s",
+		"--memory-limit=much":    "--memory-limit",
 		"--gap-timeout=-1s":      "negative",
 		"--disk-reserve=much":    "--disk-reserve",
 	} {
 		_, stderr := harness.RunCommand(t, 2, "serve", "--data-dir", t.TempDir(), "--runtime-dir", t.TempDir(), "--listen", "127.0.0.1:0", flag)
 		require.Contains(t, stderr, expected)
 	}
+}
+
+func TestConfigurationThatWaitedForAPausedNodeDoesNotApply(t *testing.T) {
+	t.Parallel()
+	cell, _ := harness.StartCell(t, localcell.Options{})
+	paused, other := cell.Nodes[0], cell.Nodes[1]
+	harness.PauseNode(t, paused)
+	// The connection stays open, as behind a proxy or after the loss of the client's machine.
+	connection, err := net.Dial("tcp", strings.TrimPrefix(paused.URL, "http://"))
+	require.NoError(t, err)
+	defer connection.Close()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, paused.URL+"/v1/config", strings.NewReader("console_url: https://abandoned"))
+	require.NoError(t, err)
+	require.NoError(t, request.Write(connection))
+	time.Sleep(time.Second)
+	harness.RunCommand(t, 0, "config", "apply", "--server", other.URL, harness.WriteFile(t, "config.yaml", "console_url: https://later"))
+	require.NoError(t, paused.Resume())
+
+	reply, err := http.ReadResponse(bufio.NewReader(connection), request)
+	require.NoError(t, err)
+	defer reply.Body.Close()
+	require.Equal(t, http.StatusConflict, reply.StatusCode)
+	stdout, _ := harness.RunCommand(t, 0, "config", "get", "--server", other.URL)
+	require.Contains(t, stdout, "https://later")
 }

@@ -2,17 +2,17 @@ package e2e_test
 
 import (
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/actionfile"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/source/actionfile"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/recording"
+	"github.com/to-harbor/plimsoll/test/traces"
 )
 
 // runShuffledTrace sends the trace twice in different orders, and checks every node before and after all are
@@ -43,15 +43,11 @@ func runShuffledTrace(t *testing.T, tracePath, expectedVerdicts string) {
 }
 
 func TestRealTrace(t *testing.T) {
-	directory := os.Getenv("PLIMSOLL_TRACE_DIRECTORY")
-	if directory == "" {
-		t.Skip("PLIMSOLL_TRACE_DIRECTORY is not set")
-	}
-	tracePath := filepath.Join(directory, "kube-scheduler.actions.jsonl.gz")
+	tracePath := traces.GetPath("kube-scheduler.actions.jsonl.gz")
 	// The expected file omits the safe verdicts, so check supplies those.
 	allVerdicts, _ := harness.RunCommand(t, 1, "check", "--all", "--output", "json", tracePath)
 	violations := regexp.MustCompile(`.*"safe".*\n`).ReplaceAllString(allVerdicts, "")
-	require.Equal(t, readFile(t, filepath.Join(directory, "kube-scheduler.expected.jsonl")), violations)
+	require.Equal(t, readFile(t, traces.GetPath("kube-scheduler.expected.jsonl")), violations)
 	runShuffledTrace(t, tracePath, allVerdicts)
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -43,8 +43,9 @@ func TestUnknownAuthorityNamesItsFlag(t *testing.T) {
 
 func TestDurationFlagsAcceptDays(t *testing.T) {
 	t.Parallel()
-	for duration, expected := range map[string]string{"7d": "(168h0m0s)", "1.5h": "(1h30m0s)", "7days": "expected a duration such as"} {
-		_, stderr := harness.RunCommand(t, 2, "serve", "--data-dir", t.TempDir(), "--history-age", "1w", "--cut-delay", duration)
+	// A valid duration leaves the error to the flag that is checked next.
+	for duration, expected := range map[string]string{"7d": "--shards", "1.5h": "--shards", "7days": "expected a duration such as"} {
+		_, stderr := harness.RunCommand(t, 2, "serve", "--data-dir", t.TempDir(), "--history-age", "1w", "--gap-timeout", duration, "--shards=-1")
 		require.Contains(t, stderr, expected)
 	}
 }

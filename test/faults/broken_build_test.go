@@ -3,17 +3,15 @@
 package faults_test
 
 import (
-	"encoding/json"
-	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/faults/history"
-	"github.com/to-harbor/plimsoll/test/harness"
+	"github.com/to-harbor/plimsoll/test/overlay"
 )
 
 // brokenBuild is a deliberate defect, with a scenario that must report it as expectedError.
@@ -28,42 +26,55 @@ type substitution struct{ path, original, replacement string }
 
 var brokenBuilds = map[string]brokenBuild{
 	"AcknowledgeBeforeSync": {
-		[]substitution{{"internal/wal/writer.go", "w.file.SyncData()", "func() error { go w.file.SyncData(); return nil }()"}},
+		[]substitution{{"internal/raftlog/wal/writer.go", "w.file.SyncData()", "func() error { go w.file.SyncData(); return nil }()"}},
 		cutCellPower, history.ErrVerdictCount,
 	},
 	"ArrivalOrder": {
 		[]substitution{
-			{"internal/sequence/advance.go", "if err := c.admitArrivals()", `arrivalIndexes := map[*action.Action]int{}
+			{"internal/engine/chain/advance.go", "if err := c.admitArrivals()", `arrivalIndexes := map[*action.Action]int{}
 				for index, arrival := range c.arrivals { arrivalIndexes[arrival.action] = index + 1 }
 				if err := c.admitArrivals()`},
-			{"internal/sequence/advance.go", "output := c.output", `output := c.output
-				slices.SortStableFunc(output.Ready, func(a, b *action.Action) int { return arrivalIndexes[a] - arrivalIndexes[b] })`},
-			{"internal/evaluator/cluster.go", "appendVersions(c.result.Evaluated, actions)", `slices.Sorted(slices.Values(appendVersions(c.result.Evaluated, actions)))
-				slices.SortFunc(c.result.Alerts, func(a, b alerts.Alert) int { return int(a.Version - b.Version) })`},
-			{"internal/evaluator/cluster.go", "import (", `import (alerts "github.com/to-harbor/plimsoll/api"`},
+			{"internal/engine/chain/advance.go", "c.state.Waiting.dropPopped()", `c.state.Waiting.dropPopped()
+				slices.SortStableFunc(c.ready, func(a, b *action.Action) int { return arrivalIndexes[a] - arrivalIndexes[b] })`},
+			{"internal/engine/cluster/evaluate.go", "evaluated.SnapshotApplied = isSnapshot", `evaluated.SnapshotApplied = isSnapshot
+				slices.Sort(evaluated.Evaluated)
+				slices.SortFunc(evaluated.Alerts, func(a, b alerts.Alert) int { return int(a.Version - b.Version) })`},
+			{"internal/engine/cluster/evaluate.go", "import (", `import (alerts "github.com/to-harbor/plimsoll/api"`},
 		},
-		injectIntoLeaders(killFault), history.ErrWrongVerdict,
+		injectIntoLeaderAndSuccessor(killFault), history.ErrWrongVerdict,
 	},
-	// The compare-and-set matters only if a result is in the log twice, which a correct leader avoids. So this
-	// build also repeats each proposal, and keeps the repeat from the digest comparison, which would stop the node.
+	// The compare-and-set matters only if a result is in the log twice, so this build also repeats each proposal.
 	"NoResultCompareAndSet": {
 		[]substitution{
-			{"internal/control/state.go", "case part.CutNumber != s.ResultNumber+1", `case part.CutNumber <= s.ResultNumber:
-				return Result{CutNumber: part.CutNumber, Data: part.Data}, len(part.Data) == part.TotalBytes
-				case part.CutNumber != s.ResultNumber+1`},
-			{"internal/pipeline/proposer.go", "r.proposedIndex = index", `r.proposedIndex = index
-				r.pipeline.options.Log.ProposeAsLeader(replica.ControlGroup, control.EncodeEntry(entry))`},
-			{"internal/pipeline/pipeline.go", "p.resultIndexes = p.getOpenCut", "if result.Digest == 0 { continue }; p.resultIndexes = p.getOpenCut"},
+			{"internal/cell/control/state.go", "if s.Positions[result.Name] == result.From {", "if published := s.Positions[result.Name]; published == result.From || published == result.To {"},
+			{"internal/cell/pipeline/proposer.go", "q.open = append(q.open, proposed)", `q.open = append(q.open, proposed)
+			q.pipeline.options.Log.Propose(replica.ControlGroup, control.EncodeEntry(entry), func(uint64, error) {})`},
 		},
-		injectIntoLeaders(killFault), history.ErrAlertFeed,
+		injectIntoLeaderAndSuccessor(killFault), history.ErrAlertFeed,
 	},
 	"NoRecovery": {
-		[]substitution{{"internal/recovery/round.go", "len(missing) > r.getMissingLimit(group)", "false"}},
+		[]substitution{{"internal/raftlog/recovery/round.go", "len(missing) > r.getMissingLimit(group)", "false"}},
 		loseDiskWithLaggingPeers, history.ErrVerdictCount,
 	},
 	"StaleStatus": {
-		[]substitution{{"internal/status/tracker.go", "now := readClock()", "now := t.groups[0].ConfirmedAt"}},
+		[]substitution{{"internal/cell/status/report.go", "now := readClock()", "now := t.groups[0].ConfirmedAt"}},
 		loseQuorum, history.ErrFalseStatus,
+	},
+	"UnconfirmedLists": {
+		[]substitution{{"internal/cell/server/reads.go", "if allowStale {", "if true {"}},
+		failNodesUnderOperator, history.ErrStaleRead,
+	},
+	"LateConfiguration": {
+		[]substitution{
+			{"internal/cell/control/state.go", "if request.ExpectedRevision != s.Revision {", "if false {"},
+			{"internal/cell/server/config.go", "p := readParameters(r)", "r = r.WithContext(context.WithoutCancel(r.Context())); p := readParameters(r)"},
+			{"internal/cell/server/config.go", "import (", `import ("context"`},
+		},
+		failNodesUnderOperator, history.ErrConfig,
+	},
+	"ResolutionWithoutEvidence": {
+		[]substitution{{"internal/alerting/incident/review.go", "(member.Active || tracked.isHidden(member.Rule))", "tracked.isHidden(member.Rule)"}},
+		failNodesUnderOperator, history.ErrPage,
 	},
 }
 
@@ -77,7 +88,12 @@ func TestBrokenBuildsAreDetected(t *testing.T) {
 			t.Parallel()
 			binary, err := localcell.BuildBinary(t.Context(), t.TempDir(), "-tags=faults", "-overlay", writeOverlay(t, build.substitutions))
 			require.NoError(t, err)
-			err = runScenario(t, binary, scenario{injectFaults: build.injectFaults, configureRun: reduceLoad}, 3)
+			err = runScenario(t, binary, scenario{injectFaults: build.injectFaults, configureRun: func(s *setup) {
+				reduceLoad(s)
+				if slices.Contains([]error{history.ErrStaleRead, history.ErrConfig, history.ErrPage}, build.expectedError) {
+					addOperator(s)
+				}
+			}}, 3)
 			require.ErrorIs(t, err, build.expectedError)
 			t.Logf("detected:\n%v", err)
 		})
@@ -88,19 +104,9 @@ func TestBrokenBuildsAreDetected(t *testing.T) {
 func reduceLoad(s *setup) { s.rate, s.fleet.Scale = s.rate/5, s.fleet.Scale/5 }
 
 func writeOverlay(t *testing.T, substitutions []substitution) string {
-	replacementPaths := map[string]string{}
+	var applied []overlay.Substitution
 	for _, s := range substitutions {
-		path, err := filepath.Abs(filepath.Join("../..", s.path))
-		require.NoError(t, err)
-		if replacementPaths[path] == "" {
-			replacementPaths[path] = path
-		}
-		content, err := os.ReadFile(replacementPaths[path])
-		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(content), s.original), "occurrences of %q in %s", s.original, s.path)
-		replacementPaths[path] = harness.WriteFile(t, filepath.Base(path), strings.Replace(string(content), s.original, s.replacement, 1))
+		applied = append(applied, overlay.Substitution{Path: filepath.Join("../..", s.path), Original: s.original, Replacement: s.replacement})
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacementPaths})
-	require.NoError(t, err)
-	return harness.WriteFile(t, "overlay.json", string(overlay))
+	return overlay.Write(t, applied...)
 }

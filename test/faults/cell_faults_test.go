@@ -14,17 +14,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/faults/history"
 	"github.com/to-harbor/plimsoll/test/faults/inject"
 )
 
-// stallFileVariable names a file. While that holds the number of a tenant log, the log is stalled on the node.
+// stallFileVariable names a file. While that holds the number of a action log, the log is stalled on the node.
 const stallFileVariable = "PLIMSOLL_STALL_FILE"
 
 func getStallPath(cell *localcell.Cell) string { return filepath.Join(cell.Directory, "stalled-shard") }
 
-// stallShards stalls each tenant log of the busiest cluster in turn, on all nodes. Hundreds of tenants of that
+// stallShards stalls each action log of the busiest cluster in turn, on all nodes. Hundreds of tenants of that
 // cluster share the nearly full counters of its network links.
 func stallShards(r *run) {
 	for _, shard := range r.getClusterStatus(r.members[0], r.recorder.Sources()[0].Name()).Shards {
@@ -67,7 +67,7 @@ func loseQuorum(r *run) {
 	r.startNodes(majority...)
 	r.waitUntilHealthy()
 
-	minority, majority = splitMembers(roleControlLeader)
+	minority, majority = splitMembers(roleLeader)
 	r.pauseNodes(func() { r.expectUnchecked("majority paused", faultDuration, minority...) }, majority...)
 	r.waitUntilHealthy()
 
@@ -106,9 +106,9 @@ func (r *run) restartCellAfterPowerCut() {
 // lost and nothing may expire, and a clock that runs backwards must not keep a silent source current.
 func jumpClocks(r *run) {
 	const year = 365 * 24 * time.Hour
-	injectIntoRoles([]role{roleControlLeader}, []nodeFault{newClockFault(year), newClockFault(-year)})(r)
+	injectIntoRoles([]role{roleLeader}, []nodeFault{newClockFault(year), newClockFault(-year)})(r)
 	if !testing.Short() {
-		injectIntoLeaders(newClockFault(time.Hour), newClockFault(-time.Hour))(r)
+		injectIntoLeaderAndSuccessor(newClockFault(time.Hour), newClockFault(-time.Hour))(r)
 	}
 
 	source := r.recorder.Sources()[0]

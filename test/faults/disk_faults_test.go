@@ -6,12 +6,15 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/test/faults/history"
 )
 
 const shortCheckpointInterval = 5 * time.Second
@@ -36,6 +39,29 @@ var emptyDiskFault = nodeFault{"empty disk", maxSingleFaultDelay, func(r *run, n
 	r.startNodes(nodes...)
 }}
 
+// waitUntilRepaired waits until nodes have fetched their history, after which the next disk may be replaced.
+func (r *run) waitUntilRepaired(nodes ...*localcell.Node) {
+	for _, node := range nodes {
+		r.waitUntil(node.Name+" is serving", func() bool { return r.getStatus(node).Phase == api.PhaseServing })
+	}
+}
+
+// replaceEveryDisk leaves no disk that has seen the start of the run, so the final verdicts have all been fetched. Each
+// node is also killed as soon as it is ready, when it has yet to fetch them.
+func replaceEveryDisk(r *run) {
+	time.Sleep(3 * shortCheckpointInterval)
+	for _, node := range r.members {
+		r.killNodes(node)
+		r.eraseDisks(node)
+		r.startNodes(node)
+		require.NoError(r, node.WaitUntilReady(r.newContext(progressTimeout)))
+		r.killNodes(node)
+		r.startNodes(node)
+		r.waitUntilHealthy()
+		r.waitUntilRepaired(node)
+	}
+}
+
 func (r *run) eraseDisks(nodes ...*localcell.Node) {
 	for _, node := range nodes {
 		require.NoError(r, os.RemoveAll(node.DataDirectory))
@@ -55,11 +81,13 @@ func (r *run) saveDisk(node *localcell.Node) (restoreDisk func()) {
 	}
 }
 
+func addWebhook(s *setup) { s.hasWebhook = true }
+
 // loseDiskWithLaggingPeers lets a bare majority acknowledge actions. One of its nodes then loses them, and can
 // reach only the nodes that never had them. Together these are a majority, but they must not act as one.
 func loseDiskWithLaggingPeers(r *run) {
 	for _, isEmpty := range []bool{false, true} {
-		damaged := r.findNode(roleShardLeader)
+		damaged := r.findNode(roleLeader)
 		damageDisk := func() { r.eraseDisks(damaged) }
 		if !isEmpty {
 			damageDisk = r.saveDisk(damaged)
@@ -76,8 +104,12 @@ func loseDiskWithLaggingPeers(r *run) {
 		r.killNodes(lagging...)
 		r.network.partitionNodes(upToDate, r.members)
 		r.network.unblockTraffic(r.listOtherMembers(upToDate...))
+		start := r.recorder.Now()
 		r.startNodes(r.members...)
 		r.expectUnchecked("lost disk with lagging peers", 2*faultDuration, r.members...)
+		if r.hasWebhook {
+			r.expectations.PagedPeriods = append(r.expectations.PagedPeriods, history.Interval{Start: start, End: r.recorder.Now()})
+		}
 		r.network.unblockTraffic(r.members)
 		r.waitUntilHealthy()
 	}
@@ -98,10 +130,10 @@ func flipBitsInEachDirectory(r *run) {
 	require.NoError(r, err)
 	for _, entry := range entries {
 		if entry.IsDir() {
-			r.injectFault(newFlippedBitsFault(entry.Name()), string(roleControlLeader), r.findNode(roleControlLeader))
+			r.injectFault(newFlippedBitsFault(entry.Name()), string(roleLeader), r.findNode(roleLeader))
 		}
 	}
-	r.injectFault(newFlippedBitsFault("."), string(roleControlLeader), r.findNode(roleControlLeader))
+	r.injectFault(newFlippedBitsFault("."), string(roleLeader), r.findNode(roleLeader))
 }
 
 // flipBits chooses among the non-zero bytes, because the preallocated end of a file holds no data.
@@ -123,4 +155,61 @@ func (r *run) flipBits(directory string) {
 		}
 		return nil
 	}))
+}
+
+// damageLiveFiles changes files of a running node. Its backup must be refused or be intact, it must heal without a
+// restart, and a peer must be able to copy its checkpoint afterwards.
+func damageLiveFiles(r *run) {
+	flipBit := func(content []byte) []byte {
+		content[len(content)/2] ^= 1
+		return content
+	}
+	for _, damage := range []struct {
+		pattern string
+		edit    func(content []byte) []byte
+	}{
+		{"live/verdicts/*.sst", func(content []byte) []byte { return content[:len(content)/2] }},
+		{"live/blocks/*.sst", flipBit},
+		{"live/verdicts/MANIFEST-*", flipBit},
+	} {
+		node := r.findNode(roleSuccessor)
+		r.waitUntil("a backup of "+node.Name+" is intact", func() bool { return r.tryBackup(node) })
+		r.editFiles(filepath.Join(node.DataDirectory, damage.pattern), damage.edit)
+		pid := node.PID()
+		r.waitUntil("a backup of "+node.Name+" is intact after damage to "+damage.pattern, func() bool { return r.tryBackup(node) })
+		r.waitUntilHealthy()
+		require.Equal(r, pid, node.PID())
+		emptyDiskFault.injectAndRepair(r, []*localcell.Node{r.findNode(roleFollower)})
+		r.waitUntilHealthy()
+	}
+}
+
+// editFiles changes each file in place, so that its hard links change too.
+func (r *run) editFiles(pattern string, edit func(content []byte) []byte) {
+	paths, err := filepath.Glob(pattern)
+	require.NoError(r, err)
+	require.NotEmpty(r, paths, pattern)
+	for _, path := range paths {
+		if content, err := os.ReadFile(path); err == nil { // A compaction may have deleted the file.
+			require.NoError(r, os.WriteFile(path, edit(content), 0o600))
+		}
+	}
+}
+
+// tryBackup reports whether node delivers a backup. One that it delivers must give a cell with the node's verdicts.
+func (r *run) tryBackup(node *localcell.Node) bool {
+	r.expectations.HasRestore = true // The restored cell has the same webhook.
+	ctx, path := r.newContext(progressTimeout), filepath.Join(r.cell.Directory, "node.backup")
+	statusBefore := r.getStatus(node)
+	options := r.cellOptions
+	options.NodeCount = 1
+	arguments := (&localcell.Cell{Nodes: []*localcell.Node{node}, Credentials: r.cell.Credentials}).ClientArguments()
+	if exec.CommandContext(ctx, options.Binary, append([]string{"backup", path}, arguments...)...).Run() != nil {
+		return false
+	}
+	restored := r.createCell(r, options)
+	defer restored.Kill()
+	r.restoreCell(restored, path)
+	r.compareVerdicts(restored.Nodes[0], statusBefore)
+	return true
 }

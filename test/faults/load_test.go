@@ -9,10 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
-	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/test/faults/history"
-	"github.com/to-harbor/plimsoll/test/faults/recorder"
 )
 
 // backlogTimeout bounds the wait for a cell that works off tens of millions of actions.
@@ -27,7 +26,7 @@ func loseActions(s *setup) { s.fleet.LossRate = 0.3 / s.rate }
 
 func failNodesDuringSnapshots(r *run) {
 	for _, fault := range []nodeFault{killFault, symmetricPartitionFault, emptyDiskFault, powerLossFault} {
-		fault.injectAndRepair(r, []*localcell.Node{r.findNode(roleControlLeader)})
+		fault.injectAndRepair(r, []*localcell.Node{r.findNode(roleLeader)})
 		r.waitUntilHealthy()
 	}
 }
@@ -75,7 +74,7 @@ func catchUpAfterMissedActions(r *run) {
 
 // measureCatchUp starts node, whose disk holds at most storedCount actions.
 func (r *run) measureCatchUp(node *localcell.Node, disk string, storedCount int) {
-	go recorder.CollectGarbage()
+	prepareMeasurement()
 	time.Sleep(faultDuration) // The measured time starts 2 s before the node does, and must not include the kill.
 	missedCount := r.recorder.CountActions() - storedCount
 	require.GreaterOrEqual(r, missedCount, missedActionCount)
@@ -86,5 +85,22 @@ func (r *run) measureCatchUp(node *localcell.Node, disk string, storedCount int)
 		readyTime := time.Since(start)
 		r.t.Logf("catch-up: %s, %d actions missed, ready after %.2f s", disk, missedCount, readyTime.Seconds())
 		assert.LessOrEqual(r, readyTime, maxCatchUpTime, "time to become ready with %s", disk)
+		r.waitUntilRepaired(node)
+		repairTime := time.Since(start)
+		r.t.Logf("catch-up: %s, repaired after %.2f s", disk, repairTime.Seconds())
+		assert.LessOrEqual(r, repairTime, maxCatchUpTime, "time to have the whole history with %s", disk)
 	})
+}
+
+func addOperator(s *setup) {
+	s.hasWebhook = true
+	s.hasOperator = true
+	checkpointOften(s)
+}
+
+// failNodesUnderOperator leaves writes of the configuration and pages unfinished at nodes that return later.
+func failNodesUnderOperator(r *run) {
+	injectIntoLeaderAndSuccessor(newPauseFault(2*time.Second), symmetricPartitionFault)(r)
+	injectIntoRoles([]role{roleLeader}, []nodeFault{killFault, emptyDiskFault})(r)
+	r.restartCellAfterPowerCut()
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -44,6 +45,8 @@ const (
 type scenario struct {
 	name         string
 	injectFaults func(*run)
+	// preset is the workload, if that is not the reference fleet.
+	preset simulator.Preset
 	// configureRun, if set, changes the setup before the cell starts.
 	configureRun func(*setup)
 	// onlyNodeCount, if set, restricts the scenario to one of the cell sizes 3 and 5.
@@ -58,25 +61,32 @@ var scenarios = []scenario{
 	{name: "LongPause", injectFaults: injectIntoEachRole(newPauseFault(30 * time.Second))},
 	{name: "PowerLoss", injectFaults: injectIntoEachRole(powerLossFault)},
 	{name: "SymmetricPartition", injectFaults: injectIntoEachRole(symmetricPartitionFault), shortNodeCount: 3},
-	{name: "OneWayPartition", injectFaults: injectIntoLeaders(inboundPartitionFault, outboundPartitionFault), shortNodeCount: 3},
-	{name: "UnstablePartition", injectFaults: injectIntoLeaders(flappingPartitionFault, brokenLinkFault)},
-	{name: "HungDisk", injectFaults: injectIntoLeaders(hungDiskFault), shortNodeCount: 3},
-	{name: "SlowDisk", injectFaults: injectIntoLeaders(newSlowDiskFault(100*time.Millisecond), newSlowDiskFault(time.Second))},
-	{name: "FullDisk", injectFaults: injectIntoLeaders(fullDiskFault), shortNodeCount: 3},
-	{name: "LostDisk", injectFaults: injectIntoLeaders(oldDiskFault, emptyDiskFault), configureRun: checkpointOften},
-	{name: "LostDiskWithLaggingPeers", injectFaults: loseDiskWithLaggingPeers, shortNodeCount: 3},
+	{name: "OneWayPartition", injectFaults: injectIntoLeaderAndSuccessor(inboundPartitionFault, outboundPartitionFault), shortNodeCount: 3},
+	{name: "UnstablePartition", injectFaults: injectIntoLeaderAndSuccessor(flappingPartitionFault, brokenLinkFault)},
+	{name: "HungDisk", injectFaults: injectIntoLeaderAndSuccessor(hungDiskFault), shortNodeCount: 3},
+	{name: "SlowDisk", injectFaults: injectIntoLeaderAndSuccessor(newSlowDiskFault(100*time.Millisecond), newSlowDiskFault(time.Second))},
+	{name: "FullDisk", injectFaults: injectIntoLeaderAndSuccessor(fullDiskFault), shortNodeCount: 3},
+	{name: "LostDisk", injectFaults: injectIntoLeaderAndSuccessor(oldDiskFault, emptyDiskFault), configureRun: checkpointOften},
+	{name: "EveryDiskReplaced", injectFaults: replaceEveryDisk, configureRun: checkpointOften, onlyNodeCount: 3, shortNodeCount: 3},
+	{name: "LostDiskWithLaggingPeers", injectFaults: loseDiskWithLaggingPeers, configureRun: addWebhook, shortNodeCount: 3},
 	{name: "FlippedBits", injectFaults: flipBitsInEachDirectory, configureRun: checkpointOften, shortNodeCount: 3},
+	{name: "LiveDamage", injectFaults: damageLiveFiles, configureRun: checkpointOften, onlyNodeCount: 3, shortNodeCount: 3},
 	{name: "ClockJumps", injectFaults: jumpClocks, shortNodeCount: 3},
 	{name: "StalledShard", injectFaults: stallShards, shortNodeCount: 3},
 	{name: "QuorumLoss", injectFaults: loseQuorum, shortNodeCount: 3},
 	{name: "TwoOfFiveDown", injectFaults: failTwoNodes, onlyNodeCount: 5, shortNodeCount: 5},
 	{name: "CellPowerCut", injectFaults: cutCellPower, configureRun: checkpointOften, shortNodeCount: 3},
 	{name: "RollingRestart", injectFaults: restartEachNode},
-	{name: "AlertStorm", injectFaults: injectIntoLeaders(killFault), configureRun: useAlertStorm},
+	{name: "RollingUpgrade", injectFaults: upgradeEachNode, configureRun: buildNextRelease, onlyNodeCount: 3, shortNodeCount: 3},
+	{name: "AlertStorm", injectFaults: injectIntoLeaderAndSuccessor(killFault), configureRun: useAlertStorm},
 	{name: "LostHistory", injectFaults: failNodesDuringSnapshots, configureRun: loseActions, shortNodeCount: 3},
 	{name: "Overload", injectFaults: overloadCell, configureRun: restrictToOneCore},
 	{name: "Membership", injectFaults: changeMembership, configureRun: addSpareNodes, onlyNodeCount: 3, shortNodeCount: 3},
 	{name: "BackupAndRestore", injectFaults: restoreBackups, shortNodeCount: 3},
+	{name: "Operator", injectFaults: failNodesUnderOperator, configureRun: addOperator, shortNodeCount: 3},
+	{name: "GPUCloud", injectFaults: injectIntoLeaderAndSuccessor(killFault, symmetricPartitionFault, emptyDiskFault), preset: simulator.PresetGPUCloud, configureRun: checkpointOften, shortNodeCount: 3},
+	{name: "GPUCloudPowerCut", injectFaults: cutCellPower, preset: simulator.PresetGPUCloud, configureRun: checkpointOften, onlyNodeCount: 3},
+	{name: "GPUCloudLostHistory", injectFaults: failNodesDuringSnapshots, preset: simulator.PresetGPUCloud, configureRun: loseActions, onlyNodeCount: 3},
 }
 
 func TestMain(m *testing.M) { harness.RunTests(m, "-tags=faults") }

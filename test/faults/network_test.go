@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 )
 
 // network is one TCP proxy for each ordered pair of nodes. A blocked direction is silent: its connections stay

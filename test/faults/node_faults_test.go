@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/faults/history"
 	"github.com/to-harbor/plimsoll/test/faults/inject"
 )
@@ -29,7 +29,11 @@ func (r *run) injectFault(fault nodeFault, target string, nodes ...*localcell.No
 	if len(nodes) == 1 {
 		limit.Max = fault.maxDelay
 	}
-	r.expectLatency(limit, len(nodes), func() { fault.injectAndRepair(r, nodes) })
+	r.expectLatency(limit, len(nodes), func() {
+		fault.injectAndRepair(r, nodes)
+		r.waitUntilHealthy()
+		r.waitUntilRepaired(nodes...)
+	})
 }
 
 func injectIntoRoles(roles []role, faults []nodeFault) func(*run) {
@@ -43,11 +47,11 @@ func injectIntoRoles(roles []role, faults []nodeFault) func(*run) {
 }
 
 func injectIntoEachRole(faults ...nodeFault) func(*run) {
-	return injectIntoRoles([]role{roleFollower, roleShardLeader, roleControlLeader}, faults)
+	return injectIntoRoles([]role{roleFollower, roleSuccessor, roleLeader}, faults)
 }
 
-func injectIntoLeaders(faults ...nodeFault) func(*run) {
-	return injectIntoRoles([]role{roleShardLeader, roleControlLeader}, faults)
+func injectIntoLeaderAndSuccessor(faults ...nodeFault) func(*run) {
+	return injectIntoRoles([]role{roleSuccessor, roleLeader}, faults)
 }
 
 var killFault = nodeFault{"kill", maxSingleFaultDelay, func(r *run, nodes []*localcell.Node) {
@@ -152,6 +156,6 @@ func restartEachNode(r *run) {
 
 func failTwoNodes(r *run) {
 	for _, fault := range []nodeFault{killFault, symmetricPartitionFault, powerLossFault, emptyDiskFault} {
-		r.injectFault(fault, "shard leader and control leader", r.findNode(roleControlLeader), r.findNode(roleShardLeader))
+		r.injectFault(fault, "leader and successor", r.findNode(roleLeader), r.findNode(roleSuccessor))
 	}
 }

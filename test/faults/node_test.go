@@ -3,7 +3,6 @@
 package faults_test
 
 import (
-	"cmp"
 	"os"
 	"os/exec"
 	"slices"
@@ -13,19 +12,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/faults/inject"
 )
 
-// role selects the node that a fault hits. Leaders are spread, so even a follower can lead some tenant logs.
+// role selects the node that a fault hits. Every log prefers the same leader: the healthy voter with the lowest name.
 type role string
 
 const (
-	// roleFollower is the node, other than the control leader, that leads the fewest tenant logs.
-	roleFollower role = "follower"
-	// roleShardLeader is the node, other than the control leader, that leads the most tenant logs.
-	roleShardLeader   role = "shard leader"
-	roleControlLeader role = "control leader"
+	roleLeader role = "leader"
+	// roleSuccessor is the follower that takes over if the leader fails, and roleFollower the last one to do so.
+	roleSuccessor role = "successor"
+	roleFollower  role = "follower"
 )
 
 const pollInterval = 10 * time.Millisecond
@@ -53,14 +51,11 @@ func (r *run) findNode(selected role) *localcell.Node {
 	var status api.Status
 	r.waitUntil("a control leader is known", func() bool {
 		status = r.getStatus(r.members[0])
-		return status.ControlLeader != ""
+		return slices.ContainsFunc(r.members, func(node *localcell.Node) bool { return node.Name == status.ControlLeader })
 	})
-	ranks := map[string]int{status.ControlLeader: len(status.Shards) + 1}
-	for _, shard := range status.Shards {
-		ranks[shard.Leader]++
-	}
-	nodes := slices.SortedStableFunc(slices.Values(r.members), func(a, b *localcell.Node) int { return cmp.Compare(ranks[a.Name], ranks[b.Name]) })
-	return nodes[map[role]int{roleFollower: 0, roleShardLeader: len(nodes) - 2, roleControlLeader: len(nodes) - 1}[selected]]
+	leader := r.members[slices.IndexFunc(r.members, func(node *localcell.Node) bool { return node.Name == status.ControlLeader })]
+	followers := r.listOtherMembers(leader)
+	return map[role]*localcell.Node{roleLeader: leader, roleSuccessor: followers[0], roleFollower: followers[len(followers)-1]}[selected]
 }
 
 func (r *run) listOtherMembers(excluded ...*localcell.Node) []*localcell.Node {
@@ -124,4 +119,13 @@ func (r *run) runCommand(arguments ...string) {
 	}
 	output, err := command.CombinedOutput()
 	require.NoError(r, err, "plimsoll %v: %s", arguments, output)
+}
+
+// countLogMessages counts message in the logs of all runs of all nodes.
+func (r *run) countLogMessages(message string) (count int) {
+	for _, node := range r.cell.Nodes {
+		content, _ := os.ReadFile(node.LogPath) // A node that has never run has no log.
+		count += strings.Count(string(content), message)
+	}
+	return count
 }

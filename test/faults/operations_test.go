@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/faults/history"
 )
 
@@ -25,10 +25,10 @@ func changeMembership(r *run) {
 	// The cell survives this only if both new members vote.
 	r.injectFault(killFault, "two first members,", r.members[:2]...)
 
-	r.removeMember(r.findNode(roleControlLeader))
+	r.removeMember(r.findNode(roleLeader))
 	r.removeMember(r.members[0])
 
-	dead := r.findNode(roleShardLeader)
+	dead := r.findNode(roleSuccessor)
 	r.killNodes(dead)
 	r.members = r.listOtherMembers(dead)
 	r.addMember(r.spares[2], dead)
@@ -68,10 +68,11 @@ func (r *run) removeMember(node *localcell.Node) {
 // restoreBackups restores a backup that was taken under load into a second cell, and compares the two cells.
 // Then it replaces every disk of the first cell with a backup of the idle cell, and the load continues on that.
 func restoreBackups(r *run) {
+	r.expectations.HasRestore = true
 	underLoadPath, idlePath := filepath.Join(r.cell.Directory, "under-load.backup"), filepath.Join(r.cell.Directory, "idle.backup")
 	statusBefore, alertsBefore := r.getStatus(r.members[0]), r.readAlerts(r.members[0])
 	r.expectLatency(history.LatencyLimit{Name: "backup", P99: promisedP99}, 0, func() { r.runCommand("backup", underLoadPath) })
-	restored := r.createCell(r)
+	restored := r.createCell(r, r.cellOptions)
 	r.restoreCell(restored, underLoadPath)
 	violationCount := r.compareVerdicts(restored.Nodes[1], statusBefore)
 	require.GreaterOrEqual(r, len(r.readAlerts(restored.Nodes[1])), violationCount, "alert count for the restored violations")
@@ -107,7 +108,7 @@ func (r *run) compareVerdicts(restored *localcell.Node, statusBefore api.Status)
 		expected, err := original.Client.Verdicts(ctx, before.Cluster, 1, end)
 		require.NoError(r, err)
 		actual, err := restored.Client.Verdicts(ctx, before.Cluster, 1, end)
-		require.NoError(r, err)
+		require.NoError(r, err, "log of the restored node:\n%s", restored.ReadLogTail())
 		require.True(r, reflect.DeepEqual(expected, actual), "the restored verdicts of %s differ", before.Cluster)
 		for _, verdict := range actual {
 			violationCount += min(1, len(verdict.Rules))

@@ -3,6 +3,7 @@
 package faults_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -18,8 +19,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
-	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/test/faults/history"
 	"github.com/to-harbor/plimsoll/test/faults/inject"
 	"github.com/to-harbor/plimsoll/test/faults/recorder"
@@ -30,9 +31,13 @@ const shortRatePerCore = 1000
 
 // setup is what a scenario may change before its cell starts.
 type setup struct {
+	t           *testing.T
 	cellOptions localcell.Options
-	fleet       simulator.Config
-	rate        float64
+	// nextBinary is the executable to which a scenario upgrades the nodes.
+	nextBinary              string
+	hasWebhook, hasOperator bool
+	fleet                   simulator.Config
+	rate                    float64
 	// spareCount is the number of nodes that are created but not started. A cell with spares has no proxies.
 	spareCount int
 }
@@ -41,7 +46,6 @@ type setup struct {
 // that the history is still checked, and so that the test of a broken build can expect them.
 type run struct {
 	setup
-	t               *testing.T
 	cell            *localcell.Cell
 	members, spares []*localcell.Node
 	network         *network
@@ -61,35 +65,39 @@ func (r *run) FailNow() { runtime.Goexit() }
 
 // runScenario returns every broken promise and every failed step of s.
 func runScenario(t *testing.T, binary string, s scenario, nodeCount int) error {
-	r := &run{t: t, setup: setup{cellOptions: localcell.Options{Binary: binary, NodeCount: nodeCount, Secure: *secureFlag}}}
+	r := &run{setup: setup{t: t, hasWebhook: *secureFlag, cellOptions: localcell.Options{Binary: binary, NodeCount: nodeCount, Secure: *secureFlag}}}
 	r.rate = simulator.ReferenceRate
 	if testing.Short() {
 		r.rate = min(r.rate, float64(shortRatePerCore*runtime.GOMAXPROCS(0)))
 	}
 	var err error
-	r.fleet, err = recorder.NewFleetConfig(r.rate / simulator.ReferenceRate)
+	r.fleet, err = recorder.NewFleetConfig(cmp.Or(s.preset, simulator.PresetReference), r.rate/simulator.ReferenceRate)
 	require.NoError(t, err)
 	if s.configureRun != nil {
 		s.configureRun(&r.setup)
 	}
 	webhookAddress := ""
-	if *secureFlag {
+	if r.hasWebhook {
 		webhookAddress = "127.0.0.1:0"
 		keyPath := harness.WriteFile(t, recorder.WebhookSecretName, "whsec_"+base64.StdEncoding.EncodeToString([]byte(rand.Text())))
 		r.cellOptions.Arguments = append(r.cellOptions.Arguments, "--secrets-dir", filepath.Dir(keyPath))
 	}
 	r.startCell()
-	r.recorder, err = recorder.Start(t.Context(), recorder.Options{Client: r.cell.ClientOptions(), Fleet: r.fleet, WebhookAddress: webhookAddress})
+	r.recorder, err = recorder.Start(t.Context(), recorder.Options{Client: r.cell.ClientOptions(), Fleet: r.fleet, WebhookAddress: webhookAddress, HasOperator: r.hasOperator})
 	require.NoError(t, err)
+
+	// A finished parallel test keeps its cleanup functions, and through r the simulated fleet, until its parent ends.
+	defer func() { r.recorder = nil }()
 
 	var steps sync.WaitGroup
 	steps.Go(func() {
 		r.waitUntilHealthy()
-		go recorder.CollectGarbage()
+		prepareMeasurement()
 		r.recorder.SetRate(r.rate)
 		time.Sleep(3 * time.Second)
 		s.injectFaults(r)
 		r.waitUntilHealthy()
+		require.Zero(r, r.countLogMessages("differs from the published result"), "digest mismatches")
 	})
 	steps.Wait()
 	finishTimeout := progressTimeout
@@ -102,7 +110,7 @@ func runScenario(t *testing.T, binary string, s scenario, nodeCount int) error {
 }
 
 func (r *run) startCell() {
-	r.cell = r.createCell(r.t)
+	r.cell = r.createCell(r.t, r.cellOptions)
 	r.members, r.spares = r.cell.Nodes[:r.cellOptions.NodeCount:r.cellOptions.NodeCount], r.cell.Nodes[r.cellOptions.NodeCount:]
 	if r.spareCount == 0 {
 		r.network = startProxies(r.t, r.members)
@@ -114,8 +122,8 @@ func (r *run) startCell() {
 }
 
 // createCell returns a cell whose nodes have empty fault files and are not started.
-func (r *run) createCell(t require.TestingT) *localcell.Cell {
-	cell, err := localcell.New(r.cellOptions)
+func (r *run) createCell(t require.TestingT, options localcell.Options) *localcell.Cell {
+	cell, err := localcell.New(options)
 	require.NoError(t, err)
 	r.t.Cleanup(func() { require.NoError(r.t, cell.Close()) })
 	for range r.spareCount {
@@ -190,4 +198,11 @@ func (r *run) expectUncheckedAfter(delay time.Duration, name string, duration ti
 	r.expectations.UncheckedPeriods = append(r.expectations.UncheckedPeriods, history.UncheckedPeriod{
 		Name: name, Interval: history.Interval{Start: start, End: r.recorder.Now()}, Delay: delay, Nodes: listURLs(nodes),
 	})
+}
+
+// prepareMeasurement trades the recorder's memory for its latency, unless the run is short and measures none.
+func prepareMeasurement() {
+	if !testing.Short() {
+		go recorder.CollectGarbage()
+	}
 }

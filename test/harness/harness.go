@@ -3,6 +3,9 @@ package harness
 
 import (
 	"context"
+	"flag"
+	"fmt"
+	"io/fs"
 	"log"
 	"os"
 	"os/exec"
@@ -11,11 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 )
 
 // WaitTimeout and PollInterval apply to a test that waits for a cell.
@@ -29,6 +34,12 @@ var Binary string
 
 // RunTests is the body of TestMain.
 func RunTests(m *testing.M, buildFlags ...string) {
+	flag.StringVar(&Binary, "binary", "", "absolute `path` of the executable to test instead of a build of this source, such as an earlier release")
+	flag.Parse()
+	if Binary != "" {
+		m.Run()
+		return
+	}
 	directory, err := os.MkdirTemp("", "plimsoll-test-")
 	if err != nil {
 		log.Panic(err)
@@ -89,4 +100,31 @@ func WriteFile(t testing.TB, name, content string) string {
 func WaitUntil(t testing.TB, check func(*assert.CollectT)) {
 	t.Helper()
 	require.EventuallyWithT(t, check, WaitTimeout, PollInterval)
+}
+
+// PauseNode returns once the process of node has stopped. SIGSTOP is asynchronous: on a busy machine, the other
+// threads serve requests until one has handled the signal.
+func PauseNode(t testing.TB, node *localcell.Node) {
+	t.Helper()
+	require.NoError(t, node.Pause())
+	WaitUntil(t, func(t *assert.CollectT) {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID()))
+		require.NoError(t, err)
+		require.Contains(t, string(status), "State:\tT")
+	})
+}
+
+// HashFiles returns the checksum of each file below directory, by its relative path.
+func HashFiles(t testing.TB, directory string) map[string]uint64 {
+	t.Helper()
+	checksums, root := map[string]uint64{}, os.DirFS(directory)
+	require.NoError(t, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := fs.ReadFile(root, path)
+		checksums[path] = xxh3.Hash(content)
+		return err
+	}))
+	return checksums
 }

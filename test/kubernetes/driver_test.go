@@ -3,7 +3,6 @@
 package kubernetes
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -13,8 +12,8 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/display"
-	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
@@ -122,10 +121,11 @@ func TestSchedulerOvercommitRaisesOneAlertThatNamesRepublish(t *testing.T) {
 	}
 }
 
-func TestIncompleteAndOversizedPoolsRaiseNoFalseCriticalAlert(t *testing.T) {
+func TestIncompleteAndOversizedPoolsRaiseNoFalseAlert(t *testing.T) {
 	t.Parallel()
 	e := startEnvironment(t, controlplane.Options{WithControllers: true})
 	e.startBothAgents()
+	attachedRevision := e.waitUntilCurrent(bothClusters...)
 
 	// Only the first slice of generation 2 exists. Its limit fits both devices, and that of generation 1 only one.
 	first, second := kubetest.NewSlicePair("incomplete", 1)
@@ -142,9 +142,17 @@ func TestIncompleteAndOversizedPoolsRaiseNoFalseCriticalAlert(t *testing.T) {
 	e.runPodOnNode("acme", "second", "incomplete")
 	e.waitUntilCurrent(bothClusters...)
 	for _, cluster := range bothClusters {
-		alerts := e.listAlerts(cluster)
-		require.Len(t, alerts, 1)
-		require.Equal(t, []api.Rule{api.RuleUnknownDevice}, alerts[0].Rules)
-		require.Contains(t, fmt.Sprint(e.readStatus(cluster).Coverage), kubetest.Driver+"/oversized")
+		require.Empty(t, e.listAlerts(cluster))
+		require.Empty(t, e.listLostWindows(cluster, attachedRevision))
 	}
+}
+
+func TestScanAppliesTheExceptionsOfItsConfiguration(t *testing.T) {
+	t.Parallel()
+	e := startEnvironment(t, controlplane.Options{WithControllers: true})
+	e.injectBug(droppedDevice, "node")
+	harness.RunCommand(t, 1, "scan", "--kubeconfig="+e.Kubeconfig)
+	const exception = "exceptions: [{rule: unknown-device, reason: known, expires: 2100-01-01T00:00:00Z}]"
+	_, summary := harness.RunCommand(t, 0, "scan", "--kubeconfig="+e.Kubeconfig, "--config", harness.WriteFile(t, "config.yaml", exception))
+	require.Contains(t, summary, "Findings that an exception covers: 1")
 }

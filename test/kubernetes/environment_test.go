@@ -19,8 +19,8 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 	"github.com/to-harbor/plimsoll/test/kubernetes/workload"
@@ -30,9 +30,14 @@ import (
 const (
 	apiServerCluster = "apiserver"
 	etcdCluster      = "etcd"
+	// revisionsCluster is that of the API server source with the revision proof.
+	revisionsCluster = "revisions"
 )
 
-var bothClusters = []string{apiServerCluster, etcdCluster}
+var (
+	bothClusters = []string{apiServerCluster, etcdCluster}
+	allClusters  = []string{apiServerCluster, etcdCluster, revisionsCluster}
+)
 
 // environment is a control plane with the tenants acme and globex, and a cell.
 type environment struct {
@@ -41,9 +46,13 @@ type environment struct {
 	kubelets *workload.Kubelets
 	cell     *localcell.Cell
 	// servers is the value of --server.
-	servers     string
-	cellClient  *client.Client
-	nodeClients []*client.Client
+	servers string
+	// credentialArguments are the flags that a command needs for a cell with TLS and tokens.
+	credentialArguments []string
+	cellClient          *client.Client
+	nodeClients         []*client.Client
+	// auditAddress is where an agent of the chart receives the audit webhook.
+	auditAddress string
 }
 
 func startEnvironment(t testing.TB, options controlplane.Options) *environment {
@@ -82,11 +91,14 @@ func (e *environment) createTenantNamespace(name, tenant string) {
 	e.CreateObjects(kubetest.NewNamespace(name, tenant), kubetest.NewPolicy(name, "default-deny"))
 }
 
-// buildAgentCommand returns the command line, without a destination, of the agent of one of bothClusters.
+// buildAgentCommand returns the command line, without a destination, of the agent of one of allClusters.
 func (e *environment) buildAgentCommand(cluster string) []string {
 	command := []string{harness.Binary, "agent", "--cluster=" + cluster, "--kubeconfig=" + e.Kubeconfig}
 	if cluster == etcdCluster {
 		command = append(command, e.Etcd.ListAgentArguments()...)
+	}
+	if cluster == revisionsCluster {
+		command = append(command, "--order-proof=revisions")
 	}
 	return command
 }
@@ -100,6 +112,14 @@ func (e *environment) startBothAgents() []*controlplane.Program {
 	agents := []*controlplane.Program{e.startAgent(apiServerCluster), e.startAgent(etcdCluster)}
 	e.waitUntilCurrent(bothClusters...)
 	return agents
+}
+
+// startAllAgents starts one agent for each of allClusters, and waits until they are current.
+func (e *environment) startAllAgents() {
+	for _, cluster := range allClusters {
+		e.startAgent(cluster)
+	}
+	e.waitUntilCurrent(allClusters...)
 }
 
 // startRecorder starts `plimsoll agent --output` and waits for its snapshot.

@@ -4,6 +4,7 @@ package kubernetes
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,13 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 	authenticationv1 "k8s.io/api/authentication/v1"
 	corev1 "k8s.io/api/core/v1"
+	rbacv1 "k8s.io/api/rbac/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/security"
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
@@ -45,12 +47,16 @@ func TestChartsInstallWorkingCellAndAgents(t *testing.T) {
 	e.connectToCell(e.installCell(clientOptions))
 	e.installAgent(apiServerCluster)
 	e.installAgent(etcdCluster, "etcd.endpoints={"+e.Etcd.URL+"}", "etcd.tlsSecret=etcd")
-	e.waitUntilCurrent(bothClusters...)
+	address := e.installAgent(revisionsCluster, "orderProof=revisions", `revisionProof.extraResources.node\.k8s\.io={runtimeclasses}`)
+	status := waitForAgentStatus(t, address, "order proof: revisions, with watches of 30 other kinds")
+	require.NotContains(t, status, "runtimeclasses")
+	waitForAgentStatus(t, address, "not watched: storageclasses.storage.k8s.io (forbidden)")
+	e.waitUntilCurrent(allClusters...)
 
 	bug := e.injectBug(droppedDevice, "node")
 	e.triggerOvercommit(bug)
-	e.waitUntilCurrent(bothClusters...)
-	for _, cluster := range bothClusters {
+	e.waitUntilCurrent(allClusters...)
+	for _, cluster := range allClusters {
 		alerts := e.listAlerts(cluster)
 		require.Len(t, alerts, 1)
 		requireOvercommitAlert(t, bug, alerts[0])
@@ -65,6 +71,22 @@ func TestChartsRequireCredentials(t *testing.T) {
 	t.Parallel()
 	for chart, expectedMessage := range map[string]string{"plimsoll": "tlsSecret is required", "plimsoll-agent": "credentialsSecret is required"} {
 		message := runHelm(t, 1, "template", chartDirectory+chart, "--set=image.repository=plimsoll,cluster=eu-1,servers={https://cell}")
+		require.Contains(t, message, expectedMessage)
+	}
+}
+
+func TestAgentChartRefusesInvalidOrderProof(t *testing.T) {
+	t.Parallel()
+	for values, expectedMessage := range map[string]string{
+		`"orderProof": "fast"`: "neither bookmarks nor revisions",
+		`"orderProof": "revisions", "etcd": {"endpoints": ["https://etcd"], "tlsSecret": "etcd"}`: "does not apply with etcd.endpoints",
+		`"orderProof": "revisions", "revisionProof": {"extraResources": {"": ["secrets"]}}`:       "must not include Secrets",
+		`"orderProof": "revisions", "revisionProof": {"extraResources": {"*": ["*"]}}`:            "must not include Secrets",
+	} {
+		path := filepath.Join(t.TempDir(), "values.json")
+		require.NoError(t, os.WriteFile(path, []byte("{"+values+"}"), 0o600))
+		message := runHelm(t, 1, "template", chartDirectory+"plimsoll-agent", "--values="+path,
+			"--set=image.repository=plimsoll,cluster=eu-1,servers={https://cell},credentialsSecret=credentials")
 		require.Contains(t, message, expectedMessage)
 	}
 }
@@ -85,7 +107,7 @@ func (e *environment) createChartSecrets() client.Options {
 	directory := e.t.TempDir()
 	authority, tokensFile, agentToken := filepath.Join(directory, "ca.crt"), filepath.Join(directory, "tokens.yaml"), filepath.Join(directory, "token")
 	harness.RunCommand(e.t, 0, append([]string{"certs", "--dir=" + directory}, cellPods...)...)
-	writeToken, _ := harness.RunCommand(e.t, 0, "tokens", "create", "agent", "--file="+tokensFile, "--role=write", "--cluster="+strings.Join(bothClusters, ","))
+	writeToken, _ := harness.RunCommand(e.t, 0, "tokens", "create", "agent", "--file="+tokensFile, "--role=write", "--cluster="+strings.Join(allClusters, ","))
 	readToken, _ := harness.RunCommand(e.t, 0, "tokens", "create", "reader", "--file="+tokensFile, "--role=read")
 	require.NoError(e.t, os.WriteFile(agentToken, []byte(writeToken), 0o600))
 
@@ -126,6 +148,8 @@ func (e *environment) installCell(options client.Options) client.Options {
 	e.installChart("plimsoll", cellRelease, "tlsSecret=tls", "tokensSecret=tokens", "receiversSecret=receivers")
 	set, err := e.Client.AppsV1().StatefulSets(chartNamespace).Get(e.t.Context(), cellRelease, metav1.GetOptions{})
 	require.NoError(e.t, err)
+	// With RollingUpdate and podManagementPolicy Parallel, the controller replaces a pod while another is down.
+	require.EqualValues(e.t, "OnDelete", set.Spec.UpdateStrategy.Type)
 	require.Len(e.t, cellPods, int(*set.Spec.Replicas))
 	peerAddresses := map[string]string{}
 	var peerReplacements []string
@@ -142,14 +166,30 @@ func (e *environment) installCell(options client.Options) client.Options {
 	return options
 }
 
-func (e *environment) installAgent(cluster string, values ...string) {
+// installAgent returns the address of the agent's probes.
+func (e *environment) installAgent(cluster string, values ...string) string {
 	e.installChart("plimsoll-agent", cluster, append(values, "cluster="+cluster, "credentialsSecret=credentials", "servers={"+e.servers+"}")...)
 	deployment, err := e.Client.AppsV1().Deployments(chartNamespace).Get(e.t.Context(), cluster, metav1.GetOptions{})
 	require.NoError(e.t, err)
 	spec := deployment.Spec.Template.Spec
 	token, err := e.Client.CoreV1().ServiceAccounts(chartNamespace).CreateToken(e.t.Context(), spec.ServiceAccountName, &authenticationv1.TokenRequest{}, metav1.CreateOptions{})
 	require.NoError(e.t, err)
-	controlplane.StartProgram(e.t, append(e.buildContainerCommand(spec), "--kubeconfig="+e.WriteKubeconfig(token.Status.Token))...)
+	address := controlplane.ReserveAddress(e.t)
+	controlplane.StartProgram(e.t, append(e.buildContainerCommand(spec, "0.0.0.0:7422", address, "0.0.0.0:7423", e.auditAddress), "--kubeconfig="+e.WriteKubeconfig(token.Status.Token))...)
+	for _, probe := range []*corev1.Probe{spec.Containers[0].LivenessProbe, spec.Containers[0].ReadinessProbe} {
+		controlplane.WaitForSuccess(e.t, func() error {
+			response, err := http.Get("http://" + address + probe.HTTPGet.Path)
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusOK {
+				return fmt.Errorf("%s answered %s", probe.HTTPGet.Path, response.Status)
+			}
+			return nil
+		})
+	}
+	return address
 }
 
 // buildContainerCommand checks that the API server admits a pod of spec, and returns its command line for this host.
@@ -182,24 +222,28 @@ func (e *environment) buildContainerCommand(spec corev1.PodSpec, replacements ..
 	return command
 }
 
-// requireLeastPrivilege checks that the role of release grants nothing but the reads of commit.AllKinds, and that
+// requireLeastPrivilege checks that the role of release grants nothing but the reads of adapters.ListKinds, and that
 // the agent states what it loses without one of the rules.
 func (e *environment) requireLeastPrivilege(release string) {
 	role, err := e.Client.RbacV1().ClusterRoles().Get(e.t.Context(), chartNamespace+"-"+release, metav1.GetOptions{})
 	require.NoError(e.t, err)
-	var granted []schema.GroupResource
+	var granted, needed []string
 	for _, rule := range role.Rules {
 		require.Equal(e.t, []string{"list", "watch"}, rule.Verbs)
 		require.Len(e.t, rule.APIGroups, 1)
 		for _, resource := range rule.Resources {
-			granted = append(granted, schema.GroupResource{Group: rule.APIGroups[0], Resource: resource})
+			granted = append(granted, schema.GroupResource{Group: rule.APIGroups[0], Resource: resource}.String())
 		}
 	}
-	require.Equal(e.t, fmt.Sprint(commit.AllKinds), fmt.Sprint(granted))
+	for _, kind := range adapters.ListKinds() {
+		needed = append(needed, kind.String())
+	}
+	require.ElementsMatch(e.t, needed, granted)
 
-	role.Rules = slices.Delete(role.Rules, 1, 2)
+	index := slices.IndexFunc(role.Rules, func(rule rbacv1.PolicyRule) bool { return rule.APIGroups[0] == "networking.k8s.io" })
+	role.Rules[index].Verbs = []string{"list"}
 	e.ReplaceObject("administrator", role)
 	e.waitForStatus(release, func(status api.ClusterStatus) bool {
-		return strings.Contains(fmt.Sprint(status.Coverage), "do not permit listing networkpolicies")
+		return strings.Contains(fmt.Sprint(status.Coverage), "do not permit watching networkpolicies")
 	})
 }

@@ -3,6 +3,7 @@
 package kubernetes
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,7 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
@@ -31,34 +32,15 @@ func BenchmarkCommitToAlert(b *testing.B) {
 	}
 	e.waitForCreatedPods(e.startChurn(200*time.Millisecond, 0), 100)
 
-	// times maps a revision, an alert ID or a node name to the time of its commit, receipt or submission.
-	var times sync.Map
-	go func() {
-		for response := range e.Etcd.Client.Watch(b.Context(), "/registry/resourceclaims/", clientv3.WithPrefix()) {
-			for _, event := range response.Events {
-				times.Store(event.Kv.ModRevision, time.Now())
-			}
-		}
-	}()
-	go func() {
-		// If the feed fails, getTime times out.
-		_ = e.cellClient.FollowAlerts(b.Context(), api.AlertQuery{}, func(alert api.Alert) error {
-			times.Store(alert.ID, time.Now())
-			return nil
-		})
-	}()
-	getTime := func(key any) time.Time {
-		require.Eventually(b, func() bool { _, found := times.Load(key); return found }, controlplane.WaitTimeout, time.Millisecond)
-		value, _ := times.Load(key)
-		return value.(time.Time)
-	}
+	commitTimes, alertTimes := e.recordCommitTimes("/registry/resourceclaims/"), e.recordAlertTimes(b.Context(), "")
+	submitTimes := map[string]time.Time{}
 
 	first, startTime := e.waitUntilCurrent(bothClusters...), time.Now()
 	bugsByNode := map[string]injectedBug{}
 	for index, bug := range bugs {
 		dueTime := startTime.Add(time.Duration(index) * submitInterval)
 		time.Sleep(time.Until(dueTime))
-		times.Store(bug.node, dueTime)
+		submitTimes[bug.node] = dueTime
 		bugsByNode[bug.node] = bug
 		e.CreateObjects(restrictToNode(kubetest.NewPod("acme", bug.node, "100m", bug.node), bug.node))
 	}
@@ -74,12 +56,47 @@ func BenchmarkCommitToAlert(b *testing.B) {
 		for _, alert := range alerts {
 			bug := bugsByNode[alert.Evidence[0].Node]
 			requireOvercommitAlert(b, bug, alert)
-			fromCommit = append(fromCommit, getTime(alert.ID).Sub(getTime(alert.Version)))
-			fromSubmit = append(fromSubmit, getTime(alert.ID).Sub(getTime(bug.node)))
+			receivedAt := waitForTime(b, alertTimes, alert.ID)
+			fromCommit = append(fromCommit, receivedAt.Sub(waitForTime(b, commitTimes, alert.Version)))
+			fromSubmit = append(fromSubmit, receivedAt.Sub(submitTimes[bug.node]))
 		}
 		reportLatencies(b, cluster+"-commit", fromCommit)
 		reportLatencies(b, cluster+"-submit", fromSubmit)
 	}
+}
+
+// recordCommitTimes maps the revision of each later write below keyPrefix to the time at which a direct etcd watch delivers it.
+func (e *environment) recordCommitTimes(keyPrefix string) *sync.Map {
+	var times sync.Map
+	responses := e.Etcd.Client.Watch(e.t.Context(), keyPrefix, clientv3.WithPrefix())
+	go func() {
+		for response := range responses {
+			for _, event := range response.Events {
+				times.Store(event.Kv.ModRevision, time.Now())
+			}
+		}
+	}()
+	return &times
+}
+
+// recordAlertTimes maps the ID of each alert of cluster, or of all if it is empty, to its arrival on the feed.
+func (e *environment) recordAlertTimes(ctx context.Context, cluster string) *sync.Map {
+	var times sync.Map
+	go func() {
+		// If the feed fails, waitForTime times out.
+		_ = e.cellClient.FollowAlerts(ctx, api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: cluster}}, func(alert api.Alert) error {
+			times.Store(alert.ID, time.Now())
+			return nil
+		})
+	}()
+	return &times
+}
+
+// waitForTime returns the time.Time under key, once there is one.
+func waitForTime(t testing.TB, times *sync.Map, key any) time.Time {
+	require.Eventually(t, func() bool { _, found := times.Load(key); return found }, controlplane.WaitTimeout, time.Millisecond, "no time for %v", key)
+	value, _ := times.Load(key)
+	return value.(time.Time)
 }
 
 func reportLatencies(b *testing.B, name string, latencies []time.Duration) {

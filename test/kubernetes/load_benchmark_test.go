@@ -5,8 +5,8 @@ package kubernetes
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,9 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/rest"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
@@ -63,16 +64,17 @@ func BenchmarkLargeCluster(b *testing.B) {
 	stored, err := e.Etcd.Client.Get(b.Context(), "/registry/pods/acme/resident-0")
 	require.NoError(b, err)
 	b.ReportMetric(float64(len(stored.Kvs[0].Value)), "pod-bytes")
-	var agents []*controlplane.Program
-	for _, cluster := range bothClusters {
-		startTime, serverCPU := time.Now(), e.readControlPlaneCPU()
-		agent := e.startAgent(cluster)
-		e.waitUntilCurrent(cluster)
+	e.alternateSources(bothClusters, func(s measuredSource, cluster string) {
+		serverCPU, startTime := s.readControlPlaneCPU(), time.Now()
+		agent := s.startSourceAgent(cluster)
+		s.waitUntilCurrent(cluster)
 		b.ReportMetric(time.Since(startTime).Seconds(), cluster+"-attach-s")
 		b.ReportMetric(readCPUSeconds(b, agent), cluster+"-attach-cpu-s")
-		b.ReportMetric(e.readControlPlaneCPU()-serverCPU, cluster+"-attach-control-plane-cpu-s")
-		agents = append(agents, agent)
-	}
+		b.ReportMetric(s.readControlPlaneCPU()-serverCPU, cluster+"-attach-control-plane-cpu-s")
+		b.ReportMetric(readPeakMiB(b, agent), cluster+"-attach-peak-MiB")
+		require.NoError(b, agent.Stop())
+	})
+	agents := e.startBothAgents()
 	reportAgentUsage := measureAgentUsage(b, "idle", agents)
 	time.Sleep(10 * time.Second)
 	reportAgentUsage()
@@ -192,11 +194,15 @@ func measureAgentUsage(b *testing.B, phase string, agents []*controlplane.Progra
 		for index, agent := range agents {
 			name := bothClusters[index] + "-" + phase
 			b.ReportMetric((readCPUSeconds(b, agent)-startCPU[index])/time.Since(startTime).Seconds(), name+"-cores")
-			status, err := openProcess(b, agent).NewStatus()
-			require.NoError(b, err)
-			b.ReportMetric(float64(status.VmHWM>>20), name+"-peak-MiB")
+			b.ReportMetric(readPeakMiB(b, agent), name+"-peak-MiB")
 		}
 	}
+}
+
+func readPeakMiB(t testing.TB, program *controlplane.Program) float64 {
+	status, err := openProcess(t, program).NewStatus()
+	require.NoError(t, err)
+	return float64(status.VmHWM >> 20)
 }
 
 func openProcess(t testing.TB, program *controlplane.Program) procfs.Proc {
@@ -212,17 +218,34 @@ func readCPUSeconds(t testing.TB, program *controlplane.Program) float64 {
 }
 
 func (e *environment) readControlPlaneCPU() float64 {
-	return readCPUSeconds(e.t, e.APIServer) + readCPUSeconds(e.t, e.Etcd.Program)
+	const name = "process_cpu_seconds_total"
+	etcdClient := &http.Client{Transport: &http.Transport{TLSClientConfig: e.Etcd.TLS, DisableKeepAlives: true}}
+	return e.readAPIServerCounter(name) + e.readCounter(etcdClient, e.Etcd.URL, name)
 }
 
-func (e *environment) readRequestCount() (count float64) {
-	text, err := e.Client.CoreV1().RESTClient().Get().AbsPath("/metrics").DoRaw(e.t.Context())
+func (e *environment) readRequestCount() float64 {
+	return e.readAPIServerCounter("apiserver_request_total")
+}
+
+func (e *environment) readAPIServerCounter(name string) float64 {
+	httpClient, err := rest.HTTPClientFor(e.Config)
 	require.NoError(e.t, err)
+	return e.readCounter(httpClient, e.Config.Host, name)
+}
+
+// readCounter returns the sum of all series of the Prometheus counter name.
+func (e *environment) readCounter(httpClient *http.Client, serverURL, name string) (sum float64) {
+	request, err := http.NewRequestWithContext(e.t.Context(), http.MethodGet, serverURL+"/metrics", nil)
+	require.NoError(e.t, err)
+	response, err := httpClient.Do(request)
+	require.NoError(e.t, err)
+	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(strings.NewReader(string(text)))
+	families, err := parser.TextToMetricFamilies(response.Body)
 	require.NoError(e.t, err)
-	for _, metric := range families["apiserver_request_total"].GetMetric() {
-		count += metric.GetCounter().GetValue()
+	require.Contains(e.t, families, name)
+	for _, metric := range families[name].GetMetric() {
+		sum += metric.GetCounter().GetValue()
 	}
-	return count
+	return sum
 }

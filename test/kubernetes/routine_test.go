@@ -18,7 +18,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 	"github.com/to-harbor/plimsoll/test/kubernetes/workload"
 	"github.com/to-harbor/plimsoll/test/recording"
@@ -68,8 +68,9 @@ func TestRoutineWorkRaisesNoFalseCriticalAlert(t *testing.T) {
 	e := startEnvironment(t, controlplane.Options{WithControllers: true})
 	history := e.recordClaimHistory()
 	e.startBothAgents()
+	e.startAgent(revisionsCluster)
 	etcdRecorder, etcdPath := e.startRecorder(etcdCluster)
-	first := e.waitUntilCurrent(bothClusters...)
+	first := e.waitUntilCurrent(allClusters...)
 	churn := e.startChurn(200*time.Millisecond, 3)
 	e.waitForCreatedPods(churn, 100)
 	apiServerRecorder, apiServerPath := e.startRecorder(apiServerCluster)
@@ -89,11 +90,12 @@ func TestRoutineWorkRaisesNoFalseCriticalAlert(t *testing.T) {
 	e.waitForCreatedPods(churn, routinePodCount)
 	churn.Stop()
 
-	last := e.waitUntilCurrent(bothClusters...)
+	last := e.waitUntilCurrent(allClusters...)
 	verdicts := e.readVerdicts(etcdCluster, first, last)
 	require.Greater(t, len(verdicts), 2*routinePodCount)
 	require.Equal(t, verdicts, e.readVerdicts(apiServerCluster, first, last))
-	for _, cluster := range bothClusters {
+	require.Equal(t, verdicts, e.readVerdicts(revisionsCluster, first, last))
+	for _, cluster := range allClusters {
 		require.Empty(t, e.listLostWindows(cluster, first))
 	}
 	t.Logf("%d pods, %d revisions, %d actions", churn.CreatedCount.Load(), last-first, len(verdicts))

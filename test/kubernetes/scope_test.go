@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,35 +13,20 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
-
-const pluginPolicyDefinition = `
-apiVersion: apiextensions.k8s.io/v1
-kind: CustomResourceDefinition
-metadata: {name: ciliumnetworkpolicies.cilium.io}
-spec:
-  group: cilium.io
-  scope: Namespaced
-  names: {kind: CiliumNetworkPolicy, plural: ciliumnetworkpolicies}
-  versions: [{name: v2, served: true, storage: true, schema: {openAPIV3Schema: {type: object}}}]
-`
 
 func TestCoverageIsStatedAndSuppressesOnlyItsRules(t *testing.T) {
 	t.Parallel()
 	e := startEnvironment(t, controlplane.Options{APIServerArguments: []string{"--runtime-config=resource.k8s.io/v1=false"}})
 	e.startBothAgents()
-	e.CreateObjects(controlplane.ParseManifest(t, pluginPolicyDefinition)...)
 	for _, cluster := range bothClusters {
-		status := e.waitForStatus(cluster, func(status api.ClusterStatus) bool {
-			return strings.Contains(fmt.Sprint(status.Coverage), "ciliumnetworkpolicies.cilium.io")
-		})
-		require.Contains(t, fmt.Sprint(status.Coverage), "does not serve resourceslices")
+		require.Contains(t, fmt.Sprint(e.readStatus(cluster).Coverage), "does not serve resourceslices")
 	}
 
-	// The pod has a claim that the agent cannot read, has no NetworkPolicy, and does not fit its node.
+	// The pod has a claim that the agent cannot read, and does not fit its node.
 	pod := kubetest.NewPod("initech", "web", "100", "gpu")
 	e.CreateObjects(kubetest.NewNamespace("initech", "initech"), kubetest.NewNode("node", "8"), pod)
 	binding := &corev1.Binding{ObjectMeta: pod.ObjectMeta, Target: corev1.ObjectReference{Name: "node"}}

@@ -5,6 +5,7 @@ package kubernetes
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,11 +14,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/to-harbor/plimsoll/internal/kube/commit"
-	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
-	"github.com/to-harbor/plimsoll/internal/kube/merge"
-	"github.com/to-harbor/plimsoll/internal/kube/source/apiserver"
-	"github.com/to-harbor/plimsoll/internal/kube/source/etcd"
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/apiserver"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/etcd"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/source/kube/merge"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
@@ -62,12 +65,13 @@ func TestSourcesResumeAfterBackpressureAndDetectSharedRevision(t *testing.T) {
 	require.NoError(t, err)
 	defer etcdSource.Close()
 
+	kinds := slices.DeleteFunc(adapters.ListKinds(), func(kind *commit.Kind) bool { return kind.IsCustom })
 	for sourceIndex, source := range []commit.Source{apiServerSource, etcdSource} {
 		ctx, cancel := context.WithTimeout(t.Context(), controlplane.WaitTimeout)
 		defer cancel()
-		receiver := &blockingReceiver{Merger: merge.New(commit.AllKinds, plane.Etcd.ReadRevision())}
+		receiver := &blockingReceiver{Merger: merge.New(kinds, plane.Etcd.ReadRevision())}
 		watch, ctx := errgroup.WithContext(ctx)
-		watch.Go(func() error { return source.WatchCommits(ctx, commit.AllKinds, receiver) })
+		watch.Go(func() error { return source.WatchCommits(ctx, kinds, receiver) })
 		var expected, actual []int64
 		for index := range 20 {
 			expected = append(expected, plane.CreateObjects(kubetest.NewNode(fmt.Sprint("node-", sourceIndex, "-", index), "8")))
@@ -87,6 +91,6 @@ func TestSourcesResumeAfterBackpressureAndDetectSharedRevision(t *testing.T) {
 		}
 		_, err = plane.Etcd.Client.Delete(t.Context(), "/registry/minions/", clientv3.WithPrefix())
 		require.NoError(t, err)
-		require.ErrorIs(t, watch.Wait(), commit.ErrHistoryLost)
+		require.ErrorIs(t, watch.Wait(), stream.ErrHistoryLost)
 	}
 }

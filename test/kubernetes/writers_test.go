@@ -11,7 +11,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
-	"github.com/to-harbor/plimsoll/internal/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
 
 const writerCount = 128
@@ -39,11 +39,15 @@ func (e *environment) createBoundPod(ctx context.Context, name string, index int
 	for variable := range 25 {
 		pod.Spec.Containers[0].Env = append(pod.Spec.Containers[0].Env, corev1.EnvVar{Name: fmt.Sprint("SETTING_", variable), Value: name})
 	}
+	return e.createAndBindPod(ctx, pod, fmt.Sprint("node-", index%largeNodeCount))
+}
+
+func (e *environment) createAndBindPod(ctx context.Context, pod *corev1.Pod, node string) error {
 	pods := e.Client.CoreV1().Pods(pod.Namespace)
 	if _, err := pods.Create(ctx, pod, metav1.CreateOptions{}); err != nil {
 		return err
 	}
-	target := corev1.ObjectReference{Name: fmt.Sprint("node-", index%largeNodeCount)}
+	target := corev1.ObjectReference{Name: node}
 	return pods.Bind(ctx, &corev1.Binding{ObjectMeta: pod.ObjectMeta, Target: target}, metav1.CreateOptions{})
 }
 

@@ -1,97 +1,241 @@
 package model
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 )
 
+// effects is what the rules need to know of an action besides the states before and after it.
+type effects struct {
+	version            int64
+	writer             string
+	isSnapshot         bool
+	isCrossTenantWrite bool
+	// lastBinds and lastCharges have the last body that changed each pod and holder.
+	lastBinds         map[string]*action.Bind
+	lastCharges       map[string]*action.PutCharges
+	adoptedNamespaces set[string]
+	// replacedNodes has the nodes that got a new UID while they had pods.
+	replacedNodes set[string]
+	// replacedCounters has the named counters that got a new UID.
+	replacedCounters set[namedKey]
+	erasedVolumes    []namedKey
+	rejections       []*action.Reject
+}
+
+// AdvanceClock sets the time at which later actions are applied.
+func (l *Ledger) AdvanceClock(now time.Time) { l.now = now }
+
 // Apply applies the next action of the cluster and returns the rules that it breaks, sorted.
-// A snapshot must hold the objects of all its parts.
+// A snapshot or transaction must hold the bodies of all its parts.
 func (l *Ledger) Apply(next *action.Action) []api.Rule {
-	broken := set[api.Rule]{}
-	owner, isOwned := l.findWrittenOwner(next.Body)
-	broken.addIf(isOwned && next.Tenant != "" && next.Tenant != owner, api.RuleCrossTenantWrite)
-
-	before, admittingNodes := l.measureState(), l.findAdmittingNodes(next.Body)
-	l.judgeBody(next.Body, before, broken)
-	l.applyBody(next.Body, broken)
+	done := &effects{
+		version: next.Version, writer: next.Tenant, isSnapshot: next.IsSnapshot(),
+		lastBinds: map[string]*action.Bind{}, lastCharges: map[string]*action.PutCharges{}, adoptedNamespaces: set[string]{},
+		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{},
+	}
+	before := l.measureUnchangedState()
+	l.applyBody(next.Body, done)
+	l.eraseVolumes(done.erasedVolumes)
+	l.forgetUnchargedDefinitions()
 	after := l.measureState()
+	broken := (&comparison{l, done, before, after, set[api.Rule]{}}).findBrokenRules()
 
-	l.judgeCounters(next.Body.Kind(), admittingNodes, before, after, broken)
-	l.judgeNetwork(before, after, broken)
-	if next.Body.Kind() == action.KindSnapshot {
-		judgeSnapshot(admittingNodes, before, after, broken)
-	} else {
-		judgeHolds(before, after, broken)
-	}
-
+	definitionCount := len(l.namespaces) + len(l.nodes) + len(l.pools)
 	l.forgetUnusedObjects(after)
+	l.updateRememberedConditions(before, after, done.isSnapshot)
 	l.updateLimitsAndBaselines(after)
-	for _, gap := range l.coverage {
-		for _, rule := range gap.Rules {
-			delete(broken, api.Rule(rule))
-			if api.Rule(rule) == api.RuleNodeOvercommit {
-				delete(broken, api.RuleAdmissionOvercommit)
-			}
-		}
+	l.lastMeasurement = nil
+	if len(l.namespaces)+len(l.nodes)+len(l.pools) == definitionCount {
+		l.lastMeasurement = after
 	}
+	maps.DeleteFunc(broken, func(rule api.Rule, _ bool) bool { return l.IsUncovered(rule) })
 	return slices.Sorted(maps.Keys(broken))
 }
 
-func (l *Ledger) applyBody(body action.Body, broken set[api.Rule]) {
+// measureUnchangedState is measureState between actions.
+func (l *Ledger) measureUnchangedState() *measurement {
+	if l.lastMeasurement == nil {
+		l.lastMeasurement = l.measureState()
+	}
+	return l.lastMeasurement
+}
+
+// parentRules has the rule whose coverage gaps apply to each rule that replaces it.
+var parentRules = map[api.Rule]api.Rule{
+	api.RuleAdmissionOvercommit:   api.RuleNodeOvercommit,
+	api.RuleAdmissionPortConflict: api.RuleHostPortConflict,
+	api.RuleDedicatedHostAccess:   api.RuleHostAccess,
+}
+
+// IsUncovered reports whether a coverage gap switches a rule off.
+func (l *Ledger) IsUncovered(rule api.Rule) bool {
+	return slices.ContainsFunc(l.coverage, func(gap action.CoverageGap) bool {
+		return slices.Contains(gap.Rules, string(rule)) || slices.Contains(gap.Rules, string(parentRules[rule]))
+	})
+}
+
+func (l *Ledger) applyBody(body action.Body, done *effects) {
+	if owner, isOwned := l.findWrittenOwner(body); isOwned {
+		isForeign := done.writer != "" && done.writer != owner
+		done.isCrossTenantWrite = done.isCrossTenantWrite || isForeign
+		l.recordWrite(body, isForeign)
+	}
 	switch body := body.(type) {
+	case *action.Snapshot:
+		l.applySnapshot(body, done)
+	case *action.Transaction:
+		for _, change := range joinPools(body.Changes) {
+			l.applyBody(change, done)
+		}
+	case *action.PutCoverage:
+		l.coverage = body.Gaps
+	case *action.Reject:
+		done.rejections = append(done.rejections, body)
 	case *action.DeleteNamespace:
 		markDeleted(l.namespaces[body.Name])
 	case *action.DeleteNode:
-		markDeleted(l.nodes[body.Name])
+		l.deleteNode(body.Name)
 	case *action.DeletePool:
-		markDeleted(l.pools[body.Name])
+		l.deletePool(body.Name)
 	case *action.DeletePolicy:
 		delete(l.policies, policyKey{body.Namespace, body.Name})
+	case *action.DeleteCounter:
+		l.deleteCounter(namedKey{body.Family, body.Name})
+	case *action.DeleteCharges:
+		l.deleteCharges(body.Holder, done)
+	case *action.DeleteRoleBinding:
+		delete(l.roleBindings, policyKey{body.Namespace, body.Name})
 	case *action.Allocate:
-		newEntries, droppedCount := l.dropEntries(body)
-		l.addEntries(body.Claim, newEntries)
-		l.judgeAllocation(body.Claim, len(newEntries), droppedCount, broken)
+		l.addEntries(body.Claim, l.dropEntries(body), done.version)
 	case *action.Release:
-		delete(l.claims, body.Claim)
+		l.releaseClaim(body.Claim)
 		l.releaseUnheldDevices()
 	case *action.Bind:
-		l.bindPod(body)
+		l.bindPod(body, done)
 	case *action.Unbind:
 		delete(l.pods, body.Pod)
-	case *action.Snapshot:
-		l.applySnapshot(body)
+		l.updateReleasedClaims()
+	case *action.PutCharges:
+		l.putCharges(body, done)
 	default:
-		l.putObject(body)
+		l.putDefinition(body, done)
 		l.resolvePendingEntries()
 	}
 }
 
-// putObject applies a put_* body and ignores any other.
-func (l *Ledger) putObject(body action.Body) {
+// putDefinition applies a put_* body other than put_charges and put_coverage.
+func (l *Ledger) putDefinition(body action.Body, done *effects) {
 	switch body := body.(type) {
 	case *action.PutNamespace:
-		l.namespaces[body.Name] = &published[action.PutNamespace]{body: body}
+		l.putNamespace(body, done)
 	case *action.PutNode:
-		l.nodes[body.Name] = &published[action.PutNode]{body: body}
+		l.putNode(body, done)
 	case *action.PutPool:
-		l.putPool(body)
+		l.putPool(body, done.version)
 	case *action.PutPolicy:
 		l.policies[policyKey{body.Namespace, body.Name}] = body
 	case *action.PutQuota:
 		l.quotas[body.Tenant] = body.Limits
+	case *action.PutCounter:
+		key := namedKey{body.Family, body.Name}
+		done.replacedCounters.addIf(body.UID != "" && body.UID != l.getDefinition(key).UID, key)
+		l.definitions[key] = &published[action.PutCounter]{body: body}
+	case *action.PutRoleBinding:
+		l.roleBindings[policyKey{body.Namespace, body.Name}] = body
+	default:
+		panic("the model does not handle " + body.Kind().String())
 	}
 }
 
-func (l *Ledger) bindPod(body *action.Bind) {
-	if l.pods[body.Pod] == nil {
-		l.pods[body.Pod] = &pod{namespace: body.Namespace, tenant: l.getNamespaceOwner(body.Namespace)}
+// joinPools replaces each put_pool and its continuations by one. It does not call action.JoinPool, which is under test.
+func joinPools(bodies []action.Body) (joined []action.Body) {
+	for _, body := range bodies {
+		piece, isPool := body.(*action.PutPool)
+		if !isPool || !piece.Continued {
+			joined = append(joined, body)
+			continue
+		}
+		pool := addInventory(*joined[len(joined)-1].(*action.PutPool), piece)
+		pool.DroppedCounters = slices.Concat(pool.DroppedCounters, piece.DroppedCounters)
+		pool.DroppedDevices = slices.Concat(pool.DroppedDevices, piece.DroppedDevices)
+		joined[len(joined)-1] = pool
 	}
-	bound := l.pods[body.Pod]
-	bound.node, bound.requests, bound.claims = body.Node, body.Requests, body.Claims
+	return joined
+}
+
+// mergeLimits returns the union of both, in which later stands.
+func mergeLimits(earlier, later action.Amounts) action.Amounts {
+	limits := map[string]int64{}
+	for _, limit := range slices.Concat(earlier, later) {
+		limits[limit.Name] = limit.Value
+	}
+	return action.NewAmounts(limits)
+}
+
+func (l *Ledger) isAdoptable(name string) bool {
+	return l.namespaces[name] != nil && l.namespaces[name].body.Adoptable
+}
+
+func (l *Ledger) putNamespace(body *action.PutNamespace, done *effects) {
+	wasAdoptable := l.isAdoptable(body.Name)
+	l.namespaces[body.Name] = &published[action.PutNamespace]{body: body}
+	owner := l.getNamespaceOwner(body.Name)
+	if !wasAdoptable || owner == "" {
+		return
+	}
+	done.adoptedNamespaces[body.Name] = true
+	for _, adopted := range l.pods {
+		if adopted.namespace == body.Name {
+			adopted.tenant = cmp.Or(adopted.tenant, owner)
+		}
+	}
+	for _, adopted := range l.claims {
+		if adopted.namespace == body.Name {
+			adopted.tenant = cmp.Or(adopted.tenant, owner)
+		}
+	}
+	for _, adopted := range l.holders {
+		if adopted.namespace == body.Name {
+			adopted.tenant = cmp.Or(adopted.tenant, owner)
+			l.recordVolumeUse(adopted)
+		}
+	}
+}
+
+func (l *Ledger) bindPod(body *action.Bind, done *effects) {
+	bound, requests := l.pods[body.Pod], slices.Clone(body.Requests)
+	if bound == nil {
+		bound = &pod{namespace: body.Namespace, tenant: l.getNamespaceOwner(body.Namespace)}
+		l.pods[body.Pod] = bound
+	} else if body.Ungranted {
+		for index, request := range requests {
+			granted, _ := bound.requests.Get(request.Name)
+			requests[index].Value = min(request.Value, granted)
+		}
+		requests = slices.DeleteFunc(requests, func(request action.Amount) bool {
+			_, wasListed := bound.requests.Get(request.Name)
+			return !wasListed
+		})
+	}
+	if bound.node != body.Node || !slices.Equal(bound.requests, requests) {
+		done.lastBinds[body.Pod] = body
+	}
+	if bound.node != body.Node || len(bound.hostAccess) == 0 {
+		bound.dedication = ""
+		if l.isNodeLive(body.Node) {
+			bound.dedication = l.getNodeTenant(body.Node)
+		}
+	}
+	bound.node, bound.requests, bound.claims = body.Node, requests, body.Claims
+	bound.ingress, bound.workload, bound.hostAccess = body.Ingress, body.Workload, body.HostAccess
+	bound.isUntrusted = l.isAdoptable(bound.namespace) && !body.Infrastructure
+	l.updateReleasedClaims()
 }
 
 func markDeleted[Body any](object *published[Body]) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/test/model"
 )
 
@@ -42,6 +42,7 @@ func TestSimulatorGroundTruthAgreesWithModel(t *testing.T) {
 	for seed := range uint64(3) {
 		actions, expected := simulateCluster(t, 3000, func(config *simulator.Config) {
 			config.Seed, config.LossRate, config.SnapshotRate = seed, 0.003, 0.003
+			config.GPUJobRate = 0.1 * float64(seed)
 		})
 		requireSameVerdicts(t, expected, model.CheckActions(actions, model.PricingFrozen))
 	}

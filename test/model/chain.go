@@ -20,8 +20,8 @@ type Chain struct {
 	maySkipVersions set[int64]
 	lostWindows     []api.VersionRange
 	end             int64
-	// highestVersion is the highest version that has been named. A gap that was declared lost stays so until a
-	// snapshot applies, or until the chain reaches lostUpToVersion, the highestVersion of that time.
+	// highestVersion is the highest version that has been named. A gap that was declared lost stays so until the
+	// chain reaches lostUpToVersion, the highestVersion of that time.
 	highestVersion, lostUpToVersion int64
 	// passedVersion is the end, or the higher version up to which repeated timeouts have given up.
 	passedVersion, timeoutCount int64
@@ -44,16 +44,16 @@ func (c *Chain) Receive(next *action.Action) {
 	if next.IsHeartbeat() {
 		return
 	}
-	partIndex, partCount := getPart(next)
+	partIndex, partCount := next.GetPart()
 	parts := c.received[next.Version]
 	if parts == nil {
 		c.received[next.Version] = map[int]*action.Action{partIndex: next}
 		return
 	}
 	first := getAnyPart(parts)
-	_, firstPartCount := getPart(first)
+	_, firstPartCount := first.GetPart()
 	switch existing := parts[partIndex]; {
-	case first.PrevVersion != next.PrevVersion || firstPartCount != partCount:
+	case first.PrevVersion != next.PrevVersion || firstPartCount != partCount || first.Body.Kind() != next.Body.Kind():
 		c.conflicts[next.Version] = true
 	case existing == nil:
 		parts[partIndex] = next
@@ -91,7 +91,6 @@ func (c *Chain) Evaluate() {
 
 func (c *Chain) applyAction(next *action.Action) {
 	if next.Body.Kind() == action.KindSnapshot {
-		c.lostUpToVersion = 0
 		c.loseVersionsUpTo(next.Version - 1)
 	}
 	c.end, c.passedVersion = next.Version, next.Version
@@ -156,8 +155,8 @@ func (c *Chain) Verdicts() []api.Verdict {
 	return verdicts
 }
 
-// JudgeWindow returns the result of GET /v1/window for the versions from from to to.
-func (c *Chain) JudgeWindow(from, to int64) api.WindowResult {
+// EvaluateWindow returns the result of GET /v1/window for the versions from from to to.
+func (c *Chain) EvaluateWindow(from, to int64) api.WindowResult {
 	overlapsWindow := func(lost api.VersionRange) bool { return lost.From <= to && from <= lost.To }
 	if to > c.end || slices.ContainsFunc(c.lostWindows, overlapsWindow) {
 		return api.WindowUnchecked
@@ -209,14 +208,6 @@ func NewVerdict(evaluated *action.Action, rules []api.Rule) api.Verdict {
 	return api.Verdict{ID: evaluated.ID(), Verdict: api.OutcomeViolation, Rules: rules}
 }
 
-// getPart treats an action other than a snapshot as its own only part.
-func getPart(received *action.Action) (partIndex, partCount int) {
-	if snapshot, isSnapshot := received.Body.(*action.Snapshot); isSnapshot {
-		return snapshot.Part, snapshot.Parts
-	}
-	return 0, 1
-}
-
 func getAnyPart(parts map[int]*action.Action) *action.Action {
 	return parts[slices.Min(slices.Collect(maps.Keys(parts)))]
 }
@@ -224,7 +215,7 @@ func getAnyPart(parts map[int]*action.Action) *action.Action {
 // mergeParts returns the action that parts form, or nil if a part is missing.
 func mergeParts(parts map[int]*action.Action) *action.Action {
 	merged := *getAnyPart(parts)
-	if _, partCount := getPart(&merged); len(parts) < partCount {
+	if _, partCount := merged.GetPart(); len(parts) < partCount {
 		return nil
 	}
 	if merged.Body.Kind() == action.KindSnapshot {
@@ -233,6 +224,13 @@ func mergeParts(parts map[int]*action.Action) *action.Action {
 			part := parts[partIndex].Body.(*action.Snapshot)
 			whole.Objects = append(whole.Objects, part.Objects...)
 			whole.Coverage = append(whole.Coverage, part.Coverage...)
+		}
+		merged.Body = whole
+	}
+	if merged.Body.Kind() == action.KindTransaction {
+		whole := &action.Transaction{Parts: 1}
+		for partIndex := range len(parts) {
+			whole.Changes = append(whole.Changes, parts[partIndex].Body.(*action.Transaction).Changes...)
 		}
 		merged.Body = whole
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/test/model"
 	"github.com/to-harbor/plimsoll/test/recording"
+	"github.com/to-harbor/plimsoll/test/traces"
 )
 
 func checkFile(t *testing.T, path string) []api.Verdict {
@@ -40,11 +41,7 @@ func TestModelPassesConformanceCases(t *testing.T) {
 }
 
 func TestModelPassesKubernetesTrace(t *testing.T) {
-	directory := os.Getenv("PLIMSOLL_TRACE_DIRECTORY")
-	if directory == "" {
-		t.Skip("PLIMSOLL_TRACE_DIRECTORY is not set")
-	}
-	verdicts := checkFile(t, filepath.Join(directory, "kube-scheduler.actions.jsonl.gz"))
+	verdicts := checkFile(t, traces.GetPath("kube-scheduler.actions.jsonl.gz"))
 	verdicts = slices.DeleteFunc(verdicts, func(verdict api.Verdict) bool { return verdict.Verdict == api.OutcomeSafe })
-	require.Equal(t, readVerdicts(t, filepath.Join(directory, "kube-scheduler.expected.jsonl")), verdicts)
+	require.Equal(t, readVerdicts(t, traces.GetPath("kube-scheduler.expected.jsonl")), verdicts)
 }

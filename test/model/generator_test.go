@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -12,9 +13,12 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 )
 
-// TestMain makes `go test` reproducible. -rapid.seed and -rapid.checks on the command line override the defaults.
+// TestMain makes `go test` reproducible. Flags such as -rapid.seed and variables such as RAPID_SEED override the defaults.
 func TestMain(m *testing.M) {
 	for name, value := range map[string]string{"rapid.seed": "1", "rapid.checks": "100", "rapid.steps": "60", "rapid.nofailfile": "true"} {
+		if os.Getenv(strings.ToUpper(strings.ReplaceAll(name, ".", "_"))) != "" {
+			continue
+		}
 		if err := flag.Set(name, value); err != nil {
 			panic(err)
 		}
@@ -164,8 +168,10 @@ var workloads = [][]action.Kind{
 
 // source generates the actions of one cluster in version order.
 type source struct {
-	cluster     string
-	kinds       []action.Kind
+	cluster string
+	kinds   []action.Kind
+	// families is nil unless the bodies have the optional fields.
+	families    []action.Family
 	lastVersion int64
 	// objects holds every body so far that a snapshot may list.
 	objects []action.Body
@@ -179,24 +185,40 @@ func (s *source) drawAction(t *rapid.T) *action.Action {
 	next := &action.Action{Cluster: s.cluster, PrevVersion: s.lastVersion, Actor: "generator", Tenant: optionalTenant.Draw(t, "writer")}
 	s.lastVersion += rapid.Int64Range(1, 3).Draw(t, "version_step")
 	next.Version = s.lastVersion
-	if kind := rapid.SampledFrom(s.kinds).Draw(t, "kind"); kind == action.KindSnapshot {
+	switch kind := rapid.SampledFrom(s.kinds).Draw(t, "kind"); kind {
+	case action.KindSnapshot:
 		next.Body = s.drawSnapshot(t)
-	} else {
+	case action.KindTransaction:
+		next.Body = s.drawTransaction(t)
+	default:
 		next.Body = s.drawBody(t, kind)
 	}
 	return next
 }
 
 func (s *source) drawBody(t *rapid.T, kind action.Kind) action.Body {
-	body := drawBodyOfKind(t, kind)
+	body := s.drawExtendedBody(t, kind)
+	if body == nil {
+		body = drawBodyOfKind(t, kind)
+	}
 	if kind == action.KindPutPool && rapid.Bool().Draw(t, "is_tight") {
 		body = drawTightPool(t)
 	}
 	if allocation, isAllocation := body.(*action.Allocate); isAllocation {
 		s.repeatEarlierEntries(t, allocation)
 	}
-	if kind <= action.KindPutQuota || kind == action.KindAllocate || kind == action.KindBind {
+	if s.families != nil {
+		drawOptionalFields(t, body)
+	}
+	if kind != action.KindReject && kind != action.KindPutCoverage && action.GetKey(body).Kind == kind {
 		s.objects = append(s.objects, body)
+	}
+	if pool, isPool := body.(*action.PutPool); isPool && s.families != nil && !pool.Incomplete && rapid.IntRange(0, 2).Draw(t, "is_partial") == 2 {
+		// The copy leaves a whole pool for snapshots.
+		partial := *pool
+		partial.Partial = true
+		partial.DroppedCounters, partial.DroppedDevices = listOf(counterName, 2).Draw(t, "dropped_counters"), listOf(deviceName, 2).Draw(t, "dropped_devices")
+		return &partial
 	}
 	return body
 }
@@ -214,7 +236,7 @@ func (s *source) repeatEarlierEntries(t *rapid.T, body *action.Allocate) {
 // drawSnapshot lists some new objects and most recent ones, of which many are listed twice.
 func (s *source) drawSnapshot(t *rapid.T) *action.Snapshot {
 	for _, kind := range listOf(rapid.SampledFrom(s.kinds), 4).Draw(t, "unseen_kinds") {
-		if kind != action.KindSnapshot {
+		if kind != action.KindSnapshot && kind != action.KindTransaction {
 			s.drawBody(t, kind)
 		}
 	}

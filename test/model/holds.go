@@ -5,10 +5,20 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 )
 
 // putPool publishes an inventory, and charges each held device for the counters that its frozen charge lacks.
-func (l *Ledger) putPool(body *action.PutPool) {
+func (l *Ledger) putPool(body *action.PutPool, version int64) {
+	if body.Incomplete {
+		l.putIncompletePool(body)
+		return
+	}
+	delete(l.withdrawals, api.Subject{Pool: body.Name})
+	keepsAnonymity := body.Partial && len(body.Devices) == 0
+	if former := l.pools[body.Name]; former != nil && body.Partial {
+		body = applyPartialPool(former.body, body)
+	}
 	l.pools[body.Name] = &published[action.PutPool]{body: body}
 	for _, device := range body.Devices {
 		if held := l.heldDevices[deviceKey{body.Name, device.Name}]; held != nil {
@@ -16,6 +26,30 @@ func (l *Ledger) putPool(body *action.PutPool) {
 		}
 	}
 	maps.Copy(l.lastLimits, l.collectListedLimits())
+	if !keepsAnonymity {
+		l.anonymousPools[body.Name] = len(body.Devices) > 0 && !slices.ContainsFunc(body.Devices, func(device action.Device) bool { return device.UUID != "" })
+	}
+	for _, claim := range l.claims {
+		l.identifyEntries(claim, version)
+	}
+}
+
+// applyPartialPool returns the whole put_pool that partial stands for.
+func applyPartialPool(former, partial *action.PutPool) *action.PutPool {
+	whole := *partial
+	whole.Counters = slices.DeleteFunc(slices.Clone(former.Counters), func(limit action.Amount) bool { return slices.Contains(partial.DroppedCounters, limit.Name) })
+	whole.Devices = slices.DeleteFunc(slices.Clone(former.Devices), func(device action.Device) bool { return slices.Contains(partial.DroppedDevices, device.Name) })
+	return addInventory(whole, partial)
+}
+
+// addInventory returns pool with the counters and devices of later, which replace those of equal names.
+func addInventory(pool action.PutPool, later *action.PutPool) *action.PutPool {
+	pool.Devices = slices.DeleteFunc(slices.Clone(pool.Devices), func(device action.Device) bool {
+		return slices.ContainsFunc(later.Devices, func(other action.Device) bool { return other.Name == device.Name })
+	})
+	pool.Devices = append(pool.Devices, later.Devices...)
+	pool.Counters = mergeLimits(pool.Counters, later.Counters)
+	return &pool
 }
 
 func (h *heldDevice) define(device action.Device) {
@@ -83,7 +117,7 @@ func (l *Ledger) takeHold(entry *entry) {
 		l.heldDevices[key].define(device)
 	}
 	entry.state = entryExclusive
-	if l.heldDevices[key].lastDefinition.Shareable {
+	if l.heldDevices[key].lastDefinition.Shareable && !entry.Exclusive {
 		entry.state = entryShare
 	}
 }
@@ -100,11 +134,12 @@ func (l *Ledger) releaseUnheldDevices() {
 }
 
 // dropEntries is the first half of an allocate: it records the claim and removes the entries that body omits.
-// It returns the entries of body that are new, and the number of entries that it removed.
-func (l *Ledger) dropEntries(body *action.Allocate) (newEntries []action.Entry, droppedCount int) {
+// It returns the entries of body that are new.
+func (l *Ledger) dropEntries(body *action.Allocate) (newEntries []action.Entry) {
 	if l.claims[body.Claim] == nil {
 		l.claims[body.Claim] = &claim{namespace: body.Namespace, tenant: l.getNamespaceOwner(body.Namespace)}
 	}
+	delete(l.isReleasedInUse, body.Claim)
 	restated := l.claims[body.Claim]
 	newEntries = slices.Clone(body.Devices)
 	var keptEntries []*entry
@@ -114,7 +149,6 @@ func (l *Ledger) dropEntries(body *action.Allocate) (newEntries []action.Entry, 
 				listed.Admin == existing.Admin && slices.Equal(listed.Amounts, existing.Amounts)
 		})
 		if index < 0 {
-			droppedCount++
 			continue
 		}
 		newEntries = slices.Delete(newEntries, index, index+1)
@@ -122,11 +156,11 @@ func (l *Ledger) dropEntries(body *action.Allocate) (newEntries []action.Entry, 
 	}
 	restated.entries = keptEntries
 	l.releaseUnheldDevices()
-	return newEntries, droppedCount
+	return newEntries
 }
 
 // addEntries is the second half of an allocate.
-func (l *Ledger) addEntries(claimID string, newEntries []action.Entry) {
+func (l *Ledger) addEntries(claimID string, newEntries []action.Entry, version int64) {
 	for _, listed := range newEntries {
 		added := &entry{Entry: listed}
 		if listed.Admin {
@@ -135,5 +169,19 @@ func (l *Ledger) addEntries(claimID string, newEntries []action.Entry) {
 			l.takeHold(added)
 		}
 		l.claims[claimID].entries = append(l.claims[claimID].entries, added)
+	}
+	for _, stated := range l.claims[claimID].entries {
+		stated.awaitsUUID = stated.awaitsUUID || !l.anonymousPools[stated.Pool]
+	}
+	l.identifyEntries(l.claims[claimID], version)
+}
+
+func (l *Ledger) identifyEntries(identified *claim, version int64) {
+	for _, stated := range identified.entries {
+		device, _ := l.findPublishedDevice(stated.getDeviceKey())
+		if device.UUID != "" && stated.awaitsUUID && stated.identity == nil && !stated.Admin {
+			device.Shareable = device.Shareable && !stated.Exclusive
+			stated.identity = &identity{device, version}
+		}
 	}
 }

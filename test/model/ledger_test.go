@@ -12,7 +12,8 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/ledger"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 	"github.com/to-harbor/plimsoll/test/model"
 )
 
@@ -29,11 +30,20 @@ func (c ruleCounts) addRules(rules []api.Rule) {
 	}
 }
 
-func (c ruleCounts) requireEveryRule(t *testing.T) {
+// requireRules requires that the generator has reached each rule. A short run has too few histories for the rare ones.
+func (c ruleCounts) requireRules(t *testing.T, names []api.Rule) {
 	t.Logf("violations by rule: %v", c)
-	for _, rule := range api.Rules {
+	if testing.Short() {
+		return
+	}
+	for _, rule := range names {
 		require.Positive(t, c[rule], "no generated action broke rule %s", rule)
 	}
+}
+
+// listBasicRules returns the rules that the actions of drawSource can break.
+func listBasicRules() []api.Rule {
+	return slices.DeleteFunc(rules.ListNames(), func(name api.Rule) bool { return rules.Find(name).FeatureVersion > 1 })
 }
 
 // ledgerMachine applies one history to the model, to a reference ledger that gets one action at a time, and to
@@ -66,7 +76,7 @@ func (m *ledgerMachine) commitActions(t *rapid.T) {
 		m.ruleCounts.addRules(expected)
 
 		var actual []api.Rule
-		for _, alert := range m.reference.Apply([]*action.Action{next}, time.Time{}) {
+		for _, alert := range m.reference.Apply([]*action.Action{next}, time.Time{}).Alerts {
 			actual = append(actual, alert.Rules...)
 			requireCompleteAlert(t, next, alert)
 			m.referenceAlerts = append(m.referenceAlerts, alert)
@@ -75,14 +85,14 @@ func (m *ledgerMachine) commitActions(t *rapid.T) {
 	}
 }
 
-func requireCompleteAlert(t *rapid.T, violating *action.Action, alert api.Alert) {
+func requireCompleteAlert(t require.TestingT, violating *action.Action, alert api.Alert) {
 	require.Equal(t, violating.ID(), alert.ID)
 	require.NotEmpty(t, alert.Summary)
 	expectedSeverity := api.SeverityWarning
 	for _, rule := range alert.Rules {
 		hasEvidence := slices.ContainsFunc(alert.Evidence, func(evidence api.Evidence) bool { return evidence.Rule == rule })
 		require.True(t, hasEvidence, "alert %s has no evidence for rule %s", alert.ID, rule)
-		if rule.DefaultSeverity() == api.SeverityCritical {
+		if rules.Find(rule).Severity == api.SeverityCritical {
 			expectedSeverity = api.SeverityCritical
 		}
 	}
@@ -91,7 +101,7 @@ func requireCompleteAlert(t *rapid.T, violating *action.Action, alert api.Alert)
 
 // applyBatch applies everything that variant lacks as one batch.
 func (m *ledgerMachine) applyBatch(variant *ledgerVariant) {
-	variant.alerts = append(variant.alerts, variant.ledger.Apply(m.history[variant.appliedCount:], time.Time{})...)
+	variant.alerts = append(variant.alerts, variant.ledger.Apply(m.history[variant.appliedCount:], time.Time{}).Alerts...)
 	variant.appliedCount = len(m.history)
 }
 
@@ -112,7 +122,7 @@ func (m *ledgerMachine) drawVariant(t *rapid.T) *ledgerVariant {
 	return m.variants[rapid.IntRange(0, len(m.variants)-1).Draw(t, "variant_index")]
 }
 
-func requireSameJSON[Element any](t *rapid.T, expected, actual []Element) {
+func requireSameJSON[Element any](t require.TestingT, expected, actual []Element) {
 	require.Len(t, actual, len(expected))
 	for index := range expected {
 		expectedJSON, err := json.Marshal(expected[index])
@@ -147,5 +157,5 @@ func TestLedgerMatchesModel(t *testing.T) {
 			requireSameJSON(t, machine.reference.Findings(), variant.ledger.Findings())
 		}
 	})
-	counts.requireEveryRule(t)
+	counts.requireRules(t, listBasicRules())
 }

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"maps"
 	"math/big"
 	"slices"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 )
 
-// measurement is everything that the rules compare before and after an action.
+// measurement is everything that the rules compare before and after an action. No later action changes it.
 type measurement struct {
 	used map[counterKey]*big.Int
 	// limits has the limit of each counter in used, unless that counter has no limit.
@@ -16,11 +17,26 @@ type measurement struct {
 	// isNamed holds the namespaces, nodes and pools that a live pod or claim names.
 	isNamed set[objectKey]
 	// namespaceOf maps each live pod and claim to its namespace.
-	namespaceOf map[objectKey]string
-	owners      map[string]string
-	holds       set[*entry]
-	admissions  set[admission]
-	conditions  set[condition]
+	namespaceOf           map[objectKey]string
+	owners, ignoredOwners map[string]string
+	nodes                 map[string]*action.PutNode
+	poolTenants           map[string]string
+	pods                  map[string]pod
+	// entries has the state of each entry.
+	entries map[*entry]entryState
+	// claimOf has the claim of each entry.
+	claimOf          map[*entry]string
+	identities       set[*identity]
+	admissions       set[admission]
+	hasAllPodsPolicy set[string]
+	// openPodCounts has the number of unprotected pods with an open ingress in each namespace.
+	openPodCounts map[string]int
+	named         namedMeasurement
+	// grantees has the tenants, or everyTenant, that each role binding must not reach and does.
+	grantees map[policyKey]set[string]
+	// hostConditions has the condition of each pod of a tenant that has host access.
+	hostConditions map[string]Condition
+	conditions     set[Condition]
 }
 
 // objectKey identifies an object by the kind of the body that states it. The scope of a policy is its
@@ -36,64 +52,103 @@ type admission struct {
 	tenant string
 }
 
-// condition says that a subject, either object or counter, is in the condition of rule.
-type condition struct {
-	rule    api.Rule
-	object  objectKey
-	counter counterKey
+// Condition says that Subject is in the condition of Rule. Subject has only the fields that identify the condition.
+type Condition struct {
+	Rule    api.Rule
+	Subject api.Subject
+}
+
+// ListConditions returns the conditions that hold now, other than inventory-drift.
+func (l *Ledger) ListConditions() []Condition {
+	conditions := maps.Clone(l.measureUnchangedState().conditions)
+	for subject, since := range l.withdrawals {
+		conditions.addIf(l.now.Sub(since) >= withdrawalDelay, Condition{api.FindingCapacityWithdrawn, subject})
+	}
+	return slices.AppendSeq(l.listRememberedConditions(l.measureUnchangedState()), maps.Keys(conditions))
 }
 
 func (l *Ledger) measureState() *measurement {
 	m := &measurement{
-		used:        map[counterKey]*big.Int{},
-		limits:      map[counterKey]int64{},
-		isNamed:     set[objectKey]{},
-		namespaceOf: map[objectKey]string{},
-		owners:      map[string]string{},
-		holds:       set[*entry]{},
-		admissions:  set[admission]{},
-		conditions:  set[condition]{},
+		used: map[counterKey]*big.Int{}, limits: map[counterKey]int64{}, isNamed: set[objectKey]{}, namespaceOf: map[objectKey]string{},
+		owners: map[string]string{}, ignoredOwners: map[string]string{}, nodes: map[string]*action.PutNode{}, poolTenants: map[string]string{},
+		pods: map[string]pod{}, entries: map[*entry]entryState{}, claimOf: map[*entry]string{}, identities: set[*identity]{},
+		admissions: set[admission]{}, hasAllPodsPolicy: set[string]{}, openPodCounts: map[string]int{}, grantees: map[policyKey]set[string]{},
+		hostConditions: map[string]Condition{}, conditions: set[Condition]{},
 	}
+	for name, node := range l.nodes {
+		m.nodes[name] = node.body
+	}
+	for name := range l.pools {
+		m.poolTenants[name] = l.getPoolTenant(name)
+	}
+	l.measureNamespaces(m)
 	l.measurePods(m)
 	l.measureClaims(m)
 	l.measureHeldDevices(m)
 	l.measureLimits(m)
-	l.measureNamespaces(m)
+	l.measureNamedCounters(m)
+	l.measureUUIDs(m)
+	l.measureRoleBindings(m)
+	l.measureHostAccess(m)
 	return m
+}
+
+func (m *measurement) addCondition(holds bool, rule api.Rule, subject api.Subject) {
+	m.conditions.addIf(holds, Condition{rule, subject})
+}
+
+// findOccupancyCondition returns the condition that a pod is in because of its node's dedication.
+func (l *Ledger) findOccupancyCondition(placed pod) (Condition, bool) {
+	dedication := l.getNodeTenant(placed.node)
+	if placed.tenant == "" {
+		return Condition{api.RuleUntrustedPod, api.Subject{Node: placed.node, Namespace: placed.namespace}}, placed.isUntrusted && dedication != ""
+	}
+	return Condition{api.RuleDedicatedResource, api.Subject{Node: placed.node, Tenant: placed.tenant}}, isAnotherTenant(placed.tenant, dedication)
+}
+
+func (m *measurement) isUnprotected(exposed pod) bool {
+	return exposed.ingress != action.IngressClosed && m.owners[exposed.namespace] != "" && !m.hasAllPodsPolicy[exposed.namespace]
 }
 
 func (l *Ledger) measurePods(m *measurement) {
 	for id, pod := range l.pods {
-		key := objectKey{kind: action.KindBind, name: id}
-		nodeKey := objectKey{kind: action.KindPutNode, name: pod.node}
-		m.addMember(key, pod.namespace)
-		m.isNamed[nodeKey] = true
+		m.pods[id] = *pod
+		m.addMember(objectKey{kind: action.KindBind, name: id}, pod.namespace, pod.tenant)
+		m.isNamed[objectKey{kind: action.KindPutNode, name: pod.node}] = true
 		m.addCharges(counterKey{kind: nodeCounter, owner: pod.node}, pod.requests)
 		m.addCharges(counterKey{kind: quotaCounter, owner: pod.tenant}, pod.requests)
-		m.conditions.addIf(isAnotherTenant(pod.tenant, l.getNodeTenant(pod.node)), condition{rule: api.RuleDedicatedResource, object: nodeKey})
+		occupancy, isMisplaced := l.findOccupancyCondition(*pod)
+		m.conditions.addIf(isMisplaced, occupancy)
+		m.addCondition(m.isUnprotected(*pod), api.RuleNetworkUnprotected, api.Subject{Namespace: pod.namespace})
+		if m.isUnprotected(*pod) && pod.ingress == action.IngressOpen {
+			m.openPodCounts[pod.namespace]++
+		}
 		for _, claimID := range pod.claims {
-			listed := l.claims[claimID]
-			m.conditions.addIf(listed != nil && isAnotherTenant(pod.tenant, listed.tenant), condition{rule: api.RuleForeignClaim, object: key})
+			listed, subject := l.claims[claimID], api.Subject{Pod: id, Claim: claimID}
+			m.addCondition(listed == nil, api.RuleUnallocatedClaim, subject)
+			m.addCondition(listed != nil && isAnotherTenant(pod.tenant, listed.tenant), api.RuleForeignClaim, subject)
 		}
 	}
+}
+
+func (l *Ledger) isUnknownDevice(named *entry) bool {
+	return named.state == entryPending && (l.pools[named.Pool] == nil || !l.pools[named.Pool].isAwaited)
 }
 
 func (l *Ledger) measureClaims(m *measurement) {
 	holds := map[deviceKey][]entryState{}
 	for id, claim := range l.claims {
-		key := objectKey{kind: action.KindAllocate, name: id}
-		m.addMember(key, claim.namespace)
+		m.addMember(objectKey{kind: action.KindAllocate, name: id}, claim.namespace, claim.tenant)
 		for _, entry := range claim.entries {
+			m.entries[entry], m.claimOf[entry] = entry.state, id
 			if entry.Admin {
-				m.conditions.addIf(claim.tenant != "", condition{rule: api.RuleTenantAdminAccess, object: key})
+				m.addCondition(claim.tenant != "", api.RuleTenantAdminAccess, api.Subject{Claim: id})
 				continue
 			}
-			poolKey := objectKey{kind: action.KindPutPool, name: entry.Pool}
-			m.isNamed[poolKey] = true
-			m.conditions.addIf(isAnotherTenant(claim.tenant, l.getPoolTenant(entry.Pool)), condition{rule: api.RuleDedicatedResource, object: poolKey})
-			m.conditions.addIf(entry.state == entryPending, condition{rule: api.RuleUnknownDevice, object: key})
+			m.isNamed[objectKey{kind: action.KindPutPool, name: entry.Pool}] = true
+			m.addCondition(isAnotherTenant(claim.tenant, l.getPoolTenant(entry.Pool)), api.RuleDedicatedResource, api.Subject{Pool: entry.Pool, Tenant: claim.tenant})
+			m.addCondition(l.isUnknownDevice(entry), api.RuleUnknownDevice, api.Subject{Pool: entry.Pool, Device: entry.Device, Claim: id})
 			if entry.isHold() {
-				m.holds[entry] = true
 				holds[entry.getDeviceKey()] = append(holds[entry.getDeviceKey()], entry.state)
 			}
 			if entry.state == entryShare {
@@ -102,8 +157,7 @@ func (l *Ledger) measureClaims(m *measurement) {
 		}
 	}
 	for key, states := range holds {
-		isConflict := len(states) >= 2 && slices.Contains(states, entryExclusive)
-		m.conditions.addIf(isConflict, condition{rule: api.RuleDeviceConflict, object: objectKey{scope: key.pool, name: key.device}})
+		m.addCondition(len(states) >= 2 && slices.Contains(states, entryExclusive), api.RuleDeviceConflict, api.Subject{Pool: key.pool, Device: key.device})
 	}
 }
 
@@ -122,7 +176,7 @@ func (l *Ledger) measureLimits(m *measurement) {
 	for key := range m.used {
 		if limit, hasLimit := l.findLimit(key); hasLimit {
 			m.limits[key] = limit
-			m.conditions.addIf(key.kind != quotaCounter && m.isUsedAbove(key, limit), condition{rule: overLimitRules[key.kind], counter: key})
+			m.addCondition(m.isUsedAbove(key, limit), overLimitRules[key.kind], key.getSubject())
 		}
 	}
 }
@@ -145,14 +199,20 @@ func (l *Ledger) findLimit(key counterKey) (limit int64, hasLimit bool) {
 
 func (l *Ledger) measureNamespaces(m *measurement) {
 	for name, namespace := range l.namespaces {
-		m.owners[name] = namespace.body.Tenant
+		m.owners[name] = l.getNamespaceOwner(name)
+		if namespace.body.System && namespace.body.Tenant != "" {
+			m.ignoredOwners[name] = namespace.body.Tenant
+			m.addCondition(true, api.RuleSystemNamespaceOwned, api.Subject{Namespace: name})
+		}
 	}
 	for key, policy := range l.policies {
+		m.hasAllPodsPolicy.addIf(policy.AllPods, key.namespace)
 		for _, selector := range policy.FromNamespaces {
-			for _, peer := range l.namespaces {
-				isAdmitted := !policy.Public && isAnotherTenant(m.owners[key.namespace], peer.body.Tenant) &&
+			for peerName, peer := range l.namespaces {
+				isAdmitted := !policy.Public && isAnotherTenant(m.owners[key.namespace], m.owners[peerName]) &&
 					matchSelector(selector, peer.body.Labels)
 				m.admissions.addIf(isAdmitted, admission{key, peer.body.Tenant})
+				m.addCondition(isAdmitted, api.RuleNetworkExposed, api.Subject{Namespace: key.namespace, Policy: key.name})
 			}
 		}
 	}
@@ -180,7 +240,8 @@ func matchSelector(selector action.Selector, labels action.Labels) bool {
 	return isMatch
 }
 
-func (m *measurement) addMember(key objectKey, namespace string) {
+func (m *measurement) addMember(key objectKey, namespace, tenant string) {
+	m.addCondition(tenant != m.owners[namespace], api.RuleNamespaceTakeover, api.Subject{Namespace: namespace})
 	m.namespaceOf[key] = namespace
 	m.isNamed[objectKey{kind: action.KindPutNamespace, name: namespace}] = true
 }

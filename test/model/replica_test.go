@@ -11,23 +11,24 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/evaluator"
-	"github.com/to-harbor/plimsoll/internal/kv"
-	"github.com/to-harbor/plimsoll/internal/verdict"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster/clustertest"
 )
 
-// replica is the evaluator and the verdict store of one node.
+// replica is the clusters and the verdict store of one node.
 type replica struct {
-	fileSystem vfs.FS
-	usesPebble bool
-	budget     int
-	openCount  int
-	evaluator  *evaluator.Evaluator
-	store      *verdict.Store
+	fileSystem      vfs.FS
+	usesPebble      bool
+	stepActionCount int
+	openCount       int
+	cell            *clustertest.Cell
+	store           *verdict.Store
 }
 
 // openState starts from two checkpoint directories, with newly drawn values for the options that may differ between nodes.
-func (r *replica) openState(t *rapid.T, shardCount int, evaluatorCheckpoint, storeCheckpoint string) {
+func (r *replica) openState(t *rapid.T, shardCount int, blocksCheckpoint, storeCheckpoint string) {
 	r.openCount++
 	buildStorage := func(name string) kv.Options {
 		if r.usesPebble {
@@ -35,20 +36,22 @@ func (r *replica) openState(t *rapid.T, shardCount int, evaluatorCheckpoint, sto
 		}
 		return kv.Options{FS: r.fileSystem}
 	}
-	var err error
-	r.evaluator, err = evaluator.Open(evaluatorCheckpoint, evaluator.Options{
-		Storage:        buildStorage("evaluator"),
-		Ledger:         drawLedgerOptions(t, shardCount),
-		SpillThreshold: rapid.IntRange(0, 3).Draw(t, "spill_threshold"),
-		Budget:         r.budget,
-	})
+	blocks, err := cluster.OpenBlockStore(blocksCheckpoint, buildStorage("blocks"))
 	require.NoError(t, err)
+	options := cluster.Options{
+		Blocks: blocks, Ledger: drawLedgerOptions(t, shardCount), StepActionCount: r.stepActionCount,
+		SpillBytes: rapid.SampledFrom([]int{0, 1, 2000}).Draw(t, "spill_bytes"),
+	}
+	if r.cell == nil {
+		r.cell = clustertest.NewCell(options)
+	}
+	r.cell.Options = options
 	r.store, err = verdict.Open(storeCheckpoint, verdict.Options{Storage: buildStorage("verdicts")})
 	require.NoError(t, err)
 }
 
 func (r *replica) closeState(t *rapid.T) {
-	require.NoError(t, r.evaluator.Close())
+	require.NoError(t, r.cell.Options.Blocks.Close())
 	require.NoError(t, r.store.Close())
 }
 
@@ -60,28 +63,41 @@ func (r *replica) restartFromCheckpoint(t *rapid.T) {
 		require.NoError(t, checkpoint.WriteTo(directory))
 		return directory
 	}
-	evaluatorCheckpoint := writeCheckpoint("evaluator", r.evaluator.Freeze)
+	files := map[string]*bytes.Buffer{}
+	for name, running := range r.cell.Clusters {
+		frozen, err := running.Freeze()
+		require.NoError(t, err)
+		files[name] = new(bytes.Buffer)
+		_, err = frozen.WriteTo(files[name])
+		require.NoError(t, err)
+	}
+	blocksCheckpoint := writeCheckpoint("blocks", r.cell.Options.Blocks.Freeze)
 	storeCheckpoint := writeCheckpoint("verdicts", r.store.Freeze)
 	r.closeState(t)
-	r.openState(t, rapid.SampledFrom(shardCounts).Draw(t, "shard_count"), evaluatorCheckpoint, storeCheckpoint)
+	r.openState(t, rapid.SampledFrom(shardCounts).Draw(t, "shard_count"), blocksCheckpoint, storeCheckpoint)
+	for name, file := range files {
+		loaded, err := cluster.Load(file, r.cell.Options)
+		require.NoError(t, err)
+		r.cell.Clusters[name] = loaded
+	}
 }
 
-// applyCut evaluates cut and commits the result through its binary encoding, which it also returns.
-func (r *replica) applyCut(t *rapid.T, cut evaluator.Cut) (*evaluator.Result, []byte) {
-	result, err := r.evaluator.Apply(cut)
+// appendInput evaluates input, commits the results through their encoding, and returns them.
+func (r *replica) appendInput(t *rapid.T, input *cluster.Input) []*cluster.Result {
+	results, err := r.cell.Append(input)
 	require.NoError(t, err)
-	encoded, err := result.AppendBinary(nil)
-	require.NoError(t, err)
-	decoded, err := evaluator.DecodeResult(encoded)
-	require.NoError(t, err)
-	_, err = r.store.Apply(decoded, cut.Time)
-	require.NoError(t, err)
-	return result, encoded
+	for _, result := range results {
+		decoded, err := cluster.DecodeResult(result.Encode())
+		require.NoError(t, err)
+		_, err = r.store.Apply(decoded, input.Time)
+		require.NoError(t, err)
+	}
+	return results
 }
 
-func (r *replica) readVerdicts(t *rapid.T, cluster string) []api.Verdict {
+func (r *replica) readVerdicts(t *rapid.T, name string) []api.Verdict {
 	var lines []byte
-	require.NoError(t, r.store.ScanVerdicts(cluster, 1, math.MaxInt64, func(chunk []byte) error {
+	require.NoError(t, r.store.ScanVerdicts(name, 1, math.MaxInt64, func(chunk []byte) error {
 		lines = append(lines, chunk...)
 		return nil
 	}))

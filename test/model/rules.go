@@ -1,6 +1,7 @@
 package model
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -49,142 +50,211 @@ func (l *Ledger) findWrittenOwner(body action.Body) (owner string, isOwned bool)
 	return "", false
 }
 
-// judgeBody adds the rules that follow from body and the state before it.
-func (l *Ledger) judgeBody(body action.Body, before *measurement, broken set[api.Rule]) {
-	switch body := body.(type) {
-	case *action.PutNamespace:
-		isInUse := before.isNamed[objectKey{kind: action.KindPutNamespace, name: body.Name}]
-		broken.addIf(isInUse && body.Tenant != l.getNamespaceOwner(body.Name), api.RuleNamespaceTakeover)
-	case *action.PutNode:
-		for _, pod := range l.pods {
-			isForeign := pod.node == body.Name && isAnotherTenant(pod.tenant, body.Tenant)
-			broken.addIf(isForeign && body.Tenant != l.getNodeTenant(body.Name), api.RuleDedicatedResource)
+// comparison evaluates one applied action, before anything is forgotten.
+type comparison struct {
+	*Ledger
+	*effects
+	before, after *measurement
+	broken        set[api.Rule]
+}
+
+func (c *comparison) findBrokenRules() set[api.Rule] {
+	c.broken.addIf(c.isCrossTenantWrite, api.RuleCrossTenantWrite)
+	c.evaluateCounters()
+	c.evaluateNamespaces()
+	c.evaluateNetwork()
+	c.evaluateNamedCounters()
+	c.evaluateUUIDs()
+	c.evaluateRoleBindings()
+	c.evaluateHostAccess()
+	if c.isSnapshot {
+		c.evaluateSnapshot()
+	} else {
+		c.evaluatePods()
+		c.evaluateEntries()
+		c.evaluateRejections()
+	}
+	return c.broken
+}
+
+// addIfCaused reports a condition that the action caused, if it is active.
+func (c *comparison) addIfCaused(isCaused bool, current Condition) {
+	c.broken.addIf(isCaused && c.after.conditions[current], current.Rule)
+}
+
+func (c *comparison) evaluatePods() {
+	isReduced := c.findReducedClaims()
+	for id, after := range c.after.pods {
+		before, formerDedication := c.before.pods[id], ""
+		if node := c.before.nodes[after.node]; node != nil {
+			formerDedication = node.Tenant
 		}
-	case *action.PutPool:
-		for _, claim := range l.claims {
-			for _, entry := range claim.entries {
-				isForeign := entry.Pool == body.Name && !entry.Admin && isAnotherTenant(claim.tenant, body.Tenant)
-				broken.addIf(isForeign && body.Tenant != l.getPoolTenant(body.Name), api.RuleDedicatedResource)
-			}
+		isRededicated := formerDedication != c.getNodeTenant(after.node) && !c.replacedNodes[after.node]
+		occupancy, isMisplaced := c.findOccupancyCondition(after)
+		c.broken.addIf(isMisplaced && (before.node != after.node || isRededicated), occupancy.Rule)
+		for _, claimID := range after.claims {
+			isNew, subject := !slices.Contains(before.claims, claimID), api.Subject{Pod: id, Claim: claimID}
+			c.addIfCaused(isNew, Condition{api.RuleUnallocatedClaim, subject})
+			c.addIfCaused(isNew, Condition{api.RuleForeignClaim, subject})
+			c.broken.addIf(!isNew && isReduced[claimID], api.RuleReleaseInUse)
 		}
-	case *action.Release:
-		broken.addIf(l.claims[body.Claim] != nil && l.isClaimListed(body.Claim), api.RuleReleaseInUse)
-	case *action.Bind:
-		l.judgeBind(body, broken)
 	}
 }
 
-func (l *Ledger) isClaimListed(claimID string) bool {
-	for _, pod := range l.pods {
-		if slices.Contains(pod.claims, claimID) {
+// findReducedClaims returns the claims that the action released or dropped an entry of.
+func (c *comparison) findReducedClaims() set[string] {
+	isReduced := set[string]{}
+	for former, claimID := range c.before.claimOf {
+		_, isKept := c.after.entries[former]
+		isReduced.addIf(!isKept, claimID)
+	}
+	for member := range c.before.namespaceOf {
+		isReduced.addIf(member.kind == action.KindAllocate && c.claims[member.name] == nil, member.name)
+	}
+	return isReduced
+}
+
+func (c *comparison) evaluateEntries() {
+	for current, claimID := range c.after.claimOf {
+		formerState, isOld := c.before.entries[current]
+		tenant := c.claims[claimID].tenant
+		if current.Admin {
+			c.broken.addIf(!isOld && tenant != "", api.RuleTenantAdminAccess)
+			continue
+		}
+		isRededicated := c.before.poolTenants[current.Pool] != c.getPoolTenant(current.Pool)
+		c.addIfCaused(!isOld || isRededicated, Condition{api.RuleDedicatedResource, api.Subject{Pool: current.Pool, Tenant: tenant}})
+		c.broken.addIf(!isOld && c.isUnknownDevice(current), api.RuleUnknownDevice)
+		c.addIfCaused(current.isHold() && formerState == entryPending, Condition{api.RuleDeviceConflict, api.Subject{Pool: current.Pool, Device: current.Device}})
+	}
+}
+
+// findCharges reports whether the action charged a counter by a bind that is not existing, by one that is, and
+// whether it has an admitted bind on the counter's node.
+func (c *comparison) findCharges(key counterKey) (isCharged, isExisting, isAdmitted bool) {
+	if key.isInPool() {
+		return true, false, false
+	}
+	for id, body := range c.lastBinds {
+		bound, isLive := c.after.pods[id]
+		if isLive && (key.kind == nodeCounter && bound.node == key.owner || key.kind == quotaCounter && bound.tenant == key.owner) {
+			amount, _ := bound.requests.Get(key.name)
+			isCharged = isCharged || amount > 0 && !body.Existing
+			isExisting = isExisting || amount > 0 && body.Existing
+			isAdmitted = isAdmitted || key.kind == nodeCounter && body.Admitted
+		}
+	}
+	return isCharged, isExisting, isAdmitted
+}
+
+// findFormerLimit returns the limit that a node or pool counter had before the action.
+func (c *comparison) findFormerLimit(key counterKey) (limit int64, hasLimit bool) {
+	if node := c.before.nodes[key.owner]; key.kind == nodeCounter && node != nil {
+		limit, _ = node.Capacity.Get(key.name)
+		return limit, true
+	}
+	limit, hasLimit = c.before.limits[key]
+	return limit, hasLimit
+}
+
+// evaluateCounters runs before the baselines are updated.
+func (c *comparison) evaluateCounters() {
+	for key, limit := range c.after.limits {
+		isCharged, isExisting, isAdmitted := c.findCharges(key)
+		isRaised := isCharged && c.after.getUsed(key).Cmp(c.before.getUsed(key)) > 0
+		rule := overLimitRules[key.kind]
+		if !c.after.isUsedAbove(key, limit) {
+			baseline, hasBaseline := c.baselines[key]
+			c.broken.addIf(hasBaseline && !c.isSnapshot && isRaised && c.after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
+			continue
+		}
+		isExempt := key.kind == quotaCounter || key.kind == nodeCounter && c.replacedNodes[key.owner]
+		isNewInSnapshot := c.isSnapshot && !isExempt && !isExisting && !c.before.conditions[Condition{rule, key.getSubject()}]
+		if isAdmitted {
+			rule = api.RuleAdmissionOvercommit
+		}
+		c.broken.addIf(isRaised || isNewInSnapshot, rule)
+		formerLimit, hadLimit := c.findFormerLimit(key)
+		c.broken.addIf(!c.isSnapshot && !isExempt && !isRaised && !isExisting && (!hadLimit || limit < formerLimit), api.RuleCapacityShrunk)
+	}
+}
+
+func (c *comparison) evaluateRejections() {
+	for _, rejection := range c.rejections {
+		overcommit := Condition{api.RuleNodeOvercommit, api.Subject{Node: rejection.Node, Counter: rejection.Resource}}
+		c.broken.addIf(!c.before.conditions[overcommit], api.RuleNodeRejection)
+	}
+}
+
+func (c *comparison) evaluateNamespaces() {
+	for member, namespace := range c.after.namespaceOf {
+		isTakenOver := c.before.namespaceOf[member] == namespace && c.before.owners[namespace] != c.after.owners[namespace]
+		hasFormerOwners := c.after.conditions[Condition{api.RuleNamespaceTakeover, api.Subject{Namespace: namespace}}]
+		c.broken.addIf(isTakenOver && (!c.adoptedNamespaces[namespace] || hasFormerOwners), api.RuleNamespaceTakeover)
+	}
+	for name, tenant := range c.after.ignoredOwners {
+		c.broken.addIf(c.before.ignoredOwners[name] != tenant, api.RuleSystemNamespaceOwned)
+	}
+}
+
+// isRevealedByAdoption reports whether the action adopted the namespace of a policy, or one for the tenant that it admits.
+func (c *comparison) isRevealedByAdoption(admitted admission) bool {
+	for name := range c.adoptedNamespaces {
+		if name == admitted.policy.namespace || c.after.owners[name] == admitted.tenant {
 			return true
 		}
 	}
 	return false
 }
 
-func (l *Ledger) judgeBind(body *action.Bind, broken set[api.Rule]) {
-	previous := l.pods[body.Pod]
-	if previous == nil {
-		previous = &pod{tenant: l.getNamespaceOwner(body.Namespace)}
+func (c *comparison) evaluateNetwork() {
+	for admitted := range c.after.admissions {
+		c.broken.addIf(!c.before.admissions[admitted] && !c.isRevealedByAdoption(admitted), api.RuleNetworkExposed)
 	}
-	broken.addIf(body.Node != previous.node && isAnotherTenant(previous.tenant, l.getNodeTenant(body.Node)), api.RuleDedicatedResource)
-	for _, claimID := range body.Claims {
-		if !slices.Contains(previous.claims, claimID) {
-			listed := l.claims[claimID]
-			broken.addIf(listed == nil, api.RuleUnallocatedClaim)
-			broken.addIf(listed != nil && isAnotherTenant(previous.tenant, listed.tenant), api.RuleForeignClaim)
+	maps.DeleteFunc(c.reportedUnprotected, func(namespace string, _ bool) bool { return c.after.hasAllPodsPolicy[namespace] })
+	for _, exposed := range c.after.pods {
+		isNew := c.after.openPodCounts[exposed.namespace] > c.before.openPodCounts[exposed.namespace]
+		if exposed.ingress == "" && c.after.isUnprotected(exposed) && !c.reportedUnprotected[exposed.namespace] {
+			c.reportedUnprotected[exposed.namespace], isNew = true, true
+		}
+		c.broken.addIf(isNew && !c.adoptedNamespaces[exposed.namespace], api.RuleNetworkUnprotected)
+	}
+}
+
+// narrowToSnapshotSubject returns the condition by which a snapshot is compared, if it is compared by state alone.
+func narrowToSnapshotSubject(current Condition) (Condition, bool) {
+	switch current.Rule {
+	case api.RuleDedicatedResource:
+		current.Subject.Tenant = ""
+	case api.RuleUnknownDevice:
+		current.Subject.Pool, current.Subject.Device = "", ""
+	case api.RuleForeignClaim:
+		current.Subject.Claim = ""
+	case api.RuleDeviceConflict, api.RuleTenantAdminAccess, api.RuleUntrustedPod:
+	default:
+		return current, false
+	}
+	return current, current.Rule == api.RuleDeviceConflict || current.Subject.Family == ""
+}
+
+func (c *comparison) evaluateSnapshot() {
+	wasActive := set[Condition]{}
+	for former := range c.before.conditions {
+		narrowed, _ := narrowToSnapshotSubject(former)
+		wasActive[narrowed] = true
+	}
+	for current := range c.after.conditions {
+		narrowed, isCompared := narrowToSnapshotSubject(current)
+		c.broken.addIf(isCompared && !wasActive[narrowed] && !c.hasOnlyStalePods(current), current.Rule)
+	}
+}
+
+// hasOnlyStalePods reports whether a condition concerns only pods that a replaced node has found.
+func (c *comparison) hasOnlyStalePods(current Condition) bool {
+	for id, placed := range c.after.pods {
+		if occupancy, isMisplaced := c.findOccupancyCondition(placed); isMisplaced && occupancy == current && c.before.pods[id].node != placed.node {
+			return false
 		}
 	}
-}
-
-// judgeAllocation judges an applied allocate, which added the last addedCount entries of its claim.
-func (l *Ledger) judgeAllocation(claimID string, addedCount, droppedCount int, broken set[api.Rule]) {
-	claim := l.claims[claimID]
-	broken.addIf(droppedCount > 0 && l.isClaimListed(claimID), api.RuleReleaseInUse)
-	for _, added := range claim.entries[len(claim.entries)-addedCount:] {
-		broken.addIf(added.Admin && claim.tenant != "", api.RuleTenantAdminAccess)
-		broken.addIf(!added.Admin && isAnotherTenant(claim.tenant, l.getPoolTenant(added.Pool)), api.RuleDedicatedResource)
-		broken.addIf(added.state == entryPending, api.RuleUnknownDevice)
-	}
-}
-
-// judgeCounters adds the rules on limits. It runs before the baselines are updated.
-func (l *Ledger) judgeCounters(kind action.Kind, admittingNodes set[string], before, after *measurement, broken set[api.Rule]) {
-	for key, limit := range after.limits {
-		isRaised := after.getUsed(key).Cmp(before.getUsed(key)) > 0
-		isOverLimit := after.isUsedAbove(key, limit)
-		broken.addIf(isRaised && isOverLimit, selectRule(overLimitRules[key.kind], admittingNodes[key.owner]))
-
-		if baseline, hasBaseline := l.baselines[key]; hasBaseline && kind != action.KindSnapshot {
-			broken.addIf(isRaised && !isOverLimit && after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
-		}
-		if kind == action.KindPutPool || kind == action.KindPutNode {
-			previousLimit, hadLimit := before.limits[key]
-			broken.addIf(!isRaised && isOverLimit && (!hadLimit || limit < previousLimit), api.RuleCapacityShrunk)
-		}
-	}
-}
-
-// findAdmittingNodes returns the nodes on which body adds an admitted bind or changes its requests.
-// It runs before body is applied.
-func (l *Ledger) findAdmittingNodes(body action.Body) set[string] {
-	bodies := []action.Body{body}
-	if snapshot, isSnapshot := body.(*action.Snapshot); isSnapshot {
-		bodies = snapshot.Objects
-	}
-	nodes := set[string]{}
-	for _, object := range indexObjects(bodies) {
-		if bind, isBind := object.(*action.Bind); isBind && bind.Admitted {
-			live := l.pods[bind.Pod]
-			nodes.addIf(live == nil || live.node != bind.Node || !slices.Equal(live.requests, bind.Requests), bind.Node)
-		}
-	}
-	return nodes
-}
-
-// selectRule replaces node-overcommit by admission-overcommit if isAdmitted is set.
-func selectRule(rule api.Rule, isAdmitted bool) api.Rule {
-	if rule == api.RuleNodeOvercommit && isAdmitted {
-		return api.RuleAdmissionOvercommit
-	}
-	return rule
-}
-
-// judgeHolds adds device-conflict for an action other than a snapshot.
-func judgeHolds(before, after *measurement, broken set[api.Rule]) {
-	for hold := range after.holds {
-		conflict := condition{rule: api.RuleDeviceConflict, object: objectKey{scope: hold.Pool, name: hold.Device}}
-		broken.addIf(!before.holds[hold] && after.conditions[conflict], api.RuleDeviceConflict)
-	}
-}
-
-func (l *Ledger) judgeNetwork(before, after *measurement, broken set[api.Rule]) {
-	for admitted := range after.admissions {
-		broken.addIf(!before.admissions[admitted], api.RuleNetworkExposed)
-	}
-	isProtected := set[string]{}
-	for key, policy := range l.policies {
-		if policy.AllPods {
-			isProtected[key.namespace] = true
-			delete(l.reportedUnprotected, key.namespace)
-		}
-	}
-	for _, pod := range l.pods {
-		if after.owners[pod.namespace] != "" && !isProtected[pod.namespace] && !l.reportedUnprotected[pod.namespace] {
-			l.reportedUnprotected[pod.namespace] = true
-			broken[api.RuleNetworkUnprotected] = true
-		}
-	}
-}
-
-// judgeSnapshot adds the rules by which only a snapshot is judged.
-func judgeSnapshot(admittingNodes set[string], before, after *measurement, broken set[api.Rule]) {
-	for current := range after.conditions {
-		broken.addIf(!before.conditions[current], selectRule(current.rule, admittingNodes[current.counter.owner]))
-	}
-	for member, namespace := range after.namespaceOf {
-		_, wasLive := before.namespaceOf[member]
-		broken.addIf(wasLive && before.owners[namespace] != after.owners[namespace], api.RuleNamespaceTakeover)
-	}
+	return c.replacedNodes[current.Subject.Node]
 }

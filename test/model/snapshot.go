@@ -2,53 +2,88 @@ package model
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
 )
 
-// applySnapshot replaces the state. No step depends on the order of the objects.
-func (l *Ledger) applySnapshot(snapshot *action.Snapshot) {
-	objects := indexObjects(snapshot.Objects)
+// definitionKinds starts with nodes, because a new one ends what its predecessor retained.
+var definitionKinds = []action.Kind{
+	action.KindPutNode, action.KindPutPool, action.KindPutNamespace, action.KindPutPolicy, action.KindPutQuota,
+	action.KindPutCounter, action.KindPutRoleBinding,
+}
+
+// applySnapshot replaces the state. No verdict depends on the order of the objects.
+func (l *Ledger) applySnapshot(snapshot *action.Snapshot, done *effects) {
+	objects := indexObjects(joinPools(snapshot.Objects))
 	l.coverage = snapshot.Coverage
 	l.removeUnlistedObjects(objects)
-	for _, body := range objects {
-		l.putObject(body)
+	unknownLimits := l.findUnknownLimits(objects)
+	for _, kind := range definitionKinds {
+		for key, body := range objects {
+			if key.kind == kind {
+				l.putDefinition(body, done)
+			}
+		}
 	}
 	newEntries := map[string][]action.Entry{}
-	for _, body := range objects {
+	for index, body := range snapshot.Objects {
+		if objects[getObjectKey(body)] != body || slices.Contains(snapshot.Objects[index+1:], body) {
+			continue
+		}
 		switch body := body.(type) {
 		case *action.Allocate:
-			newEntries[body.Claim], _ = l.dropEntries(body)
+			newEntries[body.Claim] = l.dropEntries(body)
 		case *action.Bind:
-			l.bindPod(body)
+			l.bindPod(body, done)
+		case *action.PutCharges:
+			l.putCharges(body, done)
 		}
 	}
 	l.resolvePendingEntries()
 	for claimID, entries := range newEntries {
-		l.addEntries(claimID, entries)
+		l.addEntries(claimID, entries, done.version)
+	}
+	l.inferUnknownLimits(unknownLimits, objects)
+	for id := range l.holders {
+		if objects[objectKey{kind: action.KindPutCharges, name: id}] == nil {
+			l.deleteCharges(id, done)
+		}
+	}
+	for key := range l.definitions {
+		if objects[objectKey{action.KindPutCounter, string(key.family), key.name}] == nil {
+			l.deleteCounter(key)
+		}
 	}
 }
 
-// removeUnlistedObjects removes the pods and claims that objects lacks. It removes or deletes every other
-// object, because putting a listed one restores it.
+// removeUnlistedObjects removes or deletes what objects lacks, but for named counters and their holders.
 func (l *Ledger) removeUnlistedObjects(objects map[objectKey]action.Body) {
 	maps.DeleteFunc(l.pods, func(id string, _ *pod) bool {
 		return objects[objectKey{kind: action.KindBind, name: id}] == nil
 	})
-	maps.DeleteFunc(l.claims, func(id string, _ *claim) bool {
-		return objects[objectKey{kind: action.KindAllocate, name: id}] == nil
-	})
+	l.updateReleasedClaims()
+	for id := range l.claims {
+		if objects[objectKey{kind: action.KindAllocate, name: id}] == nil {
+			l.releaseClaim(id)
+		}
+	}
 	l.releaseUnheldDevices()
 	clear(l.policies)
 	clear(l.quotas)
 	for _, namespace := range l.namespaces {
 		markDeleted(namespace)
 	}
-	for _, node := range l.nodes {
-		markDeleted(node)
+	clear(l.roleBindings)
+	for name := range l.nodes {
+		if objects[objectKey{kind: action.KindPutNode, name: name}] == nil {
+			l.deleteNode(name)
+		}
 	}
-	for _, pool := range l.pools {
-		markDeleted(pool)
+	for name := range l.pools {
+		if objects[objectKey{kind: action.KindPutPool, name: name}] == nil {
+			l.deletePool(name)
+		}
 	}
 }
 
@@ -78,6 +113,12 @@ func getObjectKey(body action.Body) objectKey {
 		key.name = body.Claim
 	case *action.Bind:
 		key.name = body.Pod
+	case *action.PutCounter:
+		key.scope, key.name = string(body.Family), body.Name
+	case *action.PutCharges:
+		key.name = body.Holder
+	case *action.PutRoleBinding:
+		key.scope, key.name = body.Namespace, body.Name
 	}
 	return key
 }

@@ -5,7 +5,12 @@
 // recomputed from all live objects before and after each action, so an action costs time linear in the state.
 package model
 
-import "github.com/to-harbor/plimsoll/action"
+import (
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
 
 // Pricing selects the values at which held devices are charged to pool counters.
 type Pricing int
@@ -34,18 +39,47 @@ type Ledger struct {
 	baselines           map[counterKey]int64
 	reportedUnprotected set[string]
 	coverage            []action.CoverageGap
+
+	definitions map[namedKey]*published[action.PutCounter]
+	holders     map[string]*holder
+	// volumeUsers maps a volume and each tenant that has held it since it was erased to whether that tenant could write.
+	volumeUsers  map[string]map[string]bool
+	roleBindings map[policyKey]*action.PutRoleBinding
+	// anonymousPools has the pools that publish devices, none of which has a UUID.
+	anonymousPools set[string]
+	// withdrawals has the time since which each retained node resource and pool has not been published.
+	withdrawals map[api.Subject]time.Time
+	// raisedFrom has the baseline from which a republish raised the limit of a counter in use.
+	raisedFrom      map[counterKey]int64
+	foreignWrites   set[api.Subject]
+	isReleasedInUse set[string]
+	// lastMeasurement is that of the present state, or nil.
+	lastMeasurement *measurement
+	now             time.Time
 }
 
 // published is the newest definition of an object that stays in force after its deletion while it is in use.
 type published[Body any] struct {
 	body      *Body
 	isDeleted bool
+	// isRetained marks a pool or a device counter whose deletion waits for that of its node.
+	isRetained bool
+	// isAwaited marks a pool that has only been stated as incomplete.
+	isAwaited bool
 }
 
 type pod struct {
 	namespace, tenant, node string
 	requests                action.Amounts
 	claims                  []string
+	ingress                 action.Ingress
+	workload                string
+	hostAccess              []string
+	// dedication is the tenant of its node, as far as host access is concerned: a deleted node counts only for the pods
+	// that had host access on it before, and its return does not take their own node from them.
+	dedication string
+	// isUntrusted is whether its namespace was adoptable at its last bind, and it is no infrastructure.
+	isUntrusted bool
 }
 
 type claim struct {
@@ -57,6 +91,15 @@ type claim struct {
 type entry struct {
 	action.Entry
 	state entryState
+	// awaitsUUID is set once the entry has been stated while its pool was not anonymous.
+	awaitsUUID bool
+	// identity is the device as it was published when the entry took its UUID, or nil.
+	identity *identity
+}
+
+type identity struct {
+	action.Device
+	version int64
 }
 
 type entryState int
@@ -98,6 +141,17 @@ type counterKey struct {
 
 func (k counterKey) isInPool() bool { return k.kind == poolCounter || k.kind == deviceCounter }
 
+func (k counterKey) getSubject() api.Subject {
+	switch k.kind {
+	case quotaCounter:
+		return api.Subject{Tenant: k.owner, Counter: k.name}
+	case nodeCounter:
+		return api.Subject{Node: k.owner, Counter: k.name}
+	default:
+		return api.Subject{Pool: k.owner, Device: k.device, Counter: k.name}
+	}
+}
+
 type set[Key comparable] map[Key]bool
 
 // addIf adds key to the set if condition holds.
@@ -122,11 +176,19 @@ func NewLedger(pricing Pricing) *Ledger {
 		lastLimits:          map[counterKey]int64{},
 		baselines:           map[counterKey]int64{},
 		reportedUnprotected: set[string]{},
+		definitions:         map[namedKey]*published[action.PutCounter]{},
+		holders:             map[string]*holder{},
+		volumeUsers:         map[string]map[string]bool{},
+		roleBindings:        map[policyKey]*action.PutRoleBinding{},
+		anonymousPools:      set[string]{},
+		withdrawals:         map[api.Subject]time.Time{},
+		raisedFrom:          map[counterKey]int64{},
+		foreignWrites:       set[api.Subject]{},
 	}
 }
 
 func (l *Ledger) getNamespaceOwner(name string) string {
-	if namespace := l.namespaces[name]; namespace != nil {
+	if namespace := l.namespaces[name]; namespace != nil && !namespace.body.System {
 		return namespace.body.Tenant
 	}
 	return ""

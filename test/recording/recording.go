@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/actionfile"
+	"github.com/to-harbor/plimsoll/internal/source/actionfile"
 )
 
 // ReadAll returns every action of the files, in file and line order.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/platform/simulated"
-	"github.com/to-harbor/plimsoll/internal/verdict"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
 )
 
 // freshnessLimit is the age from which an acknowledged action must have its verdict on a node that says "current".
@@ -41,6 +42,9 @@ func (c *checker) fail(p *process, format string, arguments ...any) {
 func (c *checker) checkProcess(p *process) {
 	store, _ := p.node.Verdicts() // A node that is catching up serves only its status.
 	for _, cluster := range p.node.Status().Clusters {
+		if isOperated(cluster.Cluster) {
+			continue
+		}
 		h := c.source.histories[cluster.Cluster]
 		if cluster.State == api.StateCurrent {
 			if due := h.getAcknowledgedVersion(c.world.GetElapsed() - freshnessLimit); cluster.CheckedVersion < due {
@@ -48,7 +52,14 @@ func (c *checker) checkProcess(p *process) {
 			}
 		}
 		if first := p.checkedVersions[cluster.Cluster] + 1; store != nil && cluster.CheckedVersion >= first {
-			c.checkVerdicts(p, store, h, first, cluster.CheckedVersion)
+			if !c.checkVerdicts(p, store, h, first, cluster.CheckedVersion) {
+				// Whatever part of its history the node does answer for must be right.
+				first += c.random.Int64N(cluster.CheckedVersion + 1 - first)
+				last := min(first+c.random.Int64N(50), cluster.CheckedVersion)
+				c.checkVerdicts(p, store, h, first, last)
+				c.checkWindow(p, store, h, first, last)
+				continue
+			}
 			c.checkWindow(p, store, h, max(first-c.random.Int64N(20), 1), cluster.CheckedVersion)
 			p.checkedVersions[cluster.Cluster] = cluster.CheckedVersion
 		}
@@ -58,8 +69,26 @@ func (c *checker) checkProcess(p *process) {
 	}
 }
 
-func (c *checker) listVerdicts(store *verdict.Store, cluster string, first, last int64) (verdicts []api.Verdict) {
-	require.NoError(c.t, store.ScanVerdicts(cluster, first, last, func(lines []byte) error {
+// isRefused reports whether err is that of a node which has yet to fetch the history. Any other error fails the test.
+func (c *checker) isRefused(p *process, err error) bool {
+	if !errors.Is(err, verdict.ErrNotFetched) {
+		require.NoError(c.t, err)
+		return false
+	}
+	if p.node.Status().Phase == api.PhaseServing {
+		c.fail(p, "false repair: the node is serving, but lacks history")
+	}
+	return true
+}
+
+func (c *checker) listVerdicts(store *verdict.Store, cluster string, first, last int64) []api.Verdict {
+	verdicts, err := readVerdicts(store, cluster, first, last)
+	require.NoError(c.t, err)
+	return verdicts
+}
+
+func readVerdicts(store *verdict.Store, cluster string, first, last int64) (verdicts []api.Verdict, err error) {
+	err = store.ScanVerdicts(cluster, first, last, func(lines []byte) error {
 		for line := range bytes.Lines(lines) {
 			verdicts = append(verdicts, api.Verdict{})
 			if err := json.Unmarshal(line, &verdicts[len(verdicts)-1]); err != nil {
@@ -67,13 +96,17 @@ func (c *checker) listVerdicts(store *verdict.Store, cluster string, first, last
 			}
 		}
 		return nil
-	}))
-	return verdicts
+	})
+	return verdicts, err
 }
 
 // checkVerdicts requires the true verdicts. An action in a lost window may not have arrived yet, and then has none.
-func (c *checker) checkVerdicts(p *process, store *verdict.Store, h *history, first, last int64) {
-	actual := c.listVerdicts(store, h.Name, first, last)
+// It reports whether the node has answered.
+func (c *checker) checkVerdicts(p *process, store *verdict.Store, h *history, first, last int64) bool {
+	actual, err := readVerdicts(store, h.Name, first, last)
+	if c.isRefused(p, err) {
+		return false
+	}
 	for _, commit := range h.getCommits(first, last) {
 		switch expected := commit.expected; {
 		case len(actual) == 0 || actual[0].ID != expected.ID:
@@ -89,11 +122,14 @@ func (c *checker) checkVerdicts(p *process, store *verdict.Store, h *history, fi
 	if len(actual) > 0 {
 		c.fail(p, "verdict without an action: %v", actual[0])
 	}
+	return true
 }
 
 func (c *checker) checkWindow(p *process, store *verdict.Store, h *history, first, checkedVersion int64) {
 	result, err := store.Window(h.Name, first, checkedVersion)
-	require.NoError(c.t, err)
+	if c.isRefused(p, err) {
+		return
+	}
 	for _, commit := range h.getCommits(first, checkedVersion) {
 		outcome := commit.expected.Verdict
 		if (result == api.WindowClear && outcome != api.OutcomeSafe) || (result != api.WindowUnchecked && outcome == api.OutcomeUnchecked) {
@@ -130,7 +166,7 @@ func (c *checker) checkAlerts(p *process, store *verdict.Store) {
 		}
 		return nil
 	})
-	require.NoError(c.t, err)
+	c.isRefused(p, err)
 }
 
 func (c *checker) getCommits(alert api.Alert) []commit {
@@ -140,8 +176,10 @@ func (c *checker) getCommits(alert api.Alert) []commit {
 func (c *checker) addAlert(p *process, line []byte) {
 	var alert api.Alert
 	require.NoError(c.t, json.Unmarshal(line, &alert))
-	if commits := c.getCommits(alert); len(commits) == 0 || !slices.Equal(commits[0].expected.Rules, alert.Rules) {
-		c.fail(p, "false alert: %s", line)
+	if !isOperated(alert.Cluster) {
+		if commits := c.getCommits(alert); len(commits) == 0 || !slices.Equal(commits[0].expected.Rules, alert.Rules) {
+			c.fail(p, "false alert: %s", line)
+		}
 	}
 	if slices.ContainsFunc(c.alerts, func(earlier api.Alert) bool { return earlier.ID == alert.ID }) {
 		c.fail(p, "repeated alert: %s", line)
@@ -158,6 +196,7 @@ func (c *checker) checkFinalState(p *process) {
 	}
 	alerts, err := store.ListAlerts(api.AlertQuery{})
 	require.NoError(c.t, err)
+	alerts = slices.DeleteFunc(alerts, func(alert api.Alert) bool { return isOperated(alert.Cluster) })
 	require.NotEmpty(c.t, alerts)
 	require.NoError(c.t, c.source.fleet.CompareAlerts(alerts).Err(), "alerts on %s", p.name)
 }

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/to-harbor/plimsoll/internal/platform/simulated"
-	"github.com/to-harbor/plimsoll/internal/replica/replicatest"
+	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica/replicatest"
 )
 
 // A cell of one has no peer to hide a missing sync.

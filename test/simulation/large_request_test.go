@@ -8,14 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/ingest"
-	"github.com/to-harbor/plimsoll/internal/node"
-	"github.com/to-harbor/plimsoll/internal/platform/simulated"
-	"github.com/to-harbor/plimsoll/internal/replica/replicatest"
+	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica/replicatest"
 )
 
 const (
-	// largeRequestBytes is the body size from which the server calls Node.EncodeRequest.
+	// largeRequestBytes is the body size from which the server reuses the memory of a request.
 	largeRequestBytes = 48 << 10
 	burstActionCount  = 1200
 	burstCount        = 8
@@ -30,7 +29,7 @@ type largeRequestHandler struct {
 	encodedCount, snapshotCount int
 }
 
-func (h *largeRequestHandler) newRequest(receiver *node.Node, batch []action.Action) *ingest.Request {
+func (h *largeRequestHandler) newRequest(batch []action.Action) *ingest.Request {
 	var body []byte
 	for index := range batch {
 		body = action.AppendBinary(body, &batch[index])
@@ -38,7 +37,7 @@ func (h *largeRequestHandler) newRequest(receiver *node.Node, batch []action.Act
 	actions, err := h.parser.ParseBinary(body)
 	require.NoError(h.t, err)
 	request := ingest.NewRequest(actions)
-	if len(body) < largeRequestBytes || !receiver.EncodeRequest(request) {
+	if len(body) < largeRequestBytes {
 		h.parser = action.Parser{}
 		return request
 	}

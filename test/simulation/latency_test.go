@@ -7,10 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/internal/ingest"
-	"github.com/to-harbor/plimsoll/internal/node"
-	"github.com/to-harbor/plimsoll/internal/platform/simulated"
-	"github.com/to-harbor/plimsoll/internal/replica/replicatest"
+	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica/replicatest"
 )
 
 const (
@@ -53,12 +54,18 @@ var singleFaults = []struct {
 
 // TestAlertDelayThroughSingleFault measures in virtual time, so it checks the protocol's timers and not the machine.
 func TestAlertDelayThroughSingleFault(t *testing.T) {
-	replicatest.RunSeeds(t, uint64(len(singleFaults)), func(t *testing.T, seed uint64) {
+	replicatest.RunSeeds(t, 2*uint64(len(singleFaults)), func(t *testing.T, seed uint64) {
 		fault := singleFaults[seed%uint64(len(singleFaults))]
-		c := startCell(t, simulated.NewWorld(seed), 3+2*int(seed%2), node.Options{Routing: ingest.Routing{ShardCount: 4}})
+		// The simulated disk copies a segment for each write into its padding.
+		options := node.Options{Routing: ingest.Routing{ShardCount: 4}, Replica: replica.Options{SegmentBytes: 128 << 10}}
+		c := startCell(t, simulated.NewWorld(seed), 3+2*int(seed%2), options)
 		c.world.RunFor(warmUpPeriod + simulated.DrawDuration(c.random, 0, time.Second))
 
-		victim := simulated.Pick(c.random, c.GetMembers())
+		// One node leads every log, so its fault is the one that costs an election. Each fault also hits a random node.
+		victim := c.processes["n1"].GetLeadership(replica.ControlGroup).Leader
+		if seed/uint64(len(singleFaults))%2 == 1 {
+			victim = simulated.Pick(c.random, c.GetMembers())
+		}
 		var delays []time.Duration
 		c.checker.observeAlert = func(name string, delay time.Duration) {
 			if name != victim {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/ingest"
-	"github.com/to-harbor/plimsoll/internal/node"
-	"github.com/to-harbor/plimsoll/internal/platform/simulated"
-	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 	hedgeDelay = 250 * time.Millisecond
 )
 
-// source plays the fleet's agents. It never resends an acknowledged action, so a lost one stays without a verdict.
+// source plays the fleet's agents. It resends an acknowledged action only once that has a verdict, so a lost one stays without.
 type source struct {
 	cell      *cell
 	fleet     *simulator.Fleet
@@ -31,8 +31,10 @@ type source struct {
 	// pendingCount counts the batches of actions that no node has acknowledged yet.
 	pendingCount int
 	isStopping   bool
-	// newRequest does what the HTTP handler of receiver does with batch.
-	newRequest func(receiver *node.Node, batch []action.Action) *ingest.Request
+	// acknowledged has the batches of actions that a node has acknowledged.
+	acknowledged [][]action.Action
+	// newRequest does what the HTTP handler does with batch.
+	newRequest func(batch []action.Action) *ingest.Request
 }
 
 // history is what happened in one cluster.
@@ -56,17 +58,16 @@ type acknowledgement struct {
 }
 
 func newSource(c *cell) *source {
-	config, err := simulator.NewConfig(simulator.PresetTiny)
+	seed := c.random.Uint64()
+	config, err := simulator.NewConfig([]simulator.Preset{simulator.PresetTiny, simulator.PresetTinyGPUCloud}[seed%2])
 	require.NoError(c.t, err)
-	config.Seed, config.SnapshotRate = c.random.Uint64(), 0.001
+	config.Seed, config.SnapshotRate = seed, 0.001
 	config.LossRate = simulated.Pick(c.random, []float64{0, 0.002})
 	fleet, err := simulator.NewFleet(config)
 	require.NoError(c.t, err)
 	options := simulator.DeliveryOptions{Jitter: 20 * time.Millisecond, DuplicateRate: 0.05}
 	s := &source{cell: c, fleet: fleet, delivery: simulator.NewDelivery(options, config.Seed), histories: map[string]*history{}}
-	s.newRequest = func(_ *node.Node, batch []action.Action) *ingest.Request {
-		return ingest.NewRequest(slices.Clone(batch))
-	}
+	s.newRequest = ingest.NewRequest
 	for _, cluster := range fleet.Clusters {
 		s.histories[cluster.Name] = &history{Cluster: cluster, acknowledgements: []acknowledgement{{}}}
 	}
@@ -76,6 +77,7 @@ func newSource(c *cell) *source {
 func (s *source) start() {
 	s.sendActions()
 	s.sendHeartbeats()
+	s.resendOldBatch()
 }
 
 func (s *source) isDrained() bool {
@@ -102,7 +104,26 @@ func (s *source) commitActions(actionCount int) {
 	// About half of the new actions are due, and the others are overtaken.
 	if batch := s.delivery.TakeDue(now+int64(10*time.Millisecond), nil); len(batch) > 0 {
 		s.pendingCount++
-		s.sendBatch(batch, func() { s.pendingCount-- })
+		s.sendBatch(batch, func() {
+			s.pendingCount--
+			s.acknowledged = append(s.acknowledged, batch)
+		})
+	}
+}
+
+// resendOldBatch makes the nodes read old digests, which one that has just caught up may lack.
+func (s *source) resendOldBatch() {
+	c := s.cell
+	if s.isStopping {
+		return
+	}
+	c.world.Schedule(simulated.DrawDuration(c.random, 0, time.Second), s.resendOldBatch)
+	if len(s.acknowledged) == 0 {
+		return
+	}
+	batch, receiver := simulated.Pick(c.random, s.acknowledged), c.processes[simulated.Pick(c.random, c.GetMembers())]
+	if !slices.ContainsFunc(batch, func(sent action.Action) bool { return sent.Version > receiver.checkedVersions[sent.Cluster] }) {
+		receiver.node.SubmitAsync(s.newRequest(batch), func(error) {})
 	}
 }
 
@@ -116,27 +137,13 @@ func (s *source) sendHeartbeats() {
 
 // sendBatch sends batch to one member after another until one of them acknowledges it.
 func (s *source) sendBatch(batch []action.Action, done func()) {
-	isAcknowledged := false
-	acknowledge := func(err error) {
-		if err == nil && !isAcknowledged {
-			isAcknowledged = true
-			for _, sent := range batch {
-				s.histories[sent.Cluster].addAcknowledgement(sent.Version, s.cell.world.GetElapsed())
-			}
-			done()
+	submit := func(receiver *node.Node, done func(error)) { receiver.SubmitAsync(s.newRequest(batch), done) }
+	s.cell.sendUntilDone(submit, isSuccess, func(error) {
+		for _, sent := range batch {
+			s.histories[sent.Cluster].addAcknowledgement(sent.Version, s.cell.world.GetElapsed())
 		}
-	}
-	var send func(memberIndex int)
-	send = func(memberIndex int) {
-		if isAcknowledged {
-			return
-		}
-		members := s.cell.GetMembers()
-		receiver := s.cell.processes[members[memberIndex%len(members)]].node
-		receiver.SubmitAsync(s.newRequest(receiver, batch), acknowledge)
-		s.cell.world.Schedule(hedgeDelay, func() { send(memberIndex + 1) })
-	}
-	send(s.cell.random.IntN(1 << 20))
+		done()
+	})
 }
 
 // addCommit ignores the further parts of a snapshot.

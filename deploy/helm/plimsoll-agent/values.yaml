@@ -15,11 +15,37 @@ credentialsSecret: ""
 # One agent sends. The others stand by and do not watch the cluster.
 replicas: 2
 
-# Reading etcd lowers the latency. Its client certificate usually permits reading and writing every key.
+# Reading etcd gives the lowest latency. deploy/etcd/create-reader.sh creates a user that can read only the followed kinds.
 etcd:
   endpoints: []
   # A Secret with the keys ca.crt, tls.crt and tls.key. Required with endpoints.
   tlsSecret: ""
+  # The API server's --etcd-prefix.
+  prefix: /registry
+
+ownCounters:
+  # The custom resources that the own_counters of the cell's configuration read, by API group, as in {example.com: [licenseservers]}.
+  resources: {}
+
+# How commit order is proven through the API server: bookmarks or revisions. revisions is about ten times as fast, and grants
+# `watch` on the usual built-in kinds, including ConfigMaps but not Secrets. The agent requests only their metadata, but RBAC
+# cannot enforce that. It does not apply with etcd.endpoints.
+orderProof: bookmarks
+revisionProof:
+  # Further kinds to watch, by API group, as in {cert-manager.io: [certificates, orders]}. Name those that are written often.
+  extraResources: {}
+  # Every resource in the API server's --etcd-servers-overrides, as in [events].
+  separateResources: []
+
+# Receives the API server's audit webhook, so that writes across tenants page. See docs/audit.md.
+audit:
+  # A Secret with the keys tls.crt, tls.key and token. Setting it turns the webhook on.
+  secret: ""
+  # The address of the Service. An API server usually cannot resolve a Service's name.
+  clusterIP: ""
+  # Patterns of the users and groups of tenants. A service account belongs to the tenant of its namespace.
+  tenantUsers: []
+  tenantGroups: []
 
 # Further flags of `plimsoll agent`, such as --tenant-label=team or --pod-cidr=10.244.0.0/16.
 extraArgs: []
@@ -27,7 +53,8 @@ extraArgs: []
 resources:
   requests:
     cpu: 100m
-    memory: 512Mi
+    # Enough for about 150,000 pods.
+    memory: 448Mi
 
 nodeSelector: {}
 tolerations: []

@@ -14,3 +14,24 @@ tests:
       - expr: count by (alertname, member) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="PlimsollCellWithoutQuorum"}', value: 1}]
+  - name: a receiver that has asked for a pause is failing, and a busy one is not
+    interval: 30s
+    input_series:
+      - {series: 'plimsoll_quorum{job="cell", instance="n1"}', values: 1x30}
+      - {series: 'plimsoll_delivery_pending{job="cell", receiver="paused"}', values: 3x30}
+      - {series: 'plimsoll_delivery_requests_total{job="cell", receiver="paused", outcome="failed"}', values: 1x30}
+      - {series: 'plimsoll_delivery_pending{job="cell", receiver="busy"}', values: 3x30}
+      - {series: 'plimsoll_delivery_requests_total{job="cell", receiver="busy", outcome="accepted"}', values: 0+50x30}
+    promql_expr_test:
+      - expr: count by (alertname, receiver) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="PlimsollDeliveryFailing", receiver="paused"}', value: 1}]
+  - name: an awaited node fires at once, but not while a cell forms
+    interval: 1m
+    input_series:
+      - {series: 'plimsoll_awaited_peer{job="cell", waiting_node="n1", peer="n2", reason="unproven-disk"}', values: 1}
+      - {series: 'plimsoll_awaited_peer{job="new", waiting_node="n1", peer="n3", reason="formation"}', values: 1}
+    promql_expr_test:
+      - expr: count by (alertname, peer) (ALERTS{alertstate="firing"})
+        eval_time: 0m
+        exp_samples: [{labels: '{alertname="PlimsollNodeAwaited", peer="n2"}', value: 1}]

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // The error of Check wraps one of these for each promise that the history breaks.
@@ -14,6 +15,9 @@ var (
 	ErrLatency      = errors.New("promise 3 (alert latency) is broken")
 	ErrFalseStatus  = errors.New("promise 4 (unchecked, never all-clear) is broken")
 	ErrAlertFeed    = errors.New("promise 5 (durable alerts, never repeated) is broken")
+	ErrPage         = errors.New("a breach did not page exactly once, or resolved without evidence")
+	ErrStaleRead    = errors.New("a stale or short list looked complete")
+	ErrConfig       = errors.New("a write of the configuration was lost or applied late")
 	ErrNoProgress   = errors.New("the cell made no progress after the faults ended")
 )
 
@@ -23,6 +27,12 @@ const maxErrorsPerPromise = 5
 type Expectations struct {
 	LatencyLimits    []LatencyLimit
 	UncheckedPeriods []UncheckedPeriod
+	// PagedPeriods lists the periods in which a node must report to the webhook that it has no quorum.
+	PagedPeriods []Interval
+	// UpgradeEnd is when the last node of release 0.1.0 stopped, whose lists could be stale. It is 0 without an upgrade.
+	UpgradeEnd time.Duration
+	// HasRestore allows the keys under which a cell that was restored from a backup announces its open incidents again.
+	HasRestore bool
 }
 
 // Check returns nil if h keeps every promise and meets expectations.
@@ -46,8 +56,15 @@ func Check(h *History, expectations Expectations) error {
 	if h.PushCounts != nil {
 		c.checkPushes()
 	}
+	c.checkIncidentPages(expectations.HasRestore)
+	c.checkLists(expectations.UpgradeEnd)
+	c.checkConfigReads()
 	for _, period := range expectations.UncheckedPeriods {
 		c.checkUncheckedPeriod(period)
+	}
+	c.checkPages()
+	for _, period := range expectations.PagedPeriods {
+		c.checkPagedPeriod(period)
 	}
 	for _, limit := range expectations.LatencyLimits {
 		c.checkLatency(limit)

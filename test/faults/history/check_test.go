@@ -47,6 +47,32 @@ func TestCheckRequiresOneWebhookKeyForEachViolation(t *testing.T) {
 	require.ErrorIs(t, Check(recorded, Expectations{}), ErrAlertFeed)
 }
 
+func TestCheckComparesPagesWithStatuses(t *testing.T) {
+	const lost, restored, second = "n1:77:quorum_lost", "n1:77:quorum_restored", time.Second
+	required := Expectations{PagedPeriods: []Interval{{4 * second, 6 * second}}}
+	for name, testCase := range map[string]struct {
+		pageTimes    map[string]time.Duration
+		expectations Expectations
+		expected     error
+	}{
+		"required page":           {map[string]time.Duration{lost: 5 * second, restored: 9 * second}, required, nil},
+		"optional page":           {map[string]time.Duration{lost: 5 * second}, Expectations{}, nil},
+		"no page":                 {nil, required, ErrFalseStatus},
+		"late page":               {map[string]time.Duration{lost: 7 * second, restored: 9 * second}, required, ErrFalseStatus},
+		"page that never ends":    {map[string]time.Duration{lost: 5 * second}, required, ErrFalseStatus},
+		"page with quorum":        {map[string]time.Duration{lost: 9 * second}, Expectations{}, ErrFalseStatus},
+		"page of another node":    {map[string]time.Duration{"n2:77:quorum_lost": 5 * second}, Expectations{}, ErrFalseStatus},
+		"end without a start":     {map[string]time.Duration{restored: 9 * second}, Expectations{}, ErrFalseStatus},
+		"end before quorum is up": {map[string]time.Duration{lost: 5 * second, restored: 6 * second}, Expectations{}, ErrFalseStatus},
+	} {
+		recorded := newCorrectHistory()
+		node := recorded.Nodes["n1"]
+		node.Name, node.Statuses = "n1", append(node.Statuses, Status{Interval: Interval{9 * second, 9 * second}, Quorum: true})
+		recorded.PageTimes = testCase.pageTimes
+		require.ErrorIs(t, Check(recorded, testCase.expectations), testCase.expected, name)
+	}
+}
+
 func TestCheckDetectsEachDefect(t *testing.T) {
 	expectations := Expectations{
 		LatencyLimits:    []LatencyLimit{{Selection: Selection{Interval: Interval{0, time.Minute}, FeedCount: 1}, Max: time.Second}},
@@ -113,5 +139,13 @@ func TestCheckBoundsWhenALostWindowIsListed(t *testing.T) {
 		testCase.reported.IsExplained = true
 		defect := c.findStatusDefect(Status{Interval: Interval{time.Second, time.Second}, Quorum: true}, testCase.reported)
 		require.Equal(t, testCase.isValid, defect == "", "%s: %s", name, defect)
+	}
+}
+
+func TestCheckRequiresEveryAcknowledgedClusterInACurrentStatus(t *testing.T) {
+	for acknowledgedAt, expected := range map[time.Duration]error{time.Second: ErrFalseStatus, 2500 * time.Millisecond: nil} {
+		recorded := newCorrectHistory()
+		recorded.Clusters["us-1"] = &Cluster{Acknowledged: Watermark{{acknowledgedAt, 1}}}
+		require.ErrorIs(t, Check(recorded, Expectations{}), expected)
 	}
 }

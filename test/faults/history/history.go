@@ -14,13 +14,22 @@ import (
 
 // History is the record of one run.
 type History struct {
-	Start    time.Time
+	Start time.Time
+	// IsFleet is set if Nodes are of several cells, so that each lists only some of Clusters.
+	IsFleet  bool
 	Clusters map[string]*Cluster
 	Nodes    map[string]*Node
 	// FailoverAlerts is the live feed of a Go client that knows every node and switches between them.
 	FailoverAlerts []Alert
 	// PushCounts counts the requests to a webhook in the mode "alerts" by webhook-id. It is nil without a webhook.
 	PushCounts map[string]int
+	// PageTimes has the first receipt of each request for which IsPageKey holds. PushCounts omits those.
+	PageTimes map[string]time.Duration
+	// Pages lists the requests about incidents, in the order of their arrival.
+	Pages []Page
+	// Breaches and ConfigWrites are nil unless an operator was simulated.
+	Breaches     []Breach
+	ConfigWrites []ConfigWrite
 	// ProgressErrors lists what the cell failed to complete after the last fault had ended.
 	ProgressErrors []string
 }
@@ -49,8 +58,13 @@ type Cluster struct {
 
 // Node is what one node answered.
 type Node struct {
-	Statuses []Status
-	Probes   []Probe
+	Name      string
+	Statuses  []Status
+	Probes    []Probe
+	FeedReads []FeedRead
+	// IncidentReads, FindingReads and ConfigReads are nil unless an operator was simulated.
+	IncidentReads, FindingReads []ListRead
+	ConfigReads                 []ConfigRead
 	// FollowedAlerts is the live feed, resumed after the last received seq whenever the connection broke.
 	FollowedAlerts []Alert
 	// Final is nil for a node that had left the cell by the end of the run, or could not be read.
@@ -68,6 +82,20 @@ type Status struct {
 	Interval
 	Quorum   bool
 	Clusters []ClusterStatus
+}
+
+// NewStatus returns the checked part of reply.
+func NewStatus(interval Interval, reply api.Status) Status {
+	status := Status{Interval: interval, Quorum: reply.Quorum, Clusters: make([]ClusterStatus, len(reply.Clusters))}
+	for index, cluster := range reply.Clusters {
+		status.Clusters[index] = ClusterStatus{
+			Cluster: cluster.Cluster, CheckedVersion: cluster.CheckedVersion, LostWindows: cluster.LostWindows,
+			IsCurrent:      cluster.State != api.StateUnchecked,
+			IsExplained:    cluster.Reason != "" && cluster.UncheckedUpToVersion != nil,
+			HasSourceFault: len(cluster.SourceFaults) > 0,
+		}
+	}
+	return status
 }
 
 // ClusterStatus is the checked part of an api.ClusterStatus.

@@ -25,12 +25,29 @@ type UncheckedPeriod struct {
 
 func (c *checker) checkStatuses(node string, statuses []Status) {
 	for _, status := range statuses {
+		if name := c.findOmittedCluster(status); name != "" {
+			c.reportError(ErrFalseStatus, "at %v, %s calls a cluster current, but omits the acknowledged cluster %s", status.Start, node, name)
+		}
 		for _, reported := range status.Clusters {
 			if defect := c.findStatusDefect(status, reported); defect != "" {
 				c.reportError(ErrFalseStatus, "at %v, %s reports %+v, but %s", status.Start, node, reported, defect)
 			}
 		}
 	}
+}
+
+// findOmittedCluster returns a cluster that status must list if it calls any cluster current, but does not.
+func (c *checker) findOmittedCluster(status Status) string {
+	if c.IsFleet || len(status.Clusters) == len(c.Clusters) || !status.hasCurrentCluster() {
+		return ""
+	}
+	for name, cluster := range c.Clusters {
+		isListed := slices.ContainsFunc(status.Clusters, func(reported ClusterStatus) bool { return reported.Cluster == name })
+		if !isListed && cluster.Acknowledged.getVersionAt(status.Start-maxStatusLag) > 0 {
+			return name
+		}
+	}
+	return ""
 }
 
 // findStatusDefect compares with the time of the request where an earlier time favors the node, and otherwise
@@ -95,7 +112,7 @@ func (c *checker) checkProbes(node string, probes []Probe) {
 		if probe.Window == api.WindowUnchecked {
 			continue
 		}
-		expectedResult := judgeWindow(expected)
+		expectedResult := evaluateWindow(expected)
 		isLost := slices.ContainsFunc(cluster.LostWindows, func(lost api.VersionRange) bool {
 			return lost.From <= probe.Range.To && probe.Range.From <= lost.To
 		})
@@ -109,7 +126,7 @@ func (c *checker) checkProbes(node string, probes []Probe) {
 	}
 }
 
-func judgeWindow(verdicts VerdictLog) api.WindowResult {
+func evaluateWindow(verdicts VerdictLog) api.WindowResult {
 	for _, version := range verdicts.Versions {
 		if verdicts.getVerdict(version).Outcome == api.OutcomeViolation {
 			return api.WindowViolations

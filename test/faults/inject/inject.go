@@ -12,7 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/to-harbor/plimsoll/internal/platform"
+	"github.com/to-harbor/plimsoll/internal/base/platform"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
 
 // FileVariable is the environment variable that holds the path of a node's fault file.
@@ -32,6 +33,8 @@ type Faults struct {
 	SyncDelay time.Duration
 	// ClockOffset is added to the wall clock.
 	ClockOffset time.Duration
+	// PausedLedger, unless it is empty, is a cluster whose first tenant shard applies nothing.
+	PausedLedger string
 }
 
 // WriteFile atomically replaces the fault file at path.
@@ -61,6 +64,11 @@ func WrapPlatform(base platform.Platform) platform.Platform {
 			faults.Store(next)
 		}
 	}()
+	ledger.SetShardHook(func(cluster string, shard int) {
+		for shard == 0 && cluster == faults.Load().PausedLedger {
+			time.Sleep(pollInterval)
+		}
+	})
 	base.Disk = disk
 	base.Clock = clock{base.Clock, faults}
 	return base

@@ -1,9 +1,11 @@
 package recorder
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,15 +21,32 @@ type feed struct {
 	alerts []history.Alert
 }
 
+// addAlert encodes alert as a node does, so that its digest must equal that of the line in every other feed.
 func (f *feed) addAlert(alert api.Alert, now time.Duration) error {
-	encoded, err := json.Marshal(alert)
+	line, err := json.Marshal(alert)
+	if err != nil {
+		return err
+	}
+	return f.addLine(line, now)
+}
+
+// addLine decodes only the fields before the evidence, which is nine tenths of a line. The digest covers all of it.
+func (f *feed) addLine(line []byte, now time.Duration) error {
+	head, _, found := bytes.Cut(line, []byte(`,"severity":`))
+	if !found {
+		return fmt.Errorf("the line %q is no alert", line)
+	}
+	var alert api.Alert
+	if err := json.Unmarshal(append(slices.Clip(head), '}'), &alert); err != nil {
+		return err
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.alerts = append(f.alerts, history.Alert{
 		Seq: alert.Seq, Cluster: alert.Cluster, Version: alert.Version, Rules: alert.Rules,
-		Digest: xxh3.Hash(encoded), ReceivedAt: now,
+		Digest: xxh3.Hash(line), ReceivedAt: now,
 	})
-	return err
+	return nil
 }
 
 func (f *feed) getLastSeq() uint64 {

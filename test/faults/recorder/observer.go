@@ -38,34 +38,48 @@ type observer struct {
 	feed       feed
 }
 
-// readLines passes each complete, non-empty line of the reply to GET path to visit.
-func (o *observer) readLines(ctx context.Context, path string, visit func(line []byte) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, o.url+path, nil)
+func (o *observer) sendRequest(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, o.url+path, body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if o.token != "" {
 		request.Header.Set("Authorization", "Bearer "+o.token)
 	}
-	response, err := o.httpClient.Do(request)
+	return o.httpClient.Do(request)
+}
+
+// readLines passes each complete, non-empty line of the reply to GET path to visit.
+func (o *observer) readLines(ctx context.Context, path string, visit func(line []byte) error) error {
+	response, err := o.sendRequest(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		body, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("GET %s: %s: %s", request.URL, response.Status, body)
+		return fmt.Errorf("GET %s: %s: %s", o.url+path, response.Status, body)
 	}
 	scanner := bufio.NewScanner(response.Body)
 	scanner.Buffer(nil, math.MaxInt32)
+	scanner.Split(scanCompleteLines)
 	for scanner.Scan() {
 		if len(scanner.Bytes()) > 0 {
 			if err := visit(scanner.Bytes()); err != nil {
-				return fmt.Errorf("GET %s: %w", request.URL, err)
+				return fmt.Errorf("GET %s: %w", o.url+path, err)
 			}
 		}
 	}
 	return scanner.Err()
+}
+
+// scanCompleteLines is bufio.ScanLines, but fails at a last line without its newline, as when a node is killed.
+func scanCompleteLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	advance, line, _ = bufio.ScanLines(data, false)
+	if advance == 0 && atEOF && len(data) > 0 {
+		return 0, nil, io.ErrUnexpectedEOF
+	}
+	return advance, line, nil
 }
 
 func (o *observer) readDocument(ctx context.Context, path string, document any) error {
@@ -92,14 +106,7 @@ func (o *observer) readVerdicts(ctx context.Context, cluster, query string) (ver
 }
 
 func (o *observer) readAlerts(ctx context.Context, query string, destination *feed) error {
-	return o.readLines(ctx, "/v1/alerts?"+query, func(line []byte) error {
-		now := o.recorder.Now()
-		var alert api.Alert
-		if err := json.Unmarshal(line, &alert); err != nil {
-			return err
-		}
-		return destination.addAlert(alert, now)
-	})
+	return o.readLines(ctx, "/v1/alerts?"+query, func(line []byte) error { return destination.addLine(line, o.recorder.Now()) })
 }
 
 func (o *observer) followAlerts(ctx context.Context) error {
@@ -112,16 +119,8 @@ func (o *observer) recordStatus(ctx context.Context) error {
 	if err := o.readDocument(ctx, "/v1/status", &reply); err != nil {
 		return err
 	}
-	status := history.Status{Interval: history.Interval{Start: start, End: o.recorder.Now()}, Quorum: reply.Quorum}
-	status.Clusters = make([]history.ClusterStatus, len(reply.Clusters))
-	for index, cluster := range reply.Clusters {
-		status.Clusters[index] = history.ClusterStatus{
-			Cluster: cluster.Cluster, CheckedVersion: cluster.CheckedVersion, LostWindows: cluster.LostWindows,
-			IsCurrent:      cluster.State != api.StateUnchecked,
-			IsExplained:    cluster.Reason != "" && cluster.UncheckedUpToVersion != nil,
-			HasSourceFault: len(cluster.SourceFaults) > 0,
-		}
-	}
+	status := history.NewStatus(history.Interval{Start: start, End: o.recorder.Now()}, reply)
+	o.record.Name = reply.Node
 	o.record.Statuses = append(o.record.Statuses, status)
 	return nil
 }

@@ -6,14 +6,16 @@ package recorder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/test/faults/history"
 )
 
@@ -25,7 +27,12 @@ type Options struct {
 	// WebhookAddress, if set, is a local HOST:PORT that the nodes can reach. The recorder then replaces the
 	// configuration of the cell, so that it pushes every alert and incident there.
 	WebhookAddress string
+	// HasOperator, which needs WebhookAddress, adds history.BreachCluster and a writer of the configuration. It reads
+	// the configuration, incidents and findings from every node, and lets incidents resolve after resolveAfter.
+	HasOperator bool
 }
+
+const resolveAfter = "2s"
 
 // Recorder runs one source for each cluster and one observer for each node.
 type Recorder struct {
@@ -36,20 +43,27 @@ type Recorder struct {
 	observers    map[string]*observer
 	failoverFeed feed
 	webhook      webhookReceiver
+	// settings is the configuration that the recorder gave the cell. breaches is nil without an operator.
+	settings     map[string]any
+	configWrites []history.ConfigWrite
+	breaches     *breachGenerator
 	cancel       context.CancelFunc
 	goroutines   sync.WaitGroup
 }
 
-// NewFleetConfig returns the reference fleet at scale. Its bugs are frequent enough to give over 1,000 alerts in
+// NewFleetConfig returns the fleet of preset at scale. Its bugs are frequent enough to give over 1,000 alerts in
 // 10 s at the reference rate, so that the p99 around a fault is meaningful.
-func NewFleetConfig(scale float64) (simulator.Config, error) {
-	config, err := simulator.NewConfig(simulator.PresetReference)
+func NewFleetConfig(preset simulator.Preset, scale float64) (simulator.Config, error) {
+	config, err := simulator.NewConfig(preset)
 	config.Scale, config.Bugs = scale, simulator.NewBugRates(0.0004)
 	return config, err
 }
 
 // Start begins to observe the nodes and to send the fleet's initial state. SetRate starts the steady load.
 func Start(ctx context.Context, options Options) (*Recorder, error) {
+	if options.HasOperator && options.WebhookAddress == "" {
+		return nil, errors.New("an operator needs a webhook address")
+	}
 	fleet, err := simulator.NewFleet(options.Fleet)
 	if err != nil {
 		return nil, err
@@ -60,14 +74,19 @@ func Start(ctx context.Context, options Options) (*Recorder, error) {
 	}
 	ctx, r.cancel = context.WithCancel(ctx)
 	if options.WebhookAddress != "" {
-		if err := r.webhook.startServing(ctx, options.WebhookAddress, r.client); err != nil {
+		if err := r.configureCell(ctx, options); err != nil {
 			r.cancel()
 			return nil, fmt.Errorf("start the webhook receiver: %w", err)
 		}
 	}
 	for _, cluster := range fleet.Clusters {
-		source := newSource(r, cluster)
-		r.sources = append(r.sources, source)
+		r.sources = append(r.sources, newSource(r, cluster.Name, cluster, cluster.Weight, cluster.DeriveSeed()))
+	}
+	if options.HasOperator {
+		r.breaches = &breachGenerator{}
+		r.sources = append(r.sources, newSource(r, history.BreachCluster, r.breaches, 0, options.Fleet.Seed))
+	}
+	for _, source := range r.sources {
 		r.goroutines.Go(func() { source.sendActions(ctx) })
 	}
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: options.Client.TLS, MaxIdleConnsPerHost: 16}}
@@ -77,9 +96,39 @@ func Start(ctx context.Context, options Options) (*Recorder, error) {
 		r.goroutines.Go(func() { repeatCall(ctx, statusInterval, node.recordStatus) })
 		r.goroutines.Go(func() { repeatCall(ctx, probeInterval, node.recordProbe) })
 		r.goroutines.Go(func() { repeatCall(ctx, reconnectInterval, node.followAlerts) })
+		r.goroutines.Go(func() { repeatCall(ctx, listInterval, node.recordNewestAlert) })
+		if options.HasOperator {
+			r.goroutines.Go(func() { repeatCall(ctx, probeInterval, node.recordConfig) })
+			r.goroutines.Go(func() { repeatCall(ctx, listInterval, node.recordIncidents) })
+			r.goroutines.Go(func() { repeatCall(ctx, listInterval, node.recordFindings) })
+		}
+	}
+	if options.HasOperator {
+		r.goroutines.Go(func() { repeatCall(ctx, configWriteInterval, r.writeConfig) })
 	}
 	r.goroutines.Go(func() { repeatCall(ctx, reconnectInterval, r.followWithFailover) })
 	return r, nil
+}
+
+func (r *Recorder) configureCell(ctx context.Context, options Options) error {
+	r.webhook.start = r.start
+	receivers, err := r.webhook.startServing(ctx, options.WebhookAddress)
+	if err != nil {
+		return err
+	}
+	r.settings = map[string]any{"receivers": receivers}
+	if options.HasOperator {
+		r.settings["incidents"] = map[string]string{"resolve_after": resolveAfter}
+	}
+	revision, err := r.client.GetConfigRevision(ctx)
+	// Release 0.1.0 has no revisions.
+	if client.GetStatusCode(err) == http.StatusNotFound {
+		return r.client.Call(ctx, http.MethodPut, "/v1/config", r.settings, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return r.client.ApplyConfig(ctx, r.settings, client.ConfigChange{ExpectedRevision: revision})
 }
 
 // Now returns the current offset in the history.
@@ -91,14 +140,18 @@ func (r *Recorder) Sources() []*Source { return r.sources }
 // SetRate sets the open-loop load of the fleet. An action that is already due stays due.
 func (r *Recorder) SetRate(actionsPerSecond float64) {
 	for _, source := range r.sources {
-		source.setRate(actionsPerSecond * source.cluster.Weight)
+		if source.name == history.BreachCluster {
+			source.setRate(min(actionsPerSecond, breachActionRate))
+		} else {
+			source.setRate(actionsPerSecond * source.weight)
+		}
 	}
 }
 
 // AddBacklog makes the sources send at least actionCount further actions, as fast as the cell accepts them.
 func (r *Recorder) AddBacklog(actionCount int) {
 	for _, source := range r.sources {
-		source.addBacklog(int(float64(actionCount)*source.cluster.Weight) + 1)
+		source.addBacklog(int(float64(actionCount)*source.weight) + 1)
 	}
 }
 
@@ -178,6 +231,9 @@ func (r *Recorder) Finish(ctx context.Context, memberURLs []string) *history.His
 	}
 	finalReads.Wait()
 	progressErrors = append(progressErrors, r.failoverFeed.waitForAlerts(ctx, "the failover feed", violationCount), r.webhook.waitForAlerts(ctx, violationCount))
+	if r.breaches != nil {
+		progressErrors = append(progressErrors, r.webhook.waitForBreaches(ctx, r.listBreaches()))
+	}
 	r.cancel()
 	r.goroutines.Wait()
 	r.client.Close()
@@ -187,7 +243,8 @@ func (r *Recorder) Finish(ctx context.Context, memberURLs []string) *history.His
 func (r *Recorder) buildHistory(progressErrors []error) *history.History {
 	result := &history.History{
 		Start: r.start, Clusters: map[string]*history.Cluster{}, Nodes: map[string]*history.Node{},
-		FailoverAlerts: r.failoverFeed.alerts, PushCounts: r.webhook.getPushCounts(),
+		FailoverAlerts: r.failoverFeed.alerts, PushCounts: r.webhook.getPushCounts(), PageTimes: r.webhook.getPageTimes(),
+		Pages: r.webhook.listPages(), Breaches: r.listBreaches(), ConfigWrites: r.configWrites,
 	}
 	for _, source := range r.sources {
 		result.Clusters[source.Name()] = &source.record
@@ -202,6 +259,13 @@ func (r *Recorder) buildHistory(progressErrors []error) *history.History {
 		}
 	}
 	return result
+}
+
+func (r *Recorder) listBreaches() (breaches []history.Breach) {
+	if r.breaches != nil {
+		r.sources[len(r.sources)-1].updateState(func() { breaches = slices.Clone(r.breaches.breaches) })
+	}
+	return breaches
 }
 
 func (r *Recorder) followWithFailover(ctx context.Context) error {

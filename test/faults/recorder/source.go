@@ -10,7 +10,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/test/faults/history"
 )
 
@@ -24,11 +24,21 @@ const (
 	reorderPeriod = 8
 )
 
+// generator commits the actions of one cluster. simulator.Cluster documents its methods.
+type generator interface {
+	Next(commitTime int64) simulator.Commit
+	IsPopulated() bool
+	CanStop() bool
+}
+
 // Source sends the actions of one cluster, as its agent would. It never sends a request again once that is
 // acknowledged, so an acknowledged action that the cell loses stays lost.
 type Source struct {
 	recorder *Recorder
-	cluster  *simulator.Cluster
+	name     string
+	cluster  generator
+	// weight is the cluster's fraction of the fleet's rate.
+	weight float64
 
 	mutex    sync.Mutex
 	random   *rand.Rand
@@ -54,17 +64,19 @@ type sourceProgress struct {
 	sendError                                        string
 }
 
-func newSource(recorder *Recorder, cluster *simulator.Cluster) *Source {
+func newSource(recorder *Recorder, name string, cluster generator, weight float64, seed uint64) *Source {
 	return &Source{
 		recorder: recorder,
+		name:     name,
 		cluster:  cluster,
-		random:   rand.New(rand.NewPCG(cluster.DeriveSeed(), 0)),
+		weight:   weight,
+		random:   rand.New(rand.NewPCG(seed, 0)),
 		record:   history.Cluster{DueTimes: map[int64]time.Duration{}},
 	}
 }
 
 // Name returns the name of the cluster.
-func (s *Source) Name() string { return s.cluster.Name }
+func (s *Source) Name() string { return s.name }
 
 func (s *Source) sendActions(ctx context.Context) {
 	var requests sync.WaitGroup

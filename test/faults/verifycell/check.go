@@ -32,6 +32,8 @@ type fault struct {
 	NoQuorumNodes []string `json:"no_quorum_nodes"`
 	// CellDown says that every node stopped between Start and End.
 	CellDown bool `json:"cell_down"`
+	// IsUpgrade says that the nodes ran release 0.1.0 until Start, whose lists could be stale.
+	IsUpgrade bool `json:"upgrade"`
 }
 
 func newCheckCommand() *cobra.Command {
@@ -56,6 +58,9 @@ func newCheckCommand() *cobra.Command {
 			}
 			var expectations history.Expectations
 			for _, injected := range faults {
+				if injected.IsUpgrade {
+					expectations.UpgradeEnd = injected.getInterval(&recorded).End
+				}
 				if injected.CellDown {
 					injected.printFirstAlertDelay(&recorded)
 				} else if err := injected.addExpectations(&recorded, &expectations); err != nil {

@@ -1,5 +1,5 @@
 // Command verifycell checks a running cell against the promises of docs/guarantees.md, while faults are injected
-// from outside. `record` loads an empty cell and saves the history; `check` judges a saved history.
+// from outside. `record` loads an empty cell and saves the history; `check` evaluates a saved history.
 package main
 
 import (

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/internal/security"
-	"github.com/to-harbor/plimsoll/internal/simulator"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/test/faults/history"
 	"github.com/to-harbor/plimsoll/test/faults/recorder"
 )
@@ -21,7 +21,8 @@ import (
 type recordFlags struct {
 	servers                   []string
 	caFile, tokenFile         string
-	webhookAddress            string
+	webhookAddress, preset    string
+	hasOperator               bool
 	rate, scale               float64
 	seed                      uint64
 	backlogCount              int
@@ -53,6 +54,8 @@ func newRecordCommand() *cobra.Command {
 	flags.StringVar(&f.tokenFile, "token-file", "", "`file` that contains an admin token")
 	flags.StringVar(&f.webhookAddress, "webhook-listen", "",
 		"`HOST:PORT` to which the cell must push every alert; replaces its configuration, and needs the secret "+recorder.WebhookSecretName+" on each node")
+	flags.BoolVar(&f.hasOperator, "operator", false, "with --webhook-listen, also create and repair breaches, write the configuration, and read incidents and findings")
+	flags.StringVar(&f.preset, "preset", string(simulator.PresetReference), "`name` of the simulator's preset, such as "+string(simulator.PresetGPUCloud))
 	flags.Float64Var(&f.rate, "rate", simulator.ReferenceRate, "actions per second")
 	flags.Float64Var(&f.scale, "scale", 1, "size of the fleet, relative to the reference fleet")
 	flags.Uint64Var(&f.seed, "seed", 1, "seed of the fleet")
@@ -75,7 +78,8 @@ func (f *recordFlags) buildOptions() (options recorder.Options, err error) {
 			return options, err
 		}
 	}
-	options.Fleet, err = recorder.NewFleetConfig(f.scale)
+	options.Fleet, err = recorder.NewFleetConfig(simulator.Preset(f.preset), f.scale)
+	options.HasOperator = f.hasOperator
 	options.Fleet.Seed = f.seed
 	return options, err
 }

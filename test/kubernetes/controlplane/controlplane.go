@@ -27,6 +27,7 @@ const (
 	// WaitTimeout bounds each wait of a test. It is not a speed requirement.
 	WaitTimeout  = 3 * time.Minute
 	pollInterval = 50 * time.Millisecond
+	userAgent    = "plimsoll-test"
 	featureGates = "--feature-gates=DRAPartitionableDevices=true,DRAConsumableCapacity=true,DRAExtendedResource=true"
 )
 
@@ -60,7 +61,7 @@ func Start(t testing.TB, options Options) *ControlPlane {
 		Host:            "https://" + address,
 		BearerToken:     rand.Text(),
 		TLSClientConfig: rest.TLSClientConfig{CAFile: certificates.Authority},
-		UserAgent:       "plimsoll-test",
+		UserAgent:       userAgent,
 		QPS:             -1,
 	}}
 	c.Client = kubernetes.NewForConfigOrDie(c.Config)

@@ -13,12 +13,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/to-harbor/plimsoll/internal/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/security"
 )
 
 // Etcd is an etcd cluster of one member that requires client certificates, as one set up by kubeadm does.
 type Etcd struct {
+	// Program is nil for a result of Connect.
 	*Program
 	URL           string
 	DataDirectory string
@@ -26,6 +27,8 @@ type Etcd struct {
 	Certificates security.CertificateFiles
 	TLS          *tls.Config
 	Client       *clientv3.Client
+
+	t testing.TB
 }
 
 // StartEtcd starts etcd and waits until it serves reads.
@@ -36,14 +39,19 @@ func StartEtcd(t testing.TB, certificates security.CertificateFiles) *Etcd {
 		"--listen-client-urls="+e.URL, "--advertise-client-urls="+e.URL,
 		"--listen-peer-urls="+peerURL, "--initial-advertise-peer-urls="+peerURL, "--initial-cluster=default="+peerURL,
 		"--client-cert-auth", "--trusted-ca-file="+certificates.Authority, "--cert-file="+certificates.Certificate, "--key-file="+certificates.Key)
+	e.connectClient(t)
+	return e
+}
+
+func (e *Etcd) connectClient(t testing.TB) {
+	e.t = t
 	var err error
-	e.TLS, err = transport.TLSInfo{TrustedCAFile: certificates.Authority, CertFile: certificates.Certificate, KeyFile: certificates.Key}.ClientConfig()
+	e.TLS, err = transport.TLSInfo{TrustedCAFile: e.Certificates.Authority, CertFile: e.Certificates.Certificate, KeyFile: e.Certificates.Key}.ClientConfig()
 	require.NoError(t, err)
 	e.Client, err = clientv3.New(clientv3.Config{Endpoints: []string{e.URL}, TLS: e.TLS, Logger: zap.NewNop()})
 	require.NoError(t, err)
 	t.Cleanup(func() { e.Client.Close() })
 	e.ReadRevision()
-	return e
 }
 
 // ReadRevision returns the current revision. It waits for a server that is starting.

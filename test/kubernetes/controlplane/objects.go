@@ -17,7 +17,7 @@ import (
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/kubernetes/scheme"
 
-	"github.com/to-harbor/plimsoll/internal/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
 // CreateObjects creates typed or unstructured objects with strict field validation. It returns the last revision.

@@ -6,8 +6,11 @@ metadata:
   labels: {{- include "plimsoll-agent.labels" . | nindent 4 }}
 spec:
   replicas: {{ .Values.replicas }}
-  # A misconfigured agent exits at its start, so an update does not replace a working agent with it.
+  # An agent is ready once it has reached its cluster and the cell, so an update does not replace a working agent with a
+  # misconfigured one.
   minReadySeconds: 10
+  strategy:
+    rollingUpdate: {maxUnavailable: 0, maxSurge: 1}
   selector:
     matchLabels: {{- include "plimsoll-agent.labels" . | nindent 6 }}
   template:
@@ -38,6 +41,7 @@ spec:
             - agent
             - {{ print "--cluster=" (required "cluster is required" .Values.cluster) | quote }}
             - {{ print "--server=" (join "," .Values.servers | required "servers is required") | quote }}
+            - --listen=0.0.0.0:7422
             - --tls-ca=/etc/plimsoll/credentials/ca.crt
             - --token-file=/etc/plimsoll/credentials/token
             {{- with .Values.etcd.endpoints }}
@@ -45,10 +49,38 @@ spec:
             - --etcd-ca=/etc/plimsoll/etcd/ca.crt
             - --etcd-cert=/etc/plimsoll/etcd/tls.crt
             - --etcd-key=/etc/plimsoll/etcd/tls.key
+            - {{ print "--etcd-prefix=" $.Values.etcd.prefix | quote }}
+            {{- end }}
+            {{- if eq .Values.orderProof "revisions" }}
+            - --order-proof=revisions
+            {{- range .Values.revisionProof.separateResources }}
+            - {{ print "--separate-resource=" . | quote }}
+            {{- end }}
+            {{- end }}
+            {{- if .Values.audit.secret }}
+            - --audit-listen=0.0.0.0:7423
+            - --audit-cert=/etc/plimsoll/audit/tls.crt
+            - --audit-key=/etc/plimsoll/audit/tls.key
+            - --audit-token-file=/etc/plimsoll/audit/token
+            {{- end }}
+            {{- range .Values.audit.tenantUsers }}
+            - {{ print "--tenant-user=" . | quote }}
+            {{- end }}
+            {{- range .Values.audit.tenantGroups }}
+            - {{ print "--tenant-group=" . | quote }}
             {{- end }}
             {{- range .Values.extraArgs }}
             - {{ quote . }}
             {{- end }}
+          ports:
+            - {name: metrics, containerPort: 7422}
+          livenessProbe:
+            httpGet: {path: /healthz, port: metrics}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /readyz, port: metrics}
+            periodSeconds: 2
           resources: {{ toJson .Values.resources }}
           securityContext:
             allowPrivilegeEscalation: false
@@ -59,7 +91,14 @@ spec:
             {{- if .Values.etcd.endpoints }}
             - {name: etcd, mountPath: /etc/plimsoll/etcd, readOnly: true}
             {{- end }}
+            {{- if .Values.audit.secret }}
+            - {name: audit, mountPath: /etc/plimsoll/audit, readOnly: true}
+            {{- end }}
       volumes:
+        {{- with .Values.audit.secret }}
+        - name: audit
+          secret: {secretName: {{ quote . }}, defaultMode: 0440}
+        {{- end }}
         - name: credentials
           secret:
             secretName: {{ required "credentialsSecret is required; see docs/helm.md" .Values.credentialsSecret | quote }}

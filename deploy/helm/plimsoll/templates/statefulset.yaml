@@ -12,7 +12,10 @@ spec:
   serviceName: {{ .Release.Name }}-nodes
   # A new cell forms only when all its nodes run, so no pod may wait until another is ready.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # With that policy a rolling update replaces a pod even while another is down, which costs the cell its quorum.
+  # An eviction obeys the PodDisruptionBudget instead. See NOTES.txt.
+  updateStrategy:
+    type: OnDelete
   selector:
     matchLabels: {{- include "plimsoll.labels" . | nindent 6 }}
   template:

@@ -1,0 +1,7 @@
+package api
+
+// ConfigRevision is the reply of GET /v1/config/revision.
+type ConfigRevision struct {
+	// Revision rises with each change of the configuration or of the feature version.
+	Revision uint64 `json:"revision"`
+}

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/trial"
+)
+
+// configTest is one run of "config test".
+type configTest struct {
+	exportPaths, clusters []string
+	format                outputFlag
+
+	candidate               *config.Config
+	output                  *bufio.Writer
+	testedCount             int
+	hasNewItem, isUnchecked bool
+}
+
+func newConfigTestCommand(flags *clientFlags) *cobra.Command {
+	var t configTest
+	command := &cobra.Command{
+		Use:   "test FILE",
+		Short: "Show what a configuration would raise, without applying it",
+		Long: `Show the findings that a configuration would add or remove in the present state of a cell's clusters.
+With --export it needs no server, and also shows the alerts of the exported actions. It evaluates on this machine.
+
+Exit codes: 0 nothing new; 1 a new alert or finding; 2 bad input; 3 nothing new, but something could not be tested.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			t.output = bufio.NewWriter(command.OutOrStdout())
+			t.candidate, err = config.ReadFile(arguments[0])
+			if err == nil && len(t.exportPaths) > 0 {
+				err = t.testExports()
+			} else if err == nil {
+				err = flags.runWithClient(t.testCell)(command, arguments)
+			}
+			if err != nil {
+				return err
+			}
+			return t.finish(command)
+		},
+	}
+	t.format.register(command, formatText, formatJSON)
+	command.Flags().StringSliceVar(&t.exportPaths, "export", nil, "test on these `files` of 'plimsoll export'")
+	command.Flags().StringSliceVar(&t.clusters, "cluster", nil, "test on these clusters (default: all of the cell)")
+	command.MarkFlagsMutuallyExclusive("export", "cluster")
+	return command
+}
+
+func (t *configTest) testExports() error {
+	for _, path := range t.exportPaths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		err = t.testExport(file)
+		file.Close()
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func (t *configTest) testCell(command *cobra.Command, cell *client.Client, _ []string) error {
+	names := t.clusters
+	if len(names) == 0 {
+		status, err := cell.Status(command.Context())
+		if err != nil {
+			return err
+		}
+		for _, listed := range status.Clusters {
+			if name, _ := action.SplitEpoch(listed.Cluster); !listed.Retired && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	for _, name := range names {
+		if err := t.testCluster(command.Context(), cell, name); client.GetStatusCode(err) == http.StatusNotFound {
+			command.PrintErrf("Cluster %s is not tested: %v\n", name, err)
+			t.isUnchecked = true
+		} else if err != nil {
+			return fmt.Errorf("cluster %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (t *configTest) testCluster(ctx context.Context, cell *client.Client, name string) error {
+	state, err := cell.DownloadState(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	file, err := os.CreateTemp("", "plimsoll-state-")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// The file has no name from here on, so that no exit leaves it behind.
+	if err := os.Remove(file.Name()); err != nil {
+		return err
+	}
+	size, err := io.Copy(file, state)
+	if err != nil {
+		return err
+	}
+	return t.testExport(io.NewSectionReader(file, 0, size))
+}
+
+func (t *configTest) testExport(input io.ReadSeeker) error {
+	result, err := trial.Compare(input, &t.candidate.Evaluation)
+	if err != nil {
+		return err
+	}
+	t.testedCount++
+	t.isUnchecked = t.isUnchecked || result.NewUncheckedCount > 0
+	// A bufio.Writer keeps its first error for Flush.
+	for _, effect := range result.Effects {
+		t.hasNewItem = t.hasNewItem || effect.NewAlertCount+effect.NewFindingCount > 0
+		if t.format.format == formatJSON {
+			_ = json.NewEncoder(t.output).Encode(effect)
+			continue
+		}
+		fmt.Fprintf(t.output, "%s %s (%s, %s): alerts +%d -%d, findings +%d -%d\n", effect.Cluster, effect.Rule, effect.Severity, effect.Mode,
+			effect.NewAlertCount, effect.RemovedAlertCount, effect.NewFindingCount, effect.RemovedFindingCount)
+		for _, example := range effect.Examples {
+			fmt.Fprintln(t.output, "  "+display.Escape(example))
+		}
+	}
+	if result.NewUncheckedCount > 0 && t.format.format == formatText {
+		fmt.Fprintf(t.output, "UNCHECKED: a rule fails on %s\n", english.Plural(result.NewUncheckedCount, "further action", ""))
+	}
+	return t.output.Flush()
+}
+
+func (t *configTest) finish(command *cobra.Command) error {
+	tested := english.Plural(t.testedCount, "cluster", "")
+	if t.hasNewItem {
+		command.PrintErrf("Tested on %s. Nothing was applied.\n", tested)
+		return exitViolation
+	}
+	command.PrintErrf("Tested on %s: the configuration raises nothing new.\n", tested)
+	if t.isUnchecked || t.testedCount == 0 {
+		return exitUnchecked
+	}
+	return nil
+}

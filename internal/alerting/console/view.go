@@ -1,0 +1,176 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// PageLength is the number of rows of a list.
+const PageLength = 50
+
+// level says how much attention something needs. Its text is a class of the style sheet.
+type level int
+
+const (
+	levelHealthy level = iota
+	// levelNote is for what is unchecked for good, and so needs no action but must not read as all-clear.
+	levelNote
+	levelWarning
+	levelCritical
+)
+
+func (l level) String() string { return [...]string{"healthy", "note", "warning", "critical"}[l] }
+
+// View is what every view has.
+type View struct {
+	Status api.Status
+	// IsConfirmed reports that the node had everything that the cell had published when the request arrived.
+	IsConfirmed bool
+	// Filter selects what the view lists, and its Cluster what the banner covers.
+	Filter api.IncidentFilter
+	// OpenIncidents holds those of Filter.Cluster, or of the cell if it is empty.
+	OpenIncidents []api.Incident
+}
+
+// Banner is the verdict at the top of a view. Nothing else on the page is green unless it is.
+type Banner struct {
+	Level level
+	Text  string
+}
+
+// ListClusters returns the epochs that the view covers and that are not retired.
+func (v *View) ListClusters() (clusters []api.ClusterStatus) {
+	name, _ := action.SplitEpoch(v.Filter.Cluster)
+	for _, cluster := range v.Status.Clusters {
+		if !cluster.Retired && action.SelectsCluster(name, cluster.Cluster) {
+			clusters = append(clusters, cluster)
+		}
+	}
+	return clusters
+}
+
+// IsClusterUnknown reports that the view is of a cluster which the cell does not have.
+func (v *View) IsClusterUnknown() bool {
+	name, _ := action.SplitEpoch(v.Filter.Cluster)
+	_, isKnown := v.Status.IndexNewestEpochs()[name]
+	return name != "" && !isKnown
+}
+
+// DescribeEmptyList returns what stands in place of a list without rows.
+func (v *View) DescribeEmptyList() string {
+	if !v.IsConfirmed || v.IsClusterUnknown() {
+		return "Unknown"
+	}
+	return "None"
+}
+
+// GetBanner sums up the clusters that the view covers.
+func (v *View) GetBanner() Banner {
+	clusters := v.ListClusters()
+	switch {
+	case !v.Status.Quorum:
+		return Banner{levelCritical, "Node " + v.Status.Node + " has no quorum. It cannot say that any cluster is checked, and this page may be incomplete."}
+	case !v.IsConfirmed:
+		return Banner{levelWarning, "Node " + v.Status.Node + " is catching up. This page may be incomplete."}
+	case v.IsClusterUnknown():
+		return Banner{levelCritical, "This cell has no cluster named " + v.Filter.Cluster + "."}
+	case len(clusters) == 0 && v.Filter.Cluster != "":
+		return Banner{levelWarning, "Cluster " + v.Filter.Cluster + " is retired, and is not checked."}
+	case len(clusters) == 0:
+		return Banner{levelWarning, "No cluster is being checked. Start plimsoll agent or plimsoll send."}
+	}
+	return summarizeClusters(clusters, v.OpenIncidents)
+}
+
+func summarizeClusters(clusters []api.ClusterStatus, incidents []api.Incident) (banner Banner) {
+	var uncheckedCount, criticalCount, warningCount, lostCount, uncoveredCount int
+	for _, cluster := range clusters {
+		banner.Level = max(banner.Level, rateCluster(&cluster))
+		criticalCount += cluster.CountFindings(api.SeverityCritical)
+		warningCount += cluster.CountFindings(api.SeverityWarning)
+		lostCount += len(cluster.ListWindowsLostSinceAttachment()) + len(cluster.DisputedWindows)
+		uncoveredCount += len(cluster.Coverage)
+		if cluster.IsUnchecked() {
+			uncheckedCount++
+		}
+	}
+	for index := range incidents {
+		banner.Level = max(banner.Level, rateSeverity(incidents[index].Severity))
+	}
+	sentences := []string{english.Plural(len(clusters), "cluster", "") + " current", english.Plural(len(incidents), "open incident", "")}
+	if uncheckedCount > 0 {
+		sentences[0] = fmt.Sprintf("%d of %s unchecked", uncheckedCount, english.Plural(len(clusters), "cluster", ""))
+	}
+	for _, counted := range []struct {
+		count int
+		noun  string
+	}{{criticalCount, "critical finding"}, {warningCount, "warning finding"}, {lostCount, "lost window"}, {uncoveredCount, "coverage gap"}} {
+		if counted.count > 0 {
+			sentences = append(sentences, english.Plural(counted.count, counted.noun, ""))
+		}
+	}
+	banner.Text = strings.Join(sentences, ". ") + "."
+	return banner
+}
+
+func rateSeverity(severity api.Severity) level {
+	if severity == api.SeverityCritical {
+		return levelCritical
+	}
+	return levelWarning
+}
+
+func rateCluster(cluster *api.ClusterStatus) level {
+	switch {
+	case cluster.CountFindings(api.SeverityCritical) > 0 || cluster.EvaluationFailed || cluster.LedgerOverLimit:
+		return levelCritical
+	case cluster.IsUnchecked() || cluster.OpenIncidentCount > 0 || cluster.CountFindings(api.SeverityWarning) > 0:
+		return levelWarning
+	case len(cluster.ListWindowsLostSinceAttachment())+len(cluster.DisputedWindows)+len(cluster.SourceFaults)+len(cluster.Coverage)+len(cluster.Findings) > 0:
+		return levelNote
+	}
+	return levelHealthy
+}
+
+// FormatLink returns the address of the view at path with the current filter, in which pairs of names and values
+// replace or add parameters.
+func (v *View) FormatLink(path string, pairs ...any) string {
+	parameters := url.Values{"cluster": {v.Filter.Cluster}, "tenant": {v.Filter.Tenant}, "node": {v.Filter.Node}, "rule": {string(v.Filter.Rule)}}
+	for index := 0; index+1 < len(pairs); index += 2 {
+		parameters.Set(fmt.Sprint(pairs[index]), fmt.Sprint(pairs[index+1]))
+	}
+	for name := range parameters {
+		if parameters.Get(name) == "" {
+			parameters.Del(name)
+		}
+	}
+	return strings.TrimSuffix("#/"+path+"?"+parameters.Encode(), "?")
+}
+
+// compareUrgency puts open before resolved, unattended before acknowledged or muted, critical before warning, and
+// then the incidents with more alerts.
+func compareUrgency(a, b api.Incident) int {
+	rank := func(listed *api.Incident) int {
+		switch {
+		case listed.Resolution != "":
+			return 2
+		case listed.Acknowledged != nil || listed.Muted:
+			return 1
+		}
+		return 0
+	}
+	if a.Resolution != "" && b.Resolution != "" {
+		return 0
+	}
+	// Orders of magnitude, so that rows do not swap with every alert.
+	return cmp.Or(cmp.Compare(rank(&a), rank(&b)), cmp.Compare(rateSeverity(b.Severity), rateSeverity(a.Severity)),
+		cmp.Compare(len(strconv.Itoa(b.AlertCount)), len(strconv.Itoa(a.AlertCount))))
+}

@@ -1,0 +1,156 @@
+package display
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// maxBriefHolders bounds the holders that a brief description lists for each subject.
+const maxBriefHolders = 3
+
+// WriteAlert writes a headline and, indented, the alert's description.
+func WriteAlert(w io.Writer, alert *api.Alert) error {
+	return writeParagraph(w, formatHeadline(alert.Severity, alert.ID, alert.Summary, alert.Rules...), DescribeAlert(alert))
+}
+
+// DescribeAlert returns unescaped sentences on what the action did, its likely cause and who is at risk. Of each
+// rule it details the first subject, and the first one with a likely cause.
+func DescribeAlert(alert *api.Alert) []string {
+	var lines []string
+	addLine := func(line string) {
+		if !slices.Contains(lines, line) {
+			lines = append(lines, line)
+		}
+	}
+	for index := range alert.Evidence {
+		evidence := &alert.Evidence[index]
+		if !strings.Contains(alert.Summary, evidence.Summary) {
+			addLine("Also: " + evidence.Summary + ".")
+		}
+		if slices.ContainsFunc(alert.Evidence[:index], func(earlier api.Evidence) bool {
+			return earlier.Rule == evidence.Rule && len(earlier.Republishes) >= min(1, len(evidence.Republishes))
+		}) {
+			continue
+		}
+		if evidence.Change != "" {
+			addLine(formatActor(alert) + " " + evidence.Change + ".")
+		}
+		for _, line := range describeEvidence(alert.Cluster, evidence, alert.Version) {
+			addLine(line)
+		}
+	}
+	if alert.OmittedEvidenceCount > 0 {
+		addLine(describeOmittedEvidence(alert))
+	}
+	return lines
+}
+
+// JoinRules lists rules with commas.
+func JoinRules(rules []api.Rule) string {
+	names := make([]string, len(rules))
+	for index, rule := range rules {
+		names[index] = string(rule)
+	}
+	return strings.Join(names, ", ")
+}
+
+// JoinFirst lists the first limit names with commas, and counts the rest.
+func JoinFirst(names []string, limit int) string {
+	if len(names) <= limit {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:limit], ", "), len(names)-limit)
+}
+
+func formatHeadline(severity api.Severity, location, summary string, rules ...api.Rule) string {
+	return fmt.Sprintf("%s %s %s [%s]", strings.ToUpper(string(severity)), location, summary, JoinRules(rules))
+}
+
+func writeParagraph(w io.Writer, headline string, lines []string) error {
+	var text strings.Builder
+	text.WriteString(Escape(headline) + "\n")
+	for _, line := range lines {
+		text.WriteString(strings.TrimRight("  "+Escape(line), " ") + "\n")
+	}
+	_, err := io.WriteString(w, text.String())
+	return err
+}
+
+// describeEvidence leaves out the holders that the action at violatingVersion added.
+func describeEvidence(cluster string, evidence *api.Evidence, violatingVersion int64) []string {
+	var lines []string
+	for _, republish := range evidence.Republishes {
+		lines = append(lines, fmt.Sprintf("Likely cause: the republish %s %s.", action.FormatID(cluster, republish.Version), describeRepublish(evidence, republish)))
+	}
+	atRisk := slices.DeleteFunc(slices.Clone(evidence.Holders), func(holder api.Holder) bool { return holder.Version == violatingVersion })
+	listed := atRisk[:min(len(atRisk), maxBriefHolders)]
+	for _, holder := range listed {
+		line := "At risk: " + DescribeHolder(evidence, holder)
+		if holder.Version != 0 {
+			line += " since " + action.FormatID(cluster, holder.Version)
+		}
+		lines = append(lines, line+".")
+	}
+	if unlistedCount := max(0, evidence.HolderCount-len(evidence.Holders)) + len(atRisk) - len(listed); unlistedCount > 0 {
+		lines = append(lines, fmt.Sprintf("At risk: %d more.", unlistedCount))
+	}
+	return lines
+}
+
+func describeOmittedEvidence(alert *api.Alert) string {
+	return fmt.Sprintf("Further subjects not listed: %d.", alert.OmittedEvidenceCount)
+}
+
+func formatActor(alert *api.Alert) string {
+	if alert.Actor != "" && alert.ActorInferred {
+		return alert.Actor + " (inferred)"
+	}
+	return cmp.Or(alert.Actor, alert.DeletedBy, "A controller")
+}
+
+func describeRepublish(evidence *api.Evidence, republish api.Republish) string {
+	change := fmt.Sprintf("from %s to %s", formatCharge(evidence, republish.Before), formatCharge(evidence, republish.After))
+	switch republish.Effect {
+	case api.EffectDropped:
+		return "dropped " + republish.Device + ", which is still held"
+	case api.EffectRepriced:
+		return "changed the cost of " + republish.Device + ", which is still held, " + change
+	case api.EffectLimitRaised:
+		return "raised the limit " + change + " under live charges"
+	default:
+		return "changed whether " + republish.Device + " is shareable while it is held"
+	}
+}
+
+// DescribeHolder returns unescaped text on one holder of evidence.
+func DescribeHolder(evidence *api.Evidence, holder api.Holder) string {
+	parts := []string{holder.Namespace + "/" + cmp.Or(holder.Name, holder.Pod, holder.Claim)}
+	if holder.Holder != "" {
+		parts[0] = rules.FormatHolder(holder)
+	}
+	if holder.Tenant != "" {
+		parts = append(parts, "tenant "+holder.Tenant)
+	}
+	if evidence.Counter != nil {
+		parts = append(parts, formatCharge(evidence, holder.Charge))
+	} else if holder.Device != "" {
+		parts = append(parts, holder.Device)
+	}
+	return strings.Join(parts, ", ")
+}
+
+func formatCharge(evidence *api.Evidence, amount int64) string {
+	unit := action.UnitCount
+	if evidence.Counter != nil {
+		unit = evidence.Counter.Unit
+	}
+	return action.FormatAmount(big.NewInt(amount), unit)
+}

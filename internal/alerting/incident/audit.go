@@ -1,0 +1,210 @@
+package incident
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+const (
+	// auditTimeout exceeds the 30 s for which an API server batches its events by default, with room for retries.
+	auditTimeout = 2 * time.Minute
+	// outageDisplayPeriod is how long the coverage shows an outage of the audit stream after its end.
+	outageDisplayPeriod = 24 * time.Hour
+	// maxSeenWrites and maxClusterDeletions bound an Audit, and maxRecordDeletions bounds api.Incident.Deletions.
+	maxSeenWrites       = 1024
+	maxClusterDeletions = 1000
+	maxRecordDeletions  = 8
+)
+
+// Audit is what the cell keeps of a cluster's audit stream. It is replaced, never modified.
+type Audit struct {
+	// ReceivedAt is the cell time at which the stream was last known to deliver.
+	ReceivedAt time.Time `json:"received_at,omitzero"`
+	// OutageStart and OutageEnd are the newest two values of ReceivedAt that were over auditTimeout apart.
+	OutageStart time.Time `json:"outage_start,omitzero"`
+	OutageEnd   time.Time `json:"outage_end,omitzero"`
+	// SeenWrites has the newest writes that no exception permits, ordered by time.
+	SeenWrites []seenWrite `json:"seen_writes,omitempty"`
+	// EvictedUntil has, by seenWrite.Tenant, the time of the newest write that has left SeenWrites. A write up to that
+	// time counts as seen: it is part of a storm by that tenant, which has paged.
+	EvictedUntil map[uint64]time.Time  `json:"evicted_until,omitempty"`
+	Deletions    []api.AuditedDeletion `json:"deletions,omitempty"`
+}
+
+// seenWrite has the hashes of the ID and of the tenant of an api.ForeignWrite.
+type seenWrite struct {
+	Key    uint64    `json:"key"`
+	Tenant uint64    `json:"tenant"`
+	Time   time.Time `json:"time"`
+}
+
+// AuditUpdate is an api.AuditReport with only the deletions that raised an alert. Applying it again has no effect.
+type AuditUpdate struct {
+	// Cluster has no epoch.
+	Cluster string `json:"cluster"`
+	// ReceivedAt is zero unless the report states that the stream delivers.
+	ReceivedAt time.Time          `json:"received_at,omitzero"`
+	Writes     []api.ForeignWrite `json:"writes,omitempty"`
+	Deletions  []AlertedDeletion  `json:"deletions,omitempty"`
+}
+
+// AlertedDeletion is a deletion with the conditions in the evidence of its alert.
+type AlertedDeletion struct {
+	api.AuditedDeletion
+	Conditions []api.ConditionKey `json:"conditions,omitempty"`
+}
+
+// ProposeAuditUpdate returns once update is applied.
+func ProposeAuditUpdate(ctx context.Context, proposer Proposer, update *AuditUpdate) error {
+	return proposer.Propose(ctx, MachineName, encodeJSON(command{Audit: update}))
+}
+
+func (s *State) applyAuditUpdate(update *AuditUpdate) error {
+	tracked := s.Clusters[update.Cluster]
+	if tracked == nil || !tracked.HasReported || tracked.Ownership.IsFenced {
+		return fmt.Errorf("%w: cluster %s is moving, or is not attached to this cell", ErrConflict, update.Cluster)
+	}
+	audit := *cmp.Or(tracked.Audit, &Audit{})
+	audit.recordReception(update.ReceivedAt)
+	for index := range update.Writes {
+		write := &update.Writes[index]
+		if s.isPermitted(update.Cluster, write) {
+			continue
+		}
+		seen := seenWrite{xxh3.HashString(write.ID), xxh3.HashString(write.Tenant), write.Time.UTC()}
+		if isNew := audit.addWrite(seen); isNew && !s.isRetired(update.Cluster) {
+			s.reportForeignWrite(tracked, cmp.Or(tracked.AttachedEpoch, update.Cluster), write, seen.Key)
+		}
+	}
+	for _, deletion := range update.Deletions {
+		audit.Deletions = appendDeletion(audit.Deletions, deletion.AuditedDeletion, maxClusterDeletions)
+		tracked.attributeDeletion(deletion)
+	}
+	tracked.Audit = &audit
+	return nil
+}
+
+func (a *Audit) recordReception(at time.Time) {
+	if !at.After(a.ReceivedAt) {
+		return
+	}
+	if !a.ReceivedAt.IsZero() && at.Sub(a.ReceivedAt) > auditTimeout {
+		a.OutageStart = a.ReceivedAt
+		a.OutageEnd = at
+	}
+	a.ReceivedAt = at
+}
+
+// addWrite reports whether added is new.
+func (a *Audit) addWrite(added seenWrite) bool {
+	if slices.ContainsFunc(a.SeenWrites, func(seen seenWrite) bool { return seen.Key == added.Key }) {
+		return false
+	}
+	if evictedUntil, found := a.EvictedUntil[added.Tenant]; found && !added.Time.After(evictedUntil) {
+		return false
+	}
+	index, _ := slices.BinarySearchFunc(a.SeenWrites, added.Time, func(seen seenWrite, at time.Time) int { return seen.Time.Compare(at) })
+	a.SeenWrites = slices.Insert(slices.Clip(a.SeenWrites), index, added)
+	if len(a.SeenWrites) > maxSeenWrites {
+		a.evictOldestWrite()
+	}
+	return true
+}
+
+func (a *Audit) evictOldestWrite() {
+	oldest := a.SeenWrites[0]
+	a.SeenWrites = a.SeenWrites[1:]
+	evictedUntil := map[uint64]time.Time{}
+	// Starting again can repeat a page, but hides none.
+	if len(a.EvictedUntil) < maxSeenWrites {
+		maps.Copy(evictedUntil, a.EvictedUntil)
+	}
+	evictedUntil[oldest.Tenant] = oldest.Time
+	a.EvictedUntil = evictedUntil
+}
+
+// isPermitted reports whether an exception covers write in the cluster name.
+func (s *State) isPermitted(name string, write *api.ForeignWrite) bool {
+	return slices.ContainsFunc(s.Settings.Exceptions, func(exception config.Exception) bool {
+		return exception.Rule == api.RuleCrossTenantWrite && config.MatchGlob(exception.Cluster, name) &&
+			exception.Matches(&api.Subject{Namespace: write.Namespace}, write.User, s.Time)
+	})
+}
+
+func (s *State) reportForeignWrite(tracked *Cluster, epoch string, write *api.ForeignWrite, key uint64) {
+	evidence := api.Evidence{
+		Rule: api.RuleCrossTenantWrite, Subject: api.Subject{Namespace: write.Namespace},
+		Tenants: slices.DeleteFunc([]string{write.Tenant, write.Owner}, func(tenant string) bool { return tenant == "" }),
+		Summary: fmt.Sprintf("%s of %s wrote into namespace %s, which belongs to %s",
+			write.User, rules.FormatTenant(write.Tenant), write.Namespace, rules.FormatTenant(write.Owner)),
+		Change: fmt.Sprintf("requested %s at %s, according to the audit stream", write.Request, write.Time.UTC().Format(time.RFC3339)),
+	}
+	for _, added := range s.listBreaches(report{Alert: &api.Alert{Cluster: epoch, Actor: write.User, Evidence: []api.Evidence{evidence}}}) {
+		// The write has no version, so its key makes the ID unique.
+		added.ID += fmt.Sprintf(":%016x", key)
+		s.addBreach(tracked, added)
+	}
+}
+
+// attributeDeletion adds deletion to the records that its alert has opened or joined.
+func (c *Cluster) attributeDeletion(deletion AlertedDeletion) {
+	records := slices.DeleteFunc(slices.Concat(c.Open, c.Delayed), func(record *Record) bool {
+		return record.FirstAlertID != deletion.AlertID && record.LastAlertID != deletion.AlertID
+	})
+	for _, key := range deletion.Conditions {
+		records = append(records, c.byCondition[key]...)
+	}
+	for _, record := range records {
+		record.Deletions = appendDeletion(record.Deletions, deletion.AuditedDeletion, maxRecordDeletions)
+	}
+}
+
+// appendDeletion returns the last limit of deletions and added. It does not modify deletions, which readers may share.
+func appendDeletion(deletions []api.AuditedDeletion, added api.AuditedDeletion, limit int) []api.AuditedDeletion {
+	if slices.ContainsFunc(deletions, func(known api.AuditedDeletion) bool { return known.AlertID == added.AlertID }) {
+		return deletions
+	}
+	return append(slices.Clip(deletions[max(len(deletions)+1-limit, 0):]), added)
+}
+
+// FindDeleter returns the user whose deletion raised alert, or "" if none is known.
+func (t *Tracker) FindDeleter(alert *api.Alert) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if tracked := t.state.findCluster(alert.Cluster); tracked != nil && tracked.Audit != nil {
+		for _, deletion := range tracked.Audit.Deletions {
+			if deletion.AlertID == alert.ID {
+				return deletion.User
+			}
+		}
+	}
+	return ""
+}
+
+// adjustCoverage returns gaps with the state of the stream in place of the source's gap of cross-tenant-write.
+func (a *Audit) adjustCoverage(gaps []action.CoverageGap, now time.Time) []action.CoverageGap {
+	if a == nil || a.ReceivedAt.IsZero() {
+		return gaps
+	}
+	rule := []string{string(api.RuleCrossTenantWrite)}
+	gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap action.CoverageGap) bool { return slices.Equal(gap.Rules, rule) })
+	if now.Sub(a.ReceivedAt) > auditTimeout {
+		return append(gaps, action.CoverageGap{Reason: "no audit event has arrived since " + a.ReceivedAt.Format(time.RFC3339), Rules: rule})
+	}
+	if now.Sub(a.OutageEnd) < outageDisplayPeriod {
+		gaps = append(gaps, action.CoverageGap{Reason: fmt.Sprintf("writers may be unknown from %s to %s, when no audit event arrived",
+			a.OutageStart.Format(time.RFC3339), a.OutageEnd.Format(time.RFC3339))})
+	}
+	return append(gaps, action.CoverageGap{Reason: "writers are known from the audit stream only, whose events can be late or lost"})
+}

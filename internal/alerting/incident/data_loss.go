@@ -1,0 +1,70 @@
+package incident
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// restoreGracePeriod lets sources resend what a restored cell lacks, before its incidents are announced again.
+const restoreGracePeriod = time.Minute
+
+// DataLoss is a restore from a backup or a forced recovery. Receivers may then know more than the cell does.
+type DataLoss struct {
+	// ID is random, and not 0.
+	ID uint64 `json:"id"`
+	// ResumedAt is a cell time after the last entry that may be lost, and before the cell served again.
+	ResumedAt time.Time `json:"resumed_at"`
+}
+
+// NewDataLossCommand returns the command that records loss, or nil if it is recorded.
+func (t *Tracker) NewDataLossCommand(loss DataLoss) []byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if slices.Contains(t.state.DataLossIDs, loss.ID) {
+		return nil
+	}
+	return encodeJSON(command{DataLoss: &loss})
+}
+
+// applyDataLoss stops trusting what the cursors say of the open incidents: the lost entries may have resolved them.
+func (s *State) applyDataLoss(loss *DataLoss) {
+	if slices.Contains(s.DataLossIDs, loss.ID) {
+		return
+	}
+	s.DataLossIDs = append(s.DataLossIDs, loss.ID)
+	for _, name := range slices.Sorted(maps.Keys(s.Clusters)) {
+		for _, open := range s.Clusters[name].Open {
+			if open.Muted || open.OpenedAt.After(loss.ResumedAt) {
+				continue
+			}
+			open.RestoredAt = s.Time
+			s.Clusters[name].forgetEndedConditions(open)
+			// An alert has joined it since the cell resumed.
+			if open.UpdatedAt.After(loss.ResumedAt) {
+				s.announceIncident(open)
+			}
+		}
+	}
+	for _, progress := range s.Cursors {
+		progress.Claims = nil
+		progress.RestoredAt = s.Time
+	}
+}
+
+func isAnnouncementDue(open *Record, checkedAt time.Time) bool {
+	return !open.RestoredAt.IsZero() && checkedAt.Sub(open.RestoredAt) >= restoreGracePeriod && open.isActive()
+}
+
+// ListOpenIDs returns the IDs of the open incidents of the cluster name, which has no epoch. The result is not nil.
+func (t *Tracker) ListOpenIDs(name string) []string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	ids := []string{}
+	if tracked := t.state.Clusters[name]; tracked != nil {
+		for _, open := range tracked.Open {
+			ids = append(ids, open.ID)
+		}
+	}
+	return ids
+}

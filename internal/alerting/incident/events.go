@@ -1,0 +1,185 @@
+package incident
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+// Bounds on the resolved incidents that are kept.
+const (
+	resolvedHistoryLength = 1000
+	// maxUndeliveredResolved applies while an endpoint still lacks the oldest of them.
+	maxUndeliveredResolved = 20_000
+)
+
+// Event is the opening or the resolution of an incident.
+type Event struct {
+	Position uint64
+	// Incident has a Resolution only in the event that resolves it.
+	Incident api.Incident
+	// Key is the incident's ID, with a suffix if the endpoint may have received its resolution before.
+	Key string
+	// Labels are the configured Alertmanager labels under which the endpoint first got the incident.
+	Labels      map[string]string
+	TenantLabel string
+	// IsOutdated marks an opening whose resolution is already waiting.
+	IsOutdated bool
+}
+
+// Delivery is what one destination knows of an incident.
+type Delivery struct {
+	// HasOpening is set if another cell has delivered the opening.
+	HasOpening bool              `json:"has_opening,omitempty"`
+	Labels     map[string]string `json:"labels,omitempty"`
+	// Generation is that of the last move whose source did not notify the destination, 0 if there is none.
+	Generation uint64 `json:"generation,omitempty"`
+	// IsHandedOver is set if another cell now sends the incident.
+	IsHandedOver bool `json:"is_handed_over,omitempty"`
+	// IsFiltered is set if the receiver's filter left out the opening. It then gets no event of the incident.
+	IsFiltered bool `json:"is_filtered,omitempty"`
+}
+
+// getDelivery takes the labels that the destination has in this cell.
+func (r *Record) getDelivery(destination string, labels map[string]string) Delivery {
+	if known, isKnown := r.Deliveries[destination]; isKnown {
+		return known
+	}
+	return Delivery{Labels: labels, Generation: r.Generation}
+}
+
+func (r *Record) setDelivery(destination string, delivery Delivery) {
+	deliveries := map[string]Delivery{}
+	maps.Copy(deliveries, r.Deliveries)
+	deliveries[destination] = delivery
+	r.Deliveries = deliveries
+}
+
+func (r *Record) newEvent(position uint64, destination string, labels map[string]string) Event {
+	delivery := r.getDelivery(destination, labels)
+	event := Event{Position: position, Incident: r.describe(), Key: r.ID, Labels: delivery.Labels, TenantLabel: r.TenantLabel}
+	if delivery.Generation > 0 {
+		event.Key += fmt.Sprintf(":%d", delivery.Generation)
+	}
+	if !r.AnnouncedAt.IsZero() {
+		event.Key += fmt.Sprintf(":restored-%d", r.AnnouncedAt.Unix())
+	}
+	if position == r.OpenedEvent && r.Resolution != "" {
+		event.IsOutdated = true
+		event.Incident.Resolution = ""
+		event.Incident.ResolvedAt = time.Time{}
+		event.Incident.Closed = nil
+	}
+	return event
+}
+
+// applyFilter decides whether the endpoint of cursor is to get an open incident that it lacks.
+func (r *Record) applyFilter(cursor *Cursor) {
+	matchesRule := func(rule api.Rule) bool { return cursor.Filter.Matches(r.Cluster, rule, r.Severity) }
+	isMatch := matchesRule(r.Rule) || slices.ContainsFunc(r.Members, func(member Member) bool { return matchesRule(member.Rule) })
+	if known := r.getDelivery(cursor.Destination, cursor.Labels); !known.HasOpening && known.IsFiltered == isMatch {
+		known.IsFiltered = !isMatch
+		r.setDelivery(cursor.Destination, known)
+	}
+}
+
+// isDeliveredHere reports whether this cell sends the events of record to destination.
+func (s *State) isDeliveredHere(record *Record, destination string) bool {
+	return !record.Deliveries[destination].IsFiltered && !s.isHandedOver(record, destination)
+}
+
+// allocateEvent returns the position of the next event of record. It is accepted at once where another cell has sent
+// it, or will, and where a filter leaves it out.
+func (s *State) allocateEvent(record *Record) uint64 {
+	s.LastEvent++
+	s.recordsByEvent[s.LastEvent] = record
+	for _, cursor := range s.Cursors {
+		if cursor.CountsAlerts {
+			continue
+		}
+		if record.Resolution == "" {
+			record.applyFilter(cursor)
+		}
+		if known := record.Deliveries[cursor.Destination]; known.IsFiltered || known.IsHandedOver || known.HasOpening && record.Resolution == "" {
+			cursor.AcceptPosition(s.LastEvent)
+		}
+	}
+	return s.LastEvent
+}
+
+// forgetEvents withdraws the events of record from the endpoints that lack them.
+func (s *State) forgetEvents(record *Record) {
+	for _, position := range record.listEvents() {
+		delete(s.recordsByEvent, position)
+		for _, cursor := range s.Cursors {
+			if !cursor.CountsAlerts {
+				cursor.AcceptPosition(position)
+			}
+		}
+	}
+}
+
+// ListEvents returns the events at positions, leaving out those that have been withdrawn.
+func (t *Tracker) ListEvents(endpoint *config.Endpoint, positions []uint64) (events []Event) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	cursor := t.state.findCursor(endpoint)
+	for _, position := range positions {
+		if record := t.state.recordsByEvent[position]; record != nil && cursor != nil && !cursor.IsAccepted(position) {
+			events = append(events, record.newEvent(position, cursor.Destination, cursor.Labels))
+		}
+	}
+	return events
+}
+
+// ListNewestEvents returns the newest event that the endpoint has accepted of each incident that is open, or was
+// resolved after since.
+func (t *Tracker) ListNewestEvents(endpoint *config.Endpoint, since time.Time) (events []Event) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	cursor := t.state.findCursor(endpoint)
+	if cursor == nil {
+		return nil
+	}
+	for _, position := range slices.Sorted(maps.Keys(t.state.recordsByEvent)) {
+		record := t.state.recordsByEvent[position]
+		isNewest := record.Resolution == "" || position == record.ResolvedEvent && position > cursor.CreatedEvent && record.ResolvedAt.After(since)
+		if isNewest && cursor.IsAccepted(position) && t.state.isDeliveredHere(record, cursor.Destination) {
+			events = append(events, record.newEvent(position, cursor.Destination, cursor.Labels))
+		}
+	}
+	return events
+}
+
+func (s *State) trimResolved() {
+	for len(s.Resolved) > resolvedHistoryLength {
+		oldest := s.Resolved[0]
+		if len(s.Resolved) <= maxUndeliveredResolved && s.isUndelivered(oldest.ResolvedEvent) {
+			return
+		}
+		for _, key := range slices.Sorted(maps.Keys(s.Cursors)) {
+			for _, position := range oldest.listEvents() {
+				if !s.Cursors[key].CountsAlerts {
+					s.dropPosition(key, position)
+				}
+			}
+		}
+		s.forgetEvents(oldest)
+		delete(s.recordsByID, oldest.ID)
+		s.Resolved[0] = nil
+		s.Resolved = s.Resolved[1:]
+	}
+}
+
+func (s *State) isUndelivered(position uint64) bool {
+	for _, cursor := range s.Cursors {
+		if !cursor.CountsAlerts && !cursor.IsAccepted(position) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,307 @@
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+const (
+	// stormThreshold is the number of open incidents of one cluster, rule and actor from which further breaches join
+	// one storm incident.
+	stormThreshold = 10
+	// maxOpenIncidents is the count from which every new breach joins a storm of its cluster and rule, because a
+	// source can name any number of actors.
+	maxOpenIncidents = 5000
+	// maxDelayedRecords bounds the timers of a cluster. A breach that finds all of them running is a storm.
+	maxDelayedRecords = 4096
+	// adoptionWindow is how long after one adoption the next joins its summary. Namespaces are labelled in bulk.
+	adoptionWindow = 10 * time.Minute
+	// maxLabelTenants bounds the tenants in Record.TenantLabel.
+	maxLabelTenants = 16
+)
+
+// breach is a record whose members have one scope, and that is in no cluster's lists yet.
+type breach struct {
+	*Record
+	// victims are the tenants of its own evidence. Record.Tenants also has those of the rest of its alert.
+	victims []string
+	delay   time.Duration
+	start   instant
+	// sibling is an incident of another rule, which the same action has for the same breach, or nil.
+	sibling *Record
+}
+
+// canStorm reports whether every action can cause another such record.
+func (r *Record) canStorm() bool { return r.Cause == "" || r.Cause == string(ledger.CauseAction) }
+
+// addBreaches adds the breaches of one report. Those that can join another rule's incident come last.
+func (s *State) addBreaches(tracked *Cluster, breaches []breach) {
+	type nodeRule struct {
+		node string
+		rule api.Rule
+	}
+	hasRule := func(name api.Rule) bool {
+		return slices.ContainsFunc(breaches, func(other breach) bool { return other.Rule == name })
+	}
+	incidents := map[nodeRule]*Record{}
+	var joining []breach
+	for _, added := range breaches {
+		if rule := rules.Find(added.Rule); rule != nil && rule.JoinsRule != "" && hasRule(rule.JoinsRule) {
+			joining = append(joining, added)
+		} else if open := s.addBreach(tracked, added); open != nil && added.Members[0].Node != "" {
+			incidents[nodeRule{added.Members[0].Node, added.Rule}] = open
+		}
+	}
+	for _, added := range joining {
+		open := incidents[nodeRule{added.Members[0].Subject.Node, rules.Find(added.Rule).JoinsRule}]
+		if open != nil && s.canPageFor(open, added.Record) {
+			added.sibling = open
+		}
+		s.addBreach(tracked, added)
+	}
+}
+
+// canPageFor reports whether open is as severe as added, and passes every filter that added would pass at that severity.
+func (s *State) canPageFor(open, added *Record) bool {
+	isMissed := func(receiver config.Receiver) bool {
+		return receiver.Filter.Matches(added.Cluster, added.Rule, open.Severity) && !receiver.Filter.Matches(open.Cluster, open.Rule, open.Severity)
+	}
+	return (open.Severity == added.Severity || open.Severity == api.SeverityCritical) && !slices.ContainsFunc(s.Settings.Receivers, isMissed)
+}
+
+// addBreach pages for added now, or starts its timer, unless an incident covers it. It returns the incident, if it is open.
+func (s *State) addBreach(tracked *Cluster, added breach) *Record {
+	hasEvent := slices.ContainsFunc(added.Members, func(member Member) bool { return !member.Active })
+	isInStorm := tracked.findOpen(func(open *Record) bool { return open.Storm && open.Rule == added.Rule && open.Actor == added.Actor }) != nil
+	switch {
+	case added.delay == 0 || hasEvent || s.findCoveringIncident(tracked, added) != nil:
+	case isInStorm && len(tracked.Delayed) >= maxDelayedRecords:
+		added.Storm = true
+	case tracked.delayBreach(added):
+		return nil
+	default:
+		added.Storm = added.canStorm()
+	}
+	return s.pageBreach(tracked, added)
+}
+
+// delayBreach starts or resumes the timer of the breach's scope. It returns false if no timer is free.
+func (c *Cluster) delayBreach(added breach) bool {
+	for _, delayed := range c.byScope[added.Members[0].getScope()] {
+		// A scope has at most one delayed record of each cause.
+		if delayed.Timer == nil || delayed.Cause != added.Cause {
+			continue
+		}
+		// Another subject of the earlier alert may have opened an incident under its ID since.
+		if !delayed.Timer.isRunning() {
+			delayed.ID = added.ID
+			delayed.Cluster = added.Cluster
+			delayed.Actor = added.Actor
+		}
+		c.mergeRecord(delayed, added.Record)
+		delayed.Timer.setRunning(true, added.start)
+		return true
+	}
+	if len(c.Delayed) >= maxDelayedRecords {
+		c.removeDelayed(func(delayed *Record) bool { return !delayed.Timer.isRunning() })
+	}
+	if len(c.Delayed) >= maxDelayedRecords {
+		return false
+	}
+	added.Timer = &Timer{Delay: added.delay, Start: added.start}
+	c.Delayed = append(c.Delayed, added.Record)
+	c.indexMembers(added.Record, added.Members)
+	return true
+}
+
+// pageBreach adds the breach to the incident that covers it, or else to a new one, and returns that incident.
+func (s *State) pageBreach(tracked *Cluster, added breach) *Record {
+	target := s.findCoveringIncident(tracked, added)
+	if target == nil && added.canStorm() {
+		target = s.assignStorm(tracked, added.Record)
+	}
+	if target == nil {
+		s.openIncident(tracked, added.Record)
+		return added.Record
+	}
+	s.joinIncident(tracked, target, added.Record)
+	return target
+}
+
+// joinIncident adds to an open incident, which is announced if its receivers may not know that it is open.
+func (s *State) joinIncident(tracked *Cluster, open, added *Record) {
+	countBefore := len(open.Members)
+	tracked.mergeRecord(open, added)
+	if len(open.Members)/expiryInterval > countBefore/expiryInterval {
+		tracked.forgetExpiredMembers(open, s.Time.Add(-s.Settings.Incidents.GetResolveAfter()))
+	}
+	if (open.Muted || !open.RestoredAt.IsZero()) && !s.isMuted(added, s.Time) {
+		s.announceIncident(open)
+	}
+}
+
+// findCoveringIncident returns the open incident for which added is no news, or nil.
+func (s *State) findCoveringIncident(tracked *Cluster, added breach) *Record {
+	var covering *Record
+	if added.Cause == string(ledger.CauseAdoption) {
+		covering = tracked.findOpen(func(open *Record) bool {
+			return open.Cause == added.Cause && added.UpdatedAt.Sub(open.UpdatedAt) < adoptionWindow
+		})
+	}
+	for _, open := range tracked.byScope[added.Members[0].getScope()] {
+		if s.coversBreach(open, added) && (covering == nil || compareAge(open, covering) > 0) {
+			covering = open
+		}
+	}
+	// One action pages at most once for a rule.
+	if sibling := s.recordsByID[added.ID]; covering == nil && sibling != nil && sibling.Resolution == "" {
+		return sibling
+	}
+	return cmp.Or(covering, added.sibling)
+}
+
+func compareAge(a, b *Record) int {
+	return cmp.Or(a.OpenedAt.Compare(b.OpenedAt), cmp.Compare(a.ID, b.ID))
+}
+
+// coversBreach reports whether open has paged for the scope and the victims of added. A summary covers no alert,
+// because that is a new act, and a subject that cleared long ago is not covered by the others that still stand.
+func (s *State) coversBreach(open *Record, added breach) bool {
+	addedScope := added.Members[0].getScope()
+	if open.Timer != nil || open.Cause != "" && added.Cause == "" || addedScope.subject == (api.Subject{}) {
+		return false
+	}
+	if slices.ContainsFunc(added.victims, func(tenant string) bool { return !open.hasTenant(tenant) }) {
+		return false
+	}
+	for _, member := range open.findByScope(addedScope) {
+		if member.Active || open.RestoredAt.IsZero() && s.Time.Sub(member.EndedAt) < s.Settings.Incidents.GetResolveAfter() {
+			return true
+		}
+	}
+	return false
+}
+
+// assignStorm returns the open storm that added must join. If added must open one, it marks added and returns nil.
+func (s *State) assignStorm(tracked *Cluster, added *Record) *Record {
+	if s.countOpen() >= maxOpenIncidents {
+		added.Actor = ""
+		added.Storm = true
+	}
+	var storm *Record
+	var count int
+	for _, open := range tracked.Open {
+		switch {
+		case open.Rule != added.Rule || open.Actor != added.Actor:
+		case open.Storm:
+			storm = open
+		default:
+			count++
+		}
+	}
+	added.Storm = added.Storm || count >= stormThreshold
+	if !added.Storm {
+		return nil
+	}
+	return storm
+}
+
+// openIncident makes opened an open incident, which is announced unless it is muted.
+func (s *State) openIncident(tracked *Cluster, opened *Record) {
+	// A deleted cluster can reuse its versions, and a closed incident's alert can have a delayed subject left.
+	for baseID, suffix := opened.ID, s.Time.Unix(); s.recordsByID[opened.ID] != nil; suffix++ {
+		opened.ID = fmt.Sprintf("%s:%d", baseID, suffix)
+	}
+	opened.Timer = nil
+	opened.OpenedAt = s.Time
+	opened.UpdatedAt = s.Time
+	opened.Muted = s.isMuted(opened, s.Time)
+	if !opened.Storm && len(opened.Tenants) <= maxLabelTenants {
+		opened.TenantLabel = strings.Join(opened.Tenants, ",")
+	}
+	s.insertIncident(tracked, opened)
+}
+
+func (s *State) insertIncident(tracked *Cluster, opened *Record) {
+	tracked.Open = append(tracked.Open, opened)
+	tracked.indexMembers(opened, opened.Members)
+	s.recordsByID[opened.ID] = opened
+	if !opened.Muted {
+		opened.OpenedEvent = s.allocateEvent(opened)
+	}
+}
+
+// announceIncident sends the opening of an incident that was muted, or that came from a backup.
+func (s *State) announceIncident(open *Record) {
+	if !open.RestoredAt.IsZero() {
+		open.RestoredAt = time.Time{}
+		open.AnnouncedAt = s.Time
+		open.Deliveries = cloneValues(open.Deliveries, func(known Delivery) Delivery { return Delivery{Labels: known.Labels} })
+	}
+	s.forgetEvents(open)
+	open.Muted = false
+	open.OpenedEvent = s.allocateEvent(open)
+}
+
+func (s *State) resolveIncident(tracked *Cluster, open *Record, resolution api.Resolution) {
+	tracked.Open = removeRecord(tracked.Open, open)
+	tracked.unindexMembers(open)
+	open.Incident = open.describe()
+	open.setMembers(nil)
+	open.Resolution = resolution
+	// Alertmanager refuses an alert that ends before it starts, which a clock jump could cause.
+	open.ResolvedAt = slices.MaxFunc([]time.Time{s.Time, open.OpenedAt}, time.Time.Compare)
+	if !open.Muted {
+		open.ResolvedEvent = s.allocateEvent(open)
+	}
+	s.Resolved = append(s.Resolved, open)
+}
+
+// resolveCluster resolves every incident of the cluster, and stops its timers.
+func (s *State) resolveCluster(tracked *Cluster, resolution api.Resolution) {
+	tracked.removeDelayed(func(*Record) bool { return true })
+	for _, open := range slices.Clone(tracked.Open) {
+		s.resolveIncident(tracked, open, resolution)
+	}
+}
+
+// isMuted reports whether maintenance windows and silences cover every subject of record at a time.
+func (s *State) isMuted(record *Record, at time.Time) bool {
+	if s.Settings.IsMuted(record.Cluster, record.Rule, at) {
+		return true
+	}
+	return !slices.ContainsFunc(record.Members, func(member Member) bool {
+		isSilenced := slices.ContainsFunc(s.Silences, func(silence api.Silence) bool {
+			return at.Before(silence.End) && record.matchesSubject(&silence.IncidentFilter, &member.IncidentSubject)
+		})
+		return !isSilenced && !s.Settings.IsMuted(record.Cluster, member.Rule, at)
+	})
+}
+
+// IsAlertDelivered reports whether a webhook of alerts gets alert: some rule of it passes its filter, pages, and was not muted.
+func (t *Tracker) IsAlertDelivered(alert *api.Alert, receiverFilter *config.Filter) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(alert.Rules, func(rule api.Rule) bool {
+		isSilenced := slices.ContainsFunc(t.state.Silences, func(silence api.Silence) bool {
+			filter := api.AlertFilter{Cluster: silence.Cluster, Tenant: silence.Tenant, Node: silence.Node, Since: silence.Created.At, Until: silence.End}
+			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(alert)
+		})
+		return receiverFilter.Matches(alert.Cluster, rule, alert.Severity) &&
+			t.state.Settings.IsPaged(alert.Cluster, rule) && !isSilenced && !t.state.Settings.IsMuted(alert.Cluster, rule, alert.RaisedAt)
+	})
+}
+
+func (s *State) isRetired(cluster string) bool {
+	name, _ := action.SplitEpoch(cluster)
+	return slices.Contains(s.Settings.RetiredClusters, name)
+}

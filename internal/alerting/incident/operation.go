@@ -1,0 +1,121 @@
+package incident
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/revision"
+)
+
+// operationLifetime is how far the log's time may be past an operation that still applies. Its author has been
+// told of a timeout by then, and must not be surprised later.
+const operationLifetime = 10 * time.Second
+
+// operation is an operator's write. One of the last four fields is set.
+type operation struct {
+	// Number is the revision that it replaces, so that no operation applies twice or after a later one.
+	Number uint64           `json:"number"`
+	Note   api.OperatorNote `json:"note"`
+
+	Acknowledge   string       `json:"acknowledge,omitempty"`
+	Close         string       `json:"close,omitempty"`
+	Silence       *api.Silence `json:"silence,omitempty"`
+	ExpireSilence string       `json:"expire_silence,omitempty"`
+}
+
+// Write holds what every operation of an operator has.
+type Write struct {
+	// ExpectedRevision is compared with one more than the number of earlier operations in the cell.
+	ExpectedRevision uint64
+	// Note.At is the cell's time.
+	Note api.OperatorNote
+}
+
+// Acknowledge records that someone works on the open incident id.
+func (t *Tracker) Acknowledge(ctx context.Context, proposer Proposer, id string, write Write) error {
+	return t.proposeOperation(ctx, proposer, operation{Number: write.ExpectedRevision, Note: write.Note, Acknowledge: id})
+}
+
+// Close resolves the incident id whether or not its conditions stand. Their next alert opens a new one.
+func (t *Tracker) Close(ctx context.Context, proposer Proposer, id string, write Write) error {
+	return t.proposeOperation(ctx, proposer, operation{Number: write.ExpectedRevision, Note: write.Note, Close: id})
+}
+
+// AddSilence adds silence, unless one with its ID and filter exists.
+func (t *Tracker) AddSilence(ctx context.Context, proposer Proposer, silence api.Silence, expectedRevision uint64) error {
+	return t.proposeOperation(ctx, proposer, operation{Number: expectedRevision, Note: silence.Created, Silence: &silence})
+}
+
+// ExpireSilence ends the silence id at write.Note.At.
+func (t *Tracker) ExpireSilence(ctx context.Context, proposer Proposer, id string, write Write) error {
+	return t.proposeOperation(ctx, proposer, operation{Number: write.ExpectedRevision, Note: write.Note, ExpireSilence: id})
+}
+
+// ListSilences returns the silences, ended ones too, oldest first.
+func (t *Tracker) ListSilences() []api.Silence {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.state.Silences)
+}
+
+// proposeOperation keeps an operation that is certain to be refused out of the log.
+func (t *Tracker) proposeOperation(ctx context.Context, proposer Proposer, requested operation) error {
+	t.mutex.Lock()
+	err := t.state.checkOperationNumber(requested.Number)
+	t.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return proposer.Propose(ctx, MachineName, encodeJSON(command{Operation: &requested}))
+}
+
+func (s *State) checkOperationNumber(number uint64) error {
+	if err := revision.Check("the record of operations on incidents and silences", revision.First+s.OperationCount, number); err != nil {
+		return fmt.Errorf("%w: %w", ErrConflict, err)
+	}
+	return nil
+}
+
+func (s *State) applyOperation(requested *operation) error {
+	if err := s.checkOperationNumber(requested.Number); err != nil {
+		return err
+	}
+	s.OperationCount++
+	switch age := s.Time.Sub(requested.Note.At); {
+	case age > operationLifetime:
+		return fmt.Errorf("%w: the request is %s old", ErrConflict, age.Round(time.Second))
+	case requested.Silence != nil && s.isFenced(requested.Silence.Cluster):
+		return fmt.Errorf("%w: cluster %s is moving", ErrConflict, requested.Silence.Cluster)
+	case requested.Silence != nil:
+		return s.addSilence(requested.Silence)
+	case requested.ExpireSilence != "":
+		return s.expireSilence(requested.ExpireSilence, requested.Note)
+	}
+	return s.changeIncident(requested)
+}
+
+// changeIncident succeeds without a change if the operation has been done before.
+func (s *State) changeIncident(requested *operation) error {
+	id := cmp.Or(requested.Acknowledge, requested.Close)
+	record := s.recordsByID[id]
+	switch {
+	case record == nil:
+		return fmt.Errorf("incident %q: %w", id, ErrNotFound)
+	case requested.Close != "" && record.Closed != nil, requested.Acknowledge != "" && record.Acknowledged != nil:
+		return nil
+	case record.Resolution != "":
+		return fmt.Errorf("%w: incident %s was resolved as %s", ErrConflict, id, record.Resolution)
+	case s.isFenced(record.Cluster):
+		return fmt.Errorf("%w: the cluster of incident %s is moving", ErrConflict, id)
+	case requested.Acknowledge != "":
+		record.Acknowledged = &requested.Note
+	default:
+		record.Closed = &requested.Note
+		s.resolveIncident(s.findCluster(record.Cluster), record, api.ResolutionClosed)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package incident_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/base/revision"
+)
+
+const firstID = "eu-1:1:node-overcommit"
+
+// lostProposal keeps the command that it is given, and never commits it.
+type lostProposal struct{ payload []byte }
+
+func (l *lostProposal) Propose(_ context.Context, _ string, payload []byte) error {
+	l.payload = payload
+	return context.DeadlineExceeded
+}
+
+// getRevision learns the revision of the operations as a client does, from a refusal.
+func (c *cell) getRevision() uint64 {
+	mismatch, _ := errors.AsType[*revision.MismatchError](c.tracker.Close(context.Background(), c, "", incident.Write{}))
+	return mismatch.Current
+}
+
+func (c *cell) buildWrite(note api.OperatorNote) incident.Write {
+	return incident.Write{ExpectedRevision: c.getRevision(), Note: note}
+}
+
+func TestAcknowledgementAndClosureRecordWhoDidIt(t *testing.T) {
+	c := newCell(t)
+	c.breach("node1")
+	note := api.OperatorNote{By: "on-call", At: c.now, Comment: "draining"}
+	require.NoError(t, c.tracker.Acknowledge(t.Context(), c, firstID, c.buildWrite(note)))
+	require.NoError(t, c.tracker.Acknowledge(t.Context(), c, firstID, c.buildWrite(api.OperatorNote{By: "second", At: c.now})))
+	require.Equal(t, &note, c.reviewAfter(time.Second)[0].Acknowledged)
+	for range 2 {
+		require.NoError(t, c.tracker.Close(t.Context(), c, firstID, c.buildWrite(note)))
+	}
+	require.ErrorIs(t, c.tracker.Close(t.Context(), c, "eu-1:9:node-overcommit", c.buildWrite(note)), incident.ErrNotFound)
+	c.requirePages("1", "1 closed")
+	c.breach("node1")
+	c.requirePages("2")
+}
+
+func TestAbandonedOperationCannotApplyLate(t *testing.T) {
+	for name, overtake := range map[string]func(*cell){
+		"later operation": func(c *cell) {
+			require.NoError(t, c.tracker.Acknowledge(t.Context(), c, firstID, c.buildWrite(api.OperatorNote{At: c.now})))
+		},
+		"later time": func(c *cell) {
+			c.now = c.now.Add(time.Minute)
+			c.clear(criticalRule)
+		},
+	} {
+		c := newCell(t)
+		c.breach("node1")
+		proposedAt := c.now
+		var lost lostProposal
+		require.Error(t, c.tracker.Close(t.Context(), &lost, firstID, c.buildWrite(api.OperatorNote{At: proposedAt})))
+		overtake(c)
+		for range 2 {
+			require.ErrorIs(t, c.tracker.ApplyCommand(lost.payload, proposedAt), incident.ErrConflict, name)
+		}
+		require.Len(t, c.listOpen(), 1, name)
+	}
+}
+
+func TestSilenceHoldsBackMatchingPagesUntilItEnds(t *testing.T) {
+	for _, filter := range []api.IncidentFilter{{Tenant: "acme"}, {Cluster: "eu-1", Node: "node1"}, {Rule: criticalRule, Tenant: "acme"}} {
+		c := newCell(t)
+		silence := api.Silence{ID: "s", IncidentFilter: filter, End: c.now.Add(time.Hour), Created: api.OperatorNote{At: c.now}}
+		require.NoError(t, c.tracker.AddSilence(t.Context(), c, silence, c.getRevision()))
+		c.breach("node1", "acme")
+		c.breach("node2", "globex")
+		c.reviewAfter(time.Minute)
+		c.requirePages("2")
+		require.NoError(t, c.tracker.ExpireSilence(t.Context(), c, "s", c.buildWrite(api.OperatorNote{At: c.now})))
+		c.reviewAfter(0)
+		c.requirePages("1")
+	}
+}

@@ -1,0 +1,151 @@
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// safeActionDelay lets the next actions end a critical condition that began without a violation, as when a source
+// states existing use before the rest of a change.
+const safeActionDelay = time.Minute
+
+// report is an alert, or an activation in the form of an alert without an ID.
+type report struct {
+	*api.Alert
+	// cause is set if no action is blamed for the conditions. The critical ones then page as one summary.
+	cause ledger.Cause
+}
+
+func newAlertReport(alert *api.Alert) report {
+	if alert.FirstSnapshot {
+		return report{alert, causeAttachment}
+	}
+	return report{Alert: alert}
+}
+
+func newActivationReport(epoch string, activation *ledger.Activation) report {
+	return report{&api.Alert{
+		Cluster: epoch, Version: activation.Version, Time: activation.Time, Severity: activation.Severity,
+		Evidence: activation.Evidence, OmittedEvidence: activation.OmittedEvidence, Tenants: activation.Tenants,
+	}, activation.Cause}
+}
+
+// listBreaches returns one breach for each scope of reported that pages.
+func (s *State) listBreaches(reported report) (breaches []breach) {
+	addMember := func(member Member, memberScope scope, victims []string) {
+		member.setActive(member.Condition != "", s.Time)
+		index := slices.IndexFunc(breaches, func(other breach) bool { return other.Members[0].getScope() == memberScope })
+		if index < 0 {
+			index = len(breaches)
+			breaches = append(breaches, s.newBreach(reported, member.Rule))
+		}
+		breaches[index].Members = append(breaches[index].Members, member)
+		breaches[index].victims = append(breaches[index].victims, victims...)
+		breaches[index].AddTenants(victims)
+	}
+	for index := range reported.Evidence {
+		if evidence := &reported.Evidence[index]; s.isPaged(reported, evidence.Rule) {
+			member := Member{Details: describeEvidence(*reported.Alert, evidence), IncidentSubject: api.IncidentSubject{
+				Rule: evidence.Rule, Subject: evidence.Subject, Node: evidence.Node, Condition: evidence.Condition, Summary: display.Escape(evidence.Summary),
+			}}
+			addMember(member, member.getScope(), listVictims(evidence))
+		}
+	}
+	for _, omitted := range reported.OmittedEvidence {
+		if s.isPaged(reported, omitted.Rule) {
+			summary := fmt.Sprintf("%s of %s", english.Plural(omitted.Count, "further subject", ""), omitted.Rule)
+			member := Member{IncidentSubject: api.IncidentSubject{Rule: omitted.Rule, Condition: omitted.Condition, Summary: summary}}
+			addMember(member, guessOmittedScope(reported, omitted.Rule, breaches), nil)
+		}
+	}
+	return breaches
+}
+
+// reportRecordedFindings pages for the critical findings of the rules that previous only recorded. The ledger has
+// announced those already, and does not know of the change.
+func (s *State) reportRecordedFindings(previous *config.Config) {
+	for _, name := range slices.Sorted(maps.Keys(s.Clusters)) {
+		tracked := s.Clusters[name]
+		for _, counted := range tracked.FindingCounts {
+			reported := report{&api.Alert{Cluster: cmp.Or(tracked.AttachedEpoch, name)}, ledger.CauseConfiguration}
+			count := counted.Count - counted.ExceptedCount
+			if count == 0 || previous.GetMode(name, counted.Rule) != config.ModeRecord || !s.isPaged(reported, counted.Rule) || s.isRetired(name) {
+				continue
+			}
+			added := s.newBreach(reported, counted.Rule)
+			summary := fmt.Sprintf("%s of %s", english.Plural(count, "finding", ""), counted.Rule)
+			added.Members = []Member{{IncidentSubject: api.IncidentSubject{Rule: counted.Rule, Summary: summary}}}
+			tracked.SetUntracked(&added.Members[0])
+			s.pageBreach(tracked, added)
+		}
+	}
+}
+
+func listVictims(evidence *api.Evidence) []string {
+	if evidence.Subject.Tenant == "" {
+		return evidence.Tenants
+	}
+	return append(slices.Clip(evidence.Tenants), evidence.Subject.Tenant)
+}
+
+// guessOmittedScope returns the scope of the listed subjects of rule if they share one, as the many counters of a
+// partitioned GPU do. Otherwise it returns one that no incident covers, so that the omitted subjects page.
+func guessOmittedScope(reported report, rule api.Rule, breaches []breach) scope {
+	listed := slices.DeleteFunc(slices.Clone(breaches), func(other breach) bool { return other.Members[0].Rule != rule })
+	if len(listed) == 1 && reported.Kind != action.KindSnapshot.String() {
+		return listed[0].Members[0].getScope()
+	}
+	return scope{rule: rule}
+}
+
+func (s *State) isPaged(reported report, rule api.Rule) bool {
+	return s.Settings.IsPaged(reported.Cluster, rule) && (reported.cause == "" || s.getSeverity(reported, rule) == api.SeverityCritical)
+}
+
+func (s *State) getSeverity(reported report, name api.Rule) api.Severity {
+	defaultSeverity := reported.Severity
+	if rule := rules.Find(name); rule != nil {
+		defaultSeverity = rule.Severity
+	}
+	return cmp.Or(s.Settings.GetSeverity(name), defaultSeverity)
+}
+
+// newBreach returns a breach of name that has no members yet.
+func (s *State) newBreach(reported report, name api.Rule) breach {
+	severity := s.getSeverity(reported, name)
+	record := &Record{Cause: string(reported.cause), Incident: api.Incident{
+		Cluster: reported.Cluster, Rule: name, Actor: reported.Actor, Severity: severity,
+		FirstAlertID: reported.ID, LastAlertID: reported.ID, UpdatedAt: s.Time,
+	}}
+	record.AddTenants(reported.Tenants)
+	if reported.ID != "" {
+		record.AlertCount = 1
+	}
+	if reported.cause != "" {
+		record.Rule = api.IncidentExistingConditions
+		record.Actor = ""
+	}
+	record.ID = action.FormatID(reported.Cluster, reported.Version) + ":" + string(record.Rule)
+	if reported.cause == ledger.CauseConfiguration || reported.cause == ledger.CauseExceptionExpired {
+		// These take no version, so an idle cluster can have several at one.
+		record.ID += fmt.Sprintf(":%d", s.Time.Unix())
+	}
+	rule := cmp.Or(rules.Find(name), &rules.Rule{})
+	delay := rule.GetPageAfter(severity)
+	if reported.cause == ledger.CauseAction && !rule.PagesWhenSafe {
+		delay = safeActionDelay
+	}
+	return breach{Record: record, delay: delay, start: instant{s.Time, reported.Time}}
+}

@@ -1,0 +1,234 @@
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// ApplyResult applies a result that the control log has accepted. Its alerts have their Seq and RaisedAt.
+func (t *Tracker) ApplyResult(result *cluster.Result, at time.Time) {
+	t.updateState(func(s *State) {
+		s.Time = at.UTC()
+		if change := result.Outcome.Lifecycle; change != nil {
+			s.applyLifecycle(change)
+		}
+		tracked := s.EnsureCluster(result.Name)
+		tracked.Ownership = result.Outcome.State.Ownership
+		for index := range result.Outcome.Epochs {
+			s.applyEpoch(tracked, &result.Outcome.Epochs[index])
+		}
+	})
+}
+
+func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
+	tracked.HasReported = true
+	if len(epoch.Alerts) > 0 {
+		s.LastAlertSeq = epoch.Alerts[len(epoch.Alerts)-1].Seq
+	}
+	output := ledger.Output{Alerts: epoch.Alerts, Activations: epoch.Activations, Cleared: epoch.Cleared}
+	if epoch.LedgerRestartVersion != 0 {
+		var earlier ledger.Output
+		earlier, output = output.SplitAfter(epoch.LedgerRestartVersion - 1)
+		s.applyOutput(tracked, epoch.Cluster, earlier)
+		tracked.markUntracked()
+	}
+	s.applyOutput(tracked, epoch.Cluster, output)
+
+	if epoch.HasCoverage {
+		tracked.SetCoverage(epoch.Coverage)
+	}
+	if epoch.HasFindingCounts {
+		tracked.FindingCounts = epoch.FindingCounts
+	}
+	if tracked.HasUntrackedMembers && len(epoch.Evaluated) > 0 && !epoch.State.Failed && (epoch.HasFindingCounts || epoch.SnapshotApplied) {
+		tracked.endUntrackedMembers(s.Time)
+	}
+	s.reportLostWindows(tracked, epoch)
+	s.reportStoppedLedger(tracked, epoch)
+}
+
+// applyOutput merges the lists of output by version.
+func (s *State) applyOutput(tracked *Cluster, epoch string, output ledger.Output) {
+	for len(output.Alerts)+len(output.Activations)+len(output.Cleared) > 0 {
+		var current ledger.Output
+		current, output = output.SplitAfter(getFirstVersion(output))
+		for _, cleared := range current.Cleared {
+			tracked.setCondition(cleared.Key, false, instant{s.Time, cleared.Time})
+		}
+		for index := range current.Alerts {
+			s.applyReport(tracked, newAlertReport(&current.Alerts[index]))
+		}
+		for index := range current.Activations {
+			s.applyReport(tracked, newActivationReport(epoch, &current.Activations[index]))
+		}
+	}
+}
+
+// getFirstVersion returns the lowest version of an output that is not empty.
+func getFirstVersion(output ledger.Output) int64 {
+	versions := make([]int64, 0, 3)
+	if len(output.Alerts) > 0 {
+		versions = append(versions, output.Alerts[0].Version)
+	}
+	if len(output.Activations) > 0 {
+		versions = append(versions, output.Activations[0].Version)
+	}
+	if len(output.Cleared) > 0 {
+		versions = append(versions, output.Cleared[0].Version)
+	}
+	return slices.Min(versions)
+}
+
+func (s *State) applyReport(tracked *Cluster, reported report) {
+	if !s.isRetired(reported.Cluster) {
+		s.addBreaches(tracked, s.listBreaches(reported))
+	}
+	// Other records may follow the same conditions, also under a related rule.
+	start := instant{s.Time, reported.Time}
+	for index := range reported.Evidence {
+		tracked.setCondition(reported.Evidence[index].Condition, true, start)
+	}
+	for _, omitted := range reported.OmittedEvidence {
+		tracked.setCondition(omitted.Condition, true, start)
+	}
+}
+
+func (c *Cluster) markUntracked() {
+	for _, record := range slices.Concat(c.Open, c.Delayed) {
+		for index := range record.Members {
+			if member := &record.Members[index]; member.Active && rules.Find(member.Rule) != nil {
+				c.SetUntracked(member)
+			}
+		}
+	}
+}
+
+// SetUntracked makes a member of one of the cluster's records active and untracked.
+func (c *Cluster) SetUntracked(member *Member) {
+	member.setActive(true, time.Time{})
+	member.IsUntracked = true
+	c.HasUntrackedMembers = true
+}
+
+func (c *Cluster) endUntrackedMembers(at time.Time) {
+	c.HasUntrackedMembers = false
+	clear(c.activeKeys)
+	for _, record := range slices.Concat(c.Open, c.Delayed) {
+		for index := range record.Members {
+			if member := &record.Members[index]; member.IsUntracked && !c.HasFinding(member.Rule) {
+				member.setActive(false, at)
+			} else if member.IsUntracked {
+				c.HasUntrackedMembers = true
+			}
+		}
+		record.updateTimer(instant{Cell: at})
+	}
+}
+
+// HasFinding reports whether some finding of the cluster can be a condition that a violation of name left.
+func (c *Cluster) HasFinding(name api.Rule) bool {
+	related := []api.Rule{name}
+	if rule := rules.Find(name); rule != nil {
+		related = rule.ListFindingRules()
+	}
+	return slices.ContainsFunc(c.FindingCounts, func(count api.FindingCount) bool { return count.Count > 0 && slices.Contains(related, count.Rule) })
+}
+
+func (s *State) reportLostWindows(tracked *Cluster, epoch *cluster.EpochOutcome) {
+	for _, window := range epoch.LostWindows {
+		isAttached := tracked.AttachedEpoch == epoch.Cluster || len(epoch.Evaluated) > 0 && epoch.Evaluated[0] < window.From
+		if isAttached && !epoch.State.Retired {
+			s.reportProblem(problem{
+				rule: api.IncidentWindowLost, severity: api.SeverityWarning, cluster: epoch.Cluster, version: window.From,
+				summary: fmt.Sprintf("%s lost versions %d to %d", epoch.Cluster, window.From, window.To),
+				advice:  "A violation in these versions is reported only if it still stands in the next snapshot. Read the source's log.",
+			})
+		}
+	}
+	if len(epoch.Evaluated) > 0 && !epoch.State.Retired {
+		tracked.AttachedEpoch = epoch.Cluster
+	}
+}
+
+// stoppedCondition is the key of the condition that a cluster's ledger has stopped.
+const stoppedCondition = api.ConditionKey(api.IncidentLedgerStopped)
+
+func (s *State) reportStoppedLedger(tracked *Cluster, epoch *cluster.EpochOutcome) {
+	isStopped := epoch.State.Failed || epoch.State.OverLimit
+	if epoch.State.Retired || isStopped == (tracked.StoppedEpoch != "") {
+		return
+	}
+	if !isStopped {
+		tracked.StoppedEpoch = ""
+		tracked.setCondition(stoppedCondition, false, instant{Cell: s.Time})
+		return
+	}
+	tracked.StoppedEpoch = epoch.Cluster
+	stopped := problem{
+		rule: api.IncidentLedgerStopped, severity: api.SeverityCritical, cluster: epoch.Cluster, version: epoch.State.End, condition: stoppedCondition,
+		summary: fmt.Sprintf("%s is not checked after version %d: its ledger would exceed the size limit", epoch.Cluster, epoch.State.End),
+		advice:  "Its frozen charges are kept. Raise limits.ledger_bytes or --memory-limit, or send a snapshot that fits.",
+	}
+	if epoch.State.Failed {
+		stopped.summary = epoch.Cluster + " is not checked: its evaluation failed"
+		stopped.advice = "Checking resumes at the next snapshot. The nodes' logs have the stack trace; please report it."
+	}
+	s.reportProblem(stopped)
+}
+
+// ApplyDispute records that a majority of the nodes disagrees with the published verdicts of window.
+func (t *Tracker) ApplyDispute(epoch string, window api.VersionRange, at time.Time) {
+	t.updateState(func(s *State) {
+		s.Time = at.UTC()
+		s.reportProblem(problem{
+			rule: api.IncidentWindowDisputed, severity: api.SeverityCritical, cluster: epoch, version: window.From,
+			summary: fmt.Sprintf("The verdicts of %s from version %d to %d are disputed", epoch, window.From, window.To),
+			advice:  "A majority of the nodes computed other verdicts, so the window reads unchecked. Run plimsoll findings, and test the hardware of the node that differed.",
+		})
+		// The disputed results may have named or cleared conditions that the majority's ledger did not.
+		s.EnsureCluster(epoch).markUntracked()
+	})
+}
+
+// problem is a fault of the checking itself.
+type problem struct {
+	rule     api.Rule
+	severity api.Severity
+	// cluster is empty for a problem of the cell.
+	cluster string
+	version int64
+	// condition is empty for an event.
+	condition       api.ConditionKey
+	summary, advice string
+}
+
+// reportProblem opens an incident, or adds to the cluster's open one of the same rule.
+func (s *State) reportProblem(reported problem) {
+	if s.isRetired(reported.cluster) {
+		return
+	}
+	member := Member{
+		IncidentSubject: api.IncidentSubject{Rule: reported.rule, Condition: reported.condition, Summary: reported.summary},
+		Details:         []string{reported.advice},
+	}
+	member.setActive(reported.condition != "", s.Time)
+	// An idle cluster can have the same problem twice at one version, so the ID includes the time.
+	id := fmt.Sprintf("%s:%d:%s:%d", cmp.Or(reported.cluster, "cell"), reported.version, reported.rule, s.Time.Unix())
+	added := &Record{
+		Incident: api.Incident{ID: id, Cluster: reported.cluster, Rule: reported.rule, Severity: reported.severity, UpdatedAt: s.Time},
+		Members:  []Member{member},
+	}
+	tracked := s.EnsureCluster(reported.cluster)
+	if open := tracked.findRule(reported.rule); open != nil {
+		s.joinIncident(tracked, open, added)
+	} else {
+		s.openIncident(tracked, added)
+	}
+}

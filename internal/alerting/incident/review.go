@@ -1,0 +1,185 @@
+package incident
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// maxReviewedClusters keeps a review within the size limit of a command. The rest waits for the next one.
+const maxReviewedClusters = 256
+
+// Review is the leader's statement of how far the clusters are checked. It is the tracker's only timer: applying it
+// pages for the delays that have run out, and resolves and unmutes incidents.
+type Review struct {
+	// Number must be the next one, so that no review applies after a later one.
+	Number uint64 `json:"number"`
+	// CheckedAt is a cell time before which every acknowledged action of the Current clusters had its result published.
+	CheckedAt time.Time `json:"checked_at"`
+	// Current lists names without an epoch.
+	Current []string `json:"current,omitempty"`
+	// Rewound lists those of Current with times from before a backward step of the cell's time. It is explicit, because a
+	// review that commits late also finds times after CheckedAt.
+	Rewound []string `json:"rewound,omitempty"`
+	// Unchecked lists the clusters that have been unchecked for long enough to page.
+	Unchecked []UncheckedCluster `json:"unchecked,omitempty"`
+}
+
+// UncheckedCluster says where and why the checking of an epoch has stopped.
+type UncheckedCluster struct {
+	Cluster        string     `json:"cluster"`
+	CheckedVersion int64      `json:"checked_version"`
+	Reason         api.Reason `json:"reason"`
+}
+
+// NewReviewCommand returns the command for the part of review that would change something, or nil if there is none.
+func (t *Tracker) NewReviewCommand(review Review) []byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	s := t.state
+	due := Review{Number: s.ReviewCount + 1, CheckedAt: review.CheckedAt}
+	for _, name := range append([]string{""}, review.Current...) {
+		tracked := s.Clusters[name]
+		if tracked == nil || tracked.Ownership.IsFenced || len(due.Current) == maxReviewedClusters {
+			continue
+		}
+		needsRewind := tracked.needsRewind(review.CheckedAt)
+		if needsRewind {
+			due.Rewound = append(due.Rewound, name)
+		}
+		if needsRewind || s.isReviewDue(tracked, review.CheckedAt) {
+			due.Current = append(due.Current, name)
+		}
+	}
+	for _, unchecked := range review.Unchecked {
+		if len(due.Unchecked) < maxReviewedClusters && s.isUncheckedNews(unchecked.Cluster) {
+			due.Unchecked = append(due.Unchecked, unchecked)
+		}
+	}
+	isDue := len(due.Current)+len(due.Unchecked) > 0
+	for open := range s.iterateOpen() {
+		isDue = isDue || s.isUnmuteDue(open, review.CheckedAt)
+	}
+	if !isDue {
+		return nil
+	}
+	return encodeJSON(command{Review: &due})
+}
+
+func (s *State) isReviewDue(tracked *Cluster, checkedAt time.Time) bool {
+	isTimerDue := func(delayed *Record) bool {
+		return delayed.Timer.hasRunOut(checkedAt) || delayed.Timer.isObsolete(checkedAt)
+	}
+	isIncidentDue := func(open *Record) bool {
+		return s.isCleared(tracked, open, checkedAt) || isAnnouncementDue(open, checkedAt)
+	}
+	return slices.ContainsFunc(tracked.Delayed, isTimerDue) || slices.ContainsFunc(tracked.Open, isIncidentDue)
+}
+
+// isUncheckedNews reports whether no open incident says that the cluster is unchecked.
+func (s *State) isUncheckedNews(cluster string) bool {
+	tracked := s.findCluster(cluster)
+	if tracked == nil {
+		return !s.isRetired(cluster)
+	}
+	isStoppedReported := tracked.StoppedEpoch != "" && tracked.findRule(api.IncidentLedgerStopped) != nil
+	return !s.isRetired(cluster) && !tracked.Ownership.IsDropped && !isStoppedReported && tracked.findRule(api.IncidentClusterUnchecked) == nil
+}
+
+func (s *State) isUnmuteDue(open *Record, at time.Time) bool {
+	return open.Muted && !s.isMuted(open, at) && !s.isFenced(open.Cluster)
+}
+
+// isCleared reports whether open can resolve in a cluster that is checked up to checkedAt.
+func (s *State) isCleared(tracked *Cluster, open *Record, checkedAt time.Time) bool {
+	return checkedAt.Sub(open.UpdatedAt) >= s.Settings.Incidents.GetResolveAfter() && !slices.ContainsFunc(open.Members, func(member Member) bool {
+		return s.Settings.GetMode(open.Cluster, member.Rule) != config.ModeOff && (member.Active || tracked.isHidden(member.Rule))
+	})
+}
+
+// isHidden reports whether the ledger may lack the objects that are in the condition of the rule name, because the source
+// cannot read them. A missing policy cannot hide an unprotected namespace, and an audited write leaves no condition.
+func (c *Cluster) isHidden(name api.Rule) bool {
+	rule := rules.Find(name)
+	return rule != nil && name != api.RuleNetworkUnprotected && (name != api.RuleCrossTenantWrite || c.Audit == nil) &&
+		slices.ContainsFunc(c.UncoveredRules, func(uncovered api.Rule) bool { return uncovered == name || uncovered == rule.Parent })
+}
+
+func (s *State) applyReview(review *Review) error {
+	if review.Number != s.ReviewCount+1 {
+		return fmt.Errorf("%w: review %d does not follow review %d", ErrConflict, review.Number, s.ReviewCount)
+	}
+	s.ReviewCount++
+	for _, name := range review.Current {
+		tracked := s.Clusters[name]
+		if tracked == nil || tracked.Ownership.IsFenced {
+			continue
+		}
+		if slices.Contains(review.Rewound, name) {
+			s.Time = review.CheckedAt
+			tracked.rewindTimes(review.CheckedAt)
+		}
+		s.reviewCluster(tracked, review.CheckedAt)
+	}
+	for _, unchecked := range review.Unchecked {
+		s.reportUnchecked(unchecked)
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Clusters)) {
+		for _, open := range s.Clusters[name].Open {
+			if s.isUnmuteDue(open, review.CheckedAt) {
+				s.announceIncident(open)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
+	for _, open := range slices.Clone(tracked.Open) {
+		if s.isCleared(tracked, open, checkedAt) {
+			s.resolveIncident(tracked, open, api.ResolutionCleared)
+		} else if isAnnouncementDue(open, checkedAt) {
+			s.announceIncident(open)
+		}
+	}
+	tracked.removeDelayed(func(delayed *Record) bool { return delayed.Timer.isObsolete(checkedAt) })
+	for _, due := range tracked.removeDelayed(func(delayed *Record) bool { return delayed.Timer.hasRunOut(checkedAt) }) {
+		if s.Settings.IsPaged(due.Cluster, due.Members[0].Rule) {
+			s.pageBreach(tracked, breach{Record: due, victims: due.Tenants})
+		}
+	}
+}
+
+func (s *State) reportUnchecked(unchecked UncheckedCluster) {
+	if s.isUncheckedNews(unchecked.Cluster) {
+		s.reportProblem(problem{
+			rule: api.IncidentClusterUnchecked, severity: api.SeverityCritical, cluster: unchecked.Cluster, version: unchecked.CheckedVersion,
+			summary: fmt.Sprintf("%s is unchecked after version %d: %s", unchecked.Cluster, unchecked.CheckedVersion, unchecked.Reason),
+			advice:  "Violations in this cluster may go unreported. Run plimsoll status.",
+		})
+	}
+}
+
+// NewReview returns what status, which has quorum, says about the newest epoch of each cluster at checkedAt.
+// hasTimedOut reports whether an unchecked epoch has been so for long enough to page.
+func NewReview(status *api.Status, checkedAt time.Time, hasTimedOut func(cluster string) bool) Review {
+	review := Review{CheckedAt: checkedAt.UTC()}
+	newestEpochs := status.IndexNewestEpochs()
+	for _, listed := range status.Clusters {
+		name, _ := action.SplitEpoch(listed.Cluster)
+		switch {
+		case listed.Retired:
+		case listed.State != api.StateCurrent && hasTimedOut(listed.Cluster):
+			review.Unchecked = append(review.Unchecked, UncheckedCluster{listed.Cluster, listed.CheckedVersion, listed.Reason})
+		case listed.State == api.StateCurrent && newestEpochs[name].Cluster == listed.Cluster:
+			review.Current = append(review.Current, name)
+		}
+	}
+	return review
+}

@@ -1,0 +1,104 @@
+// Package incident decides what pages, and records how far each endpoint has been notified.
+//
+// A Tracker is a function of the control log, equal on every node. It reads no clock and no ledger: results say
+// which conditions began and ended, and reviews, which the leader proposes, say up to which time a cluster is checked.
+package incident
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// MachineName is the name under which a Tracker is a state machine of a node.
+const MachineName = "incidents"
+
+// Tracker holds the incidents and delivery cursors of a cell. It is safe for concurrent use.
+type Tracker struct {
+	mutex    sync.Mutex
+	state    *State
+	listener func()
+}
+
+// NewTracker returns an empty tracker.
+func NewTracker() *Tracker { return &Tracker{state: NewState(), listener: func() {}} }
+
+// SetListener makes the tracker call listener, which must not block, whenever there may be something new to deliver.
+func (t *Tracker) SetListener(listener func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.listener = listener
+}
+
+func (t *Tracker) updateState(update func(*State)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	lastEvent, lastAlertSeq := t.state.LastEvent, t.state.LastAlertSeq
+	update(t.state)
+	t.state.trimResolved()
+	if t.state.LastEvent != lastEvent || t.state.LastAlertSeq != lastAlertSeq {
+		t.listener()
+	}
+}
+
+// List returns the open incidents that match filter, newest first. If includeResolved is set, the retained resolved
+// ones follow.
+func (t *Tracker) List(filter api.IncidentFilter, includeResolved bool) []api.Incident {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var incidents []api.Incident
+	for open := range t.state.iterateOpen() {
+		if open.matchesFilter(&filter) {
+			incidents = append(incidents, open.describe())
+		}
+	}
+	slices.SortFunc(incidents, func(a, b api.Incident) int { return cmp.Or(b.OpenedAt.Compare(a.OpenedAt), cmp.Compare(a.ID, b.ID)) })
+	if includeResolved {
+		for _, resolved := range slices.Backward(t.state.Resolved) {
+			if resolved.matchesFilter(&filter) {
+				incidents = append(incidents, resolved.describe())
+			}
+		}
+	}
+	return incidents
+}
+
+// Find returns the open or retained incident id.
+func (t *Tracker) Find(id string) (found api.Incident, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if record := t.state.recordsByID[id]; record != nil {
+		return record.describe(), true
+	}
+	return found, false
+}
+
+// CountOpen returns the number of open incidents of each severity.
+func (t *Tracker) CountOpen() map[api.Severity]int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	counts := map[api.Severity]int{api.SeverityCritical: 0, api.SeverityWarning: 0}
+	for open := range t.state.iterateOpen() {
+		counts[open.Severity]++
+	}
+	return counts
+}
+
+// AnnotateStatus sets the count of open incidents, and the coverage of the audit stream at the cell time now, in the
+// newest epoch of each cluster of status.
+func (t *Tracker) AnnotateStatus(status *api.Status, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range status.Clusters {
+		listed := &status.Clusters[index]
+		name, _ := action.SplitEpoch(listed.Cluster)
+		if tracked := t.state.Clusters[name]; tracked != nil && !listed.Retired {
+			listed.OpenIncidentCount = len(tracked.Open)
+			listed.Coverage = tracked.Audit.adjustCoverage(listed.Coverage, now)
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package notify
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"k8s.io/apimachinery/pkg/labels"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+)
+
+// Alertmanager resolves an alert by itself at its endsAt.
+const (
+	// incidentLifetime is so long that a cell that stops posting never appears to have resolved an incident.
+	incidentLifetime = 10 * 365 * 24 * time.Hour
+	// outageLifetime ends the alert of a node that never returns.
+	outageLifetime   = 24 * time.Hour
+	watchdogLifetime = 3 * refreshInterval
+	// resolutionRepeatPeriod is how long a resolution is posted again, to override a delayed request of an earlier leader.
+	resolutionRepeatPeriod = 15 * time.Minute
+	// firingDelay is the time for which an incident fires if its resolution is already waiting. Alertmanager sends
+	// nothing for an alert that is resolved before its first notification.
+	firingDelay = time.Second
+)
+
+const incidentAlertName = "PlimsollIncident"
+
+// alertmanager posts to one Alertmanager instance, which keeps alerts in memory only and identifies them by labels.
+// The last post of an alert wins there, so one request is in flight at a time.
+type alertmanager struct {
+	*poster
+	isPosting bool
+	// resolutionTime is the monotonic time before which no resolution is posted.
+	resolutionTime time.Duration
+}
+
+// postableAlert is also the part of a listed alert that Plimsoll reads.
+type postableAlert struct {
+	Labels       map[string]string `json:"labels"`
+	Annotations  map[string]string `json:"annotations"`
+	StartsAt     time.Time         `json:"startsAt"`
+	EndsAt       time.Time         `json:"endsAt"`
+	GeneratorURL string            `json:"generatorURL,omitempty"`
+	isResolved   bool
+}
+
+func (a *alertmanager) isBusy() bool { return a.isPosting }
+
+func (a *alertmanager) getBatchLength(queue []item, _ int) int {
+	hasResolution := slices.ContainsFunc(queue, func(queued item) bool { return queued.event.Incident.Resolution != "" })
+	if a.isPosting || hasResolution && a.Clock.Elapsed() < a.resolutionTime {
+		return 0
+	}
+	return len(queue)
+}
+
+func (a *alertmanager) sendItems(items []item, done func(error)) {
+	var events []incident.Event
+	for _, sent := range items {
+		events = append(events, *sent.event)
+	}
+	a.postAlerts(a.convertEvents(events), func(err error) {
+		if err == nil && slices.ContainsFunc(events, func(event incident.Event) bool { return event.IsOutdated }) {
+			a.resolutionTime = a.Clock.Elapsed() + firingDelay
+		}
+		done(err)
+	})
+}
+
+func (a *alertmanager) sendRefresh(done func(error)) {
+	now := a.Cell.GetCellTime()
+	watchdog := postableAlert{
+		Labels:      labels.Merge(a.endpoint.Alertmanager.Labels, labels.Set{"alertname": "PlimsollWatchdog", "severity": "none"}),
+		Annotations: map[string]string{"summary": "Fires for as long as the cell has quorum and can deliver. Route it to a dead-man's switch."},
+		StartsAt:    now, EndsAt: now.Add(watchdogLifetime),
+	}
+	events := a.Tracker.ListNewestEvents(&a.endpoint, now.Add(-resolutionRepeatPeriod))
+	a.postAlerts(append([]postableAlert{watchdog}, a.convertEvents(events)...), func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		a.resolveOrphans(func() { done(nil) })
+	})
+}
+
+func (a *alertmanager) sendOutage(reported outage, done func(error)) {
+	now := a.Cell.GetCellTime()
+	summary := "Node " + a.NodeName + " has no quorum. Unless other nodes have it, no cluster is checked."
+	for _, wait := range reported.waits {
+		summary += fmt.Sprintf(" Node %s waits for %s (%s).", wait.Node, strings.Join(wait.Peers, ", "), wait.Reason)
+	}
+	alert := postableAlert{
+		Labels: labels.Merge(a.endpoint.Alertmanager.Labels, labels.Set{
+			"alertname": "PlimsollNoQuorum", "severity": string(api.SeverityCritical), "node": a.NodeName,
+		}),
+		Annotations: map[string]string{"summary": summary},
+		StartsAt:    now, EndsAt: now, isResolved: reported.isEnded,
+	}
+	if !reported.isEnded {
+		alert.EndsAt = now.Add(outageLifetime)
+	}
+	a.postAlerts([]postableAlert{alert}, done)
+}
+
+// convertEvents derives the labels from fields that never change. Alertmanager ignores a label with an empty value.
+func (a *alertmanager) convertEvents(events []incident.Event) (alerts []postableAlert) {
+	for index := range events {
+		converted := &events[index].Incident
+		alert := postableAlert{
+			Labels: labels.Merge(events[index].Labels, labels.Set{
+				"alertname": incidentAlertName, "incident": converted.ID, "cluster": converted.Cluster,
+				"rule": string(converted.Rule), "actor": converted.Actor, "severity": string(converted.Severity),
+			}),
+			Annotations: map[string]string{
+				"summary": converted.Summary, "description": converted.Description, "alert_count": strconv.Itoa(converted.AlertCount),
+				"tenants": strings.Join(converted.Tenants, ","),
+			},
+			StartsAt: converted.OpenedAt, EndsAt: cmp.Or(converted.ResolvedAt, converted.OpenedAt.Add(incidentLifetime)),
+			GeneratorURL: a.formatConsoleURL("incidents", converted.ID), isResolved: !converted.ResolvedAt.IsZero(),
+		}
+		if _, isConfigured := alert.Labels["tenant"]; !isConfigured && events[index].TenantLabel != "" {
+			alert.Labels["tenant"] = events[index].TenantLabel
+		}
+		if note := converted.Acknowledged; note != nil {
+			alert.Annotations["acknowledged_by"] = cmp.Or(note.By, "an operator")
+		}
+		if alert.EndsAt.Before(alert.StartsAt) {
+			alert.EndsAt = alert.StartsAt
+		}
+		alerts = append(alerts, alert)
+	}
+	return alerts
+}
+
+func (a *alertmanager) formatAlertsURL() string {
+	// The configuration has validated the URL.
+	address, _ := url.JoinPath(a.endpoint.URL, "api/v2/alerts")
+	return address
+}
+
+// postAlerts posts one batch after another, until one fails.
+func (a *alertmanager) postAlerts(alerts []postableAlert, done func(error)) {
+	if len(alerts) == 0 {
+		done(nil)
+		return
+	}
+	batch := alerts[:min(len(alerts), windowLength)]
+	a.isPosting = true
+	a.send(Request{URL: a.formatAlertsURL(), Body: encodeJSON(batch)}, func(reply Reply) {
+		a.isPosting = false
+		if reply.Err != nil {
+			done(reply.Err)
+			return
+		}
+		a.postAlerts(append(backdateResolutions(batch, reply.getDate()), alerts[len(batch):]...), done)
+	})
+}
+
+// backdateResolutions returns the resolutions of posted that Alertmanager may have ignored, ending at date instead.
+// It takes an end that is still ahead of its own clock for a firing alert, and then keeps the later end that it has.
+// The copies are not checked again, so a proxy's wrong Date cannot cause a loop.
+func backdateResolutions(posted []postableAlert, date time.Time) (backdated []postableAlert) {
+	for _, alert := range posted {
+		if alert.isResolved && !date.IsZero() && alert.EndsAt.After(date) {
+			alert.EndsAt = date
+			alert.StartsAt = slices.MinFunc([]time.Time{alert.StartsAt, date}, time.Time.Compare)
+			alert.isResolved = false
+			backdated = append(backdated, alert)
+		}
+	}
+	return backdated
+}

@@ -1,0 +1,95 @@
+package notify
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+)
+
+const (
+	// claimLifetime ends the claim of a node that looks healthy but neither renews nor releases it.
+	claimLifetime        = 2 * requestTimeout
+	claimRenewalInterval = claimLifetime / 3
+)
+
+// claimer holds a sender's side of its reports to the control log, one of which is in flight at a time.
+type claimer struct {
+	// finished has the positions that are done with, and are not in a report yet.
+	finished     incident.ProgressReport
+	isCommitting bool
+	retryTimer   retryTimer
+}
+
+// isClaimLive reports whether another node may still be sending what it has claimed.
+func (s *sender) isClaimLive(node string) bool {
+	age := s.Cell.GetCellTime().Sub(s.progress.Claims[node].At).Abs()
+	return age < claimLifetime && slices.ContainsFunc(s.Cell.GetHealth().Members, func(member api.Member) bool {
+		return member.Name == node && member.Reachable && member.Phase.IsCaughtUp()
+	})
+}
+
+func (s *sender) listLiveForeignClaims() (claims []incident.Claim) {
+	for node, claim := range s.progress.Claims {
+		if node != s.NodeName && s.isClaimLive(node) {
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}
+
+func (s *sender) isReportDue() bool {
+	finished := &s.claims.finished
+	isUnrequested := func(queued item) bool { return !queued.isRequested }
+	if len(finished.Accepted)+len(finished.Skipped)+len(finished.Dropped) > 0 ||
+		slices.ContainsFunc(s.first.queue, isUnrequested) || slices.ContainsFunc(s.retry.queue, isUnrequested) {
+		return true
+	}
+	claim, hasClaim := s.progress.Claims[s.NodeName]
+	// A node that goes on sending keeps what has failed until its next report, which saves a commit for each failure.
+	isReleaseDue := (len(s.held) == 0 || !s.isSending()) && slices.ContainsFunc(claim.Positions, func(position uint64) bool { return !s.held[position] })
+	return isReleaseDue || hasClaim && s.Cell.GetCellTime().Sub(claim.At).Abs() > claimRenewalInterval
+}
+
+// commitProgress also runs on a node that has lost the leadership, whose last requests may have been accepted.
+func (s *sender) commitProgress() {
+	if s.claims.isCommitting || !s.hasQuorum() || s.Clock.Elapsed() < s.claims.retryTimer.dueTime || !s.isReportDue() {
+		return
+	}
+	report := s.claims.finished
+	s.claims.finished = incident.ProgressReport{}
+	report.EndpointKey = s.endpoint.Key
+	report.CursorID = s.progress.CursorID
+	report.Node = s.NodeName
+	report.Claimed = slices.Sorted(maps.Keys(s.held))
+	for _, node := range slices.Sorted(maps.Keys(s.progress.Claims)) {
+		if node != s.NodeName && s.isSending() && !s.isClaimLive(node) {
+			report.Preempted = append(report.Preempted, node)
+		}
+	}
+	for _, queue := range [][]item{s.first.queue, s.retry.queue} {
+		for index := range queue {
+			queue[index].isRequested = true
+		}
+	}
+	s.claims.isCommitting = true
+	s.propose(report.NewCommand(), func(err error) { s.finishCommit(&report, err) })
+}
+
+func (s *sender) finishCommit(report *incident.ProgressReport, err error) {
+	s.claims.isCommitting = false
+	s.claims.retryTimer = retryTimer{}
+	if err != nil {
+		s.claims.retryTimer.schedule(s.Clock.Elapsed(), true, 0)
+		finished := &s.claims.finished
+		finished.Accepted = append(finished.Accepted, report.Accepted...)
+		finished.Skipped = append(finished.Skipped, report.Skipped...)
+		finished.Dropped = append(finished.Dropped, report.Dropped...)
+		return
+	}
+	for _, position := range slices.Concat(report.Accepted, report.Skipped, report.Dropped) {
+		delete(s.held, position)
+	}
+	s.scheduleAdvance()
+}

@@ -1,0 +1,97 @@
+package notify
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+// webhookConcurrency bounds the requests in flight for one lane.
+const webhookConcurrency = 16
+
+// webhook implements Standard Webhooks.
+type webhook struct {
+	*poster
+	// acceptedOutageStart identifies the last outage whose start was accepted.
+	acceptedOutageStart time.Time
+	reconciliation      reconciliation
+}
+
+func (w *webhook) isBusy() bool { return false }
+
+func (w *webhook) getBatchLength(queue []item, laneRequestCount int) int {
+	return min(len(queue), webhookConcurrency-laneRequestCount, 1)
+}
+
+func (w *webhook) sendItems(items []item, done func(error)) {
+	if alert := items[0].alert; alert != nil {
+		data := api.NotificationData{Alert: alert, URL: w.formatConsoleURL("alerts", alert.ID)}
+		w.sendMessage(api.NotificationAlertRaised, alert.ID, alert.RaisedAt, data, done)
+		return
+	}
+	subject := &items[0].event.Incident
+	kind := api.NotificationIncidentOpened
+	if subject.Resolution != "" {
+		kind = api.NotificationIncidentResolved
+	}
+	data := api.NotificationData{Incident: subject, URL: w.formatConsoleURL("incidents", subject.ID)}
+	w.sendMessage(kind, items[0].event.Key, cmp.Or(subject.ResolvedAt, subject.OpenedAt), data, done)
+}
+
+func (w *webhook) sendRefresh(done func(error)) {
+	switch w.endpoint.Webhook.GetMode() {
+	case config.WebhookWatchdog:
+		w.sendNodeMessage(api.NotificationWatchdog, w.Cell.GetCellTime().UTC(), nil, done)
+	case config.WebhookIncidents:
+		w.reconcileIncidents(done)
+	default:
+		done(nil)
+	}
+}
+
+// sendOutage skips a watchdog, for which any request means that the cell works.
+func (w *webhook) sendOutage(reported outage, done func(error)) {
+	switch {
+	case w.endpoint.Webhook.GetMode() == config.WebhookWatchdog || reported.start.IsZero():
+		done(nil)
+	case reported.isEnded:
+		w.sendNodeMessage(api.NotificationQuorumRestored, reported.start, nil, done)
+	case reported.start.Equal(w.acceptedOutageStart):
+		done(nil)
+	default:
+		w.sendNodeMessage(api.NotificationQuorumLost, reported.start, reported.waits, func(err error) {
+			if err == nil {
+				w.acceptedOutageStart = reported.start
+			}
+			done(err)
+		})
+	}
+}
+
+func (w *webhook) sendNodeMessage(kind api.NotificationType, at time.Time, waits []api.Wait, done func(error)) {
+	data := api.NotificationData{Node: w.NodeName, Waits: waits}
+	w.sendMessage(kind, fmt.Sprintf("%s:%d", w.NodeName, at.UnixMilli()), at, data, done)
+}
+
+// sendMessage derives the message's ID from key, so that it is the same on every node and at every attempt.
+func (w *webhook) sendMessage(kind api.NotificationType, key string, at time.Time, data api.NotificationData, done func(error)) {
+	_, event, _ := strings.Cut(string(kind), ".")
+	// Standard Webhooks joins ID, timestamp and body with dots, so an ID has none.
+	id := strings.ReplaceAll(key, ".", "%2E") + ":" + event
+	body := encodeJSON(api.Notification{Type: kind, Timestamp: at, Data: data})
+	w.send(Request{URL: w.endpoint.URL, Body: body, MessageID: id}, func(reply Reply) { done(reply.Err) })
+}
+
+// encodeJSON encodes values that were decoded from JSON or made from the cell's time, which cannot fail.
+func encodeJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return data
+}

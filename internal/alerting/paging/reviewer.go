@@ -1,0 +1,78 @@
+package paging
+
+import (
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/base/platform"
+)
+
+const reviewInterval = 250 * time.Millisecond
+
+// reviewer tells the tracker, through the control log, how far the clusters are checked.
+type reviewer struct {
+	cell    cell
+	tracker *incident.Tracker
+	loop    platform.Loop
+	clock   platform.Clock
+	// unreadyElapsed is the monotonic time at which the node was last not ready, and may not have known the cell's time.
+	unreadyElapsed time.Duration
+	// uncheckedSince holds monotonic times. It is kept on followers too, so that an election does not restart the delay.
+	uncheckedSince map[string]time.Duration
+}
+
+// runTick does not wait for an earlier proposal, which a change of leader can lose: at most one of them applies.
+func (r *reviewer) runTick() {
+	r.loop.PostAfter(reviewInterval, r.runTick)
+	// The time is read first, so that the status proves at least this much.
+	checkedAt := r.cell.GetCellTime().Add(-r.cell.ControlProofAge())
+	status := r.cell.Status()
+	r.recordUnchecked(&status)
+	r.reportDataLoss(&status)
+	if !status.Quorum || !r.cell.IsControlLeader() {
+		return
+	}
+	review := incident.NewReview(&status, checkedAt, r.hasTimedOut)
+	if payload := r.tracker.NewReviewCommand(review); payload != nil {
+		// After an error, the next tick finds the same changes due.
+		r.cell.ProposeAsync(incident.MachineName, payload, func(error) {})
+	}
+}
+
+// reportDataLoss runs on followers too, because only the node on which a recovery was forced knows of it.
+func (r *reviewer) reportDataLoss(status *api.Status) {
+	if !status.Ready {
+		r.unreadyElapsed = r.clock.Elapsed()
+		return
+	}
+	id := r.cell.GetDataLossID()
+	if id == 0 {
+		return
+	}
+	resumedAt := r.cell.GetCellTime().Add(r.unreadyElapsed - r.clock.Elapsed()).UTC()
+	if payload := r.tracker.NewDataLossCommand(incident.DataLoss{ID: id, ResumedAt: resumedAt}); payload != nil {
+		r.cell.ProposeAsync(incident.MachineName, payload, func(error) {})
+	}
+}
+
+// recordUnchecked leaves out the reasons that describe this node rather than a cluster.
+func (r *reviewer) recordUnchecked(status *api.Status) {
+	previous := r.uncheckedSince
+	r.uncheckedSince = map[string]time.Duration{}
+	for _, cluster := range status.Clusters {
+		if !cluster.IsUnchecked() || cluster.Reason == api.ReasonNoQuorum || cluster.Reason == api.ReasonCatchingUp {
+			continue
+		}
+		since, wasUnchecked := previous[cluster.Cluster]
+		if !wasUnchecked {
+			since = r.clock.Elapsed()
+		}
+		r.uncheckedSince[cluster.Cluster] = since
+	}
+}
+
+func (r *reviewer) hasTimedOut(cluster string) bool {
+	since, isUnchecked := r.uncheckedSince[cluster]
+	return isUnchecked && r.clock.Elapsed()-since >= r.cell.Config().Incidents.GetUncheckedAfter()
+}

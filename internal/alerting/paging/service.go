@@ -1,0 +1,106 @@
+// Package paging runs the timers of incidents, and their delivery, beside a node.
+package paging
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/alerting/notify"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/platform"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+// Node is the part of *node.Node that paging uses. notify.Cell describes the methods.
+type Node interface {
+	Config() *config.Config
+	GetDataLossID() uint64
+	GetCellTime() time.Time
+	GetHealth() *api.Health
+	Status() api.Status
+	IsControlLeader() bool
+	ControlProofAge() time.Duration
+	HasControlQuorum() bool
+	ProposeAsync(machineName string, payload []byte, done func(error))
+	Verdicts() (*verdict.Store, error)
+}
+
+// Options configures a Service. AdjustStatus and Logger are optional.
+type Options struct {
+	NodeName string
+	// Node must run Tracker as the state machine incident.MachineName.
+	Node    Node
+	Tracker *incident.Tracker
+	// Loop should not be the node's own in production: a refresh of thousands of incidents would delay its heartbeats.
+	Loop      platform.Loop
+	Clock     platform.Clock
+	Transport notify.Transport
+	// AdjustStatus lists a cluster that is moving as unchecked, and leaves out one that another cell owns.
+	AdjustStatus func(api.Status) api.Status
+	Logger       *slog.Logger
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	loop     platform.Loop
+	notifier *notify.Notifier
+}
+
+// Start returns a service that runs until options.Loop stops.
+func Start(options Options) *Service {
+	local := cell{options.Node, options.AdjustStatus}
+	notifier := notify.New(notify.Options{
+		NodeName: options.NodeName, Loop: options.Loop, Clock: options.Clock, Cell: local, Tracker: options.Tracker,
+		Transport: options.Transport, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+	})
+	options.Loop.Post(notifier.Start)
+	timers := &reviewer{cell: local, tracker: options.Tracker, loop: options.Loop, clock: options.Clock, unreadyElapsed: options.Clock.Elapsed()}
+	options.Loop.Post(timers.runTick)
+	return &Service{options.Loop, notifier}
+}
+
+// Collector returns the metrics of incidents and delivery.
+func (s *Service) Collector() prometheus.Collector { return s.notifier }
+
+// Drain stops delivery, and calls done once the replies to the requests in flight are committed.
+func (s *Service) Drain(done func()) { s.loop.Post(func() { s.notifier.Drain(done) }) }
+
+// cell adapts a Node to notify.Cell.
+type cell struct {
+	Node
+	adjustStatus func(api.Status) api.Status
+}
+
+func (c cell) Status() api.Status {
+	if c.adjustStatus == nil {
+		return c.Node.Status()
+	}
+	return c.adjustStatus(c.Node.Status())
+}
+
+// ReadAlerts reports an alert as missing only if retention has removed it.
+func (c cell) ReadAlerts(after, last uint64) ([]api.Alert, error) {
+	store, err := c.Verdicts()
+	if err != nil {
+		return nil, err
+	}
+	for ; after < last; after++ {
+		alerts, err := store.ListAlerts(api.AlertQuery{After: after, Limit: int(last - after)})
+		switch {
+		case errors.Is(err, verdict.ErrExpired):
+		case err == nil && (len(alerts) == 0 || alerts[len(alerts)-1].Seq < last):
+			return nil, fmt.Errorf("the verdict store has no alert %d yet", last)
+		default:
+			return slices.DeleteFunc(alerts, func(alert api.Alert) bool { return alert.Seq > last }), err
+		}
+	}
+	return nil, nil
+}

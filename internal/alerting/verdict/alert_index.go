@@ -1,0 +1,234 @@
+package verdict
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/codec"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+)
+
+// The index has one bitmap for each term of each block, under the key (partition, term, block). Partitions let
+// retention delete a key range, and bound the memory of a query.
+const (
+	partitionBlockCount = 256
+	partitionAlertCount = partitionBlockCount * blockAlertCount
+	// A block of a storm names hundreds of tenants and nodes, and each key costs the publisher about 2 µs. So a block
+	// with more than bucketCount terms has one entry for each bucket of terms instead. The value is stored.
+	bucketCount = 64
+)
+
+var indexPrefix = kv.NewPrefix(feedOwner, 'i')
+
+// The fields of a term. The values are stored.
+const (
+	fieldActor   = 'a'
+	fieldCluster = 'c'
+	fieldNode    = 'n'
+	fieldRule    = 'r'
+	fieldTenant  = 't'
+	// The entry of fieldTime holds the RaisedAt of each alert instead of a bitmap.
+	fieldTime = 'T'
+	// The value of fieldBucket is the number of a bucket, and its entry holds terms with their bitmaps.
+	fieldBucket = 'B'
+)
+
+// term is a value of a filter field.
+type term struct {
+	field byte
+	value string
+}
+
+func (t term) getPrefix(partition uint64) kv.Key {
+	return codec.AppendBytes(append(indexPrefix.WithNumber(partition), t.field), t.value)
+}
+
+func (t term) selectBucket() byte { return byte(xxh3.HashString(t.value) % bucketCount) }
+
+func newBucketTerm(bucket byte) term { return term{fieldBucket, string([]byte{bucket})} }
+
+// findBitmap returns the bitmap of t in the entry of a bucket, or 0.
+func (t term) findBitmap(decoder *codec.Decoder) (bitmap uint64) {
+	for range decoder.ReadCount() {
+		field, value, listed := decoder.ReadUint(), decoder.ReadBytes(), decoder.ReadUint()
+		if field == uint64(t.field) && string(value) == t.value {
+			bitmap = listed
+		}
+	}
+	return bitmap
+}
+
+// appendAlertTerms appends the terms that select alert, by the meaning of api.AlertFilter.
+func appendAlertTerms(terms []term, alert *api.Alert) []term {
+	baseName, _ := action.SplitEpoch(alert.Cluster)
+	terms = append(terms, term{fieldCluster, alert.Cluster}, term{fieldCluster, baseName}, term{fieldActor, alert.Actor}, term{fieldTenant, alert.Tenant})
+	for _, tenant := range alert.Tenants {
+		terms = append(terms, term{fieldTenant, tenant})
+	}
+	for _, rule := range alert.Rules {
+		terms = append(terms, term{fieldRule, string(rule)})
+	}
+	for index := range alert.Evidence {
+		evidence := &alert.Evidence[index]
+		terms = append(terms, term{fieldNode, evidence.Node}, term{fieldNode, evidence.Subject.Node}, term{fieldTenant, evidence.Subject.Tenant})
+		for _, tenant := range evidence.Tenants {
+			terms = append(terms, term{fieldTenant, tenant})
+		}
+	}
+	return terms
+}
+
+func listFilterTerms(filter *api.AlertFilter) []term {
+	return []term{
+		{fieldNode, filter.Node}, {fieldTenant, filter.Tenant}, {fieldCluster, filter.Cluster},
+		{fieldActor, filter.Actor}, {fieldRule, string(filter.Rule)},
+	}
+}
+
+// posting has one bit for each alert of a block that term selects.
+type posting struct {
+	term
+	bitmap uint64
+}
+
+// listPostings returns the postings of a block, in the order of their first alerts.
+func listPostings(entries []feedEntry) (postings []posting) {
+	indexes := make(map[term]int, 8*len(entries))
+	var terms []term
+	for alertIndex, entry := range entries {
+		terms = appendAlertTerms(terms[:0], entry.alert)
+		for _, indexed := range terms {
+			if indexed.value == "" {
+				continue
+			}
+			index, found := indexes[indexed]
+			if !found {
+				index = len(postings)
+				indexes[indexed] = index
+				postings = append(postings, posting{term: indexed})
+			}
+			postings[index].bitmap |= 1 << alertIndex
+		}
+	}
+	return postings
+}
+
+// indexBlock returns the index entries of a full block.
+func indexBlock(number uint64, entries []feedEntry) (writes []kv.Entry) {
+	addEntry := func(indexed term, value []byte) {
+		writes = append(writes, kv.Entry{Key: append(indexed.getPrefix(number/partitionBlockCount), byte(number%partitionBlockCount)), Value: value})
+	}
+	var times []byte
+	previousTime := int64(0)
+	for _, entry := range entries {
+		times = binary.AppendUvarint(times, uint64(entry.alert.RaisedAt.UnixNano()-previousTime))
+		previousTime = entry.alert.RaisedAt.UnixNano()
+	}
+	addEntry(term{field: fieldTime}, times)
+
+	postings := listPostings(entries)
+	var buckets [bucketCount]struct {
+		count uint64
+		data  []byte
+	}
+	for _, listed := range postings {
+		if len(postings) <= bucketCount {
+			addEntry(listed.term, binary.AppendUvarint(nil, listed.bitmap))
+			continue
+		}
+		bucket := &buckets[listed.selectBucket()]
+		bucket.count++
+		bucket.data = binary.AppendUvarint(codec.AppendBytes(append(bucket.data, listed.field), listed.value), listed.bitmap)
+	}
+	for index, bucket := range buckets {
+		if bucket.count > 0 {
+			addEntry(newBucketTerm(byte(index)), append(binary.AppendUvarint(nil, bucket.count), bucket.data...))
+		}
+	}
+	// The store's memory table inserts a key next to the previous one without a new search.
+	slices.SortFunc(writes, func(a, b kv.Entry) int { return bytes.Compare(a.Key, b.Key) })
+	return writes
+}
+
+// partitionBitmap has one bit for each alert of a partition.
+type partitionBitmap [partitionBlockCount]uint64
+
+// indexReader selects the index entries of a term, and returns the bitmap of one.
+type indexReader struct {
+	term
+	readBitmap func(*codec.Decoder) uint64
+}
+
+// intersect keeps the bits that any of readers returns.
+func (b *partitionBitmap) intersect(store *kv.Store, partition uint64, readers ...indexReader) error {
+	var selected partitionBitmap
+	if *b == selected {
+		return nil
+	}
+	for _, reader := range readers {
+		prefix := reader.getPrefix(partition)
+		err := store.Scan(prefix, prefix.PrefixEnd(), func(entry kv.Entry) error {
+			decoder, block := codec.NewDecoder(entry.Value), entry.Key[len(entry.Key)-1]
+			selected[block] |= b[block] & reader.readBitmap(decoder)
+			return decoder.Finish()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	*b = selected
+	return nil
+}
+
+func matchTimes(decoder *codec.Decoder, filter *api.AlertFilter) (bitmap uint64) {
+	timeFilter, nanos := api.AlertFilter{Since: filter.Since, Until: filter.Until}, int64(0)
+	var alert api.Alert
+	for index := range blockAlertCount {
+		nanos += int64(decoder.ReadUint())
+		alert.RaisedAt = time.Unix(0, nanos)
+		if timeFilter.Matches(&alert) {
+			bitmap |= 1 << index
+		}
+	}
+	return bitmap
+}
+
+// appendIndexedMatches appends the matching seqs in (after, upTo], which are in full blocks of one partition.
+func (f *feed) appendIndexedMatches(seqs []uint64, filter *api.AlertFilter, after, upTo uint64) ([]uint64, error) {
+	partition := after / partitionAlertCount
+	var matches partitionBitmap
+	for block := range matches {
+		matches[block] = math.MaxUint64
+	}
+	for _, required := range listFilterTerms(filter) {
+		if required.value != "" {
+			own, bucket := indexReader{required, (*codec.Decoder).ReadUint}, indexReader{newBucketTerm(required.selectBucket()), required.findBitmap}
+			if err := matches.intersect(f.store, partition, own, bucket); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if !filter.Since.IsZero() || !filter.Until.IsZero() {
+		readBitmap := func(decoder *codec.Decoder) uint64 { return matchTimes(decoder, filter) }
+		if err := matches.intersect(f.store, partition, indexReader{term{field: fieldTime}, readBitmap}); err != nil {
+			return nil, err
+		}
+	}
+	for block, bitmap := range matches {
+		for ; bitmap != 0; bitmap &= bitmap - 1 {
+			seq := partition*partitionAlertCount + uint64(block*blockAlertCount+bits.TrailingZeros64(bitmap)) + 1
+			if after < seq && seq <= upTo {
+				seqs = append(seqs, seq)
+			}
+		}
+	}
+	return seqs, nil
+}

@@ -1,0 +1,159 @@
+package verdict
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+)
+
+// archiveOwner is the key space of the alerts of removed cells. It is not a valid cluster name.
+const archiveOwner = "#archive/"
+
+// archive describes the alerts that a removed cell had retained. Each block is keyed by its last seq.
+type archive struct {
+	LastSeq uint64 `json:"last_seq"`
+	// Age is the retention clock at the last block. The whole archive expires at the age limit of alerts after that.
+	Age       time.Duration `json:"age"`
+	IsExpired bool          `json:"is_expired,omitempty"`
+}
+
+// archiveBlock is the header of a command whose only entry holds the alerts of Cell above After, as compressed lines.
+type archiveBlock struct {
+	Cell    string `json:"cell"`
+	After   uint64 `json:"after"`
+	LastSeq uint64 `json:"last_seq"`
+}
+
+func getArchivePrefix(cell string) kv.Key { return kv.NewPrefix(archiveOwner+cell, 'b') }
+
+// ArchiveWriter turns the alerts of another cell into payloads for ApplyTransferPart.
+type ArchiveWriter struct {
+	block    archiveBlock
+	lines    []byte
+	maxBytes int
+	commit   func(payload []byte) error
+}
+
+// NewArchiveWriter continues the archive of cell after the seq after. It passes commit payloads of about maxBytes of alerts.
+func NewArchiveWriter(cell string, after uint64, maxBytes int, commit func(payload []byte) error) *ArchiveWriter {
+	return &ArchiveWriter{block: archiveBlock{Cell: cell, After: after}, maxBytes: maxBytes, commit: commit}
+}
+
+// Add takes the alerts in order of Seq.
+func (w *ArchiveWriter) Add(alert api.Alert) error {
+	line, err := json.Marshal(alert)
+	if err != nil {
+		return err
+	}
+	w.lines = append(append(w.lines, line...), '\n')
+	w.block.LastSeq = alert.Seq
+	if len(w.lines) < w.maxBytes {
+		return nil
+	}
+	return w.Flush()
+}
+
+// Flush commits the alerts that are left.
+func (w *ArchiveWriter) Flush() error {
+	if len(w.lines) == 0 {
+		return nil
+	}
+	part := transferPart{Archive: &w.block, entries: []kv.Entry{{Value: blockCompressor.EncodeAll(w.lines, nil)}}}
+	if err := w.commit(part.encode()); err != nil {
+		return err
+	}
+	w.block.After = w.block.LastSeq
+	w.lines = nil
+	return nil
+}
+
+// GetArchivedSeq returns the last seq in the archive of cell, or 0.
+func (s *Store) GetArchivedSeq(cell string) uint64 { return s.getArchive(cell).LastSeq }
+
+func (s *Store) getArchive(cell string) archive {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.state.Archives[cell]
+}
+
+// applyArchiveBlock ignores a repeated block. A block of a concurrent attempt is equal, or is refused.
+func (s *Store) applyArchiveBlock(block *archiveBlock, lines []byte) error {
+	switch lastSeq := s.GetArchivedSeq(block.Cell); {
+	case block.LastSeq <= lastSeq:
+		return nil
+	case block.After != lastSeq:
+		return fmt.Errorf("%w: the archive of cell %s ends at seq %d, expected %d", ErrInvalidTransfer, block.Cell, lastSeq, block.After)
+	}
+	return s.update(func() error {
+		s.state.Archives = cloneWithEntry(s.state.Archives, block.Cell, archive{LastSeq: block.LastSeq, Age: s.state.Retention.Clock.Age})
+		prefix := getArchivePrefix(block.Cell)
+		if err := s.store.Write(kv.Entry{Key: prefix.WithNumber(block.LastSeq), Value: lines}); err != nil {
+			return err
+		}
+		s.store.Seal(kv.SealedSpan{Span: getNumberSpan(prefix, block.After+1, block.LastSeq+1)})
+		return nil
+	})
+}
+
+// expireArchives requires mutex.
+func (s *Store) expireArchives() error {
+	r := &s.state.Retention
+	for cell, stored := range s.state.Archives {
+		if stored.IsExpired || r.Clock.Age-stored.Age < r.getAlertLimits().maxAge {
+			continue
+		}
+		stored.IsExpired = true
+		s.state.Archives = cloneWithEntry(s.state.Archives, cell, stored)
+		if err := s.store.DeletePrefixes(getArchivePrefix(cell)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ScanArchive passes visit the line of each alert of a removed cell that is above after and matches filter. It has no index,
+// and so reads them all.
+func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, visit func(line []byte) error) error {
+	prefix, stored := getArchivePrefix(cell), s.getArchive(cell)
+	if err := s.store.CheckFetched(kv.Span{Start: prefix.WithNumber(after + 1), End: prefix.PrefixEnd()}); err != nil {
+		return err
+	}
+	lastSeq := after
+	err := s.store.Scan(prefix.WithNumber(after+1), prefix.PrefixEnd(), func(entry kv.Entry) error {
+		lines, err := blockDecompressor.DecodeAll(entry.Value, nil)
+		if err != nil {
+			return err
+		}
+		for line := range bytes.Lines(lines) {
+			var alert api.Alert
+			if err := json.Unmarshal(line, &alert); err != nil {
+				return err
+			}
+			lastSeq = alert.Seq
+			if alert.Seq > after && filter.Matches(&alert) {
+				if err := visit(slices.Clip(line)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err == nil && lastSeq > 0 && lastSeq < stored.LastSeq {
+		return fmt.Errorf("the alerts of cell %s with seq %d to %d have %w", cell, lastSeq+1, stored.LastSeq, ErrExpired)
+	}
+	return err
+}
+
+// cloneWithEntry leaves original, which a frozen state shares, as it is.
+func cloneWithEntry[T any](original map[string]T, key string, value T) map[string]T {
+	cloned := map[string]T{}
+	maps.Copy(cloned, original)
+	cloned[key] = value
+	return cloned
+}

@@ -1,0 +1,332 @@
+// Package verdict stores committed verdicts and alerts, and answers queries about them.
+//
+// The caller applies each committed result exactly once, in control log order. What the store answers, retention
+// included, then depends only on that log, so it is the same on every node. Queries are safe for concurrent use,
+// and hold no lock while they read the disk or call back.
+package verdict
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/codec"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+	"github.com/to-harbor/plimsoll/internal/base/versionmap"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+const checkpointFormat = "plimsoll-verdicts/2"
+
+// Query errors.
+var (
+	ErrClosed     = kv.ErrClosed
+	ErrNotFetched = kv.ErrNotFetched
+	ErrNotFound   = errors.New("not found")
+	ErrExpired    = errors.New("expired")
+)
+
+// Options configures a Store. No option changes the result of a query.
+type Options struct {
+	Storage kv.Options
+	// Logger receives a warning when a size limit removes data before its age limit. nil selects slog.Default.
+	Logger *slog.Logger
+	// TailBytes is the size of the newest alerts that are served from memory. 0 selects the default.
+	TailBytes int
+}
+
+// state is what a checkpoint holds besides the key-value store.
+type state struct {
+	Clusters  map[string]*epoch `json:"clusters"`
+	Feed      feed              `json:"feed"`
+	Retention retention         `json:"retention"`
+	// DeletionCount counts the deletions of a cluster's verdicts, after which its keys can get other values.
+	DeletionCount uint64 `json:"deletion_count,omitempty"`
+	// Imports is keyed by the name of each cluster that has moved here. It is replaced, never modified.
+	Imports map[string]ImportProgress `json:"imports,omitempty"`
+	// Archives is keyed by the name of each removed cell whose alerts are here. It is replaced, never modified.
+	Archives map[string]archive `json:"archives,omitempty"`
+}
+
+// Store holds verdicts and alerts. Apply, Dispute, ApplyTransferPart, SetRetention and Freeze must not be called
+// concurrently with each other.
+type Store struct {
+	options Options
+	store   *kv.Store
+	// areWindowsTiedToVerdicts is set from BeginMigration to FinishMigration.
+	areWindowsTiedToVerdicts bool
+
+	// mutex guards the fields up to summaryMutex. A query holds it only to copy a cluster or the feed.
+	mutex sync.RWMutex
+	state state
+	// epochs has the values of state.Clusters by the name without the epoch suffix.
+	epochs      map[string][]*epoch
+	alertSignal chan struct{}
+	isClosed    bool
+	// damage is the error of a query that found a block missing.
+	damage error
+
+	// summaryMutex guards the next two fields. It is never held during disk I/O, so status always answers.
+	summaryMutex sync.Mutex
+	summaries    map[string]ClusterState
+	usage        Usage
+}
+
+// CheckFormat reads only the format of the checkpoint in checkpointDirectory.
+func CheckFormat(fs vfs.FS, checkpointDirectory string) error {
+	return kv.ReadState(fs, checkpointDirectory, checkpointFormat, func(codec.StreamReader) error { return nil })
+}
+
+// Open restores the state of a checkpoint that was written to checkpointDirectory, or starts empty if that is "".
+func Open(checkpointDirectory string, options Options) (_ *Store, err error) {
+	options.Logger, options.TailBytes = cmp.Or(options.Logger, slog.Default()), cmp.Or(options.TailBytes, defaultTailBytes)
+	s := &Store{
+		options: options, state: state{Clusters: map[string]*epoch{}},
+		alertSignal: make(chan struct{}), summaries: map[string]ClusterState{}, epochs: map[string][]*epoch{},
+	}
+	s.store, err = kv.Open(checkpointDirectory, options.Storage, checkpointFormat, func(_ *kv.Store, reader codec.StreamReader) error {
+		return reader.ReadJSON(&s.state)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open verdict store: %w", err)
+	}
+	s.state.Feed.attach(s.store)
+	for _, c := range s.state.Clusters {
+		s.addEpoch(c)
+	}
+	s.publishUsage()
+	return s, nil
+}
+
+// Freeze returns a checkpoint of the current state, which can be written while later results are applied.
+func (s *Store) Freeze() (*kv.Checkpoint, error) {
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	frozen := s.state
+	frozen.Clusters = map[string]*epoch{}
+	frozen.Feed.trimTail(0)
+	for name, c := range s.state.Clusters {
+		frozen.Clusters[name] = new(*c)
+	}
+	return s.store.Freeze(checkpointFormat, func(writer codec.StreamWriter) error { return writer.WriteJSON(frozen) })
+}
+
+// Close makes running and later queries return ErrClosed.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	s.refuseQueries()
+	s.mutex.Unlock()
+	return s.store.Close()
+}
+
+func (s *Store) refuseQueries() {
+	if !s.isClosed {
+		s.isClosed = true
+		close(s.alertSignal)
+	}
+}
+
+// Err returns the disk error or the damage that has stopped the store, if any. The caller then opens it again.
+func (s *Store) Err() error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return cmp.Or(s.damage, s.store.Err())
+}
+
+// recordDamage stops the store if err, which retention does not explain, is a missing block. It returns err.
+func (s *Store) recordDamage(err error) error {
+	if errors.Is(err, versionmap.ErrMissingBlock) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.damage = cmp.Or(s.damage, err)
+		s.refuseQueries()
+	}
+	return err
+}
+
+// update runs change while no query copies the state. After an error queries return ErrClosed, so that a partial
+// change is never visible.
+func (s *Store) update(change func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return cmp.Or(s.damage, ErrClosed)
+	}
+	if err := change(); err != nil {
+		s.refuseQueries()
+		return err
+	}
+	s.publishUsage()
+	return nil
+}
+
+// Apply adds a committed result, and returns its alerts. It sets their Seq and RaisedAt in result too, and removes
+// from result the verdicts that a disputed window has already. The caller must modify neither afterwards.
+// CheckFetched must have accepted result.
+func (s *Store) Apply(result *cluster.Result, committedAt time.Time) ([]api.Alert, error) {
+	var alerts []api.Alert
+	err := s.update(func() error {
+		change := result.Outcome.Lifecycle
+		if change != nil && change.Kind == cluster.Delete {
+			if err := s.deleteCluster(result.Name); err != nil {
+				return err
+			}
+		}
+		for index := range result.Outcome.Epochs {
+			outcome := &result.Outcome.Epochs[index]
+			if s.state.Clusters[outcome.Cluster] == nil || change != nil && change.Kind == cluster.Adopt {
+				s.ensureEpoch(outcome.Cluster).Generation = result.Outcome.State.Generation
+			}
+			if err := s.applyOutcome(outcome, committedAt); err != nil {
+				return err
+			}
+			alerts = append(alerts, outcome.Alerts...)
+		}
+		if len(alerts) > 0 {
+			close(s.alertSignal)
+			s.alertSignal = make(chan struct{})
+		}
+		return s.enforceRetention(committedAt)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("store the result of cluster %s up to step %d: %w", result.Name, result.To.Step, err)
+	}
+	return alerts, nil
+}
+
+func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Time) error {
+	c := s.ensureEpoch(outcome.Cluster)
+	if err := c.removeRepeatedVerdicts(outcome); err != nil {
+		return err
+	}
+	firstSeq := s.state.Feed.LastSeq + 1
+	entries, err := encodeAlerts(outcome.Alerts, firstSeq, committedAt)
+	if err != nil {
+		return err
+	}
+	if outcome.HasFindingCounts && c.FindingCounts == nil {
+		s.clearFindingCounts(outcome.Cluster)
+	}
+	added, err := c.applyResult(outcome, firstSeq)
+	if err != nil {
+		return err
+	}
+	s.state.Retention.Verdicts.TotalBytes += added.addedBytes
+	s.state.Retention.WindowBytes += added.windowBytes
+	s.state.Retention.Alerts.TotalBytes += measureEntries(entries)
+	if err := s.state.Feed.appendEntries(entries, s.options.TailBytes); err != nil {
+		return err
+	}
+	s.publishSummary(c)
+	return nil
+}
+
+func (s *Store) ensureEpoch(name string) *epoch {
+	c := s.state.Clusters[name]
+	if c == nil {
+		c = &epoch{ClusterState: ClusterState{Cluster: name}, Tag: s.state.DeletionCount}
+		s.addEpoch(c)
+	}
+	return c
+}
+
+func (s *Store) addEpoch(c *epoch) {
+	c.attach(s.store)
+	name, _ := action.SplitEpoch(c.Cluster)
+	s.state.Clusters[c.Cluster] = c
+	s.epochs[name] = append(s.epochs[name], c)
+	s.publishSummary(c)
+}
+
+// clearFindingCounts is for the epoch that takes the ledger from the others of its name.
+func (s *Store) clearFindingCounts(epochName string) {
+	name, _ := action.SplitEpoch(epochName)
+	for _, c := range s.epochs[name] {
+		if c.FindingCounts != nil {
+			c.FindingCounts = nil
+			s.publishSummary(c)
+		}
+	}
+}
+
+// deleteCluster removes the verdicts of all epochs of name. Their alerts stay in the feed.
+func (s *Store) deleteCluster(name string) error {
+	s.summaryMutex.Lock()
+	for _, c := range s.epochs[name] {
+		delete(s.state.Clusters, c.Cluster)
+		delete(s.summaries, c.Cluster)
+	}
+	s.summaryMutex.Unlock()
+	delete(s.epochs, name)
+	s.state.DeletionCount++
+	s.state.Retention.forgetCluster(name)
+	return s.store.DeletePrefixes(listEpochPrefixes(name)...)
+}
+
+// listEpochPrefixes returns the key prefixes of all epochs of the cluster name.
+func listEpochPrefixes(name string) []kv.Key {
+	return []kv.Key{kv.OwnerPrefix(name), kv.Key(name + "@")}
+}
+
+func (s *Store) publishSummary(c *epoch) {
+	s.summaryMutex.Lock()
+	defer s.summaryMutex.Unlock()
+	s.summaries[c.Cluster] = c.ClusterState
+}
+
+// Clusters returns every cluster, sorted by name. It never waits for the disk, and works after Close.
+func (s *Store) Clusters() []ClusterState {
+	s.summaryMutex.Lock()
+	states := slices.AppendSeq(make([]ClusterState, 0, len(s.summaries)), maps.Values(s.summaries))
+	s.summaryMutex.Unlock()
+	slices.SortFunc(states, func(a, b ClusterState) int { return cmp.Compare(a.Cluster, b.Cluster) })
+	return states
+}
+
+// FindCluster returns the element of Clusters for name, which has its epoch suffix.
+func (s *Store) FindCluster(name string) (ClusterState, bool) {
+	s.summaryMutex.Lock()
+	defer s.summaryMutex.Unlock()
+	summary, found := s.summaries[name]
+	return summary, found
+}
+
+// copyEpoch returns a copy for a query, which is empty if name is unknown.
+func (s *Store) copyEpoch(name string) (*epoch, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.isClosed {
+		return nil, ErrClosed
+	}
+	if c := s.state.Clusters[name]; c != nil {
+		return new(*c), nil
+	}
+	return &epoch{}, nil
+}
+
+// copyFeed returns a copy for a query.
+func (s *Store) copyFeed() (feed, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.isClosed {
+		return feed{}, ErrClosed
+	}
+	return s.state.Feed, nil
+}
+
+// WatchAlerts returns the newest seq, and a channel that is closed at the next alert or at Close.
+func (s *Store) WatchAlerts() (uint64, <-chan struct{}) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.state.Feed.LastSeq, s.alertSignal
+}

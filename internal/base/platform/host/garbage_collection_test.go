@@ -1,0 +1,32 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGCPercentFollowsTheAllocationRate(t *testing.T) {
+	const liveBytes = 400 << 20
+	tuner, allocatedBytes := gcTuner{maxHeadroomBytes: 2 * liveBytes}, uint64(0)
+	allocateFor := func(duration time.Duration, bytesPerSecond float64) (percent int) {
+		for range duration / gcTuningInterval {
+			allocatedBytes += uint64(bytesPerSecond * gcTuningInterval.Seconds())
+			percent = tuner.computePercent(allocatedBytes, liveBytes)
+		}
+		return percent
+	}
+	require.Equal(t, minGCPercent, allocateFor(time.Minute, 20<<20))
+	require.Equal(t, 90, allocateFor(time.Minute, 100<<20), "maxCheapHeadroomBytes bounds a longer interval")
+	require.Equal(t, 200, allocateFor(time.Second, 1<<30), "maxHeadroomBytes bounds the heap")
+	require.Greater(t, allocateFor(3*time.Second, 0), 150, "a short pause keeps the headroom")
+	require.Equal(t, minGCPercent, allocateFor(30*time.Second, 20<<20))
+}
+
+func TestRuntimeLimitLeavesRoomForTheLedgers(t *testing.T) {
+	const limitBytes = 64 << 20
+	for offHeapBytes, expected := range map[int64]int64{0: limitBytes, 1: 63 << 20, 32 << 20: 32 << 20, 2 * limitBytes: 16 << 20} {
+		require.Equal(t, expected, computeRuntimeLimit(limitBytes, offHeapBytes))
+	}
+}

@@ -1,0 +1,112 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+// The reasons for refusing a request.
+var (
+	// ErrOverloaded reports a request that would exceed a bound on a queue, the memory or the disk. It may fit later.
+	ErrOverloaded = errors.New("the node is overloaded")
+	// ErrTooLarge reports a snapshot that no ledger within the limits can hold.
+	ErrTooLarge = errors.New("the snapshot is too large")
+	// ErrTooManyClusters reports a request that would add a cluster beyond Limits.ClusterCount.
+	ErrTooManyClusters = errors.New("too many clusters")
+	// ErrDeletedEpoch reports a request that would reuse the action IDs of a deleted cluster.
+	ErrDeletedEpoch = errors.New("the epoch was deleted")
+	// ErrNotAccepting reports a request that the cell accepts only after a move or an upgrade has ended.
+	ErrNotAccepting = errors.New("the cell does not accept the actions at present")
+)
+
+// DiskLevel says how much of the disk reserve is left.
+type DiskLevel int
+
+// The disk levels.
+const (
+	DiskNormal DiskLevel = iota
+	// DiskLow means that the reserve is in use. Only a request that fills a gap, and so frees the actions that wait
+	// behind it, is accepted.
+	DiskLow
+	// DiskCritical means that half of the reserve is gone. The rest is for control entries and checkpoints.
+	DiskCritical
+)
+
+// Limits is what a node can take at present.
+type Limits struct {
+	Disk DiskLevel
+	// ClusterCount bounds the number of clusters, epochs included. Each node applies it to its own requests, so
+	// simultaneous requests to several nodes can each reach it.
+	ClusterCount int
+	// LedgerBytes bounds each ledger, and TotalLedgerBytes their sum.
+	LedgerBytes, TotalLedgerBytes int64
+}
+
+// Cell is a node's knowledge of its cell.
+type Cell interface {
+	// IsStateLoaded is false while the node replaces its state. It then knows neither the limits nor the load.
+	IsStateLoaded() bool
+	GetLimits() Limits
+	GetLoad() Load
+	GetClusterLoad(name string) ClusterLoad
+	// FindChain returns the published state of an epoch, and whether the epoch has any committed input.
+	FindChain(epoch string) (cluster.ChainState, bool)
+	CountEpochs() int
+	IsFenced(name string) bool
+	// GetDeletedEpoch returns the highest epoch number of the cluster name that was deleted, or 0.
+	GetDeletedEpoch(name string) int
+	// GetFeatureVersion returns the version that is active in the log of the cluster name.
+	GetFeatureVersion(name string) uint64
+}
+
+// checkRequest returns the reason why request must be refused, whatever the length of the queues.
+func (i *Ingester) checkRequest(request *Request) error {
+	limits := i.cell.GetLimits()
+	epochCount := i.cell.CountEpochs()
+	fillsAnyGap := false
+	var addedBytes int64
+	for _, s := range request.shares {
+		_, epochNumber := action.SplitEpoch(s.epoch)
+		if deleted := i.cell.GetDeletedEpoch(s.name); epochNumber <= deleted {
+			return fmt.Errorf("%w: the action IDs of cluster %s cannot be used again; send to %s@%d", ErrDeletedEpoch, s.epoch, s.name, deleted+1)
+		}
+		chain, isKnown := i.cell.FindChain(s.epoch)
+		if !isKnown && i.newEpochs[s.epoch] == 0 {
+			epochCount++
+			if epochCount+i.countNewEpochs() > limits.ClusterCount {
+				return fmt.Errorf("%w: cluster %s would exceed the cell's limit of %d, epochs included (--max-clusters)",
+					ErrTooManyClusters, s.epoch, limits.ClusterCount)
+			}
+		}
+		if i.cell.IsFenced(s.name) {
+			return fmt.Errorf("%w: cluster %s is moving or has moved to another cell", ErrNotAccepting, s.name)
+		}
+		if active := i.cell.GetFeatureVersion(s.name); s.featureVersion > active {
+			return fmt.Errorf("%w: an action of cluster %s needs feature version %d, and %d is active until every node is upgraded",
+				ErrNotAccepting, s.epoch, s.featureVersion, active)
+		}
+		fillsGap := s.fillsGap(chain)
+		if err := i.checkMemory(s, limits, fillsGap, addedBytes); err != nil {
+			return err
+		}
+		fillsAnyGap = fillsAnyGap || fillsGap
+		addedBytes += s.growthBytes + s.snapshotBytes
+	}
+	if limits.Disk == DiskCritical || limits.Disk == DiskLow && !fillsAnyGap {
+		return fmt.Errorf("%w: free disk space is below the reserve", ErrOverloaded)
+	}
+	return nil
+}
+
+// countNewEpochs counts the epochs that only uncommitted requests name.
+func (i *Ingester) countNewEpochs() (count int) {
+	for epoch := range i.newEpochs {
+		if _, isKnown := i.cell.FindChain(epoch); !isKnown {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,84 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+// The limits keep the time from acknowledgement to verdict under a second, at any offered load.
+const (
+	// A backlog is bounded by maxBacklogAge of work at the recent speed, within these sizes. A burst that is admitted faster
+	// than it is evaluated would otherwise close admission for so long that requests are refused, and retried out of order.
+	initialBacklogBytes = 32 << 20
+	maxBacklogBytes     = 128 << 20
+	// maxBacklogAge adapts the limit to slow machines. It applies only above minBacklogBytes, so that the pause of an
+	// election refuses nothing at ordinary load.
+	maxBacklogAge   = 300 * time.Millisecond
+	minBacklogBytes = 8 << 20
+	// While all clusters together have crowdedBacklogBytes, minBacklogBytes is divided by crowdedDivisor.
+	crowdedBacklogBytes = 32 << 20
+	crowdedDivisor      = 32
+	// RefillDuration is the remaining work at which a cluster with an old backlog is admitted again. If it waited until
+	// the backlog was gone, its evaluation would be idle until the next entry had committed (journal/backlog-speed.md).
+	RefillDuration = 200 * time.Millisecond
+	// maxLagBytes is the lag at which a node leaves the lead to its peers.
+	maxLagBytes = 64 << 20
+)
+
+// Load is the unfinished work and the memory of one cluster on a node, or their sum over all clusters.
+type Load struct {
+	// BacklogBytes weighs the committed input that lacks a published result or a local evaluation, and LagBytes the
+	// part that lacks only the latter.
+	BacklogBytes, LagBytes int64
+	// BacklogActions counts the actions of BacklogBytes.
+	BacklogActions int64
+	// LedgerBytes is the size of the ledger. WaitingBytes is the most that the actions in parts can add to it.
+	LedgerBytes, WaitingBytes int64
+	// QueuedBytes is cluster.Waiting.QueuedBytes. LongQueueCount counts the clusters in which it exceeds longQueueBytes.
+	QueuedBytes, LongQueueCount int64
+}
+
+// SetQueuedBytes sets QueuedBytes and LongQueueCount in the load of one cluster.
+func (l *Load) SetQueuedBytes(queuedBytes int64) {
+	l.QueuedBytes = queuedBytes
+	l.LongQueueCount = 0
+	if queuedBytes > longQueueBytes {
+		l.LongQueueCount = 1
+	}
+}
+
+// Replace updates a sum in which one term has changed from previous to current.
+func (l *Load) Replace(previous, current Load) {
+	l.BacklogBytes += current.BacklogBytes - previous.BacklogBytes
+	l.BacklogActions += current.BacklogActions - previous.BacklogActions
+	l.LagBytes += current.LagBytes - previous.LagBytes
+	l.LedgerBytes += current.LedgerBytes - previous.LedgerBytes
+	l.WaitingBytes += current.WaitingBytes - previous.WaitingBytes
+	l.QueuedBytes += current.QueuedBytes - previous.QueuedBytes
+	l.LongQueueCount += current.LongQueueCount - previous.LongQueueCount
+}
+
+// IsLagging reports whether the node's evaluation is far behind what its peers have published.
+func (l Load) IsLagging() bool { return l.LagBytes >= maxLagBytes }
+
+// ClusterLoad is the load of one cluster.
+type ClusterLoad struct {
+	Load
+	// Waiting has the parts of WaitingBytes.
+	Waiting cluster.Waiting
+	// BacklogAge is how long the oldest input of the backlog has waited.
+	BacklogAge time.Duration
+	// RefillBytes is about the part of the backlog that ends in RefillDuration, at the recent speed.
+	RefillBytes int64
+}
+
+// isFull reports whether the cluster's input must wait for admission, on a node whose clusters have total.
+func (l ClusterLoad) isFull(total Load) bool {
+	minBytes := int64(minBacklogBytes)
+	if total.BacklogBytes >= crowdedBacklogBytes {
+		minBytes /= crowdedDivisor
+	}
+	maxBytes := min(max(l.RefillBytes*maxBacklogAge.Milliseconds()/RefillDuration.Milliseconds(), initialBacklogBytes), maxBacklogBytes)
+	return l.BacklogBytes >= maxBytes || l.BacklogBytes >= max(minBytes, l.RefillBytes) && l.BacklogAge > maxBacklogAge
+}

@@ -1,0 +1,209 @@
+package ingest
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"unsafe"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+)
+
+const (
+	// Only a block of one action exceeds maxBlockBytes, which counts bytes before compression.
+	maxBlockActions = 2048
+	maxBlockBytes   = 1 << 20
+	// actionWeight is about the memory of a decoded action beyond its size in a block.
+	actionWeight = 200
+)
+
+// WeighBlock returns about the memory of a decoded block, which the time to evaluate it follows.
+func WeighBlock(block []byte) int64 {
+	actionCount, byteCount := action.MeasureBlock(block)
+	return int64(byteCount + actionCount*actionWeight)
+}
+
+// Request is a list of valid actions that are acknowledged together. It can be submitted once.
+type Request struct {
+	shares      []*share
+	actionCount int
+
+	remainingBatches int
+	done             func(error) // nil once it has been called
+}
+
+// share is the part of a request that belongs to one epoch.
+type share struct {
+	// epoch has the epoch suffix, and name does not.
+	epoch, name string
+	batches     []cluster.Batch
+	// snapshotBatches is committed after the request's other batches, so that a snapshot cannot overtake an action of
+	// its own request.
+	snapshotBatches []cluster.Batch
+	// growthBytes is the most that the actions can add to a ledger, and snapshotBytes that of the snapshot parts.
+	growthBytes, snapshotBytes int64
+	featureVersion             uint64
+	runs                       []run
+}
+
+// run is a snapshot part, or consecutive actions of which each follows the one before.
+type run struct {
+	prevVersion, lastVersion int64
+	isSnapshot               bool
+}
+
+// NewRequest encodes actions, and keeps no reference to them. It belongs on the goroutine that has parsed them, whose
+// CPU cache still holds them.
+func NewRequest(actions []action.Action) *Request {
+	buffer := pointerBuffers.Get().(*[]*action.Action)
+	pointers := slices.Grow((*buffer)[:0], len(actions))
+	hasOneEpoch := true
+	for index := range actions {
+		pointers = append(pointers, &actions[index])
+		hasOneEpoch = hasOneEpoch && actions[index].Cluster == actions[0].Cluster
+	}
+	request := &Request{actionCount: len(actions)}
+	if hasOneEpoch && len(actions) > 0 {
+		request.shares = []*share{encodeShare(pointers)}
+	} else {
+		for _, selected := range groupByEpoch(pointers) {
+			request.shares = append(request.shares, encodeShare(selected))
+		}
+	}
+	clear(pointers)
+	*buffer = pointers
+	pointerBuffers.Put(buffer)
+	return request
+}
+
+var pointerBuffers = sync.Pool{New: func() any { return new([]*action.Action) }}
+
+// groupByEpoch keeps the order of the actions of each epoch, and that of the epochs' first actions.
+func groupByEpoch(actions []*action.Action) (epochs [][]*action.Action) {
+	epochIndexes := map[string]int{}
+	epochIndex := 0
+	for index, added := range actions {
+		if index == 0 || added.Cluster != actions[index-1].Cluster {
+			var found bool
+			epochIndex, found = epochIndexes[added.Cluster]
+			if !found {
+				epochIndex = len(epochs)
+				epochIndexes[added.Cluster] = epochIndex
+				epochs = append(epochs, nil)
+			}
+		}
+		epochs[epochIndex] = append(epochs[epochIndex], added)
+	}
+	return epochs
+}
+
+// encodeShare reorders actions, which have one epoch.
+func encodeShare(actions []*action.Action) *share {
+	s := &share{epoch: strings.Clone(actions[0].Cluster)}
+	s.name, _ = action.SplitEpoch(s.epoch)
+	var snapshotParts []*action.Action
+	var parts partGrowth
+	for _, described := range actions {
+		s.describeAction(described, &parts)
+		if described.IsSnapshot() {
+			snapshotParts = append(snapshotParts, described)
+		}
+	}
+	s.growthBytes += parts.transactions.CountBytes()
+	s.snapshotBytes = parts.snapshots.CountBytes()
+	if len(snapshotParts) > 0 {
+		actions = slices.DeleteFunc(actions, (*action.Action).IsSnapshot)
+	}
+	s.batches = appendBatches(nil, s.epoch, actions, maxBlockActions)
+	s.snapshotBatches = appendBatches(nil, s.epoch, snapshotParts, 1)
+	return s
+}
+
+// partGrowth sums the parts of a share.
+type partGrowth struct{ snapshots, transactions ledger.Growth }
+
+func (s *share) describeAction(described *action.Action, parts *partGrowth) {
+	if described.IsHeartbeat() {
+		return
+	}
+	s.featureVersion = max(s.featureVersion, findFeatureVersion(described))
+	isSnapshot := described.IsSnapshot()
+	switch _, partCount := described.GetPart(); {
+	case isSnapshot:
+		parts.snapshots.AddPart(described)
+	case partCount > 1:
+		parts.transactions.AddPart(described)
+	default:
+		s.growthBytes += ledger.EstimateGrowth(described)
+	}
+	if last := len(s.runs) - 1; last >= 0 && !isSnapshot && !s.runs[last].isSnapshot && s.runs[last].lastVersion == described.PrevVersion {
+		s.runs[last].lastVersion = described.Version
+		return
+	}
+	s.runs = append(s.runs, run{described.PrevVersion, described.Version, isSnapshot})
+}
+
+func appendBatches(batches []cluster.Batch, epoch string, actions []*action.Action, maxActions int) []cluster.Batch {
+	for chunk := range slices.Chunk(actions, maxActions) {
+		batch := cluster.NewBatch(epoch, chunk)
+		if _, size := action.MeasureBlock(batch.Block); size > maxBlockBytes && len(chunk) > 1 {
+			batches = appendBatches(batches, epoch, chunk, max(1, len(chunk)/(2*size/maxBlockBytes)))
+			continue
+		}
+		batches = append(batches, batch)
+	}
+	return batches
+}
+
+// CountActions returns the number of actions, heartbeats included.
+func (r *Request) CountActions() int { return r.actionCount }
+
+// ListClusters returns the distinct clusters, with their epoch suffixes, sorted.
+func (r *Request) ListClusters() []string {
+	clusters := make([]string, len(r.shares))
+	for index, s := range r.shares {
+		clusters[index] = s.epoch
+	}
+	slices.Sort(clusters)
+	return clusters
+}
+
+// MeasureEncodedBytes returns the memory that the request holds.
+func (r *Request) MeasureEncodedBytes() int {
+	byteCount := 0
+	for _, s := range r.shares {
+		byteCount += int(unsafe.Sizeof(*s)) + cap(s.runs)*int(unsafe.Sizeof(run{}))
+		for _, batch := range slices.Concat(s.batches, s.snapshotBatches) {
+			byteCount += cap(batch.Block)
+		}
+	}
+	return byteCount
+}
+
+// fillsGap reports whether the share frees actions that wait in chain.
+func (s *share) fillsGap(chain cluster.ChainState) bool {
+	return chain.Gap && slices.ContainsFunc(s.runs, func(candidate run) bool {
+		return candidate.lastVersion > chain.End && (candidate.prevVersion <= chain.End || candidate.isSnapshot)
+	})
+}
+
+// measureReceivedParts returns the most that the earlier parts of one of the share's snapshots can take in a ledger.
+func (s *share) measureReceivedParts(waiting cluster.Waiting) (largestBytes int64) {
+	for _, candidate := range s.runs {
+		if candidate.isSnapshot {
+			largestBytes = max(largestBytes, waiting.SnapshotBytes[cluster.SnapshotID{Cluster: s.epoch, Version: candidate.lastVersion}])
+		}
+	}
+	return largestBytes
+}
+
+// findFeatureVersion returns the first feature version in which every node can decode described. A release that adds
+// a kind or a field adds a case here.
+func findFeatureVersion(described *action.Action) uint64 {
+	if described.Body.Kind() >= action.KindTransaction {
+		return 2
+	}
+	return 1
+}

@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
+	"github.com/to-harbor/plimsoll/internal/cell/status"
+)
+
+// refusalMemory is how long a refusal stays among the warnings. It covers a client's longest retry delay.
+const refusalMemory = 2 * time.Second
+
+// Submit returns nil once all of request is synced on a majority. The node uses request until then, even if ctx
+// has ended.
+func (n *Node) Submit(ctx context.Context, request *ingest.Request) error {
+	return waitForCallback(ctx, func(done func(error)) { n.SubmitAsync(request, done) })
+}
+
+// SubmitAsync is Submit with a callback, which runs on the loop and must not block.
+func (n *Node) SubmitAsync(request *ingest.Request, done func(error)) {
+	startedAt := n.Clock.Elapsed()
+	n.Loop.Dispatch(func() {
+		n.admission.submit(request, func(err error) {
+			err = classifyError(err)
+			n.metrics.observeSubmit(request.CountActions(), n.Clock.Elapsed()-startedAt, err)
+			done(err)
+		})
+	})
+}
+
+// CheckOverload returns ErrOverloaded if Submit would very likely do so for any cluster. A server calls it before it
+// reads a request, so that an overload costs no parsing.
+func (n *Node) CheckOverload() error {
+	overload := n.admission.overload.Load()
+	if overload == nil {
+		return nil
+	}
+	n.metrics.observeSubmit(0, 0, *overload)
+	return *overload
+}
+
+// admission connects the ingester to the rest of the node. It implements ingest.Cell.
+type admission struct {
+	*environment
+	*status.Tracker
+	freshness *freshness
+	disk      *diskMonitor
+	ingester  *ingest.Ingester
+
+	lastRefusal error
+	refusedAt   time.Duration
+	overload    atomic.Pointer[error]
+}
+
+func (a *admission) assemble(shared *environment, freshness *freshness, disk *diskMonitor, clock *cellClock) {
+	*a = admission{environment: shared, Tracker: shared.tracker, freshness: freshness, disk: disk}
+	a.ingester = ingest.NewIngester(ingest.Options{
+		Platform: shared.Platform, Log: shared.log, Routing: shared.options.Routing, Cell: a, GetCellTime: clock.getTime,
+	})
+}
+
+func (a *admission) submit(request *ingest.Request, done func(error)) {
+	if err := a.freshness.checkReady(); err != nil {
+		done(err)
+		return
+	}
+	a.ingester.Submit(request, func(err error) {
+		if errors.Is(err, ErrOverloaded) || errors.Is(err, ErrTooLarge) {
+			a.lastRefusal = err
+			a.refusedAt = a.Clock.Elapsed()
+		}
+		done(err)
+	})
+}
+
+// advance must be called when the load may have fallen, and at every tick.
+func (a *admission) advance() {
+	a.ingester.Advance()
+	var overload *error
+	if err := a.ingester.CheckCapacity(); err != nil {
+		overload = new(err)
+	}
+	a.overload.Store(overload)
+}
+
+func (a *admission) getRecentRefusal() error {
+	if a.Clock.Elapsed()-a.refusedAt < refusalMemory {
+		return a.lastRefusal
+	}
+	return nil
+}
+
+func (a *admission) IsStateLoaded() bool { return a.pipeline != nil }
+
+// GetLimits needs a pipeline, which a node that is ready has.
+func (a *admission) GetLimits() ingest.Limits {
+	return ingest.Limits{
+		Disk: a.disk.getCellLevel(), ClusterCount: a.options.MaxClusters,
+		LedgerBytes: a.pipeline.GetState().Config.Limits.GetLedgerBytes(), TotalLedgerBytes: a.options.getTotalLedgerBytes(),
+	}
+}
+
+// GetFeatureVersion needs a pipeline too.
+func (a *admission) GetFeatureVersion(name string) uint64 {
+	return a.pipeline.GetLogState(a.options.Routing.SelectShard(name)).GetFeatureVersion()
+}
+
+func (a *admission) GetLoad() ingest.Load {
+	if a.pipeline == nil {
+		return ingest.Load{}
+	}
+	return a.pipeline.GetLoad()
+}
+
+func (a *admission) GetClusterLoad(name string) ingest.ClusterLoad {
+	if a.pipeline == nil {
+		return ingest.ClusterLoad{}
+	}
+	return a.pipeline.GetClusterLoad(name)
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
+)
+
+// WriteBackup writes an archive of a new checkpoint to output. It includes every action that was acknowledged before
+// the call.
+func (n *Node) WriteBackup(ctx context.Context, output io.Writer) error {
+	if err := n.ConfirmRead(ctx); err != nil {
+		return err
+	}
+	if err := n.CheckHistory(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var source *checkpoint.Checkpoint
+	err := n.runOperation(ctx, func(done func(error)) {
+		n.checkpointer.takeBackup(func(written *checkpoint.Checkpoint, err error) {
+			source = written
+			if err == nil && written.IsPartial() {
+				err = errRepairing // A peer's checkpoint has replaced the state since the check above.
+			}
+			if err == nil {
+				n.checkpointer.pinUntilDone(ctx, written)
+			}
+			done(err)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	// The reader cannot be told why an archive ends early, so damage is sought before the first byte too.
+	if err = n.checkpoints.Verify(source); err == nil {
+		err = n.checkpoints.WriteArchive(output, source)
+	}
+	if errors.Is(err, checkpoint.ErrDamaged) {
+		n.Loop.Post(func() { n.checkpointer.handleDamage(err) })
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return err
+}
+
+// RestoreBackup puts the archive in input into dataDirectory, which must hold no log and no checkpoint. Nodes whose
+// directories were restored from the same archive form a new cell with its contents.
+func RestoreBackup(disk vfs.FS, dataDirectory string, input io.Reader) (_ *checkpoint.Checkpoint, err error) {
+	lock, checkpoints, err := openDataDirectory(disk, dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	for _, name := range []string{logDirectoryName, checkpointsDirectoryName} {
+		if entries, _ := disk.List(disk.PathJoin(dataDirectory, name)); len(entries) > 0 {
+			return nil, fmt.Errorf("data directory %s is not empty; restore into a new directory", dataDirectory)
+		}
+	}
+	return checkpoints.RestoreArchive(input)
+}

@@ -1,0 +1,173 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
+)
+
+const (
+	// firstReportTimeout is how long a starting node waits to learn how far it is behind.
+	firstReportTimeout = 500 * time.Millisecond
+	// allReportsTimeout is how long it waits for the other peers too, so that it can choose a follower.
+	allReportsTimeout = 5 * tickInterval / 2
+	// replayActionsPerSecond estimates the speed of replay on a few cores (journal/catch-up.md).
+	replayActionsPerSecond = 500_000
+)
+
+// catchUp is the loader's state for copying a peer's checkpoint.
+type catchUp struct {
+	isDownloading bool
+	// lastSource is the peer of the last download of the process, or "".
+	lastSource string
+	// downloaded is a peer's checkpoint that waits to replace the local ones.
+	downloaded     *checkpoint.Checkpoint
+	lastFailedPeer string
+}
+
+// expectsDownload reports whether loading the local checkpoint, which cannot be interrupted, is likely to be wasted.
+func (l *loader) expectsDownload(memberCount int) bool {
+	return memberCount != 1 && l.awaitsReports() || l.isDownloading && l.lastFailedPeer == ""
+}
+
+func (l *loader) awaitsReports() bool {
+	source, _ := l.selectSource()
+	elapsed, reportCount := l.Clock.Elapsed()-l.startedAt, l.peers.countPeers(func(*report) bool { return true })
+	return source == "" && elapsed < firstReportTimeout || reportCount < len(l.peers.members)-1 && elapsed < allReportsTimeout
+}
+
+// selectSource returns the peer with the newest checkpoint, or "". A peer that has just failed comes last.
+func (l *loader) selectSource() (source string, sourceReport report) {
+	for name, peer := range l.peers.listPeers() {
+		isBetter := source == "" || source == l.lastFailedPeer ||
+			name != l.lastFailedPeer && peer.Checkpoint.ControlIndex > sourceReport.Checkpoint.ControlIndex
+		if isBetter && peer.Phase != api.PhaseRebuilding && peer.Phase != api.PhaseRecovering {
+			source, sourceReport = name, *peer
+		}
+	}
+	return source, sourceReport
+}
+
+// isDownloadFaster reports whether a peer's checkpoint is so far ahead that copying it beats replaying the logs.
+func (l *loader) isDownloadFaster() bool {
+	var localActions int64
+	if l.pipeline != nil {
+		localActions = l.pipeline.GetVolume().ActionCount - l.pipeline.GetLoad().BacklogActions
+	} else if newest := l.checkpoints.Newest(); newest != nil {
+		localActions = newest.Volume.ActionCount
+	}
+	_, peer := l.selectSource()
+	replayedDuringDownload := peer.Checkpoint.Bytes * replayActionsPerSecond / l.options.CatchUpBytesPerSecond
+	// A peer's files stay behind its input while this node is the one that must confirm their steps.
+	return peer.Checkpoint.ActionCount-localActions > l.options.MaxReplayActions+replayedDuringDownload &&
+		peer.Checkpoint.StepCount > l.countLocalSteps()
+}
+
+// countLocalSteps returns the sum of the steps of all clusters, in the pipeline or else in the newest checkpoint.
+func (l *loader) countLocalSteps() (count uint64) {
+	if l.pipeline != nil {
+		for _, info := range l.pipeline.ListClusters() {
+			count += info.Position.Step
+		}
+	} else if newest := l.checkpoints.Newest(); newest != nil {
+		count = newest.CountSteps()
+	}
+	return count
+}
+
+// requestDownload starts to copy the best peer's checkpoint, or that of fallbackPeer if no peer has reported. Without
+// a report it cannot ask for a recent checkpoint, so a starting node leaves that to the next call.
+func (l *loader) requestDownload(fallbackPeer string) {
+	if l.awaitsReports() {
+		return
+	}
+	source, sourceReport := l.selectSource()
+	source = cmp.Or(source, fallbackPeer)
+	if source == "" || l.isDownloading || l.downloaded != nil || l.Clock.Elapsed() < l.retryAt {
+		return
+	}
+	// A follower's delays reach no client. But its files may be older, so only the first attempt prefers one.
+	if sources := l.listFetchSources(); l.lastSource == "" && len(sources) > 0 && l.peers.getReport(sources[0]).Phase == api.PhaseServing {
+		source = sources[0]
+		sourceReport = l.peers.getReport(source)
+	}
+	l.lastSource = source
+	minimumIndexes := l.listTruncatedIndexes()
+	if l.lastFailedPeer == "" {
+		// The peer writes a new checkpoint faster than this node replays the logs since its last one. After a failure
+		// any checkpoint will do, because the peers may be unable to write.
+		minimumIndexes[replica.ControlGroup] = max(minimumIndexes[replica.ControlGroup], sourceReport.AppliedIndex)
+	}
+	l.isDownloading = true
+	startedAt := l.Clock.Elapsed()
+	l.preloaded = preloadedClusters{}
+	options := checkpoint.DownloadOptions{Peer: source, MinimumIndexes: minimumIndexes, OnClusterFile: l.preloadCluster}
+	options.Done = func(downloaded *checkpoint.Checkpoint, err error) {
+		l.isDownloading = false
+		l.downloaded = downloaded
+		l.lastFailedPeer = ""
+		if err != nil {
+			l.preloaded = nil
+			l.lastFailedPeer = source
+			l.retryAt = l.Clock.Elapsed() + reloadDelay
+			l.logger.Warn("cannot download a checkpoint", "peer", source, "error", err)
+			return
+		}
+		l.metrics.checkpointDownloads.Inc()
+		l.logger.Info("downloaded a checkpoint", "peer", source, "bytes", downloaded.CountCopiedBytes(), "duration", l.Clock.Elapsed()-startedAt)
+	}
+	l.transfer.Download(options)
+}
+
+// hasOvertaken reports whether replay has got as far as downloaded. Installing it would then only interrupt the node.
+func (l *loader) hasOvertaken(downloaded *checkpoint.Checkpoint) bool {
+	if l.pipeline == nil || l.pipeline.GetLoad().IsLagging() || len(l.listAwaitedSpans()) > 0 {
+		return false
+	}
+	for group, index := range l.listPipelineIndexes() {
+		// A pipeline from a peer's checkpoint can be ahead of the local log, which may need downloaded to go on.
+		if min(index, l.log.GetCommitIndex(group)) < downloaded.Positions.Groups[group].Index {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *loader) discardDownloaded() {
+	discarded := l.downloaded
+	l.preloaded = nil
+	l.downloaded = nil
+	// The leader's log may start beyond that peer's checkpoints, and Raft then asks again.
+	l.lastFailedPeer = l.lastSource
+	l.logger.Info("discarding a peer's checkpoint that replay has overtaken")
+	l.checkpoints.Unlist(discarded)
+	l.workers.Checkpoint.Submit(func() {
+		if err := l.checkpoints.Delete(discarded); err != nil {
+			l.logger.Warn("cannot delete a peer's checkpoint", "error", err)
+		}
+	}, nil)
+}
+
+func (l *loader) installDownloaded() {
+	installed, preloaded := l.downloaded, l.preloaded
+	l.preloaded = nil
+	l.closePipeline(func() error {
+		return l.checkpoints.Prune(slices.DeleteFunc(l.checkpoints.List(), func(c *checkpoint.Checkpoint) bool { return c == installed }))
+	}, func() {
+		l.downloaded = nil
+		if l.checkpoints.Newest() != installed {
+			return // rebuildFromPeer has deleted it, and the logs must not move to a checkpoint that is gone.
+		}
+		l.rebuildReason = nil
+		if err := l.log.Reset(installed.Positions); err != nil {
+			l.options.OnFailure(fmt.Errorf("install a peer's checkpoint: %w", err))
+			return
+		}
+		l.open(installed, installed.IsLegacy(), preloaded) // The download has verified it.
+	})
+}

@@ -1,0 +1,178 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
+)
+
+const historyReadBytes = 1 << 20
+
+// history implements export.History. Its methods block, and must not be called on the loop.
+type history struct {
+	node *Node
+	// start is nil for the empty state before the first entry.
+	start *checkpoint.Checkpoint
+	// readEntries returns at least one committed entry of group from first on, or io.EOF.
+	readEntries func(log *carryingLog, group int, first uint64) ([]replica.Entry, error)
+}
+
+// listHistories returns every retained state from which the logs are complete, oldest first. They stay on disk until
+// ctx ends, unless a peer's checkpoint replaces them.
+func (n *Node) listHistories(ctx context.Context) (histories []export.History, err error) {
+	readEntries := func(log *carryingLog, group int, first uint64) ([]replica.Entry, error) {
+		return n.readEntries(ctx, log, group, first)
+	}
+	var listed []export.History
+	err = n.runOperation(ctx, func(done func(error)) {
+		truncatedIndexes := n.listTruncatedIndexes()
+		if isLegacy, isDecided := n.loader.probe.Poll(); slices.Max(truncatedIndexes) == 0 && isDecided && !isLegacy {
+			listed = append(listed, &history{node: n, readEntries: readEntries})
+		}
+		for _, start := range n.checkpoints.List() {
+			if !start.IsLegacy() && !start.IsPartial() && start.Covers(truncatedIndexes) {
+				n.checkpointer.pinUntilDone(ctx, start)
+				listed = append(listed, &history{node: n, start: start, readEntries: readEntries})
+			}
+		}
+		if len(listed) == 0 {
+			done(fmt.Errorf("%w: it has yet to write a checkpoint from which to export", ErrUnavailable))
+			return
+		}
+		done(n.freshness.checkReady())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return listed, nil
+}
+
+func (n *Node) readEntries(ctx context.Context, log *carryingLog, group int, first uint64) ([]replica.Entry, error) {
+	var entries []replica.Entry
+	err := n.runOperation(ctx, func(done func(error)) {
+		commitIndex := log.GetCommitIndex(group)
+		if first > commitIndex {
+			done(io.EOF)
+			return
+		}
+		log.Read(group, first, commitIndex, historyReadBytes, func(read []replica.Entry, err error) {
+			entries = read
+			done(err)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+func (h *history) findFile(name string) (checkpoint.Cluster, bool) {
+	if h.start == nil {
+		return checkpoint.Cluster{}, false
+	}
+	return h.start.FindCluster(name)
+}
+
+// readLogState returns the state of the log of the cluster name.
+func (h *history) readLogState(name string) (pipeline.LogState, error) {
+	if h.start == nil {
+		return pipeline.LogState{}, nil
+	}
+	saved, err := h.node.readSavedState(h.start)
+	if err != nil {
+		return pipeline.LogState{}, err
+	}
+	return saved.Logs[h.node.options.Routing.SelectShard(name)-1], nil
+}
+
+func (h *history) ReadHeader(name string) (cluster.Header, error) {
+	if _, hasFile := h.findFile(name); !hasFile {
+		return cluster.Header{}, nil
+	}
+	return h.node.readClusterHeader(h.start, name)
+}
+
+func (h *history) OpenCluster(name string, options cluster.Options) (opened *cluster.Cluster, release func(), err error) {
+	n, storageOptions := h.node, h.node.buildStorageOptions("export")
+	if options.Blocks, err = cluster.OpenBlockStore(n.getStorePath(h.start, blocksDirectoryName), storageOptions); err != nil {
+		return nil, nil, err
+	}
+	release = func() {
+		err := options.Blocks.Close()
+		if storageOptions.Directory != "" {
+			err = errors.Join(err, n.Disk.RemoveAll(storageOptions.Directory))
+		}
+		if err != nil {
+			n.logger.Warn("cannot delete the store of an export", "error", err)
+		}
+	}
+	if listed, hasFile := h.findFile(name); hasFile {
+		var loaded pipeline.LoadedCluster
+		loaded, err = n.loadCluster(h.start, listed, options)
+		opened = loaded.Cluster
+	} else {
+		var state pipeline.LogState
+		state, err = h.readLogState(name)
+		opened = cluster.New(name, state.Configure, options)
+	}
+	if err != nil {
+		release()
+		return nil, nil, err
+	}
+	releaseStore := release
+	return opened, func() {
+		opened.Close()
+		releaseStore()
+	}, nil
+}
+
+func (h *history) ScanInputs(name string, visit func(index uint64, input *cluster.DecodedInput) error) error {
+	log := &carryingLog{Set: h.node.log, loop: h.node.Loop}
+	state, err := h.readLogState(name)
+	if err == nil && h.start != nil {
+		log.carried, err = h.node.readCarriedInput(h.start)
+	}
+	index := state.Index
+	if listed, hasFile := h.findFile(name); hasFile {
+		index = listed.CoveredIndex
+	}
+	for err == nil {
+		var entries []replica.Entry
+		entries, err = h.readEntries(log, h.node.options.Routing.SelectShard(name), index+1)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		for offset := 0; err == nil && offset < len(entries); offset++ {
+			index++
+			err = visitInput(name, index, entries[offset].Data, visit)
+		}
+	}
+	return err
+}
+
+func visitInput(name string, index uint64, data []byte, visit func(uint64, *cluster.DecodedInput) error) error {
+	if len(data) == 0 {
+		return nil
+	}
+	whole, err := cluster.ParseInput(data)
+	if err != nil {
+		return err
+	}
+	input := whole.Select(name)
+	if input == nil {
+		return nil
+	}
+	decoded, err := input.Decode()
+	if err != nil {
+		return err
+	}
+	return visit(index, decoded)
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
+)
+
+// Status describes every cluster at the time of the call. It never waits for the loop.
+func (n *Node) Status() api.Status {
+	isCaughtUp := n.freshness.isCaughtUp.Load()
+	status := api.Status{Node: n.options.Name, Health: *n.health.Load()}
+	status.Quorum, status.Clusters = n.tracker.Report(n.Clock.Elapsed, isCaughtUp)
+	status.Clusters = includeExpectedClusters(&status, n.Config().ExpectedClusters, isCaughtUp)
+	status.Ready = status.Quorum && isCaughtUp
+	if isCaughtUp {
+		status.Phase = n.getCaughtUpPhase() // The health is up to one tick old.
+	}
+	status.Shards = slices.Clone(status.Shards)
+	progress, now := n.tracker.ListProgress(), n.Clock.Elapsed()
+	for index, shard := range status.Shards {
+		status.Shards[index].Available = progress[shard.Shard].IsAvailable(now)
+	}
+	return status
+}
+
+// includeExpectedClusters returns the clusters of status, with an entry for each of names that has no epoch.
+func includeExpectedClusters(status *api.Status, names []string, isCaughtUp bool) []api.ClusterStatus {
+	if len(names) == 0 {
+		return status.Clusters
+	}
+	reason := api.ReasonSourceSilent
+	if !status.Quorum {
+		reason = api.ReasonNoQuorum
+	} else if !isCaughtUp {
+		reason = api.ReasonCatchingUp
+	}
+	clusters, known := status.Clusters, status.IndexNewestEpochs()
+	for _, name := range names {
+		if _, isKnown := known[name]; !isKnown {
+			known[name] = api.ClusterStatus{Cluster: name, State: api.StateUnchecked, Reason: reason, UncheckedUpToVersion: new(int64)}
+			clusters = append(clusters, known[name])
+		}
+	}
+	slices.SortFunc(clusters, func(a, b api.ClusterStatus) int { return cmp.Compare(a.Cluster, b.Cluster) })
+	return clusters
+}
+
+// IsControlLeader reports whether the node is ready and leads the control group.
+func (n *Node) IsControlLeader() bool {
+	return n.controlLeadership.Load().isLocal && n.Ready()
+}
+
+// WaitForControlLeadership returns nil once the node leads the control group, or the error of ctx.
+func (n *Node) WaitForControlLeadership(ctx context.Context) error {
+	for current := n.controlLeadership.Load(); !current.isLocal; current = n.controlLeadership.Load() {
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Verdicts returns the verdict store, or ErrUnavailable while the node is catching up. The store is closed when a
+// checkpoint replaces it, so the caller should not keep it beyond one request.
+func (n *Node) Verdicts() (*verdict.Store, error) {
+	// The store is loaded first: the flag is cleared before a store that is behind can appear.
+	if store := n.store.Load(); store != nil && n.freshness.isCaughtUp.Load() {
+		return store, nil
+	}
+	return nil, errCatchingUp
+}
+
+// GetHealth returns the node's view of itself and its cell, as of the last tick. The caller must not modify it.
+func (n *Node) GetHealth() *api.Health { return n.health.Load() }
+
+// GetDataLossID returns replica.Status.DataLossID as of the last tick.
+func (n *Node) GetDataLossID() uint64 { return n.dataLossID.Load() }
+
+// GetCellID returns the ID of the cell, which a restore changes, or 0 until the node knows it.
+func (n *Node) GetCellID() uint64 { return n.cellID.Load() }
+
+// ListLocalClusters returns, by name, each cluster of which this node has read an input. That includes dropped ones.
+func (n *Node) ListLocalClusters(ctx context.Context) (map[string]pipeline.ClusterInfo, error) {
+	clusters := map[string]pipeline.ClusterInfo{}
+	if err := waitForCallback(ctx, func(done func(error)) { n.ListLocalClustersAsync(clusters, done) }); err != nil {
+		return nil, err
+	}
+	return clusters, nil
+}
+
+// ListLocalClustersAsync is ListLocalClusters with a callback. It fills clusters.
+func (n *Node) ListLocalClustersAsync(clusters map[string]pipeline.ClusterInfo, done func(error)) {
+	n.startOperation(func(done func(error)) {
+		if n.pipeline == nil || !n.freshness.isCaughtUp.Load() {
+			done(errCatchingUp)
+			return
+		}
+		for _, info := range n.pipeline.ListClusters() {
+			clusters[info.Name] = info
+		}
+		done(nil)
+	}, done)
+}

@@ -1,0 +1,147 @@
+package pipeline
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+	"github.com/to-harbor/plimsoll/internal/cell/control"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
+)
+
+// The control log is read only while the publisher has fewer than maxPublishTasks tasks and maxPublishBytes.
+const (
+	maxPublishTasks = 4
+	maxPublishBytes = 16 << 20
+)
+
+// awaitInterval is how often the publisher tries a result again for which the verdict store has lacked a block.
+const awaitInterval = 10 * time.Millisecond
+
+// controlReader holds the position of a pipeline in the control log.
+//
+// Invariant: publishedIndex <= appliedIndex. The entries between them are with the publisher.
+type controlReader struct {
+	state                            control.State
+	appliedIndex, publishedIndex     uint64
+	publishingBytes, publishingTasks int
+	isReading                        bool
+	// awaited is set while the publisher waits for verdicts that the node has yet to fetch.
+	awaited *kv.NotFetchedError
+}
+
+func (p *Pipeline) readControlLog() {
+	c := &p.control
+	commitIndex := p.options.Log.GetCommitIndex(replica.ControlGroup)
+	isPublisherFull := c.publishingTasks >= maxPublishTasks || c.publishingBytes >= maxPublishBytes || c.awaited != nil
+	if c.isReading || c.appliedIndex >= commitIndex || isPublisherFull || p.isStopped.Load() {
+		return
+	}
+	c.isReading = true
+	p.options.Log.Read(replica.ControlGroup, c.appliedIndex+1, commitIndex, readBytes, p.handleControlEntries)
+}
+
+func (p *Pipeline) handleControlEntries(entries []replica.Entry, err error) {
+	p.control.isReading = false
+	if p.isStopped.Load() {
+		return
+	}
+	var accepted []control.Effects
+	byteCount := 0
+	for index := 0; err == nil && index < len(entries); index++ {
+		data := entries[index].Data
+		byteCount += len(data)
+		accepted, err = p.applyControlEntry(data, accepted)
+	}
+	if err != nil {
+		p.fail(fmt.Errorf("apply control entry %d: %w", p.control.appliedIndex+1, err))
+		return
+	}
+	p.publish(accepted, byteCount)
+	p.proposer.finishProposals(nil)
+	p.readControlLog()
+}
+
+// applyControlEntry appends the entry's effects to accepted. The entries that Raft itself writes are empty.
+func (p *Pipeline) applyControlEntry(data []byte, accepted []control.Effects) ([]control.Effects, error) {
+	c := &p.control
+	if len(data) == 0 {
+		c.appliedIndex++
+		return accepted, nil
+	}
+	entry, err := control.DecodeEntry(data)
+	if err != nil {
+		return nil, err
+	}
+	effects := c.state.Apply(entry)
+	if err := c.state.CheckSupport(p.options.FeatureVersion); err != nil {
+		return nil, err
+	}
+	c.appliedIndex++
+	for _, result := range effects.Results {
+		r := p.getRunner(result.Name)
+		r.pacer.chargeResult(result.To.Step, len(result.Data))
+		r.pacer.acceptedAt = p.getElapsed()
+		r.observeAccepted(result.To)
+	}
+	if dispute := effects.Dispute; dispute != nil && dispute.IsFinal() {
+		p.getRunner(dispute.Name).observeDispute(dispute.To)
+	}
+	return append(accepted, effects), nil
+}
+
+// publish passes the effects of the entries up to appliedIndex to the publisher.
+func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
+	c := &p.control
+	index, settings, revision := c.appliedIndex, c.state.Config, c.state.Revision
+	c.publishingBytes += byteCount
+	c.publishingTasks++
+	var published publication
+	p.submit(p.options.Workers.Publish, func() error {
+		err := p.publisher.applyAll(accepted, byteCount, &published)
+		if err != nil {
+			p.isStopped.Store(true) // The worker's next task would build on a state that misses these entries.
+		}
+		return err
+	}, func(err error) {
+		if err != nil {
+			p.fail(err)
+			return
+		}
+		c.publishingBytes -= byteCount
+		c.publishingTasks--
+		c.awaited = published.awaited
+		for _, result := range published.results {
+			p.getRunner(result.Name).observePublication(result)
+		}
+		if c.awaited == nil {
+			c.publishedIndex = index
+			p.proposer.advance()
+			p.output.Config = settings
+			p.output.Revision = revision
+		} else if c.publishingTasks == 0 {
+			c.publishingTasks++
+			p.options.Platform.Loop.PostAfter(awaitInterval, p.resumePublication)
+		}
+		p.output.Results = append(p.output.Results, published.results...)
+		p.output.Commands = append(p.output.Commands, published.commands...)
+		p.notify()
+		p.readControlLog()
+	})
+}
+
+// resumePublication counts as a task of the publisher until it runs.
+func (p *Pipeline) resumePublication() {
+	p.control.publishingTasks--
+	if !p.isStopped.Load() {
+		p.publish(nil, 0)
+	}
+}
+
+// GetAwaitedVerdicts returns the missing span of the verdict store for which publication waits, if there is one.
+func (p *Pipeline) GetAwaitedVerdicts() (kv.Span, bool) {
+	if p.control.awaited == nil {
+		return kv.Span{}, false
+	}
+	return p.control.awaited.Span, true
+}

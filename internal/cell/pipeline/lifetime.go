@@ -1,0 +1,102 @@
+package pipeline
+
+import (
+	"errors"
+
+	"github.com/to-harbor/plimsoll/internal/base/platform"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+// ErrStopped reports a request to a pipeline that has failed or was closed.
+var ErrStopped = errors.New("evaluation has stopped")
+
+// ErrPublisherWaits reports that publication waits for verdicts that the node has yet to fetch.
+var ErrPublisherWaits = errors.New("publication waits for older verdicts from a peer")
+
+// Workers are shared by the successive pipelines of a node.
+type Workers struct {
+	// Step runs short tasks of clusters, and Bulk long ones, such as snapshots. Pipelined runs those of the few
+	// clusters that dominate a backlog, so that they wait behind no others. All three run tasks in parallel.
+	Step, Bulk, Pipelined platform.Worker
+	// Publish and Checkpoint are serial.
+	Publish, Checkpoint platform.Worker
+	CoreCount           int
+}
+
+// NewWorkers creates the workers on loop, for a machine with coreCount cores.
+func NewWorkers(loop platform.Loop, coreCount int) Workers {
+	return Workers{
+		// On a small machine more steps than cores may run, so that a few that are blocked or slow leave the others to the Go scheduler.
+		Step:       loop.NewWorker("step", max(8, coreCount)),
+		Pipelined:  loop.NewWorker("pipelined", max(8, coreCount)),
+		Bulk:       loop.NewWorker("bulk", max(2, coreCount/2)),
+		Publish:    loop.NewWorker("publish", 1),
+		Checkpoint: loop.NewWorker("checkpoint", 1),
+		CoreCount:  coreCount,
+	}
+}
+
+// submit runs task on worker unless the pipeline has stopped by then, and afterwards completion on the loop. The
+// error of completion is that of task, or ErrStopped.
+func (p *Pipeline) submit(worker platform.Worker, task func() error, completion func(error)) {
+	p.taskCount++
+	err := ErrStopped
+	worker.Submit(func() {
+		if !p.isStopped.Load() {
+			err = task()
+		}
+	}, func() {
+		if err == nil && p.isStopped.Load() {
+			err = ErrStopped
+		}
+		completion(err)
+		p.taskCount--
+		p.finishClose()
+	})
+}
+
+// fail stops the whole pipeline, and reports err unless it is a consequence of an earlier stop.
+func (p *Pipeline) fail(err error) {
+	p.isStopped.Store(true)
+	if p.output.Failure == nil && !errors.Is(err, ErrStopped) {
+		p.output.Failure = err
+		p.notify()
+	}
+}
+
+// Close stops the pipeline, releases its memory and storage once its running tasks have ended, and calls done.
+func (p *Pipeline) Close(done func(error)) {
+	p.isStopped.Store(true)
+	p.onClosed = done
+	for _, r := range p.listRunners() {
+		r.failVisits(ErrStopped)
+	}
+	p.finishClose()
+}
+
+func (p *Pipeline) finishClose() {
+	done := p.onClosed
+	if done == nil || p.taskCount > 0 {
+		return
+	}
+	p.onClosed = nil
+	var machines []*cluster.Cluster
+	for _, r := range p.listRunners() {
+		if r.machine != nil {
+			machines = append(machines, r.machine)
+		}
+	}
+	var err error
+	p.options.Workers.Checkpoint.Submit(func() {
+		// The next pipeline's ledgers take this memory.
+		for _, machine := range machines {
+			machine.Close()
+		}
+		err = p.CloseStorage()
+	}, func() { done(err) })
+}
+
+// CloseStorage releases the storage of a pipeline whose workers no longer run its tasks.
+func (p *Pipeline) CloseStorage() error {
+	return errors.Join(p.options.Cluster.Blocks.Close(), p.publisher.store.Close())
+}

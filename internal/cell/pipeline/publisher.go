@@ -1,0 +1,238 @@
+package pipeline
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/sourcegraph/conc/iter"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+	"github.com/to-harbor/plimsoll/internal/cell/control"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+const (
+	minParallelDecodeBytes = 128 << 10
+	maxDecoders            = 4
+)
+
+// StateMachine is replicated state that another package keeps on top of the control log. Its methods are called
+// serially, in control log order, and must be deterministic. A time is that of the entry, and can step back.
+type StateMachine interface {
+	// ApplyCommand takes a proposed payload. It can get the same one twice, or long after its proposer gave up, so each
+	// command must be a compare-and-set. An error means that the command had no effect, and goes to the proposer.
+	ApplyCommand(payload []byte, at time.Time) error
+	// Freeze quickly captures the whole state. encode may run concurrently with later calls of the other methods.
+	Freeze() (encode func() []byte)
+	// Restore replaces the whole state with a result of encode, which can be older than the current state.
+	Restore(snapshot []byte) error
+}
+
+// Observer is a StateMachine that also follows what the control log publishes.
+type Observer interface {
+	StateMachine
+	// ApplyConfig takes each new configuration, and the current one after Restore.
+	ApplyConfig(settings *config.Config, at time.Time)
+	// ApplyResult takes each accepted result, whose alerts have their Seq and RaisedAt. It must not modify result.
+	ApplyResult(result *cluster.Result, at time.Time)
+	// ApplyDispute takes a window of one epoch whose published verdicts a majority has contradicted.
+	ApplyDispute(epoch string, window api.VersionRange, at time.Time)
+}
+
+// publication is what a run of control entries made visible.
+type publication struct {
+	results  []*cluster.Result
+	commands []CommandOutcome
+	// awaited is set if the run has stopped at a result that needs verdicts which the node has yet to fetch.
+	awaited *kv.NotFetchedError
+}
+
+// pendingEntry is the part of a control entry that is not published yet.
+type pendingEntry struct {
+	effects *control.Effects
+	results []*cluster.Result
+}
+
+// publisher applies what the control log has accepted. It is used on Workers.Publish only.
+type publisher struct {
+	store    *verdict.Store
+	machines map[string]StateMachine
+	// observers is sorted by name.
+	observers []Observer
+	// pending is empty between two calls of applyAll, unless the first has set publication.awaited.
+	pending []pendingEntry
+}
+
+func newPublisher(store *verdict.Store, machines map[string]StateMachine) *publisher {
+	created := &publisher{store: store, machines: machines}
+	for _, name := range slices.Sorted(maps.Keys(machines)) {
+		if observer, isObserver := machines[name].(Observer); isObserver {
+			created.observers = append(created.observers, observer)
+		}
+	}
+	return created
+}
+
+// applyAll publishes what is pending, and then the effects of consecutive entries, which have byteCount bytes.
+func (p *publisher) applyAll(entries []control.Effects, byteCount int, published *publication) error {
+	results, err := decodeResults(entries, byteCount)
+	if err != nil {
+		return err
+	}
+	for index := range entries {
+		resultCount := len(entries[index].Results)
+		p.pending = append(p.pending, pendingEntry{&entries[index], results[:resultCount]})
+		results = results[resultCount:]
+	}
+	for index := range p.pending {
+		if err := p.apply(&p.pending[index], published); err != nil {
+			p.pending = slices.Delete(p.pending, 0, index)
+			if errors.As(err, &published.awaited) {
+				return nil
+			}
+			return err
+		}
+	}
+	p.pending = slices.Delete(p.pending, 0, len(p.pending))
+	return nil
+}
+
+// decodeResults returns the results of all entries, in order. Publication is serial, and decoding alerts is a quarter
+// of its work, so a node that catches up through an alert storm decodes in parallel.
+func decodeResults(entries []control.Effects, byteCount int) ([]*cluster.Result, error) {
+	var encoded []control.Result
+	for index := range entries {
+		encoded = append(encoded, entries[index].Results...)
+	}
+	results := make([]*cluster.Result, len(encoded))
+	errs := make([]error, len(encoded))
+	decode := func(index int, accepted *control.Result) {
+		var err error
+		if results[index], err = accepted.Decode(); err != nil {
+			errs[index] = fmt.Errorf("decode step %d of cluster %s: %w", accepted.To.Step, accepted.Name, err)
+		}
+	}
+	if byteCount >= minParallelDecodeBytes {
+		iter.Iterator[control.Result]{MaxGoroutines: maxDecoders}.ForEachIdx(encoded, decode)
+	} else {
+		for index := range encoded {
+			decode(index, &encoded[index])
+		}
+	}
+	return results, errors.Join(errs...)
+}
+
+// apply can be called again after kv.ErrNotFetched, which precedes any change for the result that has caused it.
+func (p *publisher) apply(entry *pendingEntry, published *publication) error {
+	effects := entry.effects
+	for ; len(entry.results) > 0; entry.results = entry.results[1:] {
+		result := entry.results[0]
+		if err := p.store.CheckFetched(result, false); err != nil {
+			return err
+		}
+		if err := p.applyResult(result, effects.Time); err != nil {
+			return fmt.Errorf("publish step %d of cluster %s: %w", result.To.Step, result.Name, err)
+		}
+		published.results = append(published.results, result)
+	}
+	if effects.Dispute != nil {
+		correction, err := p.applyDispute(effects.Dispute, effects.Time)
+		if err != nil {
+			return fmt.Errorf("publish the dispute of cluster %s: %w", effects.Dispute.Name, err)
+		}
+		published.results = append(published.results, correction)
+	}
+	if effects.Config != nil {
+		p.applyConfig(effects.Config, effects.Time)
+	}
+	rejection := effects.Rejection
+	switch command := effects.Command; {
+	case command == nil:
+	case command.Machine == verdict.TransferMachineName:
+		rejection = p.store.ApplyTransferPart(command.Payload)
+		if rejection != nil && !errors.Is(rejection, verdict.ErrInvalidTransfer) {
+			return rejection
+		}
+	default:
+		rejection = p.applyCommand(command, effects.Time)
+	}
+	if effects.ID != 0 {
+		published.commands = append(published.commands, CommandOutcome{ID: effects.ID, Rejection: rejection})
+	}
+	return nil
+}
+
+func (p *publisher) applyConfig(settings *config.Config, at time.Time) {
+	p.store.SetRetention(settings.Retention)
+	for _, observer := range p.observers {
+		observer.ApplyConfig(settings, at)
+	}
+}
+
+func (p *publisher) applyCommand(command *control.Command, at time.Time) error {
+	machine := p.machines[command.Machine]
+	if machine == nil {
+		return fmt.Errorf("no state machine is named %q", command.Machine)
+	}
+	return machine.ApplyCommand(command.Payload, at)
+}
+
+func (p *publisher) applyResult(result *cluster.Result, at time.Time) error {
+	if _, err := p.store.Apply(result, at); err != nil {
+		return err
+	}
+	for _, observer := range p.observers {
+		observer.ApplyResult(result, at)
+	}
+	return nil
+}
+
+// applyDispute marks the windows of dispute, and then publishes and returns its correction.
+func (p *publisher) applyDispute(dispute *control.Dispute, at time.Time) (*cluster.Result, error) {
+	correction, err := cluster.DecodeResult(dispute.Correction)
+	if err == nil {
+		err = p.store.CheckFetched(correction, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, disputed := range dispute.Windows {
+		// The wrong results may have gone further than the majority's, or have left the epoch out.
+		_, lastDecided, err := p.store.GetLastVersions(disputed.Cluster)
+		if err != nil {
+			return nil, err
+		}
+		window := api.VersionRange{From: disputed.From, To: max(disputed.To, lastDecided)}
+		if window.From > window.To {
+			continue
+		}
+		if err := p.store.Dispute(disputed.Cluster, window); err != nil {
+			return nil, err
+		}
+		for _, observer := range p.observers {
+			observer.ApplyDispute(disputed.Cluster, window, at)
+		}
+	}
+	return correction, p.applyResult(correction, at)
+}
+
+// FreezeMachines returns a function that encodes the current state of each state machine.
+func FreezeMachines(machines map[string]StateMachine) (encode func() map[string][]byte) {
+	encoders := map[string]func() []byte{}
+	for name, machine := range machines {
+		encoders[name] = machine.Freeze()
+	}
+	return func() map[string][]byte {
+		snapshots := map[string][]byte{}
+		for name, encodeState := range encoders {
+			snapshots[name] = encodeState()
+		}
+		return snapshots
+	}
+}

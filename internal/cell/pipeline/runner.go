@@ -1,0 +1,329 @@
+package pipeline
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/internal/base/codec"
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
+	"github.com/to-harbor/plimsoll/internal/cell/status"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
+)
+
+const (
+	// taskBytes bounds the input and the output of one task, so that the clusters take turns on the workers.
+	taskBytes = 2 << 20
+	// pipelinedTaskBytes amortizes the wait for the loop between two tasks of a cluster that is behind.
+	pipelinedTaskBytes = 6 << 20
+	// A cluster stops at maxOutputBytes of unpublished steps. While all together have maxTotalOutputBytes, it stops at
+	// its first.
+	maxOutputBytes      = 4 << 20
+	maxTotalOutputBytes = 64 << 20
+)
+
+// runner drives the state machine of one cluster.
+//
+// Invariants:
+//   - Each input of the cluster up to queuedIndex is in machine or in queue. Unless the runner is detached, so is each
+//     up to dispatcher.readIndex.
+//   - queue[:takenCount] belongs to the running task, and waitingBytes measures the rest.
+//   - While isBusy, only the task may use machine.
+//   - machine is nil until the dispatcher has seen the cluster's first input, and from a failure until ReplaceCluster.
+type runner struct {
+	pipeline   *Pipeline
+	dispatcher *dispatcher
+	name       string
+	// origin is nil for a cluster that was loaded from a file.
+	origin    *Origin
+	machine   *cluster.Cluster
+	loadCount int
+	// failedMachine is set from a failure until no task uses the machine.
+	failedMachine *cluster.Cluster
+	// summary describes machine as of its last task.
+	summary machineSummary
+	// inputBytes counts the weight of the input that was added since machine was loaded.
+	inputBytes int64
+
+	queue        []clusterInput
+	takenCount   int
+	waitingBytes int64
+	queuedIndex  uint64
+	// lastInputIndex bounds the indexes that a detached runner has to read.
+	lastInputIndex uint64
+	// visits alternate with steps, so that neither starves the other.
+	visits     []visit
+	wasVisited bool
+
+	isDetached, isReading, isBusy, isChanged bool
+
+	// visibleIndex is the index of the last result that the publisher has applied.
+	visibleIndex uint64
+	// visibleState is that of the last such result, or nil if there was none since the checkpoint.
+	visibleState             *cluster.State
+	unpublished, unevaluated backlog
+	// acknowledged has the highest version of each epoch in unpublished.
+	acknowledged []status.EpochVersion
+	// load is the runner's share of Pipeline.load.
+	load ingest.Load
+
+	verification
+	proposalState
+}
+
+type machineSummary struct {
+	position         cluster.Position
+	addedIndex       uint64
+	state            cluster.State
+	waiting          cluster.Waiting
+	pinnedBytes      int64
+	hasWork, isLarge bool
+}
+
+func summarizeMachine(machine *cluster.Cluster) machineSummary {
+	return machineSummary{
+		position: machine.Position(), addedIndex: machine.AddedIndex(), state: machine.State(), waiting: machine.MeasureWaiting(),
+		hasWork: machine.HasWork(), isLarge: machine.HasWork() && machine.IsNextStepLarge(), pinnedBytes: int64(machine.MeasurePinnedBytes()),
+	}
+}
+
+func (r *runner) isCreated() bool { return r.loadCount > 0 }
+
+func (r *runner) buildFromOrigin() LoadedCluster {
+	return LoadedCluster{Cluster: cluster.New(r.name, r.origin.Configure, r.pipeline.options.Cluster), CoveredIndex: r.origin.Index - 1}
+}
+
+// install starts from loaded. The runner must have no machine and no task.
+func (r *runner) install(loaded LoadedCluster) {
+	r.machine = loaded.Cluster
+	r.setSummary(summarizeMachine(r.machine))
+	r.loadCount++
+	r.inputBytes = 0
+	r.queuedIndex = max(loaded.CoveredIndex, r.summary.addedIndex)
+	r.lastInputIndex = r.dispatcher.readIndex
+	r.isDetached = r.queuedIndex < r.lastInputIndex
+	if last := r.summary.addedIndex; last > r.visibleIndex && len(r.unpublished.spans) == 0 {
+		// The file carries input, which the dispatcher will not report.
+		r.unpublished.add(backlogSpan{firstIndex: r.visibleIndex + 1, lastIndex: last, addedAt: r.pipeline.getElapsed()})
+	}
+	r.restartVerification()
+	r.markChanged()
+}
+
+// addInput takes the cluster's next input from the dispatcher, and reports whether the runner has new work.
+func (r *runner) addInput(added clusterInput) bool {
+	span := backlogSpan{firstIndex: added.index, lastIndex: added.index, weight: added.weight, actionCount: added.actionCount, addedAt: r.pipeline.getElapsed()}
+	if spans := r.unpublished.spans; added.index > r.visibleIndex && (len(spans) == 0 || spans[len(spans)-1].lastIndex < added.index) {
+		r.unpublished.add(span)
+		r.recordAcknowledged(added.input.Batches)
+		r.markChanged()
+	}
+	if added.index <= r.queuedIndex {
+		return false
+	}
+	r.unevaluated.add(span)
+	r.lastInputIndex = added.index
+	r.markChanged()
+	if !r.isDetached {
+		r.enqueue(added)
+	}
+	return true
+}
+
+func (r *runner) recordAcknowledged(batches []cluster.Batch) {
+	for _, batch := range batches {
+		index := slices.IndexFunc(r.acknowledged, func(known status.EpochVersion) bool { return known.Cluster == batch.Cluster })
+		if index < 0 {
+			r.acknowledged = append(r.acknowledged, status.EpochVersion{Cluster: batch.Cluster, Version: batch.HighestVersion})
+		} else {
+			r.acknowledged[index].Version = max(r.acknowledged[index].Version, batch.HighestVersion)
+		}
+	}
+}
+
+func (r *runner) enqueue(added clusterInput) {
+	r.queue = append(r.queue, added)
+	r.queuedIndex = added.index
+	r.waitingBytes += added.queuedBytes
+	r.dispatcher.queuedBytes += added.queuedBytes
+}
+
+// detach drops the input that waits. The runner reads it from the log again when it can use it.
+func (r *runner) detach() {
+	if len(r.queue) > r.takenCount {
+		r.queuedIndex = r.queue[r.takenCount].index - 1
+	}
+	r.queue = slices.Delete(r.queue, r.takenCount, len(r.queue))
+	r.dispatcher.queuedBytes -= r.waitingBytes
+	r.waitingBytes = 0
+	r.isDetached = true
+}
+
+// readDetached reads the next part of the log for a detached runner whose queue is empty.
+func (r *runner) readDetached() {
+	p := r.pipeline
+	if r.queuedIndex >= r.lastInputIndex {
+		r.isDetached = false
+		return
+	}
+	r.isReading = true
+	first, loadCount := r.queuedIndex+1, r.loadCount
+	p.options.Log.Read(r.dispatcher.group, first, r.lastInputIndex, readBytes, func(entries []replica.Entry, err error) {
+		r.isReading = false
+		isCurrent := r.machine != nil && r.loadCount == loadCount && r.queuedIndex+1 == first
+		for offset := 0; isCurrent && err == nil && offset < len(entries); offset++ {
+			err = r.enqueueEntry(first+uint64(offset), entries[offset].Data)
+		}
+		if err != nil {
+			p.fail(fmt.Errorf("read action log %d for cluster %s: %w", r.dispatcher.group, r.name, err))
+		}
+		r.schedule()
+	})
+}
+
+func (r *runner) enqueueEntry(index uint64, data []byte) error {
+	selected, err := selectInput(r.name, index, data)
+	if err != nil {
+		return err
+	}
+	if selected != nil {
+		r.enqueue(*selected)
+	}
+	r.queuedIndex = index
+	return nil
+}
+
+// schedule starts the runner's next task or read, if it has one and may run it.
+func (r *runner) schedule() {
+	p := r.pipeline
+	if r.isBusy || r.machine == nil || p.isStopped.Load() {
+		return
+	}
+	isBlocked := r.outputBytes >= maxOutputBytes || r.outputBytes > 0 && p.outputBytes >= maxTotalOutputBytes
+	hasWork := !isBlocked && (r.summary.hasWork || len(r.queue) > 0)
+	switch {
+	case len(r.visits) > 0 && (!hasWork || !r.wasVisited):
+		r.startVisit()
+	case hasWork:
+		r.startSteps()
+	}
+	if r.isDetached && !isBlocked && !r.isReading && r.waitingBytes == 0 {
+		r.readDetached()
+	}
+}
+
+func (r *runner) startSteps() {
+	p := r.pipeline
+	task := r.newStepTask()
+	if !p.scheduler.admitTask(r, task) {
+		return
+	}
+	r.takeInputs(task)
+	worker := p.options.Workers.Step
+	if r.summary.isLarge {
+		worker = p.options.Workers.Bulk
+	} else if task.isPipelined {
+		worker = p.options.Workers.Pipelined
+	}
+	r.isBusy = true
+	r.wasVisited = false
+	p.submit(worker, func() error {
+		err := task.run()
+		if task.hasAlerts() {
+			worker.Expedite()
+		}
+		return err
+	}, func(err error) {
+		// A pipelined task is usually followed by another, which must not lose its cores in between.
+		if !task.isPipelined {
+			p.scheduler.releaseTask(task, p.options.Workers.CoreCount)
+		}
+		r.finishSteps(task, err)
+		if task.isPipelined {
+			p.scheduler.releaseTask(task, p.options.Workers.CoreCount)
+		}
+	})
+	r.dispatcher.readLog()
+}
+
+func (r *runner) finishSteps(task *stepTask, err error) {
+	r.queue = slices.Delete(r.queue, 0, r.takenCount)
+	r.takenCount = 0
+	if !r.finishTask(err) {
+		return
+	}
+	switch {
+	case errors.Is(err, codec.ErrUnsupportedFormat):
+		r.pipeline.fail(err)
+		return
+	case err != nil:
+		r.fail(err, false)
+		return
+	}
+	r.setSummary(task.summary)
+	r.keepDecodedInputs(task)
+	now, previousWeight := r.pipeline.getElapsed(), r.unevaluated.weight
+	r.unevaluated.removeThrough(r.summary.position.Index, now)
+	r.pipeline.evaluated.add(previousWeight-r.unevaluated.weight, now)
+	r.addSteps(task.results)
+	r.markChanged()
+	r.pipeline.proposer.advance()
+	r.schedule()
+}
+
+// finishTask reports whether the runner goes on with the machine that the task has used.
+func (r *runner) finishTask(err error) bool {
+	r.isBusy = false
+	if errors.Is(err, ErrStopped) || r.pipeline.isStopped.Load() {
+		return false
+	}
+	if r.failure != nil {
+		r.reportFailure()
+		return false
+	}
+	return true
+}
+
+// observePublication takes a result that has become visible.
+func (r *runner) observePublication(result *cluster.Result) {
+	if r.pacer.observeVisible(result.To.Step, r.pipeline.getElapsed()) {
+		r.pipeline.proposer.addRunner(r)
+	}
+	r.visibleIndex = result.To.Index
+	r.visibleState = new(result.Outcome.State)
+	r.unpublished.removeThrough(r.visibleIndex, r.pipeline.getElapsed())
+	if len(r.unpublished.spans) == 0 {
+		r.acknowledged = r.acknowledged[:0]
+	}
+	r.markChanged()
+}
+
+func (r *runner) getVisibleState() *cluster.State { return cmp.Or(r.visibleState, &r.summary.state) }
+
+// getPublishedCoverage returns the index up to which each input that the dispatcher has read has a visible result.
+func (r *runner) getPublishedCoverage() uint64 {
+	if len(r.unpublished.spans) == 0 {
+		return status.AllIndexes
+	}
+	return r.unpublished.spans[0].firstIndex - 1
+}
+
+// markChanged updates the load, and includes the runner in the next output.
+func (r *runner) markChanged() {
+	p := r.pipeline
+	load := ingest.Load{
+		BacklogBytes: max(r.unpublished.weight, r.unevaluated.weight), LagBytes: max(0, r.unevaluated.weight-r.unpublished.weight),
+		BacklogActions: max(r.unpublished.actionCount, r.unevaluated.actionCount),
+		LedgerBytes:    r.summary.state.LedgerBytes, WaitingBytes: r.summary.state.WaitingBytes,
+	}
+	load.SetQueuedBytes(r.summary.waiting.QueuedBytes)
+	p.load.Replace(r.load, load)
+	r.load = load
+	if !r.isChanged {
+		r.isChanged = true
+		p.changed = append(p.changed, r)
+		p.notify()
+	}
+}

@@ -1,0 +1,184 @@
+package pipeline
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+// minParallelBytes is the weight of unevaluated input, about 3,500 actions, from which a cluster is behind.
+const minParallelBytes = 1 << 20
+
+const maxParallelDecoders = 4
+
+// stepTask adds input to a machine and runs its steps, on a worker.
+//
+// The steps of a cluster are serial, so the task of one that dominates the backlog is pipelined: other goroutines decode
+// its input ahead of the steps, and then that of the next task (journal/backlog-speed.md).
+type stepTask struct {
+	machine *cluster.Cluster
+	// upcoming follows inputs in the runner's queue. It is empty unless isPipelined. The task sets its decoded inputs.
+	inputs, upcoming                      []clusterInput
+	resources                             cluster.Resources
+	isPipelined, isHeavy, allowsLargeStep bool
+
+	results []cluster.Result
+	summary machineSummary
+}
+
+// selectTaskInputs returns a copy of the leading inputs that one task takes.
+func selectTaskInputs(queue []clusterInput, maxWeight int64) []clusterInput {
+	count := 0
+	for weight := int64(0); count < len(queue) && weight < maxWeight; count++ {
+		weight += queue[count].weight
+	}
+	return slices.Clone(queue[:count])
+}
+
+// newStepTask decides what the runner's next task may use.
+func (r *runner) newStepTask() *stepTask {
+	p := r.pipeline
+	coreCount := int64(p.options.Workers.CoreCount)
+	isBehind := r.summary.hasWork || r.unevaluated.weight >= minParallelBytes
+	// The others' tasks use the cores with less overhead. But a cluster with more than one core's share of the backlog
+	// would end it alone.
+	hasIdleCores := int64(p.taskCount) < coreCount/2
+	isDominant := r.unevaluated.weight*coreCount >= p.load.BacklogBytes
+	unusedBytes := p.options.MaxPinnedBytes - (p.pinnedBytes - r.summary.pinnedBytes)
+	task := &stepTask{
+		machine: r.machine, allowsLargeStep: r.summary.isLarge, isPipelined: isBehind && (hasIdleCores || isDominant),
+		resources: cluster.Resources{IsParallel: isBehind && hasIdleCores, ExtraSpillBytes: int(max(unusedBytes/2, 0))},
+	}
+	task.isHeavy = !task.allowsLargeStep && r.unevaluated.weight >= minHeavyBytes
+	return task
+}
+
+// takeInputs gives task the leading inputs of the runner's queue.
+func (r *runner) takeInputs(task *stepTask) {
+	// Input is added only to an idle machine, which bounds the decoded actions that it holds.
+	if !r.summary.hasWork {
+		task.inputs = selectTaskInputs(r.queue, task.getMaxWeight())
+	}
+	if task.isPipelined {
+		task.upcoming = selectTaskInputs(r.queue[len(task.inputs):], task.getMaxWeight())
+	}
+	task.results = make([]cluster.Result, 0, len(task.inputs))
+	r.takenCount = len(task.inputs)
+	for _, taken := range task.inputs {
+		r.inputBytes += taken.weight
+		r.waitingBytes -= taken.queuedBytes
+		r.dispatcher.queuedBytes -= taken.queuedBytes
+	}
+}
+
+func (t *stepTask) getMaxWeight() int64 {
+	if t.isPipelined {
+		return pipelinedTaskBytes
+	}
+	return taskBytes
+}
+
+// keepDecodedInputs stores what task has decoded ahead in the queue, unless the runner has dropped that input meanwhile.
+func (r *runner) keepDecodedInputs(task *stepTask) {
+	for index, ahead := range task.upcoming[:min(len(task.upcoming), len(r.queue))] {
+		if r.queue[index].index == ahead.index {
+			r.queue[index].decoded = ahead.decoded
+		}
+	}
+}
+
+// setSummary keeps Pipeline.pinnedBytes up to date.
+func (r *runner) setSummary(summary machineSummary) {
+	r.pipeline.pinnedBytes += summary.pinnedBytes - r.summary.pinnedBytes
+	r.summary = summary
+}
+
+func (t *stepTask) run() error {
+	t.machine.SetResources(t.resources)
+	if !t.isPipelined {
+		return t.runSteps()
+	}
+	if err := decodeInParallel(t.inputs); err != nil {
+		return err
+	}
+	var decoder errgroup.Group
+	decoder.Go(func() error { return decodeInParallel(t.upcoming) })
+	err := t.runSteps()
+	return cmp.Or(err, decoder.Wait())
+}
+
+// decodeInParallel decodes the inputs that no earlier task has.
+func decodeInParallel(inputs []clusterInput) error {
+	var decoders errgroup.Group
+	decoders.SetLimit(maxParallelDecoders)
+	for index := range inputs {
+		added := &inputs[index]
+		if added.decoded != nil {
+			continue
+		}
+		added.decoded = added.input.PrepareDecoding()
+		for batchIndex := range added.input.Batches {
+			decoders.Go(func() error { return added.describeError(added.decoded.DecodeBatch(batchIndex)) })
+		}
+	}
+	return decoders.Wait()
+}
+
+func (i *clusterInput) describeError(err error) error {
+	if err != nil {
+		return fmt.Errorf("decode entry %d: %w", i.index, err)
+	}
+	return nil
+}
+
+// runSteps evaluates each input before it decodes the next, which thus reuses memory that is in the CPU cache. Once the
+// task has used its budget, the remaining inputs are only added.
+func (t *stepTask) runSteps() (err error) {
+	remainingBytes := 2 * int(t.getMaxWeight())
+	if len(t.inputs) == 0 {
+		err = t.continueSteps(&remainingBytes)
+	}
+	for index := 0; err == nil && index < len(t.inputs); index++ {
+		added, isIdle := &t.inputs[index], !t.machine.HasWork()
+		if added.decoded == nil {
+			added.decoded, err = added.input.Decode()
+			if err != nil {
+				return added.describeError(err)
+			}
+		}
+		t.machine.AddInput(added.index, added.decoded)
+		if isIdle {
+			err = t.continueSteps(&remainingBytes)
+		}
+	}
+	if err == nil {
+		t.summary = summarizeMachine(t.machine)
+	}
+	return err
+}
+
+// continueSteps runs the machine's next steps if the task may, and charges their output to remainingBytes.
+func (t *stepTask) continueSteps(remainingBytes *int) (err error) {
+	if *remainingBytes <= 0 || !t.machine.HasWork() || !t.allowsLargeStep && t.machine.IsNextStepLarge() {
+		return nil
+	}
+	earlierCount := len(t.results)
+	t.results, err = t.machine.AppendSteps(t.results, *remainingBytes)
+	for index := earlierCount; index < len(t.results); index++ {
+		*remainingBytes -= t.results[index].MeasureBytes()
+	}
+	return err
+}
+
+func (t *stepTask) hasAlerts() bool {
+	for index := range t.results {
+		if t.results[index].HasAlerts() {
+			return true
+		}
+	}
+	return false
+}

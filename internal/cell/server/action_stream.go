@@ -1,0 +1,288 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/actionstream"
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+)
+
+// streamedBatchOverheadBytes is about the stack of the goroutine that commits the batch of a new cluster in a fleet.
+const streamedBatchOverheadBytes = 16 << 10
+
+// actionStream is a connection that carries batches as frames. Each is handled as a POST of its own would be, at a
+// fraction of the CPU time (journal/latency.md). The handler's goroutine reads, and a second one writes.
+type actionStream struct {
+	server     *Server
+	connection net.Conn
+	reader     *bufio.Reader
+	route      route
+	// authorized is the upgrade request as it was last authorized. Only the reader uses it.
+	authorized *http.Request
+	// readContext ends when the stream has no further frame.
+	readContext context.Context
+	// Each frame holds one of openSlots until its reply is written. So a send to outcomes never blocks.
+	openSlots        *semaphore.Weighted
+	outcomes         chan frameOutcome
+	awaitsLeadership atomic.Bool
+}
+
+type frameOutcome struct {
+	id  uint32
+	err error
+}
+
+func (s *Server) getActionStream(w http.ResponseWriter, r *http.Request) error {
+	if !strings.EqualFold(r.Header.Get("Upgrade"), actionstream.Protocol) {
+		w.Header().Set("Upgrade", actionstream.Protocol)
+		return newHTTPError(http.StatusUpgradeRequired, "the request needs the header Upgrade: %s", actionstream.Protocol)
+	}
+	connection, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(r.Context(), func() { connection.Close() })()
+	readContext, endReading := context.WithCancel(r.Context())
+	defer endReading()
+	stream := &actionStream{
+		server: s, connection: connection, reader: buffered.Reader, route: route{pattern: r.Pattern}, readContext: readContext, authorized: r,
+		openSlots: semaphore.NewWeighted(actionstream.MaxOpenBatches), outcomes: make(chan frameOutcome, actionstream.MaxOpenBatches),
+	}
+	stream.write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + actionstream.Protocol + "\r\n\r\n"))
+	go stream.writeReplies(r.Context())
+	for err == nil {
+		err = stream.readFrame(w, r)
+	}
+	endReading()
+	_ = stream.openSlots.Acquire(r.Context(), actionstream.MaxOpenBatches) // It fails only once no reply can be written.
+	return nil
+}
+
+// readFrame reads one frame and starts to handle it. An error ends the stream.
+func (a *actionStream) readFrame(w http.ResponseWriter, r *http.Request) error {
+	if err := a.connection.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+		return err
+	}
+	header, err := actionstream.ReadHeader(a.reader)
+	_, isTooLarge := errors.AsType[*actionstream.SizeError](err)
+	if err != nil && !isTooLarge {
+		return err
+	}
+	if err := a.openSlots.Acquire(a.readContext, 1); err != nil {
+		return err
+	}
+	if isTooLarge {
+		a.reply(header, newHTTPError(http.StatusRequestEntityTooLarge, "%w", err))
+		return err
+	}
+	r, refusal := a.authorizeFrame(w, r)
+	if refusal == nil && header == (actionstream.Header{ID: header.ID, Flags: actionstream.FlagLeader}) {
+		return a.startLeadershipRequest(header)
+	}
+	reserved := &reservation{budget: &a.server.bodyBudget}
+	if refusal == nil {
+		refusal = a.admitFrame(header, reserved)
+	}
+	if refusal != nil {
+		a.reply(header, refusal)
+		_, err := a.reader.Discard(int(header.PayloadBytes))
+		return err
+	}
+	return a.startBatch(r, header, reserved)
+}
+
+// authorizeFrame returns upgrade with its current token, which can be revoked or lose clusters while the stream is open.
+func (a *actionStream) authorizeFrame(w http.ResponseWriter, upgrade *http.Request) (*http.Request, error) {
+	if token := getToken(a.authorized); token != nil && a.server.options.Tokens.IsUnchanged(token) {
+		return a.authorized, nil
+	}
+	authorized, err := a.server.authorizeRequest(w, upgrade, accessWrite)
+	if err == nil {
+		a.authorized = authorized
+	}
+	return authorized, err
+}
+
+// startLeadershipRequest replies once the node leads. A second open request ends the stream.
+func (a *actionStream) startLeadershipRequest(header actionstream.Header) error {
+	if a.awaitsLeadership.Swap(true) {
+		refusal := newHTTPError(http.StatusBadRequest, "the stream already has an unanswered leadership request")
+		a.reply(header, refusal)
+		return refusal
+	}
+	go func() {
+		if a.server.node.WaitForControlLeadership(a.readContext) != nil {
+			a.openSlots.Release(1)
+			return
+		}
+		a.awaitsLeadership.Store(false)
+		a.reply(header, nil)
+	}()
+	return nil
+}
+
+// admitFrame reserves the memory of a frame, or returns the reason why it is refused.
+func (a *actionStream) admitFrame(header actionstream.Header, reserved *reservation) error {
+	if header.Flags != 0 || header.IntervalMilliseconds != 0 || uint32(header.Code) > header.PayloadBytes {
+		return newHTTPError(http.StatusBadRequest, "a frame of %d bytes has flags %d, an interval of %d and a lease holder of %d bytes: expected no flags, no interval, and a holder within the frame",
+			header.PayloadBytes, header.Flags, header.IntervalMilliseconds, header.Code)
+	}
+	if err := a.server.node.CheckOverload(); err != nil {
+		return err
+	}
+	return reserved.grow(int64(header.PayloadBytes) + streamedBatchOverheadBytes)
+}
+
+// startBatch reads the payload of a batch and starts to commit it. It releases reserved once that has ended.
+func (a *actionStream) startBatch(r *http.Request, header actionstream.Header, reserved *reservation) error {
+	isStarted := false
+	defer func() {
+		if !isStarted {
+			reserved.release()
+			a.openSlots.Release(1)
+		}
+	}()
+	payload, err := a.readPayload(header)
+	if err != nil {
+		return err
+	}
+	finish := func(err error) {
+		reserved.release()
+		a.reply(header, err)
+	}
+	leaseHolder := string(payload[:header.Code])
+	request, err := encodeFrame(payload[header.Code:], reserved)
+	isEmpty := err == nil && request.CountActions() == 0
+	if err == nil && !isEmpty {
+		err = a.server.commitActionsAsync(r, leaseHolder, request, finish)
+	}
+	switch {
+	case errors.Is(err, fleet.ErrUnassigned):
+		go func() {
+			defer a.recoverPanic(reserved)
+			finish(a.server.commitActions(r, leaseHolder, request, reserved))
+		}()
+	case err != nil || isEmpty:
+		finish(err)
+	}
+	isStarted = true
+	return nil
+}
+
+func (a *actionStream) readPayload(header actionstream.Header) ([]byte, error) {
+	if int(header.PayloadBytes) > a.reader.Buffered() {
+		// A stalled upload must release its reservation.
+		if err := a.connection.SetReadDeadline(time.Now().Add(bodyTimeout)); err != nil {
+			return nil, err
+		}
+	}
+	payload := make([]byte, header.PayloadBytes)
+	_, err := io.ReadFull(a.reader, payload)
+	return payload, err
+}
+
+// frameParsers bounds the frames that the process encodes at a time. The others wait blocked, because a burst of runnable
+// goroutines delays the event loop and the log's writer beyond the election timeout (journal/ten-times-the-fleet.md).
+var frameParsers = func() chan *action.Parser {
+	parsers := make(chan *action.Parser, max(2, runtime.GOMAXPROCS(0)/4))
+	for range cap(parsers) {
+		parsers <- &action.Parser{}
+	}
+	return parsers
+}()
+
+// encodeFrame parses and encodes the actions of a frame.
+func encodeFrame(body []byte, reserved *reservation) (request *ingest.Request, err error) {
+	parser := <-frameParsers
+	defer func() {
+		if request == nil {
+			parser = &action.Parser{} // The error may refer to the memory of the old one.
+		}
+		parser.Reset()
+		frameParsers <- parser
+	}()
+	parser.Reserve = reserved.grow
+	actions, err := parser.ParseBinary(body)
+	if err != nil {
+		return nil, err
+	}
+	return ingest.NewRequest(actions), nil
+}
+
+// recoverPanic ends only the stream, as net/http does for a handler. The client would otherwise stop every node in turn.
+func (a *actionStream) recoverPanic(reserved *reservation) {
+	if cause := recover(); cause != nil {
+		a.server.options.Logger.Error("a streamed batch panicked", "cause", cause, "stack", string(debug.Stack()))
+		reserved.release()
+		a.openSlots.Release(1)
+		a.connection.Close()
+	}
+}
+
+// reply answers a frame that holds a slot. It is safe for concurrent use, and never blocks.
+func (a *actionStream) reply(frame actionstream.Header, err error) {
+	a.outcomes <- frameOutcome{frame.ID, err}
+}
+
+// writeReplies runs until ctx ends. The replies that are ready together share a write.
+func (a *actionStream) writeReplies(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-a.outcomes:
+			replies, count := a.appendReply(nil, first), int64(1)
+			for ; len(a.outcomes) > 0 && len(replies) < actionstream.MaxPayloadBytes; count++ {
+				replies = a.appendReply(replies, <-a.outcomes)
+			}
+			a.write(replies)
+			a.openSlots.Release(count)
+		}
+	}
+}
+
+func (a *actionStream) appendReply(replies []byte, outcome frameOutcome) []byte {
+	interval := a.server.pacer.recordBatch(time.Now())
+	header := actionstream.Header{ID: outcome.id, Code: http.StatusOK, IntervalMilliseconds: uint8(interval.Milliseconds())}
+	if a.server.node.IsControlLeader() {
+		header.Flags = actionstream.FlagLeader
+	}
+	var payload []byte
+	if outcome.err != nil {
+		code, document := a.server.describeError(a.route.pattern, outcome.err)
+		header.Code = uint16(code)
+		payload, _ = json.Marshal(document) // An api.Error always encodes.
+		if len(payload) > actionstream.MaxPayloadBytes {
+			payload, _ = json.Marshal(api.Error{Message: "the reply is too large for a frame: post the batch"})
+			header.Code = http.StatusMisdirectedRequest
+		}
+	}
+	header.PayloadBytes = uint32(len(payload))
+	a.server.countRequest(a.route, int(header.Code))
+	return append(actionstream.AppendHeader(replies, header), payload...)
+}
+
+// write closes the connection if it fails, which ends the reader too.
+func (a *actionStream) write(data []byte) {
+	_ = a.connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write fails too.
+	if _, err := a.connection.Write(data); err != nil {
+		a.connection.Close()
+	}
+}

@@ -1,0 +1,205 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+const (
+	maxNewestAlerts = 10000
+	// maxFeedWritesPerSecond bounds the CPU that all followers together take from evaluation. Above it, each
+	// write carries more alerts.
+	maxFeedWritesPerSecond = 40_000
+)
+
+// feedRequest holds the parameters that the feeds of a cell and of the fleet share.
+type feedRequest struct {
+	query             api.AlertQuery
+	follow            bool
+	keepAliveInterval time.Duration
+}
+
+func (p *parameters) getAlertFilter() api.AlertFilter {
+	return api.AlertFilter{
+		Cluster: p.getCluster(),
+		Tenant:  p.getString("tenant"),
+		Rule:    p.getRule(rules.ListNames()),
+		Node:    p.getString("node"),
+		Actor:   p.getString("actor"),
+		Since:   p.getTime("since"),
+		Until:   p.getTime("until"),
+	}
+}
+
+func (p *parameters) getFeedRequest() feedRequest {
+	request := feedRequest{
+		query: api.AlertQuery{
+			AlertFilter: p.getAlertFilter(),
+			Limit:       int(p.getInteger("limit", 0, 1, math.MaxInt32)),
+			Newest:      int(p.getInteger("newest", 0, 1, maxNewestAlerts)),
+		},
+		follow:            p.getBool("follow"),
+		keepAliveInterval: max(p.getDuration("keepalive", defaultKeepAliveInterval), minKeepAliveInterval),
+	}
+	if request.query.Limit > 0 && request.query.Newest > 0 {
+		p.reject("parameters limit and newest cannot be combined")
+	}
+	return request
+}
+
+func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	request := p.getFeedRequest()
+	request.query.After = uint64(p.getInteger("after", 0, 0, math.MaxInt64))
+	request.query.Before = uint64(p.getInteger("before", 0, 1, math.MaxInt64))
+	if request.follow && request.query.Before != 0 {
+		p.reject("parameters before and follow cannot be combined")
+	}
+	// A followed feed never claims to be complete, and its keep-alives say whether the node is up to date.
+	allowStale := p.getBool("allow_stale") || request.follow
+	if err := p.check(); err != nil {
+		return err
+	}
+	store, err := s.beginRead(r.Context(), allowStale)
+	if err != nil {
+		return err
+	}
+	if err := s.checkAlertCursor(r.Context(), store, request.query.After); err != nil {
+		return err
+	}
+	if err := s.checkAlertOwner(store, request.query.Cluster); err != nil {
+		return err
+	}
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		if request.follow {
+			return s.runWithKeepAlives(r.Context(), stream, request.keepAliveInterval, func(ctx context.Context) error {
+				return s.followAlerts(ctx, stream, store, request.query)
+			})
+		}
+		_, err := store.ScanAlerts(request.query, func(_ uint64, line []byte) error { return stream.writeLines(line) })
+		return err
+	})
+}
+
+// checkAlertCursor refuses a cursor that no node has issued, whose reader would miss the alerts up to it. One that is
+// only ahead of this node is valid once the node has caught up.
+func (s *Server) checkAlertCursor(ctx context.Context, store *verdict.Store, after uint64) error {
+	if lastSeq, _ := store.WatchAlerts(); after <= lastSeq {
+		return nil
+	}
+	store, err := s.confirmRead(ctx)
+	if err != nil {
+		return err
+	}
+	if lastSeq, _ := store.WatchAlerts(); after > lastSeq {
+		return newHTTPError(http.StatusConflict, "parameter after is %d, but the feed ends at seq %d: the cursor is from another cell, "+
+			"or from before a restore; read the feed again from the start, and deduplicate by id", after, lastSeq)
+	}
+	return nil
+}
+
+// checkAlertOwner redirects a filter for another cell's cluster, because an empty list would read as all-clear.
+// A former owner answers, since it keeps the alerts that it raised.
+func (s *Server) checkAlertOwner(store *verdict.Store, cluster string) error {
+	isSelected := func(state verdict.ClusterState) bool { return action.SelectsCluster(cluster, state.Cluster) }
+	if cluster == "" || slices.ContainsFunc(store.Clusters(), isSelected) {
+		return nil
+	}
+	refusal := s.options.Ownership.CheckRead(cluster)
+	if refusal == nil {
+		return nil
+	}
+	// A move back to this cell deletes the cluster's verdicts here before it is certain to finish.
+	_, err := store.ScanAlerts(api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: cluster}, Limit: 1}, func(uint64, []byte) error {
+		refusal = nil
+		return nil
+	})
+	return cmp.Or(err, refusal)
+}
+
+// followAlerts keeps no queue: a slow follower only falls behind in the store.
+func (s *Server) followAlerts(ctx context.Context, stream *lineStream, store *verdict.Store, query api.AlertQuery) error {
+	hasLimit := query.Limit > 0
+	for isFirstScan := true; ; isFirstScan = false {
+		_, nextAlert := store.WatchAlerts()
+		cursor, err := store.ScanAlerts(query, func(_ uint64, line []byte) error {
+			query.Limit = max(query.Limit-1, 0)
+			return stream.writeLines(line)
+		})
+		if err != nil || hasLimit && query.Limit == 0 {
+			return err
+		}
+		query.After, query.Newest = max(query.After, cursor), 0
+		if isFirstScan {
+			err = s.sendKeepAlive(stream)
+		} else {
+			err = stream.flush()
+		}
+		if err != nil {
+			return err
+		}
+		time.Sleep(time.Duration(s.followerCount.Load()) * time.Second / maxFeedWritesPerSecond)
+		select {
+		case <-nextAlert:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *Server) getAlert(w http.ResponseWriter, r *http.Request) error {
+	alert, err := s.findAlert(r)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, alert)
+}
+
+// findAlert returns the alert that the path parameter "id" names, with what an audit stream has added.
+func (s *Server) findAlert(r *http.Request) (alert api.Alert, err error) {
+	line, err := s.readAlertLine(r)
+	if err != nil {
+		return alert, err
+	}
+	err = json.Unmarshal(line, &alert)
+	alert.DeletedBy = s.options.Incidents.FindDeleter(&alert)
+	return alert, err
+}
+
+func (s *Server) readAlertLine(r *http.Request) (json.RawMessage, error) {
+	cluster, version, err := readActionID(r)
+	if err != nil {
+		return nil, err
+	}
+	store, err := s.node.Verdicts()
+	if err != nil {
+		return nil, err
+	}
+	// An alert never changes, so only its absence needs proof.
+	if line, err := store.FindAlert(cluster, version); !errors.Is(err, verdict.ErrNotFound) {
+		return line, err
+	}
+	if store, err = s.confirmRead(r.Context()); err != nil {
+		return nil, err
+	}
+	return store.FindAlert(cluster, version)
+}
+
+// readActionID parses the path parameter "id".
+func readActionID(r *http.Request) (cluster string, version int64, err error) {
+	if cluster, version, err = action.ParseID(r.PathValue("id")); err != nil {
+		err = newHTTPError(http.StatusBadRequest, "%w", err)
+	}
+	return cluster, version, err
+}

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"errors"
+	"math"
+	"net/http"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+)
+
+func (s *Server) getCluster(w http.ResponseWriter, r *http.Request) error {
+	name := r.PathValue("name")
+	if err := s.options.Ownership.CheckRead(name); err != nil {
+		return err
+	}
+	described, err := s.node.DescribeCluster(r.Context(), name)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, described)
+}
+
+func (s *Server) getClusterState(w http.ResponseWriter, r *http.Request) error {
+	name := r.PathValue("name")
+	if err := action.ValidateClusterName(name); err != nil {
+		return newHTTPError(http.StatusBadRequest, "cluster name: %w", err)
+	}
+	if err := s.checkQuery(readParameters(r), name); err != nil {
+		return err
+	}
+	return s.streamLines(w, r, func(stream *lineStream) error { return s.node.WriteState(r.Context(), name, streamWriter{stream}) })
+}
+
+func (s *Server) deleteCluster(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	p.require("generation")
+	generation := p.getInteger("generation", 0, 0, math.MaxInt64)
+	if err := p.check(); err != nil {
+		return err
+	}
+	name := r.PathValue("name")
+	if _, err := s.options.Ownership.CheckClusters([]string{name}); err != nil && !errors.Is(err, fleet.ErrUnassigned) {
+		return err
+	}
+	return writeEmptyReply(w, s.node.DeleteCluster(r.Context(), name, uint64(generation)))
+}

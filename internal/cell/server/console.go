@@ -1,0 +1,184 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/console"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+)
+
+// consoleTimeout bounds each wait of a view. The page asks again soon, and a late answer would only show as stale.
+const consoleTimeout = time.Second
+
+func (s *Server) getConsoleAsset(w http.ResponseWriter, r *http.Request) error {
+	console.ServeAsset(w, r, r.PathValue("name"))
+	return nil
+}
+
+// newView never fails: without quorum, a view shows what the node has and says that it may be incomplete.
+func (s *Server) newView(ctx context.Context, filter api.IncidentFilter) *console.View {
+	ctx, cancel := context.WithTimeout(ctx, consoleTimeout)
+	defer cancel()
+	_, err := s.confirmRead(ctx)
+	view := &console.View{Status: s.describeCell(), Filter: filter}
+	view.IsConfirmed = err == nil && view.Status.Ready
+	view.OpenIncidents = s.options.Incidents.List(api.IncidentFilter{Cluster: filter.Cluster}, false)
+	return view
+}
+
+// readView reads the filter, after the handler has read its own parameters.
+func (s *Server) readView(r *http.Request, p *parameters) (*console.View, error) {
+	filter := p.getIncidentFilter()
+	if err := s.checkQuery(p, filter.Cluster); err != nil {
+		return nil, err
+	}
+	return s.newView(r.Context(), filter), nil
+}
+
+func (s *Server) getConsoleOverview(w http.ResponseWriter, r *http.Request) error {
+	view, err := s.readView(r, readParameters(r))
+	if err != nil {
+		return err
+	}
+	overview := console.Overview{View: view, Incidents: console.IncidentList{View: view}}
+	overview.Incidents.SetRows(s.options.Incidents.List(view.Filter, false))
+	if overview.Alerts, err = s.listConsoleAlerts(view, 0); err != nil {
+		return err
+	}
+	if overview.ShowsCounters() && view.IsConfirmed && !view.IsClusterUnknown() {
+		s.readConsoleCounters(r.Context(), &overview)
+	}
+	return console.WriteView(w, "overview", &overview)
+}
+
+// readConsoleCounters leaves them unknown if the cluster has no ledger, or is busy.
+func (s *Server) readConsoleCounters(ctx context.Context, overview *console.Overview) {
+	ctx, cancel := context.WithTimeout(ctx, consoleTimeout)
+	defer cancel()
+	// After an error the function may still run, so it shares nothing that is read then.
+	var counters []api.Evidence
+	filter := overview.Filter
+	name, _ := action.SplitEpoch(filter.Cluster)
+	err := s.node.ReadLedger(ctx, name, func(_ string, current *ledger.Ledger) {
+		counters = current.ListCounterUsage(filter.Node, filter.Tenant)
+	})
+	if err == nil {
+		overview.SetCounters(counters)
+	}
+}
+
+func (s *Server) listConsoleAlerts(view *console.View, before uint64) (console.AlertList, error) {
+	list := console.AlertList{View: view}
+	store, err := s.node.Verdicts()
+	if err != nil {
+		view.IsConfirmed = false
+		return list, nil
+	}
+	filter := api.AlertFilter{Cluster: view.Filter.Cluster, Tenant: view.Filter.Tenant, Node: view.Filter.Node, Rule: view.Filter.Rule}
+	alerts, err := store.ListAlerts(api.AlertQuery{AlertFilter: filter, Before: before, Newest: console.PageLength + 1})
+	list.SetRows(alerts)
+	return list, err
+}
+
+func (s *Server) getConsoleAlerts(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	before := p.getInteger("before", 0, 1, math.MaxInt64)
+	view, err := s.readView(r, p)
+	if err != nil {
+		return err
+	}
+	list, err := s.listConsoleAlerts(view, uint64(before))
+	if err != nil {
+		return err
+	}
+	return console.WriteView(w, "alerts", &list)
+}
+
+func (s *Server) getConsoleAlert(w http.ResponseWriter, r *http.Request) error {
+	alert, err := s.findAlert(r)
+	if err != nil {
+		return err
+	}
+	explanation := display.Explanation{Alert: alert}
+	name, _ := action.SplitEpoch(explanation.Alert.Cluster)
+	view := s.newView(r.Context(), api.IncidentFilter{Cluster: name})
+	explanation.Cluster = view.Status.IndexNewestEpochs()[name]
+	explanation.Incidents = s.options.Incidents.List(view.Filter, true)
+	if view.IsConfirmed {
+		ctx, cancel := context.WithTimeout(r.Context(), consoleTimeout)
+		defer cancel()
+		// After an error, the page says that the state of the subjects is unknown.
+		_ = explanation.LoadFindings(func(query api.FindingQuery, visit func(api.FindingLine) error) error {
+			return s.scanFindings(ctx, query, visit)
+		})
+	}
+	return console.WriteView(w, "alert", &console.AlertPage{View: view, Explanation: &explanation})
+}
+
+func (s *Server) getConsoleIncidents(w http.ResponseWriter, r *http.Request) (err error) {
+	p := readParameters(r)
+	list := console.IncidentList{
+		Search: p.getString("search"), IncludeResolved: p.getBool("resolved"), Offset: int(p.getInteger("offset", 0, 0, math.MaxInt32)),
+	}
+	if list.View, err = s.readView(r, p); err != nil {
+		return err
+	}
+	list.SetRows(s.options.Incidents.List(list.Filter, list.IncludeResolved))
+	return console.WriteView(w, "incidents", &list)
+}
+
+func (s *Server) getConsoleIncident(w http.ResponseWriter, r *http.Request) error {
+	// An incident's ID begins with its cluster.
+	cluster, _, _ := strings.Cut(r.PathValue("id"), ":")
+	name, _ := action.SplitEpoch(cluster)
+	if known, isKnown := s.options.Incidents.Find(r.PathValue("id")); isKnown && known.Cluster == "" {
+		name = ""
+	}
+	view := s.newView(r.Context(), api.IncidentFilter{Cluster: name})
+	found, err := s.findIncident(r.PathValue("id"))
+	if err != nil && !view.IsConfirmed {
+		return errUnconfirmed
+	}
+	if err != nil {
+		return err
+	}
+	return console.WriteView(w, "incident", &console.IncidentPage{View: view, Incident: &found})
+}
+
+func (s *Server) getConsoleFindings(w http.ResponseWriter, r *http.Request) (err error) {
+	p := readParameters(r)
+	after := p.getString("after")
+	var list console.FindingList
+	if list.View, err = s.readView(r, p); err != nil {
+		return err
+	}
+	if list.IsConfirmed && !list.IsClusterUnknown() {
+		ctx, cancel := context.WithTimeout(r.Context(), consoleTimeout)
+		defer cancel()
+		err = s.scanFindings(ctx, api.FindingQuery{IncidentFilter: list.Filter, After: after, Limit: console.PageLength}, func(line api.FindingLine) error {
+			list.Findings = append(list.Findings, line)
+			return nil
+		})
+	}
+	list.IsCutShort = errors.Is(err, context.DeadlineExceeded)
+	if err != nil && !list.IsCutShort {
+		return err
+	}
+	return console.WriteView(w, "findings", &list)
+}
+
+func (s *Server) getConsoleSilences(w http.ResponseWriter, r *http.Request) error {
+	view, err := s.readView(r, readParameters(r))
+	if err != nil {
+		return err
+	}
+	return console.WriteView(w, "silences", &console.SilenceList{View: view, Silences: s.listSilences(false)})
+}

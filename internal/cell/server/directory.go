@@ -1,0 +1,116 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/control"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+)
+
+// runReconciler keeps the cell of a fleet in step with the directory until ctx ends.
+func (s *Server) runReconciler(ctx context.Context) {
+	if s.options.Ownership.Cell() != "" {
+		s.mover.Run(ctx, s.options.Logger)
+	}
+}
+
+// admitClusters is Ownership.CheckClusters after the new clusters have been assigned.
+func (s *Server) admitClusters(ctx context.Context, clusters []string) (*cellmap.Index, error) {
+	index, err := s.options.Ownership.CheckClusters(clusters)
+	if !errors.Is(err, fleet.ErrUnassigned) {
+		return index, err
+	}
+	if err := s.assignments.AssignClusters(ctx, clusters); err != nil {
+		return nil, err
+	}
+	return s.options.Ownership.CheckClusters(clusters)
+}
+
+func (s *Server) putCell(w http.ResponseWriter, r *http.Request) error {
+	var change api.CellChange
+	if err := readJSON(w, r, &change); err != nil {
+		return err
+	}
+	expectedRevision, err := readRevision(r)
+	if err != nil {
+		return err
+	}
+	return writeEmptyReply(w, s.mover.ChangeCell(r.Context(), r.PathValue("name"), change, expectedRevision))
+}
+
+func (s *Server) postPin(w http.ResponseWriter, r *http.Request) error {
+	var pin api.Pin
+	if err := readJSON(w, r, &pin); err != nil {
+		return err
+	}
+	expectedRevision, err := readRevision(r)
+	if err != nil {
+		return err
+	}
+	return writeEmptyReply(w, s.mover.SetPin(r.Context(), pin, expectedRevision))
+}
+
+func (s *Server) getPlan(w http.ResponseWriter, r *http.Request) error {
+	plan, err := s.mover.GetPlan(r.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, plan)
+}
+
+func (s *Server) getArchivedAlerts(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	filter, after := p.getAlertFilter(), uint64(p.getInteger("after", 0, 0, math.MaxInt64))
+	if err := p.check(); err != nil {
+		return err
+	}
+	store, err := s.confirmRead(r.Context())
+	if err != nil {
+		return err
+	}
+	name, index := r.PathValue("name"), s.options.Ownership.Index()
+	if cell, _ := index.FindCell(name); cell.State != api.CellRemoved || index.CellMap().Directory != s.options.Ownership.Cell() {
+		return newHTTPError(http.StatusNotFound, "this cell does not have the alerts of a removed cell %.100q", name)
+	}
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		return store.ScanArchive(name, after, filter, func(line []byte) error { return stream.writeLines(line) })
+	})
+}
+
+func (s *Server) getDirectory(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	digest, err := fleet.ParseDigest(p.getString("digest"))
+	if err := errors.Join(err, p.check()); err != nil {
+		return err
+	}
+	report, err := s.mover.GetReport(r.Context(), digest)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, report)
+}
+
+func (s *Server) postDirectory(w http.ResponseWriter, r *http.Request) error {
+	var update fleet.Update
+	if err := readLimitedJSON(w, r, control.MaxCommandBytes, &update); err != nil {
+		return err
+	}
+	return writeEmptyReply(w, s.mover.AcceptUpdate(r.Context(), update))
+}
+
+func (s *Server) postDirectorySync(w http.ResponseWriter, r *http.Request) error {
+	return writeEmptyReply(w, s.mover.SyncDirectory(r.Context()))
+}
+
+func (s *Server) getLoad(w http.ResponseWriter, r *http.Request) error {
+	load, err := s.mover.GetLoad(r.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, load)
+}

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+)
+
+// requireCellMap wraps a handler that calls other cells with the node's own credentials.
+func (s *Server) requireCellMap(handle handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if s.options.Ownership.Cell() == "" {
+			return newHTTPError(http.StatusNotFound, "the node runs without --cell-map, so there is no fleet")
+		}
+		return handle(w, r)
+	}
+}
+
+// readFleet wraps a handler that reads from other cells. It calls them with the requester's token, so it shows nothing that
+// they would not. Its limit does not count the calls between cells, which readers could otherwise keep out.
+func (s *Server) readFleet(handle handler) handler {
+	return limitRequestCount(&s.fleetRequestCount, maxFleetRequests, "requests that call other cells",
+		s.requireCellMap(func(w http.ResponseWriter, r *http.Request) error {
+			return handle(w, r.WithContext(client.WithToken(r.Context(), getBearerSecret(r))))
+		}))
+}
+
+func (s *Server) getCellMap(w http.ResponseWriter, r *http.Request) error {
+	p, index := readParameters(r), s.options.Ownership.Index()
+	if cluster := p.getCluster(); cluster != "" {
+		index = index.SelectMoves(cluster)
+	}
+	if err := p.check(); err != nil {
+		return err
+	}
+	cellMap := *index.CellMap()
+	if cellMap.Cells == nil {
+		cellMap.Cells = []api.Cell{}
+	}
+	return writeJSON(w, cellMap)
+}
+
+func (s *Server) getFleetStatus(w http.ResponseWriter, r *http.Request) error {
+	return writeJSON(w, s.fleetView.GetStatus(r.Context()))
+}
+
+func (s *Server) getFleetAlerts(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	request := p.getFeedRequest()
+	cursor, err := fleet.ParseCursor(p.getString("cursor"))
+	if err != nil {
+		return err
+	}
+	if err := p.check(); err != nil {
+		return err
+	}
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		writeAlerts := func(ctx context.Context) error {
+			return s.fleetView.ReadAlerts(ctx, cursor, request.query, request.follow, func(line *api.FleetAlert) error {
+				if err := stream.writeDocument(line); err != nil || !request.follow {
+					return err
+				}
+				return stream.flush()
+			})
+		}
+		if !request.follow {
+			return writeAlerts(r.Context())
+		}
+		if err := s.sendKeepAlive(stream); err != nil {
+			return err
+		}
+		return s.runWithKeepAlives(r.Context(), stream, request.keepAliveInterval, writeAlerts)
+	})
+}
+
+func (s *Server) getFleetAlert(w http.ResponseWriter, r *http.Request) error {
+	if _, _, err := readActionID(r); err != nil {
+		return err
+	}
+	alert, err := s.fleetView.FindAlert(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, alert)
+}

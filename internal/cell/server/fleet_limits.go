@@ -1,0 +1,124 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/sourcegraph/conc/iter"
+	"k8s.io/apimachinery/pkg/util/wait"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/fleet/limits"
+)
+
+const (
+	limitSampleInterval = time.Second
+	// A cluster or a cell that takes longer to answer is unchecked.
+	clusterUsageTimeout = time.Second
+	cellUsageTimeout    = 2 * time.Second
+	maxUsageReads       = 64
+)
+
+// readUsage reads each ledger after the status that calls it current, so it is at least as new.
+func (s *Server) readUsage(ctx context.Context) (api.CellUsage, error) {
+	if err := s.node.ConfirmRead(ctx); err != nil {
+		return api.CellUsage{}, err
+	}
+	status := s.options.Ownership.AdjustStatus(s.node.Status())
+	if !status.Ready || status.AwaitsDirectory {
+		return api.CellUsage{}, newHTTPError(http.StatusServiceUnavailable, "the node is catching up, or its cell awaits the directory")
+	}
+	ctx, cancel := context.WithTimeout(ctx, clusterUsageTimeout)
+	defer cancel()
+	clusters := slices.DeleteFunc(status.Clusters, func(listed api.ClusterStatus) bool { return listed.Retired })
+	reader := iter.Mapper[api.ClusterStatus, api.ClusterUsage]{MaxGoroutines: maxUsageReads}
+	return api.CellUsage{Clusters: reader.Map(clusters, func(listed *api.ClusterStatus) api.ClusterUsage { return s.readClusterUsage(ctx, listed) })}, nil
+}
+
+func (s *Server) readClusterUsage(ctx context.Context, listed *api.ClusterStatus) api.ClusterUsage {
+	usage := api.ClusterUsage{Cluster: listed.Cluster, Version: listed.CheckedVersion, Reason: listed.Reason}
+	if listed.State != api.StateCurrent {
+		return usage
+	}
+	// The task can still run after a timeout, so it has a value of its own.
+	var read api.ClusterUsage
+	name, _ := action.SplitEpoch(listed.Cluster)
+	err := s.node.ReadLedger(ctx, name, func(epoch string, current *ledger.Ledger) {
+		read = api.ClusterUsage{Cluster: epoch, Version: current.Version(), Amounts: current.ListUsage()}
+	})
+	if err == nil {
+		return read
+	}
+	if !errors.Is(err, cluster.ErrNoLedger) || listed.CheckedVersion > 0 {
+		usage.Reason = api.ReasonBehind
+	}
+	return usage
+}
+
+func (s *Server) getUsage(w http.ResponseWriter, r *http.Request) error {
+	usage, err := s.readUsage(r.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, usage)
+}
+
+// collectUsage fails if this node cannot answer for its own cell.
+func (s *Server) collectUsage(ctx context.Context) ([]limits.CellReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, cellUsageTimeout)
+	defer cancel()
+	own, err := s.readUsage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return append(s.fleetView.ListOtherUsage(ctx), limits.CellReport{Cell: s.options.Ownership.Cell(), Usage: own}), nil
+}
+
+func (s *Server) getLimits(w http.ResponseWriter, r *http.Request) error {
+	reports, err := s.collectUsage(client.WithToken(r.Context(), getBearerSecret(r)))
+	if err != nil {
+		return err
+	}
+	var statuses []api.LimitStatus
+	for _, limit := range s.node.Config().FleetLimits {
+		statuses = append(statuses, limits.BuildStatus(&limit, reports))
+	}
+	return writeDocuments(s, w, r, statuses)
+}
+
+// watchLimits opens and ends the incidents of fleet limits, while this node leads the directory's cell or the only one.
+func (s *Server) watchLimits(ctx context.Context) {
+	var watcher limits.Watcher
+	startTime := time.Now()
+	wait.NonSlidingUntilWithContext(ctx, func(ctx context.Context) {
+		active, nextNumber := s.options.Incidents.ListLimitBreaches()
+		configured, cell := s.node.Config().FleetLimits, s.options.Ownership.Cell()
+		if len(configured)+len(active) == 0 || !s.node.IsControlLeader() || cell != "" && cell != s.options.Ownership.Index().CellMap().Directory {
+			watcher = limits.Watcher{}
+			return
+		}
+		sampleStart := time.Since(startTime)
+		reports, err := s.collectUsage(ctx)
+		if err != nil {
+			return // The node pages for itself if that lasts.
+		}
+		update := watcher.AddSample(configured, reports, active, sampleStart, time.Since(startTime))
+		if len(update.Begun)+len(update.Ended) == 0 {
+			return
+		}
+		update.Number = nextNumber
+		ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+		defer cancel()
+		if err := incident.ProposeLimitUpdate(ctx, s.node, &update); err != nil {
+			s.options.Logger.Warn("could not record a change of the fleet limits' breaches; retrying", "error", err)
+		}
+	}, limitSampleInterval)
+}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/lease"
+)
+
+func (s *Server) postLease(w http.ResponseWriter, r *http.Request) error {
+	if err := action.ValidateCluster(r.PathValue("cluster")); err != nil {
+		return newHTTPError(http.StatusBadRequest, "cluster: %w", err)
+	}
+	// All epochs of a cluster share one lease.
+	cluster, _ := action.SplitEpoch(r.PathValue("cluster"))
+	if err := checkClusterAccess(r, cluster); err != nil {
+		return err
+	}
+	var request api.Lease
+	if err := readJSON(w, r, &request); err != nil {
+		return err
+	}
+	if max(len(request.Holder), len(request.Cursor), len(request.Note)) > api.MaxLeaseFieldBytes {
+		return newHTTPError(http.StatusRequestEntityTooLarge, "holder, cursor and note are limited to %d bytes each", api.MaxLeaseFieldBytes)
+	}
+	clusters := []string{cluster}
+	admittedBy, err := s.admitClusters(r.Context(), clusters)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
+	defer cancel()
+	stored, err := s.options.Leases.SwapLease(ctx, s.node, cluster, request)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return newHTTPError(http.StatusServiceUnavailable, "no majority confirmed the lease within %s", commitTimeout)
+	case errors.Is(err, lease.ErrFull):
+		return newHTTPError(http.StatusConflict, "%w", err)
+	case err != nil:
+		return err
+	}
+	// A move exports only the swaps that precede its record in the control log, which this node has applied.
+	if ownership := s.options.Ownership; !ownership.OwnsAllClusters() {
+		if err := ownership.RecheckClusters(clusters, admittedBy); err != nil {
+			return err
+		}
+	}
+	return writeJSON(w, stored)
+}
+
+// checkLeaseHolder implements api.HeaderLeaseHolder. Its error is retryable, because this node may not have applied
+// the sender's acquisition yet.
+func (s *Server) checkLeaseHolder(sender string, clusters []string) error {
+	if sender == "" {
+		return nil
+	}
+	for _, cluster := range clusters {
+		if name, _ := action.SplitEpoch(cluster); s.options.Leases.GetHolder(name) != sender {
+			return newHTTPError(http.StatusServiceUnavailable, "%.100q does not hold the lease of cluster %s", sender, name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package server
+
+import "net/http"
+
+// handler answers a request, or returns an error without having written anything.
+type handler func(w http.ResponseWriter, r *http.Request) error
+
+// route is one endpoint.
+type route struct {
+	// pattern is an http.ServeMux pattern with a method.
+	pattern string
+	access  access
+	handle  handler
+}
+
+// listRoutes returns every endpoint.
+func (s *Server) listRoutes() []route {
+	return []route{
+		{"GET /healthz", accessPublic, s.getHealth},
+		{"GET /readyz", accessPublic, s.getReadiness},
+		{"GET /metrics", accessRead, s.getMetrics},
+		{"GET /v1/status", accessAnyToken, s.getStatus},
+
+		{"POST /v1/actions", accessWrite, s.postActions},
+		{"GET /v1/actions/stream", accessWrite, s.getActionStream},
+		{"POST /v1/leases/{cluster}", accessWrite, s.postLease},
+		{"POST /v1/audit/{cluster}", accessWrite, s.postAuditReport},
+		{"GET /v1/verdicts", accessRead, s.limitConcurrency(s.getVerdicts)},
+		{"GET /v1/window", accessRead, s.limitConcurrency(s.getWindow)},
+		{"GET /v1/alerts", accessRead, s.limitConcurrency(s.getAlerts)},
+		{"GET /v1/alerts/{id}", accessRead, s.limitConcurrency(s.getAlert)},
+		{"GET /v1/findings", accessRead, s.limitConcurrency(s.getFindings)},
+		{"GET /v1/incidents", accessRead, s.limitConcurrency(s.getIncidents)},
+		{"GET /v1/incidents/{id}", accessRead, s.limitConcurrency(s.getIncident)},
+		{"POST /v1/incidents/{id}/acknowledge", accessOperator, s.postAcknowledgement},
+		{"POST /v1/incidents/{id}/close", accessOperator, s.postClosure},
+		{"GET /v1/silences", accessRead, s.limitConcurrency(s.getSilences)},
+		{"PUT /v1/silences/{id}", accessOperator, s.putSilence},
+		{"DELETE /v1/silences/{id}", accessOperator, s.deleteSilence},
+		{"GET /v1/usage", accessRead, s.getUsage},
+		{"GET /v1/limits", accessRead, limitRequestCount(&s.fleetRequestCount, maxFleetRequests, "requests that call other cells", s.getLimits)},
+		{"GET /v1/config", accessAdmin, s.getConfig},
+		{"PUT /v1/config", accessAdmin, s.putConfig},
+		{"GET /v1/config/revision", accessAdmin, s.getConfigRevision},
+		{"GET /v1/clusters/{name}", accessRead, s.limitConcurrency(s.getCluster)},
+		{"GET /v1/clusters/{name}/state", accessAdmin, s.limitDownloads(s.getClusterState)},
+		{"GET /v1/clusters/{cluster}/own-counters", accessWrite, s.getOwnCounters},
+		{"DELETE /v1/clusters/{name}", accessAdmin, s.deleteCluster},
+
+		{"GET /{$}", accessPublic, s.getConsoleAsset},
+		{"GET /console/assets/{name}", accessPublic, s.getConsoleAsset},
+		{"GET /console/overview", accessRead, s.limitConcurrency(s.getConsoleOverview)},
+		{"GET /console/incidents", accessRead, s.limitConcurrency(s.getConsoleIncidents)},
+		{"GET /console/incidents/{id}", accessRead, s.limitConcurrency(s.getConsoleIncident)},
+		{"GET /console/findings", accessRead, s.limitConcurrency(s.getConsoleFindings)},
+		{"GET /console/silences", accessRead, s.limitConcurrency(s.getConsoleSilences)},
+		{"GET /console/alerts", accessRead, s.limitConcurrency(s.getConsoleAlerts)},
+		{"GET /console/alerts/{id}", accessRead, s.limitConcurrency(s.getConsoleAlert)},
+
+		{"PUT /v1/members/{name}", accessAdmin, s.putMember},
+		{"DELETE /v1/members/{name}", accessAdmin, s.deleteMember},
+		{"POST /v1/recovery/force", accessAdmin, s.postForcedRecovery},
+		{"GET /v1/backup", accessAdmin, s.limitDownloads(s.getBackup)},
+		{"GET /v1/export", accessAdmin, s.limitDownloads(s.getExport)},
+
+		{"GET /v1/cells", accessAnyToken, s.getCellMap},
+		{"GET /v1/fleet/status", accessRead, s.readFleet(s.getFleetStatus)},
+		{"GET /v1/fleet/alerts", accessRead, s.readFleet(s.getFleetAlerts)},
+		{"GET /v1/fleet/alerts/{id}", accessRead, s.readFleet(s.getFleetAlert)},
+		{"GET /v1/fleet/plan", accessAdmin, s.requireCellMap(s.getPlan)},
+		{"PUT /v1/cells/{name}", accessAdmin, s.requireCellMap(s.putCell)},
+		{"GET /v1/cells/{name}/alerts", accessRead, s.requireCellMap(s.limitConcurrency(s.getArchivedAlerts))},
+		{"POST /v1/pins", accessAdmin, s.requireCellMap(s.postPin)},
+		{"GET /v1/directory", accessAdmin, s.requireCellMap(s.getDirectory)},
+		{"POST /v1/directory", accessAdmin, s.requireCellMap(s.postDirectory)},
+		{"POST /v1/directory/sync", accessAdmin, s.requireCellMap(s.postDirectorySync)},
+		{"GET /v1/directory/load", accessAdmin, s.requireCellMap(s.getLoad)},
+		{"DELETE /v1/moves/{cluster}", accessAdmin, s.requireCellMap(s.deleteMove)},
+		{"PUT /v1/moves/{cluster}/history", accessAdmin, s.requireCellMap(s.putMoveHistory)},
+		{"GET /v1/moves/{cluster}/history", accessAdmin, s.requireCellMap(s.getMoveHistory)},
+		{"POST /v1/moves", accessAdmin, s.requireCellMap(s.postMove)},
+		{"PUT /v1/moves/{cluster}", accessAdmin, s.requireCellMap(s.putMove)},
+		{"POST /v1/moves/{cluster}/incidents", accessAdmin, s.requireCellMap(s.postMoveIncidents)},
+		{"GET /v1/moves/{cluster}/lease", accessAdmin, s.requireCellMap(s.getMoveLease)},
+		{"GET /v1/moves/{cluster}/state", accessAdmin, s.requireCellMap(s.getMoveState)},
+		{"GET /v1/moves/{cluster}/verdicts", accessAdmin, s.requireCellMap(s.getMoveVerdicts)},
+		{"GET /v1/moves/{cluster}", accessAdmin, s.requireCellMap(s.getMoveCluster)},
+	}
+}

@@ -1,0 +1,52 @@
+package server
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// probeReply is the body of a successful health or readiness probe.
+type probeReply struct {
+	Status string `json:"status"`
+}
+
+func (s *Server) getHealth(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, probeReply{"ok"})
+}
+
+func (s *Server) getReadiness(w http.ResponseWriter, _ *http.Request) error {
+	if !s.node.Ready() {
+		return newHTTPError(http.StatusServiceUnavailable, "the node is catching up or has no quorum")
+	}
+	return writeJSON(w, probeReply{"ok"})
+}
+
+// getStatus shows a write token only its own clusters.
+func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	selectedCluster := p.getCluster()
+	if err := s.checkQuery(p, selectedCluster); err != nil {
+		return err
+	}
+	status := s.describeCell()
+	if token := getWriteToken(r); token != nil {
+		status.Health = api.Health{}
+		status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
+			return !token.CoversCluster(cluster.Cluster)
+		})
+	}
+	if selectedCluster != "" {
+		if err := checkClusterAccess(r, selectedCluster); err != nil {
+			return err
+		}
+		selectedName, _ := action.SplitEpoch(selectedCluster)
+		status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
+			name, _ := action.SplitEpoch(cluster.Cluster)
+			return name != selectedName
+		})
+	}
+	return writeJSON(w, status)
+}

@@ -1,0 +1,90 @@
+package status
+
+import (
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+const (
+	maxWaitingMarks = 16
+	// maxActionAge is the age up to which an action shows that its source is running. A source that stops has sent its
+	// last action within a second of its last heartbeat, and so goes from current to silent.
+	maxActionAge = MaxHeartbeatAge - 2*time.Second
+)
+
+// waitingMark says that the versions up to version, and above the preceding mark, became known after knownAfter.
+type waitingMark struct {
+	version    int64
+	knownAfter time.Duration
+}
+
+// epoch is the published state of one epoch of a cluster.
+type epoch struct {
+	owner *clusterState
+	chain cluster.ChainState
+	// waiting dates the versions above the end of the chain, oldest first. Without it, the brief gaps of ordinary
+	// reordering would make a busy cluster unchecked most of the time.
+	waiting []waitingMark
+	// heartbeatAfter is a lower bound of the arrival of the newest heartbeat.
+	heartbeatAfter time.Duration
+	// advancedAfter is the same for the newest action that extended the chain.
+	advancedAfter time.Duration
+}
+
+// update takes the chain state after a result, none of whose input was acknowledged before acknowledgedAfter.
+func (e *epoch) update(chain cluster.ChainState, hasHeartbeat bool, acknowledgedAfter time.Duration) {
+	knownAfter := acknowledgedAfter
+	if acknowledgedAfter-e.heartbeatAfter > MaxHeartbeatAge {
+		// Nothing shows that the chain was complete before, as after a restore or a move. The gap can be of any age.
+		knownAfter = Never
+	}
+	e.waiting = slices.DeleteFunc(e.waiting, func(mark waitingMark) bool { return mark.version <= chain.End })
+	switch last := len(e.waiting) - 1; {
+	case chain.Highest <= chain.End:
+		e.waiting = e.waiting[:0]
+	case last >= 0 && (e.waiting[last].knownAfter == knownAfter || len(e.waiting) == maxWaitingMarks):
+		e.waiting[last].version = chain.Highest
+	case last < 0 || e.waiting[last].version < chain.Highest:
+		e.waiting = append(e.waiting, waitingMark{chain.Highest, knownAfter})
+	}
+	if chain.End > e.chain.End {
+		e.advancedAfter = acknowledgedAfter
+	}
+	e.chain = chain
+	if hasHeartbeat {
+		e.heartbeatAfter = acknowledgedAfter
+	}
+}
+
+// findReason returns why the epoch is unchecked on a node that has quorum and has caught up, or "" if it is current.
+// Each of its inputs from before publishedAt has a published result.
+func (e *epoch) findReason(chain cluster.ChainState, publishedAt, now time.Duration) api.Reason {
+	checkedAt := publishedAt
+	if len(e.waiting) > 0 {
+		checkedAt = min(checkedAt, e.waiting[0].knownAfter)
+	}
+	isLate, isSilent := now-checkedAt > MaxProofAge, now-e.heartbeatAfter > MaxHeartbeatAge
+	switch {
+	case e.owner.IsDisputed:
+		return api.ReasonDisputed
+	case e.owner.IsFenced:
+		return api.ReasonMoving
+	case chain.OverLimit:
+		return api.ReasonLedgerLimit
+	case chain.NeedsSnapshot:
+		return api.ReasonNeedsSnapshot
+	case chain.Gap && (isLate || isSilent):
+		return api.ReasonGap
+	case isLate:
+		return api.ReasonBehind
+	case isSilent && e.heartbeatAfter != Never && now-e.advancedAfter <= maxActionAge:
+		return api.ReasonSourceBehind
+	case isSilent:
+		return api.ReasonSourceSilent
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,95 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+)
+
+// Report describes every epoch. It reads the clock last, so that a pause during the call cannot make old state look
+// fresh.
+func (t *Tracker) Report(readClock func() time.Duration, isCaughtUp bool) (hasQuorum bool, clusters []api.ClusterStatus) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	highestVersions := t.listAcknowledgedVersions(isCaughtUp)
+	// The store applies a result before Apply, so these states include everything that the proofs vouch for.
+	states := includeUnpublishedEpochs(t.listStates(), highestVersions)
+	now := readClock()
+	hasQuorum = t.hasQuorum(now)
+	clusters = make([]api.ClusterStatus, len(states))
+	for index, state := range states {
+		tracked := t.epochs[state.Cluster]
+		if tracked == nil {
+			name, _ := action.SplitEpoch(state.Cluster)
+			tracked = &epoch{owner: t.getCluster(name), heartbeatAfter: Never}
+		}
+		reason := tracked.findReason(state.ChainState, t.getPublishedAt(tracked.owner), now)
+		switch {
+		case !hasQuorum:
+			reason = api.ReasonNoQuorum
+		case !isCaughtUp:
+			reason = api.ReasonCatchingUp
+		case reason == "" && len(state.LostWindows) > 0 && state.LostWindows[len(state.LostWindows)-1].To > state.End:
+			// The chain takes several steps to pass a lost window, and nothing after the window is checked until then.
+			reason = api.ReasonGap
+		}
+		if reason != "" {
+			state.Highest = max(state.Highest, highestVersions[state.Cluster])
+		}
+		clusters[index] = describeCluster(state, tracked.owner.shard, reason)
+	}
+	return hasQuorum, clusters
+}
+
+// listAcknowledgedVersions returns the highest version of each epoch in the input that may lack a published result.
+func (t *Tracker) listAcknowledgedVersions(isCaughtUp bool) map[string]int64 {
+	versions := map[string]int64{}
+	if !isCaughtUp {
+		for name, version := range t.logged {
+			versions[name] = version
+		}
+	}
+	for _, state := range t.clusters {
+		for _, acknowledged := range state.Acknowledged {
+			versions[acknowledged.Cluster] = max(versions[acknowledged.Cluster], acknowledged.Version)
+		}
+	}
+	return versions
+}
+
+// includeUnpublishedEpochs adds an empty state for each key of versions that the sorted states lack.
+func includeUnpublishedEpochs(states []verdict.ClusterState, versions map[string]int64) []verdict.ClusterState {
+	var added []verdict.ClusterState
+	for name := range versions {
+		_, found := slices.BinarySearchFunc(states, name, func(state verdict.ClusterState, name string) int { return cmp.Compare(state.Cluster, name) })
+		if !found {
+			added = append(added, verdict.ClusterState{Cluster: name})
+		}
+	}
+	if len(added) == 0 {
+		return states
+	}
+	return slices.SortedFunc(slices.Values(slices.Concat(states, added)), func(a, b verdict.ClusterState) int { return cmp.Compare(a.Cluster, b.Cluster) })
+}
+
+func describeCluster(state verdict.ClusterState, shard int, reason api.Reason) api.ClusterStatus {
+	described := api.ClusterStatus{
+		Cluster: state.Cluster, State: api.StateCurrent, Reason: reason, CheckedVersion: state.End,
+		LostWindows: state.LostWindows, NeedsSnapshot: state.NeedsSnapshot, SourceFaults: state.SourceFaults,
+		Coverage: state.Coverage, Shards: []int{shard}, Retired: state.Retired,
+		ExpiredUpToVersion: state.ExpiredVersion, WindowsExpiredUpToVersion: state.GetWindowExpiredVersion(), EvaluationFailed: state.Failed,
+		LostWindowCount: state.LostWindowCount, DisputedWindows: state.DisputedWindows, LedgerOverLimit: state.OverLimit,
+		Findings: state.FindingCounts,
+	}
+	if reason != "" {
+		described.State = api.StateUnchecked
+	}
+	if reason != "" || state.Highest > state.End {
+		described.UncheckedUpToVersion = new(max(state.Highest, state.End))
+	}
+	return described
+}

@@ -1,0 +1,275 @@
+package status
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/cell/control"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+// AllIndexes is the ClusterProgress.CoveredIndex of a cluster that has no unpublished input.
+const AllIndexes = math.MaxUint64
+
+// Update is the progress of a node's pipeline since the last one.
+type Update struct {
+	// Indexes holds the applied index of each group.
+	Indexes []uint64
+	// Results lists what the verdict store has applied, in order.
+	Results []*cluster.Result
+	// Clusters includes each cluster whose progress has changed, so it is valid together with Indexes.
+	Clusters []ClusterProgress
+}
+
+// ClusterProgress says how much of a cluster's dispatched input is published.
+type ClusterProgress struct {
+	// Name has no epoch suffix.
+	Name string
+	// CoveredIndex is the log index up to which each input has a published result.
+	CoveredIndex uint64
+	// Acknowledged has the highest version of each epoch in the input above CoveredIndex.
+	Acknowledged []EpochVersion
+	// IsDisputed is set while nodes disagree on the cluster's results.
+	IsDisputed bool
+	IsFenced   bool
+	// DeletedEpoch is the highest epoch number that was deleted, or 0.
+	DeletedEpoch int
+}
+
+// EpochVersion is a version of one epoch.
+type EpochVersion struct {
+	Cluster string
+	Version int64
+}
+
+// Tracker combines a node's proofs with what it has published. It is safe for concurrent use.
+type Tracker struct {
+	selectShard func(cluster string) int
+
+	mutex    sync.Mutex
+	groups   []groupProofs // group 0 is the control log
+	clusters map[string]*clusterState
+	// epochs has each epoch that has a published result or dispatched input.
+	epochs map[string]*epoch
+	// logged has the highest version of each epoch in the entries of the local log that are not known to be committed.
+	logged     map[string]int64
+	listStates func() []verdict.ClusterState
+}
+
+type clusterState struct {
+	ClusterProgress
+	shard int
+}
+
+// NewTracker returns a tracker with no proof.
+func NewTracker(groupCount int, selectShard func(cluster string) int) *Tracker {
+	tracker := &Tracker{selectShard: selectShard, groups: make([]groupProofs, groupCount)}
+	for group := range tracker.groups {
+		tracker.groups[group].ConfirmedAt = Never
+	}
+	tracker.Reset(func() []verdict.ClusterState { return nil })
+	return tracker
+}
+
+// Reset forgets what was published, and switches to the verdict store whose Clusters method is listStates.
+func (t *Tracker) Reset(listStates func() []verdict.ClusterState) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for group := range t.groups {
+		t.groups[group].AppliedAt = Never
+		t.groups[group].appliedIndex = 0
+	}
+	t.listStates = listStates
+	t.clusters = map[string]*clusterState{}
+	t.epochs = map[string]*epoch{}
+	for _, state := range listStates() {
+		t.getEpoch(state.Cluster).update(state.ChainState, false, Never)
+	}
+}
+
+// AddProof takes the answer to a ReadIndex request.
+func (t *Tracker) AddProof(group int, requestedAt time.Duration, index uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.groups[group].add(proof{requestedAt, index})
+}
+
+// SetLoggedVersions takes the highest version of each epoch that a restarted node has found in its log. They count
+// until the node has caught up, because it may have called them checked before it stopped.
+func (t *Tracker) SetLoggedVersions(versions map[string]int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.logged = versions
+}
+
+// Apply takes the progress of the pipeline.
+func (t *Tracker) Apply(update Update) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, result := range update.Results {
+		t.applyResult(result)
+	}
+	for _, progress := range update.Clusters {
+		progress.Acknowledged = slices.DeleteFunc(progress.Acknowledged, func(acknowledged EpochVersion) bool {
+			_, number := action.SplitEpoch(acknowledged.Cluster)
+			return number <= progress.DeletedEpoch
+		})
+		t.getCluster(progress.Name).ClusterProgress = progress
+		for _, acknowledged := range progress.Acknowledged {
+			t.getEpoch(acknowledged.Cluster)
+		}
+	}
+	for group, index := range update.Indexes {
+		t.groups[group].advance(index)
+	}
+}
+
+func (t *Tracker) applyResult(result *cluster.Result) {
+	owner := t.getCluster(result.Name)
+	if result.Outcome.Lifecycle != nil {
+		// The result lists each epoch that is left. Their gaps and heartbeats are of unknown age.
+		maps.DeleteFunc(t.epochs, func(_ string, e *epoch) bool { return e.owner == owner })
+	}
+	acknowledgedAfter := t.getPublishedAt(owner)
+	for index := range result.Outcome.Epochs {
+		changed := &result.Outcome.Epochs[index]
+		t.getEpoch(changed.Cluster).update(changed.State, changed.Heartbeat, acknowledgedAfter)
+	}
+}
+
+func (t *Tracker) getCluster(name string) *clusterState {
+	found := t.clusters[name]
+	if found == nil {
+		found = &clusterState{ClusterProgress: ClusterProgress{Name: name, CoveredIndex: AllIndexes}, shard: t.selectShard(name)}
+		t.clusters[name] = found
+	}
+	return found
+}
+
+func (t *Tracker) getEpoch(epochName string) *epoch {
+	found := t.epochs[epochName]
+	if found == nil {
+		name, _ := action.SplitEpoch(epochName)
+		found = &epoch{owner: t.getCluster(name), heartbeatAfter: Never}
+		t.epochs[epochName] = found
+	}
+	return found
+}
+
+// getPublishedAt returns a time such that each input that target had before it has a published result.
+func (t *Tracker) getPublishedAt(target *clusterState) time.Duration {
+	log := &t.groups[target.shard]
+	publishedAt := min(t.groups[0].AppliedAt, log.AppliedAt)
+	if target.CoveredIndex < log.appliedIndex {
+		publishedAt = min(publishedAt, log.findProofTime(target.CoveredIndex))
+	}
+	return publishedAt
+}
+
+// ListProgress returns the progress of each group.
+func (t *Tracker) ListProgress() []GroupProgress {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	progress := make([]GroupProgress, len(t.groups))
+	for group := range t.groups {
+		progress[group] = t.groups[group].GroupProgress
+	}
+	return progress
+}
+
+// IsApplied reports whether the node has applied group through index.
+func (t *Tracker) IsApplied(group int, index uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.groups[group].appliedIndex >= index
+}
+
+// IsPublished reports whether each input of the cluster name, up to index in the action log group, has a published
+// result. The name "" stands for every cluster of the log.
+func (t *Tracker) IsPublished(group int, index uint64, name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.groups[group].appliedIndex < index {
+		return false
+	}
+	if name != "" {
+		found := t.clusters[name]
+		return found == nil || found.CoveredIndex >= index
+	}
+	for _, candidate := range t.clusters {
+		if candidate.shard == group && candidate.CoveredIndex < index {
+			return false
+		}
+	}
+	return true
+}
+
+// HasQuorum reports whether any group has a proof from the last MaxProofAge.
+func (t *Tracker) HasQuorum(now time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.hasQuorum(now)
+}
+
+func (t *Tracker) hasQuorum(now time.Duration) bool {
+	return slices.ContainsFunc(t.groups, func(group groupProofs) bool { return group.IsAvailable(now) })
+}
+
+// FindChain returns the published state of an epoch, and whether the epoch has any committed input.
+func (t *Tracker) FindChain(epochName string) (cluster.ChainState, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if found := t.epochs[epochName]; found != nil {
+		return found.chain, true
+	}
+	return cluster.ChainState{}, false
+}
+
+// CountEpochs returns the number of epochs that FindChain finds.
+func (t *Tracker) CountEpochs() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.epochs)
+}
+
+// IsFenced reports whether the cluster name is fenced.
+func (t *Tracker) IsFenced(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	found := t.clusters[name]
+	return found != nil && found.IsFenced
+}
+
+// GetDeletedEpoch returns the highest epoch number of the cluster name that was deleted, or 0.
+func (t *Tracker) GetDeletedEpoch(name string) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if found := t.clusters[name]; found != nil {
+		return found.DeletedEpoch
+	}
+	return 0
+}
+
+// ListOpenGaps returns the gaps that have a timer, sorted by epoch. A timer runs only while the cluster's input is
+// published without delay: otherwise the missing action may be among that input.
+func (t *Tracker) ListOpenGaps(now time.Duration) []control.OpenGap {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var gaps []control.OpenGap
+	for name, e := range t.epochs {
+		if e.chain.Gap && !e.owner.IsFenced {
+			gaps = append(gaps, control.OpenGap{
+				GapTimeout: cluster.GapTimeout{Cluster: name, ChainEnd: e.chain.GetTimedEnd(), TimeoutCount: e.chain.TimeoutCount},
+				IsTimed:    now-t.getPublishedAt(e.owner) <= MaxProofAge,
+			})
+		}
+	}
+	slices.SortFunc(gaps, func(a, b control.OpenGap) int { return cmp.Compare(a.Cluster, b.Cluster) })
+	return gaps
+}

@@ -1,0 +1,150 @@
+package status
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+// fixture has the control group and two shards. Its one cluster uses shard 1.
+type fixture struct {
+	*Tracker
+	now    time.Duration
+	states []verdict.ClusterState
+}
+
+func newFixture() *fixture {
+	f := &fixture{Tracker: NewTracker(3, func(string) int { return 1 })}
+	f.Reset(func() []verdict.ClusterState { return f.states })
+	f.proveGroups(0, 0)
+	f.publishChain(cluster.ChainState{End: 1, Highest: 1}, true, 1)
+	return f
+}
+
+func (f *fixture) proveGroups(requestedAt time.Duration, shardIndex uint64) {
+	f.AddProof(0, requestedAt, 0)
+	f.AddProof(1, requestedAt, shardIndex)
+}
+
+func (f *fixture) publishChain(chain cluster.ChainState, hasHeartbeat bool, shardIndex uint64) {
+	f.states = []verdict.ClusterState{{Cluster: "eu-1", ChainState: chain}}
+	result := &cluster.Result{Name: "eu-1", Outcome: cluster.Outcome{Epochs: []cluster.EpochOutcome{{Cluster: "eu-1", State: chain, Heartbeat: hasHeartbeat}}}}
+	f.Apply(Update{Results: []*cluster.Result{result}, Indexes: []uint64{0, shardIndex, 0}, Clusters: []ClusterProgress{{Name: "eu-1", CoveredIndex: AllIndexes}}})
+}
+
+// dispatch reads shard 1 through shardIndex, and leaves the input of the cluster name above coveredIndex unpublished.
+func (f *fixture) dispatch(name string, coveredIndex, shardIndex uint64) {
+	f.Apply(Update{Indexes: []uint64{0, shardIndex, 0}, Clusters: []ClusterProgress{{Name: name, CoveredIndex: coveredIndex}}})
+}
+
+func (f *fixture) getStatus() api.ClusterStatus {
+	_, clusters := f.Report(func() time.Duration { return f.now }, true)
+	return clusters[0]
+}
+
+func TestReasons(t *testing.T) {
+	gap := cluster.ChainState{End: 1, Highest: 5, Gap: true}
+	for name, test := range map[string]struct {
+		now      time.Duration
+		arrange  func(*fixture)
+		expected api.Reason
+	}{
+		"a shard that the cluster does not use has no proof": {time.Second, func(*fixture) {}, ""},
+		"no proof for over a second":                         {time.Second + 1, func(*fixture) {}, api.ReasonNoQuorum},
+		"the answer to an old request arrives after a pause": {3 * time.Second, func(f *fixture) { f.proveGroups(time.Second, 1) }, api.ReasonNoQuorum},
+		"the shard has committed more than was read":         {2 * time.Second, func(f *fixture) { f.proveGroups(f.now, 2) }, api.ReasonBehind},
+		"the cluster has input without a result": {2 * time.Second, func(f *fixture) {
+			f.proveGroups(f.now, 2)
+			f.dispatch("eu-1", 1, 2)
+		}, api.ReasonBehind},
+		"the cluster has new input after a long time": {2 * time.Second, func(f *fixture) {
+			f.proveGroups(f.now, 8)
+			f.dispatch("eu-1", 8, 9)
+		}, ""},
+		"another cluster has input without a result": {2 * time.Second, func(f *fixture) {
+			f.proveGroups(f.now, 2)
+			f.dispatch("eu-2", 1, 2)
+		}, ""},
+		"a gap comes with a move": {0, func(f *fixture) {
+			f.Apply(Update{Results: []*cluster.Result{{Name: "eu-1", Outcome: cluster.Outcome{Lifecycle: &cluster.Lifecycle{Kind: cluster.Unfence}}}}})
+			f.publishChain(gap, true, 2)
+		}, api.ReasonGap},
+		"only the control group answers": {2 * time.Second, func(f *fixture) { f.AddProof(0, f.now, 0) }, api.ReasonBehind},
+		"no heartbeat":                   {6 * time.Second, func(f *fixture) { f.proveGroups(f.now, 1) }, api.ReasonSourceSilent},
+		"actions but no further heartbeat": {6 * time.Second, func(f *fixture) {
+			f.proveGroups(f.now, 1)
+			f.publishChain(cluster.ChainState{End: 2, Highest: 2}, false, 2)
+		}, api.ReasonSourceBehind},
+		"a gap younger than a second": {time.Second, func(f *fixture) { f.publishChain(gap, false, 2) }, ""},
+		"a gap older than a second": {2 * time.Second, func(f *fixture) {
+			f.publishChain(gap, false, 2)
+			f.proveGroups(f.now, 2)
+		}, api.ReasonGap},
+		"a snapshot is needed": {0, func(f *fixture) {
+			f.publishChain(cluster.ChainState{End: 1, Highest: 5, Gap: true, NeedsSnapshot: true}, false, 2)
+		}, api.ReasonNeedsSnapshot},
+		"a heartbeat is replayed after a restart": {0, func(f *fixture) {
+			f.Reset(func() []verdict.ClusterState { return f.states })
+			f.publishChain(cluster.ChainState{End: 1, Highest: 1}, true, 1)
+			f.proveGroups(f.now, 1)
+		}, api.ReasonSourceSilent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			f.now = test.now
+			test.arrange(f)
+			status := f.getStatus()
+			require.Equal(t, test.expected, status.Reason)
+			require.Equal(t, test.expected == "", status.State == api.StateCurrent)
+			require.Equal(t, test.expected != "" || f.states[0].Gap, status.UncheckedUpToVersion != nil)
+		})
+	}
+}
+
+// Whatever the arrival order and the delays, a current cluster has checked all that was acknowledged a second ago.
+func TestCurrentCoversEveryOldAcknowledgement(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture()
+		type logEntry struct {
+			version        int64
+			acknowledgedAt time.Duration
+		}
+		log := []logEntry{{version: 1}}
+		chain, publishedCount, isPublished := cluster.ChainState{End: 1, Highest: 1}, 1, map[int64]bool{}
+		t.Repeat(map[string]func(*rapid.T){
+			"advanceClock": func(t *rapid.T) {
+				f.now += time.Duration(rapid.IntRange(1, 700).Draw(t, "milliseconds")) * time.Millisecond
+			},
+			"acknowledge": func(t *rapid.T) {
+				log = append(log, logEntry{chain.End + rapid.Int64Range(1, 3).Draw(t, "distance"), f.now})
+			},
+			"dispatch": func(*rapid.T) { f.dispatch("eu-1", uint64(publishedCount), uint64(len(log))) },
+			"prove":    func(*rapid.T) { f.proveGroups(f.now, uint64(len(log))) },
+			"publish": func(*rapid.T) {
+				for ; publishedCount < len(log); publishedCount++ {
+					isPublished[log[publishedCount].version] = true
+					chain.Highest = max(chain.Highest, log[publishedCount].version)
+				}
+				for isPublished[chain.End+1] {
+					chain.End++
+				}
+				chain.Gap = chain.End < chain.Highest
+				f.publishChain(chain, true, uint64(publishedCount))
+			},
+			"": func(t *rapid.T) {
+				status := f.getStatus()
+				for _, entry := range log {
+					if status.State == api.StateCurrent && f.now-entry.acknowledgedAt > time.Second {
+						require.LessOrEqual(t, entry.version, status.CheckedVersion)
+					}
+				}
+			},
+		})
+	})
+}

@@ -1,0 +1,137 @@
+package chain
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+	"github.com/to-harbor/plimsoll/internal/base/versionmap"
+)
+
+const (
+	// digestBytes is the stored size of a digest: one conflicting duplicate in 2^32 passes as an identical one.
+	digestBytes = 4
+	// maxLateDigestCount bounds the memory of State.LateDigests. Further late arrivals are Output.Unmatched.
+	maxLateDigestCount = 1 << 16
+)
+
+// computeDigest returns the digest that all copies of an action share. For an action in parts it covers only what all
+// parts share; each part has a further digest of its own.
+func computeDigest(arrival *action.Action) uint32 {
+	if part, isPart := describePart(arrival); isPart {
+		arrival = newHeader(arrival.PrevVersion, part.count, part.isTransaction)
+	}
+	return uint32(arrival.Digest())
+}
+
+// RecordHistory stores the digests of the actions that Advance has passed. The caller can evaluate Output.Ready
+// concurrently.
+func (c *Chain) RecordHistory() error {
+	err := c.state.History.Insert(c.passed)
+	c.passed = versionmap.Block{Versions: versionBuffers.reset(c.passed.Versions), Values: digestBuffers.reset(c.passed.Values)}
+	return err
+}
+
+// matchHistory handles sorted arrivals whose versions the chain has passed.
+func (c *Chain) matchHistory(arrivals []entry) error {
+	for _, arrival := range arrivals {
+		if err := c.matchArrival(arrival); err != nil {
+			return err
+		}
+	}
+	c.output.Unmatched = slices.Compact(c.output.Unmatched)
+	return nil
+}
+
+func (c *Chain) matchArrival(arrival entry) error {
+	if arrival.version <= c.state.Horizon {
+		c.output.Unmatched = append(c.output.Unmatched, arrival.version)
+		return nil
+	}
+	firstDigest, found, err := c.findDigest(arrival.version)
+	if err != nil {
+		return err
+	}
+	digest := uint64(arrival.digest)
+	_, isPart := describePart(arrival.action)
+	switch {
+	case !found:
+		c.addLateArrival(arrival.version, digest)
+	case digest != firstDigest:
+		c.addFault(arrival.version, api.FaultConflictingDuplicate)
+	case isPart:
+		found, err = c.comparePartDigest(arrival.action)
+	}
+	c.output.HasLateArrival = c.output.HasLateArrival || !found
+	return err
+}
+
+func (c *Chain) findDigest(version int64) (digest uint64, found bool, err error) {
+	if late, isLate := c.state.LateDigests[version]; isLate {
+		return uint64(late), true, nil
+	}
+	return c.state.History.Get(version)
+}
+
+// addLateArrival handles a passed version that has no digest.
+func (c *Chain) addLateArrival(version int64, digest uint64) {
+	state := &c.state
+	if len(state.LateDigests) >= maxLateDigestCount {
+		state.LateOverflowUpTo = max(state.LateOverflowUpTo, version)
+	}
+	if version <= state.LateOverflowUpTo {
+		c.output.Unmatched = append(c.output.Unmatched, version)
+		return
+	}
+	if state.LateDigests == nil {
+		state.LateDigests = map[int64]uint32{}
+	}
+	state.LateDigests[version] = uint32(digest)
+	c.markUnchecked(version)
+}
+
+// markUnchecked gives an action the verdict unchecked. Outside a lost window it is a source fault too.
+func (c *Chain) markUnchecked(version int64) {
+	c.output.Unchecked = append(c.output.Unchecked, version)
+	if windows := seekWindows(c.state.LostWindows, version); len(windows) == 0 || windows[0].From > version {
+		c.addFault(version, api.FaultSkippedVersion)
+	}
+}
+
+func (c *Chain) addFault(version int64, kind api.FaultKind) {
+	c.output.Faults = append(c.output.Faults, api.SourceFault{Version: version, Kind: kind})
+	c.state.HighestFault = max(c.state.HighestFault, version)
+}
+
+// seekWindows returns the sorted windows from the first one that ends at or above version.
+func seekWindows(windows []api.VersionRange, version int64) []api.VersionRange {
+	index, _ := slices.BinarySearchFunc(windows, version, func(window api.VersionRange, target int64) int {
+		return cmp.Compare(window.To, target)
+	})
+	return windows[index:]
+}
+
+// RotateHistory starts a generation of the history, and forgets the actions that the chain had passed
+// generationCount calls ago. Their duplicates are Output.Unmatched from then on.
+func (c *Chain) RotateHistory(generationCount int) {
+	state := &c.state
+	state.Generations = append(state.Generations, state.Passed)
+	expiredCount := len(state.Generations) - generationCount
+	if expiredCount <= 0 {
+		return
+	}
+	horizon := state.Generations[expiredCount-1]
+	state.Generations = state.Generations[expiredCount:]
+	if horizon == state.Horizon {
+		return
+	}
+	state.Horizon = horizon
+	state.LostWindows = seekWindows(state.LostWindows, horizon)
+	maps.DeleteFunc(state.LateDigests, func(version int64, _ uint32) bool { return version <= horizon })
+	partDigests := kv.NewPrefix(c.owner, tablePartDigests)
+	c.garbage = append(c.garbage, kv.Span{Start: partDigests, End: partDigests.WithNumber(uint64(horizon) + 1)})
+	c.garbage = append(c.garbage, state.History.ForgetUpTo(horizon)...)
+}

@@ -1,0 +1,194 @@
+package chain
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+)
+
+// Assembly is a snapshot, or a transaction of several parts, that the chain has not passed. Its parts and their
+// digests are in the key-value store.
+type Assembly struct {
+	Version       int64 `json:"version"`
+	PrevVersion   int64 `json:"prev_version"`
+	IsTransaction bool  `json:"is_transaction,omitempty"`
+	PartCount     int   `json:"part_count"`
+	ReceivedCount int   `json:"received_count"`
+	// Received has bit i%8 of byte i/8 set if part i has arrived. The store cannot tell, since it may be newer.
+	Received []byte `json:"received"`
+	// Growth has the most that the received parts can take in a ledger.
+	Growth ledger.Growth `json:"growth"`
+}
+
+func (a Assembly) isComplete() bool { return a.ReceivedCount == a.PartCount }
+
+func (a Assembly) hasPart(index int) bool { return a.Received[index/8]&(1<<(index%8)) != 0 }
+
+func (a *Assembly) countPart(arrival *action.Action) {
+	part, _ := describePart(arrival)
+	a.Received[part.index/8] |= 1 << (part.index % 8)
+	a.ReceivedCount++
+	a.Growth.AddPart(arrival)
+}
+
+// Assembled is a complete action in parts. It can be read until the chain's garbage is deleted.
+type Assembled struct {
+	Version    int64
+	IsSnapshot bool
+	PartCount  int
+	chain      *Chain
+}
+
+// ReadPart decodes part index from the key-value store.
+func (a *Assembled) ReadPart(index int) (*action.Action, error) {
+	stored, _, err := readActions(a.chain.store, a.chain.getPartKey(tableParts, a.Version, index))
+	if err != nil {
+		return nil, err
+	}
+	return &stored[0], nil
+}
+
+// partDescription says which part of which kind of action an arrival is.
+type partDescription struct {
+	index, count  int
+	isTransaction bool
+}
+
+// describePart reports whether arrival needs an Assembly. A transaction of one part is an ordinary action.
+func describePart(arrival *action.Action) (partDescription, bool) {
+	index, count := arrival.GetPart()
+	isSnapshot := arrival.IsSnapshot()
+	return partDescription{index: index, count: count, isTransaction: !isSnapshot}, isSnapshot || count > 1
+}
+
+// newHeader returns an action with only what all parts share.
+func newHeader(prevVersion int64, partCount int, isTransaction bool) *action.Action {
+	if isTransaction {
+		return &action.Action{PrevVersion: prevVersion, Body: &action.Transaction{Parts: partCount}}
+	}
+	return &action.Action{PrevVersion: prevVersion, Body: &action.Snapshot{Parts: partCount}}
+}
+
+func (c *Chain) getPartKey(table byte, version int64, part int) kv.Key {
+	return kv.NewPrefix(c.owner, table).WithNumber(uint64(version)).WithNumber(uint64(part))
+}
+
+func (c *Chain) hasAssemblyUpTo(version int64) bool {
+	return len(c.state.Assemblies) > 0 && c.state.Assemblies[0].Version <= version
+}
+
+// extractParts stores the parts among sorted arrivals, and returns the other actions.
+// A version belongs either to an Assembly or to the queue, whichever had it first.
+func (c *Chain) extractParts(arrivals []entry) ([]entry, error) {
+	others := arrivals[:0]
+	for _, arrival := range arrivals {
+		index, found := slices.BinarySearchFunc(c.state.Assemblies, arrival.version, func(assembly Assembly, version int64) int {
+			return cmp.Compare(assembly.Version, version)
+		})
+		part, isPart := describePart(arrival.action)
+		if !found && !isPart {
+			others = append(others, arrival)
+			continue
+		}
+		if !found {
+			queued, err := c.state.Waiting.findFirstCopy(arrival.version)
+			if err != nil {
+				return nil, err
+			}
+			if queued.action != nil || len(others) > 0 && others[len(others)-1].version == arrival.version {
+				c.addFault(arrival.version, api.FaultConflictingDuplicate)
+				continue
+			}
+			c.state.Assemblies = slices.Insert(c.state.Assemblies, index, Assembly{
+				Version: arrival.version, PrevVersion: arrival.prevVersion, IsTransaction: part.isTransaction,
+				PartCount: part.count, Received: make([]byte, (part.count+7)/8),
+			})
+		}
+		if err := c.addPart(&c.state.Assemblies[index], arrival.action); err != nil {
+			return nil, err
+		}
+	}
+	return others, nil
+}
+
+// addPart stores an arrival that has the version of assembly, unless it is a duplicate.
+func (c *Chain) addPart(assembly *Assembly, arrival *action.Action) error {
+	part, isPart := describePart(arrival)
+	if !isPart || arrival.PrevVersion != assembly.PrevVersion || part.count != assembly.PartCount || part.isTransaction != assembly.IsTransaction {
+		c.addFault(arrival.Version, api.FaultConflictingDuplicate)
+		return nil
+	}
+	if assembly.hasPart(part.index) {
+		_, err := c.comparePartDigest(arrival)
+		return err
+	}
+	assembly.countPart(arrival)
+	return c.store.Write(
+		kv.Entry{Key: c.getPartKey(tableParts, arrival.Version, part.index), Value: action.AppendBlock(nil, []*action.Action{arrival})},
+		kv.Entry{Key: c.getPartKey(tablePartDigests, arrival.Version, part.index), Value: encodePartDigest(arrival)},
+	)
+}
+
+func encodePartDigest(part *action.Action) []byte {
+	return binary.LittleEndian.AppendUint64(nil, part.Digest())
+}
+
+// comparePartDigest reports a fault if arrival differs from the stored part. There is none if the chain passed the
+// version before the part's first copy arrived.
+func (c *Chain) comparePartDigest(arrival *action.Action) (found bool, err error) {
+	part, _ := describePart(arrival)
+	stored, err := c.store.Get(c.getPartKey(tablePartDigests, arrival.Version, part.index))
+	if stored != nil && !bytes.Equal(stored, encodePartDigest(arrival)) {
+		c.addFault(arrival.Version, api.FaultConflictingDuplicate)
+	}
+	return stored != nil, err
+}
+
+// findApplicableAssembly returns the lowest complete Assembly that may follow the end of the chain, or nil.
+func (c *Chain) findApplicableAssembly(step *Step) *Assembly {
+	for index := range c.state.Assemblies {
+		assembly := &c.state.Assemblies[index]
+		isApplicable := assembly.PrevVersion <= c.state.End && !step.IsPaused
+		if !assembly.IsTransaction {
+			isApplicable = isApplicable || step.IsPaused || c.IsGapLost()
+		}
+		switch {
+		case !isApplicable || !assembly.isComplete():
+		case step.Guard != nil && !step.Guard.AdmitAssembly(assembly):
+			c.output.HasOversizedAssembly = true
+		default:
+			return assembly
+		}
+	}
+	return nil
+}
+
+// takeAssembly outputs the lowest Assembly, which is complete.
+func (c *Chain) takeAssembly() {
+	assembly := c.state.Assemblies[0]
+	c.output.Assembled = &Assembled{Version: assembly.Version, IsSnapshot: !assembly.IsTransaction, PartCount: assembly.PartCount, chain: c}
+	c.state.End = assembly.Version
+	if !assembly.IsTransaction && c.state.HighestFault < assembly.Version {
+		c.state.HighestFault = 0
+	}
+	c.passAssembly()
+}
+
+// passAssembly moves the lowest Assembly to the history.
+func (c *Chain) passAssembly() {
+	assembly := c.state.Assemblies[0]
+	c.state.Assemblies = c.state.Assemblies[1:]
+	c.passEntry(entry{version: assembly.Version, digest: computeDigest(newHeader(assembly.PrevVersion, assembly.PartCount, assembly.IsTransaction))})
+	// Pebble sorts all recent range deletions at each read, so one for each snapshot would take quadratic time.
+	for index := range assembly.PartCount {
+		if assembly.hasPart(index) {
+			c.garbage = append(c.garbage, kv.Span{Start: c.getPartKey(tableParts, assembly.Version, index)})
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/sourcegraph/conc"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+	"github.com/to-harbor/plimsoll/internal/engine/chain"
+)
+
+// minParallelDigestCount is the number of digests that amortizes the cost of a goroutine of their own.
+const minParallelDigestCount = 1024
+
+// epoch is the chain of one epoch of a cluster. Its JSON form is in the cluster's file.
+type epoch struct {
+	// Name has the epoch suffix.
+	Name string `json:"name"`
+	// IsDraining says that the chain has work left. It implies that chain is not nil.
+	IsDraining bool `json:"is_draining,omitempty"`
+	// The next three fields are from the last advance of the chain.
+	WasPaused            bool `json:"was_paused,omitempty"`
+	HasGap               bool `json:"has_gap,omitempty"`
+	HasOversizedAssembly bool `json:"has_oversized_assembly,omitempty"`
+	// IsNamed says that the last started input has an arrival or a timeout of this epoch.
+	IsNamed bool `json:"is_named,omitempty"`
+	// IndirectProgress is as in ChainState. It is 0 unless HasGap is set.
+	IndirectProgress int64 `json:"indirect_progress,omitempty"`
+	// Reported is the state in the epoch's last result.
+	Reported ChainState `json:"reported"`
+
+	// chain is nil for good after a panic in it.
+	chain *chain.Chain
+	// timedOut is for the next advance of the chain, which is in the same step.
+	timedOut *chain.GapPeriod
+	pinned   pinnedInput
+}
+
+// addGroup passes group to the chain of its epoch.
+func (c *Cluster) addGroup(group *Group, outcome *Outcome) {
+	// The actions of a deleted epoch were admitted before the deletion, and are deleted with the others.
+	if _, number := action.SplitEpoch(group.Cluster); number <= c.DeletedEpoch || len(group.arrivals) == 0 {
+		return
+	}
+	e := c.ensureEpoch(group.Cluster)
+	// A reported heartbeat lets the status read current, which a superseded epoch must not: it evaluates nothing.
+	if group.hasHeartbeat && !c.isSuperseded(e) {
+		outcome.ensureEpoch(e.Name).Heartbeat = true
+	}
+	if e.chain != nil {
+		e.chain.Add(group.arrivals...)
+		e.IsDraining = true
+		e.IsNamed = true
+		e.pinned.groups = append(e.pinned.groups, pinnedGroup{group.Memory, group.highestVersion})
+		return
+	}
+	for _, arrival := range group.arrivals {
+		if added := arrival.GetAction(); !added.IsHeartbeat() {
+			unmatched := &outcome.ensureEpoch(e.Name).Unmatched
+			if index, found := slices.BinarySearch(*unmatched, added.Version); !found {
+				*unmatched = slices.Insert(*unmatched, index, added.Version)
+			}
+		}
+	}
+}
+
+// advanceEpoch runs the share of e in a step. If isDeferred, its arrivals only start to wait.
+func (c *Cluster) advanceEpoch(e *epoch, outcome *Outcome, isDeferred bool) (err error) {
+	decided := EpochOutcome{Cluster: e.Name}
+	if c.recoverPanic(e.Name, func() { err = c.advanceChain(e, &decided, isDeferred) }) != nil {
+		c.abandonChain(e, &decided)
+	}
+	if decided.hasEvents() {
+		target := outcome.ensureEpoch(e.Name)
+		if target.Evaluated == nil {
+			target.Evaluated, decided.Evaluated = decided.Evaluated, nil // This saves a copy of the longest list.
+		}
+		target.append(&decided)
+	}
+	return err
+}
+
+func (c *Cluster) advanceChain(e *epoch, decided *EpochOutcome, isDeferred bool) (err error) {
+	var output chain.Output
+	if isDeferred {
+		output, err = e.chain.Admit()
+	} else {
+		step := c.buildChainStep(e)
+		before := e.getGapPeriod()
+		output, err = e.chain.Advance(step)
+		e.WasPaused = step.IsPaused
+		e.IsDraining = output.Stop == chain.StopBudget
+		e.updateGap(before, output.Stop)
+		e.HasOversizedAssembly = output.HasOversizedAssembly
+	}
+	if err != nil {
+		return err
+	}
+	e.timedOut = nil
+	c.hasLateArrival = c.hasLateArrival || output.HasLateArrival
+	decided.Unchecked = output.Unchecked
+	decided.Unmatched = output.Unmatched
+	decided.LostWindows = output.LostWindows
+	decided.Faults = output.Faults
+	if err := c.evaluateAndRecord(e, &output, decided); err != nil {
+		return err
+	}
+	e.chain.ReleaseOutput()
+	e.pinned.releaseThrough(e.chain.Passed())
+	if e.chain.CountUnspilled() == 0 || e.pinned.byteCount > c.options.SpillBytes+c.resources.ExtraSpillBytes && (isDeferred || !e.IsDraining) {
+		if err := e.chain.Spill(); err != nil {
+			return err
+		}
+		e.pinned.releaseAll()
+	}
+	c.garbage.add(e.chain.TakeGarbage()...)
+	return nil
+}
+
+func (e *epoch) getGapPeriod() chain.GapPeriod {
+	return chain.GapPeriod{ChainEnd: e.chain.End(), TimeoutCount: e.chain.TimeoutCount()}
+}
+
+// updateGap follows an advance of the chain from the period before. Only input that names the epoch restarts its gap
+// timer, so that every action has its verdict two timeouts after its own source has stopped.
+func (e *epoch) updateGap(before chain.GapPeriod, stop chain.Stop) {
+	if e.HasGap && !e.IsNamed && stop != chain.StopDrained {
+		e.IndirectProgress += e.chain.End() - before.ChainEnd
+		return
+	}
+	e.HasGap = stop == chain.StopGap
+	if !e.HasGap || e.getGapPeriod() != before {
+		e.IndirectProgress = 0
+	}
+}
+
+// addTimeout passes timeout to the next advance of the chain, which ignores it unless it is current.
+func (e *epoch) addTimeout(timeout *GapTimeout) {
+	e.timedOut = &chain.GapPeriod{ChainEnd: timeout.ChainEnd, TimeoutCount: timeout.TimeoutCount}
+	if end := e.chain.End(); end-e.IndirectProgress <= timeout.ChainEnd && timeout.ChainEnd <= end {
+		e.timedOut.ChainEnd = end
+	}
+	e.IsDraining = true
+	e.IsNamed = true
+}
+
+func (c *Cluster) buildChainStep(e *epoch) chain.Step {
+	step := chain.Step{
+		MaxActionCount: c.options.StepActionCount, MaxBytes: c.options.StepBytes, TimedOut: e.timedOut,
+		IsInputEnded: c.isInputEnded, IsSourceGone: c.isInputEnded || c.isRetired(e),
+	}
+	if !c.isSuperseded(e) {
+		step.IsPaused = c.isLedgerOverLimit()
+		step.Guard = c.newSizeGuard()
+	}
+	return step
+}
+
+// scheduleLimitedEpochs schedules the epochs for which a step has changed the effect of the size limit. Each chain is
+// thus at rest between inputs, so that a timeout finds it at its gap.
+func (c *Cluster) scheduleLimitedEpochs() {
+	isOverLimit := c.isLedgerOverLimit()
+	for _, e := range c.epochs {
+		if e.chain != nil && (isOverLimit || e.WasPaused || e.HasOversizedAssembly) {
+			step := c.buildChainStep(e)
+			e.IsDraining = e.IsDraining || e.WasPaused != step.IsPaused || e.HasOversizedAssembly && step.Guard == nil
+		}
+	}
+}
+
+func (c *Cluster) evaluateAndRecord(e *epoch, output *chain.Output, decided *EpochOutcome) (err error) {
+	var historyErr error
+	versions := e.chain.ListReadyVersions()
+	if len(output.Ready) >= minParallelDigestCount && c.resources.IsParallel {
+		var history conc.WaitGroup
+		history.Go(func() { historyErr = e.chain.RecordHistory() })
+		err = c.evaluate(e, output, versions, decided)
+		history.Wait()
+	} else {
+		err = c.evaluate(e, output, versions, decided)
+		historyErr = e.chain.RecordHistory()
+	}
+	if err != nil {
+		return err
+	}
+	return historyErr
+}
+
+// abandonChain leaves it to the verdict store to give the verdict unchecked to each action that has none.
+func (c *Cluster) abandonChain(e *epoch, decided *EpochOutcome) {
+	decided.Unmatched = append(decided.Unmatched, e.chain.SalvageVersions()...)
+	slices.Sort(decided.Unmatched)
+	decided.Unmatched = slices.Compact(decided.Unmatched)
+	*e = epoch{Name: e.Name, Reported: e.Reported}
+	c.garbage.add(kv.NewPrefixSpan(kv.OwnerPrefix(c.getKeySpace().getOwner(e.Name))))
+}
+
+// getChainState returns the state of e after the step that decided outcome.
+func (c *Cluster) getChainState(e *epoch, outcome *Outcome) ChainState {
+	if c.state.Ownership.IsFenced {
+		return ChainState{End: e.Reported.End, Highest: e.Reported.Highest, Retired: true}
+	}
+	if e.chain == nil {
+		return c.getAbandonedState(e, outcome)
+	}
+	hasFailedLedger := c.ledger == nil && c.LedgerEpoch == e.Name
+	return ChainState{
+		End: e.chain.End(), Highest: e.chain.Highest(), Gap: e.HasGap, TimeoutCount: e.chain.TimeoutCount(), IndirectProgress: e.IndirectProgress,
+		NeedsSnapshot: e.chain.NeedsSnapshot() || hasFailedLedger, Failed: hasFailedLedger,
+		OverLimit: !c.isSuperseded(e) && (e.HasOversizedAssembly || c.isLedgerOverLimit()), Retired: c.isRetired(e),
+	}
+}
+
+func (c *Cluster) getAbandonedState(e *epoch, outcome *Outcome) ChainState {
+	state := ChainState{End: e.Reported.End, Highest: e.Reported.Highest, NeedsSnapshot: true, Failed: true, Retired: c.isRetired(e)}
+	for index := range outcome.Epochs {
+		if decided := &outcome.Epochs[index]; decided.Cluster == e.Name {
+			state.End = max(state.End, getLastVersion(decided.Evaluated))
+			state.Highest = max(state.Highest, state.End, getLastVersion(decided.Unmatched))
+		}
+	}
+	return state
+}
+
+func getLastVersion(versions []int64) int64 {
+	if len(versions) == 0 {
+		return 0
+	}
+	return versions[len(versions)-1]
+}

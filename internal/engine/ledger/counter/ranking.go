@@ -1,0 +1,238 @@
+package counter
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/offheap"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// RankingSize bounds the holders that a counter caches. A scope with fewer charges is scanned each time.
+const RankingSize = 32
+
+// Holder is one charge on a counter.
+type Holder struct {
+	Charge int64
+	// Stamp and Ordinal are the position that added the charge. No two holders of a counter share them.
+	Stamp   batch.Stamp
+	Ordinal uint32
+	// Slot identifies the holder to the Source.
+	Slot uint32
+}
+
+// NewHolder returns the holder at slot, without a Charge.
+func NewHolder(origin batch.Origin, slot uint32) Holder {
+	return Holder{Stamp: origin.GetStamp(), Ordinal: origin.Ordinal, Slot: slot}
+}
+
+// CompareHolders orders the largest charge first, and the newest first among equal charges.
+func CompareHolders(a, b Holder) int {
+	if a.Charge != b.Charge {
+		return cmp.Compare(b.Charge, a.Charge)
+	}
+	return cmp.Or(cmp.Compare(b.Stamp, a.Stamp), cmp.Compare(b.Ordinal, a.Ordinal))
+}
+
+// rankings caches what evidence needs to know of the holders of one scope. It avoids a scan for each repeated alert,
+// and is dropped once maintaining it has cost as much as a scan. No result depends on whether it exists.
+type rankings struct {
+	// byCounter is indexed as the table is. An element may be nil or missing.
+	byCounter []*ranking
+	// scanCost is the number of charges in the scope at its last scan, and updateCount that of those added since the
+	// last read.
+	scanCost, updateCount int
+}
+
+type ranking struct {
+	// holders is an exact prefix of the counter's sorted holders.
+	holders []Holder
+	// tenants has the tenants of all holders, sorted by name, unless the counter is a quota.
+	tenants []tenantCount
+}
+
+type tenantCount struct {
+	tenant uint32
+	count  int32
+}
+
+func (r *rankings) get(index uint32) *ranking {
+	if r == nil || int(index) >= len(r.byCounter) {
+		return nil
+	}
+	return r.byCounter[index]
+}
+
+// startRanking ranks a counter that has no holders.
+func (r *rankings) startRanking(index uint32) {
+	if r != nil {
+		store.Resize(&r.byCounter, max(len(r.byCounter), int(index)+1))
+		r.byCounter[index] = new(ranking)
+	}
+}
+
+// maxScannedTenants is the length up to which comparing all indexes costs less than comparing a few names.
+const maxScannedTenants = 128
+
+// findTenant returns the index in r.tenants at which tenant is, or belongs.
+func (r *ranking) findTenant(source Source, tenant uint32) (index int, found bool) {
+	if len(r.tenants) <= maxScannedTenants {
+		if index := slices.IndexFunc(r.tenants, func(counted tenantCount) bool { return counted.tenant == tenant }); index >= 0 {
+			return index, true
+		}
+	}
+	return slices.BinarySearchFunc(r.tenants, source.GetTenantName(tenant), func(counted tenantCount, name string) int {
+		return strings.Compare(source.GetTenantName(counted.tenant), name)
+	})
+}
+
+func (r *ranking) countTenant(source Source, tenant uint32, delta int32) {
+	switch index, found := r.findTenant(source, tenant); {
+	case !found:
+		r.tenants = slices.Insert(r.tenants, index, tenantCount{tenant, delta})
+	case r.tenants[index].count+delta == 0:
+		r.tenants = slices.Delete(r.tenants, index, index+1)
+	default:
+		r.tenants[index].count += delta
+	}
+}
+
+// appendNames appends the first api.MaxAlertTenants tenants in name order.
+func (r *ranking) appendNames(names []string, source Source) []string {
+	// One of them may be the empty name.
+	first := r.tenants[:min(len(r.tenants), api.MaxAlertTenants+1)]
+	// The caller adds the tenants that the evidence names.
+	names = slices.Grow(names, len(first)+rules.MaxHolders+1)
+	for _, counted := range first {
+		names = append(names, source.GetTenantName(counted.tenant))
+	}
+	return names
+}
+
+// rankHolder updates the rankings for a holder that holderCount does not include yet.
+func (u *Updater) rankHolder(scope Scope, table *Table, index uint32, added Holder) {
+	cached := table.rankings.Get()
+	cached.updateCount++
+	if cached.updateCount > cached.scanCost {
+		table.rankings.Set(u.Reporter.Heap, nil)
+	}
+	ranked := table.rankings.Get().get(index)
+	if ranked == nil {
+		return
+	}
+	count := len(ranked.holders)
+	if count == int(table.rows.Get(index).holderCount) || count > 0 && CompareHolders(added, ranked.holders[count-1]) < 0 {
+		ranked.holders = store.InsertBounded(ranked.holders, added, RankingSize, CompareHolders)
+	}
+	u.tenants = u.Source.AppendTenants(u.tenants[:0], scope, added)
+	for _, tenant := range u.tenants {
+		ranked.countTenant(u.Source, tenant, 1)
+	}
+}
+
+func (u *Updater) unrankHolder(scope Scope, table *Table, index uint32, removed Holder) {
+	ranked := table.rankings.Get().get(index)
+	if ranked == nil {
+		return
+	}
+	if position, found := slices.BinarySearchFunc(ranked.holders, removed, CompareHolders); found {
+		ranked.holders = slices.Delete(ranked.holders, position, position+1)
+	}
+	u.tenants = u.Source.AppendTenants(u.tenants[:0], scope, removed)
+	for _, tenant := range u.tenants {
+		ranked.countTenant(u.Source, tenant, -1)
+	}
+}
+
+// IsRanked reports whether CountTenant has any effect.
+func (t *Table) IsRanked() bool { return t.rankings.Get() != nil }
+
+// CountTenant records that a holder which charges amounts has gained (1) or lost (-1) one of its tenants.
+func (u *Updater) CountTenant(t *Table, amounts amount.Packed, tenant uint32, delta int32) {
+	for name, value := range amounts.All() {
+		if index, found := t.rows.Find(name); found && value > 0 && t.rankings.Get().get(index) != nil {
+			t.rankings.Get().get(index).countTenant(u.Source, tenant, delta)
+		}
+	}
+}
+
+// findRanking returns a ranking with the first rules.MaxHolders holders of a counter.
+func findRanking(heap *offheap.Heap, source Source, scope Scope, table *Table, index uint32) *ranking {
+	if ranked := table.rankings.Get().get(index); ranked != nil && len(ranked.holders) >= min(rules.MaxHolders, int(table.rows.Get(index).holderCount)) {
+		table.rankings.Get().updateCount = 0
+		return ranked
+	}
+	// The first scan ranks one counter. A second one ranks all, so that alerts on many counters share a scan.
+	ranksAll := table.IsRanked()
+	scanned := &rankings{}
+	scanned.startRanking(index)
+	if holderCount := int(table.rows.Get(index).holderCount); scope.Kind != rules.QuotaCounter {
+		*scanned.byCounter[index] = ranking{holders: make([]Holder, 0, min(holderCount, RankingSize)), tenants: make([]tenantCount, 0, holderCount)}
+	}
+	if ranksAll {
+		for other := range table.rows.All() {
+			if other != index {
+				scanned.startRanking(other)
+			}
+		}
+	}
+	var tenants []uint32
+	selectedName := table.rows.Name(index)
+	for holder, amounts := range source.IterateHolders(scope) {
+		scanned.scanCost++
+		for name, value := range amounts.All() {
+			scanned.scanCost++
+			if value == 0 || !ranksAll && name != selectedName {
+				continue
+			}
+			charged := index
+			if ranksAll {
+				charged, _ = table.rows.Find(name)
+			}
+			holder.Charge = value
+			ranked := scanned.byCounter[charged]
+			ranked.holders = store.InsertBounded(ranked.holders, holder, RankingSize, CompareHolders)
+			tenants = source.AppendTenants(tenants[:0], scope, holder)
+			for _, tenant := range tenants {
+				ranked.tenants = append(ranked.tenants, tenantCount{tenant, 1})
+				scanned.scanCost++
+			}
+		}
+	}
+	for _, ranked := range scanned.byCounter {
+		if ranked != nil {
+			ranked.tenants = sumTenants(ranked.tenants)
+			slices.SortFunc(ranked.tenants, func(a, b tenantCount) int {
+				return strings.Compare(source.GetTenantName(a.tenant), source.GetTenantName(b.tenant))
+			})
+		}
+	}
+	if scanned.scanCost >= RankingSize {
+		table.rankings.Set(heap, scanned)
+	} else {
+		table.rankings.Set(heap, nil)
+	}
+	return scanned.byCounter[index]
+}
+
+// sumTenants returns one element for each tenant, in order. It reuses the memory of counts.
+func sumTenants(counts []tenantCount) []tenantCount {
+	slices.SortFunc(counts, func(a, b tenantCount) int { return cmp.Compare(a.tenant, b.tenant) })
+	sums := counts[:0]
+	for _, next := range counts {
+		if len(sums) > 0 && sums[len(sums)-1].tenant == next.tenant {
+			sums[len(sums)-1].count += next.count
+		} else {
+			sums = append(sums, next)
+		}
+	}
+	if len(sums) < cap(sums)/4 {
+		return slices.Clone(sums)
+	}
+	return sums
+}

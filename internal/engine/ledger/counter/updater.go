@@ -1,0 +1,356 @@
+package counter
+
+import (
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/invariants"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/format"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+var checks = rules.SelectChecks[rules.CounterView]()
+
+// Updater changes the counters of one worker. At the end of each action the worker calls EvaluateChanges, then
+// FinalizeChanges.
+//
+// It records a change for each counter that the action touches, except where the counter is certain to stay within its
+// bounds. Those shortcuts need an action that adds its charges last, so batch.Compound turns them off.
+type Updater struct {
+	Reporter *report.Reporter
+	Source   Source
+	// Flags are those of the current message.
+	Flags batch.Flags
+	// ByteDelta is the change of the counters' size, which the worker collects.
+	ByteDelta int64
+	changes   []change
+	// view is reused, so that evaluating a counter does not allocate.
+	view view
+	// tenants is a buffer.
+	tenants []uint32
+}
+
+// change is what the current action has done to one counter.
+type change struct {
+	scope      Scope
+	index      uint32
+	usedBefore uint128.Value
+	// limitBefore is valid if isRepublished is set.
+	limitBefore   uint128.Value
+	isRepublished bool
+	// isCharged and isExistingCharged report that the action added a charge that is evaluated, and one that is not.
+	isCharged, isExistingCharged bool
+	// raisedBy is the newest evaluated charge, unless the action removed it again.
+	raisedBy Holder
+}
+
+func (u *Updater) touchCounter(scope Scope, index uint32, touched *counter) *change {
+	if touched.changeIndex == 0 {
+		u.changes = append(u.changes, change{scope: scope, index: index, usedBefore: touched.used})
+		touched.changeIndex = uint32(len(u.changes))
+	}
+	return &u.changes[touched.changeIndex-1]
+}
+
+// touchLimit records a counter's limit before the action changes it.
+func (u *Updater) touchLimit(scope Scope, table *Table, index uint32) {
+	touched := table.rows.Get(index)
+	if current := u.touchCounter(scope, index, touched); !current.isRepublished {
+		current.limitBefore = getLimit(u.Source, scope, table, index)
+		current.isRepublished = true
+	}
+	touched.cachedLimit = 0
+}
+
+// TouchLimits must precede a change, other than by PublishLimits, of what Source.GetLimit reads for scope.
+func (u *Updater) TouchLimits(scope Scope, table *Table) {
+	for index := range table.rows.All() {
+		u.touchLimit(scope, table, index)
+	}
+}
+
+// RefreshLimits follows a change of the limits in force for which no action is to blame.
+func (u *Updater) RefreshLimits(scope Scope, table *Table) {
+	for index, current := range table.rows.All() {
+		u.touchCounter(scope, index, current)
+		current.cachedLimit = 0
+	}
+}
+
+// ensureRow returns the index of a counter that is probably at guess.
+func (u *Updater) ensureRow(table *Table, guess uint32, name string) uint32 {
+	if table.rows.IsAt(guess, name) {
+		return guess
+	}
+	count := table.rows.Len()
+	index := table.rows.Ensure(u.Reporter.Heap, name)
+	if table.rows.Len() != count {
+		u.ByteDelta += int64(rowBytes + len(name))
+		table.rankings.Get().startRanking(index)
+	}
+	return index
+}
+
+func (u *Updater) removeRow(table *Table, index uint32) {
+	invariants.Assert(table.rows.Get(index).used.IsZero() && table.rows.Get(index).holderCount == 0, "a removed counter has charges")
+	u.ByteDelta -= int64(rowBytes + len(table.rows.Name(index)))
+	table.rows.Get(index).raise.Set(u.Reporter.Heap, nil)
+	table.rows.Remove(u.Reporter.Heap, index)
+}
+
+// AddCharges charges amounts to the counters of a scope, on behalf of holder. guess is the probable index of the first.
+// Amounts and limits are both sorted by name, so the others usually follow it.
+func (u *Updater) AddCharges(scope Scope, table *Table, guess uint32, amounts amount.Packed, holder Holder) {
+	for name, value := range amounts.All() {
+		if value == 0 {
+			continue
+		}
+		holder.Charge = value
+		index := u.ensureRow(table, guess, name)
+		guess = index + 1
+		charged := table.rows.Get(index)
+		used := charged.used.Add(uint128.New(value))
+		if u.Flags.Has(batch.Compound) || !charged.isWithinBounds(scope, used) {
+			u.touchCounter(scope, index, charged).addCharge(holder, u.Flags)
+		}
+		if table.IsRanked() {
+			u.rankHolder(scope, table, index, holder)
+		}
+		charged.used = used
+		charged.holderCount++
+	}
+}
+
+func (c *change) addCharge(holder Holder, flags batch.Flags) {
+	if flags.Has(batch.Unchanged) {
+		return
+	}
+	if flags.Has(batch.Existing) {
+		c.isExistingCharged = true
+		return
+	}
+	c.isCharged = true
+	c.raisedBy = holder
+}
+
+// RemoveCharges reverses AddCharges.
+func (u *Updater) RemoveCharges(scope Scope, table *Table, guess uint32, amounts amount.Packed, holder Holder) {
+	for name, value := range amounts.All() {
+		if value == 0 {
+			continue
+		}
+		holder.Charge = value
+		index := u.ensureRow(table, guess, name)
+		guess = index + 1
+		charged := table.rows.Get(index)
+		invariants.Assert(charged.holderCount > 0, "a charge is removed from a counter without holders")
+		used := charged.used.Subtract(uint128.New(value))
+		if !u.Flags.Has(batch.RemovalOnly) || used.IsZero() || charged.mask != 0 {
+			if current := u.touchCounter(scope, index, charged); current.raisedBy == holder {
+				current.raisedBy = Holder{}
+			}
+		}
+		if table.IsRanked() {
+			u.unrankHolder(scope, table, index, holder)
+		}
+		charged.used = used
+		charged.holderCount--
+	}
+}
+
+// PublishLimits makes limits the listed counters of a scope. It touches only the counters that change.
+func (u *Updater) PublishLimits(scope Scope, table *Table, limits action.Amounts) {
+	table.rows.Reserve(u.Reporter.Heap, len(limits))
+	u.listLimits(scope, table, limits)
+	if table.rows.Len() == len(limits) {
+		return
+	}
+	for index := range table.rows.All() {
+		if _, found := limits.Get(table.rows.Name(index)); !found {
+			u.unlistLimit(scope, table, index)
+		}
+	}
+}
+
+// PatchLimits is PublishLimits for the listed counters without dropped, and with limits.
+func (u *Updater) PatchLimits(scope Scope, table *Table, dropped []string, limits action.Amounts) {
+	for _, name := range dropped {
+		if index, found := table.rows.Find(name); found {
+			u.unlistLimit(scope, table, index)
+		}
+	}
+	u.listLimits(scope, table, limits)
+}
+
+func (u *Updater) listLimits(scope Scope, table *Table, limits action.Amounts) {
+	for offset, limit := range limits {
+		index := u.ensureRow(table, uint32(offset), limit.Name)
+		listed := table.rows.Get(index)
+		if listed.isListed && listed.limit == limit.Value {
+			continue
+		}
+		u.touchLimit(scope, table, index)
+		if listed.hasBaseline && limit.Value > max(listed.limit, listed.baseline) {
+			listed.raise.Set(u.Reporter.Heap, new(u.NewRepublish(api.EffectLimitRaised, u.Source.GetSubject(scope).Device, listed.baseline, limit.Value)))
+		}
+		listed.limit = limit.Value
+		listed.isListed = true
+	}
+}
+
+func (u *Updater) unlistLimit(scope Scope, table *Table, index uint32) {
+	unlisted := table.rows.Get(index)
+	if !unlisted.isListed {
+		return
+	}
+	u.touchLimit(scope, table, index)
+	unlisted.isListed = false
+	if !scope.IsInPool() {
+		unlisted.limit = 0
+	}
+}
+
+// NewRepublish records an effect of the current action. Its Version is a stamp.
+func (u *Updater) NewRepublish(effect api.RepublishEffect, deviceName string, before, after int64) api.Republish {
+	return api.Republish{
+		Version: u.Reporter.GetCurrentStamp(), Actor: strings.Clone(u.Reporter.GetAction().Actor),
+		Effect: effect, Device: strings.Clone(deviceName), Before: before, After: after,
+	}
+}
+
+// WasOverLimit reports whether a counter was over its limit before the action. That is exact for a batch.Compound
+// action, and for any other that has not charged the counter.
+func (u *Updater) WasOverLimit(scope Scope, table *Table, name string) bool {
+	index, found := table.rows.Find(name)
+	if !found {
+		return false
+	}
+	current := table.rows.Get(index)
+	if current.changeIndex == 0 {
+		return current.used.Exceeds(getLimit(u.Source, scope, table, index))
+	}
+	touched := view{source: u.Source, table: table, counter: current, change: &u.changes[current.changeIndex-1]}
+	return touched.wasOverLimit()
+}
+
+// HasChanges reports whether the action has touched a counter.
+func (u *Updater) HasChanges() bool { return len(u.changes) > 0 }
+
+// EvaluateChanges evaluates the rules on the counters that the action touched.
+func (u *Updater) EvaluateChanges() {
+	for index := range u.changes {
+		u.evaluateCounter(&u.changes[index], u.Source.GetTable(u.changes[index].scope))
+	}
+}
+
+func (u *Updater) evaluateCounter(current *change, table *Table) {
+	changed := table.rows.Get(current.index)
+	if changed.cachedLimit == 0 && !changed.used.IsZero() {
+		getLimit(u.Source, current.scope, table, current.index)
+	}
+	if changed.mask == 0 && changed.isWithinBounds(current.scope, changed.used) {
+		return
+	}
+	u.view = view{context: u.Reporter.Context, source: u.Source, table: table, counter: changed, change: current}
+	report.Evaluate[rules.CounterView](u.Reporter, checks, &u.view, &changed.mask)
+	u.view = view{}
+}
+
+// FinalizeChanges ends the action for the counters that it touched: it updates baselines and removes idle counters.
+func (u *Updater) FinalizeChanges() {
+	for index := range u.changes {
+		current := &u.changes[index]
+		table := u.Source.GetTable(current.scope)
+		changed := table.rows.Get(current.index)
+		changed.changeIndex = 0
+		if !changed.isListed && changed.used.IsZero() {
+			u.forgetCounter(current.scope, table, current.index)
+		} else if current.scope.IsInPool() {
+			changed.updateBaseline(u.Reporter.Heap)
+		}
+	}
+	store.Truncate(&u.changes)
+}
+
+func (u *Updater) forgetCounter(scope Scope, table *Table, index uint32) {
+	if mask := table.rows.Get(index).mask; mask != 0 {
+		report.Remove[rules.CounterView](u.Reporter, checks, newView(u.Reporter.Context, u.Source, scope, index), mask)
+	}
+	u.removeRow(table, index)
+}
+
+// ForgetCounters empties a table without charges, after FinalizeChanges.
+func (u *Updater) ForgetCounters(scope Scope, table *Table) {
+	for index := range table.rows.All() {
+		u.forgetCounter(scope, table, index)
+	}
+	table.Free(u.Reporter.Heap)
+}
+
+// Rescan evaluates every counter of a scope under the current settings. It writes nothing that WriteCounters reads.
+func (u *Updater) Rescan(scope Scope, table *Table) {
+	for index, current := range table.rows.All() {
+		current.cachedLimit = 0
+		if current.mask != 0 || !current.used.IsZero() {
+			u.evaluateCounter(&change{scope: scope, index: index, usedBefore: current.used}, table)
+		}
+	}
+}
+
+// ReadCounter restores a format.TagCounter record, before the charges of its scope.
+func (u *Updater) ReadCounter(r *format.Reader, table *Table) {
+	name := r.ReadString()
+	if _, found := table.rows.Find(name); found {
+		r.Fail("counter %q is repeated", name)
+		return
+	}
+	restored := table.rows.Get(u.ensureRow(table, 0, name))
+	*restored = counter{limit: r.ReadInteger(), baseline: r.ReadInteger(), isListed: r.ReadFlag(), hasBaseline: true}
+	if r.ReadFlag() {
+		restored.raise.Set(u.Reporter.Heap, new(r.ReadRepublish()))
+	}
+}
+
+// ConvertCounter changes the unit of a counter's limit and baseline. ConvertCharges must follow for each holder.
+// Neither counts as something that the action did to the counter.
+func (u *Updater) ConvertCounter(scope Scope, table *Table, name string, convert func(int64) int64) {
+	index, found := table.rows.Find(name)
+	if !found {
+		return
+	}
+	converted := table.rows.Get(index)
+	current := u.touchCounter(scope, index, converted)
+	if current.isRepublished {
+		current.limitBefore = uint128.New(convert(current.limitBefore.ClampToInt64()))
+	}
+	converted.limit = convert(converted.limit)
+	converted.baseline = convert(converted.baseline)
+	converted.cachedLimit = 0
+	if converted.raise.Get() != nil {
+		raise := *converted.raise.Get()
+		raise.Before = convert(raise.Before)
+		raise.After = convert(raise.After)
+		converted.raise.Set(u.Reporter.Heap, &raise)
+	}
+	table.rankings.Set(u.Reporter.Heap, nil)
+}
+
+// ConvertCharges replaces the amounts of one holder by the same ones in the new units of their counters.
+func (u *Updater) ConvertCharges(scope Scope, table *Table, before, after amount.Packed) {
+	amountsBefore := before.Unpack()
+	for name, value := range after.All() {
+		if valueBefore, _ := amountsBefore.Get(name); value != valueBefore {
+			index, _ := table.rows.Find(name)
+			converted := table.rows.Get(index)
+			current := u.touchCounter(scope, index, converted)
+			current.usedBefore = current.usedBefore.Add(uint128.New(value - valueBefore))
+			converted.used = converted.used.Add(uint128.New(value - valueBefore))
+		}
+	}
+}

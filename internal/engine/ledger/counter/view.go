@@ -1,0 +1,166 @@
+package counter
+
+import (
+	"encoding/json"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// view implements rules.CounterView.
+type view struct {
+	context *batch.Context
+	source  Source
+	table   *Table
+	counter *counter
+	change  *change
+}
+
+// newView returns the view of a counter that no action is changing.
+func newView(context *batch.Context, source Source, scope Scope, index uint32) *view {
+	table := source.GetTable(scope)
+	current := table.rows.Get(index)
+	return &view{context, source, table, current, &change{scope: scope, index: index, usedBefore: current.used}}
+}
+
+// AnswerQuery is the report.Finder of the counters of one scope.
+func AnswerQuery(query *report.Query, context *batch.Context, source Source, scope Scope) bool {
+	index, found := source.GetTable(scope).Find(query.Subject.Counter)
+	return found && report.Answer[rules.CounterView](query, checks, newView(context, source, scope, index))
+}
+
+// FindView returns the view of a counter, or nil if it has no row.
+func FindView(context *batch.Context, source Source, scope Scope, name string) rules.CounterView {
+	if index, found := source.GetTable(scope).Find(name); found {
+		return newView(context, source, scope, index)
+	}
+	return nil
+}
+
+// VisitViews visits the counters of a scope, until visit returns false.
+func VisitViews(context *batch.Context, source Source, scope Scope, visit func(rules.CounterView) bool) {
+	for index := range source.GetTable(scope).rows.All() {
+		if !visit(newView(context, source, scope, index)) {
+			return
+		}
+	}
+}
+
+func (v *view) getName() string { return v.table.rows.Name(v.change.index) }
+
+func (v *view) getUnit() string { return v.source.GetUnit(v.change.scope, v.getName()) }
+
+func (v *view) getLimit() uint128.Value {
+	return getLimit(v.source, v.change.scope, v.table, v.change.index)
+}
+
+func (v *view) wasOverLimit() bool {
+	if v.change.isRepublished {
+		return v.change.usedBefore.Exceeds(v.change.limitBefore)
+	}
+	return v.change.usedBefore.Exceeds(v.getLimit())
+}
+
+func (v *view) GetSubject() api.Subject {
+	subject := v.source.GetSubject(v.change.scope)
+	subject.Counter = v.getName()
+	return subject
+}
+
+func (v *view) AppendTenants(tenants []string) []string {
+	if v.change.scope.Kind == rules.QuotaCounter {
+		return tenants
+	}
+	return findRanking(v.context.Heap, v.source, v.change.scope, v.table, v.change.index).appendNames(tenants, v.source)
+}
+
+func (v *view) GetKind() rules.CounterKind { return v.change.scope.Kind }
+
+func (v *view) IsOverLimit() bool { return v.counter.used.Exceeds(v.getLimit()) }
+
+func (v *view) IsRaised() bool {
+	return v.change.isCharged && v.counter.used.Exceeds(v.change.usedBefore)
+}
+
+func (v *view) IsNewlyOverInSnapshot() bool {
+	return v.context.Purpose == batch.Snapshot && !v.wasOverLimit() && !v.change.isExistingCharged && !v.IsReplaced()
+}
+
+func (v *view) IsLimitLowered() bool {
+	return v.change.isRepublished && v.change.limitBefore.Exceeds(v.getLimit()) && !v.change.isExistingCharged
+}
+
+func (v *view) IsAboveBaseline() bool {
+	return v.counter.hasBaseline && v.counter.used.Exceeds(uint128.New(v.counter.baseline))
+}
+
+func (v *view) IsInflated() bool {
+	raise := v.counter.raise.Get()
+	return raise != nil && v.counter.limit > raise.Before && v.counter.used.Exceeds(uint128.New(raise.Before))
+}
+
+func (v *view) IsAdmitted() bool {
+	isAdmitted, _ := v.source.GetNodeChange(v.change.scope)
+	return isAdmitted
+}
+
+func (v *view) IsReplaced() bool {
+	_, isReplaced := v.source.GetNodeChange(v.change.scope)
+	return isReplaced
+}
+
+func (v *view) FormatName() string {
+	return rules.FormatScope(v.source.GetSubject(v.change.scope)) + " " + v.getName()
+}
+
+func (v *view) FormatUsage() string {
+	unit := v.getUnit()
+	return v.counter.used.Format(unit) + " of " + v.getLimit().Format(unit)
+}
+
+func (v *view) FormatFormerLimit() string {
+	if v.counter.raise.Get() == nil {
+		return ""
+	}
+	return uint128.New(v.counter.raise.Get().Before).Format(v.getUnit())
+}
+
+func (v *view) DescribeUsage(evidence *api.Evidence) {
+	scope := v.change.scope
+	evidence.Counter = &api.CounterUsage{
+		Used: json.Number(v.counter.used.Format(action.UnitCount)), Limit: v.getLimit().ClampToInt64(), Baseline: v.counter.baseline, Unit: v.getUnit(),
+	}
+	evidence.HolderCount = int(v.counter.holderCount)
+	if count := min(rules.MaxHolders, evidence.HolderCount); count > 0 {
+		evidence.Holders = make([]api.Holder, count)
+		for index, holder := range findRanking(v.context.Heap, v.source, scope, v.table, v.change.index).holders[:count] {
+			evidence.Holders[index] = v.source.DescribeHolder(scope, holder)
+			evidence.Holders[index].Charge = holder.Charge
+		}
+	}
+	v.source.DescribeScope(scope, v.getName(), evidence)
+	if v.counter.raise.Get() != nil {
+		raise := *v.counter.raise.Get()
+		raise.Version = v.context.GetVersion(raise.Version)
+		evidence.Republishes = append(evidence.Republishes, raise)
+	}
+}
+
+func (v *view) DescribeCharge(evidence *api.Evidence) {
+	if holder := v.change.raisedBy; holder.Charge != 0 && v.context.Purpose != batch.Snapshot {
+		v.source.DescribeCharge(v.change.scope, holder, uint128.New(holder.Charge).Format(v.getUnit()), evidence)
+	}
+}
+
+func (v *view) DescribeLimitChange(evidence *api.Evidence) {
+	unit := v.getUnit()
+	if v.change.limitBefore == uint128.Max {
+		evidence.Change = "published a first " + v.getName() + " limit of " + v.getLimit().Format(unit)
+		return
+	}
+	evidence.Change = "lowered the " + v.getName() + " limit from " + v.change.limitBefore.Format(unit) + " to " + v.getLimit().Format(unit)
+}

@@ -1,0 +1,162 @@
+// Package counters holds the named counters of one cluster: their definitions, the charges of their holders, and the
+// sums. docs/ledger.md specifies them.
+//
+// Changes take effect at once, and FinishAction evaluates the difference that a whole action made. The cost of a change
+// is that of its body times the depth of the counter, except that a new parent visits the counter's descendants.
+package counters
+
+import (
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+type handle = records.Handle
+
+// Set is the named counters of one cluster.
+type Set struct {
+	context *batch.Context
+	// getOwner returns the tenant that owns a namespace now.
+	getOwner func(namespace string) string
+
+	// These are stored. definitions is keyed as counters is, and volumeUsers by a volume and a tenant.
+	definitions, holders, volumeUsers records.Table
+
+	counters records.Map[counter]
+	// accounts is keyed by the handle of a counter and a resource.
+	accounts records.Map[account]
+	// drawn is what all drawers take from a holder, keyed by that holder, a counter and a resource.
+	drawn records.Map[uint128.Value]
+	// These hold the elements of each counter's lists.
+	childLinks, accountLinks, holderLinks, userLinks records.Links
+	// unownedHolders lists, by namespace, the holders that have no tenant.
+	unownedHolders records.Multimap
+	detachedCount  int
+	// tenantIndexes is a cache, which CountBytes leaves out.
+	tenantIndexes map[handle]tenantIndex
+
+	// These belong to the current action.
+	holderChanges  records.Changes[string, holderChange]
+	counterChanges []counterChange
+	accountChanges []accountChange
+
+	// These are buffers.
+	key, value       records.Writer
+	subject, related holderBuffer
+	accountView      accountView
+	counterView      counterView
+}
+
+// New returns an empty set.
+func New(context *batch.Context, getOwner func(namespace string) string) *Set {
+	return &Set{context: context, getOwner: getOwner}
+}
+
+// ListTables returns the stored tables in the order in which they are restored.
+func (s *Set) ListTables() []records.StoredTable {
+	return []records.StoredTable{
+		{Table: &s.definitions, Restore: s.restoreDefinition},
+		{Table: &s.volumeUsers, Restore: s.restoreVolumeUser},
+		{Table: &s.holders, Restore: s.restoreHolder},
+	}
+}
+
+// ListContainers returns every container.
+func (s *Set) ListContainers() []records.Container {
+	return []records.Container{
+		&s.definitions, &s.holders, &s.volumeUsers, &s.counters, &s.accounts, &s.drawn,
+		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders,
+	}
+}
+
+// HasDetachedCounters reports whether the parents of some counter form a cycle or exceed MaxDepth.
+func (s *Set) HasDetachedCounters() bool { return s.detachedCount > 0 }
+
+// counter is a counter that has a definition, a charge, a child or a history.
+//
+// Invariant: parent is declaredParent unless isDetached is set, and then 0. So following parent ends within MaxDepth steps.
+type counter struct {
+	// definition is the record in Set.definitions, or 0.
+	definition             handle
+	declaredParent, parent handle
+	// children lists the counters whose declaredParent this is, and holders those that charge it directly.
+	children, accounts, holders, users records.List
+	// exclusiveCount is the number of holds that are not shared. Of a volume, it is the number of users that wrote it.
+	exclusiveCount uint32
+	// ownedCount is the number of holds that have a tenant.
+	ownedCount uint32
+	// changeIndex is the index in Set.counterChanges plus 1, or 0 if the current action has not touched the counter.
+	changeIndex uint32
+	// family is an index of action.Families.
+	family     uint8
+	isDetached bool
+	// isDeleted marks a definition that lasts only as long as the counter is charged.
+	isDeleted bool
+	// conditions are those of the counter as a whole.
+	conditions rules.Mask
+}
+
+func (c *counter) getFamily() action.Family { return action.Families[c.family] }
+
+// counterChange is a counter that the current action touched.
+type counterChange struct {
+	counter handle
+	// addedBy is the last holder that newly charges the counter and is not marked as existing, or 0.
+	addedBy handle
+	// isAdmitted reports that any such holder is marked as admitted.
+	isAdmitted bool
+	// isErased reports that the action deleted a holder that erases the volume.
+	isErased bool
+	// isReplaced reports that the action defined the counter with a new UID.
+	isReplaced bool
+}
+
+// encodeCounterKey returns a key that is valid until the next use of s.key.
+func (s *Set) encodeCounterKey(family action.Family, name string) string {
+	return s.key.Reset().WriteInteger(int64(slices.Index(action.Families, family))).WriteStrings(name).String()
+}
+
+func decodeCounterKey(key string) (family action.Family, name string, err error) {
+	reader := records.NewReader(key)
+	family = readFamily(&reader)
+	name = reader.ReadString()
+	return family, name, reader.Finish()
+}
+
+func readFamily(reader *records.Reader) action.Family {
+	index := reader.ReadInteger()
+	if index >= int64(len(action.Families)) {
+		reader.Fail()
+		return action.Families[0]
+	}
+	return action.Families[index]
+}
+
+func (s *Set) getName(target handle) string {
+	_, name, _ := decodeCounterKey(s.counters.GetKey(target))
+	return name
+}
+
+func (s *Set) findCounter(family action.Family, name string) handle {
+	return s.counters.Find(s.encodeCounterKey(family, name))
+}
+
+// ensureCounter returns a counter, which the current action has then touched.
+func (s *Set) ensureCounter(family action.Family, name string) handle {
+	target := s.counters.Ensure(s.encodeCounterKey(family, name), counter{family: uint8(slices.Index(action.Families, family))})
+	s.touchCounter(target)
+	return target
+}
+
+func (s *Set) touchCounter(target handle) *counterChange {
+	touched := s.counters.Get(target)
+	if touched.changeIndex == 0 {
+		s.counterChanges = append(s.counterChanges, counterChange{counter: target})
+		touched.changeIndex = uint32(len(s.counterChanges))
+	}
+	return &s.counterChanges[touched.changeIndex-1]
+}

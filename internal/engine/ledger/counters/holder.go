@@ -1,0 +1,213 @@
+package counters
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+)
+
+// holder is a record of Set.holders. Its charges are sorted by compareCharges and have no duplicate. No amount is 0,
+// and a charge that is not a hold has an amount.
+type holder struct {
+	id, tenant, namespace, name, drawsFrom string
+	// stamp is the action that last changed it.
+	stamp   batch.Stamp
+	charges []action.Charge
+}
+
+// holderBuffer is the memory of one decoded holder.
+type holderBuffer struct {
+	holder
+	amounts action.Amounts
+}
+
+// holderChange is a holder that the current action touched.
+type holderChange struct {
+	// before is its record before the action, or 0.
+	before handle
+	// isExisting and isAdmitted are PutCharges.Existing and PutCharges.Admitted of its last change.
+	isExisting, isAdmitted bool
+}
+
+func compareCharges(a, b action.Charge) int {
+	return cmp.Or(cmp.Compare(a.Family, b.Family), cmp.Compare(a.Counter, b.Counter))
+}
+
+// findCharge returns the holder's charge on the same counter as other, or nil.
+func (h *holder) findCharge(other *action.Charge) *action.Charge {
+	if index, found := slices.BinarySearchFunc(h.charges, *other, compareCharges); found {
+		return &h.charges[index]
+	}
+	return nil
+}
+
+// getAmount returns what the holder charges to a resource of the same counter as other.
+func (h *holder) getAmount(other *action.Charge, resource string) (amount int64) {
+	if own := h.findCharge(other); own != nil {
+		amount, _ = own.Amounts.Get(resource)
+	}
+	return amount
+}
+
+func areChargesEqual(a, b action.Charge) bool {
+	return compareCharges(a, b) == 0 && a.Shared == b.Shared && a.Erases == b.Erases && slices.Equal(a.Amounts, b.Amounts)
+}
+
+// normalizeCharges returns charges in the form of holder.charges. It does not modify them.
+func normalizeCharges(charges []action.Charge) []action.Charge {
+	isNormal := true
+	for index, charge := range charges {
+		isNormal = isNormal && (index == 0 || compareCharges(charges[index-1], charge) < 0) &&
+			charge.Family.HasHolds() == (len(charge.Amounts) == 0) && !slices.ContainsFunc(charge.Amounts, isZeroAmount)
+	}
+	if isNormal {
+		return charges
+	}
+	var normal []action.Charge
+	for _, charge := range slices.SortedFunc(slices.Values(charges), compareCharges) {
+		if len(normal) == 0 || compareCharges(normal[len(normal)-1], charge) != 0 {
+			normal = append(normal, action.Charge{Family: charge.Family, Counter: charge.Counter, Shared: true})
+		}
+		merged := &normal[len(normal)-1]
+		merged.Amounts = append(merged.Amounts, charge.Amounts...)
+		merged.Shared = merged.Shared && charge.Shared
+		merged.Erases = merged.Erases || charge.Erases
+	}
+	for index := range normal {
+		normal[index].Amounts = mergeAmounts(normal[index].Amounts)
+	}
+	return slices.DeleteFunc(normal, func(charge action.Charge) bool { return !charge.Family.HasHolds() && len(charge.Amounts) == 0 })
+}
+
+func isZeroAmount(amount action.Amount) bool { return amount.Value == 0 }
+
+// mergeAmounts sums the amounts of each name, up to the largest amount, and leaves out zeros.
+func mergeAmounts(amounts action.Amounts) action.Amounts {
+	sums := map[string]int64{}
+	for _, amount := range amounts {
+		sums[amount.Name] += min(amount.Value, math.MaxInt64-sums[amount.Name])
+	}
+	return slices.DeleteFunc(action.NewAmounts(sums), isZeroAmount)
+}
+
+func (s *Set) encodeHolder(h *holder) string {
+	writer := s.value.Reset().WriteInteger(h.stamp).WriteStrings(h.tenant, h.namespace, h.name, h.drawsFrom).WriteInteger(int64(len(h.charges)))
+	for _, charge := range h.charges {
+		writer.WriteInteger(int64(slices.Index(action.Families, charge.Family))).WriteStrings(charge.Counter)
+		if charge.Family.HasHolds() {
+			writer.WriteFlag(charge.Shared).WriteFlag(charge.Erases)
+		} else {
+			writer.WriteAmounts(charge.Amounts)
+		}
+	}
+	return writer.String()
+}
+
+func (b *holderBuffer) decode(id, value string) error {
+	reader := records.NewReader(value)
+	b.holder = holder{
+		id: id, stamp: reader.ReadInteger(), tenant: reader.ReadString(), namespace: reader.ReadString(),
+		name: reader.ReadString(), drawsFrom: reader.ReadString(), charges: b.charges[:0],
+	}
+	b.amounts = b.amounts[:0]
+	for range reader.ReadCount() {
+		charge := action.Charge{Family: readFamily(&reader), Counter: reader.ReadString()}
+		if charge.Family.HasHolds() {
+			charge.Shared, charge.Erases = reader.ReadFlag(), reader.ReadFlag()
+		} else {
+			start := len(b.amounts)
+			b.amounts = reader.AppendAmounts(b.amounts)
+			charge.Amounts = b.amounts[start:]
+		}
+		b.charges = append(b.charges, charge)
+	}
+	return reader.Finish()
+}
+
+// readHolder decodes a record into buffer. The zero handle gives a holder without charges.
+func (s *Set) readHolder(record handle, buffer *holderBuffer) *holder {
+	if record == 0 {
+		buffer.holder = holder{charges: buffer.charges[:0]}
+	} else if err := buffer.decode(s.holders.GetKey(record), s.holders.GetValue(record)); err != nil {
+		panic(err)
+	}
+	return &buffer.holder
+}
+
+// PutCharges replaces the charges of a holder. It keeps its tenant unless its namespace or its name changes.
+func (s *Set) PutCharges(body *action.PutCharges, stamp batch.Stamp) {
+	after := holder{
+		id: body.Holder, namespace: body.Namespace, name: body.Name, drawsFrom: body.DrawsFrom,
+		stamp: stamp, charges: normalizeCharges(body.Charges),
+	}
+	record := s.holders.Find(body.Holder)
+	before := s.readHolder(record, &s.subject)
+	switch {
+	case record == 0 || before.namespace != after.namespace || before.name != after.name:
+		after.tenant = s.getOwner(body.Namespace)
+	case before.drawsFrom == after.drawsFrom && slices.EqualFunc(before.charges, after.charges, areChargesEqual):
+		s.holders.Mark(record)
+		return
+	default:
+		after.tenant = before.tenant
+	}
+	if record != 0 {
+		s.removeCharges(record, before)
+		s.holders.Remove(record)
+	}
+	added := s.holders.Add(after.id, s.encodeHolder(&after))
+	change := s.holderChanges.Touch(s.holders.GetKey(added), holderChange{before: record})
+	change.isExisting = body.Existing
+	change.isAdmitted = body.Admitted
+	s.addCharges(added, &after)
+}
+
+func (s *Set) restoreHolder(key, value string) error {
+	if err := s.subject.decode(key, value); err != nil {
+		return err
+	}
+	s.addCharges(s.holders.Add(key, value), &s.subject.holder)
+	return nil
+}
+
+// DeleteCharges removes a holder.
+func (s *Set) DeleteCharges(id string) {
+	record := s.holders.Find(id)
+	if record == 0 {
+		return
+	}
+	removed := s.readHolder(record, &s.subject)
+	s.holderChanges.Touch(removed.id, holderChange{before: record})
+	s.removeCharges(record, removed)
+	s.holders.Remove(record)
+	for _, charge := range removed.charges {
+		if charge.Erases {
+			s.touchCounter(s.ensureCounter(charge.Family, charge.Counter)).isErased = true
+		}
+	}
+}
+
+// RemoveUnlistedHolders removes the holders that the current snapshot has not put.
+func (s *Set) RemoveUnlistedHolders() {
+	for _, id := range s.holders.ListUnmarked() {
+		s.DeleteCharges(id)
+	}
+}
+
+// AdoptHolders gives the holders of a namespace that have no tenant its owner.
+func (s *Set) AdoptHolders(namespace string) {
+	// The buffer s.subject keeps the name after the action.
+	owner := strings.Clone(s.getOwner(namespace))
+	for record := range s.unownedHolders.All(namespace) {
+		adopted := s.readHolder(record, &s.subject)
+		s.removeCharges(record, adopted)
+		adopted.tenant = owner
+		s.holderChanges.Touch(adopted.id, holderChange{before: record, isExisting: true})
+		s.addCharges(s.holders.Rewrite(record, s.encodeHolder(adopted)), adopted)
+	}
+}

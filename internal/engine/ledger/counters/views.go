@@ -1,0 +1,241 @@
+package counters
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// MaxExaminedHolders is the number of newest holders from which evidence lists the largest. It keeps the cost of an alert independent
+// of the size of a quota, and exceeds the number of shares that a device has in practice.
+const MaxExaminedHolders = 128
+
+// familyNouns has what evidence calls a counter of each family.
+var familyNouns = map[action.Family]string{
+	action.FamilyDevice: "device", action.FamilyFraction: "device", action.FamilyQuota: "quota", action.FamilyQueue: "queue",
+	action.FamilyCohort: "queue", action.FamilyHostPort: "host port", action.FamilyAddress: "address",
+	action.FamilyVirtualFunction: "virtual function", action.FamilyVolume: "volume",
+}
+
+// subjectView is a counter, or one resource of it.
+type subjectView struct {
+	set      *Set
+	target   handle
+	resource string
+}
+
+func (v *subjectView) getCounter() *counter { return v.set.counters.Get(v.target) }
+
+func (v *subjectView) GetFamily() action.Family { return v.getCounter().getFamily() }
+
+func (v *subjectView) GetSubject() api.Subject {
+	return api.Subject{Family: string(v.GetFamily()), Counter: strings.Clone(v.set.getName(v.target)), Resource: strings.Clone(v.resource)}
+}
+
+func (v *subjectView) FormatName() string {
+	name := familyNouns[v.GetFamily()] + " " + v.set.getName(v.target)
+	if v.resource != "" {
+		name += " " + v.resource
+	}
+	return name
+}
+
+// visitHolders visits those of the newest direct holders that charge the resource, newest first.
+func (v *subjectView) visitHolders(visit func(examined *holder, amount int64)) {
+	key, examinedCount := action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}, 0
+	for record := range v.set.holderLinks.All(v.getCounter().holders) {
+		examined := v.set.readHolder(record, &v.set.subject)
+		if amount := examined.getAmount(&key, v.resource); amount > 0 || v.resource == "" {
+			visit(examined, amount)
+		}
+		examinedCount++
+		if examinedCount == MaxExaminedHolders {
+			return
+		}
+	}
+}
+
+func (v *subjectView) AppendTenants(tenants []string) []string {
+	tenants = v.set.appendTenants(tenants, v.target, v.resource)
+	userCount := 0
+	for record := range v.set.userLinks.All(v.getCounter().users) {
+		tenants = append(tenants, strings.Clone(v.set.getVolumeUser(record).tenant))
+		userCount++
+		if userCount == api.MaxAlertTenants {
+			break
+		}
+	}
+	return tenants
+}
+
+// addLargestHolders adds the counter's node, and the largest of the examined holders, the newest first among equals.
+func (v *subjectView) addLargestHolders(evidence *api.Evidence) {
+	evidence.Node = strings.Clone(v.set.getNode(v.target))
+	v.visitHolders(func(examined *holder, amount int64) {
+		if len(evidence.Holders) < rules.MaxHolders || amount > evidence.Holders[rules.MaxHolders-1].Charge {
+			insertHolder(evidence, v.describeHolder(examined, amount))
+		}
+	})
+}
+
+// insertHolder adds a holder in order of charge, in place of the last if there are rules.MaxHolders.
+func insertHolder(evidence *api.Evidence, added api.Holder) {
+	evidence.Holders = append(evidence.Holders[:min(len(evidence.Holders), rules.MaxHolders-1)], added)
+	slices.SortStableFunc(evidence.Holders, func(a, b api.Holder) int { return cmp.Compare(b.Charge, a.Charge) })
+}
+
+func (v *subjectView) describeHolder(described *holder, charge int64) api.Holder {
+	return api.Holder{
+		Holder: strings.Clone(described.id), Namespace: strings.Clone(described.namespace), Name: strings.Clone(described.name),
+		Tenant: strings.Clone(described.tenant), Charge: charge, Version: v.set.context.GetVersion(described.stamp),
+	}
+}
+
+// counterView implements rules.NamedCounterView.
+type counterView struct {
+	subjectView
+	addedBy    handle
+	isAdmitted bool
+}
+
+// viewCounter returns a view that is valid until the next call.
+func (s *Set) viewCounter(change counterChange) rules.NamedCounterView {
+	s.counterView = counterView{subjectView{set: s, target: change.counter}, change.addedBy, change.isAdmitted}
+	return &s.counterView
+}
+
+func (v *counterView) IsDefined() bool { return v.getCounter().definition != 0 }
+
+func (v *counterView) CountHolders() int { return v.getCounter().holders.Len() }
+
+func (v *counterView) HasExclusiveHold() bool { return v.getCounter().exclusiveCount > 0 }
+
+func (v *counterView) IsHeldByTenant() bool { return v.getCounter().ownedCount > 0 }
+
+func (v *counterView) CountUsers() int { return v.getCounter().users.Len() }
+
+func (v *counterView) HasNewHolder() bool { return v.addedBy != 0 }
+
+func (v *counterView) HasAdmittedHolder() bool { return v.isAdmitted }
+
+func (v *counterView) DescribeHolders(evidence *api.Evidence) {
+	evidence.HolderCount = v.CountHolders()
+	v.addLargestHolders(evidence)
+	if v.GetFamily() == action.FamilyVolume {
+		users := slices.Compact(slices.Sorted(slices.Values(v.AppendTenants(nil))))
+		evidence.Tenants = append(evidence.Tenants, users[:min(len(users), rules.MaxNamedTenants)]...)
+	}
+}
+
+func (v *counterView) DescribeNewHolder(evidence *api.Evidence) {
+	rules.DescribeCharging(evidence, v.describeHolder(v.set.readHolder(v.addedBy, &v.set.subject), 0), v.FormatName())
+}
+
+// accountView implements rules.CounterView.
+type accountView struct {
+	subjectView
+	rules.PlainCounter
+	accountChange
+	used, limit uint128.Value
+}
+
+// viewAccount returns a view that is valid until the next call.
+func (s *Set) viewAccount(change accountChange) rules.CounterView {
+	viewed := s.accounts.Get(change.account)
+	s.accountView = accountView{
+		subjectView:   subjectView{s, viewed.counter, s.getResource(change.account)},
+		accountChange: change, used: viewed.used, limit: s.getLimit(viewed),
+	}
+	return &s.accountView
+}
+
+func (v *accountView) GetKind() rules.CounterKind {
+	switch v.GetFamily() {
+	case action.FamilyQuota:
+		return rules.QuotaCounter
+	case action.FamilyQueue, action.FamilyCohort:
+		return rules.QueueCounter
+	default:
+		return rules.DeviceCounter
+	}
+}
+
+func (v *accountView) IsOverLimit() bool { return v.used.Exceeds(v.limit) }
+
+func (v *accountView) IsRaised() bool { return v.raisedBy != 0 && v.used.Exceeds(v.usedBefore) }
+
+func (v *accountView) IsNewlyOverInSnapshot() bool {
+	return v.set.context.Purpose == batch.Snapshot && v.IsLimitLowered() && !v.usedBefore.Exceeds(v.limitBefore) && !v.IsReplaced()
+}
+
+// IsReplaced leaves out a device that had no charge, and so no stale holder.
+func (v *accountView) IsReplaced() bool {
+	changeIndex := v.getCounter().changeIndex
+	return changeIndex != 0 && v.set.counterChanges[changeIndex-1].isReplaced && !v.usedBefore.IsZero()
+}
+
+// IsLimitLowered leaves out a limit that only the action's existing charges exceed.
+func (v *accountView) IsLimitLowered() bool {
+	return v.limitBefore.Exceeds(v.limit) && v.usedBefore.Exceeds(v.limit)
+}
+
+// findUnit returns the unit that the counter states, or else its newest child, as for a cohort without an object.
+func (v *accountView) findUnit() string {
+	target := v.target
+	for range MaxDepth + 1 {
+		if unit, found := v.set.getDefinition(target).Units.Get(v.resource); found {
+			return strings.Clone(unit)
+		}
+		target = v.set.childLinks.GetNewest(v.set.counters.Get(target).children)
+		if target == 0 {
+			break
+		}
+	}
+	if v.GetFamily() == action.FamilyFraction {
+		return action.UnitMicro
+	}
+	return ""
+}
+
+func (v *accountView) formatAmount(amount uint128.Value) string {
+	return action.FormatAmount(amount.ToBigInt(), v.findUnit())
+}
+
+func (v *accountView) FormatUsage() string {
+	return v.formatAmount(v.used) + " of " + v.formatAmount(v.limit)
+}
+
+func (v *accountView) DescribeUsage(evidence *api.Evidence) {
+	evidence.Counter = &api.CounterUsage{Used: json.Number(v.used.ToBigInt().String()), Limit: v.limit.ClampToInt64(), Unit: v.findUnit()}
+	evidence.HolderCount = int(v.set.accounts.Get(v.account).holderCount)
+	v.addLargestHolders(evidence)
+}
+
+// DescribeCharge also lists the holder if it charges only a descendant.
+func (v *accountView) DescribeCharge(evidence *api.Evidence) {
+	if v.raisedBy == 0 {
+		return
+	}
+	raiser := v.set.readHolder(v.raisedBy, &v.set.subject)
+	described := v.describeHolder(raiser, v.raisedCharge)
+	if raiser.getAmount(&action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}, v.resource) == 0 {
+		insertHolder(evidence, described)
+		evidence.HolderCount++
+	}
+	rules.DescribeCharging(evidence, described, v.formatAmount(uint128.New(v.raisedCharge)))
+}
+
+func (v *accountView) DescribeLimitChange(evidence *api.Evidence) {
+	if v.limitBefore == uint128.Max {
+		evidence.Change = "published a first " + v.resource + " limit of " + v.formatAmount(v.limit)
+	} else {
+		evidence.Change = "lowered the " + v.resource + " limit from " + v.formatAmount(v.limitBefore) + " to " + v.formatAmount(v.limit)
+	}
+}

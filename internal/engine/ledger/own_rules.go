@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/ownrules"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/router"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// configureOwnRules replaces the own rules by those of the settings, and reports whether they differ. A
+// batch.Rebuild must then follow.
+func (l *Ledger) configureOwnRules() (isChanged bool) {
+	definitions, measures := l.context.Settings.ListOwnRules(), l.context.Settings.ListMeasures()
+	if l.ownRules.HasDefinitions(definitions, measures) {
+		return false
+	}
+	l.ownRules.Free()
+	l.ownRules = nil
+	l.pipeline.router.SetObserver(nil)
+	if len(definitions)+len(measures) > 0 {
+		l.ownRules = ownrules.New(&l.context, l.cluster, definitions, measures, contents{&l.pipeline})
+		l.pipeline.router.SetObserver(l.ownRules)
+	}
+	return true
+}
+
+// ListUsage returns what each tenant holds under the fleet limits, by config.FleetMeasure.GetID.
+func (l *Ledger) ListUsage() map[string]map[string]int64 { return l.ownRules.ListUsage() }
+
+// forgetRemovedRules frees the indexes of the own rules that the settings lack, once a review has ended their conditions.
+func (l *Ledger) forgetRemovedRules() {
+	l.context.Rules.RemoveOwn(func(rule *rules.Rule) bool {
+		return !slices.ContainsFunc(l.context.Settings.ListOwnRules(), func(own config.OwnRule) bool { return own.Name == rule.Name })
+	})
+}
+
+// contents implements ownrules.Contents.
+type contents struct{ *pipeline }
+
+func getRouterKind(kind rules.ObjectKind) router.ObjectKind {
+	if kind == rules.PodObject {
+		return router.Pod
+	}
+	return router.Claim
+}
+
+func (c contents) ReadIdentity(kind rules.ObjectKind, id string, read *rules.Object) bool {
+	return c.router.GetDirectory().ReadIdentity(getRouterKind(kind), id, read) != 0
+}
+
+func (c contents) Read(kind rules.ObjectKind, key string, read *rules.Object) bool {
+	directory := c.router.GetDirectory()
+	switch kind {
+	case rules.NamespaceObject:
+		index, found := directory.FindNamespace(key)
+		return found && c.router.ReadNamespace(index, read)
+	case rules.NodeObject:
+		index, found := directory.FindNode(key)
+		return found && c.owners.ReadNode(index, read)
+	case rules.PoolObject:
+		index, found := directory.FindPool(key)
+		return found && c.owners.ReadPool(index, read)
+	}
+	handle := directory.ReadIdentity(getRouterKind(kind), key, read)
+	if handle == 0 {
+		return false
+	}
+	if kind == rules.ClaimObject {
+		c.tenants.GetRecords().ReadEntries(handle, read)
+		return true
+	}
+	directory.ReadPlacement(handle, read)
+	c.router.VisitListed(router.Pod, key, func(id string) { read.Names = append(read.Names, id) })
+	return true
+}
+
+func (c contents) VisitAll(kind rules.ObjectKind, visit func(key, namespace string)) {
+	if directory := c.router.GetDirectory(); kind == rules.PodObject || kind == rules.ClaimObject {
+		directory.VisitObjects(getRouterKind(kind), visit)
+	} else {
+		directory.VisitNames(kind, func(name string) { visit(name, "") })
+	}
+}
+
+func (c contents) VisitReferrers(kind rules.ObjectKind, key string, visit func(id string)) {
+	switch directory := c.router.GetDirectory(); kind {
+	case rules.NodeObject:
+		if index, found := directory.FindNode(key); found {
+			c.owners.VisitPods(index, visit)
+		}
+	case rules.PoolObject:
+		if index, found := directory.FindPool(key); found {
+			c.owners.VisitClaims(index, visit)
+		}
+	default:
+		c.router.VisitListed(router.Claim, key, visit)
+	}
+}
+
+func (c contents) FindIndex(kind rules.ObjectKind, name string) (uint32, bool) {
+	if kind == rules.NodeObject {
+		return c.router.GetDirectory().FindNode(name)
+	}
+	return c.router.GetDirectory().FindNamespace(name)
+}
+
+func (c contents) GetPlacement(kind rules.ObjectKind, id, node string) router.Placement {
+	directory := c.router.GetDirectory()
+	nodeIndex, _ := directory.FindNode(node)
+	return directory.GetPlacement(getRouterKind(kind), directory.FindLiveObject(getRouterKind(kind), id), nodeIndex)
+}
+
+func (c contents) GetNamespaceName(index uint32) string {
+	return c.router.GetDirectory().GetNamespaceName(index)
+}
+
+func (c contents) HasObjects(namespace uint32) bool { return c.router.HasObjects(namespace) }
+
+// Flush runs the shards in turn, because starting goroutines would take longer than the few messages since the last call.
+func (c contents) Flush(openAction uint32) {
+	c.sendSegment(openAction)
+	c.applySegment((*pipeline).runStageInTurn)
+}

@@ -1,0 +1,54 @@
+package report
+
+import (
+	"strings"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/offheap"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// DetachEvidence replaces each string of evidence and of tenants that aliases a heap by a copy, in one allocation. Views
+// return such strings, so this must precede both the end of the batch and any output.
+func DetachEvidence(evidence []api.Evidence, tenants []string) {
+	byteCount := 0
+	visitStrings(evidence, tenants, func(text *string) { byteCount += len(*text) })
+	var copies strings.Builder
+	copies.Grow(byteCount)
+	visitStrings(evidence, tenants, func(text *string) {
+		copies.WriteString(*text)
+		*text = copies.String()[copies.Len()-len(*text):]
+	})
+}
+
+// visitStrings visits those that alias a heap.
+func visitStrings(evidence []api.Evidence, tenants []string, visit func(*string)) {
+	regions := offheap.ListRegions()
+	visitAll := func(texts ...*string) {
+		for _, text := range texts {
+			if regions.HasString(*text) {
+				visit(text)
+			}
+		}
+	}
+	visitList := func(texts []string) {
+		for index := range texts {
+			visitAll(&texts[index])
+		}
+	}
+	visitList(tenants)
+	for index := range evidence {
+		current := &evidence[index]
+		fields := rules.ListSubjectFields(&current.Subject)
+		visitAll(fields[:]...)
+		visitAll(&current.Summary, &current.Change, &current.Node)
+		visitList(current.Tenants)
+		if current.Counter != nil {
+			visitAll(&current.Counter.Unit)
+		}
+		for offset := range current.Holders {
+			holder := &current.Holders[offset]
+			visitAll(&holder.Holder, &holder.Pod, &holder.Claim, &holder.Namespace, &holder.Name, &holder.Tenant, &holder.Device)
+		}
+	}
+}

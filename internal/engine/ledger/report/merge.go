@@ -1,0 +1,315 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+	"unsafe"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/invariants"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// Header is what the Tracker needs to know of its ledger to fill an Output.
+type Header struct {
+	Cluster string
+	// Version is that of the last action before the batch.
+	Version int64
+	// IsAttached reports that the ledger has applied an action, in this epoch or an earlier one.
+	IsAttached bool
+}
+
+// step merges the results of one action, or of one rescan or review.
+type step struct {
+	*Tracker
+	output  *Output
+	version int64
+	time    time.Time
+	actor   string
+	// cleared collects the keys for Output.Cleared.
+	cleared []api.ConditionKey
+	// revealed holds the conditions that the step announced without a violation, with their rules.
+	revealed map[rules.ConditionID]ruleIndex
+}
+
+// sourcedEvent is an event with the reporter that holds its subject.
+type sourcedEvent struct {
+	*event
+	reporter *Reporter
+}
+
+func (e sourcedEvent) getEncodedSubject() string {
+	return unsafe.String(unsafe.SliceData(e.reporter.subjects[e.subjectStart:]), e.subjectEnd-e.subjectStart)
+}
+
+// Merge appends the results of the batch to output, and resets the reporters.
+func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
+	var events []sourcedEvent
+	var summaries []*summary
+	var adoptions []uint32
+	for _, reporter := range reporters {
+		for index := range reporter.events {
+			events = append(events, sourcedEvent{&reporter.events[index], reporter})
+		}
+		summaries = append(summaries, reporter.summaries...)
+		adoptions = append(adoptions, reporter.adoptions...)
+	}
+	if len(events) > 0 {
+		defer t.reclaim()
+	}
+	// Within an action, onsets come first and ends last. So a condition that passes from one record to another, even
+	// in another shard, does not end.
+	slices.SortStableFunc(events, func(a, b sourcedEvent) int {
+		return cmp.Or(cmp.Compare(a.actionIndex, b.actionIndex), cmp.Compare(b.delta, a.delta))
+	})
+	slices.SortFunc(summaries, compareSummaries)
+	for len(events) > 0 {
+		actionIndex := events[0].actionIndex
+		current := t.startStep(actionIndex, header, output)
+		for _, next := range takePrefix(&events, func(e sourcedEvent) bool { return e.actionIndex == actionIndex }) {
+			current.applyEvent(next)
+		}
+		current.finishClearing()
+		violations := takePrefix(&summaries, func(s *summary) bool { return s.actionIndex == actionIndex && s.isViolation })
+		if len(violations) > 0 {
+			current.addAlert(t.context.Actions[actionIndex], header, mergeSummaries(violations))
+		}
+		onsets := takePrefix(&summaries, func(s *summary) bool { return s.actionIndex == actionIndex })
+		_, isAdoption := slices.BinarySearch(adoptions, actionIndex)
+		current.addActivation(t.selectCause(isAdoption), current.selectRevealed(mergeSummaries(onsets)))
+	}
+	for _, reporter := range reporters {
+		t.appendUnchecked(reporter.unchecked, output)
+		reporter.reset()
+	}
+}
+
+// appendUnchecked adds those of the actions that have no alert. Only one reporter of a batch has any.
+func (t *Tracker) appendUnchecked(actionIndexes []uint32, output *Output) {
+	for _, index := range actionIndexes {
+		version := t.context.Actions[index].Version
+		if _, hasAlert := slices.BinarySearchFunc(output.Alerts, version, compareAlertVersion); !hasAlert {
+			output.Unchecked = append(output.Unchecked, version)
+		}
+	}
+}
+
+func compareAlertVersion(alert api.Alert, version int64) int {
+	return cmp.Compare(alert.Version, version)
+}
+
+// takePrefix removes and returns the leading elements for which isTaken is true.
+func takePrefix[E any](elements *[]E, isTaken func(E) bool) []E {
+	count := 0
+	for count < len(*elements) && isTaken((*elements)[count]) {
+		count++
+	}
+	prefix := (*elements)[:count]
+	*elements = (*elements)[count:]
+	return prefix
+}
+
+// mergeSummaries returns one summary for each rule of the sorted ones.
+func mergeSummaries(sorted []*summary) []*summary {
+	merged := sorted[:0]
+	for _, next := range sorted {
+		if len(merged) > 0 && merged[len(merged)-1].rule == next.rule {
+			merged[len(merged)-1].merge(next)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+func (t *Tracker) startStep(actionIndex uint32, header Header, output *Output) step {
+	started := step{Tracker: t, output: output, version: header.Version}
+	if len(t.context.Actions) > 0 {
+		source := t.context.Actions[actionIndex]
+		started.version = source.Version
+		started.actor = source.Actor
+		if source.Time != 0 {
+			started.time = time.Unix(0, source.Time).UTC()
+		}
+	}
+	return started
+}
+
+func (t *Tracker) selectCause(isAdoption bool) Cause {
+	switch {
+	case t.context.Purpose == batch.Snapshot:
+		return CauseSnapshot
+	case isAdoption:
+		return CauseAdoption
+	default:
+		return CauseAction
+	}
+}
+
+func (s *step) applyEvent(next sourcedEvent) {
+	handle := s.find(next.id)
+	switch {
+	case next.delta < 0:
+		invariants.Assert(handle != 0 && s.getCondition(handle).recordCount > 0, "a condition ends that is not active")
+		s.getCondition(handle).recordCount--
+		if s.getCondition(handle).recordCount == 0 {
+			s.endCondition(handle)
+		}
+	case handle != 0:
+		s.getCondition(handle).recordCount += int32(next.delta)
+		s.raiseStatus(handle, next)
+	case next.delta > 0:
+		s.insert(next.id, condition{rule: next.rule, cause: next.cause, status: next.status, recordCount: 1}, next.getEncodedSubject(), s.actor)
+		if next.status == announced {
+			store.Put(&s.revealed, next.id, next.rule)
+		}
+	}
+}
+
+// raiseStatus applies an event to a condition that is active already.
+func (s *step) raiseStatus(handle store.Handle, next sourcedEvent) {
+	header := *s.getCondition(handle)
+	isViolation := next.delta == 0
+	if isViolation && next.status == announced {
+		delete(s.revealed, next.id)
+	}
+	// A stored condition keeps its status when a Rebuild finds it again.
+	if next.status <= header.status || s.context.Purpose == batch.Rebuild {
+		return
+	}
+	if !isViolation && next.status == announced {
+		store.Put(&s.revealed, next.id, next.rule)
+	}
+	header.status = next.status
+	header.cause = next.cause
+	s.update(handle, header, next.getEncodedSubject(), s.actor)
+}
+
+func (s *step) endCondition(handle store.Handle) {
+	id := s.getID(handle)
+	if s.getCondition(handle).status == named {
+		s.cleared = append(s.cleared, id.FormatKey())
+	}
+	delete(s.revealed, id)
+	s.remove(handle)
+}
+
+// finishClearing ends the groups without an announced condition, and appends all cleared keys to the output.
+func (s *step) finishClearing() {
+	for index := range s.byRule {
+		if conditions := &s.byRule[index]; conditions.isGroupNamed && conditions.countAnnounced() == 0 {
+			conditions.isGroupNamed = false
+			s.cleared = append(s.cleared, getGroupID(s.getRule(ruleIndex(index))).FormatKey())
+		}
+	}
+	slices.Sort(s.cleared)
+	for _, key := range s.cleared {
+		s.output.Cleared = append(s.output.Cleared, Cleared{Version: s.version, Time: s.time, Key: key})
+	}
+}
+
+// selectRevealed reduces summaries of onsets to the conditions that were not announced before.
+func (s *step) selectRevealed(summaries []*summary) []*summary {
+	if len(summaries) == 0 {
+		return nil
+	}
+	counts := map[ruleIndex]int{}
+	for _, rule := range s.revealed {
+		counts[rule]++
+	}
+	for _, current := range summaries {
+		current.counts = []conditionCount{{current.rule, counts[getRuleIndex(current.rule)]}}
+		current.evidence = slices.DeleteFunc(current.evidence, func(evidence api.Evidence) bool {
+			_, isRevealed := s.revealed[rules.NewConditionID(current.rule, evidence.Subject)]
+			return !isRevealed
+		})
+	}
+	return slices.DeleteFunc(summaries, func(current *summary) bool { return current.counts[0].count == 0 })
+}
+
+// combineSummaries names the conditions of summaries. It returns them as the fields that an Activation shares with an
+// alert, and the summary of the first of the most severe.
+func (s *step) combineSummaries(summaries []*summary) (combined Activation, text string) {
+	summaryIndex := -1
+	for _, current := range summaries {
+		severity := s.context.Settings.GetSeverity(current.rule)
+		if combined.Severity == "" || severity == api.SeverityCritical && combined.Severity != severity {
+			combined.Severity = severity
+			if len(current.evidence) > 0 {
+				summaryIndex = len(combined.Evidence)
+			}
+		}
+		for index := range current.evidence {
+			evidence := &current.evidence[index]
+			evidence.Condition = s.nameCondition(rules.NewConditionID(current.rule, evidence.Subject))
+			current.addCount(current.rule.GetConditionRule(&evidence.Subject), -1)
+			current.tenants = append(current.tenants, evidence.Tenants...)
+		}
+		combined.Evidence = appendOrTake(combined.Evidence, current.evidence)
+		combined.Tenants = appendOrTake(combined.Tenants, current.tenants)
+		slices.SortFunc(current.counts, func(a, b conditionCount) int { return cmp.Compare(a.rule.Name, b.rule.Name) })
+		for _, omitted := range current.counts {
+			if omitted.count > 0 {
+				combined.OmittedEvidence = append(combined.OmittedEvidence,
+					api.OmittedEvidence{Rule: current.rule.Name, Count: omitted.count, Condition: s.nameGroup(omitted.rule)})
+			}
+		}
+	}
+	combined.Tenants = limitTenants(combined.Tenants)
+	DetachEvidence(combined.Evidence, combined.Tenants)
+	if summaryIndex >= 0 {
+		text = combined.Evidence[summaryIndex].Summary
+	}
+	return combined, text
+}
+
+// appendOrTake is append, but returns tail itself instead of copying it to an empty head.
+func appendOrTake[E any](head, tail []E) []E {
+	if len(head) == 0 && len(tail) > 0 {
+		return tail
+	}
+	return append(head, tail...)
+}
+
+func (s *step) addAlert(source *action.Action, header Header, violations []*summary) {
+	combined, text := s.combineSummaries(violations)
+	alert := api.Alert{
+		ID:              action.FormatID(header.Cluster, source.Version),
+		Cluster:         header.Cluster,
+		Version:         source.Version,
+		Severity:        combined.Severity,
+		Summary:         text,
+		Time:            s.time,
+		Actor:           strings.Clone(source.Actor),
+		ActorInferred:   source.ActorInferred,
+		Tenant:          strings.Clone(source.Tenant),
+		Kind:            source.Body.Kind().String(),
+		FirstSnapshot:   s.context.Purpose == batch.Snapshot && !header.IsAttached,
+		Evidence:        combined.Evidence,
+		OmittedEvidence: combined.OmittedEvidence,
+		Tenants:         combined.Tenants,
+	}
+	for _, violated := range violations {
+		alert.Rules = append(alert.Rules, violated.rule.Name)
+	}
+	for _, omitted := range alert.OmittedEvidence {
+		alert.OmittedEvidenceCount += omitted.Count
+	}
+	s.output.Alerts = append(s.output.Alerts, alert)
+}
+
+func (s *step) addActivation(cause Cause, onsets []*summary) {
+	if len(onsets) == 0 {
+		return
+	}
+	activation, _ := s.combineSummaries(onsets)
+	activation.Version = s.version
+	activation.Time = s.time
+	activation.Cause = cause
+	s.output.Activations = append(s.output.Activations, activation)
+}

@@ -1,0 +1,278 @@
+// Package report turns what the stages of a ledger observe into alerts and conditions.
+//
+// Each worker has a Reporter, which evaluates rules and collects the results of a batch. The ledger's one Tracker then
+// merges them in version order. No result depends on how the subjects were spread over the workers.
+package report
+
+import (
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// Reporter collects the results of one worker.
+type Reporter struct {
+	// Context is nil between batches.
+	*batch.Context
+	// ActionIndex is the current action. Only StartAction changes it.
+	ActionIndex uint32
+	// summaries is in version order. Those from firstOpenSummary on belong to the current action.
+	summaries        []*summary
+	firstOpenSummary int
+	// counted holds the violations of the current action, because several records can have one subject.
+	counted map[countedViolation]struct{}
+	// events is in version order, and subjects holds their encoded subjects.
+	events   []event
+	subjects []byte
+	// adoptions lists the actions that adopted a namespace.
+	adoptions []uint32
+	// unchecked lists the actions for which a rule could not be evaluated.
+	unchecked []uint32
+	// exceptionCount is the number of violations that matched an exception.
+	exceptionCount int
+}
+
+type countedViolation struct {
+	rule ruleIndex
+	id   rules.ConditionID
+}
+
+// ruleIndex is rules.Rule.GetIndex in a record without pointers.
+type ruleIndex uint16
+
+func getRuleIndex(rule *rules.Rule) ruleIndex { return ruleIndex(rule.GetIndex()) }
+
+// event tells the Tracker about one condition.
+type event struct {
+	id          rules.ConditionID
+	actionIndex uint32
+	// rule is that of the condition, and cause the one whose settings decide whether it is announced.
+	rule, cause ruleIndex
+	// delta is 1 if a record entered the condition, -1 if one left it, and 0 for a violation.
+	delta  int8
+	status status
+	// The subject is Reporter.subjects[subjectStart:subjectEnd], unless delta is -1.
+	subjectStart, subjectEnd int
+}
+
+// StartAction makes the action at index the current one. The previous one must not be evaluated any further.
+func (r *Reporter) StartAction(index uint32) {
+	r.ActionIndex = index
+	if r.firstOpenSummary != len(r.summaries) {
+		r.firstOpenSummary = len(r.summaries)
+		store.Empty(&r.counted)
+	}
+}
+
+// GetAction returns the current action.
+func (r *Reporter) GetAction() *action.Action { return r.Actions[r.ActionIndex] }
+
+// GetCurrentStamp returns the stamp of the current action.
+func (r *Reporter) GetCurrentStamp() batch.Stamp { return r.GetStamp(r.ActionIndex) }
+
+// MarkAdoption records that the current action adopts a namespace.
+func (r *Reporter) MarkAdoption() { r.adoptions = append(r.adoptions, r.ActionIndex) }
+
+// IsAdoption reports whether MarkAdoption has been called for the current action.
+func (r *Reporter) IsAdoption() bool { return isLast(r.adoptions, r.ActionIndex) }
+
+func isLast(indexes []uint32, index uint32) bool {
+	return len(indexes) > 0 && indexes[len(indexes)-1] == index
+}
+
+// MarkUnchecked records that rule could not be evaluated for the subject of view. The current action is then not safe,
+// unless a violation would have been left out of its verdict.
+func (r *Reporter) MarkUnchecked(rule *rules.Rule, view rules.View) {
+	if len(r.Actions) == 0 || isLast(r.unchecked, r.ActionIndex) {
+		return
+	}
+	if subject := getSubject(rule, view); r.selectStatus(rule, &subject) == announced {
+		r.unchecked = append(r.unchecked, r.ActionIndex)
+	}
+}
+
+// CountExceptions returns a number that rises with each violation that matches an exception.
+func (r *Reporter) CountExceptions() int { return r.exceptionCount }
+
+// reset drops the results of the batch.
+func (r *Reporter) reset() {
+	r.ActionIndex = 0
+	if len(r.events)+len(r.adoptions)+len(r.unchecked) == 0 {
+		return
+	}
+	clear(r.summaries)
+	store.Truncate(&r.summaries)
+	store.Truncate(&r.events)
+	store.Truncate(&r.subjects)
+	store.Truncate(&r.adoptions)
+	store.Truncate(&r.unchecked)
+	store.Empty(&r.counted)
+	r.firstOpenSummary = 0
+}
+
+// Evaluate evaluates checks on a subject, and updates the mask that its stage keeps for it. The stage calls it at the
+// end of each action that may have changed the result of a check. Several records may have the same subject, if one
+// worker serves them all: the condition then lasts until the last of them leaves it.
+func Evaluate[V rules.View](r *Reporter, checks rules.Checks[V], view V, mask *rules.Mask) {
+	before := *mask
+	switch r.Purpose {
+	case batch.Restore:
+		return
+	case batch.Rebuild:
+		before = 0
+	}
+	var after, blamed rules.Mask
+	for index := range checks {
+		check := &checks[index]
+		holds := check.Holds != nil && check.Holds(view)
+		if holds {
+			after |= check.Bit
+		}
+		if (holds || check.Occurs != nil) && isViolated(r, check, view, before) {
+			blamed |= reportViolation(r, checks, check, view)
+		}
+	}
+	*mask = after
+	if after == before {
+		return
+	}
+	Remove(r, checks, view, before&^after)
+	for index := range checks {
+		if check := &checks[index]; check.Bit&after&^before != 0 {
+			reportOnset(r, check, view, check.Bit&blamed != 0)
+		}
+	}
+}
+
+// Remove ends the conditions in mask. A stage calls it when it removes a subject, while view can still identify it.
+func Remove[V rules.View](r *Reporter, checks rules.Checks[V], view V, mask rules.Mask) {
+	for index := 0; mask != 0 && index < len(checks); index++ {
+		if check := &checks[index]; check.Bit&mask != 0 {
+			id := rules.NewConditionID(check.Rule, getSubject(check.Rule, view))
+			r.events = append(r.events, event{id: id, actionIndex: r.ActionIndex, rule: getRuleIndex(check.Rule), delta: -1})
+		}
+	}
+}
+
+func getSubject(rule *rules.Rule, view rules.View) api.Subject {
+	return rules.SelectFields(view.GetSubject(), rule.SubjectFields)
+}
+
+// isViolated requires that the check has Occurs, or that its condition holds.
+func isViolated[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, before rules.Mask) bool {
+	switch isSnapshot := r.Purpose == batch.Snapshot; {
+	case r.Purpose != batch.Actions && !isSnapshot, check.Rule.Kind == rules.FindingOnly:
+		return false
+	case isSnapshot && check.InSnapshots == rules.SnapshotNever:
+		return false
+	case isSnapshot && check.InSnapshots == rules.SnapshotIfNew:
+		return before&check.Bit == 0 && isNewInSnapshot(r, check, view)
+	case check.Occurs != nil:
+		return check.Occurs(view)
+	case check.IsCaused != nil:
+		return check.IsCaused(view)
+	default:
+		return before&check.Bit == 0
+	}
+}
+
+func isNewInSnapshot[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V) bool {
+	if check.Holds == nil || !check.Holds(view) || check.IsExpected != nil && check.IsExpected(view) {
+		return false
+	}
+	if check.SnapshotFields == nil {
+		return true
+	}
+	_, wasActive := r.SnapshotSubjects[rules.NewConditionID(check.Rule, rules.SelectFields(view.GetSubject(), check.SnapshotFields))]
+	return !wasActive
+}
+
+// reportViolation returns the bit of the condition that the violation accounts for.
+func reportViolation[V rules.View](r *Reporter, checks rules.Checks[V], check *rules.BoundCheck[V], view V) rules.Mask {
+	subject := getSubject(check.Rule, view)
+	conditionRule := check.Rule.GetConditionRule(&subject)
+	added := event{id: rules.NewConditionID(conditionRule, subject), rule: getRuleIndex(conditionRule), cause: getRuleIndex(check.Rule)}
+	added.status = r.selectStatus(check.Rule, &subject)
+	r.addEvent(added, &subject)
+
+	violation := countedViolation{added.cause, added.id}
+	if _, isCounted := r.counted[violation]; added.status == announced && !isCounted {
+		store.Put(&r.counted, violation, struct{}{})
+		if evidence := r.ensureSummary(check.Rule, true).addSubject(subject, view); evidence != nil {
+			describe := check.DescribeViolation
+			if describe == nil {
+				describe = check.Describe
+			}
+			describe(view, evidence)
+			r.finishViolation(evidence)
+		}
+	}
+	if condition := checks.FindCondition(conditionRule); condition != nil {
+		return condition.Bit
+	}
+	return 0
+}
+
+// reportOnset reports that a subject entered the condition of check. isBlamed says that a violation accounts for it.
+func reportOnset[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, isBlamed bool) {
+	subject, index := getSubject(check.Rule, view), getRuleIndex(check.Rule)
+	added := event{id: rules.NewConditionID(check.Rule, subject), rule: index, cause: index, delta: 1}
+	switch {
+	case isBlamed || check.Rule.Kind == rules.FindingOnly || check.IsExpected != nil && check.IsExpected(view):
+		added.status = silent
+	case r.Purpose == batch.Rescan || r.Purpose == batch.Rebuild:
+		added.status = suppressed // until the Tracker's review
+	default:
+		added.status = r.selectStatus(check.Rule, &subject)
+	}
+	r.addEvent(added, &subject)
+	if added.status != announced {
+		return
+	}
+	if evidence := r.ensureSummary(check.Rule, false).addSubject(subject, view); evidence != nil {
+		check.Describe(view, evidence)
+		finishCondition(evidence)
+	}
+}
+
+func (r *Reporter) selectStatus(rule *rules.Rule, subject *api.Subject) status {
+	if !r.Settings.IsEvaluated(rule) {
+		return suppressed
+	}
+	if r.Settings.MatchesException(rule, subject, r.GetAction().Actor, r.Now) {
+		r.exceptionCount++
+		return suppressed
+	}
+	return announced
+}
+
+func (r *Reporter) addEvent(added event, subject *api.Subject) {
+	added.actionIndex = r.ActionIndex
+	added.subjectStart = len(r.subjects)
+	r.subjects = appendSubject(r.subjects, subject)
+	added.subjectEnd = len(r.subjects)
+	r.events = append(r.events, added)
+}
+
+func (r *Reporter) ensureSummary(rule *rules.Rule, isViolation bool) *summary {
+	open := r.summaries[r.firstOpenSummary:]
+	if index := slices.IndexFunc(open, func(s *summary) bool { return s.rule == rule && s.isViolation == isViolation }); index >= 0 {
+		return open[index]
+	}
+	added := &summary{actionIndex: r.ActionIndex, rule: rule, isViolation: isViolation}
+	r.summaries = append(r.summaries, added)
+	return added
+}
+
+func (r *Reporter) finishViolation(evidence *api.Evidence) {
+	if r.Purpose == batch.Snapshot {
+		evidence.Change = "sent a snapshot with this state"
+	} else if evidence.Change == "" {
+		evidence.Change = describeBody(r.GetAction().Body)
+	}
+	collectTenants(evidence)
+}

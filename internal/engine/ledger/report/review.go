@@ -1,0 +1,96 @@
+package report
+
+import (
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// StartRebuild prepares for a batch.Rebuild, whose onsets count the records of each condition anew.
+func (t *Tracker) StartRebuild() {
+	for _, record := range t.conditions.All() {
+		record.Header.recordCount = 0
+	}
+}
+
+// Review brings the conditions in line with the settings and the clock, after one of them changed or after a rescan.
+// It announces those that are no longer suppressed, and ends those that a Rebuild did not find. A condition whose rule
+// is switched off is reported as cleared, and is suppressed from then on. version is that of the last action.
+func (t *Tracker) Review(cause Cause, version int64, output *Output) {
+	current := step{Tracker: t, output: output, version: version}
+	var pending []store.Handle
+	for handle, record := range t.conditions.All() {
+		switch header := &record.Header; {
+		case header.recordCount == 0:
+			current.endCondition(handle)
+		case header.status == suppressed:
+			pending = append(pending, handle)
+		case header.status >= announced && t.context.Settings.IsOff(t.getRule(header.cause)):
+			pending = append(pending, handle)
+		}
+	}
+	// Changing a status adds a record, so the arena is scanned first.
+	summaries := make([]*summary, len(t.byRule))
+	for _, handle := range pending {
+		if header := *t.getCondition(handle); header.status != suppressed {
+			current.suppress(handle)
+		} else if !t.isSuppressed(handle) {
+			if summaries[header.rule] == nil {
+				summaries[header.rule] = &summary{rule: t.getRule(header.rule)}
+			}
+			t.announce(handle, summaries[header.rule])
+		}
+	}
+	current.finishClearing()
+	var onsets []*summary
+	for _, rule := range t.context.Rules.List() {
+		if onset := summaries[rule.GetIndex()]; onset != nil {
+			onsets = append(onsets, onset)
+		}
+	}
+	current.addActivation(cause, onsets)
+	t.reclaim()
+}
+
+func (s *step) suppress(handle store.Handle) {
+	if s.getCondition(handle).status == named {
+		s.cleared = append(s.cleared, s.getID(handle).FormatKey())
+	}
+	s.setStatus(handle, suppressed)
+}
+
+// isSuppressed reports whether the settings of its own rule, or of the violated one, still hold back a condition.
+func (t *Tracker) isSuppressed(handle store.Handle) bool {
+	record, settings := t.conditions.Get(handle), t.context.Settings
+	rule, cause := t.getRule(record.Header.rule), t.getRule(record.Header.cause)
+	if !settings.IsEvaluated(rule) || !settings.IsEvaluated(cause) {
+		return true
+	}
+	encoded, actor := splitValue(record)
+	subject := decodeSubject(encoded)
+	return settings.MatchesException(cause, &subject, actor, t.context.Now) || settings.MatchesException(rule, &subject, actor, t.context.Now)
+}
+
+func (t *Tracker) announce(handle store.Handle, onsets *summary) {
+	t.finder(&Query{Rule: onsets.rule, Subject: decodeSubject(t.getEncodedSubject(handle)), onsets: onsets})
+	t.setStatus(handle, announced)
+}
+
+// AnnounceAll makes every condition of a rule that is not off count as reported, whatever its history. The first of each
+// rule are named, and so is its group.
+func (t *Tracker) AnnounceAll() {
+	for _, rule := range t.context.Rules.List() {
+		for rank, handle := range t.listHandles(getRuleIndex(rule)) {
+			switch {
+			case rule.Kind == rules.FindingOnly:
+			case t.context.Settings.IsOff(rule):
+				t.setStatus(handle, suppressed)
+			case rank < MaxNamedConditions:
+				t.setStatus(handle, named)
+			default:
+				t.setStatus(handle, announced)
+			}
+		}
+		t.nameGroup(rule)
+	}
+	t.reclaim()
+}

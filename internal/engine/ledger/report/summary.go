@@ -1,0 +1,171 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// maxSubjectsPerRule bounds the evidence of one rule in an alert or activation.
+const maxSubjectsPerRule = 4
+
+// summary holds the subjects that violated one rule in one action, or that entered its condition without a violation.
+// Each worker keeps the first maxSubjectsPerRule, so the first of their union are the same at any shard count.
+type summary struct {
+	actionIndex uint32
+	rule        *rules.Rule
+	isViolation bool
+	// evidence is sorted by subject.
+	evidence []api.Evidence
+	// counts has the number of all subjects, by the rule of their condition.
+	counts  []conditionCount
+	tenants []string
+}
+
+type conditionCount struct {
+	rule  *rules.Rule
+	count int
+}
+
+func (s *summary) addCount(conditionRule *rules.Rule, count int) {
+	index := slices.IndexFunc(s.counts, func(c conditionCount) bool { return c.rule == conditionRule })
+	if index < 0 {
+		index = len(s.counts)
+		s.counts = append(s.counts, conditionCount{rule: conditionRule})
+	}
+	s.counts[index].count += count
+}
+
+// addSubject counts a subject. If it is among the first, addSubject returns its evidence for the caller to complete.
+func (s *summary) addSubject(subject api.Subject, view rules.View) *api.Evidence {
+	s.addCount(s.rule.GetConditionRule(&subject), 1)
+	s.tenants = view.AppendTenants(append(s.tenants, subject.Tenant))
+	if len(s.tenants) > 4*api.MaxAlertTenants {
+		s.tenants = limitTenants(s.tenants)
+	}
+	return s.insertEvidence(newEvidence(s.rule, subject))
+}
+
+func newEvidence(rule *rules.Rule, subject api.Subject) api.Evidence {
+	return api.Evidence{Rule: rule.Name, Subject: subject, Node: subject.Node}
+}
+
+// insertEvidence returns the stored evidence, or nil if its subject is present or not among the first.
+func (s *summary) insertEvidence(evidence api.Evidence) *api.Evidence {
+	index := 0
+	for ; index < len(s.evidence); index++ {
+		if order := rules.CompareSubjects(&evidence.Subject, &s.evidence[index].Subject); order == 0 {
+			return nil
+		} else if order < 0 {
+			break
+		}
+	}
+	if index == maxSubjectsPerRule {
+		return nil
+	}
+	s.evidence = slices.Insert(s.evidence[:min(len(s.evidence), maxSubjectsPerRule-1)], index, evidence)
+	return &s.evidence[index]
+}
+
+// merge adds another worker's summary of the same action and rule.
+func (s *summary) merge(other *summary) {
+	for _, evidence := range other.evidence {
+		s.insertEvidence(evidence)
+	}
+	for _, counted := range other.counts {
+		s.addCount(counted.rule, counted.count)
+	}
+	s.tenants = append(s.tenants, other.tenants...)
+}
+
+// compareSummaries orders by action, then violations first, then by rule.
+func compareSummaries(a, b *summary) int {
+	if a.actionIndex == b.actionIndex && a.isViolation != b.isViolation {
+		if a.isViolation {
+			return -1
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(a.actionIndex, b.actionIndex), cmp.Compare(a.rule.Name, b.rule.Name))
+}
+
+// maxInsertedNames is the length of an unsorted end up to which sortDistinct inserts its names one by one.
+const maxInsertedNames = 8
+
+// sortDistinct is slices.Sort and slices.Compact. Most lists are the sorted tenants of a counter, and then a few more.
+func sortDistinct(names []string) []string {
+	sorted := names[:0]
+	for index, name := range names {
+		if len(sorted) == 0 || sorted[len(sorted)-1] < name {
+			sorted = append(sorted, name)
+		} else if position, found := slices.BinarySearch(sorted, name); !found {
+			if len(names)-index > maxInsertedNames && len(sorted) > maxInsertedNames {
+				sorted = append(sorted, names[index:]...)
+				slices.Sort(sorted)
+				return slices.Compact(sorted)
+			}
+			sorted = slices.Insert(sorted, position, name)
+		}
+	}
+	return sorted
+}
+
+// sortTenants returns the distinct non-empty names in order, or nil. It reuses their memory.
+func sortTenants(names []string) []string {
+	names = sortDistinct(names)
+	if len(names) > 0 && names[0] == "" {
+		names = names[1:]
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return names
+}
+
+func limitTenants(names []string) []string {
+	names = sortTenants(names)
+	return names[:min(len(names), api.MaxAlertTenants)]
+}
+
+// collectTenants adds the tenants of the subject and the holders to Evidence.Tenants.
+func collectTenants(evidence *api.Evidence) {
+	tenants := append(slices.Grow(evidence.Tenants, len(evidence.Holders)+1), evidence.Subject.Tenant)
+	for index := range evidence.Holders {
+		tenants = append(tenants, evidence.Holders[index].Tenant)
+	}
+	evidence.Tenants = sortTenants(tenants)
+}
+
+// finishCondition completes evidence for which no action is to blame.
+func finishCondition(evidence *api.Evidence) {
+	evidence.Change = ""
+	collectTenants(evidence)
+}
+
+// describeBody is the Change of a violation whose rule states none.
+func describeBody(body action.Body) string {
+	switch body := body.(type) {
+	case *action.Bind:
+		return "bound " + body.Namespace + "/" + cmp.Or(body.Name, body.Pod) + " to " + body.Node
+	case *action.PutNamespace:
+		return "set the owner and labels of namespace " + body.Name + ", " + rules.FormatTenant(body.Tenant)
+	case *action.PutPolicy:
+		return "wrote policy " + body.Namespace + "/" + body.Name
+	case *action.DeletePolicy:
+		return "deleted policy " + body.Namespace + "/" + body.Name
+	case *action.PutNode:
+		return "published node " + body.Name
+	case *action.PutRoleBinding:
+		return "wrote role binding " + body.Name
+	case *action.Transaction:
+		if body.Parts == 1 && len(body.Changes) == 1 {
+			return describeBody(body.Changes[0])
+		}
+		return "committed a transaction"
+	default:
+		return "committed " + body.Kind().String()
+	}
+}

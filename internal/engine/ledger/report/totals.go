@@ -1,0 +1,48 @@
+package report
+
+import (
+	"reflect"
+
+	"github.com/to-harbor/plimsoll/internal/base/invariants"
+)
+
+// totals is what follows from all conditions and the settings. Computing it reads a few cache lines for each rule.
+type totals struct {
+	byteCount     int64
+	findingCounts []FindingCount
+}
+
+func (t *Tracker) computeTotals() *totals {
+	computed := new(totals)
+	for index := range t.byRule {
+		if t.byRule[index].byteCount != 0 && !t.context.Settings.IsFuture(t.getRule(ruleIndex(index))) {
+			computed.byteCount += t.byRule[index].byteCount
+		}
+	}
+	for _, rule := range t.context.Rules.List() {
+		if conditions := &t.byRule[rule.GetIndex()]; t.hasFindings(rule) {
+			computed.findingCounts = append(computed.findingCounts, FindingCount{
+				Rule: rule.Name, Severity: t.context.Settings.GetSeverity(rule), Count: conditions.count(), ExceptedCount: conditions.statusCounts[suppressed],
+			})
+		}
+	}
+	return computed
+}
+
+func (t *Tracker) getTotals() *totals {
+	if t.totals == nil {
+		t.totals = t.computeTotals()
+	} else if invariants.Enabled {
+		invariants.Assert(reflect.DeepEqual(t.totals, t.computeTotals()), "the totals of the conditions are stale")
+	}
+	return t.totals
+}
+
+// ObserveSettings must follow a change of batch.Context.Settings, or of their coverage.
+func (t *Tracker) ObserveSettings() { t.totals = nil }
+
+// CountBytes returns the size of the conditions of the rules that every node of the cell has.
+func (t *Tracker) CountBytes() int64 { return t.getTotals().byteCount }
+
+// CountFindings returns a count for each rule that has findings, sorted by rule. The caller must not modify them.
+func (t *Tracker) CountFindings() []FindingCount { return t.getTotals().findingCounts }

@@ -1,0 +1,311 @@
+// Package router is the first stage of a ledger. It resolves names and decides which tenant an object belongs to, so it
+// holds the namespaces, the policies, the pods, the index of live claims and the claims that pods list. It evaluates the rules
+// that need only those, and sends everything else to the later stages.
+package router
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/cpu"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/exposure"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/trackers"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// Shards is what the router needs of the later stages.
+type Shards interface {
+	// Wait returns when they have applied what was sent to them.
+	Wait()
+	// Flush applies the queued messages. The action at openAction continues afterwards.
+	Flush(openAction uint32)
+	// StartFlush is Flush, but may return before they are applied.
+	StartFlush(openAction uint32)
+}
+
+// Workspace holds the buffers of one batch. It keeps nothing of a ledger between batches.
+type Workspace struct {
+	// Segment receives the messages for the later stages.
+	Segment  batch.Segment
+	Reporter report.Reporter
+	resolver resolver
+	// window holds the changes that have been queued and not routed.
+	window     [batch.WindowSize]lookup
+	windowSize int
+	// The current action has touched these.
+	namespaceChanges []namespaceChange
+	touchedPolicies  []uint32
+	touchedListings  []store.Handle
+	releases         []release
+	// These are filled only by a transaction. movedPods holds the pods that it has put on their node.
+	movedPods       map[store.Handle]struct{}
+	addedObjects    map[objectRef]struct{}
+	allocatedClaims []store.Handle
+	// adoptingTenants holds the tenants that the current action has given an adoptable namespace.
+	adoptingTenants map[string]struct{}
+	// These are buffers of single functions.
+	listedClaims         []store.Handle
+	prefetchedNamespaces []uint32
+	prefetchedListings   []store.Handle
+	packer               amount.Packer
+	podValue             []byte
+	textBuffer           textBuffer
+	writer               records.Writer
+	views                views
+}
+
+// views are reused, so that evaluating a subject does not allocate.
+type views struct {
+	listing   listingView
+	namespace namespaceView
+	policy    policyView
+}
+
+// Router is the state of the stage.
+type Router struct {
+	// The padding keeps what the shards read out of the cache lines that the router writes for each action.
+	directory Directory
+	_         cpu.CacheLinePad
+	listings  store.Arena[listing]
+	policies  store.Slab[policy]
+	exposure  *exposure.Index
+	// policyVisitor is visitPolicy, bound once so that a round does not allocate.
+	policyVisitor exposure.Visitor
+	trackers      *trackers.Set
+	// observer is nil unless the cluster has own rules.
+	observer Observer
+	// foreignObjects holds the live pods and claims that have been written on behalf of a tenant that did not own them.
+	foreignObjects map[objectRef]rules.Mask
+	// releasedClaims holds the claims that were released while a pod listed them, and that one still lists.
+	releasedClaims map[store.Handle]rules.Mask
+	orphans        orphanIndex
+	// idleNamespaces and idleTenants list the rows that the batch may have left without a use.
+	idleNamespaces, idleTenants []uint32
+	// byteCount is the size of the names and definitions.
+	byteCount int64
+
+	context *batch.Context
+	shards  Shards
+	// work is nil between batches.
+	work *Workspace
+	// current is the change that is being routed, and nextOrdinal the ordinal of its action's next message.
+	current     action.Body
+	flags       batch.Flags
+	nextOrdinal uint32
+	stamp       batch.Stamp
+}
+
+// New returns an empty router.
+func New(context *batch.Context, shards Shards) *Router {
+	r := &Router{context: context, shards: shards, exposure: exposure.NewIndex(context.Heap, rules.MaxNamedTenants+1)}
+	r.policyVisitor = r.visitPolicy
+	r.trackers = trackers.New(context, trackerHost{r})
+	r.directory.tenants.Ensure(context.Heap, "") // the first row is NoTenant
+	r.directory.tenantNames = []string{NoTenant: ""}
+	for kind := range r.directory.objects {
+		r.directory.objects[kind].Heap = context.Heap
+		r.directory.objects[kind].BeforeGrowth = shards.Wait
+	}
+	r.listings.Heap = context.Heap
+	return r
+}
+
+// GetDirectory returns what the later stages may read.
+func (r *Router) GetDirectory() *Directory { return &r.directory }
+
+// Attach gives the router the workspace of a batch.
+func (r *Router) Attach(work *Workspace) {
+	r.work = work
+	work.Reporter.Context = r.context
+	work.resolver.directory = &r.directory
+}
+
+// Detach drops the references between the router and its workspace.
+func (r *Router) Detach() {
+	r.work.Reporter.Context = nil
+	r.work.resolver.directory = nil
+	r.work.views = views{}
+	r.work = nil
+	r.current = nil
+}
+
+// RouteActions routes the whole actions Actions[first:end] of the batch, none of which is a snapshot.
+func (r *Router) RouteActions(first, end int) {
+	for index := first; index < end; index++ {
+		next := r.context.Actions[index]
+		store.PrefetchName(&r.work.resolver.prefetcher, next.Tenant)
+		transaction, isTransaction := next.Body.(*action.Transaction)
+		if !isTransaction {
+			r.queueChange(next.Body, uint32(index), startsAction|endsAction)
+			continue
+		}
+		r.queueChange(transaction, uint32(index), startsAction)
+		var joiner action.PoolJoiner
+		queue := func(change action.Body) { r.queueChange(change, uint32(index), 0) }
+		for _, change := range transaction.Changes {
+			joiner.Add(change, queue)
+		}
+		joiner.Flush(queue)
+		r.queueChange(transaction, uint32(index), endsAction)
+	}
+	r.RouteQueued()
+}
+
+// StartAction starts the only action of the batch, a snapshot or transaction whose changes come one by one.
+func (r *Router) StartAction() {
+	r.queueChange(r.context.Actions[0].Body, 0, startsAction)
+	r.RouteQueued()
+}
+
+// QueueChange queues a change of that action. RouteQueued must precede any other call.
+func (r *Router) QueueChange(change action.Body) { r.queueChange(change, 0, 0) }
+
+// FinishAction ends that action.
+func (r *Router) FinishAction() {
+	r.queueChange(r.context.Actions[0].Body, 0, endsAction)
+	r.RouteQueued()
+}
+
+func (r *Router) queueChange(body action.Body, actionIndex uint32, role role) {
+	queued := &r.work.window[r.work.windowSize]
+	queued.body = body
+	queued.actionIndex = actionIndex
+	queued.role = role
+	r.work.windowSize++
+	if r.work.windowSize == len(r.work.window) {
+		r.RouteQueued()
+	}
+}
+
+// RouteQueued routes the queued changes.
+func (r *Router) RouteQueued() {
+	window := r.work.window[:r.work.windowSize]
+	r.work.resolver.resolveWindow(window)
+	r.prefetchReferences(&r.work.resolver.prefetcher, window)
+	for index := range window {
+		next := &window[index]
+		if next.role&startsAction != 0 {
+			r.startAction(next)
+		}
+		next.body = r.trackers.Apply(next.body, r.stamp)
+		if next.body != nil {
+			r.routeChange(next)
+		}
+		if next.role&endsAction != 0 {
+			r.finishAction()
+		}
+	}
+	clear(window)
+	r.work.windowSize = 0
+}
+
+func (r *Router) startAction(first *lookup) {
+	r.work.Reporter.StartAction(first.actionIndex)
+	r.stamp = r.work.Reporter.GetCurrentStamp()
+	r.nextOrdinal = 0
+	r.flags = 0
+	if first.role&endsAction == 0 {
+		r.flags = batch.Compound
+	}
+}
+
+func (r *Router) isTransaction() bool {
+	return r.flags.Has(batch.Compound) && r.context.Purpose == batch.Actions
+}
+
+func (r *Router) routeChange(hints *lookup) {
+	r.current = hints.body
+	if r.observer != nil {
+		r.observer.ObserveChange(hints.body, r.flags.Has(batch.Compound))
+	}
+	switch body := hints.body.(type) {
+	case *action.Bind:
+		r.bindPod(body, hints)
+	case *action.Unbind:
+		r.unbindPod(hints.getObjectKey(Pod))
+	case *action.Allocate:
+		r.allocateClaim(body, hints)
+	case *action.Release:
+		r.releaseClaim(hints.getObjectKey(Claim))
+	case *action.PutNamespace:
+		r.putNamespace(body)
+	case *action.DeleteNamespace:
+		r.deleteNamespace(body.Name)
+	case *action.PutPolicy:
+		r.putPolicy(body)
+	case *action.DeletePolicy:
+		r.deletePolicy(body.Namespace, body.Name)
+	case *action.PutQuota:
+		r.putQuota(body)
+	case *action.PutNode:
+		r.sendInventory(batch.PutNode, r.ensureNode(body.Name), body)
+	case *action.DeleteNode:
+		r.sendInventory(batch.DeleteNode, r.ensureNode(body.Name), nil)
+	case *action.Reject:
+		r.sendInventory(batch.Reject, r.ensureNode(body.Node), body)
+	case *action.PutPool:
+		r.sendInventory(batch.PutPool, r.ensurePool(body.Name), body)
+		r.nextOrdinal += uint32(len(body.Devices))
+	case *action.DeletePool:
+		r.sendInventory(batch.DeletePool, r.ensurePool(body.Name), nil)
+	case *action.Snapshot, *action.Transaction:
+		// The body only marks the start or the end of its changes.
+	case *action.PutCoverage:
+		// The Ledger applies it before the batch.
+	default:
+		panic(fmt.Sprintf("the ledger cannot apply a %s", body.Kind()))
+	}
+}
+
+func (r *Router) takePosition() batch.Position {
+	r.nextOrdinal++
+	return batch.Position{ActionIndex: r.work.Reporter.ActionIndex, Ordinal: r.nextOrdinal - 1}
+}
+
+func (r *Router) sendInventory(kind batch.Kind, target uint32, body action.Body) {
+	r.work.Segment.Charges.Send(target, batch.Charge{Position: r.takePosition(), Kind: kind, Flags: r.flags, Target: target, Body: body})
+}
+
+// sendOperation completes message and sends it to the ledger of its tenant.
+func (r *Router) sendOperation(message batch.Operation) {
+	message.Position = r.takePosition()
+	message.Flags |= r.flags
+	r.work.Segment.Operations.Send(message.Tenant, message)
+}
+
+func (r *Router) putQuota(body *action.PutQuota) {
+	index := r.ensureTenant(body.Tenant)
+	target := r.directory.tenants.Get(index)
+	target.hasQuota = len(body.Limits) > 0
+	r.evaluateDefinitionWrite(&target.quotaWrite, r.getQuotaSubject(index), index)
+	r.sendOperation(batch.Operation{Kind: batch.PutQuota, Tenant: index, Body: body})
+	r.idleTenants = append(r.idleTenants, index)
+}
+
+// finishAction evaluates the rules on what the action touched, and then forgets what it left without a use.
+func (r *Router) finishAction() {
+	work := r.work
+	if r.flags.Has(batch.Compound) {
+		r.finishClaims()
+	}
+	if r.observer != nil {
+		r.observer.FinishAction(&work.Reporter)
+	}
+	if len(work.touchedListings) > 0 {
+		r.evaluateReleases()
+		r.evaluateListings()
+	}
+	if len(work.namespaceChanges) > 0 || len(work.touchedPolicies) > 0 {
+		r.trackers.FinishAction(&work.Reporter) // before a namespace is forgotten
+		r.finishNamespaces()
+	}
+	r.trackers.FinishAction(&work.Reporter)
+	store.Empty(&work.addedObjects)
+	store.Empty(&work.movedPods)
+}

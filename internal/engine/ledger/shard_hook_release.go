@@ -1,0 +1,5 @@
+//go:build !invariants && !faults
+
+package ledger
+
+func (*pipeline) runShardHook(int) {}

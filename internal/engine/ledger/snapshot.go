@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+)
+
+// snapshotPutOrder is the order in which the objects of a snapshot are applied.
+var snapshotPutOrder = [...]action.Kind{
+	action.KindPutNode, action.KindPutPool, action.KindPutNamespace, action.KindPutPolicy, action.KindPutQuota,
+	action.KindAllocate, action.KindBind, action.KindPutCounter, action.KindPutCharges, action.KindPutRoleBinding,
+}
+
+// applySnapshot applies a snapshot as a sequence of ordinary removals and puts, which the stages evaluate as one action.
+// It reads every part once to learn what is listed, and again for each kind that the part has.
+func (l *Ledger) applySnapshot(work *workspace, source *partSource, output *Output) error {
+	listed, err := indexSnapshot(source)
+	if err != nil {
+		return err
+	}
+	isWidened := l.setCoverage(listed.coverage)
+	l.context.SnapshotSubjects = l.tracker.IndexSnapshotSubjects()
+	l.startBatch(work, batch.Snapshot, []*action.Action{source.header}, listed.objectCount)
+	l.trackers.BeginSnapshot()
+	l.pipeline.router.StartAction()
+	l.pipeline.router.RemoveUnlisted(listed)
+	// The new objects take the memory of the removed ones and of the index.
+	keyCount := listed.keys.count
+	listed.keys = fingerprintSet{}
+	l.pipeline.Flush(0)
+	l.pipeline.reclaimRecords()
+	l.pipeline.router.ReservePods(min(listed.bindCount, keyCount))
+	for _, kind := range snapshotPutOrder {
+		if !slices.ContainsFunc(listed.partKinds, func(kinds kindSet) bool { return kinds.has(kind) }) {
+			continue
+		}
+		err := l.routeParts(source,
+			func(index int) bool { return listed.partKinds[index].has(kind) },
+			func(object action.Body) bool { return object.Kind() == kind && listed.takeOccurrence(object) })
+		if err != nil {
+			return err
+		}
+	}
+	l.trackers.RemoveUnlisted()
+	l.finishParts(isWidened, output)
+	return nil
+}

@@ -1,0 +1,282 @@
+package trackers
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+var workloadChecks = rules.SelectChecks[rules.WorkloadView]()
+
+// hostAccessTracker evaluates host-access and dedicated-host-access.
+type hostAccessTracker struct {
+	*context
+	inventory *inventoryTracker
+
+	// pods has every live pod with host access, also those without a tenant, which can get one.
+	pods                        records.Table
+	podsByNamespace, podsByNode records.Multimap
+	// podsByWorkload has the pods with a tenant, keyed by workload.getKey.
+	podsByWorkload records.Multimap
+	masks          conditionMasks
+
+	// podChanges has the record that each touched pod had before the current action, or 0.
+	podChanges records.Changes[string, handle]
+	// workloadChanges has, for each kind of node, the last pod there that the action gave more access, or 0.
+	workloadChanges records.Changes[workload, [nodeKindCount]handle]
+}
+
+// hostPod is a record of hostAccessTracker.pods.
+type hostPod struct {
+	id, namespace, name, workload, node string
+	// tenant is the present owner of namespace, and dedication is the tenant that node was last dedicated to.
+	tenant, dedication string
+	// access is sorted and has no duplicate.
+	access []string
+	stamp  batch.Stamp
+}
+
+// workload is the subject of the rules: a workload of a namespace, or a pod that has none.
+type workload struct{ namespace, name, pod string }
+
+const nodeKindCount = rules.OwnNode + 1
+
+func (w workload) getKey(kind rules.NodeKind) string {
+	return new(records.Writer).WriteStrings(w.namespace, w.name, w.pod).WriteInteger(int64(kind)).String()
+}
+
+func (p *hostPod) getWorkload() workload {
+	if p.workload == "" {
+		return workload{namespace: p.namespace, pod: p.id}
+	}
+	return workload{namespace: p.namespace, name: p.workload}
+}
+
+func (p *hostPod) getNodeKind() rules.NodeKind {
+	if p.dedication == p.tenant {
+		return rules.OwnNode
+	}
+	return rules.SharedNode
+}
+
+// hasMoreAccess reports whether p has a kind of access, a node or a tenant that it had not before, or no longer has its
+// node to itself.
+func (p *hostPod) hasMoreAccess(before *hostPod) bool {
+	return p.tenant != before.tenant || p.node != before.node ||
+		p.getNodeKind() == rules.SharedNode && before.getNodeKind() == rules.OwnNode ||
+		slices.ContainsFunc(p.access, func(kind string) bool {
+			_, found := slices.BinarySearch(before.access, kind)
+			return !found
+		})
+}
+
+func (t *hostAccessTracker) encodePod(p *hostPod) string {
+	return t.value.Reset().WriteStrings(p.namespace, p.name, p.workload, p.node, p.tenant, p.dedication).WriteList(p.access).WriteInteger(p.stamp).String()
+}
+
+func decodeHostPod(id, value string) (hostPod, error) {
+	r := records.NewReader(value)
+	decoded := hostPod{id, r.ReadString(), r.ReadString(), r.ReadString(), r.ReadString(), r.ReadString(), r.ReadString(), r.ReadList(), r.ReadInteger()}
+	return decoded, r.Finish()
+}
+
+// getPod returns a record. The zero handle gives a pod that is in no condition.
+func (t *hostAccessTracker) getPod(record handle) hostPod {
+	if record == 0 {
+		return hostPod{}
+	}
+	return requireDecoded(decodeHostPod(t.pods.GetKey(record), t.pods.GetValue(record)))
+}
+
+func (t *hostAccessTracker) ListTables() []records.StoredTable {
+	return []records.StoredTable{{Table: &t.pods, Restore: func(key, value string) error {
+		_, err := decodeHostPod(key, value)
+		if err == nil {
+			t.indexPod(t.pods.Add(key, value))
+		}
+		return err
+	}}}
+}
+
+func (t *hostAccessTracker) ListContainers() []records.Container {
+	return []records.Container{&t.pods, &t.podsByNamespace, &t.podsByNode, &t.podsByWorkload, &t.masks}
+}
+
+func (t *hostAccessTracker) touchWorkload(member *hostPod) *[nodeKindCount]handle {
+	return t.workloadChanges.Touch(member.getWorkload(), [nodeKindCount]handle{})
+}
+
+func (t *hostAccessTracker) indexPod(record handle) {
+	added := t.getPod(record)
+	t.podsByNamespace.Add(added.namespace, record)
+	t.podsByNode.Add(added.node, record)
+	if added.tenant != "" {
+		t.touchWorkload(&added)
+		t.podsByWorkload.Add(added.getWorkload().getKey(added.getNodeKind()), record)
+	}
+}
+
+func (t *hostAccessTracker) unindexPod(record handle) {
+	removed := t.getPod(record)
+	t.podChanges.Touch(removed.id, record)
+	t.podsByNamespace.Remove(removed.namespace, record)
+	t.podsByNode.Remove(removed.node, record)
+	if removed.tenant != "" {
+		t.touchWorkload(&removed)
+		t.podsByWorkload.Remove(removed.getWorkload().getKey(removed.getNodeKind()), record)
+	}
+}
+
+// rewritePod replaces a record if changed differs from it, and returns the pod's record.
+func (t *hostAccessTracker) rewritePod(record handle, changed *hostPod) handle {
+	if value := t.encodePod(changed); value != t.pods.GetValue(record) {
+		t.unindexPod(record)
+		record = t.pods.Rewrite(record, value)
+		t.indexPod(record)
+	}
+	return record
+}
+
+func (t *hostAccessTracker) putPod(body *action.Bind) {
+	if len(body.HostAccess) == 0 {
+		t.removePod(body.Pod)
+		return
+	}
+	record := t.pods.Find(body.Pod)
+	pod := t.getPod(record)
+	if record == 0 {
+		namespace, name, isLive := t.host.FindPod(body.Pod)
+		if !isLive {
+			namespace, name = body.Namespace, body.Name
+		}
+		pod = hostPod{id: body.Pod, namespace: namespace, name: name, tenant: t.host.GetOwner(namespace), stamp: t.stamp}
+	}
+	if pod.node != body.Node {
+		pod.dedication, _ = t.inventory.getDedication(body.Node)
+	}
+	pod.node = body.Node
+	pod.workload = body.Workload
+	pod.access = slices.Compact(slices.Sorted(slices.Values(body.HostAccess)))
+	if record != 0 {
+		t.pods.Mark(t.rewritePod(record, &pod))
+		return
+	}
+	record = t.pods.Add(pod.id, t.encodePod(&pod))
+	t.podChanges.Touch(t.pods.GetKey(record), 0)
+	t.indexPod(record)
+}
+
+func (t *hostAccessTracker) removePod(id string) {
+	if record := t.pods.Find(id); record != 0 {
+		t.unindexPod(record)
+		t.pods.Remove(record)
+	}
+}
+
+// dedicateNode must precede the put_node of the inventory tracker.
+func (t *hostAccessTracker) dedicateNode(name, tenant string) {
+	former, isLive := t.inventory.getDedication(name)
+	if isLive && former == tenant {
+		return
+	}
+	for record := range t.podsByNode.All(name) {
+		pod := t.getPod(record)
+		// A deleted node can return before it is dedicated again. The pods that it finds are those of its predecessor.
+		if !isLive && pod.tenant != "" && pod.getNodeKind() == rules.OwnNode {
+			continue
+		}
+		pod.dedication = tenant
+		t.rewritePod(record, &pod)
+	}
+}
+
+func (t *hostAccessTracker) changeOwner(namespace string) {
+	for record := range t.podsByNamespace.All(namespace) {
+		pod := t.getPod(record)
+		pod.tenant = t.host.GetOwner(namespace)
+		t.rewritePod(record, &pod)
+	}
+}
+
+func (t *hostAccessTracker) TouchAll() {
+	for _, id := range t.pods.ListKeys() {
+		pod := t.getPod(t.pods.Find(id))
+		t.touchWorkload(&pod)
+	}
+}
+
+func (t *hostAccessTracker) FinishAction(reporter *report.Reporter) {
+	for id, beforeRecord := range t.podChanges.All() {
+		record := t.pods.Find(id)
+		before, after := t.getPod(beforeRecord), t.getPod(record)
+		if after.tenant != "" && after.hasMoreAccess(&before) && !t.adoptions.Has(after.namespace) {
+			t.touchWorkload(&after)[after.getNodeKind()] = record
+		}
+	}
+	for touched, widenedPods := range t.workloadChanges.All() {
+		view := &workloadView{t, touched, widenedPods}
+		evaluateSubject[rules.WorkloadView](reporter, workloadChecks, view, &t.masks, touched.getKey(rules.SharedNode))
+	}
+	t.podChanges.Reset()
+	t.workloadChanges.Reset()
+}
+
+func (t *hostAccessTracker) answer(query *report.Query) bool {
+	view := &workloadView{tracker: t, workload: workload{namespace: query.Subject.Namespace, name: query.Subject.Workload}}
+	if query.Subject.Pod != "" {
+		pod := t.getPod(t.pods.Find(query.Subject.Pod))
+		view.workload = pod.getWorkload()
+	}
+	return report.Answer[rules.WorkloadView](query, workloadChecks, view)
+}
+
+// workloadView implements rules.WorkloadView.
+type workloadView struct {
+	tracker *hostAccessTracker
+	workload
+	widenedPods [nodeKindCount]handle
+}
+
+func (v *workloadView) GetSubject() api.Subject {
+	return cloneSubject(api.Subject{Tenant: v.tracker.host.GetOwner(v.namespace), Namespace: v.namespace, Workload: v.name, Pod: v.pod})
+}
+
+func (v *workloadView) AppendTenants(tenants []string) []string { return tenants }
+
+func (v *workloadView) CountPods(kind rules.NodeKind) int {
+	return v.tracker.podsByWorkload.Count(v.getKey(kind))
+}
+
+func (v *workloadView) IsWidened(kind rules.NodeKind) bool { return v.widenedPods[kind] != 0 }
+
+func (v *workloadView) DescribePods(kind rules.NodeKind, evidence *api.Evidence) (example api.Holder, access []string) {
+	exampleRecord := v.widenedPods[kind]
+	evidence.HolderCount = v.CountPods(kind)
+	for record := range v.tracker.podsByWorkload.All(v.getKey(kind)) {
+		exampleRecord = cmp.Or(exampleRecord, record)
+		evidence.Holders = append(evidence.Holders, v.describePod(v.tracker.getPod(record)))
+		if len(evidence.Holders) == rules.MaxHolders {
+			break
+		}
+	}
+	pod := v.tracker.getPod(exampleRecord)
+	evidence.Node = strings.Clone(pod.node)
+	for _, name := range pod.access {
+		access = append(access, strings.Clone(name))
+	}
+	return v.describePod(pod), access
+}
+
+func (v *workloadView) describePod(pod hostPod) api.Holder {
+	return api.Holder{
+		Pod: strings.Clone(pod.id), Namespace: strings.Clone(pod.namespace), Name: strings.Clone(pod.name),
+		Tenant: strings.Clone(pod.tenant), Version: v.tracker.GetVersion(pod.stamp),
+	}
+}

@@ -1,0 +1,214 @@
+package trackers
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+var (
+	uuidChecks         = rules.SelectChecks[rules.DeviceView]()
+	uuidCapacityChecks = rules.SelectChecks[rules.CounterView]()
+)
+
+func (t *uuidTracker) TouchAll() {
+	for record := range t.nameCounts.All() {
+		if *t.nameCounts.Get(record) >= 2 {
+			t.changes.Touch(t.nameCounts.GetKey(record), struct{}{})
+		}
+	}
+}
+
+func (t *uuidTracker) FinishAction(reporter *report.Reporter) {
+	for uuid := range t.changes.All() {
+		if t.nameCounts.Count(uuid) >= 2 || t.masks.Len() > 0 {
+			t.evaluateUUID(reporter, t.viewUUID(uuid))
+		}
+	}
+	t.changes.Reset()
+}
+
+func (t *uuidTracker) evaluateUUID(reporter *report.Reporter, view *uuidView) {
+	evaluateSubject[rules.DeviceView](reporter, uuidChecks, view, &t.masks, records.JoinKey(view.uuid, ""))
+	capacities := view.viewCapacities()
+	for record := range t.limitedResources.All(view.uuid) {
+		reader := records.NewReader(t.masks.GetKey(record))
+		reader.ReadString()
+		if resource := reader.ReadString(); capacities[resource] == nil {
+			capacities[resource] = &uuidCapacityView{uuidView: &uuidView{tracker: t, uuid: view.uuid, resource: resource}}
+		}
+		t.limitedResources.Remove(view.uuid, record)
+	}
+	for _, resource := range slices.Sorted(maps.Keys(capacities)) {
+		key := records.JoinKey(view.uuid, resource)
+		evaluateSubject[rules.CounterView](reporter, uuidCapacityChecks, capacities[resource], &t.masks, key)
+		if record := t.masks.Find(key); record != 0 {
+			t.limitedResources.Add(view.uuid, record)
+		}
+	}
+}
+
+func (t *uuidTracker) answer(query *report.Query) bool {
+	view := t.viewUUID(query.Subject.Counter)
+	if query.Subject.Resource == "" {
+		return report.Answer[rules.DeviceView](query, uuidChecks, view)
+	}
+	capacity := view.viewCapacities()[query.Subject.Resource]
+	return capacity != nil && report.Answer[rules.CounterView](query, uuidCapacityChecks, capacity)
+}
+
+// uuidView implements rules.DeviceView. It has no holds unless they have several names.
+type uuidView struct {
+	tracker *uuidTracker
+	uuid    string
+	// resource is set in a uuidCapacityView, whose holds are the shares that charge it.
+	resource string
+	// holds is ordered from the newest to the oldest.
+	holds []claimedHold
+}
+
+type claimedHold struct {
+	*uuidHold
+	claim *uuidClaim
+	// amount is that of uuidView.resource.
+	amount int64
+}
+
+func (t *uuidTracker) viewUUID(uuid string) *uuidView {
+	view := &uuidView{tracker: t, uuid: uuid}
+	if t.nameCounts.Count(uuid) < 2 {
+		return view
+	}
+	for record := range t.claimsByUUID.All(uuid) {
+		claim := t.getClaim(record)
+		for index := range claim.holds {
+			if claim.holds[index].uuid == uuid {
+				view.holds = append(view.holds, claimedHold{uuidHold: &claim.holds[index], claim: &claim})
+			}
+		}
+	}
+	slices.SortStableFunc(view.holds, func(a, b claimedHold) int { return cmp.Compare(b.stamp, a.stamp) })
+	return view
+}
+
+func (v *uuidView) GetSubject() api.Subject {
+	return cloneSubject(api.Subject{Family: uuidFamily, Counter: v.uuid, Resource: v.resource})
+}
+
+func (v *uuidView) AppendTenants(tenants []string) []string {
+	for _, hold := range v.holds {
+		tenants = append(tenants, v.tracker.host.GetOwner(hold.claim.namespace))
+	}
+	return tenants
+}
+
+func (v *uuidView) CountHolds() (exclusiveCount, shareCount int) {
+	for _, hold := range v.holds {
+		if hold.isShareable {
+			shareCount++
+		}
+	}
+	return len(v.holds) - shareCount, shareCount
+}
+
+func (v *uuidView) HasNewHold() bool { return len(v.holds) > 0 && v.holds[0].stamp == v.tracker.stamp }
+
+func (v *uuidView) IsHidden() bool { return false }
+
+func (v *uuidView) FormatName() string {
+	return strings.TrimSpace("device " + v.uuid + ", held under several names, " + v.resource)
+}
+
+func (v *uuidView) DescribeHolds(evidence *api.Evidence) {
+	largest := slices.SortedStableFunc(slices.Values(v.holds), func(a, b claimedHold) int { return cmp.Compare(b.amount, a.amount) })
+	evidence.HolderCount = len(largest)
+	for _, hold := range largest[:min(len(largest), rules.MaxHolders)] {
+		evidence.Holders = append(evidence.Holders, v.describeHold(hold))
+	}
+}
+
+func (v *uuidView) DescribeNewHold(evidence *api.Evidence) {
+	rules.DescribeAllocation(evidence, v.describeHold(v.holds[0]), "")
+}
+
+func (v *uuidView) describeHold(hold claimedHold) api.Holder {
+	return api.Holder{
+		Claim: strings.Clone(hold.claim.id), Namespace: strings.Clone(hold.claim.namespace), Name: strings.Clone(hold.claim.name),
+		Tenant: v.tracker.host.GetOwner(hold.claim.namespace), Device: hold.pool + " " + hold.device,
+		Charge: hold.amount, Version: v.tracker.GetVersion(hold.stamp),
+	}
+}
+
+// uuidCapacityView implements rules.CounterView.
+type uuidCapacityView struct {
+	*uuidView
+	rules.PlainCounter
+	used  uint128.Value
+	limit int64
+	unit  string
+}
+
+// viewCapacities returns a view of each capacity that the newest shares froze. Of several limits the lowest stands.
+func (v *uuidView) viewCapacities() map[string]*uuidCapacityView {
+	capacities := map[string]*uuidCapacityView{}
+	shares := slices.DeleteFunc(slices.Clone(v.holds), func(hold claimedHold) bool { return !hold.isShareable })
+	for _, share := range shares {
+		if share.stamp != shares[0].stamp {
+			break
+		}
+		for _, limit := range share.capacity {
+			if other := capacities[limit.Name]; other == nil || limit.Value < other.limit {
+				unit, _ := share.units.Get(limit.Name)
+				capacities[limit.Name] = &uuidCapacityView{uuidView: &uuidView{tracker: v.tracker, uuid: v.uuid, resource: limit.Name}, limit: limit.Value, unit: unit}
+			}
+		}
+	}
+	for _, share := range shares {
+		for _, amount := range share.amounts {
+			if capacity := capacities[amount.Name]; capacity != nil && amount.Value > 0 {
+				share.amount = amount.Value
+				capacity.holds = append(capacity.holds, share)
+				capacity.used = capacity.used.Add(uint128.New(amount.Value))
+			}
+		}
+	}
+	return capacities
+}
+
+func (v *uuidCapacityView) GetKind() rules.CounterKind { return rules.DeviceCounter }
+
+func (v *uuidCapacityView) IsOverLimit() bool { return v.used.Exceeds(uint128.New(v.limit)) }
+
+func (v *uuidCapacityView) IsRaised() bool { return v.HasNewHold() }
+
+func (v *uuidCapacityView) IsNewlyOverInSnapshot() bool { return false }
+
+func (v *uuidCapacityView) IsLimitLowered() bool { return false }
+
+func (v *uuidCapacityView) formatAmount(amount uint128.Value) string {
+	return action.FormatAmount(amount.ToBigInt(), v.unit)
+}
+
+func (v *uuidCapacityView) FormatUsage() string {
+	return v.formatAmount(v.used) + " of " + v.formatAmount(uint128.New(v.limit))
+}
+
+func (v *uuidCapacityView) DescribeUsage(evidence *api.Evidence) {
+	evidence.Counter = &api.CounterUsage{Used: json.Number(v.used.ToBigInt().String()), Limit: v.limit, Unit: strings.Clone(v.unit)}
+	v.DescribeHolds(evidence)
+}
+
+func (v *uuidCapacityView) DescribeCharge(evidence *api.Evidence) {
+	rules.DescribeAllocation(evidence, v.describeHold(v.holds[0]), v.formatAmount(uint128.New(v.holds[0].amount)))
+}
+
+func (v *uuidCapacityView) DescribeLimitChange(*api.Evidence) {}

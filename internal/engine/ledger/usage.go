@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// maxExaminedCounters bounds the work of ListCounterUsage. A node has far fewer.
+const maxExaminedCounters = 2000
+
+// ListCounterUsage describes the limited counters of a node with its pools and devices, or else the quotas of a tenant,
+// the fullest first. It looks at every pool and named counter, but describes only those.
+func (l *Ledger) ListCounterUsage(node, tenant string) (described []api.Evidence) {
+	describe := func(view rules.CounterView) bool {
+		evidence := api.Evidence{Subject: view.GetSubject(), Summary: view.FormatName() + ": " + view.FormatUsage()}
+		view.DescribeUsage(&evidence)
+		if evidence.Counter.Limit < math.MaxInt64 {
+			described = append(described, evidence)
+		}
+		return len(described) < maxExaminedCounters
+	}
+	if node != "" {
+		l.pipeline.owners.VisitNodeCounters(node, describe)
+	} else {
+		l.pipeline.tenants.VisitQuotaCounters(tenant, describe)
+	}
+	l.trackers.VisitCounters(node, tenant, describe)
+	slices.SortFunc(described, func(a, b api.Evidence) int {
+		return cmp.Or(cmp.Compare(measureFill(b.Counter), measureFill(a.Counter)), rules.CompareSubjects(&a.Subject, &b.Subject))
+	})
+	report.DetachEvidence(described, nil)
+	l.finishRead(&described)
+	return described
+}
+
+func measureFill(usage *api.CounterUsage) float64 {
+	// The use is a decimal integer.
+	used, _ := usage.Used.Float64()
+	if used == 0 {
+		return 0
+	}
+	return used / float64(usage.Limit)
+}

@@ -1,0 +1,84 @@
+package check
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
+)
+
+// WriteJSON writes one api.Verdict per line, ordered by cluster and version.
+func (r *Report) WriteJSON(w io.Writer) error {
+	output := bufio.NewWriter(w)
+	encoder := json.NewEncoder(output)
+	for cluster := range r.iterateClusters() {
+		for _, listed := range cluster.verdicts {
+			if err := encoder.Encode(cluster.convertVerdict(listed)); err != nil {
+				return err
+			}
+		}
+	}
+	return output.Flush()
+}
+
+// WriteText writes the alerts, what could not be checked, and the totals.
+func (r *Report) WriteText(w io.Writer) error {
+	// A bufio.Writer keeps its first error for Flush.
+	output := bufio.NewWriter(w)
+	for cluster := range r.iterateClusters() {
+		cluster.writeVerdicts(output, r.includeSafe)
+		cluster.writeLimitations(output)
+	}
+	fmt.Fprintf(output, "%s in %s: %s safe, %s, %s unchecked\n", english.Plural(r.countVerdicts(), "action", ""),
+		english.Plural(len(r.clusters), "cluster", ""), humanize.Comma(int64(r.SafeCount)),
+		english.Plural(r.ViolationCount, "violation", ""), humanize.Comma(int64(r.UncheckedCount)))
+	return output.Flush()
+}
+
+// writeVerdicts summarizes the unchecked verdicts in one line, and also lists each if listAll is set.
+func (c *clusterReport) writeVerdicts(output *bufio.Writer, listAll bool) {
+	var unchecked []int64
+	for _, listed := range c.verdicts {
+		if listed.alert != nil {
+			_ = display.WriteAlert(output, listed.alert)
+		} else if listAll {
+			verdict := c.convertVerdict(listed)
+			fmt.Fprintln(output, strings.ToUpper(string(verdict.Verdict)), verdict.ID)
+		}
+		if listed.isUnchecked {
+			unchecked = append(unchecked, listed.version)
+		}
+	}
+	if len(unchecked) > 0 {
+		fmt.Fprintf(output, "UNCHECKED %s: %s %s between versions %d and %d\n", c.name, c.describeUncheckedCause(),
+			english.Plural(len(unchecked), "action", ""), unchecked[0], unchecked[len(unchecked)-1])
+	}
+}
+
+func (c *clusterReport) describeUncheckedCause() string {
+	if c.hasFailedRule {
+		return "an own rule fails on, or the chain does not reach,"
+	}
+	return "the chain does not reach"
+}
+
+func (c *clusterReport) writeLimitations(output *bufio.Writer) {
+	for _, window := range c.lostWindows {
+		fmt.Fprintf(output, "UNCHECKED %s: versions %d to %d are a lost window\n", c.name, window.From, window.To)
+	}
+	if c.state.Highest > c.state.End {
+		fmt.Fprintf(output, "UNCHECKED %s up to version %d: the input lacks the whole action with prev_version %d\n", c.name, c.state.Highest, c.state.End)
+	}
+	for _, fault := range c.faults {
+		fmt.Fprintf(output, "SOURCE FAULT %s:%d: %s\n", c.name, fault.Version, fault.Kind)
+	}
+	for _, gap := range c.coverage {
+		fmt.Fprintf(output, "NOT COVERED %s: %s\n", c.name, display.Escape(gap.Reason))
+	}
+}

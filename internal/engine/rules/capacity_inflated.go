@@ -1,0 +1,35 @@
+package rules
+
+import "github.com/to-harbor/plimsoll/api"
+
+var _ = register(Rule{
+	Name:           api.RuleCapacityInflated,
+	Severity:       api.SeverityWarning,
+	FeatureVersion: firstFeatureVersion,
+	SubjectFields:  []string{"pool", "device", "counter"},
+	FindingRules:   []api.Rule{api.RuleCapacityInflated, api.RuleCounterOvercommit},
+	Checks: []AnyCheck{Check[CounterView]{
+		Holds:  CounterView.IsInflated,
+		Occurs: func(c CounterView) bool { return c.IsRaised() && c.IsAboveBaseline() && !c.IsOverLimit() },
+		// Only the first crossing of a baseline is reported.
+		IsExpected:        isAlways[CounterView],
+		InSnapshots:       SnapshotNever,
+		Describe:          describeInflation,
+		DescribeViolation: addCharge(describeInflation),
+	}},
+	Runbook: Runbook{
+		Violation: "An action raises `used` of a pool or device counter above its [baseline](ledger.md#baselines), but not " +
+			"above the limit. It fits only because a republish raised the limit under live charges.",
+		Check: "the `limit-raised` republish against the real hardware.",
+		Fix: "if the limit is wrong, correct the driver and configure a pinned limit. If it is right, ignore the warning, " +
+			"or configure an exception before the next such change.",
+		Clears: "when `used` is back at the earlier baseline, or the limit is.",
+	},
+})
+
+func describeInflation(c CounterView, evidence *api.Evidence) {
+	newCounterDescriber("fits only a raised limit")(c, evidence)
+	if formerLimit := c.FormatFormerLimit(); formerLimit != "" {
+		evidence.Summary += ", raised from " + formerLimit
+	}
+}

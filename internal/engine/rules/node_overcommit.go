@@ -1,0 +1,30 @@
+package rules
+
+import "github.com/to-harbor/plimsoll/api"
+
+var _ = register(Rule{
+	Name:           api.RuleNodeOvercommit,
+	Severity:       api.SeverityCritical,
+	FeatureVersion: firstFeatureVersion,
+	SubjectFields:  []string{"node", "counter"},
+	JoinsRule:      api.RuleCounterOvercommit,
+	Checks: []AnyCheck{Check[CounterView]{
+		Holds:    isNodeOverLimit,
+		IsCaused: func(c CounterView) bool { return isPushedOver(c) && !c.IsAdmitted() },
+		// The pods of a node's predecessor are stale, and are about to be deleted.
+		IsExpected:        CounterView.IsReplaced,
+		InSnapshots:       SnapshotAsUsual,
+		Describe:          describeOvercommit,
+		DescribeViolation: addCharge(describeOvercommit),
+	}},
+	Runbook: Runbook{
+		Violation: "An action raises `used` of a node counter, and after it `used` exceeds the limit. A resource that a known " +
+			"node does not list has a limit of 0.",
+		Check: "the actor. Two schedulers that share nodes, or one with a stale cache, cause most of these.",
+		Fix: "cordon the node and evict the newest pod. If the over-commit is deliberate, configure an oversubscription " +
+			"ratio.",
+		Clears: clearsWithinLimit,
+	},
+})
+
+func isNodeOverLimit(c CounterView) bool { return c.GetKind() == NodeCounter && c.IsOverLimit() }

@@ -1,0 +1,26 @@
+package rules
+
+import "github.com/to-harbor/plimsoll/api"
+
+var _ = register(Rule{
+	Name:           api.RuleQuotaExceeded,
+	Severity:       api.SeverityWarning,
+	FeatureVersion: firstFeatureVersion,
+	SubjectFields:  []string{"tenant", "counter", "family", "resource"},
+	Checks: []AnyCheck{Check[CounterView]{
+		Holds:    func(c CounterView) bool { return c.GetKind() == QuotaCounter && c.IsOverLimit() },
+		IsCaused: CounterView.IsRaised,
+		// Lowering a quota below its use is routine.
+		IsExpected:        isAlways[CounterView],
+		InSnapshots:       SnapshotAsUsual,
+		Describe:          newCounterDescriber("over quota"),
+		DescribeViolation: addCharge(newCounterDescriber("over quota")),
+	}},
+	Runbook: Runbook{
+		Violation: "An action raises `used` of a quota counter, and after it `used` exceeds the limit. Lowering a quota below " +
+			"its use is safe. It also applies to [named counters](named-counters.md) of the family `quota`.",
+		Check:  "whether quota admission restarted or failed over at that time.",
+		Fix:    "scale the tenant down or raise its quota.",
+		Clears: clearsWithinLimit,
+	},
+})

@@ -1,0 +1,46 @@
+package rules
+
+import (
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+var _ = register(Rule{
+	Name:           api.RuleUnknownDevice,
+	Severity:       api.SeverityWarning,
+	FeatureVersion: firstFeatureVersion,
+	SubjectFields:  []string{"pool", "device", "tenant", "namespace", "claim", "family", "counter"},
+	Checks: []AnyCheck{Check[EntryView]{
+		Holds:          func(e EntryView) bool { return e.IsPending() && !e.IsInventoryAwaited() },
+		IsCaused:       EntryView.IsNew,
+		SnapshotFields: []string{"claim"},
+		Describe:       describeUnknownDevice,
+		DescribeViolation: func(e EntryView, evidence *api.Evidence) {
+			describeUnknownDevice(e, evidence)
+			e.DescribeAddition(evidence)
+		},
+	}, newHolderCheck(
+		func(c NamedCounterView) bool {
+			return c.GetFamily() == action.FamilyDevice && !c.IsDefined() && c.CountHolders() > 0
+		},
+		func(NamedCounterView) string { return "is charged, but is not published" },
+	)},
+	Runbook: Runbook{
+		Violation: "An action adds a pending entry: one for a device that the pool does not list, or in an unknown pool. A " +
+			"pool that has only been stated as `incomplete` is exempt. It also applies to a new holder of a [named " +
+			"counter](named-counters.md) of the family `device` that has no definition.",
+		Check: "whether the driver had just withdrawn the device, so that the allocator worked from an old inventory.",
+		Fix: "republish the device if it exists. The `put_pool` is then evaluated for the new hold. Otherwise delete the " +
+			"claim.",
+		Clears: "when the entry becomes a hold or is removed.",
+	},
+})
+
+func describeUnknownDevice(e EntryView, evidence *api.Evidence) {
+	problem := " of the unknown pool " + evidence.Subject.Pool
+	if e.IsPoolKnown() {
+		problem = ", which " + evidence.Subject.Pool + " does not list"
+	}
+	evidence.Summary = FormatObject(e.GetClaim()) + " names " + evidence.Subject.Device + problem
+	evidence.Node = e.GetNode()
+}

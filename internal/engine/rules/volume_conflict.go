@@ -1,0 +1,28 @@
+package rules
+
+import (
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+var _ = register(Rule{
+	Name:           api.RuleVolumeConflict,
+	Severity:       api.SeverityCritical,
+	FeatureVersion: secondFeatureVersion,
+	SubjectFields:  []string{"family", "counter"},
+	Checks: []AnyCheck{newHolderCheck(
+		func(c NamedCounterView) bool {
+			return c.GetFamily() == action.FamilyVolume && c.IsHeldByTenant() && c.CountUsers() >= 2 && c.HasExclusiveHold()
+		},
+		func(c NamedCounterView) string {
+			return "was given to " + formatCount(c.CountUsers(), "tenant") + " without being erased, and not only for reading"
+		},
+	)},
+	Runbook: Runbook{
+		Violation: "An action gives a tenant a hold on a [volume](named-counters.md#volumes) that two or more tenants have then held " +
+			"since it was last erased, not all of them read-only.",
+		Check:  "who cleared the volume's claim, or created a second volume with the same handle.",
+		Fix:    "delete the newer claim and its pods, and treat the volume's data as exposed to both tenants.",
+		Clears: "when no tenant holds the volume, or it is erased.",
+	},
+})

@@ -1,0 +1,51 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+// ShareConfig makes settings the configuration of every cell, unless this cell's has changed since expectedRevision. It
+// returns once the directory has it and this cell applies it. Each other cell does so at its next synchronization.
+func (m *Mover) ShareConfig(ctx context.Context, settings *config.Config, expectedRevision uint64) error {
+	if err := m.SyncDirectory(ctx); err != nil {
+		return err
+	}
+	// The order of these reads makes a change after the first fail the comparison, either here or in the directory.
+	shared, document := m.getState().Config, encodeJSON(settings)
+	if err := m.applySharedConfig(ctx); err != nil {
+		return err
+	}
+	_, revision := m.node.GetRevisedConfig()
+	if bytes.Equal(m.getState().Config.Document, document) { // This is a repetition of the request.
+		return m.applySharedConfig(ctx)
+	}
+	if revision != expectedRevision {
+		return fmt.Errorf("%w: the configuration has revision %d, expected %d", ErrConflict, revision, expectedRevision)
+	}
+	update := Update{Sender: m.ownership.getIdentity(), Config: sharedConfig{Revision: shared.Revision + 1, Document: document}}
+	if err := m.cells.SendUpdate(ctx, m.getDirectory(), update); err != nil {
+		return err
+	}
+	if err := m.SyncDirectory(ctx); err != nil {
+		return err
+	}
+	return m.applySharedConfig(ctx)
+}
+
+func (m *Mover) applySharedConfig(ctx context.Context) error {
+	// The revision is read first, so that the compare-and-set fails if a later document has been applied meanwhile.
+	current, revision := m.node.GetRevisedConfig()
+	shared := m.getState().Config
+	if shared.Revision == 0 || bytes.Equal(encodeJSON(current), shared.Document) {
+		return nil
+	}
+	settings, err := config.Read(bytes.NewReader(shared.Document))
+	if err != nil {
+		return fmt.Errorf("read the fleet's configuration: %w", err)
+	}
+	return m.node.ApplyConfig(ctx, settings, revision)
+}

@@ -1,0 +1,306 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// maxBatchMoves keeps a command, and a request with moves, below their size limits.
+const maxBatchMoves = 1000
+
+// Report is one cell's copy of the directory, as of a time during the request for it.
+type Report struct {
+	identity
+	// IsRegistered is set in the directory once it has collected every cell's copy, and in another cell once it has
+	// merged the directory's.
+	IsRegistered bool              `json:"is_registered,omitempty"`
+	Instances    map[string]uint64 `json:"instances,omitempty"`
+	// Buckets lists those in which the caller's copy differs. CellMap.Moves has only their records, and Config is set
+	// only if the caller's is older.
+	Buckets []int        `json:"buckets,omitempty"`
+	CellMap api.CellMap  `json:"cell_map"`
+	Config  sharedConfig `json:"config,omitzero"`
+}
+
+// Update is a request to the directory.
+type Update struct {
+	Sender identity `json:"sender"`
+	// Registers asks the directory to accept this instance of the sender from now on, and no earlier one.
+	Registers bool                `json:"registers,omitempty"`
+	Moves     map[string]api.Move `json:"moves,omitempty"`
+	Config    sharedConfig        `json:"config,omitzero"`
+}
+
+// GetReport returns this cell's copy of the directory. known is the digest of the caller's copy.
+func (m *Mover) GetReport(ctx context.Context, known *Digest) (Report, error) {
+	if err := m.node.ConfirmRead(ctx); err != nil {
+		return Report{}, err
+	}
+	s := m.getState()
+	report := Report{
+		identity: m.ownership.getIdentity(), IsRegistered: m.ownership.isRegistered(s), Instances: s.Instances,
+		CellMap: *s.index.CellMap(), Buckets: s.getDigest().listDifferentBuckets(known),
+	}
+	if report.Instance == 0 {
+		return Report{}, fmt.Errorf("%w: the node is starting", ErrUnavailable)
+	}
+	report.CellMap.Moves = selectBuckets(s.Moves, report.Buckets)
+	if s.Config.Revision > known.ConfigRevision {
+		report.Config = s.Config
+	}
+	return report, nil
+}
+
+// fetchReport returns the report of the cell that answers at the servers of cell.
+func (m *Mover) fetchReport(ctx context.Context, cell string, known *Digest) (Report, error) {
+	report, err := m.cells.GetReport(ctx, cell, known)
+	if err == nil && report.Cell != cell {
+		err = fmt.Errorf("%w: the servers of cell %s belong to cell %q", ErrUnavailable, cell, report.Cell)
+	}
+	return report, err
+}
+
+func (m *Mover) getDirectory() string { return m.ownership.Index().CellMap().Directory }
+
+func (m *Mover) isDirectory() bool { return m.getDirectory() == m.ownership.cell }
+
+// checkDirectory fails unless this cell can answer as the directory.
+func (m *Mover) checkDirectory(ctx context.Context) error {
+	if err := m.node.ConfirmRead(ctx); err != nil {
+		return err
+	}
+	if !m.isDirectory() {
+		return fmt.Errorf("%w: the directory is in cell %s, not in cell %s", ErrUnavailable, m.getDirectory(), m.ownership.cell)
+	}
+	if !m.ownership.isRegistered(m.getState()) {
+		return fmt.Errorf("%w: the directory in cell %s has yet to hear from every cell", ErrUnavailable, m.ownership.cell)
+	}
+	return nil
+}
+
+// AcceptUpdate commits update in the directory. It fails if the directory then lacks one of its moves, or has another
+// configuration.
+func (m *Mover) AcceptUpdate(ctx context.Context, update Update) error {
+	if err := m.checkDirectory(ctx); err != nil {
+		return err
+	}
+	if update.Registers {
+		return m.registerCell(ctx, update.Sender)
+	}
+	accepted := command{Moves: update.Moves, Config: update.Config}
+	if update.Sender != m.ownership.getIdentity() {
+		accepted.Sender = &update.Sender
+	}
+	if err := m.proposeCommand(ctx, accepted); err != nil {
+		return err
+	}
+	s := m.getState()
+	for _, name := range slices.Sorted(maps.Keys(update.Moves)) {
+		if move := update.Moves[name]; move.Supersedes(s.Moves[name]) {
+			return fmt.Errorf("%w: cluster %s cannot move to cell %s, which is being drained", ErrConflict, name, move.To)
+		}
+	}
+	if update.Config.Revision > 0 && !reflect.DeepEqual(update.Config, s.Config) {
+		return fmt.Errorf("%w: the fleet's configuration has changed meanwhile", ErrConflict)
+	}
+	return nil
+}
+
+// registerCell accepts only the instance that answers at the cell's listed servers. So a trial restore on other machines
+// never takes the place of the cell.
+func (m *Mover) registerCell(ctx context.Context, sender identity) error {
+	s := m.getState()
+	if cell, isListed := s.index.FindCell(sender.Cell); !isListed || cell.State == api.CellRemoved {
+		return fmt.Errorf("%w: the fleet has no cell %q; run 'plimsoll cells add'", ErrConflict, sender.Cell)
+	}
+	report, err := m.fetchReport(ctx, sender.Cell, s.getDigest())
+	if err != nil {
+		return err
+	}
+	if report.identity != sender {
+		return newOtherInstanceError(sender.Cell)
+	}
+	return m.proposeCommand(ctx, command{
+		Instances:         map[string]uint64{sender.Cell: sender.Instance},
+		ExpectedInstances: map[string]uint64{sender.Cell: s.Instances[sender.Cell]},
+	})
+}
+
+func newOtherInstanceError(cell string) error {
+	return fmt.Errorf("%w: another instance of cell %s runs at its listed servers; to replace it, run 'plimsoll cells add' "+
+		"with the new servers", ErrConflict, cell)
+}
+
+// SyncDirectory brings this cell's copy and the directory up to date with each other. It confirms a new or restored cell.
+func (m *Mover) SyncDirectory(ctx context.Context) error {
+	if err := m.node.ConfirmRead(ctx); err != nil {
+		return err
+	}
+	s, own, directory := m.getState(), m.ownership.getIdentity(), m.getDirectory()
+	isRegistered := m.ownership.isRegistered(s)
+	switch {
+	case directory == own.Cell && isRegistered:
+		return nil
+	case directory == own.Cell:
+		return m.rebuildDirectory(ctx)
+	case !isRegistered:
+		// From here on the directory refuses what an earlier instance still has in flight, so its report is final.
+		if err := m.cells.SendUpdate(ctx, directory, Update{Sender: own, Registers: true}); err != nil {
+			return err
+		}
+	}
+	report, err := m.fetchReport(ctx, directory, s.getDigest())
+	switch {
+	case err != nil:
+		return err
+	case !report.IsRegistered:
+		return fmt.Errorf("%w: the directory in cell %s has yet to hear from every cell", ErrUnavailable, directory)
+	case report.Instances[own.Cell] != own.Instance:
+		return errors.Join(newOtherInstanceError(own.Cell), m.proposeCommand(ctx, command{Confirmation: &confirmation{}}))
+	}
+	if err := m.mergeReport(ctx, report); err != nil {
+		return err
+	}
+	if !isRegistered {
+		if err := m.confirmCell(ctx, command{}); err != nil {
+			return err
+		}
+	}
+	if m.getState().getCellState(own.Cell) == api.CellRemoved {
+		return nil
+	}
+	return m.publishMoves(ctx, selectNewer(selectBuckets(m.getState().Moves, report.Buckets), report.CellMap.Moves))
+}
+
+// rebuildDirectory seeds a new directory, or completes a restored one. Every record is in the copy of the cell that created
+// it, so it needs the copies of all cells.
+func (m *Mover) rebuildDirectory(ctx context.Context) error {
+	layout := *m.ownership.Index().CellMap()
+	instances := map[string]uint64{}
+	var failures []error
+	for _, cell := range layout.Cells {
+		if cell.State == api.CellRemoved {
+			continue
+		}
+		report, err := m.fetchReport(ctx, cell.Name, &Digest{})
+		switch {
+		case err != nil:
+		case cell.Name == m.ownership.cell && report.identity != m.ownership.getIdentity():
+			err = newOtherInstanceError(cell.Name)
+		case layout.Revision == 0 && report.CellMap.Revision == 0 && !reflect.DeepEqual(layout.Cells, report.CellMap.Cells):
+			err = fmt.Errorf("%w: cells %s and %s were started with different cell maps", ErrConflict, m.ownership.cell, cell.Name)
+		default:
+			err = m.mergeReport(ctx, report)
+		}
+		failures = append(failures, err)
+		instances[cell.Name] = report.Instance
+	}
+	// A later layout can have further cells, or lack the one that did not answer.
+	if m.ownership.Index().CellMap().Revision != layout.Revision {
+		return m.SyncDirectory(ctx)
+	}
+	if err := errors.Join(failures...); err != nil {
+		return err
+	}
+	completion := command{Instances: instances, ExpectedInstances: m.getState().Instances}
+	if layout.Revision == 0 {
+		completion.Layout = buildFirstLayout(layout)
+	}
+	return m.confirmCell(ctx, completion)
+}
+
+// buildFirstLayout pins the clusters that a cell lists to that cell.
+func buildFirstLayout(seed api.CellMap) *api.CellMap {
+	layout := &api.CellMap{Revision: 1, Directory: seed.Directory, Cells: seed.Cells, Pins: map[string]string{}}
+	for _, cell := range seed.Cells {
+		for _, pattern := range cell.Clusters {
+			layout.Pins[pattern] = cell.Name
+		}
+	}
+	return layout
+}
+
+// confirmCell lets this instance acknowledge actions, in one entry with completion. The copy must be up to date.
+func (m *Mover) confirmCell(ctx context.Context, completion command) error {
+	own := m.ownership.getIdentity()
+	// The target of an earlier instance's move may have copied a state that this instance does not have.
+	if !m.ownership.isConfirmed(m.getState()) {
+		for _, name := range m.listPendingMoves() {
+			if _, err := m.recordCancellation(ctx, name, getMoveRevision(m.getState().Moves[name])); err != nil {
+				return err
+			}
+		}
+	}
+	completion.Confirmation = &confirmation{Cell: own.Cell, Instance: own.Instance, IsRegistered: true}
+	return m.proposeCommand(ctx, completion)
+}
+
+// confirmUpgradedCell lets a cell that had clusters before there was a directory go on under the file's cell map, so that
+// the cells of a fleet can be upgraded one by one.
+func (m *Mover) confirmUpgradedCell(ctx context.Context) error {
+	s, own := m.getState(), m.ownership.getIdentity()
+	if s.Revision > 0 || s.Confirmation.Instance != 0 || own.Instance == 0 || m.node.GetDataLossID() != 0 || len(m.node.Status().Clusters) == 0 {
+		return nil
+	}
+	return m.proposeCommand(ctx, command{Confirmation: &confirmation{Cell: own.Cell, Instance: own.Instance}})
+}
+
+// mergeReport commits what is newer in report than in this cell's copy.
+func (m *Mover) mergeReport(ctx context.Context, report Report) error {
+	s := m.getState()
+	// The moves come first: a cell that learns of a removal takes over the clusters that have no record.
+	err := forEachBatch(selectNewer(report.CellMap.Moves, s.Moves), func(batch map[string]api.Move) error {
+		return m.proposeCommand(ctx, command{Moves: batch})
+	})
+	var changes command
+	if layout := report.CellMap; layout.Revision > s.Revision {
+		layout.Moves = nil
+		changes.Layout = &layout
+	}
+	if report.Config.Revision > s.Config.Revision {
+		changes.Config = report.Config
+	}
+	if err != nil || changes.Layout == nil && changes.Config.Revision == 0 {
+		return err
+	}
+	return m.proposeCommand(ctx, changes)
+}
+
+// publishMoves returns once the directory has moves, which this cell has committed.
+func (m *Mover) publishMoves(ctx context.Context, moves map[string]api.Move) error {
+	if m.isDirectory() {
+		return nil
+	}
+	return forEachBatch(moves, func(batch map[string]api.Move) error {
+		return m.cells.SendUpdate(ctx, m.getDirectory(), Update{Sender: m.ownership.getIdentity(), Moves: batch})
+	})
+}
+
+func selectNewer(moves, known map[string]api.Move) map[string]api.Move {
+	newer := map[string]api.Move{}
+	for name, move := range moves {
+		if move.Supersedes(known[name]) {
+			newer[name] = move
+		}
+	}
+	return newer
+}
+
+func forEachBatch(moves map[string]api.Move, visit func(map[string]api.Move) error) error {
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(moves)), maxBatchMoves) {
+		batch := make(map[string]api.Move, len(names))
+		for _, name := range names {
+			batch[name] = moves[name]
+		}
+		if err := visit(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}

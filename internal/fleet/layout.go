@@ -1,0 +1,196 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/revision"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+)
+
+const layoutSubject = "the cell map"
+
+// ChangeCell adds a cell, replaces its servers, or takes it one step through a drain. Another cell passes the change to
+// the directory.
+func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChange, expectedRevision uint64) error {
+	if err := cellmap.ValidateName(name); err != nil {
+		return fmt.Errorf("%w: cell %w", ErrInvalid, err)
+	}
+	if (len(change.Servers) > 0) == (change.State != api.CellActive) {
+		return fmt.Errorf("%w: a change has either servers or a state", ErrInvalid)
+	}
+	if !m.isDirectory() {
+		return m.syncAfter(ctx, m.cells.ChangeCell(ctx, m.getDirectory(), name, change, expectedRevision))
+	}
+	// A restored directory must be able to learn the addresses of the cells, and its own, before it can reach them.
+	if len(change.Servers) > 0 && !m.ownership.isRegistered(m.getState()) && m.getState().Revision > 0 {
+		if _, isListed := m.ownership.Index().FindCell(name); isListed {
+			return m.editRestoredLayout(ctx, name, change, expectedRevision)
+		}
+	}
+	return m.editLayout(ctx, expectedRevision, func(layout *api.CellMap) error {
+		index := slices.IndexFunc(layout.Cells, func(cell api.Cell) bool { return cell.Name == name })
+		if len(change.Servers) > 0 {
+			return m.setServers(ctx, layout, index, name, change)
+		}
+		if index < 0 {
+			return fmt.Errorf("%w: the cell map has no cell %q", ErrNotFound, name)
+		}
+		return m.setCellState(ctx, layout, &layout.Cells[index], change.State)
+	})
+}
+
+// editRestoredLayout replaces the servers of a cell in the newest layout that a reachable cell has.
+func (m *Mover) editRestoredLayout(ctx context.Context, name string, change api.CellChange, expectedRevision uint64) error {
+	// The reachable cells may have a later layout. The rebuild fails because of the others.
+	_ = m.rebuildDirectory(ctx)
+	layout := m.copyLayout()
+	if err := revision.Check(layoutSubject, layout.Revision, expectedRevision); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(layout.Cells, func(cell api.Cell) bool { return cell.Name == name })
+	if err := m.setServers(ctx, layout, index, name, change); err != nil {
+		return err
+	}
+	layout.Revision++
+	return m.proposeCommand(ctx, command{Layout: layout})
+}
+
+// setServers accepts only servers at which the cell answers. One that never does could be neither drained nor left out of a plan.
+func (m *Mover) setServers(ctx context.Context, layout *api.CellMap, index int, name string, change api.CellChange) error {
+	if index < 0 {
+		index = len(layout.Cells)
+		layout.Cells = append(layout.Cells, api.Cell{Name: name, Shared: !change.Dedicated})
+	}
+	cell := &layout.Cells[index]
+	if cell.State == api.CellRemoved {
+		return fmt.Errorf("%w: cell %s has been removed, and its name still identifies its alerts; choose another", ErrConflict, name)
+	}
+	cell.Servers = change.Servers
+	cell.State = api.CellActive
+	if err := cellmap.ValidateCells(layout.Cells); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	report, err := m.cells.ProbeServers(ctx, name, change.Servers)
+	if err == nil && (report.Cell != name || report.CellMap.Directory != layout.Directory) {
+		return fmt.Errorf("%w: the servers belong to cell %q with the directory in %q, expected %q and %q: check --cell, and list %[5]q first in "+
+			"their cell map", ErrInvalid, report.Cell, report.CellMap.Directory, name, layout.Directory)
+	}
+	return err
+}
+
+// setCellState only ever advances a drain, so that its steps can be repeated.
+func (m *Mover) setCellState(ctx context.Context, layout *api.CellMap, cell *api.Cell, next api.CellState) error {
+	steps := []api.CellState{api.CellActive, api.CellDraining, api.CellClosed, api.CellRemoved}
+	distance := slices.Index(steps, next) - slices.Index(steps, cell.State)
+	switch {
+	case !slices.Contains(steps, next):
+		return fmt.Errorf("%w: state is %.100q: expected one of %q", ErrInvalid, next, steps[1:])
+	case distance <= 0:
+		return nil
+	case distance > 1:
+		return fmt.Errorf("%w: cell %s must be %s before it is %s", ErrConflict, cell.Name, steps[slices.Index(steps, next)-1], next)
+	case cell.Name == layout.Directory:
+		return fmt.Errorf("%w: cell %s keeps the directory and cannot be drained; replace its nodes instead", ErrConflict, cell.Name)
+	}
+	for _, pattern := range slices.Sorted(maps.Keys(layout.Pins)) {
+		if layout.Pins[pattern] == cell.Name {
+			return fmt.Errorf("%w: %s is pinned to cell %s; pin it elsewhere or unpin it first", ErrConflict, pattern, cell.Name)
+		}
+	}
+	cell.State = next
+	if next == api.CellRemoved {
+		return m.archiveCell(ctx, cell.Name)
+	}
+	return nil
+}
+
+// archiveCell copies the alerts of a closed cell to this one, once that cell can raise and must deliver no further one.
+func (m *Mover) archiveCell(ctx context.Context, cell string) error {
+	load, err := m.cells.GetLoad(ctx, cell)
+	switch {
+	case err != nil:
+		return err
+	case !load.IsClosed:
+		return fmt.Errorf("%w: cell %s has yet to learn that it is closed", ErrUnavailable, cell)
+	case len(load.LedgerBytes) > 0:
+		return fmt.Errorf("%w: cell %s still has cluster %s", ErrConflict, cell, slices.Min(slices.Collect(maps.Keys(load.LedgerBytes))))
+	case load.HasUndelivered:
+		return fmt.Errorf("%w: cell %s has notifications that a receiver has yet to accept", ErrUnavailable, cell)
+	}
+	store, err := m.node.Verdicts()
+	if err != nil {
+		return err
+	}
+	writer := verdict.NewArchiveWriter(cell, store.GetArchivedSeq(cell), partBytes, func(payload []byte) error {
+		return m.node.Propose(ctx, verdict.TransferMachineName, payload)
+	})
+	if err := m.cells.ScanAlerts(ctx, cell, store.GetArchivedSeq(cell), writer.Add); err != nil {
+		return err
+	}
+	return writer.Flush()
+}
+
+// SetPin adds, replaces or removes a pin. It moves no cluster.
+func (m *Mover) SetPin(ctx context.Context, pin api.Pin, expectedRevision uint64) error {
+	if err := cellmap.ValidatePattern(pin.Pattern); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if !m.isDirectory() {
+		return m.syncAfter(ctx, m.cells.SetPin(ctx, m.getDirectory(), pin, expectedRevision))
+	}
+	return m.editLayout(ctx, expectedRevision, func(layout *api.CellMap) error {
+		if pin.Cell == "" {
+			delete(layout.Pins, pin.Pattern)
+			return nil
+		}
+		layout.Pins[pin.Pattern] = pin.Cell
+		return m.checkTarget(pin.Cell)
+	})
+}
+
+// syncAfter lets this cell's next answer show a change that the directory has committed. That change stands either way.
+func (m *Mover) syncAfter(ctx context.Context, changeErr error) error {
+	if changeErr == nil {
+		_ = m.SyncDirectory(ctx)
+	}
+	return changeErr
+}
+
+// editLayout commits the result of edit in place of expectedRevision. An edit that changes nothing takes a revision too,
+// so that an earlier one cannot apply after it.
+func (m *Mover) editLayout(ctx context.Context, expectedRevision uint64, edit func(*api.CellMap) error) error {
+	if err := m.checkDirectory(ctx); err != nil {
+		return err
+	}
+	edited := m.copyLayout()
+	if err := revision.Check(layoutSubject, edited.Revision, expectedRevision); err != nil {
+		return err
+	}
+	if err := edit(edited); err != nil {
+		return err
+	}
+	edited.Revision++
+	if err := m.proposeCommand(ctx, command{Layout: edited, IsEdit: true}); err != nil {
+		return err
+	}
+	// Of two edits of one revision the first stands.
+	if current := m.copyLayout(); !reflect.DeepEqual(current, edited) {
+		return &revision.MismatchError{Subject: layoutSubject, Current: current.Revision, Expected: expectedRevision}
+	}
+	return nil
+}
+
+func (m *Mover) copyLayout() *api.CellMap { return cloneLayout(m.getState().CellMap) }
+
+// cloneLayout returns a copy without moves, whose cells and pins can be modified.
+func cloneLayout(original api.CellMap) *api.CellMap {
+	layout := &api.CellMap{Revision: original.Revision, Directory: original.Directory, Cells: slices.Clone(original.Cells), Pins: map[string]string{}}
+	maps.Copy(layout.Pins, original.Pins)
+	return layout
+}

@@ -1,0 +1,185 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+)
+
+// maxRecordCount bounds the directory, which every node holds in memory.
+const maxRecordCount = 50_000
+
+// Load describes the clusters of one cell.
+type Load struct {
+	// LedgerBytes has a key for each cluster that the cell owns.
+	LedgerBytes map[string]int64 `json:"ledger_bytes"`
+	// LimitBytes is the most that the cell's ledgers may use.
+	LimitBytes int64 `json:"limit_bytes"`
+	// InputRates has the weight of input per second, for the clusters that have been in the cell long enough.
+	InputRates map[string]int64 `json:"input_rates,omitempty"`
+	CoreCount  int              `json:"core_count"`
+	// IsClosed reports that the cell will acknowledge no further action, has the verdicts of all that it has acknowledged,
+	// and has given the directory all its records.
+	IsClosed       bool `json:"is_closed,omitempty"`
+	HasUndelivered bool `json:"has_undelivered,omitempty"`
+}
+
+// GetLoad returns the load of this cell.
+func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
+	if err := m.node.ConfirmRead(ctx); err != nil {
+		return Load{}, err
+	}
+	s := m.getState()
+	if err := m.ownership.checkConfirmed(s); err != nil {
+		return Load{}, err
+	}
+	load := Load{
+		LedgerBytes: map[string]int64{}, InputRates: map[string]int64{},
+		LimitBytes: m.node.Status().Memory.LimitBytes, CoreCount: m.options.CoreCount, IsClosed: s.isClosed(m.ownership.cell),
+	}
+	if load.IsClosed {
+		if err := errors.Join(m.node.SyncVerdicts(ctx), m.Reconcile(ctx)); err != nil {
+			return Load{}, err
+		}
+		s = m.getState()
+		load.HasUndelivered = m.options.Incidents.HasUndelivered()
+	}
+	local, err := m.listKeptClusters(ctx)
+	if err != nil {
+		return Load{}, err
+	}
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(local)), maps.Keys(s.Moves)) {
+		if s.index.FindRoute(name).Cell == m.ownership.cell {
+			load.LedgerBytes[name] = local[name].LedgerBytes
+			if rate, isKnown := m.inputRates.findRate(name); isKnown {
+				load.InputRates[name] = rate
+			}
+		}
+	}
+	return load, nil
+}
+
+// listKeptClusters leaves out the clusters that have moved away.
+func (m *Mover) listKeptClusters(ctx context.Context) (map[string]pipeline.ClusterInfo, error) {
+	local, err := m.node.ListLocalClusters(ctx)
+	maps.DeleteFunc(local, func(_ string, info pipeline.ClusterInfo) bool { return info.IsDropped })
+	return local, err
+}
+
+// sampleInputRates runs on every node, because any of them can be asked for the load.
+func (m *Mover) sampleInputRates(ctx context.Context) {
+	local, _ := m.listKeptClusters(ctx) // A node that is catching up has no rates.
+	inputBytes := make(map[string]int64, len(local))
+	for name, info := range local {
+		inputBytes[name] = info.InputBytes
+	}
+	m.inputRates.record(time.Now(), inputBytes)
+}
+
+// AssignClusters gives an owner to each of clusters that is new and has this cell as its home: the cell of its pin, or else
+// the least loaded one. If that cell or the directory is unreachable, this cell keeps the cluster.
+func (m *Mover) AssignClusters(ctx context.Context, clusters []string) error {
+	s, own := m.getState(), m.ownership.cell
+	unassigned := map[string]api.Move{}
+	for _, epoch := range clusters {
+		if name, _ := action.SplitEpoch(epoch); s.isUnassigned(name) && s.index.FindRoute(name).Cell == own {
+			unassigned[name] = api.Move{}
+		}
+	}
+	if len(unassigned) == 0 {
+		return nil
+	}
+	if len(unassigned) > maxBatchMoves || len(s.Moves)+len(unassigned) > maxRecordCount {
+		return fmt.Errorf("%w: the request has %d new clusters and the fleet has %d; the limits are %d and %d",
+			ErrInvalid, len(unassigned), len(s.Moves), maxBatchMoves, maxRecordCount)
+	}
+	assignments, err := m.selectOwners(ctx, s.index, slices.Sorted(maps.Keys(unassigned)))
+	if err != nil {
+		return err
+	}
+	if err := m.proposeCommand(ctx, command{Moves: assignments, Expected: unassigned}); err != nil {
+		return err
+	}
+	// Another node may have been first. An assignment to this cell needs no other cell, and is published later.
+	departed, isTarget := map[string]api.Move{}, map[string]bool{}
+	for name := range unassigned {
+		if move := m.getState().Moves[name]; move.Generation == 0 && move.To != own {
+			departed[name] = move
+			isTarget[move.To] = true
+		}
+	}
+	if err := m.publishMoves(ctx, departed); err != nil {
+		return err
+	}
+	m.cells.RequestSync(ctx, slices.Sorted(maps.Keys(isTarget))) // This only saves the client a retry.
+	return nil
+}
+
+func hasOtherCandidate(index *cellmap.Index, name, home string) bool {
+	if pinned := index.FindPin(name); pinned != "" {
+		return pinned != home
+	}
+	return slices.ContainsFunc(index.CellMap().Cells, func(cell api.Cell) bool { return cell.Name != home && cell.TakesUnpinnedClusters() })
+}
+
+// selectOwners returns an assignment for each of names.
+func (m *Mover) selectOwners(ctx context.Context, index *cellmap.Index, names []string) (map[string]api.Move, error) {
+	own, isListed := m.ownership.cell, m.listLocalClusters()
+	assignments := map[string]api.Move{}
+	for _, name := range names {
+		assignments[name] = api.Move{From: own, To: own, Done: true}
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return isListed[name] || !hasOtherCandidate(index, name, own) })
+	if len(names) == 0 {
+		return assignments, nil
+	}
+	balance := newBalancer(index, m.cells.ListLoads(ctx))
+	if balance.cells[m.getDirectory()] == nil {
+		return assignments, nil
+	}
+	// A cluster from before the directory existed can have acknowledged actions, and no status yet.
+	if err := m.node.SyncInput(ctx); err != nil {
+		return nil, err
+	}
+	local, err := m.node.ListLocalClusters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		owner := own
+		if _, hasInput := local[name]; !hasInput {
+			owner = cmp.Or(balance.selectCell(name, own), own)
+		}
+		balance.addCluster(owner, name, balance.estimateUsage(Load{}, name))
+		assignments[name] = api.Move{From: own, To: owner, Done: true}
+	}
+	return assignments, nil
+}
+
+// GetPlan returns the moves that put every cluster in the cell of its pin, empty the draining cells and even out the load.
+func (m *Mover) GetPlan(ctx context.Context) (api.Plan, error) {
+	if err := m.SyncDirectory(ctx); err != nil {
+		return api.Plan{}, err
+	}
+	index, loads := m.ownership.Index(), map[string]Load{}
+	for _, cell := range index.CellMap().Cells {
+		if cell.State == api.CellRemoved {
+			continue
+		}
+		load, err := m.cells.GetLoad(ctx, cell.Name)
+		if err != nil {
+			return api.Plan{}, err
+		}
+		loads[cell.Name] = load
+	}
+	return newBalancer(index, loads).buildPlan(), nil
+}

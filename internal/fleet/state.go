@@ -1,0 +1,171 @@
+package fleet
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+// formatVersion is that of a command and of a snapshot. A snapshot of version 1, which a migration writes, has only moves.
+const formatVersion = 2
+
+// state is a cell's replicated copy of the directory, and what only that cell knows. See docs/formats/moves.md.
+// Its maps and slices are replaced, never modified.
+//
+// Invariants:
+//   - Only a cluster's home cell creates its assignment, and only its owner creates a later record. Each does so by
+//     compare-and-set, so two copies never hold different records of one generation.
+//   - The directory has a move before its target prepares it, and has an assignment or a decision before the new owner
+//     acknowledges an action. So a restored cell learns from the directory alone what it no longer owns.
+type state struct {
+	Version int `json:"version"`
+	// ChangeCount counts the applied commands and lifecycle results.
+	ChangeCount uint64 `json:"change_count,omitempty"`
+	api.CellMap
+	Config sharedConfig `json:"config,omitzero"`
+	// Instances holds the cell ID under which each other cell may publish. Only the directory has it.
+	Instances map[string]uint64 `json:"instances,omitempty"`
+
+	Confirmation confirmation `json:"confirmation,omitzero"`
+	// Local holds the published ownership of each cluster whose action log has had a lifecycle entry.
+	Local map[string]cluster.Ownership `json:"local,omitempty"`
+}
+
+// sharedConfig is the configuration of all cells. Revision is 0 while each cell has its own.
+type sharedConfig struct {
+	Revision uint64          `json:"revision"`
+	Document json.RawMessage `json:"document"`
+}
+
+// confirmation lets one instance of a cell acknowledge actions. A restore, or a start with empty disks, makes another.
+type confirmation struct {
+	Cell     string `json:"cell"`
+	Instance uint64 `json:"instance"`
+	// IsRegistered is false in a cell that had clusters before the directory existed, until it has reached that.
+	IsRegistered bool `json:"is_registered,omitempty"`
+}
+
+// identity is one instance of a cell.
+type identity struct {
+	Cell     string `json:"cell"`
+	Instance uint64 `json:"instance"`
+}
+
+// command changes a state. A repeated or late one has no effect, unless it has a Confirmation, which the next
+// synchronization corrects.
+type command struct {
+	Version int `json:"version"`
+	// Sender is the cell that publishes Moves to the directory.
+	Sender *identity `json:"sender,omitempty"`
+	// Layout replaces one of a lower revision. Its Moves are ignored. IsEdit marks the directory's own change.
+	Layout *api.CellMap `json:"layout,omitempty"`
+	IsEdit bool         `json:"is_edit,omitempty"`
+	Config sharedConfig `json:"config,omitzero"`
+	// Each of Moves replaces an older record, but only the one in Expected if that has its name.
+	Moves    map[string]api.Move `json:"moves,omitempty"`
+	Expected map[string]api.Move `json:"expected,omitempty"`
+	// Each of Instances replaces the one in ExpectedInstances.
+	Instances         map[string]uint64 `json:"instances,omitempty"`
+	ExpectedInstances map[string]uint64 `json:"expected_instances,omitempty"`
+
+	Confirmation *confirmation                `json:"confirmation,omitempty"`
+	Local        map[string]cluster.Ownership `json:"local,omitempty"`
+}
+
+// applyCommand returns an error, without any change, if the directory refuses c.
+func (s *state) applyCommand(c *command) error {
+	if err := s.checkCommand(c); err != nil {
+		return err
+	}
+	s.ChangeCount++
+	if c.Layout != nil && c.Layout.Revision > s.Revision {
+		moves := s.Moves
+		s.CellMap = *c.Layout
+		s.Moves = moves
+	}
+	if c.Config.Revision > s.Config.Revision {
+		s.Config = c.Config
+	}
+	s.Moves = mergeEntries(s.Moves, c.Moves, func(name string, move, stored api.Move) bool {
+		if expected, isSwap := c.Expected[name]; isSwap && stored != expected {
+			return false
+		}
+		return move.Supersedes(stored) && (c.Sender == nil || !move.IsPending() || !s.isClosed(move.To))
+	})
+	s.Instances = mergeEntries(s.Instances, c.Instances, func(cell string, _, stored uint64) bool { return stored == c.ExpectedInstances[cell] })
+	s.Local = mergeEntries(s.Local, c.Local, func(_ string, local, stored cluster.Ownership) bool { return isLater(local, stored) })
+	if c.Confirmation != nil {
+		s.Confirmation = *c.Confirmation
+	}
+	return nil
+}
+
+func (s *state) checkCommand(c *command) error {
+	if sender := c.Sender; sender != nil && (s.Instances[sender.Cell] != sender.Instance || s.getCellState(sender.Cell) == api.CellRemoved) {
+		return fmt.Errorf("cell %s has been removed, or restored since instance %x", sender.Cell, sender.Instance)
+	}
+	if !c.IsEdit {
+		return nil
+	}
+	for _, cell := range c.Layout.Cells {
+		if cell.State != api.CellRemoved || s.getCellState(cell.Name) == api.CellRemoved {
+			continue
+		}
+		for _, name := range slices.Sorted(maps.Keys(s.Moves)) {
+			if move := s.Moves[name]; move.Generation > 0 && (move.To == cell.Name || move.IsPending() && move.From == cell.Name) {
+				return fmt.Errorf("cell %s still has cluster %s", cell.Name, name)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *state) getCellState(name string) api.CellState {
+	for _, cell := range s.Cells {
+		if cell.Name == name {
+			return cell.State
+		}
+	}
+	return api.CellActive
+}
+
+func (s *state) isClosed(cell string) bool {
+	cellState := s.getCellState(cell)
+	return cellState == api.CellClosed || cellState == api.CellRemoved
+}
+
+// isLater orders the ownerships of one cluster. Within a generation, an Unfence or a Drop follows the fence.
+func isLater(a, b cluster.Ownership) bool {
+	isFinal := func(o cluster.Ownership) bool { return !o.IsFenced || o.IsDropped }
+	return a.Generation > b.Generation || a.Generation == b.Generation && isFinal(a) && !isFinal(b)
+}
+
+// mergeEntries returns a copy of stored with the accepted entries of changes, or stored itself if there are no changes.
+func mergeEntries[T any](stored, changes map[string]T, isAccepted func(key string, changed, stored T) bool) map[string]T {
+	if len(changes) == 0 {
+		return stored
+	}
+	merged := maps.Clone(stored)
+	if merged == nil {
+		merged = map[string]T{}
+	}
+	for key, changed := range changes {
+		if isAccepted(key, changed, stored[key]) {
+			merged[key] = changed
+		}
+	}
+	return merged
+}
+
+// encodeJSON encodes a value of one of this package's types, which cannot fail.
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}

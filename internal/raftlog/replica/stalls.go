@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// A stall is a short silence of a leader, after which it went on: a busy machine, a garbage collection, a lost packet.
+// An election replaces a leader that stalls, and the node is then not preferred for a while. If leaders keep stalling,
+// elections do not help, so the timeout grows beyond the stalls (journal/elections.md).
+const (
+	// minStallTicks includes the silences that almost caused an election.
+	minStallTicks = electionTicks * 2 / 3
+	// maxSilenceTicks bounds the timeout, and with it the time that a real failure costs.
+	maxSilenceTicks = 5 * electionTicks
+	// A silence of more than maxStallTicks was a failure.
+	maxStallTicks = 2 * maxSilenceTicks
+	// stallMemory is how long a stall counts.
+	stallMemory        = 2 * time.Minute
+	quietIntervalCount = 4
+)
+
+type stall struct {
+	peer             string
+	ticks, endedTick int64
+}
+
+// stallHistory holds the stalls of the last stallMemory that this node has seen, oldest first.
+type stallHistory struct {
+	stalls []stall
+	// silenceTicks is the silence after which a peer counts as failed. It is from electionTicks to maxSilenceTicks.
+	silenceTicks int64
+}
+
+// recordContact must be called for each message that shows p to take part in Raft, before p.heartbeat is replaced.
+func (s *Set) recordContact(p *peer) {
+	silentTicks := s.tickCount - p.heardAtTick
+	p.heardAtTick = s.tickCount
+	// A node that has just started also misses messages while its connections open.
+	if s.tickCount > maxStallTicks && len(p.heartbeat.ledGroups) > 0 && silentTicks >= minStallTicks && silentTicks <= maxStallTicks {
+		s.history.stalls = append(s.history.stalls, stall{peer: p.name, ticks: silentTicks, endedTick: s.tickCount})
+		s.history.updateTimeout(s.tickCount)
+		s.logger.Info("the leader has stalled", "peer", p.name, "duration", time.Duration(silentTicks)*s.getTickInterval(),
+			"election_timeout", time.Duration(s.history.silenceTicks)*s.getTickInterval())
+	}
+}
+
+func (s *Set) expireStalls() {
+	h := &s.history
+	if len(h.stalls) > 0 && s.tickCount-h.stalls[0].endedTick > s.countTicks(stallMemory) {
+		h.stalls = h.stalls[1:]
+	}
+	h.updateTimeout(s.tickCount)
+}
+
+// isRecurring reports whether a further stall is to be expected at tick. It is not once a burst, such as that of a bulk
+// load, has been over for quietIntervalCount times the mean interval of its stalls.
+func (h *stallHistory) isRecurring(tick int64) bool {
+	intervalCount := int64(len(h.stalls) - 1)
+	if intervalCount < 1 {
+		return false
+	}
+	first, last := h.stalls[0].endedTick, h.stalls[intervalCount].endedTick
+	return tick-last <= quietIntervalCount*(last-first)/intervalCount
+}
+
+// updateTimeout follows the second longest stall, so that a single one does not slow the next failover.
+func (h *stallHistory) updateTimeout(tick int64) {
+	h.silenceTicks = electionTicks
+	if !h.isRecurring(tick) {
+		return
+	}
+	var longest, secondLongest int64
+	for _, recorded := range h.stalls {
+		secondLongest = max(secondLongest, min(longest, recorded.ticks))
+		longest = max(longest, recorded.ticks)
+	}
+	h.silenceTicks = min(max(secondLongest*3/2, electionTicks), maxSilenceTicks)
+}
+
+// hasStalled reports whether p has recently stalled for long enough to cause an election.
+func (h *stallHistory) hasStalled(p *peer) bool {
+	return slices.ContainsFunc(h.stalls, func(recorded stall) bool { return recorded.peer == p.name && recorded.ticks >= electionTicks })
+}

@@ -1,0 +1,83 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+)
+
+const (
+	callTimeout       = 2 * time.Second
+	callRetryInterval = 100 * time.Millisecond
+	// maxPacedBytes is the backlog from which the next batch is sent without delay.
+	maxPacedBytes = 32 << 10
+)
+
+// Cell is the part of *client.Client that the agent uses.
+type Cell interface {
+	SendBatch(ctx context.Context, batch client.Batch) error
+	GetBatchInterval(cluster string) time.Duration
+	ClusterStatus(ctx context.Context, cluster string) (api.Status, error)
+	SwapLease(ctx context.Context, cluster string, lease api.Lease) (api.Lease, error)
+}
+
+// cellCaller adds timeouts and retries to the calls of one cluster's agent.
+type cellCaller struct {
+	cell         Cell
+	cluster      string
+	logger       *slog.Logger
+	monitor      *Monitor
+	retryWarning rate.Sometimes
+}
+
+func (c *cellCaller) swapLease(ctx context.Context, lease api.Lease) (api.Lease, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	current, err := c.cell.SwapLease(ctx, c.cluster, lease)
+	if err == nil {
+		c.monitor.cellContactTime.Store(time.Now().UnixNano())
+	}
+	return current, err
+}
+
+// readNewestEpoch returns the status of the cluster's newest epoch. For an unknown cluster only its name is set.
+func (c *cellCaller) readNewestEpoch(ctx context.Context) (api.ClusterStatus, error) {
+	status, err := c.cell.ClusterStatus(ctx, c.cluster)
+	if err == nil && !status.Ready {
+		err = errors.New("no node of the cell is ready")
+	}
+	newest := status.IndexNewestEpochs()[c.cluster]
+	newest.Cluster = cmp.Or(newest.Cluster, c.cluster)
+	return newest, err
+}
+
+// filterRetryable logs an error that a retry can resolve and returns nil for it. It returns any other error.
+func (c *cellCaller) filterRetryable(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil || errors.Is(err, errLeaseLost) || !client.IsRetryable(err) {
+		return err
+	}
+	c.retryWarning.Do(func() { c.logger.Warn("the cell is unavailable; retrying", "error", err) })
+	return nil
+}
+
+// retryCall repeats call until it succeeds or fails permanently.
+func (c *cellCaller) retryCall(ctx context.Context, call func(context.Context) error) error {
+	return pollUntil(ctx, callRetryInterval, func(ctx context.Context) (bool, error) {
+		err := call(ctx)
+		return err == nil, c.filterRetryable(ctx, err)
+	})
+}
+
+// newPeriodicTask returns a task that makes call once per interval, until it fails permanently.
+func (c *cellCaller) newPeriodicTask(interval time.Duration, call func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		return runPeriodically(ctx, interval, func(ctx context.Context) error { return c.filterRetryable(ctx, call(ctx)) })
+	}
+}

@@ -1,0 +1,155 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+const retryInterval = time.Second
+
+// follower reads the source and appends the action chain to its outbox.
+type follower struct {
+	options Options
+	outbox  *outbox
+	// snapshotRequest is the newest status that asks for a snapshot. Other goroutines may set it.
+	snapshotRequest atomic.Pointer[api.ClusterStatus]
+	// isSourceUnreachable reports that the last attempt to contact the source failed. Other goroutines may read it.
+	isSourceUnreachable atomic.Bool
+
+	cursor cursor
+	// foreignVersion is the highest version that another agent can have sent in this epoch.
+	foreignVersion int64
+	// ownVersion is the highest version of which this follower has appended a part in this epoch.
+	ownVersion int64
+	// snapshotVersion is the version of this follower's newest snapshot in this epoch.
+	snapshotVersion int64
+	// needsLostWindow reports that a commit was missed, perhaps at or below the last version that was sent. The next
+	// snapshot then skips a version, because the cell records a lost window only for versions between the two.
+	needsLostWindow bool
+}
+
+func newFollower(options Options, start cursor, foreignVersion int64) *follower {
+	return &follower{options: options, outbox: newOutbox(options.BufferBytes, options.Logger), cursor: start, foreignVersion: foreignVersion}
+}
+
+// run follows the source, and starts again from the cursor after every failure that a retry can resolve.
+func (f *follower) run(ctx context.Context) error {
+	return pollUntil(ctx, retryInterval, func(ctx context.Context) (bool, error) {
+		err := f.followSource(ctx)
+		if ctx.Err() != nil || errors.Is(err, stream.ErrUnsupported) {
+			return false, err
+		}
+		if errors.Is(err, stream.ErrHistoryLost) {
+			f.cursor.Fingerprint = 0
+			f.needsLostWindow = f.cursor.Version > 0
+		}
+		f.options.Logger.Warn("reading the cluster again", "revision", f.cursor.Revision, "cause", err)
+		return false, nil
+	})
+}
+
+func (f *follower) followSource(ctx context.Context) error {
+	connection, err := f.options.Source.Connect(ctx)
+	f.isSourceUnreachable.Store(err != nil)
+	if err != nil {
+		return err
+	}
+	if err := verifyIdentity(f.options.Cluster, f.cursor.Identity, connection.GetIdentity()); err != nil {
+		return err
+	}
+	f.cursor.Identity = connection.GetIdentity()
+	state, err := f.restoreState(ctx, connection)
+	if err != nil {
+		return err
+	}
+	f.options.Logger.Info("following the cluster", "cluster", f.cursor.Cluster, "revision", f.cursor.Revision)
+	return state.FollowCommits(ctx, commitReceiver{ctx, f, state})
+}
+
+// verifyIdentity refuses to continue the chain of another cluster, whose ledger a snapshot would replace.
+func verifyIdentity(cluster, recordedIdentity, identity string) error {
+	if recordedIdentity == "" || recordedIdentity == identity {
+		return nil
+	}
+	return fmt.Errorf("%w: the name %q belongs to the cluster with the identity %s, and this cluster has the identity %s; "+
+		"pass another --cluster, or delete %q from the cell if this cluster replaces it", stream.ErrUnsupported, cluster, recordedIdentity, identity, cluster)
+}
+
+// commitReceiver implements stream.Receiver. ctx is that of the follower and not that of the source's watches, because
+// a failure of the source must not discard commits whose order is proven.
+type commitReceiver struct {
+	ctx context.Context
+	*follower
+	state stream.State
+}
+
+func (r commitReceiver) AddCommit(revision int64, parts []action.Action) error {
+	before, after := r.cursor, r.cursor
+	after.advanceToRevision(revision, r.state)
+	if len(parts) > 0 {
+		after.Version, r.ownVersion = revision, revision
+		r.options.Monitor.actionCount.Inc()
+	}
+	for index := range parts {
+		parts[index].Cluster, parts[index].PrevVersion = before.Cluster, before.Version
+		// An agent that resumes before the last part sends every part again.
+		position := before
+		if index == len(parts)-1 {
+			position = after
+		}
+		if err := r.outbox.addAction(r.ctx, &parts[index], position); err != nil {
+			return err
+		}
+	}
+	r.cursor = after
+	return nil
+}
+
+func (r commitReceiver) AddProgress(revision int64, completeAt time.Time) error {
+	r.cursor.advanceToRevision(revision, r.state)
+	if r.isSnapshotDue() {
+		if err := r.appendSnapshot(r.ctx, r.state, revision); err != nil {
+			return err
+		}
+	}
+	r.outbox.addProgress(progress{cursor: r.cursor, completeAt: completeAt})
+	r.options.Monitor.setCoverage(r.state.ListCoverageGaps())
+	return nil
+}
+
+// isSnapshotDue reports whether the cell asks for a snapshot although it has evaluated the last one, and the
+// cursor's revision is above every version that was sent.
+func (f *follower) isSnapshotDue() bool {
+	request := f.snapshotRequest.Load()
+	return request != nil && request.Cluster == f.cursor.Cluster && request.CheckedVersion >= f.snapshotVersion &&
+		f.cursor.Revision > max(f.cursor.Version, f.foreignVersion, request.CheckedVersion)
+}
+
+// appendSnapshot appends a snapshot of state, which is the state at the cursor's revision. version is at most that.
+// Its PrevVersion is 0, so that it depends on nothing but that state.
+func (f *follower) appendSnapshot(ctx context.Context, state stream.State, version int64) error {
+	f.cursor.Version, f.ownVersion, f.snapshotVersion = version, version, version
+	f.needsLostWindow = false
+	f.options.Logger.Info("sending a snapshot", "id", action.FormatID(f.cursor.Cluster, f.cursor.Version))
+	f.options.Monitor.snapshotCount.Inc()
+	for _, gap := range state.ListCoverageGaps() {
+		f.options.Logger.Info("not checked", "reason", gap.Reason)
+	}
+	// Another agent can resume only from a cursor that follows the last part.
+	unfinished := f.cursor
+	unfinished.Fingerprint = 0
+	for part := range state.BuildSnapshot() {
+		if err := f.outbox.addAction(ctx, &action.Action{Cluster: f.cursor.Cluster, Version: f.cursor.Version, Body: part}, unfinished); err != nil {
+			return err
+		}
+	}
+	f.outbox.addProgress(progress{cursor: f.cursor})
+	return nil
+}

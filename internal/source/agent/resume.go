@@ -1,0 +1,98 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+const revisionPollInterval = 250 * time.Millisecond
+
+// restoreState returns the state at the cursor if the chain can continue from there. Otherwise it moves the cursor
+// to the store's current revision, appends a snapshot and returns the state at that revision.
+func (f *follower) restoreState(ctx context.Context, connection stream.Connection) (stream.State, error) {
+	revision, err := f.options.Source.ReadRevision(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if known := max(f.cursor.Revision, f.foreignVersion); revision < known {
+		f.startEpoch(fmt.Sprintf("its revision is %d, but revision %d was already observed", revision, known))
+	}
+	fingerprint := connection.GetFingerprint()
+	if f.cursor.Fingerprint == fingerprint {
+		state, err := connection.LoadState(ctx, f.cursor.Revision, f.cursor.History)
+		switch {
+		case errors.Is(err, stream.ErrHistoryLost):
+			f.options.Logger.Warn("cannot resume", "cause", err)
+		case err != nil:
+			return nil, err
+		case state.GetDigest() == f.cursor.StateDigest:
+			return state, nil
+		default:
+			f.startEpoch(fmt.Sprintf("its objects at revision %d differ from those observed earlier", f.cursor.Revision))
+		}
+	}
+	// Only the mapping has changed, and the version after the cursor's is unused.
+	if f.cursor.Fingerprint != 0 && f.cursor.Fingerprint != fingerprint && f.cursor.Revision >= f.foreignVersion {
+		state, err := f.remapState(ctx, connection)
+		if !errors.Is(err, stream.ErrHistoryLost) {
+			return state, err
+		}
+		f.options.Logger.Warn("cannot resume", "cause", err)
+	}
+	if revision, err = f.waitForUnusedRevision(ctx); err != nil {
+		return nil, err
+	}
+	return f.loadSnapshot(ctx, connection, revision, revision)
+}
+
+// remapState appends a snapshot at the version after the cursor's, so that no version is lost and later commits follow as usual.
+// No commit between that version and the cursor's revision gave an action, so the state can be that of the revision.
+func (f *follower) remapState(ctx context.Context, connection stream.Connection) (stream.State, error) {
+	if _, err := f.waitForUnusedRevision(ctx); err != nil {
+		return nil, err
+	}
+	version := f.cursor.Version + 1
+	return f.loadSnapshot(ctx, connection, max(f.cursor.Revision, version), version)
+}
+
+// loadSnapshot moves the cursor to revision, and appends the state there as a snapshot of version.
+func (f *follower) loadSnapshot(ctx context.Context, connection stream.Connection, revision, version int64) (stream.State, error) {
+	state, err := connection.LoadState(ctx, revision, f.cursor.History)
+	if err != nil {
+		return nil, err
+	}
+	f.cursor.Fingerprint = connection.GetFingerprint()
+	f.cursor.advanceToRevision(revision, state)
+	return state, f.appendSnapshot(ctx, state, version)
+}
+
+// startEpoch abandons the chain, because the store reuses its versions.
+func (f *follower) startEpoch(evidence string) {
+	name, epoch := action.SplitEpoch(f.cursor.Cluster)
+	f.cursor = cursor{Cluster: fmt.Sprintf("%s@%d", name, epoch+1), Identity: f.cursor.Identity}
+	f.foreignVersion, f.ownVersion, f.snapshotVersion = 0, 0, 0
+	f.options.Logger.Warn("the store was restored or replaced; starting a new epoch", "cluster", f.cursor.Cluster, "evidence", evidence)
+}
+
+// waitForUnusedRevision returns the store's revision once it exceeds every version that was sent, as the version of
+// a snapshot must. The API server's own leases advance an otherwise idle store within seconds.
+func (f *follower) waitForUnusedRevision(ctx context.Context) (revision int64, err error) {
+	usedVersion := max(f.cursor.Version, f.foreignVersion)
+	minRevision := usedVersion + 1
+	if f.needsLostWindow {
+		minRevision++
+	}
+	err = pollUntil(ctx, revisionPollInterval, func(ctx context.Context) (isUnused bool, err error) {
+		revision, err = f.options.Source.ReadRevision(ctx)
+		if err == nil && revision < usedVersion {
+			err = stream.ErrRevisionDecreased
+		}
+		return revision >= minRevision, err
+	})
+	return revision, err
+}

@@ -1,0 +1,151 @@
+package adapters
+
+import (
+	"encoding/json"
+	"net/netip"
+	"strings"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/util/sets"
+	netutils "k8s.io/utils/net"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+const (
+	// primaryNetwork names the cluster's pod network. The name of a Multus network has a slash, so it differs.
+	primaryNetwork = "pod-network"
+	// primaryInterface is the name that container runtimes give a pod's interface on that network.
+	primaryInterface = "eth0"
+	// networkStatusAnnotation is where Multus lists a pod's attachments.
+	networkStatusAnnotation = "k8s.v1.cni.cncf.io/network-status"
+)
+
+// networkStatus is one attachment in networkStatusAnnotation.
+type networkStatus struct {
+	Name       string   `json:"name"`
+	Interface  string   `json:"interface"`
+	IPs        []string `json:"ips"`
+	IsDefault  bool     `json:"default"`
+	DeviceInfo struct {
+		PCI struct {
+			Address string `json:"pci-address"`
+		} `json:"pci"`
+	} `json:"device-info"`
+}
+
+// nodeCreationTimes maps each Node to its creationTimestamp, in Unix seconds.
+var nodeCreationTimes = NewIndex[int64]("node creation times")
+
+func init() {
+	register(Adapter{Name: "pod addresses", Handlers: []Handler{
+		OnObject(commit.Nodes, func(c *Context, node *corev1.Node) {
+			nodeCreationTimes.Publish(c, node.Name, node.CreationTimestamp.Unix())
+		}),
+		OnObject(commit.Pods, adaptAddresses),
+		OnObject(commit.Pods, adaptAttachments),
+	}})
+}
+
+// holdsAddresses reports whether the addresses that pod shows are still its own. A kubelet releases those of a deleted pod
+// before it reports the terminal phase.
+func holdsAddresses(pod *corev1.Pod) bool {
+	return pod.Spec.NodeName != "" && !pod.Spec.HostNetwork && !isFinished(pod) && pod.DeletionTimestamp == nil
+}
+
+func adaptAddresses(c *Context, pod *corev1.Pod) {
+	if !holdsAddresses(pod) {
+		return
+	}
+	addresses := []string{pod.Status.PodIP}
+	for _, address := range pod.Status.PodIPs {
+		addresses = append(addresses, address.IP)
+	}
+	counters := sets.New[string]()
+	for _, text := range addresses {
+		if address, isValid := parseAddress(text); isValid {
+			counters.Insert(primaryNetwork + "/" + address.String())
+		}
+	}
+	emitHolds(c, pod, "addresses", action.FamilyAddress, counters)
+}
+
+func adaptAttachments(c *Context, pod *corev1.Pod) {
+	annotation := pod.Annotations[networkStatusAnnotation]
+	if annotation == "" || !holdsAddresses(pod) {
+		return
+	}
+	const gapReason = "secondary addresses and SR-IOV functions are not checked where the Multus annotation " + networkStatusAnnotation + " cannot be parsed"
+	var attachments []networkStatus
+	if err := json.Unmarshal([]byte(annotation), &attachments); err != nil {
+		c.AddObjectGap(gapReason)
+		return
+	}
+	addresses, functions := sets.New[string](), sets.New[string]()
+	for _, attachment := range attachments {
+		if function := attachment.DeviceInfo.PCI.Address; function != "" {
+			functions.Insert(ShortenName(pod.Spec.NodeName + "/" + strings.ToLower(function)))
+		}
+		// The addresses of the default attachment are those of the pod's status. Multus does not always mark it.
+		if attachment.IsDefault || attachment.Interface == primaryInterface {
+			continue
+		}
+		network := attachment.Name
+		if !strings.Contains(network, "/") {
+			network = FormatKey(pod.Namespace, network)
+		}
+		for _, text := range attachment.IPs {
+			switch address, isValid := parseAddress(text); {
+			case !isValid:
+				c.AddObjectGap(gapReason)
+			case !address.IsLinkLocalUnicast() && !address.IsLoopback():
+				addresses.Insert(ShortenName(network + "/" + address.String()))
+			}
+		}
+	}
+	if addresses.Len()+functions.Len() > 0 {
+		addWritableAnnotationGap(c, "secondary addresses and SR-IOV functions", networkStatusAnnotation)
+	}
+	emitHolds(c, pod, "secondary-addresses", action.FamilyAddress, addresses)
+	emitHolds(c, pod, "virtual-functions", action.FamilyVirtualFunction, functions)
+}
+
+// emitHolds emits exclusive holds that end with the deletion of the pod's Node, whose range another node may then get.
+func emitHolds(c *Context, pod *corev1.Pod, purpose string, family action.Family, counters sets.Set[string]) {
+	if counters.Len() == 0 || !isOnCurrentNode(c, pod) {
+		return
+	}
+	holder := newPodHolder(pod, purpose)
+	for _, counter := range sets.List(counters) {
+		holder.Charges = append(holder.Charges, action.Charge{Family: family, Counter: counter})
+	}
+	c.Contribute(Contribution{Body: holder, Restate: func(_ Contribution, isOwnCommit bool) action.Body {
+		// The timestamps are whole seconds and optional, so isOnCurrentNode can miss that a Node has returned.
+		if !isOwnCommit {
+			return nil
+		}
+		return holder
+	}})
+}
+
+// isOnCurrentNode reports whether the Node of pod exists, and is not one that was created under the same name after the
+// pod's binding and its newest sandbox. Such a Node does not give the old machine's pods their addresses back.
+func isOnCurrentNode(c *Context, pod *corev1.Pod) bool {
+	nodeCreationTime, found := nodeCreationTimes.Get(c, pod.Spec.NodeName)
+	newestTime, isKnown := pod.CreationTimestamp.Unix(), false
+	for _, condition := range pod.Status.Conditions {
+		isRelevant := condition.Type == corev1.PodScheduled || condition.Type == corev1.PodReadyToStartContainers
+		if isRelevant && condition.Status == corev1.ConditionTrue && !condition.LastTransitionTime.IsZero() {
+			newestTime, isKnown = max(newestTime, condition.LastTransitionTime.Unix()), true
+		}
+	}
+	return found && (!isKnown || newestTime >= nodeCreationTime)
+}
+
+// parseAddress accepts what the API server does, and a prefix length after it, which some network plug-ins report.
+func parseAddress(text string) (address netip.Addr, isValid bool) {
+	text, _, _ = strings.Cut(text, "/")
+	address, isValid = netip.AddrFromSlice(netutils.ParseIPSloppy(text))
+	return address.Unmap(), isValid
+}

@@ -1,0 +1,86 @@
+package adapters
+
+import (
+	"cmp"
+	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+	resourcev1 "k8s.io/api/resource/v1"
+	"k8s.io/dynamic-resource-allocation/resourceclaim"
+	"k8s.io/utils/ptr"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// claimStates maps "namespace/name" to the ResourceClaim.
+var claimStates = NewIndex[claimState]("claim states")
+
+type claimState struct {
+	uid         string
+	isAllocated bool
+}
+
+func init() {
+	register(Adapter{Name: "device claims", Rules: deviceRules, Handlers: []Handler{OnObject(commit.ResourceClaims, adaptClaim)}})
+}
+
+func adaptClaim(c *Context, claim *resourcev1.ResourceClaim) {
+	claimStates.Publish(c, FormatKey(claim.Namespace, claim.Name), claimState{string(claim.UID), claim.Status.Allocation != nil})
+	if claim.Status.Allocation == nil {
+		return
+	}
+	allocation := &action.Allocate{Claim: string(claim.UID), Namespace: claim.Namespace, Name: claim.Name}
+	for _, result := range claim.Status.Allocation.Devices.Results {
+		isAdmin := ptr.Deref(result.AdminAccess, false)
+		allocation.Devices = append(allocation.Devices, action.Entry{
+			Pool:    formatPoolName(result.Driver, result.Pool),
+			Device:  result.Device,
+			Amounts: convertDeviceCharges(result.ConsumedCapacity),
+			Admin:   isAdmin,
+			// The scheduler counts such a result as taking the whole device, even one that allows several allocations.
+			Exclusive: result.ShareID == nil && !isAdmin,
+		})
+	}
+	c.Emit(allocation)
+}
+
+// listClaims returns the UIDs of the claims whose devices pod can use, sorted. A missing claim is listed as
+// "namespace/name", which is never live, so that the bind breaks unallocated-claim.
+func listClaims(c *Context, pod *corev1.Pod) (claims []string) {
+	if !c.State.IsReadable(commit.ResourceClaims) {
+		return nil
+	}
+	for _, name := range listClaimNames(pod) {
+		key := FormatKey(pod.Namespace, name)
+		if claim, _ := claimStates.Get(c, key); claim.isAllocated || !isWaitingForClaims(pod) {
+			claims = append(claims, cmp.Or(claim.uid, key))
+		}
+	}
+	slices.Sort(claims)
+	return slices.Compact(claims)
+}
+
+// isWaitingForClaims reports whether the kubelet has admitted pod and has started nothing of it. It admits a pod that
+// bypassed the scheduler before its claims are allocated, and then waits for them.
+func isWaitingForClaims(pod *corev1.Pod) bool {
+	hasStarted := func(status corev1.ContainerStatus) bool {
+		return status.State.Running != nil || status.State.Terminated != nil
+	}
+	return isAdmitted(pod) && pod.Status.Phase != corev1.PodRunning &&
+		!slices.ContainsFunc(pod.Status.InitContainerStatuses, hasStarted) && !slices.ContainsFunc(pod.Status.ContainerStatuses, hasStarted)
+}
+
+func listClaimNames(pod *corev1.Pod) []string {
+	var names []string
+	for index := range pod.Spec.ResourceClaims {
+		// An error means that the claim of a template was not created yet. A later status update names it.
+		if name, _, err := resourceclaim.Name(pod, &pod.Spec.ResourceClaims[index]); err == nil && name != nil {
+			names = append(names, *name)
+		}
+	}
+	if status := pod.Status.ExtendedResourceClaimStatus; status != nil {
+		names = append(names, status.ResourceClaimName)
+	}
+	return names
+}

@@ -1,0 +1,63 @@
+package adapters
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"k8s.io/apimachinery/pkg/util/sets"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+var (
+	// namespacedDefinitions has the keys "plural.group", "plural.*" and "*.group" for each namespaced custom kind.
+	namespacedDefinitions = NewIndex[struct{}]("namespaced definitions")
+	// establishedDefinitions has the name of each definition whose kind is served.
+	establishedDefinitions = NewIndex[struct{}]("established definitions")
+)
+
+func init() {
+	register(Adapter{Name: "custom resources", Rules: []api.Rule{api.RuleNetworkUnprotected}, Handlers: []Handler{OnObject(commit.Definitions, adaptDefinition)}})
+}
+
+func adaptDefinition(c *Context, object commit.Object) {
+	definition := commit.ParseDefinition(object)
+	plural, group, _ := strings.Cut(object.GetName(), ".")
+	if definition.IsNamespaced() {
+		for _, key := range []string{object.GetName(), plural + ".*", "*." + group} {
+			namespacedDefinitions.Publish(c, key, struct{}{})
+		}
+	}
+	if !definition.IsEstablished() {
+		return
+	}
+	establishedDefinitions.Publish(c, object.GetName(), struct{}{})
+	kinds := c.Options.ListKinds()
+	index := slices.IndexFunc(kinds, func(kind *commit.Kind) bool { return kind.String() == object.GetName() })
+	switch {
+	case index < 0:
+		// Calico's staged policies are only previews.
+		if strings.HasSuffix(plural, "networkpolicies") && !strings.HasPrefix(plural, "staged") {
+			c.AddObjectGap("some kinds of network policy are not read, and may protect or expose a pod")
+		}
+	case !c.State.IsReadable(kinds[index]):
+		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewKindGap(kinds[index], "the credentials do not permit listing and watching "+object.GetName()))
+	case definition.ResolveKind(kinds[index]) == nil:
+		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewKindGap(kinds[index], object.GetName()+" is not served in a version that the agent reads"))
+	}
+}
+
+// NewKindGap returns the gap that follows if kind cannot be read because of cause.
+func (o *Options) NewKindGap(kind *commit.Kind, cause string) Gap {
+	var names []string
+	rules := sets.New[api.Rule]()
+	for _, adapter := range o.ListAdapters() {
+		if slices.ContainsFunc(adapter.Handlers, func(handler Handler) bool { return handler.Kind != nil && handler.Kind.String() == kind.String() }) {
+			names = append(names, adapter.Name)
+			rules.Insert(adapter.Rules...)
+		}
+	}
+	return Gap{Reason: fmt.Sprintf("%s, which limits the checks of: %s", cause, strings.Join(names, "; ")), Rules: sets.List(rules)}
+}

@@ -1,0 +1,147 @@
+package adapters
+
+import (
+	"cmp"
+	"math"
+	"regexp"
+	"strconv"
+
+	corev1 "k8s.io/api/core/v1"
+	resourcev1 "k8s.io/api/resource/v1"
+	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apimachinery/pkg/util/sets"
+	"k8s.io/utils/ptr"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/quantity"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// NVIDIA's device plug-in and its DRA driver can both publish the GPUs of one node, and neither knows what the other has
+// handed out. On such a node, both kinds of allocation charge one counter, in millionths of a GPU.
+
+const (
+	nvidiaDriver   = "gpu.nvidia.com"
+	nvidiaResource = corev1.ResourceName("nvidia.com/gpu")
+	// nvidiaCountLabel is the number of physical GPUs, as GPU feature discovery reports it.
+	nvidiaCountLabel = "nvidia.com/gpu.count"
+	millionthsPerGPU = 1_000_000
+)
+
+var (
+	// nvidiaDriverGPUs maps a node to the UUID, or else the name, of each whole GPU that the DRA driver lists there.
+	nvidiaDriverGPUs = NewIndex[string]("NVIDIA driver GPUs")
+	// nvidiaDeviceNodes maps "pool/device" of each of those GPUs to its node, and of the driver's other devices to "".
+	nvidiaDeviceNodes = NewIndex[string]("NVIDIA device nodes")
+	// nvidiaClaimedNodes has each node of which a claim holds a whole GPU, listed or not.
+	nvidiaClaimedNodes = NewIndex[struct{}]("nodes with claimed NVIDIA GPUs")
+	// nvidiaDeviceClaims maps "pool/device" to the claims that hold it, so that a shared GPU is charged once.
+	nvidiaDeviceClaims = NewIndex[types.NamespacedName]("NVIDIA device claims")
+	// nvidiaUnitCosts maps each node on which both publish to the millionths of a GPU that one nvidia.com/gpu is.
+	nvidiaUnitCosts = NewIndex[int64]("NVIDIA unit costs")
+)
+
+// nvidiaWholeGPU matches "pool/device" of a whole GPU as the driver names it. The pool is named after its node.
+var nvidiaWholeGPU = regexp.MustCompile(`^(.+)/gpu-\d+$`)
+
+func init() {
+	register(Adapter{Name: "GPUs of both NVIDIA's device plug-in and its DRA driver", Handlers: []Handler{
+		OnObject(commit.ResourceSlices, publishNVIDIADevices),
+		OnObject(commit.ResourceClaims, publishNVIDIAClaim),
+		OnObject(commit.Nodes, adaptNVIDIANode),
+		OnObject(commit.Pods, chargeNVIDIAPod),
+		OnIndexKey(nvidiaDeviceClaims, chargeNVIDIADevice),
+	}})
+}
+
+func publishNVIDIADevices(c *Context, slice *resourcev1.ResourceSlice) {
+	if slice.Spec.Driver != nvidiaDriver || slice.Spec.NodeName == nil {
+		return
+	}
+	for index := range slice.Spec.Devices {
+		device, node := &slice.Spec.Devices[index], ""
+		if getStringAttribute(nvidiaDriver, device, "type") == "gpu" {
+			node = *slice.Spec.NodeName
+			nvidiaDriverGPUs.Publish(c, node, cmp.Or(getStringAttribute(nvidiaDriver, device, "uuid"), device.Name))
+		}
+		nvidiaDeviceNodes.Publish(c, FormatKey(slice.Spec.Pool.Name, device.Name), node)
+	}
+}
+
+func publishNVIDIAClaim(c *Context, claim *resourcev1.ResourceClaim) {
+	if claim.Status.Allocation == nil {
+		return
+	}
+	for _, result := range claim.Status.Allocation.Devices.Results {
+		if result.Driver == nvidiaDriver && !ptr.Deref(result.AdminAccess, false) {
+			nvidiaDeviceClaims.Publish(c, FormatKey(result.Pool, result.Device), types.NamespacedName{Namespace: claim.Namespace, Name: claim.Name})
+		}
+	}
+}
+
+func adaptNVIDIANode(c *Context, node *corev1.Node) {
+	// While the kubelet restarts, the capacity is 0 and the slices are gone, but the allocations stand.
+	capacity, isListed := node.Status.Capacity[nvidiaResource]
+	if !isListed || !nvidiaDriverGPUs.Has(c, node.Name) && !nvidiaClaimedNodes.Has(c, node.Name) {
+		return
+	}
+	unitCount := quantity.ConvertToUnit(capacity, action.UnitCount)
+	// An unparsable label counts as 0. Without any label, the two are taken to publish the same GPUs.
+	labelledCount, _ := strconv.ParseInt(node.Labels[nvidiaCountLabel], 10, 16)
+	replicaCount, _ := strconv.ParseInt(node.Labels["nvidia.com/gpu.replicas"], 10, 16)
+	gpuCount := max(labelledCount, int64(sets.New(nvidiaDriverGPUs.List(c, node.Name)...).Len()))
+	// With time-slicing, nvidia.com/gpu counts replicas. Without a capacity, only the label says how many.
+	if gpuCount == 0 || unitCount == 0 && replicaCount == 0 {
+		return
+	}
+	unitCost := millionthsPerGPU / max(1, replicaCount)
+	if unitCount > 0 {
+		unitCost = min(unitCost, gpuCount*millionthsPerGPU/unitCount)
+	}
+	nvidiaUnitCosts.Publish(c, node.Name, unitCost)
+	c.Emit(&action.PutCounter{
+		Family: action.FamilyDevice, Name: formatNVIDIACounter(node.Name), UID: string(node.UID),
+		Limits: action.Amounts{{Name: string(nvidiaResource), Value: gpuCount * millionthsPerGPU}},
+		Units:  action.Units{{Key: string(nvidiaResource), Value: action.UnitMicro}},
+	})
+}
+
+func chargeNVIDIAPod(c *Context, pod *corev1.Pod) {
+	if !isCharged(pod) || isServedByClaim(pod, nvidiaResource) {
+		return
+	}
+	unitCount := min(math.MaxInt32, quantity.ConvertToUnit(computePodRequests(pod)[nvidiaResource], action.UnitCount))
+	if unitCount == 0 {
+		return
+	}
+	if unitCost, found := nvidiaUnitCosts.Get(c, pod.Spec.NodeName); found {
+		holder := newPodHolder(pod, "nvidia")
+		holder.Charges = newNVIDIACharges(pod.Spec.NodeName, unitCount*unitCost)
+		c.Emit(holder)
+	}
+}
+
+func chargeNVIDIADevice(c *Context, device string, claims []types.NamespacedName) {
+	node, isListed := nvidiaDeviceNodes.Get(c, device)
+	// A GPU stays held when a republish drops or renames it.
+	if match := nvidiaWholeGPU.FindStringSubmatch(device); !isListed && match != nil {
+		node = match[1]
+	}
+	if node == "" {
+		return
+	}
+	nvidiaClaimedNodes.Publish(c, node, struct{}{})
+	if nvidiaUnitCosts.Has(c, node) {
+		c.Emit(&action.PutCharges{
+			Holder:    ShortenName("nvidia/" + device + "/" + claims[0].String()),
+			Namespace: claims[0].Namespace, Name: "claim " + claims[0].Name,
+			Charges: newNVIDIACharges(node, millionthsPerGPU),
+		})
+	}
+}
+
+func newNVIDIACharges(node string, millionths int64) []action.Charge {
+	return []action.Charge{{Family: action.FamilyDevice, Counter: formatNVIDIACounter(node), Amounts: action.Amounts{{Name: string(nvidiaResource), Value: millionths}}}}
+}
+
+func formatNVIDIACounter(node string) string { return "nvidia/" + node }

@@ -1,0 +1,85 @@
+package adapters
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// ShortenName returns name, or if an action cannot hold it, its beginning and a hash of it. It suits text that the API
+// server does not validate.
+func ShortenName(name string) string {
+	if len(name) <= action.MaxNameBytes && utf8.ValidString(name) {
+		return name
+	}
+	return fmt.Sprintf("%s…%016x", strings.ToValidUTF8(name[:min(len(name), action.MaxNameBytes/2)], ""), xxh3.HashString(name))
+}
+
+// FindManager returns the most recent manager that owns a field with one of fieldNames. The times of managedFields
+// are whole seconds, so among equal times the owner of the earlier name is selected.
+func FindManager(object metav1.Object, fieldNames ...string) string {
+	var newest metav1.ManagedFieldsEntry
+	for _, name := range fieldNames {
+		key := []byte(`"f:` + name + `":`)
+		for _, entry := range object.GetManagedFields() {
+			isNewer := newest.Manager == "" || newest.Time.Before(entry.Time)
+			if isNewer && entry.FieldsV1 != nil && bytes.Contains(entry.FieldsV1.GetRawBytes(), key) {
+				newest = entry
+			}
+		}
+	}
+	return newest.Manager
+}
+
+// TrimObject returns object without the large fields that no adapter reads, because the agent keeps every pod in memory.
+// It does not modify object.
+func TrimObject(object commit.Object) commit.Object {
+	pod, isPod := object.(*corev1.Pod)
+	if !isPod {
+		return object
+	}
+	trimmed := *pod
+	trimmed.ManagedFields = nil
+	if manager := FindManager(pod, "nodeName"); manager != "" {
+		trimmed.ManagedFields = []metav1.ManagedFieldsEntry{{Manager: manager, FieldsV1: metav1.NewFieldsV1(`{"f:spec":{"f:nodeName":{}}}`)}}
+	}
+	if _, isApplied := pod.Annotations[corev1.LastAppliedConfigAnnotation]; isApplied {
+		trimmed.Annotations = maps.Clone(pod.Annotations)
+		delete(trimmed.Annotations, corev1.LastAppliedConfigAnnotation)
+	}
+	trimmed.Spec.Tolerations, trimmed.Spec.TopologySpreadConstraints = nil, nil
+	trimmed.Spec.Volumes = slices.DeleteFunc(slices.Clone(pod.Spec.Volumes), func(volume corev1.Volume) bool { return volume.HostPath == nil })
+	trimmed.Spec.InitContainers, trimmed.Spec.Containers = trimContainers(pod.Spec.InitContainers), trimContainers(pod.Spec.Containers)
+	trimmed.Status.InitContainerStatuses, trimmed.Status.ContainerStatuses = trimStatuses(pod.Status.InitContainerStatuses), trimStatuses(pod.Status.ContainerStatuses)
+	return &trimmed
+}
+
+func trimContainers(containers []corev1.Container) (trimmed []corev1.Container) {
+	for _, container := range containers {
+		trimmed = append(trimmed, corev1.Container{
+			Name: container.Name, Resources: container.Resources, Ports: container.Ports,
+			RestartPolicy: container.RestartPolicy, SecurityContext: container.SecurityContext,
+		})
+	}
+	return trimmed
+}
+
+func trimStatuses(statuses []corev1.ContainerStatus) (trimmed []corev1.ContainerStatus) {
+	for _, status := range statuses {
+		trimmed = append(trimmed, corev1.ContainerStatus{
+			Name: status.Name, State: status.State, LastTerminationState: status.LastTerminationState, Ready: status.Ready, Started: status.Started,
+			AllocatedResources: status.AllocatedResources, Resources: status.Resources,
+		})
+	}
+	return trimmed
+}

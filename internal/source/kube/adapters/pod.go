@@ -1,0 +1,171 @@
+package adapters
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/sets"
+	resourcehelper "k8s.io/component-helpers/resource"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// rejectionPrefix precedes the resource in the status.reason of a pod that its kubelet had no room for.
+const rejectionPrefix = "OutOf"
+
+func init() { register(Adapter{Name: "pods", Handlers: []Handler{OnObject(commit.Pods, adaptPod)}}) }
+
+func adaptPod(c *Context, pod *corev1.Pod) {
+	if name, isRejected := strings.CutPrefix(pod.Status.Reason, rejectionPrefix); isRejected && name != "" && pod.Status.Phase == corev1.PodFailed && !BypassedScheduler(pod) {
+		rejection := &action.Reject{Pod: string(pod.UID), Namespace: pod.Namespace, Name: pod.Name, Node: pod.Spec.NodeName, Resource: ShortenName(name)}
+		c.EmitAtRemoval(action.Key{Kind: action.KindBind, Name: rejection.Pod}, rejection)
+	}
+	if !isCharged(pod) {
+		return
+	}
+	requests, isWhollyGranted := computeGrantedRequests(pod)
+	maps.DeleteFunc(requests, func(name corev1.ResourceName, amount resource.Quantity) bool {
+		return amount.IsZero() || isServedByClaim(pod, name) || !isChargedToNode(c, name)
+	})
+	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
+	mayBeResized := pod.Generation > 1
+	bind := &action.Bind{
+		Pod: string(pod.UID), Namespace: pod.Namespace, Name: pod.Name, Node: pod.Spec.NodeName,
+		Requests: convertResources(requests),
+		Claims:   listClaims(c, pod),
+		// A snapshot cannot tell which pod exceeded a node, so it blames the kubelet only where no scheduler decided.
+		Admitted:   isAdmitted(pod) && (mayBeResized || BypassedScheduler(pod)),
+		Ungranted:  mayBeResized && !isWhollyGranted && !isSpecGranted(pod),
+		Ingress:    getIngress(c, pod),
+		HostAccess: listHostAccess(pod),
+	}
+	bind.Infrastructure = isNodeAgent(pod) || isKAIReservation(pod)
+	if len(bind.HostAccess) > 0 {
+		bind.Workload = getWorkload(pod)
+	}
+	change := bindChange{bind: bind, isAdmitted: isAdmitted(pod), isWaiting: isWaitingForClaims(pod)}
+	c.Contribute(Contribution{Body: bind, Restate: change.restateBind})
+}
+
+// isSpecGranted reports whether the kubelet has seen the newest spec and holds back nothing of it. It grants a resize as a
+// whole, also to containers that do not exist yet. It drops the condition of a deleted pod without granting anything.
+func isSpecGranted(pod *corev1.Pod) bool {
+	return pod.Status.ObservedGeneration >= pod.Generation && pod.DeletionTimestamp == nil &&
+		!slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool { return condition.Type == corev1.PodResizePending })
+}
+
+// bindChange is what decides how a change of a pod's bind is sent.
+type bindChange struct {
+	bind                  *action.Bind
+	isAdmitted, isWaiting bool
+}
+
+func (b bindChange) restateBind(contribution Contribution, isOwnCommit bool) action.Body {
+	restated := *b.bind
+	// Once the kubelet has the pod, it decides whatever rises.
+	restated.Admitted = b.isAdmitted
+	previous, wasBound := contribution.Body.(*action.Bind)
+	if !wasBound {
+		return &restated
+	}
+	if !isOwnCommit {
+		restated.Existing = true
+		// The pod goes on using a claim that is released or deleted.
+		restated.Claims = previous.Claims
+		if b.isWaiting {
+			restated.Claims = sets.List(sets.New(previous.Claims...).Insert(b.bind.Claims...))
+		}
+	}
+	compared := restated
+	compared.Admitted = previous.Admitted
+	compared.Existing = false
+	if action.AreBodiesEqual(&compared, previous) {
+		return nil
+	}
+	return &restated
+}
+
+// BypassedScheduler reports whether pod was created with spec.nodeName. The binding subresource leaves no entry in
+// managedFields, so a manager of that field is the pod's creator.
+func BypassedScheduler(pod *corev1.Pod) bool { return FindManager(pod, "nodeName") != "" }
+
+// isNodeAgent reports whether pod is a DaemonSet's or a kubelet's own, which run on every node.
+func isNodeAgent(pod *corev1.Pod) bool {
+	_, isMirror := pod.Annotations[corev1.MirrorPodAnnotationKey]
+	owner := metav1.GetControllerOfNoCopy(pod)
+	return isMirror || owner != nil && owner.Kind == "DaemonSet"
+}
+
+// computePodRequests returns the total requests of pod, with the kubelet's grant wherever it has reported one.
+func computePodRequests(pod *corev1.Pod) corev1.ResourceList {
+	requests, _ := computeGrantedRequests(pod)
+	return requests
+}
+
+// computeGrantedRequests is computePodRequests, and also reports whether every container that can be resized has a grant.
+// PodResourcesOptions.UseStatusResources does not fit: it also counts a deferred resize.
+func computeGrantedRequests(pod *corev1.Pod) (requests corev1.ResourceList, isWhollyGranted bool) {
+	if resourcehelper.IsPodLevelRequestsSet(pod) && len(pod.Status.AllocatedResources) > 0 {
+		return maps.Clone(pod.Status.AllocatedResources), true
+	}
+	isWhollyGranted = !resourcehelper.IsPodLevelRequestsSet(pod)
+	applyGrants := func(containers []corev1.Container, statuses []corev1.ContainerStatus) []corev1.Container {
+		containers = slices.Clone(containers)
+		for index := range containers {
+			grant, isGranted := findGrant(&containers[index], statuses)
+			containers[index].Resources.Requests = grant
+			isWhollyGranted = isWhollyGranted && isGranted
+		}
+		return containers
+	}
+	granted := copyForSumming(pod)
+	granted.Spec.Containers = applyGrants(pod.Spec.Containers, pod.Status.ContainerStatuses)
+	granted.Spec.InitContainers = applyGrants(pod.Spec.InitContainers, pod.Status.InitContainerStatuses)
+	return resourcehelper.PodRequests(granted, resourcehelper.PodResourcesOptions{}), isWhollyGranted
+}
+
+// copyForSumming returns a copy of pod for one call of resourcehelper, which adds the overhead to a pod-level quantity in
+// place if that quantity is held as a decimal, as 1.2Gi is.
+func copyForSumming(pod *corev1.Pod) *corev1.Pod {
+	copied := *pod
+	copied.Spec.Resources = pod.Spec.Resources.DeepCopy()
+	return &copied
+}
+
+// findGrant returns the requests that the kubelet has granted to container, or those of its spec if it reports none.
+func findGrant(container *corev1.Container, statuses []corev1.ContainerStatus) (requests corev1.ResourceList, isGranted bool) {
+	index := slices.IndexFunc(statuses, func(status corev1.ContainerStatus) bool { return status.Name == container.Name })
+	if index < 0 {
+		return container.Resources.Requests, len(container.Resources.Requests) == 0
+	}
+	switch status := &statuses[index]; {
+	case status.Resources != nil && len(status.AllocatedResources) > 0:
+		return status.AllocatedResources, true
+	case status.Resources != nil:
+		return status.Resources.Requests, true
+	case len(status.AllocatedResources) == 0:
+		return container.Resources.Requests, len(container.Resources.Requests) == 0 || status.State.Terminated != nil
+	default:
+		// The container does not exist, so the scheduler charges its spec, and a decrease frees capacity at once.
+		requests = maps.Clone(status.AllocatedResources)
+		for name, granted := range requests {
+			if specified := container.Resources.Requests[name]; specified.Cmp(granted) < 0 {
+				requests[name] = specified
+			}
+		}
+		return requests, true
+	}
+}
+
+// isServedByClaim reports whether a ResourceClaim, instead of the node, supplies the extended resource name.
+func isServedByClaim(pod *corev1.Pod, name corev1.ResourceName) bool {
+	status := pod.Status.ExtendedResourceClaimStatus
+	return status != nil && slices.ContainsFunc(status.RequestMappings, func(request corev1.ContainerExtendedResourceRequest) bool {
+		return request.ResourceName == string(name)
+	})
+}

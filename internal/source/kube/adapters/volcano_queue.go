@@ -1,0 +1,87 @@
+package adapters
+
+import (
+	"cmp"
+	"strings"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// volcanoGroupQueues maps each PodGroup to its queue.
+var volcanoGroupQueues = NewIndex[string]("Volcano pod group queues")
+
+func init() {
+	register(Adapter{Name: "Volcano's queues", Handlers: []Handler{
+		OnCustomResource(commit.NewCustomKind("scheduling.volcano.sh", "queues", "v1beta1"), handleVolcanoQueue),
+		OnCustomResource(commit.NewCustomKind("scheduling.volcano.sh", "podgroups", "v1beta1"), handleVolcanoPodGroup),
+		OnObject(commit.Pods, handleVolcanoQueuedPod),
+	}})
+}
+
+type volcanoQueue struct {
+	metav1.ObjectMeta `json:"metadata"`
+	Spec              struct {
+		Parent     string                                  `json:"parent"`
+		Capability map[corev1.ResourceName]boundedQuantity `json:"capability"`
+	} `json:"spec"`
+}
+
+type volcanoPodGroup struct {
+	metav1.ObjectMeta `json:"metadata"`
+	Spec              struct {
+		Queue string `json:"queue"`
+	} `json:"spec"`
+}
+
+func formatVolcanoQueue(name string) string { return "volcano/" + name }
+
+func handleVolcanoQueue(c *Context, queue *volcanoQueue) {
+	// The scheduler itself writes the capability of root, from the nodes that it has seen so far.
+	const rootQueue = "root"
+	if queue.Name == rootQueue {
+		return
+	}
+	capability := corev1.ResourceList{}
+	for name, limit := range queue.Spec.Capability {
+		isUnlimited := limit.IsZero() && (name == corev1.ResourceCPU || name == corev1.ResourceMemory)
+		if !isUnlimited && !strings.HasPrefix(string(name), "count/") {
+			capability[name] = limit.Quantity
+		}
+	}
+	counter := &action.PutCounter{Family: action.FamilyQueue, Name: formatVolcanoQueue(queue.Name), Limits: convertResources(capability)}
+	counter.Units = listUnits(getResourceUnit, counter.Limits)
+	if parent := queue.Spec.Parent; parent != "" && parent != rootQueue {
+		counter.Parent = formatVolcanoQueue(parent)
+	}
+	c.Emit(counter)
+}
+
+func handleVolcanoPodGroup(c *Context, group *volcanoPodGroup) {
+	volcanoGroupQueues.Publish(c, FormatKey(group.Namespace, group.Name), cmp.Or(group.Spec.Queue, "default"))
+}
+
+func handleVolcanoQueuedPod(c *Context, pod *corev1.Pod) {
+	groupName := pod.Annotations["scheduling.k8s.io/group-name"]
+	if groupName == "" || !isChargedToQueue(pod) {
+		return
+	}
+	queue, found := volcanoGroupQueues.Get(c, FormatKey(pod.Namespace, groupName))
+	if !found {
+		return
+	}
+	requests := computePodRequests(pod)
+	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
+	emitSchedulerCharges(c, pod, "volcano/queue", []action.Charge{
+		{Family: action.FamilyQueue, Counter: formatVolcanoQueue(queue), Amounts: convertResources(requests)},
+	})
+}
+
+// isChargedToQueue follows Volcano and KAI, which free a queue when a pod's deletion begins or its phase is unknown.
+func isChargedToQueue(pod *corev1.Pod) bool {
+	return isCharged(pod) && pod.DeletionTimestamp == nil && pod.Status.Phase != corev1.PodUnknown
+}

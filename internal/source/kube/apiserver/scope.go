@@ -1,0 +1,124 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/fields"
+	"k8s.io/apimachinery/pkg/util/version"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+const (
+	discoveryTimeout = 30 * time.Second
+	// undefinedVersion is a version that no custom kind has. The API server authorizes a request before it routes it,
+	// so a request for this version shows the permission, whether or not the kind is defined.
+	undefinedVersion = "v0"
+)
+
+// DiscoverScope implements commit.Source.
+func (s *Source) DiscoverScope(ctx context.Context, kinds []*commit.Kind) (commit.Scope, error) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	scope := commit.Scope{Unreadable: map[string]string{}}
+	var sequence sequenceCheck
+	// The first and the last reading are of one kind, which closes the cycle that sequenceCheck needs.
+	for _, kind := range slices.Concat([]*commit.Kind{commit.Pods}, kinds, []*commit.Kind{commit.Pods}) {
+		reason, err := s.probeKind(ctx, kind, &sequence)
+		switch {
+		case err != nil:
+			return commit.Scope{}, err
+		case reason != "" && kind.IsRequired():
+			return commit.Scope{}, fmt.Errorf("%s: list and watch of namespaces, nodes and pods are required", reason)
+		case reason != "":
+			scope.Unreadable[kind.String()] = reason
+		}
+	}
+	var err error
+	if scope.Identity, err = s.readIdentity(ctx); err != nil {
+		return commit.Scope{}, err
+	}
+	scope.ServerMinorVersion, err = s.readMinorVersion(ctx)
+	return scope, err
+}
+
+func (s *Source) readMinorVersion(ctx context.Context) (int, error) {
+	var info struct {
+		GitVersion string `json:"gitVersion"`
+	}
+	if err := s.readJSON(ctx, "/version", &info); err != nil {
+		return 0, err
+	}
+	parsed, err := version.ParseGeneric(info.GitVersion)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", stream.ErrUnsupported, err)
+	}
+	return int(parsed.Minor()), nil
+}
+
+// probeKind adds the revision of a built-in kind to sequence. It returns a reason if kind cannot be listed and watched.
+func (s *Source) probeKind(ctx context.Context, kind *commit.Kind, sequence *sequenceCheck) (reason string, err error) {
+	if kind.IsCustom {
+		undefined := *kind
+		undefined.Resource.Version = undefinedVersion
+		kind = &undefined
+	}
+	revision, err := s.readKindRevision(ctx, kind)
+	switch {
+	case apierrors.IsForbidden(err):
+		return fmt.Sprintf("the credentials do not permit listing %s", kind), nil
+	case apierrors.IsNotFound(err) && kind.IsCustom:
+	case apierrors.IsNotFound(err):
+		return fmt.Sprintf("the API server does not serve %s in %s", kind.Resource.Resource, kind.Resource.GroupVersion()), nil
+	case err != nil:
+		return "", err
+	default:
+		if err := sequence.addReading(kind, revision); err != nil {
+			return "", err
+		}
+	}
+	// Any other failure of this watch is left to those that follow the commits.
+	watcher, err := s.openWatch(ctx, kind, revision)
+	if apierrors.IsForbidden(err) {
+		return fmt.Sprintf("the credentials do not permit watching %s", kind), nil
+	}
+	if err == nil {
+		watcher.Stop()
+	}
+	return "", nil
+}
+
+func (s *Source) readIdentity(ctx context.Context) (string, error) {
+	options := metav1.ListOptions{FieldSelector: fields.OneTermEqualSelector("metadata.name", metav1.NamespaceSystem).String()}
+	list, err := s.metadataClient.Resource(commit.Namespaces.Resource).List(ctx, options)
+	if err != nil {
+		return "", fmt.Errorf("read the namespace %s: %w", metav1.NamespaceSystem, err)
+	}
+	if len(list.Items) == 0 {
+		return "", fmt.Errorf("the API server has not created the namespace %s yet", metav1.NamespaceSystem)
+	}
+	return string(list.Items[0].UID), nil
+}
+
+// sequenceCheck verifies that kinds share one revision sequence. Consecutive consistent reads of one store never
+// decrease. Reads that cycle through two stores with different revisions decrease at least once.
+type sequenceCheck struct {
+	kind     *commit.Kind
+	revision int64
+}
+
+func (c *sequenceCheck) addReading(kind *commit.Kind, revision int64) error {
+	if revision < c.revision {
+		return fmt.Errorf("%w: %s (revision %d) and %s (revision %d) do not share one revision sequence, so their commits "+
+			"cannot be ordered; the API server probably stores them in different etcd clusters (--etcd-servers-overrides)",
+			stream.ErrUnsupported, c.kind, c.revision, kind, revision)
+	}
+	c.kind, c.revision = kind, revision
+	return nil
+}

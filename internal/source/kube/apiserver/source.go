@@ -1,0 +1,154 @@
+// Package apiserver implements commit.Source with list and watch requests to the Kubernetes API server.
+// It never writes, and reads only the kinds that its caller names.
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/apimachinery/pkg/api/meta"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/kubernetes/scheme"
+	"k8s.io/client-go/metadata"
+	_ "k8s.io/client-go/plugin/pkg/client/auth/oidc" // Registers the kubeconfig's auth-provider "oidc".
+	"k8s.io/client-go/rest"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+const (
+	listPageTimeout = time.Minute
+	// probeNamespace need not exist. A list of it is empty and costs the same in a cluster of any size.
+	probeNamespace = "plimsoll-revision-probe"
+)
+
+// Source implements commit.Source.
+type Source struct {
+	// protobufClient reads the kinds that have a Go type, and jsonClient the others.
+	protobufClient *rest.RESTClient
+	jsonClient     dynamic.Interface
+	metadataClient metadata.Interface
+}
+
+// New returns a Source that connects with config.
+func New(config *rest.Config) (*Source, error) {
+	config = rest.CopyConfig(config)
+	config.UserAgent = "plimsoll-agent"
+	// The request rate is fixed by the intervals of this package. A rate limiter would only delay the proofs.
+	config.QPS = -1
+	// The warning about a deprecated version of a custom resource would be logged for every watch.
+	config.WarningHandler = rest.NoWarnings{}
+	httpClient, err := rest.HTTPClientFor(config)
+	if err != nil {
+		return nil, err
+	}
+	source := &Source{}
+	if source.jsonClient, err = dynamic.NewForConfigAndClient(config, httpClient); err != nil {
+		return nil, err
+	}
+	if source.metadataClient, err = metadata.NewForConfigAndClient(config, httpClient); err != nil {
+		return nil, err
+	}
+	config.ContentType = runtime.ContentTypeProtobuf
+	config.NegotiatedSerializer = scheme.Codecs.WithoutConversion()
+	source.protobufClient, err = rest.UnversionedRESTClientForConfigAndClient(config, httpClient)
+	return source, err
+}
+
+// GetMetadataClient returns a client that shares the connections of s.
+func (s *Source) GetMetadataClient() metadata.Interface { return s.metadataClient }
+
+// ReadRevision implements commit.Source.
+func (s *Source) ReadRevision(ctx context.Context) (int64, error) {
+	return s.readKindRevision(ctx, commit.Pods)
+}
+
+// readKindRevision makes a consistent list of kind. As a side effect, the API server advances its watch cache of
+// kind to the current revision, so that the next bookmark carries at least that revision.
+func (s *Source) readKindRevision(ctx context.Context, kind *commit.Kind) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
+	defer cancel()
+	var namespace string
+	if kind.Namespaced {
+		namespace = probeNamespace
+	}
+	list, err := s.metadataClient.Resource(kind.Resource).Namespace(namespace).List(ctx, metav1.ListOptions{Limit: 1})
+	if err != nil {
+		return 0, fmt.Errorf("list %s: %w", kind, classifyError(kind, err))
+	}
+	return commit.ParseRevision(list.ResourceVersion)
+}
+
+// ListObjects implements commit.Source.
+func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
+	options := metav1.ListOptions{
+		Limit:                kind.GetPageSize(),
+		ResourceVersion:      strconv.FormatInt(revision, 10),
+		ResourceVersionMatch: metav1.ResourceVersionMatchExact,
+	}
+	for {
+		page, err := s.readPage(ctx, kind, options)
+		if err != nil {
+			return fmt.Errorf("list %s at revision %d: %w", kind, revision, classifyError(kind, err))
+		}
+		err = meta.EachListItem(page, func(item runtime.Object) error {
+			visit(item.(commit.Object))
+			return nil
+		})
+		token := page.(metav1.ListInterface).GetContinue()
+		if err != nil || token == "" {
+			return err
+		}
+		options = metav1.ListOptions{Limit: kind.GetPageSize(), Continue: token}
+	}
+}
+
+func (s *Source) readPage(ctx context.Context, kind *commit.Kind, options metav1.ListOptions) (runtime.Object, error) {
+	ctx, cancel := context.WithTimeout(ctx, listPageTimeout)
+	defer cancel()
+	if kind.IsUnstructured() {
+		return s.jsonClient.Resource(kind.Resource).List(ctx, options)
+	}
+	return s.newProtobufRequest(kind, options).Do(ctx).Get()
+}
+
+func (s *Source) openWatch(ctx context.Context, kind *commit.Kind, startRevision int64) (watch.Interface, error) {
+	options := metav1.ListOptions{
+		Watch:               true,
+		AllowWatchBookmarks: true,
+		ResourceVersion:     strconv.FormatInt(startRevision, 10),
+		TimeoutSeconds:      new(watchTimeoutSeconds),
+	}
+	if kind.IsUnstructured() {
+		return s.jsonClient.Resource(kind.Resource).Watch(ctx, options)
+	}
+	return s.newProtobufRequest(kind, options).MaxRetries(0).Watch(ctx)
+}
+
+func (s *Source) newProtobufRequest(kind *commit.Kind, options metav1.ListOptions) *rest.Request {
+	version := kind.Resource.GroupVersion()
+	return s.protobufClient.Get().AbsPath(dynamic.LegacyAPIPathResolverFunc(version.WithKind("")), version.String()).
+		Resource(kind.Resource.Resource).SpecificallyVersionedParams(&options, scheme.ParameterCodec, version)
+}
+
+// classifyError marks status 410 as stream.ErrHistoryLost, and status 404 of a custom kind as commit.ErrNotServed.
+func classifyError(kind *commit.Kind, err error) error {
+	switch {
+	case isExpired(err):
+		return fmt.Errorf("%w: %w", stream.ErrHistoryLost, err)
+	case kind.IsCustom && apierrors.IsNotFound(err):
+		return fmt.Errorf("%w: %w", commit.ErrNotServed, err)
+	default:
+		return err
+	}
+}
+
+// isExpired reports status 410.
+func isExpired(err error) bool { return apierrors.IsResourceExpired(err) || apierrors.IsGone(err) }

@@ -1,0 +1,249 @@
+// Package audit receives the API server's audit webhook, and tells the cell who wrote across tenants and whose
+// deletions raised alerts. It shares nothing with the agent's actions, so it delays no verdict, and a standby runs it too.
+package audit
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/wait"
+	auditv1 "k8s.io/apiserver/pkg/apis/audit/v1"
+	"k8s.io/client-go/metadata"
+	"k8s.io/client-go/metadata/metadatainformer"
+	"k8s.io/client-go/tools/cache"
+	"k8s.io/utils/lru"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/security"
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+const (
+	// maxBatchBytes holds the API server's default batch of 400 events at 80 KiB each.
+	maxBatchBytes = 32 << 20
+	// maxConcurrentBatches bounds the memory. The API server retries a batch that is refused.
+	maxConcurrentBatches = 4
+	// RequestTimeout is below the 30 s after which the API server gives up a request.
+	RequestTimeout = 25 * time.Second
+	reportInterval = 250 * time.Millisecond
+	// livenessInterval bounds the commits in the cell that only say that the stream delivers.
+	livenessInterval = 20 * time.Second
+)
+
+// Cell is the part of *client.Client that a Receiver uses.
+type Cell interface {
+	SendAuditReport(ctx context.Context, cluster string, report api.AuditReport) (api.AuditReply, error)
+}
+
+// Options configures a Receiver.
+type Options struct {
+	Cluster    string
+	Cell       Cell
+	Client     metadata.Interface
+	Mapping    adapters.Options
+	Identities Identities
+	// TokenPath names the file with the bearer token of the API server. It is read for each request.
+	TokenPath string
+	Logger    *slog.Logger
+}
+
+// Receiver is the http.Handler of the webhook. It acknowledges a batch once the cell has stored its foreign writes.
+type Receiver struct {
+	*prometheus.CounterVec
+	options    Options
+	owners     *ownerHistory
+	deletions  *deletionJoin
+	batchSlots chan struct{}
+	hasSynced  atomic.Bool
+	// receivedAt is when the last batch was accepted, in Unix nanoseconds. reportedAt is the last such time that the cell knows.
+	receivedAt   atomic.Int64
+	reportedAt   time.Time
+	errorWarning rate.Sometimes
+}
+
+// NewReceiver returns a receiver that refuses every batch until Run has read the namespaces.
+func NewReceiver(options Options) *Receiver {
+	return &Receiver{
+		CounterVec: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "plimsoll_agent_audit_events_total", Help: "Audit events that the agent has received, by result: checked, foreign or expired.",
+		}, []string{"result"}),
+		options:      options,
+		owners:       &ownerHistory{options: options.Mapping, periods: map[string][]ownership{}},
+		deletions:    &deletionJoin{halves: lru.New(maxPendingDeletions)},
+		batchSlots:   make(chan struct{}, maxConcurrentBatches),
+		errorWarning: rate.Sometimes{Interval: time.Minute},
+	}
+}
+
+// Run watches the cluster and reports to the cell until ctx ends.
+func (r *Receiver) Run(ctx context.Context) {
+	factory := metadatainformer.NewSharedInformerFactory(r.options.Client, 0)
+	defer factory.Shutdown()
+	var namespacesSynced cache.InformerSynced
+	for _, kind := range deletionKinds {
+		registration := r.registerKind(factory.ForResource(kind.Resource).Informer(), kind)
+		if kind == commit.Namespaces {
+			namespacesSynced = registration.HasSynced
+		}
+	}
+	factory.Start(ctx.Done())
+	r.hasSynced.Store(cache.WaitForCacheSync(ctx.Done(), namespacesSynced))
+	go wait.Until(func() { r.owners.removeExpired(time.Now()) }, time.Minute, ctx.Done())
+	wait.UntilWithContext(ctx, func(ctx context.Context) { r.logError(r.sendPending(ctx)) }, reportInterval)
+}
+
+// registerKind needs an informer that has not started, so that none of its calls can fail.
+func (r *Receiver) registerKind(informer cache.SharedIndexInformer, kind *commit.Kind) cache.ResourceEventHandlerRegistration {
+	handler := cache.ResourceEventHandlerFuncs{DeleteFunc: func(object any) {
+		if name, err := cache.DeletionHandlingObjectToName(object); err == nil && kind == commit.Namespaces {
+			r.owners.recordDeletion(name.Name, time.Now())
+		}
+		// A deletion that the watch has missed comes as a tombstone, without its version.
+		if deleted, isWatched := object.(*metav1.PartialObjectMetadata); isWatched {
+			version, _ := commit.ParseRevision(deleted.ResourceVersion)
+			r.deletions.addHalf(deleted.UID, api.AuditedVersion{Version: version})
+		}
+	}}
+	if kind == commit.Namespaces {
+		handler.AddFunc = func(object any) { r.owners.recordNamespace(object.(*metav1.PartialObjectMetadata), time.Now()) }
+		handler.UpdateFunc = func(_, object any) { handler.AddFunc(object) }
+	} else {
+		_ = informer.SetTransform(func(object any) (any, error) {
+			full := object.(*metav1.PartialObjectMetadata)
+			full.ObjectMeta = metav1.ObjectMeta{Namespace: full.Namespace, Name: full.Name, UID: full.UID, ResourceVersion: full.ResourceVersion}
+			return full, nil
+		})
+		// The agent's coverage already names a kind that is not served or not permitted.
+		_ = informer.SetWatchErrorHandler(func(*cache.Reflector, error) {})
+	}
+	registration, _ := informer.AddEventHandler(handler)
+	return registration
+}
+
+// sendPending sends the complete deletions, and that the stream delivers.
+func (r *Receiver) sendPending(ctx context.Context) error {
+	for {
+		receivedAt := time.Unix(0, r.receivedAt.Load())
+		report := api.AuditReport{
+			IsReceiving: receivedAt.Sub(r.reportedAt) >= livenessInterval && time.Since(receivedAt) < livenessInterval,
+			Deletions:   r.deletions.listComplete(),
+		}
+		if !report.IsReceiving && len(report.Deletions) == 0 {
+			return nil
+		}
+		reply, err := r.options.Cell.SendAuditReport(ctx, r.options.Cluster, report)
+		if err != nil {
+			return err
+		}
+		if report.IsReceiving {
+			r.reportedAt = receivedAt
+		}
+		if isConfirmed := r.deletions.removeConfirmed(report.Deletions, reply.CheckedVersion); !isConfirmed {
+			return nil
+		}
+	}
+}
+
+func (r *Receiver) logError(err error) {
+	if err != nil && !errors.Is(err, context.Canceled) {
+		r.errorWarning.Do(func() { r.options.Logger.Warn("cannot process the audit stream", "error", err) })
+	}
+}
+
+// FormatStatus implements agent.Component.
+func (r *Receiver) FormatStatus() string {
+	if r.receivedAt.Load() == 0 {
+		return "audit stream: no event yet\n"
+	}
+	return fmt.Sprintf("audit stream: last event %s ago\n", time.Since(time.Unix(0, r.receivedAt.Load())).Round(time.Second))
+}
+
+func (r *Receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if code, err := r.receiveBatch(w, request); err != nil {
+		r.logError(err)
+		http.Error(w, err.Error(), code)
+	}
+}
+
+// receiveBatch returns the status code for its error.
+func (r *Receiver) receiveBatch(w http.ResponseWriter, request *http.Request) (int, error) {
+	token, err := security.ReadSecretFile(r.options.TokenPath)
+	if err != nil {
+		r.logError(err)
+		return http.StatusInternalServerError, errors.New("the agent cannot read its audit token")
+	}
+	if presented, _ := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer "); subtle.ConstantTimeCompare([]byte(presented), []byte(token)) != 1 {
+		return http.StatusUnauthorized, errors.New("the request lacks the bearer token of --audit-token-file")
+	}
+	if !r.hasSynced.Load() {
+		return http.StatusServiceUnavailable, errors.New("the agent has not read the namespaces yet")
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), RequestTimeout)
+	defer cancel()
+	select {
+	case r.batchSlots <- struct{}{}:
+		defer func() { <-r.batchSlots }()
+	case <-ctx.Done():
+		return http.StatusServiceUnavailable, fmt.Errorf("%d earlier batches are still being processed", maxConcurrentBatches)
+	}
+	var batch auditv1.EventList
+	if err := json.NewDecoder(http.MaxBytesReader(w, request.Body, maxBatchBytes)).Decode(&batch); err != nil {
+		return http.StatusBadRequest, fmt.Errorf("decode an EventList of at most %d MiB: %w", maxBatchBytes>>20, err)
+	}
+	if expected := auditv1.SchemeGroupVersion.WithKind("EventList"); batch.GroupVersionKind() != expected {
+		return http.StatusBadRequest, fmt.Errorf("the body is a %.100q, but expected %q", batch.GroupVersionKind(), expected)
+	}
+	return http.StatusServiceUnavailable, r.processEvents(ctx, batch.Items)
+}
+
+func (r *Receiver) processEvents(ctx context.Context, events []auditv1.Event) error {
+	checker := writeChecker{r, map[string]*ownership{}}
+	var writes []api.ForeignWrite
+	var expiredCount int
+	for index := range events {
+		event := &events[index]
+		if time.Since(event.StageTimestamp.Time) > api.MaxAuditAge {
+			expiredCount++
+			continue
+		}
+		if !isWrite(event) {
+			continue
+		}
+		for _, uid := range listDeletedUIDs(event) {
+			r.deletions.addHalf(uid, api.AuditedVersion{User: formatUser(event)})
+		}
+		write, err := checker.findForeignWrite(ctx, event)
+		if err != nil {
+			return err
+		}
+		if write != nil {
+			writes = append(writes, *write)
+		}
+	}
+	for chunk := range slices.Chunk(writes, api.MaxAuditItems) {
+		if _, err := r.options.Cell.SendAuditReport(ctx, r.options.Cluster, api.AuditReport{Writes: chunk}); err != nil {
+			return fmt.Errorf("report %d writes across tenants: %w", len(writes), err)
+		}
+	}
+	r.WithLabelValues("expired").Add(float64(expiredCount))
+	r.WithLabelValues("foreign").Add(float64(len(writes)))
+	r.WithLabelValues("checked").Add(float64(len(events) - expiredCount - len(writes)))
+	// A stream whose events have all expired checks nothing, so it must read as an outage.
+	if expiredCount < len(events) {
+		r.receivedAt.Store(time.Now().UnixNano())
+	}
+	return nil
+}

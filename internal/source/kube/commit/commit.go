@@ -1,0 +1,109 @@
+// Package commit defines the committed changes of a Kubernetes store and the interface of a source that reads them.
+//
+// A revision is a resourceVersion read as an integer. All followed kinds must share one revision sequence, and a
+// revision changes at most one object.
+package commit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/watch"
+
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+// ContactTimeout is how long a source waits for the store to answer a revision probe.
+const ContactTimeout = 5 * time.Second
+
+// ErrNotServed reports that the API server does not serve a custom kind: not yet, or no longer.
+var ErrNotServed = errors.New("the kind is not served")
+
+// Object is a Kubernetes object of a followed kind.
+type Object interface {
+	metav1.Object
+	runtime.Object
+}
+
+// Event is one commit.
+type Event struct {
+	Kind *Kind
+	// Type is watch.Added, watch.Modified or watch.Deleted.
+	Type     watch.EventType
+	Revision int64
+	// Object is the committed state. For watch.Deleted, only its namespace and name are valid.
+	Object     Object
+	ReceivedAt time.Time
+}
+
+// Scope states what a source can and cannot observe.
+type Scope struct {
+	// Identity is the UID of the namespace kube-system.
+	Identity string
+	// ServerMinorVersion is that of the API server, such as 34.
+	ServerMinorVersion int
+	// Unreadable maps Kind.String() to the reason why the kind cannot be read. It includes a custom kind only if the
+	// credentials do not permit it, whether or not it is defined.
+	Unreadable map[string]string
+}
+
+// Summary describes the objects of one kind at one revision. Any single event changes one of its fields.
+type Summary struct {
+	ObjectCount int
+	// NewestRevision is the highest resourceVersion of the objects, or 0.
+	NewestRevision int64
+}
+
+// Source reads the state and the commits of one cluster. Its methods are safe for concurrent use.
+type Source interface {
+	// DiscoverScope verifies that the cluster is supported and returns which of kinds can be read.
+	DiscoverScope(ctx context.Context, kinds []*Kind) (Scope, error)
+	// ReadRevision returns the current revision of the store with a linearizable read.
+	ReadRevision(ctx context.Context) (int64, error)
+	// ListObjects calls visit for every object of kind, as it was at exactly revision.
+	ListObjects(ctx context.Context, kind *Kind, revision int64, visit func(Object)) error
+	// WatchCommits passes the commits of kinds to receiver until ctx ends or contact with the store is lost.
+	// It always returns an error.
+	WatchCommits(ctx context.Context, kinds []*Kind, receiver Receiver) error
+}
+
+// Receiver accepts the output of Source.WatchCommits. Its methods are safe for concurrent use.
+type Receiver interface {
+	// GetWatermark returns the revision up to which every event of kind was received. A stream starts after it.
+	GetWatermark(kind *Kind) int64
+	// AddEvent adds an event, provided that all earlier events of its kind were added. It ignores a repeated
+	// event and blocks while the queue of the kind is full.
+	AddEvent(ctx context.Context, event Event) error
+	// HasEvent reports whether revision is known to be that of an event that was added. It may forget old revisions.
+	HasEvent(revision int64) bool
+	// AddProgress records that every event of kind up to revision was added.
+	AddProgress(kind *Kind, revision int64)
+	// AddRemoval records that the API server does not serve the custom kind. That is no progress by itself: a
+	// server may not know a new definition yet.
+	AddRemoval(kind *Kind)
+	// ProbeRevision calls read, a linearizable read of the store's revision, and records the result as the
+	// basis of a freshness proof. It fails if the store is behind a revision that was already received.
+	ProbeRevision(ctx context.Context, read func(context.Context) (int64, error)) error
+	// WaitForDemand blocks until an event or a probe is waiting for the progress of kind.
+	WaitForDemand(ctx context.Context, kind *Kind) error
+}
+
+// ParseRevision converts a resourceVersion.
+func ParseRevision(resourceVersion string) (int64, error) {
+	revision, err := strconv.ParseInt(resourceVersion, 10, 64)
+	if err != nil || revision < 1 {
+		return 0, fmt.Errorf("%w: resourceVersion %q is not a positive 64-bit integer", stream.ErrUnsupported, resourceVersion)
+	}
+	return revision, nil
+}
+
+// NewSharedRevisionError reports a revision that changed several objects, as `etcdctl del --prefix` does.
+// One action cannot express it, so only a snapshot can pass it.
+func NewSharedRevisionError(revision int64) error {
+	return fmt.Errorf("%w: revision %d changed more than one object", stream.ErrHistoryLost, revision)
+}

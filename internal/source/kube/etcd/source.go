@@ -1,0 +1,121 @@
+// Package etcd implements commit.Source by reading the API server's etcd directly.
+// It never writes, and reads only the key ranges of the followed kinds.
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"path"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+const (
+	// DefaultPrefix is the default of the API server's --etcd-prefix.
+	DefaultPrefix   = "/registry"
+	listPageTimeout = time.Minute
+)
+
+// Options configures a Source.
+type Options struct {
+	Endpoints []string
+	// TLS is nil for the defaults of the endpoints' scheme.
+	TLS *tls.Config
+	// Prefix is the API server's --etcd-prefix.
+	Prefix string
+	// APIServer supplies the scope, which etcd cannot: a kind that is stored elsewhere just has no keys.
+	APIServer commit.Source
+}
+
+// Source implements commit.Source.
+type Source struct {
+	options Options
+	client  *clientv3.Client
+}
+
+// New returns a Source. It connects on first use.
+func New(options Options) (*Source, error) {
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints:            options.Endpoints,
+		TLS:                  options.TLS,
+		DialKeepAliveTime:    10 * time.Second,
+		DialKeepAliveTimeout: commit.ContactTimeout,
+		Logger:               zap.NewNop(),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create etcd client: %w", err)
+	}
+	return &Source{options: options, client: client}, nil
+}
+
+// Close closes the connections.
+func (s *Source) Close() error { return s.client.Close() }
+
+// ReadRevision implements commit.Source.
+func (s *Source) ReadRevision(ctx context.Context) (int64, error) {
+	response, err := s.readSystemNamespace(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return response.Header.Revision, nil
+}
+
+func (s *Source) readSystemNamespace(ctx context.Context) (*clientv3.GetResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
+	defer cancel()
+	response, err := s.client.Get(ctx, s.getKeyPrefix(commit.Namespaces)+"kube-system", clientv3.WithCountOnly())
+	if err != nil {
+		return nil, fmt.Errorf("read the revision of etcd at %v: %w", s.options.Endpoints, err)
+	}
+	return response, nil
+}
+
+// ListObjects implements commit.Source.
+func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
+	startKey := s.getKeyPrefix(kind)
+	endKey := clientv3.GetPrefixRangeEnd(startKey)
+	for {
+		pageContext, cancel := context.WithTimeout(ctx, listPageTimeout)
+		page, err := s.client.Get(pageContext, startKey, clientv3.WithRange(endKey), clientv3.WithRev(revision), clientv3.WithLimit(kind.GetPageSize()))
+		cancel()
+		if err != nil {
+			return fmt.Errorf("list %s at revision %d: %w", kind, revision, classifyError(err))
+		}
+		for _, entry := range page.Kvs {
+			object, err := decodeObject(kind, entry)
+			if err != nil {
+				return err
+			}
+			visit(object)
+			startKey = string(entry.Key) + "\x00"
+		}
+		if !page.More {
+			return nil
+		}
+	}
+}
+
+func (s *Source) getKeyPrefix(kind *commit.Kind) string {
+	return FormatKeyPrefix(s.options.Prefix, kind)
+}
+
+// FormatKeyPrefix returns the prefix of the keys of kind. storePrefix is the API server's --etcd-prefix.
+func FormatKeyPrefix(storePrefix string, kind *commit.Kind) string {
+	return path.Join("/", storePrefix, kind.StorageName) + "/"
+}
+
+// classifyError marks a compacted revision as stream.ErrHistoryLost.
+func classifyError(err error) error {
+	if errors.Is(err, rpctypes.ErrCompacted) {
+		return fmt.Errorf("%w: %w", stream.ErrHistoryLost, err)
+	}
+	return err
+}

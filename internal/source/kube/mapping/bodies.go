@@ -1,0 +1,244 @@
+package mapping
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+)
+
+// contributor identifies one subject's contribution under one key.
+type contributor struct {
+	subject *subject
+	key     keyHash
+}
+
+// bodyEntry is the contribution that applies to a key. Its subject is nil if there is none.
+type bodyEntry struct {
+	subject *subject
+	body    storedBody
+	source  adapters.BodySource
+}
+
+// bodyTable knows whose contribution applies to each key, and what the current commit has changed. The contributions are in
+// subject.bodies.
+type bodyTable struct {
+	// owners has the first contributor to each key by compareSubjects, whose body applies. successors has any others, sorted.
+	owners     map[keyHash]*subject
+	successors map[keyHash][]*subject
+	// sources has each Contribution.Source.
+	sources map[contributor]adapters.BodySource
+	buffer  storedBodies
+
+	// before holds, for each key that the commit has written, the entry that applied before it. It is nil during the load.
+	before map[keyHash]bodyEntry
+	// evaluated and events hold the newest output of each subject that the commit has evaluated.
+	evaluated map[contributor]adapters.Contribution
+	events    map[*subject][]adapters.Event
+}
+
+func newBodyTable() bodyTable {
+	return bodyTable{owners: map[keyHash]*subject{}, successors: map[keyHash][]*subject{}, sources: map[contributor]adapters.BodySource{}}
+}
+
+func (t *bodyTable) startRecording() {
+	t.before, t.evaluated, t.events = map[keyHash]bodyEntry{}, map[contributor]adapters.Contribution{}, map[*subject][]adapters.Event{}
+}
+
+func (t *bodyTable) getEntry(key keyHash) bodyEntry {
+	owner := t.owners[key]
+	if owner == nil {
+		return bodyEntry{}
+	}
+	return bodyEntry{owner, owner.bodies.findBody(key), t.sources[contributor{owner, key}]}
+}
+
+// replaceContributions makes those of output the only ones of s. It returns a gap for each one that the cell would refuse.
+func (t *bodyTable) replaceContributions(s *subject, output adapters.Output) (gaps []adapters.Gap) {
+	if t.events != nil && len(output.Events)+len(t.events[s]) > 0 {
+		t.events[s] = output.Events
+	}
+	for body := range s.bodies.iterateBodies {
+		t.recordKey(body.getKey())
+		t.removeContributor(contributor{s, body.getKey()})
+	}
+	t.buffer = t.buffer[:0]
+	for _, contribution := range output.Contributions {
+		var extended storedBodies
+		if action.NormalizeBody(contribution.Body) == nil {
+			extended = t.buffer.appendBody(contribution.Body)
+		}
+		if extended == nil || len(extended)-len(t.buffer) > maxBodyBytes {
+			reason := fmt.Sprintf("some %s are not fully checked, because a name or value in them exceeds the limits of an action", s.group.name)
+			gaps = append(gaps, adapters.Gap{Reason: reason, Example: s.name})
+			continue
+		}
+		added := contributor{s, storedBody(extended[len(t.buffer):]).getKey()}
+		t.recordKey(added.key)
+		if !t.addContributor(added) {
+			continue
+		}
+		t.buffer = extended
+		if contribution.Source != nil {
+			t.sources[added] = contribution.Source
+		}
+		if t.evaluated != nil {
+			t.evaluated[added] = contribution
+		}
+	}
+	s.bodies = nil
+	if len(t.buffer) > 0 {
+		s.bodies = slices.Clone(t.buffer)
+	}
+	return gaps
+}
+
+// addContributor returns false if the subject already contributes to the key.
+func (t *bodyTable) addContributor(added contributor) bool {
+	owner, successor := t.owners[added.key], added.subject
+	if owner == nil || owner == successor {
+		t.owners[added.key] = successor
+		return owner == nil
+	}
+	if compareSubjects(successor, owner) < 0 {
+		t.owners[added.key], successor = successor, owner
+	}
+	index, found := slices.BinarySearchFunc(t.successors[added.key], successor, compareSubjects)
+	if !found {
+		t.successors[added.key] = slices.Insert(t.successors[added.key], index, successor)
+	}
+	return !found
+}
+
+func (t *bodyTable) removeContributor(removed contributor) {
+	delete(t.sources, removed)
+	delete(t.evaluated, removed)
+	successors := t.successors[removed.key]
+	switch {
+	case t.owners[removed.key] != removed.subject:
+		successors = slices.DeleteFunc(successors, func(s *subject) bool { return s == removed.subject })
+	case len(successors) > 0:
+		t.owners[removed.key] = successors[0]
+		successors = slices.Delete(successors, 0, 1)
+	default:
+		delete(t.owners, removed.key)
+	}
+	if len(successors) > 0 {
+		t.successors[removed.key] = successors
+	} else {
+		delete(t.successors, removed.key)
+	}
+}
+
+func (t *bodyTable) recordKey(key keyHash) {
+	if _, isRecorded := t.before[key]; t.before != nil && !isRecorded {
+		t.before[key] = t.getEntry(key)
+	}
+}
+
+// collectChanges returns the bodies that lead from the state before the commit to the current one, in the order in which
+// they apply, and starts the next commit. committed is the subject that the commit wrote, or nil. principal is the change
+// that best describes what the commit's author did, or nil.
+func (t *bodyTable) collectChanges(committed *subject) (changes []action.Body, principal action.Body) {
+	var ownChanges []action.Body
+	for key, previous := range t.before {
+		current := t.getEntry(key)
+		isOwnCommit := committed != nil && committed.definesSubject(cmp.Or(current.subject, previous.subject))
+		change := t.computeChange(previous, current, isOwnCommit)
+		if change == nil {
+			continue
+		}
+		changes = append(changes, change)
+		if isOwnCommit {
+			ownChanges = append(ownChanges, change)
+		}
+	}
+	slices.SortFunc(changes, compareChanges)
+	for _, event := range t.events[committed] {
+		if key := hashKey(event.Removed); t.before[key].subject != nil && t.owners[key] == nil {
+			changes = append(changes, event.Body)
+		}
+	}
+	t.startRecording()
+	if len(ownChanges) > 0 {
+		principal = slices.MinFunc(ownChanges, compareChanges)
+	}
+	return changes, principal
+}
+
+// computeChange returns the body that replaces previous with current, or nil.
+func (t *bodyTable) computeChange(previous, current bodyEntry, isOwnCommit bool) action.Body {
+	switch {
+	case previous.source == current.source && bytes.Equal(previous.body, current.body):
+		return nil
+	case current.subject == nil:
+		return action.GetKey(previous.body.decode()).NewRemoval()
+	}
+	contribution, isEvaluated := t.evaluated[contributor{current.subject, current.body.getKey()}]
+	if !isEvaluated { // A successor has taken over.
+		contribution.Body = current.buildBody()
+	}
+	if contribution.Restate != nil {
+		return contribution.Restate(adapters.Contribution{Body: previous.body.decode(), Source: previous.source}, isOwnCommit)
+	}
+	if charges, isCharges := contribution.Body.(*action.PutCharges); isCharges && !isOwnCommit {
+		existing := *charges
+		existing.Existing = true
+		return &existing
+	}
+	return contribution.Body
+}
+
+func (e bodyEntry) buildBody() action.Body {
+	if e.source != nil {
+		return e.source.BuildBody()
+	}
+	return e.body.decode()
+}
+
+// changeOrder is the order of the changes of a transaction, and of the objects of a snapshot. Whatever a change refers to is
+// put before it and deleted after it.
+var changeOrder = []action.Kind{
+	action.KindPutNamespace, action.KindPutNode, action.KindPutPool, action.KindPutPolicy, action.KindPutCounter,
+	action.KindUnbind, action.KindRelease, action.KindAllocate, action.KindBind, action.KindDeleteCharges, action.KindPutCharges,
+	action.KindDeleteRoleBinding, action.KindPutRoleBinding,
+	action.KindDeleteCounter, action.KindDeletePolicy, action.KindDeletePool, action.KindDeleteNode, action.KindDeleteNamespace,
+}
+
+func compareKinds(a, b action.Kind) int {
+	return cmp.Or(cmp.Compare(slices.Index(changeOrder, a), slices.Index(changeOrder, b)), cmp.Compare(a, b))
+}
+
+func compareChanges(a, b action.Body) int {
+	if a.Kind() != b.Kind() {
+		return compareKinds(a.Kind(), b.Kind())
+	}
+	first, second := action.GetKey(a), action.GetKey(b)
+	return cmp.Or(cmp.Compare(first.Scope, second.Scope), cmp.Compare(first.Name, second.Name))
+}
+
+// iterateBodies yields the bodies of subjects that apply, by kind and then in the order of subjects. It decodes one at a time.
+func (t *bodyTable) iterateBodies(subjects []*subject) iter.Seq[action.Body] {
+	kinds := map[action.Kind]bool{}
+	for _, s := range subjects {
+		for body := range s.bodies.iterateBodies {
+			kinds[body.getKind()] = true
+		}
+	}
+	return func(yield func(action.Body) bool) {
+		for _, kind := range slices.SortedFunc(maps.Keys(kinds), compareKinds) {
+			for _, s := range subjects {
+				for body := range s.bodies.iterateBodies {
+					if body.getKind() == kind && t.owners[body.getKey()] == s && !yield(t.getEntry(body.getKey()).buildBody()) {
+						return
+					}
+				}
+			}
+		}
+	}
+}

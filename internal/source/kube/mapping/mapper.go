@@ -1,0 +1,186 @@
+// Package mapping runs the adapters on a cluster's objects, and turns each commit into the difference that it makes to
+// their output. It has no I/O and no clock.
+//
+// The action of a commit depends only on the commit, on the objects that were in the store just before it, and on the
+// stream.History. A Mapper that was given that History and loaded from a list at some revision therefore produces the same
+// actions and snapshots as one that followed every commit up to that revision. Every change here must keep that property.
+package mapping
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"k8s.io/apimachinery/pkg/watch"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+// Version identifies the mapping rules. Increment it when the same objects give different actions, so that an
+// upgraded agent sends a snapshot instead of continuing the chain of its predecessor.
+const Version = 8
+
+// Mapper holds the mapped state of one cluster. The bodies that it returns are immutable.
+type Mapper struct {
+	graph
+	identity string
+}
+
+// New returns a Mapper with no objects.
+func New(options adapters.Options, scope commit.Scope, history stream.History) *Mapper {
+	options.ServerMinorVersion = scope.ServerMinorVersion
+	m := &Mapper{identity: scope.Identity, graph: graph{
+		options: &options, unreadable: scope.Unreadable, history: history,
+		kindGroups: map[string]*subjectGroup{}, indexGroups: map[*adapters.IndexID]*subjectGroup{}, cells: map[cellKey]*cell{},
+		bodies: newBodyTable(), gaps: gapTable{reasons: map[string]*gapRecord{}},
+	}}
+	for _, adapter := range options.ListAdapters() {
+		for _, handler := range adapter.Handlers {
+			group := m.loadGroup(handler)
+			group.handlers = append(group.handlers, handler)
+		}
+	}
+	for _, kind := range adapters.ListKinds() {
+		// The adapter of the definitions states the gap of a custom kind, if the cluster has that kind.
+		if cause := scope.Unreadable[kind.String()]; cause != "" && !kind.IsCustom {
+			m.gaps.replaceGaps(nil, []adapters.Gap{options.NewKindGap(kind, cause)})
+		}
+	}
+	m.enqueueSubject(m.loadSubject(m.indexGroups[nil], ""))
+	return m
+}
+
+func (m *Mapper) loadGroup(handler adapters.Handler) *subjectGroup {
+	group := &subjectGroup{kind: handler.Kind, subjects: map[string]*subject{}}
+	if handler.Kind != nil {
+		group.name = handler.Kind.String()
+		m.kindGroups[group.name] = cmp.Or(m.kindGroups[group.name], group)
+		return m.kindGroups[group.name]
+	}
+	if handler.Index != nil {
+		group.name = handler.Index.Name
+	}
+	m.indexGroups[handler.Index] = cmp.Or(m.indexGroups[handler.Index], group)
+	return m.indexGroups[handler.Index]
+}
+
+// LoadObject adds an object of the initial state, in any order. After the first MapEvent, it adds an object that the next
+// event makes visible.
+func (m *Mapper) LoadObject(kind *commit.Kind, object commit.Object) {
+	if kind == commit.Pods {
+		m.advanceClock(object.GetCreationTimestamp().Unix())
+	}
+	object = adapters.TrimObject(object)
+	s := m.loadSubject(m.kindGroups[kind.String()], formatSubject(object))
+	m.evaluateSubject(s, object)
+	s.encoded = nil
+	if len(s.reads) > 0 {
+		s.encoded = encodeObject(object)
+	}
+}
+
+// RemoveKind removes every object of kind, as part of the next event.
+func (m *Mapper) RemoveKind(kind *commit.Kind) {
+	for _, s := range m.kindGroups[kind.String()].subjects {
+		m.removeSubject(s)
+	}
+}
+
+// FinishLoading ends the initial state. Call it once, before any other method but LoadObject.
+func (m *Mapper) FinishLoading() {
+	m.evaluateQueue()
+	m.gaps.updateCoverage()
+	m.bodies.startRecording()
+}
+
+// MapEvent applies event and returns the parts of its action, or none if the mapped state did not change. The caller sets
+// Cluster and PrevVersion.
+func (m *Mapper) MapEvent(event commit.Event) []action.Action {
+	group, name := m.kindGroups[event.Kind.String()], formatSubject(event.Object)
+	if event.Type != watch.Deleted {
+		m.LoadObject(event.Kind, event.Object)
+	}
+	committed := group.subjects[name]
+	if event.Type == watch.Deleted && committed != nil {
+		m.removeSubject(committed)
+	}
+	m.evaluateQueue()
+	changes, principal := m.bodies.collectChanges(committed)
+	if m.gaps.updateCoverage() {
+		changes = slices.Insert(changes, 0, action.Body(&action.PutCoverage{Gaps: m.gaps.coverage}))
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	header := action.Action{Version: event.Revision, Tenant: adapters.GetOwner(m.peekValues, event.Object.GetNamespace())}
+	if !event.ReceivedAt.IsZero() {
+		header.Time = event.ReceivedAt.UnixNano()
+	}
+	if event.Type != watch.Deleted && principal != nil {
+		header.Actor = adapters.ShortenName(inferActor(event.Object, principal))
+		header.ActorInferred = header.Actor != ""
+	}
+	var parts []action.Action
+	for _, body := range buildTransaction(changes) {
+		header.Body = body
+		parts = append(parts, header)
+	}
+	return parts
+}
+
+func (m *Mapper) peekValues(index *adapters.IndexID, key string) []any {
+	if c := m.cells[cellKey{index, key}]; c != nil {
+		return c.listValues()
+	}
+	return nil
+}
+
+// GetHistory returns what a Mapper that continues the work of m must start with.
+func (m *Mapper) GetHistory() stream.History { return m.history }
+
+// ListCoverageGaps returns what is not checked, sorted by reason. The caller must not modify the result.
+func (m *Mapper) ListCoverageGaps() []action.CoverageGap { return m.gaps.coverage }
+
+// ListObjects returns the objects of a snapshot of the current state, in a stable order.
+func (m *Mapper) ListObjects() []action.Body { return slices.Collect(m.iterateObjects()) }
+
+func (m *Mapper) iterateObjects() iter.Seq[action.Body] {
+	var subjects []*subject
+	for _, group := range slices.AppendSeq(slices.Collect(maps.Values(m.kindGroups)), maps.Values(m.indexGroups)) {
+		subjects = slices.AppendSeq(subjects, maps.Values(group.subjects))
+	}
+	slices.SortFunc(subjects, compareSubjects)
+	return m.bodies.iterateBodies(subjects)
+}
+
+// BuildSnapshot yields the parts of a snapshot of the current state, which must not change meanwhile. It holds one part at a time.
+func (m *Mapper) BuildSnapshot() iter.Seq[action.Body] {
+	return func(yield func(action.Body) bool) {
+		groups := splitBodies(m.iterateObjects())
+		var partCount, index int
+		for range groups {
+			partCount++
+		}
+		for objects := range groups {
+			part := &action.Snapshot{Part: index, Parts: partCount, Objects: objects, Identity: m.identity}
+			if index == 0 {
+				part.Coverage = m.gaps.coverage
+			}
+			if !yield(part) {
+				return
+			}
+			index++
+		}
+	}
+}
+
+func formatSubject(object commit.Object) string {
+	if object.GetNamespace() == "" {
+		return object.GetName()
+	}
+	return adapters.FormatKey(object.GetNamespace(), object.GetName())
+}

@@ -1,0 +1,94 @@
+// Package kube implements stream.Source for a Kubernetes cluster. It follows every kind that an adapter reads, including
+// the custom kinds that the cluster defines at each revision.
+package kube
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"k8s.io/apimachinery/pkg/util/wait"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/mapping"
+	"github.com/to-harbor/plimsoll/internal/source/kube/proof"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+const (
+	scopeInterval = 15 * time.Second
+	// servingTimeout is how long an API server may take to serve a definition that is established.
+	servingTimeout      = 20 * time.Second
+	servingPollInterval = 50 * time.Millisecond
+)
+
+var errScopeChanged = errors.New("the own counters, the readable kinds or the API server's version changed")
+
+// Source implements stream.Source.
+type Source struct {
+	// Store is the API server or its etcd.
+	Store   commit.Source
+	Options adapters.Options
+	// Counters, unless it is nil, replaces Options.OwnCounters at each connection.
+	Counters *CounterFeed
+	// Prover is nil by default. It lowers the API server source's delay from about a second to about 100 ms, and is off because
+	// it needs permission to watch most kinds. Set it where that is acceptable and etcd is not reachable. See journal/revision-proof.md.
+	Prover *proof.Prover
+}
+
+// ReadRevision implements stream.Source.
+func (s Source) ReadRevision(ctx context.Context) (int64, error) { return s.Store.ReadRevision(ctx) }
+
+// Connect implements stream.Source.
+func (s Source) Connect(ctx context.Context) (stream.Connection, error) { return s.connect(ctx) }
+
+func (s Source) connect(ctx context.Context) (*connection, error) {
+	if s.Counters != nil {
+		counters, err := s.Counters.fetchCounters(ctx)
+		if err != nil {
+			return nil, err
+		}
+		s.Options.OwnCounters = counters
+	}
+	scope, err := s.Store.DiscoverScope(ctx, s.Options.ListKinds())
+	return &connection{s, scope}, err
+}
+
+// connection implements stream.Connection.
+type connection struct {
+	Source
+	scope commit.Scope
+}
+
+func (c *connection) GetIdentity() string { return c.scope.Identity }
+
+func (c *connection) GetFingerprint() uint64 {
+	return xxh3.Hash(fmt.Appendf(nil, "%d %+v %+v %q", mapping.Version, c.Options, c.scope, adapters.ListKinds())) | 1
+}
+
+func (c *connection) LoadState(ctx context.Context, revision int64, history stream.History) (stream.State, error) {
+	return c.loadState(ctx, revision, history)
+}
+
+// listKinds returns the readable kinds that are custom, or those that are not.
+func (c *connection) listKinds(isCustom bool) []*commit.Kind {
+	return slices.DeleteFunc(c.Options.ListKinds(), func(kind *commit.Kind) bool {
+		return kind.IsCustom != isCustom || c.scope.Unreadable[kind.String()] != ""
+	})
+}
+
+// watchScope returns once the fingerprint has changed.
+func (c *connection) watchScope(ctx context.Context) error {
+	return wait.PollUntilContextCancel(ctx, scopeInterval, false, func(ctx context.Context) (bool, error) {
+		// Other errors are ignored, because the etcd source continues while the API server is down.
+		current, err := c.connect(ctx)
+		if errors.Is(err, stream.ErrUnsupported) || (err == nil && current.GetFingerprint() != c.GetFingerprint()) {
+			return false, errScopeChanged
+		}
+		return false, nil
+	})
+}

@@ -1,0 +1,220 @@
+package kube
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+	"k8s.io/apimachinery/pkg/util/wait"
+	"k8s.io/apimachinery/pkg/watch"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/mapping"
+	"github.com/to-harbor/plimsoll/internal/source/kube/merge"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+// errKindsChanged ends the watches after a commit that changes which kinds are followed.
+var errKindsChanged = errors.New("a definition changed the followed kinds")
+
+// state implements stream.State.
+type state struct {
+	*mapping.Mapper
+	connection *connection
+	revision   int64
+	// customKinds holds the custom kinds that are established at revision, by name.
+	customKinds map[string]*commit.Kind
+	// objectHashes maps the name of a kind and a hash of an object's key to a hash of its UID and resourceVersion.
+	objectHashes map[string]map[xxh3.Uint128]uint64
+	// digest is the sum of the values of objectHashes.
+	digest uint64
+}
+
+func (c *connection) loadState(ctx context.Context, revision int64, history stream.History) (*state, error) {
+	s := &state{
+		Mapper: mapping.New(c.Options, c.scope, history), connection: c, revision: revision,
+		customKinds: map[string]*commit.Kind{}, objectHashes: map[string]map[xxh3.Uint128]uint64{},
+	}
+	// Pods read most other kinds, so they are evaluated only once if they come last.
+	for _, kind := range slices.DeleteFunc(c.listKinds(false), func(kind *commit.Kind) bool { return kind == commit.Pods }) {
+		if err := s.loadKind(ctx, kind); err != nil {
+			return nil, err
+		}
+	}
+	for _, kind := range append(slices.Collect(maps.Values(s.customKinds)), commit.Pods) {
+		if err := s.loadKind(ctx, kind); err != nil {
+			return nil, err
+		}
+	}
+	s.FinishLoading()
+	return s, nil
+}
+
+// loadKind adds the objects that kind has at s.revision.
+func (s *state) loadKind(ctx context.Context, kind *commit.Kind) error {
+	visit := func(object commit.Object) {
+		s.updateDigest(kind, object, false)
+		s.LoadObject(kind, object)
+		if kind == commit.Definitions {
+			s.setCustomKind(object.GetName(), s.resolveKind(object))
+		}
+	}
+	startedAt := time.Now()
+	return wait.PollUntilContextCancel(ctx, servingPollInterval, true, func(ctx context.Context) (bool, error) {
+		err := s.listAhead(ctx, kind, visit)
+		switch {
+		case !errors.Is(err, commit.ErrNotServed):
+			return true, err
+		case time.Since(startedAt) > servingTimeout:
+			// The definition was deleted after s.revision.
+			return false, fmt.Errorf("%w: %w", stream.ErrHistoryLost, err)
+		default:
+			return false, nil
+		}
+	})
+}
+
+// listAhead is Store.ListObjects at s.revision. It requests the next page while visit gets the objects of the last.
+func (s *state) listAhead(ctx context.Context, kind *commit.Kind, visit func(commit.Object)) (err error) {
+	objects := make(chan commit.Object, kind.GetPageSize())
+	go func() {
+		defer close(objects)
+		err = s.connection.Store.ListObjects(ctx, kind, s.revision, func(object commit.Object) { objects <- object })
+	}()
+	for object := range objects {
+		visit(object)
+	}
+	return err
+}
+
+// resolveKind returns the kind that definition makes readable, or nil.
+func (s *state) resolveKind(definition commit.Object) *commit.Kind {
+	for _, kind := range s.connection.listKinds(true) {
+		if kind.String() == definition.GetName() {
+			return commit.ParseDefinition(definition).ResolveKind(kind)
+		}
+	}
+	return nil
+}
+
+func (s *state) setCustomKind(name string, kind *commit.Kind) {
+	if kind == nil {
+		delete(s.customKinds, name)
+	} else {
+		s.customKinds[name] = kind
+	}
+}
+
+func (s *state) GetDigest() uint64 { return s.digest }
+
+func (s *state) updateDigest(kind *commit.Kind, object commit.Object, isDeleted bool) {
+	hashes := s.objectHashes[kind.StorageName]
+	if hashes == nil {
+		hashes = map[xxh3.Uint128]uint64{}
+		s.objectHashes[kind.StorageName] = hashes
+	}
+	key := xxh3.HashString128(object.GetNamespace() + "/" + object.GetName())
+	s.digest -= hashes[key]
+	if isDeleted {
+		delete(hashes, key)
+		return
+	}
+	hashes[key] = xxh3.HashString(string(object.GetUID()) + "/" + object.GetResourceVersion())
+	s.digest += hashes[key]
+}
+
+func (s *state) FollowCommits(ctx context.Context, receiver stream.Receiver) error {
+	for {
+		if err := s.followKinds(ctx, receiver); !errors.Is(err, errKindsChanged) {
+			return err
+		}
+	}
+}
+
+// followKinds watches the kinds that exist at s.revision.
+func (s *state) followKinds(ctx context.Context, receiver stream.Receiver) error {
+	kinds := slices.AppendSeq(s.connection.listKinds(false), maps.Values(s.customKinds))
+	merger := merge.New(kinds, s.revision)
+	group, groupContext := errgroup.WithContext(ctx)
+	if prover := s.connection.Prover; prover != nil {
+		objectCounts := map[*commit.Kind]int{}
+		for _, kind := range kinds {
+			objectCounts[kind] = len(s.objectHashes[kind.StorageName])
+		}
+		group.Go(prover.AttachMerger(groupContext, merger, objectCounts, s.connection.scope))
+	}
+	group.Go(func() error { return s.connection.Store.WatchCommits(groupContext, kinds, merger) })
+	group.Go(func() error { return s.connection.watchScope(groupContext) })
+	group.Go(func() error {
+		for {
+			batch, err := merger.ReadBatch(groupContext)
+			if err != nil {
+				return err
+			}
+			// A failure of the watches must not discard a batch that is proven complete, so this uses ctx.
+			if err := s.applyBatch(ctx, batch, receiver); err != nil {
+				return err
+			}
+		}
+	})
+	err := group.Wait()
+	// A violation takes precedence, because a restart of the watches for any other cause would hide it.
+	if violation := merger.GetViolation(); violation != nil {
+		s.connection.Prover.Disable(violation)
+		return violation
+	}
+	return err
+}
+
+func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stream.Receiver) error {
+	for _, event := range batch.Events {
+		s.revision = event.Revision
+		s.updateDigest(event.Kind, event.Object, event.Type == watch.Deleted)
+		areKindsChanged, err := s.applyDefinition(ctx, event)
+		if err != nil {
+			return err
+		}
+		if err := receiver.AddCommit(event.Revision, s.MapEvent(event)); err != nil {
+			return err
+		}
+		// The order of the later events is not proven for the new set of kinds.
+		if areKindsChanged {
+			return errKindsChanged
+		}
+	}
+	s.revision = batch.Revision
+	return receiver.AddProgress(batch.Revision, batch.CompleteAt)
+}
+
+// applyDefinition replaces the objects of the kind that event defines, if it starts or ends that kind or changes the
+// version in which it is read. The differences become part of the event's action.
+func (s *state) applyDefinition(ctx context.Context, event commit.Event) (isChanged bool, err error) {
+	if event.Kind != commit.Definitions {
+		return false, nil
+	}
+	var current *commit.Kind
+	if event.Type != watch.Deleted {
+		current = s.resolveKind(event.Object)
+	}
+	previous := s.customKinds[event.Object.GetName()]
+	if previous == current || previous != nil && current != nil && previous.Resource == current.Resource {
+		return false, nil
+	}
+	s.setCustomKind(event.Object.GetName(), current)
+	if previous != nil {
+		s.RemoveKind(previous)
+		for _, hash := range s.objectHashes[previous.StorageName] {
+			s.digest -= hash
+		}
+		delete(s.objectHashes, previous.StorageName)
+	}
+	if current == nil {
+		return true, nil
+	}
+	return true, s.loadKind(ctx, current)
+}

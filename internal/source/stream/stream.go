@@ -1,0 +1,70 @@
+// Package stream is the interface between the agent and a store whose commits it sends, such as a Kubernetes cluster.
+package stream
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+var (
+	// ErrHistoryLost reports that the store cannot supply the commits after a revision, or the state at it.
+	ErrHistoryLost = errors.New("history is not available")
+	// ErrUnsupported reports a cluster or configuration that cannot be checked. A retry does not help.
+	ErrUnsupported = errors.New("cannot check this cluster")
+	// ErrRevisionDecreased reports that the store is behind a revision that was already observed.
+	ErrRevisionDecreased = errors.New("the revision of the store decreased")
+)
+
+// Source is a store with one sequence of revisions. Its methods are safe for concurrent use.
+type Source interface {
+	// Connect verifies that the store is supported, and determines what can be read of it.
+	Connect(ctx context.Context) (Connection, error)
+	// ReadRevision returns the current revision with a linearizable read.
+	ReadRevision(ctx context.Context) (int64, error)
+}
+
+// Connection reads a store under one set of permissions.
+type Connection interface {
+	// GetIdentity returns a value that differs between clusters, and that a restore from a backup keeps.
+	GetIdentity() string
+	// GetFingerprint hashes every input of the actions other than the store's objects and the History. It is not 0.
+	GetFingerprint() uint64
+	// LoadState returns the state at exactly revision. history is that of an earlier State at or before revision.
+	LoadState(ctx context.Context, revision int64, history History) (State, error)
+}
+
+// History is all that a State knows beyond the store's objects. It has a fixed size, so that the lease can hold it, and
+// it only grows.
+type History struct {
+	// Filter is a Bloom filter of facts that were once true.
+	Filter uint64 `json:"reused_set_names,string"`
+	// Clock is the highest time that the store has recorded, in Unix seconds.
+	Clock int64 `json:"clock"`
+}
+
+// State is a store at one revision. Two States with equal fingerprints, objects and History give equal actions.
+// It is not safe for concurrent use.
+type State interface {
+	// GetDigest identifies the objects. It differs between two histories that have diverged.
+	GetDigest() uint64
+	GetHistory() History
+	ListCoverageGaps() []action.CoverageGap
+	// BuildSnapshot yields the parts of a snapshot of the state.
+	BuildSnapshot() iter.Seq[action.Body]
+	// FollowCommits applies each later commit and then passes it to receiver, whose methods may use the State. It
+	// always returns an error, after which the State must not be used.
+	FollowCommits(ctx context.Context, receiver Receiver) error
+}
+
+// Receiver accepts the output of State.FollowCommits, from one goroutine at a time.
+type Receiver interface {
+	// AddCommit passes the parts of the action of revision, which lack Cluster and PrevVersion. There may be none.
+	AddCommit(revision int64, parts []action.Action) error
+	// AddProgress states that every commit up to revision was passed. completeAt is the latest time at which the
+	// store's revision is proven to have been at most revision, or zero.
+	AddProgress(revision int64, completeAt time.Time) error
+}

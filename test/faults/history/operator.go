@@ -1,0 +1,186 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// BreachCluster is the cluster whose source creates and repairs each Breach.
+const BreachCluster = "breaches"
+
+// Breach is an over-commitment of a node of its own, by an actor of its own, so it must have its own incident.
+type Breach struct {
+	Node string
+	// Version is the action that creates it. RepairVersion is the one that ends it, or 0 if it stands at the end.
+	Version, RepairVersion int64
+}
+
+// GetIncidentID returns the ID of the incident that b must open.
+func (b Breach) GetIncidentID() string {
+	return action.FormatID(BreachCluster, b.Version) + ":" + string(api.RuleNodeOvercommit)
+}
+
+// Page is one request to a webhook in the mode "incidents".
+type Page struct {
+	Key                 string
+	Type                api.NotificationType
+	ReceivedAt          time.Duration
+	IncidentID, Cluster string
+	Rule                api.Rule
+	Resolution          api.Resolution
+}
+
+// ListRead is a successful reply of a list that must be complete. Interval runs from the request to the reply.
+type ListRead struct {
+	Interval
+	// Items holds the IDs of the open incidents, or the nodes of the findings, of BreachCluster.
+	Items []string
+}
+
+// FeedRead is a successful reply of GET /v1/alerts?newest=1. Seq is 0 for an empty list.
+type FeedRead struct {
+	Interval
+	Seq uint64
+}
+
+// ConfigWrite is one PUT /v1/config. The writes do not overlap, and the one at index n has the number n+1.
+type ConfigWrite struct {
+	Interval
+	// A write that is neither acknowledged nor refused was abandoned, and may have been applied.
+	IsAcknowledged, IsRefused bool
+}
+
+// ConfigRead is a successful reply of GET /v1/config, which held the write with Number, or 0 before any.
+type ConfigRead struct {
+	Interval
+	Number int
+}
+
+var restoredInfix = regexp.MustCompile(`:restored-\d+`)
+
+// checkIncidentPages allows a page to repeat, but only under the same key.
+func (c *checker) checkIncidentPages(hasRestore bool) {
+	opened, resolved := map[string]Page{}, map[string]Page{}
+	for _, page := range c.Pages {
+		if hasRestore {
+			page.Key = restoredInfix.ReplaceAllString(page.Key, "")
+		}
+		switch page.Type {
+		case api.NotificationIncidentOpened:
+			c.checkOpening(page)
+			if _, isRepeated := opened[page.IncidentID]; !isRepeated {
+				opened[page.IncidentID] = page
+			}
+		case api.NotificationIncidentResolved:
+			if _, isOpened := opened[page.IncidentID]; !isOpened || page.Key != page.IncidentID+":resolved" || page.Resolution != api.ResolutionCleared {
+				c.reportError(ErrPage, "the webhook received %+v, expected the resolution `cleared` of an incident whose opening it has", page)
+			}
+			if _, isRepeated := resolved[page.IncidentID]; !isRepeated {
+				resolved[page.IncidentID] = page
+			}
+		default:
+			c.reportError(ErrPage, "the webhook received %+v, whose type it is not configured for", page)
+		}
+	}
+	if c.Breaches != nil {
+		c.checkBreachPages(opened, resolved)
+	}
+}
+
+// checkOpening requires a cause for an incident in what the sources did.
+func (c *checker) checkOpening(page Page) {
+	cluster, hasCause := c.Clusters[page.Cluster], false
+	switch {
+	case cluster == nil || page.Key != page.IncidentID+":opened":
+	case page.Rule == api.IncidentClusterUnchecked:
+		hasCause = c.hasStatusBefore(page.ReceivedAt, func(status Status) bool {
+			return slices.ContainsFunc(status.Clusters, func(reported ClusterStatus) bool { return reported.Cluster == page.Cluster && !reported.IsCurrent })
+		})
+	case page.Rule == api.IncidentWindowLost:
+		hasCause = len(cluster.LostWindows) > 0
+	case page.Rule == api.IncidentExistingConditions:
+		hasCause = page.Cluster != BreachCluster
+	default:
+		var version int64
+		_, err := fmt.Sscanf(strings.TrimPrefix(page.IncidentID, page.Cluster), ":%d:", &version)
+		hasCause = err == nil && slices.Contains(cluster.Expected.getVerdict(version).Rules, page.Rule)
+	}
+	if !hasCause {
+		c.reportError(ErrPage, "the webhook received %+v, which has a wrong key or no cause", page)
+	}
+}
+
+func (c *checker) hasStatusBefore(end time.Duration, matches func(Status) bool) bool {
+	for _, node := range c.Nodes {
+		for _, status := range slices.Backward(node.Statuses) {
+			if status.Start <= end && matches(status) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkBreachPages requires one incident for each breach, which resolves after the repair was sent, and only then.
+func (c *checker) checkBreachPages(opened, resolved map[string]Page) {
+	unmatched := maps.Clone(opened)
+	for _, breach := range c.Breaches {
+		id := breach.GetIncidentID()
+		if _, isOpened := opened[id]; !isOpened {
+			c.reportError(ErrPage, "the webhook never received the opening of %s", id)
+		}
+		delete(unmatched, id)
+		resolution, isResolved := resolved[id]
+		switch {
+		case !isResolved && breach.RepairVersion != 0:
+			c.reportError(ErrPage, "the webhook never received the resolution of %s", id)
+		case isResolved && !c.isRepairSent(breach, resolution.ReceivedAt):
+			c.reportError(ErrPage, "the webhook received the resolution of %s at %v, while %+v stood", id, resolution.ReceivedAt, breach)
+		}
+	}
+	for id, page := range unmatched {
+		if page.Cluster == BreachCluster && page.Rule != api.IncidentClusterUnchecked {
+			c.reportError(ErrPage, "the webhook received the opening of %s, which is no distinct breach", id)
+		}
+	}
+}
+
+func (c *checker) isRepairSent(breach Breach, offset time.Duration) bool {
+	return breach.RepairVersion != 0 && c.Clusters[BreachCluster].Sent.getVersionAt(offset) >= breach.RepairVersion
+}
+
+// checkConfigReads requires that no read returns an older write than one which was acknowledged or read before it began.
+func (c *checker) checkConfigReads() {
+	var steps []WatermarkStep
+	for index, write := range c.ConfigWrites {
+		if write.IsAcknowledged {
+			steps = append(steps, WatermarkStep{write.End, int64(index + 1)})
+		}
+	}
+	for _, node := range c.Nodes {
+		for _, read := range node.ConfigReads {
+			steps = append(steps, WatermarkStep{read.End, int64(read.Number)})
+		}
+	}
+	known := buildWatermark(steps)
+	for name, node := range c.Nodes {
+		for _, read := range node.ConfigReads {
+			switch minimum := known.getVersionAt(read.Start); {
+			case int64(read.Number) < minimum:
+				c.reportError(ErrConfig, "at %v, %s has write %d, expected write %d or a later one", read.Start, name, read.Number, minimum)
+			case read.Number == 0:
+			case read.Number > len(c.ConfigWrites) || c.ConfigWrites[read.Number-1].Start > read.End:
+				c.reportError(ErrConfig, "at %v, %s has write %d, which was not sent yet", read.Start, name, read.Number)
+			case c.ConfigWrites[read.Number-1].IsRefused:
+				c.reportError(ErrConfig, "at %v, %s has write %d, which was refused", read.Start, name, read.Number)
+			}
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package model
+
+import (
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// This file has the rules on role bindings and host access.
+
+// everyTenant is the grantee of a role binding that names all service accounts.
+const everyTenant = ""
+
+func newBindingCondition(key policyKey) Condition {
+	subject := api.Subject{Namespace: key.namespace, RoleBinding: key.name}
+	if key.namespace == "" {
+		return Condition{api.RuleClusterRoleBinding, subject}
+	}
+	return Condition{api.RuleForeignRoleBinding, subject}
+}
+
+func (l *Ledger) measureRoleBindings(m *measurement) {
+	for key, binding := range l.roleBindings {
+		owner, grantees := m.owners[key.namespace], set[string]{}
+		if key.namespace != "" && owner == "" {
+			continue
+		}
+		grantees.addIf(binding.AllNamespaces, everyTenant)
+		for _, namespace := range binding.SubjectNamespaces {
+			grantees.addIf(m.owners[namespace] != "" && m.owners[namespace] != owner, m.owners[namespace])
+		}
+		m.grantees[key] = grantees
+		m.conditions.addIf(len(grantees) > 0, newBindingCondition(key))
+	}
+}
+
+func (c *comparison) evaluateRoleBindings() {
+	for key, grantees := range c.after.grantees {
+		binding, former := c.roleBindings[key], c.before.grantees[key]
+		if c.adoptedNamespaces[key.namespace] || former[everyTenant] {
+			continue
+		}
+		isWider := grantees[everyTenant]
+		for _, namespace := range binding.SubjectNamespaces {
+			tenant := c.after.owners[namespace]
+			isWider = isWider || grantees[tenant] && !former[tenant] && !c.adoptedNamespaces[namespace]
+		}
+		c.broken.addIf(isWider, newBindingCondition(key).Rule)
+	}
+}
+
+func (l *Ledger) measureHostAccess(m *measurement) {
+	for id, privileged := range l.pods {
+		owner := m.owners[privileged.namespace]
+		if owner == "" || len(privileged.hostAccess) == 0 {
+			continue
+		}
+		current := Condition{api.RuleHostAccess, api.Subject{Namespace: privileged.namespace, Workload: privileged.workload}}
+		if privileged.workload == "" {
+			current.Subject = api.Subject{Pod: id}
+		}
+		if privileged.dedication == owner {
+			current.Rule = api.RuleDedicatedHostAccess
+		}
+		m.hostConditions[id] = current
+		m.conditions[current] = true
+	}
+}
+
+func (c *comparison) evaluateHostAccess() {
+	for id, current := range c.after.hostConditions {
+		before, after := c.before.pods[id], c.after.pods[id]
+		hasMoreAccess := before.node != after.node || c.before.owners[before.namespace] != c.after.owners[after.namespace] ||
+			current.Rule == api.RuleHostAccess && c.before.hostConditions[id].Rule != api.RuleHostAccess ||
+			slices.ContainsFunc(after.hostAccess, func(kind string) bool { return !slices.Contains(before.hostAccess, kind) })
+		c.addIfCaused(hasMoreAccess && !c.adoptedNamespaces[after.namespace], current)
+	}
+}

@@ -1,0 +1,305 @@
+package model
+
+import (
+	"maps"
+	"math"
+	"math/big"
+	"reflect"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+const maxCounterDepth = 8
+
+var familyRules = map[action.Family]api.Rule{
+	action.FamilyDevice: api.RuleCounterOvercommit, action.FamilyFraction: api.RuleCounterOvercommit,
+	action.FamilyQuota: api.RuleQuotaExceeded, action.FamilyQueue: api.RuleQueueExceeded, action.FamilyCohort: api.RuleQueueExceeded,
+	action.FamilyHostPort: api.RuleHostPortConflict, action.FamilyAddress: api.RuleAddressConflict,
+	action.FamilyVirtualFunction: api.RuleVirtualFunctionConflict, action.FamilyVolume: api.RuleVolumeConflict,
+}
+
+// namedKey identifies a named counter.
+type namedKey struct {
+	family action.Family
+	name   string
+}
+
+// accountKey identifies one resource of a named counter. An empty resource stands for the counter as a whole.
+type accountKey struct {
+	namedKey
+	resource string
+}
+
+func (k accountKey) getSubject() api.Subject {
+	return api.Subject{Family: string(k.family), Counter: k.name, Resource: k.resource}
+}
+
+// holder is a holder of named counters. Its maps never change.
+type holder struct {
+	name                         string
+	namespace, tenant, drawsFrom string
+	amounts                      map[accountKey]int64
+	// isExclusive has each counter that the holder charges, and whether it has a hold there that is not shared.
+	isExclusive map[namedKey]bool
+	erases      set[namedKey]
+}
+
+// namedMeasurement is the part of a measurement that concerns named counters.
+type namedMeasurement struct {
+	holders map[string]holder
+	// used has every account that a charge reaches.
+	used map[accountKey]*big.Int
+	// limits has those of their limits that exist.
+	limits map[accountKey]*big.Int
+}
+
+func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
+	added := &holder{
+		name: body.Name, namespace: body.Namespace, tenant: l.getNamespaceOwner(body.Namespace), drawsFrom: body.DrawsFrom,
+		amounts: map[accountKey]int64{}, isExclusive: map[namedKey]bool{}, erases: set[namedKey]{},
+	}
+	former := l.holders[body.Holder]
+	if former != nil && former.namespace == added.namespace && former.name == added.name {
+		added.tenant = former.tenant
+	}
+	for _, charge := range body.Charges {
+		key := namedKey{charge.Family, charge.Counter}
+		added.erases.addIf(charge.Erases, key)
+		if charge.Family.HasHolds() {
+			added.isExclusive[key] = added.isExclusive[key] || !charge.Shared
+		}
+		for _, amount := range charge.Amounts {
+			if account := (accountKey{key, amount.Name}); amount.Value > 0 {
+				added.amounts[account] += min(amount.Value, math.MaxInt64-added.amounts[account])
+				added.isExclusive[key] = false
+			}
+		}
+	}
+	if !reflect.DeepEqual(former, added) {
+		done.lastCharges[body.Holder] = body
+	}
+	l.holders[body.Holder] = added
+	l.recordVolumeUse(added)
+}
+
+func (l *Ledger) recordVolumeUse(user *holder) {
+	for key, isExclusive := range user.isExclusive {
+		if key.family == action.FamilyVolume && user.tenant != "" {
+			if l.volumeUsers[key.name] == nil {
+				l.volumeUsers[key.name] = map[string]bool{}
+			}
+			l.volumeUsers[key.name][user.tenant] = l.volumeUsers[key.name][user.tenant] || isExclusive
+		}
+	}
+}
+
+func (l *Ledger) deleteCharges(id string, done *effects) {
+	if removed := l.holders[id]; removed != nil {
+		done.erasedVolumes = slices.AppendSeq(done.erasedVolumes, maps.Keys(removed.erases))
+		delete(l.holders, id)
+	}
+}
+
+// eraseVolumes runs at the end of an action.
+func (l *Ledger) eraseVolumes(volumes []namedKey) {
+	for _, key := range volumes {
+		delete(l.volumeUsers, key.name)
+	}
+	for _, remaining := range l.holders {
+		l.recordVolumeUse(remaining)
+	}
+}
+
+func (l *Ledger) deleteCounter(key namedKey) {
+	definition := l.definitions[key]
+	if key.family != action.FamilyDevice {
+		delete(l.definitions, key)
+	} else if definition != nil && !definition.isDeleted {
+		definition.isRetained = l.isNodeLive(definition.body.Node)
+		definition.isDeleted = !definition.isRetained
+	}
+}
+
+// listHolders returns the holders that charge a counter directly.
+func (l *Ledger) listHolders(key namedKey) []*holder {
+	return slices.DeleteFunc(slices.Collect(maps.Values(l.holders)), func(candidate *holder) bool {
+		_, isCharged := candidate.isExclusive[key]
+		return !isCharged
+	})
+}
+
+func (l *Ledger) forgetUnchargedDefinitions() {
+	maps.DeleteFunc(l.definitions, func(key namedKey, definition *published[action.PutCounter]) bool {
+		return definition.isDeleted && len(l.listHolders(key)) == 0
+	})
+}
+
+func (l *Ledger) getDefinition(key namedKey) *action.PutCounter {
+	if definition := l.definitions[key]; definition != nil {
+		return definition.body
+	}
+	return &action.PutCounter{}
+}
+
+// listLineage returns a counter and its ancestors. If they form a cycle or are too many, the counter is detached.
+func (l *Ledger) listLineage(key namedKey) (lineage []namedKey, isDetached bool) {
+	for current := key; current.name != ""; current.name = l.getDefinition(current).Parent {
+		lineage = append(lineage, current)
+		if len(lineage) > maxCounterDepth+1 {
+			return []namedKey{key}, true
+		}
+	}
+	return lineage, false
+}
+
+// sumAccount returns the use of an account, and its own quota plus what its children lend.
+func (l *Ledger) sumAccount(key accountKey) (used, total *big.Int) {
+	quota, _ := l.getDefinition(key.namedKey).Limits.Get(key.resource)
+	used, total = new(big.Int), big.NewInt(quota)
+	for id, source := range l.holders {
+		undrawn := big.NewInt(source.amounts[key])
+		for _, drawer := range l.holders {
+			if drawer.drawsFrom == id {
+				undrawn.Sub(undrawn, big.NewInt(drawer.amounts[key]))
+			}
+		}
+		if undrawn.Sign() > 0 {
+			used.Add(used, undrawn)
+		}
+	}
+	for child, definition := range l.definitions {
+		if lineage, _ := l.listLineage(child); len(lineage) < 2 || lineage[1] != key.namedKey {
+			continue
+		}
+		childUse, childTotal := l.sumAccount(accountKey{child, key.resource})
+		if key.family == action.FamilyCohort {
+			lent := childTotal
+			if lendLimit, found := definition.body.LendLimits.Get(key.resource); found && lent.Cmp(big.NewInt(lendLimit)) > 0 {
+				lent = big.NewInt(lendLimit)
+			}
+			total.Add(total, lent)
+			childUse.Sub(childUse, new(big.Int).Sub(childTotal, lent))
+		}
+		if childUse.Sign() > 0 {
+			used.Add(used, childUse)
+		}
+	}
+	return used, total
+}
+
+// findAccountLimit returns nil if the account has no limit.
+func (l *Ledger) findAccountLimit(key accountKey, total *big.Int) *big.Int {
+	definition := l.getDefinition(key.namedKey)
+	limit, isListed := definition.Limits.Get(key.resource)
+	borrowLimit, hasBorrowLimit := definition.BorrowLimits.Get(key.resource)
+	isKnown := l.definitions[key.namedKey] != nil
+	for child, other := range l.definitions {
+		isKnown = isKnown || child.family == key.family && other.body.Parent == key.name
+	}
+	_, isDetached := l.listLineage(key.namedKey)
+	switch isCohort := key.family == action.FamilyCohort; {
+	case isDetached:
+		return nil
+	case isCohort && isKnown && definition.Parent == "":
+		return total
+	case isCohort && hasBorrowLimit:
+		return new(big.Int).Add(total, big.NewInt(borrowLimit))
+	case !isCohort && isListed:
+		return big.NewInt(limit)
+	case key.family == action.FamilyFraction:
+		return big.NewInt(action.WholeFraction)
+	default:
+		return nil
+	}
+}
+
+// findCounterCondition returns the condition of a counter as a whole.
+func (l *Ledger) findCounterCondition(key namedKey) (current Condition, isActive bool) {
+	current = Condition{familyRules[key.family], accountKey{key, ""}.getSubject()}
+	holders := l.listHolders(key)
+	switch key.family {
+	case action.FamilyDevice:
+		return Condition{api.RuleUnknownDevice, current.Subject}, l.definitions[key] == nil && len(holders) > 0
+	case action.FamilyVolume:
+		users := l.volumeUsers[key.name]
+		isHeldByTenant := slices.ContainsFunc(holders, func(h *holder) bool { return h.tenant != "" })
+		return current, isHeldByTenant && len(users) >= 2 && slices.Contains(slices.Collect(maps.Values(users)), true)
+	default:
+		return current, len(holders) >= 2 && slices.ContainsFunc(holders, func(h *holder) bool { return h.isExclusive[key] })
+	}
+}
+
+func (l *Ledger) measureNamedCounters(m *measurement) {
+	m.named = namedMeasurement{map[string]holder{}, map[accountKey]*big.Int{}, map[accountKey]*big.Int{}}
+	for id, current := range l.holders {
+		m.named.holders[id] = *current
+		for key := range current.isExclusive {
+			condition, isActive := l.findCounterCondition(key)
+			m.conditions.addIf(isActive, condition)
+		}
+		for charged := range current.amounts {
+			lineage, _ := l.listLineage(charged.namedKey)
+			for _, counter := range lineage {
+				key := accountKey{counter, charged.resource}
+				used, total := l.sumAccount(key)
+				m.named.used[key] = used
+				if limit := l.findAccountLimit(key, total); limit != nil {
+					m.named.limits[key] = limit
+					m.addCondition(used.Cmp(limit) > 0, familyRules[key.family], key.getSubject())
+				}
+			}
+		}
+	}
+}
+
+func (c *comparison) evaluateNamedCounters() {
+	isCharged := set[accountKey]{}
+	// isPortAdmitted has each host port conflict with a new holder, and whether any such holder is admitted.
+	isPortAdmitted := map[Condition]bool{}
+	for id, body := range c.lastCharges {
+		before, after := c.before.named.holders[id], c.after.named.holders[id]
+		if body.Existing {
+			continue
+		}
+		for key, amount := range after.amounts {
+			lineage, _ := c.listLineage(key.namedKey)
+			for _, counter := range lineage {
+				isCharged.addIf(amount > before.amounts[key], accountKey{counter, key.resource})
+			}
+		}
+		for key, isExclusive := range after.isExclusive {
+			wasExclusive, wasCharged := before.isExclusive[key]
+			isNew := !wasCharged || isExclusive && !wasExclusive
+			if key.family == action.FamilyVolume {
+				isNew = after.tenant != "" && (isNew || before.tenant != after.tenant)
+			}
+			condition, _ := c.findCounterCondition(key)
+			if key.family != action.FamilyHostPort {
+				c.addIfCaused(isNew, condition)
+			} else if isNew && c.after.conditions[condition] {
+				isPortAdmitted[condition] = isPortAdmitted[condition] || body.Admitted
+			}
+		}
+	}
+	for _, isAdmitted := range isPortAdmitted {
+		c.broken.addIf(isAdmitted, api.RuleAdmissionPortConflict)
+		c.broken.addIf(!isAdmitted, api.RuleHostPortConflict)
+	}
+	for key, limit := range c.after.named.limits {
+		used, formerUse, formerLimit := c.after.named.used[key], c.before.named.used[key], c.before.named.limits[key]
+		if formerUse == nil {
+			formerUse = new(big.Int)
+		}
+		switch rule := familyRules[key.family]; {
+		case used.Cmp(limit) <= 0:
+		case isCharged[key] && used.Cmp(formerUse) > 0:
+			c.broken[rule] = true
+		case c.replacedCounters[key.namedKey]:
+		case rule == api.RuleCounterOvercommit && formerUse.Cmp(limit) > 0 && (formerLimit == nil || formerLimit.Cmp(limit) > 0):
+			c.broken.addIf(!c.isSnapshot, api.RuleCapacityShrunk)
+			c.broken.addIf(c.isSnapshot && !c.before.conditions[Condition{rule, key.getSubject()}], rule)
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package model
+
+import (
+	"math/big"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+func newUUIDSubject(uuid, resource string) api.Subject {
+	return api.Subject{Family: "uuid", Counter: uuid, Resource: resource}
+}
+
+// measureUUIDs adds the conditions of the UUIDs that are held under several names.
+func (l *Ledger) measureUUIDs(m *measurement) {
+	holdsByUUID := map[string][]*entry{}
+	for held := range m.entries {
+		if held.identity != nil {
+			m.identities[held.identity] = true
+			holdsByUUID[held.identity.UUID] = append(holdsByUUID[held.identity.UUID], held)
+		}
+	}
+	for uuid, holds := range holdsByUUID {
+		names, used := set[deviceKey]{}, map[string]*big.Int{}
+		var newestShareVersion int64
+		for _, held := range holds {
+			names[held.getDeviceKey()] = true
+			if !held.identity.Shareable {
+				continue
+			}
+			newestShareVersion = max(newestShareVersion, held.identity.version)
+			for _, amount := range held.Amounts {
+				if used[amount.Name] == nil {
+					used[amount.Name] = new(big.Int)
+				}
+				used[amount.Name].Add(used[amount.Name], big.NewInt(amount.Value))
+			}
+		}
+		for _, held := range holds {
+			m.addCondition(len(names) >= 2 && !held.identity.Shareable, api.RuleDeviceConflict, newUUIDSubject(uuid, ""))
+			if len(names) < 2 || !held.identity.Shareable || held.identity.version != newestShareVersion {
+				continue
+			}
+			for _, limit := range held.identity.Capacity {
+				isOverLimit := used[limit.Name] != nil && used[limit.Name].Cmp(big.NewInt(limit.Value)) > 0
+				m.addCondition(isOverLimit, api.RuleCounterOvercommit, newUUIDSubject(uuid, limit.Name))
+			}
+		}
+	}
+}
+
+func (c *comparison) evaluateUUIDs() {
+	for held := range c.after.entries {
+		if held.identity == nil || c.before.identities[held.identity] {
+			continue
+		}
+		c.addIfCaused(!c.isSnapshot, Condition{api.RuleDeviceConflict, newUUIDSubject(held.identity.UUID, "")})
+		for _, amount := range held.Amounts {
+			c.addIfCaused(held.identity.Shareable && amount.Value > 0, Condition{api.RuleCounterOvercommit, newUUIDSubject(held.identity.UUID, amount.Name)})
+		}
+	}
+}
