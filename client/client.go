@@ -11,6 +11,7 @@ package client
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -41,8 +42,13 @@ type Options struct {
 	Servers []string
 	// Token is sent as a bearer token.
 	Token string
+	// RefreshToken, if set, is called when a node refuses the token. If it returns another, the client repeats the
+	// request with that one and keeps it.
+	RefreshToken func() (string, error)
 	// TLS is the configuration for https URLs. The default trusts the system's certificate authorities.
 	TLS *tls.Config
+	// GetAuthorities, if set, returns the authorities that a new connection trusts in place of TLS.RootCAs.
+	GetAuthorities func() *x509.CertPool
 	// Encoding is the encoding of sent actions. The default is EncodingBinary.
 	Encoding Encoding
 	// Compress compresses request bodies with zstd. It saves bandwidth and costs CPU on both sides, so it is
@@ -61,6 +67,8 @@ type Options struct {
 type Client struct {
 	options    Options
 	httpClient *http.Client
+	// token is Options.Token, or the last result of Options.RefreshToken.
+	token atomic.Pointer[string]
 	// homePool holds Options.Servers.
 	homePool *nodePool
 	routes   atomic.Pointer[cellmap.Index]
@@ -88,18 +96,19 @@ func New(options Options) (*Client, error) {
 	// HTTP/1.1 gives each request its own connection, so a large batch never delays the feed or a heartbeat.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	transport := &http.Transport{
+		Protocols:           &protocols,
+		DialContext:         tcp.NewDialer(dialTimeout).DialContext,
+		DialTLSContext:      newTLSDialer(options),
+		MaxIdleConnsPerHost: 2 * maxSendsPerNode,
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}
 	c := &Client{options: options, httpClient: &http.Client{
-		Transport: &http.Transport{
-			Protocols:           &protocols,
-			DialContext:         tcp.NewDialer(5 * time.Second).DialContext,
-			TLSClientConfig:     options.TLS.Clone(),
-			TLSHandshakeTimeout: 10 * time.Second,
-			MaxIdleConnsPerHost: 2 * maxSendsPerNode,
-			IdleConnTimeout:     30 * time.Second,
-			DisableCompression:  true,
-		},
+		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
+	c.token.Store(&options.Token)
 	c.routes.Store(&cellmap.Index{})
 	c.routeRefreshLimiter = rate.NewLimiter(rate.Every(routeRefreshInterval), 1)
 	var err error

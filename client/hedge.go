@@ -221,8 +221,12 @@ func (h *hedgedCall) runAttempt(ctx context.Context, n *node, isWritten *atomic.
 				return nil, err
 			}
 			if stream != nil {
-				// A redirect that does not fit a frame has no cell map, which a post then gets.
-				if body, err := stream.attemptBatch(ctx, h.pool, n, h.request); GetStatusCode(err) != http.StatusMisdirectedRequest || findRedirect(err) != nil {
+				switch body, err := stream.attemptBatch(ctx, h.pool, n, h.request); {
+				case GetStatusCode(err) == http.StatusMisdirectedRequest && findRedirect(err) == nil:
+					// A redirect that does not fit a frame has no cell map, which a post then gets.
+				case GetStatusCode(err) == http.StatusUnauthorized:
+					stream.close(errStreamClosed) // It keeps the token that opened it, while a post has the current one.
+				default:
 					return body, err
 				}
 			}

@@ -168,13 +168,26 @@ func (c *Client) attemptRequest(ctx context.Context, n *node, r *request) (*repl
 }
 
 func (c *Client) openReply(ctx context.Context, server string, r *request) (*http.Response, error) {
+	if contextToken, _ := ctx.Value(tokenKey{}).(string); contextToken != "" {
+		return c.openReplyWithToken(ctx, server, r, contextToken)
+	}
+	token := *c.token.Load()
+	response, err := c.openReplyWithToken(ctx, server, r, token)
+	if GetStatusCode(err) == http.StatusUnauthorized {
+		if replacement := c.replaceToken(token); replacement != token {
+			return c.openReplyWithToken(ctx, server, r, replacement)
+		}
+	}
+	return response, err
+}
+
+func (c *Client) openReplyWithToken(ctx context.Context, server string, r *request, token string) (*http.Response, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, server+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(httpRequest.Header, r.header)
-	contextToken, _ := ctx.Value(tokenKey{}).(string)
-	if token := cmp.Or(contextToken, c.options.Token); token != "" {
+	if token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
 	response, err := c.httpClient.Do(httpRequest)

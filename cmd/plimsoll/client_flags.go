@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"os"
@@ -42,12 +43,14 @@ func (f *clientFlags) buildOptions() (client.Options, error) {
 	}
 	var err error
 	if f.tokenFile != "" {
-		if options.Token, err = security.ReadSecretFile(f.tokenFile); err != nil {
+		options.RefreshToken = func() (string, error) { return security.ReadSecretFile(f.tokenFile) }
+		if options.Token, err = options.RefreshToken(); err != nil {
 			return options, fmt.Errorf("--token-file: %w", err)
 		}
 	}
 	if f.caFile != "" {
-		if options.TLS, err = security.LoadClientTLS(f.caFile); err != nil {
+		options.TLS = &tls.Config{}
+		if options.GetAuthorities, err = security.FollowAuthorities(f.caFile); err != nil {
 			return options, fmt.Errorf("--tls-ca: %w", err)
 		}
 	}

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -83,6 +81,7 @@ func (f *apiFlags) open(logger *slog.Logger) (*apiEndpoint, error) {
 	if e.serverOptions.CellCredentials.Token, err = f.readFleetToken(); err != nil {
 		return nil, err
 	}
+	e.serverOptions.CellCredentials.RefreshToken = f.readFleetToken
 	isSecured := e.identity != nil && e.serverOptions.Tokens != nil
 	if e.listener, err = e.listen(f.listenAddress, isSecured, "--tls-cert, --tls-key, --tls-ca and --tokens"); err != nil {
 		return nil, fmt.Errorf("API listener: %w", err)
@@ -105,11 +104,11 @@ func (f *apiFlags) readFleetToken() (string, error) {
 		}
 		return "", nil
 	}
-	content, err := os.ReadFile(f.fleetTokenFile)
+	token, err := security.ReadSecretFile(f.fleetTokenFile)
 	if err != nil {
 		return "", fmt.Errorf("--fleet-token-file: %w", err)
 	}
-	return strings.TrimSpace(string(content)), nil
+	return token, nil
 }
 
 func (f *apiFlags) loadOwnership() (*fleet.Ownership, error) {

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ type Credentials struct {
 	GetCertificate func(*tls.CertificateRequestInfo) (*tls.Certificate, error)
 	// Token is an admin token, for cells that cannot verify the certificate.
 	Token string
+	// RefreshToken reads Token again after a cell has refused it. It can be nil.
+	RefreshToken func() (string, error)
 }
 
 // View reads from every cell of the cell map, this one included. It is safe for concurrent use.
@@ -33,10 +36,8 @@ type View struct {
 	ownership   *Ownership
 	credentials Credentials
 
-	mutex sync.Mutex
-	// clients were created with authorities.
-	clients     map[string]cachedClient
-	authorities *x509.CertPool
+	mutex   sync.Mutex
+	clients map[string]cachedClient
 	// lastClusters holds each cell's last reported clusters, to name them while it is unreachable.
 	lastClusters map[string][]api.ClusterStatus
 	// loadTimeouts holds the last time at which each cell did not answer ListLoads in time.
@@ -78,10 +79,6 @@ func (v *View) getClient(cell string) (*client.Client, error) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if getAuthorities := v.credentials.GetAuthorities; getAuthorities != nil && getAuthorities() != v.authorities {
-		v.authorities = getAuthorities()
-		clear(v.clients)
-	}
 	if !slices.Equal(v.clients[cell].servers, servers) {
 		created, err := v.newClient(servers)
 		if err != nil {
@@ -93,11 +90,15 @@ func (v *View) getClient(cell string) (*client.Client, error) {
 }
 
 func (v *View) newClient(servers []string) (*client.Client, error) {
-	settings := &tls.Config{GetClientCertificate: v.credentials.GetCertificate}
-	if v.credentials.GetAuthorities != nil {
-		settings.RootCAs = v.credentials.GetAuthorities()
+	for _, server := range servers {
+		if v.credentials.GetCertificate != nil && strings.HasPrefix(strings.ToLower(server), "http://") {
+			return nil, fmt.Errorf("%w: the cell map lists %s, but a node with TLS sends no token in plain text: expected https", ErrInvalid, server)
+		}
 	}
-	return client.New(client.Options{Servers: servers, Token: v.credentials.Token, TLS: settings})
+	return client.New(client.Options{
+		Servers: servers, Token: v.credentials.Token, RefreshToken: v.credentials.RefreshToken,
+		TLS: &tls.Config{GetClientCertificate: v.credentials.GetCertificate}, GetAuthorities: v.credentials.GetAuthorities,
+	})
 }
 
 // forEachCell calls visit concurrently and returns its results in the order of cells.

@@ -16,8 +16,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"time"
-
-	"github.com/google/renameio/v2"
 )
 
 const (
@@ -117,5 +115,5 @@ func writeCertificate(files CertificateFiles, template *x509.Certificate, issuer
 }
 
 func writePEM(path, blockType string, content []byte, mode fs.FileMode) error {
-	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), mode)
+	return replaceFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), mode)
 }

@@ -1,11 +1,14 @@
 package security
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 )
 
@@ -18,7 +21,11 @@ type CertificateFiles struct {
 }
 
 // NodeIdentity is a node's certificate and the authorities that it trusts.
-type NodeIdentity struct{ watchedFiles[keyMaterial] }
+type NodeIdentity struct {
+	watchedFiles[keyMaterial]
+	// nodeName is empty for a node without peers.
+	nodeName string
+}
 
 type keyMaterial struct {
 	certificate tls.Certificate
@@ -38,6 +45,11 @@ func LoadNodeIdentity(files CertificateFiles) (*NodeIdentity, error) {
 		authorities, err := parseAuthorities(files.Authority, contents[2])
 		if err != nil {
 			return nil, err
+		}
+		if identity.nodeName != "" {
+			if err := verifyNodeCertificate(certificate, identity.nodeName, authorities); err != nil {
+				return nil, fmt.Errorf("peers would refuse certificate %s: %w", files.Certificate, err)
+			}
 		}
 		expiry, err := findExpiry(certificate.Certificate, contents[2])
 		return &keyMaterial{certificate, authorities, expiry}, err
@@ -96,16 +108,31 @@ func (i *NodeIdentity) verifyPeerServer(state tls.ConnectionState) error {
 	if state.ServerName == "" {
 		return errors.New("the peer's name is empty or an IP address")
 	}
-	options := x509.VerifyOptions{DNSName: state.ServerName, Roots: i.Authorities(), Intermediates: x509.NewCertPool()}
-	for _, certificate := range state.PeerCertificates[1:] {
+	return verifyChain(state.PeerCertificates, state.ServerName, i.Authorities(), x509.ExtKeyUsageServerAuth)
+}
+
+func verifyChain(chain []*x509.Certificate, name string, authorities *x509.CertPool, usage x509.ExtKeyUsage) error {
+	options := x509.VerifyOptions{DNSName: name, Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, certificate := range chain[1:] {
 		options.Intermediates.AddCert(certificate)
 	}
-	_, err := state.PeerCertificates[0].Verify(options)
+	_, err := chain[0].Verify(options)
 	return err
 }
 
-// CheckNodeName returns an error unless peers would accept the certificate's names for the node nodeName.
+// verifyNodeCertificate makes the checks of a peer that trusts authorities, in both directions.
+func verifyNodeCertificate(certificate tls.Certificate, nodeName string, authorities *x509.CertPool) error {
+	chain, err := x509.ParseCertificates(bytes.Join(certificate.Certificate, nil))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(verifyChain(chain, nodeName, authorities, x509.ExtKeyUsageServerAuth), verifyChain(chain, nodeName, authorities, x509.ExtKeyUsageClientAuth))
+}
+
+// CheckNodeName returns an error unless peers would accept the certificate's names for the node nodeName. From then
+// on, a reload refuses a certificate that peers would refuse. It must be called before Watch.
 func (i *NodeIdentity) CheckNodeName(nodeName string) error {
+	i.nodeName = nodeName
 	return i.value.Load().certificate.Leaf.VerifyHostname(nodeName)
 }
 
@@ -123,6 +150,23 @@ func LoadClientTLS(path string) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{RootCAs: authorities}, nil
+}
+
+// FollowAuthorities returns a function that reads the authorities in the PEM file at path. While the file is missing
+// or invalid, that function returns the previous ones.
+func FollowAuthorities(path string) (func() *x509.CertPool, error) {
+	file := &watchedFiles[x509.CertPool]{paths: []string{path}}
+	file.parse = func(contents [][]byte) (*x509.CertPool, error) { return parseAuthorities(path, contents[0]) }
+	if _, err := file.reload(); err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	return func() *x509.CertPool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		_, _ = file.reload()
+		return file.value.Load()
+	}, nil
 }
 
 func parseAuthorities(path string, content []byte) (*x509.CertPool, error) {

@@ -9,7 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 	"sigs.k8s.io/yaml"
 )
 
@@ -31,6 +32,11 @@ func ReadTokenFile(path string) ([]Token, error) {
 
 // CreateToken adds token to the file at path, which it creates if necessary, and returns the new secret.
 func CreateToken(path string, token Token) (string, error) {
+	unlock, err := lockFile(path)
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
 	tokens, err := ReadTokenFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
@@ -51,6 +57,11 @@ func CreateToken(path string, token Token) (string, error) {
 
 // RevokeToken removes the token with the given name from the file at path.
 func RevokeToken(path, name string) error {
+	unlock, err := lockFile(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	tokens, err := ReadTokenFile(path)
 	if err != nil {
 		return err
@@ -70,6 +81,9 @@ func ReadSecretFile(path string) (string, error) {
 			return "", errors.New("expected the path of a file that contains a token, not the token itself")
 		}
 		return "", err
+	}
+	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
+		return "", fmt.Errorf("decode %s: %w", path, err)
 	}
 	fields := strings.Fields(string(content))
 	if len(fields) != 1 {
@@ -96,5 +110,5 @@ func writeTokenFile(path string, tokens []Token) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, content, 0o600)
+	return replaceFile(path, content, 0o600)
 }
