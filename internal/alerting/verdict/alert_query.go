@@ -141,6 +141,8 @@ func (s *Store) FindAlert(name string, version int64) ([]byte, error) {
 	switch {
 	case err != nil:
 		return nil, s.classifyReadError(c, err)
+	case !found && version <= min(c.ExpiredVersion, c.ImportedVersion):
+		return s.searchAlert(name, id)
 	case !found && version <= c.ExpiredVersion:
 		return nil, fmt.Errorf("the verdict of action %s has %w, and no alert of it is retained", id, ErrExpired)
 	case !found:
@@ -151,10 +153,11 @@ func (s *Store) FindAlert(name string, version int64) ([]byte, error) {
 		return nil, err
 	}
 	seq := value >> ruleSetBits
-	if seq <= view.ExpiredSeq {
+	// The seq of an imported violation can be that of another cell's feed.
+	if seq <= view.ExpiredSeq && version > c.ImportedVersion {
 		return nil, fmt.Errorf("alert %s has %w", id, ErrExpired)
 	}
-	if seq <= view.LastSeq {
+	if view.ExpiredSeq < seq && seq <= view.LastSeq {
 		line, err := (&lineReader{feed: &view}).readLine(seq)
 		if err != nil {
 			return nil, s.recheckCursor(seq-1, err)
@@ -164,10 +167,10 @@ func (s *Store) FindAlert(name string, version int64) ([]byte, error) {
 			return line, err
 		}
 	}
-	return nil, fmt.Errorf("alert %s: %w; another cell raised it before the cluster moved here", id, ErrNotFound)
+	return nil, fmt.Errorf("alert %s: %w; it was raised before the cluster moved here", id, ErrNotFound)
 }
 
-// searchAlert finds an alert whose cluster has no verdicts here any more, as after a cancelled move back to this cell.
+// searchAlert finds an alert that no violation locates, as after a move back to this cell.
 func (s *Store) searchAlert(name, id string) (found []byte, err error) {
 	_, err = s.ScanAlerts(api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: name}}, func(_ uint64, line []byte) error {
 		var stored struct{ ID string }

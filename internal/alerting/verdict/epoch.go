@@ -70,6 +70,10 @@ type epoch struct {
 	ExpiredAlertVersion int64 `json:"expired_alert_version,omitempty"`
 	// HasUnmatchedFault reports a skipped version, since the last snapshot, that was too old for the chain to notice.
 	HasUnmatchedFault bool `json:"has_unmatched_fault,omitempty"`
+	// OpenSize is what the epoch has added to the growing segment of the verdicts.
+	OpenSize dataSize `json:"open_size,omitzero"`
+	// ImportedVersion is the version up to which another cell may have raised the alerts.
+	ImportedVersion int64 `json:"imported_version,omitempty"`
 	// Tag is state.DeletionCount at the creation or import of the epoch, and the tag of its sealed blocks.
 	Tag uint64 `json:"tag,omitempty"`
 

@@ -12,22 +12,21 @@ import (
 // of its own in it.
 func (s *Store) GetKeyValues() *kv.Store { return s.store }
 
-// BeginMigration makes windows expire with their verdicts, as in release 0.1.0. The nodes of a cell replay that
+// BeginMigration makes retention remove what release 0.1.0 did, and when. The nodes of a cell replay that
 // release's results from different checkpoints, and must reach the same state.
 func (s *Store) BeginMigration() error {
-	s.areWindowsTiedToVerdicts = true
+	s.state.Retention.isMigrating = true
 	return s.RebuildFromBlocks()
 }
 
 // FinishMigration follows the last result of release 0.1.0. It clears what depends on where the replay began.
 func (s *Store) FinishMigration() error {
-	s.areWindowsTiedToVerdicts = false
+	s.state.Retention.isMigrating = false
 	s.store.Unseal(kv.AllKeys)
 	r := &s.state.Retention
-	r.WindowBytes = 0
 	for _, t := range []*timeline{&r.Verdicts, &r.Alerts} {
 		for index := range t.Segments {
-			t.Segments[index].WindowBytes = 0
+			t.Segments[index].StartAge = 0
 		}
 	}
 	s.state.DeletionCount = 0

@@ -41,6 +41,8 @@ func (c *epoch) sealStoredBlocks() {
 
 func (s *Store) addImportedEpoch(c *epoch) {
 	c.Tag = s.state.DeletionCount
+	c.OpenSize = dataSize{} // The last imported segment counts it.
+	c.ImportedVersion = c.getLastDecided()
 	s.addEpoch(c)
 	c.sealStoredBlocks()
 }

@@ -62,8 +62,6 @@ type state struct {
 type Store struct {
 	options Options
 	store   *kv.Store
-	// areWindowsTiedToVerdicts is set from BeginMigration to FinishMigration.
-	areWindowsTiedToVerdicts bool
 
 	// mutex guards the fields up to summaryMutex. A query holds it only to copy a cluster or the feed.
 	mutex sync.RWMutex
@@ -222,7 +220,9 @@ func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Tim
 		return err
 	}
 	s.state.Retention.Verdicts.TotalBytes += added.addedBytes
-	s.state.Retention.WindowBytes += added.windowBytes
+	if !s.state.Retention.isMigrating {
+		c.OpenSize = c.OpenSize.addSize(dataSize{added.addedBytes, added.windowBytes})
+	}
 	s.state.Retention.Alerts.TotalBytes += measureEntries(entries)
 	if err := s.state.Feed.appendEntries(entries, s.options.TailBytes); err != nil {
 		return err
@@ -267,9 +267,9 @@ func (s *Store) deleteCluster(name string) error {
 		delete(s.summaries, c.Cluster)
 	}
 	s.summaryMutex.Unlock()
+	s.state.Retention.forgetCluster(name, s.epochs[name])
 	delete(s.epochs, name)
 	s.state.DeletionCount++
-	s.state.Retention.forgetCluster(name)
 	return s.store.DeletePrefixes(listEpochPrefixes(name)...)
 }
 

@@ -70,7 +70,7 @@ func (s *Store) ExportCluster(name string, copied SealedEnds, output io.Writer) 
 }
 
 func (s *Store) exportBlocks(name string, copied SealedEnds, isComplete bool, output io.Writer) error {
-	epochs, err := s.copyEpochs(name)
+	epochs, segments, err := s.copyEpochs(name)
 	if err != nil {
 		return err
 	}
@@ -81,6 +81,9 @@ func (s *Store) exportBlocks(name string, copied SealedEnds, isComplete bool, ou
 	if err := writer.WriteJSON(epochs); err != nil {
 		return err
 	}
+	if err := writer.WriteJSON(segments); err != nil {
+		return err
+	}
 	var spans []kv.Span
 	for _, c := range epochs {
 		spans = append(spans, c.listSpans(copied[c.Cluster], isComplete)...)
@@ -88,7 +91,7 @@ func (s *Store) exportBlocks(name string, copied SealedEnds, isComplete bool, ou
 	if err := s.store.DumpSpans(writer, spans...); err != nil {
 		return err
 	}
-	current, err := s.copyEpochs(name)
+	current, _, err := s.copyEpochs(name)
 	if err != nil {
 		return err
 	}
@@ -103,16 +106,16 @@ func (s *Store) exportBlocks(name string, copied SealedEnds, isComplete bool, ou
 	return writer.Close()
 }
 
-// copyEpochs returns a copy of each epoch of name, sorted.
-func (s *Store) copyEpochs(name string) (epochs []*epoch, err error) {
+// copyEpochs returns a copy of each epoch of name, sorted, and their segments.
+func (s *Store) copyEpochs(name string) (epochs []*epoch, segments clusterSegments, err error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.isClosed {
-		return nil, ErrClosed
+		return nil, segments, ErrClosed
 	}
 	for _, c := range s.epochs[name] {
 		epochs = append(epochs, new(*c))
 	}
 	slices.SortFunc(epochs, func(a, b *epoch) int { return cmp.Compare(a.Cluster, b.Cluster) })
-	return epochs, nil
+	return epochs, s.exportSegments(name), nil
 }

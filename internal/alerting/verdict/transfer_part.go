@@ -29,6 +29,8 @@ type transferPart struct {
 	Generation uint64   `json:"generation"`
 	IsLast     bool     `json:"is_last,omitempty"`
 	Epochs     []*epoch `json:"epochs,omitempty"`
+	// Segments accompanies Epochs.
+	Segments clusterSegments `json:"segments,omitzero"`
 	// TotalBytes is the size of the entries of all parts of one export. Only its last part has it.
 	TotalBytes int64 `json:"total_bytes,omitempty"`
 	// Previous is set in the parts of a history, which no record of a move protects. They start a generation only if it
@@ -135,10 +137,15 @@ func splitExport(part transferPart, input io.Reader, maxBytes int, commit func(p
 	if err := reader.ReadJSON(&epochs); err != nil {
 		return err
 	}
+	var segments clusterSegments
+	if err := reader.ReadJSON(&segments); err != nil {
+		return err
+	}
 	last, partBytes := part, 0
 	if part.Previous == nil {
 		last.IsLast = true
 		last.Epochs = epochs
+		last.Segments = segments
 	} else {
 		last.Copied = SealedEnds{}
 		for _, c := range slices.DeleteFunc(epochs, func(c *epoch) bool { return c == nil }) {
@@ -220,7 +227,7 @@ func (s *Store) applyTransferPart(part *transferPart) error {
 		progress.Copied = part.Copied
 	}
 	if part.IsLast {
-		s.state.Retention.Verdicts.TotalBytes += progress.CopiedBytes
+		s.state.Retention.importSegments(part, progress.CopiedBytes)
 		progress = ImportProgress{Generation: part.Generation, IsFinished: true, IsReset: part.IsReset}
 	}
 	s.state.Imports = cloneWithEntry(s.state.Imports, part.Name, progress)
