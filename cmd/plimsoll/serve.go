@@ -62,9 +62,6 @@ func newServeCommand() *cobra.Command {
 }
 
 func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Logger) error {
-	if os.Getenv("GOGC") == "" {
-		go host.TuneGarbageCollection(signalContext)
-	}
 	ctx, fail := context.WithCancelCause(signalContext)
 	defer fail(nil)
 	endpoint, err := flags.api.open(logger)
@@ -83,6 +80,9 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 		return err
 	}
 	go host.LimitMemory(ctx, options.MemoryLimitBytes)
+	if os.Getenv("GOGC") == "" {
+		go host.TuneGarbageCollection(ctx, options.MemoryLimitBytes)
+	}
 	machine, err := startHost(ctx, flags, endpoint, logger)
 	if err != nil {
 		return err

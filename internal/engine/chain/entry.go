@@ -79,20 +79,26 @@ func newEntries(actions []action.Action) []entry {
 // measureAction returns about the size of an action. It decides where a step ends, so it must not change within a
 // feature version. The frequent kinds are too small to matter, and are not worth encoding.
 func measureAction(measured *action.Action) int {
-	const smallActionBytes, maxSmallListLength = 64, 16
+	const smallActionBytes, maxSmallListLength, maxSmallNameBytes = 64, 16, 512
 	switch body := measured.Body.(type) {
 	case *action.Unbind, *action.Release:
 		return smallActionBytes
 	case *action.Bind:
-		if len(body.Requests)+len(body.Claims) <= maxSmallListLength {
+		nameBytes := len(body.Pod) + len(body.Namespace) + len(body.Name) + len(body.Node) + measureNames(body.Requests)
+		for _, claim := range body.Claims {
+			nameBytes += len(claim)
+		}
+		if len(body.Requests)+len(body.Claims) <= maxSmallListLength && nameBytes <= maxSmallNameBytes {
 			return smallActionBytes
 		}
 	case *action.Allocate:
-		itemCount := len(body.Devices)
+		itemCount, nameBytes := len(body.Devices), len(body.Claim)+len(body.Namespace)+len(body.Name)
 		for index := range body.Devices {
-			itemCount += len(body.Devices[index].Amounts)
+			device := &body.Devices[index]
+			itemCount += len(device.Amounts)
+			nameBytes += len(device.Pool) + len(device.Device) + measureNames(device.Amounts)
 		}
-		if itemCount <= maxSmallListLength {
+		if itemCount <= maxSmallListLength && nameBytes <= maxSmallNameBytes {
 			return smallActionBytes
 		}
 	}
@@ -100,6 +106,13 @@ func measureAction(measured *action.Action) int {
 	defer measurementBuffers.Put(buffer)
 	*buffer = action.AppendBinary((*buffer)[:0], measured)
 	return len(*buffer)
+}
+
+func measureNames(amounts action.Amounts) (byteCount int) {
+	for index := range amounts {
+		byteCount += len(amounts[index].Name)
+	}
+	return byteCount
 }
 
 var measurementBuffers = sync.Pool{New: func() any { return new([]byte) }}

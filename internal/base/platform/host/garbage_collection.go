@@ -27,13 +27,18 @@ const (
 	headroomDecay = 0.98
 	// minLiveBytes bounds the percentage, by which the runtime also scales its minimum heap size.
 	minLiveBytes = 64 << 20
+	// The headroom is at most 1/headroomDivisor of the memory limit, whatever the core count.
+	headroomDivisor = 6
+	// The runtime's limit is soft, and omits the executable and what the ledgers grow between two samples. So it stays
+	// 1/marginDivisor below the memory limit.
+	marginDivisor = 6
 )
 
 // TuneGarbageCollection adapts the process's GC percentage to its allocation rate until ctx ends. LimitMemory still
 // bounds the heap.
-func TuneGarbageCollection(ctx context.Context) {
+func TuneGarbageCollection(ctx context.Context, limitBytes int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	tuner := gcTuner{maxHeadroomBytes: float64(runtime.GOMAXPROCS(0)) * maxHeadroomBytesPerCore}
+	tuner := newGCTuner(runtime.GOMAXPROCS(0), limitBytes)
 	for currentPercent := 0; ctx.Err() == nil; time.Sleep(gcTuningInterval) {
 		metrics.Read(samples)
 		if percent := tuner.computePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()); percent != currentPercent {
@@ -49,6 +54,10 @@ type gcTuner struct {
 	percent          int
 	// allocatedBytes holds the cumulative allocation at each call of the last targetGCInterval, oldest first.
 	allocatedBytes [targetGCInterval / gcTuningInterval]uint64
+}
+
+func newGCTuner(coreCount int, limitBytes int64) gcTuner {
+	return gcTuner{maxHeadroomBytes: float64(min(int64(coreCount)*maxHeadroomBytesPerCore, limitBytes/headroomDivisor))}
 }
 
 // computePercent must be called once per gcTuningInterval. It ignores changes of less than an eighth, because each change
@@ -80,5 +89,5 @@ func LimitMemory(ctx context.Context, limitBytes int64) {
 // because collecting without a pause would not shrink the ledgers.
 func computeRuntimeLimit(limitBytes, offHeapBytes int64) int64 {
 	stepBytes := max(limitBytes/64, 1)
-	return max(limitBytes-(offHeapBytes+stepBytes-1)/stepBytes*stepBytes, limitBytes/4)
+	return max(limitBytes-limitBytes/marginDivisor-(offHeapBytes+stepBytes-1)/stepBytes*stepBytes, limitBytes/4)
 }

@@ -25,8 +25,15 @@ func TestGCPercentFollowsTheAllocationRate(t *testing.T) {
 }
 
 func TestRuntimeLimitLeavesRoomForTheLedgers(t *testing.T) {
-	const limitBytes = 64 << 20
-	for offHeapBytes, expected := range map[int64]int64{0: limitBytes, 1: 63 << 20, 32 << 20: 32 << 20, 2 * limitBytes: 16 << 20} {
+	const limitBytes = 192 << 20
+	for offHeapBytes, expected := range map[int64]int64{0: 160 << 20, 1: 157 << 20, 96 << 20: 64 << 20, 2 * limitBytes: 48 << 20} {
 		require.Equal(t, expected, computeRuntimeLimit(limitBytes, offHeapBytes))
 	}
+}
+
+func TestHeapGoalStaysFarBelowTheMemoryLimitOnManyCores(t *testing.T) {
+	const limitBytes, liveBytes = 3 << 30, 700 << 20
+	tuner := newGCTuner(64, limitBytes)
+	percent := tuner.computePercent(10*limitBytes, liveBytes)
+	require.Less(t, liveBytes*(100+percent)/100, limitBytes/2)
 }
