@@ -6,7 +6,6 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	resourcev1 "k8s.io/api/resource/v1"
-	"k8s.io/dynamic-resource-allocation/resourceclaim"
 	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -27,6 +26,7 @@ func init() {
 
 func adaptClaim(c *Context, claim *resourcev1.ResourceClaim) {
 	claimStates.Publish(c, FormatKey(claim.Namespace, claim.Name), claimState{string(claim.UID), claim.Status.Allocation != nil})
+	publishClaimUsers(c, claim)
 	if claim.Status.Allocation == nil {
 		return
 	}
@@ -51,7 +51,7 @@ func listClaims(c *Context, pod *corev1.Pod) (claims []string) {
 	if !c.State.IsReadable(commit.ResourceClaims) {
 		return nil
 	}
-	for _, name := range listClaimNames(pod) {
+	for _, name := range listClaimNames(c, pod) {
 		key := FormatKey(pod.Namespace, name)
 		if claim, _ := claimStates.Get(c, key); claim.isAllocated || !isWaitingForClaims(pod) {
 			claims = append(claims, cmp.Or(claim.uid, key))
@@ -69,18 +69,4 @@ func isWaitingForClaims(pod *corev1.Pod) bool {
 	}
 	return isAdmitted(pod) && pod.Status.Phase != corev1.PodRunning &&
 		!slices.ContainsFunc(pod.Status.InitContainerStatuses, hasStarted) && !slices.ContainsFunc(pod.Status.ContainerStatuses, hasStarted)
-}
-
-func listClaimNames(pod *corev1.Pod) []string {
-	var names []string
-	for index := range pod.Spec.ResourceClaims {
-		// An error means that the claim of a template was not created yet. A later status update names it.
-		if name, _, err := resourceclaim.Name(pod, &pod.Spec.ResourceClaims[index]); err == nil && name != nil {
-			names = append(names, *name)
-		}
-	}
-	if status := pod.Status.ExtendedResourceClaimStatus; status != nil {
-		names = append(names, status.ResourceClaimName)
-	}
-	return names
 }

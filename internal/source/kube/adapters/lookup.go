@@ -1,8 +1,6 @@
 package adapters
 
 import (
-	"slices"
-
 	corev1 "k8s.io/api/core/v1"
 )
 
@@ -32,15 +30,10 @@ func claimQuotaKeys(c *Context, names ...string) {
 	}
 }
 
-// isCharged reports whether pod occupies its node. A pod that was created with spec.nodeName has no PodScheduled
-// condition and no start time until the kubelet admits it. The kubelet rejects a pod by setting phase Failed.
-// The condition's status does not matter: a scheduler that got no response to its binding sets it to False.
+// isCharged reports whether pod occupies its node. A pod that was created with spec.nodeName has no start time until
+// the kubelet admits it. The kubelet rejects a pod by setting phase Failed.
 func isCharged(pod *corev1.Pod) bool {
-	if pod.Spec.NodeName == "" || isFinished(pod) {
-		return false
-	}
-	return isAdmitted(pod) ||
-		slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool { return condition.Type == corev1.PodScheduled })
+	return pod.Spec.NodeName != "" && !isFinished(pod) && (isAdmitted(pod) || hasBinding(pod))
 }
 
 func isFinished(pod *corev1.Pod) bool {

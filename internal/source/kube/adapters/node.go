@@ -15,6 +15,9 @@ import (
 // publishedResources has a key for each extended resource that some node lists, even with an amount of 0.
 var publishedResources = NewIndex[struct{}]("published resources")
 
+// nodeResources has the key "node/resource" for each of those.
+var nodeResources = NewIndex[struct{}]("node resources")
+
 // nodeUIDs maps the name of each Node to its UID.
 var nodeUIDs = NewIndex[string]("node UIDs")
 
@@ -38,6 +41,7 @@ func adaptNode(c *Context, node *corev1.Node) {
 			continue
 		}
 		publishedResources.Publish(c, string(name), struct{}{})
+		nodeResources.Publish(c, FormatKey(node.Name, string(name)), struct{}{})
 		// A kubelet that restarts reports a capacity of 0 until the device plug-in has registered again. Unhealthy devices
 		// lower only the allocatable amount.
 		if capacity, isListed := node.Status.Capacity[name]; isListed && capacity.IsZero() {

@@ -107,11 +107,11 @@ func adaptNVIDIANode(c *Context, node *corev1.Node) {
 }
 
 func chargeNVIDIAPod(c *Context, pod *corev1.Pod) {
-	if !isCharged(pod) || isServedByClaim(pod, nvidiaResource) {
+	if !isCharged(pod) {
 		return
 	}
 	unitCount := min(math.MaxInt32, quantity.ConvertToUnit(computePodRequests(pod)[nvidiaResource], action.UnitCount))
-	if unitCount == 0 {
+	if unitCount == 0 || isServedByClaim(c, pod, nvidiaResource) {
 		return
 	}
 	if unitCost, found := nvidiaUnitCosts.Get(c, pod.Spec.NodeName); found {

@@ -41,6 +41,21 @@ func FindManager(object metav1.Object, fieldNames ...string) string {
 	return newest.Manager
 }
 
+// findSpecManager returns a manager of the field fieldName of the spec of object, and not of a label or annotation with that
+// name. The API server sorts the keys of an entry, so the metadata precedes the spec.
+func findSpecManager(object metav1.Object, fieldName string) string {
+	for _, entry := range object.GetManagedFields() {
+		if entry.FieldsV1 == nil {
+			continue
+		}
+		fields := entry.FieldsV1.GetRawBytes()
+		if start := bytes.Index(fields, []byte(`"f:spec":{"`)); start >= 0 && bytes.Contains(fields[start:], []byte(`"f:`+fieldName+`":`)) {
+			return entry.Manager
+		}
+	}
+	return ""
+}
+
 // TrimObject returns object without the large fields that no adapter reads, because the agent keeps every pod in memory.
 // It does not modify object.
 func TrimObject(object commit.Object) commit.Object {
@@ -50,8 +65,10 @@ func TrimObject(object commit.Object) commit.Object {
 	}
 	trimmed := *pod
 	trimmed.ManagedFields = nil
-	if manager := FindManager(pod, "nodeName"); manager != "" {
+	if manager := findSpecManager(pod, "nodeName"); manager != "" {
 		trimmed.ManagedFields = []metav1.ManagedFieldsEntry{{Manager: manager, FieldsV1: metav1.NewFieldsV1(`{"f:spec":{"f:nodeName":{}}}`)}}
+	} else if !isAdmitted(pod) {
+		trimmed.ManagedFields = []metav1.ManagedFieldsEntry{{Manager: findSpecManager(pod, "containers"), FieldsV1: metav1.NewFieldsV1(`{"f:spec":{"f:containers":{}}}`)}}
 	}
 	if _, isApplied := pod.Annotations[corev1.LastAppliedConfigAnnotation]; isApplied {
 		trimmed.Annotations = maps.Clone(pod.Annotations)

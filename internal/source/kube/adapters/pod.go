@@ -10,6 +10,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/util/sets"
 	resourcehelper "k8s.io/component-helpers/resource"
+	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -29,8 +30,8 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 		return
 	}
 	requests, isWhollyGranted := computeGrantedRequests(pod)
-	maps.DeleteFunc(requests, func(name corev1.ResourceName, amount resource.Quantity) bool {
-		return amount.IsZero() || isServedByClaim(pod, name) || !isChargedToNode(c, name)
+	maps.DeleteFunc(requests, func(name corev1.ResourceName, _ resource.Quantity) bool {
+		return isServedByClaim(c, pod, name) || !isChargedToNode(c, name)
 	})
 	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
 	mayBeResized := pod.Generation > 1
@@ -55,8 +56,11 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 // isSpecGranted reports whether the kubelet has seen the newest spec and holds back nothing of it. It grants a resize as a
 // whole, also to containers that do not exist yet. It drops the condition of a deleted pod without granting anything.
 func isSpecGranted(pod *corev1.Pod) bool {
-	return pod.Status.ObservedGeneration >= pod.Generation && pod.DeletionTimestamp == nil &&
-		!slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool { return condition.Type == corev1.PodResizePending })
+	return pod.Status.ObservedGeneration >= pod.Generation && pod.DeletionTimestamp == nil && !isResizePending(pod)
+}
+
+func isResizePending(pod *corev1.Pod) bool {
+	return slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool { return condition.Type == corev1.PodResizePending })
 }
 
 // bindChange is what decides how a change of a pod's bind is sent.
@@ -92,7 +96,15 @@ func (b bindChange) restateBind(contribution Contribution, isOwnCommit bool) act
 
 // BypassedScheduler reports whether pod was created with spec.nodeName. The binding subresource leaves no entry in
 // managedFields, so a manager of that field is the pod's creator.
-func BypassedScheduler(pod *corev1.Pod) bool { return FindManager(pod, "nodeName") != "" }
+func BypassedScheduler(pod *corev1.Pod) bool { return findSpecManager(pod, "nodeName") != "" }
+
+// hasBinding reports whether the binding subresource set the spec.nodeName of pod. That adds the condition PodScheduled, whose
+// status does not matter: a scheduler that got no response sets it to False. Any writer of the status can erase it, so
+// managedFields are evidence too, unless they were cleared.
+func hasBinding(pod *corev1.Pod) bool {
+	return slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool { return condition.Type == corev1.PodScheduled }) ||
+		findSpecManager(pod, "containers") != "" && !BypassedScheduler(pod)
+}
 
 // isNodeAgent reports whether pod is a DaemonSet's or a kubelet's own, which run on every node.
 func isNodeAgent(pod *corev1.Pod) bool {
@@ -110,15 +122,42 @@ func computePodRequests(pod *corev1.Pod) corev1.ResourceList {
 // computeGrantedRequests is computePodRequests, and also reports whether every container that can be resized has a grant.
 // PodResourcesOptions.UseStatusResources does not fit: it also counts a deferred resize.
 func computeGrantedRequests(pod *corev1.Pod) (requests corev1.ResourceList, isWhollyGranted bool) {
+	requests = resourcehelper.PodRequests(copyForSumming(pod), resourcehelper.PodResourcesOptions{})
+	var allocated, actuated corev1.ResourceList
 	if resourcehelper.IsPodLevelRequestsSet(pod) && len(pod.Status.AllocatedResources) > 0 {
-		return maps.Clone(pod.Status.AllocatedResources), true
+		allocated, actuated = pod.Status.AllocatedResources, ptr.Deref(pod.Status.Resources, corev1.ResourceRequirements{}).Requests
+		isWhollyGranted = true
+	} else {
+		allocated, isWhollyGranted = sumGrants(pod, false)
+		actuated, _ = sumGrants(pod, true)
 	}
+	// Only these can be resized. The scheduler charges a decrease until it is actuated.
+	for _, name := range []corev1.ResourceName{corev1.ResourceCPU, corev1.ResourceMemory} {
+		requests[name] = allocated[name]
+		if amount := actuated[name]; amount.Cmp(allocated[name]) > 0 {
+			requests[name] = amount
+		}
+	}
+	maps.DeleteFunc(requests, func(_ corev1.ResourceName, amount resource.Quantity) bool { return amount.IsZero() })
+	return requests, isWhollyGranted
+}
+
+// sumGrants returns the total of what the kubelet has allocated to the containers of pod. If prefersActuated is set, the
+// requests that a container reports to be running with replace its allocation.
+func sumGrants(pod *corev1.Pod, prefersActuated bool) (requests corev1.ResourceList, isWhollyGranted bool) {
 	isWhollyGranted = !resourcehelper.IsPodLevelRequestsSet(pod)
 	applyGrants := func(containers []corev1.Container, statuses []corev1.ContainerStatus) []corev1.Container {
 		containers = slices.Clone(containers)
 		for index := range containers {
-			grant, isGranted := findGrant(&containers[index], statuses)
-			containers[index].Resources.Requests = grant
+			container, status := &containers[index], &corev1.ContainerStatus{}
+			if position := slices.IndexFunc(statuses, func(status corev1.ContainerStatus) bool { return status.Name == container.Name }); position >= 0 {
+				status = &statuses[position]
+			}
+			grant, isGranted := findGrant(container, status, isResizePending(pod))
+			if prefersActuated && status.Resources != nil && len(status.Resources.Requests) > 0 {
+				grant = status.Resources.Requests
+			}
+			container.Resources.Requests = grant
 			isWhollyGranted = isWhollyGranted && isGranted
 		}
 		return containers
@@ -137,16 +176,13 @@ func copyForSumming(pod *corev1.Pod) *corev1.Pod {
 	return &copied
 }
 
-// findGrant returns the requests that the kubelet has granted to container, or those of its spec if it reports none.
-func findGrant(container *corev1.Container, statuses []corev1.ContainerStatus) (requests corev1.ResourceList, isGranted bool) {
-	index := slices.IndexFunc(statuses, func(status corev1.ContainerStatus) bool { return status.Name == container.Name })
-	if index < 0 {
-		return container.Resources.Requests, len(container.Resources.Requests) == 0
-	}
-	switch status := &statuses[index]; {
+// findGrant returns the requests that the kubelet has granted to container, or those of its spec if status reports none.
+func findGrant(container *corev1.Container, status *corev1.ContainerStatus, isResizePending bool) (requests corev1.ResourceList, isGranted bool) {
+	switch {
 	case status.Resources != nil && len(status.AllocatedResources) > 0:
 		return status.AllocatedResources, true
-	case status.Resources != nil:
+	// Empty requests are a grant only if a resize that may add the container's first request is pending.
+	case status.Resources != nil && (len(status.Resources.Requests) > 0 || isResizePending):
 		return status.Resources.Requests, true
 	case len(status.AllocatedResources) == 0:
 		return container.Resources.Requests, len(container.Resources.Requests) == 0 || status.State.Terminated != nil
@@ -160,12 +196,4 @@ func findGrant(container *corev1.Container, statuses []corev1.ContainerStatus) (
 		}
 		return requests, true
 	}
-}
-
-// isServedByClaim reports whether a ResourceClaim, instead of the node, supplies the extended resource name.
-func isServedByClaim(pod *corev1.Pod, name corev1.ResourceName) bool {
-	status := pod.Status.ExtendedResourceClaimStatus
-	return status != nil && slices.ContainsFunc(status.RequestMappings, func(request corev1.ContainerExtendedResourceRequest) bool {
-		return request.ResourceName == string(name)
-	})
 }
