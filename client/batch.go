@@ -81,20 +81,29 @@ func (b Batch) decodeActions() ([]action.Action, error) {
 	return action.ParseBinary(body)
 }
 
-// EncodeBatches encodes actions for SendBatch, split by size and by owning cell.
+// EncodeBatches encodes actions for SendBatch, split by size and by owning cell. A batch that has a snapshot, or starts
+// an epoch, must not be sent before the earlier batches of that cluster are acknowledged.
 func (c *Client) EncodeBatches(actions []action.Action) []Batch {
+	batches, _ := c.encodeOrderedBatches(actions)
+	return batches
+}
+
+// encodeOrderedBatches also returns the ticket of each batch.
+func (c *Client) encodeOrderedBatches(actions []action.Action) (batches []Batch, tickets []*orderTicket) {
 	routes := c.routes.Load()
-	var batches []Batch
-	openBatchIndex := map[cellmap.Route]int{}
+	openBatchIndex, order := map[cellmap.Route]int{}, batchOrder{}
 	for i := range actions {
-		route := routes.FindRoute(actions[i].Cluster)
+		a := &actions[i]
+		route, cluster := routes.FindRoute(a.Cluster), order.findCluster(a.Cluster)
 		index, isOpen := openBatchIndex[route]
-		if !isOpen || len(batches[index].Body) >= defaultBatchBytes {
+		if !isOpen || len(batches[index].Body) >= defaultBatchBytes || !cluster.canJoin(tickets[index], a) {
 			index = len(batches)
 			openBatchIndex[route] = index
-			batches = append(batches, Batch{Encoding: c.options.Encoding, Cluster: actions[i].Cluster})
+			batches = append(batches, Batch{Encoding: c.options.Encoding, Cluster: a.Cluster})
+			tickets = append(tickets, newOrderTicket())
 		}
-		batches[index].Body = c.options.Encoding.AppendAction(batches[index].Body, &actions[i])
+		cluster.addAction(tickets[index], a)
+		batches[index].Body = c.options.Encoding.AppendAction(batches[index].Body, a)
 	}
-	return batches
+	return batches, tickets
 }

@@ -124,6 +124,10 @@ func (h *hedgedCall) mayAttempt(n *node) bool {
 		if last := running.acknowledgedAt.Load(); h.request.isBatch && !h.request.prefersLeader && last != nil && time.Since(*last) < h.request.hedgeDelay {
 			return false
 		}
+		// If the links to both nodes are slow, they are probably one, which a copy would only slow further.
+		if h.request.isBatch && !h.request.prefersLeader && running.uploads.isSlow() && n.uploads.isSlow() && (n.isAvoided() || !running.isAvoided()) {
+			return false
+		}
 	}
 	for running := range h.inFlight {
 		if h.request.isBatch && (n.isAvoided() || !running.isAvoided()) {
@@ -209,6 +213,13 @@ func (h *hedgedCall) reportSilence(ctx context.Context, n *node) {
 }
 
 func (h *hedgedCall) runAttempt(ctx context.Context, n *node, isWritten *atomic.Bool) (*replyBody, error) {
+	if h.request.isBatch && !h.request.prefersLeader {
+		return n.uploads.runUpload(ctx, func() (*replyBody, error) { return h.sendToNode(ctx, n, isWritten) })
+	}
+	return h.sendToNode(ctx, n, isWritten)
+}
+
+func (h *hedgedCall) sendToNode(ctx context.Context, n *node, isWritten *atomic.Bool) (*replyBody, error) {
 	if h.request.isBatch {
 		if err := n.sendSlots.Acquire(ctx, 1); err != nil {
 			return nil, err

@@ -48,6 +48,7 @@ type node struct {
 	sendSlots *semaphore.Weighted
 	// firstSendSlots has the capacity maxFirstSendsPerNode.
 	firstSendSlots chan struct{}
+	uploads        *uploadLimiter
 	streamSlot     streamSlot
 	// avoidedSince is the time of the last failure or readiness probe, and nil for a healthy node.
 	avoidedSince atomic.Pointer[time.Time]
@@ -118,7 +119,10 @@ func (c *Client) newNodePool(servers []string) (*nodePool, error) {
 		if err != nil {
 			return nil, err
 		}
-		pool.nodes = append(pool.nodes, &node{url: serverURL, sendSlots: semaphore.NewWeighted(maxSendsPerNode), firstSendSlots: make(chan struct{}, maxFirstSendsPerNode)})
+		pool.nodes = append(pool.nodes, &node{
+			url: serverURL, sendSlots: semaphore.NewWeighted(maxSendsPerNode), firstSendSlots: make(chan struct{}, maxFirstSendsPerNode),
+			uploads: newUploadLimiter(),
+		})
 	}
 	return pool, nil
 }

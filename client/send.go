@@ -30,17 +30,18 @@ const (
 // nil once all of them are durable on a majority of nodes. It retries until ctx ends or a node refuses the
 // request for good, with a StatusError. After an error some of the actions may be stored.
 func (c *Client) Send(ctx context.Context, actions []action.Action) error {
-	return c.sendBatches(ctx, c.EncodeBatches(actions))
+	batches, tickets := c.encodeOrderedBatches(actions)
+	return c.sendBatches(ctx, batches, tickets)
 }
 
-func (c *Client) sendBatches(ctx context.Context, batches []Batch) error {
+func (c *Client) sendBatches(ctx context.Context, batches []Batch, tickets []*orderTicket) error {
 	if len(batches) == 1 {
 		return c.SendBatch(ctx, batches[0])
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(sendConcurrency)
-	for _, batch := range batches {
-		group.Go(func() error { return c.SendBatch(ctx, batch) })
+	for index, batch := range batches {
+		group.Go(func() error { return tickets[index].sendInOrder(ctx, func() error { return c.SendBatch(ctx, batch) }) })
 	}
 	return group.Wait()
 }
@@ -61,12 +62,12 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 		if decodeErr != nil {
 			return fmt.Errorf("decode a redirected batch: %w", decodeErr)
 		}
-		batches := c.EncodeBatches(actions)
+		batches, tickets := c.encodeOrderedBatches(actions)
 		for index := range batches {
 			batches[index].LeaseHolder = batch.LeaseHolder
 		}
 		if len(batches) != 1 {
-			return c.sendBatches(ctx, batches)
+			return c.sendBatches(ctx, batches, tickets)
 		}
 		batch = batches[0]
 		// Two cells redirect to each other only while their cell maps differ.

@@ -56,6 +56,7 @@ type Sender struct {
 	// progress is signalled when a request ends.
 	progress   *sync.Cond
 	queues     map[cellmap.Route]*sendQueue
+	order      batchOrder
 	batchCount uint64
 }
 
@@ -65,7 +66,7 @@ func (c *Client) NewSender(options SenderOptions) *Sender {
 	options.MaxBatchBytes = min(cmp.Or(options.MaxBatchBytes, defaultBatchBytes), action.MaxRequestBytes/2)
 	options.MaxInFlightBytes = cmp.Or(options.MaxInFlightBytes, 32<<20)
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, 64<<20)
-	s := &Sender{client: c, options: options, queues: map[cellmap.Route]*sendQueue{}}
+	s := &Sender{client: c, options: options, queues: map[cellmap.Route]*sendQueue{}, order: batchOrder{}}
 	s.progress = sync.NewCond(&s.mutex)
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	context.AfterFunc(s.ctx, s.wakeWaiters)
@@ -95,7 +96,7 @@ func (s *Sender) Add(ctx context.Context, actions ...action.Action) error {
 				return err
 			}
 		}
-		queue.addAction(a)
+		queue.addAction(a, routes)
 	}
 	return s.Err()
 }
@@ -142,6 +143,7 @@ func (s *Sender) BufferedBytes() int {
 func (s *Sender) Err() error { return context.Cause(s.ctx) }
 
 // Close stops the sender and discards the unacknowledged actions. Call Flush first to deliver them.
+// It does not wait for a call of OnAcknowledged that has begun.
 func (s *Sender) Close() {
 	s.mutex.Lock()
 	s.stop(ErrSenderClosed)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +30,9 @@ type queuedBatch struct {
 	number    uint64
 	createdAt time.Time
 	actionIDs []ActionID
+	ticket    *orderTicket
+	// routes is the cell map by which the batch was started.
+	routes *cellmap.Index
 	// startOffset is sendQueue.sentBytes before this batch was sent.
 	startOffset int64
 }
@@ -46,10 +50,12 @@ type sendQueue struct {
 	route  cellmap.Route
 	// inFlight and waiting are in order of number. Actions are appended to the last waiting batch.
 	inFlight, waiting []*queuedBatch
-	bufferedBytes     int
-	sentBytes         int64
-	lastDispatchTime  time.Time
-	lastBatchBytes    int
+	// rerouted has left inFlight, in order of number, because of a cluster that has another route now.
+	rerouted         []*queuedBatch
+	bufferedBytes    int
+	sentBytes        int64
+	lastDispatchTime time.Time
+	lastBatchBytes   int
 	// isTimerSet reports that timer will fire at the end of the current batch interval.
 	isTimerSet bool
 	timer      *time.Timer
@@ -82,21 +88,24 @@ func (q *sendQueue) findOldestBatch() *queuedBatch {
 func (q *sendQueue) isDoneThrough(number uint64) bool {
 	oldest := q.findOldestBatch()
 	return (oldest == nil || oldest.number > number) &&
+		(len(q.rerouted) == 0 || q.rerouted[0].number > number) &&
 		(q.inFlightHeartbeats == nil || q.inFlightHeartbeats.number > number) &&
 		(q.waitingHeartbeats == nil || q.waitingHeartbeats.number > number)
 }
 
-func (q *sendQueue) addAction(a *action.Action) {
+func (q *sendQueue) addAction(a *action.Action, routes *cellmap.Index) {
 	s := q.sender
-	if len(q.waiting) == 0 || q.isFull(q.waiting[len(q.waiting)-1]) {
+	order := s.order.findCluster(a.Cluster)
+	if lastIndex := len(q.waiting) - 1; lastIndex < 0 || q.isFull(q.waiting[lastIndex]) || !order.canJoin(q.waiting[lastIndex].ticket, a) {
 		s.batchCount++
-		q.waiting = append(q.waiting, &queuedBatch{number: s.batchCount, createdAt: time.Now(), Batch: Batch{
+		q.waiting = append(q.waiting, &queuedBatch{number: s.batchCount, createdAt: time.Now(), ticket: newOrderTicket(), routes: routes, Batch: Batch{
 			Body:     make([]byte, 0, q.lastBatchBytes+q.lastBatchBytes/16),
 			Encoding: s.client.options.Encoding,
 			Cluster:  strings.Clone(a.Cluster),
 		}})
 	}
 	batch := q.waiting[len(q.waiting)-1]
+	order.addAction(batch.ticket, a)
 	previousBytes := len(batch.Body)
 	batch.Body = batch.Encoding.AppendAction(batch.Body, a)
 	q.bufferedBytes += len(batch.Body) - previousBytes
@@ -112,12 +121,23 @@ func (q *sendQueue) addAction(a *action.Action) {
 	}
 }
 
+// skipReroutedBatches keeps a batch that waits for the move of one cluster from stopping the queue's other clusters.
+func (q *sendQueue) skipReroutedBatches() {
+	routes := q.sender.client.routes.Load()
+	isRerouted := func(cluster *clusterOrder) bool { return routes.FindRoute(cluster.lastEpoch) != q.route }
+	for len(q.inFlight) > 0 && q.inFlight[0].routes != routes && slices.ContainsFunc(q.inFlight[0].ticket.clusters, isRerouted) {
+		q.rerouted = append(q.rerouted, q.inFlight[0])
+		q.inFlight = slices.Delete(q.inFlight, 0, 1)
+	}
+}
+
 // dispatchBatches starts a request for each waiting batch that is due and within the in-flight limits.
 func (q *sendQueue) dispatchBatches() {
 	s := q.sender
+	q.skipReroutedBatches()
 	for len(q.waiting) > 0 && q.isWindowOpen() {
 		batch := q.waiting[0]
-		if !q.isFull(batch) && q.deferUntilInterval() || s.Err() != nil {
+		if len(q.waiting) == 1 && !q.isFull(batch) && q.deferUntilInterval() || s.Err() != nil {
 			return
 		}
 		q.waiting[0] = nil
@@ -125,7 +145,8 @@ func (q *sendQueue) dispatchBatches() {
 		q.inFlight = append(q.inFlight, batch)
 		batch.startOffset, q.sentBytes = q.sentBytes, q.sentBytes+int64(len(batch.Body))
 		q.lastDispatchTime, q.lastBatchBytes = time.Now(), min(len(batch.Body), s.options.MaxBatchBytes)
-		s.requests.Go(func() { q.deliverBatch(batch) })
+		s.requests.Add(1)
+		go q.deliverBatch(batch)
 	}
 }
 
@@ -159,19 +180,23 @@ func (q *sendQueue) deferUntilInterval() bool {
 
 func (q *sendQueue) deliverBatch(batch *queuedBatch) {
 	s := q.sender
-	if err := s.client.SendBatch(s.ctx, batch.Batch); err != nil {
+	err := batch.ticket.sendInOrder(s.ctx, func() error { return s.client.SendBatch(s.ctx, batch.Batch) })
+	s.requests.Done() // OnAcknowledged may call Close, which waits for the requests.
+	if err != nil {
 		s.stop(err)
 		return
 	}
 	if s.options.OnAcknowledged != nil {
 		s.callbackMutex.Lock()
-		s.options.OnAcknowledged(batch.actionIDs)
+		if !errors.Is(s.Err(), ErrSenderClosed) {
+			s.options.OnAcknowledged(batch.actionIDs)
+		}
 		s.callbackMutex.Unlock()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index := slices.Index(q.inFlight, batch)
-	q.inFlight = slices.Delete(q.inFlight, index, index+1)
+	isDelivered := func(other *queuedBatch) bool { return other == batch }
+	q.inFlight, q.rerouted = slices.DeleteFunc(q.inFlight, isDelivered), slices.DeleteFunc(q.rerouted, isDelivered)
 	q.bufferedBytes -= len(batch.Body)
 	q.isTimerSet = false // The interval may have become shorter.
 	q.dispatchBatches()
@@ -180,6 +205,7 @@ func (q *sendQueue) deliverBatch(batch *queuedBatch) {
 
 func (q *sendQueue) addHeartbeat(cluster string, version int64) {
 	s := q.sender
+	q.dispatchBatches() // The routes may have changed.
 	oldest := q.findOldestBatch()
 	if oldest != nil && time.Since(oldest.createdAt) > heartbeatLifetime || s.Err() != nil {
 		return

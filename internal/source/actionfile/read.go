@@ -204,7 +204,7 @@ func (r Reader[T]) newBuffer(content []byte) []byte {
 	return append(r.NewBuffer()[:0], content...)
 }
 
-// fillBuffer appends input to buffer until that is full. It returns early if a read ends with a line, so that
+// fillBuffer appends input to buffer until that is full. It returns early if a read completes a line, so that
 // lines from a pipe are passed on as they come.
 func fillBuffer(buffer []byte, input io.Reader) ([]byte, error) {
 	if len(buffer) == cap(buffer) {
@@ -213,7 +213,7 @@ func fillBuffer(buffer []byte, input io.Reader) ([]byte, error) {
 	for {
 		size, err := input.Read(buffer[len(buffer):cap(buffer)])
 		buffer = buffer[:len(buffer)+size]
-		if err != nil || len(buffer) == cap(buffer) || bytes.HasSuffix(buffer, []byte{'\n'}) {
+		if err != nil || len(buffer) == cap(buffer) || bytes.IndexByte(buffer[len(buffer)-size:], '\n') >= 0 {
 			return buffer, err
 		}
 	}

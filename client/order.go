@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// orderTicket is the position of one batch in a batchOrder.
+type orderTicket struct {
+	// acknowledged is closed once the batch is durable.
+	acknowledged chan struct{}
+	// predecessors are earlier batches that must be durable before this one is sent.
+	predecessors []*orderTicket
+	// clusters has those of the batch's actions.
+	clusters []*clusterOrder
+}
+
+func newOrderTicket() *orderTicket { return &orderTicket{acknowledged: make(chan struct{})} }
+
+func (t *orderTicket) isAcknowledged() bool {
+	select {
+	case <-t.acknowledged:
+		return true
+	default:
+		return false
+	}
+}
+
+// sendInOrder calls send once the predecessors are durable.
+func (t *orderTicket) sendInOrder(ctx context.Context, send func() error) error {
+	for _, predecessor := range t.predecessors {
+		select {
+		case <-predecessor.acknowledged:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	t.predecessors = nil
+	err := send()
+	if err == nil {
+		close(t.acknowledged)
+	}
+	return err
+}
+
+// batchOrder keeps a snapshot, and the start of an epoch, behind the earlier batches of its cluster. Other actions can
+// arrive in any order, but these make the cell skip the actions that it still lacks. It is keyed by the name without epoch.
+type batchOrder map[string]*clusterOrder
+
+type clusterOrder struct {
+	// lastEpoch is the cluster field of the last action.
+	lastEpoch string
+	// tickets includes every unacknowledged batch that has an action of the cluster, oldest first.
+	tickets []*orderTicket
+}
+
+func (o batchOrder) findCluster(cluster string) *clusterOrder {
+	name, _ := action.SplitEpoch(cluster)
+	found := o[name]
+	if found == nil {
+		found = &clusterOrder{}
+		o[strings.Clone(name)] = found
+	}
+	return found
+}
+
+// canJoin reports whether a can be added to the batch of ticket. An action that must wait for another batch starts a
+// new one, so that a batch waits only for older ones.
+func (c *clusterOrder) canJoin(ticket *orderTicket, a *action.Action) bool {
+	return !c.isBarrier(a) || !slices.ContainsFunc(c.tickets, func(other *orderTicket) bool { return other != ticket && !other.isAcknowledged() })
+}
+
+func (c *clusterOrder) isBarrier(a *action.Action) bool {
+	_, isSnapshot := a.Body.(*action.Snapshot)
+	return isSnapshot || a.Cluster != c.lastEpoch
+}
+
+// addAction records that a is in the batch of ticket, which is new unless canJoin has allowed it.
+func (c *clusterOrder) addAction(ticket *orderTicket, a *action.Action) {
+	if len(c.tickets) == 0 || c.tickets[len(c.tickets)-1] != ticket {
+		c.tickets = slices.DeleteFunc(c.tickets, func(other *orderTicket) bool { return other == ticket || other.isAcknowledged() })
+		if c.isBarrier(a) {
+			ticket.predecessors = append(ticket.predecessors, c.tickets...)
+		}
+		c.tickets, ticket.clusters = append(c.tickets, ticket), append(ticket.clusters, c)
+	}
+	if a.Cluster != c.lastEpoch {
+		c.lastEpoch = strings.Clone(a.Cluster)
+	}
+}

@@ -1,0 +1,9 @@
+# The client let a snapshot overtake its own earlier batches
+
+- **Found by** an independent tester (a model).
+- **Symptom.** With one node paused, `send` of two recordings exited 0, but 18,589 of 20,010 actions ended `unchecked`, and 19 of 20 violations never alerted.
+- **Cause.** Batches travel concurrently. A snapshot that links to the chain applies at once, so the batches still under way fell into its lost window.
+  The first action of a new epoch does the same to the old epoch.
+- **Fix.** In `Send` and in a `Sender`, such an action starts a batch that waits for the earlier batches of its cluster.
+- **Test.** `TestSnapshotAndNewEpochWaitForEarlierBatches`.
+- **Cost.** The batches of one snapshot travel one at a time. Not measured.
