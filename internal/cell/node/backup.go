@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 )
 
@@ -62,5 +64,34 @@ func RestoreBackup(disk vfs.FS, dataDirectory string, input io.Reader) (_ *check
 			return nil, fmt.Errorf("data directory %s is not empty; restore into a new directory", dataDirectory)
 		}
 	}
+	// The marker comes first, because a checkpoint without it would pass for one of the old cell.
+	markerPath := disk.PathJoin(dataDirectory, restoreMarkerFileName)
+	if err := errors.Join(platform.WriteFile(disk, markerPath, nil), platform.SyncPath(disk, dataDirectory)); err != nil {
+		return nil, err
+	}
 	return checkpoints.RestoreArchive(input)
+}
+
+// readRestoreMarker sets n.hasRestoreMarker.
+func (n *Node) readRestoreMarker() error {
+	_, err := n.Disk.Stat(n.Disk.PathJoin(n.options.DataDirectory, restoreMarkerFileName))
+	n.hasRestoreMarker = err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// removeRestoreMarker must be called once the log names the node's cell. The node can then rejoin it after a loss of that log.
+func (n *Node) removeRestoreMarker() {
+	if !n.hasRestoreMarker {
+		return
+	}
+	n.hasRestoreMarker = false
+	n.workers.Checkpoint.Submit(func() {
+		err := n.Disk.Remove(n.Disk.PathJoin(n.options.DataDirectory, restoreMarkerFileName))
+		if err = errors.Join(err, platform.SyncPath(n.Disk, n.options.DataDirectory)); err != nil {
+			n.logger.Warn("cannot delete the marker of the restore", "error", err)
+		}
+	}, nil)
 }

@@ -20,6 +20,7 @@ import (
 // The entries of a data directory. docs/formats/data-directory.md describes them.
 const (
 	lockFileName             = "LOCK"
+	restoreMarkerFileName    = "RESTORED"
 	logDirectoryName         = "log"
 	checkpointsDirectoryName = "checkpoints"
 	liveDirectoryName        = "live"

@@ -90,7 +90,10 @@ type freshness struct {
 	clock *cellClock
 	// isCaughtUp implies that there is a pipeline, and that the cell's time is known.
 	isCaughtUp atomic.Bool
-	waiters    []waiter
+	// isLogIncomplete is set while the synced logs may lack entries that this node has acknowledged. The proofs do not
+	// show that of a group without a leader, or of entries that wait for the disk.
+	isLogIncomplete bool
+	waiters         []waiter
 }
 
 type waiter struct {
@@ -154,7 +157,7 @@ func (f *freshness) checkWaiter(waiting waiter) {
 // update must be called after the pipeline has made progress.
 func (f *freshness) update() {
 	wasCaughtUp := f.isCaughtUp.Load()
-	isCaughtUp := f.pipeline != nil && f.clock.isKnown() && (wasCaughtUp || !f.pipeline.GetLoad().IsLagging()) &&
+	isCaughtUp := f.pipeline != nil && f.clock.isKnown() && !f.isLogIncomplete && (wasCaughtUp || !f.pipeline.GetLoad().IsLagging()) &&
 		status.IsCaughtUp(wasCaughtUp, f.tracker.ListProgress(), f.Clock.Elapsed())
 	if isCaughtUp != wasCaughtUp {
 		f.isCaughtUp.Store(isCaughtUp)

@@ -41,6 +41,8 @@ type Node struct {
 	loader        loader
 	checkpointer  checkpointer
 	isDraining    bool
+	// hasRestoreMarker is set from a restore until the node has joined the new cell.
+	hasRestoreMarker bool
 	// leaderTerm is the last term of the control group in which a leader was known.
 	leaderTerm uint64
 	// hasMismatched stays set for the life of the process.
@@ -111,9 +113,10 @@ func (n *Node) openLog() (*replica.Set, error) {
 			n.observeControlLeadership(leadership)
 		}
 	}
-	if err := n.checkStoredFormats(&options); err != nil {
+	if err := errors.Join(n.checkStoredFormats(&options), n.readRestoreMarker()); err != nil {
 		return nil, err
 	}
+	options.IsRestored = n.hasRestoreMarker && len(options.Checkpoint.Groups) > 0
 	return replica.Open(n.Platform, options)
 }
 
@@ -170,8 +173,10 @@ func (n *Node) runTick() {
 	n.disk.runTick()
 	n.loader.runTick(len(replication.Members))
 	if !replication.IsRecovering {
+		n.removeRestoreMarker()
 		n.freshness.requestProofs()
 	}
+	n.freshness.isLogIncomplete = replication.HasVoteFloor || replication.IsRecovering
 	n.freshness.update()
 	sent := n.buildReport()
 	if n.pipeline != nil {

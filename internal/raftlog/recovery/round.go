@@ -15,6 +15,8 @@ const minSelfSufficientVoterCount = 3
 type Round struct {
 	name    string
 	reports map[string]Report
+	// knownPeers is set by SetKnownPeers.
+	knownPeers []string
 }
 
 // NewRound starts the round of the node name, whose own disk has the state local.
@@ -24,6 +26,10 @@ func NewRound(name string, local Report) *Round {
 
 // AddReport records the report of the node name, which may be this one.
 func (r *Round) AddReport(name string, report Report) { r.reports[name] = report }
+
+// SetKnownPeers names the nodes that are known from other sources than the logs. A node whose log makes it the only
+// voter needs their reports, because it may have lost the entries by which the cell grew.
+func (r *Round) SetKnownPeers(names []string) { r.knownPeers = names }
 
 func (r *Round) countGroups() int { return len(r.reports[r.name].Groups) }
 
@@ -142,6 +148,9 @@ func (r *Round) getReporters(group int) []string {
 		return newest.Voters
 	}
 	names := slices.Clone(newest.Voters)
+	if len(names) == 1 {
+		names = append(names, r.knownPeers...)
+	}
 	for _, report := range r.reports {
 		if state := report.Groups[group]; state.LatestVersion >= newest.MembershipVersion {
 			names = append(names, state.LatestMembers...)

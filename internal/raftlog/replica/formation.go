@@ -5,9 +5,13 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/to-harbor/plimsoll/internal/raftlog/recovery"
 )
+
+// growthTimeout is how long a node with the unproven log of a cell of one asks Options.Peers whether the cell has grown.
+const growthTimeout = 3 * time.Second
 
 // cellSettings is what the nodes of a new cell must agree on.
 type cellSettings struct {
@@ -49,14 +53,25 @@ func (s *Set) getAwaitedInitialMembers() []string {
 // alone and acknowledge entries, as a second cell beside the one that those nodes form or have.
 func (s *Set) checkConfiguredPeers() error {
 	members := s.groups[ControlGroup].getLatestMembership().Members
-	isAlone := len(members) == 1 && members[0].Name == s.options.Name
+	isAlone := len(members) == 1 && members[0].Name == s.options.Name && len(s.newestMembership.Members) <= 1
 	// A node that is replacing a lost disk starts from the cell's first membership, however the cell has grown since.
 	if names := s.getConfiguredNames(); isAlone && !s.state.HasLostWrites && len(names) > 1 {
-		return fmt.Errorf("the log in %s belongs to a cell of one, but --peers names the nodes %q; to keep its data, list only %q in "+
-			"--peers and run 'plimsoll members add' for each other node; to join or form their cell, empty the data directory",
+		return fmt.Errorf("the log in %s belongs to a cell of one, but --peers names the nodes %q; to join or form their cell, or if "+
+			"this is an old copy of a cell that has grown, empty the data directory; otherwise list only %q in --peers and run "+
+			"'plimsoll members add' for each other node",
 			s.options.Directory, names, s.options.Name)
 	}
 	return nil
+}
+
+// tickGrowthCheck applies checkConfiguredPeers to an unproven disk, once the peers have had growthTimeout to answer.
+func (s *Set) tickGrowthCheck() {
+	if s.state.IsRecovered || s.tickCount != s.countTicks(growthTimeout) {
+		return
+	}
+	if err := s.checkConfiguredPeers(); err != nil {
+		s.fail(err)
+	}
 }
 
 func (s *Set) addInitialMember(name string, settings cellSettings) {
@@ -67,6 +82,20 @@ func (s *Set) addInitialMember(name string, settings cellSettings) {
 	}
 	s.initialPeerSettings[name] = settings
 	s.tryFormCell()
+}
+
+// isUndoingRestore reports whether joining other would replace the restored backup with the state of an earlier cell.
+// A cell that knows an incarnation of this node was formed by an earlier restore of the same backup.
+func (s *Set) isUndoingRestore(other *cell, known recovery.Incarnations) bool {
+	return s.options.IsRestored && (other.Origin != s.checkpoint.getDigest() || known[s.options.Name] != 0)
+}
+
+func (s *Set) refuseUnrestoredPeer(name string) {
+	if settings, exists := s.initialPeerSettings[name]; !exists || settings.GroupCount != 0 {
+		s.logger.Error("this node was restored from a backup, but a peer still has the log of an earlier cell; restore the backup on "+
+			"that peer too, or empty this node's data directory to join that cell", "peer", name)
+	}
+	s.initialPeerSettings[name] = cellSettings{}
 }
 
 // tryFormCell draws the cell's ID if this node has the lowest name and all others have reported empty logs.

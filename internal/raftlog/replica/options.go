@@ -45,6 +45,8 @@ type Options struct {
 	GroupCount int
 	// Checkpoint is the position of the caller's newest durable checkpoint, or the zero value.
 	Checkpoint Positions
+	// IsRestored says that Checkpoint is a backup, and that this node has been in no cell since it was restored.
+	IsRestored bool
 
 	// ElectionTimeout is the least time without a leader's heartbeat before an election. The last candidate starts
 	// after twice that time. It grows up to five times while leaders keep stalling.

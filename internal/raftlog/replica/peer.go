@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -211,16 +212,30 @@ func (s *Set) handleNotice(name string, sender header, n notice) {
 		s.handleAnswer(name, sender, *n.Answer)
 	}
 	if s.state.Cell != nil && n.Membership.Version > s.newestMembership.Version {
-		s.newestMembership = n.Membership
-		s.updatePeers()
+		s.adoptMembership(n.Membership)
 	}
 	// The commits of a node whose disk was revoked can contradict the cell's.
 	if s.isActive() && sender.CellID == s.getCellID() && sender.Incarnations[name] == s.state.Incarnations[name] {
 		s.applyAnnouncedCommits(n.Commits)
 	}
-	if p := s.getPeer(name); p != nil && n.Probe != nil {
+	// An answer would make the peer join a cell of one whose log tickGrowthCheck is about to refuse.
+	if p := s.getPeer(name); p != nil && n.Probe != nil && s.checkConfiguredPeers() == nil {
 		s.answerProbe(p, *n.Probe)
 	}
+}
+
+// adoptMembership takes a committed membership that is newer than s.newestMembership.
+func (s *Set) adoptMembership(newer Membership) {
+	// No change commits without the only voter, so this one has lost writes, and has led a second history since.
+	control := s.groups[ControlGroup]
+	if control.leadership.IsLocal && len(control.voters) == 1 && newer.Version > control.getLatestMembership().Version {
+		s.fail(fmt.Errorf("the log in %s belongs to a cell of one, but the cell has grown since; empty the data directory, and "+
+			"list all members in --peers", s.options.Directory))
+		return
+	}
+	s.newestMembership = newer
+	s.saveState()
+	s.updatePeers()
 }
 
 func (s *Set) handleItems(p *peer, e *envelope) {

@@ -41,7 +41,7 @@ func (g *group) readLog(first, last uint64, maxBytes int64, done func([]Entry, e
 	g.set.log.Read(g.id, first, last, maxBytes, func(entries []Entry, err error) {
 		damage, isDamage := errors.AsType[*wal.DamageError](err)
 		switch {
-		case isDamage && len(g.voters) == 1:
+		case isDamage && len(g.set.newestMembership.getVoters()) == 1:
 			g.set.fail(newIrreparableError(damage))
 		case isDamage:
 			g.set.logger.Error("dropping a damaged part of the log", "group", g.id, "error", damage)

@@ -21,6 +21,7 @@ type answer struct {
 // startRound discards the reports so far. The same round serves a recovery, a floor check and a shutdown.
 func (s *Set) startRound() {
 	s.round = recovery.NewRound(s.options.Name, s.getReport())
+	s.round.SetKnownPeers(append(s.getConfiguredNames(), s.newestMembership.getVoters()...))
 	s.roundID = s.environment.Random.Uint64()
 }
 
@@ -67,11 +68,20 @@ func (s *Set) handleAnswer(name string, sender header, received answer) {
 	case received.RoundID != s.roundID:
 	case s.state.Cell == nil && received.Cell == nil:
 		s.addInitialMember(name, received.Settings)
+	case s.state.Cell == nil && s.isUndoingRestore(received.Cell, sender.Incarnations):
+		s.refuseUnrestoredPeer(name)
 	case s.state.Cell == nil:
 		s.joinCell(received.Cell, sender.Incarnations)
 	case len(received.Report.Groups) != len(s.groups): // The peer has no cell yet.
 	case s.round != nil:
 		s.round.AddReport(name, received.Report)
+		s.evaluateRound()
+	}
+}
+
+// tickSoleRound evaluates the recovery round of a cell of one, which no answer does.
+func (s *Set) tickSoleRound() {
+	if !s.state.IsRecovered && s.round != nil && len(s.peers) == 0 {
 		s.evaluateRound()
 	}
 }

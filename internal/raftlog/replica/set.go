@@ -180,7 +180,9 @@ func (s *Set) tick() {
 		s.announceCommits()
 		s.tickFloorCheck()
 	}
+	s.tickGrowthCheck()
 	if !s.hasFailed {
+		s.tickSoleRound()
 		s.tickWait()
 		s.sendProbes()
 	}

@@ -27,6 +27,8 @@ type nodeState struct {
 	Floors map[int]recovery.Floor `json:"floors"`
 	// ShutdownRecord is set only while IsRecovered is not.
 	ShutdownRecord *recovery.ShutdownRecord `json:"shutdown_record,omitempty"`
+	// NewestMembership is Set.newestMembership. The log of a node that is catching up may name no present member.
+	NewestMembership Membership `json:"newest_membership,omitzero"`
 	// ForcedRecoveryID is drawn at each forced recovery.
 	ForcedRecoveryID uint64 `json:"forced_recovery_id,omitempty"`
 }
@@ -42,6 +44,7 @@ func (s *Set) loadState() error {
 	if s.state.Name != s.options.Name {
 		return fmt.Errorf("the log in %s belongs to node %q, but this node is named %q", s.options.Directory, s.state.Name, s.options.Name)
 	}
+	s.newestMembership = s.state.NewestMembership
 	for id := range s.options.GroupCount {
 		g := &group{set: s, id: id, appendStreams: map[uint64]*appendStream{}}
 		s.groups = append(s.groups, g)
@@ -52,7 +55,7 @@ func (s *Set) loadState() error {
 	}
 	damage := s.log.GetDamage()
 	if damage != nil {
-		if len(s.getConfiguredNames()) == 1 || len(s.groups[ControlGroup].voters) == 1 {
+		if len(s.getConfiguredNames()) == 1 {
 			return newIrreparableError(damage)
 		}
 		s.logger.Error("the log is damaged and will be repaired from the peers", "error", damage)
@@ -65,6 +68,9 @@ func (s *Set) loadState() error {
 	s.isSavedAsDamaged = s.state.HasLostWrites || len(s.state.Floors) > 0
 	isCurrent := recovery.IsDiskCurrent(s.proof.stored, disk)
 	s.state.IsRecovered = s.state.IsRecovered && isCurrent && damage == nil
+	if !s.state.IsRecovered {
+		return nil // The cell may have grown since the state of this disk.
+	}
 	return s.checkConfiguredPeers()
 }
 
@@ -78,6 +84,7 @@ func (s *Set) saveState() {
 	if isRepaired {
 		s.state.HasLostWrites = false
 	}
+	s.state.NewestMembership = s.newestMembership
 	s.log.SetMetadata(encodeJSON(s.state))
 	if isRepaired && s.isSavedAsDamaged {
 		s.unsyncedRepairCount++

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
+)
+
+func (c *testCell) writeArchive(name string) []byte {
+	var archive bytes.Buffer
+	require.NoError(c.t, c.nodes[name].checkpoints.WriteArchive(&archive, c.takeBackup(name)))
+	return archive.Bytes()
+}
+
+// restoreNodes stops the cell, restores archive on the named nodes, and starts every node.
+func (c *testCell) restoreNodes(archive []byte, names ...string) {
+	for _, name := range c.names {
+		c.killNode(name)
+	}
+	for _, name := range names {
+		c.machines[name].ReplaceDisk(simulated.DiskImage{})
+		_, err := RestoreBackup(c.machines[name].Start().Disk, "data", bytes.NewReader(archive))
+		require.NoError(c.t, err)
+	}
+	c.startNodes(c.names...)
+}
+
+func TestNodeLeftOutOfRestoreKeepsCellFromForming(t *testing.T) {
+	c := startCell(t, 3, useDefaults)
+	c.appendActions("n1", time.Second)
+	archive, backupVersion := c.writeArchive("n1"), c.lastVersion
+	// In the second pass, the cell that is replaced was restored from the same backup.
+	for range 2 {
+		c.appendActions("n1", time.Second)
+		c.restoreNodes(archive, "n1")
+		c.RunFor(5 * time.Second)
+		require.Equal(t, []api.Wait{{Node: "n1", Reason: "formation", Peers: []string{"n2", "n3"}}}, c.nodes["n1"].Status().Waits)
+
+		c.restoreNodes(archive, "n2", "n3")
+		c.lastVersion = backupVersion
+		c.requireChecked(backupVersion)
+	}
+}
