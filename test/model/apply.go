@@ -43,6 +43,9 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 	l.applyBody(next.Body, done)
 	l.eraseVolumes(done.erasedVolumes)
 	l.forgetUnchargedDefinitions()
+	if done.isSnapshot {
+		l.forgetUnusedNamespaces(l.measureState())
+	}
 	after := l.measureState()
 	broken := (&comparison{l, done, before, after, set[api.Rule]{}}).findBrokenRules()
 
@@ -244,8 +247,7 @@ func markDeleted[Body any](object *published[Body]) {
 	}
 }
 
-// forgetUnusedObjects forgets each deleted namespace, node and pool that no live pod or claim names.
-func (l *Ledger) forgetUnusedObjects(after *measurement) {
+func (l *Ledger) forgetUnusedNamespaces(after *measurement) {
 	for name, namespace := range l.namespaces {
 		if namespace.isDeleted && !after.isNamed[objectKey{kind: action.KindPutNamespace, name: name}] {
 			delete(l.namespaces, name)
@@ -253,6 +255,11 @@ func (l *Ledger) forgetUnusedObjects(after *measurement) {
 			maps.DeleteFunc(l.policies, func(key policyKey, _ *action.PutPolicy) bool { return key.namespace == name })
 		}
 	}
+}
+
+// forgetUnusedObjects forgets each deleted namespace, node and pool that no live pod or claim names.
+func (l *Ledger) forgetUnusedObjects(after *measurement) {
+	l.forgetUnusedNamespaces(after)
 	maps.DeleteFunc(l.nodes, func(name string, node *published[action.PutNode]) bool {
 		return node.isDeleted && !after.isNamed[objectKey{kind: action.KindPutNode, name: name}]
 	})

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 )
 
 // TestMain makes `go test` reproducible. Flags such as -rapid.seed and variables such as RAPID_SEED override the defaults.
@@ -245,6 +246,10 @@ func (s *source) drawSnapshot(t *rapid.T) *action.Snapshot {
 		if !rarelyTrue.Draw(t, "is_omitted") {
 			snapshot.Objects = append(snapshot.Objects, object)
 		}
+	}
+	if s.families != nil && rarelyTrue.Draw(t, "has_coverage_gap") {
+		uncovered := rapid.SampledFrom([]api.Rule{api.RuleDeviceConflict, api.RuleCounterOvercommit, api.RuleNetworkUnprotected}).Draw(t, "uncovered_rule")
+		snapshot.Coverage = []action.CoverageGap{{Reason: "a kind is not readable", Rules: []string{string(uncovered)}}}
 	}
 	return snapshot
 }

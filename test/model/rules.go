@@ -69,11 +69,10 @@ func (c *comparison) findBrokenRules() set[api.Rule] {
 	c.evaluateHostAccess()
 	if c.isSnapshot {
 		c.evaluateSnapshot()
-	} else {
-		c.evaluatePods()
-		c.evaluateEntries()
-		c.evaluateRejections()
 	}
+	c.evaluatePods()
+	c.evaluateEntries()
+	c.evaluateRejections()
 	return c.broken
 }
 
@@ -96,7 +95,7 @@ func (c *comparison) evaluatePods() {
 			isNew, subject := !slices.Contains(before.claims, claimID), api.Subject{Pod: id, Claim: claimID}
 			c.addIfCaused(isNew, Condition{api.RuleUnallocatedClaim, subject})
 			c.addIfCaused(isNew, Condition{api.RuleForeignClaim, subject})
-			c.broken.addIf(!isNew && isReduced[claimID], api.RuleReleaseInUse)
+			c.broken.addIf(!isNew && isReduced[claimID] && !c.isSnapshot, api.RuleReleaseInUse)
 		}
 	}
 }
@@ -221,31 +220,19 @@ func (c *comparison) evaluateNetwork() {
 	}
 }
 
-// narrowToSnapshotSubject returns the condition by which a snapshot is compared, if it is compared by state alone.
-func narrowToSnapshotSubject(current Condition) (Condition, bool) {
+// isComparedByState reports whether a snapshot violates the rule of a new condition, whatever made it begin.
+func isComparedByState(current Condition) bool {
 	switch current.Rule {
-	case api.RuleDedicatedResource:
-		current.Subject.Tenant = ""
-	case api.RuleUnknownDevice:
-		current.Subject.Pool, current.Subject.Device = "", ""
-	case api.RuleForeignClaim:
-		current.Subject.Claim = ""
-	case api.RuleDeviceConflict, api.RuleTenantAdminAccess, api.RuleUntrustedPod:
+	case api.RuleDedicatedResource, api.RuleUnknownDevice, api.RuleForeignClaim, api.RuleTenantAdminAccess, api.RuleUntrustedPod:
+		return current.Subject.Family == ""
 	default:
-		return current, false
+		return current.Rule == api.RuleDeviceConflict
 	}
-	return current, current.Rule == api.RuleDeviceConflict || current.Subject.Family == ""
 }
 
 func (c *comparison) evaluateSnapshot() {
-	wasActive := set[Condition]{}
-	for former := range c.before.conditions {
-		narrowed, _ := narrowToSnapshotSubject(former)
-		wasActive[narrowed] = true
-	}
 	for current := range c.after.conditions {
-		narrowed, isCompared := narrowToSnapshotSubject(current)
-		c.broken.addIf(isCompared && !wasActive[narrowed] && !c.hasOnlyStalePods(current), current.Rule)
+		c.broken.addIf(isComparedByState(current) && !c.before.conditions[current] && !c.hasOnlyStalePods(current), current.Rule)
 	}
 }
 

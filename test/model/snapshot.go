@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 )
 
 // definitionKinds starts with nodes, because a new one ends what its predecessor retained.
@@ -63,8 +64,10 @@ func (l *Ledger) removeUnlistedObjects(objects map[objectKey]action.Body) {
 		return objects[objectKey{kind: action.KindBind, name: id}] == nil
 	})
 	l.updateReleasedClaims()
+	hasClaims := slices.ContainsFunc(slices.Collect(maps.Keys(objects)), func(key objectKey) bool { return key.kind == action.KindAllocate })
+	keepsClaims := l.IsUncovered(api.RuleCounterOvercommit) || l.IsUncovered(api.RuleDeviceConflict) && !hasClaims
 	for id := range l.claims {
-		if objects[objectKey{kind: action.KindAllocate, name: id}] == nil {
+		if objects[objectKey{kind: action.KindAllocate, name: id}] == nil && !keepsClaims {
 			l.releaseClaim(id)
 		}
 	}

@@ -53,7 +53,7 @@ func (c *comparison) evaluateUUIDs() {
 		if held.identity == nil || c.before.identities[held.identity] {
 			continue
 		}
-		c.addIfCaused(!c.isSnapshot, Condition{api.RuleDeviceConflict, newUUIDSubject(held.identity.UUID, "")})
+		c.addIfCaused(true, Condition{api.RuleDeviceConflict, newUUIDSubject(held.identity.UUID, "")})
 		for _, amount := range held.Amounts {
 			c.addIfCaused(held.identity.Shareable && amount.Value > 0, Condition{api.RuleCounterOvercommit, newUUIDSubject(held.identity.UUID, amount.Name)})
 		}

@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // snapshotPutOrder is the order in which the objects of a snapshot are applied.
@@ -21,11 +21,14 @@ func (l *Ledger) applySnapshot(work *workspace, source *partSource, output *Outp
 		return err
 	}
 	isWidened := l.setCoverage(listed.coverage)
-	l.context.SnapshotSubjects = l.tracker.IndexSnapshotSubjects()
+	if l.context.Settings.IsLegacy() {
+		l.context.SnapshotSubjects = l.tracker.IndexSnapshotSubjects()
+	}
+	keepsClaims := l.mayOmitClaims(listed)
 	l.startBatch(work, batch.Snapshot, []*action.Action{source.header}, listed.objectCount)
 	l.trackers.BeginSnapshot()
 	l.pipeline.router.StartAction()
-	l.pipeline.router.RemoveUnlisted(listed)
+	l.pipeline.router.RemoveUnlisted(listed, keepsClaims)
 	// The new objects take the memory of the removed ones and of the index.
 	keyCount := listed.keys.count
 	listed.keys = fingerprintSet{}
@@ -33,7 +36,7 @@ func (l *Ledger) applySnapshot(work *workspace, source *partSource, output *Outp
 	l.pipeline.reclaimRecords()
 	l.pipeline.router.ReservePods(min(listed.bindCount, keyCount))
 	for _, kind := range snapshotPutOrder {
-		if !slices.ContainsFunc(listed.partKinds, func(kinds kindSet) bool { return kinds.has(kind) }) {
+		if !listed.hasKind(kind) {
 			continue
 		}
 		err := l.routeParts(source,
@@ -43,7 +46,15 @@ func (l *Ledger) applySnapshot(work *workspace, source *partSource, output *Outp
 			return err
 		}
 	}
-	l.trackers.RemoveUnlisted()
+	l.trackers.RemoveUnlisted(keepsClaims)
 	l.finishParts(isWidened, output)
 	return nil
+}
+
+// mayOmitClaims reports whether the coverage of a snapshot says that an unlisted claim can still be live. Releasing
+// such a claim would lose its frozen charges, which no later snapshot can restore.
+func (l *Ledger) mayOmitClaims(listed *snapshotIndex) bool {
+	isUncovered := func(name api.Rule) bool { return l.context.Settings.IsUncovered(rules.Find(name)) }
+	return !l.context.Settings.IsLegacy() &&
+		(isUncovered(api.RuleCounterOvercommit) || isUncovered(api.RuleDeviceConflict) && !listed.hasKind(action.KindAllocate))
 }

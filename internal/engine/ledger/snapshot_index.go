@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
@@ -61,6 +63,10 @@ func indexSnapshot(source *partSource) (*snapshotIndex, error) {
 	joiner.Flush(x.add)
 	x.addWindow()
 	return x, nil
+}
+
+func (x *snapshotIndex) hasKind(kind action.Kind) bool {
+	return slices.ContainsFunc(x.partKinds, func(kinds kindSet) bool { return kinds.has(kind) })
 }
 
 func (x *snapshotIndex) add(object action.Body) {

@@ -21,7 +21,8 @@ type Check[V View] struct {
 	IsExpected func(V) bool
 
 	InSnapshots SnapshotMode
-	// SnapshotFields, unless it is nil, lists the fields of the subject by which SnapshotIfNew compares conditions.
+	// SnapshotFields, unless it is nil, lists the fields of the subject by which SnapshotIfNew compares conditions at
+	// feature version 1. Later versions compare whole subjects.
 	SnapshotFields []string
 
 	// Describe completes the evidence, which has its Rule and Subject. It is called only for evidence that is kept.
@@ -35,9 +36,10 @@ type SnapshotMode uint8
 
 // The snapshot modes.
 const (
-	SnapshotIfNew   SnapshotMode = iota // if the condition holds after it, and did not before
+	SnapshotIfNew   SnapshotMode = iota // as SnapshotAsUsual, and also if the condition did not hold before
 	SnapshotAsUsual                     // as any other action does
 	SnapshotNever
+	SnapshotUnlessLegacy // as SnapshotAsUsual, but never at feature version 1
 )
 
 // AnyCheck is a Check of any view.

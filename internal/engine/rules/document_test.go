@@ -26,12 +26,10 @@ func describeSnapshotMode(rule *Rule) string {
 	switch mode := SnapshotMode(check.FieldByName("InSnapshots").Uint()); {
 	case rule.Kind == FindingOnly || mode == SnapshotNever:
 		return "never"
-	case mode == SnapshotAsUsual:
+	case mode == SnapshotAsUsual || mode == SnapshotUnlessLegacy:
 		return "as usual"
-	case rule.Checks[0].GetSnapshotFields() != nil:
-		return "if new for the " + strings.Join(rule.Checks[0].GetSnapshotFields(), " or ")
 	default:
-		return "if new"
+		return "as usual, or if new"
 	}
 }
 

@@ -12,7 +12,7 @@ var _ = register(Rule{
 		IsCaused: ListingView.IsNew,
 		// release-in-use reports that case.
 		IsExpected:  ListingView.IsClaimReleased,
-		InSnapshots: SnapshotNever,
+		InSnapshots: SnapshotUnlessLegacy,
 		Describe: func(l ListingView, evidence *api.Evidence) {
 			evidence.Summary = FormatObject(l.GetPod()) + " lists " + FormatObject(l.GetClaim()) + ", which is not allocated"
 		},

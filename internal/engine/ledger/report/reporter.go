@@ -167,10 +167,12 @@ func isViolated[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, b
 	switch isSnapshot := r.Purpose == batch.Snapshot; {
 	case r.Purpose != batch.Actions && !isSnapshot, check.Rule.Kind == rules.FindingOnly:
 		return false
-	case isSnapshot && check.InSnapshots == rules.SnapshotNever:
+	case isSnapshot && (check.InSnapshots == rules.SnapshotNever || check.InSnapshots == rules.SnapshotUnlessLegacy && r.Settings.IsLegacy()):
 		return false
-	case isSnapshot && check.InSnapshots == rules.SnapshotIfNew:
-		return before&check.Bit == 0 && isNewInSnapshot(r, check, view)
+	case isSnapshot && check.InSnapshots == rules.SnapshotIfNew && before&check.Bit == 0 && isNewInSnapshot(r, check, view):
+		return true
+	case isSnapshot && check.InSnapshots == rules.SnapshotIfNew && r.Settings.IsLegacy():
+		return false
 	case check.Occurs != nil:
 		return check.Occurs(view)
 	case check.IsCaused != nil:
@@ -184,7 +186,7 @@ func isNewInSnapshot[V rules.View](r *Reporter, check *rules.BoundCheck[V], view
 	if check.Holds == nil || !check.Holds(view) || check.IsExpected != nil && check.IsExpected(view) {
 		return false
 	}
-	if check.SnapshotFields == nil {
+	if check.SnapshotFields == nil || !r.Settings.IsLegacy() {
 		return true
 	}
 	_, wasActive := r.SnapshotSubjects[rules.NewConditionID(check.Rule, rules.SelectFields(view.GetSubject(), check.SnapshotFields))]

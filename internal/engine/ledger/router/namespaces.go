@@ -207,21 +207,28 @@ func (r *Router) finishNamespaces() {
 	}
 	r.evaluatePolicies()
 	store.Empty(&r.work.adoptingTenants)
-	hasForgotten := false
 	for index := range changes {
 		changed := r.directory.namespaces.Get(changes[index].index)
 		r.evaluateNamespace(&changes[index])
 		_, unstatedCount := changed.countUnprotectedPods()
 		changed.isReported = unstatedCount > 0 || changed.isReported && changed.allPodsCount == 0
-		if changed.isDeleted && changed.countObjects() == 0 {
-			r.forgetNamespace(&changes[index])
-			hasForgotten = true
-		}
 	}
-	if hasForgotten {
+	if r.forgetEmptyNamespaces() {
 		r.evaluatePolicies()
 	}
 	r.resetNamespaceChanges()
+}
+
+// forgetEmptyNamespaces forgets the touched namespaces that are deleted and that no live object names.
+func (r *Router) forgetEmptyNamespaces() (hasForgotten bool) {
+	for index := range r.work.namespaceChanges {
+		change := &r.work.namespaceChanges[index]
+		if changed := r.directory.namespaces.Get(change.index); changed.isDeleted && changed.countObjects() == 0 {
+			r.forgetNamespace(change)
+			hasForgotten = true
+		}
+	}
+	return hasForgotten
 }
 
 func (r *Router) resetNamespaceChanges() {
@@ -255,7 +262,9 @@ func (r *Router) evaluateNamespace(change *namespaceChange) {
 func (r *Router) forgetNamespace(change *namespaceChange) {
 	target := r.directory.namespaces.Get(change.index)
 	for _, policyIndex := range target.policies.All() {
-		r.markPolicyDeleted(*policyIndex)
+		if !r.policies.Get(*policyIndex).isDeleted {
+			r.markPolicyDeleted(*policyIndex)
+		}
 	}
 	if target.mask != 0 {
 		report.Remove[rules.NamespaceView](&r.work.Reporter, namespaceChecks, &namespaceView{r, target, change}, target.mask)

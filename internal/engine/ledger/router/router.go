@@ -302,7 +302,11 @@ func (r *Router) finishAction() {
 		r.evaluateListings()
 	}
 	if len(work.namespaceChanges) > 0 || len(work.touchedPolicies) > 0 {
-		r.trackers.FinishAction(&work.Reporter) // before a namespace is forgotten
+		if r.context.Purpose == batch.Snapshot && !r.context.Settings.IsLegacy() {
+			// An unlisted namespace need not have existed together with any object that the snapshot adds.
+			r.forgetEmptyNamespaces()
+		}
+		r.trackers.FinishAction(&work.Reporter) // before any other action forgets a namespace
 		r.finishNamespaces()
 	}
 	r.trackers.FinishAction(&work.Reporter)

@@ -63,8 +63,12 @@ func (r *Router) removeObjects(kind ObjectKind, handles []store.Handle) {
 }
 
 // RemoveUnlisted removes or deletes everything that the current snapshot does not list. It precedes the snapshot's puts.
-func (r *Router) RemoveUnlisted(listed SnapshotKeys) {
+// If keepsClaims is set, it releases no claim.
+func (r *Router) RemoveUnlisted(listed SnapshotKeys, keepsClaims bool) {
 	for kind := range objectKindCount {
+		if kind == Claim && keepsClaims {
+			continue
+		}
 		// Releasing a claim that a pod lists adds a record, so the arena is scanned first.
 		for segment := range slices.Chunk(r.listUnlistedObjects(kind, listed), flushInterval) {
 			for window := range slices.Chunk(segment, batch.WindowSize) {

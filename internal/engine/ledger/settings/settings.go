@@ -13,6 +13,9 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
+// legacyFeatureVersion is that of release 0.1.0.
+const legacyFeatureVersion = 1
+
 // Settings does not change during a batch.
 type Settings struct {
 	Limits
@@ -25,6 +28,7 @@ type Settings struct {
 	measures []config.FleetMeasure
 	// expiries holds the sorted times at which the exceptions expire.
 	expiries []time.Time
+	isLegacy bool
 }
 
 type ruleSettings struct {
@@ -39,7 +43,7 @@ type ruleSettings struct {
 // It adds the own rules that are not off to registry.
 func New(cluster string, evaluation *config.Evaluation, featureVersion int, registry *rules.Registry) *Settings {
 	clusterName, _ := action.SplitEpoch(cluster)
-	s := &Settings{Limits: newLimits(clusterName, evaluation), registry: registry}
+	s := &Settings{Limits: newLimits(clusterName, evaluation), registry: registry, isLegacy: featureVersion == legacyFeatureVersion}
 	isOff := func(name api.Rule) bool { return evaluation.GetMode(clusterName, name) == config.ModeOff }
 	for _, own := range evaluation.OwnRules {
 		if !isOff(own.Name) && (featureVersion == 0 || featureVersion >= rules.OwnFeatureVersion) {
@@ -108,9 +112,15 @@ func (s *Settings) IsFuture(rule *rules.Rule) bool { return s.rules[rule.GetInde
 // IsOff reports whether the configuration or the feature version switches rule off.
 func (s *Settings) IsOff(rule *rules.Rule) bool { return s.rules[rule.GetIndex()].isOff }
 
+// IsLegacy reports whether state and verdicts must be those of release 0.1.0, as in the replay of its logs and exports.
+func (s *Settings) IsLegacy() bool { return s.isLegacy }
+
+// IsUncovered reports whether a coverage gap names rule or its parent.
+func (s *Settings) IsUncovered(rule *rules.Rule) bool { return s.rules[rule.GetIndex()].isUncovered }
+
 // IsEvaluated reports whether rule is neither off nor in a coverage gap.
 func (s *Settings) IsEvaluated(rule *rules.Rule) bool {
-	return !s.IsOff(rule) && !s.rules[rule.GetIndex()].isUncovered
+	return !s.IsOff(rule) && !s.IsUncovered(rule)
 }
 
 // MatchesException reports whether an exception that has not expired at now covers a violation.

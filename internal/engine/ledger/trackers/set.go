@@ -188,14 +188,17 @@ func (s *Set) ChangeOwner(namespace string, isAdoption bool) {
 
 // RemoveUnlisted must be called after the last object of a snapshot. The ledger itself passes the deletions of the
 // unlisted nodes and pools to Apply.
-func (s *Set) RemoveUnlisted() {
+// If keepsClaims is set, it removes no claim.
+func (s *Set) RemoveUnlisted(keepsClaims bool) {
 	s.isTouched = true
 	s.counters.RemoveUnlistedHolders()
 	for _, deletion := range s.counters.ListUnlistedCounters() {
 		s.inventory.deleteCounter(&deletion)
 	}
-	for _, claim := range s.uuids.claims.ListUnmarked() {
-		s.uuids.removeClaim(claim)
+	if !keepsClaims {
+		for _, claim := range s.uuids.claims.ListUnmarked() {
+			s.uuids.removeClaim(claim)
+		}
 	}
 	for _, key := range s.roleBindings.bindings.ListUnmarked() {
 		s.roleBindings.removeBinding(key)

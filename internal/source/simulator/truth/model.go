@@ -63,6 +63,9 @@ func (m *Model) Apply(next *action.Action) []api.Rule {
 		m.evaluateTouchedObjects()
 	}
 	m.finishAction()
+	if len(m.brokenRules) == 0 {
+		return nil
+	}
 	slices.Sort(m.brokenRules)
 	return slices.Compact(m.brokenRules)
 }
@@ -130,10 +133,7 @@ func (m *Model) finishAction() {
 		touched.finishAction()
 	}
 	for _, object := range m.unusedObjects {
-		if object.referenceCount == 0 && object.isDeleted {
-			object.isDeleted = false
-			object.forget()
-		}
+		object.forgetIfUnused()
 	}
 	m.touchedCounters = m.touchedCounters[:0]
 	m.touchedNamespaces = m.touchedNamespaces[:0]
@@ -166,6 +166,13 @@ func (l *lifecycle) publish(tenant string) bool {
 	isChanged := l.tenant != tenant
 	l.tenant, l.isKnown, l.isDeleted = tenant, true, false
 	return isChanged
+}
+
+func (l *lifecycle) forgetIfUnused() {
+	if l.referenceCount == 0 && l.isDeleted {
+		l.isDeleted = false
+		l.forget()
+	}
 }
 
 func (m *Model) markDeleted(object *lifecycle) {

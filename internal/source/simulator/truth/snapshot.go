@@ -7,25 +7,15 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 )
 
-// usualSnapshotRules are evaluated for a snapshot as they are for any other action.
-var usualSnapshotRules = []api.Rule{
-	api.RuleCounterOvercommit, api.RuleNodeOvercommit, api.RuleQuotaExceeded, api.RuleQueueExceeded,
-	api.RuleNetworkExposed, api.RuleNetworkUnprotected, api.RuleNamespaceTakeover,
-}
+// actionOnlyRules are not evaluated for a snapshot.
+var actionOnlyRules = []api.Rule{api.RuleCapacityShrunk, api.RuleCapacityInflated, api.RuleReleaseInUse}
 
 type objectKey struct {
 	kind            action.Kind
 	name, namespace string
 }
 
-// condition says that subject, a UUID or a pointer to a model object, is in the condition of rule.
-type condition struct {
-	rule    api.Rule
-	subject any
-}
-
 func (m *Model) applySnapshot(snapshot *action.Snapshot) {
-	conditionsBefore := m.listConditions()
 	for _, parent := range m.namespaces {
 		for _, existing := range parent.policies {
 			m.touchPolicy(existing)
@@ -37,18 +27,14 @@ func (m *Model) applySnapshot(snapshot *action.Snapshot) {
 	}
 	m.removeUnlistedObjects(objects)
 	m.putListedObjects(objects)
+	for _, existing := range m.namespaces {
+		existing.forgetIfUnused()
+	}
 	m.evaluateTouchedObjects()
 
-	allRules := m.brokenRules
-	m.brokenRules = nil
-	for _, rule := range usualSnapshotRules {
-		m.reportIf(slices.Contains(allRules, rule), rule)
-	}
+	m.brokenRules = slices.DeleteFunc(m.brokenRules, func(rule api.Rule) bool { return slices.Contains(actionOnlyRules, rule) })
 	for _, c := range m.touchedCounters {
 		m.reportIf(c.rule != api.RuleQuotaExceeded && c.used > c.limit && c.usedBefore <= c.limitBefore, c.rule)
-	}
-	for after := range m.listConditions() {
-		m.reportIf(!conditionsBefore[after], after.rule)
 	}
 }
 
@@ -127,34 +113,4 @@ func (m *Model) putListedObjects(objects map[objectKey]action.Body) {
 			m.bindPod("", body)
 		}
 	}
-}
-
-// listConditions returns the active conditions that are not about a counter or the network.
-func (m *Model) listConditions() map[condition]bool {
-	conditions := map[condition]bool{}
-	addIf := func(isActive bool, rule api.Rule, subject any) {
-		if isActive {
-			conditions[condition{rule, subject}] = true
-		}
-	}
-	for _, live := range m.claims {
-		for _, e := range live.entries {
-			if e.Admin {
-				addIf(live.tenant != "", api.RuleTenantAdminAccess, live)
-				continue
-			}
-			addIf(e.device == nil, api.RuleUnknownDevice, live)
-			addIf(e.device != nil && e.device.hasConflict(), api.RuleDeviceConflict, e.device)
-			addIf(len(m.uuids[e.uuid]) >= 2, api.RuleDeviceConflict, e.uuid)
-			addIf(isAnotherTenant(e.pool.tenant, live.tenant), api.RuleDedicatedResource, e.pool)
-		}
-	}
-	for _, live := range m.pods {
-		addIf(isAnotherTenant(live.node.tenant, live.tenant), api.RuleDedicatedResource, live.node)
-		for _, name := range live.claims {
-			listed := m.claims[name]
-			addIf(listed != nil && isAnotherTenant(listed.tenant, live.tenant), api.RuleForeignClaim, live)
-		}
-	}
-	return conditions
 }
