@@ -23,7 +23,8 @@ func newRecoverCommand() *cobra.Command {
 
 After a crash and a reboot a node cannot prove that its disk has every write that it confirmed,
 so it waits for the peers that may hold them. If its disk is intact, this command loses nothing.
-If the disk was replaced or rolled back, actions that only those peers hold are lost.
+If the disk was replaced or rolled back, actions that only those peers hold are lost. A node with
+an intact disk refuses the command while a peer that has answered is known to have lost writes.
 
 A node also waits when half of the disks or more have lost writes. The cell then continues from
 the logs that remain.`,

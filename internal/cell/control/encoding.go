@@ -18,7 +18,7 @@ var ErrNewerFormat = errors.New("the control log needs a newer release of Plimso
 
 // EncodeEntry returns the stored form of entry, whose names must be valid UTF-8. The log adds the checksum.
 func EncodeEntry(entry *Entry) []byte {
-	message := &controlpb.Entry{Time: entry.Time.UnixMicro(), Id: entry.ID, FeatureVersion: entry.FeatureVersion}
+	message := &controlpb.Entry{Time: entry.Time.UnixMicro(), Id: entry.ID, FeatureVersion: entry.FeatureVersion, DataLossId: entry.DataLossID}
 	for _, result := range entry.Results {
 		message.Results = append(message.Results, &controlpb.Result{
 			Name: result.Name, FromStep: result.From.Step, FromIndex: result.From.Index, FromDigest: result.From.Digest,
@@ -56,7 +56,7 @@ func DecodeEntry(data []byte) (*Entry, error) {
 	if len(message.ProtoReflect().GetUnknown()) > 0 {
 		return nil, fmt.Errorf("%w: an entry has an unknown field", ErrNewerFormat)
 	}
-	entry := &Entry{Time: time.UnixMicro(message.Time).UTC(), ID: message.Id, FeatureVersion: message.FeatureVersion}
+	entry := &Entry{Time: time.UnixMicro(message.Time).UTC(), ID: message.Id, FeatureVersion: message.FeatureVersion, DataLossID: message.DataLossId}
 	for _, result := range message.Results {
 		entry.Results = append(entry.Results, Result{
 			Name: result.Name, From: cluster.Position{Step: result.FromStep, Index: result.FromIndex, Digest: result.FromDigest},

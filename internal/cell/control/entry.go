@@ -23,6 +23,8 @@ type Entry struct {
 	FeatureVersion uint64
 	Command        *Command
 	Dispute        *Dispute
+	// DataLossID, unless it is 0, says that no published position depends on an entry which that loss has taken.
+	DataLossID uint64
 }
 
 // Result is an encoded cluster.Result with the fields that decide whether it is accepted, so that a rejected one is

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -31,8 +32,21 @@ type State struct {
 	Positions map[string]cluster.Position `json:"positions"`
 	// DisputeCount counts the accepted final disputes. Votes are comparable only if they were cast at the same count.
 	DisputeCount uint64 `json:"dispute_count,omitempty"`
+	// DataLosses is only appended to.
+	DataLosses []DataLoss `json:"data_losses,omitempty"`
 	// Time is that of the last entry.
 	Time time.Time `json:"time,omitzero"`
+}
+
+// DataLoss is the first entry with a DataLossID.
+type DataLoss struct {
+	ID   uint64    `json:"id"`
+	Time time.Time `json:"time"`
+}
+
+// HasDataLoss reports whether DataLosses has id.
+func (s *State) HasDataLoss(id uint64) bool {
+	return slices.ContainsFunc(s.DataLosses, func(loss DataLoss) bool { return loss.ID == id })
 }
 
 // NewState returns the state of an empty log.
@@ -78,6 +92,9 @@ func (s *State) Apply(entry *Entry) Effects {
 		if dispute.IsFinal() {
 			s.DisputeCount++
 		}
+	}
+	if id := entry.DataLossID; id != 0 && !s.HasDataLoss(id) {
+		s.DataLosses = append(s.DataLosses, DataLoss{ID: id, Time: entry.Time})
 	}
 	if entry.Configure != nil {
 		effects.Rejection = s.applyConfigure(entry.Configure)

@@ -87,7 +87,8 @@ func (n *Node) listGroups() []int {
 // freshness gathers the proofs of package status, and knows from them whether the node has caught up.
 type freshness struct {
 	*environment
-	clock *cellClock
+	clock          *cellClock
+	reconciliation *reconciliation
 	// isCaughtUp implies that there is a pipeline, and that the cell's time is known.
 	isCaughtUp atomic.Bool
 	// isLogIncomplete is set while the synced logs may lack entries that this node has acknowledged. The proofs do not
@@ -157,7 +158,8 @@ func (f *freshness) checkWaiter(waiting waiter) {
 // update must be called after the pipeline has made progress.
 func (f *freshness) update() {
 	wasCaughtUp := f.isCaughtUp.Load()
-	isCaughtUp := f.pipeline != nil && f.clock.isKnown() && !f.isLogIncomplete && (wasCaughtUp || !f.pipeline.GetLoad().IsLagging()) &&
+	isCaughtUp := f.pipeline != nil && f.clock.isKnown() && !f.isLogIncomplete && f.reconciliation.isFinished() &&
+		(wasCaughtUp || !f.pipeline.GetLoad().IsLagging()) &&
 		status.IsCaughtUp(wasCaughtUp, f.tracker.ListProgress(), f.Clock.Elapsed())
 	if isCaughtUp != wasCaughtUp {
 		f.isCaughtUp.Store(isCaughtUp)

@@ -81,5 +81,6 @@ func (n *Node) listWarnings(replication replica.Status) (warnings []string) {
 	warnIf(n.hasMismatched, "this node has computed a result that differed from the published result")
 	warnIf(n.admission.getRecentRefusal() != nil, "requests are being refused: %v", n.admission.getRecentRefusal())
 	warnings = append(warnings, n.clock.listWarnings()...)
+	warnings = append(warnings, n.reconciliation.listWarnings()...)
 	return warnings
 }

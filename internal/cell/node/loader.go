@@ -29,6 +29,7 @@ type loader struct {
 	*environment
 	peers           *peers
 	checkpointer    *checkpointer
+	reconciliation  *reconciliation
 	transfer        *checkpoint.Transfer
 	pipelineOptions pipeline.Options
 	onChange        func()
@@ -61,6 +62,7 @@ func (n *Node) assembleStorage() {
 	n.loader = loader{
 		environment: n.environment, peers: &n.peers, checkpointer: &n.checkpointer, probe: migrate.Probe{Log: n.log},
 		pipelineOptions: n.buildPipelineOptions(), onChange: n.handlePipelineChange, getCellTime: n.clock.getTime,
+		reconciliation: &n.reconciliation,
 		// Three cores decode as fast as the default rate copies.
 		preloader: preloader{preloadWorker: n.Loop.NewWorker("preload", max(n.options.CoreCount/2, 1))},
 		repair:    repair{checkWorker: n.Loop.NewWorker("store-check", 1)},
@@ -193,7 +195,7 @@ func (l *loader) startMigration(source *checkpoint.Checkpoint) {
 // startPipeline runs loadState on the checkpoint worker.
 func (l *loader) startPipeline(loadState func() (pipeline.Initial, error)) {
 	startedAt, options := l.Clock.Elapsed(), l.pipelineOptions
-	options.Log = l.storage.log
+	options.Log = reconciledLog{l.storage.log, l.reconciliation}
 	statePath := cmp.Or(l.getStorePath(l.storage.base, stateFileName), "the start of the logs")
 	var opened *pipeline.Pipeline
 	l.runSwitch(func() error {

@@ -29,18 +29,19 @@ type Node struct {
 	lock        io.Closer
 	exportMutex sync.Mutex
 
-	admission     admission
-	freshness     freshness
-	logged        loggedVersions
-	peers         peers
-	confirmations confirmations
-	clock         cellClock
-	disk          diskMonitor
-	commands      commands
-	leader        leaderDuties
-	loader        loader
-	checkpointer  checkpointer
-	isDraining    bool
+	admission      admission
+	freshness      freshness
+	logged         loggedVersions
+	peers          peers
+	confirmations  confirmations
+	clock          cellClock
+	disk           diskMonitor
+	commands       commands
+	leader         leaderDuties
+	loader         loader
+	checkpointer   checkpointer
+	reconciliation reconciliation
+	isDraining     bool
 	// hasRestoreMarker is set from a restore until the node has joined the new cell.
 	hasRestoreMarker bool
 	// leaderTerm is the last term of the control group in which a leader was known.
@@ -103,6 +104,7 @@ func (n *Node) openLog() (*replica.Set, error) {
 	options.Logger = n.logger
 	options.OnFailure = n.options.OnFailure
 	options.OnCheckpointNeeded = n.loader.requestDownload
+	options.IsInputHeld = n.reconciliation.isInputHeld
 	options.OnCommit = func(group int, _ uint64) {
 		if n.pipeline != nil {
 			n.pipeline.ObserveCommit(group)
@@ -134,13 +136,14 @@ func (n *Node) observeControlLeadership(leadership replica.Leadership) {
 
 func (n *Node) assembleComponents() {
 	shared := n.environment
-	n.freshness = freshness{environment: shared, clock: &n.clock}
+	n.freshness = freshness{environment: shared, clock: &n.clock, reconciliation: &n.reconciliation}
 	n.peers = peers{environment: shared, reports: map[string]receivedReport{}}
 	n.confirmations = confirmations{environment: shared, peers: &n.peers, confirmedSteps: map[string]uint64{}, requested: map[string]bool{}}
 	n.clock = cellClock{environment: shared, peers: &n.peers}
 	n.disk = diskMonitor{environment: shared, peers: &n.peers, worker: n.Loop.NewWorker("disk-usage", 1)}
 	n.commands = commands{environment: shared, freshness: &n.freshness, clock: &n.clock, outcomes: map[uint64]*pipeline.CommandOutcome{}}
 	n.leader = leaderDuties{environment: shared, peers: &n.peers, clock: &n.clock, disk: &n.disk, openProposals: map[string]bool{}}
+	n.reconciliation = reconciliation{environment: shared, clock: &n.clock}
 	n.admission.assemble(shared, &n.freshness, &n.disk, &n.clock)
 	n.assembleStorage()
 }
@@ -176,6 +179,7 @@ func (n *Node) runTick() {
 		n.removeRestoreMarker()
 		n.freshness.requestProofs()
 	}
+	n.reconciliation.runTick()
 	n.freshness.isLogIncomplete = replication.HasVoteFloor || replication.IsRecovering
 	n.freshness.update()
 	sent := n.buildReport()
@@ -200,6 +204,7 @@ func (n *Node) runTick() {
 // handlePipelineChange must be called when the pipeline has been replaced, or set to nil.
 func (n *Node) handlePipelineChange() {
 	n.checkpointer.reset()
+	n.reconciliation.reset()
 	n.freshness.isCaughtUp.Store(false)
 	n.publishHistoryState()
 	if n.pipeline != nil {

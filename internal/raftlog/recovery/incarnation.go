@@ -56,3 +56,12 @@ func (known Incarnations) Merge(received Incarnations) {
 		known[name] = max(known[name], incarnation)
 	}
 }
+
+// dataLossKey is not a valid node name. Its entry reaches every node before any message that follows the loss does.
+const dataLossKey = "#data-loss"
+
+// RecordDataLoss changes GetDataLossID, because the cell continues without entries that may have been committed.
+func (known Incarnations) RecordDataLoss(random uint32) { known.Advance(dataLossKey, random) }
+
+// GetDataLossID identifies the last RecordDataLoss of any node, or is 0.
+func (known Incarnations) GetDataLossID() uint64 { return known[dataLossKey] }

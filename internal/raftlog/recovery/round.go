@@ -89,6 +89,36 @@ func (r *Round) GetOutcome(group int) (term uint64, floor Floor) {
 	return term, floor
 }
 
+// FindReport returns the report of the node name.
+func (r *Round) FindReport(name string) (Report, bool) {
+	report, exists := r.reports[name]
+	return report, exists
+}
+
+// GetHighestLogEnd returns the floor that remains in group if the missing reports are given up.
+func (r *Round) GetHighestLogEnd(group int) (floor Floor) {
+	for _, name := range append([]string{r.name}, r.getReporters(group)...) {
+		if report, exists := r.reports[name]; exists && floor.IsBefore(report.Groups[group].LogEnd) {
+			floor = Floor{Position: report.Groups[group].LogEnd, Holder: name}
+		}
+	}
+	return floor
+}
+
+// HasUnreachedFloor reports whether a complete round shows a floor beyond every log. Its entries are gone, and were
+// committed if a rollback has gone undetected.
+func (r *Round) HasUnreachedFloor() bool {
+	for group := range r.countGroups() {
+		highest := r.GetHighestLogEnd(group)
+		for _, name := range r.getReporters(group) {
+			if report, exists := r.reports[name]; exists && highest.IsBefore(report.Groups[group].Floor.Position) {
+				return r.IsComplete()
+			}
+		}
+	}
+	return false
+}
+
 // FindMajorityLoss returns the sorted names of the nodes that have lost writes, if a complete round shows that they
 // may have held every copy of a committed entry. Otherwise it returns nil.
 func (r *Round) FindMajorityLoss() []string {

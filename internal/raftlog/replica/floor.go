@@ -29,16 +29,22 @@ func (s *Set) evaluateFloorCheck() {
 		return
 	}
 	for _, g := range s.groups {
-		floor := s.state.Floors[g.id]
-		if _, lowered := s.round.GetOutcome(g.id); lowered.IsBefore(floor.Position) {
-			s.logger.Warn("lowered a vote floor that no log reaches; its entries were uncommitted unless a majority of the disks lost writes",
-				"group", g.id, "holder", floor.Holder, "from", floor.Position, "to", lowered.Position)
-			s.state.Floors[g.id] = lowered
-			s.saveState()
-			g.clearReachedFloor()
-		}
+		g.lowerFloor(s.round.GetHighestLogEnd(g.id))
 	}
 	s.endRound()
+}
+
+// lowerFloor replaces a floor above lowered.
+func (g *group) lowerFloor(lowered recovery.Floor) {
+	s := g.set
+	if floor := s.state.Floors[g.id]; lowered.IsBefore(floor.Position) {
+		s.logger.Warn("lowered a vote floor that no log reaches; its entries were uncommitted unless a majority of the disks lost writes",
+			"group", g.id, "holder", floor.Holder, "from", floor.Position, "to", lowered.Position)
+		s.state.Floors[g.id] = lowered
+		s.recordDataLoss()
+		s.saveState()
+		g.clearReachedFloor()
+	}
 }
 
 func (g *group) isBlockedByFloor() bool {

@@ -42,7 +42,7 @@ var mutants = []struct{ name, file, original, replacement string }{
 	{"incarnation is sent before it is synced", "peer.go", " && s.unsyncedIncarnationCount == 0", ""},
 	{"round survives a fence", "recovery.go", "case s.round != nil:", "case false:"},
 	{"round accepts earlier answers", "round.go", "case received.RoundID != s.roundID:", "case false:"},
-	{"override keeps a running holder", "wait.go", "if name != s.options.Name {", "if !s.isReachable(name) {"},
+	{"override keeps a running holder", "forced_recovery.go", "if name != s.options.Name {", "if !s.isReachable(name) {"},
 	{"record keeps the proof", "shutdown.go", "err := s.proof.revoke();", "err := error(nil);"},
 	{"record without witnesses", "shutdown.go", "s.startRound()\n", "s.state.IsRecovered, s.state.ShutdownRecord = false, s.shutdown.record\ns.saveState()\n"},
 	{"probes are answered during a shutdown", "round.go", "p.isAnswerPending || s.hasLeftRaft()", "p.isAnswerPending"},

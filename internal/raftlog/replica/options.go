@@ -69,6 +69,9 @@ type Options struct {
 	// Logger defaults to a logger that discards.
 	Logger *slog.Logger
 
+	// IsInputHeld, unless it is nil, holds back the proposals to the action logs that this node leads while it is true.
+	IsInputHeld func() bool
+
 	// OnCommit reports that GetCommitIndex(group) has risen to index. Required.
 	OnCommit func(group int, index uint64)
 	// OnLeaderChange reports that GetLeadership(group) has changed. Required.

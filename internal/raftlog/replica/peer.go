@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/to-harbor/plimsoll/internal/base/platform"
+	"github.com/to-harbor/plimsoll/internal/raftlog/recovery"
 )
 
 // maxEnvelopeBytes is the size from which an envelope takes no further item.
@@ -44,6 +45,9 @@ type peer struct {
 	// wait came with the peer's last probe, at probedAtTick.
 	wait         *Wait
 	probedAtTick int64
+	// report came with the peer's last answer, at reportedAtTick.
+	report         recovery.Report
+	reportedAtTick int64
 }
 
 // getRaftID derives the Raft ID from the name, avoiding the IDs that the library reserves.

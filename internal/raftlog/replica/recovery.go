@@ -46,6 +46,10 @@ func (s *Set) evaluateRecoveryRound() {
 	case s.hasUnacceptedLoss():
 		s.waitAfterMajorityLoss()
 	default:
+		// This node's vote may elect a leader before the floor's owner has lowered it.
+		if round.HasUnreachedFloor() {
+			s.recordDataLoss()
+		}
 		s.adoptRoundOutcome()
 		s.finishRecovery()
 	}

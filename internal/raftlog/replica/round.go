@@ -74,6 +74,9 @@ func (s *Set) handleAnswer(name string, sender header, received answer) {
 		s.joinCell(received.Cell, sender.Incarnations)
 	case len(received.Report.Groups) != len(s.groups): // The peer has no cell yet.
 	case s.round != nil:
+		if p := s.getPeer(name); p != nil {
+			p.report, p.reportedAtTick = received.Report, s.tickCount
+		}
 		s.round.AddReport(name, received.Report)
 		s.evaluateRound()
 	}

@@ -58,6 +58,13 @@ func (s *Set) ProposeAsLeader(group int, data []byte) (uint64, error) {
 	return g.service.lastIndex, nil
 }
 
+// PadLog appends empty entries to group through index, if this node leads it.
+func (s *Set) PadLog(group int, index uint64) {
+	for g := s.groups[group]; g.canAppend() && g.service.lastIndex < index; {
+		g.appendEntries(&raftpb.Entry{})
+	}
+}
+
 // SetStalled holds back or releases the requests of group while this node leads it, for fault tests.
 func (s *Set) SetStalled(group int, isStalled bool) {
 	if g := s.groups[group]; g.isStalled != isStalled {
@@ -112,14 +119,15 @@ func (g *group) serveRequests() {
 	}
 	service.inbox = slices.DeleteFunc(service.inbox, g.serveMembershipRequest)
 	var entries []*raftpb.Entry
-	readCount, isLogFull := len(service.reads), g.set.isLogFull()
+	readCount := len(service.reads)
+	isHeld := g.set.isLogFull() || g.id != ControlGroup && g.set.options.IsInputHeld != nil && g.set.options.IsInputHeld()
 	service.inbox = slices.DeleteFunc(service.inbox, func(r acceptedRequest) bool {
 		switch {
 		case r.kind == requestReadIndex:
 			r.awaited = service.readRound + 1
 			r.minIndex = service.sharedIndex
 			service.reads = append(service.reads, r)
-		case r.kind == requestProposal && !isLogFull:
+		case r.kind == requestProposal && !isHeld:
 			entries = append(entries, &raftpb.Entry{Data: r.data})
 			r.awaited = service.lastIndex + uint64(len(entries))
 			service.proposals = append(service.proposals, r)

@@ -29,8 +29,6 @@ type nodeState struct {
 	ShutdownRecord *recovery.ShutdownRecord `json:"shutdown_record,omitempty"`
 	// NewestMembership is Set.newestMembership. The log of a node that is catching up may name no present member.
 	NewestMembership Membership `json:"newest_membership,omitzero"`
-	// ForcedRecoveryID is drawn at each forced recovery.
-	ForcedRecoveryID uint64 `json:"forced_recovery_id,omitempty"`
 }
 
 // loadState builds the groups from the log, and decides whether the disk is proven to be current.

@@ -6,8 +6,8 @@ import "slices"
 type Status struct {
 	// CellID is 0 until the cell has formed.
 	CellID uint64
-	// DataLossID identifies the last recovery that was forced on this node, or else the restore that formed the cell.
-	// It is 0 if there was neither.
+	// DataLossID identifies the last recovery that was forced or gave up a vote floor, on any node, or else the restore that
+	// formed the cell. It is 0 if there was neither. It changes before any later entry reaches this node.
 	DataLossID uint64
 	// IsRecovering is set until the cell has formed and this node may vote and acknowledge.
 	IsRecovering bool
@@ -49,7 +49,7 @@ func (s *Set) GetStatus() Status {
 	members := slices.Clone(control.getMembership().Members)
 	status := Status{
 		CellID:                s.getCellID(),
-		DataLossID:            s.getDataLossID(),
+		DataLossID:            s.GetDataLossID(),
 		IsRecovering:          !s.isActive(),
 		HasVoteFloor:          len(s.state.Floors) > 0 || s.unsyncedRepairCount > 0,
 		Waits:                 s.listLastingWaits(),
@@ -78,9 +78,11 @@ func (s *Set) GetStatus() Status {
 	return status
 }
 
-func (s *Set) getDataLossID() uint64 {
-	if s.state.ForcedRecoveryID == 0 && s.state.Cell != nil && s.state.Cell.IsRestored {
+// GetDataLossID returns Status.DataLossID.
+func (s *Set) GetDataLossID() uint64 {
+	id := s.state.Incarnations.GetDataLossID()
+	if id == 0 && s.state.Cell != nil && s.state.Cell.IsRestored {
 		return s.state.Cell.ID
 	}
-	return s.state.ForcedRecoveryID
+	return id
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -80,12 +79,21 @@ func (s *Set) findAwaitedPeers() (WaitReason, []string) {
 			continue
 		}
 		// Any absent voter may have a log that reaches the floor. If none is absent, the holder cannot be elected.
-		if absent := slices.DeleteFunc(slices.Clone(g.voters), s.isReachable); len(absent) > 0 {
+		absent := slices.DeleteFunc(s.newestMembership.getVoters(), func(name string) bool {
+			return name == s.options.Name || s.state.Incarnations.IsRevoked(name) || s.hasRecentReport(name)
+		})
+		if len(absent) > 0 {
 			return WaitForFloor, absent
 		}
 		return WaitForFloor, []string{s.state.Floors[g.id].Holder}
 	}
 	return "", nil
+}
+
+// hasRecentReport is false for a peer whose disk is full or hung, although it may still send heartbeats.
+func (s *Set) hasRecentReport(name string) bool {
+	p := s.getPeer(name)
+	return p != nil && p.report.Groups != nil && s.tickCount-p.reportedAtTick < s.countTicks(lastingWaitDelay)
 }
 
 // getLastingWait returns this node's wait once it has lasted longer than an ordinary start, and otherwise nil.
@@ -124,63 +132,4 @@ func (s *Set) tickWait() {
 	if s.waitingTicks%s.countTicks(waitingLogInterval) == s.convertToTicks(lastingWaitDelay) {
 		s.logger.Warn("this node cannot take part in the cell", "reason", wait.Reason, "cause", wait.Describe())
 	}
-}
-
-// ForceRecovery ends this node's wait. Entries that only the awaited peers hold, or held, are lost.
-func (s *Set) ForceRecovery() error {
-	wait := s.getWait()
-	switch {
-	case wait == nil:
-		return errors.New("this node is not waiting for any peer")
-	case wait.Reason == WaitForFormation:
-		return fmt.Errorf("this node has no log and has found no cell; a new cell needs the peers %q", wait.Peers)
-	case wait.Reason == WaitAfterMajorityLoss:
-		s.acceptMajorityLoss()
-		return nil
-	case wait.Reason == WaitForReports && !s.round.HasMajority(),
-		wait.Reason == WaitForFloor && !s.groups[ControlGroup].isQuorumConnected():
-		return fmt.Errorf("without the peers %q this node reaches no majority; start them or restore a backup", wait.Peers)
-	}
-	s.logger.Warn("recovery was forced; entries that only the awaited peers hold are lost", "peers", wait.Peers)
-	s.state.ForcedRecoveryID = s.environment.Random.Uint64() | 1
-	s.stepDownEverywhere()
-	// Their logs can contradict the cell's from now on, so they are refused until their data directories are emptied.
-	for _, name := range wait.Peers {
-		if name != s.options.Name {
-			s.state.Incarnations.Revoke(name)
-		}
-	}
-	if wait.Reason == WaitForReports {
-		if s.state.ShutdownRecord != nil { // A record has ended its incarnation.
-			s.state.ShutdownRecord = nil
-			s.state.Incarnations.Advance(s.options.Name, s.environment.Random.Uint32())
-		}
-		s.adoptRoundOutcome()
-		s.finishRecovery()
-		return nil
-	}
-	clear(s.state.Floors)
-	s.saveState()
-	return nil
-}
-
-// acceptMajorityLoss lets the next complete round take its floors from the logs that remain. It revokes no peer,
-// because none has an entry beyond those.
-func (s *Set) acceptMajorityLoss() {
-	s.logger.Warn("recovery was forced; entries that only the damaged nodes held are lost", "nodes", s.damagedNodes)
-	s.state.ForcedRecoveryID = s.environment.Random.Uint64() | 1
-	s.acceptedDamagedNodes = s.damagedNodes
-	s.damagedNodes = nil
-	s.state.HasLostWrites = false
-	s.saveState()
-}
-
-// hasUnacceptedLoss reports whether the round shows a majority's loss with a node that ForceRecovery did not name.
-func (s *Set) hasUnacceptedLoss() bool {
-	return slices.ContainsFunc(s.round.FindMajorityLoss(), func(name string) bool { return !slices.Contains(s.acceptedDamagedNodes, name) })
-}
-
-func newRevocationError(name string) error {
-	return fmt.Errorf("recovery was forced without node %q, whose log may now contradict the cell's; "+
-		"empty its data directory and start it again", name)
 }

@@ -19,6 +19,11 @@ type NetworkConditions struct {
 	ReorderDelay time.Duration
 	// EntryQueueDelay is a further delay on platform.LaneEntries, as behind a backlog.
 	EntryQueueDelay time.Duration
+	// IsDropped, unless it is nil, selects further messages to lose.
+	IsDropped func(from, to string, lane platform.Lane, byteCount int) bool
+	// The messages from and to SlowMachine have a further delay of SlowMachineDelay.
+	SlowMachine      string
+	SlowMachineDelay time.Duration
 }
 
 // ReliableNetwork resembles a healthy data centre network.
@@ -98,7 +103,13 @@ func (e *endpoint) transmit(peer string, lane platform.Lane, message []byte) {
 	if l.blockCount > 0 || l.random.Float64() < conditions.LossRate {
 		return
 	}
+	if conditions.IsDropped != nil && conditions.IsDropped(e.process.machine.name, peer, lane, len(message)) {
+		return
+	}
 	delay := DrawDuration(l.random, conditions.MinDelay, conditions.MaxDelay)
+	if conditions.SlowMachine == peer || conditions.SlowMachine == e.process.machine.name {
+		delay += conditions.SlowMachineDelay
+	}
 	if lane == platform.LaneEntries {
 		delay += conditions.EntryQueueDelay
 	}

@@ -33,6 +33,7 @@ type Entry struct {
 	FeatureVersion uint64     `protobuf:"varint,5,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	Command        *Command   `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
 	Dispute        *Dispute   `protobuf:"bytes,7,opt,name=dispute,proto3" json:"dispute,omitempty"`
+	DataLossId     uint64     `protobuf:"fixed64,8,opt,name=data_loss_id,json=dataLossId,proto3" json:"data_loss_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -114,6 +115,13 @@ func (x *Entry) GetDispute() *Dispute {
 		return x.Dispute
 	}
 	return nil
+}
+
+func (x *Entry) GetDataLossId() uint64 {
+	if x != nil {
+		return x.DataLossId
+	}
+	return 0
 }
 
 type Position struct {
@@ -524,7 +532,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\x10plimsoll.control\"\xad\x02\n" +
+	"\rcontrol.proto\x12\x10plimsoll.control\"\xcf\x02\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x122\n" +
@@ -532,7 +540,9 @@ const file_control_proto_rawDesc = "" +
 	"\tconfigure\x18\x04 \x01(\v2\x1b.plimsoll.control.ConfigureR\tconfigure\x12'\n" +
 	"\x0ffeature_version\x18\x05 \x01(\x04R\x0efeatureVersion\x123\n" +
 	"\acommand\x18\x06 \x01(\v2\x19.plimsoll.control.CommandR\acommand\x123\n" +
-	"\adispute\x18\a \x01(\v2\x19.plimsoll.control.DisputeR\adispute\"L\n" +
+	"\adispute\x18\a \x01(\v2\x19.plimsoll.control.DisputeR\adispute\x12 \n" +
+	"\fdata_loss_id\x18\b \x01(\x06R\n" +
+	"dataLossId\"L\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
