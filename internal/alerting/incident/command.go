@@ -21,7 +21,7 @@ type Proposer interface {
 	Propose(ctx context.Context, machineName string, payload []byte) error
 }
 
-// command has one field set. The log can hold it more than once, and after it has become obsolete.
+// command has at most one field set. The log can hold it more than once, and after it has become obsolete.
 type command struct {
 	Review    *Review          `json:"review,omitempty"`
 	Progress  *ProgressReport  `json:"progress,omitempty"`
@@ -33,6 +33,9 @@ type command struct {
 	Audit     *AuditUpdate     `json:"audit,omitempty"`
 	Limits    *LimitUpdate     `json:"limits,omitempty"`
 }
+
+// NewEmptyCommand returns a command without effect, whose commit shows that the control log can be written.
+func NewEmptyCommand() []byte { return encodeJSON(command{}) }
 
 // ApplyCommand applies a committed command, or returns why it has no effect.
 func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {

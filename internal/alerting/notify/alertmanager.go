@@ -77,7 +77,7 @@ func (a *alertmanager) sendRefresh(done func(error)) {
 	now := a.Cell.GetCellTime()
 	watchdog := postableAlert{
 		Labels:      labels.Merge(a.endpoint.Alertmanager.Labels, labels.Set{"alertname": "PlimsollWatchdog", "severity": "none"}),
-		Annotations: map[string]string{"summary": "Fires for as long as the cell has quorum and can deliver. Route it to a dead-man's switch."},
+		Annotations: map[string]string{"summary": "Fires for as long as the cell can commit and deliver. Route it to a dead-man's switch."},
 		StartsAt:    now, EndsAt: now.Add(watchdogLifetime),
 	}
 	events := a.Tracker.ListNewestEvents(&a.endpoint, now.Add(-resolutionRepeatPeriod))
@@ -92,7 +92,7 @@ func (a *alertmanager) sendRefresh(done func(error)) {
 
 func (a *alertmanager) sendOutage(reported outage, done func(error)) {
 	now := a.Cell.GetCellTime()
-	summary := "Node " + a.NodeName + " has no quorum. Unless other nodes have it, no cluster is checked."
+	summary := "Node " + a.NodeName + " has no quorum that can commit. Unless other nodes have one, no cluster is checked."
 	for _, wait := range reported.waits {
 		summary += fmt.Sprintf(" Node %s waits for %s (%s).", wait.Node, strings.Join(wait.Peers, ", "), wait.Reason)
 	}

@@ -33,8 +33,10 @@ type fixture struct {
 	leader      int
 	isBehind    bool
 	hasNoQuorum bool
-	waits       []api.Wait
-	alerts      []api.Alert
+	// cannotCommit makes every proposal time out, while reads still prove a quorum.
+	cannotCommit bool
+	waits        []api.Wait
+	alerts       []api.Alert
 	// expiredSeq is the last alert that retention has removed.
 	expiredSeq uint64
 	version    int64
@@ -110,6 +112,10 @@ func (f *fixture) ControlProofAge() time.Duration {
 func (f *fixture) HasControlQuorum() bool { return !f.hasNoQuorum }
 
 func (f *fixture) ProposeAsync(_ string, payload []byte, done func(error)) {
+	if f.cannotCommit {
+		f.world.Schedule(3*time.Second, func() { done(errors.New("timeout")) })
+		return
+	}
 	f.world.Schedule(commitDelay, func() {
 		for _, node := range f.nodes {
 			require.NoError(f.t, node.tracker.ApplyCommand(payload, f.GetCellTime()))

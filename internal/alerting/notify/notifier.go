@@ -69,6 +69,7 @@ type Notifier struct {
 	settings *config.Config
 	senders  []*sender
 	removers []*remover
+	probe    commitProbe
 	// outageStart is the cell time, and outageElapsed the monotonic time, at which the node was first seen without
 	// quorum. The first is zero while it has quorum.
 	outageStart   time.Time

@@ -10,7 +10,7 @@ import (
 // refreshInterval is the period of the watchdog, and of everything that Alertmanager could have forgotten.
 const refreshInterval = 30 * time.Second
 
-// outage is a period in which this node has no quorum. It cannot be committed, so each node reports its own.
+// outage is a period in which this node has no quorum, or leads and cannot commit. It cannot be committed, so each node reports its own.
 type outage struct {
 	// start is zero for an outage that an earlier process may have reported.
 	start time.Time
@@ -30,7 +30,7 @@ type periodicSender struct {
 
 func (n *Notifier) updateOutage() {
 	switch {
-	case n.hasQuorum() || n.isBehindLeader():
+	case !n.cannotCommit() && n.hasQuorum() || n.isBehindLeader():
 		n.outageStart = time.Time{}
 	case n.outageStart.IsZero():
 		n.outageStart = n.Cell.GetCellTime().UTC()
@@ -71,7 +71,7 @@ func (s *sender) sendPeriodicRequests() {
 	case current != nil && now >= periodic.outageTimer.dueTime:
 		periodic.unendedOutage = current
 		s.protocol.sendOutage(*current, s.beginPeriodicRequest(&periodic.outageTimer, refreshInterval))
-	case s.isDelivering() && now >= periodic.refreshTimer.dueTime:
+	case s.isDelivering() && now >= periodic.refreshTimer.dueTime && s.confirmCommit():
 		s.protocol.sendRefresh(s.beginPeriodicRequest(&periodic.refreshTimer, refreshInterval))
 	case isEndDue:
 		finish := s.beginPeriodicRequest(&periodic.outageTimer, 0)

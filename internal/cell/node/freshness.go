@@ -95,6 +95,7 @@ type freshness struct {
 	// show that of a group without a leader, or of entries that wait for the disk.
 	isLogIncomplete bool
 	waiters         []waiter
+	stalls          commitStalls
 }
 
 type waiter struct {
@@ -105,9 +106,9 @@ type waiter struct {
 
 func (f *freshness) requestProofs() {
 	requestedAt := f.Clock.Elapsed()
-	for group := range f.countGroups() {
+	for group, local := range f.log.GetStatus().Groups {
 		f.log.ReadIndex(group, func(index uint64, err error) {
-			if err == nil {
+			if err == nil && !f.stalls.recordIndexes(group, index, local.LastIndex, requestedAt) {
 				f.tracker.AddProof(group, requestedAt, index)
 				f.update()
 			}
