@@ -20,6 +20,9 @@ import (
 
 const (
 	requestTimeout = 15 * time.Second
+	// An HTTP/2 connection that is silent for pingTimeout gets a ping, and is closed after as long again. The timeout of a
+	// request resets only its stream.
+	pingTimeout = 7 * time.Second
 	// maxReplyBytes bounds the reply to a POST, which is discarded, and maxListBytes that to a GET.
 	maxReplyBytes = 64 << 10
 	maxListBytes  = 64 << 20
@@ -59,8 +62,11 @@ type HTTPTransport struct {
 // NewHTTPTransport returns a transport that finds the secrets which receivers name in secretsDirectory.
 func NewHTTPTransport(secretsDirectory string) *HTTPTransport {
 	return &HTTPTransport{secretsDirectory, &http.Client{
-		Timeout:   requestTimeout,
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: webhookConcurrency, IdleConnTimeout: time.Minute},
+		Timeout: requestTimeout,
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: webhookConcurrency, IdleConnTimeout: time.Minute,
+			HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+		},
 		// A redirect would turn a POST into a GET that counts as delivered.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
@@ -72,6 +78,10 @@ func (t *HTTPTransport) Send(request Request, done func(Reply)) {
 		reply, err := t.exchange(&request)
 		if urlErr, hasURL := errors.AsType[*url.Error](err); hasURL {
 			err = urlErr.Err
+			// Whatever dropped one HTTP/1 connection has probably dropped the idle ones, each of which would cost a timeout.
+			if urlErr.Timeout() {
+				t.client.CloseIdleConnections()
+			}
 		}
 		reply.Err = err
 		done(reply)
