@@ -18,8 +18,16 @@ type reviewer struct {
 	clock   platform.Clock
 	// unreadyElapsed is the monotonic time at which the node was last not ready, and may not have known the cell's time.
 	unreadyElapsed time.Duration
-	// uncheckedSince holds monotonic times. It is kept on followers too, so that an election does not restart the delay.
-	uncheckedSince map[string]time.Duration
+	// uncheckedTimers is kept on followers too, so that an election does not restart the delay.
+	uncheckedTimers map[string]uncheckedTimer
+}
+
+// uncheckedTimer holds monotonic times. An outage is a period in which the status describes this node rather than the cluster.
+type uncheckedTimer struct {
+	startTime time.Duration
+	// outageStart and outageEnd bound the newest outage. It does not count, because every cluster is behind after one.
+	outageStart, outageEnd time.Duration
+	isInOutage             bool
 }
 
 // runTick does not wait for an earlier proposal, which a change of leader can lose: at most one of them applies.
@@ -56,23 +64,30 @@ func (r *reviewer) reportDataLoss(status *api.Status) {
 	}
 }
 
-// recordUnchecked leaves out the reasons that describe this node rather than a cluster.
+// recordUnchecked starts no timer during an outage, and ends none.
 func (r *reviewer) recordUnchecked(status *api.Status) {
-	previous := r.uncheckedSince
-	r.uncheckedSince = map[string]time.Duration{}
+	previous, now := r.uncheckedTimers, r.clock.Elapsed()
+	r.uncheckedTimers = map[string]uncheckedTimer{}
 	for _, cluster := range status.Clusters {
-		if !cluster.IsUnchecked() || cluster.Reason == api.ReasonNoQuorum || cluster.Reason == api.ReasonCatchingUp {
+		timer, isRunning := previous[cluster.Cluster]
+		isInOutage := cluster.Reason == api.ReasonNoQuorum || cluster.Reason == api.ReasonCatchingUp
+		switch {
+		case !cluster.IsUnchecked() || isInOutage && !isRunning:
 			continue
+		case !isRunning:
+			timer.startTime = now
+		case timer.isInOutage:
+			timer.outageEnd = now
+		case isInOutage:
+			timer.outageStart = now
 		}
-		since, wasUnchecked := previous[cluster.Cluster]
-		if !wasUnchecked {
-			since = r.clock.Elapsed()
-		}
-		r.uncheckedSince[cluster.Cluster] = since
+		timer.isInOutage = isInOutage
+		r.uncheckedTimers[cluster.Cluster] = timer
 	}
 }
 
 func (r *reviewer) hasTimedOut(cluster string) bool {
-	since, isUnchecked := r.uncheckedSince[cluster]
-	return isUnchecked && r.clock.Elapsed()-since >= r.cell.Config().Incidents.GetUncheckedAfter()
+	timer, isRunning := r.uncheckedTimers[cluster]
+	duration := r.clock.Elapsed() - timer.startTime - (timer.outageEnd - timer.outageStart)
+	return isRunning && !timer.isInOutage && duration >= r.cell.Config().Incidents.GetUncheckedAfter()
 }

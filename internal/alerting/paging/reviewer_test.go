@@ -1,0 +1,54 @@
+package paging
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+type defaultConfigNode struct{ Node }
+
+func (defaultConfigNode) Config() *config.Config { return &config.Config{} }
+
+// newStatusRecorder returns a function that gives a cluster reason for duration, and reports whether it has timed out then.
+func newStatusRecorder() func(reason api.Reason, duration time.Duration) bool {
+	world := simulated.NewWorld(1)
+	r := &reviewer{cell: cell{Node: defaultConfigNode{}}, clock: world.AddMachine("n0").Start().Clock}
+	return func(reason api.Reason, duration time.Duration) bool {
+		status := api.Status{Clusters: []api.ClusterStatus{{Cluster: "c", State: api.StateUnchecked, Reason: reason}}}
+		if reason == "" {
+			status.Clusters[0].State = api.StateCurrent
+		}
+		for range duration / reviewInterval {
+			r.recordUnchecked(&status)
+			world.RunFor(reviewInterval)
+		}
+		return r.hasTimedOut("c")
+	}
+}
+
+func TestLossOfQuorumDoesNotRestartUncheckedTimer(t *testing.T) {
+	recordStatus := newStatusRecorder()
+	require.False(t, recordStatus(api.ReasonGap, 38*time.Second))
+	require.False(t, recordStatus(api.ReasonNoQuorum, 2*time.Second))
+	require.True(t, recordStatus(api.ReasonGap, 23*time.Second))
+
+	require.False(t, recordStatus("", time.Second))
+	for range 3 {
+		recordStatus(api.ReasonGap, time.Second)
+		require.False(t, recordStatus(api.ReasonNoQuorum, 50*time.Second))
+	}
+	require.True(t, recordStatus(api.ReasonGap, time.Second), "no single outage is long enough to page")
+}
+
+func TestBacklogAfterOneOutageDoesNotPage(t *testing.T) {
+	recordStatus := newStatusRecorder()
+	require.False(t, recordStatus(api.ReasonBehind, time.Second))
+	require.False(t, recordStatus(api.ReasonNoQuorum, time.Hour))
+	require.False(t, recordStatus(api.ReasonBehind, 30*time.Second))
+}
