@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
 	utilruntime "k8s.io/apimachinery/pkg/util/runtime"
@@ -39,7 +41,21 @@ func decodeObject(kind *commit.Kind, entry *mvccpb.KeyValue) (commit.Object, err
 		return nil, fmt.Errorf("%w through etcd: decode key %q at revision %d: %w", stream.ErrUnsupported, entry.Key, entry.ModRevision, err)
 	}
 	object.SetResourceVersion(strconv.FormatInt(entry.ModRevision, 10))
+	applyDefaults(object)
 	return object, nil
+}
+
+// applyDefaults sets the fields that an adapter reads and the API server defaults on reading: those that an older version did
+// not store, and those that the stored encoding omits if they are empty.
+func applyDefaults(object commit.Object) {
+	switch typed := object.(type) {
+	case *corev1.Namespace:
+		metav1.SetMetaDataLabel(&typed.ObjectMeta, corev1.LabelMetadataName, typed.Name)
+	case *corev1.Node:
+		if typed.Status.Allocatable == nil {
+			typed.Status.Allocatable = typed.Status.Capacity
+		}
+	}
 }
 
 func unmarshalObject(kind *commit.Kind, value []byte, object commit.Object) error {

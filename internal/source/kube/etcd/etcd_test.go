@@ -19,10 +19,10 @@ import (
 )
 
 func TestVerifyVersionRefusesUnsoundProgressNotifications(t *testing.T) {
-	for _, serverVersion := range []string{"3.4.31", "3.5.13", "3.6.0", "3.7.0-rc.0", "4.0.0"} {
+	for _, serverVersion := range []string{"3.4.36", "3.5.18", "3.6.0", "3.7.0-rc.0", "4.0.0"} {
 		require.NoError(t, verifyVersion(serverVersion))
 	}
-	for _, serverVersion := range []string{"3.3.27", "3.4.16", "3.4.30", "3.5.0", "3.5.12", "unknown"} {
+	for _, serverVersion := range []string{"3.3.27", "3.4.16", "3.4.30", "3.4.35", "3.5.0", "3.5.12", "3.5.17", "unknown"} {
 		require.ErrorIs(t, verifyVersion(serverVersion), stream.ErrUnsupported, serverVersion)
 	}
 }

@@ -28,7 +28,7 @@ func (s *Source) DiscoverScope(ctx context.Context, kinds []*commit.Kind) (commi
 	if err := s.markDeniedKinds(ctx, kinds, scope.Unreadable); err != nil {
 		return commit.Scope{}, err
 	}
-	return scope, s.verifySameStore(ctx)
+	return scope, s.verifySameStore(ctx, scope.Identity)
 }
 
 // markDeniedKinds adds to unreadable the kinds whose keys the etcd user may not read, as after an upgrade that follows more kinds.
@@ -80,27 +80,27 @@ func (s *Source) verifyEndpointVersions(ctx context.Context) error {
 	return err
 }
 
-// verifyVersion refuses a server that can send a progress notification before the events that it covers.
-// The API server applies the same thresholds (k8s.io/apiserver/pkg/storage/feature).
+// verifyVersion refuses a server that can send a progress notification before the events that it covers (before 3.4.31 and
+// 3.5.13), or omit a deletion at the revision of a compaction (before 3.4.36 and 3.5.18).
 func verifyVersion(serverVersion string) error {
 	parsed, err := version.ParseSemantic(serverVersion)
 	if err != nil {
 		return fmt.Errorf("%w: %w", stream.ErrUnsupported, err)
 	}
-	minimum := version.MustParseSemantic("3.5.13")
+	minimum := version.MustParseSemantic("3.5.18")
 	if parsed.Minor() < 5 {
-		minimum = version.MustParseSemantic("3.4.31")
+		minimum = version.MustParseSemantic("3.4.36")
 	}
 	if parsed.LessThan(minimum) {
-		return fmt.Errorf("%w: the progress notifications of etcd %s can overtake events; version %s or later is required",
+		return fmt.Errorf("%w: the watches of etcd %s can omit events without an error; version %s or later is required",
 			stream.ErrUnsupported, serverVersion, minimum)
 	}
 	return nil
 }
 
 // verifySameStore checks that the endpoints and the prefix are those of the API server: the revision of etcd must
-// be between two revisions that the API server reports before and after it.
-func (s *Source) verifySameStore(ctx context.Context) error {
+// be between two revisions that the API server reports before and after it, and its kube-system must have the UID identity.
+func (s *Source) verifySameStore(ctx context.Context, identity string) error {
 	before, err := s.options.APIServer.ReadRevision(ctx)
 	if err != nil {
 		return err
@@ -117,9 +117,14 @@ func (s *Source) verifySameStore(ctx context.Context) error {
 		return fmt.Errorf("%w: etcd at %v has revision %d and the API server has revision %d, so it is not the store of this API server",
 			stream.ErrUnsupported, s.options.Endpoints, revision, after)
 	}
-	if response.Count == 0 {
+	if len(response.Kvs) == 0 {
 		return fmt.Errorf("%w: etcd has no namespace kube-system under the prefix %q; use the API server's --etcd-prefix",
 			stream.ErrUnsupported, s.options.Prefix)
 	}
-	return nil
+	namespace, err := decodeObject(commit.Namespaces, response.Kvs[0])
+	if err == nil && string(namespace.GetUID()) != identity {
+		return fmt.Errorf("%w: the prefix %q belongs to another cluster: its kube-system has the UID %s, and the API server's has %s; "+
+			"use the API server's --etcd-prefix", stream.ErrUnsupported, s.options.Prefix, namespace.GetUID(), identity)
+	}
+	return err
 }

@@ -71,7 +71,7 @@ func (s *Source) ReadRevision(ctx context.Context) (int64, error) {
 func (s *Source) readSystemNamespace(ctx context.Context) (*clientv3.GetResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
 	defer cancel()
-	response, err := s.client.Get(ctx, s.getKeyPrefix(commit.Namespaces)+"kube-system", clientv3.WithCountOnly())
+	response, err := s.client.Get(ctx, s.getKeyPrefix(commit.Namespaces)+"kube-system")
 	if err != nil {
 		return nil, fmt.Errorf("read the revision of etcd at %v: %w", s.options.Endpoints, err)
 	}
