@@ -26,6 +26,9 @@ const (
 func (s *Source) DiscoverScope(ctx context.Context, kinds []*commit.Kind) (commit.Scope, error) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
+	if err := s.verifyCacheRebuilt(ctx, kinds); err != nil {
+		return commit.Scope{}, err
+	}
 	scope := commit.Scope{Unreadable: map[string]string{}}
 	var sequence sequenceCheck
 	// The first and the last reading are of one kind, which closes the cycle that sequenceCheck needs.
@@ -69,7 +72,7 @@ func (s *Source) probeKind(ctx context.Context, kind *commit.Kind, sequence *seq
 		undefined.Resource.Version = undefinedVersion
 		kind = &undefined
 	}
-	revision, err := s.readKindRevision(ctx, kind)
+	revision, err := s.readVerifiedRevision(ctx, kind)
 	switch {
 	case apierrors.IsForbidden(err):
 		return fmt.Sprintf("the credentials do not permit listing %s", kind), nil

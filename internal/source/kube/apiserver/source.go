@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -35,6 +36,8 @@ type Source struct {
 	protobufClient *rest.RESTClient
 	jsonClient     dynamic.Interface
 	metadataClient metadata.Interface
+	// staleCache is set from the detection of a restored etcd until the API server has restarted.
+	staleCache atomic.Pointer[staleCacheError]
 }
 
 // New returns a Source that connects with config.
@@ -67,7 +70,7 @@ func (s *Source) GetMetadataClient() metadata.Interface { return s.metadataClien
 
 // ReadRevision implements commit.Source.
 func (s *Source) ReadRevision(ctx context.Context) (int64, error) {
-	return s.readKindRevision(ctx, commit.Pods)
+	return s.readVerifiedRevision(ctx, commit.Pods)
 }
 
 // readKindRevision makes a consistent list of kind. As a side effect, the API server advances its watch cache of
@@ -75,15 +78,18 @@ func (s *Source) ReadRevision(ctx context.Context) (int64, error) {
 func (s *Source) readKindRevision(ctx context.Context, kind *commit.Kind) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
 	defer cancel()
-	var namespace string
-	if kind.Namespaced {
-		namespace = probeNamespace
-	}
-	list, err := s.metadataClient.Resource(kind.Resource).Namespace(namespace).List(ctx, metav1.ListOptions{Limit: 1})
+	list, err := s.metadataClient.Resource(kind.Resource).Namespace(getProbeNamespace(kind)).List(ctx, metav1.ListOptions{Limit: 1})
 	if err != nil {
 		return 0, fmt.Errorf("list %s: %w", kind, classifyError(kind, err))
 	}
 	return commit.ParseRevision(list.ResourceVersion)
+}
+
+func getProbeNamespace(kind *commit.Kind) string {
+	if kind.Namespaced {
+		return probeNamespace
+	}
+	return ""
 }
 
 // ListObjects implements commit.Source.
@@ -93,16 +99,25 @@ func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision in
 		ResourceVersion:      strconv.FormatInt(revision, 10),
 		ResourceVersionMatch: metav1.ResourceVersionMatchExact,
 	}
+	var newest commit.Object
+	var newestRevision int64
 	for {
 		page, err := s.readPage(ctx, kind, options)
 		if err != nil {
 			return fmt.Errorf("list %s at revision %d: %w", kind, revision, classifyError(kind, err))
 		}
 		err = meta.EachListItem(page, func(item runtime.Object) error {
-			visit(item.(commit.Object))
+			object := item.(commit.Object)
+			if written, _ := commit.ParseRevision(object.GetResourceVersion()); written > newestRevision {
+				newest, newestRevision = object, written
+			}
+			visit(object)
 			return nil
 		})
 		token := page.(metav1.ListInterface).GetContinue()
+		if err == nil && token == "" && newest != nil && !kind.IsCustom {
+			err = s.verifyObject(ctx, kind, newest, revision)
+		}
 		if err != nil || token == "" {
 			return err
 		}

@@ -90,7 +90,12 @@ func (s *Source) readLowestRevision(ctx context.Context, kinds []*commit.Kind) (
 	group, ctx := errgroup.WithContext(ctx)
 	for index, kind := range kinds {
 		group.Go(func() (err error) {
-			revisions[index], err = s.readKindRevision(ctx, kind)
+			read := s.readKindRevision
+			// The probes keep all caches at about one revision, so one kind shows a restore.
+			if kind == commit.Pods {
+				read = s.readVerifiedRevision
+			}
+			revisions[index], err = read(ctx, kind)
 			if errors.Is(err, commit.ErrNotServed) {
 				// The kind's watermark stays behind, so the other kinds' revision proves nothing about it.
 				revisions[index] = math.MaxInt64

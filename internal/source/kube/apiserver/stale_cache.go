@@ -1,0 +1,126 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/fields"
+	"k8s.io/apimachinery/pkg/watch"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+// If etcd is restored under a running API server, its watch caches keep the abandoned history and skip the new commits up to
+// their own revision. They also answer consistent lists. This file detects that state with reads that only etcd can answer.
+
+// staleCacheError reports that the watch cache of kind has reached revision in a history that etcd does not have.
+type staleCacheError struct {
+	kind     *commit.Kind
+	revision int64
+}
+
+func (e *staleCacheError) Error() string {
+	return fmt.Sprintf("the API server's cache of %s at revision %d does not match etcd, which was probably restored from a backup; "+
+		"restart every API server", e.kind, e.revision)
+}
+
+func (e *staleCacheError) Unwrap() error { return stream.ErrRevisionDecreased }
+
+func (s *Source) recordStaleCache(kind *commit.Kind, revision int64) error {
+	stale := &staleCacheError{kind, revision}
+	s.staleCache.Store(stale)
+	return stale
+}
+
+// readStoredObject lists one object as it was at revision. The watch cache serves no exact list of a single name.
+func (s *Source) readStoredObject(ctx context.Context, kind *commit.Kind, namespace, name string, revision int64) ([]metav1.PartialObjectMetadata, error) {
+	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
+	defer cancel()
+	list, err := s.metadataClient.Resource(kind.Resource).Namespace(namespace).List(ctx, metav1.ListOptions{
+		FieldSelector:   fields.OneTermEqualSelector("metadata.name", name).String(),
+		ResourceVersion: strconv.FormatInt(revision, 10), ResourceVersionMatch: metav1.ResourceVersionMatchExact,
+	})
+	switch {
+	case apierrors.HasStatusCause(err, metav1.CauseTypeResourceVersionTooLarge), isFutureRevision(err):
+		return nil, s.recordStaleCache(kind, revision)
+	case err != nil:
+		return nil, fmt.Errorf("read one of %s at revision %d: %w", kind, revision, err)
+	default:
+		return list.Items, nil
+	}
+}
+
+// isFutureRevision reports etcd's own error, which older API servers pass on without a cause.
+func isFutureRevision(err error) bool {
+	return err != nil && strings.Contains(err.Error(), rpctypes.ErrFutureRev.Error())
+}
+
+// readVerifiedRevision is readKindRevision, and fails unless etcd has reached the result.
+func (s *Source) readVerifiedRevision(ctx context.Context, kind *commit.Kind) (int64, error) {
+	revision, err := s.readKindRevision(ctx, kind)
+	if err != nil {
+		return 0, err
+	}
+	if _, err := s.readStoredObject(ctx, kind, getProbeNamespace(kind), probeNamespace, revision); err != nil && !isExpired(err) {
+		return 0, err
+	}
+	return revision, nil
+}
+
+// verifyObject fails unless etcd has object at revision. This detects a restore after etcd has passed the cache's revision.
+func (s *Source) verifyObject(ctx context.Context, kind *commit.Kind, object commit.Object, revision int64) error {
+	stored, err := s.readStoredObject(ctx, kind, object.GetNamespace(), object.GetName(), revision)
+	switch {
+	case isExpired(err):
+		return nil
+	case err == nil && (len(stored) != 1 || stored[0].UID != object.GetUID() || stored[0].ResourceVersion != object.GetResourceVersion()):
+		return s.recordStaleCache(kind, revision)
+	default:
+		return err
+	}
+}
+
+// verifyCacheRebuilt returns the recorded staleCacheError until the API server has restarted. A cache does not
+// repair itself when etcd passes its revision.
+func (s *Source) verifyCacheRebuilt(ctx context.Context, kinds []*commit.Kind) error {
+	stale := s.staleCache.Load()
+	if stale == nil {
+		return nil
+	}
+	revision, err := s.readKindRevision(ctx, stale.kind)
+	if err != nil {
+		return err
+	}
+	// A new cache is either below the stale revision or has no history before it. A busy kind loses that history anyway.
+	for _, kind := range kinds {
+		if revision < stale.revision || kind.IsCustom {
+			continue
+		}
+		if err := s.readFirstEvent(ctx, kind, stale.revision-1); !isExpired(err) && !apierrors.IsForbidden(err) && !apierrors.IsNotFound(err) {
+			return stale
+		}
+	}
+	s.staleCache.CompareAndSwap(stale, nil)
+	return nil
+}
+
+// readFirstEvent returns the error with which a watch after startRevision begins, or nil.
+func (s *Source) readFirstEvent(ctx context.Context, kind *commit.Kind, startRevision int64) error {
+	ctx, cancel := context.WithTimeout(ctx, watchDeadline)
+	defer cancel()
+	watcher, err := s.openWatch(ctx, kind, startRevision)
+	if err != nil {
+		return err
+	}
+	defer watcher.Stop()
+	if event := <-watcher.ResultChan(); event.Type == watch.Error {
+		return apierrors.FromObject(event.Object)
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"k8s.io/client-go/rest"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/merge"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+// cacheState is an API server with one object, whose watch cache can disagree with etcd.
+type cacheState struct {
+	cacheRevision, etcdRevision, oldestRevision int
+	cachedVersion, storedVersion                int
+}
+
+func (c *cacheState) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	const (
+		listFormat   = `{"apiVersion":"v1","kind":"PodList","metadata":{"resourceVersion":"%d"},"items":[{"metadata":{"name":"a","uid":"a","resourceVersion":"%d"}}]}`
+		statusPrefix = `{"apiVersion":"v1","kind":"Status","status":"Failure",`
+	)
+	w.Header().Set("Content-Type", "application/json")
+	query := r.URL.Query()
+	switch revision, _ := strconv.Atoi(query.Get("resourceVersion")); {
+	case r.URL.Path == "/version":
+		fmt.Fprint(w, `{"gitVersion":"v1.34.3"}`)
+	case query.Has("watch") && revision < c.oldestRevision:
+		fmt.Fprint(w, `{"type":"ERROR","object":`+statusPrefix+`"reason":"Expired","code":410}}`)
+	case query.Has("watch"):
+	case !query.Has("resourceVersionMatch") || !query.Has("fieldSelector"):
+		fmt.Fprintf(w, listFormat, c.cacheRevision, c.cachedVersion)
+	case revision > c.etcdRevision:
+		w.WriteHeader(http.StatusGatewayTimeout)
+		fmt.Fprint(w, statusPrefix+`"reason":"Timeout","code":504,"details":{"causes":[{"reason":"ResourceVersionTooLarge"}]}}`)
+	default:
+		fmt.Fprintf(w, listFormat, revision, c.storedVersion)
+	}
+}
+
+func startCacheServer(t *testing.T, initial *cacheState) (*Source, *atomic.Pointer[cacheState]) {
+	var state atomic.Pointer[cacheState]
+	state.Store(initial)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { state.Load().ServeHTTP(w, r) }))
+	t.Cleanup(server.Close)
+	source, err := New(&rest.Config{Host: server.URL})
+	require.NoError(t, err)
+	return source, &state
+}
+
+func TestCacheAheadOfEtcdIsRefusedUntilAPIServerRestarts(t *testing.T) {
+	for _, restartRevision := range []int{250, 400} {
+		source, state := startCacheServer(t, &cacheState{cacheRevision: 350, etcdRevision: 200})
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		kinds := []*commit.Kind{commit.Pods}
+		require.ErrorIs(t, source.WatchCommits(ctx, kinds, merge.New(kinds, 350)), stream.ErrRevisionDecreased)
+
+		state.Store(&cacheState{cacheRevision: max(350, restartRevision), etcdRevision: restartRevision})
+		_, err := source.DiscoverScope(ctx, kinds)
+		require.ErrorContains(t, err, "restart every API server")
+
+		state.Store(&cacheState{cacheRevision: restartRevision, etcdRevision: restartRevision, oldestRevision: restartRevision})
+		_, err = source.DiscoverScope(ctx, kinds)
+		require.NoError(t, err)
+	}
+}
+
+func TestListFromAbandonedHistoryIsRefused(t *testing.T) {
+	source, state := startCacheServer(t, &cacheState{cacheRevision: 400, etcdRevision: 400, cachedVersion: 300, storedVersion: 300})
+	require.NoError(t, source.ListObjects(t.Context(), commit.Pods, 350, func(commit.Object) {}))
+	state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, cachedVersion: 300, storedVersion: 100})
+	require.ErrorIs(t, source.ListObjects(t.Context(), commit.Pods, 350, func(commit.Object) {}), stream.ErrRevisionDecreased)
+}
