@@ -52,6 +52,8 @@ func SendToCell(ctx context.Context, options Options, cell Cell) error {
 		switch {
 		case errors.Is(err, errLeaseLost):
 			options.Logger.Warn("lost the lease; discarding the buffered actions", "cluster", options.Cluster)
+		case errors.Is(err, errActionsLost):
+			options.Logger.Warn("the cell lacks actions that it acknowledged; resuming before them", "cluster", options.Cluster)
 		case errors.Is(err, errSourceUnreachable):
 			options.Logger.Warn("released the lease, because the cluster is unreachable", "cluster", options.Cluster)
 		default:

@@ -94,6 +94,10 @@ func (f *fixture) applyActions(actions ...action.Action) error {
 		record := f.clusters[changed.Cluster]
 		record.Cluster, record.CheckedVersion, record.UncheckedUpToVersion = changed.Cluster, changed.State.End, &changed.State.Highest
 		record.NeedsSnapshot = changed.State.NeedsSnapshot
+		record.Reason = ""
+		if changed.State.Gap {
+			record.Reason = api.ReasonGap
+		}
 		record.LostWindows = append(record.LostWindows, changed.LostWindows...)
 		record.SourceFaults = append(record.SourceFaults, changed.Faults...)
 		record.evaluated = append(record.evaluated, changed.Evaluated...)
@@ -151,9 +155,11 @@ type testAgent struct {
 	disconnectsAfterSend bool
 	// losesLeaseReplies makes a swap take effect and return an error.
 	losesLeaseReplies atomic.Bool
-	beforeFirstSend   func()
-	monitor           *Monitor
-	stop              func() error
+	// discardsBatches makes the cell acknowledge a batch without storing it.
+	discardsBatches atomic.Bool
+	beforeFirstSend func()
+	monitor         *Monitor
+	stop            func() error
 }
 
 func (f *fixture) startAgent(edits ...func(*testAgent)) *testAgent {
@@ -188,6 +194,9 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 	return wait.PollUntilContextCancel(ctx, callRetryInterval, true, func(context.Context) (bool, error) {
 		if a.isDisconnected.Load() || batch.LeaseHolder != "" && batch.LeaseHolder != a.leases.GetHolder(testCluster) {
 			return false, nil
+		}
+		if a.discardsBatches.Load() {
+			return true, nil
 		}
 		a.beforeFirstSend()
 		if a.disconnectsAfterSend {

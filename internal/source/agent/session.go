@@ -28,6 +28,7 @@ type session struct {
 	calls    *cellCaller
 	lease    *lease
 	follower *follower
+	history  deliveryHistory
 }
 
 // openSession acquires the lease and determines where the chain continues.
@@ -80,7 +81,9 @@ func openSession(ctx context.Context, options Options, cell Cell) (*session, err
 		}
 		foreignVersion = max(foreignVersion, revision)
 	}
-	return &session{calls: calls, lease: held, follower: newFollower(options, start, foreignVersion)}, nil
+	opened := &session{calls: calls, lease: held, follower: newFollower(options, start, foreignVersion)}
+	opened.history.recordCursor(start)
+	return opened, nil
 }
 
 func (s *session) run(ctx context.Context) error {
@@ -92,6 +95,9 @@ func (s *session) run(ctx context.Context) error {
 	if !errors.Is(err, errLeaseLost) {
 		if final := *s.lease.cursor.Load(); final.Cluster == s.follower.cursor.Cluster {
 			final.UsedVersion = max(final.Version, s.follower.ownVersion, s.follower.foreignVersion)
+			if errors.Is(err, errActionsLost) {
+				final = s.history.rewindCursor(final)
+			}
 			s.lease.cursor.Store(&final)
 		}
 		if err := s.lease.release(context.WithoutCancel(ctx)); err != nil {
@@ -139,6 +145,7 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 		}
 	}
 	s.lease.cursor.Store(&next.cursor)
+	s.history.recordCursor(next.cursor)
 	return nil
 }
 
@@ -148,17 +155,25 @@ func (s *session) sendHeartbeat(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
 	defer cancel()
 	delivered := s.follower.outbox.getDeliveredProgress()
-	if time.Since(delivered.completeAt) > maxProofAge {
+	now := time.Now()
+	if now.Sub(delivered.completeAt) > maxProofAge {
 		return nil
 	}
-	heartbeat := action.Action{Cluster: delivered.cursor.Cluster, Version: delivered.cursor.Version, Body: &action.Heartbeat{Identity: delivered.cursor.Identity}}
+	heartbeat := action.Action{
+		Cluster: delivered.cursor.Cluster, Version: delivered.cursor.Version, Time: now.UnixNano(),
+		Body: &action.Heartbeat{Identity: delivered.cursor.Identity},
+	}
 	return s.calls.cell.SendBatch(ctx, client.Batch{Body: action.AppendBinary(nil, &heartbeat), Cluster: heartbeat.Cluster, LeaseHolder: s.lease.holder})
 }
 
 func (s *session) pollSnapshotRequest(ctx context.Context) error {
+	acknowledged := s.follower.outbox.getDeliveredProgress().cursor
 	status, err := s.calls.readNewestEpoch(ctx)
-	if err == nil && status.NeedsSnapshot {
+	if err != nil {
+		return err
+	}
+	if status.NeedsSnapshot {
 		s.follower.snapshotRequest.Store(&status)
 	}
-	return err
+	return s.history.verifyStatus(&status, acknowledged)
 }
