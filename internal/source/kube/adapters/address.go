@@ -3,6 +3,7 @@ package adapters
 import (
 	"encoding/json"
 	"net/netip"
+	"slices"
 	"strings"
 
 	corev1 "k8s.io/api/core/v1"
@@ -54,19 +55,23 @@ func holdsAddresses(pod *corev1.Pod) bool {
 	return pod.Spec.NodeName != "" && !pod.Spec.HostNetwork && !isFinished(pod) && pod.DeletionTimestamp == nil
 }
 
-func adaptAddresses(c *Context, pod *corev1.Pod) {
+// listPodAddresses returns the addresses that pod holds on the pod network.
+func listPodAddresses(pod *corev1.Pod) (addresses []netip.Addr) {
 	if !holdsAddresses(pod) {
-		return
+		return nil
 	}
-	addresses := []string{pod.Status.PodIP}
-	for _, address := range pod.Status.PodIPs {
-		addresses = append(addresses, address.IP)
-	}
-	counters := sets.New[string]()
-	for _, text := range addresses {
-		if address, isValid := parseAddress(text); isValid {
-			counters.Insert(primaryNetwork + "/" + address.String())
+	for _, listed := range append([]corev1.PodIP{{IP: pod.Status.PodIP}}, pod.Status.PodIPs...) {
+		if address, isValid := parseAddress(listed.IP); isValid && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
 		}
+	}
+	return addresses
+}
+
+func adaptAddresses(c *Context, pod *corev1.Pod) {
+	counters := sets.New[string]()
+	for _, address := range listPodAddresses(pod) {
+		counters.Insert(primaryNetwork + "/" + address.String())
 	}
 	emitHolds(c, pod, "addresses", action.FamilyAddress, counters)
 }

@@ -34,7 +34,7 @@ var (
 )
 
 func init() {
-	register(Adapter{Name: "network policies", Rules: []api.Rule{api.RuleNetworkExposed, api.RuleNetworkUnprotected}, Handlers: []Handler{
+	register(Adapter{Name: "network policies", Rules: []api.Rule{api.RuleNetworkExposed, api.RuleNetworkUnprotected}, Handlers: append([]Handler{
 		OnObject(commit.NetworkPolicies, adaptPolicy),
 		OnObject(commit.Nodes, func(c *Context, node *corev1.Node) {
 			for _, prefix := range parseCIDRs(node.Spec.PodCIDRs...) {
@@ -45,7 +45,7 @@ func init() {
 			podRanges.Publish(c, "", buildIPSet(prefixes, nil).Prefixes())
 		}),
 		OnCluster(func(c *Context) { c.AddGap("whether the network plug-in enforces NetworkPolicies is not visible") }),
-	}})
+	}, addressTenantHandlers...)})
 }
 
 func adaptPolicy(c *Context, policy *networkingv1.NetworkPolicy) {
@@ -66,7 +66,25 @@ func adaptPolicy(c *Context, policy *networkingv1.NetworkPolicy) {
 			c.AddObjectGap("network-exposed skips policies with the annotation " + PublicAnnotation + ", which a tenant can write")
 		}
 	}
-	c.Emit(body)
+	source := policySource{body, namespaceOwners.Has(c, policy.Namespace)}
+	c.Contribute(Contribution{Body: body, Source: source, Restate: source.restatePolicy})
+}
+
+// policySource has a policy sent again when its namespace is created. The ledger forgets the policies of a deleted namespace,
+// although a finalizer can keep them in the store.
+type policySource struct {
+	body         *action.PutPolicy
+	hasNamespace bool
+}
+
+// BuildBody implements BodySource.
+func (s policySource) BuildBody() action.Body { return s.body }
+
+func (s policySource) restatePolicy(previous Contribution, _ bool) action.Body {
+	if former, found := previous.Source.(policySource); found && (former.hasNamespace || !s.hasNamespace) && action.AreBodiesEqual(former.body, s.body) {
+		return nil
+	}
+	return s.body
 }
 
 func listAdmittedNamespaces(c *Context, policy *networkingv1.NetworkPolicy) (selectors []action.Selector) {
@@ -82,7 +100,7 @@ func listAdmittedNamespaces(c *Context, policy *networkingv1.NetworkPolicy) (sel
 			if peer.NamespaceSelector != nil {
 				selectors = append(selectors, convertSelector(peer.NamespaceSelector))
 			}
-			if peer.IPBlock != nil && admitsPodAddresses(c, buildIPSet(parseCIDRs(peer.IPBlock.CIDR), parseCIDRs(peer.IPBlock.Except...))) {
+			if peer.IPBlock != nil && admitsPodAddresses(c, policy.Namespace, buildIPSet(parseCIDRs(peer.IPBlock.CIDR), parseCIDRs(peer.IPBlock.Except...))) {
 				selectors = append(selectors, action.Selector{})
 			}
 		}
@@ -122,15 +140,18 @@ func getIngress(c *Context, pod *corev1.Pod) action.Ingress {
 	return action.IngressOpen
 }
 
-// admitsPodAddresses reports whether block contains an address that a pod can have. If no pod range is known, only a
-// block that contains every private range of its family is certain to.
-func admitsPodAddresses(c *Context, block *netipx.IPSet) bool {
+// admitsPodAddresses reports whether block, of a policy in namespace, contains an address that any pod can have, or that another
+// tenant's pod has. A block that contains every private range of its family does so even if no pod range is known.
+func admitsPodAddresses(c *Context, namespace string, block *netipx.IPSet) bool {
 	prefixes, _ := podRanges.Get(c, "")
 	if len(prefixes)+len(c.Options.PodCIDRs) == 0 {
-		c.AddGap("no node has spec.podCIDRs and --pod-cidr is not set, so an ipBlock that covers only some pod addresses may be missed")
-		return containsPrivateRanges(block)
+		c.AddGap("no node has spec.podCIDRs and --pod-cidr is not set, so a narrow ipBlock counts only while another tenant's pod has an address in it")
+		if containsPrivateRanges(block) {
+			return true
+		}
 	}
-	return slices.ContainsFunc(prefixes, block.OverlapsPrefix) || slices.ContainsFunc(c.Options.PodCIDRs, block.OverlapsPrefix)
+	return slices.ContainsFunc(prefixes, block.OverlapsPrefix) || slices.ContainsFunc(c.Options.PodCIDRs, block.OverlapsPrefix) ||
+		containsForeignPod(c, namespace, block.Prefixes())
 }
 
 func containsPrivateRanges(block *netipx.IPSet) bool {
