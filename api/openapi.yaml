@@ -1531,7 +1531,7 @@ components:
             type: object
             properties:
               version: {$ref: "#/components/schemas/Count"}
-              kind: {type: string, enum: [skipped-version, conflicting-duplicate]}
+              kind: {type: string, enum: [skipped-version, conflicting-duplicate, stale-prev-version, retracted-version]}
         coverage: {type: array, items: {$ref: "#/components/schemas/CoverageGap"}}
         expired_up_to_version: {type: integer, format: int64}
         windows_expired_up_to_version: {type: integer, format: int64}

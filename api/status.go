@@ -151,4 +151,6 @@ type FaultKind string
 const (
 	FaultSkippedVersion       FaultKind = "skipped-version"
 	FaultConflictingDuplicate FaultKind = "conflicting-duplicate"
+	FaultStalePrevVersion     FaultKind = "stale-prev-version"
+	FaultRetractedVersion     FaultKind = "retracted-version"
 )

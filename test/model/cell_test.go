@@ -80,12 +80,15 @@ func (m *cellMachine) deliverActions(t *rapid.T) {
 	m.applyArrivals(t, arrivals)
 }
 
-// injectSourceFault loses an action, or delivers one that the source's chain does not contain. Depending on its
-// version, that one is a conflicting duplicate or has a skipped version.
+// injectSourceFault loses an action, or delivers a wrong heartbeat or an action that the source's chain does not contain.
+// Depending on its version, that one is a conflicting duplicate or has a skipped version.
 func (m *cellMachine) injectSourceFault(t *rapid.T) {
 	source := m.drawSource(t)
 	if rarelyTrue.Draw(t, "is_loss") && len(m.inFlight) > 0 {
 		m.inFlight = m.inFlight[1:]
+	} else if rarelyTrue.Draw(t, "is_heartbeat") {
+		version := rapid.Int64Range(0, source.lastVersion+3).Draw(t, "version")
+		m.applyArrivals(t, []action.Action{{Cluster: source.cluster, Version: version, Body: &action.Heartbeat{}}})
 	} else if source.lastVersion > 0 {
 		version := rapid.Int64Range(1, source.lastVersion).Draw(t, "version")
 		prevVersion := max(0, version-rapid.Int64Range(1, 3).Draw(t, "version_step"))

@@ -13,19 +13,28 @@ import (
 type Chain struct {
 	ledger *Ledger
 	// received maps a version and a snapshot part index to the first action that arrived under them.
-	received  map[int64]map[int]*action.Action
-	verdicts  map[int64]api.Verdict
-	conflicts set[int64]
+	received map[int64]map[int]*action.Action
+	// replacements is the same for a requested snapshot that has the version of a waiting action.
+	replacements map[int64]map[int]*action.Action
+	verdicts     map[int64]api.Verdict
+	// conflicts holds the versions with a source fault, and mixed those with two different copies of a part.
+	conflicts, mixed set[int64]
 	// maySkipVersions holds the versions of the snapshots that ReleaseSnapshots has covered.
-	maySkipVersions set[int64]
-	lostWindows     []api.VersionRange
-	end             int64
-	// highestVersion is the highest version that has been named. A gap that was declared lost stays so until the
-	// chain reaches lostUpToVersion, the highestVersion of that time.
-	highestVersion, lostUpToVersion int64
+	maySkipVersions                                              set[int64]
+	lostWindows                                                  []api.VersionRange
+	end                                                          int64
+	highestAction, highestHeartbeat, lastHeartbeat, staleVersion int64
+	isHeartbeatNewer                                             bool
+	// A gap that was declared lost stays so until the chain reaches lostUpToVersion, the highest version of that time,
+	// or moves after a further action has arrived.
+	lostUpToVersion int64
+	hasNewArrivals  bool
+	atLastTimeout   timeoutState
 	// passedVersion is the end, or the higher version up to which repeated timeouts have given up.
 	passedVersion, timeoutCount int64
 }
+
+type timeoutState struct{ end, lowestWaiting, highestAction int64 }
 
 // NewChain returns the chain of a cluster that has sent nothing.
 func NewChain(pricing Pricing) *Chain {
@@ -34,20 +43,34 @@ func NewChain(pricing Pricing) *Chain {
 		received:        map[int64]map[int]*action.Action{},
 		verdicts:        map[int64]api.Verdict{},
 		conflicts:       set[int64]{},
+		mixed:           set[int64]{},
+		replacements:    map[int64]map[int]*action.Action{},
 		maySkipVersions: set[int64]{},
 	}
 }
 
 // Receive records the next action in log order, without evaluating it.
 func (c *Chain) Receive(next *action.Action) {
-	c.highestVersion = max(c.highestVersion, next.Version)
 	if next.IsHeartbeat() {
+		c.highestHeartbeat = max(c.highestHeartbeat, next.Version)
+		c.lastHeartbeat, c.isHeartbeatNewer = next.Version, true
 		return
 	}
+	_, hasVerdict := c.verdicts[next.Version]
+	c.hasNewArrivals = c.hasNewArrivals || !hasVerdict && next.Version > c.passedVersion
+	if !hasVerdict && next.Version > c.highestAction {
+		c.highestAction, c.isHeartbeatNewer = next.Version, false
+	}
+	target := c.received
+	if first := target[next.Version][0]; next.IsSnapshot() && !hasVerdict && first != nil && !first.IsSnapshot() {
+		if _, partCount := first.GetPart(); partCount == 1 && (c.isGapLost() || c.replacements[next.Version] != nil) {
+			target = c.replacements
+		}
+	}
 	partIndex, partCount := next.GetPart()
-	parts := c.received[next.Version]
+	parts := target[next.Version]
 	if parts == nil {
-		c.received[next.Version] = map[int]*action.Action{partIndex: next}
+		target[next.Version] = map[int]*action.Action{partIndex: next}
 		return
 	}
 	first := getAnyPart(parts)
@@ -59,34 +82,69 @@ func (c *Chain) Receive(next *action.Action) {
 		parts[partIndex] = next
 	case existing.Tenant != next.Tenant || !reflect.DeepEqual(existing.Body, next.Body):
 		c.conflicts[next.Version] = true
+		c.mixed[next.Version] = c.mixed[next.Version] || partCount > 1
 	}
 }
 
 // Evaluate gives a verdict to every received action that the chain can reach or has passed.
 func (c *Chain) Evaluate() {
-	var waiting []int64
+	// A version that this loop passes over can never be next: the end only moves to higher versions.
+	for _, version := range c.listWaitingVersions() {
+		parts := c.received[version]
+		if c.replacements[version] != nil && !c.isNext(mergeParts(parts)) {
+			parts = c.replacements[version]
+		}
+		next := mergeParts(parts)
+		if next == nil || version <= c.passedVersion || !c.isNext(next) {
+			continue
+		}
+		if next.IsSnapshot() && version > c.passedVersion+1 && !c.maySkipVersions[version] {
+			break
+		}
+		c.received[version] = parts
+		if c.mixed[version] && len(parts) > 1 {
+			c.loseVersionsUpTo(version)
+			c.requestSnapshot(version)
+		} else {
+			c.applyAction(next)
+		}
+	}
+	c.markUnchecked(func(version int64) bool { return version <= c.passedVersion })
+	if waiting := c.listWaitingVersions(); len(waiting) > 0 && waiting[0] != c.staleVersion {
+		if lowest := getAnyPart(c.received[waiting[0]]); !lowest.IsSnapshot() && lowest.PrevVersion < c.end && !c.isNext(lowest) {
+			c.staleVersion, c.conflicts[lowest.Version] = lowest.Version, true
+			c.requestSnapshot(lowest.Version)
+			c.Evaluate()
+		}
+	}
+}
+
+func (c *Chain) listWaitingVersions() (waiting []int64) {
 	for version := range c.received {
 		if _, hasVerdict := c.verdicts[version]; !hasVerdict {
 			waiting = append(waiting, version)
 		}
 	}
 	slices.Sort(waiting)
-	// A version that this loop passes over can never be next: the end only moves to higher versions.
-	for _, version := range waiting {
-		next := mergeParts(c.received[version])
-		if next == nil || version <= c.passedVersion {
-			continue
-		}
-		isSnapshot := next.Body.Kind() == action.KindSnapshot
-		if isNext := next.PrevVersion <= c.end || (isSnapshot && c.end < c.lostUpToVersion); !isNext {
-			continue
-		}
-		if isSnapshot && version > c.passedVersion+1 && !c.maySkipVersions[version] {
-			break
-		}
-		c.applyAction(next)
+	return waiting
+}
+
+func (c *Chain) isNext(candidate *action.Action) bool {
+	if candidate.IsSnapshot() {
+		return candidate.PrevVersion <= c.end || c.isGapLost()
 	}
-	c.markUnchecked(func(version int64) bool { return version <= c.passedVersion })
+	return candidate.PrevVersion == c.end || candidate.Version == c.end+1
+}
+
+func (c *Chain) isGapLost() bool { return c.end < c.lostUpToVersion }
+
+func (c *Chain) getHighestVersion() int64 { return max(c.highestAction, c.highestHeartbeat) }
+
+func (c *Chain) requestSnapshot(version int64) {
+	if !c.isGapLost() {
+		c.atLastTimeout = timeoutState{}
+	}
+	c.lostUpToVersion = max(c.lostUpToVersion, version)
 }
 
 func (c *Chain) applyAction(next *action.Action) {
@@ -94,6 +152,9 @@ func (c *Chain) applyAction(next *action.Action) {
 		c.loseVersionsUpTo(next.Version - 1)
 	}
 	c.end, c.passedVersion = next.Version, next.Version
+	if c.hasNewArrivals {
+		c.lostUpToVersion = 0
+	}
 	c.verdicts[next.Version] = NewVerdict(next, c.ledger.Apply(next))
 }
 
@@ -126,12 +187,32 @@ func (c *Chain) ReleaseSnapshots() {
 }
 
 // DeclareGapLost lets the next complete snapshot apply, whatever its prev_version.
-func (c *Chain) DeclareGapLost() { c.lostUpToVersion = c.highestVersion }
+func (c *Chain) DeclareGapLost() { c.lostUpToVersion, c.hasNewArrivals = c.getHighestVersion(), false }
 
-// TimeOutGap declares the gap lost, and gives up the actions that were known when it was last declared lost.
-// It returns the number of earlier timeouts.
+// TimeOutGap declares the gap lost, and gives up the actions that were waiting at its preceding timeout. Those above a
+// newer heartbeat cause no lost window. An action must be waiting. It returns the number of earlier timeouts.
 func (c *Chain) TimeOutGap() int64 {
-	c.loseVersionsUpTo(min(c.lostUpToVersion, slices.Max(slices.Collect(maps.Keys(c.received)))))
+	previous, wasLost := c.atLastTimeout, c.isGapLost()
+	c.atLastTimeout = timeoutState{c.end, c.listWaitingVersions()[0], c.highestAction}
+	overdue := min(previous.highestAction, c.highestAction)
+	vouched := overdue
+	if c.lastHeartbeat < c.getHighestVersion() && (c.isHeartbeatNewer || c.highestHeartbeat > c.highestAction) {
+		vouched = min(overdue, c.lastHeartbeat)
+		if c.highestHeartbeat > max(c.lastHeartbeat, c.highestAction) {
+			c.conflicts[c.highestHeartbeat] = true
+		}
+		c.highestHeartbeat = c.lastHeartbeat
+	}
+	if wasLost {
+		c.loseVersionsUpTo(vouched)
+	}
+	isStuck := previous.lowestWaiting == c.atLastTimeout.lowestWaiting && previous.end <= c.lastHeartbeat && c.lastHeartbeat < previous.lowestWaiting
+	if overdue > max(vouched, c.passedVersion) && (wasLost || isStuck) {
+		c.markUnchecked(func(version int64) bool { return version <= overdue })
+		if !c.HasWaitingAction() {
+			c.highestAction, c.atLastTimeout = c.passedVersion, timeoutState{}
+		}
+	}
 	c.DeclareGapLost()
 	c.timeoutCount++
 	return c.timeoutCount - 1

@@ -30,7 +30,7 @@ func (c *epoch) removeRepeatedVerdicts(outcome *cluster.EpochOutcome) (err error
 	if len(c.DisputedWindows) == 0 {
 		return nil
 	}
-	lastDecided := c.getLastDecided()
+	lastDecided := max(c.getLastDecided(), getLastKey(&c.Unchecked))
 	isRepeated := func(version int64) (found bool) {
 		if version <= lastDecided && err == nil {
 			found, err = c.hasRetainedVerdict(version)

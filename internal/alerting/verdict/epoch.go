@@ -243,12 +243,14 @@ func (c *epoch) hasSameBlocks(other *epoch) bool {
 		c.WindowOnlyCount == other.WindowOnlyCount && c.ExpiredAlertVersion == other.ExpiredAlertVersion
 }
 
-// getLastDecided returns the version above which no action has a verdict.
+// getLastDecided returns the version above which only retracted actions have a verdict. The chain has yet to evaluate
+// the versions below those, so neither retention nor a dispute may cover them.
 func (c *epoch) getLastDecided() int64 {
-	last := max(c.End, c.ExpiredVersion, c.Unchecked.SealedEnd)
-	for _, version := range keepLast(c.Unchecked.Tail.Versions, 1) {
-		last = max(last, version)
+	lastUnchecked := getLastKey(&c.Unchecked)
+	if !c.Failed {
+		lastUnchecked = min(lastUnchecked, getLastKey(&c.Lost))
 	}
+	last := max(c.End, c.ExpiredVersion, lastUnchecked)
 	// A dispute takes End back if the wrong results had gone further than the majority's.
 	for _, window := range c.DisputedWindows {
 		last = max(last, window.To)
@@ -271,6 +273,14 @@ func (c *epoch) expireUpTo(version, windowVersion, alertVersion int64) error {
 	return cmp.Or(
 		c.Evaluated.ReleaseUpTo(c.ExpiredVersion), c.Unchecked.ReleaseUpTo(windowVersion), c.Faults.ReleaseUpTo(windowVersion),
 		c.Violations.ReleaseUpTo(min(windowVersion, c.ExpiredAlertVersion)))
+}
+
+func getLastKey(entries *versionmap.Map) int64 {
+	last := entries.SealedEnd
+	for _, version := range keepLast(entries.Tail.Versions, 1) {
+		last = max(last, version)
+	}
+	return last
 }
 
 func keepLast[T any](items []T, count int) []T { return items[max(0, len(items)-count):] }

@@ -41,6 +41,9 @@ func (e *epoch) update(chain cluster.ChainState, hasHeartbeat bool, acknowledged
 		// Nothing shows that the chain was complete before, as after a restore or a move. The gap can be of any age.
 		knownAfter = Never
 	}
+	for index := range e.waiting {
+		e.waiting[index].version = min(e.waiting[index].version, chain.Highest) // A source can retract a version.
+	}
 	e.waiting = slices.DeleteFunc(e.waiting, func(mark waitingMark) bool { return mark.version <= chain.End })
 	switch last := len(e.waiting) - 1; {
 	case chain.Highest <= chain.End:

@@ -67,7 +67,8 @@ type Output struct {
 	Unmatched   []int64
 	LostWindows []api.VersionRange
 	Faults      []api.SourceFault
-	// HasLateArrival reports a new action or part whose version the chain had passed or was skipping.
+	// HasLateArrival reports a new action or part whose version the chain had passed or was skipping, and
+	// any other decision that depended on the arrival order.
 	// If no call reports one, the verdicts are those of a single call with all arrivals.
 	HasLateArrival bool
 	// HasOversizedAssembly reports an action that only Step.Guard holds back.
@@ -135,6 +136,7 @@ func (c *Chain) takeOutput(stop Stop) Output {
 	output := c.output
 	c.output = Output{}
 	output.Stop = stop
+	slices.Sort(output.Unchecked)
 	slices.SortFunc(output.Faults, CompareFaults)
 	output.Faults = slices.Compact(output.Faults)
 	return output
@@ -153,6 +155,12 @@ func (c *Chain) extend(step *Step, mayAssemble bool) (Stop, error) {
 			}
 			continue
 		}
+		if c.state.RetractUpTo > 0 {
+			if err := c.retractNext(step); err != nil {
+				return 0, err
+			}
+			continue
+		}
 		if err := c.takeLinkedActions(step); err != nil || !step.hasBudget() {
 			return StopBudget, err
 		}
@@ -163,6 +171,18 @@ func (c *Chain) extend(step *Step, mayAssemble bool) (Stop, error) {
 	return StopBudget, nil
 }
 
+// isLinked reports whether an action other than a snapshot follows end. A prevVersion below end does not vouch for the
+// versions between end and the action.
+func isLinked(prevVersion, version, end int64) bool { return prevVersion == end || version-1 == end }
+
+// setEnd extends the chain. If arrivals have done that, a further gap is a new one, with timeouts of its own.
+func (c *Chain) setEnd(version int64) {
+	c.state.End = version
+	if c.state.HasNewArrivals {
+		c.state.GapLostUpTo = 0
+	}
+}
+
 // takeLinkedActions takes waiting actions for as long as the lowest one follows the end of the chain.
 func (c *Chain) takeLinkedActions(step *Step) error {
 	state := &c.state
@@ -171,7 +191,7 @@ func (c *Chain) takeLinkedActions(step *Step) error {
 	}
 	for !step.IsPaused && step.hasBudget() && !state.Waiting.isEmpty() {
 		head, err := state.Waiting.peek()
-		if err != nil || head.prevVersion > state.End || c.hasAssemblyUpTo(head.version) {
+		if err != nil || !isLinked(head.prevVersion, head.version, state.End) || c.hasAssemblyUpTo(head.version-1) {
 			return err
 		}
 		if step.Guard != nil && IsGuarded(head.kind) && !step.Guard.AdmitAction(head.action) {
@@ -183,7 +203,7 @@ func (c *Chain) takeLinkedActions(step *Step) error {
 		}
 		invariants.Assert(head.version > state.End, "a chain released an action out of version order")
 		c.ready = readyBuffers.push(c.ready, head.action)
-		state.End = head.version
+		c.setEnd(head.version)
 	}
 	return nil
 }
@@ -210,7 +230,7 @@ func (c *Chain) takePlainActions(step *Step) {
 		digests = append(digests, uint64(taken[index].digest))
 	}
 	c.passed.Versions, c.passed.Values = versions, digests
-	c.state.End = taken[len(taken)-1].version
+	c.setEnd(taken[len(taken)-1].version)
 	c.state.Passed = c.state.End
 }
 
@@ -224,24 +244,36 @@ func (c *Chain) holdAction(step *Step) {
 	c.output.HasOversizedAssembly = true
 }
 
-// passAction moves the lowest waiting action to the history, and checks its duplicates.
+// passAction moves the lowest waiting action to the history. It drops a snapshot that was to replace the action.
 func (c *Chain) passAction(step *Step) error {
-	first, err := c.state.Waiting.pop()
+	first, err := c.popAction(step)
 	if err != nil {
 		return err
 	}
 	c.passEntry(first)
+	if c.hasAssemblyUpTo(first.version) {
+		c.popAssembly()
+	}
+	return nil
+}
+
+// popAction removes the lowest waiting action, and checks its duplicates.
+func (c *Chain) popAction(step *Step) (entry, error) {
+	first, err := c.state.Waiting.pop()
+	if err != nil {
+		return entry{}, err
+	}
 	step.chargeAction(first)
 	for c.state.Waiting.peekVersion() == first.version {
 		duplicate, err := c.state.Waiting.pop()
 		if err != nil {
-			return err
+			return entry{}, err
 		}
 		if duplicate.digest != first.digest {
 			c.addFault(first.version, api.FaultConflictingDuplicate)
 		}
 	}
-	return nil
+	return first, nil
 }
 
 func (c *Chain) passEntry(passed entry) {
@@ -255,19 +287,21 @@ func (c *Chain) crossGap(step *Step, mayAssemble bool) (stop Stop, isStopped boo
 	state := &c.state
 	var linked int64
 	if !step.IsPaused {
-		if linked, err = state.Waiting.findLinked(state.End); err != nil {
+		if linked, err = state.Waiting.findLinked(state.End, state.End); err != nil {
 			return 0, true, err
 		}
 	}
 	assembly := c.findApplicableAssembly(step)
 	isAssemblyNext := assembly != nil && (linked == 0 || assembly.Version < linked)
-	isTimedOut := step.TimedOut != nil && *step.TimedOut == GapPeriod{state.End, state.TimeoutCount}
 	switch {
+	case isAssemblyNext && assembly.IsMixed:
+		c.loseWindowUpTo(assembly.Version)
+		c.requestSnapshot(assembly.Version)
 	case isAssemblyNext && assembly.Version == state.Passed+1:
 		if mayAssemble {
-			c.takeAssembly()
+			err = c.takeAssembly(step)
 		}
-		return StopBudget, true, nil
+		return StopBudget, true, err
 	case isAssemblyNext && assembly.IsTransaction:
 		state.SkipTo = assembly.Version - 1
 	case isAssemblyNext:
@@ -276,25 +310,12 @@ func (c *Chain) crossGap(step *Step, mayAssemble bool) (stop Stop, isStopped boo
 		state.SkipTo = linked - 1
 	case c.Highest() <= state.Passed:
 		return StopDrained, true, nil
-	case isTimedOut, step.IsInputEnded && !c.IsGapLost():
-		c.declareGapLost()
-	case c.IsGapLost() && step.IsSourceGone && state.HighestAction > state.Passed:
-		c.loseWindowUpTo(state.HighestAction)
 	default:
-		return StopGap, true, nil
+		if isChanged, err := c.handleOpenGap(step); err != nil || !isChanged {
+			return StopGap, true, err
+		}
 	}
 	return 0, false, nil
-}
-
-// declareGapLost handles a timeout. The first asks for a snapshot. Each later one gives up the actions that waited at
-// the preceding one, so that every action gets a verdict and the spilled ones stay bounded. A snapshot below
-// GapLostUpTo does not end the loss: otherwise each further gap would keep the actions behind it for two more timeouts.
-func (c *Chain) declareGapLost() {
-	if overdue := min(c.state.GapLostUpTo, c.state.HighestAction); overdue > c.state.Passed {
-		c.loseWindowUpTo(overdue)
-	}
-	c.state.GapLostUpTo = c.Highest()
-	c.state.TimeoutCount++
 }
 
 func (c *Chain) loseWindowUpTo(version int64) {
@@ -313,8 +334,9 @@ func (c *Chain) skipNext(step *Step) error {
 	}
 	switch {
 	case c.hasAssemblyUpTo(limit):
-		c.passAssembly()
-		step.MaxActionCount--
+		if err := c.passAssembly(step); err != nil {
+			return err
+		}
 	case head == limit:
 		if err := c.passAction(step); err != nil {
 			return err

@@ -37,8 +37,20 @@ type State struct {
 	SkipTo           int64 `json:"skip_to,omitempty"`
 	HighestAction    int64 `json:"highest_action"`
 	HighestHeartbeat int64 `json:"highest_heartbeat"`
-	// GapLostUpTo is the highest known version at the last gap timeout.
-	GapLostUpTo  int64 `json:"gap_lost_up_to,omitempty"`
+	// LastHeartbeat is the version of the newest heartbeat. IsHeartbeatNewer says that it has followed HighestAction.
+	LastHeartbeat    int64 `json:"last_heartbeat,omitempty"`
+	IsHeartbeatNewer bool  `json:"is_heartbeat_newer,omitempty"`
+	// GapLostUpTo is the highest known version when a gap was declared lost, or 0 once arrivals have extended the chain.
+	GapLostUpTo int64 `json:"gap_lost_up_to,omitempty"`
+	// HasNewArrivals says that an action has begun to wait since then.
+	HasNewArrivals bool          `json:"has_new_arrivals,omitempty"`
+	LastTimeout    timeoutRecord `json:"last_timeout,omitzero"`
+	// RetractUpTo is positive while the chain gives the waiting actions up to it the verdict unchecked, without passing
+	// their versions. HighestRetracted is the highest such action.
+	RetractUpTo      int64 `json:"retract_up_to,omitempty"`
+	HighestRetracted int64 `json:"highest_retracted,omitempty"`
+	// StaleVersion is the last version with the fault stale-prev-version.
+	StaleVersion int64 `json:"stale_version,omitempty"`
 	TimeoutCount int64 `json:"timeout_count,omitempty"`
 	// HighestFault is the version of the highest source fault that no snapshot has followed, or 0.
 	HighestFault int64 `json:"highest_fault,omitempty"`
@@ -47,7 +59,7 @@ type State struct {
 	Assemblies []Assembly `json:"snapshots,omitempty"`
 
 	// History has the digest of every action in (Horizon, Passed] that arrived before the chain passed its version,
-	// and LateDigests those of the others. Inserting them in History would rewrite its blocks.
+	// and LateDigests those of the others and of retracted ones. Inserting them in History would rewrite its blocks.
 	History     versionmap.Map   `json:"history"`
 	LateDigests map[int64]uint32 `json:"late_digests,omitempty"`
 	// LateOverflowUpTo is the highest version for which LateDigests had no room.
@@ -124,8 +136,12 @@ func (c *Chain) Add(arrivals ...Arrival) {
 	for _, arrival := range arrivals {
 		if arrival.sizeBytes == 0 && arrival.action.IsHeartbeat() {
 			c.state.HighestHeartbeat = max(c.state.HighestHeartbeat, arrival.version)
-		} else {
-			c.arrivals = append(c.arrivals, arrival)
+			c.state.LastHeartbeat, c.state.IsHeartbeatNewer = arrival.version, true
+			continue
+		}
+		c.arrivals = append(c.arrivals, arrival)
+		if arrival.version > c.state.HighestAction && !c.isRetracted(arrival.version) {
+			c.state.HighestAction, c.state.IsHeartbeatNewer = arrival.version, false
 		}
 	}
 }
@@ -147,7 +163,8 @@ func (c *Chain) Highest() int64 { return max(c.state.HighestAction, c.state.High
 // TimeoutCount returns the number of gap timeouts that have taken effect.
 func (c *Chain) TimeoutCount() int64 { return c.state.TimeoutCount }
 
-// IsGapLost reports that a gap was declared lost, and that the chain has not reached the versions known then.
+// IsGapLost reports that a gap was declared lost, and that the chain has neither reached the versions known then nor
+// been extended by an arrival.
 func (c *Chain) IsGapLost() bool { return c.state.GapLostUpTo > c.state.End }
 
 // NeedsSnapshot reports a lost gap, or a source fault that no snapshot has followed.
@@ -160,13 +177,16 @@ func (c *Chain) admitArrivals() error {
 	}
 	describeArrivals(c.arrivals)
 	c.arrivals, c.sortBuffer = sortEntries(c.arrivals, c.sortBuffer)
-	c.state.HighestAction = max(c.state.HighestAction, c.arrivals[len(c.arrivals)-1].version)
 	passedCount := 0
 	for passedCount < len(c.arrivals) && c.arrivals[passedCount].version <= c.state.Passed {
 		passedCount++
 	}
 	err := c.matchHistory(c.arrivals[:passedCount])
 	waiting := c.arrivals[passedCount:]
+	if err == nil && c.state.HighestRetracted > c.state.Passed {
+		waiting, err = c.matchRetracted(waiting)
+	}
+	c.state.HasNewArrivals = c.state.HasNewArrivals || len(waiting) > 0
 	if len(waiting) > 0 && waiting[0].version <= c.state.SkipTo {
 		c.output.HasLateArrival = true
 	}

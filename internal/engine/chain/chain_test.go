@@ -212,8 +212,9 @@ func TestLostGapThatFillsNeedsNoSnapshot(t *testing.T) {
 	chain := newTestChain(t)
 	chain.declareLost(0)
 	chain.requireOutcome(outcome{stop: StopGap}, newAction(1, 2), chaintest.NewHeartbeat(testCluster, 3))
-	chain.requireOutcome(outcome{ready: []int64{1, 2}, stop: StopGap}, newAction(0, 1))
 	require.True(t, chain.NeedsSnapshot())
+	chain.requireOutcome(outcome{ready: []int64{1, 2}, stop: StopGap}, newAction(0, 1))
+	require.False(t, chain.NeedsSnapshot(), "the next gap has not timed out")
 	chain.requireOutcome(outcome{ready: []int64{3}}, newAction(2, 3))
 	require.False(t, chain.NeedsSnapshot())
 }

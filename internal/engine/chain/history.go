@@ -16,6 +16,8 @@ const (
 	digestBytes = 4
 	// maxLateDigestCount bounds the memory of State.LateDigests. Further late arrivals are Output.Unmatched.
 	maxLateDigestCount = 1 << 16
+	// maxRetractedDigestCount is the same bound for retracted actions. Further ones become a lost window.
+	maxRetractedDigestCount = 4 * maxLateDigestCount
 )
 
 // computeDigest returns the digest that all copies of an action share. For an action in parts it covers only what all
@@ -86,11 +88,15 @@ func (c *Chain) addLateArrival(version int64, digest uint64) {
 		c.output.Unmatched = append(c.output.Unmatched, version)
 		return
 	}
-	if state.LateDigests == nil {
-		state.LateDigests = map[int64]uint32{}
-	}
-	state.LateDigests[version] = uint32(digest)
+	c.setLateDigest(version, uint32(digest))
 	c.markUnchecked(version)
+}
+
+func (c *Chain) setLateDigest(version int64, digest uint32) {
+	if c.state.LateDigests == nil {
+		c.state.LateDigests = map[int64]uint32{}
+	}
+	c.state.LateDigests[version] = digest
 }
 
 // markUnchecked gives an action the verdict unchecked. Outside a lost window it is a source fault too.
@@ -103,7 +109,7 @@ func (c *Chain) markUnchecked(version int64) {
 
 func (c *Chain) addFault(version int64, kind api.FaultKind) {
 	c.output.Faults = append(c.output.Faults, api.SourceFault{Version: version, Kind: kind})
-	c.state.HighestFault = max(c.state.HighestFault, version)
+	c.state.HighestFault = max(c.state.HighestFault, c.limitFaultVersion(version))
 }
 
 // seekWindows returns the sorted windows from the first one that ends at or above version.

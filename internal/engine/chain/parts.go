@@ -22,6 +22,8 @@ type Assembly struct {
 	ReceivedCount int   `json:"received_count"`
 	// Received has bit i%8 of byte i/8 set if part i has arrived. The store cannot tell, since it may be newer.
 	Received []byte `json:"received"`
+	// IsMixed says that two copies of a part differ, so the parts may be from two uploads. It is never evaluated.
+	IsMixed bool `json:"is_mixed,omitempty"`
 	// Growth has the most that the received parts can take in a ledger.
 	Growth ledger.Growth `json:"growth"`
 }
@@ -84,7 +86,8 @@ func (c *Chain) hasAssemblyUpTo(version int64) bool {
 }
 
 // extractParts stores the parts among sorted arrivals, and returns the other actions.
-// A version belongs either to an Assembly or to the queue, whichever had it first.
+// A version belongs either to an Assembly or to the queue, whichever had it first. But a snapshot that a lost gap has
+// asked for can have the version of a waiting action, since the store may have no later one.
 func (c *Chain) extractParts(arrivals []entry) ([]entry, error) {
 	others := arrivals[:0]
 	for _, arrival := range arrivals {
@@ -92,19 +95,24 @@ func (c *Chain) extractParts(arrivals []entry) ([]entry, error) {
 			return cmp.Compare(assembly.Version, version)
 		})
 		part, isPart := describePart(arrival.action)
-		if !found && !isPart {
-			others = append(others, arrival)
-			continue
-		}
-		if !found {
+		isQueued := false
+		if found != isPart {
 			queued, err := c.state.Waiting.findFirstCopy(arrival.version)
 			if err != nil {
 				return nil, err
 			}
-			if queued.action != nil || len(others) > 0 && others[len(others)-1].version == arrival.version {
+			isQueued = queued.action != nil || len(others) > 0 && others[len(others)-1].version == arrival.version
+		}
+		if !isPart && (!found || isQueued) {
+			others = append(others, arrival)
+			continue
+		}
+		if !found {
+			if isQueued && (part.isTransaction || !c.IsGapLost()) {
 				c.addFault(arrival.version, api.FaultConflictingDuplicate)
 				continue
 			}
+			c.output.HasLateArrival = c.output.HasLateArrival || isQueued
 			c.state.Assemblies = slices.Insert(c.state.Assemblies, index, Assembly{
 				Version: arrival.version, PrevVersion: arrival.prevVersion, IsTransaction: part.isTransaction,
 				PartCount: part.count, Received: make([]byte, (part.count+7)/8),
@@ -125,7 +133,8 @@ func (c *Chain) addPart(assembly *Assembly, arrival *action.Action) error {
 		return nil
 	}
 	if assembly.hasPart(part.index) {
-		_, err := c.comparePartDigest(arrival)
+		isEqual, err := c.comparePartDigest(arrival)
+		assembly.IsMixed = assembly.IsMixed || !isEqual && assembly.PartCount > 1
 		return err
 	}
 	assembly.countPart(arrival)
@@ -141,22 +150,23 @@ func encodePartDigest(part *action.Action) []byte {
 
 // comparePartDigest reports a fault if arrival differs from the stored part. There is none if the chain passed the
 // version before the part's first copy arrived.
-func (c *Chain) comparePartDigest(arrival *action.Action) (found bool, err error) {
+func (c *Chain) comparePartDigest(arrival *action.Action) (isEqual bool, err error) {
 	part, _ := describePart(arrival)
 	stored, err := c.store.Get(c.getPartKey(tablePartDigests, arrival.Version, part.index))
-	if stored != nil && !bytes.Equal(stored, encodePartDigest(arrival)) {
+	isEqual = bytes.Equal(stored, encodePartDigest(arrival))
+	if stored != nil && !isEqual {
 		c.addFault(arrival.Version, api.FaultConflictingDuplicate)
 	}
-	return stored != nil, err
+	return isEqual, err
 }
 
 // findApplicableAssembly returns the lowest complete Assembly that may follow the end of the chain, or nil.
 func (c *Chain) findApplicableAssembly(step *Step) *Assembly {
 	for index := range c.state.Assemblies {
 		assembly := &c.state.Assemblies[index]
-		isApplicable := assembly.PrevVersion <= c.state.End && !step.IsPaused
+		isApplicable := isLinked(assembly.PrevVersion, assembly.Version, c.state.End) && !step.IsPaused
 		if !assembly.IsTransaction {
-			isApplicable = isApplicable || step.IsPaused || c.IsGapLost()
+			isApplicable = assembly.PrevVersion <= c.state.End || step.IsPaused || c.IsGapLost()
 		}
 		switch {
 		case !isApplicable || !assembly.isComplete():
@@ -170,25 +180,35 @@ func (c *Chain) findApplicableAssembly(step *Step) *Assembly {
 }
 
 // takeAssembly outputs the lowest Assembly, which is complete.
-func (c *Chain) takeAssembly() {
+func (c *Chain) takeAssembly(step *Step) error {
 	assembly := c.state.Assemblies[0]
 	c.output.Assembled = &Assembled{Version: assembly.Version, IsSnapshot: !assembly.IsTransaction, PartCount: assembly.PartCount, chain: c}
-	c.state.End = assembly.Version
+	c.setEnd(assembly.Version)
 	if !assembly.IsTransaction && c.state.HighestFault < assembly.Version {
 		c.state.HighestFault = 0
 	}
-	c.passAssembly()
+	return c.passAssembly(step)
 }
 
-// passAssembly moves the lowest Assembly to the history.
-func (c *Chain) passAssembly() {
+// passAssembly moves the lowest Assembly to the history, and drops the waiting action that it replaces.
+func (c *Chain) passAssembly(step *Step) (err error) {
+	c.passEntry(c.popAssembly())
+	step.MaxActionCount--
+	if c.state.Waiting.peekVersion() == c.state.Passed {
+		_, err = c.popAction(step)
+	}
+	return err
+}
+
+// popAssembly removes the lowest Assembly, and returns its version and digest.
+func (c *Chain) popAssembly() entry {
 	assembly := c.state.Assemblies[0]
 	c.state.Assemblies = c.state.Assemblies[1:]
-	c.passEntry(entry{version: assembly.Version, digest: computeDigest(newHeader(assembly.PrevVersion, assembly.PartCount, assembly.IsTransaction))})
 	// Pebble sorts all recent range deletions at each read, so one for each snapshot would take quadratic time.
 	for index := range assembly.PartCount {
 		if assembly.hasPart(index) {
 			c.garbage = append(c.garbage, kv.Span{Start: c.getPartKey(tableParts, assembly.Version, index)})
 		}
 	}
+	return entry{version: assembly.Version, digest: computeDigest(newHeader(assembly.PrevVersion, assembly.PartCount, assembly.IsTransaction))}
 }

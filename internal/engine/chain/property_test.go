@@ -45,7 +45,14 @@ func TestChainMatchesModel(t *testing.T) {
 				for _, version := range output.Unchecked {
 					verdicts = append(verdicts, api.Verdict{ID: action.FormatID(testCluster, version), Verdict: api.OutcomeUnchecked})
 				}
-				stop, lostWindows = output.Stop, append(lostWindows, output.LostWindows...)
+				for _, window := range output.LostWindows {
+					// The verdict store merges adjacent windows.
+					if last := len(lostWindows) - 1; last >= 0 && lostWindows[last].To+1 == window.From {
+						window.From, lostWindows = lostWindows[last].From, lostWindows[:last]
+					}
+					lostWindows = append(lostWindows, window)
+				}
+				stop = output.Stop
 				chain.perturbStorage(t)
 			}
 			require.Equal(t, expected.End(), chain.End())

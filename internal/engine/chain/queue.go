@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"math"
+	"slices"
 
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
@@ -22,7 +23,7 @@ type queue struct {
 	// recent[poppedCount:] has the actions that are not spilled, all of which arrived after the spilled ones.
 	recent      []entry
 	poppedCount int
-	// minPrev is a lower bound of every PrevVersion. It makes the search for a linked action free during a gap.
+	// minPrev is a lower bound of every PrevVersion that can still link. It makes the search for a linked action free during a gap.
 	minPrev int64
 	// loadedBytes is the sum of block.loadedBytes.
 	loadedBytes int
@@ -36,7 +37,7 @@ type block struct {
 	// First is the lowest version that is not popped yet.
 	First int64 `json:"first"`
 	Last  int64 `json:"last"`
-	// MinPrev is a lower bound of every PrevVersion.
+	// MinPrev is a lower bound of every PrevVersion that can still link.
 	MinPrev int64 `json:"min_prev"`
 	// UnmergedBytes is the uncompressed size until the block is merged with those of other spills, and then 0.
 	UnmergedBytes int `json:"unmerged_bytes,omitempty"`
@@ -95,7 +96,7 @@ func (q *queue) popLinked(end int64, accept func(*entry) bool) []entry {
 	waiting, count := q.recent[q.poppedCount:], 0
 	for ; count < len(waiting); count++ {
 		next := &waiting[count]
-		if next.prevVersion > end || count+1 < len(waiting) && waiting[count+1].version == next.version || !accept(next) {
+		if next.prevVersion != end || count+1 < len(waiting) && waiting[count+1].version == next.version || !accept(next) {
 			break
 		}
 		end = next.version
@@ -207,70 +208,77 @@ func (q *queue) findFirstCopy(version int64) (entry, error) {
 	return first, nil
 }
 
-// findLinked returns the lowest version whose first copy has PrevVersion <= end, or 0 if there is none.
-func (q *queue) findLinked(end int64) (int64, error) {
+// findLinked returns the lowest version whose first copy has a PrevVersion from lowestPrev to end, or 0 if there is none.
+// Neither argument may be lower than in an earlier call. It reads each block at most twice.
+func (q *queue) findLinked(lowestPrev, end int64) (int64, error) {
 	if q.minPrev > end {
 		return 0, nil
 	}
-	for after := int64(0); ; {
-		search := linkSearch{queue: q, end: end, after: after, minPrev: math.MaxInt64}
-		search.minPrev = search.scanEntries(q.recent[q.poppedCount:])
-		if err := search.scanSubtree(0); err != nil {
-			return 0, err
+	var candidates []int64
+	collect := func(entries []entry) int64 {
+		minPrev := int64(math.MaxInt64)
+		for index := range entries {
+			if e := &entries[index]; e.prevVersion >= lowestPrev {
+				minPrev = min(minPrev, e.prevVersion)
+				if e.prevVersion <= end {
+					candidates = append(candidates, e.version)
+				}
+			}
 		}
-		if search.lowest == 0 {
-			q.minPrev = search.minPrev
-			return 0, nil
-		}
-		first, err := q.findFirstCopy(search.lowest)
-		if err != nil || first.prevVersion <= end {
-			return first.version, err
-		}
-		after = search.lowest
+		return minPrev
 	}
+	minPrev := collect(q.recent[q.poppedCount:])
+	for index := range q.Blocks {
+		spilled := &q.Blocks[index]
+		if spilled.MinPrev <= end {
+			entries, err := q.readBlock(spilled)
+			if err != nil {
+				return 0, err
+			}
+			spilled.MinPrev = collect(entries)
+		}
+		minPrev = min(minPrev, spilled.MinPrev)
+	}
+	slices.Sort(candidates)
+	firstPrevs, err := q.readFirstPrevVersions(candidates)
+	if err != nil {
+		return 0, err
+	}
+	for _, version := range candidates {
+		if prevVersion := firstPrevs[version]; lowestPrev <= prevVersion && prevVersion <= end {
+			return version, nil
+		}
+	}
+	q.minPrev = max(minPrev, end+1)
+	return 0, nil
 }
 
-// linkSearch finds the lowest version above after of which any copy has PrevVersion <= end.
-type linkSearch struct {
-	queue      *queue
-	end, after int64
-	lowest     int64
-	// minPrev is a lower bound of every PrevVersion if the search finds nothing.
-	minPrev int64
-}
-
-func (s *linkSearch) excludes(version int64) bool { return s.lowest != 0 && version >= s.lowest }
-
-// scanEntries returns a lower bound of the entries' PrevVersion.
-func (s *linkSearch) scanEntries(entries []entry) int64 {
-	minPrev := int64(math.MaxInt64)
-	for _, e := range entries {
-		if s.excludes(e.version) {
-			return 0
-		}
-		if e.prevVersion <= s.end && e.version > s.after {
-			s.lowest = e.version
-		}
-		minPrev = min(minPrev, e.prevVersion)
+// readFirstPrevVersions returns the PrevVersion of the earliest arrival of each of the sorted versions.
+func (q *queue) readFirstPrevVersions(versions []int64) (prevVersions map[int64]int64, _ error) {
+	if len(versions) == 0 {
+		return prevVersions, nil
 	}
-	return minPrev
-}
-
-func (s *linkSearch) scanSubtree(index int) error {
-	if index >= len(s.queue.Blocks) || s.excludes(s.queue.Blocks[index].First) {
-		return nil
+	prevVersions = map[int64]int64{}
+	collect := func(entries []entry) {
+		for _, e := range entries {
+			_, hasEarlierCopy := prevVersions[e.version]
+			if _, isListed := slices.BinarySearch(versions, e.version); isListed && !hasEarlierCopy {
+				prevVersions[e.version] = e.prevVersion
+			}
+		}
 	}
-	spilled := &s.queue.Blocks[index]
-	if spilled.MinPrev <= s.end {
-		entries, err := s.queue.readBlock(spilled)
+	overlapping := slices.DeleteFunc(slices.Clone(q.Blocks), func(spilled block) bool {
+		index, _ := slices.BinarySearch(versions, spilled.First)
+		return index == len(versions) || versions[index] > spilled.Last
+	})
+	slices.SortFunc(overlapping, func(a, b block) int { return cmp.Compare(a.ID, b.ID) })
+	for index := range overlapping {
+		entries, err := q.readBlock(&overlapping[index])
 		if err != nil {
-			return err
+			return nil, err
 		}
-		spilled.MinPrev = max(spilled.MinPrev, s.scanEntries(entries))
+		collect(entries)
 	}
-	s.minPrev = min(s.minPrev, spilled.MinPrev)
-	if err := s.scanSubtree(2*index + 1); err != nil {
-		return err
-	}
-	return s.scanSubtree(2*index + 2)
+	collect(q.recent[q.poppedCount:])
+	return prevVersions, nil
 }

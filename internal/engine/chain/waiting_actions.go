@@ -47,7 +47,7 @@ func (w *WaitingActions) Contains(version int64) (bool, error) {
 }
 
 // FindLinked returns the lowest version whose first copy has PrevVersion <= end, or 0 if there is none.
-func (w *WaitingActions) FindLinked(end int64) (int64, error) { return w.findLinked(end) }
+func (w *WaitingActions) FindLinked(end int64) (int64, error) { return w.findLinked(0, end) }
 
 // HasUnspilledUpTo reports whether an action up to version is in memory.
 func (w *WaitingActions) HasUnspilledUpTo(version int64) bool {

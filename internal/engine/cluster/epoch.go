@@ -123,9 +123,10 @@ func (e *epoch) getGapPeriod() chain.GapPeriod {
 }
 
 // updateGap follows an advance of the chain from the period before. Only input that names the epoch restarts its gap
-// timer, so that every action has its verdict two timeouts after its own source has stopped.
+// timer, so that every action has its verdict two timeouts after its own source has stopped. Nor does
+// progress restart it while the source's heartbeats say that the chain will not reach its highest version.
 func (e *epoch) updateGap(before chain.GapPeriod, stop chain.Stop) {
-	if e.HasGap && !e.IsNamed && stop != chain.StopDrained {
+	if e.HasGap && (!e.IsNamed || e.chain.IsHighestRetracted()) && stop != chain.StopDrained {
 		e.IndirectProgress += e.chain.End() - before.ChainEnd
 		return
 	}

@@ -1,0 +1,175 @@
+package cluster_test
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster/clustertest"
+)
+
+const strayVersion = 900_000_000
+
+// publishedCluster is a testCluster with a verdict store. It is reloaded after each input.
+type publishedCluster struct {
+	*testCluster
+	verdicts *verdict.Store
+}
+
+// newPublishedCluster returns a cluster whose chain ends at version 2.
+func newPublishedCluster(t *testing.T) *publishedCluster {
+	c := &publishedCluster{newTestCluster(t, cluster.Options{}), openVerdicts(t)}
+	c.sendActions(newSafeActions("a", 0, 2)...)
+	return c
+}
+
+func (c *publishedCluster) publishInput(input *cluster.DecodedInput) {
+	for _, result := range c.runInput(input) {
+		_, err := c.verdicts.Apply(&result, c.now)
+		require.NoError(c.t, err)
+	}
+	c.reload()
+}
+
+func (c *publishedCluster) sendActions(actions ...action.Action) {
+	c.publishInput(&cluster.DecodedInput{Groups: clustertest.GroupActions(actions)})
+}
+
+func (c *publishedCluster) getState() verdict.ClusterState {
+	state, _ := c.verdicts.FindCluster("a")
+	return state
+}
+
+// timeOutGap ends the period of the gap timer that was running in the state since.
+func (c *publishedCluster) timeOutGap(since verdict.ClusterState) {
+	timeout := &cluster.GapTimeout{Cluster: "a", ChainEnd: since.GetTimedEnd(), TimeoutCount: since.TimeoutCount}
+	c.publishInput(&cluster.DecodedInput{Input: cluster.Input{GapTimeout: timeout}})
+}
+
+func (c *publishedCluster) requireVerdict(version int64, expected api.Outcome) {
+	lines, id := readVerdictLines(c.t, c.verdicts, "a"), `"`+action.FormatID("a", version)+`"`
+	require.Contains(c.t, lines, id+`,"verdict":"`+string(expected))
+	require.Equal(c.t, 1, strings.Count(lines, id))
+}
+
+func (c *publishedCluster) requireWindow(from, to int64, expected api.WindowResult) {
+	actual, err := c.verdicts.Window("a", from, to)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expected, actual, "window from %d to %d", from, to)
+}
+
+func (c *publishedCluster) requireComplete(end int64) {
+	state := c.getState().ChainState
+	require.Equal(c.t, cluster.ChainState{End: end, Highest: end, TimeoutCount: state.TimeoutCount}, state)
+}
+
+func TestPrevVersionBelowChainEndSkipsNoVersion(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.sendActions(newSafeAction("a", 0, 3))
+	c.requireComplete(3)
+	c.sendActions(newViolation("a", 0, 500))
+	c.requireWindow(4, 499, api.WindowUnchecked)
+	require.True(t, c.getState().NeedsSnapshot)
+	require.Equal(t, []api.SourceFault{{Version: 500, Kind: "stale-prev-version"}}, c.getState().SourceFaults)
+	c.sendActions(newSnapshot("a", 500, 501))
+	c.requireComplete(501)
+	c.requireVerdict(500, api.OutcomeUnchecked)
+	c.requireWindow(4, 499, api.WindowUnchecked)
+}
+
+func TestPartsOfTwoUploadsAreNotEvaluated(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.sendActions(newSnapshotPart("a", 2, 10, 0, 2))
+	resent := newSnapshotPart("a", 2, 10, 0, 2)
+	resent.Body.(*action.Snapshot).Objects = []action.Body{&action.PutNode{Name: "node"}}
+	c.sendActions(resent, newSnapshotPart("a", 2, 10, 1, 2))
+	c.requireVerdict(10, api.OutcomeUnchecked)
+	require.True(t, c.getState().NeedsSnapshot)
+	c.sendActions(newSnapshot("a", 10, 11))
+	c.requireComplete(11)
+}
+
+func TestLaterGapHasTimeoutsOfItsOwn(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.sendActions(newViolation("a", 3, 4), newViolation("a", 5, 6))
+	c.timeOutGap(c.getState())
+	c.sendActions(newSafeAction("a", 2, 3))
+	require.False(t, c.getState().NeedsSnapshot)
+	c.timeOutGap(c.getState())
+	c.sendActions(newSafeAction("a", 4, 5))
+	c.requireVerdict(6, api.OutcomeViolation)
+}
+
+func TestAnnouncedActionsMayArriveReorderedAfterTimeout(t *testing.T) {
+	for _, isRetired := range []bool{false, true} {
+		c := newPublishedCluster(t)
+		c.sendActions(newHeartbeat("a", 4))
+		if isRetired {
+			c.sendActions(newHeartbeat("a@2", 0))
+		}
+		c.timeOutGap(c.getState())
+		c.sendActions(newViolation("a", 3, 4))
+		if !isRetired {
+			c.timeOutGap(c.getState())
+		}
+		c.sendActions(newSafeAction("a", 2, 3))
+		c.requireVerdict(4, api.OutcomeViolation)
+	}
+}
+
+func TestStrayVersionDoesNotEndChecking(t *testing.T) {
+	for _, stray := range []action.Action{newSafeAction("a", strayVersion-1, strayVersion), newSafeAction("a", 0, math.MaxInt64), newHeartbeat("a", strayVersion)} {
+		for _, actionsPerTimeout := range []int{0, 3} {
+			c, end := newPublishedCluster(t), int64(2)
+			c.sendActions(stray, newHeartbeat("a", end))
+			for range 2 {
+				since := c.getState()
+				for range actionsPerTimeout {
+					end++
+					c.sendActions(newSafeAction("a", end-1, end), newHeartbeat("a", end))
+				}
+				c.timeOutGap(since)
+			}
+			require.True(t, c.getState().NeedsSnapshot)
+			c.sendActions(newViolation("a", end, end+1), newSnapshot("a", end+1, end+2))
+			if !stray.IsHeartbeat() {
+				c.sendActions(stray)
+				c.requireVerdict(stray.Version, api.OutcomeUnchecked)
+			}
+			c.requireVerdict(end+1, api.OutcomeViolation)
+			c.requireWindow(end+2, end+2, api.WindowClear)
+			c.requireComplete(end + 2)
+		}
+	}
+}
+
+func TestVerdictOfStrayActionExpiresNoLaterVerdict(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.verdicts.SetRetention(config.Retention{VerdictAge: config.Duration(time.Hour)})
+	c.sendActions(newSafeAction("a", strayVersion-1, strayVersion), newHeartbeat("a", 2))
+	for range 6 {
+		c.now = c.now.Add(time.Hour)
+		c.timeOutGap(c.getState())
+	}
+	c.sendActions(newSafeAction("a", 2, 3))
+	c.requireWindow(2, 2, api.WindowUnchecked)
+	c.requireWindow(3, 3, api.WindowClear)
+}
+
+func TestRequestedSnapshotReplacesWaitingActionOfItsVersion(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.sendActions(newSafeActions("a", 3, 2)...)
+	c.timeOutGap(c.getState())
+	c.sendActions(newSnapshot("a", 2, 5))
+	c.requireComplete(5)
+	c.requireVerdict(4, api.OutcomeUnchecked)
+	c.requireVerdict(5, api.OutcomeSafe)
+}
