@@ -35,6 +35,8 @@ type ClusterState struct {
 	Coverage     []action.CoverageGap `json:"coverage,omitempty"`
 	// Generation is that of the ownership under which this cell began to evaluate the epoch.
 	Generation uint64 `json:"generation,omitempty"`
+	// AdoptedVersion is the end of the chain when the cluster last moved to this cell.
+	AdoptedVersion int64 `json:"adopted_version,omitempty"`
 	// LostWindowCount counts all lost windows, also those that LostWindows has dropped.
 	LostWindowCount int64 `json:"lost_window_count,omitempty"`
 	// DisputedWindows has the versions whose published verdicts a majority of the nodes contradicted.

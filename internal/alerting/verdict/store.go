@@ -185,6 +185,9 @@ func (s *Store) Apply(result *cluster.Result, committedAt time.Time) ([]api.Aler
 			if s.state.Clusters[outcome.Cluster] == nil || change != nil && change.Kind == cluster.Adopt {
 				s.ensureEpoch(outcome.Cluster).Generation = result.Outcome.State.Generation
 			}
+			if change != nil && change.Kind == cluster.Adopt {
+				s.ensureEpoch(outcome.Cluster).AdoptedVersion = outcome.State.End
+			}
 			if err := s.applyOutcome(outcome, committedAt); err != nil {
 				return err
 			}

@@ -47,3 +47,10 @@ func TestReportDoesNotDependOnWhenChunksAreReused(t *testing.T) {
 	}
 	require.Equal(t, expected, runCheck())
 }
+
+func TestRecordingWithConflictingDuplicateIsIncomplete(t *testing.T) {
+	lines := `{"cluster":"a","version":1,"unbind":{"pod":"first"}}` + "\n" + `{"cluster":"a","version":1,"unbind":{"pod":"second"}}`
+	report, err := check.Run(t.Context(), check.Options{Paths: []string{actionfile.StandardStream}, Stdin: strings.NewReader(lines)})
+	require.NoError(t, err)
+	require.False(t, report.IsComplete())
+}

@@ -39,6 +39,7 @@ func (c *checker) checkExport(ctx context.Context) (*Report, error) {
 	}
 	report := newReport(c.IncludeSafe)
 	options := export.Options{Ledger: ledger.Options{Shards: c.Shards}, Config: c.Config}
+	options.ReportUncheckedWindow = func(window export.Window) { report.uncheckedWindow = &window }
 	// The evaluation has its own goroutine, so that an interrupt need not wait for a slow action.
 	done := make(chan error, 1)
 	go func() {

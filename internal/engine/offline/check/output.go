@@ -35,6 +35,9 @@ func (r *Report) WriteText(w io.Writer) error {
 		cluster.writeVerdicts(output, r.includeSafe)
 		cluster.writeLimitations(output)
 	}
+	if window := r.uncheckedWindow; window != nil {
+		fmt.Fprintf(output, "UNCHECKED %s: the cell has not checked all of versions %d to %d\n", window.Cluster, window.From, window.To)
+	}
 	fmt.Fprintf(output, "%s in %s: %s safe, %s, %s unchecked\n", english.Plural(r.countVerdicts(), "action", ""),
 		english.Plural(len(r.clusters), "cluster", ""), humanize.Comma(int64(r.SafeCount)),
 		english.Plural(r.ViolationCount, "violation", ""), humanize.Comma(int64(r.UncheckedCount)))

@@ -10,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/ownrules"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
 )
 
 // Report holds the verdicts of a recording.
@@ -18,6 +19,8 @@ type Report struct {
 
 	includeSafe bool
 	clusters    map[string]*clusterReport
+	// uncheckedWindow is set for an export of versions that the cell reads as unchecked.
+	uncheckedWindow *export.Window
 }
 
 type clusterReport struct {
@@ -80,14 +83,14 @@ func (c *clusterReport) addOutcome(added *cluster.EpochOutcome, includeSafe bool
 	c.state = added.State
 }
 
-// IsComplete reports whether every action was evaluated, with no lost window and no heartbeat beyond the chain.
+// IsComplete reports whether every action was evaluated, with no lost window, no source fault and no heartbeat beyond the chain.
 func (r *Report) IsComplete() bool {
 	for _, c := range r.clusters {
-		if len(c.lostWindows) > 0 || c.state.Highest > c.state.End {
+		if len(c.lostWindows) > 0 || len(c.faults) > 0 || c.state.Highest > c.state.End {
 			return false
 		}
 	}
-	return r.UncheckedCount == 0
+	return r.UncheckedCount == 0 && r.uncheckedWindow == nil
 }
 
 // iterateClusters yields the clusters by name, each with its verdicts sorted by version.

@@ -28,6 +28,8 @@ type Options struct {
 	// ReadLedger, unless it is nil, is called at the end of an export that has a ledger, with the configuration in force.
 	// The ledger is closed afterwards.
 	ReadLedger func(final *ledger.Ledger, evaluation *config.Evaluation)
+	// ReportUncheckedWindow, unless it is nil, is called if the cell read the requested versions as unchecked.
+	ReportUncheckedWindow func(Window)
 }
 
 // Evaluate evaluates the export in input and passes each outcome to handle. The checksum comes last, so the outcomes
@@ -128,6 +130,10 @@ func (r *reader) applyRecord(next *record) error {
 		return r.evaluateActions(*next.EvaluatedAt)
 	case next.Unchecked != nil:
 		r.unchecked = append(r.unchecked, next.Unchecked...)
+	case next.UncheckedWindow != nil:
+		if report := r.options.ReportUncheckedWindow; report != nil {
+			report(Window{r.header.Cluster, next.UncheckedWindow.From, next.UncheckedWindow.To})
+		}
 	case next.Checksum == nil || len(r.actions)+len(r.parts) > 0:
 		return errors.New("unexpected record in the export")
 	default:

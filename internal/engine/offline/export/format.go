@@ -8,6 +8,7 @@ package export
 import (
 	"time"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
@@ -47,6 +48,8 @@ type record struct {
 	// EvaluatedAt is the time at which the cell evaluated the actions since the preceding such record.
 	EvaluatedAt *time.Time `json:"evaluated_at,omitempty"`
 	Unchecked   []int64    `json:"unchecked,omitempty"`
+	// UncheckedWindow is the requested versions, if the cell reads them as unchecked.
+	UncheckedWindow *api.VersionRange `json:"unchecked_window,omitempty"`
 	// Checksum is the CRC-32 of all preceding lines without their line ends, and ends the export.
 	Checksum *uint32 `json:"checksum,omitempty"`
 }

@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"slices"
 	"sort"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/base/codec"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -55,13 +57,21 @@ func Write(output io.Writer, source Source, window Window) error {
 	if err != nil {
 		return err
 	}
+	requested := window
 	window.To = min(window.To, lastDecided)
 	if window.From > window.To {
 		return fmt.Errorf("verdicts of cluster %s from version %d on: %w", window.Cluster, window.From, verdict.ErrNotFound)
 	}
+	uncheckedWindow, err := source.findUncheckedWindow(requested, published, lastDecided)
+	if err != nil {
+		return err
+	}
 	w := &writer{output: bufio.NewWriterSize(output, writeBufferBytes), window: window, generation: published.Generation}
 	w.writeRecord(record{Export: &header{formatVersion, window}})
-	err = source.Verdicts.ScanUnchecked(window.Cluster, window.From, window.To, func(versions []int64) error {
+	if uncheckedWindow != nil {
+		w.writeRecord(record{UncheckedWindow: uncheckedWindow})
+	}
+	err = source.Verdicts.ScanUnchecked(window.Cluster, window.From, requested.To, func(versions []int64) error {
 		w.writeRecord(record{Unchecked: versions})
 		return w.err
 	})
@@ -72,6 +82,23 @@ func Write(output io.Writer, source Source, window Window) error {
 		return err
 	}
 	return w.finish()
+}
+
+// findUncheckedWindow returns the known versions of requested if the cell reads them as unchecked, or else nil. As in a
+// recording, the versions before a cluster's first snapshot are left out. A window without an end stops at lastDecided.
+func (s *Source) findUncheckedWindow(requested Window, published verdict.ClusterState, lastDecided int64) (*api.VersionRange, error) {
+	known := &api.VersionRange{From: requested.From, To: min(requested.To, max(published.Highest, lastDecided))}
+	if requested.To == math.MaxInt64 {
+		known.To = lastDecided
+	}
+	if lost := published.LostWindows; len(lost) > 0 && lost[0].From == 1 && lost[0].To < known.To {
+		known.From = max(known.From, lost[0].To+1)
+	}
+	result, err := s.Verdicts.Window(requested.Cluster, known.From, known.To)
+	if err != nil || result != api.WindowUnchecked {
+		return nil, err
+	}
+	return known, nil
 }
 
 // WriteState writes an export without actions, whose ledger is that of state.
@@ -94,6 +121,10 @@ func (w *writer) finish() error {
 func (s *Source) selectHistory(window *Window, published verdict.ClusterState) (History, error) {
 	name, _ := action.SplitEpoch(window.Cluster)
 	var oldestEnd int64
+	from := window.From
+	if unavailableEnd := max(published.ExpiredVersion, published.AdoptedVersion); from == 0 && 0 < unavailableEnd && unavailableEnd < window.To {
+		from = unavailableEnd + 1
+	}
 	for _, history := range slices.Backward(s.Histories) {
 		header, err := history.ReadHeader(name)
 		if err != nil {
@@ -103,7 +134,8 @@ func (s *Source) selectHistory(window *Window, published verdict.ClusterState) (
 		if header.Generation >= published.Generation {
 			oldestEnd = header.ChainEnds[window.Cluster]
 		}
-		if oldestEnd < window.From {
+		if oldestEnd < from {
+			window.From = from
 			return history, nil
 		}
 	}

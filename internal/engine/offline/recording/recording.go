@@ -197,7 +197,7 @@ func (r *Recording) runTask(target *cluster.Cluster, next task) error {
 		if err != nil {
 			return err
 		}
-		if target.HasLateArrival() {
+		if target.HasLateArrival() && !r.options.Unordered {
 			return ErrOutOfOrder
 		}
 		if err := cmp.Or(r.handleResults(results), target.ReleaseBlocks()); err != nil {
