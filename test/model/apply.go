@@ -26,6 +26,10 @@ type effects struct {
 	replacedCounters set[namedKey]
 	erasedVolumes    []namedKey
 	rejections       []*action.Reject
+	// formerGrants has what each live claim had before the action first changed it.
+	formerGrants map[string]formerGrants
+	// grantedClaims has the claims that became live or gained admin access without a tenant.
+	grantedClaims set[string]
 }
 
 // AdvanceClock sets the time at which later actions are applied.
@@ -37,7 +41,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 	done := &effects{
 		version: next.Version, writer: next.Tenant, isSnapshot: next.IsSnapshot(),
 		lastBinds: map[string]*action.Bind{}, lastCharges: map[string]*action.PutCharges{}, adoptedNamespaces: set[string]{},
-		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{},
+		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
 	}
 	before := l.measureUnchangedState()
 	l.applyBody(next.Body, done)
@@ -51,7 +55,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 
 	definitionCount := len(l.namespaces) + len(l.nodes) + len(l.pools)
 	l.forgetUnusedObjects(after)
-	l.updateRememberedConditions(before, after, done.isSnapshot)
+	l.updateRememberedConditions(done.isSnapshot)
 	l.updateLimitsAndBaselines(after)
 	l.lastMeasurement = nil
 	if len(l.namespaces)+len(l.nodes)+len(l.pools) == definitionCount {
@@ -115,9 +119,9 @@ func (l *Ledger) applyBody(body action.Body, done *effects) {
 	case *action.DeleteRoleBinding:
 		delete(l.roleBindings, policyKey{body.Namespace, body.Name})
 	case *action.Allocate:
-		l.addEntries(body.Claim, l.dropEntries(body), done.version)
+		l.addEntries(body.Claim, l.dropEntries(body, done), done.version)
 	case *action.Release:
-		l.releaseClaim(body.Claim)
+		l.releaseClaim(body.Claim, done)
 		l.releaseUnheldDevices()
 	case *action.Bind:
 		l.bindPod(body, done)
@@ -140,7 +144,7 @@ func (l *Ledger) putDefinition(body action.Body, done *effects) {
 	case *action.PutNode:
 		l.putNode(body, done)
 	case *action.PutPool:
-		l.putPool(body, done.version)
+		l.putPool(body, done)
 	case *action.PutPolicy:
 		l.policies[policyKey{body.Namespace, body.Name}] = body
 	case *action.PutQuota:
@@ -279,10 +283,16 @@ func (l *Ledger) updateLimitsAndBaselines(after *measurement) {
 	baselines := map[counterKey]int64{}
 	for key, limit := range limits {
 		baseline, hasBaseline := l.baselines[key]
-		if !hasBaseline || !after.isUsedAbove(key, 0) || after.isUsedAbove(key, baseline) {
+		switch earlier, isRaised := l.raisedFrom[key]; {
+		case !after.isUsedAbove(key, 0):
+			baseline = limit
+		case isRaised && limit <= earlier:
+			baseline = earlier
+		case !hasBaseline || after.isUsedAbove(key, baseline):
 			baseline = max(baseline, limit)
 		}
 		baselines[key] = baseline
 	}
+	maps.DeleteFunc(l.raisedFrom, func(key counterKey, earlier int64) bool { return !after.isUsedAbove(key, 0) || limits[key] <= earlier })
 	l.lastLimits, l.baselines = limits, baselines
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // putPool publishes an inventory, and charges each held device for the counters that its frozen charge lacks.
-func (l *Ledger) putPool(body *action.PutPool, version int64) {
+func (l *Ledger) putPool(body *action.PutPool, done *effects) {
 	if body.Incomplete {
 		l.putIncompletePool(body)
 		return
@@ -19,9 +19,11 @@ func (l *Ledger) putPool(body *action.PutPool, version int64) {
 	if former := l.pools[body.Name]; former != nil && body.Partial {
 		body = applyPartialPool(former.body, body)
 	}
+	l.recordRaises(body, done.isSnapshot)
 	l.pools[body.Name] = &published[action.PutPool]{body: body}
 	for _, device := range body.Devices {
 		if held := l.heldDevices[deviceKey{body.Name, device.Name}]; held != nil {
+			l.renameCapacities(deviceKey{body.Name, device.Name}, device.Capacity)
 			held.define(device)
 		}
 	}
@@ -30,7 +32,7 @@ func (l *Ledger) putPool(body *action.PutPool, version int64) {
 		l.anonymousPools[body.Name] = len(body.Devices) > 0 && !slices.ContainsFunc(body.Devices, func(device action.Device) bool { return device.UUID != "" })
 	}
 	for _, claim := range l.claims {
-		l.identifyEntries(claim, version)
+		l.identifyEntries(claim, done.version)
 	}
 }
 
@@ -133,13 +135,15 @@ func (l *Ledger) releaseUnheldDevices() {
 	maps.DeleteFunc(l.heldDevices, func(key deviceKey, _ *heldDevice) bool { return !isHeld[key] })
 }
 
-// dropEntries is the first half of an allocate: it records the claim and removes the entries that body omits.
+// dropEntries is the first half of an allocate: it records the claim and resizes or removes the entries that body omits.
 // It returns the entries of body that are new.
-func (l *Ledger) dropEntries(body *action.Allocate) (newEntries []action.Entry) {
+func (l *Ledger) dropEntries(body *action.Allocate, done *effects) (newEntries []action.Entry) {
+	l.recordFormerGrants(body.Claim, done)
+	former, hasAdminEntry := l.claims[body.Claim], slices.ContainsFunc(body.Devices, func(listed action.Entry) bool { return listed.Admin })
+	done.grantedClaims.addIf(former == nil || former.tenant == "" && hasAdminEntry && !former.isPlatformAdmin(), body.Claim)
 	if l.claims[body.Claim] == nil {
 		l.claims[body.Claim] = &claim{namespace: body.Namespace, tenant: l.getNamespaceOwner(body.Namespace)}
 	}
-	delete(l.isReleasedInUse, body.Claim)
 	restated := l.claims[body.Claim]
 	newEntries = slices.Clone(body.Devices)
 	var keptEntries []*entry
@@ -154,7 +158,22 @@ func (l *Ledger) dropEntries(body *action.Allocate) (newEntries []action.Entry) 
 		newEntries = slices.Delete(newEntries, index, index+1)
 		keptEntries = append(keptEntries, existing)
 	}
-	restated.entries = keptEntries
+	restated.droppedIdentities = map[deviceKey]*identity{}
+	restated.entries = slices.DeleteFunc(restated.entries, func(existing *entry) bool {
+		if slices.Contains(keptEntries, existing) {
+			return false
+		}
+		restated.recordDroppedIdentity(existing)
+		index := slices.IndexFunc(newEntries, func(listed action.Entry) bool {
+			return listed.Pool == existing.Pool && listed.Device == existing.Device && listed.Admin == existing.Admin && listed.Exclusive == existing.Exclusive
+		})
+		if index >= 0 {
+			existing.Amounts, existing.charged = newEntries[index].Amounts, newEntries[index].Amounts
+			existing.identity, existing.awaitsUUID, existing.isChanged = nil, false, true
+			newEntries = slices.Delete(newEntries, index, index+1)
+		}
+		return index < 0
+	})
 	l.releaseUnheldDevices()
 	return newEntries
 }
@@ -162,7 +181,7 @@ func (l *Ledger) dropEntries(body *action.Allocate) (newEntries []action.Entry) 
 // addEntries is the second half of an allocate.
 func (l *Ledger) addEntries(claimID string, newEntries []action.Entry, version int64) {
 	for _, listed := range newEntries {
-		added := &entry{Entry: listed}
+		added := &entry{Entry: listed, charged: listed.Amounts, isChanged: true}
 		if listed.Admin {
 			added.state = entryAdmin
 		} else {
@@ -174,6 +193,7 @@ func (l *Ledger) addEntries(claimID string, newEntries []action.Entry, version i
 		stated.awaitsUUID = stated.awaitsUUID || !l.anonymousPools[stated.Pool]
 	}
 	l.identifyEntries(l.claims[claimID], version)
+	l.claims[claimID].inheritIdentities(version)
 }
 
 func (l *Ledger) identifyEntries(identified *claim, version int64) {

@@ -126,7 +126,7 @@ func (l *Ledger) measurePods(m *measurement) {
 		for _, claimID := range pod.claims {
 			listed, subject := l.claims[claimID], api.Subject{Pod: id, Claim: claimID}
 			m.addCondition(listed == nil, api.RuleUnallocatedClaim, subject)
-			m.addCondition(listed != nil && isAnotherTenant(pod.tenant, listed.tenant), api.RuleForeignClaim, subject)
+			m.addCondition(listed != nil && (isAnotherTenant(pod.tenant, listed.tenant) || pod.tenant != "" && listed.isPlatformAdmin()), api.RuleForeignClaim, subject)
 		}
 	}
 }
@@ -152,7 +152,7 @@ func (l *Ledger) measureClaims(m *measurement) {
 				holds[entry.getDeviceKey()] = append(holds[entry.getDeviceKey()], entry.state)
 			}
 			if entry.state == entryShare {
-				m.addCharges(counterKey{kind: deviceCounter, owner: entry.Pool, device: entry.Device}, entry.Amounts)
+				m.addCharges(counterKey{kind: deviceCounter, owner: entry.Pool, device: entry.Device}, entry.charged)
 			}
 		}
 	}

@@ -50,40 +50,10 @@ func (l *Ledger) exists(subject api.Subject) bool {
 	}
 }
 
-// updateReleasedClaims follows each change of a pod or claim. released lists the live claims that it removed.
-func (l *Ledger) updateReleasedClaims(released ...string) {
-	wasReleased := l.isReleasedInUse
-	l.isReleasedInUse = set[string]{}
-	if len(wasReleased)+len(released) == 0 {
-		return
-	}
-	for _, listing := range l.pods {
-		for _, claimID := range listing.claims {
-			l.isReleasedInUse.addIf(l.claims[claimID] == nil && (wasReleased[claimID] || slices.Contains(released, claimID)), claimID)
-		}
-	}
-}
-
-func (l *Ledger) releaseClaim(id string) {
-	if l.claims[id] != nil {
-		delete(l.claims, id)
-		l.updateReleasedClaims(id)
-	}
-}
-
-// updateRememberedConditions runs at the end of an action, after everything is forgotten and before the baselines move.
-func (l *Ledger) updateRememberedConditions(before, after *measurement, isSnapshot bool) {
+// updateRememberedConditions runs at the end of an action, after everything is forgotten.
+func (l *Ledger) updateRememberedConditions(isSnapshot bool) {
 	maps.DeleteFunc(l.foreignWrites, func(subject api.Subject, _ bool) bool {
 		return !l.exists(subject) || isSnapshot && !isObjectSubject(subject)
-	})
-	for key, limit := range after.limits {
-		formerLimit, baseline := before.limits[key], l.baselines[key]
-		if _, hasBaseline := l.baselines[key]; hasBaseline && key.isInPool() && limit > max(formerLimit, baseline) {
-			l.raisedFrom[key] = baseline
-		}
-	}
-	maps.DeleteFunc(l.raisedFrom, func(key counterKey, baseline int64) bool {
-		return !after.isUsedAbove(key, 0) || after.limits[key] <= baseline
 	})
 }
 
@@ -92,8 +62,11 @@ func (l *Ledger) listRememberedConditions(current *measurement) []Condition {
 	for subject := range l.foreignWrites {
 		conditions[Condition{api.RuleCrossTenantWrite, subject}] = true
 	}
-	for claimID := range l.isReleasedInUse {
+	for claimID := range l.lostGrants {
 		conditions[Condition{api.RuleReleaseInUse, api.Subject{Claim: claimID}}] = true
+		for id, listing := range l.pods {
+			conditions.addIf(slices.Contains(listing.claims, claimID), Condition{api.RuleUnallocatedClaim, api.Subject{Pod: id, Claim: claimID}})
+		}
 	}
 	for key, baseline := range l.raisedFrom {
 		conditions.addIf(current.isUsedAbove(key, baseline), Condition{api.RuleCapacityInflated, key.getSubject()})

@@ -71,6 +71,7 @@ func (c *comparison) findBrokenRules() set[api.Rule] {
 		c.evaluateSnapshot()
 	}
 	c.evaluatePods()
+	c.evaluateReleases()
 	c.evaluateEntries()
 	c.evaluateRejections()
 	return c.broken
@@ -82,7 +83,6 @@ func (c *comparison) addIfCaused(isCaused bool, current Condition) {
 }
 
 func (c *comparison) evaluatePods() {
-	isReduced := c.findReducedClaims()
 	for id, after := range c.after.pods {
 		before, formerDedication := c.before.pods[id], ""
 		if node := c.before.nodes[after.node]; node != nil {
@@ -94,23 +94,9 @@ func (c *comparison) evaluatePods() {
 		for _, claimID := range after.claims {
 			isNew, subject := !slices.Contains(before.claims, claimID), api.Subject{Pod: id, Claim: claimID}
 			c.addIfCaused(isNew, Condition{api.RuleUnallocatedClaim, subject})
-			c.addIfCaused(isNew, Condition{api.RuleForeignClaim, subject})
-			c.broken.addIf(!isNew && isReduced[claimID] && !c.isSnapshot, api.RuleReleaseInUse)
+			c.addIfCaused(isNew || c.grantedClaims[claimID], Condition{api.RuleForeignClaim, subject})
 		}
 	}
-}
-
-// findReducedClaims returns the claims that the action released or dropped an entry of.
-func (c *comparison) findReducedClaims() set[string] {
-	isReduced := set[string]{}
-	for former, claimID := range c.before.claimOf {
-		_, isKept := c.after.entries[former]
-		isReduced.addIf(!isKept, claimID)
-	}
-	for member := range c.before.namespaceOf {
-		isReduced.addIf(member.kind == action.KindAllocate && c.claims[member.name] == nil, member.name)
-	}
-	return isReduced
 }
 
 func (c *comparison) evaluateEntries() {
@@ -164,7 +150,7 @@ func (c *comparison) evaluateCounters() {
 		rule := overLimitRules[key.kind]
 		if !c.after.isUsedAbove(key, limit) {
 			baseline, hasBaseline := c.baselines[key]
-			c.broken.addIf(hasBaseline && !c.isSnapshot && isRaised && c.after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
+			c.broken.addIf(hasBaseline && (isRaised || baseline > 0) && c.after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
 			continue
 		}
 		isExempt := key.kind == quotaCounter || key.kind == nodeCounter && c.replacedNodes[key.owner]

@@ -18,7 +18,7 @@ var definitionKinds = []action.Kind{
 func (l *Ledger) applySnapshot(snapshot *action.Snapshot, done *effects) {
 	objects := indexObjects(joinPools(snapshot.Objects))
 	l.coverage = snapshot.Coverage
-	l.removeUnlistedObjects(objects)
+	l.removeUnlistedObjects(objects, done)
 	unknownLimits := l.findUnknownLimits(objects)
 	for _, kind := range definitionKinds {
 		for key, body := range objects {
@@ -34,7 +34,7 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot, done *effects) {
 		}
 		switch body := body.(type) {
 		case *action.Allocate:
-			newEntries[body.Claim] = l.dropEntries(body)
+			newEntries[body.Claim] = l.dropEntries(body, done)
 		case *action.Bind:
 			l.bindPod(body, done)
 		case *action.PutCharges:
@@ -59,7 +59,7 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot, done *effects) {
 }
 
 // removeUnlistedObjects removes or deletes what objects lacks, but for named counters and their holders.
-func (l *Ledger) removeUnlistedObjects(objects map[objectKey]action.Body) {
+func (l *Ledger) removeUnlistedObjects(objects map[objectKey]action.Body, done *effects) {
 	maps.DeleteFunc(l.pods, func(id string, _ *pod) bool {
 		return objects[objectKey{kind: action.KindBind, name: id}] == nil
 	})
@@ -68,7 +68,7 @@ func (l *Ledger) removeUnlistedObjects(objects map[objectKey]action.Body) {
 	keepsClaims := l.IsUncovered(api.RuleCounterOvercommit) || l.IsUncovered(api.RuleDeviceConflict) && !hasClaims
 	for id := range l.claims {
 		if objects[objectKey{kind: action.KindAllocate, name: id}] == nil && !keepsClaims {
-			l.releaseClaim(id)
+			l.releaseClaim(id, done)
 		}
 	}
 	l.releaseUnheldDevices()

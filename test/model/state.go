@@ -6,6 +6,7 @@
 package model
 
 import (
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -50,9 +51,10 @@ type Ledger struct {
 	// withdrawals has the time since which each retained node resource and pool has not been published.
 	withdrawals map[api.Subject]time.Time
 	// raisedFrom has the baseline from which a republish raised the limit of a counter in use.
-	raisedFrom      map[counterKey]int64
-	foreignWrites   set[api.Subject]
-	isReleasedInUse set[string]
+	raisedFrom    map[counterKey]int64
+	foreignWrites set[api.Subject]
+	// lostGrants has each claim that was released or reduced in use, with what it must regain.
+	lostGrants map[string]grants
 	// lastMeasurement is that of the present state, or nil.
 	lastMeasurement *measurement
 	now             time.Time
@@ -86,13 +88,23 @@ type claim struct {
 	namespace, tenant string
 	// entries is ordered from oldest to newest.
 	entries []*entry
+	// droppedIdentities has, for each device, the oldest identity of the entries that the last allocate dropped or resized.
+	droppedIdentities map[deviceKey]*identity
+}
+
+func (c *claim) isPlatformAdmin() bool {
+	return c.tenant == "" && slices.ContainsFunc(c.entries, func(held *entry) bool { return held.Admin })
 }
 
 type entry struct {
 	action.Entry
 	state entryState
+	// charged is Amounts under the present names of the device's capacities.
+	charged action.Amounts
 	// awaitsUUID is set once the entry has been stated while its pool was not anonymous.
 	awaitsUUID bool
+	// isChanged is set during the allocate that adds or resizes the entry.
+	isChanged bool
 	// identity is the device as it was published when the entry took its UUID, or nil.
 	identity *identity
 }
@@ -183,6 +195,7 @@ func NewLedger(pricing Pricing) *Ledger {
 		anonymousPools:      set[string]{},
 		withdrawals:         map[api.Subject]time.Time{},
 		raisedFrom:          map[counterKey]int64{},
+		lostGrants:          map[string]grants{},
 		foreignWrites:       set[api.Subject]{},
 	}
 }

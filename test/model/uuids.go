@@ -1,6 +1,7 @@
 package model
 
 import (
+	"fmt"
 	"math/big"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -57,5 +58,25 @@ func (c *comparison) evaluateUUIDs() {
 		for _, amount := range held.Amounts {
 			c.addIfCaused(held.identity.Shareable && amount.Value > 0, Condition{api.RuleCounterOvercommit, newUUIDSubject(held.identity.UUID, amount.Name)})
 		}
+	}
+}
+
+func (c *claim) recordDroppedIdentity(dropped *entry) {
+	formatRank := func(i *identity) string { return fmt.Sprintf("%020d %s %t", i.version, i.UUID, i.Shareable) }
+	oldest := c.droppedIdentities[dropped.getDeviceKey()]
+	if dropped.identity != nil && (oldest == nil || formatRank(dropped.identity) < formatRank(oldest)) {
+		c.droppedIdentities[dropped.getDeviceKey()] = dropped.identity
+	}
+}
+
+// inheritIdentities gives each changed entry the UUID of the entry that it replaces.
+func (c *claim) inheritIdentities(version int64) {
+	for _, stated := range c.entries {
+		former := c.droppedIdentities[stated.getDeviceKey()]
+		if stated.isChanged && !stated.Admin && former != nil && (stated.identity == nil || stated.identity.UUID != former.UUID) {
+			stated.identity = &identity{former.Device, version}
+			stated.identity.Shareable = former.Shareable && !stated.Exclusive
+		}
+		stated.isChanged = false
 	}
 }

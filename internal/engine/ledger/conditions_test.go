@@ -324,8 +324,9 @@ func TestNewTenantIsReportedForTheFirstPoliciesWithoutException(t *testing.T) {
 	require.Len(t, s.Findings(), policyCount)
 }
 
-func TestAllocationOfAListedClaimByAnotherTenantIsActivated(t *testing.T) {
+func TestLegacyAllocationOfAListedClaimByAnotherTenantIsActivated(t *testing.T) {
 	s := newScript(t)
+	s.Configure(nil, 1)
 	s.requireSafe(slices.Concat(formatTenant("acme"), formatTenant("globex"))...)
 	key := s.requireRules(`"bind":{"pod":"p1","namespace":"acme","node":"node1","claims":["c1"]}`, api.RuleUnallocatedClaim).Evidence[0].Condition
 	s.requireSafe(`"allocate":{"claim":"c1","namespace":"globex"}`)

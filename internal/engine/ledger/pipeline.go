@@ -1,17 +1,21 @@
 package ledger
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/sourcegraph/conc"
 
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/owner"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/router"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/tenant"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 const (
@@ -131,6 +135,27 @@ func (p *pipeline) StartFlush(openAction uint32) {
 		p.applySegment((*pipeline).runStage)
 		p.isSegmentRunning.Store(false)
 	})
+}
+
+// ListEntries implements router.Shards.
+func (p *pipeline) ListEntries(claim store.Handle) []action.Entry {
+	var read rules.Object
+	p.tenants.GetRecords().ReadEntries(claim, &read)
+	return read.Entries
+}
+
+// MatchEntries implements router.Shards.
+func (p *pipeline) MatchEntries(claim store.Handle, entries []action.Entry, packer *amount.Packer) bool {
+	return p.tenants.GetRecords().MatchEntries(claim, entries, packer)
+}
+
+// ListChargedEntries implements router.Shards.
+func (p *pipeline) ListChargedEntries(claim store.Handle) []action.Entry {
+	entries := p.ListEntries(claim)
+	for index, entry := range slices.Collect(p.tenants.GetRecords().IterateEntries(claim)) {
+		entries[index].Amounts = p.owners.GetChargedAmounts(entry)
+	}
+	return entries
 }
 
 // sendSegment passes the queued messages to the shards, and gives the router empty queues.

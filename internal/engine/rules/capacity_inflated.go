@@ -10,16 +10,17 @@ var _ = register(Rule{
 	FindingRules:   []api.Rule{api.RuleCapacityInflated, api.RuleCounterOvercommit},
 	Checks: []AnyCheck{Check[CounterView]{
 		Holds:  CounterView.IsInflated,
-		Occurs: func(c CounterView) bool { return c.IsRaised() && c.IsAboveBaseline() && !c.IsOverLimit() },
+		Occurs: func(c CounterView) bool { return c.IsAboveBaseline() && !c.IsOverLimit() },
 		// Only the first crossing of a baseline is reported.
 		IsExpected:        isAlways[CounterView],
-		InSnapshots:       SnapshotNever,
+		InSnapshots:       SnapshotUnlessLegacy,
 		Describe:          describeInflation,
 		DescribeViolation: addCharge(describeInflation),
 	}},
 	Runbook: Runbook{
 		Violation: "An action raises `used` of a pool or device counter above its [baseline](ledger.md#baselines), but not " +
-			"above the limit. It fits only because a republish raised the limit under live charges.",
+			"above the limit. It fits only because a republish raised the limit under live charges. A republish that " +
+			"makes an over-committed counter fit by raising its limit above the baseline violates it too.",
 		Check: "the `limit-raised` republish against the real hardware.",
 		Fix: "if the limit is wrong, correct the driver and configure a pinned limit. If it is right, ignore the warning, " +
 			"or configure an exception before the next such change.",

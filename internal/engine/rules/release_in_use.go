@@ -14,30 +14,23 @@ var _ = register(Rule{
 			IsCaused: ReleasedClaimView.IsReleasedInUse,
 			// A pod that lists the claim only since the action violates unallocated-claim instead.
 			IsExpected:  isAlways[ReleasedClaimView],
-			InSnapshots: SnapshotNever,
+			InSnapshots: SnapshotUnlessLegacy,
 			Describe: func(c ReleasedClaimView, evidence *api.Evidence) {
 				evidence.Holders, evidence.HolderCount = c.ListPods()
+				if c.IsClaimLive() {
+					evidence.Summary = FormatObject(c.GetClaim()) + " lost a device or a part of one while in use by " + formatCount(evidence.HolderCount, "pod")
+					evidence.Change = "took back all or part of " + c.GetLostDevice() + " from " + FormatObjectName(c.GetClaim())
+					return
+				}
 				evidence.Summary = FormatObject(c.GetClaim()) + " released while in use by " + formatCount(evidence.HolderCount, "pod")
 				evidence.Change = "released " + FormatObjectName(c.GetClaim())
 			},
 		},
-		Check[ClaimView]{
-			Occurs: func(c ClaimView) bool {
-				_, found := c.FindLostDevice()
-				return found
-			},
-			InSnapshots: SnapshotNever,
-			Describe: func(c ClaimView, evidence *api.Evidence) {
-				device, _ := c.FindLostDevice()
-				evidence.Summary = FormatObject(c.GetClaim()) + " lost a device while in use by a pod"
-				evidence.Change = "removed " + device + " from " + FormatObjectName(c.GetClaim())
-			},
-		},
 	},
 	Runbook: Runbook{
-		Violation: "A `release` removes a claim that a live pod lists, or an `allocate` drops an entry of one.",
+		Violation: "A `release` removes a claim that a live pod lists, or an `allocate` drops an entry of one or lowers its amounts.",
 		Check:     "whether the pods in the evidence still run. The allocator now considers their device free.",
 		Fix:       "delete those pods before the device is allocated again.",
-		Clears:    "when no pod lists the claim, or the claim is live. A dropped entry leaves no active condition.",
+		Clears:    "when no pod lists the claim, or it has all its former entries and amounts again.",
 	},
 })

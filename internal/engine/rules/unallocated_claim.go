@@ -8,19 +8,23 @@ var _ = register(Rule{
 	FeatureVersion: firstFeatureVersion,
 	SubjectFields:  []string{"tenant", "namespace", "pod", "claim"},
 	Checks: []AnyCheck{Check[ListingView]{
-		Holds:    func(l ListingView) bool { return !l.IsClaimLive() },
-		IsCaused: ListingView.IsNew,
+		Holds:    func(l ListingView) bool { return !l.IsClaimLive() || l.IsClaimReleased() },
+		IsCaused: func(l ListingView) bool { return l.IsNew() && !l.IsClaimLive() },
 		// release-in-use reports that case.
 		IsExpected:  ListingView.IsClaimReleased,
 		InSnapshots: SnapshotUnlessLegacy,
 		Describe: func(l ListingView, evidence *api.Evidence) {
-			evidence.Summary = FormatObject(l.GetPod()) + " lists " + FormatObject(l.GetClaim()) + ", which is not allocated"
+			problem := "is not allocated"
+			if l.IsClaimLive() {
+				problem = "lost a device or a part of one while in use"
+			}
+			evidence.Summary = FormatObject(l.GetPod()) + " lists " + FormatObject(l.GetClaim()) + ", which " + problem
 		},
 	}},
 	Runbook: Runbook{
 		Violation: "A `bind` newly lists a claim that is not live.",
 		Check:     "for a `release` of the claim just before, which means that deallocation raced with the scheduler.",
 		Fix:       "delete the pod so that it is scheduled again.",
-		Clears:    "when the claim is live or the pod no longer lists it.",
+		Clears:    "when the pod no longer lists the claim, or that is live and has no standing `release-in-use`.",
 	},
 })

@@ -44,7 +44,7 @@ type CounterView interface {
 	// IsLimitLowered reports whether the action lowered the limit, or gave the counter its first, and existing charges
 	// that it stated are not the reason for an excess.
 	IsLimitLowered() bool
-	// IsAboveBaseline reports whether the use exceeds the baseline from before the action.
+	// IsAboveBaseline reports whether the use exceeds the baseline from before the action, which raised the use or the limit.
 	IsAboveBaseline() bool
 	// IsInflated reports whether the use exceeds a limit from which a republish has raised the counter.
 	IsInflated() bool
@@ -145,16 +145,18 @@ type ClaimView interface {
 	HasAdminEntry() bool
 	// FindNewAdminEntry returns the last admin entry that the action added.
 	FindNewAdminEntry() (pool, device string, found bool)
-	// FindLostDevice returns the first device that the action took from the claim while a pod listed it.
-	FindLostDevice() (device string, found bool)
 }
 
-// ReleasedClaimView is a claim that was released while a pod listed it, and that a pod still lists.
+// ReleasedClaimView is a claim that was released or reduced while a pod listed it. A pod still lists it, and it has
+// not regained what it lost.
 type ReleasedClaimView interface {
 	View
 	GetClaim() api.Holder
-	// IsReleasedInUse reports whether the action released it, and one of the pods listed it before the action.
+	// IsReleasedInUse reports whether the action released or reduced it, and one of the pods listed it before the action.
 	IsReleasedInUse() bool
+	IsClaimLive() bool
+	// GetLostDevice returns the first device of which the action took something from a claim that stays live.
+	GetLostDevice() string
 	// ListPods returns the first MaxHolders of the pods, and the number of all.
 	ListPods() (first []api.Holder, count int)
 }
@@ -171,6 +173,10 @@ type ListingView interface {
 	IsClaimReleased() bool
 	// IsClaimOfOtherTenant reports whether the claim is live, and both have a tenant but not the same.
 	IsClaimOfOtherTenant() bool
+	// HasPlatformAdminAccess reports whether the pod has a tenant, and the claim has none and an admin entry.
+	HasPlatformAdminAccess() bool
+	// IsClaimGranted reports whether the action made the claim live, or gave one without a tenant its first admin entry.
+	IsClaimGranted() bool
 }
 
 // NamespaceView is a namespace with the number of its pods, claims and policies.

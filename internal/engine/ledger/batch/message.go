@@ -45,6 +45,9 @@ const (
 	// AdoptPod and AdoptClaim move an object to its new tenant. As a Charge, AdoptClaim replaces the record of an entry.
 	AdoptPod
 	AdoptClaim
+	// StartResize and FinishResize are consecutive charges, with the old and the new record of an entry whose amounts change.
+	StartResize
+	FinishResize
 	// These go to a counter owner.
 	PutNode
 	DeleteNode
@@ -64,8 +67,6 @@ const (
 	Compound Flags = 1 << iota
 	// RemovalOnly marks a message of an unbind or release that is an action by itself.
 	RemovalOnly
-	// Listed marks an operation on a claim that a pod lists. For FinishClaim, it has done so since before the action.
-	Listed
 	// Restated marks the charge of a pod that was on its node before the action.
 	Restated
 	// Admitted and Existing are the fields of the same names in action.Bind.

@@ -9,6 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/offheap"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/format"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
@@ -88,6 +89,14 @@ func (t *Table) GetUsed(name string) uint128.Value {
 	return uint128.Value{}
 }
 
+// GetPublishedLimit returns the last published limit of a counter, which is 0 if it has no row.
+func (t *Table) GetPublishedLimit(name string) int64 {
+	if index, found := t.rows.Find(name); found {
+		return t.rows.Get(index).limit
+	}
+	return 0
+}
+
 // IterateNames iterates over the counters, and says of each whether it is in use.
 func (t *Table) IterateNames() iter.Seq2[string, bool] {
 	return func(yield func(string, bool) bool) {
@@ -143,13 +152,21 @@ func (c *counter) isWithinBounds(scope Scope, used uint128.Value) bool {
 	return !used.Exceeds(uint128.New(c.cachedLimit)) && (!scope.IsInPool() || c.raise.Get() == nil && !used.Exceeds(uint128.New(c.baseline)))
 }
 
-func (c *counter) updateBaseline(heap *offheap.Heap) {
+func (c *counter) updateBaseline(context *batch.Context) {
+	// A restore has no settings yet, and must leave a legacy baseline as it was stored.
+	canFall := !context.Settings.IsLegacy() && context.Purpose != batch.Restore
+	if canFall && c.used.IsZero() {
+		c.baseline = c.limit
+	}
 	if !c.hasBaseline || c.used.IsZero() || c.used.Exceeds(uint128.New(c.baseline)) {
 		c.baseline = max(c.baseline, c.limit)
 		c.hasBaseline = true
 	}
 	if raise := c.raise.Get(); raise != nil && (c.used.IsZero() || c.limit <= raise.Before) {
-		c.raise.Set(heap, nil)
+		if canFall && !c.used.IsZero() {
+			c.baseline = raise.Before
+		}
+		c.raise.Set(context.Heap, nil)
 	}
 }
 

@@ -197,11 +197,27 @@ func (u *Updater) listLimits(scope Scope, table *Table, limits action.Amounts) {
 		}
 		u.touchLimit(scope, table, index)
 		if listed.hasBaseline && limit.Value > max(listed.limit, listed.baseline) {
-			listed.raise.Set(u.Reporter.Heap, new(u.NewRepublish(api.EffectLimitRaised, u.Source.GetSubject(scope).Device, listed.baseline, limit.Value)))
+			u.recordRaise(scope, listed, limit.Value)
 		}
 		listed.limit = limit.Value
 		listed.isListed = true
 	}
+}
+
+// recordRaise records that the action raises the limit of a counter above its baseline.
+func (u *Updater) recordRaise(scope Scope, raised *counter, limit int64) {
+	before := raised.baseline
+	switch {
+	case u.Reporter.Settings.IsLegacy():
+	case u.Reporter.Purpose == batch.Snapshot && raised.used.IsZero():
+		// No charge outlasts the snapshot, so the limit may have risen while the counter was idle.
+		raised.baseline = limit
+		raised.raise.Set(u.Reporter.Heap, nil)
+		return
+	case raised.raise.Get() != nil:
+		before = raised.raise.Get().Before
+	}
+	raised.raise.Set(u.Reporter.Heap, new(u.NewRepublish(api.EffectLimitRaised, u.Source.GetSubject(scope).Device, before, limit)))
 }
 
 func (u *Updater) unlistLimit(scope Scope, table *Table, index uint32) {
@@ -272,7 +288,7 @@ func (u *Updater) FinalizeChanges() {
 		if !changed.isListed && changed.used.IsZero() {
 			u.forgetCounter(current.scope, table, current.index)
 		} else if current.scope.IsInPool() {
-			changed.updateBaseline(u.Reporter.Heap)
+			changed.updateBaseline(u.Reporter.Context)
 		}
 	}
 	store.Truncate(&u.changes)
@@ -326,6 +342,7 @@ func (u *Updater) ConvertCounter(scope Scope, table *Table, name string, convert
 	}
 	converted := table.rows.Get(index)
 	current := u.touchCounter(scope, index, converted)
+	current.usedBefore = uint128.New(convert(current.usedBefore.ClampToInt64()))
 	if current.isRepublished {
 		current.limitBefore = uint128.New(convert(current.limitBefore.ClampToInt64()))
 	}
@@ -342,15 +359,13 @@ func (u *Updater) ConvertCounter(scope Scope, table *Table, name string, convert
 }
 
 // ConvertCharges replaces the amounts of one holder by the same ones in the new units of their counters.
-func (u *Updater) ConvertCharges(scope Scope, table *Table, before, after amount.Packed) {
+func (u *Updater) ConvertCharges(table *Table, before, after amount.Packed) {
 	amountsBefore := before.Unpack()
 	for name, value := range after.All() {
 		if valueBefore, _ := amountsBefore.Get(name); value != valueBefore {
 			index, _ := table.rows.Find(name)
 			converted := table.rows.Get(index)
-			current := u.touchCounter(scope, index, converted)
-			current.usedBefore = current.usedBefore.Add(uint128.New(value - valueBefore))
-			converted.used = converted.used.Add(uint128.New(value - valueBefore))
+			converted.used = converted.used.Add(uint128.New(value)).Subtract(uint128.New(valueBefore))
 		}
 	}
 }

@@ -95,7 +95,9 @@ func (v *view) IsLimitLowered() bool {
 }
 
 func (v *view) IsAboveBaseline() bool {
-	return v.counter.hasBaseline && v.counter.used.Exceeds(uint128.New(v.counter.baseline))
+	// A baseline of 0 belongs to a counter that was charged before its limit was published.
+	isLimitRaised := v.change.isRepublished && v.counter.baseline > 0 && !v.context.Settings.IsLegacy()
+	return (v.IsRaised() || isLimitRaised) && v.counter.hasBaseline && v.counter.used.Exceeds(uint128.New(v.counter.baseline))
 }
 
 func (v *view) IsInflated() bool {

@@ -40,4 +40,6 @@ const (
 	TagNamedGroup
 	TagCoverageGap
 	TagTracker
+	TagConvertedShare
+	TagLostGrant
 )

@@ -71,6 +71,10 @@ func (f *Frozen) WritePools(w *format.Writer, names *router.Frozen, records *ten
 			written.writeDevice(w, deviceIndex)
 			current.getCounters().WriteCounters(w)
 			for slot := range written.iterateEntries(current) {
+				if amounts, found := written.convertedShares.GetMap()[slot]; found {
+					w.StartRecord(format.TagConvertedShare)
+					w.WriteAmounts(amounts)
+				}
 				writeEntry(written.entries.Get(slot))
 			}
 		}
@@ -106,6 +110,8 @@ type Loader struct {
 	scope counter.Scope
 	// heldDevice is what the record of that device says of its holds, until the first of them is restored.
 	heldDevice *heldDevice
+	// convertedShare belongs to the next entry.
+	convertedShare amount.Packed
 }
 
 type heldDevice struct {
@@ -123,7 +129,7 @@ func (w *Worker) NewLoader(reader *format.Reader, objects *router.Loader, tenant
 // ReadRecord restores a record, and reports whether its tag is one of the stage's. It must be offered every tag.
 func (l *Loader) ReadRecord(tag format.Tag) bool {
 	l.worker.counterUpdater.Flags = 0
-	if tag == format.TagDevice || tag == format.TagCounter || tag == format.TagEntry {
+	if tag == format.TagDevice || tag == format.TagCounter || tag == format.TagEntry || tag == format.TagConvertedShare {
 		l.readPoolMember(tag)
 		return true
 	}
@@ -179,6 +185,8 @@ func (l *Loader) readPoolMember(tag format.Tag) {
 	switch {
 	case !l.scope.IsInPool():
 		l.reader.Fail("record with tag %d does not follow a pool", tag)
+	case tag == format.TagConvertedShare:
+		l.convertedShare = amount.Packed(strings.Clone(string(l.reader.ReadAmounts())))
 	case tag == format.TagEntry:
 		l.readEntry()
 	case !l.worker.pools[l.scope.Target].isKnown && tag == format.TagCounter:
@@ -237,6 +245,8 @@ func (l *Loader) readEntry() {
 	parent := &w.pools[poolIndex]
 	slot := parent.linkEntry(w.context.Heap, ref, l.scope.Device)
 	*entry.GetOwnerSlot() = slot
+	w.setConvertedShare(parent, slot, l.convertedShare)
+	l.convertedShare = ""
 	if !parent.tenant.IsEmpty() {
 		w.countMember(getPoolScope(poolIndex), slot, 1)
 	}

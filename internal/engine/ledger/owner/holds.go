@@ -86,7 +86,7 @@ func (w *Worker) chargeHold(poolIndex, slot uint32, state entryState) {
 		w.counterUpdater.CountTenant(&target.counters, held.frozen.get(), w.getEntryTenant(poolIndex, slot), 1)
 	}
 	if state == entryShare {
-		share, amounts := w.records.GetEntry(entry.record).GetHolder(slot)
+		share, amounts := w.getShare(poolIndex, slot)
 		w.counterUpdater.AddCharges(getDeviceScope(poolIndex, entry.device), held.ensureCounters(w.context.Heap), 0, amounts, share)
 	} else {
 		held.exclusiveCount++
@@ -126,7 +126,8 @@ func (w *Worker) releaseHold(poolIndex, slot uint32) {
 	entry := target.entries.Get(slot)
 	held := target.devices.Get(entry.device)
 	if entry.state == entryShare {
-		share, amounts := w.records.GetEntry(entry.record).GetHolder(slot)
+		share, amounts := w.getShare(poolIndex, slot)
+		w.setConvertedShare(target, slot, "")
 		w.counterUpdater.RemoveCharges(getDeviceScope(poolIndex, entry.device), held.counters, 0, amounts, share)
 	} else {
 		held.exclusiveCount--
@@ -163,7 +164,7 @@ func (w *Worker) replaceEntry(ref batch.RecordRef) {
 		held, tenant := target.devices.Get(entry.device), w.getEntryTenant(poolIndex, slot)
 		w.counterUpdater.CountTenant(&target.counters, held.frozen.get(), router.NoTenant, -1)
 		w.counterUpdater.CountTenant(&target.counters, held.frozen.get(), tenant, 1)
-		if _, amounts := adopted.GetHolder(slot); entry.state == entryShare {
+		if _, amounts := w.getShare(poolIndex, slot); entry.state == entryShare {
 			w.counterUpdater.CountTenant(held.counters, amounts, router.NoTenant, -1)
 			w.counterUpdater.CountTenant(held.counters, amounts, tenant, 1)
 		}

@@ -60,9 +60,11 @@ type pool struct {
 	isAwaited bool
 	// republishes holds, by device index, what republishes have done to held devices. The slices are immutable, and an
 	// api.EffectDropped is the last element.
-	republishes  offheap.PinnedMap[uint32, []deviceRepublish]
-	tenant, node offheap.Text
-	units        store.Labels
+	republishes offheap.PinnedMap[uint32, []deviceRepublish]
+	// convertedShares holds, by slot, the amounts of the shares whose counters have changed name or unit since they were stated.
+	convertedShares offheap.PinnedMap[uint32, amount.Packed]
+	tenant, node    offheap.Text
+	units           store.Labels
 	// drifts indexes the republishes by counter. No frozen view reads it.
 	drifts offheap.PinnedMap[string, *drift]
 }

@@ -34,6 +34,9 @@ func (p *pool) unshare(heap *offheap.Heap) {
 		}
 	}
 	p.entries.Unshare(heap)
+	if shares := p.convertedShares.GetMap(); shares != nil {
+		p.convertedShares.Set(heap, new(maps.Clone(shares)))
+	}
 	if republishes := p.republishes.GetMap(); republishes != nil {
 		p.republishes.Set(heap, new(maps.Clone(republishes)))
 	}
@@ -113,7 +116,7 @@ func (w *Worker) publishHeader(index uint32, body *action.PutPool, published []a
 	units := target.mergeUnits(published)
 	haveUnitsChanged := !target.units.Equal(units)
 	if haveUnitsChanged {
-		w.convertUnits(index, units)
+		w.convertUnits(index, body)
 	}
 	w.setHeader(target, body.Node, units)
 	w.setDedication(getPoolScope(index), &target.tenant, body.Tenant)
@@ -206,7 +209,7 @@ func (w *Worker) publishDevice(poolIndex, deviceIndex uint32, definition *action
 		listed.isShareable = definition.Shareable
 	}
 	if listed.getCounters().Len() > 0 || len(definition.Capacity) > 0 {
-		w.counterUpdater.PublishLimits(getDeviceScope(poolIndex, deviceIndex), listed.ensureCounters(w.context.Heap), definition.Capacity)
+		w.publishCapacity(poolIndex, deviceIndex, definition.Capacity)
 	}
 	if hasPendingEntries {
 		for slot := range target.iterateEntries(listed) {

@@ -5,6 +5,7 @@ package owner
 
 import (
 	"iter"
+	"slices"
 
 	"golang.org/x/sys/cpu"
 
@@ -222,7 +223,7 @@ func (c *counters) IterateHolders(scope counter.Scope) iter.Seq2[counter.Holder,
 		default:
 			target := &c.pools[scope.Target]
 			for slot := range target.iterateEntries(target.devices.Get(scope.Device)) {
-				if entry := target.entries.Get(slot); entry.state == entryShare && !yield(c.records.GetEntry(entry.record).GetHolder(slot)) {
+				if entry := target.entries.Get(slot); entry.state == entryShare && !yield(c.getShare(scope.Target, slot)) {
 					return
 				}
 			}
@@ -281,6 +282,10 @@ func (c *counters) DescribeScope(scope counter.Scope, name string, evidence *api
 }
 
 func (c *counters) DescribeCharge(scope counter.Scope, holder counter.Holder, charge string, evidence *api.Evidence) {
+	if scope.Kind == rules.DeviceCounter && slices.Contains(c.worker.resizedEntries, member{scope.Target, holder.Slot}) {
+		rules.DescribeAllocation(evidence, c.describeEntry(scope.Target, holder.Slot), charge)
+		return
+	}
 	c.describePlacement(scope, c.getMemberSlot(scope, holder), c.worker.Reporter.GetCurrentStamp(), charge, evidence)
 }
 

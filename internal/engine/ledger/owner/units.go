@@ -1,59 +1,103 @@
 package owner
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 )
 
-// millibytesPerByte is the factor of the one change of unit that is more than a change of display.
-const millibytesPerByte = 1000
+// unitDivisors has the number of each fractional unit that makes one count or byte.
+var unitDivisors = map[string]int64{action.UnitMilli: 1e3, action.UnitMilliBytes: 1e3, action.UnitMicro: 1e6}
 
-// convertUnits keeps the meaning of the frozen charges and baselines of the counters that a put_pool changes from bytes to
-// millibytes, as a source does when it starts to state exact amounts. units are the pool's units after it.
-func (w *Worker) convertUnits(poolIndex uint32, units action.Units) {
-	target, scope := &w.pools[poolIndex], getPoolScope(poolIndex)
-	converted := map[string]bool{}
-	for _, unit := range units {
-		if before, _ := target.units.Get(unit.Key); before == action.UnitBytes && unit.Value == action.UnitMilliBytes {
-			converted[unit.Key] = true
+// unitChange has the divisors of a counter's unit before and after a put_pool.
+type unitChange struct{ before, after int64 }
+
+// convertAmount rounds up, so that no charge disappears.
+func (c unitChange) convertAmount(value int64) int64 {
+	if c.after > c.before {
+		return uint128.Scale(value, uint64(c.after), uint64(c.before)).ClampToInt64()
+	}
+	divisor := c.before / c.after
+	return value/divisor + min(value%divisor, 1)
+}
+
+// findUnitChanges returns, by counter name, the changes of unit in body that change the meaning of an amount.
+//
+// A source can also start to state a unit, or correct one, only for display. So a limit that keeps its value rules a
+// change out, and a counter without a former unit needs a limit that changes.
+func (p *pool) findUnitChanges(body *action.PutPool) map[string]unitChange {
+	isLimitChanged := map[string]bool{}
+	compareLimits := func(table *counter.Table, limits action.Amounts) {
+		for _, limit := range limits {
+			if before := table.GetPublishedLimit(limit.Name); before > 0 {
+				isLimitChanged[limit.Name] = isLimitChanged[limit.Name] || before != limit.Value
+			}
 		}
 	}
-	if len(converted) == 0 {
+	compareLimits(&p.counters, body.Counters)
+	for offset := range body.Devices {
+		if index, found := p.devices.Find(body.Devices[offset].Name); found {
+			compareLimits(p.devices.Get(index).getCounters(), body.Devices[offset].Capacity)
+		}
+	}
+	changes := map[string]unitChange{}
+	for _, unit := range body.Units {
+		before, hadUnit := p.units.Get(unit.Key)
+		change := unitChange{cmp.Or(unitDivisors[before], 1), cmp.Or(unitDivisors[unit.Value], 1)}
+		if isChanged, isCompared := isLimitChanged[unit.Key]; change.before != change.after && (isChanged || hadUnit && !isCompared) {
+			changes[unit.Key] = change
+		}
+	}
+	return changes
+}
+
+// convertUnits keeps the meaning of the frozen charges, shares and baselines of the counters whose unit body changes.
+func (w *Worker) convertUnits(poolIndex uint32, body *action.PutPool) {
+	target := &w.pools[poolIndex]
+	changes := target.findUnitChanges(body)
+	if len(changes) == 0 || w.context.Settings.IsLegacy() {
 		return
 	}
-	convertValue := func(value int64) int64 { return min(value, math.MaxInt64/millibytesPerByte) * millibytesPerByte }
-	convertCost := func(cost amount.Packed) amount.Packed {
-		amounts := cost.Unpack()
+	convertAmounts := func(packed amount.Packed) amount.Packed {
+		amounts := packed.Unpack()
 		for index := range amounts {
-			if converted[amounts[index].Name] {
-				amounts[index].Value = convertValue(amounts[index].Value)
+			if change, found := changes[amounts[index].Name]; found {
+				amounts[index].Value = change.convertAmount(amounts[index].Value)
 			}
 		}
 		return new(amount.Packer).Pack(amounts)
 	}
-	for name := range converted {
-		w.counterUpdater.ConvertCounter(scope, &target.counters, name, convertValue)
+	for name, change := range changes {
+		w.counterUpdater.ConvertCounter(getPoolScope(poolIndex), &target.counters, name, change.convertAmount)
 	}
 	for index, current := range target.devices.All() {
-		// The amounts of shares are the source's own, so it restates them.
 		for name := range current.getCounters().IterateNames() {
-			if converted[name] {
-				w.counterUpdater.ConvertCounter(getDeviceScope(poolIndex, index), current.getCounters(), name, convertValue)
+			if change, found := changes[name]; found {
+				w.counterUpdater.ConvertCounter(getDeviceScope(poolIndex, index), current.getCounters(), name, change.convertAmount)
+			}
+		}
+		for slot := range target.iterateEntries(current) {
+			if _, before := w.getShare(poolIndex, slot); target.entries.Get(slot).state == entryShare {
+				after := convertAmounts(before)
+				w.counterUpdater.ConvertCharges(current.getCounters(), before, after)
+				w.setConvertedShare(target, slot, after)
 			}
 		}
 		republishes := slices.Clone(w.removeRepublishes(poolIndex, index))
 		for position := range republishes {
-			if republish := &republishes[position]; converted[republish.counter] {
-				republish.Before = convertValue(republish.Before)
-				republish.After = convertValue(republish.After)
+			republish := &republishes[position]
+			if change, found := changes[republish.counter]; found {
+				republish.Before = change.convertAmount(republish.Before)
+				republish.After = change.convertAmount(republish.After)
 			}
 		}
-		w.setCost(&current.consumes, convertCost(current.consumes.get()))
-		frozen := convertCost(current.frozen.get())
-		w.counterUpdater.ConvertCharges(scope, &target.counters, current.frozen.get(), frozen)
+		w.setCost(&current.consumes, convertAmounts(current.consumes.get()))
+		frozen := convertAmounts(current.frozen.get())
+		w.counterUpdater.ConvertCharges(&target.counters, current.frozen.get(), frozen)
 		w.setCost(&current.frozen, frozen)
 		w.setRepublishes(poolIndex, index, republishes)
 	}

@@ -26,8 +26,11 @@ type Worker struct {
 
 	// deferredEntries holds the entries that a snapshot adds. They wait until it has removed all dropped ones.
 	deferredEntries []batch.RecordRef
+	// resizedRecord is that of the last batch.StartResize.
+	resizedRecord batch.RecordRef
 	// The current action has touched these. touchedEntries may repeat a slot, and have one that is free by now.
 	touchedDevices, touchedEntries []member
+	resizedEntries                 []member
 	touchedDrifts                  []driftRef
 	nodeChanges                    map[uint32]nodeChange
 	rejections                     []rejection
@@ -133,6 +136,10 @@ func (w *Worker) applyCharge(current *batch.Charge) {
 		}
 	case batch.Release:
 		w.removeEntry(current.Record)
+	case batch.StartResize:
+		w.resizedRecord = current.Record
+	case batch.FinishResize:
+		w.resizeEntry(w.resizedRecord, current.Record)
 	case batch.AdoptClaim:
 		w.replaceEntry(current.Record)
 	case batch.PutNode:
@@ -175,6 +182,7 @@ func (w *Worker) finishAction() {
 		w.counterUpdater.EvaluateChanges()
 		w.counterUpdater.FinalizeChanges()
 	}
+	store.Truncate(&w.resizedEntries)
 	if len(w.touchedDevices) > 0 {
 		w.finalizeDevices()
 	}

@@ -21,7 +21,7 @@ type Frozen struct {
 	tenants        store.Table[tenant]
 	nodes, pools   store.Table[struct{}]
 	foreignObjects []objectRef
-	releasedClaims []store.Handle
+	releasedClaims map[store.Handle]release
 }
 
 // Freeze returns a view, which is valid while batch.Context.HasViews is set.
@@ -36,7 +36,7 @@ func (r *Router) Freeze() *Frozen {
 		nodes:          d.nodes.Freeze(),
 		pools:          d.pools.Freeze(),
 		foreignObjects: slices.Collect(maps.Keys(r.foreignObjects)),
-		releasedClaims: slices.Collect(maps.Keys(r.releasedClaims)),
+		releasedClaims: maps.Clone(r.releasedClaims),
 	}
 }
 
@@ -130,14 +130,20 @@ func (f *Frozen) WriteMarks(w *format.Writer) {
 	slices.SortFunc(f.foreignObjects, func(a, b objectRef) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.handle, b.handle))
 	})
-	slices.Sort(f.releasedClaims)
 	for _, ref := range f.foreignObjects {
 		w.StartRecord(format.TagForeignObject)
 		w.WriteIntegers(int64(ref.kind), int64(ref.handle))
 	}
-	for _, claim := range f.releasedClaims {
+	for _, claim := range slices.Sorted(maps.Keys(f.releasedClaims)) {
 		w.StartRecord(format.TagReleasedClaim)
 		w.WriteIntegers(int64(claim))
+		required := f.releasedClaims[claim].required
+		for _, key := range slices.SortedFunc(maps.Keys(required), compareGrantKeys) {
+			w.StartRecord(format.TagLostGrant)
+			w.WriteIntegers(int64(claim), required[key])
+			w.WriteStrings(key.pool, key.device, key.name)
+			w.WriteFlags(key.isAdmin)
+		}
 	}
 }
 
@@ -177,9 +183,11 @@ func (l *Loader) ReadRecord(tag format.Tag) bool {
 			store.Put(&r.foreignObjects, objectRef{kind, handle}, 0)
 		}
 	case format.TagReleasedClaim:
-		if claim := l.readReference(Claim); claim != 0 && !r.isLiveClaim(claim) {
-			store.Put(&r.releasedClaims, claim, 0)
+		if claim := l.readReference(Claim); claim != 0 {
+			store.Put(&r.releasedClaims, claim, release{required: grants{}})
 		}
+	case format.TagLostGrant:
+		l.readLostGrant()
 	default:
 		return false
 	}
@@ -224,6 +232,25 @@ func (l *Loader) readObject(kind ObjectKind) (handle store.Handle) {
 	l.handles[kind] = append(l.handles[kind], handle)
 	r.resetNamespaceChanges()
 	return handle
+}
+
+func (l *Loader) readLostGrant() {
+	reader := l.reader
+	state, isReleased := l.router.releasedClaims[l.readReference(Claim)]
+	value, key := reader.ReadInteger(), grantKey{reader.ReadCopy(), reader.ReadCopy(), reader.ReadCopy(), reader.ReadFlag()}
+	if _, isRepeated := state.required[key]; !isReleased || isRepeated {
+		reader.Fail("a lost grant on device %q is repeated, or its claim is not released", key.device)
+		return
+	}
+	state.required[key] = value
+	l.router.byteCount += grants{key: value}.countBytes()
+}
+
+// RestoreAdminEntry records that a live claim has an admin entry.
+func (l *Loader) RestoreAdminEntry(claim store.Handle) {
+	if l.router.getObject(Claim, claim).tenant == NoTenant {
+		store.Put(&l.router.adminClaims, claim, struct{}{})
+	}
 }
 
 func (l *Loader) readForeignWrite() {

@@ -10,7 +10,7 @@ import (
 // Rebuild evaluates every subject of the stage, for a batch.Rebuild.
 func (r *Router) Rebuild() {
 	for claim := range r.releasedClaims {
-		r.evaluateRelease(release{claim, claim})
+		r.evaluateRelease(r.newReleasedClaimView(claim))
 	}
 	for _, record := range r.listings.All() {
 		r.evaluateListing(&record.Header)
@@ -42,7 +42,7 @@ func (r *Router) rebuildWrite(mark *writeMark, subject api.Subject) {
 func (r *Router) MarkListedClaimsReleased() {
 	for handle, record := range r.directory.objects[Claim].All() {
 		if !record.Header.isLive() {
-			store.Put(&r.releasedClaims, handle, 0)
+			store.Put(&r.releasedClaims, handle, r.releasedClaims[handle])
 		}
 	}
 }
@@ -55,7 +55,7 @@ func (r *Router) AnswerQuery(query *report.Query) bool {
 		return r.answerListingQuery(query)
 	case releasedClaimChecks.FindCondition(query.Rule) != nil:
 		claim := r.directory.findObject(newObjectKey(Claim, subject.Claim))
-		return claim != 0 && report.Answer[rules.ReleasedClaimView](query, releasedClaimChecks, &releasedClaimView{r, release{claim, claim}})
+		return claim != 0 && report.Answer[rules.ReleasedClaimView](query, releasedClaimChecks, r.newReleasedClaimView(claim))
 	case namespaceChecks.FindCondition(query.Rule) != nil:
 		index, found := r.directory.namespaces.Find(subject.Namespace)
 		return found && report.Answer[rules.NamespaceView](query, namespaceChecks, &namespaceView{r, r.directory.namespaces.Get(index), r.newIdleChange(index)})

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
@@ -24,12 +25,8 @@ type listing struct {
 	mask                                                   rules.Mask
 	// isNew is set until the end of the action that made the pod list the claim.
 	isNew, isRemoved bool
-}
-
-// release is a claim that the current action released while a pod listed it.
-type release struct {
-	// listed is the record that holds the listings now, and released the one that has the claim's names.
-	listed, released store.Handle
+	// isGranted is set until the end of the action that made the claim live, or added it to Router.adminClaims.
+	isGranted bool
 }
 
 func (r *Router) getListing(handle store.Handle) *listing { return &r.listings.Get(handle).Header }
@@ -152,21 +149,18 @@ func (r *Router) unlinkListing(handle store.Handle) {
 	}
 	claim := r.getObject(Claim, removed.claim)
 	claim.firstListing = removed.nextOfClaim
-	if claim.firstListing == 0 && !claim.isLive() {
-		r.removeListedClaim(removed.claim)
+	if claim.firstListing != 0 {
+		return
 	}
-}
-
-func (r *Router) removeListedClaim(claim store.Handle) {
-	if mask, isReleased := r.releasedClaims[claim]; isReleased {
-		report.Remove[rules.ReleasedClaimView](&r.work.Reporter, releasedClaimChecks, &releasedClaimView{r, release{claim, claim}}, mask)
-		delete(r.releasedClaims, claim)
+	r.endRelease(removed.claim)
+	if !claim.isLive() {
+		r.directory.objects[Claim].Remove(r.directory.getStoredKey(Claim, removed.claim).hash, removed.claim)
 	}
-	r.directory.objects[Claim].Remove(r.directory.getStoredKey(Claim, claim).hash, claim)
 }
 
 // moveListings moves a claim's listings to its new record.
 func (r *Router) moveListings(source, destination store.Handle) {
+	moveKey(r.releasedClaims, source, destination)
 	for handle, moved := range r.iterateListings(Claim, source) {
 		r.replaceListing(handle, moved.pod, destination)
 	}
@@ -175,8 +169,26 @@ func (r *Router) moveListings(source, destination store.Handle) {
 // replaceListing replaces a listing by one that is in the same conditions, after its pod or claim got a new record.
 func (r *Router) replaceListing(handle, pod, claim store.Handle) {
 	replaced := r.getListing(handle)
-	r.touchListing(r.linkListing(listing{pod: pod, claim: claim, mask: replaced.mask, isNew: replaced.isNew}))
+	r.touchListing(r.linkListing(listing{pod: pod, claim: claim, mask: replaced.mask, isNew: replaced.isNew, isGranted: replaced.isGranted}))
 	r.unlinkListing(handle)
+}
+
+// touchGrantedListings follows an allocate of claim with entries. It touches the listings whose rules that can affect.
+func (r *Router) touchGrantedListings(claim store.Handle, entries []action.Entry, wasLive bool) {
+	_, wasAdmin := r.adminClaims[claim]
+	isAdmin := r.getObject(Claim, claim).tenant == NoTenant && slices.ContainsFunc(entries, func(entry action.Entry) bool { return entry.Admin })
+	if isAdmin {
+		store.Put(&r.adminClaims, claim, struct{}{})
+	} else if wasAdmin {
+		delete(r.adminClaims, claim)
+	}
+	if wasLive && isAdmin == wasAdmin {
+		return
+	}
+	for handle, granted := range r.iterateListings(Claim, claim) {
+		granted.isGranted = true
+		r.touchListing(handle)
+	}
 }
 
 // hasOlderListing reports whether a pod has listed a claim since before the current action.
@@ -193,7 +205,7 @@ func (r *Router) evaluateListings() {
 	for _, handle := range r.work.touchedListings {
 		if touched := r.getListing(handle); !touched.isRemoved {
 			r.evaluateListing(touched)
-			touched.isNew = false
+			touched.isNew, touched.isGranted = false, false
 		}
 	}
 	store.Truncate(&r.work.touchedListings)
@@ -203,21 +215,6 @@ func (r *Router) evaluateListing(evaluated *listing) {
 	view := &r.work.views.listing
 	*view = listingView{r, evaluated}
 	report.Evaluate[rules.ListingView](&r.work.Reporter, listingChecks, view, &evaluated.mask)
-}
-
-// evaluateReleases must precede evaluateListings, which resets listing.isNew.
-func (r *Router) evaluateReleases() {
-	for _, released := range r.work.releases {
-		r.evaluateRelease(released)
-	}
-	store.Truncate(&r.work.releases)
-}
-
-func (r *Router) evaluateRelease(released release) {
-	if mask, isListed := r.releasedClaims[released.listed]; isListed {
-		report.Evaluate[rules.ReleasedClaimView](&r.work.Reporter, releasedClaimChecks, &releasedClaimView{r, released}, &mask)
-		r.releasedClaims[released.listed] = mask
-	}
 }
 
 // listingView implements rules.ListingView.
@@ -246,6 +243,15 @@ func (v *listingView) GetClaim() api.Holder {
 
 func (v *listingView) IsNew() bool { return v.listing.isNew }
 
+func (v *listingView) IsClaimGranted() bool {
+	return v.listing.isGranted && !v.router.context.Settings.IsLegacy()
+}
+
+func (v *listingView) HasPlatformAdminAccess() bool {
+	_, isAdmin := v.router.adminClaims[v.listing.claim]
+	return isAdmin && v.router.getObject(Pod, v.listing.pod).tenant != NoTenant && !v.router.context.Settings.IsLegacy()
+}
+
 func (v *listingView) IsClaimLive() bool { return v.router.getObject(Claim, v.listing.claim).isLive() }
 
 func (v *listingView) IsClaimReleased() bool {
@@ -255,42 +261,4 @@ func (v *listingView) IsClaimReleased() bool {
 
 func (v *listingView) IsClaimOfOtherTenant() bool {
 	return IsOtherTenant(v.router.getObject(Claim, v.listing.claim).tenant, v.router.getObject(Pod, v.listing.pod).tenant)
-}
-
-// releasedClaimView implements rules.ReleasedClaimView. After the action that released it, both handles are the same.
-type releasedClaimView struct {
-	router *Router
-	release
-}
-
-func (v *releasedClaimView) GetSubject() api.Subject { return rules.GetObjectSubject(v.GetClaim()) }
-
-func (v *releasedClaimView) AppendTenants(tenants []string) []string {
-	for _, current := range v.router.iterateListings(Claim, v.listed) {
-		tenants = append(tenants, v.router.directory.GetTenantName(v.router.getObject(Pod, current.pod).tenant))
-	}
-	return tenants
-}
-
-func (v *releasedClaimView) GetClaim() api.Holder {
-	return v.router.directory.DescribeObject(Claim, v.released)
-}
-
-func (v *releasedClaimView) IsReleasedInUse() bool {
-	return v.released != v.listed && v.router.hasOlderListing(v.listed)
-}
-
-func (v *releasedClaimView) ListPods() (first []api.Holder, count int) {
-	directory := &v.router.directory
-	var pods []store.Handle
-	for _, current := range v.router.iterateListings(Claim, v.listed) {
-		count++
-		pods = store.InsertBounded(pods, current.pod, rules.MaxHolders, func(a, b store.Handle) int {
-			return compareIDs(directory.GetKey(Pod, a), directory.GetKey(Pod, b))
-		})
-	}
-	for _, pod := range pods {
-		first = append(first, directory.DescribeObject(Pod, pod))
-	}
-	return first, count
 }

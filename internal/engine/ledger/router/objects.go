@@ -83,7 +83,11 @@ func (r *Router) ensureHintedNamespace(hints *lookup, name string) uint32 {
 func (r *Router) allocateClaim(body *action.Allocate, hints *lookup) {
 	key := hints.getObjectKey(Claim)
 	claim := r.directory.findObject(key)
-	if !r.isLiveClaim(claim) {
+	if claim != 0 && r.getObject(Claim, claim).firstListing != 0 {
+		r.noteClaimChange(claim, body)
+	}
+	wasLive := r.isLiveClaim(claim)
+	if !wasLive {
 		listedClaim := claim
 		added := r.newObject(r.ensureHintedNamespace(hints, body.Namespace))
 		claim = r.insertObject(key, r.work.textBuffer.encodeName(body.Name), added, 0)
@@ -92,6 +96,7 @@ func (r *Router) allocateClaim(body *action.Allocate, hints *lookup) {
 			r.moveListings(listedClaim, claim)
 		}
 	}
+	r.touchGrantedListings(claim, body.Devices, wasLive)
 	r.evaluateObjectWrite(Claim, claim)
 	segment := &r.work.Segment
 	r.sendClaimOperation(batch.Operation{Kind: batch.Allocate, Object: claim, Target: uint32(len(segment.EntryPools)), Body: body})
@@ -112,11 +117,7 @@ func (r *Router) allocateClaim(body *action.Allocate, hints *lookup) {
 }
 
 func (r *Router) sendClaimOperation(message batch.Operation) {
-	claim := r.getObject(Claim, message.Object)
-	message.Tenant = claim.tenant
-	if claim.firstListing != 0 {
-		message.Flags = batch.Listed
-	}
+	message.Tenant = r.getObject(Claim, message.Object).tenant
 	r.sendOperation(message)
 }
 
@@ -124,6 +125,9 @@ func (r *Router) releaseClaim(key objectKey) {
 	claim := r.directory.findObject(key)
 	if !r.isLiveClaim(claim) {
 		return
+	}
+	if r.getObject(Claim, claim).firstListing != 0 {
+		r.noteClaimChange(claim, nil)
 	}
 	r.evaluateObjectWrite(Claim, claim)
 	r.sendClaimOperation(batch.Operation{Kind: batch.Release, Object: claim})
@@ -133,9 +137,8 @@ func (r *Router) releaseClaim(key objectKey) {
 	}
 	listedClaim := r.ensureClaim(key)
 	r.moveListings(claim, listedClaim)
-	if r.context.Purpose == batch.Actions {
-		store.Put(&r.releasedClaims, listedClaim, 0)
-		r.work.releases = append(r.work.releases, release{listed: listedClaim, released: claim})
+	if r.context.Purpose == batch.Actions || !r.context.Settings.IsLegacy() {
+		store.Put(&r.releasedClaims, listedClaim, r.releasedClaims[listedClaim])
 	}
 }
 
@@ -145,11 +148,7 @@ func (r *Router) finishClaims() {
 		if !r.directory.isIndexed(Claim, claim) {
 			continue
 		}
-		message := batch.Operation{Kind: batch.FinishClaim, Tenant: r.getObject(Claim, claim).tenant, Object: claim}
-		if r.hasOlderListing(claim) {
-			message.Flags = batch.Listed
-		}
-		r.sendOperation(message)
+		r.sendClaimOperation(batch.Operation{Kind: batch.FinishClaim, Object: claim})
 	}
 	store.Truncate(&r.work.allocatedClaims)
 }
@@ -185,6 +184,9 @@ func (r *Router) insertRecord(key objectKey, value string, added object, traits 
 func (r *Router) removeRecord(key objectKey, handle store.Handle) {
 	if removed := r.getObject(key.kind, handle); removed.tenant == NoTenant {
 		r.orphans.remove(removed.namespace, objectRef{key.kind, handle})
+		if key.kind == Claim {
+			delete(r.adminClaims, handle)
+		}
 	}
 	r.directory.objects[key.kind].Remove(key.hash, handle)
 }

@@ -27,6 +27,12 @@ type Shards interface {
 	Flush(openAction uint32)
 	// StartFlush is Flush, but may return before they are applied.
 	StartFlush(openAction uint32)
+	// ListEntries returns the entries of a live claim as they were stated. Its messages must have been applied, and no shard may run.
+	ListEntries(claim store.Handle) []action.Entry
+	// MatchEntries is tenant.Records.MatchEntries, with the same requirements.
+	MatchEntries(claim store.Handle, entries []action.Entry, packer *amount.Packer) bool
+	// ListChargedEntries is ListEntries with the present names and units of their counters. It must follow Flush.
+	ListChargedEntries(claim store.Handle) []action.Entry
 }
 
 // Workspace holds the buffers of one batch. It keeps nothing of a ledger between batches.
@@ -42,7 +48,8 @@ type Workspace struct {
 	namespaceChanges []namespaceChange
 	touchedPolicies  []uint32
 	touchedListings  []store.Handle
-	releases         []release
+	// claimChanges is keyed by encoded identifier.
+	claimChanges map[string]*claimChange
 	// These are filled only by a transaction. movedPods holds the pods that it has put on their node.
 	movedPods       map[store.Handle]struct{}
 	addedObjects    map[objectRef]struct{}
@@ -82,9 +89,11 @@ type Router struct {
 	observer Observer
 	// foreignObjects holds the live pods and claims that have been written on behalf of a tenant that did not own them.
 	foreignObjects map[objectRef]rules.Mask
-	// releasedClaims holds the claims that were released while a pod listed them, and that one still lists.
-	releasedClaims map[store.Handle]rules.Mask
-	orphans        orphanIndex
+	// releasedClaims holds the claims that were released or reduced while a pod listed them, and that one still lists.
+	releasedClaims map[store.Handle]release
+	// adminClaims holds the live claims without a tenant that have an admin entry.
+	adminClaims map[store.Handle]struct{}
+	orphans     orphanIndex
 	// idleNamespaces and idleTenants list the rows that the batch may have left without a use.
 	idleNamespaces, idleTenants []uint32
 	// byteCount is the size of the names and definitions.
@@ -297,8 +306,10 @@ func (r *Router) finishAction() {
 	if r.observer != nil {
 		r.observer.FinishAction(&work.Reporter)
 	}
-	if len(work.touchedListings) > 0 {
+	if len(work.claimChanges) > 0 {
 		r.evaluateReleases()
+	}
+	if len(work.touchedListings) > 0 {
 		r.evaluateListings()
 	}
 	if len(work.namespaceChanges) > 0 || len(work.touchedPolicies) > 0 {

@@ -68,6 +68,9 @@ func (w *Worker) ReadEntry(r *format.Reader, objects *router.Loader, pool uint32
 	if r.GetError() != nil {
 		return ref, false
 	}
+	if flags&adminFlag != 0 {
+		objects.RestoreAdminEntry(header.claim)
+	}
 	w.selectTenant(w.directory.GetTenant(router.Claim, header.claim))
 	return w.addEntry(header, flags, deviceName, amounts), true
 }

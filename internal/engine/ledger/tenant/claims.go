@@ -15,16 +15,6 @@ import (
 
 var claimChecks = rules.SelectChecks[rules.ClaimView]()
 
-// claimKey identifies a claim through a release and a new allocation. The tenant makes it the key of one shard.
-type claimKey struct {
-	tenant uint32
-	key    string
-}
-
-func (w *Worker) getClaimKey(source *batch.Operation) claimKey {
-	return claimKey{source.Tenant, w.directory.GetKey(router.Claim, source.Object)}
-}
-
 // allocateClaim makes entries, whose pools have the indexes pools, the entries of a claim.
 func (w *Worker) allocateClaim(source *batch.Operation, entries []action.Entry, pools []uint32) {
 	var isKept []bool
@@ -76,10 +66,6 @@ func (w *Worker) releaseClaim(source *batch.Operation) {
 
 func (w *Worker) removeEntry(source *batch.Operation, handle store.Handle) {
 	header := &w.shard.entries.Get(handle).Header
-	if source.Flags.Has(batch.Listed) && w.Reporter.Purpose == batch.Actions && header.origin.GetStamp() != w.Reporter.GetCurrentStamp() {
-		key := w.getClaimKey(source)
-		store.Put(&w.lostEntries, key, append(w.lostEntries[key], handle))
-	}
 	w.sendCharge(source, batch.Charge{Kind: batch.Release, Target: header.pool, Record: batch.RecordRef{Shard: w.shardIndex, Handle: handle}})
 	w.deleteEntry(handle)
 }
@@ -117,9 +103,6 @@ func (w *Worker) evaluateClaim(source *batch.Operation) {
 	if len(w.Reporter.Actions) > 0 {
 		w.claimView.stamp = w.Reporter.GetCurrentStamp()
 	}
-	if len(w.lostEntries) > 0 && source.Flags.Has(batch.Listed) {
-		w.claimView.lostDevice = w.findLostDevice(source)
-	}
 	before := w.shard.claimMasks[source.Object]
 	mask := before
 	report.Evaluate[rules.ClaimView](&w.Reporter, claimChecks, &w.claimView, &mask)
@@ -130,32 +113,12 @@ func (w *Worker) evaluateClaim(source *batch.Operation) {
 	}
 }
 
-// findLostDevice returns the first device of the lostEntries of a claim that the action has not added again, or "".
-func (w *Worker) findLostDevice(source *batch.Operation) (device string) {
-	counts := map[entryContent]int{}
-	for _, handle := range w.lostEntries[w.getClaimKey(source)] {
-		counts[getContent(w.shard.entries.Get(handle))]++
-	}
-	for entry := range w.state.records.IterateEntries(source.Object) {
-		if entry.GetStamp() == w.Reporter.GetCurrentStamp() {
-			counts[getContent(entry.record)]--
-		}
-	}
-	for content, count := range counts {
-		if count > 0 && (device == "" || content.device < device) {
-			device = content.device
-		}
-	}
-	return strings.Clone(device)
-}
-
 // claimView implements rules.ClaimView.
 type claimView struct {
 	records *Records
 	claim   store.Handle
 	// stamp is that of the current action, or 0 if there is none.
-	stamp      batch.Stamp
-	lostDevice string
+	stamp batch.Stamp
 }
 
 func (v *claimView) GetSubject() api.Subject { return rules.GetObjectSubject(v.GetClaim()) }
@@ -190,8 +153,4 @@ func (v *claimView) FindNewAdminEntry() (pool, device string, found bool) {
 		return "", "", false
 	}
 	return v.records.directory.GetPoolName(last.Header.pool), strings.Clone(last.Key()), true
-}
-
-func (v *claimView) FindLostDevice() (device string, found bool) {
-	return v.lostDevice, v.lostDevice != ""
 }

@@ -23,8 +23,8 @@ type comparedEntry struct {
 	handle store.Handle
 	age    counter.Holder
 	// keptCount is, in the first of a run of equal entries, the number of them that are restated.
-	keptCount int
-	isKept    bool
+	keptCount         int
+	isKept, isResized bool
 }
 
 // entryContent is what makes two entries equal.
@@ -60,16 +60,50 @@ func (w *Worker) dropUnlistedEntries(source *batch.Operation, entries []action.E
 		w.diff.isKept = append(w.diff.isKept, keepOldestEqual(before, content))
 	}
 	*first = 0
+	if !w.Reporter.Settings.IsLegacy() && slices.Contains(w.diff.isKept, false) {
+		w.resizeEntries(source, entries, pools)
+	}
 	for _, stored := range before {
 		if stored.isKept {
 			w.shard.entries.Get(stored.handle).Header.next = *first
 			*first = stored.handle
-		} else {
+		} else if !stored.isResized {
 			w.removeEntry(source, stored.handle)
 		}
 	}
 	clear(before)
 	return w.diff.isKept
+}
+
+// resizeEntries follows the comparison. It pairs each new entry with the oldest dropped one that differs only in its
+// amounts, and replaces the record of that one. The entry keeps its origin, so no rule takes it for a new one.
+func (w *Worker) resizeEntries(source *batch.Operation, entries []action.Entry, pools []uint32) {
+	type holdKey struct {
+		pool   uint32
+		device string
+		flags  uint8
+	}
+	before, dropped := w.diff.before, map[holdKey][]*comparedEntry{}
+	slices.SortFunc(before, func(a, b comparedEntry) int { return counter.CompareHolders(b.age, a.age) })
+	for index := range before {
+		if stored := &before[index]; !stored.isKept {
+			key := holdKey{stored.pool, stored.device, w.shard.entries.Get(stored.handle).Flags}
+			dropped[key] = append(dropped[key], stored)
+		}
+	}
+	for index, entry := range entries {
+		key := holdKey{pools[index], entry.Device, newEntryFlags(entry.Admin, entry.Exclusive)}
+		if w.diff.isKept[index] || len(dropped[key]) == 0 {
+			continue
+		}
+		stored := dropped[key][0]
+		dropped[key] = dropped[key][1:]
+		stored.isResized, w.diff.isKept[index] = true, true
+		ref := w.addEntry(w.shard.entries.Get(stored.handle).Header, key.flags, entry.Device, w.packer.Pack(entry.Amounts))
+		w.sendCharge(source, batch.Charge{Kind: batch.StartResize, Target: key.pool, Record: batch.RecordRef{Shard: w.shardIndex, Handle: stored.handle}})
+		w.sendCharge(source, batch.Charge{Kind: batch.FinishResize, Target: key.pool, Record: ref})
+		w.deleteEntry(stored.handle)
+	}
 }
 
 // sortEntries returns the entries of a claim sorted by content, and equal ones from the oldest to the newest.

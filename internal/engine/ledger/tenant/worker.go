@@ -26,8 +26,6 @@ type Worker struct {
 	// shard and shardIndex are those of the current operation's tenant.
 	shard      *shard
 	shardIndex uint32
-	// lostEntries holds the entries from before the current action that it removed from a claim which a pod listed.
-	lostEntries map[claimKey][]store.Handle
 
 	// These are buffers.
 	packer     amount.Packer
@@ -122,7 +120,6 @@ func (w *Worker) finishAction() {
 		w.counterUpdater.EvaluateChanges()
 		w.counterUpdater.FinalizeChanges()
 	}
-	store.Empty(&w.lostEntries)
 }
 
 func (w *Worker) isTransaction(source *batch.Operation) bool {

@@ -234,6 +234,7 @@ func (t *uuidTracker) putClaim(body *action.Allocate) {
 		}
 		claim.holds = nil
 	}
+	var added []action.Entry
 	for _, entry := range body.Devices {
 		if entry.Admin {
 			continue
@@ -241,12 +242,11 @@ func (t *uuidTracker) putClaim(body *action.Allocate) {
 		if key := t.key.Reset().WriteStrings(entry.Pool, entry.Device).WriteAmounts(entry.Amounts).String(); len(formerHolds[key]) > 0 {
 			claim.holds = append(claim.holds, formerHolds[key][0])
 			formerHolds[strings.Clone(key)] = formerHolds[key][1:]
-		} else if t.anonymousPools.Find(entry.Pool) == 0 {
-			hold := uuidHold{entry.Pool, entry.Device, entry.Amounts, t.stamp, uuidDevice{isShareable: !entry.Exclusive}}
-			t.identifyHold(&hold)
-			claim.holds = append(claim.holds, hold)
+		} else {
+			added = append(added, entry)
 		}
 	}
+	claim.holds = t.appendHolds(claim.holds, added, formerHolds)
 	if record != 0 && t.encodeClaim(&claim) == t.claims.GetValue(record) {
 		t.claims.Mark(record)
 		return
@@ -255,6 +255,39 @@ func (t *uuidTracker) putClaim(body *action.Allocate) {
 	if len(claim.holds) > 0 {
 		t.countHolds(t.claims.Add(body.Claim, t.encodeClaim(&claim)), 1)
 	}
+}
+
+// appendHolds appends the holds of new entries. One that replaces a dropped hold on its device, as a resized share does,
+// keeps the frozen UUID even if the device is no longer published with it.
+func (t *uuidTracker) appendHolds(holds []uuidHold, added []action.Entry, dropped map[string][]uuidHold) []uuidHold {
+	frozen := map[[2]string]uuidHold{}
+	for _, equal := range dropped {
+		for _, hold := range equal {
+			key := [2]string{hold.pool, hold.device}
+			if oldest, found := frozen[key]; hold.uuid != "" && (!found || compareHolds(hold, oldest) < 0) {
+				frozen[key] = hold
+			}
+		}
+	}
+	for _, entry := range added {
+		hold := uuidHold{entry.Pool, entry.Device, entry.Amounts, t.stamp, uuidDevice{isShareable: !entry.Exclusive}}
+		t.identifyHold(&hold)
+		former, found := frozen[[2]string{entry.Pool, entry.Device}]
+		if found && former.uuid != hold.uuid {
+			hold.uuidDevice = former.uuidDevice
+			hold.isShareable = former.isShareable && !entry.Exclusive
+		}
+		if found || t.anonymousPools.Find(entry.Pool) == 0 {
+			holds = append(holds, hold)
+		}
+	}
+	return holds
+}
+
+// compareHolds orders the holds of one device by age, and then by all that they froze.
+func compareHolds(a, b uuidHold) int {
+	return cmp.Or(cmp.Compare(a.stamp, b.stamp),
+		cmp.Compare(writeUUIDDevice(new(records.Writer), &a.uuidDevice), writeUUIDDevice(new(records.Writer), &b.uuidDevice)))
 }
 
 func (t *uuidTracker) removeClaim(id string) {

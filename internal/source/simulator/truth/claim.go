@@ -33,6 +33,11 @@ func (m *Model) restateClaim(writer string, body *action.Allocate) (*claim, []*e
 		parent.referenceCount++
 		target = &claim{namespace: parent, tenant: parent.tenant}
 		m.claims[body.Claim] = target
+		if m.listingCounts[body.Claim] > 0 {
+			for _, live := range m.pods {
+				m.reportIf(isAnotherTenant(live.tenant, target.tenant) && slices.Contains(live.claims, body.Claim), api.RuleForeignClaim)
+			}
+		}
 	}
 	m.checkWriter(writer, target.namespace.tenant)
 	added := make([]*entry, len(body.Devices))

@@ -23,9 +23,12 @@ type counter struct {
 	rule                    api.Rule
 	used, limit, baseline   int64
 	usedBefore, limitBefore int64
-	isListed                bool
-	hasBaseline             bool
-	isTouched               bool
+	// raisedFrom is the baseline above which the limit was raised, if isRaised is set.
+	raisedFrom  int64
+	isRaised    bool
+	isListed    bool
+	hasBaseline bool
+	isTouched   bool
 }
 
 // touchCounter returns the named counter of set, and records its state before the current action.
@@ -62,6 +65,13 @@ func (m *Model) setLimits(set *counterSet, limits action.Amounts) {
 	}
 	for _, limit := range limits {
 		c := m.touchCounter(set, limit.Name)
+		if c.hasBaseline && limit.Value > max(c.limit, c.baseline) {
+			if m.isSnapshot && c.used == 0 {
+				c.baseline, c.isRaised = limit.Value, false
+			} else if !c.isRaised {
+				c.raisedFrom, c.isRaised = c.baseline, true
+			}
+		}
 		c.isListed, c.limit = true, limit.Value
 	}
 }
@@ -73,8 +83,8 @@ func (m *Model) evaluateCounter(c *counter) {
 	switch isRaised := c.used > c.usedBefore; {
 	case isRaised && c.used > c.limit:
 		m.reportIf(true, c.rule)
-	case isRaised:
-		m.reportIf(c.hasBaseline && c.used > c.baseline, api.RuleCapacityInflated)
+	case c.used <= c.limit:
+		m.reportIf(c.hasBaseline && c.used > c.baseline && (isRaised || c.baseline > 0), api.RuleCapacityInflated)
 	case c.limit < c.limitBefore:
 		m.reportIf(c.used > c.limit && c.rule != api.RuleQuotaExceeded, api.RuleCapacityShrunk)
 	}
@@ -85,8 +95,12 @@ func (c *counter) finishAction() {
 	switch {
 	case !c.isInventory():
 	case !c.isListed && c.used == 0:
-		c.limit, c.baseline, c.hasBaseline = 0, 0, false
-	case !c.hasBaseline || c.used == 0 || c.used > c.baseline:
+		c.limit, c.baseline, c.hasBaseline, c.isRaised = 0, 0, false, false
+	case c.used == 0:
+		c.baseline, c.hasBaseline, c.isRaised = c.limit, true, false
+	case c.isRaised && c.limit <= c.raisedFrom:
+		c.baseline, c.isRaised = c.raisedFrom, false
+	case !c.hasBaseline || c.used > c.baseline:
 		c.baseline, c.hasBaseline = max(c.baseline, c.limit), true
 	}
 }

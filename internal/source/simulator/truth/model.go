@@ -3,7 +3,7 @@
 //
 // The caller applies canonical actions in version order, with a snapshot's parts merged, and never changes an
 // action afterwards. The model uses the default configuration, and its sums must stay below 2^63.
-// Of transactions, named counters and UUIDs it covers only what the simulator does with them.
+// Of transactions, named counters, UUIDs and restated claims it covers only what the simulator does with them.
 package truth
 
 import (
@@ -29,6 +29,7 @@ type Model struct {
 	uuids         map[string]uuidHolds
 
 	// The remaining fields describe the action being applied.
+	isSnapshot        bool
 	brokenRules       []api.Rule
 	touchedCounters   []*counter
 	touchedNamespaces []*namespace

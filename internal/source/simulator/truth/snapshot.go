@@ -7,9 +7,6 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 )
 
-// actionOnlyRules are not evaluated for a snapshot.
-var actionOnlyRules = []api.Rule{api.RuleCapacityShrunk, api.RuleCapacityInflated, api.RuleReleaseInUse}
-
 type objectKey struct {
 	kind            action.Kind
 	name, namespace string
@@ -26,13 +23,15 @@ func (m *Model) applySnapshot(snapshot *action.Snapshot) {
 		objects[getObjectKey(body)] = body
 	}
 	m.removeUnlistedObjects(objects)
+	m.isSnapshot = true
 	m.putListedObjects(objects)
+	m.isSnapshot = false
 	for _, existing := range m.namespaces {
 		existing.forgetIfUnused()
 	}
 	m.evaluateTouchedObjects()
 
-	m.brokenRules = slices.DeleteFunc(m.brokenRules, func(rule api.Rule) bool { return slices.Contains(actionOnlyRules, rule) })
+	m.brokenRules = slices.DeleteFunc(m.brokenRules, func(rule api.Rule) bool { return rule == api.RuleCapacityShrunk })
 	for _, c := range m.touchedCounters {
 		m.reportIf(c.rule != api.RuleQuotaExceeded && c.used > c.limit && c.usedBefore <= c.limitBefore, c.rule)
 	}

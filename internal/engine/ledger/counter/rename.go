@@ -1,0 +1,72 @@
+package counter
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
+)
+
+// Rename pairs a counter that a republish no longer lists with the new counter that replaces it. Both limits are positive.
+type Rename struct{ From, To action.Amount }
+
+// ScaleAmount returns the amount of To that is the same fraction of its limit as value is of the limit of From, rounded down.
+func (r Rename) ScaleAmount(value int64) int64 {
+	return uint128.Scale(value, uint64(r.To.Value), uint64(r.From.Value)).ClampToInt64()
+}
+
+func compareLimits(a, b action.Amount) int {
+	return cmp.Or(cmp.Compare(a.Value, b.Value), cmp.Compare(a.Name, b.Name))
+}
+
+// FindRenames returns the renames that PublishLimits of limits would make. It pairs counters with equal limits first.
+// If equally many then remain on both sides, it pairs those in the order of their limits.
+func (t *Table) FindRenames(limits action.Amounts) (renames []Rename) {
+	var dropped, added, unpairedDropped, unpairedAdded []action.Amount
+	for _, limit := range limits {
+		if index, found := t.rows.Find(limit.Name); limit.Value > 0 && (!found || !t.rows.Get(index).isListed && t.rows.Get(index).used.IsZero()) {
+			added = append(added, limit)
+		}
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	for index, current := range t.rows.All() {
+		if _, found := limits.Get(t.rows.Name(index)); !found && current.limit > 0 && (current.isListed || !current.used.IsZero()) {
+			dropped = append(dropped, action.Amount{Name: t.rows.Name(index), Value: current.limit})
+		}
+	}
+	slices.SortFunc(dropped, compareLimits)
+	slices.SortFunc(added, compareLimits)
+	for len(dropped)+len(added) > 0 {
+		switch {
+		case len(added) == 0 || len(dropped) > 0 && dropped[0].Value < added[0].Value:
+			unpairedDropped, dropped = append(unpairedDropped, dropped[0]), dropped[1:]
+		case len(dropped) == 0 || added[0].Value < dropped[0].Value:
+			unpairedAdded, added = append(unpairedAdded, added[0]), added[1:]
+		default:
+			renames = append(renames, Rename{dropped[0], added[0]})
+			dropped, added = dropped[1:], added[1:]
+		}
+	}
+	if len(unpairedDropped) == len(unpairedAdded) {
+		for index := range unpairedDropped {
+			renames = append(renames, Rename{unpairedDropped[index], unpairedAdded[index]})
+		}
+	}
+	return renames
+}
+
+// InheritRaise keeps a rename from making a raised limit the baseline. It must follow PublishLimits.
+func (u *Updater) InheritRaise(table *Table, rename Rename) {
+	source, _ := table.rows.Find(rename.From.Name)
+	destination, _ := table.rows.Find(rename.To.Name)
+	if table.rows.Get(source).raise.Get() == nil {
+		return
+	}
+	raise, renamed := *table.rows.Get(source).raise.Get(), table.rows.Get(destination)
+	raise.Before, raise.After = rename.ScaleAmount(raise.Before), rename.ScaleAmount(raise.After)
+	renamed.baseline, renamed.hasBaseline = raise.Before, true
+	renamed.raise.Set(u.Reporter.Heap, &raise)
+}

@@ -1,0 +1,101 @@
+package owner
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/tenant"
+)
+
+// convertedShareBytes is the size of an element of pool.convertedShares besides its amounts.
+const convertedShareBytes = 48
+
+// getShare returns the entry at slot as a holder of its device's counters, with the amounts that it charges as a share.
+func (s *State) getShare(poolIndex, slot uint32) (counter.Holder, amount.Packed) {
+	share, amounts := s.getEntry(poolIndex, slot).GetHolder(slot)
+	return share, cmp.Or(s.pools[poolIndex].convertedShares.GetMap()[slot], amounts)
+}
+
+// GetChargedAmounts returns the amounts of an entry in the present names and units. Every message must have been applied.
+func (s *State) GetChargedAmounts(entry tenant.Entry) action.Amounts {
+	_, amounts := s.getShare(entry.GetPool(), *entry.GetOwnerSlot())
+	return amounts.Unpack()
+}
+
+// setConvertedShare sets an element of pool.convertedShares, or removes it if amounts is empty.
+func (w *Worker) setConvertedShare(target *pool, slot uint32, amounts amount.Packed) {
+	if before, found := target.convertedShares.GetMap()[slot]; found {
+		w.counterUpdater.ByteDelta -= int64(convertedShareBytes + len(before))
+		target.convertedShares.Delete(w.context.Heap, slot)
+	}
+	if amounts != "" {
+		w.counterUpdater.ByteDelta += int64(convertedShareBytes + len(amounts))
+		target.convertedShares.Put(w.context.Heap, slot, amount.Packed(strings.Clone(string(amounts))))
+	}
+}
+
+// resizeEntry gives the entry of previous a record with other amounts. Its hold and its device's frozen charge stay.
+func (w *Worker) resizeEntry(previous, ref batch.RecordRef) {
+	resized := w.records.GetEntry(ref)
+	poolIndex, slot := resized.GetPool(), *w.records.GetEntry(previous).GetOwnerSlot()
+	target := w.editPool(poolIndex)
+	_, before := w.getShare(poolIndex, slot)
+	*resized.GetOwnerSlot() = slot
+	target.entries.Get(slot).record = ref
+	w.setConvertedShare(target, slot, "")
+	if target.entries.Get(slot).state == entryShare {
+		w.rechargeShare(poolIndex, slot, before)
+		w.resizedEntries = append(w.resizedEntries, member{poolIndex, slot})
+	}
+}
+
+// rechargeShare replaces the charges of a share, which were before, by its present amounts.
+func (w *Worker) rechargeShare(poolIndex, slot uint32, before amount.Packed) {
+	scope := getDeviceScope(poolIndex, w.pools[poolIndex].entries.Get(slot).device)
+	share, amounts := w.getShare(poolIndex, slot)
+	flags := w.counterUpdater.Flags
+	// The action can remove further charges after this adds some, so the updater must take no shortcut.
+	w.counterUpdater.Flags = batch.Compound
+	w.counterUpdater.RemoveCharges(scope, w.GetTable(scope), 0, before, share)
+	w.counterUpdater.AddCharges(scope, w.GetTable(scope), 0, amounts, share)
+	w.counterUpdater.Flags = flags
+}
+
+// publishCapacity publishes the limits of a device. The shares of a renamed capacity keep their fractions of it.
+func (w *Worker) publishCapacity(poolIndex, deviceIndex uint32, capacity action.Amounts) {
+	target := &w.pools[poolIndex]
+	listed := target.devices.Get(deviceIndex)
+	table := listed.ensureCounters(w.context.Heap)
+	var renames []counter.Rename
+	if listed.holdCount > listed.exclusiveCount && !w.context.Settings.IsLegacy() {
+		renames = table.FindRenames(capacity)
+	}
+	w.counterUpdater.PublishLimits(getDeviceScope(poolIndex, deviceIndex), table, capacity)
+	if len(renames) == 0 {
+		return
+	}
+	renamesByName := map[string]counter.Rename{}
+	for _, rename := range renames {
+		renamesByName[rename.From.Name] = rename
+		w.counterUpdater.InheritRaise(table, rename)
+	}
+	for slot := range target.iterateEntries(listed) {
+		if target.entries.Get(slot).state != entryShare {
+			continue
+		}
+		_, before := w.getShare(poolIndex, slot)
+		amounts := map[string]int64{}
+		for name, value := range before.All() {
+			if rename, found := renamesByName[name]; found {
+				name, value = rename.To.Name, rename.ScaleAmount(value)
+			}
+			amounts[name] = max(amounts[name], value) // the share can list the new name with 0
+		}
+		w.setConvertedShare(target, slot, w.packer.Pack(action.NewAmounts(amounts)))
+		w.rechargeShare(poolIndex, slot, before)
+	}
+}

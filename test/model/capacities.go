@@ -1,0 +1,105 @@
+package model
+
+import (
+	"cmp"
+	"math"
+	"math/big"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// listShares returns the shares of a device.
+func (l *Ledger) listShares(key deviceKey) (shares []*entry) {
+	for _, claim := range l.claims {
+		for _, held := range claim.entries {
+			if held.state == entryShare && held.getDeviceKey() == key {
+				shares = append(shares, held)
+			}
+		}
+	}
+	return shares
+}
+
+// recordRaises precedes a put_pool. It records the baselines above which body raises a limit.
+func (l *Ledger) recordRaises(body *action.PutPool, isSnapshot bool) {
+	recordLimits := func(key counterKey, limits action.Amounts) {
+		for _, limit := range limits {
+			key.name = limit.Name
+			baseline, hasBaseline := l.baselines[key]
+			switch _, isRaised := l.raisedFrom[key]; {
+			case !hasBaseline || limit.Value <= max(baseline, l.lastLimits[key]):
+			case isSnapshot && !l.measureState().isUsedAbove(key, 0):
+				l.baselines[key] = limit.Value
+				delete(l.raisedFrom, key)
+			case !isRaised:
+				l.raisedFrom[key] = baseline
+			}
+		}
+	}
+	recordLimits(counterKey{kind: poolCounter, owner: body.Name}, body.Counters)
+	for _, device := range body.Devices {
+		recordLimits(counterKey{kind: deviceCounter, owner: body.Name, device: device.Name}, device.Capacity)
+	}
+}
+
+// renameCapacities runs before a held device takes capacity. It moves the charges of its shares to the new names.
+func (l *Ledger) renameCapacities(key deviceKey, capacity action.Amounts) {
+	listed := l.heldDevices[key].lastDefinition.Capacity
+	if slices.Equal(listed, capacity) {
+		return
+	}
+	shares, formerLimits := l.listShares(key), map[string]int64{}
+	for _, share := range shares {
+		for _, amount := range slices.Concat(listed, share.charged) {
+			if _, isListed := listed.Get(amount.Name); isListed || amount.Value > 0 {
+				formerLimits[amount.Name] = l.lastLimits[counterKey{deviceCounter, key.pool, key.device, amount.Name}]
+			}
+		}
+	}
+	former := action.NewAmounts(formerLimits)
+	dropped, added := subtractLimits(former, capacity), subtractLimits(capacity, former)
+	dropped = slices.DeleteFunc(dropped, func(from action.Amount) bool {
+		index := slices.IndexFunc(added, func(to action.Amount) bool { return to.Value == from.Value })
+		if index >= 0 {
+			l.renameCapacity(key, from, added[index])
+			added = slices.Delete(added, index, index+1)
+		}
+		return index >= 0
+	})
+	if len(dropped) == len(added) {
+		for index := range dropped {
+			l.renameCapacity(key, dropped[index], added[index])
+		}
+	}
+}
+
+// subtractLimits returns the positive limits whose names other lacks, the lowest first.
+func subtractLimits(limits, other action.Amounts) action.Amounts {
+	limits = slices.DeleteFunc(slices.Clone(limits), func(limit action.Amount) bool {
+		_, found := other.Get(limit.Name)
+		return found || limit.Value == 0
+	})
+	slices.SortStableFunc(limits, func(a, b action.Amount) int { return cmp.Compare(a.Value, b.Value) })
+	return limits
+}
+
+func (l *Ledger) renameCapacity(key deviceKey, from, to action.Amount) {
+	scaleAmount := func(value int64) int64 {
+		scaled := new(big.Int).Mul(big.NewInt(value), big.NewInt(to.Value))
+		if scaled.Div(scaled, big.NewInt(from.Value)); !scaled.IsInt64() {
+			return math.MaxInt64
+		}
+		return scaled.Int64()
+	}
+	for _, share := range l.listShares(key) {
+		if value, found := share.charged.Get(from.Name); found {
+			others := slices.DeleteFunc(slices.Clone(share.charged), func(amount action.Amount) bool { return amount.Name == from.Name })
+			share.charged = mergeLimits(others, action.Amounts{{Name: to.Name, Value: scaleAmount(value)}})
+		}
+	}
+	if earlier, isRaised := l.raisedFrom[counterKey{deviceCounter, key.pool, key.device, from.Name}]; isRaised {
+		renamed := counterKey{deviceCounter, key.pool, key.device, to.Name}
+		l.raisedFrom[renamed], l.baselines[renamed] = scaleAmount(earlier), scaleAmount(earlier)
+	}
+}

@@ -1,0 +1,103 @@
+package model
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// grantKey is one amount of a claim's entries on a device, or with an empty name their number.
+type grantKey struct {
+	deviceKey
+	isAdmin bool
+	name    string
+}
+
+type grants map[grantKey]int64
+
+// formerGrants is what a claim had, as it was stated and under the present names.
+type formerGrants struct{ stated, charged grants }
+
+func (g grants) addEntry(held *entry, amounts action.Amounts) {
+	for _, amount := range append(action.Amounts{{Value: 1}}, amounts...) {
+		key := grantKey{held.getDeviceKey(), held.Admin, amount.Name}
+		g[key] += min(amount.Value, math.MaxInt64-g[key])
+	}
+}
+
+// hasGrants reports whether a claim is live and has at least required.
+func (l *Ledger) hasGrants(claimID string, required grants) bool {
+	if l.claims[claimID] == nil {
+		return false
+	}
+	present := grants{}
+	for _, held := range l.claims[claimID].entries {
+		present.addEntry(held, held.Amounts)
+	}
+	for key, value := range required {
+		if present[key] < value {
+			return false
+		}
+	}
+	return true
+}
+
+// recordFormerGrants precedes each change of a claim.
+func (l *Ledger) recordFormerGrants(claimID string, done *effects) {
+	if _, found := done.formerGrants[claimID]; found || l.claims[claimID] == nil {
+		return
+	}
+	former := formerGrants{grants{}, grants{}}
+	for _, held := range l.claims[claimID].entries {
+		former.stated.addEntry(held, held.Amounts)
+		former.charged.addEntry(held, held.charged)
+	}
+	done.formerGrants[claimID] = former
+}
+
+// updateReleasedClaims follows each change of a pod, and each release.
+func (l *Ledger) updateReleasedClaims() {
+	maps.DeleteFunc(l.lostGrants, func(claimID string, _ grants) bool {
+		for _, listing := range l.pods {
+			if slices.Contains(listing.claims, claimID) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func (l *Ledger) releaseClaim(id string, done *effects) {
+	if l.claims[id] == nil {
+		return
+	}
+	l.recordFormerGrants(id, done)
+	delete(l.claims, id)
+	l.addLostGrants(id, nil)
+	l.updateReleasedClaims()
+}
+
+func (l *Ledger) addLostGrants(claimID string, lost grants) {
+	if l.lostGrants[claimID] == nil {
+		l.lostGrants[claimID] = grants{}
+	}
+	for key, value := range lost {
+		l.lostGrants[claimID][key] = max(l.lostGrants[claimID][key], value)
+	}
+}
+
+func (c *comparison) evaluateReleases() {
+	for id, listing := range c.after.pods {
+		for _, claimID := range listing.claims {
+			former, isChanged := c.formerGrants[claimID]
+			if isChanged && slices.Contains(c.before.pods[id].claims, claimID) && !c.hasGrants(claimID, former.stated) && !c.hasGrants(claimID, former.charged) {
+				c.broken[api.RuleReleaseInUse] = true
+				c.addLostGrants(claimID, former.stated)
+			}
+		}
+	}
+	maps.DeleteFunc(c.lostGrants, c.hasGrants)
+}
