@@ -33,6 +33,9 @@ type Cursor struct {
 	Labels map[string]string `json:"labels,omitempty"`
 	// Filter is that of its receiver.
 	Filter config.Filter `json:"filter,omitzero"`
+	// EarlierPolicies, in order of LastSeq, covers the alerts that were pending at the last change of the configuration.
+	// It is replaced, never modified.
+	EarlierPolicies []AlertPolicy `json:"earlier_policies,omitempty"`
 	// Claims holds, by node, the positions that it may be sending. It is replaced, never modified.
 	Claims map[string]Claim `json:"claims,omitempty"`
 	// RestoredAt is when the cell last recorded a DataLoss.
@@ -62,6 +65,18 @@ func (c *Cursor) findSpan(position uint64) int {
 func (c *Cursor) IsAccepted(position uint64) bool {
 	index := c.findSpan(position)
 	return position <= c.Position || index < len(c.Accepted) && c.Accepted[index].After < position
+}
+
+// countPending returns the number of positions of span that are not accepted.
+func (c *Cursor) countPending(span Span) uint64 {
+	after := min(max(span.After, c.Position), span.Last)
+	count := span.Last - after
+	for _, accepted := range c.Accepted {
+		if start, end := max(accepted.After, after), min(accepted.Last, span.Last); start < end {
+			count -= end - start
+		}
+	}
+	return count
 }
 
 // AcceptPosition records that position needs no further attempt.

@@ -54,6 +54,11 @@ func getMode(endpoint *config.Endpoint) config.WebhookMode {
 func (s *State) updateCursors(settings *config.Config) {
 	obsolete := s.Settings.ListEndpoints()
 	cursors := map[string]*Cursor{}
+	for _, cursor := range s.Cursors {
+		if cursor.CountsAlerts {
+			s.keepAlertPolicy(cursor)
+		}
+	}
 	for _, endpoint := range settings.ListEndpoints() {
 		if getMode(&endpoint) == config.WebhookWatchdog {
 			continue
@@ -73,8 +78,13 @@ func (s *State) updateCursors(settings *config.Config) {
 	}
 	for _, old := range obsolete {
 		s.endDropping(old.Key)
+		isReceiverKept := slices.ContainsFunc(settings.ListEndpoints(), func(kept config.Endpoint) bool {
+			return kept.Name == old.Name && getMode(&kept) == getMode(&old)
+		})
+		if cursor := s.Cursors[old.Key]; cursor != nil && !isReceiverKept {
+			s.DroppedCount += cursor.countPending(Span{Last: s.getLastPosition(cursor)})
+		}
 		if old.Alertmanager != nil {
-			isReceiverKept := slices.ContainsFunc(settings.Receivers, func(kept config.Receiver) bool { return kept.Name == old.Name && kept.Alertmanager != nil })
 			s.Removals = append(s.Removals, Removal{s.Cursors[old.Key].ID, old, s.Time, s.LastEvent, !isReceiverKept})
 		}
 	}
@@ -97,6 +107,7 @@ func (s *State) newCursor(endpoint *config.Endpoint) *Cursor {
 		replaced = cmp.Or(replaced, &Cursor{Position: s.LastAlertSeq})
 		created.Position = replaced.Position
 		created.Accepted = slices.Clone(replaced.Accepted)
+		created.EarlierPolicies = replaced.EarlierPolicies
 		return created
 	}
 	var pending []uint64

@@ -287,20 +287,6 @@ func (s *State) isMuted(record *Record, at time.Time) bool {
 	})
 }
 
-// IsAlertDelivered reports whether a webhook of alerts gets alert: some rule of it passes its filter, pages, and was not muted.
-func (t *Tracker) IsAlertDelivered(alert *api.Alert, receiverFilter *config.Filter) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.ContainsFunc(alert.Rules, func(rule api.Rule) bool {
-		isSilenced := slices.ContainsFunc(t.state.Silences, func(silence api.Silence) bool {
-			filter := api.AlertFilter{Cluster: silence.Cluster, Tenant: silence.Tenant, Node: silence.Node, Since: silence.Created.At, Until: silence.End}
-			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(alert)
-		})
-		return receiverFilter.Matches(alert.Cluster, rule, alert.Severity) &&
-			t.state.Settings.IsPaged(alert.Cluster, rule) && !isSilenced && !t.state.Settings.IsMuted(alert.Cluster, rule, alert.RaisedAt)
-	})
-}
-
 func (s *State) isRetired(cluster string) bool {
 	name, _ := action.SplitEpoch(cluster)
 	return slices.Contains(s.Settings.RetiredClusters, name)

@@ -174,7 +174,7 @@ func (s *sender) loadAlerts(current *lane, positions []uint64) {
 				s.recordFailure(current)
 			case alert == nil:
 				s.claims.finished.Dropped = append(s.claims.finished.Dropped, position)
-			case !s.Tracker.IsAlertDelivered(alert, &s.endpoint.Filter):
+			case !s.Tracker.IsAlertDelivered(alert, &s.endpoint):
 				s.claims.finished.Skipped = append(s.claims.finished.Skipped, position)
 			default:
 				current.queue = append(current.queue, item{position: position, alert: alert})

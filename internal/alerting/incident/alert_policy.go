@@ -1,0 +1,70 @@
+package incident
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+// AlertPolicy is the part of a configuration that selects the alerts of one webhook.
+type AlertPolicy struct {
+	// LastSeq is the last alert that was raised under it, or 0 for the present one.
+	LastSeq uint64 `json:"last_seq"`
+	// Settings has only Rules and MaintenanceWindows.
+	Settings config.Config `json:"settings"`
+	Filter   config.Filter `json:"filter,omitzero"`
+}
+
+func newAlertPolicy(settings *config.Config, filter config.Filter) AlertPolicy {
+	selected := config.Config{Evaluation: config.Evaluation{Rules: settings.Rules}, MaintenanceWindows: settings.MaintenanceWindows}
+	return AlertPolicy{Settings: selected, Filter: filter}
+}
+
+// keepAlertPolicy precedes a change of s.Settings and cursor.Filter, which must not affect the alerts that are pending.
+func (s *State) keepAlertPolicy(cursor *Cursor) {
+	ended := newAlertPolicy(s.Settings, cursor.Filter)
+	ended.LastSeq = s.LastAlertSeq
+	var kept []AlertPolicy
+	var after uint64
+	for _, policy := range append(slices.Clip(cursor.EarlierPolicies), ended) {
+		if cursor.countPending(Span{after, policy.LastSeq}) > 0 {
+			if last := len(kept) - 1; last >= 0 && kept[last].selectsSameAlerts(policy) {
+				kept = kept[:last]
+			}
+			kept = append(kept, policy)
+		}
+		after = policy.LastSeq
+	}
+	cursor.EarlierPolicies = kept
+}
+
+// selectsSameAlerts compares encodings, which unlike the values are the same after a checkpoint.
+func (p *AlertPolicy) selectsSameAlerts(other AlertPolicy) bool {
+	other.LastSeq = p.LastSeq
+	return string(encodeJSON(p)) == string(encodeJSON(&other))
+}
+
+// IsAlertDelivered reports whether a webhook of alerts gets alert: when it was raised, some rule of it passed the filter,
+// paged, and was not muted.
+func (t *Tracker) IsAlertDelivered(alert *api.Alert, endpoint *config.Endpoint) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	cursor := t.state.findCursor(endpoint)
+	if cursor == nil {
+		return true // Nothing is sent without a cursor, and the alert must stay pending if the receiver was only renamed.
+	}
+	policy := newAlertPolicy(t.state.Settings, cursor.Filter)
+	if index := slices.IndexFunc(cursor.EarlierPolicies, func(earlier AlertPolicy) bool { return alert.Seq <= earlier.LastSeq }); index >= 0 {
+		policy = cursor.EarlierPolicies[index]
+	}
+	return slices.ContainsFunc(alert.Rules, func(rule api.Rule) bool {
+		isSilenced := slices.ContainsFunc(t.state.Silences, func(silence api.Silence) bool {
+			filter := api.AlertFilter{Cluster: silence.Cluster, Tenant: silence.Tenant, Node: silence.Node, Since: silence.Created.At, Until: silence.End}
+			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(alert)
+		})
+		return policy.Filter.Matches(alert.Cluster, rule, alert.Severity) &&
+			policy.Settings.IsPaged(alert.Cluster, rule) && !isSilenced && !policy.Settings.IsMuted(alert.Cluster, rule, alert.RaisedAt)
+	})
+}

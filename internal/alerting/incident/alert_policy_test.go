@@ -1,0 +1,48 @@
+package incident_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+func TestQueuedAlertIsJudgedByTheConfigurationOfItsTime(t *testing.T) {
+	c := newCell(t)
+	receiver := newWebhook("archive")
+	receiver.Webhook.Mode = config.WebhookAlerts
+	c.setReceivers(receiver)
+	var alerts []api.Alert
+	raiseAlert := func() {
+		c.applyConfig()
+		c.breach("node1")
+		alerts = append(alerts, api.Alert{Seq: c.seq, Cluster: "eu-1", Rules: []api.Rule{criticalRule}, RaisedAt: c.now})
+	}
+	raiseAlert()
+	c.settings.Rules = map[api.Rule]config.RuleSetting{criticalRule: {Mode: config.ModeRecord}}
+	raiseAlert()
+	c.settings.Rules = nil
+	c.settings.MaintenanceWindows = []config.MaintenanceWindow{{Start: c.now, End: c.now.Add(time.Hour)}}
+	raiseAlert()
+	c.settings.MaintenanceWindows = nil
+	raiseAlert()
+	receiver.Filter.Clusters = []string{"us-*"}
+	c.setReceivers(receiver)
+	raiseAlert()
+	c.reviewAfter(0)
+	for index, expected := range []bool{true, false, false, true, false} {
+		require.Equal(t, expected, c.tracker.IsAlertDelivered(&alerts[index], c.findEndpoint("archive")), "alert %d", index+1)
+	}
+}
+
+func TestNotificationsOfRemovedReceiverAreCounted(t *testing.T) {
+	c := newCell(t)
+	c.setReceivers(newWebhook("pager"), newAlertmanager("am", "", "http://first", "http://second"))
+	c.breach("node1")
+	c.deliver("am")
+	c.setReceivers(newAlertmanager("am", "", "http://first"))
+	require.EqualValues(t, 1, c.tracker.GetDroppedCount())
+}
