@@ -262,6 +262,11 @@ func (s *State) resolveIncident(tracked *Cluster, open *Record, resolution api.R
 	open.ResolvedAt = slices.MaxFunc([]time.Time{s.Time, open.OpenedAt}, time.Time.Compare)
 	if !open.Muted {
 		open.ResolvedEvent = s.allocateEvent(open)
+		for _, cursor := range s.Cursors {
+			if !cursor.CountsAlerts && cursor.IsAccepted(open.OpenedEvent) {
+				s.withdrawPagedOpening(open, cursor)
+			}
+		}
 	}
 	s.Resolved = append(s.Resolved, open)
 }

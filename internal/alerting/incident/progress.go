@@ -124,6 +124,9 @@ func (s *State) applyProgress(report *ProgressReport) {
 	}
 	for _, position := range slices.Concat(report.Accepted, report.Skipped) {
 		cursor.AcceptPosition(position)
+		if record := s.recordsByEvent[position]; !cursor.CountsAlerts && record != nil && record.Resolution != "" && position == record.OpenedEvent {
+			s.withdrawPagedOpening(record, cursor)
+		}
 	}
 	for _, position := range report.Dropped {
 		s.dropPosition(report.EndpointKey, position)
