@@ -21,6 +21,8 @@ const (
 	// maxOpenIncidents is the count from which every new breach joins a storm of its cluster and rule, because a
 	// source can name any number of actors.
 	maxOpenIncidents = 5000
+	// reservedIncidentCount is the number of incidents that a cluster can open whatever the others have.
+	reservedIncidentCount = 32
 	// maxDelayedRecords bounds the timers of a cluster. A breach that finds all of them running is a storm.
 	maxDelayedRecords = 4096
 	// adoptionWindow is how long after one adoption the next joins its summary. Namespaces are labelled in bulk.
@@ -193,7 +195,7 @@ func (s *State) coversBreach(open *Record, added breach) bool {
 
 // assignStorm returns the open storm that added must join. If added must open one, it marks added and returns nil.
 func (s *State) assignStorm(tracked *Cluster, added *Record) *Record {
-	if s.countOpen() >= maxOpenIncidents {
+	if len(tracked.Open) >= reservedIncidentCount && s.countOpen() >= maxOpenIncidents {
 		added.Actor = ""
 		added.Storm = true
 	}

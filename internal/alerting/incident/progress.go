@@ -9,9 +9,14 @@ import (
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
-// maxAcceptedSpans is the length of Cursor.Accepted from which an endpoint gets only retries. It exceeds the number
-// of retained events, so only a cursor that counts alerts reaches it.
-const maxAcceptedSpans = 50_000
+// Bounds on the length of Cursor.Accepted. They exceed half the number of retained events, so only a cursor that counts
+// alerts reaches them.
+const (
+	// Beyond maxAcceptedSpans, the oldest run of refused alerts is dropped.
+	maxAcceptedSpans = 50_000
+	// From maxSkippedSpans, a skipped alert between pending ones stays pending. So an endpoint that is down loses nothing.
+	maxSkippedSpans = maxAcceptedSpans / 2
+)
 
 // Progress summarizes the committed cursor of an endpoint.
 type Progress struct {
@@ -44,9 +49,6 @@ func (t *Tracker) GetProgress(endpoint *config.Endpoint) Progress {
 	for _, accepted := range cursor.Accepted {
 		progress.HighestAccepted = accepted.Last
 		progress.PendingCount -= accepted.Last - accepted.After
-	}
-	if len(cursor.Accepted) >= maxAcceptedSpans {
-		progress.LastDeliverable = progress.HighestAccepted
 	}
 	return progress
 }
@@ -122,11 +124,22 @@ func (s *State) applyProgress(report *ProgressReport) {
 	if cursor == nil || cursor.ID != report.CursorID {
 		return
 	}
-	for _, position := range slices.Concat(report.Accepted, report.Skipped) {
+	for _, position := range report.Accepted {
 		cursor.AcceptPosition(position)
 		if record := s.recordsByEvent[position]; !cursor.CountsAlerts && record != nil && record.Resolution != "" && position == record.OpenedEvent {
 			s.withdrawPagedOpening(record, cursor)
 		}
+	}
+	for _, position := range report.Skipped {
+		if len(cursor.Accepted) < maxSkippedSpans || cursor.IsAccepted(position-1) || cursor.IsAccepted(position+1) {
+			cursor.AcceptPosition(position)
+		}
+	}
+	for cursor.CountsAlerts && len(cursor.Accepted) > maxAcceptedSpans {
+		lastRefused := cursor.Accepted[0].After
+		s.DroppedCount += lastRefused - 1 - cursor.Position
+		cursor.Position = lastRefused - 1
+		s.dropPosition(report.EndpointKey, lastRefused)
 	}
 	for _, position := range report.Dropped {
 		s.dropPosition(report.EndpointKey, position)
@@ -158,7 +171,7 @@ func (s *State) dropPosition(endpointKey string, position uint64) {
 	s.DroppedCount++
 	s.reportProblem(problem{
 		rule: api.IncidentNotificationsDropped, severity: api.SeverityWarning, condition: formatDroppingCondition(endpointKey),
-		summary: fmt.Sprintf("Receiver %s was down for longer than its notifications are kept", endpointKey),
+		summary: fmt.Sprintf("Receiver %s did not accept notifications for as long as they are kept", endpointKey),
 		advice:  fmt.Sprintf("The cell has dropped %d notifications in all. Repair or remove the receiver.", s.DroppedCount),
 	})
 }
