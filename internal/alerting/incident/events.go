@@ -169,7 +169,9 @@ func (s *State) trimResolved() {
 			}
 		}
 		s.forgetEvents(oldest)
-		delete(s.recordsByID, oldest.ID)
+		if !s.isSuperseded(oldest) {
+			delete(s.recordsByID, oldest.ID)
+		}
 		s.Resolved[0] = nil
 		s.Resolved = s.Resolved[1:]
 	}

@@ -144,6 +144,7 @@ func (s *State) exportCluster(tracked *Cluster) *Cluster {
 		}
 		open.Deliveries = deliveries
 		open.OpenedEvent = 0
+		open.PrecedingEvent = 0
 		open.Generation = tracked.Handover.Generation
 	}
 	return exported
@@ -248,9 +249,27 @@ func (s *State) installCluster(name string, encoded []byte) {
 	installed.buildIndexes()
 	for _, open := range adopted {
 		if earlier := s.recordsByID[open.ID]; earlier != nil {
-			s.forgetEvents(earlier)
-			s.Resolved = removeRecord(s.Resolved, earlier)
+			s.supersedeRecord(earlier, open)
 		}
 		s.insertIncident(installed, open)
+	}
+}
+
+// supersedeRecord lets returned take the ID of earlier, which was resolved when the cluster left. A webhook still gets the
+// events of earlier, under their own key. An Alertmanager that lacks the resolution keeps its alert firing instead.
+func (s *State) supersedeRecord(earlier, returned *Record) {
+	returned.PrecedingEvent = earlier.ResolvedEvent
+	for _, endpoint := range s.Settings.ListEndpoints() {
+		if endpoint.Alertmanager == nil {
+			continue
+		}
+		cursor := s.Cursors[endpoint.Key]
+		if _, isKnown := returned.Deliveries[cursor.Destination]; !isKnown && !cursor.IsAccepted(earlier.ResolvedEvent) {
+			returned.setDelivery(cursor.Destination, Delivery{Labels: earlier.getDelivery(cursor.Destination, cursor.Labels).Labels})
+		}
+		earlier.setDelivery(cursor.Destination, Delivery{IsHandedOver: true})
+		for _, position := range earlier.listEvents() {
+			cursor.AcceptPosition(position)
+		}
 	}
 }

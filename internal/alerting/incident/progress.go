@@ -97,7 +97,8 @@ func (s *State) isSendable(cursor *Cursor, position uint64) bool {
 		return position <= s.LastAlertSeq
 	}
 	record := s.recordsByEvent[position]
-	return record != nil && !s.isHandedOver(record, cursor.Destination) && (position == record.OpenedEvent || cursor.IsAccepted(record.OpenedEvent))
+	return record != nil && !s.isHandedOver(record, cursor.Destination) && cursor.IsAccepted(record.PrecedingEvent) &&
+		(position == record.OpenedEvent || cursor.IsAccepted(record.OpenedEvent))
 }
 
 // ProgressReport is a node's report on one endpoint.

@@ -37,6 +37,8 @@ type Record struct {
 	// OpenedEvent and ResolvedEvent are positions in the sequence of notifications, 0 if there is no such event.
 	OpenedEvent   uint64 `json:"opened_event,omitempty"`
 	ResolvedEvent uint64 `json:"resolved_event,omitempty"`
+	// PrecedingEvent is the resolution from when its cluster last left this cell, which OpenedEvent must not overtake.
+	PrecedingEvent uint64 `json:"preceding_event,omitempty"`
 	// Generation is that of the move which brought the incident to this cell, 0 if it opened here.
 	Generation uint64 `json:"generation,omitempty"`
 	// Deliveries holds, by destination, what differs from this cell's cursor and settings. It is replaced, never modified.

@@ -17,8 +17,8 @@ const formatVersion = 3
 
 // State is what a checkpoint stores of a Tracker. It is exported for the conversion of earlier formats.
 //
-// Invariants: no two open or resolved records have the same ID, and every position that a cursor of events has not
-// accepted is the OpenedEvent or ResolvedEvent of one of them.
+// Invariants: no two open or resolved records have the same ID unless one is superseded, and every position that a
+// cursor of events has not accepted is the OpenedEvent or ResolvedEvent of one of them.
 type State struct {
 	FormatVersion int `json:"format_version"`
 	// Settings is replaced, never modified.
@@ -85,7 +85,15 @@ func (s *State) isFenced(cluster string) bool {
 	return tracked != nil && tracked.Ownership.IsFenced
 }
 
-func (s *State) countOpen() int { return len(s.recordsByID) - len(s.Resolved) }
+func (s *State) countOpen() (count int) {
+	for _, tracked := range s.Clusters {
+		count += len(tracked.Open)
+	}
+	return count
+}
+
+// isSuperseded reports whether the incident of a resolved record has returned with its cluster, as another record.
+func (s *State) isSuperseded(resolved *Record) bool { return s.recordsByID[resolved.ID] != resolved }
 
 // iterateOpen yields the open records in no particular order, so its caller must allocate no event.
 func (s *State) iterateOpen() iter.Seq[*Record] {

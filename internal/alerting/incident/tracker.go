@@ -59,7 +59,7 @@ func (t *Tracker) List(filter api.IncidentFilter, includeResolved bool) []api.In
 	slices.SortFunc(incidents, func(a, b api.Incident) int { return cmp.Or(b.OpenedAt.Compare(a.OpenedAt), cmp.Compare(a.ID, b.ID)) })
 	if includeResolved {
 		for _, resolved := range slices.Backward(t.state.Resolved) {
-			if resolved.matchesFilter(&filter) {
+			if resolved.matchesFilter(&filter) && !t.state.isSuperseded(resolved) {
 				incidents = append(incidents, resolved.describe())
 			}
 		}
