@@ -50,6 +50,9 @@ func getMode(endpoint *config.Endpoint) config.WebhookMode {
 	return endpoint.Webhook.GetMode()
 }
 
+// IsSameEndpoint reports whether a change of the configuration from a to b keeps the cursor.
+func IsSameEndpoint(a, b *config.Endpoint) bool { return a.URL == b.URL && getMode(a) == getMode(b) }
+
 // updateCursors keeps the cursor of each URL that stays, under whatever name. s.Settings is still the old configuration.
 func (s *State) updateCursors(settings *config.Config) {
 	obsolete := s.Settings.ListEndpoints()
@@ -63,7 +66,7 @@ func (s *State) updateCursors(settings *config.Config) {
 		if getMode(&endpoint) == config.WebhookWatchdog {
 			continue
 		}
-		index := slices.IndexFunc(obsolete, func(old config.Endpoint) bool { return old.URL == endpoint.URL && getMode(&old) == getMode(&endpoint) })
+		index := slices.IndexFunc(obsolete, func(old config.Endpoint) bool { return IsSameEndpoint(&old, &endpoint) })
 		if index >= 0 {
 			cursors[endpoint.Key] = s.Cursors[obsolete[index].Key]
 			obsolete = slices.Delete(obsolete, index, index+1)

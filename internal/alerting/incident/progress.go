@@ -121,6 +121,12 @@ type ProgressReport struct {
 func (r *ProgressReport) NewCommand() []byte { return encodeJSON(command{Progress: r}) }
 
 func (s *State) applyProgress(report *ProgressReport) {
+	// The receiver may have been renamed since the report was made.
+	for key, cursor := range s.Cursors {
+		if cursor.ID == report.CursorID {
+			report.EndpointKey = key
+		}
+	}
 	cursor := s.Cursors[report.EndpointKey]
 	if cursor == nil || cursor.ID != report.CursorID {
 		return

@@ -22,7 +22,8 @@ const (
 	// outageLifetime ends the alert of a node that never returns.
 	outageLifetime   = 24 * time.Hour
 	watchdogLifetime = 3 * refreshInterval
-	// resolutionRepeatPeriod is how long a resolution is posted again, to override a delayed request of an earlier leader.
+	// resolutionRepeatPeriod is how long each refresh repeats a resolution, to override a delayed request of an earlier
+	// leader. A paused one can be later still, so it is also the interval at which all retained resolutions are repeated.
 	resolutionRepeatPeriod = 15 * time.Minute
 	// firingDelay is the time for which an incident fires if its resolution is already waiting. Alertmanager sends
 	// nothing for an alert that is resolved before its first notification.
@@ -38,6 +39,8 @@ type alertmanager struct {
 	isPosting bool
 	// resolutionTime is the monotonic time before which no resolution is posted.
 	resolutionTime time.Duration
+	// fullRefreshTime is the monotonic time of the last refresh with all retained resolutions.
+	fullRefreshTime time.Duration
 }
 
 // postableAlert is also the part of a listed alert that Plimsoll reads.
@@ -80,13 +83,28 @@ func (a *alertmanager) sendRefresh(done func(error)) {
 		Annotations: map[string]string{"summary": "Fires for as long as the cell can commit and deliver. Route it to a dead-man's switch."},
 		StartsAt:    now, EndsAt: now.Add(watchdogLifetime),
 	}
-	events := a.Tracker.ListNewestEvents(&a.endpoint, now.Add(-resolutionRepeatPeriod))
+	isFull := a.Clock.Elapsed()-a.fullRefreshTime >= resolutionRepeatPeriod
+	events := a.listRefreshedEvents(now.Add(-resolutionRepeatPeriod), isFull)
 	a.postAlerts(append([]postableAlert{watchdog}, a.convertEvents(events)...), func(err error) {
 		if err != nil {
 			done(err)
 			return
 		}
+		if isFull {
+			a.fullRefreshTime = a.Clock.Elapsed()
+		}
 		a.resolveOrphans(func() { done(nil) })
+	})
+}
+
+// listRefreshedEvents returns the open incidents and the resolutions after since. If isFull is set it adds the earlier
+// ones, except those of a move, whose incident the new cell may post by now.
+func (a *alertmanager) listRefreshedEvents(since time.Time, isFull bool) []incident.Event {
+	if !isFull {
+		return a.Tracker.ListNewestEvents(&a.endpoint, since)
+	}
+	return slices.DeleteFunc(a.Tracker.ListNewestEvents(&a.endpoint, time.Time{}), func(event incident.Event) bool {
+		return event.Incident.Resolution == api.ResolutionMoved && !event.Incident.ResolvedAt.After(since)
 	})
 }
 

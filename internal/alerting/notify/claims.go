@@ -19,7 +19,9 @@ type claimer struct {
 	// finished has the positions that are done with, and are not in a report yet.
 	finished     incident.ProgressReport
 	isCommitting bool
-	retryTimer   retryTimer
+	// cursorID outlasts the moment in which the tracker has a renamed receiver and the sender does not.
+	cursorID   uint64
+	retryTimer retryTimer
 }
 
 // isClaimLive reports whether another node may still be sending what it has claimed.
@@ -60,7 +62,7 @@ func (s *sender) commitProgress() {
 	report := s.claims.finished
 	s.claims.finished = incident.ProgressReport{}
 	report.EndpointKey = s.endpoint.Key
-	report.CursorID = s.progress.CursorID
+	report.CursorID = s.claims.cursorID
 	report.Node = s.NodeName
 	report.Claimed = slices.Sorted(maps.Keys(s.held))
 	for _, node := range slices.Sorted(maps.Keys(s.progress.Claims)) {

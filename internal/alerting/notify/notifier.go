@@ -128,7 +128,7 @@ func (n *Notifier) advance() {
 	}
 }
 
-// updateSenders keeps the sender of an endpoint whose key and URL stay, so that it knows its requests in flight.
+// updateSenders keeps the sender of an endpoint whose URL and mode stay, so that it knows its requests in flight.
 func (n *Notifier) updateSenders() {
 	settings := n.Cell.Config()
 	if settings == n.settings {
@@ -140,7 +140,7 @@ func (n *Notifier) updateSenders() {
 	}
 	for _, endpoint := range settings.ListEndpoints() {
 		index := slices.IndexFunc(n.senders, func(running *sender) bool {
-			return running.endpoint.Key == endpoint.Key && running.endpoint.URL == endpoint.URL
+			return running.isRemoved && incident.IsSameEndpoint(&running.endpoint, &endpoint)
 		})
 		if index < 0 {
 			n.senders = append(n.senders, newSender(n, endpoint))

@@ -3,14 +3,19 @@ package notify
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
-// windowLength is the number of positions that a lane selects at once.
-const windowLength = 256
+const (
+	// windowLength is the number of positions that a lane selects at once.
+	windowLength = 256
+	// slowRequestAge is the age from which a first attempt no longer counts against the concurrency of its lane.
+	slowRequestAge = 250 * time.Millisecond
+)
 
 // protocol is the way in which one kind of endpoint is notified. Each call calls done once, on the loop.
 type protocol interface {
@@ -39,6 +44,8 @@ type lane struct {
 	queue        []item
 	isLoading    bool
 	requestCount int
+	// slowCount is the number of its requests that are older than slowRequestAge.
+	slowCount int
 	// lastSelected is where the next window begins.
 	lastSelected uint64
 }
@@ -84,6 +91,7 @@ func (s *sender) isIdle() bool {
 
 func (s *sender) advance() {
 	s.progress = s.Tracker.GetProgress(&s.endpoint)
+	s.claims.cursorID = cmp.Or(s.progress.CursorID, s.claims.cursorID)
 	for _, current := range []*lane{&s.first, &s.retry} {
 		if s.isSending() {
 			s.startRequests(current)
@@ -219,14 +227,34 @@ func (s *sender) startRequests(current *lane) {
 		if claimedCount < 0 {
 			claimedCount = len(current.queue)
 		}
-		batch := current.queue[:s.protocol.getBatchLength(current.queue[:claimedCount], current.requestCount)]
+		countedRequests := current.requestCount - min(current.slowCount, windowLength-webhookConcurrency)
+		batch := current.queue[:s.protocol.getBatchLength(current.queue[:claimedCount], countedRequests)]
 		if len(batch) == 0 {
 			return
 		}
 		current.queue = current.queue[len(batch):]
-		current.requestCount++
-		s.protocol.sendItems(batch, func(err error) { s.finishRequest(current, batch, err) })
+		s.sendBatch(current, batch)
 	}
+}
+
+func (s *sender) sendBatch(current *lane, batch []item) {
+	current.requestCount++
+	var isFinished, isSlow bool
+	if current == &s.first {
+		s.Loop.PostAfter(slowRequestAge, func() {
+			if isSlow = !isFinished; isSlow {
+				current.slowCount++
+				s.scheduleAdvance()
+			}
+		})
+	}
+	s.protocol.sendItems(batch, func(err error) {
+		isFinished = true
+		if isSlow {
+			current.slowCount--
+		}
+		s.finishRequest(current, batch, err)
+	})
 }
 
 func (s *sender) finishRequest(current *lane, batch []item, err error) {
