@@ -55,6 +55,7 @@ func (n *stubNode) Now() time.Time                    { return time.Now().Add(ti
 func (n *stubNode) Elapsed() time.Duration            { return n.Now().Sub(n.startTime) }
 func (n *stubNode) Config() *config.Config            { return n.settings.Load() }
 func (n *stubNode) GetDataLossID() uint64             { return n.dataLossID }
+func (n *stubNode) GetCellID() uint64                 { return 1 }
 func (n *stubNode) GetCellTime() time.Time            { return n.Now() }
 func (n *stubNode) GetHealth() *api.Health            { return &api.Health{} }
 func (n *stubNode) IsControlLeader() bool             { return true }

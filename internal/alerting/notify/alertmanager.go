@@ -30,7 +30,11 @@ const (
 	firingDelay = time.Second
 )
 
-const incidentAlertName = "PlimsollIncident"
+const (
+	incidentAlertName = "PlimsollIncident"
+	// cellLabel tells apart the alerts of cells whose configured labels are equal.
+	cellLabel = "plimsoll_cell"
+)
 
 // alertmanager posts to one Alertmanager instance, which keeps alerts in memory only and identifies them by labels.
 // The last post of an alert wins there, so one request is in flight at a time.
@@ -79,7 +83,9 @@ func (a *alertmanager) sendItems(items []item, done func(error)) {
 func (a *alertmanager) sendRefresh(done func(error)) {
 	now := a.Cell.GetCellTime()
 	watchdog := postableAlert{
-		Labels:      labels.Merge(a.endpoint.Alertmanager.Labels, labels.Set{"alertname": "PlimsollWatchdog", "severity": "none"}),
+		Labels: labels.Merge(a.endpoint.Alertmanager.Labels, labels.Set{
+			"alertname": "PlimsollWatchdog", "severity": "none", cellLabel: cmp.Or(a.Cell.Status().Cell, fmt.Sprintf("%016x", a.Cell.GetCellID())),
+		}),
 		Annotations: map[string]string{"summary": "Fires for as long as the cell can commit and deliver. Route it to a dead-man's switch."},
 		StartsAt:    now, EndsAt: now.Add(watchdogLifetime),
 	}
@@ -117,6 +123,7 @@ func (a *alertmanager) sendOutage(reported outage, done func(error)) {
 	alert := postableAlert{
 		Labels: labels.Merge(a.endpoint.Alertmanager.Labels, labels.Set{
 			"alertname": "PlimsollNoQuorum", "severity": string(api.SeverityCritical), "node": a.NodeName,
+			cellLabel: a.Cell.Status().Cell, // A restore changes the ID, and must still end this alert.
 		}),
 		Annotations: map[string]string{"summary": summary},
 		StartsAt:    now, EndsAt: now, isResolved: reported.isEnded,

@@ -30,6 +30,8 @@ type fixture struct {
 	world       *simulated.World
 	nodes       []*testNode
 	settings    *config.Config
+	cellName    string
+	cellID      uint64
 	leader      int
 	isBehind    bool
 	hasNoQuorum bool
@@ -62,13 +64,20 @@ func newFixture(t *testing.T, receivers ...config.Receiver) *fixture {
 	for index := range 2 {
 		name := "n" + strconv.Itoa(index)
 		node := &testNode{fixture: f, index: index, machine: f.world.AddMachine(name), tracker: incident.NewTracker()}
-		environment := node.machine.Start()
-		node.notifier = New(Options{name, environment.Loop, environment.Clock, node, node.tracker, f, slog.New(slog.DiscardHandler)})
-		environment.Loop.Post(node.notifier.Start)
+		node.startNotifier()
 		f.nodes = append(f.nodes, node)
 	}
 	f.setReceivers(receivers...)
 	return f
+}
+
+func (n *testNode) startNotifier() {
+	environment := n.machine.Start()
+	n.notifier = New(Options{
+		NodeName: "n" + strconv.Itoa(n.index), Loop: environment.Loop, Clock: environment.Clock, Cell: n, Tracker: n.tracker,
+		Disk: environment.Disk, Transport: n.fixture, Logger: slog.New(slog.DiscardHandler),
+	})
+	environment.Loop.Post(n.notifier.Start)
 }
 
 func newWebhookReceiver(host string, mode config.WebhookMode) config.Receiver {
@@ -87,11 +96,12 @@ func (f *fixture) setReceivers(receivers ...config.Receiver) {
 }
 
 func (f *fixture) Config() *config.Config { return f.settings }
+func (f *fixture) GetCellID() uint64      { return f.cellID }
 func (f *fixture) GetCellTime() time.Time { return simulated.Epoch.Add(f.world.GetElapsed()) }
 func (n *testNode) IsControlLeader() bool { return n.leader == n.index }
 
 func (f *fixture) Status() api.Status {
-	return api.Status{Clusters: []api.ClusterStatus{{Cluster: "eu.1", State: api.StateCurrent}, {Cluster: "us.1", State: api.StateUnchecked}}}
+	return api.Status{Cell: f.cellName, Clusters: []api.ClusterStatus{{Cluster: "eu.1", State: api.StateCurrent}, {Cluster: "us.1", State: api.StateUnchecked}}}
 }
 
 func (f *fixture) GetHealth() *api.Health {

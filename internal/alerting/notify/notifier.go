@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
@@ -33,6 +35,7 @@ const (
 type Cell interface {
 	// Config returns the last known configuration, also without quorum.
 	Config() *config.Config
+	GetCellID() uint64
 	GetCellTime() time.Time
 	GetHealth() *api.Health
 	Status() api.Status
@@ -56,6 +59,9 @@ type Options struct {
 	Tracker   *incident.Tracker
 	Transport Transport
 	Logger    *slog.Logger
+	// Disk and DataDirectory keep the reported outages through a restart, unless Disk is nil.
+	Disk          vfs.FS
+	DataDirectory string
 }
 
 // Notifier delivers to the configured endpoints. It is a prometheus.Collector. Its other methods run on the loop.
@@ -72,15 +78,22 @@ type Notifier struct {
 	probe    commitProbe
 	// outageStart is the cell time, and outageElapsed the monotonic time, at which the node was first seen without
 	// quorum. The first is zero while it has quorum.
-	outageStart   time.Time
-	outageElapsed time.Duration
-	isDraining    bool
-	onDrained     func()
+	outageStart     time.Time
+	outageElapsed   time.Duration
+	reportedOutages []reportedOutage
+	outageWriter    platform.Worker
+	isDraining      bool
+	onDrained       func()
 }
 
 // New returns a notifier that does nothing until Start is called.
 func New(options Options) *Notifier {
-	return &Notifier{Options: options, metrics: newMetrics(), alertReader: options.Loop.NewWorker("alert-reader", alertReadConcurrency)}
+	n := &Notifier{Options: options, metrics: newMetrics(), alertReader: options.Loop.NewWorker("alert-reader", alertReadConcurrency)}
+	if n.Disk != nil {
+		n.outageWriter = n.Loop.NewWorker("outage-writer", 1)
+		n.loadOutages()
+	}
+	return n
 }
 
 // Start delivers until the loop stops.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 )
 
 // refreshInterval is the period of the watchdog, and of everything that Alertmanager could have forgotten.
@@ -24,8 +25,8 @@ type periodicSender struct {
 	isInFlight   bool
 	refreshTimer retryTimer
 	outageTimer  retryTimer
-	// unendedOutage is an outage of which the endpoint may know the start but not the end.
-	unendedOutage *outage
+	// hasSentEnd is false until this process has ended an outage. Alertmanager needs no start, and so gets one in any case.
+	hasSentEnd bool
 }
 
 func (n *Notifier) updateOutage() {
@@ -65,23 +66,45 @@ func (s *sender) sendPeriodicRequests() {
 		return
 	}
 	now := s.Clock.Elapsed()
+	unended, isUnended := s.findUnendedOutage()
 	// The end of an outage waits only for a retry, not for the next refresh.
-	isEndDue := s.outageStart.IsZero() && periodic.unendedOutage != nil && (periodic.outageTimer.delay == 0 || now >= periodic.outageTimer.dueTime)
+	isEndDue := s.outageStart.IsZero() && (isUnended || !periodic.hasSentEnd) && (periodic.outageTimer.delay == 0 || now >= periodic.outageTimer.dueTime)
 	switch current := s.findReportableOutage(); {
 	case current != nil && now >= periodic.outageTimer.dueTime:
-		periodic.unendedOutage = current
+		s.setReported(reportedOutage{s.formatDestination(), current.start}, true)
 		s.protocol.sendOutage(*current, s.beginPeriodicRequest(&periodic.outageTimer, refreshInterval))
 	case s.isDelivering() && now >= periodic.refreshTimer.dueTime && s.confirmCommit():
 		s.protocol.sendRefresh(s.beginPeriodicRequest(&periodic.refreshTimer, refreshInterval))
 	case isEndDue:
 		finish := s.beginPeriodicRequest(&periodic.outageTimer, 0)
-		s.protocol.sendOutage(outage{start: periodic.unendedOutage.start, isEnded: true}, func(err error) {
+		s.protocol.sendOutage(outage{start: unended.Start, isEnded: true}, func(err error) {
 			if err == nil {
-				periodic.unendedOutage = nil
+				periodic.hasSentEnd = true
+				s.setReported(unended, false)
 			}
 			finish(err)
 		})
 	}
+}
+
+func (s *sender) formatDestination() string {
+	if s.endpoint.Webhook == nil {
+		return incident.FormatDestination(s.endpoint.URL)
+	}
+	return incident.FormatDestination(string(s.endpoint.Webhook.GetMode()) + " " + s.endpoint.URL)
+}
+
+// findUnendedOutage returns the newest one, so that an end which is always refused holds back no later one.
+func (s *sender) findUnendedOutage() (reportedOutage, bool) {
+	if len(s.reportedOutages) > 0 {
+		destination := s.formatDestination()
+		for _, reported := range slices.Backward(s.reportedOutages) {
+			if reported.Destination == destination {
+				return reported, true
+			}
+		}
+	}
+	return reportedOutage{}, false
 }
 
 // beginPeriodicRequest returns the completion of a request that repeats after interval.

@@ -72,8 +72,6 @@ type sender struct {
 
 func newSender(notifier *Notifier, endpoint config.Endpoint) *sender {
 	s := &sender{poster: poster{Notifier: notifier, endpoint: endpoint}, held: map[uint64]bool{}}
-	// An earlier process may have reported an outage.
-	s.periodic.unendedOutage = &outage{}
 	if endpoint.Webhook != nil {
 		s.protocol = &webhook{poster: &s.poster}
 	} else {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -23,6 +24,7 @@ import (
 type Node interface {
 	Config() *config.Config
 	GetDataLossID() uint64
+	GetCellID() uint64
 	GetCellTime() time.Time
 	GetHealth() *api.Health
 	Status() api.Status
@@ -33,7 +35,7 @@ type Node interface {
 	Verdicts() (*verdict.Store, error)
 }
 
-// Options configures a Service. AdjustStatus and Logger are optional.
+// Options configures a Service. AdjustStatus, Logger and Disk are optional.
 type Options struct {
 	NodeName string
 	// Node must run Tracker as the state machine incident.MachineName.
@@ -46,6 +48,9 @@ type Options struct {
 	// AdjustStatus lists a cluster that is moving as unchecked, and leaves out one that another cell owns.
 	AdjustStatus func(api.Status) api.Status
 	Logger       *slog.Logger
+	// Disk and DataDirectory are those of the node.
+	Disk          vfs.FS
+	DataDirectory string
 }
 
 // Service is safe for concurrent use.
@@ -60,6 +65,7 @@ func Start(options Options) *Service {
 	notifier := notify.New(notify.Options{
 		NodeName: options.NodeName, Loop: options.Loop, Clock: options.Clock, Cell: local, Tracker: options.Tracker,
 		Transport: options.Transport, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		Disk: options.Disk, DataDirectory: options.DataDirectory,
 	})
 	options.Loop.Post(notifier.Start)
 	timers := &reviewer{cell: local, tracker: options.Tracker, loop: options.Loop, clock: options.Clock, unreadyElapsed: options.Clock.Elapsed()}

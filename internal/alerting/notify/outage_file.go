@@ -1,0 +1,60 @@
+package notify
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/internal/base/platform"
+)
+
+const (
+	outageFileName = "outages.json"
+	// maxReportedOutages bounds the outages whose end dead or removed endpoints have not accepted.
+	maxReportedOutages = 1024
+)
+
+// reportedOutage is an outage of which one endpoint may know the start but not the end. Without quorum it cannot be
+// committed, so the node keeps it in a file of its own.
+type reportedOutage struct {
+	// Destination is the digest of the endpoint's URL and mode.
+	Destination string    `json:"destination"`
+	Start       time.Time `json:"start"`
+}
+
+// loadOutages reads what an earlier process has reported. A damaged file must not keep the node from paging.
+func (n *Notifier) loadOutages() {
+	data, err := platform.ReadFile(n.Disk, n.Disk.PathJoin(n.DataDirectory, outageFileName))
+	if err == nil {
+		err = json.Unmarshal(data, &n.reportedOutages)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.Logger.Warn("cannot read the reported outages, so their webhooks get no node.quorum_restored", "file", outageFileName, "error", err)
+	}
+}
+
+// setReported adds or removes an outage. No request waits for the write, because a hung disk may be the outage's cause.
+func (n *Notifier) setReported(changed reportedOutage, isReported bool) {
+	index := slices.IndexFunc(n.reportedOutages, func(known reportedOutage) bool {
+		return known.Destination == changed.Destination && known.Start.Equal(changed.Start)
+	})
+	switch {
+	case isReported == (index >= 0):
+		return
+	case isReported:
+		n.reportedOutages = append(n.reportedOutages[max(0, len(n.reportedOutages)+1-maxReportedOutages):], changed)
+	default:
+		n.reportedOutages = slices.Delete(n.reportedOutages, index, index+1)
+	}
+	if n.Disk == nil {
+		return
+	}
+	data := encodeJSON(n.reportedOutages)
+	n.outageWriter.Submit(func() {
+		if err := platform.WriteFile(n.Disk, n.Disk.PathJoin(n.DataDirectory, outageFileName), data); err != nil {
+			n.Logger.Warn("cannot write the reported outages, so a restart forgets them", "file", outageFileName, "error", err)
+		}
+	}, func() {})
+}

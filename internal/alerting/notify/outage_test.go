@@ -1,0 +1,60 @@
+package notify
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOutageIsResolvedAfterARestart(t *testing.T) {
+	f := newFixture(t, newWebhookReceiver("pager", ""))
+	f.nodes[1].machine.Kill()
+	f.hasNoQuorum = true
+	lost := f.takeMessageIDs("pager", 2*time.Minute)
+	require.Len(t, lost, 1)
+	for _, expected := range [][]string{{strings.Replace(lost[0], "lost", "restored", 1)}, nil} {
+		f.nodes[0].machine.Kill()
+		f.nodes[0].startNotifier()
+		require.Empty(t, f.takeMessageIDs("pager", 10*time.Second))
+		f.hasNoQuorum = false
+		require.Equal(t, expected, f.takeMessageIDs("pager", time.Minute))
+	}
+}
+
+func TestSecondOutageDoesNotReplaceTheEndOfTheFirst(t *testing.T) {
+	f := newFixture(t, newWebhookReceiver("pager", ""))
+	f.nodes[1].machine.Kill()
+	f.answer = func(request Request) *Reply {
+		if strings.HasSuffix(request.MessageID, "restored") {
+			return &Reply{StatusCode: http.StatusBadGateway}
+		}
+		return nil
+	}
+	var expected []string
+	for range 2 {
+		f.hasNoQuorum = true
+		expected = append(expected, strings.Replace(f.takeMessageIDs("pager", 2*time.Minute)[0], "lost", "restored", 1))
+		f.hasNoQuorum = false
+		f.world.RunFor(time.Second)
+	}
+	f.refuse("none")
+	require.ElementsMatch(t, expected, f.takeMessageIDs("pager", time.Minute))
+}
+
+func TestCellsWithEqualLabelsHaveDistinctAlerts(t *testing.T) {
+	getLabels := func(name string, id uint64, alertName string) map[string]string {
+		f := newFixture(t, newAlertmanagerReceiver("http://am"))
+		f.nodes[1].machine.Kill()
+		f.cellName, f.cellID = name, id
+		f.world.RunFor(time.Second)
+		f.hasNoQuorum = true
+		return f.takeAlerts("am", 2*time.Minute)[alertName].Labels
+	}
+	require.NotEqual(t, getLabels("", 1, "PlimsollWatchdog"), getLabels("", 2, "PlimsollWatchdog"))
+	require.NotEqual(t, getLabels("a", 1, "PlimsollWatchdog"), getLabels("b", 2, "PlimsollWatchdog"))
+	require.NotEqual(t, getLabels("a", 1, "PlimsollNoQuorum"), getLabels("b", 2, "PlimsollNoQuorum"))
+	require.Equal(t, getLabels("", 1, "PlimsollNoQuorum"), getLabels("", 2, "PlimsollNoQuorum"), "a restored cell ends the alert")
+}
