@@ -7,6 +7,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: No Plimsoll node is being scraped.}
+      - alert: PlimsollCellDown
+        expr: max by (job) (up) == 0 and on (job) max by (job) (last_over_time(plimsoll_quorum[7d]))
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No node of {{ $labels.job }} can be scraped, so its clusters may be unchecked."}
       - alert: PlimsollCellWithoutQuorum
         expr: max by (job) (plimsoll_quorum) == 0
         for: 30s
@@ -41,7 +46,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Cluster {{ $labels.cluster }} stays unchecked."}
       - alert: PlimsollWindowLost
-        expr: max by (job, cluster) (plimsoll_cluster_lost_windows) > max by (job, cluster) (plimsoll_cluster_lost_windows offset 15m)
+        expr: max by (job, cluster) (plimsoll_cluster_lost_windows) > max by (job, cluster) (last_over_time(plimsoll_cluster_lost_windows[1d] offset 15m))
         labels: {severity: warning}
         annotations: {summary: "Some versions of cluster {{ $labels.cluster }} can never be checked."}
       - alert: PlimsollRuleNotCovered
@@ -92,6 +97,8 @@ groups:
             sum by (job, receiver) (rate(plimsoll_delivery_requests_total{outcome="accepted"}[2m])) > 0
             unless sum by (job, receiver) (rate(plimsoll_delivery_requests_total{outcome="failed"}[2m])) > 0
           )
+          or sum by (job, receiver) (rate(plimsoll_delivery_requests_total{outcome="failed"}[2m])) > 0
+          unless sum by (job, receiver) (rate(plimsoll_delivery_requests_total{outcome="accepted"}[2m])) > 0
         for: 3m
         labels: {severity: critical}
         annotations: {summary: "Receiver {{ $labels.receiver }} does not accept its notifications."}

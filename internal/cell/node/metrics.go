@@ -17,9 +17,15 @@ var latencyBuckets = []float64{.002, .005, .01, .02, .035, .05, .1, .15, .25, .5
 // Collector returns the node's metrics. docs/metrics.md lists them.
 func (n *Node) Collector() prometheus.Collector { return n.metrics.registry }
 
+// AdjustStatusMetrics makes the metrics show the status as the API does, which knows of moves. It must precede the first scrape.
+func (n *Node) AdjustStatusMetrics(adjustStatus func(api.Status) api.Status) {
+	n.metrics.getStatus = func() api.Status { return adjustStatus(n.Status()) }
+}
+
 // metrics counts events. statusCollector reports the current state.
 type metrics struct {
-	registry *prometheus.Registry
+	registry  *prometheus.Registry
+	getStatus func() api.Status
 
 	acknowledgedActions, digestMismatches, checkpointFailures, checkpointDownloads prometheus.Counter
 	fetchedBytes                                                                   prometheus.Counter
@@ -29,9 +35,9 @@ type metrics struct {
 	clockOffset                                                                    prometheus.Gauge
 }
 
-func newMetrics(getStatus func() api.Status) *metrics {
+func newMetrics(getStatus func() api.Status) (created *metrics) {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(statusCollector(getStatus))
+	registry.MustRegister(statusCollector(func() api.Status { return created.getStatus() }))
 	factory := promauto.With(registry)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -43,6 +49,7 @@ func newMetrics(getStatus func() api.Status) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: latencyBuckets})
 	}
 	return &metrics{
+		getStatus:              getStatus,
 		registry:               registry,
 		acknowledgedActions:    newCounter("plimsoll_acknowledged_actions_total", "Actions and heartbeats that this node acknowledged."),
 		digestMismatches:       newCounter("plimsoll_digest_mismatches_total", "Times that a cluster's local result differed from the published result."),

@@ -35,3 +35,35 @@ tests:
       - expr: count by (alertname, peer) (ALERTS{alertstate="firing"})
         eval_time: 0m
         exp_samples: [{labels: '{alertname="PlimsollNodeAwaited", peer="n2"}', value: 1}]
+  - name: a cell whose nodes are all down fires, and a job that is no cell does not
+    interval: 1m
+    input_series:
+      - {series: 'plimsoll_quorum{job="alive", instance="n1"}', values: 1x30}
+      - {series: 'up{job="alive", instance="n1"}', values: 1x30}
+      - {series: 'plimsoll_quorum{job="dead", instance="n1"}', values: 1x5 stale}
+      - {series: 'up{job="dead", instance="n1"}', values: 1x5 0x24}
+      - {series: 'up{job="database", instance="d1"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{alertname="PlimsollCellDown", job="dead"}', value: 1}]
+  - name: a receiver that refuses every watchdog is failing before a page is pending
+    interval: 30s
+    input_series:
+      - {series: 'plimsoll_quorum{job="cell", instance="n1"}', values: 1x30}
+      - {series: 'plimsoll_delivery_pending{job="cell", receiver="dead"}', values: 0x30}
+      - {series: 'plimsoll_delivery_requests_total{job="cell", receiver="dead", outcome="failed"}', values: 0+6x30}
+    promql_expr_test:
+      - expr: count by (alertname, receiver) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="PlimsollDeliveryFailing", receiver="dead"}', value: 1}]
+  - name: a window that was lost in an outage of the cell fires
+    interval: 1m
+    input_series:
+      - {series: 'plimsoll_quorum{job="cell", instance="n1"}', values: 1x90}
+      - {series: 'plimsoll_cluster_lost_windows{job="cell", cluster="lost"}', values: 1x5 stale _x60 2x20}
+      - {series: 'plimsoll_cluster_lost_windows{job="cell", cluster="intact"}', values: 1x5 stale _x60 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 72m
+        exp_samples: [{labels: '{alertname="PlimsollWindowLost", cluster="lost"}', value: 1}]
