@@ -5,6 +5,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -139,7 +140,18 @@ func (o *Ownership) HasSharedConfig() bool {
 	return o.cell != "" && o.current.Load().Config.Revision > 0
 }
 
-func (s *snapshot) isInFleet() bool { return len(s.Moves) > 0 }
+func (s *snapshot) isInFleet() bool {
+	return len(s.Moves) > 0 || s.Revision > 0 || s.Confirmation.Cell != ""
+}
+
+// checkFlags fails if this node was started as if its cell were the only one.
+func (o *Ownership) checkFlags(s *snapshot) error {
+	if o.cell != "" || !s.isInFleet() {
+		return nil
+	}
+	return fmt.Errorf("%w: the cell is part of a fleet, but this node runs without a cell map; restart it with --cell-map and --cell %s",
+		ErrUnavailable, cmp.Or(s.Confirmation.Cell, "NAME"))
+}
 
 func (o *Ownership) getIdentity() identity {
 	own := identity{Cell: o.cell}
@@ -181,8 +193,8 @@ func (s *snapshot) isUnfenced(epoch string) bool {
 // which it decided.
 func (o *Ownership) CheckClusters(clusters []string) (*cellmap.Index, error) {
 	s := o.current.Load()
-	if o.cell == "" && s.isInFleet() {
-		return nil, fmt.Errorf("%w: the cell is part of a fleet, but this node runs without a cell map", ErrUnavailable)
+	if err := o.checkFlags(s); err != nil {
+		return nil, err
 	}
 	if o.cell == "" {
 		return s.index, nil
@@ -246,6 +258,9 @@ func (o *Ownership) RecheckClusters(clusters []string, admittedBy *cellmap.Index
 // CheckRead returns a MisdirectedError if another cell answers queries about cluster. During a move the source does.
 func (o *Ownership) CheckRead(cluster string) error {
 	s := o.current.Load()
+	if err := o.checkFlags(s); err != nil {
+		return err
+	}
 	// The source may have finished the move already, and would then redirect back.
 	if move := s.index.FindMove(cluster); move.Generation > 0 && move.To == o.cell && !move.Cancelled && (!move.Done || !s.isUnfenced(cluster)) {
 		return fmt.Errorf("%w: cluster %s is moving to this cell", ErrUnavailable, cluster)
@@ -263,19 +278,24 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 		status.AwaitsDirectory = true
 		status.Warnings = append(slices.Clip(status.Warnings), err.Error())
 	}
+	if err := o.checkFlags(s); err != nil {
+		status.Warnings = append(slices.Clip(status.Warnings), err.Error())
+	}
+	// A node with missing or wrong flags can lead its cell, and must then page for that cell's clusters.
+	cell := cmp.Or(s.Confirmation.Cell, o.cell)
 	clusters := make([]api.ClusterStatus, 0, len(status.Clusters))
 	for _, cluster := range status.Clusters {
 		switch move := s.index.FindMove(cluster.Cluster); {
-		case move.Generation > 0 && move.Done && move.To != o.cell:
+		case move.Generation > 0 && move.Done && move.To != cell:
 			continue
-		case !cluster.HasReported() && s.index.FindRoute(cluster.Cluster).Cell != o.cell:
+		case !cluster.HasReported() && s.index.FindRoute(cluster.Cluster).Cell != cell:
 			continue // The cells of a fleet can share one list of expected clusters.
 		case move.Generation > 0 && (!move.Done || !s.isUnfenced(cluster.Cluster)):
 			markUnchecked(&cluster, api.ReasonMoving)
 			cluster.Retired = false
 		case status.AwaitsDirectory:
 			markUnchecked(&cluster, api.ReasonAwaitingDirectory)
-		case !cluster.Retired && s.index.FindRoute(cluster.Cluster).Cell != o.cell:
+		case !cluster.Retired && s.index.FindRoute(cluster.Cluster).Cell != cell:
 			status.Warnings = append(slices.Clip(status.Warnings), fmt.Sprintf(
 				"this cell has a history of cluster %s, but the cell map does not assign it here", cluster.Cluster))
 		}
