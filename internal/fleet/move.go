@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
@@ -20,6 +21,7 @@ import (
 type Node interface {
 	Status() api.Status
 	GetCellID() uint64
+	GetCellTime() time.Time
 	GetDataLossID() uint64
 	IsControlLeader() bool
 	GetRevisedConfig() (*config.Config, uint64)
@@ -218,6 +220,11 @@ func (m *Mover) selectGeneration(ctx context.Context, name string, move api.Move
 	case remote.IsLive:
 		return move, newOwnHistoryError(move.To, name)
 	}
+	if !isRecorded {
+		if err := m.checkTargetSettings(name, move.To, remote.Settings); err != nil {
+			return move, err
+		}
+	}
 	move.Generation = max(move.Generation, local.Generation+1, remote.Generation+1, remote.Import.Generation)
 	// A move continues the history of an abandoned one only if that came from the same instance of this cell.
 	if move.Generation == remote.Import.Generation && (remote.Import.IsFinished || remote.Import.SourceID != m.node.GetCellID()) && !isRecorded {
@@ -288,8 +295,9 @@ type ClusterState struct {
 	cluster.Ownership
 	// IsLive reports that the cell has input of the cluster and evaluates it.
 	IsLive bool `json:"is_live,omitempty"`
-	// Import is set only by DescribeCluster.
-	Import verdict.ImportProgress `json:"import,omitzero"`
+	// Import and Settings are set only by DescribeCluster.
+	Import   verdict.ImportProgress `json:"import,omitzero"`
+	Settings ClusterSettings        `json:"settings,omitzero"`
 }
 
 // DescribeCluster tells the source of a move what this cell has of the cluster name.
@@ -303,6 +311,7 @@ func (m *Mover) DescribeCluster(ctx context.Context, name string) (ClusterState,
 	}
 	local, err := m.readCluster(ctx, name)
 	local.Import = store.GetImport(name)
+	local.Settings = m.summarizeSettings(name)
 	return local, err
 }
 
