@@ -82,15 +82,21 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 		go reportOutages(ctx, command, cell)
 	}
 	lineCount, isIncomplete := 0, false
+	remaining := api.AlertQuery{AlertFilter: f.query.AlertFilter, Limit: 1}
 	err := f.readAlerts(command, cell, func(line api.FleetAlert) error {
 		lineCount++
 		if line.Alert != nil {
+			remaining.After = line.Seq
 			return printLine(line)
 		}
 		isIncomplete = true
 		command.PrintErrln(display.Escape(fmt.Sprintf("The alerts of cell %s are unavailable (%s). %s", line.Cell, line.Unavailable, line.Error)))
 		return nil
 	})
+	// A cell that the cluster has left lists the alerts that it raised, and redirects a query for later ones.
+	if err == nil && lineCount > 0 && f.query.Cluster != "" && !f.fleet && f.cursor == "" && lineCount != f.query.Limit {
+		_, err = cell.Alerts(command.Context(), remaining)
+	}
 	switch {
 	case f.follow && command.Context().Err() != nil:
 		return nil

@@ -1,13 +1,11 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"math"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -78,12 +76,14 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkAlertCursor(r.Context(), store, request.query.After); err != nil {
 		return err
 	}
-	if err := s.checkAlertOwner(store, request.query.Cluster); err != nil {
+	if err := s.checkAlertOwner(store, request.query); err != nil {
 		return err
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
 		if request.follow {
 			return s.runWithKeepAlives(r.Context(), stream, request.keepAliveInterval, func(ctx context.Context) error {
+				ctx, cancel := s.cancelAfterMove(ctx, request.query.Cluster)
+				defer cancel()
 				return s.followAlerts(ctx, stream, store, request.query)
 			})
 		}
@@ -107,25 +107,6 @@ func (s *Server) checkAlertCursor(ctx context.Context, store *verdict.Store, aft
 			"or from before a restore; read the feed again from the start, and deduplicate by id", after, lastSeq)
 	}
 	return nil
-}
-
-// checkAlertOwner redirects a filter for another cell's cluster, because an empty list would read as all-clear.
-// A former owner answers, since it keeps the alerts that it raised.
-func (s *Server) checkAlertOwner(store *verdict.Store, cluster string) error {
-	isSelected := func(state verdict.ClusterState) bool { return action.SelectsCluster(cluster, state.Cluster) }
-	if cluster == "" || slices.ContainsFunc(store.Clusters(), isSelected) {
-		return nil
-	}
-	refusal := s.options.Ownership.CheckRead(cluster)
-	if refusal == nil {
-		return nil
-	}
-	// A move back to this cell deletes the cluster's verdicts here before it is certain to finish.
-	_, err := store.ScanAlerts(api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: cluster}, Limit: 1}, func(uint64, []byte) error {
-		refusal = nil
-		return nil
-	})
-	return cmp.Or(err, refusal)
 }
 
 // followAlerts keeps no queue: a slow follower only falls behind in the store.
