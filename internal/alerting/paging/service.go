@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -98,14 +97,12 @@ func (c cell) ReadAlerts(after, last uint64) ([]api.Alert, error) {
 	if err != nil {
 		return nil, err
 	}
+	if lastSeq, _ := store.WatchAlerts(); lastSeq < last {
+		return nil, fmt.Errorf("the verdict store has no alert %d yet", last)
+	}
 	for ; after < last; after++ {
-		alerts, err := store.ListAlerts(api.AlertQuery{After: after, Limit: int(last - after)})
-		switch {
-		case errors.Is(err, verdict.ErrExpired):
-		case err == nil && (len(alerts) == 0 || alerts[len(alerts)-1].Seq < last):
-			return nil, fmt.Errorf("the verdict store has no alert %d yet", last)
-		default:
-			return slices.DeleteFunc(alerts, func(alert api.Alert) bool { return alert.Seq > last }), err
+		if alerts, err := store.ListAlerts(api.AlertQuery{After: after, Before: last + 1}); !errors.Is(err, verdict.ErrExpired) {
+			return alerts, err
 		}
 	}
 	return nil, nil
