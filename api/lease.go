@@ -7,6 +7,10 @@ const MaxLeaseFieldBytes = 1024
 // sent to the leader save a round trip.
 const HeaderLeader = "Plimsoll-Leader"
 
+// HeaderFeedPositions, if it is "true" in the request for a followed feed, adds lines that have only a passed_seq or a cursor.
+// They pass the alerts that do not match, whose expiry would otherwise make the follower's cursor invalid.
+const HeaderFeedPositions = "Plimsoll-Feed-Positions"
+
 // HeaderLeaseHolder is an optional header of POST /v1/actions. A node answers 503 unless, as far as it has applied
 // the control log, the value is the Lease.Holder of every cluster in the request.
 const HeaderLeaseHolder = "Plimsoll-Lease-Holder"

@@ -40,16 +40,31 @@ func (c *Client) ScanAlerts(ctx context.Context, query api.AlertQuery, visit fun
 // FollowAlerts is ScanAlerts that goes on with new alerts, each exactly once, until ctx ends, visit fails or
 // query.Limit is reached. It reads from two nodes, and replaces one that fails, is paused or loses quorum.
 func (c *Client) FollowAlerts(ctx context.Context, query api.AlertQuery, visit func(api.Alert) error) error {
+	return c.FollowAlertsAndPositions(ctx, query, visit, func(uint64) error { return nil })
+}
+
+// FollowAlertsAndPositions is FollowAlerts that also reports each seq up to which no further alert matches. Unlike
+// the Seq of the last match, it stays valid as query.After when the alerts in between expire.
+func (c *Client) FollowAlertsAndPositions(ctx context.Context, query api.AlertQuery, visit func(api.Alert) error, visitPosition func(seq uint64) error) error {
 	lastSeq := query.After
 	return followFeed(ctx, c, "/v1/alerts", encodeAlertQuery(query), query.Limit,
-		func(alert api.Alert, parameters url.Values) (bool, error) {
-			if alert.Seq <= lastSeq {
+		func(line feedLine, parameters url.Values) (bool, error) {
+			if max(line.Seq, line.PassedSeq) <= lastSeq {
 				return false, nil
 			}
-			lastSeq = alert.Seq
-			parameters.Set("after", strconv.FormatUint(alert.Seq, 10))
-			return true, visit(alert)
+			lastSeq = max(line.Seq, line.PassedSeq)
+			parameters.Set("after", strconv.FormatUint(lastSeq, 10))
+			if line.Seq == 0 {
+				return false, visitPosition(lastSeq)
+			}
+			return true, visit(line.Alert)
 		}, func(line []byte) bool { return hasSeqUpTo(line, lastSeq) }, followTwoNodes)
+}
+
+// feedLine is an alert, or a position of api.HeaderFeedPositions.
+type feedLine struct {
+	api.Alert
+	PassedSeq uint64 `json:"passed_seq"`
 }
 
 // hasSeqUpTo reports whether line starts with a seq of at most lastSeq. A node writes that field first.

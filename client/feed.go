@@ -7,12 +7,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"time"
 
 	// With encoding/json, a follower falls behind in a storm (journal/alert-storms.md).
 	"github.com/segmentio/encoding/json"
+
+	"github.com/to-harbor/plimsoll/api"
 )
 
 const (
@@ -34,6 +37,8 @@ func followFeed[T any](
 	deliver := func(line T) error {
 		isAlert, err := handle(line, parameters)
 		if err == nil && isAlert {
+			// "newest" is not a position: repeated after a failover, it could skip the alerts raised in between.
+			parameters.Del("newest")
 			if limit--; limit == 0 {
 				return errLimitReached
 			}
@@ -55,11 +60,20 @@ func followFeed[T any](
 		}
 		return nil
 	}
-	// "newest" is not a position: repeated after a failover, it could skip the alerts raised in between.
-	if parameters.Has("newest") {
-		err = scanLines(ctx, c, "", newQuery(path, parameters), deliver)
+	for startTime := time.Now(); err == nil && parameters.Has("newest"); {
+		scanErr := scanLines(ctx, c, "", newQuery(path, parameters), func(line T) error {
+			err = deliver(line)
+			return err
+		})
+		switch {
+		case scanErr == nil:
+			parameters.Del("newest")
+		case err != nil || !IsRetryable(scanErr):
+			err = scanErr
+		default:
+			err = waitBeforeRetry(ctx, startTime)
+		}
 	}
-	parameters.Del("newest")
 	parameters.Del("limit")
 	parameters.Set("follow", "true")
 	parameters.Set("keepalive", (c.options.FeedTimeout / 3).String())
@@ -83,6 +97,7 @@ type feedChunk struct {
 // so a healthy node wins.
 func (c *Client) openFeed(ctx context.Context, r *request) (*replyBody, error) {
 	r.timeout, r.hedgeDelay, r.retry = feedConnectTimeout+c.options.FeedTimeout, c.options.FeedTimeout/6, true
+	r.header = http.Header{api.HeaderFeedPositions: {"true"}}
 	r.accept = func(body *bufio.Reader) error {
 		_, err := body.Peek(1)
 		return err

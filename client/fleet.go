@@ -43,6 +43,9 @@ func (c *Client) FollowFleetAlerts(ctx context.Context, cursor string, query api
 	return followFeed(ctx, c, "/v1/fleet/alerts", encodeFleetQuery(cursor, query), query.Limit,
 		func(line api.FleetAlert, parameters url.Values) (bool, error) {
 			parameters.Set("cursor", line.Cursor)
+			if line.Cell == "" {
+				return false, nil
+			}
 			return line.Alert != nil, visit(line)
 		}, func([]byte) bool { return false }, followOneNode)
 }

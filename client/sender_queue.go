@@ -234,7 +234,7 @@ func (q *sendQueue) deliverHeartbeats() {
 		}
 		heartbeats := make([]action.Action, 0, len(batch.versions))
 		for cluster, version := range batch.versions {
-			heartbeats = append(heartbeats, action.Action{Cluster: cluster, Version: version, Body: &action.Heartbeat{}})
+			heartbeats = append(heartbeats, action.Action{Cluster: cluster, Version: version, Time: batch.createdAt.UnixNano(), Body: &action.Heartbeat{}})
 		}
 		ctx, cancel := context.WithDeadline(s.ctx, batch.createdAt.Add(heartbeatLifetime))
 		if err := s.client.Send(ctx, heartbeats); err != nil && ctx.Err() == nil {

@@ -75,6 +75,9 @@ func newTimeParser(destination *time.Time) func(string) error {
 }
 
 func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _ []string) error {
+	if command.Flags().Changed("newest") && f.query.Newest == 0 {
+		return errors.New("--newest is 0: expected 1 or more; for new alerts only, pass --since 0s")
+	}
 	printLine := f.newLinePrinter(command)
 	if f.follow {
 		ctx, stop := context.WithCancel(command.Context())

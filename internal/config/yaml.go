@@ -38,6 +38,10 @@ func convertToJSON(data []byte) ([]byte, error) {
 	if len(roots) > 1 {
 		return nil, errors.New("the configuration has more than one YAML document")
 	}
+	expansion := expansionCheck{openAliases: map[*yaml.Node]bool{}}
+	if err := expansion.checkNode(roots[0]); err != nil {
+		return nil, err
+	}
 	if err := resolveScalars(roots[0], "", reflect.TypeFor[Config]()); err != nil {
 		return nil, err
 	}

@@ -82,6 +82,14 @@ func (f *feed) emitLine(line api.FleetAlert) error {
 	return errLimitReached
 }
 
+// emitPosition moves the cursor past alerts of cell that do not match, in a line without a cell.
+func (f *feed) emitPosition(cell string, seq uint64) error {
+	f.mutex.Lock()
+	f.cursor[cell] = seq
+	f.mutex.Unlock()
+	return f.emitLine(api.FleetAlert{})
+}
+
 func (f *feed) isAtLimit() bool { return f.query.Limit > 0 && f.alertCount == f.query.Limit }
 
 func (f *feed) buildCellQuery(cell string) api.AlertQuery {
@@ -253,9 +261,9 @@ func (f *feed) followCell(ctx context.Context, cell string) error {
 	for {
 		cellClient, err := f.view.getClient(cell)
 		if err == nil {
-			err = cellClient.FollowAlerts(ctx, f.buildCellQuery(cell), func(alert api.Alert) error {
+			err = cellClient.FollowAlertsAndPositions(ctx, f.buildCellQuery(cell), func(alert api.Alert) error {
 				return f.emitLine(api.FleetAlert{Cell: cell, Alert: &alert})
-			})
+			}, func(seq uint64) error { return f.emitPosition(cell, seq) })
 		}
 		if ctx.Err() != nil || client.GetStatusCode(err) == 0 {
 			return err

@@ -84,7 +84,7 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 			return s.runWithKeepAlives(r.Context(), stream, request.keepAliveInterval, func(ctx context.Context) error {
 				ctx, cancel := s.cancelAfterMove(ctx, request.query.Cluster)
 				defer cancel()
-				return s.followAlerts(ctx, stream, store, request.query)
+				return s.followAlerts(ctx, stream, store, request.query, hasFeedPositions(r))
 			})
 		}
 		_, err := store.ScanAlerts(request.query, func(_ uint64, line []byte) error { return stream.writeLines(line) })
@@ -109,17 +109,25 @@ func (s *Server) checkAlertCursor(ctx context.Context, store *verdict.Store, aft
 	return nil
 }
 
+func hasFeedPositions(r *http.Request) bool { return r.Header.Get(api.HeaderFeedPositions) == "true" }
+
 // followAlerts keeps no queue: a slow follower only falls behind in the store.
-func (s *Server) followAlerts(ctx context.Context, stream *lineStream, store *verdict.Store, query api.AlertQuery) error {
+func (s *Server) followAlerts(ctx context.Context, stream *lineStream, store *verdict.Store, query api.AlertQuery, hasPositions bool) error {
 	hasLimit := query.Limit > 0
 	for isFirstScan := true; ; isFirstScan = false {
 		_, nextAlert := store.WatchAlerts()
-		cursor, err := store.ScanAlerts(query, func(_ uint64, line []byte) error {
-			query.Limit = max(query.Limit-1, 0)
+		sentSeq := query.After
+		cursor, err := store.ScanAlerts(query, func(seq uint64, line []byte) error {
+			query.Limit, sentSeq = max(query.Limit-1, 0), seq
 			return stream.writeLines(line)
 		})
 		if err != nil || hasLimit && query.Limit == 0 {
 			return err
+		}
+		if hasPositions && cursor > sentSeq {
+			if err := stream.writeDocument(map[string]uint64{"passed_seq": cursor}); err != nil {
+				return err
+			}
 		}
 		query.After, query.Newest = max(query.After, cursor), 0
 		if isFirstScan {

@@ -60,6 +60,9 @@ func (s *Server) getFleetAlerts(w http.ResponseWriter, r *http.Request) error {
 	return s.streamLines(w, r, func(stream *lineStream) error {
 		writeAlerts := func(ctx context.Context) error {
 			return s.fleetView.ReadAlerts(ctx, cursor, request.query, request.follow, func(line *api.FleetAlert) error {
+				if line.Cell == "" && !hasFeedPositions(r) {
+					return nil
+				}
 				if err := stream.writeDocument(line); err != nil || !request.follow {
 					return err
 				}

@@ -9,6 +9,8 @@ import (
 const (
 	defaultKeepAliveInterval = time.Second
 	minKeepAliveInterval     = 50 * time.Millisecond
+	// revocationInterval bounds how long a feed outlives its token, whatever its keep-alive interval.
+	revocationInterval = time.Second
 	// maxControlProofAge is the time without contact to the control leader after which keep-alives stop, so
 	// that followers resume on a node that still gets new alerts.
 	maxControlProofAge = 300 * time.Millisecond
@@ -23,13 +25,17 @@ func (s *Server) runWithKeepAlives(ctx context.Context, stream *lineStream, inte
 	defer cancel()
 	sender.Go(func() {
 		defer cancel()
-		for ticks := time.Tick(interval); ; {
+		for ticks, revocationTicks := time.Tick(interval), time.Tick(revocationInterval); ; {
+			var err error
 			select {
 			case <-ctx.Done():
 				return
 			case <-ticks:
+				err = s.sendKeepAlive(stream)
+			case <-revocationTicks:
+				err = stream.checkAccess()
 			}
-			if s.sendKeepAlive(stream) != nil {
+			if err != nil {
 				return
 			}
 		}

@@ -35,7 +35,7 @@ func LimitConnections(listener net.Listener) (net.Listener, error) {
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	return netutil.LimitListener(listener, int(min(maxConnections, descriptors.Cur/descriptorsPerConnection))), nil
+	return netutil.LimitListener(socketListener{listener}, int(min(maxConnections, descriptors.Cur/descriptorsPerConnection))), nil
 }
 
 // limitConcurrency makes a query wait for one of maxConcurrentQueries slots. A follower never ends, so it

@@ -48,6 +48,16 @@ func (p *parameters) check() error {
 	return p.err
 }
 
+// refuseParameters is for a handler that reads no query string. Its caller may expect one, such as dry_run, to have an effect.
+func refuseParameters(handle handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := readParameters(r).check(); err != nil {
+			return err
+		}
+		return handle(w, r)
+	}
+}
+
 func (p *parameters) require(names ...string) {
 	for _, name := range names {
 		if p.values.Get(name) == "" {

@@ -48,12 +48,22 @@ func (s *Server) streamLines(w http.ResponseWriter, r *http.Request, produce fun
 	w.Header().Set("Content-Type", action.ContentTypeJSONLines)
 	token := getToken(r)
 	stream := &lineStream{writer: w, controller: http.NewResponseController(w), checkAccess: func() error { return s.checkRevocation(token) }}
+	socket := findUnchunkedSocket(r)
+	if socket != nil {
+		_ = socket.SetLinger(0) // The end of the process then resets the connection too. After an error it is closed.
+	}
 	err := produce(stream)
 	if err == nil {
 		err = stream.beginWrite() // net/http writes the buffered end of the reply after the handler returns.
 	}
 	if err == nil || !stream.hasStarted {
+		if socket != nil {
+			_ = socket.SetLinger(-1)
+		}
 		return err
+	}
+	if socket != nil {
+		socket.Close() // TLS would first announce an orderly end.
 	}
 	if r.Context().Err() == nil {
 		s.options.Logger.Warn("reply aborted", "route", r.Pattern, "error", err)
