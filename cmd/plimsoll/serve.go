@@ -97,7 +97,9 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	pager := paging.Start(paging.Options{
 		NodeName: options.Name, Node: member, Tracker: endpoint.serverOptions.Incidents, Loop: pagingLoop, Clock: environment.Clock,
 		Transport: delivery, AdjustStatus: endpoint.serverOptions.Ownership.AdjustStatus, Logger: logger,
+		Disk: environment.Disk, DataDirectory: options.DataDirectory,
 	})
+	member.AdjustStatusMetrics(endpoint.serverOptions.Ownership.AdjustStatus)
 	endpoint.serverOptions.CheckSecrets = delivery.CheckSecrets
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(member.Collector(), pager.Collector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
