@@ -20,7 +20,8 @@ func (m *Mover) ShareConfig(ctx context.Context, settings *config.Config, expect
 		return err
 	}
 	_, revision := m.node.GetRevisedConfig()
-	if bytes.Equal(m.getState().Config.Document, document) { // This is a repetition of the request.
+	// A new request for an equal document takes a revision too, so that an earlier request cannot apply after it.
+	if revision != expectedRevision && bytes.Equal(m.getState().Config.Document, document) { // This is a repetition of the request.
 		return m.applySharedConfig(ctx)
 	}
 	if revision != expectedRevision {
@@ -40,12 +41,22 @@ func (m *Mover) applySharedConfig(ctx context.Context) error {
 	// The revision is read first, so that the compare-and-set fails if a later document has been applied meanwhile.
 	current, revision := m.node.GetRevisedConfig()
 	shared := m.getState().Config
-	if shared.Revision == 0 || bytes.Equal(encodeJSON(current), shared.Document) {
+	if shared.Revision > m.getState().ConfigChange.SharedRevision {
+		if err := m.proposeCommand(ctx, command{ConfigChange: configChange{shared.Revision, revision}}); err != nil {
+			return err
+		}
+	}
+	if shared.Revision == 0 || revision > m.getState().ConfigChange.ReplacedRevision && bytes.Equal(encodeJSON(current), shared.Document) {
 		return nil
 	}
 	settings, err := config.Read(bytes.NewReader(shared.Document))
 	if err != nil {
 		return fmt.Errorf("read the fleet's configuration: %w", err)
 	}
-	return m.node.ApplyConfig(ctx, settings, revision)
+	err = m.node.ApplyConfig(ctx, settings, revision)
+	// The leader applies each revision too, and may have been first.
+	if applied, appliedRevision := m.node.GetRevisedConfig(); appliedRevision > revision && bytes.Equal(encodeJSON(applied), shared.Document) {
+		return nil
+	}
+	return err
 }

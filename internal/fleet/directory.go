@@ -26,6 +26,8 @@ type Report struct {
 	Buckets []int        `json:"buckets,omitempty"`
 	CellMap api.CellMap  `json:"cell_map"`
 	Config  sharedConfig `json:"config,omitzero"`
+	// Clusters lists the cell's own clusters while it has no copy yet, and so no record of them.
+	Clusters []string `json:"clusters,omitempty"`
 }
 
 // Update is a request to the directory.
@@ -35,6 +37,8 @@ type Update struct {
 	Registers bool                `json:"registers,omitempty"`
 	Moves     map[string]api.Move `json:"moves,omitempty"`
 	Config    sharedConfig        `json:"config,omitzero"`
+	// Layout is later than that of a directory which has lost data.
+	Layout *api.CellMap `json:"layout,omitempty"`
 }
 
 // GetReport returns this cell's copy of the directory. known is the digest of the caller's copy.
@@ -54,7 +58,15 @@ func (m *Mover) GetReport(ctx context.Context, known *Digest) (Report, error) {
 	if s.Config.Revision > known.ConfigRevision {
 		report.Config = s.Config
 	}
-	return report, nil
+	if s.Revision > 0 {
+		return report, nil
+	}
+	if err := m.node.SyncInput(ctx); err != nil {
+		return Report{}, err
+	}
+	local, err := m.listKeptClusters(ctx)
+	report.Clusters = slices.Sorted(maps.Keys(local))
+	return report, err
 }
 
 // fetchReport returns the report of the cell that answers at the servers of cell.
@@ -87,6 +99,9 @@ func (m *Mover) checkDirectory(ctx context.Context) error {
 // AcceptUpdate commits update in the directory. It fails if the directory then lacks one of its moves, or has another
 // configuration.
 func (m *Mover) AcceptUpdate(ctx context.Context, update Update) error {
+	if update.Layout != nil {
+		return m.acceptLaterLayout(ctx, update.Layout)
+	}
 	if err := m.checkDirectory(ctx); err != nil {
 		return err
 	}
@@ -110,6 +125,17 @@ func (m *Mover) AcceptUpdate(ctx context.Context, update Update) error {
 		return fmt.Errorf("%w: the fleet's configuration has changed meanwhile", ErrConflict)
 	}
 	return nil
+}
+
+// acceptLaterLayout makes the directory rebuild itself again. It could not ask a cell that was added after its backup.
+func (m *Mover) acceptLaterLayout(ctx context.Context, layout *api.CellMap) error {
+	if err := m.node.ConfirmRead(ctx); err != nil {
+		return err
+	}
+	if !m.isDirectory() || layout.Directory != m.ownership.cell || layout.Revision <= m.getState().Revision {
+		return nil
+	}
+	return m.proposeCommand(ctx, command{Layout: layout, Confirmation: &confirmation{}})
 }
 
 // registerCell accepts only the instance that answers at the cell's listed servers. So a trial restore on other machines
@@ -159,6 +185,9 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case report.CellMap.Revision < s.Revision:
+		return errors.Join(fmt.Errorf("%w: the directory in cell %s has lost revision %d of the cell map", ErrUnavailable, directory, s.Revision),
+			m.cells.SendUpdate(ctx, directory, Update{Sender: own, Layout: cloneLayout(s.CellMap)}))
 	case !report.IsRegistered:
 		return fmt.Errorf("%w: the directory in cell %s has yet to hear from every cell", ErrUnavailable, directory)
 	case report.Instances[own.Cell] != own.Instance:
@@ -182,7 +211,7 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 // it, so it needs the copies of all cells.
 func (m *Mover) rebuildDirectory(ctx context.Context) error {
 	layout := *m.ownership.Index().CellMap()
-	instances := map[string]uint64{}
+	instances, holders := map[string]uint64{}, map[string][]string{}
 	var failures []error
 	for _, cell := range layout.Cells {
 		if cell.State == api.CellRemoved {
@@ -200,6 +229,9 @@ func (m *Mover) rebuildDirectory(ctx context.Context) error {
 		}
 		failures = append(failures, err)
 		instances[cell.Name] = report.Instance
+		for _, name := range report.Clusters {
+			holders[name] = append(holders[name], cell.Name)
+		}
 	}
 	// A later layout can have further cells, or lack the one that did not answer.
 	if m.ownership.Index().CellMap().Revision != layout.Revision {
@@ -210,9 +242,23 @@ func (m *Mover) rebuildDirectory(ctx context.Context) error {
 	}
 	completion := command{Instances: instances, ExpectedInstances: m.getState().Instances}
 	if layout.Revision == 0 {
+		if err := m.assignToHolders(ctx, holders); err != nil {
+			return err
+		}
 		completion.Layout = buildFirstLayout(layout)
 	}
 	return m.confirmCell(ctx, completion)
+}
+
+// assignToHolders keeps each cluster in a cell that has its ledger, if the seed would send it to one that has none.
+func (m *Mover) assignToHolders(ctx context.Context, holders map[string][]string) error {
+	index, assignments := m.ownership.Index(), map[string]api.Move{}
+	for name, cells := range holders {
+		if index.FindMove(name) == (api.Move{}) && !slices.Contains(cells, index.FindRoute(name).Cell) {
+			assignments[name] = api.Move{From: cells[0], To: cells[0], Done: true}
+		}
+	}
+	return forEachBatch(assignments, func(batch map[string]api.Move) error { return m.proposeCommand(ctx, command{Moves: batch}) })
 }
 
 // buildFirstLayout pins the clusters that a cell lists to that cell.
@@ -237,7 +283,7 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 			}
 		}
 	}
-	completion.Confirmation = &confirmation{Cell: own.Cell, Instance: own.Instance, IsRegistered: true}
+	completion.Confirmation = &confirmation{Cell: own.Cell, Instance: own.Instance, DataLossID: m.node.GetDataLossID(), IsRegistered: true}
 	return m.proposeCommand(ctx, completion)
 }
 
@@ -245,7 +291,8 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 // the cells of a fleet can be upgraded one by one.
 func (m *Mover) confirmUpgradedCell(ctx context.Context) error {
 	s, own := m.getState(), m.ownership.getIdentity()
-	if s.Revision > 0 || s.Confirmation.Instance != 0 || own.Instance == 0 || m.node.GetDataLossID() != 0 || len(m.node.Status().Clusters) == 0 {
+	if s.Revision > 0 || s.Confirmation.Instance != 0 || own.Instance == 0 || m.node.GetDataLossID() != 0 ||
+		!slices.ContainsFunc(m.node.Status().Clusters, api.ClusterStatus.HasReported) {
 		return nil
 	}
 	return m.proposeCommand(ctx, command{Confirmation: &confirmation{Cell: own.Cell, Instance: own.Instance}})

@@ -76,6 +76,7 @@ type MoverOptions struct {
 // NewMover returns the mover of the cell of options.Node.
 func NewMover(options MoverOptions) *Mover {
 	options.Ownership.getInstance.Store(new(func() uint64 { return options.Node.GetCellID() }))
+	options.Ownership.node.Store(&options.Node)
 	return &Mover{options: options, node: options.Node, ownership: options.Ownership, cells: options.Cells}
 }
 
@@ -132,6 +133,9 @@ func (m *Mover) MoveCluster(ctx context.Context, request api.MoveRequest, expect
 		return move, err
 	}
 	if !previous.IsPending() {
+		if err := m.checkTargetMemory(ctx, name, move.To); err != nil {
+			return move, err
+		}
 		if err := m.cells.CopyHistory(ctx, name, HistoryRequest{Move: move, SourceID: m.node.GetCellID()}); err != nil {
 			return move, err
 		}

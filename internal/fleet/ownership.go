@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,8 @@ type Ownership struct {
 	current atomic.Pointer[snapshot]
 	// getInstance returns the ID of this cell. NewMover sets it.
 	getInstance atomic.Pointer[func() uint64]
+	// node is set by NewMover.
+	node atomic.Pointer[Node]
 }
 
 // snapshot is an immutable state, with the index of the cell map that is in force.
@@ -162,6 +165,9 @@ func (o *Ownership) getIdentity() identity {
 }
 
 func (o *Ownership) isConfirmed(s *snapshot) bool {
+	if node := o.node.Load(); node != nil && (*node).GetDataLossID() != s.Confirmation.DataLossID {
+		return false
+	}
 	own := o.getIdentity()
 	return own.Instance != 0 && own == identity{s.Confirmation.Cell, s.Confirmation.Instance}
 }
@@ -301,8 +307,31 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 		}
 		clusters = append(clusters, cluster)
 	}
-	status.Cell, status.Clusters = o.cell, clusters
+	status.Cell, status.Clusters = o.cell, o.includeLostClusters(s, clusters)
 	return status
+}
+
+// includeLostClusters adds each cluster that has moved to this cell, but that the cell lacks since a restore.
+func (o *Ownership) includeLostClusters(s *snapshot, clusters []api.ClusterStatus) []api.ClusterStatus {
+	node := o.node.Load()
+	if len(s.Local) == 0 || node == nil {
+		return clusters
+	}
+	settings, _ := (*node).GetRevisedConfig()
+	listed, listedCount := (&api.Status{Clusters: clusters}).IndexNewestEpochs(), len(clusters)
+	for name, local := range s.Local {
+		move := s.Moves[name]
+		// A deletion takes a later generation than the move's.
+		if _, isListed := listed[name]; !isListed && move.Done && move.To == o.cell && local.Generation == move.Generation {
+			lost := api.ClusterStatus{Cluster: name, Retired: slices.Contains(settings.RetiredClusters, name)}
+			markUnchecked(&lost, api.ReasonSourceSilent)
+			clusters = append(clusters, lost)
+		}
+	}
+	if len(clusters) > listedCount {
+		slices.SortFunc(clusters, func(a, b api.ClusterStatus) int { return strings.Compare(a.Cluster, b.Cluster) })
+	}
+	return clusters
 }
 
 func markUnchecked(cluster *api.ClusterStatus, reason api.Reason) {

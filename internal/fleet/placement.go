@@ -18,6 +18,9 @@ import (
 // maxRecordCount bounds the directory, which every node holds in memory.
 const maxRecordCount = 50_000
 
+// maxTargetMemoryPercent leaves the target of a move memory for concurrent moves, and for its own input.
+const maxTargetMemoryPercent = 90
+
 // Load describes the clusters of one cell.
 type Load struct {
 	// LedgerBytes has a key for each cluster that the cell owns.
@@ -66,6 +69,29 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 		}
 	}
 	return load, nil
+}
+
+// checkTargetMemory fails if the cluster name would leave the cell target so little memory that it refuses its own clusters.
+func (m *Mover) checkTargetMemory(ctx context.Context, name, target string) error {
+	local, err := m.listKeptClusters(ctx)
+	if err != nil {
+		return err
+	}
+	load, err := m.cells.GetLoad(ctx, target)
+	if err != nil {
+		return err
+	}
+	totalBytes := local[name].LedgerBytes
+	for other, ledgerBytes := range load.LedgerBytes {
+		if other != name {
+			totalBytes += ledgerBytes
+		}
+	}
+	if load.LimitBytes > 0 && totalBytes > load.LimitBytes/100*maxTargetMemoryPercent {
+		return fmt.Errorf("%w: with cluster %s, the ledgers of cell %s would take %d MiB, over %d%% of their limit of %d MiB: raise its --memory-limit, or add a cell",
+			ErrConflict, name, target, totalBytes>>20, maxTargetMemoryPercent, load.LimitBytes>>20)
+	}
+	return nil
 }
 
 // listKeptClusters leaves out the clusters that have moved away.

@@ -59,6 +59,10 @@ func (m *Mover) decideMove(ctx context.Context, name string, move api.Move) erro
 	if err := m.cells.AcceptMove(ctx, move.To, name, move); err != nil {
 		return err
 	}
+	// After the decision the cluster waits for the directory, which may have failed during the transfer.
+	if err := m.publishMoves(ctx, map[string]api.Move{name: move}); err != nil {
+		return err
+	}
 	return m.swapMove(ctx, name, move, markDone(move))
 }
 

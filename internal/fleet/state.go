@@ -31,6 +31,7 @@ type state struct {
 	Instances map[string]uint64 `json:"instances,omitempty"`
 
 	Confirmation confirmation `json:"confirmation,omitzero"`
+	ConfigChange configChange `json:"config_change,omitzero"`
 	// Local holds the published ownership of each cluster whose action log has had a lifecycle entry.
 	Local map[string]cluster.Ownership `json:"local,omitempty"`
 }
@@ -41,10 +42,18 @@ type sharedConfig struct {
 	Document json.RawMessage `json:"document"`
 }
 
+// configChange makes a cell take exactly one revision of its own for a revision of sharedConfig, even if the documents are equal.
+type configChange struct {
+	SharedRevision   uint64 `json:"shared_revision"`
+	ReplacedRevision uint64 `json:"replaced_revision"`
+}
+
 // confirmation lets one instance of a cell acknowledge actions. A restore, or a start with empty disks, makes another.
 type confirmation struct {
 	Cell     string `json:"cell"`
 	Instance uint64 `json:"instance"`
+	// DataLossID is that of the cell at the confirmation. After a further loss, its copy may lack what other cells rely on.
+	DataLossID uint64 `json:"data_loss_id,omitempty"`
 	// IsRegistered is false in a cell that had clusters before the directory existed, until it has reached that.
 	IsRegistered bool `json:"is_registered,omitempty"`
 }
@@ -72,6 +81,7 @@ type command struct {
 	Instances         map[string]uint64 `json:"instances,omitempty"`
 	ExpectedInstances map[string]uint64 `json:"expected_instances,omitempty"`
 
+	ConfigChange configChange                 `json:"config_change,omitzero"`
 	Confirmation *confirmation                `json:"confirmation,omitempty"`
 	Local        map[string]cluster.Ownership `json:"local,omitempty"`
 }
@@ -89,6 +99,9 @@ func (s *state) applyCommand(c *command) error {
 	}
 	if c.Config.Revision > s.Config.Revision {
 		s.Config = c.Config
+	}
+	if c.ConfigChange.SharedRevision > s.ConfigChange.SharedRevision {
+		s.ConfigChange = c.ConfigChange
 	}
 	s.Moves = mergeEntries(s.Moves, c.Moves, func(name string, move, stored api.Move) bool {
 		if expected, isSwap := c.Expected[name]; isSwap && stored != expected {

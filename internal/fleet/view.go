@@ -137,6 +137,11 @@ func (v *View) GetStatus(ctx context.Context) api.FleetStatus {
 	return fleet
 }
 
+// IsCellCurrent reports whether any node of this cell is ready and accepts actions.
+func (v *View) IsCellCurrent(ctx context.Context) bool {
+	return v.fetchReport(ctx, v.ownership.cell).status.State == api.StateCurrent
+}
+
 func (v *View) fetchStatus(ctx context.Context, cell string) (api.Status, error) {
 	cellClient, err := v.getClient(cell)
 	if err != nil {

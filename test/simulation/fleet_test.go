@@ -152,6 +152,14 @@ func (f *testFleet) RequestSync(ctx context.Context, cells []string) {
 	}
 }
 
+func (f *testFleet) GetLoad(ctx context.Context, cell string) (load fleet.Load, err error) {
+	err = f.callCell(ctx, cell, func(mover *fleet.Mover) (err error) {
+		load, err = mover.GetLoad(ctx)
+		return err
+	})
+	return load, err
+}
+
 func (f *testFleet) ListLoads(ctx context.Context) map[string]fleet.Load {
 	loads := map[string]fleet.Load{}
 	for _, cell := range cellNames {

@@ -24,8 +24,23 @@ func (s *Server) requireCellMap(handle handler) handler {
 func (s *Server) readFleet(handle handler) handler {
 	return limitRequestCount(&s.fleetRequestCount, maxFleetRequests, "requests that call other cells",
 		s.requireCellMap(func(w http.ResponseWriter, r *http.Request) error {
-			return handle(w, r.WithContext(client.WithToken(r.Context(), getBearerSecret(r))))
+			r = r.WithContext(client.WithToken(r.Context(), getBearerSecret(r)))
+			if err := s.checkCellMap(r.Context()); err != nil {
+				return err
+			}
+			return handle(w, r)
 		}))
+}
+
+// checkCellMap fails if the node may not know every cell, unless the answer would name its own cell as unavailable.
+func (s *Server) checkCellMap(ctx context.Context) error {
+	if _, err := s.node.Verdicts(); err != nil {
+		return err
+	}
+	if !s.node.Ready() && s.fleetView.IsCellCurrent(ctx) {
+		return newHTTPError(http.StatusServiceUnavailable, "the node is not ready, so its cell map may lack a cell: ask another node")
+	}
+	return nil
 }
 
 func (s *Server) getCellMap(w http.ResponseWriter, r *http.Request) error {

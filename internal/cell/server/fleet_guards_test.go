@@ -1,0 +1,94 @@
+package server
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+)
+
+func TestUnchangedFleetConfigurationRefusesEarlierRequestsInEveryCell(t *testing.T) {
+	cells := startCells(t, 2)
+	getRevision := func(s *testServer) uint64 {
+		_, revision := s.node.GetRevisedConfig()
+		return revision
+	}
+	var revisions []uint64
+	for range 2 {
+		revisions = []uint64{getRevision(cells[0]), getRevision(cells[1])}
+		require.NoError(t, cells[0].handler.mover.ShareConfig(t.Context(), &config.Config{}, revisions[0]))
+		reconcileCells(t, cells...)
+		reconcileCells(t, cells...)
+	}
+	for index, s := range cells {
+		require.Equal(t, revisions[index]+1, getRevision(s))
+		require.ErrorIs(t, s.handler.mover.ShareConfig(t.Context(), &config.Config{ExpectedClusters: []string{"late"}}, revisions[index]), fleet.ErrConflict)
+	}
+}
+
+func TestMoveIsNotDecidedAfterTheDirectoryHasFailed(t *testing.T) {
+	cells := startCells(t, 3)
+	cells[0].checkActions(t, formatOvercommit("c", 1))
+	_, err := cells[0].client.MoveCluster(t.Context(), "c", "c2")
+	require.NoError(t, err)
+	var isDirectoryDown atomic.Bool
+	cells[0].node.setInterceptor(func(_ string, call func() error) error {
+		if isDirectoryDown.Load() {
+			return fleet.ErrUnavailable
+		}
+		return call()
+	})
+	cells[2].node.setInterceptor(func(method string, call func() error) error {
+		isDirectoryDown.CompareAndSwap(false, method == "ProposeTransferPart")
+		return call()
+	})
+	_, err = cells[1].handler.mover.MoveCluster(t.Context(), api.MoveRequest{Cluster: "c", To: "c3"}, 2)
+	require.Error(t, err)
+	require.True(t, isDirectoryDown.Load())
+	require.True(t, cells[1].handler.options.Ownership.Index().FindMove("c").IsPending())
+}
+
+// smallNode has little memory for ledgers.
+type smallNode struct{ Node }
+
+func (n smallNode) Status() api.Status {
+	status := n.Node.Status()
+	status.Memory.LimitBytes = 1000
+	return status
+}
+
+func TestMoveToACellWithoutMemoryIsRefused(t *testing.T) {
+	cells := startCells(t, 2)
+	var lines strings.Builder
+	for index := range 100 {
+		lines.WriteString(formatOvercommit("c", index+1))
+	}
+	cells[0].checkActions(t, lines.String())
+	options := cells[1].handler.options
+	options.Node, options.Registry = smallNode{options.Node}, nil
+	cells[1].handler.mover = New(options).mover
+	_, err := cells[0].client.MoveCluster(t.Context(), "c", "c2")
+	require.ErrorContains(t, err, strconv.Itoa(http.StatusConflict)+" Conflict: conflicting change: with cluster c, the ledgers of cell c2")
+	cells[0].checkActions(t, formatOvercommit("c", 101))
+}
+
+type unreadyNode struct{ Node }
+
+func (unreadyNode) Ready() bool { return false }
+
+func TestNodeThatLagsBehindItsCellAnswersNoFleetQuery(t *testing.T) {
+	s := startCells(t, 1)[0]
+	options := s.handler.options
+	options.Node, options.Registry = unreadyNode{options.Node}, nil
+	lagging := newInterceptedClient(t, New(options).ServeHTTP)
+	for _, path := range []string{"/v1/fleet/status", "/v1/fleet/alerts"} {
+		require.ErrorContains(t, lagging.Call(t.Context(), http.MethodGet, path, nil, nil), "may lack a cell")
+	}
+}
