@@ -55,7 +55,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 
 	definitionCount := len(l.namespaces) + len(l.nodes) + len(l.pools)
 	l.forgetUnusedObjects(after)
-	l.updateRememberedConditions(done.isSnapshot)
+	l.updateRememberedConditions()
 	l.updateLimitsAndBaselines(after)
 	l.lastMeasurement = nil
 	if len(l.namespaces)+len(l.nodes)+len(l.pools) == definitionCount {
@@ -91,7 +91,7 @@ func (l *Ledger) applyBody(body action.Body, done *effects) {
 	if owner, isOwned := l.findWrittenOwner(body); isOwned {
 		isForeign := done.writer != "" && done.writer != owner
 		done.isCrossTenantWrite = done.isCrossTenantWrite || isForeign
-		l.recordWrite(body, isForeign)
+		l.recordWrite(body, owner, isForeign)
 	}
 	switch body := body.(type) {
 	case *action.Snapshot:

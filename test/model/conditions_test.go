@@ -53,6 +53,7 @@ func (m *conditionMachine) applyActions(t require.TestingT, actions ...*action.A
 	output := m.reference.Apply(actions, m.now)
 	requireSameJSON(t, []ledger.Output{output}, []ledger.Output{m.restored.Apply(actions, m.now)})
 	for _, cleared := range output.Cleared {
+		require.False(t, m.model.IsUncovered(m.namedRules[cleared.Key]), "an incident resolves during a coverage gap")
 		delete(m.namedRules, cleared.Key)
 	}
 	for _, alert := range output.Alerts {
@@ -68,7 +69,7 @@ func (m *conditionMachine) applyActions(t require.TestingT, actions ...*action.A
 func (m *conditionMachine) nameConditions(evidence []api.Evidence) {
 	for _, item := range evidence {
 		if item.Condition != "" {
-			m.namedRules[item.Condition] = item.Rule
+			m.namedRules[item.Condition] = rules.Find(item.Rule).GetConditionRule(&item.Subject).Name
 		}
 	}
 }
@@ -94,7 +95,7 @@ func (m *conditionMachine) compareConditions(t require.TestingT, cleared []ledge
 	require.Equal(t, m.reference.CountBytes(), m.restored.CountBytes())
 
 	for _, key := range slices.Sorted(maps.Keys(m.namedRules)) {
-		require.True(t, active[key], "an incident of %s never resolves", m.namedRules[key])
+		require.True(t, active[key] || m.model.IsUncovered(m.namedRules[key]), "an incident of %s never resolves", m.namedRules[key])
 	}
 	for _, ended := range cleared {
 		require.False(t, active[ended.Key], "an incident resolves while its condition holds")

@@ -1,6 +1,8 @@
 package model
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -19,6 +21,10 @@ func findWrittenSubject(body action.Body) api.Subject {
 		return api.Subject{Claim: key.Name}
 	case action.KindPutPolicy:
 		return api.Subject{Namespace: key.Scope, Policy: key.Name}
+	case action.KindPutNode:
+		return api.Subject{Node: key.Name}
+	case action.KindPutPool:
+		return api.Subject{Pool: key.Name}
 	case action.KindPutQuota:
 		return api.Subject{Tenant: key.Name}
 	default:
@@ -29,9 +35,9 @@ func findWrittenSubject(body action.Body) api.Subject {
 func isObjectSubject(subject api.Subject) bool { return subject.Pod != "" || subject.Claim != "" }
 
 // recordWrite runs before body is applied. A rightful write clears the mark of a definition, but not of a pod or claim.
-func (l *Ledger) recordWrite(body action.Body, isForeign bool) {
+func (l *Ledger) recordWrite(body action.Body, owner string, isForeign bool) {
 	if subject := findWrittenSubject(body); isForeign {
-		l.foreignWrites[subject] = true
+		l.foreignWrites[subject] = owner
 	} else if !isObjectSubject(subject) {
 		delete(l.foreignWrites, subject)
 	}
@@ -43,6 +49,10 @@ func (l *Ledger) exists(subject api.Subject) bool {
 		return l.pods[subject.Pod] != nil
 	case subject.Claim != "":
 		return l.claims[subject.Claim] != nil
+	case subject.Node != "":
+		return l.nodes[subject.Node] != nil
+	case subject.Pool != "":
+		return l.pools[subject.Pool] != nil
 	case subject.Policy != "":
 		return l.policies[policyKey{subject.Namespace, subject.Policy}] != nil
 	default:
@@ -51,9 +61,34 @@ func (l *Ledger) exists(subject api.Subject) bool {
 }
 
 // updateRememberedConditions runs at the end of an action, after everything is forgotten.
-func (l *Ledger) updateRememberedConditions(isSnapshot bool) {
-	maps.DeleteFunc(l.foreignWrites, func(subject api.Subject, _ bool) bool {
-		return !l.exists(subject) || isSnapshot && !isObjectSubject(subject)
+func (l *Ledger) updateRememberedConditions() {
+	maps.DeleteFunc(l.foreignWrites, func(subject api.Subject, _ string) bool { return !l.exists(subject) })
+}
+
+// clearRepairedWrites runs before a snapshot with objects. It clears the marks of the definitions that this changes.
+func (l *Ledger) clearRepairedWrites(objects map[objectKey]action.Body) {
+	isEqual := func(a, b action.Body) bool {
+		return b != nil && bytes.Equal(action.AppendJSON(nil, &action.Action{Body: a}), action.AppendJSON(nil, &action.Action{Body: b}))
+	}
+	maps.DeleteFunc(l.foreignWrites, func(subject api.Subject, _ string) bool {
+		switch {
+		case isObjectSubject(subject):
+			return false
+		case subject.Node != "":
+			node, isListed := objects[objectKey{kind: action.KindPutNode, name: subject.Node}].(*action.PutNode)
+			return isListed && node.Tenant != l.getNodeTenant(subject.Node)
+		case subject.Pool != "":
+			pool, isListed := objects[objectKey{kind: action.KindPutPool, name: subject.Pool}].(*action.PutPool)
+			return isListed && pool.Tenant != l.getPoolTenant(subject.Pool)
+		case subject.Policy != "":
+			return !isEqual(l.policies[policyKey{subject.Namespace, subject.Policy}], objects[objectKey{action.KindPutPolicy, subject.Namespace, subject.Policy}])
+		case subject.Namespace != "":
+			former, listed := l.namespaces[subject.Namespace], objects[objectKey{kind: action.KindPutNamespace, name: subject.Namespace}]
+			return former.isDeleted != (listed == nil) || listed != nil && !isEqual(former.body, listed)
+		default:
+			quota, _ := objects[objectKey{kind: action.KindPutQuota, name: subject.Tenant}].(*action.PutQuota)
+			return !slices.Equal(l.quotas[subject.Tenant], cmp.Or(quota, &action.PutQuota{}).Limits)
+		}
 	})
 }
 

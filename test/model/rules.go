@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -46,6 +47,12 @@ func (l *Ledger) findWrittenOwner(body action.Body) (owner string, isOwned bool)
 		return l.getNamespaceOwner(body.Name), l.namespaces[body.Name] != nil
 	case *action.PutQuota:
 		return body.Tenant, true
+	case *action.PutNode, *action.DeleteNode, *action.PutPool, *action.DeletePool:
+		subject := findWrittenSubject(body)
+		owner = cmp.Or(l.foreignWrites[subject], l.getNodeTenant(subject.Node), l.getPoolTenant(subject.Pool))
+		pool := l.pools[subject.Pool]
+		isIgnored := body.Kind() == action.KindDeletePool && pool != nil && !pool.isDeleted && pool.body.Retain && l.isNodeLive(pool.body.Node)
+		return owner, owner != "" && !isIgnored
 	}
 	return "", false
 }
@@ -192,15 +199,33 @@ func (c *comparison) isRevealedByAdoption(admitted admission) bool {
 	return false
 }
 
+func (c *comparison) isTransferred(namespace string) bool {
+	return c.before.owners[namespace] != c.after.owners[namespace]
+}
+
+// countUnstatedPods counts the unprotected pods of a namespace whose ingress is not stated.
+func (m *measurement) countUnstatedPods(namespace string) (count int) {
+	for _, exposed := range m.pods {
+		if exposed.namespace == namespace && exposed.ingress == "" && m.isUnprotected(exposed) {
+			count++
+		}
+	}
+	return count
+}
+
 func (c *comparison) evaluateNetwork() {
 	for admitted := range c.after.admissions {
-		c.broken.addIf(!c.before.admissions[admitted] && !c.isRevealedByAdoption(admitted), api.RuleNetworkExposed)
+		c.broken.addIf((!c.before.admissions[admitted] || c.isTransferred(admitted.policy.namespace)) && !c.isRevealedByAdoption(admitted), api.RuleNetworkExposed)
 	}
-	maps.DeleteFunc(c.reportedUnprotected, func(namespace string, _ bool) bool { return c.after.hasAllPodsPolicy[namespace] })
+	maps.DeleteFunc(c.reportedUnprotected, func(namespace string, _ bool) bool {
+		return c.after.hasAllPodsPolicy[namespace] || c.isTransferred(namespace)
+	})
 	for _, exposed := range c.after.pods {
 		isNew := c.after.openPodCounts[exposed.namespace] > c.before.openPodCounts[exposed.namespace]
-		if exposed.ingress == "" && c.after.isUnprotected(exposed) && !c.reportedUnprotected[exposed.namespace] {
-			c.reportedUnprotected[exposed.namespace], isNew = true, true
+		isAlerted, hasOccurred := c.reportedUnprotected[exposed.namespace]
+		hasGrown := c.after.countUnstatedPods(exposed.namespace) > c.before.countUnstatedPods(exposed.namespace)
+		if exposed.ingress == "" && c.after.isUnprotected(exposed) && (!hasOccurred || !isAlerted && hasGrown) {
+			c.reportedUnprotected[exposed.namespace], isNew = !c.IsUncovered(api.RuleNetworkUnprotected), true
 		}
 		c.broken.addIf(isNew && !c.adoptedNamespaces[exposed.namespace], api.RuleNetworkUnprotected)
 	}

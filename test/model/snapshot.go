@@ -18,6 +18,7 @@ var definitionKinds = []action.Kind{
 func (l *Ledger) applySnapshot(snapshot *action.Snapshot, done *effects) {
 	objects := indexObjects(joinPools(snapshot.Objects))
 	l.coverage = snapshot.Coverage
+	l.clearRepairedWrites(objects)
 	l.removeUnlistedObjects(objects, done)
 	unknownLimits := l.findUnknownLimits(objects)
 	for _, kind := range definitionKinds {

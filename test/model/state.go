@@ -51,8 +51,9 @@ type Ledger struct {
 	// withdrawals has the time since which each retained node resource and pool has not been published.
 	withdrawals map[api.Subject]time.Time
 	// raisedFrom has the baseline from which a republish raised the limit of a counter in use.
-	raisedFrom    map[counterKey]int64
-	foreignWrites set[api.Subject]
+	raisedFrom map[counterKey]int64
+	// foreignWrites has the owner of each object that has been written on behalf of another tenant.
+	foreignWrites map[api.Subject]string
 	// lostGrants has each claim that was released or reduced in use, with what it must regain.
 	lostGrants map[string]grants
 	// lastMeasurement is that of the present state, or nil.
@@ -196,7 +197,7 @@ func NewLedger(pricing Pricing) *Ledger {
 		withdrawals:         map[api.Subject]time.Time{},
 		raisedFrom:          map[counterKey]int64{},
 		lostGrants:          map[string]grants{},
-		foreignWrites:       set[api.Subject]{},
+		foreignWrites:       map[api.Subject]string{},
 	}
 }
 

@@ -75,6 +75,7 @@ func (f *Frozen) WriteTo(output io.Writer) (int64, error) {
 	f.router.WriteDeletions(w)
 	f.owners.WriteDeletions(w, f.router)
 	f.router.WriteMarks(w)
+	f.owners.WriteMarks(w, f.router)
 	f.tracker.WriteConditions(w)
 	return w.Finish()
 }

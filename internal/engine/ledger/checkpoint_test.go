@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/format"
 )
 
@@ -59,7 +61,13 @@ func requireWorkingIfLoaded(t *testing.T, checkpoint []byte) {
 	loaded.Findings()
 	encodeCheckpoint(t, loaded.Freeze())
 	loaded.version = 1 << 40
-	(&script{Ledger: loaded, t: t}).requireSafe(`"snapshot":{}`)
+	s := &script{Ledger: loaded, t: t}
+	s.requireSafe(`"snapshot":{}`)
+	// An empty snapshot does not repair a quota that another tenant has removed.
+	for _, finding := range loaded.Findings() {
+		require.Equal(t, api.RuleCrossTenantWrite, finding.Rule)
+		loaded.Apply([]*action.Action{{Version: loaded.Version() + 1, Body: &action.PutQuota{Tenant: finding.Subject.Tenant}}}, s.now)
+	}
 	require.Empty(t, loaded.Findings())
 }
 

@@ -109,7 +109,7 @@ func TestEveryNameAndRecordIsReclaimed(t *testing.T) {
 	s.applyAction(`"bind":{"pod":"p1","namespace":"unknown","node":"unknown","claims":["unknown"]}`)
 	s.applyAction(`"tenant":"acme","put_policy":{"namespace":"unknown2","name":"deny"}`)
 	s.applyAction(`"tenant":"acme","put_quota":{"tenant":"globex"}`)
-	s.requireSafe(`"snapshot":{}`, `"delete_node":{"name":"absent"}`, `"delete_pool":{"name":"absent"}`)
+	s.requireSafe(`"snapshot":{}`, `"put_quota":{"tenant":"globex"}`, `"delete_node":{"name":"absent"}`, `"delete_pool":{"name":"absent"}`)
 
 	require.Zero(t, s.CountBytes())
 	require.Empty(t, s.Findings())

@@ -137,6 +137,12 @@ func (p *pipeline) StartFlush(openAction uint32) {
 	})
 }
 
+// HasQuota implements router.Shards.
+func (p *pipeline) HasQuota(tenant uint32, limits action.Amounts) bool {
+	p.Wait()
+	return slices.Equal(p.tenants.GetQuotaLimits(tenant), limits)
+}
+
 // ListEntries implements router.Shards.
 func (p *pipeline) ListEntries(claim store.Handle) []action.Entry {
 	var read rules.Object

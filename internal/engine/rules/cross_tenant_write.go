@@ -6,7 +6,7 @@ var _ = register(Rule{
 	Name:           api.RuleCrossTenantWrite,
 	Severity:       api.SeverityCritical,
 	FeatureVersion: firstFeatureVersion,
-	SubjectFields:  []string{"tenant", "namespace", "policy", "pod", "claim"},
+	SubjectFields:  []string{"node", "pool", "tenant", "namespace", "policy", "pod", "claim"},
 	Checks: []AnyCheck{Check[WriteView]{
 		Holds:       isAlways[WriteView],
 		IsCaused:    isAlways[WriteView],
@@ -30,11 +30,12 @@ var _ = register(Rule{
 			"| `allocate`, `release`, `bind`, `unbind`, `put_policy`, `delete_policy` | That of the object's namespace |\n" +
 			"| `put_namespace`, `delete_namespace` | That of the namespace, if it is known |\n" +
 			"| `put_quota` | The quota's tenant |\n" +
+			"| `put_node`, `delete_node`, `put_pool`, `delete_pool` | The tenant that it is dedicated to, if any |\n" +
 			"\n" +
 			"On Kubernetes no action has a `tenant`. There the [audit stream](audit.md) opens incidents of this rule, without an alert.",
 		Check: "the actor's credentials and permissions, and its other writes: `plimsoll alerts --actor NAME`.",
 		Fix:   "undo the write.",
-		Clears: "for a pod or claim when it is gone. For a namespace, policy or quota it clears when the object is gone, its " +
-			"owner or the platform writes it, or a snapshot replaces the state.",
+		Clears: "for a pod or claim when it is gone. For any other object it clears when the object is gone, its " +
+			"owner or the platform writes it, or a snapshot states it differently (a node or pool: with another dedication).",
 	},
 })

@@ -17,7 +17,8 @@ var _ = register(Rule{
 	Runbook: Runbook{
 		Violation: "After the action, a policy admits a tenant that it did not admit before. A policy admits the owners of the " +
 			"known namespaces that match one of its selectors, if they are another tenant than its own namespace's. A " +
-			"`public` policy admits none. What an [adoption](ledger.md#adoption) reveals is exempt.",
+			"`public` policy admits none. If its namespace changes owner, every tenant that it admits is new. " +
+			"What an [adoption](ledger.md#adoption) reveals is exempt.",
 		Check: "the action's kind. After `put_policy`, the selector is too wide. After `put_namespace`, a namespace took a " +
 			"label that the selector trusts.",
 		Fix:    "select on a label that tenants cannot set, remove the label, or mark the policy as public.",

@@ -35,8 +35,9 @@ var _ = register(Rule{
 	Runbook: Runbook{
 		Violation: "After the action, a namespace has an owner and no `all_pods` policy, and it has more pods with `ingress: " +
 			"open` in that state than before. A source that states no `ingress` is evaluated by namespace instead: any live " +
-			"pod counts, and the namespace is reported once, and again only after it has had an `all_pods` policy or has " +
-			"been forgotten. An excepted or switched-off occurrence counts as reported. An [adoption](ledger.md#adoption) " +
+			"pod counts, and the namespace is reported once, and again only after it has had an `all_pods` policy, has a new owner " +
+			"or has been forgotten. After an excepted, uncovered or switched-off occurrence, the next pod is reported. " +
+			"An [adoption](ledger.md#adoption) " +
 			"is exempt.",
 		Check:  "whether the default-deny policy was deleted, or the namespace's operator stopped before creating it.",
 		Fix:    "create the policy.",

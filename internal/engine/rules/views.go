@@ -201,7 +201,8 @@ type NamespaceView interface {
 	CountUnprotectedPods() (openCount, unstatedCount int)
 	// CountOpenPodsBefore returns that openCount from before the action.
 	CountOpenPodsBefore() int
-	// IsReported reports whether an earlier action left an unstatedCount above 0, with no all_pods policy since.
+	// IsReported reports whether an earlier action left an unstatedCount above 0, with no all_pods policy or new owner
+	// since. If that raised no alert, it counts only for an action that does not raise unstatedCount.
 	IsReported() bool
 }
 

@@ -115,8 +115,8 @@ func (c *converter) convertRecord(tag int64) {
 		c.copyRecord(format.TagDevice, "saii")
 		if c.copyInteger() != 0 {
 			c.copyFields("aii")
-			for c.copyInteger() != 0 {
-				c.copyFields("sssiiis")
+			for c.readInteger() != 0 {
+				c.copyRecord(format.TagRepublish, "sssiiis")
 			}
 		}
 	case tagCounter:
@@ -133,6 +133,7 @@ func (c *converter) convertRecord(tag int64) {
 		c.copyFields("a")
 	case tagReportedNamespace:
 		c.copyRecord(format.TagReportedNamespace, "s")
+		w.WriteFlags(false) // not excused
 	case tagForeignWrite:
 		c.copyRecord(format.TagForeignWrite, "sss")
 	case tagForeignObject:

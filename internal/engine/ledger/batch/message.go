@@ -74,6 +74,8 @@ const (
 	Existing
 	// Unchanged marks the charges of a pod whose record is replaced only because its traits or tenant changed.
 	Unchanged
+	// Deferred marks a change that a tracker has held back, such as the deletion of a retained pool.
+	Deferred
 )
 
 // Has reports whether f includes flag.

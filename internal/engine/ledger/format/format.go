@@ -42,4 +42,6 @@ const (
 	TagTracker
 	TagConvertedShare
 	TagLostGrant
+	TagForeignInventory
+	TagRepublish
 )

@@ -1,15 +1,19 @@
 package owner
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/format"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/router"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/tenant"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -17,12 +21,35 @@ import (
 // Frozen is an immutable view of the counter owners.
 type Frozen struct {
 	// These share their tables with the live rows. A pool copies them before it changes one, and those of a node are not read.
-	nodes []node
-	pools []pool
+	nodes         []node
+	pools         []pool
+	foreignWrites map[counter.Scope]foreignWrite
 }
 
 // Freeze returns a view, which is valid while batch.Context.HasViews is set.
-func (s *State) Freeze() *Frozen { return &Frozen{slices.Clone(s.nodes), slices.Clone(s.pools)} }
+func (s *State) Freeze() *Frozen {
+	frozen := &Frozen{slices.Clone(s.nodes), slices.Clone(s.pools), map[counter.Scope]foreignWrite{}}
+	for index := range s.shards {
+		maps.Copy(frozen.foreignWrites, s.shards[index].foreignWrites)
+	}
+	return frozen
+}
+
+// WriteMarks writes the foreign writes of nodes and pools.
+func (f *Frozen) WriteMarks(w *format.Writer, names *router.Frozen) {
+	compareScopes := func(a, b counter.Scope) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Target, b.Target))
+	}
+	for _, scope := range slices.SortedFunc(maps.Keys(f.foreignWrites), compareScopes) {
+		w.StartRecord(format.TagForeignInventory)
+		if scope.IsInPool() {
+			w.WriteStrings("", names.GetPoolName(scope.Target))
+		} else {
+			w.WriteStrings(names.GetNodeName(scope.Target), "")
+		}
+		w.WriteStrings(f.foreignWrites[scope].owner)
+	}
+}
 
 // WriteDefinitions writes the nodes.
 func (f *Frozen) WriteDefinitions(w *format.Writer, names *router.Frozen) {
@@ -93,11 +120,10 @@ func (p *pool) writeDevice(w *format.Writer, index uint32) {
 	w.WriteAmounts(written.frozen.get())
 	w.WriteIntegers(written.heldStamp, int64(written.heldOrdinal))
 	for _, republish := range p.republishes.GetMap()[index] {
-		w.WriteFlags(true)
+		w.StartRecord(format.TagRepublish)
 		w.WriteRepublish(&republish.Republish)
 		w.WriteStrings(republish.counter)
 	}
-	w.WriteFlags(false)
 }
 
 // Loader restores the pods and the pools. Its workers must serve all shards, for a batch.Restore.
@@ -129,7 +155,7 @@ func (w *Worker) NewLoader(reader *format.Reader, objects *router.Loader, tenant
 // ReadRecord restores a record, and reports whether its tag is one of the stage's. It must be offered every tag.
 func (l *Loader) ReadRecord(tag format.Tag) bool {
 	l.worker.counterUpdater.Flags = 0
-	if tag == format.TagDevice || tag == format.TagCounter || tag == format.TagEntry || tag == format.TagConvertedShare {
+	if tag == format.TagDevice || tag == format.TagCounter || tag == format.TagEntry || tag == format.TagConvertedShare || tag == format.TagRepublish {
 		l.readPoolMember(tag)
 		return true
 	}
@@ -148,10 +174,21 @@ func (l *Loader) ReadRecord(tag format.Tag) bool {
 		}
 	case format.TagPool:
 		l.readPool()
+	case format.TagForeignInventory:
+		l.readForeignWrite()
 	default:
 		return false
 	}
 	return true
+}
+
+func (l *Loader) readForeignWrite() {
+	subject := api.Subject{Node: l.reader.ReadString(), Pool: l.reader.ReadString()}
+	if scope, found := l.worker.findScope(subject); found {
+		store.Put(l.worker.getForeignWrites(scope), scope, foreignWrite{owner: l.reader.ReadCopy()})
+	} else {
+		l.reader.Fail("a foreign write refers to the unknown node %q or pool %q", subject.Node, subject.Pool)
+	}
 }
 
 func (l *Loader) growRows() {
@@ -187,6 +224,10 @@ func (l *Loader) readPoolMember(tag format.Tag) {
 		l.reader.Fail("record with tag %d does not follow a pool", tag)
 	case tag == format.TagConvertedShare:
 		l.convertedShare = amount.Packed(strings.Clone(string(l.reader.ReadAmounts())))
+	case tag == format.TagRepublish && l.heldDevice == nil:
+		l.reader.Fail("a republish does not follow a held device")
+	case tag == format.TagRepublish:
+		l.heldDevice.republishes = append(l.heldDevice.republishes, deviceRepublish{l.reader.ReadRepublish(), l.reader.ReadCopy()})
 	case tag == format.TagEntry:
 		l.readEntry()
 	case !l.worker.pools[l.scope.Target].isKnown && tag == format.TagCounter:
@@ -217,9 +258,6 @@ func (l *Loader) readDevice() {
 	l.heldDevice = nil
 	if r.ReadFlag() {
 		l.heldDevice = &heldDevice{frozen: amount.Packed(strings.Clone(string(r.ReadAmounts()))), heldStamp: r.ReadStamp(), heldOrdinal: r.ReadUint32()}
-		for r.ReadFlag() {
-			l.heldDevice.republishes = append(l.heldDevice.republishes, deviceRepublish{r.ReadRepublish(), r.ReadCopy()})
-		}
 	}
 	if !parent.isKnown && (restored.isListed || l.heldDevice != nil) {
 		r.Fail("device %q of an unknown pool is listed or held", name)

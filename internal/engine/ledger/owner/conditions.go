@@ -41,6 +41,7 @@ func (w *Worker) Rebuild() {
 		}
 	}
 	for index := range w.shards {
+		w.rebuildForeignWrites(w.shards[index].foreignWrites)
 		for key := range w.shards[index].occupancies {
 			w.evaluateOccupancy(&occupancyView{state: w.State, occupancyKey: key})
 		}
@@ -56,6 +57,8 @@ func (s *State) AnswerQuery(query *report.Query) bool {
 		return false
 	case occupancyChecks.FindCondition(query.Rule) != nil:
 		return s.answerOccupancyQuery(query, scope)
+	case writeChecks.FindCondition(query.Rule) != nil:
+		return s.answerWriteQuery(query, scope)
 	case subject.Counter != "":
 		return scope.Kind == rules.PoolCounter && report.Answer[rules.DriftView](query, driftChecks, &driftView{s, driftRef{scope.Target, subject.Counter}}) ||
 			counter.AnswerQuery(query, s.context, &counters{State: s}, scope)

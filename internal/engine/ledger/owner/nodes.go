@@ -119,6 +119,7 @@ func (w *Worker) forgetNodes() {
 		target := &w.nodes[index]
 		if target.isDeleted && target.pods.Len() == 0 {
 			w.counterUpdater.ForgetCounters(getNodeScope(index), &target.counters)
+			w.removeForeignWrite(getNodeScope(index))
 			w.setNodeDefinition(&target.definition, &action.PutNode{}, 0)
 			w.setDedication(getNodeScope(index), &target.tenant, "")
 			target.isKnown = false

@@ -259,6 +259,7 @@ func (w *Worker) forgetPools() {
 			}
 			target.devices.Free(w.context.Heap)
 			w.counterUpdater.ForgetCounters(getPoolScope(index), &target.counters)
+			w.removeForeignWrite(getPoolScope(index))
 			w.setHeader(target, "", nil)
 			w.setDedication(getPoolScope(index), &target.tenant, "")
 			*target = pool{entries: target.entries, adminCount: target.adminCount, freezeCount: target.freezeCount}

@@ -38,8 +38,9 @@ type State struct {
 }
 
 type shard struct {
-	occupancies map[occupancyKey]occupancy
-	_           cpu.CacheLinePad
+	occupancies   map[occupancyKey]occupancy
+	foreignWrites map[counter.Scope]foreignWrite
+	_             cpu.CacheLinePad
 }
 
 // NewState returns counter owners without nodes and pools.

@@ -143,15 +143,23 @@ func (w *Worker) applyCharge(current *batch.Charge) {
 	case batch.AdoptClaim:
 		w.replaceEntry(current.Record)
 	case batch.PutNode:
-		w.putNode(current.Target, current.Body.(*action.PutNode))
+		body := current.Body.(*action.PutNode)
+		w.evaluateWrite(getNodeScope(current.Target), action.KindPutNode, body.Tenant)
+		w.putNode(current.Target, body)
 	case batch.DeleteNode:
+		w.evaluateWrite(getNodeScope(current.Target), action.KindDeleteNode, w.nodes[current.Target].tenant.String())
 		w.deleteNode(current.Target)
 	case batch.Reject:
 		w.rejections = append(w.rejections, rejection{current.Target, action.CloneBody(current.Body.(*action.Reject))})
 		w.emptiedNodes = append(w.emptiedNodes, current.Target)
 	case batch.PutPool:
-		w.putPool(current.Target, current.Body.(*action.PutPool), current.Ordinal)
+		body := current.Body.(*action.PutPool)
+		w.evaluateWrite(getPoolScope(current.Target), action.KindPutPool, body.Tenant)
+		w.putPool(current.Target, body, current.Ordinal)
 	case batch.DeletePool:
+		if !current.Flags.Has(batch.Deferred) {
+			w.evaluateWrite(getPoolScope(current.Target), action.KindDeletePool, w.pools[current.Target].tenant.String())
+		}
 		w.deletePool(current.Target)
 	default:
 		panic("a counter owner got a message for a tenant ledger")

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/base64"
+	"slices"
 	"strings"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -55,8 +56,19 @@ type FindingQuery struct {
 // FindingCount is the number of findings of one rule.
 type FindingCount = api.FindingCount
 
-func (t *Tracker) hasFindings(rule *rules.Rule) bool {
-	return t.byRule[rule.GetIndex()].count() > 0 && rule.HasFindings() && t.context.Settings.IsEvaluated(rule)
+// selectFindings returns the number of a rule's conditions that are findings, and the lowest status that those have.
+// Whatever rule is off, a condition that another rule has reported is a finding.
+func (t *Tracker) selectFindings(rule *rules.Rule) (count int, minStatus status) {
+	conditions, settings := &t.byRule[rule.GetIndex()], t.context.Settings
+	isOn := func(name api.Rule) bool { return !settings.IsOff(rules.Find(name)) }
+	switch {
+	case conditions.count() == 0 || settings.IsUncovered(rule) || !rule.HasFindings() && slices.ContainsFunc(rule.FindingRules, isOn):
+		return 0, silent
+	case settings.IsOff(rule) || !rule.HasFindings():
+		return conditions.countAnnounced(), announced
+	default:
+		return conditions.count(), silent
+	}
 }
 
 // ListFindings returns a page of findings, sorted by rule and subject, and the cursor of the next page if there is one.
@@ -64,7 +76,8 @@ func (t *Tracker) ListFindings(query FindingQuery, header Header) (findings []ap
 	lastRule, lastSubject := parseCursor(query.After)
 	var last store.Handle
 	for _, rule := range t.context.Rules.List() {
-		if next != "" || rule.Name < lastRule || query.Rule != "" && query.Rule != rule.Name || !t.hasFindings(rule) {
+		count, minStatus := t.selectFindings(rule)
+		if next != "" || rule.Name < lastRule || query.Rule != "" && query.Rule != rule.Name || count == 0 {
 			continue
 		}
 		t.pivot = ""
@@ -72,6 +85,9 @@ func (t *Tracker) ListFindings(query FindingQuery, header Header) (findings []ap
 			t.pivot = lastSubject + "\x00"
 		}
 		t.sortConditions(&t.byRule[rule.GetIndex()]).AscendGreaterOrEqual(0, func(handle store.Handle) bool {
+			if t.getCondition(handle).status < minStatus {
+				return true
+			}
 			if query.Limit > 0 && len(findings) == query.Limit {
 				next = t.formatCursor(last)
 				return false
@@ -109,7 +125,10 @@ func (t *Tracker) GetFinding(key api.ConditionKey, header Header) (api.Finding, 
 func (t *Tracker) buildFinding(handle store.Handle, header Header) api.Finding {
 	stored := t.getCondition(handle)
 	query := Query{Rule: t.getRule(stored.rule), Subject: decodeSubject(t.getEncodedSubject(handle))}
-	if !t.finder(&query) {
+	if stored.recordCount == 0 && t.context.Settings.IsUncovered(query.Rule) {
+		query.evidence = newEvidence(query.Rule, query.Subject)
+		query.evidence.Summary = "a coverage gap hides whether this condition has ended"
+	} else if !t.finder(&query) {
 		invariants.Assert(!invariants.Enabled, "no stage has the subject of an active condition")
 		query.evidence = newEvidence(query.Rule, query.Subject)
 	}

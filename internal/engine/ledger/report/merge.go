@@ -157,7 +157,7 @@ func (s *step) applyEvent(next sourcedEvent) {
 	case next.delta < 0:
 		invariants.Assert(handle != 0 && s.getCondition(handle).recordCount > 0, "a condition ends that is not active")
 		s.getCondition(handle).recordCount--
-		if s.getCondition(handle).recordCount == 0 {
+		if s.hasEnded(s.getCondition(handle)) {
 			s.endCondition(handle)
 		}
 	case handle != 0:

@@ -90,9 +90,15 @@ func (r *Reporter) MarkUnchecked(rule *rules.Rule, view rules.View) {
 	if len(r.Actions) == 0 || isLast(r.unchecked, r.ActionIndex) {
 		return
 	}
-	if subject := getSubject(rule, view); r.selectStatus(rule, &subject) == announced {
+	if !r.IsExcused(rule, view) {
 		r.unchecked = append(r.unchecked, r.ActionIndex)
 	}
+}
+
+// IsExcused reports whether the settings keep a violation of rule by the subject of view out of the current action's verdict.
+func (r *Reporter) IsExcused(rule *rules.Rule, view rules.View) bool {
+	subject := getSubject(rule, view)
+	return r.selectStatus(rule, &subject) != announced
 }
 
 // CountExceptions returns a number that rises with each violation that matches an exception.

@@ -20,7 +20,7 @@ func (t *Tracker) Review(cause Cause, version int64, output *Output) {
 	var pending []store.Handle
 	for handle, record := range t.conditions.All() {
 		switch header := &record.Header; {
-		case header.recordCount == 0:
+		case t.hasEnded(header):
 			current.endCondition(handle)
 		case header.status == suppressed:
 			pending = append(pending, handle)

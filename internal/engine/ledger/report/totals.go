@@ -20,10 +20,12 @@ func (t *Tracker) computeTotals() *totals {
 		}
 	}
 	for _, rule := range t.context.Rules.List() {
-		if conditions := &t.byRule[rule.GetIndex()]; t.hasFindings(rule) {
-			computed.findingCounts = append(computed.findingCounts, FindingCount{
-				Rule: rule.Name, Severity: t.context.Settings.GetSeverity(rule), Count: conditions.count(), ExceptedCount: conditions.statusCounts[suppressed],
-			})
+		if count, minStatus := t.selectFindings(rule); count > 0 {
+			counted := FindingCount{Rule: rule.Name, Severity: t.context.Settings.GetSeverity(rule), Count: count}
+			if minStatus <= suppressed {
+				counted.ExceptedCount = t.byRule[rule.GetIndex()].statusCounts[suppressed]
+			}
+			computed.findingCounts = append(computed.findingCounts, counted)
 		}
 	}
 	return computed

@@ -46,7 +46,7 @@ type condition struct {
 	rule, cause   ruleIndex
 	status        status
 	// recordCount is the number of records in the stages whose mask has the condition. It is above 0 between actions,
-	// except from loading until the first Rebuild.
+	// except from loading until the first Rebuild, and as hasEnded describes.
 	recordCount int32
 	// unsortedIndex is the index in ruleConditions.unsorted plus 1, or 0. No view reads it.
 	unsortedIndex uint32
@@ -210,6 +210,13 @@ func (t *Tracker) listHandles(rule ruleIndex) (handles []store.Handle) {
 		})
 	}
 	return handles
+}
+
+// hasEnded reports whether no record is in a condition. A reported one outlasts a coverage gap of its rule, because the
+// source may have removed its objects only for want of seeing them.
+func (t *Tracker) hasEnded(header *condition) bool {
+	settings := t.context.Settings
+	return header.recordCount == 0 && (header.status < announced || !settings.IsUncovered(t.getRule(header.rule)) || settings.IsOff(t.getRule(header.cause)))
 }
 
 func (t *Tracker) reclaim() { t.conditions.Reclaim(t.context.HasViews) }

@@ -117,6 +117,7 @@ func (f *Frozen) WriteMarks(w *format.Writer) {
 		if current.isReported {
 			w.StartRecord(format.TagReportedNamespace)
 			w.WriteStrings(f.namespaces.Name(index))
+			w.WriteFlags(current.isExcused)
 		}
 		writeMark(current.write, api.Subject{Namespace: f.namespaces.Name(index)})
 	}
@@ -172,7 +173,9 @@ func (l *Loader) ReadRecord(tag format.Tag) bool {
 			r.linkListing(listing{pod: pod, claim: claim})
 		}
 	case format.TagReportedNamespace:
-		if index, found := r.directory.namespaces.Find(reader.ReadString()); found {
+		name, isExcused := reader.ReadString(), reader.ReadFlag()
+		if index, found := r.directory.namespaces.Find(name); found {
+			r.directory.namespaces.Get(index).isExcused = isExcused
 			r.directory.namespaces.Get(index).isReported = true
 		}
 	case format.TagForeignWrite:

@@ -63,7 +63,7 @@ func (r *Router) AnswerQuery(query *report.Query) bool {
 		index, found := r.findPolicy(subject.Namespace, subject.Policy)
 		return found && report.Answer[rules.PolicyView](query, policyChecks, &policyView{router: r, policy: r.policies.Get(index)})
 	case writeChecks.FindCondition(query.Rule) != nil:
-		return r.answerWriteQuery(query)
+		return subject.Node == "" && subject.Pool == "" && r.answerWriteQuery(query)
 	default:
 		return false
 	}

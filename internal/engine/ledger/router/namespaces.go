@@ -29,8 +29,8 @@ type namespace struct {
 	isAdoptable  bool
 	isDeleted    bool
 	// isReported is set once an action leaves pods without a stated ingress unprotected, until one leaves an all_pods
-	// policy or forgets the namespace.
-	isReported bool
+	// policy, changes the owner or forgets the namespace. isExcused reports that the settings kept it from an alert.
+	isReported, isExcused bool
 	// changeIndex is the index in Workspace.namespaceChanges plus 1, or 0 if the current action has not touched it.
 	changeIndex uint32
 	mask        rules.Mask
@@ -50,8 +50,8 @@ type namespace struct {
 type namespaceChange struct {
 	index uint32
 	// definitionBefore has no references of its own.
-	definitionBefore namespaceDefinition
-	openCountBefore  int
+	definitionBefore                     namespaceDefinition
+	openCountBefore, unstatedCountBefore int
 	// addedCount is the number of its objects that a transaction added.
 	addedCount int32
 	// hadObjects reports that it had objects when its owner changed.
@@ -67,12 +67,24 @@ func (n *namespace) countUnprotectedPods() (openCount, unstatedCount int) {
 	return int(n.openCount), int(n.objectCounts[Pod] - n.openCount - n.closedCount)
 }
 
+// startChange returns the change of the namespace, which is at index, before an action has done anything to it.
+func (n *namespace) startChange(index uint32) namespaceChange {
+	openCount, unstatedCount := n.countUnprotectedPods()
+	return namespaceChange{index: index, definitionBefore: n.definition, openCountBefore: openCount, unstatedCountBefore: unstatedCount}
+}
+
+// isTransferred reports whether the current action has changed the owner of a namespace, so that nothing which was
+// reported for the former owner counts.
+func (r *Router) isTransferred(target *namespace) bool {
+	return target.changeIndex != 0 && r.work.namespaceChanges[target.changeIndex-1].definitionBefore.getOwner() != target.tenantName.String() &&
+		!r.context.Settings.IsLegacy()
+}
+
 // touchNamespace must precede a change that a rule on namespaces can see.
 func (r *Router) touchNamespace(index uint32) *namespaceChange {
 	touched, changes := r.directory.namespaces.Get(index), &r.work.namespaceChanges
 	if touched.changeIndex == 0 {
-		openCount, _ := touched.countUnprotectedPods()
-		*changes = append(*changes, namespaceChange{index: index, definitionBefore: touched.definition, openCountBefore: openCount})
+		*changes = append(*changes, touched.startChange(index))
 		touched.changeIndex = uint32(len(*changes))
 	}
 	return &(*changes)[touched.changeIndex-1]
@@ -109,10 +121,11 @@ func (r *Router) countIngress(pod *object, traits batch.PodTraits, delta int32) 
 func (r *Router) putNamespace(body *action.PutNamespace) {
 	index := r.ensureNamespace(body.Name)
 	target := r.directory.namespaces.Get(index)
+	isChanged := target.isDeleted || !target.definition.isEqual(body)
 	target.isDeleted = false
 	name := r.directory.GetNamespaceName(index)
 	if target.definition.isKnown {
-		r.evaluateDefinitionWrite(&target.write, api.Subject{Namespace: name}, target.tenant)
+		r.evaluateDefinitionWrite(&target.write, api.Subject{Namespace: name}, target.tenant, isChanged)
 	}
 	if target.definition.isEqual(body) {
 		return
@@ -191,7 +204,7 @@ func (r *Router) deleteNamespace(name string) {
 		return
 	}
 	target := r.directory.namespaces.Get(index)
-	r.evaluateDefinitionWrite(&target.write, api.Subject{Namespace: r.directory.GetNamespaceName(index)}, target.tenant)
+	r.evaluateDefinitionWrite(&target.write, api.Subject{Namespace: r.directory.GetNamespaceName(index)}, target.tenant, !target.isDeleted)
 	r.touchNamespace(index)
 	target.isDeleted = true
 }
@@ -208,10 +221,11 @@ func (r *Router) finishNamespaces() {
 	r.evaluatePolicies()
 	store.Empty(&r.work.adoptingTenants)
 	for index := range changes {
-		changed := r.directory.namespaces.Get(changes[index].index)
+		if changed := r.directory.namespaces.Get(changes[index].index); changed.isReported && r.isTransferred(changed) {
+			changed.isReported = false
+		}
 		r.evaluateNamespace(&changes[index])
-		_, unstatedCount := changed.countUnprotectedPods()
-		changed.isReported = unstatedCount > 0 || changed.isReported && changed.allPodsCount == 0
+		r.work.views.namespace.updateReported()
 	}
 	if r.forgetEmptyNamespaces() {
 		r.evaluatePolicies()
@@ -279,9 +293,7 @@ func (r *Router) forgetNamespace(change *namespaceChange) {
 
 // newIdleChange returns the change of a namespace that no action is changing.
 func (r *Router) newIdleChange(index uint32) *namespaceChange {
-	target := r.directory.namespaces.Get(index)
-	openCount, _ := target.countUnprotectedPods()
-	return &namespaceChange{index: index, definitionBefore: target.definition, openCountBefore: openCount}
+	return new(r.directory.namespaces.Get(index).startChange(index))
 }
 
 // namespaceView implements rules.NamespaceView.
@@ -335,4 +347,19 @@ func (v *namespaceView) CountUnprotectedPods() (openCount, unstatedCount int) {
 
 func (v *namespaceView) CountOpenPodsBefore() int { return v.change.openCountBefore }
 
-func (v *namespaceView) IsReported() bool { return v.namespace.isReported }
+func (v *namespaceView) IsReported() bool {
+	_, unstatedCount := v.CountUnprotectedPods()
+	return v.namespace.isReported && (!v.namespace.isExcused || unstatedCount <= v.change.unstatedCountBefore)
+}
+
+// updateReported follows the evaluation of the namespace for an action.
+func (v *namespaceView) updateReported() {
+	context := v.router.context
+	if _, unstatedCount := v.CountUnprotectedPods(); unstatedCount > 0 && !v.IsReported() {
+		v.namespace.isReported = true
+		v.namespace.isExcused = context.Purpose != batch.Restore && !context.Settings.IsLegacy() &&
+			v.router.work.Reporter.IsExcused(rules.Find(api.RuleNetworkUnprotected), v)
+	} else if v.namespace.allPodsCount > 0 {
+		v.namespace.isReported = false
+	}
+}

@@ -60,7 +60,8 @@ func (r *Router) putPolicy(body *action.PutPolicy) {
 	index := *parent.policies.Get(row)
 	target := r.policies.Get(index)
 	selectors := encodeSelectors(&r.work.writer, body.FromNamespaces)
-	if target.isDeleted || target.hasAllPods != body.AllPods || target.isPublic != body.Public || target.selectors.String() != selectors {
+	isChanged := target.isDeleted || target.hasAllPods != body.AllPods || target.isPublic != body.Public || target.selectors.String() != selectors
+	if isChanged {
 		r.touchPolicy(index)
 		if !target.isDeleted {
 			r.countPolicy(target, -1)
@@ -72,7 +73,7 @@ func (r *Router) putPolicy(body *action.PutPolicy) {
 		target.isDeleted = false
 		r.countPolicy(target, 1)
 	}
-	r.evaluateDefinitionWrite(&target.write, target.getWriteSubject(&r.directory.namespaces), parent.tenant)
+	r.evaluateDefinitionWrite(&target.write, target.getWriteSubject(&r.directory.namespaces), parent.tenant, isChanged)
 }
 
 // countPolicy adds a policy to the counts (1), or removes it from them (-1).
@@ -97,7 +98,7 @@ func (r *Router) deletePolicy(namespaceName, name string) {
 		return
 	}
 	target := r.policies.Get(index)
-	r.evaluateDefinitionWrite(&target.write, target.getWriteSubject(&r.directory.namespaces), r.directory.namespaces.Get(target.namespace).tenant)
+	r.evaluateDefinitionWrite(&target.write, target.getWriteSubject(&r.directory.namespaces), r.directory.namespaces.Get(target.namespace).tenant, true)
 	r.markPolicyDeleted(index)
 }
 
@@ -134,6 +135,9 @@ func (r *Router) indexPolicy(index uint32) {
 			ID: index, Tenant: parent.tenantName, Namespace: r.directory.namespaces.GetText(target.namespace), Name: target.name,
 			Selectors: decodeSelectors(target.selectors.String()),
 		}
+	}
+	if r.isTransferred(parent) {
+		target.indexed, _ = r.exposure.ReplacePolicy(target.indexed, nil)
 	}
 	var newTenants []string
 	target.indexed, newTenants = r.exposure.ReplacePolicy(target.indexed, definition)

@@ -27,6 +27,8 @@ type Shards interface {
 	Flush(openAction uint32)
 	// StartFlush is Flush, but may return before they are applied.
 	StartFlush(openAction uint32)
+	// HasQuota reports whether a tenant that an earlier batch has named has limits, before the queued messages.
+	HasQuota(tenant uint32, limits action.Amounts) bool
 	// ListEntries returns the entries of a live claim as they were stated. Its messages must have been applied, and no shard may run.
 	ListEntries(claim store.Handle) []action.Entry
 	// MatchEntries is tenant.Records.MatchEntries, with the same requirements.
@@ -292,7 +294,8 @@ func (r *Router) putQuota(body *action.PutQuota) {
 	index := r.ensureTenant(body.Tenant)
 	target := r.directory.tenants.Get(index)
 	target.hasQuota = len(body.Limits) > 0
-	r.evaluateDefinitionWrite(&target.quotaWrite, r.getQuotaSubject(index), index)
+	isRestated := r.context.Purpose == batch.Snapshot && target.quotaWrite.isForeign && r.shards.HasQuota(index, body.Limits)
+	r.evaluateDefinitionWrite(&target.quotaWrite, r.getQuotaSubject(index), index, !isRestated)
 	r.sendOperation(batch.Operation{Kind: batch.PutQuota, Tenant: index, Body: body})
 	r.idleTenants = append(r.idleTenants, index)
 }

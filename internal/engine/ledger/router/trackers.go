@@ -2,6 +2,7 @@ package router
 
 import (
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/trackers"
 )
 
@@ -29,4 +30,8 @@ func (h trackerHost) FindPod(id string) (namespace, name string, found bool) {
 	return directory.GetNamespaceName(record.Header.namespace), decodeName(getEncodedName(Pod, record)), true
 }
 
-func (h trackerHost) Route(body action.Body) { h.router.routeChange(&lookup{body: body}) }
+func (h trackerHost) Route(body action.Body) {
+	h.router.flags |= batch.Deferred
+	h.router.routeChange(&lookup{body: body})
+	h.router.flags &^= batch.Deferred
+}

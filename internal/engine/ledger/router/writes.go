@@ -36,7 +36,11 @@ func (r *Router) newDefinitionWriteView(subject api.Subject, owner uint32) rules
 }
 
 // evaluateDefinitionWrite evaluates a write of a namespace, policy or quota.
-func (r *Router) evaluateDefinitionWrite(mark *writeMark, subject api.Subject, owner uint32) {
+// A snapshot repairs a foreign write only if isChanged reports that it states something else.
+func (r *Router) evaluateDefinitionWrite(mark *writeMark, subject api.Subject, owner uint32, isChanged bool) {
+	if r.context.Purpose == batch.Snapshot && !isChanged && !r.context.Settings.IsLegacy() {
+		return
+	}
 	if !r.isForeignWrite(r.directory.GetTenantName(owner)) {
 		r.removeDefinitionWrite(mark, subject)
 		return

@@ -34,3 +34,8 @@ func (r *Records) MatchEntries(claim store.Handle, entries []action.Entry, packe
 	}
 	return remainingCount == 0
 }
+
+// GetQuotaLimits returns the limits of the tenant at index.
+func (s *State) GetQuotaLimits(index uint32) action.Amounts {
+	return amount.Packed(s.tenants[index].quota.limits.String()).Unpack()
+}

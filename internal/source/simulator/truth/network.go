@@ -46,7 +46,11 @@ func (m *Model) putNamespace(writer string, body *action.PutNamespace) {
 	}
 	for _, own := range target.policies {
 		m.touchPolicy(own)
+		if target.tenant != body.Tenant {
+			m.admittedBefore[own] = nil
+		}
 	}
+	target.isReportedUnprotected = target.isReportedUnprotected && target.tenant == body.Tenant
 	for matching := range m.selectors.findMatches(body.Labels) {
 		if body.Tenant != "" && matching.namespaceCounts[body.Tenant] == 0 {
 			for affected := range matching.policies {
