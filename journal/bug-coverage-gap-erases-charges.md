@@ -10,7 +10,8 @@ A further claim of 60Gi on the 80Gi counter was then `safe`.
 **Fix.** A snapshot releases no claim if its gaps name `counter-overcommit`, or name `device-conflict` while it lists no claim.
 A gap names only rules, and these are what sources state for unreadable claims. The second case is narrow because
 a stale claim could otherwise raise a false `counter-overcommit`.
+The same mistake erased the history of a volume, and made role bindings, policies and quotas alert again when their gap ended. Those stay too.
 
-**Test.** `TestCoverageGapKeepsFrozenCharges`. The generator of the model tests now draws such snapshots.
+**Test.** `TestCoverageGapKeepsFrozenCharges`, `TestCoverageGapKeepsObjectsOfItsRule`, `TestCoverageGapDoesNotEraseVolume`. The generator of the model tests now draws such snapshots.
 
 **Cost.** A claim that is released during the gap counts until the next complete snapshot, also for the rules on its namespace and pool. Speed: not measured.

@@ -4,6 +4,7 @@
 
 **Symptom.** After `memory` of a fully shared device was republished as `vram`, a second full share was `safe`. A change from `count` to `milli`
 passed a pinned limit, and the reverse raised a false over-commit. Growing a share replaced its device's frozen charge by the published cost, and was a false `release-in-use`.
+Upgrading the agent divided frozen charges by 1,000 on a counter such as `80G`, and a rollback multiplied them.
 
 **Cause.** Shares were charged under the names and units in which they were stated. A resized entry was removed and then added.
 

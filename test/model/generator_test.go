@@ -248,7 +248,8 @@ func (s *source) drawSnapshot(t *rapid.T) *action.Snapshot {
 		}
 	}
 	if s.families != nil && rarelyTrue.Draw(t, "has_coverage_gap") {
-		uncovered := rapid.SampledFrom([]api.Rule{api.RuleDeviceConflict, api.RuleCounterOvercommit, api.RuleNetworkUnprotected}).Draw(t, "uncovered_rule")
+		uncovered := rapid.SampledFrom([]api.Rule{api.RuleDeviceConflict, api.RuleCounterOvercommit, api.RuleNetworkUnprotected,
+			api.RuleVolumeConflict, api.RuleQuotaExceeded, api.RuleQueueExceeded, api.RuleForeignRoleBinding, api.RuleClusterRoleBinding}).Draw(t, "uncovered_rule")
 		snapshot.Coverage = []action.CoverageGap{{Reason: "a kind is not readable", Rules: []string{string(uncovered)}}}
 	}
 	return snapshot

@@ -221,9 +221,10 @@ func (c *comparison) evaluateNetwork() {
 		return c.after.hasAllPodsPolicy[namespace] || c.isTransferred(namespace)
 	})
 	for _, exposed := range c.after.pods {
-		isNew := c.after.openPodCounts[exposed.namespace] > c.before.openPodCounts[exposed.namespace]
 		isAlerted, hasOccurred := c.reportedUnprotected[exposed.namespace]
-		hasGrown := c.after.countUnstatedPods(exposed.namespace) > c.before.countUnstatedPods(exposed.namespace)
+		openGrowth := c.after.openPodCounts[exposed.namespace] - c.before.openPodCounts[exposed.namespace]
+		unstatedGrowth := c.after.countUnstatedPods(exposed.namespace) - c.before.countUnstatedPods(exposed.namespace)
+		isNew, hasGrown := openGrowth > 0 && (!isAlerted || openGrowth+unstatedGrowth > 0), unstatedGrowth > 0
 		if exposed.ingress == "" && c.after.isUnprotected(exposed) && (!hasOccurred || !isAlerted && hasGrown) {
 			c.reportedUnprotected[exposed.namespace], isNew = !c.IsUncovered(api.RuleNetworkUnprotected), true
 		}

@@ -47,13 +47,17 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot, done *effects) {
 		l.addEntries(claimID, entries, done.version)
 	}
 	l.inferUnknownLimits(unknownLimits, objects)
-	for id := range l.holders {
-		if objects[objectKey{kind: action.KindPutCharges, name: id}] == nil {
+	for id, former := range l.holders {
+		isVisible := len(former.isExclusive) == 0
+		for key := range former.isExclusive {
+			isVisible = isVisible || !l.IsUncovered(familyRules[key.family])
+		}
+		if objects[objectKey{kind: action.KindPutCharges, name: id}] == nil && isVisible {
 			l.deleteCharges(id, done)
 		}
 	}
 	for key := range l.definitions {
-		if objects[objectKey{action.KindPutCounter, string(key.family), key.name}] == nil {
+		if objects[objectKey{action.KindPutCounter, string(key.family), key.name}] == nil && !l.IsUncovered(familyRules[key.family]) {
 			l.deleteCounter(key)
 		}
 	}
@@ -73,12 +77,16 @@ func (l *Ledger) removeUnlistedObjects(objects map[objectKey]action.Body, done *
 		}
 	}
 	l.releaseUnheldDevices()
-	clear(l.policies)
+	if !l.IsUncovered(api.RuleNetworkExposed) || !l.IsUncovered(api.RuleNetworkUnprotected) {
+		clear(l.policies)
+	}
 	clear(l.quotas)
 	for _, namespace := range l.namespaces {
 		markDeleted(namespace)
 	}
-	clear(l.roleBindings)
+	maps.DeleteFunc(l.roleBindings, func(key policyKey, _ *action.PutRoleBinding) bool {
+		return key.namespace == "" && !l.IsUncovered(api.RuleClusterRoleBinding) || key.namespace != "" && !l.IsUncovered(api.RuleForeignRoleBinding)
+	})
 	for name := range l.nodes {
 		if objects[objectKey{kind: action.KindPutNode, name: name}] == nil {
 			l.deleteNode(name)

@@ -140,6 +140,7 @@ func (d *decoder) readHeader() {
 		r.Fail("input is the ledger of cluster %q", cluster)
 	}
 	d.version = r.ReadInteger()
+	d.context.NewestVersion = d.version
 	d.context.EpochBase = r.ReadStamp()
 	d.context.Now = time.Unix(r.ReadStamp(), r.ReadInteger())
 	d.isAttached = r.ReadFlag()

@@ -212,6 +212,9 @@ func changesCoverage(a *action.Action) bool {
 func (l *Ledger) startBatch(work *workspace, purpose batch.Purpose, actions []*action.Action, changeCount int) {
 	l.context.Purpose = purpose
 	l.context.Actions = actions
+	if len(actions) > 0 {
+		l.context.NewestVersion = actions[len(actions)-1].Version
+	}
 	l.pipeline.attach(work, changeCount)
 }
 
@@ -242,7 +245,7 @@ func (l *Ledger) getHeader() report.Header {
 func (l *Ledger) StartEpoch(cluster string) {
 	l.cluster = cluster
 	l.context.EpochBase += l.version
-	l.version = 0
+	l.version, l.context.NewestVersion = 0, 0
 	l.isInherited = l.isAttached
 }
 

@@ -199,7 +199,8 @@ type NamespaceView interface {
 	// CountUnprotectedPods returns the pods that need an all_pods policy which the namespace of a tenant lacks: those
 	// that are stated as open, and those whose source states no ingress.
 	CountUnprotectedPods() (openCount, unstatedCount int)
-	// CountOpenPodsBefore returns that openCount from before the action.
+	// CountOpenPodsBefore returns that openCount from before the action. It includes the pods by which the action
+	// has lowered a reported unstatedCount, since a source that starts to state their ingress adds no pod.
 	CountOpenPodsBefore() int
 	// IsReported reports whether an earlier action left an unstatedCount above 0, with no all_pods policy or new owner
 	// since. If that raised no alert, it counts only for an action that does not raise unstatedCount.

@@ -2,6 +2,7 @@
 package batch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -39,14 +40,16 @@ type Context struct {
 	Rules    rules.Registry
 	// SnapshotSubjects holds, during a Snapshot under Settings.IsLegacy, the conditions from before it, reduced to their SnapshotFields.
 	SnapshotSubjects map[rules.ConditionID]struct{}
-	// EpochBase is the highest Stamp of all earlier epochs.
+	// EpochBase is the last Stamp of all earlier epochs.
 	EpochBase Stamp
+	// NewestVersion is that of the epoch's last action, in this batch or an earlier one.
+	NewestVersion int64
 	// HasViews reports that a frozen view may still be read, and FreezeCount is the number of views so far.
 	HasViews    bool
 	FreezeCount uint64
 }
 
-// Stamp identifies an action among those of all epochs, and rises with each. It is the version plus EpochBase.
+// Stamp identifies an action among those of all epochs. It is the version plus EpochBase, modulo 2^64.
 type Stamp = int64
 
 // GetStamp returns the stamp of an action of the batch.
@@ -54,5 +57,16 @@ func (c *Context) GetStamp(actionIndex uint32) Stamp {
 	return c.EpochBase + c.Actions[actionIndex].Version
 }
 
+// getAge returns the distance from stamp to the newest action.
+func (c *Context) getAge(stamp Stamp) uint64 { return uint64(c.EpochBase + c.NewestVersion - stamp) }
+
+// CompareStamps orders the older stamp first, even if the stamps have wrapped around between them.
+func (c *Context) CompareStamps(a, b Stamp) int { return cmp.Compare(c.getAge(b), c.getAge(a)) }
+
 // GetVersion returns the version of a stamp, or 0 if it belongs to an earlier epoch.
-func (c *Context) GetVersion(stamp Stamp) int64 { return max(stamp-c.EpochBase, 0) }
+func (c *Context) GetVersion(stamp Stamp) int64 {
+	if c.getAge(stamp) >= uint64(c.NewestVersion) {
+		return 0
+	}
+	return stamp - c.EpochBase
+}

@@ -7,8 +7,10 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // holder is a record of Set.holders. Its charges are sorted by compareCharges and have no duplicate. No amount is 0,
@@ -111,7 +113,7 @@ func (s *Set) encodeHolder(h *holder) string {
 func (b *holderBuffer) decode(id, value string) error {
 	reader := records.NewReader(value)
 	b.holder = holder{
-		id: id, stamp: reader.ReadInteger(), tenant: reader.ReadString(), namespace: reader.ReadString(),
+		id: id, stamp: reader.ReadStamp(), tenant: reader.ReadString(), namespace: reader.ReadString(),
 		name: reader.ReadString(), drawsFrom: reader.ReadString(), charges: b.charges[:0],
 	}
 	b.amounts = b.amounts[:0]
@@ -192,10 +194,26 @@ func (s *Set) DeleteCharges(id string) {
 	}
 }
 
-// RemoveUnlistedHolders removes the holders that the current snapshot has not put.
+// familyRules has the rule that checks each family.
+var familyRules = map[action.Family]api.Rule{
+	action.FamilyDevice: api.RuleCounterOvercommit, action.FamilyFraction: api.RuleCounterOvercommit,
+	action.FamilyQuota: api.RuleQuotaExceeded, action.FamilyQueue: api.RuleQueueExceeded, action.FamilyCohort: api.RuleQueueExceeded,
+	action.FamilyHostPort: api.RuleHostPortConflict, action.FamilyAddress: api.RuleAddressConflict,
+	action.FamilyVirtualFunction: api.RuleVirtualFunctionConflict, action.FamilyVolume: api.RuleVolumeConflict,
+}
+
+// IsUncovered reports whether a coverage gap says that the source may not see the counters and holders of family.
+func (s *Set) IsUncovered(family action.Family) bool {
+	return s.context.Settings.IsUncovered(rules.Find(familyRules[family]))
+}
+
+// RemoveUnlistedHolders removes the holders that the current snapshot has not put, unless they charge only uncovered families.
 func (s *Set) RemoveUnlistedHolders() {
 	for _, id := range s.holders.ListUnmarked() {
-		s.DeleteCharges(id)
+		charges := s.readHolder(s.holders.Find(id), &s.subject).charges
+		if len(charges) == 0 || slices.ContainsFunc(charges, func(charge action.Charge) bool { return !s.IsUncovered(charge.Family) }) {
+			s.DeleteCharges(id)
+		}
 	}
 }
 

@@ -122,10 +122,10 @@ func (s *State) getEntryTenant(poolIndex, slot uint32) uint32 {
 func (s *State) getHoldStamp(poolIndex, slot uint32) batch.Stamp {
 	target := &s.pools[poolIndex]
 	entry, stamp := target.entries.Get(slot), s.getEntry(poolIndex, slot).GetStamp()
-	if entry.state == entryPending {
-		return stamp
+	if heldStamp := target.devices.Get(entry.device).heldStamp; entry.state != entryPending && s.context.CompareStamps(heldStamp, stamp) > 0 {
+		return heldStamp
 	}
-	return max(stamp, target.devices.Get(entry.device).heldStamp)
+	return stamp
 }
 
 // describeEntry describes a non-admin entry.

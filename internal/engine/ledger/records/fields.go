@@ -3,7 +3,6 @@ package records
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"unsafe"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -98,8 +97,18 @@ func (r *Reader) Finish() error {
 
 // ReadInteger reads what WriteInteger wrote.
 func (r *Reader) ReadInteger() int64 {
+	value := r.ReadStamp()
+	if value < 0 {
+		r.Fail()
+		return 0
+	}
+	return value
+}
+
+// ReadStamp is ReadInteger for a value that may be negative.
+func (r *Reader) ReadStamp() int64 {
 	value, length := binary.Uvarint(unsafe.Slice(unsafe.StringData(r.rest), len(r.rest)))
-	if length <= 0 || value > math.MaxInt64 {
+	if length <= 0 {
 		r.Fail()
 		return 0
 	}

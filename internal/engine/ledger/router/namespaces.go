@@ -345,7 +345,12 @@ func (v *namespaceView) CountUnprotectedPods() (openCount, unstatedCount int) {
 	return v.namespace.countUnprotectedPods()
 }
 
-func (v *namespaceView) CountOpenPodsBefore() int { return v.change.openCountBefore }
+func (v *namespaceView) CountOpenPodsBefore() int {
+	if _, unstatedCount := v.CountUnprotectedPods(); v.namespace.isReported && !v.namespace.isExcused {
+		return v.change.openCountBefore + max(v.change.unstatedCountBefore-unstatedCount, 0)
+	}
+	return v.change.openCountBefore
+}
 
 func (v *namespaceView) IsReported() bool {
 	_, unstatedCount := v.CountUnprotectedPods()

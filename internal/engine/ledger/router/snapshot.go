@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // flushInterval is the number of removals of a snapshot whose messages are queued together.
@@ -91,8 +93,11 @@ func (r *Router) listUnlistedDefinitions(listed SnapshotKeys) (unlisted []action
 			unlisted = append(unlisted, key)
 		}
 	}
-	for _, current := range r.policies.All() {
-		addIfUnlisted(action.KindPutPolicy, r.directory.GetNamespaceName(current.namespace), current.name.String())
+	settings := r.context.Settings
+	if settings.IsLegacy() || !settings.IsUncovered(rules.Find(api.RuleNetworkExposed)) || !settings.IsUncovered(rules.Find(api.RuleNetworkUnprotected)) {
+		for _, current := range r.policies.All() {
+			addIfUnlisted(action.KindPutPolicy, r.directory.GetNamespaceName(current.namespace), current.name.String())
+		}
 	}
 	for index, current := range r.directory.tenants.All() {
 		if current.hasQuota || current.quotaWrite.isForeign {

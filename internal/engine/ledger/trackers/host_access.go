@@ -83,7 +83,7 @@ func (t *hostAccessTracker) encodePod(p *hostPod) string {
 
 func decodeHostPod(id, value string) (hostPod, error) {
 	r := records.NewReader(value)
-	decoded := hostPod{id, r.ReadString(), r.ReadString(), r.ReadString(), r.ReadString(), r.ReadString(), r.ReadString(), r.ReadList(), r.ReadInteger()}
+	decoded := hostPod{id, r.ReadString(), r.ReadString(), r.ReadString(), r.ReadString(), r.ReadString(), r.ReadString(), r.ReadList(), r.ReadStamp()}
 	return decoded, r.Finish()
 }
 

@@ -193,7 +193,9 @@ func (s *Set) RemoveUnlisted(keepsClaims bool) {
 	s.isTouched = true
 	s.counters.RemoveUnlistedHolders()
 	for _, deletion := range s.counters.ListUnlistedCounters() {
-		s.inventory.deleteCounter(&deletion)
+		if !s.counters.IsUncovered(deletion.Family) {
+			s.inventory.deleteCounter(&deletion)
+		}
 	}
 	if !keepsClaims {
 		for _, claim := range s.uuids.claims.ListUnmarked() {
@@ -201,7 +203,13 @@ func (s *Set) RemoveUnlisted(keepsClaims bool) {
 		}
 	}
 	for _, key := range s.roleBindings.bindings.ListUnmarked() {
-		s.roleBindings.removeBinding(key)
+		rule, reader := api.RuleForeignRoleBinding, records.NewReader(key)
+		if namespace := reader.ReadString(); namespace == "" {
+			rule = api.RuleClusterRoleBinding
+		}
+		if !s.Settings.IsUncovered(rules.Find(rule)) {
+			s.roleBindings.removeBinding(key)
+		}
 	}
 	for _, pod := range s.hostAccess.pods.ListUnmarked() {
 		s.hostAccess.removePod(pod)

@@ -79,7 +79,7 @@ func decodeUUIDClaim(id, value string) (uuidClaim, error) {
 	r := records.NewReader(value)
 	claim := uuidClaim{id: id, namespace: r.ReadString(), name: r.ReadString()}
 	for range r.ReadCount() {
-		claim.holds = append(claim.holds, uuidHold{r.ReadString(), r.ReadString(), r.AppendAmounts(nil), r.ReadInteger(), readUUIDDevice(&r)})
+		claim.holds = append(claim.holds, uuidHold{r.ReadString(), r.ReadString(), r.AppendAmounts(nil), r.ReadStamp(), readUUIDDevice(&r)})
 	}
 	return claim, r.Finish()
 }
@@ -230,7 +230,7 @@ func (t *uuidTracker) putClaim(body *action.Allocate) {
 			formerHolds[key] = append(formerHolds[key], hold)
 		}
 		for _, holds := range formerHolds {
-			slices.SortStableFunc(holds, func(a, b uuidHold) int { return cmp.Compare(a.stamp, b.stamp) })
+			slices.SortStableFunc(holds, func(a, b uuidHold) int { return t.CompareStamps(a.stamp, b.stamp) })
 		}
 		claim.holds = nil
 	}

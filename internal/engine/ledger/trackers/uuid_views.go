@@ -96,7 +96,7 @@ func (t *uuidTracker) viewUUID(uuid string) *uuidView {
 			}
 		}
 	}
-	slices.SortStableFunc(view.holds, func(a, b claimedHold) int { return cmp.Compare(b.stamp, a.stamp) })
+	slices.SortStableFunc(view.holds, func(a, b claimedHold) int { return t.CompareStamps(b.stamp, a.stamp) })
 	return view
 }
 
