@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -46,6 +47,7 @@ type share struct {
 	growthBytes, snapshotBytes int64
 	featureVersion             uint64
 	runs                       []run
+	hasHeartbeat               bool
 }
 
 // run is a snapshot part, or consecutive actions of which each follows the one before.
@@ -126,6 +128,7 @@ type partGrowth struct{ snapshots, transactions ledger.Growth }
 
 func (s *share) describeAction(described *action.Action, parts *partGrowth) {
 	if described.IsHeartbeat() {
+		s.hasHeartbeat = true
 		return
 	}
 	s.featureVersion = max(s.featureVersion, findFeatureVersion(described))
@@ -155,6 +158,15 @@ func appendBatches(batches []cluster.Batch, epoch string, actions []*action.Acti
 		batches = append(batches, batch)
 	}
 	return batches
+}
+
+// DateHeartbeats records the cell's time at which the request arrived. Its commit can be any time later.
+func (r *Request) DateHeartbeats(receivedAt time.Time) {
+	for _, s := range r.shares {
+		for index := 0; s.hasHeartbeat && index < len(s.batches); index++ {
+			s.batches[index].HeartbeatTime = receivedAt.UnixMilli()
+		}
+	}
 }
 
 // CountActions returns the number of actions, heartbeats included.

@@ -23,6 +23,10 @@ func (n *Node) Submit(ctx context.Context, request *ingest.Request) error {
 func (n *Node) SubmitAsync(request *ingest.Request, done func(error)) {
 	startedAt := n.Clock.Elapsed()
 	n.Loop.Dispatch(func() {
+		// Without the cell's time the node is not ready, and refuses the request.
+		if origin := n.clock.origin.Load(); origin != nil {
+			request.DateHeartbeats(origin.Add(startedAt))
+		}
 		n.admission.submit(request, func(err error) {
 			err = classifyError(err)
 			n.metrics.observeSubmit(request.CountActions(), n.Clock.Elapsed()-startedAt, err)

@@ -231,6 +231,7 @@ func (n *Node) handleOutput() {
 		n.config.Store(&revisedConfig{output.Config, output.Revision})
 		n.leader.copyConfiguration()
 	}
+	output.ClockOrigin = n.clock.origin.Load()
 	n.tracker.Apply(output.Update)
 	n.commands.recordOutcomes(output.Commands)
 	n.observeOutput(&output)

@@ -35,7 +35,7 @@ type epoch struct {
 }
 
 // update takes the chain state after a result, none of whose input was acknowledged before acknowledgedAfter.
-func (e *epoch) update(chain cluster.ChainState, hasHeartbeat bool, acknowledgedAfter time.Duration) {
+func (e *epoch) update(chain cluster.ChainState, heartbeatAfter, acknowledgedAfter time.Duration) {
 	knownAfter := acknowledgedAfter
 	if acknowledgedAfter-e.heartbeatAfter > MaxHeartbeatAge {
 		// Nothing shows that the chain was complete before, as after a restore or a move. The gap can be of any age.
@@ -57,9 +57,7 @@ func (e *epoch) update(chain cluster.ChainState, hasHeartbeat bool, acknowledged
 		e.advancedAfter = acknowledgedAfter
 	}
 	e.chain = chain
-	if hasHeartbeat {
-		e.heartbeatAfter = acknowledgedAfter
-	}
+	e.heartbeatAfter = max(e.heartbeatAfter, heartbeatAfter)
 }
 
 // findReason returns why the epoch is unchecked on a node that has quorum and has caught up, or "" if it is current.

@@ -25,6 +25,8 @@ type Update struct {
 	Results []*cluster.Result
 	// Clusters includes each cluster whose progress has changed, so it is valid together with Indexes.
 	Clusters []ClusterProgress
+	// ClockOrigin is the cell's time at the zero of the monotonic clock, or nil if that is not known.
+	ClockOrigin *time.Time
 }
 
 // ClusterProgress says how much of a cluster's dispatched input is published.
@@ -89,7 +91,7 @@ func (t *Tracker) Reset(listStates func() []verdict.ClusterState) {
 	t.clusters = map[string]*clusterState{}
 	t.epochs = map[string]*epoch{}
 	for _, state := range listStates() {
-		t.getEpoch(state.Cluster).update(state.ChainState, false, Never)
+		t.getEpoch(state.Cluster).update(state.ChainState, Never, Never)
 	}
 }
 
@@ -113,7 +115,7 @@ func (t *Tracker) Apply(update Update) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, result := range update.Results {
-		t.applyResult(result)
+		t.applyResult(result, update.ClockOrigin)
 	}
 	for _, progress := range update.Clusters {
 		progress.Acknowledged = slices.DeleteFunc(progress.Acknowledged, func(acknowledged EpochVersion) bool {
@@ -130,7 +132,7 @@ func (t *Tracker) Apply(update Update) {
 	}
 }
 
-func (t *Tracker) applyResult(result *cluster.Result) {
+func (t *Tracker) applyResult(result *cluster.Result, clockOrigin *time.Time) {
 	owner := t.getCluster(result.Name)
 	if result.Outcome.Lifecycle != nil {
 		// The result lists each epoch that is left. Their gaps and heartbeats are of unknown age.
@@ -139,7 +141,20 @@ func (t *Tracker) applyResult(result *cluster.Result) {
 	acknowledgedAfter := t.getPublishedAt(owner)
 	for index := range result.Outcome.Epochs {
 		changed := &result.Outcome.Epochs[index]
-		t.getEpoch(changed.Cluster).update(changed.State, changed.Heartbeat, acknowledgedAfter)
+		t.getEpoch(changed.Cluster).update(changed.State, dateHeartbeat(changed, clockOrigin, acknowledgedAfter), acknowledgedAfter)
+	}
+}
+
+// dateHeartbeat returns a lower bound of the arrival of the heartbeat in outcome, or Never if there is none. A pause or
+// a partition of the receiving node can delay the commit, which is all that acknowledgedAfter dates.
+func dateHeartbeat(outcome *cluster.EpochOutcome, clockOrigin *time.Time, acknowledgedAfter time.Duration) time.Duration {
+	switch {
+	case !outcome.Heartbeat:
+		return Never
+	case outcome.HeartbeatTime == 0 || clockOrigin == nil:
+		return acknowledgedAfter
+	default:
+		return max(min(acknowledgedAfter, time.UnixMilli(outcome.HeartbeatTime).Sub(*clockOrigin)), Never)
 	}
 }
 

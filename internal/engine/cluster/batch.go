@@ -24,6 +24,8 @@ type Batch struct {
 	// LedgerBudget, unless it is 0, is the size above which the ledger stops until a later batch. It is the cluster's
 	// share of the memory of the node that proposed the batch, and is in the log so that all nodes stop at one step.
 	LedgerBudget int64
+	// HeartbeatTime is the cell's time in Unix milliseconds at which a node received the batch, if that has a heartbeat.
+	HeartbeatTime int64
 }
 
 // NewBatch encodes valid actions, at least one, of epoch.
@@ -59,7 +61,7 @@ const batchesMarker = 0
 const nanosecondsPerMicrosecond = 1000
 
 func encodeBatches(microseconds int64, batches []Batch) []byte {
-	const maxFixedBytes = 7 * binary.MaxVarintLen64
+	const maxFixedBytes = 8 * binary.MaxVarintLen64
 	capacity := maxFixedBytes
 	for index := range batches {
 		capacity += maxFixedBytes + len(batches[index].Cluster) + len(batches[index].Block)
@@ -76,7 +78,7 @@ func encodeBatches(microseconds int64, batches []Batch) []byte {
 		budgetShift := bits.TrailingZeros64(uint64(batch.LedgerBudget)) % 64
 		data = codec.AppendBytes(codec.AppendInt(data, prefixBytes), batch.Cluster[prefixBytes:])
 		data = codec.AppendUints(data, uint64(batch.HighestVersion), uint64(batch.LedgerBudget)>>budgetShift, uint64(budgetShift))
-		data = codec.AppendUints(data, protowire.EncodeZigZag(batch.FirstTime-microseconds*nanosecondsPerMicrosecond))
+		data = codec.AppendUints(data, protowire.EncodeZigZag(batch.FirstTime-microseconds*nanosecondsPerMicrosecond), uint64(batch.HeartbeatTime))
 		data = codec.AppendBytes(data, batch.Block)
 	}
 	return data
@@ -84,7 +86,7 @@ func encodeBatches(microseconds int64, batches []Batch) []byte {
 
 // parseBatches copies each block, so that a cluster whose input waits does not keep the whole entry allocated.
 func parseBatches(data []byte) (*Input, error) {
-	const minBatchBytes = 7
+	const minBatchBytes = 8
 	decoder := codec.NewDecoder(data)
 	microseconds, count := int64(decoder.ReadUint()), decoder.ReadUint()
 	if count == 0 || count > uint64(len(data)/minBatchBytes) {
@@ -104,6 +106,7 @@ func parseBatches(data []byte) (*Input, error) {
 		batch.HighestVersion = int64(decoder.ReadUint())
 		batch.LedgerBudget = int64(decoder.ReadUint() << decoder.ReadUint())
 		batch.FirstTime = protowire.DecodeZigZag(decoder.ReadUint()) + microseconds*nanosecondsPerMicrosecond
+		batch.HeartbeatTime = int64(decoder.ReadUint())
 		batch.Block = bytes.Clone(decoder.ReadBytes())
 	}
 	if err := decoder.Finish(); err != nil {

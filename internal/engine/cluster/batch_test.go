@@ -16,7 +16,8 @@ func TestEntryOfBatchesRoundTripsAndIsRefusedIfTruncated(t *testing.T) {
 			return cluster.Batch{
 				Cluster: rapid.StringMatching(`[ab]{1,4}(@2)?`).Draw(t, "cluster"), HighestVersion: rapid.Int64Min(0).Draw(t, "version"),
 				FirstTime: rapid.Int64().Draw(t, "time"), LedgerBudget: rapid.Int64Min(0).Draw(t, "budget"),
-				Block: rapid.SliceOfN(rapid.Byte(), 1, 10).Draw(t, "block"),
+				HeartbeatTime: rapid.Int64Min(0).Draw(t, "heartbeatTime"),
+				Block:         rapid.SliceOfN(rapid.Byte(), 1, 10).Draw(t, "block"),
 			}
 		}), 1, 5).Draw(t, "batches")}
 		data := input.Encode()

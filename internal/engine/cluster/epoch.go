@@ -26,7 +26,8 @@ type epoch struct {
 	// IsNamed says that the last started input has an arrival or a timeout of this epoch.
 	IsNamed bool `json:"is_named,omitempty"`
 	// IndirectProgress is as in ChainState. It is 0 unless HasGap is set.
-	IndirectProgress int64 `json:"indirect_progress,omitempty"`
+	IndirectProgress int64           `json:"indirect_progress,omitempty"`
+	Heartbeats       heartbeatFilter `json:"heartbeats,omitzero"`
 	// Reported is the state in the epoch's last result.
 	Reported ChainState `json:"reported"`
 
@@ -37,16 +38,17 @@ type epoch struct {
 	pinned   pinnedInput
 }
 
-// addGroup passes group to the chain of its epoch.
-func (c *Cluster) addGroup(group *Group, outcome *Outcome) {
+// addGroup passes group to the chain of its epoch. heartbeatTime is as in Batch.
+func (c *Cluster) addGroup(group *Group, heartbeatTime int64, outcome *Outcome) {
 	// The actions of a deleted epoch were admitted before the deletion, and are deleted with the others.
 	if _, number := action.SplitEpoch(group.Cluster); number <= c.DeletedEpoch || len(group.arrivals) == 0 {
 		return
 	}
 	e := c.ensureEpoch(group.Cluster)
 	// A reported heartbeat lets the status read current, which a superseded epoch must not: it evaluates nothing.
-	if group.hasHeartbeat && !c.isSuperseded(e) {
-		outcome.ensureEpoch(e.Name).Heartbeat = true
+	if group.hasHeartbeat && !c.isSuperseded(e) && e.Heartbeats.acceptGroup(group, heartbeatTime, e.Reported.End) {
+		decided := outcome.ensureEpoch(e.Name)
+		decided.Heartbeat, decided.HeartbeatTime = true, max(decided.HeartbeatTime, heartbeatTime)
 	}
 	if e.chain != nil {
 		e.chain.Add(group.arrivals...)

@@ -60,8 +60,10 @@ type EpochOutcome struct {
 	// store gives it the verdict unchecked unless it has one already.
 	Unmatched []int64
 	Documents
-	// Heartbeat reports that the input had a heartbeat.
+	// Heartbeat reports that the input had a heartbeat that shows a source which has caught up.
 	Heartbeat bool
+	// HeartbeatTime is the highest Batch.HeartbeatTime of those.
+	HeartbeatTime int64
 	// SnapshotApplied reports that a snapshot was evaluated.
 	SnapshotApplied bool
 	State           ChainState
@@ -231,6 +233,7 @@ func (o *EpochOutcome) append(later *EpochOutcome) {
 		o.FindingCounts = later.FindingCounts
 	}
 	o.Heartbeat = o.Heartbeat || later.Heartbeat
+	o.HeartbeatTime = max(o.HeartbeatTime, later.HeartbeatTime)
 	o.SnapshotApplied = o.SnapshotApplied || later.SnapshotApplied
 	o.State = later.State
 }

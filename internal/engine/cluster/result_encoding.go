@@ -47,7 +47,7 @@ func (o *EpochOutcome) buildMessage(name string) *clusterpb.EpochOutcome {
 	message := &clusterpb.EpochOutcome{
 		Suffix:    strings.TrimPrefix(o.Cluster, name),
 		Evaluated: encodeDifferences(o.Evaluated), Unchecked: encodeDifferences(o.Unchecked), Unmatched: encodeDifferences(o.Unmatched),
-		Heartbeat: o.Heartbeat, SnapshotApplied: o.SnapshotApplied,
+		Heartbeat: o.Heartbeat, HeartbeatTime: o.HeartbeatTime, SnapshotApplied: o.SnapshotApplied,
 		End: state.End - getLastVersion(o.Evaluated), Highest: state.Highest - state.End, Gap: state.Gap, TimeoutCount: state.TimeoutCount,
 		NeedsSnapshot: state.NeedsSnapshot, Failed: state.Failed, OverLimit: state.OverLimit, Retired: state.Retired,
 		IndirectProgress: state.IndirectProgress,
@@ -134,6 +134,7 @@ func (o *EpochOutcome) readMessage(message *clusterpb.EpochOutcome) error {
 		errs[3] = json.Unmarshal(message.Documents, &o.Documents)
 	}
 	o.Heartbeat, o.SnapshotApplied = message.Heartbeat, message.SnapshotApplied
+	o.HeartbeatTime = message.HeartbeatTime
 	end := getLastVersion(o.Evaluated) + message.End
 	o.State = ChainState{
 		End: end, Highest: end + message.Highest, Gap: message.Gap, TimeoutCount: message.TimeoutCount, IndirectProgress: message.IndirectProgress,

@@ -167,11 +167,11 @@ func (c *Cluster) ageHistories(now time.Time) {
 // addArrivals passes the actions of input to their epochs, and reports whether it has added an epoch.
 func (c *Cluster) addArrivals(input *DecodedInput, outcome *Outcome) (hasNewEpoch bool) {
 	epochCount := len(c.epochs)
-	for _, batch := range input.decoded {
-		c.addGroup(&batch.Group, outcome)
+	for index, batch := range input.decoded {
+		c.addGroup(&batch.Group, input.Batches[index].HeartbeatTime, outcome)
 	}
 	for index := range input.Groups {
-		c.addGroup(&input.Groups[index], outcome)
+		c.addGroup(&input.Groups[index], 0, outcome)
 	}
 	return len(c.epochs) > epochCount
 }

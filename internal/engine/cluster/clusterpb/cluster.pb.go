@@ -590,8 +590,10 @@ type EpochOutcome struct {
 	OverLimit        bool  `protobuf:"varint,14,opt,name=over_limit,json=overLimit,proto3" json:"over_limit,omitempty"`
 	Retired          bool  `protobuf:"varint,15,opt,name=retired,proto3" json:"retired,omitempty"`
 	IndirectProgress int64 `protobuf:"varint,16,opt,name=indirect_progress,json=indirectProgress,proto3" json:"indirect_progress,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cell's time in Unix milliseconds at which it received the newest heartbeat, or 0.
+	HeartbeatTime int64 `protobuf:"varint,17,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpochOutcome) Reset() {
@@ -736,6 +738,13 @@ func (x *EpochOutcome) GetIndirectProgress() int64 {
 	return 0
 }
 
+func (x *EpochOutcome) GetHeartbeatTime() int64 {
+	if x != nil {
+		return x.HeartbeatTime
+	}
+	return 0
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -796,7 +805,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\fledger_bytes\x18\n" +
 	" \x01(\x03R\vledgerBytes\x12#\n" +
 	"\rwaiting_bytes\x18\v \x01(\x03R\fwaitingBytes\x12#\n" +
-	"\rdeleted_epoch\x18\f \x01(\x05R\fdeletedEpoch\"\xef\x03\n" +
+	"\rdeleted_epoch\x18\f \x01(\x05R\fdeletedEpoch\"\x96\x04\n" +
 	"\fEpochOutcome\x12\x16\n" +
 	"\x06suffix\x18\x01 \x01(\tR\x06suffix\x12\x1c\n" +
 	"\tevaluated\x18\x02 \x01(\fR\tevaluated\x12\x1c\n" +
@@ -815,7 +824,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"over_limit\x18\x0e \x01(\bR\toverLimit\x12\x18\n" +
 	"\aretired\x18\x0f \x01(\bR\aretired\x12+\n" +
-	"\x11indirect_progress\x18\x10 \x01(\x03R\x10indirectProgressBAZ?github.com/to-harbor/plimsoll/internal/engine/cluster/clusterpbb\x06proto3"
+	"\x11indirect_progress\x18\x10 \x01(\x03R\x10indirectProgress\x12%\n" +
+	"\x0eheartbeat_time\x18\x11 \x01(\x03R\rheartbeatTimeBAZ?github.com/to-harbor/plimsoll/internal/engine/cluster/clusterpbb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once

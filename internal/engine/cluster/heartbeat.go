@@ -1,0 +1,60 @@
+package cluster
+
+import "time"
+
+// maxHeartbeatDelay, in milliseconds, is twice the timeout with which a source sends a heartbeat.
+const maxHeartbeatDelay = 2000
+
+// heartbeatFilter rejects the heartbeats of one epoch that do not show a source which has caught up. Its times are in
+// milliseconds, like Batch.HeartbeatTime.
+type heartbeatFilter struct {
+	// SampledEnd was the end of the chain at SampledAt, and MinVersion at least maxHeartbeatDelay before that.
+	MinVersion int64 `json:"min_version,omitempty"`
+	SampledEnd int64 `json:"sampled_end,omitempty"`
+	SampledAt  int64 `json:"sampled_at,omitempty"`
+	// Offset is the usual difference between the arrival of a heartbeat and its own time, if HasOffset is set.
+	Offset    int64 `json:"offset,omitempty"`
+	HasOffset bool  `json:"has_offset,omitempty"`
+	// All heartbeats since DelayedSince, unless that is 0, have had about the larger DelayedOffset.
+	DelayedOffset int64 `json:"delayed_offset,omitempty"`
+	DelayedSince  int64 `json:"delayed_since,omitempty"`
+}
+
+// acceptGroup reports whether any heartbeat of group counts. All do if receivedAt is 0, as in finite input.
+func (f *heartbeatFilter) acceptGroup(group *Group, receivedAt, chainEnd int64) (isAccepted bool) {
+	if receivedAt == 0 {
+		return true
+	}
+	if !isWithin(receivedAt, f.SampledAt, maxHeartbeatDelay) {
+		f.MinVersion, f.SampledEnd, f.SampledAt = f.SampledEnd, chainEnd, receivedAt
+	}
+	for _, arrival := range group.arrivals {
+		if added := arrival.GetAction(); added.IsHeartbeat() && added.Version >= f.MinVersion {
+			isTimely := added.Time == 0 || f.acceptOffset(receivedAt-added.Time/int64(time.Millisecond), receivedAt)
+			isAccepted = isAccepted || isTimely
+		}
+	}
+	return isAccepted
+}
+
+// acceptOffset reports whether a heartbeat took at most maxHeartbeatDelay longer than usual. Delayed heartbeats arrive
+// in a burst, so a larger offset that stays constant for maxHeartbeatDelay is a step or the drift of a clock.
+func (f *heartbeatFilter) acceptOffset(offset, receivedAt int64) bool {
+	switch {
+	case !f.HasOffset:
+		f.Offset, f.HasOffset = offset, true
+	case offset <= f.Offset+maxHeartbeatDelay:
+		f.Offset = min(f.Offset, offset)
+	case f.DelayedSince == 0 || !isWithin(offset, f.DelayedOffset, maxHeartbeatDelay/2):
+		f.DelayedOffset, f.DelayedSince = offset, receivedAt
+		return false
+	case isWithin(receivedAt, f.DelayedSince, maxHeartbeatDelay):
+		return false
+	default:
+		f.Offset = offset
+	}
+	f.DelayedOffset, f.DelayedSince = 0, 0
+	return true
+}
+
+func isWithin(a, b, distance int64) bool { return max(a-b, b-a) < distance }

@@ -1,0 +1,48 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster/clustertest"
+)
+
+// deliverHeartbeat reports whether heartbeat counts, if it arrives at arrivalSecond.
+func (c *testCluster) deliverHeartbeat(heartbeat action.Action, arrivalSecond int64) bool {
+	input := clustertest.NewInput(c.now, heartbeat)
+	input.Batches[0].HeartbeatTime = startTime.UnixMilli() + 1000*arrivalSecond
+	results, err := clustertest.Evaluate(c.Cluster, c.AddedIndex()+1, input)
+	require.NoError(c.t, err)
+	c.reload()
+	epochs := results[0].Outcome.Epochs
+	return len(epochs) > 0 && epochs[0].Heartbeat && epochs[0].HeartbeatTime == input.Batches[0].HeartbeatTime
+}
+
+func TestHeartbeatBelowAnOldChainEndDoesNotCount(t *testing.T) {
+	c := newTestCluster(t, cluster.Options{})
+	c.applyActions(newSafeActions("a", 0, 10)...)
+	require.True(t, c.deliverHeartbeat(newHeartbeat("a", 8), 0), "actions can overtake a heartbeat")
+	require.False(t, c.deliverHeartbeat(newHeartbeat("a", 8), 2))
+	require.True(t, c.deliverHeartbeat(newHeartbeat("a", 10), 3))
+}
+
+func TestDelayedHeartbeatDoesNotCountWhateverTheSourceClock(t *testing.T) {
+	c := newTestCluster(t, cluster.Options{})
+	for _, step := range []struct {
+		sourceSecond, arrivalSecond int64
+		expected                    bool
+	}{
+		{100, 0, true}, {101, 2, true},
+		{102, 20, false}, {103, 20, false}, {104, 22, false}, // A partition has healed.
+		{123, 23, true},
+		{24, 24, false}, {25, 25, false}, {26, 26, true}, {27, 27, true}, // The source's clock has stepped back.
+	} {
+		heartbeat := newHeartbeat("a", 0)
+		heartbeat.Time = step.sourceSecond * int64(time.Second)
+		require.Equal(t, step.expected, c.deliverHeartbeat(heartbeat, step.arrivalSecond), "%+v", step)
+	}
+}
