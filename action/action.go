@@ -64,6 +64,18 @@ func (a *Action) IsHeartbeat() bool {
 	return isHeartbeat
 }
 
+// GetIdentity returns the identity that a snapshot or a heartbeat states, or "".
+func (a *Action) GetIdentity() string {
+	switch body := a.Body.(type) {
+	case *Snapshot:
+		return body.Identity
+	case *Heartbeat:
+		return body.Identity
+	default:
+		return ""
+	}
+}
+
 // FormatID returns the action ID of version in cluster.
 func FormatID(cluster string, version int64) string {
 	return cluster + ":" + strconv.FormatInt(version, 10)

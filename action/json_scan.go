@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"regexp"
+	"strings"
+	"unicode/utf8"
 	"unsafe"
 
 	"github.com/go-faster/jx"
@@ -99,7 +102,26 @@ func scanEscapedString(line []byte, offset int) (text string, next int) {
 	if err != nil {
 		return "", invalidOffset
 	}
+	if strings.ContainsRune(text, utf8.RuneError) && hasLoneSurrogate(raw) {
+		text += encodedSurrogate
+	}
 	return text, offset + len(raw)
+}
+
+// encodedSurrogate makes validation refuse a string in which jx has replaced a lone surrogate with U+FFFD.
+const encodedSurrogate = "\xed\xa0\x80"
+
+// escapePattern matches one escape sequence or surrogate pair. Its group is a surrogate outside a pair.
+var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
+
+func hasLoneSurrogate(quoted []byte) bool {
+	for {
+		match := escapePattern.FindSubmatchIndex(quoted)
+		if match == nil || match[2] >= 0 {
+			return match != nil
+		}
+		quoted = quoted[match[1]:]
+	}
 }
 
 // scanInteger reads a JSON number of at most 18 digits, which cannot overflow. It reports false for anything else.

@@ -208,3 +208,14 @@ func TestResetParserReadsLikeNewParser(t *testing.T) {
 		}
 	})
 }
+
+func TestLoneSurrogateIsRefused(t *testing.T) {
+	for name, isValid := range map[string]bool{`\udc80`: false, `\uD83Dx`: false, `\ud83d\ud83d\ude00`: false, `\ud83d\ude00\ufffd`: true, `\\udc80\ufffd`: true} {
+		_, err := action.ParseJSONLines([]byte(`{"cluster":"eu-1","version":7,"release":{"claim":"` + name + `"}}`))
+		if isValid {
+			require.NoError(t, err, name)
+		} else {
+			require.ErrorContains(t, err, "release.claim: is not valid UTF-8", name)
+		}
+	}
+}

@@ -895,7 +895,7 @@ components:
     Phase: {type: string, enum: [recovering, rebuilding, catching-up, repairing, serving]}
     Reason:
       type: string
-      enum: [no-quorum, catching-up, disputed, ledger-limit, needs-snapshot, gap, behind, source-behind, source-silent, moving, cell-unreachable, awaiting-directory]
+      enum: [no-quorum, catching-up, disputed, superseded, ledger-limit, needs-snapshot, gap, behind, source-behind, source-silent, moving, cell-unreachable, awaiting-directory]
     Rule: {type: string, description: "The name of a rule in docs/rules.md, such as counter-overcommit. Releases add rules."}
     Config: {type: object, description: See docs/configuration.md.}
     LimitStatus:

@@ -124,6 +124,7 @@ const (
 	ReasonCatchingUp    Reason = "catching-up"
 	ReasonDisputed      Reason = "disputed"
 	ReasonLedgerLimit   Reason = "ledger-limit"
+	ReasonSuperseded    Reason = "superseded"
 	ReasonNeedsSnapshot Reason = "needs-snapshot"
 	ReasonGap           Reason = "gap"
 	ReasonBehind        Reason = "behind"

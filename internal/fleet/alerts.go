@@ -54,7 +54,7 @@ func (v *View) ReadAlerts(ctx context.Context, cursor Cursor, query api.AlertQue
 	case query.Newest > 0:
 		err = f.emitNewest(ctx)
 	case !follow:
-		err = f.mergeCells(ctx, f.emitLine)
+		err = f.mergeCells(ctx, v.listAllCells(), f.emitLine)
 	}
 	if err == nil && follow {
 		err = f.followCells(ctx)
@@ -100,25 +100,45 @@ func (f *feed) buildCellQuery(cell string) api.AlertQuery {
 	return query
 }
 
-// emitNewest keeps the end of the merged alerts, and moves the cursor past the others.
+// emitNewest emits the end of the merged alerts, and moves the cursor past the others. It reads them twice, because
+// keeping them would take their whole size for each request.
 func (f *feed) emitNewest(ctx context.Context) error {
-	var newest []api.FleetAlert
-	err := f.mergeCells(ctx, func(line api.FleetAlert) error {
+	type alertPosition struct {
+		cell string
+		seq  uint64
+	}
+	var newest []alertPosition
+	isReported := map[string]bool{}
+	err := f.mergeCells(ctx, f.view.listAllCells(), func(line api.FleetAlert) error {
 		if line.Alert == nil {
+			isReported[line.Cell] = true
 			return f.emitLine(line)
 		}
-		newest = append(newest, line)
+		newest = append(newest, alertPosition{line.Cell, line.Seq})
 		if len(newest) > f.query.Newest {
-			f.cursor[newest[0].Cell] = newest[0].Seq
+			f.cursor[newest[0].cell] = newest[0].seq
 			newest = newest[1:]
 		}
 		return nil
 	})
-	f.query.Newest = 0
-	for i := 0; i < len(newest) && err == nil; i++ {
-		err = f.emitLine(newest[i])
+	if err != nil {
+		return err
 	}
-	return err
+	f.query.Newest = 0
+	lastSeqs := map[string]uint64{}
+	for _, position := range slices.Backward(newest) {
+		lastSeqs[position.cell] = max(lastSeqs[position.cell], position.seq)
+		if f.cursor[position.cell] = position.seq - 1; position.seq == 1 {
+			delete(f.cursor, position.cell)
+		}
+	}
+	cells := slices.DeleteFunc(slices.Clone(f.view.listAllCells()), func(cell api.Cell) bool { return lastSeqs[cell.Name] == 0 })
+	return f.mergeCells(ctx, cells, func(line api.FleetAlert) error {
+		if line.Alert == nil && isReported[line.Cell] || line.Alert != nil && line.Seq > lastSeqs[line.Cell] {
+			return nil
+		}
+		return f.emitLine(line)
+	})
 }
 
 // cellScan is the unread alerts of one cell. A notice is its last line.
@@ -139,11 +159,11 @@ func (s *cellScan) getHeadTime() time.Time {
 	return s.head.RaisedAt
 }
 
-func (f *feed) mergeCells(ctx context.Context, emit func(api.FleetAlert) error) error {
+func (f *feed) mergeCells(ctx context.Context, cells []api.Cell, emit func(api.FleetAlert) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var scans []*cellScan
-	for _, cell := range f.view.listAllCells() {
+	for _, cell := range cells {
 		scan := &cellScan{lines: make(chan api.FleetAlert, 16)}
 		go f.view.scanCell(ctx, cell.Name, f.buildCellQuery(cell.Name), scan.lines)
 		scans = append(scans, scan)

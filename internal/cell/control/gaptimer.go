@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
@@ -15,6 +16,17 @@ type GapAge struct {
 	ChainEnd     int64         `json:"chain_end"`
 	TimeoutCount int64         `json:"timeout_count,omitempty"`
 	Age          time.Duration `json:"age"`
+}
+
+// Merge returns t with the higher ages that other has for the same gaps. It does not modify the receiver.
+func (t GapTimer) Merge(other GapTimer) GapTimer {
+	merged := maps.Clone(t)
+	for name, gap := range other {
+		if own, found := t[name]; found && own.ChainEnd == gap.ChainEnd && own.TimeoutCount == gap.TimeoutCount && own.Age < gap.Age {
+			merged[name] = gap
+		}
+	}
+	return merged
 }
 
 // OpenGap is a published gap.

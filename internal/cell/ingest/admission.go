@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -18,6 +19,8 @@ var (
 	ErrTooManyClusters = errors.New("too many clusters")
 	// ErrDeletedEpoch reports a request that would reuse the action IDs of a deleted cluster.
 	ErrDeletedEpoch = errors.New("the epoch was deleted")
+	// ErrOtherIdentity reports a source of another cluster that has the same name.
+	ErrOtherIdentity = errors.New("the identity differs")
 	// ErrNotAccepting reports a request that the cell accepts only after a move or an upgrade has ended.
 	ErrNotAccepting = errors.New("the cell does not accept the actions at present")
 )
@@ -38,6 +41,8 @@ const (
 // Limits is what a node can take at present.
 type Limits struct {
 	Disk DiskLevel
+	// IsDiskNearReserve says that the free space is below twice the reserve.
+	IsDiskNearReserve bool
 	// ClusterCount bounds the number of clusters, epochs included. Each node applies it to its own requests, so
 	// simultaneous requests to several nodes can each reach it.
 	ClusterCount int
@@ -55,6 +60,9 @@ type Cell interface {
 	// FindChain returns the published state of an epoch, and whether the epoch has any committed input.
 	FindChain(epoch string) (cluster.ChainState, bool)
 	CountEpochs() int
+	CountClusterEpochs(name string) int
+	// GetIdentity returns the identity of the cluster name, or "".
+	GetIdentity(name string) string
 	IsFenced(name string) bool
 	// GetDeletedEpoch returns the highest epoch number of the cluster name that was deleted, or 0.
 	GetDeletedEpoch(name string) int
@@ -64,21 +72,28 @@ type Cell interface {
 
 // checkRequest returns the reason why request must be refused, whatever the length of the queues.
 func (i *Ingester) checkRequest(request *Request) error {
+	if err := i.CheckDeletions(request); err != nil {
+		return err
+	}
 	limits := i.cell.GetLimits()
+	addedEpochCounts := map[string]int{}
 	epochCount := i.cell.CountEpochs()
 	fillsAnyGap := false
 	var addedBytes int64
 	for _, s := range request.shares {
-		_, epochNumber := action.SplitEpoch(s.epoch)
-		if deleted := i.cell.GetDeletedEpoch(s.name); epochNumber <= deleted {
-			return fmt.Errorf("%w: the action IDs of cluster %s cannot be used again; send to %s@%d", ErrDeletedEpoch, s.epoch, s.name, deleted+1)
+		if err := i.checkIdentity(s); err != nil {
+			return err
 		}
 		chain, isKnown := i.cell.FindChain(s.epoch)
 		if !isKnown && i.newEpochs[s.epoch] == 0 {
 			epochCount++
-			if epochCount+i.countNewEpochs() > limits.ClusterCount {
+			if epochCount+i.countNewEpochs("") > limits.ClusterCount {
 				return fmt.Errorf("%w: cluster %s would exceed the cell's limit of %d, epochs included (--max-clusters)",
 					ErrTooManyClusters, s.epoch, limits.ClusterCount)
+			}
+			addedEpochCounts[s.name]++
+			if maxCount := limits.getMaxEpochCount(); i.cell.CountClusterEpochs(s.name)+i.countNewEpochs(s.name)+addedEpochCounts[s.name] > maxCount {
+				return fmt.Errorf("%w: cluster %s would have more than %d epochs; delete it, or raise --max-clusters", ErrTooManyClusters, s.name, maxCount)
 			}
 		}
 		if i.cell.IsFenced(s.name) {
@@ -92,6 +107,9 @@ func (i *Ingester) checkRequest(request *Request) error {
 		if err := i.checkMemory(s, limits, fillsGap, addedBytes); err != nil {
 			return err
 		}
+		if limits.IsDiskNearReserve && chain.Gap && !fillsGap && len(s.runs) > 0 && i.cell.GetClusterLoad(s.name).QueuedBytes > maxSmallGrowthBytes {
+			return fmt.Errorf("%w: free disk space is near the reserve, so no further action may wait behind the gap of cluster %s", ErrOverloaded, s.epoch)
+		}
 		fillsAnyGap = fillsAnyGap || fillsGap
 		addedBytes += s.growthBytes + s.snapshotBytes
 	}
@@ -101,9 +119,35 @@ func (i *Ingester) checkRequest(request *Request) error {
 	return nil
 }
 
-// countNewEpochs counts the epochs that only uncommitted requests name.
-func (i *Ingester) countNewEpochs() (count int) {
+// CheckDeletions returns ErrDeletedEpoch if the node knows that an epoch of request was deleted.
+func (i *Ingester) CheckDeletions(request *Request) error {
+	for _, s := range request.shares {
+		if deleted := i.cell.GetDeletedEpoch(s.name); s.epochNumber <= deleted {
+			return fmt.Errorf("%w: the action IDs of cluster %s cannot be used again; send to %s@%d", ErrDeletedEpoch, s.epoch, s.name, deleted+1)
+		}
+	}
+	return nil
+}
+
+func (i *Ingester) checkIdentity(s *share) error {
+	for _, identity := range s.identities {
+		if expected := cmp.Or(i.cell.GetIdentity(s.name), s.identities[0]); identity != expected {
+			return fmt.Errorf("%w: cluster %s has the identity %q, not %q; use another name, or delete the cluster if this one replaces it",
+				ErrOtherIdentity, s.name, expected, identity)
+		}
+	}
+	return nil
+}
+
+// getMaxEpochCount bounds the epochs of one name, so that its source cannot use up ClusterCount.
+func (l Limits) getMaxEpochCount() int { return max(l.ClusterCount/16, 64) }
+
+// countNewEpochs counts the epochs of the cluster name, or of all if name is "", that only uncommitted requests name.
+func (i *Ingester) countNewEpochs(name string) (count int) {
 	for epoch := range i.newEpochs {
+		if !action.SelectsCluster(name, epoch) {
+			continue
+		}
 		if _, isKnown := i.cell.FindChain(epoch); !isKnown {
 			count++
 		}

@@ -60,6 +60,7 @@ type fixture struct {
 
 	limits         Limits
 	totalLoad      Load
+	clusterLoad    ClusterLoad
 	chain          cluster.ChainState
 	featureVersion uint64
 }
@@ -82,9 +83,11 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) IsStateLoaded() bool                         { return true }
 func (f *fixture) GetLimits() Limits                           { return f.limits }
 func (f *fixture) GetLoad() Load                               { return f.totalLoad }
-func (f *fixture) GetClusterLoad(string) ClusterLoad           { return ClusterLoad{} }
+func (f *fixture) GetClusterLoad(string) ClusterLoad           { return f.clusterLoad }
 func (f *fixture) FindChain(string) (cluster.ChainState, bool) { return f.chain, true }
 func (f *fixture) CountEpochs() int                            { return 0 }
+func (f *fixture) CountClusterEpochs(string) int               { return 0 }
+func (f *fixture) GetIdentity(string) string                   { return "" }
 func (f *fixture) IsFenced(string) bool                        { return false }
 func (f *fixture) GetDeletedEpoch(string) int                  { return 0 }
 func (f *fixture) GetFeatureVersion(string) uint64             { return f.featureVersion }
@@ -244,4 +247,32 @@ func TestAllEpochsOfAClusterShareALog(t *testing.T) {
 	for epoch := 1; epoch <= 20; epoch++ {
 		require.Equal(t, testRouting.SelectShard("eu-1"), testRouting.SelectShard(fmt.Sprint("eu-1@", epoch)))
 	}
+}
+
+func TestLaterEpochCommitsAfterTheSnapshotOfAnEarlierOne(t *testing.T) {
+	f, earlier, later := newFixture(t), buildActions("eu-1", 1, &action.Snapshot{Parts: 1}), buildActions("eu-1@2", 1, &action.Unbind{Pod: "p"})
+	f.submit(slices.Concat(later, earlier))
+	require.Equal(t, earlier, f.commitAll(nil))
+	require.Equal(t, later, f.commitAll(nil))
+	require.Equal(t, []error{nil}, f.results)
+	f.requireEmptyQueues()
+}
+
+func TestPartsOfLargeTransactionNeedMemory(t *testing.T) {
+	f := newFixture(t)
+	f.chain = cluster.ChainState{Highest: 1, Gap: true}
+	f.totalLoad.WaitingBytes = f.limits.TotalLedgerBytes
+	f.clusterLoad = ClusterLoad{Load: f.totalLoad, Waiting: cluster.Waiting{HasActions: true}}
+	part := &action.Transaction{Part: 1, Parts: 3, Changes: []action.Body{&action.Bind{Pod: "p", Namespace: "n", Node: "n"}}}
+	require.ErrorIs(t, f.ingester.checkRequest(NewRequest(buildActions("eu-1", 1, part))), ErrOverloaded)
+}
+
+func TestLongGapIsRefusedBeforeItUsesTheDiskReserve(t *testing.T) {
+	f, actions := newFixture(t), buildActions("eu-1", 5, &action.Unbind{Pod: "p"})
+	f.limits.IsDiskNearReserve = true
+	f.chain = cluster.ChainState{End: 2, Highest: 9, Gap: true}
+	require.NoError(t, f.ingester.checkRequest(NewRequest(actions[3:])), "few actions wait")
+	f.clusterLoad.QueuedBytes = 1 << 30
+	require.ErrorIs(t, f.ingester.checkRequest(NewRequest(actions[3:])), ErrOverloaded)
+	require.NoError(t, f.ingester.checkRequest(NewRequest(actions[2:])), "the request fills the gap")
 }

@@ -133,9 +133,6 @@ func (i *Ingester) Submit(request *Request, done func(error)) {
 		release()
 		done(err)
 	}
-	for _, s := range request.shares {
-		i.enqueue(request, s.name, s.batches)
-	}
 	i.continueRequest(request)
 }
 
@@ -247,14 +244,23 @@ func (i *Ingester) dequeue(q *clusterQueue) queuedBatch {
 	return taken
 }
 
-// continueRequest queues the snapshot parts of a request whose other batches have committed, or else finishes it.
+// continueRequest queues the next batches of a request whose earlier ones have committed, or else finishes it. Each
+// cluster's epochs commit in order, because a later one takes the ledger, and each epoch's snapshot parts commit last.
 func (i *Ingester) continueRequest(request *Request) {
 	if request.remainingBatches > 0 || request.done == nil {
 		return
 	}
+	isQueued := map[string]bool{}
 	for _, s := range request.shares {
-		i.enqueue(request, s.name, s.snapshotBatches)
-		s.snapshotBatches = nil
+		next := &s.batches
+		if len(s.batches) == 0 {
+			next = &s.snapshotBatches
+		}
+		if len(*next) > 0 && !isQueued[s.name] {
+			isQueued[s.name] = true
+			i.enqueue(request, s.name, *next)
+			*next = nil
+		}
 	}
 	if request.remainingBatches == 0 {
 		request.finish(nil)

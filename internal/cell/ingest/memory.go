@@ -28,7 +28,9 @@ func (i *Ingester) checkMemory(s *share, limits Limits, fillsGap bool, otherByte
 		return nil
 	}
 	load, total := i.cell.GetClusterLoad(s.name), i.cell.GetLoad()
-	if s.snapshotBytes == 0 && fillsGap && load.Waiting.HasActions {
+	// Each part of a transaction fills the gap that its first part has opened, and stays reserved until the last.
+	isLargeTransaction := s.hasTransactionPart && load.WaitingBytes+i.getPendingGrowth(s.name)+addedBytes > limits.getSmallGrowthBytes()
+	if s.snapshotBytes == 0 && fillsGap && load.Waiting.HasActions && !isLargeTransaction {
 		return nil // Acknowledged actions depend on it, and may free memory. The budget bounds what they add.
 	}
 	if s.snapshotBytes > 0 {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -39,7 +40,10 @@ type Request struct {
 type share struct {
 	// epoch has the epoch suffix, and name does not.
 	epoch, name string
-	batches     []cluster.Batch
+	epochNumber int
+	// identities has up to two different results of Action.GetIdentity.
+	identities []string
+	batches    []cluster.Batch
 	// snapshotBatches is committed after the request's other batches, so that a snapshot cannot overtake an action of
 	// its own request.
 	snapshotBatches []cluster.Batch
@@ -47,6 +51,7 @@ type share struct {
 	growthBytes, snapshotBytes int64
 	featureVersion             uint64
 	runs                       []run
+	hasTransactionPart         bool
 	hasHeartbeat               bool
 }
 
@@ -74,6 +79,7 @@ func NewRequest(actions []action.Action) *Request {
 			request.shares = append(request.shares, encodeShare(selected))
 		}
 	}
+	slices.SortStableFunc(request.shares, func(a, b *share) int { return cmp.Compare(a.epochNumber, b.epochNumber) })
 	clear(pointers)
 	*buffer = pointers
 	pointerBuffers.Put(buffer)
@@ -104,7 +110,7 @@ func groupByEpoch(actions []*action.Action) (epochs [][]*action.Action) {
 // encodeShare reorders actions, which have one epoch.
 func encodeShare(actions []*action.Action) *share {
 	s := &share{epoch: strings.Clone(actions[0].Cluster)}
-	s.name, _ = action.SplitEpoch(s.epoch)
+	s.name, s.epochNumber = action.SplitEpoch(s.epoch)
 	var snapshotParts []*action.Action
 	var parts partGrowth
 	for _, described := range actions {
@@ -127,6 +133,9 @@ func encodeShare(actions []*action.Action) *share {
 type partGrowth struct{ snapshots, transactions ledger.Growth }
 
 func (s *share) describeAction(described *action.Action, parts *partGrowth) {
+	if identity := described.GetIdentity(); identity != "" && len(s.identities) < 2 && !slices.Contains(s.identities, identity) {
+		s.identities = append(s.identities, strings.Clone(identity))
+	}
 	if described.IsHeartbeat() {
 		s.hasHeartbeat = true
 		return
@@ -138,6 +147,7 @@ func (s *share) describeAction(described *action.Action, parts *partGrowth) {
 		parts.snapshots.AddPart(described)
 	case partCount > 1:
 		parts.transactions.AddPart(described)
+		s.hasTransactionPart = true
 	default:
 		s.growthBytes += ledger.EstimateGrowth(described)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -8,10 +9,14 @@ import (
 
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/status"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
 
 // refusalMemory is how long a refusal stays among the warnings. It covers a client's longest retry delay.
 const refusalMemory = 2 * time.Second
+
+// deletionDelay is how long a deletion waits after its publication. By then each node knows of it, or acknowledges nothing.
+const deletionDelay = 3 * time.Second
 
 // Submit returns nil once all of request is synced on a majority. The node uses request until then, even if ctx
 // has ended.
@@ -76,8 +81,23 @@ func (a *admission) submit(request *ingest.Request, done func(error)) {
 			a.lastRefusal = err
 			a.refusedAt = a.Clock.Elapsed()
 		}
-		done(err)
+		if err != nil {
+			done(err)
+			return
+		}
+		a.acknowledge(request, done)
 	})
+}
+
+// acknowledge finishes a committed request once the node knows every deletion that had returned before its commit.
+func (a *admission) acknowledge(request *ingest.Request, done func(error)) {
+	committedAt := a.Clock.Elapsed()
+	isInformed := func() bool { return committedAt-a.ListProgress()[replica.ControlGroup].AppliedAt <= deletionDelay }
+	if isInformed() {
+		done(a.ingester.CheckDeletions(request))
+		return
+	}
+	a.freshness.waitUntil(isInformed, func(err error) { done(cmp.Or(err, a.ingester.CheckDeletions(request))) })
 }
 
 // advance must be called when the load may have fallen, and at every tick.
@@ -102,7 +122,7 @@ func (a *admission) IsStateLoaded() bool { return a.pipeline != nil }
 // GetLimits needs a pipeline, which a node that is ready has.
 func (a *admission) GetLimits() ingest.Limits {
 	return ingest.Limits{
-		Disk: a.disk.getCellLevel(), ClusterCount: a.options.MaxClusters,
+		Disk: a.disk.getCellLevel(), IsDiskNearReserve: a.disk.isNearReserve(), ClusterCount: a.options.MaxClusters,
 		LedgerBytes: a.pipeline.GetState().Config.Limits.GetLedgerBytes(), TotalLedgerBytes: a.options.getTotalLedgerBytes(),
 	}
 }

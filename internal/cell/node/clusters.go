@@ -175,5 +175,5 @@ func (n *Node) DeleteCluster(ctx context.Context, name string, generation uint64
 	case ownership.Generation != generation+1:
 		return fmt.Errorf("%w: cluster %s has generation %d, expected %d", ErrRejected, name, ownership.Generation, generation)
 	}
-	return nil
+	return n.runOperation(ctx, func(done func(error)) { n.Loop.PostAfter(deletionDelay, func() { done(nil) }) })
 }

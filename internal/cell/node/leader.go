@@ -32,6 +32,12 @@ func (l *leaderDuties) runTick(isCaughtUp bool) {
 		elapsed = 0
 	}
 	expired := l.pipeline.AdvanceGapTimer(l.tracker.ListOpenGaps(l.Clock.Elapsed()), elapsed, l.options.GapTimeout)
+	// This follows the advance, which would otherwise add a tick that the peer has counted already.
+	for _, peer := range l.peers.listPeers() {
+		if len(peer.GapTimer) > 0 {
+			l.pipeline.MergeGapTimer(peer.GapTimer)
+		}
+	}
 	if !isCaughtUp || !l.isLeader() {
 		return
 	}

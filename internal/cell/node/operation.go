@@ -45,7 +45,7 @@ func classifyError(err error) error {
 	case errors.Is(err, replica.ErrMembershipConflict):
 		return fmt.Errorf("%w: %w", ErrRejected, err)
 	case errors.Is(err, replica.ErrInvalidMembership), errors.Is(err, replica.ErrEntrySize),
-		errors.Is(err, ErrTooManyClusters), errors.Is(err, ErrTooLarge), errors.Is(err, ingest.ErrDeletedEpoch):
+		errors.Is(err, ErrTooManyClusters), errors.Is(err, ErrTooLarge), errors.Is(err, ingest.ErrDeletedEpoch), errors.Is(err, ingest.ErrOtherIdentity):
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	default:
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)

@@ -16,6 +16,8 @@ import (
 // maxReportAge is how long a peer counts as reachable after its last report.
 const maxReportAge = time.Second
 
+const gapReportInterval = time.Second
+
 // report is what each node tells its peers at every tick, as JSON on platform.LaneNode.
 type report struct {
 	Phase           api.Phase         `json:"phase"`
@@ -29,6 +31,8 @@ type report struct {
 	// Votes has the sender's vote on each cluster for which any node has a mismatch.
 	Votes map[string]control.Vote `json:"votes,omitempty"`
 	Steps stepReport              `json:"steps,omitzero"`
+	// GapTimer is set in about one report of each gapReportInterval.
+	GapTimer control.GapTimer `json:"gap_timer,omitempty"`
 }
 
 // checkpointSummary describes a node's newest checkpoint.
@@ -54,6 +58,9 @@ func (n *Node) buildReport() *report {
 	}
 	if n.pipeline != nil {
 		built.AppliedIndex = n.pipeline.GetAppliedIndex()
+		if n.Clock.Elapsed()%gapReportInterval < tickInterval {
+			built.GapTimer = n.pipeline.GetGapTimer()
+		}
 	}
 	if newest := n.checkpoints.Newest(); newest != nil {
 		_, copiedBytes := newest.CountBytes()

@@ -11,11 +11,20 @@ import (
 )
 
 // Status describes every cluster at the time of the call. It never waits for the loop.
-func (n *Node) Status() api.Status {
+func (n *Node) Status() api.Status { return n.GetClusterStatus("") }
+
+// GetClusterStatus is Status for the epochs of the cluster name, or for all if name is "".
+func (n *Node) GetClusterStatus(name string) api.Status {
 	isCaughtUp := n.freshness.isCaughtUp.Load()
 	status := api.Status{Node: n.options.Name, Health: *n.health.Load()}
-	status.Quorum, status.Clusters = n.tracker.Report(n.Clock.Elapsed, isCaughtUp)
-	status.Clusters = includeExpectedClusters(&status, n.Config().ExpectedClusters, isCaughtUp)
+	expectedNames := n.Config().ExpectedClusters
+	if name == "" {
+		status.Quorum, status.Clusters = n.tracker.Report(n.Clock.Elapsed, isCaughtUp)
+	} else {
+		status.Quorum, status.Clusters = n.tracker.ReportCluster(name, n.findPublishedState, n.Clock.Elapsed, isCaughtUp)
+		expectedNames = slices.DeleteFunc(slices.Clone(expectedNames), func(expected string) bool { return expected != name })
+	}
+	status.Clusters = includeExpectedClusters(&status, expectedNames, isCaughtUp)
 	status.Ready = status.Quorum && isCaughtUp
 	if isCaughtUp {
 		status.Phase = n.getCaughtUpPhase() // The health is up to one tick old.
@@ -26,6 +35,13 @@ func (n *Node) Status() api.Status {
 		status.Shards[index].Available = progress[shard.Shard].IsAvailable(now)
 	}
 	return status
+}
+
+func (n *Node) findPublishedState(epoch string) (verdict.ClusterState, bool) {
+	if store := n.store.Load(); store != nil {
+		return store.FindCluster(epoch)
+	}
+	return verdict.ClusterState{}, false
 }
 
 // includeExpectedClusters returns the clusters of status, with an entry for each of names that has no epoch.

@@ -146,6 +146,12 @@ func (p *Pipeline) AdvanceGapTimer(open []control.OpenGap, elapsed, timeout time
 	return expired
 }
 
+// GetGapTimer returns the ages of the open gaps, which are immutable.
+func (p *Pipeline) GetGapTimer() control.GapTimer { return p.gapTimer }
+
+// MergeGapTimer takes over the time that a peer has counted while this node was down.
+func (p *Pipeline) MergeGapTimer(peer control.GapTimer) { p.gapTimer = p.gapTimer.Merge(peer) }
+
 // GetStore returns the verdict store, whose queries are safe for concurrent use.
 func (p *Pipeline) GetStore() *verdict.Store { return p.publisher.store }
 

@@ -38,8 +38,10 @@ func (s *Server) beginRead(ctx context.Context, allowStale bool) (*verdict.Store
 }
 
 // describeCell returns the status of the clusters that this cell owns.
-func (s *Server) describeCell() api.Status {
-	status := s.options.Ownership.AdjustStatus(s.node.Status())
+func (s *Server) describeCell() api.Status { return s.annotateStatus(s.node.Status()) }
+
+func (s *Server) annotateStatus(status api.Status) api.Status {
+	status = s.options.Ownership.AdjustStatus(status)
 	s.options.Incidents.AnnotateStatus(&status, s.node.GetCellTime())
 	s.options.Leases.AnnotateStatus(&status)
 	return status

@@ -27,10 +27,10 @@ func TestReadWithoutProofFailsUnlessItsAnswerIsFinal(t *testing.T) {
 			requireReply(t, s.sendRequest("GET /v1/"+path, nil), http.StatusServiceUnavailable, "")
 			requireReply(t, s.sendRequest("GET /v1/"+path+"&allow_stale=true", nil), http.StatusOK, "node-overcommit")
 		}
-		for _, path := range []string{"alerts/eu-1:4", "alerts?follow=true&after=2", "incidents/eu-1:4:node-overcommit", "silences"} {
+		for _, path := range []string{"alerts/eu-1:4", "alerts?follow=true&after=2", "incidents/eu-1:4:node-overcommit", "silences", "verdicts?cluster=eu-1&to=2", "window?cluster=eu-1&from=1&to=1"} {
 			requireReply(t, s.sendRequest("GET /v1/"+path, nil), http.StatusServiceUnavailable, "")
 		}
-		for _, path := range []string{"alerts/eu-1:2", "verdicts?cluster=eu-1&to=2", "window?cluster=eu-1&from=1&to=9"} {
+		for _, path := range []string{"alerts/eu-1:2", "window?cluster=eu-1&from=1&to=9"} {
 			requireReply(t, s.sendRequest("GET /v1/"+path, nil), http.StatusOK, "")
 		}
 		for _, path := range []string{"overview", "alerts/eu-1:2", "incidents/eu-1:2:node-overcommit", "findings", "incidents", "alerts", "silences"} {

@@ -43,6 +43,7 @@ type Node interface {
 	Submit(ctx context.Context, request *ingest.Request) error
 	SubmitAsync(request *ingest.Request, done func(error))
 	Status() api.Status
+	GetClusterStatus(name string) api.Status
 	Ready() bool
 	IsControlLeader() bool
 	WaitForControlLeadership(ctx context.Context) error

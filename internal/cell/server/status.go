@@ -31,21 +31,17 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkQuery(p, selectedCluster); err != nil {
 		return err
 	}
-	status := s.describeCell()
-	if token := getWriteToken(r); token != nil {
-		status.Health = api.Health{}
-		status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
-			return !token.CoversCluster(cluster.Cluster)
-		})
-	}
 	if selectedCluster != "" {
 		if err := checkClusterAccess(r, selectedCluster); err != nil {
 			return err
 		}
-		selectedName, _ := action.SplitEpoch(selectedCluster)
+	}
+	selectedName, _ := action.SplitEpoch(selectedCluster)
+	status := s.annotateStatus(s.node.GetClusterStatus(selectedName))
+	if token := getWriteToken(r); token != nil {
+		status.Health = api.Health{}
 		status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
-			name, _ := action.SplitEpoch(cluster.Cluster)
-			return name != selectedName
+			return !token.CoversCluster(cluster.Cluster)
 		})
 	}
 	return writeJSON(w, status)

@@ -32,7 +32,7 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if query.store, err = s.beginRead(r.Context(), allowStale || query.isFinal()); err != nil {
+	if query.store, err = s.beginRead(r.Context(), allowStale); err != nil {
 		return err
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
@@ -40,19 +40,18 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
-// isFinal reports whether no verdict can be added to the range, as one can to a lost window.
-func (q *rangeQuery) isFinal() bool {
-	result, err := q.store.Window(q.cluster, max(q.from, 1), q.to)
-	return err == nil && result != api.WindowUnchecked
-}
-
-// getWindow needs no proof: what this node has not checked reads as unchecked.
+// getWindow needs no proof for unchecked. Any other result does, because a later source fault can end it.
 func (s *Server) getWindow(w http.ResponseWriter, r *http.Request) error {
 	query, err := s.readRangeQuery(readParameters(r), "cluster", "from", "to")
 	if err != nil {
 		return err
 	}
 	result, err := query.store.Window(query.cluster, query.from, query.to)
+	if err == nil && result != api.WindowUnchecked {
+		if query.store, err = s.confirmRead(r.Context()); err == nil {
+			result, err = query.store.Window(query.cluster, query.from, query.to)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -73,6 +73,8 @@ func (e *epoch) findReason(chain cluster.ChainState, publishedAt, now time.Durat
 		return api.ReasonDisputed
 	case e.owner.IsFenced:
 		return api.ReasonMoving
+	case chain.SupersededCount > 0:
+		return api.ReasonSuperseded
 	case chain.OverLimit:
 		return api.ReasonLedgerLimit
 	case chain.NeedsSnapshot:

@@ -13,11 +13,37 @@ import (
 // Report describes every epoch. It reads the clock last, so that a pause during the call cannot make old state look
 // fresh.
 func (t *Tracker) Report(readClock func() time.Duration, isCaughtUp bool) (hasQuorum bool, clusters []api.ClusterStatus) {
+	t.reportMutex.Lock()
+	defer t.reportMutex.Unlock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	highestVersions := t.listAcknowledgedVersions(isCaughtUp)
-	// The store applies a result before Apply, so these states include everything that the proofs vouch for.
-	states := includeUnpublishedEpochs(t.listStates(), highestVersions)
+	return t.describeStates(t.listStates(), t.listAcknowledgedVersions("", isCaughtUp), readClock, isCaughtUp)
+}
+
+// ReportCluster is Report for the epochs of the cluster name, in a time that does not grow with the other clusters.
+// findState reads the current verdict store.
+func (t *Tracker) ReportCluster(
+	name string, findState func(epoch string) (verdict.ClusterState, bool), readClock func() time.Duration, isCaughtUp bool,
+) (hasQuorum bool, clusters []api.ClusterStatus) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var states []verdict.ClusterState
+	for _, epochName := range slices.Sorted(slices.Values(cmp.Or(t.clusters[name], &clusterState{}).epochNames)) {
+		state, found := findState(epochName)
+		if !found {
+			state = verdict.ClusterState{Cluster: epochName, ChainState: t.epochs[epochName].chain}
+		}
+		states = append(states, state)
+	}
+	return t.describeStates(states, t.listAcknowledgedVersions(name, isCaughtUp), readClock, isCaughtUp)
+}
+
+// describeStates needs states that were read under mutex. The store applies a result before Apply, so those include
+// everything that the proofs vouch for.
+func (t *Tracker) describeStates(
+	states []verdict.ClusterState, highestVersions map[string]int64, readClock func() time.Duration, isCaughtUp bool,
+) (hasQuorum bool, clusters []api.ClusterStatus) {
+	states = includeUnpublishedEpochs(states, highestVersions)
 	now := readClock()
 	hasQuorum = t.hasQuorum(now)
 	clusters = make([]api.ClusterStatus, len(states))
@@ -46,14 +72,21 @@ func (t *Tracker) Report(readClock func() time.Duration, isCaughtUp bool) (hasQu
 }
 
 // listAcknowledgedVersions returns the highest version of each epoch in the input that may lack a published result.
-func (t *Tracker) listAcknowledgedVersions(isCaughtUp bool) map[string]int64 {
+// The name "" stands for every cluster.
+func (t *Tracker) listAcknowledgedVersions(name string, isCaughtUp bool) map[string]int64 {
 	versions := map[string]int64{}
 	if !isCaughtUp {
-		for name, version := range t.logged {
-			versions[name] = version
+		for epochName, version := range t.logged {
+			if action.SelectsCluster(name, epochName) {
+				versions[epochName] = version
+			}
 		}
 	}
-	for _, state := range t.clusters {
+	selected := t.clusters
+	if name != "" {
+		selected = map[string]*clusterState{name: cmp.Or(t.clusters[name], &clusterState{})}
+	}
+	for _, state := range selected {
 		for _, acknowledged := range state.Acknowledged {
 			versions[acknowledged.Cluster] = max(versions[acknowledged.Cluster], acknowledged.Version)
 		}
@@ -78,7 +111,7 @@ func includeUnpublishedEpochs(states []verdict.ClusterState, versions map[string
 
 func describeCluster(state verdict.ClusterState, shard int, reason api.Reason) api.ClusterStatus {
 	described := api.ClusterStatus{
-		Cluster: state.Cluster, State: api.StateCurrent, Reason: reason, CheckedVersion: state.End,
+		Cluster: state.Cluster, State: api.StateCurrent, Reason: reason, CheckedVersion: state.End - state.SupersededCount,
 		LostWindows: state.LostWindows, NeedsSnapshot: state.NeedsSnapshot, SourceFaults: state.SourceFaults,
 		Coverage: state.Coverage, Shards: []int{shard}, Retired: state.Retired,
 		ExpiredUpToVersion: state.ExpiredVersion, WindowsExpiredUpToVersion: state.GetWindowExpiredVersion(), EvaluationFailed: state.Failed,

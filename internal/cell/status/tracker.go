@@ -42,6 +42,7 @@ type ClusterProgress struct {
 	IsFenced   bool
 	// DeletedEpoch is the highest epoch number that was deleted, or 0.
 	DeletedEpoch int
+	Identity     string
 }
 
 // EpochVersion is a version of one epoch.
@@ -53,6 +54,9 @@ type EpochVersion struct {
 // Tracker combines a node's proofs with what it has published. It is safe for concurrent use.
 type Tracker struct {
 	selectShard func(cluster string) int
+
+	// reportMutex is taken before mutex, so that the event loop waits behind at most one call of Report.
+	reportMutex sync.Mutex
 
 	mutex    sync.Mutex
 	groups   []groupProofs // group 0 is the control log
@@ -67,6 +71,8 @@ type Tracker struct {
 type clusterState struct {
 	ClusterProgress
 	shard int
+	// epochNames has the keys of the cluster's elements of Tracker.epochs.
+	epochNames []string
 }
 
 // NewTracker returns a tracker with no proof.
@@ -137,6 +143,7 @@ func (t *Tracker) applyResult(result *cluster.Result, clockOrigin *time.Time) {
 	if result.Outcome.Lifecycle != nil {
 		// The result lists each epoch that is left. Their gaps and heartbeats are of unknown age.
 		maps.DeleteFunc(t.epochs, func(_ string, e *epoch) bool { return e.owner == owner })
+		owner.epochNames = nil
 	}
 	acknowledgedAfter := t.getPublishedAt(owner)
 	for index := range result.Outcome.Epochs {
@@ -173,6 +180,7 @@ func (t *Tracker) getEpoch(epochName string) *epoch {
 		name, _ := action.SplitEpoch(epochName)
 		found = &epoch{owner: t.getCluster(name), heartbeatAfter: Never}
 		t.epochs[epochName] = found
+		found.owner.epochNames = append(found.owner.epochNames, epochName)
 	}
 	return found
 }
@@ -251,6 +259,26 @@ func (t *Tracker) CountEpochs() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return len(t.epochs)
+}
+
+// CountClusterEpochs is CountEpochs for the cluster name.
+func (t *Tracker) CountClusterEpochs(name string) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if found := t.clusters[name]; found != nil {
+		return len(found.epochNames)
+	}
+	return 0
+}
+
+// GetIdentity returns the identity of the cluster name, or "" if no source has stated one.
+func (t *Tracker) GetIdentity(name string) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if found := t.clusters[name]; found != nil {
+		return found.Identity
+	}
+	return ""
 }
 
 // IsFenced reports whether the cluster name is fenced.

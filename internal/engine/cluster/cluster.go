@@ -113,6 +113,8 @@ type contents struct {
 	HistoryClock AgeClock `json:"history_clock"`
 	// DeletedEpoch is below every element of epochs. The alerts of a deleted epoch stay in the feed, so its action IDs must not be reused.
 	DeletedEpoch int `json:"deleted_epoch,omitempty"`
+	// Identity is the first that a snapshot or a heartbeat has stated.
+	Identity string `json:"identity,omitempty"`
 }
 
 type indexedInput struct {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/sourcegraph/conc"
 
@@ -28,6 +29,8 @@ type epoch struct {
 	// IndirectProgress is as in ChainState. It is 0 unless HasGap is set.
 	IndirectProgress int64           `json:"indirect_progress,omitempty"`
 	Heartbeats       heartbeatFilter `json:"heartbeats,omitzero"`
+	// SupersededCount is as in ChainState.
+	SupersededCount int64 `json:"superseded_count,omitempty"`
 	// Reported is the state in the epoch's last result.
 	Reported ChainState `json:"reported"`
 
@@ -45,6 +48,9 @@ func (c *Cluster) addGroup(group *Group, heartbeatTime int64, outcome *Outcome) 
 		return
 	}
 	e := c.ensureEpoch(group.Cluster)
+	if c.Identity == "" {
+		c.Identity = strings.Clone(group.identity)
+	}
 	// A reported heartbeat lets the status read current, which a superseded epoch must not: it evaluates nothing.
 	if group.hasHeartbeat && !c.isSuperseded(e) && e.Heartbeats.acceptGroup(group, heartbeatTime, e.Reported.End) {
 		decided := outcome.ensureEpoch(e.Name)
@@ -91,6 +97,9 @@ func (c *Cluster) advanceChain(e *epoch, decided *EpochOutcome, isDeferred bool)
 		step := c.buildChainStep(e)
 		before := e.getGapPeriod()
 		output, err = e.chain.Advance(step)
+		if c.isSuperseded(e) {
+			e.SupersededCount += e.chain.End() - before.ChainEnd
+		}
 		e.WasPaused = step.IsPaused
 		e.IsDraining = output.Stop == chain.StopBudget
 		e.updateGap(before, output.Stop)
@@ -210,7 +219,7 @@ func (c *Cluster) getChainState(e *epoch, outcome *Outcome) ChainState {
 	hasFailedLedger := c.ledger == nil && c.LedgerEpoch == e.Name
 	return ChainState{
 		End: e.chain.End(), Highest: e.chain.Highest(), Gap: e.HasGap, TimeoutCount: e.chain.TimeoutCount(), IndirectProgress: e.IndirectProgress,
-		NeedsSnapshot: e.chain.NeedsSnapshot() || hasFailedLedger, Failed: hasFailedLedger,
+		NeedsSnapshot: e.chain.NeedsSnapshot() || hasFailedLedger, Failed: hasFailedLedger, SupersededCount: e.SupersededCount,
 		OverLimit: !c.isSuperseded(e) && (e.HasOversizedAssembly || c.isLedgerOverLimit()), Retired: c.isRetired(e),
 	}
 }

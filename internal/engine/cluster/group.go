@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -23,12 +24,15 @@ type Group struct {
 
 	arrivals     []chain.Arrival
 	hasHeartbeat bool
+	// identity is the first that arrivals state.
+	identity string
 	// highestVersion is that of arrivals, without the heartbeats.
 	highestVersion int64
 }
 
 func (g *Group) add(added *action.Action) {
 	g.arrivals = append(g.arrivals, chain.NewArrival(added))
+	g.identity = cmp.Or(g.identity, added.GetIdentity())
 	if added.IsHeartbeat() {
 		g.hasHeartbeat = true
 	} else {

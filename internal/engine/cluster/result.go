@@ -46,6 +46,8 @@ type State struct {
 	WaitingBytes int64
 	// DeletedEpoch is the highest epoch number that a Delete has removed, or 0. Actions up to that epoch are ignored.
 	DeletedEpoch int
+	// Identity is the first that a source has stated, or "".
+	Identity string
 }
 
 // EpochOutcome is what the steps decided in one epoch. Every list is sorted by version.
@@ -122,6 +124,8 @@ type ChainState struct {
 	// OverLimit reports that the ledger or its next snapshot exceeds Configure.MaxLedgerBytes or Batch.LedgerBudget.
 	// Actions wait as behind a gap, until the limit is raised or a snapshot fits.
 	OverLimit bool `json:"over_limit,omitempty"`
+	// SupersededCount is how far End has moved, without evaluating anything, since a later epoch took the ledger.
+	SupersededCount int64 `json:"superseded_count,omitempty"`
 	// Retired is set by a later epoch, by the configuration, or by a Fence.
 	Retired bool `json:"retired,omitempty"`
 }

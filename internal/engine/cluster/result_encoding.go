@@ -30,7 +30,7 @@ func (r *Result) buildOutcomeMessage() *clusterpb.Result {
 		Lifecycle:  r.Outcome.Lifecycle.buildMessage(),
 		Generation: state.Generation, IsFenced: state.IsFenced, IsDropped: state.IsDropped,
 		ConfigRevision: state.ConfigRevision, LedgerBytes: state.LedgerBytes, WaitingBytes: state.WaitingBytes,
-		DeletedEpoch: int32(state.DeletedEpoch),
+		DeletedEpoch: int32(state.DeletedEpoch), Identity: state.Identity,
 	}
 	for index := range r.Outcome.Epochs {
 		message.Epochs = append(message.Epochs, r.Outcome.Epochs[index].buildMessage(r.Name))
@@ -50,7 +50,7 @@ func (o *EpochOutcome) buildMessage(name string) *clusterpb.EpochOutcome {
 		Heartbeat: o.Heartbeat, HeartbeatTime: o.HeartbeatTime, SnapshotApplied: o.SnapshotApplied,
 		End: state.End - getLastVersion(o.Evaluated), Highest: state.Highest - state.End, Gap: state.Gap, TimeoutCount: state.TimeoutCount,
 		NeedsSnapshot: state.NeedsSnapshot, Failed: state.Failed, OverLimit: state.OverLimit, Retired: state.Retired,
-		IndirectProgress: state.IndirectProgress,
+		IndirectProgress: state.IndirectProgress, SupersededCount: state.SupersededCount,
 	}
 	if !o.isEmpty() {
 		message.Documents = mustEncode(json.Marshal(&o.Documents))
@@ -110,7 +110,7 @@ func (r *Result) DecodeOutcome(data []byte) error {
 	r.Outcome.State = State{
 		Ownership:      Ownership{Generation: message.Generation, IsFenced: message.IsFenced, IsDropped: message.IsDropped},
 		ConfigRevision: message.ConfigRevision, LedgerBytes: message.LedgerBytes, WaitingBytes: message.WaitingBytes,
-		DeletedEpoch: int(message.DeletedEpoch),
+		DeletedEpoch: int(message.DeletedEpoch), Identity: message.Identity,
 	}
 	for _, encoded := range message.Epochs {
 		r.Outcome.Epochs = append(r.Outcome.Epochs, EpochOutcome{Cluster: r.Name + encoded.Suffix})
@@ -139,6 +139,7 @@ func (o *EpochOutcome) readMessage(message *clusterpb.EpochOutcome) error {
 	o.State = ChainState{
 		End: end, Highest: end + message.Highest, Gap: message.Gap, TimeoutCount: message.TimeoutCount, IndirectProgress: message.IndirectProgress,
 		NeedsSnapshot: message.NeedsSnapshot, Failed: message.Failed, OverLimit: message.OverLimit, Retired: message.Retired,
+		SupersededCount: message.SupersededCount,
 	}
 	return errors.Join(errs[:]...)
 }

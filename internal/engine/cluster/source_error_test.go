@@ -173,3 +173,13 @@ func TestRequestedSnapshotReplacesWaitingActionOfItsVersion(t *testing.T) {
 	c.requireVerdict(4, api.OutcomeUnchecked)
 	c.requireVerdict(5, api.OutcomeSafe)
 }
+
+func TestEntryTimesOutOfOrderDoNotExpireDigests(t *testing.T) {
+	c := newTestCluster(t, cluster.Options{})
+	c.applyActions(newSafeAction("a", 0, 1))
+	for index := range 2000 {
+		c.now = startTime.Add(time.Duration(index%2) * 10 * time.Second)
+		c.applyActions(newHeartbeat("a", 1))
+	}
+	require.NotEmpty(t, c.applyActions(newViolation("a", 0, 1))[0].Faults)
+}

@@ -151,6 +151,10 @@ func (c *Cluster) applyCommands(input *DecodedInput, outcome *Outcome) error {
 }
 
 func (c *Cluster) ageHistories(now time.Time) {
+	// The times of entries from several nodes are not ascending, and an interval must not count twice.
+	if lag := time.UnixMicro(c.HistoryClock.LastMicros).Sub(now); 0 < lag && lag <= maxHistoryClockStep {
+		return
+	}
 	generation := c.HistoryClock.Age / historyGeneration
 	c.HistoryClock.Advance(now, maxHistoryClockStep)
 	if c.HistoryClock.Age/historyGeneration == generation {
@@ -215,9 +219,8 @@ func (c *Cluster) getNewestEpochNumber() int {
 }
 
 func (c *Cluster) isRetired(e *epoch) bool {
-	_, number := action.SplitEpoch(e.Name)
 	evaluation := c.state.Configure.Evaluation
-	return number < c.getNewestEpochNumber() || c.isSuperseded(e) || evaluation != nil && slices.Contains(evaluation.RetiredClusters, c.name)
+	return e != c.epochs[len(c.epochs)-1] || evaluation != nil && slices.Contains(evaluation.RetiredClusters, c.name)
 }
 
 // reportChanges completes outcome with the states after the step.
@@ -237,7 +240,7 @@ func (c *Cluster) reportChanges(outcome *Outcome) {
 func (c *Cluster) State() State {
 	waiting := c.MeasureWaiting()
 	return State{
-		Ownership: c.state.Ownership, ConfigRevision: c.state.Configure.Revision, DeletedEpoch: c.DeletedEpoch,
+		Ownership: c.state.Ownership, ConfigRevision: c.state.Configure.Revision, DeletedEpoch: c.DeletedEpoch, Identity: c.Identity,
 		LedgerBytes: c.countLedgerBytes(), WaitingBytes: waiting.OverheadBytes + waiting.GrowthBytes,
 	}
 }

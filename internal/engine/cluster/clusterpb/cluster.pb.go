@@ -449,6 +449,7 @@ type Result struct {
 	LedgerBytes    int64           `protobuf:"varint,10,opt,name=ledger_bytes,json=ledgerBytes,proto3" json:"ledger_bytes,omitempty"`
 	WaitingBytes   int64           `protobuf:"varint,11,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`
 	DeletedEpoch   int32           `protobuf:"varint,12,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
+	Identity       string          `protobuf:"bytes,13,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -567,6 +568,13 @@ func (x *Result) GetDeletedEpoch() int32 {
 	return 0
 }
 
+func (x *Result) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 type EpochOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What follows Result.name in the name of the epoch: "" or "@2".
@@ -591,9 +599,10 @@ type EpochOutcome struct {
 	Retired          bool  `protobuf:"varint,15,opt,name=retired,proto3" json:"retired,omitempty"`
 	IndirectProgress int64 `protobuf:"varint,16,opt,name=indirect_progress,json=indirectProgress,proto3" json:"indirect_progress,omitempty"`
 	// The cell's time in Unix milliseconds at which it received the newest heartbeat, or 0.
-	HeartbeatTime int64 `protobuf:"varint,17,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeartbeatTime   int64 `protobuf:"varint,17,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
+	SupersededCount int64 `protobuf:"varint,18,opt,name=superseded_count,json=supersededCount,proto3" json:"superseded_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EpochOutcome) Reset() {
@@ -745,6 +754,13 @@ func (x *EpochOutcome) GetHeartbeatTime() int64 {
 	return 0
 }
 
+func (x *EpochOutcome) GetSupersededCount() int64 {
+	if x != nil {
+		return x.SupersededCount
+	}
+	return 0
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -788,7 +804,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bPosition\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xdd\x03\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xf9\x03\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.plimsoll.cluster.PositionR\x04from\x12*\n" +
@@ -805,7 +821,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\fledger_bytes\x18\n" +
 	" \x01(\x03R\vledgerBytes\x12#\n" +
 	"\rwaiting_bytes\x18\v \x01(\x03R\fwaitingBytes\x12#\n" +
-	"\rdeleted_epoch\x18\f \x01(\x05R\fdeletedEpoch\"\x96\x04\n" +
+	"\rdeleted_epoch\x18\f \x01(\x05R\fdeletedEpoch\x12\x1a\n" +
+	"\bidentity\x18\r \x01(\tR\bidentity\"\xc1\x04\n" +
 	"\fEpochOutcome\x12\x16\n" +
 	"\x06suffix\x18\x01 \x01(\tR\x06suffix\x12\x1c\n" +
 	"\tevaluated\x18\x02 \x01(\fR\tevaluated\x12\x1c\n" +
@@ -825,7 +842,8 @@ const file_cluster_proto_rawDesc = "" +
 	"over_limit\x18\x0e \x01(\bR\toverLimit\x12\x18\n" +
 	"\aretired\x18\x0f \x01(\bR\aretired\x12+\n" +
 	"\x11indirect_progress\x18\x10 \x01(\x03R\x10indirectProgress\x12%\n" +
-	"\x0eheartbeat_time\x18\x11 \x01(\x03R\rheartbeatTimeBAZ?github.com/to-harbor/plimsoll/internal/engine/cluster/clusterpbb\x06proto3"
+	"\x0eheartbeat_time\x18\x11 \x01(\x03R\rheartbeatTime\x12)\n" +
+	"\x10superseded_count\x18\x12 \x01(\x03R\x0fsupersededCountBAZ?github.com/to-harbor/plimsoll/internal/engine/cluster/clusterpbb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
