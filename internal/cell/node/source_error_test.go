@@ -11,7 +11,6 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
-	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
 
 func TestHeartbeatThatCommitsLateCountsFromItsArrival(t *testing.T) {
@@ -61,9 +60,10 @@ func TestNodeThatHasMissedADeletionDoesNotAcknowledgeTheEpoch(t *testing.T) {
 	c := startCell(t, 3, useDefaults)
 	c.sendHeartbeats(0, testCluster)
 	leader, followers := c.findRoles()
-	c.nodes[followers[0]].log.SetStalled(replica.ControlGroup, true)
+	unblock := c.Block(c.names, followers[:1])
 	c.proposeLifecycle(leader, cluster.Delete, 1)
-	c.RunFor(deletionDelay)
+	c.nodes[leader].Loop.PostAfter(deletionDelay, unblock)
+	c.RunFor(600 * time.Millisecond) // The follower's proof of quorum is still valid.
 	require.Error(t, c.submitActions(followers[0], buildActions(1, 1)...))
 }
 
