@@ -20,8 +20,8 @@ func (s *Store) Dispute(name string, window api.VersionRange) error {
 	})
 }
 
-func (c *epoch) overlapsDisputedWindow(from, to int64) bool {
-	return slices.ContainsFunc(c.DisputedWindows, func(window api.VersionRange) bool { return window.From <= to && from <= window.To })
+func overlapsAny(windows []api.VersionRange, from, to int64) bool {
+	return slices.ContainsFunc(windows, func(window api.VersionRange) bool { return window.From <= to && from <= window.To })
 }
 
 // removeRepeatedVerdicts removes the actions that have a verdict from outcome. There are such actions only after a

@@ -51,14 +51,31 @@ func (s *Store) classifyReadError(read *epoch, readErr error) error {
 	return s.recordDamage(readErr)
 }
 
-func (c *epoch) evaluateWindow(from, to int64) (api.WindowResult, error) {
-	if c.overlapsDisputedWindow(from, to) {
-		return api.WindowUnchecked, nil
+// IsIncomplete reports whether the versions from from to to read as unchecked whatever the verdicts of their actions.
+func (s *Store) IsIncomplete(name string, from, to int64) (bool, error) {
+	c, err := s.copyEpoch(name)
+	if err != nil || to > c.End {
+		return true, err
+	}
+	isIncomplete, err := c.isIncomplete(from, to)
+	return isIncomplete, s.classifyReadError(c, err)
+}
+
+func (c *epoch) isIncomplete(from, to int64) (bool, error) {
+	if overlapsAny(c.DisputedWindows, from, to) || overlapsAny(c.UncoveredWindows, from, to) {
+		return true, nil
 	}
 	if isLost, err := c.overlapsLostWindow(from, to); err != nil || isLost {
+		return true, err
+	}
+	return containsAny(from, to, &c.Faults)
+}
+
+func (c *epoch) evaluateWindow(from, to int64) (api.WindowResult, error) {
+	if isIncomplete, err := c.isIncomplete(from, to); err != nil || isIncomplete {
 		return api.WindowUnchecked, err
 	}
-	if found, err := containsAny(from, to, &c.Unchecked, &c.Faults); err != nil || found {
+	if found, err := containsAny(from, to, &c.Unchecked); err != nil || found {
 		return api.WindowUnchecked, err
 	}
 	if found, err := containsAny(from, to, &c.Violations); err != nil || found {

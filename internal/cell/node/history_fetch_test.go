@@ -31,6 +31,7 @@ func startCellWithHistory(t *testing.T) *testCell {
 	c := startCell(t, 3, func(options *Options) {
 		truncateEagerly(options)
 		options.BlockEntryCount = 16
+		options.Cluster.MinDigestCount = -1
 	})
 	c.appendBatch(3000)
 	c.appendActions("n1", 2*time.Second)

@@ -17,6 +17,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/cell/status"
 	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
 
@@ -151,6 +152,7 @@ func (n *Node) assembleComponents() {
 func (n *Node) buildPipelineOptions() pipeline.Options {
 	clusterOptions := n.options.Cluster
 	clusterOptions.Logger = n.logger
+	clusterOptions.Panics = new(cluster.PanicSet)
 	return pipeline.Options{
 		Platform: n.Platform, Workers: n.workers, Log: n.log, Routing: n.options.Routing, Cluster: clusterOptions,
 		StateMachines: n.options.StateMachines, InitialMachines: pipeline.FreezeMachines(n.options.StateMachines)(),

@@ -280,7 +280,7 @@ func (r *runner) proposeCorrectionPart(parts *cluster.CorrectionParts, published
 
 // fail discards the machine and all that it has computed. Other nodes go on publishing the cluster's results.
 func (r *runner) fail(err error, isDiverged bool) {
-	if !errors.Is(err, kv.ErrNotFetched) {
+	if !errors.Is(err, kv.ErrNotFetched) && !errors.Is(err, cluster.ErrLedgerPanicked) {
 		r.failureCount++
 	}
 	r.failedStep = r.published.Step

@@ -67,6 +67,9 @@ type State struct {
 	Horizon          int64 `json:"horizon"`
 	// Generations has Passed at each of the last calls of RotateHistory, oldest first.
 	Generations []int64 `json:"generations,omitempty"`
+	// DigestCount is the number of digests in History above CountedAfter.
+	CountedAfter int64 `json:"counted_after,omitempty"`
+	DigestCount  int   `json:"digest_count,omitempty"`
 	// LostWindows has the lost windows that end above Horizon, in order.
 	LostWindows []api.VersionRange `json:"lost_windows,omitempty"`
 }

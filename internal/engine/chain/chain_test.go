@@ -267,10 +267,10 @@ func TestExpiredHistoryLeavesDuplicatesUnmatchedAndFreesStorage(t *testing.T) {
 	arrivals := append(newActions(0, 3000), newPart(3000, 3001, 0, 1))
 	require.Len(t, chain.runSteps(arrivals...).Ready, 3001)
 	for range 2 {
-		chain.RotateHistory(2)
+		chain.RotateHistory(2, 0)
 		chain.requireOutcome(outcome{conflicts: []int64{7}}, newOtherAction(6, 7), newAction(7, 8))
 	}
-	chain.RotateHistory(2)
+	chain.RotateHistory(2, 0)
 	chain.requireOutcome(outcome{unmatched: []int64{7, 8}}, newOtherAction(6, 7), newAction(7, 8), newAction(7, 8))
 	remaining, err := chain.store.GetFirst(kv.Key{0}, kv.Key{0xff})
 	require.NoError(t, err)
@@ -281,7 +281,7 @@ func TestHighestVersionDoesNotOverflow(t *testing.T) {
 	chain := newTestChain(t)
 	lost := []api.VersionRange{{From: 1, To: math.MaxInt64 - 1}}
 	chain.requireOutcome(outcome{ready: []int64{math.MaxInt64}, lost: lost}, newPart(0, math.MaxInt64, 0, 1))
-	chain.RotateHistory(0)
+	chain.RotateHistory(0, 0)
 	chain.requireOutcome(outcome{unmatched: []int64{math.MaxInt64}}, newAction(0, math.MaxInt64))
 }
 

@@ -33,6 +33,7 @@ func computeDigest(arrival *action.Action) uint32 {
 // concurrently.
 func (c *Chain) RecordHistory() error {
 	err := c.state.History.Insert(c.passed)
+	c.state.DigestCount += len(c.passed.Versions)
 	c.passed = versionmap.Block{Versions: versionBuffers.reset(c.passed.Versions), Values: digestBuffers.reset(c.passed.Values)}
 	return err
 }
@@ -121,8 +122,8 @@ func seekWindows(windows []api.VersionRange, version int64) []api.VersionRange {
 }
 
 // RotateHistory starts a generation of the history, and forgets the actions that the chain had passed
-// generationCount calls ago. Their duplicates are Output.Unmatched from then on.
-func (c *Chain) RotateHistory(generationCount int) {
+// generationCount calls ago, but none of the newest minDigestCount. Their duplicates are Output.Unmatched from then on.
+func (c *Chain) RotateHistory(generationCount, minDigestCount int) {
 	state := &c.state
 	state.Generations = append(state.Generations, state.Passed)
 	expiredCount := len(state.Generations) - generationCount
@@ -131,7 +132,14 @@ func (c *Chain) RotateHistory(generationCount int) {
 	}
 	horizon := state.Generations[expiredCount-1]
 	state.Generations = state.Generations[expiredCount:]
-	if horizon == state.Horizon {
+	if state.DigestCount < minDigestCount {
+		return
+	}
+	if minDigestCount > 0 {
+		horizon = min(horizon, state.CountedAfter)
+	}
+	state.CountedAfter, state.DigestCount = state.Passed, 0
+	if horizon <= state.Horizon {
 		return
 	}
 	state.Horizon = horizon

@@ -76,8 +76,8 @@ func TestOutputDoesNotDependOnSpillingOrRestoring(t *testing.T) {
 			case 2:
 				plain.declareLost(plain.End())
 			case 3:
-				plain.RotateHistory(1)
-				perturbed.RotateHistory(1)
+				plain.RotateHistory(1, 0)
+				perturbed.RotateHistory(1, 0)
 			}
 			perturbed.step = plain.step
 			expected := plain.runStep(batch...)

@@ -24,6 +24,7 @@ const (
 
 	defaultStepActionCount = 16384
 	defaultStepBytes       = 1 << 20
+	defaultMinDigestCount  = 1 << 20
 	defaultSpillBytes      = 4 << 20
 )
 
@@ -41,6 +42,11 @@ type Options struct {
 	StepActionCount, StepBytes int
 	// SpillBytes is the decoded input that waiting actions may keep allocated. 0 selects the default.
 	SpillBytes int
+	// Panics must outlast a reload of the cluster. If it is nil, a panic discards the ledger.
+	Panics *PanicSet
+	// MinDigestCount is the number of an epoch's newest digests that do not expire. It must be equal on all nodes of a
+	// cell. 0 selects the default, and a negative value none.
+	MinDigestCount int
 	// ApplyWork, unless it is nil, is called instead of work.ApplyTo.
 	ApplyWork func(work *Work, target *ledger.Ledger) (ledger.Output, error)
 }
@@ -50,6 +56,7 @@ func (o Options) withDefaults() Options {
 	o.StepActionCount = cmp.Or(o.StepActionCount, defaultStepActionCount)
 	o.StepBytes = cmp.Or(o.StepBytes, defaultStepBytes)
 	o.SpillBytes = cmp.Or(o.SpillBytes, defaultSpillBytes)
+	o.MinDigestCount = cmp.Or(o.MinDigestCount, defaultMinDigestCount)
 	if o.ApplyWork == nil {
 		o.ApplyWork = (*Work).ApplyTo
 	}
@@ -100,8 +107,10 @@ type logState struct {
 type contents struct {
 	// epochs is sorted by compareEpochs.
 	epochs []*epoch
-	// ledger is nil before the first evaluated action, and from a panic until the next snapshot or epoch.
+	// ledger is nil before the first evaluated action, and from a panic that discards it until the next snapshot or epoch.
 	ledger *ledger.Ledger
+	// IsLedgerStale says that ledger is as it was before a step that panicked. It waits for a snapshot.
+	IsLedgerStale bool `json:"is_ledger_stale,omitempty"`
 	// LedgerEpoch is the newest epoch that has reached the ledger. Earlier epochs can evaluate nothing any more.
 	LedgerEpoch string `json:"ledger_epoch,omitempty"`
 	// LedgerConfigure is what the ledger was last given. It differs from logState.Configure only while fenced.
@@ -217,7 +226,7 @@ func (c *Cluster) HasLateArrival() bool { return c.hasLateArrival }
 
 // ReadLedger passes read the ledger, which it must not modify or keep, and the epoch whose state that is.
 func (c *Cluster) ReadLedger(read func(epoch string, current *ledger.Ledger)) error {
-	if c.ledger == nil {
+	if !c.hasCurrentLedger() {
 		return fmt.Errorf("cluster %q has %w", c.name, ErrNoLedger)
 	}
 	return c.recoverPanic(c.LedgerEpoch, func() { read(c.LedgerEpoch, c.ledger) })

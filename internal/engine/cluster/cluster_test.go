@@ -102,7 +102,7 @@ func TestNewConfigurationRepairsClockThatJumpedAhead(t *testing.T) {
 }
 
 func TestConflictingDuplicateIsNoticedForAnHourDespiteClockJumps(t *testing.T) {
-	c := newTestCluster(t, cluster.Options{})
+	c := newTestCluster(t, cluster.Options{MinDigestCount: -1})
 	advanceTime := func(step time.Duration, count int) {
 		for range count {
 			c.now = c.now.Add(step)

@@ -60,6 +60,7 @@ func (c *Cluster) NewCorrection() *Correction {
 		if report := &c.LedgerReport; report.Epoch == e.Name {
 			restated.Documents = Documents{HasCoverage: true, Coverage: report.Coverage, HasFindingCounts: true, FindingCounts: report.FindingCounts}
 		}
+		restated.UncoveredWindows = e.Coverage.Windows
 	}
 	return correction
 }
@@ -89,6 +90,7 @@ func (c *Correction) addEpoch(added *EpochOutcome) {
 	window := c.getWindow(restated)
 	restated.append(&EpochOutcome{State: added.State, Documents: Documents{
 		HasCoverage: added.HasCoverage, Coverage: added.Coverage, HasFindingCounts: added.HasFindingCounts, FindingCounts: added.FindingCounts,
+		UncoveredWindows: added.UncoveredWindows,
 	}})
 	window.To = max(window.To, added.State.End)
 	decided := c.decided[added.Cluster]

@@ -29,6 +29,7 @@ type epoch struct {
 	// IndirectProgress is as in ChainState. It is 0 unless HasGap is set.
 	IndirectProgress int64           `json:"indirect_progress,omitempty"`
 	Heartbeats       heartbeatFilter `json:"heartbeats,omitzero"`
+	Coverage         coverageHistory `json:"coverage,omitzero"`
 	// SupersededCount is as in ChainState.
 	SupersededCount int64 `json:"superseded_count,omitempty"`
 	// Reported is the state in the epoch's last result.
@@ -216,7 +217,7 @@ func (c *Cluster) getChainState(e *epoch, outcome *Outcome) ChainState {
 	if e.chain == nil {
 		return c.getAbandonedState(e, outcome)
 	}
-	hasFailedLedger := c.ledger == nil && c.LedgerEpoch == e.Name
+	hasFailedLedger := !c.hasCurrentLedger() && c.LedgerEpoch == e.Name
 	return ChainState{
 		End: e.chain.End(), Highest: e.chain.Highest(), Gap: e.HasGap, TimeoutCount: e.chain.TimeoutCount(), IndirectProgress: e.IndirectProgress,
 		NeedsSnapshot: e.chain.NeedsSnapshot() || hasFailedLedger, Failed: hasFailedLedger, SupersededCount: e.SupersededCount,

@@ -88,7 +88,7 @@ func (c *Cluster) updateLedger(outcome *Outcome) {
 }
 
 // evaluate gives each action of output its verdict, where versions are those of output.Ready.
-// A panic discards the ledger, and makes them unchecked.
+// A panic makes them unchecked. It discards the ledger, unless a replay can restore that.
 func (c *Cluster) evaluate(e *epoch, output *chain.Output, versions []int64, decided *EpochOutcome) (err error) {
 	if len(output.Ready) == 0 && output.Assembled == nil {
 		return nil
@@ -99,14 +99,23 @@ func (c *Cluster) evaluate(e *epoch, output *chain.Output, versions []int64, dec
 	}
 	isSnapshot := work.Assembled != nil && work.Assembled.IsSnapshot
 	evaluated := *decided
+	// A stale ledger that panics on its snapshot too may be the cause itself.
+	isRestorable := c.options.Panics != nil && c.hasCurrentLedger() && c.LedgerEpoch == e.Name
 	switch {
 	case c.isSuperseded(e):
 		c.hasLateArrival = true
-	case c.ledger == nil && c.LedgerEpoch == e.Name && !isSnapshot:
-		// Only a snapshot or a new epoch can start another ledger.
+	case !c.hasCurrentLedger() && c.LedgerEpoch == e.Name && !isSnapshot:
+		// Only a snapshot or a new epoch can continue.
+	case c.options.Panics.contains(panickedStep{e.Name, c.state.Position}):
+		c.IsLedgerStale = true
 	case c.recoverPanic(e.Name, func() { err = c.applyWork(work, versions, &evaluated) }) != nil:
 		c.Close()
+		if isRestorable {
+			c.options.Panics.steps.Store(panickedStep{e.Name, c.state.Position}, true)
+			return ErrLedgerPanicked
+		}
 	default:
+		c.IsLedgerStale = false
 		evaluated.SnapshotApplied = isSnapshot
 		*decided = evaluated
 		return err
@@ -136,7 +145,12 @@ func (c *Cluster) applyWork(work *Work, versions []int64, decided *EpochOutcome)
 		return err
 	}
 	decided.addLedgerOutput(output)
+	previous := c.LedgerReport
 	c.reportLedger(decided)
+	if previous.Epoch != work.Cluster {
+		previous.Coverage = nil
+	}
+	c.trackCoverage(work, previous.Coverage, decided)
 	decided.SetVersions(versions, output.Unchecked)
 	return nil
 }

@@ -72,7 +72,7 @@ func openVerdicts(t require.TestingT) *verdict.Store {
 }
 
 func newProtocolModel(t *rapid.T, eventCounts map[string]int) *protocolModel {
-	options := cluster.Options{StepActionCount: rapid.SampledFrom([]int{3, 1, 0}).Draw(t, "stepActionCount")}
+	options := cluster.Options{MinDigestCount: -1, StepActionCount: rapid.SampledFrom([]int{3, 1, 0}).Draw(t, "stepActionCount")}
 	m := &protocolModel{
 		t: t, random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 1)), now: startTime, reference: clustertest.NewCell(options),
 		steps: map[string][]*cluster.Result{}, stepVerdicts: openVerdicts(t), published: map[string]cluster.Position{}, verdicts: openVerdicts(t),

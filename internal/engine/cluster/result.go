@@ -85,6 +85,8 @@ type Documents struct {
 	// Coverage replaces the coverage gaps of the epoch if HasCoverage is set.
 	HasCoverage bool                 `json:"has_coverage,omitempty"`
 	Coverage    []action.CoverageGap `json:"coverage,omitempty"`
+	// UncoveredWindows, unless it is nil, replaces the versions at which the source had lost the coverage of a rule.
+	UncoveredWindows []api.VersionRange `json:"uncovered_windows,omitempty"`
 	// FindingCounts replaces the counts of the cluster, whatever its epoch, if HasFindingCounts is set.
 	HasFindingCounts bool                  `json:"has_finding_counts,omitempty"`
 	FindingCounts    []ledger.FindingCount `json:"finding_counts,omitempty"`
@@ -92,7 +94,7 @@ type Documents struct {
 
 func (d *Documents) isEmpty() bool {
 	return len(d.Alerts)+len(d.Activations)+len(d.Cleared)+len(d.LostWindows)+len(d.Faults) == 0 &&
-		d.LedgerRestartVersion == 0 && !d.HasCoverage && !d.HasFindingCounts
+		d.LedgerRestartVersion == 0 && !d.HasCoverage && !d.HasFindingCounts && d.UncoveredWindows == nil
 }
 
 // addLedgerOutput copies the lists of output.
@@ -231,6 +233,9 @@ func (o *EpochOutcome) append(later *EpochOutcome) {
 	if later.HasCoverage {
 		o.HasCoverage = true
 		o.Coverage = later.Coverage
+	}
+	if later.UncoveredWindows != nil {
+		o.UncoveredWindows = later.UncoveredWindows
 	}
 	if later.HasFindingCounts {
 		o.HasFindingCounts = true

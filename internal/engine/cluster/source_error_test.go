@@ -175,11 +175,42 @@ func TestRequestedSnapshotReplacesWaitingActionOfItsVersion(t *testing.T) {
 }
 
 func TestEntryTimesOutOfOrderDoNotExpireDigests(t *testing.T) {
-	c := newTestCluster(t, cluster.Options{})
+	c := newTestCluster(t, cluster.Options{MinDigestCount: -1})
 	c.applyActions(newSafeAction("a", 0, 1))
 	for index := range 2000 {
 		c.now = startTime.Add(time.Duration(index%2) * 10 * time.Second)
 		c.applyActions(newHeartbeat("a", 1))
 	}
 	require.NotEmpty(t, c.applyActions(newViolation("a", 0, 1))[0].Faults)
+}
+
+func TestNewestDigestsOutlastTheirAge(t *testing.T) {
+	c := newTestCluster(t, cluster.Options{MinDigestCount: 10})
+	for first := int64(0); first < 20; first += 10 {
+		c.applyActions(newSafeActions("a", first, 10)...)
+		for range 1000 {
+			c.now = c.now.Add(10 * time.Second)
+			c.applyActions(newHeartbeat("a", first+10))
+		}
+	}
+	outcome := c.applyActions(newViolation("a", 9, 10), newViolation("a", 10, 11))[0]
+	require.Equal(t, []int64{10}, outcome.Unmatched)
+	require.Equal(t, []api.SourceFault{{Version: 11, Kind: api.FaultConflictingDuplicate}}, outcome.Faults)
+}
+
+func TestWindowUnderLostCoverageIsUnchecked(t *testing.T) {
+	c := &publishedCluster{newTestCluster(t, cluster.Options{}), openVerdicts(t)}
+	always := action.CoverageGap{Reason: "no audit stream", Rules: []string{string(api.RuleCrossTenantWrite)}}
+	lost := action.CoverageGap{Reason: "no permission", Rules: []string{string(api.RuleNetworkExposed)}}
+	c.sendActions(
+		newAction("a", 1, &action.Snapshot{Parts: 1, Coverage: []action.CoverageGap{always}}), newSafeAction("a", 1, 2),
+		newAction("a", 3, &action.PutCoverage{Gaps: []action.CoverageGap{always, lost}}), newSafeAction("a", 3, 9),
+		newAction("a", 10, &action.Transaction{Parts: 1, Changes: []action.Body{&action.PutCoverage{Gaps: []action.CoverageGap{always}}}}),
+		newAction("a", 11, &action.Snapshot{Parts: 1, Coverage: []action.CoverageGap{always, lost}}), newSafeAction("a", 11, 12),
+	)
+	c.applyConfigure(cluster.Configure{Evaluation: &config.Evaluation{Rules: map[api.Rule]config.RuleSetting{api.RuleNetworkExposed: {Mode: config.ModeOff}}}})
+	c.sendActions(newSafeAction("a", 12, 13))
+	for version, expected := range map[int64]api.WindowResult{2: api.WindowClear, 5: api.WindowUnchecked, 10: api.WindowClear, 12: api.WindowUnchecked, 13: api.WindowClear} {
+		c.requireWindow(version, version, expected)
+	}
 }

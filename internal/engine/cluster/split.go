@@ -57,6 +57,7 @@ func (o *EpochOutcome) removeThrough(version int64) EpochOutcome {
 	head := EpochOutcome{Cluster: o.Cluster, State: o.State}
 	head.State.End = version
 	head.State.Gap = false
+	head.UncoveredWindows = o.UncoveredWindows
 	getItself := func(version int64) int64 { return version }
 	head.Evaluated = removePrefix(&o.Evaluated, version, getItself)
 	head.Unchecked = removePrefix(&o.Unchecked, version, getItself)

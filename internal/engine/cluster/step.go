@@ -162,7 +162,7 @@ func (c *Cluster) ageHistories(now time.Time) {
 	}
 	for _, e := range c.epochs {
 		if e.chain != nil {
-			e.chain.RotateHistory(historyGenerationCount)
+			e.chain.RotateHistory(historyGenerationCount, c.options.MinDigestCount)
 			c.garbage.add(e.chain.TakeGarbage()...)
 		}
 	}

@@ -84,7 +84,7 @@ func Write(output io.Writer, source Source, window Window) error {
 	return w.finish()
 }
 
-// findUncheckedWindow returns the known versions of requested if the cell reads them as unchecked, or else nil. As in a
+// findUncheckedWindow returns the known versions of requested if they are verdict.Store.IsIncomplete, or else nil. As in a
 // recording, the versions before a cluster's first snapshot are left out. A window without an end stops at lastDecided.
 func (s *Source) findUncheckedWindow(requested Window, published verdict.ClusterState, lastDecided int64) (*api.VersionRange, error) {
 	known := &api.VersionRange{From: requested.From, To: min(requested.To, max(published.Highest, lastDecided))}
@@ -94,8 +94,8 @@ func (s *Source) findUncheckedWindow(requested Window, published verdict.Cluster
 	if lost := published.LostWindows; len(lost) > 0 && lost[0].From == 1 && lost[0].To < known.To {
 		known.From = max(known.From, lost[0].To+1)
 	}
-	result, err := s.Verdicts.Window(requested.Cluster, known.From, known.To)
-	if err != nil || result != api.WindowUnchecked {
+	isIncomplete, err := s.Verdicts.IsIncomplete(requested.Cluster, known.From, known.To)
+	if err != nil || !isIncomplete {
 		return nil, err
 	}
 	return known, nil

@@ -1,0 +1,90 @@
+package cluster
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+// Beyond maxUncoveredWindows, the two oldest are merged.
+const maxUncoveredWindows = 100
+
+// coverageHistory finds the versions of an epoch at which a coverage gap named a rule that was covered before.
+type coverageHistory struct {
+	IsStarted bool `json:"is_started,omitempty"`
+	// NeverCovered has the rules that every coverage so far has named, sorted.
+	NeverCovered []string `json:"never_covered,omitempty"`
+	// Windows is replaced, never modified. The last one ends at math.MaxInt64 while the loss lasts.
+	Windows []api.VersionRange `json:"windows,omitempty"`
+}
+
+func (h *coverageHistory) isLost() bool {
+	return len(h.Windows) > 0 && h.Windows[len(h.Windows)-1].To == math.MaxInt64
+}
+
+// trackCoverage follows work, which has changed the ledger's coverage from previous to that of LedgerReport.
+func (c *Cluster) trackCoverage(work *Work, previous []action.CoverageGap, decided *EpochOutcome) {
+	history := &c.findEpoch(work.Cluster).Coverage
+	previousWindows := history.Windows
+	if work.Assembled != nil {
+		c.recordCoverage(history, work.Assembled.Version, c.LedgerReport.Coverage)
+	}
+	for index, evaluated := range work.Actions {
+		if stated := findCoverage(evaluated.Body); stated != nil {
+			c.recordCoverage(history, evaluated.Version, stated.Gaps)
+		} else if index == 0 && (!history.IsStarted || history.isLost()) {
+			c.recordCoverage(history, evaluated.Version, previous) // The configuration may have switched the rules off.
+		}
+	}
+	if !slices.Equal(history.Windows, previousWindows) {
+		decided.UncoveredWindows = history.Windows
+	}
+}
+
+// findCoverage returns the last put_coverage in body, or nil.
+func findCoverage(body action.Body) (stated *action.PutCoverage) {
+	if transaction, isTransaction := body.(*action.Transaction); isTransaction {
+		for _, change := range slices.Backward(transaction.Changes) {
+			if stated = findCoverage(change); stated != nil {
+				return stated
+			}
+		}
+	}
+	stated, _ = body.(*action.PutCoverage)
+	return stated
+}
+
+// recordCoverage takes the gaps that hold from version on.
+func (c *Cluster) recordCoverage(history *coverageHistory, version int64, gaps []action.CoverageGap) {
+	var neverCovered []string
+	evaluation, isLost := c.state.Configure.Evaluation, false
+	for _, gap := range gaps {
+		for _, rule := range gap.Rules {
+			if _, isListed := slices.BinarySearch(history.NeverCovered, rule); isListed || !history.IsStarted {
+				neverCovered = append(neverCovered, strings.Clone(rule))
+			} else if evaluation == nil || evaluation.GetMode(c.name, api.Rule(rule)) != config.ModeOff {
+				isLost = true
+			}
+		}
+	}
+	slices.Sort(neverCovered)
+	history.NeverCovered, history.IsStarted = slices.Compact(neverCovered), true
+	if isLost == history.isLost() {
+		return
+	}
+	windows := slices.Clone(history.Windows)
+	if isLost {
+		windows = append(windows, api.VersionRange{From: version, To: math.MaxInt64})
+	} else {
+		windows[len(windows)-1].To = version - 1
+	}
+	if len(windows) > maxUncoveredWindows {
+		windows[1].From = windows[0].From
+		windows = windows[1:]
+	}
+	history.Windows = windows
+}
