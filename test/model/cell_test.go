@@ -84,12 +84,13 @@ func (m *cellMachine) deliverActions(t *rapid.T) {
 // Depending on its version, that one is a conflicting duplicate or has a skipped version.
 func (m *cellMachine) injectSourceFault(t *rapid.T) {
 	source := m.drawSource(t)
-	if rarelyTrue.Draw(t, "is_loss") && len(m.inFlight) > 0 {
+	switch {
+	case rarelyTrue.Draw(t, "is_loss") && len(m.inFlight) > 0:
 		m.inFlight = m.inFlight[1:]
-	} else if rarelyTrue.Draw(t, "is_heartbeat") {
+	case rarelyTrue.Draw(t, "is_heartbeat"):
 		version := rapid.Int64Range(0, source.lastVersion+3).Draw(t, "version")
 		m.applyArrivals(t, []action.Action{{Cluster: source.cluster, Version: version, Body: &action.Heartbeat{}}})
-	} else if source.lastVersion > 0 {
+	case source.lastVersion > 0:
 		version := rapid.Int64Range(1, source.lastVersion).Draw(t, "version")
 		prevVersion := max(0, version-rapid.Int64Range(1, 3).Draw(t, "version_step"))
 		body := drawBodyOfKind(t, action.KindAllocate)
