@@ -47,6 +47,8 @@ type PutPool struct {
 	// DroppedDevices. A name that is both dropped and listed is listed.
 	Partial                         bool
 	DroppedCounters, DroppedDevices []string
+	// Provisional says that the source lacks some parts of the pool. An empty Tenant then keeps the former one.
+	Provisional bool
 }
 
 // Device is one allocatable device of a pool.

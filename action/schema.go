@@ -55,6 +55,7 @@ var putPoolSchema = defineSchema(func(m *PutPool) []field {
 		newField("partial", sinceFormat4, &m.Partial),
 		newField("dropped_counters", required|sinceFormat4, &m.DroppedCounters),
 		newField("dropped_devices", required|sinceFormat4, &m.DroppedDevices),
+		newField("provisional", sinceFormat4, &m.Provisional),
 	}
 }, checkPool)
 

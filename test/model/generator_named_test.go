@@ -146,6 +146,10 @@ func drawOptionalFields(t *rapid.T, body action.Body) {
 		for index := range body.Devices {
 			body.Devices[index].UUID = rapid.SampledFrom([]string{"uuid0", "uuid1", ""}).Draw(t, "uuid")
 		}
+		body.Provisional = rarelyTrue.Draw(t, "provisional")
+		if rapid.Bool().Draw(t, "has_counter_sets") {
+			drawCounterSets(t, body)
+		}
 		if rarelyTrue.Draw(t, "incomplete") {
 			*body = action.PutPool{Name: body.Name, Node: body.Node, Retain: body.Retain, Incomplete: true}
 		}
@@ -201,4 +205,22 @@ func splitPool(t *rapid.T, body action.Body) []action.Body {
 	first.Devices, first.Counters = pool.Devices[:1:1], nil
 	first.DroppedDevices = nil
 	return []action.Body{&first, &action.PutPool{Name: pool.Name, Counters: pool.Counters, Devices: pool.Devices[1:], DroppedDevices: pool.DroppedDevices, Continued: true}}
+}
+
+// drawCounterSets puts the counters of pool into one or two sets, so that a republish can rename them.
+func drawCounterSets(t *rapid.T, pool *action.PutPool) {
+	prefixes := rapid.SliceOfN(rapid.SampledFrom([]string{"a/", "b/", "c/a/"}), 1, 2).Draw(t, "counter_sets")
+	addPrefixes := func(amounts action.Amounts, prefixes ...string) action.Amounts {
+		values := map[string]int64{}
+		for _, prefix := range prefixes {
+			for _, amount := range amounts {
+				values[prefix+amount.Name] = amount.Value
+			}
+		}
+		return action.NewAmounts(values)
+	}
+	pool.Counters = addPrefixes(pool.Counters, prefixes...)
+	for index := range pool.Devices {
+		pool.Devices[index].Consumes = addPrefixes(pool.Devices[index].Consumes, prefixes[index%len(prefixes)])
+	}
 }

@@ -15,6 +15,13 @@ func (l *Ledger) putPool(body *action.PutPool, done *effects) {
 		return
 	}
 	delete(l.withdrawals, api.Subject{Pool: body.Name})
+	if former := l.pools[body.Name]; former != nil {
+		l.renamePoolCounters(body)
+		if body.Provisional && body.Tenant == "" {
+			body = new(*body)
+			body.Tenant = former.body.Tenant
+		}
+	}
 	keepsAnonymity := body.Partial && len(body.Devices) == 0
 	if former := l.pools[body.Name]; former != nil && body.Partial {
 		body = applyPartialPool(former.body, body)

@@ -54,6 +54,11 @@ func (w *Worker) putPool(index uint32, body *action.PutPool, firstOrdinal uint32
 		}
 		return
 	}
+	if body.Provisional && body.Tenant == "" {
+		body = new(*body)
+		body.Tenant = target.tenant.String()
+	}
+	w.renamePoolCounters(index, body)
 	if body.Partial {
 		w.patchPool(index, body, firstOrdinal)
 		return

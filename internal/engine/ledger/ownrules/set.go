@@ -184,7 +184,7 @@ func (s *Set) ObserveChange(change action.Body, isCompound bool) {
 	case *action.DeleteNode:
 		s.touchStated(rules.NodeObject, body.Name)
 	case *action.PutPool:
-		s.observeDefinition(rules.PoolObject, body.Name, body, isCompound || body.Incomplete || body.Partial)
+		s.observeDefinition(rules.PoolObject, body.Name, body, isCompound || body.Incomplete || body.Partial || body.Provisional)
 	case *action.DeletePool:
 		s.touchStated(rules.PoolObject, body.Name)
 	}

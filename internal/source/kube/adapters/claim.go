@@ -6,6 +6,7 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	resourcev1 "k8s.io/api/resource/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
 	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -33,16 +34,27 @@ func adaptClaim(c *Context, claim *resourcev1.ResourceClaim) {
 	allocation := &action.Allocate{Claim: string(claim.UID), Namespace: claim.Namespace, Name: claim.Name}
 	for _, result := range claim.Status.Allocation.Devices.Results {
 		isAdmin := ptr.Deref(result.AdminAccess, false)
+		var amounts action.Amounts
+		if len(result.ConsumedCapacity) > 0 {
+			units, _ := poolUnits.Get(c, formatPoolName(result.Driver, result.Pool))
+			amounts = units.convertCharges(normalizeCapacities(result.Driver, result.ConsumedCapacity, func(amount resource.Quantity) resource.Quantity { return amount }))
+		}
 		allocation.Devices = append(allocation.Devices, action.Entry{
 			Pool:    formatPoolName(result.Driver, result.Pool),
 			Device:  result.Device,
-			Amounts: convertDeviceCharges(result.ConsumedCapacity),
+			Amounts: amounts,
 			Admin:   isAdmin,
 			// The scheduler counts such a result as taking the whole device, even one that allows several allocations.
 			Exclusive: result.ShareID == nil && !isAdmin,
 		})
 	}
-	c.Emit(allocation)
+	c.Contribute(Contribution{Body: allocation, Restate: func(_ Contribution, isOwnCommit bool) action.Body {
+		// poolUnits also changes when a slice is deleted, which leaves the units of the ledger's pool as they are.
+		if !isOwnCommit {
+			return nil
+		}
+		return allocation
+	}})
 }
 
 // listClaims returns the UIDs of the claims whose devices pod can use, sorted. A missing claim is listed as

@@ -23,13 +23,18 @@ var deviceRules = []api.Rule{
 }
 
 func init() {
-	register(Adapter{Name: "device pools", Rules: deviceRules, Handlers: []Handler{OnObject(commit.ResourceSlices, adaptSlice), OnIndexKey(poolSlices, adaptPool)}})
+	register(Adapter{Name: "device pools", Rules: deviceRules, Handlers: []Handler{
+		OnObject(commit.ResourceSlices, adaptSlice), OnIndexKey(oversizedLimits, publishPoolUnits), OnIndexKey(poolSlices, adaptPool),
+	}})
 }
 
 func formatPoolName(driver, pool string) string { return driver + "/" + pool }
 
 func adaptSlice(c *Context, slice *resourcev1.ResourceSlice) {
-	poolSlices.Publish(c, formatPoolName(slice.Spec.Driver, slice.Spec.Pool.Name), newSliceRecord(slice, c.Options.DedicatedLabel))
+	poolName := formatPoolName(slice.Spec.Driver, slice.Spec.Pool.Name)
+	publishOversizedLimits(c, poolName, slice)
+	units, _ := poolUnits.Get(c, poolName)
+	poolSlices.Publish(c, poolName, newSliceRecord(slice, c.Options.DedicatedLabel, units))
 	for _, field := range listUnreadFields(slice) {
 		c.AddExampleGap(fmt.Sprintf("the ResourceSlice field %s is not checked; drivers that set it", field), slice.Spec.Driver)
 	}
@@ -64,6 +69,9 @@ func adaptPool(c *Context, name string, records []*sliceRecord) {
 	current.continueFrom(previous)
 	c.Memo = current
 	header := current.buildHeader()
+	if current.reusesSetName() {
+		c.AddExampleGap("where slices reuse a counter set name, a replaced set keeps the charges of dropped devices only if it keeps some device name; drivers", records[0].driver)
+	}
 	if current.isUsable {
 		c.Contribute(Contribution{Body: header, Source: current, Restate: current.restatePool})
 		return

@@ -88,3 +88,15 @@ func (i *inventory) resolveSet(slice *sliceRecord, setName string) (prefix strin
 	}
 	return i.reusedSetNames.resolveSet(slice, setName)
 }
+
+// reusesSetName reports whether the name of some counter contains that of its slice.
+func (i *inventory) reusesSetName() bool {
+	for _, slice := range i.records {
+		for _, set := range slice.counterSets {
+			if prefix, _ := i.resolveSet(slice, set.setName); prefix != set.setName {
+				return true
+			}
+		}
+	}
+	return false
+}

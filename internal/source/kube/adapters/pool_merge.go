@@ -13,12 +13,13 @@ import (
 func (i *inventory) mergeSlices(records []*sliceRecord) *action.PutPool {
 	merged := sliceMerger{
 		resolveSet: i.resolveSet, newestGeneration: i.records[0].generation,
-		sets: map[string]setDefinition{}, isDeviceListed: map[string]bool{},
+		sets: map[string]setDefinition{}, deviceGenerations: map[string]int64{},
 	}
 	for _, slice := range records {
 		merged.addCounterSets(slice)
 	}
 	for _, slice := range records {
+		merged.dropReplacedSets(slice)
 		merged.devices = slices.Grow(merged.devices, len(slice.devices))
 		for _, record := range slice.devices {
 			if !merged.addDevice(slice, record) {
@@ -36,7 +37,7 @@ func (i *inventory) mergeSlices(records []*sliceRecord) *action.PutPool {
 
 // buildHeader returns a body without counters and devices.
 func (i *inventory) buildHeader() *action.PutPool {
-	pool := &action.PutPool{Name: i.poolName, Node: i.records[0].node, Tenant: i.findTenant()}
+	pool := &action.PutPool{Name: i.poolName, Node: i.records[0].node, Tenant: i.findTenant(), Provisional: !i.isWhole}
 	for _, slice := range i.records {
 		if slice.node != pool.Node {
 			pool.Node = ""
@@ -61,7 +62,7 @@ func (i *inventory) findTenant() string {
 	return ""
 }
 
-// listUnits returns the display unit of each counter and capacity of pool. All amounts are thousandths.
+// listUnits returns the unit of each counter and capacity of pool.
 func (i *inventory) listUnits(pool *action.PutPool) action.Units {
 	limits := []action.Amounts{pool.Counters}
 	for _, device := range pool.Devices {
@@ -69,7 +70,7 @@ func (i *inventory) listUnits(pool *action.PutPool) action.Units {
 			limits = append(limits, device.Capacity)
 		}
 	}
-	return listUnits(func(name string) string { return getThousandthsUnit(i.binaryNames.Has(path.Base(name))) }, limits...)
+	return listUnits(func(name string) string { return i.records[0].units.getUnit(name, i.binaryNames.Has(path.Base(name))) }, limits...)
 }
 
 // sliceMerger keeps the first definition of each counter set and device.
@@ -77,9 +78,10 @@ type sliceMerger struct {
 	resolveSet       setResolver
 	newestGeneration int64
 	// sets is indexed by prefix.
-	sets           map[string]setDefinition
-	devices        []action.Device
-	isDeviceListed map[string]bool
+	sets    map[string]setDefinition
+	devices []action.Device
+	// deviceGenerations maps the name of a device to the newest generation that lists it.
+	deviceGenerations map[string]int64
 }
 
 type setDefinition struct {
@@ -96,6 +98,25 @@ func (s *sliceMerger) addCounterSets(slice *sliceRecord) {
 	}
 }
 
+// dropReplacedSets drops each set that is named after slice, if a newer generation lists one of its devices. The ledger then
+// sees that the counters were renamed, and moves their frozen charges.
+func (s *sliceMerger) dropReplacedSets(slice *sliceRecord) {
+	if slice.generation == s.newestGeneration {
+		return
+	}
+	for index := range slice.devices {
+		record := &slice.devices[index]
+		if generation, isListed := s.deviceGenerations[record.device.Name]; !isListed || generation == slice.generation {
+			continue
+		}
+		for _, consumed := range record.consumption {
+			if prefix, _ := s.resolveSet(slice, consumed.setName); prefix != consumed.setName {
+				delete(s.sets, prefix)
+			}
+		}
+	}
+}
+
 func (s *sliceMerger) listCounters() action.Amounts {
 	counters := map[string]int64{}
 	for prefix, set := range s.sets {
@@ -107,17 +128,18 @@ func (s *sliceMerger) listCounters() action.Amounts {
 // addDevice skips a device if a newer generation redefines it or one of its counter sets: a cost is comparable only
 // with a limit of its own generation.
 func (s *sliceMerger) addDevice(slice *sliceRecord, record deviceRecord) (isValid bool) {
-	if s.isDeviceListed[record.device.Name] {
+	if _, isListed := s.deviceGenerations[record.device.Name]; isListed {
 		return slice.generation != s.newestGeneration
 	}
-	s.isDeviceListed[record.device.Name] = true
+	s.deviceGenerations[record.device.Name] = slice.generation
 	var isSuperseded, hasSlicePrefix bool
 	for _, consumed := range record.consumption {
 		prefix, isDefined := s.resolveSet(slice, consumed.setName)
 		if !isDefined {
 			return false
 		}
-		isSuperseded = isSuperseded || s.sets[prefix].generation != slice.generation
+		set, isCurrent := s.sets[prefix]
+		isSuperseded = isSuperseded || !isCurrent || set.generation != slice.generation
 		hasSlicePrefix = hasSlicePrefix || prefix != consumed.setName
 	}
 	if hasSlicePrefix {

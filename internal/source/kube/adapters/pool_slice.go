@@ -10,7 +10,6 @@ import (
 	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/base/quantity"
 )
 
 // sliceRecord is the part of a ResourceSlice that affects its pool.
@@ -29,6 +28,7 @@ type sliceRecord struct {
 	setNames []string
 	// binaryNames has the base names of the counters and capacities that the driver writes as in 80Gi.
 	binaryNames sets.Set[string]
+	units       deviceUnits
 }
 
 type deviceRecord struct {
@@ -52,7 +52,7 @@ func (d *deviceRecord) listCosts(slice *sliceRecord, resolveSet setResolver) act
 	return action.NewAmounts(costs)
 }
 
-func newSliceRecord(slice *resourcev1.ResourceSlice, dedicatedLabel string) *sliceRecord {
+func newSliceRecord(slice *resourcev1.ResourceSlice, dedicatedLabel string, units deviceUnits) *sliceRecord {
 	record := &sliceRecord{
 		name:        slice.Name,
 		driver:      slice.Spec.Driver,
@@ -61,6 +61,7 @@ func newSliceRecord(slice *resourcev1.ResourceSlice, dedicatedLabel string) *sli
 		generation:  slice.Spec.Pool.Generation,
 		sliceCount:  slice.Spec.Pool.ResourceSliceCount,
 		binaryNames: sets.New[string](),
+		units:       units,
 	}
 	for _, set := range slice.Spec.SharedCounters {
 		record.counterSets = append(record.counterSets, setAmounts{set.Name, record.convertLimits(getCounterValues(set.Counters))})
@@ -80,7 +81,7 @@ func (s *sliceRecord) convertLimits(limits map[string]resource.Quantity) action.
 			s.binaryNames.Insert(path.Base(name))
 		}
 	}
-	return convertToThousandths(limits, quantity.ConvertToUnit)
+	return s.units.convertLimits(limits)
 }
 
 // getStringAttribute returns an attribute in the driver's own domain, which its name may state or omit.
@@ -112,10 +113,7 @@ func (s *sliceRecord) listSetNames() []string {
 func compareDeviceRecords(a, b deviceRecord) int { return compareDeviceNames(a.device, b.device) }
 
 func newDeviceRecord(slice *sliceRecord, device *resourcev1.Device) deviceRecord {
-	capacity := map[string]resource.Quantity{}
-	for name, value := range device.Capacity {
-		capacity[string(name)] = value.Value
-	}
+	capacity := normalizeCapacities(slice.driver, device.Capacity, func(capacity resourcev1.DeviceCapacity) resource.Quantity { return capacity.Value })
 	record := deviceRecord{device: action.Device{
 		Name:      device.Name,
 		UUID:      getStringAttribute(slice.driver, device, "uuid"),
@@ -123,7 +121,7 @@ func newDeviceRecord(slice *sliceRecord, device *resourcev1.Device) deviceRecord
 		Shareable: ptr.Deref(device.AllowMultipleAllocations, false),
 	}}
 	for _, consumption := range device.ConsumesCounters {
-		record.consumption = append(record.consumption, setAmounts{consumption.CounterSet, convertDeviceCharges(getCounterValues(consumption.Counters))})
+		record.consumption = append(record.consumption, setAmounts{consumption.CounterSet, slice.units.convertCharges(getCounterValues(consumption.Counters))})
 	}
 	record.device.Consumes = record.listCosts(slice, Filter(0).resolveSet)
 	return record

@@ -32,30 +32,55 @@ func (i *inventory) continueFrom(previous *inventory) {
 // restatePool implements Contribution.Restate.
 func (i *inventory) restatePool(previous Contribution, _ bool) action.Body {
 	former, wasUsable := previous.Source.(*inventory)
+	// The ledger recognizes a renamed counter by its devices, so it must keep those of a slice that has not returned yet.
+	needsPartial := !i.isWhole && i.reusesSetName()
 	if !wasUsable {
-		return i.getBody()
+		body := *i.getBody()
+		body.Partial = needsPartial
+		return &body
 	}
 	var before, after *action.PutPool
 	isAffected := i.findAffectedSlices(former)
 	if isAffected == nil {
-		before, after = former.getBody(), i.getBody()
+		before, after = former.getBody(), new(*i.getBody())
 	} else {
 		before, after = former.mergeAffectedSlices(isAffected), i.mergeAffectedSlices(isAffected)
 	}
+	replaced, updated := findUpdatedSlice(former.records, i.records)
 	switch {
 	case former.isWhole && i.isWhole && reflect.DeepEqual(before, after):
 		return nil
-	// A slice that is merely missing drops no device and no dedication.
-	case !i.isWhole && containsInventory(before, after) && (after.Tenant == "" || after.Tenant == before.Tenant):
+	// Removing the last label ends the dedication, also of a pool that never becomes whole.
+	case updated != nil && updated.generation == replaced.generation && replaced.tenant != "" && after.Tenant == "":
+		body := *i.getBody()
+		body.Provisional = false
+		return &body
+	// A slice that is merely missing drops no device and no dedication. One that was updated does drop devices.
+	case !i.isWhole && containsInventory(before, after) && (after.Tenant == "" || after.Tenant == before.Tenant) &&
+		(updated == nil || len(before.Devices) == len(after.Devices)):
 		return nil
 	// Only a whole put_pool drops a unit. An incomplete pool gets one when it is whole again.
-	case isAffected == nil || i.isWhole && len(listDropped(before.Units, after.Units, func(unit action.Label) string { return unit.Key })) > 0:
+	case isAffected == nil && !needsPartial,
+		i.isWhole && len(listDropped(before.Units, after.Units, func(unit action.Label) string { return unit.Key })) > 0:
 		return i.getBody()
 	}
 	after.Partial = true
 	after.DroppedCounters = listDropped(before.Counters, after.Counters, func(limit action.Amount) string { return limit.Name })
 	after.DroppedDevices = listDropped(before.Devices, after.Devices, func(device action.Device) string { return device.Name })
 	return after
+}
+
+// findUpdatedSlice returns the two records of a slice that before and after both have with different content, or nil.
+func findUpdatedSlice(before, after []*sliceRecord) (replaced, updated *sliceRecord) {
+	var added []*sliceRecord
+	removed := map[string]*sliceRecord{}
+	visitDifference(before, after, func(slice *sliceRecord) { removed[slice.name] = slice }, func(slice *sliceRecord) { added = append(added, slice) })
+	for _, slice := range added {
+		if removed[slice.name] != nil {
+			return removed[slice.name], slice
+		}
+	}
+	return nil, nil
 }
 
 // listDropped returns the names in before that after lacks. Both are sorted by name.

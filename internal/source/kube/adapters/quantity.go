@@ -37,15 +37,6 @@ func convertResources(resources corev1.ResourceList) action.Amounts {
 	return convertQuantities(resources, getResourceUnit, quantity.ConvertToUnit)
 }
 
-// convertDeviceCharges rounds down. Rounding up could exceed a limit that the exact quantities fit.
-func convertDeviceCharges[Name ~string](charges map[Name]resource.Quantity) action.Amounts {
-	return convertToThousandths(charges, quantity.TruncateToUnit)
-}
-
-func convertToThousandths[Name ~string](quantities map[Name]resource.Quantity, convert func(resource.Quantity, string) int64) action.Amounts {
-	return convertQuantities(quantities, func(string) string { return action.UnitMilli }, convert)
-}
-
 func convertQuantities[Name ~string](quantities map[Name]resource.Quantity, getUnit func(string) string, convert func(resource.Quantity, string) int64) action.Amounts {
 	values := make(map[string]int64, len(quantities))
 	for name, value := range quantities {

@@ -1,0 +1,159 @@
+package owner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+)
+
+// counterRenames maps the former name of a pool counter to its new one, or to "" if that is ambiguous.
+type counterRenames map[string]string
+
+func (r counterRenames) addRename(oldName, newName string) {
+	if other, found := r[oldName]; found && other != newName {
+		newName = ""
+	}
+	r[oldName] = newName
+}
+
+// renameCost returns cost under the new names. Of two amounts that get one name, the larger stands.
+func (r counterRenames) renameCost(cost amount.Packed) amount.Packed {
+	values := map[string]int64{}
+	for name, value := range cost.All() {
+		name = cmp.Or(r[name], name)
+		values[name] = max(values[name], value)
+	}
+	return new(amount.Packer).Pack(action.NewAmounts(values))
+}
+
+// selectCost returns the amounts of cost that are renamed.
+func (r counterRenames) selectCost(cost amount.Packed) (selected action.Amounts) {
+	for name, value := range cost.All() {
+		if r[name] != "" {
+			selected = append(selected, action.Amount{Name: name, Value: value})
+		}
+	}
+	return selected
+}
+
+// renamePoolCounters moves the costs and frozen charges of a pool's devices to the counters that body renames. Otherwise the
+// charge of a dropped or repriced device would stay under a name that no allocation is compared with.
+func (w *Worker) renamePoolCounters(poolIndex uint32, body *action.PutPool) {
+	target := &w.pools[poolIndex]
+	renamesByDevice := target.findRenames(body)
+	if len(renamesByDevice) == 0 || w.context.Settings.IsLegacy() {
+		return
+	}
+	var indexes []uint32
+	isUsed := map[string]bool{}
+	for index, current := range target.devices.All() {
+		indexes = append(indexes, index)
+		for _, cost := range []amount.Packed{current.consumes.get(), current.frozen.get()} {
+			for name := range cost.All() {
+				isUsed[name] = isUsed[name] || current.isAvailable()
+			}
+		}
+	}
+	poolRenames := counterRenames{}
+	for _, renames := range renamesByDevice {
+		maps.DeleteFunc(renames, func(_, newName string) bool { return isUsed[newName] })
+		for oldName, newName := range renames {
+			poolRenames.addRename(oldName, newName)
+		}
+	}
+	// The evidence depends on the order of the charges, and a checkpoint does not keep the indexes.
+	slices.SortFunc(indexes, func(a, b uint32) int { return strings.Compare(target.devices.Name(a), target.devices.Name(b)) })
+	for _, index := range indexes {
+		current, renames := target.devices.Get(index), renamesByDevice[index]
+		if len(renames) == 0 {
+			renames = poolRenames
+		}
+		if len(renames.selectCost(current.consumes.get())) > 0 {
+			w.setConsumes(target, current, renames.renameCost(current.consumes.get()))
+		}
+		w.moveFrozenCharge(poolIndex, index, renames)
+	}
+}
+
+func (w *Worker) moveFrozenCharge(poolIndex, deviceIndex uint32, renames counterRenames) {
+	target, scope := &w.pools[poolIndex], getPoolScope(poolIndex)
+	held := target.devices.Get(deviceIndex)
+	selected := renames.selectCost(held.frozen.get())
+	if len(selected) == 0 {
+		return
+	}
+	republishes := slices.Clone(w.removeRepublishes(poolIndex, deviceIndex))
+	for position := range republishes {
+		republishes[position].counter = strings.Clone(cmp.Or(renames[republishes[position].counter], republishes[position].counter))
+	}
+	for _, cost := range selected {
+		w.counterUpdater.PrepareRename(scope, &target.counters, cost.Name, renames[cost.Name])
+	}
+	moved := new(amount.Packer).Pack(selected)
+	w.counterUpdater.RemoveCharges(scope, &target.counters, 0, moved, held.getHolder(deviceIndex))
+	w.counterUpdater.AddCharges(scope, &target.counters, 0, renames.renameCost(moved), held.getHolder(deviceIndex))
+	w.setCost(&held.frozen, renames.renameCost(held.frozen.get()))
+	w.setRepublishes(poolIndex, deviceIndex, republishes)
+}
+
+// findRenames returns, by device index, the counters that body replaces in the cost of a listed or held device.
+func (p *pool) findRenames(body *action.PutPool) (renamesByDevice map[uint32]counterRenames) {
+	var isDropped map[string]bool
+	if len(body.DroppedCounters) > 0 {
+		isDropped = map[string]bool{}
+	}
+	for _, name := range body.DroppedCounters {
+		isDropped[name] = true
+	}
+	for offset := range body.Devices {
+		definition, index, found := &body.Devices[offset], uint32(offset), true
+		if !p.devices.IsAt(index, definition.Name) {
+			index, found = p.devices.Find(definition.Name)
+		}
+		if !found || !p.devices.Get(index).isAvailable() {
+			continue
+		}
+		var oldNames []string
+		for name := range p.devices.Get(index).consumes.get().All() {
+			if _, isKept := definition.Consumes.Get(name); isKept {
+				continue
+			}
+			if _, isListed := body.Counters.Get(name); !isListed && (!body.Partial || body.Provisional || isDropped[name]) {
+				oldNames = append(oldNames, strings.Clone(name))
+			}
+		}
+		if renames := matchCounterNames(oldNames, definition.Consumes); len(renames) > 0 {
+			store.Put(&renamesByDevice, index, renames)
+		}
+	}
+	return renamesByDevice
+}
+
+// matchCounterNames pairs each of oldNames with the one name in consumes that replaces, removes or adds its first path segment.
+func matchCounterNames(oldNames []string, consumes action.Amounts) counterRenames {
+	if len(oldNames) == 0 {
+		return nil
+	}
+	renames, namesBySuffix := counterRenames{}, counterRenames{}
+	for _, cost := range consumes {
+		if _, suffix, _ := strings.Cut(cost.Name, "/"); suffix != "" {
+			namesBySuffix.addRename(suffix, cost.Name)
+		}
+	}
+	for _, oldName := range oldNames {
+		_, suffix, _ := strings.Cut(oldName, "/")
+		newName := cmp.Or(namesBySuffix[oldName], namesBySuffix[suffix])
+		if _, isConsumed := consumes.Get(suffix); isConsumed {
+			newName = suffix
+		}
+		if newName != "" {
+			renames[oldName] = newName
+		}
+	}
+	return renames
+}

@@ -1,0 +1,101 @@
+package model
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// renamePoolCounters gives the costs and frozen charges of a pool the names that body introduces for them.
+func (l *Ledger) renamePoolCounters(body *action.PutPool) {
+	former := l.pools[body.Name]
+	costs, isUsed := map[string]action.Amounts{}, set[string]{}
+	for key, held := range l.heldDevices {
+		if key.pool == body.Name {
+			costs[key.device] = held.lastDefinition.Consumes
+			for name := range held.frozenCharge {
+				isUsed[name] = true
+			}
+		}
+	}
+	for _, device := range former.body.Devices {
+		costs[device.Name] = device.Consumes
+		for _, cost := range device.Consumes {
+			isUsed[cost.Name] = true
+		}
+	}
+	ownRenames, newNames := map[string]map[string]string{}, map[string][]string{}
+	for _, device := range body.Devices {
+		ownRenames[device.Name] = map[string]string{}
+		for _, cost := range costs[device.Name] {
+			if newName := findNewName(body, device, cost.Name); newName != "" && !isUsed[newName] {
+				ownRenames[device.Name][cost.Name] = newName
+				newNames[cost.Name] = slices.Compact(append(newNames[cost.Name], newName))
+			}
+		}
+	}
+	getNewName := func(device, name string) string {
+		if len(ownRenames[device]) == 0 && len(newNames[name]) == 1 {
+			return newNames[name][0]
+		}
+		return cmp.Or(ownRenames[device][name], name)
+	}
+	renameAmounts := func(device string, amounts action.Amounts) map[string]int64 {
+		renamed := map[string]int64{}
+		for _, amount := range amounts {
+			amount.Name = getNewName(device, amount.Name)
+			renamed[amount.Name] = max(renamed[amount.Name], amount.Value)
+		}
+		return renamed
+	}
+	for _, device := range slices.Sorted(maps.Keys(costs)) {
+		key := deviceKey{body.Name, device}
+		if held := l.heldDevices[key]; held != nil {
+			for _, name := range slices.Sorted(maps.Keys(held.frozenCharge)) {
+				newKey := counterKey{poolCounter, body.Name, "", getNewName(device, name)}
+				_, hasBaseline := l.baselines[newKey]
+				if baseline, found := l.baselines[counterKey{poolCounter, body.Name, "", name}]; found && !hasBaseline {
+					l.baselines[newKey] = baseline
+				}
+			}
+			held.frozenCharge = renameAmounts(key.device, action.NewAmounts(held.frozenCharge))
+			held.lastDefinition.Consumes = action.NewAmounts(renameAmounts(key.device, held.lastDefinition.Consumes))
+		}
+	}
+	former.body = new(*former.body)
+	former.body.Devices = slices.Clone(former.body.Devices)
+	for index, device := range former.body.Devices {
+		former.body.Devices[index].Consumes = action.NewAmounts(renameAmounts(device.Name, device.Consumes))
+	}
+}
+
+// findNewName returns the counter that device consumes in body instead of oldName, or "".
+func findNewName(body *action.PutPool, device action.Device, oldName string) string {
+	_, isConsumed := device.Consumes.Get(oldName)
+	_, isListed := body.Counters.Get(oldName)
+	if isConsumed || isListed || body.Partial && !body.Provisional && !slices.Contains(body.DroppedCounters, oldName) {
+		return ""
+	}
+	_, oldSuffix, _ := strings.Cut(oldName, "/")
+	var shortened, lengthened, replaced []string
+	for _, cost := range device.Consumes {
+		_, suffix, _ := strings.Cut(cost.Name, "/")
+		switch {
+		case cost.Name == oldSuffix:
+			shortened = append(shortened, cost.Name)
+		case suffix == oldName:
+			lengthened = append(lengthened, cost.Name)
+		case suffix == oldSuffix && suffix != "":
+			replaced = append(replaced, cost.Name)
+		}
+	}
+	for _, names := range [][]string{shortened, lengthened, replaced} {
+		if len(names) == 1 {
+			return names[0]
+		}
+	}
+	return ""
+}
