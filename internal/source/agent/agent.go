@@ -24,6 +24,8 @@ const (
 	DefaultBufferBytes = 256 << 20
 	// drainTimeout is how long a stopping agent tries to deliver the commits that preceded the stop.
 	drainTimeout = 15 * time.Second
+	// unusedVersionTimeout is how long it then follows commits to leave a version for the snapshot of a successor with other flags.
+	unusedVersionTimeout = time.Second
 	// warningInterval is the minimum time between two warnings about one lasting condition.
 	warningInterval = 30 * time.Second
 )
@@ -126,8 +128,10 @@ func runPipeline(ctx context.Context, f *follower, deliver func(context.Context,
 			return fmt.Errorf("stopped before the last commits were delivered: no success within %s", drainTimeout)
 		}
 		// With the later commits delivered too, a successor knows where the chain ends. It can do without that.
-		stopFollower()
+		f.isStopping.Store(true)
+		timer := time.AfterFunc(unusedVersionTimeout, stopFollower)
 		<-followerDone
+		timer.Stop()
 		_ = f.outbox.waitUntilEmpty(drainContext)
 		return errDrained
 	})

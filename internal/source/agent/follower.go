@@ -14,6 +14,8 @@ import (
 
 const retryInterval = time.Second
 
+var errStopped = errors.New("stopped before an unused version")
+
 // follower reads the source and appends the action chain to its outbox.
 type follower struct {
 	options Options
@@ -22,6 +24,8 @@ type follower struct {
 	snapshotRequest atomic.Pointer[api.ClusterStatus]
 	// isSourceUnreachable reports that the last attempt to contact the source failed. Other goroutines may read it.
 	isSourceUnreachable atomic.Bool
+	// isStopping makes run return once the version after the cursor's is unused. Other goroutines may set it.
+	isStopping atomic.Bool
 
 	cursor cursor
 	// foreignVersion is the highest version that another agent can have sent in this epoch.
@@ -43,6 +47,9 @@ func newFollower(options Options, start cursor, foreignVersion int64) *follower 
 func (f *follower) run(ctx context.Context) error {
 	return pollUntil(ctx, retryInterval, func(ctx context.Context) (bool, error) {
 		err := f.followSource(ctx)
+		if errors.Is(err, errStopped) {
+			return true, nil
+		}
 		if ctx.Err() != nil || errors.Is(err, stream.ErrUnsupported) {
 			return false, err
 		}
@@ -121,6 +128,9 @@ func (r commitReceiver) AddProgress(revision int64, completeAt time.Time) error 
 	}
 	r.outbox.addProgress(progress{cursor: r.cursor, completeAt: completeAt})
 	r.options.Monitor.setCoverage(r.state.ListCoverageGaps())
+	if r.isStopping.Load() && revision > r.cursor.Version {
+		return errStopped
+	}
 	return nil
 }
 

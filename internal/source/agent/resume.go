@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
@@ -57,7 +59,34 @@ func (f *follower) remapState(ctx context.Context, connection stream.Connection)
 		return nil, err
 	}
 	version := f.cursor.Version + 1
+	if f.cursor.Revision < version {
+		if err := f.verifyNoAction(ctx, connection, version); err != nil {
+			return nil, err
+		}
+	}
 	return f.loadSnapshot(ctx, connection, max(f.cursor.Revision, version), version)
+}
+
+// verifyNoAction returns stream.ErrHistoryLost if the commit of revision changes the mapped state. A snapshot of that version
+// would stand for its action and be evaluated by fewer rules, so the version must be in a lost window instead.
+func (f *follower) verifyNoAction(ctx context.Context, connection stream.Connection, revision int64) error {
+	var digests [2]xxh3.Uint128
+	for index := range digests {
+		state, err := connection.LoadState(ctx, revision-1+int64(index), f.cursor.History)
+		if err != nil {
+			return err
+		}
+		hash := xxh3.New()
+		for part := range state.BuildSnapshot() {
+			_, _ = hash.Write(action.AppendBinary(nil, &action.Action{Body: part})) // A hash accepts every write.
+		}
+		digests[index] = hash.Sum128()
+	}
+	if digests[0] != digests[1] {
+		f.needsLostWindow = true
+		return fmt.Errorf("%w: the mapping has changed, and no version before the action of revision %d is unused", stream.ErrHistoryLost, revision)
+	}
+	return nil
 }
 
 // loadSnapshot moves the cursor to revision, and appends the state there as a snapshot of version.

@@ -21,6 +21,8 @@ import (
 
 const (
 	scopeInterval = 15 * time.Second
+	// unusedVersionTimeout bounds the wait of state.isScopeChanged, in case the change has stalled a watch.
+	unusedVersionTimeout = time.Minute
 	// servingTimeout is how long an API server may take to serve a definition that is established.
 	servingTimeout      = 20 * time.Second
 	servingPollInterval = 50 * time.Millisecond

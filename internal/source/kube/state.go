@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -33,11 +34,15 @@ type state struct {
 	objectHashes map[string]map[xxh3.Uint128]uint64
 	// digest is the sum of the values of objectHashes.
 	digest uint64
+	// actionRevision is the newest revision that may have given an action.
+	actionRevision int64
+	// isScopeChanged ends the watches once the version after actionRevision is unused, so that a snapshot can have it.
+	isScopeChanged atomic.Bool
 }
 
 func (c *connection) loadState(ctx context.Context, revision int64, history stream.History) (*state, error) {
 	s := &state{
-		Mapper: mapping.New(c.Options, c.scope, history), connection: c, revision: revision,
+		Mapper: mapping.New(c.Options, c.scope, history), connection: c, revision: revision, actionRevision: revision,
 		customKinds: map[string]*commit.Kind{}, objectHashes: map[string]map[xxh3.Uint128]uint64{},
 	}
 	// Pods read most other kinds, so they are evaluated only once if they come last.
@@ -149,7 +154,15 @@ func (s *state) followKinds(ctx context.Context, receiver stream.Receiver) error
 		group.Go(prover.AttachMerger(groupContext, merger, objectCounts, s.connection.scope))
 	}
 	group.Go(func() error { return s.connection.Store.WatchCommits(groupContext, kinds, merger) })
-	group.Go(func() error { return s.connection.watchScope(groupContext) })
+	group.Go(func() error {
+		err := s.connection.watchScope(groupContext)
+		s.isScopeChanged.Store(errors.Is(err, errScopeChanged))
+		select {
+		case <-groupContext.Done():
+		case <-time.After(unusedVersionTimeout):
+		}
+		return err
+	})
 	group.Go(func() error {
 		for {
 			batch, err := merger.ReadBatch(groupContext)
@@ -179,7 +192,11 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 		if err != nil {
 			return err
 		}
-		if err := receiver.AddCommit(event.Revision, s.MapEvent(event)); err != nil {
+		parts := s.MapEvent(event)
+		if len(parts) > 0 {
+			s.actionRevision = event.Revision
+		}
+		if err := receiver.AddCommit(event.Revision, parts); err != nil {
 			return err
 		}
 		// The order of the later events is not proven for the new set of kinds.
@@ -188,7 +205,11 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 		}
 	}
 	s.revision = batch.Revision
-	return receiver.AddProgress(batch.Revision, batch.CompleteAt)
+	err := receiver.AddProgress(batch.Revision, batch.CompleteAt)
+	if err == nil && s.isScopeChanged.Load() && s.revision > s.actionRevision {
+		return errScopeChanged
+	}
+	return err
 }
 
 // applyDefinition replaces the objects of the kind that event defines, if it starts or ends that kind or changes the
