@@ -19,6 +19,11 @@ rules:
   # The body of a deletion holds only its options, and says whether it is a dry run.
   - level: Request
     verbs: [delete, deletecollection]
+  # So does that of an eviction.
+  - level: Request
+    verbs: [create]
+    resources:
+      - {group: "", resources: [pods/eviction]}
   # This includes the API server's own lease, whose renewals show that the stream is alive.
   - level: Metadata
     verbs: [create, update, patch]

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -45,7 +46,10 @@ func (h *ownerHistory) describeNamespace(namespace *metav1.PartialObjectMetadata
 	}
 	described.tenant = h.options.FindTenant(namespace.Labels)
 	for _, entry := range namespace.ManagedFields {
-		if entry.Time != nil && entry.Subresource == "" && entry.Time.After(described.start) {
+		mayOwnLabel := func(label string) bool {
+			return entry.FieldsV1 == nil || bytes.Contains(entry.FieldsV1.GetRawBytes(), []byte(`"f:`+label+`":`))
+		}
+		if entry.Time != nil && entry.Time.After(described.start) && slices.ContainsFunc(h.options.TenantLabels, mayOwnLabel) {
 			described.start = entry.Time.Time
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	authenticationv1 "k8s.io/api/authentication/v1"
 	authorizationv1 "k8s.io/api/authorization/v1"
+	policyv1 "k8s.io/api/policy/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/apimachinery/pkg/runtime/schema"
@@ -38,6 +39,12 @@ func isDryRun(event *auditv1.Event) bool {
 	if isDeletion(event) && event.RequestObject != nil {
 		var options metav1.DeleteOptions
 		return json.Unmarshal(event.RequestObject.Raw, &options) == nil && len(options.DryRun) > 0
+	}
+	if event.ObjectRef.APIGroup == "" && event.ObjectRef.Subresource == "eviction" && event.RequestObject != nil {
+		var eviction policyv1.Eviction
+		if json.Unmarshal(event.RequestObject.Raw, &eviction) == nil && eviction.DeleteOptions != nil && len(eviction.DeleteOptions.DryRun) > 0 {
+			return true
+		}
 	}
 	address, err := url.ParseRequestURI(event.RequestURI)
 	return err == nil && address.Query().Get("dryRun") == metav1.DryRunAll
@@ -97,13 +104,14 @@ func (c *writeChecker) findForeignWrite(ctx context.Context, event *auditv1.Even
 func (c *writeChecker) compareOwners(event *auditv1.Event, user *authenticationv1.UserInfo) (write *api.ForeignWrite, isSuspected bool) {
 	at, namespace := event.StageTimestamp.Time, event.ObjectRef.Namespace
 	tenants := c.options.Identities.listTenants(user)
-	if home, _, err := serviceaccount.SplitUsername(user.Username); err == nil && len(tenants) == 0 {
+	if home, _, err := serviceaccount.SplitUsername(user.Username); err == nil {
 		homeOwners := c.listOwners(home, at)
-		if home == namespace || slices.ContainsFunc(homeOwners, func(candidate owner) bool { return candidate.tenant == "" }) {
+		hasNoTenant := func(candidate owner) bool { return candidate.tenant == "" }
+		if len(tenants) == 0 && (home == namespace || slices.ContainsFunc(homeOwners, hasNoTenant)) {
 			return nil, false
 		}
 		isSuspected = len(homeOwners) == 0
-		for _, candidate := range homeOwners {
+		for _, candidate := range slices.DeleteFunc(homeOwners, hasNoTenant) {
 			tenants = append(tenants, candidate.tenant)
 		}
 	}
