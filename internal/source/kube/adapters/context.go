@@ -62,6 +62,8 @@ type State interface {
 	GetFilter() Filter
 	// IsReadable reports whether the agent can read kind.
 	IsReadable(kind *commit.Kind) bool
+	// GetUnreadableCause returns why it cannot, or "".
+	GetUnreadableCause(kind *commit.Kind) string
 }
 
 // Output is everything that the functions of all adapters contribute for one object or one index key.

@@ -8,6 +8,7 @@ import (
 	resourcev1 "k8s.io/api/resource/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -69,7 +70,7 @@ func chargeClaimToQuotas(c *Context, claim *resourcev1.ResourceClaim) {
 			usage[key] = thousandths - podUsage[key]
 		}
 	}
-	emitQuotaCharges(c, newObjectHolder(claim, "claim", "quota"), map[string]string{objectKindLabel: commit.ResourceClaims.String()}, usage)
+	emitQuotaCharges(c, newObjectHolder(claim, "claim", "quota"), usage, action.Labels{{Key: objectKindLabel, Value: commit.ResourceClaims.String()}})
 }
 
 // countRequestedDevices returns the most devices of each class that claim can be allocated.

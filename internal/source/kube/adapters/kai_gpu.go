@@ -131,6 +131,9 @@ func handleKAIGroupPod(c *Context, pod *corev1.Pod) {
 	}
 	addWritableAnnotationGap(c, "KAI's GPU fractions", "gpu-fraction or gpu-memory")
 	cardMemoryMiB, isLabelled := kaiCardMemory.Get(c, pod.Spec.NodeName)
+	if !isLabelled && share.memoryMiB > 0 {
+		c.AddExampleGap("KAI's shares in MiB are not added to its fractions on nodes without the label nvidia.com/gpu.memory", pod.Spec.NodeName)
+	}
 	var charges []action.Charge
 	for _, group := range groups {
 		charge := action.Charge{Family: action.FamilyDevice, Counter: formatCardCounter(kaiScheduler, pod.Spec.NodeName, group)}

@@ -10,6 +10,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -32,12 +33,12 @@ var (
 )
 
 func init() {
-	register(Adapter{Name: "KAI's queues", Handlers: []Handler{
+	register(Adapter{Name: "KAI's queues", Rules: []api.Rule{api.RuleQueueExceeded}, Handlers: []Handler{
 		OnCustomResource(commit.NewCustomKind("scheduling.run.ai", "queues", "v2"), handleKAIQueue),
 		OnCustomResource(commit.NewCustomKind("scheduling.run.ai", "podgroups", "v2alpha2"), handleKAIPodGroup),
-		OnObject(commit.PriorityClasses, handleKAIPriorityClass),
 		OnObject(commit.Pods, handleKAIQueuedPod),
 	}})
+	register(Adapter{Name: "the quotas of KAI's queues", Handlers: []Handler{OnObject(commit.PriorityClasses, handleKAIPriorityClass)}})
 }
 
 type kaiQueue struct {
@@ -103,7 +104,10 @@ func handleKAIQueuedPod(c *Context, pod *corev1.Pod) {
 		return
 	}
 	group, found := kaiPodGroups.Get(c, FormatKey(pod.Namespace, groupName))
-	if !found || group.Queue == "" {
+	if !found {
+		c.AddObjectGap(missingPodGroupGap)
+	}
+	if group.Queue == "" {
 		return
 	}
 	amounts := computeKAIQueueCharge(c, pod)

@@ -12,6 +12,9 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
+// omittedRequestGap applies to a request that a bind omits, because it is charged to something else than the node.
+const omittedRequestGap = "own rules and fleet limits do not see the requests that a GPU scheduler or a claim serves"
+
 // publishedResources has a key for each extended resource that some node lists, even with an amount of 0.
 var publishedResources = NewIndex[struct{}]("published resources")
 
@@ -72,6 +75,7 @@ func isChargedToNode(c *Context, name corev1.ResourceName) bool {
 	case !isExtendedResource(name):
 		return true
 	case claimedResources.Has(c, string(name)):
+		c.AddExampleGap(omittedRequestGap, string(name))
 		return false
 	case publishedResources.Has(c, string(name)):
 		return true

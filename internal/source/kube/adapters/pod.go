@@ -31,7 +31,11 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 	}
 	requests, isWhollyGranted := computeGrantedRequests(pod)
 	maps.DeleteFunc(requests, func(name corev1.ResourceName, _ resource.Quantity) bool {
-		return isServedByClaim(c, pod, name) || !isChargedToNode(c, name)
+		if isServedByClaim(c, pod, name) {
+			c.AddExampleGap(omittedRequestGap, string(name))
+			return true
+		}
+		return !isChargedToNode(c, name)
 	})
 	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
 	mayBeResized := pod.Generation > 1

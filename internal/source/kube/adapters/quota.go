@@ -1,7 +1,6 @@
 package adapters
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"regexp"
@@ -122,12 +121,11 @@ func (u quotaUsage) addCount(key string, count int64) {
 	u.addQuantity(key, *resource.NewQuantity(count, resource.DecimalSI))
 }
 
-// emitQuotaCharges emits holder with the charges of usage to each quota of its namespace whose selector matches scopes.
-func emitQuotaCharges(c *Context, holder *action.PutCharges, scopes map[string]string, usage quotaUsage) {
-	scopeLabels := action.NewLabels(scopes)
+// emitQuotaCharges emits holder with the charges of usage to each quota of its namespace whose selector matches one of scopes.
+func emitQuotaCharges(c *Context, holder *action.PutCharges, usage quotaUsage, scopes ...action.Labels) {
 	for _, quota := range namespaceQuotas.List(c, holder.Namespace) {
 		isListed := slices.ContainsFunc(holder.Charges, func(charge action.Charge) bool { return charge.Counter == quota.counter })
-		if isListed || !quota.scopes.Matches(scopeLabels) {
+		if isListed || !slices.ContainsFunc(scopes, quota.scopes.Matches) {
 			continue
 		}
 		charge := action.Charge{Family: action.FamilyQuota, Counter: quota.counter}
@@ -145,7 +143,7 @@ func emitQuotaCharges(c *Context, holder *action.PutCharges, scopes map[string]s
 
 // emitPodQuotaCharges charges usage to the quotas that apply to pod, under a holder that purpose names.
 func emitPodQuotaCharges(c *Context, pod *corev1.Pod, purpose string, usage quotaUsage) {
-	emitQuotaCharges(c, newPodHolder(pod, purpose), listPodScopes(pod), usage)
+	emitQuotaCharges(c, newPodHolder(pod, purpose), usage, action.NewLabels(listPodScopes(pod)))
 }
 
 func chargePodToQuotas(c *Context, pod *corev1.Pod) {
@@ -244,9 +242,23 @@ func chargeVolumeClaimToQuotas(c *Context, claim *corev1.PersistentVolumeClaim) 
 		usage.addCount(prefix+string(corev1.ResourcePersistentVolumeClaims), 1)
 		usage.addQuantity(prefix+string(corev1.ResourceRequestsStorage), storage)
 	}
-	scopes := map[string]string{objectKindLabel: commit.PersistentVolumeClaims.String()}
-	if class := cmp.Or(ptr.Deref(claim.Spec.VolumeAttributesClassName, ""), ptr.Deref(claim.Status.CurrentVolumeAttributesClassName, "")); class != "" {
-		scopes[string(corev1.ResourceQuotaScopeVolumeAttributesClass)] = class
+	emitQuotaCharges(c, newObjectHolder(claim, "volume claim", "quota"), usage, listVolumeClaimScopes(claim)...)
+}
+
+// listVolumeClaimScopes returns the scopes of claim for each attributes class that it has or is changing to.
+func listVolumeClaimScopes(claim *corev1.PersistentVolumeClaim) (scopes []action.Labels) {
+	labels := map[string]string{objectKindLabel: commit.PersistentVolumeClaims.String()}
+	for _, class := range []string{
+		ptr.Deref(claim.Spec.VolumeAttributesClassName, ""), ptr.Deref(claim.Status.CurrentVolumeAttributesClassName, ""),
+		ptr.Deref(claim.Status.ModifyVolumeStatus, corev1.ModifyVolumeStatus{}).TargetVolumeAttributesClassName,
+	} {
+		if class != "" {
+			labels[string(corev1.ResourceQuotaScopeVolumeAttributesClass)] = class
+			scopes = append(scopes, action.NewLabels(labels))
+		}
 	}
-	emitQuotaCharges(c, newObjectHolder(claim, "volume claim", "quota"), scopes, usage)
+	if len(scopes) == 0 {
+		return []action.Labels{action.NewLabels(labels)}
+	}
+	return scopes
 }

@@ -10,6 +10,7 @@ import (
 	"k8s.io/apimachinery/pkg/util/sets"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -79,8 +80,8 @@ var escalatingResources = map[string][]string{
 var kubeletSubresources = []string{"nodes/proxy", "nodes/log", "nodes/pods", "nodes/checkpoint", "*/proxy", "*/log"}
 
 func init() {
-	register(Adapter{Name: "role bindings", Handlers: []Handler{OnObject(commit.RoleBindings, adaptRoleBinding)}})
-	register(Adapter{Name: "cluster role bindings", Handlers: []Handler{
+	register(Adapter{Name: "role bindings", Rules: []api.Rule{api.RuleForeignRoleBinding}, Handlers: []Handler{OnObject(commit.RoleBindings, adaptRoleBinding)}})
+	register(Adapter{Name: "cluster role bindings", Rules: []api.Rule{api.RuleClusterRoleBinding}, Handlers: []Handler{
 		OnObject(commit.ClusterRoleBindings, adaptClusterRoleBinding),
 		OnObject(commit.ClusterRoles, func(c *Context, role *rbacv1.ClusterRole) {
 			reach := reachesNothing

@@ -9,14 +9,18 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
+
+// missingPodGroupGap applies to Volcano and KAI. Only the PodGroup names the queue.
+const missingPodGroupGap = "a bound pod without its PodGroup is charged to no queue"
 
 // volcanoGroupQueues maps each PodGroup to its queue.
 var volcanoGroupQueues = NewIndex[string]("Volcano pod group queues")
 
 func init() {
-	register(Adapter{Name: "Volcano's queues", Handlers: []Handler{
+	register(Adapter{Name: "Volcano's queues", Rules: []api.Rule{api.RuleQueueExceeded}, Handlers: []Handler{
 		OnCustomResource(commit.NewCustomKind("scheduling.volcano.sh", "queues", "v1beta1"), handleVolcanoQueue),
 		OnCustomResource(commit.NewCustomKind("scheduling.volcano.sh", "podgroups", "v1beta1"), handleVolcanoPodGroup),
 		OnObject(commit.Pods, handleVolcanoQueuedPod),
@@ -72,6 +76,7 @@ func handleVolcanoQueuedPod(c *Context, pod *corev1.Pod) {
 	}
 	queue, found := volcanoGroupQueues.Get(c, FormatKey(pod.Namespace, groupName))
 	if !found {
+		c.AddObjectGap(missingPodGroupGap)
 		return
 	}
 	requests := computePodRequests(pod)

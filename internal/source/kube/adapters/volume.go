@@ -7,15 +7,19 @@ import (
 	"strings"
 
 	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/util/sets"
 	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
+const defaultISCSIPort = ":3260"
+
 func init() {
-	register(Adapter{Name: "persistent volumes", Handlers: []Handler{OnObject(commit.PersistentVolumes, adaptVolume)}})
+	register(Adapter{Name: "persistent volumes", Rules: []api.Rule{api.RuleVolumeConflict}, Handlers: []Handler{OnObject(commit.PersistentVolumes, adaptVolume)}})
 }
 
 // adaptVolume holds the volume's storage for its whole life, on behalf of the namespace that it is bound to, if any.
@@ -56,7 +60,7 @@ func identifyStorage(volume *corev1.PersistentVolume) (name string, isReadOnly b
 	case source.NFS != nil:
 		return "nfs/" + source.NFS.Server + path.Clean("/"+source.NFS.Path), source.NFS.ReadOnly
 	case source.ISCSI != nil:
-		return fmt.Sprintf("iscsi/%s/%s/%d", source.ISCSI.TargetPortal, source.ISCSI.IQN, source.ISCSI.Lun), source.ISCSI.ReadOnly
+		return fmt.Sprintf("iscsi/%s/%s/%d", strings.TrimSuffix(source.ISCSI.TargetPortal, defaultISCSIPort), source.ISCSI.IQN, source.ISCSI.Lun), source.ISCSI.ReadOnly
 	case source.Local != nil:
 		return "local/" + describeNodes(volume) + path.Clean("/"+source.Local.Path), false
 	case source.HostPath != nil:
@@ -80,16 +84,23 @@ func identifyStorage(volume *corev1.PersistentVolume) (name string, isReadOnly b
 	}
 }
 
-// describeNodes returns the values of the volume's node affinity, which for a local disk are its node's name.
+// describeNodes returns the values of the volume's node affinity, of a term that names nodes only those.
 func describeNodes(volume *corev1.PersistentVolume) string {
 	affinity := volume.Spec.NodeAffinity
 	if affinity == nil || affinity.Required == nil {
 		return "*"
 	}
+	namesNode := func(requirement corev1.NodeSelectorRequirement) bool {
+		return requirement.Operator == corev1.NodeSelectorOpIn && (requirement.Key == corev1.LabelHostname || requirement.Key == metav1.ObjectNameField)
+	}
 	values := sets.New[string]()
 	for _, term := range affinity.Required.NodeSelectorTerms {
-		for _, requirement := range slices.Concat(term.MatchExpressions, term.MatchFields) {
-			values.Insert(requirement.Values...)
+		requirements := slices.Concat(term.MatchExpressions, term.MatchFields)
+		hasNode := slices.ContainsFunc(requirements, namesNode)
+		for _, requirement := range requirements {
+			if !hasNode || namesNode(requirement) {
+				values.Insert(requirement.Values...)
+			}
 		}
 	}
 	return strings.Join(sets.List(values), ",")

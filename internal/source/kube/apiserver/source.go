@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,8 @@ type Source struct {
 	metadataClient metadata.Interface
 	// staleCache is set from the detection of a restored etcd until the API server has restarted.
 	staleCache atomic.Pointer[staleCacheError]
+	// unconvertibleKinds maps the name of each custom kind whose last list failed in its conversion webhook to its *commit.Kind.
+	unconvertibleKinds sync.Map
 }
 
 // New returns a Source that connects with config.
@@ -103,6 +106,9 @@ func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision in
 	var newestRevision int64
 	for {
 		page, err := s.readPage(ctx, kind, options)
+		if isConversionFailure(err) {
+			s.unconvertibleKinds.Store(kind.String(), kind)
+		}
 		if err != nil {
 			return fmt.Errorf("list %s at revision %d: %w", kind, revision, classifyError(kind, err))
 		}

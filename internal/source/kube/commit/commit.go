@@ -48,8 +48,13 @@ type Scope struct {
 	// ServerMinorVersion is that of the API server, such as 34.
 	ServerMinorVersion int
 	// Unreadable maps Kind.String() to the reason why the kind cannot be read. It includes a custom kind only if the
-	// credentials do not permit it, whether or not it is defined.
+	// credentials do not permit it, whether or not it is defined, or if its conversion webhook fails.
 	Unreadable map[string]string
+}
+
+// FormatConversionFailure returns the value of Scope.Unreadable for a kind that the API server cannot convert.
+func FormatConversionFailure(kind *Kind) string {
+	return fmt.Sprintf("the conversion webhook of %s fails", kind)
 }
 
 // Summary describes the objects of one kind at one revision. Any single event changes one of its fields.

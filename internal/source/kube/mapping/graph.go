@@ -347,4 +347,8 @@ func (r reader) GetFilter() adapters.Filter {
 	return adapters.Filter(r.graph.history.Filter)
 }
 
-func (r reader) IsReadable(kind *commit.Kind) bool { return r.graph.unreadable[kind.String()] == "" }
+func (r reader) IsReadable(kind *commit.Kind) bool { return r.GetUnreadableCause(kind) == "" }
+
+func (r reader) GetUnreadableCause(kind *commit.Kind) string {
+	return r.graph.unreadable[kind.String()]
+}
