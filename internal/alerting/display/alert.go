@@ -25,15 +25,14 @@ func WriteAlert(w io.Writer, alert *api.Alert) error {
 // rule it details the first subject, and the first one with a likely cause.
 func DescribeAlert(alert *api.Alert) []string {
 	var lines []string
-	addLine := func(line string) {
-		if !slices.Contains(lines, line) {
-			lines = append(lines, line)
-		}
+	// Equal lines of one call all stay, because each stands for a separate charge.
+	addLines := func(added ...string) {
+		lines = append(lines, slices.DeleteFunc(added, func(line string) bool { return slices.Contains(lines, line) })...)
 	}
 	for index := range alert.Evidence {
 		evidence := &alert.Evidence[index]
 		if !strings.Contains(alert.Summary, evidence.Summary) {
-			addLine("Also: " + evidence.Summary + ".")
+			addLines("Also: " + evidence.Summary + ".")
 		}
 		if slices.ContainsFunc(alert.Evidence[:index], func(earlier api.Evidence) bool {
 			return earlier.Rule == evidence.Rule && len(earlier.Republishes) >= min(1, len(evidence.Republishes))
@@ -41,14 +40,12 @@ func DescribeAlert(alert *api.Alert) []string {
 			continue
 		}
 		if evidence.Change != "" {
-			addLine(formatActor(alert) + " " + evidence.Change + ".")
+			addLines(formatActor(alert) + " " + evidence.Change + ".")
 		}
-		for _, line := range describeEvidence(alert.Cluster, evidence, alert.Version) {
-			addLine(line)
-		}
+		addLines(describeEvidence(alert.Cluster, evidence, listUndescribedHolders(alert, evidence))...)
 	}
 	if alert.OmittedEvidenceCount > 0 {
-		addLine(describeOmittedEvidence(alert))
+		addLines(describeOmittedEvidence(alert))
 	}
 	return lines
 }
@@ -84,13 +81,22 @@ func writeParagraph(w io.Writer, headline string, lines []string) error {
 	return err
 }
 
-// describeEvidence leaves out the holders that the action at violatingVersion added.
-func describeEvidence(cluster string, evidence *api.Evidence, violatingVersion int64) []string {
+// listUndescribedHolders returns the holders of evidence without the one that evidence.Change describes.
+// Change names at most one, so all stay if the action of alert added several, or is a snapshot.
+func listUndescribedHolders(alert *api.Alert, evidence *api.Evidence) []api.Holder {
+	earlier := slices.DeleteFunc(slices.Clone(evidence.Holders), func(holder api.Holder) bool { return holder.Version == alert.Version })
+	if len(evidence.Holders)-len(earlier) > 1 || alert.Kind == action.KindSnapshot.String() {
+		return evidence.Holders
+	}
+	return earlier
+}
+
+// describeEvidence lists the first holders of atRisk, which is a subset of evidence.Holders.
+func describeEvidence(cluster string, evidence *api.Evidence, atRisk []api.Holder) []string {
 	var lines []string
 	for _, republish := range evidence.Republishes {
 		lines = append(lines, fmt.Sprintf("Likely cause: the republish %s %s.", action.FormatID(cluster, republish.Version), describeRepublish(evidence, republish)))
 	}
-	atRisk := slices.DeleteFunc(slices.Clone(evidence.Holders), func(holder api.Holder) bool { return holder.Version == violatingVersion })
 	listed := atRisk[:min(len(atRisk), maxBriefHolders)]
 	for _, holder := range listed {
 		line := "At risk: " + DescribeHolder(evidence, holder)
@@ -139,10 +145,14 @@ func DescribeHolder(evidence *api.Evidence, holder api.Holder) string {
 	if holder.Tenant != "" {
 		parts = append(parts, "tenant "+holder.Tenant)
 	}
+	hasOtherDevice := slices.ContainsFunc(evidence.Holders, func(other api.Holder) bool {
+		return other.Claim == holder.Claim && other.Device != holder.Device
+	})
+	if holder.Device != "" && (evidence.Counter == nil || hasOtherDevice) {
+		parts = append(parts, holder.Device)
+	}
 	if evidence.Counter != nil {
 		parts = append(parts, formatCharge(evidence, holder.Charge))
-	} else if holder.Device != "" {
-		parts = append(parts, holder.Device)
 	}
 	return strings.Join(parts, ", ")
 }

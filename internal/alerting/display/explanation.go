@@ -16,6 +16,7 @@ import (
 
 // Step is one action in the history of a subject.
 type Step struct {
+	// Version is 0 if the evidence has none, as for the pods in a release-in-use alert of release 0.1.0.
 	Version int64
 	// Text is not escaped.
 	Text string
@@ -26,10 +27,12 @@ type Step struct {
 // ListSteps returns the actions that the evidence of alert names, in version order.
 func ListSteps(alert *api.Alert, evidence *api.Evidence) []Step {
 	var steps []Step
-	for _, holder := range evidence.Holders {
-		if holder.Version != alert.Version {
-			steps = append(steps, Step{Version: holder.Version, Text: "Granted to " + DescribeHolder(evidence, holder)})
+	for _, holder := range listUndescribedHolders(alert, evidence) {
+		prefix := "Granted to "
+		if holder.Version == 0 {
+			prefix = "In use by "
 		}
+		steps = append(steps, Step{Version: holder.Version, Text: prefix + DescribeHolder(evidence, holder)})
 	}
 	for _, republish := range evidence.Republishes {
 		text := cmp.Or(republish.Actor, "The driver") + " republished the pool and " + describeRepublish(evidence, republish)
@@ -135,7 +138,11 @@ func (e *Explanation) describeSubject(index int) []string {
 	}
 	width := len(e.Alert.ID)
 	for _, step := range ListSteps(&e.Alert, evidence) {
-		line := fmt.Sprintf("  %-*s  %s.", width, action.FormatID(e.Alert.Cluster, step.Version), step.Text)
+		var actionID string
+		if step.Version != 0 {
+			actionID = action.FormatID(e.Alert.Cluster, step.Version)
+		}
+		line := fmt.Sprintf("  %-*s  %s.", width, actionID, step.Text)
 		if step.IsCause {
 			line += "  <- likely cause"
 		} else if step.IsViolation {

@@ -19,7 +19,7 @@ func WriteFindings(w io.Writer, findings []api.Finding) error {
 
 // DescribeFinding returns unescaped sentences on a finding's likely cause and who is at risk.
 func DescribeFinding(finding *api.Finding) []string {
-	lines := describeEvidence(finding.Cluster, &finding.Evidence, 0)
+	lines := describeEvidence(finding.Cluster, &finding.Evidence, finding.Holders)
 	if finding.Excepted {
 		lines = append(lines, "An exception covers it.")
 	}
