@@ -48,7 +48,7 @@ type Tile struct {
 	Level level
 }
 
-// Segment is a range of versions in a tile's bar.
+// Segment is a range of versions in a tile's bar. If To is 0, it stands for all versions after From.
 type Segment struct {
 	Class    string
 	X, Width float64
@@ -86,20 +86,49 @@ func (o *Overview) ListFindingCounts() []api.FindingCount {
 	})
 }
 
-// ListSegments returns the segments in drawing order. What is not checked stays visible however short it is.
+// ListSegments returns adjacent segments in version order. What is not checked stays visible however short it is.
 func (t Tile) ListSegments() []Segment {
-	last := *cmp.Or(t.UncheckedUpToVersion, &t.CheckedVersion)
-	newSegment := func(class string, versions api.VersionRange) Segment {
-		scale := barWidth / float64(max(last, 1))
-		width := max(minSegmentWidth, (float64(versions.To-versions.From)+1)*scale)
-		return Segment{class, max(0, min(float64(versions.From-1)*scale, barWidth-width)), width, versions}
+	segments := t.partitionVersions()
+	lastVersion := max(*cmp.Or(t.UncheckedUpToVersion, &t.CheckedVersion), t.CheckedVersion, 1)
+	var totalWidth float64
+	for index := range segments {
+		segment := &segments[index]
+		segment.X, segment.Width = totalWidth, (float64(segment.To-segment.From)+1)*barWidth/float64(lastVersion)
+		if segment.Class != "checked" {
+			segment.Width = max(segment.Width, minSegmentWidth)
+		}
+		totalWidth += segment.Width
 	}
-	segments := []Segment{newSegment("checked", api.VersionRange{From: 1, To: t.CheckedVersion})}
-	for _, window := range slices.Concat(t.LostWindows, t.DisputedWindows) {
-		segments = append(segments, newSegment("lost", window))
+	for index := range segments {
+		segments[index].X *= barWidth / totalWidth
+		segments[index].Width *= barWidth / totalWidth
 	}
-	if t.State != api.StateCurrent {
-		segments = append(segments, newSegment("pending", api.VersionRange{From: min(t.CheckedVersion, last-1) + 1, To: last}))
+	return segments
+}
+
+// partitionVersions returns disjoint segments without X and Width.
+func (t Tile) partitionVersions() (segments []Segment) {
+	var endVersion int64
+	appendSegment := func(class string, toVersion int64) {
+		if toVersion > endVersion {
+			segments = append(segments, Segment{Class: class, VersionRange: api.VersionRange{From: endVersion + 1, To: toVersion}})
+			endVersion = toVersion
+		}
+	}
+	windows := slices.Concat(t.LostWindows, t.DisputedWindows)
+	slices.SortFunc(windows, func(a, b api.VersionRange) int { return cmp.Compare(a.From, b.From) })
+	for _, window := range windows {
+		appendSegment("checked", min(window.From-1, t.CheckedVersion))
+		appendSegment("pending", window.From-1)
+		appendSegment("lost", window.To)
+	}
+	appendSegment("checked", t.CheckedVersion)
+	switch {
+	case t.State == api.StateCurrent:
+	case t.UncheckedUpToVersion != nil && *t.UncheckedUpToVersion > endVersion:
+		appendSegment("pending", *t.UncheckedUpToVersion)
+	default:
+		segments = append(segments, Segment{Class: "pending", VersionRange: api.VersionRange{From: endVersion}})
 	}
 	return segments
 }

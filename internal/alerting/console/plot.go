@@ -16,7 +16,8 @@ const (
 	// colorCount is the number of series classes in the style sheet.
 	colorCount = 8
 	// unlistedColor is the series of the holders that the evidence does not list.
-	unlistedColor = -1
+	unlistedColor  = -1
+	unlistedSeries = "(smaller holders of any tenant)"
 )
 
 // plot shows how the charges that a counter had at an alert accumulated, with one column for each version.
@@ -78,7 +79,7 @@ func buildPlot(alert *api.Alert, evidence *api.Evidence) *plot {
 	if 0 < counter.Baseline && counter.Baseline < counter.Limit {
 		p.BaselineY, p.Baseline = plotHeight-float64(counter.Baseline)*scale, action.FormatAmount(big.NewInt(counter.Baseline), counter.Unit)
 	}
-	p.stackCharges(listCharges(evidence, used), scale, counter.Unit)
+	p.stackCharges(listCharges(evidence, used, alert.Version), scale, counter.Unit)
 	return p
 }
 
@@ -99,8 +100,9 @@ func listColumns(alert *api.Alert, evidence *api.Evidence) []plotColumn {
 	return columns
 }
 
-// listCharges starts with the remainder of used that no listed holder accounts for, which has version 0.
-func listCharges(evidence *api.Evidence, used *big.Int) []charge {
+// listCharges ends with the remainder of used that no listed holder accounts for. It has alertVersion, the only
+// version at which it is known to be live, because it can include the violating charge.
+func listCharges(evidence *api.Evidence, used *big.Int, alertVersion int64) []charge {
 	var charges []charge
 	remainder := new(big.Int).Set(used)
 	for _, holder := range evidence.Holders {
@@ -108,7 +110,7 @@ func listCharges(evidence *api.Evidence, used *big.Int) []charge {
 		remainder.Sub(remainder, big.NewInt(holder.Charge))
 	}
 	if remainder.Sign() > 0 {
-		charges = append(charges, charge{"(smaller holders)", 0, remainder})
+		charges = append(charges, charge{unlistedSeries, alertVersion, remainder})
 	}
 	slices.SortStableFunc(charges, func(a, b charge) int { return cmp.Compare(a.version, b.version) })
 	return charges
@@ -121,7 +123,7 @@ func (p *plot) stackCharges(charges []charge, scale float64, unit string) {
 			continue
 		}
 		series := plotSeries{Name: first.series, Color: len(p.Series) % colorCount}
-		if first.version == 0 {
+		if first.series == unlistedSeries {
 			series.Color = unlistedColor
 		}
 		for index, column := range p.Columns {

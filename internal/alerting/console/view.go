@@ -64,10 +64,17 @@ func (v *View) IsClusterUnknown() bool {
 	return name != "" && !isKnown
 }
 
+func (v *View) isClusterRetired() bool {
+	return v.Filter.Cluster != "" && !v.IsClusterUnknown() && len(v.ListClusters()) == 0
+}
+
 // DescribeEmptyList returns what stands in place of a list without rows.
 func (v *View) DescribeEmptyList() string {
 	if !v.IsConfirmed || v.IsClusterUnknown() {
 		return "Unknown"
+	}
+	if v.isClusterRetired() {
+		return "Nothing to show: the cluster is retired, and is not checked"
 	}
 	return "None"
 }
@@ -82,7 +89,7 @@ func (v *View) GetBanner() Banner {
 		return Banner{levelWarning, "Node " + v.Status.Node + " is catching up. This page may be incomplete."}
 	case v.IsClusterUnknown():
 		return Banner{levelCritical, "This cell has no cluster named " + v.Filter.Cluster + "."}
-	case len(clusters) == 0 && v.Filter.Cluster != "":
+	case v.isClusterRetired():
 		return Banner{levelWarning, "Cluster " + v.Filter.Cluster + " is retired, and is not checked."}
 	case len(clusters) == 0:
 		return Banner{levelWarning, "No cluster is being checked. Start plimsoll agent or plimsoll send."}

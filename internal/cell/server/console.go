@@ -12,6 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/console"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
 
@@ -34,11 +35,19 @@ func (s *Server) newView(ctx context.Context, filter api.IncidentFilter) *consol
 	return view
 }
 
+// replaceRedirect turns a redirect into an error that names the owner, because a page's script cannot read a redirect.
+func replaceRedirect(err error) error {
+	if isMisdirected(err) {
+		return newHTTPError(http.StatusMisdirectedRequest, "%s; open that cell's console", err.Error())
+	}
+	return err
+}
+
 // readView reads the filter, after the handler has read its own parameters.
 func (s *Server) readView(r *http.Request, p *parameters) (*console.View, error) {
 	filter := p.getIncidentFilter()
 	if err := s.checkQuery(p, filter.Cluster); err != nil {
-		return nil, err
+		return nil, replaceRedirect(err)
 	}
 	return s.newView(r.Context(), filter), nil
 }
@@ -102,8 +111,27 @@ func (s *Server) getConsoleAlerts(w http.ResponseWriter, r *http.Request) error 
 	return console.WriteView(w, "alerts", &list)
 }
 
-func (s *Server) getConsoleAlert(w http.ResponseWriter, r *http.Request) error {
+// findConsoleAlert also asks the other cells, because an alert stays in the cell that raised it when its incident moves.
+func (s *Server) findConsoleAlert(w http.ResponseWriter, r *http.Request) (api.Alert, error) {
 	alert, err := s.findAlert(r)
+	if !errors.Is(err, verdict.ErrNotFound) && !errors.Is(err, verdict.ErrExpired) {
+		return alert, err
+	}
+	fleetErr := s.readFleet(func(_ http.ResponseWriter, r *http.Request) error {
+		found, err := s.fleetView.FindAlert(r.Context(), r.PathValue("id"))
+		if err == nil {
+			alert = *found
+		}
+		return err
+	})(w, r)
+	if findStatusCode(fleetErr) == http.StatusNotFound {
+		return alert, err
+	}
+	return alert, fleetErr
+}
+
+func (s *Server) getConsoleAlert(w http.ResponseWriter, r *http.Request) error {
+	alert, err := s.findConsoleAlert(w, r)
 	if err != nil {
 		return err
 	}
@@ -148,7 +176,7 @@ func (s *Server) getConsoleIncident(w http.ResponseWriter, r *http.Request) erro
 		return errUnconfirmed
 	}
 	if err != nil {
-		return err
+		return replaceRedirect(err)
 	}
 	return console.WriteView(w, "incident", &console.IncidentPage{View: view, Incident: &found})
 }

@@ -53,7 +53,7 @@ async function sendRequest(path, options) {
     throw new ReplyError(0, "The node does not answer.");
   }
   if (reply.type === "opaqueredirect") {
-    throw new ReplyError(0, "Another cell owns this cluster. Open that cell's console.");
+    throw new ReplyError(0, "The request was redirected. Reload the page.");
   }
   if (!reply.ok) {
     const refusal = reply.headers.get("Content-Type") === "application/json" ? JSON.parse(text) : undefined;

@@ -1,0 +1,75 @@
+package console
+
+import (
+	"net/http/httptest"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+func renderOverview(t *testing.T, cluster api.ClusterStatus) string {
+	view := &View{IsConfirmed: true, Filter: api.IncidentFilter{Cluster: "eu-1"}}
+	cluster.Cluster = "eu-1"
+	view.Status.Quorum, view.Status.Clusters = true, []api.ClusterStatus{cluster}
+	response := httptest.NewRecorder()
+	require.NoError(t, WriteView(response, "overview", &Overview{View: view, Incidents: IncidentList{View: view}, Alerts: AlertList{View: view}}))
+	return response.Body.String()
+}
+
+func TestPlotCrossesLimitAtVersionOfUnlistedViolator(t *testing.T) {
+	plotted := buildPlot(&api.Alert{Version: 53}, &api.Evidence{
+		Counter: &api.CounterUsage{Used: "63", Limit: 60}, HolderCount: 43,
+		Holders: []api.Holder{{Tenant: "acme", Charge: 16, Version: 8}, {Tenant: "globex", Charge: 4, Version: 12}},
+	})
+	require.Len(t, plotted.Columns, 3)
+	for index, bar := range plotted.Series[len(plotted.Series)-1].Bars {
+		version := plotted.Columns[index].Version
+		require.Equal(t, version == 53, bar.Y < plotted.LimitY, "version %d", version)
+	}
+}
+
+func TestRetiredClusterHasNoEmptyListOfFindings(t *testing.T) {
+	html := renderOverview(t, api.ClusterStatus{Retired: true, CheckedVersion: 3})
+	require.NotContains(t, html, ">None<")
+	require.Contains(t, html, "the cluster is retired")
+}
+
+func TestVersionBarShowsEachRangeOnce(t *testing.T) {
+	segmentPattern := regexp.MustCompile(`<rect class="(\w+)"[^>]*><title>Versions ([^<]*)`)
+	for name, example := range map[string]struct {
+		cluster  api.ClusterStatus
+		expected []string
+	}{
+		"NoAction": {api.ClusterStatus{State: api.StateCurrent}, nil},
+		"Silent":   {api.ClusterStatus{CheckedVersion: 3, UncheckedUpToVersion: new(int64(3))}, []string{"checked 1 to 3", "pending after 3"}},
+		"LostBeforeGap": {
+			api.ClusterStatus{CheckedVersion: 9000, UncheckedUpToVersion: new(int64(9002)), LostWindows: []api.VersionRange{{From: 8998, To: 8999}}},
+			[]string{"checked 1 to 8997", "lost 8998 to 8999", "checked 9000 to 9000", "pending 9001 to 9002"},
+		},
+		"OverlappingWindows": {
+			api.ClusterStatus{
+				State: api.StateCurrent, CheckedVersion: 9,
+				LostWindows: []api.VersionRange{{From: 3, To: 4}, {From: 6, To: 8}}, DisputedWindows: []api.VersionRange{{From: 1, To: 6}},
+			},
+			[]string{"lost 1 to 6", "lost 7 to 8", "checked 9 to 9"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var actual []string
+			for _, match := range segmentPattern.FindAllStringSubmatch(renderOverview(t, example.cluster), -1) {
+				actual = append(actual, match[1]+" "+match[2])
+			}
+			require.Equal(t, example.expected, actual)
+			var endX float64
+			for _, segment := range (Tile{ClusterStatus: &example.cluster}).ListSegments() {
+				require.InDelta(t, endX, segment.X, 1e-6)
+				require.True(t, segment.Class == "checked" || segment.Width > 2, segment)
+				endX += segment.Width
+			}
+			require.Less(t, endX, barWidth+1e-6)
+		})
+	}
+}
