@@ -12,6 +12,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"sigs.k8s.io/yaml"
+
+	"github.com/to-harbor/plimsoll/internal/base/strictyaml"
 )
 
 // secretPrefix lets secret scanners recognize a leaked token.
@@ -94,7 +96,7 @@ func ReadSecretFile(path string) (string, error) {
 
 func parseTokenFile(path string, content []byte) ([]Token, error) {
 	var file tokenFile
-	if err := yaml.UnmarshalStrict(content, &file); err != nil {
+	if err := strictyaml.Unmarshal(content, &file); err != nil {
 		return nil, fmt.Errorf("token file %s: %w", path, err)
 	}
 	for i := range file.Tokens {

@@ -10,6 +10,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/strictyaml"
 )
 
 // ReadFile reads and validates the YAML or JSON cell map at path.
@@ -22,7 +23,7 @@ func ReadFile(path string) (api.CellMap, error) {
 	var file struct {
 		Cells []api.Cell `json:"cells"`
 	}
-	if err = yaml.UnmarshalStrict(content, &file); err == nil {
+	if err = strictyaml.Unmarshal(content, &file, "default", "shared"); err == nil {
 		err = ValidateCells(file.Cells)
 	}
 	if err == nil && slices.ContainsFunc(file.Cells, func(cell api.Cell) bool { return cell.State != api.CellActive }) {
