@@ -45,6 +45,25 @@ type Batch struct {
 	LeaseHolder string
 }
 
+// appendAction changes b to EncodingBinary if the JSON of a exceeds action.MaxLineBytes. That can be true of an action
+// that was read from a valid line, which may omit fields that action.AppendJSON writes.
+func (b *Batch) appendAction(a *action.Action) {
+	previous := *b
+	b.Body = b.Encoding.AppendAction(b.Body, a)
+	if b.Encoding != EncodingJSON || len(b.Body)-len(previous.Body) <= action.MaxLineBytes {
+		return
+	}
+	actions, err := previous.decodeActions()
+	if err != nil {
+		return // The cell refuses the batch and names its invalid action.
+	}
+	b.Body, b.Encoding = nil, EncodingBinary
+	for index := range actions {
+		b.Body = action.AppendBinary(b.Body, &actions[index])
+	}
+	b.Body = action.AppendBinary(b.Body, a)
+}
+
 // Compress returns b with a compressed body.
 func (b Batch) Compress() Batch {
 	if !b.Compressed {
@@ -103,7 +122,7 @@ func (c *Client) encodeOrderedBatches(actions []action.Action) (batches []Batch,
 			tickets = append(tickets, newOrderTicket())
 		}
 		cluster.addAction(tickets[index], a)
-		batches[index].Body = c.options.Encoding.AppendAction(batches[index].Body, a)
+		batches[index].appendAction(a)
 	}
 	return batches, tickets
 }

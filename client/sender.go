@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -51,6 +52,8 @@ type Sender struct {
 	stop          context.CancelCauseFunc
 	requests      sync.WaitGroup
 	callbackMutex sync.Mutex
+
+	hasDeliveredHeartbeat atomic.Bool
 
 	mutex sync.Mutex
 	// progress is signalled when a request ends.
@@ -111,6 +114,9 @@ func (s *Sender) Heartbeat(cluster string, version int64) {
 	defer s.mutex.Unlock()
 	s.findQueue(s.client.routes.Load().FindRoute(cluster)).addHeartbeat(cluster, version)
 }
+
+// HasDeliveredHeartbeat reports whether a cell has acknowledged any heartbeat of the sender.
+func (s *Sender) HasDeliveredHeartbeat() bool { return s.hasDeliveredHeartbeat.Load() }
 
 // Flush waits until every action that was added before the call is acknowledged, and every heartbeat is
 // delivered or dropped.

@@ -107,7 +107,7 @@ func (q *sendQueue) addAction(a *action.Action, routes *cellmap.Index) {
 	batch := q.waiting[len(q.waiting)-1]
 	order.addAction(batch.ticket, a)
 	previousBytes := len(batch.Body)
-	batch.Body = batch.Encoding.AppendAction(batch.Body, a)
+	batch.appendAction(a)
 	q.bufferedBytes += len(batch.Body) - previousBytes
 	if s.options.OnAcknowledged != nil {
 		cluster := batch.Cluster
@@ -237,7 +237,9 @@ func (q *sendQueue) deliverHeartbeats() {
 			heartbeats = append(heartbeats, action.Action{Cluster: cluster, Version: version, Time: batch.createdAt.UnixNano(), Body: &action.Heartbeat{}})
 		}
 		ctx, cancel := context.WithDeadline(s.ctx, batch.createdAt.Add(heartbeatLifetime))
-		if err := s.client.Send(ctx, heartbeats); err != nil && ctx.Err() == nil {
+		if err := s.client.Send(ctx, heartbeats); err == nil {
+			s.hasDeliveredHeartbeat.Store(true)
+		} else if ctx.Err() == nil {
 			s.stop(err)
 		}
 		cancel()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -70,6 +71,9 @@ func (f *sendFlags) sendFiles(command *cobra.Command, paths []string) error {
 	report, err := upload.SendFiles(ctx, sender, paths, command.InOrStdin(), f.rate)
 	if err != nil {
 		return err
+	}
+	if report.ActionCount == 0 && !f.heartbeat && !sender.HasDeliveredHeartbeat() {
+		return errors.New("the input has only heartbeats, and no heartbeat was acknowledged before it expired; check --server and the cell's quorum")
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%d actions acknowledged in %s\n", report.ActionCount, time.Since(startTime).Round(time.Millisecond))
 	if !f.heartbeat {

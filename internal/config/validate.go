@@ -42,6 +42,7 @@ func (c *Config) Validate() error {
 	v.checkSharedURLs(c)
 	if c.ConsoleURL != "" {
 		v.checkURL(field.NewPath("console_url"), c.ConsoleURL)
+		v.requireThat(field.NewPath("console_url"), !strings.Contains(c.ConsoleURL, "#"), "must have no fragment (#), because each link appends one")
 	}
 	return v.errors.ToAggregate()
 }
