@@ -15,6 +15,8 @@ type Alert struct {
 	Rules    []Rule   `json:"rules"`
 	Severity Severity `json:"severity"`
 	Summary  string   `json:"summary"`
+	// Generation is 0 until the cell has been restored or has lost data, after which Seq can have been used before.
+	Generation uint32 `json:"generation,omitempty"`
 	// Time is the commit time that the action stated.
 	Time time.Time `json:"time,omitzero"`
 	// RaisedAt is the time of the control entry that committed the alert.

@@ -26,6 +26,8 @@ type AlertQuery struct {
 	AlertFilter
 	// After excludes the alerts with Seq <= After.
 	After uint64
+	// Generation, unless it is nil, is that of the alert After. The query fails if the cell has lost that alert.
+	Generation *uint32
 	// Before, unless it is 0, excludes the alerts with Seq >= Before. With Newest, it pages backwards.
 	Before uint64
 	// Limit keeps the oldest Limit matches. 0 means no limit.

@@ -6,6 +6,8 @@ import "time"
 const (
 	// IncidentClusterUnchecked is about a cluster that stays unchecked.
 	IncidentClusterUnchecked Rule = "cluster-unchecked"
+	// IncidentDataLoss is about a cell that has continued without log entries which may have been acknowledged.
+	IncidentDataLoss Rule = "data-loss"
 	// IncidentExistingConditions summarizes critical conditions that no action is blamed for.
 	IncidentExistingConditions Rule = "existing-conditions"
 	// IncidentFleetLimitExceeded is about a tenant that holds too much in several clusters together.
@@ -22,7 +24,7 @@ const (
 
 // IncidentRules lists the rules that only incidents have.
 var IncidentRules = []Rule{
-	IncidentClusterUnchecked, IncidentExistingConditions, IncidentFleetLimitExceeded, IncidentLedgerStopped,
+	IncidentClusterUnchecked, IncidentDataLoss, IncidentExistingConditions, IncidentFleetLimitExceeded, IncidentLedgerStopped,
 	IncidentNotificationsDropped, IncidentWindowDisputed, IncidentWindowLost,
 }
 

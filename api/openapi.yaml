@@ -159,6 +159,7 @@ paths:
       x-role: read
       parameters:
         - {name: after, in: query, description: Start after this seq. 409 if the feed ends before it., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: Plimsoll-Feed-Generation, in: header, description: "The generation of the alert in after, or 0 if it has none. 409 if the cell has lost that alert.", schema: {$ref: "#/components/schemas/Count"}}
         - {name: before, in: query, description: End before this seq. It excludes follow., schema: {type: integer, minimum: 1}}
         - $ref: "#/components/parameters/allowStale"
         - $ref: "#/components/parameters/clusterFilter"
@@ -1251,6 +1252,7 @@ components:
       required: [seq, id, cluster, version, rules, severity, summary, kind, evidence]
       properties:
         seq: {$ref: "#/components/schemas/Count"}
+        generation: {type: integer, description: Changes after each restore or data loss. Absent before the first.}
         id: {type: string}
         cluster: {$ref: "#/components/schemas/Cluster"}
         version: {$ref: "#/components/schemas/Count"}
@@ -1362,7 +1364,7 @@ components:
         cluster: {type: string, description: Empty for an incident about the cell.}
         rule:
           type: string
-          description: A Rule, cluster-unchecked, existing-conditions, fleet-limit-exceeded, ledger-stopped, notifications-dropped, window-disputed or window-lost.
+          description: A Rule, cluster-unchecked, data-loss, existing-conditions, fleet-limit-exceeded, ledger-stopped, notifications-dropped, window-disputed or window-lost.
         actor: {type: string}
         severity: {$ref: "#/components/schemas/Severity"}
         summary: {type: string}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -34,18 +35,20 @@ func (c *Client) Alerts(ctx context.Context, query api.AlertQuery) ([]api.Alert,
 
 // ScanAlerts is Alerts in constant memory. It stops at the first error of visit and returns it.
 func (c *Client) ScanAlerts(ctx context.Context, query api.AlertQuery, visit func(api.Alert) error) error {
-	return scanLines(ctx, c, "", newQuery("/v1/alerts", encodeAlertQuery(query)), visit)
+	return scanLines(ctx, c, "", newAlertQuery("/v1/alerts", encodeAlertQuery(query)), visit)
 }
 
 // FollowAlerts is ScanAlerts that goes on with new alerts, each exactly once, until ctx ends, visit fails or
 // query.Limit is reached. It reads from two nodes, and replaces one that fails, is paused or loses quorum.
 func (c *Client) FollowAlerts(ctx context.Context, query api.AlertQuery, visit func(api.Alert) error) error {
-	return c.FollowAlertsAndPositions(ctx, query, visit, func(uint64) error { return nil })
+	return c.FollowAlertsAndPositions(ctx, query, visit, func(uint64, uint32) error { return nil })
 }
 
 // FollowAlertsAndPositions is FollowAlerts that also reports each seq up to which no further alert matches. Unlike
 // the Seq of the last match, it stays valid as query.After when the alerts in between expire.
-func (c *Client) FollowAlertsAndPositions(ctx context.Context, query api.AlertQuery, visit func(api.Alert) error, visitPosition func(seq uint64) error) error {
+func (c *Client) FollowAlertsAndPositions(
+	ctx context.Context, query api.AlertQuery, visit func(api.Alert) error, visitPosition func(seq uint64, generation uint32) error,
+) error {
 	lastSeq := query.After
 	return followFeed(ctx, c, "/v1/alerts", encodeAlertQuery(query), query.Limit,
 		func(line feedLine, parameters url.Values) (bool, error) {
@@ -54,8 +57,9 @@ func (c *Client) FollowAlertsAndPositions(ctx context.Context, query api.AlertQu
 			}
 			lastSeq = max(line.Seq, line.PassedSeq)
 			parameters.Set("after", strconv.FormatUint(lastSeq, 10))
+			parameters.Set(api.HeaderFeedGeneration, strconv.FormatUint(uint64(line.Generation), 10))
 			if line.Seq == 0 {
-				return false, visitPosition(lastSeq)
+				return false, visitPosition(lastSeq, line.Generation)
 			}
 			return true, visit(line.Alert)
 		}, func(line []byte) bool { return hasSeqUpTo(line, lastSeq) }, followTwoNodes)
@@ -75,6 +79,16 @@ func hasSeqUpTo(line []byte, lastSeq uint64) bool {
 	return hasPrefix && err == nil && seq <= lastSeq
 }
 
+// newAlertQuery is newQuery, but moves api.HeaderFeedGeneration from parameters to the header.
+func newAlertQuery(path string, parameters url.Values) *request {
+	generation := parameters[api.HeaderFeedGeneration]
+	parameters = maps.Clone(parameters)
+	parameters.Del(api.HeaderFeedGeneration)
+	r := newQuery(path, parameters)
+	r.header = http.Header{api.HeaderFeedGeneration: generation}
+	return r
+}
+
 func encodeAlertQuery(query api.AlertQuery) url.Values {
 	parameters := url.Values{
 		"cluster": {query.Cluster},
@@ -87,6 +101,9 @@ func encodeAlertQuery(query api.AlertQuery) url.Values {
 		if seq != 0 {
 			parameters.Set(name, strconv.FormatUint(seq, 10))
 		}
+	}
+	if query.Generation != nil {
+		parameters.Set(api.HeaderFeedGeneration, strconv.FormatUint(uint64(*query.Generation), 10))
 	}
 	for name, value := range map[string]int{"limit": query.Limit, "newest": query.Newest} {
 		if value != 0 {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"slices"
 	"time"
@@ -61,7 +60,7 @@ func followFeed[T any](
 		return nil
 	}
 	for startTime := time.Now(); err == nil && parameters.Has("newest"); {
-		scanErr := scanLines(ctx, c, "", newQuery(path, parameters), func(line T) error {
+		scanErr := scanLines(ctx, c, "", newAlertQuery(path, parameters), func(line T) error {
 			err = deliver(line)
 			return err
 		})
@@ -78,7 +77,7 @@ func followFeed[T any](
 	parameters.Set("follow", "true")
 	parameters.Set("keepalive", (c.options.FeedTimeout / 3).String())
 	for err == nil {
-		err = follow(ctx, c, func() *request { return newQuery(path, parameters) }, deliverChunk)
+		err = follow(ctx, c, func() *request { return newAlertQuery(path, parameters) }, deliverChunk)
 	}
 	if errors.Is(err, errLimitReached) {
 		return nil
@@ -97,7 +96,7 @@ type feedChunk struct {
 // so a healthy node wins.
 func (c *Client) openFeed(ctx context.Context, r *request) (*replyBody, error) {
 	r.timeout, r.hedgeDelay, r.retry = feedConnectTimeout+c.options.FeedTimeout, c.options.FeedTimeout/6, true
-	r.header = http.Header{api.HeaderFeedPositions: {"true"}}
+	r.header.Set(api.HeaderFeedPositions, "true")
 	r.accept = func(body *bufio.Reader) error {
 		_, err := body.Peek(1)
 		return err

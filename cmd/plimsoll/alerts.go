@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -44,6 +45,11 @@ func newAlertsCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVarP(&f.follow, "follow", "f", false, "keep printing new alerts")
 	flags.Uint64Var(&f.query.After, "after", 0, "start after the alert with this `seq`")
+	flags.Func("generation", "with --after, the generation `number` of that alert, or 0 if it has none; fail if the cell has lost it", func(text string) error {
+		generation, err := strconv.ParseUint(text, 10, 32)
+		f.query.Generation = new(uint32(generation))
+		return err
+	})
 	flags.IntVar(&f.query.Limit, "limit", 0, "stop after `N` alerts")
 	flags.IntVar(&f.query.Newest, "newest", 0, "start with the newest `N` alerts")
 	flags.StringVar(&f.query.Cluster, "cluster", "", "only alerts of this cluster")

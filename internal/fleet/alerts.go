@@ -72,7 +72,7 @@ func (f *feed) emitLine(line api.FleetAlert) error {
 		return errLimitReached
 	}
 	if line.Alert != nil {
-		f.cursor[line.Cell] = line.Seq
+		f.cursor.advancePast(&line)
 		f.alertCount++
 	}
 	line.Cursor = f.cursor.String()
@@ -83,9 +83,9 @@ func (f *feed) emitLine(line api.FleetAlert) error {
 }
 
 // emitPosition moves the cursor past alerts of cell that do not match, in a line without a cell.
-func (f *feed) emitPosition(cell string, seq uint64) error {
+func (f *feed) emitPosition(cell string, position cellCursor) error {
 	f.mutex.Lock()
-	f.cursor[cell] = seq
+	f.cursor[cell] = position
 	f.mutex.Unlock()
 	return f.emitLine(api.FleetAlert{})
 }
@@ -96,7 +96,10 @@ func (f *feed) buildCellQuery(cell string) api.AlertQuery {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	query := f.query
-	query.After = f.cursor[cell]
+	query.After = f.cursor[cell].seq
+	if query.After != 0 {
+		query.Generation = new(f.cursor[cell].generation)
+	}
 	return query
 }
 
@@ -105,7 +108,7 @@ func (f *feed) buildCellQuery(cell string) api.AlertQuery {
 func (f *feed) emitNewest(ctx context.Context) error {
 	type alertPosition struct {
 		cell string
-		seq  uint64
+		cellCursor
 	}
 	var newest []alertPosition
 	isReported := map[string]bool{}
@@ -114,9 +117,9 @@ func (f *feed) emitNewest(ctx context.Context) error {
 			isReported[line.Cell] = true
 			return f.emitLine(line)
 		}
-		newest = append(newest, alertPosition{line.Cell, line.Seq})
+		newest = append(newest, alertPosition{line.Cell, cellCursor{line.Seq, line.Generation}})
 		if len(newest) > f.query.Newest {
-			f.cursor[newest[0].cell] = newest[0].seq
+			f.cursor[newest[0].cell] = newest[0].cellCursor
 			newest = newest[1:]
 		}
 		return nil
@@ -128,7 +131,7 @@ func (f *feed) emitNewest(ctx context.Context) error {
 	lastSeqs := map[string]uint64{}
 	for _, position := range slices.Backward(newest) {
 		lastSeqs[position.cell] = max(lastSeqs[position.cell], position.seq)
-		if f.cursor[position.cell] = position.seq - 1; position.seq == 1 {
+		if f.cursor[position.cell] = (cellCursor{position.seq - 1, position.generation}); position.seq == 1 {
 			delete(f.cursor, position.cell)
 		}
 	}
@@ -283,7 +286,7 @@ func (f *feed) followCell(ctx context.Context, cell string) error {
 		if err == nil {
 			err = cellClient.FollowAlertsAndPositions(ctx, f.buildCellQuery(cell), func(alert api.Alert) error {
 				return f.emitLine(api.FleetAlert{Cell: cell, Alert: &alert})
-			}, func(seq uint64) error { return f.emitPosition(cell, seq) })
+			}, func(seq uint64, generation uint32) error { return f.emitPosition(cell, cellCursor{seq, generation}) })
 		}
 		if ctx.Err() != nil || client.GetStatusCode(err) == 0 {
 			return err

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/to-harbor/plimsoll/api"
 )
 
 // restoreGracePeriod lets sources resend what a restored cell lacks, before its incidents are announced again.
@@ -15,6 +17,8 @@ type DataLoss struct {
 	ID uint64 `json:"id"`
 	// ResumedAt is a cell time after the last entry that may be lost, and before the cell served again.
 	ResumedAt time.Time `json:"resumed_at"`
+	// IsRecovery is false for a restore, whose operator knows what the backup covers.
+	IsRecovery bool `json:"recovery,omitempty"`
 }
 
 // NewDataLossCommand returns the command that records loss, or nil if it is recorded.
@@ -49,6 +53,12 @@ func (s *State) applyDataLoss(loss *DataLoss) {
 	for _, progress := range s.Cursors {
 		progress.Claims = nil
 		progress.RestoredAt = s.Time
+	}
+	if loss.IsRecovery {
+		s.reportProblem(problem{
+			rule: api.IncidentDataLoss, severity: api.SeverityCritical, summary: "Acknowledged actions may have been lost with a node's disk",
+			advice: "The cell has continued without log entries that no remaining disk has. Run plimsoll status, and have the sources of clusters with a gap resend or send a snapshot.",
+		})
 	}
 }
 

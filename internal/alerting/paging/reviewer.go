@@ -48,7 +48,7 @@ func (r *reviewer) runTick() {
 	}
 }
 
-// reportDataLoss runs on followers too, because only the node on which a recovery was forced knows of it.
+// reportDataLoss runs on followers too, so that the first node that is ready reports it.
 func (r *reviewer) reportDataLoss(status *api.Status) {
 	if !status.Ready {
 		r.unreadyElapsed = r.clock.Elapsed()
@@ -59,7 +59,7 @@ func (r *reviewer) reportDataLoss(status *api.Status) {
 		return
 	}
 	resumedAt := r.cell.GetCellTime().Add(r.unreadyElapsed - r.clock.Elapsed()).UTC()
-	if payload := r.tracker.NewDataLossCommand(incident.DataLoss{ID: id, ResumedAt: resumedAt}); payload != nil {
+	if payload := r.tracker.NewDataLossCommand(incident.DataLoss{ID: id, ResumedAt: resumedAt, IsRecovery: id != r.cell.GetCellID()}); payload != nil {
 		r.cell.ProposeAsync(incident.MachineName, payload, func(error) {})
 	}
 }

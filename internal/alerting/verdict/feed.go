@@ -40,12 +40,13 @@ func (e *feedEntry) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, &e.alert)
 }
 
-// encodeAlerts numbers alerts from firstSeq, sets their time and encodes them.
-func encodeAlerts(alerts []api.Alert, firstSeq uint64, raisedAt time.Time) ([]feedEntry, error) {
+// encodeAlerts numbers alerts from firstSeq, sets their time and generation, and encodes them.
+func (f *feed) encodeAlerts(alerts []api.Alert, firstSeq uint64, raisedAt time.Time) ([]feedEntry, error) {
 	entries := make([]feedEntry, len(alerts))
 	for index := range alerts {
 		alert := &alerts[index]
 		alert.Seq, alert.RaisedAt = firstSeq+uint64(index), raisedAt.UTC()
+		alert.Generation = f.getGeneration()
 		line, err := json.Marshal(alert)
 		if err != nil {
 			return nil, fmt.Errorf("encode alert %s: %w", alert.ID, err)
@@ -67,6 +68,8 @@ func measureEntries(entries []feedEntry) (size int64) {
 type feed struct {
 	ExpiredSeq uint64 `json:"expired_seq"`
 	LastSeq    uint64 `json:"last_seq"`
+	// Generations is only appended to. It leaves out generation 0, with which a feed starts.
+	Generations []feedGeneration `json:"generations,omitempty"`
 	// Tail has the newest alerts: at least those that are in no full block.
 	Tail []feedEntry `json:"tail"`
 

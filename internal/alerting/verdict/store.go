@@ -211,7 +211,7 @@ func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Tim
 		return err
 	}
 	firstSeq := s.state.Feed.LastSeq + 1
-	entries, err := encodeAlerts(outcome.Alerts, firstSeq, committedAt)
+	entries, err := s.state.Feed.encodeAlerts(outcome.Alerts, firstSeq, committedAt)
 	if err != nil {
 		return err
 	}

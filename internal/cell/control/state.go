@@ -72,6 +72,8 @@ type Effects struct {
 	Config  *config.Config
 	Command *Command
 	Dispute *Dispute
+	// DataLossID is 0 unless the entry has added to State.DataLosses.
+	DataLossID uint64
 }
 
 // Apply applies the next committed entry.
@@ -95,6 +97,7 @@ func (s *State) Apply(entry *Entry) Effects {
 	}
 	if id := entry.DataLossID; id != 0 && !s.HasDataLoss(id) {
 		s.DataLosses = append(s.DataLosses, DataLoss{ID: id, Time: entry.Time})
+		effects.DataLossID = id
 	}
 	if entry.Configure != nil {
 		effects.Rejection = s.applyConfigure(entry.Configure)

@@ -157,7 +157,9 @@ func (n *Node) buildPipelineOptions() pipeline.Options {
 		Platform: n.Platform, Workers: n.workers, Log: n.log, Routing: n.options.Routing, Cluster: clusterOptions,
 		StateMachines: n.options.StateMachines, InitialMachines: pipeline.FreezeMachines(n.options.StateMachines)(),
 		FeatureVersion: n.options.FeatureVersion, MaxQueuedBytes: n.options.MaxQueuedBytes, MaxPinnedBytes: n.options.getMaxPinnedBytes(),
-		GetCellTime: n.clock.getTime, IsCellTimeKnown: n.clock.isKnown, Notify: n.handleOutput,
+		GetCellTime: n.clock.getTime, Notify: n.handleOutput,
+		// No alert may be raised between a data loss and its record, which starts the feed's next generation.
+		IsCellTimeKnown: func() bool { return n.clock.isKnown() && n.reconciliation.isFinished() },
 	}
 }
 

@@ -46,3 +46,15 @@ func TestNodeLeftOutOfRestoreKeepsCellFromForming(t *testing.T) {
 		c.requireChecked(backupVersion)
 	}
 }
+
+func TestCarriedInputAlertsInANewGeneration(t *testing.T) {
+	c := startCell(t, 3, useDefaults)
+	c.appendActions("n1", time.Second)
+	c.pauseCluster(testCluster, c.names...)
+	c.appendActions("n1", time.Second)
+	c.restoreNodes(c.writeArchive("n1"), c.names...)
+	c.requireChecked(c.lastVersion)
+	for _, alert := range c.readAlerts("n1") {
+		require.Equal(t, alert.Version > c.lastVersion/2, alert.Generation != 0, alert.ID)
+	}
+}

@@ -148,6 +148,11 @@ func (p *publisher) apply(entry *pendingEntry, published *publication) error {
 		}
 		published.results = append(published.results, correction)
 	}
+	if effects.DataLossID != 0 {
+		if err := p.store.StartGeneration(effects.DataLossID); err != nil {
+			return err
+		}
+	}
 	if effects.Config != nil {
 		p.applyConfig(effects.Config, effects.Time)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -76,6 +77,9 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkAlertCursor(r.Context(), store, request.query.After); err != nil {
 		return err
 	}
+	if err := s.checkAlertGeneration(r, store, request.query.After); err != nil {
+		return err
+	}
 	if err := s.checkAlertOwner(store, request.query); err != nil {
 		return err
 	}
@@ -109,6 +113,28 @@ func (s *Server) checkAlertCursor(ctx context.Context, store *verdict.Store, aft
 	return nil
 }
 
+// checkAlertGeneration refuses a cursor whose seq the feed has used again.
+func (s *Server) checkAlertGeneration(r *http.Request, store *verdict.Store, after uint64) error {
+	text := r.Header.Get(api.HeaderFeedGeneration)
+	if text == "" {
+		return nil
+	}
+	generation, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return newHTTPError(http.StatusBadRequest, "header %s is %.100q, expected the generation of an alert or 0", api.HeaderFeedGeneration, text)
+	}
+	if !store.IsCursorLost(after, uint32(generation)) {
+		return nil
+	}
+	// This node may not have published the start of generation yet.
+	store, err = s.confirmRead(r.Context())
+	if err == nil && store.IsCursorLost(after, uint32(generation)) {
+		return newHTTPError(http.StatusConflict, "the alert with seq %d and generation %d was lost in a restore or a forced recovery, "+
+			"and that seq is used again; read the feed again from the start, and deduplicate by id", after, generation)
+	}
+	return err
+}
+
 func hasFeedPositions(r *http.Request) bool { return r.Header.Get(api.HeaderFeedPositions) == "true" }
 
 // followAlerts keeps no queue: a slow follower only falls behind in the store.
@@ -125,7 +151,11 @@ func (s *Server) followAlerts(ctx context.Context, stream *lineStream, store *ve
 			return err
 		}
 		if hasPositions && cursor > sentSeq {
-			if err := stream.writeDocument(map[string]uint64{"passed_seq": cursor}); err != nil {
+			position := map[string]uint64{"passed_seq": cursor}
+			if generation := store.FindGeneration(cursor); generation != 0 {
+				position["generation"] = uint64(generation)
+			}
+			if err := stream.writeDocument(position); err != nil {
 				return err
 			}
 		}

@@ -1,0 +1,49 @@
+package verdict
+
+// feedGeneration is the alerts after a data loss, whose seqs the lost history may have used too.
+type feedGeneration struct {
+	ID       uint32 `json:"id"`
+	AfterSeq uint64 `json:"after_seq"`
+}
+
+func (f *feed) getGeneration() uint32 {
+	if len(f.Generations) == 0 {
+		return 0
+	}
+	return f.Generations[len(f.Generations)-1].ID
+}
+
+// StartGeneration gives the following alerts a generation that is derived from dataLossID, whose low bits are random.
+func (s *Store) StartGeneration(dataLossID uint64) error {
+	return s.update(func() error {
+		f := &s.state.Feed
+		f.Generations = append(f.Generations, feedGeneration{ID: max(uint32(dataLossID), 1), AfterSeq: f.LastSeq})
+		return nil
+	})
+}
+
+// IsCursorLost reports whether the alert with seq and generation belongs to a history that this feed does not continue.
+func (s *Store) IsCursorLost(seq uint64, generation uint32) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var current uint32
+	for _, next := range s.state.Feed.Generations {
+		if current == generation {
+			return seq > next.AfterSeq
+		}
+		current = next.ID
+	}
+	return current != generation && seq > 0
+}
+
+// FindGeneration returns the generation of the alert seq.
+func (s *Store) FindGeneration(seq uint64) (generation uint32) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, next := range s.state.Feed.Generations {
+		if seq > next.AfterSeq {
+			generation = next.ID
+		}
+	}
+	return generation
+}
