@@ -29,7 +29,6 @@ import (
 type stubNode struct {
 	tracker     *incident.Tracker
 	loop        *host.Loop
-	dataLossID  uint64
 	startTime   time.Time
 	settings    atomic.Pointer[config.Config]
 	clockOffset atomic.Int64
@@ -37,10 +36,13 @@ type stubNode struct {
 }
 
 func startStubNode(t *testing.T, dataLossID uint64, snapshot []byte, alertmanagerURL string) *stubNode {
-	n := &stubNode{tracker: incident.NewTracker(), loop: host.StartLoop(), dataLossID: dataLossID, startTime: time.Now()}
+	n := &stubNode{tracker: incident.NewTracker(), loop: host.StartLoop(), startTime: time.Now()}
 	t.Cleanup(n.loop.Stop)
 	require.NoError(t, n.tracker.Restore(snapshot))
 	n.setReceivers(config.Receiver{Name: "on-call", Alertmanager: &config.Alertmanager{URLs: []string{alertmanagerURL}}})
+	if dataLossID != 0 {
+		require.NoError(t, n.tracker.ApplyCommand(n.tracker.NewDataLossCommand(incident.DataLoss{ID: dataLossID, ResumedAt: n.Now()}), n.Now()))
+	}
 	paging.Start(paging.Options{NodeName: "n1", Node: n, Tracker: n.tracker, Loop: n.loop, Clock: n, Transport: notify.NewHTTPTransport("")})
 	return n
 }
@@ -54,7 +56,6 @@ func (n *stubNode) setReceivers(receivers ...config.Receiver) {
 func (n *stubNode) Now() time.Time                    { return time.Now().Add(time.Duration(n.clockOffset.Load())) }
 func (n *stubNode) Elapsed() time.Duration            { return n.Now().Sub(n.startTime) }
 func (n *stubNode) Config() *config.Config            { return n.settings.Load() }
-func (n *stubNode) GetDataLossID() uint64             { return n.dataLossID }
 func (n *stubNode) GetCellID() uint64                 { return 1 }
 func (n *stubNode) GetCellTime() time.Time            { return n.Now() }
 func (n *stubNode) GetHealth() *api.Health            { return &api.Health{} }

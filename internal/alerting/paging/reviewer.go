@@ -16,8 +16,6 @@ type reviewer struct {
 	tracker *incident.Tracker
 	loop    platform.Loop
 	clock   platform.Clock
-	// unreadyElapsed is the monotonic time at which the node was last not ready, and may not have known the cell's time.
-	unreadyElapsed time.Duration
 	// uncheckedTimers is kept on followers too, so that an election does not restart the delay.
 	uncheckedTimers map[string]uncheckedTimer
 }
@@ -37,29 +35,12 @@ func (r *reviewer) runTick() {
 	checkedAt := r.cell.GetCellTime().Add(-r.cell.ControlProofAge())
 	status := r.cell.Status()
 	r.recordUnchecked(&status)
-	r.reportDataLoss(&status)
 	if !status.Quorum || !r.cell.IsControlLeader() {
 		return
 	}
 	review := incident.NewReview(&status, checkedAt, r.hasTimedOut)
 	if payload := r.tracker.NewReviewCommand(review); payload != nil {
 		// After an error, the next tick finds the same changes due.
-		r.cell.ProposeAsync(incident.MachineName, payload, func(error) {})
-	}
-}
-
-// reportDataLoss runs on followers too, so that the first node that is ready reports it.
-func (r *reviewer) reportDataLoss(status *api.Status) {
-	if !status.Ready {
-		r.unreadyElapsed = r.clock.Elapsed()
-		return
-	}
-	id := r.cell.GetDataLossID()
-	if id == 0 {
-		return
-	}
-	resumedAt := r.cell.GetCellTime().Add(r.unreadyElapsed - r.clock.Elapsed()).UTC()
-	if payload := r.tracker.NewDataLossCommand(incident.DataLoss{ID: id, ResumedAt: resumedAt, IsRecovery: id != r.cell.GetCellID()}); payload != nil {
 		r.cell.ProposeAsync(incident.MachineName, payload, func(error) {})
 	}
 }

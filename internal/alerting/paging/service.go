@@ -22,8 +22,6 @@ import (
 // Node is the part of *node.Node that paging uses. notify.Cell describes the methods.
 type Node interface {
 	Config() *config.Config
-	GetDataLossID() uint64
-	GetCellID() uint64
 	GetCellTime() time.Time
 	GetHealth() *api.Health
 	Status() api.Status
@@ -67,7 +65,7 @@ func Start(options Options) *Service {
 		Disk: options.Disk, DataDirectory: options.DataDirectory,
 	})
 	options.Loop.Post(notifier.Start)
-	timers := &reviewer{cell: local, tracker: options.Tracker, loop: options.Loop, clock: options.Clock, unreadyElapsed: options.Clock.Elapsed()}
+	timers := &reviewer{cell: local, tracker: options.Tracker, loop: options.Loop, clock: options.Clock}
 	options.Loop.Post(timers.runTick)
 	return &Service{options.Loop, notifier}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
@@ -118,11 +119,17 @@ func (r *reconciliation) padLogs() (isPadded bool) {
 }
 
 func (r *reconciliation) proposeRecord(id uint64) {
-	if !r.isProposing {
-		r.isProposing = true
-		data := control.EncodeEntry(&control.Entry{Time: r.clock.getTime(), DataLossID: id})
-		r.log.Propose(replica.ControlGroup, data, func(uint64, error) { r.isProposing = false })
+	if r.isProposing {
+		return
 	}
+	r.isProposing = true
+	entry := &control.Entry{Time: r.clock.getTime(), DataLossID: id}
+	// In a later entry, the command could follow a resent alert, which would join an incident that receivers saw resolved.
+	if tracker, isTracker := r.options.StateMachines[incident.MachineName].(*incident.Tracker); isTracker {
+		loss := incident.DataLoss{ID: id, ResumedAt: entry.Time.UTC(), IsRecovery: id != r.log.GetStatus().CellID}
+		entry.Command = &control.Command{Machine: incident.MachineName, Payload: tracker.NewDataLossCommand(loss)}
+	}
+	r.log.Propose(replica.ControlGroup, control.EncodeEntry(entry), func(uint64, error) { r.isProposing = false })
 }
 
 func (r *reconciliation) listWarnings() []string {
