@@ -70,6 +70,7 @@ func (n *Node) listWarnings(replication replica.Status) (warnings []string) {
 	for _, wait := range replication.Waits {
 		warnings = append(warnings, wait.Describe())
 	}
+	warnIf(len(replication.ImpairedPeers) > 0, "the links to %q are slow or drop large packets", replication.ImpairedPeers)
 	warnIf(replication.IsDiskSlow, "the disk is slow")
 	warnIf(n.disk.isNearReserve(), "the disk is nearly full: %d MiB are free, and actions are refused below %d MiB",
 		n.disk.status.AvailableBytes>>20, n.disk.status.ReserveBytes>>20)

@@ -41,6 +41,7 @@ func TestClusterBeyondTheLimitIsRefused(t *testing.T) {
 	c := startCell(t, 3, func(options *Options) { options.MaxClusters = 2 })
 	require.NoError(t, c.submitActions("n1", buildActions(1, 10)...))
 	c.requireChecked(10)
+	c.waitUntil("n2 counts the cluster", func() bool { return c.nodes["n2"].tracker.CountEpochs() == 1 })
 	require.ErrorIs(t, c.submitActions("n2", buildHeartbeat("a", 0), buildHeartbeat("b", 0)), ErrTooManyClusters)
 	require.NoError(t, c.submitActions("n2", buildHeartbeat("c", 0)), "the refused request admitted no cluster")
 	c.RunFor(time.Second)

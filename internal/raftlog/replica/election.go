@@ -30,7 +30,8 @@ type electionTimer struct {
 	// preVotedTerm is the last term for which a granted pre-vote restarted the timer.
 	preVotedTerm uint64
 	// abstainsUntilTick keeps a leader that has stepped down from winning again by its longer log.
-	abstainsUntilTick int64
+	abstainsUntilTick   int64
+	nextResignationTick int64
 }
 
 func (g *group) tick() {

@@ -33,6 +33,9 @@ type heartbeat struct {
 	connectedCount                     uint64
 	membershipVersion                  uint64
 	ledGroups                          []uint64
+	// tick is the sender's tick count, and echoedTick that of the recipient's last heartbeat.
+	tick, echoedTick uint64
+	isLinkImpaired   bool
 }
 
 // groupMessage is a Raft message. The connection implies its sender and recipient.
@@ -65,7 +68,7 @@ type envelope struct {
 	size int
 }
 
-// hasOnlyEmptyAppends is for an envelope of an entry lane, which has only appends and proposals.
+// hasOnlyEmptyAppends is for an envelope of an entry lane, which has only appends, proposals and padding.
 func (e *envelope) hasOnlyEmptyAppends() bool {
 	return len(e.messages) > 0 && len(e.requests) == 0 &&
 		!slices.ContainsFunc(e.messages, func(m groupMessage) bool { return len(m.message.Entries) > 0 })
@@ -98,6 +101,7 @@ func (e *envelope) encode(header []byte) []byte {
 	for _, h := range e.heartbeats {
 		buffer = codec.AppendUints(buffer, encodeBool(h.hearsRecipient), encodeBool(h.isHealthy), encodeBool(h.isReady), h.connectedCount, h.membershipVersion)
 		buffer = codec.AppendUints(codec.AppendInt(buffer, len(h.ledGroups)), h.ledGroups...)
+		buffer = codec.AppendUints(buffer, h.tick, h.echoedTick, encodeBool(h.isLinkImpaired))
 	}
 	buffer = codec.AppendInt(buffer, len(e.messages))
 	for _, m := range e.messages {
@@ -120,7 +124,10 @@ func decodeEnvelope(data []byte) ([]byte, envelope, error) {
 	header := d.ReadBytes()
 	e := envelope{notices: codec.ReadList(d, d.ReadBytes)}
 	e.heartbeats = codec.ReadList(d, func() heartbeat {
-		return heartbeat{d.ReadUint() != 0, d.ReadUint() != 0, d.ReadUint() != 0, d.ReadUint(), d.ReadUint(), codec.ReadList(d, d.ReadUint)}
+		return heartbeat{
+			d.ReadUint() != 0, d.ReadUint() != 0, d.ReadUint() != 0, d.ReadUint(), d.ReadUint(), codec.ReadList(d, d.ReadUint),
+			d.ReadUint(), d.ReadUint(), d.ReadUint() != 0,
+		}
 	})
 	e.messages = codec.ReadList(d, func() groupMessage { return groupMessage{d.ReadUint(), readRaftMessage(d)} })
 	e.requests = codec.ReadList(d, func() forwardedRequest {

@@ -20,11 +20,12 @@ const (
 
 // health decides whether this node should lead.
 type health struct {
-	mayLead             bool
+	mayLead, isDraining bool
 	unhealthyUntilTick  int64
 	underconnectedTicks int64
-	connectedCount      uint64
-	isDiskSlow          bool
+	// connectedCount leaves out the impaired links.
+	connectedCount uint64
+	isDiskSlow     bool
 }
 
 // SetMayLead says whether the caller has caught up; initially false. Otherwise it leads only while no peer can.
@@ -69,8 +70,11 @@ func (s *Set) updateHealth() {
 		if !s.isConnected(p) || !p.heartbeat.isHealthy {
 			p.healthyTicks = 0
 		}
-		if s.isConnected(p) {
+		s.tickLink(p)
+		if s.isWellConnected(p) {
 			h.connectedCount++
+		}
+		if s.isConnected(p) {
 			highestPeerCount = max(highestPeerCount, p.heartbeat.connectedCount)
 		}
 	}
@@ -105,7 +109,7 @@ func (s *Set) isMajorityConnected(voters []string) bool {
 }
 
 func (s *Set) sendHeartbeats() {
-	h := heartbeat{connectedCount: s.health.connectedCount, membershipVersion: s.newestMembership.Version}
+	h := heartbeat{connectedCount: s.countFastLinks(), membershipVersion: s.newestMembership.Version, tick: uint64(s.tickCount)}
 	// When all disks slow down at once, a leader must know that of its peers before it notices its own.
 	h.isReady = s.isReady() && s.log.GetWriteAge() < s.options.SlowDiskTimeout/2
 	h.isHealthy = h.isReady && s.isHealthy()
@@ -115,7 +119,7 @@ func (s *Set) sendHeartbeats() {
 		}
 	}
 	for _, p := range s.peers {
-		h.hearsRecipient = s.isHeard(p)
+		h.hearsRecipient, h.isLinkImpaired, h.echoedTick = s.isHeard(p), s.isLinkImpaired(p), p.heartbeat.tick
 		e := s.reserveItem(p, platform.LaneConsensus, 2*len(h.ledGroups))
 		e.heartbeats = append(e.heartbeats, h)
 		// A peer that was down when this node was added sends it nothing, until it learns of the new members.

@@ -67,7 +67,7 @@ func (g *group) tickLeader() {
 		return
 	}
 	g.raft.Tick()
-	if g.continueUrgentTransfer() {
+	if g.resignIfImpaired() || g.continueUrgentTransfer() {
 		return
 	}
 	if g.set.tickCount%g.set.countTicks(g.set.options.RequestTimeout) == 0 {
@@ -78,6 +78,18 @@ func (g *group) tickLeader() {
 		g.reconcileMembership()
 	}
 	g.service.previousCommitIndex = g.commitIndex
+}
+
+// Drain hands over the groups of a node that is about to stop. Any ready peer will do, however recently it has started.
+func (s *Set) Drain() {
+	s.health.mayLead, s.health.isDraining = false, true
+	for _, g := range s.groups {
+		if g.canAppend() {
+			g.service.nextTransferTick = 0
+			g.transferLeadership()
+			g.markDirty()
+		}
+	}
 }
 
 // transferLeadership hands the group to the most preferred voter that is healthy and has caught up. If there is none, a
@@ -97,7 +109,8 @@ func (g *group) transferLeadership() {
 	})
 	if successor == nil && !s.isReady() {
 		successor = g.findSuccessor(candidates, func(p *peer) bool {
-			return p.readyTicks >= requiredTicks && s.isConnected(p) && p.heartbeat.connectedCount >= s.health.connectedCount
+			isReady := p.readyTicks >= requiredTicks || s.health.isDraining && p.heartbeat.isReady
+			return isReady && s.isConnected(p) && p.heartbeat.connectedCount >= s.health.connectedCount
 		})
 	}
 	if successor != nil {
@@ -129,11 +142,16 @@ func (g *group) continueUrgentTransfer() (hasResigned bool) {
 		g.raft.TransferLeader(successor.raftID)
 		return false
 	}
-	s.logger.Warn("stepping down, because the transfer of leadership has timed out", "group", g.id)
+	g.resign("the transfer of leadership has timed out")
+	return true
+}
+
+func (g *group) resign(reason string) {
+	s := g.set
+	s.logger.Warn("stepping down, because "+reason, "group", g.id)
 	g.election.abstainsUntilTick = s.tickCount + s.countTicks(handoverDelay)
 	g.processReady()
 	g.restartRaft()
-	return true
 }
 
 // findSuccessor returns the first of candidates that is an eligible peer and has caught up, or nil.

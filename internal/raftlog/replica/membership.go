@@ -29,7 +29,7 @@ type Member struct {
 	IsLearner bool `json:"learner,omitempty"`
 }
 
-// Membership is one version of the cell's members, sorted by name. Consecutive versions differ in one member. The
+// Membership is one version of the cell's members, sorted by name. Consecutive versions differ in at most one member. The
 // control group commits each version first, and the next only after every action log has committed it too.
 type Membership struct {
 	Version uint64   `json:"version"`
@@ -240,6 +240,8 @@ func (g *group) serveMembershipRequest(r acceptedRequest) bool {
 	case err != nil:
 		g.finishRequest(r, reply{id: r.id, refusal: err.Error()})
 		return true
+	case next.Version == version && requested.ExpectedVersion == version:
+		g.proposeMembership(next.replaceMembers(0, 0)) // A delayed request for this version must not undo the outcome.
 	case next.Version == version:
 		g.appendEntries(&raftpb.Entry{}) // Only a leader with a quorum may say that nothing is left to do.
 	case requested.ExpectedVersion != version:

@@ -182,3 +182,15 @@ func TestAbandonedRemovalDoesNotApplyLate(t *testing.T) {
 	require.ErrorIs(t, c.waitForResult(removeAtVersion), replica.ErrMembershipConflict)
 	require.Len(t, c.getSet("n1").GetStatus().Members, 4)
 }
+
+func TestChangeWithoutEffectCancelsADelayedRequest(t *testing.T) {
+	c := startTestCell(t, 1, 3)
+	require.NoError(t, c.addMember("n4", "first:1"))
+	version := c.getSet("n1").GetStatus().MembershipVersion
+	require.NoError(t, c.addMember("n4", "first:1"))
+	err := c.waitForResult(func(done func(error)) { c.getSet("n2").RemoveMember("n4", version, done) })
+	require.ErrorIs(t, err, replica.ErrMembershipConflict)
+	require.Len(t, c.getSet("n1").GetStatus().Members, 4)
+	c.rebootAll()
+	c.requireProgress()
+}

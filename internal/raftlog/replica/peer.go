@@ -35,6 +35,7 @@ type peer struct {
 	// heartbeat is the peer's last one. Its last heartbeat or Raft message was received at heardAtTick.
 	heartbeat   heartbeat
 	heardAtTick int64
+	link        link
 	// healthyTicks is how long the peer has been connected and healthy without interruption.
 	healthyTicks int64
 	// readyTicks is how long its heartbeats have said that it is ready.
@@ -80,6 +81,7 @@ func (s *Set) updatePeers() {
 		}
 	}
 	addMembers(s.newestMembership)
+	s.log.SetOnlyCopy(s.state.Cell != nil && len(s.newestMembership.getVoters()) == 1)
 	if !s.state.IsRecovered {
 		maps.Copy(addresses, s.options.Peers)
 	}
@@ -199,6 +201,9 @@ func (s *Set) handleEnvelope(name string, data []byte) error {
 	// Raft items count only if they are from the sender's newest incarnation, and meant for this node's.
 	isCurrent := sender.Incarnations[name] == known[name] && sender.Incarnations[s.options.Name] == s.getIncarnation()
 	if p := s.getPeer(name); p != nil && bothHaveCells && isCurrent && s.isActive() {
+		if len(data) >= largeMessageBytes {
+			p.link.largeSilenceTicks = 0
+		}
 		s.handleItems(p, &e)
 	}
 	for _, encoded := range e.notices {

@@ -92,7 +92,7 @@ func Open(environment platform.Platform, options Options) (*Set, error) {
 		history:             stallHistory{silenceTicks: electionTicks},
 		requests:            requestTable{byID: map[uint64]*request{}},
 	}
-	s.log, err = wal.Open(environment, wal.Options{
+	s.log, err = openLog(environment, wal.Options{
 		Directory: options.Directory, GroupCount: options.GroupCount,
 		SegmentBytes: options.SegmentBytes, CacheBytes: options.CacheBytes, AfterSync: proof.write,
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/raftlog/recovery"
+	"github.com/to-harbor/plimsoll/internal/raftlog/wal"
 )
 
 // nodeState is the durable state that belongs to no group. It is the log's metadata.
@@ -29,6 +30,26 @@ type nodeState struct {
 	ShutdownRecord *recovery.ShutdownRecord `json:"shutdown_record,omitempty"`
 	// NewestMembership is Set.newestMembership. The log of a node that is catching up may name no present member.
 	NewestMembership Membership `json:"newest_membership,omitzero"`
+}
+
+// openLog discards a log with another group count if its node has never had a cell. Such a log holds nothing.
+func openLog(environment platform.Platform, options wal.Options) (*wal.Log, error) {
+	opened, err := wal.Open(environment, options)
+	mismatch, isMismatch := errors.AsType[*wal.GroupCountError](err)
+	if !isMismatch {
+		return opened, err
+	}
+	storedOptions := options
+	storedOptions.GroupCount = mismatch.Stored
+	var state nodeState
+	stored, storedErr := wal.Open(environment, storedOptions)
+	if storedErr != nil || stored.GetDamage() != nil || json.Unmarshal(stored.GetMetadata(), &state) != nil || state.Cell != nil {
+		return nil, err
+	}
+	if err := environment.Disk.RemoveAll(options.Directory); err != nil {
+		return nil, err
+	}
+	return wal.Open(environment, options)
 }
 
 // loadState builds the groups from the log, and decides whether the disk is proven to be current.

@@ -26,6 +26,8 @@ type Status struct {
 	IsMembershipFinalized bool
 	// ConnectedPeers names the peers with which messages currently pass in both directions.
 	ConnectedPeers []string
+	// ImpairedPeers names those of them whose link is slow or drops large packets.
+	ImpairedPeers []string
 	// IsDiskSlow is set while a log write is older than Options.SlowDiskTimeout.
 	IsDiskSlow bool
 	// DiskError is the error of the log write that is being retried, or nil.
@@ -67,6 +69,9 @@ func (s *Set) GetStatus() Status {
 	for _, p := range s.peers {
 		if s.isConnected(p) {
 			status.ConnectedPeers = append(status.ConnectedPeers, p.name)
+		}
+		if s.isConnected(p) && !s.isWellConnected(p) {
+			status.ImpairedPeers = append(status.ImpairedPeers, p.name)
 		}
 	}
 	for _, g := range s.groups {

@@ -67,6 +67,8 @@ type Log struct {
 
 	writer                                  *segmentWriter
 	writeWorker, readWorker, deletionWorker platform.Worker
+	mark                                    *syncMark
+	isOnlyCopy                              bool
 	isDeleting                              bool
 	// recordCount is the number of records ever synced, which is also the next record's number.
 	recordCount  uint64
@@ -85,7 +87,7 @@ type segment struct {
 }
 
 // Close closes the open segment without syncing. The loop's workers must have stopped.
-func (l *Log) Close() error { return l.writer.closeFile() }
+func (l *Log) Close() error { return errors.Join(l.writer.closeFile(), l.mark.closeFile()) }
 
 // GetDamage describes the damage, other than a torn tail, at which Open stopped reading, or returns nil. The first
 // Sync deletes the segments after it.

@@ -2,11 +2,13 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,6 +19,13 @@ const (
 	segmentSuffix     = ".wal"
 	parallelReadCount = 4
 )
+
+// GroupCountError reports a log that was written with another Options.GroupCount.
+type GroupCountError struct{ Stored, Configured int }
+
+func (e *GroupCountError) Error() string {
+	return fmt.Sprintf("it has %d action logs, but %d are configured", e.Stored-1, e.Configured-1)
+}
 
 func getSegmentPath(disk vfs.FS, directory string, number uint64) string {
 	return disk.PathJoin(directory, fmt.Sprintf("%016x%s", number, segmentSuffix))
@@ -32,12 +41,16 @@ func Open(environment platform.Platform, options Options) (*Log, error) {
 		writeWorker:    environment.Loop.NewWorker("log-write", 1),
 		readWorker:     environment.Loop.NewWorker("log-read", 4),
 		deletionWorker: environment.Loop.NewWorker("log-delete", 1),
+		mark:           &syncMark{disk: environment.Disk, directory: options.Directory},
 		next:           &batch{},
 		needsSegment:   true,
 	}
 	numbers, err := l.listSegments()
 	if err == nil {
 		err = l.replaySegments(numbers)
+	}
+	if err == nil {
+		err = l.checkSyncMark()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the log in %s: %w", options.Directory, err)
@@ -89,6 +102,10 @@ func (l *Log) replaySegments(numbers []uint64) error {
 
 // replaySegment applies the frames of a segment that precede the first of laterNumbers.
 func (l *Log) replaySegment(reader *segmentReader, laterNumbers []uint64) error {
+	if isUnreadable(reader.err) {
+		l.damage = reader.err
+		return nil
+	}
 	if reader.err != nil {
 		return reader.err
 	}
@@ -101,7 +118,7 @@ func (l *Log) replaySegment(reader *segmentReader, laterNumbers []uint64) error 
 			break
 		}
 		if f.groupCount != len(l.groups) {
-			return fmt.Errorf("it has %d action logs, but %d are configured", f.groupCount-1, len(l.groups)-1)
+			return &GroupCountError{Stored: f.groupCount, Configured: len(l.groups)}
 		}
 		for _, r := range f.records {
 			l.applyRecord(r)
@@ -119,6 +136,11 @@ func (l *Log) replaySegment(reader *segmentReader, laterNumbers []uint64) error 
 	}
 	l.releaseReadBuffer()
 	return nil
+}
+
+// isUnreadable reports whether err comes from a bad sector, or from a failed checksum of the file system.
+func isUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
 // releaseReadBuffer evicts the committed entries and copies the others, because the reader reuses its buffer.

@@ -75,11 +75,19 @@ func (l *Log) startWrite() {
 	f.records = l.appendStateRecords(l.current.records)
 	unusedSegmentCount := l.countCoveredSegments(func(int) uint64 { return 0 })
 
+	recordCount, isOnlyCopy := f.firstRecord+uint64(len(f.records)), l.isOnlyCopy
 	var size int64
 	var err error
 	l.writeWorker.Submit(func() {
 		if size, err = l.writer.writeFrame(f); err == nil {
-			err = l.options.AfterSync(f.firstRecord + uint64(len(f.records)))
+			err = l.options.AfterSync(recordCount)
+		}
+		switch {
+		case err != nil:
+		case isOnlyCopy:
+			err = l.mark.writeCount(recordCount)
+		default:
+			err = l.mark.removeFile()
 		}
 	}, func() {
 		l.writeError = err
