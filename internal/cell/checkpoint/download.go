@@ -15,6 +15,9 @@ const (
 	resendInterval  = 500 * time.Millisecond
 	// replyTimeout ends a download whose peer has stopped answering.
 	replyTimeout = 3 * time.Second
+	// preparationTimeout ends one whose peer answers, but writes no further file, as when its disk hangs. It exceeds the
+	// peer's waits for a step and for its verification.
+	preparationTimeout = 10 * time.Second
 )
 
 // DownloadOptions configures one download. The callbacks run on the loop.
@@ -42,6 +45,7 @@ type download struct {
 	window        []*requestedChunk // in file order
 	pendingWrites int
 	lastReplyAt   time.Duration
+	lastChunkAt   time.Duration
 	nextRequestAt time.Duration
 	nextReadAt    time.Duration
 
@@ -65,6 +69,7 @@ func (t *Transfer) Download(options DownloadOptions) {
 		Transfer: t, DownloadOptions: options, id: t.platform.Random.Uint64(), files: map[string]File{},
 		lastReplyAt: t.platform.Clock.Elapsed(), staging: stagingWriter{directory: t.directory, path: t.directory.allocateStagingPath()},
 	}
+	d.lastChunkAt = d.lastReplyAt
 	t.download = d
 	t.linkWorker.Submit(func() { d.previousFiles, d.linkErr = t.directory.linkPrevious(d.staging.path) }, nil)
 	d.poll()
@@ -82,6 +87,9 @@ func (d *download) poll() {
 		d.lastReplyAt = now // The download waits for the local disk or the rate limit, not for the peer.
 	case now-d.lastReplyAt > replyTimeout:
 		d.finish(fmt.Errorf("no reply for %s", replyTimeout))
+		return
+	case d.manifest == nil && d.pendingWrites == 0 && now-d.lastChunkAt > preparationTimeout:
+		d.finish(fmt.Errorf("the peer has made no progress with its checkpoint for %s", preparationTimeout))
 		return
 	case d.manifest == nil && now >= d.nextRequestAt:
 		d.nextRequestAt = now + requestInterval
@@ -112,6 +120,7 @@ func (d *download) handleReply(message header, payload []byte) {
 	var err error
 	switch {
 	case message.Kind == kindChunk:
+		d.lastChunkAt = d.lastReplyAt
 		d.acceptChunk(message.Chunk, payload)
 	case d.manifest != nil:
 		return

@@ -35,7 +35,8 @@ type Manifest struct {
 // Volume measures the input of a cell since it formed, duplicates and heartbeats included.
 type Volume struct {
 	ActionCount int64
-	LogBytes    int64
+	// LogBytes includes the control log.
+	LogBytes int64
 }
 
 // File is one file of a checkpoint.

@@ -18,6 +18,8 @@ const (
 	allReportsTimeout = 5 * tickInterval / 2
 	// replayActionsPerSecond estimates the speed of replay on a few cores (journal/catch-up.md).
 	replayActionsPerSecond = 500_000
+	// maxLogHoldDuration bounds the logs that the peers keep for a node that cannot catch up.
+	maxLogHoldDuration = 15 * time.Minute
 )
 
 // catchUp is the loader's state for copying a peer's checkpoint.
@@ -28,6 +30,17 @@ type catchUp struct {
 	// downloaded is a peer's checkpoint that waits to replace the local ones.
 	downloaded     *checkpoint.Checkpoint
 	lastFailedPeer string
+	// logHoldEndsAt is 0 except from the first download of a catch-up until its end.
+	logHoldEndsAt time.Duration
+}
+
+// updateLogHold reports whether the peers should keep their logs. The leader's would otherwise pass the checkpoint
+// during a long copy, and the node would start again.
+func (l *loader) updateLogHold(isCaughtUp bool) (isHeld bool) {
+	if isCaughtUp && l.isStable() {
+		l.logHoldEndsAt = 0
+	}
+	return l.Clock.Elapsed() < l.logHoldEndsAt
 }
 
 // expectsDownload reports whether loading the local checkpoint, which cannot be interrupted, is likely to be wasted.
@@ -41,11 +54,22 @@ func (l *loader) awaitsReports() bool {
 	return source == "" && elapsed < firstReportTimeout || reportCount < len(l.peers.members)-1 && elapsed < allReportsTimeout
 }
 
-// selectSource returns the peer with the newest checkpoint, or "". A peer that has just failed comes last.
+// selectSource returns the peer with the newest checkpoint, or "". A peer that has just failed comes last, after
+// one with a slow disk.
 func (l *loader) selectSource() (source string, sourceReport report) {
+	rank := func(name string) int {
+		switch {
+		case name == l.lastFailedPeer:
+			return 2
+		case l.peers.getReport(name).IsDiskSlow:
+			return 1
+		default:
+			return 0
+		}
+	}
 	for name, peer := range l.peers.listPeers() {
-		isBetter := source == "" || source == l.lastFailedPeer ||
-			name != l.lastFailedPeer && peer.Checkpoint.ControlIndex > sourceReport.Checkpoint.ControlIndex
+		isBetter := source == "" || rank(name) < rank(source) ||
+			rank(name) == rank(source) && peer.Checkpoint.ControlIndex > sourceReport.Checkpoint.ControlIndex
 		if isBetter && peer.Phase != api.PhaseRebuilding && peer.Phase != api.PhaseRecovering {
 			source, sourceReport = name, *peer
 		}
@@ -105,6 +129,7 @@ func (l *loader) requestDownload(fallbackPeer string) {
 	}
 	l.isDownloading = true
 	startedAt := l.Clock.Elapsed()
+	l.logHoldEndsAt = cmp.Or(l.logHoldEndsAt, startedAt+maxLogHoldDuration)
 	l.preloaded = preloadedClusters{}
 	options := checkpoint.DownloadOptions{Peer: source, MinimumIndexes: minimumIndexes, OnClusterFile: l.preloadCluster}
 	options.Done = func(downloaded *checkpoint.Checkpoint, err error) {

@@ -231,7 +231,9 @@ func (c *checkpointer) deleteHistory() {
 	if oldest < 0 {
 		return
 	}
-	c.log.Truncate(checkpoints[oldest].Positions)
+	if c.disk.isNearReserve() || c.loader.peers.countPeers(func(peer *report) bool { return peer.NeedsLogs }) == 0 {
+		c.log.Truncate(checkpoints[oldest].Positions)
+	}
 	c.workers.Checkpoint.Submit(func() {
 		if err := c.checkpoints.Prune(expired); err != nil {
 			c.logger.Warn("cannot delete an expired checkpoint", "error", err)

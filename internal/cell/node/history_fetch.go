@@ -86,7 +86,7 @@ func (l *loader) listFetchSources() (names []string) {
 	ranks := map[string]int{}
 	for name, peer := range l.peers.listPeers() {
 		names = append(names, name)
-		if peer.Phase != api.PhaseServing {
+		if peer.Phase != api.PhaseServing || peer.IsDiskSlow {
 			ranks[name] = 2
 		} else if peer.IsLeader {
 			ranks[name] = 1

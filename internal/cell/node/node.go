@@ -200,6 +200,8 @@ func (n *Node) runTick() {
 	health := n.describeHealth(replication)
 	n.health.Store(health)
 	sent.Phase = health.Phase
+	sent.IsDiskSlow = replication.IsDiskSlow
+	sent.NeedsLogs = n.loader.updateLogHold(n.freshness.isCaughtUp.Load())
 	sent.IsLeader = health.ControlLeader == n.options.Name
 	n.peers.broadcast(sent)
 	n.Loop.PostAfter(tickInterval, n.runTick)
@@ -273,7 +275,7 @@ func (n *Node) Drain(ctx context.Context) error { return n.runOperation(ctx, n.d
 
 func (n *Node) drain(done func(error)) {
 	n.isDraining = true
-	n.log.SetMayLead(false)
+	n.log.Drain()
 	if err := n.freshness.checkReady(); err != nil {
 		done(err)
 		return

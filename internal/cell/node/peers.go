@@ -28,6 +28,9 @@ type report struct {
 	IsLeader        bool              `json:"leader,omitempty"`
 	IsCheckpointing bool              `json:"checkpointing,omitempty"`
 	DiskLevel       ingest.DiskLevel  `json:"disk_level,omitempty"`
+	IsDiskSlow      bool              `json:"disk_slow,omitempty"`
+	// NeedsLogs asks the peers to truncate no log, because the sender is catching up from a copied checkpoint.
+	NeedsLogs bool `json:"needs_logs,omitempty"`
 	// Votes has the sender's vote on each cluster for which any node has a mismatch.
 	Votes map[string]control.Vote `json:"votes,omitempty"`
 	Steps stepReport              `json:"steps,omitzero"`

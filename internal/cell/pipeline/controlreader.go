@@ -57,6 +57,7 @@ func (p *Pipeline) handleControlEntries(entries []replica.Entry, err error) {
 		p.fail(fmt.Errorf("apply control entry %d: %w", p.control.appliedIndex+1, err))
 		return
 	}
+	p.volume.LogBytes += int64(byteCount)
 	p.publish(accepted, byteCount)
 	p.proposer.finishProposals(nil)
 	p.readControlLog()
