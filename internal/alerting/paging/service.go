@@ -22,6 +22,7 @@ import (
 // Node is the part of *node.Node that paging uses. notify.Cell describes the methods.
 type Node interface {
 	Config() *config.Config
+	GetCellID() uint64
 	GetCellTime() time.Time
 	GetHealth() *api.Health
 	Status() api.Status

@@ -46,7 +46,7 @@ func (c *cellClock) runTick() {
 	for name, peer := range c.peers.listPeers() {
 		c.readings = append(c.readings, clockReading{name, time.UnixMilli(peer.UnixMilli).Add(-c.peers.reports[name].receivedAt)})
 	}
-	if len(c.peers.members) == 0 || 2*len(c.readings) <= len(c.peers.members) {
+	if len(c.peers.members) == 0 || 2*len(c.readings) <= c.peers.countQuorumMembers() {
 		return
 	}
 	origin, isDecided := c.selectOrigin(hasNewEntry)
@@ -65,7 +65,7 @@ func (c *cellClock) listCandidates() []time.Time {
 		origins[index] = reading.origin
 	}
 	slices.SortFunc(origins, time.Time.Compare)
-	maxWrongCount := (len(c.peers.members) - 1) / 2
+	maxWrongCount := (c.peers.countQuorumMembers() - 1) / 2
 	lastIndex := max(len(origins)/2, maxWrongCount)
 	return origins[len(origins)-1-lastIndex : lastIndex+1]
 }

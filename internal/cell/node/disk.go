@@ -78,7 +78,7 @@ func (m *diskMonitor) getMajorityLevel() ingest.DiskLevel {
 		if m.getLocalLevel() >= level {
 			count++
 		}
-		if 2*count >= max(1, len(m.peers.members)) {
+		if 2*count >= max(1, m.peers.countQuorumMembers()) {
 			return level
 		}
 	}

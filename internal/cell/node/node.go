@@ -189,7 +189,7 @@ func (n *Node) runTick() {
 	sent := n.buildReport()
 	if n.pipeline != nil {
 		n.pipeline.RunTick()
-		sent.Votes = n.pipeline.Arbitrate(n.peers.listVotes(), len(replication.Members))
+		sent.Votes = n.pipeline.Arbitrate(n.peers.listVotes(), n.peers.countQuorumMembers())
 		sent.Steps = n.confirmations.takeReport()
 		n.leader.runTick(n.freshness.isCaughtUp.Load())
 		n.checkpointer.runTick()

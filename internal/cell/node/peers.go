@@ -129,6 +129,16 @@ func (p *peers) countPeers(matches func(*report) bool) (count int) {
 	return count
 }
 
+// countQuorumMembers leaves out the learners that do not report, so that a majority of the voters is one of these too.
+func (p *peers) countQuorumMembers() (count int) {
+	for _, member := range p.members {
+		if _, hasReported := p.reports[member.Name]; !member.IsLearner || hasReported || member.Name == p.options.Name {
+			count++
+		}
+	}
+	return count
+}
+
 // isMajorityServing reports whether the local node and the serving peers are a majority of the voters.
 func (p *peers) isMajorityServing() bool {
 	voterCount, servingCount := 0, 0
