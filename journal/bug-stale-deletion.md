@@ -6,8 +6,9 @@
 
 **Cause:** the next generation was taken for a finished deletion, but a move leaves that generation too.
 
-**Fix:** a cluster that is live at that generation gets 409.
+**Fix:** a cluster stores the generation of its last deletion, and any other gets 409. A first attempt refused every live cluster at that
+generation, which broke a repetition after the agent had created the cluster again.
 
 **Test:** `TestDeletionWithTheGenerationBeforeAMoveIsRefused`.
 
-**Cost:** a deletion that is repeated after its agent has created the cluster again now gets 409 too.
+**Cost:** one more field in a cluster's file.

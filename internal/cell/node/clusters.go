@@ -157,7 +157,7 @@ func (n *Node) DescribeCluster(ctx context.Context, name string) (api.Cluster, e
 }
 
 // DeleteCluster deletes the ledger, the verdicts and the lease of the cluster name, with all its epochs, if it still
-// has generation. It also succeeds if that generation was deleted and has no successor, so that it can be repeated.
+// has generation. It also succeeds if that generation is the last that was deleted, so that it can be repeated.
 func (n *Node) DeleteCluster(ctx context.Context, name string, generation uint64) error {
 	// A Lifecycle would create the cluster that it names.
 	if err := errors.Join(validateClusterName(name), n.SyncCluster(ctx, name)); err != nil {
@@ -178,9 +178,9 @@ func (n *Node) DeleteCluster(ctx context.Context, name string, generation uint64
 	return n.runOperation(ctx, func(done func(error)) { n.Loop.PostAfter(deletionDelay, func() { done(nil) }) })
 }
 
-// checkDeletion refuses a live cluster of the generation that the deletion would leave. A move leaves it too.
+// checkDeletion refuses a cluster to which a move has given the generation that the deletion would leave.
 func checkDeletion(current *cluster.Cluster, generation uint64) error {
-	if current.IsLive() && current.Ownership().Generation == generation+1 {
+	if current.Ownership().Generation == generation+1 && current.GetDeletionGeneration() != generation+1 {
 		return fmt.Errorf("%w: cluster %s has generation %d, expected %d", ErrRejected, current.Name(), generation+1, generation)
 	}
 	return nil

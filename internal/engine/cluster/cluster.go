@@ -92,6 +92,8 @@ type logState struct {
 	StartedIndex uint64    `json:"started_index"`
 	AddedIndex   uint64    `json:"added_index"`
 	Ownership    Ownership `json:"ownership"`
+	// DeletionGeneration is that of the last Delete that took effect, or 0.
+	DeletionGeneration uint64 `json:"deletion_generation,omitempty"`
 	// Configure is never nil.
 	Configure *Configure `json:"configure"`
 	// Clock is the highest Input.Time since Configure. So a clock that steps back revives no exception, and applying

@@ -102,6 +102,7 @@ func (c *Cluster) applyLifecycle(change Lifecycle) (bool, error) {
 	case Drop:
 		c.replaceContents(contents{DeletedEpoch: c.DeletedEpoch})
 	case Delete:
+		c.state.DeletionGeneration = change.Generation
 		c.replaceContents(contents{DeletedEpoch: max(c.DeletedEpoch, c.getNewestEpochNumber())})
 	}
 	c.state.Ownership = ownership
@@ -141,3 +142,6 @@ func (c *Cluster) replaceContents(replacement contents) {
 	c.state.KeySpace++
 	c.garbage.add(c.getKeySpace().listLowerSpans()...)
 }
+
+// GetDeletionGeneration returns the generation of the last Delete that took effect in this cell, or 0.
+func (c *Cluster) GetDeletionGeneration() uint64 { return c.state.DeletionGeneration }
