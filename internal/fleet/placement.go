@@ -18,13 +18,15 @@ import (
 // maxRecordCount bounds the directory, which every node holds in memory.
 const maxRecordCount = 50_000
 
-// maxTargetMemoryPercent leaves the target of a move memory for concurrent moves, and for its own input.
+// maxTargetMemoryPercent leaves the target of a move memory for its own input.
 const maxTargetMemoryPercent = 90
 
 // Load describes the clusters of one cell.
 type Load struct {
 	// LedgerBytes has a key for each cluster that the cell owns.
 	LedgerBytes map[string]int64 `json:"ledger_bytes"`
+	// InboundBytes has the ledgers of the clusters that are moving to the cell.
+	InboundBytes map[string]int64 `json:"inbound_bytes,omitempty"`
 	// LimitBytes is the most that the cell's ledgers may use.
 	LimitBytes int64 `json:"limit_bytes"`
 	// InputRates has the weight of input per second, for the clusters that have been in the cell long enough.
@@ -46,7 +48,7 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 		return Load{}, err
 	}
 	load := Load{
-		LedgerBytes: map[string]int64{}, InputRates: map[string]int64{},
+		LedgerBytes: map[string]int64{}, InboundBytes: map[string]int64{}, InputRates: map[string]int64{},
 		LimitBytes: m.node.Status().Memory.LimitBytes, CoreCount: m.options.CoreCount, IsClosed: s.isClosed(m.ownership.cell),
 	}
 	if load.IsClosed {
@@ -66,6 +68,8 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 			if rate, isKnown := m.inputRates.findRate(name); isKnown {
 				load.InputRates[name] = rate
 			}
+		} else if s.Moves[name].To == m.ownership.cell {
+			load.InboundBytes[name] = local[name].LedgerBytes
 		}
 	}
 	return load, nil
@@ -81,11 +85,12 @@ func (m *Mover) checkTargetMemory(ctx context.Context, name, target string) erro
 	if err != nil {
 		return err
 	}
-	totalBytes := local[name].LedgerBytes
-	for other, ledgerBytes := range load.LedgerBytes {
-		if other != name {
-			totalBytes += ledgerBytes
-		}
+	ledgers, totalBytes := map[string]int64{}, int64(0)
+	maps.Copy(ledgers, load.LedgerBytes)
+	maps.Copy(ledgers, load.InboundBytes)
+	ledgers[name] = local[name].LedgerBytes
+	for _, ledgerBytes := range ledgers {
+		totalBytes += ledgerBytes
 	}
 	if load.LimitBytes > 0 && totalBytes > load.LimitBytes/100*maxTargetMemoryPercent {
 		return fmt.Errorf("%w: with cluster %s, the ledgers of cell %s would take %d MiB, over %d%% of their limit of %d MiB: raise its --memory-limit, or add a cell",

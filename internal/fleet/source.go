@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -28,6 +29,9 @@ func (m *Mover) runSourceSteps(ctx context.Context, name string, move api.Move) 
 		case move:
 			return cmp.Or(err, ErrUnavailable)
 		case buildCancellation(move):
+			if errors.Is(err, ErrConflict) {
+				return fmt.Errorf("%w; the move has been cancelled", err)
+			}
 			return fmt.Errorf("%w: the move of cluster %s to cell %s has been cancelled", ErrConflict, name, move.To)
 		default:
 			return fmt.Errorf("%w: another request has assigned or is moving cluster %s to cell %s", ErrUnavailable, name, recorded.To)
@@ -57,6 +61,12 @@ func (m *Mover) decideMove(ctx context.Context, name string, move api.Move) erro
 		return fmt.Errorf("%w: cluster %s has reached generation %d during move %d", ErrUnavailable, name, ownership.Generation, move.Generation)
 	}
 	if err := m.cells.AcceptMove(ctx, move.To, name, move); err != nil {
+		return err
+	}
+	// Concurrent moves have not seen each other in their first check.
+	if err := m.checkTargetMemory(ctx, name, move.To); errors.Is(err, ErrConflict) {
+		return cmp.Or(m.swapMove(ctx, name, move, buildCancellation(move)), err)
+	} else if err != nil {
 		return err
 	}
 	// After the decision the cluster waits for the directory, which may have failed during the transfer.

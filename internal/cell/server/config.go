@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -50,6 +51,9 @@ func (s *Server) putConfig(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	settings, err := config.Read(newPacedReader(w, r))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return describeReadError(err)
+	}
 	if err != nil {
 		return newHTTPError(http.StatusBadRequest, "invalid configuration: %w", err)
 	}

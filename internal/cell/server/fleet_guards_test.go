@@ -2,7 +2,6 @@ package server
 
 import (
 	"net/http"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -55,28 +54,42 @@ func TestMoveIsNotDecidedAfterTheDirectoryHasFailed(t *testing.T) {
 	require.True(t, cells[1].handler.options.Ownership.Index().FindMove("c").IsPending())
 }
 
-// smallNode has little memory for ledgers.
-type smallNode struct{ Node }
+// fullNode has little memory for ledgers while isFull is set.
+type fullNode struct {
+	Node
+	isFull *atomic.Bool
+}
 
-func (n smallNode) Status() api.Status {
+func (n fullNode) Status() api.Status {
 	status := n.Node.Status()
-	status.Memory.LimitBytes = 1000
+	if n.isFull.Load() {
+		status.Memory.LimitBytes = 1000
+	}
 	return status
 }
 
 func TestMoveToACellWithoutMemoryIsRefused(t *testing.T) {
-	cells := startCells(t, 2)
-	var lines strings.Builder
-	for index := range 100 {
-		lines.WriteString(formatOvercommit("c", index+1))
+	for _, isFullAtStart := range []bool{true, false} {
+		cells := startCells(t, 2)
+		var lines strings.Builder
+		for index := range 100 {
+			lines.WriteString(formatOvercommit("c", index+1))
+		}
+		cells[0].checkActions(t, lines.String())
+		var isFull atomic.Bool
+		isFull.Store(isFullAtStart)
+		cells[1].node.setInterceptor(func(method string, call func() error) error {
+			isFull.CompareAndSwap(false, method == "ProposeTransferPart")
+			return call()
+		})
+		options := cells[1].handler.options
+		options.Node, options.Registry = fullNode{options.Node, &isFull}, nil
+		cells[1].handler.mover = New(options).mover
+		_, err := cells[0].client.MoveCluster(t.Context(), "c", "c2")
+		require.ErrorContains(t, err, "409 Conflict: conflicting change: with cluster c, the ledgers of cell c2")
+		reconcileCells(t, cells...)
+		cells[0].checkActions(t, formatOvercommit("c", 101))
 	}
-	cells[0].checkActions(t, lines.String())
-	options := cells[1].handler.options
-	options.Node, options.Registry = smallNode{options.Node}, nil
-	cells[1].handler.mover = New(options).mover
-	_, err := cells[0].client.MoveCluster(t.Context(), "c", "c2")
-	require.ErrorContains(t, err, strconv.Itoa(http.StatusConflict)+" Conflict: conflicting change: with cluster c, the ledgers of cell c2")
-	cells[0].checkActions(t, formatOvercommit("c", 101))
 }
 
 type unreadyNode struct{ Node }

@@ -36,6 +36,12 @@ func TestEveryEndpointRefusesAnUnknownParameter(t *testing.T) {
 	}
 }
 
+func TestStalledConfigurationUploadGets408(t *testing.T) {
+	body, writer := io.Pipe()
+	defer writer.Close()
+	requireReply(t, startServer(t, Options{}).sendRequest("PUT /v1/config", body), http.StatusRequestTimeout, "arrived slower")
+}
+
 func TestQuietFeedEndsWithItsToken(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens.yaml")
 	secret, err := security.CreateToken(path, security.Token{Name: "reader", Role: security.RoleRead})
