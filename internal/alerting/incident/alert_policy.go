@@ -60,11 +60,28 @@ func (t *Tracker) IsAlertDelivered(alert *api.Alert, endpoint *config.Endpoint) 
 		policy = cursor.EarlierPolicies[index]
 	}
 	return slices.ContainsFunc(alert.Rules, func(rule api.Rule) bool {
-		isSilenced := slices.ContainsFunc(t.state.Silences, func(silence api.Silence) bool {
-			filter := api.AlertFilter{Cluster: silence.Cluster, Tenant: silence.Tenant, Node: silence.Node, Since: silence.Created.At, Until: silence.End}
-			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(alert)
-		})
 		return policy.Filter.Matches(alert.Cluster, rule, alert.Severity) &&
-			policy.Settings.IsPaged(alert.Cluster, rule) && !isSilenced && !policy.Settings.IsMuted(alert.Cluster, rule, alert.RaisedAt)
+			policy.Settings.IsPaged(alert.Cluster, rule) && !t.state.isAlertSilenced(alert, rule) && !policy.Settings.IsMuted(alert.Cluster, rule, alert.RaisedAt)
+	})
+}
+
+// isAlertSilenced reports whether silences covered every subject of rule when alert was raised.
+func (s *State) isAlertSilenced(alert *api.Alert, rule api.Rule) bool {
+	isSilenced := func(part *api.Alert) bool {
+		return slices.ContainsFunc(s.Silences, func(silence api.Silence) bool {
+			filter := api.AlertFilter{Cluster: silence.Cluster, Tenant: silence.Tenant, Node: silence.Node, Since: silence.Created.At, Until: silence.End}
+			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(part)
+		})
+	}
+	if !isSilenced(alert) {
+		return false
+	}
+	subjects := slices.Clip(alert.Evidence)
+	for _, omitted := range alert.OmittedEvidence {
+		subjects = append(subjects, api.Evidence{Rule: omitted.Rule})
+	}
+	return len(subjects) == 1 || !slices.ContainsFunc(subjects, func(evidence api.Evidence) bool {
+		part := api.Alert{Cluster: alert.Cluster, RaisedAt: alert.RaisedAt, Evidence: []api.Evidence{evidence}, Tenants: listSubjectTenants(alert, &evidence)}
+		return evidence.Rule == rule && !isSilenced(&part)
 	})
 }

@@ -77,7 +77,11 @@ func (s *State) canPageFor(open, added *Record) bool {
 	isMissed := func(receiver config.Receiver) bool {
 		return receiver.Filter.Matches(added.Cluster, added.Rule, open.Severity) && !receiver.Filter.Matches(open.Cluster, open.Rule, open.Severity)
 	}
-	return (open.Severity == added.Severity || open.Severity == api.SeverityCritical) && !slices.ContainsFunc(s.Settings.Receivers, isMissed)
+	return open.isAsSevereAs(added) && !slices.ContainsFunc(s.Settings.Receivers, isMissed)
+}
+
+func (r *Record) isAsSevereAs(other *Record) bool {
+	return r.Severity == other.Severity || r.Severity == api.SeverityCritical
 }
 
 // addBreach pages for added now, or starts its timer, unless an incident covers it. It returns the incident, if it is open.
@@ -146,6 +150,11 @@ func (s *State) joinIncident(tracked *Cluster, open, added *Record) {
 	if len(open.Members)/expiryInterval > countBefore/expiryInterval {
 		tracked.forgetExpiredMembers(open, s.Time.Add(-s.Settings.Incidents.GetResolveAfter()))
 	}
+	for _, cursor := range s.Cursors {
+		if !cursor.CountsAlerts && open.Deliveries[cursor.Destination].IsFiltered && open.passesFilter(&cursor.Filter, added.Members) {
+			s.setFilter(cursor, cursor.Filter)
+		}
+	}
 	if (open.Muted || !open.RestoredAt.IsZero()) && !s.isMuted(added, s.Time) {
 		s.announceIncident(open)
 	}
@@ -179,7 +188,7 @@ func compareAge(a, b *Record) int {
 // because that is a new act, and a subject that cleared long ago is not covered by the others that still stand.
 func (s *State) coversBreach(open *Record, added breach) bool {
 	addedScope := added.Members[0].getScope()
-	if open.Timer != nil || open.Cause != "" && added.Cause == "" || addedScope.subject == (api.Subject{}) {
+	if open.Timer != nil || open.Cause != "" && added.Cause == "" || addedScope.subject == (api.Subject{}) || !open.isAsSevereAs(added.Record) {
 		return false
 	}
 	if slices.ContainsFunc(added.victims, func(tenant string) bool { return !open.hasTenant(tenant) }) {
@@ -203,7 +212,7 @@ func (s *State) assignStorm(tracked *Cluster, added *Record) *Record {
 	var count int
 	for _, open := range tracked.Open {
 		switch {
-		case open.Rule != added.Rule || open.Actor != added.Actor:
+		case open.Rule != added.Rule || open.Actor != added.Actor || !open.isAsSevereAs(added):
 		case open.Storm:
 			storm = open
 		default:
@@ -288,7 +297,8 @@ func (s *State) isMuted(record *Record, at time.Time) bool {
 	}
 	return !slices.ContainsFunc(record.Members, func(member Member) bool {
 		isSilenced := slices.ContainsFunc(s.Silences, func(silence api.Silence) bool {
-			return at.Before(silence.End) && record.matchesSubject(&silence.IncidentFilter, &member.IncidentSubject)
+			hasTenant := silence.Tenant == "" || member.Tenants == nil || slices.Contains(member.Tenants, silence.Tenant)
+			return at.Before(silence.End) && hasTenant && record.matchesSubject(&silence.IncidentFilter, &member.IncidentSubject)
 		})
 		return !isSilenced && !s.Settings.IsMuted(record.Cluster, member.Rule, at)
 	})

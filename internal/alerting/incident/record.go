@@ -56,6 +56,8 @@ type Member struct {
 	api.IncidentSubject
 	// Details holds escaped lines on what the action did, its likely cause and who is at risk.
 	Details []string `json:"details,omitempty"`
+	// Tenants are those whose silence covers it. nil stands for those of its record, and an empty list for none.
+	Tenants []string `json:"tenants,omitzero"`
 	// EndedAt is when its condition cleared, or when the event took place if it has no condition.
 	EndedAt time.Time `json:"ended_at,omitzero"`
 	// IsUntracked marks an active condition whose end the ledger may not report, as after a panic. It ends at the

@@ -60,6 +60,7 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 			member := Member{Details: describeEvidence(*reported.Alert, evidence), IncidentSubject: api.IncidentSubject{
 				Rule: evidence.Rule, Subject: evidence.Subject, Node: evidence.Node, Condition: evidence.Condition, Summary: display.Escape(evidence.Summary),
 			}}
+			member.setTenants(listSubjectTenants(reported.Alert, evidence))
 			addMember(member, member.getScope(), listVictims(evidence))
 		}
 	}
@@ -67,6 +68,7 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 		if s.isPaged(reported, omitted.Rule) {
 			summary := fmt.Sprintf("%s of %s", english.Plural(omitted.Count, "further subject", ""), omitted.Rule)
 			member := Member{IncidentSubject: api.IncidentSubject{Rule: omitted.Rule, Condition: omitted.Condition, Summary: summary}}
+			member.setTenants(listSubjectTenants(reported.Alert, &api.Evidence{}))
 			addMember(member, guessOmittedScope(reported, omitted.Rule, breaches), nil)
 		}
 	}
@@ -98,6 +100,22 @@ func listVictims(evidence *api.Evidence) []string {
 		return evidence.Tenants
 	}
 	return append(slices.Clip(evidence.Tenants), evidence.Subject.Tenant)
+}
+
+// listSubjectTenants returns the tenants of alert that belong to evidence, and not only to its other subjects.
+func listSubjectTenants(alert *api.Alert, evidence *api.Evidence) []string {
+	victims := listVictims(evidence)
+	if len(alert.Tenants) > len(victims) && (len(alert.Tenants) == 1 || len(alert.Evidence)+len(alert.OmittedEvidence) == 1) {
+		return alert.Tenants
+	}
+	return victims
+}
+
+// setTenants keeps no long list, which each of a storm's members would repeat.
+func (m *Member) setTenants(tenants []string) {
+	if len(tenants) <= maxLabelTenants {
+		m.Tenants = append([]string{}, tenants...)
+	}
 }
 
 // guessOmittedScope returns the scope of the listed subjects of rule if they share one, as the many counters of a

@@ -1,0 +1,55 @@
+package incident_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+func TestSilenceOfOneTenantDoesNotMuteAnothersBreach(t *testing.T) {
+	for otherTenant, expected := range map[string][]string{"acme": nil, "globex": {"1"}} {
+		c := newCell(t)
+		archive := newWebhook("archive")
+		archive.Webhook.Mode = config.WebhookAlerts
+		c.setReceivers(newWebhook("pager"), archive)
+		silence := api.Silence{ID: "s", IncidentFilter: api.IncidentFilter{Tenant: "acme"}, End: c.now.Add(time.Hour), Created: api.OperatorNote{At: c.now}}
+		require.NoError(t, c.tracker.AddSilence(t.Context(), c, silence, c.getRevision()))
+		alert := newAlert("", newEvidence(criticalRule, "node1", "acme"), newEvidence(criticalRule, "node2", otherTenant))
+		alert.Tenants, alert.RaisedAt = []string{"acme", otherTenant}, c.now
+		c.raise(alert)
+		c.reviewAfter(time.Minute)
+		c.requirePages(expected...)
+		require.Equal(t, expected != nil, c.tracker.IsAlertDelivered(&alert, c.findEndpoint("archive")))
+	}
+}
+
+func TestReceiverGetsSummaryOnceItHasARuleOfItsFilter(t *testing.T) {
+	c := newCell(t)
+	receiver := newWebhook("pager")
+	receiver.Filter.Rules = []api.Rule{criticalRule}
+	c.setReceivers(receiver)
+	alert := newAlert("", newEvidence(api.RuleDedicatedResource, "node1"), newEvidence(criticalRule, "node2"))
+	alert.FirstSnapshot = true
+	c.raise(alert)
+	c.requirePages("1:existing-conditions")
+}
+
+func TestWarningIncidentDoesNotCoverCriticalBreach(t *testing.T) {
+	c := newCell(t)
+	c.settings.Rules = map[api.Rule]config.RuleSetting{criticalRule: {Severity: api.SeverityWarning}}
+	c.settings.Receivers[0].Filter.Severity = api.SeverityCritical
+	c.applyConfig()
+	for index := range 12 {
+		c.breach(strconv.Itoa(index))
+	}
+	require.Len(t, c.reviewAfter(time.Hour), 11)
+	c.settings.Rules = nil
+	c.applyConfig()
+	c.breach("0")
+	c.requirePages("13")
+}
