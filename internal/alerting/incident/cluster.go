@@ -26,6 +26,9 @@ type Cluster struct {
 	UncoveredRules []api.Rule         `json:"uncovered_rules,omitempty"`
 	FindingCounts  []api.FindingCount `json:"finding_counts,omitempty"`
 	Ownership      cluster.Ownership  `json:"ownership,omitzero"`
+	// EnabledRules have begun to page, most recently at EnabledAt, and their findings await a review. It is replaced, never modified.
+	EnabledRules []api.Rule `json:"enabled_rules,omitempty"`
+	EnabledAt    time.Time  `json:"enabled_at,omitzero"`
 	// Handover is set while the cluster moves away.
 	Handover *HandoverRequest `json:"handover,omitempty"`
 	// Audit is nil until the cluster's source reports on an audit stream.

@@ -27,7 +27,7 @@ func (t *Tracker) ApplyConfig(settings *config.Config, at time.Time) {
 		s.updateCursors(settings)
 		previous := s.Settings
 		s.Settings = settings
-		s.reportRecordedFindings(previous)
+		s.recordEnabledRules(previous)
 		for _, name := range previous.ExpectedClusters {
 			if tracked := s.Clusters[name]; tracked != nil && !tracked.HasReported && !slices.Contains(settings.ExpectedClusters, name) {
 				s.resolveCluster(tracked, api.ResolutionRetired)

@@ -3,7 +3,6 @@ package incident
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
-	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -73,26 +71,6 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 		}
 	}
 	return breaches
-}
-
-// reportRecordedFindings pages for the critical findings of the rules that previous only recorded. The ledger has
-// announced those already, and does not know of the change.
-func (s *State) reportRecordedFindings(previous *config.Config) {
-	for _, name := range slices.Sorted(maps.Keys(s.Clusters)) {
-		tracked := s.Clusters[name]
-		for _, counted := range tracked.FindingCounts {
-			reported := report{&api.Alert{Cluster: cmp.Or(tracked.AttachedEpoch, name)}, ledger.CauseConfiguration}
-			count := counted.Count - counted.ExceptedCount
-			if count == 0 || previous.GetMode(name, counted.Rule) != config.ModeRecord || !s.isPaged(reported, counted.Rule) || s.isRetired(name) {
-				continue
-			}
-			added := s.newBreach(reported, counted.Rule)
-			summary := fmt.Sprintf("%s of %s", english.Plural(count, "finding", ""), counted.Rule)
-			added.Members = []Member{{IncidentSubject: api.IncidentSubject{Rule: counted.Rule, Summary: summary}}}
-			tracked.SetUntracked(&added.Members[0])
-			s.pageBreach(tracked, added)
-		}
-	}
 }
 
 func listVictims(evidence *api.Evidence) []string {

@@ -47,8 +47,8 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 	if epoch.HasFindingCounts {
 		tracked.FindingCounts = epoch.FindingCounts
 	}
-	if tracked.HasUntrackedMembers && len(epoch.Evaluated) > 0 && !epoch.State.Failed && (epoch.HasFindingCounts || epoch.SnapshotApplied) {
-		tracked.endUntrackedMembers(s.Time)
+	if tracked.HasUntrackedMembers && !epoch.State.Failed && (epoch.HasFindingCounts || epoch.SnapshotApplied) {
+		tracked.endUntrackedMembers(s.Time, len(epoch.Evaluated) > 0)
 	}
 	s.reportLostWindows(tracked, epoch)
 	s.reportStoppedLedger(tracked, epoch)
@@ -117,12 +117,14 @@ func (c *Cluster) SetUntracked(member *Member) {
 	c.HasUntrackedMembers = true
 }
 
-func (c *Cluster) endUntrackedMembers(at time.Time) {
+// endUntrackedMembers takes counts without an evaluated action as evidence only for what a configuration has opened.
+func (c *Cluster) endUntrackedMembers(at time.Time, hasAction bool) {
 	c.HasUntrackedMembers = false
 	clear(c.activeKeys)
 	for _, record := range slices.Concat(c.Open, c.Delayed) {
+		canEnd := hasAction || record.Cause == string(ledger.CauseConfiguration)
 		for index := range record.Members {
-			if member := &record.Members[index]; member.IsUntracked && !c.HasFinding(member.Rule) {
+			if member := &record.Members[index]; member.IsUntracked && canEnd && !c.HasFinding(member.Rule) {
 				member.setActive(false, at)
 			} else if member.IsUntracked {
 				c.HasUntrackedMembers = true
@@ -132,12 +134,16 @@ func (c *Cluster) endUntrackedMembers(at time.Time) {
 	}
 }
 
+func listFindingRules(name api.Rule) []api.Rule {
+	if rule := rules.Find(name); rule != nil {
+		return rule.ListFindingRules()
+	}
+	return []api.Rule{name}
+}
+
 // HasFinding reports whether some finding of the cluster can be a condition that a violation of name left.
 func (c *Cluster) HasFinding(name api.Rule) bool {
-	related := []api.Rule{name}
-	if rule := rules.Find(name); rule != nil {
-		related = rule.ListFindingRules()
-	}
+	related := listFindingRules(name)
 	return slices.ContainsFunc(c.FindingCounts, func(count api.FindingCount) bool { return count.Count > 0 && slices.Contains(related, count.Rule) })
 }
 

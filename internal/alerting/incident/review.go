@@ -79,7 +79,7 @@ func (s *State) isReviewDue(tracked *Cluster, checkedAt time.Time) bool {
 	isIncidentDue := func(open *Record) bool {
 		return s.isCleared(tracked, open, checkedAt) || isAnnouncementDue(open, checkedAt)
 	}
-	return slices.ContainsFunc(tracked.Delayed, isTimerDue) || slices.ContainsFunc(tracked.Open, isIncidentDue)
+	return slices.ContainsFunc(tracked.Delayed, isTimerDue) || slices.ContainsFunc(tracked.Open, isIncidentDue) || tracked.areEnabledRulesDue(checkedAt)
 }
 
 // isUncheckedNews reports whether no open incident says that the cluster is unchecked.
@@ -126,6 +126,9 @@ func (s *State) applyReview(review *Review) error {
 			tracked.rewindTimes(review.CheckedAt)
 		}
 		s.reviewCluster(tracked, review.CheckedAt)
+		if tracked.areEnabledRulesDue(review.CheckedAt) {
+			s.reportStandingFindings(name, tracked)
+		}
 	}
 	for _, unchecked := range review.Unchecked {
 		s.reportUnchecked(unchecked)

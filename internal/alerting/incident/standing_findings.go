@@ -1,0 +1,93 @@
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// A configuration can make findings page that the ledger has announced already: it changes the mode record to page, raises
+// a severity, or undoes a retirement. The ledger knows of none of these, so the tracker pages from its counts.
+
+// configurationDelay lets the ledger apply the same configuration, which may remove or excuse those findings.
+const configurationDelay = 5 * time.Second
+
+// pagesStandingFindings reports whether a condition of rule pages in the cluster name even if no action is blamed for it.
+func pagesStandingFindings(settings *config.Config, name string, rule api.Rule) bool {
+	severity := cmp.Or(settings.GetSeverity(rule), cmp.Or(rules.Find(rule), &rules.Rule{}).Severity)
+	return severity == api.SeverityCritical && settings.IsPaged(name, rule) && !slices.Contains(settings.RetiredClusters, name)
+}
+
+// recordEnabledRules follows the change from previous to s.Settings. The ledger itself announces a rule that was off.
+func (s *State) recordEnabledRules(previous *config.Config) {
+	for name, tracked := range s.Clusters {
+		ruleNames := rules.ListNames()
+		for _, counted := range tracked.FindingCounts {
+			ruleNames = append(ruleNames, counted.Rule)
+		}
+		for _, rule := range ruleNames {
+			if tracked.HasFinding(rule) && previous.GetMode(name, rule) != config.ModeOff &&
+				!pagesStandingFindings(previous, name, rule) && pagesStandingFindings(s.Settings, name, rule) {
+				tracked.EnabledAt = s.Time
+				if !slices.Contains(tracked.EnabledRules, rule) {
+					tracked.EnabledRules = append(slices.Clip(tracked.EnabledRules), rule)
+				}
+			}
+		}
+	}
+}
+
+func (c *Cluster) areEnabledRulesDue(checkedAt time.Time) bool {
+	return len(c.EnabledRules) > 0 && checkedAt.Sub(c.EnabledAt).Abs() >= configurationDelay
+}
+
+// reportStandingFindings pages for the findings of the enabled rules of the cluster name that no critical breach follows.
+func (s *State) reportStandingFindings(name string, tracked *Cluster) {
+	// The rules with findings of their own come first, so that a finding pages under its own rule if it can.
+	for _, hasFindings := range []bool{true, false} {
+		for _, enabled := range tracked.EnabledRules {
+			rule := rules.Find(enabled)
+			if rule == nil || rule.HasFindings() != hasFindings || !pagesStandingFindings(s.Settings, name, enabled) {
+				continue
+			}
+			if count := tracked.countUnpagedFindings(listFindingRules(enabled)); count > 0 {
+				added := s.newBreach(report{&api.Alert{Cluster: cmp.Or(tracked.AttachedEpoch, name)}, ledger.CauseConfiguration}, enabled)
+				summary := fmt.Sprintf("%s of %s", english.Plural(count, "finding", ""), enabled)
+				added.Members = []Member{{IncidentSubject: api.IncidentSubject{Rule: enabled, Summary: summary}}}
+				tracked.SetUntracked(&added.Members[0])
+				s.pageBreach(tracked, added)
+			}
+		}
+	}
+	tracked.EnabledRules, tracked.EnabledAt = nil, time.Time{}
+}
+
+func (c *Cluster) countUnpagedFindings(findingRules []api.Rule) (count int) {
+	isCounted := func(rule api.Rule) bool { return slices.Contains(findingRules, rule) }
+	isPaged := map[api.ConditionKey]bool{}
+	for _, record := range slices.Concat(c.Open, c.Delayed) {
+		for _, member := range record.Members {
+			if !member.Active || record.Severity != api.SeverityCritical || !slices.ContainsFunc(listFindingRules(member.Rule), isCounted) {
+				continue
+			}
+			if member.Subject == (api.Subject{}) {
+				return 0 // It stands for all conditions of its rule.
+			}
+			isPaged[member.Condition] = true
+		}
+	}
+	for _, counted := range c.FindingCounts {
+		if isCounted(counted.Rule) {
+			count += counted.Count - counted.ExceptedCount
+		}
+	}
+	return count - len(isPaged)
+}

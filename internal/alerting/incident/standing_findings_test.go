@@ -1,0 +1,69 @@
+package incident_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+func (c *cell) applyEvaluation(evaluation config.Evaluation) {
+	c.settings.Evaluation = evaluation
+	c.applyConfig()
+}
+
+// applyFindingCounts applies the result of a step without an action, such as that of a configuration.
+func (c *cell) applyFindingCounts(counts ...api.FindingCount) {
+	c.applyEpoch(cluster.EpochOutcome{Documents: cluster.Documents{HasFindingCounts: true, FindingCounts: counts}})
+}
+
+func newRecordingEvaluation(rule api.Rule) config.Evaluation {
+	return config.Evaluation{Rules: map[api.Rule]config.RuleSetting{rule: {Mode: config.ModeRecord}}}
+}
+
+func TestStandingFindingPagesOnceItsRuleDoes(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		before      config.Evaluation
+		findingRule api.Rule
+	}{
+		"raised severity":         {config.Evaluation{Rules: map[api.Rule]config.RuleSetting{criticalRule: {Severity: api.SeverityWarning}}}, criticalRule},
+		"retirement undone":       {config.Evaluation{RetiredClusters: []string{"eu-1"}}, criticalRule},
+		"finding of another rule": {newRecordingEvaluation(api.RuleReleaseInUse), api.RuleUnallocatedClaim},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCell(t)
+			c.applyEvaluation(testCase.before)
+			c.applyFindingCounts(api.FindingCount{Rule: testCase.findingRule, Count: 1})
+			c.applyEvaluation(config.Evaluation{})
+			require.Len(t, c.reviewAfter(time.Minute), 1)
+			c.applyFindingCounts()
+			require.Empty(t, c.reviewAfter(time.Hour))
+		})
+	}
+}
+
+func TestFindingThatTheSameConfigurationRemovesDoesNotPage(t *testing.T) {
+	c := newCell(t)
+	c.applyEvaluation(newRecordingEvaluation(criticalRule))
+	c.applyFindingCounts(api.FindingCount{Rule: criticalRule, Count: 1})
+	c.applyEvaluation(config.Evaluation{})
+	c.reviewAfter(time.Second)
+	c.applyFindingCounts()
+	c.reviewAfter(time.Minute)
+	c.requirePages()
+}
+
+func TestFindingWithAnOpenIncidentDoesNotPageAgain(t *testing.T) {
+	c := newCell(t)
+	c.breach("node1")
+	for _, count := range []int{1, 2, 2} {
+		c.applyEvaluation(newRecordingEvaluation(criticalRule))
+		c.applyFindingCounts(api.FindingCount{Rule: criticalRule, Count: count})
+		c.applyEvaluation(config.Evaluation{})
+		require.Len(t, c.reviewAfter(time.Minute), count)
+	}
+}
