@@ -67,8 +67,12 @@ type arrivalPart struct {
 func (t *Tracker) NewHandoverRequest(name string, generation uint64) HandoverRequest {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.state.newHandoverRequest(name, generation)
+}
+
+func (s *State) newHandoverRequest(name string, generation uint64) HandoverRequest {
 	request := HandoverRequest{Cluster: name, Generation: generation}
-	for _, cursor := range t.state.Cursors {
+	for _, cursor := range s.Cursors {
 		if !cursor.CountsAlerts {
 			request.Destinations = append(request.Destinations, cursor.Destination)
 		}
@@ -117,7 +121,7 @@ func (t *Tracker) hasClaimedOpening(name string) bool {
 }
 
 // isMovable is false for the incident that the move itself can cause, which only this cell can resolve.
-func isMovable(record *Record) bool { return record.Rule != api.IncidentClusterUnchecked }
+func isMovable(record *Record) bool { return !record.IsLocal }
 
 // isHandedOver reports whether another cell sends record to destination, or is about to.
 func (s *State) isHandedOver(record *Record, destination string) bool {
@@ -203,6 +207,10 @@ func (s *State) applyLifecycle(change *cluster.Lifecycle) {
 			s.installCluster(change.Name, staged.Complete)
 		}
 	case cluster.Drop:
+		if tracked.Handover == nil {
+			// The cell was restored from before the move. Its lost entries have handed over or resolved each destination.
+			tracked.Handover = new(s.newHandoverRequest(change.Name, change.Generation))
+		}
 		s.releaseCluster(change.Name)
 		s.releaseSilences(change.Name)
 	case cluster.Delete:

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
 func TestIncidentThatMovesBackAtOnceResolvesItsFirstKey(t *testing.T) {
@@ -30,4 +32,29 @@ func TestIncidentThatMovesBackAtOnceResolvesItsFirstKey(t *testing.T) {
 	require.Empty(t, first.reviewAfter(time.Hour))
 	require.Equal(t, []string{"1:2 cleared"}, first.deliver("local"))
 	require.Len(t, first.tracker.List(api.IncidentFilter{}, true), 1)
+}
+
+func TestRestoredSourceDoesNotResolveMovedIncident(t *testing.T) {
+	restored := newCell(t)
+	restored.breach("node1")
+	restored.requirePages("1")
+	restored.applyReview(incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1", Reason: api.ReasonAwaitingDirectory}}})
+	unchecked := restored.deliver("pager")[0]
+	restored.applyLifecycle(cluster.Fence, 1)
+	restored.applyLifecycle(cluster.Drop, 1)
+	require.Empty(t, restored.listOpen())
+	restored.requirePages(unchecked + " moved")
+}
+
+func TestUncheckedIncidentMovesWithItsCluster(t *testing.T) {
+	source, target := newCell(t), newCell(t)
+	review := incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1", Reason: api.ReasonGap}}}
+	source.applyReview(review)
+	unchecked := source.deliver("pager")[0]
+	moveCluster(t, source, target, 1)
+	target.applyReview(review)
+	source.requirePages()
+	target.requirePages()
+	target.reviewAfter(time.Hour)
+	target.requirePages(unchecked + " cleared")
 }

@@ -37,6 +37,8 @@ type Record struct {
 	// OpenedEvent and ResolvedEvent are positions in the sequence of notifications, 0 if there is no such event.
 	OpenedEvent   uint64 `json:"opened_event,omitempty"`
 	ResolvedEvent uint64 `json:"resolved_event,omitempty"`
+	// IsLocal marks an incident about the cell's own wait for a move or for the directory.
+	IsLocal bool `json:"is_local,omitempty"`
 	// PrecedingEvent is the resolution from when its cluster last left this cell, which OpenedEvent must not overtake.
 	PrecedingEvent uint64 `json:"preceding_event,omitempty"`
 	// Generation is that of the move which brought the incident to this cell, 0 if it opened here.

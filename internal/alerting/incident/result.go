@@ -213,6 +213,7 @@ type problem struct {
 	// condition is empty for an event.
 	condition       api.ConditionKey
 	summary, advice string
+	isLocal         bool
 }
 
 // reportProblem opens an incident, or adds to the cluster's open one of the same rule.
@@ -230,6 +231,7 @@ func (s *State) reportProblem(reported problem) {
 	added := &Record{
 		Incident: api.Incident{ID: id, Cluster: reported.cluster, Rule: reported.rule, Severity: reported.severity, UpdatedAt: s.Time},
 		Members:  []Member{member},
+		IsLocal:  reported.isLocal,
 	}
 	tracked := s.EnsureCluster(reported.cluster)
 	if open := tracked.findRule(reported.rule); open != nil {

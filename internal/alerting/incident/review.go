@@ -165,6 +165,7 @@ func (s *State) reportUnchecked(unchecked UncheckedCluster) {
 			rule: api.IncidentClusterUnchecked, severity: api.SeverityCritical, cluster: unchecked.Cluster, version: unchecked.CheckedVersion,
 			summary: fmt.Sprintf("%s is unchecked after version %d: %s", unchecked.Cluster, unchecked.CheckedVersion, unchecked.Reason),
 			advice:  "Violations in this cluster may go unreported. Run plimsoll status.",
+			isLocal: s.isFenced(unchecked.Cluster) || unchecked.Reason == api.ReasonMoving || unchecked.Reason == api.ReasonAwaitingDirectory,
 		})
 	}
 }

@@ -171,6 +171,12 @@ func (t *Tracker) convertCursor(old *cursor, records []*record) *incident.Cursor
 func resolveDeparted(state *incident.State, cell Cell) ([]byte, error) {
 	state.Settings = new(*cell.Settings)
 	state.Settings.RetiredClusters = nil
+	for name, described := range cell.Clusters {
+		if described.Ownership.IsDropped {
+			// A handover without destinations makes the Drop resolve at each.
+			state.EnsureCluster(name).Handover = &incident.HandoverRequest{Cluster: name, Generation: described.Ownership.Generation}
+		}
+	}
 	tracker := incident.NewTracker()
 	if err := tracker.Restore(state.Encode()); err != nil {
 		return nil, err
