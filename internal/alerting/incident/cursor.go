@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -27,7 +28,8 @@ type Cursor struct {
 	CountsAlerts bool   `json:"counts_alerts,omitempty"`
 	// CreatedEvent is the last event before the endpoint existed.
 	CreatedEvent uint64 `json:"created_event"`
-	// Destination identifies the URL across cells. It is a digest, because the URL may be secret.
+	// Destination identifies the URL across cells. It is a digest, because the URL may be secret. It has a suffix if
+	// another receiver had the URL first.
 	Destination string `json:"destination"`
 	// Labels are the configured labels of an Alertmanager.
 	Labels map[string]string `json:"labels,omitempty"`
@@ -38,6 +40,8 @@ type Cursor struct {
 	EarlierPolicies []AlertPolicy `json:"earlier_policies,omitempty"`
 	// Claims holds, by node, the positions that it may be sending. It is replaced, never modified.
 	Claims map[string]Claim `json:"claims,omitempty"`
+	// PausedUntil is the cell time before which the endpoint has asked for no request.
+	PausedUntil time.Time `json:"paused_until,omitzero"`
 	// RestoredAt is when the cell last recorded a DataLoss.
 	RestoredAt time.Time `json:"restored_at,omitzero"`
 }
@@ -143,7 +147,7 @@ func (c *Cursor) clone() *Cursor {
 
 // findCursor returns nil unless the committed configuration has endpoint.
 func (s *State) findCursor(endpoint *config.Endpoint) *Cursor {
-	if found := s.Cursors[endpoint.Key]; found != nil && found.Destination == FormatDestination(endpoint.URL) {
+	if found := s.Cursors[endpoint.Key]; found != nil && strings.HasPrefix(found.Destination, FormatDestination(endpoint.URL)) {
 		return found
 	}
 	return nil

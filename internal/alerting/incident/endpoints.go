@@ -50,56 +50,103 @@ func getMode(endpoint *config.Endpoint) config.WebhookMode {
 	return endpoint.Webhook.GetMode()
 }
 
-// IsSameEndpoint reports whether a change of the configuration from a to b keeps the cursor.
-func IsSameEndpoint(a, b *config.Endpoint) bool { return a.URL == b.URL && getMode(a) == getMode(b) }
+// PairEndpoints returns, for each of current, the index in previous of the endpoint whose cursor it keeps, or -1. That one
+// has the same URL and mode, and if several do, the same name.
+func PairEndpoints(previous, current []config.Endpoint) []int {
+	indexes, isPaired := slices.Repeat([]int{-1}, len(current)), make([]bool, len(previous))
+	for _, needsName := range []bool{true, false} {
+		for index := range current {
+			for oldIndex := range previous {
+				endpoint, old := &current[index], &previous[oldIndex]
+				if indexes[index] < 0 && !isPaired[oldIndex] && old.URL == endpoint.URL && getMode(old) == getMode(endpoint) && (!needsName || old.Name == endpoint.Name) {
+					indexes[index], isPaired[oldIndex] = oldIndex, true
+				}
+			}
+		}
+	}
+	return indexes
+}
 
 // updateCursors keeps the cursor of each URL that stays, under whatever name. s.Settings is still the old configuration.
 func (s *State) updateCursors(settings *config.Config) {
-	obsolete := s.Settings.ListEndpoints()
-	cursors := map[string]*Cursor{}
 	for _, cursor := range s.Cursors {
 		if cursor.CountsAlerts {
 			s.keepAlertPolicy(cursor)
 		}
 	}
-	for _, endpoint := range settings.ListEndpoints() {
+	previous, current := s.Settings.ListEndpoints(), settings.ListEndpoints()
+	oldIndexes, cursors := PairEndpoints(previous, current), map[string]*Cursor{}
+	for index, endpoint := range current {
+		if oldIndex := oldIndexes[index]; oldIndex >= 0 && getMode(&endpoint) != config.WebhookWatchdog {
+			cursors[endpoint.Key] = s.Cursors[previous[oldIndex].Key]
+			if string(encodeJSON(endpoint)) != string(encodeJSON(previous[oldIndex])) {
+				cursors[endpoint.Key].PausedUntil = time.Time{}
+			}
+		}
+	}
+	for _, endpoint := range current {
 		if getMode(&endpoint) == config.WebhookWatchdog {
 			continue
 		}
-		index := slices.IndexFunc(obsolete, func(old config.Endpoint) bool { return IsSameEndpoint(&old, &endpoint) })
-		if index >= 0 {
-			cursors[endpoint.Key] = s.Cursors[obsolete[index].Key]
-			obsolete = slices.Delete(obsolete, index, index+1)
-		} else {
-			cursors[endpoint.Key] = s.newCursor(&endpoint)
+		if cursors[endpoint.Key] == nil {
+			cursors[endpoint.Key] = s.newCursor(&endpoint, selectDestination(&endpoint, cursors))
 		}
-		s.setFilter(cursors[endpoint.Key], endpoint.Filter)
+		cursor := cursors[endpoint.Key]
+		s.setFilter(cursor, endpoint.Filter)
 		if endpoint.Alertmanager != nil {
-			s.setLabels(cursors[endpoint.Key], endpoint.Alertmanager.Labels)
-			s.Removals = slices.DeleteFunc(s.Removals, func(removal Removal) bool { return removal.Endpoint.URL == endpoint.URL })
+			s.setLabels(cursor, endpoint.Alertmanager.Labels)
+			s.Removals = slices.DeleteFunc(s.Removals, func(removal Removal) bool {
+				return removal.Destination == cursor.Destination && postsSameAlerts(&removal.Endpoint, &endpoint)
+			})
 		}
 	}
-	for _, old := range obsolete {
-		s.endDropping(old.Key)
-		isReceiverKept := slices.ContainsFunc(settings.ListEndpoints(), func(kept config.Endpoint) bool {
-			return kept.Name == old.Name && getMode(&kept) == getMode(&old)
-		})
-		if cursor := s.Cursors[old.Key]; cursor != nil && !isReceiverKept {
-			s.DroppedCount += cursor.countPending(Span{Last: s.getLastPosition(cursor)})
-		}
-		if old.Alertmanager != nil {
-			s.Removals = append(s.Removals, Removal{s.Cursors[old.Key].ID, old, s.Time, s.LastEvent, !isReceiverKept})
+	for index := range previous {
+		if !slices.Contains(oldIndexes, index) {
+			s.removeEndpoint(&previous[index], current)
 		}
 	}
 	s.Cursors = cursors
 }
 
+// selectDestination adds the receiver's name if another of cursors has the same URL, since their filters and labels differ.
+func selectDestination(endpoint *config.Endpoint, cursors map[string]*Cursor) string {
+	isTaken := map[string]bool{}
+	for _, cursor := range cursors {
+		if !cursor.CountsAlerts {
+			isTaken[cursor.Destination] = true
+		}
+	}
+	destination := FormatDestination(endpoint.URL)
+	for isTaken[destination] {
+		destination += "/" + endpoint.Name
+	}
+	return destination
+}
+
+func postsSameAlerts(a, b *config.Endpoint) bool {
+	return a.URL == b.URL && a.Alertmanager != nil && b.Alertmanager != nil && maps.Equal(a.Alertmanager.Labels, b.Alertmanager.Labels)
+}
+
+func (s *State) removeEndpoint(old *config.Endpoint, current []config.Endpoint) {
+	s.endDropping(old.Key)
+	cursor := s.Cursors[old.Key]
+	isReceiverKept := slices.ContainsFunc(current, func(kept config.Endpoint) bool {
+		return kept.Name == old.Name && getMode(&kept) == getMode(old) || postsSameAlerts(&kept, old)
+	})
+	if cursor != nil && !isReceiverKept {
+		s.DroppedCount += cursor.countPending(Span{Last: s.getLastPosition(cursor)})
+	}
+	if old.Alertmanager != nil {
+		s.Removals = append(s.Removals, Removal{cursor.ID, *old, cursor.Destination, s.Time, s.LastEvent, !isReceiverKept})
+	}
+}
+
 // newCursor returns the cursor of a new URL. It gets the open incidents, and whatever the URL that it replaces never
 // got, but no resolution of an incident that only that URL saw opened.
-func (s *State) newCursor(endpoint *config.Endpoint) *Cursor {
+func (s *State) newCursor(endpoint *config.Endpoint, destination string) *Cursor {
 	s.LastCursorID++
 	created := &Cursor{
-		ID: s.LastCursorID, CreatedEvent: s.LastEvent, Destination: FormatDestination(endpoint.URL), CountsAlerts: getMode(endpoint) == config.WebhookAlerts,
+		ID: s.LastCursorID, CreatedEvent: s.LastEvent, Destination: destination, CountsAlerts: getMode(endpoint) == config.WebhookAlerts,
 		Filter: endpoint.Filter,
 	}
 	if endpoint.Alertmanager != nil {
@@ -162,7 +209,9 @@ func (s *State) setLabels(cursor *Cursor, labels map[string]string) {
 type Removal struct {
 	ID       uint64          `json:"id"`
 	Endpoint config.Endpoint `json:"endpoint"`
-	At       time.Time       `json:"at"`
+	// Destination is that of its cursor.
+	Destination string    `json:"destination"`
+	At          time.Time `json:"at"`
 	// LastEvent is the last event that it may have got.
 	LastEvent uint64 `json:"last_event"`
 	// EndsIncidents is set if the whole receiver was removed. Otherwise the instance may be a peer of a listed one, or
@@ -182,7 +231,7 @@ func (t *Tracker) ListRemovalEvents(removal *Removal) (events []Event, isComplet
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isComplete = true
-	destination := FormatDestination(removal.Endpoint.URL)
+	destination := removal.Destination
 	for _, position := range slices.Sorted(maps.Keys(t.state.recordsByEvent)) {
 		record := t.state.recordsByEvent[position]
 		if position != record.OpenedEvent || position > removal.LastEvent || !t.state.isDeliveredHere(record, destination) {

@@ -29,8 +29,9 @@ type Progress struct {
 	// PendingCount is the number of positions that it has not accepted.
 	PendingCount uint64
 	// Claims must not be modified.
-	Claims     map[string]Claim
-	RestoredAt time.Time
+	Claims      map[string]Claim
+	RestoredAt  time.Time
+	PausedUntil time.Time
 }
 
 // GetProgress returns the progress of an endpoint.
@@ -44,7 +45,7 @@ func (t *Tracker) GetProgress(endpoint *config.Endpoint) Progress {
 	last := t.state.getLastPosition(cursor)
 	progress := Progress{
 		CursorID: cursor.ID, HighestAccepted: cursor.Position, LastDeliverable: last, PendingCount: last - cursor.Position,
-		Claims: cursor.Claims, RestoredAt: cursor.RestoredAt,
+		Claims: cursor.Claims, RestoredAt: cursor.RestoredAt, PausedUntil: cursor.PausedUntil,
 	}
 	for _, accepted := range cursor.Accepted {
 		progress.HighestAccepted = accepted.Last
@@ -113,6 +114,8 @@ type ProgressReport struct {
 	Dropped  []uint64 `json:"dropped,omitempty"`
 	// Claimed, which is sorted, replaces the node's claim. It gets the positions that no other node has claimed.
 	Claimed []uint64 `json:"claimed,omitempty"`
+	// PausedUntil, unless it is zero, replaces that of the cursor.
+	PausedUntil time.Time `json:"paused_until,omitzero"`
 	// Preempted names the nodes whose claims end first, because they appear to be down.
 	Preempted []string `json:"preempted,omitempty"`
 }
@@ -153,6 +156,9 @@ func (s *State) applyProgress(report *ProgressReport) {
 	}
 	if len(report.Accepted) > 0 {
 		s.endDropping(report.EndpointKey)
+	}
+	if !report.PausedUntil.IsZero() {
+		cursor.PausedUntil = report.PausedUntil
 	}
 	previous := cursor.Claims[report.Node]
 	for _, node := range append(report.Preempted, report.Node) {

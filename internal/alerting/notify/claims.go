@@ -3,6 +3,7 @@ package notify
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
@@ -19,6 +20,9 @@ type claimer struct {
 	// finished has the positions that are done with, and are not in a report yet.
 	finished     incident.ProgressReport
 	isCommitting bool
+	// knownPause is the last value of poster.pausedUntil, and committedPause that of the cursor, which sharePause has seen.
+	knownPause     time.Duration
+	committedPause time.Time
 	// cursorID outlasts the moment in which the tracker has a renamed receiver and the sender does not.
 	cursorID   uint64
 	retryTimer retryTimer
@@ -41,10 +45,25 @@ func (s *sender) listLiveForeignClaims() (claims []incident.Claim) {
 	return claims
 }
 
+// sharePause reports a pause that the endpoint has asked this node for, and makes a leader obey that of its predecessor.
+func (s *sender) sharePause() {
+	now, claims := s.Clock.Elapsed(), &s.claims
+	switch committed := s.progress.PausedUntil; {
+	case s.pausedUntil != claims.knownPause && s.isPaused():
+		claims.finished.PausedUntil = s.Cell.GetCellTime().Add(s.pausedUntil - now).UTC()
+	case s.isDelivering() && !committed.Equal(claims.committedPause):
+		claims.committedPause = committed
+		if remaining := committed.Sub(s.Cell.GetCellTime()); remaining > 0 && !s.isPaused() {
+			s.pausedUntil = now + min(remaining, maxPause)
+		}
+	}
+	claims.knownPause = s.pausedUntil
+}
+
 func (s *sender) isReportDue() bool {
 	finished := &s.claims.finished
 	isUnrequested := func(queued item) bool { return !queued.isRequested }
-	if len(finished.Accepted)+len(finished.Skipped)+len(finished.Dropped) > 0 ||
+	if len(finished.Accepted)+len(finished.Skipped)+len(finished.Dropped) > 0 || !finished.PausedUntil.IsZero() ||
 		slices.ContainsFunc(s.first.queue, isUnrequested) || slices.ContainsFunc(s.retry.queue, isUnrequested) {
 		return true
 	}

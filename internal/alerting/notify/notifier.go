@@ -148,13 +148,14 @@ func (n *Notifier) updateSenders() {
 		return
 	}
 	n.settings = settings
+	var previous []config.Endpoint
 	for _, running := range n.senders {
 		running.isRemoved = true
+		previous = append(previous, running.endpoint)
 	}
-	for _, endpoint := range settings.ListEndpoints() {
-		index := slices.IndexFunc(n.senders, func(running *sender) bool {
-			return running.isRemoved && incident.IsSameEndpoint(&running.endpoint, &endpoint)
-		})
+	endpoints := settings.ListEndpoints()
+	for endpointIndex, index := range incident.PairEndpoints(previous, endpoints) {
+		endpoint := endpoints[endpointIndex]
 		if index < 0 {
 			n.senders = append(n.senders, newSender(n, endpoint))
 			continue

@@ -19,7 +19,7 @@ const (
 // reportedOutage is an outage of which one endpoint may know the start but not the end. Without quorum it cannot be
 // committed, so the node keeps it in a file of its own.
 type reportedOutage struct {
-	// Destination is the digest of the endpoint's URL and mode.
+	// Destination is the digest of the endpoint's URL, and of its mode or labels.
 	Destination string    `json:"destination"`
 	Start       time.Time `json:"start"`
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"k8s.io/apimachinery/pkg/labels"
+
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 )
@@ -89,7 +91,7 @@ func (s *sender) sendPeriodicRequests() {
 
 func (s *sender) formatDestination() string {
 	if s.endpoint.Webhook == nil {
-		return incident.FormatDestination(s.endpoint.URL)
+		return incident.FormatDestination(labels.Set(s.endpoint.Alertmanager.Labels).String() + " " + s.endpoint.URL)
 	}
 	return incident.FormatDestination(string(s.endpoint.Webhook.GetMode()) + " " + s.endpoint.URL)
 }

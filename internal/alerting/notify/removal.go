@@ -37,7 +37,7 @@ func (n *Notifier) advanceRemovals() {
 
 func (r *remover) advance() {
 	// A request of the former sender that arrived after the resolution would reopen its alerts.
-	hasSender := slices.ContainsFunc(r.senders, func(old *sender) bool { return old.endpoint.URL == r.endpoint.URL })
+	hasSender := slices.ContainsFunc(r.senders, func(old *sender) bool { return old.isRemoved && old.endpoint.URL == r.endpoint.URL })
 	if hasSender || r.isBusy() || r.isPaused() || r.Clock.Elapsed() < r.timer.dueTime {
 		return
 	}

@@ -90,6 +90,7 @@ func (s *sender) isIdle() bool {
 func (s *sender) advance() {
 	s.progress = s.Tracker.GetProgress(&s.endpoint)
 	s.claims.cursorID = cmp.Or(s.progress.CursorID, s.claims.cursorID)
+	s.sharePause()
 	for _, current := range []*lane{&s.first, &s.retry} {
 		if s.isSending() {
 			s.startRequests(current)
