@@ -135,7 +135,10 @@ func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, v
 			if err := json.Unmarshal(line, &alert); err != nil {
 				return err
 			}
-			lastSeq = alert.Seq
+			if lastSeq > 0 && alert.Seq > lastSeq+1 {
+				return newArchiveExpiryError(cell, lastSeq+1, alert.Seq-1)
+			}
+			lastSeq = max(lastSeq, alert.Seq)
 			if alert.Seq > after && filter.Matches(&alert) {
 				if err := visit(slices.Clip(line)); err != nil {
 					return err
@@ -145,9 +148,13 @@ func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, v
 		return nil
 	})
 	if err == nil && lastSeq > 0 && lastSeq < stored.LastSeq {
-		return fmt.Errorf("the alerts of cell %s with seq %d to %d have %w", cell, lastSeq+1, stored.LastSeq, ErrExpired)
+		return newArchiveExpiryError(cell, lastSeq+1, stored.LastSeq)
 	}
 	return err
+}
+
+func newArchiveExpiryError(cell string, firstSeq, lastSeq uint64) error {
+	return fmt.Errorf("the alerts of cell %s with seq %d to %d have %w", cell, firstSeq, lastSeq, ErrExpired)
 }
 
 // cloneWithEntry leaves original, which a frozen state shares, as it is.
