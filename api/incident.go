@@ -140,6 +140,8 @@ type NotificationData struct {
 	Incident *Incident `json:"incident,omitempty"`
 	Alert    *Alert    `json:"alert,omitempty"`
 	Node     string    `json:"node,omitempty"`
+	// Cell is the name of the cell of Node, if it has one.
+	Cell string `json:"cell,omitempty"`
 	// Waits says which nodes must return before Node can have quorum.
 	Waits []Wait `json:"waits,omitempty"`
 	// OpenIncidents has, by the name of a cluster, the IDs of all its open incidents. The cell has lost every other

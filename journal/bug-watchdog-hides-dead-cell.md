@@ -7,7 +7,7 @@
 **Cause.** Only configured labels told the watchdogs apart, and a fleet with one configuration cannot vary those. Nodes with equal names shared
 `PlimsollNoQuorum` too.
 
-**Fix.** Both have the label `plimsoll_cell` with the cell's name. The watchdog of a cell without a name has its ID.
+**Fix.** Both have the label `plimsoll_cell` with the cell's name. The watchdog of a cell without a name has its ID. The webhook messages of a node have the field `cell`.
 
 **Tests.** `TestCellsWithEqualLabelsHaveDistinctAlerts`.
 

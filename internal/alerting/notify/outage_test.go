@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/config"
 )
 
 func TestOutageIsResolvedAfterARestart(t *testing.T) {
@@ -57,4 +59,10 @@ func TestCellsWithEqualLabelsHaveDistinctAlerts(t *testing.T) {
 	require.NotEqual(t, getLabels("a", 1, "PlimsollWatchdog"), getLabels("b", 2, "PlimsollWatchdog"))
 	require.NotEqual(t, getLabels("a", 1, "PlimsollNoQuorum"), getLabels("b", 2, "PlimsollNoQuorum"))
 	require.Equal(t, getLabels("", 1, "PlimsollNoQuorum"), getLabels("", 2, "PlimsollNoQuorum"), "a restored cell ends the alert")
+}
+
+func TestWebhookMessagesOfANodeNameItsCell(t *testing.T) {
+	f := newFixture(t, newWebhookReceiver("switch", config.WebhookWatchdog))
+	f.cellName = "europe"
+	require.Contains(t, string(f.takeRequests("switch", time.Second)[0].Body), `"cell":"europe"`)
 }

@@ -74,7 +74,7 @@ func (w *webhook) sendOutage(reported outage, done func(error)) {
 }
 
 func (w *webhook) sendNodeMessage(kind api.NotificationType, at time.Time, waits []api.Wait, done func(error)) {
-	data := api.NotificationData{Node: w.NodeName, Waits: waits}
+	data := api.NotificationData{Node: w.NodeName, Cell: w.Cell.Status().Cell, Waits: waits}
 	w.sendMessage(kind, fmt.Sprintf("%s:%d", w.NodeName, at.UnixMilli()), at, data, done)
 }
 
