@@ -209,10 +209,30 @@ func (v *View) scanCell(ctx context.Context, cell string, query api.AlertQuery, 
 	}
 	cellClient, err := v.getClient(cell)
 	if err == nil {
-		err = cellClient.ScanAlerts(ctx, query, sendAlert)
+		err = scanAlertsWithResume(ctx, cellClient, query, sendAlert)
 	}
 	if err != nil && !isRedirect(err) {
 		_ = sendLine(newErrorNotice(cell, err))
+	}
+}
+
+// scanAlertsWithResume requests the rest of a reply that fails after at least one alert. A cell aborts a reply that is
+// not read in time, as when its alerts wait in the merge behind those of another cell.
+func scanAlertsWithResume(ctx context.Context, cellClient *client.Client, query api.AlertQuery, visit func(api.Alert) error) error {
+	for {
+		startSeq, alertCount, maxCount := query.After, 0, cmp.Or(query.Newest, query.Limit)
+		err := cellClient.ScanAlerts(ctx, query, func(alert api.Alert) error {
+			query.After = alert.Seq
+			alertCount++
+			return visit(alert)
+		})
+		if err == nil || ctx.Err() != nil || query.After == startSeq {
+			return err
+		}
+		if alertCount == maxCount {
+			return nil
+		}
+		query.Newest, query.Limit = 0, max(0, maxCount-alertCount)
 	}
 }
 
