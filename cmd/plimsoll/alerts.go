@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"k8s.io/apimachinery/pkg/util/wait"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
@@ -59,7 +60,7 @@ func newAlertsCommand() *cobra.Command {
 	flags.StringVar(&f.query.Actor, "actor", "", "only alerts of this controller's actions")
 	flags.Func("since", "only alerts raised from this `time` on: RFC 3339, or an age such as 2h", newTimeParser(&f.query.Since))
 	flags.Func("until", "only alerts raised before this `time`", newTimeParser(&f.query.Until))
-	flags.BoolVar(&f.fleet, "fleet", false, "read every cell of the cell map; exit with 3 if one cannot be read")
+	flags.BoolVar(&f.fleet, "fleet", false, "read every cell of the cell map; exit with 3 if one cannot be read, or a cluster is unchecked")
 	flags.StringVar(&f.cursor, "cursor", "", "read every cell, starting after this cursor from the JSON output")
 	command.MarkFlagsMutuallyExclusive("limit", "newest")
 	command.MarkFlagsMutuallyExclusive("after", "fleet")
@@ -106,6 +107,9 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 	if err == nil && lineCount > 0 && f.query.Cluster != "" && !f.fleet && f.cursor == "" && lineCount != f.query.Limit {
 		_, err = cell.Alerts(command.Context(), remaining)
 	}
+	if err == nil && !isIncomplete && !f.follow && (f.fleet || f.cursor != "") {
+		isIncomplete, err = f.reportUncheckedClusters(command, cell)
+	}
 	switch {
 	case f.follow && command.Context().Err() != nil:
 		return nil
@@ -117,6 +121,18 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 		return f.reportNoAlerts(command, cell)
 	}
 	return err
+}
+
+// reportUncheckedClusters warns of each unchecked cluster of the fleet that f.query selects.
+func (f *alertsFlags) reportUncheckedClusters(command *cobra.Command, cell *client.Client) (hasUnchecked bool, err error) {
+	status, err := cell.FleetStatus(command.Context())
+	for _, cluster := range status.Clusters {
+		if cluster.IsUnchecked() && action.SelectsCluster(f.query.Cluster, cluster.Cluster) {
+			printUncheckedCluster(command, &cluster.ClusterStatus)
+			hasUnchecked = true
+		}
+	}
+	return hasUnchecked, err
 }
 
 // reportOutages keeps the silence of a followed feed from reading as all-clear, until ctx ends.

@@ -97,8 +97,7 @@ func warnIfUnchecked(command *cobra.Command, cell *client.Client, selectedCluste
 	}
 	for _, cluster := range status.Clusters {
 		if cluster.IsUnchecked() {
-			command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s is unchecked (%s) after version %d.",
-				cluster.Cluster, cluster.Reason, cluster.CheckedVersion)))
+			printUncheckedCluster(command, &cluster)
 		}
 	}
 	name, _ := action.SplitEpoch(selectedCluster)
@@ -106,4 +105,8 @@ func warnIfUnchecked(command *cobra.Command, cell *client.Client, selectedCluste
 		command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s is retired, and unchecked after version %d.", newest.Cluster, newest.CheckedVersion)))
 	}
 	return nil
+}
+
+func printUncheckedCluster(command *cobra.Command, cluster *api.ClusterStatus) {
+	command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s is unchecked (%s) after version %d.", cluster.Cluster, cluster.Reason, cluster.CheckedVersion)))
 }
