@@ -46,7 +46,7 @@ type Batch struct {
 }
 
 // appendAction changes b to EncodingBinary if the JSON of a exceeds action.MaxLineBytes. That can be true of an action
-// that was read from a valid line, which may omit fields that action.AppendJSON writes.
+// that was read from a valid line, which may have a shorter spelling, such as prevVersion.
 func (b *Batch) appendAction(a *action.Action) {
 	previous := *b
 	b.Body = b.Encoding.AppendAction(b.Body, a)

@@ -4,7 +4,7 @@ Found by an independent tester (a model).
 
 **Symptom.** `send` of only a heartbeat to a dead server exited 0. `send --encoding json` got 413 for a valid line of 4 MiB. With `console_url: https://host#/`, Alertmanager refused every incident.
 
-**Cause.** An expired heartbeat is dropped silently. Encoding an action again adds fields that its line may omit. Links append a second fragment.
+**Cause.** An expired heartbeat is dropped silently. Encoding an action again can lengthen its line, as from `prevVersion` to `prev_version`. Links append a second fragment.
 
 **Fix.** `send` fails if the cell acknowledged nothing. A batch whose JSON line would be too long uses the binary encoding. A `console_url` with `#` is refused.
 
