@@ -18,6 +18,11 @@ var (
 // The actions alias data, which must not change afterwards.
 func ParseBinary(data []byte) ([]Action, error) { return new(Parser).ParseBinary(data) }
 
+// ParseStoredBinary is ParseBinary without the limit MaxLineBytes, which the binary form of an accepted JSON line can exceed.
+func ParseStoredBinary(data []byte) ([]Action, error) {
+	return (&Parser{isSizeUnlimited: true}).ParseBinary(data)
+}
+
 // ParseBinary is the function ParseBinary, and can also return the error of Reserve.
 func (p *Parser) ParseBinary(data []byte) ([]Action, error) {
 	actions, err := p.newActions(countBinaryActions(data) + 1) // An invalid action needs an element too.
@@ -80,7 +85,7 @@ func readBatchRecord(data []byte, offset int) (payload []byte, next int) {
 }
 
 func (p *Parser) readValidAction(data []byte, decoded *Action) error {
-	if len(data) > MaxLineBytes {
+	if len(data) > MaxLineBytes && !p.isSizeUnlimited {
 		return ErrTooLarge
 	}
 	if err := p.readBinaryAction(data, decoded); err != nil {

@@ -20,6 +20,7 @@ type Parser struct {
 	actions         slab[Action]
 	unreservedBytes uintptr
 	validCluster    string
+	isSizeUnlimited bool
 }
 
 // Reset lets later calls reuse the memory of all actions that the parser has returned. Nothing may use those again.

@@ -152,6 +152,7 @@ func (l *Ledger) dropEntries(body *action.Allocate, done *effects) (newEntries [
 		l.claims[body.Claim] = &claim{namespace: body.Namespace, tenant: l.getNamespaceOwner(body.Namespace)}
 	}
 	restated := l.claims[body.Claim]
+	restated.sortIdentities()
 	newEntries = slices.Clone(body.Devices)
 	var keptEntries []*entry
 	for _, existing := range restated.entries {

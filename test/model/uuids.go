@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
 )
@@ -78,5 +79,18 @@ func (c *claim) inheritIdentities(version int64) {
 			stated.identity.Shareable = former.Shareable && !stated.Exclusive
 		}
 		stated.isChanged = false
+	}
+}
+
+// sortIdentities gives the older of any two equal entries the older identity, so that restating keeps that.
+func (c *claim) sortIdentities() {
+	for index, older := range c.entries {
+		for _, newer := range c.entries[index+1:] {
+			isEqual := older.getDeviceKey() == newer.getDeviceKey() && older.Admin == newer.Admin && slices.Equal(older.Amounts, newer.Amounts)
+			if isEqual && newer.identity != nil && (older.identity == nil || newer.identity.version < older.identity.version) {
+				older.identity, newer.identity = newer.identity, older.identity
+				older.awaitsUUID, newer.awaitsUUID = newer.awaitsUUID, older.awaitsUUID
+			}
+		}
 	}
 }

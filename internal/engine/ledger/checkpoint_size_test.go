@@ -34,3 +34,13 @@ func TestRepricedDeviceDoesNotMultiplyChunkSize(t *testing.T) {
 	require.Less(t, output.byteCount, 128<<10)
 	s.reloadLedger()
 }
+
+func TestCheckpointLoadsDefinitionWhoseBinaryFormExceedsLineLimit(t *testing.T) {
+	var limits []string
+	for index := range 300_000 {
+		limits = append(limits, fmt.Sprintf(`"%08d":1`, index))
+	}
+	s := newScript(t)
+	s.requireSafe(`"put_quota":{"tenant":"acme","limits":{` + strings.Join(limits, ",") + `}}`)
+	s.reloadLedger()
+}

@@ -154,7 +154,7 @@ func (r *Reader) ReadRepublish() api.Republish {
 
 // ReadDefinitions reads the rest of a TagDefinitions record. The actions alias the chunk.
 func (r *Reader) ReadDefinitions() []*action.Action {
-	actions, err := action.ParseBinary(r.readBytes(maxChunkBytes))
+	actions, err := action.ParseStoredBinary(r.readBytes(maxChunkBytes))
 	if err != nil {
 		r.Fail("definitions: %w", err)
 		return nil

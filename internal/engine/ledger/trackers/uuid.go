@@ -230,7 +230,10 @@ func (t *uuidTracker) putClaim(body *action.Allocate) {
 			formerHolds[key] = append(formerHolds[key], hold)
 		}
 		for _, holds := range formerHolds {
-			slices.SortStableFunc(holds, func(a, b uuidHold) int { return t.CompareStamps(a.stamp, b.stamp) })
+			slices.SortStableFunc(holds, func(a, b uuidHold) int {
+				// Those that await their UUID come last.
+				return cmp.Or(cmp.Compare(min(len(b.uuid), 1), min(len(a.uuid), 1)), t.CompareStamps(a.stamp, b.stamp))
+			})
 		}
 		claim.holds = nil
 	}
