@@ -169,7 +169,8 @@ func (l *Ledger) applyActions(work *workspace, actions []*action.Action, output 
 			l.applyWhole(work, selected[0], output)
 		} else {
 			l.startBatch(work, batch.Actions, selected, len(selected))
-			l.pipeline.routeActions(len(selected))
+			selected = selected[:l.pipeline.routeActions(len(selected))]
+			l.context.Actions = selected
 			l.finishBatch(output)
 		}
 		actions = actions[len(selected):]

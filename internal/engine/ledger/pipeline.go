@@ -103,15 +103,20 @@ func (p *pipeline) detach() {
 
 // routeActions routes the whole actions of the batch. If it has several workers, the shards take what the router has
 // queued whenever they are idle. No state depends on where those segments end.
-func (p *pipeline) routeActions(actionCount int) {
+// It returns the number of routed actions, which is at least 1.
+func (p *pipeline) routeActions(actionCount int) (routedCount int) {
 	step := min(minSegmentSize, p.parallelBatchSize)
 	defer p.Wait()
 	for first := 0; first < actionCount; first += step {
 		if first > 0 && len(p.work.owners) > 1 && !p.isSegmentRunning.Load() {
 			p.StartFlush(batch.NoAction)
 		}
-		p.router.RouteActions(first, min(first+step, actionCount))
+		end := min(first+step, actionCount)
+		if routedCount = p.router.RouteActions(first, end); routedCount < end {
+			break
+		}
 	}
+	return routedCount
 }
 
 // Wait implements router.Shards.

@@ -68,6 +68,12 @@ func (r *Reporter) StartAction(index uint32) {
 	}
 }
 
+// maxBatchEvents is the number of events from which a batch should end. They take about 100 bytes each.
+const maxBatchEvents = 1 << 16
+
+// IsFull reports whether the results should be merged before a further action starts.
+func (r *Reporter) IsFull() bool { return len(r.events) >= maxBatchEvents }
+
 // GetAction returns the current action.
 func (r *Reporter) GetAction() *action.Action { return r.Actions[r.ActionIndex] }
 

@@ -46,6 +46,8 @@ type Workspace struct {
 	// window holds the changes that have been queued and not routed.
 	window     [batch.WindowSize]lookup
 	windowSize int
+	// actionEnd is the index of the first action whose changes are not routed.
+	actionEnd int
 	// The current action has touched these.
 	namespaceChanges []namespaceChange
 	touchedPolicies  []uint32
@@ -147,8 +149,11 @@ func (r *Router) Detach() {
 }
 
 // RouteActions routes the whole actions Actions[first:end] of the batch, none of which is a snapshot.
-func (r *Router) RouteActions(first, end int) {
-	for index := first; index < end; index++ {
+// It returns the index after the last action that it has routed. That is below end if their results have filled the
+// reporter, since one small action can change any number of conditions. The batch must then end there.
+func (r *Router) RouteActions(first, end int) (routedEnd int) {
+	r.work.actionEnd = end
+	for index := first; index < r.work.actionEnd; index++ {
 		next := r.context.Actions[index]
 		store.PrefetchName(&r.work.resolver.prefetcher, next.Tenant)
 		transaction, isTransaction := next.Body.(*action.Transaction)
@@ -166,10 +171,12 @@ func (r *Router) RouteActions(first, end int) {
 		r.queueChange(transaction, uint32(index), endsAction)
 	}
 	r.RouteQueued()
+	return r.work.actionEnd
 }
 
 // StartAction starts the only action of the batch, a snapshot or transaction whose changes come one by one.
 func (r *Router) StartAction() {
+	r.work.actionEnd = 1
 	r.queueChange(r.context.Actions[0].Body, 0, startsAction)
 	r.RouteQueued()
 }
@@ -202,7 +209,14 @@ func (r *Router) RouteQueued() {
 	for index := range window {
 		next := &window[index]
 		if next.role&startsAction != 0 {
-			r.startAction(next)
+			if r.work.Reporter.IsFull() {
+				r.work.actionEnd = min(r.work.actionEnd, int(next.actionIndex))
+			} else {
+				r.startAction(next)
+			}
+		}
+		if int(next.actionIndex) >= r.work.actionEnd {
+			break
 		}
 		next.body = r.trackers.Apply(next.body, r.stamp)
 		if next.body != nil {
