@@ -8,7 +8,7 @@
 
 **Fix.** A later heartbeat with a lower version retracts the stray one. The timer then runs through progress, and the timeouts forget the heartbeat, or give the action `unchecked`
 without passing its version. Retention ignores such a verdict. A requested snapshot replaces the waiting action of its version.
-Without any heartbeat a stray action cannot be told from a long gap, so that case remains.
+Without a later heartbeat, only an action over 2^20 versions away counts as stray. A nearer one cannot be told from a gap, and costs the versions up to it.
 
 **Test.** `TestStrayVersionDoesNotEndChecking`, `TestVerdictOfStrayActionExpiresNoLaterVerdict`, `TestRequestedSnapshotReplacesWaitingActionOfItsVersion`.
 

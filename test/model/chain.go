@@ -202,6 +202,8 @@ func (c *Chain) TimeOutGap() int64 {
 			c.conflicts[c.highestHeartbeat] = true
 		}
 		c.highestHeartbeat = c.lastHeartbeat
+	} else if lowest := c.atLastTimeout.lowestWaiting; wasLost && lowest <= overdue && lowest-max(c.passedVersion, c.highestHeartbeat) > 1<<20 {
+		vouched = 0
 	}
 	if wasLost {
 		c.loseVersionsUpTo(vouched)

@@ -6,6 +6,10 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 )
 
+// minStrayDistance is how far above the chain and every heartbeat the waiting actions must be to count as retracted
+// without a later heartbeat. They get the same verdict either way.
+const minStrayDistance = 1 << 20
+
 // timeoutRecord is the chain at a gap timeout.
 type timeoutRecord struct {
 	End           int64 `json:"end"`
@@ -47,6 +51,8 @@ func (c *Chain) declareGapLost(step *Step) {
 		}
 		overdue = min(overdue, state.LastHeartbeat)
 		c.retractHeartbeat()
+	} else if !step.IsSourceGone && c.IsGapLost() && current.LowestWaiting <= overdue && current.LowestWaiting-max(state.Passed, state.HighestHeartbeat) > minStrayDistance {
+		state.RetractUpTo, overdue = overdue, 0
 	}
 	if c.IsGapLost() && overdue > state.Passed {
 		c.loseWindowUpTo(overdue)

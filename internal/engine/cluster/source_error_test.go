@@ -214,3 +214,14 @@ func TestWindowUnderLostCoverageIsUnchecked(t *testing.T) {
 		c.requireWindow(version, version, expected)
 	}
 }
+
+func TestDistantActionWithoutHeartbeatsDoesNotEndChecking(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.sendActions(newSafeAction("a", strayVersion-1, strayVersion))
+	c.timeOutGap(c.getState())
+	c.timeOutGap(c.getState())
+	c.requireVerdict(strayVersion, api.OutcomeUnchecked)
+	require.True(t, c.getState().NeedsSnapshot)
+	c.sendActions(newSnapshot("a", 2, 3))
+	c.requireComplete(3)
+}
