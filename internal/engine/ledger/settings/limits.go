@@ -1,8 +1,11 @@
 package settings
 
 import (
+	"cmp"
 	"math"
 	"reflect"
+	"slices"
+	"strings"
 
 	"k8s.io/apimachinery/pkg/api/resource"
 
@@ -17,35 +20,43 @@ import (
 const ratioDenominator = 1e9
 
 // Limits turns a published limit into the one in force. Its cost grows with the configuration, so counters cache the
-// result.
+// result. It refers to the configuration, which all clusters share, and copies nothing of it.
 type Limits struct {
 	// oversubscription is indexed by resource.
-	oversubscription map[string][]config.Oversubscription
-	exactPins        map[counterName]resource.Quantity
-	globPins         []config.PinnedLimit
+	oversubscription map[string][]*config.Oversubscription
+	// exactPins is sorted by comparePin.
+	exactPins, globPins []*config.PinnedLimit
 }
 
 // counterName identifies a node, pool or device counter.
 type counterName struct{ node, pool, device, counter string }
 
+func getPinName(pin *config.PinnedLimit) counterName {
+	return counterName{pin.Node, pin.Pool, pin.Device, pin.Counter}
+}
+
+func comparePin(pin *config.PinnedLimit, name counterName) int {
+	return cmp.Or(strings.Compare(pin.Node, name.node), strings.Compare(pin.Pool, name.pool),
+		strings.Compare(pin.Device, name.device), strings.Compare(pin.Counter, name.counter))
+}
+
 func newLimits(clusterName string, evaluation *config.Evaluation) Limits {
-	l := Limits{oversubscription: map[string][]config.Oversubscription{}, exactPins: map[counterName]resource.Quantity{}}
-	for _, item := range evaluation.Oversubscription {
-		if config.MatchGlob(item.Cluster, clusterName) {
+	l := Limits{oversubscription: map[string][]*config.Oversubscription{}}
+	for index := range evaluation.Oversubscription {
+		if item := &evaluation.Oversubscription[index]; config.MatchGlob(item.Cluster, clusterName) {
 			l.oversubscription[item.Resource] = append(l.oversubscription[item.Resource], item)
 		}
 	}
-	for _, pin := range evaluation.PinnedLimits {
-		name := counterName{pin.Node, pin.Pool, pin.Device, pin.Counter}
-		lowest, found := l.exactPins[name]
-		switch {
+	for index := range evaluation.PinnedLimits {
+		switch pin := &evaluation.PinnedLimits[index]; {
 		case !config.MatchGlob(pin.Cluster, clusterName):
 		case config.IsGlob(pin.Node + pin.Pool + pin.Device + pin.Counter):
 			l.globPins = append(l.globPins, pin)
-		case !found || pin.Limit.Cmp(lowest) < 0:
-			l.exactPins[name] = pin.Limit
+		default:
+			l.exactPins = append(l.exactPins, pin)
 		}
 	}
+	slices.SortFunc(l.exactPins, func(a, b *config.PinnedLimit) int { return comparePin(a, getPinName(b)) })
 	return l
 }
 
@@ -78,11 +89,11 @@ func (l *Limits) ApplyPins(counter api.Subject, unit string, limit uint128.Value
 			limit = pinned
 		}
 	}
-	if pin, found := l.exactPins[counterName{counter.Node, counter.Pool, counter.Device, counter.Counter}]; found {
-		applyPin(pin)
+	name := counterName{counter.Node, counter.Pool, counter.Device, counter.Counter}
+	for index, _ := slices.BinarySearchFunc(l.exactPins, name, comparePin); index < len(l.exactPins) && comparePin(l.exactPins[index], name) == 0; index++ {
+		applyPin(l.exactPins[index].Limit)
 	}
-	for index := range l.globPins {
-		pin := &l.globPins[index]
+	for _, pin := range l.globPins {
 		if matchesPinField(pin.Node, counter.Node) && matchesPinField(pin.Pool, counter.Pool) &&
 			matchesPinField(pin.Device, counter.Device) && matchesPinField(pin.Counter, counter.Counter) {
 			applyPin(pin.Limit)

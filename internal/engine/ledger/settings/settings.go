@@ -67,6 +67,7 @@ func New(cluster string, evaluation *config.Evaluation, featureVersion int, regi
 		}
 	}
 	slices.SortFunc(s.expiries, time.Time.Compare)
+	s.expiries = slices.Clone(slices.CompactFunc(s.expiries, time.Time.Equal))
 	for _, rule := range registry.List() {
 		isFuture := featureVersion != 0 && rule.FeatureVersion > featureVersion
 		s.rules[rule.GetIndex()] = ruleSettings{
