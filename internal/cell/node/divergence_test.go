@@ -195,6 +195,8 @@ func publishWrongResult(t *testing.T, actions ...action.Action) *testCell {
 func TestDisputeRestoresTheStatusOfTheMajority(t *testing.T) {
 	coverage := []action.CoverageGap{{Reason: "not observed"}}
 	overcommit := []action.Body{
+		// This repairs the cross-tenant write of buildActions.
+		&action.PutQuota{Tenant: "another-tenant", Limits: action.Amounts{{Name: "cpu", Value: 1}}},
 		&action.PutNode{Name: "node-1", Capacity: action.Amounts{{Name: "cpu", Value: 1}}},
 		&action.Bind{Pod: "pod-1", Namespace: "default", Node: "node-1", Requests: action.Amounts{{Name: "cpu", Value: 2}}},
 	}
