@@ -118,7 +118,7 @@ func (r *run) compareVerdicts(restored *localcell.Node, statusBefore api.Status)
 }
 
 // compareAlerts requires that the feed of restored starts with alertsBefore. An alert that was not committed at the
-// time of the backup is raised again, so it may differ from the original in seq and raised_at, but in nothing else.
+// time of the backup is raised again in a new generation. Only then may it differ, in seq and raised_at.
 func (r *run) compareAlerts(restored *localcell.Node, alertsBefore []api.Alert) {
 	actual := r.readAlerts(restored)
 	require.GreaterOrEqual(r, len(actual), len(alertsBefore), "restored alert count")
@@ -131,8 +131,8 @@ func (r *run) compareAlerts(restored *localcell.Node, alertsBefore []api.Alert) 
 		delete(originals, alert.ID)
 		if index < len(alertsBefore) {
 			expected = alertsBefore[index]
-		} else {
-			expected.Seq, expected.RaisedAt = uint64(index+1), alert.RaisedAt
+		} else if alert.Generation != expected.Generation {
+			expected.Seq, expected.RaisedAt, expected.Generation = uint64(index+1), alert.RaisedAt, alert.Generation
 		}
 		require.Equal(r, expected, alert, "restored alert %d of %d", index+1, len(actual))
 	}

@@ -69,3 +69,22 @@ func (c *testCell) dropActionLogEntries(recipient string) {
 		return to == recipient && lane == platform.LaneEntries
 	}
 }
+
+// The paused cluster keeps the checkpoint's position below its neighbor's file.
+func TestForcedRecoveryWithACheckpointBeyondTheActionLogs(t *testing.T) {
+	c := startCell(t, 3, truncateEagerly)
+	c.killNode("n3")
+	c.appendActions("n1", 4*time.Second)
+	for _, running := range c.nodes {
+		running.options.CheckpointInterval = time.Hour
+	}
+	c.RunFor(time.Second)
+	c.pauseCluster(testCluster, "n1", "n2")
+	c.appendActions("n1", 200*time.Millisecond)
+	neighborVersion := c.appendToNeighbor(0, 2*time.Second)
+	c.dropActionLogEntries("n3")
+	c.startNodes("n3")
+	c.waitUntil("n3 has loaded a checkpoint", func() bool { return c.getClusterStatus("n3", neighborCluster).CheckedVersion == neighborVersion })
+	c.recoverFromN3()
+	c.requireNeighborChecked(c.appendToNeighbor(neighborVersion, time.Second))
+}
