@@ -7,7 +7,7 @@ const MaxLeaseFieldBytes = 1024
 // sent to the leader save a round trip.
 const HeaderLeader = "Plimsoll-Leader"
 
-// HeaderFeedPositions, if it is "true" in the request for a followed feed, adds lines that have only a passed_seq or a cursor.
+// HeaderFeedPositions can be "true" in the request for a followed feed. That adds lines that have only a passed_seq or a cursor.
 // They pass the alerts that do not match, whose expiry would otherwise make the follower's cursor invalid.
 const HeaderFeedPositions = "Plimsoll-Feed-Positions"
 
