@@ -82,10 +82,13 @@ type workload struct {
 	alerts []api.Alert
 }
 
-func startWorkload(t *testing.T, fleetClient *client.Client) *workload {
+func startWorkload(t *testing.T, fleetClient *client.Client, omittedBugs ...simulator.Bug) *workload {
 	config, err := simulator.NewConfig(simulator.Preset(*preset))
 	require.NoError(t, err)
 	config.Seed, config.Bugs = *seed, simulator.NewBugRates(1 / *loadRate)
+	for _, bug := range omittedBugs {
+		delete(config.Bugs, bug)
+	}
 	w := &workload{client: fleetClient, loadErrors: make(chan error, 1)}
 	w.simulation, err = simulator.NewFleet(config)
 	require.NoError(t, err)

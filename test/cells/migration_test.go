@@ -11,6 +11,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -33,7 +34,8 @@ func migrateDuringMove(t *testing.T, fraction float64) {
 	noFaults := "PLIMSOLL_FAULT_FILE=" + harness.WriteFile(t, "faults.json", "{}")
 	definitions := localcell.NewDefaultCells(2)
 	fleet, operator := startFleet(t, definitions, localcell.Options{Binary: *previousBinaryFlag, Environment: []string{noFaults}})
-	running := startWorkload(t, newClient(t, fleet.Cells[0]))
+	// Release 0.1.0 evaluates a raised limit differently from the ground truth.
+	running := startWorkload(t, newClient(t, fleet.Cells[0]), simulator.BugCapacityDoubled)
 	owners := cellmap.NewIndex(fleet.CellMap)
 	getOtherCell := func(cluster string) string {
 		if owners.FindRoute(cluster).Cell == definitions[0].Name {

@@ -19,6 +19,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -35,7 +36,7 @@ func TestMigration(t *testing.T) {
 		t.Skip("make test-migration sets -release-0.1.0")
 	}
 	migrations := []scenario{
-		{name: "Kill", injectFaults: migrateAfterKill, configureRun: startPreviousRelease(checkpointOften, loseActions), onlyNodeCount: 3},
+		{name: "Kill", injectFaults: migrateAfterKill, configureRun: startPreviousRelease(checkpointOften, loseActions, omitChangedSnapshotRules), onlyNodeCount: 3},
 		{name: "NoCheckpoint", injectFaults: migrateAfterKill, configureRun: startPreviousRelease(), onlyNodeCount: 3},
 		{name: "PowerCut", injectFaults: migrateAfterPowerCut, configureRun: startPreviousRelease(checkpointOften), onlyNodeCount: 5},
 		{name: "Interrupted", injectFaults: interruptMigration, configureRun: startPreviousRelease(checkpointOften), onlyNodeCount: 3},
@@ -55,9 +56,19 @@ func startPreviousRelease(further ...func(*setup)) func(*setup) {
 		s.nextBinary = s.cellOptions.Binary
 		s.cellOptions.Binary = *previousBinaryFlag
 		s.hasWebhook = true
+		// The ground truth has the rules of this build. TestMigrationKeepsStoredVerdicts covers the raised limits, which
+		// release 0.1.0 evaluates differently.
+		delete(s.fleet.Bugs, simulator.BugCapacityDoubled)
 		for _, configure := range further {
 			configure(s)
 		}
+	}
+}
+
+// omitChangedSnapshotRules removes the bugs that only this build reports in a snapshot after a lost window.
+func omitChangedSnapshotRules(s *setup) {
+	for _, bug := range []simulator.Bug{simulator.BugEarlyRelease, simulator.BugIgnoredDedication, simulator.BugClaimNameCollision} {
+		delete(s.fleet.Bugs, bug)
 	}
 }
 

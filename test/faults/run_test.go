@@ -27,7 +27,10 @@ import (
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-const shortRatePerCore = 1000
+const (
+	shortRatePerCore      = 1000
+	digestMismatchMessage = "differs from the published result"
+)
 
 // setup is what a scenario may change before its cell starts.
 type setup struct {
@@ -97,7 +100,7 @@ func runScenario(t *testing.T, binary string, s scenario, nodeCount int) error {
 		time.Sleep(3 * time.Second)
 		s.injectFaults(r)
 		r.waitUntilHealthy()
-		require.Zero(r, r.countLogMessages("differs from the published result"), "digest mismatches")
+		require.Zero(r, r.countLogMessages(digestMismatchMessage), "digest mismatches")
 	})
 	steps.Wait()
 	finishTimeout := progressTimeout

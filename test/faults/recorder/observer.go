@@ -152,6 +152,11 @@ func (o *observer) checkCurrent(ctx context.Context, versions map[string]int64) 
 	if err := o.readDocument(context.WithoutCancel(ctx), "/v1/status", &status); err != nil {
 		return err
 	}
+	// history.Check reports a cluster that has no source.
+	status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
+		_, hasSource := versions[cluster.Cluster]
+		return !hasSource
+	})
 	if len(status.Clusters) < len(versions) {
 		return fmt.Errorf("%s lists %d of %d clusters: %+v", o.url, len(status.Clusters), len(versions), status.Health)
 	}
