@@ -61,9 +61,12 @@ func TestMovesUnderLoadAndCrashes(t *testing.T) {
 
 		// A source that is restarted before its target can cancel a move, which takes a generation. The request then begins another.
 		require.Greater(t, move.Generation, owners.FindMove(cluster).Generation)
+		skippedGenerationCount := move.Generation - owners.FindMove(cluster).Generation - 1
+		require.Zero(t, skippedGenerationCount%2, "a cancelled move and its cancellation take two generations")
 		require.Equal(t, api.Move{Generation: move.Generation, From: definitions[sourceIndex].Name, To: definitions[targetIndex].Name, Done: true}, move)
 		owners = owners.MergeMoves(map[string]api.Move{cluster: move})
 		if round%len(moveFaults) == 0 {
+			require.Zero(t, skippedGenerationCount, "a move was cancelled without a fault")
 			faultFreeDuration = duration
 		}
 		time.Sleep(300 * time.Millisecond)

@@ -78,6 +78,13 @@ var brokenBuilds = map[string]brokenBuild{
 	},
 }
 
+// TestBrokenBuildsMatchSource also runs under -short, so that a change of the product cannot outdate a defect unnoticed.
+func TestBrokenBuildsMatchSource(t *testing.T) {
+	for name, build := range brokenBuilds {
+		t.Run(name, func(t *testing.T) { require.FileExists(t, writeOverlay(t, build.substitutions)) })
+	}
+}
+
 // TestBrokenBuildsAreDetected shows that the suite can fail. The defects exist only in the compiler's overlay.
 func TestBrokenBuildsAreDetected(t *testing.T) {
 	if testing.Short() {

@@ -58,15 +58,15 @@ type scenario struct {
 var scenarios = []scenario{
 	{name: "Kill", injectFaults: injectIntoEachRole(killFault), shortNodeCount: 3},
 	{name: "ShortPause", injectFaults: injectIntoEachRole(newPauseFault(2 * time.Second)), shortNodeCount: 3},
-	{name: "LongPause", injectFaults: injectIntoEachRole(newPauseFault(30 * time.Second))},
-	{name: "PowerLoss", injectFaults: injectIntoEachRole(powerLossFault)},
+	{name: "LongPause", injectFaults: injectIntoEachRole(newPauseFault(30 * time.Second)), shortNodeCount: 3},
+	{name: "PowerLoss", injectFaults: injectIntoEachRole(powerLossFault), shortNodeCount: 3},
 	{name: "SymmetricPartition", injectFaults: injectIntoEachRole(symmetricPartitionFault), shortNodeCount: 3},
 	{name: "OneWayPartition", injectFaults: injectIntoLeaderAndSuccessor(inboundPartitionFault, outboundPartitionFault), shortNodeCount: 3},
-	{name: "UnstablePartition", injectFaults: injectIntoLeaderAndSuccessor(flappingPartitionFault, brokenLinkFault)},
+	{name: "UnstablePartition", injectFaults: injectIntoLeaderAndSuccessor(flappingPartitionFault, brokenLinkFault), shortNodeCount: 3},
 	{name: "HungDisk", injectFaults: injectIntoLeaderAndSuccessor(hungDiskFault), shortNodeCount: 3},
-	{name: "SlowDisk", injectFaults: injectIntoLeaderAndSuccessor(newSlowDiskFault(100*time.Millisecond), newSlowDiskFault(time.Second))},
+	{name: "SlowDisk", injectFaults: injectIntoLeaderAndSuccessor(newSlowDiskFault(100*time.Millisecond), newSlowDiskFault(time.Second)), shortNodeCount: 3},
 	{name: "FullDisk", injectFaults: injectIntoLeaderAndSuccessor(fullDiskFault), shortNodeCount: 3},
-	{name: "LostDisk", injectFaults: injectIntoLeaderAndSuccessor(oldDiskFault, emptyDiskFault), configureRun: checkpointOften},
+	{name: "LostDisk", injectFaults: injectIntoLeaderAndSuccessor(oldDiskFault, emptyDiskFault), configureRun: checkpointOften, shortNodeCount: 3},
 	{name: "EveryDiskReplaced", injectFaults: replaceEveryDisk, configureRun: checkpointOften, onlyNodeCount: 3, shortNodeCount: 3},
 	{name: "LostDiskWithLaggingPeers", injectFaults: loseDiskWithLaggingPeers, configureRun: addWebhook, shortNodeCount: 3},
 	{name: "FlippedBits", injectFaults: flipBitsInEachDirectory, configureRun: checkpointOften, shortNodeCount: 3},
@@ -76,7 +76,7 @@ var scenarios = []scenario{
 	{name: "QuorumLoss", injectFaults: loseQuorum, shortNodeCount: 3},
 	{name: "TwoOfFiveDown", injectFaults: failTwoNodes, onlyNodeCount: 5, shortNodeCount: 5},
 	{name: "CellPowerCut", injectFaults: cutCellPower, configureRun: checkpointOften, shortNodeCount: 3},
-	{name: "RollingRestart", injectFaults: restartEachNode},
+	{name: "RollingRestart", injectFaults: restartEachNode, shortNodeCount: 5},
 	{name: "RollingUpgrade", injectFaults: upgradeEachNode, configureRun: buildNextRelease, onlyNodeCount: 3, shortNodeCount: 3},
 	{name: "AlertStorm", injectFaults: injectIntoLeaderAndSuccessor(killFault), configureRun: useAlertStorm},
 	{name: "LostHistory", injectFaults: failNodesDuringSnapshots, configureRun: loseActions, shortNodeCount: 3},
@@ -95,6 +95,9 @@ func TestFaults(t *testing.T) { runScenarios(t, scenarios...) }
 
 // TestCatchUp sends its actions as fast as the cell accepts them, so it does not share the machine with TestFaults.
 func TestCatchUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it checks a time limit, which needs an idle machine")
+	}
 	for _, nodeCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			runScenarios(t, scenario{name: "MissedActions", injectFaults: catchUpAfterMissedActions, onlyNodeCount: nodeCount})
@@ -103,6 +106,9 @@ func TestCatchUp(t *testing.T) {
 }
 
 func TestLongRuns(t *testing.T) {
+	if testing.Short() {
+		t.Skipf("each scenario takes %v", longRunDuration)
+	}
 	runScenarios(t,
 		scenario{name: "OpenGap", injectFaults: keepGapsOpen, configureRun: extendGapTimeout, onlyNodeCount: 3},
 		scenario{name: "RandomFaults", injectFaults: injectRandomFaults, onlyNodeCount: 3},
@@ -110,15 +116,18 @@ func TestLongRuns(t *testing.T) {
 }
 
 func runScenarios(t *testing.T, selected ...scenario) {
+	scenarioCount := 0
 	for _, nodeCount := range []int{3, 5} {
 		for _, s := range selected {
 			if (s.onlyNodeCount != 0 && s.onlyNodeCount != nodeCount) || (testing.Short() && s.shortNodeCount != nodeCount) {
 				continue
 			}
+			scenarioCount++
 			t.Run(fmt.Sprintf("%s-%d", s.name, nodeCount), func(t *testing.T) {
 				t.Parallel()
 				require.NoError(t, runScenario(t, harness.Binary, s, nodeCount))
 			})
 		}
 	}
+	require.NotZero(t, scenarioCount, "no scenario applies with -short=%t", testing.Short())
 }

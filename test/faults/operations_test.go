@@ -28,7 +28,7 @@ func changeMembership(r *run) {
 	r.removeMember(r.findNode(roleLeader))
 	r.removeMember(r.members[0])
 
-	dead := r.findNode(roleSuccessor)
+	dead := r.findNode(roleLeader)
 	r.killNodes(dead)
 	r.members = r.listOtherMembers(dead)
 	r.addMember(r.spares[2], dead)

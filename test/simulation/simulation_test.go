@@ -29,7 +29,8 @@ func runRandomFaults(t *testing.T, seed uint64) *cell {
 }
 
 func TestRandomFaults(t *testing.T) {
-	replicatest.RunSeeds(t, 12, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
+	// Each seed draws one of two fleets.
+	replicatest.RunSeeds(t, 24, func(t *testing.T, seed uint64) { runRandomFaults(t, seed) })
 }
 
 // A minority of the clocks is wrong by hours, while any minority of the nodes is killed or paused. Exceptions expire

@@ -49,6 +49,8 @@ type Source struct {
 	withheld      *action.Action
 	isGapRequired bool
 	duplicate     *action.Action
+	// completeVersion is lastVersion, or its predecessor while a snapshot lacks its last part.
+	completeVersion int64
 	// lastVersion is the newest action, and chainEnd the newest one that will be evaluated.
 	lastVersion, chainEnd int64
 	lastHeartbeatTime     time.Duration
@@ -117,7 +119,7 @@ func (s *Source) buildBatch(now time.Duration) (batch []action.Action, actionCou
 	if s.withheld != nil {
 		s.record.Sent.Raise(now, s.withheld.PrevVersion)
 	} else {
-		s.record.Sent.Raise(now, s.lastVersion)
+		s.record.Sent.Raise(now, s.completeVersion)
 	}
 
 	actionCount = len(batch)
@@ -151,6 +153,9 @@ func (s *Source) commitAction(dueTime time.Duration) action.Action {
 func (s *Source) recordCommit(commit *simulator.Commit, dueTime time.Duration) {
 	s.unacknowledgedCount++
 	version := commit.Action.Version
+	if snapshot, isSnapshot := commit.Action.Body.(*action.Snapshot); !isSnapshot || snapshot.Part+1 >= snapshot.Parts {
+		s.completeVersion = version
+	}
 	if version == s.lastVersion {
 		return // A further part of a snapshot.
 	}
