@@ -4,9 +4,10 @@
 test-faults:
 	go test -tags faults -count 1 -timeout 4h -parallel 1 -v ./test/faults/...
 
-# Safety and progress only, at 1,000 actions/s for each core.
+# Safety and progress only, at 1,000 actions/s for each core, with TLS, tokens and a webhook that must receive every alert.
 test-faults-short:
-	go test -tags faults -count 1 -timeout 30m -parallel 2 -short ./test/faults/...
+	go test -tags faults -count 1 -short $(addsuffix ...,$(sort $(dir $(wildcard ./test/faults/*/*.go))))
+	go test -tags faults -count 1 -timeout 30m -parallel 3 -short ./test/faults -secure
 
 # Stops real cells of release 0.1.0 under load, and continues their data with this build. It needs the git history.
 RELEASE_0_1_0 := ad1817f
