@@ -97,7 +97,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	pager := paging.Start(paging.Options{
 		NodeName: options.Name, Node: member, Tracker: endpoint.serverOptions.Incidents, Loop: pagingLoop, Clock: environment.Clock,
 		Transport: delivery, AdjustStatus: endpoint.serverOptions.Ownership.AdjustStatus, Logger: logger,
-		Disk: environment.Disk, DataDirectory: options.DataDirectory,
+		Disk: environment.Disk, DataDirectory: options.DataDirectory, MayBeTrialRestore: endpoint.serverOptions.Ownership.MayBeTrialRestore,
 	})
 	member.AdjustStatusMetrics(endpoint.serverOptions.Ownership.AdjustStatus)
 	endpoint.serverOptions.CheckSecrets = delivery.CheckSecrets

@@ -78,6 +78,8 @@ type Ownership struct {
 	getInstance atomic.Pointer[func() uint64]
 	// node is set by NewMover.
 	node atomic.Pointer[Node]
+	// isDirectoryUnavailable describes the last synchronization of Mover.Reconcile.
+	isDirectoryUnavailable atomic.Bool
 }
 
 // snapshot is an immutable state, with the index of the cell map that is in force.

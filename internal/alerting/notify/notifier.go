@@ -59,6 +59,8 @@ type Options struct {
 	Tracker   *incident.Tracker
 	Transport Transport
 	Logger    *slog.Logger
+	// MayBeTrialRestore, unless it is nil, stops everything but the reports of a lost quorum while it returns true.
+	MayBeTrialRestore func() bool
 	// Disk and DataDirectory keep the reported outages through a restart, unless Disk is nil.
 	Disk          vfs.FS
 	DataDirectory string
@@ -172,8 +174,10 @@ func (n *Notifier) updateSenders() {
 func (n *Notifier) hasQuorum() bool { return n.Cell.ControlProofAge() <= maxProofAge }
 
 func (n *Notifier) isDelivering() bool {
-	return !n.isDraining && n.hasQuorum() && n.Cell.IsControlLeader()
+	return !n.isDraining && n.hasQuorum() && n.Cell.IsControlLeader() && !n.isSuppressed()
 }
+
+func (n *Notifier) isSuppressed() bool { return n.MayBeTrialRestore != nil && n.MayBeTrialRestore() }
 
 // propose calls done on the loop.
 func (n *Notifier) propose(payload []byte, done func(error)) {

@@ -70,7 +70,8 @@ func (s *sender) sendPeriodicRequests() {
 	now := s.Clock.Elapsed()
 	unended, isUnended := s.findUnendedOutage()
 	// The end of an outage waits only for a retry, not for the next refresh.
-	isEndDue := s.outageStart.IsZero() && (isUnended || !periodic.hasSentEnd) && (periodic.outageTimer.delay == 0 || now >= periodic.outageTimer.dueTime)
+	isEndDue := s.outageStart.IsZero() && (isUnended || !periodic.hasSentEnd && !s.isSuppressed()) &&
+		(periodic.outageTimer.delay == 0 || now >= periodic.outageTimer.dueTime)
 	switch current := s.findReportableOutage(); {
 	case current != nil && now >= periodic.outageTimer.dueTime:
 		s.setReported(reportedOutage{s.formatDestination(), current.start}, true)

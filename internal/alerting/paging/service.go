@@ -33,7 +33,7 @@ type Node interface {
 	Verdicts() (*verdict.Store, error)
 }
 
-// Options configures a Service. AdjustStatus, Logger and Disk are optional.
+// Options configures a Service. The fields from AdjustStatus on are optional.
 type Options struct {
 	NodeName string
 	// Node must run Tracker as the state machine incident.MachineName.
@@ -46,6 +46,8 @@ type Options struct {
 	// AdjustStatus lists a cluster that is moving as unchecked, and leaves out one that another cell owns.
 	AdjustStatus func(api.Status) api.Status
 	Logger       *slog.Logger
+	// MayBeTrialRestore keeps a copy of a running cell from notifying that cell's receivers.
+	MayBeTrialRestore func() bool
 	// Disk and DataDirectory are those of the node.
 	Disk          vfs.FS
 	DataDirectory string
@@ -63,7 +65,7 @@ func Start(options Options) *Service {
 	notifier := notify.New(notify.Options{
 		NodeName: options.NodeName, Loop: options.Loop, Clock: options.Clock, Cell: local, Tracker: options.Tracker,
 		Transport: options.Transport, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		Disk: options.Disk, DataDirectory: options.DataDirectory,
+		Disk: options.Disk, DataDirectory: options.DataDirectory, MayBeTrialRestore: options.MayBeTrialRestore,
 	})
 	options.Loop.Post(notifier.Start)
 	timers := &reviewer{cell: local, tracker: options.Tracker, loop: options.Loop, clock: options.Clock}
