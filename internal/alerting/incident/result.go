@@ -50,6 +50,7 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 	if tracked.HasUntrackedMembers && !epoch.State.Failed && (epoch.HasFindingCounts || epoch.SnapshotApplied) {
 		tracked.endUntrackedMembers(s.Time, len(epoch.Evaluated) > 0)
 	}
+	s.reportUncoveredWindows(tracked, epoch)
 	s.reportLostWindows(tracked, epoch)
 	s.reportStoppedLedger(tracked, epoch)
 }

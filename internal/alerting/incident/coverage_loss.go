@@ -1,0 +1,36 @@
+package incident
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+// uncoveredCondition is the key of the condition that a cluster's source can no longer check some rule.
+const uncoveredCondition = api.ConditionKey(api.IncidentWindowLost)
+
+// reportUncoveredWindows must precede the update of tracked.AttachedEpoch.
+func (s *State) reportUncoveredWindows(tracked *Cluster, epoch *cluster.EpochOutcome) {
+	if epoch.State.Retired {
+		return
+	}
+	if len(epoch.Evaluated) > 0 && tracked.AttachedEpoch != epoch.Cluster {
+		tracked.UncoveredVersion = 0
+		tracked.setCondition(uncoveredCondition, false, instant{Cell: s.Time})
+	}
+	if len(epoch.UncoveredWindows) == 0 {
+		return
+	}
+	newest := epoch.UncoveredWindows[len(epoch.UncoveredWindows)-1]
+	if newest.From > tracked.UncoveredVersion {
+		tracked.UncoveredVersion = newest.From
+		s.reportProblem(problem{
+			rule: api.IncidentWindowLost, severity: api.SeverityWarning, cluster: epoch.Cluster, version: newest.From, condition: uncoveredCondition,
+			summary: fmt.Sprintf("%s lost the coverage of a rule at version %d", epoch.Cluster, newest.From),
+			advice:  "Its windows read unchecked until the coverage returns. Run plimsoll status, and check the source's permissions.",
+		})
+	}
+	tracked.setCondition(uncoveredCondition, newest.To == math.MaxInt64, instant{Cell: s.Time})
+}

@@ -1,0 +1,28 @@
+package incident_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+func TestLossOfCoveragePagesOnceUntilItEnds(t *testing.T) {
+	c := newCell(t)
+	applyWindows := func(windows ...api.VersionRange) []api.Incident {
+		c.applyAction(cluster.Documents{UncoveredWindows: windows})
+		return c.reviewAfter(time.Hour)
+	}
+	require.Len(t, applyWindows(api.VersionRange{From: 1, To: math.MaxInt64}), 1)
+	require.Len(t, applyWindows(), 1)
+	require.Empty(t, applyWindows(api.VersionRange{From: 1, To: 2}))
+	require.Len(t, c.deliver("pager"), 2)
+
+	require.Len(t, applyWindows(api.VersionRange{From: 1, To: 2}, api.VersionRange{From: 4, To: math.MaxInt64}), 1)
+	c.epoch = "eu-1@2"
+	require.Empty(t, applyWindows())
+}
