@@ -45,11 +45,19 @@ func (h *ownerHistory) describeNamespace(namespace *metav1.PartialObjectMetadata
 		return described
 	}
 	described.tenant = h.options.FindTenant(namespace.Labels)
-	for _, entry := range namespace.ManagedFields {
-		mayOwnLabel := func(label string) bool {
-			return entry.FieldsV1 == nil || bytes.Contains(entry.FieldsV1.GetRawBytes(), []byte(`"f:`+label+`":`))
-		}
-		if entry.Time != nil && entry.Time.After(described.start) && slices.ContainsFunc(h.options.TenantLabels, mayOwnLabel) {
+	// A label that an admission webhook sets has no manager, so any update can have set it.
+	entries, key := namespace.ManagedFields, ""
+	if index := slices.IndexFunc(h.options.TenantLabels, func(label string) bool { return namespace.Labels[label] != "" }); index >= 0 {
+		key = h.options.TenantLabels[index]
+	}
+	lacksLabel := func(entry metav1.ManagedFieldsEntry) bool {
+		return entry.FieldsV1 == nil || !bytes.Contains(entry.FieldsV1.GetRawBytes(), []byte(`"f:`+key+`":`))
+	}
+	if managers := slices.DeleteFunc(slices.Clone(entries), lacksLabel); len(managers) > 0 {
+		entries = managers
+	}
+	for _, entry := range entries {
+		if entry.Time != nil && (entry.Subresource == "" || !lacksLabel(entry)) && entry.Time.After(described.start) {
 			described.start = entry.Time.Time
 		}
 	}

@@ -12,6 +12,8 @@ import (
 func TestLaterAnnotationDoesNotHideOwner(t *testing.T) {
 	f, annotated := newFixture(t), newNamespace("annotated", "globex")
 	annotated.ManagedFields = []metav1.ManagedFieldsEntry{{Time: new(metav1.Now()), FieldsV1: metav1.NewFieldsV1(`{"f:metadata":{"f:annotations":{"f:note":{}}}}`)}}
+	require.False(t, f.owners.describeNamespace(annotated).start.IsZero(), "a webhook may have set the label during that update")
+	annotated.ManagedFields = append(annotated.ManagedFields, metav1.ManagedFieldsEntry{FieldsV1: metav1.NewFieldsV1(`{"f:metadata":{"f:labels":{"f:plimsoll.io/tenant":{}}}}`)})
 	f.owners.recordNamespace(annotated, time.Now())
 	require.True(t, f.isReported(newEvent("update", "annotated")))
 
