@@ -12,4 +12,4 @@ So the addresses form a trie of indexes with one level for each byte. A policy i
 
 **Test.** `TestScripts/policies` in `internal/source/kube/adapters`.
 
-**Cost.** One index value for each address of a tenant's pod. Not measured.
+**Cost.** One index value for each address of a tenant's pod. With the other changes to the mapping, `BenchmarkLoad` went from 1,445 to 1,680 bytes of heap a pod (one run each).
