@@ -25,6 +25,8 @@ type reconciliation struct {
 	clock *cellClock
 	// committedID is the last loss whose record this process has seen, and publishedID the last that its pipeline has published.
 	committedID, publishedID uint64
+	// recordIndex is a control index at or after the record of committedID.
+	recordIndex uint64
 	// read is the last finished logEndRead, or nil.
 	read                   *logEndRead
 	isReading, isProposing bool
@@ -34,8 +36,6 @@ type reconciliation struct {
 type logEndRead struct {
 	dataLossID uint64
 	indexes    []uint64
-	// coversRecord says that the index of the control group has been raised to one at or after the record.
-	coversRecord bool
 }
 
 func (r *reconciliation) isInputHeld() bool { return r.log.GetDataLossID() != r.committedID }
@@ -46,7 +46,7 @@ func (r *reconciliation) isFinished() bool { return r.log.GetDataLossID() == r.p
 func (r *reconciliation) reset() {
 	r.publishedID = 0
 	if id := r.log.GetDataLossID(); r.pipeline != nil && r.pipeline.GetState().HasDataLoss(id) {
-		r.committedID, r.publishedID = id, id
+		r.committedID, r.publishedID, r.recordIndex = id, id, r.pipeline.GetAppliedIndex()
 	}
 }
 
@@ -61,19 +61,17 @@ func (r *reconciliation) runTick() {
 	switch {
 	case r.isFinished() || r.pipeline == nil:
 		return
+	case r.pipeline.GetState().HasDataLoss(id):
+		if r.committedID != id {
+			r.committedID, r.recordIndex = id, r.pipeline.GetAppliedIndex()
+		}
+		if r.tracker.IsApplied(replica.ControlGroup, r.recordIndex) {
+			r.publishedID = id
+		}
 	case r.read == nil || r.read.dataLossID != id:
 		r.startRead()
-	case !r.isReadPublished():
-	case !r.pipeline.GetState().HasDataLoss(id):
-		if r.padLogs() && r.clock.isKnown() && r.pipeline.RewindLostSteps(r.read.indexes) {
-			r.proposeRecord(id)
-		}
-	case !r.read.coversRecord:
-		r.committedID = id
-		r.read.indexes[replica.ControlGroup], r.read.coversRecord = r.pipeline.GetAppliedIndex(), true
-		r.runTick()
-	default:
-		r.publishedID = id
+	case r.isReadPublished() && r.padLogs() && r.clock.isKnown() && r.pipeline.RewindLostSteps(r.read.indexes):
+		r.proposeRecord(id)
 	}
 	r.pipeline.ObserveCommit(1)
 }

@@ -58,3 +58,19 @@ func TestCarriedInputAlertsInANewGeneration(t *testing.T) {
 		require.Equal(t, alert.Version > c.lastVersion/2, alert.Generation != 0, alert.ID)
 	}
 }
+
+func TestRestoredNodeReadsItsLogsWithoutQuorum(t *testing.T) {
+	c := startCell(t, 3, useDefaults)
+	c.appendActions("n1", time.Second)
+	c.restoreNodes(c.writeArchive("n1"), c.names...)
+	c.waitUntilReady(c.names...)
+	c.pauseCluster(testCluster, c.names...)
+	c.appendActions("n1", time.Second)
+	c.appendToNeighbor(0, time.Second) // Its entries store the commit index.
+	for _, name := range c.names {
+		c.killNode(name)
+	}
+	c.startNodes("n1")
+	c.RunFor(2 * time.Second)
+	require.Equal(t, c.lastVersion, *c.getClusterStatus("n1", testCluster).UncheckedUpToVersion)
+}

@@ -72,3 +72,10 @@ func TestProof(t *testing.T) {
 		stored[index] ^= 4
 	}
 }
+
+func TestRoundOfTwoVotersAwaitsTheLearner(t *testing.T) {
+	report := Report{Groups: []GroupReport{{MembershipVersion: 3, Voters: []string{"a", "x"}, LatestVersion: 4, LatestMembers: []string{"a", "b", "x"}}}}
+	round := NewRound("x", report)
+	round.AddReport("a", report)
+	require.Equal(t, []string{"b"}, round.GetAwaitedPeers())
+}
