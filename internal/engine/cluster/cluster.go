@@ -101,6 +101,8 @@ type logState struct {
 	Clock time.Time `json:"clock"`
 	// KeySpace is the number of the keySpace of the blocks. It can differ between nodes.
 	KeySpace uint64 `json:"key_space,omitempty"`
+	// InputWaitingBytes is State.WaitingBytes after the last step of the started input, or 0 before its first.
+	InputWaitingBytes int64 `json:"input_waiting_bytes,omitempty"`
 	// Staged has only generations above that of Ownership.
 	Staged stagingArea `json:"staged,omitempty"`
 }

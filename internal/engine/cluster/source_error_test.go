@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"math"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -224,4 +225,20 @@ func TestDistantActionWithoutHeartbeatsDoesNotEndChecking(t *testing.T) {
 	require.True(t, c.getState().NeedsSnapshot)
 	c.sendActions(newSnapshot("a", 2, 3))
 	c.requireComplete(3)
+}
+
+func TestManyWaitingSnapshotsDrainInLinearMemory(t *testing.T) {
+	measureAllocatedBytes := func(snapshotCount int64) uint64 {
+		var snapshots []action.Action
+		for version := range snapshotCount {
+			snapshots = append(snapshots, newSnapshot("a", version, version+1))
+		}
+		c := newTestCluster(t, cluster.Options{})
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		c.applyActions(snapshots...)
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	require.Less(t, measureAllocatedBytes(3000), 25*measureAllocatedBytes(300))
 }

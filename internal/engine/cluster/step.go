@@ -79,7 +79,7 @@ func (c *Cluster) startInput(outcome *Outcome) error {
 	}
 	c.queue[0] = indexedInput{}
 	c.queue = c.queue[1:]
-	c.state.StartedIndex = input.index
+	c.state.StartedIndex, c.state.InputWaitingBytes = input.index, 0
 	if c.epochs == nil {
 		// The clocks start with the first action, so a replay may create the cluster at any earlier entry.
 		c.state.Clock = time.Time{}
@@ -226,6 +226,7 @@ func (c *Cluster) isRetired(e *epoch) bool {
 // reportChanges completes outcome with the states after the step.
 func (c *Cluster) reportChanges(outcome *Outcome) {
 	outcome.State = c.State()
+	c.state.InputWaitingBytes = outcome.State.WaitingBytes
 	for _, e := range c.epochs {
 		state := c.getChainState(e, outcome)
 		isReported := slices.ContainsFunc(outcome.Epochs, func(epoch EpochOutcome) bool { return epoch.Cluster == e.Name })
@@ -238,9 +239,8 @@ func (c *Cluster) reportChanges(outcome *Outcome) {
 
 // State returns the state after the last step.
 func (c *Cluster) State() State {
-	waiting := c.MeasureWaiting()
 	return State{
 		Ownership: c.state.Ownership, ConfigRevision: c.state.Configure.Revision, DeletedEpoch: c.DeletedEpoch, Identity: c.Identity,
-		LedgerBytes: c.countLedgerBytes(), WaitingBytes: waiting.OverheadBytes + waiting.GrowthBytes,
+		LedgerBytes: c.countLedgerBytes(), WaitingBytes: c.estimateWaitingBytes(),
 	}
 }

@@ -59,3 +59,14 @@ func (c *Cluster) MeasureWaiting() (waiting Waiting) {
 // EstimateRestatement returns the ledger.EstimateGrowth up to which a snapshot is about as large as a ledger. The
 // estimate of the same pods can be a quarter above their size, and a source cannot resume without its snapshot.
 func EstimateRestatement(ledgerBytes int64) int64 { return ledgerBytes / 4 * 5 }
+
+// estimateWaitingBytes returns State.WaitingBytes. Each action in parts takes a step, so while many of them drain it
+// keeps its last result: measuring all at each step would take quadratic time.
+func (c *Cluster) estimateWaitingBytes() int64 {
+	const maxMeasuredAssemblies = 16
+	if e := c.findDrainingEpoch(); e != nil && c.state.InputWaitingBytes > 0 && len(e.chain.ListAssemblies()) > maxMeasuredAssemblies {
+		return c.state.InputWaitingBytes
+	}
+	waiting := c.MeasureWaiting()
+	return waiting.OverheadBytes + waiting.GrowthBytes
+}
