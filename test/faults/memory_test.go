@@ -197,6 +197,7 @@ func sendConditions(c *cappedCell, podCount, claimsPerPod int) (isAccepted bool)
 			pod, pod, pod%1000, strings.Join(claims, ","))
 	})
 	if isAccepted {
+		c.alertCount = 1 // The snapshot breaks unallocated-claim.
 		c.waitUntilChecked()
 		stdout, _ := harness.RunCommand(c.t, 0, append(c.cell.ClientArguments(), "findings", "--limit", "1000", "--output", "json")...)
 		require.Equal(c.t, 1000, strings.Count(stdout, "\n"))
