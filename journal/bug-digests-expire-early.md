@@ -6,8 +6,8 @@
 
 **Cause.** The age clock moved back with each older entry, and counted the same interval again.
 
-**Fix.** An entry up to 10 s older than the last leaves that clock alone.
+**Fix.** An entry up to 10 s older than the last leaves that clock alone. Retention had the same mistake.
 
-**Test.** `TestEntryTimesOutOfOrderDoNotExpireDigests`.
+**Test.** `TestEntryTimesOutOfOrderDoNotExpireDigests`, `TestEntryTimesOutOfOrderDoNotExpireVerdicts`.
 
 **Cost.** Not measured.

@@ -92,7 +92,9 @@ func (s *Store) SetRetention(limits config.Retention) {
 // enforceRetention removes what has expired at committedAt. The caller holds mutex.
 func (s *Store) enforceRetention(committedAt time.Time) error {
 	r := &s.state.Retention
-	r.Clock.Advance(committedAt, maxClockStep)
+	if r.isMigrating || !r.Clock.IsReordered(committedAt) {
+		r.Clock.Advance(committedAt, maxClockStep)
+	}
 	if err := s.expireArchives(); err != nil {
 		return err
 	}

@@ -16,3 +16,11 @@ func (c *AgeClock) Advance(now time.Time, maxStep time.Duration) {
 	c.Age += time.Duration(elapsedMicros) * time.Microsecond
 	c.LastMicros = now.UnixMicro()
 }
+
+// IsReordered reports whether now is only a little before the last time, as in entries from several nodes. After an
+// Advance to it, that interval would count twice.
+func (c *AgeClock) IsReordered(now time.Time) bool {
+	const maxLag = 10 * time.Second
+	lag := time.UnixMicro(c.LastMicros).Sub(now)
+	return 0 < lag && lag <= maxLag
+}

@@ -242,3 +242,13 @@ func TestManyWaitingSnapshotsDrainInLinearMemory(t *testing.T) {
 	}
 	require.Less(t, measureAllocatedBytes(3000), 25*measureAllocatedBytes(300))
 }
+
+func TestEntryTimesOutOfOrderDoNotExpireVerdicts(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.verdicts.SetRetention(config.Retention{VerdictAge: config.Duration(time.Minute)})
+	for index := range 100 {
+		c.now = startTime.Add(time.Duration(index%2) * 10 * time.Second)
+		c.sendActions(newHeartbeat("a", 2))
+	}
+	c.requireWindow(1, 2, api.WindowClear)
+}

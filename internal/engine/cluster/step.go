@@ -151,8 +151,7 @@ func (c *Cluster) applyCommands(input *DecodedInput, outcome *Outcome) error {
 }
 
 func (c *Cluster) ageHistories(now time.Time) {
-	// The times of entries from several nodes are not ascending, and an interval must not count twice.
-	if lag := time.UnixMicro(c.HistoryClock.LastMicros).Sub(now); 0 < lag && lag <= maxHistoryClockStep {
+	if c.HistoryClock.IsReordered(now) {
 		return
 	}
 	generation := c.HistoryClock.Age / historyGeneration
