@@ -12,15 +12,16 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/router"
 )
 
-// heapObserver is a router.Observer that records the largest size of a ledger's heap after an action.
-type heapObserver struct{ peakBytes int64 }
+// heapObserver is a router.Observer that records the largest size of a ledger's heap after an action, and of its batches.
+type heapObserver struct{ peakBytes, peakActionCount int64 }
 
 func (*heapObserver) ObserveChange(action.Body, bool) {}
 
 func (*heapObserver) ObservePlacement(router.Placement) {}
 
 func (o *heapObserver) FinishAction(reporter *report.Reporter) {
-	o.peakBytes = max(o.peakBytes, int64(reporter.Heap.CountBytes()))
+	o.peakBytes = max(o.peakBytes, reporter.Heap.CountBytes())
+	o.peakActionCount = max(o.peakActionCount, int64(reporter.ActionIndex)+1)
 }
 
 // Each action moves every listing of the claim and changes its condition, and a batch frees neither before its end.
@@ -44,4 +45,23 @@ func TestMemoryOfBatchDoesNotGrowWithItsActions(t *testing.T) {
 		return observer.peakBytes
 	}
 	require.Less(t, measurePeakBytes(45), 2*measurePeakBytes(9))
+}
+
+// Each action is a violation for every tenant on the node.
+func TestBatchOfDedicationsBoundsItsConditionChanges(t *testing.T) {
+	const tenantCount, dedicationCount = 4000, 60
+	measured, observer := New(scriptCluster, Options{}), new(heapObserver)
+	defer measured.Close()
+	var tenants, dedications []action.Body
+	for index := range tenantCount {
+		name := fmt.Sprint("t", index)
+		tenants = append(tenants, &action.PutNamespace{Name: name, Tenant: name}, &action.Bind{Pod: name, Namespace: name, Node: "node1", Ingress: action.IngressClosed})
+	}
+	for range dedicationCount {
+		dedications = append(dedications, &action.PutNode{Name: "node1", Tenant: "bank"}, &action.PutNode{Name: "node1", Tenant: "globex"})
+	}
+	measured.Apply(wrapBodies(tenants...), time.Time{})
+	measured.pipeline.router.SetObserver(observer)
+	require.Len(t, measured.Apply(renumberActions(measured, wrapBodies(dedications...)), time.Time{}).Alerts, len(dedications))
+	require.Less(t, observer.peakActionCount*tenantCount, int64(300_000))
 }

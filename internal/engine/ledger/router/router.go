@@ -48,6 +48,8 @@ type Workspace struct {
 	windowSize int
 	// actionEnd is the index of the first action whose changes are not routed.
 	actionEnd int
+	// occupancyCount is the most conditions that the batch's dedications of nodes and pools can begin in the counter owners.
+	occupancyCount int
 	// The current action has touched these.
 	namespaceChanges []namespaceChange
 	touchedPolicies  []uint32
@@ -135,6 +137,7 @@ func (r *Router) GetDirectory() *Directory { return &r.directory }
 // Attach gives the router the workspace of a batch.
 func (r *Router) Attach(work *Workspace) {
 	r.work = work
+	work.occupancyCount = 0
 	work.Reporter.Context = r.context
 	work.resolver.directory = &r.directory
 }
@@ -209,7 +212,7 @@ func (r *Router) RouteQueued() {
 	for index := range window {
 		next := &window[index]
 		if next.role&startsAction != 0 {
-			if r.work.Reporter.IsFull() {
+			if r.work.Reporter.IsFull() || r.work.occupancyCount >= maxBatchOccupancies {
 				r.work.actionEnd = min(r.work.actionEnd, int(next.actionIndex))
 			} else {
 				r.startAction(next)
@@ -269,12 +272,14 @@ func (r *Router) routeChange(hints *lookup) {
 	case *action.PutQuota:
 		r.putQuota(body)
 	case *action.PutNode:
+		r.countDedication(body.Tenant)
 		r.sendInventory(batch.PutNode, r.ensureNode(body.Name), body)
 	case *action.DeleteNode:
 		r.sendInventory(batch.DeleteNode, r.ensureNode(body.Name), nil)
 	case *action.Reject:
 		r.sendInventory(batch.Reject, r.ensureNode(body.Node), body)
 	case *action.PutPool:
+		r.countDedication(body.Tenant)
 		r.sendInventory(batch.PutPool, r.ensurePool(body.Name), body)
 		r.nextOrdinal += uint32(len(body.Devices))
 	case *action.DeletePool:
@@ -285,6 +290,15 @@ func (r *Router) routeChange(hints *lookup) {
 		// The Ledger applies it before the batch.
 	default:
 		panic(fmt.Sprintf("the ledger cannot apply a %s", body.Kind()))
+	}
+}
+
+// maxBatchOccupancies is the Workspace.occupancyCount from which a batch ends.
+const maxBatchOccupancies = 1 << 19
+
+func (r *Router) countDedication(tenant string) {
+	if tenant != "" && r.context.Purpose == batch.Actions {
+		r.work.occupancyCount += r.directory.tenants.Len() + r.directory.namespaces.Len()
 	}
 }
 
