@@ -80,9 +80,14 @@ func formatQuarteredPool(limit int64) string {
 }
 
 func TestBaselineOfIdleCounterFalls(t *testing.T) {
-	s := newScript(t)
-	s.requireSafe(formatQuarteredPool(160), formatQuarteredPool(80), formatClaim("c1", "d0", "d1"), formatQuarteredPool(160))
-	s.requireRules(formatClaim("c2", "d2"), api.RuleCapacityInflated)
+	for _, initialFeatureVersion := range []int{1, 2} {
+		s := newScript(t)
+		s.Configure(nil, initialFeatureVersion)
+		s.requireSafe(formatQuarteredPool(160), formatQuarteredPool(80))
+		s.reloadLedger()
+		s.requireSafe(formatClaim("c1", "d0", "d1"), formatQuarteredPool(160))
+		s.requireRules(formatClaim("c2", "d2"), api.RuleCapacityInflated)
+	}
 }
 
 func TestInflationOutlastsSecondRaise(t *testing.T) {

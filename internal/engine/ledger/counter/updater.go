@@ -115,6 +115,9 @@ func (u *Updater) AddCharges(scope Scope, table *Table, guess uint32, amounts am
 		index := u.ensureRow(table, guess, name)
 		guess = index + 1
 		charged := table.rows.Get(index)
+		if charged.baseline > charged.limit && charged.used.IsZero() && charged.changeIndex == 0 && u.Reporter.Purpose != batch.Restore {
+			charged.updateBaseline(u.Reporter.Context) // feature version 1 has left it there
+		}
 		used := charged.used.Add(uint128.New(value))
 		if u.Flags.Has(batch.Compound) || !charged.isWithinBounds(scope, used) {
 			u.touchCounter(scope, index, charged).addCharge(holder, u.Flags)
