@@ -67,7 +67,24 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 	for _, name := range slices.Sorted(slices.Values(unfinished)) {
 		failures = append(failures, m.finalizeMove(ctx, name))
 	}
-	return errors.Join(append(failures, m.applySharedConfig(ctx))...)
+	return errors.Join(append(failures, m.applySharedConfig(ctx), m.recordLostArchives(ctx))...)
+}
+
+// recordLostArchives lets the notice about an archive that a restore has discarded expire, as the archive would have.
+func (m *Mover) recordLostArchives(ctx context.Context) error {
+	for _, cell := range m.ownership.Index().CellMap().Cells {
+		if cell.State != api.CellRemoved || !m.isDirectory() {
+			continue
+		}
+		store, err := m.node.Verdicts()
+		if err == nil && !store.HasArchive(cell.Name) {
+			err = m.node.Propose(ctx, verdict.TransferMachineName, verdict.EncodeArchiveLoss(cell.Name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // listLocalClusters returns the names, without epochs, of the clusters that have a status in this cell.

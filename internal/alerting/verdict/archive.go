@@ -21,6 +21,8 @@ type archive struct {
 	// Age is the retention clock at the last block. The whole archive expires at the age limit of alerts after that.
 	Age       time.Duration `json:"age"`
 	IsExpired bool          `json:"is_expired,omitempty"`
+	// IsLost marks an archive that a restore from before the cell's removal has discarded.
+	IsLost bool `json:"is_lost,omitempty"`
 }
 
 // archiveBlock is the header of a command whose only entry holds the alerts of Cell above After, as compressed lines.
@@ -28,6 +30,12 @@ type archiveBlock struct {
 	Cell    string `json:"cell"`
 	After   uint64 `json:"after"`
 	LastSeq uint64 `json:"last_seq"`
+	IsLost  bool   `json:"is_lost,omitempty"`
+}
+
+// EncodeArchiveLoss returns the payload that starts the expiry of the archive of cell, if the store lacks it.
+func EncodeArchiveLoss(cell string) []byte {
+	return (&transferPart{Archive: &archiveBlock{Cell: cell, IsLost: true}, entries: []kv.Entry{{}}}).encode()
 }
 
 func getArchivePrefix(cell string) kv.Key { return kv.NewPrefix(archiveOwner+cell, 'b') }
@@ -59,9 +67,9 @@ func (w *ArchiveWriter) Add(alert api.Alert) error {
 	return w.Flush()
 }
 
-// Flush commits the alerts that are left.
+// Flush commits the alerts that are left. It records an archive without alerts too, to tell it from a lost one.
 func (w *ArchiveWriter) Flush() error {
-	if len(w.lines) == 0 {
+	if len(w.lines) == 0 && w.block.After > 0 {
 		return nil
 	}
 	part := transferPart{Archive: &w.block, entries: []kv.Entry{{Value: blockCompressor.EncodeAll(w.lines, nil)}}}
@@ -74,17 +82,32 @@ func (w *ArchiveWriter) Flush() error {
 }
 
 // GetArchivedSeq returns the last seq in the archive of cell, or 0.
-func (s *Store) GetArchivedSeq(cell string) uint64 { return s.getArchive(cell).LastSeq }
+func (s *Store) GetArchivedSeq(cell string) uint64 {
+	stored, _ := s.findArchive(cell)
+	return stored.LastSeq
+}
 
-func (s *Store) getArchive(cell string) archive {
+// HasArchive reports whether the store has the archive of cell, or a record of its loss.
+func (s *Store) HasArchive(cell string) bool {
+	_, found := s.findArchive(cell)
+	return found
+}
+
+func (s *Store) findArchive(cell string) (archive, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.state.Archives[cell]
+	stored, found := s.state.Archives[cell]
+	return stored, found
 }
 
 // applyArchiveBlock ignores a repeated block. A block of a concurrent attempt is equal, or is refused.
 func (s *Store) applyArchiveBlock(block *archiveBlock, lines []byte) error {
 	switch lastSeq := s.GetArchivedSeq(block.Cell); {
+	case block.LastSeq == 0 && !s.HasArchive(block.Cell):
+		return s.update(func() error {
+			s.state.Archives = cloneWithEntry(s.state.Archives, block.Cell, archive{Age: s.state.Retention.Clock.Age, IsLost: block.IsLost})
+			return nil
+		})
 	case block.LastSeq <= lastSeq:
 		return nil
 	case block.After != lastSeq:
@@ -120,7 +143,11 @@ func (s *Store) expireArchives() error {
 // ScanArchive passes visit the line of each alert of a removed cell that is above after and matches filter. It has no index,
 // and so reads them all.
 func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, visit func(line []byte) error) error {
-	prefix, stored := getArchivePrefix(cell), s.getArchive(cell)
+	stored, found := s.findArchive(cell)
+	if !found || stored.IsLost && !stored.IsExpired {
+		return fmt.Errorf("the alerts of cell %s count as %w: the directory's cell was restored from before it archived them", cell, ErrExpired)
+	}
+	prefix := getArchivePrefix(cell)
 	if err := s.store.CheckFetched(kv.Span{Start: prefix.WithNumber(after + 1), End: prefix.PrefixEnd()}); err != nil {
 		return err
 	}

@@ -19,3 +19,18 @@ func TestArchiveRefusesCursorThatRetentionHadOvertaken(t *testing.T) {
 	require.NoError(t, scanArchive(0))
 	require.NoError(t, scanArchive(900))
 }
+
+func TestMissingArchiveIsAnErrorUntilItWouldHaveExpired(t *testing.T) {
+	store := newTestStore(t, Options{})
+	scanArchive := func(cell string) error { return store.ScanArchive(cell, 0, api.AlertFilter{}, nil) }
+	require.NoError(t, NewArchiveWriter("quiet", 0, 1, store.ApplyTransferPart).Flush())
+	require.NoError(t, scanArchive("quiet"))
+	require.ErrorContains(t, scanArchive("lost"), "restored")
+	for _, cell := range []string{"quiet", "lost"} {
+		require.NoError(t, store.ApplyTransferPart(EncodeArchiveLoss(cell)))
+	}
+	require.NoError(t, scanArchive("quiet"))
+	require.ErrorContains(t, scanArchive("lost"), "restored")
+	store.advanceDays(91)
+	require.NoError(t, scanArchive("lost"))
+}
