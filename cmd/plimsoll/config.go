@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -10,6 +11,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
@@ -29,8 +31,15 @@ func newConfigCommand() *cobra.Command {
 	applyCommand.Flags().Uint64Var(&change.ExpectedRevision, "revision", 0, "fail unless the cell still has this `revision`, which 'config get' prints (default: the current one)")
 	applyCommand.Flags().BoolVar(&change.AllowDeletion, "allow-deletion", false, "confirm a retention setting that deletes most verdicts or alerts")
 	applyCommand.Flags().BoolVar(&change.ForFleet, "fleet", false, "apply it to every cell; from then on the fleet has one configuration")
+	validateCommand := &cobra.Command{
+		Use: "validate FILE", Short: "Validate a configuration file without a server", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return validateConfig(command, arguments[0], change.AllowDeletion)
+		},
+	}
+	validateCommand.Flags().AddFlag(applyCommand.Flags().Lookup("allow-deletion"))
 	command.AddCommand(
-		&cobra.Command{Use: "validate FILE", Short: "Validate a configuration file without a server", Args: cobra.ExactArgs(1), RunE: validateConfig},
+		validateCommand,
 		newConfigTestCommand(&flags),
 		applyCommand,
 		&cobra.Command{Use: "get", Short: "Print the cell's configuration", Args: cobra.NoArgs, RunE: flags.runWithClient(printConfig)},
@@ -38,12 +47,16 @@ func newConfigCommand() *cobra.Command {
 	return command
 }
 
-func validateConfig(command *cobra.Command, arguments []string) error {
-	_, err := config.ReadFile(arguments[0])
-	if err == nil {
-		command.PrintErrln("The configuration is valid.")
+func validateConfig(command *cobra.Command, path string, allowDeletion bool) error {
+	settings, err := config.ReadFile(path)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := verdict.CheckInitialRetention(settings.Retention); err != nil && !allowDeletion {
+		return fmt.Errorf("%w: add a unit, or confirm it with --allow-deletion", err)
+	}
+	command.PrintErrln("The configuration is valid.")
+	return nil
 }
 
 func applyConfig(command *cobra.Command, cell *client.Client, path string, change client.ConfigChange) error {

@@ -73,6 +73,13 @@ func (u Usage) CheckRetention(proposed config.Retention) error {
 	return cmp.Or(u.Verdicts.checkLimits("verdict", r.getVerdictLimits()), u.Alerts.checkLimits("alert", r.getAlertLimits()))
 }
 
+// CheckInitialRetention is Usage.CheckRetention for an empty store with the default limits.
+func CheckInitialRetention(proposed config.Retention) error {
+	var empty Store
+	empty.publishUsage()
+	return empty.Usage().CheckRetention(proposed)
+}
+
 func (u LogicalUsage) checkLimits(data string, proposed limits) error {
 	if proposed.maxBytes < min(u.LimitBytes, max(minUnconfirmedBytes, u.RetainedBytes/2)) {
 		return fmt.Errorf("retention.%s_bytes of %d would delete most %ss, which now take %d bytes", data, proposed.maxBytes, data, u.RetainedBytes)
