@@ -78,8 +78,8 @@ type Ownership struct {
 	getInstance atomic.Pointer[func() uint64]
 	// node is set by NewMover.
 	node atomic.Pointer[Node]
-	// isDirectoryUnavailable describes the last synchronization of Mover.Reconcile.
-	isDirectoryUnavailable atomic.Bool
+	// These describe the last periodic synchronization with the directory.
+	isDirectoryUnavailable, isAccessDenied atomic.Bool
 }
 
 // snapshot is an immutable state, with the index of the cell map that is in force.
@@ -288,6 +288,10 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 	}
 	if err := o.checkFlags(s); err != nil {
 		status.Warnings = append(slices.Clip(status.Warnings), err.Error())
+	}
+	if o.isAccessDenied.Load() {
+		status.Warnings = append(slices.Clip(status.Warnings),
+			"the directory refuses this node's credentials: list its server with 'plimsoll cells add', or check --fleet-token-file")
 	}
 	// A node with missing or wrong flags can lead its cell, and must then page for that cell's clusters.
 	cell := cmp.Or(s.Confirmation.Cell, o.cell)

@@ -49,6 +49,7 @@ func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 	loops.Go(func() { repeat(ReconcileInterval, "cannot synchronize with the directory", m.Reconcile) })
 	loops.Go(func() { repeat(ResumeInterval, "cannot finish an interrupted move", m.ResumeMoves) })
 	loops.Go(func() { wait.UntilWithContext(ctx, m.sampleInputRates, rateWindow) })
+	loops.Go(func() { wait.UntilWithContext(ctx, m.syncAsFollower, followerSyncInterval) })
 	loops.Wait()
 }
 

@@ -18,5 +18,6 @@ func (o *Ownership) MayBeTrialRestore() bool {
 func (o *Ownership) recordSyncError(err error) error {
 	isRefused := errors.Is(err, ErrConflict) || client.GetStatusCode(err) == http.StatusConflict
 	o.isDirectoryUnavailable.Store(err != nil && !isRefused)
+	o.isAccessDenied.Store(isAccessDenied(err))
 	return err
 }

@@ -1,0 +1,24 @@
+package fleet
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/to-harbor/plimsoll/client"
+)
+
+const followerSyncInterval = 2 * time.Second
+
+// syncAsFollower keeps the cell's copy of the directory up to date if the leader cannot, as when the cell map does not list
+// the leader's host yet.
+func (m *Mover) syncAsFollower(ctx context.Context) {
+	if !m.node.IsControlLeader() && !m.isDirectory() && m.ownership.isRegistered(m.getState()) {
+		_ = m.ownership.recordSyncError(m.SyncDirectory(ctx)) // The leader logs the failures that all nodes share.
+	}
+}
+
+func isAccessDenied(err error) bool {
+	code := client.GetStatusCode(err)
+	return code == http.StatusUnauthorized || code == http.StatusForbidden
+}
