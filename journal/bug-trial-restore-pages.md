@@ -1,6 +1,6 @@
 # A trial restore paged the real receivers
 
-**Found by**
+**Found by** an independent tester (a model).
 
 **How it showed.** A backup of a fleet's cell was restored on other addresses. It sent a critical `cluster-unchecked` page for a cluster that was
 current, which the real cell could not resolve.
