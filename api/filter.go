@@ -34,6 +34,8 @@ type AlertQuery struct {
 	Limit int
 	// Newest keeps the newest Newest matches. 0 means no limit.
 	Newest int
+	// AllowAnyOwner makes a cell answer with its own alerts of Cluster, even with none, if another cell owns that.
+	AllowAnyOwner bool
 }
 
 // Matches reports whether alert passes the filter.

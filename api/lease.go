@@ -14,6 +14,9 @@ const HeaderFeedPositions = "Plimsoll-Feed-Positions"
 // HeaderFeedGeneration carries AlertQuery.Generation. It is no parameter, because release 0.1.0 refuses unknown ones.
 const HeaderFeedGeneration = "Plimsoll-Feed-Generation"
 
+// HeaderFeedAnyOwner is "true" for AlertQuery.AllowAnyOwner.
+const HeaderFeedAnyOwner = "Plimsoll-Feed-Any-Owner"
+
 // HeaderLeaseHolder is an optional header of POST /v1/actions. A node answers 503 unless, as far as it has applied
 // the control log, the value is the Lease.Holder of every cluster in the request.
 const HeaderLeaseHolder = "Plimsoll-Lease-Holder"

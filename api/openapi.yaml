@@ -160,6 +160,7 @@ paths:
       parameters:
         - {name: after, in: query, description: Start after this seq. 409 if the feed ends before it., schema: {$ref: "#/components/schemas/Count"}}
         - {name: Plimsoll-Feed-Generation, in: header, description: "The generation of the alert in after, or 0 if it has none. 409 if the cell has lost that alert.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: Plimsoll-Feed-Any-Owner, in: header, description: "Do not redirect if another cell owns the cluster.", schema: {type: boolean}}
         - {name: before, in: query, description: End before this seq. It excludes follow., schema: {type: integer, minimum: 1}}
         - $ref: "#/components/parameters/allowStale"
         - $ref: "#/components/parameters/clusterFilter"

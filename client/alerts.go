@@ -79,13 +79,16 @@ func hasSeqUpTo(line []byte, lastSeq uint64) bool {
 	return hasPrefix && err == nil && seq <= lastSeq
 }
 
-// newAlertQuery is newQuery, but moves api.HeaderFeedGeneration from parameters to the header.
+// newAlertQuery is newQuery, but moves the feed's headers from parameters to the request's header.
 func newAlertQuery(path string, parameters url.Values) *request {
-	generation := parameters[api.HeaderFeedGeneration]
+	header := http.Header{}
 	parameters = maps.Clone(parameters)
-	parameters.Del(api.HeaderFeedGeneration)
+	for _, name := range []string{api.HeaderFeedGeneration, api.HeaderFeedAnyOwner} {
+		header[name] = parameters[name]
+		parameters.Del(name)
+	}
 	r := newQuery(path, parameters)
-	r.header = http.Header{api.HeaderFeedGeneration: generation}
+	r.header = header
 	return r
 }
 
@@ -101,6 +104,9 @@ func encodeAlertQuery(query api.AlertQuery) url.Values {
 		if seq != 0 {
 			parameters.Set(name, strconv.FormatUint(seq, 10))
 		}
+	}
+	if query.AllowAnyOwner {
+		parameters.Set(api.HeaderFeedAnyOwner, "true")
 	}
 	if query.Generation != nil {
 		parameters.Set(api.HeaderFeedGeneration, strconv.FormatUint(uint64(*query.Generation), 10))

@@ -10,6 +10,9 @@ follower stayed connected and silent.
 **Fix.** A former owner answers only if an alert matches, and otherwise redirects like any other cell. It ends a cluster's followers within a second
 of the move. After a list, the command asks for later alerts, and so meets the redirect.
 
+**A regression.** Another tester (a model) found that the fleet's feed then kept an old cursor in the former cell, which expired. It now sends the header
+`Plimsoll-Feed-Any-Owner`, and stays connected (`TestFleetFollowerKeepsItsPositionInTheFormerCell`).
+
 **Tests.** `TestFormerCellSaysThatLaterAlertsAreElsewhere`.
 
 **Cost.** One more request for `alerts --cluster`, which now exits with 2 at a former cell. A single API request that matches old alerts there still

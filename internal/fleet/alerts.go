@@ -97,6 +97,7 @@ func (f *feed) buildCellQuery(cell string) api.AlertQuery {
 	defer f.mutex.Unlock()
 	query := f.query
 	query.After = f.cursor[cell].seq
+	query.AllowAnyOwner = true // A redirect has no position, so the cursor would fall behind the retention.
 	if query.After != 0 {
 		query.Generation = new(f.cursor[cell].generation)
 	}

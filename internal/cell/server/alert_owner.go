@@ -25,7 +25,7 @@ func isMisdirected(err error) bool {
 // checkAlertOwner redirects a query for another cell's cluster, because an empty list would read as all-clear.
 // A former owner keeps the alerts that it raised, and answers if one of them matches.
 func (s *Server) checkAlertOwner(store *verdict.Store, query api.AlertQuery) error {
-	if query.Cluster == "" {
+	if query.Cluster == "" || query.AllowAnyOwner {
 		return nil
 	}
 	refusal := s.options.Ownership.CheckRead(query.Cluster)
@@ -41,15 +41,15 @@ func (s *Server) checkAlertOwner(store *verdict.Store, query api.AlertQuery) err
 	return cmp.Or(err, refusal)
 }
 
-// cancelAfterMove returns a context that ends once another cell owns cluster, so that its follower reconnects and is
-// redirected. cluster may be empty.
-func (s *Server) cancelAfterMove(ctx context.Context, cluster string) (context.Context, context.CancelFunc) {
+// cancelAfterMove returns a context that ends once another cell owns query.Cluster, so that its follower reconnects and is
+// redirected.
+func (s *Server) cancelAfterMove(ctx context.Context, query api.AlertQuery) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	if cluster != "" && !s.options.Ownership.OwnsAllClusters() {
+	if query.Cluster != "" && !query.AllowAnyOwner && !s.options.Ownership.OwnsAllClusters() {
 		go func() {
 			defer cancel()
 			_ = wait.PollUntilContextCancel(ctx, ownerCheckInterval, false, func(context.Context) (bool, error) {
-				return isMisdirected(s.options.Ownership.CheckRead(cluster)), nil
+				return isMisdirected(s.options.Ownership.CheckRead(query.Cluster)), nil
 			})
 		}()
 	}

@@ -62,6 +62,7 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	request := p.getFeedRequest()
 	request.query.After = uint64(p.getInteger("after", 0, 0, math.MaxInt64))
 	request.query.Before = uint64(p.getInteger("before", 0, 1, math.MaxInt64))
+	request.query.AllowAnyOwner = r.Header.Get(api.HeaderFeedAnyOwner) == "true"
 	if request.follow && request.query.Before != 0 {
 		p.reject("parameters before and follow cannot be combined")
 	}
@@ -86,7 +87,7 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	return s.streamLines(w, r, func(stream *lineStream) error {
 		if request.follow {
 			return s.runWithKeepAlives(r.Context(), stream, request.keepAliveInterval, func(ctx context.Context) error {
-				ctx, cancel := s.cancelAfterMove(ctx, request.query.Cluster)
+				ctx, cancel := s.cancelAfterMove(ctx, request.query)
 				defer cancel()
 				return s.followAlerts(ctx, stream, store, request.query, hasFeedPositions(r))
 			})
