@@ -10,6 +10,8 @@ or pages nobody.
 **Fix.** Before the fence, the source compares digests of the settings that apply to the cluster, and refuses with the names of the fields that
 differ. Receivers may differ, but the target needs one if the source has one. A fleet with one configuration is not compared.
 
+Another tester (a model) then showed that filters by severity or rule, and `limits.ledger_bytes`, were left out. Both are now compared.
+
 **Tests.** `TestMoveIsRefusedIfTheTargetHasOtherSettings`.
 
 **Cost.** A move, rebalance or drain between cells whose settings differ on purpose needs them equal for that cluster first.

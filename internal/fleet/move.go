@@ -225,7 +225,7 @@ func (m *Mover) selectGeneration(ctx context.Context, name string, move api.Move
 		return move, newOwnHistoryError(move.To, name)
 	}
 	if !isRecorded {
-		if err := m.checkTargetSettings(name, move.To, remote.Settings); err != nil {
+		if err := m.checkTargetSettings(ctx, name, move.To, remote.Settings); err != nil {
 			return move, err
 		}
 	}

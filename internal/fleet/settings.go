@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,14 +12,16 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // ClusterSettings summarizes the part of a cell's configuration that applies to one cluster.
 type ClusterSettings struct {
 	// Digests is keyed by the configuration's fields that affect verdicts.
 	Digests map[string]uint64 `json:"digests"`
-	// HasReceiver reports that some receiver other than a watchdog selects the cluster.
-	HasReceiver bool `json:"has_receiver,omitempty"`
+	// DeliveredRules lists the rules whose violations pass the filter of some receiver other than a watchdog.
+	DeliveredRules   []api.Rule `json:"delivered_rules,omitempty"`
+	LedgerLimitBytes int64      `json:"ledger_limit_bytes"`
 }
 
 func (m *Mover) summarizeSettings(name string) ClusterSettings {
@@ -49,11 +53,21 @@ func (m *Mover) summarizeSettings(name string) ClusterSettings {
 				return takePattern(&e.Cluster) && now.Before(e.Expires)
 			})),
 		},
-		HasReceiver: slices.ContainsFunc(settings.Receivers, func(receiver config.Receiver) bool {
-			filter := config.Filter{Clusters: receiver.Filter.Clusters}
-			return filter.Matches(name, "", api.SeverityCritical) && (receiver.Webhook == nil || receiver.Webhook.GetMode() != config.WebhookWatchdog)
-		}),
+		DeliveredRules: listDeliveredRules(settings, name), LedgerLimitBytes: settings.Limits.GetLedgerBytes(),
 	}
+}
+
+func listDeliveredRules(settings *config.Config, name string) []api.Rule {
+	ruleNames := rules.ListNames()
+	for _, own := range settings.OwnRules {
+		ruleNames = append(ruleNames, own.Name)
+	}
+	return slices.DeleteFunc(ruleNames, func(rule api.Rule) bool {
+		severity := cmp.Or(settings.GetSeverity(rule), rules.Find(rule).Severity)
+		return !settings.IsPaged(name, rule) || !slices.ContainsFunc(settings.Receivers, func(receiver config.Receiver) bool {
+			return receiver.Filter.Matches(name, rule, severity) && (receiver.Webhook == nil || receiver.Webhook.GetMode() != config.WebhookWatchdog)
+		})
+	})
 }
 
 // encodeSelected passes isSelected a copy of each item, which it may modify.
@@ -72,15 +86,23 @@ func hashSet(items []string) uint64 {
 	return hashList(slices.Compact(slices.Sorted(slices.Values(items))))
 }
 
-// checkTargetSettings fails if the cluster name would get other verdicts in the cell target, or would page nobody any more.
-func (m *Mover) checkTargetSettings(name, target string, remote ClusterSettings) error {
+// checkTargetSettings fails if the cluster name would get other verdicts in the cell target, would page nobody for
+// some rule, or would not fit its limit.
+func (m *Mover) checkTargetSettings(ctx context.Context, name, target string, remote ClusterSettings) error {
 	if m.ownership.HasSharedConfig() {
 		return nil
 	}
 	local := m.summarizeSettings(name)
 	fields := slices.DeleteFunc(slices.Sorted(maps.Keys(local.Digests)), func(field string) bool { return local.Digests[field] == remote.Digests[field] })
-	if local.HasReceiver && !remote.HasReceiver {
-		fields = append(fields, "receivers (it has none)")
+	if index := slices.IndexFunc(local.DeliveredRules, func(rule api.Rule) bool { return !slices.Contains(remote.DeliveredRules, rule) }); index >= 0 {
+		fields = append(fields, fmt.Sprintf("receivers (none gets %s)", local.DeliveredRules[index]))
+	}
+	clusters, err := m.node.ListLocalClusters(ctx)
+	if err != nil {
+		return err
+	}
+	if ledgerBytes := clusters[name].LedgerBytes; remote.LedgerLimitBytes < min(local.LedgerLimitBytes, ledgerBytes*100/maxTargetMemoryPercent) {
+		fields = append(fields, fmt.Sprintf("limits.ledger_bytes (the ledger takes %d bytes)", ledgerBytes))
 	}
 	if len(fields) == 0 {
 		return nil

@@ -1,6 +1,7 @@
 package cells_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,10 @@ func TestMoveIsRefusedIfTheTargetHasOtherSettings(t *testing.T) {
 	require.Contains(t, runCommand(t, source, 2, "cells", "move", "eu-1", "america"), "oversubscription")
 	applyConfig(target, ratio)
 	require.Contains(t, runCommand(t, source, 2, "cells", "move", "eu-1", "america"), "receivers")
+	applyConfig(target, ratio+strings.Replace(receivers, "name:", "filter: {severity: warning}, name:", 1))
+	require.Contains(t, runCommand(t, source, 2, "cells", "move", "eu-1", "america"), "receivers")
+	applyConfig(target, ratio+receivers+"limits: {ledger_bytes: 1}")
+	require.Contains(t, runCommand(t, source, 2, "cells", "move", "eu-1", "america"), "limits.ledger_bytes")
 	sendViolations(t, operator, "eu-1:2")
 
 	applyConfig(target, "oversubscription: [{cluster: us-1, resource: cpu, ratio: 3}, {resource: cpu, ratio: 2}]\n"+receivers)
