@@ -39,6 +39,12 @@ func (b *bulkBalancer) assignNode(nodes []*node, cluster string, bodyBytes int) 
 	return assignment.node, func() { b.releaseBatch(assignment.node, cluster, bodyBytes) }
 }
 
+func (b *bulkBalancer) isIdle() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.clusters) == 0
+}
+
 func isRefusing(n *node) bool { return n.isAvoided() || n.isOverloaded() }
 
 // selectLeastLoaded breaks ties at random, so that separate clients spread too. A cluster that is alone stays on current.

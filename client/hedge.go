@@ -124,8 +124,8 @@ func (h *hedgedCall) mayAttempt(n *node) bool {
 		if last := running.acknowledgedAt.Load(); h.request.isBatch && !h.request.prefersLeader && last != nil && time.Since(*last) < h.request.hedgeDelay {
 			return false
 		}
-		// If the links to both nodes are slow, they are probably one, which a copy would only slow further.
-		if h.request.isBatch && !h.request.prefersLeader && running.uploads.isSlow() && n.uploads.isSlow() && (n.isAvoided() || !running.isAvoided()) {
+		// On a slow link, a copy would take bandwidth from the backlog.
+		if h.request.isBatch && !h.request.prefersLeader && h.pool.isLinkSlow.Load() && (n.isAvoided() || !running.isAvoided()) {
 			return false
 		}
 	}

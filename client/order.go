@@ -51,8 +51,10 @@ func (t *orderTicket) sendInOrder(ctx context.Context, send func() error) error 
 type batchOrder map[string]*clusterOrder
 
 type clusterOrder struct {
-	// lastEpoch is the cluster field of the last action.
-	lastEpoch string
+	// These describe the last action. lastEpoch is its cluster field.
+	lastEpoch        string
+	lastVersion      int64
+	lastPredecessors []*orderTicket
 	// tickets includes every unacknowledged batch that has an action of the cluster, oldest first.
 	tickets []*orderTicket
 }
@@ -67,24 +69,37 @@ func (o batchOrder) findCluster(cluster string) *clusterOrder {
 	return found
 }
 
-// canJoin reports whether a can be added to the batch of ticket. An action that must wait for another batch starts a
+// canJoin reports whether a can be added to the batch of ticket. An action that must wait for a further batch starts a
 // new one, so that a batch waits only for older ones.
 func (c *clusterOrder) canJoin(ticket *orderTicket, a *action.Action) bool {
-	return !c.isBarrier(a) || !slices.ContainsFunc(c.tickets, func(other *orderTicket) bool { return other != ticket && !other.isAcknowledged() })
+	return len(c.listNewPredecessors(ticket, a)) == 0
 }
 
-func (c *clusterOrder) isBarrier(a *action.Action) bool {
-	_, isSnapshot := a.Body.(*action.Snapshot)
-	return isSnapshot || a.Cluster != c.lastEpoch
+// listPredecessors returns the batches that a must not overtake.
+func (c *clusterOrder) listPredecessors(a *action.Action) []*orderTicket {
+	switch _, isSnapshot := a.Body.(*action.Snapshot); {
+	case a.Cluster != c.lastEpoch || isSnapshot && a.Version != c.lastVersion:
+		return c.tickets
+	case isSnapshot:
+		return c.lastPredecessors // The parts of one snapshot can arrive in any order.
+	default:
+		return nil
+	}
+}
+
+func (c *clusterOrder) listNewPredecessors(ticket *orderTicket, a *action.Action) []*orderTicket {
+	return slices.DeleteFunc(slices.Clone(c.listPredecessors(a)), func(other *orderTicket) bool {
+		return other == ticket || other.isAcknowledged() || slices.Contains(ticket.predecessors, other)
+	})
 }
 
 // addAction records that a is in the batch of ticket, which is new unless canJoin has allowed it.
 func (c *clusterOrder) addAction(ticket *orderTicket, a *action.Action) {
+	ticket.predecessors = append(ticket.predecessors, c.listNewPredecessors(ticket, a)...)
+	c.lastPredecessors = slices.Clone(c.listPredecessors(a))
+	c.lastVersion = a.Version
 	if len(c.tickets) == 0 || c.tickets[len(c.tickets)-1] != ticket {
 		c.tickets = slices.DeleteFunc(c.tickets, func(other *orderTicket) bool { return other == ticket || other.isAcknowledged() })
-		if c.isBarrier(a) {
-			ticket.predecessors = append(ticket.predecessors, c.tickets...)
-		}
 		c.tickets, ticket.clusters = append(c.tickets, ticket), append(ticket.clusters, c)
 	}
 	if a.Cluster != c.lastEpoch {

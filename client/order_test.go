@@ -53,6 +53,16 @@ func TestSnapshotAndNewEpochWaitForEarlierBatches(t *testing.T) {
 	}
 }
 
+func TestPartsOfOneSnapshotShareBatches(t *testing.T) {
+	const actionCount, partCount = 10_000, 100
+	actions := newActions("eu-1", actionCount)
+	for part := range partCount {
+		actions = append(actions, action.Action{Cluster: "eu-1", Version: 2 * actionCount, Body: &action.Snapshot{Part: part, Parts: partCount}})
+	}
+	c := newTestClient(t, Options{}, startFakeNode(t))
+	require.Len(t, c.EncodeBatches(actions), len(c.EncodeBatches(actions[:actionCount]))+1)
+}
+
 func TestMovingClusterStopsNoOtherClusterOfASender(t *testing.T) {
 	n := startFakeNode(t)
 	cellMap := api.CellMap{Cells: []api.Cell{{Name: "a", Servers: []string{n.URL}, Default: true}, {Name: "b", Servers: []string{n.URL}}}}

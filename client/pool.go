@@ -97,6 +97,7 @@ type nodePool struct {
 	retryBudget    *rate.Limiter
 	congestion     *congestionWindow
 	bulkBalancer   bulkBalancer
+	isLinkSlow     atomic.Bool
 	warningLimiter rate.Sometimes
 }
 
@@ -121,7 +122,7 @@ func (c *Client) newNodePool(servers []string) (*nodePool, error) {
 		}
 		pool.nodes = append(pool.nodes, &node{
 			url: serverURL, sendSlots: semaphore.NewWeighted(maxSendsPerNode), firstSendSlots: make(chan struct{}, maxFirstSendsPerNode),
-			uploads: newUploadLimiter(),
+			uploads: newUploadLimiter(&pool.isLinkSlow),
 		})
 	}
 	return pool, nil

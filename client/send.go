@@ -117,6 +117,9 @@ func postToPool(ctx context.Context, pool *nodePool, batch Batch, bodyBytes int)
 		bufferBytes:   acknowledgementBytes,
 	}
 	if !r.prefersLeader {
+		if pool.bulkBalancer.isIdle() {
+			pool.isLinkSlow.Store(false) // Any backlog has ended.
+		}
 		var release func()
 		r.assignedNode, release = pool.bulkBalancer.assignNode(pool.nodes, batch.Cluster, bodyBytes)
 		defer release()

@@ -9,27 +9,24 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// slowUploadLimit is the limit below which the link to a node counts as slow.
-const slowUploadLimit = 16
-
 // uploadLimiter bounds the bulk batches that are being posted to one node. On a slow link, too many share the bandwidth,
 // so that each times out and starts again. The limit falls to 1 when an attempt times out, and rises by 1 with each
 // acknowledgement within reservationTimeout.
 type uploadLimiter struct {
 	slots *semaphore.Weighted
 	limit atomic.Int64
+	// isLinkSlow is shared by the nodes of a cell. A timeout sets it, and an acknowledgement within targetLatency clears it.
+	isLinkSlow *atomic.Bool
 }
 
 // uploadSlotCount is large, so that every limit has a weight of its own.
 const uploadSlotCount = maxSendsPerNode * maxSendsPerNode
 
-func newUploadLimiter() *uploadLimiter {
-	limiter := &uploadLimiter{slots: semaphore.NewWeighted(uploadSlotCount)}
+func newUploadLimiter(isLinkSlow *atomic.Bool) *uploadLimiter {
+	limiter := &uploadLimiter{slots: semaphore.NewWeighted(uploadSlotCount), isLinkSlow: isLinkSlow}
 	limiter.limit.Store(maxSendsPerNode)
 	return limiter
 }
-
-func (l *uploadLimiter) isSlow() bool { return l.limit.Load() < slowUploadLimit }
 
 // runUpload calls upload once the limit allows it, in call order.
 func (l *uploadLimiter) runUpload(ctx context.Context, upload func() (*replyBody, error)) (*replyBody, error) {
@@ -43,8 +40,12 @@ func (l *uploadLimiter) runUpload(ctx context.Context, upload func() (*replyBody
 	switch elapsed, limit := time.Since(startTime), l.limit.Load(); {
 	case err == nil && elapsed < reservationTimeout:
 		l.limit.CompareAndSwap(limit, min(limit+1, maxSendsPerNode))
+		if elapsed < targetLatency {
+			l.isLinkSlow.Store(false)
+		}
 	case err != nil && elapsed >= sendTimeout && ctx.Err() == nil && (GetStatusCode(err) == 0 || GetStatusCode(err) == http.StatusRequestTimeout):
 		l.limit.Store(1)
+		l.isLinkSlow.Store(true)
 	}
 	return body, err
 }

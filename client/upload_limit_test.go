@@ -18,10 +18,16 @@ import (
 type sharedLink struct {
 	bytesPerSecond int64
 	uploadCount    atomic.Int64
+	// silentCount is the number of further batches that get no reply.
+	silentCount atomic.Int64
 }
 
 func (l *sharedLink) RoundTrip(r *http.Request) (*http.Response, error) {
 	const stepsPerSecond = 20
+	if r.ContentLength > 0 && l.silentCount.Add(-1) >= 0 {
+		<-r.Context().Done()
+		return nil, context.Cause(r.Context())
+	}
 	l.uploadCount.Add(1)
 	defer l.uploadCount.Add(-1)
 	for remaining := r.ContentLength; remaining > 0; remaining -= l.bytesPerSecond / stepsPerSecond / l.uploadCount.Load() {
@@ -52,4 +58,19 @@ func TestBacklogCrossesASlowLink(t *testing.T) {
 			t.Logf("a transfer of %s took %s", transferTime, time.Since(startTime))
 		})
 	}
+}
+
+func TestBulkBatchIsHedgedAgainAfterAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestClient(t, Options{Servers: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}})
+		link, batch := &sharedLink{bytesPerSecond: 1 << 30}, Batch{Body: make([]byte, minBulkBytes), Cluster: "eu-1"}
+		c.httpClient.Transport = link
+		link.silentCount.Store(6)
+		require.NoError(t, c.SendBatch(t.Context(), batch))
+
+		link.silentCount.Store(1)
+		startTime := time.Now()
+		require.NoError(t, c.SendBatch(t.Context(), batch))
+		require.Less(t, time.Since(startTime), 2*time.Second)
+	})
 }

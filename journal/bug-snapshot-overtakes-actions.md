@@ -5,5 +5,6 @@
 - **Cause.** Batches travel concurrently. A snapshot that links to the chain applies at once, so the batches still under way fell into its lost window.
   The first action of a new epoch does the same to the old epoch.
 - **Fix.** In `Send` and in a `Sender`, such an action starts a batch that waits for the earlier batches of its cluster.
-- **Test.** `TestSnapshotAndNewEpochWaitForEarlierBatches`.
-- **Cost.** The batches of one snapshot travel one at a time. Not measured.
+  At first each part also waited for the previous one. An independent tester (a model) showed that 3,500 small parts then took 10.1 s instead of 0.7.
+- **Test.** `TestSnapshotAndNewEpochWaitForEarlierBatches`, `TestPartsOfOneSnapshotShareBatches`.
+- **Cost.** One round trip before a snapshot. Not measured.

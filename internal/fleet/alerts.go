@@ -223,7 +223,7 @@ func scanAlertsWithResume(ctx context.Context, cellClient *client.Client, query 
 	for {
 		startSeq, alertCount, maxCount := query.After, 0, cmp.Or(query.Newest, query.Limit)
 		err := cellClient.ScanAlerts(ctx, query, func(alert api.Alert) error {
-			query.After = alert.Seq
+			query.After, query.Generation = alert.Seq, &alert.Generation
 			alertCount++
 			return visit(alert)
 		})

@@ -20,8 +20,8 @@ func TestReadAlertsResumesAbortedReplyWhileItMakesProgress(t *testing.T) {
 			fmt.Fprintln(w, `{"cell":"a","quorum":true,"ready":true}`)
 			return
 		}
-		if after, _ := strconv.Atoi(r.FormValue("after")); after < lastSeq {
-			fmt.Fprintf(w, "{\"seq\":%d}\n", after+1)
+		if after, _ := strconv.Atoi(r.FormValue("after")); after < lastSeq && (after == 0 || r.Header.Get(api.HeaderFeedGeneration) == "7") {
+			fmt.Fprintf(w, "{\"seq\":%d,\"generation\":7}\n", after+1)
 		}
 		w.(http.Flusher).Flush()
 		panic(http.ErrAbortHandler)
@@ -33,5 +33,5 @@ func TestReadAlertsResumesAbortedReplyWhileItMakesProgress(t *testing.T) {
 		lines = append(lines, line.Cursor+" "+string(line.Unavailable))
 		return nil
 	}))
-	require.Equal(t, []string{"a:1 ", "a:2 ", "a:3 ", "a:3 cell-unreachable"}, lines)
+	require.Equal(t, []string{"a:1.7 ", "a:2.7 ", "a:3.7 ", "a:3.7 cell-unreachable"}, lines)
 }

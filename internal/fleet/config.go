@@ -16,6 +16,9 @@ func (m *Mover) ShareConfig(ctx context.Context, settings *config.Config, expect
 	}
 	// The order of these reads makes a change after the first fail the comparison, either here or in the directory.
 	shared, document := m.getState().Config, encodeJSON(settings)
+	if len(document) > config.MaxBytes {
+		return fmt.Errorf("%w: as JSON, the configuration is larger than the limit of %d MiB", ErrInvalid, config.MaxBytes>>20)
+	}
 	if err := m.applySharedConfig(ctx); err != nil {
 		return err
 	}

@@ -284,6 +284,12 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 		}
 	}
 	completion.Confirmation = &confirmation{Cell: own.Cell, Instance: own.Instance, DataLossID: m.node.GetDataLossID(), IsRegistered: true}
+	s := m.getState()
+	completion.Confirmation.Unknown = maps.Clone(s.Moves)
+	maps.DeleteFunc(completion.Confirmation.Unknown, func(name string, move api.Move) bool {
+		local, isTracked := s.Local[name]
+		return move.To != own.Cell || !move.Done || isTracked && local.Generation >= move.Generation && s.Confirmation.Unknown[name] != move
+	})
 	return m.proposeCommand(ctx, completion)
 }
 

@@ -317,18 +317,17 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 	return status
 }
 
-// includeLostClusters adds each cluster that has moved to this cell, but that the cell lacks since a restore.
+// includeLostClusters adds each cluster that this cell owns, but lacks since a restore.
 func (o *Ownership) includeLostClusters(s *snapshot, clusters []api.ClusterStatus) []api.ClusterStatus {
 	node := o.node.Load()
-	if len(s.Local) == 0 || node == nil {
+	if len(s.Confirmation.Unknown) == 0 || node == nil {
 		return clusters
 	}
 	settings, _ := (*node).GetRevisedConfig()
 	listed, listedCount := (&api.Status{Clusters: clusters}).IndexNewestEpochs(), len(clusters)
-	for name, local := range s.Local {
-		move := s.Moves[name]
+	for name, move := range s.Confirmation.Unknown {
 		// A deletion takes a later generation than the move's.
-		if _, isListed := listed[name]; !isListed && move.Done && move.To == o.cell && local.Generation == move.Generation {
+		if _, isListed := listed[name]; !isListed && s.Moves[name] == move && s.Local[name].Generation <= move.Generation {
 			lost := api.ClusterStatus{Cluster: name, Retired: slices.Contains(settings.RetiredClusters, name)}
 			markUnchecked(&lost, api.ReasonSourceSilent)
 			clusters = append(clusters, lost)

@@ -90,13 +90,14 @@ func (v *View) getClient(cell string) (*client.Client, error) {
 }
 
 func (v *View) newClient(servers []string) (*client.Client, error) {
-	for _, server := range servers {
-		if v.credentials.GetCertificate != nil && strings.HasPrefix(strings.ToLower(server), "http://") {
-			return nil, fmt.Errorf("%w: the cell map lists %s, but a node with TLS sends no token in plain text: expected https", ErrInvalid, server)
-		}
+	allowed := slices.DeleteFunc(slices.Clone(servers), func(server string) bool {
+		return v.credentials.GetCertificate != nil && strings.HasPrefix(strings.ToLower(server), "http://")
+	})
+	if len(allowed) == 0 {
+		return nil, fmt.Errorf("%w: the cell map lists %s, but a node with TLS sends no token in plain text: expected https", ErrInvalid, servers)
 	}
 	return client.New(client.Options{
-		Servers: servers, Token: v.credentials.Token, RefreshToken: v.credentials.RefreshToken,
+		Servers: allowed, Token: v.credentials.Token, RefreshToken: v.credentials.RefreshToken,
 		TLS: &tls.Config{GetClientCertificate: v.credentials.GetCertificate}, GetAuthorities: v.credentials.GetAuthorities,
 	})
 }

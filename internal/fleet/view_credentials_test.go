@@ -19,8 +19,11 @@ func newViewOfServer(server string, credentials Credentials) *View {
 }
 
 func TestNodeWithTLSCallsNoCellInPlainText(t *testing.T) {
-	_, err := newViewOfServer("http://127.0.0.1:1", Credentials{}).getClient("a")
+	view := newViewOfServer("http://127.0.0.1:1", Credentials{})
+	_, err := view.getClient("a")
 	require.ErrorContains(t, err, "expected https")
+	_, err = view.newClient([]string{"http://127.0.0.1:1", "https://127.0.0.1:1"})
+	require.NoError(t, err, "a fleet that turns TLS on has both URLs")
 }
 
 func TestClientOfAFollowedFeedTrustsAReplacedAuthority(t *testing.T) {

@@ -47,12 +47,17 @@ func TestRestoredCellListsAClusterThatArrivedAfterItsBackup(t *testing.T) {
 	fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
 	target := fleet.Cells[1]
 	backupPath := backUpCell(t, target)
-	sendViolations(t, operator, "eu-1:1")
+	sendViolations(t, operator, "eu-1:1", "us-1:1")
 	moveCluster(t, operator, "eu-1", "america")
 	restoreCell(t, target, backupPath)
-	harness.WaitUntil(t, func(c *assert.CollectT) { require.Regexp(c, `eu-1 +unchecked`, runCommand(t, target, 0, "status")) })
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		require.Regexp(c, `(?s)eu-1 +unchecked.*us-1 +unchecked`, runCommand(t, target, 0, "status"))
+	})
+	selected, err := operator.ClusterStatus(t.Context(), "us-1")
+	require.NoError(t, err)
+	require.Len(t, selected.Clusters, 1)
 
-	runCommand(t, target, 0, "config", "apply", harness.WriteFile(t, "config.yaml", "retired_clusters: [eu-1]"))
+	runCommand(t, target, 0, "config", "apply", harness.WriteFile(t, "config.yaml", "retired_clusters: [eu-1, us-1]"))
 	harness.WaitUntil(t, func(c *assert.CollectT) {
 		status, err := operator.FleetStatus(t.Context())
 		require.NoError(c, err)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -30,6 +31,25 @@ func TestUnchangedFleetConfigurationRefusesEarlierRequestsInEveryCell(t *testing
 		require.Equal(t, revisions[index]+1, getRevision(s))
 		require.ErrorIs(t, s.handler.mover.ShareConfig(t.Context(), &config.Config{ExpectedClusters: []string{"late"}}, revisions[index]), fleet.ErrConflict)
 	}
+}
+
+func TestFleetConfigurationThatNoCellCouldReadIsRefused(t *testing.T) {
+	s := startCells(t, 1)[0]
+	_, revision := s.node.GetRevisedConfig()
+	large := &config.Config{ExpectedClusters: slices.Repeat([]string{"cluster"}, config.MaxBytes/8)}
+	require.ErrorIs(t, s.handler.mover.ShareConfig(t.Context(), large, revision), fleet.ErrInvalid)
+	require.NoError(t, s.handler.mover.ShareConfig(t.Context(), &config.Config{}, revision))
+}
+
+func TestMovedClusterThatWasDeletedIsNotListed(t *testing.T) {
+	cells := startCells(t, 2)
+	cells[0].checkActions(t, formatOvercommit("c", 1))
+	requireReply(t, cells[0].sendRequest("DELETE /v1/clusters/c?generation=0", nil), http.StatusOK, "")
+	_, err := cells[0].client.MoveCluster(t.Context(), "c", "c2")
+	require.NoError(t, err)
+	status, err := cells[1].client.Status(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, status.Clusters)
 }
 
 func TestMoveIsNotDecidedAfterTheDirectoryHasFailed(t *testing.T) {

@@ -38,6 +38,9 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	}
 	selectedName, _ := action.SplitEpoch(selectedCluster)
 	status := s.annotateStatus(s.node.GetClusterStatus(selectedName))
+	status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
+		return !action.SelectsCluster(selectedName, cluster.Cluster) // The annotation adds the clusters that a restore has lost.
+	})
 	if token := getWriteToken(r); token != nil {
 		status.Health = api.Health{}
 		status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
