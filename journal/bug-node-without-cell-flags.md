@@ -10,6 +10,9 @@ clusters that had moved in out of its status.
 **Fix.** Any stored layout or confirmation makes it refuse actions and queries about a cluster. Its status names the flags, and lists the clusters of
 the stored cell name.
 
+Another tester (a model) then found that such a node acknowledged `config apply --fleet`, which no cell kept. It refuses that too
+(`TestNodeWithoutCellFlagsRefusesConfiguration`).
+
 **Tests.** `TestNodeWithoutCellFlagsAcknowledgesNothingAndSaysSo`.
 
 **Cost.** A cell that has been part of a fleet always needs its flags.

@@ -149,7 +149,9 @@ func (s *snapshot) isInFleet() bool {
 	return len(s.Moves) > 0 || s.Revision > 0 || s.Confirmation.Cell != ""
 }
 
-// checkFlags fails if this node was started as if its cell were the only one.
+// CheckFlags fails if this node was started as if its cell were the only one.
+func (o *Ownership) CheckFlags() error { return o.checkFlags(o.current.Load()) }
+
 func (o *Ownership) checkFlags(s *snapshot) error {
 	if o.cell != "" || !s.isInFleet() {
 		return nil

@@ -65,6 +65,9 @@ func (s *Server) putConfig(w http.ResponseWriter, r *http.Request) error {
 	if err := s.node.ConfirmRead(r.Context()); err != nil {
 		return err
 	}
+	if err := s.options.Ownership.CheckFlags(); err != nil {
+		return err
+	}
 	if !isForFleet && s.options.Ownership.HasSharedConfig() {
 		return newHTTPError(http.StatusConflict, "all cells of the fleet have one configuration: change it with --fleet, or the parameter fleet=true")
 	}
