@@ -11,6 +11,7 @@ A further claim of 60Gi on the 80Gi counter was then `safe`.
 A gap names only rules, and these are what sources state for unreadable claims. The second case is narrow because
 a stale claim could otherwise raise a false `counter-overcommit`.
 The same mistake erased the history of a volume, and made role bindings, policies and quotas alert again when their gap ended. Those stay too.
+A first version kept the holders of a family that the snapshot partly listed. An independent tester (a model) showed that a deleted pod then stayed charged.
 
 **Test.** `TestCoverageGapKeepsFrozenCharges`, `TestCoverageGapKeepsObjectsOfItsRule`, `TestCoverageGapDoesNotEraseVolume`. The generator of the model tests now draws such snapshots.
 

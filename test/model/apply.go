@@ -43,6 +43,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		lastBinds: map[string]*action.Bind{}, lastCharges: map[string]*action.PutCharges{}, adoptedNamespaces: set[string]{},
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
 	}
+	l.chargedCapacities = set[counterKey]{}
 	before := l.measureUnchangedState()
 	l.applyBody(next.Body, done)
 	l.eraseVolumes(done.erasedVolumes)

@@ -50,15 +50,21 @@ func (l *Ledger) renameCapacities(key deviceKey, capacity action.Amounts) {
 		return
 	}
 	shares, formerLimits := l.listShares(key), map[string]int64{}
+	if len(shares) == 0 {
+		return
+	}
 	for _, share := range shares {
-		for _, amount := range slices.Concat(listed, share.charged) {
-			if _, isListed := listed.Get(amount.Name); isListed || amount.Value > 0 {
+		for _, amount := range share.charged {
+			if amount.Value > 0 {
 				formerLimits[amount.Name] = l.lastLimits[counterKey{deviceCounter, key.pool, key.device, amount.Name}]
 			}
 		}
 	}
-	former := action.NewAmounts(formerLimits)
-	dropped, added := subtractLimits(former, capacity), subtractLimits(capacity, former)
+	keepsName := len(mergeLimits(listed, capacity)) < len(listed)+len(capacity)
+	dropped, added := subtractLimits(listed, capacity), subtractLimits(capacity, listed)
+	if len(dropped) == 0 && !keepsName {
+		dropped = subtractLimits(action.NewAmounts(formerLimits), capacity)
+	}
 	dropped = slices.DeleteFunc(dropped, func(from action.Amount) bool {
 		index := slices.IndexFunc(added, func(to action.Amount) bool { return to.Value == from.Value })
 		if index >= 0 {
@@ -67,7 +73,7 @@ func (l *Ledger) renameCapacities(key deviceKey, capacity action.Amounts) {
 		}
 		return index >= 0
 	})
-	if len(dropped) == len(added) {
+	if !keepsName && len(dropped) == len(added) {
 		for index := range dropped {
 			l.renameCapacity(key, dropped[index], added[index])
 		}
@@ -94,12 +100,21 @@ func (l *Ledger) renameCapacity(key deviceKey, from, to action.Amount) {
 	}
 	for _, share := range l.listShares(key) {
 		if value, found := share.charged.Get(from.Name); found {
-			others := slices.DeleteFunc(slices.Clone(share.charged), func(amount action.Amount) bool { return amount.Name == from.Name })
-			share.charged = mergeLimits(others, action.Amounts{{Name: to.Name, Value: scaleAmount(value)}})
+			_, isStated := share.Amounts.Get(from.Name)
+			present, _ := share.charged.Get(to.Name)
+			others := slices.DeleteFunc(slices.Clone(share.charged), func(amount action.Amount) bool { return amount.Name == from.Name && !isStated })
+			share.charged = mergeLimits(others, action.Amounts{{Name: to.Name, Value: max(present, scaleAmount(value))}})
 		}
 	}
 	if earlier, isRaised := l.raisedFrom[counterKey{deviceCounter, key.pool, key.device, from.Name}]; isRaised {
 		renamed := counterKey{deviceCounter, key.pool, key.device, to.Name}
 		l.raisedFrom[renamed], l.baselines[renamed] = scaleAmount(earlier), scaleAmount(earlier)
+	}
+}
+
+// recordShareCharges follows each change of an entry's state or stated amounts.
+func (l *Ledger) recordShareCharges(changed *entry) {
+	for _, amount := range changed.Amounts {
+		l.chargedCapacities.addIf(changed.state == entryShare && amount.Value > 0, counterKey{deviceCounter, changed.Pool, changed.Device, amount.Name})
 	}
 }

@@ -128,6 +128,7 @@ func (l *Ledger) takeHold(entry *entry) {
 	entry.state = entryExclusive
 	if l.heldDevices[key].lastDefinition.Shareable && !entry.Exclusive {
 		entry.state = entryShare
+		l.recordShareCharges(entry)
 	}
 }
 
@@ -178,6 +179,7 @@ func (l *Ledger) dropEntries(body *action.Allocate, done *effects) (newEntries [
 		if index >= 0 {
 			existing.Amounts, existing.charged = newEntries[index].Amounts, newEntries[index].Amounts
 			existing.identity, existing.awaitsUUID, existing.isChanged = nil, false, true
+			l.recordShareCharges(existing)
 			newEntries = slices.Delete(newEntries, index, index+1)
 		}
 		return index < 0

@@ -53,7 +53,13 @@ func (l *Ledger) recordFormerGrants(claimID string, done *effects) {
 	former := formerGrants{grants{}, grants{}}
 	for _, held := range l.claims[claimID].entries {
 		former.stated.addEntry(held, held.Amounts)
-		former.charged.addEntry(held, held.charged)
+		former.charged.addEntry(held, slices.DeleteFunc(slices.Clone(held.charged), func(charge action.Amount) bool {
+			if held.state != entryShare {
+				return false
+			}
+			_, isListed := l.heldDevices[held.getDeviceKey()].lastDefinition.Capacity.Get(charge.Name)
+			return !isListed && l.lastLimits[counterKey{deviceCounter, held.Pool, held.Device, charge.Name}] > 0
+		}))
 	}
 	done.formerGrants[claimID] = former
 }

@@ -125,7 +125,7 @@ func (c *comparison) evaluateEntries() {
 // whether it has an admitted bind on the counter's node.
 func (c *comparison) findCharges(key counterKey) (isCharged, isExisting, isAdmitted bool) {
 	if key.isInPool() {
-		return true, false, false
+		return key.kind == poolCounter || c.chargedCapacities[key], false, false
 	}
 	for id, body := range c.lastBinds {
 		bound, isLive := c.after.pods[id]
@@ -167,7 +167,7 @@ func (c *comparison) evaluateCounters() {
 		}
 		c.broken.addIf(isRaised || isNewInSnapshot, rule)
 		formerLimit, hadLimit := c.findFormerLimit(key)
-		c.broken.addIf(!c.isSnapshot && !isExempt && !isRaised && !isExisting && (!hadLimit || limit < formerLimit), api.RuleCapacityShrunk)
+		c.broken.addIf(!c.isSnapshot && !isExempt && !isRaised && !isExisting && (!hadLimit && key.kind == nodeCounter || limit < formerLimit), api.RuleCapacityShrunk)
 	}
 }
 

@@ -47,17 +47,31 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot, done *effects) {
 		l.addEntries(claimID, entries, done.version)
 	}
 	l.inferUnknownLimits(unknownLimits, objects)
+	isListed := set[api.Rule]{}
+	for _, body := range objects {
+		switch body := body.(type) {
+		case *action.PutCounter:
+			isListed[familyRules[body.Family]] = true
+		case *action.PutCharges:
+			for _, charge := range body.Charges {
+				isListed[familyRules[charge.Family]] = true
+			}
+		}
+	}
+	isHidden := func(key namedKey) bool {
+		return l.IsUncovered(familyRules[key.family]) && !isListed[familyRules[key.family]]
+	}
 	for id, former := range l.holders {
 		isVisible := len(former.isExclusive) == 0
 		for key := range former.isExclusive {
-			isVisible = isVisible || !l.IsUncovered(familyRules[key.family])
+			isVisible = isVisible || !isHidden(key)
 		}
 		if objects[objectKey{kind: action.KindPutCharges, name: id}] == nil && isVisible {
 			l.deleteCharges(id, done)
 		}
 	}
 	for key := range l.definitions {
-		if objects[objectKey{action.KindPutCounter, string(key.family), key.name}] == nil && !l.IsUncovered(familyRules[key.family]) {
+		if objects[objectKey{action.KindPutCounter, string(key.family), key.name}] == nil && !isHidden(key) {
 			l.deleteCounter(key)
 		}
 	}

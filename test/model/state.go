@@ -56,6 +56,8 @@ type Ledger struct {
 	foreignWrites map[api.Subject]string
 	// lostGrants has each claim that was released or reduced in use, with what it must regain.
 	lostGrants map[string]grants
+	// chargedCapacities has the device counters that the current action has charged, other than by a rename.
+	chargedCapacities set[counterKey]
 	// lastMeasurement is that of the present state, or nil.
 	lastMeasurement *measurement
 	now             time.Time

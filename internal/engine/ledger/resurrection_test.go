@@ -107,3 +107,23 @@ func TestSnapshotReportsInflation(t *testing.T) {
 	s.requireSafe(formatQuarteredPool(40), formatClaim("c0", "d0"), formatSnapshot(formatQuarteredPool(80), formatClaim("c1", "d0", "d1")))
 	s.requireRules(formatSnapshot(formatQuarteredPool(160), formatClaim("c1", "d0", "d1"), formatClaim("c2", "d2")), api.RuleCapacityInflated)
 }
+
+func TestInferredRenameKeepsStatedNameCharged(t *testing.T) {
+	s := newScript(t)
+	s.requireSafe(formatSharedPool(`"memory":80`, ""), formatShare("c1", `"memory":70`), formatSharedPool(`"vram":80`, ""), formatShare("c2", `"memory":10`),
+		formatSharedPool(`"memory":80,"vram":80`, ""))
+	s.requireRules(formatShare("c3", `"memory":10`), api.RuleCounterOvercommit)
+	s.requireSafe(formatSharedPool(`"renamed":80,"vram":80`, ""))
+}
+
+func TestUnrelatedCapacityInheritsNoShare(t *testing.T) {
+	newScript(t).requireSafe(formatSharedPool(`"encoders":2,"memory":80`, ""), formatShare("c1", `"encoders":2`),
+		formatSharedPool(`"cores":100,"memory":80`, ""), formatShare("c2", `"cores":10`))
+}
+
+func TestRenamedPoolCounterWithNewUnitIsNotMispriced(t *testing.T) {
+	s := newScript(t)
+	s.requireSafe(formatPartitionedPool("a/memory", 80, 60, 60), formatClaim("c0", "d0"),
+		strings.Replace(formatPartitionedPool("b/memory", 80_000, 60_000, 60_000), `"devices"`, `"units":{"b/memory":"milli"},"devices"`, 1))
+	s.requireRules(formatClaim("c1", "d1"), api.RuleCounterOvercommit)
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -44,4 +45,10 @@ func TestStatingIngressOfReportedPodIsSafe(t *testing.T) {
 	s.requireRules(formatBind("p1", "node1", 1), api.RuleNetworkUnprotected)
 	s.requireSafe(`"bind":{"pod":"p1","namespace":"batch","node":"node1","ingress":"open"}`)
 	s.requireRules(`"bind":{"pod":"p2","namespace":"batch","node":"node1","ingress":"open"}`, api.RuleNetworkUnprotected)
+}
+
+func TestCoverageGapKeepsNoHolderOfPartlyListedFamily(t *testing.T) {
+	const queue = `"put_counter":{"family":"queue","name":"q1","limits":{"cpu":2}}`
+	const holder = `"put_charges":{"holder":%q,"charges":[{"family":"queue","counter":"q1","amounts":{"cpu":2}}]}`
+	newScript(t).requireSafe(queue, fmt.Sprintf(holder, "h1"), formatUncoveredSnapshot(api.RuleQueueExceeded, queue), `"put_coverage":{}`, fmt.Sprintf(holder, "h2"))
 }

@@ -97,6 +97,12 @@ func (t *Table) GetPublishedLimit(name string) int64 {
 	return 0
 }
 
+// IsWithdrawn reports whether a counter has a positive limit that is no longer listed.
+func (t *Table) IsWithdrawn(name string) bool {
+	index, found := t.rows.Find(name)
+	return found && !t.rows.Get(index).isListed && t.rows.Get(index).limit > 0
+}
+
 // IterateNames iterates over the counters, and says of each whether it is in use.
 func (t *Table) IterateNames() iter.Seq2[string, bool] {
 	return func(yield func(string, bool) bool) {

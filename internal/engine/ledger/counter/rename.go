@@ -21,11 +21,14 @@ func compareLimits(a, b action.Amount) int {
 }
 
 // FindRenames returns the renames that PublishLimits of limits would make. It pairs counters with equal limits first.
-// If equally many then remain on both sides, it pairs those in the order of their limits.
+// If every name is replaced and equally many then remain on both sides, it pairs those in the order of their limits.
 func (t *Table) FindRenames(limits action.Amounts) (renames []Rename) {
-	var dropped, added, unpairedDropped, unpairedAdded []action.Amount
+	var dropped, withdrawn, added, unpairedDropped, unpairedAdded []action.Amount
+	keepsName := false
 	for _, limit := range limits {
-		if index, found := t.rows.Find(limit.Name); limit.Value > 0 && (!found || !t.rows.Get(index).isListed && t.rows.Get(index).used.IsZero()) {
+		if index, found := t.rows.Find(limit.Name); found && t.rows.Get(index).isListed {
+			keepsName = true
+		} else if limit.Value > 0 {
 			added = append(added, limit)
 		}
 	}
@@ -33,9 +36,17 @@ func (t *Table) FindRenames(limits action.Amounts) (renames []Rename) {
 		return nil
 	}
 	for index, current := range t.rows.All() {
-		if _, found := limits.Get(t.rows.Name(index)); !found && current.limit > 0 && (current.isListed || !current.used.IsZero()) {
-			dropped = append(dropped, action.Amount{Name: t.rows.Name(index), Value: current.limit})
+		former := action.Amount{Name: t.rows.Name(index), Value: current.limit}
+		switch _, found := limits.Get(former.Name); {
+		case found || current.limit == 0:
+		case current.isListed:
+			dropped = append(dropped, former)
+		case !current.used.IsZero():
+			withdrawn = append(withdrawn, former)
 		}
+	}
+	if len(dropped) == 0 && !keepsName {
+		dropped = withdrawn // an earlier republish has listed no capacity
 	}
 	slices.SortFunc(dropped, compareLimits)
 	slices.SortFunc(added, compareLimits)
@@ -50,7 +61,7 @@ func (t *Table) FindRenames(limits action.Amounts) (renames []Rename) {
 			dropped, added = dropped[1:], added[1:]
 		}
 	}
-	if len(unpairedDropped) == len(unpairedAdded) {
+	if !keepsName && len(unpairedDropped) == len(unpairedAdded) {
 		for index := range unpairedDropped {
 			renames = append(renames, Rename{unpairedDropped[index], unpairedAdded[index]})
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
@@ -43,6 +44,8 @@ type Set struct {
 	holderChanges  records.Changes[string, holderChange]
 	counterChanges []counterChange
 	accountChanges []accountChange
+	// listedRules has the rules of the families that a snapshot lists.
+	listedRules map[api.Rule]bool
 
 	// These are buffers.
 	key, value       records.Writer

@@ -147,6 +147,9 @@ func (s *Set) PutCharges(body *action.PutCharges, stamp batch.Stamp) {
 		id: body.Holder, namespace: body.Namespace, name: body.Name, drawsFrom: body.DrawsFrom,
 		stamp: stamp, charges: normalizeCharges(body.Charges),
 	}
+	for index := range body.Charges {
+		s.MarkListed(body.Charges[index].Family)
+	}
 	record := s.holders.Find(body.Holder)
 	before := s.readHolder(record, &s.subject)
 	switch {
@@ -202,9 +205,20 @@ var familyRules = map[action.Family]api.Rule{
 	action.FamilyVirtualFunction: api.RuleVirtualFunctionConflict, action.FamilyVolume: api.RuleVolumeConflict,
 }
 
-// IsUncovered reports whether a coverage gap says that the source may not see the counters and holders of family.
+// IsUncovered reports whether the current snapshot has a coverage gap for the rule of family, and lists nothing that this
+// rule checks. A source that lists something sees at least a part, whose deleted objects must not stay.
 func (s *Set) IsUncovered(family action.Family) bool {
-	return s.context.Settings.IsUncovered(rules.Find(familyRules[family]))
+	return !s.listedRules[familyRules[family]] && s.context.Settings.IsUncovered(rules.Find(familyRules[family]))
+}
+
+// BeginSnapshot must precede the bodies of a snapshot.
+func (s *Set) BeginSnapshot() { s.listedRules = map[api.Rule]bool{} }
+
+// MarkListed records that the current action states a counter or a charge of family.
+func (s *Set) MarkListed(family action.Family) {
+	if s.context.Purpose == batch.Snapshot {
+		s.listedRules[familyRules[family]] = true
+	}
 }
 
 // RemoveUnlistedHolders removes the holders that the current snapshot has not put, unless they charge only uncovered families.

@@ -61,7 +61,9 @@ func (w *Worker) renamePoolCounters(poolIndex uint32, body *action.PutPool) {
 	}
 	poolRenames := counterRenames{}
 	for _, renames := range renamesByDevice {
-		maps.DeleteFunc(renames, func(_, newName string) bool { return isUsed[newName] })
+		maps.DeleteFunc(renames, func(oldName, newName string) bool {
+			return isUsed[newName] || !target.haveEqualScales(oldName, newName, body)
+		})
 		for oldName, newName := range renames {
 			poolRenames.addRename(oldName, newName)
 		}

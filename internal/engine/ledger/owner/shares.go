@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -22,8 +23,12 @@ func (s *State) getShare(poolIndex, slot uint32) (counter.Holder, amount.Packed)
 
 // GetChargedAmounts returns the amounts of an entry in the present names and units. Every message must have been applied.
 func (s *State) GetChargedAmounts(entry tenant.Entry) action.Amounts {
-	_, amounts := s.getShare(entry.GetPool(), *entry.GetOwnerSlot())
-	return amounts.Unpack()
+	target, slot := &s.pools[entry.GetPool()], *entry.GetOwnerSlot()
+	held := target.entries.Get(slot)
+	_, amounts := s.getShare(entry.GetPool(), slot)
+	return slices.DeleteFunc(amounts.Unpack(), func(charge action.Amount) bool {
+		return held.state == entryShare && target.devices.Get(held.device).getCounters().IsWithdrawn(charge.Name)
+	})
 }
 
 // setConvertedShare sets an element of pool.convertedShares, or removes it if amounts is empty.
@@ -48,18 +53,18 @@ func (w *Worker) resizeEntry(previous, ref batch.RecordRef) {
 	target.entries.Get(slot).record = ref
 	w.setConvertedShare(target, slot, "")
 	if target.entries.Get(slot).state == entryShare {
-		w.rechargeShare(poolIndex, slot, before)
+		w.rechargeShare(poolIndex, slot, before, 0)
 		w.resizedEntries = append(w.resizedEntries, member{poolIndex, slot})
 	}
 }
 
 // rechargeShare replaces the charges of a share, which were before, by its present amounts.
-func (w *Worker) rechargeShare(poolIndex, slot uint32, before amount.Packed) {
+func (w *Worker) rechargeShare(poolIndex, slot uint32, before amount.Packed, chargeFlags batch.Flags) {
 	scope := getDeviceScope(poolIndex, w.pools[poolIndex].entries.Get(slot).device)
 	share, amounts := w.getShare(poolIndex, slot)
 	flags := w.counterUpdater.Flags
 	// The action can remove further charges after this adds some, so the updater must take no shortcut.
-	w.counterUpdater.Flags = batch.Compound
+	w.counterUpdater.Flags = batch.Compound | chargeFlags
 	w.counterUpdater.RemoveCharges(scope, w.GetTable(scope), 0, before, share)
 	w.counterUpdater.AddCharges(scope, w.GetTable(scope), 0, amounts, share)
 	w.counterUpdater.Flags = flags
@@ -89,13 +94,19 @@ func (w *Worker) publishCapacity(poolIndex, deviceIndex uint32, capacity action.
 		}
 		_, before := w.getShare(poolIndex, slot)
 		amounts := map[string]int64{}
+		_, packed := w.getEntry(poolIndex, slot).GetHolder(slot)
+		stated := packed.Unpack()
 		for name, value := range before.All() {
-			if rename, found := renamesByName[name]; found {
-				name, value = rename.To.Name, rename.ScaleAmount(value)
+			rename, isRenamed := renamesByName[name]
+			if isRenamed {
+				amounts[rename.To.Name] = max(amounts[rename.To.Name], rename.ScaleAmount(value))
 			}
-			amounts[name] = max(amounts[name], value) // the share can list the new name with 0
+			// A rename is only inferred, and the stated name can return.
+			if _, isStated := stated.Get(name); isStated || !isRenamed {
+				amounts[name] = max(amounts[name], value)
+			}
 		}
 		w.setConvertedShare(target, slot, w.packer.Pack(action.NewAmounts(amounts)))
-		w.rechargeShare(poolIndex, slot, before)
+		w.rechargeShare(poolIndex, slot, before, batch.Unchanged)
 	}
 }

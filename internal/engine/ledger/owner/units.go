@@ -102,3 +102,13 @@ func (w *Worker) convertUnits(poolIndex uint32, body *action.PutPool) {
 		w.setRepublishes(poolIndex, index, republishes)
 	}
 }
+
+// haveEqualScales reports whether an amount of the counter oldName means the same for newName, which body publishes.
+func (p *pool) haveEqualScales(oldName, newName string, body *action.PutPool) bool {
+	oldUnit, _ := p.units.Get(oldName)
+	newUnit, isStated := body.Units.Get(newName)
+	if !isStated {
+		newUnit, _ = p.units.Get(newName)
+	}
+	return unitDivisors[oldUnit] == unitDivisors[newUnit]
+}

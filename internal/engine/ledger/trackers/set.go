@@ -96,6 +96,7 @@ func New(shared *batch.Context, host Host) *Set {
 
 // BeginSnapshot must precede the bodies of a snapshot.
 func (s *Set) BeginSnapshot() {
+	s.counters.BeginSnapshot()
 	for _, table := range s.tables {
 		table.BeginSweep()
 	}
@@ -135,6 +136,7 @@ func (s *Set) Apply(body action.Body, stamp batch.Stamp) action.Body {
 			return nil
 		}
 	case *action.PutCounter:
+		s.counters.MarkListed(body.Family)
 		s.inventory.putCounter(body)
 		return nil
 	case *action.DeleteCounter:
