@@ -5,12 +5,12 @@
 **How it showed:** a node of three exited at each start if a log segment gave EIO. An empty replacement that had started once with a wrong
 `--shards` refused the right value too.
 
-**Cause:** a read error at the start was fatal, although the same error counts as damage later. A node writes a frame with its group count
-before it has a cell.
+**Cause:** a read error at the start is fatal. A node writes a frame with its group count before it has a cell.
 
-**Fix:** EIO and EBADMSG cut the log as other damage does, and the node recovers from its peers. A log with another group count is discarded
-if it has never had a cell.
+**Fix:** a log with another group count is discarded if it has never had a cell. The read error is still fatal, and its message now gives
+the remedy. An attempt to treat EIO as damage was undone: an independent tester (a model) showed that one transient error then deleted an
+intact log, and on every node the whole cell's data.
 
-**Test:** `TestUnreadableSegmentCountsAsDamage`, `TestWrongGroupCountDoesNotStickToAnEmptyDisk`.
+**Test:** `TestWrongGroupCountDoesNotStickToAnEmptyDisk`, `TestTransientReadErrorKeepsTheLog`.
 
-**Cost:** none known.
+**Cost:** after a lasting read error, an operator must empty the data directory.

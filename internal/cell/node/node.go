@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -119,7 +120,10 @@ func (n *Node) openLog() (*replica.Set, error) {
 	if err := errors.Join(n.checkStoredFormats(&options), n.readRestoreMarker()); err != nil {
 		return nil, err
 	}
-	options.IsRestored = n.hasRestoreMarker && len(options.Checkpoint.Groups) > 0
+	if n.hasRestoreMarker && len(options.Checkpoint.Groups) == 0 {
+		return nil, fmt.Errorf("a restore into %s has not finished; run 'plimsoll restore' again, or empty the data directory", n.options.DataDirectory)
+	}
+	options.IsRestored = n.hasRestoreMarker
 	return replica.Open(n.Platform, options)
 }
 

@@ -74,3 +74,20 @@ func TestRestoredNodeReadsItsLogsWithoutQuorum(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	require.Equal(t, c.lastVersion, *c.getClusterStatus("n1", testCluster).UncheckedUpToVersion)
 }
+
+func TestUnfinishedRestoreStartsNoEmptyCell(t *testing.T) {
+	c := startCell(t, 1, useDefaults)
+	c.appendActions("n1", time.Second)
+	archive, options, machine := c.writeArchive("n1"), c.nodes["n1"].options, c.machines["n1"]
+	c.killNode("n1")
+	machine.ReplaceDisk(simulated.DiskImage{})
+	_, err := RestoreBackup(machine.Start().Disk, "data", bytes.NewReader(archive[:len(archive)/2]))
+	require.Error(t, err)
+	_, err = Open(machine.Start(), options)
+	require.ErrorContains(t, err, "has not finished")
+
+	_, err = RestoreBackup(machine.Start().Disk, "data", bytes.NewReader(archive))
+	require.NoError(t, err)
+	c.startNodes("n1")
+	c.requireChecked(c.lastVersion)
+}

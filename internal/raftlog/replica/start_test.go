@@ -43,13 +43,15 @@ func (d unreadableSegments) Open(name string, options ...vfs.OpenOption) (vfs.Fi
 	return d.FS.Open(name, options...)
 }
 
-func TestUnreadableSegmentCountsAsDamage(t *testing.T) {
+func TestTransientReadErrorKeepsTheLog(t *testing.T) {
 	c := startTestCell(t, 1, 3)
 	n := &testNode{name: "n1", environment: c.GetMachine("n1").Start()}
 	n.environment.Disk = unreadableSegments{n.environment.Disk}
-	set, err := replica.Open(n.environment, c.getOptions(n, map[string]string{"n2": "n2:1", "n3": "n3:1"}))
-	require.NoError(t, err)
-	require.True(t, set.GetStatus().IsRecovering)
+	_, err := replica.Open(n.environment, c.getOptions(n, map[string]string{"n2": "n2:1", "n3": "n3:1"}))
+	require.ErrorIs(t, err, syscall.EIO)
+	c.StopNode("n3")
+	c.StartNode("n1")
+	c.requireProgress()
 }
 
 func TestWrongGroupCountDoesNotStickToAnEmptyDisk(t *testing.T) {

@@ -103,8 +103,8 @@ func (l *Log) replaySegments(numbers []uint64) error {
 // replaySegment applies the frames of a segment that precede the first of laterNumbers.
 func (l *Log) replaySegment(reader *segmentReader, laterNumbers []uint64) error {
 	if isUnreadable(reader.err) {
-		l.damage = reader.err
-		return nil
+		// The error may be transient, so it must not count as damage, after which the segments are deleted.
+		return fmt.Errorf("%w; if that persists, and the other nodes are serving, empty the data directory", reader.err)
 	}
 	if reader.err != nil {
 		return reader.err

@@ -40,7 +40,7 @@ func encodeSyncMark(recordCount uint64) []byte {
 func (l *Log) checkSyncMark() error {
 	stored, err := platform.ReadFile(l.disk, l.mark.getPath())
 	l.mark.mayExist = !errors.Is(err, fs.ErrNotExist)
-	if !l.mark.mayExist || isUnreadable(err) {
+	if !l.mark.mayExist {
 		return nil
 	}
 	if err != nil || len(stored) != syncMarkBytes {
