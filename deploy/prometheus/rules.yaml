@@ -99,6 +99,7 @@ groups:
           )
           or sum by (job, receiver) (rate(plimsoll_delivery_requests_total{outcome="failed"}[2m])) > 0
           unless sum by (job, receiver) (rate(plimsoll_delivery_requests_total{outcome="accepted"}[2m])) > 0
+          and on (job, receiver) plimsoll_delivery_pending
         for: 3m
         labels: {severity: critical}
         annotations: {summary: "Receiver {{ $labels.receiver }} does not accept its notifications."}

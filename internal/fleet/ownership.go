@@ -80,6 +80,8 @@ type Ownership struct {
 	node atomic.Pointer[Node]
 	// These describe the last periodic synchronization with the directory.
 	isDirectoryUnavailable, isAccessDenied atomic.Bool
+	// wasRefused is set once any of them has ended in a conflict.
+	wasRefused atomic.Bool
 }
 
 // snapshot is an immutable state, with the index of the cell map that is in force.

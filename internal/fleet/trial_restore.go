@@ -16,8 +16,10 @@ func (o *Ownership) MayBeTrialRestore() bool {
 
 // recordSyncError takes and returns the result of Mover.SyncDirectory.
 func (o *Ownership) recordSyncError(err error) error {
-	isRefused := errors.Is(err, ErrConflict) || client.GetStatusCode(err) == http.StatusConflict
-	o.isDirectoryUnavailable.Store(err != nil && !isRefused)
+	if errors.Is(err, ErrConflict) || client.GetStatusCode(err) == http.StatusConflict {
+		o.wasRefused.Store(true)
+	}
+	o.isDirectoryUnavailable.Store(err != nil && !o.wasRefused.Load())
 	o.isAccessDenied.Store(isAccessDenied(err))
 	return err
 }

@@ -15,4 +15,6 @@ func TestRestoredInstanceIsATrialUnlessTheDirectoryIsUnavailable(t *testing.T) {
 	require.False(t, restored.MayBeTrialRestore())
 	require.Error(t, restored.recordSyncError(newOtherInstanceError("a")))
 	require.True(t, restored.MayBeTrialRestore())
+	require.Error(t, restored.recordSyncError(ErrUnavailable))
+	require.True(t, restored.MayBeTrialRestore(), "a refusal outlasts a restart of the directory")
 }

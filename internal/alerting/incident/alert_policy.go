@@ -80,7 +80,7 @@ func (s *State) isAlertSilenced(alert *api.Alert, rule api.Rule) bool {
 	for _, omitted := range alert.OmittedEvidence {
 		subjects = append(subjects, api.Evidence{Rule: omitted.Rule})
 	}
-	return len(subjects) == 1 || !slices.ContainsFunc(subjects, func(evidence api.Evidence) bool {
+	return hasOneScope(alert) || !slices.ContainsFunc(subjects, func(evidence api.Evidence) bool {
 		part := api.Alert{Cluster: alert.Cluster, RaisedAt: alert.RaisedAt, Evidence: []api.Evidence{evidence}, Tenants: listSubjectTenants(alert, &evidence)}
 		return evidence.Rule == rule && !isSilenced(&part)
 	})

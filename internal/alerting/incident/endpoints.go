@@ -79,6 +79,9 @@ func (s *State) updateCursors(settings *config.Config) {
 	for index, endpoint := range current {
 		if oldIndex := oldIndexes[index]; oldIndex >= 0 && getMode(&endpoint) != config.WebhookWatchdog {
 			cursors[endpoint.Key] = s.Cursors[previous[oldIndex].Key]
+			if oldKey := previous[oldIndex].Key; oldKey != endpoint.Key {
+				s.endDropping(oldKey)
+			}
 			if string(encodeJSON(endpoint)) != string(encodeJSON(previous[oldIndex])) {
 				cursors[endpoint.Key].PausedUntil = time.Time{}
 			}
@@ -89,16 +92,16 @@ func (s *State) updateCursors(settings *config.Config) {
 			continue
 		}
 		if cursors[endpoint.Key] == nil {
-			cursors[endpoint.Key] = s.newCursor(&endpoint, selectDestination(&endpoint, cursors))
+			cursors[endpoint.Key] = s.newCursor(&endpoint, s.selectDestination(&endpoint, cursors))
 		}
 		cursor := cursors[endpoint.Key]
-		s.setFilter(cursor, endpoint.Filter)
 		if endpoint.Alertmanager != nil {
 			s.setLabels(cursor, endpoint.Alertmanager.Labels)
 			s.Removals = slices.DeleteFunc(s.Removals, func(removal Removal) bool {
 				return removal.Destination == cursor.Destination && postsSameAlerts(&removal.Endpoint, &endpoint)
 			})
 		}
+		s.setFilter(cursor, endpoint.Filter)
 	}
 	for index := range previous {
 		if !slices.Contains(oldIndexes, index) {
@@ -108,9 +111,14 @@ func (s *State) updateCursors(settings *config.Config) {
 	s.Cursors = cursors
 }
 
-// selectDestination adds the receiver's name if another of cursors has the same URL, since their filters and labels differ.
-func selectDestination(endpoint *config.Endpoint, cursors map[string]*Cursor) string {
+// selectDestination adds the receiver's name if another of cursors, or a removal, has the same URL, since their filters and labels differ.
+func (s *State) selectDestination(endpoint *config.Endpoint, cursors map[string]*Cursor) string {
 	isTaken := map[string]bool{}
+	for _, removal := range s.Removals {
+		if !postsSameAlerts(&removal.Endpoint, endpoint) {
+			isTaken[removal.Destination] = true
+		}
+	}
 	for _, cursor := range cursors {
 		if !cursor.CountsAlerts {
 			isTaken[cursor.Destination] = true
@@ -163,6 +171,7 @@ func (s *State) newCursor(endpoint *config.Endpoint, destination string) *Cursor
 	var pending []uint64
 	for position, record := range s.recordsByEvent {
 		if record.Resolution == "" {
+			record.setLabelsUnlessSent(destination, created.Labels)
 			record.applyFilter(created)
 		}
 		isMissed := record.Resolution != "" && replaced != nil && !replaced.IsAccepted(record.OpenedEvent)
@@ -201,8 +210,16 @@ func (s *State) setLabels(cursor *Cursor, labels map[string]string) {
 	}
 	for _, record := range s.recordsByEvent {
 		record.setDelivery(cursor.Destination, record.getDelivery(cursor.Destination, cursor.Labels))
+		record.setLabelsUnlessSent(cursor.Destination, labels)
 	}
 	cursor.Labels = labels
+}
+
+func (r *Record) setLabelsUnlessSent(destination string, labels map[string]string) {
+	if known, isKnown := r.Deliveries[destination]; isKnown && (known.IsFiltered || r.Muted) {
+		known.Labels = labels
+		r.setDelivery(destination, known)
+	}
 }
 
 // Removal is an Alertmanager that the configuration no longer lists, and on which alerts may still fire.
@@ -236,6 +253,10 @@ func (t *Tracker) ListRemovalEvents(removal *Removal) (events []Event, isComplet
 		record := t.state.recordsByEvent[position]
 		if position != record.OpenedEvent || position > removal.LastEvent || !t.state.isDeliveredHere(record, destination) {
 			continue
+		}
+		isContinued := slices.ContainsFunc(slices.Collect(maps.Values(record.Deliveries)), func(known Delivery) bool { return known.IsHandedOver })
+		if isContinued && !removal.EndsIncidents {
+			continue // It is still open in another cell.
 		}
 		event := record.newEvent(record.ResolvedEvent, destination, removal.Endpoint.Alertmanager.Labels)
 		if record.Resolution == "" && !removal.EndsIncidents {

@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
@@ -34,6 +36,8 @@ type HandoverRequest struct {
 	Generation uint64 `json:"generation"`
 	// Destinations are those that the target notifies from now on, instead of the source.
 	Destinations []string `json:"destinations,omitempty"`
+	// Receivers has the receiver's name of each destination.
+	Receivers map[string]string `json:"receivers,omitempty"`
 }
 
 // Handover is the source's reply to a HandoverRequest.
@@ -71,14 +75,32 @@ func (t *Tracker) NewHandoverRequest(name string, generation uint64) HandoverReq
 }
 
 func (s *State) newHandoverRequest(name string, generation uint64) HandoverRequest {
-	request := HandoverRequest{Cluster: name, Generation: generation}
-	for _, cursor := range s.Cursors {
-		if !cursor.CountsAlerts {
-			request.Destinations = append(request.Destinations, cursor.Destination)
+	receivers := map[string]string{}
+	for _, endpoint := range s.Settings.ListEndpoints() {
+		if cursor := s.Cursors[endpoint.Key]; cursor != nil && !cursor.CountsAlerts {
+			receivers[cursor.Destination] = endpoint.Name
 		}
 	}
-	slices.Sort(request.Destinations)
-	return request
+	return HandoverRequest{Cluster: name, Generation: generation, Destinations: slices.Sorted(maps.Keys(receivers)), Receivers: receivers}
+}
+
+// pairDestinations maps each destination of this cell to the one of handover that continues it: that with the same URL, and
+// if several have it, the same receiver. Their suffixes depend on each cell's history.
+func (s *State) pairDestinations(handover *HandoverRequest) map[string]string {
+	listEndpoints := func(request *HandoverRequest) (endpoints []config.Endpoint) {
+		for _, destination := range request.Destinations {
+			digest, _, _ := strings.Cut(destination, "/")
+			endpoints = append(endpoints, config.Endpoint{Receiver: config.Receiver{Name: request.Receivers[destination]}, URL: digest})
+		}
+		return endpoints
+	}
+	own, pairs := s.newHandoverRequest("", 0), map[string]string{}
+	for index, targetIndex := range PairEndpoints(listEndpoints(handover), listEndpoints(&own)) {
+		if targetIndex >= 0 {
+			pairs[own.Destinations[index]] = handover.Destinations[targetIndex]
+		}
+	}
+	return pairs
 }
 
 // HandOver returns the incidents and timers of a cluster whose Fence is published. It can be repeated.
@@ -129,7 +151,7 @@ func (s *State) isHandedOver(record *Record, destination string) bool {
 		return record.Deliveries[destination].IsHandedOver
 	}
 	handover := s.findCluster(record.Cluster).Handover
-	return handover != nil && isMovable(record) && slices.Contains(handover.Destinations, destination)
+	return handover != nil && isMovable(record) && s.pairDestinations(handover)[destination] != ""
 }
 
 func (s *State) exportCluster(tracked *Cluster) *Cluster {
@@ -143,7 +165,7 @@ func (s *State) exportCluster(tracked *Cluster) *Cluster {
 			if cursor := s.Cursors[key]; !cursor.CountsAlerts && s.isHandedOver(open, cursor.Destination) {
 				known := open.getDelivery(cursor.Destination, cursor.Labels)
 				known.HasOpening = !open.Muted && !known.IsFiltered && cursor.IsAccepted(open.OpenedEvent)
-				deliveries[cursor.Destination] = known
+				deliveries[s.pairDestinations(tracked.Handover)[cursor.Destination]] = known
 			}
 		}
 		open.Deliveries = deliveries

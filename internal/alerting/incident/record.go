@@ -60,6 +60,8 @@ type Member struct {
 	Details []string `json:"details,omitempty"`
 	// Tenants are those whose silence covers it. nil stands for those of its record, and an empty list for none.
 	Tenants []string `json:"tenants,omitzero"`
+	// SubjectCount is the number of subjects for which a member without a Subject was added.
+	SubjectCount int `json:"subject_count,omitempty"`
 	// EndedAt is when its condition cleared, or when the event took place if it has no condition.
 	EndedAt time.Time `json:"ended_at,omitzero"`
 	// IsUntracked marks an active condition whose end the ledger may not report, as after a panic. It ends at the

@@ -66,7 +66,11 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 		if s.isPaged(reported, omitted.Rule) {
 			summary := fmt.Sprintf("%s of %s", english.Plural(omitted.Count, "further subject", ""), omitted.Rule)
 			member := Member{IncidentSubject: api.IncidentSubject{Rule: omitted.Rule, Condition: omitted.Condition, Summary: summary}}
+			member.SubjectCount = omitted.Count
 			member.setTenants(listSubjectTenants(reported.Alert, &api.Evidence{}))
+			if hasOneScope(reported.Alert) {
+				member.Node = cmp.Or(reported.Evidence[0].Node, reported.Evidence[0].Subject.Node)
+			}
 			addMember(member, guessOmittedScope(reported, omitted.Rule, breaches), nil)
 		}
 	}
@@ -83,10 +87,23 @@ func listVictims(evidence *api.Evidence) []string {
 // listSubjectTenants returns the tenants of alert that belong to evidence, and not only to its other subjects.
 func listSubjectTenants(alert *api.Alert, evidence *api.Evidence) []string {
 	victims := listVictims(evidence)
-	if len(alert.Tenants) > len(victims) && (len(alert.Tenants) == 1 || len(alert.Evidence)+len(alert.OmittedEvidence) == 1) {
+	if len(alert.Tenants) > len(victims) && (len(alert.Tenants) == 1 || hasOneScope(alert)) {
 		return alert.Tenants
 	}
 	return victims
+}
+
+// hasOneScope reports whether all subjects of alert are certain to be one breach, as the counters of a binding's node are.
+func hasOneScope(alert *api.Alert) bool {
+	getScope := func(evidence *api.Evidence) scope {
+		return (&Member{IncidentSubject: api.IncidentSubject{Rule: evidence.Rule, Subject: evidence.Subject}}).getScope()
+	}
+	for index := range alert.Evidence {
+		if getScope(&alert.Evidence[index]) != getScope(&alert.Evidence[0]) {
+			return false
+		}
+	}
+	return len(alert.Evidence) > 0 && (len(alert.OmittedEvidence) == 0 || alert.Kind == action.KindBind.String())
 }
 
 // setTenants keeps no long list, which each of a storm's members would repeat.

@@ -123,9 +123,11 @@ func (c *Cluster) endUntrackedMembers(at time.Time, hasAction bool) {
 	c.HasUntrackedMembers = false
 	clear(c.activeKeys)
 	for _, record := range slices.Concat(c.Open, c.Delayed) {
-		canEnd := hasAction || record.Cause == string(ledger.CauseConfiguration)
+		hasEnded := func(rule api.Rule) bool {
+			return hasAction && !c.HasFinding(rule) || record.Cause == string(ledger.CauseConfiguration) && c.countUnexceptedFindings(listFindingRules(rule)) == 0
+		}
 		for index := range record.Members {
-			if member := &record.Members[index]; member.IsUntracked && canEnd && !c.HasFinding(member.Rule) {
+			if member := &record.Members[index]; member.IsUntracked && hasEnded(member.Rule) {
 				member.setActive(false, at)
 			} else if member.IsUntracked {
 				c.HasUntrackedMembers = true
@@ -235,7 +237,11 @@ func (s *State) reportProblem(reported problem) {
 		IsLocal:  reported.isLocal,
 	}
 	tracked := s.EnsureCluster(reported.cluster)
-	if open := tracked.findRule(reported.rule); open != nil {
+	// A lasting condition must not hide the later events of its rule.
+	isSameKind := func(open *Record) bool {
+		return open.Rule == reported.rule && (open.Members[0].Condition == "") == (reported.condition == "")
+	}
+	if open := tracked.findOpen(isSameKind); open != nil {
 		s.joinIncident(tracked, open, added)
 	} else {
 		s.openIncident(tracked, added)

@@ -125,10 +125,10 @@ func (s *State) applyReview(review *Review) error {
 			s.Time = review.CheckedAt
 			tracked.rewindTimes(review.CheckedAt)
 		}
-		s.reviewCluster(tracked, review.CheckedAt)
 		if tracked.areEnabledRulesDue(review.CheckedAt) {
 			s.reportStandingFindings(name, tracked)
 		}
+		s.reviewCluster(tracked, review.CheckedAt)
 	}
 	for _, unchecked := range review.Unchecked {
 		s.reportUnchecked(unchecked)

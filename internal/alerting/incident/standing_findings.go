@@ -51,6 +51,12 @@ func (c *Cluster) areEnabledRulesDue(checkedAt time.Time) bool {
 
 // reportStandingFindings pages for the findings of the enabled rules of the cluster name that no critical breach follows.
 func (s *State) reportStandingFindings(name string, tracked *Cluster) {
+	// A warning whose delay is running has its subjects, and so pages itself.
+	for _, delayed := range tracked.Delayed {
+		if delayed.Severity != api.SeverityCritical && delayed.Timer.isRunning() && pagesStandingFindings(s.Settings, name, delayed.Rule) {
+			delayed.Severity, delayed.Timer.Delay = api.SeverityCritical, 0
+		}
+	}
 	// The rules with findings of their own come first, so that a finding pages under its own rule if it can.
 	for _, hasFindings := range []bool{true, false} {
 		for _, enabled := range tracked.EnabledRules {
@@ -61,7 +67,7 @@ func (s *State) reportStandingFindings(name string, tracked *Cluster) {
 			if count := tracked.countUnpagedFindings(listFindingRules(enabled)); count > 0 {
 				added := s.newBreach(report{&api.Alert{Cluster: cmp.Or(tracked.AttachedEpoch, name)}, ledger.CauseConfiguration}, enabled)
 				summary := fmt.Sprintf("%s of %s", english.Plural(count, "finding", ""), enabled)
-				added.Members = []Member{{IncidentSubject: api.IncidentSubject{Rule: enabled, Summary: summary}}}
+				added.Members = []Member{{IncidentSubject: api.IncidentSubject{Rule: enabled, Summary: summary}, SubjectCount: count}}
 				tracked.SetUntracked(&added.Members[0])
 				s.pageBreach(tracked, added)
 			}
@@ -72,22 +78,30 @@ func (s *State) reportStandingFindings(name string, tracked *Cluster) {
 
 func (c *Cluster) countUnpagedFindings(findingRules []api.Rule) (count int) {
 	isCounted := func(rule api.Rule) bool { return slices.Contains(findingRules, rule) }
-	isPaged := map[api.ConditionKey]bool{}
+	pagedCounts := map[api.ConditionKey]int{}
 	for _, record := range slices.Concat(c.Open, c.Delayed) {
 		for _, member := range record.Members {
 			if !member.Active || record.Severity != api.SeverityCritical || !slices.ContainsFunc(listFindingRules(member.Rule), isCounted) {
 				continue
 			}
-			if member.Subject == (api.Subject{}) {
-				return 0 // It stands for all conditions of its rule.
+			pagedCounts[member.Condition] = max(pagedCounts[member.Condition], member.SubjectCount, 1)
+			if member.Condition == "" {
+				count -= member.SubjectCount
 			}
-			isPaged[member.Condition] = true
 		}
 	}
+	delete(pagedCounts, "")
+	for _, pagedCount := range pagedCounts {
+		count -= pagedCount
+	}
+	return count + c.countUnexceptedFindings(findingRules)
+}
+
+func (c *Cluster) countUnexceptedFindings(findingRules []api.Rule) (count int) {
 	for _, counted := range c.FindingCounts {
-		if isCounted(counted.Rule) {
+		if slices.Contains(findingRules, counted.Rule) {
 			count += counted.Count - counted.ExceptedCount
 		}
 	}
-	return count - len(isPaged)
+	return count
 }

@@ -11,6 +11,7 @@ import (
 
 	"k8s.io/apimachinery/pkg/labels"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 )
@@ -90,7 +91,7 @@ func (a *alertmanager) sendRefresh(done func(error)) {
 		StartsAt:    now, EndsAt: now.Add(watchdogLifetime),
 	}
 	isFull := a.Clock.Elapsed()-a.fullRefreshTime >= resolutionRepeatPeriod
-	events := a.listRefreshedEvents(now.Add(-resolutionRepeatPeriod), isFull)
+	events := a.removeUnownedOpenings(a.listRefreshedEvents(now.Add(-resolutionRepeatPeriod), isFull))
 	a.postAlerts(append([]postableAlert{watchdog}, a.convertEvents(events)...), func(err error) {
 		if err != nil {
 			done(err)
@@ -100,6 +101,17 @@ func (a *alertmanager) sendRefresh(done func(error)) {
 			a.fullRefreshTime = a.Clock.Elapsed()
 		}
 		a.resolveOrphans(func() { done(nil) })
+	})
+}
+
+// removeUnownedOpenings keeps a restored cell from reopening the alerts of a cluster that may have left, which nothing would end.
+func (a *alertmanager) removeUnownedOpenings(events []incident.Event) []incident.Event {
+	status := a.Cell.Status()
+	newestEpochs := status.IndexNewestEpochs()
+	return slices.DeleteFunc(events, func(event incident.Event) bool {
+		name, _ := action.SplitEpoch(event.Incident.Cluster)
+		_, isListed := newestEpochs[name]
+		return event.Incident.Resolution == "" && name != "" && event.Incident.Rule != api.IncidentClusterUnchecked && (status.AwaitsDirectory || !isListed)
 	})
 }
 
@@ -121,7 +133,7 @@ func (a *alertmanager) sendOutage(reported outage, done func(error)) {
 		summary += fmt.Sprintf(" Node %s waits for %s (%s).", wait.Node, strings.Join(wait.Peers, ", "), wait.Reason)
 	}
 	alert := postableAlert{
-		Labels: labels.Merge(a.endpoint.Alertmanager.Labels, labels.Set{
+		Labels: labels.Merge(reported.labels, labels.Set{
 			"alertname": "PlimsollNoQuorum", "severity": string(api.SeverityCritical), "node": a.NodeName,
 			cellLabel: a.Cell.Status().Cell, // A restore changes the ID, and must still end this alert.
 		}),

@@ -26,15 +26,16 @@ const commitDelay = 2 * time.Millisecond
 
 // fixture is a cell of the nodes n0 and n1, and its receivers, in virtual time. n0 leads at first.
 type fixture struct {
-	t           *testing.T
-	world       *simulated.World
-	nodes       []*testNode
-	settings    *config.Config
-	cellName    string
-	cellID      uint64
-	leader      int
-	isBehind    bool
-	hasNoQuorum bool
+	t               *testing.T
+	world           *simulated.World
+	nodes           []*testNode
+	settings        *config.Config
+	awaitsDirectory bool
+	cellName        string
+	cellID          uint64
+	leader          int
+	isBehind        bool
+	hasNoQuorum     bool
 	// cannotCommit makes every proposal time out, while reads still prove a quorum.
 	cannotCommit bool
 	waits        []api.Wait
@@ -101,7 +102,7 @@ func (f *fixture) GetCellTime() time.Time { return simulated.Epoch.Add(f.world.G
 func (n *testNode) IsControlLeader() bool { return n.leader == n.index }
 
 func (f *fixture) Status() api.Status {
-	return api.Status{Cell: f.cellName, Clusters: []api.ClusterStatus{{Cluster: "eu.1", State: api.StateCurrent}, {Cluster: "us.1", State: api.StateUnchecked}}}
+	return api.Status{Cell: f.cellName, AwaitsDirectory: f.awaitsDirectory, Clusters: []api.ClusterStatus{{Cluster: "eu.1", State: api.StateCurrent}, {Cluster: "us.1", State: api.StateUnchecked}}}
 }
 
 func (f *fixture) GetHealth() *api.Health {

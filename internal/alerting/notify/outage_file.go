@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,9 +20,11 @@ const (
 // reportedOutage is an outage of which one endpoint may know the start but not the end. Without quorum it cannot be
 // committed, so the node keeps it in a file of its own.
 type reportedOutage struct {
-	// Destination is the digest of the endpoint's URL, and of its mode or labels.
+	// Destination is the digest of the endpoint's URL and mode.
 	Destination string    `json:"destination"`
 	Start       time.Time `json:"start"`
+	// Labels are those that an Alertmanager had at the time.
+	Labels map[string]string `json:"labels,omitempty"`
 }
 
 // loadOutages reads what an earlier process has reported. A damaged file must not keep the node from paging.
@@ -38,7 +41,7 @@ func (n *Notifier) loadOutages() {
 // setReported adds or removes an outage. No request waits for the write, because a hung disk may be the outage's cause.
 func (n *Notifier) setReported(changed reportedOutage, isReported bool) {
 	index := slices.IndexFunc(n.reportedOutages, func(known reportedOutage) bool {
-		return known.Destination == changed.Destination && known.Start.Equal(changed.Start)
+		return known.Destination == changed.Destination && known.Start.Equal(changed.Start) && maps.Equal(known.Labels, changed.Labels)
 	})
 	switch {
 	case isReported == (index >= 0):

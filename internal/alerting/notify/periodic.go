@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"k8s.io/apimachinery/pkg/labels"
-
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 )
@@ -20,6 +18,8 @@ type outage struct {
 	// waits lists the nodes that refuse to vote until others return.
 	waits   []api.Wait
 	isEnded bool
+	// labels are the configured labels under which an Alertmanager knows it.
+	labels map[string]string
 }
 
 // periodicSender holds the state of the requests that have no position: refreshes and reports of outages.
@@ -74,13 +74,14 @@ func (s *sender) sendPeriodicRequests() {
 		(periodic.outageTimer.delay == 0 || now >= periodic.outageTimer.dueTime)
 	switch current := s.findReportableOutage(); {
 	case current != nil && now >= periodic.outageTimer.dueTime:
-		s.setReported(reportedOutage{s.formatDestination(), current.start}, true)
+		current.labels = s.getLabels()
+		s.setReported(reportedOutage{s.formatDestination(), current.start, current.labels}, true)
 		s.protocol.sendOutage(*current, s.beginPeriodicRequest(&periodic.outageTimer, refreshInterval))
 	case s.isDelivering() && now >= periodic.refreshTimer.dueTime && s.confirmCommit():
 		s.protocol.sendRefresh(s.beginPeriodicRequest(&periodic.refreshTimer, refreshInterval))
 	case isEndDue:
 		finish := s.beginPeriodicRequest(&periodic.outageTimer, 0)
-		s.protocol.sendOutage(outage{start: unended.Start, isEnded: true}, func(err error) {
+		s.protocol.sendOutage(outage{start: unended.Start, isEnded: true, labels: unended.Labels}, func(err error) {
 			if err == nil {
 				periodic.hasSentEnd = true
 				s.setReported(unended, false)
@@ -92,7 +93,7 @@ func (s *sender) sendPeriodicRequests() {
 
 func (s *sender) formatDestination() string {
 	if s.endpoint.Webhook == nil {
-		return incident.FormatDestination(labels.Set(s.endpoint.Alertmanager.Labels).String() + " " + s.endpoint.URL)
+		return incident.FormatDestination(s.endpoint.URL)
 	}
 	return incident.FormatDestination(string(s.endpoint.Webhook.GetMode()) + " " + s.endpoint.URL)
 }
@@ -107,7 +108,14 @@ func (s *sender) findUnendedOutage() (reportedOutage, bool) {
 			}
 		}
 	}
-	return reportedOutage{}, false
+	return reportedOutage{Labels: s.getLabels()}, false
+}
+
+func (s *sender) getLabels() map[string]string {
+	if s.endpoint.Alertmanager == nil {
+		return nil
+	}
+	return s.endpoint.Alertmanager.Labels
 }
 
 // beginPeriodicRequest returns the completion of a request that repeats after interval.

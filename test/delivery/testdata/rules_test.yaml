@@ -53,6 +53,7 @@ tests:
       - {series: 'plimsoll_quorum{job="cell", instance="n1"}', values: 1x30}
       - {series: 'plimsoll_delivery_pending{job="cell", receiver="dead"}', values: 0x30}
       - {series: 'plimsoll_delivery_requests_total{job="cell", receiver="dead", outcome="failed"}', values: 0+6x30}
+      - {series: 'plimsoll_delivery_requests_total{job="cell", receiver="removed", outcome="failed"}', values: 0+1x30}
     promql_expr_test:
       - expr: count by (alertname, receiver) (ALERTS{alertstate="firing"})
         eval_time: 10m
