@@ -11,3 +11,5 @@
 **Test.** `TestWindowUnderLostCoverageIsUnchecked`.
 
 **Cost.** Further fields in results, cluster files and the verdict store.
+
+**First attempt.** A new epoch, or switching the rule off and on, hid the loss, as a tester (a model) found: `TestLostCoverageOutlastsModeOffAndNewEpoch`.

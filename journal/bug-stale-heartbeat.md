@@ -13,3 +13,5 @@ A heartbeat without `time` that is delayed before it reaches a node cannot be de
 **Test.** `TestHeartbeatThatCommitsLateCountsFromItsArrival`, `TestHeartbeatBelowAnOldChainEndDoesNotCount`, `TestDelayedHeartbeatDoesNotCountWhateverTheSourceClock`.
 
 **Cost.** One byte for each batch in the log, six with a heartbeat, and a further field in results.
+
+**First attempt.** It sampled the chain's end only at heartbeats, as a tester (a model) found: `TestOldHeartbeatAfterBacklogDoesNotCount`.

@@ -13,3 +13,6 @@ Without a later heartbeat, only an action over 2^20 versions away counts as stra
 **Test.** `TestStrayVersionDoesNotEndChecking`, `TestVerdictOfStrayActionExpiresNoLaterVerdict`, `TestRequestedSnapshotReplacesWaitingActionOfItsVersion`.
 
 **Cost.** Further fields in the cluster file, and a further kind in `source_faults`.
+
+**First attempt.** A tester (a model) found that it let a replaced action read `safe`, a delayed heartbeat retract real actions, a retracted snapshot apply, and the
+snapshot after a retraction wait. See `TestDelayedHeartbeatRetractsNothing`, `TestRetractedSnapshotDoesNotApply` and `TestSnapshotAfterRetractionAppliesWhateverItsPrevVersion`.

@@ -11,3 +11,5 @@
 **Test.** `TestPartsOfLargeTransactionNeedMemory`.
 
 **Cost.** Not measured.
+
+**First attempt.** It counted all waiting transactions, and so refused a small one that filled the gap, as a tester (a model) found. Only the transaction's own parts count.

@@ -27,9 +27,10 @@ type Chain struct {
 	isHeartbeatNewer                                             bool
 	// A gap that was declared lost stays so until the chain reaches lostUpToVersion, the highest version of that time,
 	// or moves after a further action has arrived.
-	lostUpToVersion int64
-	hasNewArrivals  bool
-	atLastTimeout   timeoutState
+	lostUpToVersion             int64
+	hasNewArrivals              bool
+	atLastTimeout               timeoutState
+	hasRetraction, isInputEnded bool
 	// passedVersion is the end, or the higher version up to which repeated timeouts have given up.
 	passedVersion, timeoutCount int64
 }
@@ -107,6 +108,9 @@ func (c *Chain) Evaluate() {
 			c.requestSnapshot(version)
 		} else {
 			c.applyAction(next)
+			if next.IsSnapshot() && c.replacements[version] != nil && c.verdicts[version].Verdict == api.OutcomeSafe {
+				c.verdicts[version] = api.Verdict{ID: next.ID(), Verdict: api.OutcomeUnchecked}
+			}
 		}
 	}
 	c.markUnchecked(func(version int64) bool { return version <= c.passedVersion })
@@ -131,9 +135,14 @@ func (c *Chain) listWaitingVersions() (waiting []int64) {
 
 func (c *Chain) isNext(candidate *action.Action) bool {
 	if candidate.IsSnapshot() {
-		return candidate.PrevVersion <= c.end || c.isGapLost()
+		isRetracted := !c.isInputEnded && c.isHighestRetracted() && candidate.Version > c.lastHeartbeat
+		return candidate.PrevVersion <= c.end || (c.isGapLost() || c.hasRetraction) && !isRetracted
 	}
 	return candidate.PrevVersion == c.end || candidate.Version == c.end+1
+}
+
+func (c *Chain) isHighestRetracted() bool {
+	return c.lastHeartbeat < c.getHighestVersion() && (c.isHeartbeatNewer || c.highestHeartbeat > c.highestAction)
 }
 
 func (c *Chain) isGapLost() bool { return c.end < c.lostUpToVersion }
@@ -150,6 +159,7 @@ func (c *Chain) requestSnapshot(version int64) {
 func (c *Chain) applyAction(next *action.Action) {
 	if next.Body.Kind() == action.KindSnapshot {
 		c.loseVersionsUpTo(next.Version - 1)
+		c.hasRetraction = false
 	}
 	c.end, c.passedVersion = next.Version, next.Version
 	if c.hasNewArrivals {
@@ -196,7 +206,7 @@ func (c *Chain) TimeOutGap() int64 {
 	c.atLastTimeout = timeoutState{c.end, c.listWaitingVersions()[0], c.highestAction}
 	overdue := min(previous.highestAction, c.highestAction)
 	vouched := overdue
-	if c.lastHeartbeat < c.getHighestVersion() && (c.isHeartbeatNewer || c.highestHeartbeat > c.highestAction) {
+	if c.isHighestRetracted() {
 		vouched = min(overdue, c.lastHeartbeat)
 		if c.highestHeartbeat > max(c.lastHeartbeat, c.highestAction) {
 			c.conflicts[c.highestHeartbeat] = true
@@ -211,6 +221,7 @@ func (c *Chain) TimeOutGap() int64 {
 	isStuck := previous.lowestWaiting == c.atLastTimeout.lowestWaiting && previous.end <= c.lastHeartbeat && c.lastHeartbeat < previous.lowestWaiting
 	if overdue > max(vouched, c.passedVersion) && (wasLost || isStuck) {
 		c.markUnchecked(func(version int64) bool { return version <= overdue })
+		c.hasRetraction = true
 		if !c.HasWaitingAction() {
 			c.highestAction, c.atLastTimeout = c.passedVersion, timeoutState{}
 		}
@@ -270,6 +281,7 @@ func CheckActions(actions []action.Action, pricing Pricing) []api.Verdict {
 	var verdicts []api.Verdict
 	for _, cluster := range slices.Sorted(maps.Keys(chains)) {
 		chain := chains[cluster]
+		chain.isInputEnded = true
 		chain.ReleaseSnapshots()
 		chain.Evaluate()
 		for previousEnd := int64(-1); previousEnd != chain.end; {

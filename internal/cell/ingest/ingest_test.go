@@ -264,6 +264,8 @@ func TestPartsOfLargeTransactionNeedMemory(t *testing.T) {
 	f.totalLoad.WaitingBytes = f.limits.TotalLedgerBytes
 	f.clusterLoad = ClusterLoad{Load: f.totalLoad, Waiting: cluster.Waiting{HasActions: true}}
 	part := &action.Transaction{Part: 1, Parts: 3, Changes: []action.Body{&action.Bind{Pod: "p", Namespace: "n", Node: "n"}}}
+	require.NoError(t, f.ingester.checkRequest(NewRequest(buildActions("eu-1", 1, part))), "other transactions have the memory")
+	f.clusterLoad.Waiting.TransactionBytes = map[cluster.SnapshotID]int64{{Cluster: "eu-1", Version: 1}: f.totalLoad.WaitingBytes}
 	require.ErrorIs(t, f.ingester.checkRequest(NewRequest(buildActions("eu-1", 1, part))), ErrOverloaded)
 }
 

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -29,7 +30,10 @@ func (i *Ingester) checkMemory(s *share, limits Limits, fillsGap bool, otherByte
 	}
 	load, total := i.cell.GetClusterLoad(s.name), i.cell.GetLoad()
 	// Each part of a transaction fills the gap that its first part has opened, and stays reserved until the last.
-	isLargeTransaction := s.hasTransactionPart && load.WaitingBytes+i.getPendingGrowth(s.name)+addedBytes > limits.getSmallGrowthBytes()
+	isLargeTransaction := slices.ContainsFunc(s.transactionVersions, func(version int64) bool {
+		receivedBytes := load.Waiting.TransactionBytes[cluster.SnapshotID{Cluster: s.epoch, Version: version}]
+		return receivedBytes+i.getPendingGrowth(s.name)+addedBytes > limits.getSmallGrowthBytes()
+	})
 	if s.snapshotBytes == 0 && fillsGap && load.Waiting.HasActions && !isLargeTransaction {
 		return nil // Acknowledged actions depend on it, and may free memory. The budget bounds what they add.
 	}

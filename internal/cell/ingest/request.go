@@ -51,8 +51,9 @@ type share struct {
 	growthBytes, snapshotBytes int64
 	featureVersion             uint64
 	runs                       []run
-	hasTransactionPart         bool
-	hasHeartbeat               bool
+	// transactionVersions has the version of each part of a transaction.
+	transactionVersions []int64
+	hasHeartbeat        bool
 }
 
 // run is a snapshot part, or consecutive actions of which each follows the one before.
@@ -147,7 +148,7 @@ func (s *share) describeAction(described *action.Action, parts *partGrowth) {
 		parts.snapshots.AddPart(described)
 	case partCount > 1:
 		parts.transactions.AddPart(described)
-		s.hasTransactionPart = true
+		s.transactionVersions = append(s.transactionVersions, described.Version)
 	default:
 		s.growthBytes += ledger.EstimateGrowth(described)
 	}

@@ -297,6 +297,7 @@ func (c *Chain) crossGap(step *Step, mayAssemble bool) (stop Stop, isStopped boo
 	case isAssemblyNext && assembly.IsMixed:
 		c.loseWindowUpTo(assembly.Version)
 		c.requestSnapshot(assembly.Version)
+		c.output.HasLateArrival = true
 	case isAssemblyNext && assembly.Version == state.Passed+1:
 		if mayAssemble {
 			err = c.takeAssembly(step)

@@ -49,6 +49,8 @@ type State struct {
 	// their versions. HighestRetracted is the highest such action.
 	RetractUpTo      int64 `json:"retract_up_to,omitempty"`
 	HighestRetracted int64 `json:"highest_retracted,omitempty"`
+	// HasRetraction says that no snapshot has followed the last such action. The next may have any PrevVersion.
+	HasRetraction bool `json:"has_retraction,omitempty"`
 	// StaleVersion is the last version with the fault stale-prev-version.
 	StaleVersion int64 `json:"stale_version,omitempty"`
 	TimeoutCount int64 `json:"timeout_count,omitempty"`
@@ -134,12 +136,19 @@ func (c *Chain) TakeGarbage() []kv.Span {
 }
 
 // Add adds arrivals. An action must not change until the next Spill, or until Passed has reached its version.
-func (c *Chain) Add(arrivals ...Arrival) {
+func (c *Chain) Add(arrivals ...Arrival) { c.AddBatch(arrivals, false) }
+
+// AddBatch is Add. If areHeartbeatsStale is set, they can announce versions but not retract them.
+func (c *Chain) AddBatch(arrivals []Arrival, areHeartbeatsStale bool) {
 	c.arrivals = entryBuffers.grow(c.arrivals, len(arrivals))
 	for _, arrival := range arrivals {
 		if arrival.sizeBytes == 0 && arrival.action.IsHeartbeat() {
 			c.state.HighestHeartbeat = max(c.state.HighestHeartbeat, arrival.version)
-			c.state.LastHeartbeat, c.state.IsHeartbeatNewer = arrival.version, true
+			if areHeartbeatsStale {
+				c.state.LastHeartbeat = max(c.state.LastHeartbeat, arrival.version)
+			} else {
+				c.state.LastHeartbeat, c.state.IsHeartbeatNewer = arrival.version, true
+			}
 			continue
 		}
 		c.arrivals = append(c.arrivals, arrival)

@@ -43,12 +43,14 @@ type testChain struct {
 	*Chain
 	t    require.TestingT
 	step Step
+	// replacedVersion is that of the last snapshot that replaced an action.
+	replacedVersion int64
 }
 
 func newTestChain(t require.TestingT) *testChain {
 	store, err := kv.Open("", kv.Options{}, "", nil)
 	require.NoError(t, err)
-	return &testChain{New(testCluster, store, State{}), t, Step{MaxActionCount: math.MaxInt, MaxBytes: math.MaxInt}}
+	return &testChain{New(testCluster, store, State{}), t, Step{MaxActionCount: math.MaxInt, MaxBytes: math.MaxInt}, 0}
 }
 
 // runStep returns an Assembled as one merged action in Output.Ready, and deletes the garbage.
@@ -63,6 +65,9 @@ func (c *testChain) runStep(arrivals ...action.Action) Output {
 	output.Ready = slices.Clone(output.Ready)
 	if output.Assembled != nil {
 		require.Empty(c.t, output.Ready)
+		if output.Assembled.ReplacesAction {
+			c.replacedVersion = output.Assembled.Version
+		}
 		output.Ready, output.Assembled = []*action.Action{c.mergeParts(output.Assembled)}, nil
 	}
 	require.NoError(c.t, c.store.DeleteSpans(c.TakeGarbage()...))

@@ -44,7 +44,9 @@ type Assembled struct {
 	Version    int64
 	IsSnapshot bool
 	PartCount  int
-	chain      *Chain
+	// ReplacesAction says that a waiting action of the same version was dropped.
+	ReplacesAction bool
+	chain          *Chain
 }
 
 // ReadPart decodes part index from the key-value store.
@@ -166,7 +168,8 @@ func (c *Chain) findApplicableAssembly(step *Step) *Assembly {
 		assembly := &c.state.Assemblies[index]
 		isApplicable := isLinked(assembly.PrevVersion, assembly.Version, c.state.End) && !step.IsPaused
 		if !assembly.IsTransaction {
-			isApplicable = assembly.PrevVersion <= c.state.End || step.IsPaused || c.IsGapLost()
+			isRetracted := !step.IsSourceGone && c.IsHighestRetracted() && assembly.Version > c.state.LastHeartbeat
+			isApplicable = assembly.PrevVersion <= c.state.End || step.IsPaused || (c.IsGapLost() || c.state.HasRetraction) && !isRetracted
 		}
 		switch {
 		case !isApplicable || !assembly.isComplete():
@@ -183,6 +186,8 @@ func (c *Chain) findApplicableAssembly(step *Step) *Assembly {
 func (c *Chain) takeAssembly(step *Step) error {
 	assembly := c.state.Assemblies[0]
 	c.output.Assembled = &Assembled{Version: assembly.Version, IsSnapshot: !assembly.IsTransaction, PartCount: assembly.PartCount, chain: c}
+	c.output.Assembled.ReplacesAction = c.state.Waiting.peekVersion() == assembly.Version
+	c.state.HasRetraction = c.state.HasRetraction && assembly.IsTransaction
 	c.setEnd(assembly.Version)
 	if !assembly.IsTransaction && c.state.HighestFault < assembly.Version {
 		c.state.HighestFault = 0

@@ -40,7 +40,11 @@ func TestChainMatchesModel(t *testing.T) {
 			for stop := StopBudget; stop == StopBudget; batch = nil {
 				output := chain.runStep(batch...)
 				for _, ready := range output.Ready {
-					verdicts = append(verdicts, model.NewVerdict(ready, ledger.Apply(ready)))
+					verdict := model.NewVerdict(ready, ledger.Apply(ready))
+					if ready.Version == chain.replacedVersion && verdict.Verdict == api.OutcomeSafe {
+						verdict.Verdict = api.OutcomeUnchecked
+					}
+					verdicts = append(verdicts, verdict)
 				}
 				for _, version := range output.Unchecked {
 					verdicts = append(verdicts, api.Verdict{ID: action.FormatID(testCluster, version), Verdict: api.OutcomeUnchecked})

@@ -37,7 +37,7 @@ func (c *Chain) retractNext(step *Step) (err error) {
 		retracted = c.popAssembly()
 		step.MaxActionCount--
 	}
-	state.HighestRetracted = max(state.HighestRetracted, version)
+	state.HighestRetracted, state.HasRetraction = max(state.HighestRetracted, version), true
 	c.setLateDigest(version, retracted.digest)
 	c.output.Unchecked = append(c.output.Unchecked, version)
 	c.addFault(version, api.FaultRetractedVersion)

@@ -16,7 +16,9 @@ const maxUncoveredWindows = 100
 // coverageHistory finds the versions of an epoch at which a coverage gap named a rule that was covered before.
 type coverageHistory struct {
 	IsStarted bool `json:"is_started,omitempty"`
-	// NeverCovered has the rules that every coverage so far has named, sorted.
+	// IsCurrent says that Windows reflects the present configuration.
+	IsCurrent bool `json:"is_current,omitempty"`
+	// NeverCovered has the rules that every coverage so far has named, in earlier epochs too, sorted.
 	NeverCovered []string `json:"never_covered,omitempty"`
 	// Windows is replaced, never modified. The last one ends at math.MaxInt64 while the loss lasts.
 	Windows []api.VersionRange `json:"windows,omitempty"`
@@ -36,8 +38,8 @@ func (c *Cluster) trackCoverage(work *Work, previous []action.CoverageGap, decid
 	for index, evaluated := range work.Actions {
 		if stated := findCoverage(evaluated.Body); stated != nil {
 			c.recordCoverage(history, evaluated.Version, stated.Gaps)
-		} else if index == 0 && (!history.IsStarted || history.isLost()) {
-			c.recordCoverage(history, evaluated.Version, previous) // The configuration may have switched the rules off.
+		} else if index == 0 && !history.IsCurrent {
+			c.recordCoverage(history, evaluated.Version, previous)
 		}
 	}
 	if !slices.Equal(history.Windows, previousWindows) {
@@ -73,6 +75,7 @@ func (c *Cluster) recordCoverage(history *coverageHistory, version int64, gaps [
 	}
 	slices.Sort(neverCovered)
 	history.NeverCovered, history.IsStarted = slices.Compact(neverCovered), true
+	history.IsCurrent = true
 	if isLost == history.isLost() {
 		return
 	}

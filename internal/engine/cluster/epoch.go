@@ -52,13 +52,15 @@ func (c *Cluster) addGroup(group *Group, heartbeatTime int64, outcome *Outcome) 
 	if c.Identity == "" {
 		c.Identity = strings.Clone(group.identity)
 	}
+	e.Heartbeats.sampleEnd(c.state.Clock.UnixMilli(), e.Reported.End)
+	hasValidHeartbeat := group.hasHeartbeat && e.Heartbeats.acceptGroup(group, heartbeatTime)
 	// A reported heartbeat lets the status read current, which a superseded epoch must not: it evaluates nothing.
-	if group.hasHeartbeat && !c.isSuperseded(e) && e.Heartbeats.acceptGroup(group, heartbeatTime, e.Reported.End) {
+	if hasValidHeartbeat && !c.isSuperseded(e) {
 		decided := outcome.ensureEpoch(e.Name)
 		decided.Heartbeat, decided.HeartbeatTime = true, max(decided.HeartbeatTime, heartbeatTime)
 	}
 	if e.chain != nil {
-		e.chain.Add(group.arrivals...)
+		e.chain.AddBatch(group.arrivals, !hasValidHeartbeat)
 		e.IsDraining = true
 		e.IsNamed = true
 		e.pinned.groups = append(e.pinned.groups, pinnedGroup{group.Memory, group.highestVersion})

@@ -24,9 +24,20 @@ type Work struct {
 // ApplyTo evaluates the work. Only reading the parts of Assembled can fail.
 func (w *Work) ApplyTo(target *ledger.Ledger) (ledger.Output, error) {
 	if w.Assembled != nil {
-		return target.ApplyParts(w.Assembled.PartCount, w.Assembled.ReadPart, w.Now)
+		output, err := target.ApplyParts(w.Assembled.PartCount, w.Assembled.ReadPart, w.Now)
+		if w.Assembled.ReplacesAction {
+			MarkReplaced(&output, w.Assembled.Version)
+		}
+		return output, err
 	}
 	return target.Apply(w.Actions, w.Now), nil
+}
+
+// MarkReplaced keeps the version of a snapshot from reading safe, since the action that it replaces was not evaluated.
+func MarkReplaced(output *ledger.Output, version int64) {
+	if len(output.Alerts) == 0 {
+		output.Unchecked = []int64{version}
+	}
 }
 
 // ListVersions returns the versions of the work, in order.
@@ -75,6 +86,7 @@ func (c *Cluster) updateLedger(outcome *Outcome) {
 	failure := c.recoverPanic(c.LedgerEpoch, func() {
 		if c.LedgerConfigure != c.state.Configure {
 			c.LedgerConfigure = c.state.Configure
+			c.findEpoch(c.LedgerEpoch).Coverage.IsCurrent = false
 			decided.addLedgerOutput(c.LedgerConfigure.ApplyTo(c.ledger))
 		}
 		decided.addLedgerOutput(c.ledger.Apply(nil, c.state.Clock))
@@ -129,6 +141,11 @@ func (c *Cluster) evaluate(e *epoch, output *chain.Output, versions []int64, dec
 func (c *Cluster) applyWork(work *Work, versions []int64, decided *EpochOutcome) error {
 	previousEpoch := c.LedgerEpoch
 	c.LedgerEpoch = work.Cluster
+	if previousEpoch != "" && previousEpoch != work.Cluster {
+		inherited := c.findEpoch(previousEpoch).Coverage
+		inherited.Windows, inherited.IsCurrent = nil, false
+		c.findEpoch(work.Cluster).Coverage = inherited
+	}
 	if c.ledger == nil {
 		if previousEpoch != "" {
 			decided.LedgerRestartVersion = versions[0]

@@ -9,9 +9,10 @@ const maxHeartbeatDelay = 2000
 // milliseconds, like Batch.HeartbeatTime.
 type heartbeatFilter struct {
 	// SampledEnd was the end of the chain at SampledAt, and MinVersion at least maxHeartbeatDelay before that.
-	MinVersion int64 `json:"min_version,omitempty"`
-	SampledEnd int64 `json:"sampled_end,omitempty"`
-	SampledAt  int64 `json:"sampled_at,omitempty"`
+	MinVersion  int64 `json:"min_version,omitempty"`
+	SampledEnd  int64 `json:"sampled_end,omitempty"`
+	SampledAt   int64 `json:"sampled_at,omitempty"`
+	LastInputAt int64 `json:"last_input_at,omitempty"`
 	// Offset is the usual difference between the arrival of a heartbeat and its own time, if HasOffset is set.
 	Offset    int64 `json:"offset,omitempty"`
 	HasOffset bool  `json:"has_offset,omitempty"`
@@ -20,13 +21,21 @@ type heartbeatFilter struct {
 	DelayedSince  int64 `json:"delayed_since,omitempty"`
 }
 
+// sampleEnd takes the end of the chain before each input of the epoch.
+func (f *heartbeatFilter) sampleEnd(now, chainEnd int64) {
+	if !isWithin(now, f.LastInputAt, maxHeartbeatDelay) {
+		f.SampledEnd, f.SampledAt = chainEnd, f.LastInputAt
+	}
+	if !isWithin(now, f.SampledAt, maxHeartbeatDelay) {
+		f.MinVersion, f.SampledEnd, f.SampledAt = f.SampledEnd, chainEnd, now
+	}
+	f.LastInputAt = now
+}
+
 // acceptGroup reports whether any heartbeat of group counts. All do if receivedAt is 0, as in finite input.
-func (f *heartbeatFilter) acceptGroup(group *Group, receivedAt, chainEnd int64) (isAccepted bool) {
+func (f *heartbeatFilter) acceptGroup(group *Group, receivedAt int64) (isAccepted bool) {
 	if receivedAt == 0 {
 		return true
-	}
-	if !isWithin(receivedAt, f.SampledAt, maxHeartbeatDelay) {
-		f.MinVersion, f.SampledEnd, f.SampledAt = f.SampledEnd, chainEnd, receivedAt
 	}
 	for _, arrival := range group.arrivals {
 		if added := arrival.GetAction(); added.IsHeartbeat() && added.Version >= f.MinVersion {

@@ -13,7 +13,7 @@ import (
 
 // deliverHeartbeat reports whether heartbeat counts, if it arrives at arrivalSecond.
 func (c *testCluster) deliverHeartbeat(heartbeat action.Action, arrivalSecond int64) bool {
-	input := clustertest.NewInput(c.now, heartbeat)
+	input := clustertest.NewInput(startTime.Add(time.Duration(arrivalSecond)*time.Second), heartbeat)
 	input.Batches[0].HeartbeatTime = startTime.UnixMilli() + 1000*arrivalSecond
 	results, err := clustertest.Evaluate(c.Cluster, c.AddedIndex()+1, input)
 	require.NoError(c.t, err)
@@ -45,4 +45,22 @@ func TestDelayedHeartbeatDoesNotCountWhateverTheSourceClock(t *testing.T) {
 		heartbeat.Time = step.sourceSecond * int64(time.Second)
 		require.Equal(t, step.expected, c.deliverHeartbeat(heartbeat, step.arrivalSecond), "%+v", step)
 	}
+}
+
+func TestOldHeartbeatAfterBacklogDoesNotCount(t *testing.T) {
+	c := newTestCluster(t, cluster.Options{})
+	require.True(t, c.deliverHeartbeat(newHeartbeat("a", 0), 0))
+	c.applyActions(newSafeActions("a", 0, 10)...)
+	require.False(t, c.deliverHeartbeat(newHeartbeat("a", 0), 8))
+}
+
+func TestDelayedHeartbeatRetractsNothing(t *testing.T) {
+	c := newTestCluster(t, cluster.Options{})
+	c.applyActions(newSafeAction("a", 1, 2))
+	newer, older := newHeartbeat("a", 2), newHeartbeat("a", 0)
+	newer.Time, older.Time = int64(10*time.Second), int64(time.Second)
+	c.deliverHeartbeat(newer, 0)
+	c.deliverHeartbeat(older, 0)
+	c.applyTimeout("a", 0, 0)
+	require.NotEmpty(t, c.applyTimeout("a", 0, 1)[0].LostWindows)
 }

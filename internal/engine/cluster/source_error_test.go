@@ -172,7 +172,7 @@ func TestRequestedSnapshotReplacesWaitingActionOfItsVersion(t *testing.T) {
 	c.sendActions(newSnapshot("a", 2, 5))
 	c.requireComplete(5)
 	c.requireVerdict(4, api.OutcomeUnchecked)
-	c.requireVerdict(5, api.OutcomeSafe)
+	c.requireVerdict(5, api.OutcomeUnchecked)
 }
 
 func TestEntryTimesOutOfOrderDoNotExpireDigests(t *testing.T) {
@@ -251,4 +251,36 @@ func TestEntryTimesOutOfOrderDoNotExpireVerdicts(t *testing.T) {
 		c.sendActions(newHeartbeat("a", 2))
 	}
 	c.requireWindow(1, 2, api.WindowClear)
+}
+
+func TestSnapshotAfterRetractionAppliesWhateverItsPrevVersion(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.sendActions(newSafeAction("a", strayVersion-1, strayVersion))
+	c.timeOutGap(c.getState())
+	c.timeOutGap(c.getState())
+	c.sendActions(newSnapshot("a", strayVersion, strayVersion+1))
+	c.requireComplete(strayVersion + 1)
+}
+
+func TestRetractedSnapshotDoesNotApply(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.sendActions(newSnapshot("a", strayVersion-1, strayVersion), newHeartbeat("a", 2))
+	c.timeOutGap(c.getState())
+	c.timeOutGap(c.getState())
+	c.sendActions(newViolation("a", 2, 3))
+	c.requireVerdict(strayVersion, api.OutcomeUnchecked)
+	c.requireVerdict(3, api.OutcomeViolation)
+}
+
+func TestLostCoverageOutlastsModeOffAndNewEpoch(t *testing.T) {
+	c := newPublishedCluster(t)
+	gaps := []action.CoverageGap{{Reason: "no permission", Rules: []string{string(api.RuleNetworkExposed)}}}
+	c.applyConfigure(cluster.Configure{Evaluation: &config.Evaluation{Rules: map[api.Rule]config.RuleSetting{api.RuleNetworkExposed: {Mode: config.ModeOff}}}})
+	c.sendActions(newAction("a", 3, &action.PutCoverage{Gaps: gaps}))
+	c.applyConfigure(cluster.Configure{})
+	c.sendActions(newSafeAction("a", 3, 4), newAction("a@2", 1, &action.Snapshot{Parts: 1, Coverage: gaps}))
+	c.requireWindow(4, 4, api.WindowUnchecked)
+	actual, err := c.verdicts.Window("a@2", 1, 1)
+	require.NoError(t, err)
+	require.Equal(t, api.WindowUnchecked, actual)
 }

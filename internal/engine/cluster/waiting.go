@@ -20,6 +20,8 @@ type Waiting struct {
 	OverheadBytes int64
 	// SnapshotBytes has the most that the received parts of each snapshot can take in a ledger. It is nil if none waits.
 	SnapshotBytes map[SnapshotID]int64
+	// TransactionBytes is the same for each transaction in parts.
+	TransactionBytes map[SnapshotID]int64
 }
 
 // SnapshotID names a snapshot.
@@ -43,6 +45,10 @@ func (c *Cluster) MeasureWaiting() (waiting Waiting) {
 			growthBytes := assembly.Growth.CountBytes()
 			if assembly.IsTransaction {
 				waiting.GrowthBytes += growthBytes
+				if waiting.TransactionBytes == nil {
+					waiting.TransactionBytes = map[SnapshotID]int64{}
+				}
+				waiting.TransactionBytes[SnapshotID{e.Name, assembly.Version}] = growthBytes
 				continue
 			}
 			if waiting.SnapshotBytes == nil {

@@ -127,7 +127,7 @@ func (r *reader) applyRecord(next *record) error {
 	case next.Block != nil:
 		return r.addActions(action.DecodeBlock(next.Block))
 	case next.EvaluatedAt != nil:
-		return r.evaluateActions(*next.EvaluatedAt)
+		return r.evaluateActions(*next.EvaluatedAt, next.ReplacesAction)
 	case next.Unchecked != nil:
 		r.unchecked = append(r.unchecked, next.Unchecked...)
 	case next.UncheckedWindow != nil:
@@ -235,7 +235,7 @@ func (r *reader) addAction(added *action.Action) error {
 	return nil
 }
 
-func (r *reader) evaluateActions(now time.Time) error {
+func (r *reader) evaluateActions(now time.Time, replacesAction bool) error {
 	if err := r.ensureLedger(); err != nil {
 		return err
 	}
@@ -254,6 +254,9 @@ func (r *reader) evaluateActions(now time.Time) error {
 			return err
 		}
 		versions = []int64{r.lastVersion}
+	}
+	if replacesAction {
+		cluster.MarkReplaced(&output, r.lastVersion)
 	}
 	for _, version := range versions {
 		if _, wasUnchecked := slices.BinarySearch(r.unchecked, version); wasUnchecked {

@@ -48,6 +48,8 @@ type record struct {
 	// EvaluatedAt is the time at which the cell evaluated the actions since the preceding such record.
 	EvaluatedAt *time.Time `json:"evaluated_at,omitempty"`
 	Unchecked   []int64    `json:"unchecked,omitempty"`
+	// ReplacesAction, with EvaluatedAt, is chain.Assembled.ReplacesAction.
+	ReplacesAction bool `json:"replaces_action,omitempty"`
 	// UncheckedWindow is the requested versions, if the cell reads them as unchecked.
 	UncheckedWindow *api.VersionRange `json:"unchecked_window,omitempty"`
 	// Checksum is the CRC-32 of all preceding lines without their line ends, and ends the export.

@@ -273,7 +273,7 @@ func (w *writer) writeWork(work *cluster.Work, count int) error {
 			w.writeAction(part)
 		}
 	}
-	w.writeRecord(record{EvaluatedAt: &work.Now})
+	w.writeRecord(record{EvaluatedAt: &work.Now, ReplacesAction: work.Assembled != nil && work.Assembled.ReplacesAction})
 	return nil
 }
 
