@@ -14,3 +14,5 @@ executable, and was equal to `--memory-limit`. Also, a step counted each bind as
 **Test.** `TestHeapGoalStaysFarBelowTheMemoryLimitOnManyCores`, `TestRuntimeLimitLeavesRoomForTheLedgers`, `TestStepCountsTheBytesOfLongNames`.
 
 **Cost.** More collections at top load on a node with under 672 MiB for each core. The speed was not measured.
+
+**Later.** Once snapshots reported `unallocated-claim`, `ConditionsNearTheLimit` peaked at 2.7 GiB: one growing buffer had each subject twice. With chunks, and each subject once, it peaks at 2.0 GiB.

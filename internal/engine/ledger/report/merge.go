@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unsafe"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -37,24 +36,14 @@ type step struct {
 	revealed map[rules.ConditionID]ruleIndex
 }
 
-// sourcedEvent is an event with the reporter that holds its subject.
-type sourcedEvent struct {
-	*event
-	reporter *Reporter
-}
-
-func (e sourcedEvent) getEncodedSubject() string {
-	return unsafe.String(unsafe.SliceData(e.reporter.subjects[e.subjectStart:]), e.subjectEnd-e.subjectStart)
-}
-
 // Merge appends the results of the batch to output, and resets the reporters.
 func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
-	var events []sourcedEvent
+	var events []*event
 	var summaries []*summary
 	var adoptions []uint32
 	for _, reporter := range reporters {
 		for index := range reporter.events {
-			events = append(events, sourcedEvent{&reporter.events[index], reporter})
+			events = append(events, &reporter.events[index])
 		}
 		summaries = append(summaries, reporter.summaries...)
 		adoptions = append(adoptions, reporter.adoptions...)
@@ -64,14 +53,14 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 	}
 	// Within an action, onsets come first and ends last. So a condition that passes from one record to another, even
 	// in another shard, does not end.
-	slices.SortStableFunc(events, func(a, b sourcedEvent) int {
+	slices.SortStableFunc(events, func(a, b *event) int {
 		return cmp.Or(cmp.Compare(a.actionIndex, b.actionIndex), cmp.Compare(b.delta, a.delta))
 	})
 	slices.SortFunc(summaries, compareSummaries)
 	for len(events) > 0 {
 		actionIndex := events[0].actionIndex
 		current := t.startStep(actionIndex, header, output)
-		for _, next := range takePrefix(&events, func(e sourcedEvent) bool { return e.actionIndex == actionIndex }) {
+		for _, next := range takePrefix(&events, func(e *event) bool { return e.actionIndex == actionIndex }) {
 			current.applyEvent(next)
 		}
 		current.finishClearing()
@@ -151,7 +140,7 @@ func (t *Tracker) selectCause(isAdoption bool) Cause {
 	}
 }
 
-func (s *step) applyEvent(next sourcedEvent) {
+func (s *step) applyEvent(next *event) {
 	handle := s.find(next.id)
 	switch {
 	case next.delta < 0:
@@ -164,7 +153,7 @@ func (s *step) applyEvent(next sourcedEvent) {
 		s.getCondition(handle).recordCount += int32(next.delta)
 		s.raiseStatus(handle, next)
 	case next.delta > 0:
-		s.insert(next.id, condition{rule: next.rule, cause: next.cause, status: next.status, recordCount: 1}, next.getEncodedSubject(), s.actor)
+		s.insert(next.id, condition{rule: next.rule, cause: next.cause, status: next.status, recordCount: 1}, next.subject, s.actor)
 		if next.status == announced {
 			store.Put(&s.revealed, next.id, next.rule)
 		}
@@ -172,7 +161,7 @@ func (s *step) applyEvent(next sourcedEvent) {
 }
 
 // raiseStatus applies an event to a condition that is active already.
-func (s *step) raiseStatus(handle store.Handle, next sourcedEvent) {
+func (s *step) raiseStatus(handle store.Handle, next *event) {
 	header := *s.getCondition(handle)
 	isViolation := next.delta == 0
 	if isViolation && next.status == announced {
@@ -187,7 +176,7 @@ func (s *step) raiseStatus(handle store.Handle, next sourcedEvent) {
 	}
 	header.status = next.status
 	header.cause = next.cause
-	s.update(handle, header, next.getEncodedSubject(), s.actor)
+	s.update(handle, header, next.subject, s.actor)
 }
 
 func (s *step) endCondition(handle store.Handle) {

@@ -6,6 +6,7 @@ package report
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -25,7 +26,7 @@ type Reporter struct {
 	firstOpenSummary int
 	// counted holds the violations of the current action, because several records can have one subject.
 	counted map[countedViolation]struct{}
-	// events is in version order, and subjects holds their encoded subjects.
+	// events is in version order, and subjects holds the newest of their encoded subjects.
 	events   []event
 	subjects []byte
 	// adoptions lists the actions that adopted a namespace.
@@ -55,8 +56,8 @@ type event struct {
 	// delta is 1 if a record entered the condition, -1 if one left it, and 0 for a violation.
 	delta  int8
 	status status
-	// The subject is Reporter.subjects[subjectStart:subjectEnd], unless delta is -1.
-	subjectStart, subjectEnd int
+	// subject is encoded, and valid until the Reporter is reset. It is empty if delta is -1.
+	subject string
 }
 
 // StartAction makes the action at index the current one. The previous one must not be evaluated any further.
@@ -266,9 +267,18 @@ func (r *Reporter) selectStatus(rule *rules.Rule, subject *api.Subject) status {
 
 func (r *Reporter) addEvent(added event, subject *api.Subject) {
 	added.actionIndex = r.ActionIndex
-	added.subjectStart = len(r.subjects)
+	// A snapshot can have millions of events, and each growth of a single buffer would copy all their subjects.
+	const chunkBytes = 1 << 20
+	if len(r.subjects) >= chunkBytes {
+		r.subjects = make([]byte, 0, chunkBytes+chunkBytes/64)
+	}
+	start := len(r.subjects)
 	r.subjects = appendSubject(r.subjects, subject)
-	added.subjectEnd = len(r.subjects)
+	added.subject = unsafe.String(unsafe.SliceData(r.subjects[start:]), len(r.subjects)-start)
+	// A violation and its onset have the same subject.
+	if last := len(r.events) - 1; last >= 0 && r.events[last].subject == added.subject {
+		added.subject, r.subjects = r.events[last].subject, r.subjects[:start]
+	}
 	r.events = append(r.events, added)
 }
 
