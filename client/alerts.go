@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -49,8 +50,10 @@ func (c *Client) FollowAlerts(ctx context.Context, query api.AlertQuery, visit f
 func (c *Client) FollowAlertsAndPositions(
 	ctx context.Context, query api.AlertQuery, visit func(api.Alert) error, visitPosition func(seq uint64, generation uint32) error,
 ) error {
-	lastSeq := query.After
-	return followFeed(ctx, c, "/v1/alerts", encodeAlertQuery(query), query.Limit,
+	// remaining is the query that resumes at the last match.
+	lastSeq, remaining := query.After, query
+	remaining.Newest = 0
+	err := followFeed(ctx, c, "/v1/alerts", encodeAlertQuery(query), query.Limit,
 		func(line feedLine, parameters url.Values) (bool, error) {
 			if max(line.Seq, line.PassedSeq) <= lastSeq {
 				return false, nil
@@ -61,8 +64,17 @@ func (c *Client) FollowAlertsAndPositions(
 			if line.Seq == 0 {
 				return false, visitPosition(lastSeq, line.Generation)
 			}
+			remaining.After, remaining.Generation, remaining.Limit = line.Seq, new(line.Generation), max(remaining.Limit-1, 0)
 			return true, visit(line.Alert)
 		}, func(line []byte) bool { return hasSeqUpTo(line, lastSeq) }, followTwoNodes)
+	// The cell may have lost only alerts that do not match. Without a generation, it cannot tell that of the last match.
+	if GetStatusCode(err) != http.StatusConflict || lastSeq == remaining.After || remaining.After != 0 && remaining.Generation == nil {
+		return err
+	}
+	if err := visitPosition(remaining.After, *cmp.Or(remaining.Generation, new(uint32))); err != nil {
+		return err
+	}
+	return c.FollowAlertsAndPositions(ctx, remaining, visit, visitPosition)
 }
 
 // feedLine is an alert, or a position of api.HeaderFeedPositions.

@@ -243,6 +243,9 @@ func (v *View) scanArchive(ctx context.Context, cell string, query api.AlertQuer
 	if err != nil {
 		return err
 	}
+	if err := checkArchivedCursor(ctx, directory, cell, query); err != nil {
+		return err
+	}
 	return directory.ScanArchivedAlerts(ctx, cell, query.After, query.AlertFilter, visit)
 }
 
