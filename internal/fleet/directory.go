@@ -283,6 +283,10 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 			}
 		}
 	}
+	// The first actions must not be evaluated under the configuration of a backup.
+	if err := m.applySharedConfig(ctx); err != nil {
+		return err
+	}
 	completion.Confirmation = &confirmation{Cell: own.Cell, Instance: own.Instance, DataLossID: m.node.GetDataLossID(), IsRegistered: true}
 	s := m.getState()
 	completion.Confirmation.Unknown = maps.Clone(s.Moves)

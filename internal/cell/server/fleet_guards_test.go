@@ -112,6 +112,21 @@ func TestMoveToACellWithoutMemoryIsRefused(t *testing.T) {
 	}
 }
 
+type recoveredNode struct{ Node }
+
+func (recoveredNode) GetDataLossID() uint64 { return 1 }
+
+func TestCellHasTheFleetConfigurationOnceItIsConfirmed(t *testing.T) {
+	cells := startCells(t, 2)
+	_, revision := cells[0].node.GetRevisedConfig()
+	expected := []string{"c"}
+	require.NoError(t, cells[0].handler.mover.ShareConfig(t.Context(), &config.Config{ExpectedClusters: expected}, revision))
+	options := cells[1].handler.options
+	options.Node, options.Registry = recoveredNode{options.Node}, nil
+	require.NoError(t, New(options).mover.SyncDirectory(t.Context()))
+	require.Equal(t, expected, cells[1].node.Config().ExpectedClusters)
+}
+
 type unreadyNode struct{ Node }
 
 func (unreadyNode) Ready() bool { return false }

@@ -42,6 +42,12 @@ func TestStalledConfigurationUploadGets408(t *testing.T) {
 	requireReply(t, startServer(t, Options{}).sendRequest("PUT /v1/config", body), http.StatusRequestTimeout, "arrived slower")
 }
 
+func TestFeedAsksNginxNotToBufferIt(t *testing.T) {
+	s := startServer(t, Options{})
+	s.checkActions(t, formatOvercommit("c", 1))
+	require.Equal(t, "no", s.sendRequest("GET /v1/alerts?follow=true&limit=1", nil).header.Get("X-Accel-Buffering"))
+}
+
 func TestQuietFeedEndsWithItsToken(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens.yaml")
 	secret, err := security.CreateToken(path, security.Token{Name: "reader", Role: security.RoleRead})

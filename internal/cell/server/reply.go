@@ -46,6 +46,7 @@ type lineStream struct {
 // breaks the connection, so that the client cannot take a truncated reply for a complete one.
 func (s *Server) streamLines(w http.ResponseWriter, r *http.Request, produce func(*lineStream) error) error {
 	w.Header().Set("Content-Type", action.ContentTypeJSONLines)
+	w.Header().Set("X-Accel-Buffering", "no") // nginx would hold back the lines of a followed feed.
 	token := getToken(r)
 	stream := &lineStream{writer: w, controller: http.NewResponseController(w), checkAccess: func() error { return s.checkRevocation(token) }}
 	socket := findUnchunkedSocket(r)

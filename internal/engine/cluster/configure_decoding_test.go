@@ -26,6 +26,10 @@ func TestClustersShareTheMemoryOfPinnedLimits(t *testing.T) {
 		runtime.ReadMemStats(&statistics)
 		return int64(statistics.HeapAlloc)
 	}
+	// Under the race detector, the first ledger allocates the shared region in the Go heap.
+	first := ledger.New("first", ledger.Options{})
+	stored.ApplyTo(first)
+	defer runtime.KeepAlive(first)
 	initialBytes, loaded := measureHeapBytes(), map[*Configure]*ledger.Ledger{}
 	for index := range clusterCount {
 		configure := new(Configure)
