@@ -105,6 +105,14 @@ func TestRecoveredDirectoryRegainsTheFleetConfiguration(t *testing.T) {
 	for _, node := range directory.Nodes {
 		require.NoError(t, node.Start())
 	}
+	// A recovery that is forced before the intact node has answered would revoke that node.
+	for _, node := range directory.Nodes[:2] {
+		harness.WaitUntil(t, func(c *assert.CollectT) {
+			status, err := node.Client.Status(t.Context())
+			require.NoError(c, err)
+			require.True(c, slices.ContainsFunc(status.Waits, func(wait api.Wait) bool { return wait.Node == node.Name && wait.Reason == "lost-writes" }))
+		})
+	}
 	harness.WaitUntil(t, func(c *assert.CollectT) {
 		for _, node := range directory.Nodes {
 			if status, err := node.Client.Status(t.Context()); !assert.True(c, status.Ready) && err == nil {
