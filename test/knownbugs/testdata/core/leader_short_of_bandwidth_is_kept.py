@@ -4,7 +4,7 @@ Needs root, unshare and tc. In a network namespace of its own, n0's traffic to i
 queue of 100 ms. All clients use n1 and n2. CONTROL=1 applies the same limit to the follower n2, and the clients use n0 and n1."""
 import itertools
 
-from proxy import *
+from proxy_harness import *
 
 if not os.environ.get("IS_IN_NAMESPACE"):
     os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, "IS_IN_NAMESPACE": "1"})
