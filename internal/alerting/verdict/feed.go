@@ -104,12 +104,16 @@ func (f *feed) trimTail(maxBytes int) {
 	}
 }
 
-func (f *feed) writeBlock(number uint64, entries []feedEntry) error {
+func compressEntries(entries []feedEntry) []byte {
 	lines := make([]byte, 0, measureEntries(entries))
 	for _, entry := range entries {
 		lines = append(lines, entry.line...)
 	}
-	block := kv.Entry{Key: blockPrefix.WithNumber(number), Value: blockCompressor.EncodeAll(lines, nil)}
+	return blockCompressor.EncodeAll(lines, nil)
+}
+
+func (f *feed) writeBlock(number uint64, entries []feedEntry) error {
+	block := kv.Entry{Key: blockPrefix.WithNumber(number), Value: compressEntries(entries)}
 	if err := f.store.Write(append(indexBlock(number, entries), block)...); err != nil {
 		return err
 	}
