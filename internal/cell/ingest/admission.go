@@ -107,7 +107,7 @@ func (i *Ingester) checkRequest(request *Request) error {
 		if err := i.checkMemory(s, limits, fillsGap, addedBytes); err != nil {
 			return err
 		}
-		if limits.IsDiskNearReserve && chain.Gap && !fillsGap && len(s.runs) > 0 && i.cell.GetClusterLoad(s.name).QueuedBytes > maxSmallGrowthBytes {
+		if limits.IsDiskNearReserve && chain.Gap && !fillsGap && len(s.runs) > 0 && i.cell.GetClusterLoad(s.name).measureQueue() > maxSmallGrowthBytes {
 			return fmt.Errorf("%w: free disk space is near the reserve, so no further action may wait behind the gap of cluster %s", ErrOverloaded, s.epoch)
 		}
 		fillsAnyGap = fillsAnyGap || fillsGap

@@ -73,6 +73,9 @@ type ClusterLoad struct {
 	RefillBytes int64
 }
 
+// measureQueue returns the bytes that the actions behind a gap can take on disk, before or after their evaluation.
+func (l ClusterLoad) measureQueue() int64 { return max(l.QueuedBytes, l.Waiting.ActionBytes) }
+
 // isFull reports whether the cluster's input must wait for admission, on a node whose clusters have total.
 func (l ClusterLoad) isFull(total Load) bool {
 	minBytes := int64(minBacklogBytes)

@@ -107,7 +107,10 @@ func New(owner string, store *kv.Store, state State) *Chain {
 func (c *Chain) Freeze() (State, error) {
 	err := c.Spill()
 	state := c.state
-	state.Waiting = queue{Blocks: slices.Clone(state.Waiting.Blocks), NextBlockID: state.Waiting.NextBlockID, LedgerBytes: state.Waiting.LedgerBytes}
+	state.Waiting = queue{
+		Blocks: slices.Clone(state.Waiting.Blocks), NextBlockID: state.Waiting.NextBlockID,
+		LedgerBytes: state.Waiting.LedgerBytes, ActionBytes: state.Waiting.ActionBytes,
+	}
 	for index := range state.Waiting.Blocks {
 		state.Waiting.Blocks[index].entries = nil
 		state.Waiting.Blocks[index].loadedBytes = 0
@@ -160,6 +163,9 @@ func (c *Chain) AddBatch(arrivals []Arrival, areHeartbeatsStale bool) {
 
 // Passed returns the version up to which no action waits or can be evaluated any more.
 func (c *Chain) Passed() int64 { return c.state.Passed }
+
+// MeasureQueue returns the approximate size of the waiting actions other than parts, in bytes.
+func (c *Chain) MeasureQueue() int64 { return max(c.state.Waiting.ActionBytes, 0) }
 
 // HasStoredWork reports whether the next call of Advance may read spilled actions or output an Assembled.
 func (c *Chain) HasStoredWork() bool {

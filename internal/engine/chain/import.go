@@ -11,7 +11,7 @@ import (
 // The key-value store must be exactly as new as that State.
 func (c *Chain) RebuildFromStore() error {
 	waiting := &c.state.Waiting
-	waiting.LedgerBytes = 0
+	waiting.LedgerBytes, waiting.ActionBytes = 0, 0
 	for index := range waiting.Blocks {
 		entries, err := waiting.readBlock(&waiting.Blocks[index])
 		if err != nil {
@@ -19,6 +19,7 @@ func (c *Chain) RebuildFromStore() error {
 		}
 		for _, e := range entries {
 			waiting.LedgerBytes += e.growthBytes
+			waiting.ActionBytes += int64(e.sizeBytes)
 		}
 	}
 	for index := range c.state.Assemblies {

@@ -17,6 +17,8 @@ type queue struct {
 	NextBlockID uint64    `json:"next_block_id,omitempty"`
 	// LedgerBytes is the sum of ledger.EstimateGrowth over the actions.
 	LedgerBytes int64 `json:"ledger_bytes,omitempty"`
+	// ActionBytes is the sum of measureAction over the actions.
+	ActionBytes int64 `json:"action_bytes,omitempty"`
 
 	store  *kv.Store
 	prefix kv.Key
@@ -71,10 +73,11 @@ func (q *queue) push(buffer []entry, first int) []entry {
 	arrivals := buffer[first:]
 	if q.isEmpty() {
 		q.minPrev = 0
-		q.LedgerBytes = 0 // Another release may have estimated the popped actions differently.
+		q.LedgerBytes, q.ActionBytes = 0, 0 // Another release may have estimated the popped actions differently.
 	}
 	for index := range arrivals {
 		q.LedgerBytes += arrivals[index].growthBytes
+		q.ActionBytes += int64(arrivals[index].sizeBytes)
 	}
 	for index := 0; index < len(arrivals) && q.minPrev > 0; index++ {
 		q.minPrev = min(q.minPrev, arrivals[index].prevVersion)
@@ -101,6 +104,7 @@ func (q *queue) popLinked(end int64, accept func(*entry) bool) []entry {
 		}
 		end = next.version
 		q.LedgerBytes -= next.growthBytes
+		q.ActionBytes -= int64(next.sizeBytes)
 	}
 	q.poppedCount += count
 	return waiting[:count]
@@ -154,6 +158,7 @@ func (q *queue) pop() (entry, error) {
 		return entry{}, err
 	}
 	q.LedgerBytes -= head.growthBytes
+	q.ActionBytes -= int64(head.sizeBytes)
 	if !q.isHeadSpilled() {
 		q.poppedCount++
 		return head, nil

@@ -13,6 +13,8 @@ type Waiting struct {
 	// QueuedBytes is what the actions without parts would add to the ledger if none removed or replaced anything.
 	// They are evaluated in bounded steps, between which the ledger can stop, so they need no reservation.
 	QueuedBytes int64
+	// ActionBytes is the approximate size of those actions, removals included.
+	ActionBytes int64
 	// GrowthBytes is the most that the actions in parts can add to the ledger. A snapshot replaces the ledger, so only
 	// the largest counts, and only for what it has beyond the ledger.
 	GrowthBytes int64
@@ -40,6 +42,7 @@ func (c *Cluster) MeasureWaiting() (waiting Waiting) {
 		}
 		waiting.HasActions = waiting.HasActions || e.chain.HasWaitingActions()
 		waiting.QueuedBytes += e.chain.EstimateQueueGrowth()
+		waiting.ActionBytes += e.chain.MeasureQueue()
 		for _, assembly := range e.chain.ListAssemblies() {
 			waiting.OverheadBytes += int64(len(assembly.Received) + len(assembly.Growth.Rows)*int(unsafe.Sizeof(ledger.SampledRow{})))
 			growthBytes := assembly.Growth.CountBytes()
