@@ -1,0 +1,71 @@
+package cluster_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+// TestOpenBugs has the expected failures of the chain. Each case reports whether the cluster behaved correctly.
+func TestOpenBugs(t *testing.T) {
+	for name, isCorrect := range map[string]func(*testing.T) bool{
+		"a conflicting duplicate is reported after its digest has expired": isOldConflictReported,
+		"parts of two uploads are not evaluated if no part repeats":        isMixedUploadRefused,
+		"a snapshot continues a chain that has panicked":                   isChainContinuedAfterPanic,
+		"a near stray version without heartbeats loses no later action":    isChainContinuedAfterStrayVersion,
+		"a delayed heartbeat without time does not count":                  isDelayedHeartbeatIgnored,
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.False(t, isCorrect(t), "the bug is fixed: make this case a regular test")
+			t.Skip("expected failure")
+		})
+	}
+}
+
+func isOldConflictReported(t *testing.T) bool {
+	c := newTestCluster(t, cluster.Options{MinDigestCount: -1})
+	c.applyActions(newSafeAction("a", 0, 1))
+	for range 1000 {
+		c.now = c.now.Add(10 * time.Second)
+		c.applyActions(newHeartbeat("a", 1))
+	}
+	return len(c.applyActions(newViolation("a", 0, 1))[0].Faults) > 0
+}
+
+func isMixedUploadRefused(t *testing.T) bool {
+	c := newTestCluster(t, cluster.Options{})
+	// The first upload has node1 in part 0 and node2 in part 1. The second has the reverse order.
+	first, second := newSnapshotPart("a", 0, 10, 0, 2), newSnapshotPart("a", 0, 10, 1, 2)
+	for _, part := range []action.Action{first, second} {
+		part.Body.(*action.Snapshot).Objects = []action.Body{&action.PutNode{Name: "node1"}}
+	}
+	c.applyActions(first)
+	return !slices.Contains(c.applyActions(second)[0].Evaluated, 10)
+}
+
+func isChainContinuedAfterPanic(t *testing.T) bool {
+	c := newTestCluster(t, cluster.Options{})
+	require.True(t, c.applyActions(newAction("a", 1, invalidBody{}))[0].State.Failed)
+	return slices.Contains(c.applyActions(newSnapshot("a", 1, 2))[0].Evaluated, 2)
+}
+
+func isChainContinuedAfterStrayVersion(t *testing.T) bool {
+	c := newPublishedCluster(t)
+	c.sendActions(newSafeAction("a", 999, 1000))
+	c.timeOutGap(c.getState())
+	c.timeOutGap(c.getState())
+	c.sendActions(newSafeAction("a", 2, 3))
+	return c.getState().End == 3
+}
+
+func isDelayedHeartbeatIgnored(t *testing.T) bool {
+	c := newTestCluster(t, cluster.Options{})
+	// The source sends both heartbeats at second 0, and stops.
+	require.True(t, c.deliverHeartbeat(newHeartbeat("a", 0), 0))
+	return !c.deliverHeartbeat(newHeartbeat("a", 0), 20)
+}
