@@ -62,7 +62,7 @@ func (l Labels) Get(key string) (string, bool) {
 
 func compareLabels(a, b Label) int { return cmp.Compare(a.Key, b.Key) }
 
-// Units maps a resource or counter name to one of the display units.
+// Units maps a resource or counter name to its unit. Amounts are shown in it, and pinned limits are converted to it.
 type Units = Labels
 
 // Display units of an amount.

@@ -858,7 +858,7 @@ components:
     keepalive:
       name: keepalive
       in: query
-      description: The interval of keep-alives, 50ms or more. They stop while the node has no contact to the control leader.
+      description: The interval of keep-alives, 50ms or more. They stop while the node lacks proof from the last 300 ms that it is up to date.
       schema: {type: string, default: 1s}
 
   responses:
@@ -889,7 +889,7 @@ components:
     Time: {type: string, format: date-time}
     Strings: {type: array, items: {type: string}}
     StringMap: {type: object, additionalProperties: {type: string}}
-    Name: {type: string, minLength: 1, maxLength: 512}
+    Name: {type: string, minLength: 1, maxLength: 512, description: At most 512 bytes of UTF-8.}
     Cluster: {type: string, pattern: "^[a-z0-9][a-z0-9._-]{0,62}(@[0-9]+)?$", example: eu-1}
     Amounts: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
     Severity: {type: string, enum: [critical, warning]}

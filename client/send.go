@@ -28,7 +28,8 @@ const (
 
 // Send delivers actions, which must be valid and in canonical form (see action.Action.Normalize). It returns
 // nil once all of them are durable on a majority of nodes. It retries until ctx ends or a node refuses the
-// request for good, with a StatusError. After an error some of the actions may be stored.
+// request for good, with a StatusError. It also stops if no node has ever replied and most have an untrusted
+// certificate. After an error some of the actions may be stored.
 func (c *Client) Send(ctx context.Context, actions []action.Action) error {
 	batches, tickets := c.encodeOrderedBatches(actions)
 	return c.sendBatches(ctx, batches, tickets)
