@@ -19,6 +19,9 @@ import (
 // rejectionPrefix precedes the resource in the status.reason of a pod that its kubelet had no room for.
 const rejectionPrefix = "OutOf"
 
+// resizableResources are the only requests that come from a pod's status.
+var resizableResources = []corev1.ResourceName{corev1.ResourceCPU, corev1.ResourceMemory}
+
 func init() { register(Adapter{Name: "pods", Handlers: []Handler{OnObject(commit.Pods, adaptPod)}}) }
 
 func adaptPod(c *Context, pod *corev1.Pod) {
@@ -129,14 +132,14 @@ func computeGrantedRequests(pod *corev1.Pod) (requests corev1.ResourceList, isWh
 	requests = resourcehelper.PodRequests(copyForSumming(pod), resourcehelper.PodResourcesOptions{})
 	var allocated, actuated corev1.ResourceList
 	if resourcehelper.IsPodLevelRequestsSet(pod) && len(pod.Status.AllocatedResources) > 0 {
-		allocated, actuated = pod.Status.AllocatedResources, ptr.Deref(pod.Status.Resources, corev1.ResourceRequirements{}).Requests
-		isWhollyGranted = true
+		allocated, isWhollyGranted = addOmittedRequests(pod, pod.Status.AllocatedResources, requests)
+		actuated = ptr.Deref(pod.Status.Resources, corev1.ResourceRequirements{}).Requests
 	} else {
 		allocated, isWhollyGranted = sumGrants(pod, false)
 		actuated, _ = sumGrants(pod, true)
 	}
-	// Only these can be resized. The scheduler charges a decrease until it is actuated.
-	for _, name := range []corev1.ResourceName{corev1.ResourceCPU, corev1.ResourceMemory} {
+	// The scheduler charges a decrease until it is actuated.
+	for _, name := range resizableResources {
 		requests[name] = allocated[name]
 		if amount := actuated[name]; amount.Cmp(allocated[name]) > 0 {
 			requests[name] = amount
@@ -158,11 +161,12 @@ func sumGrants(pod *corev1.Pod, prefersActuated bool) (requests corev1.ResourceL
 				status = &statuses[position]
 			}
 			grant, isGranted := findGrant(container, status, isResizePending(pod))
+			grant, isComplete := addOmittedRequests(pod, grant, container.Resources.Requests)
 			if prefersActuated && status.Resources != nil && len(status.Resources.Requests) > 0 {
 				grant = status.Resources.Requests
 			}
 			container.Resources.Requests = grant
-			isWhollyGranted = isWhollyGranted && isGranted
+			isWhollyGranted = isWhollyGranted && isGranted && isComplete
 		}
 		return containers
 	}
@@ -170,6 +174,21 @@ func sumGrants(pod *corev1.Pod, prefersActuated bool) (requests corev1.ResourceL
 	granted.Spec.Containers = applyGrants(pod.Spec.Containers, pod.Status.ContainerStatuses)
 	granted.Spec.InitContainers = applyGrants(pod.Spec.InitContainers, pod.Status.InitContainerStatuses)
 	return resourcehelper.PodRequests(granted, resourcehelper.PodResourcesOptions{}), isWhollyGranted
+}
+
+// addOmittedRequests returns grant with each resizable request of specified that it omits, and reports whether it added none.
+// A resize cannot remove a request, so an omission is a grant of 0 only while a resize that may add the request is pending.
+func addOmittedRequests(pod *corev1.Pod, grant, specified corev1.ResourceList) (requests corev1.ResourceList, isComplete bool) {
+	requests = grant
+	for _, name := range resizableResources {
+		amount := specified[name]
+		if _, isReported := grant[name]; !isReported && !amount.IsZero() && !isResizePending(pod) {
+			extended := corev1.ResourceList{name: amount}
+			maps.Copy(extended, requests)
+			requests = extended
+		}
+	}
+	return requests, len(requests) == len(grant)
 }
 
 // copyForSumming returns a copy of pod for one call of resourcehelper, which adds the overhead to a pod-level quantity in
