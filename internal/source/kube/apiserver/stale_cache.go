@@ -23,6 +23,8 @@ import (
 type staleCacheError struct {
 	kind     *commit.Kind
 	revision int64
+	// rebuiltRevision is a revision before which the stale caches have history. A cache without that history is a new one.
+	rebuiltRevision int64
 }
 
 func (e *staleCacheError) Error() string {
@@ -32,23 +34,56 @@ func (e *staleCacheError) Error() string {
 
 func (e *staleCacheError) Unwrap() error { return stream.ErrRevisionDecreased }
 
-func (s *Source) recordStaleCache(kind *commit.Kind, revision int64) error {
-	stale := &staleCacheError{kind, revision}
+func (s *Source) recordStaleCache(ctx context.Context, kind *commit.Kind, revision int64) error {
+	// Concurrent callers of DiscoverScope must fail during the search too.
+	s.staleCache.Store(&staleCacheError{kind, revision, revision})
+	stale := &staleCacheError{kind, revision, s.findRebuiltRevision(ctx, kind, revision)}
 	s.staleCache.Store(stale)
 	return stale
 }
 
-// readStoredObject lists one object as it was at revision. The watch cache serves no exact list of a single name.
-func (s *Source) readStoredObject(ctx context.Context, kind *commit.Kind, namespace, name string, revision int64) ([]metav1.PartialObjectMetadata, error) {
+// findRebuiltRevision returns etcd's revision, before which no later cache has history, if it is below staleRevision and the
+// stale caches have history before it. Otherwise it returns staleRevision.
+func (s *Source) findRebuiltRevision(ctx context.Context, kind *commit.Kind, staleRevision int64) int64 {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commit.ContactTimeout+watchDeadline)
+	defer cancel()
+	reached, limit := int64(1), staleRevision
+	for reached < limit {
+		middle := limit - (limit-reached)/2
+		switch _, err := s.listStoredObject(ctx, kind, getProbeNamespace(kind), probeNamespace, middle); {
+		case isFutureRevision(err):
+			limit = middle - 1
+		case err == nil || isExpired(err):
+			reached = middle
+		default:
+			return staleRevision
+		}
+	}
+	// A kind that is rarely written has its history since the start of the API server.
+	for _, probed := range []*commit.Kind{commit.PriorityClasses, commit.Namespaces} {
+		if reached > 1 && reached < staleRevision && s.readFirstEvent(ctx, probed, reached-1) == nil && ctx.Err() == nil {
+			return reached
+		}
+	}
+	return staleRevision
+}
+
+// listStoredObject lists one object as it was at revision. The watch cache serves no exact list of a single name.
+func (s *Source) listStoredObject(ctx context.Context, kind *commit.Kind, namespace, name string, revision int64) (*metav1.PartialObjectMetadataList, error) {
 	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
 	defer cancel()
-	list, err := s.metadataClient.Resource(kind.Resource).Namespace(namespace).List(ctx, metav1.ListOptions{
+	return s.metadataClient.Resource(kind.Resource).Namespace(namespace).List(ctx, metav1.ListOptions{
 		FieldSelector:   fields.OneTermEqualSelector("metadata.name", name).String(),
 		ResourceVersion: strconv.FormatInt(revision, 10), ResourceVersionMatch: metav1.ResourceVersionMatchExact,
 	})
+}
+
+// readStoredObject is listStoredObject, and records a stale cache if etcd has not reached revision.
+func (s *Source) readStoredObject(ctx context.Context, kind *commit.Kind, namespace, name string, revision int64) ([]metav1.PartialObjectMetadata, error) {
+	list, err := s.listStoredObject(ctx, kind, namespace, name, revision)
 	switch {
-	case apierrors.HasStatusCause(err, metav1.CauseTypeResourceVersionTooLarge), isFutureRevision(err):
-		return nil, s.recordStaleCache(kind, revision)
+	case isFutureRevision(err):
+		return nil, s.recordStaleCache(ctx, kind, revision)
 	case err != nil:
 		return nil, fmt.Errorf("read one of %s at revision %d: %w", kind, revision, err)
 	default:
@@ -56,9 +91,10 @@ func (s *Source) readStoredObject(ctx context.Context, kind *commit.Kind, namesp
 	}
 }
 
-// isFutureRevision reports etcd's own error, which older API servers pass on without a cause.
+// isFutureRevision reports that etcd has not reached the requested revision. Older API servers pass etcd's error on without a cause.
 func isFutureRevision(err error) bool {
-	return err != nil && strings.Contains(err.Error(), rpctypes.ErrFutureRev.Error())
+	return apierrors.HasStatusCause(err, metav1.CauseTypeResourceVersionTooLarge) ||
+		err != nil && strings.Contains(err.Error(), rpctypes.ErrFutureRev.Error())
 }
 
 // readVerifiedRevision is readKindRevision, and fails unless etcd has reached the result.
@@ -80,7 +116,7 @@ func (s *Source) verifyObject(ctx context.Context, kind *commit.Kind, object com
 	case isExpired(err):
 		return nil
 	case err == nil && (len(stored) != 1 || stored[0].UID != object.GetUID() || stored[0].ResourceVersion != object.GetResourceVersion()):
-		return s.recordStaleCache(kind, revision)
+		return s.recordStaleCache(ctx, kind, revision)
 	default:
 		return err
 	}
@@ -97,12 +133,12 @@ func (s *Source) verifyCacheRebuilt(ctx context.Context, kinds []*commit.Kind) e
 	if err != nil {
 		return err
 	}
-	// A new cache is either below the stale revision or has no history before it. A busy kind loses that history anyway.
+	// A new cache is either below the stale revision or has no history before rebuiltRevision. A busy kind loses that history anyway.
 	for _, kind := range kinds {
 		if revision < stale.revision || kind.IsCustom {
 			continue
 		}
-		if err := s.readFirstEvent(ctx, kind, stale.revision-1); !isExpired(err) && !apierrors.IsForbidden(err) && !apierrors.IsNotFound(err) {
+		if err := s.readFirstEvent(ctx, kind, stale.rebuiltRevision-1); !isExpired(err) && !apierrors.IsForbidden(err) && !apierrors.IsNotFound(err) {
 			return stale
 		}
 	}

@@ -81,3 +81,23 @@ func TestListFromAbandonedHistoryIsRefused(t *testing.T) {
 	state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, cachedVersion: 300, storedVersion: 100})
 	require.ErrorIs(t, source.ListObjects(t.Context(), commit.Pods, 350, func(commit.Object) {}), stream.ErrRevisionDecreased)
 }
+
+func TestRebuiltCacheIsAcceptedAfterItPassesStaleRevision(t *testing.T) {
+	source, state := startCacheServer(t, &cacheState{cacheRevision: 350, etcdRevision: 200})
+	_, err := source.ReadRevision(t.Context())
+	require.ErrorIs(t, err, stream.ErrRevisionDecreased)
+
+	state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, oldestRevision: 200})
+	_, err = source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
+	require.NoError(t, err)
+}
+
+func TestStaleCacheThatStartedAfterBackupStaysRefused(t *testing.T) {
+	source, state := startCacheServer(t, &cacheState{cacheRevision: 350, etcdRevision: 200, oldestRevision: 300})
+	_, err := source.ReadRevision(t.Context())
+	require.ErrorIs(t, err, stream.ErrRevisionDecreased)
+
+	state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, oldestRevision: 300})
+	_, err = source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
+	require.ErrorContains(t, err, "restart every API server")
+}
