@@ -15,7 +15,7 @@ type Alert struct {
 	Rules    []Rule   `json:"rules"`
 	Severity Severity `json:"severity"`
 	Summary  string   `json:"summary"`
-	// Generation is 0 until the cell has been restored or has lost data, after which Seq can have been used before.
+	// Generation changes whenever Seq can have been used before: in a new cell, and after a restore or a data loss.
 	Generation uint32 `json:"generation,omitempty"`
 	// Time is the commit time that the action stated.
 	Time time.Time `json:"time,omitzero"`

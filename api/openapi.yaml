@@ -1253,7 +1253,7 @@ components:
       required: [seq, id, cluster, version, rules, severity, summary, kind, evidence]
       properties:
         seq: {$ref: "#/components/schemas/Count"}
-        generation: {type: integer, description: Changes after each restore or data loss. Absent before the first.}
+        generation: {type: integer, description: Differs for each new cell and after each restore or data loss. Absent in a feed that release 0.1.0 started.}
         id: {type: string}
         cluster: {$ref: "#/components/schemas/Cluster"}
         version: {$ref: "#/components/schemas/Count"}

@@ -228,7 +228,7 @@ func TestFleetGrowsAndShrinksUnderLoad(t *testing.T) {
 	running.stopAndVerify(t)
 
 	var archived []api.Alert
-	require.NoError(t, operator.ScanFleetAlerts(t.Context(), "c2:1", api.AlertQuery{}, func(line api.FleetAlert) error {
+	require.NoError(t, operator.ScanFleetAlerts(t.Context(), fmt.Sprint("c2:1.", alerts[0].Generation), api.AlertQuery{}, func(line api.FleetAlert) error {
 		require.Empty(t, line.Unavailable)
 		if line.Cell == "c2" {
 			archived = append(archived, *line.Alert)

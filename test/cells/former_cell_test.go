@@ -37,11 +37,12 @@ func TestFormerCellSaysThatLaterAlertsAreElsewhere(t *testing.T) {
 func TestFleetFollowerKeepsItsPositionInTheFormerCell(t *testing.T) {
 	fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
 	sendViolations(t, operator, "eu-1:1")
+	cursor := waitForFleetAlerts(t, operator, "", api.AlertQuery{}, "eu-1:1")
 	moveCluster(t, operator, "eu-1", "america")
 	sendViolations(t, operator, "eu-2:1")
 	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fleet.Cells[0].Nodes[0].URL+"/v1/fleet/alerts?follow=true&cluster=eu-1&cursor=europe:1", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fleet.Cells[0].Nodes[0].URL+"/v1/fleet/alerts?follow=true&cluster=eu-1&cursor="+cursor, nil)
 	require.NoError(t, err)
 	request.Header.Set(api.HeaderFeedPositions, "true")
 	response, err := http.DefaultClient.Do(request)

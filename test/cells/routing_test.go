@@ -61,7 +61,7 @@ func TestWrongCellRedirectsAndStoresNothing(t *testing.T) {
 		response.Body.Close()
 		require.Equal(t, expectedCode, response.StatusCode)
 	}
-	require.Equal(t, "america:1", waitForFleetAlerts(t, europe, "", api.AlertQuery{}, "us-1:1"))
+	require.Regexp(t, `^america:1\.\d+$`, waitForFleetAlerts(t, europe, "", api.AlertQuery{}, "us-1:1"))
 	status, err := europe.Status(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, status.Clusters)
@@ -98,7 +98,9 @@ func TestFleetAlertsOfOneClusterIncludeItsNextOwner(t *testing.T) {
 		require.NoError(t, err)
 		return sendViolation("us-1:2")
 	}))
-	require.Equal(t, []string{"america:1", "america:1,europe:1"}, cursors)
+	require.Len(t, cursors, 2)
+	require.Regexp(t, `^america:1\.\d+$`, cursors[0])
+	require.Regexp(t, "^"+cursors[0]+`,europe:1\.\d+$`, cursors[1])
 }
 
 func TestFleetViewThroughLossOfOneCell(t *testing.T) {
@@ -109,7 +111,7 @@ func TestFleetViewThroughLossOfOneCell(t *testing.T) {
 		sentIDs = append(sentIDs, id)
 		waitForFleetAlerts(t, europe, "", api.AlertQuery{}, sentIDs...)
 	}
-	require.Equal(t, "america:2,europe:1", waitForFleetAlerts(t, europe, "", api.AlertQuery{Newest: 1}, "us-1:2"))
+	require.Regexp(t, `^america:2\.\d+,europe:1\.\d+$`, waitForFleetAlerts(t, europe, "", api.AlertQuery{Newest: 1}, "us-1:2"))
 	cursor := waitForFleetAlerts(t, europe, "", api.AlertQuery{Limit: 1}, "us-1:1")
 
 	america := fleet.Cells[1].Nodes[0]

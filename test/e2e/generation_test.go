@@ -18,7 +18,9 @@ func TestCursorOfLostHistoryIsRefused(t *testing.T) {
 	t.Parallel()
 	original, _ := harness.StartCell(t, localcell.Options{NodeCount: 1})
 	postActions(t, original.Nodes[0], overcommitActions, http.StatusOK)
-	runOnCell(t, original, 0, "alerts", "--follow", "--limit", "1")
+	stdout, _ := runOnCell(t, original, 0, "alerts", "--follow", "--limit", "1", "--output", "json")
+	var first api.Alert
+	require.NoError(t, json.Unmarshal([]byte(stdout), &first))
 	backupPath := filepath.Join(t.TempDir(), "cell.tar")
 	runOnCell(t, original, 0, "backup", backupPath)
 	original.Kill()
@@ -30,11 +32,11 @@ func TestCursorOfLostHistoryIsRefused(t *testing.T) {
 	require.NoError(t, restored.Start(t.Context()))
 	requireSecondOvercommitIsDetected(t, restored.Nodes[0])
 
-	stdout, _ := runOnCell(t, restored, 0, "alerts", "--after", "1", "--generation", "0", "--output", "json")
+	stdout, _ = runOnCell(t, restored, 0, "alerts", "--after", "1", "--generation", fmt.Sprint(first.Generation), "--output", "json")
 	var second api.Alert
 	require.NoError(t, json.Unmarshal([]byte(stdout), &second))
 	runOnCell(t, restored, 0, "alerts", "--after", "2", "--generation", fmt.Sprint(second.Generation))
-	for _, generation := range []uint32{0, second.Generation + 1} {
+	for _, generation := range []uint32{0, first.Generation, second.Generation + 1} {
 		_, stderr := runOnCell(t, restored, 2, "alerts", "--after", "2", "--generation", fmt.Sprint(generation))
 		require.Contains(t, stderr, "409")
 	}

@@ -1,6 +1,8 @@
 package verdict
 
-// feedGeneration is the alerts after a data loss, whose seqs the lost history may have used too.
+import "time"
+
+// feedGeneration is the alerts of a new cell or after a data loss, whose seqs a lost history may have used too.
 type feedGeneration struct {
 	ID       uint32 `json:"id"`
 	AfterSeq uint64 `json:"after_seq"`
@@ -20,6 +22,18 @@ func (s *Store) StartGeneration(dataLossID uint64) error {
 		f.Generations = append(f.Generations, feedGeneration{ID: max(uint32(dataLossID), 1), AfterSeq: f.LastSeq})
 		return nil
 	})
+}
+
+// StartFirstGeneration gives a feed without alerts and generations one that is derived from publishedAt, the time of a
+// control entry. A cell that forms from empty disks cannot know whether it replaces another, whose cursors it must refuse.
+func (s *Store) StartFirstGeneration(publishedAt time.Time) error {
+	s.mutex.RLock()
+	isStarted := s.state.Feed.LastSeq > 0 || len(s.state.Feed.Generations) > 0
+	s.mutex.RUnlock()
+	if isStarted {
+		return nil
+	}
+	return s.StartGeneration(uint64(publishedAt.UnixMicro()))
 }
 
 // IsCursorLost reports whether the alert with seq and generation belongs to a history that this feed does not continue.

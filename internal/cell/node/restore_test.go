@@ -50,12 +50,13 @@ func TestNodeLeftOutOfRestoreKeepsCellFromForming(t *testing.T) {
 func TestCarriedInputAlertsInANewGeneration(t *testing.T) {
 	c := startCell(t, 3, useDefaults)
 	c.appendActions("n1", time.Second)
+	firstGeneration := c.readAlerts("n1")[0].Generation
 	c.pauseCluster(testCluster, c.names...)
 	c.appendActions("n1", time.Second)
 	c.restoreNodes(c.writeArchive("n1"), c.names...)
 	c.requireChecked(c.lastVersion)
 	for _, alert := range c.readAlerts("n1") {
-		require.Equal(t, alert.Version > c.lastVersion/2, alert.Generation != 0, alert.ID)
+		require.Equal(t, alert.Version > c.lastVersion/2, alert.Generation != firstGeneration, alert.ID)
 	}
 }
 
@@ -90,4 +91,31 @@ func TestUnfinishedRestoreStartsNoEmptyCell(t *testing.T) {
 	require.NoError(t, err)
 	c.startNodes("n1")
 	c.requireChecked(c.lastVersion)
+}
+
+func TestCellFormedFromEmptyDisksRefusesOldCursor(t *testing.T) {
+	c := startCell(t, 3, useDefaults)
+	c.appendActions("n1", time.Second)
+	oldAlert := c.readAlerts("n1")[0]
+	for _, name := range c.names {
+		c.killNode(name)
+		c.machines[name].ReplaceDisk(simulated.DiskImage{})
+	}
+	c.startNodes(c.names...)
+	c.waitUntilReady(c.names...)
+	c.lastVersion = 0
+	c.appendActions("n1", time.Second)
+	c.requireChecked(c.lastVersion)
+	newAlert := c.readAlerts("n1")[0]
+	c.killNode("n2")
+	c.startNodes("n2")
+	c.requireChecked(c.lastVersion)
+	for _, name := range c.names {
+		store, err := c.nodes[name].Verdicts()
+		require.NoError(t, err)
+		require.True(t, store.IsCursorLost(oldAlert.Seq, oldAlert.Generation), name)
+		require.True(t, store.IsCursorLost(oldAlert.Seq, 0), "%s accepts a cursor of release 0.1.0", name)
+		require.False(t, store.IsCursorLost(newAlert.Seq, newAlert.Generation), name)
+		require.False(t, store.IsCursorLost(0, 0), name)
+	}
 }

@@ -136,6 +136,9 @@ func (p *publisher) apply(entry *pendingEntry, published *publication) error {
 		if err := p.store.CheckFetched(result, false); err != nil {
 			return err
 		}
+		if err := p.store.StartFirstGeneration(effects.Time); err != nil {
+			return err
+		}
 		if err := p.applyResult(result, effects.Time); err != nil {
 			return fmt.Errorf("publish step %d of cluster %s: %w", result.To.Step, result.Name, err)
 		}

@@ -130,7 +130,7 @@ func (s *Server) checkAlertGeneration(r *http.Request, store *verdict.Store, aft
 	// This node may not have published the start of generation yet.
 	store, err = s.confirmRead(r.Context())
 	if err == nil && store.IsCursorLost(after, uint32(generation)) {
-		return newHTTPError(http.StatusConflict, "the alert with seq %d and generation %d was lost in a restore or a forced recovery, "+
+		return newHTTPError(http.StatusConflict, "the alert with seq %d and generation %d was lost in a restore or a forced recovery, or is from another cell, "+
 			"and that seq is used again; read the feed again from the start, and deduplicate by id", after, generation)
 	}
 	return err

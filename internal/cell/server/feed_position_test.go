@@ -34,7 +34,7 @@ func TestFilteredFollowerResumesAfterTheAlertsThatDoNotMatch(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 		defer cancel()
 		follower := newInterceptedClient(t, func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasSuffix(r.URL.Query().Get(parameter), "3") {
+			if position, _, _ := strings.Cut(r.URL.Query().Get(parameter), "."); strings.HasSuffix(position, "3") {
 				cancel()
 			}
 			feedContext, endFeed := context.WithTimeout(r.Context(), time.Second)
