@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,6 +60,8 @@ func newRestoreCommand() *cobra.Command {
 		Long:  "Fill a new data directory from a backup. Restore the same file on every node of the new cell, then start them.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			// A read of a pipe cannot be cancelled. No node starts from an unfinished restore, so a signal may end the process.
+			signal.Reset(os.Interrupt, syscall.SIGTERM)
 			archive := os.Stdin
 			if arguments[0] != actionfile.StandardStream {
 				if archive, err = os.Open(arguments[0]); err != nil {
