@@ -48,6 +48,10 @@ type CellChange struct {
 	// Dedicated makes an added cell take only the clusters that are pinned or moved to it.
 	Dedicated bool      `json:"dedicated,omitempty"`
 	State     CellState `json:"state,omitempty"`
+	// ConfirmedCells tells a restored directory all cells that the fleet has now. The name must be that of the directory's cell.
+	ConfirmedCells []string `json:"confirmed_cells,omitempty"`
+	// DrainedCells accompanies ConfirmedCells. It lists the cells that were drained after the backup.
+	DrainedCells []string `json:"drained_cells,omitempty"`
 }
 
 // Pin is the body of POST /v1/pins.

@@ -1588,6 +1588,8 @@ components:
         servers: {$ref: "#/components/schemas/Strings"}
         dedicated: {type: boolean}
         state: {type: string, enum: [draining, closed, removed]}
+        confirmed_cells: {$ref: "#/components/schemas/Strings"}
+        drained_cells: {$ref: "#/components/schemas/Strings"}
     Pin:
       type: object
       required: [pattern]

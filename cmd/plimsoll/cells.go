@@ -15,7 +15,7 @@ func init() { rootCommand.AddCommand(newCellsCommand()) }
 
 func newCellsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cells", Short: "Work with a deployment of several cells"}
-	command.AddCommand(newListCellsCommand(), newAddCellCommand(), newDrainCellCommand(), newRebalanceCommand(),
+	command.AddCommand(newListCellsCommand(), newAddCellCommand(), newDrainCellCommand(), newConfirmCellsCommand(), newRebalanceCommand(),
 		newPinCommand(), newUnpinCommand(), newMoveClusterCommand(), newCancelMoveCommand(), newStartCellsCommand())
 	return command
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,8 +91,8 @@ func (m *Mover) checkDirectory(ctx context.Context) error {
 	if !m.isDirectory() {
 		return fmt.Errorf("%w: the directory is in cell %s, not in cell %s", ErrUnavailable, m.getDirectory(), m.ownership.cell)
 	}
-	if !m.ownership.isRegistered(m.getState()) {
-		return fmt.Errorf("%w: the directory in cell %s has yet to hear from every cell", ErrUnavailable, m.ownership.cell)
+	if s := m.getState(); !m.ownership.isRegistered(s) {
+		return cmp.Or(m.ownership.checkConfirmed(s), fmt.Errorf("%w: the directory in cell %s has yet to hear from every cell", ErrUnavailable, m.ownership.cell))
 	}
 	return nil
 }
@@ -132,10 +133,11 @@ func (m *Mover) acceptLaterLayout(ctx context.Context, layout *api.CellMap) erro
 	if err := m.node.ConfirmRead(ctx); err != nil {
 		return err
 	}
-	if !m.isDirectory() || layout.Directory != m.ownership.cell || layout.Revision <= m.getState().Revision {
+	recovered := recoverLayout(&m.getState().CellMap, layout)
+	if !m.isDirectory() || layout.Directory != m.ownership.cell || recovered == nil {
 		return nil
 	}
-	return m.proposeCommand(ctx, command{Layout: layout, Confirmation: &confirmation{}})
+	return m.proposeCommand(ctx, command{Layout: recovered, Confirmation: &confirmation{}})
 }
 
 // registerCell accepts only the instance that answers at the cell's listed servers. So a trial restore on other machines
@@ -151,6 +153,11 @@ func (m *Mover) registerCell(ctx context.Context, sender identity) error {
 	}
 	if report.identity != sender {
 		return newOtherInstanceError(sender.Cell)
+	}
+	if s.Instances[sender.Cell] == 0 {
+		if err := m.checkListedByWitnesses(ctx, sender.Cell); err != nil {
+			return err
+		}
 	}
 	return m.proposeCommand(ctx, command{
 		Instances:         map[string]uint64{sender.Cell: sender.Instance},
@@ -174,20 +181,24 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 	case directory == own.Cell && isRegistered:
 		return nil
 	case directory == own.Cell:
-		return m.rebuildDirectory(ctx)
+		return m.rebuildDirectory(ctx, 0)
 	case !isRegistered:
 		// From here on the directory refuses what an earlier instance still has in flight, so its report is final.
 		if err := m.cells.SendUpdate(ctx, directory, Update{Sender: own, Registers: true}); err != nil {
+			// A restored directory refuses a cell that was added after its backup.
+			if report, reportErr := m.fetchReport(ctx, directory, s.getDigest()); reportErr == nil {
+				return cmp.Or(m.offerLayout(ctx, s, report), err)
+			}
 			return err
 		}
 	}
 	report, err := m.fetchReport(ctx, directory, s.getDigest())
+	if err == nil {
+		err = m.offerLayout(ctx, s, report)
+	}
 	switch {
 	case err != nil:
 		return err
-	case report.CellMap.Revision < s.Revision:
-		return errors.Join(fmt.Errorf("%w: the directory in cell %s has lost revision %d of the cell map", ErrUnavailable, directory, s.Revision),
-			m.cells.SendUpdate(ctx, directory, Update{Sender: own, Layout: cloneLayout(s.CellMap)}))
 	case !report.IsRegistered:
 		return fmt.Errorf("%w: the directory in cell %s has yet to hear from every cell", ErrUnavailable, directory)
 	case report.Instances[own.Cell] != own.Instance:
@@ -208,9 +219,10 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 }
 
 // rebuildDirectory seeds a new directory, or completes a restored one. Every record is in the copy of the cell that created
-// it, so it needs the copies of all cells.
-func (m *Mover) rebuildDirectory(ctx context.Context) error {
+// it, so it needs the copies of all cells. confirmedRevision is that of a layout which the operator has confirmed, or 0.
+func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) error {
 	layout := *m.ownership.Index().CellMap()
+	isComplete := layout.Revision == confirmedRevision
 	instances, holders := map[string]uint64{}, map[string][]string{}
 	var failures []error
 	for _, cell := range layout.Cells {
@@ -228,7 +240,11 @@ func (m *Mover) rebuildDirectory(ctx context.Context) error {
 			err = m.mergeReport(ctx, report)
 		}
 		failures = append(failures, err)
-		instances[cell.Name] = report.Instance
+		isComplete = isComplete || m.getState().isWitness(cell.Name, report)
+		// An added cell that has never registered must still pass checkListedByWitnesses.
+		if layout.Revision == 0 || report.CellMap.Revision > 0 || m.getState().Instances[cell.Name] != 0 {
+			instances[cell.Name] = report.Instance
+		}
 		for _, name := range report.Clusters {
 			holders[name] = append(holders[name], cell.Name)
 		}
@@ -239,6 +255,9 @@ func (m *Mover) rebuildDirectory(ctx context.Context) error {
 	}
 	if err := errors.Join(failures...); err != nil {
 		return err
+	}
+	if !isComplete {
+		return fmt.Errorf("%w: the directory in cell %s may lack a cell that was added after its backup; %s", ErrUnavailable, m.ownership.cell, confirmationHint)
 	}
 	completion := command{Instances: instances, ExpectedInstances: m.getState().Instances}
 	if layout.Revision == 0 {
@@ -258,7 +277,11 @@ func (m *Mover) assignToHolders(ctx context.Context, holders map[string][]string
 			assignments[name] = api.Move{From: cells[0], To: cells[0], Done: true}
 		}
 	}
-	return forEachBatch(assignments, func(batch map[string]api.Move) error { return m.proposeCommand(ctx, command{Moves: batch}) })
+	return m.proposeMoves(ctx, assignments)
+}
+
+func (m *Mover) proposeMoves(ctx context.Context, moves map[string]api.Move) error {
+	return forEachBatch(moves, func(batch map[string]api.Move) error { return m.proposeCommand(ctx, command{Moves: batch}) })
 }
 
 // buildFirstLayout pins the clusters that a cell lists to that cell.
@@ -312,13 +335,10 @@ func (m *Mover) confirmUpgradedCell(ctx context.Context) error {
 func (m *Mover) mergeReport(ctx context.Context, report Report) error {
 	s := m.getState()
 	// The moves come first: a cell that learns of a removal takes over the clusters that have no record.
-	err := forEachBatch(selectNewer(report.CellMap.Moves, s.Moves), func(batch map[string]api.Move) error {
-		return m.proposeCommand(ctx, command{Moves: batch})
-	})
+	err := m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, s.Moves))
 	var changes command
-	if layout := report.CellMap; layout.Revision > s.Revision {
-		layout.Moves = nil
-		changes.Layout = &layout
+	if m.isDirectory() || report.CellMap.Revision > s.Revision {
+		changes.Layout = recoverLayout(&s.CellMap, &report.CellMap)
 	}
 	if report.Config.Revision > s.Config.Revision {
 		changes.Config = report.Config

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -15,26 +16,31 @@ import (
 
 const layoutSubject = "the cell map"
 
-// ChangeCell adds a cell, replaces its servers, or takes it one step through a drain. Another cell passes the change to
-// the directory.
+// ChangeCell adds a cell, replaces its servers, takes it one step through a drain, or confirms the layout of a restored
+// directory. Another cell passes the change to the directory.
 func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChange, expectedRevision uint64) error {
 	if err := cellmap.ValidateName(name); err != nil {
 		return fmt.Errorf("%w: cell %w", ErrInvalid, err)
 	}
-	if (len(change.Servers) > 0) == (change.State != api.CellActive) {
+	isConfirmation := len(change.ConfirmedCells)+len(change.DrainedCells) > 0
+	switch hasServers, hasState := len(change.Servers) > 0, change.State != api.CellActive; {
+	case isConfirmation && (hasServers || hasState || name != m.getDirectory()):
+		return fmt.Errorf("%w: confirmed_cells and drained_cells apply to the directory's cell %s, without servers or a state", ErrInvalid, m.getDirectory())
+	case !isConfirmation && hasServers == hasState:
 		return fmt.Errorf("%w: a change has either servers or a state", ErrInvalid)
 	}
 	if !m.isDirectory() {
 		return m.syncAfter(ctx, m.cells.ChangeCell(ctx, m.getDirectory(), name, change, expectedRevision))
 	}
+	if isConfirmation {
+		return m.confirmLayout(ctx, change)
+	}
 	// A restored directory must be able to learn the addresses of the cells, and its own, before it can reach them.
 	if len(change.Servers) > 0 && !m.ownership.isRegistered(m.getState()) && m.getState().Revision > 0 {
-		if _, isListed := m.ownership.Index().FindCell(name); isListed {
-			return m.editRestoredLayout(ctx, name, change, expectedRevision)
-		}
+		return m.editRestoredLayout(ctx, name, change, expectedRevision)
 	}
 	return m.editLayout(ctx, expectedRevision, func(layout *api.CellMap) error {
-		index := slices.IndexFunc(layout.Cells, func(cell api.Cell) bool { return cell.Name == name })
+		index := findCellIndex(layout, name)
 		if len(change.Servers) > 0 {
 			return m.setServers(ctx, layout, index, name, change)
 		}
@@ -45,16 +51,23 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 	})
 }
 
-// editRestoredLayout replaces the servers of a cell in the newest layout that a reachable cell has.
+// editRestoredLayout adds a cell, or replaces its servers, in the newest layout that a reachable cell has.
 func (m *Mover) editRestoredLayout(ctx context.Context, name string, change api.CellChange, expectedRevision uint64) error {
 	// The reachable cells may have a later layout. The rebuild fails because of the others.
-	_ = m.rebuildDirectory(ctx)
+	_ = m.rebuildDirectory(ctx, 0)
 	layout := m.copyLayout()
 	if err := revision.Check(layoutSubject, layout.Revision, expectedRevision); err != nil {
 		return err
 	}
-	index := slices.IndexFunc(layout.Cells, func(cell api.Cell) bool { return cell.Name == name })
-	if err := m.setServers(ctx, layout, index, name, change); err != nil {
+	// The cell at the new servers may have a later layout too, whose revision the edit must not reuse.
+	report, err := m.cells.ProbeServers(ctx, name, change.Servers)
+	if err != nil {
+		return err
+	}
+	if report.CellMap.Directory == layout.Directory {
+		layout = cmp.Or(recoverLayout(layout, &report.CellMap), layout)
+	}
+	if err := m.setServers(ctx, layout, findCellIndex(layout, name), name, change); err != nil {
 		return err
 	}
 	layout.Revision++

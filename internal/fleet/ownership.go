@@ -186,6 +186,8 @@ func (o *Ownership) checkConfirmed(s *snapshot) error {
 	switch directory := s.index.CellMap().Directory; {
 	case o.isConfirmed(s):
 		return nil
+	case directory == o.cell && s.Revision > 0:
+		return fmt.Errorf("%w: cell %s is restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, confirmationHint)
 	case directory == o.cell:
 		return fmt.Errorf("%w: cell %s is new or restored, and waits for every other cell to rebuild the directory", ErrUnavailable, o.cell)
 	default:

@@ -1,4 +1,4 @@
-"""A cluster that a restored directory accepts before the added cell calls has two owners for good.
+"""A cluster that a directory with empty disks and its first file accepts before the added cell calls has two owners for good.
 
 Cell b is paused while the directory's cell starts. CONTROL=1 sends nothing during that pause.
 """
@@ -11,8 +11,6 @@ def find_violations(deployment: Deployment) -> list[str]:
     deployment.write_cell_map({"a": (first, None), "b": (added, None)}, "grown")
     start_nodes(added)
     first[0].commit_actions(make_inventory("old"))
-    backup_path = deployment.directory / "a.tar"
-    require_cli(first, "backup", backup_path)
     require_cli(first, "cells", "add", "b", format_servers(added))
     require_setup(wait_confirmed(added), "cell b is not confirmed")
     require_cli(first, "cells", "pin", "c", "b")
@@ -24,7 +22,9 @@ def find_violations(deployment: Deployment) -> list[str]:
     send_actions(first, make_inventory())
     added[0].wait_checked(3)
     added[0].send_signal(signal.SIGSTOP)
-    restore_nodes(first, backup_path)
+    stop_nodes(first)
+    first[0].delete_data()
+    start_nodes(first)
     require_setup(wait_confirmed(first), "cell a is not confirmed")
     if not IS_CONTROL:
         send_actions(first, [make_heartbeat(3)])

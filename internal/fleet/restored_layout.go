@@ -1,0 +1,165 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// A restored directory cannot tell from its backup whether a cell was added later. It serves only once a witness or the
+// operator has shown that its layout is complete.
+//
+// Invariant: an added cell registers only after every cell that can be a witness lists it.
+
+const confirmationHint = "if no other cell has kept its data, list all cells of the fleet with 'plimsoll cells confirm'"
+
+// isWitness reports whether the layout in report, which is from cell, lists every cell that has ever registered.
+func (s *state) isWitness(cell string, report Report) bool {
+	return cell != s.Directory && report.IsRegistered && !s.isClosed(cell)
+}
+
+// checkListedByWitnesses fails until every cell that can be a witness lists the cell added.
+func (m *Mover) checkListedByWitnesses(ctx context.Context, added string) error {
+	s := m.getState()
+	for _, cell := range s.Cells {
+		if cell.Name == added || cell.Name == s.Directory || s.Instances[cell.Name] == 0 || cell.State == api.CellRemoved {
+			continue
+		}
+		report, err := m.fetchReport(ctx, cell.Name, s.getDigest())
+		if err != nil || findCellIndex(&report.CellMap, added) < 0 {
+			return errors.Join(fmt.Errorf("%w: cell %s has yet to learn of the added cell %s", ErrUnavailable, cell.Name, added), err)
+		}
+	}
+	return nil
+}
+
+func findCellIndex(layout *api.CellMap, name string) int {
+	return slices.IndexFunc(layout.Cells, func(cell api.Cell) bool { return cell.Name == name })
+}
+
+// recoverLayout returns the layout that replaces current, which is the directory's, or nil if it lacks nothing of copied.
+func recoverLayout(current, copied *api.CellMap) *api.CellMap {
+	if copied.Revision > current.Revision {
+		return cloneLayout(*copied)
+	}
+	if copied.Revision == 0 || !slices.ContainsFunc(copied.Cells, func(cell api.Cell) bool { return findCellIndex(current, cell.Name) < 0 }) {
+		return nil
+	}
+	// No edit deletes a cell from the list, so edits since the restore have reused the revision of copied.
+	merged := cloneLayout(*copied)
+	merged.Revision = current.Revision + 1
+	for _, cell := range current.Cells {
+		switch index := findCellIndex(merged, cell.Name); {
+		case index < 0:
+			merged.Cells = append(merged.Cells, cell)
+		case cell.State == api.CellRemoved:
+			merged.Cells[index] = cell
+		default:
+			merged.Cells[index].Servers = cell.Servers
+		}
+	}
+	return merged
+}
+
+// offerLayout fails, and sends this cell's layout, if the directory's report lacks a part of s. s must be older than report.
+func (m *Mover) offerLayout(ctx context.Context, s *snapshot, report Report) error {
+	if recoverLayout(&report.CellMap, &s.CellMap) == nil {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("%w: the directory in cell %s has lost revision %d of the cell map", ErrUnavailable, report.Cell, s.Revision),
+		m.cells.SendUpdate(ctx, report.Cell, Update{Sender: m.ownership.getIdentity(), Layout: cloneLayout(s.CellMap)}))
+}
+
+// confirmLayout completes the rebuild of the directory, if change names exactly the cells of its layout.
+func (m *Mover) confirmLayout(ctx context.Context, change api.CellChange) error {
+	// The reachable cells may have a later layout. A conflict means that this instance is not the directory.
+	if err := m.SyncDirectory(ctx); errors.Is(err, ErrConflict) {
+		return err
+	}
+	if err := m.node.ConfirmRead(ctx); err != nil {
+		return err
+	}
+	s := m.getState()
+	if s.Revision == 0 {
+		return m.checkDirectory(ctx)
+	}
+	if err := checkConfirmedCells(&s.CellMap, change); err != nil {
+		return err
+	}
+	drained := slices.DeleteFunc(slices.Clone(change.DrainedCells), func(name string) bool {
+		return findCellIndex(&s.CellMap, name) < 0 || s.getCellState(name) == api.CellRemoved
+	})
+	switch isRegistered := m.ownership.isRegistered(s); {
+	case isRegistered && len(drained) > 0:
+		return fmt.Errorf("%w: the directory is complete, and cell %s is not drained; run 'plimsoll cells drain'", ErrConflict, drained[0])
+	case isRegistered:
+		return nil
+	case len(drained) == 0:
+		return m.rebuildDirectory(ctx, s.Revision)
+	}
+	if err := m.removeDrainedCells(ctx, cloneLayout(s.CellMap), drained); err != nil {
+		return err
+	}
+	return m.rebuildDirectory(ctx, s.Revision+1)
+}
+
+func checkConfirmedCells(layout *api.CellMap, change api.CellChange) error {
+	for _, name := range change.ConfirmedCells {
+		switch index := findCellIndex(layout, name); {
+		case index < 0:
+			return fmt.Errorf("%w: the cell map has no cell %.100q; start that cell, or run 'plimsoll cells add'", ErrConflict, name)
+		case layout.Cells[index].State == api.CellRemoved || slices.Contains(change.DrainedCells, name):
+			return fmt.Errorf("%w: cell %s is drained, so it is not one of the fleet's cells", ErrConflict, name)
+		}
+	}
+	if !slices.Contains(change.ConfirmedCells, layout.Directory) {
+		return fmt.Errorf("%w: the fleet's cells must include cell %s, which keeps the directory", ErrInvalid, layout.Directory)
+	}
+	for _, cell := range layout.Cells {
+		if cell.State != api.CellRemoved && !slices.Contains(change.ConfirmedCells, cell.Name) && !slices.Contains(change.DrainedCells, cell.Name) {
+			return fmt.Errorf("%w: the cell map also has cell %s; list it, or pass it in --drained if it was drained after the backup", ErrConflict, cell.Name)
+		}
+	}
+	return nil
+}
+
+// removeDrainedCells repeats the drains that a restore has lost. The directory's cell takes the clusters that no remaining
+// cell has a later record of.
+func (m *Mover) removeDrainedCells(ctx context.Context, layout *api.CellMap, drained []string) error {
+	for index, cell := range layout.Cells {
+		if cell.State == api.CellRemoved {
+			continue
+		}
+		report, err := m.fetchReport(ctx, cell.Name, &Digest{})
+		switch isDrained := slices.Contains(drained, cell.Name); {
+		case isDrained && err == nil:
+			err = fmt.Errorf("%w: cell %s still answers; list it as one of the fleet's cells, and drain it afterwards", ErrConflict, cell.Name)
+		case isDrained:
+			layout.Cells[index].State, err = api.CellRemoved, ctx.Err()
+		case err == nil:
+			err = m.mergeReport(ctx, report)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s, moves := m.getState(), map[string]api.Move{}
+	if s.Revision != layout.Revision {
+		return fmt.Errorf("%w: the cell map has changed during the confirmation", ErrUnavailable)
+	}
+	for name, move := range s.Moves {
+		if owner := s.index.FindRoute(name).Cell; slices.Contains(drained, owner) {
+			moves[name] = api.Move{Generation: max(move.Generation, s.Local[name].Generation) + 1, From: owner, To: s.Directory, Done: true}
+		}
+	}
+	if err := m.proposeMoves(ctx, moves); err != nil {
+		return err
+	}
+	maps.DeleteFunc(layout.Pins, func(_, cell string) bool { return slices.Contains(drained, cell) })
+	layout.Revision++
+	return m.proposeCommand(ctx, command{Layout: layout})
+}
