@@ -154,8 +154,11 @@ func (m *Mover) registerCell(ctx context.Context, sender identity) error {
 	if report.identity != sender {
 		return newOtherInstanceError(sender.Cell)
 	}
+	if err := m.assignJoiningClusters(ctx, report); err != nil {
+		return err
+	}
 	if s.Instances[sender.Cell] == 0 {
-		if err := m.checkListedByWitnesses(ctx, sender.Cell); err != nil {
+		if err := cmp.Or(m.getState().checkJoiningClusters(report), m.checkListedByWitnesses(ctx, sender.Cell, report.Clusters)); err != nil {
 			return err
 		}
 	}
@@ -269,12 +272,13 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 	return m.confirmCell(ctx, completion)
 }
 
-// assignToHolders keeps each cluster in a cell that has its ledger, if the seed would send it to one that has none.
+// assignToHolders keeps each cluster in a cell that has its ledger. Of several, it prefers the home.
 func (m *Mover) assignToHolders(ctx context.Context, holders map[string][]string) error {
 	index, assignments := m.ownership.Index(), map[string]api.Move{}
 	for name, cells := range holders {
-		if index.FindMove(name) == (api.Move{}) && !slices.Contains(cells, index.FindRoute(name).Cell) {
-			assignments[name] = api.Move{From: cells[0], To: cells[0], Done: true}
+		if index.FindMove(name) == (api.Move{}) {
+			owner := cells[max(0, slices.Index(cells, index.FindRoute(name).Cell))]
+			assignments[name] = api.Move{From: owner, To: owner, Done: true}
 		}
 	}
 	return m.proposeMoves(ctx, assignments)

@@ -76,7 +76,8 @@ func (m *Mover) editRestoredLayout(ctx context.Context, name string, change api.
 
 // setServers accepts only servers at which the cell answers. One that never does could be neither drained nor left out of a plan.
 func (m *Mover) setServers(ctx context.Context, layout *api.CellMap, index int, name string, change api.CellChange) error {
-	if index < 0 {
+	isAdded := index < 0
+	if isAdded {
 		index = len(layout.Cells)
 		layout.Cells = append(layout.Cells, api.Cell{Name: name, Shared: !change.Dedicated})
 	}
@@ -93,6 +94,9 @@ func (m *Mover) setServers(ctx context.Context, layout *api.CellMap, index int, 
 	if err == nil && (report.Cell != name || report.CellMap.Directory != layout.Directory) {
 		return fmt.Errorf("%w: the servers belong to cell %q with the directory in %q, expected %q and %q: check --cell, and list %[5]q first in "+
 			"their cell map", ErrInvalid, report.Cell, report.CellMap.Directory, name, layout.Directory)
+	}
+	if err == nil && isAdded {
+		return m.getState().checkJoiningClusters(report)
 	}
 	return err
 }

@@ -216,6 +216,9 @@ func (o *Ownership) CheckClusters(clusters []string) (*cellmap.Index, error) {
 	if err := o.checkConfirmed(s); err != nil {
 		return nil, err
 	}
+	if err := o.checkSeedRoutes(s, clusters); err != nil {
+		return nil, err
+	}
 	var refusal *MisdirectedError
 	routes, hasUnassigned := map[cellmap.Route]bool{}, false
 	for _, epoch := range clusters {

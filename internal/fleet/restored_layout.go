@@ -22,15 +22,16 @@ func (s *state) isWitness(cell string, report Report) bool {
 	return cell != s.Directory && report.IsRegistered && !s.isClosed(cell)
 }
 
-// checkListedByWitnesses fails until every cell that can be a witness lists the cell added.
-func (m *Mover) checkListedByWitnesses(ctx context.Context, added string) error {
+// checkListedByWitnesses fails until every cell that can be a witness lists the cell added, and has it as the owner of clusters.
+func (m *Mover) checkListedByWitnesses(ctx context.Context, added string, clusters []string) error {
 	s := m.getState()
 	for _, cell := range s.Cells {
 		if cell.Name == added || cell.Name == s.Directory || s.Instances[cell.Name] == 0 || cell.State == api.CellRemoved {
 			continue
 		}
-		report, err := m.fetchReport(ctx, cell.Name, s.getDigest())
-		if err != nil || findCellIndex(&report.CellMap, added) < 0 {
+		report, err := m.fetchReport(ctx, cell.Name, &Digest{})
+		isMissing := func(name string) bool { return report.CellMap.Moves[name].To != added }
+		if err != nil || findCellIndex(&report.CellMap, added) < 0 || slices.ContainsFunc(clusters, isMissing) {
 			return errors.Join(fmt.Errorf("%w: cell %s has yet to learn of the added cell %s", ErrUnavailable, cell.Name, added), err)
 		}
 	}

@@ -1,0 +1,54 @@
+package cells_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+)
+
+// prepareStandaloneCell leaves cell stopped, with only the action id, which it has acknowledged outside a fleet.
+func prepareStandaloneCell(t *testing.T, cell *localcell.Cell, id string) {
+	node := cell.Nodes[0]
+	eraseNodes(t, node)
+	fleetArguments := node.Arguments
+	node.Arguments = nil
+	require.NoError(t, cell.Start(t.Context()))
+	waitForReply(t, cell, id, "200")
+	cell.Kill()
+	node.Arguments = fleetArguments
+}
+
+func TestFirstCellMapMovesNoClusterWhileACellIsDown(t *testing.T) {
+	fleet, _ := startFleet(t, regions, localcell.Options{NodeCount: 1})
+	europe, america, spare := fleet.Cells[0], fleet.Cells[1], fleet.Cells[2]
+	eraseNodes(t, europe.Nodes[0], america.Nodes[0], spare.Nodes[0])
+	prepareStandaloneCell(t, europe, "eu-1:1")
+	prepareStandaloneCell(t, america, "eu-2:1")
+	require.NoError(t, europe.Start(t.Context()))
+	require.NoError(t, america.Start(t.Context()))
+	waitForReply(t, europe, "eu-1:2", "200")
+	require.Contains(t, postViolation(t, europe, "eu-2:2"), "waits for the directory")
+	requireLastingRefusal(t, america, "eu-2:2", "waits for the directory")
+
+	require.NoError(t, spare.Start(t.Context()))
+	waitForReply(t, europe, "eu-2:2", "owned by cell america")
+	waitForReply(t, america, "eu-2:2", "200")
+}
+
+func TestAddedCellKeepsItsClusters(t *testing.T) {
+	fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	sendViolations(t, operator, "eu-1:1")
+	added, err := fleet.StartCell(t.Context(), "added")
+	require.NoError(t, err)
+	prepareStandaloneCell(t, added, "eu-1:1")
+	require.NoError(t, added.Start(t.Context()))
+	require.Contains(t, runCommand(t, fleet.Cells[0], 2, "cells", "add", "added", added.URLs()[0]), "own history of cluster eu-1")
+
+	prepareStandaloneCell(t, added, "us-1:1")
+	require.NoError(t, added.Start(t.Context()))
+	runCommand(t, fleet.Cells[0], 0, "cells", "add", "added", added.URLs()[0])
+	waitForReply(t, added, "us-1:2", "200")
+	waitForReply(t, fleet.Cells[1], "us-1:3", "owned by cell added")
+}
