@@ -15,11 +15,21 @@ import (
 // told of a timeout by then, and must not be surprised later.
 const operationLifetime = 10 * time.Second
 
+// operationNumberBits is the width of the operation's number in a revision that a client sees. The higher bits are the
+// cell's time in Unix seconds, so a revision expires without the client's clock. It stays below 2^53, for JavaScript.
+const (
+	operationNumberBits = 20
+	operationNumberMask = 1<<operationNumberBits - 1
+	operationSubject    = "the record of operations on incidents and silences"
+)
+
 // operation is an operator's write. One of the last four fields is set.
 type operation struct {
 	// Number is the revision that it replaces, so that no operation applies twice or after a later one.
 	Number uint64           `json:"number"`
 	Note   api.OperatorNote `json:"note"`
+	// IssuedAt is when the cell reported the revision to the client.
+	IssuedAt time.Time `json:"issued_at,omitzero"`
 
 	Acknowledge   string       `json:"acknowledge,omitempty"`
 	Close         string       `json:"close,omitempty"`
@@ -29,7 +39,7 @@ type operation struct {
 
 // Write holds what every operation of an operator has.
 type Write struct {
-	// ExpectedRevision is compared with one more than the number of earlier operations in the cell.
+	// ExpectedRevision is the one in a refusal from the last operationLifetime, with no operation since.
 	ExpectedRevision uint64
 	// Note.At is the cell's time.
 	Note api.OperatorNote
@@ -62,19 +72,22 @@ func (t *Tracker) ListSilences() []api.Silence {
 	return slices.Clone(t.state.Silences)
 }
 
-// proposeOperation keeps an operation that is certain to be refused out of the log.
+// proposeOperation keeps an operation that is certain to be refused out of the log. requested.Number is the client's revision.
 func (t *Tracker) proposeOperation(ctx context.Context, proposer Proposer, requested operation) error {
 	t.mutex.Lock()
-	err := t.state.checkOperationNumber(requested.Number)
+	number := revision.First + t.state.OperationCount
 	t.mutex.Unlock()
-	if err != nil {
-		return err
+	now, issuedAt := requested.Note.At, time.Unix(int64(requested.Number>>operationNumberBits), 0).UTC()
+	if requested.Number&operationNumberMask != number&operationNumberMask || now.Sub(issuedAt).Abs() > operationLifetime {
+		current := uint64(now.Unix())<<operationNumberBits | number&operationNumberMask
+		return fmt.Errorf("%w: %w", ErrConflict, &revision.MismatchError{Subject: operationSubject, Current: current, Expected: requested.Number})
 	}
+	requested.Number, requested.IssuedAt = number, issuedAt
 	return proposer.Propose(ctx, MachineName, encodeJSON(command{Operation: &requested}))
 }
 
 func (s *State) checkOperationNumber(number uint64) error {
-	if err := revision.Check("the record of operations on incidents and silences", revision.First+s.OperationCount, number); err != nil {
+	if err := revision.Check(operationSubject, revision.First+s.OperationCount, number); err != nil {
 		return fmt.Errorf("%w: %w", ErrConflict, err)
 	}
 	return nil
@@ -85,7 +98,7 @@ func (s *State) applyOperation(requested *operation) error {
 		return err
 	}
 	s.OperationCount++
-	switch age := s.Time.Sub(requested.Note.At); {
+	switch age := s.Time.Sub(cmp.Or(requested.IssuedAt, requested.Note.At)); {
 	case age > operationLifetime:
 		return fmt.Errorf("%w: the request is %s old", ErrConflict, age.Round(time.Second))
 	case requested.Silence != nil && s.isFenced(requested.Silence.Cluster):

@@ -25,7 +25,7 @@ func (l *lostProposal) Propose(_ context.Context, _ string, payload []byte) erro
 
 // getRevision learns the revision of the operations as a client does, from a refusal.
 func (c *cell) getRevision() uint64 {
-	mismatch, _ := errors.AsType[*revision.MismatchError](c.tracker.Close(context.Background(), c, "", incident.Write{}))
+	mismatch, _ := errors.AsType[*revision.MismatchError](c.tracker.Close(context.Background(), c, "", incident.Write{Note: api.OperatorNote{At: c.now}}))
 	return mismatch.Current
 }
 
@@ -70,6 +70,27 @@ func TestAbandonedOperationCannotApplyLate(t *testing.T) {
 		}
 		require.Len(t, c.listOpen(), 1, name)
 	}
+}
+
+func TestRevisionOfAnOperationExpires(t *testing.T) {
+	c := newCell(t)
+	c.breach("node1")
+	issued := c.getRevision()
+	c.now = c.now.Add(6 * time.Second)
+	var lost lostProposal
+	err := c.tracker.Close(t.Context(), &lost, firstID, incident.Write{ExpectedRevision: issued, Note: api.OperatorNote{At: c.now}})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	c.now = c.now.Add(6 * time.Second)
+	for _, delayed := range []uint64{revision.First, issued} {
+		write := incident.Write{ExpectedRevision: delayed, Note: api.OperatorNote{At: c.now}}
+		silence := api.Silence{ID: "s", End: c.now.Add(time.Hour), Created: write.Note}
+		require.ErrorIs(t, c.tracker.AddSilence(t.Context(), c, silence, delayed), incident.ErrConflict)
+		require.ErrorIs(t, c.tracker.ExpireSilence(t.Context(), c, "s", write), incident.ErrConflict)
+		require.ErrorIs(t, c.tracker.Acknowledge(t.Context(), c, firstID, write), incident.ErrConflict)
+		require.ErrorIs(t, c.tracker.Close(t.Context(), c, firstID, write), incident.ErrConflict)
+	}
+	require.ErrorIs(t, c.tracker.ApplyCommand(lost.payload, c.now), incident.ErrConflict, "the delays before and after the proposal add up")
+	require.Len(t, c.listOpen(), 1)
 }
 
 func TestSilenceHoldsBackMatchingPagesUntilItEnds(t *testing.T) {

@@ -86,16 +86,16 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "GET /v1/alerts/eu-1:2"},
 		{requestLine: "GET /v1/findings?cluster=eu-1"},
 		{requestLine: "GET /v1/incidents?resolved=true"},
-		{requestLine: "POST /v1/incidents/eu-1:2:node-overcommit/acknowledge", body: `{"comment":"draining"}`},
-		{requestLine: "PUT /v1/silences/upgrade?revision=2", body: `{"node":"node-1","duration":"1h","comment":"upgrade"}`},
+		{requestLine: "POST /v1/incidents/eu-1:2:node-overcommit/acknowledge?revision=CURRENT", body: `{"comment":"draining"}`},
+		{requestLine: "PUT /v1/silences/upgrade?revision=CURRENT", body: `{"node":"node-1","duration":"1h","comment":"upgrade"}`},
 		{requestLine: "GET /console/incidents?resolved=true"},
 		{requestLine: "GET /console/incidents/eu-1:2:node-overcommit"},
 		{requestLine: "GET /console/findings?cluster=eu-1"},
 		{requestLine: "GET /console/alerts?before=2"},
 		{requestLine: "GET /console/silences?node=node-1"},
-		{requestLine: "DELETE /v1/silences/upgrade?revision=3"},
+		{requestLine: "DELETE /v1/silences/upgrade?revision=CURRENT"},
 		{requestLine: "GET /v1/silences?ended=true"},
-		{requestLine: "POST /v1/incidents/eu-1:2:node-overcommit/close?revision=4"},
+		{requestLine: "POST /v1/incidents/eu-1:2:node-overcommit/close?revision=CURRENT"},
 		{requestLine: "GET /v1/incidents/eu-1:2:node-overcommit"},
 		{requestLine: "GET /v1/config/revision"},
 		{requestLine: "PUT /v1/config?revision=1", body: "{}"},
@@ -136,6 +136,10 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "DELETE /v1/members/n2?version=2"},
 	} {
 		t.Run(test.requestLine, func(t *testing.T) {
+			if prefix, found := strings.CutSuffix(test.requestLine, "CURRENT"); found {
+				_, current, _ := strings.Cut(s.sendRequest(prefix+"1", strings.NewReader(test.body)).body, `"revision":`)
+				test.requestLine = prefix + strings.TrimRight(current, "}\n")
+			}
 			method, target, _ := strings.Cut(test.requestLine, " ")
 			_, pattern := s.handler.mux.Handler(httptest.NewRequest(method, target, nil))
 			operation := operations[pattern]

@@ -153,5 +153,5 @@ func TestInvalidSilenceIsRefusedWithTheCause(t *testing.T) {
 	} {
 		requireReply(t, s.sendRequest("PUT /v1/silences/s", strings.NewReader(body)), http.StatusBadRequest, expectedError)
 	}
-	requireReply(t, s.sendRequest("DELETE /v1/silences/s", nil), http.StatusNotFound, "silence")
+	requireReply(t, s.sendWrite("DELETE /v1/silences/s", ""), http.StatusNotFound, "silence")
 }
