@@ -59,7 +59,7 @@ type Options struct {
 	Tracker   *incident.Tracker
 	Transport Transport
 	Logger    *slog.Logger
-	// MayBeTrialRestore, unless it is nil, stops everything but the reports of a lost quorum while it returns true.
+	// MayBeTrialRestore, unless it is nil, stops delivery while it returns true. For reports of a lost quorum see wasRealCell.
 	MayBeTrialRestore func() bool
 	// Disk and DataDirectory keep the reported outages through a restart, unless Disk is nil.
 	Disk          vfs.FS
@@ -84,8 +84,10 @@ type Notifier struct {
 	outageElapsed   time.Duration
 	reportedOutages []reportedOutage
 	outageWriter    platform.Worker
-	isDraining      bool
-	onDrained       func()
+	// wasRealCell says that the cell was no trial restore when this node last had quorum.
+	wasRealCell bool
+	isDraining  bool
+	onDrained   func()
 }
 
 // New returns a notifier that does nothing until Start is called.
@@ -94,6 +96,8 @@ func New(options Options) *Notifier {
 	if n.Disk != nil {
 		n.outageWriter = n.Loop.NewWorker("outage-writer", 1)
 		n.loadOutages()
+		_, err := n.Disk.Stat(n.Disk.PathJoin(n.DataDirectory, realCellFileName))
+		n.wasRealCell = err == nil
 	}
 	return n
 }
@@ -130,6 +134,7 @@ func (n *Notifier) scheduleAdvance() {
 // advance starts whatever is due. Every completion schedules it again.
 func (n *Notifier) advance() {
 	n.updateSenders()
+	n.recordRealCell()
 	n.updateOutage()
 	for _, endpointSender := range n.senders {
 		endpointSender.advance()

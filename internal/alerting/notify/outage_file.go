@@ -13,6 +13,9 @@ import (
 
 const (
 	outageFileName = "outages.json"
+	// realCellFileName exists while Notifier.wasRealCell is set. A node that restarts without quorum may have only a
+	// checkpoint from before the directory's confirmation.
+	realCellFileName = "PAGING"
 	// maxReportedOutages bounds the outages whose end dead or removed endpoints have not accepted.
 	maxReportedOutages = 1024
 )
@@ -36,6 +39,29 @@ func (n *Notifier) loadOutages() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.Logger.Warn("cannot read the reported outages, so their webhooks get no node.quorum_restored", "file", outageFileName, "error", err)
 	}
+}
+
+// recordRealCell updates wasRealCell and its file.
+func (n *Notifier) recordRealCell() {
+	if n.MayBeTrialRestore == nil || !n.hasQuorum() || n.wasRealCell != n.isSuppressed() {
+		return
+	}
+	n.wasRealCell = !n.wasRealCell
+	if n.Disk == nil {
+		return
+	}
+	isRealCell, path := n.wasRealCell, n.Disk.PathJoin(n.DataDirectory, realCellFileName)
+	n.outageWriter.Submit(func() {
+		var err error
+		if isRealCell {
+			err = platform.WriteFile(n.Disk, path, nil)
+		} else {
+			err = n.Disk.Remove(path)
+		}
+		if err != nil {
+			n.Logger.Warn("cannot record whether this cell is a trial restore", "file", realCellFileName, "error", err)
+		}
+	}, func() {})
 }
 
 // setReported adds or removes an outage. No request waits for the write, because a hung disk may be the outage's cause.

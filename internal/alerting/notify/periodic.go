@@ -49,7 +49,7 @@ func (n *Notifier) isBehindLeader() bool {
 // findReportableOutage returns nil unless the node has lacked quorum for long, or waits for a node that only an
 // operator can bring back.
 func (n *Notifier) findReportableOutage() *outage {
-	if n.outageStart.IsZero() {
+	if n.outageStart.IsZero() || n.isSuppressed() && !n.wasRealCell {
 		return nil
 	}
 	waits := slices.DeleteFunc(slices.Clone(n.Cell.GetHealth().Waits), func(wait api.Wait) bool { return wait.Reason == "formation" })

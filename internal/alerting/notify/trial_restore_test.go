@@ -19,3 +19,17 @@ func TestTrialRestoreSendsNothing(t *testing.T) {
 	isTrial = false
 	require.Equal(t, []string{firstOpening}, f.takeMessageIDs("pager", time.Second))
 }
+
+func TestOnlyTheRealCellReportsALostQuorum(t *testing.T) {
+	for wasTrial, expectedCount := range map[bool]int{true: 0, false: 1} {
+		f := newFixture(t, newWebhookReceiver("pager", ""))
+		f.nodes[1].machine.Kill()
+		f.nodes[0].notifier.MayBeTrialRestore = func() bool { return wasTrial }
+		f.world.RunFor(time.Second)
+		f.hasNoQuorum = true
+		f.nodes[0].machine.Kill()
+		f.nodes[0].startNotifier()
+		f.nodes[0].notifier.MayBeTrialRestore = func() bool { return true }
+		require.Len(t, f.takeMessageIDs("pager", 2*time.Minute), expectedCount)
+	}
+}
