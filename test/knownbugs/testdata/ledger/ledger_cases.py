@@ -1,0 +1,49 @@
+"""Send short histories to a cell of three, and compare the last verdict. Usage: [CASE...]. CONTROL=1 omits each trigger."""
+from harness import *
+has_trigger = not IS_CONTROL
+
+
+def make_pool(counters, devices, **fields): return {"put_pool": dict(name="gpu", counters=counters, devices=devices, **fields)}
+def make_devices(names, consumes): return [{"name": name, "consumes": consumes} for name in names]
+def make_shared_pool(name, capacity, unit): return make_pool({}, [dict(name=name, shareable=True, uuid="u", capacity={"m": capacity})], units={"m": unit})
+def make_allocation(claim, device, **amounts): return {"allocate": dict(claim=claim, namespace="ns", devices=[dict(pool="gpu", device=device, amounts=amounts)])}
+def make_bind(pod, cpu, **fields): return {"bind": dict(pod=pod, namespace="ns", node="n", requests={"cpu": cpu}, **fields)}
+def make_node_body(cpu, **fields): return {"put_node": dict(name="n", capacity={"cpu": cpu}, **fields)}
+def make_transaction(*changes): return {"transaction": {"changes": changes}}
+def make_counter(family, limit, **fields): return {"put_counter": dict(family=family, name="k", limits={"m": limit}, **fields)}
+def make_charges(holder, family, amount, **fields): return {"put_charges": dict(holder=holder, charges=[dict(family=family, counter="k", amounts={"m": amount})], **fields)}
+
+
+scale, unit = (1000, "milli") if has_trigger else (1, "count")
+fill_pool = [make_allocation("2", "b"), make_allocation("3", "c")]
+# Each case has the expected rules of its last action, and its actions.
+CASES = {
+    "reallocation": (["counter-overcommit"], [make_pool({"m": 80}, make_devices("abc", {"m": 40})), make_allocation("1", "a"), make_bind("p", 0, claims=["1"]),
+        make_pool({"m": 80}, make_devices("a", {"m": 0}) + make_devices("bc", {"m": 40})), make_transaction(*[{"release": {"claim": "1"}}] * has_trigger, make_allocation("1", "a")), *fill_pool]),
+    "rename-with-unit": (["counter-overcommit"], [make_pool({"a/m": 80}, make_devices("abc", {"a/m": 40}), units={"a/m": "count"}), make_allocation("1", "a"),
+        make_pool({"b/m": 80 * scale}, make_devices("bc", {"b/m": 40 * scale}), units={"b/m": unit}), *fill_pool]),
+    "rename-after-empty": (["counter-overcommit"], [make_pool({"a/m": 80}, make_devices("abc", {"a/m": 40})), make_allocation("1", "a"), *[make_pool({}, [])] * has_trigger,
+        make_pool({"b/m": 80}, make_devices("bc", {"b/m": 40})), *fill_pool]),
+    "uuid-finer-unit": (["counter-overcommit"], [make_shared_pool("d", 4, "count"), make_allocation("1", "d", m=3), make_shared_pool("e", 4 * scale, unit), make_allocation("2", "e", m=3 * scale)]),
+    "uuid-coarser-unit": ([], [make_shared_pool("d", 4 * scale, unit), make_allocation("1", "d", m=scale), make_shared_pool("e", 4, "count"), make_allocation("2", "e", m=1)]),
+    "named-unit": (["counter-overcommit"], [make_counter("device", 4, units={"m": "count"}), make_charges("a", "device", 3), make_counter("device", 4 * scale, units={"m": unit}), make_charges("b", "device", 3 * scale)]),
+    "node-unit": (["node-overcommit"], [make_node_body(4, units={"cpu": "count"}), make_bind("a", 3), make_node_body(4 * scale, units={"cpu": unit}), make_bind("b", 3 * scale)]),
+    "reservation-cycle": (["queue-exceeded"], [make_counter("queue", 4), make_charges("a", "queue", 3, draws_from="b" * has_trigger), make_charges("b", "queue", 3, draws_from="a"), make_charges("c", "queue", 4)]),
+    "existing-snapshot": ([], [make_node_body(10), make_bind("a", 4), {"snapshot": {"objects": [make_node_body(10), make_bind("a", 2 if has_trigger else 4), make_bind("b", 9, existing=True)]}}]),
+    "existing-transaction": ([], [make_node_body(10), make_bind("a", 4), make_transaction(make_bind("a", 2 if has_trigger else 4), make_bind("b", 9, existing=True))]),
+    "unit-panic": (["node-overcommit"], [{key: value for key, value in json.loads(line if has_trigger else line.replace('"bytes"', '"millibytes"')).items() if key not in ("cluster", "version")}
+        for line in Path(__file__).with_name("unit_panic.jsonl").open()] + [make_node_body(1), make_bind("p", 2)]),
+}
+failure_count = 0
+with Cell() as cell:
+    cell.start_all()
+    for name in sys.argv[1:] or CASES:
+        expected, bodies = CASES[name]
+        for index, body in enumerate(bodies):
+            cell.commit_actions(0, [{"cluster": name, "version": index + 1} | body])
+        require_setup(wait_until(lambda: len(cell.read_records(1, f"/v1/verdicts?cluster={name}")) == len(bodies), 20), f"{name} lacks verdicts")
+        verdicts = [row.get("rules", [row["verdict"]]) for row in cell.read_records(1, f"/v1/verdicts?cluster={name}")]
+        is_wrong = verdicts[-1] != (expected or ["safe"])
+        failure_count += is_wrong
+        print("WRONG" if is_wrong else "ok", name, "expected last:", expected or "safe", "got:", *map(",".join, verdicts), cell.read_records(1, f"/v1/window?cluster={name}&from=1&to={len(bodies)}"))
+sys.exit(failure_count > 0)
