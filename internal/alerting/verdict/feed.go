@@ -104,16 +104,12 @@ func (f *feed) trimTail(maxBytes int) {
 	}
 }
 
-func compressEntries(entries []feedEntry) []byte {
+func (f *feed) writeBlock(number uint64, entries []feedEntry) error {
 	lines := make([]byte, 0, measureEntries(entries))
 	for _, entry := range entries {
 		lines = append(lines, entry.line...)
 	}
-	return blockCompressor.EncodeAll(lines, nil)
-}
-
-func (f *feed) writeBlock(number uint64, entries []feedEntry) error {
-	block := kv.Entry{Key: blockPrefix.WithNumber(number), Value: compressEntries(entries)}
+	block := kv.Entry{Key: blockPrefix.WithNumber(number), Value: blockCompressor.EncodeAll(lines, nil)}
 	if err := f.store.Write(append(indexBlock(number, entries), block)...); err != nil {
 		return err
 	}

@@ -27,9 +27,6 @@ type retention struct {
 	// Windows has the segments that have left Verdicts. Their lists of evaluated actions are gone, and its sizes count
 	// only the entries that a window query reads.
 	Windows timeline `json:"windows"`
-	// CopyOnlyBytes is the size of the copies whose alerts had left the feed when the clock was CopiesCheckedAt.
-	CopyOnlyBytes   int64         `json:"copy_only_bytes,omitempty"`
-	CopiesCheckedAt time.Duration `json:"copies_checked_at,omitempty"`
 
 	// isMigrating is set from BeginMigration to FinishMigration.
 	isMigrating bool
@@ -75,19 +72,6 @@ func (r *retention) getAlertLimits() limits {
 	return limits{cmp.Or(time.Duration(r.Config.AlertAge), defaultAlertAge), cmp.Or(int64(r.Config.AlertBytes), defaultMaxBytes), r.isMigrating}
 }
 
-func (r *retention) getCopyLimits() limits {
-	limit := r.getAlertLimits()
-	limit.maxBytes /= 2
-	return limit
-}
-
-// getFeedLimits returns the limits of the timeline Alerts, which has what the copies of older alerts leave.
-func (r *retention) getFeedLimits() limits {
-	limit := r.getAlertLimits()
-	limit.maxBytes -= min(r.CopyOnlyBytes, r.getCopyLimits().maxBytes)
-	return limit
-}
-
 // forgetCluster stops counting the verdicts of name, which has epochs, and keeps the segments from expiring those of a
 // later cluster with that name.
 func (r *retention) forgetCluster(name string, epochs []*epoch) {
@@ -115,8 +99,7 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 		return err
 	}
 	s.endFullSegment(&r.Verdicts, r.getListLimits())
-	isCopyCheckDue := r.Alerts.isOpenSegmentFull(r.Clock.Age, r.getFeedLimits()) || r.Clock.Age-r.CopiesCheckedAt >= r.getAlertLimits().maxAge/segmentCount
-	s.endFullSegment(&r.Alerts, r.getFeedLimits())
+	s.endFullSegment(&r.Alerts, r.getAlertLimits())
 	verdictSegments := r.Verdicts.removeExpired(r.Clock.Age, r.getListLimits())
 	windowSegments := verdictSegments
 	if !r.isMigrating {
@@ -125,16 +108,16 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 		}
 		windowSegments = s.removeExpiredWithWarning(&r.Windows, r.getWindowLimits(), "retention.verdict_bytes")
 	}
-	alertSegments := s.removeExpiredWithWarning(&r.Alerts, r.getFeedLimits(), "retention.alert_bytes")
-	if alertSegments != nil || isCopyCheckDue {
-		if err := s.expireAlerts(alertSegments); err != nil {
-			return err
-		}
-	}
+	alertSegments := s.removeExpiredWithWarning(&r.Alerts, r.getAlertLimits(), "retention.alert_bytes")
 	if verdictSegments == nil && windowSegments == nil && alertSegments == nil {
 		return nil
 	}
 	verdicts, windows, alerts := joinSegments(verdictSegments...), joinSegments(windowSegments...), joinSegments(alertSegments...)
+	if alertSegments != nil {
+		if err := s.state.Feed.expireUpTo(alerts.LastSeq); err != nil {
+			return err
+		}
+	}
 	for name, c := range s.state.Clusters {
 		if err := c.expireUpTo(verdicts.LastVersions[name], windows.LastVersions[name], alerts.LastVersions[name]); err != nil {
 			return err
@@ -145,23 +128,6 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 		s.publishSummary(c)
 	}
 	return nil
-}
-
-// expireAlerts removes the alerts of expired, which have just left the timeline Alerts, and the copies beyond their limits.
-func (s *Store) expireAlerts(expired []segment) error {
-	r := &s.state.Retention
-	if len(expired) > 0 {
-		if err := s.state.Feed.expireUpTo(expired[len(expired)-1].LastSeq); err != nil {
-			return err
-		}
-	}
-	var agedSeq uint64
-	for _, removed := range expired {
-		if r.Clock.Age-removed.Age > r.getAlertLimits().maxAge {
-			agedSeq = removed.LastSeq
-		}
-	}
-	return s.expireCopies(agedSeq)
 }
 
 // endFullSegment ends the growing segment of t if that is due.

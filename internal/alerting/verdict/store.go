@@ -55,8 +55,6 @@ type state struct {
 	Imports map[string]ImportProgress `json:"imports,omitempty"`
 	// Archives is keyed by the name of each removed cell whose alerts are here. It is replaced, never modified.
 	Archives map[string]archive `json:"archives,omitempty"`
-	// Copies is keyed by the name of a cluster without its epoch suffix.
-	Copies map[string]alertCopies `json:"copies,omitempty"`
 }
 
 // Store holds verdicts and alerts. Apply, Dispute, ApplyTransferPart, SetRetention and Freeze must not be called
@@ -90,7 +88,7 @@ func CheckFormat(fs vfs.FS, checkpointDirectory string) error {
 func Open(checkpointDirectory string, options Options) (_ *Store, err error) {
 	options.Logger, options.TailBytes = cmp.Or(options.Logger, slog.Default()), cmp.Or(options.TailBytes, defaultTailBytes)
 	s := &Store{
-		options: options, state: state{Clusters: map[string]*epoch{}, Copies: map[string]alertCopies{}},
+		options: options, state: state{Clusters: map[string]*epoch{}},
 		alertSignal: make(chan struct{}), summaries: map[string]ClusterState{}, epochs: map[string][]*epoch{},
 	}
 	s.store, err = kv.Open(checkpointDirectory, options.Storage, checkpointFormat, func(_ *kv.Store, reader codec.StreamReader) error {
@@ -114,7 +112,6 @@ func (s *Store) Freeze() (*kv.Checkpoint, error) {
 	}
 	frozen := s.state
 	frozen.Clusters = map[string]*epoch{}
-	frozen.Copies = maps.Clone(s.state.Copies)
 	frozen.Feed.trimTail(0)
 	for name, c := range s.state.Clusters {
 		frozen.Clusters[name] = new(*c)
@@ -231,9 +228,6 @@ func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Tim
 	}
 	s.state.Retention.Alerts.TotalBytes += measureEntries(entries)
 	if err := s.state.Feed.appendEntries(entries, s.options.TailBytes); err != nil {
-		return err
-	}
-	if err := s.appendCopies(outcome.Cluster, entries); err != nil {
 		return err
 	}
 	s.publishSummary(c)

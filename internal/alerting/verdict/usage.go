@@ -52,7 +52,6 @@ func (s *Store) publishUsage() {
 		Verdicts: r.Verdicts.measureUsage(r.Clock.Age, r.getVerdictLimits()), Alerts: r.Alerts.measureUsage(r.Clock.Age, r.getAlertLimits()),
 		Windows: r.Windows.measureUsage(r.Clock.Age, r.getWindowLimits()),
 	}
-	s.usage.Alerts.RetainedBytes += r.CopyOnlyBytes
 	s.usage.Verdicts.RetainedBytes += s.usage.Windows.RetainedBytes
 	if len(r.Windows.Segments) > 0 {
 		// Windows are asked for by time, whatever their size.
