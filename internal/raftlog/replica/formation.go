@@ -13,6 +13,10 @@ import (
 // growthTimeout is how long a node with the unproven log of a cell of one asks Options.Peers whether the cell has grown.
 const growthTimeout = 3 * time.Second
 
+// soleRecoveryDelay is how long such a node waits for a message of a member, if Options.Peers names no other node. It is
+// below the default Options.RequestTimeout.
+const soleRecoveryDelay = 2 * time.Second
+
 // cellSettings is what the nodes of a new cell must agree on.
 type cellSettings struct {
 	InitialMembers []string `json:"founders"`

@@ -73,6 +73,39 @@ func TestFounderWithOldDiskAndOldPeersStops(t *testing.T) {
 	require.ErrorContains(t, c.failures["n1"], "the cell has grown since")
 }
 
+// restartFounderAlone reboots n1 with oldDisk, and only itself in Options.Peers.
+func (c *testCell) restartFounderAlone(oldDisk simulated.DiskImage) {
+	c.failures = map[string]error{}
+	c.configure = func(options *replica.Options) { options.Peers = map[string]string{"n1": options.Peers["n1"]} }
+	c.rollBackAndReboot("n1", oldDisk)
+}
+
+func TestFounderWithOldDiskAndOldPeersWaitsForTheGrownCell(t *testing.T) {
+	c, oldDisk := startGrownCell(t)
+	heal := c.world.Partition([]string{"n1"}, c.getOthers("n1"))
+	c.restartFounderAlone(oldDisk)
+	c.world.RunFor(time.Second)
+	require.False(t, c.getSet("n1").GetLeadership(replica.ControlGroup).IsLocal)
+	heal()
+	c.requireProgress()
+	c.waitForMembers(c.GetMembers())
+	require.Empty(t, c.failures)
+}
+
+func TestOpenBugIsolatedFounderWithOldDiskServesAlone(t *testing.T) {
+	c, oldDisk := startGrownCell(t)
+	c.configure = func(options *replica.Options) {
+		options.Peers = map[string]string{"n1": options.Peers["n1"]}
+		options.OnCommit = func(int, uint64) {}
+		options.OnLeaderChange = func(int, replica.Leadership) {}
+	}
+	c.world.Partition([]string{"n1"}, c.getOthers("n1"))
+	c.rollBackAndReboot("n1", oldDisk)
+	c.world.RunFor(5 * time.Second)
+	require.True(t, c.getSet("n1").GetLeadership(replica.ControlGroup).IsLocal, "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
+}
+
 func TestRestartDuringCatchUpAfterEveryFounderWasReplaced(t *testing.T) {
 	c := startTestCell(t, 1, 3)
 	for _, name := range c.GetMembers() {

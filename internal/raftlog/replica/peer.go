@@ -242,9 +242,13 @@ func (s *Set) adoptMembership(newer Membership) {
 			"list all members in --peers", s.options.Directory))
 		return
 	}
+	isRecoveringAlone := !s.state.IsRecovered && s.round != nil && len(s.peers) == 0
 	s.newestMembership = newer
 	s.saveState()
 	s.updatePeers()
+	if isRecoveringAlone {
+		s.startRound() // The current round awaits no report.
+	}
 }
 
 func (s *Set) handleItems(p *peer, e *envelope) {

@@ -34,6 +34,8 @@ func (s *Set) beginRecovery(verifiedRecord *recovery.ShutdownRecord) {
 func (s *Set) evaluateRecoveryRound() {
 	record, round := s.state.ShutdownRecord, s.round
 	switch {
+	case len(s.peers) == 0 && s.tickCount < s.soleRecoveryTick:
+		// If the cell has grown since the state of this disk, its other members send their membership meanwhile.
 	case record != nil && round.HasWitnessQuorum(*record):
 		s.logger.Info("the peers have confirmed the shutdown record", "excluded_peer", record.ExcludedPeer)
 		s.beginRecovery(record)

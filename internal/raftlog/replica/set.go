@@ -53,7 +53,9 @@ type Set struct {
 	history          stallHistory
 	requests         requestTable
 
-	tickCount             int64
+	tickCount int64
+	// soleRecoveryTick is the first tick at which a recovery without peers may finish.
+	soleRecoveryTick      int64
 	nextCheckpointRequest int64
 	nextCatchUpRead       time.Duration
 	// unsynced holds the Raft messages that must wait for the log writes of the next flush.
@@ -111,6 +113,9 @@ func (s *Set) Start() {
 		s.environment.Network.Handle(lane, s.handleMessage)
 	}
 	s.roundID = s.environment.Random.Uint64()
+	if !s.state.HasLostWrites && len(s.options.Peers) > 0 {
+		s.soleRecoveryTick = s.countTicks(soleRecoveryDelay)
+	}
 	switch {
 	case s.state.IsRecovered:
 		s.saveState()
