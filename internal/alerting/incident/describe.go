@@ -24,9 +24,13 @@ const (
 // causeAttachment is the cause of the conditions in a cluster's first snapshot.
 const causeAttachment ledger.Cause = "attachment"
 
+// causeUpgrade is the cause of the conditions for which release 0.1.0 had no incident.
+const causeUpgrade ledger.Cause = "upgrade"
+
 // causeHeadlines says when the conditions of a summary became known.
 var causeHeadlines = map[ledger.Cause]string{
 	causeAttachment:              "Found at first attachment",
+	causeUpgrade:                 "Standing at the upgrade from release 0.1.0",
 	ledger.CauseSnapshot:         "Found in a snapshot",
 	ledger.CauseAction:           "Standing after an action that broke no rule",
 	ledger.CauseCoverage:         "Found when a coverage gap ended",

@@ -105,3 +105,12 @@ func (c *Cluster) countUnexceptedFindings(findingRules []api.Rule) (count int) {
 	}
 	return count
 }
+
+// ReportUpgradeFindings pages for the conditions of unpaged, which stand in epoch at the upgrade from release 0.1.0.
+func (t *Tracker) ReportUpgradeFindings(epoch string, unpaged *ledger.Activation) {
+	t.updateState(func(s *State) {
+		tracked := s.EnsureCluster(epoch)
+		s.applyReport(tracked, report{newActivationReport(epoch, unpaged).Alert, causeUpgrade})
+		tracked.markUntracked()
+	})
+}

@@ -55,6 +55,13 @@ func (l *Ledger) ResetConditions(now time.Time) {
 	l.finishCall(new(Output))
 }
 
+// SuppressExceptedCondition follows ResetConditions, which forgets the actor and the violated rule. If an exception may
+// cover the condition with key, it returns true, and the condition is announced when that exception ends.
+func (l *Ledger) SuppressExceptedCondition(key api.ConditionKey) bool {
+	defer runtime.KeepAlive(l)
+	return l.tracker.SuppressExceptedCondition(key)
+}
+
 func (l *Ledger) answerQuery(query *report.Query) bool {
 	if rules.IsOwn(query.Rule.Name) {
 		return l.ownRules.Answer(query)

@@ -34,7 +34,7 @@ type Cluster struct {
 }
 
 // Convert returns the snapshot of an incident.Tracker that has the same incidents, and sends each endpoint exactly
-// what it still lacked.
+// what it still lacked. It adds one incident for each cluster with critical findings that have none.
 func (t *Tracker) Convert(cell Cell) ([]byte, error) {
 	state := incident.NewState()
 	state.Settings = cell.Settings
@@ -68,7 +68,16 @@ func (t *Tracker) Convert(cell Cell) ([]byte, error) {
 			state.Cursors[endpoint.Key] = converted
 		}
 	}
-	return resolveDeparted(state, cell)
+	tracker, err := resolveDeparted(state, cell)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(cell.Clusters)) {
+		if current := cell.Clusters[name]; current.Ledger != nil {
+			tracker.ReportUpgradeFindings(current.Epoch, t.collectUnpagedFindings(name, current.Ledger))
+		}
+	}
+	return tracker.Freeze()(), nil
 }
 
 func convertCluster(tracked *incident.Cluster, current Cluster) {
@@ -124,8 +133,7 @@ func (r *record) addMembers(converted *incident.Record, tracked *incident.Cluste
 		}
 		converted.Members = append(converted.Members, member)
 	}
-	isUnknown := r.HasUnlistedSubjects || r.Rule == api.RuleReleaseInUse
-	if current == nil || isUnknown && tracked.HasFinding(r.Rule) {
+	if current == nil || r.hasUnknownSubjects() && tracked.HasFinding(r.Rule) {
 		tracked.SetUntracked(&first)
 		converted.Members = append(converted.Members, first)
 	} else if len(converted.Members) == 0 {
@@ -168,7 +176,7 @@ func (t *Tracker) convertCursor(old *cursor, records []*record) *incident.Cursor
 }
 
 // resolveDeparted does what the old leader had yet to do for clusters that have left or are retired.
-func resolveDeparted(state *incident.State, cell Cell) ([]byte, error) {
+func resolveDeparted(state *incident.State, cell Cell) (*incident.Tracker, error) {
 	state.Settings = new(*cell.Settings)
 	state.Settings.RetiredClusters = nil
 	for name, described := range cell.Clusters {
@@ -188,5 +196,5 @@ func resolveDeparted(state *incident.State, cell Cell) ([]byte, error) {
 		}
 	}
 	tracker.ApplyConfig(cell.Settings, cell.Time)
-	return tracker.Freeze()(), nil
+	return tracker, nil
 }

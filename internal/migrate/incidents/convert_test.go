@@ -104,3 +104,70 @@ func TestIncidentsOfAClusterWithoutLedgerStayOpenUnlessItHasLeft(t *testing.T) {
 	})
 	require.ElementsMatch(t, []string{"eu-1:6:node-overcommit ", "eu-1:4:node-overcommit moved", "eu-1:6:node-overcommit moved"}, deliver(t, tracker, endpoint))
 }
+
+// node1 and node2 are over-committed in the first snapshot. node3 has an incident, and node4 one that is a warning.
+const firstSnapshotHistory = `
+{"cluster":"eu-1","version":1,"snapshot":{"parts":1,"objects":[{"put_node":{"name":"node1"}},{"put_node":{"name":"node2"}},{"put_node":{"name":"node3"}},` +
+	`{"put_node":{"name":"node4","capacity":{"cpu":1}}},{"bind":{"pod":"p4","namespace":"n","node":"node4","requests":{"cpu":1}}},` +
+	`{"bind":{"pod":"p1","namespace":"n","node":"node1","requests":{"cpu":1}}},{"bind":{"pod":"p2","namespace":"n","node":"node2","requests":{"cpu":1}}}]}}
+{"cluster":"eu-1","version":2,"actor":"a","bind":{"pod":"p3","namespace":"n","node":"node3","requests":{"cpu":1}}}
+{"cluster":"eu-1","version":3,"put_node":{"name":"node4","capacity":{"cpu":0}}}`
+
+func applyOutput(tracker *incident.Tracker, output ledger.Output) {
+	documents := cluster.Documents{Alerts: output.Alerts, Activations: output.Activations, Cleared: output.Cleared}
+	tracker.ApplyResult(&cluster.Result{Name: "eu-1", Outcome: cluster.Outcome{Epochs: []cluster.EpochOutcome{{Cluster: "eu-1", Documents: documents}}}}, now)
+}
+
+func convertFirstSnapshot(t *testing.T, evaluation config.Evaluation) (*incident.Tracker, *ledger.Ledger, *config.Endpoint) {
+	settings := &config.Config{Evaluation: evaluation, Receivers: []config.Receiver{{Name: "pager", Webhook: &config.Webhook{URL: "http://pager"}}}}
+	current := ledger.New("eu-1", ledger.Options{})
+	(&cluster.Configure{FeatureVersion: 1, Evaluation: &settings.Evaluation}).ApplyTo(current)
+	old := incidents.NewTracker()
+	old.ApplyConfig(settings)
+	old.ApplyAlerts(applyLines(t, current, firstSnapshotHistory).Alerts, settings)
+	old.ApplyCommand([]byte(`{"accepted":{"pager/incidents":[1,2]}}`), now)
+	current.ResetConditions(now)
+	snapshot, err := old.Convert(incidents.Cell{Time: now, Settings: settings, Clusters: map[string]incidents.Cluster{"eu-1": {Epoch: "eu-1", Ledger: current}}})
+	require.NoError(t, err)
+	tracker := incident.NewTracker()
+	require.NoError(t, tracker.Restore(snapshot))
+	return tracker, current, &settings.ListEndpoints()[0]
+}
+
+func listSummaryNodes(tracker *incident.Tracker) (nodes []string) {
+	for _, open := range tracker.List(api.IncidentFilter{Rule: api.IncidentExistingConditions}, false) {
+		for _, subject := range open.Subjects {
+			nodes = append(nodes, subject.Subject.Node)
+		}
+	}
+	return nodes
+}
+
+func TestCriticalFindingsWithoutAnIncidentPageAtTheUpgrade(t *testing.T) {
+	tracker, current, endpoint := convertFirstSnapshot(t, config.Evaluation{})
+	require.Equal(t, []string{"eu-1:3:existing-conditions "}, deliver(t, tracker, endpoint))
+	require.Equal(t, []string{"node1", "node2"}, listSummaryNodes(tracker))
+
+	applyOutput(tracker, applyLines(t, current, `{"cluster":"eu-1","version":4,"unbind":{"pod":"p1"}}`))
+	require.Empty(t, deliver(t, tracker, endpoint))
+	applyOutput(tracker, applyLines(t, current, `{"cluster":"eu-1","version":5,"unbind":{"pod":"p2"}}`))
+	require.Equal(t, []string{"eu-1:3:existing-conditions cleared"}, deliver(t, tracker, endpoint))
+}
+
+func TestUpgradePagesForNoRecordedRuleOrRetiredCluster(t *testing.T) {
+	for _, evaluation := range []config.Evaluation{
+		{Rules: map[api.Rule]config.RuleSetting{api.RuleNodeOvercommit: {Mode: config.ModeRecord}}},
+		{RetiredClusters: []string{"eu-1"}},
+	} {
+		tracker, _, _ := convertFirstSnapshot(t, evaluation)
+		require.Empty(t, listSummaryNodes(tracker))
+	}
+}
+
+func TestFindingThatIsExceptedAtTheUpgradePagesAtTheExpiry(t *testing.T) {
+	exception := config.Exception{Rule: api.RuleNodeOvercommit, Actor: "a*", Subject: api.Subject{Node: "node3"}, Expires: now.Add(time.Hour)}
+	tracker, current, _ := convertFirstSnapshot(t, config.Evaluation{Exceptions: []config.Exception{exception}})
+	require.Equal(t, []string{"node1", "node2"}, listSummaryNodes(tracker))
+	applyOutput(tracker, current.Apply(nil, exception.Expires))
+	require.ElementsMatch(t, []string{"node1", "node2", "node3"}, listSummaryNodes(tracker))
+}
