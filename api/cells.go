@@ -72,6 +72,8 @@ type Move struct {
 	Done bool `json:"done"`
 	// Cancelled marks the cancellation of the previous generation, which would have moved the cluster from To to From.
 	Cancelled bool `json:"cancelled,omitempty"`
+	// Lost marks the move of a cluster that a restore has lost, and whose source has sent nothing since.
+	Lost bool `json:"lost,omitempty"`
 }
 
 // Supersedes reports whether m is newer than other.

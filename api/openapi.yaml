@@ -1582,6 +1582,7 @@ components:
         to: {type: string}
         done: {type: boolean}
         cancelled: {type: boolean}
+        lost: {type: boolean}
     CellChange:
       type: object
       properties:

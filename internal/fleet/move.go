@@ -197,7 +197,7 @@ func (m *Mover) recordCancellation(ctx context.Context, name string, expectedRev
 }
 
 func buildCancellation(move api.Move) api.Move {
-	return api.Move{Generation: move.Generation + 1, From: move.To, To: move.From, Done: true, Cancelled: true}
+	return api.Move{Generation: move.Generation + 1, From: move.To, To: move.From, Done: true, Cancelled: true, Lost: move.Lost}
 }
 
 // swapMove replaces the record expected with move. It has no effect if the cluster name has another.
@@ -209,7 +209,7 @@ func (m *Mover) swapMove(ctx context.Context, name string, expected, move api.Mo
 }
 
 // selectGeneration raises the generation of a move above those that deletions of the cluster have taken in either cell.
-// It keeps that of a fenced cluster, whose move may be decided already.
+// It keeps that of a fenced cluster, whose move may be decided already. It sets Lost in a new move.
 func (m *Mover) selectGeneration(ctx context.Context, name string, move api.Move) (api.Move, error) {
 	isRecorded := m.getState().Moves[name] == move
 	remote, err := m.cells.DescribeCluster(ctx, move.To, name)
@@ -225,6 +225,7 @@ func (m *Mover) selectGeneration(ctx context.Context, name string, move api.Move
 		return move, newOwnHistoryError(move.To, name)
 	}
 	if !isRecorded {
+		move.Lost = !local.IsLive && m.getState().mayBeLost(name)
 		if err := m.checkTargetSettings(ctx, name, move.To, remote.Settings); err != nil {
 			return move, err
 		}

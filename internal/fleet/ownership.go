@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +88,8 @@ type snapshot struct {
 	state
 	index     *cellmap.Index
 	getDigest func() *Digest
+	// listLostCandidates returns the names for which mayBeLost holds, and that are in this cell or moving to it.
+	listLostCandidates func() []string
 }
 
 // NewOwnership returns the ownership of cell. The first cell of seed keeps the directory. In a deployment of one cell,
@@ -113,6 +114,7 @@ func (o *Ownership) publishState() {
 	}
 	published := &snapshot{state: o.applied, index: cellmap.NewIndex(cellMap)}
 	published.getDigest = sync.OnceValue(func() *Digest { return computeDigest(&published.state) })
+	published.listLostCandidates = sync.OnceValue(func() []string { return published.findLostCandidates(o.cell) })
 	o.current.Store(published)
 }
 
@@ -324,28 +326,6 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 	}
 	status.Cell, status.Clusters = o.cell, o.includeLostClusters(s, clusters)
 	return status
-}
-
-// includeLostClusters adds each cluster that this cell owns, but lacks since a restore.
-func (o *Ownership) includeLostClusters(s *snapshot, clusters []api.ClusterStatus) []api.ClusterStatus {
-	node := o.node.Load()
-	if len(s.Confirmation.Unknown) == 0 || node == nil {
-		return clusters
-	}
-	settings, _ := (*node).GetRevisedConfig()
-	listed, listedCount := (&api.Status{Clusters: clusters}).IndexNewestEpochs(), len(clusters)
-	for name, move := range s.Confirmation.Unknown {
-		// A deletion takes a later generation than the move's.
-		if _, isListed := listed[name]; !isListed && s.Moves[name] == move && s.Local[name].Generation <= move.Generation {
-			lost := api.ClusterStatus{Cluster: name, Retired: slices.Contains(settings.RetiredClusters, name)}
-			markUnchecked(&lost, api.ReasonSourceSilent)
-			clusters = append(clusters, lost)
-		}
-	}
-	if len(clusters) > listedCount {
-		slices.SortFunc(clusters, func(a, b api.ClusterStatus) int { return strings.Compare(a.Cluster, b.Cluster) })
-	}
-	return clusters
 }
 
 func markUnchecked(cluster *api.ClusterStatus, reason api.Reason) {

@@ -54,7 +54,7 @@ type confirmation struct {
 	Instance uint64 `json:"instance"`
 	// DataLossID is that of the cell at the confirmation. After a further loss, its copy may lack what other cells rely on.
 	DataLossID uint64 `json:"data_loss_id,omitempty"`
-	// Unknown has the records of the clusters that the cell owned then, without the matching lifecycle entry. It may lack them.
+	// Unknown has the records of the clusters that the cell owned or was receiving then, without the matching lifecycle entry. It may lack them.
 	Unknown map[string]api.Move `json:"unknown,omitempty"`
 	// IsRegistered is false in a cell that had clusters before the directory existed, until it has reached that.
 	IsRegistered bool `json:"is_registered,omitempty"`
