@@ -1,7 +1,10 @@
 package api
 
-// MaxLeaseFieldBytes bounds Lease.Holder and Lease.Cursor.
+// MaxLeaseFieldBytes bounds Lease.Holder and Lease.Note.
 const MaxLeaseFieldBytes = 1024
+
+// MaxLeaseCursorBytes bounds Lease.Cursor.
+const MaxLeaseCursorBytes = 4096
 
 // HeaderLeader is in every acknowledgement: "true" if the node leads its cell, and otherwise "false". Actions that are
 // sent to the leader save a round trip.

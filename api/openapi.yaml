@@ -1197,7 +1197,7 @@ components:
       properties:
         generation: {$ref: "#/components/schemas/Count"}
         holder: {type: string, maxLength: 1024}
-        cursor: {type: string, maxLength: 1024}
+        cursor: {type: string, maxLength: 4096}
         note: {type: string, maxLength: 1024, description: "What the holder says about itself. The status shows it as source_note."}
         deleted_epoch: {type: integer, minimum: 0, description: "In a reply, the highest epoch of the cluster that was deleted. The cell accepts only later ones."}
     AuditReport:

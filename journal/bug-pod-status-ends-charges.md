@@ -15,7 +15,7 @@ A stale or erased `extendedResourceClaimStatus` raised false alerts.
 - Where the status names no claim, the pod's claims are those that were generated or are reserved for it.
 - An extended resource whose claim is not allocated is charged to a node that lists it.
 
-**Remaining.** A pod that was created with `spec.nodeName`, or whose `managedFields` were cleared, loses its charge while its whole status is reset to `Pending`.
+**Remaining.** A pod that was created with `spec.nodeName`, or whose `managedFields` were cleared, still lost its charge while its whole status was reset to `Pending`. [Retained values](bug-removed-value-ends-charge.md) fix that.
 
 **Test.** `TestScripts/pod-status` in `internal/source/kube/adapters`, and the tester's cases in `test/kubernetes/testdata/cases`.
 The script "granted decrease is not yet applied" expected the wrong verdict, and now expects `node-overcommit`.

@@ -8,7 +8,7 @@
 
 **Fix.** An omitted request is taken from the spec, as for an empty status. It does not count as granted, so a resize that adds a first request raises no alert.
 
-**Remaining.** While `PodResizePending` is set, an omission still reads as 0: the object then equals that of a pod whose first request of that resource is refused.
+**Remaining.** While `PodResizePending` is set, an omission still read as 0: the object then equals that of a pod whose first request of that resource is refused. [Retained values](bug-removed-value-ends-charge.md) fix that.
 
 **Test.** The last four scripts of `TestScripts/pod-status` in `internal/source/kube/adapters`. Three fail without the fix; the fourth guards against a false alert.
 

@@ -10,7 +10,7 @@ import (
 )
 
 // maxExportBytes exceeds a lease whose fields are escaped in full.
-const maxExportBytes = 16 * api.MaxLeaseFieldBytes
+const maxExportBytes = 16 * api.MaxLeaseCursorBytes
 
 // Export writes the lease of a cluster that leaves this cell. Its holder can then go on in the next cell, without a
 // snapshot and the lost window before it.

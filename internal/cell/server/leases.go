@@ -23,8 +23,8 @@ func (s *Server) postLease(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(w, r, &request); err != nil {
 		return err
 	}
-	if max(len(request.Holder), len(request.Cursor), len(request.Note)) > api.MaxLeaseFieldBytes {
-		return newHTTPError(http.StatusRequestEntityTooLarge, "holder, cursor and note are limited to %d bytes each", api.MaxLeaseFieldBytes)
+	if max(len(request.Holder), len(request.Note)) > api.MaxLeaseFieldBytes || len(request.Cursor) > api.MaxLeaseCursorBytes {
+		return newHTTPError(http.StatusRequestEntityTooLarge, "holder and note are limited to %d bytes each, and cursor to %d", api.MaxLeaseFieldBytes, api.MaxLeaseCursorBytes)
 	}
 	clusters := []string{cluster}
 	admittedBy, err := s.admitClusters(r.Context(), clusters)

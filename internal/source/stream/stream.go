@@ -37,13 +37,14 @@ type Connection interface {
 	LoadState(ctx context.Context, revision int64, history History) (State, error)
 }
 
-// History is all that a State knows beyond the store's objects. It has a fixed size, so that the lease can hold it, and
-// it only grows.
+// History is all that a State knows beyond the store's objects. Its size is bounded, so that the lease can hold it.
 type History struct {
 	// Filter is a Bloom filter of facts that were once true.
 	Filter uint64 `json:"reused_set_names,string"`
 	// Clock is the highest time that the store has recorded, in Unix seconds.
 	Clock int64 `json:"clock"`
+	// Retained encodes values that were removed from the store while a charge depends on them.
+	Retained string `json:"retained,omitempty"`
 }
 
 // State is a store at one revision. Two States with equal fingerprints, objects and History give equal actions.

@@ -3,7 +3,8 @@
 // An adapter's functions are pure: their output depends only on their arguments and on what they read through the
 // Context. They have no clock, no I/O and no memory of earlier calls, and they never emit a removal. Package mapping
 // stores each function's last output, calls it again when its object or something that it read has changed, and sends
-// the difference as the commit's action. So two agents that start at different revisions send the same actions.
+// the difference as the commit's action. What must outlast its object goes through NewRetainedIndex.
+// So two agents that start at different revisions send the same actions.
 package adapters
 
 import (

@@ -13,8 +13,8 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
-// claimStates maps "namespace/name" to the ResourceClaim.
-var claimStates = NewIndex[claimState]("claim states")
+// claimStates maps "namespace/name" to the ResourceClaim. A deleted claim keeps its UID for the pods that still name it.
+var claimStates = NewRetainedIndex("claim states", func(claim claimState) string { return claim.uid }, func(uid string) claimState { return claimState{uid: uid} })
 
 type claimState struct {
 	uid         string

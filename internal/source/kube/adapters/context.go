@@ -53,6 +53,8 @@ type State interface {
 	ListValues(index *IndexID, key string) []any
 	// GetFirstValue returns the first result of ListValues, or nil.
 	GetFirstValue(index *IndexID, key string) any
+	// GetRetainedValue returns the encoded last value of key, for which GetFirstValue has just returned nil.
+	GetRetainedValue(index *IndexID, key string) (value string, found bool)
 	// HasValue reports whether ListValues is not empty.
 	HasValue(index *IndexID, key string) bool
 	// HasClockReached reports whether any pod has had a creationTimestamp at or after unixSeconds. That is the API server's

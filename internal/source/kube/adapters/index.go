@@ -1,17 +1,37 @@
 package adapters
 
+import "strings"
+
 // IndexID identifies an Index. IndexIDs compare by pointer.
-type IndexID struct{ Name string }
+type IndexID struct {
+	Name string
+	// EncodeValue is nil unless the index is retained.
+	EncodeValue func(value any) string
+}
 
 // Index passes values from the function of one object to those of others, such as a PodGroup's queue to its pods.
 // A function that read a key runs again, within the same commit, when the values of that key change by
 // reflect.DeepEqual. So publish only the fields that readers need, and never modify a published value.
 //
 // What a function publishes must not depend, directly or through other indexes, on that same value.
-type Index[Value any] struct{ id *IndexID }
+type Index[Value any] struct {
+	id          *IndexID
+	decodeValue func(string) Value
+}
 
 // NewIndex returns an index for a package variable. name must be unique.
-func NewIndex[Value any](name string) Index[Value] { return Index[Value]{&IndexID{Name: name}} }
+func NewIndex[Value any](name string) Index[Value] { return Index[Value]{id: &IndexID{Name: name}} }
+
+// NewRetainedIndex returns an index whose Get goes on returning a key's last value after its last publisher has left, for as long
+// as some function reads that key. Such values are part of stream.History, which holds only a few short ones.
+func NewRetainedIndex[Value any](name string, encode func(Value) string, decode func(string) Value) Index[Value] {
+	return Index[Value]{&IndexID{Name: name, EncodeValue: func(value any) string { return encode(value.(Value)) }}, decode}
+}
+
+// newRetainedTextIndex is NewRetainedIndex for values that need no encoding.
+func newRetainedTextIndex(name string) Index[string] {
+	return NewRetainedIndex(name, strings.Clone, strings.Clone)
+}
 
 // Publish adds value to key, for as long as the calls for this object do so.
 func (i Index[Value]) Publish(c *Context, key string, value Value) {
@@ -21,6 +41,11 @@ func (i Index[Value]) Publish(c *Context, key string, value Value) {
 // Get returns the first value of key.
 func (i Index[Value]) Get(c *Context, key string) (value Value, found bool) {
 	value, found = c.State.GetFirstValue(i.id, key).(Value)
+	if !found && i.decodeValue != nil {
+		if encoded, isRetained := c.State.GetRetainedValue(i.id, key); isRetained {
+			return i.decodeValue(encoded), true
+		}
+	}
 	return value, found
 }
 

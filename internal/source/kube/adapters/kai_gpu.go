@@ -24,8 +24,11 @@ const (
 	kaiDefaultCardMemory = 100
 )
 
-// kaiCardMemory maps a node to the MiB of each of its cards.
-var kaiCardMemory = NewIndex[int64]("KAI card memory")
+// kaiCardMemory maps the name and UID of a node to the MiB of each of its cards.
+var kaiCardMemory = NewRetainedIndex("KAI card memory", func(memory int64) string { return strconv.FormatInt(memory, 10) }, func(encoded string) int64 {
+	memory, _ := strconv.ParseInt(encoded, 10, 64)
+	return memory
+})
 
 func init() {
 	register(Adapter{Name: "KAI's GPU fractions", Handlers: []Handler{
@@ -42,7 +45,11 @@ func handleKAINode(c *Context, node *corev1.Node) {
 	if memory >= mebibyte { // Some versions of NVIDIA's feature discovery write bytes.
 		memory /= mebibyte
 	}
-	kaiCardMemory.Publish(c, node.Name, memory)
+	kaiCardMemory.Publish(c, FormatKey(node.Name, string(node.UID)), memory)
+}
+
+func getKAICardMemory(c *Context, nodeName string) (memoryMiB int64, found bool) {
+	return kaiCardMemory.Get(c, FormatKey(nodeName, getNodeUID(c, nodeName)))
 }
 
 // kaiShare is a pod's request for a part of each of cardCount cards. At most one of fraction and memoryMiB is set.
@@ -130,7 +137,7 @@ func handleKAIGroupPod(c *Context, pod *corev1.Pod) {
 		return
 	}
 	addWritableAnnotationGap(c, "KAI's GPU fractions", "gpu-fraction or gpu-memory")
-	cardMemoryMiB, isLabelled := kaiCardMemory.Get(c, pod.Spec.NodeName)
+	cardMemoryMiB, isLabelled := getKAICardMemory(c, pod.Spec.NodeName)
 	if !isLabelled && share.memoryMiB > 0 {
 		c.AddExampleGap("KAI's shares in MiB are not added to its fractions on nodes without the label nvidia.com/gpu.memory", pod.Spec.NodeName)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"regexp"
 	"strconv"
+	"strings"
 
 	corev1 "k8s.io/api/core/v1"
 	schedulingv1 "k8s.io/api/scheduling/v1"
@@ -25,7 +26,7 @@ const (
 )
 
 var (
-	kaiPodGroups  = NewIndex[kaiPodGroupSpec]("KAI pod groups")
+	kaiPodGroups  = NewRetainedIndex("KAI pod groups", encodeKAIPodGroup, decodeKAIPodGroup)
 	kaiPriorities = NewIndex[int32]("KAI priorities")
 
 	kaiMIGPattern = regexp.MustCompile(`^nvidia\.com/mig-(\d{1,3})g\.\d+gb$`)
@@ -57,6 +58,16 @@ type kaiPodGroupSpec struct {
 	Queue             string `json:"queue"`
 	PriorityClassName string `json:"priorityClassName"`
 	Preemptibility    string `json:"preemptibility"`
+}
+
+func encodeKAIPodGroup(group kaiPodGroupSpec) string {
+	return group.Queue + "/" + group.PriorityClassName + "/" + group.Preemptibility
+}
+
+func decodeKAIPodGroup(encoded string) (group kaiPodGroupSpec) {
+	group.Queue, encoded, _ = strings.Cut(encoded, "/")
+	group.PriorityClassName, group.Preemptibility, _ = strings.Cut(encoded, "/")
+	return group
 }
 
 type kaiPodGroup struct {
@@ -158,7 +169,7 @@ func computeKAIQueueCharge(c *Context, pod *corev1.Pod) action.Amounts {
 	// handleKAIGroupPod states the gap of a share that cannot be parsed.
 	if share, _ := parseKAIShare(pod.Annotations); share.isRequested() {
 		// Without the label, as after the node's deletion, the fraction that a size in MiB stands for is unknown.
-		if cardMemoryMiB, isLabelled := kaiCardMemory.Get(c, pod.Spec.NodeName); isLabelled || share.fraction > 0 {
+		if cardMemoryMiB, isLabelled := getKAICardMemory(c, pod.Spec.NodeName); isLabelled || share.fraction > 0 {
 			amounts["gpu"] = share.computeHundredths(cmp.Or(cardMemoryMiB, kaiDefaultCardMemory)) * 10
 		}
 	}

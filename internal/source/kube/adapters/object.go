@@ -67,7 +67,7 @@ func TrimObject(object commit.Object) commit.Object {
 	trimmed.ManagedFields = nil
 	if manager := findSpecManager(pod, "nodeName"); manager != "" {
 		trimmed.ManagedFields = []metav1.ManagedFieldsEntry{{Manager: manager, FieldsV1: metav1.NewFieldsV1(`{"f:spec":{"f:nodeName":{}}}`)}}
-	} else if !isAdmitted(pod) {
+	} else {
 		trimmed.ManagedFields = []metav1.ManagedFieldsEntry{{Manager: findSpecManager(pod, "containers"), FieldsV1: metav1.NewFieldsV1(`{"f:spec":{"f:containers":{}}}`)}}
 	}
 	if _, isApplied := pod.Annotations[corev1.LastAppliedConfigAnnotation]; isApplied {

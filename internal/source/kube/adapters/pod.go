@@ -110,7 +110,11 @@ func BypassedScheduler(pod *corev1.Pod) bool { return findSpecManager(pod, "node
 // managedFields are evidence too, unless they were cleared.
 func hasBinding(pod *corev1.Pod) bool {
 	return slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool { return condition.Type == corev1.PodScheduled }) ||
-		findSpecManager(pod, "containers") != "" && !BypassedScheduler(pod)
+		wasCreatedUnbound(pod)
+}
+
+func wasCreatedUnbound(pod *corev1.Pod) bool {
+	return findSpecManager(pod, "containers") != "" && !BypassedScheduler(pod)
 }
 
 // isNodeAgent reports whether pod is a DaemonSet's or a kubelet's own, which run on every node.

@@ -17,7 +17,7 @@ import (
 const missingPodGroupGap = "a bound pod without its PodGroup is charged to no queue"
 
 // volcanoGroupQueues maps each PodGroup to its queue.
-var volcanoGroupQueues = NewIndex[string]("Volcano pod group queues")
+var volcanoGroupQueues = newRetainedTextIndex("Volcano pod group queues")
 
 func init() {
 	register(Adapter{Name: "Volcano's queues", Rules: []api.Rule{api.RuleQueueExceeded}, Handlers: []Handler{

@@ -34,6 +34,7 @@ var manifests = []string{
 	`{apiVersion: resource.k8s.io/v1, kind: DeviceClass, metadata: {name: gpu}, spec: {extendedResourceName: nvidia.com/gpu}}`,
 	`{apiVersion: resource.k8s.io/v1, kind: ResourceSlice, metadata: {name: nvidia}, spec: {driver: gpu.nvidia.com, nodeName: a, pool: {name: a, resourceSliceCount: 1}, devices: [{name: NAME, attributes: {type: {string: gpu}}}]}}`,
 	`{apiVersion: resource.k8s.io/v1, kind: ResourceClaim, metadata: {namespace: NAMESPACE, name: nvidia}, status: {allocation: {devices: {results: [{driver: gpu.nvidia.com, pool: a, device: NAME}]}}}}`,
+	`{apiVersion: scheduling.volcano.sh/v1beta1, kind: PodGroup, metadata: {namespace: NAMESPACE, name: job}, spec: {queue: NAME}}`,
 	`{apiVersion: v1, kind: PersistentVolume, metadata: {name: NAME}, spec: {claimRef: {namespace: NAMESPACE}, csi: {driver: d, volumeHandle: h}}}`,
 }
 
@@ -77,6 +78,10 @@ func drawPod(t *rapid.T, pod *corev1.Pod) *corev1.Pod {
 	pod.Status.Reason = drawOne(t, "", "OutOfcpu")
 	pod.Status.StartTime = drawOne(t, nil, &pod.CreationTimestamp)
 	pod.Status.PodIP = drawOne(t, "", "10.1.0.1")
+	pod.Annotations = drawOne(t, nil, map[string]string{"scheduling.k8s.io/group-name": "job"})
+	pod.Status.Conditions = drawOne(t, pod.Status.Conditions, pod.Status.Conditions, nil, []corev1.PodCondition{{Type: corev1.PodResizePending}})
+	grant := corev1.ResourceRequirements{Requests: kubetest.NewResources(drawOne(t, "cpu", "memory"), drawOne(t, "1", "3"))}
+	pod.Status.ContainerStatuses = drawOne(t, nil, []corev1.ContainerStatus{{Name: pod.Spec.Containers[0].Name, Resources: &grant}})
 	maps.Copy(pod.Spec.Containers[0].Resources.Requests, drawOne(t, nil, kubetest.NewResources("nvidia.com/gpu", "1")))
 	return pod
 }
@@ -95,6 +100,7 @@ func TestMapperLoadedFromListEqualsMapperThatFollowedHistory(t *testing.T) {
 			restarted.FinishLoading()
 			require.Equal(t, slices.Collect(follower.BuildSnapshot()), slices.Collect(restarted.BuildSnapshot()))
 			require.Equal(t, follower.MapEvent(event), restarted.MapEvent(event))
+			require.Equal(t, follower.GetHistory(), restarted.GetHistory())
 		}
 	})
 }

@@ -106,6 +106,7 @@ type graph struct {
 	bodies      bodyTable
 	gaps        gapTable
 	history     stream.History
+	retention   retentionTable
 	// deadlines holds each time that a reader of the clock has waited for. It is sorted, and after history.Clock.
 	deadlines []int64
 }
@@ -194,6 +195,7 @@ func (c *cell) getPublishers() []publisher {
 func (g *graph) evaluateSubject(s *subject, object commit.Object) {
 	previousReads := g.detachReads(s)
 	call := adapters.Context{Options: g.options, State: reader{g, s}, Subject: s.name, Memo: s.getExtras().memo}
+	object = adapters.RestoreObject(&call, object)
 	for _, handler := range s.group.handlers {
 		if object != nil {
 			handler.HandleObject(&call, object)
@@ -261,6 +263,7 @@ func (g *graph) replaceOutput(s *subject, output adapters.Output, memo any) {
 func (g *graph) setValues(c *cell, s *subject, values []any) {
 	position, found := slices.BinarySearchFunc(c.publishers, s, func(entry publisher, s *subject) int { return compareSubjects(entry.subject, s) })
 	wasEmpty := len(c.publishers) == 0
+	g.retention.recordWrite(c)
 	switch {
 	case values == nil:
 		c.publishers = slices.Delete(c.publishers, position, position+1)

@@ -22,7 +22,7 @@ import (
 
 // Version identifies the mapping rules. Increment it when the same objects give different actions, so that an
 // upgraded agent sends a snapshot instead of continuing the chain of its predecessor.
-const Version = 10
+const Version = 11
 
 // Mapper holds the mapped state of one cluster. The bodies that it returns are immutable.
 type Mapper struct {
@@ -34,7 +34,7 @@ type Mapper struct {
 func New(options adapters.Options, scope commit.Scope, history stream.History) *Mapper {
 	options.ServerMinorVersion = scope.ServerMinorVersion
 	m := &Mapper{identity: scope.Identity, graph: graph{
-		options: &options, unreadable: scope.Unreadable, history: history,
+		options: &options, unreadable: scope.Unreadable, history: history, retention: decodeRetentionTable(history.Retained),
 		kindGroups: map[string]*subjectGroup{}, indexGroups: map[*adapters.IndexID]*subjectGroup{}, cells: map[cellKey]*cell{},
 		bodies: newBodyTable(), gaps: gapTable{reasons: map[string]*gapRecord{}},
 	}}
@@ -93,6 +93,7 @@ func (m *Mapper) RemoveKind(kind *commit.Kind) {
 // FinishLoading ends the initial state. Call it once, before any other method but LoadObject.
 func (m *Mapper) FinishLoading() {
 	m.evaluateQueue()
+	m.updateRetention()
 	m.gaps.updateCoverage()
 	m.bodies.startRecording()
 }
@@ -109,6 +110,7 @@ func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 		m.removeSubject(committed)
 	}
 	m.evaluateQueue()
+	m.updateRetention()
 	changes, principal := m.bodies.collectChanges(committed)
 	if m.gaps.updateCoverage() {
 		changes = slices.Insert(changes, 0, action.Body(&action.PutCoverage{Gaps: m.gaps.coverage}))

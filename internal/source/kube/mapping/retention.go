@@ -1,0 +1,130 @@
+package mapping
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+)
+
+const (
+	// maxRetainedBytes bounds stream.History.Retained before its encoding, which gives 2 KiB.
+	maxRetainedBytes      = 1536
+	maxRetainedValueBytes = 127
+	// An entry is the hash of a cellKey, one byte for the length of the value, and the value.
+	retainedHashBytes   = 8
+	retainedHeaderBytes = retainedHashBytes + 1
+)
+
+var retentionFullGap = adapters.Gap{Reason: "too many pods depend on a status, PodGroup, claim or node label that was removed, so a further removal can end a charge"}
+
+// retentionTable keeps the last value of each key of a retained index that has readers and no publisher. Its maps are
+// keyed by hashCellKey.
+type retentionTable struct {
+	// values has the entries of stream.History.Retained, and the former value of each key in written.
+	values map[uint64]string
+	// readKeys has each key of values that was read.
+	readKeys map[uint64]cellKey
+	// written maps each key whose publishers the current commit has changed to whether it had any. It is nil during the load.
+	written map[uint64]bool
+	// gaps is this table's contribution to the coverage.
+	gaps []adapters.Gap
+}
+
+func hashCellKey(key cellKey) uint64 { return xxh3.HashString(key.index.Name + "\x00" + key.key) }
+
+// decodeRetentionTable ignores a malformed suffix of encoded.
+func decodeRetentionTable(encoded string) retentionTable {
+	table := retentionTable{values: map[uint64]string{}, readKeys: map[uint64]cellKey{}}
+	entries, _ := base64.RawStdEncoding.DecodeString(encoded)
+	for len(entries) >= retainedHeaderBytes {
+		end := retainedHeaderBytes + int(entries[retainedHashBytes])
+		if end > len(entries) {
+			break
+		}
+		table.values[binary.BigEndian.Uint64(entries)], entries = string(entries[retainedHeaderBytes:end]), entries[end:]
+	}
+	return table
+}
+
+// recordWrite must precede each change of the publishers of c. Only the value from before the commit is kept, because later
+// ones depend on the order of evaluation.
+func (t *retentionTable) recordWrite(c *cell) {
+	if c.index.EncodeValue == nil || t.written == nil {
+		return
+	}
+	hash := hashCellKey(c.cellKey)
+	if _, isWritten := t.written[hash]; isWritten {
+		return
+	}
+	t.written[hash] = len(c.publishers) > 0
+	if len(c.publishers) > 0 {
+		t.values[hash] = c.index.EncodeValue(c.publishers[0].values[0])
+	}
+}
+
+func (r reader) GetRetainedValue(index *adapters.IndexID, key string) (value string, found bool) {
+	table, hash := &r.graph.retention, hashCellKey(cellKey{index, key})
+	if value, found = table.values[hash]; found {
+		table.readKeys[hash] = cellKey{index, key}
+	}
+	return value, found
+}
+
+// updateRetention ends a commit or the load. It drops the values that are not needed or do not fit, and stores the
+// others in g.history. The queue must be empty, and is left empty.
+func (g *graph) updateRetention() {
+	table := &g.retention
+	for g.dropRetainedValues() {
+		g.evaluateQueue()
+	}
+	var entries []byte
+	for _, hash := range slices.Sorted(maps.Keys(table.values)) {
+		value := table.values[hash]
+		entries = append(append(binary.BigEndian.AppendUint64(entries, hash), byte(len(value))), value...)
+	}
+	g.history.Retained = base64.RawStdEncoding.EncodeToString(entries)
+	var gaps []adapters.Gap
+	if len(entries)+retainedHeaderBytes+maxRetainedValueBytes > maxRetainedBytes {
+		gaps = []adapters.Gap{retentionFullGap}
+	}
+	g.gaps.replaceGaps(table.gaps, gaps)
+	table.gaps = gaps
+	if table.written == nil || len(table.written) > 0 {
+		table.written = map[uint64]bool{}
+	}
+}
+
+// dropRetainedValues reports whether it has dropped a value that has readers, and queues those. Values of earlier
+// commits take precedence.
+func (g *graph) dropRetainedValues() (hasQueuedReaders bool) {
+	table := &g.retention
+	if len(table.values) == 0 {
+		return false
+	}
+	hashes, byteCount := slices.Sorted(maps.Keys(table.values)), 0
+	for _, isNew := range []bool{false, true} {
+		for _, hash := range hashes {
+			if table.written[hash] != isNew {
+				continue
+			}
+			c, valueBytes := g.cells[table.readKeys[hash]], len(table.values[hash])
+			isNeeded := c != nil && len(c.publishers) == 0 && c.valueReaderCount > 0
+			if isNeeded && valueBytes <= maxRetainedValueBytes && byteCount+retainedHeaderBytes+valueBytes <= maxRetainedBytes {
+				byteCount += retainedHeaderBytes + valueBytes
+				continue
+			}
+			delete(table.values, hash)
+			delete(table.readKeys, hash)
+			if isNeeded {
+				g.enqueueReaders(c, false)
+				hasQueuedReaders = true
+			}
+		}
+	}
+	return hasQueuedReaders
+}
