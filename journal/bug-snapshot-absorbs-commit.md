@@ -10,6 +10,6 @@
 If there still is none, the successor compares the mapped state before and after that revision. If it differs, the revision becomes a lost window.
 Sending that one action under the new mapping was rejected: the ledger still has the objects of the old one, so its verdict could be wrong.
 
-**Test.** `TestSnapshotForChangedFlagsHidesNoAction` and `TestChangedScopeWaitsForUnusedVersion` in `internal/source/agent`.
+**Test.** `TestSnapshotForChangedScopeHidesNoAction` and `TestChangedScopeWaitsForUnusedVersion` in `internal/source/agent`.
 
 **Cost.** In the remaining case, two more loads of the cluster and perhaps a lost window. A stop takes up to a second longer.

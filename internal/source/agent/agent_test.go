@@ -63,6 +63,8 @@ func TestReconnectedAgentStandsBy(t *testing.T) {
 func TestCrashAfterUnacknowledgedSnapshotCausesNoConflict(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.startAgent().stop())
+		// An unscheduled pod leaves a version unused, so the next agent's first request is its snapshot.
+		f.commitObjects(kubetest.NewPod("prod", "pending", "1"))
 		f.commitNodes(1, 0)
 		originalSource := f.source
 		f.source.Options.TenantLabels = []string{"team"}
@@ -243,6 +245,19 @@ func TestChangedMappingLosesNoVersion(t *testing.T) {
 	}
 }
 
+func TestChangedFlagsAfterCrashLoseNoVersion(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		crashed := f.startAgent()
+		lostWindows := f.requireCurrent(testCluster, 1, 0).LostWindows
+		f.commitNodes(25, commitInterval)
+		crashed.isDisconnected.Store(true)
+		f.source.Options.TenantLabels = []string{"team"}
+		f.startAgent()
+		f.commitNodes(200, commitInterval)
+		require.Equal(t, lostWindows, f.requireCurrent(testCluster, 2, 0).LostWindows)
+	})
+}
+
 func TestChangedMappingAfterCrashCausesNoConflict(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		// The crashed agent takes over a released lease, whose UsedVersion must not outlast that.
@@ -255,7 +270,7 @@ func TestChangedMappingAfterCrashCausesNoConflict(t *testing.T) {
 		crashed.isDisconnected.Store(true)
 		// The last commits may be in the lost window.
 		f.committed = nil
-		f.source.Options.TenantLabels = []string{"team"}
+		f.store.SetScope(commit.Scope{Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion + 1})
 		f.startAgent()
 		for range 200 {
 			f.store.CommitChange(watch.Modified, kubetest.NewPod("prod", "pending", "1"))

@@ -13,6 +13,8 @@ type cursor struct {
 	Revision int64 `json:"revision"`
 	// Fingerprint identifies the mapping that produced the chain. If it is 0, the next action must be a snapshot.
 	Fingerprint uint64 `json:"fingerprint,string"`
+	// Flags are those of that mapping, from stream.Connection.EncodeFlags.
+	Flags string `json:"flags,omitempty"`
 	// StateDigest identifies the objects of the store at Revision.
 	StateDigest uint64 `json:"state_digest,string"`
 	// UsedVersion is set only in a lease that was released. No agent has sent a higher version, or a part of one.

@@ -14,6 +14,8 @@ import (
 
 const revisionPollInterval = 250 * time.Millisecond
 
+var errUnusedVersion = errors.New("the version after the last action is unused")
+
 // restoreState returns the state at the cursor if the chain can continue from there. Otherwise it moves the cursor
 // to the store's current revision, appends a snapshot and returns the state at that revision.
 func (f *follower) restoreState(ctx context.Context, connection stream.Connection) (stream.State, error) {
@@ -26,16 +28,12 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 	}
 	fingerprint := connection.GetFingerprint()
 	if f.cursor.Fingerprint == fingerprint {
-		state, err := connection.LoadState(ctx, f.cursor.Revision, f.cursor.History)
-		switch {
-		case errors.Is(err, stream.ErrHistoryLost):
-			f.options.Logger.Warn("cannot resume", "cause", err)
-		case err != nil:
+		if state, err := f.loadCursorState(ctx, connection); state != nil || err != nil {
+			return state, err
+		}
+	} else if former := connection.WithFlags(f.cursor.Flags); former.GetFingerprint() == f.cursor.Fingerprint {
+		if err := f.followUntilUnusedVersion(ctx, former); err != nil {
 			return nil, err
-		case state.GetDigest() == f.cursor.StateDigest:
-			return state, nil
-		default:
-			f.startEpoch(fmt.Sprintf("its objects at revision %d differ from those observed earlier", f.cursor.Revision))
 		}
 	}
 	// Only the mapping has changed, and the version after the cursor's is unused.
@@ -50,6 +48,63 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 		return nil, err
 	}
 	return f.loadSnapshot(ctx, connection, revision, revision)
+}
+
+// loadCursorState returns the state at the cursor, or nil if the chain cannot continue from there.
+func (f *follower) loadCursorState(ctx context.Context, connection stream.Connection) (state stream.State, err error) {
+	state, err = connection.LoadState(ctx, f.cursor.Revision, f.cursor.History)
+	switch {
+	case errors.Is(err, stream.ErrHistoryLost):
+		f.options.Logger.Warn("cannot resume", "cause", err)
+	case err != nil:
+		return nil, err
+	case state.GetDigest() == f.cursor.StateDigest:
+		return state, nil
+	default:
+		f.startEpoch(fmt.Sprintf("its objects at revision %d differ from those observed earlier", f.cursor.Revision))
+	}
+	return nil, nil
+}
+
+// followUntilUnusedVersion continues the chain with former, the mapping that produced it, until the snapshot of another
+// mapping can follow without a lost window.
+func (f *follower) followUntilUnusedVersion(ctx context.Context, former stream.Connection) error {
+	if f.hasUnusedVersion(f.cursor.Revision) {
+		return nil
+	}
+	state, err := f.loadCursorState(ctx, former)
+	if state == nil {
+		return err
+	}
+	f.options.Logger.Info("following the cluster with the former flags until a version is unused", "cluster", f.cursor.Cluster, "revision", f.cursor.Revision)
+	if err := state.FollowCommits(ctx, unusedVersionReceiver{commitReceiver{ctx, f, state}}); !errors.Is(err, errUnusedVersion) {
+		return err
+	}
+	return nil
+}
+
+// hasUnusedVersion reports whether no agent can send the version after the cursor's. No commit between that and revision may give an action.
+func (f *follower) hasUnusedVersion(revision int64) bool {
+	return revision > f.cursor.Version && revision >= f.foreignVersion
+}
+
+// unusedVersionReceiver is a commitReceiver that returns errUnusedVersion as soon as the cursor's revision satisfies hasUnusedVersion.
+type unusedVersionReceiver struct{ commitReceiver }
+
+func (r unusedVersionReceiver) AddCommit(revision int64, parts []action.Action) error {
+	if r.hasUnusedVersion(revision - 1) {
+		r.cursor.Revision = revision - 1
+		return errUnusedVersion
+	}
+	return r.commitReceiver.AddCommit(revision, parts)
+}
+
+func (r unusedVersionReceiver) AddProgress(revision int64, completeAt time.Time) error {
+	err := r.commitReceiver.AddProgress(revision, completeAt)
+	if err == nil && r.hasUnusedVersion(revision) {
+		return errUnusedVersion
+	}
+	return err
 }
 
 // remapState appends a snapshot at the version after the cursor's, so that no version is lost and later commits follow as usual.
@@ -95,7 +150,7 @@ func (f *follower) loadSnapshot(ctx context.Context, connection stream.Connectio
 	if err != nil {
 		return nil, err
 	}
-	f.cursor.Fingerprint = connection.GetFingerprint()
+	f.cursor.Fingerprint, f.cursor.Flags = connection.GetFingerprint(), connection.EncodeFlags()
 	f.cursor.advanceToRevision(revision, state)
 	return state, f.appendSnapshot(ctx, state, version)
 }

@@ -4,6 +4,7 @@ package kube
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -70,6 +71,24 @@ func (c *connection) GetIdentity() string { return c.scope.Identity }
 
 func (c *connection) GetFingerprint() uint64 {
 	return xxh3.Hash(fmt.Appendf(nil, "%d %+v %+v %q", mapping.Version, c.Options, c.scope, adapters.ListKinds())) | 1
+}
+
+func (c *connection) EncodeFlags() string {
+	// Options has only values that JSON can encode.
+	encoded, _ := json.Marshal(c.Options)
+	if quoted, _ := json.Marshal(string(encoded)); len(quoted) > stream.MaxFlagBytes {
+		return ""
+	}
+	return string(encoded)
+}
+
+func (c *connection) WithFlags(encoded string) stream.Connection {
+	changed := *c
+	changed.Options = adapters.Options{OwnCounters: c.Options.OwnCounters}
+	if err := json.Unmarshal([]byte(encoded), &changed.Options); err != nil {
+		return c
+	}
+	return &changed
 }
 
 func (c *connection) LoadState(ctx context.Context, revision int64, history stream.History) (stream.State, error) {

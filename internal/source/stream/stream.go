@@ -19,6 +19,9 @@ var (
 	ErrRevisionDecreased = errors.New("the revision of the store decreased")
 )
 
+// MaxFlagBytes bounds Connection.EncodeFlags as a JSON string, so that the lease can hold it.
+const MaxFlagBytes = 1024
+
 // Source is a store with one sequence of revisions. Its methods are safe for concurrent use.
 type Source interface {
 	// Connect verifies that the store is supported, and determines what can be read of it.
@@ -33,6 +36,10 @@ type Connection interface {
 	GetIdentity() string
 	// GetFingerprint hashes every input of the actions other than the store's objects and the History. It is not 0.
 	GetFingerprint() uint64
+	// EncodeFlags returns the inputs of the fingerprint that the operator has chosen, or "" if they exceed MaxFlagBytes.
+	EncodeFlags() string
+	// WithFlags returns this Connection with the result of another one's EncodeFlags, or unchanged if that is malformed.
+	WithFlags(encoded string) Connection
 	// LoadState returns the state at exactly revision. history is that of an earlier State at or before revision.
 	LoadState(ctx context.Context, revision int64, history History) (State, error)
 }

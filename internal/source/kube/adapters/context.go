@@ -24,9 +24,9 @@ type Options struct {
 	// HAMiMemoryFactor is the memoryFactor of HAMi's scheduler, or 0 to infer it from pods.
 	HAMiMemoryFactor uint32
 	// OwnCounters is no flag: the agent reads it from the cell.
-	OwnCounters []config.OwnCounter
+	OwnCounters []config.OwnCounter `json:"-"`
 	// ServerMinorVersion is that of the API server, such as 34. It is no flag: the agent reads it.
-	ServerMinorVersion int
+	ServerMinorVersion int `json:"-"`
 }
 
 // Well-known labels and annotations.
