@@ -6,12 +6,14 @@ import (
 	"compress/gzip"
 	"context"
 	"encoding/json"
+	"fmt"
 	"math"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -179,6 +181,32 @@ func TestExportOfAWindowFromBeforeTheUpgradeNamesTheCause(t *testing.T) {
 		_, err := cell.Nodes[0].Client.DownloadExport(t.Context(), tableCluster, from, 2)
 		require.ErrorContains(t, err, "release 0.1.0 evaluated cluster "+tableCluster)
 		require.Equal(t, http.StatusGone, client.GetStatusCode(err))
+	}
+}
+
+// A source sends from the moment that the node accepts actions, which is before its first checkpoint is durable.
+func TestExportStartsAtTheUpgrade(t *testing.T) {
+	const firstVersion = tableActionCount + 21
+	cell, err := localcell.New(localcell.Options{Binary: harness.Binary, NodeCount: 1})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cell.Close()) })
+	node := cell.Nodes[0]
+	require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(filepath.Join("testdata", "v0.1.0", dataDirectoryName))))
+	startErrors := make(chan error, 1)
+	go func() { startErrors <- cell.Start(t.Context()) }()
+	lines := formatAction(tableCluster, firstVersion, `"unbind":{"pod":"p"}`) + formatAction("added", 1, `"unbind":{"pod":"p"}`)
+	require.Eventually(t, func() bool {
+		response, err := http.Post(node.URL+"/v1/actions", "application/jsonl", strings.NewReader(lines))
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}, harness.WaitTimeout, time.Millisecond)
+	require.NoError(t, <-startErrors)
+	waitForEvaluation(t, cell)
+
+	for name, version := range map[string]int{tableCluster: firstVersion, "added": 1} {
+		path := filepath.Join(t.TempDir(), exportFileName)
+		runOnCell(t, cell, "export", "--cluster", name, path)
+		stdout, _ := harness.RunCommand(t, 0, "check", "--all", "--output", "json", path)
+		require.Contains(t, stdout, fmt.Sprintf(`"id":"%s:%d"`, name, version))
 	}
 }
 

@@ -57,6 +57,8 @@ type checkpointJob struct {
 	confirmations *confirmations
 	// requestedIndexes is what a waiting peer needs the checkpoint to cover, or nil.
 	requestedIndexes []uint64
+	// freezesAtStart makes phase 1 freeze every cluster that is due, before any step that has not begun.
+	freezesAtStart bool
 	// records is that of the checkpointer. Only a job that succeeds changes it.
 	records map[string]clusterRecord
 	done    func(*checkpoint.Checkpoint, error)
@@ -104,10 +106,17 @@ func (j *checkpointJob) start() {
 	// A peer decodes each file as it arrives, and the largest would otherwise end alone.
 	bySize := slices.SortedStableFunc(slices.Values(j.clusters), func(a, b *plannedCluster) int { return cmp.Compare(b.info.LedgerBytes, a.info.LedgerBytes) })
 	bySize = slices.DeleteFunc(bySize, func(planned *plannedCluster) bool { return !planned.isDue })
-	j.runTask(func() (err error) {
-		j.writer, err = j.checkpoints.NewWriter(j.storage.disk)
-		return err
-	}, func() { j.writeClusters(bySize) })
+	startWriting := func() {
+		j.runTask(func() (err error) {
+			j.writer, err = j.checkpoints.NewWriter(j.storage.disk)
+			return err
+		}, func() { j.writeClusters(bySize) })
+	}
+	if j.freezesAtStart {
+		j.freezeClusters(bySize, startWriting)
+	} else {
+		startWriting()
+	}
 }
 
 // isClusterDue makes the cost of checkpoints follow the input: a file is rewritten once its log has outgrown it.
@@ -176,18 +185,28 @@ func (j *checkpointJob) writeClusters(remaining []*plannedCluster) {
 		return
 	}
 	batch := remaining[:min(j.getBatchSize(), len(remaining))]
+	j.freezeClusters(batch, func() {
+		var size int64
+		j.runTask(func() (err error) {
+			size, err = j.writeBatch(batch)
+			return err
+		}, func() { j.continueAfter(j.getPacingDelay(size), func() { j.writeClusters(remaining[len(batch):]) }) })
+	})
+}
+
+// freezeClusters freezes those of batch that are not frozen yet, and then calls next.
+func (j *checkpointJob) freezeClusters(batch []*plannedCluster, next func()) {
+	batch = slices.DeleteFunc(slices.Clone(batch), func(planned *plannedCluster) bool { return planned.frozen != nil })
 	freezingCount := len(batch)
+	if freezingCount == 0 {
+		next()
+	}
 	for _, planned := range batch {
 		j.freezeCluster(planned, func() {
 			freezingCount--
-			if freezingCount > 0 {
-				return
+			if freezingCount == 0 {
+				next()
 			}
-			var size int64
-			j.runTask(func() (err error) {
-				size, err = j.writeBatch(batch)
-				return err
-			}, func() { j.continueAfter(j.getPacingDelay(size), func() { j.writeClusters(remaining[len(batch):]) }) })
 		})
 	}
 }

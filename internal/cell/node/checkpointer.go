@@ -69,6 +69,10 @@ func (c *checkpointer) reset() {
 	c.isRequested = c.loader.storage.isMigrated
 	// A random phase keeps the nodes of a cell from writing at the same time.
 	c.attemptedAt = c.Clock.Elapsed() - time.Duration(c.Random.Int64N(int64(c.options.CheckpointInterval)))/2
+	if c.loader.storage.isMigrated {
+		// The history for exports starts at this checkpoint, so it must precede the pipeline's first step.
+		c.startJob(true)
+	}
 }
 
 // listPipelineIndexes returns how far the pipeline has read each group.
@@ -136,7 +140,7 @@ func (c *checkpointer) runTick() {
 	case c.Clock.Elapsed() >= c.nextScrubAt && (c.scrubbedPath == "" || !c.isDue()):
 		c.scrub()
 	case c.isDue():
-		c.startJob()
+		c.startJob(false)
 	}
 }
 
@@ -161,7 +165,7 @@ func (c *checkpointer) isDue() bool {
 	return age >= interval || c.pipeline.GetVolume().LogBytes-c.savedLogBytes >= c.options.CheckpointBytes
 }
 
-func (c *checkpointer) startJob() {
+func (c *checkpointer) startJob(freezesAtStart bool) {
 	kind := routineCheckpoint
 	switch {
 	case len(c.waiting) > 0:
@@ -172,7 +176,7 @@ func (c *checkpointer) startJob() {
 	c.job = &checkpointJob{
 		environment: c.environment, source: c.pipeline, storage: c.loader.storage, records: c.records,
 		kind: kind, getCellTime: c.loader.getCellTime, done: c.finishJob,
-		confirmations: c.confirmations, requestedIndexes: c.requestedIndexes,
+		confirmations: c.confirmations, requestedIndexes: c.requestedIndexes, freezesAtStart: freezesAtStart,
 	}
 	c.isRequested = false
 	c.requestedIndexes = nil
