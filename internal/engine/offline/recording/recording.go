@@ -44,7 +44,7 @@ type Options struct {
 	// Cluster needs no Blocks. Its zero limits select those that suit throughput.
 	Cluster cluster.Options
 	Config  *config.Evaluation
-	// Now is the time by which exceptions expire.
+	// Exceptions expire by the commit times of the actions. Now applies until a cluster's first action that has one.
 	Now time.Time
 	// Unordered makes every action wait, spilled, until Finish. ErrOutOfOrder cannot occur then.
 	Unordered bool
@@ -143,8 +143,12 @@ func (r *Recording) ensureWorker(epochName string) *worker {
 		return existing
 	}
 	name = strings.Clone(name)
+	options := r.options.Cluster
+	if settings := r.options.Config; settings != nil && len(settings.Exceptions) > 0 {
+		options.ApplyWork = (&expiryClock{settings.Exceptions, r.options.Now}).applyWork
+	}
 	added := &worker{
-		cluster: cluster.New(name, &cluster.Configure{Evaluation: r.options.Config}, r.options.Cluster),
+		cluster: cluster.New(name, &cluster.Configure{Evaluation: r.options.Config}, options),
 		tasks:   make(chan task, maxPendingInputCount),
 	}
 	r.workers[name] = added
@@ -159,7 +163,7 @@ func (r *Recording) submitPending(isLast bool) error {
 			continue
 		}
 		input := &cluster.DecodedInput{Groups: target.pending, Bytes: target.pendingCount * actionBytes, IsDeferred: r.options.Unordered && !isLast, IsLast: isLast}
-		input.Time = r.options.Now
+		input.Time = inputTime
 		next := task{index: r.index, input: input, weight: min(int64(target.pendingCount)+1, r.getTotalWeight())}
 		target.pending = nil
 		target.pendingCount = 0
