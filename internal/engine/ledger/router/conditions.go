@@ -37,12 +37,17 @@ func (r *Router) rebuildWrite(mark *writeMark, subject api.Subject) {
 	}
 }
 
-// MarkListedClaimsReleased treats every claim that a pod lists and that is not live as released in use.
+// MarkListedClaimsReleased treats every claim that a pod lists and that is not live as released in use, and no other.
 // A batch.Rebuild must follow.
 func (r *Router) MarkListedClaimsReleased() {
+	// A legacy snapshot keeps the mark of a claim that it makes live.
+	for _, state := range r.releasedClaims {
+		r.byteCount -= state.required.countBytes()
+	}
+	clear(r.releasedClaims)
 	for handle, record := range r.directory.objects[Claim].All() {
 		if !record.Header.isLive() {
-			store.Put(&r.releasedClaims, handle, r.releasedClaims[handle])
+			store.Put(&r.releasedClaims, handle, release{})
 		}
 	}
 }
