@@ -3,34 +3,70 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
+
+// CheckCellMap fails if index, which is from Index, is the file's cell map and could separate a cluster of this cell from
+// its ledger. No reply may have such a map, because a client routes all its clusters by it.
+func (o *Ownership) CheckCellMap(index *cellmap.Index) error {
+	status, isSeed := o.getSeedStatus(index)
+	if !isSeed {
+		return nil
+	}
+	isMisrouted := func(listed api.ClusterStatus) bool {
+		return listed.HasReported() && index.FindMove(listed.Cluster) == api.Move{} && index.FindRoute(listed.Cluster).Cell != o.cell
+	}
+	if slices.ContainsFunc(status.Clusters, isMisrouted) {
+		return o.newSeedError("a cluster of cell " + o.cell + " that its --cell-map file does not list")
+	}
+	if !status.Ready {
+		return fmt.Errorf("%w: the node is catching up or has no quorum, and has only the cell map of its file", ErrUnavailable)
+	}
+	return nil
+}
 
 // checkSeedRoutes fails if the file's cell map could separate one of clusters from its ledger. It applies until this cell
 // has a copy of the directory.
-func (o *Ownership) checkSeedRoutes(s *snapshot, clusters []string) error {
-	node := o.node.Load()
-	if s.Revision > 0 || node == nil {
+func (o *Ownership) checkSeedRoutes(index *cellmap.Index, clusters ...string) error {
+	status, isSeed := o.getSeedStatus(index)
+	if !isSeed {
 		return nil
 	}
-	isLocal, hasMisroutedCluster := map[string]bool{}, false
-	for _, status := range (*node).Status().Clusters {
-		if name, _ := action.SplitEpoch(status.Cluster); status.HasReported() {
+	isLocal, isRedirected := map[string]bool{}, false
+	for _, listed := range status.Clusters {
+		if name, _ := action.SplitEpoch(listed.Cluster); listed.HasReported() {
 			isLocal[name] = true
-			hasMisroutedCluster = hasMisroutedCluster || !status.Retired && s.Moves[name] == api.Move{} && s.index.FindRoute(name).Cell != o.cell
 		}
 	}
 	for _, epoch := range clusters {
-		name, _ := action.SplitEpoch(epoch)
-		isRoutedHere := s.index.FindRoute(name).Cell == o.cell
-		// A client routes all its clusters by the cell map of any redirect.
-		if isRoutedHere && !isLocal[name] && s.Moves[name] == (api.Move{}) || !isRoutedHere && hasMisroutedCluster {
-			return fmt.Errorf("%w: cluster %s waits for the directory in cell %s, which finds the cell that has its ledger", ErrUnavailable, name, o.seed.Directory)
+		switch name, _ := action.SplitEpoch(epoch); {
+		case index.FindRoute(name).Cell != o.cell:
+			isRedirected = true
+		case !isLocal[name] && index.FindMove(name) == api.Move{}:
+			return o.newSeedError("cluster " + name)
 		}
 	}
+	if isRedirected {
+		return o.CheckCellMap(index)
+	}
 	return nil
+}
+
+// getSeedStatus returns the node's status if index is the cell map of the file.
+func (o *Ownership) getSeedStatus(index *cellmap.Index) (status api.Status, isSeed bool) {
+	node := o.node.Load()
+	if o.cell == "" || index.CellMap().Revision > 0 || node == nil {
+		return api.Status{}, false
+	}
+	return (*node).Status(), true
+}
+
+func (o *Ownership) newSeedError(subject string) error {
+	return fmt.Errorf("%w: %s waits for the directory in cell %s, which finds the cell that has its ledger", ErrUnavailable, subject, o.seed.Directory)
 }
 
 // checkJoiningClusters fails if a cluster of the added cell, which sent report, has another owner in the fleet.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,7 +110,7 @@ func (m *Mover) MoveCluster(ctx context.Context, request api.MoveRequest, expect
 	case route.Cell == "":
 		return move, fmt.Errorf("%w: %s", ErrNoOwner, name)
 	case route.Cell != m.ownership.cell:
-		return move, newRedirect(index, name)
+		return move, cmp.Or(m.ownership.CheckCellMap(index), newRedirect(index, name))
 	case route.Cell == request.To:
 		return api.Move{Generation: move.Generation, From: move.From, To: request.To, Done: true}, m.keepCluster(ctx, name)
 	case !move.IsPending():
@@ -174,7 +175,7 @@ func (m *Mover) CancelMove(ctx context.Context, name string, expectedRevision ui
 	case err != nil:
 		return move, err
 	case route.Cell != m.ownership.cell && (move.IsPending() || move.From != m.ownership.cell) && route.Cell != "":
-		return move, newRedirect(index, name)
+		return move, cmp.Or(m.ownership.CheckCellMap(index), newRedirect(index, name))
 	case !move.Cancelled:
 		return move, fmt.Errorf("%w: cluster %s is not moving; a move that is decided can only be followed by a move back", ErrConflict, name)
 	default:

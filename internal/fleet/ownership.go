@@ -218,7 +218,7 @@ func (o *Ownership) CheckClusters(clusters []string) (*cellmap.Index, error) {
 	if err := o.checkConfirmed(s); err != nil {
 		return nil, err
 	}
-	if err := o.checkSeedRoutes(s, clusters); err != nil {
+	if err := o.checkSeedRoutes(s.index, clusters...); err != nil {
 		return nil, err
 	}
 	var refusal *MisdirectedError
@@ -278,6 +278,9 @@ func (o *Ownership) RecheckClusters(clusters []string, admittedBy *cellmap.Index
 func (o *Ownership) CheckRead(cluster string) error {
 	s := o.current.Load()
 	if err := o.checkFlags(s); err != nil {
+		return err
+	}
+	if err := o.checkSeedRoutes(s.index, cluster); err != nil {
 		return err
 	}
 	// The source may have finished the move already, and would then redirect back.

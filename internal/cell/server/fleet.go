@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -45,11 +46,12 @@ func (s *Server) checkCellMap(ctx context.Context) error {
 
 func (s *Server) getCellMap(w http.ResponseWriter, r *http.Request) error {
 	p, index := readParameters(r), s.options.Ownership.Index()
-	if cluster := p.getCluster(); cluster != "" {
-		index = index.SelectMoves(cluster)
-	}
-	if err := p.check(); err != nil {
+	cluster := p.getCluster()
+	if err := cmp.Or(p.check(), s.options.Ownership.CheckCellMap(index)); err != nil {
 		return err
+	}
+	if cluster != "" {
+		index = index.SelectMoves(cluster)
 	}
 	cellMap := *index.CellMap()
 	if cellMap.Cells == nil {
