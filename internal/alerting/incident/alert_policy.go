@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
@@ -12,13 +13,17 @@ import (
 type AlertPolicy struct {
 	// LastSeq is the last alert that was raised under it, or 0 for the present one.
 	LastSeq uint64 `json:"last_seq"`
-	// Settings has only Rules and MaintenanceWindows.
+	// Settings has only Rules, RetiredClusters, MaintenanceWindows and the severities of OwnRules.
 	Settings config.Config `json:"settings"`
 	Filter   config.Filter `json:"filter,omitzero"`
 }
 
 func newAlertPolicy(settings *config.Config, filter config.Filter) AlertPolicy {
-	selected := config.Config{Evaluation: config.Evaluation{Rules: settings.Rules}, MaintenanceWindows: settings.MaintenanceWindows}
+	evaluation := config.Evaluation{Rules: settings.Rules, RetiredClusters: settings.RetiredClusters}
+	for _, own := range settings.OwnRules {
+		evaluation.OwnRules = append(evaluation.OwnRules, config.OwnRule{Name: own.Name, Severity: own.Severity})
+	}
+	selected := config.Config{Evaluation: evaluation, MaintenanceWindows: settings.MaintenanceWindows}
 	return AlertPolicy{Settings: selected, Filter: filter}
 }
 
@@ -59,8 +64,11 @@ func (t *Tracker) IsAlertDelivered(alert *api.Alert, endpoint *config.Endpoint) 
 	if index := slices.IndexFunc(cursor.EarlierPolicies, func(earlier AlertPolicy) bool { return alert.Seq <= earlier.LastSeq }); index >= 0 {
 		policy = cursor.EarlierPolicies[index]
 	}
+	if name, _ := action.SplitEpoch(alert.Cluster); slices.Contains(policy.Settings.RetiredClusters, name) {
+		return false
+	}
 	return slices.ContainsFunc(alert.Rules, func(rule api.Rule) bool {
-		return policy.Filter.Matches(alert.Cluster, rule, alert.Severity) &&
+		return policy.Filter.Matches(alert.Cluster, rule, getRuleSeverity(&policy.Settings, rule, alert.Severity)) &&
 			policy.Settings.IsPaged(alert.Cluster, rule) && !t.state.isAlertSilenced(alert, rule) && !policy.Settings.IsMuted(alert.Cluster, rule, alert.RaisedAt)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -128,11 +129,15 @@ func (s *State) isPaged(reported report, rule api.Rule) bool {
 }
 
 func (s *State) getSeverity(reported report, name api.Rule) api.Severity {
-	defaultSeverity := reported.Severity
+	return getRuleSeverity(s.Settings, name, reported.Severity)
+}
+
+// getRuleSeverity returns defaultSeverity only for a rule that is neither built in nor has a severity in settings.
+func getRuleSeverity(settings *config.Config, name api.Rule, defaultSeverity api.Severity) api.Severity {
 	if rule := rules.Find(name); rule != nil {
 		defaultSeverity = rule.Severity
 	}
-	return cmp.Or(s.Settings.GetSeverity(name), defaultSeverity)
+	return cmp.Or(settings.GetSeverity(name), defaultSeverity)
 }
 
 // newBreach returns a breach of name that has no members yet.
