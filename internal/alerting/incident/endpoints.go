@@ -97,9 +97,7 @@ func (s *State) updateCursors(settings *config.Config) {
 		cursor := cursors[endpoint.Key]
 		if endpoint.Alertmanager != nil {
 			s.setLabels(cursor, endpoint.Alertmanager.Labels)
-			s.Removals = slices.DeleteFunc(s.Removals, func(removal Removal) bool {
-				return removal.Destination == cursor.Destination && postsSameAlerts(&removal.Endpoint, &endpoint)
-			})
+			s.Removals = slices.DeleteFunc(s.Removals, func(removal Removal) bool { return removal.isUndoneBy(&endpoint, cursor.Destination) })
 		}
 		s.setFilter(cursor, endpoint.Filter)
 	}
@@ -150,7 +148,8 @@ func (s *State) removeEndpoint(old *config.Endpoint, current []config.Endpoint) 
 }
 
 // newCursor returns the cursor of a new URL. It gets the open incidents, and whatever the URL that it replaces never
-// got, but no resolution of an incident that only that URL saw opened.
+// got, but no resolution of an incident that only that URL saw opened. An Alertmanager that is listed again also gets the
+// resolutions that its removal owed.
 func (s *State) newCursor(endpoint *config.Endpoint, destination string) *Cursor {
 	s.LastCursorID++
 	created := &Cursor{
@@ -168,13 +167,22 @@ func (s *State) newCursor(endpoint *config.Endpoint, destination string) *Cursor
 		created.EarlierPolicies = replaced.EarlierPolicies
 		return created
 	}
+	var lastSentEvent uint64
+	for _, removal := range s.Removals {
+		if removal.isUndoneBy(endpoint, destination) {
+			lastSentEvent = max(lastSentEvent, removal.LastEvent)
+		}
+	}
 	var pending []uint64
 	for position, record := range s.recordsByEvent {
+		mayFire := record.OpenedEvent <= lastSentEvent && s.isDeliveredHere(record, destination)
 		if record.Resolution == "" {
 			record.setLabelsUnlessSent(destination, created.Labels)
-			record.applyFilter(created)
+			if !mayFire {
+				record.applyFilter(created)
+			}
 		}
-		isMissed := record.Resolution != "" && replaced != nil && !replaced.IsAccepted(record.OpenedEvent)
+		isMissed := record.Resolution != "" && (replaced != nil && !replaced.IsAccepted(record.OpenedEvent) || mayFire && position == record.ResolvedEvent)
 		if isMissed || record.Resolution == "" && !record.Deliveries[created.Destination].IsFiltered {
 			pending = append(pending, position)
 		}
@@ -234,6 +242,11 @@ type Removal struct {
 	// EndsIncidents is set if the whole receiver was removed. Otherwise the instance may be a peer of a listed one, or
 	// the same under another name, and ending an open incident there would tell the operator that it is resolved.
 	EndsIncidents bool `json:"ends_incidents,omitempty"`
+}
+
+// isUndoneBy reports whether endpoint, whose cursor has destination, lists the removed instance again.
+func (r *Removal) isUndoneBy(endpoint *config.Endpoint, destination string) bool {
+	return r.Destination == destination && postsSameAlerts(&r.Endpoint, endpoint)
 }
 
 // ListRemovals returns the removals that are not finished.
