@@ -1513,6 +1513,7 @@ components:
             type: object
             properties: {from: {$ref: "#/components/schemas/Count"}, to: {$ref: "#/components/schemas/Count"}}
         lost_window_count: {type: integer, format: int64, description: All lost windows. lost_windows has only the newest.}
+        uncovered_windows: {$ref: "#/components/schemas/ClusterStatus/properties/lost_windows"}
         disputed_windows: {$ref: "#/components/schemas/ClusterStatus/properties/lost_windows"}
         findings:
           type: array

@@ -49,6 +49,8 @@ type ClusterStatus struct {
 	LostWindowCount int64 `json:"lost_window_count,omitempty"`
 	// DisputedWindows has the versions whose published verdicts a majority of the nodes computed differently.
 	DisputedWindows []VersionRange `json:"disputed_windows,omitempty"`
+	// UncoveredWindows has the versions up to CheckedVersion at which the source had lost the coverage of a rule.
+	UncoveredWindows []VersionRange `json:"uncovered_windows,omitempty"`
 	// NeedsSnapshot asks the source for a snapshot, whatever Reason is.
 	NeedsSnapshot bool                 `json:"needs_snapshot,omitempty"`
 	SourceFaults  []SourceFault        `json:"source_faults,omitempty"`

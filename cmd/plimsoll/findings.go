@@ -99,6 +99,9 @@ func warnIfUnchecked(command *cobra.Command, cell *client.Client, selectedCluste
 		if cluster.IsUnchecked() {
 			printUncheckedCluster(command, &cluster)
 		}
+		if windows := cluster.UncoveredWindows; len(windows) > 0 && !cluster.Retired && windows[len(windows)-1].To == cluster.CheckedVersion {
+			command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s has lost the coverage of a rule at version %d.", cluster.Cluster, windows[len(windows)-1].From)))
+		}
 	}
 	name, _ := action.SplitEpoch(selectedCluster)
 	if newest := status.IndexNewestEpochs()[name]; newest.Retired {

@@ -138,6 +138,9 @@ func listClusterNotes(cluster *api.ClusterStatus) []string {
 	notes = appendNewestItems(notes, cluster.DisputedWindows, "disputed windows", func(window api.VersionRange) string {
 		return fmt.Sprintf("disputed %d-%d", window.From, window.To)
 	})
+	notes = appendNewestItems(notes, cluster.UncoveredWindows, "uncovered windows", func(window api.VersionRange) string {
+		return fmt.Sprintf("uncovered %d-%d", window.From, window.To)
+	})
 	notes = appendNewestItems(notes, cluster.SourceFaults, "source faults", func(fault api.SourceFault) string {
 		return fmt.Sprintf("%s at %d", fault.Kind, fault.Version)
 	})

@@ -118,6 +118,11 @@ func describeCluster(state verdict.ClusterState, shard int, reason api.Reason) a
 		LostWindowCount: state.LostWindowCount, DisputedWindows: state.DisputedWindows, LedgerOverLimit: state.OverLimit,
 		Findings: state.FindingCounts,
 	}
+	for _, window := range state.UncoveredWindows {
+		if window.To = min(window.To, described.CheckedVersion); window.To >= max(window.From, described.WindowsExpiredUpToVersion+1) {
+			described.UncoveredWindows = append(described.UncoveredWindows, window)
+		}
+	}
 	if reason != "" {
 		described.State = api.StateUnchecked
 	}

@@ -1,0 +1,34 @@
+package e2e_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+func TestCommandsReportALossOfCoverage(t *testing.T) {
+	t.Parallel()
+	cell, _ := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	for _, step := range []struct {
+		version, gaps, warning string
+		exitCode               int
+	}{
+		{"1", `{"reason":"no kind","rules":["quota-exceeded"]}`, "^No findings", 0},
+		{"2", `{"reason":"no permission","rules":["device-conflict"]}`, "eu-1 has lost the coverage of a rule at version 2", 4},
+		{"3", ``, "^No findings", 4},
+	} {
+		header := `{"cluster":"eu-1","version":` + step.version
+		harness.WaitUntil(t, func(c *assert.CollectT) {
+			postActions(t, cell.Nodes[0], header+`,"put_coverage":{"gaps":[`+step.gaps+"]}}\n"+header+`,"heartbeat":{}}`, http.StatusOK)
+			require.Contains(c, getBody(t, cell.Nodes[0].URL+"/v1/status"), `"state":"current","checked_version":`+step.version)
+		})
+		runOnCell(t, cell, step.exitCode, "status", "--exit-code")
+		_, stderr := runOnCell(t, cell, 0, "findings")
+		require.Regexp(t, step.warning, stderr)
+	}
+}
