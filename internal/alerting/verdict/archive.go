@@ -147,6 +147,10 @@ func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, v
 	if !found || stored.IsLost && !stored.IsExpired {
 		return fmt.Errorf("the alerts of cell %s count as %w: the directory's cell was restored from before it archived them", cell, ErrExpired)
 	}
+	if stored.LastSeq > 0 && after > stored.LastSeq {
+		return fmt.Errorf("the alerts of cell %s end at seq %d, so cursor %d is from a lost history and counts as %w; "+
+			"read that cell again from the start, and deduplicate by id", cell, stored.LastSeq, after, ErrExpired)
+	}
 	prefix := getArchivePrefix(cell)
 	if err := s.store.CheckFetched(kv.Span{Start: prefix.WithNumber(after + 1), End: prefix.PrefixEnd()}); err != nil {
 		return err

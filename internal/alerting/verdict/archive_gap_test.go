@@ -34,3 +34,10 @@ func TestMissingArchiveIsAnErrorUntilItWouldHaveExpired(t *testing.T) {
 	store.advanceDays(91)
 	require.NoError(t, scanArchive("lost"))
 }
+
+func TestArchiveRefusesCursorBeyondItsEnd(t *testing.T) {
+	store := newTestStore(t, Options{})
+	require.NoError(t, NewArchiveWriter("old", 0, 1, store.ApplyTransferPart).Add(api.Alert{Seq: 3}))
+	require.NoError(t, store.ScanArchive("old", 3, api.AlertFilter{}, nil))
+	require.ErrorContains(t, store.ScanArchive("old", 4, api.AlertFilter{}, nil), "end at seq 3")
+}
