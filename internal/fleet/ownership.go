@@ -79,7 +79,7 @@ type Ownership struct {
 	node atomic.Pointer[Node]
 	// These describe the last periodic synchronization with the directory.
 	isDirectoryUnavailable, isAccessDenied atomic.Bool
-	// wasRefused is set once any of them has ended in a conflict.
+	// wasRefused is set once any of them has ended in a conflict, or in a refusal of the credentials.
 	wasRefused atomic.Bool
 }
 

@@ -16,7 +16,7 @@ func (o *Ownership) MayBeTrialRestore() bool {
 
 // recordSyncError takes and returns the result of Mover.SyncDirectory.
 func (o *Ownership) recordSyncError(err error) error {
-	if errors.Is(err, ErrConflict) || client.GetStatusCode(err) == http.StatusConflict {
+	if errors.Is(err, ErrConflict) || client.GetStatusCode(err) == http.StatusConflict || isAccessDenied(err) {
 		o.wasRefused.Store(true)
 	}
 	o.isDirectoryUnavailable.Store(err != nil && !o.wasRefused.Load())
