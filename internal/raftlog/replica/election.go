@@ -32,6 +32,8 @@ type electionTimer struct {
 	// abstainsUntilTick keeps a leader that has stepped down from winning again by its longer log.
 	abstainsUntilTick   int64
 	nextResignationTick int64
+	// resignedLeadership is the last one that a heartbeat of its leader has ended.
+	resignedLeadership Leadership
 }
 
 func (g *group) tick() {

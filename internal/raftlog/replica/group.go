@@ -108,6 +108,11 @@ func (g *group) handleMessage(p *peer, m *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		g.recordAcknowledgement(m)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		// The backlog of a leader that has stepped down would renew its lease, and so prevent an election.
+		resigned := g.election.resignedLeadership
+		if p.name == resigned.Leader && m.GetTerm() == resigned.Term && !slices.Contains(p.heartbeat.ledGroups, uint64(g.id)) {
+			return
+		}
 		if m.GetTerm() >= g.leadership.Term {
 			g.election.silentTicks = 0
 		}

@@ -23,6 +23,7 @@ type health struct {
 	mayLead, isDraining bool
 	unhealthyUntilTick  int64
 	underconnectedTicks int64
+	congestedUntilTick  int64
 	// connectedCount leaves out the impaired links.
 	connectedCount uint64
 	isDiskSlow     bool
@@ -134,6 +135,7 @@ func (s *Set) handleHeartbeat(p *peer, h heartbeat) {
 		// A leader that has stepped down or restarted need not be waited for.
 		id := uint64(g.id)
 		if g.leadership.Leader == p.name && slices.Contains(p.heartbeat.ledGroups, id) && !slices.Contains(h.ledGroups, id) {
+			g.election.resignedLeadership = g.leadership
 			g.expireLease()
 		}
 	}

@@ -67,7 +67,7 @@ func (g *group) tickLeader() {
 		return
 	}
 	g.raft.Tick()
-	if g.resignIfImpaired() || g.continueUrgentTransfer() {
+	if g.resignIfImpaired() || g.resignIfCongested() || g.continueUrgentTransfer() {
 		return
 	}
 	if g.set.tickCount%g.set.countTicks(g.set.options.RequestTimeout) == 0 {
@@ -105,7 +105,8 @@ func (g *group) transferLeadership() {
 	}
 	successor := g.findSuccessor(candidates, func(p *peer) bool {
 		// A peer that has stalled gets a group only from an unhealthy leader, or to join the groups that it leads.
-		return p.healthyTicks >= requiredTicks && (!s.isHealthy() || len(p.heartbeat.ledGroups) > 0 || !s.history.hasStalled(p))
+		hasStalled := s.history.hasStalled(p) || s.tickCount < p.congestedUntilTick
+		return p.healthyTicks >= requiredTicks && (!s.isHealthy() || len(p.heartbeat.ledGroups) > 0 || !hasStalled)
 	})
 	if successor == nil && !s.isReady() {
 		successor = g.findSuccessor(candidates, func(p *peer) bool {

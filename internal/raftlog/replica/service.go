@@ -38,6 +38,7 @@ type leaderService struct {
 	membershipIndex     uint64
 	previousCommitIndex uint64
 	nextTransferTick    int64
+	commitWait          commitWait
 	// urgentSuccessor is the target of the running transfer if this node began it as unhealthy, and otherwise nil.
 	urgentSuccessor *peer
 	resignAtTick    int64

@@ -19,6 +19,8 @@ type NetworkConditions struct {
 	ReorderDelay time.Duration
 	// EntryQueueDelay is a further delay on platform.LaneEntries, as behind a backlog.
 	EntryQueueDelay time.Duration
+	// CongestedMachine, unless it is empty, is the only sender with EntryQueueDelay.
+	CongestedMachine string
 	// IsDropped, unless it is nil, selects further messages to lose.
 	IsDropped func(from, to string, lane platform.Lane, byteCount int) bool
 	// The messages from and to SlowMachine have a further delay of SlowMachineDelay.
@@ -110,7 +112,7 @@ func (e *endpoint) transmit(peer string, lane platform.Lane, message []byte) {
 	if conditions.SlowMachine == peer || conditions.SlowMachine == e.process.machine.name {
 		delay += conditions.SlowMachineDelay
 	}
-	if lane == platform.LaneEntries {
+	if lane == platform.LaneEntries && (conditions.CongestedMachine == "" || conditions.CongestedMachine == e.process.machine.name) {
 		delay += conditions.EntryQueueDelay
 	}
 	if l.random.Float64() < conditions.ReorderRate {

@@ -1,0 +1,42 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runLoad proposes an entry through n3 every 100 ms, and lets the queue of the entry lane grow by 20 ms each time, up to 5 s.
+func (c *testCell) runLoad(duration time.Duration) {
+	for range duration / (100 * time.Millisecond) {
+		c.world.Network.EntryQueueDelay = min(c.world.Network.EntryQueueDelay+20*time.Millisecond, 5*time.Second)
+		c.propose("n3", 1, func(error) {})
+		c.world.RunFor(100 * time.Millisecond)
+	}
+}
+
+func TestLeaderWithCongestedUplinkIsReplaced(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
+			c := startTestCell(t, 1, size)
+			c.requireLeader("n1")
+			c.world.Network.CongestedMachine = "n1"
+			c.runLoad(30 * time.Second)
+			c.requireLeader("n2")
+			start := c.world.GetElapsed()
+			require.NoError(t, c.commit("n3", 1))
+			require.Less(t, c.world.GetElapsed()-start, time.Second)
+		})
+	}
+}
+
+func TestUniformlyCongestedUplinksSettleOnALeader(t *testing.T) {
+	c := startTestCell(t, 1, 3)
+	c.runLoad(40 * time.Second)
+	leadership := c.getSet("n3").GetLeadership(1)
+	require.NotEmpty(t, leadership.Leader)
+	c.runLoad(30 * time.Second)
+	require.Equal(t, leadership, c.getSet("n3").GetLeadership(1))
+}
