@@ -30,6 +30,9 @@ type Alert struct {
 	Kind string `json:"kind"`
 	// FirstSnapshot marks the snapshot that attached the cluster, whose conditions predate checking.
 	FirstSnapshot bool `json:"first_snapshot,omitempty"`
+	// FirstRaisedIn names the cell whose feed had an alert of this action before a restored cell evaluated it again.
+	// The fleet's feed has only that first alert.
+	FirstRaisedIn string `json:"first_raised_in,omitempty"`
 	// Evidence has at least one item for each rule.
 	Evidence []Evidence `json:"evidence"`
 	// OmittedEvidenceCount is the number of further subjects that Evidence leaves out.

@@ -35,6 +35,7 @@ type AlertQuery struct {
 	// Newest keeps the newest Newest matches. 0 means no limit.
 	Newest int
 	// AllowAnyOwner makes a cell answer with its own alerts of Cluster, even with none, if another cell owns that.
+	// The fleet's feed sets it, so it also leaves out the alerts with FirstRaisedIn.
 	AllowAnyOwner bool
 }
 

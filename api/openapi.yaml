@@ -659,6 +659,18 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/moves/{cluster}/alerts:
+    get:
+      operationId: getMoveAlerts
+      summary: Called by a restored cell.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/clusterInPath"
+        - {name: generation, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: raised_in, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The copies of the alerts that the cell `raised_in` has raised., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/moves/{cluster}/incidents:
     post:
       operationId: postMoveIncidents
@@ -1268,6 +1280,7 @@ components:
         tenant: {type: string}
         kind: {type: string, description: The action's body key.}
         first_snapshot: {type: boolean}
+        first_raised_in: {type: string, description: The cell that had an alert of this action before a restore. The fleet's feed has only that one.}
         evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
         omitted_evidence_count: {type: integer}
         omitted_evidence:

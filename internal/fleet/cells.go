@@ -34,6 +34,7 @@ const (
 	ResourceVerdicts Resource = "verdicts" // the other verdicts, the lost windows and the source faults
 	ResourceState    Resource = "state"    // the chains and the ledger
 	ResourceLease    Resource = "lease"    // the holder and the cursor of its agents
+	ResourceAlerts   Resource = "alerts"   // the copies of one cell's alerts, for that cell after a restore
 )
 
 // ExportRequest selects a part of a cluster that leaves its cell at Generation.
@@ -43,6 +44,8 @@ type ExportRequest struct {
 	Resource   Resource
 	// Copied describes the verdicts that the target has already.
 	Copied verdict.SealedEnds
+	// RaisedIn is the cell of ResourceAlerts.
+	RaisedIn string
 }
 
 // Cells calls the Mover of any node of a cell. A View does so over HTTP, with the node's own credentials.
@@ -69,6 +72,8 @@ type Cells interface {
 	ListLoads(ctx context.Context) map[string]Load
 	// ScanAlerts passes visit the alerts of cell above the seq after.
 	ScanAlerts(ctx context.Context, cell string, after uint64, visit func(api.Alert) error) error
+	// ScanClusterAlerts passes visit the fleet's alerts of the cluster name. It fails unless every cell answers.
+	ScanClusterAlerts(ctx context.Context, name string, visit func(cell string, alert api.Alert) error) error
 }
 
 // CheckReady implements Cells.
@@ -220,6 +225,9 @@ func (v *View) Download(ctx context.Context, cell string, request ExportRequest,
 	parameters := url.Values{"generation": {fmt.Sprint(request.Generation)}}
 	if len(request.Copied) > 0 {
 		parameters.Set("copied", string(encodeJSON(request.Copied)))
+	}
+	if request.RaisedIn != "" {
+		parameters.Set("raised_in", request.RaisedIn)
 	}
 	body, err := source.Download(ctx, "", fmt.Sprintf("/v1/moves/%s/%s?%s", request.Cluster, request.Resource, parameters.Encode()))
 	if err != nil {

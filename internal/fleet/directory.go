@@ -316,6 +316,7 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 	}
 	completion.Confirmation = &confirmation{Cell: own.Cell, Instance: own.Instance, DataLossID: m.node.GetDataLossID(), IsRegistered: true}
 	s := m.getState()
+	completion.Confirmation.MayLackAlerts = len(s.listMovedClusters()) > 0
 	completion.Confirmation.Unknown = maps.Clone(s.Moves)
 	maps.DeleteFunc(completion.Confirmation.Unknown, func(name string, move api.Move) bool {
 		local, isTracked := s.Local[name]

@@ -59,6 +59,9 @@ type Mover struct {
 	// lastPending holds the moves that the last call of ResumeMoves found pending.
 	lastPending map[string]api.Move
 	inputRates  inputRates
+	// isRecovered holds the clusters whose alerts RecoverAlerts has recovered for recoveryInstance.
+	isRecovered      map[string]bool
+	recoveryInstance recoveredInstance
 }
 
 // MoverOptions has everything that a Mover waits for or draws, so that a simulation can run it. All are required.

@@ -55,7 +55,9 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 		if err := errors.Join(m.node.SyncVerdicts(ctx), m.Reconcile(ctx)); err != nil {
 			return Load{}, err
 		}
-		s = m.getState()
+		if s = m.getState(); s.Confirmation.MayLackAlerts {
+			return Load{}, fmt.Errorf("%w: cell %s has yet to recover its alerts from the other cells", ErrUnavailable, m.ownership.cell)
+		}
 		load.HasUndelivered = m.options.Incidents.HasUndelivered()
 	}
 	local, err := m.listKeptClusters(ctx)

@@ -25,7 +25,7 @@ const (
 	ResumeInterval = 5 * time.Second
 )
 
-// Run calls Reconcile and ResumeMoves while the node leads its cell, and samples the input rates, until ctx ends.
+// Run calls Reconcile, ResumeMoves and RecoverAlerts while the node leads its cell, and samples the input rates, until ctx ends.
 func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 	repeat := func(interval time.Duration, failureMessage string, task func(context.Context) error) {
 		var loggedAt time.Time
@@ -48,6 +48,7 @@ func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 	var loops sync.WaitGroup
 	loops.Go(func() { repeat(ReconcileInterval, "cannot synchronize with the directory", m.Reconcile) })
 	loops.Go(func() { repeat(ResumeInterval, "cannot finish an interrupted move", m.ResumeMoves) })
+	loops.Go(func() { repeat(ReconcileInterval, "cannot recover the alerts of moved clusters", m.RecoverAlerts) })
 	loops.Go(func() { wait.UntilWithContext(ctx, m.sampleInputRates, rateWindow) })
 	loops.Go(func() { wait.UntilWithContext(ctx, m.syncAsFollower, followerSyncInterval) })
 	loops.Wait()
@@ -65,8 +66,13 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 	}
 	s, isListed := m.getState(), m.listLocalClusters()
 	unfinished := slices.DeleteFunc(slices.Collect(maps.Keys(s.Moves)), func(name string) bool { return !m.needsFinalization(s, name, isListed[name]) })
+	lacksAlerts := false
 	for _, name := range slices.Sorted(slices.Values(unfinished)) {
-		failures = append(failures, m.finalizeMove(ctx, name))
+		// A silent cell would delay each restored cluster by a timeout.
+		if !lacksAlerts || !s.isUnknown(name) {
+			err := m.finalizeMove(ctx, name)
+			failures, lacksAlerts = append(failures, err), lacksAlerts || errors.Is(err, errAlertsUnavailable)
+		}
 	}
 	return errors.Join(append(failures, m.applySharedConfig(ctx), m.recordLostArchives(ctx))...)
 }
@@ -143,6 +149,11 @@ func (m *Mover) openCluster(ctx context.Context, name string, move api.Move) (cl
 		hasNoState := local.IsDropped || !local.IsFenced && !local.IsLive && !move.Cancelled
 		if local.Generation < move.Generation && hasNoState {
 			if err := m.deleteVerdicts(ctx, name, move.Generation); err != nil {
+				return cluster.Ownership{}, err
+			}
+		}
+		if local.Generation < move.Generation && m.getState().isUnknown(name) {
+			if err := m.copyRaisedAlerts(ctx, name); err != nil {
 				return cluster.Ownership{}, err
 			}
 		}

@@ -107,6 +107,8 @@ func (m *Mover) Export(ctx context.Context, request ExportRequest, output io.Wri
 	switch request.Resource {
 	case ResourceState:
 		return m.exportState(ctx, name, request.Generation, output)
+	case ResourceAlerts:
+		return m.exportMovedAlerts(ctx, request, output)
 	case ResourceLease:
 		if err := m.checkFenced(ctx, name, request.Generation); err != nil {
 			return err
@@ -127,7 +129,7 @@ func (m *Mover) Export(ctx context.Context, request ExportRequest, output io.Wri
 	if err != nil {
 		return err
 	}
-	return export(store, name, request.Copied, output)
+	return export(store, name, m.ownership.cell, request.Copied, output)
 }
 
 func (m *Mover) exportState(ctx context.Context, name string, generation uint64, output io.Writer) error {

@@ -58,6 +58,14 @@ type confirmation struct {
 	Unknown map[string]api.Move `json:"unknown,omitempty"`
 	// IsRegistered is false in a cell that had clusters before the directory existed, until it has reached that.
 	IsRegistered bool `json:"is_registered,omitempty"`
+	// MayLackAlerts is set until the cell has recovered its alerts of the clusters that had moved by then.
+	MayLackAlerts bool `json:"may_lack_alerts,omitempty"`
+}
+
+// recoveredInstance selects the confirmation whose MayLackAlerts a command clears.
+type recoveredInstance struct {
+	Instance   uint64 `json:"instance"`
+	DataLossID uint64 `json:"data_loss_id,omitempty"`
 }
 
 // identity is one instance of a cell.
@@ -86,6 +94,8 @@ type command struct {
 	ConfigChange configChange                 `json:"config_change,omitzero"`
 	Confirmation *confirmation                `json:"confirmation,omitempty"`
 	Local        map[string]cluster.Ownership `json:"local,omitempty"`
+
+	RecoveredInstance recoveredInstance `json:"recovered_instance,omitzero"`
 }
 
 // applyCommand returns an error, without any change, if the directory refuses c.
@@ -115,6 +125,9 @@ func (s *state) applyCommand(c *command) error {
 	s.Local = mergeEntries(s.Local, c.Local, func(_ string, local, stored cluster.Ownership) bool { return isLater(local, stored) })
 	if c.Confirmation != nil {
 		s.Confirmation = *c.Confirmation
+	}
+	if c.RecoveredInstance == (recoveredInstance{s.Confirmation.Instance, s.Confirmation.DataLossID}) {
+		s.Confirmation.MayLackAlerts = false
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -81,6 +82,9 @@ func (s *alertScan) findMatches(after, upTo uint64) (err error) {
 			s.seqs = append(s.seqs, seq)
 		}
 	}
+	if err == nil && s.query.AllowAnyOwner && after < view.LastRepeatedSeq {
+		return s.removeRepeatedAlerts()
+	}
 	return err
 }
 
@@ -129,6 +133,17 @@ func (s *alertScan) run() error {
 
 // FindAlert returns the immutable JSON line of the alert of one action.
 func (s *Store) FindAlert(name string, version int64) ([]byte, error) {
+	line, err := s.locateAlert(name, version)
+	if (errors.Is(err, ErrNotFound) || errors.Is(err, ErrExpired)) && s.hasRecoveredAlerts(name) {
+		if recovered, searchErr := s.searchAlert(name, action.FormatID(name, version)); !errors.Is(searchErr, ErrNotFound) {
+			return recovered, searchErr
+		}
+	}
+	return line, err
+}
+
+// locateAlert finds an alert by its violation.
+func (s *Store) locateAlert(name string, version int64) ([]byte, error) {
 	c, err := s.copyEpoch(name)
 	if err != nil {
 		return nil, err

@@ -141,7 +141,7 @@ func (s *Store) expireArchives() error {
 }
 
 // ScanArchive passes visit the line of each alert of a removed cell that is above after and matches filter. It has no index,
-// and so reads them all.
+// and so reads them all. It leaves out those with FirstRaisedIn.
 func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, visit func(line []byte) error) error {
 	stored, found := s.findArchive(cell)
 	if !found || stored.IsLost && !stored.IsExpired {
@@ -170,7 +170,7 @@ func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, v
 				return newArchiveExpiryError(cell, lastSeq+1, alert.Seq-1)
 			}
 			lastSeq = max(lastSeq, alert.Seq)
-			if alert.Seq > after && filter.Matches(&alert) {
+			if alert.Seq > after && alert.FirstRaisedIn == "" && filter.Matches(&alert) {
 				if err := visit(slices.Clip(line)); err != nil {
 					return err
 				}

@@ -58,7 +58,7 @@ func TestLateHistoryLeavesTheVerdictsOfAFinishedMove(t *testing.T) {
 	source, target := newTestStore(t, Options{}), newTestStore(t, Options{})
 	source.appendActions("a", 3000, 10)
 	var exported bytes.Buffer
-	require.NoError(t, source.ExportHistory("a", nil, &exported))
+	require.NoError(t, source.ExportHistory("a", "source", nil, &exported))
 	late := History{Name: "a", Generation: 2, SourceID: 1, Previous: target.GetImport("a")}
 	require.NoError(t, target.importCluster("a", 1, source.exportCluster("a")))
 	require.ErrorIs(t, SplitHistory(late, &exported, 1, target.ApplyTransferPart), ErrInvalidTransfer)
@@ -72,14 +72,14 @@ func TestHistoryAndRestEqualTheSource(t *testing.T) {
 		source.appendActions("a", 3000, 1500)
 		var exported bytes.Buffer
 		history := History{Name: "a", Generation: 1, SourceID: 1, Previous: target.GetImport("a")}
-		require.NoError(t, source.ExportHistory("a", history.Previous.Copied, &exported))
+		require.NoError(t, source.ExportHistory("a", "source", history.Previous.Copied, &exported))
 		require.NoError(t, SplitHistory(history, &exported, 1, target.ApplyTransferPart))
 		require.Empty(t, target.Clusters())
 		target.restoreFromCheckpoint()
 	}
 	source.appendActions("a", 3000, 1500)
 	var rest bytes.Buffer
-	require.NoError(t, source.ExportCluster("a", target.GetImport("a").Copied, &rest))
+	require.NoError(t, source.ExportCluster("a", "source", target.GetImport("a").Copied, &rest))
 	require.NoError(t, target.importCluster("a", 1, rest.Bytes()))
 	require.Len(t, target.listVerdicts("a", 1, 9000), 9000)
 	require.Equal(t, source.listVerdicts("a", 1, 9000), target.listVerdicts("a", 1, 9000))

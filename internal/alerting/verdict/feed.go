@@ -70,6 +70,9 @@ type feed struct {
 	LastSeq    uint64 `json:"last_seq"`
 	// Generations is only appended to. It leaves out generation 0, with which a feed starts.
 	Generations []feedGeneration `json:"generations,omitempty"`
+	// FirstRepeatedSeq and LastRepeatedSeq bound the alerts with FirstRaisedIn.
+	FirstRepeatedSeq uint64 `json:"first_repeated_seq,omitempty"`
+	LastRepeatedSeq  uint64 `json:"last_repeated_seq,omitempty"`
 	// Tail has the newest alerts: at least those that are in no full block.
 	Tail []feedEntry `json:"tail"`
 

@@ -119,6 +119,9 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 		}
 	}
 	for name, c := range s.state.Clusters {
+		if err := s.expireMovedAlerts(c, alerts.LastVersions[name]); err != nil {
+			return err
+		}
 		if err := c.expireUpTo(verdicts.LastVersions[name], windows.LastVersions[name], alerts.LastVersions[name]); err != nil {
 			return err
 		}

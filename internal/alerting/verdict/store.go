@@ -55,6 +55,10 @@ type state struct {
 	Imports map[string]ImportProgress `json:"imports,omitempty"`
 	// Archives is keyed by the name of each removed cell whose alerts are here. It is replaced, never modified.
 	Archives map[string]archive `json:"archives,omitempty"`
+	// HasMovedAlerts has the name of each cluster that has had copies of alerts here. It is replaced, never modified.
+	HasMovedAlerts map[string]bool `json:"has_moved_alerts,omitempty"`
+	// RecoveryCounts counts, by cluster name, the commands that have appended lost alerts. It is replaced, never modified.
+	RecoveryCounts map[string]uint64 `json:"recovery_counts,omitempty"`
 }
 
 // Store holds verdicts and alerts. Apply, Dispute, ApplyTransferPart, SetRetention and Freeze must not be called
@@ -194,8 +198,7 @@ func (s *Store) Apply(result *cluster.Result, committedAt time.Time) ([]api.Aler
 			alerts = append(alerts, outcome.Alerts...)
 		}
 		if len(alerts) > 0 {
-			close(s.alertSignal)
-			s.alertSignal = make(chan struct{})
+			s.signalAlerts()
 		}
 		return s.enforceRetention(committedAt)
 	})
@@ -205,9 +208,18 @@ func (s *Store) Apply(result *cluster.Result, committedAt time.Time) ([]api.Aler
 	return alerts, nil
 }
 
+// signalAlerts requires mutex.
+func (s *Store) signalAlerts() {
+	close(s.alertSignal)
+	s.alertSignal = make(chan struct{})
+}
+
 func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Time) error {
 	c := s.ensureEpoch(outcome.Cluster)
 	if err := c.removeRepeatedVerdicts(outcome); err != nil {
+		return err
+	}
+	if err := s.markRepeatedAlerts(outcome.Cluster, outcome.Alerts); err != nil {
 		return err
 	}
 	firstSeq := s.state.Feed.LastSeq + 1

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
@@ -21,6 +22,15 @@ type SealedEnds map[string]sealedEnd
 type sealedEnd struct {
 	Evaluated  int64 `json:"evaluated"`
 	Violations int64 `json:"violations"`
+	// AlertSeq is the position in the source's feed up to which the cluster's alerts have a copy. All epochs have the same.
+	AlertSeq uint64 `json:"alert_seq,omitempty"`
+}
+
+func (ends SealedEnds) getAlertSeq() (seq uint64) {
+	for _, end := range ends {
+		seq = max(seq, end.AlertSeq)
+	}
+	return seq
 }
 
 // getSealedEnd returns the zero value after a dispute, which can insert verdicts anywhere.
@@ -57,19 +67,20 @@ func (c *epoch) listSpans(copied sealedEnd, isComplete bool) (spans []kv.Span) {
 	return spans
 }
 
-// ExportHistory writes the final blocks of all epochs of name that are above copied. The cluster need not be fenced.
-func (s *Store) ExportHistory(name string, copied SealedEnds, output io.Writer) error {
-	return s.exportBlocks(name, copied, false, output)
+// ExportHistory writes the final blocks of all epochs of name that are above copied, and the copies of its alerts.
+// cell is the name of this store's cell. The cluster need not be fenced.
+func (s *Store) ExportHistory(name, cell string, copied SealedEnds, output io.Writer) error {
+	return s.exportBlocks(name, cell, copied, false, output)
 }
 
 // ExportCluster writes the verdicts, lost windows and source faults of all epochs of name, which must be fenced, without
-// the blocks up to copied. Its alerts stay in the feed of this cell. It is safe for concurrent use, and fails if verdicts
-// expire meanwhile.
-func (s *Store) ExportCluster(name string, copied SealedEnds, output io.Writer) error {
-	return s.exportBlocks(name, copied, true, output)
+// the blocks up to copied. Its alerts stay in the feed of this cell, and it writes their copies. It is safe for concurrent
+// use, and fails if verdicts expire meanwhile.
+func (s *Store) ExportCluster(name, cell string, copied SealedEnds, output io.Writer) error {
+	return s.exportBlocks(name, cell, copied, true, output)
 }
 
-func (s *Store) exportBlocks(name string, copied SealedEnds, isComplete bool, output io.Writer) error {
+func (s *Store) exportBlocks(name, cell string, copied SealedEnds, isComplete bool, output io.Writer) error {
 	epochs, segments, err := s.copyEpochs(name)
 	if err != nil {
 		return err
@@ -88,7 +99,17 @@ func (s *Store) exportBlocks(name string, copied SealedEnds, isComplete bool, ou
 	for _, c := range epochs {
 		spans = append(spans, c.listSpans(copied[c.Cluster], isComplete)...)
 	}
-	if err := s.store.DumpSpans(writer, spans...); err != nil {
+	var alertSeq uint64
+	err = kv.WriteEntries(writer, func(visit func(kv.Entry) error) (err error) {
+		for _, span := range spans {
+			if err := s.store.Scan(span.Start, span.End, visit); err != nil {
+				return err
+			}
+		}
+		alertSeq, err = s.scanMovedAlerts(name, cell, copied.getAlertSeq(), visit)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	current, _, err := s.copyEpochs(name)
@@ -100,7 +121,7 @@ func (s *Store) exportBlocks(name string, copied SealedEnds, isComplete bool, ou
 		return fmt.Errorf("verdicts of cluster %s have %w during its transfer", name, ErrExpired)
 	}
 	// The last record tells a reader that the check above has passed.
-	if err := writer.WriteRecord(nil); err != nil {
+	if err := writer.WriteRecord(binary.AppendUvarint(nil, alertSeq)); err != nil {
 		return err
 	}
 	return writer.Close()

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,6 +44,9 @@ type transferPart struct {
 	IsReset bool `json:"is_reset,omitempty"`
 	// Archive makes the part a block of a removed cell's alerts, and excludes the other fields.
 	Archive *archiveBlock `json:"archive,omitempty"`
+	// IsMovedAlerts stores the entries, which are copies of alerts, outside a move. Recovery appends their alerts to the feed.
+	IsMovedAlerts bool           `json:"is_moved_alerts,omitempty"`
+	Recovery      *alertRecovery `json:"recovery,omitempty"`
 
 	entries []kv.Entry
 }
@@ -141,7 +145,20 @@ func splitExport(part transferPart, input io.Reader, maxBytes int, commit func(p
 	if err := reader.ReadJSON(&segments); err != nil {
 		return err
 	}
-	last, partBytes := part, 0
+	last, writer := part, partWriter{part: part, maxBytes: maxBytes, commit: commit}
+	err = kv.ReadEntries(reader, func(entry kv.Entry) error {
+		if !part.isMovedAlert(entry) {
+			last.TotalBytes += int64(len(entry.Key) + len(entry.Value))
+		}
+		return writer.addEntry(entry)
+	})
+	if err != nil {
+		return err
+	}
+	trailer, err := reader.ReadRecord()
+	if err != nil {
+		return err
+	}
 	if part.Previous == nil {
 		last.IsLast = true
 		last.Epochs = epochs
@@ -149,30 +166,46 @@ func splitExport(part transferPart, input io.Reader, maxBytes int, commit func(p
 	} else {
 		last.Copied = SealedEnds{}
 		for _, c := range slices.DeleteFunc(epochs, func(c *epoch) bool { return c == nil }) {
-			last.Copied[c.Cluster] = c.getSealedEnd()
+			end := c.getSealedEnd()
+			end.AlertSeq, _ = binary.Uvarint(trailer)
+			last.Copied[c.Cluster] = end
 		}
 	}
-	err = kv.ReadEntries(reader, func(entry kv.Entry) error {
-		entryBytes := len(entry.Key) + len(entry.Value)
-		last.TotalBytes += int64(entryBytes)
-		if partBytes > 0 && partBytes+entryBytes > maxBytes {
-			if err := commit(part.encode()); err != nil {
-				return err
-			}
-			part.entries, partBytes = nil, 0
-		}
-		part.entries = append(part.entries, entry)
-		partBytes += entryBytes
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if _, err := reader.ReadRecord(); err != nil {
-		return err
-	}
-	last.entries = part.entries
+	last.entries = writer.part.entries
 	return commit(last.encode())
+}
+
+// partWriter commits entries in copies of part, of about maxBytes each.
+type partWriter struct {
+	part                transferPart
+	partBytes, maxBytes int
+	commit              func(payload []byte) error
+}
+
+func (w *partWriter) addEntry(entry kv.Entry) error {
+	entryBytes := len(entry.Key) + len(entry.Value)
+	if w.partBytes+entryBytes > w.maxBytes {
+		if err := w.Flush(); err != nil {
+			return err
+		}
+	}
+	w.part.entries = append(w.part.entries, entry)
+	w.partBytes += entryBytes
+	return nil
+}
+
+// Flush commits the entries that are left, if any.
+func (w *partWriter) Flush() error {
+	if len(w.part.entries) == 0 {
+		return nil
+	}
+	payload := w.part.encode()
+	w.part.entries, w.partBytes = nil, 0
+	return w.commit(payload)
+}
+
+func (p *transferPart) isMovedAlert(entry kv.Entry) bool {
+	return bytes.HasPrefix(entry.Key, getMovedAlertsPrefix(p.Name))
 }
 
 // ApplyTransferPart applies a payload of SplitTransfer. Every node must call it at the same position of the control
@@ -184,6 +217,12 @@ func (s *Store) ApplyTransferPart(payload []byte) error {
 	}
 	if part.Archive != nil {
 		return s.applyArchiveBlock(part.Archive, part.entries[0].Value)
+	}
+	if part.Recovery != nil {
+		return s.applyRecovery(part)
+	}
+	if part.IsMovedAlerts {
+		return s.update(func() error { return s.writeEntries(part) })
 	}
 	if progress := s.GetImport(part.Name); part.Previous != nil && !part.continuesHistory(progress) {
 		return fmt.Errorf("%w: another move of cluster %s has reached generation %d", ErrInvalidTransfer, part.Name, progress.Generation)
@@ -214,10 +253,8 @@ func (s *Store) applyTransferPart(part *transferPart) error {
 		}
 		progress = ImportProgress{Generation: part.Generation, SourceID: part.SourceID}
 	}
-	for _, entry := range part.entries {
-		if err := s.store.Write(entry); err != nil {
-			return err
-		}
+	if err := s.writeEntries(part); err != nil {
+		return err
 	}
 	for _, imported := range part.Epochs {
 		s.addImportedEpoch(imported)
@@ -231,5 +268,18 @@ func (s *Store) applyTransferPart(part *transferPart) error {
 		progress = ImportProgress{Generation: part.Generation, IsFinished: true, IsReset: part.IsReset}
 	}
 	s.state.Imports = cloneWithEntry(s.state.Imports, part.Name, progress)
+	return nil
+}
+
+// writeEntries requires mutex.
+func (s *Store) writeEntries(part *transferPart) error {
+	if !s.state.HasMovedAlerts[part.Name] && slices.ContainsFunc(part.entries, part.isMovedAlert) {
+		s.state.HasMovedAlerts = cloneWithEntry(s.state.HasMovedAlerts, part.Name, true)
+	}
+	for _, entry := range part.entries {
+		if err := s.store.Write(entry); err != nil {
+			return err
+		}
+	}
 	return nil
 }

@@ -30,7 +30,7 @@ func (s *testStore) applyActions(cell *clustertest.Cell, batch []action.Action) 
 
 func (s *testStore) exportCluster(name string) []byte {
 	var data bytes.Buffer
-	require.NoError(s.t, s.ExportCluster(name, nil, &data))
+	require.NoError(s.t, s.ExportCluster(name, "source", nil, &data))
 	return data.Bytes()
 }
 

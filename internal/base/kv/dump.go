@@ -69,6 +69,11 @@ func ReadEntries(reader codec.StreamReader, visit func(Entry) error) error {
 	}
 }
 
+// WriteEntries writes the entries of scan as DumpSpans does.
+func WriteEntries(writer codec.StreamWriter, scan func(visit func(Entry) error) error) error {
+	return writeEntries(writer, scan)
+}
+
 // writeEntries writes one record for each entry of scan, and then an empty record.
 func writeEntries(writer codec.StreamWriter, scan func(visit func(Entry) error) error) error {
 	var record []byte

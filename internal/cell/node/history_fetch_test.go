@@ -92,7 +92,7 @@ func TestNodeIsReadyBeforeItHasItsHistoryAndRefusesToReadIt(t *testing.T) {
 		_, err = store.ScanAlerts(query, nil)
 		require.ErrorIs(t, err, verdict.ErrNotFetched, "%+v", query)
 	}
-	require.ErrorIs(t, store.ExportHistory(testCluster, nil, new(bytes.Buffer)), verdict.ErrNotFetched)
+	require.ErrorIs(t, store.ExportHistory(testCluster, "source", nil, new(bytes.Buffer)), verdict.ErrNotFetched)
 	require.ErrorIs(t, c.nodes["n3"].CheckHistory(), ErrUnavailable)
 	err = c.runRequest(func(done func(error)) {
 		c.nodes["n1"].RemoveMemberAsync("n2", c.nodes["n1"].GetHealth().MembershipVersion, done)

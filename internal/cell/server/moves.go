@@ -70,6 +70,10 @@ func (s *Server) getMoveState(w http.ResponseWriter, r *http.Request) error {
 	return s.streamTransfer(w, r, fleet.ResourceState)
 }
 
+func (s *Server) getMoveAlerts(w http.ResponseWriter, r *http.Request) error {
+	return s.streamTransfer(w, r, fleet.ResourceAlerts)
+}
+
 func (s *Server) getMoveLease(w http.ResponseWriter, r *http.Request) error {
 	return s.streamTransfer(w, r, fleet.ResourceLease)
 }
@@ -82,6 +86,10 @@ func (s *Server) streamTransfer(w http.ResponseWriter, r *http.Request, resource
 	p := readParameters(r)
 	p.require("generation")
 	request := fleet.ExportRequest{Cluster: r.PathValue("cluster"), Generation: uint64(p.getInteger("generation", 0, 1, math.MaxInt64)), Resource: resource}
+	if resource == fleet.ResourceAlerts {
+		p.require("raised_in")
+		request.RaisedIn = p.getString("raised_in")
+	}
 	if resource == fleet.ResourceHistory || resource == fleet.ResourceVerdicts {
 		if copied := p.getString("copied"); copied != "" && json.Unmarshal([]byte(copied), &request.Copied) != nil {
 			p.reject("parameter copied is %.100q: expected a JSON object", copied)

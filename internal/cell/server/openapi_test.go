@@ -107,6 +107,7 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "GET /v1/backup"},
 		{requestLine: "POST /v1/moves", body: `{"cluster":"eu-2","to":"c2"}`},
 		{requestLine: "PUT /v1/moves/eu-2", body: `{"generation":1,"from":"c1","to":"c2","done":true}`},
+		{requestLine: "GET /v1/moves/eu-2/alerts?generation=1&raised_in=c1", code: http.StatusServiceUnavailable},
 		{requestLine: "GET /v1/moves/eu-2/lease?generation=1", code: http.StatusConflict},
 		{requestLine: "GET /v1/moves/eu-2/state?generation=1", code: http.StatusConflict},
 		{requestLine: "GET /v1/moves/eu-2/verdicts?generation=1", code: http.StatusConflict},

@@ -81,6 +81,7 @@ func (s *Server) listRoutes() []route {
 		{"POST /v1/moves", accessAdmin, s.requireCellMap(s.postMove)},
 		{"PUT /v1/moves/{cluster}", accessAdmin, refuseParameters(s.requireCellMap(s.putMove))},
 		{"POST /v1/moves/{cluster}/incidents", accessAdmin, refuseParameters(s.requireCellMap(s.postMoveIncidents))},
+		{"GET /v1/moves/{cluster}/alerts", accessAdmin, s.requireCellMap(s.getMoveAlerts)},
 		{"GET /v1/moves/{cluster}/lease", accessAdmin, s.requireCellMap(s.getMoveLease)},
 		{"GET /v1/moves/{cluster}/state", accessAdmin, s.requireCellMap(s.getMoveState)},
 		{"GET /v1/moves/{cluster}/verdicts", accessAdmin, s.requireCellMap(s.getMoveVerdicts)},
