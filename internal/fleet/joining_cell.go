@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -67,6 +68,26 @@ func (o *Ownership) getSeedStatus(index *cellmap.Index) (status api.Status, isSe
 
 func (o *Ownership) newSeedError(subject string) error {
 	return fmt.Errorf("%w: %s waits for the directory in cell %s, which finds the cell that has its ledger", ErrUnavailable, subject, o.seed.Directory)
+}
+
+// CheckListedCells fails if this cell knows only the cells of its file, the directory may list others, and an answer for the
+// fleet would not name this cell as unavailable.
+func (v *View) CheckListedCells(ctx context.Context) error {
+	cellMap := v.ownership.Index().CellMap()
+	if cellMap.Revision > 0 || cellMap.Directory == v.ownership.cell || !v.ownership.isConfirmed(v.ownership.current.Load()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, cellStatusTimeout)
+	defer cancel()
+	// Until the directory exists, as during an upgrade, all cells have the same file.
+	var directoryMap api.CellMap
+	if err := v.callCell(ctx, cellMap.Directory, http.MethodGet, "/v1/cells", nil, &directoryMap); err != nil {
+		return fmt.Errorf("%w: cell %s knows only the cells of its file, and cannot read the directory: %s", ErrUnavailable, v.ownership.cell, err.Error())
+	}
+	if directoryMap.Revision > 0 {
+		return fmt.Errorf("%w: cell %s has yet to join the fleet, so its cell map may lack a cell: ask cell %s", ErrUnavailable, v.ownership.cell, cellMap.Directory)
+	}
+	return nil
 }
 
 // checkJoiningClusters fails if a cluster of the added cell, which sent report, has another owner in the fleet.

@@ -47,6 +47,10 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 	if err := m.ownership.checkConfirmed(s); err != nil {
 		return Load{}, err
 	}
+	// Any cell with a load can be given a cluster, and this one would not learn of it.
+	if !m.ownership.isRegistered(s) {
+		return Load{}, fmt.Errorf("%w: cell %s has yet to join the fleet, which needs every other cell", ErrUnavailable, m.ownership.cell)
+	}
 	load := Load{
 		LedgerBytes: map[string]int64{}, InboundBytes: map[string]int64{}, InputRates: map[string]int64{},
 		LimitBytes: m.node.Status().Memory.LimitBytes, CoreCount: m.options.CoreCount, IsClosed: s.isClosed(m.ownership.cell),

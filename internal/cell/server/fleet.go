@@ -41,7 +41,7 @@ func (s *Server) checkCellMap(ctx context.Context) error {
 	if !s.node.Ready() && s.fleetView.IsCellCurrent(ctx) {
 		return newHTTPError(http.StatusServiceUnavailable, "the node is not ready, so its cell map may lack a cell: ask another node")
 	}
-	return nil
+	return s.fleetView.CheckListedCells(ctx)
 }
 
 func (s *Server) getCellMap(w http.ResponseWriter, r *http.Request) error {

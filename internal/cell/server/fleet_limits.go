@@ -79,6 +79,9 @@ func (s *Server) collectUsage(ctx context.Context) ([]limits.CellReport, error) 
 	if err != nil {
 		return nil, err
 	}
+	if err := s.fleetView.CheckListedCells(ctx); err != nil {
+		return nil, err
+	}
 	return append(s.fleetView.ListOtherUsage(ctx), limits.CellReport{Cell: s.options.Ownership.Cell(), Usage: own}), nil
 }
 
