@@ -42,6 +42,8 @@ type State struct {
 type DataLoss struct {
 	ID   uint64    `json:"id"`
 	Time time.Time `json:"time"`
+	// Revision is State.Revision before that entry.
+	Revision uint64 `json:"revision,omitempty"`
 }
 
 // HasDataLoss reports whether DataLosses has id.
@@ -96,7 +98,7 @@ func (s *State) Apply(entry *Entry) Effects {
 		}
 	}
 	if id := entry.DataLossID; id != 0 && !s.HasDataLoss(id) {
-		s.DataLosses = append(s.DataLosses, DataLoss{ID: id, Time: entry.Time})
+		s.DataLosses = append(s.DataLosses, DataLoss{ID: id, Time: entry.Time, Revision: s.Revision})
 		effects.DataLossID = id
 	}
 	if entry.Configure != nil {

@@ -159,7 +159,7 @@ func (f *freshness) checkWaiter(waiting waiter) {
 // update must be called after the pipeline has made progress.
 func (f *freshness) update() {
 	wasCaughtUp := f.isCaughtUp.Load()
-	isCaughtUp := f.pipeline != nil && f.clock.isKnown() && !f.isLogIncomplete && f.reconciliation.isFinished() &&
+	isCaughtUp := f.pipeline != nil && f.clock.isKnown() && !f.isLogIncomplete && f.reconciliation.isFinished() && !f.reconciliation.awaitsConfiguration() &&
 		(wasCaughtUp || !f.pipeline.GetLoad().IsLagging()) &&
 		status.IsCaughtUp(wasCaughtUp, f.tracker.ListProgress(), f.Clock.Elapsed())
 	if isCaughtUp != wasCaughtUp {

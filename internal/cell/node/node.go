@@ -196,6 +196,9 @@ func (n *Node) runTick() {
 		sent.Votes = n.pipeline.Arbitrate(n.peers.listVotes(), n.peers.countQuorumMembers())
 		sent.Steps = n.confirmations.takeReport()
 		n.leader.runTick(n.freshness.isCaughtUp.Load())
+		if n.reconciliation.isFinished() && n.reconciliation.awaitsConfiguration() {
+			n.leader.copyConfiguration()
+		}
 		n.checkpointer.runTick()
 	}
 	n.admission.advance()

@@ -70,7 +70,7 @@ func (r *reconciliation) runTick() {
 		}
 	case r.read == nil || r.read.dataLossID != id:
 		r.startRead()
-	case r.isReadPublished() && r.padLogs() && r.clock.isKnown() && r.pipeline.RewindLostSteps(r.read.indexes):
+	case r.isReadPublished() && r.padLogs() && r.clock.isKnown() && r.pipeline.RewindLostSteps(r.read.indexes) && r.supersedeLostConfiguration():
 		r.proposeRecord(id)
 	}
 	r.pipeline.ObserveCommit(1)
