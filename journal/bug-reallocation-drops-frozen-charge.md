@@ -1,4 +1,4 @@
-# Release and allocation in one transaction drop a frozen charge (open)
+# Release and allocation in one transaction dropped a frozen charge
 
 **Found by** an independent tester (a model), on a cell of three.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `release-in-use` takes the pair as a restatement, but the owner freezes the new cost.
 
-**Fix.** None was tried.
+**Fix.** The router looks ahead in a transaction. A claim in use loses no device to a change that a later `allocate` of it follows, so that one restates it. This also covers an `allocate` that drops an entry which a later one adds again, a device that the pool omits, and the frozen UUID.
 
-**Test.** `reallocation` in `test/knownbugs/testdata/ledger/ledger_cases.py`, an expected failure.
+**Test.** `TestReallocatedClaimInUseKeepsFrozenCharge`, `TestReallocatedClaimInUseKeepsUUID` and `TestReallocatedClaimWithoutPodTakesPublishedCost` in `internal/engine/ledger`. The generator of `test/model` now releases claims before it allocates them.
+
+**Cost.** A transaction with several claims keeps a map of them while it is routed. Not measured.
+
+**Remaining.** A claim that is allocated again in another namespace is a new claim, and freezes the published cost.

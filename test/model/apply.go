@@ -30,6 +30,8 @@ type effects struct {
 	formerGrants map[string]formerGrants
 	// grantedClaims has the claims that became live or gained admin access without a tenant.
 	grantedClaims set[string]
+	// releasedClaims has the claims that it released. One that it then allocates again is a new object.
+	releasedClaims set[string]
 }
 
 // AdvanceClock sets the time at which later actions are applied.
@@ -42,6 +44,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		version: next.Version, writer: next.Tenant, isSnapshot: next.IsSnapshot(),
 		lastBinds: map[string]*action.Bind{}, lastCharges: map[string]*action.PutCharges{}, adoptedNamespaces: set[string]{},
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
+		releasedClaims: set[string]{},
 	}
 	l.chargedCapacities = set[counterKey]{}
 	before := l.measureUnchangedState()
@@ -98,9 +101,7 @@ func (l *Ledger) applyBody(body action.Body, done *effects) {
 	case *action.Snapshot:
 		l.applySnapshot(body, done)
 	case *action.Transaction:
-		for _, change := range joinPools(body.Changes) {
-			l.applyBody(change, done)
-		}
+		l.applyTransaction(joinPools(body.Changes), done)
 	case *action.PutCoverage:
 		l.coverage = body.Gaps
 	case *action.Reject:

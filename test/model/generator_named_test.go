@@ -167,7 +167,7 @@ func drawOptionalFields(t *rapid.T, body action.Body) {
 	}
 }
 
-// drawTransaction changes each object at most once, as the difference between two states does.
+// drawTransaction changes each object at most once, as the difference between two states does, but may release a claim first.
 func (s *source) drawTransaction(t *rapid.T) *action.Transaction {
 	transaction, isChanged := &action.Transaction{Parts: 1}, map[action.Key]bool{}
 	for index, kind := range listOf(rapid.SampledFrom(s.kinds), 6).Draw(t, "change_kinds") {
@@ -181,6 +181,11 @@ func (s *source) drawTransaction(t *rapid.T) *action.Transaction {
 		if !isChanged[key] {
 			isChanged[key] = true
 			transaction.Changes = append(transaction.Changes, splitPool(t, change)...)
+		}
+	}
+	for _, change := range transaction.Changes {
+		if allocation, isAllocation := change.(*action.Allocate); isAllocation && rapid.Bool().Draw(t, "is_released_first") {
+			transaction.Changes = append([]action.Body{&action.Release{Claim: allocation.Claim}}, transaction.Changes...)
 		}
 	}
 	// A pod that moves is evaluated with the tenant that it has at that change, and the model knows only the last.

@@ -82,6 +82,8 @@ func (l *Ledger) releaseClaim(id string, done *effects) {
 	}
 	l.recordFormerGrants(id, done)
 	delete(l.claims, id)
+	done.releasedClaims[id] = true
+	delete(l.foreignWrites, api.Subject{Claim: id})
 	l.addLostGrants(id, nil)
 	l.updateReleasedClaims()
 }

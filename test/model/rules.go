@@ -180,7 +180,8 @@ func (c *comparison) evaluateRejections() {
 
 func (c *comparison) evaluateNamespaces() {
 	for member, namespace := range c.after.namespaceOf {
-		isTakenOver := c.before.namespaceOf[member] == namespace && c.before.owners[namespace] != c.after.owners[namespace]
+		isReplaced := member.kind == action.KindAllocate && c.releasedClaims[member.name]
+		isTakenOver := !isReplaced && c.before.namespaceOf[member] == namespace && c.before.owners[namespace] != c.after.owners[namespace]
 		hasFormerOwners := c.after.conditions[Condition{api.RuleNamespaceTakeover, api.Subject{Namespace: namespace}}]
 		c.broken.addIf(isTakenOver && (!c.adoptedNamespaces[namespace] || hasFormerOwners), api.RuleNamespaceTakeover)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/router"
 )
 
 // partSegmentSize is the number of changes of one action that the shards apply together, if they run in parallel.
@@ -77,6 +78,7 @@ func (l *Ledger) applyParts(work *workspace, source *partSource, output *Output)
 		return l.applySnapshot(work, source, output)
 	}
 	coverage, changeCount := l.coverage, 0
+	var allocations router.Allocations
 	for index := range source.partCount {
 		part, err := source.getPart(index)
 		if err != nil {
@@ -84,6 +86,7 @@ func (l *Ledger) applyParts(work *workspace, source *partSource, output *Output)
 		}
 		for _, change := range listChanges(part) {
 			changeCount++
+			allocations.AddChange(change)
 			if stated, isCoverage := change.(*action.PutCoverage); isCoverage {
 				coverage = appendGaps(nil, stated.Gaps)
 			}
@@ -91,7 +94,7 @@ func (l *Ledger) applyParts(work *workspace, source *partSource, output *Output)
 	}
 	isWidened := l.setCoverage(coverage)
 	l.startBatch(work, batch.Actions, []*action.Action{source.header}, changeCount)
-	l.pipeline.router.StartAction()
+	l.pipeline.router.StartTransaction(allocations)
 	if err := l.routeParts(source, func(int) bool { return true }, func(action.Body) bool { return true }); err != nil {
 		return err
 	}

@@ -60,6 +60,10 @@ type Workspace struct {
 	movedPods       map[store.Handle]struct{}
 	addedObjects    map[objectRef]struct{}
 	allocatedClaims []store.Handle
+	// postponedChanges holds, by claim, the last change whose removals postponeRemovals has left out.
+	postponedChanges map[string]action.Body
+	// allocations belongs to the transaction whose changes are being queued.
+	allocations Allocations
 	// adoptingTenants holds the tenants that the current action has given an adoptable namespace.
 	adoptingTenants map[string]struct{}
 	// These are buffers of single functions.
@@ -165,6 +169,9 @@ func (r *Router) RouteActions(first, end int) (routedEnd int) {
 			continue
 		}
 		r.queueChange(transaction, uint32(index), startsAction)
+		for _, change := range transaction.Changes {
+			r.work.allocations.AddChange(change)
+		}
 		var joiner action.PoolJoiner
 		queue := func(change action.Body) { r.queueChange(change, uint32(index), 0) }
 		for _, change := range transaction.Changes {
@@ -184,6 +191,12 @@ func (r *Router) StartAction() {
 	r.RouteQueued()
 }
 
+// StartTransaction is StartAction for a transaction.
+func (r *Router) StartTransaction(allocations Allocations) {
+	r.work.allocations = allocations
+	r.StartAction()
+}
+
 // QueueChange queues a change of that action. RouteQueued must precede any other call.
 func (r *Router) QueueChange(change action.Body) { r.queueChange(change, 0, 0) }
 
@@ -198,6 +211,12 @@ func (r *Router) queueChange(body action.Body, actionIndex uint32, role role) {
 	queued.body = body
 	queued.actionIndex = actionIndex
 	queued.role = role
+	if r.work.allocations.addedCount > 0 {
+		queued.laterNamespace = r.work.allocations.takeChange(body)
+		if role == endsAction {
+			r.work.allocations = Allocations{}
+		}
+	}
 	r.work.windowSize++
 	if r.work.windowSize == len(r.work.window) {
 		r.RouteQueued()
@@ -221,9 +240,11 @@ func (r *Router) RouteQueued() {
 		if int(next.actionIndex) >= r.work.actionEnd {
 			break
 		}
-		next.body = r.trackers.Apply(next.body, r.stamp)
+		if next.laterNamespace != "" || len(r.work.postponedChanges) > 0 {
+			next.body = r.postponeRemovals(next)
+		}
 		if next.body != nil {
-			r.routeChange(next)
+			r.applyChange(next)
 		}
 		if next.role&endsAction != 0 {
 			r.finishAction()
@@ -231,6 +252,13 @@ func (r *Router) RouteQueued() {
 	}
 	clear(window)
 	r.work.windowSize = 0
+}
+
+func (r *Router) applyChange(change *lookup) {
+	change.body = r.trackers.Apply(change.body, r.stamp)
+	if change.body != nil {
+		r.routeChange(change)
+	}
 }
 
 func (r *Router) startAction(first *lookup) {

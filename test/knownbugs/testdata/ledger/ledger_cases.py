@@ -18,8 +18,6 @@ scale, unit = (1000, "milli") if has_trigger else (1, "count")
 fill_pool = [make_allocation("2", "b"), make_allocation("3", "c")]
 # Each case has the expected rules of its last action, and its actions.
 CASES = {
-    "reallocation": (["counter-overcommit"], [make_pool({"m": 80}, make_devices("abc", {"m": 40})), make_allocation("1", "a"), make_bind("p", 0, claims=["1"]),
-        make_pool({"m": 80}, make_devices("a", {"m": 0}) + make_devices("bc", {"m": 40})), make_transaction(*[{"release": {"claim": "1"}}] * has_trigger, make_allocation("1", "a")), *fill_pool]),
     "rename-with-unit": (["counter-overcommit"], [make_pool({"a/m": 80}, make_devices("abc", {"a/m": 40}), units={"a/m": "count"}), make_allocation("1", "a"),
         make_pool({"b/m": 80 * scale}, make_devices("bc", {"b/m": 40 * scale}), units={"b/m": unit}), *fill_pool]),
     "rename-after-empty": (["counter-overcommit"], [make_pool({"a/m": 80}, make_devices("abc", {"a/m": 40})), make_allocation("1", "a"), *[make_pool({}, [])] * has_trigger,
