@@ -1,4 +1,4 @@
-# A change of unit within a transaction panics the ledger (open)
+# A change of unit within a transaction panicked the ledger
 
 **Found by** an independent tester (a model), on a cell of three.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `ConvertCounter` leaves the charge that raised the counter in the old unit, so its removal does not clear it, and the evidence reads a freed entry.
 
-**Fix.** None was tried.
+**Fix.** The charge that raised the counter is converted too. The use from before the action is derived from the converted charges, because their rounding otherwise counted as a raise, which was a false alert.
 
-**Test.** `unit-panic` in `test/knownbugs/testdata/ledger/ledger_cases.py`, an expected failure.
+**Test.** `TestTransactionChangesUnitOfOvercommittedCounter` in `internal/engine/ledger`.
+
+**Cost.** A change of unit visits the holders of its pool once more.

@@ -29,8 +29,6 @@ CASES = {
     "reservation-cycle": (["queue-exceeded"], [make_counter("queue", 4), make_charges("a", "queue", 3, draws_from="b" * has_trigger), make_charges("b", "queue", 3, draws_from="a"), make_charges("c", "queue", 4)]),
     "existing-snapshot": ([], [make_node_body(10), make_bind("a", 4), {"snapshot": {"objects": [make_node_body(10), make_bind("a", 2 if has_trigger else 4), make_bind("b", 9, existing=True)]}}]),
     "existing-transaction": ([], [make_node_body(10), make_bind("a", 4), make_transaction(make_bind("a", 2 if has_trigger else 4), make_bind("b", 9, existing=True))]),
-    "unit-panic": (["node-overcommit"], [{key: value for key, value in json.loads(line if has_trigger else line.replace('"bytes"', '"millibytes"')).items() if key not in ("cluster", "version")}
-        for line in Path(__file__).with_name("unit_panic.jsonl").open()] + [make_node_body(1), make_bind("p", 2)]),
 }
 failure_count = 0
 with Cell() as cell:

@@ -1,0 +1,49 @@
+package amount
+
+import (
+	"cmp"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
+)
+
+// unitDivisors has the number of each fractional unit that makes one count or byte.
+var unitDivisors = map[string]int64{action.UnitMilli: 1e3, action.UnitMilliBytes: 1e3, action.UnitMicro: 1e6}
+
+// GetDivisor returns the number of units that makes one count or byte.
+func GetDivisor(unit string) int64 { return cmp.Or(unitDivisors[unit], 1) }
+
+// UnitChange has the divisors of a counter's former and new unit. If they are equal, it converts nothing.
+type UnitChange struct{ Before, After int64 }
+
+// ConvertAmount rounds up, so that no charge disappears.
+func (c UnitChange) ConvertAmount(value int64) int64 {
+	if c.After == c.Before {
+		return value
+	}
+	if c.After > c.Before {
+		return uint128.Scale(value, uint64(c.After), uint64(c.Before)).ClampToInt64()
+	}
+	divisor := c.Before / c.After
+	return value/divisor + min(value%divisor, 1)
+}
+
+// ConvertTotal is ConvertAmount for a sum or a limit in force. uint128.Max, which stands for no limit, stays.
+func (c UnitChange) ConvertTotal(total uint128.Value) uint128.Value {
+	if total == uint128.Max {
+		return total
+	}
+	return uint128.New(c.ConvertAmount(total.ClampToInt64()))
+}
+
+// UnitChanges is keyed by the name of a counter.
+type UnitChanges map[string]UnitChange
+
+// ConvertPacked returns packed in the new units.
+func (c UnitChanges) ConvertPacked(packed Packed) Packed {
+	amounts := packed.Unpack()
+	for index, current := range amounts {
+		amounts[index].Value = c[current.Name].ConvertAmount(current.Value)
+	}
+	return new(Packer).Pack(amounts)
+}

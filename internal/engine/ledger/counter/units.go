@@ -1,0 +1,64 @@
+package counter
+
+import (
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
+)
+
+// ConvertCounters changes the units of the limits and baselines of a scope, and of what the action has done to them so far.
+// The conversion of each holder's charges must follow. Neither counts as something that the action did to a counter.
+func (u *Updater) ConvertCounters(scope Scope, table *Table, changes amount.UnitChanges) {
+	if table.Len() == 0 {
+		return
+	}
+	// Each charge is rounded by itself, so the new use is not the converted one.
+	usedAfter := map[string]uint128.Value{}
+	for _, amounts := range u.Source.IterateHolders(scope) {
+		for name, value := range amounts.All() {
+			usedAfter[name] = usedAfter[name].Add(uint128.New(changes[name].ConvertAmount(value)))
+		}
+	}
+	for index, converted := range table.rows.All() {
+		if unitChange, found := changes[table.rows.Name(index)]; found {
+			u.touchCounter(scope, index, converted).convertUnit(unitChange, converted.used, usedAfter[table.rows.Name(index)])
+			u.convertLimit(converted, unitChange)
+			table.rankings.Set(u.Reporter.Heap, nil)
+		}
+	}
+}
+
+// convertUnit follows a counter whose use becomes usedAfter instead of used.
+func (c *change) convertUnit(unitChange amount.UnitChange, used, usedAfter uint128.Value) {
+	if used.Exceeds(c.usedBefore) {
+		c.usedBefore = usedAfter.Subtract(uint128.Min(usedAfter, unitChange.ConvertTotal(used.Subtract(c.usedBefore))))
+	} else {
+		c.usedBefore = usedAfter.Add(unitChange.ConvertTotal(c.usedBefore.Subtract(used)))
+	}
+	c.limitBefore = unitChange.ConvertTotal(c.limitBefore)
+	// RemoveCharges recognizes the holder by its charge too.
+	c.raisedBy.Charge = unitChange.ConvertAmount(c.raisedBy.Charge)
+}
+
+func (u *Updater) convertLimit(converted *counter, unitChange amount.UnitChange) {
+	converted.limit = unitChange.ConvertAmount(converted.limit)
+	converted.baseline = unitChange.ConvertAmount(converted.baseline)
+	converted.cachedLimit = 0
+	if converted.raise.Get() != nil {
+		raise := *converted.raise.Get()
+		raise.Before = unitChange.ConvertAmount(raise.Before)
+		raise.After = unitChange.ConvertAmount(raise.After)
+		converted.raise.Set(u.Reporter.Heap, &raise)
+	}
+}
+
+// ConvertCharges replaces the amounts of one holder by the same ones in the new units of their counters.
+func (u *Updater) ConvertCharges(table *Table, before, after amount.Packed) {
+	amountsBefore := before.Unpack()
+	for name, value := range after.All() {
+		if valueBefore, _ := amountsBefore.Get(name); value != valueBefore {
+			index, _ := table.rows.Find(name)
+			converted := table.rows.Get(index)
+			converted.used = converted.used.Add(uint128.New(value)).Subtract(uint128.New(valueBefore))
+		}
+	}
+}
