@@ -1,11 +1,13 @@
-# Holders that draw from each other are not charged (open)
+# Holders that draw from each other were not charged
 
 **Found by** an independent tester (a model), on a cell of three.
 
 **How it showed.** At least 7 of 4 reads `clear`.
 
-**Cause.** Inferred from the behaviour: each counts only beyond what the other has left, and nothing detects the cycle.
+**Cause.** Each counts only beyond what the other has left, and nothing detects the cycle.
 
-**Fix.** None was tried.
+**Fix.** A cycle also counts the smallest amount of its holders, on each counter and resource. That does not depend on the order in which they were stated or restored.
 
-**Test.** `reservation-cycle` in `test/knownbugs/testdata/ledger/ledger_cases.py`, an expected failure.
+**Test.** `TestCycleOfDrawersStaysCharged` in `internal/engine/ledger`, and `test/model`, which had the same mistake.
+
+**Cost.** A change of a holder that both draws and is drawn from follows its chain of sources. Not measured.

@@ -168,6 +168,7 @@ func (l *Ledger) sumAccount(key accountKey) (used, total *big.Int) {
 		if undrawn.Sign() > 0 {
 			used.Add(used, undrawn)
 		}
+		used.Add(used, big.NewInt(l.findCycleAmount(id, key)))
 	}
 	for child, definition := range l.definitions {
 		if lineage, _ := l.listLineage(child); len(lineage) < 2 || lineage[1] != key.namedKey {
@@ -187,6 +188,21 @@ func (l *Ledger) sumAccount(key accountKey) (used, total *big.Int) {
 		}
 	}
 	return used, total
+}
+
+// findCycleAmount returns the smallest amount in a cycle of draws_from whose lowest identifier is firstID, and otherwise 0.
+func (l *Ledger) findCycleAmount(firstID string, key accountKey) int64 {
+	id, smallest := firstID, int64(math.MaxInt64)
+	for range len(l.holders) {
+		if l.holders[id] == nil || id < firstID {
+			break
+		}
+		smallest, id = min(smallest, l.holders[id].amounts[key]), l.holders[id].drawsFrom
+		if id == firstID {
+			return smallest
+		}
+	}
+	return 0
 }
 
 // findAccountLimit returns nil if the account has no limit.

@@ -25,6 +25,7 @@ func (s *Set) addCharges(record handle, added *holder) {
 			difference := s.getUndrawnAmount(added.id, charge, amount)
 			if added.drawsFrom != "" {
 				difference = difference.Subtract(s.draw(added.drawsFrom, source, charge, amount.Name, uint128.New(amount.Value)))
+				difference = difference.Add(s.findCycleAmount(added, charge, amount))
 			}
 			s.addUse(charged, difference)
 		}
@@ -50,6 +51,7 @@ func (s *Set) removeCharges(record handle, removed *holder) {
 			s.accounts.Get(charged).holderCount--
 			difference := negate(s.getUndrawnAmount(removed.id, charge, amount))
 			if removed.drawsFrom != "" {
+				difference = difference.Subtract(s.findCycleAmount(removed, charge, amount))
 				difference = difference.Subtract(s.draw(removed.drawsFrom, source, charge, amount.Name, negate(uint128.New(amount.Value))))
 			}
 			s.addUse(charged, difference)
@@ -96,6 +98,25 @@ func (s *Set) draw(sourceID string, source *holder, charge *action.Charge, resou
 	}
 	available := uint128.New(source.getAmount(charge, resource))
 	return uint128.Min(available, after).Subtract(uint128.Min(available, before))
+}
+
+// findCycleAmount returns the smallest amount of the holders that draw from each other in a cycle with drawer, or 0 if there
+// is no such cycle. Each of them would take that amount out of the next, so that none is charged for it.
+func (s *Set) findCycleAmount(drawer *holder, charge *action.Charge, amount action.Amount) uint128.Value {
+	if s.drawn.Find(s.encodeDrawnKey(drawer.id, charge, amount.Name)) == 0 {
+		return uint128.Value{}
+	}
+	var buffer holderBuffer
+	smallest, isVisited := amount.Value, map[handle]bool{}
+	for id := drawer.drawsFrom; id != drawer.id && smallest > 0; id = buffer.drawsFrom {
+		record := s.holders.Find(id)
+		if record == 0 || isVisited[record] {
+			return uint128.Value{}
+		}
+		isVisited[record] = true
+		smallest = min(smallest, s.readHolder(record, &buffer).getAmount(charge, amount.Name))
+	}
+	return uint128.New(smallest)
 }
 
 func (s *Set) addHold(target handle, tenant string, hold *action.Charge) {
