@@ -1,4 +1,4 @@
-# An existing pod beside a lowered request alerts (open)
+# An existing pod beside a lowered request alerted
 
 **Found by** an independent tester (a model), on a cell of three.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The lowered pod marks the counter as charged, and its rise includes the existing charge.
 
-**Fix.** None was tried.
+**Fix.** A restated pod marks a node's or quota's counter as charged only if its own request there rises, as a holder of a named counter does.
 
-**Test.** `existing-snapshot` and `existing-transaction` in `test/knownbugs/testdata/ledger/ledger_cases.py`, an expected failure.
+**Test.** `TestLoweredRequestBesideExistingPodIsSafe` in `internal/engine/ledger`, and `test/model`, which had the same mistake.
+
+**Cost.** None measured.
+
+**Remaining.** A transaction that adds an `existing` pod still alerts if it also raises another request there and takes that back.

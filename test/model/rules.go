@@ -131,7 +131,11 @@ func (c *comparison) findCharges(key counterKey) (isCharged, isExisting, isAdmit
 		bound, isLive := c.after.pods[id]
 		if isLive && (key.kind == nodeCounter && bound.node == key.owner || key.kind == quotaCounter && bound.tenant == key.owner) {
 			amount, _ := bound.requests.Get(key.name)
-			isCharged = isCharged || amount > 0 && !body.Existing
+			var amountBefore int64
+			if before := c.before.pods[id]; key.kind == quotaCounter || before.node == bound.node {
+				amountBefore, _ = before.requests.Get(key.name)
+			}
+			isCharged = isCharged || amount > amountBefore && !body.Existing
 			isExisting = isExisting || amount > 0 && body.Existing
 			isAdmitted = isAdmitted || key.kind == nodeCounter && body.Admitted
 		}

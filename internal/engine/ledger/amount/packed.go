@@ -75,6 +75,21 @@ func (p Packed) Get(name string) int64 {
 	return 0
 }
 
+// CutThrough is Get, and also returns the amounts whose names sort after name.
+func (p Packed) CutThrough(name string) (value int64, rest Packed) {
+	for rest = p; rest != ""; {
+		firstName, firstValue, others := rest.cutFirst()
+		if firstName == name {
+			return firstValue, others
+		}
+		if firstName > name {
+			break
+		}
+		rest = others
+	}
+	return 0, rest
+}
+
 // Unpack returns the amounts, whose names may alias p.
 func (p Packed) Unpack() action.Amounts {
 	var amounts action.Amounts

@@ -27,6 +27,8 @@ type Updater struct {
 	Source   Source
 	// Flags are those of the current message.
 	Flags batch.Flags
+	// Replaced has the amounts that the holder of the next AddCharges had on the same counters, or is empty.
+	Replaced amount.Packed
 	// ByteDelta is the change of the counters' size, which the worker collects.
 	ByteDelta int64
 	changes   []change
@@ -120,7 +122,9 @@ func (u *Updater) AddCharges(scope Scope, table *Table, guess uint32, amounts am
 		}
 		used := charged.used.Add(uint128.New(value))
 		if u.Flags.Has(batch.Compound) || !charged.isWithinBounds(scope, used) {
-			u.touchCounter(scope, index, charged).addCharge(holder, u.Flags)
+			var chargeBefore int64
+			chargeBefore, u.Replaced = u.Replaced.CutThrough(name)
+			u.touchCounter(scope, index, charged).addCharge(holder, chargeBefore, u.Flags)
 		}
 		if table.IsRanked() {
 			u.rankHolder(scope, table, index, holder)
@@ -128,9 +132,11 @@ func (u *Updater) AddCharges(scope Scope, table *Table, guess uint32, amounts am
 		charged.used = used
 		charged.holderCount++
 	}
+	u.Replaced = ""
 }
 
-func (c *change) addCharge(holder Holder, flags batch.Flags) {
+// addCharge records a charge that replaces one of chargeBefore.
+func (c *change) addCharge(holder Holder, chargeBefore int64, flags batch.Flags) {
 	if flags.Has(batch.Unchanged) {
 		return
 	}
@@ -138,8 +144,11 @@ func (c *change) addCharge(holder Holder, flags batch.Flags) {
 		c.isExistingCharged = true
 		return
 	}
-	c.isCharged = true
-	c.raisedBy = holder
+	// A charge that does not rise is not to blame, unless the action has just removed the one that was.
+	if holder.Charge > chargeBefore || c.isCharged && c.raisedBy == (Holder{}) {
+		c.isCharged = true
+		c.raisedBy = holder
+	}
 }
 
 // RemoveCharges reverses AddCharges.

@@ -26,6 +26,8 @@ type Worker struct {
 
 	// deferredEntries holds the entries that a snapshot adds. They wait until it has removed all dropped ones.
 	deferredEntries []batch.RecordRef
+	// removedPod is the record of the last batch.Unbind. That of a restated pod directly precedes its batch.Bind.
+	removedPod store.Handle
 	// resizedRecord is that of the last batch.StartResize.
 	resizedRecord batch.RecordRef
 	// The current action has touched these. touchedEntries may repeat a slot, and have one that is free by now.
@@ -125,8 +127,12 @@ func (w *Worker) applyCharge(current *batch.Charge) {
 	w.counterUpdater.Flags = current.Flags
 	switch current.Kind {
 	case batch.Bind:
+		if current.Flags.Has(batch.Restated) {
+			w.counterUpdater.Replaced = w.directory.GetPod(w.removedPod).GetRequests()
+		}
 		w.addPod(current.Record, current.Flags)
 	case batch.Unbind:
+		w.removedPod = current.Record.Handle
 		w.removePod(current.Record)
 	case batch.Allocate:
 		if w.context.Purpose == batch.Snapshot {

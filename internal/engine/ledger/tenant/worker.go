@@ -152,6 +152,9 @@ func (w *Worker) bindPod(source *batch.Operation) {
 	w.counterUpdater.Flags |= source.Flags & batch.Unchanged
 	if source.Target != 0 {
 		w.removePod(source, store.Handle(source.Target))
+		if former := w.directory.GetPod(store.Handle(source.Target)); former.GetTenant() != router.NoTenant {
+			w.counterUpdater.Replaced = former.GetRequests()
+		}
 	}
 	w.counterUpdater.Flags |= source.Flags & batch.Existing
 	w.sendPod(source, batch.Bind, source.Flags&(batch.Admitted|batch.Restated), source.Object, w.addPod(source.Object))

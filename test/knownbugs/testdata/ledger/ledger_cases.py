@@ -26,8 +26,6 @@ CASES = {
     "uuid-coarser-unit": ([], [make_shared_pool("d", 4 * scale, unit), make_allocation("1", "d", m=scale), make_shared_pool("e", 4, "count"), make_allocation("2", "e", m=1)]),
     "named-unit": (["counter-overcommit"], [make_counter("device", 4, units={"m": "count"}), make_charges("a", "device", 3), make_counter("device", 4 * scale, units={"m": unit}), make_charges("b", "device", 3 * scale)]),
     "node-unit": (["node-overcommit"], [make_node_body(4, units={"cpu": "count"}), make_bind("a", 3), make_node_body(4 * scale, units={"cpu": unit}), make_bind("b", 3 * scale)]),
-    "existing-snapshot": ([], [make_node_body(10), make_bind("a", 4), {"snapshot": {"objects": [make_node_body(10), make_bind("a", 2 if has_trigger else 4), make_bind("b", 9, existing=True)]}}]),
-    "existing-transaction": ([], [make_node_body(10), make_bind("a", 4), make_transaction(make_bind("a", 2 if has_trigger else 4), make_bind("b", 9, existing=True))]),
 }
 failure_count = 0
 with Cell() as cell:
