@@ -1,4 +1,4 @@
-# A rename with a new unit, or after an empty pool, drops a charge (open)
+# A rename with a new unit, or after an empty pool, dropped a charge
 
 **Found by** an independent tester (a model), on a cell of three.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `haveEqualScales` rejects the rename, and `findRenames` sees only devices that are still available.
 
-**Fix.** None was tried.
+**Fix.** A rename converts what it moves. A pool remembers the costs of the devices that it omits, on the counters that stay charged and unlisted, so a device that returns shows the rename. Matching counter names alone was rejected: an unrelated card would inherit the charge.
 
-**Test.** `rename-with-unit` and `rename-after-empty` in `test/knownbugs/testdata/ledger/ledger_cases.py`, an expected failure.
+**Test.** `TestChargeOfOmittedDeviceFollowsRename` and `TestUnrelatedDevicesInheritNoChargeAfterEmptyPool` in `internal/engine/ledger`. `test/model` covers the empty pool, but has no units for pools.
+
+**Cost.** A new checkpoint record, `former cost`, which earlier commits cannot read. It is written only while a charged counter is unlisted, and each `put_pool` then visits those records. A replacement card that reuses the device names of a withdrawn one now inherits its charge after an empty pool too.
+
+**Remaining.** Devices that were dropped in an earlier `put_pool` than their counter show no rename.

@@ -30,7 +30,14 @@ func (l *Ledger) renamePoolCounters(body *action.PutPool) {
 	ownRenames, newNames := map[string]map[string]string{}, map[string][]string{}
 	for _, device := range body.Devices {
 		ownRenames[device.Name] = map[string]string{}
-		for _, cost := range costs[device.Name] {
+		consumed, isAvailable := costs[device.Name]
+		if !isAvailable {
+			consumed = l.formerCosts[deviceKey{body.Name, device.Name}]
+		}
+		for _, cost := range consumed {
+			if isAvailable && body.Partial && !body.Provisional && !slices.Contains(body.DroppedCounters, cost.Name) {
+				continue
+			}
 			if newName := findNewName(body, device, cost.Name); newName != "" && !isUsed[newName] {
 				ownRenames[device.Name][cost.Name] = newName
 				newNames[cost.Name] = slices.Compact(append(newNames[cost.Name], newName))
@@ -76,7 +83,7 @@ func (l *Ledger) renamePoolCounters(body *action.PutPool) {
 func findNewName(body *action.PutPool, device action.Device, oldName string) string {
 	_, isConsumed := device.Consumes.Get(oldName)
 	_, isListed := body.Counters.Get(oldName)
-	if isConsumed || isListed || body.Partial && !body.Provisional && !slices.Contains(body.DroppedCounters, oldName) {
+	if isConsumed || isListed {
 		return ""
 	}
 	_, oldSuffix, _ := strings.Cut(oldName, "/")
@@ -98,4 +105,28 @@ func findNewName(body *action.PutPool, device action.Device, oldName string) str
 		}
 	}
 	return ""
+}
+
+// updateFormerCosts precedes the publication of a whole pool.
+func (l *Ledger) updateFormerCosts(body *action.PutPool) {
+	if former := l.pools[body.Name]; former != nil {
+		for _, device := range former.body.Devices {
+			l.formerCosts[deviceKey{body.Name, device.Name}] = device.Consumes
+		}
+	}
+	for _, device := range body.Devices {
+		delete(l.formerCosts, deviceKey{body.Name, device.Name})
+	}
+	isCharged := set[string]{}
+	for key, held := range l.heldDevices {
+		for name, value := range held.frozenCharge {
+			isCharged.addIf(key.pool == body.Name && value > 0, name)
+		}
+	}
+	for key, costs := range l.formerCosts {
+		l.formerCosts[key] = slices.DeleteFunc(slices.Clone(costs), func(cost action.Amount) bool {
+			_, isListed := body.Counters.Get(cost.Name)
+			return key.pool == body.Name && (isListed || !isCharged[cost.Name])
+		})
+	}
 }

@@ -26,6 +26,7 @@ func (l *Ledger) putPool(body *action.PutPool, done *effects) {
 	if former := l.pools[body.Name]; former != nil && body.Partial {
 		body = applyPartialPool(former.body, body)
 	}
+	l.updateFormerCosts(body)
 	l.recordRaises(body, done.isSnapshot)
 	l.pools[body.Name] = &published[action.PutPool]{body: body}
 	for _, device := range body.Devices {

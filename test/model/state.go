@@ -35,6 +35,8 @@ type Ledger struct {
 	pods        map[string]*pod
 	claims      map[string]*claim
 	heldDevices map[deviceKey]*heldDevice
+	// formerCosts has what each omitted device consumed of the counters that the last put_pool left charged and unlisted.
+	formerCosts map[deviceKey]action.Amounts
 	// lastLimits and baselines cover the pool and device counters that are listed or in use.
 	lastLimits          map[counterKey]int64
 	baselines           map[counterKey]int64
@@ -188,6 +190,7 @@ func NewLedger(pricing Pricing) *Ledger {
 		pods:                map[string]*pod{},
 		claims:              map[string]*claim{},
 		heldDevices:         map[deviceKey]*heldDevice{},
+		formerCosts:         map[deviceKey]action.Amounts{},
 		lastLimits:          map[counterKey]int64{},
 		baselines:           map[counterKey]int64{},
 		reportedUnprotected: set[string]{},

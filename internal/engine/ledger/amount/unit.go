@@ -16,6 +16,39 @@ func GetDivisor(unit string) int64 { return cmp.Or(unitDivisors[unit], 1) }
 // UnitChange has the divisors of a counter's former and new unit. If they are equal, it converts nothing.
 type UnitChange struct{ Before, After int64 }
 
+// minRescaleFactor is about the square root of the smallest factor between two units.
+const minRescaleFactor = 32
+
+// Limit is the limit of a counter with its unit. Value is 0 and Unit is empty where they are not stated.
+type Limit struct {
+	Value int64
+	Unit  string
+}
+
+// GetLimit returns the limit of the counter name.
+func GetLimit(limits action.Amounts, units action.Units, name string) (limit Limit) {
+	limit.Value, _ = limits.Get(name)
+	limit.Unit, _ = units.Get(name)
+	return limit
+}
+
+// FindUnitChange returns the conversion for a counter whose limit was before and becomes after.
+//
+// A source can also start or cease to state a unit, or correct one, only for display. So a limit that keeps its value
+// rules a conversion out, and a missing unit stands for whole units only if the limit is rescaled accordingly.
+func FindUnitChange(before, after Limit) UnitChange {
+	change := UnitChange{GetDivisor(before.Unit), GetDivisor(after.Unit)}
+	coarse, fine := before.Value, after.Value
+	if change.Before > change.After {
+		coarse, fine = fine, coarse
+	}
+	isKept, isRescaled := coarse > 0 && fine == coarse, coarse > 0 && fine/minRescaleFactor >= coarse
+	if isKept || !isRescaled && (before.Unit == "" || after.Unit == "") {
+		return UnitChange{1, 1}
+	}
+	return change
+}
+
 // ConvertAmount rounds up, so that no charge disappears.
 func (c UnitChange) ConvertAmount(value int64) int64 {
 	if c.After == c.Before {

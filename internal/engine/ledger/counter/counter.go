@@ -103,6 +103,12 @@ func (t *Table) IsWithdrawn(name string) bool {
 	return found && !t.rows.Get(index).isListed && t.rows.Get(index).limit > 0
 }
 
+// IsChargedUnlisted reports whether a counter is in use and not listed.
+func (t *Table) IsChargedUnlisted(name string) bool {
+	index, found := t.rows.Find(name)
+	return found && !t.rows.Get(index).isListed && !t.rows.Get(index).used.IsZero()
+}
+
 // IterateNames iterates over the counters, and says of each whether it is in use.
 func (t *Table) IterateNames() iter.Seq2[string, bool] {
 	return func(yield func(string, bool) bool) {

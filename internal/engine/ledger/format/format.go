@@ -44,4 +44,5 @@ const (
 	TagLostGrant
 	TagForeignInventory
 	TagRepublish
+	TagFormerCost
 )

@@ -89,6 +89,11 @@ func (f *Frozen) WritePools(w *format.Writer, names *router.Frozen, records *ten
 		}
 		w.WriteStrings("")
 		written.counters.WriteCounters(w)
+		for _, name := range slices.Sorted(maps.Keys(written.formerCosts.GetMap())) {
+			w.StartRecord(format.TagFormerCost)
+			w.WriteStrings(name)
+			w.WriteAmounts(written.formerCosts.GetMap()[name])
+		}
 		for _, entry := range written.entries.All() {
 			if entry.state == entryAdmin {
 				writeEntry(entry)
@@ -155,7 +160,8 @@ func (w *Worker) NewLoader(reader *format.Reader, objects *router.Loader, tenant
 // ReadRecord restores a record, and reports whether its tag is one of the stage's. It must be offered every tag.
 func (l *Loader) ReadRecord(tag format.Tag) bool {
 	l.worker.counterUpdater.Flags = 0
-	if tag == format.TagDevice || tag == format.TagCounter || tag == format.TagEntry || tag == format.TagConvertedShare || tag == format.TagRepublish {
+	if tag == format.TagDevice || tag == format.TagCounter || tag == format.TagEntry || tag == format.TagConvertedShare || tag == format.TagRepublish ||
+		tag == format.TagFormerCost {
 		l.readPoolMember(tag)
 		return true
 	}
@@ -230,8 +236,10 @@ func (l *Loader) readPoolMember(tag format.Tag) {
 		l.heldDevice.republishes = append(l.heldDevice.republishes, deviceRepublish{l.reader.ReadRepublish(), l.reader.ReadCopy()})
 	case tag == format.TagEntry:
 		l.readEntry()
-	case !l.worker.pools[l.scope.Target].isKnown && tag == format.TagCounter:
+	case !l.worker.pools[l.scope.Target].isKnown && (tag == format.TagCounter || tag == format.TagFormerCost):
 		l.reader.Fail("unknown pool %q has a counter", l.worker.directory.GetPoolName(l.scope.Target))
+	case tag == format.TagFormerCost:
+		l.worker.setFormerCost(&l.worker.pools[l.scope.Target], l.reader.ReadCopy(), l.reader.ReadAmounts())
 	case tag == format.TagCounter && l.scope.Kind == rules.DeviceCounter:
 		restored := l.worker.pools[l.scope.Target].devices.Get(l.scope.Device)
 		l.worker.counterUpdater.ReadCounter(l.reader, restored.ensureCounters(l.worker.context.Heap))

@@ -59,11 +59,9 @@ func (w *Worker) renamePoolCounters(poolIndex uint32, body *action.PutPool) {
 			}
 		}
 	}
-	poolRenames := counterRenames{}
+	poolRenames, pendingChanges := counterRenames{}, target.findUnitChanges(body)
 	for _, renames := range renamesByDevice {
-		maps.DeleteFunc(renames, func(oldName, newName string) bool {
-			return isUsed[newName] || !target.haveEqualScales(oldName, newName, body)
-		})
+		maps.DeleteFunc(renames, func(_, newName string) bool { return isUsed[newName] })
 		for oldName, newName := range renames {
 			poolRenames.addRename(oldName, newName)
 		}
@@ -71,18 +69,22 @@ func (w *Worker) renamePoolCounters(poolIndex uint32, body *action.PutPool) {
 	// The evidence depends on the order of the charges, and a checkpoint does not keep the indexes.
 	slices.SortFunc(indexes, func(a, b uint32) int { return strings.Compare(target.devices.Name(a), target.devices.Name(b)) })
 	for _, index := range indexes {
-		current, renames := target.devices.Get(index), renamesByDevice[index]
+		current, renames := target.devices.Get(index), renamesByDevice[target.devices.Name(index)]
 		if len(renames) == 0 {
 			renames = poolRenames
 		}
-		if len(renames.selectCost(current.consumes.get())) > 0 {
-			w.setConsumes(target, current, renames.renameCost(current.consumes.get()))
+		changes := amount.UnitChanges{}
+		for _, cost := range slices.Concat(renames.selectCost(current.consumes.get()), renames.selectCost(current.frozen.get())) {
+			changes[cost.Name] = target.findRenamedUnitChange(cost.Name, renames[cost.Name], body, pendingChanges)
 		}
-		w.moveFrozenCharge(poolIndex, index, renames)
+		if len(changes) > 0 {
+			w.setConsumes(target, current, renames.renameCost(changes.ConvertPacked(current.consumes.get())))
+			w.moveFrozenCharge(poolIndex, index, renames, changes)
+		}
 	}
 }
 
-func (w *Worker) moveFrozenCharge(poolIndex, deviceIndex uint32, renames counterRenames) {
+func (w *Worker) moveFrozenCharge(poolIndex, deviceIndex uint32, renames counterRenames, changes amount.UnitChanges) {
 	target, scope := &w.pools[poolIndex], getPoolScope(poolIndex)
 	held := target.devices.Get(deviceIndex)
 	selected := renames.selectCost(held.frozen.get())
@@ -91,20 +93,21 @@ func (w *Worker) moveFrozenCharge(poolIndex, deviceIndex uint32, renames counter
 	}
 	republishes := slices.Clone(w.removeRepublishes(poolIndex, deviceIndex))
 	for position := range republishes {
+		republishes[position].convertUnit(changes)
 		republishes[position].counter = strings.Clone(cmp.Or(renames[republishes[position].counter], republishes[position].counter))
 	}
 	for _, cost := range selected {
-		w.counterUpdater.PrepareRename(scope, &target.counters, cost.Name, renames[cost.Name])
+		w.counterUpdater.PrepareRename(scope, &target.counters, cost.Name, renames[cost.Name], changes[cost.Name])
 	}
 	moved := new(amount.Packer).Pack(selected)
 	w.counterUpdater.RemoveCharges(scope, &target.counters, 0, moved, held.getHolder(deviceIndex))
-	w.counterUpdater.AddCharges(scope, &target.counters, 0, renames.renameCost(moved), held.getHolder(deviceIndex))
-	w.setCost(&held.frozen, renames.renameCost(held.frozen.get()))
+	w.counterUpdater.AddCharges(scope, &target.counters, 0, renames.renameCost(changes.ConvertPacked(moved)), held.getHolder(deviceIndex))
+	w.setCost(&held.frozen, renames.renameCost(changes.ConvertPacked(held.frozen.get())))
 	w.setRepublishes(poolIndex, deviceIndex, republishes)
 }
 
-// findRenames returns, by device index, the counters that body replaces in the cost of a listed or held device.
-func (p *pool) findRenames(body *action.PutPool) (renamesByDevice map[uint32]counterRenames) {
+// findRenames returns, by device name, the counters that body replaces in the cost of a listed or held device, or in a former cost.
+func (p *pool) findRenames(body *action.PutPool) (renamesByDevice map[string]counterRenames) {
 	var isDropped map[string]bool
 	if len(body.DroppedCounters) > 0 {
 		isDropped = map[string]bool{}
@@ -117,20 +120,21 @@ func (p *pool) findRenames(body *action.PutPool) (renamesByDevice map[uint32]cou
 		if !p.devices.IsAt(index, definition.Name) {
 			index, found = p.devices.Find(definition.Name)
 		}
-		if !found || !p.devices.Get(index).isAvailable() {
-			continue
+		cost, isAvailable := p.formerCosts.GetMap()[definition.Name], found && p.devices.Get(index).isAvailable()
+		if isAvailable {
+			cost = p.devices.Get(index).consumes.get()
 		}
 		var oldNames []string
-		for name := range p.devices.Get(index).consumes.get().All() {
+		for name := range cost.All() {
 			if _, isKept := definition.Consumes.Get(name); isKept {
 				continue
 			}
-			if _, isListed := body.Counters.Get(name); !isListed && (!body.Partial || body.Provisional || isDropped[name]) {
+			if _, isListed := body.Counters.Get(name); !isListed && (!body.Partial || body.Provisional || isDropped[name] || !isAvailable) {
 				oldNames = append(oldNames, strings.Clone(name))
 			}
 		}
 		if renames := matchCounterNames(oldNames, definition.Consumes); len(renames) > 0 {
-			store.Put(&renamesByDevice, index, renames)
+			store.Put(&renamesByDevice, definition.Name, renames)
 		}
 	}
 	return renamesByDevice

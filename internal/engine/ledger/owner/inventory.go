@@ -63,8 +63,10 @@ type pool struct {
 	republishes offheap.PinnedMap[uint32, []deviceRepublish]
 	// convertedShares holds, by slot, the amounts of the shares whose counters have changed name or unit since they were stated.
 	convertedShares offheap.PinnedMap[uint32, amount.Packed]
-	tenant, node    offheap.Text
-	units           store.Labels
+	// formerCosts holds, by name, what each omitted device consumed of the counters that the last put_pool left charged and unlisted.
+	formerCosts  offheap.PinnedMap[string, amount.Packed]
+	tenant, node offheap.Text
+	units        store.Labels
 	// drifts indexes the republishes by counter. No frozen view reads it.
 	drifts offheap.PinnedMap[string, *drift]
 }

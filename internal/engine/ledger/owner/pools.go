@@ -37,6 +37,9 @@ func (p *pool) unshare(heap *offheap.Heap) {
 	if shares := p.convertedShares.GetMap(); shares != nil {
 		p.convertedShares.Set(heap, new(maps.Clone(shares)))
 	}
+	if costs := p.formerCosts.GetMap(); costs != nil {
+		p.formerCosts.Set(heap, new(maps.Clone(costs)))
+	}
 	if republishes := p.republishes.GetMap(); republishes != nil {
 		p.republishes.Set(heap, new(maps.Clone(republishes)))
 	}
@@ -67,6 +70,7 @@ func (w *Worker) putPool(index uint32, body *action.PutPool, firstOrdinal uint32
 		w.publishHeader(index, body, body.Units)
 	}
 	w.counterUpdater.PublishLimits(getPoolScope(index), &target.counters, body.Counters)
+	w.updateFormerCosts(target, body)
 	target.devices.Reserve(w.context.Heap, len(body.Devices))
 	w.listedDevices = w.listedDevices[:0]
 	var nextIndex uint32 // a republish usually lists its devices in the same order
@@ -92,6 +96,7 @@ func (w *Worker) patchPool(index uint32, body *action.PutPool, firstOrdinal uint
 		w.publishHeader(index, body, slices.Concat(target.units.Unpack(), body.Units))
 	}
 	w.counterUpdater.PatchLimits(scope, &target.counters, body.DroppedCounters, body.Counters)
+	w.updateFormerCosts(target, body)
 	for _, name := range body.DroppedDevices {
 		if deviceIndex, found := target.devices.Find(name); found {
 			w.unlistDevice(index, deviceIndex)
@@ -263,6 +268,9 @@ func (w *Worker) forgetPools() {
 				w.forgetDevice(index, deviceIndex)
 			}
 			target.devices.Free(w.context.Heap)
+			for name := range target.formerCosts.GetMap() {
+				w.setFormerCost(target, name, "")
+			}
 			w.counterUpdater.ForgetCounters(getPoolScope(index), &target.counters)
 			w.removeForeignWrite(getPoolScope(index))
 			w.setHeader(target, "", nil)

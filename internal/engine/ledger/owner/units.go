@@ -57,11 +57,7 @@ func (w *Worker) convertUnits(poolIndex uint32, body *action.PutPool) {
 		}
 		republishes := slices.Clone(w.removeRepublishes(poolIndex, index))
 		for position := range republishes {
-			republish := &republishes[position]
-			if change, found := changes[republish.counter]; found {
-				republish.Before = change.ConvertAmount(republish.Before)
-				republish.After = change.ConvertAmount(republish.After)
-			}
+			republishes[position].convertUnit(changes)
 		}
 		w.setCost(&current.consumes, changes.ConvertPacked(current.consumes.get()))
 		frozen := changes.ConvertPacked(current.frozen.get())
@@ -71,12 +67,21 @@ func (w *Worker) convertUnits(poolIndex uint32, body *action.PutPool) {
 	}
 }
 
-// haveEqualScales reports whether an amount of the counter oldName means the same for newName, which body publishes.
-func (p *pool) haveEqualScales(oldName, newName string, body *action.PutPool) bool {
-	oldUnit, _ := p.units.Get(oldName)
-	newUnit, isStated := body.Units.Get(newName)
-	if !isStated {
-		newUnit, _ = p.units.Get(newName)
+func (r *deviceRepublish) convertUnit(changes amount.UnitChanges) {
+	r.Before, r.After = changes[r.counter].ConvertAmount(r.Before), changes[r.counter].ConvertAmount(r.After)
+}
+
+// findRenamedUnitChange returns the conversion of an amount that moves from the counter oldName to newName, which body
+// publishes. pending is the result of findUnitChanges, which convertUnits applies to the moved amount afterwards.
+func (p *pool) findRenamedUnitChange(oldName, newName string, body *action.PutPool, pending amount.UnitChanges) amount.UnitChange {
+	before, after := amount.Limit{Value: p.counters.GetPublishedLimit(oldName)}, amount.GetLimit(body.Counters, body.Units, newName)
+	before.Unit, _ = p.units.Get(oldName)
+	if after.Unit == "" {
+		after.Unit, _ = p.units.Get(newName)
 	}
-	return amount.GetDivisor(oldUnit) == amount.GetDivisor(newUnit)
+	change := amount.FindUnitChange(before, after)
+	if later, found := pending[newName]; found {
+		return amount.UnitChange{Before: change.Before * later.After, After: change.After * later.Before}
+	}
+	return change
 }

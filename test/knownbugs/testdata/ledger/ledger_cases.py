@@ -18,10 +18,6 @@ scale, unit = (1000, "milli") if has_trigger else (1, "count")
 fill_pool = [make_allocation("2", "b"), make_allocation("3", "c")]
 # Each case has the expected rules of its last action, and its actions.
 CASES = {
-    "rename-with-unit": (["counter-overcommit"], [make_pool({"a/m": 80}, make_devices("abc", {"a/m": 40}), units={"a/m": "count"}), make_allocation("1", "a"),
-        make_pool({"b/m": 80 * scale}, make_devices("bc", {"b/m": 40 * scale}), units={"b/m": unit}), *fill_pool]),
-    "rename-after-empty": (["counter-overcommit"], [make_pool({"a/m": 80}, make_devices("abc", {"a/m": 40})), make_allocation("1", "a"), *[make_pool({}, [])] * has_trigger,
-        make_pool({"b/m": 80}, make_devices("bc", {"b/m": 40})), *fill_pool]),
     "uuid-finer-unit": (["counter-overcommit"], [make_shared_pool("d", 4, "count"), make_allocation("1", "d", m=3), make_shared_pool("e", 4 * scale, unit), make_allocation("2", "e", m=3 * scale)]),
     "uuid-coarser-unit": ([], [make_shared_pool("d", 4 * scale, unit), make_allocation("1", "d", m=scale), make_shared_pool("e", 4, "count"), make_allocation("2", "e", m=1)]),
     "named-unit": (["counter-overcommit"], [make_counter("device", 4, units={"m": "count"}), make_charges("a", "device", 3), make_counter("device", 4 * scale, units={"m": unit}), make_charges("b", "device", 3 * scale)]),

@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// unitScales has the amount that stands for 1 in each unit.
+var unitScales = map[string]int64{"count": 1, "milli": 1000}
+
+// formatHalvedPool returns a pool with a limit of 80, of which each device consumes 40.
+func formatHalvedPool(counter, unit string, devices ...string) string {
+	var definitions []string
+	for _, device := range devices {
+		definitions = append(definitions, fmt.Sprintf(`{"name":%q,"consumes":{%q:%d}}`, device, counter, 40*unitScales[unit]))
+	}
+	return fmt.Sprintf(`"put_pool":{"name":"gpu","units":{%q:%q},"counters":{%[1]q:%[3]d},"devices":[%s]}`, counter, unit, 80*unitScales[unit], strings.Join(definitions, ","))
+}
+
+func TestChargeOfOmittedDeviceFollowsRename(t *testing.T) {
+	const emptyPool = `"put_pool":{"name":"gpu"}`
+	for name, test := range map[string]struct {
+		before, after string
+		between       []string
+	}{
+		"finer unit":                  {"count", "milli", nil},
+		"coarser unit":                {"milli", "count", nil},
+		"after an empty pool":         {"count", "count", []string{emptyPool, emptyPool}},
+		"new unit after empty pool":   {"milli", "count", []string{emptyPool}},
+		"after another counter set":   {"count", "count", []string{formatHalvedPool("c/m", "count", "d9")}},
+		"after a partial withdrawal":  {"count", "count", []string{`"put_pool":{"name":"gpu","partial":true,"dropped_counters":["a/m"],"dropped_devices":["d0","d1","d2"]}`}},
+		"after an incomplete restart": {"count", "count", []string{emptyPool, `"put_pool":{"name":"gpu","incomplete":true}`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(formatHalvedPool("a/m", test.before, "d0", "d1", "d2"), formatClaim("c0", "d0"))
+			s.requireSafe(test.between...)
+			s.reloadLedger()
+			s.requireSafe(formatHalvedPool("b/m", test.after, "d1", "d2"), formatClaim("c1", "d1"))
+			s.reloadLedger()
+			s.requireRules(formatClaim("c2", "d2"), api.RuleCounterOvercommit)
+			s.requireSafe(`"release":{"claim":"c0"}`)
+			require.Empty(t, s.Findings())
+		})
+	}
+}
+
+func TestUnrelatedDevicesInheritNoChargeAfterEmptyPool(t *testing.T) {
+	newScript(t).requireSafe(formatHalvedPool("a/m", "count", "d0", "d1"), formatClaim("c0", "d0"), `"put_pool":{"name":"gpu"}`,
+		formatHalvedPool("b/m", "count", "d2", "d3"), formatClaim("c1", "d2", "d3"))
+}
