@@ -1,4 +1,4 @@
-# Only pools convert their charges to a new unit (open)
+# Only pools converted their charges to a new unit
 
 **Found by** an independent tester (a model), on a cell of three.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Shares of a `uuid`, named counters and nodes have no conversion.
 
-**Fix.** None was tried.
+**Fix.** A `put_node` converts the records of its pods, so quotas, fleet limits and `ungranted` see the same amounts. A `put_counter` converts its direct holders. The shares of a `uuid` are converted when they are summed.
 
-**Test.** `uuid-finer-unit`, `uuid-coarser-unit`, `named-unit` and `node-unit` in `test/knownbugs/testdata/ledger/ledger_cases.py`, an expected failure.
+**Test.** `TestChargesOutsidePoolsFollowChangedUnit`, `TestConvertedPodCountsForQuotaAndFleetLimit`, `TestSharesOfUUIDFollowChangedUnit` and `TestFirstStatedUnitConvertsNoCharge` in `internal/engine/ledger`.
+
+**Cost.** A `put_node` that changes a fractional unit waits for the shards, and a `put_counter` decodes the former definition. Not measured. No format changes.
+
+**Remaining.** A quota or a parent counter sums amounts in two units until all its nodes or children have changed, so a source should change them in one transaction or snapshot.

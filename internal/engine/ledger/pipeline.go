@@ -169,6 +169,11 @@ func (p *pipeline) ListChargedEntries(claim store.Handle) []action.Entry {
 	return entries
 }
 
+// ListConvertedPods implements router.Shards.
+func (p *pipeline) ListConvertedPods(node uint32, body *action.PutNode) (amount.UnitChanges, []store.Handle) {
+	return p.owners.ListConvertedPods(node, body)
+}
+
 // sendSegment passes the queued messages to the shards, and gives the router empty queues.
 func (p *pipeline) sendSegment(openAction uint32) {
 	p.Wait()

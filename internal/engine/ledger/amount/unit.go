@@ -2,6 +2,8 @@ package amount
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
@@ -71,6 +73,20 @@ func (c UnitChange) ConvertTotal(total uint128.Value) uint128.Value {
 
 // UnitChanges is keyed by the name of a counter.
 type UnitChanges map[string]UnitChange
+
+// FindUnitChanges returns the conversions of the counters of one definition that another replaces.
+func FindUnitChanges(limitsBefore action.Amounts, unitsBefore action.Units, limits action.Amounts, units action.Units) (changes UnitChanges) {
+	if slices.Equal(unitsBefore, units) {
+		return nil
+	}
+	changes = UnitChanges{}
+	for _, unit := range slices.Concat(unitsBefore, units) {
+		if change := FindUnitChange(GetLimit(limitsBefore, unitsBefore, unit.Key), GetLimit(limits, units, unit.Key)); change.Before != change.After {
+			changes[strings.Clone(unit.Key)] = change
+		}
+	}
+	return changes
+}
 
 // ConvertPacked returns packed in the new units.
 func (c UnitChanges) ConvertPacked(packed Packed) Packed {

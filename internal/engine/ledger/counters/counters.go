@@ -44,6 +44,7 @@ type Set struct {
 	holderChanges  records.Changes[string, holderChange]
 	counterChanges []counterChange
 	accountChanges []accountChange
+	conversions    []conversion
 	// listedRules has the rules of the families that a snapshot lists.
 	listedRules map[api.Rule]bool
 

@@ -90,10 +90,11 @@ func (s *Set) CountRelinkedAccounts(family action.Family, name, parent string) i
 
 // PutCounter creates or replaces a definition.
 func (s *Set) PutCounter(body *action.PutCounter) {
-	if target := s.findCounter(body.Family, body.Name); target != 0 && body.UID != "" {
-		if _, formerUID := s.getHardware(target); formerUID != body.UID {
+	if target := s.findCounter(body.Family, body.Name); target != 0 {
+		if _, formerUID := s.getHardware(target); body.UID != "" && formerUID != body.UID {
 			s.touchCounter(target).isReplaced = true
 		}
+		s.convertUnits(target, body)
 	}
 	s.putDefinition(body, false)
 }

@@ -23,9 +23,10 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 	s.applyDeferredChanges()
 	for id, change := range s.holderChanges.All() {
 		if after := s.holders.Find(id); after != 0 && !change.isExisting {
-			s.markRaisedCharges(change.before, after, change.isAdmitted)
+			s.markRaisedCharges(change, after)
 		}
 	}
+	s.conversions = nil
 	s.holderChanges.Reset()
 	for _, change := range s.accountChanges {
 		if touched := s.accounts.Get(change.account); touched.conditions != 0 || touched.used.Exceeds(s.getLimit(touched)) {
@@ -54,8 +55,11 @@ func (s *Set) applyDeferredChanges() {
 }
 
 // markRaisedCharges notes, in the changes of counters and accounts, what a holder has now and had not before the action.
-func (s *Set) markRaisedCharges(beforeRecord, afterRecord handle, isAdmitted bool) {
-	before, after := s.readHolder(beforeRecord, &s.related), s.readHolder(afterRecord, &s.subject)
+func (s *Set) markRaisedCharges(touched holderChange, afterRecord handle) {
+	before, after := s.readHolder(touched.before, &s.related), s.readHolder(afterRecord, &s.subject)
+	for _, applied := range s.conversions[touched.conversionIndex:] {
+		applied.convertHolder(before)
+	}
 	for index := range after.charges {
 		charge := &after.charges[index]
 		target, former := s.findCounter(charge.Family, charge.Counter), before.findCharge(charge)
@@ -66,7 +70,7 @@ func (s *Set) markRaisedCharges(beforeRecord, afterRecord handle, isAdmitted boo
 		if isNew {
 			change := s.touchCounter(target)
 			change.addedBy = afterRecord
-			change.isAdmitted = change.isAdmitted || isAdmitted
+			change.isAdmitted = change.isAdmitted || touched.isAdmitted
 		}
 		for _, amount := range charge.Amounts {
 			if amount.Value > before.getAmount(charge, amount.Name) {

@@ -32,6 +32,8 @@ type holderBuffer struct {
 type holderChange struct {
 	// before is its record before the action, or 0.
 	before handle
+	// conversionIndex is the first element of Set.conversions that the amounts of before have not had.
+	conversionIndex int
 	// isExisting and isAdmitted are PutCharges.Existing and PutCharges.Admitted of its last change.
 	isExisting, isAdmitted bool
 }
@@ -166,7 +168,7 @@ func (s *Set) PutCharges(body *action.PutCharges, stamp batch.Stamp) {
 		s.holders.Remove(record)
 	}
 	added := s.holders.Add(after.id, s.encodeHolder(&after))
-	change := s.holderChanges.Touch(s.holders.GetKey(added), holderChange{before: record})
+	change := s.holderChanges.Touch(s.holders.GetKey(added), holderChange{before: record, conversionIndex: len(s.conversions)})
 	change.isExisting = body.Existing
 	change.isAdmitted = body.Admitted
 	s.addCharges(added, &after)
@@ -187,7 +189,7 @@ func (s *Set) DeleteCharges(id string) {
 		return
 	}
 	removed := s.readHolder(record, &s.subject)
-	s.holderChanges.Touch(removed.id, holderChange{before: record})
+	s.holderChanges.Touch(removed.id, holderChange{before: record, conversionIndex: len(s.conversions)})
 	s.removeCharges(record, removed)
 	s.holders.Remove(record)
 	for _, charge := range removed.charges {
@@ -239,7 +241,7 @@ func (s *Set) AdoptHolders(namespace string) {
 		adopted := s.readHolder(record, &s.subject)
 		s.removeCharges(record, adopted)
 		adopted.tenant = owner
-		s.holderChanges.Touch(adopted.id, holderChange{before: record, isExisting: true})
+		s.holderChanges.Touch(adopted.id, holderChange{before: record, conversionIndex: len(s.conversions), isExisting: true})
 		s.addCharges(s.holders.Rewrite(record, s.encodeHolder(adopted)), adopted)
 	}
 }

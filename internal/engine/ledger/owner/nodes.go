@@ -90,6 +90,9 @@ func (w *Worker) putNode(index uint32, body *action.PutNode) {
 	}
 	// Any limit can change: that of an unlisted resource when the node becomes known, and any by a new label.
 	w.counterUpdater.TouchLimits(scope, &target.counters)
+	if changes := w.findNodeUnitChanges(index, body); len(changes) > 0 {
+		w.counterUpdater.ConvertCounters(scope, &target.counters, changes) // the router converts the pods next
+	}
 	target.isKnown = true
 	w.setNodeDefinition(&target.definition, body, router.CountDefinitionBytes(body))
 	w.counterUpdater.PublishLimits(scope, &target.counters, body.Capacity)

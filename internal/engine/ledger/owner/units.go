@@ -6,6 +6,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
 // findUnitChanges returns, by counter name, the changes of unit in body that change the meaning of an amount.
@@ -65,6 +66,26 @@ func (w *Worker) convertUnits(poolIndex uint32, body *action.PutPool) {
 		w.setCost(&current.frozen, frozen)
 		w.setRepublishes(poolIndex, index, republishes)
 	}
+}
+
+// findNodeUnitChanges returns the changes of unit that body makes to the resources of a node.
+func (s *State) findNodeUnitChanges(index uint32, body *action.PutNode) amount.UnitChanges {
+	stored := &s.nodes[index].definition
+	if stored.units.Equal(body.Units) || s.context.Settings.IsLegacy() {
+		return nil
+	}
+	return amount.FindUnitChanges(stored.capacity.get().Unpack(), stored.units.Unpack(), body.Capacity, body.Units)
+}
+
+// ListConvertedPods returns the changes of unit that body makes to a node and, if there are any, its pods. Every message must
+// have been applied.
+func (s *State) ListConvertedPods(index uint32, body *action.PutNode) (changes amount.UnitChanges, pods []store.Handle) {
+	if changes = s.findNodeUnitChanges(index, body); len(changes) > 0 {
+		for _, pod := range s.nodes[index].pods.All() {
+			pods = append(pods, pod)
+		}
+	}
+	return changes, pods
 }
 
 func (r *deviceRepublish) convertUnit(changes amount.UnitChanges) {

@@ -19,7 +19,8 @@ type Frozen struct {
 	namespaces     store.Table[namespace]
 	policies       store.Slab[policy]
 	tenants        store.Table[tenant]
-	nodes, pools   store.Table[struct{}]
+	nodes          store.Table[uint64]
+	pools          store.Table[struct{}]
 	foreignObjects []objectRef
 	releasedClaims map[store.Handle]release
 }

@@ -33,8 +33,9 @@ type Directory struct {
 	tenants    store.Table[tenant]
 	// tenantNames has their names in the Go heap, since an alert lists many, which then need no copy.
 	tenantNames []string
-	// nodes and pools hold only names. The counter owners have the rows, at the same indexes.
-	nodes, pools store.Table[struct{}]
+	// nodes and pools hold names, and a node also its hashUnits. The counter owners have the rows, at the same indexes.
+	nodes store.Table[uint64]
+	pools store.Table[struct{}]
 }
 
 // tenant is a tenant that owns a namespace, or has a live object, a quota or a foreign write of its quota.

@@ -71,15 +71,22 @@ func (r *Router) restatePod(key objectKey, pod store.Handle, body *action.Bind, 
 	if body.Ungranted {
 		placed.requests = r.limitRequests(body.Requests, before.requests)
 	}
-	message := batch.Operation{Tenant: header.tenant, Target: uint32(pod)}
+	var flags batch.Flags
 	if before.node == placed.node && before.requests == placed.requests {
 		if before.traits == placed.traits {
 			return pod
 		}
 		// The charges stay those of the earlier bind.
 		placed.origin = before.origin
-		message.Flags = batch.Unchanged
+		flags = batch.Unchanged
 	}
+	return r.replacePod(key, pod, body, placed, flags)
+}
+
+// replacePod gives a live pod a new record, which it returns. It reads only the flags of body.
+func (r *Router) replacePod(key objectKey, pod store.Handle, body *action.Bind, placed *placement, flags batch.Flags) store.Handle {
+	header, before := r.getObject(Pod, pod), r.directory.GetPod(pod).getPlacement()
+	message := batch.Operation{Flags: flags, Tenant: header.tenant, Target: uint32(pod)}
 	if _, isMoved := r.work.movedPods[pod]; before.node == placed.node && !isMoved {
 		message.Flags |= batch.Restated
 	}

@@ -35,6 +35,8 @@ type Shards interface {
 	MatchEntries(claim store.Handle, entries []action.Entry, packer *amount.Packer) bool
 	// ListChargedEntries is ListEntries with the present names and units of their counters. It must follow Flush.
 	ListChargedEntries(claim store.Handle) []action.Entry
+	// ListConvertedPods returns the changes of unit that body makes to a node and, if there are any, its pods. It must follow Flush.
+	ListConvertedPods(node uint32, body *action.PutNode) (amount.UnitChanges, []store.Handle)
 }
 
 // Workspace holds the buffers of one batch. It keeps nothing of a ledger between batches.
@@ -301,7 +303,7 @@ func (r *Router) routeChange(hints *lookup) {
 		r.putQuota(body)
 	case *action.PutNode:
 		r.countDedication(body.Tenant)
-		r.sendInventory(batch.PutNode, r.ensureNode(body.Name), body)
+		r.putNode(body)
 	case *action.DeleteNode:
 		r.sendInventory(batch.DeleteNode, r.ensureNode(body.Name), nil)
 	case *action.Reject:

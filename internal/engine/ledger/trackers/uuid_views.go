@@ -9,6 +9,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
@@ -166,7 +167,7 @@ func (v *uuidView) viewCapacities() map[string]*uuidCapacityView {
 			break
 		}
 		for _, limit := range share.capacity {
-			if other := capacities[limit.Name]; other == nil || limit.Value < other.limit {
+			if other := capacities[limit.Name]; other == nil || other.convertAmount(share, limit) < other.limit {
 				unit, _ := share.units.Get(limit.Name)
 				capacities[limit.Name] = &uuidCapacityView{uuidView: &uuidView{tracker: v.tracker, uuid: v.uuid, resource: limit.Name}, limit: limit.Value, unit: unit}
 			}
@@ -175,13 +176,19 @@ func (v *uuidView) viewCapacities() map[string]*uuidCapacityView {
 	for _, share := range shares {
 		for _, amount := range share.amounts {
 			if capacity := capacities[amount.Name]; capacity != nil && amount.Value > 0 {
-				share.amount = amount.Value
+				share.amount = capacity.convertAmount(share, amount)
 				capacity.holds = append(capacity.holds, share)
-				capacity.used = capacity.used.Add(uint128.New(amount.Value))
+				capacity.used = capacity.used.Add(uint128.New(share.amount))
 			}
 		}
 	}
 	return capacities
+}
+
+// convertAmount converts stated from the unit that share froze to that of the view.
+func (v *uuidCapacityView) convertAmount(share claimedHold, stated action.Amount) int64 {
+	frozen := amount.GetLimit(share.capacity, share.units, stated.Name)
+	return amount.FindUnitChange(frozen, amount.Limit{Value: v.limit, Unit: v.unit}).ConvertAmount(stated.Value)
 }
 
 func (v *uuidCapacityView) GetKind() rules.CounterKind { return rules.DeviceCounter }

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+func formatNodeInUnit(cpu int64, unit string) string {
+	return fmt.Sprintf(`"put_node":{"name":"n","capacity":{"cpu":%d},"units":{"cpu":%q}}`, cpu*unitScales[unit], unit)
+}
+
+func formatCounterInUnit(limit int64, unit string) string {
+	return fmt.Sprintf(`"put_counter":{"family":"device","name":"k","limits":{"m":%d},"units":{"m":%q}}`, limit*unitScales[unit], unit)
+}
+
+func formatDeviceCharge(holder string, amount int64) string {
+	return fmt.Sprintf(`"put_charges":{"holder":%q,"charges":[{"family":"device","counter":"k","amounts":{"m":%d}}]}`, holder, amount)
+}
+
+func TestChargesOutsidePoolsFollowChangedUnit(t *testing.T) {
+	for name, test := range map[string]struct {
+		formatLimit  func(limit int64, unit string) string
+		formatCharge func(holder string, amount int64) string
+		rule         api.Rule
+	}{
+		"node":          {formatNodeInUnit, func(pod string, cpu int64) string { return formatBind(pod, "n", cpu) }, api.RuleNodeOvercommit},
+		"named counter": {formatCounterInUnit, formatDeviceCharge, api.RuleCounterOvercommit},
+	} {
+		for before, after := range map[string]string{"count": "milli", "milli": "count"} {
+			t.Run(name+" to "+after, func(t *testing.T) {
+				scale := unitScales[after]
+				newCharged := func() *script {
+					s := newScript(t)
+					s.requireSafe(test.formatLimit(4, before), test.formatCharge("a", 3*unitScales[before]))
+					s.reloadLedger()
+					return s
+				}
+				s := newCharged()
+				s.requireSafe(test.formatLimit(4, after), test.formatCharge("b", scale))
+				s.reloadLedger()
+				s.requireRules(test.formatCharge("c", scale), test.rule)
+				s.requireSafe(test.formatLimit(4, before), test.formatCharge("a", 2*unitScales[before]))
+				require.Empty(t, s.Findings())
+
+				newCharged().requireRules(test.formatLimit(2, after), api.RuleCapacityShrunk)
+				newCharged().requireSafe(formatSnapshot(test.formatLimit(4, after), test.formatCharge("a", 3*scale)))
+				newCharged().requireRules(formatSnapshot(test.formatLimit(4, after), test.formatCharge("a", 5*scale)), test.rule)
+				newCharged().requireRules(formatTransaction(test.formatCharge("a", 5*unitScales[before]), test.formatLimit(4, after)), test.rule)
+				newCharged().requireRules(formatTransaction(test.formatLimit(4, after), test.formatCharge("b", 2*scale)), test.rule)
+			})
+		}
+	}
+}
+
+func TestFirstStatedUnitConvertsNoCharge(t *testing.T) {
+	newScript(t).requireSafe(`"put_node":{"name":"n","capacity":{"cpu":4100}}`, formatBind("a", "n", 3000), formatNodeInUnit(4, "milli"), formatBind("b", "n", 1000))
+}
+
+func TestConvertedPodCountsForQuotaAndFleetLimit(t *testing.T) {
+	s := newScript(t)
+	s.Configure(&config.Evaluation{FleetLimits: []config.FleetLimit{{FleetMeasure: config.FleetMeasure{Resource: "cpu"}}}}, 0)
+	s.requireSafe(formatTenantNamespace("acme"), formatNodeInUnit(8, "count"), `"put_quota":{"tenant":"acme","limits":{"cpu":4}}`, formatTenantBind("a", "n", 3, false),
+		`"delete_node":{"name":"n"}`, formatNodeInUnit(8, "milli"), `"put_quota":{"tenant":"acme","limits":{"cpu":4000}}`)
+	require.Equal(t, map[string]int64{"acme": 3000}, s.ownRules.ListUsage()[s.context.Settings.ListMeasures()[0].GetID()])
+	s.requireRules(formatTenantBind("b", "n", 2000, false), api.RuleQuotaExceeded)
+}
+
+func TestSharesOfUUIDFollowChangedUnit(t *testing.T) {
+	formatPool := func(device, unit string) string {
+		return fmt.Sprintf(`"put_pool":{"name":"gpu","units":{"m":%q},"devices":[{"name":%q,"uuid":"u","shareable":true,"capacity":{"m":%d}}]}`, unit, device, 4*unitScales[unit])
+	}
+	formatShare := func(claim, device string, amount int64) string {
+		return fmt.Sprintf(`"allocate":{"claim":%q,"namespace":"acme","devices":[{"pool":"gpu","device":%q,"amounts":{"m":%d}}]}`, claim, device, amount)
+	}
+	for before, after := range map[string]string{"count": "milli", "milli": "count"} {
+		s := newScript(t)
+		s.requireSafe(formatPool("d0", before), formatShare("c1", "d0", 3*unitScales[before]), formatPool("d1", after), formatShare("c2", "d1", unitScales[after]))
+		s.requireRules(formatShare("c3", "d1", unitScales[after]), api.RuleCounterOvercommit)
+	}
+}
