@@ -1,6 +1,8 @@
 package counter
 
 import (
+	"math"
+
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 )
@@ -40,7 +42,13 @@ func (c *change) convertUnit(unitChange amount.UnitChange, used, usedAfter uint1
 }
 
 func (u *Updater) convertLimit(converted *counter, unitChange amount.UnitChange) {
-	converted.limit = unitChange.ConvertAmount(converted.limit)
+	// The true value of a clamped limit or baseline is unknown, so the next published limit replaces it.
+	if converted.limit < math.MaxInt64 {
+		converted.limit = unitChange.ConvertAmount(converted.limit)
+	}
+	if converted.baseline == math.MaxInt64 {
+		converted.baseline, converted.hasBaseline = 0, false
+	}
 	converted.baseline = unitChange.ConvertAmount(converted.baseline)
 	converted.cachedLimit = 0
 	if converted.raise.Get() != nil {

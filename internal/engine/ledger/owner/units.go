@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"math"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -51,7 +52,8 @@ func (w *Worker) convertUnits(poolIndex uint32, body *action.PutPool) {
 		w.counterUpdater.ConvertCounters(getDeviceScope(poolIndex, index), current.getCounters(), changes)
 		for slot := range target.iterateEntries(current) {
 			if _, before := w.getShare(poolIndex, slot); target.entries.Get(slot).state == entryShare {
-				after := changes.ConvertPacked(before)
+				_, stated := w.getEntry(poolIndex, slot).GetHolder(slot)
+				after := convertShare(before, stated, changes)
 				w.counterUpdater.ConvertCharges(current.getCounters(), before, after)
 				w.setConvertedShare(target, slot, after)
 			}
@@ -66,6 +68,20 @@ func (w *Worker) convertUnits(poolIndex uint32, body *action.PutPool) {
 		w.setCost(&current.frozen, frozen)
 		w.setRepublishes(poolIndex, index, republishes)
 	}
+}
+
+// convertShare returns charged in the new units. An amount that was clamped in thousandths regains its stated value in whole units.
+func convertShare(charged, stated amount.Packed, changes amount.UnitChanges) amount.Packed {
+	toWholeUnits := amount.UnitChange{Before: amount.GetDivisor(action.UnitMilli), After: 1}
+	amounts, statedAmounts := charged.Unpack(), stated.Unpack()
+	for index, current := range amounts {
+		amounts[index].Value = changes[current.Name].ConvertAmount(current.Value)
+		// A value that the source has clamped itself was stated in thousandths.
+		if value, _ := statedAmounts.Get(current.Name); changes[current.Name] == toWholeUnits && current.Value == math.MaxInt64 && value < math.MaxInt64 {
+			amounts[index].Value = max(value, amounts[index].Value)
+		}
+	}
+	return new(amount.Packer).Pack(amounts)
 }
 
 // findNodeUnitChanges returns the changes of unit that body makes to the resources of a node.

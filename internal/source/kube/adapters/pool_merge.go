@@ -98,8 +98,8 @@ func (s *sliceMerger) addCounterSets(slice *sliceRecord) {
 	}
 }
 
-// dropReplacedSets drops each set that is named after slice, if a newer generation lists one of its devices. The ledger then
-// sees that the counters were renamed, and moves their frozen charges.
+// dropReplacedSets drops each set of slice that no newer generation defines, if one lists a device of that set. The ledger
+// then sees that the counters were renamed, and moves their frozen charges.
 func (s *sliceMerger) dropReplacedSets(slice *sliceRecord) {
 	if slice.generation == s.newestGeneration {
 		return
@@ -110,7 +110,7 @@ func (s *sliceMerger) dropReplacedSets(slice *sliceRecord) {
 			continue
 		}
 		for _, consumed := range record.consumption {
-			if prefix, _ := s.resolveSet(slice, consumed.setName); prefix != consumed.setName {
+			if prefix, _ := s.resolveSet(slice, consumed.setName); s.sets[prefix].generation == slice.generation {
 				delete(s.sets, prefix)
 			}
 		}
