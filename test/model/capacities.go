@@ -65,17 +65,22 @@ func (l *Ledger) renameCapacities(key deviceKey, capacity action.Amounts) {
 	if len(dropped) == 0 && !keepsName {
 		dropped = subtractLimits(action.NewAmounts(formerLimits), capacity)
 	}
+	pairLimits(dropped, added, !keepsName, func(from, to action.Amount) { l.renameCapacity(key, from, to) })
+}
+
+// pairLimits passes visit the equal limits, and with pairsUnequal the others in order if equally many remain.
+func pairLimits(dropped, added action.Amounts, pairsUnequal bool, visit func(from, to action.Amount)) {
 	dropped = slices.DeleteFunc(dropped, func(from action.Amount) bool {
 		index := slices.IndexFunc(added, func(to action.Amount) bool { return to.Value == from.Value })
 		if index >= 0 {
-			l.renameCapacity(key, from, added[index])
+			visit(from, added[index])
 			added = slices.Delete(added, index, index+1)
 		}
 		return index >= 0
 	})
-	if !keepsName && len(dropped) == len(added) {
+	if pairsUnequal && len(dropped) == len(added) {
 		for index := range dropped {
-			l.renameCapacity(key, dropped[index], added[index])
+			visit(dropped[index], added[index])
 		}
 	}
 }
@@ -90,31 +95,52 @@ func subtractLimits(limits, other action.Amounts) action.Amounts {
 	return limits
 }
 
-func (l *Ledger) renameCapacity(key deviceKey, from, to action.Amount) {
-	scaleAmount := func(value int64) int64 {
-		scaled := new(big.Int).Mul(big.NewInt(value), big.NewInt(to.Value))
-		if scaled.Div(scaled, big.NewInt(from.Value)); !scaled.IsInt64() {
-			return math.MaxInt64
-		}
-		return scaled.Int64()
+func scaleAmount(value int64, from, to action.Amount) int64 {
+	scaled := new(big.Int).Mul(big.NewInt(value), big.NewInt(to.Value))
+	if scaled.Div(scaled, big.NewInt(from.Value)); !scaled.IsInt64() {
+		return math.MaxInt64
 	}
-	for _, share := range l.listShares(key) {
-		if value, found := share.charged.Get(from.Name); found {
-			_, isStated := share.Amounts.Get(from.Name)
-			present, _ := share.charged.Get(to.Name)
-			others := slices.DeleteFunc(slices.Clone(share.charged), func(amount action.Amount) bool { return amount.Name == from.Name && !isStated })
-			share.charged = mergeLimits(others, action.Amounts{{Name: to.Name, Value: max(present, scaleAmount(value))}})
-		}
-	}
-	if earlier, isRaised := l.raisedFrom[counterKey{deviceCounter, key.pool, key.device, from.Name}]; isRaised {
-		renamed := counterKey{deviceCounter, key.pool, key.device, to.Name}
-		l.raisedFrom[renamed], l.baselines[renamed] = scaleAmount(earlier), scaleAmount(earlier)
+	return scaled.Int64()
+}
+
+func (e *entry) renameCharge(from, to action.Amount) {
+	if value, found := e.charged.Get(from.Name); found {
+		_, isStated := e.Amounts.Get(from.Name)
+		present, _ := e.charged.Get(to.Name)
+		others := slices.DeleteFunc(slices.Clone(e.charged), func(amount action.Amount) bool { return amount.Name == from.Name && !isStated })
+		e.charged = mergeLimits(others, action.Amounts{{Name: to.Name, Value: max(present, scaleAmount(value, from, to))}})
 	}
 }
 
-// recordShareCharges follows each change of an entry's state or stated amounts.
-func (l *Ledger) recordShareCharges(changed *entry) {
-	for _, amount := range changed.Amounts {
+func (l *Ledger) renameCapacity(key deviceKey, from, to action.Amount) {
+	for _, share := range l.listShares(key) {
+		share.renameCharge(from, to)
+	}
+	if earlier, isRaised := l.raisedFrom[counterKey{deviceCounter, key.pool, key.device, from.Name}]; isRaised {
+		renamed := counterKey{deviceCounter, key.pool, key.device, to.Name}
+		l.raisedFrom[renamed], l.baselines[renamed] = scaleAmount(earlier, from, to), scaleAmount(earlier, from, to)
+	}
+}
+
+// chargeAmounts gives an entry the amounts that an allocate states. A share is also charged under the names that have replaced them.
+func (l *Ledger) chargeAmounts(changed *entry, stated action.Amounts) {
+	key, updated := changed.getDeviceKey(), entry{Entry: action.Entry{Amounts: stated}, charged: stated}
+	if changed.state == entryShare {
+		listed, chargedLimits, inheritedLimits := l.heldDevices[key].lastDefinition.Capacity, map[string]int64{}, map[string]int64{}
+		for _, share := range l.listShares(key) {
+			for _, amount := range share.charged {
+				if amount.Value > 0 {
+					chargedLimits[amount.Name] = l.lastLimits[counterKey{deviceCounter, key.pool, key.device, amount.Name}]
+				}
+				if _, isStated := share.Amounts.Get(amount.Name); !isStated {
+					inheritedLimits[amount.Name], _ = listed.Get(amount.Name)
+				}
+			}
+		}
+		pairLimits(subtractLimits(action.NewAmounts(chargedLimits), listed), subtractLimits(action.NewAmounts(inheritedLimits), nil), true, updated.renameCharge)
+	}
+	changed.Amounts, changed.charged = stated, updated.charged
+	for _, amount := range changed.charged {
 		l.chargedCapacities.addIf(changed.state == entryShare && amount.Value > 0, counterKey{deviceCounter, changed.Pool, changed.Device, amount.Name})
 	}
 }

@@ -129,7 +129,7 @@ func (l *Ledger) takeHold(entry *entry) {
 	entry.state = entryExclusive
 	if l.heldDevices[key].lastDefinition.Shareable && !entry.Exclusive {
 		entry.state = entryShare
-		l.recordShareCharges(entry)
+		l.chargeAmounts(entry, entry.Amounts)
 	}
 }
 
@@ -178,9 +178,8 @@ func (l *Ledger) dropEntries(body *action.Allocate, done *effects) (newEntries [
 			return listed.Pool == existing.Pool && listed.Device == existing.Device && listed.Admin == existing.Admin && listed.Exclusive == existing.Exclusive
 		})
 		if index >= 0 {
-			existing.Amounts, existing.charged = newEntries[index].Amounts, newEntries[index].Amounts
 			existing.identity, existing.awaitsUUID, existing.isChanged = nil, false, true
-			l.recordShareCharges(existing)
+			l.chargeAmounts(existing, newEntries[index].Amounts)
 			newEntries = slices.Delete(newEntries, index, index+1)
 		}
 		return index < 0

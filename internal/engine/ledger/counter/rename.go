@@ -22,8 +22,8 @@ func compareLimits(a, b action.Amount) int {
 
 // FindRenames returns the renames that PublishLimits of limits would make. It pairs counters with equal limits first.
 // If every name is replaced and equally many then remain on both sides, it pairs those in the order of their limits.
-func (t *Table) FindRenames(limits action.Amounts) (renames []Rename) {
-	var dropped, withdrawn, added, unpairedDropped, unpairedAdded []action.Amount
+func (t *Table) FindRenames(limits action.Amounts) []Rename {
+	var dropped, withdrawn, added []action.Amount
 	keepsName := false
 	for _, limit := range limits {
 		if index, found := t.rows.Find(limit.Name); found && t.rows.Get(index).isListed {
@@ -48,6 +48,27 @@ func (t *Table) FindRenames(limits action.Amounts) (renames []Rename) {
 	if len(dropped) == 0 && !keepsName {
 		dropped = withdrawn // an earlier republish has listed no capacity
 	}
+	return pairLimits(dropped, added, !keepsName)
+}
+
+// FindEarlierRenames pairs the withdrawn counters with those of inheritedNames that are listed.
+func (t *Table) FindEarlierRenames(inheritedNames map[string]bool) []Rename {
+	var withdrawn, inherited []action.Amount
+	for index, current := range t.rows.All() {
+		switch limit := (action.Amount{Name: t.rows.Name(index), Value: current.limit}); {
+		case current.limit == 0:
+		case !current.isListed && !current.used.IsZero():
+			withdrawn = append(withdrawn, limit)
+		case current.isListed && inheritedNames[limit.Name]:
+			inherited = append(inherited, limit)
+		}
+	}
+	return pairLimits(withdrawn, inherited, true)
+}
+
+// pairLimits pairs equal limits. If pairsUnequal is set and equally many remain on both sides, it pairs those in order.
+func pairLimits(dropped, added []action.Amount, pairsUnequal bool) (renames []Rename) {
+	var unpairedDropped, unpairedAdded []action.Amount
 	slices.SortFunc(dropped, compareLimits)
 	slices.SortFunc(added, compareLimits)
 	for len(dropped)+len(added) > 0 {
@@ -61,7 +82,7 @@ func (t *Table) FindRenames(limits action.Amounts) (renames []Rename) {
 			dropped, added = dropped[1:], added[1:]
 		}
 	}
-	if !keepsName && len(unpairedDropped) == len(unpairedAdded) {
+	if pairsUnequal && len(unpairedDropped) == len(unpairedAdded) {
 		for index := range unpairedDropped {
 			renames = append(renames, Rename{unpairedDropped[index], unpairedAdded[index]})
 		}

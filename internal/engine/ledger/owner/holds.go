@@ -69,6 +69,8 @@ func (w *Worker) takeHold(poolIndex, slot, ordinal uint32) {
 	state := entryExclusive
 	if held.isShareable && !w.getEntry(poolIndex, slot).IsExclusive() {
 		state = entryShare
+		_, stated := w.getEntry(poolIndex, slot).GetHolder(slot)
+		w.setConvertedShare(target, slot, w.followEarlierRenames(poolIndex, target.entries.Get(slot).device, stated))
 	}
 	w.chargeHold(poolIndex, slot, state)
 }

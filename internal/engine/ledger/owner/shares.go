@@ -50,8 +50,12 @@ func (w *Worker) resizeEntry(previous, ref batch.RecordRef) {
 	target := w.editPool(poolIndex)
 	_, before := w.getShare(poolIndex, slot)
 	*resized.GetOwnerSlot() = slot
+	var converted amount.Packed
+	if _, stated := resized.GetHolder(slot); target.entries.Get(slot).state == entryShare {
+		converted = w.followEarlierRenames(poolIndex, target.entries.Get(slot).device, stated)
+	}
 	target.entries.Get(slot).record = ref
-	w.setConvertedShare(target, slot, "")
+	w.setConvertedShare(target, slot, converted)
 	if target.entries.Get(slot).state == entryShare {
 		w.rechargeShare(poolIndex, slot, before, 0)
 		w.resizedEntries = append(w.resizedEntries, member{poolIndex, slot})
@@ -83,30 +87,67 @@ func (w *Worker) publishCapacity(poolIndex, deviceIndex uint32, capacity action.
 	if len(renames) == 0 {
 		return
 	}
-	renamesByName := map[string]counter.Rename{}
 	for _, rename := range renames {
-		renamesByName[rename.From.Name] = rename
 		w.counterUpdater.InheritRaise(table, rename)
 	}
+	renamesByName := indexRenames(renames)
 	for slot := range target.iterateEntries(listed) {
 		if target.entries.Get(slot).state != entryShare {
 			continue
 		}
 		_, before := w.getShare(poolIndex, slot)
-		amounts := map[string]int64{}
-		_, packed := w.getEntry(poolIndex, slot).GetHolder(slot)
-		stated := packed.Unpack()
-		for name, value := range before.All() {
-			rename, isRenamed := renamesByName[name]
-			if isRenamed {
-				amounts[rename.To.Name] = max(amounts[rename.To.Name], rename.ScaleAmount(value))
-			}
-			// A rename is only inferred, and the stated name can return.
-			if _, isStated := stated.Get(name); isStated || !isRenamed {
-				amounts[name] = max(amounts[name], value)
-			}
-		}
-		w.setConvertedShare(target, slot, w.packer.Pack(action.NewAmounts(amounts)))
+		_, stated := w.getEntry(poolIndex, slot).GetHolder(slot)
+		w.setConvertedShare(target, slot, renameShare(before, stated, renamesByName))
 		w.rechargeShare(poolIndex, slot, before, batch.Unchanged)
 	}
+}
+
+func indexRenames(renames []counter.Rename) map[string]counter.Rename {
+	renamesByName := map[string]counter.Rename{}
+	for _, rename := range renames {
+		renamesByName[rename.From.Name] = rename
+	}
+	return renamesByName
+}
+
+// renameShare returns what a share charges after renames.
+func renameShare(charged, stated amount.Packed, renamesByName map[string]counter.Rename) amount.Packed {
+	amounts, statedAmounts := map[string]int64{}, stated.Unpack()
+	for name, value := range charged.All() {
+		rename, isRenamed := renamesByName[name]
+		if isRenamed {
+			amounts[rename.To.Name] = max(amounts[rename.To.Name], rename.ScaleAmount(value))
+		}
+		// A rename is only inferred, and the stated name can return.
+		if _, isStated := statedAmounts.Get(name); isStated || !isRenamed {
+			amounts[name] = max(amounts[name], value)
+		}
+	}
+	return new(amount.Packer).Pack(action.NewAmounts(amounts))
+}
+
+// followEarlierRenames returns what a new or resized share charges if it states a capacity's former name, as an allocator
+// with a stale inventory does, and otherwise "". The names that the present shares charge without stating them are the new ones.
+func (w *Worker) followEarlierRenames(poolIndex, deviceIndex uint32, stated amount.Packed) amount.Packed {
+	target := &w.pools[poolIndex]
+	shared, isStale := target.devices.Get(deviceIndex), false
+	if len(target.convertedShares.GetMap()) == 0 {
+		return ""
+	}
+	for name := range stated.All() {
+		isStale = isStale || shared.getCounters().IsChargedUnlisted(name)
+	}
+	if !isStale {
+		return ""
+	}
+	inheritedNames := map[string]bool{}
+	for slot := range target.iterateEntries(shared) {
+		_, packed := w.getEntry(poolIndex, slot).GetHolder(slot)
+		own := packed.Unpack()
+		for name := range target.convertedShares.GetMap()[slot].All() {
+			_, isStated := own.Get(name)
+			inheritedNames[name] = inheritedNames[name] || !isStated
+		}
+	}
+	return renameShare(stated, stated, indexRenames(shared.getCounters().FindEarlierRenames(inheritedNames)))
 }

@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+func TestShareThatStatesFormerNameChargesRenamedCapacity(t *testing.T) {
+	newRenamed := func() *script {
+		s := newScript(t)
+		s.requireSafe(formatSharedPool(`"memory":8000`, ""), formatShare("c1", `"memory":2000`), formatSharedPool(`"vram":8`, ""))
+		s.reloadLedger()
+		return s
+	}
+	s := newRenamed()
+	s.requireSafe(formatShare("c2", `"memory":4000`), `"release":{"claim":"c1"}`, formatShare("c3", `"vram":4`))
+	s.reloadLedger()
+	s.requireRules(formatShare("c4", `"memory":1000`), api.RuleCounterOvercommit)
+
+	s = newRenamed()
+	s.requireSafe(formatShare("c1", `"memory":6000`))
+	s.requireRules(formatShare("c2", `"vram":3`), api.RuleCounterOvercommit)
+
+	// No share was moved to cores, so it has not replaced encoders.
+	newScript(t).requireSafe(formatSharedPool(`"encoders":2,"memory":80`, ""), formatShare("c1", `"encoders":1`),
+		formatSharedPool(`"cores":100,"memory":80`, ""), formatShare("c2", `"encoders":1`), formatShare("c3", `"cores":100`))
+}
