@@ -50,6 +50,13 @@ func (l *Ledger) putNode(body *action.PutNode, done *effects) {
 		}
 	}
 	l.nodes[body.Name] = &published[action.PutNode]{body: &filled}
+	if l.uncheckedNodes[body.Name] {
+		delete(l.uncheckedNodes, body.Name)
+		current := l.measureState()
+		for key, limit := range current.limits {
+			done.recheckedCounters.addIf(key.kind == nodeCounter && key.owner == body.Name && current.isUsedAbove(key, limit), key)
+		}
+	}
 	for _, placed := range l.pods {
 		if placed.node == body.Name {
 			isOnOwnNode := placed.dedication != "" && placed.dedication == l.getNamespaceOwner(placed.namespace)

@@ -157,7 +157,7 @@ func (c *comparison) findFormerLimit(key counterKey) (limit int64, hasLimit bool
 func (c *comparison) evaluateCounters() {
 	for key, limit := range c.after.limits {
 		isCharged, isExisting, isAdmitted := c.findCharges(key)
-		isRaised := isCharged && c.after.getUsed(key).Cmp(c.before.getUsed(key)) > 0
+		isRaised := c.recheckedCounters[key] || isCharged && c.after.getUsed(key).Cmp(c.before.getUsed(key)) > 0
 		rule := overLimitRules[key.kind]
 		if !c.after.isUsedAbove(key, limit) {
 			baseline, hasBaseline := c.baselines[key]

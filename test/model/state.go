@@ -48,6 +48,8 @@ type Ledger struct {
 	// volumeUsers maps a volume and each tenant that has held it since it was erased to whether that tenant could write.
 	volumeUsers  map[string]map[string]bool
 	roleBindings map[policyKey]*action.PutRoleBinding
+	// uncheckedNodes has the unknown nodes on which a bind has placed a pod, and that have had pods since.
+	uncheckedNodes set[string]
 	// anonymousPools has the pools that publish devices, none of which has a UUID.
 	anonymousPools set[string]
 	// withdrawals has the time since which each retained node resource and pool has not been published.
@@ -198,6 +200,7 @@ func NewLedger(pricing Pricing) *Ledger {
 		holders:             map[string]*holder{},
 		volumeUsers:         map[string]map[string]bool{},
 		roleBindings:        map[policyKey]*action.PutRoleBinding{},
+		uncheckedNodes:      set[string]{},
 		anonymousPools:      set[string]{},
 		withdrawals:         map[api.Subject]time.Time{},
 		raisedFrom:          map[counterKey]int64{},

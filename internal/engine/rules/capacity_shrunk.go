@@ -26,7 +26,7 @@ var _ = register(Rule{
 	}},
 	Runbook: Runbook{
 		Violation: "A `put_pool` or `put_node` lowers the limit of a counter whose `used` it does not raise, and after it " +
-			"`used` exceeds the limit. A node's first limit counts as lowered. A node with a new `uid` is exempt. It " +
+			"`used` exceeds the limit. A node's first limit counts as lowered, unless it is a `node-overcommit`. A node with a new `uid` is exempt. It " +
 			"also applies to a `put_counter` of the families `device` and `fraction`, with the same exemption.",
 		Check:  "the node for failed hardware, or a kubelet or device plug-in that is restarting.",
 		Fix:    "nothing if the capacity returns. Otherwise drain the node.",

@@ -19,7 +19,7 @@ var _ = register(Rule{
 	}},
 	Runbook: Runbook{
 		Violation: "An action raises `used` of a node counter, and after it `used` exceeds the limit. A resource that a known " +
-			"node does not list has a limit of 0.",
+			"node does not list has a limit of 0. A node's first `put_node` raises it for the [binds that preceded it](ledger.md#counters).",
 		Check: "the actor. Two schedulers that share nodes, or one with a stale cache, cause most of these.",
 		Fix: "cordon the node and evict the newest pod. If the over-commit is deliberate, configure an oversubscription " +
 			"ratio.",

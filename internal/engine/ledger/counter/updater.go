@@ -48,6 +48,8 @@ type change struct {
 	isRepublished bool
 	// isCharged and isExistingCharged report that the action added a charge that is evaluated, and one that is not.
 	isCharged, isExistingCharged bool
+	// isRechecked reports that the first limit is below charges which had none to be checked against.
+	isRechecked bool
 	// raisedBy is the newest evaluated charge, unless the action removed it again.
 	raisedBy Holder
 }
@@ -186,6 +188,15 @@ func (u *Updater) PublishLimits(scope Scope, table *Table, limits action.Amounts
 	for index := range table.rows.All() {
 		if _, found := limits.Get(table.rows.Name(index)); !found {
 			u.unlistLimit(scope, table, index)
+		}
+	}
+}
+
+// RecheckCharges follows the first limits of a scope. The action then counts as raising each counter that is over its limit.
+func (u *Updater) RecheckCharges(scope Scope, table *Table) {
+	for index, current := range table.rows.All() {
+		if current.used.Exceeds(getLimit(u.Source, scope, table, index)) {
+			u.touchCounter(scope, index, current).isRechecked = true
 		}
 	}
 }

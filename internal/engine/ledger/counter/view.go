@@ -83,7 +83,7 @@ func (v *view) GetKind() rules.CounterKind { return v.change.scope.Kind }
 func (v *view) IsOverLimit() bool { return v.counter.used.Exceeds(v.getLimit()) }
 
 func (v *view) IsRaised() bool {
-	return v.change.isCharged && v.counter.used.Exceeds(v.change.usedBefore)
+	return v.change.isRechecked || v.change.isCharged && v.counter.used.Exceeds(v.change.usedBefore)
 }
 
 func (v *view) IsNewlyOverInSnapshot() bool {
@@ -155,6 +155,8 @@ func (v *view) DescribeUsage(evidence *api.Evidence) {
 func (v *view) DescribeCharge(evidence *api.Evidence) {
 	if holder := v.change.raisedBy; holder.Charge != 0 && v.context.Purpose != batch.Snapshot {
 		v.source.DescribeCharge(v.change.scope, holder, uint128.New(holder.Charge).Format(v.getUnit()), evidence)
+	} else if v.change.isRechecked {
+		v.DescribeLimitChange(evidence)
 	}
 }
 

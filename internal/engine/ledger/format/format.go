@@ -45,4 +45,5 @@ const (
 	TagForeignInventory
 	TagRepublish
 	TagFormerCost
+	TagUncheckedNode
 )

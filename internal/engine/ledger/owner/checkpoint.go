@@ -35,7 +35,7 @@ func (s *State) Freeze() *Frozen {
 	return frozen
 }
 
-// WriteMarks writes the foreign writes of nodes and pools.
+// WriteMarks writes the foreign writes of nodes and pools, and the nodes with an unchecked bind.
 func (f *Frozen) WriteMarks(w *format.Writer, names *router.Frozen) {
 	compareScopes := func(a, b counter.Scope) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Target, b.Target))
@@ -48,6 +48,12 @@ func (f *Frozen) WriteMarks(w *format.Writer, names *router.Frozen) {
 			w.WriteStrings(names.GetNodeName(scope.Target), "")
 		}
 		w.WriteStrings(f.foreignWrites[scope].owner)
+	}
+	for index := range f.nodes {
+		if f.nodes[index].hasUncheckedBind {
+			w.StartRecord(format.TagUncheckedNode)
+			w.WriteStrings(names.GetNodeName(uint32(index)))
+		}
 	}
 }
 
@@ -182,6 +188,8 @@ func (l *Loader) ReadRecord(tag format.Tag) bool {
 		l.readPool()
 	case format.TagForeignInventory:
 		l.readForeignWrite()
+	case format.TagUncheckedNode:
+		l.readUncheckedNode()
 	default:
 		return false
 	}
@@ -194,6 +202,15 @@ func (l *Loader) readForeignWrite() {
 		store.Put(l.worker.getForeignWrites(scope), scope, foreignWrite{owner: l.reader.ReadCopy()})
 	} else {
 		l.reader.Fail("a foreign write refers to the unknown node %q or pool %q", subject.Node, subject.Pool)
+	}
+}
+
+func (l *Loader) readUncheckedNode() {
+	name := l.reader.ReadString()
+	if index, found := l.worker.directory.FindNode(name); found && int(index) < len(l.worker.nodes) && l.worker.nodes[index].pods.Len() > 0 {
+		l.worker.nodes[index].hasUncheckedBind = true
+	} else {
+		l.reader.Fail("unchecked node %q has no pod", name)
 	}
 }
 

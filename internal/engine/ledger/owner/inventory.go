@@ -28,7 +28,9 @@ type node struct {
 	tenant   offheap.Text
 	// isDeleted implies isKnown. definition is zero unless isKnown is set.
 	isKnown, isDeleted bool
-	definition         nodeDefinition
+	// hasUncheckedBind reports that a bind has charged the node while it is unknown, and that it has had pods since.
+	hasUncheckedBind bool
+	definition       nodeDefinition
 }
 
 // nodeDefinition is the newest put_node. Its tenant is node.tenant.

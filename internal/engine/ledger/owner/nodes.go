@@ -29,6 +29,11 @@ func (w *Worker) addPod(ref batch.RecordRef, flags batch.Flags) {
 	slot := target.pods.Add(w.context.Heap, ref.Handle)
 	*pod.GetOwnerSlot() = slot
 	w.counterUpdater.AddCharges(scope, &target.counters, 0, pod.GetRequests(), counter.NewHolder(pod.GetOrigin(), slot))
+	// The node itself has granted the requests of an admitted pod.
+	if !target.isKnown && w.context.Purpose == batch.Actions && pod.GetRequests() != "" && !w.context.Settings.IsLegacy() &&
+		!flags.Has(batch.Restated|batch.Unchanged|batch.Existing|batch.Admitted) {
+		target.hasUncheckedBind = true
+	}
 	if flags.Has(batch.Admitted) {
 		store.Put(&w.nodeChanges, index, nodeChange{isAdmitted: true, isReplaced: w.nodeChanges[index].isReplaced})
 	}
@@ -96,6 +101,10 @@ func (w *Worker) putNode(index uint32, body *action.PutNode) {
 	target.isKnown = true
 	w.setNodeDefinition(&target.definition, body, router.CountDefinitionBytes(body))
 	w.counterUpdater.PublishLimits(scope, &target.counters, body.Capacity)
+	if target.hasUncheckedBind {
+		w.counterUpdater.RecheckCharges(scope, &target.counters)
+		target.hasUncheckedBind = false
+	}
 	w.setDedication(scope, &target.tenant, body.Tenant)
 }
 
@@ -129,6 +138,7 @@ func (w *Worker) forgetNodes() {
 			target.isDeleted = false
 		}
 		if !target.isKnown {
+			target.hasUncheckedBind = target.hasUncheckedBind && target.pods.Len() > 0
 			w.idleNodes = append(w.idleNodes, index)
 		}
 	}

@@ -80,8 +80,9 @@ func (m *Model) setLimits(set *counterSet, limits action.Amounts) {
 func (c *counter) isInventory() bool { return c.rule == api.RuleCounterOvercommit }
 
 func (m *Model) evaluateCounter(c *counter) {
+	isFirstNodeLimit := c.rule == api.RuleNodeOvercommit && c.limitBefore == noLimit
 	switch isRaised := c.used > c.usedBefore; {
-	case isRaised && c.used > c.limit:
+	case (isRaised || isFirstNodeLimit) && c.used > c.limit:
 		m.reportIf(true, c.rule)
 	case c.used <= c.limit:
 		m.reportIf(c.hasBaseline && c.used > c.baseline && (isRaised || c.baseline > 0), api.RuleCapacityInflated)

@@ -1,0 +1,17 @@
+# A bind that precedes its node is not checked (partly open)
+
+**Found by** a model, in a review of the documented limits.
+
+**How it showed.** A `bind` on an unknown node was `safe` at any size. The node's first `put_node` was then only the warning `capacity-shrunk`, and with a `uid` it was `safe` too.
+
+**Cause.** The first limit counted as a lowered one, and a first `uid` as a replacement whose pods are stale.
+
+**Fix.** The ledger marks an unknown node on which a `bind` places a pod. Its first `put_node` is a `node-overcommit` if the pods do not fit, as a `put_pool` is evaluated for pending entries.
+The pods of a snapshot, and `existing` or `admitted` ones, set no mark.
+
+**Test.** `TestFirstPutNodeIsEvaluatedForEarlierBinds` in `internal/engine/ledger`, and `test/model`. The conformance case `node-first-published-below-usage` and `testdata/pods.txt` now expect `node-overcommit`.
+
+**Cost.** A new checkpoint record, `unchecked node`, which earlier commits cannot read. A node that is deleted, gets a late `bind` and returns smaller now raises a critical alert.
+
+**Remaining.** The `bind` itself is still `safe`, and nothing alerts if its node is never published. A pinned limit cannot apply either, because only the node states the unit of the requests.
+A limit of 0 was rejected: it is a false critical alert for every pod that fits. A true verdict needs a rule for unknown nodes. `TestOpenBugs` in `internal/engine/ledger` has the expected failure.
