@@ -12,6 +12,7 @@ The pods of a snapshot, and `existing` or `admitted` ones, set no mark.
 **Test.** `TestFirstPutNodeIsEvaluatedForEarlierBinds` in `internal/engine/ledger`, and `test/model`. The conformance case `node-first-published-below-usage` and `testdata/pods.txt` now expect `node-overcommit`.
 
 **Cost.** A new checkpoint record, `unchecked node`, which earlier commits cannot read. A node that is deleted, gets a late `bind` and returns smaller now raises a critical alert.
+A cell that replays a log of an earlier commit with this fix keeps its stored verdicts. It disputes those that now differ, so their windows read `unchecked` and page. Logs of release 0.1.0 replay as before.
 
 **Remaining.** The `bind` itself is still `safe`, and nothing alerts if its node is never published. A pinned limit cannot apply either, because only the node states the unit of the requests.
 A limit of 0 was rejected: it is a false critical alert for every pod that fits. A true verdict needs a rule for unknown nodes. `TestOpenBugs` in `internal/engine/ledger` has the expected failure.

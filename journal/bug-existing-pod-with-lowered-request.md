@@ -11,5 +11,6 @@
 **Test.** `TestLoweredRequestBesideExistingPodIsSafe` in `internal/engine/ledger`, and `test/model`, which had the same mistake.
 
 **Cost.** None measured.
+A cell that replays a log of an earlier commit with this fix keeps its stored verdicts. It disputes those that now differ, so their windows read `unchecked` and page. Logs of release 0.1.0 replay as before.
 
 **Remaining.** A transaction that adds an `existing` pod still alerts if it also raises another request there and takes that back.

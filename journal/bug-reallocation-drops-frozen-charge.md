@@ -11,5 +11,6 @@
 **Test.** `TestReallocatedClaimInUseKeepsFrozenCharge`, `TestReallocatedClaimInUseKeepsUUID` and `TestReallocatedClaimWithoutPodTakesPublishedCost` in `internal/engine/ledger`. The generator of `test/model` now releases claims before it allocates them.
 
 **Cost.** A transaction with several claims keeps a map of them while it is routed. Not measured.
+A cell that replays a log of an earlier commit with this fix keeps its stored verdicts. It disputes those that now differ, so their windows read `unchecked` and page. Logs of release 0.1.0 replay as before.
 
 **Remaining.** A claim that is allocated again in another namespace is a new claim, and freezes the published cost.

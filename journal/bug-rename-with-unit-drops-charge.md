@@ -11,5 +11,6 @@
 **Test.** `TestChargeOfOmittedDeviceFollowsRename` and `TestUnrelatedDevicesInheritNoChargeAfterEmptyPool` in `internal/engine/ledger`. `test/model` covers the empty pool, but has no units for pools.
 
 **Cost.** A new checkpoint record, `former cost`, which earlier commits cannot read. It is written only while a charged counter is unlisted, and each `put_pool` then visits those records. A replacement card that reuses the device names of a withdrawn one now inherits its charge after an empty pool too.
+A cell that replays a log of an earlier commit with this fix keeps its stored verdicts. It disputes those that now differ, so their windows read `unchecked` and page. Logs of release 0.1.0 replay as before.
 
 **Remaining.** Devices that were dropped in an earlier `put_pool` than their counter show no rename.

@@ -11,3 +11,4 @@
 **Test.** `TestCycleOfDrawersStaysCharged` in `internal/engine/ledger`, and `test/model`, which had the same mistake.
 
 **Cost.** A change of a holder that both draws and is drawn from follows its chain of sources. Not measured.
+A cell that replays a log of an earlier commit with this fix keeps its stored verdicts. It disputes those that now differ, so their windows read `unchecked` and page. Logs of release 0.1.0 replay as before.

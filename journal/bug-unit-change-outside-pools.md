@@ -11,5 +11,6 @@
 **Test.** `TestChargesOutsidePoolsFollowChangedUnit`, `TestConvertedPodCountsForQuotaAndFleetLimit`, `TestSharesOfUUIDFollowChangedUnit` and `TestFirstStatedUnitConvertsNoCharge` in `internal/engine/ledger`.
 
 **Cost.** A `put_node` that changes a fractional unit waits for the shards, and a `put_counter` decodes the former definition. Not measured. No format changes.
+A cell that replays a log of an earlier commit with this fix keeps its stored verdicts. It disputes those that now differ, so their windows read `unchecked` and page. Logs of release 0.1.0 replay as before.
 
 **Remaining.** A quota or a parent counter sums amounts in two units until all its nodes or children have changed, so a source should change them in one transaction or snapshot.
