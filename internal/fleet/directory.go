@@ -133,11 +133,12 @@ func (m *Mover) acceptLaterLayout(ctx context.Context, layout *api.CellMap) erro
 	if err := m.node.ConfirmRead(ctx); err != nil {
 		return err
 	}
-	recovered := recoverLayout(&m.getState().CellMap, layout)
-	if !m.isDirectory() || layout.Directory != m.ownership.cell || recovered == nil {
+	merge := m.getState().buildLayoutMerge(layout)
+	if !m.isDirectory() || layout.Directory != m.ownership.cell || merge.Layout == nil {
 		return nil
 	}
-	return m.proposeCommand(ctx, command{Layout: recovered, Confirmation: &confirmation{}})
+	merge.Confirmation = &confirmation{}
+	return m.proposeCommand(ctx, merge)
 }
 
 // registerCell accepts only the instance that answers at the cell's listed servers. So a trial restore on other machines
@@ -342,8 +343,10 @@ func (m *Mover) mergeReport(ctx context.Context, report Report) error {
 	// The moves come first: a cell that learns of a removal takes over the clusters that have no record.
 	err := m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, s.Moves))
 	var changes command
-	if m.isDirectory() || report.CellMap.Revision > s.Revision {
-		changes.Layout = recoverLayout(&s.CellMap, &report.CellMap)
+	if m.isDirectory() && report.identity != m.ownership.getIdentity() {
+		changes = s.buildLayoutMerge(&report.CellMap)
+	} else if !m.isDirectory() && report.CellMap.Revision > s.Revision {
+		changes.Layout = cloneLayout(report.CellMap)
 	}
 	if report.Config.Revision > s.Config.Revision {
 		changes.Config = report.Config

@@ -55,8 +55,8 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 func (m *Mover) editRestoredLayout(ctx context.Context, name string, change api.CellChange, expectedRevision uint64) error {
 	// The reachable cells may have a later layout. The rebuild fails because of the others.
 	_ = m.rebuildDirectory(ctx, 0)
-	layout := m.copyLayout()
-	if err := revision.Check(layoutSubject, layout.Revision, expectedRevision); err != nil {
+	s := m.getState()
+	if err := revision.Check(layoutSubject, s.Revision, expectedRevision); err != nil {
 		return err
 	}
 	// The cell at the new servers may have a later layout too, whose revision the edit must not reuse.
@@ -64,14 +64,24 @@ func (m *Mover) editRestoredLayout(ctx context.Context, name string, change api.
 	if err != nil {
 		return err
 	}
-	if report.CellMap.Directory == layout.Directory {
-		layout = cmp.Or(recoverLayout(layout, &report.CellMap), layout)
+	edit := command{ReplacedRevision: s.Revision, RestoredServers: s.RestoredServers}
+	if report.CellMap.Directory == s.Directory && report.identity != m.ownership.getIdentity() {
+		edit = s.buildLayoutMerge(&report.CellMap)
 	}
+	layout := cmp.Or(edit.Layout, cloneLayout(s.CellMap))
 	if err := m.setServers(ctx, layout, findCellIndex(layout, name), name, change); err != nil {
 		return err
 	}
+	edit.Layout, edit.RestoredServers = layout, edit.RestoredServers.addCell(name, layout.Revision)
 	layout.Revision++
-	return m.proposeCommand(ctx, command{Layout: layout})
+	if err := m.proposeCommand(ctx, edit); err != nil {
+		return err
+	}
+	// A merge can follow the edit at once, and keeps its servers.
+	if cell, _ := m.ownership.Index().FindCell(name); !slices.Equal(cell.Servers, change.Servers) {
+		return &revision.MismatchError{Subject: layoutSubject, Current: m.getState().Revision, Expected: expectedRevision}
+	}
+	return nil
 }
 
 // setServers accepts only servers at which the cell answers. One that never does could be neither drained nor left out of a plan.

@@ -51,15 +51,20 @@ func recoverLayout(current, copied *api.CellMap) *api.CellMap {
 		return nil
 	}
 	// No edit deletes a cell from the list, so edits since the restore have reused the revision of copied.
+	return mergeLayouts(current, copied, func(string) bool { return true })
+}
+
+// mergeLayouts returns copied with the added and removed cells of current, and with its servers of each cell that keepsServers.
+func mergeLayouts(current, copied *api.CellMap, keepsServers func(cell string) bool) *api.CellMap {
 	merged := cloneLayout(*copied)
-	merged.Revision = current.Revision + 1
+	merged.Revision = max(current.Revision, copied.Revision) + 1
 	for _, cell := range current.Cells {
 		switch index := findCellIndex(merged, cell.Name); {
 		case index < 0:
 			merged.Cells = append(merged.Cells, cell)
 		case cell.State == api.CellRemoved:
 			merged.Cells[index] = cell
-		default:
+		case keepsServers(cell.Name):
 			merged.Cells[index].Servers = cell.Servers
 		}
 	}

@@ -30,6 +30,9 @@ type state struct {
 	// Instances holds the cell ID under which each other cell may publish. Only the directory has it.
 	Instances map[string]uint64 `json:"instances,omitempty"`
 
+	// RestoredServers is set only in a restored directory, from its first edit until it is complete.
+	RestoredServers *restoredServers `json:"restored_servers,omitempty"`
+
 	Confirmation confirmation `json:"confirmation,omitzero"`
 	ConfigChange configChange `json:"config_change,omitzero"`
 	// Local holds the published ownership of each cluster whose action log has had a lifecycle entry.
@@ -84,6 +87,9 @@ type command struct {
 	Layout *api.CellMap `json:"layout,omitempty"`
 	IsEdit bool         `json:"is_edit,omitempty"`
 	Config sharedConfig `json:"config,omitzero"`
+	// ReplacedRevision, unless it is 0, is the only one that Layout replaces. RestoredServers takes effect with Layout.
+	ReplacedRevision uint64           `json:"replaced_revision,omitempty"`
+	RestoredServers  *restoredServers `json:"restored_servers,omitempty"`
 	// Each of Moves replaces an older record, but only the one in Expected if that has its name.
 	Moves    map[string]api.Move `json:"moves,omitempty"`
 	Expected map[string]api.Move `json:"expected,omitempty"`
@@ -104,10 +110,11 @@ func (s *state) applyCommand(c *command) error {
 		return err
 	}
 	s.ChangeCount++
-	if c.Layout != nil && c.Layout.Revision > s.Revision {
+	if c.Layout != nil && c.Layout.Revision > s.Revision && (c.ReplacedRevision == 0 || c.ReplacedRevision == s.Revision) {
 		moves := s.Moves
 		s.CellMap = *c.Layout
 		s.Moves = moves
+		s.RestoredServers = c.RestoredServers
 	}
 	if c.Config.Revision > s.Config.Revision {
 		s.Config = c.Config
@@ -125,6 +132,9 @@ func (s *state) applyCommand(c *command) error {
 	s.Local = mergeEntries(s.Local, c.Local, func(_ string, local, stored cluster.Ownership) bool { return isLater(local, stored) })
 	if c.Confirmation != nil {
 		s.Confirmation = *c.Confirmation
+		if s.Confirmation.IsRegistered {
+			s.RestoredServers = nil
+		}
 	}
 	if c.RecoveredInstance == (recoveredInstance{s.Confirmation.Instance, s.Confirmation.DataLossID}) {
 		s.Confirmation.MayLackAlerts = false
