@@ -8,5 +8,4 @@
 - **Failed attempt.** [Waiting for the added cell's call](bug-restored-directory-forgets-added-cell.md) left the time before that call open.
 - **Tests.** `TestRestoredDirectoryWaitsForAnAddedCellThatIsDown`, `TestRestoredDirectoryLearnsOfAnAddedCellThatIsRestoredToo`, `TestAddedCellWaitsUntilEveryCellListsIt`.
 - **Cost.** One more command after a restore of all cells, or of a fleet of one. An added cell waits while another is down. The field `confirmed_cells`.
-- **Not fixed.** A directory's cell that starts empty with its first file cannot be told from a new fleet. A backup from before the directory is treated likewise.
-  `empty_directory_keeps_second_owner.py` is the expected failure.
+- **See also** [a directory's cell that starts empty](bug-empty-directory-keeps-second-owner.md).

@@ -15,9 +15,10 @@ func newConfirmCellsCommand() *cobra.Command {
 	var drainedCells []string
 	command := &cobra.Command{
 		Use:   "confirm CELL...",
-		Short: "Tell a restored directory which cells the fleet has",
+		Short: "Tell a new or restored directory which cells the fleet has",
 		Long: `Tell a restored directory which cells the fleet has now, including those that were added after
-its backup. It waits for this only if no other cell has kept its data.`,
+its backup. It waits for this only if no other cell has kept its data. An empty cell whose
+--cell-map lists no other waits for it too, because it may have lost a fleet with further cells.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, operator *client.Client, arguments []string) error {
 			cellMap, err := operator.CellMap(command.Context())

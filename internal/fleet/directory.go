@@ -29,6 +29,8 @@ type Report struct {
 	Config  sharedConfig `json:"config,omitzero"`
 	// Clusters lists the cell's own clusters while it has no copy yet, and so no record of them.
 	Clusters []string `json:"clusters,omitempty"`
+	// HasLostData accompanies Clusters. It is set after a restore or a forced recovery, which may have discarded a copy.
+	HasLostData bool `json:"has_lost_data,omitempty"`
 }
 
 // Update is a request to the directory.
@@ -62,6 +64,7 @@ func (m *Mover) GetReport(ctx context.Context, known *Digest) (Report, error) {
 	if s.Revision > 0 {
 		return report, nil
 	}
+	report.HasLostData = m.node.GetDataLossID() != 0
 	if err := m.node.SyncInput(ctx); err != nil {
 		return Report{}, err
 	}
@@ -226,7 +229,8 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 // it, so it needs the copies of all cells. confirmedRevision is that of a layout which the operator has confirmed, or 0.
 func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) error {
 	layout := *m.ownership.Index().CellMap()
-	isComplete := layout.Revision == confirmedRevision
+	isComplete := cmp.Or(layout.Revision, fileRevision) == confirmedRevision
+	var reports []Report
 	instances, holders := map[string]uint64{}, map[string][]string{}
 	var failures []error
 	for _, cell := range layout.Cells {
@@ -241,9 +245,9 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 		case layout.Revision == 0 && report.CellMap.Revision == 0 && !reflect.DeepEqual(layout.Cells, report.CellMap.Cells):
 			err = fmt.Errorf("%w: cells %s and %s were started with different cell maps", ErrConflict, m.ownership.cell, cell.Name)
 		default:
-			err = m.mergeReport(ctx, report)
+			err = errors.Join(m.resolveSecondOwners(ctx, report), m.mergeReport(ctx, report))
 		}
-		failures = append(failures, err)
+		failures, reports = append(failures, err), append(reports, report)
 		isComplete = isComplete || m.getState().isWitness(cell.Name, report)
 		// An added cell that has never registered must still pass checkListedByWitnesses.
 		if layout.Revision == 0 || report.CellMap.Revision > 0 || m.getState().Instances[cell.Name] != 0 {
@@ -260,8 +264,8 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 	if err := errors.Join(failures...); err != nil {
 		return err
 	}
-	if !isComplete {
-		return fmt.Errorf("%w: the directory in cell %s may lack a cell that was added after its backup; %s", ErrUnavailable, m.ownership.cell, confirmationHint)
+	if !isComplete && (layout.Revision > 0 || !isNewFleet(reports)) {
+		return fmt.Errorf("%w: the directory in cell %s may lack a cell that was added after its backup, or that its file omits; %s", ErrUnavailable, m.ownership.cell, confirmationHint)
 	}
 	completion := command{Instances: instances, ExpectedInstances: m.getState().Instances}
 	if layout.Revision == 0 {

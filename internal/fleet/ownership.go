@@ -191,7 +191,7 @@ func (o *Ownership) checkConfirmed(s *snapshot) error {
 	case directory == o.cell && s.Revision > 0:
 		return fmt.Errorf("%w: cell %s is restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, confirmationHint)
 	case directory == o.cell:
-		return fmt.Errorf("%w: cell %s is new or restored, and waits for every other cell to rebuild the directory", ErrUnavailable, o.cell)
+		return fmt.Errorf("%w: cell %s is new or restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, firstConfirmationHint)
 	default:
 		return fmt.Errorf("%w: cell %s is new or restored, and waits for the directory in cell %s", ErrUnavailable, o.cell, directory)
 	}

@@ -91,7 +91,7 @@ func (m *Mover) confirmLayout(ctx context.Context, change api.CellChange) error 
 	}
 	s := m.getState()
 	if s.Revision == 0 {
-		return m.checkDirectory(ctx)
+		return m.confirmFirstLayout(ctx, change)
 	}
 	if err := checkConfirmedCells(&s.CellMap, change); err != nil {
 		return err

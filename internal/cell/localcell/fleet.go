@@ -53,6 +53,9 @@ func StartFleet(ctx context.Context, definitions []api.Cell, options Options) (*
 	if err = fleet.createCells(options); err == nil {
 		err = runConcurrently(ctx, fleet.Cells, (*Cell).Start)
 	}
+	if name := fleet.CellMap.Directory; err == nil && len(definitions) == 1 {
+		err = fleet.Cells[0].Nodes[0].Client.ChangeCell(ctx, name, api.CellChange{ConfirmedCells: []string{name}})
+	}
 	if err == nil {
 		err = runConcurrently(ctx, fleet.Cells, (*Cell).WaitUntilConfirmed)
 	}

@@ -1,0 +1,55 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// If no cell of the file has a copy of the directory, the fleet is new, or those cells have lost their data and an added
+// cell still has its own.
+
+const firstConfirmationHint = "if it is the only cell, or all were restored, list all cells of the fleet with 'plimsoll cells confirm'"
+
+// fileRevision is the confirmedRevision of rebuildDirectory that stands for the cell map of the file.
+const fileRevision = math.MaxUint64
+
+// isNewFleet reports whether the reports of all cells of the file, none of which has a copy, rule out an earlier directory.
+// Several cells that are all empty count as new.
+func isNewFleet(reports []Report) bool {
+	hasKeptClusters := func(report Report) bool { return !report.HasLostData && len(report.Clusters) > 0 }
+	hasLostData := func(report Report) bool { return report.HasLostData }
+	return slices.ContainsFunc(reports, hasKeptClusters) || len(reports) > 1 && !slices.ContainsFunc(reports, hasLostData)
+}
+
+// confirmFirstLayout seeds the directory from the file, if change names exactly its cells.
+func (m *Mover) confirmFirstLayout(ctx context.Context, change api.CellChange) error {
+	if len(change.DrainedCells) > 0 {
+		return fmt.Errorf("%w: the directory has only the cell map of its file; remove the drained cells from that", ErrConflict)
+	}
+	if err := checkConfirmedCells(&m.ownership.seed, change); err != nil {
+		return err
+	}
+	return m.rebuildDirectory(ctx, fileRevision)
+}
+
+// resolveSecondOwners supersedes each record that report has with another owner in the same generation, as after a fleet
+// was wrongly taken for new. The cell of report keeps the clusters that it claims, because it has their earlier history.
+func (m *Mover) resolveSecondOwners(ctx context.Context, report Report) error {
+	s, resolutions := m.getState(), map[string]api.Move{}
+	for name, copied := range report.CellMap.Moves {
+		stored := s.Moves[name]
+		if !stored.Done || !copied.Done || stored.Generation != copied.Generation || stored.To == copied.To {
+			continue
+		}
+		resolution := api.Move{Generation: stored.Generation + 1, From: copied.To, To: stored.To, Done: true}
+		if copied.To == report.Cell {
+			resolution.From, resolution.To = stored.To, copied.To
+		}
+		resolutions[name] = resolution
+	}
+	return m.proposeMoves(ctx, resolutions)
+}

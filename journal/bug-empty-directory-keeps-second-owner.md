@@ -1,0 +1,12 @@
+# An empty directory kept a second owner
+
+- **Found by** an independent tester (a model).
+- **Symptom.** The directory's cell started empty, or from a backup older than the directory, while an added cell that its file lacked was down. It accepted that
+  cell's cluster, and both cells owned it for good. Its violations raised no alert.
+- **Cause.** A cell without a copy took the fleet for new. The two assignments had the same generation, so neither replaced the other.
+- **Fix.** Without any copy, the directory is seeded only if a cell has clusters and has never lost data, if the file has several cells and none was restored, or after
+  `cells confirm`. A rebuild supersedes two records of one generation, in favour of the cell that has kept its data.
+- **Tests.** `TestEmptyDirectoryOfOneCellWaitsForAnAddedCell`, `TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell`, `TestSecondOwnerEndsOnceTheAddedCellCalls`.
+- **Cost.** A new fleet of one cell needs `cells confirm` once. The field `has_lost_data` of a report.
+- **Still open.** If the file has several cells and all lose their disks, they have exactly the state of a new fleet. They accept the added cell's clusters until it calls, and those
+  actions are then dropped. Only `cells confirm` for every new fleet would prevent that. `empty_cells_accept_cluster_of_added_cell.py` is the expected failure.

@@ -1,0 +1,76 @@
+package cells_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+// addCellWithCluster returns a stopped cell that the file of running lacks, and that was assigned the cluster late.
+func addCellWithCluster(t *testing.T, running *localcell.Fleet) *localcell.Cell {
+	added := startAndAddCell(t, running, "added")
+	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
+	for _, cell := range running.Cells {
+		runCommand(t, cell, 0, "cells", "pin", "late", "added")
+	}
+	sendViolations(t, newClient(t, running.Cells[0]), "late:1")
+	added.Kill()
+	return added
+}
+
+func TestEmptyDirectoryOfOneCellWaitsForAnAddedCell(t *testing.T) {
+	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
+	directory, added := running.Cells[0], addCellWithCluster(t, running)
+	eraseNodes(t, directory.Nodes...)
+	require.NoError(t, directory.Start(t.Context()))
+	requireLastingRefusal(t, directory, "late:2", "cells confirm")
+
+	require.NoError(t, added.Start(t.Context()))
+	waitForReply(t, directory, "late:2", "owned by cell added")
+}
+
+func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
+	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	europe, america := running.Cells[0], running.Cells[1]
+	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
+	require.NoError(t, europe.Start(t.Context()))
+	backupPath := backUpCell(t, europe)
+	require.NoError(t, america.Start(t.Context()))
+	require.NoError(t, america.WaitUntilConfirmed(t.Context()))
+	added := addCellWithCluster(t, running)
+
+	america.Kill()
+	restoreCell(t, europe, backupPath)
+	restoreCell(t, america, backupPath)
+	requireLastingRefusal(t, america, "late:2", "waits for the directory")
+	require.NoError(t, added.Start(t.Context()))
+	harness.WaitUntil(t, func(c *assert.CollectT) { require.Contains(c, runCommand(t, europe, 0, "cells", "list"), "added") })
+	waitForReply(t, america, "late:2", "owned by cell added")
+}
+
+// If every cell of the file starts empty, the fleet cannot be told from a new one, and late gets a second owner.
+func TestSecondOwnerEndsOnceTheAddedCellCalls(t *testing.T) {
+	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	europe, america := running.Cells[0], running.Cells[1]
+	added := addCellWithCluster(t, running)
+	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
+	require.NoError(t, europe.Start(t.Context()))
+	require.NoError(t, america.Start(t.Context()))
+	waitForReply(t, america, "late:2", "200")
+
+	require.NoError(t, added.Start(t.Context()))
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		require.Contains(c, postViolation(c, america, "late:2"), "owned by cell added")
+	})
+	operator := newClient(t, europe)
+	sendViolations(t, operator, "late:2")
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		verdicts, err := operator.Verdicts(t.Context(), "late", 1, 2)
+		require.NoError(c, err)
+		require.Len(c, verdicts, 2)
+	})
+}
