@@ -93,6 +93,14 @@ func (l *Ledger) IsUncovered(rule api.Rule) bool {
 	})
 }
 
+func (l *Ledger) areDevicesStale() bool {
+	return l.IsUncovered(api.RuleDeviceConflict) && l.IsUncovered(api.RuleUnknownDevice)
+}
+
+func (l *Ledger) arePoliciesStale() bool {
+	return l.IsUncovered(api.RuleNetworkExposed) && l.IsUncovered(api.RuleNetworkUnprotected)
+}
+
 func (l *Ledger) applyBody(body action.Body, done *effects) {
 	if owner, isOwned := l.findWrittenOwner(body); isOwned {
 		isForeign := done.writer != "" && done.writer != owner
@@ -245,8 +253,13 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 			bound.dedication = l.getNodeTenant(body.Node)
 		}
 	}
-	bound.node, bound.requests, bound.claims = body.Node, requests, body.Claims
-	bound.ingress, bound.workload, bound.hostAccess = body.Ingress, body.Workload, body.HostAccess
+	if len(body.Claims) > 0 || !l.areDevicesStale() {
+		bound.claims = body.Claims
+	}
+	if body.Ingress != action.IngressClosed || bound.ingress != action.IngressOpen || !l.arePoliciesStale() {
+		bound.ingress = body.Ingress
+	}
+	bound.node, bound.requests, bound.workload, bound.hostAccess = body.Node, requests, body.Workload, body.HostAccess
 	bound.isUntrusted = l.isAdoptable(bound.namespace) && !body.Infrastructure
 	l.updateReleasedClaims()
 }

@@ -251,6 +251,11 @@ func (s *source) drawSnapshot(t *rapid.T) *action.Snapshot {
 		uncovered := rapid.SampledFrom([]api.Rule{api.RuleDeviceConflict, api.RuleCounterOvercommit, api.RuleNetworkUnprotected,
 			api.RuleVolumeConflict, api.RuleQuotaExceeded, api.RuleQueueExceeded, api.RuleForeignRoleBinding, api.RuleClusterRoleBinding}).Draw(t, "uncovered_rule")
 		snapshot.Coverage = []action.CoverageGap{{Reason: "a kind is not readable", Rules: []string{string(uncovered)}}}
+		// Together with these, the gap says that the devices or the policies are stale.
+		companions := map[api.Rule]api.Rule{api.RuleDeviceConflict: api.RuleUnknownDevice, api.RuleNetworkUnprotected: api.RuleNetworkExposed}
+		if companion := companions[uncovered]; companion != "" && rapid.Bool().Draw(t, "has_companion_rule") {
+			snapshot.Coverage[0].Rules = append(snapshot.Coverage[0].Rules, string(companion))
+		}
 	}
 	return snapshot
 }

@@ -81,7 +81,8 @@ func (l *Ledger) clearRepairedWrites(objects map[objectKey]action.Body) {
 			pool, isListed := objects[objectKey{kind: action.KindPutPool, name: subject.Pool}].(*action.PutPool)
 			return isListed && pool.Tenant != l.getPoolTenant(subject.Pool)
 		case subject.Policy != "":
-			return !isEqual(l.policies[policyKey{subject.Namespace, subject.Policy}], objects[objectKey{action.KindPutPolicy, subject.Namespace, subject.Policy}])
+			listed := objects[objectKey{action.KindPutPolicy, subject.Namespace, subject.Policy}]
+			return (listed != nil || !l.arePoliciesStale()) && !isEqual(l.policies[policyKey{subject.Namespace, subject.Policy}], listed)
 		case subject.Namespace != "":
 			former, listed := l.namespaces[subject.Namespace], objects[objectKey{kind: action.KindPutNamespace, name: subject.Namespace}]
 			return former.isDeleted != (listed == nil) || listed != nil && !isEqual(former.body, listed)

@@ -115,7 +115,7 @@ func (c *comparison) evaluateEntries() {
 			continue
 		}
 		isRededicated := c.before.poolTenants[current.Pool] != c.getPoolTenant(current.Pool)
-		c.addIfCaused(!isOld || isRededicated, Condition{api.RuleDedicatedResource, api.Subject{Pool: current.Pool, Tenant: tenant}})
+		c.addIfCaused((!isOld || isRededicated) && !c.areDevicesStale(), Condition{api.RuleDedicatedResource, api.Subject{Pool: current.Pool, Tenant: tenant}})
 		c.broken.addIf(!isOld && c.isUnknownDevice(current), api.RuleUnknownDevice)
 		c.addIfCaused(current.isHold() && formerState == entryPending, Condition{api.RuleDeviceConflict, api.Subject{Pool: current.Pool, Device: current.Device}})
 	}
@@ -164,6 +164,9 @@ func (c *comparison) evaluateCounters() {
 			c.broken.addIf(hasBaseline && (isRaised || baseline > 0) && c.after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
 			continue
 		}
+		if key.isInPool() && c.areDevicesStale() {
+			continue
+		}
 		isExempt := key.kind == quotaCounter || key.kind == nodeCounter && c.replacedNodes[key.owner]
 		isNewInSnapshot := c.isSnapshot && !isExempt && !isExisting && !c.before.conditions[Condition{rule, key.getSubject()}]
 		if isAdmitted {
@@ -186,6 +189,9 @@ func (c *comparison) evaluateNamespaces() {
 	for member, namespace := range c.after.namespaceOf {
 		isReplaced := member.kind == action.KindAllocate && c.releasedClaims[member.name]
 		isTakenOver := !isReplaced && c.before.namespaceOf[member] == namespace && c.before.owners[namespace] != c.after.owners[namespace]
+		if c.areDevicesStale() && !slices.ContainsFunc(slices.Collect(maps.Values(c.after.pods)), func(bound pod) bool { return bound.namespace == namespace }) {
+			continue
+		}
 		hasFormerOwners := c.after.conditions[Condition{api.RuleNamespaceTakeover, api.Subject{Namespace: namespace}}]
 		c.broken.addIf(isTakenOver && (!c.adoptedNamespaces[namespace] || hasFormerOwners), api.RuleNamespaceTakeover)
 	}
@@ -249,6 +255,9 @@ func isComparedByState(current Condition) bool {
 
 func (c *comparison) evaluateSnapshot() {
 	for current := range c.after.conditions {
+		if current.Rule == api.RuleDedicatedResource && current.Subject.Pool != "" && c.areDevicesStale() {
+			continue
+		}
 		c.broken.addIf(isComparedByState(current) && !c.before.conditions[current] && !c.hasOnlyStalePods(current), current.Rule)
 	}
 }

@@ -91,7 +91,7 @@ func (l *Ledger) removeUnlistedObjects(objects map[objectKey]action.Body, done *
 		}
 	}
 	l.releaseUnheldDevices()
-	if !l.IsUncovered(api.RuleNetworkExposed) || !l.IsUncovered(api.RuleNetworkUnprotected) {
+	if !l.arePoliciesStale() {
 		clear(l.policies)
 	}
 	clear(l.quotas)

@@ -210,8 +210,9 @@ func isNewInSnapshot[V rules.View](r *Reporter, check *rules.BoundCheck[V], view
 func reportViolation[V rules.View](r *Reporter, checks rules.Checks[V], check *rules.BoundCheck[V], view V) rules.Mask {
 	subject := getSubject(check.Rule, view)
 	conditionRule := check.Rule.GetConditionRule(&subject)
-	added := event{id: rules.NewConditionID(conditionRule, subject), rule: getRuleIndex(conditionRule), cause: getRuleIndex(check.Rule)}
-	added.status = r.selectStatus(check.Rule, &subject)
+	cause := r.selectCause(check.Rule, view)
+	added := event{id: rules.NewConditionID(conditionRule, subject), rule: getRuleIndex(conditionRule), cause: getRuleIndex(cause)}
+	added.status = r.selectStatus(cause, &subject)
 	r.addEvent(added, &subject)
 
 	violation := countedViolation{added.cause, added.id}
@@ -242,7 +243,8 @@ func reportOnset[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, 
 	case r.Purpose == batch.Rescan || r.Purpose == batch.Rebuild:
 		added.status = suppressed // until the Tracker's review
 	default:
-		added.status = r.selectStatus(check.Rule, &subject)
+		cause := r.selectCause(check.Rule, view)
+		added.cause, added.status = getRuleIndex(cause), r.selectStatus(cause, &subject)
 	}
 	r.addEvent(added, &subject)
 	if added.status != announced {
@@ -254,8 +256,19 @@ func reportOnset[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, 
 	}
 }
 
+// selectCause returns the rule whose settings decide whether rule is reported for view. A takeover of nothing but claims that may be
+// stale waits for the coverage of devices.
+func (r *Reporter) selectCause(rule *rules.Rule, view rules.View) *rules.Rule {
+	if r.Settings.AreDevicesStale() && rule.Name == api.RuleNamespaceTakeover {
+		if podCount, _ := view.(rules.NamespaceView).CountObjects(); podCount == 0 {
+			return rules.Find(api.RuleDeviceConflict)
+		}
+	}
+	return rule
+}
+
 func (r *Reporter) selectStatus(rule *rules.Rule, subject *api.Subject) status {
-	if !r.Settings.IsEvaluated(rule) {
+	if !r.Settings.IsEvaluated(rule) || r.Settings.IsStalePool(rule, subject) {
 		return suppressed
 	}
 	if r.Settings.MatchesException(rule, subject, r.GetAction().Actor, r.Now) {

@@ -70,6 +70,9 @@ func (t *Tracker) isSuppressed(handle store.Handle) bool {
 	}
 	encoded, actor := splitValue(record)
 	subject := decodeSubject(encoded)
+	if settings.IsStalePool(rule, &subject) || settings.IsStalePool(cause, &subject) {
+		return true
+	}
 	return settings.MatchesException(cause, &subject, actor, t.context.Now) || settings.MatchesException(rule, &subject, actor, t.context.Now)
 }
 

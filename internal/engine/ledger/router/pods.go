@@ -24,7 +24,9 @@ func (r *Router) bindPod(body *action.Bind, hints *lookup) {
 	} else {
 		pod = r.restatePod(key, pod, body, &placed)
 	}
-	r.setListings(pod, body.Claims, hints)
+	if len(body.Claims) > 0 || !r.context.Settings.AreDevicesStale() {
+		r.setListings(pod, body.Claims, hints)
+	}
 	r.evaluateObjectWrite(Pod, pod)
 	if r.observer != nil {
 		r.observer.ObservePlacement(r.directory.GetPlacement(Pod, pod, placed.node))
@@ -68,6 +70,9 @@ func (r *Router) sendBind(body *action.Bind, message batch.Operation) {
 func (r *Router) restatePod(key objectKey, pod store.Handle, body *action.Bind, placed *placement) store.Handle {
 	header, before := r.getObject(Pod, pod), r.directory.GetPod(pod).getPlacement()
 	placed.traits = r.deriveTraits(header, body)
+	if body.Ingress == action.IngressClosed && before.traits&batch.IngressOpen != 0 && r.context.Settings.ArePoliciesStale() {
+		placed.traits = placed.traits&^batch.IngressClosed | batch.IngressOpen
+	}
 	if body.Ungranted {
 		placed.requests = r.limitRequests(body.Requests, before.requests)
 	}

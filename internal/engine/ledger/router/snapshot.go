@@ -4,10 +4,8 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
-	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // flushInterval is the number of removals of a snapshot whose messages are queued together.
@@ -93,8 +91,7 @@ func (r *Router) listUnlistedDefinitions(listed SnapshotKeys) (unlisted []action
 			unlisted = append(unlisted, key)
 		}
 	}
-	settings := r.context.Settings
-	if settings.IsLegacy() || !settings.IsUncovered(rules.Find(api.RuleNetworkExposed)) || !settings.IsUncovered(rules.Find(api.RuleNetworkUnprotected)) {
+	if !r.context.Settings.ArePoliciesStale() {
 		for _, current := range r.policies.All() {
 			addIfUnlisted(action.KindPutPolicy, r.directory.GetNamespaceName(current.namespace), current.name.String())
 		}

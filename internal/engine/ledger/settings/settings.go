@@ -29,6 +29,8 @@ type Settings struct {
 	// expiries holds the sorted times at which the exceptions expire.
 	expiries []time.Time
 	isLegacy bool
+	// SetCoverage derives these from the rules that the gaps name.
+	areDevicesStale, arePoliciesStale bool
 }
 
 type ruleSettings struct {
@@ -93,6 +95,8 @@ func (s *Settings) SetCoverage(gaps []action.CoverageGap) (isWidened bool) {
 		isWidened = isWidened || s.rules[index].isUncovered && !isUncovered
 		s.rules[index].isUncovered = isUncovered
 	}
+	s.areDevicesStale = !s.isLegacy && uncovered[api.RuleDeviceConflict] && uncovered[api.RuleUnknownDevice]
+	s.arePoliciesStale = !s.isLegacy && uncovered[api.RuleNetworkExposed] && uncovered[api.RuleNetworkUnprotected]
 	return isWidened
 }
 

@@ -28,7 +28,7 @@ func init() {
 func adaptClaim(c *Context, claim *resourcev1.ResourceClaim) {
 	claimStates.Publish(c, FormatKey(claim.Namespace, claim.Name), claimState{string(claim.UID), claim.Status.Allocation != nil})
 	publishClaimUsers(c, claim)
-	if claim.Status.Allocation == nil {
+	if claim.Status.Allocation == nil || !areDevicesReadable(c) {
 		return
 	}
 	allocation := &action.Allocate{Claim: string(claim.UID), Namespace: claim.Namespace, Name: claim.Name}
@@ -57,10 +57,15 @@ func adaptClaim(c *Context, claim *resourcev1.ResourceClaim) {
 	}})
 }
 
+// areDevicesReadable reports whether claims are stated. Without the slices, the ledger would freeze their charges from a stale inventory.
+func areDevicesReadable(c *Context) bool {
+	return c.State.IsReadable(commit.ResourceClaims) && c.State.IsReadable(commit.ResourceSlices)
+}
+
 // listClaims returns the UIDs of the claims whose devices pod can use, sorted. A missing claim is listed as
 // "namespace/name", which is never live, so that the bind breaks unallocated-claim.
 func listClaims(c *Context, pod *corev1.Pod) (claims []string) {
-	if !c.State.IsReadable(commit.ResourceClaims) {
+	if !areDevicesReadable(c) {
 		return nil
 	}
 	for _, name := range listClaimNames(c, pod) {

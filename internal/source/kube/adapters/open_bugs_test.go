@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
@@ -16,8 +15,7 @@ func TestOpenBugs(t *testing.T) {
 		t.Run(s.name, func(t *testing.T) {
 			c := kubetest.NewCluster(t)
 			for index, step := range s.steps {
-				eventType := map[string]watch.EventType{"put": watch.Modified, "delete": watch.Deleted}[step.operation]
-				rules := slices.Sorted(slices.Values(c.ApplyEvent(c.Store.CommitChange(eventType, step.object)).Rules))
+				rules := slices.Sorted(slices.Values(step.applyChange(t, c).Rules))
 				if index == len(s.steps)-1 {
 					require.NotEqual(t, step.expectedRules, rules, "%s passes, so the bug is fixed", step.location)
 					t.Skipf("expected failure at %s: expected %v, got %v", step.location, step.expectedRules, rules)

@@ -79,9 +79,8 @@ func (s *script) runSteps(t *testing.T, variant string, interrupt func(c *kubete
 		var rules []api.Rule
 		var summaries []string
 		switch step.operation {
-		case "put", "delete":
-			eventType := map[string]watch.EventType{"put": watch.Modified, "delete": watch.Deleted}[step.operation]
-			alert := c.ApplyEvent(c.Store.CommitChange(eventType, step.object))
+		case "put", "delete", "unreadable":
+			alert := step.applyChange(t, c)
 			rules, summaries = alert.Rules, []string{alert.Summary}
 		case "findings":
 			for _, finding := range c.Ledger.Findings() {
@@ -103,12 +102,32 @@ func (s *script) runSteps(t *testing.T, variant string, interrupt func(c *kubete
 	}
 }
 
+// applyChange runs a step of the operation put, delete or unreadable.
+func (step *scriptStep) applyChange(t *testing.T, c *kubetest.Cluster) api.Alert {
+	if step.operation == "unreadable" {
+		c.Store.SetScope(commit.Scope{Unreadable: map[string]string{step.argument: "forbidden"}})
+		c.Mapper = loadMapper(t, c.Store, c.Mapper.GetHistory())
+		return c.ApplySnapshot()
+	}
+	event := c.Store.CommitChange(map[string]watch.EventType{"put": watch.Modified, "delete": watch.Deleted}[step.operation], step.object)
+	scope, err := c.Store.DiscoverScope(t.Context(), nil)
+	require.NoError(t, err)
+	if scope.Unreadable[event.Kind.String()] != "" {
+		return api.Alert{}
+	}
+	return c.ApplyEvent(event)
+}
+
 func loadMapper(t *testing.T, store *kubetest.Store, history stream.History) *mapping.Mapper {
-	mapper := mapping.New(adapters.NewDefaultOptions(), commit.Scope{ServerMinorVersion: kubetest.ServerMinorVersion}, history)
+	scope, err := store.DiscoverScope(t.Context(), nil)
+	require.NoError(t, err)
+	mapper := mapping.New(adapters.NewDefaultOptions(), commit.Scope{ServerMinorVersion: kubetest.ServerMinorVersion, Unreadable: scope.Unreadable}, history)
 	revision, err := store.ReadRevision(t.Context())
 	require.NoError(t, err)
 	for _, kind := range adapters.ListKinds() {
-		require.NoError(t, store.ListObjects(t.Context(), kind, revision, func(object commit.Object) { mapper.LoadObject(kind, object) }))
+		if scope.Unreadable[kind.String()] == "" {
+			require.NoError(t, store.ListObjects(t.Context(), kind, revision, func(object commit.Object) { mapper.LoadObject(kind, object) }))
+		}
 	}
 	mapper.FinishLoading()
 	return mapper
