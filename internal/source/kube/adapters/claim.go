@@ -16,9 +16,13 @@ import (
 // claimStates maps "namespace/name" to the ResourceClaim. A deleted claim keeps its UID for the pods that still name it.
 var claimStates = NewRetainedIndex("claim states", func(claim claimState) string { return claim.uid }, func(uid string) claimState { return claimState{uid: uid} })
 
+// absentClaims maps "pod UID/claim name" to the ID that the pod lists while that claim does not exist. The name is empty for
+// the claims of its templates.
+var absentClaims = newRetainedTextIndex("absent claims")
+
 type claimState struct {
-	uid         string
-	isAllocated bool
+	uid                 string
+	exists, isAllocated bool
 }
 
 func init() {
@@ -26,7 +30,7 @@ func init() {
 }
 
 func adaptClaim(c *Context, claim *resourcev1.ResourceClaim) {
-	claimStates.Publish(c, FormatKey(claim.Namespace, claim.Name), claimState{string(claim.UID), claim.Status.Allocation != nil})
+	claimStates.Publish(c, FormatKey(claim.Namespace, claim.Name), claimState{string(claim.UID), true, claim.Status.Allocation != nil})
 	publishClaimUsers(c, claim)
 	if claim.Status.Allocation == nil || !areDevicesReadable(c) {
 		return
@@ -69,13 +73,37 @@ func listClaims(c *Context, pod *corev1.Pod) (claims []string) {
 		return nil
 	}
 	for _, name := range listClaimNames(c, pod) {
-		key := FormatKey(pod.Namespace, name)
-		if claim, _ := claimStates.Get(c, key); claim.isAllocated || !isWaitingForClaims(pod) {
-			claims = append(claims, cmp.Or(claim.uid, key))
+		if claim, _ := claimStates.Get(c, FormatKey(pod.Namespace, name)); claim.isAllocated {
+			claims = append(claims, claim.uid)
+		} else if !isWaitingForClaims(pod) {
+			claims = append(claims, identifyUnallocatedClaim(c, pod, name, claim))
 		}
+	}
+	if !isAdmitted(pod) && lacksGeneratedClaims(c, pod) {
+		id := FormatKey(pod.Namespace, pod.Name+"-*")
+		absentClaims.Publish(c, FormatKey(string(pod.UID), ""), id)
+		claims = append(claims, id)
 	}
 	slices.Sort(claims)
 	return slices.Compact(claims)
+}
+
+// identifyUnallocatedClaim returns the ID under which pod lists the claim name. A claim that is created after the binding
+// keeps the ID of the absent one until it is allocated, because a new ID would break unallocated-claim again.
+func identifyUnallocatedClaim(c *Context, pod *corev1.Pod, name string, claim claimState) string {
+	key := FormatKey(string(pod.UID), name)
+	if !claim.exists {
+		id := cmp.Or(claim.uid, FormatKey(pod.Namespace, name))
+		absentClaims.Publish(c, key, id)
+		return id
+	}
+	if slices.ContainsFunc(podClaims.List(c, FormatKey(pod.Namespace, string(pod.UID))), func(generated podClaim) bool { return generated.name == name }) {
+		if id, found := absentClaims.Get(c, FormatKey(string(pod.UID), "")); found {
+			return id
+		}
+	}
+	id, _ := absentClaims.Get(c, key)
+	return cmp.Or(id, claim.uid)
 }
 
 // isWaitingForClaims reports whether the kubelet has admitted pod and has started nothing of it. It admits a pod that

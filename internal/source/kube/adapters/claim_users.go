@@ -81,6 +81,14 @@ func listClaimNames(c *Context, pod *corev1.Pod) (names []string) {
 	return names
 }
 
+// lacksGeneratedClaims reports whether pod has a template that needs a claim, and no claim has been generated for pod.
+func lacksGeneratedClaims(c *Context, pod *corev1.Pod) bool {
+	return slices.ContainsFunc(pod.Spec.ResourceClaims, func(claim corev1.PodResourceClaim) bool {
+		_, _, err := resourceclaim.Name(pod, &claim)
+		return err != nil
+	}) && len(listPodClaims(c, pod, false)) == 0
+}
+
 // isServedByClaim reports whether a ResourceClaim, instead of the node, supplies the resource name to pod.
 func isServedByClaim(c *Context, pod *corev1.Pod, name corev1.ResourceName) bool {
 	return findExtendedClaim(c, pod, name) != ""

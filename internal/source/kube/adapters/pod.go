@@ -87,9 +87,12 @@ func (b bindChange) restateBind(contribution Contribution, isOwnCommit bool) act
 	if !isOwnCommit {
 		restated.Existing = true
 		// The pod goes on using a claim that is released or deleted.
-		restated.Claims = previous.Claims
-		if b.isWaiting {
-			restated.Claims = sets.List(sets.New(previous.Claims...).Insert(b.bind.Claims...))
+		switch previousClaims := sets.New(previous.Claims...); {
+		case b.isWaiting:
+			restated.Claims = sets.List(previousClaims.Insert(b.bind.Claims...))
+		// A new claim must be sent now: the mapper stores b.bind, so no later commit differs in it.
+		case previousClaims.HasAll(b.bind.Claims...):
+			restated.Claims = previous.Claims
 		}
 	}
 	compared := restated
