@@ -2,7 +2,10 @@ package api
 
 import (
 	"encoding/json"
+	"strings"
 	"time"
+
+	"github.com/to-harbor/plimsoll/action"
 )
 
 // Alert is the record of one violating action: one line of GET /v1/alerts.
@@ -73,6 +76,14 @@ type Subject struct {
 	Resource    string `json:"resource,omitempty"`
 	Workload    string `json:"workload,omitempty"`
 	RoleBinding string `json:"role_binding,omitempty"`
+}
+
+// GetNode returns the node that s names, which for a host port is the first segment of its counter.
+func (s *Subject) GetNode() string {
+	if node, _, found := strings.Cut(s.Counter, "/"); found && s.Family == string(action.FamilyHostPort) {
+		return node
+	}
+	return s.Node
 }
 
 // Evidence shows why one subject breaks one rule.

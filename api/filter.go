@@ -58,6 +58,6 @@ func (a *Alert) involvesTenant(tenant string) bool {
 
 func (a *Alert) involvesNode(node string) bool {
 	return slices.ContainsFunc(a.Evidence, func(evidence Evidence) bool {
-		return evidence.Node == node || evidence.Subject.Node == node
+		return evidence.Node == node || evidence.Subject.GetNode() == node
 	})
 }

@@ -197,7 +197,7 @@ func (r *Record) matchesSubject(filter *api.IncidentFilter, subject *api.Inciden
 	return action.SelectsCluster(name, r.Cluster) &&
 		(filter.Rule == "" || filter.Rule == r.Rule || filter.Rule == subject.Rule) &&
 		(filter.Tenant == "" || r.hasTenant(filter.Tenant)) &&
-		(filter.Node == "" || filter.Node == cmp.Or(subject.Node, subject.Subject.Node))
+		(filter.Node == "" || filter.Node == cmp.Or(subject.Node, subject.Subject.GetNode()))
 }
 
 func (r *Record) clone() *Record {

@@ -78,7 +78,7 @@ func appendAlertTerms(terms []term, alert *api.Alert) []term {
 	}
 	for index := range alert.Evidence {
 		evidence := &alert.Evidence[index]
-		terms = append(terms, term{fieldNode, evidence.Node}, term{fieldNode, evidence.Subject.Node}, term{fieldTenant, evidence.Subject.Tenant})
+		terms = append(terms, term{fieldNode, evidence.Node}, term{fieldNode, evidence.Subject.GetNode()}, term{fieldTenant, evidence.Subject.Tenant})
 		for _, tenant := range evidence.Tenants {
 			terms = append(terms, term{fieldTenant, tenant})
 		}

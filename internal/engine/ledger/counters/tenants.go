@@ -69,7 +69,9 @@ func (s *Set) visitCharges(target handle, visit func(tenant string, charge *acti
 	key, visitCount := action.Charge{Family: visited.getFamily(), Counter: s.getName(target)}, 1+visited.holders.Len()
 	for record := range s.holderLinks.All(visited.holders) {
 		examined := s.readHolder(record, &s.subject)
-		visit(examined.tenant, examined.findCharge(&key))
+		if charge := examined.findCharge(&key); charge != nil { // A damaged checkpoint can have unsorted charges.
+			visit(examined.tenant, charge)
+		}
 	}
 	for child := range s.childLinks.All(visited.children) {
 		if s.counters.Get(child).parent == target {

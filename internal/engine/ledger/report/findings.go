@@ -38,6 +38,9 @@ func Answer[V rules.View](query *Query, checks rules.Checks[V], view V) bool {
 	}
 	if evidence != nil {
 		check.Describe(view, evidence)
+		if query.onsets == nil {
+			evidence.Tenants = limitTenants(view.AppendTenants(evidence.Tenants)) // A finding has no other list of tenants.
+		}
 		finishCondition(evidence)
 	}
 	return true
