@@ -45,7 +45,7 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 		tracked.SetCoverage(epoch.Coverage)
 	}
 	if epoch.HasFindingCounts {
-		tracked.FindingCounts = epoch.FindingCounts
+		tracked.setFindingCounts(epoch.FindingCounts)
 	}
 	if tracked.HasUntrackedMembers && !epoch.State.Failed && (epoch.HasFindingCounts || epoch.SnapshotApplied) {
 		tracked.endUntrackedMembers(s.Time, len(epoch.Evaluated) > 0)

@@ -97,6 +97,27 @@ func (c *Cluster) countUnpagedFindings(findingRules []api.Rule) (count int) {
 	return count + c.countUnexceptedFindings(findingRules)
 }
 
+// setFindingCounts takes each finding that has ended out of the summaries of its rule, since it may have been one of theirs.
+func (c *Cluster) setFindingCounts(counts []api.FindingCount) {
+	previous := Cluster{FindingCounts: c.FindingCounts}
+	c.FindingCounts = counts
+	if !c.HasUntrackedMembers {
+		return
+	}
+	for _, record := range c.Open {
+		if record.Cause != string(ledger.CauseConfiguration) {
+			continue
+		}
+		for index := range record.Members {
+			if summary := &record.Members[index]; summary.IsUntracked && summary.Condition == "" {
+				findingRules := listFindingRules(summary.Rule)
+				endedCount := max(previous.countUnexceptedFindings(findingRules)-c.countUnexceptedFindings(findingRules), 0)
+				summary.SubjectCount = max(summary.SubjectCount-endedCount, 0)
+			}
+		}
+	}
+}
+
 func (c *Cluster) countUnexceptedFindings(findingRules []api.Rule) (count int) {
 	for _, counted := range c.FindingCounts {
 		if slices.Contains(findingRules, counted.Rule) {

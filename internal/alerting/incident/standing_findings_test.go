@@ -67,3 +67,15 @@ func TestFindingWithAnOpenIncidentDoesNotPageAgain(t *testing.T) {
 		require.Len(t, c.reviewAfter(time.Minute), count)
 	}
 }
+
+func TestNewFindingPagesAfterOneOfASummaryHasCleared(t *testing.T) {
+	c := newCell(t)
+	for index, counts := range [][]int{{2}, {1, 2}, {3, 2}} {
+		c.applyEvaluation(newRecordingEvaluation(criticalRule))
+		for _, count := range counts {
+			c.applyFindingCounts(api.FindingCount{Rule: criticalRule, Count: count})
+		}
+		c.applyEvaluation(config.Evaluation{})
+		require.Len(t, c.reviewAfter(time.Minute), index+1)
+	}
+}
