@@ -60,26 +60,31 @@ func findCoverage(body action.Body) (stated *action.PutCoverage) {
 	return stated
 }
 
-// recordCoverage takes the gaps that hold from version on.
 func (c *Cluster) recordCoverage(history *coverageHistory, version int64, gaps []action.CoverageGap) {
+	evaluation := c.state.Configure.Evaluation
+	history.recordGaps(version, gaps, func(rule api.Rule) bool { return evaluation == nil || evaluation.GetMode(c.name, rule) != config.ModeOff })
+}
+
+// recordGaps takes the gaps that hold from version on. The first call for h does not need isEnabled.
+func (h *coverageHistory) recordGaps(version int64, gaps []action.CoverageGap, isEnabled func(api.Rule) bool) {
 	var neverCovered []string
-	evaluation, isLost := c.state.Configure.Evaluation, false
+	isLost := false
 	for _, gap := range gaps {
 		for _, rule := range gap.Rules {
-			if _, isListed := slices.BinarySearch(history.NeverCovered, rule); isListed || !history.IsStarted {
+			if _, isListed := slices.BinarySearch(h.NeverCovered, rule); isListed || !h.IsStarted {
 				neverCovered = append(neverCovered, strings.Clone(rule))
-			} else if evaluation == nil || evaluation.GetMode(c.name, api.Rule(rule)) != config.ModeOff {
+			} else if isEnabled(api.Rule(rule)) {
 				isLost = true
 			}
 		}
 	}
 	slices.Sort(neverCovered)
-	history.NeverCovered, history.IsStarted = slices.Compact(neverCovered), true
-	history.IsCurrent = true
-	if isLost == history.isLost() {
+	h.NeverCovered, h.IsStarted = slices.Compact(neverCovered), true
+	h.IsCurrent = true
+	if isLost == h.isLost() {
 		return
 	}
-	windows := slices.Clone(history.Windows)
+	windows := slices.Clone(h.Windows)
 	if isLost {
 		windows = append(windows, api.VersionRange{From: version, To: math.MaxInt64})
 	} else {
@@ -89,5 +94,5 @@ func (c *Cluster) recordCoverage(history *coverageHistory, version int64, gaps [
 		windows[1].From = windows[0].From
 		windows = windows[1:]
 	}
-	history.Windows = windows
+	h.Windows = windows
 }

@@ -48,6 +48,9 @@ func Import(name string, configure *Configure, imported Imported, options Option
 			c.LedgerConfigure = imported.LedgerConfigure
 		}
 		e := &epoch{Name: source.Name, HasGap: source.Reported.Gap, Reported: source.Reported}
+		if source.Reported.End > 0 && source.Ledger != nil {
+			e.Coverage.recordGaps(source.Reported.End, source.Ledger.Coverage(), nil)
+		}
 		c.epochs = append(c.epochs, e)
 		if source.Chain == nil {
 			continue
