@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
 )
@@ -87,4 +88,18 @@ func TestForcedRecoveryWithACheckpointBeyondTheActionLogs(t *testing.T) {
 	c.waitUntil("n3 has loaded a checkpoint", func() bool { return c.getClusterStatus("n3", neighborCluster).CheckedVersion == neighborVersion })
 	c.recoverFromN3()
 	c.requireNeighborChecked(c.appendToNeighbor(neighborVersion, time.Second))
+}
+
+func TestForcedRecoveryEndsACoverageGapThatItLoses(t *testing.T) {
+	c := startCell(t, 3, useDefaults)
+	require.NoError(t, c.submitActions("n1", buildActions(1, 20)...))
+	c.requireChecked(20)
+	c.dropActionLogEntries("n3")
+	gaps := []action.CoverageGap{{Reason: "no permission", Rules: []string{"device-conflict"}}}
+	require.NoError(t, c.submitActions("n1", action.Action{Cluster: testCluster, Version: 21, PrevVersion: 20, Body: &action.PutCoverage{Gaps: gaps}}))
+	c.RunFor(200 * time.Millisecond)
+	c.recoverFromN3()
+	require.NoError(t, c.submitActions("n3", buildActions(21, 25)...))
+	c.RunFor(time.Second)
+	require.Equal(t, api.WindowClear, c.getWindow("n3", 22, 25))
 }

@@ -217,6 +217,12 @@ func (p *publisher) applyDispute(dispute *control.Dispute, at time.Time) (*clust
 			return nil, err
 		}
 		window := api.VersionRange{From: disputed.From, To: max(disputed.To, lastDecided)}
+		// A data loss can undo a deletion, which has removed every verdict of the epoch.
+		stored, isStored := p.store.FindCluster(disputed.Cluster)
+		if !isStored {
+			window.From = 1
+		}
+		correction.Outcome.EndCoverageLoss(disputed.Cluster, stored.UncoveredWindows, window.To)
 		if window.From > window.To {
 			continue
 		}

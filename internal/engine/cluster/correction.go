@@ -174,3 +174,15 @@ func (p *CorrectionParts) TakeNext() (outcome Outcome, isLast bool) {
 	}
 	return outcome, isLast
 }
+
+// EndCoverageLoss makes a correction end the published windows of epoch at lastVersion, if it has none of its own. An
+// outcome cannot state an empty list.
+func (o *Outcome) EndCoverageLoss(epoch string, published []api.VersionRange, lastVersion int64) {
+	for index := range o.Epochs {
+		if restated := &o.Epochs[index]; restated.Cluster == epoch && len(restated.UncoveredWindows) == 0 {
+			for _, window := range published {
+				restated.UncoveredWindows = append(restated.UncoveredWindows, api.VersionRange{From: window.From, To: min(window.To, lastVersion)})
+			}
+		}
+	}
+}
