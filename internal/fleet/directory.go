@@ -104,7 +104,7 @@ func (m *Mover) checkDirectory(ctx context.Context) error {
 // configuration.
 func (m *Mover) AcceptUpdate(ctx context.Context, update Update) error {
 	if update.Layout != nil {
-		return m.acceptLaterLayout(ctx, update.Layout)
+		return m.acceptLaterLayout(ctx, update.Sender, update.Layout)
 	}
 	if err := m.checkDirectory(ctx); err != nil {
 		return err
@@ -132,8 +132,11 @@ func (m *Mover) AcceptUpdate(ctx context.Context, update Update) error {
 }
 
 // acceptLaterLayout makes the directory rebuild itself again. It could not ask a cell that was added after its backup.
-func (m *Mover) acceptLaterLayout(ctx context.Context, layout *api.CellMap) error {
+func (m *Mover) acceptLaterLayout(ctx context.Context, sender identity, layout *api.CellMap) error {
 	if err := m.node.ConfirmRead(ctx); err != nil {
+		return err
+	}
+	if err := m.checkLayoutSender(ctx, sender, layout); err != nil {
 		return err
 	}
 	merge := m.getState().buildLayoutMerge(layout)
@@ -194,7 +197,7 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 		if err := m.cells.SendUpdate(ctx, directory, Update{Sender: own, Registers: true}); err != nil {
 			// A restored directory refuses a cell that was added after its backup.
 			if report, reportErr := m.fetchReport(ctx, directory, s.getDigest()); reportErr == nil {
-				return cmp.Or(m.offerLayout(ctx, s, report), err)
+				return errors.Join(err, m.offerLayout(ctx, s, report))
 			}
 			return err
 		}

@@ -80,6 +80,21 @@ func (m *Mover) offerLayout(ctx context.Context, s *snapshot, report Report) err
 		m.cells.SendUpdate(ctx, report.Cell, Update{Sender: m.ownership.getIdentity(), Layout: cloneLayout(s.CellMap)}))
 }
 
+// checkLayoutSender fails unless sender, which offers layout, answers at the servers of its cell, as a trial restore does not.
+// Those are the servers in layout, unless the directory is complete and lists the cell.
+func (m *Mover) checkLayoutSender(ctx context.Context, sender identity, layout *api.CellMap) error {
+	s := m.getState()
+	cell, isListed := s.index.FindCell(sender.Cell)
+	if index := findCellIndex(layout, sender.Cell); index >= 0 && (!isListed || !m.ownership.isRegistered(s)) {
+		cell = layout.Cells[index]
+	}
+	report, err := m.cells.ProbeServers(ctx, sender.Cell, cell.Servers)
+	if err == nil && report.identity != sender {
+		return newOtherInstanceError(sender.Cell)
+	}
+	return err
+}
+
 // confirmLayout completes the rebuild of the directory, if change names exactly the cells of its layout.
 func (m *Mover) confirmLayout(ctx context.Context, change api.CellChange) error {
 	// The reachable cells may have a later layout. A conflict means that this instance is not the directory.
