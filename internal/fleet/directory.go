@@ -136,6 +136,10 @@ func (m *Mover) acceptLaterLayout(ctx context.Context, sender identity, layout *
 	if err := m.node.ConfirmRead(ctx); err != nil {
 		return err
 	}
+	// Such a cell has the revisions of a drain that the operator has confirmed since.
+	if isRemovedIn(&m.getState().CellMap, sender.Cell) {
+		return nil
+	}
 	if err := m.checkLayoutSender(ctx, sender, layout); err != nil {
 		return err
 	}
@@ -143,7 +147,7 @@ func (m *Mover) acceptLaterLayout(ctx context.Context, sender identity, layout *
 	if !m.isDirectory() || layout.Directory != m.ownership.cell || merge.Layout == nil {
 		return nil
 	}
-	merge.Confirmation = &confirmation{}
+	merge.Confirmation = m.getState().buildRevocation()
 	return m.proposeCommand(ctx, merge)
 }
 
@@ -212,7 +216,7 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 	case !report.IsRegistered:
 		return fmt.Errorf("%w: the directory in cell %s has yet to hear from every cell", ErrUnavailable, directory)
 	case report.Instances[own.Cell] != own.Instance:
-		return errors.Join(newOtherInstanceError(own.Cell), m.proposeCommand(ctx, command{Confirmation: &confirmation{}}))
+		return errors.Join(newOtherInstanceError(own.Cell), m.proposeCommand(ctx, command{Confirmation: m.getState().buildRevocation()}))
 	}
 	if err := m.mergeReport(ctx, report); err != nil {
 		return err
@@ -333,6 +337,11 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 	return m.proposeCommand(ctx, completion)
 }
 
+// buildRevocation returns the confirmation of no instance. It keeps Unknown, which confirmCell could not derive again.
+func (s *state) buildRevocation() *confirmation {
+	return &confirmation{Unknown: s.Confirmation.Unknown}
+}
+
 // confirmUpgradedCell lets a cell that had clusters before there was a directory go on under the file's cell map, so that
 // the cells of a fleet can be upgraded one by one.
 func (m *Mover) confirmUpgradedCell(ctx context.Context) error {
@@ -354,6 +363,10 @@ func (m *Mover) mergeReport(ctx context.Context, report Report) error {
 		changes = s.buildLayoutMerge(&report.CellMap)
 	} else if !m.isDirectory() && report.CellMap.Revision > s.Revision {
 		changes.Layout = cloneLayout(report.CellMap)
+	} else if own := m.ownership.cell; isRemovedIn(&report.CellMap, own) && !isRemovedIn(&s.CellMap, own) {
+		// A removal by 'cells confirm --drained' can have a lower revision than this copy.
+		changes.Layout = cloneLayout(report.CellMap)
+		changes.Layout.Revision = s.Revision + 1
 	}
 	if report.Config.Revision > s.Config.Revision {
 		changes.Config = report.Config

@@ -42,6 +42,11 @@ func findCellIndex(layout *api.CellMap, name string) int {
 	return slices.IndexFunc(layout.Cells, func(cell api.Cell) bool { return cell.Name == name })
 }
 
+func isRemovedIn(layout *api.CellMap, name string) bool {
+	index := findCellIndex(layout, name)
+	return index >= 0 && layout.Cells[index].State == api.CellRemoved
+}
+
 // recoverLayout returns the layout that replaces current, which is the directory's, or nil if it lacks nothing of copied.
 func recoverLayout(current, copied *api.CellMap) *api.CellMap {
 	if copied.Revision > current.Revision {
@@ -73,7 +78,7 @@ func mergeLayouts(current, copied *api.CellMap, keepsServers func(cell string) b
 
 // offerLayout fails, and sends this cell's layout, if the directory's report lacks a part of s. s must be older than report.
 func (m *Mover) offerLayout(ctx context.Context, s *snapshot, report Report) error {
-	if recoverLayout(&report.CellMap, &s.CellMap) == nil {
+	if recoverLayout(&report.CellMap, &s.CellMap) == nil || isRemovedIn(&report.CellMap, m.ownership.cell) {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("%w: the directory in cell %s has lost revision %d of the cell map", ErrUnavailable, report.Cell, s.Revision),
