@@ -29,6 +29,8 @@ type Report struct {
 	Config  sharedConfig `json:"config,omitzero"`
 	// Clusters lists the cell's own clusters while it has no copy yet, and so no record of them.
 	Clusters []string `json:"clusters,omitempty"`
+	// DeletedClusters lists those of which it has only the deletion. They yield to a cluster of that name in another cell.
+	DeletedClusters []string `json:"deleted_clusters,omitempty"`
 	// HasLostData accompanies Clusters. It is set after a restore or a forced recovery, which may have discarded a copy.
 	HasLostData bool `json:"has_lost_data,omitempty"`
 }
@@ -65,11 +67,8 @@ func (m *Mover) GetReport(ctx context.Context, known *Digest) (Report, error) {
 		return report, nil
 	}
 	report.HasLostData = m.node.GetDataLossID() != 0
-	if err := m.node.SyncInput(ctx); err != nil {
-		return Report{}, err
-	}
-	local, err := m.listKeptClusters(ctx)
-	report.Clusters = slices.Sorted(maps.Keys(local))
+	var err error
+	report.Clusters, report.DeletedClusters, err = m.listJoiningClusters(ctx)
 	return report, err
 }
 
@@ -169,7 +168,8 @@ func (m *Mover) registerCell(ctx context.Context, sender identity) error {
 		return err
 	}
 	if s.Instances[sender.Cell] == 0 {
-		if err := cmp.Or(m.getState().checkJoiningClusters(report), m.checkListedByWitnesses(ctx, sender.Cell, report.Clusters)); err != nil {
+		owned := slices.DeleteFunc(slices.Concat(report.Clusters, report.DeletedClusters), func(name string) bool { return m.getState().Moves[name].To != sender.Cell })
+		if err := cmp.Or(m.getState().checkJoiningClusters(report), m.checkListedByWitnesses(ctx, sender.Cell, owned)); err != nil {
 			return err
 		}
 	}
@@ -238,7 +238,7 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 	layout := *m.ownership.Index().CellMap()
 	isComplete := cmp.Or(layout.Revision, fileRevision) == confirmedRevision
 	var reports []Report
-	instances, holders := map[string]uint64{}, map[string][]string{}
+	instances, holders, deleters := map[string]uint64{}, map[string][]string{}, map[string][]string{}
 	var failures []error
 	for _, cell := range layout.Cells {
 		if cell.State == api.CellRemoved {
@@ -263,6 +263,9 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 		for _, name := range report.Clusters {
 			holders[name] = append(holders[name], cell.Name)
 		}
+		for _, name := range report.DeletedClusters {
+			deleters[name] = append(deleters[name], cell.Name)
+		}
 	}
 	// A later layout can have further cells, or lack the one that did not answer.
 	if m.ownership.Index().CellMap().Revision != layout.Revision {
@@ -276,7 +279,8 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 	}
 	completion := command{Instances: instances, ExpectedInstances: m.getState().Instances}
 	if layout.Revision == 0 {
-		if err := m.assignToHolders(ctx, holders); err != nil {
+		maps.Copy(deleters, holders)
+		if err := m.assignToHolders(ctx, deleters); err != nil {
 			return err
 		}
 		completion.Layout = buildFirstLayout(layout)

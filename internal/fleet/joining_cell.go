@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -90,6 +91,32 @@ func (v *View) CheckListedCells(ctx context.Context) error {
 	return nil
 }
 
+// listJoiningClusters returns the sorted names of the clusters of which this cell has acknowledged input, and apart from
+// them those that have had none since their deletion.
+func (m *Mover) listJoiningClusters(ctx context.Context) (kept, deleted []string, err error) {
+	if err := m.node.SyncInput(ctx); err != nil {
+		return nil, nil, err
+	}
+	local, err := m.listKeptClusters(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(local)) {
+		if local[name].DeletedEpoch > 0 {
+			state, err := m.readCluster(ctx, name)
+			if err != nil {
+				return nil, nil, err
+			}
+			if !state.IsLive && !state.IsFenced {
+				deleted = append(deleted, name)
+				continue
+			}
+		}
+		kept = append(kept, name)
+	}
+	return kept, deleted, nil
+}
+
 // checkJoiningClusters fails if a cluster of the added cell, which sent report, has another owner in the fleet.
 func (s *snapshot) checkJoiningClusters(report Report) error {
 	for _, name := range report.Clusters {
@@ -103,7 +130,7 @@ func (s *snapshot) checkJoiningClusters(report Report) error {
 // assignJoiningClusters keeps each cluster of report that has no record in the cell that has its ledger.
 func (m *Mover) assignJoiningClusters(ctx context.Context, report Report) error {
 	assignments := map[string]api.Move{}
-	for _, name := range report.Clusters {
+	for _, name := range slices.Concat(report.Clusters, report.DeletedClusters) {
 		assignments[name] = api.Move{From: report.Cell, To: report.Cell, Done: true}
 	}
 	return m.proposeMoves(ctx, selectNewer(assignments, m.getState().Moves))
