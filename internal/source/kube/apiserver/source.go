@@ -95,6 +95,9 @@ func getProbeNamespace(kind *commit.Kind) string {
 	return ""
 }
 
+// maxURLValueBytes bounds a name or continue token in a URL. The names of RBAC objects have no limit, but a URL has one.
+const maxURLValueBytes = 2048
+
 // ListObjects implements commit.Source.
 func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
 	options := metav1.ListOptions{
@@ -112,15 +115,20 @@ func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision in
 		if err != nil {
 			return fmt.Errorf("list %s at revision %d: %w", kind, revision, classifyError(kind, err))
 		}
+		token := page.(metav1.ListInterface).GetContinue()
+		if len(token) > maxURLValueBytes {
+			// The token contains the page's last name, so the page must end at another object.
+			options.Limit *= 2
+			continue
+		}
 		err = meta.EachListItem(page, func(item runtime.Object) error {
 			object := item.(commit.Object)
-			if written, _ := commit.ParseRevision(object.GetResourceVersion()); written > newestRevision {
+			if written, _ := commit.ParseRevision(object.GetResourceVersion()); written > newestRevision && len(object.GetName()) <= maxURLValueBytes {
 				newest, newestRevision = object, written
 			}
 			visit(object)
 			return nil
 		})
-		token := page.(metav1.ListInterface).GetContinue()
 		if err == nil && token == "" && newest != nil && !kind.IsCustom {
 			err = s.verifyObject(ctx, kind, newest, revision)
 		}
