@@ -35,7 +35,9 @@ func (l *Ledger) renamePoolCounters(body *action.PutPool) {
 			consumed = l.formerCosts[deviceKey{body.Name, device.Name}]
 		}
 		for _, cost := range consumed {
-			if isAvailable && body.Partial && !body.Provisional && !slices.Contains(body.DroppedCounters, cost.Name) {
+			_, wasListed := former.body.Counters.Get(cost.Name)
+			isWithdrawn := !isAvailable && !wasListed && l.isCharged(body.Name, cost.Name)
+			if !isWithdrawn && body.Partial && !body.Provisional && !slices.Contains(body.DroppedCounters, cost.Name) {
 				continue
 			}
 			if newName := findNewName(body, device, cost.Name); newName != "" && !isUsed[newName] {
@@ -107,8 +109,18 @@ func findNewName(body *action.PutPool, device action.Device, oldName string) str
 	return ""
 }
 
-// updateFormerCosts precedes the publication of a whole pool.
-func (l *Ledger) updateFormerCosts(body *action.PutPool) {
+// isCharged reports whether a pool counter is in use.
+func (l *Ledger) isCharged(pool, name string) bool {
+	for key, held := range l.heldDevices {
+		if key.pool == pool && held.frozenCharge[name] > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// updateFormerCosts precedes the publication of a whole pool. stated has the devices that the put_pool itself lists.
+func (l *Ledger) updateFormerCosts(body *action.PutPool, stated []action.Device) {
 	if former := l.pools[body.Name]; former != nil {
 		for _, device := range former.body.Devices {
 			l.formerCosts[deviceKey{body.Name, device.Name}] = device.Consumes
@@ -117,16 +129,16 @@ func (l *Ledger) updateFormerCosts(body *action.PutPool) {
 	for _, device := range body.Devices {
 		delete(l.formerCosts, deviceKey{body.Name, device.Name})
 	}
-	isCharged := set[string]{}
-	for key, held := range l.heldDevices {
-		for name, value := range held.frozenCharge {
-			isCharged.addIf(key.pool == body.Name && value > 0, name)
+	isConsumed := set[string]{}
+	for _, device := range stated {
+		for _, cost := range device.Consumes {
+			isConsumed[cost.Name] = true
 		}
 	}
 	for key, costs := range l.formerCosts {
 		l.formerCosts[key] = slices.DeleteFunc(slices.Clone(costs), func(cost action.Amount) bool {
 			_, isListed := body.Counters.Get(cost.Name)
-			return key.pool == body.Name && (isListed || !isCharged[cost.Name])
+			return key.pool == body.Name && (isListed && isConsumed[cost.Name] || !l.isCharged(body.Name, cost.Name))
 		})
 	}
 }

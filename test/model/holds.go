@@ -22,11 +22,11 @@ func (l *Ledger) putPool(body *action.PutPool, done *effects) {
 			body.Tenant = former.body.Tenant
 		}
 	}
-	keepsAnonymity := body.Partial && len(body.Devices) == 0
+	stated, keepsAnonymity := body.Devices, body.Partial && len(body.Devices) == 0
 	if former := l.pools[body.Name]; former != nil && body.Partial {
 		body = applyPartialPool(former.body, body)
 	}
-	l.updateFormerCosts(body)
+	l.updateFormerCosts(body, stated)
 	l.recordRaises(body, done.isSnapshot)
 	l.pools[body.Name] = &published[action.PutPool]{body: body}
 	for _, device := range body.Devices {

@@ -35,7 +35,7 @@ type Ledger struct {
 	pods        map[string]*pod
 	claims      map[string]*claim
 	heldDevices map[deviceKey]*heldDevice
-	// formerCosts has what each omitted device consumed of the counters that the last put_pool left charged and unlisted.
+	// formerCosts has what each omitted device consumed of the charged counters for which the last put_pool had no limit or no device.
 	formerCosts map[deviceKey]action.Amounts
 	// lastLimits and baselines cover the pool and device counters that are listed or in use.
 	lastLimits          map[counterKey]int64

@@ -28,12 +28,16 @@ func TestChargeOfOmittedDeviceFollowsRename(t *testing.T) {
 		before, after string
 		between       []string
 	}{
-		"finer unit":                  {"count", "milli", nil},
-		"coarser unit":                {"milli", "count", nil},
-		"after an empty pool":         {"count", "count", []string{emptyPool, emptyPool}},
-		"new unit after empty pool":   {"milli", "count", []string{emptyPool}},
-		"after another counter set":   {"count", "count", []string{formatHalvedPool("c/m", "count", "d9")}},
-		"after a partial withdrawal":  {"count", "count", []string{`"put_pool":{"name":"gpu","partial":true,"dropped_counters":["a/m"],"dropped_devices":["d0","d1","d2"]}`}},
+		"finer unit":                   {"count", "milli", nil},
+		"coarser unit":                 {"milli", "count", nil},
+		"after an empty pool":          {"count", "count", []string{emptyPool, emptyPool}},
+		"new unit after empty pool":    {"milli", "count", []string{emptyPool}},
+		"after another counter set":    {"count", "count", []string{formatHalvedPool("c/m", "count", "d9")}},
+		"after a partial withdrawal":   {"count", "count", []string{`"put_pool":{"name":"gpu","partial":true,"dropped_counters":["a/m"],"dropped_devices":["d0","d1","d2"]}`}},
+		"after a pool without devices": {"count", "count", []string{formatHalvedPool("a/m", "count")}},
+		"after two partial withdrawals": {"count", "count", []string{
+			`"put_pool":{"name":"gpu","partial":true,"dropped_devices":["d0","d1","d2"]}`, `"put_pool":{"name":"gpu","partial":true,"dropped_counters":["a/m"]}`,
+		}},
 		"after an incomplete restart": {"count", "count", []string{emptyPool, `"put_pool":{"name":"gpu","incomplete":true}`}},
 	} {
 		t.Run(name, func(t *testing.T) {

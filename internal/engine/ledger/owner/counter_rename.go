@@ -129,7 +129,7 @@ func (p *pool) findRenames(body *action.PutPool) (renamesByDevice map[string]cou
 			if _, isKept := definition.Consumes.Get(name); isKept {
 				continue
 			}
-			if _, isListed := body.Counters.Get(name); !isListed && (!body.Partial || body.Provisional || isDropped[name] || !isAvailable) {
+			if _, isListed := body.Counters.Get(name); !isListed && (!body.Partial || body.Provisional || isDropped[name] || !isAvailable && p.counters.IsChargedUnlisted(name)) {
 				oldNames = append(oldNames, strings.Clone(name))
 			}
 		}

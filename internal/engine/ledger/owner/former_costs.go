@@ -12,11 +12,23 @@ import (
 // formerCostBytes is the size of an element of pool.formerCosts besides its name and amounts.
 const formerCostBytes = 48
 
+// mayOmitDevices is false if body is certain to omit no device of the pool.
+func (p *pool) mayOmitDevices(body *action.PutPool) bool {
+	if body.Partial {
+		return len(body.DroppedDevices) > 0
+	}
+	for index := range p.devices.All() {
+		if int(index) >= len(body.Devices) || body.Devices[index].Name != p.devices.Name(index) {
+			return true
+		}
+	}
+	return false
+}
+
 // updateFormerCosts follows the limits of body and precedes its devices. A rename is inferred from a device that consumes
-// the new counter, so the ledger must remember the devices that were withdrawn together with a counter in use.
+// the new counter, so the ledger must remember the omitted devices of a charged counter for which body has no other.
 func (w *Worker) updateFormerCosts(target *pool, body *action.PutPool) {
-	mayAdd := len(body.DroppedDevices) > 0 || !body.Partial && target.counters.Len() > len(body.Counters)
-	if !mayAdd && len(target.formerCosts.GetMap()) == 0 || w.context.Settings.IsLegacy() {
+	if len(target.formerCosts.GetMap()) == 0 && !target.mayOmitDevices(body) || w.context.Settings.IsLegacy() {
 		return
 	}
 	costs := map[string]amount.Packed{}
@@ -36,12 +48,19 @@ func (w *Worker) updateFormerCosts(target *pool, body *action.PutPool) {
 			addCost(index)
 		}
 	}
+	isConsumed := map[string]bool{}
 	for offset := range body.Devices {
-		costs[body.Devices[offset].Name] = ""
+		delete(costs, body.Devices[offset].Name)
+		w.setFormerCost(target, body.Devices[offset].Name, "")
+		for _, cost := range body.Devices[offset].Consumes {
+			isConsumed[cost.Name] = true
+		}
 	}
 	for name, cost := range costs {
-		withdrawn := slices.DeleteFunc(cost.Unpack(), func(consumed action.Amount) bool { return !target.counters.IsChargedUnlisted(consumed.Name) })
-		w.setFormerCost(target, name, w.packer.Pack(withdrawn))
+		kept := slices.DeleteFunc(cost.Unpack(), func(consumed action.Amount) bool {
+			return target.counters.GetUsed(consumed.Name).IsZero() || isConsumed[consumed.Name] && !target.counters.IsChargedUnlisted(consumed.Name)
+		})
+		w.setFormerCost(target, name, w.packer.Pack(kept))
 	}
 }
 

@@ -65,7 +65,7 @@ type pool struct {
 	republishes offheap.PinnedMap[uint32, []deviceRepublish]
 	// convertedShares holds, by slot, the amounts of the shares whose counters have changed name or unit since they were stated.
 	convertedShares offheap.PinnedMap[uint32, amount.Packed]
-	// formerCosts holds, by name, what each omitted device consumed of the counters that the last put_pool left charged and unlisted.
+	// formerCosts holds, by name, what each omitted device consumed of the charged counters for which the last put_pool had no limit or no device.
 	formerCosts  offheap.PinnedMap[string, amount.Packed]
 	tenant, node offheap.Text
 	units        store.Labels
