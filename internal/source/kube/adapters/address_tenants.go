@@ -2,9 +2,12 @@ package adapters
 
 import (
 	"net/netip"
+	"slices"
 
 	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -14,33 +17,36 @@ import (
 const (
 	trieLevelBits = 8
 	// severalTenants is not a valid label value, so it differs from every tenant.
-	severalTenants = "*"
+	severalTenants      = "*"
+	maxPrefixNamespaces = 32
 )
 
 // prefixTenant is the tenant of the pods in prefix, or severalTenants.
 type prefixTenant struct {
 	prefix netip.Prefix
 	tenant string
+	// namespaces has those of the pods, sorted. It is nil if there are more than maxPrefixNamespaces.
+	namespaces []string
 }
 
 var (
 	// addressTrie maps a prefix whose length is a multiple of trieLevelBits to its children that have a tenant's pod.
 	addressTrie = NewIndex[prefixTenant]("address trie")
-	// queriedPrefixes has each prefix that a policy admits, and queriedTenants maps it to its prefixTenant.tenant.
+	// queriedPrefixes has each prefix that a policy admits, and queriedTenants maps it to its pods.
 	queriedPrefixes = NewIndex[netip.Prefix]("queried prefixes")
-	queriedTenants  = NewIndex[string]("queried tenants")
+	queriedTenants  = NewIndex[prefixTenant]("queried tenants")
 )
 
-// addressTenantHandlers maintain the indexes that containsForeignPod reads.
+// addressTenantHandlers maintain the indexes that selectForeignPods reads.
 var addressTenantHandlers = []Handler{
 	OnObject(commit.Pods, publishAddressTenant),
 	OnIndexKey(addressTrie, func(c *Context, _ string, children []prefixTenant) {
 		if prefix := getTrieParent(children[0].prefix); prefix.Bits() > 0 {
-			addressTrie.Publish(c, getTrieParent(prefix).String(), prefixTenant{prefix, findPrefixTenant(prefix, children)})
+			addressTrie.Publish(c, getTrieParent(prefix).String(), combineChildren(prefix, children))
 		}
 	}),
 	OnFirstValue(queriedPrefixes, func(c *Context, prefix netip.Prefix) {
-		queriedTenants.Publish(c, c.Subject, findPrefixTenant(prefix, addressTrie.List(c, getTrieParent(prefix).String())))
+		queriedTenants.Publish(c, c.Subject, combineChildren(prefix, addressTrie.List(c, getTrieParent(prefix).String())))
 	}),
 }
 
@@ -52,7 +58,7 @@ func publishAddressTenant(c *Context, pod *corev1.Pod) {
 	if owner, _ := namespaceOwners.Get(c, pod.Namespace); owner != "" {
 		for _, address := range addresses {
 			prefix := netip.PrefixFrom(address, address.BitLen())
-			addressTrie.Publish(c, getTrieParent(prefix).String(), prefixTenant{prefix, owner})
+			addressTrie.Publish(c, getTrieParent(prefix).String(), prefixTenant{prefix, owner, []string{pod.Namespace}})
 		}
 	}
 }
@@ -62,27 +68,51 @@ func getTrieParent(prefix netip.Prefix) netip.Prefix {
 	return netip.PrefixFrom(prefix.Addr(), max(0, prefix.Bits()-1)/trieLevelBits*trieLevelBits).Masked()
 }
 
-// findPrefixTenant combines the tenants of the children inside prefix. It returns "" if there are none.
-func findPrefixTenant(prefix netip.Prefix, children []prefixTenant) (tenant string) {
+// combineChildren returns the pods of the children inside prefix. Its tenant is "" if there are none.
+func combineChildren(prefix netip.Prefix, children []prefixTenant) prefixTenant {
+	combined := prefixTenant{prefix: prefix}
 	for _, child := range children {
-		if !prefix.Contains(child.prefix.Addr()) {
-			continue
+		if prefix.Contains(child.prefix.Addr()) {
+			combined.addPods(child)
 		}
-		if tenant != "" && tenant != child.tenant {
-			return severalTenants
-		}
-		tenant = child.tenant
 	}
-	return tenant
+	return combined
 }
 
-// containsForeignPod reports whether a pod of another tenant than that of namespace has an address in one of prefixes.
-func containsForeignPod(c *Context, namespace string, prefixes []netip.Prefix) (found bool) {
-	owner, _ := namespaceOwners.Get(c, namespace)
+func (p *prefixTenant) addPods(other prefixTenant) {
+	if other.tenant == "" {
+		return
+	}
+	hasAllNamespaces := other.namespaces != nil && (p.tenant == "" || p.namespaces != nil)
+	if p.tenant != "" && p.tenant != other.tenant {
+		other.tenant = severalTenants
+	}
+	p.tenant = other.tenant
+	for index := 0; hasAllNamespaces && index < len(other.namespaces); index++ {
+		if position, found := slices.BinarySearch(p.namespaces, other.namespaces[index]); !found {
+			p.namespaces = slices.Insert(p.namespaces, position, other.namespaces[index])
+		}
+	}
+	if !hasAllNamespaces || len(p.namespaces) > maxPrefixNamespaces {
+		p.namespaces = nil
+	}
+}
+
+// selectForeignPods returns a selector of the namespaces whose pods have an address in one of prefixes, if one of those belongs to
+// another tenant than namespace. Beyond maxPrefixNamespaces, it selects every namespace.
+func selectForeignPods(c *Context, namespace string, prefixes []netip.Prefix) (selectors []action.Selector) {
+	var combined prefixTenant
 	for _, prefix := range prefixes {
 		queriedPrefixes.Publish(c, prefix.String(), prefix)
-		tenant, _ := queriedTenants.Get(c, prefix.String())
-		found = found || tenant != "" && tenant != owner
+		pods, _ := queriedTenants.Get(c, prefix.String())
+		combined.addPods(pods)
 	}
-	return found
+	switch owner, _ := namespaceOwners.Get(c, namespace); {
+	case combined.tenant == "" || combined.tenant == owner:
+		return nil
+	case combined.namespaces == nil:
+		return []action.Selector{{}}
+	default:
+		return []action.Selector{{MatchExpressions: []action.Expression{{Key: corev1.LabelMetadataName, Operator: action.Operator(metav1.LabelSelectorOpIn), Values: combined.namespaces}}}}
+	}
 }

@@ -100,8 +100,13 @@ func listAdmittedNamespaces(c *Context, policy *networkingv1.NetworkPolicy) (sel
 			if peer.NamespaceSelector != nil {
 				selectors = append(selectors, convertSelector(peer.NamespaceSelector))
 			}
-			if peer.IPBlock != nil && admitsPodAddresses(c, policy.Namespace, buildIPSet(parseCIDRs(peer.IPBlock.CIDR), parseCIDRs(peer.IPBlock.Except...))) {
+			if peer.IPBlock == nil {
+				continue
+			}
+			if block := buildIPSet(parseCIDRs(peer.IPBlock.CIDR), parseCIDRs(peer.IPBlock.Except...)); admitsPodAddresses(c, block) {
 				selectors = append(selectors, action.Selector{})
+			} else {
+				selectors = append(selectors, selectForeignPods(c, policy.Namespace, block.Prefixes())...)
 			}
 		}
 	}
@@ -140,9 +145,9 @@ func getIngress(c *Context, pod *corev1.Pod) action.Ingress {
 	return action.IngressOpen
 }
 
-// admitsPodAddresses reports whether block, of a policy in namespace, contains an address that any pod can have, or that another
-// tenant's pod has. A block that contains every private range of its family does so even if no pod range is known.
-func admitsPodAddresses(c *Context, namespace string, block *netipx.IPSet) bool {
+// admitsPodAddresses reports whether block contains an address that any pod can have.
+// A block that contains every private range of its family does so even if no pod range is known.
+func admitsPodAddresses(c *Context, block *netipx.IPSet) bool {
 	prefixes, _ := podRanges.Get(c, "")
 	if len(prefixes)+len(c.Options.PodCIDRs) == 0 {
 		c.AddGap("no node has spec.podCIDRs and --pod-cidr is not set, so a narrow ipBlock counts only while another tenant's pod has an address in it")
@@ -150,8 +155,7 @@ func admitsPodAddresses(c *Context, namespace string, block *netipx.IPSet) bool 
 			return true
 		}
 	}
-	return slices.ContainsFunc(prefixes, block.OverlapsPrefix) || slices.ContainsFunc(c.Options.PodCIDRs, block.OverlapsPrefix) ||
-		containsForeignPod(c, namespace, block.Prefixes())
+	return slices.ContainsFunc(prefixes, block.OverlapsPrefix) || slices.ContainsFunc(c.Options.PodCIDRs, block.OverlapsPrefix)
 }
 
 func containsPrivateRanges(block *netipx.IPSet) bool {
