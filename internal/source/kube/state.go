@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -64,7 +65,7 @@ func (c *connection) loadState(ctx context.Context, revision int64, history stre
 func (s *state) loadKind(ctx context.Context, kind *commit.Kind) error {
 	visit := func(object commit.Object) {
 		s.updateDigest(kind, object, false)
-		s.LoadObject(kind, object)
+		s.LoadObject(kind, kind.Defaults.ApplyDefaults(object))
 		if kind == commit.Definitions {
 			s.setCustomKind(object.GetName(), s.resolveKind(object))
 		}
@@ -101,7 +102,11 @@ func (s *state) listAhead(ctx context.Context, kind *commit.Kind, visit func(com
 func (s *state) resolveKind(definition commit.Object) *commit.Kind {
 	for _, kind := range s.connection.listKinds(true) {
 		if kind.String() == definition.GetName() {
-			return commit.ParseDefinition(definition).ResolveKind(kind)
+			resolved := commit.ParseDefinition(definition).ResolveKind(kind)
+			if resolved != nil {
+				resolved.Defaults = commit.ParseDefaults(definition)
+			}
+			return resolved
 		}
 	}
 	return nil
@@ -192,6 +197,7 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 		if err != nil {
 			return err
 		}
+		event.Object = event.Kind.Defaults.ApplyDefaults(event.Object)
 		parts := s.MapEvent(event)
 		if len(parts) > 0 {
 			s.actionRevision = event.Revision
@@ -213,7 +219,7 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 }
 
 // applyDefinition replaces the objects of the kind that event defines, if it starts or ends that kind or changes the
-// version in which it is read. The differences become part of the event's action.
+// version in which it is read, or its defaults. The differences become part of the event's action.
 func (s *state) applyDefinition(ctx context.Context, event commit.Event) (isChanged bool, err error) {
 	if event.Kind != commit.Definitions {
 		return false, nil
@@ -223,12 +229,17 @@ func (s *state) applyDefinition(ctx context.Context, event commit.Event) (isChan
 		current = s.resolveKind(event.Object)
 	}
 	previous := s.customKinds[event.Object.GetName()]
-	if previous == current || previous != nil && current != nil && previous.Resource == current.Resource {
+	hasNewDefaults := previous != nil && current != nil && !reflect.DeepEqual(previous.Defaults, current.Defaults)
+	if previous == current || previous != nil && current != nil && previous.Resource == current.Resource && !hasNewDefaults {
 		return false, nil
 	}
 	s.setCustomKind(event.Object.GetName(), current)
 	if previous != nil {
 		s.RemoveKind(previous)
+		if hasNewDefaults {
+			// An API server applies its present defaults to earlier revisions too, so the load may have shown what was never sent.
+			s.RestateDependents()
+		}
 		for _, hash := range s.objectHashes[previous.StorageName] {
 			s.digest -= hash
 		}

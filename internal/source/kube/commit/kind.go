@@ -22,6 +22,8 @@ type Kind struct {
 	IsCustom bool
 	// Versions lists the versions of a custom kind that its adapters can read. Empty means any.
 	Versions []string
+	// Defaults are those of the definition from which a custom kind was resolved.
+	Defaults Defaults
 }
 
 // NewCustomKind describes a custom resource. Its objects are *unstructured.Unstructured, in any of versions: etcd

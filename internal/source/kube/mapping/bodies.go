@@ -40,6 +40,8 @@ type bodyTable struct {
 	// evaluated and events hold the newest output of each subject that the commit has evaluated.
 	evaluated map[contributor]adapters.Contribution
 	events    map[*subject][]adapters.Event
+	// isRestating makes each key of before count as changed, if it has a body.
+	isRestating bool
 }
 
 func newBodyTable() bodyTable {
@@ -47,6 +49,7 @@ func newBodyTable() bodyTable {
 }
 
 func (t *bodyTable) startRecording() {
+	t.isRestating = false
 	t.before, t.evaluated, t.events = map[keyHash]bodyEntry{}, map[contributor]adapters.Contribution{}, map[*subject][]adapters.Event{}
 }
 
@@ -174,7 +177,7 @@ func (t *bodyTable) collectChanges(committed *subject) (changes []action.Body, p
 // computeChange returns the body that replaces previous with current, or nil.
 func (t *bodyTable) computeChange(previous, current bodyEntry, isOwnCommit bool) action.Body {
 	switch {
-	case previous.source == current.source && bytes.Equal(previous.body, current.body):
+	case previous.source == current.source && bytes.Equal(previous.body, current.body) && (!t.isRestating || current.subject == nil):
 		return nil
 	case current.subject == nil:
 		return action.GetKey(previous.body.decode()).NewRemoval()

@@ -22,7 +22,7 @@ import (
 
 // Version identifies the mapping rules. Increment it when the same objects give different actions, so that an
 // upgraded agent sends a snapshot instead of continuing the chain of its predecessor.
-const Version = 11
+const Version = 12
 
 // Mapper holds the mapped state of one cluster. The bodies that it returns are immutable.
 type Mapper struct {
@@ -88,6 +88,12 @@ func (m *Mapper) RemoveKind(kind *commit.Kind) {
 	for _, s := range m.kindGroups[kind.String()].subjects {
 		m.removeSubject(s)
 	}
+}
+
+// RestateDependents makes the next event send the bodies that depended on the objects of RemoveKind, even if they are unchanged.
+func (m *Mapper) RestateDependents() {
+	m.evaluateQueue()
+	m.bodies.isRestating = true
 }
 
 // FinishLoading ends the initial state. Call it once, before any other method but LoadObject.
