@@ -1,6 +1,6 @@
 # Commits that no agent can map are lost
 
-**Found by** an independent tester (a model). Open.
+**Found by** a model that listed the documented limits, and an independent tester (a model). Open.
 
 | Trigger | Why the commits are lost |
 |---|---|

@@ -44,3 +44,19 @@ func TestOpenBugs(t *testing.T) {
 		})
 	}
 }
+
+// TestOpenBugTakeoverDelaysAlert is an expected failure. An alert is due within 3 s of its commit.
+func TestOpenBugTakeoverDelaysAlert(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.commitObjects(kubetest.NewNode("node", "8"))
+		killed := f.startAgent()
+		f.startAgent()
+		f.requireCurrent(testCluster, 1, 0)
+		killed.isDisconnected.Store(true)
+		f.commitObjects(kubetest.BindPod(kubetest.NewPod("prod", "web", "9"), "node"))
+		time.Sleep(3 * time.Second)
+		require.Empty(t, f.getRecord(testCluster).alerts, "the bug is fixed")
+		require.Len(t, f.requireCurrent(testCluster, 1, 0).alerts, 1)
+	})
+	t.Skip("expected failure: the standby is still waiting for the lease")
+}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,6 +23,8 @@ import (
 type cacheState struct {
 	cacheRevision, etcdRevision, oldestRevision int
 	cachedVersion, storedVersion                int
+	// abandonedVersion, unless it is 0, is that of a second object, which only the cache has.
+	abandonedVersion int
 }
 
 func (c *cacheState) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -37,6 +40,9 @@ func (c *cacheState) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case query.Has("watch") && revision < c.oldestRevision:
 		fmt.Fprint(w, `{"type":"ERROR","object":`+statusPrefix+`"reason":"Expired","code":410}}`)
 	case query.Has("watch"):
+	case c.abandonedVersion != 0 && !query.Has("fieldSelector"):
+		abandoned := fmt.Sprintf(`"items":[{"metadata":{"name":"abandoned","resourceVersion":"%d"}},`, c.abandonedVersion)
+		fmt.Fprint(w, strings.Replace(fmt.Sprintf(listFormat, c.cacheRevision, c.cachedVersion), `"items":[`, abandoned, 1))
 	case !query.Has("resourceVersionMatch") || !query.Has("fieldSelector"):
 		fmt.Fprintf(w, listFormat, c.cacheRevision, c.cachedVersion)
 	case revision > c.etcdRevision:
