@@ -7,6 +7,8 @@ type IndexID struct {
 	Name string
 	// EncodeValue is nil unless the index is retained.
 	EncodeValue func(value any) string
+	// IsTransient ends the retention of each value at the next commit of an object without a namespace.
+	IsTransient bool
 }
 
 // Index passes values from the function of one object to those of others, such as a PodGroup's queue to its pods.
@@ -31,6 +33,13 @@ func NewRetainedIndex[Value any](name string, encode func(Value) string, decode 
 // newRetainedTextIndex is NewRetainedIndex for values that need no encoding.
 func newRetainedTextIndex(name string) Index[string] {
 	return NewRetainedIndex(name, strings.Clone, strings.Clone)
+}
+
+// newTransientTextIndex is newRetainedTextIndex with IndexID.IsTransient.
+func newTransientTextIndex(name string) Index[string] {
+	index := newRetainedTextIndex(name)
+	index.id.IsTransient = true
+	return index
 }
 
 // Publish adds value to key, for as long as the calls for this object do so.

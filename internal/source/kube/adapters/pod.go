@@ -22,6 +22,9 @@ const rejectionPrefix = "OutOf"
 // resizableResources are the only requests that come from a pod's status.
 var resizableResources = []corev1.ResourceName{corev1.ResourceCPU, corev1.ResourceMemory}
 
+// unadmittedPods has the UID of each pod that was created with its node and that the kubelet has not admitted.
+var unadmittedPods = newTransientTextIndex("unadmitted pods")
+
 func init() { register(Adapter{Name: "pods", Handlers: []Handler{OnObject(commit.Pods, adaptPod)}}) }
 
 func adaptPod(c *Context, pod *corev1.Pod) {
@@ -30,6 +33,7 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 		c.EmitAtRemoval(action.Key{Kind: action.KindBind, Name: rejection.Pod}, rejection)
 	}
 	if !isCharged(pod) {
+		adaptUnchargedPod(c, pod)
 		return
 	}
 	requests, isWhollyGranted := computeGrantedRequests(pod)
@@ -42,22 +46,50 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 	})
 	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
 	mayBeResized := pod.Generation > 1
+	bind := newBind(pod)
+	bind.Requests, bind.Claims, bind.Ingress = convertResources(requests), listClaims(c, pod), getIngress(c, pod)
+	// A snapshot cannot tell which pod exceeded a node, so it blames the kubelet only where no scheduler decided.
+	bind.Admitted = isAdmitted(pod) && (mayBeResized || BypassedScheduler(pod))
+	bind.Ungranted = mayBeResized && !isWhollyGranted && !isSpecGranted(pod)
+	change := bindChange{bind: bind, isAdmitted: isAdmitted(pod), isWaiting: isWaitingForClaims(pod)}
+	c.Contribute(Contribution{Body: bind, Restate: change.restateBind})
+}
+
+// newBind returns the placement and the host access of pod, without any charge or ingress.
+func newBind(pod *corev1.Pod) *action.Bind {
 	bind := &action.Bind{
 		Pod: string(pod.UID), Namespace: pod.Namespace, Name: pod.Name, Node: pod.Spec.NodeName,
-		Requests: convertResources(requests),
-		Claims:   listClaims(c, pod),
-		// A snapshot cannot tell which pod exceeded a node, so it blames the kubelet only where no scheduler decided.
-		Admitted:   isAdmitted(pod) && (mayBeResized || BypassedScheduler(pod)),
-		Ungranted:  mayBeResized && !isWhollyGranted && !isSpecGranted(pod),
-		Ingress:    getIngress(c, pod),
-		HostAccess: listHostAccess(pod),
+		Ingress: action.IngressClosed, HostAccess: listHostAccess(pod), Infrastructure: isNodeAgent(pod) || isKAIReservation(pod),
 	}
-	bind.Infrastructure = isNodeAgent(pod) || isKAIReservation(pod)
 	if len(bind.HostAccess) > 0 {
 		bind.Workload = getWorkload(pod)
 	}
-	change := bindChange{bind: bind, isAdmitted: isAdmitted(pod), isWaiting: isWaitingForClaims(pod)}
-	c.Contribute(Contribution{Body: bind, Restate: change.restateBind})
+	return bind
+}
+
+// adaptUnchargedPod binds a pod that went from unadmitted to finished in one commit, if it ran. The unbind needs a later
+// action, because a transaction is evaluated at its end, and that action must not be another tenant's.
+func adaptUnchargedPod(c *Context, pod *corev1.Pod) {
+	switch {
+	case pod.Spec.NodeName == "":
+	case !isFinished(pod):
+		unadmittedPods.Publish(c, string(pod.UID), "")
+	case hasRun(pod):
+		if _, wasUnadmitted := unadmittedPods.Get(c, string(pod.UID)); wasUnadmitted {
+			c.Emit(newBind(pod))
+		}
+	}
+}
+
+// hasRun reports whether a finished pod ever started. The kubelet also reports a container that never did as terminated.
+func hasRun(pod *corev1.Pod) bool {
+	hasStartTime := func(state corev1.ContainerState) bool {
+		return state.Terminated != nil && !state.Terminated.StartedAt.IsZero()
+	}
+	return pod.Status.Phase == corev1.PodSucceeded ||
+		slices.ContainsFunc(slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses), func(status corev1.ContainerStatus) bool {
+			return hasStartTime(status.State) || hasStartTime(status.LastTerminationState)
+		})
 }
 
 // isSpecGranted reports whether the kubelet has seen the newest spec and holds back nothing of it. It grants a resize as a

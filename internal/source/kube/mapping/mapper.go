@@ -108,6 +108,9 @@ func (m *Mapper) FinishLoading() {
 // Cluster and PrevVersion.
 func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 	group, name := m.kindGroups[event.Kind.String()], formatSubject(event.Object)
+	if event.Object.GetNamespace() == "" {
+		m.dropTransientValues()
+	}
 	if event.Type != watch.Deleted {
 		m.LoadObject(event.Kind, event.Object)
 	}

@@ -75,6 +75,17 @@ func (r reader) GetRetainedValue(index *adapters.IndexID, key string) (value str
 	return value, found
 }
 
+// dropTransientValues drops the values of each index with IsTransient, and queues their readers.
+func (g *graph) dropTransientValues() {
+	for hash, key := range g.retention.readKeys {
+		if key.index.IsTransient {
+			delete(g.retention.values, hash)
+			delete(g.retention.readKeys, hash)
+			g.enqueueReaders(g.cells[key], false)
+		}
+	}
+}
+
 // updateRetention ends a commit or the load. It drops the values that are not needed or do not fit, and stores the
 // others in g.history. The queue must be empty, and is left empty.
 func (g *graph) updateRetention() {
