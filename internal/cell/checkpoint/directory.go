@@ -39,6 +39,7 @@ type Directory struct {
 	lastSequence uint64
 	checkpoints  []*Checkpoint // oldest first
 	damagedPaths []string      // kept until a newer checkpoint is durable and not partial
+	unreadable   []unreadableFile
 	// isDamageSuspected ends the trust in tables that VerifyQuickly does not read. Checkpoints share them.
 	isDamageSuspected bool
 	// stagedFiles is only appended to, or replaced.
@@ -233,6 +234,7 @@ func (d *Directory) copyVerified(output io.Writer, source *Checkpoint, file File
 	err := file.copyVerified(output, d.disk, source.Path)
 	if errors.Is(err, ErrDamaged) {
 		d.MarkDamaged(source)
+		d.recordReadError(source, file, err)
 	}
 	return err
 }

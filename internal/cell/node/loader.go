@@ -48,6 +48,8 @@ type loader struct {
 	// lastFailure is set from a failure until a pipeline runs again.
 	lastFailure error
 	retryAt     time.Duration
+	// rereadAt is the earliest time of the next retryUnreadable.
+	rereadAt time.Duration
 	// corruptionCount counts the failures on corrupt data of pipelines whose base was suspect.
 	suspect         *checkpoint.Checkpoint
 	corruptionCount int
@@ -113,6 +115,8 @@ func (l *loader) runTick(memberCount int) {
 		l.discardDownloaded()
 	case l.downloaded != nil:
 		l.installDownloaded()
+	case errors.Is(l.rebuildReason, replica.ErrCompacted) && l.checkpoints.HasUnreadable():
+		l.retryUnreadable()
 	case l.rebuildReason != nil && memberCount == 1:
 		l.options.OnFailure(fmt.Errorf("no intact checkpoint continues into the log, and the cell has no other node; restore a backup: %w", l.rebuildReason))
 	case l.pipeline != nil:
@@ -133,6 +137,24 @@ func (l *loader) runSwitch(task func() error, next func()) {
 			return
 		}
 		next()
+	})
+}
+
+// retryUnreadable ends a rebuild if a checkpoint that gave EIO can be read again. Every peer may have had the same outage.
+func (l *loader) retryUnreadable() {
+	if l.Clock.Elapsed() < l.rereadAt {
+		return
+	}
+	var hasRelisted bool
+	l.runSwitch(func() error {
+		hasRelisted = l.checkpoints.RelistReadable()
+		return nil
+	}, func() {
+		l.rereadAt = l.Clock.Elapsed() + reloadDelay
+		if hasRelisted {
+			l.logger.Info("a checkpoint can be read again")
+			l.rebuildReason = nil
+		}
 	})
 }
 

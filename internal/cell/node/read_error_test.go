@@ -1,0 +1,36 @@
+package node
+
+import (
+	"fmt"
+	"io/fs"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestCellResumesAfterATransientReadErrorOnEveryNode(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
+			c := startCell(t, size, truncateEagerly)
+			c.appendActions("n1", 4*time.Second)
+			isFailing := false
+			for _, name := range c.names {
+				c.restartWithInjector(name, func(operation errorfs.Op) error {
+					if isFailing && operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, checkpointsDirectoryName) {
+						return &fs.PathError{Op: "open", Path: operation.Path, Err: syscall.EIO}
+					}
+					return nil
+				})
+			}
+			isFailing = true
+			require.False(t, c.RunUntil(10*time.Second, c.nodes["n1"].Ready))
+			isFailing = false
+			require.Empty(t, c.failures)
+			c.requireEqualEvaluation()
+		})
+	}
+}
