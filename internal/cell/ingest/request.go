@@ -54,6 +54,8 @@ type share struct {
 	// transactionVersions has the version of each part of a transaction.
 	transactionVersions []int64
 	hasHeartbeat        bool
+	// highestVersion outlasts the batches.
+	highestVersion int64
 }
 
 // run is a snapshot part, or consecutive actions of which each follows the one before.
@@ -127,6 +129,9 @@ func encodeShare(actions []*action.Action) *share {
 	}
 	s.batches = appendBatches(nil, s.epoch, actions, maxBlockActions)
 	s.snapshotBatches = appendBatches(nil, s.epoch, snapshotParts, 1)
+	for _, batch := range slices.Concat(s.batches, s.snapshotBatches) {
+		s.highestVersion = max(s.highestVersion, batch.HighestVersion)
+	}
 	return s
 }
 
@@ -191,6 +196,13 @@ func (r *Request) ListClusters() []string {
 	}
 	slices.Sort(clusters)
 	return clusters
+}
+
+// VisitHighestVersions passes visit each cluster, with its epoch suffix, and its highest version.
+func (r *Request) VisitHighestVersions(visit func(cluster string, version int64)) {
+	for _, s := range r.shares {
+		visit(s.epoch, s.highestVersion)
+	}
 }
 
 // MeasureEncodedBytes returns the memory that the request holds.

@@ -92,6 +92,7 @@ func (a *admission) submit(request *ingest.Request, done func(error)) {
 // acknowledge finishes a committed request once the node knows every deletion that had returned before its commit.
 func (a *admission) acknowledge(request *ingest.Request, done func(error)) {
 	committedAt := a.Clock.Elapsed()
+	request.VisitHighestVersions(func(epoch string, version int64) { a.RecordCommit(epoch, version, committedAt) })
 	isInformed := func() bool { return committedAt-a.ListProgress()[replica.ControlGroup].AppliedAt <= deletionDelay }
 	if isInformed() {
 		done(a.ingester.CheckDeletions(request))

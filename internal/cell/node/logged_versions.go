@@ -21,15 +21,17 @@ type loggedVersions struct {
 
 // start must precede the start of the log.
 func (l *loggedVersions) start() {
-	hasCheckpoint := l.checkpoints.Newest() != nil
+	newest := l.checkpoints.Newest()
 	for group, truncatedIndex := range l.listTruncatedIndexes() {
 		if group == replica.ControlGroup {
 			continue
 		}
 		l.log.ReadUncommitted(group, maxUncommittedBytes, func(entries []replica.Entry, _ error) { l.addEntries(entries) })
-		if !hasCheckpoint {
-			l.readCommitted(group, truncatedIndex+1, l.log.GetCommitIndex(group))
+		coveredIndex := truncatedIndex
+		if newest != nil && group < len(newest.Positions.Groups) {
+			coveredIndex = max(coveredIndex, newest.Positions.Groups[group].Index)
 		}
+		l.readCommitted(group, coveredIndex+1, l.log.GetCommitIndex(group))
 	}
 }
 

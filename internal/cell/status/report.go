@@ -17,7 +17,7 @@ func (t *Tracker) Report(readClock func() time.Duration, isCaughtUp bool) (hasQu
 	defer t.reportMutex.Unlock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.describeStates(t.listStates(), t.listAcknowledgedVersions("", isCaughtUp), readClock, isCaughtUp)
+	return t.describeStates(t.listStates(), "", readClock, isCaughtUp)
 }
 
 // ReportCluster is Report for the epochs of the cluster name, in a time that does not grow with the other clusters.
@@ -35,17 +35,18 @@ func (t *Tracker) ReportCluster(
 		}
 		states = append(states, state)
 	}
-	return t.describeStates(states, t.listAcknowledgedVersions(name, isCaughtUp), readClock, isCaughtUp)
+	return t.describeStates(states, name, readClock, isCaughtUp)
 }
 
 // describeStates needs states that were read under mutex. The store applies a result before Apply, so those include
 // everything that the proofs vouch for.
 func (t *Tracker) describeStates(
-	states []verdict.ClusterState, highestVersions map[string]int64, readClock func() time.Duration, isCaughtUp bool,
+	states []verdict.ClusterState, selectedName string, readClock func() time.Duration, isCaughtUp bool,
 ) (hasQuorum bool, clusters []api.ClusterStatus) {
-	states = includeUnpublishedEpochs(states, highestVersions)
 	now := readClock()
 	hasQuorum = t.hasQuorum(now)
+	highestVersions := t.listAcknowledgedVersions(selectedName, isCaughtUp, hasQuorum)
+	states = includeUnpublishedEpochs(states, highestVersions)
 	clusters = make([]api.ClusterStatus, len(states))
 	for index, state := range states {
 		tracked := t.epochs[state.Cluster]
@@ -73,12 +74,19 @@ func (t *Tracker) describeStates(
 
 // listAcknowledgedVersions returns the highest version of each epoch in the input that may lack a published result.
 // The name "" stands for every cluster.
-func (t *Tracker) listAcknowledgedVersions(name string, isCaughtUp bool) map[string]int64 {
+func (t *Tracker) listAcknowledgedVersions(name string, isCaughtUp, hasQuorum bool) map[string]int64 {
 	versions := map[string]int64{}
 	if !isCaughtUp {
 		for epochName, version := range t.logged {
 			if action.SelectsCluster(name, epochName) {
 				versions[epochName] = version
+			}
+		}
+	}
+	if !hasQuorum {
+		for epochName, committed := range t.committed {
+			if action.SelectsCluster(name, epochName) && !t.isDispatched(committed) {
+				versions[epochName] = max(versions[epochName], committed.version)
 			}
 		}
 	}

@@ -64,8 +64,16 @@ type Tracker struct {
 	// epochs has each epoch that has a published result or dispatched input.
 	epochs map[string]*epoch
 	// logged has the highest version of each epoch in the entries of the local log that are not known to be committed.
-	logged     map[string]int64
+	logged map[string]int64
+	// committed has, by epoch, what this node has acknowledged, which a follower can do before it has the entry.
+	committed  map[string]committedVersion
 	listStates func() []verdict.ClusterState
+}
+
+type committedVersion struct {
+	version int64
+	shard   int
+	at      time.Duration
 }
 
 type clusterState struct {
@@ -77,7 +85,7 @@ type clusterState struct {
 
 // NewTracker returns a tracker with no proof.
 func NewTracker(groupCount int, selectShard func(cluster string) int) *Tracker {
-	tracker := &Tracker{selectShard: selectShard, groups: make([]groupProofs, groupCount)}
+	tracker := &Tracker{selectShard: selectShard, groups: make([]groupProofs, groupCount), committed: map[string]committedVersion{}}
 	for group := range tracker.groups {
 		tracker.groups[group].ConfirmedAt = Never
 	}
@@ -114,6 +122,21 @@ func (t *Tracker) SetLoggedVersions(versions map[string]int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.logged = versions
+}
+
+// RecordCommit takes the highest version of epochName in a request that this node has learned to be committed at the time at.
+func (t *Tracker) RecordCommit(epochName string, version int64, at time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if previous, found := t.committed[epochName]; found && !t.isDispatched(previous) {
+		version = max(version, previous.version)
+	}
+	name, _ := action.SplitEpoch(epochName)
+	t.committed[epochName] = committedVersion{version, t.selectShard(name), at}
+}
+
+func (t *Tracker) isDispatched(committed committedVersion) bool {
+	return t.groups[committed.shard].AppliedAt > committed.at
 }
 
 // Apply takes the progress of the pipeline.
