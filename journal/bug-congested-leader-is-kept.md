@@ -6,9 +6,14 @@
 
 **Cause.** Heartbeats and some large messages arrived in time, so no link was impaired.
 
-**Fix.** A leader steps down if an entry waits a second for a majority of healthy followers, and tells its peers not to return the groups for two minutes.
-A first version did not help: the backlog of its appends kept renewing its lease, so it won again. Followers now ignore the appends of a term that its leader has ended.
+**Fix.** A leader steps down if an entry waits 3 s for a majority of healthy followers, and is then unhealthy for ten minutes. Two versions failed:
 
-**Test.** `TestLeaderWithCongestedUplinkIsReplaced`, `TestUniformlyCongestedUplinksSettleOnALeader`. With the first case on real nodes, 0 of 300 requests took over 3 s, in three runs.
+1. The backlog of its appends kept renewing its lease, so it won again. Followers now ignore the appends of a term that its leader has ended.
+2. The limit was a second, and the node was only left out of routine transfers. An independent tester (a model) showed that one burst on equal
+   links then made all three leaders step down in turn, which stalled the cell for 10 s, and that the slow node led again after a failover.
 
-**Cost.** One more notice in the peer protocol. If all uplinks are too slow, each node steps down once in two minutes, and its uncommitted entries are sent again.
+**Test.** `congestion_test.go` in `internal/raftlog/replica`. With the first case on real nodes, 7 to 16 of 400 requests took over 3 s in three runs,
+at most 4.7 s, and none stayed open.
+
+**Cost.** The requests of the first seconds are late, and so again every ten minutes while the preferred node's uplink stays slow. If all uplinks are too
+slow, one node of three or two of five step down in that time, and their uncommitted entries are sent again.

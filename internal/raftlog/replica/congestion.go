@@ -5,9 +5,14 @@ import (
 	"time"
 )
 
-// maxCommitDelay is how long an entry may wait for healthy followers before the leader's uplink counts as congested.
-// Heartbeats and padding still arrive in time on such an uplink, so its links are not impaired.
-const maxCommitDelay = time.Second
+const (
+	// maxCommitDelay is how long an entry may wait for healthy followers before the leader's uplink counts as congested.
+	// Heartbeats and padding still arrive in time on such an uplink, so its links are not impaired. A new leader has to send
+	// the backlog again, so a burst that meets the latency target of 3 s must not reach this limit.
+	maxCommitDelay = 3 * time.Second
+	// congestionPenalty is how long the node is then unhealthy. Only leading again shows whether its uplink has recovered.
+	congestionPenalty = 10 * time.Minute
+)
 
 // commitWait follows one entry until it commits.
 type commitWait struct {
@@ -15,21 +20,17 @@ type commitWait struct {
 	startTick int64
 }
 
-// resignIfCongested steps down from every group if this one commits late although its followers could keep up. A node
-// does so at most once in stallMemory, so a cell whose uplinks are all too slow keeps a leader.
+// resignIfCongested steps down from every group if this one commits late although its followers could keep up. Its
+// successor has one healthy follower less, so a cell whose uplinks are all too slow keeps a leader.
 func (g *group) resignIfCongested() (hasResigned bool) {
 	s, wait := g.set, &g.service.commitWait
 	if g.commitIndex >= wait.index || s.health.isDiskSlow || !g.hasHealthyFollowerMajority() {
 		*wait = commitWait{index: s.log.GetLastIndex(g.id), startTick: s.tickCount}
 	}
-	if s.tickCount-wait.startTick < s.countTicks(maxCommitDelay) || s.tickCount < s.health.congestedUntilTick {
+	if s.tickCount-wait.startTick < s.countTicks(maxCommitDelay) {
 		return false
 	}
-	s.health.congestedUntilTick = s.tickCount + s.countTicks(stallMemory)
-	s.health.unhealthyUntilTick = s.tickCount + s.countTicks(healthPenalty)
-	for _, p := range s.peers {
-		s.sendNotice(p, notice{IsCongested: true})
-	}
+	s.health.unhealthyUntilTick = s.tickCount + s.countTicks(congestionPenalty)
 	for _, led := range s.groups {
 		if led.leadership.Leader == s.options.Name {
 			led.resign("its uplink is slower than the load")

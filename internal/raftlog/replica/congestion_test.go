@@ -40,3 +40,26 @@ func TestUniformlyCongestedUplinksSettleOnALeader(t *testing.T) {
 	c.runLoad(30 * time.Second)
 	require.Equal(t, leadership, c.getSet("n3").GetLeadership(1))
 }
+
+func TestBurstOnEqualLinksKeepsTheLeader(t *testing.T) {
+	c := startTestCell(t, 1, 3)
+	leadership := c.getSet("n3").GetLeadership(1)
+	for range 125 {
+		c.world.Network.EntryQueueDelay += 20 * time.Millisecond
+		c.propose("n1", 1, func(error) {})
+		c.world.RunFor(100 * time.Millisecond)
+	}
+	c.world.Network.EntryQueueDelay = 0
+	c.world.RunFor(5 * time.Second)
+	require.Equal(t, leadership, c.getSet("n3").GetLeadership(1))
+}
+
+func TestCongestedNodeDoesNotSucceedAFailedLeader(t *testing.T) {
+	c := startTestCell(t, 1, 3)
+	c.world.Network.CongestedMachine = "n1"
+	c.runLoad(30 * time.Second)
+	c.world.RunFor(6 * time.Second)
+	c.StopNode("n2")
+	c.world.RunFor(time.Second)
+	c.requireLeader("n3")
+}

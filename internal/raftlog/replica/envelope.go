@@ -24,8 +24,6 @@ type notice struct {
 	Membership Membership `json:"membership,omitzero"`
 	// Commits holds the commit position of each group that has no leader, by group.
 	Commits map[int]Position `json:"commits,omitempty"`
-	// IsCongested says that the sender steps down because its uplink is slower than the load.
-	IsCongested bool `json:"congested,omitempty"`
 }
 
 // heartbeat is what a node tells each peer about itself at every tick.

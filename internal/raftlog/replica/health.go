@@ -23,7 +23,6 @@ type health struct {
 	mayLead, isDraining bool
 	unhealthyUntilTick  int64
 	underconnectedTicks int64
-	congestedUntilTick  int64
 	// connectedCount leaves out the impaired links.
 	connectedCount uint64
 	isDiskSlow     bool
@@ -92,7 +91,7 @@ func (s *Set) updateHealth() {
 		}
 	}
 	if h.isDiskSlow || h.underconnectedTicks >= partialPartitionTicks || !s.groups[ControlGroup].isQuorumConnected() {
-		h.unhealthyUntilTick = s.tickCount + s.countTicks(healthPenalty)
+		h.unhealthyUntilTick = max(h.unhealthyUntilTick, s.tickCount+s.countTicks(healthPenalty))
 	}
 }
 

@@ -105,8 +105,7 @@ func (g *group) transferLeadership() {
 	}
 	successor := g.findSuccessor(candidates, func(p *peer) bool {
 		// A peer that has stalled gets a group only from an unhealthy leader, or to join the groups that it leads.
-		hasStalled := s.history.hasStalled(p) || s.tickCount < p.congestedUntilTick
-		return p.healthyTicks >= requiredTicks && (!s.isHealthy() || len(p.heartbeat.ledGroups) > 0 || !hasStalled)
+		return p.healthyTicks >= requiredTicks && (!s.isHealthy() || len(p.heartbeat.ledGroups) > 0 || !s.history.hasStalled(p))
 	})
 	if successor == nil && !s.isReady() {
 		successor = g.findSuccessor(candidates, func(p *peer) bool {

@@ -36,8 +36,6 @@ type peer struct {
 	heartbeat   heartbeat
 	heardAtTick int64
 	link        link
-	// congestedUntilTick keeps the groups from returning to a peer that has reported a congested uplink.
-	congestedUntilTick int64
 	// healthyTicks is how long the peer has been connected and healthy without interruption.
 	healthyTicks int64
 	// readyTicks is how long its heartbeats have said that it is ready.
@@ -228,9 +226,6 @@ func (s *Set) handleNotice(name string, sender header, n notice) {
 	// The commits of a node whose disk was revoked can contradict the cell's.
 	if s.isActive() && sender.CellID == s.getCellID() && sender.Incarnations[name] == s.state.Incarnations[name] {
 		s.applyAnnouncedCommits(n.Commits)
-	}
-	if p := s.getPeer(name); p != nil && n.IsCongested {
-		p.congestedUntilTick = s.tickCount + s.countTicks(stallMemory)
 	}
 	// An answer would make the peer join a cell of one whose log tickGrowthCheck is about to refuse.
 	if p := s.getPeer(name); p != nil && n.Probe != nil && s.checkConfiguredPeers() == nil {
