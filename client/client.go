@@ -163,6 +163,23 @@ func (c *Client) findPool(cluster string) *nodePool {
 	return cmp.Or(c.cellPools[c.routes.Load().FindRoute(cluster).Cell], c.homePool)
 }
 
+// updateRoutesFrom is updateRoutes for the reply of server. A cell that has yet to join a fleet is only in the cell map of
+// its file, and the fleet's would give its clusters to cells without their ledgers. So only Options.Servers can unlist a cell.
+func (c *Client) updateRoutesFrom(server string, cellMap *api.CellMap) error {
+	known := c.routes.Load().CellMap()
+	isUnlisted := func(cell api.Cell) bool {
+		return !slices.ContainsFunc(cellMap.Cells, func(listed api.Cell) bool { return listed.Name == cell.Name })
+	}
+	isHome := slices.ContainsFunc(c.homePool.nodes, func(n *node) bool { return n.url == server })
+	if known.Revision > 0 || isHome || !slices.ContainsFunc(known.Cells, isUnlisted) {
+		return c.updateRoutes(cellMap)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.routes.Store(c.routes.Load().MergeMoves(cellMap.Moves))
+	return nil
+}
+
 // updateRoutes adopts the cells of cellMap unless they are outdated, and keeps the newest move of each cluster.
 func (c *Client) updateRoutes(cellMap *api.CellMap) error {
 	c.mutex.Lock()

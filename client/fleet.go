@@ -141,7 +141,7 @@ func (c *Client) fetchRoutes(ctx context.Context, cluster string, pool *nodePool
 	if err := decodeDocument(body, &cellMap); err != nil {
 		return err
 	}
-	return c.updateRoutes(&cellMap)
+	return c.updateRoutesFrom(pool.nodes[0].url, &cellMap)
 }
 
 // checkRoute returns a redirect if cluster no longer belongs to the cell of pool, which has failed a request for it.

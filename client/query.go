@@ -148,11 +148,11 @@ func (c *Client) executeAtOwner(ctx context.Context, cluster string, r *request)
 			c.refreshRoutes(ctx, cluster, pool)
 			err = cmp.Or(c.checkRoute(cluster, pool), err)
 		}
-		cellMap := findRedirect(err)
-		if cellMap == nil || cluster == "" || redirectCount == maxRedirects {
+		redirect := findRedirect(err)
+		if redirect == nil || cluster == "" || redirectCount == maxRedirects {
 			return body, err
 		}
-		if err := c.updateRoutes(cellMap); err != nil {
+		if err := c.updateRoutesFrom(redirect.Server, redirect.Reply.CellMap); err != nil {
 			return nil, err
 		}
 		if c.findPool(cluster) == pool {

@@ -50,10 +50,10 @@ func IsRetryable(err error) bool {
 		code == http.StatusTooManyRequests || code >= http.StatusInternalServerError
 }
 
-// findRedirect returns the cell map with which a cell refused another cell's cluster, or nil.
-func findRedirect(err error) *api.CellMap {
-	if statusError, isReply := errors.AsType[*StatusError](err); isReply {
-		return statusError.Reply.CellMap
+// findRedirect returns the reply, with a cell map, by which a cell refused another cell's cluster, or nil.
+func findRedirect(err error) *StatusError {
+	if statusError, isReply := errors.AsType[*StatusError](err); isReply && statusError.Reply.CellMap != nil {
+		return statusError
 	}
 	return nil
 }

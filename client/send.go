@@ -52,11 +52,11 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 	startTime := time.Now()
 	for redirectCount := 0; ; redirectCount++ {
 		err := c.postBatch(ctx, batch)
-		cellMap := findRedirect(err)
-		if cellMap == nil {
+		redirect := findRedirect(err)
+		if redirect == nil {
 			return err
 		}
-		if err := c.updateRoutes(cellMap); err != nil {
+		if err := c.updateRoutesFrom(redirect.Server, redirect.Reply.CellMap); err != nil {
 			return err
 		}
 		actions, decodeErr := batch.decodeActions()

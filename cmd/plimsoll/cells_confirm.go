@@ -1,13 +1,14 @@
 package main
 
 import (
-	"errors"
 	"fmt"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
 func newConfirmCellsCommand() *cobra.Command {
@@ -21,13 +22,12 @@ its backup. It waits for this only if no other cell has kept its data. An empty 
 --cell-map lists no other waits for it too, because it may have lost a fleet with further cells.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, operator *client.Client, arguments []string) error {
-			cellMap, err := operator.CellMap(command.Context())
-			if err != nil {
+			// GET /v1/cells can wait for this confirmation.
+			var report fleet.Report
+			if err := operator.Call(command.Context(), http.MethodGet, "/v1/directory", nil, &report); err != nil {
 				return err
 			}
-			if cellMap.Directory == "" {
-				return errors.New("the cell at --server runs without --cell-map, so it has no directory to confirm")
-			}
+			cellMap := report.CellMap
 			change := api.CellChange{ConfirmedCells: arguments, DrainedCells: drainedCells}
 			if err := operator.ChangeCell(command.Context(), cellMap.Directory, change); err != nil {
 				return err
