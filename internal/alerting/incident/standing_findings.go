@@ -34,7 +34,7 @@ func (s *State) recordEnabledRules(previous *config.Config) {
 			ruleNames = append(ruleNames, counted.Rule)
 		}
 		for _, rule := range ruleNames {
-			if tracked.HasFinding(rule) && previous.GetMode(name, rule) != config.ModeOff &&
+			if (tracked.HasFinding(rule) || tracked.awaitsCoverage(rule)) && previous.GetMode(name, rule) != config.ModeOff &&
 				!pagesStandingFindings(previous, name, rule) && pagesStandingFindings(s.Settings, name, rule) {
 				tracked.EnabledAt = s.Time
 				if !slices.Contains(tracked.EnabledRules, rule) {
@@ -45,8 +45,17 @@ func (s *State) recordEnabledRules(previous *config.Config) {
 	}
 }
 
+// awaitsCoverage reports whether a coverage gap can be why the rule name has no finding.
+func (c *Cluster) awaitsCoverage(name api.Rule) bool {
+	return !c.HasFinding(name) && slices.ContainsFunc(listFindingRules(name), func(findingRule api.Rule) bool {
+		rule := rules.Find(findingRule)
+		return rule != nil && slices.ContainsFunc(c.UncoveredRules, func(uncovered api.Rule) bool { return uncovered == rule.Name || uncovered == rule.Parent })
+	})
+}
+
 func (c *Cluster) areEnabledRulesDue(checkedAt time.Time) bool {
-	return len(c.EnabledRules) > 0 && checkedAt.Sub(c.EnabledAt).Abs() >= configurationDelay
+	isVisible := func(rule api.Rule) bool { return !c.awaitsCoverage(rule) }
+	return slices.ContainsFunc(c.EnabledRules, isVisible) && checkedAt.Sub(c.EnabledAt).Abs() >= configurationDelay
 }
 
 // reportStandingFindings pages for the findings of the enabled rules of the cluster name that no critical breach follows.
@@ -73,7 +82,10 @@ func (s *State) reportStandingFindings(name string, tracked *Cluster) {
 			}
 		}
 	}
-	tracked.EnabledRules, tracked.EnabledAt = nil, time.Time{}
+	tracked.EnabledRules = slices.DeleteFunc(slices.Clone(tracked.EnabledRules), func(rule api.Rule) bool { return !tracked.awaitsCoverage(rule) })
+	if len(tracked.EnabledRules) == 0 {
+		tracked.EnabledRules, tracked.EnabledAt = nil, time.Time{}
+	}
 }
 
 func (c *Cluster) countUnpagedFindings(findingRules []api.Rule) (count int) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
@@ -78,4 +79,16 @@ func TestNewFindingPagesAfterOneOfASummaryHasCleared(t *testing.T) {
 		c.applyEvaluation(config.Evaluation{})
 		require.Len(t, c.reviewAfter(time.Minute), index+1)
 	}
+}
+
+func TestRuleThatBeginsToPageDuringItsCoverageGapPagesAtTheEnd(t *testing.T) {
+	c := newCell(t)
+	c.applyEvaluation(newRecordingEvaluation(criticalRule))
+	gaps := []action.CoverageGap{{Reason: "a test", Rules: []string{string(criticalRule)}}}
+	c.applyEpoch(cluster.EpochOutcome{Documents: cluster.Documents{HasCoverage: true, Coverage: gaps, HasFindingCounts: true}})
+	c.applyEvaluation(config.Evaluation{})
+	require.Empty(t, c.reviewAfter(time.Minute))
+	counts := []api.FindingCount{{Rule: criticalRule, Count: 1}}
+	c.applyEpoch(cluster.EpochOutcome{Documents: cluster.Documents{HasCoverage: true, HasFindingCounts: true, FindingCounts: counts}})
+	require.Len(t, c.reviewAfter(time.Second), 1)
 }
