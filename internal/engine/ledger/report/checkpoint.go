@@ -9,6 +9,9 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
+// pendingFlag is added to the stored status of a condition that has isPending.
+const pendingFlag status = 4
+
 // Frozen is an immutable view of a Tracker.
 type Frozen struct {
 	conditions  *store.View[condition]
@@ -35,7 +38,11 @@ func (f *Frozen) WriteConditions(w *format.Writer) {
 		subject, actor := splitValue(record)
 		w.StartRecord(format.TagCondition)
 		w.WriteStrings(string(f.ruleNames[record.Header.rule]), string(f.ruleNames[record.Header.cause]), subject, actor)
-		w.WriteIntegers(int64(record.Header.status))
+		storedStatus := record.Header.status
+		if record.Header.isPending {
+			storedStatus |= pendingFlag
+		}
+		w.WriteIntegers(int64(storedStatus))
 	}
 	for _, rule := range f.namedGroups {
 		w.StartRecord(format.TagNamedGroup)
@@ -47,7 +54,7 @@ func (f *Frozen) WriteConditions(w *format.Writer) {
 // evaluated at the checkpoint's feature version. A batch.Rebuild must follow the last record.
 func (t *Tracker) ReadCondition(r *format.Reader) {
 	rule, cause := t.readRule(r), t.readRule(r)
-	encoded, actor, storedStatus := r.ReadLongString(), r.ReadString(), status(r.ReadBounded(uint64(named)))
+	encoded, actor, storedStatus := r.ReadLongString(), r.ReadString(), status(r.ReadBounded(uint64(named|pendingFlag)))
 	if rule == nil || cause == nil || r.GetError() != nil {
 		return
 	}
@@ -57,7 +64,8 @@ func (t *Tracker) ReadCondition(r *format.Reader) {
 		r.Fail("a condition of rule %s is repeated or invalid", rule.Name)
 		return
 	}
-	t.insert(id, condition{rule: getRuleIndex(rule), cause: getRuleIndex(cause), status: storedStatus}, encoded, actor)
+	header := condition{rule: getRuleIndex(rule), cause: getRuleIndex(cause), status: storedStatus &^ pendingFlag, isPending: storedStatus&pendingFlag != 0}
+	t.insert(id, header, encoded, actor)
 }
 
 // ReadNamedGroup restores a format.TagNamedGroup record.

@@ -168,15 +168,29 @@ func (s *step) raiseStatus(handle store.Handle, next *event) {
 		delete(s.revealed, next.id)
 	}
 	// A stored condition keeps its status when a Rebuild finds it again.
-	if next.status <= header.status || s.context.Purpose == batch.Rebuild {
+	if s.context.Purpose == batch.Rebuild {
 		return
 	}
-	if !isViolation && next.status == announced {
-		store.Put(&s.revealed, next.id, next.rule)
+	// The condition's own rule outranks those that share its key, such as capacity-shrunk.
+	isOwnViolation := isViolation && next.cause == header.rule && header.cause != header.rule
+	subject, actor := next.subject, s.actor
+	switch {
+	case next.status > header.status:
+		if !isViolation && next.status == announced {
+			store.Put(&s.revealed, next.id, next.rule)
+		}
+		if header.isPending = header.status == suppressed && header.cause == header.rule && next.cause != header.rule; header.isPending {
+			_, actor = splitValue(s.conditions.Get(handle))
+		}
+		header.status, header.cause = next.status, next.cause
+	case !isOwnViolation:
+		return
+	case next.status == suppressed && header.status >= announced:
+		header.isPending = true
+	default:
+		header.cause, header.isPending = header.rule, false
 	}
-	header.status = next.status
-	header.cause = next.cause
-	s.update(handle, header, next.subject, s.actor)
+	s.update(handle, header, subject, actor)
 }
 
 func (s *step) endCondition(handle store.Handle) {

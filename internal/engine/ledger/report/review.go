@@ -25,7 +25,7 @@ func (t *Tracker) Review(cause Cause, version int64, output *Output) {
 		switch header := &record.Header; {
 		case t.hasEnded(header):
 			current.endCondition(handle)
-		case header.status == suppressed:
+		case header.status == suppressed || header.isPending:
 			pending = append(pending, handle)
 		case header.status >= announced && t.context.Settings.IsOff(t.getRule(header.cause)):
 			pending = append(pending, handle)
@@ -34,9 +34,12 @@ func (t *Tracker) Review(cause Cause, version int64, output *Output) {
 	// Changing a status adds a record, so the arena is scanned first.
 	summaries := make([]*summary, len(t.byRule))
 	for _, handle := range pending {
-		if header := *t.getCondition(handle); header.status != suppressed {
+		header, id := *t.getCondition(handle), t.getID(handle)
+		if header.status != suppressed && t.context.Settings.IsOff(t.getRule(header.cause)) {
 			current.suppress(handle)
-		} else if !t.isSuppressed(handle) {
+			handle = t.find(id)
+		}
+		if (header.status == suppressed || header.isPending) && !t.isSuppressed(handle) {
 			if summaries[header.rule] == nil {
 				summaries[header.rule] = &summary{rule: t.getRule(header.rule)}
 			}
@@ -58,13 +61,28 @@ func (s *step) suppress(handle store.Handle) {
 	if s.getCondition(handle).status == named {
 		s.cleared = append(s.cleared, s.getID(handle).FormatKey())
 	}
-	s.setStatus(handle, suppressed)
+	s.resolvePending(handle, suppressed)
+}
+
+// resolvePending is setStatus, but also makes the own rule of a pending condition its cause.
+func (t *Tracker) resolvePending(handle store.Handle, newStatus status) {
+	header := *t.getCondition(handle)
+	if !header.isPending {
+		t.setStatus(handle, newStatus)
+		return
+	}
+	header.status, header.cause, header.isPending = newStatus, header.rule, false
+	subject, actor := splitValue(t.conditions.Get(handle))
+	t.update(handle, header, subject, actor)
 }
 
 // isSuppressed reports whether the settings of its own rule, or of the violated one, still hold back a condition.
 func (t *Tracker) isSuppressed(handle store.Handle) bool {
 	record, settings := t.conditions.Get(handle), t.context.Settings
 	rule, cause := t.getRule(record.Header.rule), t.getRule(record.Header.cause)
+	if record.Header.isPending {
+		cause = rule
+	}
 	if !settings.IsEvaluated(rule) || !settings.IsEvaluated(cause) {
 		return true
 	}
@@ -78,7 +96,7 @@ func (t *Tracker) isSuppressed(handle store.Handle) bool {
 
 func (t *Tracker) announce(handle store.Handle, onsets *summary) {
 	t.finder(&Query{Rule: onsets.rule, Subject: decodeSubject(t.getEncodedSubject(handle)), onsets: onsets})
-	t.setStatus(handle, announced)
+	t.resolvePending(handle, max(t.getCondition(handle).status, announced))
 }
 
 // AnnounceAll makes every condition of a rule that is not off count as reported, whatever its history. The first of each

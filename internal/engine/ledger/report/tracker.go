@@ -39,12 +39,14 @@ const (
 )
 
 // condition is the header of an active condition. Its key is the rules.ConditionID, and its value the encoded subject
-// followed by the actor, which only a suppressed condition keeps.
+// followed by the actor, which only a suppressed or pending condition keeps.
 type condition struct {
 	// A frozen view reads these, so while there is one a change replaces the record.
 	subjectLength uint16
 	rule, cause   ruleIndex
 	status        status
+	// isPending marks a condition that another cause has announced, while a violation of its own rule is suppressed.
+	isPending bool
 	// recordCount is the number of records in the stages whose mask has the condition. It is above 0 between actions,
 	// except from loading until the first Rebuild, and as hasEnded describes.
 	recordCount int32
@@ -129,7 +131,7 @@ func (t *Tracker) getEncodedSubject(handle store.Handle) string {
 }
 
 func (t *Tracker) insert(id rules.ConditionID, header condition, subject, actor string) store.Handle {
-	if header.status != suppressed {
+	if header.status != suppressed && !header.isPending {
 		actor = ""
 	}
 	header.subjectLength = uint16(len(subject))
@@ -178,7 +180,7 @@ func (t *Tracker) remove(handle store.Handle) {
 
 // update replaces the header, the encoded subject and the actor of a condition.
 func (t *Tracker) update(handle store.Handle, header condition, subject, actor string) {
-	if header.status != suppressed {
+	if header.status != suppressed && !header.isPending {
 		actor = ""
 	}
 	record := t.conditions.Get(handle)
@@ -197,7 +199,11 @@ func (t *Tracker) update(handle store.Handle, header condition, subject, actor s
 func (t *Tracker) setStatus(handle store.Handle, newStatus status) {
 	if header := *t.getCondition(handle); header.status != newStatus {
 		header.status = newStatus
-		t.update(handle, header, t.getEncodedSubject(handle), "")
+		subject, actor := splitValue(t.conditions.Get(handle))
+		if !header.isPending {
+			actor = ""
+		}
+		t.update(handle, header, subject, actor)
 	}
 }
 
