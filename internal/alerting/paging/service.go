@@ -3,7 +3,6 @@ package paging
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -101,10 +100,5 @@ func (c cell) ReadAlerts(after, last uint64) ([]api.Alert, error) {
 	if lastSeq, _ := store.WatchAlerts(); lastSeq < last {
 		return nil, fmt.Errorf("the verdict store has no alert %d yet", last)
 	}
-	for ; after < last; after++ {
-		if alerts, err := store.ListAlerts(api.AlertQuery{After: after, Before: last + 1}); !errors.Is(err, verdict.ErrExpired) {
-			return alerts, err
-		}
-	}
-	return nil, nil
+	return store.ListRetainedAlerts(after, last)
 }

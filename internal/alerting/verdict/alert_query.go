@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,20 +13,23 @@ import (
 // ScanAlerts passes each match of query, as an immutable JSON line with its newline, to visit. It returns the seq
 // after which to resume, which advances over alerts that do not match. If query.After is 0, the scan starts at the
 // oldest retained alert. Any other cursor that an expired alert follows is ErrExpired, so no follower misses one.
+// A query for one cluster also gets the alerts that only its copies retain.
 func (s *Store) ScanAlerts(query api.AlertQuery, visit func(seq uint64, line []byte) error) (uint64, error) {
 	view, err := s.copyFeed()
 	if err != nil {
 		return query.After, err
 	}
 	scan := alertScan{store: s, query: query, reader: lineReader{feed: &view}, visit: visit}
+	scan.clusterName, _ = action.SplitEpoch(query.Cluster)
+	expiredSeq := min(view.ExpiredSeq, s.getExpiredSeq(scan.clusterName))
 	if query.After == 0 {
-		scan.query.After = view.ExpiredSeq
+		scan.query.After = expiredSeq
 	}
-	if err = view.checkCursor(scan.query.After); err == nil && query.Newest > 0 {
+	if err = checkCursor(scan.query.After, expiredSeq); err == nil && query.Newest > 0 {
 		err = scan.seekNewest()
 	}
 	if err == nil {
-		err = view.checkFetched(scan.query.After, scan.getLastSeq())
+		err = view.checkFetched(max(scan.query.After, view.ExpiredSeq), scan.getLastSeq())
 	}
 	if err == nil {
 		err = scan.run()
@@ -33,9 +37,9 @@ func (s *Store) ScanAlerts(query api.AlertQuery, visit func(seq uint64, line []b
 	return scan.query.After, err
 }
 
-func (f *feed) checkCursor(after uint64) error {
-	if after < f.ExpiredSeq {
-		return fmt.Errorf("the alerts with seq %d to %d have %w: resume with after=%d", after+1, f.ExpiredSeq, ErrExpired, f.ExpiredSeq)
+func checkCursor(after, expiredSeq uint64) error {
+	if after < expiredSeq {
+		return fmt.Errorf("the alerts with seq %d to %d have %w: resume with after=%d", after+1, expiredSeq, ErrExpired, expiredSeq)
 	}
 	return nil
 }
@@ -44,7 +48,7 @@ func (f *feed) checkCursor(after uint64) error {
 func (s *Store) recheckCursor(after uint64, readErr error) error {
 	current, err := s.copyFeed()
 	if err == nil {
-		err = current.checkCursor(after)
+		err = checkCursor(after, current.ExpiredSeq)
 	}
 	if err != nil {
 		return err
@@ -59,6 +63,10 @@ type alertScan struct {
 	reader lineReader
 	visit  func(seq uint64, line []byte) error
 	seqs   []uint64
+	// clusterName is query.Cluster without its epoch suffix.
+	clusterName string
+	// copiedLines has the lines of the first seqs, which have left the feed.
+	copiedLines [][]byte
 }
 
 func (s *alertScan) getLastSeq() uint64 {
@@ -72,7 +80,13 @@ func (s *alertScan) getLastSeq() uint64 {
 func (s *alertScan) findMatches(after, upTo uint64) (err error) {
 	view := s.reader.feed
 	beforeTail := view.getSeqBeforeTail()
-	s.seqs = s.seqs[:0]
+	s.seqs, s.copiedLines = s.seqs[:0], nil
+	if after < view.ExpiredSeq {
+		if err := s.findCopiedMatches(after, min(upTo, view.ExpiredSeq)); err != nil || upTo <= view.ExpiredSeq {
+			return err
+		}
+		after = view.ExpiredSeq
+	}
 	if after < beforeTail {
 		s.seqs, err = view.appendIndexedMatches(s.seqs, &s.query.AlertFilter, after, min(upTo, beforeTail))
 		err = s.store.recheckCursor(after, err)
@@ -86,6 +100,24 @@ func (s *alertScan) findMatches(after, upTo uint64) (err error) {
 		return s.removeRepeatedAlerts()
 	}
 	return err
+}
+
+func (s *alertScan) findCopiedMatches(after, upTo uint64) error {
+	entries, err := s.store.readCopies(s.clusterName, after, upTo)
+	for _, entry := range entries {
+		if s.query.Matches(entry.alert) && (!s.query.AllowAnyOwner || entry.alert.FirstRaisedIn == "") {
+			s.seqs, s.copiedLines = append(s.seqs, entry.alert.Seq), append(s.copiedLines, entry.line)
+		}
+	}
+	return cmp.Or(checkCursor(after, s.store.getExpiredSeq(s.clusterName)), err)
+}
+
+// readMatch returns the line of seqs[index].
+func (s *alertScan) readMatch(index int) ([]byte, error) {
+	if index < len(s.copiedLines) {
+		return s.copiedLines[index], nil
+	}
+	return s.reader.readLine(s.seqs[index])
 }
 
 // seekNewest moves the cursor to just before the newest query.Newest matches.
@@ -112,10 +144,10 @@ func (s *alertScan) run() error {
 		if err := s.findMatches(s.query.After, upTo); err != nil {
 			return err
 		}
-		for _, seq := range s.seqs {
-			line, err := s.reader.readLine(seq)
+		for index, seq := range s.seqs {
+			line, err := s.readMatch(index)
 			if err != nil {
-				return s.store.recheckCursor(s.query.After, err)
+				return s.store.recheckCursor(max(s.query.After, s.reader.feed.ExpiredSeq), err)
 			}
 			if err := s.visit(seq, line); err != nil {
 				return err
@@ -135,7 +167,7 @@ func (s *alertScan) run() error {
 func (s *Store) FindAlert(name string, version int64) ([]byte, error) {
 	line, err := s.locateAlert(name, version)
 	if (errors.Is(err, ErrNotFound) || errors.Is(err, ErrExpired)) && s.hasRecoveredAlerts(name) {
-		if recovered, searchErr := s.searchAlert(name, action.FormatID(name, version)); !errors.Is(searchErr, ErrNotFound) {
+		if recovered, searchErr := s.searchAlert(name, action.FormatID(name, version), 0); !errors.Is(searchErr, ErrNotFound) {
 			return recovered, searchErr
 		}
 	}
@@ -150,15 +182,18 @@ func (s *Store) locateAlert(name string, version int64) ([]byte, error) {
 	}
 	id := action.FormatID(name, version)
 	if c.incarnation == nil {
-		return s.searchAlert(name, id)
+		return s.searchAlert(name, id, 0)
 	}
 	value, found, err := c.Violations.Get(version)
 	switch {
 	case err != nil:
 		return nil, s.classifyReadError(c, err)
 	case !found && version <= min(c.ExpiredVersion, c.ImportedVersion):
-		return s.searchAlert(name, id)
+		return s.searchAlert(name, id, 0)
 	case !found && version <= c.ExpiredVersion:
+		if line, err := s.searchAlert(name, id, s.getExpiredSeq("")+1); !errors.Is(err, ErrNotFound) {
+			return line, err
+		}
 		return nil, fmt.Errorf("the verdict of action %s has %w, and no alert of it is retained", id, ErrExpired)
 	case !found:
 		return nil, fmt.Errorf("alert %s: %w", id, ErrNotFound)
@@ -168,6 +203,9 @@ func (s *Store) locateAlert(name string, version int64) ([]byte, error) {
 		return nil, err
 	}
 	seq := value >> ruleSetBits
+	if line, err := s.findCopy(name, id, seq); line != nil || err != nil {
+		return line, err
+	}
 	// The seq of an imported violation can be that of another cell's feed.
 	if seq <= view.ExpiredSeq && version > c.ImportedVersion {
 		return nil, fmt.Errorf("alert %s has %w", id, ErrExpired)
@@ -185,9 +223,23 @@ func (s *Store) locateAlert(name string, version int64) ([]byte, error) {
 	return nil, fmt.Errorf("alert %s: %w; it was raised before the cluster moved here", id, ErrNotFound)
 }
 
-// searchAlert finds an alert that no violation locates, as after a move back to this cell.
-func (s *Store) searchAlert(name, id string) (found []byte, err error) {
-	_, err = s.ScanAlerts(api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: name}}, func(_ uint64, line []byte) error {
+// findCopy returns the line of the alert id if it has seq and only its copy is retained, and otherwise nil.
+func (s *Store) findCopy(epochName, id string, seq uint64) ([]byte, error) {
+	name, _ := action.SplitEpoch(epochName)
+	if seq <= s.getExpiredSeq(name) || seq > s.getExpiredSeq("") {
+		return nil, nil
+	}
+	entries, err := s.readCopies(name, seq-1, seq)
+	if len(entries) == 0 || entries[0].alert.ID != id {
+		return nil, err
+	}
+	return entries[0].line, err
+}
+
+// searchAlert finds an alert that no violation locates, as after a move back to this cell. Its seq is below before,
+// unless that is 0.
+func (s *Store) searchAlert(name, id string, before uint64) (found []byte, err error) {
+	_, err = s.ScanAlerts(api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: name}, Before: before}, func(_ uint64, line []byte) error {
 		var stored struct{ ID string }
 		err := json.Unmarshal(line, &stored)
 		if stored.ID == id {

@@ -102,7 +102,7 @@ func (s *Store) applyRecovery(part *transferPart) error {
 		s.state.RecoveryCounts = cloneWithEntry(s.state.RecoveryCounts, part.Name, count+1)
 		s.state.Retention.Alerts.TotalBytes += measureEntries(entries)
 		s.signalAlerts()
-		return f.appendEntries(entries, s.options.TailBytes)
+		return f.appendEntries(entries, s.options.TailBytes, s.copyBlock)
 	})
 }
 

@@ -85,12 +85,17 @@ func (f *feed) attach(store *kv.Store) { f.store, f.tailBytes = store, measureEn
 // getSeqBeforeTail returns the highest seq that is not in memory.
 func (f *feed) getSeqBeforeTail() uint64 { return f.LastSeq - uint64(len(f.Tail)) }
 
-func (f *feed) appendEntries(entries []feedEntry, maxTailBytes int) error {
+// appendEntries passes handleBlock each block that entries complete.
+func (f *feed) appendEntries(entries []feedEntry, maxTailBytes int, handleBlock func([]feedEntry) error) error {
 	for _, entry := range entries {
 		f.Tail = append(f.Tail, entry)
 		f.LastSeq++
 		if f.LastSeq%blockAlertCount == 0 {
-			if err := f.writeBlock(f.LastSeq/blockAlertCount-1, keepLast(f.Tail, blockAlertCount)); err != nil {
+			block := keepLast(f.Tail, blockAlertCount)
+			if err := f.writeBlock(f.LastSeq/blockAlertCount-1, block); err != nil {
+				return err
+			}
+			if err := handleBlock(block); err != nil {
 				return err
 			}
 		}
@@ -107,12 +112,16 @@ func (f *feed) trimTail(maxBytes int) {
 	}
 }
 
-func (f *feed) writeBlock(number uint64, entries []feedEntry) error {
+func compressEntries(entries []feedEntry) []byte {
 	lines := make([]byte, 0, measureEntries(entries))
 	for _, entry := range entries {
 		lines = append(lines, entry.line...)
 	}
-	block := kv.Entry{Key: blockPrefix.WithNumber(number), Value: blockCompressor.EncodeAll(lines, nil)}
+	return blockCompressor.EncodeAll(lines, nil)
+}
+
+func (f *feed) writeBlock(number uint64, entries []feedEntry) error {
+	block := kv.Entry{Key: blockPrefix.WithNumber(number), Value: compressEntries(entries)}
 	if err := f.store.Write(append(indexBlock(number, entries), block)...); err != nil {
 		return err
 	}

@@ -145,10 +145,10 @@ func (s *Store) markRepeatedAlerts(epochName string, alerts []api.Alert) error {
 	return nil
 }
 
-// removeRepeatedAlerts removes the alerts with FirstRaisedIn from seqs.
+// removeRepeatedAlerts removes the alerts with FirstRaisedIn from seqs. findCopiedMatches has left out its own.
 func (s *alertScan) removeRepeatedAlerts() error {
-	view, originals := s.reader.feed, s.seqs[:0]
-	for _, seq := range s.seqs {
+	view, originals := s.reader.feed, s.seqs[:len(s.copiedLines)]
+	for _, seq := range s.seqs[len(s.copiedLines):] {
 		var alert struct {
 			FirstRaisedIn string `json:"first_raised_in"`
 		}

@@ -27,6 +27,9 @@ type retention struct {
 	// Windows has the segments that have left Verdicts. Their lists of evaluated actions are gone, and its sizes count
 	// only the entries that a window query reads.
 	Windows timeline `json:"windows"`
+	// AgedSeq is the last alert that the age limit has removed from the feed, and CopiesCheckedAt the clock at the last expireCopies.
+	AgedSeq         uint64        `json:"aged_seq,omitempty"`
+	CopiesCheckedAt time.Duration `json:"copies_checked_at,omitempty"`
 
 	// isMigrating is set from BeginMigration to FinishMigration.
 	isMigrating bool
@@ -99,6 +102,7 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 		return err
 	}
 	s.endFullSegment(&r.Verdicts, r.getListLimits())
+	isCopyCheckDue := r.Alerts.isOpenSegmentFull(r.Clock.Age, r.getAlertLimits()) || r.Clock.Age-r.CopiesCheckedAt >= r.getAlertLimits().maxAge/segmentCount
 	s.endFullSegment(&r.Alerts, r.getAlertLimits())
 	verdictSegments := r.Verdicts.removeExpired(r.Clock.Age, r.getListLimits())
 	windowSegments := verdictSegments
@@ -109,6 +113,11 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 		windowSegments = s.removeExpiredWithWarning(&r.Windows, r.getWindowLimits(), "retention.verdict_bytes")
 	}
 	alertSegments := s.removeExpiredWithWarning(&r.Alerts, r.getAlertLimits(), "retention.alert_bytes")
+	if alertSegments != nil || isCopyCheckDue {
+		if err := s.expireCopies(alertSegments); err != nil {
+			return err
+		}
+	}
 	if verdictSegments == nil && windowSegments == nil && alertSegments == nil {
 		return nil
 	}

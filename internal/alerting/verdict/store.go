@@ -59,6 +59,8 @@ type state struct {
 	HasMovedAlerts map[string]bool `json:"has_moved_alerts,omitempty"`
 	// RecoveryCounts counts, by cluster name, the commands that have appended lost alerts. It is replaced, never modified.
 	RecoveryCounts map[string]uint64 `json:"recovery_counts,omitempty"`
+	// Copies is keyed by the name of a cluster without its epoch suffix.
+	Copies map[string]alertCopies `json:"copies,omitempty"`
 }
 
 // Store holds verdicts and alerts. Apply, Dispute, ApplyTransferPart, SetRetention and Freeze must not be called
@@ -92,7 +94,7 @@ func CheckFormat(fs vfs.FS, checkpointDirectory string) error {
 func Open(checkpointDirectory string, options Options) (_ *Store, err error) {
 	options.Logger, options.TailBytes = cmp.Or(options.Logger, slog.Default()), cmp.Or(options.TailBytes, defaultTailBytes)
 	s := &Store{
-		options: options, state: state{Clusters: map[string]*epoch{}},
+		options: options, state: state{Clusters: map[string]*epoch{}, Copies: map[string]alertCopies{}},
 		alertSignal: make(chan struct{}), summaries: map[string]ClusterState{}, epochs: map[string][]*epoch{},
 	}
 	s.store, err = kv.Open(checkpointDirectory, options.Storage, checkpointFormat, func(_ *kv.Store, reader codec.StreamReader) error {
@@ -116,6 +118,7 @@ func (s *Store) Freeze() (*kv.Checkpoint, error) {
 	}
 	frozen := s.state
 	frozen.Clusters = map[string]*epoch{}
+	frozen.Copies = maps.Clone(s.state.Copies)
 	frozen.Feed.trimTail(0)
 	for name, c := range s.state.Clusters {
 		frozen.Clusters[name] = new(*c)
@@ -239,7 +242,7 @@ func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Tim
 		c.OpenSize = c.OpenSize.addSize(dataSize{added.addedBytes, added.windowBytes})
 	}
 	s.state.Retention.Alerts.TotalBytes += measureEntries(entries)
-	if err := s.state.Feed.appendEntries(entries, s.options.TailBytes); err != nil {
+	if err := s.state.Feed.appendEntries(entries, s.options.TailBytes, s.copyBlock); err != nil {
 		return err
 	}
 	s.publishSummary(c)
