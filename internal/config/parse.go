@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,14 +36,26 @@ func Read(input io.Reader) (*Config, error) {
 	if len(data) > MaxBytes {
 		return nil, fmt.Errorf("the configuration is larger than the limit of %d MiB", MaxBytes>>20)
 	}
-	if data, err = convertToJSON(data); err != nil {
+	converted, err := convertToJSON(data)
+	if err := cmp.Or(err, checkCharacters(data), checkCharacters(converted)); err != nil {
 		return nil, err
 	}
 	parsed := new(Config)
-	if err := unmarshalStrict(data, parsed); err != nil {
+	if err := unmarshalStrict(converted, parsed); err != nil {
 		return nil, err
 	}
 	return parsed, parsed.Validate()
+}
+
+// checkCharacters refuses what JSON leaves unescaped and YAML rejects or reads as a line break. A configuration is sent
+// and shared as JSON, and read as YAML again.
+func checkCharacters(document []byte) error {
+	for _, character := range string(document) {
+		if 0x7f <= character && character <= 0x9f || character == 0xfffe || character == 0xffff {
+			return fmt.Errorf("the configuration has the character %U: remove it", character)
+		}
+	}
+	return nil
 }
 
 func unmarshalStrict(data []byte, target any) error {
