@@ -8,6 +8,9 @@
 
 **Fix.** After a migration, the first checkpoint freezes all clusters before the pipeline's first step.
 
-**Test.** `TestExportStartsAtTheUpgrade`, which failed in five of five runs without the fix.
+A second tester (a model) then showed that this checkpoint was deleted two checkpoints later, as too close to that of 0.1.0, from which no export can start.
+The history now keeps the first usable checkpoint after a legacy or partial one.
+
+**Tests.** `TestExportStartsAtTheUpgrade`, which failed in five of five runs without the fix, and `TestHistoryKeepsTheFirstCheckpointFromWhichAnExportCanStart`.
 
 **Cost.** That checkpoint holds a view of every ledger until it has written it. If it fails, as on a full disk, the history starts at the next one.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/internal/base/kv"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
@@ -195,4 +196,13 @@ func TestHistorySizeCountsTablesThatOnlyOlderCheckpointsHold(t *testing.T) {
 	history := History{Age: time.Hour, Bytes: 999}
 	require.Empty(t, history.SelectExpired([]*Checkpoint{withTable("1.sst"), withTable("1.sst")}))
 	require.Len(t, history.SelectExpired([]*Checkpoint{withTable("1.sst"), withTable("2.sst")}), 1)
+}
+
+func TestHistoryKeepsTheFirstCheckpointFromWhichAnExportCanStart(t *testing.T) {
+	for _, unusable := range []Manifest{{legacyEncoding: []byte{1}}, {Files: []File{{Path: "verdicts/" + kv.MissingFileName}}}} {
+		checkpoints := []*Checkpoint{{Manifest: unusable}, {}, {}, {}, {}}
+		expired := History{Age: time.Hour, Bytes: 1 << 30}.SelectExpired(checkpoints)
+		require.Len(t, expired, 1)
+		require.Same(t, checkpoints[2], expired[0])
+	}
 }

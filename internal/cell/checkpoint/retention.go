@@ -44,7 +44,13 @@ func (h History) SelectExpired(checkpoints []*Checkpoint) (expired []*Checkpoint
 	return expired
 }
 
+// CanStartExport reports whether an export can replay the logs from the checkpoint.
+func (m *Manifest) CanStartExport() bool { return !m.IsLegacy() && !m.IsPartial() }
+
 func (h History) areSpaced(earlier, later *Checkpoint) bool {
+	if !earlier.CanStartExport() && later.CanStartExport() {
+		return true
+	}
 	_, unsharedBytes := earlier.CountBytes()
 	return later.CreatedAt.Sub(earlier.CreatedAt) >= h.Age/historyCheckpointCount ||
 		unsharedBytes+later.Volume.LogBytes-earlier.Volume.LogBytes >= h.Bytes/historyCheckpointCount

@@ -38,7 +38,7 @@ func (n *Node) listHistories(ctx context.Context) (histories []export.History, e
 			listed = append(listed, &history{node: n, readEntries: readEntries})
 		}
 		for _, start := range n.checkpoints.List() {
-			if !start.IsLegacy() && !start.IsPartial() && start.Covers(truncatedIndexes) {
+			if start.CanStartExport() && start.Covers(truncatedIndexes) {
 				n.checkpointer.pinUntilDone(ctx, start)
 				listed = append(listed, &history{node: n, start: start, readEntries: readEntries})
 			}
