@@ -143,9 +143,10 @@ func BypassedScheduler(pod *corev1.Pod) bool { return findSpecManager(pod, "node
 // hasBinding reports whether the binding subresource set the spec.nodeName of pod. That adds the condition PodScheduled, whose
 // status does not matter: a scheduler that got no response sets it to False. Any writer of the status can erase it, so
 // managedFields are evidence too, unless they were cleared.
-func hasBinding(pod *corev1.Pod) bool {
-	return slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool { return condition.Type == corev1.PodScheduled }) ||
-		wasCreatedUnbound(pod)
+func hasBinding(pod *corev1.Pod) bool { return hasScheduledCondition(pod) || wasCreatedUnbound(pod) }
+
+func hasScheduledCondition(pod *corev1.Pod) bool {
+	return slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool { return condition.Type == corev1.PodScheduled })
 }
 
 func wasCreatedUnbound(pod *corev1.Pod) bool {

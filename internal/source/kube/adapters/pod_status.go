@@ -16,6 +16,8 @@ import (
 var (
 	// admittedPods has the UID of each admitted pod whose status is the only evidence that it occupies its node.
 	admittedPods = newRetainedTextIndex("admitted pods")
+	// mutatedPods has the UID of each unadmitted pod whose spec.nodeName was set by mutating admission. It has no publisher.
+	mutatedPods = newRetainedTextIndex("mutated pods")
 	// resizedPodGrants maps the UID of a pod that may be resized, a container and a resource to the granted quantity.
 	resizedPodGrants = newRetainedTextIndex("resized pod grants")
 )
@@ -29,7 +31,28 @@ func RestoreObject(c *Context, object commit.Object) commit.Object {
 	return restoreGrants(c, restoreAdmission(c, pod))
 }
 
+// ListCreationValues returns the values to retain because a commit has created object.
+func ListCreationValues(object commit.Object) []Publication {
+	if pod, isPod := object.(*corev1.Pod); isPod && hasUnexplainedNode(pod) {
+		return []Publication{{Index: mutatedPods.id, Key: string(pod.UID), Value: ""}}
+	}
+	return nil
+}
+
+// hasUnexplainedNode reports whether nothing in pod shows who set its spec.nodeName. Either a client has erased the condition of
+// its binding, or mutating admission, which runs after the field manager, has set it.
+func hasUnexplainedNode(pod *corev1.Pod) bool {
+	return pod.Spec.NodeName != "" && !isAdmitted(pod) && !hasScheduledCondition(pod) && wasCreatedUnbound(pod)
+}
+
 func restoreAdmission(c *Context, pod *corev1.Pod) *corev1.Pod {
+	if hasUnexplainedNode(pod) {
+		if _, isMutated := mutatedPods.Get(c, string(pod.UID)); isMutated {
+			restored := *pod
+			restored.ManagedFields = nil
+			return &restored
+		}
+	}
 	if wasCreatedUnbound(pod) {
 		return pod
 	}

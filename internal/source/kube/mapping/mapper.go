@@ -112,6 +112,9 @@ func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 		m.dropTransientValues()
 	}
 	if event.Type != watch.Deleted {
+		if group.subjects[name] == nil {
+			m.retention.addValues(adapters.ListCreationValues(event.Object))
+		}
 		m.LoadObject(event.Kind, event.Object)
 	}
 	committed := group.subjects[name]

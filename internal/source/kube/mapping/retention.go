@@ -67,6 +67,14 @@ func (t *retentionTable) recordWrite(c *cell) {
 	}
 }
 
+// addValues retains publications as if the current commit had withdrawn them.
+func (t *retentionTable) addValues(publications []adapters.Publication) {
+	for _, publication := range publications {
+		hash := hashCellKey(cellKey{publication.Index, publication.Key})
+		t.values[hash], t.written[hash] = publication.Index.EncodeValue(publication.Value), true
+	}
+}
+
 func (r reader) GetRetainedValue(index *adapters.IndexID, key string) (value string, found bool) {
 	table, hash := &r.graph.retention, hashCellKey(cellKey{index, key})
 	if value, found = table.values[hash]; found {
