@@ -18,6 +18,9 @@ import (
 
 const defaultISCSIPort = ":3260"
 
+// recycledNamespaces maps the UID of a bound volume with the policy Recycle to the first namespace of its claimRef.
+var recycledNamespaces = newRetainedTextIndex("namespaces of recycled volumes")
+
 func init() {
 	register(Adapter{Name: "persistent volumes", Rules: []api.Rule{api.RuleVolumeConflict}, Handlers: []Handler{OnObject(commit.PersistentVolumes, adaptVolume)}})
 }
@@ -35,7 +38,7 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 		}
 		if policy == corev1.PersistentVolumeReclaimRecycle {
 			// The recycler erases the data and clears claimRef, so each binding is a life of its own.
-			holder.Holder += "/bound"
+			holder.Holder = ShortenName(holder.Holder + "/bound/" + getFirstNamespace(c, volume))
 		}
 	}
 	storage, isReadOnly := identifyStorage(volume)
@@ -50,6 +53,17 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 		Erases:  policy == corev1.PersistentVolumeReclaimDelete || policy == corev1.PersistentVolumeReclaimRecycle,
 	}}
 	c.Emit(holder)
+}
+
+// getFirstNamespace returns the namespace that the claimRef of volume named when it was set. It tells two bindings apart across a
+// lost window. A commit that replaces claimRef without clearing it has erased nothing, and so does not change the result.
+func getFirstNamespace(c *Context, volume *corev1.PersistentVolume) string {
+	namespace := volume.Spec.ClaimRef.Namespace
+	if first, found := recycledNamespaces.Get(c, string(volume.UID)); found && first != namespace {
+		return first
+	}
+	recycledNamespaces.Publish(c, string(volume.UID), namespace)
+	return namespace
 }
 
 // identifyStorage returns a name that is equal for two volumes with the same data, or "" for a type that it does not know.
