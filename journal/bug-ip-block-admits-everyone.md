@@ -8,7 +8,8 @@
 
 **Fix.** The trie also keeps up to 32 namespaces for each prefix, and the policy selects them by name.
 
-**Remaining.** A block that contains another tenant's pod, and pods of more than 32 namespaces, still admits everyone.
+**Remaining.** A block that contains another tenant's pod, and pods of more than 32 namespaces, still admits everyone, so that a pod's commit does bounded work.
+`TestOpenBugBlockWithManyNamespacesAdmitsNewTenant` is its expected failure.
 
 **Test.** `TestScripts/policies/address_block_admits_only_the_namespaces_that_have_a_pod_in_it` in `internal/source/kube/adapters`.
 

@@ -15,10 +15,12 @@
 **Fix.** An index of the mapping can be retained: a key keeps its last value while it has readers and no publisher. Only such values are history, so there are normally none.
 The lease's cursor stores them, and a successor sends the same actions. A value is taken from before the commit, because later ones depend on the order of evaluation.
 
-**Remaining.** The lease holds 1,536 bytes of values, and a coverage gap says when they are nearly used up. A value that was removed before the agent's first start, or in a lost window, is unknown.
+**Remaining.** The lease holds 1,536 bytes of values, and a coverage gap says when they are nearly used up. A value that was removed before the agent's first start, or in a lost window, is unknown:
+no object shows it, which `TestOpenBugStatusResetBeforeFirstStartEndsCharge` has as an expected failure.
 
 **Test.** Nine scripts of `TestScripts` (`pod-status`, `queues`, `cards`) in `internal/source/kube/adapters`, which fail without the fix; `TestRetainedValuesAreBoundedAndKeepTheOldest`;
 and three cases in `test/kubernetes/testdata/cases`. The property test of restarts now draws such commits and compares the history too.
 
 **Cost.** A new mapping version, so an upgraded agent sends one snapshot. The limit of a lease's cursor rises from 1,024 to 4,096 bytes, so cells must be upgraded before agents.
-The agent keeps one more entry of `managedFields` for each admitted pod, and index values for each pod that was resized or created with its node. Speed was not measured.
+The agent keeps one more entry of `managedFields` for each admitted pod, and index values for each pod that was resized or created with its node. With the other changes to the mapping,
+`BenchmarkLoad` went from 1,679 to 2,065 bytes of heap a pod (one run each). Its pods have no `managedFields`, so each also has an index value. Speed was not measured.
