@@ -7,8 +7,8 @@ The other control characters were stored as given.
 
 **Cause.** A configuration is sent as JSON and read as YAML. JSON leaves those characters unescaped, and YAML refuses them or takes one for a line break.
 
-**Fix.** Reading a configuration refuses them, escaped or not.
+**Fix.** Reading a configuration refuses them, escaped or not. It also refuses the label key `<<`, which another tester (a model) saw `config get` print as a merge key.
 
-**Test.** `TestCharactersThatYAMLCannotReadFromJSONAreRefused`.
+**Tests.** `internal/config/characters_test.go`.
 
 **Cost.** None.

@@ -21,3 +21,8 @@ func TestCharactersThatYAMLCannotReadFromJSONAreRefused(t *testing.T) {
 		require.NoError(t, read(text), "%+q", text)
 	}
 }
+
+func TestKeyThatWouldBePrintedAsAMergeIsRefused(t *testing.T) {
+	_, err := config.Read(strings.NewReader(`oversubscription: [{resource: cpu, ratio: 2, node_selector: {match_labels: {"<<": v}}}]`))
+	require.ErrorContains(t, err, "merge key")
+}

@@ -105,6 +105,9 @@ func resolveMapping(node *yaml.Node, target reflect.Type) error {
 		key, value := node.Content[index], node.Content[index+1]
 		valueType := target
 		if key.ShortTag() != "!!merge" {
+			if key.Value == "<<" {
+				return fmt.Errorf(`line %d: the key "<<" is not allowed, because it would be printed as a merge key`, key.Line)
+			}
 			key.Tag = "!!str"
 			valueType = findFieldType(target, key.Value)
 		}
