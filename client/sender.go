@@ -77,7 +77,8 @@ func (c *Client) NewSender(options SenderOptions) *Sender {
 }
 
 // Add encodes actions into the buffer and keeps no reference to them. They must be valid and in canonical
-// form. It blocks while the buffer is full. A heartbeat among them is handled as by Heartbeat.
+// form. It blocks while the buffer is full. A heartbeat among them is handled as by Heartbeat, and keeps its time
+// and identity.
 func (s *Sender) Add(ctx context.Context, actions ...action.Action) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -89,8 +90,10 @@ func (s *Sender) Add(ctx context.Context, actions ...action.Action) error {
 		if route := routes.FindRoute(a.Cluster); queue == nil || queue.route != route {
 			queue = s.findQueue(route)
 		}
-		if a.IsHeartbeat() {
-			queue.addHeartbeat(strings.Clone(a.Cluster), a.Version)
+		if heartbeat, isHeartbeat := a.Body.(*action.Heartbeat); isHeartbeat {
+			queue.addHeartbeat(action.Action{
+				Cluster: strings.Clone(a.Cluster), Version: a.Version, Time: a.Time, Body: &action.Heartbeat{Identity: strings.Clone(heartbeat.Identity)},
+			})
 			continue
 		}
 		if !queue.hasSpace() {
@@ -112,7 +115,7 @@ func (s *Sender) Add(ctx context.Context, actions ...action.Action) error {
 func (s *Sender) Heartbeat(cluster string, version int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.findQueue(s.client.routes.Load().FindRoute(cluster)).addHeartbeat(cluster, version)
+	s.findQueue(s.client.routes.Load().FindRoute(cluster)).addHeartbeat(action.Action{Cluster: cluster, Version: version, Body: &action.Heartbeat{}})
 }
 
 // HasDeliveredHeartbeat reports whether a cell has acknowledged any heartbeat of the sender.

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -37,11 +39,11 @@ type queuedBatch struct {
 	startOffset int64
 }
 
-// heartbeatBatch holds the newest heartbeat version of each cluster.
+// heartbeatBatch holds the newest heartbeat of each cluster.
 type heartbeatBatch struct {
-	number    uint64
-	createdAt time.Time
-	versions  map[string]int64
+	number     uint64
+	createdAt  time.Time
+	heartbeats map[string]action.Action
 }
 
 // sendQueue holds the batches of one route. Sender.mutex guards it.
@@ -203,7 +205,7 @@ func (q *sendQueue) deliverBatch(batch *queuedBatch) {
 	s.progress.Broadcast()
 }
 
-func (q *sendQueue) addHeartbeat(cluster string, version int64) {
+func (q *sendQueue) addHeartbeat(heartbeat action.Action) {
 	s := q.sender
 	q.dispatchBatches() // The routes may have changed.
 	oldest := q.findOldestBatch()
@@ -212,12 +214,15 @@ func (q *sendQueue) addHeartbeat(cluster string, version int64) {
 	}
 	if q.waitingHeartbeats == nil {
 		s.batchCount++
-		q.waitingHeartbeats = &heartbeatBatch{s.batchCount, time.Now(), map[string]int64{}}
+		q.waitingHeartbeats = &heartbeatBatch{s.batchCount, time.Now(), map[string]action.Action{}}
 		if q.inFlightHeartbeats == nil {
 			s.requests.Go(q.deliverHeartbeats)
 		}
 	}
-	q.waitingHeartbeats.versions[cluster] = max(q.waitingHeartbeats.versions[cluster], version)
+	if batch := q.waitingHeartbeats; heartbeat.Version >= batch.heartbeats[heartbeat.Cluster].Version {
+		heartbeat.Time = cmp.Or(heartbeat.Time, batch.createdAt.UnixNano())
+		batch.heartbeats[heartbeat.Cluster] = heartbeat
+	}
 }
 
 // deliverHeartbeats sends the waiting heartbeats, one request at a time, until there are none.
@@ -232,12 +237,8 @@ func (q *sendQueue) deliverHeartbeats() {
 		if batch == nil {
 			return
 		}
-		heartbeats := make([]action.Action, 0, len(batch.versions))
-		for cluster, version := range batch.versions {
-			heartbeats = append(heartbeats, action.Action{Cluster: cluster, Version: version, Time: batch.createdAt.UnixNano(), Body: &action.Heartbeat{}})
-		}
 		ctx, cancel := context.WithDeadline(s.ctx, batch.createdAt.Add(heartbeatLifetime))
-		if err := s.client.Send(ctx, heartbeats); err == nil {
+		if err := s.client.Send(ctx, slices.Collect(maps.Values(batch.heartbeats))); err == nil {
 			s.hasDeliveredHeartbeat.Store(true)
 		} else if ctx.Err() == nil {
 			s.stop(err)
