@@ -17,6 +17,7 @@ func init() { rootCommand.AddCommand(newScanCommand()) }
 type scanFlags struct {
 	kubernetes kubernetesFlags
 	configFile string
+	cluster    string
 	output     outputFlag
 }
 
@@ -34,6 +35,7 @@ Exit code 0: no finding; 1: at least one finding; 2: the cluster could not be re
 	}
 	f.kubernetes.register(command)
 	command.Flags().StringVar(&f.configFile, "config", "", "configuration `file` with rule settings, own rules and counters, ratios and exceptions")
+	command.Flags().StringVar(&f.cluster, "cluster", "", "the cluster's `name` in the configuration; required if a setting names clusters")
 	f.output.register(command, formatText, formatTable, formatJSON)
 	return command
 }
@@ -49,12 +51,16 @@ func (f *scanFlags) runScan(command *cobra.Command) error {
 			return err
 		}
 	}
-	options.OwnCounters = settings.ListOwnCounters(defaultKubernetesCluster)
+	cluster, err := f.selectCluster(settings)
+	if err != nil {
+		return err
+	}
+	options.OwnCounters = settings.ListOwnCounters(cluster)
 	source, err := f.kubernetes.newSource()
 	if err != nil {
 		return err
 	}
-	result, err := kube.Source{Store: source, Options: options}.ScanCluster(command.Context(), defaultKubernetesCluster, &settings.Evaluation)
+	result, err := kube.Source{Store: source, Options: options}.ScanCluster(command.Context(), cluster, &settings.Evaluation)
 	if err != nil {
 		return err
 	}
@@ -66,6 +72,22 @@ func (f *scanFlags) runScan(command *cobra.Command) error {
 		return exitViolation
 	}
 	return nil
+}
+
+// selectCluster returns the name under which settings apply. It fails if the default name would skip one of them.
+func (f *scanFlags) selectCluster(settings *config.Config) (string, error) {
+	if f.cluster != "" {
+		if err := action.ValidateClusterName(f.cluster); err != nil {
+			return "", fmt.Errorf("--cluster: %w", err)
+		}
+		return f.cluster, nil
+	}
+	for _, pattern := range settings.ListClusterPatterns() {
+		if !config.MatchGlob(pattern, defaultKubernetesCluster) {
+			return "", fmt.Errorf("%s has a setting for the cluster %q; set --cluster to the name of the scanned cluster", f.configFile, pattern)
+		}
+	}
+	return defaultKubernetesCluster, nil
 }
 
 func writeScanSummary(w io.Writer, result *kube.ScanResult) {
