@@ -62,7 +62,9 @@ func findCoverage(body action.Body) (stated *action.PutCoverage) {
 
 func (c *Cluster) recordCoverage(history *coverageHistory, version int64, gaps []action.CoverageGap) {
 	evaluation := c.state.Configure.Evaluation
-	history.recordGaps(version, gaps, func(rule api.Rule) bool { return evaluation == nil || evaluation.GetMode(c.name, rule) != config.ModeOff })
+	history.recordGaps(version, gaps, func(rule api.Rule) bool {
+		return evaluation == nil || evaluation.GetMode(c.name, rule) != config.ModeOff
+	})
 }
 
 // recordGaps takes the gaps that hold from version on. The first call for h does not need isEnabled.
