@@ -113,7 +113,7 @@ func (s *State) updateCursors(settings *config.Config) {
 func (s *State) selectDestination(endpoint *config.Endpoint, cursors map[string]*Cursor) string {
 	isTaken := map[string]bool{}
 	for _, removal := range s.Removals {
-		if !postsSameAlerts(&removal.Endpoint, endpoint) {
+		if !removal.isUndoneBy(endpoint, removal.Destination) {
 			isTaken[removal.Destination] = true
 		}
 	}
@@ -168,14 +168,18 @@ func (s *State) newCursor(endpoint *config.Endpoint, destination string) *Cursor
 		return created
 	}
 	var lastSentEvent uint64
+	var sentLabels map[string]string
 	for _, removal := range s.Removals {
 		if removal.isUndoneBy(endpoint, destination) {
-			lastSentEvent = max(lastSentEvent, removal.LastEvent)
+			lastSentEvent, sentLabels = max(lastSentEvent, removal.LastEvent), removal.Endpoint.Alertmanager.Labels
 		}
 	}
 	var pending []uint64
 	for position, record := range s.recordsByEvent {
 		mayFire := record.OpenedEvent <= lastSentEvent && s.isDeliveredHere(record, destination)
+		if mayFire && lastSentEvent > 0 && !maps.Equal(sentLabels, created.Labels) {
+			record.setDelivery(destination, record.getDelivery(destination, sentLabels))
+		}
 		if record.Resolution == "" {
 			record.setLabelsUnlessSent(destination, created.Labels)
 			if !mayFire {
@@ -246,7 +250,8 @@ type Removal struct {
 
 // isUndoneBy reports whether endpoint, whose cursor has destination, lists the removed instance again.
 func (r *Removal) isUndoneBy(endpoint *config.Endpoint, destination string) bool {
-	return r.Destination == destination && postsSameAlerts(&r.Endpoint, endpoint)
+	isSameInstance := r.Endpoint.URL == endpoint.URL && r.Endpoint.Name == endpoint.Name && endpoint.Alertmanager != nil
+	return r.Destination == destination && (isSameInstance || postsSameAlerts(&r.Endpoint, endpoint))
 }
 
 // ListRemovals returns the removals that are not finished.

@@ -36,3 +36,17 @@ func TestRelistedInstanceGetsTheResolutionsOfItsIncidents(t *testing.T) {
 		})
 	}
 }
+
+func TestRelistedInstanceKeepsTheLabelsOfItsIncidents(t *testing.T) {
+	c := newCell(t)
+	c.setReceivers(newAlertmanager("am", "old", "http://am0", "http://am1"))
+	c.breach("node1")
+	c.deliver("am")
+	c.setReceivers(newAlertmanager("am", "old", "http://am1"))
+	c.setReceivers(newAlertmanager("am", "new", "http://am0", "http://am1"))
+	c.breach("node2")
+	c.deliver("am")
+	events := c.tracker.ListNewestEvents(c.findEndpoint("am"), time.Time{})
+	require.Equal(t, []string{"old", "new"}, []string{events[0].Labels["cell"], events[1].Labels["cell"]})
+	require.Empty(t, c.tracker.ListRemovals())
+}
