@@ -8,9 +8,10 @@
 incidents that existed. So a finding under an exception did not page at its expiry either.
 
 **Fix.** The conversion opens one `existing-conditions` incident for each cluster, with the critical findings that no open incident follows. A finding
-that an exception may cover is suppressed in the ledger instead, which announces it when the exception ends.
+that an exception covers for every actor is suppressed in the ledger instead, which announces it when the exception ends.
 
 **Tests.** `TestCriticalFindingsWithoutAnIncidentPageAtTheUpgrade` and `TestFindingThatIsExceptedAtTheUpgradePagesAtTheExpiry`. The first case was rerun on three real nodes.
 
-**Cost.** The conversion reads every finding once. The old ledger has no actors, so an exception for one actor also delays the page for another's finding until it ends.
+**Cost.** The conversion reads every finding once. The old ledger has no actors, so a finding that is excepted only for its actor, or under a related rule, pages once. The first version
+suppressed those too, and a second tester (a model) showed that this hid other actors' findings (`TestExceptionOfAnotherActorOrRuleHidesNoFindingAtTheUpgrade`).
 A critical incident with more than 64 subjects stands for all findings of its rule, as it did in 0.1.0.

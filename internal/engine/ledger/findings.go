@@ -55,8 +55,8 @@ func (l *Ledger) ResetConditions(now time.Time) {
 	l.finishCall(new(Output))
 }
 
-// SuppressExceptedCondition follows ResetConditions, which forgets the actor and the violated rule. If an exception may
-// cover the condition with key, it returns true, and the condition is announced when that exception ends.
+// SuppressExceptedCondition follows ResetConditions, which forgets the actor and the violated rule. If an exception
+// covers the condition with key whatever those were, it returns true, and the condition is announced when that exception ends.
 func (l *Ledger) SuppressExceptedCondition(key api.ConditionKey) bool {
 	defer runtime.KeepAlive(l)
 	return l.tracker.SuppressExceptedCondition(key)

@@ -164,8 +164,17 @@ func TestUpgradePagesForNoRecordedRuleOrRetiredCluster(t *testing.T) {
 	}
 }
 
+func TestExceptionOfAnotherActorOrRuleHidesNoFindingAtTheUpgrade(t *testing.T) {
+	subject, expires := api.Subject{Node: "node1"}, now.Add(time.Hour)
+	tracker, _, _ := convertFirstSnapshot(t, config.Evaluation{Exceptions: []config.Exception{
+		{Rule: api.RuleNodeOvercommit, Actor: "other", Subject: subject, Expires: expires},
+		{Rule: api.RuleCapacityShrunk, Subject: subject, Expires: expires},
+	}})
+	require.Equal(t, []string{"node1", "node2"}, listSummaryNodes(tracker))
+}
+
 func TestFindingThatIsExceptedAtTheUpgradePagesAtTheExpiry(t *testing.T) {
-	exception := config.Exception{Rule: api.RuleNodeOvercommit, Actor: "a*", Subject: api.Subject{Node: "node3"}, Expires: now.Add(time.Hour)}
+	exception := config.Exception{Rule: api.RuleNodeOvercommit, Subject: api.Subject{Node: "node3"}, Expires: now.Add(time.Hour)}
 	tracker, current, _ := convertFirstSnapshot(t, config.Evaluation{Exceptions: []config.Exception{exception}})
 	require.Equal(t, []string{"node1", "node2"}, listSummaryNodes(tracker))
 	applyOutput(tracker, current.Apply(nil, exception.Expires))

@@ -41,7 +41,7 @@ func (t *Tracker) indexPagedConditions(name string) map[api.ConditionKey]bool {
 }
 
 // collectUnpagedFindings returns the critical findings of current that no open incident of the cluster name follows. It
-// suppresses those that an exception may cover instead, so that current announces them when that ends.
+// suppresses those that an exception covers instead, so that current announces them when that ends.
 func (t *Tracker) collectUnpagedFindings(name string, current *ledger.Ledger) *ledger.Activation {
 	unpaged := &ledger.Activation{Version: current.Version(), Severity: api.SeverityCritical}
 	isPaged := t.indexPagedConditions(name)

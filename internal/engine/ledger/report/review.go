@@ -1,8 +1,6 @@
 package report
 
 import (
-	"slices"
-
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -119,26 +117,19 @@ func (t *Tracker) AnnounceAll() {
 	t.reclaim()
 }
 
-// SuppressExceptedCondition suppresses the condition with key, and returns true, if an exception of a rule that can
-// leave that condition matches its subject for some actor.
+// SuppressExceptedCondition suppresses the condition with key, and returns true, if an exception of its own rule
+// matches its subject for every actor.
 func (t *Tracker) SuppressExceptedCondition(key api.ConditionKey) bool {
 	id, _ := rules.ParseConditionKey(key)
 	handle := t.find(id)
 	if handle == 0 || t.getCondition(handle).status < announced {
 		return false
 	}
-	header, subject := *t.getCondition(handle), decodeSubject(t.getEncodedSubject(handle))
-	name := t.getRule(header.rule).Name
-	for _, cause := range t.context.Rules.List() {
-		if cause.Name != name && !slices.Contains(cause.FindingRules, name) || !t.context.Settings.IsEvaluated(cause) {
-			continue
-		}
-		if actor, isFound := t.context.Settings.FindExceptedActor(cause, &subject, t.context.Now); isFound {
-			header.status, header.cause = suppressed, getRuleIndex(cause)
-			t.update(handle, header, t.getEncodedSubject(handle), actor)
-			t.reclaim()
-			return true
-		}
+	subject := decodeSubject(t.getEncodedSubject(handle))
+	if !t.context.Settings.MatchesException(t.getRule(t.getCondition(handle).rule), &subject, "", t.context.Now) {
+		return false
 	}
-	return false
+	t.setStatus(handle, suppressed)
+	t.reclaim()
+	return true
 }

@@ -135,17 +135,6 @@ func (s *Settings) MatchesException(rule *rules.Rule, subject *api.Subject, acto
 	})
 }
 
-// FindExceptedActor returns an actor for which MatchesException is true, if there is one.
-func (s *Settings) FindExceptedActor(rule *rules.Rule, subject *api.Subject, now time.Time) (actor string, isFound bool) {
-	for _, exception := range s.rules[rule.GetIndex()].exceptions {
-		// A glob matches its own text.
-		if exception.Matches(subject, exception.Actor, now) {
-			return exception.Actor, true
-		}
-	}
-	return "", false
-}
-
 // HasExpiry reports whether an exception applies at before and not at now.
 func (s *Settings) HasExpiry(before, now time.Time) bool {
 	if len(s.expiries) == 0 {
