@@ -6,3 +6,6 @@
 - **Fix.** The directory takes no cell map from a removed cell, and that cell adopts its removal whatever the revisions are. A cell that loses its confirmation keeps the list.
 - **Tests.** `TestCellThatReturnsAfterItsConfirmedDrainStaysRemoved`, `TestLateCellMapKeepsALostClusterInTheStatus`.
 - **Cost.** None.
+
+**A bug of that fix,** found by an independent tester (a model): the returned cell ignored later cell maps with a lower revision than its own, and
+called the fleet `current` without a cell that was added since. It now takes every map that differs (`TestRemovedCellWithAHigherRevisionFollowsTheDirectory`).

@@ -10,3 +10,6 @@
 - **Cost.** A new fleet of one cell needs `cells confirm` once. The field `has_lost_data` of a report.
 - **Still open.** If the file has several cells and all lose their disks, they have exactly the state of a new fleet. They accept the added cell's clusters until it calls, and those
   actions are then dropped. Only `cells confirm` for every new fleet would prevent that. `empty_cells_accept_cluster_of_added_cell.py` is the expected failure.
+
+**A bug of that fix,** found by an independent tester (a model): with two added cells, the report of one settled the other's cluster for the
+emptied cell, and the real owner dropped its ledger. An added cell now wins in any report (`TestReportOfAThirdCellLeavesAClusterWithItsFirstOwner`).

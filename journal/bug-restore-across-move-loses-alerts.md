@@ -12,3 +12,9 @@
 - **Cost.** A move also copies the cluster's retained alerts. The copies take disk outside `retention.alert_bytes`, and a node that copies a checkpoint fetches them before it is ready.
   A cluster that arrived after the backup waits until every cell answers. One endpoint, one field of an alert, and two commands of the verdict store.
 - **Limits.** A move from before this change, or a deletion of the cluster, leaves no copies. A recovered alert reaches a webhook for alerts only with the cell's next alert.
+
+**Bugs of that fix,** found by an independent tester (a model), with their tests in `second_move_test.go`:
+
+- A move from a cell with an empty feed copied every alert again during the fence: 3.2 to 4.5 s for 500,000. Only the first export now has them.
+- An alert counted as a repetition of a deleted cluster's alert with the same ID. The summary, time and changes must now be equal too; the summary alone was not enough.
+- `explain` missed an alert whose cluster had returned with the `seq` of a repetition. It now searches the feed.

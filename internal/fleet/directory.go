@@ -367,8 +367,8 @@ func (m *Mover) mergeReport(ctx context.Context, report Report) error {
 		changes = s.buildLayoutMerge(&report.CellMap)
 	} else if !m.isDirectory() && report.CellMap.Revision > s.Revision {
 		changes.Layout = cloneLayout(report.CellMap)
-	} else if own := m.ownership.cell; isRemovedIn(&report.CellMap, own) && !isRemovedIn(&s.CellMap, own) {
-		// A removal by 'cells confirm --drained' can have a lower revision than this copy.
+	} else if isRemovedIn(&report.CellMap, m.ownership.cell) && !reflect.DeepEqual(report.CellMap.Cells, s.Cells) {
+		// A removal by 'cells confirm --drained', and the changes after it, can have a lower revision than this copy.
 		changes.Layout = cloneLayout(report.CellMap)
 		changes.Layout.Revision = s.Revision + 1
 	}

@@ -220,6 +220,10 @@ func (s *Store) locateAlert(name string, version int64) ([]byte, error) {
 			return line, err
 		}
 	}
+	// A restored cell can have raised it again, and the cluster can have returned with that seq.
+	if line, err := s.searchAlert(name, id, 0); !errors.Is(err, ErrNotFound) {
+		return line, err
+	}
 	return nil, fmt.Errorf("alert %s: %w; it was raised before the cluster moved here", id, ErrNotFound)
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -59,15 +60,15 @@ func (s *Store) scanOriginalAlerts(name string, after uint64, visit func(line []
 	}
 }
 
-// scanMovedAlerts passes visit the copies that move with the cluster name: one for each of its alerts above after in the
-// feed of this store, which is that of cell, and, if after is 0, the stored ones. It returns the seq after which to resume.
-func (s *Store) scanMovedAlerts(name, cell string, after uint64, visit func(kv.Entry) error) (uint64, error) {
-	if prefix := getMovedAlertsPrefix(name); after == 0 {
+// scanMovedAlerts passes visit the copies that move with the cluster name: one for each of its alerts after copied in the
+// feed of this store, which is that of cell, and, if copied is empty, the stored ones. It returns the seq after which to resume.
+func (s *Store) scanMovedAlerts(name, cell string, copied SealedEnds, visit func(kv.Entry) error) (uint64, error) {
+	if prefix := getMovedAlertsPrefix(name); len(copied) == 0 {
 		if err := s.store.Scan(prefix, prefix.PrefixEnd(), visit); err != nil {
 			return 0, err
 		}
 	}
-	return s.scanOriginalAlerts(name, after, func(line []byte) error {
+	return s.scanOriginalAlerts(name, copied.getAlertSeq(), func(line []byte) error {
 		entry, err := encodeMovedAlert(cell, line)
 		if err != nil {
 			return err
@@ -133,8 +134,12 @@ func (s *Store) markRepeatedAlerts(epochName string, alerts []api.Alert) error {
 		if err != nil {
 			return err
 		}
-		var moved movedAlert
-		if json.Unmarshal(value, &moved) == nil {
+		var moved struct {
+			Cell  string
+			Alert api.Alert
+		}
+		// A deleted cluster of a cell that has joined the fleet can have had the same name and versions.
+		if json.Unmarshal(value, &moved) == nil && isSameViolation(&moved.Alert, &alerts[index]) {
 			alerts[index].FirstRaisedIn = moved.Cell
 			f.LastRepeatedSeq = f.LastSeq + 1 + uint64(index)
 			if f.FirstRepeatedSeq == 0 {
@@ -143,6 +148,11 @@ func (s *Store) markRepeatedAlerts(epochName string, alerts []api.Alert) error {
 		}
 	}
 	return nil
+}
+
+func isSameViolation(a, b *api.Alert) bool {
+	return a.Summary == b.Summary && a.Time.Equal(b.Time) &&
+		slices.EqualFunc(a.Evidence, b.Evidence, func(a, b api.Evidence) bool { return a.Change == b.Change })
 }
 
 // removeRepeatedAlerts removes the alerts with FirstRaisedIn from seqs. findCopiedMatches has left out its own.

@@ -106,7 +106,7 @@ func (s *Store) exportBlocks(name, cell string, copied SealedEnds, isComplete bo
 				return err
 			}
 		}
-		alertSeq, err = s.scanMovedAlerts(name, cell, copied.getAlertSeq(), visit)
+		alertSeq, err = s.scanMovedAlerts(name, cell, copied, visit)
 		return err
 	})
 	if err != nil {
