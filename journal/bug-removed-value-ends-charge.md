@@ -15,6 +15,8 @@
 **Fix.** An index of the mapping can be retained: a key keeps its last value while it has readers and no publisher. Only such values are history, so there are normally none.
 The lease's cursor stores them, and a successor sends the same actions. A value is taken from before the commit, because later ones depend on the order of evaluation.
 
+An independent tester (a model) showed that a first version kept the CPU of a waiting container after its decrease, which was a false `node-overcommit`. A status without any resources is now restored only for a running container.
+
 **Remaining.** The lease holds 1,536 bytes of values, and a coverage gap says when they are nearly used up. A value that was removed before the agent's first start, or in a lost window, is unknown:
 no object shows it, which `TestOpenBugStatusResetBeforeFirstStartEndsCharge` has as an expected failure.
 

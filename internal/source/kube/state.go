@@ -65,7 +65,7 @@ func (c *connection) loadState(ctx context.Context, revision int64, history stre
 func (s *state) loadKind(ctx context.Context, kind *commit.Kind) error {
 	visit := func(object commit.Object) {
 		s.updateDigest(kind, object, false)
-		s.LoadObject(kind, kind.Defaults.ApplyDefaults(object))
+		s.LoadObject(kind, s.applyDefaults(kind, object))
 		if kind == commit.Definitions {
 			s.setCustomKind(object.GetName(), s.resolveKind(object))
 		}
@@ -110,6 +110,14 @@ func (s *state) resolveKind(definition commit.Object) *commit.Kind {
 		}
 	}
 	return nil
+}
+
+// applyDefaults also covers an API server that has not yet seen the newest definition.
+func (s *state) applyDefaults(kind *commit.Kind, object commit.Object) commit.Object {
+	if _, isStored := s.connection.Store.(commit.StoredObjectSource); isStored || kind.Defaults == nil {
+		return kind.Defaults.ApplyDefaults(object)
+	}
+	return kind.Defaults.SelectForServedObjects().ApplyDefaults(object)
 }
 
 func (s *state) setCustomKind(name string, kind *commit.Kind) {
@@ -197,7 +205,7 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 		if err != nil {
 			return err
 		}
-		event.Object = event.Kind.Defaults.ApplyDefaults(event.Object)
+		event.Object = s.applyDefaults(event.Kind, event.Object)
 		parts := s.MapEvent(event)
 		if len(parts) > 0 {
 			s.actionRevision = event.Revision

@@ -93,6 +93,10 @@ func restoreContainerGrants(c *Context, pod *corev1.Pod, containers []corev1.Con
 		}
 		grant, isGranted := findGrant(&containers[position], status, isResizePending(pod))
 		if !isGranted {
+			// A container that does not exist yet has no grant to restore.
+			if status.State.Running == nil {
+				continue
+			}
 			grant = nil
 		}
 		if requests, isRestored := restoreRequests(c, pod, status.Name, grant, containers[position].Resources.Requests); isRestored {

@@ -1,6 +1,10 @@
 package commit
 
 import (
+	"maps"
+	"reflect"
+	"slices"
+
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
 )
@@ -18,7 +22,8 @@ type schemaDefaults struct {
 }
 
 // ParseDefaults returns those of an object of Definitions, or nil if it has none.
-func ParseDefaults(definition Object) (defaults Defaults) {
+func ParseDefaults(definition Object) Defaults {
+	defaults, hasDefault := Defaults{}, false
 	spec := getMapField(definition.(*unstructured.Unstructured).Object, "spec")
 	versions, _ := spec["versions"].([]any)
 	for _, entry := range versions {
@@ -28,15 +33,31 @@ func ParseDefaults(definition Object) (defaults Defaults) {
 			// In v1beta1, a schema that all versions share is stated once.
 			schema = getMapField(spec, "validation")
 		}
-		if parsed := parseSchemaDefaults(getMapField(schema, "openAPIV3Schema")); parsed != nil {
-			if defaults == nil {
-				defaults = Defaults{}
-			}
-			name, _ := version["name"].(string)
-			defaults[name] = parsed
-		}
+		name, _ := version["name"].(string)
+		defaults[name] = parseSchemaDefaults(getMapField(schema, "openAPIV3Schema"))
+		hasDefault = hasDefault || defaults[name] != nil
+	}
+	if !hasDefault {
+		return nil
 	}
 	return defaults
+}
+
+// SelectForServedObjects returns d if all versions have equal defaults, and otherwise nil. The API server defaults an object by the
+// version in which it is stored, which a served object does not show.
+func (d Defaults) SelectForServedObjects() Defaults {
+	schemas := slices.Collect(maps.Values(d))
+	if slices.ContainsFunc(schemas, func(schema *schemaDefaults) bool { return !reflect.DeepEqual(schema, schemas[0]) }) {
+		return nil
+	}
+	return d
+}
+
+// StoredObjectSource is a Source whose custom objects are as etcd stores them, without conversion or defaults.
+type StoredObjectSource interface {
+	Source
+	// MarkStoredObjects does nothing.
+	MarkStoredObjects()
 }
 
 // getMapField returns nil if the field is absent or has another type.

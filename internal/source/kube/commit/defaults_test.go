@@ -25,3 +25,14 @@ func TestDefaultsFollowSchemaOfEitherDefinitionVersion(t *testing.T) {
 		require.Equal(t, parseObject(stored), object)
 	}
 }
+
+func TestServedObjectGetsOnlyDefaultsThatEveryVersionHas(t *testing.T) {
+	const schema = `{openAPIV3Schema: {properties: {seats: {default: 2}}}}`
+	for firstSchema, isDefaulted := range map[string]bool{schema: true, "{}": false} {
+		var definition, object unstructured.Unstructured
+		require.NoError(t, yaml.Unmarshal(fmt.Appendf(nil, `{spec: {versions: [{name: v1, schema: %s}, {name: v2, schema: %s}]}}`, firstSchema, schema), &definition.Object))
+		object.SetAPIVersion("example.com/v2")
+		_, found := ParseDefaults(&definition).SelectForServedObjects().ApplyDefaults(&object).(*unstructured.Unstructured).Object["seats"]
+		require.Equal(t, isDefaulted, found)
+	}
+}

@@ -56,6 +56,9 @@ func New(options Options) (*Source, error) {
 	return &Source{options: options, client: client}, nil
 }
 
+// MarkStoredObjects implements commit.StoredObjectSource.
+func (*Source) MarkStoredObjects() {}
+
 // Close closes the connections.
 func (s *Source) Close() error { return s.client.Close() }
 
