@@ -19,6 +19,8 @@ type Chain struct {
 	verdicts     map[int64]api.Verdict
 	// conflicts holds the versions with a source fault, and mixed those with two different copies of a part.
 	conflicts, mixed set[int64]
+	// announced holds the versions that a heartbeat named before the chain had passed them.
+	announced set[int64]
 	// maySkipVersions holds the versions of the snapshots that ReleaseSnapshots has covered.
 	maySkipVersions                                              set[int64]
 	lostWindows                                                  []api.VersionRange
@@ -44,6 +46,7 @@ func NewChain(pricing Pricing) *Chain {
 		received:        map[int64]map[int]*action.Action{},
 		verdicts:        map[int64]api.Verdict{},
 		conflicts:       set[int64]{},
+		announced:       set[int64]{},
 		mixed:           set[int64]{},
 		replacements:    map[int64]map[int]*action.Action{},
 		maySkipVersions: set[int64]{},
@@ -55,6 +58,9 @@ func (c *Chain) Receive(next *action.Action) {
 	if next.IsHeartbeat() {
 		c.highestHeartbeat = max(c.highestHeartbeat, next.Version)
 		c.lastHeartbeat, c.isHeartbeatNewer = next.Version, true
+		if next.Version > c.passedVersion {
+			c.announced[next.Version] = true
+		}
 		return
 	}
 	_, hasVerdict := c.verdicts[next.Version]
@@ -212,6 +218,7 @@ func (c *Chain) TimeOutGap() int64 {
 			c.conflicts[c.highestHeartbeat] = true
 		}
 		c.highestHeartbeat = c.lastHeartbeat
+		maps.DeleteFunc(c.announced, func(version int64, _ bool) bool { return version > c.getHighestVersion() })
 	} else if lowest := c.atLastTimeout.lowestWaiting; wasLost && lowest <= overdue && lowest-max(c.passedVersion, c.highestHeartbeat) > 1<<20 {
 		vouched = 0
 	}
@@ -254,6 +261,11 @@ func (c *Chain) EvaluateWindow(from, to int64) api.WindowResult {
 	overlapsWindow := func(lost api.VersionRange) bool { return lost.From <= to && from <= lost.To }
 	if to > c.end || slices.ContainsFunc(c.lostWindows, overlapsWindow) {
 		return api.WindowUnchecked
+	}
+	for version := range c.announced {
+		if from <= version && version <= to && c.received[version] == nil {
+			return api.WindowUnchecked
+		}
 	}
 	result := api.WindowClear
 	for version, verdict := range c.verdicts {

@@ -109,6 +109,7 @@ func (c *Chain) Advance(step Step) (Output, error) {
 	if err != nil {
 		return Output{}, err
 	}
+	c.checkAnnouncements()
 	invariants.Assert(previousEnd <= c.state.End && c.state.End <= c.state.Passed, "the end of a chain moved back, or beyond its passed versions")
 	c.state.Waiting.dropPopped()
 	if len(c.ready) > 0 {

@@ -40,6 +40,8 @@ type State struct {
 	// LastHeartbeat is the version of the newest heartbeat. IsHeartbeatNewer says that it has followed HighestAction.
 	LastHeartbeat    int64 `json:"last_heartbeat,omitempty"`
 	IsHeartbeatNewer bool  `json:"is_heartbeat_newer,omitempty"`
+	// Announced has the sorted versions above Passed that heartbeats have named.
+	Announced []int64 `json:"announced,omitempty"`
 	// GapLostUpTo is the highest known version when a gap was declared lost, or 0 once arrivals have extended the chain.
 	GapLostUpTo int64 `json:"gap_lost_up_to,omitempty"`
 	// HasNewArrivals says that an action has begun to wait since then.
@@ -115,6 +117,7 @@ func (c *Chain) Freeze() (State, error) {
 		state.Waiting.Blocks[index].entries = nil
 		state.Waiting.Blocks[index].loadedBytes = 0
 	}
+	state.Announced = slices.Clone(state.Announced)
 	state.Assemblies = slices.Clone(state.Assemblies)
 	for index := range state.Assemblies {
 		state.Assemblies[index].Received = slices.Clone(state.Assemblies[index].Received)
@@ -147,6 +150,7 @@ func (c *Chain) AddBatch(arrivals []Arrival, areHeartbeatsStale bool) {
 	for _, arrival := range arrivals {
 		if arrival.sizeBytes == 0 && arrival.action.IsHeartbeat() {
 			c.state.HighestHeartbeat = max(c.state.HighestHeartbeat, arrival.version)
+			c.addAnnouncement(arrival.version)
 			if areHeartbeatsStale {
 				c.state.LastHeartbeat = max(c.state.LastHeartbeat, arrival.version)
 			} else {

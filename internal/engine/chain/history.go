@@ -103,9 +103,14 @@ func (c *Chain) setLateDigest(version int64, digest uint32) {
 // markUnchecked gives an action the verdict unchecked. Outside a lost window it is a source fault too.
 func (c *Chain) markUnchecked(version int64) {
 	c.output.Unchecked = append(c.output.Unchecked, version)
-	if windows := seekWindows(c.state.LostWindows, version); len(windows) == 0 || windows[0].From > version {
+	if !c.isInLostWindow(version) {
 		c.addFault(version, api.FaultSkippedVersion)
 	}
+}
+
+func (c *Chain) isInLostWindow(version int64) bool {
+	windows := seekWindows(c.state.LostWindows, version)
+	return len(windows) > 0 && windows[0].From <= version
 }
 
 func (c *Chain) addFault(version int64, kind api.FaultKind) {

@@ -1,6 +1,10 @@
 package chain
 
-import "github.com/to-harbor/plimsoll/api"
+import (
+	"slices"
+
+	"github.com/to-harbor/plimsoll/api"
+)
 
 // IsHighestRetracted reports whether a heartbeat has named a lower version after Highest became known. If that outlasts
 // the gap timeouts, the versions above the heartbeat are not the source's, as those of a misaddressed request.
@@ -14,6 +18,7 @@ func (c *Chain) retractHeartbeat() {
 	state := &c.state
 	announced := state.HighestHeartbeat
 	state.HighestHeartbeat = state.LastHeartbeat
+	state.Announced = slices.DeleteFunc(state.Announced, func(version int64) bool { return version > c.Highest() })
 	if announced > c.Highest() {
 		c.addFault(announced, api.FaultRetractedVersion)
 	}
