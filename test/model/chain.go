@@ -14,9 +14,9 @@ type Chain struct {
 	ledger *Ledger
 	// received maps a version and a snapshot part index to the first action that arrived under them.
 	received map[int64]map[int]*action.Action
-	// replacements is the same for a requested snapshot that has the version of a waiting action.
-	replacements map[int64]map[int]*action.Action
-	verdicts     map[int64]api.Verdict
+	// replacements is the same for a requested snapshot that has the version of a waiting action, and replaced has that action.
+	replacements, replaced map[int64]map[int]*action.Action
+	verdicts               map[int64]api.Verdict
 	// conflicts holds the versions with a source fault, and mixed those with two different copies of a part.
 	conflicts, mixed set[int64]
 	// announced holds the versions that a heartbeat named before the chain had passed them.
@@ -49,6 +49,7 @@ func NewChain(pricing Pricing) *Chain {
 		announced:       set[int64]{},
 		mixed:           set[int64]{},
 		replacements:    map[int64]map[int]*action.Action{},
+		replaced:        map[int64]map[int]*action.Action{},
 		maySkipVersions: set[int64]{},
 	}
 }
@@ -71,6 +72,12 @@ func (c *Chain) Receive(next *action.Action) {
 	target := c.received
 	if first := target[next.Version][0]; next.IsSnapshot() && !hasVerdict && first != nil && !first.IsSnapshot() {
 		if _, partCount := first.GetPart(); partCount == 1 && (c.isGapLost() || c.replacements[next.Version] != nil) {
+			target, c.replaced[next.Version] = c.replacements, c.received[next.Version]
+		}
+	}
+	if c.replacements[next.Version] != nil {
+		target = c.replaced
+		if next.IsSnapshot() {
 			target = c.replacements
 		}
 	}

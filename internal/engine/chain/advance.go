@@ -253,7 +253,7 @@ func (c *Chain) passAction(step *Step) error {
 	}
 	c.passEntry(first)
 	if c.hasAssemblyUpTo(first.version) {
-		c.popAssembly()
+		c.recordReplaced(c.popAssembly())
 	}
 	return nil
 }

@@ -66,6 +66,8 @@ type State struct {
 	// and LateDigests those of the others and of retracted ones. Inserting them in History would rewrite its blocks.
 	History     versionmap.Map   `json:"history"`
 	LateDigests map[int64]uint32 `json:"late_digests,omitempty"`
+	// ReplacedDigests has, for a version that both an action and a requested snapshot had, the digest of the one that was dropped.
+	ReplacedDigests map[int64]uint32 `json:"replaced_digests,omitempty"`
 	// LateOverflowUpTo is the highest version for which LateDigests had no room.
 	LateOverflowUpTo int64 `json:"late_overflow_up_to,omitempty"`
 	Horizon          int64 `json:"horizon"`
@@ -123,6 +125,7 @@ func (c *Chain) Freeze() (State, error) {
 		state.Assemblies[index].Received = slices.Clone(state.Assemblies[index].Received)
 	}
 	state.LateDigests = maps.Clone(state.LateDigests)
+	state.ReplacedDigests = maps.Clone(state.ReplacedDigests)
 	return state, err
 }
 

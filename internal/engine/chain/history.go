@@ -60,6 +60,9 @@ func (c *Chain) matchArrival(arrival entry) error {
 	}
 	digest := uint64(arrival.digest)
 	_, isPart := describePart(arrival.action)
+	if replaced, isReplaced := c.state.ReplacedDigests[arrival.version]; isReplaced && replaced == arrival.digest {
+		firstDigest = digest
+	}
 	switch {
 	case !found:
 		c.addLateArrival(arrival.version, digest)
@@ -98,6 +101,14 @@ func (c *Chain) setLateDigest(version int64, digest uint32) {
 		c.state.LateDigests = map[int64]uint32{}
 	}
 	c.state.LateDigests[version] = digest
+}
+
+// recordReplaced keeps a retry of dropped from being a conflicting duplicate of what took its version.
+func (c *Chain) recordReplaced(dropped entry) {
+	if c.state.ReplacedDigests == nil {
+		c.state.ReplacedDigests = map[int64]uint32{}
+	}
+	c.state.ReplacedDigests[dropped.version] = dropped.digest
 }
 
 // markUnchecked gives an action the verdict unchecked. Outside a lost window it is a source fault too.
@@ -149,7 +160,9 @@ func (c *Chain) RotateHistory(generationCount, minDigestCount int) {
 	}
 	state.Horizon = horizon
 	state.LostWindows = seekWindows(state.LostWindows, horizon)
-	maps.DeleteFunc(state.LateDigests, func(version int64, _ uint32) bool { return version <= horizon })
+	isExpired := func(version int64, _ uint32) bool { return version <= horizon }
+	maps.DeleteFunc(state.LateDigests, isExpired)
+	maps.DeleteFunc(state.ReplacedDigests, isExpired)
 	partDigests := kv.NewPrefix(c.owner, tablePartDigests)
 	c.garbage = append(c.garbage, kv.Span{Start: partDigests, End: partDigests.WithNumber(uint64(horizon) + 1)})
 	c.garbage = append(c.garbage, state.History.ForgetUpTo(horizon)...)

@@ -196,11 +196,15 @@ func (c *Chain) takeAssembly(step *Step) error {
 }
 
 // passAssembly moves the lowest Assembly to the history, and drops the waiting action that it replaces.
-func (c *Chain) passAssembly(step *Step) (err error) {
+func (c *Chain) passAssembly(step *Step) error {
 	c.passEntry(c.popAssembly())
 	step.MaxActionCount--
-	if c.state.Waiting.peekVersion() == c.state.Passed {
-		_, err = c.popAction(step)
+	if c.state.Waiting.peekVersion() != c.state.Passed {
+		return nil
+	}
+	replaced, err := c.popAction(step)
+	if err == nil {
+		c.recordReplaced(replaced)
 	}
 	return err
 }

@@ -39,6 +39,9 @@ func (c *Chain) retractNext(step *Step) (err error) {
 		}
 	}
 	if c.hasAssemblyUpTo(version) {
+		if retracted.version == version {
+			c.recordReplaced(retracted)
+		}
 		retracted = c.popAssembly()
 		step.MaxActionCount--
 	}
