@@ -20,13 +20,13 @@ const chunkBytes = 64 << 10
 func (s *Store) Window(name string, from, to int64) (api.WindowResult, error) {
 	from = max(from, 1)
 	c, err := s.copyEpoch(name)
-	if err != nil || from > to || to > c.End {
+	if err != nil || from > to || to > c.GetCheckedVersion() {
 		return api.WindowUnchecked, err
 	}
 	result, readErr := c.evaluateWindow(from, to)
 	// Expiry is checked last, because retention may have removed a violation during the query.
 	current, err := s.copyEpoch(name)
-	if err != nil || from <= current.GetWindowExpiredVersion() || to > current.End {
+	if err != nil || from <= current.GetWindowExpiredVersion() || to > current.GetCheckedVersion() {
 		return api.WindowUnchecked, err
 	}
 	if readErr != nil {
@@ -54,7 +54,7 @@ func (s *Store) classifyReadError(read *epoch, readErr error) error {
 // IsIncomplete reports whether the versions from from to to read as unchecked whatever the verdicts of their actions.
 func (s *Store) IsIncomplete(name string, from, to int64) (bool, error) {
 	c, err := s.copyEpoch(name)
-	if err != nil || to > c.End {
+	if err != nil || to > c.GetCheckedVersion() {
 		return true, err
 	}
 	isIncomplete, err := c.isIncomplete(from, to)

@@ -119,7 +119,7 @@ func includeUnpublishedEpochs(states []verdict.ClusterState, versions map[string
 
 func describeCluster(state verdict.ClusterState, shard int, reason api.Reason) api.ClusterStatus {
 	described := api.ClusterStatus{
-		Cluster: state.Cluster, State: api.StateCurrent, Reason: reason, CheckedVersion: state.End - state.SupersededCount,
+		Cluster: state.Cluster, State: api.StateCurrent, Reason: reason, CheckedVersion: state.GetCheckedVersion(),
 		LostWindows: state.LostWindows, NeedsSnapshot: state.NeedsSnapshot, SourceFaults: state.SourceFaults,
 		Coverage: state.Coverage, Shards: []int{shard}, Retired: state.Retired,
 		ExpiredUpToVersion: state.ExpiredVersion, WindowsExpiredUpToVersion: state.GetWindowExpiredVersion(), EvaluationFailed: state.Failed,

@@ -253,3 +253,6 @@ func (o *EpochOutcome) sortLists() {
 	slices.SortFunc(o.Faults, chain.CompareFaults)
 	o.Faults = slices.Compact(o.Faults)
 }
+
+// GetCheckedVersion returns the version of the last action that a ledger has evaluated.
+func (s ChainState) GetCheckedVersion() int64 { return s.End - s.SupersededCount }
