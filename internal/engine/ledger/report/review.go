@@ -62,10 +62,10 @@ func (s *step) suppress(handle store.Handle) {
 	s.resolvePending(handle, suppressed)
 }
 
-// resolvePending is setStatus, but also makes the own rule of a pending condition its cause.
+// resolvePending is setStatus, but also makes the own rule the cause of a condition that is pending, or is activated under it.
 func (t *Tracker) resolvePending(handle store.Handle, newStatus status) {
 	header := *t.getCondition(handle)
-	if !header.isPending {
+	if !header.isPending && newStatus < announced {
 		t.setStatus(handle, newStatus)
 		return
 	}
