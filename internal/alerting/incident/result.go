@@ -47,7 +47,7 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 	if epoch.HasFindingCounts {
 		tracked.setFindingCounts(epoch.FindingCounts)
 	}
-	if tracked.HasUntrackedMembers && !epoch.State.Failed && (epoch.HasFindingCounts || epoch.SnapshotApplied) {
+	if tracked.HasUntrackedMembers && !epoch.State.Failed && (epoch.HasFindingCounts || epoch.HasCoverage || epoch.SnapshotApplied) {
 		tracked.endUntrackedMembers(s.Time, len(epoch.Evaluated) > 0)
 	}
 	s.reportUncoveredWindows(tracked, epoch)
@@ -127,7 +127,7 @@ func (c *Cluster) endUntrackedMembers(at time.Time, hasAction bool) {
 			return hasAction && !c.HasFinding(rule) || record.Cause == string(ledger.CauseConfiguration) && c.countUnexceptedFindings(listFindingRules(rule)) == 0
 		}
 		for index := range record.Members {
-			if member := &record.Members[index]; member.IsUntracked && hasEnded(member.Rule) {
+			if member := &record.Members[index]; member.IsUntracked && !c.areFindingsHidden(member.Rule) && hasEnded(member.Rule) {
 				member.setActive(false, at)
 			} else if member.IsUntracked {
 				c.HasUntrackedMembers = true

@@ -35,7 +35,7 @@ func (s *State) recordEnabledRules(previous *config.Config) {
 		}
 		for _, rule := range ruleNames {
 			if (tracked.HasFinding(rule) || tracked.awaitsCoverage(rule)) && previous.GetMode(name, rule) != config.ModeOff &&
-				!pagesStandingFindings(previous, name, rule) && pagesStandingFindings(s.Settings, name, rule) {
+				pagesStandingFindings(s.Settings, name, rule) && (!pagesStandingFindings(previous, name, rule) || s.isSharingRuleEnabled(previous, name, rule)) {
 				tracked.EnabledAt = s.Time
 				if !slices.Contains(tracked.EnabledRules, rule) {
 					tracked.EnabledRules = append(slices.Clip(tracked.EnabledRules), rule)
@@ -43,6 +43,19 @@ func (s *State) recordEnabledRules(previous *config.Config) {
 			}
 		}
 	}
+}
+
+// isSharingRuleEnabled reports whether a rule that leaves findings of findingRule went from the mode record to page.
+func (s *State) isSharingRuleEnabled(previous *config.Config, name string, findingRule api.Rule) bool {
+	return slices.ContainsFunc(rules.List(), func(rule *rules.Rule) bool {
+		return rule.ConditionRule != nil && slices.Contains(rule.FindingRules, findingRule) &&
+			previous.GetMode(name, rule.Name) == config.ModeRecord && s.Settings.IsPaged(name, rule.Name)
+	})
+}
+
+// areFindingsHidden reports whether FindingCounts says nothing about the conditions of rule.
+func (c *Cluster) areFindingsHidden(rule api.Rule) bool {
+	return !slices.ContainsFunc(listFindingRules(rule), func(name api.Rule) bool { return !c.isHidden(name) })
 }
 
 // awaitsCoverage reports whether a coverage gap can be why the rule name has no finding.
@@ -121,7 +134,7 @@ func (c *Cluster) setFindingCounts(counts []api.FindingCount) {
 			continue
 		}
 		for index := range record.Members {
-			if summary := &record.Members[index]; summary.IsUntracked && summary.Condition == "" {
+			if summary := &record.Members[index]; summary.IsUntracked && summary.Condition == "" && !c.areFindingsHidden(summary.Rule) {
 				findingRules := listFindingRules(summary.Rule)
 				endedCount := max(previous.countUnexceptedFindings(findingRules)-c.countUnexceptedFindings(findingRules), 0)
 				summary.SubjectCount = max(summary.SubjectCount-endedCount, 0)
