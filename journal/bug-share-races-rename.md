@@ -13,3 +13,5 @@
 **Cost.** Such a share visits the other shares of its device.
 
 **Remaining.** If the device had no share at the rename, the former name has a limit of 0, so the racing share is a `counter-overcommit` at any size.
+
+**Regression,** found by an independent tester (a model). A share of a withdrawn capacity was charged to an unrelated renamed one with an equal limit, a false alert. Names are now paired only if equally many are withdrawn and inherited. Otherwise a racing share is again not charged under the new name (`TestOpenBugs`). `TestShareThatStatesWithdrawnNameFollowsNoOtherRename` shows the fix.

@@ -22,6 +22,8 @@ type effects struct {
 	adoptedNamespaces set[string]
 	// replacedNodes has the nodes that got a new UID while they had pods.
 	replacedNodes set[string]
+	// movedPods has the pods that it put on their node.
+	movedPods set[string]
 	// recheckedCounters has the counters whose first limit is below their use, on a node with an unchecked bind.
 	recheckedCounters set[counterKey]
 	// replacedCounters has the named counters that got a new UID.
@@ -46,7 +48,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		version: next.Version, writer: next.Tenant, isSnapshot: next.IsSnapshot(),
 		lastBinds: map[string]*action.Bind{}, lastCharges: map[string]*action.PutCharges{}, adoptedNamespaces: set[string]{},
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
-		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{},
+		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{}, movedPods: set[string]{},
 	}
 	l.chargedCapacities = set[counterKey]{}
 	before := l.measureUnchangedState()
@@ -244,9 +246,16 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 	}
 	if bound.node != body.Node || !slices.Equal(bound.requests, requests) {
 		done.lastBinds[body.Pod] = body
+		l.bindCount++
+		done.movedPods.addIf(bound.node != body.Node, body.Pod)
+		isChecked, unchecked := l.nodes[body.Node] != nil || done.isSnapshot || body.Existing || body.Admitted, set[string]{}
+		for _, request := range requests {
+			former, _ := bound.requests.Get(request.Name)
+			isRaised := done.movedPods[body.Pod] || request.Value > former || bound.uncheckedResources[request.Name]
+			unchecked.addIf(!isChecked && request.Value > 0 && isRaised, request.Name)
+		}
+		bound.bindOrdinal, bound.uncheckedResources = l.bindCount, unchecked
 	}
-	isChecked := l.nodes[body.Node] != nil || done.isSnapshot || body.Existing || body.Admitted
-	l.uncheckedNodes.addIf(!isChecked && bound.node != body.Node && len(requests) > 0, body.Node)
 	if bound.node != body.Node || len(bound.hostAccess) == 0 {
 		bound.dedication = ""
 		if l.isNodeLive(body.Node) {
@@ -289,7 +298,6 @@ func (l *Ledger) forgetUnusedObjects(after *measurement) {
 	maps.DeleteFunc(l.pools, func(name string, pool *published[action.PutPool]) bool {
 		return pool.isDeleted && !after.isNamed[objectKey{kind: action.KindPutPool, name: name}]
 	})
-	maps.DeleteFunc(l.uncheckedNodes, func(name string, _ bool) bool { return !after.isNamed[objectKey{kind: action.KindPutNode, name: name}] })
 	maps.DeleteFunc(l.formerCosts, func(key deviceKey, _ action.Amounts) bool { return l.pools[key.pool] == nil })
 }
 

@@ -137,7 +137,10 @@ func (l *Ledger) chargeAmounts(changed *entry, stated action.Amounts) {
 				}
 			}
 		}
-		pairLimits(subtractLimits(action.NewAmounts(chargedLimits), listed), subtractLimits(action.NewAmounts(inheritedLimits), nil), true, updated.renameCharge)
+		withdrawn, inherited := subtractLimits(action.NewAmounts(chargedLimits), listed), subtractLimits(action.NewAmounts(inheritedLimits), nil)
+		if len(withdrawn) == len(inherited) {
+			pairLimits(withdrawn, inherited, true, updated.renameCharge)
+		}
 	}
 	changed.Amounts, changed.charged = stated, updated.charged
 	for _, amount := range changed.charged {

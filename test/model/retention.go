@@ -3,6 +3,7 @@ package model
 import (
 	"maps"
 	"math"
+	"math/big"
 	"slices"
 	"time"
 
@@ -50,13 +51,7 @@ func (l *Ledger) putNode(body *action.PutNode, done *effects) {
 		}
 	}
 	l.nodes[body.Name] = &published[action.PutNode]{body: &filled}
-	if l.uncheckedNodes[body.Name] {
-		delete(l.uncheckedNodes, body.Name)
-		current := l.measureState()
-		for key, limit := range current.limits {
-			done.recheckedCounters.addIf(key.kind == nodeCounter && key.owner == body.Name && current.isUsedAbove(key, limit), key)
-		}
-	}
+	l.recheckRequests(body.Name, done)
 	for _, placed := range l.pods {
 		if placed.node == body.Name {
 			isOnOwnNode := placed.dedication != "" && placed.dedication == l.getNamespaceOwner(placed.namespace)
@@ -144,4 +139,23 @@ func (l *Ledger) putIncompletePool(body *action.PutPool) {
 	kept.Node, kept.Retain = body.Node, body.Retain
 	l.pools[body.Name] = &published[action.PutPool]{body: &kept, isAwaited: isAwaited}
 	l.withdraw(api.Subject{Pool: body.Name})
+}
+
+// recheckRequests compares each unchecked request on a node, with those of the older pods, to the node's first limit.
+func (l *Ledger) recheckRequests(node string, done *effects) {
+	for _, checked := range l.pods {
+		if checked.node != node {
+			continue
+		}
+		for resource := range checked.uncheckedResources {
+			key, used := counterKey{kind: nodeCounter, owner: node, name: resource}, new(big.Int)
+			for _, other := range l.pods {
+				if request, _ := other.requests.Get(resource); other.node == node && other.bindOrdinal <= checked.bindOrdinal {
+					used.Add(used, big.NewInt(request))
+				}
+			}
+			done.recheckedCounters.addIf(used.Cmp(big.NewInt(l.measureState().limits[key])) > 0, key)
+		}
+		checked.uncheckedResources = nil
+	}
 }

@@ -48,8 +48,8 @@ type Ledger struct {
 	// volumeUsers maps a volume and each tenant that has held it since it was erased to whether that tenant could write.
 	volumeUsers  map[string]map[string]bool
 	roleBindings map[policyKey]*action.PutRoleBinding
-	// uncheckedNodes has the unknown nodes on which a bind has placed a pod, and that have had pods since.
-	uncheckedNodes set[string]
+	// bindCount is the number of binds that have changed a node or requests.
+	bindCount int
 	// anonymousPools has the pools that publish devices, none of which has a UUID.
 	anonymousPools set[string]
 	// withdrawals has the time since which each retained node resource and pool has not been published.
@@ -89,6 +89,10 @@ type pod struct {
 	dedication string
 	// isUntrusted is whether its namespace was adoptable at its last bind, and it is no infrastructure.
 	isUntrusted bool
+	// bindOrdinal is Ledger.bindCount at the last change of its node or requests.
+	bindOrdinal int
+	// uncheckedResources has the requests that a bind has raised while its node was unknown.
+	uncheckedResources set[string]
 }
 
 type claim struct {
@@ -200,7 +204,6 @@ func NewLedger(pricing Pricing) *Ledger {
 		holders:             map[string]*holder{},
 		volumeUsers:         map[string]map[string]bool{},
 		roleBindings:        map[policyKey]*action.PutRoleBinding{},
-		uncheckedNodes:      set[string]{},
 		anonymousPools:      set[string]{},
 		withdrawals:         map[api.Subject]time.Time{},
 		raisedFrom:          map[counterKey]int64{},

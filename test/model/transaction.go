@@ -21,6 +21,8 @@ func (l *Ledger) applyTransaction(changes []action.Body, done *effects) {
 		}
 		if postponed[key.Name] != nil && !isInUse {
 			l.applyBody(postponed[key.Name], done)
+		} else if body, isAllocate := change.(*action.Allocate); isAllocate && postponed[key.Name] != nil {
+			l.dropChangedHolds(*body, postponed[key.Name], done)
 		}
 		delete(postponed, key.Name)
 		if !isInUse || findLastNamespace(changes[index+1:], key.Name) != live.namespace {
@@ -55,4 +57,33 @@ func addOmittedEntries(body action.Allocate, live *claim) *action.Allocate {
 		}
 	}
 	return &body
+}
+
+// dropChangedHolds removes a claim from the devices that postponed omits, and on which body takes another kind of hold.
+func (l *Ledger) dropChangedHolds(body action.Allocate, postponed action.Body, done *effects) {
+	entries, changedDevices := l.claims[body.Claim].entries, set[deviceKey]{}
+	for _, held := range entries {
+		isOnDevice := func(listed action.Entry) bool {
+			return !held.Admin && !listed.Admin && listed.Pool == held.Pool && listed.Device == held.Device
+		}
+		if earlier, isAllocate := postponed.(*action.Allocate); isAllocate && slices.ContainsFunc(earlier.Devices, isOnDevice) {
+			continue
+		}
+		for _, listed := range body.Devices {
+			isChanged := listed.Exclusive != held.Exclusive
+			if held.isHold() {
+				isChanged = (held.state == entryShare) != (l.heldDevices[held.getDeviceKey()].lastDefinition.Shareable && !listed.Exclusive)
+			}
+			changedDevices.addIf(isOnDevice(listed) && isChanged, held.getDeviceKey())
+		}
+	}
+	body.Devices = nil
+	for _, held := range entries {
+		if held.Admin || !changedDevices[held.getDeviceKey()] {
+			body.Devices = append(body.Devices, held.Entry)
+		}
+	}
+	if len(body.Devices) < len(entries) {
+		l.applyBody(&body, done)
+	}
 }

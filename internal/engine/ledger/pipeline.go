@@ -152,7 +152,18 @@ func (p *pipeline) HasQuota(tenant uint32, limits action.Amounts) bool {
 func (p *pipeline) ListEntries(claim store.Handle) []action.Entry {
 	var read rules.Object
 	p.tenants.GetRecords().ReadEntries(claim, &read)
+	for index, entry := range slices.Collect(p.tenants.GetRecords().IterateEntries(claim)) {
+		read.Entries[index].Exclusive = entry.IsExclusive()
+	}
 	return read.Entries
+}
+
+// ListHoldMatchers implements router.Shards.
+func (p *pipeline) ListHoldMatchers(claim store.Handle) (matchers []func(isExclusive bool) bool) {
+	for entry := range p.tenants.GetRecords().IterateEntries(claim) {
+		matchers = append(matchers, func(isExclusive bool) bool { return p.owners.MatchHold(entry, isExclusive) })
+	}
+	return matchers
 }
 
 // MatchEntries implements router.Shards.

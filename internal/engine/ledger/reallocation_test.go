@@ -44,3 +44,21 @@ func TestReallocatedClaimInUseKeepsUUID(t *testing.T) {
 	s.requireRules(formatClaim("c2", "d1"), api.RuleDeviceConflict)
 	s.requireRules(formatTransaction(`"release":{"claim":"c1"}`, `"allocate":{"claim":"c1","namespace":"acme"}`), api.RuleReleaseInUse)
 }
+
+func TestReallocatedClaimInUseTakesNewKindOfHold(t *testing.T) {
+	const release, emptyClaim = `"release":{"claim":"c1"}`, `"allocate":{"claim":"c1","namespace":"acme"}`
+	pool, share := formatSharedPool(`"m":8`, ""), formatShare("c1", `"m":4`)
+	exclusive := strings.Replace(share, `"amounts"`, `"exclusive":true,"amounts"`, 1)
+	for _, removal := range []string{release, emptyClaim} {
+		s := newScript(t)
+		s.requireSafe(pool, share, formatClosedPod("p1", "acme", "c1"), formatTransaction(removal, exclusive))
+		s.requireRules(formatShare("c2", `"m":2`), api.RuleDeviceConflict)
+
+		newScript(t).requireSafe(pool, exclusive, formatClosedPod("p1", "acme", "c1"), formatTransaction(removal, share), formatShare("c2", `"m":2`))
+
+		s = newScript(t)
+		s.requireSafe(`"put_pool":{"name":"gpu","devices":[{"name":"d0"}]}`, share, formatClosedPod("p1", "acme", "c1"))
+		s.applyAction(formatTransaction(removal, pool, share))
+		s.requireSafe(formatShare("c2", `"m":2`))
+	}
+}

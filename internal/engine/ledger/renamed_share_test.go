@@ -26,3 +26,8 @@ func TestShareThatStatesFormerNameChargesRenamedCapacity(t *testing.T) {
 	newScript(t).requireSafe(formatSharedPool(`"encoders":2,"memory":80`, ""), formatShare("c1", `"encoders":1`),
 		formatSharedPool(`"cores":100,"memory":80`, ""), formatShare("c2", `"encoders":1`), formatShare("c3", `"cores":100`))
 }
+
+func TestShareThatStatesWithdrawnNameFollowsNoOtherRename(t *testing.T) {
+	newScript(t).requireSafe(formatSharedPool(`"cores":100,"mem":100`, ""), formatShare("c1", `"cores":10,"mem":10`), formatSharedPool(`"mem":100`, ""),
+		formatSharedPool(`"x/mem":100`, ""), formatShare("c2", `"cores":90,"x/mem":10`), formatShare("c3", `"x/mem":10`))
+}

@@ -50,7 +50,11 @@ func TestChargesOutsidePoolsFollowChangedUnit(t *testing.T) {
 				newCharged().requireRules(test.formatLimit(2, after), api.RuleCapacityShrunk)
 				newCharged().requireSafe(formatSnapshot(test.formatLimit(4, after), test.formatCharge("a", 3*scale)))
 				newCharged().requireRules(formatSnapshot(test.formatLimit(4, after), test.formatCharge("a", 5*scale)), test.rule)
-				newCharged().requireRules(formatTransaction(test.formatCharge("a", 5*unitScales[before]), test.formatLimit(4, after)), test.rule)
+				newCharged().requireRules(formatTransaction(test.formatCharge("a", 5*scale), test.formatLimit(4, after)), test.rule)
+
+				s = newCharged()
+				s.requireSafe(formatTransaction(test.formatCharge("a", 3*scale), test.formatLimit(4, after)), test.formatCharge("b", scale))
+				s.requireRules(test.formatCharge("c", scale), test.rule)
 				newCharged().requireRules(formatTransaction(test.formatLimit(4, after), test.formatCharge("b", 2*scale)), test.rule)
 			})
 		}
@@ -82,4 +86,15 @@ func TestSharesOfUUIDFollowChangedUnit(t *testing.T) {
 		s.requireSafe(formatPool("d0", before), formatShare("c1", "d0", 3*unitScales[before]), formatPool("d1", after), formatShare("c2", "d1", unitScales[after]))
 		s.requireRules(formatShare("c3", "d1", unitScales[after]), api.RuleCounterOvercommit)
 	}
+}
+
+func TestQuotaComparesUseInOneUnit(t *testing.T) {
+	formatQuota := func(cpu int64) string { return fmt.Sprintf(`"put_quota":{"tenant":"acme","limits":{"cpu":%d}}`, cpu) }
+	s := newScript(t)
+	s.requireSafe(formatTenantNamespace("acme"), formatQuota(4000), formatNodeInUnit(9, "milli"), formatTenantBind("a", "n", 3000, false))
+	s.requireRules(formatTransaction(formatQuota(4), formatNodeInUnit(9, "count"), formatTenantBind("b", "n", 3, false)), api.RuleQuotaExceeded)
+
+	s = newScript(t)
+	s.requireSafe(formatTenantNamespace("acme"), formatNodeInUnit(9, "count"), formatTenantBind("a", "n", 5, false), formatTenantBind("z", "n", 2, false), formatQuota(4),
+		formatTransaction(formatQuota(4000), formatNodeInUnit(9, "milli"), `"unbind":{"pod":"z"}`, formatTenantBind("b", "n", 1000, false)))
 }

@@ -20,3 +20,34 @@ func TestFirstPutNodeIsEvaluatedForEarlierBinds(t *testing.T) {
 	newScript(t).requireSafe(formatSnapshot(formatBind("p1", "n", 5)), identifiedNode)
 	newScript(t).requireSafe(formatBind("p1", "n", 1), `"unbind":{"pod":"p1"}`, formatTenantBind("p2", "n", 5, true), identifiedNode)
 }
+
+func TestFirstPutNodeBlamesOnlyLiveUncheckedRequests(t *testing.T) {
+	const node = `"put_node":{"name":"n","uid":"u","capacity":{"cpu":4}}`
+	const gpuPod, unbind = `"bind":{"pod":"p1","namespace":"acme","node":"n","requests":{"gpu":1}}`, `"unbind":{"pod":"p2"}`
+	const admitted = `"bind":{"pod":"p1","namespace":"acme","node":"n","requests":{"cpu":5},"admitted":true}`
+	small := formatBind("p2", "n", 1)
+	for name, test := range map[string]struct {
+		history     []string
+		isViolation bool
+	}{
+		"other resource":        {history: []string{formatSnapshot(gpuPod), small}},
+		"finished pod":          {history: []string{formatSnapshot(formatBind("p1", "n", 5)), small, unbind}},
+		"later admitted pod":    {history: []string{small, admitted}},
+		"resize by admission":   {history: []string{formatBind("p1", "n", 1), admitted}},
+		"lowered snapshot pod":  {history: []string{formatSnapshot(formatBind("p1", "n", 6)), formatBind("p1", "n", 5)}},
+		"raised snapshot pod":   {[]string{formatSnapshot(formatBind("p1", "n", 1)), formatBind("p1", "n", 5)}, true},
+		"lowered unchecked pod": {[]string{formatBind("p1", "n", 6), formatBind("p1", "n", 5)}, true},
+		"bind onto a full node": {[]string{formatSnapshot(formatBind("p1", "n", 4)), small}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(test.history...)
+			s.reloadLedger()
+			if test.isViolation {
+				s.requireRules(node, api.RuleNodeOvercommit)
+			} else {
+				s.requireSafe(node)
+			}
+		})
+	}
+}

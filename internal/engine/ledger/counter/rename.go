@@ -63,6 +63,9 @@ func (t *Table) FindEarlierRenames(inheritedNames map[string]bool) []Rename {
 			inherited = append(inherited, limit)
 		}
 	}
+	if len(withdrawn) != len(inherited) {
+		return nil // some counter was only withdrawn, and the limits do not tell which
+	}
 	return pairLimits(withdrawn, inherited, true)
 }
 

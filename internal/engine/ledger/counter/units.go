@@ -14,15 +14,31 @@ func (u *Updater) ConvertCounters(scope Scope, table *Table, changes amount.Unit
 		return
 	}
 	// Each charge is rounded by itself, so the new use is not the converted one.
-	usedAfter := map[string]uint128.Value{}
-	for _, amounts := range u.Source.IterateHolders(scope) {
+	used, usedAfter, statedHolders := map[string]uint128.Value{}, map[string]uint128.Value{}, map[string]Holder{}
+	for holder, amounts := range u.Source.IterateHolders(scope) {
+		// A pod that the current action has bound is not converted.
+		isStated := !scope.IsInPool() && holder.Stamp == u.Reporter.GetCurrentStamp()
 		for name, value := range amounts.All() {
-			usedAfter[name] = usedAfter[name].Add(uint128.New(changes[name].ConvertAmount(value)))
+			if !isStated {
+				used[name] = used[name].Add(uint128.New(value))
+				usedAfter[name] = usedAfter[name].Add(uint128.New(changes[name].ConvertAmount(value)))
+			} else if holder.Charge = value; value > 0 && holder.Ordinal >= statedHolders[name].Ordinal {
+				statedHolders[name] = holder
+			}
 		}
 	}
 	for index, converted := range table.rows.All() {
-		if unitChange, found := changes[table.rows.Name(index)]; found {
-			u.touchCounter(scope, index, converted).convertUnit(unitChange, converted.used, usedAfter[table.rows.Name(index)])
+		name := table.rows.Name(index)
+		if unitChange, found := changes[name]; found {
+			current := u.touchCounter(scope, index, converted)
+			current.convertUnit(unitChange, used[name], usedAfter[name])
+			if scope.IsInPool() {
+				// RemoveCharges recognizes the holder by its charge too.
+				current.raisedBy.Charge = unitChange.ConvertAmount(current.raisedBy.Charge)
+			} else if holder, isStated := statedHolders[name]; isStated && !current.isCharged && !current.isExistingCharged {
+				// addCharge has compared its request with one in the former unit.
+				current.isCharged, current.raisedBy = true, holder
+			}
 			u.convertLimit(converted, unitChange)
 			table.rankings.Set(u.Reporter.Heap, nil)
 		}
@@ -37,8 +53,6 @@ func (c *change) convertUnit(unitChange amount.UnitChange, used, usedAfter uint1
 		c.usedBefore = usedAfter.Add(unitChange.ConvertTotal(c.usedBefore.Subtract(used)))
 	}
 	c.limitBefore = unitChange.ConvertTotal(c.limitBefore)
-	// RemoveCharges recognizes the holder by its charge too.
-	c.raisedBy.Charge = unitChange.ConvertAmount(c.raisedBy.Charge)
 }
 
 func (u *Updater) convertLimit(converted *counter, unitChange amount.UnitChange) {
@@ -67,6 +81,19 @@ func (u *Updater) ConvertCharges(table *Table, before, after amount.Packed) {
 			index, _ := table.rows.Find(name)
 			converted := table.rows.Get(index)
 			converted.used = converted.used.Add(uint128.New(value)).Subtract(uint128.New(valueBefore))
+		}
+	}
+}
+
+// NoteConversion follows the replacement of one holder's amounts by the same ones in new units, which raises no counter.
+func (u *Updater) NoteConversion(scope Scope, table *Table, before, after amount.Packed) {
+	amountsBefore := before.Unpack()
+	for name, value := range after.All() {
+		if valueBefore, _ := amountsBefore.Get(name); value != valueBefore {
+			index, _ := table.rows.Find(name)
+			current := u.touchCounter(scope, index, table.rows.Get(index))
+			current.convertedFrom = current.convertedFrom.Add(uint128.New(valueBefore))
+			current.convertedTo = current.convertedTo.Add(uint128.New(value))
 		}
 	}
 }

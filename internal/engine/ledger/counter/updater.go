@@ -43,6 +43,8 @@ type change struct {
 	scope      Scope
 	index      uint32
 	usedBefore uint128.Value
+	// convertedFrom and convertedTo are the sums of a quota's charges before and after their nodes changed their units.
+	convertedFrom, convertedTo uint128.Value
 	// limitBefore is valid if isRepublished is set.
 	limitBefore   uint128.Value
 	isRepublished bool
@@ -192,10 +194,11 @@ func (u *Updater) PublishLimits(scope Scope, table *Table, limits action.Amounts
 	}
 }
 
-// RecheckCharges follows the first limits of a scope. The action then counts as raising each counter that is over its limit.
-func (u *Updater) RecheckCharges(scope Scope, table *Table) {
+// RecheckCharges follows the first limits of a scope. The action then counts as raising each counter whose charges in
+// usedByName exceed its limit.
+func (u *Updater) RecheckCharges(scope Scope, table *Table, usedByName map[string]uint128.Value) {
 	for index, current := range table.rows.All() {
-		if current.used.Exceeds(getLimit(u.Source, scope, table, index)) {
+		if usedByName[table.rows.Name(index)].Exceeds(getLimit(u.Source, scope, table, index)) {
 			u.touchCounter(scope, index, current).isRechecked = true
 		}
 	}

@@ -83,7 +83,7 @@ func (v *view) GetKind() rules.CounterKind { return v.change.scope.Kind }
 func (v *view) IsOverLimit() bool { return v.counter.used.Exceeds(v.getLimit()) }
 
 func (v *view) IsRaised() bool {
-	return v.change.isRechecked || v.change.isCharged && v.counter.used.Exceeds(v.change.usedBefore)
+	return v.change.isRechecked || v.change.isCharged && v.counter.used.Add(v.change.convertedFrom).Exceeds(v.change.usedBefore.Add(v.change.convertedTo))
 }
 
 func (v *view) IsNewlyOverInSnapshot() bool {

@@ -2,6 +2,7 @@ package counters
 
 import (
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 )
@@ -89,12 +90,12 @@ func (s *Set) CountRelinkedAccounts(family action.Family, name, parent string) i
 }
 
 // PutCounter creates or replaces a definition.
-func (s *Set) PutCounter(body *action.PutCounter) {
+func (s *Set) PutCounter(body *action.PutCounter, stamp batch.Stamp) {
 	if target := s.findCounter(body.Family, body.Name); target != 0 {
 		if _, formerUID := s.getHardware(target); body.UID != "" && formerUID != body.UID {
 			s.touchCounter(target).isReplaced = true
 		}
-		s.convertUnits(target, body)
+		s.convertUnits(target, body, stamp)
 	}
 	s.putDefinition(body, false)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 )
 
 // conversion is a change of the units of one counter.
@@ -24,7 +25,8 @@ func (c *conversion) convertHolder(converted *holder) {
 }
 
 // convertUnits keeps the meaning of the direct charges of a counter whose units body changes. It precedes the new definition.
-func (s *Set) convertUnits(target handle, body *action.PutCounter) {
+// What the action at stamp has stated is in the units that hold after it.
+func (s *Set) convertUnits(target handle, body *action.PutCounter, stamp batch.Stamp) {
 	former := s.getDefinition(target)
 	changes := amount.FindUnitChanges(former.Limits, former.Units, body.Limits, body.Units)
 	if len(changes) == 0 {
@@ -41,6 +43,9 @@ func (s *Set) convertUnits(target handle, body *action.PutCounter) {
 	s.conversions = append(s.conversions, applied)
 	for _, record := range slices.Backward(slices.Collect(s.holderLinks.All(s.counters.Get(target).holders))) {
 		converted := s.readHolder(record, &s.subject)
+		if converted.stamp == stamp {
+			continue
+		}
 		s.removeCharges(record, converted)
 		applied.convertHolder(converted)
 		s.addCharges(s.holders.Rewrite(record, s.encodeHolder(converted)), converted)

@@ -45,5 +45,5 @@ const (
 	TagForeignInventory
 	TagRepublish
 	TagFormerCost
-	TagUncheckedNode
+	TagUncheckedRequest
 )

@@ -24,18 +24,23 @@ type Frozen struct {
 	nodes         []node
 	pools         []pool
 	foreignWrites map[counter.Scope]foreignWrite
+	// uncheckedPods is shard.uncheckedPods by pod ID.
+	uncheckedPods map[string][]string
 }
 
 // Freeze returns a view, which is valid while batch.Context.HasViews is set.
 func (s *State) Freeze() *Frozen {
-	frozen := &Frozen{slices.Clone(s.nodes), slices.Clone(s.pools), map[counter.Scope]foreignWrite{}}
+	frozen := &Frozen{slices.Clone(s.nodes), slices.Clone(s.pools), map[counter.Scope]foreignWrite{}, map[string][]string{}}
 	for index := range s.shards {
 		maps.Copy(frozen.foreignWrites, s.shards[index].foreignWrites)
+		for pod, names := range s.shards[index].uncheckedPods {
+			frozen.uncheckedPods[strings.Clone(s.directory.GetID(router.Pod, pod))] = names
+		}
 	}
 	return frozen
 }
 
-// WriteMarks writes the foreign writes of nodes and pools, and the nodes with an unchecked bind.
+// WriteMarks writes the foreign writes of nodes and pools, and the unchecked requests.
 func (f *Frozen) WriteMarks(w *format.Writer, names *router.Frozen) {
 	compareScopes := func(a, b counter.Scope) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Target, b.Target))
@@ -49,10 +54,10 @@ func (f *Frozen) WriteMarks(w *format.Writer, names *router.Frozen) {
 		}
 		w.WriteStrings(f.foreignWrites[scope].owner)
 	}
-	for index := range f.nodes {
-		if f.nodes[index].hasUncheckedBind {
-			w.StartRecord(format.TagUncheckedNode)
-			w.WriteStrings(names.GetNodeName(uint32(index)))
+	for _, id := range slices.Sorted(maps.Keys(f.uncheckedPods)) {
+		for _, name := range f.uncheckedPods[id] {
+			w.StartRecord(format.TagUncheckedRequest)
+			w.WriteStrings(id, name)
 		}
 	}
 }
@@ -188,8 +193,8 @@ func (l *Loader) ReadRecord(tag format.Tag) bool {
 		l.readPool()
 	case format.TagForeignInventory:
 		l.readForeignWrite()
-	case format.TagUncheckedNode:
-		l.readUncheckedNode()
+	case format.TagUncheckedRequest:
+		l.readUncheckedRequest()
 	default:
 		return false
 	}
@@ -205,13 +210,15 @@ func (l *Loader) readForeignWrite() {
 	}
 }
 
-func (l *Loader) readUncheckedNode() {
-	name := l.reader.ReadString()
-	if index, found := l.worker.directory.FindNode(name); found && int(index) < len(l.worker.nodes) && l.worker.nodes[index].pods.Len() > 0 {
-		l.worker.nodes[index].hasUncheckedBind = true
-	} else {
-		l.reader.Fail("unchecked node %q has no pod", name)
+func (l *Loader) readUncheckedRequest() {
+	id, name := l.reader.ReadCopy(), l.reader.ReadCopy()
+	pod := l.worker.directory.FindLiveObject(router.Pod, id)
+	if pod == 0 || l.worker.nodes[l.worker.directory.GetPod(pod).GetNode()].isKnown {
+		l.reader.Fail("pod %q of an unchecked request is not on an unknown node", id)
+		return
 	}
+	pods := l.worker.getUncheckedPods(pod)
+	store.Put(pods, pod, append((*pods)[pod], name))
 }
 
 func (l *Loader) growRows() {

@@ -8,6 +8,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/router"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/tenant"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -55,6 +56,16 @@ func (w *Worker) addEntry(ref batch.RecordRef) {
 		holder, _ := entry.GetHolder(slot)
 		w.takeHold(poolIndex, slot, holder.Ordinal)
 	}
+}
+
+// MatchHold reports whether a new entry with isExclusive would take the kind of hold that entry has or awaits.
+func (s *State) MatchHold(entry tenant.Entry, isExclusive bool) bool {
+	target := &s.pools[entry.GetPool()]
+	held := target.entries.Get(*entry.GetOwnerSlot())
+	if held.state != entryShare && held.state != entryExclusive {
+		return entry.IsExclusive() == isExclusive
+	}
+	return (held.state == entryShare) == (target.devices.Get(held.device).isShareable && !isExclusive)
 }
 
 // takeHold turns a pending entry into a hold, on the terms that are published now.

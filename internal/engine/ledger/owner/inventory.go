@@ -28,9 +28,7 @@ type node struct {
 	tenant   offheap.Text
 	// isDeleted implies isKnown. definition is zero unless isKnown is set.
 	isKnown, isDeleted bool
-	// hasUncheckedBind reports that a bind has charged the node while it is unknown, and that it has had pods since.
-	hasUncheckedBind bool
-	definition       nodeDefinition
+	definition         nodeDefinition
 }
 
 // nodeDefinition is the newest put_node. Its tenant is node.tenant.

@@ -29,10 +29,8 @@ func (w *Worker) addPod(ref batch.RecordRef, flags batch.Flags) {
 	slot := target.pods.Add(w.context.Heap, ref.Handle)
 	*pod.GetOwnerSlot() = slot
 	w.counterUpdater.AddCharges(scope, &target.counters, 0, pod.GetRequests(), counter.NewHolder(pod.GetOrigin(), slot))
-	// The node itself has granted the requests of an admitted pod.
-	if !target.isKnown && w.context.Purpose == batch.Actions && pod.GetRequests() != "" && !w.context.Settings.IsLegacy() &&
-		!flags.Has(batch.Restated|batch.Unchanged|batch.Existing|batch.Admitted) {
-		target.hasUncheckedBind = true
+	if !target.isKnown {
+		w.markUncheckedRequests(ref.Handle, flags)
 	}
 	if flags.Has(batch.Admitted) {
 		store.Put(&w.nodeChanges, index, nodeChange{isAdmitted: true, isReplaced: w.nodeChanges[index].isReplaced})
@@ -52,6 +50,9 @@ func (w *Worker) removePod(ref batch.RecordRef) {
 	w.counterUpdater.RemoveCharges(scope, &target.counters, 0, pod.GetRequests(), counter.NewHolder(pod.GetOrigin(), slot))
 	if !target.tenant.IsEmpty() {
 		w.countMember(scope, slot, -1)
+	}
+	if !target.isKnown {
+		w.removedUncheckedNames = w.takeUncheckedNames(ref.Handle)
 	}
 	target.pods.Remove(w.context.Heap, slot)
 	if target.pods.Len() == 0 {
@@ -98,12 +99,12 @@ func (w *Worker) putNode(index uint32, body *action.PutNode) {
 	if changes := w.findNodeUnitChanges(index, body); len(changes) > 0 {
 		w.counterUpdater.ConvertCounters(scope, &target.counters, changes) // the router converts the pods next
 	}
+	wasKnown := target.isKnown
 	target.isKnown = true
 	w.setNodeDefinition(&target.definition, body, router.CountDefinitionBytes(body))
 	w.counterUpdater.PublishLimits(scope, &target.counters, body.Capacity)
-	if target.hasUncheckedBind {
-		w.counterUpdater.RecheckCharges(scope, &target.counters)
-		target.hasUncheckedBind = false
+	if !wasKnown {
+		w.recheckRequests(index)
 	}
 	w.setDedication(scope, &target.tenant, body.Tenant)
 }
@@ -138,7 +139,6 @@ func (w *Worker) forgetNodes() {
 			target.isDeleted = false
 		}
 		if !target.isKnown {
-			target.hasUncheckedBind = target.hasUncheckedBind && target.pods.Len() > 0
 			w.idleNodes = append(w.idleNodes, index)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/router"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/tenant"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -40,6 +41,8 @@ type State struct {
 type shard struct {
 	occupancies   map[occupancyKey]occupancy
 	foreignWrites map[counter.Scope]foreignWrite
+	// uncheckedPods has the resources that a bind has raised for each pod on an unknown node. The slices are immutable.
+	uncheckedPods map[store.Handle][]string
 	_             cpu.CacheLinePad
 }
 

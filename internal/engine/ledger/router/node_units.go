@@ -41,7 +41,8 @@ func (r *Router) putNode(body *action.PutNode) {
 func (r *Router) convertPod(pod store.Handle, changes amount.UnitChanges) {
 	placed := r.directory.GetPod(pod).getPlacement()
 	requests := changes.ConvertPacked(placed.requests)
-	if requests == placed.requests {
+	// What the current action has stated is in the units that hold after it.
+	if requests == placed.requests || placed.origin.GetStamp() == r.stamp {
 		return
 	}
 	placed.requests = requests

@@ -71,6 +71,8 @@ func (r *Router) postponeRemovals(change *lookup) action.Body {
 	if postponed != nil && !isInUse {
 		// The pods have ended since, so the removal takes effect.
 		r.applyChange(&lookup{body: postponed, objects: change.objects, keys: change.keys})
+	} else if body, isAllocate := change.body.(*action.Allocate); isAllocate && postponed != nil {
+		r.dropChangedHolds(claim, body, postponed, change)
 	}
 	if !isInUse || change.laterNamespace != r.directory.GetNamespaceName(r.getObject(Claim, claim).namespace) {
 		return change.body
@@ -91,4 +93,38 @@ func (r *Router) postponeRemovals(change *lookup) action.Body {
 	extended := *body
 	extended.Devices = slices.Concat(body.Devices, omitted)
 	return &extended
+}
+
+// dropChangedHolds precedes body. It lets the postponed removal take effect for each device on which body takes another
+// kind of hold than the claim has, because restating an entry keeps its kind.
+func (r *Router) dropChangedHolds(claim store.Handle, body *action.Allocate, postponed action.Body, change *lookup) {
+	stated := map[grantKey][]bool{}
+	for _, entry := range body.Devices {
+		if key := (grantKey{pool: entry.Pool, device: entry.Device}); !entry.Admin && !slices.Contains(stated[key], entry.Exclusive) {
+			stated[key] = append(stated[key], entry.Exclusive)
+		}
+	}
+	if earlier, isAllocate := postponed.(*action.Allocate); isAllocate {
+		for _, entry := range earlier.Devices {
+			delete(stated, grantKey{pool: entry.Pool, device: entry.Device, isAdmin: entry.Admin})
+		}
+	}
+	r.shards.Flush(r.work.Reporter.ActionIndex)
+	entries, isChanged := r.shards.ListEntries(claim), map[grantKey]bool{}
+	for index, hasSameKind := range r.shards.ListHoldMatchers(claim) {
+		key := grantKey{pool: entries[index].Pool, device: entries[index].Device, isAdmin: entries[index].Admin}
+		for _, isExclusive := range stated[key] {
+			if !hasSameKind(isExclusive) {
+				isChanged[key] = true
+			}
+		}
+	}
+	if len(isChanged) == 0 {
+		return
+	}
+	reduced := *body
+	reduced.Devices = slices.DeleteFunc(entries, func(entry action.Entry) bool {
+		return isChanged[grantKey{pool: entry.Pool, device: entry.Device, isAdmin: entry.Admin}]
+	})
+	r.applyChange(&lookup{body: &reduced, objects: change.objects, keys: change.keys})
 }

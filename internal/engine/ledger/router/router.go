@@ -35,6 +35,9 @@ type Shards interface {
 	MatchEntries(claim store.Handle, entries []action.Entry, packer *amount.Packer) bool
 	// ListChargedEntries is ListEntries with the present names and units of their counters. It must follow Flush.
 	ListChargedEntries(claim store.Handle) []action.Entry
+	// ListHoldMatchers returns, in the order of ListEntries, functions that report whether a new entry on the same device
+	// would take the same kind of hold. It must follow Flush.
+	ListHoldMatchers(claim store.Handle) []func(isExclusive bool) bool
 	// ListConvertedPods returns the changes of unit that body makes to a node and, if there are any, its pods. It must follow Flush.
 	ListConvertedPods(node uint32, body *action.PutNode) (amount.UnitChanges, []store.Handle)
 }

@@ -157,7 +157,12 @@ func (w *Worker) bindPod(source *batch.Operation) {
 		}
 	}
 	w.counterUpdater.Flags |= source.Flags & batch.Existing
-	w.sendPod(source, batch.Bind, source.Flags&(batch.Admitted|batch.Restated), source.Object, w.addPod(source.Object))
+	replaced := w.counterUpdater.Replaced
+	pod := w.addPod(source.Object)
+	if index := pod.GetTenant(); source.Flags.Has(batch.Unchanged) && index != router.NoTenant {
+		w.counterUpdater.NoteConversion(getQuotaScope(index), &w.state.tenants[index].counters, replaced, pod.GetRequests())
+	}
+	w.sendPod(source, batch.Bind, source.Flags&(batch.Admitted|batch.Restated), source.Object, pod)
 }
 
 func (w *Worker) sendPod(source *batch.Operation, kind batch.Kind, flags batch.Flags, handle store.Handle, pod router.PodRecord) {

@@ -254,11 +254,11 @@ func (t *inventoryTracker) forgetPool(name string) {
 	t.uuids.putPool(&action.PutPool{Name: name})
 }
 
-func (t *inventoryTracker) putCounter(body *action.PutCounter) {
+func (t *inventoryTracker) putCounter(body *action.PutCounter, stamp batch.Stamp) {
 	if body.Family == action.FamilyDevice {
 		t.endWithdrawal(withdrawal{kind: withdrawnCounter, name: body.Name})
 	}
-	t.counters.PutCounter(body)
+	t.counters.PutCounter(body, stamp)
 }
 
 func (t *inventoryTracker) deleteCounter(body *action.DeleteCounter) {

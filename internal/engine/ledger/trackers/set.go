@@ -137,7 +137,7 @@ func (s *Set) Apply(body action.Body, stamp batch.Stamp) action.Body {
 		}
 	case *action.PutCounter:
 		s.counters.MarkListed(body.Family)
-		s.inventory.putCounter(body)
+		s.inventory.putCounter(body, stamp)
 		return nil
 	case *action.DeleteCounter:
 		s.inventory.deleteCounter(body)
