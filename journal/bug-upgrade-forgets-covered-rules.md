@@ -11,3 +11,6 @@
 **Test.** `TestImportedClusterNoticesALossOfCoverageInItsFirstAction`.
 
 **Cost.** None.
+
+**A bug of that fix,** found by an independent tester (a model): a gap for a rule that 0.1.0 lacked counted as a loss. Those rules now start as never
+covered, until the first coverage that a source states after the upgrade.

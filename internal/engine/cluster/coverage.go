@@ -8,6 +8,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // Beyond maxUncoveredWindows, the two oldest are merged.
@@ -18,6 +19,8 @@ type coverageHistory struct {
 	IsStarted bool `json:"is_started,omitempty"`
 	// IsCurrent says that Windows reflects the present configuration.
 	IsCurrent bool `json:"is_current,omitempty"`
+	// IsImported says that no coverage was stated since the upgrade from release 0.1.0.
+	IsImported bool `json:"is_imported,omitempty"`
 	// NeverCovered has the rules that every coverage so far has named, in earlier epochs too, sorted.
 	NeverCovered []string `json:"never_covered,omitempty"`
 	// Windows is replaced, never modified. The last one ends at math.MaxInt64 while the loss lasts.
@@ -26,6 +29,18 @@ type coverageHistory struct {
 
 func (h *coverageHistory) isLost() bool {
 	return len(h.Windows) > 0 && h.Windows[len(h.Windows)-1].To == math.MaxInt64
+}
+
+// startFromImport takes the gaps of release 0.1.0, which covered none of the later rules.
+func (h *coverageHistory) startFromImport(gaps []action.CoverageGap) {
+	var laterRules action.CoverageGap
+	for _, name := range rules.ListNames() {
+		if rules.Find(name).FeatureVersion > 1 {
+			laterRules.Rules = append(laterRules.Rules, string(name))
+		}
+	}
+	h.recordGaps(0, append(slices.Clip(gaps), laterRules), nil)
+	h.IsImported = true
 }
 
 // trackCoverage follows work, which has changed the ledger's coverage from previous to that of LedgerReport.
@@ -38,7 +53,7 @@ func (c *Cluster) trackCoverage(work *Work, previous []action.CoverageGap, decid
 	for index, evaluated := range work.Actions {
 		if stated := findCoverage(evaluated.Body); stated != nil {
 			c.recordCoverage(history, evaluated.Version, stated.Gaps)
-		} else if index == 0 && !history.IsCurrent {
+		} else if index == 0 && !history.IsCurrent && !history.IsImported {
 			c.recordCoverage(history, evaluated.Version, previous)
 		}
 	}
@@ -82,7 +97,7 @@ func (h *coverageHistory) recordGaps(version int64, gaps []action.CoverageGap, i
 	}
 	slices.Sort(neverCovered)
 	h.NeverCovered, h.IsStarted = slices.Compact(neverCovered), true
-	h.IsCurrent = true
+	h.IsCurrent, h.IsImported = true, false
 	if isLost == h.isLost() {
 		return
 	}

@@ -49,7 +49,7 @@ func Import(name string, configure *Configure, imported Imported, options Option
 		}
 		e := &epoch{Name: source.Name, HasGap: source.Reported.Gap, Reported: source.Reported}
 		if source.Reported.End > 0 && source.Ledger != nil {
-			e.Coverage.recordGaps(source.Reported.End, source.Ledger.Coverage(), nil)
+			e.Coverage.startFromImport(source.Ledger.Coverage())
 		}
 		c.epochs = append(c.epochs, e)
 		if source.Chain == nil {

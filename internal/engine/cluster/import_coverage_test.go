@@ -15,7 +15,8 @@ import (
 
 func TestImportedClusterNoticesALossOfCoverageInItsFirstAction(t *testing.T) {
 	formerGap := action.CoverageGap{Reason: "no kind", Rules: []string{"quota-exceeded"}}
-	for _, gap := range []action.CoverageGap{formerGap, {Reason: "no permission", Rules: []string{"device-conflict"}}} {
+	newRuleGap := action.CoverageGap{Reason: formerGap.Reason, Rules: []string{"foreign-role-binding"}}
+	for _, gap := range []action.CoverageGap{formerGap, newRuleGap, {Reason: "no permission", Rules: []string{"device-conflict"}}} {
 		c := newTestCluster(t, cluster.Options{})
 		imported := ledger.New("a", ledger.Options{})
 		imported.Apply([]*action.Action{{Version: 1, Body: &action.PutCoverage{Gaps: []action.CoverageGap{formerGap}}}}, c.now)
@@ -24,6 +25,9 @@ func TestImportedClusterNoticesALossOfCoverageInItsFirstAction(t *testing.T) {
 			{Name: "a", Chain: &chain.State{}, Reported: cluster.ChainState{End: 1}, Ledger: imported},
 		}}, c.options)
 		require.NoError(t, err)
+		if gap.Rules[0] == newRuleGap.Rules[0] {
+			c.applyActions(newSafeAction("a", 0, 1))
+		}
 		snapshot := newSnapshot("a", 0, 2)
 		snapshot.Body.(*action.Snapshot).Coverage = []action.CoverageGap{gap}
 		var expected []api.VersionRange
