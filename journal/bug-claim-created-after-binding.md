@@ -13,3 +13,9 @@ A pod that is bound before any of its claims is generated lists `NAMESPACE/POD-*
 **Test.** `late-claims.txt` of `TestScripts` in `internal/source/kube/adapters`. Four of its scripts fail without the fix.
 
 **Cost.** One retained value for each such pod, between the creation and the allocation of its claim. If it does not fit in the lease, the creation alerts a second time.
+
+**A bug of that fix,** found by an independent tester (a model): a running pod whose claim was deleted was linked to a new claim of the same name.
+A running pod now keeps its claims (`TestRunningPodIsNotLinkedToAReplacementClaim`). A snapshot still links it by the name.
+
+**Still open,** found by the same tester: a binding before a template's claim exists is `safe` if the pod has another allocated claim, because
+`lacksGeneratedClaims` does not match claims to templates. No fix was tried, and it has no test.

@@ -51,7 +51,7 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 	// A snapshot cannot tell which pod exceeded a node, so it blames the kubelet only where no scheduler decided.
 	bind.Admitted = isAdmitted(pod) && (mayBeResized || BypassedScheduler(pod))
 	bind.Ungranted = mayBeResized && !isWhollyGranted && !isSpecGranted(pod)
-	change := bindChange{bind: bind, isAdmitted: isAdmitted(pod), isWaiting: isWaitingForClaims(pod)}
+	change := bindChange{bind: bind, isAdmitted: isAdmitted(pod), isWaiting: isWaitingForClaims(pod), isRunning: pod.Status.Phase == corev1.PodRunning}
 	c.Contribute(Contribution{Body: bind, Restate: change.restateBind})
 }
 
@@ -106,6 +106,8 @@ func isResizePending(pod *corev1.Pod) bool {
 type bindChange struct {
 	bind                  *action.Bind
 	isAdmitted, isWaiting bool
+	// isRunning says that containers have started, so the pod cannot get another claim.
+	isRunning bool
 }
 
 func (b bindChange) restateBind(contribution Contribution, isOwnCommit bool) action.Body {
@@ -123,7 +125,7 @@ func (b bindChange) restateBind(contribution Contribution, isOwnCommit bool) act
 		case b.isWaiting:
 			restated.Claims = sets.List(previousClaims.Insert(b.bind.Claims...))
 		// A new claim must be sent now: the mapper stores b.bind, so no later commit differs in it.
-		case previousClaims.HasAll(b.bind.Claims...):
+		case b.isRunning || previousClaims.HasAll(b.bind.Claims...):
 			restated.Claims = previous.Claims
 		}
 	}
