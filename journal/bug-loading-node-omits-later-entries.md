@@ -11,3 +11,6 @@
 **Test.** `TestNodeThatLoadsItsCheckpointReportsTheLaterEntries`.
 
 **Cost.** A starting node reads some of those entries twice.
+
+**Still open,** caused by that fix and found by an independent tester (a model): without quorum, the node lists a cluster that was deleted after
+its checkpoint as unchecked. The fix stays, because this error is on the safe side. It has no test.

@@ -8,6 +8,6 @@
 
 **Fix.** `scan --cluster` gives the name. Without it, a scan refuses a configuration with a setting that the default name would skip.
 
-**Test.** `TestScanAppliesSettingsThatNameItsCluster` in `test/kubernetes`, which fails without the fix.
+**Test.** `TestScanAppliesSettingsThatNameItsCluster` in `test/kubernetes`. It was not run without the fix.
 
 **Cost.** A script that scans with such a configuration exits with 2 until it sets `--cluster`.
