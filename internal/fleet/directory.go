@@ -363,11 +363,12 @@ func (m *Mover) mergeReport(ctx context.Context, report Report) error {
 	// The moves come first: a cell that learns of a removal takes over the clusters that have no record.
 	err := m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, s.Moves))
 	var changes command
-	if m.isDirectory() && report.identity != m.ownership.getIdentity() {
+	switch {
+	case m.isDirectory() && report.identity != m.ownership.getIdentity():
 		changes = s.buildLayoutMerge(&report.CellMap)
-	} else if !m.isDirectory() && report.CellMap.Revision > s.Revision {
+	case !m.isDirectory() && report.CellMap.Revision > s.Revision:
 		changes.Layout = cloneLayout(report.CellMap)
-	} else if isRemovedIn(&report.CellMap, m.ownership.cell) && !reflect.DeepEqual(report.CellMap.Cells, s.Cells) {
+	case isRemovedIn(&report.CellMap, m.ownership.cell) && !reflect.DeepEqual(report.CellMap.Cells, s.Cells):
 		// A removal by 'cells confirm --drained', and the changes after it, can have a lower revision than this copy.
 		changes.Layout = cloneLayout(report.CellMap)
 		changes.Layout.Revision = s.Revision + 1
