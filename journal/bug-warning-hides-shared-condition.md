@@ -15,7 +15,4 @@ order, the condition is marked pending, and is activated once the suppression en
 A condition that a warning began and that was then activated kept the warning as its cause, so switching that off cleared the critical incident. An activation now makes
 the own rule the cause (`TestActivatedConditionOutlastsTheWarningThatBeganIt`).
 
-**Open.** If `capacity-shrunk` and `admission-overcommit` have both reported a condition, switching the first off clears the other's warning too (`TestOpenBugs` in
-`internal/engine/ledger`). A set of the reporting rules in each condition fixed it in a trial, which was not merged with this fix.
-
-**Cost.** The stored status of a condition has a further flag. Switching the own rule off now also clears a warning that came first.
+**Cost.** The stored status of a condition had a further flag, which [a set of causes](bug-shared-condition-has-one-cause.md) has replaced.

@@ -12,13 +12,6 @@ import (
 // TestOpenBugs has expected failures. Each case reports whether the ledger is right, and fails the test once it is.
 func TestOpenBugs(t *testing.T) {
 	for name, isRight := range map[string]func(*script) bool{
-		"switching one warning off clears the condition that another has reported": func(s *script) bool {
-			s.requireSafe(largeNode, formatBind("p1", "node1", 3))
-			s.requireRules(shrunkNode, "capacity-shrunk")
-			s.requireRules(`"bind":{"pod":"p2","namespace":"batch","node":"node1","requests":{"cpu":1},"admitted":true}`, "admission-overcommit")
-			s.switchRulesOff("capacity-shrunk")
-			return len(s.output.Cleared) == 0
-		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
 			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -64,5 +65,48 @@ func TestUncoveredOvercommitIsActivatedDespiteAWarning(t *testing.T) {
 		}
 		s.requireSafe(`"put_coverage":{}`)
 		requireActivation(t, s.output, CauseCoverage, api.RuleNodeOvercommit)
+	}
+}
+
+// overcommitActions has, for each rule that shares the condition of node-overcommit, an action that violates it on a full largeNode.
+var overcommitActions = map[api.Rule]string{
+	api.RuleNodeOvercommit:      formatBind("scheduled", "node1", 1),
+	api.RuleAdmissionOvercommit: `"bind":{"pod":"admitted","namespace":"batch","node":"node1","requests":{"cpu":1},"admitted":true}`,
+	api.RuleCapacityShrunk:      shrunkNode,
+}
+
+func newOffEvaluation(names ...api.Rule) *config.Evaluation {
+	evaluation := &config.Evaluation{Rules: map[api.Rule]config.RuleSetting{}}
+	for _, name := range names {
+		evaluation.Rules[name] = config.RuleSetting{Mode: config.ModeOff}
+	}
+	return evaluation
+}
+
+func TestSharedConditionLastsUntilEveryRuleThatReportedItIsOff(t *testing.T) {
+	const own, admission, shrunk = api.RuleNodeOvercommit, api.RuleAdmissionOvercommit, api.RuleCapacityShrunk
+	// The first two rules are violated in that order, and the third is switched off.
+	for _, names := range [][3]api.Rule{
+		{shrunk, admission, shrunk}, {shrunk, admission, admission}, {admission, shrunk, shrunk}, {admission, shrunk, admission},
+		{shrunk, own, shrunk}, {shrunk, own, own}, {own, shrunk, own}, {admission, own, admission},
+	} {
+		t.Run(fmt.Sprint(names), func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(largeNode, formatBind("p1", "node1", 4))
+			key := s.requireRules(overcommitActions[names[0]], names[0]).Evidence[0].Condition
+			s.requireRules(overcommitActions[names[1]], names[1])
+			oneOff, bothOff := newOffEvaluation(names[2]), newOffEvaluation(names[:2]...)
+			s.reload(nil)
+			require.Zero(t, s.Configure(oneOff, 0))
+			require.False(t, s.Findings()[0].Excepted)
+			s.reload(oneOff)
+			s.output = s.Configure(bothOff, 0)
+			require.Equal(t, []api.ConditionKey{key}, s.listClearedKeys())
+			s.reload(bothOff)
+			if names[2] == own {
+				oneOff = nil // An activation needs the condition's own rule.
+			}
+			requireActivation(t, s.Configure(oneOff, 0), CauseConfiguration, own)
+		})
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
-// pendingFlag is added to the stored status of a condition that has isPending.
+// pendingFlag is only read. In a stored status, it stands for a further record: a suppressed violation of the own rule.
 const pendingFlag status = 4
 
 // Frozen is an immutable view of a Tracker.
@@ -32,17 +32,23 @@ func (t *Tracker) Freeze() *Frozen {
 	return frozen
 }
 
-// WriteConditions writes the conditions and the named groups.
+// WriteConditions writes the named groups, and for each condition one record for each of its causes.
 func (f *Frozen) WriteConditions(w *format.Writer) {
 	for _, record := range f.conditions.All() {
 		subject, actor := splitValue(record)
-		w.StartRecord(format.TagCondition)
-		w.WriteStrings(string(f.ruleNames[record.Header.rule]), string(f.ruleNames[record.Header.cause]), subject, actor)
-		storedStatus := record.Header.status
-		if record.Header.isPending {
-			storedStatus |= pendingFlag
+		header := &record.Header
+		writeCauses := func(causeStatus status, causes ...ruleIndex) {
+			for _, cause := range causes {
+				w.StartRecord(format.TagCondition)
+				w.WriteStrings(string(f.ruleNames[header.rule]), string(f.ruleNames[cause]), subject, actor)
+				w.WriteIntegers(int64(causeStatus))
+			}
 		}
-		w.WriteIntegers(int64(storedStatus))
+		writeCauses(header.status, header.listCauses(header.reported)...)
+		if header.pending != 0 || header.status == silent {
+			writeCauses(min(header.status, suppressed), header.cause)
+			writeCauses(suppressed, header.listCauses(header.pending&^getCauseBit(header.cause))...)
+		}
 	}
 	for _, rule := range f.namedGroups {
 		w.StartRecord(format.TagNamedGroup)
@@ -60,12 +66,19 @@ func (t *Tracker) ReadCondition(r *format.Reader) {
 	}
 	subject := decodeSubject(encoded)
 	id := rules.NewConditionID(rule, subject)
-	if t.find(id) != 0 || len(encoded) > math.MaxUint16 || rule.ConditionRule != nil {
-		r.Fail("a condition of rule %s is repeated or invalid", rule.Name)
-		return
+	switch handle := t.find(id); {
+	case len(encoded) > math.MaxUint16 || rule.ConditionRule != nil:
+		r.Fail("a condition of rule %s is invalid", rule.Name)
+	case handle == 0:
+		header := t.newCondition(getRuleIndex(rule), getRuleIndex(cause), storedStatus&^pendingFlag, 0)
+		if storedStatus&pendingFlag != 0 {
+			t.addCause(&header, header.rule, suppressed)
+		}
+		t.insert(id, header, encoded, actor)
+	case rules.IsOwn(t.getRule(t.getCondition(handle).cause).Name) || storedStatus > named ||
+		!t.recordCause(handle, getRuleIndex(cause), storedStatus, encoded, actor):
+		r.Fail("a condition of rule %s is repeated with the cause %s", rule.Name, cause.Name)
 	}
-	header := condition{rule: getRuleIndex(rule), cause: getRuleIndex(cause), status: storedStatus &^ pendingFlag, isPending: storedStatus&pendingFlag != 0}
-	t.insert(id, header, encoded, actor)
 }
 
 // ReadNamedGroup restores a format.TagNamedGroup record.

@@ -153,7 +153,7 @@ func (s *step) applyEvent(next *event) {
 		s.getCondition(handle).recordCount += int32(next.delta)
 		s.raiseStatus(handle, next)
 	case next.delta > 0:
-		s.insert(next.id, condition{rule: next.rule, cause: next.cause, status: next.status, recordCount: 1}, next.subject, s.actor)
+		s.insert(next.id, s.newCondition(next.rule, next.cause, next.status, 1), next.subject, s.actor)
 		if next.status == announced {
 			store.Put(&s.revealed, next.id, next.rule)
 		}
@@ -162,35 +162,18 @@ func (s *step) applyEvent(next *event) {
 
 // raiseStatus applies an event to a condition that is active already.
 func (s *step) raiseStatus(handle store.Handle, next *event) {
-	header := *s.getCondition(handle)
 	isViolation := next.delta == 0
 	if isViolation && next.status == announced {
 		delete(s.revealed, next.id)
 	}
 	// A stored condition keeps its status when a Rebuild finds it again.
-	if s.context.Purpose == batch.Rebuild {
+	if s.context.Purpose == batch.Rebuild || !isViolation && next.status <= s.getCondition(handle).status {
 		return
 	}
-	// The condition's own rule outranks those that share its key, such as capacity-shrunk.
-	isOwnViolation := isViolation && next.cause == header.rule && header.cause != header.rule
-	subject, actor := next.subject, s.actor
-	switch {
-	case next.status > header.status:
-		if !isViolation && next.status == announced {
-			store.Put(&s.revealed, next.id, next.rule)
-		}
-		if header.isPending = header.status == suppressed && header.cause == header.rule && next.cause != header.rule; header.isPending {
-			_, actor = splitValue(s.conditions.Get(handle))
-		}
-		header.status, header.cause = next.status, next.cause
-	case !isOwnViolation:
-		return
-	case next.status == suppressed && header.status >= announced:
-		header.isPending = true
-	default:
-		header.cause, header.isPending = header.rule, false
+	if !isViolation && next.status == announced {
+		store.Put(&s.revealed, next.id, next.rule)
 	}
-	s.update(handle, header, subject, actor)
+	s.recordCause(handle, next.cause, next.status, next.subject, s.actor)
 }
 
 func (s *step) endCondition(handle store.Handle) {

@@ -14,8 +14,8 @@ func (t *Tracker) StartRebuild() {
 }
 
 // Review brings the conditions in line with the settings and the clock, after one of them changed or after a rescan.
-// It announces those that are no longer suppressed, and ends those that a Rebuild did not find. A condition whose rule
-// is switched off is reported as cleared, and is suppressed from then on. version is that of the last action.
+// It announces those that are no longer suppressed, and ends those that a Rebuild did not find. Once every rule that has
+// reported a condition is off, it is reported as cleared, and is suppressed from then on. version is that of the last action.
 func (t *Tracker) Review(cause Cause, version int64, output *Output) {
 	current := step{Tracker: t, output: output, version: version}
 	var pending []store.Handle
@@ -23,9 +23,7 @@ func (t *Tracker) Review(cause Cause, version int64, output *Output) {
 		switch header := &record.Header; {
 		case t.hasEnded(header):
 			current.endCondition(handle)
-		case header.status == suppressed || header.isPending:
-			pending = append(pending, handle)
-		case header.status >= announced && t.context.Settings.IsOff(t.getRule(header.cause)):
+		case header.pending != 0 || t.selectOffCauses(header, header.reported) != 0:
 			pending = append(pending, handle)
 		}
 	}
@@ -33,11 +31,9 @@ func (t *Tracker) Review(cause Cause, version int64, output *Output) {
 	summaries := make([]*summary, len(t.byRule))
 	for _, handle := range pending {
 		header, id := *t.getCondition(handle), t.getID(handle)
-		if header.status != suppressed && t.context.Settings.IsOff(t.getRule(header.cause)) {
-			current.suppress(handle)
-			handle = t.find(id)
-		}
-		if (header.status == suppressed || header.isPending) && !t.isSuppressed(handle) {
+		current.suppressOffCauses(handle)
+		handle = t.find(id)
+		if header.pending != 0 && !t.isSuppressed(handle) {
 			if summaries[header.rule] == nil {
 				summaries[header.rule] = &summary{rule: t.getRule(header.rule)}
 			}
@@ -55,31 +51,37 @@ func (t *Tracker) Review(cause Cause, version int64, output *Output) {
 	t.reclaim()
 }
 
-func (s *step) suppress(handle store.Handle) {
-	if s.getCondition(handle).status == named {
-		s.cleared = append(s.cleared, s.getID(handle).FormatKey())
-	}
-	s.resolvePending(handle, suppressed)
-}
-
-// resolvePending is setStatus, but also makes the own rule the cause of a condition that is pending, or is activated under it.
-func (t *Tracker) resolvePending(handle store.Handle, newStatus status) {
-	header := *t.getCondition(handle)
-	if !header.isPending && newStatus < announced {
-		t.setStatus(handle, newStatus)
+// suppressOffCauses turns the reports of the rules that are off into suppressed violations.
+func (s *step) suppressOffCauses(handle store.Handle) {
+	header := *s.getCondition(handle)
+	off := s.selectOffCauses(&header, header.reported)
+	if off == 0 {
 		return
 	}
-	header.status, header.cause, header.isPending = newStatus, header.rule, false
-	subject, actor := splitValue(t.conditions.Get(handle))
-	t.update(handle, header, subject, actor)
+	header.reported &^= off
+	if header.reported == 0 {
+		if header.status == named {
+			s.cleared = append(s.cleared, s.getID(handle).FormatKey())
+		}
+		header.status = suppressed
+	}
+	subject, actor := splitValue(s.conditions.Get(handle))
+	for _, cause := range header.listCauses(off) {
+		if s.addCause(&header, cause, suppressed) {
+			actor = ""
+		}
+	}
+	s.update(handle, header, subject, actor)
 }
 
 // isSuppressed reports whether the settings of its own rule, or of the violated one, still hold back a condition.
 func (t *Tracker) isSuppressed(handle store.Handle) bool {
 	record, settings := t.conditions.Get(handle), t.context.Settings
 	rule, cause := t.getRule(record.Header.rule), t.getRule(record.Header.cause)
-	if record.Header.isPending {
-		cause = rule
+	for _, other := range record.Header.listCauses(record.Header.pending &^ ownCause) {
+		if settings.IsOff(cause) {
+			cause = t.getRule(other)
+		}
 	}
 	if !settings.IsEvaluated(rule) || !settings.IsEvaluated(cause) {
 		return true
@@ -94,7 +96,8 @@ func (t *Tracker) isSuppressed(handle store.Handle) bool {
 
 func (t *Tracker) announce(handle store.Handle, onsets *summary) {
 	t.finder(&Query{Rule: onsets.rule, Subject: decodeSubject(t.getEncodedSubject(handle)), onsets: onsets})
-	t.resolvePending(handle, max(t.getCondition(handle).status, announced))
+	subject, actor := splitValue(t.conditions.Get(handle))
+	t.recordCause(handle, t.getCondition(handle).rule, announced, subject, actor)
 }
 
 // AnnounceAll makes every condition of a rule that is not off count as reported, whatever its history. The first of each
@@ -105,11 +108,11 @@ func (t *Tracker) AnnounceAll() {
 			switch {
 			case rule.Kind == rules.FindingOnly:
 			case t.context.Settings.IsOff(rule):
-				t.setStatus(handle, suppressed)
+				t.resetStatus(handle, suppressed)
 			case rank < MaxNamedConditions:
-				t.setStatus(handle, named)
+				t.resetStatus(handle, named)
 			default:
-				t.setStatus(handle, announced)
+				t.resetStatus(handle, announced)
 			}
 		}
 		t.nameGroup(rule)
@@ -129,7 +132,7 @@ func (t *Tracker) SuppressExceptedCondition(key api.ConditionKey) bool {
 	if !t.context.Settings.MatchesException(t.getRule(t.getCondition(handle).rule), &subject, "", t.context.Now) {
 		return false
 	}
-	t.setStatus(handle, suppressed)
+	t.resetStatus(handle, suppressed)
 	t.reclaim()
 	return true
 }

@@ -39,14 +39,16 @@ const (
 )
 
 // condition is the header of an active condition. Its key is the rules.ConditionID, and its value the encoded subject
-// followed by the actor, which only a suppressed or pending condition keeps.
+// followed by the actor, which only a condition with a pending cause keeps.
 type condition struct {
 	// A frozen view reads these, so while there is one a change replaces the record.
 	subjectLength uint16
-	rule, cause   ruleIndex
-	status        status
-	// isPending marks a condition that another cause has announced, while a violation of its own rule is suppressed.
-	isPending bool
+	// cause is the one of pending whose actor is stored, or else rule.
+	rule, cause ruleIndex
+	status      status
+	// reported has the rules that have announced the condition. pending has those whose violation is suppressed, until
+	// they or the condition's own rule announce it.
+	reported, pending causeSet
 	// recordCount is the number of records in the stages whose mask has the condition. It is above 0 between actions,
 	// except from loading until the first Rebuild, and as hasEnded describes.
 	recordCount int32
@@ -131,7 +133,7 @@ func (t *Tracker) getEncodedSubject(handle store.Handle) string {
 }
 
 func (t *Tracker) insert(id rules.ConditionID, header condition, subject, actor string) store.Handle {
-	if header.status != suppressed && !header.isPending {
+	if header.pending == 0 {
 		actor = ""
 	}
 	header.subjectLength = uint16(len(subject))
@@ -180,7 +182,7 @@ func (t *Tracker) remove(handle store.Handle) {
 
 // update replaces the header, the encoded subject and the actor of a condition.
 func (t *Tracker) update(handle store.Handle, header condition, subject, actor string) {
-	if header.status != suppressed && !header.isPending {
+	if header.pending == 0 {
 		actor = ""
 	}
 	record := t.conditions.Get(handle)
@@ -192,19 +194,14 @@ func (t *Tracker) update(handle store.Handle, header condition, subject, actor s
 	t.byRule[header.rule].statusCounts[record.Header.status]--
 	t.byRule[header.rule].statusCounts[header.status]++
 	t.totals = nil
-	header.unsortedIndex = record.Header.unsortedIndex
+	header.subjectLength, header.unsortedIndex = record.Header.subjectLength, record.Header.unsortedIndex
 	record.Header = header
 }
 
-func (t *Tracker) setStatus(handle store.Handle, newStatus status) {
-	if header := *t.getCondition(handle); header.status != newStatus {
-		header.status = newStatus
-		subject, actor := splitValue(t.conditions.Get(handle))
-		if !header.isPending {
-			actor = ""
-		}
-		t.update(handle, header, subject, actor)
-	}
+// resetStatus gives a condition newStatus, with its own rule as its only cause and no actor.
+func (t *Tracker) resetStatus(handle store.Handle, newStatus status) {
+	header := t.getCondition(handle)
+	t.update(handle, t.newCondition(header.rule, header.rule, newStatus, header.recordCount), t.getEncodedSubject(handle), "")
 }
 
 // listHandles returns the conditions of one rule in subject order.
@@ -221,8 +218,8 @@ func (t *Tracker) listHandles(rule ruleIndex) (handles []store.Handle) {
 // hasEnded reports whether no record is in a condition. A reported one outlasts a coverage gap of its rule, because the
 // source may have removed its objects only for want of seeing them.
 func (t *Tracker) hasEnded(header *condition) bool {
-	settings := t.context.Settings
-	return header.recordCount == 0 && (header.status < announced || !settings.IsUncovered(t.getRule(header.rule)) || settings.IsOff(t.getRule(header.cause)))
+	return header.recordCount == 0 &&
+		(!t.context.Settings.IsUncovered(t.getRule(header.rule)) || t.selectOffCauses(header, header.reported) == header.reported)
 }
 
 func (t *Tracker) reclaim() { t.conditions.Reclaim(t.context.HasViews) }
@@ -245,12 +242,16 @@ func (t *Tracker) nameCondition(id rules.ConditionID) api.ConditionKey {
 	if handle == 0 {
 		return ""
 	}
-	header := t.getCondition(handle)
+	header := *t.getCondition(handle)
 	invariants.Assert(header.status >= announced, "a reported condition is not announced")
 	if header.status != named && t.byRule[header.rule].statusCounts[named] >= MaxNamedConditions {
 		return t.nameGroup(t.getRule(header.rule))
 	}
-	t.setStatus(handle, named)
+	if header.status != named {
+		header.status = named
+		subject, actor := splitValue(t.conditions.Get(handle))
+		t.update(handle, header, subject, actor)
+	}
 	return id.FormatKey()
 }
 
