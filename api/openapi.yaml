@@ -894,7 +894,15 @@ components:
     HTML: {description: HTML., content: {text/html: {}}}
     Probe:
       description: The probe succeeded.
-      content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}}}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {type: string, enum: [ok]}
+              instance: {type: string, description: "For /readyz in a fleet, a digest by which a restored cell recognizes its own nodes."}
+              confirmed_cell: {type: string, description: "With instance, a digest of the cell's name, unless the cell awaits the directory."}
 
   schemas:
     Count: {type: integer, format: int64, minimum: 0}

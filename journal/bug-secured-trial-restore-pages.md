@@ -10,9 +10,4 @@
 
 **Test.** `TestRestoredInstanceWithRefusedCredentialsIsATrial`.
 
-**Cost.** A real restore with wrong credentials sends nothing until they are corrected; its missing watchdog shows that.
-
-**Still open.** A trial of a backup from before the cell joined the fleet pages (`trial_restore_of_backup_before_join_pages.py`). It has no stored
-confirmation, like a running cell that awaits `cells add`, which gets 409 too and must page. No fix was built.
-
-An independent tester (a model) confirmed the cost: a real restore with a refused token pages nobody. Its requests equal those of a trial.
+**Cost.** A real restore with wrong credentials sent nothing, [until a later fix](bug-restore-with-refused-credentials-is-silent.md).

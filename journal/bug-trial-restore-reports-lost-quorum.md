@@ -15,6 +15,6 @@ because the real cell's newest checkpoint can be from before the directory confi
 
 ## Still open
 
-A trial of a cell outside a fleet pages (`trial_restore_outside_fleet_pages.py` in `test/knownbugs`), and so does one that gets no decision from the directory.
+A trial of a cell outside a fleet pages (`trial_restore_outside_fleet_pages.py` in `test/knownbugs`), and so does one that gets no decision from the directory and no answer from the real cell.
 Such a cell has the same backup, flags and replies as a real restore on new machines, which must page, so no rule can tell them apart.
 Only the operator could, with a new option of `restore`. That was not built.

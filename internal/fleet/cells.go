@@ -62,6 +62,8 @@ type Cells interface {
 	GetReport(ctx context.Context, cell string, known *Digest) (Report, error)
 	// ProbeServers is GetReport for servers that the cell map does not list for cell.
 	ProbeServers(ctx context.Context, cell string, servers []string) (Report, error)
+	// ProbeInstances needs no credentials. Its result is zero for each of servers that is not ready.
+	ProbeInstances(ctx context.Context, servers []string) []InstanceDigests
 	SendUpdate(ctx context.Context, directory string, update Update) error
 	// RequestSync calls SyncDirectory in each of cells, and ignores failures.
 	RequestSync(ctx context.Context, cells []string)

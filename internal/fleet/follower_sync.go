@@ -14,7 +14,7 @@ const followerSyncInterval = 2 * time.Second
 // the leader's host yet.
 func (m *Mover) syncAsFollower(ctx context.Context) {
 	if !m.node.IsControlLeader() && !m.isDirectory() && m.ownership.isRegistered(m.getState()) {
-		_ = m.ownership.recordSyncError(m.SyncDirectory(ctx)) // The leader logs the failures that all nodes share.
+		_ = m.recordSyncError(ctx, m.SyncDirectory(ctx)) // The leader logs the failures that all nodes share.
 	}
 }
 

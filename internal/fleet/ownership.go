@@ -77,10 +77,9 @@ type Ownership struct {
 	getInstance atomic.Pointer[func() uint64]
 	// node is set by NewMover.
 	node atomic.Pointer[Node]
-	// These describe the last periodic synchronization with the directory.
-	isDirectoryUnavailable, isAccessDenied atomic.Bool
-	// wasRefused is set once any of them has ended in a conflict, or in a refusal of the credentials.
-	wasRefused atomic.Bool
+	// isAccessDenied describes the last periodic synchronization with the directory.
+	isAccessDenied atomic.Bool
+	trialEvidence  trialEvidence
 }
 
 // snapshot is an immutable state, with the index of the cell map that is in force.

@@ -60,7 +60,7 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 	if err := m.node.ConfirmRead(ctx); err != nil {
 		return err
 	}
-	failures := []error{m.confirmUpgradedCell(ctx), m.ownership.recordSyncError(m.SyncDirectory(ctx))}
+	failures := []error{m.confirmUpgradedCell(ctx), m.recordSyncError(ctx, m.SyncDirectory(ctx))}
 	if !m.ownership.isConfirmed(m.getState()) {
 		return errors.Join(failures...)
 	}

@@ -1,8 +1,8 @@
 package fleet
 
 import (
+	"context"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,29 +10,50 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 )
 
-func TestRestoredInstanceIsATrialUnlessTheDirectoryIsUnavailable(t *testing.T) {
-	original, restored := newConfirmed(t), newInstance("a", testInstance+1)
-	require.False(t, original.MayBeTrialRestore())
+// probedCells has an unavailable directory, and servers that answer with digests.
+type probedCells struct {
+	Cells
+	digests []InstanceDigests
+}
+
+func (*probedCells) GetReport(context.Context, string, *Digest) (Report, error) {
+	return Report{}, ErrUnavailable
+}
+
+func (c *probedCells) ProbeInstances(context.Context, []string) []InstanceDigests { return c.digests }
+
+// isTrialAfterSync returns MayBeTrialRestore after a synchronization has failed with syncErr, while listed answered at the cell's servers.
+func isTrialAfterSync(t *testing.T, ownership *Ownership, syncErr error, listed ...*Ownership) bool {
+	cells := &probedCells{}
+	for _, instance := range listed {
+		cells.digests = append(cells.digests, instance.GetInstanceDigests())
+	}
+	require.Error(t, (&Mover{ownership: ownership, cells: cells}).recordSyncError(t.Context(), syncErr))
+	return ownership.MayBeTrialRestore()
+}
+
+func restoreInstance(t *testing.T, original *Ownership, instance uint64) *Ownership {
+	restored := newInstance("a", instance)
 	require.NoError(t, restored.Restore(original.Freeze()()))
+	return restored
+}
+
+func TestRestoredInstanceIsATrialUnlessTheDirectoryIsUnavailable(t *testing.T) {
+	original := newConfirmed(t)
+	require.False(t, original.MayBeTrialRestore())
+	restored := restoreInstance(t, original, testInstance+1)
 	require.True(t, restored.MayBeTrialRestore())
-	require.Error(t, restored.recordSyncError(ErrUnavailable))
-	require.False(t, restored.MayBeTrialRestore())
-	require.Error(t, restored.recordSyncError(newOtherInstanceError("a")))
-	require.True(t, restored.MayBeTrialRestore())
-	require.Error(t, restored.recordSyncError(ErrUnavailable))
-	require.True(t, restored.MayBeTrialRestore(), "a refusal outlasts a restart of the directory")
+	require.False(t, isTrialAfterSync(t, restored, ErrUnavailable))
+	require.True(t, isTrialAfterSync(t, restored, newOtherInstanceError("a")))
+	require.True(t, isTrialAfterSync(t, restored, ErrUnavailable), "a refusal outlasts a restart of the directory")
 }
 
 func TestRestoredInstanceWithRefusedCredentialsIsATrial(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }))
-	defer server.Close()
-	directory, err := client.New(client.Options{Servers: []string{server.URL}})
-	require.NoError(t, err)
-	_, refusal := directory.ClusterStatus(t.Context(), "")
-	original, restored := newConfirmed(t), newInstance("a", testInstance+1)
-	require.NoError(t, restored.Restore(original.Freeze()()))
-	for _, instance := range []*Ownership{original, restored} {
-		require.Error(t, instance.recordSyncError(refusal))
-		require.Equal(t, instance == restored, instance.MayBeTrialRestore())
-	}
+	original, refusal := newConfirmed(t), &client.StatusError{StatusCode: http.StatusUnauthorized}
+	restored, unconfirmed := restoreInstance(t, original, testInstance+1), restoreInstance(t, original, testInstance+2)
+	require.False(t, isTrialAfterSync(t, original, refusal))
+	require.True(t, isTrialAfterSync(t, restored, refusal))
+	require.False(t, isTrialAfterSync(t, restored, refusal, restored, unconfirmed), "it answers at a listed server")
+	require.True(t, isTrialAfterSync(t, restored, refusal, restored, original))
+	require.True(t, isTrialAfterSync(t, restored, refusal, restored), "the evidence outlasts a restart of the original")
 }

@@ -130,6 +130,8 @@ func (f *testFleet) callCell(ctx context.Context, cell string, call func(*fleet.
 
 func (f *testFleet) CheckReady(context.Context, string) error { return nil }
 
+func (f *testFleet) ProbeInstances(context.Context, []string) []fleet.InstanceDigests { return nil }
+
 func (f *testFleet) CopyHistory(ctx context.Context, name string, request fleet.HistoryRequest) error {
 	return f.callCell(ctx, request.Move.To, func(mover *fleet.Mover) error { return mover.CopyHistory(ctx, name, request) })
 }

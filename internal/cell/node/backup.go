@@ -76,6 +76,7 @@ func RestoreBackup(disk vfs.FS, dataDirectory string, input io.Reader) (_ *check
 func (n *Node) readRestoreMarker() error {
 	_, err := n.Disk.Stat(n.Disk.PathJoin(n.options.DataDirectory, restoreMarkerFileName))
 	n.hasRestoreMarker = err == nil
+	n.isStartedFromBackup.CompareAndSwap(false, n.hasRestoreMarker)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

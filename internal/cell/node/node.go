@@ -46,6 +46,8 @@ type Node struct {
 	isDraining     bool
 	// hasRestoreMarker is set from a restore until the node has joined the new cell.
 	hasRestoreMarker bool
+	// isStartedFromBackup stays set once hasRestoreMarker has been.
+	isStartedFromBackup atomic.Bool
 	// leaderTerm is the last term of the control group in which a leader was known.
 	leaderTerm uint64
 	// hasMismatched stays set for the life of the process.

@@ -6,22 +6,24 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
 // probeReply is the body of a successful health or readiness probe.
 type probeReply struct {
 	Status string `json:"status"`
+	fleet.InstanceDigests
 }
 
 func (s *Server) getHealth(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, probeReply{"ok"})
+	return writeJSON(w, probeReply{Status: "ok"})
 }
 
 func (s *Server) getReadiness(w http.ResponseWriter, _ *http.Request) error {
 	if !s.node.Ready() {
 		return newHTTPError(http.StatusServiceUnavailable, "the node is catching up or has no quorum")
 	}
-	return writeJSON(w, probeReply{"ok"})
+	return writeJSON(w, probeReply{"ok", s.options.Ownership.GetInstanceDigests()})
 }
 
 // getStatus shows a write token only its own clusters.
