@@ -41,6 +41,7 @@ func waitForFleetAlerts(t *testing.T, fleetClient *client.Client, cursor string,
 				actual = append(actual, line.Cell+" "+string(line.Unavailable))
 			} else {
 				actual = append(actual, line.ID)
+				require.Contains(c, strings.Split(line.Cursor, ","), fmt.Sprintf("%s:%d.%d", line.Cell, line.Seq, line.Generation))
 			}
 			return nil
 		}))

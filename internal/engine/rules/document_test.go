@@ -113,3 +113,17 @@ func TestConditionKeysAreStable(t *testing.T) {
 	require.EqualValues(t, "722671616a565092c655ade01f1dc67f", NewConditionKey(api.RuleCounterOvercommit, api.Subject{Pool: "node1/gpu", Counter: "memory"}))
 	require.EqualValues(t, "82ada33b0da0615d63a9cdaf2e51dbc9", NewConditionKey(api.RuleNetworkExposed, api.Subject{Tenant: "any", Namespace: "acme-prod", Policy: "web"}))
 }
+
+// The replay of a log of release 0.1.0 compares conditions by these fields, so a change would alter stored verdicts.
+func TestLegacySnapshotFieldsAreStable(t *testing.T) {
+	actual := map[api.Rule][]string{}
+	for _, rule := range List() {
+		for _, check := range rule.Checks {
+			if fields := check.GetSnapshotFields(); fields != nil {
+				actual[rule.Name] = append(actual[rule.Name], fields...)
+			}
+		}
+	}
+	expected := map[api.Rule][]string{api.RuleDedicatedResource: {"node", "pool"}, api.RuleForeignClaim: {"pod"}, api.RuleUnknownDevice: {"claim"}}
+	require.Equal(t, expected, actual)
+}

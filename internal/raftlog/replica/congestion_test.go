@@ -23,7 +23,10 @@ func TestLeaderWithCongestedUplinkIsReplaced(t *testing.T) {
 			c := startTestCell(t, 1, size)
 			c.requireLeader("n1")
 			c.world.Network.CongestedMachine = "n1"
-			c.runLoad(30 * time.Second)
+			// The queue delay exceeds 3 s after 15.5 s. The leader measures one entry at a time, so two such delays and an election follow.
+			c.runLoad(22 * time.Second)
+			c.requireLeader("n2")
+			c.runLoad(8 * time.Second)
 			c.requireLeader("n2")
 			start := c.world.GetElapsed()
 			require.NoError(t, c.commit("n3", 1))
@@ -62,4 +65,15 @@ func TestCongestedNodeDoesNotSucceedAFailedLeader(t *testing.T) {
 	c.StopNode("n2")
 	c.world.RunFor(time.Second)
 	c.requireLeader("n3")
+}
+
+func TestOpenBugPreferredNodeLeadsAgainWithCongestedUplink(t *testing.T) {
+	c := startTestCell(t, 1, 3)
+	c.world.Network.CongestedMachine = "n1"
+	c.runLoad(30 * time.Second)
+	c.requireLeader("n2")
+	c.world.Network.EntryQueueDelay = 0 // A follower sends no entries, so its queue drains.
+	c.world.RunFor(11 * time.Minute)
+	require.Equal(t, "n1", c.getLeader(1), "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
 }
