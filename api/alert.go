@@ -161,7 +161,7 @@ type Finding struct {
 	Cluster  string   `json:"cluster"`
 	Version  int64    `json:"version"`
 	Severity Severity `json:"severity"`
-	// Excepted reports that the condition began under an exception which still applies.
+	// Excepted reports that an exception which is in force covers the condition.
 	Excepted bool `json:"excepted,omitempty"`
 	Evidence
 }

@@ -1370,7 +1370,7 @@ components:
             cluster: {$ref: "#/components/schemas/Cluster"}
             version: {$ref: "#/components/schemas/Count"}
             severity: {$ref: "#/components/schemas/Severity"}
-            excepted: {type: boolean, description: The condition began under an exception which still applies.}
+            excepted: {type: boolean, description: An exception that is in force covers the condition.}
     FindingLine:
       allOf:
         - $ref: "#/components/schemas/Evidence"
@@ -1546,6 +1546,7 @@ components:
               severity: {$ref: "#/components/schemas/Severity"}
               count: {type: integer}
               excepted_count: {type: integer, description: Those of count that an exception covers.}
+              unsuppressed_count: {type: integer, description: Those of excepted_count that have been reported already or are routine. The end of their exception activates nothing.}
         open_incident_count: {type: integer}
         ledger_over_limit: {type: boolean}
         source_note: {type: string, description: "The note in the cluster's lease, such as why its agent's revision proof is not in use."}

@@ -81,6 +81,9 @@ type FindingCount struct {
 	Count    int      `json:"count"`
 	// ExceptedCount is the number of those that an exception covers.
 	ExceptedCount int `json:"excepted_count,omitempty"`
+	// UnsuppressedCount is the number of the excepted ones that the end of their exception does not activate, because
+	// they have been reported already or are routine.
+	UnsuppressedCount int `json:"unsuppressed_count,omitempty"`
 }
 
 // CountFindings returns the number of findings of a severity that no exception covers.

@@ -143,10 +143,11 @@ func (c *Cluster) setFindingCounts(counts []api.FindingCount) {
 	}
 }
 
+// countUnexceptedFindings leaves out only the findings that the ledger activates when their exception ends.
 func (c *Cluster) countUnexceptedFindings(findingRules []api.Rule) (count int) {
 	for _, counted := range c.FindingCounts {
 		if slices.Contains(findingRules, counted.Rule) {
-			count += counted.Count - counted.ExceptedCount
+			count += counted.Count - counted.ExceptedCount + counted.UnsuppressedCount
 		}
 	}
 	return count

@@ -92,3 +92,14 @@ func TestRuleThatBeginsToPageDuringItsCoverageGapPagesAtTheEnd(t *testing.T) {
 	c.applyEpoch(cluster.EpochOutcome{Documents: cluster.Documents{HasCoverage: true, HasFindingCounts: true, FindingCounts: counts}})
 	require.Len(t, c.reviewAfter(time.Second), 1)
 }
+
+func TestLateExceptionHidesNoStandingFinding(t *testing.T) {
+	c := newCell(t)
+	c.applyEvaluation(newRecordingEvaluation(criticalRule))
+	c.applyFindingCounts(api.FindingCount{Rule: criticalRule, Count: 1})
+	c.applyEvaluation(config.Evaluation{})
+	for range 2 {
+		c.applyFindingCounts(api.FindingCount{Rule: criticalRule, Count: 1, ExceptedCount: 1, UnsuppressedCount: 1})
+		require.Len(t, c.reviewAfter(time.Hour), 1, "nothing pages when the exception ends")
+	}
+}

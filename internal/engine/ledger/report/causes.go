@@ -81,12 +81,18 @@ func (t *Tracker) addCause(header *condition, cause ruleIndex, added status) (is
 
 // recordCause is addCause for a stored condition. It reports whether that has changed.
 func (t *Tracker) recordCause(handle store.Handle, cause ruleIndex, added status, subject, actor string) bool {
-	header := *t.getCondition(handle)
-	if !t.addCause(&header, cause, added) {
-		if header == *t.getCondition(handle) {
-			return false
-		}
-		_, actor = splitValue(t.conditions.Get(handle))
+	before := *t.getCondition(handle)
+	header := before
+	subjectBefore, actorBefore := splitValue(t.conditions.Get(handle))
+	switch isNewlyPending := t.addCause(&header, cause, added); {
+	case isNewlyPending || before.status == silent:
+	case header.pending != 0:
+		actor = actorBefore
+	case actor != actorBefore || before.pending != 0 && before.reported != 0:
+		actor = ""
+	}
+	if header == before && actor == actorBefore && (subject == subjectBefore || added < announced) {
+		return false
 	}
 	t.update(handle, header, subject, actor)
 	return true

@@ -153,7 +153,7 @@ func (s *step) applyEvent(next *event) {
 		s.getCondition(handle).recordCount += int32(next.delta)
 		s.raiseStatus(handle, next)
 	case next.delta > 0:
-		s.insert(next.id, s.newCondition(next.rule, next.cause, next.status, 1), next.subject, s.actor)
+		s.updateExcepted(s.insert(next.id, s.newCondition(next.rule, next.cause, next.status, 1), next.subject, s.actor))
 		if next.status == announced {
 			store.Put(&s.revealed, next.id, next.rule)
 		}

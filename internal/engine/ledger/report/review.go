@@ -20,6 +20,7 @@ func (t *Tracker) Review(cause Cause, version int64, output *Output) {
 	current := step{Tracker: t, output: output, version: version}
 	var pending []store.Handle
 	for handle, record := range t.conditions.All() {
+		t.updateExcepted(handle)
 		switch header := &record.Header; {
 		case t.hasEnded(header):
 			current.endCondition(handle)

@@ -22,8 +22,13 @@ func (t *Tracker) computeTotals() *totals {
 	for _, rule := range t.context.Rules.List() {
 		if count, minStatus := t.selectFindings(rule); count > 0 {
 			counted := FindingCount{Rule: rule.Name, Severity: t.context.Settings.GetSeverity(rule), Count: count}
+			conditions := &t.byRule[rule.GetIndex()]
+			for _, exceptedCount := range conditions.exceptedCounts[minStatus:] {
+				counted.UnsuppressedCount += exceptedCount
+			}
+			counted.ExceptedCount = counted.UnsuppressedCount
 			if minStatus <= suppressed {
-				counted.ExceptedCount = t.byRule[rule.GetIndex()].statusCounts[suppressed]
+				counted.ExceptedCount += conditions.statusCounts[suppressed]
 			}
 			computed.findingCounts = append(computed.findingCounts, counted)
 		}

@@ -39,7 +39,7 @@ const (
 )
 
 // condition is the header of an active condition. Its key is the rules.ConditionID, and its value the encoded subject
-// followed by the actor, which only a condition with a pending cause keeps.
+// followed by an actor: that of its pending cause, or else the one of all its violations, if they have only one.
 type condition struct {
 	// A frozen view reads these, so while there is one a change replaces the record.
 	subjectLength uint16
@@ -49,6 +49,8 @@ type condition struct {
 	// reported has the rules that have announced the condition. pending has those whose violation is suppressed, until
 	// they or the condition's own rule announce it.
 	reported, pending causeSet
+	// isExcepted caches Tracker.matchesException. No view reads it.
+	isExcepted bool
 	// recordCount is the number of records in the stages whose mask has the condition. It is above 0 between actions,
 	// except from loading until the first Rebuild, and as hasEnded describes.
 	recordCount int32
@@ -63,6 +65,8 @@ type ruleConditions struct {
 	unsorted     []store.Handle
 	statusCounts [named + 1]int
 	byteCount    int64
+	// exceptedCounts counts those of statusCounts that have isExcepted.
+	exceptedCounts [named + 1]int
 	// isGroupNamed reports that an alert or activation has named the rule's group, which has not cleared since.
 	isGroupNamed bool
 }
@@ -133,10 +137,10 @@ func (t *Tracker) getEncodedSubject(handle store.Handle) string {
 }
 
 func (t *Tracker) insert(id rules.ConditionID, header condition, subject, actor string) store.Handle {
-	if header.pending == 0 {
+	if header.status == silent {
 		actor = ""
 	}
-	header.subjectLength = uint16(len(subject))
+	header.subjectLength, header.isExcepted = uint16(len(subject)), false
 	handle := t.conditions.Insert(store.HashKey(getKey(&id)), header, getKey(&id), subject+actor)
 	index := &t.byRule[header.rule]
 	if len(index.unsorted) == maxUnsorted {
@@ -175,6 +179,7 @@ func (t *Tracker) remove(handle store.Handle) {
 		t.getCondition(last).unsortedIndex = position
 	}
 	t.totals = nil
+	t.setExcepted(&record.Header, false)
 	index.statusCounts[record.Header.status]--
 	index.byteCount -= int64(conditionBytes + len(record.Value()))
 	t.conditions.Remove(store.HashKey(record.Key()), handle)
@@ -182,20 +187,19 @@ func (t *Tracker) remove(handle store.Handle) {
 
 // update replaces the header, the encoded subject and the actor of a condition.
 func (t *Tracker) update(handle store.Handle, header condition, subject, actor string) {
-	if header.pending == 0 {
-		actor = ""
-	}
 	record := t.conditions.Get(handle)
 	if subjectBefore, actorBefore := splitValue(record); t.context.HasViews || subject != subjectBefore || actor != actorBefore {
 		t.remove(handle)
-		t.insert(t.getID(handle), header, subject, actor)
+		t.updateExcepted(t.insert(t.getID(handle), header, subject, actor))
 		return
 	}
 	t.byRule[header.rule].statusCounts[record.Header.status]--
 	t.byRule[header.rule].statusCounts[header.status]++
 	t.totals = nil
 	header.subjectLength, header.unsortedIndex = record.Header.subjectLength, record.Header.unsortedIndex
+	header.isExcepted = record.Header.isExcepted
 	record.Header = header
+	t.updateExcepted(handle)
 }
 
 // resetStatus gives a condition newStatus, with its own rule as its only cause and no actor.

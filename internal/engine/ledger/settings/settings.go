@@ -128,6 +128,9 @@ func (s *Settings) IsEvaluated(rule *rules.Rule) bool {
 	return !s.IsOff(rule) && !s.IsUncovered(rule)
 }
 
+// HasExceptions reports whether the cluster has an exception, expired or not.
+func (s *Settings) HasExceptions() bool { return len(s.expiries) > 0 }
+
 // MatchesException reports whether an exception that has not expired at now covers a violation.
 func (s *Settings) MatchesException(rule *rules.Rule, subject *api.Subject, actor string, now time.Time) bool {
 	return slices.ContainsFunc(s.rules[rule.GetIndex()].exceptions, func(exception *config.Exception) bool {

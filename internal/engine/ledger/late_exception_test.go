@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+func newExceptionEvaluation(rule api.Rule, node, actor string) *config.Evaluation {
+	return &config.Evaluation{Exceptions: []config.Exception{{Rule: rule, Subject: api.Subject{Node: node}, Actor: actor, Expires: time.Unix(100, 0)}}}
+}
+
+func requireExcepted(t *testing.T, s *script, expected bool) {
+	t.Helper()
+	require.Equal(t, expected, s.Findings()[0].Excepted)
+	require.Equal(t, expected, s.CountFindings()[0].ExceptedCount == 1)
+}
+
+func TestLateExceptionCoversFindingUntilItExpires(t *testing.T) {
+	for _, actor := range []string{"", "tool"} {
+		s := newScript(t)
+		s.requireSafe(largeNode)
+		s.requireRules(`"actor":"tool",`+formatBind("p1", "node1", 5), api.RuleNodeOvercommit)
+		s.reload(nil)
+		for _, unrelated := range [][2]string{{"node2", actor}, {"node1", "other"}} {
+			s.Configure(newExceptionEvaluation(api.RuleNodeOvercommit, unrelated[0], unrelated[1]), 0)
+			requireExcepted(t, s, false)
+		}
+		excepted := newExceptionEvaluation(api.RuleNodeOvercommit, "node1", actor)
+		require.Zero(t, s.Configure(excepted, 0))
+		requireExcepted(t, s, true)
+		s.reload(excepted)
+		requireExcepted(t, s, true)
+		require.Zero(t, s.Apply(nil, excepted.Exceptions[0].Expires))
+		requireExcepted(t, s, false)
+	}
+}
+
+func TestLateExceptionCoversNoViolationOfAnotherActorOrRule(t *testing.T) {
+	for _, rule := range []api.Rule{api.RuleNodeOvercommit, api.RuleCapacityShrunk} {
+		s := newScript(t)
+		s.requireSafe(largeNode, formatBind("p1", "node1", 4))
+		s.requireRules(`"actor":"tool",`+overcommitActions[rule], rule)
+		excepted := newExceptionEvaluation(rule, "node1", "tool")
+		s.Configure(excepted, 0)
+		requireExcepted(t, s, true)
+		actor := map[api.Rule]string{api.RuleNodeOvercommit: "other", api.RuleCapacityShrunk: "tool"}[rule]
+		s.requireRules(`"actor":"`+actor+`",`+formatBind("p2", "node1", 1), api.RuleNodeOvercommit)
+		requireExcepted(t, s, false)
+		s.reload(excepted)
+		requireExcepted(t, s, false)
+	}
+}
