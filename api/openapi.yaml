@@ -1462,6 +1462,7 @@ components:
       properties:
         node: {type: string}
         cell: {type: string}
+        behind_shards: {type: array, items: {type: integer}, description: The action logs whose new clusters the list can omit.}
         awaits_directory: {type: boolean, description: The cell is new or restored and acknowledges nothing yet.}
         quorum: {type: boolean}
         ready: {type: boolean}

@@ -8,14 +8,20 @@ type Status struct {
 	Node   string `json:"node"`
 	Quorum bool   `json:"quorum"`
 	Ready  bool   `json:"ready"`
-	// Clusters is complete only if Ready is set.
+	// Clusters is complete only if HasAllClusters is true.
 	Clusters []ClusterStatus `json:"clusters"`
+	// BehindShards lists the action logs of which the node may lack entries that were committed more than a second ago.
+	// Clusters can omit a cluster or an epoch that is new in one of them.
+	BehindShards []int `json:"behind_shards,omitempty"`
 	// Cell is the name of the node's cell, if the deployment has several.
 	Cell string `json:"cell,omitempty"`
 	// AwaitsDirectory is set in a new or restored cell of a fleet, which acknowledges nothing until the directory confirms it.
 	AwaitsDirectory bool `json:"awaits_directory,omitempty"`
 	Health
 }
+
+// HasAllClusters reports whether Clusters has every epoch that was acknowledged more than a second ago.
+func (s *Status) HasAllClusters() bool { return s.Ready && len(s.BehindShards) == 0 }
 
 // IndexNewestEpochs returns the status of each cluster's newest epoch, keyed by the name without the epoch.
 // Its Findings are those of the cluster's ledger, which an earlier epoch has until the newest evaluates an action.

@@ -51,7 +51,7 @@ then go to the new cell by themselves. A move that is interrupted is finished or
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Cell %s owns cluster %s.\n", arguments[1], arguments[0])
-			if status, err := cell.ClusterStatus(command.Context(), arguments[0]); err == nil && status.Ready && len(status.Clusters) == 0 {
+			if status, err := cell.ClusterStatus(command.Context(), arguments[0]); err == nil && status.HasAllClusters() && len(status.Clusters) == 0 {
 				command.PrintErrln("No cluster of that name has sent anything yet.")
 			}
 			return nil

@@ -83,7 +83,7 @@ func printFindings(command *cobra.Command, format string, findings []api.Finding
 // getKnownClusterStatus returns the status of selectedCluster, which must exist, or of the cell if it is empty.
 func getKnownClusterStatus(command *cobra.Command, cell *client.Client, selectedCluster string) (api.Status, error) {
 	status, err := cell.ClusterStatus(command.Context(), selectedCluster)
-	if err == nil && status.Ready && len(status.Clusters) == 0 && selectedCluster != "" {
+	if err == nil && status.HasAllClusters() && len(status.Clusters) == 0 && selectedCluster != "" {
 		err = fmt.Errorf("the cell has no cluster named %q", selectedCluster)
 	}
 	return status, err

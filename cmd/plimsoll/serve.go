@@ -104,6 +104,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(member.Collector(), pager.Collector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
+	member.WaitForLoggedVersions(ctx)
 	err = endpoint.Serve(ctx, member, registry)
 	deliveryContext, finishDelivery := context.WithTimeout(context.Background(), deliveryDrainTimeout)
 	pager.Drain(finishDelivery)

@@ -53,7 +53,7 @@ func (f *statusFlags) printCellStatus(command *cobra.Command, cell *client.Clien
 	if err != nil {
 		return exitFailure, err
 	}
-	code := selectStatusExitCode(status.Ready, status.Clusters)
+	code := selectStatusExitCode(status.HasAllClusters(), status.Clusters)
 	if f.output.format == formatJSON {
 		return code, json.NewEncoder(command.OutOrStdout()).Encode(status)
 	}

@@ -117,12 +117,17 @@ func forEachCell[T any](cells []api.Cell, visit func(cell string) T) []T {
 type cellReport struct {
 	status   api.CellStatus
 	clusters []api.ClusterStatus
+	// hasAllClusters is as in api.Status.
+	hasAllClusters bool
 }
 
 // GetStatus asks every cell. A cell that does not answer is unchecked, and so are its last known clusters.
 func (v *View) GetStatus(ctx context.Context) api.FleetStatus {
 	fleet := api.FleetStatus{State: api.StateCurrent, Clusters: []api.FleetClusterStatus{}}
 	for _, report := range forEachCell(v.listCells(), func(cell string) cellReport { return v.fetchReport(ctx, cell) }) {
+		if report.status.State == api.StateCurrent && !report.hasAllClusters {
+			report.status.State, report.status.Reason = api.StateUnchecked, api.ReasonBehind
+		}
 		fleet.Cells = append(fleet.Cells, report.status)
 		if report.status.State != api.StateCurrent {
 			fleet.State = api.StateUnchecked
@@ -186,5 +191,5 @@ func (v *View) fetchReport(ctx context.Context, cell string) cellReport {
 	for i := range clusters {
 		markUnchecked(&clusters[i], summary.Reason)
 	}
-	return cellReport{summary, slices.Concat(status.Clusters, clusters)}
+	return cellReport{summary, slices.Concat(status.Clusters, clusters), status.HasAllClusters()}
 }

@@ -3,6 +3,7 @@
 package faults_test
 
 import (
+	"cmp"
 	"flag"
 	"math"
 	"math/rand/v2"
@@ -126,7 +127,13 @@ func (r *run) migrateCell(upgrade func()) {
 	r.restartCellAfterPowerCut()
 }
 
+// recordUpgradeStart must precede each start of a member with this build.
+func (r *run) recordUpgradeStart() {
+	r.expectations.UpgradeStart = cmp.Or(r.expectations.UpgradeStart, r.recorder.Now())
+}
+
 func (r *run) startUpgradedNodes(nodes ...*localcell.Node) {
+	r.recordUpgradeStart()
 	r.cellOptions.Binary = r.nextBinary
 	for _, node := range nodes {
 		node.Command = []string{r.nextBinary}
@@ -212,6 +219,7 @@ func meetRunningPeer(r *run) {
 	node := r.members[2]
 	require.NoError(r, node.Stop(r.newContext(progressTimeout)))
 	expectedFiles := harness.HashFiles(r.t, node.DataDirectory)
+	r.recordUpgradeStart()
 	node.Command = []string{r.nextBinary}
 	r.startNodes(node)
 	r.waitUntil(node.Name+" has exited", func() bool { return !node.IsRunning() })
@@ -232,7 +240,7 @@ func meetRunningPeer(r *run) {
 // migrateBackup restores a backup that release 0.1.0 took under load into a cell of this build.
 func migrateBackup(r *run) {
 	r.expectations.HasRestore = true
-	r.expectations.UpgradeEnd = math.MaxInt64 // The recorded cell stays on release 0.1.0.
+	r.expectations.UpgradeStart, r.expectations.UpgradeEnd = math.MaxInt64, math.MaxInt64 // The recorded cell stays on release 0.1.0.
 	path := filepath.Join(r.cell.Directory, "under-load.backup")
 	statusBefore, alertsBefore := r.getStatus(r.members[0]), r.readAlerts(r.members[0])
 	r.runCommand("backup", path)

@@ -27,7 +27,7 @@ func WriteStatus(w io.Writer, status *api.Status) error {
 	for i := range status.Clusters {
 		rows = append(rows, formatClusterRow(&status.Clusters[i]))
 	}
-	if err := writeClusterTable(w, rows, status.Clusters); err != nil || status.Ready {
+	if err := writeClusterTable(w, rows, status.Clusters); err != nil || status.HasAllClusters() {
 		return err
 	}
 	_, err := io.WriteString(w, "\nThe cell may have clusters that this node does not know of.\n")

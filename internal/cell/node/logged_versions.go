@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
 	"maps"
 
+	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/cell/status"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
@@ -11,59 +14,83 @@ import (
 const maxUncommittedBytes = 64 << 20
 
 // loggedVersions finds the highest version of each epoch on the disk of a starting node, which may have called it checked
-// before it stopped. The status lists these epochs until the node has caught up. A pipeline would not do: it can take
-// seconds to load, needs a quorum if the control log has no committed entry, and reads no entry above the commit index
-// on the disk, which does not rise without a quorum.
+// before it stopped. The status lists these epochs until the pipeline has read their entries. A pipeline alone would not
+// do: it can take seconds to load, needs a quorum if the control log has no committed entry, and reads no entry above the
+// commit index on the disk, which does not rise without a quorum.
 type loggedVersions struct {
 	*environment
-	versions map[string]int64
+	versions     map[string]status.LoggedVersion
+	pendingCount int
+	// finished is closed when pendingCount, the number of running reads, has returned to 0.
+	finished chan struct{}
+}
+
+// WaitForLoggedVersions returns once Status includes the versions on the node's disk, or ctx has ended.
+func (n *Node) WaitForLoggedVersions(ctx context.Context) {
+	select {
+	case <-n.logged.finished:
+	case <-ctx.Done():
+	}
 }
 
 // start must precede the start of the log.
 func (l *loggedVersions) start() {
 	newest := l.checkpoints.Newest()
-	for group, truncatedIndex := range l.listTruncatedIndexes() {
-		if group == replica.ControlGroup {
-			continue
-		}
-		l.log.ReadUncommitted(group, maxUncommittedBytes, func(entries []replica.Entry, _ error) { l.addEntries(entries) })
-		coveredIndex := truncatedIndex
+	for group := replica.ControlGroup + 1; group < l.countGroups(); group++ {
+		l.pendingCount++
+		l.log.ReadUncommitted(group, maxUncommittedBytes, func(entries []replica.Entry, _ error) { l.finishRead(group, entries) })
+		var coveredIndex uint64
 		if newest != nil && group < len(newest.Positions.Groups) {
-			coveredIndex = max(coveredIndex, newest.Positions.Groups[group].Index)
+			coveredIndex = newest.Positions.Groups[group].Index
 		}
 		l.readCommitted(group, coveredIndex+1, l.log.GetCommitIndex(group))
 	}
 }
 
-// readCommitted ends early once a pipeline runs, since that reads the same entries.
+// readCommitted ends early once a pipeline has read the same entries.
 func (l *loggedVersions) readCommitted(group int, first, last uint64) {
-	if first > last || l.pipeline != nil {
+	first = max(first, l.listTruncatedIndexes()[group]+1)
+	if first > last || l.tracker.IsApplied(group, last) {
 		return
 	}
+	l.pendingCount++
 	l.log.Read(group, first, last, historyReadBytes, func(entries []replica.Entry, err error) {
-		l.addEntries(entries)
 		if err == nil {
 			l.readCommitted(group, first+uint64(len(entries)), last)
 		}
+		l.finishRead(group, entries)
 	})
 }
 
+func (l *loggedVersions) finishRead(group int, entries []replica.Entry) {
+	l.addEntries(group, entries)
+	if l.pendingCount--; l.pendingCount == 0 {
+		l.publishVersions()
+		close(l.finished)
+	}
+}
+
 // addEntries leaves an entry that cannot be read or parsed to the pipeline.
-func (l *loggedVersions) addEntries(entries []replica.Entry) {
-	versions := map[string]int64{}
+func (l *loggedVersions) addEntries(group int, entries []replica.Entry) {
 	for _, entry := range entries {
 		if input, err := cluster.ParseInput(entry.Data); err == nil && !entry.IsMembership {
 			for _, batch := range input.Batches {
-				versions[batch.Cluster] = max(versions[batch.Cluster], batch.HighestVersion)
+				l.addVersion(batch.Cluster, batch.HighestVersion, group, entry.Index)
 			}
 		}
 	}
-	l.addVersions(versions)
 }
 
-func (l *loggedVersions) addVersions(versions map[string]int64) {
-	for name, version := range versions {
-		l.versions[name] = max(l.versions[name], version)
+func (l *loggedVersions) addHeader(listed checkpoint.Cluster, header cluster.Header) {
+	for name, end := range header.ChainEnds {
+		// The index 0 would count as read before there is a pipeline.
+		l.addVersion(name, max(end, header.HighestVersions[name]), listed.Group, max(listed.CoveredIndex, 1))
 	}
-	l.tracker.SetLoggedVersions(maps.Clone(l.versions))
 }
+
+func (l *loggedVersions) addVersion(epoch string, version int64, group int, index uint64) {
+	known := l.versions[epoch]
+	l.versions[epoch] = status.LoggedVersion{Version: max(known.Version, version), Group: group, Index: max(known.Index, index)}
+}
+
+func (l *loggedVersions) publishVersions() { l.tracker.SetLoggedVersions(maps.Clone(l.versions)) }

@@ -18,6 +18,7 @@ func (n *Node) GetClusterStatus(name string) api.Status {
 	isCaughtUp := n.freshness.isCaughtUp.Load()
 	status := api.Status{Node: n.options.Name, Health: *n.health.Load()}
 	expectedNames := n.Config().ExpectedClusters
+	progress := n.tracker.ListProgress() // It is read first, so that the clusters include all that it covers.
 	if name == "" {
 		status.Quorum, status.Clusters = n.tracker.Report(n.Clock.Elapsed, isCaughtUp)
 	} else {
@@ -30,7 +31,12 @@ func (n *Node) GetClusterStatus(name string) api.Status {
 		status.Phase = n.getCaughtUpPhase() // The health is up to one tick old.
 	}
 	status.Shards = slices.Clone(status.Shards)
-	progress, now := n.tracker.ListProgress(), n.Clock.Elapsed()
+	now := n.Clock.Elapsed()
+	for shard := 1; shard < len(progress); shard++ {
+		if !progress[shard].IsFresh(now) && (name == "" || shard == n.options.Routing.SelectShard(name)) {
+			status.BehindShards = append(status.BehindShards, shard)
+		}
+	}
 	for index, shard := range status.Shards {
 		status.Shards[index].Available = progress[shard.Shard].IsAvailable(now)
 	}

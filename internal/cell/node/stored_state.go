@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"runtime"
 	"slices"
 
@@ -198,7 +197,7 @@ func (n *Node) checkStoredFormats(options *replica.Options) error {
 	return nil
 }
 
-// readFormats also passes the epochs in the headers of the cluster files to the status.
+// readFormats also passes the epochs in the headers of the cluster files, and in the carried input, to the status.
 func (n *Node) readFormats(source *checkpoint.Checkpoint) error {
 	if source.IsLegacy() {
 		return migrate.CheckFormats(n.Disk, source)
@@ -206,13 +205,16 @@ func (n *Node) readFormats(source *checkpoint.Checkpoint) error {
 	err := errors.Join(
 		cluster.CheckBlockStoreFormat(n.Disk, n.getStorePath(source, blocksDirectoryName)),
 		verdict.CheckFormat(n.Disk, n.getStorePath(source, verdictsDirectoryName)))
-	chainEnds := map[string]int64{}
 	for index := 0; err == nil && index < len(source.Clusters); index++ {
 		var header cluster.Header
 		header, err = n.readClusterHeader(source, source.Clusters[index].Name)
-		maps.Copy(chainEnds, header.ChainEnds)
+		n.logged.addHeader(source.Clusters[index], header)
 	}
-	n.logged.addVersions(chainEnds)
+	carried, _ := n.readCarriedInput(source) // The loader reports the error.
+	for group := range carried {
+		n.logged.addEntries(group, carried[group].entries)
+	}
+	n.logged.publishVersions()
 	return err
 }
 

@@ -40,3 +40,27 @@ func TestNodeThatLoadsItsCheckpointReportsTheLaterEntries(t *testing.T) {
 	require.Nil(t, c.nodes["n1"].pipeline)
 	require.Equal(t, c.lastVersion, *c.getClusterStatus("n1", testCluster).UncheckedUpToVersion)
 }
+
+func TestStatusThatOmitsANewClusterSaysSo(t *testing.T) {
+	for name, receiver := range map[string]string{"acknowledged by a peer": "n1", "acknowledged by the node": "n3"} {
+		t.Run(name, func(t *testing.T) {
+			c := startCell(t, 3, useDefaults)
+			shard := testRouting.SelectShard(testCluster)
+			unaffected := findName("cluster-", func(name string) bool { return testRouting.SelectShard(name) != shard })
+			c.sendHeartbeats(0, unaffected)
+			require.Empty(t, c.nodes["n3"].Status().BehindShards)
+			c.pauseCluster(testCluster, c.names...)
+			c.dropActionLogEntries("n3")
+			require.NoError(t, c.submitActions(receiver, buildActions(1, 10)...))
+			c.RunFor(1010 * time.Millisecond)
+
+			c.requireReason("", unaffected, "n3")
+			require.Equal(t, receiver == "n3", c.getClusterStatus("n3", testCluster).HasReported())
+			status := c.nodes["n3"].Status()
+			require.True(t, status.Ready)
+			require.Equal(t, []int{shard}, status.BehindShards)
+			require.False(t, status.HasAllClusters())
+			require.Empty(t, c.nodes["n3"].GetClusterStatus(unaffected).BehindShards)
+		})
+	}
+}

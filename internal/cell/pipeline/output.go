@@ -52,7 +52,7 @@ func (p *Pipeline) TakeOutput() Output {
 		taken.Clusters = append(taken.Clusters, status.ClusterProgress{
 			Name: r.name, CoveredIndex: r.getPublishedCoverage(), Acknowledged: slices.Clone(r.acknowledged),
 			IsDisputed: r.mismatch != nil || r.isContested, IsFenced: r.getVisibleState().IsFenced, DeletedEpoch: r.getVisibleState().DeletedEpoch,
-			Identity: r.getVisibleState().Identity,
+			LocalDeletedEpoch: r.summary.state.DeletedEpoch, Identity: r.getVisibleState().Identity,
 		})
 	}
 	p.changed = p.changed[:0]

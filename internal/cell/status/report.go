@@ -45,8 +45,11 @@ func (t *Tracker) describeStates(
 ) (hasQuorum bool, clusters []api.ClusterStatus) {
 	now := readClock()
 	hasQuorum = t.hasQuorum(now)
-	highestVersions := t.listAcknowledgedVersions(selectedName, isCaughtUp, hasQuorum)
+	highestVersions := t.listAcknowledgedVersions(selectedName, isCaughtUp, now)
 	states = includeUnpublishedEpochs(states, highestVersions)
+	if !isCaughtUp {
+		states = slices.DeleteFunc(slices.Clone(states), t.isDeleted)
+	}
 	clusters = make([]api.ClusterStatus, len(states))
 	for index, state := range states {
 		tracked := t.epochs[state.Cluster]
@@ -72,20 +75,26 @@ func (t *Tracker) describeStates(
 	return hasQuorum, clusters
 }
 
+func (t *Tracker) isDeleted(state verdict.ClusterState) bool {
+	name, number := action.SplitEpoch(state.Cluster)
+	owner := t.clusters[name]
+	return owner != nil && number <= max(owner.DeletedEpoch, owner.LocalDeletedEpoch)
+}
+
 // listAcknowledgedVersions returns the highest version of each epoch in the input that may lack a published result.
 // The name "" stands for every cluster.
-func (t *Tracker) listAcknowledgedVersions(name string, isCaughtUp, hasQuorum bool) map[string]int64 {
+func (t *Tracker) listAcknowledgedVersions(name string, isCaughtUp bool, now time.Duration) map[string]int64 {
 	versions := map[string]int64{}
 	if !isCaughtUp {
-		for epochName, version := range t.logged {
-			if action.SelectsCluster(name, epochName) {
-				versions[epochName] = version
+		for epochName, logged := range t.logged {
+			if action.SelectsCluster(name, epochName) && logged.Index > t.groups[logged.Group].appliedIndex {
+				versions[epochName] = logged.Version
 			}
 		}
 	}
-	if !hasQuorum {
+	if slices.ContainsFunc(t.groups, func(group groupProofs) bool { return !group.IsFresh(now) }) {
 		for epochName, committed := range t.committed {
-			if action.SelectsCluster(name, epochName) && !t.isDispatched(committed) {
+			if action.SelectsCluster(name, epochName) && !t.isDispatched(committed) && !t.groups[committed.shard].IsFresh(now) {
 				versions[epochName] = max(versions[epochName], committed.version)
 			}
 		}

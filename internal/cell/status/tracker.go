@@ -42,7 +42,16 @@ type ClusterProgress struct {
 	IsFenced   bool
 	// DeletedEpoch is the highest epoch number that was deleted, or 0.
 	DeletedEpoch int
-	Identity     string
+	// LocalDeletedEpoch is the same in this node's own steps, which need no quorum.
+	LocalDeletedEpoch int
+	Identity          string
+}
+
+// LoggedVersion is the highest version of an epoch in the action log Group, whose last entry of that epoch is at Index.
+type LoggedVersion struct {
+	Version int64
+	Group   int
+	Index   uint64
 }
 
 // EpochVersion is a version of one epoch.
@@ -63,8 +72,8 @@ type Tracker struct {
 	clusters map[string]*clusterState
 	// epochs has each epoch that has a published result or dispatched input.
 	epochs map[string]*epoch
-	// logged has the highest version of each epoch in the entries of the local log that are not known to be committed.
-	logged map[string]int64
+	// logged has the highest version of each epoch that was on the disk when the node started.
+	logged map[string]LoggedVersion
 	// committed has, by epoch, what this node has acknowledged, which a follower can do before it has the entry.
 	committed  map[string]committedVersion
 	listStates func() []verdict.ClusterState
@@ -117,8 +126,8 @@ func (t *Tracker) AddProof(group int, requestedAt time.Duration, index uint64) {
 }
 
 // SetLoggedVersions takes the highest version of each epoch that a restarted node has found in its log. They count
-// until the node has caught up, because it may have called them checked before it stopped.
-func (t *Tracker) SetLoggedVersions(versions map[string]int64) {
+// until the pipeline has read their entries, because it may have called them checked before it stopped.
+func (t *Tracker) SetLoggedVersions(versions map[string]LoggedVersion) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.logged = versions

@@ -25,6 +25,8 @@ type Header struct {
 	Generation uint64 `json:"generation,omitempty"`
 	// ChainEnds has the end of each epoch's chain, by the name with the epoch suffix.
 	ChainEnds map[string]int64 `json:"chain_ends"`
+	// HighestVersions has ChainState.Highest of each epoch in which it is above the end.
+	HighestVersions map[string]int64 `json:"highest_versions,omitempty"`
 }
 
 // storedState is the second record of a file.
@@ -63,7 +65,7 @@ func (c *Cluster) Freeze() (*Frozen, error) {
 	frozen := &Frozen{
 		Header: Header{
 			Name: c.name, Position: c.state.Position, AddedIndex: c.state.AddedIndex, Generation: c.state.Ownership.Generation,
-			ChainEnds: map[string]int64{},
+			ChainEnds: map[string]int64{}, HighestVersions: map[string]int64{},
 		},
 		state:  storedState{Log: c.state, Contents: c.contents, HasLedger: c.ledger != nil},
 		blocks: c.options.Blocks, garbage: c.garbage, deletionCount: c.options.Blocks.getDeletionCount(c.name),
@@ -76,6 +78,9 @@ func (c *Cluster) Freeze() (*Frozen, error) {
 			return nil, fmt.Errorf("freeze cluster %s: %w", e.Name, err)
 		}
 		frozen.ChainEnds[e.Name] = e.Reported.End
+		if e.Reported.Highest > e.Reported.End {
+			frozen.HighestVersions[e.Name] = e.Reported.Highest
+		}
 		frozen.state.Epochs = append(frozen.state.Epochs, stored)
 	}
 	for _, input := range c.queue {

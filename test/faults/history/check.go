@@ -29,6 +29,9 @@ type Expectations struct {
 	UncheckedPeriods []UncheckedPeriod
 	// PagedPeriods lists the periods in which a node must report to the webhook that it has no quorum.
 	PagedPeriods []Interval
+	// UpgradeStart is when the first node of this build started in a cell of release 0.1.0, whose status listed a cluster
+	// only from its first result on. It is 0 without an upgrade.
+	UpgradeStart time.Duration
 	// UpgradeEnd is when the last node of release 0.1.0 stopped, whose lists could be stale. It is 0 without an upgrade.
 	UpgradeEnd time.Duration
 	// HasRestore allows the keys under which a cell that was restored from a backup announces its open incidents again.
@@ -44,7 +47,7 @@ func Check(h *History, expectations Expectations) error {
 	digests := map[uint64]uint64{}
 	for _, name := range slices.Sorted(maps.Keys(h.Nodes)) {
 		node := h.Nodes[name]
-		c.checkStatuses(name, node.Statuses)
+		c.checkStatuses(name, node.Statuses, expectations.UpgradeStart)
 		c.checkProbes(name, node.Probes)
 		c.checkFeed("live feed of "+name, node.FollowedAlerts, digests)
 		if node.Final != nil {

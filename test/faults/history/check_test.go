@@ -149,3 +149,11 @@ func TestCheckRequiresEveryAcknowledgedClusterInACurrentStatus(t *testing.T) {
 		require.ErrorIs(t, Check(recorded, Expectations{}), expected)
 	}
 }
+
+func TestCheckAllowsAnOmittedClusterOnlyBeforeTheUpgrade(t *testing.T) {
+	recorded := newCorrectHistory()
+	recorded.Clusters["eu-2"] = &Cluster{Acknowledged: Watermark{{time.Second, 1}}}
+	require.ErrorIs(t, Check(recorded, Expectations{}), ErrFalseStatus)
+	require.ErrorIs(t, Check(recorded, Expectations{UpgradeStart: 3 * time.Second, UpgradeEnd: time.Minute}), ErrFalseStatus)
+	require.NotErrorIs(t, Check(recorded, Expectations{UpgradeStart: 4 * time.Second}), ErrFalseStatus)
+}

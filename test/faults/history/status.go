@@ -23,9 +23,9 @@ type UncheckedPeriod struct {
 	Nodes []string
 }
 
-func (c *checker) checkStatuses(node string, statuses []Status) {
+func (c *checker) checkStatuses(node string, statuses []Status, upgradeStart time.Duration) {
 	for _, status := range statuses {
-		if name := c.findOmittedCluster(status); name != "" {
+		if name := c.findOmittedCluster(status); name != "" && status.End >= upgradeStart {
 			c.reportError(ErrFalseStatus, "at %v, %s calls a cluster current, but omits the acknowledged cluster %s", status.Start, node, name)
 		}
 		for _, reported := range status.Clusters {
