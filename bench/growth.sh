@@ -117,7 +117,9 @@ run_command() {
 summarize_rebalance() { awk '/ owns cluster / { count++; next } !/ (load|pin|drain|REASON)$/ && NF { print; fflush() } END { print count + 0, "moves" }'; }
 
 run_operator() {
-  local cell second
+  local cell second seed_cells
+  mapfile -t seed_cells < <(seq -f 'c%g' "${stages%%@*}")
+  until "$binaries/plimsoll" cells confirm "${seed_cells[@]}" --server "$(list_servers 0)" "${client_flags[@]}"; do sleep 0.5; done
   # A long rebalance must not delay a cell, whose load comes on time.
   for ((cell = ${stages%%@*}; cell < ${#addresses[@]} / 3; cell++)); do
     sleep_until "$(find_stage_time 2 $cell)"

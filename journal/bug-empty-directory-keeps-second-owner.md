@@ -8,8 +8,7 @@
   `cells confirm`. A rebuild supersedes two records of one generation, in favour of the cell that has kept its data.
 - **Tests.** `TestEmptyDirectoryOfOneCellWaitsForAnAddedCell`, `TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell`, `TestSecondOwnerEndsOnceTheAddedCellCalls`.
 - **Cost.** A new fleet of one cell needs `cells confirm` once. The field `has_lost_data` of a report.
-- **Still open.** If the file has several cells and all lose their disks, they have exactly the state of a new fleet. They accept the added cell's clusters until it calls, and those
-  actions are then dropped. Only `cells confirm` for every new fleet would prevent that. `empty_cells_accept_cluster_of_added_cell.py` is the expected failure.
+- **Left open** was a file with [several cells that are all empty](bug-empty-cells-accept-cluster-of-added-cell.md).
 
 **A bug of that fix,** found by an independent tester (a model): with two added cells, the report of one settled the other's cluster for the
 emptied cell, and the real owner dropped its ledger. An added cell now wins in any report (`TestReportOfAThirdCellLeavesAClusterWithItsFirstOwner`).

@@ -12,17 +12,15 @@ import (
 // If no cell of the file has a copy of the directory, the fleet is new, or those cells have lost their data and an added
 // cell still has its own.
 
-const firstConfirmationHint = "if it is the only cell, or all were restored, list all cells of the fleet with 'plimsoll cells confirm'"
+const firstConfirmationHint = "if the fleet is new, or all its cells were restored, list all cells of the fleet with 'plimsoll cells confirm'"
 
 // fileRevision is the confirmedRevision of rebuildDirectory that stands for the cell map of the file.
 const fileRevision = math.MaxUint64
 
 // isNewFleet reports whether the reports of all cells of the file, none of which has a copy, rule out an earlier directory.
-// Several cells that are all empty count as new.
+// Empty cells do not, because they may have lost their disks.
 func isNewFleet(reports []Report) bool {
-	hasKeptClusters := func(report Report) bool { return !report.HasLostData && len(report.Clusters) > 0 }
-	hasLostData := func(report Report) bool { return report.HasLostData }
-	return slices.ContainsFunc(reports, hasKeptClusters) || len(reports) > 1 && !slices.ContainsFunc(reports, hasLostData)
+	return slices.ContainsFunc(reports, func(report Report) bool { return !report.HasLostData && len(report.Clusters) > 0 })
 }
 
 // confirmFirstLayout seeds the directory from the file, if change names exactly its cells.

@@ -191,6 +191,8 @@ func (o *Ownership) checkConfirmed(s *snapshot) error {
 		return fmt.Errorf("%w: cell %s is restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, confirmationHint)
 	case directory == o.cell:
 		return fmt.Errorf("%w: cell %s is new or restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, firstConfirmationHint)
+	case s.Revision == 0:
+		return fmt.Errorf("%w: cell %s is new or restored, and waits for the directory in cell %s; %s", ErrUnavailable, o.cell, directory, firstConfirmationHint)
 	default:
 		return fmt.Errorf("%w: cell %s is new or restored, and waits for the directory in cell %s", ErrUnavailable, o.cell, directory)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
@@ -22,6 +23,14 @@ func addCellWithCluster(t *testing.T, running *localcell.Fleet) *localcell.Cell 
 	return added
 }
 
+// requireAlertsOfAddedCell sends late:2 through cell. Only the ledger that has late:1 can evaluate it.
+func requireAlertsOfAddedCell(t *testing.T, cell *localcell.Cell) {
+	t.Helper()
+	operator := newClient(t, cell)
+	sendViolations(t, operator, "late:2")
+	waitForFleetAlerts(t, operator, "", api.AlertQuery{}, "late:1", "late:2")
+}
+
 func TestEmptyDirectoryOfOneCellWaitsForAnAddedCell(t *testing.T) {
 	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
 	directory, added := running.Cells[0], addCellWithCluster(t, running)
@@ -31,6 +40,7 @@ func TestEmptyDirectoryOfOneCellWaitsForAnAddedCell(t *testing.T) {
 
 	require.NoError(t, added.Start(t.Context()))
 	waitForReply(t, directory, "late:2", "owned by cell added")
+	requireAlertsOfAddedCell(t, directory)
 }
 
 func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
@@ -40,6 +50,7 @@ func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
 	require.NoError(t, europe.Start(t.Context()))
 	backupPath := backUpCell(t, europe)
 	require.NoError(t, america.Start(t.Context()))
+	runCommand(t, europe, 0, "cells", "confirm", "europe", "america")
 	require.NoError(t, america.WaitUntilConfirmed(t.Context()))
 	added := addCellWithCluster(t, running)
 
@@ -50,9 +61,25 @@ func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
 	require.NoError(t, added.Start(t.Context()))
 	harness.WaitUntil(t, func(c *assert.CollectT) { require.Contains(c, runCommand(t, europe, 0, "cells", "list"), "added") })
 	waitForReply(t, america, "late:2", "owned by cell added")
+	requireAlertsOfAddedCell(t, america)
 }
 
-// If every cell of the file starts empty, the fleet cannot be told from a new one, and late gets a second owner.
+func TestSeveralEmptyCellsWaitForAnAddedCell(t *testing.T) {
+	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	europe, america := running.Cells[0], running.Cells[1]
+	added := addCellWithCluster(t, running)
+	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
+	require.NoError(t, europe.Start(t.Context()))
+	require.NoError(t, america.Start(t.Context()))
+	requireLastingRefusal(t, america, "late:2", "cells confirm")
+	require.Contains(t, runCommand(t, america, 2, "cells", "confirm", "europe", "america", "added"), "start that cell")
+
+	require.NoError(t, added.Start(t.Context()))
+	waitForReply(t, america, "late:2", "owned by cell added")
+	requireAlertsOfAddedCell(t, america)
+}
+
+// If the operator confirms the fleet without the added cell, late gets a second owner.
 func TestSecondOwnerEndsOnceTheAddedCellCalls(t *testing.T) {
 	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
 	europe, america := running.Cells[0], running.Cells[1]
@@ -60,14 +87,15 @@ func TestSecondOwnerEndsOnceTheAddedCellCalls(t *testing.T) {
 	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
 	require.NoError(t, europe.Start(t.Context()))
 	require.NoError(t, america.Start(t.Context()))
+	runCommand(t, europe, 0, "cells", "confirm", "europe", "america")
 	waitForReply(t, america, "late:2", "200")
 
 	require.NoError(t, added.Start(t.Context()))
 	harness.WaitUntil(t, func(c *assert.CollectT) {
 		require.Contains(c, postViolation(c, america, "late:2"), "owned by cell added")
 	})
+	requireAlertsOfAddedCell(t, europe)
 	operator := newClient(t, europe)
-	sendViolations(t, operator, "late:2")
 	harness.WaitUntil(t, func(c *assert.CollectT) {
 		verdicts, err := operator.Verdicts(t.Context(), "late", 1, 2)
 		require.NoError(c, err)

@@ -26,6 +26,7 @@ func TestReportOfAThirdCellLeavesAClusterWithItsFirstOwner(t *testing.T) {
 	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
 	require.NoError(t, europe.Start(t.Context()))
 	require.NoError(t, america.Start(t.Context()))
+	runCommand(t, europe, 0, "cells", "confirm", "europe", "america")
 	waitForReply(t, america, "late:2", "200")
 
 	require.NoError(t, third.Start(t.Context()))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,8 +14,11 @@ import (
 	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
+
+const confirmationPollInterval = 20 * time.Millisecond
 
 // Fleet is several cells that share a cell map and, if secured, their credentials.
 type Fleet struct {
@@ -53,8 +57,8 @@ func StartFleet(ctx context.Context, definitions []api.Cell, options Options) (*
 	if err = fleet.createCells(options); err == nil {
 		err = runConcurrently(ctx, fleet.Cells, (*Cell).Start)
 	}
-	if name := fleet.CellMap.Directory; err == nil && len(definitions) == 1 {
-		err = fleet.Cells[0].Nodes[0].Client.ChangeCell(ctx, name, api.CellChange{ConfirmedCells: []string{name}})
+	if err == nil {
+		err = fleet.confirmCells(ctx)
 	}
 	if err == nil {
 		err = runConcurrently(ctx, fleet.Cells, (*Cell).WaitUntilConfirmed)
@@ -63,6 +67,24 @@ func StartFleet(ctx context.Context, definitions []api.Cell, options Options) (*
 		return nil, errors.Join(err, fleet.Close())
 	}
 	return fleet, nil
+}
+
+// confirmCells does what 'plimsoll cells confirm' does, unless the cells are of a release that serves without it.
+func (f *Fleet) confirmCells(ctx context.Context) error {
+	directory := f.Cells[0].Nodes[0].Client
+	if status, err := directory.Status(ctx); err != nil || status.Ready && !status.AwaitsDirectory {
+		return err
+	}
+	var confirmation api.CellChange
+	for _, cell := range f.CellMap.Cells {
+		confirmation.ConfirmedCells = append(confirmation.ConfirmedCells, cell.Name)
+	}
+	return wait.PollUntilContextCancel(ctx, confirmationPollInterval, true, func(ctx context.Context) (bool, error) {
+		if err := directory.ChangeCell(ctx, f.CellMap.Directory, confirmation); client.GetStatusCode(err) != http.StatusServiceUnavailable {
+			return true, err
+		}
+		return false, nil
+	})
 }
 
 func (f *Fleet) createCells(options Options) (err error) {
@@ -111,9 +133,8 @@ func (f *Fleet) StartCell(ctx context.Context, name string) (*Cell, error) {
 
 // WaitUntilConfirmed waits until no node of a fleet's cell waits for the directory.
 func (c *Cell) WaitUntilConfirmed(ctx context.Context) error {
-	const pollInterval = 20 * time.Millisecond
 	return runConcurrently(ctx, c.Nodes, func(node *Node, ctx context.Context) error {
-		return wait.PollUntilContextCancel(ctx, pollInterval, true, func(ctx context.Context) (bool, error) {
+		return wait.PollUntilContextCancel(ctx, confirmationPollInterval, true, func(ctx context.Context) (bool, error) {
 			status, err := node.Client.Status(ctx)
 			return status.Ready && !status.AwaitsDirectory, err
 		})
