@@ -17,5 +17,4 @@ A pod that is bound before any of its claims is generated lists `NAMESPACE/POD-*
 **A bug of that fix,** found by an independent tester (a model): a running pod whose claim was deleted was linked to a new claim of the same name.
 A running pod now keeps its claims (`TestRunningPodIsNotLinkedToAReplacementClaim`). A snapshot still links it by the name.
 
-**Still open,** found by the same tester: a binding before a template's claim exists is `safe` if the pod has another allocated claim, because
-`lacksGeneratedClaims` does not match claims to templates. No fix was tried, and it has no test.
+It also missed [a second template](bug-second-template-without-claim.md).

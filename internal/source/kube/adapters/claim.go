@@ -72,14 +72,15 @@ func listClaims(c *Context, pod *corev1.Pod) (claims []string) {
 	if !areDevicesReadable(c) {
 		return nil
 	}
-	for _, name := range listClaimNames(c, pod) {
+	names, lacksGeneratedClaim := listClaimNames(c, pod)
+	for _, name := range names {
 		if claim, _ := claimStates.Get(c, FormatKey(pod.Namespace, name)); claim.isAllocated {
 			claims = append(claims, claim.uid)
 		} else if !isWaitingForClaims(pod) {
 			claims = append(claims, identifyUnallocatedClaim(c, pod, name, claim))
 		}
 	}
-	if !isAdmitted(pod) && lacksGeneratedClaims(c, pod) {
+	if !isAdmitted(pod) && lacksGeneratedClaim {
 		id := FormatKey(pod.Namespace, pod.Name+"-*")
 		absentClaims.Publish(c, FormatKey(string(pod.UID), ""), id)
 		claims = append(claims, id)

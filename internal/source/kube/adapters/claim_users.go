@@ -20,6 +20,8 @@ var podClaims = NewIndex[podClaim]("pod claims")
 type podClaim struct {
 	name        string
 	isAllocated bool
+	// entryName is the element of the pod's spec.resourceClaims for which the claim was generated, if any.
+	entryName string
 	// isExtended reports that the scheduler generated the claim for extended resources. Only then is classNames set.
 	isExtended bool
 	classNames []string
@@ -37,6 +39,7 @@ func publishClaimUsers(c *Context, claim *resourcev1.ResourceClaim) {
 	}
 	isGenerated := published.isExtended || claim.Annotations[resourcev1.PodResourceClaimAnnotation] != ""
 	if owner := metav1.GetControllerOfNoCopy(claim); owner != nil && owner.Kind == "Pod" && isGenerated {
+		published.entryName = claim.Annotations[resourcev1.PodResourceClaimAnnotation]
 		podClaims.Publish(c, FormatKey(claim.Namespace, string(owner.UID)), published)
 		return
 	}
@@ -45,30 +48,48 @@ func publishClaimUsers(c *Context, claim *resourcev1.ResourceClaim) {
 	}
 }
 
-// listPodClaims returns those of podClaims for pod whose isExtended matches. A controller with a stale cache generates a
+// listPodClaims returns those of podClaims for pod that satisfy isSelected. A controller with a stale cache generates a
 // claim twice, so unallocated claims count only if none is allocated.
-func listPodClaims(c *Context, pod *corev1.Pod, isExtended bool) []podClaim {
-	claims := slices.DeleteFunc(podClaims.List(c, FormatKey(pod.Namespace, string(pod.UID))), func(claim podClaim) bool { return claim.isExtended != isExtended })
+func listPodClaims(c *Context, pod *corev1.Pod, isSelected func(podClaim) bool) []podClaim {
+	claims := slices.DeleteFunc(podClaims.List(c, FormatKey(pod.Namespace, string(pod.UID))), func(claim podClaim) bool { return !isSelected(claim) })
 	isAnyAllocated := slices.ContainsFunc(claims, func(claim podClaim) bool { return claim.isAllocated })
 	return slices.DeleteFunc(claims, func(claim podClaim) bool { return claim.isAllocated != isAnyAllocated })
 }
 
-// listClaimNames returns the names of the claims of pod, perhaps repeated.
-func listClaimNames(c *Context, pod *corev1.Pod) (names []string) {
-	var isStatusMissing bool
-	for index := range pod.Spec.ResourceClaims {
+// listSpecifiedClaims returns the names of the claims for the spec.resourceClaims of pod, and reports whether one of its
+// templates still needs a claim to be generated.
+func listSpecifiedClaims(c *Context, pod *corev1.Pod) (names []string, lacksGeneratedClaim bool) {
+	var missingCount int
+	for _, entry := range pod.Spec.ResourceClaims {
 		// An error means that the claim of a template was not created yet, or that its name was erased.
-		if name, _, err := resourceclaim.Name(pod, &pod.Spec.ResourceClaims[index]); err != nil {
-			isStatusMissing = true
+		if name, _, err := resourceclaim.Name(pod, &entry); err != nil {
+			generated := listPodClaims(c, pod, func(claim podClaim) bool { return claim.entryName == entry.Name })
+			for _, claim := range generated {
+				names = append(names, claim.name)
+			}
+			if len(generated) == 0 {
+				missingCount++
+			}
 		} else if name != nil {
 			names = append(names, *name)
 		}
 	}
-	if isStatusMissing {
-		for _, claim := range listPodClaims(c, pod, false) {
-			names = append(names, claim.name)
-		}
+	if missingCount == 0 {
+		return names, false
 	}
+	// A claim that is only reserved for pod can be that of any template.
+	reserved := listPodClaims(c, pod, func(claim podClaim) bool {
+		return claim.entryName == "" && !claim.isExtended && !slices.Contains(names, claim.name)
+	})
+	for _, claim := range reserved {
+		names = append(names, claim.name)
+	}
+	return names, missingCount > len(reserved)
+}
+
+// listClaimNames is listSpecifiedClaims with the claims for extended resources. A name may be repeated.
+func listClaimNames(c *Context, pod *corev1.Pod) (names []string, lacksGeneratedClaim bool) {
+	names, lacksGeneratedClaim = listSpecifiedClaims(c, pod)
 	for _, containers := range [][]corev1.Container{pod.Spec.InitContainers, pod.Spec.Containers} {
 		for index := range containers {
 			for resourceName := range containers[index].Resources.Requests {
@@ -78,15 +99,7 @@ func listClaimNames(c *Context, pod *corev1.Pod) (names []string) {
 			}
 		}
 	}
-	return names
-}
-
-// lacksGeneratedClaims reports whether pod has a template that needs a claim, and no claim has been generated for pod.
-func lacksGeneratedClaims(c *Context, pod *corev1.Pod) bool {
-	return slices.ContainsFunc(pod.Spec.ResourceClaims, func(claim corev1.PodResourceClaim) bool {
-		_, _, err := resourceclaim.Name(pod, &claim)
-		return err != nil
-	}) && len(listPodClaims(c, pod, false)) == 0
+	return names, lacksGeneratedClaim
 }
 
 // isServedByClaim reports whether a ResourceClaim, instead of the node, supplies the resource name to pod.
@@ -107,7 +120,7 @@ func findExtendedClaim(c *Context, pod *corev1.Pod, name corev1.ResourceName) (c
 		return string(name) == served || string(name) == resourcev1.ResourceDeviceClassPrefix+className
 	}
 	if status := pod.Status.ExtendedResourceClaimStatus; status == nil {
-		for _, claim := range listPodClaims(c, pod, true) {
+		for _, claim := range listPodClaims(c, pod, func(claim podClaim) bool { return claim.isExtended }) {
 			if slices.ContainsFunc(claim.classNames, servesResource) {
 				claimName = claim.name
 			}
