@@ -15,6 +15,6 @@ A pod that is bound before any of its claims is generated lists `NAMESPACE/POD-*
 **Cost.** One retained value for each such pod, between the creation and the allocation of its claim. If it does not fit in the lease, the creation alerts a second time.
 
 **A bug of that fix,** found by an independent tester (a model): a running pod whose claim was deleted was linked to a new claim of the same name.
-A running pod now keeps its claims (`TestRunningPodIsNotLinkedToAReplacementClaim`). A snapshot still links it by the name.
+A running pod now keeps its claims, [also in a snapshot](bug-snapshot-links-replaced-claim.md).
 
 It also missed [a second template](bug-second-template-without-claim.md).

@@ -20,6 +20,9 @@ var claimStates = NewRetainedIndex("claim states", func(claim claimState) string
 // the claims of its templates.
 var absentClaims = newRetainedTextIndex("absent claims")
 
+// startedClaims maps "pod UID/claim name" to the ID of the claim that had this name when the pod's first container started.
+var startedClaims = newRetainedTextIndex("claims of started pods")
+
 type claimState struct {
 	uid                 string
 	exists, isAllocated bool
@@ -69,12 +72,13 @@ func areDevicesReadable(c *Context) bool {
 // listClaims returns the UIDs of the claims whose devices pod can use, sorted. A missing claim is listed as
 // "namespace/name", which is never live, so that the bind breaks unallocated-claim.
 func listClaims(c *Context, pod *corev1.Pod) (claims []string) {
-	if !areDevicesReadable(c) {
+	names, lacksGeneratedClaim := listClaimNames(c, pod)
+	if !c.State.IsReadable(commit.ResourceClaims) {
+		retainClaimIDs(c, pod, names)
 		return nil
 	}
-	names, lacksGeneratedClaim := listClaimNames(c, pod)
 	for _, name := range names {
-		if claim, _ := claimStates.Get(c, FormatKey(pod.Namespace, name)); claim.isAllocated {
+		if claim := resolveClaim(c, pod, name); claim.isAllocated {
 			claims = append(claims, claim.uid)
 		} else if !isWaitingForClaims(pod) {
 			claims = append(claims, identifyUnallocatedClaim(c, pod, name, claim))
@@ -85,8 +89,37 @@ func listClaims(c *Context, pod *corev1.Pod) (claims []string) {
 		absentClaims.Publish(c, FormatKey(string(pod.UID), ""), id)
 		claims = append(claims, id)
 	}
+	// This comes last, because a retained value lasts only while it is read.
+	if !areDevicesReadable(c) {
+		return nil
+	}
 	slices.Sort(claims)
 	return slices.Compact(claims)
+}
+
+// retainClaimIDs reads each retained value that listClaims needs for pod once claims are readable again.
+func retainClaimIDs(c *Context, pod *corev1.Pod, names []string) {
+	for _, name := range names {
+		claimStates.Get(c, FormatKey(pod.Namespace, name))
+		startedClaims.Get(c, FormatKey(string(pod.UID), name))
+		absentClaims.Get(c, FormatKey(string(pod.UID), name))
+	}
+	if len(pod.Spec.ResourceClaims) > 0 {
+		absentClaims.Get(c, FormatKey(string(pod.UID), ""))
+	}
+}
+
+// resolveClaim returns the claim that name means to pod. A started pod keeps a deleted claim, even if another takes its name.
+func resolveClaim(c *Context, pod *corev1.Pod, name string) claimState {
+	claim, _ := claimStates.Get(c, FormatKey(pod.Namespace, name))
+	if !isAdmitted(pod) || isWaitingForClaims(pod) {
+		return claim
+	}
+	id := cmp.Or(claim.uid, FormatKey(pod.Namespace, name))
+	if first := keepFirstValue(c, startedClaims, FormatKey(string(pod.UID), name), id); first != id {
+		return claimState{uid: first}
+	}
+	return claim
 }
 
 // identifyUnallocatedClaim returns the ID under which pod lists the claim name. A claim that is created after the binding

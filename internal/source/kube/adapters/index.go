@@ -42,6 +42,16 @@ func newTransientTextIndex(name string) Index[string] {
 	return index
 }
 
+// keepFirstValue returns the first value that the caller has passed for key of a retained index. That value is part of
+// stream.History only while it differs from value.
+func keepFirstValue(c *Context, index Index[string], key, value string) string {
+	if first, found := index.Get(c, key); found && first != value {
+		return first
+	}
+	index.Publish(c, key, value)
+	return value
+}
+
 // Publish adds value to key, for as long as the calls for this object do so.
 func (i Index[Value]) Publish(c *Context, key string, value Value) {
 	c.Output.Publications = append(c.Output.Publications, Publication{Index: i.id, Key: key, Value: value})

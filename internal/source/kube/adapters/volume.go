@@ -58,12 +58,7 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 // getFirstNamespace returns the namespace that the claimRef of volume named when it was set. It tells two bindings apart across a
 // lost window. A commit that replaces claimRef without clearing it has erased nothing, and so does not change the result.
 func getFirstNamespace(c *Context, volume *corev1.PersistentVolume) string {
-	namespace := volume.Spec.ClaimRef.Namespace
-	if first, found := recycledNamespaces.Get(c, string(volume.UID)); found && first != namespace {
-		return first
-	}
-	recycledNamespaces.Publish(c, string(volume.UID), namespace)
-	return namespace
+	return keepFirstValue(c, recycledNamespaces, string(volume.UID), volume.Spec.ClaimRef.Namespace)
 }
 
 // identifyStorage returns a name that is equal for two volumes with the same data, or "" for a type that it does not know.
