@@ -9,7 +9,7 @@
 **Fix.** The ID contains the namespace of the binding. If a commit replaces `claimRef` without clearing it, the ID is retained, so that is still a conflict.
 The claim's UID does not fit: the controller adds it to a volume that was bound in advance, which would count as an erasure.
 
-**Remaining.** A namespace that is created again for another tenant in the same lost window, and gets the same volume, is still a conflict.
+A namespace that is created again needed [a second fix](bug-recycled-volume-in-reused-namespace.md).
 
 **Test.** `TestVolumeThatIsRecycledInLostWindowIsErased` in `internal/source/kube/adapters` fails without the fix. A script in `storage.txt` checks the replaced `claimRef`.
 
