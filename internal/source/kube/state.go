@@ -70,14 +70,19 @@ func (s *state) loadKind(ctx context.Context, kind *commit.Kind) error {
 			s.setCustomKind(object.GetName(), s.resolveKind(object))
 		}
 	}
+	return retryUntilServed(ctx, func(ctx context.Context) error { return s.listAhead(ctx, kind, visit) })
+}
+
+// retryUntilServed repeats request while it returns commit.ErrNotServed, for at most servingTimeout.
+func retryUntilServed(ctx context.Context, request func(context.Context) error) error {
 	startedAt := time.Now()
 	return wait.PollUntilContextCancel(ctx, servingPollInterval, true, func(ctx context.Context) (bool, error) {
-		err := s.listAhead(ctx, kind, visit)
+		err := request(ctx)
 		switch {
 		case !errors.Is(err, commit.ErrNotServed):
 			return true, err
 		case time.Since(startedAt) > servingTimeout:
-			// The definition was deleted after s.revision.
+			// The definition was deleted after the requested revision.
 			return false, fmt.Errorf("%w: %w", stream.ErrHistoryLost, err)
 		default:
 			return false, nil
@@ -255,6 +260,9 @@ func (s *state) applyDefinition(ctx context.Context, event commit.Event) (isChan
 	}
 	if current == nil {
 		return true, nil
+	}
+	if hasNewDefaults {
+		return true, s.loadKindWithNewDefaults(ctx, current)
 	}
 	return true, s.loadKind(ctx, current)
 }

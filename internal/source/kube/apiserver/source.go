@@ -164,7 +164,7 @@ func (s *Source) openWatch(ctx context.Context, kind *commit.Kind, startRevision
 func (s *Source) newProtobufRequest(kind *commit.Kind, options metav1.ListOptions) *rest.Request {
 	version := kind.Resource.GroupVersion()
 	return s.protobufClient.Get().AbsPath(dynamic.LegacyAPIPathResolverFunc(version.WithKind("")), version.String()).
-		Resource(kind.Resource.Resource).SpecificallyVersionedParams(&options, scheme.ParameterCodec, version)
+		Resource(kind.Resource.Resource).SpecificallyVersionedParams(&options, scheme.ParameterCodec, metav1.Unversioned)
 }
 
 // classifyError marks status 410 as stream.ErrHistoryLost, and status 404 of a custom kind as commit.ErrNotServed.

@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"cmp"
+	"context"
 	"maps"
 	"reflect"
 	"slices"
@@ -58,6 +60,15 @@ type StoredObjectSource interface {
 	Source
 	// MarkStoredObjects does nothing.
 	MarkStoredObjects()
+}
+
+// DefaultingSource is a Source that fills in the defaults of the schema that it has loaded, also at an earlier revision.
+type DefaultingSource interface {
+	Source
+	// VerifySchema returns ErrNotServed while kind is served with a schema from before revision, whose commit changed it.
+	VerifySchema(ctx context.Context, kind *Kind, revision int64) error
+	// ReadDefaults returns those of the newest definition of kind, or kind.Defaults if that was deleted.
+	ReadDefaults(ctx context.Context, kind *Kind) (Defaults, error)
 }
 
 // getMapField returns nil if the field is absent or has another type.
@@ -125,4 +136,35 @@ func (s *schemaDefaults) applyDefaults(value any) any {
 		}
 	}
 	return value
+}
+
+// RemoveDefaults returns object without each field that equals its default in any version. It does not modify object.
+func (d Defaults) RemoveDefaults(object Object) Object {
+	content := object.(*unstructured.Unstructured).DeepCopy()
+	for _, version := range slices.Sorted(maps.Keys(d)) {
+		d[version].removeDefaults(content.Object)
+	}
+	return content
+}
+
+// removeDefaults modifies value.
+func (s *schemaDefaults) removeDefaults(value any) {
+	if s == nil {
+		return
+	}
+	switch typed := value.(type) {
+	case map[string]any:
+		for name, field := range typed {
+			property := s.properties[name]
+			if property != nil && property.value != nil && reflect.DeepEqual(field, property.applyDefaults(runtime.DeepCopyJSONValue(property.value))) {
+				delete(typed, name)
+			} else {
+				cmp.Or(property, s.additionalProperties).removeDefaults(field)
+			}
+		}
+	case []any:
+		for _, item := range typed {
+			s.items.removeDefaults(item)
+		}
+	}
 }

@@ -194,6 +194,15 @@ func (c *cell) getPublishers() []publisher {
 // evaluateSubject runs the functions of s. object is nil for an index key.
 func (g *graph) evaluateSubject(s *subject, object commit.Object) {
 	previousReads := g.detachReads(s)
+	output, memo := g.callHandlers(s, object)
+	g.replaceOutput(s, output, memo)
+	for _, c := range previousReads {
+		g.deleteUnusedCell(c)
+	}
+}
+
+// callHandlers returns the output of the functions of s, and makes s a reader of what they read.
+func (g *graph) callHandlers(s *subject, object commit.Object) (output adapters.Output, memo any) {
 	call := adapters.Context{Options: g.options, State: reader{g, s}, Subject: s.name, Memo: s.getExtras().memo}
 	object = adapters.RestoreObject(&call, object)
 	for _, handler := range s.group.handlers {
@@ -203,10 +212,7 @@ func (g *graph) evaluateSubject(s *subject, object commit.Object) {
 			handler.HandleKey(&call, s.name)
 		}
 	}
-	g.replaceOutput(s, call.Output, call.Memo)
-	for _, c := range previousReads {
-		g.deleteUnusedCell(c)
-	}
+	return call.Output, call.Memo
 }
 
 func (g *graph) removeSubject(s *subject) {

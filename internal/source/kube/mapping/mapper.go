@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"reflect"
 	"slices"
 
 	"k8s.io/apimachinery/pkg/watch"
@@ -81,6 +82,18 @@ func (m *Mapper) LoadObject(kind *commit.Kind, object commit.Object) {
 	if len(s.reads) > 0 {
 		s.encoded = encodeObject(object)
 	}
+}
+
+// AreEquivalent reports whether the adapters give equal outputs for two objects of kind. It does not change the state.
+func (m *Mapper) AreEquivalent(kind *commit.Kind, first, second commit.Object) bool {
+	temporary := &subject{group: m.kindGroups[kind.String()], name: formatSubject(first)}
+	firstOutput, _ := m.callHandlers(temporary, first)
+	secondOutput, _ := m.callHandlers(temporary, second)
+	for _, c := range m.detachReads(temporary) {
+		m.deleteUnusedCell(c)
+	}
+	// Outputs with a Contribution.Restate are never deeply equal.
+	return reflect.DeepEqual(first, second) || reflect.DeepEqual(firstOutput, secondOutput)
 }
 
 // RemoveKind removes every object of kind, as part of the next event.

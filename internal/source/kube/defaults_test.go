@@ -1,0 +1,103 @@
+package kube_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/watch"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/source/kube"
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+// defaultingStore is a commit.DefaultingSource that loads the newest defaults after the first call of VerifySchema.
+type defaultingStore struct {
+	*kubetest.Store
+	loaded, newest commit.Defaults
+	isCurrent      bool
+}
+
+func (s *defaultingStore) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
+	return s.Store.ListObjects(ctx, kind, revision, func(object commit.Object) { visit(s.loaded.ApplyDefaults(object)) })
+}
+
+func (s *defaultingStore) VerifySchema(context.Context, *commit.Kind, int64) error {
+	if s.isCurrent {
+		return nil
+	}
+	s.loaded, s.isCurrent = s.newest, true
+	return commit.ErrNotServed
+}
+
+func (s *defaultingStore) ReadDefaults(context.Context, *commit.Kind) (commit.Defaults, error) {
+	return s.newest, nil
+}
+
+var errCommitReceived = errors.New("received the first commit")
+
+// firstCommitReceiver stores the parts of one commit, and then returns errCommitReceived.
+type firstCommitReceiver struct{ parts []action.Action }
+
+func (r *firstCommitReceiver) AddCommit(_ int64, parts []action.Action) error {
+	r.parts = parts
+	return errCommitReceived
+}
+
+func (*firstCommitReceiver) AddProgress(int64, time.Time) error { return nil }
+
+// followChangeOfDefaults commits a definition of queues with each of capabilities as its default, and returns the CPU limit
+// that the second commit gives a queue that stores none.
+func followChangeOfDefaults(t *testing.T, capabilities ...string) (limit int64, err error) {
+	store := &defaultingStore{Store: kubetest.NewStore()}
+	commitDefinition := func(index int) int64 {
+		definition := kubetest.ParseObject(t, fmt.Sprintf(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: queues.scheduling.volcano.sh},
+			spec: {versions: [{name: v1beta1, served: true, storage: true, schema: {openAPIV3Schema: {properties: {spec: {properties: {
+			unread: {default: %d}, capability: {default: {}, properties: {cpu: {%s}}}}}}}}}]}, status: {conditions: [{type: Established, status: "True"}]}}`, index, capabilities[index]))
+		store.newest = commit.ParseDefaults(definition)
+		return store.CommitChange(watch.Modified, definition).Revision
+	}
+	store.CommitChange(watch.Modified, kubetest.ParseObject(t, `{apiVersion: scheduling.volcano.sh/v1beta1, kind: Queue, metadata: {name: default}, spec: {}}`))
+	revision := commitDefinition(0)
+	store.loaded = store.newest
+	connection, err := kube.Source{Store: store, Options: adapters.NewDefaultOptions()}.Connect(t.Context())
+	require.NoError(t, err)
+	state, err := connection.LoadState(t.Context(), revision, stream.History{})
+	require.NoError(t, err)
+	for index := 1; index < len(capabilities); index++ {
+		commitDefinition(index)
+	}
+	var receiver firstCommitReceiver
+	if err := state.FollowCommits(t.Context(), &receiver); !errors.Is(err, errCommitReceived) {
+		return 0, err
+	}
+	require.Len(t, receiver.parts, 1)
+	limit, _ = receiver.parts[0].Body.(*action.PutCounter).Limits.Get("cpu")
+	return limit, nil
+}
+
+func TestChangedDefaultIsReadOnceTheServerHasLoadedIt(t *testing.T) {
+	limit, err := followChangeOfDefaults(t, "default: 1", "default: 2")
+	require.NoError(t, err)
+	require.EqualValues(t, 2000, limit)
+}
+
+func TestLaterDefaultIsNotAppliedAtAnEarlierCommit(t *testing.T) {
+	_, err := followChangeOfDefaults(t, "default: 1", "default: 2", "default: 3")
+	require.ErrorIs(t, err, stream.ErrHistoryLost)
+}
+
+func TestLaterDefaultsThatChangeNoLimitLoseNoHistory(t *testing.T) {
+	for _, later := range []string{"default: 2", ""} {
+		limit, err := followChangeOfDefaults(t, "default: 1", "default: 2", later)
+		require.NoError(t, err, later)
+		require.EqualValues(t, 2000, limit, later)
+	}
+}
