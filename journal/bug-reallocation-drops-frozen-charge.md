@@ -13,7 +13,4 @@
 **Cost.** A transaction with several claims keeps a map of them while it is routed. Not measured.
 A cell that replays a log of an earlier commit with this fix keeps its stored verdicts. It disputes those that now differ, so their windows read `unchecked` and page. Logs of release 0.1.0 replay as before.
 
-**Remaining.** A claim that is allocated again in another namespace is a new claim, and freezes the published cost.
-`TestOpenBugs` in `internal/engine/ledger` has the expected failure.
-
-**Regression,** found by an independent tester (a model). A share that was released and allocated again as `exclusive` stayed a share, which hid a `device-conflict`, because restating keeps the kind of a hold. The removal now takes effect for a device whose kind of hold changes, which then freezes the published cost. `TestReallocatedClaimInUseTakesNewKindOfHold` shows it.
+**Regression,** found by an independent tester (a model). A share that was released and allocated again as `exclusive` stayed a share, which hid a `device-conflict`, because restating keeps the kind of a hold. The removal now takes effect for a device whose kind of hold changes. `TestReallocatedClaimInUseTakesNewKindOfHold` shows it.

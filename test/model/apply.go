@@ -103,12 +103,16 @@ func (l *Ledger) arePoliciesStale() bool {
 	return l.IsUncovered(api.RuleNetworkExposed) && l.IsUncovered(api.RuleNetworkUnprotected)
 }
 
-func (l *Ledger) applyBody(body action.Body, done *effects) {
+func (l *Ledger) checkWrite(body action.Body, done *effects) {
 	if owner, isOwned := l.findWrittenOwner(body); isOwned {
 		isForeign := done.writer != "" && done.writer != owner
 		done.isCrossTenantWrite = done.isCrossTenantWrite || isForeign
 		l.recordWrite(body, owner, isForeign)
 	}
+}
+
+func (l *Ledger) applyBody(body action.Body, done *effects) {
+	l.checkWrite(body, done)
 	switch body := body.(type) {
 	case *action.Snapshot:
 		l.applySnapshot(body, done)

@@ -136,6 +136,9 @@ func (l *Ledger) takeHold(entry *entry) {
 // releaseUnheldDevices removes the frozen charge of every device whose last hold is gone.
 func (l *Ledger) releaseUnheldDevices() {
 	isHeld := set[deviceKey]{}
+	for _, pinned := range l.pinnedEntries {
+		isHeld.addIf(pinned.isHold(), pinned.getDeviceKey())
+	}
 	for _, claim := range l.claims {
 		for _, entry := range claim.entries {
 			isHeld.addIf(entry.isHold(), entry.getDeviceKey())
@@ -169,6 +172,9 @@ func (l *Ledger) dropEntries(body *action.Allocate, done *effects) (newEntries [
 		keptEntries = append(keptEntries, existing)
 	}
 	restated.droppedIdentities = map[deviceKey]*identity{}
+	for _, pinned := range l.pinnedEntries {
+		restated.recordDroppedIdentity(pinned)
+	}
 	restated.entries = slices.DeleteFunc(restated.entries, func(existing *entry) bool {
 		if slices.Contains(keptEntries, existing) {
 			return false

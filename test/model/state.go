@@ -35,6 +35,8 @@ type Ledger struct {
 	pods        map[string]*pod
 	claims      map[string]*claim
 	heldDevices map[deviceKey]*heldDevice
+	// pinnedEntries has copies of the entries that replaceHolds is replacing.
+	pinnedEntries []*entry
 	// formerCosts has what each omitted device consumed of the charged counters for which the last put_pool had no limit or no device.
 	formerCosts map[deviceKey]action.Amounts
 	// lastLimits and baselines cover the pool and device counters that are listed or in use.

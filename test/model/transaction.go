@@ -19,31 +19,59 @@ func (l *Ledger) applyTransaction(changes []action.Body, done *effects) {
 		for id, listing := range l.pods {
 			isInUse = isInUse || live != nil && slices.Contains(listing.claims, key.Name) && slices.Contains(before.pods[id].claims, key.Name)
 		}
-		if postponed[key.Name] != nil && !isInUse {
-			l.applyBody(postponed[key.Name], done)
-		} else if body, isAllocate := change.(*action.Allocate); isAllocate && postponed[key.Name] != nil {
-			l.dropChangedHolds(*body, postponed[key.Name], done)
-		}
+		earlier := postponed[key.Name]
 		delete(postponed, key.Name)
-		if !isInUse || findLastNamespace(changes[index+1:], key.Name) != live.namespace {
+		if !isInUse {
+			l.applyRemoval(earlier, done)
 			l.applyBody(change, done)
 			continue
 		}
-		postponed[key.Name] = change
-		if body, isAllocate := change.(*action.Allocate); isAllocate {
-			l.applyBody(addOmittedEntries(*body, live), done)
+		isAllocatedLater := slices.ContainsFunc(changes[index+1:], func(later action.Body) bool {
+			return later.Kind() == action.KindAllocate && action.GetKey(later) == key
+		})
+		if isAllocatedLater {
+			postponed[key.Name] = change
+		}
+		switch body, isAllocate := change.(*action.Allocate); {
+		case isAllocate && isAllocatedLater:
+			l.replaceHolds(l.findRequiredRemoval(*body, earlier), addOmittedEntries(*body, live), done)
+		case isAllocate:
+			l.replaceHolds(l.findRequiredRemoval(*body, earlier), body, done)
+		case isAllocatedLater:
+			l.checkWrite(change, done)
+		default:
+			l.applyBody(change, done)
 		}
 	}
 }
 
-// findLastNamespace returns the namespace of the last allocate of claimID in changes, or "".
-func findLastNamespace(changes []action.Body, claimID string) (namespace string) {
-	for _, change := range changes {
-		if body, isAllocate := change.(*action.Allocate); isAllocate && body.Claim == claimID {
-			namespace = body.Namespace
+// applyRemoval applies a postponed removal, which may be nil.
+func (l *Ledger) applyRemoval(removal action.Body, done *effects) {
+	if release, isRelease := removal.(*action.Release); isRelease {
+		l.releaseClaim(release.Claim, done)
+		l.releaseUnheldDevices()
+	} else if removal != nil {
+		l.applyBody(removal, done)
+	}
+}
+
+// replaceHolds applies removal, which may be nil, and then body. The devices of body keep their frozen charges and UUIDs.
+func (l *Ledger) replaceHolds(removal action.Body, body *action.Allocate, done *effects) {
+	if removal != nil {
+		for _, held := range l.claims[body.Claim].entries {
+			if slices.ContainsFunc(body.Devices, held.isOnDeviceOf) {
+				l.pinnedEntries = append(l.pinnedEntries, new(*held))
+			}
 		}
 	}
-	return namespace
+	l.applyRemoval(removal, done)
+	l.applyBody(body, done)
+	l.pinnedEntries = nil
+}
+
+// isOnDeviceOf reports whether both entries name one device, and neither is an admin entry.
+func (e *entry) isOnDeviceOf(listed action.Entry) bool {
+	return !e.Admin && !listed.Admin && listed.Pool == e.Pool && listed.Device == e.Device
 }
 
 // addOmittedEntries returns body with the entries that live has on other devices.
@@ -59,14 +87,15 @@ func addOmittedEntries(body action.Allocate, live *claim) *action.Allocate {
 	return &body
 }
 
-// dropChangedHolds removes a claim from the devices that postponed omits, and on which body takes another kind of hold.
-func (l *Ledger) dropChangedHolds(body action.Allocate, postponed action.Body, done *effects) {
+// findRequiredRemoval returns a postponed release if body names another namespace. Otherwise it returns an allocate without
+// the devices that postponed omits and on which body takes another kind of hold, or nil.
+func (l *Ledger) findRequiredRemoval(body action.Allocate, postponed action.Body) action.Body {
+	if postponed == nil || postponed.Kind() == action.KindRelease && body.Namespace != l.claims[body.Claim].namespace {
+		return postponed
+	}
 	entries, changedDevices := l.claims[body.Claim].entries, set[deviceKey]{}
 	for _, held := range entries {
-		isOnDevice := func(listed action.Entry) bool {
-			return !held.Admin && !listed.Admin && listed.Pool == held.Pool && listed.Device == held.Device
-		}
-		if earlier, isAllocate := postponed.(*action.Allocate); isAllocate && slices.ContainsFunc(earlier.Devices, isOnDevice) {
+		if earlier, isAllocate := postponed.(*action.Allocate); isAllocate && slices.ContainsFunc(earlier.Devices, held.isOnDeviceOf) {
 			continue
 		}
 		for _, listed := range body.Devices {
@@ -74,7 +103,7 @@ func (l *Ledger) dropChangedHolds(body action.Allocate, postponed action.Body, d
 			if held.isHold() {
 				isChanged = (held.state == entryShare) != (l.heldDevices[held.getDeviceKey()].lastDefinition.Shareable && !listed.Exclusive)
 			}
-			changedDevices.addIf(isOnDevice(listed) && isChanged, held.getDeviceKey())
+			changedDevices.addIf(held.isOnDeviceOf(listed) && isChanged, held.getDeviceKey())
 		}
 	}
 	body.Devices = nil
@@ -84,6 +113,7 @@ func (l *Ledger) dropChangedHolds(body action.Allocate, postponed action.Body, d
 		}
 	}
 	if len(body.Devices) < len(entries) {
-		l.applyBody(&body, done)
+		return &body
 	}
+	return nil
 }

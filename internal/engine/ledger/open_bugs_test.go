@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,11 +14,6 @@ func TestOpenBugs(t *testing.T) {
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
 			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil
-		},
-		"a claim in use loses its frozen charge when it is allocated again in another namespace": func(s *script) bool {
-			s.requireSafe(formatPartitionedPool("memory", 80, 60, 60), formatClaim("c1", "d0"), formatClosedPod("p1", "acme", "c1"), formatPartitionedPool("memory", 80, 0, 60))
-			moved := s.applyAction(formatTransaction(`"release":{"claim":"c1"}`, strings.Replace(formatClaim("c1", "d0"), "acme", "other", 1)))
-			return moved.Rules != nil || s.applyAction(formatClaim("c2", "d1")).Rules != nil
 		},
 		"a bind that its transaction takes back is blamed for an existing pod": func(s *script) bool {
 			s.requireSafe(`"put_node":{"name":"n","capacity":{"cpu":4}}`)

@@ -166,6 +166,32 @@ func (p *pipeline) ListHoldMatchers(claim store.Handle) (matchers []func(isExclu
 	return matchers
 }
 
+// PinDevices implements router.Shards.
+func (p *pipeline) PinDevices(claim store.Handle, entries []action.Entry) (unpin func()) {
+	isNamed := map[[2]string]bool{}
+	for _, entry := range entries {
+		if !entry.Admin {
+			isNamed[[2]string{entry.Pool, entry.Device}] = true
+		}
+	}
+	var unpinFuncs []func()
+	for entry := range p.tenants.GetRecords().IterateEntries(claim) {
+		if isNamed[[2]string{p.router.GetDirectory().GetPoolName(entry.GetPool()), entry.GetDevice()}] {
+			unpinFuncs = append(unpinFuncs, p.getOwnerWorker(entry.GetPool()).PinDevice(entry))
+		}
+	}
+	return func() {
+		for _, unpinDevice := range unpinFuncs {
+			unpinDevice()
+		}
+	}
+}
+
+// getOwnerWorker returns the worker that serves the node or pool at index.
+func (p *pipeline) getOwnerWorker(index uint32) *owner.Worker {
+	return p.work.owners[batch.GetShard(index, len(p.work.owners))]
+}
+
 // MatchEntries implements router.Shards.
 func (p *pipeline) MatchEntries(claim store.Handle, entries []action.Entry, packer *amount.Packer) bool {
 	return p.tenants.GetRecords().MatchEntries(claim, entries, packer)

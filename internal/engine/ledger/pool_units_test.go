@@ -22,3 +22,14 @@ func TestTransactionChangesUnitOfOvercommittedCounter(t *testing.T) {
 	alert := newOvercommit().requireRules(formatTransaction(formatClaim("c1", "d2"), coarserPool), api.RuleCounterOvercommit)
 	require.Contains(t, alert.Evidence[0].Change, "gave d2 (2)")
 }
+
+// TestUnitChangeBetweenAllocationAndRemoval replays the history that first showed the panic.
+func TestUnitChangeBetweenAllocationAndRemoval(t *testing.T) {
+	s := newScript(t)
+	s.requireRules(`"allocate":{"claim":"c13","namespace":"ns2","devices":[{"pool":"pool0","device":"d1"}]}`, api.RuleUnknownDevice)
+	s.requireRules(formatTransaction(`"put_pool":{"name":"pool0","devices":[{"name":"d1","consumes":{"m":5}}],"units":{"m":"millibytes"}}`), api.RuleCounterOvercommit)
+	s.requireRules(`"allocate":{"claim":"c18","namespace":"ns1","devices":[{"pool":"pool0","device":"d2"}]}`, api.RuleUnknownDevice)
+	s.requireRules(`"put_pool":{"name":"pool0","devices":[{"name":"d0","consumes":{"m":2}},{"name":"d2","consumes":{"m":2}}]}`, api.RuleCounterOvercommit)
+	s.requireSafe(formatTransaction(`"allocate":{"claim":"c22","namespace":"ns0","devices":[{"pool":"pool0","device":"d0"}]}`,
+		`"put_pool":{"name":"pool0","units":{"m":"bytes"}}`, `"allocate":{"claim":"c22","namespace":"ns2"}`))
+}

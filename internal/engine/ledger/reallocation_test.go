@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/to-harbor/plimsoll/api"
 )
 
@@ -61,4 +63,47 @@ func TestReallocatedClaimInUseTakesNewKindOfHold(t *testing.T) {
 		s.applyAction(formatTransaction(removal, pool, share))
 		s.requireSafe(formatShare("c2", `"m":2`))
 	}
+}
+
+func TestReplacedHoldInUseKeepsFrozenChargeAndUUID(t *testing.T) {
+	const release, otherDevices = `"release":{"claim":"c1"}`, `{"name":"d1","consumes":{"m":60}},{"name":"d2","uuid":"u"}`
+	formatPool := func(device string) string {
+		return `"put_pool":{"name":"gpu","counters":{"m":80},"devices":[` + device + otherDevices + `]}`
+	}
+	repriced, share := formatPool(`{"name":"d0","uuid":"v","shareable":true},`), formatClaim("c1", "d0")
+	moved, exclusive := strings.Replace(share, "acme", "other", 1), strings.Replace(share, `"d0"`, `"d0","exclusive":true`, 1)
+	for name, changes := range map[string][]string{
+		"other namespace":                    {repriced, release, moved},
+		"other namespace, omitted device":    {release, formatPool(""), moved},
+		"other namespace, then the device":   {repriced, release, `"allocate":{"claim":"c1","namespace":"other"}`, moved},
+		"other namespace in a restatement":   {repriced, release, share, moved},
+		"other kind of hold":                 {repriced, release, exclusive},
+		"other kind of hold, omitted device": {release, formatPool(""), exclusive},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(formatPool(`{"name":"d0","uuid":"u","shareable":true,"consumes":{"m":60}},`), share, formatClosedPod("p1", "acme", "c1"), formatTransaction(changes...))
+			s.reloadLedger()
+			s.requireRules(formatClaim("c2", "d1", "d2"), api.RuleCounterOvercommit, api.RuleDeviceConflict)
+			s.requireSafe(`"unbind":{"pod":"p1"}`, release)
+			require.Empty(t, s.Findings())
+		})
+	}
+}
+
+func TestReallocatedShareIsChargedInNewUnit(t *testing.T) {
+	milliPool, countPool, share := formatSharedPool(`"m":8000`, `"m":"milli"`), formatSharedPool(`"m":8`, `"m":"count"`), formatShare("c1", `"m":4`)
+	// In a finer unit the share keeps its charge, because its pod still uses that.
+	for _, test := range []struct{ before, after, excess string }{{milliPool, countPool, `"m":5`}, {countPool, milliPool, `"m":4001`}} {
+		s := newScript(t)
+		s.requireSafe(test.before, share, formatClosedPod("p1", "acme", "c1"), formatTransaction(`"release":{"claim":"c1"}`, test.after, share))
+		s.requireRules(formatShare("c2", test.excess), api.RuleCounterOvercommit)
+	}
+}
+
+func TestPostponedReleaseIsComparedWithOwnerAtItsPosition(t *testing.T) {
+	s := newScript(t)
+	claim := formatClaim("c1", "d0")
+	s.requireSafe(formatTenantNamespace("acme"), `"put_namespace":{"name":"other","tenant":"acme"}`, formatPartitionedPool("m", 80, 40), claim, formatClosedPod("p1", "other", "c1"))
+	s.requireSafe(`"tenant":"acme",` + formatTransaction(`"release":{"claim":"c1"}`, `"put_namespace":{"name":"acme","tenant":"globex"}`, strings.Replace(claim, "acme", "other", 1)))
 }

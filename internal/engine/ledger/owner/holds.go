@@ -58,14 +58,34 @@ func (w *Worker) addEntry(ref batch.RecordRef) {
 	}
 }
 
-// MatchHold reports whether a new entry with isExclusive would take the kind of hold that entry has or awaits.
+// MatchHold reports whether a new entry with isExclusive would take the kind of hold that entry has or awaits, and if
+// it states the same amounts, no higher charge.
 func (s *State) MatchHold(entry tenant.Entry, isExclusive bool) bool {
 	target := &s.pools[entry.GetPool()]
 	held := target.entries.Get(*entry.GetOwnerSlot())
 	if held.state != entryShare && held.state != entryExclusive {
 		return entry.IsExclusive() == isExclusive
 	}
+	_, stated := entry.GetHolder(0)
+	_, packed := s.getShare(entry.GetPool(), *entry.GetOwnerSlot())
+	charged := packed.Unpack()
+	for name, value := range stated.All() {
+		if charge, _ := charged.Get(name); charge < value {
+			return false // the unit has become coarser
+		}
+	}
 	return (held.state == entryShare) == (target.devices.Get(held.device).isShareable && !isExclusive)
+}
+
+// PinDevice counts one more hold on the device of entry, unless that is pending. The device must have another at unpin.
+func (w *Worker) PinDevice(entry tenant.Entry) (unpin func()) {
+	poolIndex := entry.GetPool()
+	pinned := *w.pools[poolIndex].entries.Get(*entry.GetOwnerSlot())
+	if pinned.state != entryShare && pinned.state != entryExclusive {
+		return func() {}
+	}
+	w.editPool(poolIndex).devices.Get(pinned.device).holdCount++
+	return func() { w.editPool(poolIndex).devices.Get(pinned.device).holdCount-- }
 }
 
 // takeHold turns a pending entry into a hold, on the terms that are published now.

@@ -129,7 +129,9 @@ func (r *Router) releaseClaim(key objectKey) {
 	if r.getObject(Claim, claim).firstListing != 0 {
 		r.noteClaimChange(claim, nil)
 	}
-	r.evaluateObjectWrite(Claim, claim)
+	if !r.flags.Has(batch.Deferred) { // postponeRemovals has evaluated a deferred one
+		r.evaluateObjectWrite(Claim, claim)
+	}
 	r.sendClaimOperation(batch.Operation{Kind: batch.Release, Object: claim})
 	r.removeObject(key, claim)
 	if r.getObject(Claim, claim).firstListing == 0 {

@@ -5,21 +5,18 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
 // Allocations tells which releases and allocates of a transaction precede another allocate of the same claim.
 // Every change is passed to AddChange before the first is routed.
 type Allocations struct {
-	// lastByClaim omits an allocate that no release or allocate precedes, so the usual transaction needs no map.
-	lastByClaim map[string]allocation
+	// lastByClaim has the ordinal of each claim's last allocate. It omits one that no release or allocate precedes, so the
+	// usual transaction needs no map.
+	lastByClaim map[string]int
 	// addedCount and takenCount count the releases and allocates.
 	addedCount, takenCount int
-}
-
-type allocation struct {
-	ordinal   int
-	namespace string
 }
 
 func findChangedClaim(change action.Body) (id string, found bool) {
@@ -36,25 +33,21 @@ func findChangedClaim(change action.Body) (id string, found bool) {
 // AddChange records the next change. It keeps no reference to it.
 func (a *Allocations) AddChange(change action.Body) {
 	if body, isAllocate := change.(*action.Allocate); isAllocate && a.addedCount > 0 {
-		store.Put(&a.lastByClaim, strings.Clone(body.Claim), allocation{a.addedCount, strings.Clone(body.Namespace)})
+		store.Put(&a.lastByClaim, strings.Clone(body.Claim), a.addedCount)
 	}
 	if _, found := findChangedClaim(change); found {
 		a.addedCount++
 	}
 }
 
-// takeChange returns the namespace in which the transaction last allocates the claim of the next change, or "" if no
-// later change allocates it.
-func (a *Allocations) takeChange(change action.Body) (namespace string) {
+// takeChange reports whether a later change allocates the claim of the next one.
+func (a *Allocations) takeChange(change action.Body) (isAllocatedLater bool) {
 	id, found := findChangedClaim(change)
 	if !found {
-		return ""
+		return false
 	}
 	a.takenCount++
-	if last := a.lastByClaim[id]; last.ordinal >= a.takenCount {
-		return last.namespace
-	}
-	return ""
+	return a.lastByClaim[id] >= a.takenCount
 }
 
 // postponeRemovals returns the body to apply for a change of a transaction, or nil. A claim in use loses no device before
@@ -70,18 +63,54 @@ func (r *Router) postponeRemovals(change *lookup) action.Body {
 	delete(r.work.postponedChanges, id)
 	if postponed != nil && !isInUse {
 		// The pods have ended since, so the removal takes effect.
-		r.applyChange(&lookup{body: postponed, objects: change.objects, keys: change.keys})
-	} else if body, isAllocate := change.body.(*action.Allocate); isAllocate && postponed != nil {
-		r.dropChangedHolds(claim, body, postponed, change)
+		r.applyRemoval(postponed, change)
 	}
-	if !isInUse || change.laterNamespace != r.directory.GetNamespaceName(r.getObject(Claim, claim).namespace) {
+	if !isInUse {
 		return change.body
 	}
-	store.Put(&r.work.postponedChanges, strings.Clone(id), action.CloneBody(change.body))
+	if change.isAllocatedLater {
+		store.Put(&r.work.postponedChanges, strings.Clone(id), action.CloneBody(change.body))
+	}
 	body, isAllocate := change.body.(*action.Allocate)
-	if !isAllocate {
+	switch {
+	case isAllocate && change.isAllocatedLater:
+		change.body = r.addOmittedEntries(claim, body)
+	case change.isAllocatedLater:
+		r.current = change.body
+		r.evaluateObjectWrite(Claim, claim)
 		return nil
 	}
+	if isAllocate && postponed != nil {
+		if removal := r.findRequiredRemoval(claim, body, postponed); removal != nil {
+			r.replaceHolds(claim, removal, change)
+			return nil
+		}
+	}
+	return change.body
+}
+
+// applyRemoval applies a postponed removal from the claim of change.
+func (r *Router) applyRemoval(removal action.Body, change *lookup) {
+	r.flags |= batch.Deferred
+	r.applyChange(&lookup{body: removal, objects: change.objects, keys: change.keys})
+	r.flags &^= batch.Deferred
+}
+
+// replaceHolds applies removal and then change, an allocate. The devices that the claim has both before and after stay
+// held in between, so they keep their frozen charges and UUIDs.
+func (r *Router) replaceHolds(claim store.Handle, removal action.Body, change *lookup) {
+	body := change.body.(*action.Allocate)
+	r.shards.Flush(r.work.Reporter.ActionIndex)
+	unpinDevices, unpinUUIDs := r.shards.PinDevices(claim, body.Devices), r.trackers.PinUUIDs(body.Claim)
+	r.applyRemoval(removal, change)
+	r.applyChange(change)
+	r.shards.Flush(r.work.Reporter.ActionIndex)
+	unpinDevices()
+	unpinUUIDs()
+}
+
+// addOmittedEntries returns body with the entries that claim has on other devices.
+func (r *Router) addOmittedEntries(claim store.Handle, body *action.Allocate) *action.Allocate {
 	isListed := map[grantKey]bool{}
 	for _, entry := range body.Devices {
 		isListed[grantKey{pool: entry.Pool, device: entry.Device, isAdmin: entry.Admin}] = true
@@ -95,9 +124,12 @@ func (r *Router) postponeRemovals(change *lookup) action.Body {
 	return &extended
 }
 
-// dropChangedHolds precedes body. It lets the postponed removal take effect for each device on which body takes another
-// kind of hold than the claim has, because restating an entry keeps its kind.
-func (r *Router) dropChangedHolds(claim store.Handle, body *action.Allocate, postponed action.Body, change *lookup) {
+// findRequiredRemoval returns the part of a postponed removal that must precede body, or nil. Restating keeps the namespace
+// of a claim, and the kind of hold and converted amounts of an entry, so it cannot stand for a change of those.
+func (r *Router) findRequiredRemoval(claim store.Handle, body *action.Allocate, postponed action.Body) action.Body {
+	if postponed.Kind() == action.KindRelease && body.Namespace != r.directory.GetNamespaceName(r.getObject(Claim, claim).namespace) {
+		return postponed
+	}
 	stated := map[grantKey][]bool{}
 	for _, entry := range body.Devices {
 		if key := (grantKey{pool: entry.Pool, device: entry.Device}); !entry.Admin && !slices.Contains(stated[key], entry.Exclusive) {
@@ -120,11 +152,11 @@ func (r *Router) dropChangedHolds(claim store.Handle, body *action.Allocate, pos
 		}
 	}
 	if len(isChanged) == 0 {
-		return
+		return nil
 	}
 	reduced := *body
 	reduced.Devices = slices.DeleteFunc(entries, func(entry action.Entry) bool {
 		return isChanged[grantKey{pool: entry.Pool, device: entry.Device, isAdmin: entry.Admin}]
 	})
-	r.applyChange(&lookup{body: &reduced, objects: change.objects, keys: change.keys})
+	return &reduced
 }

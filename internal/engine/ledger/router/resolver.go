@@ -20,8 +20,8 @@ type lookup struct {
 	body        action.Body
 	actionIndex uint32
 	role        role
-	// laterNamespace is the result of Allocations.takeChange.
-	laterNamespace string
+	// isAllocatedLater is the result of Allocations.takeChange.
+	isAllocatedLater bool
 	// objects has the hint of the body's pod or claim, and for a bind also that of its first claim.
 	objects [objectKindCount]store.Hint
 	// keys has their encoded identifiers, which may be in uids.

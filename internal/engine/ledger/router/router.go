@@ -36,8 +36,11 @@ type Shards interface {
 	// ListChargedEntries is ListEntries with the present names and units of their counters. It must follow Flush.
 	ListChargedEntries(claim store.Handle) []action.Entry
 	// ListHoldMatchers returns, in the order of ListEntries, functions that report whether a new entry on the same device
-	// would take the same kind of hold. It must follow Flush.
+	// would take the same kind of hold, with no higher charge. It must follow Flush.
 	ListHoldMatchers(claim store.Handle) []func(isExclusive bool) bool
+	// PinDevices keeps the devices held that claim holds and entries name, until unpin. By then entries must hold them.
+	// Both calls must follow Flush.
+	PinDevices(claim store.Handle, entries []action.Entry) (unpin func())
 	// ListConvertedPods returns the changes of unit that body makes to a node and, if there are any, its pods. It must follow Flush.
 	ListConvertedPods(node uint32, body *action.PutNode) (amount.UnitChanges, []store.Handle)
 }
@@ -217,7 +220,7 @@ func (r *Router) queueChange(body action.Body, actionIndex uint32, role role) {
 	queued.actionIndex = actionIndex
 	queued.role = role
 	if r.work.allocations.addedCount > 0 {
-		queued.laterNamespace = r.work.allocations.takeChange(body)
+		queued.isAllocatedLater = r.work.allocations.takeChange(body)
 		if role == endsAction {
 			r.work.allocations = Allocations{}
 		}
@@ -245,7 +248,7 @@ func (r *Router) RouteQueued() {
 		if int(next.actionIndex) >= r.work.actionEnd {
 			break
 		}
-		if next.laterNamespace != "" || len(r.work.postponedChanges) > 0 {
+		if next.isAllocatedLater || len(r.work.postponedChanges) > 0 {
 			next.body = r.postponeRemovals(next)
 		}
 		if next.body != nil {

@@ -174,6 +174,15 @@ func (s *Set) isIgnored(body action.Body) bool {
 	}
 }
 
+// PinUUIDs makes the new entries of a claim take the UUIDs that it has now for their devices. Until unpin, only bodies of
+// that claim may be applied.
+func (s *Set) PinUUIDs(claim string) (unpin func()) {
+	if record := s.uuids.claims.Find(claim); record != 0 {
+		s.uuids.pinnedHolds = s.uuids.getClaim(record).holds
+	}
+	return func() { s.uuids.pinnedHolds = nil }
+}
+
 // ChangeOwner must be called after the owner of a namespace has changed.
 func (s *Set) ChangeOwner(namespace string, isAdoption bool) {
 	if s.Purpose == batch.Restore {

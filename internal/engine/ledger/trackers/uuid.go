@@ -34,6 +34,8 @@ type uuidTracker struct {
 	masks            conditionMasks
 	limitedResources records.Multimap
 	changes          records.Changes[string, struct{}]
+	// pinnedHolds has the holds that the claim of Set.PinUUIDs had.
+	pinnedHolds []uuidHold
 }
 
 // uuidDevice is a record of uuidTracker.devices.
@@ -214,7 +216,7 @@ func (t *uuidTracker) isIgnored(body *action.Allocate) bool {
 			return false
 		}
 	}
-	return t.claims.Len() == 0 || t.claims.Find(body.Claim) == 0
+	return len(t.pinnedHolds) == 0 && (t.claims.Len() == 0 || t.claims.Find(body.Claim) == 0)
 }
 
 // putClaim keeps the holds of the entries that are restated, and gives any other entry the UUID that is published now.
@@ -264,13 +266,17 @@ func (t *uuidTracker) putClaim(body *action.Allocate) {
 // keeps the frozen UUID even if the device is no longer published with it.
 func (t *uuidTracker) appendHolds(holds []uuidHold, added []action.Entry, dropped map[string][]uuidHold) []uuidHold {
 	frozen := map[[2]string]uuidHold{}
-	for _, equal := range dropped {
-		for _, hold := range equal {
+	keepOldest := func(former []uuidHold) {
+		for _, hold := range former {
 			key := [2]string{hold.pool, hold.device}
 			if oldest, found := frozen[key]; hold.uuid != "" && (!found || compareHolds(hold, oldest) < 0) {
 				frozen[key] = hold
 			}
 		}
+	}
+	keepOldest(t.pinnedHolds)
+	for _, equal := range dropped {
+		keepOldest(equal)
 	}
 	for _, entry := range added {
 		hold := uuidHold{entry.Pool, entry.Device, entry.Amounts, t.stamp, uuidDevice{isShareable: !entry.Exclusive}}
