@@ -22,7 +22,7 @@ func (l *Ledger) putPool(body *action.PutPool, done *effects) {
 			body.Tenant = former.body.Tenant
 		}
 	}
-	stated, keepsAnonymity := body.Devices, body.Partial && len(body.Devices) == 0
+	stated := body.Devices
 	if former := l.pools[body.Name]; former != nil && body.Partial {
 		body = applyPartialPool(former.body, body)
 	}
@@ -36,9 +36,6 @@ func (l *Ledger) putPool(body *action.PutPool, done *effects) {
 		}
 	}
 	maps.Copy(l.lastLimits, l.collectListedLimits())
-	if !keepsAnonymity {
-		l.anonymousPools[body.Name] = len(body.Devices) > 0 && !slices.ContainsFunc(body.Devices, func(device action.Device) bool { return device.UUID != "" })
-	}
 	for _, claim := range l.claims {
 		l.identifyEntries(claim, done.version)
 	}
@@ -184,7 +181,7 @@ func (l *Ledger) dropEntries(body *action.Allocate, done *effects) (newEntries [
 			return listed.Pool == existing.Pool && listed.Device == existing.Device && listed.Admin == existing.Admin && listed.Exclusive == existing.Exclusive
 		})
 		if index >= 0 {
-			existing.identity, existing.awaitsUUID, existing.isChanged = nil, false, true
+			existing.identity, existing.isChanged = nil, true
 			l.chargeAmounts(existing, newEntries[index].Amounts)
 			newEntries = slices.Delete(newEntries, index, index+1)
 		}
@@ -205,9 +202,6 @@ func (l *Ledger) addEntries(claimID string, newEntries []action.Entry, version i
 		}
 		l.claims[claimID].entries = append(l.claims[claimID].entries, added)
 	}
-	for _, stated := range l.claims[claimID].entries {
-		stated.awaitsUUID = stated.awaitsUUID || !l.anonymousPools[stated.Pool]
-	}
 	l.identifyEntries(l.claims[claimID], version)
 	l.claims[claimID].inheritIdentities(version)
 }
@@ -215,7 +209,7 @@ func (l *Ledger) addEntries(claimID string, newEntries []action.Entry, version i
 func (l *Ledger) identifyEntries(identified *claim, version int64) {
 	for _, stated := range identified.entries {
 		device, _ := l.findPublishedDevice(stated.getDeviceKey())
-		if device.UUID != "" && stated.awaitsUUID && stated.identity == nil && !stated.Admin {
+		if device.UUID != "" && stated.identity == nil && !stated.Admin {
 			device.Shareable = device.Shareable && !stated.Exclusive
 			stated.identity = &identity{device, version}
 		}

@@ -120,7 +120,6 @@ func (l *Ledger) deletePool(name string) {
 		l.withdraw(api.Subject{Pool: name})
 	} else {
 		delete(l.withdrawals, api.Subject{Pool: name})
-		delete(l.anonymousPools, name)
 		// A deleted pool has no UUIDs, even if an incomplete put_pool cancels the deletion.
 		anonymous := *pool.body
 		anonymous.Devices = slices.Clone(anonymous.Devices)

@@ -52,8 +52,6 @@ type Ledger struct {
 	roleBindings map[policyKey]*action.PutRoleBinding
 	// bindCount is the number of binds that have changed a node or requests.
 	bindCount int
-	// anonymousPools has the pools that publish devices, none of which has a UUID.
-	anonymousPools set[string]
 	// withdrawals has the time since which each retained node resource and pool has not been published.
 	withdrawals map[api.Subject]time.Time
 	// raisedFrom has the baseline from which a republish raised the limit of a counter in use.
@@ -114,8 +112,6 @@ type entry struct {
 	state entryState
 	// charged is Amounts under the present names of the device's capacities.
 	charged action.Amounts
-	// awaitsUUID is set once the entry has been stated while its pool was not anonymous.
-	awaitsUUID bool
 	// isChanged is set during the allocate that adds or resizes the entry.
 	isChanged bool
 	// identity is the device as it was published when the entry took its UUID, or nil.
@@ -206,7 +202,6 @@ func NewLedger(pricing Pricing) *Ledger {
 		holders:             map[string]*holder{},
 		volumeUsers:         map[string]map[string]bool{},
 		roleBindings:        map[policyKey]*action.PutRoleBinding{},
-		anonymousPools:      set[string]{},
 		withdrawals:         map[api.Subject]time.Time{},
 		raisedFrom:          map[counterKey]int64{},
 		lostGrants:          map[string]grants{},

@@ -89,7 +89,6 @@ func (c *claim) sortIdentities() {
 			isEqual := older.getDeviceKey() == newer.getDeviceKey() && older.Admin == newer.Admin && slices.Equal(older.Amounts, newer.Amounts)
 			if isEqual && newer.identity != nil && (older.identity == nil || newer.identity.version < older.identity.version) {
 				older.identity, newer.identity = newer.identity, older.identity
-				older.awaitsUUID, newer.awaitsUUID = newer.awaitsUUID, older.awaitsUUID
 			}
 		}
 	}

@@ -158,6 +158,9 @@ func (p *pipeline) ListEntries(claim store.Handle) []action.Entry {
 	return read.Entries
 }
 
+// ListPoolClaims implements router.Shards.
+func (p *pipeline) ListPoolClaims(pool uint32) []store.Handle { return p.owners.ListPoolClaims(pool) }
+
 // ListHoldMatchers implements router.Shards.
 func (p *pipeline) ListHoldMatchers(claim store.Handle) (matchers []func(isExclusive bool) bool) {
 	for entry := range p.tenants.GetRecords().IterateEntries(claim) {

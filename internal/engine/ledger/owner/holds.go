@@ -58,6 +58,14 @@ func (w *Worker) addEntry(ref batch.RecordRef) {
 	}
 }
 
+// ListPoolClaims returns the claim of each entry of a pool. Every message must have been applied.
+func (s *State) ListPoolClaims(poolIndex uint32) (claims []store.Handle) {
+	for _, entry := range s.pools[poolIndex].entries.All() {
+		claims = append(claims, s.records.GetEntry(entry.record).GetClaim())
+	}
+	return claims
+}
+
 // MatchHold reports whether a new entry with isExclusive would take the kind of hold that entry has or awaits, and if
 // it states the same amounts, no higher charge.
 func (s *State) MatchHold(entry tenant.Entry, isExclusive bool) bool {

@@ -31,7 +31,9 @@ type Shards interface {
 	HasQuota(tenant uint32, limits action.Amounts) bool
 	// ListEntries returns the entries of a live claim as they were stated. Its messages must have been applied, and no shard may run.
 	ListEntries(claim store.Handle) []action.Entry
-	// MatchEntries is tenant.Records.MatchEntries, with the same requirements.
+	// ListPoolClaims returns the claim of each entry of a pool. It must follow Flush.
+	ListPoolClaims(pool uint32) []store.Handle
+	// MatchEntries is tenant.Records.MatchEntries, with the requirements of ListEntries.
 	MatchEntries(claim store.Handle, entries []action.Entry, packer *amount.Packer) bool
 	// ListChargedEntries is ListEntries with the present names and units of their counters. It must follow Flush.
 	ListChargedEntries(claim store.Handle) []action.Entry

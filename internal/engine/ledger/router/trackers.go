@@ -1,6 +1,10 @@
 package router
 
 import (
+	"cmp"
+	"slices"
+	"strconv"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/trackers"
@@ -28,6 +32,29 @@ func (h trackerHost) FindPod(id string) (namespace, name string, found bool) {
 	}
 	record := directory.objects[Pod].Get(pod)
 	return directory.GetNamespaceName(record.Header.namespace), decodeName(getEncodedName(Pod, record)), true
+}
+
+func (h trackerHost) ListClaims(pool string) (claims []*action.Allocate) {
+	r := h.router
+	index, found := r.directory.pools.Find(pool)
+	if !found {
+		return nil
+	}
+	r.shards.Flush(r.work.Reporter.ActionIndex)
+	for _, claim := range sortDistinct(r.shards.ListPoolClaims(index)) {
+		identity, entries := r.directory.DescribeObject(Claim, claim), r.shards.ListEntries(claim)
+		slices.SortFunc(entries, compareEntries)
+		claims = append(claims, &action.Allocate{Claim: identity.Claim, Namespace: identity.Namespace, Name: identity.Name, Devices: entries})
+	}
+	slices.SortFunc(claims, func(a, b *action.Allocate) int { return cmp.Compare(a.Claim, b.Claim) })
+	return claims
+}
+
+func compareEntries(a, b action.Entry) int {
+	return cmp.Or(cmp.Compare(a.Pool, b.Pool), cmp.Compare(a.Device, b.Device), cmp.Compare(strconv.FormatBool(a.Exclusive), strconv.FormatBool(b.Exclusive)),
+		slices.CompareFunc(a.Amounts, b.Amounts, func(x, y action.Amount) int {
+			return cmp.Or(cmp.Compare(x.Name, y.Name), cmp.Compare(x.Value, y.Value))
+		}))
 }
 
 func (h trackerHost) Route(body action.Body) {

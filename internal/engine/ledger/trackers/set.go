@@ -2,7 +2,7 @@
 // device UUIDs, role bindings, host access, and the limits that outlast their publication.
 //
 // A Set sees every body before the ledger routes it, in version order and in one goroutine. It reads nothing of the
-// ledger but the owners of namespaces. Each tracker is one file.
+// ledger but what Host offers. Each tracker is one file.
 package trackers
 
 import (
@@ -25,6 +25,8 @@ type Host interface {
 	GetOwner(namespace string) string
 	// FindPod returns the namespace and display name that a live pod was first recorded with.
 	FindPod(id string) (namespace, name string, found bool)
+	// ListClaims returns the live claims that have an entry in a pool. Their order, and that of their entries, depends only on the state.
+	ListClaims(pool string) []*action.Allocate
 	// Route applies a body as part of the current action, without passing it to Set.Apply. It is the deletion of a
 	// retained pool, or a put_node whose retained limits a snapshot has revealed.
 	Route(body action.Body)

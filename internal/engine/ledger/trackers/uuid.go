@@ -20,7 +20,7 @@ type uuidTracker struct {
 	// devices has the published devices that have a UUID, keyed by pool and name.
 	devices       records.Table
 	devicesByPool records.Multimap
-	// anonymousPools has the pools that publish devices, none of which has a UUID. Their entries are not recorded.
+	// anonymousPools has the pools that publish devices, none of which has a UUID. Their entries are recorded once one has.
 	anonymousPools records.Table
 	// claims has the claims with an entry that has a UUID or awaits one.
 	claims       records.Table
@@ -121,6 +121,7 @@ func (t *uuidTracker) ListContainers() []records.Container {
 
 func (t *uuidTracker) putPool(body *action.PutPool) {
 	t.devices.BeginSweep()
+	hadUUIDs := t.devicesByPool.Count(body.Name) > 0
 	for _, name := range body.DroppedDevices {
 		t.removeDevice(body.Name, name)
 	}
@@ -142,6 +143,11 @@ func (t *uuidTracker) putPool(body *action.PutPool) {
 		t.anonymousPools.Put(body.Name, "")
 	} else if !body.Partial || listedCount > 0 {
 		t.anonymousPools.RemoveKey(body.Name)
+	}
+	if !hadUUIDs && listedCount > 0 {
+		for _, claim := range t.host.ListClaims(body.Name) {
+			t.putClaim(claim)
+		}
 	}
 }
 

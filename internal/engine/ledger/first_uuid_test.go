@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+func TestEntriesTakeFirstUUIDsOfTheirPool(t *testing.T) {
+	const identified = `"put_pool":{"name":"gpu","devices":[{"name":"d0","uuid":"u"},{"name":"d1","uuid":"u"},{"name":"d2","uuid":"u"}]}`
+	for name, test := range map[string]struct {
+		device string
+		pools  []string
+	}{
+		"pending":             {"d1", []string{identified}},
+		"held":                {"d0", []string{identified}},
+		"after an empty pool": {"d1", []string{`"put_pool":{"name":"gpu"}`, identified}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(`"put_pool":{"name":"gpu","devices":[{"name":"d0"}]}`)
+			s.applyAction(formatClaim("c1", test.device))
+			s.reloadLedger()
+			s.requireSafe(test.pools...)
+			s.requireRules(formatClaim("c2", "d2"), api.RuleDeviceConflict)
+		})
+	}
+}
