@@ -12,6 +12,3 @@
 
 **Cost.** None measured.
 A cell that replays a log of an earlier commit with this fix keeps its stored verdicts. It disputes those that now differ, so their windows read `unchecked` and page. Logs of release 0.1.0 replay as before.
-
-**Remaining.** A transaction that adds an `existing` pod still alerts if it also raises another request there and takes that back.
-`TestOpenBugs` in `internal/engine/ledger` has the expected failure.

@@ -15,4 +15,4 @@ A cell that replays a log of an earlier commit with this fix keeps its stored ve
 
 **Remaining.** A quota or a parent counter sums amounts in two units until all its nodes or children have changed, so a source should change them in one transaction or snapshot.
 
-**Regressions,** found by an independent tester (a model). A pod or holder that a transaction restated in the new unit before the definition was converted again. What the same action has changed is no longer converted, so it must be in the new unit. `TestChargesOutsidePoolsFollowChangedUnit` shows it; its earlier case in the former unit was changed. A quota also compared its use across the two units, and now leaves the conversion out: `TestQuotaComparesUseInOneUnit`. A pod that the action removes or restates before the `put_node` still counts in the former unit in that comparison, as before the first fix (`TestOpenBugs`).
+**Regressions,** found by an independent tester (a model). A pod or holder that a transaction restated in the new unit before the definition was converted again. What the same action has changed is no longer converted, so it must be in the new unit. `TestChargesOutsidePoolsFollowChangedUnit` shows it; its earlier case in the former unit was changed. A quota also compared its use across the two units, and now leaves the conversion out: `TestQuotaComparesUseInOneUnit`.

@@ -20,6 +20,8 @@ type effects struct {
 	lastBinds         map[string]*action.Bind
 	lastCharges       map[string]*action.PutCharges
 	adoptedNamespaces set[string]
+	// evaluatedPods has each live pod as its last bind without Existing left it.
+	evaluatedPods map[string]pod
 	// replacedNodes has the nodes that got a new UID while they had pods.
 	replacedNodes set[string]
 	// movedPods has the pods that it put on their node.
@@ -30,7 +32,7 @@ type effects struct {
 	replacedCounters set[namedKey]
 	erasedVolumes    []namedKey
 	rejections       []*action.Reject
-	// formerGrants has what each live claim had before the action first changed it.
+	// formerGrants has what each claim had before the action first changed it, which is zero if it was not live.
 	formerGrants map[string]formerGrants
 	// grantedClaims has the claims that became live or gained admin access without a tenant.
 	grantedClaims set[string]
@@ -48,7 +50,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		version: next.Version, writer: next.Tenant, isSnapshot: next.IsSnapshot(),
 		lastBinds: map[string]*action.Bind{}, lastCharges: map[string]*action.PutCharges{}, adoptedNamespaces: set[string]{},
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
-		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{}, movedPods: set[string]{},
+		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{}, movedPods: set[string]{}, evaluatedPods: map[string]pod{},
 	}
 	l.chargedCapacities = set[counterKey]{}
 	before := l.measureUnchangedState()
@@ -145,6 +147,7 @@ func (l *Ledger) applyBody(body action.Body, done *effects) {
 		l.bindPod(body, done)
 	case *action.Unbind:
 		delete(l.pods, body.Pod)
+		delete(done.evaluatedPods, body.Pod)
 		l.updateReleasedClaims()
 	case *action.PutCharges:
 		l.putCharges(body, done)
@@ -250,6 +253,9 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 	}
 	if bound.node != body.Node || !slices.Equal(bound.requests, requests) {
 		done.lastBinds[body.Pod] = body
+		if !body.Existing {
+			done.evaluatedPods[body.Pod] = pod{node: body.Node, requests: requests}
+		}
 		l.bindCount++
 		done.movedPods.addIf(bound.node != body.Node, body.Pod)
 		isChecked, unchecked := l.nodes[body.Node] != nil || done.isSnapshot || body.Existing || body.Admitted, set[string]{}

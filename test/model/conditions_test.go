@@ -111,14 +111,19 @@ func (m *conditionMachine) restoreCheckpoint(t *rapid.T) {
 	require.Empty(t, m.restored.Configure(nil, 0))
 }
 
-func checkConditions(t *rapid.T, mix source, counts ruleCounts) {
-	mix.cluster = ledgerCluster
+func newConditionMachine(t *rapid.T, counts ruleCounts) *conditionMachine {
 	machine := &conditionMachine{
 		now: time.Unix(1_800_000_000, 0), model: model.NewLedger(model.PricingFrozen),
 		reference: ledger.New(ledgerCluster, ledger.Options{Shards: 1}), restored: ledger.New(ledgerCluster, drawLedgerOptions(t, 4)),
 		namedRules: map[api.ConditionKey]api.Rule{}, ruleCounts: counts,
 	}
 	machine.model.AdvanceClock(machine.now)
+	return machine
+}
+
+func checkConditions(t *rapid.T, mix source, counts ruleCounts) {
+	mix.cluster = ledgerCluster
+	machine := newConditionMachine(t, counts)
 	defer func() { t.Logf("history:\n%s", formatActions(machine.history)) }()
 	commitActions := func(t *rapid.T) {
 		for range rapid.IntRange(1, 6).Draw(t, "action_count") {

@@ -47,7 +47,11 @@ func (l *Ledger) hasGrants(claimID string, required grants) bool {
 
 // recordFormerGrants precedes each change of a claim.
 func (l *Ledger) recordFormerGrants(claimID string, done *effects) {
-	if _, found := done.formerGrants[claimID]; found || l.claims[claimID] == nil {
+	if _, found := done.formerGrants[claimID]; found {
+		return
+	}
+	if l.claims[claimID] == nil {
+		done.formerGrants[claimID] = formerGrants{}
 		return
 	}
 	former := formerGrants{grants{}, grants{}}
@@ -100,8 +104,8 @@ func (l *Ledger) addLostGrants(claimID string, lost grants) {
 func (c *comparison) evaluateReleases() {
 	for id, listing := range c.after.pods {
 		for _, claimID := range listing.claims {
-			former, isChanged := c.formerGrants[claimID]
-			if isChanged && slices.Contains(c.before.pods[id].claims, claimID) && !c.hasGrants(claimID, former.stated) && !c.hasGrants(claimID, former.charged) {
+			former := c.formerGrants[claimID]
+			if former.stated != nil && slices.Contains(c.before.pods[id].claims, claimID) && !c.hasGrants(claimID, former.stated) && !c.hasGrants(claimID, former.charged) {
 				c.broken[api.RuleReleaseInUse] = true
 				c.addLostGrants(claimID, former.stated)
 			}

@@ -135,7 +135,10 @@ func (c *comparison) findCharges(key counterKey) (isCharged, isExisting, isAdmit
 			if before := c.before.pods[id]; key.kind == quotaCounter || before.node == bound.node {
 				amountBefore, _ = before.requests.Get(key.name)
 			}
-			isCharged = isCharged || amount > amountBefore && !body.Existing
+			if evaluated := c.evaluatedPods[id]; key.kind == quotaCounter || evaluated.node == bound.node {
+				evaluatedAmount, _ := evaluated.requests.Get(key.name)
+				isCharged = isCharged || min(amount, evaluatedAmount) > amountBefore
+			}
 			isExisting = isExisting || amount > 0 && body.Existing
 			isAdmitted = isAdmitted || key.kind == nodeCounter && body.Admitted
 		}

@@ -25,3 +25,28 @@ func TestLoweredRequestBesideExistingPodIsSafe(t *testing.T) {
 		s.requireRules(formatAction(namespace, node, quota, formatTenantBind("a", "n", 2, false), formatTenantBind("b", "n", 9, true)), api.RuleNodeOvercommit)
 	}
 }
+
+func TestTransactionBlamesOnlyRequestsThatStayRaised(t *testing.T) {
+	formatPod := func(pod string, cpu int64) string { return formatTenantBind(pod, "n", cpu, false) }
+	existing, overcommit := formatTenantBind("e", "n", 9, true), []api.Rule{api.RuleNodeOvercommit, api.RuleQuotaExceeded}
+	for name, test := range map[string]struct {
+		changes  []string
+		expected []api.Rule
+	}{
+		"unbound":              {changes: []string{formatPod("b", 1), `"unbind":{"pod":"b"}`, existing}},
+		"resized back":         {changes: []string{existing, formatPod("a", 6), formatPod("a", 4)}},
+		"lowered and restored": {changes: []string{formatPod("a", 0), existing, formatPod("a", 4)}},
+		"bound again":          {changes: []string{`"unbind":{"pod":"a"}`, formatPod("a", 4), existing}},
+		"moved back":           {changes: []string{formatTenantBind("a", "other", 4, false), formatPod("a", 4), existing}},
+		"partly resized back":  {[]string{formatPod("a", 6), formatPod("a", 5), existing}, overcommit},
+		"restated as existing": {[]string{formatPod("e", 10), existing}, overcommit},
+		"one of two unbound":   {[]string{formatPod("c", 1), formatPod("b", 1), `"unbind":{"pod":"b"}`, existing}, overcommit},
+		"existing pod unbound": {[]string{existing, `"unbind":{"pod":"e"}`, `"put_node":{"name":"n","capacity":{"cpu":3}}`}, []api.Rule{api.RuleCapacityShrunk}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(formatTenantNamespace("acme"), `"put_node":{"name":"n","capacity":{"cpu":10}}`, `"put_quota":{"tenant":"acme","limits":{"cpu":10}}`, formatPod("a", 4))
+			s.requireRules(formatTransaction(test.changes...), test.expected...)
+		})
+	}
+}

@@ -15,19 +15,10 @@ func TestOpenBugs(t *testing.T) {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
 			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil
 		},
-		"a bind that its transaction takes back is blamed for an existing pod": func(s *script) bool {
-			s.requireSafe(`"put_node":{"name":"n","capacity":{"cpu":4}}`)
-			return s.applyAction(formatTransaction(formatBind("p1", "n", 1), `"unbind":{"pod":"p1"}`, formatTenantBind("p2", "n", 5, true))).Rules == nil
-		},
 		"a share under a former name is not charged while another capacity is withdrawn": func(s *script) bool {
 			s.requireSafe(formatSharedPool(`"cores":100,"mem":80`, ""), formatShare("c1", `"cores":10,"mem":10`), formatSharedPool(`"mem":80`, ""),
 				formatSharedPool(`"vram":80`, ""), formatShare("c2", `"mem":70`))
 			return s.applyAction(formatShare("c3", `"vram":10`)).Rules != nil
-		},
-		"a quota compares a pod that is restated before its node's new unit across units": func(s *script) bool {
-			s.requireSafe(formatTenantNamespace("acme"), formatNodeInUnit(9, "milli"), formatTenantBind("a", "n", 3000, false))
-			return s.applyAction(formatTransaction(`"put_quota":{"tenant":"acme","limits":{"cpu":4}}`, formatTenantBind("a", "n", 3, false),
-				formatNodeInUnit(9, "count"), formatTenantBind("b", "n", 3, false))).Rules != nil
 		},
 		"an exceeded quota alerts again when it is restated as a named counter": func(s *script) bool {
 			const pod = `"bind":{"pod":"p1","namespace":"acme","node":"node1","ingress":"closed","requests":{"cpu":2}}`

@@ -214,6 +214,27 @@ func (p *pipeline) ListConvertedPods(node uint32, body *action.PutNode) (amount.
 	return p.owners.ListConvertedPods(node, body)
 }
 
+// NoteConversion implements router.Shards.
+func (p *pipeline) NoteConversion(tenant uint32, before, after amount.Packed) {
+	p.getTenantWorker(tenant).NoteConversion(tenant, before, after)
+}
+
+func (p *pipeline) getTenantWorker(index uint32) *tenant.Worker {
+	return p.work.tenants[batch.GetShard(index, len(p.work.tenants))]
+}
+
+// ComparePods implements router.Shards.
+func (p *pipeline) ComparePods(pods []router.PodComparison) {
+	for index := range p.work.owners {
+		p.work.tenants[index].ResetPodCharges()
+		p.work.owners[index].ResetPodCharges()
+	}
+	for _, compared := range pods {
+		p.getTenantWorker(compared.Pod.GetTenant()).ComparePod(compared)
+		p.getOwnerWorker(compared.Pod.GetNode()).ComparePod(compared)
+	}
+}
+
 // sendSegment passes the queued messages to the shards, and gives the router empty queues.
 func (p *pipeline) sendSegment(openAction uint32) {
 	p.Wait()

@@ -98,3 +98,26 @@ func TestQuotaComparesUseInOneUnit(t *testing.T) {
 	s.requireSafe(formatTenantNamespace("acme"), formatNodeInUnit(9, "count"), formatTenantBind("a", "n", 5, false), formatTenantBind("z", "n", 2, false), formatQuota(4),
 		formatTransaction(formatQuota(4000), formatNodeInUnit(9, "milli"), `"unbind":{"pod":"z"}`, formatTenantBind("b", "n", 1000, false)))
 }
+
+func TestQuotaConvertsPodsThatChangeBeforeTheirNode(t *testing.T) {
+	for before, after := range map[string]string{"count": "milli", "milli": "count"} {
+		formatQuota := func(cpu int64, unit string) string {
+			return fmt.Sprintf(`"put_quota":{"tenant":"acme","limits":{"cpu":%d}}`, cpu*unitScales[unit])
+		}
+		formatPod := func(pod string, cpu int64) string { return formatTenantBind(pod, "n", cpu*unitScales[after], false) }
+		namespace, node, quota := formatTenantNamespace("acme"), formatNodeInUnit(9, after), formatQuota(2, after)
+		for cpu, expected := range map[int64][]api.Rule{3: nil, 4: {api.RuleQuotaExceeded}} {
+			for _, changes := range []string{
+				formatTransaction(quota, formatPod("a", cpu), node),
+				formatTransaction(quota, formatPod("a", 2), node, formatPod("b", cpu-2)),
+				formatTransaction(quota, `"unbind":{"pod":"a"}`, node, formatPod("b", cpu)),
+				formatTransaction(quota, node, `"unbind":{"pod":"a"}`, formatPod("b", cpu)),
+				formatSnapshot(namespace, quota, node, formatPod("b", cpu)),
+			} {
+				s := newScript(t)
+				s.requireSafe(namespace, formatNodeInUnit(9, before), formatTenantBind("a", "n", 3*unitScales[before], false), formatQuota(2, before))
+				s.requireRules(changes, expected...)
+			}
+		}
+	}
+}

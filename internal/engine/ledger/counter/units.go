@@ -14,17 +14,15 @@ func (u *Updater) ConvertCounters(scope Scope, table *Table, changes amount.Unit
 		return
 	}
 	// Each charge is rounded by itself, so the new use is not the converted one.
-	used, usedAfter, statedHolders := map[string]uint128.Value{}, map[string]uint128.Value{}, map[string]Holder{}
+	used, usedAfter := map[string]uint128.Value{}, map[string]uint128.Value{}
 	for holder, amounts := range u.Source.IterateHolders(scope) {
 		// A pod that the current action has bound is not converted.
-		isStated := !scope.IsInPool() && holder.Stamp == u.Reporter.GetCurrentStamp()
+		if !scope.IsInPool() && holder.Stamp == u.Reporter.GetCurrentStamp() {
+			continue
+		}
 		for name, value := range amounts.All() {
-			if !isStated {
-				used[name] = used[name].Add(uint128.New(value))
-				usedAfter[name] = usedAfter[name].Add(uint128.New(changes[name].ConvertAmount(value)))
-			} else if holder.Charge = value; value > 0 && holder.Ordinal >= statedHolders[name].Ordinal {
-				statedHolders[name] = holder
-			}
+			used[name] = used[name].Add(uint128.New(value))
+			usedAfter[name] = usedAfter[name].Add(uint128.New(changes[name].ConvertAmount(value)))
 		}
 	}
 	for index, converted := range table.rows.All() {
@@ -35,9 +33,6 @@ func (u *Updater) ConvertCounters(scope Scope, table *Table, changes amount.Unit
 			if scope.IsInPool() {
 				// RemoveCharges recognizes the holder by its charge too.
 				current.raisedBy.Charge = unitChange.ConvertAmount(current.raisedBy.Charge)
-			} else if holder, isStated := statedHolders[name]; isStated && !current.isCharged && !current.isExistingCharged {
-				// addCharge has compared its request with one in the former unit.
-				current.isCharged, current.raisedBy = true, holder
 			}
 			u.convertLimit(converted, unitChange)
 			table.rankings.Set(u.Reporter.Heap, nil)

@@ -155,6 +155,31 @@ func (c *change) addCharge(holder Holder, chargeBefore int64, flags batch.Flags)
 	}
 }
 
+// ResetPodCharges forgets which nodes and quotas the action has charged. CompareCharges must follow for each pod that it has bound.
+func (u *Updater) ResetPodCharges() {
+	for index := range u.changes {
+		if current := &u.changes[index]; !current.scope.IsInPool() {
+			current.isCharged, current.isExistingCharged, current.raisedBy = false, false, Holder{}
+		}
+	}
+}
+
+// CompareCharges records that the action as a whole has changed the amounts of a live holder from before to after.
+func (u *Updater) CompareCharges(scope Scope, holder Holder, before, after amount.Packed, isExisting bool) {
+	var flags batch.Flags
+	if isExisting {
+		flags = batch.Existing
+	}
+	table, amountsBefore := u.Source.GetTable(scope), before.Unpack()
+	for name, value := range after.All() {
+		if index, _ := table.rows.Find(name); value > 0 {
+			chargeBefore, _ := amountsBefore.Get(name)
+			holder.Charge = value
+			u.touchCounter(scope, index, table.rows.Get(index)).addCharge(holder, chargeBefore, flags)
+		}
+	}
+}
+
 // RemoveCharges reverses AddCharges.
 func (u *Updater) RemoveCharges(scope Scope, table *Table, guess uint32, amounts amount.Packed, holder Holder) {
 	for name, value := range amounts.All() {

@@ -60,6 +60,16 @@ func (w *Worker) removePod(ref batch.RecordRef) {
 	}
 }
 
+// ResetPodCharges is counter.Updater.ResetPodCharges.
+func (w *Worker) ResetPodCharges() { w.counterUpdater.ResetPodCharges() }
+
+// ComparePod is counter.Updater.CompareCharges for the node of a pod.
+func (w *Worker) ComparePod(compared router.PodComparison) {
+	pod := compared.Pod
+	holder := counter.NewHolder(pod.GetOrigin(), *pod.GetOwnerSlot())
+	w.counterUpdater.CompareCharges(getNodeScope(pod.GetNode()), holder, compared.NodeRequests, compared.Requests, compared.IsExisting)
+}
+
 // packRetained returns a string that is valid until the next call.
 func (w *Worker) packRetained(resourceNames []string) string {
 	if len(resourceNames) == 0 {

@@ -30,6 +30,7 @@ func (r *Router) putNode(body *action.PutNode) {
 	} else if *r.directory.nodes.Get(index) != hash {
 		r.shards.Flush(r.work.Reporter.ActionIndex)
 		changes, pods = r.shards.ListConvertedPods(index, body)
+		r.work.podChanges.addConversion(index, changes)
 	}
 	*r.directory.nodes.Get(index) = hash
 	r.sendInventory(batch.PutNode, index, body)

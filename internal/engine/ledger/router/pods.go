@@ -57,6 +57,9 @@ func (r *Router) sendBind(body *action.Bind, message batch.Operation) {
 	if body.Admitted && !message.Flags.Has(batch.Unchanged) {
 		message.Flags |= batch.Admitted
 	}
+	if !message.Flags.Has(batch.Unchanged) {
+		r.logPodChange(message.Object, store.Handle(message.Target), body.Existing)
+	}
 	if body.Existing {
 		message.Flags |= batch.Existing
 	}
@@ -122,6 +125,7 @@ func (r *Router) unbindPod(key objectKey) {
 	if pod == 0 {
 		return
 	}
+	r.logPodChange(pod, pod, false)
 	r.removeListings(pod)
 	r.evaluateObjectWrite(Pod, pod)
 	r.sendOperation(batch.Operation{Kind: batch.Unbind, Tenant: r.getObject(Pod, pod).tenant, Object: pod})

@@ -45,6 +45,10 @@ type Shards interface {
 	PinDevices(claim store.Handle, entries []action.Entry) (unpin func())
 	// ListConvertedPods returns the changes of unit that body makes to a node and, if there are any, its pods. It must follow Flush.
 	ListConvertedPods(node uint32, body *action.PutNode) (amount.UnitChanges, []store.Handle)
+	// NoteConversion is counter.Updater.NoteConversion for a quota. It must follow Flush.
+	NoteConversion(tenant uint32, before, after amount.Packed)
+	// ComparePods replaces what the current action counts as having charged to nodes and quotas. It must follow Flush.
+	ComparePods(pods []PodComparison)
 }
 
 // Workspace holds the buffers of one batch. It keeps nothing of a ledger between batches.
@@ -70,6 +74,7 @@ type Workspace struct {
 	movedPods       map[store.Handle]struct{}
 	addedObjects    map[objectRef]struct{}
 	allocatedClaims []store.Handle
+	podChanges      podChangeLog
 	// postponedChanges holds, by claim, the last change whose removals postponeRemovals has left out.
 	postponedChanges map[string]action.Body
 	// allocations belongs to the transaction whose changes are being queued.
@@ -371,6 +376,7 @@ func (r *Router) finishAction() {
 	work := r.work
 	if r.flags.Has(batch.Compound) {
 		r.finishClaims()
+		r.finishPodChanges()
 	}
 	if r.observer != nil {
 		r.observer.FinishAction(&work.Reporter)

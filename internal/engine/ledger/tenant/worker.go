@@ -160,9 +160,25 @@ func (w *Worker) bindPod(source *batch.Operation) {
 	replaced := w.counterUpdater.Replaced
 	pod := w.addPod(source.Object)
 	if index := pod.GetTenant(); source.Flags.Has(batch.Unchanged) && index != router.NoTenant {
-		w.counterUpdater.NoteConversion(getQuotaScope(index), &w.state.tenants[index].counters, replaced, pod.GetRequests())
+		w.NoteConversion(index, replaced, pod.GetRequests())
 	}
 	w.sendPod(source, batch.Bind, source.Flags&(batch.Admitted|batch.Restated), source.Object, pod)
+}
+
+// NoteConversion is counter.Updater.NoteConversion for the quota of the tenant at index.
+func (w *Worker) NoteConversion(index uint32, before, after amount.Packed) {
+	w.counterUpdater.NoteConversion(getQuotaScope(index), &w.state.tenants[index].counters, before, after)
+}
+
+// ResetPodCharges is counter.Updater.ResetPodCharges.
+func (w *Worker) ResetPodCharges() { w.counterUpdater.ResetPodCharges() }
+
+// ComparePod is counter.Updater.CompareCharges for the quota of a pod.
+func (w *Worker) ComparePod(compared router.PodComparison) {
+	if pod, index := compared.Pod, compared.Pod.GetTenant(); index != router.NoTenant {
+		holder := counter.NewHolder(pod.GetOrigin(), *pod.GetTenantSlot())
+		w.counterUpdater.CompareCharges(getQuotaScope(index), holder, compared.QuotaRequests, compared.Requests, compared.IsExisting)
+	}
 }
 
 func (w *Worker) sendPod(source *batch.Operation, kind batch.Kind, flags batch.Flags, handle store.Handle, pod router.PodRecord) {
