@@ -58,6 +58,8 @@ type OmittedEvidence struct {
 	Count int  `json:"count"`
 	// Condition clears when all their conditions have. It is empty if they left none.
 	Condition ConditionKey `json:"condition,omitempty"`
+	// Nodes has those of the nodes of the rule's subjects that its evidence does not name.
+	Nodes NodeList `json:"nodes,omitempty"`
 }
 
 // Subject identifies what is in a rule's condition. Only the fields that identify it are set.
@@ -98,6 +100,8 @@ type Evidence struct {
 	Change string `json:"change,omitempty"`
 	// Node is the node involved, if one is known.
 	Node string `json:"node,omitempty"`
+	// Nodes is set if several are involved, as for the pods of one workload.
+	Nodes NodeList `json:"nodes,omitempty"`
 	// Tenants lists the tenants involved, sorted.
 	Tenants []string      `json:"tenants,omitempty"`
 	Counter *CounterUsage `json:"counter,omitempty"`

@@ -55,9 +55,3 @@ func (a *Alert) involvesTenant(tenant string) bool {
 		return evidence.Subject.Tenant == tenant || slices.Contains(evidence.Tenants, tenant)
 	})
 }
-
-func (a *Alert) involvesNode(node string) bool {
-	return slices.ContainsFunc(a.Evidence, func(evidence Evidence) bool {
-		return evidence.Node == node || evidence.Subject.GetNode() == node
-	})
-}

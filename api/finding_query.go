@@ -24,5 +24,5 @@ type FindingLine struct {
 func (q *FindingQuery) Matches(finding *Finding) bool {
 	return (q.Rule == "" || q.Rule == finding.Rule) &&
 		(q.Tenant == "" || q.Tenant == finding.Subject.Tenant || slices.Contains(finding.Tenants, q.Tenant)) &&
-		(q.Node == "" || q.Node == finding.Subject.GetNode() || q.Node == finding.Node)
+		(q.Node == "" || finding.involvesNode(q.Node))
 }

@@ -1300,6 +1300,7 @@ components:
               rule: {type: string}
               count: {type: integer}
               condition: {type: string, description: Clears when the conditions of all these subjects have.}
+              nodes: {type: array, items: {type: string}, description: "The nodes of the rule's subjects that its evidence does not name, up to 256."}
         tenants: {type: array, items: {type: string}, description: "Every affected tenant, up to 1,000."}
     Evidence:
       type: object
@@ -1326,6 +1327,7 @@ components:
         summary: {type: string}
         change: {type: string}
         node: {type: string}
+        nodes: {type: array, items: {type: string}, description: "Up to 256 nodes, if several are involved."}
         tenants: {$ref: "#/components/schemas/Strings"}
         counter:
           type: object

@@ -12,5 +12,4 @@
 
 **Cost.** Findings on shared counters are larger.
 
-**Still open.** If one action breaks a rule on more than five nodes, `alerts` and `incidents` with `--node` omit those without evidence
-(`node_filter_omits_omitted_evidence.py`). A list of nodes in each alert would fix it. That was not built.
+The nodes of omitted evidence were [a further bug](bug-node-filter-omits-omitted-evidence.md).

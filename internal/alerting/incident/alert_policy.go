@@ -81,10 +81,16 @@ func (s *State) isAlertSilenced(alert *api.Alert, rule api.Rule) bool {
 			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(part)
 		})
 	}
-	if !isSilenced(alert) {
+	// A silence of one node does not cover a list of nodes.
+	subjects := slices.Clone(alert.Evidence)
+	for index := range subjects {
+		subjects[index].Nodes = nil
+	}
+	whole := *alert
+	whole.Evidence, whole.OmittedEvidence = subjects, nil
+	if !isSilenced(&whole) {
 		return false
 	}
-	subjects := slices.Clip(alert.Evidence)
 	for _, omitted := range alert.OmittedEvidence {
 		subjects = append(subjects, api.Evidence{Rule: omitted.Rule})
 	}

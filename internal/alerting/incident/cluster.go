@@ -164,6 +164,7 @@ func (c *Cluster) mergeRecord(target, added *Record) {
 		}
 	}
 	target.AddTenants(added.Tenants)
+	target.addNodes(added.Nodes...)
 	for _, deletion := range added.Deletions {
 		target.Deletions = appendDeletion(target.Deletions, deletion, maxRecordDeletions)
 	}

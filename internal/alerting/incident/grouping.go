@@ -267,6 +267,9 @@ func (s *State) resolveIncident(tracked *Cluster, open *Record, resolution api.R
 	tracked.Open = removeRecord(tracked.Open, open)
 	tracked.unindexMembers(open)
 	open.Incident = open.describe()
+	for _, unlisted := range open.rankMembers()[min(len(open.Members), maxListedSubjects):] {
+		open.addNodes(getSubjectNode(&unlisted.IncidentSubject))
+	}
 	open.setMembers(nil)
 	open.Resolution = resolution
 	// Alertmanager refuses an alert that ends before it starts, which a clock jump could cause.

@@ -28,6 +28,8 @@ type Record struct {
 	api.Incident
 	// Members is not empty until the record is resolved.
 	Members []Member `json:"members,omitempty"`
+	// Nodes has the nodes of the subjects that Members or Subjects does not name. It is replaced, never modified.
+	Nodes api.NodeList `json:"nodes,omitempty"`
 	// Cause is set in a summary of existing conditions.
 	Cause string `json:"cause,omitempty"`
 	// Timer is set until the record opens.
@@ -145,6 +147,16 @@ func mergeSorted(listed, added []string) []string {
 	return append(merged, listed...)
 }
 
+func (r *Record) addNodes(nodes ...string) {
+	if slices.ContainsFunc(nodes, func(node string) bool { return node != "" && !r.Nodes.Matches(node) }) {
+		r.Nodes = api.NewNodeList(slices.Concat(r.Nodes, nodes))
+	}
+}
+
+func getSubjectNode(subject *api.IncidentSubject) string {
+	return cmp.Or(subject.Node, subject.Subject.GetNode())
+}
+
 // addMember reports whether added is a new element of r.Members.
 func (r *Record) addMember(added Member) bool {
 	isFull := len(r.Members) >= maxDetailedMembers
@@ -153,10 +165,14 @@ func (r *Record) addMember(added Member) bool {
 			if index >= maxDetailedMembers {
 				added.Details = nil
 			}
+			if member.Node != added.Node {
+				r.addNodes(member.Node)
+			}
 			*member = added
 			return false
 		}
 		if isFull && member.Active == added.Active {
+			r.addNodes(getSubjectNode(&added.IncidentSubject))
 			return false
 		}
 	}
@@ -185,6 +201,10 @@ func (r *Record) updateTimer(at instant) {
 
 // matchesFilter reports whether one of the record's subjects matches.
 func (r *Record) matchesFilter(filter *api.IncidentFilter) bool {
+	if filter.Node != "" && r.Nodes.Matches(filter.Node) {
+		filter = new(*filter)
+		filter.Node = ""
+	}
 	matchesMember := func(member Member) bool { return r.matchesSubject(filter, &member.IncidentSubject) }
 	matchesListed := func(subject api.IncidentSubject) bool { return r.matchesSubject(filter, &subject) }
 	return slices.ContainsFunc(r.Members, matchesMember) || slices.ContainsFunc(r.Subjects, matchesListed) ||
@@ -197,7 +217,7 @@ func (r *Record) matchesSubject(filter *api.IncidentFilter, subject *api.Inciden
 	return action.SelectsCluster(name, r.Cluster) &&
 		(filter.Rule == "" || filter.Rule == r.Rule || filter.Rule == subject.Rule) &&
 		(filter.Tenant == "" || r.hasTenant(filter.Tenant)) &&
-		(filter.Node == "" || filter.Node == cmp.Or(subject.Node, subject.Subject.GetNode()))
+		(filter.Node == "" || filter.Node == getSubjectNode(subject))
 }
 
 func (r *Record) clone() *Record {

@@ -43,7 +43,7 @@ func newActivationReport(epoch string, activation *ledger.Activation) report {
 
 // listBreaches returns one breach for each scope of reported that pages.
 func (s *State) listBreaches(reported report) (breaches []breach) {
-	addMember := func(member Member, memberScope scope, victims []string) {
+	addMember := func(member Member, memberScope scope, victims []string, nodes api.NodeList) {
 		member.setActive(member.Condition != "", s.Time)
 		index := slices.IndexFunc(breaches, func(other breach) bool { return other.Members[0].getScope() == memberScope })
 		if index < 0 {
@@ -53,6 +53,7 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 		breaches[index].Members = append(breaches[index].Members, member)
 		breaches[index].victims = append(breaches[index].victims, victims...)
 		breaches[index].AddTenants(victims)
+		breaches[index].addNodes(nodes...)
 	}
 	for index := range reported.Evidence {
 		if evidence := &reported.Evidence[index]; s.isPaged(reported, evidence.Rule) {
@@ -60,7 +61,7 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 				Rule: evidence.Rule, Subject: evidence.Subject, Node: evidence.Node, Condition: evidence.Condition, Summary: display.Escape(evidence.Summary),
 			}}
 			member.setTenants(listSubjectTenants(reported.Alert, evidence))
-			addMember(member, member.getScope(), listVictims(evidence))
+			addMember(member, member.getScope(), listVictims(evidence), evidence.Nodes)
 		}
 	}
 	for _, omitted := range reported.OmittedEvidence {
@@ -72,7 +73,7 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 			if hasOneScope(reported.Alert) {
 				member.Node = cmp.Or(reported.Evidence[0].Node, reported.Evidence[0].Subject.Node)
 			}
-			addMember(member, guessOmittedScope(reported, omitted.Rule, breaches), nil)
+			addMember(member, guessOmittedScope(reported, omitted.Rule, breaches), nil, omitted.Nodes)
 		}
 	}
 	return breaches

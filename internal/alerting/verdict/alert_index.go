@@ -35,6 +35,7 @@ const (
 	fieldNode    = 'n'
 	fieldRule    = 'r'
 	fieldTenant  = 't'
+	fieldAnyNode = 'N'
 	// The entry of fieldTime holds the RaisedAt of each alert instead of a bitmap.
 	fieldTime = 'T'
 	// The value of fieldBucket is the number of a bucket, and its entry holds terms with their bitmaps.
@@ -66,6 +67,19 @@ func (t term) findBitmap(decoder *codec.Decoder) (bitmap uint64) {
 	return bitmap
 }
 
+// anyNodeTerm selects the alerts that match every node.
+var anyNodeTerm = term{fieldAnyNode, "*"}
+
+func appendNodeTerms(terms []term, nodes api.NodeList) []term {
+	if nodes.IsFull() {
+		return append(terms, anyNodeTerm)
+	}
+	for _, node := range nodes {
+		terms = append(terms, term{fieldNode, node})
+	}
+	return terms
+}
+
 // appendAlertTerms appends the terms that select alert, by the meaning of api.AlertFilter.
 func appendAlertTerms(terms []term, alert *api.Alert) []term {
 	baseName, _ := action.SplitEpoch(alert.Cluster)
@@ -76,8 +90,12 @@ func appendAlertTerms(terms []term, alert *api.Alert) []term {
 	for _, rule := range alert.Rules {
 		terms = append(terms, term{fieldRule, string(rule)})
 	}
+	for _, omitted := range alert.OmittedEvidence {
+		terms = appendNodeTerms(terms, omitted.Nodes)
+	}
 	for index := range alert.Evidence {
 		evidence := &alert.Evidence[index]
+		terms = appendNodeTerms(terms, evidence.Nodes)
 		terms = append(terms, term{fieldNode, evidence.Node}, term{fieldNode, evidence.Subject.GetNode()}, term{fieldTenant, evidence.Subject.Tenant})
 		for _, tenant := range evidence.Tenants {
 			terms = append(terms, term{fieldTenant, tenant})
@@ -167,6 +185,10 @@ type indexReader struct {
 	readBitmap func(*codec.Decoder) uint64
 }
 
+func (t term) listReaders() []indexReader {
+	return []indexReader{{t, (*codec.Decoder).ReadUint}, {newBucketTerm(t.selectBucket()), t.findBitmap}}
+}
+
 // intersect keeps the bits that any of readers returns.
 func (b *partitionBitmap) intersect(store *kv.Store, partition uint64, readers ...indexReader) error {
 	var selected partitionBitmap
@@ -210,8 +232,11 @@ func (f *feed) appendIndexedMatches(seqs []uint64, filter *api.AlertFilter, afte
 	}
 	for _, required := range listFilterTerms(filter) {
 		if required.value != "" {
-			own, bucket := indexReader{required, (*codec.Decoder).ReadUint}, indexReader{newBucketTerm(required.selectBucket()), required.findBitmap}
-			if err := matches.intersect(f.store, partition, own, bucket); err != nil {
+			readers := required.listReaders()
+			if required.field == fieldNode {
+				readers = append(readers, anyNodeTerm.listReaders()...)
+			}
+			if err := matches.intersect(f.store, partition, readers...); err != nil {
 				return nil, err
 			}
 		}

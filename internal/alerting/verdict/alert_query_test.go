@@ -105,3 +105,28 @@ func TestAlertQueriesMatchLinearScan(t *testing.T) {
 		require.Equal(t, lines[index], string(line))
 	})
 }
+
+func TestIndexFindsTheNodesOfOmittedEvidence(t *testing.T) {
+	store, random := newTestStore(t, Options{}), rand.New(rand.NewPCG(1, 2))
+	var names []string
+	for index := range api.MaxListedNodes {
+		names = append(names, fmt.Sprint("other-", index))
+	}
+	result := cluster.EpochOutcome{Cluster: "a"}
+	var expected, actual []uint64
+	for index := range 2*blockAlertCount + 3 {
+		alert := newRandomAlert(random, "a", int64(index+1), 1+100*(index/blockAlertCount))
+		if offset := index % blockAlertCount; offset < 2 {
+			alert.OmittedEvidence = []api.OmittedEvidence{{Nodes: []api.NodeList{{"omitted"}, api.NewNodeList(names)}[offset]}}
+			expected = append(expected, uint64(index+1))
+		}
+		result.Alerts = append(result.Alerts, alert)
+	}
+	store.applyOutcomes(result)
+	_, err := store.ScanAlerts(api.AlertQuery{AlertFilter: api.AlertFilter{Node: "omitted"}}, func(seq uint64, _ []byte) error {
+		actual = append(actual, seq)
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

@@ -161,10 +161,10 @@ func (r *Result) MeasureBytes() int {
 		size += smallBytes * (len(epoch.Cleared) + len(epoch.LostWindows) + len(epoch.Faults) + len(epoch.FindingCounts))
 		for alertIndex := range epoch.Alerts {
 			alert := &epoch.Alerts[alertIndex]
-			size += documentBytes + len(alert.Summary) + len(alert.Actor) + len(alert.Tenant) + measureStrings(alert.Tenants...) + measureEvidence(alert.Evidence)
+			size += documentBytes + len(alert.Summary) + len(alert.Actor) + len(alert.Tenant) + measureStrings(alert.Tenants...) + measureEvidence(alert.Evidence, alert.OmittedEvidence)
 		}
 		for _, activation := range epoch.Activations {
-			size += documentBytes + measureStrings(activation.Tenants...) + measureEvidence(activation.Evidence)
+			size += documentBytes + measureStrings(activation.Tenants...) + measureEvidence(activation.Evidence, activation.OmittedEvidence)
 		}
 		for _, gap := range epoch.Coverage {
 			size += smallBytes + len(gap.Reason) + measureStrings(gap.Rules...)
@@ -173,9 +173,13 @@ func (r *Result) MeasureBytes() int {
 	return size
 }
 
-func measureEvidence(items []api.Evidence) (size int) {
+func measureEvidence(items []api.Evidence, omitted []api.OmittedEvidence) (size int) {
+	for index := range omitted {
+		size += measureStrings(omitted[index].Nodes...)
+	}
 	for index := range items {
 		item := &items[index]
+		size += measureStrings(item.Nodes...)
 		// The subject and the republishes have about the names that the summary has.
 		size += documentBytes + 2*len(item.Summary) + len(item.Change) + measureStrings(item.Tenants...) + documentBytes*len(item.Republishes)
 		for _, holder := range item.Holders {

@@ -19,6 +19,12 @@ type View interface {
 	AppendTenants(tenants []string) []string
 }
 
+// LocatedView is a View whose subject is on nodes that its fields may not name.
+type LocatedView interface {
+	// AppendNodes appends the nodes on which the subject breaks rule. It may append "" and repeat a node.
+	AppendNodes(nodes []string, rule *Rule) []string
+}
+
 // CounterKind says what a counter limits.
 type CounterKind uint8
 

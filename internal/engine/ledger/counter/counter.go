@@ -60,6 +60,8 @@ type Source interface {
 	AppendTenants([]uint32, Scope, Holder) []uint32
 	GetTenantName(uint32) string
 	DescribeHolder(Scope, Holder) api.Holder
+	// GetNode returns the node of a scope, or "".
+	GetNode(scope Scope) string
 	// DescribeScope adds the node and the republishes of a counter.
 	DescribeScope(scope Scope, name string, evidence *api.Evidence)
 	// DescribeCharge sets the Change of an action that added a holder, whose charge is given as text.

@@ -71,6 +71,10 @@ func (v *view) GetSubject() api.Subject {
 	return subject
 }
 
+func (v *view) AppendNodes(nodes []string, _ *rules.Rule) []string {
+	return append(nodes, v.source.GetNode(v.change.scope))
+}
+
 func (v *view) AppendTenants(tenants []string) []string {
 	if v.change.scope.Kind == rules.QuotaCounter {
 		return tenants

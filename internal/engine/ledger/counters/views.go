@@ -62,6 +62,10 @@ func (v *subjectView) visitHolders(visit func(examined *holder, amount int64)) {
 	}
 }
 
+func (v *subjectView) AppendNodes(nodes []string, _ *rules.Rule) []string {
+	return append(nodes, strings.Clone(v.set.getNode(v.target)))
+}
+
 func (v *subjectView) AppendTenants(tenants []string) []string {
 	tenants = v.set.appendTenants(tenants, v.target, v.resource)
 	userCount := 0

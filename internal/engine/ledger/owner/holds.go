@@ -300,6 +300,10 @@ func (v *deviceView) GetSubject() api.Subject {
 }
 
 // AppendTenants reads only the oldest holds and the newest, so that many conflicts on one device stay linear.
+func (v *deviceView) AppendNodes(nodes []string, _ *rules.Rule) []string {
+	return append(nodes, v.state.pools[v.pool].node.String())
+}
+
 func (v *deviceView) AppendTenants(tenants []string) []string {
 	count := 0
 	for slot := range v.state.pools[v.pool].iterateEntries(v.device) {
@@ -369,6 +373,10 @@ func (v *entryView) GetSubject() api.Subject {
 	subject.Pool = v.state.directory.GetPoolName(v.pool)
 	subject.Device = claim.Device
 	return subject
+}
+
+func (v *entryView) AppendNodes(nodes []string, _ *rules.Rule) []string {
+	return append(nodes, v.GetNode())
 }
 
 func (v *entryView) AppendTenants(tenants []string) []string { return tenants }

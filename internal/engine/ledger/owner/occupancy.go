@@ -201,6 +201,10 @@ func (v *occupancyView) GetSubject() api.Subject {
 	return subject
 }
 
+func (v *occupancyView) AppendNodes(nodes []string, _ *rules.Rule) []string {
+	return append(nodes, v.state.getNodeName(v.scope))
+}
+
 func (v *occupancyView) AppendTenants(tenants []string) []string {
 	return append(tenants, v.GetDedicatedTenant())
 }

@@ -275,6 +275,8 @@ func (c *counters) DescribeHolder(scope counter.Scope, holder counter.Holder) ap
 	return described
 }
 
+func (c *counters) GetNode(scope counter.Scope) string { return c.getNodeName(scope) }
+
 func (c *counters) DescribeScope(scope counter.Scope, name string, evidence *api.Evidence) {
 	evidence.Node = c.getNodeName(scope)
 	switch scope.Kind {

@@ -211,6 +211,10 @@ func (v *subjectView) GetSubject() api.Subject {
 	}
 }
 
+func (v *subjectView) AppendNodes(nodes []string, _ *rules.Rule) []string {
+	return append(nodes, strings.Clone(v.subject.Node))
+}
+
 func (v *subjectView) AppendTenants(tenants []string) []string {
 	return append(tenants, strings.Clone(v.subject.Tenant))
 }

@@ -33,6 +33,7 @@ func Answer[V rules.View](query *Query, checks rules.Checks[V], view V) bool {
 	subject, evidence := getSubject(query.Rule, view), &query.evidence
 	if query.onsets == nil {
 		query.evidence = newEvidence(query.Rule, subject)
+		appendNodes(nil, query.Rule, view, evidence)
 	} else {
 		evidence = query.onsets.addSubject(subject, view)
 	}

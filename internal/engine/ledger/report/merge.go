@@ -242,7 +242,7 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 		for _, omitted := range current.counts {
 			if omitted.count > 0 {
 				combined.OmittedEvidence = append(combined.OmittedEvidence,
-					api.OmittedEvidence{Rule: current.rule.Name, Count: omitted.count, Condition: s.nameGroup(omitted.rule)})
+					api.OmittedEvidence{Rule: current.rule.Name, Count: omitted.count, Condition: s.nameGroup(omitted.rule), Nodes: current.listOmittedNodes()})
 			}
 		}
 	}

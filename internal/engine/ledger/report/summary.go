@@ -23,6 +23,7 @@ type summary struct {
 	// counts has the number of all subjects, by the rule of their condition.
 	counts  []conditionCount
 	tenants []string
+	nodes   []string
 }
 
 type conditionCount struct {
@@ -46,7 +47,11 @@ func (s *summary) addSubject(subject api.Subject, view rules.View) *api.Evidence
 	if len(s.tenants) > 4*api.MaxAlertTenants {
 		s.tenants = limitTenants(s.tenants)
 	}
-	return s.insertEvidence(newEvidence(s.rule, subject))
+	evidence := newEvidence(s.rule, subject)
+	if s.nodes = appendNodes(s.nodes, s.rule, view, &evidence); len(s.nodes) > 4*api.MaxListedNodes {
+		s.nodes = api.NewNodeList(s.nodes)
+	}
+	return s.insertEvidence(evidence)
 }
 
 func newEvidence(rule *rules.Rule, subject api.Subject) api.Evidence {
@@ -79,6 +84,7 @@ func (s *summary) merge(other *summary) {
 		s.addCount(counted.rule, counted.count)
 	}
 	s.tenants = append(s.tenants, other.tenants...)
+	s.nodes = append(s.nodes, other.nodes...)
 }
 
 // compareSummaries orders by action, then violations first, then by rule.

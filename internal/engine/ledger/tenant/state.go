@@ -156,6 +156,8 @@ func (q quotas) DescribeHolder(scope counter.Scope, holder counter.Holder) api.H
 	return q.records.directory.DescribePod(q.getPod(scope, holder.Slot), q.context)
 }
 
+func (quotas) GetNode(counter.Scope) string { return "" }
+
 func (quotas) DescribeScope(counter.Scope, string, *api.Evidence) {}
 
 func (q quotas) DescribeCharge(scope counter.Scope, holder counter.Holder, charge string, evidence *api.Evidence) {

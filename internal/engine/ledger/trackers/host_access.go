@@ -10,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -213,15 +214,18 @@ func (t *hostAccessTracker) TouchAll() {
 }
 
 func (t *hostAccessTracker) FinishAction(reporter *report.Reporter) {
+	var widenedNodes map[string][]string
 	for id, beforeRecord := range t.podChanges.All() {
 		record := t.pods.Find(id)
 		before, after := t.getPod(beforeRecord), t.getPod(record)
 		if after.tenant != "" && after.hasMoreAccess(&before) && !t.adoptions.Has(after.namespace) {
 			t.touchWorkload(&after)[after.getNodeKind()] = record
+			key := after.getWorkload().getKey(after.getNodeKind())
+			store.Put(&widenedNodes, key, append(widenedNodes[key], strings.Clone(after.node)))
 		}
 	}
 	for touched, widenedPods := range t.workloadChanges.All() {
-		view := &workloadView{t, touched, widenedPods}
+		view := &workloadView{t, touched, widenedPods, widenedNodes}
 		evaluateSubject[rules.WorkloadView](reporter, workloadChecks, view, &t.masks, touched.getKey(rules.SharedNode))
 	}
 	t.podChanges.Reset()
@@ -242,6 +246,8 @@ type workloadView struct {
 	tracker *hostAccessTracker
 	workload
 	widenedPods [nodeKindCount]handle
+	// widenedNodes has, by workload.getKey, the nodes of the pods to which the current action gave access.
+	widenedNodes map[string][]string
 }
 
 func (v *workloadView) GetSubject() api.Subject {
@@ -249,6 +255,20 @@ func (v *workloadView) GetSubject() api.Subject {
 }
 
 func (v *workloadView) AppendTenants(tenants []string) []string { return tenants }
+
+func (v *workloadView) AppendNodes(nodes []string, rule *rules.Rule) []string {
+	key := v.getKey(rules.SharedNode)
+	if rule.Name == api.RuleDedicatedHostAccess {
+		key = v.getKey(rules.OwnNode)
+	}
+	if widened := v.widenedNodes[key]; widened != nil {
+		return append(nodes, widened...)
+	}
+	for record := range v.tracker.podsByWorkload.All(key) {
+		nodes = append(nodes, strings.Clone(v.tracker.getPod(record).node))
+	}
+	return nodes
+}
 
 func (v *workloadView) CountPods(kind rules.NodeKind) int {
 	return v.tracker.podsByWorkload.Count(v.getKey(kind))
