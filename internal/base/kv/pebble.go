@@ -55,6 +55,8 @@ func openPebble(checkpointDirectory string, options Options) (backend, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { fs.recordError(info.Details) },
 		},
 	}
+	scheduler := newCompactionScheduler()
+	pebbleOptions.Experimental.CompactionScheduler = scheduler
 	db, err := pebble.Open(fs.directory, pebbleOptions)
 	if err != nil {
 		return nil, fs.mergeError(err)
@@ -62,6 +64,7 @@ func openPebble(checkpointDirectory string, options Options) (backend, error) {
 	if err := fs.mergeError(nil); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	scheduler.startCompactions()
 	return &pebbleBackend{fs: fs, db: db, deleted: deletedSpans{}}, nil
 }
 
