@@ -113,6 +113,9 @@ func (c *Cluster) delayBreach(added breach) bool {
 			delayed.Cluster = added.Cluster
 			delayed.Actor = added.Actor
 		}
+		if !delayed.Timer.isRunning() || !delayed.isAsSevereAs(added.Record) {
+			delayed.Severity, delayed.Timer.Delay = added.Severity, added.delay
+		}
 		c.mergeRecord(delayed, added.Record)
 		delayed.Timer.setRunning(true, added.start)
 		return true

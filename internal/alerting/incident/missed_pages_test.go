@@ -53,3 +53,31 @@ func TestWarningIncidentDoesNotCoverCriticalBreach(t *testing.T) {
 	c.breach("0")
 	c.requirePages("13")
 }
+
+func TestFirstSnapshotPagesALastingCriticalFindingOfAWarning(t *testing.T) {
+	for _, isLasting := range []bool{true, false} {
+		c := newCell(t)
+		alert := newAlert("", newEvidence(api.RuleAdmissionOvercommit, "node1"))
+		alert.FirstSnapshot = true
+		c.raise(alert)
+		require.Empty(t, c.reviewAfter(time.Second), "the kubelet's reports may only be reordered")
+		if !isLasting {
+			c.clear(criticalRule, "node1")
+			require.Empty(t, c.reviewAfter(time.Minute))
+			continue
+		}
+		require.Len(t, c.reviewAfter(time.Minute), 1)
+		require.Equal(t, api.SeverityCritical, c.listOpen()[0].Severity)
+		c.requirePages("1:existing-conditions")
+	}
+}
+
+func TestRecurrenceTakesTheSeverityOfItsOwnAlert(t *testing.T) {
+	c := newCell(t)
+	c.raise(newAlert("", newEvidence(api.RuleAddressConflict, "address")))
+	c.clear(api.RuleAddressConflict, "address")
+	c.settings.Rules = map[api.Rule]config.RuleSetting{api.RuleAddressConflict: {Severity: api.SeverityCritical}}
+	c.applyConfig()
+	c.raise(newAlert("", newEvidence(api.RuleAddressConflict, "address")))
+	require.Equal(t, api.SeverityCritical, c.reviewAfter(time.Minute)[0].Severity)
+}

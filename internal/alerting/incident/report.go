@@ -129,7 +129,12 @@ func (s *State) isPaged(reported report, rule api.Rule) bool {
 	return s.Settings.IsPaged(reported.Cluster, rule) && (reported.cause == "" || s.getSeverity(reported, rule) == api.SeverityCritical)
 }
 
+// getSeverity takes a condition that no action is blamed for as critical if its finding is, and pages.
 func (s *State) getSeverity(reported report, name api.Rule) api.Severity {
+	if rule := rules.Find(name); reported.cause != "" && rule != nil && rule.ConditionRule != nil &&
+		slices.ContainsFunc(rule.FindingRules, func(listed api.Rule) bool { return pagesStandingFindings(s.Settings, reported.Cluster, listed) }) {
+		return api.SeverityCritical
+	}
 	return getRuleSeverity(s.Settings, name, reported.Severity)
 }
 
@@ -162,7 +167,7 @@ func (s *State) newBreach(reported report, name api.Rule) breach {
 		record.ID += fmt.Sprintf(":%d", s.Time.Unix())
 	}
 	rule := cmp.Or(rules.Find(name), &rules.Rule{})
-	delay := rule.GetPageAfter(severity)
+	delay := rule.GetPageAfter(getRuleSeverity(s.Settings, name, reported.Severity))
 	if reported.cause == ledger.CauseAction && !rule.PagesWhenSafe {
 		delay = safeActionDelay
 	}
