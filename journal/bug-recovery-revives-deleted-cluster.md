@@ -12,5 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** A source that resends the lost actions to that epoch raises their alerts again (`TestOpenBugRevivedClusterRepeatsAnAlert`), because
-the verdicts that would mark them as repeats are deleted. Repeating the deletion during the reconciliation would fix it. That was not built.
+That left [repeated alerts](bug-revived-cluster-repeats-alerts.md).

@@ -122,7 +122,17 @@ func (t *Table) ApplyResult(result *cluster.Result, _ time.Time) {
 	if change.Kind == cluster.Delete || change.Kind == cluster.Drop {
 		delete(t.leases, result.Name)
 	}
-	t.deletedEpochs[result.Name] = result.Outcome.State.DeletedEpoch
+	// A cluster's own value falls when a forced recovery loses its deletion.
+	if deleted := result.Outcome.State.DeletedEpoch; change.Kind == cluster.Adopt || deleted >= t.deletedEpochs[result.Name] {
+		t.deletedEpochs[result.Name] = deleted
+	}
+}
+
+// GetDeletedEpoch returns the highest epoch number of the cluster name whose deletion is published, or 0.
+func (t *Table) GetDeletedEpoch(name string) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.deletedEpochs[name]
 }
 
 // ApplyConfig implements pipeline.Observer. The configuration does not affect leases.

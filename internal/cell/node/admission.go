@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
+	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/cell/status"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
@@ -99,6 +100,16 @@ func (a *admission) acknowledge(request *ingest.Request, done func(error)) {
 		return
 	}
 	a.freshness.waitUntil(isInformed, func(err error) { done(cmp.Or(err, a.ingester.CheckDeletions(request))) })
+}
+
+// GetDeletedEpoch implements ingest.Cell. It includes a deletion that a forced recovery has taken from the action log only:
+// the verdicts that would mark a resent action as a duplicate are deleted.
+func (a *admission) GetDeletedEpoch(name string) int {
+	deleted := a.Tracker.GetDeletedEpoch(name)
+	if leases, isTable := a.options.StateMachines[lease.MachineName].(*lease.Table); isTable {
+		return max(deleted, leases.GetDeletedEpoch(name))
+	}
+	return deleted
 }
 
 // advance must be called when the load may have fallen, and at every tick.

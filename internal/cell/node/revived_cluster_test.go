@@ -7,12 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
+	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
 // recoverWithoutDeletion returns a cell whose control log has the deletion of testCluster, and whose action log ends at version 20.
 func recoverWithoutDeletion(t *testing.T) *testCell {
-	c := startCell(t, 3, useDefaults)
+	c := startCell(t, 3, func(options *Options) {
+		options.StateMachines = map[string]StateMachine{lease.MachineName: lease.NewTable()}
+	})
 	require.NoError(t, c.submitActions("n1", buildActions(1, 20)...))
 	c.requireChecked(20)
 	c.dropActionLogEntries("n3")
@@ -30,10 +34,11 @@ func TestClusterThatARecoveryRevivesIsUnchecked(t *testing.T) {
 	require.Equal(t, api.WindowUnchecked, c.getWindow("n3", 1, violationPeriod))
 }
 
-func TestOpenBugRevivedClusterRepeatsAnAlert(t *testing.T) {
+func TestRevivedClusterRefusesItsDeletedEpoch(t *testing.T) {
 	c := recoverWithoutDeletion(t)
-	require.NoError(t, c.submitActions("n3", buildActions(21, 30)...))
+	require.ErrorIs(t, c.submitActions("n3", buildActions(21, 30)...), ingest.ErrDeletedEpoch)
+	c.proposeLifecycle("n3", cluster.Unfence, 1) // This ends a cancelled move.
+	require.ErrorIs(t, c.submitActions("n3", buildActions(21, 30)...), ingest.ErrDeletedEpoch)
 	c.RunFor(time.Second)
-	require.Equal(t, []string{"eu-1:10", "eu-1:20", "eu-1:30", "eu-1:30"}, c.listAlertIDs("n3"), "the bug is fixed: remove its known issue")
-	t.Skip("expected failure")
+	require.Equal(t, []string{"eu-1:10", "eu-1:20", "eu-1:30"}, c.listAlertIDs("n3"))
 }
