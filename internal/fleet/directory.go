@@ -168,8 +168,7 @@ func (m *Mover) registerCell(ctx context.Context, sender identity) error {
 		return err
 	}
 	if s.Instances[sender.Cell] == 0 {
-		owned := slices.DeleteFunc(slices.Concat(report.Clusters, report.DeletedClusters), func(name string) bool { return m.getState().Moves[name].To != sender.Cell })
-		if err := cmp.Or(m.getState().checkJoiningClusters(report), m.checkListedByWitnesses(ctx, sender.Cell, owned)); err != nil {
+		if err := m.checkAddedCell(ctx, report); err != nil {
 			return err
 		}
 	}
@@ -252,7 +251,7 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 		case layout.Revision == 0 && report.CellMap.Revision == 0 && !reflect.DeepEqual(layout.Cells, report.CellMap.Cells):
 			err = fmt.Errorf("%w: cells %s and %s were started with different cell maps", ErrConflict, m.ownership.cell, cell.Name)
 		default:
-			err = errors.Join(m.resolveSecondOwners(ctx, report), m.mergeReport(ctx, report))
+			err = errors.Join(m.resolveSecondOwners(ctx, report, ""), m.mergeReport(ctx, report))
 		}
 		failures, reports = append(failures, err), append(reports, report)
 		isComplete = isComplete || m.getState().isWitness(cell.Name, report)

@@ -36,7 +36,8 @@ func (m *Mover) confirmFirstLayout(ctx context.Context, change api.CellChange) e
 
 // resolveSecondOwners supersedes each record that report has with another owner in the same generation, as after a fleet
 // was wrongly taken for new. The cell of report and each added cell keep their clusters, because they have the earlier history.
-func (m *Mover) resolveSecondOwners(ctx context.Context, report Report) error {
+// The cell joining, which has yet to register, yields.
+func (m *Mover) resolveSecondOwners(ctx context.Context, report Report, joining string) error {
 	s, resolutions := m.getState(), map[string]api.Move{}
 	for name, copied := range report.CellMap.Moves {
 		stored := s.Moves[name]
@@ -44,7 +45,7 @@ func (m *Mover) resolveSecondOwners(ctx context.Context, report Report) error {
 			continue
 		}
 		resolution := api.Move{Generation: stored.Generation + 1, From: copied.To, To: stored.To, Done: true}
-		if copied.To == report.Cell || findCellIndex(&m.ownership.seed, copied.To) < 0 {
+		if copied.To == report.Cell || stored.To == joining || findCellIndex(&m.ownership.seed, copied.To) < 0 {
 			resolution.From, resolution.To = stored.To, copied.To
 		}
 		resolutions[name] = resolution

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -134,4 +135,28 @@ func (m *Mover) assignJoiningClusters(ctx context.Context, report Report) error 
 		assignments[name] = api.Move{From: report.Cell, To: report.Cell, Done: true}
 	}
 	return m.proposeMoves(ctx, selectNewer(assignments, m.getState().Moves))
+}
+
+// announceAddedCell tells each reachable cell of the cell added. If that has clusters, it fails until no cell can take those for new.
+func (m *Mover) announceAddedCell(ctx context.Context, added string) error {
+	s := m.getState()
+	report, err := m.fetchReport(ctx, added, s.getDigest())
+	if err == nil {
+		err = m.assignJoiningClusters(ctx, report)
+	}
+	if err != nil {
+		return err
+	}
+	m.cells.RequestSync(ctx, slices.Sorted(maps.Keys(s.Instances)))
+	if len(report.Clusters) == 0 {
+		return nil
+	}
+	return m.checkAddedCell(ctx, report)
+}
+
+// checkAddedCell fails until every cell has the added cell, which sent report, as the owner of its clusters.
+func (m *Mover) checkAddedCell(ctx context.Context, report Report) error {
+	s := m.getState()
+	owned := slices.DeleteFunc(slices.Concat(report.Clusters, report.DeletedClusters), func(name string) bool { return s.Moves[name].To != report.Cell })
+	return cmp.Or(s.checkJoiningClusters(report), m.checkListedByWitnesses(ctx, report.Cell, owned))
 }

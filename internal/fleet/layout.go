@@ -39,7 +39,7 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 	if len(change.Servers) > 0 && !m.ownership.isRegistered(m.getState()) && m.getState().Revision > 0 {
 		return m.editRestoredLayout(ctx, name, change, expectedRevision)
 	}
-	return m.editLayout(ctx, expectedRevision, func(layout *api.CellMap) error {
+	err := m.editLayout(ctx, expectedRevision, func(layout *api.CellMap) error {
 		index := findCellIndex(layout, name)
 		if len(change.Servers) > 0 {
 			return m.setServers(ctx, layout, index, name, change)
@@ -49,6 +49,10 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 		}
 		return m.setCellState(ctx, layout, &layout.Cells[index], change.State)
 	})
+	if err == nil && len(change.Servers) > 0 && m.getState().Instances[name] == 0 {
+		return m.announceAddedCell(ctx, name)
+	}
+	return err
 }
 
 // editRestoredLayout adds a cell, or replaces its servers, in the newest layout that a reachable cell has.

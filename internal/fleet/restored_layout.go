@@ -30,6 +30,10 @@ func (m *Mover) checkListedByWitnesses(ctx context.Context, added string, cluste
 			continue
 		}
 		report, err := m.fetchReport(ctx, cell.Name, &Digest{})
+		if err == nil {
+			// A cell that has missed the addition may have assigned one of clusters, and acknowledged its actions.
+			err = m.resolveSecondOwners(ctx, report, added)
+		}
 		isMissing := func(name string) bool { return report.CellMap.Moves[name].To != added }
 		if err != nil || findCellIndex(&report.CellMap, added) < 0 || slices.ContainsFunc(clusters, isMissing) {
 			return errors.Join(fmt.Errorf("%w: cell %s has yet to learn of the added cell %s", ErrUnavailable, cell.Name, added), err)
@@ -86,14 +90,19 @@ func (m *Mover) offerLayout(ctx context.Context, s *snapshot, report Report) err
 }
 
 // checkLayoutSender fails unless sender, which offers layout, answers at the servers of its cell, as a trial restore does not.
-// Those are the servers in layout, unless the directory is complete and lists the cell.
+// Those are the servers in layout, unless the directory is complete and the cell answers at the servers that it lists.
 func (m *Mover) checkLayoutSender(ctx context.Context, sender identity, layout *api.CellMap) error {
 	s := m.getState()
-	cell, isListed := s.index.FindCell(sender.Cell)
-	if index := findCellIndex(layout, sender.Cell); index >= 0 && (!isListed || !m.ownership.isRegistered(s)) {
-		cell = layout.Cells[index]
+	report, err := Report{}, fmt.Errorf("%w: the offered cell map has no cell %.100q", ErrInvalid, sender.Cell)
+	if cell, isListed := s.index.FindCell(sender.Cell); isListed && m.ownership.isRegistered(s) {
+		// After a rollback of its disks the directory can list silent addresses, and the sender waits for directoryTimeout.
+		probeContext, cancel := context.WithTimeout(ctx, directoryTimeout/2)
+		defer cancel()
+		report, err = m.cells.ProbeServers(probeContext, sender.Cell, cell.Servers)
 	}
-	report, err := m.cells.ProbeServers(ctx, sender.Cell, cell.Servers)
+	if index := findCellIndex(layout, sender.Cell); index >= 0 && (err != nil || report.Cell != sender.Cell) {
+		report, err = m.cells.ProbeServers(ctx, sender.Cell, layout.Cells[index].Servers)
+	}
 	if err == nil && report.identity != sender {
 		return newOtherInstanceError(sender.Cell)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 )
 
@@ -35,6 +36,7 @@ func TestFirstCellMapMovesNoClusterWhileACellIsDown(t *testing.T) {
 	require.NoError(t, spare.Start(t.Context()))
 	waitForReply(t, europe, "eu-2:2", "owned by cell america")
 	waitForReply(t, america, "eu-2:2", "200")
+	waitForFleetAlerts(t, newClient(t, europe), "", api.AlertQuery{AlertFilter: api.AlertFilter{Cluster: "eu-2"}}, "eu-2:1", "eu-2:2")
 }
 
 func TestAddedCellKeepsItsClusters(t *testing.T) {
@@ -51,4 +53,17 @@ func TestAddedCellKeepsItsClusters(t *testing.T) {
 	runCommand(t, fleet.Cells[0], 0, "cells", "add", "added", added.URLs()[0])
 	waitForReply(t, added, "us-1:2", "200")
 	waitForReply(t, fleet.Cells[1], "us-1:3", "owned by cell added")
+	sendViolations(t, operator, "us-1:3")
+	waitForFleetAlerts(t, operator, "", api.AlertQuery{}, "eu-1:1", "us-1:1", "us-1:2", "us-1:3")
+}
+
+func TestEveryCellKnowsTheClustersOfACellOnceItIsAdded(t *testing.T) {
+	fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	added, err := fleet.StartCell(t.Context(), "added")
+	require.NoError(t, err)
+	prepareStandaloneCell(t, added, "us-1:1")
+	require.NoError(t, added.Start(t.Context()))
+	require.NoError(t, operator.ChangeCell(t.Context(), "added", api.CellChange{Servers: added.URLs()}))
+	waitForReply(t, fleet.Cells[1], "us-1:2", "owned by cell added")
+	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/test/harness"
@@ -51,6 +52,24 @@ func TestRestoredDirectoryWaitsForAnAddedCellThatIsDown(t *testing.T) {
 	require.NoError(t, added.Start(t.Context()))
 	waitForReply(t, directory, "late:2", "owned by cell added")
 	require.Contains(t, runCommand(t, directory, 0, "config", "get"), "lost")
+}
+
+func TestFleetConfigurationAfterARestoreReachesAnAddedCell(t *testing.T) {
+	directory, added, backupPath := startGrownFleet(t)
+	waitForFleetAlerts(t, newClient(t, added), "", api.AlertQuery{}, "late:1")
+	runCommand(t, added, 0, "config", "apply", "--fleet", harness.WriteFile(t, "config.yaml", "rules: {unknown-device: {mode: 'off'}}\nretired_clusters: [lost]"))
+	added.Kill()
+	restoreCell(t, directory, backupPath)
+	requireLastingRefusal(t, directory, "late:2", "cells confirm")
+	// This document would take the revision that the added cell has already.
+	path := harness.WriteFile(t, "config.yaml", "retired_clusters: [latest]")
+	require.Contains(t, runCommand(t, directory, 2, "config", "apply", "--fleet", path), "cells confirm")
+
+	require.NoError(t, added.Start(t.Context()))
+	require.NoError(t, directory.WaitUntilConfirmed(t.Context()))
+	runCommand(t, directory, 0, "config", "apply", "--fleet", path)
+	harness.WaitUntil(t, func(c *assert.CollectT) { require.Contains(c, runCommand(t, added, 0, "config", "get"), "latest") })
+	require.Contains(t, sendAndGetAlert(t, newClient(t, directory), "late:2").Rules, api.RuleUnknownDevice)
 }
 
 func TestRestoredDirectoryLearnsOfAnAddedCellThatIsRestoredToo(t *testing.T) {

@@ -16,7 +16,7 @@ func addCellWhileAnotherIsDown(t *testing.T) (europe, america, added *localcell.
 	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
 	added = startJoiningCell(t, running, "kept:1")
 	running.Cells[1].Kill()
-	runCommand(t, running.Cells[0], 0, "cells", "add", "added", added.URLs()[0])
+	require.Contains(t, runCommand(t, running.Cells[0], 2, "cells", "add", "added", added.URLs()[0]), "cell america has yet to learn")
 	return running.Cells[0], running.Cells[1], added
 }
 
@@ -38,4 +38,21 @@ func TestUnregisteredCellGetsNoNewCluster(t *testing.T) {
 	europe, _, _ := addCellWhileAnotherIsDown(t)
 	runCommand(t, europe, 0, "cells", "pin", "eu-new", "added")
 	require.Regexp(t, "^200", postViolation(t, europe, "eu-new:1"))
+}
+
+func TestCellThatMissedAnAdditionKeepsAClusterThatItHasAcknowledged(t *testing.T) {
+	europe, america, added := addCellWhileAnotherIsDown(t)
+	waitForReply(t, europe, "kept:2", "owned by cell added")
+	europe.Kill()
+	require.NoError(t, america.Start(t.Context()))
+	waitForReply(t, america, "kept:2", "200")
+	require.NoError(t, europe.Start(t.Context()))
+	waitForReply(t, europe, "kept:2", "owned by cell america")
+	waitForReply(t, america, "kept:1", "200")
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		verdicts, err := america.Nodes[0].Client.Verdicts(t.Context(), "kept", 1, 2)
+		require.NoError(c, err)
+		require.Len(c, verdicts, 2)
+	})
+	require.Contains(t, runCommand(t, europe, 2, "cells", "add", "added", added.URLs()[0]), "own history of cluster kept")
 }

@@ -1,0 +1,10 @@
+# After `cells add`, another cell accepted the added cell's cluster
+
+- **Found by** a developer (a model), as a lead.
+- **Symptom.** For 250 ms after the command, the default cell acknowledged an action of a running cell that had just been added. So did a cell that had been down
+  during the command, until it reached the directory. Both cells then owned the cluster for good, and the added cell never joined.
+- **Cause.** The command returned before the other cells had the added cell's clusters. The two assignments had one generation, so neither replaced the other.
+- **Fix.** The command records those clusters, has every cell synchronize, and fails until all have them. If a cell assigns such a name before that, it keeps what it has
+  acknowledged, and the addition is refused as for any name that the fleet has.
+- **Tests.** `TestEveryCellKnowsTheClustersOfACellOnceItIsAdded`, `TestCellThatMissedAnAdditionKeepsAClusterThatItHasAcknowledged`.
+- **Cost.** `cells add` of a cell with clusters fails while another cell is down. The cell stays listed, and joins when that one returns.
