@@ -18,3 +18,6 @@
 - A move from a cell with an empty feed copied every alert again during the fence: 3.2 to 4.5 s for 500,000. Only the first export now has them.
 - An alert counted as a repetition of a deleted cluster's alert with the same ID. The summary, time and changes must now be equal too; the summary alone was not enough.
 - `explain` missed an alert whose cluster had returned with the `seq` of a repetition. It now searches the feed.
+
+**A bug of that repair,** found by an independent tester (a model): the agent states the time at which it reads a commit, so a resent action had another `time`, and its
+alert was in the fleet's feed twice. The time is no longer compared (`TestOtherAlertWithTheIDOfACopyIsNoRepetition`).

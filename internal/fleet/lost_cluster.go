@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"context"
 	"slices"
 	"strings"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
 // isUnknown reports whether the cell had no lifecycle entry for the present record of the cluster name at its confirmation.
@@ -48,4 +50,16 @@ func (o *Ownership) includeLostClusters(s *snapshot, clusters []api.ClusterStatu
 		slices.SortFunc(clusters, func(a, b api.ClusterStatus) int { return strings.Compare(a.Cluster, b.Cluster) })
 	}
 	return clusters
+}
+
+// FindLostCluster describes the cluster name, of which the node has no epoch, if includeLostClusters lists it.
+func (o *Ownership) FindLostCluster(name string) (api.Cluster, bool) {
+	s := o.current.Load()
+	return api.Cluster{Name: name, Generation: s.Moves[name].Generation, Epochs: []string{name}}, slices.Contains(s.listLostCandidates(), name)
+}
+
+// DeleteLostCluster commits the deletion of a cluster from FindLostCluster that has no entry in the action log.
+func (m *Mover) DeleteLostCluster(ctx context.Context, lost api.Cluster) error {
+	_, err := m.node.ProposeLifecycle(ctx, cluster.Lifecycle{Kind: cluster.Delete, Name: lost.Name, Generation: lost.Generation + 1})
+	return err
 }

@@ -315,8 +315,8 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 		switch move := s.index.FindMove(cluster.Cluster); {
 		case move.Generation > 0 && move.Done && move.To != cell:
 			continue
-		case !cluster.HasReported() && s.index.FindRoute(cluster.Cluster).Cell != cell:
-			continue // The cells of a fleet can share one list of expected clusters.
+		case !cluster.HasReported() && !s.isAwaitedBy(cell, cluster.Cluster):
+			continue
 		case move.Generation > 0 && (!move.Done || !s.isUnfenced(cluster.Cluster)):
 			markUnchecked(&cluster, api.ReasonMoving)
 			cluster.Retired = false
@@ -330,6 +330,12 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 	}
 	status.Cell, status.Clusters = o.cell, o.includeLostClusters(s, clusters)
 	return status
+}
+
+// isAwaitedBy reports whether cell lists the cluster name, which its configuration expects. With a shared configuration only
+// the home or the owner does. Without one, no other cell need expect the cluster.
+func (s *snapshot) isAwaitedBy(cell, name string) bool {
+	return s.index.FindRoute(name).Cell == cell || s.Config.Revision == 0 && s.isUnassigned(name) && cmp.Or(s.index.FindPin(name), cell) == cell
 }
 
 func markUnchecked(cluster *api.ClusterStatus, reason api.Reason) {

@@ -94,12 +94,13 @@ func (m *Mover) recordLostArchives(ctx context.Context) error {
 	return nil
 }
 
-// listLocalClusters returns the names, without epochs, of the clusters that have a status in this cell.
+// listLocalClusters returns the names, without epochs, of the clusters that have reported to this cell.
 func (m *Mover) listLocalClusters() map[string]bool {
 	isListed := map[string]bool{}
 	for _, status := range m.node.Status().Clusters {
-		name, _ := action.SplitEpoch(status.Cluster)
-		isListed[name] = true
+		if name, _ := action.SplitEpoch(status.Cluster); status.HasReported() {
+			isListed[name] = true
+		}
 	}
 	return isListed
 }

@@ -123,3 +123,23 @@ func TestRecoveredDirectoryRegainsTheFleetConfiguration(t *testing.T) {
 	require.NoError(t, directory.WaitUntilConfirmed(t.Context()))
 	harness.WaitUntil(t, func(c *assert.CollectT) { require.Contains(c, runCommand(t, directory, 0, "config", "get"), "lost") })
 }
+
+func TestClusterThatARestoreHasLostCanBeDeleted(t *testing.T) {
+	fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	target := fleet.Cells[1]
+	backupPath := backUpCell(t, target)
+	sendViolations(t, operator, "eu-1:1", "us-1:1")
+	moveCluster(t, operator, "eu-1", "america")
+	restoreCell(t, target, backupPath)
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		require.Regexp(c, `(?s)eu-1 +unchecked.*us-1 +unchecked`, runCommand(t, target, 0, "status"))
+	})
+	for _, name := range []string{"eu-1", "us-1"} {
+		runCommand(t, target, 0, "clusters", "delete", name, "--yes")
+	}
+	runCommand(t, target, 2, "clusters", "describe", "us-1")
+	status, err := operator.FleetStatus(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, status.Clusters)
+	waitForReply(t, target, "us-1:1", "200")
+}

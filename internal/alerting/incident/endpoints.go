@@ -29,7 +29,7 @@ func (t *Tracker) ApplyConfig(settings *config.Config, at time.Time) {
 		s.Settings = settings
 		s.recordEnabledRules(previous)
 		for _, name := range previous.ExpectedClusters {
-			if tracked := s.Clusters[name]; tracked != nil && !tracked.HasReported && !slices.Contains(settings.ExpectedClusters, name) {
+			if tracked := s.Clusters[name]; tracked.isOnlyExpected() && !slices.Contains(settings.ExpectedClusters, name) {
 				s.resolveCluster(tracked, api.ResolutionRetired)
 			}
 		}

@@ -29,6 +29,8 @@ type Review struct {
 	Rewound []string `json:"rewound,omitempty"`
 	// Unchecked lists the clusters that have been unchecked for long enough to page.
 	Unchecked []UncheckedCluster `json:"unchecked,omitempty"`
+	// Reassigned lists expected clusters that have never reported here, and for which another cell is now responsible.
+	Reassigned []string `json:"reassigned,omitempty"`
 }
 
 // UncheckedCluster says where and why the checking of an epoch has stopped.
@@ -62,7 +64,12 @@ func (t *Tracker) NewReviewCommand(review Review) []byte {
 			due.Unchecked = append(due.Unchecked, unchecked)
 		}
 	}
-	isDue := len(due.Current)+len(due.Unchecked) > 0
+	for _, name := range review.Reassigned {
+		if tracked := s.Clusters[name]; len(due.Reassigned) < maxReviewedClusters && tracked.isOnlyExpected() && len(tracked.Open) > 0 {
+			due.Reassigned = append(due.Reassigned, name)
+		}
+	}
+	isDue := len(due.Current)+len(due.Unchecked)+len(due.Reassigned) > 0
 	for open := range s.iterateOpen() {
 		isDue = isDue || s.isUnmuteDue(open, review.CheckedAt)
 	}
@@ -71,6 +78,8 @@ func (t *Tracker) NewReviewCommand(review Review) []byte {
 	}
 	return encodeJSON(command{Review: &due})
 }
+
+func (c *Cluster) isOnlyExpected() bool { return c != nil && !c.HasReported }
 
 func (s *State) isReviewDue(tracked *Cluster, checkedAt time.Time) bool {
 	isTimerDue := func(delayed *Record) bool {
@@ -132,6 +141,11 @@ func (s *State) applyReview(review *Review) error {
 	}
 	for _, unchecked := range review.Unchecked {
 		s.reportUnchecked(unchecked)
+	}
+	for _, name := range review.Reassigned {
+		if tracked := s.Clusters[name]; tracked.isOnlyExpected() {
+			s.resolveCluster(tracked, api.ResolutionMoved)
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Clusters)) {
 		for _, open := range s.Clusters[name].Open {

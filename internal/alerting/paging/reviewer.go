@@ -1,6 +1,7 @@
 package paging
 
 import (
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -39,10 +40,19 @@ func (r *reviewer) runTick() {
 		return
 	}
 	review := incident.NewReview(&status, checkedAt, r.hasTimedOut)
+	review.Reassigned = listOmittedClusters(&status, r.cell.Config().ExpectedClusters)
 	if payload := r.tracker.NewReviewCommand(review); payload != nil {
 		// After an error, the next tick finds the same changes due.
 		r.cell.ProposeAsync(incident.MachineName, payload, func(error) {})
 	}
+}
+
+func listOmittedClusters(status *api.Status, names []string) []string {
+	if len(names) == 0 {
+		return nil
+	}
+	listed := status.IndexNewestEpochs()
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return listed[name].Cluster != "" })
 }
 
 // recordUnchecked starts no timer during an outage, and ends none.

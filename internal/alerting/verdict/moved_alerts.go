@@ -150,9 +150,9 @@ func (s *Store) markRepeatedAlerts(epochName string, alerts []api.Alert) error {
 	return nil
 }
 
+// isSameViolation ignores Time, which a source can state anew when it reads a commit again.
 func isSameViolation(a, b *api.Alert) bool {
-	return a.Summary == b.Summary && a.Time.Equal(b.Time) &&
-		slices.EqualFunc(a.Evidence, b.Evidence, func(a, b api.Evidence) bool { return a.Change == b.Change })
+	return a.Summary == b.Summary && slices.EqualFunc(a.Evidence, b.Evidence, func(a, b api.Evidence) bool { return a.Change == b.Change })
 }
 
 // removeRepeatedAlerts removes the alerts with FirstRaisedIn from seqs. findCopiedMatches has left out its own.

@@ -3,6 +3,7 @@ package verdict
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,7 +35,7 @@ func TestOtherAlertWithTheIDOfACopyIsNoRepetition(t *testing.T) {
 		writer := NewMovedAlertWriter("a", 1, store.ApplyTransferPart)
 		require.NoError(t, writer.Add("source", alert))
 		require.NoError(t, writer.Flush())
-		alert.Summary = summary
+		alert.Summary, alert.Time = summary, time.Unix(1, 0) // The agent states the time at which it reads a commit.
 		raised := store.applyOutcomes(cluster.EpochOutcome{Cluster: "a", Evaluated: []int64{1}, Documents: cluster.Documents{Alerts: []api.Alert{alert}}})
 		require.Equal(t, expectedCell, raised[0].FirstRaisedIn)
 	}

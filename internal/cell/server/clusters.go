@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
@@ -15,6 +16,9 @@ func (s *Server) getCluster(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	described, err := s.node.DescribeCluster(r.Context(), name)
+	if lost, isLost := s.options.Ownership.FindLostCluster(name); isLost && errors.Is(err, node.ErrUnknownCluster) {
+		described, err = lost, nil
+	}
 	if err != nil {
 		return err
 	}
@@ -43,5 +47,11 @@ func (s *Server) deleteCluster(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.options.Ownership.CheckClusters([]string{name}); err != nil && !errors.Is(err, fleet.ErrUnassigned) {
 		return err
 	}
-	return writeEmptyReply(w, s.node.DeleteCluster(r.Context(), name, uint64(generation)))
+	err := s.node.DeleteCluster(r.Context(), name, uint64(generation))
+	if lost, isLost := s.options.Ownership.FindLostCluster(name); isLost && errors.Is(err, node.ErrUnknownCluster) && lost.Generation == uint64(generation) {
+		if err = s.mover.DeleteLostCluster(r.Context(), lost); err == nil {
+			err = s.node.DeleteCluster(r.Context(), name, lost.Generation) // The repetition checks the result, and waits as any deletion does.
+		}
+	}
+	return writeEmptyReply(w, err)
 }
