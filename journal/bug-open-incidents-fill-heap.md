@@ -1,24 +1,18 @@
-# Open incidents can fill the heap (open)
+# Incidents could fill the heap
 
-**How it shows.** The state of the incidents grows linearly with the standing breaches (`TestOpenBugIncidentStateGrowsWithoutBound`).
-That test shows the growth, not an exhausted heap on real processes.
+**Found by** a developer (a model), from the growth of the tracker's state.
 
-**Cause.** Storms bound the number of incidents, but an incident keeps a member for each of its standing conditions.
+**How it showed.** Each of 63 clusters had a brief over-commit on 4,000 nodes. A node with `--memory-limit 512Mi` and almost empty ledgers passed 800 MiB, and refused nothing.
 
-**With a real ledger the growth ends.** That test gives every breach a key of its own, and a ledger names at most 1,024 conditions of a rule. One cluster with
-16,000 over-committed nodes, in one process and one run each, reached these sizes and then stayed there:
+**Cause.** Members and delayed records are bounded only for each cluster, an incident can list 10,000 tenants, and admission counted none of this.
 
-| Breaches | Open incidents | Heap of the test process |
-|---|---|---|
-| Critical, of one actor | 11 | 4 MiB |
-| Critical, each of another actor | 5,001 | 10 MiB |
-| Warnings, each of another actor | 5,001 | 17 MiB |
+**Fix.** The tracker estimates the size of its records four times a second. What exceeds a sixteenth of `--memory-limit` counts against the ledgers' half at admission, so
+actions that add objects get 429. With 1536Mi, the same load is refused at the 66th cluster, and the node peaks at 1,251 MiB. With 512Mi, a third of the documented minimum,
+it is refused at the 22nd, and the node still peaks at 572 MiB. Each is one run.
 
-The bound on members applies to each rule of each cluster, an incident can list 10,000 tenants, and admission reserves none of this. So a large fleet can still fill the heap.
+Bounding the members instead was rejected: an incident that forgets a condition cannot tell when it is repaired, and absorbs later breaches.
 
-**No fix has been tried.** Two were considered:
+**Test.** `TestIncidentsCountAgainstTheMemoryLimit`. It replaces an expected failure which required the tracker alone to stop growing, for more keys than a ledger emits.
 
-| Option | Obstacle |
-|---|---|
-| Bound the active members | An incident that forgets a condition cannot tell when it is repaired, and absorbs later breaches. That trades a stall for a wrong answer. |
-| Reserve a member's memory with each condition [at admission](memory-admission.md) | It is the likely fix. It lowers the largest admitted snapshot, and needs measurements on real processes. |
+**Cost.** Availability: delayed records expire only while their cluster is `current`, so a refused cell can need a higher `--memory-limit`. The incidents of actions that are
+acknowledged already, as behind a gap, are not reserved, and can still exceed the limit.

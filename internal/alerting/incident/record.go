@@ -53,6 +53,7 @@ type Record struct {
 	AnnouncedAt time.Time `json:"announced_at,omitzero"`
 
 	index *memberIndex
+	size  recordSize
 }
 
 // Member is one subject of a record.

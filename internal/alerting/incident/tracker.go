@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -19,9 +20,10 @@ const MachineName = "incidents"
 
 // Tracker holds the incidents and delivery cursors of a cell. It is safe for concurrent use.
 type Tracker struct {
-	mutex    sync.Mutex
-	state    *State
-	listener func()
+	mutex     sync.Mutex
+	state     *State
+	listener  func()
+	byteCount atomic.Int64
 }
 
 // NewTracker returns an empty tracker.

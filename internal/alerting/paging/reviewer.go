@@ -32,6 +32,7 @@ type uncheckedTimer struct {
 // runTick does not wait for an earlier proposal, which a change of leader can lose: at most one of them applies.
 func (r *reviewer) runTick() {
 	r.loop.PostAfter(reviewInterval, r.runTick)
+	r.tracker.UpdateByteCount()
 	// The time is read first, so that the status proves at least this much.
 	checkedAt := r.cell.GetCellTime().Add(-r.cell.ControlProofAge())
 	status := r.cell.Status()

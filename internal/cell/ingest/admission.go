@@ -48,6 +48,8 @@ type Limits struct {
 	ClusterCount int
 	// LedgerBytes bounds each ledger, and TotalLedgerBytes their sum.
 	LedgerBytes, TotalLedgerBytes int64
+	// IncidentBytes is the part of TotalLedgerBytes that incidents take.
+	IncidentBytes int64
 }
 
 // Cell is a node's knowledge of its cell.

@@ -71,6 +71,10 @@ func (i *Ingester) checkMemory(s *share, limits Limits, fillsGap bool, otherByte
 		return fmt.Errorf("%w: the ledgers have %s, and their input could add %s, too much for %s",
 			ErrOverloaded, formatBytes(total.LedgerBytes), formatBytes(totalReservedBytes), limits.describeTotalLimit())
 	}
+	if total.LedgerBytes+totalReservedBytes+limits.IncidentBytes > availableBytes {
+		return fmt.Errorf("%w: incidents take %s of %s, which leaves too little for the input",
+			ErrOverloaded, formatBytes(limits.IncidentBytes), limits.describeTotalLimit())
+	}
 	return nil
 }
 

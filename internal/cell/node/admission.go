@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/cell/status"
@@ -136,7 +137,16 @@ func (a *admission) GetLimits() ingest.Limits {
 	return ingest.Limits{
 		Disk: a.disk.getCellLevel(), IsDiskNearReserve: a.disk.isNearReserve(), ClusterCount: a.options.MaxClusters,
 		LedgerBytes: a.pipeline.GetState().Config.Limits.GetLedgerBytes(), TotalLedgerBytes: a.options.getTotalLedgerBytes(),
+		IncidentBytes: a.getExcessIncidentBytes(),
 	}
+}
+
+// getExcessIncidentBytes returns the memory that incidents take beyond their own sixteenth of the process's.
+func (a *admission) getExcessIncidentBytes() int64 {
+	if tracker, isTracker := a.options.StateMachines[incident.MachineName].(*incident.Tracker); isTracker {
+		return max(tracker.GetByteCount()-a.options.MemoryLimitBytes/16, 0)
+	}
+	return 0
 }
 
 // GetFeatureVersion needs a pipeline too.
