@@ -17,3 +17,7 @@ at most 4.7 s, and none stayed open.
 
 **Cost.** The requests of the first seconds are late, and so again every ten minutes while the preferred node's uplink stays slow. If all uplinks are too
 slow, one node of three or two of five step down in that time, and their uncommitted entries are sent again.
+
+**Still open,** found by an independent tester (a model): a second congested leader within the ten minutes stays, because the first still counts as unhealthy
+(`TestOpenBugSecondCongestedLeaderStays`). An attempt required only one healthy follower in a majority of ready ones. It passed that case in the simulation, but
+`TestUniformlyCongestedUplinksSettleOnALeader` then failed, and the median alert of the tester's script still took over 12 s. It was dropped.

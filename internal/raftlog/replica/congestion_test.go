@@ -77,3 +77,16 @@ func TestOpenBugPreferredNodeLeadsAgainWithCongestedUplink(t *testing.T) {
 	require.Equal(t, "n1", c.getLeader(1), "the bug is fixed: remove its known issue")
 	t.Skip("expected failure")
 }
+
+func TestOpenBugSecondCongestedLeaderStays(t *testing.T) {
+	c := startTestCell(t, 1, 3)
+	for _, congested := range []string{"n1", "n2"} {
+		c.requireLeader(congested)
+		c.world.Network.CongestedMachine = congested
+		c.runLoad(30 * time.Second)
+		c.world.Network.EntryQueueDelay = 0
+		c.world.RunFor(20 * time.Second)
+	}
+	require.Equal(t, "n2", c.getLeader(1), "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
+}
