@@ -29,6 +29,9 @@ func (i *Ingester) checkMemory(s *share, limits Limits, fillsGap bool, otherByte
 		return nil
 	}
 	load, total := i.cell.GetClusterLoad(s.name), i.cell.GetLoad()
+	if err := i.checkPartBitmaps(s, load, limits); err != nil {
+		return err
+	}
 	// Each part of a transaction fills the gap that its first part has opened, and stays reserved until the last.
 	isLargeTransaction := slices.ContainsFunc(s.transactionVersions, func(version int64) bool {
 		receivedBytes := load.Waiting.TransactionBytes[cluster.SnapshotID{Cluster: s.epoch, Version: version}]
@@ -74,6 +77,25 @@ func (i *Ingester) checkMemory(s *share, limits Limits, fillsGap bool, otherByte
 	if total.LedgerBytes+totalReservedBytes+limits.IncidentBytes > availableBytes {
 		return fmt.Errorf("%w: incidents take %s of %s, which leaves too little for the input",
 			ErrOverloaded, formatBytes(limits.IncidentBytes), limits.describeTotalLimit())
+	}
+	return nil
+}
+
+// checkPartBitmaps bounds the incomplete actions whose parts are smaller than the bitmap that the first of them allocates.
+func (i *Ingester) checkPartBitmaps(s *share, load ClusterLoad, limits Limits) error {
+	var addedBytes, largestBytes int64
+	for version, bitmapBytes := range s.bitmapBytes {
+		id := cluster.SnapshotID{Cluster: s.epoch, Version: version}
+		_, isWaitingSnapshot := load.Waiting.SnapshotBytes[id]
+		if _, isWaitingTransaction := load.Waiting.TransactionBytes[id]; !isWaitingSnapshot && !isWaitingTransaction {
+			addedBytes, largestBytes = addedBytes+bitmapBytes, max(largestBytes, bitmapBytes)
+		}
+	}
+	// Each action of the backlog may be such a part too.
+	reservedBytes := load.Waiting.OverheadBytes + load.BacklogActions*largestBytes + i.getPendingGrowth(s.name) + addedBytes
+	if 2*addedBytes > s.growthBytes+s.snapshotBytes && reservedBytes > limits.getSmallGrowthBytes() {
+		return fmt.Errorf("%w: tracking the parts of the incomplete actions of cluster %s could take %s, above %s",
+			ErrOverloaded, s.name, formatBytes(reservedBytes), formatBytes(limits.getSmallGrowthBytes()))
 	}
 	return nil
 }

@@ -54,6 +54,8 @@ type share struct {
 	// transactionVersions has the version of each part of a transaction.
 	transactionVersions []int64
 	hasHeartbeat        bool
+	// bitmapBytes has, by version, the memory that marks the received parts of an action, where that exceeds actionWeight.
+	bitmapBytes map[int64]int64
 	// highestVersion outlasts the batches.
 	highestVersion int64
 }
@@ -148,7 +150,15 @@ func (s *share) describeAction(described *action.Action, parts *partGrowth) {
 	}
 	s.featureVersion = max(s.featureVersion, findFeatureVersion(described))
 	isSnapshot := described.IsSnapshot()
-	switch _, partCount := described.GetPart(); {
+	_, partCount := described.GetPart()
+	if bitmapBytes := int64(partCount / 8); bitmapBytes > actionWeight {
+		if s.bitmapBytes == nil {
+			s.bitmapBytes = map[int64]int64{}
+		}
+		s.growthBytes += max(bitmapBytes-s.bitmapBytes[described.Version], 0)
+		s.bitmapBytes[described.Version] = max(bitmapBytes, s.bitmapBytes[described.Version])
+	}
+	switch {
 	case isSnapshot:
 		parts.snapshots.AddPart(described)
 	case partCount > 1:
