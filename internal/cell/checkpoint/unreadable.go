@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 	"syscall"
 )
 
-// unreadableFile has given EIO, which a bad sector gives for good and an outage of the storage for a while.
+// unreadableFile has given a system error such as EIO or ESTALE, which can be permanent or end with an outage of the storage.
 type unreadableFile struct {
 	owner *Checkpoint
 	file  File
@@ -31,12 +32,12 @@ func (d *Directory) recordReadError(owner *Checkpoint, file File, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.unreadable = slices.DeleteFunc(d.unreadable, func(known unreadableFile) bool { return known.owner == owner || !d.isMarked(known) })
-	if errors.Is(err, syscall.EIO) {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !errors.Is(err, fs.ErrNotExist) {
 		d.unreadable = append(d.unreadable, unreadableFile{owner, file})
 	}
 }
 
-// RelistReadable returns to List each checkpoint whose file has given EIO and is intact now, and reports whether there was one.
+// RelistReadable returns to List each checkpoint whose file was unreadable and is intact now, and reports whether there was one.
 func (d *Directory) RelistReadable() (hasRelisted bool) {
 	d.mutex.Lock()
 	candidates := slices.Clone(d.unreadable)

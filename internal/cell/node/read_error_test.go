@@ -13,15 +13,18 @@ import (
 )
 
 func TestCellResumesAfterATransientReadErrorOnEveryNode(t *testing.T) {
-	for _, size := range []int{1, 3} {
-		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
-			c := startCell(t, size, truncateEagerly)
+	for _, outage := range []struct {
+		size int
+		err  error
+	}{{1, syscall.EIO}, {3, syscall.EIO}, {3, syscall.ESTALE}, {1, syscall.ENOTCONN}} {
+		t.Run(fmt.Sprint(outage.size, " nodes, ", outage.err), func(t *testing.T) {
+			c := startCell(t, outage.size, truncateEagerly)
 			c.appendActions("n1", 4*time.Second)
 			isFailing := false
 			for _, name := range c.names {
 				c.restartWithInjector(name, func(operation errorfs.Op) error {
 					if isFailing && operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, checkpointsDirectoryName) {
-						return &fs.PathError{Op: "open", Path: operation.Path, Err: syscall.EIO}
+						return &fs.PathError{Op: "open", Path: operation.Path, Err: outage.err}
 					}
 					return nil
 				})
