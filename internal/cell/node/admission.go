@@ -135,7 +135,7 @@ func (a *admission) IsStateLoaded() bool { return a.pipeline != nil }
 // GetLimits needs a pipeline, which a node that is ready has.
 func (a *admission) GetLimits() ingest.Limits {
 	return ingest.Limits{
-		Disk: a.disk.getCellLevel(), IsDiskNearReserve: a.disk.isNearReserve(), ClusterCount: a.options.MaxClusters,
+		Disk: a.disk.getCellLevel(), IsDiskNearReserve: a.disk.isCellNearReserve(), ClusterCount: a.options.MaxClusters,
 		LedgerBytes: a.pipeline.GetState().Config.Limits.GetLedgerBytes(), TotalLedgerBytes: a.options.getTotalLedgerBytes(),
 		IncidentBytes: a.getExcessIncidentBytes(),
 	}

@@ -74,13 +74,23 @@ func (m *diskMonitor) getCellLevel() ingest.DiskLevel {
 // getMajorityLevel returns the worst level that every majority of the cell includes.
 func (m *diskMonitor) getMajorityLevel() ingest.DiskLevel {
 	for level := ingest.DiskCritical; level > ingest.DiskNormal; level-- {
-		count := m.peers.countPeers(func(peer *report) bool { return peer.DiskLevel >= level })
-		if m.getLocalLevel() >= level {
-			count++
-		}
-		if 2*count >= max(1, m.peers.countQuorumMembers()) {
+		if m.isInEveryMajority(m.getLocalLevel() >= level, func(peer *report) bool { return peer.DiskLevel >= level }) {
 			return level
 		}
 	}
 	return ingest.DiskNormal
+}
+
+// isCellNearReserve is to isNearReserve what getCellLevel is to getLocalLevel.
+func (m *diskMonitor) isCellNearReserve() bool {
+	return m.isNearReserve() || m.isInEveryMajority(false, func(peer *report) bool { return peer.IsDiskNearReserve })
+}
+
+// isInEveryMajority reports whether any member matches, and the reachable members that do not are no majority.
+func (m *diskMonitor) isInEveryMajority(matchesLocally bool, matches func(*report) bool) bool {
+	otherCount := m.peers.countPeers(func(peer *report) bool { return !matches(peer) })
+	if !matchesLocally {
+		otherCount++
+	}
+	return (matchesLocally || m.peers.countPeers(matches) > 0) && 2*otherCount <= m.peers.countQuorumMembers()
 }

@@ -29,6 +29,8 @@ type report struct {
 	IsCheckpointing bool              `json:"checkpointing,omitempty"`
 	DiskLevel       ingest.DiskLevel  `json:"disk_level,omitempty"`
 	IsDiskSlow      bool              `json:"disk_slow,omitempty"`
+	// IsDiskNearReserve is as in ingest.Limits.
+	IsDiskNearReserve bool `json:"disk_near_reserve,omitempty"`
 	// NeedsLogs asks the peers to truncate no log, because the sender is catching up from a copied checkpoint.
 	NeedsLogs bool `json:"needs_logs,omitempty"`
 	// Votes has the sender's vote on each cluster for which any node has a mismatch.
@@ -57,7 +59,7 @@ type receivedReport struct {
 func (n *Node) buildReport() *report {
 	built := &report{
 		UnixMilli: n.Clock.Now().UnixMilli(), FeatureVersion: n.options.FeatureVersion,
-		DiskLevel: n.disk.getLocalLevel(), IsCheckpointing: n.checkpointer.isWriting(),
+		DiskLevel: n.disk.getLocalLevel(), IsDiskNearReserve: n.disk.isNearReserve(), IsCheckpointing: n.checkpointer.isWriting(),
 	}
 	if n.pipeline != nil {
 		built.AppliedIndex = n.pipeline.GetAppliedIndex()
