@@ -24,6 +24,8 @@ type effects struct {
 	evaluatedPods map[string]pod
 	// replacedNodes has the nodes that got a new UID while they had pods.
 	replacedNodes set[string]
+	// uncheckedOccupancies has the conditions of the misplaced pods that a bind has put on a node before its first definition.
+	uncheckedOccupancies set[Condition]
 	// movedPods has the pods that it put on their node.
 	movedPods set[string]
 	// recheckedCounters has the counters whose first limit is below their use, on a node with an unchecked bind.
@@ -51,6 +53,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		lastBinds: map[string]*action.Bind{}, lastCharges: map[string]*action.PutCharges{}, adoptedNamespaces: set[string]{},
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
 		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{}, movedPods: set[string]{}, evaluatedPods: map[string]pod{},
+		uncheckedOccupancies: set[Condition]{},
 	}
 	l.chargedCapacities = set[counterKey]{}
 	before := l.measureUnchangedState()
@@ -172,7 +175,7 @@ func (l *Ledger) putDefinition(body action.Body, done *effects) {
 		l.quotas[body.Tenant] = body.Limits
 	case *action.PutCounter:
 		key := namedKey{body.Family, body.Name}
-		done.replacedCounters.addIf(body.UID != "" && body.UID != l.getDefinition(key).UID, key)
+		done.replacedCounters.addIf(body.UID != "" && l.definitions[key] != nil && body.UID != l.getDefinition(key).UID, key)
 		l.definitions[key] = &published[action.PutCounter]{body: body}
 	case *action.PutRoleBinding:
 		l.roleBindings[policyKey{body.Namespace, body.Name}] = body
@@ -258,10 +261,14 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 		}
 		l.bindCount++
 		done.movedPods.addIf(bound.node != body.Node, body.Pod)
-		isChecked, unchecked := l.nodes[body.Node] != nil || done.isSnapshot || body.Existing || body.Admitted, set[string]{}
+		isUnknown, isMoved := l.nodes[body.Node] == nil, done.movedPods[body.Pod]
+		if isMoved {
+			bound.isPlacementUnchecked = isUnknown && !done.isSnapshot
+		}
+		isChecked, unchecked := done.isSnapshot || body.Existing || body.Admitted, set[string]{}
 		for _, request := range requests {
 			former, _ := bound.requests.Get(request.Name)
-			isRaised := done.movedPods[body.Pod] || request.Value > former || bound.uncheckedResources[request.Name]
+			isRaised := isUnknown && (isMoved || request.Value > former) || !isMoved && bound.uncheckedResources[request.Name]
 			unchecked.addIf(!isChecked && request.Value > 0 && isRaised, request.Name)
 		}
 		bound.bindOrdinal, bound.uncheckedResources = l.bindCount, unchecked

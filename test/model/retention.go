@@ -146,7 +146,14 @@ func (l *Ledger) recheckRequests(node string, done *effects) {
 		if checked.node != node {
 			continue
 		}
+		occupancy, isMisplaced := l.findOccupancyCondition(*checked)
+		done.uncheckedOccupancies.addIf(isMisplaced && checked.isPlacementUnchecked, occupancy)
+		unpublished := set[string]{}
 		for resource := range checked.uncheckedResources {
+			if limit, _ := l.nodes[node].body.Capacity.Get(resource); limit == 0 && slices.Contains(l.nodes[node].body.Retained, resource) {
+				unpublished[resource] = true
+				continue
+			}
 			key, used := counterKey{kind: nodeCounter, owner: node, name: resource}, new(big.Int)
 			for _, other := range l.pods {
 				if request, _ := other.requests.Get(resource); other.node == node && other.bindOrdinal <= checked.bindOrdinal {
@@ -155,6 +162,6 @@ func (l *Ledger) recheckRequests(node string, done *effects) {
 			}
 			done.recheckedCounters.addIf(used.Cmp(big.NewInt(l.measureState().limits[key])) > 0, key)
 		}
-		checked.uncheckedResources = nil
+		checked.uncheckedResources, checked.isPlacementUnchecked = unpublished, false
 	}
 }

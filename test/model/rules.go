@@ -95,8 +95,8 @@ func (c *comparison) evaluatePods() {
 		if node := c.before.nodes[after.node]; node != nil {
 			formerDedication = node.Tenant
 		}
-		isRededicated := formerDedication != c.getNodeTenant(after.node) && !c.replacedNodes[after.node]
 		occupancy, isMisplaced := c.findOccupancyCondition(after)
+		isRededicated := formerDedication != c.getNodeTenant(after.node) && (!c.replacedNodes[after.node] || c.uncheckedOccupancies[occupancy])
 		c.broken.addIf(isMisplaced && (before.node != after.node || isRededicated), occupancy.Rule)
 		for _, claimID := range after.claims {
 			isNew, subject := !slices.Contains(before.claims, claimID), api.Subject{Pod: id, Claim: claimID}
@@ -272,5 +272,5 @@ func (c *comparison) hasOnlyStalePods(current Condition) bool {
 			return false
 		}
 	}
-	return c.replacedNodes[current.Subject.Node]
+	return c.replacedNodes[current.Subject.Node] && !c.uncheckedOccupancies[current]
 }

@@ -93,6 +93,8 @@ type pod struct {
 	bindOrdinal int
 	// uncheckedResources has the requests that a bind has raised while its node was unknown.
 	uncheckedResources set[string]
+	// isPlacementUnchecked reports that a bind has put it on its node, which has been unknown since.
+	isPlacementUnchecked bool
 }
 
 type claim struct {

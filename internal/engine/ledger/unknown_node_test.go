@@ -51,3 +51,28 @@ func TestFirstPutNodeBlamesOnlyLiveUncheckedRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstDefinitionWithUIDHasNoPredecessor(t *testing.T) {
+	const node = `"put_node":{"name":"n","uid":"u","tenant":"globex","capacity":{"cpu":4}}`
+	namespace, pod := formatTenantNamespace("acme"), formatTenantBind("p1", "n", 0, false)
+	for _, definition := range []string{node, formatSnapshot(namespace, node, pod)} {
+		s := newScript(t)
+		s.requireSafe(namespace, formatTenantBind("p1", "n", 1, false), pod)
+		s.reloadLedger()
+		s.requireRules(definition, api.RuleDedicatedResource)
+	}
+	newScript(t).requireSafe(formatSnapshot(namespace, pod), node)
+
+	s := newScript(t)
+	s.requireRules(formatDeviceCharge("a", 120), api.RuleUnknownDevice)
+	s.requireRules(`"put_counter":{"family":"device","name":"k","uid":"u","limits":{"m":80}}`, api.RuleCapacityShrunk)
+}
+
+func TestEarlierBindIsEvaluatedOnceRetainedResourceIsPublished(t *testing.T) {
+	for cpu, expected := range map[int64][]api.Rule{4: nil, 5: {api.RuleNodeOvercommit}} {
+		s := newScript(t)
+		s.requireSafe(formatBind("p1", "n", 6), `"put_node":{"name":"n","uid":"u","retained":["cpu"]}`, formatBind("p1", "n", cpu))
+		s.reloadLedger()
+		s.requireRules(`"put_node":{"name":"n","uid":"u","capacity":{"cpu":4}}`, expected...)
+	}
+}

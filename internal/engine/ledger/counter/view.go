@@ -166,7 +166,7 @@ func (v *view) DescribeCharge(evidence *api.Evidence) {
 
 func (v *view) DescribeLimitChange(evidence *api.Evidence) {
 	unit := v.getUnit()
-	if v.change.limitBefore == uint128.Max {
+	if v.change.limitBefore == uint128.Max || v.change.isRechecked {
 		evidence.Change = "published a first " + v.getName() + " limit of " + v.getLimit().Format(unit)
 		return
 	}

@@ -213,12 +213,11 @@ func (l *Loader) readForeignWrite() {
 func (l *Loader) readUncheckedRequest() {
 	id, name := l.reader.ReadCopy(), l.reader.ReadCopy()
 	pod := l.worker.directory.FindLiveObject(router.Pod, id)
-	if pod == 0 || l.worker.nodes[l.worker.directory.GetPod(pod).GetNode()].isKnown {
-		l.reader.Fail("pod %q of an unchecked request is not on an unknown node", id)
+	if pod == 0 {
+		l.reader.Fail("pod %q of an unchecked request is not live", id)
 		return
 	}
-	pods := l.worker.getUncheckedPods(pod)
-	store.Put(pods, pod, append((*pods)[pod], name))
+	l.worker.addUncheckedName(pod, name)
 }
 
 func (l *Loader) growRows() {

@@ -28,7 +28,9 @@ type node struct {
 	tenant   offheap.Text
 	// isDeleted implies isKnown. definition is zero unless isKnown is set.
 	isKnown, isDeleted bool
-	definition         nodeDefinition
+	// awaitsLimits is set if the newest put_node has left a request unchecked.
+	awaitsLimits bool
+	definition   nodeDefinition
 }
 
 // nodeDefinition is the newest put_node. Its tenant is node.tenant.

@@ -29,8 +29,8 @@ func (w *Worker) addPod(ref batch.RecordRef, flags batch.Flags) {
 	slot := target.pods.Add(w.context.Heap, ref.Handle)
 	*pod.GetOwnerSlot() = slot
 	w.counterUpdater.AddCharges(scope, &target.counters, 0, pod.GetRequests(), counter.NewHolder(pod.GetOrigin(), slot))
-	if !target.isKnown {
-		w.markUncheckedRequests(ref.Handle, flags)
+	if !target.isKnown || len(w.removedUncheckedNames) > 0 {
+		w.markUncheckedRequests(ref.Handle, flags, target.isKnown)
 	}
 	if flags.Has(batch.Admitted) {
 		store.Put(&w.nodeChanges, index, nodeChange{isAdmitted: true, isReplaced: w.nodeChanges[index].isReplaced})
@@ -51,7 +51,8 @@ func (w *Worker) removePod(ref batch.RecordRef) {
 	if !target.tenant.IsEmpty() {
 		w.countMember(scope, slot, -1)
 	}
-	if !target.isKnown {
+	w.removedUncheckedNames = nil
+	if target.hasUnpublishedLimits() {
 		w.removedUncheckedNames = w.takeUncheckedNames(ref.Handle)
 	}
 	target.pods.Remove(w.context.Heap, slot)
@@ -97,7 +98,13 @@ func (n *node) getBody(name string) *action.PutNode {
 func (w *Worker) putNode(index uint32, body *action.PutNode) {
 	target, scope := &w.nodes[index], getNodeScope(index)
 	target.isDeleted = false
-	if target.isKnown && w.isSameNode(target, body) {
+	// The trackers have put every retained resource into Capacity, and a stored definition may not have it in both.
+	unpublishedNames, hadUnpublishedLimits := body.Retained, target.hasUnpublishedLimits()
+	if len(unpublishedNames) > 0 {
+		body = new(*body)
+		body.Retained = nil
+	}
+	if !hadUnpublishedLimits && w.isSameNode(target, body) {
 		return
 	}
 	// A pod that the same snapshot adds is no pod of a predecessor, so a node without pods replaces none.
@@ -109,15 +116,17 @@ func (w *Worker) putNode(index uint32, body *action.PutNode) {
 	if changes := w.findNodeUnitChanges(index, body); len(changes) > 0 {
 		w.counterUpdater.ConvertCounters(scope, &target.counters, changes) // the router converts the pods next
 	}
-	wasKnown := target.isKnown
-	target.isKnown = true
+	target.isKnown, target.awaitsLimits = true, false
 	w.setNodeDefinition(&target.definition, body, router.CountDefinitionBytes(body))
 	w.counterUpdater.PublishLimits(scope, &target.counters, body.Capacity)
-	if !wasKnown {
-		w.recheckRequests(index)
-	}
 	w.setDedication(scope, &target.tenant, body.Tenant)
+	if hadUnpublishedLimits {
+		w.recheckRequests(index, body.Retained)
+	}
 }
+
+// hasUnpublishedLimits reports whether the node can have elements of shard.uncheckedPods.
+func (n *node) hasUnpublishedLimits() bool { return !n.isKnown || n.awaitsLimits }
 
 func (w *Worker) setNodeDefinition(stored *nodeDefinition, body *action.PutNode, byteCount int64) {
 	heap := w.context.Heap

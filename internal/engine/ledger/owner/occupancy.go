@@ -41,6 +41,8 @@ type occupancyChanges struct {
 	placements []placement
 	// dedicationsBefore holds the earlier tenants of the nodes and pools whose tenant it changed.
 	dedicationsBefore map[counter.Scope]string
+	// uncheckedOccupancies has those with a pod that was bound while its node was unknown, and so is not a predecessor's.
+	uncheckedOccupancies map[occupancyKey]bool
 }
 
 type placement struct {
@@ -160,12 +162,14 @@ func (w *Worker) evaluateOccupancies() {
 			view.newestSlot, view.hasNewMember = newestSlots[key]
 			before, isChanged := w.dedicationsBefore[key.scope]
 			view.isRededicated = isChanged && before != w.getDedicatedTenant(key.scope)
-			_, view.isReplaced = w.GetNodeChange(key.scope)
+			_, isReplaced := w.GetNodeChange(key.scope)
+			view.isReplaced = isReplaced && !w.uncheckedOccupancies[key]
 			w.evaluateOccupancy(view)
 		}
 	}
 	store.Empty(&w.touchedOccupancies)
 	store.Empty(&w.dedicationsBefore)
+	store.Empty(&w.uncheckedOccupancies)
 	store.Truncate(&w.placements)
 }
 

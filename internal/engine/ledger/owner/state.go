@@ -41,7 +41,8 @@ type State struct {
 type shard struct {
 	occupancies   map[occupancyKey]occupancy
 	foreignWrites map[counter.Scope]foreignWrite
-	// uncheckedPods has the resources that a bind has raised for each pod on an unknown node. The slices are immutable.
+	// uncheckedPods has the resources that a bind has raised for each pod on an unknown node, until that publishes them.
+	// The slices are immutable.
 	uncheckedPods map[store.Handle][]string
 	_             cpu.CacheLinePad
 }

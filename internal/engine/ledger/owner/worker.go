@@ -28,7 +28,7 @@ type Worker struct {
 	deferredEntries []batch.RecordRef
 	// removedPod is the record of the last batch.Unbind. That of a restated pod directly precedes its batch.Bind.
 	removedPod store.Handle
-	// removedUncheckedNames is what shard.uncheckedPods had for removedPod, if its node is unknown.
+	// removedUncheckedNames is what shard.uncheckedPods had for removedPod.
 	removedUncheckedNames []string
 	// resizedRecord is that of the last batch.StartResize.
 	resizedRecord batch.RecordRef

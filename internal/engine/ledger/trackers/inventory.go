@@ -77,7 +77,7 @@ func (t *inventoryTracker) getDedication(name string) (tenant string, isLive boo
 	return reader.ReadString(), true
 }
 
-// putNode returns body with the limits of its retained resources.
+// putNode returns body with the limits of its retained resources. Only those without one stay in Retained.
 func (t *inventoryTracker) putNode(body *action.PutNode) *action.PutNode {
 	var former nodeRecord
 	if len(body.Retained) > 0 || t.withdrawalsByNode.Count(body.Name) > 0 {
@@ -157,8 +157,8 @@ func (t *inventoryTracker) fillRetainedLimits(body *action.PutNode, former nodeR
 	for _, unit := range body.Units {
 		units[unit.Key] = unit.Value
 	}
-	filled := *body
-	filled.Capacity, filled.Units, filled.Retained = action.NewAmounts(limits), action.NewLabels(units), nil
+	filled, unpublished := *body, slices.DeleteFunc(slices.Clone(body.Retained), func(resource string) bool { return limits[resource] > 0 })
+	filled.Capacity, filled.Units, filled.Retained = action.NewAmounts(limits), action.NewLabels(units), unpublished
 	if len(unknown) > 0 {
 		if t.unknownLimits == nil {
 			t.unknownLimits = map[string]*unknownLimits{}

@@ -1,0 +1,13 @@
+# A returning node paged for a resource that it had yet to publish
+
+**Found by** an independent tester (a model), on a cell of three. [An earlier fix](bug-bind-precedes-node.md) caused it.
+
+**How it showed.** A node is deleted, a `bind` of one GPU commits, and the node returns with `gpu` only in `retained`. That is a critical `node-overcommit`, 1 of 0.
+
+**Cause.** The earlier `bind` was evaluated against the 0 that stands for an unknown retained limit.
+
+**Fix.** The request stays unchecked until the node publishes that resource or stops retaining it.
+
+**Test.** `TestEarlierBindIsEvaluatedOnceRetainedResourceIsPublished` in `internal/engine/ledger`, and `test/model`.
+
+**Cost.** Earlier commits cannot read a checkpoint with an `unchecked request` on a known node.
