@@ -30,6 +30,8 @@ type effects struct {
 	movedPods set[string]
 	// recheckedCounters has the counters whose first limit is below their use, on a node with an unchecked bind.
 	recheckedCounters set[counterKey]
+	// raisedAccounts has the accounts whose use it has raised by a charge without Existing.
+	raisedAccounts set[accountKey]
 	// replacedCounters has the named counters that got a new UID.
 	replacedCounters set[namedKey]
 	erasedVolumes    []namedKey
@@ -53,7 +55,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		lastBinds: map[string]*action.Bind{}, lastCharges: map[string]*action.PutCharges{}, adoptedNamespaces: set[string]{},
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
 		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{}, movedPods: set[string]{}, evaluatedPods: map[string]pod{},
-		uncheckedOccupancies: set[Condition]{},
+		uncheckedOccupancies: set[Condition]{}, raisedAccounts: set[accountKey]{},
 	}
 	l.chargedCapacities = set[counterKey]{}
 	before := l.measureUnchangedState()

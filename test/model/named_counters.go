@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/big"
@@ -303,6 +304,10 @@ func (c *comparison) evaluateNamedCounters() {
 		c.broken.addIf(isAdmitted, api.RuleAdmissionPortConflict)
 		c.broken.addIf(!isAdmitted, api.RuleHostPortConflict)
 	}
+	for key := range isCharged {
+		c.raisedAccounts.addIf(c.after.named.used[key].Cmp(cmp.Or(c.before.named.used[key], new(big.Int))) > 0, key)
+	}
+	c.updateDeviceBaselines()
 	for key, limit := range c.after.named.limits {
 		used, formerUse, formerLimit := c.after.named.used[key], c.before.named.used[key], c.before.named.limits[key]
 		if formerUse == nil {
@@ -310,7 +315,7 @@ func (c *comparison) evaluateNamedCounters() {
 		}
 		switch rule := familyRules[key.family]; {
 		case used.Cmp(limit) <= 0:
-		case isCharged[key] && used.Cmp(formerUse) > 0:
+		case c.raisedAccounts[key]:
 			c.broken[rule] = true
 		case c.replacedCounters[key.namedKey]:
 		case rule == api.RuleCounterOvercommit && formerUse.Cmp(limit) > 0 && (formerLimit == nil || formerLimit.Cmp(limit) > 0):
@@ -318,4 +323,46 @@ func (c *comparison) evaluateNamedCounters() {
 			c.broken.addIf(c.isSnapshot && !c.before.conditions[Condition{rule, key.getSubject()}], rule)
 		}
 	}
+}
+
+// deviceBaseline belongs to a device's account in use. raisedFrom is 0 unless a republish has raised the limit above it.
+type deviceBaseline struct{ value, raisedFrom int64 }
+
+// updateDeviceBaselines ends an action for the baselines of named devices, and evaluates capacity-inflated on them.
+func (c *comparison) updateDeviceBaselines() {
+	getLimit := func(m *measurement, key accountKey) int64 {
+		return cmp.Or(m.named.limits[key], big.NewInt(math.MaxInt64)).Int64()
+	}
+	baselines := map[accountKey]deviceBaseline{}
+	for key, used := range c.after.named.used {
+		current, wasUsed := c.deviceBaselines[key]
+		limit, formerLimit := getLimit(c.after, key), getLimit(c.before, key)
+		isRaised, mayHaveBeenIdle := limit > max(current.value, formerLimit), c.isSnapshot
+		for id, charging := range c.after.named.holders {
+			_, isCharging := charging.isExclusive[key.namedKey]
+			_, isOld := c.before.named.holders[id]
+			mayHaveBeenIdle = mayHaveBeenIdle && (!isCharging || !isOld)
+		}
+		if key.family != action.FamilyDevice {
+			continue
+		}
+		if !wasUsed || current.value == 0 || current == (deviceBaseline{value: math.MaxInt64}) || c.replacedCounters[key.namedKey] || isRaised && mayHaveBeenIdle {
+			baselines[key] = deviceBaseline{value: limit}
+			continue
+		}
+		isAbove := used.Cmp(big.NewInt(current.value)) > 0
+		fits := c.after.named.limits[key] == nil || used.Cmp(big.NewInt(limit)) <= 0
+		isRepublished := limit != formerLimit || (c.after.named.limits[key] == nil) != (c.before.named.limits[key] == nil)
+		c.broken.addIf(isAbove && fits && (c.raisedAccounts[key] || isRepublished), api.RuleCapacityInflated)
+		if isRaised {
+			current.raisedFrom = cmp.Or(current.raisedFrom, current.value)
+		}
+		if current.raisedFrom > 0 && limit <= current.raisedFrom {
+			current = deviceBaseline{value: current.raisedFrom}
+		} else if isAbove {
+			current.value = max(current.value, limit)
+		}
+		baselines[key] = current
+	}
+	c.deviceBaselines = baselines
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math/big"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -97,6 +98,10 @@ func (l *Ledger) listRememberedConditions(current *measurement) []Condition {
 	conditions := set[Condition]{}
 	for subject := range l.foreignWrites {
 		conditions[Condition{api.RuleCrossTenantWrite, subject}] = true
+	}
+	for key, baseline := range l.deviceBaselines {
+		isInflated := baseline.raisedFrom > 0 && current.named.used[key].Cmp(big.NewInt(baseline.raisedFrom)) > 0
+		conditions.addIf(isInflated, Condition{api.RuleCapacityInflated, key.getSubject()})
 	}
 	for claimID := range l.lostGrants {
 		conditions[Condition{api.RuleReleaseInUse, api.Subject{Claim: claimID}}] = true

@@ -45,8 +45,9 @@ type Ledger struct {
 	reportedUnprotected set[string]
 	coverage            []action.CoverageGap
 
-	definitions map[namedKey]*published[action.PutCounter]
-	holders     map[string]*holder
+	definitions     map[namedKey]*published[action.PutCounter]
+	holders         map[string]*holder
+	deviceBaselines map[accountKey]deviceBaseline
 	// volumeUsers maps a volume and each tenant that has held it since it was erased to whether that tenant could write.
 	volumeUsers  map[string]map[string]bool
 	roleBindings map[policyKey]*action.PutRoleBinding

@@ -6,7 +6,7 @@ var _ = register(Rule{
 	Name:           api.RuleCapacityInflated,
 	Severity:       api.SeverityWarning,
 	FeatureVersion: firstFeatureVersion,
-	SubjectFields:  []string{"pool", "device", "counter"},
+	SubjectFields:  []string{"pool", "device", "counter", "family", "resource"},
 	FindingRules:   []api.Rule{api.RuleCapacityInflated, api.RuleCounterOvercommit},
 	Checks: []AnyCheck{Check[CounterView]{
 		Holds:  CounterView.IsInflated,

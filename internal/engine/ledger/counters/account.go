@@ -40,6 +40,8 @@ type accountChange struct {
 	// raisedBy is the last holder whose charge rose on the counter or a descendant and is not marked as existing, or 0.
 	raisedBy     handle
 	raisedCharge int64
+	// baselineBefore is the result of updateBaseline.
+	baselineBefore int64
 }
 
 // encodeAccountKey returns a key that is valid until the next use of s.key.

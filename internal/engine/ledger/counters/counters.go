@@ -26,6 +26,8 @@ type Set struct {
 
 	// These are stored. definitions is keyed as counters is, and volumeUsers by a volume and a tenant.
 	definitions, holders, volumeUsers records.Table
+	// These are stored too, and keyed by encodeResourceKey.
+	baselines records.Table
 
 	counters records.Map[counter]
 	// accounts is keyed by the handle of a counter and a resource.
@@ -69,11 +71,16 @@ func (s *Set) ListTables() []records.StoredTable {
 	}
 }
 
+// ListResourceTables returns the stored tables that are restored after those of all trackers.
+func (s *Set) ListResourceTables() []records.StoredTable {
+	return []records.StoredTable{{Table: &s.baselines, Restore: s.restoreBaseline}}
+}
+
 // ListContainers returns every container.
 func (s *Set) ListContainers() []records.Container {
 	return []records.Container{
 		&s.definitions, &s.holders, &s.volumeUsers, &s.counters, &s.accounts, &s.drawn,
-		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders,
+		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.baselines,
 	}
 }
 

@@ -27,12 +27,14 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 		}
 	}
 	s.conversions = nil
-	s.holderChanges.Reset()
 	for _, change := range s.accountChanges {
-		if touched := s.accounts.Get(change.account); touched.conditions != 0 || touched.used.Exceeds(s.getLimit(touched)) {
+		change.baselineBefore = s.updateBaseline(change, reporter)
+		touched := s.accounts.Get(change.account)
+		if touched.conditions != 0 || touched.used.Exceeds(s.getLimit(touched)) || s.getBaseline(change.account).value > 0 {
 			report.Evaluate(reporter, accountChecks, s.viewAccount(change), &touched.conditions)
 		}
 	}
+	s.holderChanges.Reset()
 	for _, change := range s.counterChanges {
 		report.Evaluate(reporter, counterChecks, s.viewCounter(change), &s.counters.Get(change.counter).conditions)
 	}

@@ -35,6 +35,7 @@ func (s *Set) convertUnits(target handle, body *action.PutCounter, stamp batch.S
 	s.touchAccounts(target)
 	for each := range s.accountLinks.All(s.counters.Get(target).accounts) {
 		if unitChange, found := changes[s.getResource(each)]; found {
+			s.convertBaseline(each, unitChange)
 			change := s.touchAccount(each)
 			change.usedBefore, change.limitBefore = unitChange.ConvertTotal(change.usedBefore), unitChange.ConvertTotal(change.limitBefore)
 		}

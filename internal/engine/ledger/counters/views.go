@@ -213,12 +213,16 @@ func (v *accountView) formatAmount(amount uint128.Value) string {
 }
 
 func (v *accountView) FormatUsage() string {
+	if v.limit == uint128.Max {
+		return v.formatAmount(v.used) + " without a limit"
+	}
 	return v.formatAmount(v.used) + " of " + v.formatAmount(v.limit)
 }
 
 func (v *accountView) DescribeUsage(evidence *api.Evidence) {
 	evidence.Counter = &api.CounterUsage{Used: json.Number(v.used.ToBigInt().String()), Limit: v.limit.ClampToInt64(), Unit: v.findUnit()}
 	evidence.HolderCount = int(v.set.accounts.Get(v.account).holderCount)
+	v.describeRaise(evidence)
 	v.addLargestHolders(evidence)
 }
 

@@ -90,6 +90,7 @@ func New(shared *batch.Context, host Host) *Set {
 		s.tables = append(s.tables, each.ListTables()...)
 		s.containers = append(s.containers, each.ListContainers()...)
 	}
+	s.tables = append(s.tables, s.counters.ListResourceTables()...)
 	for _, container := range s.containers {
 		container.SetHeap(shared.Heap)
 	}

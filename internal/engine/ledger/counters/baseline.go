@@ -1,0 +1,142 @@
+package counters
+
+import (
+	"math"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
+)
+
+// baseline is a record of Set.baselines. An account of a device has one only if its limit has changed under live charges.
+// A missing limit counts as math.MaxInt64.
+type baseline struct {
+	// value is 0 if there is no record.
+	value int64
+	// raise is the republish that raised the limit above the baseline. Its Before is 0 if there is none, and its Version is a stamp.
+	raise api.Republish
+}
+
+// encodeResourceKey returns the stored key of an account. It is valid until the next use of s.key.
+func (s *Set) encodeResourceKey(target handle) string {
+	return s.key.Reset().WriteStrings(s.counters.GetKey(s.accounts.Get(target).counter), s.getResource(target)).String()
+}
+
+func decodeBaseline(value string) (baseline, error) {
+	r := records.NewReader(value)
+	decoded := baseline{r.ReadInteger(), api.Republish{Effect: api.EffectLimitRaised, Before: r.ReadInteger(), After: r.ReadInteger(), Version: r.ReadStamp(), Actor: r.ReadString()}}
+	return decoded, r.Finish()
+}
+
+func (s *Set) restoreBaseline(key, value string) error {
+	s.baselines.Add(key, value)
+	_, err := decodeBaseline(value)
+	return err
+}
+
+func (s *Set) getBaseline(target handle) (stored baseline) {
+	if s.baselines.Len() == 0 {
+		return stored
+	}
+	if record := s.baselines.Find(s.encodeResourceKey(target)); record != 0 {
+		stored, _ = decodeBaseline(s.baselines.GetValue(record))
+	}
+	return stored
+}
+
+func (s *Set) putBaseline(target handle, stored baseline) {
+	raise := &stored.raise
+	s.value.Reset().WriteInteger(stored.value).WriteInteger(raise.Before).WriteInteger(raise.After).WriteInteger(raise.Version).WriteStrings(raise.Actor)
+	s.baselines.Put(s.encodeResourceKey(target), s.value.String())
+}
+
+func (s *Set) convertBaseline(target handle, change amount.UnitChange) {
+	if stored := s.getBaseline(target); stored.value > 0 {
+		for _, value := range []*int64{&stored.value, &stored.raise.Before, &stored.raise.After} {
+			*value = change.ConvertAmount(*value)
+		}
+		s.putBaseline(target, stored)
+	}
+}
+
+// updateBaseline ends an action for the baseline of an account, and returns the one that the action is compared with, or 0.
+func (s *Set) updateBaseline(change accountChange, reporter *report.Reporter) (compared int64) {
+	current := s.accounts.Get(change.account)
+	owner := s.counters.Get(current.counter)
+	if owner.getFamily() != action.FamilyDevice || s.context.Purpose != batch.Actions && s.context.Purpose != batch.Snapshot {
+		return 0
+	}
+	stored, limit, limitBefore := s.getBaseline(change.account), s.getLimit(current).ClampToInt64(), change.limitBefore.ClampToInt64()
+	if stored.value == 0 {
+		// A first limit is believed, and so is one that follows 0, as when a failed card recovers.
+		if limit == limitBefore || limitBefore == 0 || limitBefore == math.MaxInt64 {
+			return 0
+		}
+		stored.value = limitBefore
+	}
+	isRaised, isReplaced := limit > max(stored.value, limitBefore), owner.changeIndex != 0 && s.counterChanges[owner.changeIndex-1].isReplaced
+	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && s.hasOnlySnapshotHolders(current.counter) {
+		s.baselines.RemoveKey(s.encodeResourceKey(change.account))
+		return 0
+	}
+	compared = stored.value
+	if isRaised {
+		if stored.raise.Before == 0 {
+			stored.raise.Before = stored.value
+		}
+		stored.raise.After, stored.raise.Version, stored.raise.Actor = limit, reporter.GetCurrentStamp(), reporter.GetAction().Actor
+	}
+	if limit <= stored.raise.Before && stored.raise.Before > 0 {
+		stored = baseline{value: stored.raise.Before}
+	} else if current.used.Exceeds(uint128.New(stored.value)) {
+		stored.value = max(stored.value, limit)
+	}
+	if stored.value == limit && stored.raise.Before == 0 {
+		s.baselines.RemoveKey(s.encodeResourceKey(change.account))
+	} else {
+		s.putBaseline(change.account, stored)
+	}
+	return compared
+}
+
+// hasOnlySnapshotHolders reports whether the action is a snapshot that has added every direct holder of a counter. The counter
+// may then have been idle in between.
+func (s *Set) hasOnlySnapshotHolders(target handle) bool {
+	if s.context.Purpose != batch.Snapshot {
+		return false
+	}
+	for record := range s.holderLinks.All(s.counters.Get(target).holders) {
+		if s.holderChanges.Touch(s.holders.GetKey(record), holderChange{before: record, isExisting: true}).before != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (v *accountView) IsAboveBaseline() bool {
+	return v.baselineBefore > 0 && v.used.Exceeds(uint128.New(v.baselineBefore)) && (v.IsRaised() || v.limit != v.limitBefore)
+}
+
+func (v *accountView) IsInflated() bool {
+	before := uint128.New(v.set.getBaseline(v.account).raise.Before)
+	return !before.IsZero() && v.used.Exceeds(before)
+}
+
+func (v *accountView) FormatFormerLimit() string {
+	if before := v.set.getBaseline(v.account).raise.Before; before > 0 {
+		return v.formatAmount(uint128.New(before))
+	}
+	return ""
+}
+
+func (v *accountView) describeRaise(evidence *api.Evidence) {
+	if raise := v.set.getBaseline(v.account).raise; raise.Before > 0 {
+		raise.Version, raise.Actor = v.set.context.GetVersion(raise.Version), strings.Clone(raise.Actor)
+		evidence.Republishes = append(evidence.Republishes, raise)
+	}
+}

@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+func TestNamedDeviceHasBaseline(t *testing.T) {
+	formatLimit := func(limit int64) string { return formatCounterInUnit(limit, "count") }
+	newCharged := func() *script {
+		s := newScript(t)
+		s.requireSafe(formatLimit(80), formatDeviceCharge("a", 60))
+		return s
+	}
+	for _, republish := range []string{formatLimit(160), `"put_counter":{"family":"device","name":"k"}`, formatSnapshot(formatLimit(160), formatDeviceCharge("a", 60))} {
+		s := newCharged()
+		s.requireSafe(republish, formatDeviceCharge("b", 20))
+		s.reloadLedger()
+		require.Contains(t, s.requireRules(formatDeviceCharge("c", 20), api.RuleCapacityInflated).Summary, "raised from 80")
+		s.requireSafe(formatDeviceCharge("c", 30))
+		s.reloadLedger()
+		require.Len(t, s.Findings(), 1)
+		s.requireSafe(`"delete_charges":{"holder":"c"}`)
+		require.Empty(t, s.Findings())
+	}
+	s := newCharged()
+	s.requireSafe(formatLimit(160), formatCounterInUnit(160, "milli"), formatDeviceCharge("b", 20000))
+	s.requireRules(formatDeviceCharge("c", 1), api.RuleCapacityInflated)
+
+	newCharged().requireSafe(formatLimit(70), formatLimit(80), formatDeviceCharge("b", 20))
+	newCharged().requireSafe(formatLimit(160), `"delete_charges":{"holder":"a"}`, formatDeviceCharge("b", 60), formatDeviceCharge("c", 60))
+	newCharged().requireSafe(strings.Replace(formatLimit(160), `"name"`, `"uid":"u","name"`, 1), formatDeviceCharge("b", 60))
+	newCharged().requireSafe(formatSnapshot(formatLimit(160), formatDeviceCharge("b", 120)))
+}

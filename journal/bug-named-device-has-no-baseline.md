@@ -1,0 +1,13 @@
+# A republish raised a named device's limit without a warning
+
+**Found by** two independent testers (models), one on a cell of three and one through the agent with a HAMi card.
+
+**How it showed.** 60 of 80 are charged. A `put_counter` raises the limit to 160, or omits it. 60 more are `safe`, with no finding.
+
+**Cause.** Only the counters of pools had baselines.
+
+**Fix.** Each resource of a `device` has one, by the same rules, and an omitted limit counts as raised. A limit that follows 0 or comes with a new `uid` is believed.
+
+**Test.** `TestNamedDeviceHasBaseline` in `internal/engine/ledger`, and `test/model`.
+
+**Cost.** Tracker table 11, which earlier commits cannot read. It has a record only while a limit that changed in use stays in use. A card that is rightly enlarged in use warns once.
