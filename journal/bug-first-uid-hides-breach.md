@@ -6,8 +6,10 @@
 
 **Cause.** A first `uid` counted as a replacement, whose holders and pods are a predecessor's.
 
-**Fix.** Only a device that has a definition can be replaced. A node marks the pods that a `bind` places while it is unknown, and its `uid` does not exempt those from its dedication. The pods of a snapshot stay exempt.
+**Fix.** An undefined device that gains a holder outside a snapshot is marked, and its first definition replaces nothing. A node marks the pods that a `bind` places while it is unknown, and its `uid` does not exempt those from its dedication. The pods of a snapshot stay exempt.
 
 **Test.** `TestFirstDefinitionWithUIDHasNoPredecessor` in `internal/engine/ledger`, and `test/model`.
 
-**Cost.** If a cluster's first snapshot has stale holders of a deleted device, a smaller successor now alerts.
+**Failed attempt.** Taking no first definition for a replacement raised false alerts when the agent starts between a machine's deletion and its return (`TestScripts/cards`). So holders that only a snapshot has stated stay exempt.
+
+**Cost.** Tracker table 12, which earlier commits cannot read.

@@ -177,7 +177,8 @@ func (l *Ledger) putDefinition(body action.Body, done *effects) {
 		l.quotas[body.Tenant] = body.Limits
 	case *action.PutCounter:
 		key := namedKey{body.Family, body.Name}
-		done.replacedCounters.addIf(body.UID != "" && l.definitions[key] != nil && body.UID != l.getDefinition(key).UID, key)
+		done.replacedCounters.addIf(body.UID != "" && !l.uncheckedDevices[key] && body.UID != l.getDefinition(key).UID, key)
+		delete(l.uncheckedDevices, key)
 		l.definitions[key] = &published[action.PutCounter]{body: body}
 	case *action.PutRoleBinding:
 		l.roleBindings[policyKey{body.Namespace, body.Name}] = body

@@ -132,6 +132,7 @@ func (l *Ledger) listHolders(key namedKey) []*holder {
 }
 
 func (l *Ledger) forgetUnchargedDefinitions() {
+	maps.DeleteFunc(l.uncheckedDevices, func(key namedKey, _ bool) bool { return len(l.listHolders(key)) == 0 })
 	maps.DeleteFunc(l.definitions, func(key namedKey, definition *published[action.PutCounter]) bool {
 		return definition.isDeleted && len(l.listHolders(key)) == 0
 	})
@@ -292,6 +293,7 @@ func (c *comparison) evaluateNamedCounters() {
 			if key.family == action.FamilyVolume {
 				isNew = after.tenant != "" && (isNew || before.tenant != after.tenant)
 			}
+			c.uncheckedDevices.addIf(isNew && !c.isSnapshot && key.family == action.FamilyDevice && c.definitions[key] == nil, key)
 			condition, _ := c.findCounterCondition(key)
 			if key.family != action.FamilyHostPort {
 				c.addIfCaused(isNew, condition)

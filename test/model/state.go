@@ -48,6 +48,8 @@ type Ledger struct {
 	definitions     map[namedKey]*published[action.PutCounter]
 	holders         map[string]*holder
 	deviceBaselines map[accountKey]deviceBaseline
+	// uncheckedDevices has the undefined devices in use that gained a holder outside a snapshot.
+	uncheckedDevices set[namedKey]
 	// volumeUsers maps a volume and each tenant that has held it since it was erased to whether that tenant could write.
 	volumeUsers  map[string]map[string]bool
 	roleBindings map[policyKey]*action.PutRoleBinding
@@ -207,6 +209,7 @@ func NewLedger(pricing Pricing) *Ledger {
 		roleBindings:        map[policyKey]*action.PutRoleBinding{},
 		withdrawals:         map[api.Subject]time.Time{},
 		raisedFrom:          map[counterKey]int64{},
+		uncheckedDevices:    set[namedKey]{},
 		lostGrants:          map[string]grants{},
 		foreignWrites:       map[api.Subject]string{},
 	}

@@ -65,7 +65,13 @@ func TestFirstDefinitionWithUIDHasNoPredecessor(t *testing.T) {
 
 	s := newScript(t)
 	s.requireRules(formatDeviceCharge("a", 120), api.RuleUnknownDevice)
-	s.requireRules(`"put_counter":{"family":"device","name":"k","uid":"u","limits":{"m":80}}`, api.RuleCapacityShrunk)
+	s.reloadLedger()
+	const device = `"put_counter":{"family":"device","name":"k","uid":"u","limits":{"m":80}}`
+	s.requireRules(device, api.RuleCapacityShrunk)
+
+	s = newScript(t)
+	s.applyAction(formatSnapshot(formatDeviceCharge("a", 120)))
+	s.requireSafe(device)
 }
 
 func TestEarlierBindIsEvaluatedOnceRetainedResourceIsPublished(t *testing.T) {

@@ -28,6 +28,9 @@ type Set struct {
 	definitions, holders, volumeUsers records.Table
 	// These are stored too, and keyed by encodeResourceKey.
 	baselines records.Table
+	// uncheckedDevices is stored, and keyed as counters is. It has the undefined devices in use that gained a holder outside
+	// a snapshot. The holders that the first definition of any other finds may be those of a predecessor.
+	uncheckedDevices records.Table
 
 	counters records.Map[counter]
 	// accounts is keyed by the handle of a counter and a resource.
@@ -73,14 +76,20 @@ func (s *Set) ListTables() []records.StoredTable {
 
 // ListResourceTables returns the stored tables that are restored after those of all trackers.
 func (s *Set) ListResourceTables() []records.StoredTable {
-	return []records.StoredTable{{Table: &s.baselines, Restore: s.restoreBaseline}}
+	return []records.StoredTable{
+		{Table: &s.baselines, Restore: s.restoreBaseline},
+		{Table: &s.uncheckedDevices, Restore: func(key, value string) error {
+			s.uncheckedDevices.Add(key, value)
+			return nil
+		}},
+	}
 }
 
 // ListContainers returns every container.
 func (s *Set) ListContainers() []records.Container {
 	return []records.Container{
 		&s.definitions, &s.holders, &s.volumeUsers, &s.counters, &s.accounts, &s.drawn,
-		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.baselines,
+		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.baselines, &s.uncheckedDevices,
 	}
 }
 

@@ -92,7 +92,8 @@ func (s *Set) CountRelinkedAccounts(family action.Family, name, parent string) i
 // PutCounter creates or replaces a definition.
 func (s *Set) PutCounter(body *action.PutCounter, stamp batch.Stamp) {
 	if target := s.findCounter(body.Family, body.Name); target != 0 {
-		if _, formerUID := s.getHardware(target); body.UID != "" && formerUID != body.UID && s.counters.Get(target).definition != 0 {
+		isUnchecked := s.uncheckedDevices.RemoveKey(s.counters.GetKey(target))
+		if _, formerUID := s.getHardware(target); body.UID != "" && formerUID != body.UID && !isUnchecked {
 			s.touchCounter(target).isReplaced = true
 		}
 		s.convertUnits(target, body, stamp)

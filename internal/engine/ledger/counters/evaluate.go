@@ -2,6 +2,7 @@ package counters
 
 import (
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -36,9 +37,20 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 	}
 	s.holderChanges.Reset()
 	for _, change := range s.counterChanges {
+		s.updateUncheckedDevice(change)
 		report.Evaluate(reporter, counterChecks, s.viewCounter(change), &s.counters.Get(change.counter).conditions)
 	}
 	s.removeIdleRecords()
+}
+
+func (s *Set) updateUncheckedDevice(change counterChange) {
+	switch touched := s.counters.Get(change.counter); {
+	case touched.definition != 0 || touched.getFamily() != action.FamilyDevice:
+	case touched.holders.Len() == 0:
+		s.uncheckedDevices.RemoveKey(s.counters.GetKey(change.counter))
+	case change.addedBy != 0 && s.context.Purpose == batch.Actions:
+		s.uncheckedDevices.Put(s.counters.GetKey(change.counter), "")
+	}
 }
 
 // applyDeferredChanges erases volumes, and removes the deleted definitions of the devices that are no longer charged.

@@ -121,7 +121,7 @@ func (w *Worker) putNode(index uint32, body *action.PutNode) {
 	w.counterUpdater.PublishLimits(scope, &target.counters, body.Capacity)
 	w.setDedication(scope, &target.tenant, body.Tenant)
 	if hadUnpublishedLimits {
-		w.recheckRequests(index, body.Retained)
+		w.recheckRequests(index, unpublishedNames)
 	}
 }
 
