@@ -20,8 +20,8 @@ type effects struct {
 	lastBinds         map[string]*action.Bind
 	lastCharges       map[string]*action.PutCharges
 	adoptedNamespaces set[string]
-	// evaluatedPods has each live pod as its last bind without Existing left it.
-	evaluatedPods map[string]pod
+	// evaluatedPods has each pod as its last change without Existing left it, and existingPods as the binds before the first did.
+	evaluatedPods, existingPods map[string]pod
 	// replacedNodes has the nodes that got a new UID while they had pods.
 	replacedNodes set[string]
 	// uncheckedOccupancies has the conditions of the misplaced pods that a bind has put on a node before its first definition.
@@ -55,7 +55,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		lastBinds: map[string]*action.Bind{}, lastCharges: map[string]*action.PutCharges{}, adoptedNamespaces: set[string]{},
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
 		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{}, movedPods: set[string]{}, evaluatedPods: map[string]pod{},
-		uncheckedOccupancies: set[Condition]{}, raisedAccounts: set[accountKey]{},
+		uncheckedOccupancies: set[Condition]{}, raisedAccounts: set[accountKey]{}, existingPods: map[string]pod{},
 	}
 	l.chargedCapacities = set[counterKey]{}
 	before := l.measureUnchangedState()
@@ -151,8 +151,10 @@ func (l *Ledger) applyBody(body action.Body, done *effects) {
 	case *action.Bind:
 		l.bindPod(body, done)
 	case *action.Unbind:
+		if l.pods[body.Pod] != nil {
+			done.evaluatedPods[body.Pod] = pod{}
+		}
 		delete(l.pods, body.Pod)
-		delete(done.evaluatedPods, body.Pod)
 		l.updateReleasedClaims()
 	case *action.PutCharges:
 		l.putCharges(body, done)
@@ -261,6 +263,8 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 		done.lastBinds[body.Pod] = body
 		if !body.Existing {
 			done.evaluatedPods[body.Pod] = pod{node: body.Node, requests: requests}
+		} else if _, isEvaluated := done.evaluatedPods[body.Pod]; !isEvaluated {
+			done.existingPods[body.Pod] = pod{node: body.Node, requests: requests}
 		}
 		l.bindCount++
 		done.movedPods.addIf(bound.node != body.Node, body.Pod)

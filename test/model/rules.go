@@ -132,7 +132,11 @@ func (c *comparison) findCharges(key counterKey) (isCharged, isExisting, isAdmit
 		if isLive && (key.kind == nodeCounter && bound.node == key.owner || key.kind == quotaCounter && bound.tenant == key.owner) {
 			amount, _ := bound.requests.Get(key.name)
 			var amountBefore int64
-			if before := c.before.pods[id]; key.kind == quotaCounter || before.node == bound.node {
+			before, isStatedAsExisting := c.existingPods[id]
+			if !isStatedAsExisting {
+				before = c.before.pods[id]
+			}
+			if key.kind == quotaCounter || before.node == bound.node {
 				amountBefore, _ = before.requests.Get(key.name)
 			}
 			if evaluated := c.evaluatedPods[id]; key.kind == quotaCounter || evaluated.node == bound.node {

@@ -37,6 +37,7 @@ func TestTransactionBlamesOnlyRequestsThatStayRaised(t *testing.T) {
 		"resized back":         {changes: []string{existing, formatPod("a", 6), formatPod("a", 4)}},
 		"lowered and restored": {changes: []string{formatPod("a", 0), existing, formatPod("a", 4)}},
 		"bound again":          {changes: []string{`"unbind":{"pod":"a"}`, formatPod("a", 4), existing}},
+		"existing pod lowered": {changes: []string{existing, formatPod("e", 8)}},
 		"moved back":           {changes: []string{formatTenantBind("a", "other", 4, false), formatPod("a", 4), existing}},
 		"partly resized back":  {[]string{formatPod("a", 6), formatPod("a", 5), existing}, overcommit},
 		"restated as existing": {[]string{formatPod("e", 10), existing}, overcommit},

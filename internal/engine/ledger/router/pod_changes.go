@@ -85,7 +85,10 @@ func (r *Router) compareChangedPods(log *podChangeLog) {
 			exemptionsByKey[change.key] = change
 		}
 		lastIndexByKey[change.key] = index
-		if _, found := firstByKey[change.key]; found && r.isTransaction() {
+		if first, found := firstByKey[change.key]; found && r.isTransaction() {
+			if first.isExisting {
+				firstByKey[change.key] = change // what was stated as existing counts as there before
+			}
 			continue
 		}
 		stated := change.requests
