@@ -84,6 +84,13 @@ run_node() {
   write_cell_map $(($1 / 3)) > "$output/cells-$1.yaml"
   trap 'kill -KILL $node_pid' EXIT
   start_node "$1"
+  # 'cells add' needs each later cell in the file of the directory's nodes, but the first cell map must not wait for those.
+  if (($1 < 3)); then
+    until "$binaries/plimsoll" status --server "https://${addresses[$1]}" "${client_flags[@]}" &> /dev/null; do sleep 0.5; done
+    for ((index = ${stages%%@*}; index < ${#addresses[@]} / 3; index++)); do
+      echo "  - {name: c$((index + 1)), servers: [$(list_servers $index)]}" >> "$output/cells-$1.yaml"
+    done
+  fi
   while read -r second index kind; do
     ((index == $1)) || continue
     sleep_until "$second" & wait $!
@@ -117,9 +124,7 @@ run_command() {
 summarize_rebalance() { awk '/ owns cluster / { count++; next } !/ (load|pin|drain|REASON)$/ && NF { print; fflush() } END { print count + 0, "moves" }'; }
 
 run_operator() {
-  local cell second seed_cells
-  mapfile -t seed_cells < <(seq -f 'c%g' "${stages%%@*}")
-  until "$binaries/plimsoll" cells confirm "${seed_cells[@]}" --server "$(list_servers 0)" "${client_flags[@]}"; do sleep 0.5; done
+  local cell second
   # A long rebalance must not delay a cell, whose load comes on time.
   for ((cell = ${stages%%@*}; cell < ${#addresses[@]} / 3; cell++)); do
     sleep_until "$(find_stage_time 2 $cell)"

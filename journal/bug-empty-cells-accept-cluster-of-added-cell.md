@@ -2,8 +2,11 @@
 
 - **Found by** the author of the [fix for one cell](bug-empty-directory-keeps-second-owner.md).
 - **Symptom.** All cells of the file lost their disks while an added cell was down. They acknowledged its clusters' actions, and dropped them when it returned.
-- **Cause.** Several empty cells counted as a new fleet. They have the same disks, flags and messages as one, so no rule of theirs can tell the two apart.
-- **Fix.** Empty cells wait for `cells confirm`, which is refused if it names a cell that they do not know, or for a call from the added cell.
+- **Cause.** Only the lost disks recorded the added cell. The others then had the same state, files and messages as a new fleet.
+- **Fix.** `cells add` refuses a cell that the file of the directory's node, read again, does not list. Empty cells wait for every cell of their file, and the directory
+  is not seeded while another of its nodes lists a further cell.
+- **First fix, replaced.** Every new fleet waited for `cells confirm`. That did not depend on the file, but stopped every program that starts a fleet as release 0.1.0 describes.
 - **Rejected.** Passing the acknowledged actions to the returning owner. After a snapshot they have verdicts from a ledger without the frozen charges, and would get second ones.
-- **Test.** `TestSeveralEmptyCellsWaitForAnAddedCell`.
-- **Cost.** Every new fleet needs `cells confirm` once, unless one of its cells already has clusters. `cells start` runs it. An operator who omits the added cell from that list still gets two owners.
+- **Tests.** `TestCellIsAddedOnlyOnceTheFileListsIt`, `TestSeveralEmptyCellsWaitForAnAddedCell`, `TestEmptyDirectoryWaitsForACellInTheFileOfOneNode`.
+- **Cost.** One edit before each `cells add`. A new fleet of one cell no longer needs `cells confirm`.
+- **Limit.** Empty cells whose files are all from before the addition still equal a new fleet, now also if those list one cell (`TestSecondOwnerEndsOnceTheAddedCellCalls`).

@@ -7,7 +7,7 @@
 - **Fix.** Without any copy, the directory is seeded only if a cell has clusters and has never lost data, if the file has several cells and none was restored, or after
   `cells confirm`. A rebuild supersedes two records of one generation, in favour of the cell that has kept its data.
 - **Tests.** `TestEmptyDirectoryOfOneCellWaitsForAnAddedCell`, `TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell`, `TestSecondOwnerEndsOnceTheAddedCellCalls`.
-- **Cost.** A new fleet of one cell needs `cells confirm` once. The field `has_lost_data` of a report.
+- **Cost.** A new fleet of one cell needed `cells confirm`, until the fix below. The field `has_lost_data` of a report.
 - **Left open** was a file with [several cells that are all empty](bug-empty-cells-accept-cluster-of-added-cell.md).
 
 **A bug of that fix,** found by an independent tester (a model): with two added cells, the report of one settled the other's cluster for the

@@ -16,10 +16,9 @@ func newConfirmCellsCommand() *cobra.Command {
 	var drainedCells []string
 	command := &cobra.Command{
 		Use:   "confirm CELL...",
-		Short: "Tell a new or restored directory which cells the fleet has",
+		Short: "Tell a restored directory which cells the fleet has",
 		Long: `Tell a restored directory which cells the fleet has now, including those that were added after
-its backup. It waits for this only if no other cell has kept its data. A new fleet waits for it
-too, because its empty cells may have lost a fleet with further cells.`,
+its backup. It waits for this only if no other cell has kept its data.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, operator *client.Client, arguments []string) error {
 			// GET /v1/cells can wait for this confirmation.

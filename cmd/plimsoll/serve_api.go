@@ -120,6 +120,7 @@ func (f *apiFlags) loadOwnership() (*fleet.Ownership, error) {
 		return nil, err
 	}
 	ownership := fleet.NewOwnership(f.cell, cellMap)
+	ownership.SeedPath = f.cellMapFile
 	if _, isListed := ownership.Index().FindCell(f.cell); !isListed {
 		return nil, fmt.Errorf("--cell: %s has no cell named %q", f.cellMapFile, f.cell)
 	}

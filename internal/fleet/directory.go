@@ -278,6 +278,9 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 	}
 	completion := command{Instances: instances, ExpectedInstances: m.getState().Instances}
 	if layout.Revision == 0 {
+		if err := m.checkPeerFiles(ctx, &layout, reports); err != nil {
+			return err
+		}
 		maps.Copy(deleters, holders)
 		if err := m.assignToHolders(ctx, deleters); err != nil {
 			return err

@@ -4,23 +4,67 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
 // If no cell of the file has a copy of the directory, the fleet is new, or those cells have lost their data and an added
 // cell still has its own.
+//
+// Invariant: a cell is added only once the file of a node of the directory lists it. So empty cells wait for it.
 
-const firstConfirmationHint = "if the fleet is new, or all its cells were restored, list all cells of the fleet with 'plimsoll cells confirm'"
+const firstConfirmationHint = "if all run and some were restored, list all cells of the fleet with 'plimsoll cells confirm'"
 
 // fileRevision is the confirmedRevision of rebuildDirectory that stands for the cell map of the file.
 const fileRevision = math.MaxUint64
 
 // isNewFleet reports whether the reports of all cells of the file, none of which has a copy, rule out an earlier directory.
-// Empty cells do not, because they may have lost their disks.
+// Cells that are all empty count as new.
 func isNewFleet(reports []Report) bool {
-	return slices.ContainsFunc(reports, func(report Report) bool { return !report.HasLostData && len(report.Clusters) > 0 })
+	hasLostData := func(report Report) bool { return report.HasLostData }
+	return slices.ContainsFunc(reports, hasKeptClusters) || !slices.ContainsFunc(reports, hasLostData)
+}
+
+func hasKeptClusters(report Report) bool { return !report.HasLostData && len(report.Clusters) > 0 }
+
+// checkListedInFile fails unless this node's file, as it is now, lists the cell name.
+func (o *Ownership) checkListedInFile(name string) error {
+	if o.SeedPath == "" {
+		return nil
+	}
+	current, err := cellmap.ReadFile(o.SeedPath)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrConflict, err)
+	}
+	if findCellIndex(&current, name) < 0 {
+		return fmt.Errorf("%w: first append cell %s to %s on every node of cell %s, which would otherwise forget it after a loss of its disks; no restart is needed",
+			ErrConflict, name, o.SeedPath, o.cell)
+	}
+	return nil
+}
+
+// checkPeerFiles fails if another node of the directory's cell was started with a cell that seed lacks. A new cell forms
+// only while all its nodes run, so a server that does not answer is ignored.
+func (m *Mover) checkPeerFiles(ctx context.Context, seed *api.CellMap, reports []Report) error {
+	if slices.ContainsFunc(reports, hasKeptClusters) {
+		return nil
+	}
+	for _, server := range seed.Cells[0].Servers {
+		report, err := m.cells.ProbeServers(ctx, seed.Directory, []string{server})
+		if client.GetStatusCode(err) == http.StatusServiceUnavailable {
+			return err
+		}
+		for _, cell := range report.CellMap.Cells {
+			if findCellIndex(seed, cell.Name) < 0 {
+				return fmt.Errorf("%w: the nodes of cell %s were started with different cell maps: %s lists cell %s", ErrConflict, seed.Directory, server, cell.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // confirmFirstLayout seeds the directory from the file, if change names exactly its cells.

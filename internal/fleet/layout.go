@@ -110,7 +110,7 @@ func (m *Mover) setServers(ctx context.Context, layout *api.CellMap, index int, 
 			"their cell map", ErrInvalid, report.Cell, report.CellMap.Directory, name, layout.Directory)
 	}
 	if err == nil && isAdded {
-		return m.getState().checkJoiningClusters(report)
+		return cmp.Or(m.getState().checkJoiningClusters(report), m.ownership.checkListedInFile(name))
 	}
 	return err
 }

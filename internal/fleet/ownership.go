@@ -65,6 +65,9 @@ func (e *MisdirectedError) Error() string {
 
 // Ownership decides which clusters a cell accepts. It is a pipeline.Observer, and is safe for concurrent use.
 type Ownership struct {
+	// SeedPath is the file of seed, or "" if it has none. It is set before the first use.
+	SeedPath string
+
 	cell string
 	// seed is the cell map of the file. It applies until the control log has one.
 	seed api.CellMap
@@ -191,8 +194,6 @@ func (o *Ownership) checkConfirmed(s *snapshot) error {
 		return fmt.Errorf("%w: cell %s is restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, confirmationHint)
 	case directory == o.cell:
 		return fmt.Errorf("%w: cell %s is new or restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, firstConfirmationHint)
-	case s.Revision == 0:
-		return fmt.Errorf("%w: cell %s is new or restored, and waits for the directory in cell %s; %s", ErrUnavailable, o.cell, directory, firstConfirmationHint)
 	default:
 		return fmt.Errorf("%w: cell %s is new or restored, and waits for the directory in cell %s", ErrUnavailable, o.cell, directory)
 	}

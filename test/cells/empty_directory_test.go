@@ -1,6 +1,7 @@
 package cells_test
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -8,10 +9,11 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-// addCellWithCluster returns a stopped cell that the file of running lacks, and that was assigned the cluster late.
+// addCellWithCluster returns a stopped cell that was added to running and assigned the cluster late.
 func addCellWithCluster(t *testing.T, running *localcell.Fleet) *localcell.Cell {
 	added := startAndAddCell(t, running, "added")
 	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
@@ -50,7 +52,6 @@ func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
 	require.NoError(t, europe.Start(t.Context()))
 	backupPath := backUpCell(t, europe)
 	require.NoError(t, america.Start(t.Context()))
-	runCommand(t, europe, 0, "cells", "confirm", "europe", "america")
 	require.NoError(t, america.WaitUntilConfirmed(t.Context()))
 	added := addCellWithCluster(t, running)
 
@@ -71,23 +72,52 @@ func TestSeveralEmptyCellsWaitForAnAddedCell(t *testing.T) {
 	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
 	require.NoError(t, europe.Start(t.Context()))
 	require.NoError(t, america.Start(t.Context()))
-	requireLastingRefusal(t, america, "late:2", "cells confirm")
-	require.Contains(t, runCommand(t, america, 2, "cells", "confirm", "europe", "america", "added"), "start that cell")
+	requireLastingRefusal(t, america, "late:2", "waits for the directory")
 
 	require.NoError(t, added.Start(t.Context()))
 	waitForReply(t, america, "late:2", "owned by cell added")
 	requireAlertsOfAddedCell(t, america)
 }
 
-// If the operator confirms the fleet without the added cell, late gets a second owner.
+// revertCellMapFile leaves only the first two cells in the file.
+func revertCellMapFile(t *testing.T, running *localcell.Fleet) {
+	require.NoError(t, cellmap.WriteFile(running.CellMapFile, running.CellMap.Cells[:2]))
+}
+
+func TestCellIsAddedOnlyOnceTheFileListsIt(t *testing.T) {
+	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	added, err := running.StartCell(t.Context(), "added")
+	require.NoError(t, err)
+	revertCellMapFile(t, running)
+	require.Contains(t, runCommand(t, running.Cells[1], 2, "cells", "add", "added", added.URLs()[0]), "append cell added to "+running.CellMapFile)
+	require.NoError(t, cellmap.WriteFile(running.CellMapFile, running.CellMap.Cells))
+	runCommand(t, running.Cells[1], 0, "cells", "add", "added", added.URLs()[0])
+}
+
+func TestEmptyDirectoryWaitsForACellInTheFileOfOneNode(t *testing.T) {
+	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
+	directory, added := running.Cells[0], addCellWithCluster(t, running)
+	eraseNodes(t, directory.Nodes...)
+	path := filepath.Join(t.TempDir(), "cells.yaml")
+	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells[:1]))
+	for _, node := range directory.Nodes[:2] {
+		node.Arguments = []string{"--cell-map", path, "--cell", "c1"}
+	}
+	require.NoError(t, directory.Start(t.Context()))
+	requireLastingRefusal(t, directory, "late:2", "waits for every other cell")
+	require.NoError(t, added.Start(t.Context()))
+	waitForReply(t, directory, "late:2", "owned by cell added")
+}
+
+// If the empty cells also get a file from before the addition, late gets a second owner.
 func TestSecondOwnerEndsOnceTheAddedCellCalls(t *testing.T) {
 	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
 	europe, america := running.Cells[0], running.Cells[1]
 	added := addCellWithCluster(t, running)
 	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
+	revertCellMapFile(t, running)
 	require.NoError(t, europe.Start(t.Context()))
 	require.NoError(t, america.Start(t.Context()))
-	runCommand(t, europe, 0, "cells", "confirm", "europe", "america")
 	waitForReply(t, america, "late:2", "200")
 
 	require.NoError(t, added.Start(t.Context()))

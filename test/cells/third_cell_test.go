@@ -24,9 +24,9 @@ func TestReportOfAThirdCellLeavesAClusterWithItsFirstOwner(t *testing.T) {
 	})
 	third.Kill()
 	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
+	revertCellMapFile(t, running)
 	require.NoError(t, europe.Start(t.Context()))
 	require.NoError(t, america.Start(t.Context()))
-	runCommand(t, europe, 0, "cells", "confirm", "europe", "america")
 	waitForReply(t, america, "late:2", "200")
 
 	require.NoError(t, third.Start(t.Context()))

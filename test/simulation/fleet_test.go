@@ -88,13 +88,7 @@ func (f *testFleet) startMember(cellName string, environment platform.Platform, 
 		Execute: func(ctx context.Context, _ string, steps func(context.Context) error) error { return steps(ctx) },
 	})
 	f.members[options.Name] = member
-	f.repeatOnLeader(member, fleet.ReconcileInterval, func(ctx context.Context) error {
-		// The operator repeats 'cells confirm' until the directory exists.
-		if cellMap := member.ownership.Index().CellMap(); cellMap.Revision == 0 && cellMap.Directory == cellName {
-			return member.mover.ChangeCell(ctx, cellName, api.CellChange{ConfirmedCells: cellNames}, 0)
-		}
-		return member.mover.Reconcile(ctx)
-	})
+	f.repeatOnLeader(member, fleet.ReconcileInterval, member.mover.Reconcile)
 	f.repeatOnLeader(member, fleet.ResumeInterval>>f.random.IntN(5), member.mover.ResumeMoves)
 	return member
 }

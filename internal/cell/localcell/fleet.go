@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,11 +13,8 @@ import (
 	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
-
-const confirmationPollInterval = 20 * time.Millisecond
 
 // Fleet is several cells that share a cell map and, if secured, their credentials.
 type Fleet struct {
@@ -58,33 +54,12 @@ func StartFleet(ctx context.Context, definitions []api.Cell, options Options) (*
 		err = runConcurrently(ctx, fleet.Cells, (*Cell).Start)
 	}
 	if err == nil {
-		err = fleet.confirmCells(ctx)
-	}
-	if err == nil {
 		err = runConcurrently(ctx, fleet.Cells, (*Cell).WaitUntilConfirmed)
 	}
 	if err != nil {
 		return nil, errors.Join(err, fleet.Close())
 	}
 	return fleet, nil
-}
-
-// confirmCells does what 'plimsoll cells confirm' does, unless the cells are of a release that serves without it.
-func (f *Fleet) confirmCells(ctx context.Context) error {
-	directory := f.Cells[0].Nodes[0].Client
-	if status, err := directory.Status(ctx); err != nil || status.Ready && !status.AwaitsDirectory {
-		return err
-	}
-	var confirmation api.CellChange
-	for _, cell := range f.CellMap.Cells {
-		confirmation.ConfirmedCells = append(confirmation.ConfirmedCells, cell.Name)
-	}
-	return wait.PollUntilContextCancel(ctx, confirmationPollInterval, true, func(ctx context.Context) (bool, error) {
-		if err := directory.ChangeCell(ctx, f.CellMap.Directory, confirmation); client.GetStatusCode(err) != http.StatusServiceUnavailable {
-			return true, err
-		}
-		return false, nil
-	})
 }
 
 func (f *Fleet) createCells(options Options) (err error) {
@@ -116,7 +91,8 @@ func (f *Fleet) createCell(name, cellMapFile string) (*Cell, error) {
 	return cell, err
 }
 
-// StartCell starts a further cell, with a cell map of only the directory's cell and itself. It does not add it to the directory.
+// StartCell starts a further cell, with a cell map of only the directory's cell and itself. It lists it in CellMapFile,
+// but does not add it to the directory.
 func (f *Fleet) StartCell(ctx context.Context, name string) (*Cell, error) {
 	cellMapFile := filepath.Join(f.Directory, "cell-"+name+".yaml")
 	cell, err := f.createCell(name, cellMapFile)
@@ -128,13 +104,22 @@ func (f *Fleet) StartCell(ctx context.Context, name string) (*Cell, error) {
 	if err := cellmap.WriteFile(cellMapFile, []api.Cell{f.CellMap.Cells[0], definition}); err != nil {
 		return nil, err
 	}
+	listed, err := cellmap.ReadFile(f.CellMapFile)
+	if err != nil {
+		return nil, err
+	}
+	others := slices.DeleteFunc(listed.Cells, func(other api.Cell) bool { return other.Name == name })
+	if err := cellmap.WriteFile(f.CellMapFile, append(others, definition)); err != nil {
+		return nil, err
+	}
 	return cell, cell.Start(ctx)
 }
 
 // WaitUntilConfirmed waits until no node of a fleet's cell waits for the directory.
 func (c *Cell) WaitUntilConfirmed(ctx context.Context) error {
+	const pollInterval = 20 * time.Millisecond
 	return runConcurrently(ctx, c.Nodes, func(node *Node, ctx context.Context) error {
-		return wait.PollUntilContextCancel(ctx, confirmationPollInterval, true, func(ctx context.Context) (bool, error) {
+		return wait.PollUntilContextCancel(ctx, pollInterval, true, func(ctx context.Context) (bool, error) {
 			status, err := node.Client.Status(ctx)
 			return status.Ready && !status.AwaitsDirectory, err
 		})

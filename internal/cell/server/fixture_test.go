@@ -140,11 +140,6 @@ func startCellsWithGapTimeout(t *testing.T, cellCount int, gapTimeout time.Durat
 	for i, s := range servers {
 		s.start(t, Options{Ownership: fleet.NewOwnership(cellMap.Cells[i].Name, cellMap)})
 	}
-	var confirmation api.CellChange
-	for _, cell := range cellMap.Cells {
-		confirmation.ConfirmedCells = append(confirmation.ConfirmedCells, cell.Name)
-	}
-	require.NoError(t, servers[0].handler.mover.ChangeCell(t.Context(), "c1", confirmation, 0))
 	reconcileCells(t, servers...)
 	return servers
 }

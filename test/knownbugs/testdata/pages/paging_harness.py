@@ -169,7 +169,6 @@ class Environment:
         for cell in cells:
             cell.flags = ["--cell", cell.name, "--cell-map", path]
             cell.start_nodes()
-        cells[0].run_command("cells", "confirm", *(cell.name for cell in cells))
         for cell in cells:
             cell.wait_until_ready()
 
