@@ -6,8 +6,12 @@
 
 **Cause.** A panic leaves the ledger half changed, so it was discarded.
 
-**Fix.** The node remembers the step, reloads the cluster from its checkpoint and replays it. That step then skips the ledger, which waits for a snapshot. If the snapshot panics too, the ledger is still discarded, because its contents may be the cause. So it is after a panic in a new epoch's first step or in a change of the configuration.
+**Fix.** The node remembers the step, reloads the cluster from its checkpoint and replays it. That step then skips the ledger, which waits for a snapshot.
 
-**Test.** `TestFrozenChargesOutlastALedgerPanic`.
+The first fix still discarded the ledger after a panic in that snapshot, in a new epoch's first step or in a change of the configuration, and in `plimsoll check`.
+Those steps are now skipped in the same way, and a ledger that waits gets its configuration with the snapshot. `check` cannot replay, and leaves the rest of the cluster `unchecked`.
+
+**Test.** `TestFrozenChargesOutlastALedgerPanic`, the three `TestFrozenChargesOutlastAPanicIn` tests, and `TestEmptyLedgerDoesNotReplaceOneThatCannotBeReplayed`.
 
 **Cost.** Each panic costs a replay of that cluster on every node. An export that meets a step unknown to its node fails once.
+If the ledger's own contents make every snapshot panic, the cluster stays unchecked until an operator deletes it.

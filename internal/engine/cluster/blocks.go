@@ -89,11 +89,15 @@ func (k keySpace) getNext() keySpace { return keySpace{k.name, k.number + 1} }
 func (k keySpace) getPrefix() string { return fmt.Sprintf("%s#%016x", k.name, k.number) }
 
 // getOwner returns the key-value owner of an epoch's chain.
-func (k keySpace) getOwner(epochName string) string {
-	if k.number == 0 {
-		return epochName
+func (k keySpace) getOwner(e *epoch) string {
+	owner := e.Name
+	if e.RestartCount > 0 {
+		owner = fmt.Sprintf("%s@restart%d", e.Name, e.RestartCount)
 	}
-	return k.getPrefix() + epochName
+	if k.number == 0 {
+		return owner
+	}
+	return k.getPrefix() + owner
 }
 
 func (k keySpace) listLowerSpans() []kv.Span {
@@ -115,7 +119,7 @@ func (k keySpace) getSpanOnwards() kv.Span {
 func (k keySpace) listSpansExcept(epochs []storedEpoch) (spans []kv.Span) {
 	var kept []kv.Key
 	for index := range epochs {
-		kept = append(kept, kv.OwnerPrefix(k.getOwner(epochs[index].Name)))
+		kept = append(kept, kv.OwnerPrefix(k.getOwner(&epochs[index].epoch)))
 	}
 	slices.SortFunc(kept, func(a, b kv.Key) int { return bytes.Compare(a, b) })
 	for _, prefix := range []kv.Key{kv.OwnerPrefix(k.name), kv.Key(k.name + "#"), kv.Key(k.name + "@")} {

@@ -42,7 +42,7 @@ type Options struct {
 	StepActionCount, StepBytes int
 	// SpillBytes is the decoded input that waiting actions may keep allocated. 0 selects the default.
 	SpillBytes int
-	// Panics must outlast a reload of the cluster. If it is nil, a panic discards the ledger.
+	// Panics must outlast a reload of the cluster. If it is nil, all actions after a panic in an existing ledger are unchecked.
 	Panics *PanicSet
 	// MinDigestCount is the number of an epoch's newest digests that do not expire. It must be equal on all nodes of a
 	// cell. 0 selects the default, and a negative value none.
@@ -111,10 +111,12 @@ type logState struct {
 type contents struct {
 	// epochs is sorted by compareEpochs.
 	epochs []*epoch
-	// ledger is nil before the first evaluated action, and from a panic that discards it until the next snapshot or epoch.
+	// ledger is nil before the first evaluated action, after a panic in its first step, and if IsLedgerLost is set.
 	ledger *ledger.Ledger
 	// IsLedgerStale says that ledger is as it was before a step that panicked. It waits for a snapshot.
 	IsLedgerStale bool `json:"is_ledger_stale,omitempty"`
+	// IsLedgerLost says that a panic has discarded frozen charges. An empty ledger could call an over-commit safe.
+	IsLedgerLost bool `json:"is_ledger_lost,omitempty"`
 	// LedgerEpoch is the newest epoch that has reached the ledger. Earlier epochs can evaluate nothing any more.
 	LedgerEpoch string `json:"ledger_epoch,omitempty"`
 	// LedgerConfigure is what the ledger was last given. It differs from logState.Configure only while fenced.

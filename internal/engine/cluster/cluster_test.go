@@ -155,7 +155,7 @@ func TestChainPanicHandsEveryActionOfOneEpochToVerdictStore(t *testing.T) {
 	c.reload()
 	invalid := newAction("a", 3, invalidBody{})
 	failed := cluster.ChainState{End: 1, Highest: 5, NeedsSnapshot: true, Failed: true}
-	expected := []cluster.EpochOutcome{{Cluster: "a", Unmatched: []int64{2, 3, 5}, State: failed}}
+	expected := []cluster.EpochOutcome{{Cluster: "a", Unmatched: []int64{2, 3, 5}, Documents: cluster.Documents{LostWindows: []api.VersionRange{{From: 2, To: 5}}}, State: failed}}
 	require.Equal(t, expected, c.applyActions(newSafeAction("a", 1, 2), invalid, invalid))
 	c.reload()
 	require.Empty(t, c.listKeys())

@@ -32,10 +32,13 @@ type epoch struct {
 	Coverage         coverageHistory `json:"coverage,omitzero"`
 	// SupersededCount is as in ChainState.
 	SupersededCount int64 `json:"superseded_count,omitempty"`
+	// RestartCount counts the panics in the chain. The last one has lost the versions up to RestartVersion.
+	RestartCount   int   `json:"restart_count,omitempty"`
+	RestartVersion int64 `json:"restart_version,omitempty"`
 	// Reported is the state in the epoch's last result.
 	Reported ChainState `json:"reported"`
 
-	// chain is nil for good after a panic in it.
+	// chain is nil for good if an earlier release has abandoned it after a panic.
 	chain *chain.Chain
 	// timedOut is for the next advance of the chain, which is in the same step.
 	timedOut *chain.GapPeriod
@@ -79,8 +82,10 @@ func (c *Cluster) addGroup(group *Group, heartbeatTime int64, outcome *Outcome) 
 // advanceEpoch runs the share of e in a step. If isDeferred, its arrivals only start to wait.
 func (c *Cluster) advanceEpoch(e *epoch, outcome *Outcome, isDeferred bool) (err error) {
 	decided := EpochOutcome{Cluster: e.Name}
+	start, supersededCount := e.chain.GetProgress(), e.SupersededCount
 	if c.recoverPanic(e.Name, func() { err = c.advanceChain(e, &decided, isDeferred) }) != nil {
-		c.abandonChain(e, &decided)
+		e.SupersededCount = supersededCount
+		c.restartChain(e, start, &decided)
 	}
 	if decided.hasEvents() {
 		target := outcome.ensureEpoch(e.Name)
@@ -202,13 +207,25 @@ func (c *Cluster) evaluateAndRecord(e *epoch, output *chain.Output, decided *Epo
 	return historyErr
 }
 
-// abandonChain leaves it to the verdict store to give the verdict unchecked to each action that has none.
-func (c *Cluster) abandonChain(e *epoch, decided *EpochOutcome) {
+// restartChain replaces the chain of e, which has panicked in a step that began at start. The verdict store gives the
+// verdict unchecked to each of its actions that has none.
+func (c *Cluster) restartChain(e *epoch, start chain.Progress, decided *EpochOutcome) {
 	decided.Unmatched = append(decided.Unmatched, e.chain.SalvageVersions()...)
 	slices.Sort(decided.Unmatched)
 	decided.Unmatched = slices.Compact(decided.Unmatched)
-	*e = epoch{Name: e.Name, Reported: e.Reported}
-	c.garbage.add(kv.NewPrefixSpan(kv.OwnerPrefix(c.getKeySpace().getOwner(e.Name))))
+	start.End = max(start.End, getLastVersion(decided.Evaluated))
+	for _, window := range decided.LostWindows {
+		start.Decided = max(start.Decided, window.To)
+	}
+	state, lostWindows := e.chain.BuildReplacement(start)
+	decided.LostWindows = append(decided.LostWindows, lostWindows...)
+	// The old keys are deleted only after the next durable file, so the new chain has another owner.
+	c.garbage.add(kv.NewPrefixSpan(kv.OwnerPrefix(c.getKeySpace().getOwner(e))))
+	*e = epoch{
+		Name: e.Name, Reported: e.Reported, Heartbeats: e.Heartbeats, Coverage: e.Coverage, SupersededCount: e.SupersededCount,
+		RestartCount: e.RestartCount + 1, RestartVersion: state.Passed,
+	}
+	e.chain = chain.New(c.getKeySpace().getOwner(e), c.options.Blocks.store, state)
 }
 
 // getChainState returns the state of e after the step that decided outcome.
@@ -222,7 +239,7 @@ func (c *Cluster) getChainState(e *epoch, outcome *Outcome) ChainState {
 	hasFailedLedger := !c.hasCurrentLedger() && c.LedgerEpoch == e.Name
 	return ChainState{
 		End: e.chain.End(), Highest: e.chain.Highest(), Gap: e.HasGap, TimeoutCount: e.chain.TimeoutCount(), IndirectProgress: e.IndirectProgress,
-		NeedsSnapshot: e.chain.NeedsSnapshot() || hasFailedLedger, Failed: hasFailedLedger, SupersededCount: e.SupersededCount,
+		NeedsSnapshot: e.chain.NeedsSnapshot() || hasFailedLedger, Failed: hasFailedLedger || e.chain.End() < e.RestartVersion, SupersededCount: e.SupersededCount,
 		OverLimit: !c.isSuperseded(e) && (e.HasOversizedAssembly || c.isLedgerOverLimit()), Retired: c.isRetired(e),
 	}
 }

@@ -78,29 +78,41 @@ func (c *Cluster) countLedgerBytes() int64 {
 }
 
 // updateLedger gives the ledger the configuration and the clock, either of which can begin and end conditions.
-func (c *Cluster) updateLedger(outcome *Outcome) {
-	if c.ledger == nil {
-		return
+// A stale ledger gets them with its snapshot.
+func (c *Cluster) updateLedger(outcome *Outcome) error {
+	if !c.hasCurrentLedger() {
+		return nil
+	}
+	step := panickedStep{epoch: c.LedgerEpoch, from: c.state.Position, isUpdate: true}
+	if c.options.Panics.contains(step) {
+		c.IsLedgerStale = true
+		return nil
 	}
 	decided := EpochOutcome{Cluster: c.LedgerEpoch}
 	failure := c.recoverPanic(c.LedgerEpoch, func() {
-		if c.LedgerConfigure != c.state.Configure {
-			c.LedgerConfigure = c.state.Configure
-			c.findEpoch(c.LedgerEpoch).Coverage.IsCurrent = false
-			decided.addLedgerOutput(c.LedgerConfigure.ApplyTo(c.ledger))
-		}
+		c.configureLedger(&decided)
 		decided.addLedgerOutput(c.ledger.Apply(nil, c.state.Clock))
 		c.reportLedger(&decided)
 	})
 	if failure != nil {
-		c.Close()
-	} else if decided.hasEvents() {
+		return c.discardLedger(step)
+	}
+	if decided.hasEvents() {
 		outcome.ensureEpoch(decided.Cluster).append(&decided)
+	}
+	return nil
+}
+
+func (c *Cluster) configureLedger(decided *EpochOutcome) {
+	if c.LedgerConfigure != c.state.Configure {
+		c.LedgerConfigure = c.state.Configure
+		c.findEpoch(c.LedgerEpoch).Coverage.IsCurrent = false
+		decided.addLedgerOutput(c.LedgerConfigure.ApplyTo(c.ledger))
 	}
 }
 
 // evaluate gives each action of output its verdict, where versions are those of output.Ready.
-// A panic makes them unchecked. It discards the ledger, unless a replay can restore that.
+// A panic makes them unchecked.
 func (c *Cluster) evaluate(e *epoch, output *chain.Output, versions []int64, decided *EpochOutcome) (err error) {
 	if len(output.Ready) == 0 && output.Assembled == nil {
 		return nil
@@ -111,21 +123,20 @@ func (c *Cluster) evaluate(e *epoch, output *chain.Output, versions []int64, dec
 	}
 	isSnapshot := work.Assembled != nil && work.Assembled.IsSnapshot
 	evaluated := *decided
-	// A stale ledger that panics on its snapshot too may be the cause itself.
-	isRestorable := c.options.Panics != nil && c.hasCurrentLedger() && c.LedgerEpoch == e.Name
+	step, hadLedger := panickedStep{epoch: e.Name, from: c.state.Position}, c.ledger != nil
 	switch {
 	case c.isSuperseded(e):
 		c.hasLateArrival = true
 	case !c.hasCurrentLedger() && c.LedgerEpoch == e.Name && !isSnapshot:
 		// Only a snapshot or a new epoch can continue.
-	case c.options.Panics.contains(panickedStep{e.Name, c.state.Position}):
+	case c.IsLedgerLost || c.options.Panics.contains(step):
+		c.transferLedger(e.Name)
 		c.IsLedgerStale = true
 	case c.recoverPanic(e.Name, func() { err = c.applyWork(work, versions, &evaluated) }) != nil:
-		c.Close()
-		if isRestorable {
-			c.options.Panics.steps.Store(panickedStep{e.Name, c.state.Position}, true)
-			return ErrLedgerPanicked
+		if hadLedger {
+			return c.discardLedger(step)
 		}
+		c.Close()
 	default:
 		c.IsLedgerStale = false
 		evaluated.SnapshotApplied = isSnapshot
@@ -137,15 +148,22 @@ func (c *Cluster) evaluate(e *epoch, output *chain.Output, versions []int64, dec
 	return nil
 }
 
-// applyWork passes the ledger to the epoch of work, so that the new epoch inherits the frozen charges.
+// transferLedger passes the ledger to epochName, so that a new epoch inherits the frozen charges.
+func (c *Cluster) transferLedger(epochName string) {
+	if c.LedgerEpoch != "" && c.LedgerEpoch != epochName {
+		inherited := c.findEpoch(c.LedgerEpoch).Coverage
+		inherited.Windows, inherited.IsCurrent = nil, false
+		c.findEpoch(epochName).Coverage = inherited
+		if c.ledger != nil {
+			c.ledger.StartEpoch(epochName)
+		}
+	}
+	c.LedgerEpoch = epochName
+}
+
 func (c *Cluster) applyWork(work *Work, versions []int64, decided *EpochOutcome) error {
 	previousEpoch := c.LedgerEpoch
-	c.LedgerEpoch = work.Cluster
-	if previousEpoch != "" && previousEpoch != work.Cluster {
-		inherited := c.findEpoch(previousEpoch).Coverage
-		inherited.Windows, inherited.IsCurrent = nil, false
-		c.findEpoch(work.Cluster).Coverage = inherited
-	}
+	c.transferLedger(work.Cluster)
 	if c.ledger == nil {
 		if previousEpoch != "" {
 			decided.LedgerRestartVersion = versions[0]
@@ -153,8 +171,8 @@ func (c *Cluster) applyWork(work *Work, versions []int64, decided *EpochOutcome)
 		c.ledger = ledger.New(work.Cluster, c.options.Ledger)
 		c.LedgerConfigure = work.Configure
 		c.LedgerConfigure.ApplyTo(c.ledger)
-	} else if previousEpoch != work.Cluster {
-		c.ledger.StartEpoch(work.Cluster)
+	} else if c.IsLedgerStale {
+		c.configureLedger(decided)
 	}
 	c.ledger.SetEagerParallelism(c.resources.IsParallel)
 	output, err := c.options.ApplyWork(work, c.ledger)

@@ -274,7 +274,7 @@ func (c *Cluster) attachEpochs(epochs []storedEpoch) error {
 		if stored.Chain == nil {
 			continue
 		}
-		e.chain = chain.New(c.getKeySpace().getOwner(e.Name), c.options.Blocks.store, *stored.Chain)
+		e.chain = chain.New(c.getKeySpace().getOwner(e), c.options.Blocks.store, *stored.Chain)
 		if err := e.chain.DeleteNewerBlocks(); err != nil {
 			return err
 		}

@@ -55,7 +55,7 @@ func Import(name string, configure *Configure, imported Imported, options Option
 		if source.Chain == nil {
 			continue
 		}
-		e.chain = chain.New(c.getKeySpace().getOwner(e.Name), options.Blocks.store, *source.Chain)
+		e.chain = chain.New(c.getKeySpace().getOwner(e), options.Blocks.store, *source.Chain)
 		if err := e.chain.RebuildFromStore(); err != nil {
 			return nil, fmt.Errorf("import cluster %s: %w", e.Name, err)
 		}

@@ -16,7 +16,6 @@ func TestOpenBugs(t *testing.T) {
 	for name, isCorrect := range map[string]func(*testing.T) bool{
 		"a conflicting duplicate is reported after its digest has expired": isOldConflictReported,
 		"parts of two uploads are not evaluated if no part repeats":        isMixedUploadRefused,
-		"a snapshot continues a chain that has panicked":                   isChainContinuedAfterPanic,
 		"a near stray version without heartbeats loses no later action":    isChainContinuedAfterStrayVersion,
 		"a delayed heartbeat without time does not count":                  isDelayedHeartbeatIgnored,
 	} {
@@ -46,12 +45,6 @@ func isMixedUploadRefused(t *testing.T) bool {
 	}
 	c.applyActions(first)
 	return !slices.Contains(c.applyActions(second)[0].Evaluated, 10)
-}
-
-func isChainContinuedAfterPanic(t *testing.T) bool {
-	c := newTestCluster(t, cluster.Options{})
-	require.True(t, c.applyActions(newAction("a", 1, invalidBody{}))[0].State.Failed)
-	return slices.Contains(c.applyActions(newSnapshot("a", 1, 2))[0].Evaluated, 2)
 }
 
 func isChainContinuedAfterStrayVersion(t *testing.T) bool {

@@ -15,6 +15,8 @@ type PanicSet struct{ steps sync.Map }
 type panickedStep struct {
 	epoch string
 	from  Position
+	// isUpdate selects the change of the configuration and the clock, which precedes the actions of the step.
+	isUpdate bool
 }
 
 func (s *PanicSet) contains(step panickedStep) (found bool) {
@@ -22,6 +24,17 @@ func (s *PanicSet) contains(step panickedStep) (found bool) {
 		_, found = s.steps.Load(step)
 	}
 	return found
+}
+
+// discardLedger frees the ledger that step has left half changed, and returns ErrLedgerPanicked if a replay can restore it.
+func (c *Cluster) discardLedger(step panickedStep) error {
+	c.Close()
+	c.IsLedgerLost = true
+	if c.options.Panics == nil {
+		return nil
+	}
+	c.options.Panics.steps.Store(step, true)
+	return ErrLedgerPanicked
 }
 
 func (c *Cluster) hasCurrentLedger() bool { return c.ledger != nil && !c.IsLedgerStale }

@@ -95,7 +95,9 @@ func (c *Cluster) startInput(outcome *Outcome) error {
 		c.LedgerBudget = input.Batches[len(input.Batches)-1].LedgerBudget
 	}
 	c.ageHistories(input.Time)
-	c.updateLedger(outcome)
+	if err := c.updateLedger(outcome); err != nil {
+		return err
+	}
 	c.isInputEnded = input.IsLast
 	for _, e := range c.epochs {
 		e.IsNamed = false
@@ -195,7 +197,7 @@ func (c *Cluster) ensureEpoch(name string) *epoch {
 	if !found {
 		invariants.Assert(isEpochOf(c.name, name), "the input has only actions of the cluster")
 		added := &epoch{Name: strings.Clone(name)}
-		added.chain = chain.New(c.getKeySpace().getOwner(added.Name), c.options.Blocks.store, chain.State{})
+		added.chain = chain.New(c.getKeySpace().getOwner(added), c.options.Blocks.store, chain.State{})
 		c.epochs = slices.Insert(c.epochs, index, added)
 	}
 	return c.epochs[index]

@@ -24,7 +24,7 @@ func (f *Frozen) WriteTransfer(output io.Writer) error {
 		return err
 	}
 	for _, stored := range f.state.Epochs {
-		owner := keySpace{f.Name, f.state.Log.KeySpace}.getOwner(stored.Name)
+		owner := keySpace{f.Name, f.state.Log.KeySpace}.getOwner(&stored.epoch)
 		if err := f.blocks.store.Dump(writer, kv.OwnerPrefix(owner)); err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ func readTransfer(input io.Reader, options Options, selectKeySpace func(name str
 		return nil, err
 	}
 	for _, e := range stored.Epochs {
-		sourcePrefix, targetPrefix := kv.OwnerPrefix(source.getOwner(e.Name)), kv.OwnerPrefix(target.getOwner(e.Name))
+		sourcePrefix, targetPrefix := kv.OwnerPrefix(source.getOwner(&e.epoch)), kv.OwnerPrefix(target.getOwner(&e.epoch))
 		if err := c.readBlocks(reader, stored.Garbage, sourcePrefix, targetPrefix); err != nil {
 			return nil, fmt.Errorf("load blocks of cluster %s: %w", e.Name, err)
 		}
