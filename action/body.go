@@ -199,6 +199,7 @@ type PutCoverage struct{ Gaps []CoverageGap }
 type CoverageGap struct {
 	Reason string `json:"reason"`
 	// Rules names the rules that cannot be evaluated as a result. They raise no alert in the cluster.
+	// An element from FormatPartialRule switches nothing off, but also counts as a loss of coverage.
 	Rules []string `json:"rules,omitempty"`
 }
 

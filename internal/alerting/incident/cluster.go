@@ -18,6 +18,8 @@ type Cluster struct {
 	HasReported bool `json:"has_reported,omitempty"`
 	// AttachedEpoch is the newest epoch with an evaluated action. Nobody expects the versions before that to be checked.
 	AttachedEpoch string `json:"attached_epoch,omitempty"`
+	// IsCoverageLost says that the loss at UncoveredVersion has not ended.
+	IsCoverageLost bool `json:"is_coverage_lost,omitempty"`
 	// UncoveredVersion is where the newest loss of coverage in AttachedEpoch began, or 0.
 	UncoveredVersion int64 `json:"uncovered_version,omitempty"`
 	// StoppedEpoch is the epoch whose ledger has stopped, if any.

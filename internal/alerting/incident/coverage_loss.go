@@ -3,9 +3,12 @@ package incident
 import (
 	"fmt"
 	"math"
+	"slices"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // uncoveredCondition is the key of the condition that a cluster's source can no longer check some rule.
@@ -17,7 +20,7 @@ func (s *State) reportUncoveredWindows(tracked *Cluster, epoch *cluster.EpochOut
 		return
 	}
 	if len(epoch.Evaluated) > 0 && tracked.AttachedEpoch != epoch.Cluster {
-		tracked.UncoveredVersion = 0
+		tracked.UncoveredVersion, tracked.IsCoverageLost = 0, false
 		tracked.setCondition(uncoveredCondition, false, instant{Cell: s.Time})
 	}
 	if len(epoch.UncoveredWindows) == 0 {
@@ -32,5 +35,15 @@ func (s *State) reportUncoveredWindows(tracked *Cluster, epoch *cluster.EpochOut
 			advice:  "Its windows read unchecked until the coverage returns. Run plimsoll status, and check the source's permissions.",
 		})
 	}
-	tracked.setCondition(uncoveredCondition, newest.To == math.MaxInt64, instant{Cell: s.Time})
+	tracked.IsCoverageLost = newest.To == math.MaxInt64
+	tracked.setCondition(uncoveredCondition, tracked.IsCoverageLost, instant{Cell: s.Time})
+}
+
+// lacksObjects reports whether a coverage gap may have removed objects that rule checks. A partial gap counts only during
+// a loss: one that the cluster always had would otherwise keep each incident of the rule open.
+func (c *Cluster) lacksObjects(rule *rules.Rule) bool {
+	return slices.ContainsFunc(c.UncoveredRules, func(name api.Rule) bool {
+		uncovered, isPartial := action.ParseGapRule(string(name))
+		return (!isPartial || c.IsCoverageLost) && uncovered != "" && (uncovered == string(rule.Name) || uncovered == string(rule.Parent))
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
@@ -25,4 +26,19 @@ func TestLossOfCoveragePagesOnceUntilItEnds(t *testing.T) {
 	require.Len(t, applyWindows(api.VersionRange{From: 1, To: 2}, api.VersionRange{From: 4, To: math.MaxInt64}), 1)
 	c.epoch = "eu-1@2"
 	require.Empty(t, applyWindows())
+}
+
+func TestPartialGapKeepsIncidentOpenOnlyDuringALoss(t *testing.T) {
+	for _, windows := range [][]api.VersionRange{nil, {{From: 1, To: math.MaxInt64}}} {
+		c := newCell(t)
+		c.breach("node1")
+		c.clear(criticalRule, "node1")
+		gaps := []action.CoverageGap{{Rules: []string{string(criticalRule) + "/claims"}}}
+		c.applyAction(cluster.Documents{HasCoverage: true, Coverage: gaps, UncoveredWindows: windows})
+		require.Len(t, c.reviewAfter(time.Hour), 2*len(windows))
+		if windows != nil {
+			c.applyAction(cluster.Documents{UncoveredWindows: []api.VersionRange{{From: 1, To: 2}}})
+			require.Empty(t, c.reviewAfter(time.Hour))
+		}
+	}
 }

@@ -117,7 +117,7 @@ func (s *State) isCleared(tracked *Cluster, open *Record, checkedAt time.Time) b
 func (c *Cluster) isHidden(name api.Rule) bool {
 	rule := rules.Find(name)
 	return rule != nil && name != api.RuleNetworkUnprotected && (name != api.RuleCrossTenantWrite || c.Audit == nil) &&
-		slices.ContainsFunc(c.UncoveredRules, func(uncovered api.Rule) bool { return uncovered == name || uncovered == rule.Parent })
+		c.lacksObjects(rule)
 }
 
 func (s *State) applyReview(review *Review) error {

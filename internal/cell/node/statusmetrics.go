@@ -46,7 +46,7 @@ var (
 	findingsGauge         = describeMetric("plimsoll_cluster_findings", "Conditions that stand, and that no exception covers.", "cluster", "rule", "severity")
 	exceptedFindingsGauge = describeMetric("plimsoll_cluster_excepted_findings", "Conditions that stand under an exception.", "cluster", "rule")
 	coverageGapsGauge     = describeMetric("plimsoll_cluster_coverage_gaps", "Things that the source says it does not check.", "cluster")
-	uncoveredRuleGauge    = describeMetric("plimsoll_cluster_uncovered_rule", "1 for each rule that a coverage gap switches off.", "cluster", "rule")
+	uncoveredRuleGauge    = describeMetric("plimsoll_cluster_uncovered_rule", "1 for each rule that a coverage gap switches off or limits.", "cluster", "rule")
 )
 
 // statusCollector derives gauges from the status at each scrape, so that they are never staler than it.

@@ -87,9 +87,13 @@ func (h *coverageHistory) recordGaps(version int64, gaps []action.CoverageGap, i
 	var neverCovered []string
 	isLost := false
 	for _, gap := range gaps {
-		for _, rule := range gap.Rules {
-			if _, isListed := slices.BinarySearch(h.NeverCovered, rule); isListed || !h.IsStarted {
-				neverCovered = append(neverCovered, strings.Clone(rule))
+		for _, name := range gap.Rules {
+			rule, isPartial := action.ParseGapRule(name)
+			_, isNameListed := slices.BinarySearch(h.NeverCovered, name)
+			_, isRuleListed := slices.BinarySearch(h.NeverCovered, rule)
+			// Release 0.1.0 read none of the kinds whose gap has only partial rules.
+			if isNameListed || isRuleListed || !h.IsStarted || isPartial && h.IsImported {
+				neverCovered = append(neverCovered, strings.Clone(name))
 			} else if isEnabled(api.Rule(rule)) {
 				isLost = true
 			}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -41,8 +42,12 @@ func appendGaps(coverage, gaps []action.CoverageGap) []action.CoverageGap {
 	omitted := &coverage[len(coverage)-1]
 	for _, gap := range gaps[keptCount:] {
 		for _, name := range gap.Rules {
-			if rule := rules.Find(api.Rule(name)); rule != nil && !slices.Contains(omitted.Rules, name) {
-				omitted.Rules = append(omitted.Rules, string(rule.Name))
+			rule, isPartial := action.ParseGapRule(name)
+			if isPartial {
+				name = action.FormatPartialRule(rule, "omitted")
+			}
+			if rules.Find(api.Rule(rule)) != nil && !slices.Contains(omitted.Rules, name) {
+				omitted.Rules = append(omitted.Rules, strings.Clone(name))
 			}
 		}
 	}

@@ -24,8 +24,10 @@ type Adapter struct {
 	// Name is a plural noun phrase for what is checked, such as "HAMi's GPU shares". Coverage gaps begin with it.
 	Name string
 	// Rules could raise a false alert if one of the adapter's kinds exists but cannot be read. They are then not evaluated.
-	Rules    []api.Rule
-	Handlers []Handler
+	Rules []api.Rule
+	// PartialRules could only miss a violation in that case. They are still evaluated, on the objects of the other kinds.
+	PartialRules []api.Rule
+	Handlers     []Handler
 }
 
 // Handler is one function of an Adapter. Either Kind and HandleObject are set, or HandleKey. Without

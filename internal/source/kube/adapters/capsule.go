@@ -8,6 +8,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -42,13 +43,15 @@ func init() {
 			}
 		}),
 	}
+	register(Adapter{Name: "Capsule's tenant quotas", PartialRules: []api.Rule{api.RuleQuotaExceeded}, Handlers: handlers})
+	var gapHandlers []Handler
 	for _, plural := range []string{"customquotas", "globalcustomquotas", "globalresourcequotas", "resourcepools"} {
 		kind := commit.NewCustomKind(capsuleGroup, plural)
-		handlers = append(handlers, OnObject(kind, func(c *Context, _ commit.Object) {
+		gapHandlers = append(gapHandlers, OnObject(kind, func(c *Context, _ commit.Object) {
 			c.AddGap(fmt.Sprintf("the limits of Capsule's %s are checked only as far as it copies them to ResourceQuotas", kind))
 		}))
 	}
-	register(Adapter{Name: "Capsule's tenant quotas", Handlers: handlers})
+	register(Adapter{Name: "Capsule's other quotas", Handlers: gapHandlers})
 }
 
 func adaptCapsuleTenant(c *Context, tenant *capsuleTenant) {

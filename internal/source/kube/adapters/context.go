@@ -113,7 +113,7 @@ type Gap struct {
 	Reason string
 	// Example names an object that is affected, if any. The gaps of one Reason are stated once, with a few examples.
 	Example string
-	// Rules raise no alert in the whole cluster while the gap lasts.
+	// Rules is as in action.CoverageGap.
 	Rules []api.Rule
 }
 

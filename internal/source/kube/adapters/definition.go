@@ -7,6 +7,7 @@ import (
 
 	"k8s.io/apimachinery/pkg/util/sets"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
@@ -19,7 +20,10 @@ var (
 )
 
 func init() {
-	register(Adapter{Name: "custom resources", Rules: []api.Rule{api.RuleNetworkUnprotected}, Handlers: []Handler{OnObject(commit.Definitions, adaptDefinition)}})
+	register(Adapter{
+		Name: "custom resources", Rules: []api.Rule{api.RuleNetworkUnprotected}, PartialRules: []api.Rule{api.RuleClusterRoleBinding},
+		Handlers: []Handler{OnObject(commit.Definitions, adaptDefinition)},
+	})
 }
 
 func adaptDefinition(c *Context, object commit.Object) {
@@ -54,11 +58,23 @@ func adaptDefinition(c *Context, object commit.Object) {
 // NewKindGap returns the gap that follows if kind cannot be read because of cause.
 func (o *Options) NewKindGap(kind *commit.Kind, cause string) Gap {
 	var names []string
-	rules := sets.New[api.Rule]()
+	rules, partialRules := sets.New[api.Rule](), sets.New[api.Rule]()
 	for _, adapter := range o.ListAdapters() {
-		if slices.ContainsFunc(adapter.Handlers, func(handler Handler) bool { return handler.Kind != nil && handler.Kind.String() == kind.String() }) {
+		kinds := listKindsOf([]Adapter{adapter})
+		readsKind := slices.ContainsFunc(kinds, func(read *commit.Kind) bool { return read.String() == kind.String() })
+		if readsKind {
 			names = append(names, adapter.Name)
+		}
+		// No custom kind is read without its definition.
+		if readsKind || kind == commit.Definitions && slices.ContainsFunc(kinds, func(read *commit.Kind) bool { return read.IsCustom }) {
 			rules.Insert(adapter.Rules...)
+			partialRules.Insert(adapter.PartialRules...)
+		}
+	}
+	// Every cluster before Kubernetes 1.34 has unserved kinds, which must not read as a loss when its agent is upgraded.
+	if cause != commit.FormatUnservedKind(kind) {
+		for rule := range partialRules.Difference(rules) {
+			rules.Insert(api.Rule(ShortenName(action.FormatPartialRule(string(rule), kind.String()))))
 		}
 	}
 	return Gap{Reason: fmt.Sprintf("%s, which limits the checks of: %s", cause, strings.Join(names, "; ")), Rules: sets.List(rules)}

@@ -9,6 +9,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -24,7 +25,7 @@ var (
 )
 
 func init() {
-	register(Adapter{Name: "device quotas", Handlers: []Handler{
+	register(Adapter{Name: "device quotas", PartialRules: []api.Rule{api.RuleQuotaExceeded}, Handlers: []Handler{
 		OnObject(commit.ResourceClaims, chargeClaimToQuotas),
 		OnObject(commit.DeviceClasses, func(c *Context, class *resourcev1.DeviceClass) {
 			if name := class.Spec.ExtendedResourceName; name != nil {

@@ -39,7 +39,7 @@ func init() {
 		OnCustomResource(commit.NewCustomKind("scheduling.run.ai", "podgroups", "v2alpha2"), handleKAIPodGroup),
 		OnObject(commit.Pods, handleKAIQueuedPod),
 	}})
-	register(Adapter{Name: "the quotas of KAI's queues", Handlers: []Handler{OnObject(commit.PriorityClasses, handleKAIPriorityClass)}})
+	register(Adapter{Name: "the quotas of KAI's queues", PartialRules: []api.Rule{api.RuleQueueExceeded}, Handlers: []Handler{OnObject(commit.PriorityClasses, handleKAIPriorityClass)}})
 }
 
 type kaiQueue struct {

@@ -10,6 +10,7 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/quantity"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
@@ -32,7 +33,7 @@ var (
 )
 
 func init() {
-	register(Adapter{Name: "Koordinator's devices", Handlers: []Handler{
+	register(Adapter{Name: "Koordinator's devices", Rules: []api.Rule{api.RuleUnknownDevice}, PartialRules: []api.Rule{api.RuleCounterOvercommit}, Handlers: []Handler{
 		OnCustomResource(commit.NewCustomKind(koordinatorGroup, "devices", "v1alpha1"), handleKoordinatorDevice),
 		OnCustomResource(commit.NewCustomKind(koordinatorGroup, "reservations", "v1alpha1"), handleKoordinatorReservation),
 		OnObject(commit.Pods, handleKoordinatorPod),

@@ -13,6 +13,7 @@ import (
 	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/quantity"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
@@ -45,7 +46,7 @@ var (
 var nvidiaWholeGPU = regexp.MustCompile(`^(.+)/gpu-\d+$`)
 
 func init() {
-	register(Adapter{Name: "GPUs of both NVIDIA's device plug-in and its DRA driver", Handlers: []Handler{
+	register(Adapter{Name: "GPUs of both NVIDIA's device plug-in and its DRA driver", PartialRules: []api.Rule{api.RuleCounterOvercommit}, Handlers: []Handler{
 		OnObject(commit.ResourceSlices, publishNVIDIADevices),
 		OnObject(commit.ResourceClaims, publishNVIDIAClaim),
 		OnObject(commit.Nodes, adaptNVIDIANode),

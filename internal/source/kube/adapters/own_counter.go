@@ -43,7 +43,9 @@ func newOwnCounterAdapter(counter config.OwnCounter) Adapter {
 		}),
 	}}
 	if counter.GetFamily() == action.FamilyDevice {
-		adapter.Rules = []api.Rule{api.RuleUnknownDevice}
+		adapter.Rules, adapter.PartialRules = []api.Rule{api.RuleUnknownDevice}, []api.Rule{api.RuleCounterOvercommit}
+	} else {
+		adapter.PartialRules = []api.Rule{api.RuleQuotaExceeded}
 	}
 	return adapter
 }

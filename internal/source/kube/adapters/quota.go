@@ -45,7 +45,7 @@ func init() {
 		OnObject(commit.ResourceQuotas, adaptQuota),
 		OnObject(commit.Pods, chargePodToQuotas),
 	}})
-	register(Adapter{Name: "storage quotas", Handlers: []Handler{OnObject(commit.PersistentVolumeClaims, chargeVolumeClaimToQuotas)}})
+	register(Adapter{Name: "storage quotas", PartialRules: []api.Rule{api.RuleQuotaExceeded}, Handlers: []Handler{OnObject(commit.PersistentVolumeClaims, chargeVolumeClaimToQuotas)}})
 }
 
 func adaptQuota(c *Context, quota *corev1.ResourceQuota) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -18,10 +19,49 @@ func TestGapOfUnreadableKindNamesItsRules(t *testing.T) {
 		commit.RoleBindings:        {api.RuleForeignRoleBinding},
 		commit.ClusterRoles:        {api.RuleClusterRoleBinding},
 		commit.ClusterRoleBindings: {api.RuleClusterRoleBinding},
-		commit.PriorityClasses:     {},
+		commit.PriorityClasses:     {"queue-exceeded/priorityclasses.scheduling.k8s.io"},
 		commit.NewCustomKind("scheduling.volcano.sh", "queues"): {api.RuleQueueExceeded},
 		commit.NewCustomKind("scheduling.run.ai", "podgroups"):  {api.RuleQueueExceeded},
 	} {
 		require.ElementsMatch(t, expectedRules, options.NewKindGap(kind, "forbidden").Rules, kind.String())
 	}
+}
+
+// A gap without rules would leave the windows of an unread violation clear.
+func TestGapOfEveryCheckedKindNamesARule(t *testing.T) {
+	// The objects of these kinds only state coverage gaps.
+	uncheckedKinds := []string{
+		"customquotas.capsule.clastix.io", "globalcustomquotas.capsule.clastix.io", "globalresourcequotas.capsule.clastix.io",
+		"resourcepools.capsule.clastix.io", "multi-networkpolicies.k8s.cni.cncf.io",
+	}
+	for family, expectedName := range map[action.Family]string{
+		action.FamilyQuota: "quota-exceeded/boards.example.com", action.FamilyDevice: "counter-overcommit/boards.example.com",
+	} {
+		options := readAllocatorOptions(t)
+		options.OwnCounters[0].Family = family
+		var kindsWithoutRules []string
+		for _, kind := range options.ListKinds() {
+			if !kind.IsRequired() && len(options.NewKindGap(kind, "forbidden").Rules) == 0 {
+				kindsWithoutRules = append(kindsWithoutRules, kind.String())
+			}
+		}
+		require.ElementsMatch(t, uncheckedKinds, kindsWithoutRules)
+		require.Contains(t, options.NewKindGap(commit.NewCustomKind("example.com", "boards"), "forbidden").Rules, api.Rule(expectedName))
+	}
+}
+
+func TestGapOfDefinitionsNamesTheRulesOfCustomKinds(t *testing.T) {
+	options := adapters.NewDefaultOptions()
+	suffix := api.Rule("/" + commit.Definitions.String())
+	require.ElementsMatch(t, []api.Rule{
+		api.RuleNetworkUnprotected, api.RuleQueueExceeded, api.RuleUnknownDevice,
+		api.RuleClusterRoleBinding + suffix, api.RuleCounterOvercommit + suffix, api.RuleQuotaExceeded + suffix,
+	}, options.NewKindGap(commit.Definitions, "forbidden").Rules)
+}
+
+func TestGapOfUnservedKindNamesNoPartialRule(t *testing.T) {
+	options := adapters.NewDefaultOptions()
+	name := api.Rule("quota-exceeded/" + commit.ResourceClaims.String())
+	require.Contains(t, options.NewKindGap(commit.ResourceClaims, "forbidden").Rules, name)
+	require.NotContains(t, options.NewKindGap(commit.ResourceClaims, "the API server does not serve resourceclaims in resource.k8s.io/v1").Rules, name)
 }

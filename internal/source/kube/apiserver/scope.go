@@ -78,7 +78,7 @@ func (s *Source) probeKind(ctx context.Context, kind *commit.Kind, sequence *seq
 		return fmt.Sprintf("the credentials do not permit listing %s", kind), nil
 	case apierrors.IsNotFound(err) && kind.IsCustom:
 	case apierrors.IsNotFound(err):
-		return fmt.Sprintf("the API server does not serve %s in %s", kind.Resource.Resource, kind.Resource.GroupVersion()), nil
+		return commit.FormatUnservedKind(kind), nil
 	case err != nil:
 		return "", err
 	default:

@@ -57,6 +57,11 @@ func FormatConversionFailure(kind *Kind) string {
 	return fmt.Sprintf("the conversion webhook of %s fails", kind)
 }
 
+// FormatUnservedKind returns the value of Scope.Unreadable for a built-in kind that the API server lacks.
+func FormatUnservedKind(kind *Kind) string {
+	return fmt.Sprintf("the API server does not serve %s in %s", kind.Resource.Resource, kind.Resource.GroupVersion())
+}
+
 // Summary describes the objects of one kind at one revision. Any single event changes one of its fields.
 type Summary struct {
 	ObjectCount int

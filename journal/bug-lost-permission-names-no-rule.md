@@ -1,0 +1,21 @@
+# After a lost permission, a violation's window read `clear`
+
+**Found by** an independent tester (a model).
+
+**How it showed.** The agent lost its permission for PersistentVolumeClaims. The incident of an exceeded storage quota resolved as `cleared`, the window of a further
+violation read `clear`, and `status --exit-code` was 0.
+
+**Cause.** The cell notices a loss of coverage by the rules that a gap names, and naming a rule switched it off in the whole cluster. So the adapters that supply only
+a part of a rule's objects named none: storage, device and Capsule's quotas, KAI's priorities, Koordinator's and NVIDIA's devices, and own counters.
+The gap of CustomResourceDefinitions also omitted the rules of the custom kinds.
+
+**Fix.** Such a gap names `RULE/KIND`. The rule stays on, the windows are `unchecked`, `window-lost` opens, and the rule's incidents stay open while the loss lasts.
+The gap of the definitions has the rules of every custom kind. Naming the whole rule was rejected: a missing permission for Koordinator's devices would have hidden every
+over-commit of a DRA pool.
+
+**Tests.** `TestGapOfEveryCheckedKindNamesARule`, `TestGapOfDefinitionsNamesTheRulesOfCustomKinds`, `TestPartialGapIsALossOnlyIfItsPartWasCovered`,
+`TestPartialGapKeepsIncidentOpenOnlyDuringALoss`.
+
+**Cost.** A new form of name in a gap's `rules`, and the field `is_coverage_lost` in the incidents' state. An agent that already lacked such a permission reports the loss
+when it is upgraded. Without Koordinator's kinds or the definitions, `unknown-device` is off, because each new pod on a Koordinator card would break it.
+The unread objects leave the ledger, so a violation that outlasts the gap alerts again at its end.
