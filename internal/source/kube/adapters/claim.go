@@ -144,7 +144,7 @@ func identifyUnallocatedClaim(c *Context, pod *corev1.Pod, name string, claim cl
 // bypassed the scheduler before its claims are allocated, and then waits for them.
 func isWaitingForClaims(pod *corev1.Pod) bool {
 	hasStarted := func(status corev1.ContainerStatus) bool {
-		return status.State.Running != nil || status.State.Terminated != nil
+		return status.State.Running != nil || status.State.Terminated != nil || status.LastTerminationState.Terminated != nil
 	}
 	return isAdmitted(pod) && pod.Status.Phase != corev1.PodRunning &&
 		!slices.ContainsFunc(pod.Status.InitContainerStatuses, hasStarted) && !slices.ContainsFunc(pod.Status.ContainerStatuses, hasStarted)
