@@ -70,6 +70,9 @@ func TrimObject(object commit.Object) commit.Object {
 	} else {
 		trimmed.ManagedFields = []metav1.ManagedFieldsEntry{{Manager: findSpecManager(pod, "containers"), FieldsV1: metav1.NewFieldsV1(`{"f:spec":{"f:containers":{}}}`)}}
 	}
+	if hasResizeManager(pod) {
+		trimmed.ManagedFields[0].Subresource = resizeSubresource
+	}
 	if _, isApplied := pod.Annotations[corev1.LastAppliedConfigAnnotation]; isApplied {
 		trimmed.Annotations = maps.Clone(pod.Annotations)
 		delete(trimmed.Annotations, corev1.LastAppliedConfigAnnotation)

@@ -19,6 +19,8 @@ import (
 // rejectionPrefix precedes the resource in the status.reason of a pod that its kubelet had no room for.
 const rejectionPrefix = "OutOf"
 
+const resizeSubresource = "resize"
+
 // resizableResources are the only requests that come from a pod's status.
 var resizableResources = []corev1.ResourceName{corev1.ResourceCPU, corev1.ResourceMemory}
 
@@ -45,12 +47,11 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 		return !isChargedToNode(c, name)
 	})
 	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
-	mayBeResized := pod.Generation > 1
 	bind := newBind(pod)
 	bind.Requests, bind.Claims, bind.Ingress = convertResources(requests), listClaims(c, pod), getIngress(c, pod)
 	// A snapshot cannot tell which pod exceeded a node, so it blames the kubelet only where no scheduler decided.
-	bind.Admitted = isAdmitted(pod) && (mayBeResized || BypassedScheduler(pod))
-	bind.Ungranted = mayBeResized && !isWhollyGranted && !isSpecGranted(pod)
+	bind.Admitted = isAdmitted(pod) && (mayBeResized(pod) || BypassedScheduler(pod))
+	bind.Ungranted = pod.Generation > 1 && !isWhollyGranted && !isSpecGranted(pod)
 	change := bindChange{bind: bind, isAdmitted: isAdmitted(pod), isWaiting: isWaitingForClaims(pod), isRunning: pod.Status.Phase == corev1.PodRunning}
 	c.Contribute(Contribution{Body: bind, Restate: change.restateBind})
 }
@@ -90,6 +91,15 @@ func hasRun(pod *corev1.Pod) bool {
 		slices.ContainsFunc(slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses), func(status corev1.ContainerStatus) bool {
 			return hasStartTime(status.State) || hasStartTime(status.LastTerminationState)
 		})
+}
+
+// mayBeResized reports whether an update of the spec of pod may have been a resize. Without managedFields, any may.
+func mayBeResized(pod *corev1.Pod) bool {
+	return pod.Generation > 1 && (hasResizeManager(pod) || !wasCreatedUnbound(pod))
+}
+
+func hasResizeManager(pod *corev1.Pod) bool {
+	return slices.ContainsFunc(pod.ManagedFields, func(entry metav1.ManagedFieldsEntry) bool { return entry.Subresource == resizeSubresource })
 }
 
 // isSpecGranted reports whether the kubelet has seen the newest spec and holds back nothing of it. It grants a resize as a

@@ -54,3 +54,15 @@ func TestSnapshotOfResizeWithoutReportedGrantIsNotCritical(t *testing.T) {
 	c.MapPut(pod)
 	c.RequireSnapshot(api.RuleAdmissionOvercommit)
 }
+
+func TestSnapshotTellsAResizeFromAnotherUpdateOfTheSpec(t *testing.T) {
+	for subresource, expectedRule := range map[string]api.Rule{"": api.RuleNodeOvercommit, "resize": api.RuleAdmissionOvercommit} {
+		c := kubetest.NewCluster(t)
+		pod, fields := grantCPU(newScheduledPod("web", "9"), "9"), metav1.NewFieldsV1(`{"f:spec":{"f:containers":{}}}`)
+		pod.Generation = 2
+		pod.ManagedFields = []metav1.ManagedFieldsEntry{{Manager: "creator", FieldsV1: fields}, {Manager: "updater", FieldsV1: fields, Subresource: subresource}}
+		c.MapPut(kubetest.NewNode("node", "8"))
+		c.MapPut(pod)
+		c.RequireSnapshot(expectedRule)
+	}
+}
