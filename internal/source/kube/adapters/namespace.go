@@ -51,6 +51,7 @@ func adaptNamespace(c *Context, namespace *corev1.Namespace) {
 
 func describeTenancyGaps(c *Context) {
 	c.AddGap("a Kubernetes commit does not record the tenant that requested it", api.RuleCrossTenantWrite)
+	c.AddGap("no rule checks RoleBindings in a system namespace, or network storage that a pod mounts without a PersistentVolume")
 	if !tenantNamespaces.Has(c, "") {
 		c.AddGap(fmt.Sprintf("no namespace has a tenant label (%s), so no isolation rule applies; see --tenant-label", strings.Join(c.Options.TenantLabels, ", ")))
 	}
