@@ -33,6 +33,8 @@ type quotaSelection struct {
 	keys []string
 	// scopes matches the scopes of the objects that are charged.
 	scopes action.Selector
+	// creationSeconds is the Unix time of a ResourceQuota's creation, or 0 for any other counter.
+	creationSeconds int64
 }
 
 // checkedQuotaKeys matches the keys, as normalizeQuotaKey returns them, that an adapter of this package charges.
@@ -54,7 +56,9 @@ func adaptQuota(c *Context, quota *corev1.ResourceQuota) {
 		namespaceQuotas.Publish(c, quota.Namespace, selection)
 	} else if len(quota.Status.Hard) > 0 {
 		// Admission enforces status.hard, which the quota controller copies from spec.hard later.
-		namespaceQuotas.Publish(c, quota.Namespace, emitQuotaCounter(c, FormatKey(quota.Namespace, quota.Name), quota.Status.Hard, &quota.Spec))
+		selection = emitQuotaCounter(c, FormatKey(quota.Namespace, quota.Name), quota.Status.Hard, &quota.Spec)
+		selection.creationSeconds = quota.CreationTimestamp.Unix()
+		namespaceQuotas.Publish(c, quota.Namespace, selection)
 	}
 }
 
@@ -123,6 +127,13 @@ func (u quotaUsage) addCount(key string, count int64) {
 
 // emitQuotaCharges emits holder with the charges of usage to each quota of its namespace whose selector matches one of scopes.
 func emitQuotaCharges(c *Context, holder *action.PutCharges, usage quotaUsage, scopes ...action.Labels) {
+	addQuotaCharges(c, holder, usage, scopes...)
+	emitCharges(c, holder)
+}
+
+// addQuotaCharges adds those charges to holder, and returns the lowest creationSeconds of the charged quotas.
+func addQuotaCharges(c *Context, holder *action.PutCharges, usage quotaUsage, scopes ...action.Labels) (firstCreationSeconds int64) {
+	firstCreationSeconds = math.MaxInt64
 	for _, quota := range namespaceQuotas.List(c, holder.Namespace) {
 		isListed := slices.ContainsFunc(holder.Charges, func(charge action.Charge) bool { return charge.Counter == quota.counter })
 		if isListed || !slices.ContainsFunc(scopes, quota.scopes.Matches) {
@@ -136,14 +147,27 @@ func emitQuotaCharges(c *Context, holder *action.PutCharges, usage quotaUsage, s
 		}
 		if len(charge.Amounts) > 0 {
 			holder.Charges = append(holder.Charges, charge)
+			firstCreationSeconds = min(firstCreationSeconds, quota.creationSeconds)
 		}
 	}
-	emitCharges(c, holder)
+	return firstCreationSeconds
 }
 
 // emitPodQuotaCharges charges usage to the quotas that apply to pod, under a holder that purpose names.
 func emitPodQuotaCharges(c *Context, pod *corev1.Pod, purpose string, usage quotaUsage) {
-	emitQuotaCharges(c, newPodHolder(pod, purpose), usage, action.NewLabels(listPodScopes(pod)))
+	holder := newPodHolder(pod, purpose)
+	firstCreationSeconds := addQuotaCharges(c, holder, usage, action.NewLabels(listPodScopes(pod)))
+	if len(holder.Charges) == 0 || pod.Generation > 1 || pod.CreationTimestamp.IsZero() || pod.CreationTimestamp.Unix() >= firstCreationSeconds {
+		emitCharges(c, holder)
+		return
+	}
+	// The spec is older than each of its quotas, so a snapshot must not blame it. A commit's order is exact, and needs no times.
+	holder.Existing = true
+	c.Contribute(Contribution{Body: holder, Restate: func(_ Contribution, isOwnCommit bool) action.Body {
+		restated := *holder
+		restated.Existing = !isOwnCommit
+		return &restated
+	}})
 }
 
 func chargePodToQuotas(c *Context, pod *corev1.Pod) {
