@@ -214,6 +214,11 @@ func (p *pipeline) ListConvertedPods(node uint32, body *action.PutNode) (amount.
 	return p.owners.ListConvertedPods(node, body)
 }
 
+// MergeNodeUnits implements router.Shards.
+func (p *pipeline) MergeNodeUnits(node uint32, body *action.PutNode) action.Units {
+	return p.owners.MergeNodeUnits(node, body)
+}
+
 // NoteConversion implements router.Shards.
 func (p *pipeline) NoteConversion(tenant uint32, before, after amount.Packed) {
 	p.getTenantWorker(tenant).NoteConversion(tenant, before, after)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -118,6 +119,49 @@ func TestQuotaConvertsPodsThatChangeBeforeTheirNode(t *testing.T) {
 				s.requireSafe(namespace, formatNodeInUnit(9, before), formatTenantBind("a", "n", 3*unitScales[before], false), formatQuota(2, before))
 				s.requireRules(changes, expected...)
 			}
+		}
+	}
+}
+
+func TestChargesFollowUnitAcrossWithdrawal(t *testing.T) {
+	for before, after := range map[string]string{"count": "milli", "milli": "count"} {
+		for _, withdrawals := range [][]string{
+			{`"put_node":{"name":"n"}`},
+			{`"put_node":{"name":"n"}`, `"put_node":{"name":"n","retained":["cpu"]}`},
+			{fmt.Sprintf(`"put_node":{"name":"n","retained":["cpu"],"units":{"cpu":%q}}`, after)},
+		} {
+			t.Run("node to "+after, func(t *testing.T) {
+				s := newScript(t)
+				s.requireSafe(formatNodeInUnit(4, before), formatBind("a", "n", 3*unitScales[before]))
+				for _, withdrawal := range withdrawals {
+					s.applyAction(withdrawal)
+				}
+				s.reloadLedger()
+				s.requireSafe(formatNodeInUnit(4, after), formatBind("b", "n", unitScales[after]))
+				s.requireRules(formatBind("c", "n", 1), api.RuleNodeOvercommit)
+			})
+		}
+		formatQueue := func(name, unit string) string {
+			return fmt.Sprintf(`"put_counter":{"family":"queue","name":%q,"limits":{"m":%d},"units":{"m":%q}}`, name, 4*unitScales[unit], unit)
+		}
+		formatCharge := func(holder string, amount int64) string {
+			return strings.Replace(formatDeviceCharge(holder, amount), "device", "queue", 1)
+		}
+		const deletion, child = `"delete_counter":{"family":"queue","name":"k"}`, `"put_counter":{"family":"queue","name":"k","parent":"p"}`
+		older, newer := formatCharge("a", 3*unitScales[before]), formatCharge("b", unitScales[after])
+		for name, history := range map[string][2][]string{
+			"deleted counter":      {{formatQueue("k", before), older, deletion}, {formatQueue("k", after), newer}},
+			"charged in between":   {{formatQueue("k", before), older, deletion, newer}, {formatQueue("k", after)}},
+			"withdrawn resource":   {{formatQueue("k", before), older, child}, {formatQueue("k", after), newer}},
+			"child without limits": {{formatQueue("p", before), child, older}, {formatQueue("p", after), newer}},
+		} {
+			t.Run(name+" to "+after, func(t *testing.T) {
+				s := newScript(t)
+				s.requireSafe(history[0]...)
+				s.reloadLedger()
+				s.requireSafe(history[1]...)
+				s.requireRules(formatCharge("c", 1), api.RuleQueueExceeded)
+			})
 		}
 	}
 }

@@ -27,7 +27,7 @@ type Set struct {
 	// These are stored. definitions is keyed as counters is, and volumeUsers by a volume and a tenant.
 	definitions, holders, volumeUsers records.Table
 	// These are stored too, and keyed by encodeResourceKey.
-	baselines records.Table
+	baselines, formerLimits records.Table
 	// uncheckedDevices is stored, and keyed as counters is. It has the undefined devices in use that gained a holder outside
 	// a snapshot. The holders that the first definition of any other finds may be those of a predecessor.
 	uncheckedDevices records.Table
@@ -82,6 +82,7 @@ func (s *Set) ListResourceTables() []records.StoredTable {
 			s.uncheckedDevices.Add(key, value)
 			return nil
 		}},
+		{Table: &s.formerLimits, Restore: s.restoreFormerLimit},
 	}
 }
 
@@ -89,7 +90,7 @@ func (s *Set) ListResourceTables() []records.StoredTable {
 func (s *Set) ListContainers() []records.Container {
 	return []records.Container{
 		&s.definitions, &s.holders, &s.volumeUsers, &s.counters, &s.accounts, &s.drawn,
-		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.baselines, &s.uncheckedDevices,
+		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.baselines, &s.uncheckedDevices, &s.formerLimits,
 	}
 }
 

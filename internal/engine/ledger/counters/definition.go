@@ -130,6 +130,7 @@ func (s *Set) DeleteCounter(family action.Family, name string) {
 	}
 	deleted := s.counters.Get(target)
 	if family != action.FamilyDevice {
+		s.updateFormerLimits(target, new(s.getDefinition(target).PutCounter), &action.PutCounter{})
 		s.removeDefinition(target)
 	} else if !deleted.isDeleted {
 		retained := s.getDefinition(target)

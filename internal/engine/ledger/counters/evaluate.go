@@ -72,7 +72,7 @@ func (s *Set) applyDeferredChanges() {
 func (s *Set) markRaisedCharges(touched holderChange, afterRecord handle) {
 	before, after := s.readHolder(touched.before, &s.related), s.readHolder(afterRecord, &s.subject)
 	for _, applied := range s.conversions[touched.conversionIndex:] {
-		applied.convertHolder(before)
+		applied.convertHolder(before, s.context)
 	}
 	for index := range after.charges {
 		charge := &after.charges[index]
@@ -146,6 +146,9 @@ func (s *Set) removeIdleRecords() {
 	for _, change := range s.accountChanges {
 		touched := s.accounts.Get(change.account)
 		touched.changeIndex = 0
+		if touched.holderCount == 0 && s.formerLimits.Len() > 0 {
+			s.formerLimits.RemoveKey(s.encodeResourceKey(change.account))
+		}
 		if touched.isIdle() {
 			s.touchCounter(touched.counter)
 			s.accountLinks.Remove(&s.counters.Get(touched.counter).accounts, touched.counter, change.account)

@@ -100,9 +100,9 @@ func (w *Worker) putNode(index uint32, body *action.PutNode) {
 	target.isDeleted = false
 	// The trackers have put every retained resource into Capacity, and a stored definition may not have it in both.
 	unpublishedNames, hadUnpublishedLimits := body.Retained, target.hasUnpublishedLimits()
-	if len(unpublishedNames) > 0 {
+	if units := w.MergeNodeUnits(index, body); len(unpublishedNames) > 0 || len(units) > len(body.Units) {
 		body = new(*body)
-		body.Retained = nil
+		body.Retained, body.Units = nil, units
 	}
 	if !hadUnpublishedLimits && w.isSameNode(target, body) {
 		return

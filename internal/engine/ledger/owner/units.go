@@ -3,6 +3,7 @@ package owner
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
@@ -82,6 +83,20 @@ func convertShare(charged, stated amount.Packed, changes amount.UnitChanges) amo
 		}
 	}
 	return new(amount.Packer).Pack(amounts)
+}
+
+// MergeNodeUnits returns the units of body, plus the former ones of the resources in use for which it has neither a limit nor a unit.
+func (s *State) MergeNodeUnits(index uint32, body *action.PutNode) action.Units {
+	target, units := &s.nodes[index], slices.Clip(body.Units)
+	for _, former := range target.definition.units.Elements() {
+		if name := former.Key.String(); amount.GetLimit(body.Capacity, body.Units, name) == (amount.Limit{}) && !target.counters.GetUsed(name).IsZero() {
+			units = append(units, action.Label{Key: strings.Clone(name), Value: strings.Clone(former.Value.String())})
+		}
+	}
+	if len(units) > len(body.Units) {
+		slices.SortFunc(units, func(a, b action.Label) int { return strings.Compare(a.Key, b.Key) })
+	}
+	return units
 }
 
 // findNodeUnitChanges returns the changes of unit that body makes to the resources of a node.

@@ -31,6 +31,7 @@ func (r *Router) putNode(body *action.PutNode) {
 		r.shards.Flush(r.work.Reporter.ActionIndex)
 		changes, pods = r.shards.ListConvertedPods(index, body)
 		r.work.podChanges.addConversion(index, changes)
+		hash = hashUnits(r.shards.MergeNodeUnits(index, body))
 	}
 	*r.directory.nodes.Get(index) = hash
 	r.sendInventory(batch.PutNode, index, body)

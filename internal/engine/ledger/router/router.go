@@ -45,6 +45,8 @@ type Shards interface {
 	PinDevices(claim store.Handle, entries []action.Entry) (unpin func())
 	// ListConvertedPods returns the changes of unit that body makes to a node and, if there are any, its pods. It must follow Flush.
 	ListConvertedPods(node uint32, body *action.PutNode) (amount.UnitChanges, []store.Handle)
+	// MergeNodeUnits returns the units that a node has after body. It must follow Flush.
+	MergeNodeUnits(node uint32, body *action.PutNode) action.Units
 	// NoteConversion is counter.Updater.NoteConversion for a quota. It must follow Flush.
 	NoteConversion(tenant uint32, before, after amount.Packed)
 	// ComparePods replaces what the current action counts as having charged to nodes and quotas. It must follow Flush.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counters"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
@@ -155,6 +156,10 @@ func (t *inventoryTracker) fillRetainedLimits(body *action.PutNode, former nodeR
 		limits[limit.Name] = limit.Value
 	}
 	for _, unit := range body.Units {
+		if formerUnit, isRetained := units[unit.Key]; isRetained {
+			change := amount.UnitChange{Before: amount.GetDivisor(formerUnit), After: amount.GetDivisor(unit.Value)}
+			limits[unit.Key] = change.ConvertAmount(limits[unit.Key])
+		}
 		units[unit.Key] = unit.Value
 	}
 	filled, unpublished := *body, slices.DeleteFunc(slices.Clone(body.Retained), func(resource string) bool { return limits[resource] > 0 })
