@@ -322,6 +322,7 @@ func (l *Ledger) forgetUnusedObjects(after *measurement) {
 	maps.DeleteFunc(l.pools, func(name string, pool *published[action.PutPool]) bool {
 		return pool.isDeleted && !after.isNamed[objectKey{kind: action.KindPutPool, name: name}]
 	})
+	maps.DeleteFunc(l.pendingRenames, func(key counterKey, _ string) bool { return l.pools[key.owner] == nil })
 	maps.DeleteFunc(l.formerCosts, func(key deviceKey, _ action.Amounts) bool { return l.pools[key.pool] == nil })
 }
 

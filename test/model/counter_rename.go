@@ -28,6 +28,7 @@ func (l *Ledger) renamePoolCounters(body *action.PutPool) {
 		}
 	}
 	ownRenames, newNames := map[string]map[string]string{}, map[string][]string{}
+	pendingNames := map[string][]string{}
 	for _, device := range body.Devices {
 		ownRenames[device.Name] = map[string]string{}
 		consumed, isAvailable := costs[device.Name]
@@ -35,23 +36,66 @@ func (l *Ledger) renamePoolCounters(body *action.PutPool) {
 			consumed = l.formerCosts[deviceKey{body.Name, device.Name}]
 		}
 		for _, cost := range consumed {
-			_, wasListed := former.body.Counters.Get(cost.Name)
-			isWithdrawn := !isAvailable && !wasListed && l.isCharged(body.Name, cost.Name)
-			if !isWithdrawn && body.Partial && !body.Provisional && !slices.Contains(body.DroppedCounters, cost.Name) {
+			newName := findNewName(device, cost.Name)
+			if newName == "" || isUsed[newName] {
 				continue
 			}
-			if newName := findNewName(body, device, cost.Name); newName != "" && !isUsed[newName] {
+			if l.isCharged(body.Name, cost.Name) {
+				pendingNames[cost.Name] = slices.Compact(append(pendingNames[cost.Name], newName))
+			}
+			_, wasListed := former.body.Counters.Get(cost.Name)
+			_, isListed := body.Counters.Get(cost.Name)
+			isWithdrawn := !wasListed && l.isCharged(body.Name, cost.Name)
+			if !isListed && (isWithdrawn || !body.Partial || body.Provisional || slices.Contains(body.DroppedCounters, cost.Name)) {
 				ownRenames[device.Name][cost.Name] = newName
 				newNames[cost.Name] = slices.Compact(append(newNames[cost.Name], newName))
 			}
 		}
 	}
-	getNewName := func(device, name string) string {
+	maps.DeleteFunc(l.pendingRenames, func(key counterKey, _ string) bool {
+		return key.owner == body.Name && (!l.isCharged(key.owner, key.name) || pendingNames[key.name] != nil || newNames[key.name] != nil)
+	})
+	for name, candidates := range pendingNames {
+		if len(candidates) == 1 && newNames[name] == nil {
+			l.pendingRenames[counterKey{poolCounter, body.Name, "", name}] = candidates[0]
+		}
+	}
+	devices := slices.Sorted(maps.Keys(costs))
+	l.renameCosts(body, devices, func(device, name string) string {
 		if len(ownRenames[device]) == 0 && len(newNames[name]) == 1 {
 			return newNames[name][0]
 		}
 		return cmp.Or(ownRenames[device][name], name)
+	})
+	l.finishPendingRenames(body, devices)
+}
+
+// finishPendingRenames moves the frozen charges of each pending rename of which body leaves only the new counter listed.
+func (l *Ledger) finishPendingRenames(body *action.PutPool, devices []string) {
+	listed, newNames := body.Counters, map[[2]string]string{}
+	if body.Partial {
+		listed = applyPartialPool(l.pools[body.Name].body, body).Counters
 	}
+	for key, newName := range l.pendingRenames {
+		_, isOldListed := listed.Get(key.name)
+		if _, isNewListed := listed.Get(newName); key.owner != body.Name || isOldListed || !isNewListed {
+			continue
+		}
+		delete(l.pendingRenames, key)
+		for heldKey, held := range l.heldDevices {
+			_, hasOld := held.frozenCharge[key.name]
+			if _, hasNew := held.frozenCharge[newName]; heldKey.pool == body.Name && hasOld && !hasNew {
+				newNames[[2]string{heldKey.device, key.name}] = newName
+			}
+		}
+	}
+	if len(newNames) > 0 {
+		l.renameCosts(body, devices, func(device, name string) string { return cmp.Or(newNames[[2]string{device, name}], name) })
+	}
+}
+
+func (l *Ledger) renameCosts(body *action.PutPool, devices []string, getNewName func(device, name string) string) {
+	former := l.pools[body.Name]
 	renameAmounts := func(device string, amounts action.Amounts) map[string]int64 {
 		renamed := map[string]int64{}
 		for _, amount := range amounts {
@@ -60,7 +104,7 @@ func (l *Ledger) renamePoolCounters(body *action.PutPool) {
 		}
 		return renamed
 	}
-	for _, device := range slices.Sorted(maps.Keys(costs)) {
+	for _, device := range devices {
 		key := deviceKey{body.Name, device}
 		if held := l.heldDevices[key]; held != nil {
 			for _, name := range slices.Sorted(maps.Keys(held.frozenCharge)) {
@@ -81,11 +125,9 @@ func (l *Ledger) renamePoolCounters(body *action.PutPool) {
 	}
 }
 
-// findNewName returns the counter that device consumes in body instead of oldName, or "".
-func findNewName(body *action.PutPool, device action.Device, oldName string) string {
-	_, isConsumed := device.Consumes.Get(oldName)
-	_, isListed := body.Counters.Get(oldName)
-	if isConsumed || isListed {
+// findNewName returns the counter that device consumes instead of oldName, or "".
+func findNewName(device action.Device, oldName string) string {
+	if _, isConsumed := device.Consumes.Get(oldName); isConsumed {
 		return ""
 	}
 	_, oldSuffix, _ := strings.Cut(oldName, "/")

@@ -39,6 +39,8 @@ type Ledger struct {
 	pinnedEntries []*entry
 	// formerCosts has what each omitted device consumed of the charged counters for which the last put_pool had no limit or no device.
 	formerCosts map[deviceKey]action.Amounts
+	// pendingRenames has the new name of each charged pool counter that devices have replaced while it was still listed.
+	pendingRenames map[counterKey]string
 	// lastLimits and baselines cover the pool and device counters that are listed or in use.
 	lastLimits          map[counterKey]int64
 	baselines           map[counterKey]int64
@@ -210,6 +212,7 @@ func NewLedger(pricing Pricing) *Ledger {
 		withdrawals:         map[api.Subject]time.Time{},
 		raisedFrom:          map[counterKey]int64{},
 		uncheckedDevices:    set[namedKey]{},
+		pendingRenames:      map[counterKey]string{},
 		lostGrants:          map[string]grants{},
 		foreignWrites:       map[api.Subject]string{},
 	}

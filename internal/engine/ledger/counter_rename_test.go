@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,4 +58,36 @@ func TestChargeOfOmittedDeviceFollowsRename(t *testing.T) {
 func TestUnrelatedDevicesInheritNoChargeAfterEmptyPool(t *testing.T) {
 	newScript(t).requireSafe(formatHalvedPool("a/m", "count", "d0", "d1"), formatClaim("c0", "d0"), `"put_pool":{"name":"gpu"}`,
 		formatHalvedPool("b/m", "count", "d2", "d3"), formatClaim("c1", "d2", "d3"))
+}
+
+func TestChargeFollowsRenameInTwoSteps(t *testing.T) {
+	formatPool := func(fields string) string { return `"put_pool":{"name":"gpu",` + fields + `}` }
+	const bothCounters, device = `"counters":{"a/m":80,"b/m":80},`, `"devices":[{"name":"d1","consumes":{"b/m":60}}]`
+	const partialDrop = `"partial":true,"counters":{"b/m":80},"dropped_counters":["a/m"]`
+	final := formatPool(`"counters":{"b/m":80},` + device)
+	for name, steps := range map[string][2]string{
+		"overlap":               {formatPool(bothCounters + device), final},
+		"overlap, then partial": {formatPool(bothCounters + device), formatPool(partialDrop)},
+		"held device listed":    {formatPool(bothCounters + `"devices":[{"name":"d0","consumes":{"b/m":60}},{"name":"d1","consumes":{"b/m":60}}]`), final},
+		"devices first":         {formatPool(`"counters":{"a/m":80},` + device), final},
+		"counter first":         {formatPool(partialDrop), formatPool(`"partial":true,"dropped_devices":["d0"],` + device)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(formatPartitionedPool("a/m", 80, 60, 60), formatClaim("c0", "d0"), steps[0])
+			s.reloadLedger()
+			s.requireSafe(steps[1])
+			s.requireRules(formatClaim("c1", "d1"), api.RuleCounterOvercommit)
+			s.requireSafe(`"release":{"claim":"c0"}`)
+			require.Empty(t, s.Findings())
+		})
+	}
+}
+
+func TestDroppingOneDeviceVisitsNoOtherFormerCost(t *testing.T) {
+	const deviceCount = 2000
+	s := newScript(t)
+	s.requireSafe(formatPartitionedPool("m", 80, slices.Repeat([]int64{1}, deviceCount)...), formatClaim("c0", "d0"), `"put_pool":{"name":"gpu","counters":{"m":80}}`)
+	allocationCount := testing.AllocsPerRun(5, func() { s.requireSafe(`"put_pool":{"name":"gpu","partial":true,"dropped_devices":["d1"]}`) })
+	require.Less(t, allocationCount, float64(deviceCount))
 }

@@ -99,6 +99,12 @@ func (t *Table) GetPublishedLimit(name string) int64 {
 	return 0
 }
 
+// IsListed reports whether the newest limits include a counter.
+func (t *Table) IsListed(name string) bool {
+	index, found := t.rows.Find(name)
+	return found && t.rows.Get(index).isListed
+}
+
 // IsWithdrawn reports whether a counter has a positive limit that is no longer listed.
 func (t *Table) IsWithdrawn(name string) bool {
 	index, found := t.rows.Find(name)

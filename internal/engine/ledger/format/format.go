@@ -46,4 +46,5 @@ const (
 	TagRepublish
 	TagFormerCost
 	TagUncheckedRequest
+	TagPendingRename
 )

@@ -105,6 +105,10 @@ func (f *Frozen) WritePools(w *format.Writer, names *router.Frozen, records *ten
 			w.WriteStrings(name)
 			w.WriteAmounts(written.formerCosts.GetMap()[name])
 		}
+		for _, name := range slices.Sorted(maps.Keys(written.pendingRenames.GetMap())) {
+			w.StartRecord(format.TagPendingRename)
+			w.WriteStrings(name, written.pendingRenames.GetMap()[name])
+		}
 		for _, entry := range written.entries.All() {
 			if entry.state == entryAdmin {
 				writeEntry(entry)
@@ -172,7 +176,7 @@ func (w *Worker) NewLoader(reader *format.Reader, objects *router.Loader, tenant
 func (l *Loader) ReadRecord(tag format.Tag) bool {
 	l.worker.counterUpdater.Flags = 0
 	if tag == format.TagDevice || tag == format.TagCounter || tag == format.TagEntry || tag == format.TagConvertedShare || tag == format.TagRepublish ||
-		tag == format.TagFormerCost {
+		tag == format.TagFormerCost || tag == format.TagPendingRename {
 		l.readPoolMember(tag)
 		return true
 	}
@@ -259,8 +263,10 @@ func (l *Loader) readPoolMember(tag format.Tag) {
 		l.heldDevice.republishes = append(l.heldDevice.republishes, deviceRepublish{l.reader.ReadRepublish(), l.reader.ReadCopy()})
 	case tag == format.TagEntry:
 		l.readEntry()
-	case !l.worker.pools[l.scope.Target].isKnown && (tag == format.TagCounter || tag == format.TagFormerCost):
+	case !l.worker.pools[l.scope.Target].isKnown && (tag == format.TagCounter || tag == format.TagFormerCost || tag == format.TagPendingRename):
 		l.reader.Fail("unknown pool %q has a counter", l.worker.directory.GetPoolName(l.scope.Target))
+	case tag == format.TagPendingRename:
+		l.worker.setPendingRename(&l.worker.pools[l.scope.Target], l.reader.ReadCopy(), l.reader.ReadCopy())
 	case tag == format.TagFormerCost:
 		l.worker.setFormerCost(&l.worker.pools[l.scope.Target], l.reader.ReadCopy(), l.reader.ReadAmounts())
 	case tag == format.TagCounter && l.scope.Kind == rules.DeviceCounter:

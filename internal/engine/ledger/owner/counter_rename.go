@@ -45,34 +45,62 @@ func (r counterRenames) selectCost(cost amount.Packed) (selected action.Amounts)
 // charge of a dropped or repriced device would stay under a name that no allocation is compared with.
 func (w *Worker) renamePoolCounters(poolIndex uint32, body *action.PutPool) {
 	target := &w.pools[poolIndex]
-	renamesByDevice := target.findRenames(body)
-	if len(renamesByDevice) == 0 || w.context.Settings.IsLegacy() {
+	if w.context.Settings.IsLegacy() {
 		return
 	}
-	var indexes []uint32
+	w.updatePendingRenames(target, body)
+	if renamesByDevice := target.findRenames(body); len(renamesByDevice) > 0 {
+		poolRenames := mergeRenames(renamesByDevice, target.collectUsedNames())
+		w.renameCosts(poolIndex, body, func(index uint32) counterRenames {
+			if renames := renamesByDevice[target.devices.Name(index)]; len(renames) > 0 {
+				return renames
+			}
+			return poolRenames
+		})
+		for oldName := range poolRenames {
+			w.setPendingRename(target, oldName, "")
+		}
+	}
+	w.finishPendingRenames(poolIndex, body)
+}
+
+// collectUsedNames returns the counters that a listed or held device consumes.
+func (p *pool) collectUsedNames() map[string]bool {
 	isUsed := map[string]bool{}
-	for index, current := range target.devices.All() {
-		indexes = append(indexes, index)
+	for _, current := range p.devices.All() {
 		for _, cost := range []amount.Packed{current.consumes.get(), current.frozen.get()} {
 			for name := range cost.All() {
 				isUsed[name] = isUsed[name] || current.isAvailable()
 			}
 		}
 	}
-	poolRenames, pendingChanges := counterRenames{}, target.findUnitChanges(body)
+	return isUsed
+}
+
+// mergeRenames removes the renames to a used name from renamesByDevice, and returns the union of the others.
+func mergeRenames(renamesByDevice map[string]counterRenames, isUsed map[string]bool) counterRenames {
+	poolRenames := counterRenames{}
 	for _, renames := range renamesByDevice {
 		maps.DeleteFunc(renames, func(_, newName string) bool { return isUsed[newName] })
 		for oldName, newName := range renames {
 			poolRenames.addRename(oldName, newName)
 		}
 	}
+	return poolRenames
+}
+
+// renameCosts applies to the cost and the frozen charge of each device the result of getRenames for its index.
+func (w *Worker) renameCosts(poolIndex uint32, body *action.PutPool, getRenames func(index uint32) counterRenames) {
+	target := &w.pools[poolIndex]
+	var indexes []uint32
+	for index := range target.devices.All() {
+		indexes = append(indexes, index)
+	}
+	pendingChanges := target.findUnitChanges(body)
 	// The evidence depends on the order of the charges, and a checkpoint does not keep the indexes.
 	slices.SortFunc(indexes, func(a, b uint32) int { return strings.Compare(target.devices.Name(a), target.devices.Name(b)) })
 	for _, index := range indexes {
-		current, renames := target.devices.Get(index), renamesByDevice[target.devices.Name(index)]
-		if len(renames) == 0 {
-			renames = poolRenames
-		}
+		current, renames := target.devices.Get(index), getRenames(index)
 		changes := amount.UnitChanges{}
 		for _, cost := range slices.Concat(renames.selectCost(current.consumes.get()), renames.selectCost(current.frozen.get())) {
 			changes[cost.Name] = target.findRenamedUnitChange(cost.Name, renames[cost.Name], body, pendingChanges)
@@ -106,15 +134,24 @@ func (w *Worker) moveFrozenCharge(poolIndex, deviceIndex uint32, renames counter
 	w.setRepublishes(poolIndex, deviceIndex, republishes)
 }
 
-// findRenames returns, by device name, the counters that body replaces in the cost of a listed or held device, or in a former cost.
-func (p *pool) findRenames(body *action.PutPool) (renamesByDevice map[string]counterRenames) {
-	var isDropped map[string]bool
-	if len(body.DroppedCounters) > 0 {
-		isDropped = map[string]bool{}
+func indexNames(names []string) (isNamed map[string]bool) {
+	for _, name := range names {
+		store.Put(&isNamed, name, true)
 	}
-	for _, name := range body.DroppedCounters {
-		isDropped[name] = true
-	}
+	return isNamed
+}
+
+// findRenames is findReplacements for the counters that are not listed after body.
+func (p *pool) findRenames(body *action.PutPool) map[string]counterRenames {
+	isDropped := indexNames(body.DroppedCounters)
+	return p.findReplacements(body, func(name string) bool {
+		_, isListed := body.Counters.Get(name)
+		return !isListed && (!body.Partial || body.Provisional || isDropped[name] || p.counters.IsChargedUnlisted(name))
+	})
+}
+
+// findReplacements returns, by device name, the selected counters that body replaces in the cost of a listed or held device, or in a former cost.
+func (p *pool) findReplacements(body *action.PutPool, isSelected func(name string) bool) (renamesByDevice map[string]counterRenames) {
 	for offset := range body.Devices {
 		definition, index, found := &body.Devices[offset], uint32(offset), true
 		if !p.devices.IsAt(index, definition.Name) {
@@ -126,10 +163,7 @@ func (p *pool) findRenames(body *action.PutPool) (renamesByDevice map[string]cou
 		}
 		var oldNames []string
 		for name := range cost.All() {
-			if _, isKept := definition.Consumes.Get(name); isKept {
-				continue
-			}
-			if _, isListed := body.Counters.Get(name); !isListed && (!body.Partial || body.Provisional || isDropped[name] || !isAvailable && p.counters.IsChargedUnlisted(name)) {
+			if _, isKept := definition.Consumes.Get(name); !isKept && isSelected(name) {
 				oldNames = append(oldNames, strings.Clone(name))
 			}
 		}

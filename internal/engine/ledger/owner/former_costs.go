@@ -32,7 +32,6 @@ func (w *Worker) updateFormerCosts(target *pool, body *action.PutPool) {
 		return
 	}
 	costs := map[string]amount.Packed{}
-	maps.Copy(costs, target.formerCosts.GetMap())
 	addCost := func(index uint32) {
 		if current := target.devices.Get(index); current.isListed {
 			costs[target.devices.Name(index)] = current.consumes.get()
@@ -56,10 +55,17 @@ func (w *Worker) updateFormerCosts(target *pool, body *action.PutPool) {
 			isConsumed[cost.Name] = true
 		}
 	}
+	isObsolete := func(name string) bool {
+		return target.counters.GetUsed(name).IsZero() || isConsumed[name] && !target.counters.IsChargedUnlisted(name)
+	}
+	for name := range target.formerCostCounts.GetMap() {
+		if isObsolete(name) {
+			maps.Copy(costs, target.formerCosts.GetMap())
+			break
+		}
+	}
 	for name, cost := range costs {
-		kept := slices.DeleteFunc(cost.Unpack(), func(consumed action.Amount) bool {
-			return target.counters.GetUsed(consumed.Name).IsZero() || isConsumed[consumed.Name] && !target.counters.IsChargedUnlisted(consumed.Name)
-		})
+		kept := slices.DeleteFunc(cost.Unpack(), func(consumed action.Amount) bool { return isObsolete(consumed.Name) })
 		w.setFormerCost(target, name, w.packer.Pack(kept))
 	}
 }
@@ -68,10 +74,22 @@ func (w *Worker) updateFormerCosts(target *pool, body *action.PutPool) {
 func (w *Worker) setFormerCost(target *pool, deviceName string, cost amount.Packed) {
 	if before, found := target.formerCosts.GetMap()[deviceName]; found {
 		w.counterUpdater.ByteDelta -= int64(formerCostBytes + len(deviceName) + len(before))
+		w.countFormerCost(target, before, -1)
 		target.formerCosts.Delete(w.context.Heap, deviceName)
 	}
 	if cost != "" {
 		w.counterUpdater.ByteDelta += int64(formerCostBytes + len(deviceName) + len(cost))
+		w.countFormerCost(target, cost, 1)
 		target.formerCosts.Put(w.context.Heap, strings.Clone(deviceName), amount.Packed(strings.Clone(string(cost))))
+	}
+}
+
+func (w *Worker) countFormerCost(target *pool, cost amount.Packed, delta int) {
+	for name := range cost.All() {
+		if count := target.formerCostCounts.GetMap()[name] + delta; count > 0 {
+			target.formerCostCounts.Put(w.context.Heap, strings.Clone(name), count)
+		} else {
+			target.formerCostCounts.Delete(w.context.Heap, name)
+		}
 	}
 }

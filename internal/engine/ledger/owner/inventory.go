@@ -66,9 +66,13 @@ type pool struct {
 	// convertedShares holds, by slot, the amounts of the shares whose counters have changed name or unit since they were stated.
 	convertedShares offheap.PinnedMap[uint32, amount.Packed]
 	// formerCosts holds, by name, what each omitted device consumed of the charged counters for which the last put_pool had no limit or no device.
-	formerCosts  offheap.PinnedMap[string, amount.Packed]
-	tenant, node offheap.Text
-	units        store.Labels
+	formerCosts offheap.PinnedMap[string, amount.Packed]
+	// formerCostCounts holds, by counter, the number of formerCosts that name it. No frozen view reads it.
+	formerCostCounts offheap.PinnedMap[string, int]
+	// pendingRenames holds the new name of each charged counter that devices have replaced while it was still listed.
+	pendingRenames offheap.PinnedMap[string, string]
+	tenant, node   offheap.Text
+	units          store.Labels
 	// drifts indexes the republishes by counter. No frozen view reads it.
 	drifts offheap.PinnedMap[string, *drift]
 }

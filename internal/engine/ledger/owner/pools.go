@@ -40,6 +40,9 @@ func (p *pool) unshare(heap *offheap.Heap) {
 	if costs := p.formerCosts.GetMap(); costs != nil {
 		p.formerCosts.Set(heap, new(maps.Clone(costs)))
 	}
+	if renames := p.pendingRenames.GetMap(); renames != nil {
+		p.pendingRenames.Set(heap, new(maps.Clone(renames)))
+	}
 	if republishes := p.republishes.GetMap(); republishes != nil {
 		p.republishes.Set(heap, new(maps.Clone(republishes)))
 	}
@@ -270,6 +273,9 @@ func (w *Worker) forgetPools() {
 			target.devices.Free(w.context.Heap)
 			for name := range target.formerCosts.GetMap() {
 				w.setFormerCost(target, name, "")
+			}
+			for name := range target.pendingRenames.GetMap() {
+				w.setPendingRename(target, name, "")
 			}
 			w.counterUpdater.ForgetCounters(getPoolScope(index), &target.counters)
 			w.removeForeignWrite(getPoolScope(index))

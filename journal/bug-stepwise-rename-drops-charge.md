@@ -1,0 +1,14 @@
+# A counter that was renamed in two republishes lost its charges
+
+**Found by** an independent tester (a model), on a cell of three.
+
+**How it showed.** A driver renames `a/memory` to `b/memory` and drops a held device. If one `put_pool` changes the devices and another the counter, 120 of 80 is `safe`.
+
+**Cause.** A rename was inferred only from one body in which a device changes its counter and the old one is dropped.
+
+**Fix.** The pool remembers that its devices have replaced a charged counter by an unused one, and moves the charges once only the new one is listed. A `partial` body also accepts a counter that an earlier one dropped.
+While both counters are listed they can be two cards, so an over-commit during that time alerts at the second `put_pool`.
+
+**Test.** `TestChargeFollowsRenameInTwoSteps` in `internal/engine/ledger`, and `test/model`.
+
+**Cost.** Checkpoint record 27, which earlier commits cannot read. A `put_pool` compares its devices once more. A replacement card that takes over partition names in two steps now inherits the charge, as it does in one.
