@@ -6,12 +6,13 @@
 
 **Cause.** Only the shares that were present at the rename were charged under the new name.
 
-**Fix.** A new or resized share that states a withdrawn name is also charged under the name that the device's other shares have inherited. The pairs are derived from those shares, so no format changes.
+**Fix.** A held device records the renames that its shares have followed. A new or resized share that states a former name is also charged under the new one.
 
-**Test.** `TestShareThatStatesFormerNameChargesRenamedCapacity` in `internal/engine/ledger`, and `test/model`.
+**Failed attempts.** The pairs were first derived from the other shares. An independent tester (a model) showed that this charged a withdrawn capacity to an unrelated renamed one with an equal limit.
+Pairing only equally many withdrawn and inherited names then missed the rename beside a withdrawn capacity, and after two renames.
 
-**Cost.** Such a share visits the other shares of its device.
+**Test.** `TestShareThatStatesFormerNameChargesRenamedCapacity`, `TestShareThatStatesWithdrawnNameFollowsNoOtherRename` and `TestShareFollowsRecordedRename` in `internal/engine/ledger`, and `test/model`.
 
-**Remaining.** If the device had no share at the rename, the former name has a limit of 0, so the racing share is a `counter-overcommit` at any size.
+**Cost.** Checkpoint record 28, which earlier commits cannot read. Their checkpoints lack it, so a new share does not follow a rename from before that upgrade.
 
-**Regression,** found by an independent tester (a model). A share of a withdrawn capacity was charged to an unrelated renamed one with an equal limit, a false alert. Names are now paired only if equally many are withdrawn and inherited. Otherwise a racing share is again not charged under the new name (`TestOpenBugs`). `TestShareThatStatesWithdrawnNameFollowsNoOtherRename` shows the fix.
+**Remaining.** If no share states the former name, it has a limit of 0, so the racing share is a `counter-overcommit` at any size (`TestOpenBugs`). An idle device that is reconfigured with other capacities sends the same actions, and accepting that share would hide a violation.

@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/big"
 	"slices"
@@ -65,7 +66,27 @@ func (l *Ledger) renameCapacities(key deviceKey, capacity action.Amounts) {
 	if len(dropped) == 0 && !keepsName {
 		dropped = subtractLimits(action.NewAmounts(formerLimits), capacity)
 	}
-	pairLimits(dropped, added, !keepsName, func(from, to action.Amount) { l.renameCapacity(key, from, to) })
+	renames := map[string][2]action.Amount{}
+	pairLimits(dropped, added, !keepsName, func(from, to action.Amount) {
+		renames[from.Name] = [2]action.Amount{from, to}
+		l.renameCapacity(key, from, to)
+	})
+	if len(renames) == 0 {
+		return
+	}
+	recorded := maps.Clone(renames)
+	for name, earlier := range l.heldDevices[key].renames {
+		_, isListed := capacity.Get(name)
+		_, isCharged := formerLimits[name]
+		if _, isRenamed := renames[name]; isRenamed || isListed || !isCharged {
+			continue
+		}
+		if next, found := renames[earlier[1].Name]; found {
+			earlier[1] = action.Amount{Name: next[1].Name, Value: scaleAmount(earlier[1].Value, next[0], next[1])}
+		}
+		recorded[name] = earlier
+	}
+	l.heldDevices[key].renames = recorded
 }
 
 // pairLimits passes visit the equal limits, and with pairsUnequal the others in order if equally many remain.
@@ -126,20 +147,12 @@ func (l *Ledger) renameCapacity(key deviceKey, from, to action.Amount) {
 func (l *Ledger) chargeAmounts(changed *entry, stated action.Amounts) {
 	key, updated := changed.getDeviceKey(), entry{Entry: action.Entry{Amounts: stated}, charged: stated}
 	if changed.state == entryShare {
-		listed, chargedLimits, inheritedLimits := l.heldDevices[key].lastDefinition.Capacity, map[string]int64{}, map[string]int64{}
-		for _, share := range l.listShares(key) {
-			for _, amount := range share.charged {
-				if amount.Value > 0 {
-					chargedLimits[amount.Name] = l.lastLimits[counterKey{deviceCounter, key.pool, key.device, amount.Name}]
-				}
-				if _, isStated := share.Amounts.Get(amount.Name); !isStated {
-					inheritedLimits[amount.Name], _ = listed.Get(amount.Name)
-				}
+		hasLimit := func(name string) bool { return l.lastLimits[counterKey{deviceCounter, key.pool, key.device, name}] > 0 }
+		for name, rename := range l.heldDevices[key].renames {
+			_, isListed := l.heldDevices[key].lastDefinition.Capacity.Get(name)
+			if _, isStated := stated.Get(name); isStated && !isListed && hasLimit(name) && hasLimit(rename[1].Name) {
+				updated.renameCharge(rename[0], rename[1])
 			}
-		}
-		withdrawn, inherited := subtractLimits(action.NewAmounts(chargedLimits), listed), subtractLimits(action.NewAmounts(inheritedLimits), nil)
-		if len(withdrawn) == len(inherited) {
-			pairLimits(withdrawn, inherited, true, updated.renameCharge)
 		}
 	}
 	changed.Amounts, changed.charged = stated, updated.charged

@@ -146,6 +146,8 @@ func (e *entry) getDeviceKey() deviceKey { return deviceKey{e.Pool, e.Device} }
 type heldDevice struct {
 	lastDefinition action.Device
 	frozenCharge   map[string]int64
+	// renames has the former and the new capacity of each rename that its shares have followed, by former name.
+	renames map[string][2]action.Amount
 }
 
 type policyKey struct{ namespace, name string }

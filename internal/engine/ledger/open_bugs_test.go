@@ -11,14 +11,18 @@ import (
 // TestOpenBugs has expected failures. Each case reports whether the ledger is right, and fails the test once it is.
 func TestOpenBugs(t *testing.T) {
 	for name, isRight := range map[string]func(*script) bool{
+		"a share under a former name alerts on a device that had no share at the rename": func(s *script) bool {
+			s.requireSafe(formatSharedPool(`"mem":80`, ""), formatSharedPool(`"vram":80`, ""))
+			return s.applyAction(formatShare("c1", `"mem":10`)).Rules == nil
+		},
+		"a quota sums two units while only some nodes have changed theirs": func(s *script) bool {
+			s.requireSafe(formatTenantNamespace("acme"), formatNodeInUnit(9, "count"), formatTenantBind("a", "n", 3, false),
+				`"put_node":{"name":"m","capacity":{"cpu":9000},"units":{"cpu":"milli"}}`, `"put_quota":{"tenant":"acme","limits":{"cpu":4000},"units":{"cpu":"milli"}}`)
+			return s.applyAction(formatTenantBind("b", "m", 3000, false)).Rules != nil
+		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
 			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil
-		},
-		"a share under a former name is not charged while another capacity is withdrawn": func(s *script) bool {
-			s.requireSafe(formatSharedPool(`"cores":100,"mem":80`, ""), formatShare("c1", `"cores":10,"mem":10`), formatSharedPool(`"mem":80`, ""),
-				formatSharedPool(`"vram":80`, ""), formatShare("c2", `"mem":70`))
-			return s.applyAction(formatShare("c3", `"vram":10`)).Rules != nil
 		},
 		"an exceeded quota alerts again when it is restated as a named counter": func(s *script) bool {
 			const pod = `"bind":{"pod":"p1","namespace":"acme","node":"node1","ingress":"closed","requests":{"cpu":2}}`

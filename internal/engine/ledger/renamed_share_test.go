@@ -31,3 +31,18 @@ func TestShareThatStatesWithdrawnNameFollowsNoOtherRename(t *testing.T) {
 	newScript(t).requireSafe(formatSharedPool(`"cores":100,"mem":100`, ""), formatShare("c1", `"cores":10,"mem":10`), formatSharedPool(`"mem":100`, ""),
 		formatSharedPool(`"x/mem":100`, ""), formatShare("c2", `"cores":90,"x/mem":10`), formatShare("c3", `"x/mem":10`))
 }
+
+func TestShareFollowsRecordedRename(t *testing.T) {
+	for name, history := range map[string][]string{
+		"beside a withdrawn capacity": {formatSharedPool(`"cores":100,"mem":80`, ""), formatShare("c1", `"cores":10,"mem":10`), formatSharedPool(`"mem":80`, "")},
+		"after two renames":           {formatSharedPool(`"mem":80`, ""), formatShare("c1", `"mem":5`), formatSharedPool(`"ram":160`, ""), formatShare("c4", `"ram":10`)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(append(history, formatSharedPool(`"vram":80`, ""))...)
+			s.reloadLedger()
+			s.requireSafe(formatShare("c2", `"mem":70`))
+			s.requireRules(formatShare("c3", `"vram":1`), api.RuleCounterOvercommit)
+		})
+	}
+}

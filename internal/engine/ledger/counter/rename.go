@@ -51,24 +51,6 @@ func (t *Table) FindRenames(limits action.Amounts) []Rename {
 	return pairLimits(dropped, added, !keepsName)
 }
 
-// FindEarlierRenames pairs the withdrawn counters with those of inheritedNames that are listed.
-func (t *Table) FindEarlierRenames(inheritedNames map[string]bool) []Rename {
-	var withdrawn, inherited []action.Amount
-	for index, current := range t.rows.All() {
-		switch limit := (action.Amount{Name: t.rows.Name(index), Value: current.limit}); {
-		case current.limit == 0:
-		case !current.isListed && !current.used.IsZero():
-			withdrawn = append(withdrawn, limit)
-		case current.isListed && inheritedNames[limit.Name]:
-			inherited = append(inherited, limit)
-		}
-	}
-	if len(withdrawn) != len(inherited) {
-		return nil // some counter was only withdrawn, and the limits do not tell which
-	}
-	return pairLimits(withdrawn, inherited, true)
-}
-
 // pairLimits pairs equal limits. If pairsUnequal is set and equally many remain on both sides, it pairs those in order.
 func pairLimits(dropped, added []action.Amount, pairsUnequal bool) (renames []Rename) {
 	var unpairedDropped, unpairedAdded []action.Amount

@@ -47,4 +47,5 @@ const (
 	TagFormerCost
 	TagUncheckedRequest
 	TagPendingRename
+	TagCapacityRename
 )

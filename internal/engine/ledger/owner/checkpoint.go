@@ -144,6 +144,11 @@ func (p *pool) writeDevice(w *format.Writer, index uint32) {
 		w.WriteRepublish(&republish.Republish)
 		w.WriteStrings(republish.counter)
 	}
+	for _, rename := range p.capacityRenames.GetMap()[index] {
+		w.StartRecord(format.TagCapacityRename)
+		w.WriteStrings(rename.From.Name, rename.To.Name)
+		w.WriteIntegers(rename.From.Value, rename.To.Value)
+	}
 }
 
 // Loader restores the pods and the pools. Its workers must serve all shards, for a batch.Restore.
@@ -176,7 +181,7 @@ func (w *Worker) NewLoader(reader *format.Reader, objects *router.Loader, tenant
 func (l *Loader) ReadRecord(tag format.Tag) bool {
 	l.worker.counterUpdater.Flags = 0
 	if tag == format.TagDevice || tag == format.TagCounter || tag == format.TagEntry || tag == format.TagConvertedShare || tag == format.TagRepublish ||
-		tag == format.TagFormerCost || tag == format.TagPendingRename {
+		tag == format.TagFormerCost || tag == format.TagPendingRename || tag == format.TagCapacityRename {
 		l.readPoolMember(tag)
 		return true
 	}
@@ -261,6 +266,8 @@ func (l *Loader) readPoolMember(tag format.Tag) {
 		l.reader.Fail("a republish does not follow a held device")
 	case tag == format.TagRepublish:
 		l.heldDevice.republishes = append(l.heldDevice.republishes, deviceRepublish{l.reader.ReadRepublish(), l.reader.ReadCopy()})
+	case tag == format.TagCapacityRename:
+		l.readCapacityRename()
 	case tag == format.TagEntry:
 		l.readEntry()
 	case !l.worker.pools[l.scope.Target].isKnown && (tag == format.TagCounter || tag == format.TagFormerCost || tag == format.TagPendingRename):
@@ -277,6 +284,17 @@ func (l *Loader) readPoolMember(tag format.Tag) {
 	default:
 		l.readDevice()
 	}
+}
+
+func (l *Loader) readCapacityRename() {
+	var rename counter.Rename
+	rename.From.Name, rename.To.Name = l.reader.ReadCopy(), l.reader.ReadCopy()
+	rename.From.Value, rename.To.Value = l.reader.ReadInteger(), l.reader.ReadInteger()
+	if l.scope.Kind != rules.DeviceCounter || l.heldDevice == nil || rename.From.Value == 0 {
+		l.reader.Fail("the rename of capacity %q has no limit or does not follow a held device", rename.From.Name)
+		return
+	}
+	l.worker.addCapacityRename(&l.worker.pools[l.scope.Target], l.scope.Device, rename)
 }
 
 func (l *Loader) readDevice() {

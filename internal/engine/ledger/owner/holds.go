@@ -184,6 +184,7 @@ func (w *Worker) releaseHold(poolIndex, slot uint32) {
 	if len(target.republishes.GetMap()) > 0 {
 		w.removeRepublishes(poolIndex, entry.device)
 	}
+	w.removeCapacityRenames(target, entry.device)
 	w.setCost(&held.frozen, "")
 }
 

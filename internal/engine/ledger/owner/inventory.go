@@ -65,6 +65,8 @@ type pool struct {
 	republishes offheap.PinnedMap[uint32, []deviceRepublish]
 	// convertedShares holds, by slot, the amounts of the shares whose counters have changed name or unit since they were stated.
 	convertedShares offheap.PinnedMap[uint32, amount.Packed]
+	// capacityRenames holds, by index, the renames of each held device that its shares have followed. A change replaces the slice.
+	capacityRenames offheap.PinnedMap[uint32, []counter.Rename]
 	// formerCosts holds, by name, what each omitted device consumed of the charged counters for which the last put_pool had no limit or no device.
 	formerCosts offheap.PinnedMap[string, amount.Packed]
 	// formerCostCounts holds, by counter, the number of formerCosts that name it. No frozen view reads it.

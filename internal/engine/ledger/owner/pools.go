@@ -43,6 +43,9 @@ func (p *pool) unshare(heap *offheap.Heap) {
 	if renames := p.pendingRenames.GetMap(); renames != nil {
 		p.pendingRenames.Set(heap, new(maps.Clone(renames)))
 	}
+	if renames := p.capacityRenames.GetMap(); renames != nil {
+		p.capacityRenames.Set(heap, new(maps.Clone(renames)))
+	}
 	if republishes := p.republishes.GetMap(); republishes != nil {
 		p.republishes.Set(heap, new(maps.Clone(republishes)))
 	}

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -14,6 +15,9 @@ import (
 
 // convertedShareBytes is the size of an element of pool.convertedShares besides its amounts.
 const convertedShareBytes = 48
+
+// capacityRenameBytes is the size of one rename in pool.capacityRenames besides its names.
+const capacityRenameBytes = 80
 
 // getShare returns the entry at slot as a holder of its device's counters, with the amounts that it charges as a share.
 func (s *State) getShare(poolIndex, slot uint32) (counter.Holder, amount.Packed) {
@@ -91,6 +95,7 @@ func (w *Worker) publishCapacity(poolIndex, deviceIndex uint32, capacity action.
 		w.counterUpdater.InheritRaise(table, rename)
 	}
 	renamesByName := indexRenames(renames)
+	w.recordRenames(target, deviceIndex, renamesByName)
 	for slot := range target.iterateEntries(listed) {
 		if target.entries.Get(slot).state != entryShare {
 			continue
@@ -126,28 +131,59 @@ func renameShare(charged, stated amount.Packed, renamesByName map[string]counter
 	return new(amount.Packer).Pack(action.NewAmounts(amounts))
 }
 
+// recordRenames adds to pool.capacityRenames the renames of a device's newest capacity, which also continue the earlier ones.
+func (w *Worker) recordRenames(target *pool, deviceIndex uint32, renamesByName map[string]counter.Rename) {
+	recorded := slices.Collect(maps.Values(renamesByName))
+	for _, earlier := range target.capacityRenames.GetMap()[deviceIndex] {
+		if _, isRenamed := renamesByName[earlier.From.Name]; isRenamed || !target.devices.Get(deviceIndex).getCounters().IsChargedUnlisted(earlier.From.Name) {
+			continue
+		}
+		if next, found := renamesByName[earlier.To.Name]; found {
+			earlier.To = action.Amount{Name: next.To.Name, Value: next.ScaleAmount(earlier.To.Value)}
+		}
+		recorded = append(recorded, earlier)
+	}
+	for index := range recorded {
+		recorded[index].From.Name, recorded[index].To.Name = strings.Clone(recorded[index].From.Name), strings.Clone(recorded[index].To.Name)
+	}
+	slices.SortFunc(recorded, func(a, b counter.Rename) int { return cmp.Compare(a.From.Name, b.From.Name) })
+	w.removeCapacityRenames(target, deviceIndex)
+	for _, rename := range recorded {
+		w.addCapacityRename(target, deviceIndex, rename)
+	}
+}
+
+func countRenameBytes(rename counter.Rename) int64 {
+	return int64(capacityRenameBytes + len(rename.From.Name) + len(rename.To.Name))
+}
+
+func (w *Worker) addCapacityRename(target *pool, deviceIndex uint32, rename counter.Rename) {
+	w.counterUpdater.ByteDelta += countRenameBytes(rename)
+	target.capacityRenames.Put(w.context.Heap, deviceIndex, append(target.capacityRenames.GetMap()[deviceIndex], rename))
+}
+
+func (w *Worker) removeCapacityRenames(target *pool, deviceIndex uint32) {
+	if renames, found := target.capacityRenames.GetMap()[deviceIndex]; found {
+		for _, rename := range renames {
+			w.counterUpdater.ByteDelta -= countRenameBytes(rename)
+		}
+		target.capacityRenames.Delete(w.context.Heap, deviceIndex)
+	}
+}
+
 // followEarlierRenames returns what a new or resized share charges if it states a capacity's former name, as an allocator
-// with a stale inventory does, and otherwise "". The names that the present shares charge without stating them are the new ones.
+// with a stale inventory does, and otherwise "".
 func (w *Worker) followEarlierRenames(poolIndex, deviceIndex uint32, stated amount.Packed) amount.Packed {
 	target := &w.pools[poolIndex]
-	shared, isStale := target.devices.Get(deviceIndex), false
-	if len(target.convertedShares.GetMap()) == 0 {
+	renames, table := target.capacityRenames.GetMap()[deviceIndex], target.devices.Get(deviceIndex).getCounters()
+	if len(renames) == 0 {
 		return ""
 	}
-	for name := range stated.All() {
-		isStale = isStale || shared.getCounters().IsChargedUnlisted(name)
+	renames = slices.DeleteFunc(slices.Clone(renames), func(rename counter.Rename) bool {
+		return !table.IsWithdrawn(rename.From.Name) || table.GetPublishedLimit(rename.To.Name) == 0
+	})
+	if charged := renameShare(stated, stated, indexRenames(renames)); charged != stated {
+		return charged
 	}
-	if !isStale {
-		return ""
-	}
-	inheritedNames := map[string]bool{}
-	for slot := range target.iterateEntries(shared) {
-		_, packed := w.getEntry(poolIndex, slot).GetHolder(slot)
-		own := packed.Unpack()
-		for name := range target.convertedShares.GetMap()[slot].All() {
-			_, isStated := own.Get(name)
-			inheritedNames[name] = inheritedNames[name] || !isStated
-		}
-	}
-	return renameShare(stated, stated, indexRenames(shared.getCounters().FindEarlierRenames(inheritedNames)))
+	return ""
 }
