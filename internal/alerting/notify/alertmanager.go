@@ -3,6 +3,8 @@ package notify
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -192,12 +194,39 @@ func (a *alertmanager) postAlerts(alerts []postableAlert, done func(error)) {
 	a.isPosting = true
 	a.send(Request{URL: a.formatAlertsURL(), Body: encodeJSON(batch)}, func(reply Reply) {
 		a.isPosting = false
+		if reply.StatusCode == http.StatusRequestEntityTooLarge {
+			if smaller := shrinkBatch(batch); smaller != nil {
+				a.postAlerts(smaller, func(err error) {
+					if err != nil {
+						done(err)
+						return
+					}
+					a.postAlerts(alerts[len(smaller):], done)
+				})
+				return
+			}
+		}
 		if reply.Err != nil {
 			done(reply.Err)
 			return
 		}
 		a.postAlerts(append(backdateResolutions(batch, reply.getDate()), alerts[len(batch):]...), done)
 	})
+}
+
+// shrinkBatch returns the first half of batch, or its only alert without the long annotations, or nil if that has none.
+func shrinkBatch(batch []postableAlert) []postableAlert {
+	if len(batch) > 1 {
+		return batch[:len(batch)/2]
+	}
+	shortened := batch[0]
+	shortened.Annotations = maps.Clone(shortened.Annotations)
+	delete(shortened.Annotations, "description")
+	delete(shortened.Annotations, "tenants")
+	if len(shortened.Annotations) == len(batch[0].Annotations) {
+		return nil
+	}
+	return []postableAlert{shortened}
 }
 
 // backdateResolutions returns the resolutions of posted that Alertmanager may have ignored, ending at date instead.

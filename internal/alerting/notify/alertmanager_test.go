@@ -1,11 +1,16 @@
 package notify
 
 import (
+	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
 func TestResolutionIsBackdatedForAlertmanagerWhoseClockIsBehind(t *testing.T) {
@@ -58,4 +63,31 @@ func TestRestoredCellEndsOnlyAlertsThatItLost(t *testing.T) {
 	require.WithinDuration(t, f.GetCellTime(), alerts["eu.1:2:foreign-claim"].EndsAt, time.Minute)
 	require.NotContains(t, alerts, "eu.1:1:foreign-claim")
 	require.NotContains(t, alerts, "us.1:1:foreign-claim")
+}
+
+func TestBodyLimitBlocksNoIncident(t *testing.T) {
+	const maxBodyBytes = 4096
+	f := newFixture(t, newAlertmanagerReceiver("http://am"))
+	f.answer = func(request Request) *Reply {
+		if len(request.Body) > maxBodyBytes {
+			return &Reply{StatusCode: http.StatusRequestEntityTooLarge}
+		}
+		return nil
+	}
+	f.raiseAlerts(50)
+	oversized := f.alerts[len(f.alerts)-1]
+	oversized.Tenants = []string{strings.Repeat("t", maxBodyBytes)}
+	f.applyDocuments(cluster.Documents{Alerts: []api.Alert{oversized}})
+	f.raiseAlerts(50)
+	isPosted := map[string]bool{}
+	for _, request := range f.takeRequests("am", time.Second) {
+		var alerts []postableAlert
+		require.NoError(t, json.Unmarshal(request.Body, &alerts))
+		for _, alert := range alerts {
+			isPosted[alert.Labels["incident"]] = true
+		}
+	}
+	delete(isPosted, "")
+	require.Len(t, isPosted, 100)
+	require.Zero(t, f.countPending(0))
 }
