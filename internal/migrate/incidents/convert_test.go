@@ -119,12 +119,16 @@ func applyOutput(tracker *incident.Tracker, output ledger.Output) {
 }
 
 func convertFirstSnapshot(t *testing.T, evaluation config.Evaluation) (*incident.Tracker, *ledger.Ledger, *config.Endpoint) {
+	return convertLines(t, evaluation, firstSnapshotHistory)
+}
+
+func convertLines(t *testing.T, evaluation config.Evaluation, history string) (*incident.Tracker, *ledger.Ledger, *config.Endpoint) {
 	settings := &config.Config{Evaluation: evaluation, Receivers: []config.Receiver{{Name: "pager", Webhook: &config.Webhook{URL: "http://pager"}}}}
 	current := ledger.New("eu-1", ledger.Options{})
 	(&cluster.Configure{FeatureVersion: 1, Evaluation: &settings.Evaluation}).ApplyTo(current)
 	old := incidents.NewTracker()
 	old.ApplyConfig(settings)
-	old.ApplyAlerts(applyLines(t, current, firstSnapshotHistory).Alerts, settings)
+	old.ApplyAlerts(applyLines(t, current, history).Alerts, settings)
 	old.ApplyCommand([]byte(`{"accepted":{"pager/incidents":[1,2]}}`), now)
 	current.ResetConditions(now)
 	snapshot, err := old.Convert(incidents.Cell{Time: now, Settings: settings, Clusters: map[string]incidents.Cluster{"eu-1": {Epoch: "eu-1", Ledger: current}}})
@@ -179,4 +183,25 @@ func TestFindingThatIsExceptedAtTheUpgradePagesAtTheExpiry(t *testing.T) {
 	require.Equal(t, []string{"node1", "node2"}, listSummaryNodes(tracker))
 	applyOutput(tracker, current.Apply(nil, exception.Expires))
 	require.ElementsMatch(t, []string{"node1", "node2", "node3"}, listSummaryNodes(tracker))
+}
+
+func TestIncidentOfAReleaseHidesNoFindingOfAnotherClaim(t *testing.T) {
+	tracker, _, _ := convertLines(t, config.Evaluation{}, `
+{"cluster":"eu-1","version":1,"snapshot":{"parts":1,"objects":[{"put_pool":{"name":"gpu","devices":[{"name":"d"}]}},`+
+		`{"allocate":{"claim":"released","namespace":"n","devices":[{"pool":"gpu","device":"d"}]}},`+
+		`{"bind":{"pod":"p1","namespace":"n","node":"k","claims":["released"]}},{"bind":{"pod":"p2","namespace":"n","node":"k","claims":["missing"]}}]}}
+{"cluster":"eu-1","version":2,"release":{"claim":"released"}}`)
+	summaries := tracker.List(api.IncidentFilter{Rule: api.IncidentExistingConditions}, false)
+	require.Len(t, summaries, 1)
+	require.Len(t, summaries[0].Subjects, 1)
+	require.Equal(t, "missing", summaries[0].Subjects[0].Subject.Claim)
+}
+
+func TestReplayKeepsTheDescriptionOfTheOldRelease(t *testing.T) {
+	holders := []api.Holder{{Claim: "old", Device: "d0", Version: 1}, {Claim: "old", Device: "d1", Version: 1}, {Claim: "new", Version: 2}, {Claim: "new", Version: 2}}
+	evidence := api.Evidence{Rule: api.RuleCounterOvercommit, Counter: &api.CounterUsage{}, Holders: holders}
+	old := incidents.NewTracker()
+	old.ApplyAlerts([]api.Alert{{Cluster: "eu-1", Version: 2, Rules: []api.Rule{evidence.Rule}, Evidence: []api.Evidence{evidence}}}, &config.Config{})
+	require.Equal(t, "At risk: /old, 0 since eu-1:1.", old.Open["eu-1 counter-overcommit "].Description)
+	require.Equal(t, "d0", holders[0].Device, "the alert is modified")
 }

@@ -31,8 +31,12 @@ func (t *Tracker) indexPagedConditions(name string) map[api.ConditionKey]bool {
 		for _, findingRule := range append(slices.Clip(rule.ListFindingRules()), rule.Name) {
 			for _, subject := range open.Subjects {
 				isPaged[rules.NewConditionKey(findingRule, subject)] = true
+				if findingRule == api.RuleReleaseInUse {
+					// A pod that lists the claim can be in another namespace.
+					isPaged[rules.NewConditionKey(findingRule, api.Subject{Claim: subject.Claim})] = true
+				}
 			}
-			if open.hasUnknownSubjects() && open.Severity == api.SeverityCritical {
+			if open.HasUnlistedSubjects && open.Severity == api.SeverityCritical {
 				isPaged[rules.NewConditionKey(findingRule, api.Subject{})] = true
 			}
 		}
@@ -54,8 +58,9 @@ func (t *Tracker) collectUnpagedFindings(name string, current *ledger.Ledger) *l
 			findings, query.After = current.ListFindings(query)
 			for _, finding := range findings {
 				key := rules.NewConditionKey(finding.Rule, finding.Subject)
+				isReleasePaged := finding.Rule == api.RuleUnallocatedClaim && isPaged[rules.NewConditionKey(api.RuleReleaseInUse, api.Subject{Claim: finding.Subject.Claim})]
 				switch {
-				case isPaged[key] || current.SuppressExceptedCondition(key) || finding.Severity != api.SeverityCritical:
+				case isPaged[key] || isReleasePaged || current.SuppressExceptedCondition(key) || finding.Severity != api.SeverityCritical:
 				case listedCount < maxSubjects:
 					unpaged.Evidence = append(unpaged.Evidence, finding.Evidence)
 					listedCount++

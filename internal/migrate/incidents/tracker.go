@@ -125,7 +125,7 @@ func describeIncident(alert api.Alert, rule api.Rule, settings *config.Config) a
 	if len(alert.Evidence) > 0 {
 		alert.Summary = alert.Evidence[0].Summary
 	}
-	lines := display.DescribeAlert(&alert)
+	lines := describeAlert(alert)
 	lines = lines[:min(len(lines), maxDescriptionLines)]
 	for index, line := range lines {
 		lines[index] = display.Escape(line)
@@ -139,6 +139,31 @@ func describeIncident(alert api.Alert, rule api.Rule, settings *config.Config) a
 		Summary: display.Escape(alert.Summary), Description: strings.Join(lines, "\n"),
 		FirstAlertID: alert.ID, OpenedAt: alert.RaisedAt, Muted: settings.IsMuted(alert.Cluster, rule, alert.RaisedAt),
 	}
+}
+
+// describeAlert returns the lines of release 0.1.0, which other nodes have in their checkpoints: they name no holder that the
+// action added and no device of a charge, and none repeats. It modifies the elements of alert.Evidence.
+func describeAlert(alert api.Alert) (lines []string) {
+	for index := range alert.Evidence {
+		evidence := &alert.Evidence[index]
+		var earlier []api.Holder
+		for _, holder := range evidence.Holders {
+			if evidence.Counter != nil {
+				holder.Device = ""
+			}
+			if holder.Version != alert.Version {
+				earlier = append(earlier, holder)
+			}
+		}
+		evidence.HolderCount -= len(evidence.Holders) - len(earlier)
+		evidence.Holders = earlier
+	}
+	for _, line := range display.DescribeAlert(&alert) {
+		if !slices.Contains(lines, line) {
+			lines = append(lines, line)
+		}
+	}
+	return lines
 }
 
 func (t *Tracker) openIncident(open *record) {

@@ -1,0 +1,13 @@
+# An open `release-in-use` incident kept other claims from paging at the upgrade
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A first snapshot under release 0.1.0 had an `unallocated-claim`, and another claim was released in use. The upgrade opened no incident for the first.
+
+**Cause.** The conversion counted every `unallocated-claim` finding as paged by that incident.
+
+**Fix.** It compares the claim, unless the old incident has unlisted subjects.
+
+**Test.** `TestIncidentOfAReleaseHidesNoFindingOfAnotherClaim`.
+
+**Cost.** None.
