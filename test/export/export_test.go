@@ -80,3 +80,11 @@ func TestExportStartsAtOldestCheckpoint(t *testing.T) {
 	stdout, _ := harness.RunCommandWithInput(t, lines, 1, "check", "--all", "--output", "json", "-")
 	require.JSONEq(t, `{"id":"eu-1:3","verdict":"violation","rules":["node-overcommit"]}`, stdout)
 }
+
+func TestExportBeyondTheLastKnownVersionIsRefused(t *testing.T) {
+	cell, cellClient := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	sendBind(t, cellClient, 1)
+	runExport(t, cell, 0, "--to", "1", "-")
+	_, stderr := runExport(t, cell, 2, "--to", "2", "-")
+	require.Contains(t, stderr, "its last known version is 1")
+}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
 )
@@ -26,6 +28,9 @@ func (n *Node) WriteExport(ctx context.Context, window export.Window, output io.
 	source := export.Source{Cluster: n.loader.pipelineOptions.Cluster}
 	if source.Verdicts, err = n.Verdicts(); err != nil {
 		return err
+	}
+	if published, isKnown := source.Verdicts.FindCluster(window.Cluster); isKnown && published.Highest < window.To && window.To != math.MaxInt64 {
+		return fmt.Errorf("version %d of cluster %s: %w; its last known version is %d", window.To, window.Cluster, verdict.ErrNotFound, published.Highest)
 	}
 	if source.Histories, err = n.listHistories(ctx); err != nil {
 		return err
