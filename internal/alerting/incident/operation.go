@@ -128,7 +128,9 @@ func (s *State) changeIncident(requested *operation) error {
 		record.Acknowledged = &requested.Note
 	default:
 		record.Closed = &requested.Note
-		s.resolveIncident(s.findCluster(record.Cluster), record, api.ResolutionClosed)
+		tracked := s.findCluster(record.Cluster)
+		tracked.IsUncheckedClosed = tracked.IsUncheckedClosed || record.Rule == api.IncidentClusterUnchecked
+		s.resolveIncident(tracked, record, api.ResolutionClosed)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package incident_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -106,4 +107,16 @@ func TestSilenceHoldsBackMatchingPagesUntilItEnds(t *testing.T) {
 		c.reviewAfter(0)
 		c.requirePages("1")
 	}
+}
+
+func TestClosedUncheckedIncidentPagesAgainOnlyAfterItsClusterWasCurrent(t *testing.T) {
+	c := newCell(t)
+	unchecked := incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1"}}}
+	c.applyReview(unchecked)
+	require.NoError(t, c.Propose(t.Context(), "", fmt.Appendf(nil, `{"operation":{"number":1,"note":{"at":%q},"close":%q}}`, c.now.Format(time.RFC3339), c.listOpen()[0].ID)))
+	c.applyReview(unchecked)
+	require.Empty(t, c.listOpen())
+	c.reviewAfter(time.Second)
+	c.applyReview(unchecked)
+	require.Len(t, c.listOpen(), 1)
 }

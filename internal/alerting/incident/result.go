@@ -144,10 +144,17 @@ func listFindingRules(name api.Rule) []api.Rule {
 	return []api.Rule{name}
 }
 
+// isFindingOf reports whether name is one of findingRules, or names the findings of one while that is off.
+func isFindingOf(findingRules []api.Rule, name api.Rule) bool {
+	isListed := func(listed api.Rule) bool { return slices.Contains(findingRules, listed) }
+	rule := rules.Find(name)
+	return isListed(name) || rule != nil && !rule.HasFindings() && slices.ContainsFunc(rule.FindingRules, isListed)
+}
+
 // HasFinding reports whether some finding of the cluster can be a condition that a violation of name left.
 func (c *Cluster) HasFinding(name api.Rule) bool {
 	related := listFindingRules(name)
-	return slices.ContainsFunc(c.FindingCounts, func(count api.FindingCount) bool { return count.Count > 0 && slices.Contains(related, count.Rule) })
+	return slices.ContainsFunc(c.FindingCounts, func(count api.FindingCount) bool { return count.Count > 0 && isFindingOf(related, count.Rule) })
 }
 
 func (s *State) reportLostWindows(tracked *Cluster, epoch *cluster.EpochOutcome) {

@@ -88,7 +88,8 @@ func (s *State) isReviewDue(tracked *Cluster, checkedAt time.Time) bool {
 	isIncidentDue := func(open *Record) bool {
 		return s.isCleared(tracked, open, checkedAt) || isAnnouncementDue(open, checkedAt)
 	}
-	return slices.ContainsFunc(tracked.Delayed, isTimerDue) || slices.ContainsFunc(tracked.Open, isIncidentDue) || tracked.areEnabledRulesDue(checkedAt)
+	return tracked.IsUncheckedClosed ||
+		slices.ContainsFunc(tracked.Delayed, isTimerDue) || slices.ContainsFunc(tracked.Open, isIncidentDue) || tracked.areEnabledRulesDue(checkedAt)
 }
 
 // isUncheckedNews reports whether no open incident says that the cluster is unchecked.
@@ -98,7 +99,8 @@ func (s *State) isUncheckedNews(cluster string) bool {
 		return !s.isRetired(cluster)
 	}
 	isStoppedReported := tracked.StoppedEpoch != "" && tracked.findRule(api.IncidentLedgerStopped) != nil
-	return !s.isRetired(cluster) && !tracked.Ownership.IsDropped && !isStoppedReported && tracked.findRule(api.IncidentClusterUnchecked) == nil
+	return !s.isRetired(cluster) && !tracked.Ownership.IsDropped && !isStoppedReported && !tracked.IsUncheckedClosed &&
+		tracked.findRule(api.IncidentClusterUnchecked) == nil
 }
 
 func (s *State) isUnmuteDue(open *Record, at time.Time) bool {
@@ -158,6 +160,7 @@ func (s *State) applyReview(review *Review) error {
 }
 
 func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
+	tracked.IsUncheckedClosed = false
 	for _, open := range slices.Clone(tracked.Open) {
 		if s.isCleared(tracked, open, checkedAt) {
 			s.resolveIncident(tracked, open, api.ResolutionCleared)

@@ -34,8 +34,9 @@ func (s *State) recordEnabledRules(previous *config.Config) {
 			ruleNames = append(ruleNames, counted.Rule)
 		}
 		for _, rule := range ruleNames {
-			if (tracked.HasFinding(rule) || tracked.awaitsCoverage(rule)) && previous.GetMode(name, rule) != config.ModeOff &&
-				pagesStandingFindings(s.Settings, name, rule) && (!pagesStandingFindings(previous, name, rule) || s.isSharingRuleEnabled(previous, name, rule)) {
+			isAnnouncedByLedger := previous.GetMode(name, rule) == config.ModeOff && !slices.Contains(previous.RetiredClusters, name)
+			isEnabled := !isAnnouncedByLedger && !pagesStandingFindings(previous, name, rule) || s.isSharingRuleEnabled(previous, name, rule)
+			if isEnabled && (tracked.HasFinding(rule) || tracked.awaitsCoverage(rule)) && pagesStandingFindings(s.Settings, name, rule) {
 				tracked.EnabledAt = s.Time
 				if !slices.Contains(tracked.EnabledRules, rule) {
 					tracked.EnabledRules = append(slices.Clip(tracked.EnabledRules), rule)
@@ -146,7 +147,7 @@ func (c *Cluster) setFindingCounts(counts []api.FindingCount) {
 // countUnexceptedFindings leaves out only the findings that the ledger activates when their exception ends.
 func (c *Cluster) countUnexceptedFindings(findingRules []api.Rule) (count int) {
 	for _, counted := range c.FindingCounts {
-		if slices.Contains(findingRules, counted.Rule) {
+		if isFindingOf(findingRules, counted.Rule) {
 			count += counted.Count - counted.ExceptedCount + counted.UnsuppressedCount
 		}
 	}

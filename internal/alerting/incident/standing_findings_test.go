@@ -103,3 +103,15 @@ func TestLateExceptionHidesNoStandingFinding(t *testing.T) {
 		require.Len(t, c.reviewAfter(time.Hour), 1, "nothing pages when the exception ends")
 	}
 }
+
+func TestFindingPagesIfItsRuleIsSwitchedOnAsARetirementIsUndone(t *testing.T) {
+	// The value names the findings that another rule has reported, while the key is off.
+	for enabled, listed := range map[api.Rule]api.Rule{criticalRule: criticalRule, api.RuleUnallocatedClaim: api.RuleReleaseInUse} {
+		c := newCell(t)
+		c.applyEvaluation(config.Evaluation{RetiredClusters: []string{"eu-1"}, Rules: map[api.Rule]config.RuleSetting{enabled: {Mode: config.ModeOff}}})
+		c.applyFindingCounts(api.FindingCount{Rule: listed, Count: 1})
+		c.applyEvaluation(config.Evaluation{})
+		c.applyFindingCounts(api.FindingCount{Rule: enabled, Count: 1})
+		require.Len(t, c.reviewAfter(time.Minute), 1, enabled)
+	}
+}

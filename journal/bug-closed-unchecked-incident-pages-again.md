@@ -1,0 +1,13 @@
+# A closed `cluster-unchecked` incident paged again within a second
+
+**Found by** an independent tester (a model).
+
+**How it showed.** An operator closed the incident of a cluster whose source was down, and got a second page.
+
+**Cause.** The review looked only for an open incident.
+
+**Fix.** The cluster remembers the closure until it is `current`, retired or deleted.
+
+**Test.** `TestClosedUncheckedIncidentPagesAgainOnlyAfterItsClusterWasCurrent`.
+
+**Cost.** The field `is_unchecked_closed` in the tracker's state.
