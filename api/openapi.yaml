@@ -1538,6 +1538,7 @@ components:
             properties: {from: {$ref: "#/components/schemas/Count"}, to: {$ref: "#/components/schemas/Count"}}
         lost_window_count: {type: integer, format: int64, description: All lost windows. lost_windows has only the newest.}
         uncovered_windows: {$ref: "#/components/schemas/ClusterStatus/properties/lost_windows"}
+        coverage_lost: {type: boolean, description: The source still lacks the coverage of a rule that it had.}
         disputed_windows: {$ref: "#/components/schemas/ClusterStatus/properties/lost_windows"}
         findings:
           type: array

@@ -57,6 +57,8 @@ type ClusterStatus struct {
 	DisputedWindows []VersionRange `json:"disputed_windows,omitempty"`
 	// UncoveredWindows has the versions up to CheckedVersion at which the source had lost the coverage of a rule.
 	UncoveredWindows []VersionRange `json:"uncovered_windows,omitempty"`
+	// CoverageLost reports that such a loss lasts, even if it has no checked version yet.
+	CoverageLost bool `json:"coverage_lost,omitempty"`
 	// NeedsSnapshot asks the source for a snapshot, whatever Reason is.
 	NeedsSnapshot bool                 `json:"needs_snapshot,omitempty"`
 	SourceFaults  []SourceFault        `json:"source_faults,omitempty"`

@@ -99,8 +99,12 @@ func warnIfUnchecked(command *cobra.Command, cell *client.Client, selectedCluste
 		if cluster.IsUnchecked() {
 			printUncheckedCluster(command, &cluster)
 		}
-		if windows := cluster.UncoveredWindows; len(windows) > 0 && !cluster.Retired && windows[len(windows)-1].To == cluster.CheckedVersion {
-			command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s has lost the coverage of a rule at version %d.", cluster.Cluster, windows[len(windows)-1].From)))
+		if cluster.CoverageLost && !cluster.Retired {
+			lostVersion := cluster.CheckedVersion + 1
+			if windows := cluster.UncoveredWindows; len(windows) > 0 && windows[len(windows)-1].To == cluster.CheckedVersion {
+				lostVersion = windows[len(windows)-1].From
+			}
+			command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s has lost the coverage of a rule at version %d.", cluster.Cluster, lostVersion)))
 		}
 	}
 	name, _ := action.SplitEpoch(selectedCluster)

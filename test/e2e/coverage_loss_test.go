@@ -32,3 +32,28 @@ func TestCommandsReportALossOfCoverage(t *testing.T) {
 		require.Regexp(t, step.warning, stderr)
 	}
 }
+
+func TestRuleThatIsSwitchedOnDuringItsGapIsALossOfCoverage(t *testing.T) {
+	t.Parallel()
+	cell, _ := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	commitGaps := func(version, gaps, expectedStatus string) {
+		header := `{"cluster":"eu-1","version":` + version
+		harness.WaitUntil(t, func(c *assert.CollectT) {
+			postActions(t, cell.Nodes[0], header+`,"put_coverage":{"gaps":[`+gaps+"]}}\n"+header+`,"heartbeat":{}}`, http.StatusOK)
+			require.Regexp(c, `"state":"current","checked_version":`+version+".*"+expectedStatus, getBody(t, cell.Nodes[0].URL+"/v1/status"))
+		})
+	}
+	runOnCell(t, cell, 0, "config", "apply", harness.WriteFile(t, "off.yaml", "rules: {device-conflict: {mode: off}}"))
+	commitGaps("1", "", "")
+	const gap = `{"reason":"no permission","rules":["device-conflict"]}`
+	commitGaps("2", gap, "")
+	runOnCell(t, cell, 0, "config", "apply", harness.WriteFile(t, "on.yaml", "rules: {device-conflict: {mode: page}}"))
+	commitGaps("2", gap, `"coverage_lost":true`)
+	runOnCell(t, cell, 4, "status", "--exit-code")
+	_, stderr := runOnCell(t, cell, 0, "findings")
+	require.Contains(t, stderr, "eu-1 has lost the coverage of a rule at version 3")
+
+	commitGaps("3", "", "")
+	runOnCell(t, cell, 0, "status", "--exit-code")
+	require.Contains(t, getBody(t, cell.Nodes[0].URL+"/v1/window?cluster=eu-1&from=1&to=3"), `"clear"`)
+}

@@ -21,7 +21,7 @@ func (s *Store) Dispute(name string, window api.VersionRange) error {
 }
 
 func overlapsAny(windows []api.VersionRange, from, to int64) bool {
-	return slices.ContainsFunc(windows, func(window api.VersionRange) bool { return window.From <= to && from <= window.To })
+	return slices.ContainsFunc(windows, func(window api.VersionRange) bool { return window.From <= min(to, window.To) && from <= window.To })
 }
 
 // removeRepeatedVerdicts removes the actions that have a verdict from outcome. There are such actions only after a

@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -136,6 +137,7 @@ func describeCluster(state verdict.ClusterState, shard int, reason api.Reason) a
 		Findings: state.FindingCounts,
 	}
 	for _, window := range state.UncoveredWindows {
+		described.CoverageLost = window.To == math.MaxInt64
 		if window.To = min(window.To, described.CheckedVersion); window.To >= max(window.From, described.WindowsExpiredUpToVersion+1) {
 			described.UncoveredWindows = append(described.UncoveredWindows, window)
 		}

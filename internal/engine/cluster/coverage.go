@@ -46,7 +46,7 @@ func (h *coverageHistory) startFromImport(gaps []action.CoverageGap) {
 // trackCoverage follows work, which has changed the ledger's coverage from previous to that of LedgerReport.
 func (c *Cluster) trackCoverage(work *Work, previous []action.CoverageGap, decided *EpochOutcome) {
 	history := &c.findEpoch(work.Cluster).Coverage
-	previousWindows := history.Windows
+	previousWindows, wasCurrent := history.Windows, history.IsCurrent
 	if work.Assembled != nil {
 		c.recordCoverage(history, work.Assembled.Version, c.LedgerReport.Coverage)
 	}
@@ -57,9 +57,21 @@ func (c *Cluster) trackCoverage(work *Work, previous []action.CoverageGap, decid
 			c.recordCoverage(history, evaluated.Version, previous)
 		}
 	}
-	if !slices.Equal(history.Windows, previousWindows) {
+	// An earlier release may have published the configuration's step, without the window of trackEnabledRules.
+	if !slices.Equal(history.Windows, previousWindows) || !wasCurrent && history.isLost() {
 		decided.UncoveredWindows = history.Windows
 	}
+}
+
+// trackEnabledRules follows a configuration. If that switches on a rule whose coverage is lost, a window begins at the next version.
+func (c *Cluster) trackEnabledRules(decided *EpochOutcome) {
+	history := &c.findEpoch(c.LedgerEpoch).Coverage
+	if history.IsStarted && !history.IsImported && !history.isLost() {
+		if c.recordCoverage(history, c.ledger.Version()+1, c.ledger.Coverage()); history.isLost() {
+			decided.UncoveredWindows = history.Windows
+		}
+	}
+	history.IsCurrent = false
 }
 
 // findCoverage returns the last put_coverage in body, or nil.

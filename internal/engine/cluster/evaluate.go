@@ -106,7 +106,7 @@ func (c *Cluster) updateLedger(outcome *Outcome) error {
 func (c *Cluster) configureLedger(decided *EpochOutcome) {
 	if c.LedgerConfigure != c.state.Configure {
 		c.LedgerConfigure = c.state.Configure
-		c.findEpoch(c.LedgerEpoch).Coverage.IsCurrent = false
+		c.trackEnabledRules(decided)
 		decided.addLedgerOutput(c.LedgerConfigure.ApplyTo(c.ledger))
 	}
 }
