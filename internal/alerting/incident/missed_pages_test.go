@@ -81,3 +81,12 @@ func TestRecurrenceTakesTheSeverityOfItsOwnAlert(t *testing.T) {
 	c.raise(newAlert("", newEvidence(api.RuleAddressConflict, "address")))
 	require.Equal(t, api.SeverityCritical, c.reviewAfter(time.Minute)[0].Severity)
 }
+
+func TestActivationCoversTheDelayedConditionOfAFirstSnapshot(t *testing.T) {
+	c := newCell(t)
+	alert := newAlert("", newEvidence(api.RuleAdmissionOvercommit, "node1"))
+	alert.FirstSnapshot = true
+	c.raise(alert)
+	c.activate("configuration", newEvidence(criticalRule, "node1"))
+	require.Len(t, c.reviewAfter(time.Minute), 1)
+}

@@ -43,12 +43,16 @@ func newActivationReport(epoch string, activation *ledger.Activation) report {
 
 // listBreaches returns one breach for each scope of reported that pages.
 func (s *State) listBreaches(reported report) (breaches []breach) {
-	addMember := func(member Member, memberScope scope, victims []string, nodes api.NodeList) {
+	addMember := func(violated api.Rule, member Member, memberScope scope, victims []string, nodes api.NodeList) {
 		member.setActive(member.Condition != "", s.Time)
 		index := slices.IndexFunc(breaches, func(other breach) bool { return other.Members[0].getScope() == memberScope })
 		if index < 0 {
 			index = len(breaches)
-			breaches = append(breaches, s.newBreach(reported, member.Rule))
+			breaches = append(breaches, s.newBreach(reported, violated))
+		}
+		if violated == member.Rule && reported.cause != "" {
+			// The breach may have the longer delay of a warning.
+			breaches[index].delay = s.newBreach(reported, violated).delay
 		}
 		breaches[index].Members = append(breaches[index].Members, member)
 		breaches[index].victims = append(breaches[index].victims, victims...)
@@ -58,22 +62,23 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 	for index := range reported.Evidence {
 		if evidence := &reported.Evidence[index]; s.isPaged(reported, evidence.Rule) {
 			member := Member{Details: describeEvidence(*reported.Alert, evidence), IncidentSubject: api.IncidentSubject{
-				Rule: evidence.Rule, Subject: evidence.Subject, Node: evidence.Node, Condition: evidence.Condition, Summary: display.Escape(evidence.Summary),
+				Rule: s.selectPagedRule(reported, evidence.Rule), Subject: evidence.Subject, Node: evidence.Node,
+				Condition: evidence.Condition, Summary: display.Escape(evidence.Summary),
 			}}
 			member.setTenants(listSubjectTenants(reported.Alert, evidence))
-			addMember(member, member.getScope(), listVictims(evidence), evidence.Nodes)
+			addMember(evidence.Rule, member, member.getScope(), listVictims(evidence), evidence.Nodes)
 		}
 	}
 	for _, omitted := range reported.OmittedEvidence {
 		if s.isPaged(reported, omitted.Rule) {
 			summary := fmt.Sprintf("%s of %s", english.Plural(omitted.Count, "further subject", ""), omitted.Rule)
-			member := Member{IncidentSubject: api.IncidentSubject{Rule: omitted.Rule, Condition: omitted.Condition, Summary: summary}}
+			member := Member{IncidentSubject: api.IncidentSubject{Rule: s.selectPagedRule(reported, omitted.Rule), Condition: omitted.Condition, Summary: summary}}
 			member.SubjectCount = omitted.Count
 			member.setTenants(listSubjectTenants(reported.Alert, &api.Evidence{}))
 			if hasOneScope(reported.Alert) {
 				member.Node = cmp.Or(reported.Evidence[0].Node, reported.Evidence[0].Subject.Node)
 			}
-			addMember(member, guessOmittedScope(reported, omitted.Rule, breaches), nil, omitted.Nodes)
+			addMember(omitted.Rule, member, guessOmittedScope(reported, member.Rule, breaches), nil, omitted.Nodes)
 		}
 	}
 	return breaches
@@ -129,13 +134,17 @@ func (s *State) isPaged(reported report, rule api.Rule) bool {
 	return s.Settings.IsPaged(reported.Cluster, rule) && (reported.cause == "" || s.getSeverity(reported, rule) == api.SeverityCritical)
 }
 
-// getSeverity takes a condition that no action is blamed for as critical if its finding is, and pages.
-func (s *State) getSeverity(reported report, name api.Rule) api.Severity {
-	if rule := rules.Find(name); reported.cause != "" && rule != nil && rule.ConditionRule != nil &&
-		slices.ContainsFunc(rule.FindingRules, func(listed api.Rule) bool { return pagesStandingFindings(s.Settings, reported.Cluster, listed) }) {
-		return api.SeverityCritical
+// selectPagedRule returns name, or for a condition that no action is blamed for, the rule of its finding if that pages as critical.
+func (s *State) selectPagedRule(reported report, name api.Rule) api.Rule {
+	if rule := rules.Find(name); reported.cause != "" && rule != nil && rule.ConditionRule != nil && rule.Parent != "" &&
+		pagesStandingFindings(s.Settings, reported.Cluster, rule.Parent) {
+		return rule.Parent
 	}
-	return getRuleSeverity(s.Settings, name, reported.Severity)
+	return name
+}
+
+func (s *State) getSeverity(reported report, name api.Rule) api.Severity {
+	return getRuleSeverity(s.Settings, s.selectPagedRule(reported, name), reported.Severity)
 }
 
 // getRuleSeverity returns defaultSeverity only for a rule that is neither built in nor has a severity in settings.
