@@ -6,8 +6,10 @@
 
 **Cause.** The ledger marked a condition as excepted only when it began.
 
-**Fix.** Each change of a condition, of the configuration or of the exceptions in force compares them again. An exception of the finding's rule covers it, and so does one
+**Fix.** Each change of a condition, of the configuration or of the exceptions in force compares them again. A finding needs an exception
 for each rule that was violated. A reported condition keeps its actor until a second actor violates it.
+
+A first version also accepted an exception of the finding's rule alone. A tester showed that one of `unallocated-claim` then gave exit code 0 during a `release-in-use` incident.
 
 Incidents do not change: a reported condition is not activated again when its exception ends, so its incident must stay open. The incident tracker therefore leaves
 `unsuppressed_count` out of the excepted findings.
@@ -15,4 +17,4 @@ Incidents do not change: a reported condition is not activated again when its ex
 **Tests.** `late_exception_test.go` in `internal/engine/ledger`, and `TestLateExceptionHidesNoStandingFinding`.
 
 **Cost.** A reported condition is larger by its actor's name. One from an earlier commit's checkpoint, or from release 0.1.0, has no actor, so only an exception without
-`actor` covers it. The status has the further field `unsuppressed_count`.
+`actor` covers it. The same holds for the finding of a `release-in-use`. The status has the further field `unsuppressed_count`.

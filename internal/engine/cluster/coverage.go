@@ -66,7 +66,7 @@ func (c *Cluster) trackCoverage(work *Work, previous []action.CoverageGap, decid
 // trackEnabledRules follows a configuration. If that switches on a rule whose coverage is lost, a window begins at the next version.
 func (c *Cluster) trackEnabledRules(decided *EpochOutcome) {
 	history := &c.findEpoch(c.LedgerEpoch).Coverage
-	if history.IsStarted && !history.IsImported && !history.isLost() {
+	if history.IsStarted && !history.IsImported && !history.isLost() && !c.IsLedgerStale {
 		if c.recordCoverage(history, c.ledger.Version()+1, c.ledger.Coverage()); history.isLost() {
 			decided.UncoveredWindows = history.Windows
 		}

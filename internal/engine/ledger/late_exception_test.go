@@ -55,3 +55,18 @@ func TestLateExceptionCoversNoViolationOfAnotherActorOrRule(t *testing.T) {
 		requireExcepted(t, s, false)
 	}
 }
+
+func TestOnlyAnExceptionOfTheViolatedRuleCoversAFinding(t *testing.T) {
+	for violated, actions := range map[api.Rule][]string{
+		api.RuleCapacityShrunk: {largeNode, formatBind("p1", "node1", 4), shrunkNode},
+		api.RuleReleaseInUse:   {formatPartitionedPool("memory", 80, 60), formatClaim("c1", "d0"), formatClosedPod("p1", "acme", "c1"), `"release":{"claim":"c1"}`},
+	} {
+		s := newScript(t)
+		s.requireSafe(actions[:len(actions)-1]...)
+		s.requireRules(actions[len(actions)-1], violated)
+		s.Configure(newExceptionEvaluation(s.Findings()[0].Rule, "", ""), 0)
+		requireExcepted(t, s, false)
+		s.Configure(newExceptionEvaluation(violated, "", ""), 0)
+		requireExcepted(t, s, true)
+	}
+}

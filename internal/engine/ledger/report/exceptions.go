@@ -3,11 +3,12 @@ package report
 import (
 	"slices"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
-// matchesException reports whether a condition that is not suppressed is under an exception of its own rule, or under
-// one of each of its causes.
+// matchesException reports whether a condition that is not suppressed is under an exception of each of its causes.
 func (t *Tracker) matchesException(record *store.Record[condition]) bool {
 	header, settings := &record.Header, t.context.Settings
 	if header.status == suppressed || !settings.HasExceptions() {
@@ -21,8 +22,16 @@ func (t *Tracker) matchesException(record *store.Record[condition]) bool {
 	isUnmatched := func(cause ruleIndex) bool {
 		return !settings.MatchesException(t.getRule(cause), &subject, actor, t.context.Now)
 	}
-	causes := header.reported | header.pending
-	return !isUnmatched(header.rule) || causes > ownCause && !slices.ContainsFunc(header.listCauses(causes), isUnmatched)
+	if header.status != silent {
+		return !slices.ContainsFunc(header.listCauses(header.reported|header.pending), isUnmatched)
+	}
+	if t.getRule(header.rule).Name == api.RuleUnallocatedClaim {
+		// It is silent because release-in-use reports it.
+		release := rules.Find(api.RuleReleaseInUse)
+		subject = rules.SelectFields(subject, release.SubjectFields)
+		return !isUnmatched(getRuleIndex(release))
+	}
+	return !isUnmatched(header.rule)
 }
 
 // updateExcepted sets condition.isExcepted. It must follow a change of the condition, of the settings or of the exceptions in force.
