@@ -43,6 +43,9 @@ func (g *Group) add(added *action.Action) {
 // CountActions includes the heartbeats.
 func (g Group) CountActions() int { return len(g.arrivals) }
 
+// GetAction takes an index below CountActions.
+func (g Group) GetAction(index int) *action.Action { return g.arrivals[index].GetAction() }
+
 // Grouper groups actions by epoch. The zero value is ready.
 type Grouper struct {
 	groupIndexes map[string]int32

@@ -17,15 +17,17 @@ var inputTime = time.Unix(0, 0).UTC()
 type expiryClock struct {
 	exceptions []config.Exception
 	now        time.Time
+	copies     *copyTimes
 }
 
 // advance reports whether the time of next changes which exceptions apply.
 func (c *expiryClock) advance(next *action.Action) (hasChanged bool) {
-	if next.Time == 0 {
+	commitTime, hasTime := c.copies.findTime(next)
+	if !hasTime {
 		return false
 	}
 	previous := c.now
-	c.now = time.Unix(0, next.Time).UTC()
+	c.now = commitTime
 	return slices.ContainsFunc(c.exceptions, func(exception config.Exception) bool {
 		return previous.Before(exception.Expires) != c.now.Before(exception.Expires)
 	})

@@ -1,6 +1,8 @@
 package recording_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -21,10 +23,13 @@ import (
 var expiry = time.Date(2020, 1, 1, 12, 0, 0, 0, time.UTC)
 
 // listViolations adds lines one at a time, and returns the versions of the alerts.
-func listViolations(t *testing.T, lines []string, options recording.Options) (versions []int64) {
+func listViolations(t *testing.T, lines []string, options recording.Options) []int64 {
+	var versions []int64
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	options.Storage = kv.Options{FS: vfs.NewMem(), Directory: "blocks"}
 	options.Config = &config.Evaluation{Exceptions: []config.Exception{{Rule: api.RuleNodeOvercommit, Expires: expiry}}}
-	evaluation, err := recording.New(t.Context(), options, func(result *cluster.Result) error {
+	evaluation, err := recording.New(ctx, options, func(result *cluster.Result) error {
 		for _, epoch := range result.Outcome.Epochs {
 			for _, alert := range epoch.Alerts {
 				versions = append(versions, alert.Version)
@@ -37,7 +42,13 @@ func listViolations(t *testing.T, lines []string, options recording.Options) (ve
 	for _, line := range lines {
 		actions, err := action.ParseJSONLines([]byte(line))
 		require.NoError(t, err)
-		require.NoError(t, evaluation.Add(clustertest.GroupActions(actions)))
+		err = evaluation.Add(clustertest.GroupActions(actions))
+		if errors.Is(err, recording.ErrOutOfOrder) && !options.Unordered {
+			cancel()
+			options.Unordered = true
+			return listViolations(t, lines, options)
+		}
+		require.NoError(t, err)
 	}
 	require.NoError(t, evaluation.Finish())
 	return versions
@@ -70,5 +81,19 @@ func TestExceptionsExpireByTheTimeOfEachAction(t *testing.T) {
 		for _, inputActionCount := range []int{1, 100} {
 			require.Equal(t, []int64{4, 5}, listViolations(t, lines, recording.Options{Now: now, InputActionCount: inputActionCount}))
 		}
+	}
+}
+
+func TestLatestCopyDecidesWhetherAnExceptionApplies(t *testing.T) {
+	const node, bind = `"put_node":{"name":"a"}`, `"bind":{"pod":"p","namespace":"n","node":"a","requests":{"cpu":1}}`
+	const first = `{"cluster":"c","version":1,` + node + `}`
+	for _, body := range []string{bind, `"snapshot":{"parts":1,"objects":[{` + node + `},{` + bind + `}]}`} {
+		formatCopy := func(timeField string) string { return `{"cluster":"c","version":2,` + timeField + body + `}` }
+		before, after := formatCopy(`"time":"2020-01-01T11:59:59Z",`), formatCopy(`"time":"2020-01-01T12:00:00Z",`)
+		for _, lines := range [][]string{{first, before, after}, {first, after, before}, {first, formatCopy(""), after}} {
+			require.Equal(t, []int64{2}, listViolations(t, lines, recording.Options{}))
+			require.Equal(t, []int64{2}, listViolations(t, lines, recording.Options{InputActionCount: 1}))
+		}
+		require.Empty(t, listViolations(t, []string{first, formatCopy(""), before}, recording.Options{Now: expiry}))
 	}
 }

@@ -2,7 +2,8 @@
 // the input's order.
 //
 // It evaluates each action as soon as its chain reaches it. That is wrong only if later input has a version that the
-// chain has skipped by then, or belongs to an epoch whose ledger has passed on, which it reports as ErrOutOfOrder.
+// chain has skipped by then, belongs to an epoch whose ledger has passed on, or repeats an action with a time on the other
+// side of an exception's expiry, which it reports as ErrOutOfOrder.
 package recording
 
 import (
@@ -56,6 +57,8 @@ type Options struct {
 type Recording struct {
 	options Options
 	workers map[string]*worker
+	// copies is nil without exceptions.
+	copies *copyTimes
 	// pendingCount is the number of actions in the workers' pending inputs.
 	pendingCount int
 	index        uint64
@@ -97,6 +100,9 @@ func New(ctx context.Context, options Options, handle func(*cluster.Result) erro
 		return nil, err
 	}
 	r := &Recording{options: options, workers: map[string]*worker{}, handle: handle}
+	if options.Config != nil && len(options.Config.Exceptions) > 0 {
+		r.copies = newCopyTimes(options.Config.Exceptions)
+	}
 	r.capacity = semaphore.NewWeighted(r.getTotalWeight())
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	return r, nil
@@ -117,6 +123,9 @@ func (r *Recording) Close() error {
 // Add adds the next actions, whose memory the caller must not reuse before its release.
 func (r *Recording) Add(groups []cluster.Group) error {
 	for _, group := range groups {
+		if r.copies != nil && r.copies.addGroup(group) && !r.options.Unordered {
+			r.cancel(ErrOutOfOrder)
+		}
 		target := r.ensureWorker(group.Cluster)
 		target.pending = append(target.pending, group)
 		target.pendingCount += group.CountActions()
@@ -144,8 +153,8 @@ func (r *Recording) ensureWorker(epochName string) *worker {
 	}
 	name = strings.Clone(name)
 	options := r.options.Cluster
-	if settings := r.options.Config; settings != nil && len(settings.Exceptions) > 0 {
-		options.ApplyWork = (&expiryClock{settings.Exceptions, r.options.Now}).applyWork
+	if r.copies != nil {
+		options.ApplyWork = (&expiryClock{r.options.Config.Exceptions, r.options.Now, r.copies}).applyWork
 	}
 	added := &worker{
 		cluster: cluster.New(name, &cluster.Configure{Evaluation: r.options.Config}, options),
