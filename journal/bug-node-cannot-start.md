@@ -14,3 +14,7 @@ intact log, and on every node the whole cell's data.
 **Test:** `TestWrongGroupCountDoesNotStickToAnEmptyDisk`, `TestTransientReadErrorKeepsTheLog`.
 
 **Cost:** after a lasting read error, an operator must empty the data directory.
+
+**Still open:** a node cannot tell a lasting EIO from an outage of shared storage, so no local rule may discard its log. That is safe only while the other nodes
+have a quorum without it. Asking them needs the membership and the cell's identity, which are in the unreadable log. A start without a log, which asks the
+addresses in `--peers`, is possible but was not built. The node loses no data and gives no answer meanwhile.

@@ -29,6 +29,30 @@ func (s *Server) confirmRead(ctx context.Context) (*verdict.Store, error) {
 	return s.node.Verdicts()
 }
 
+// waitForNewProof returns once the node has all that any node had published before the call, or every proof from before
+// the call has expired. After a freeze of the machine that has stopped its clock too, those look newer than they are.
+func (s *Server) waitForNewProof(ctx context.Context) {
+	const pollInterval = 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, maxReadProofAge)
+	defer cancel()
+	results, isReading := make(chan error, 1), false
+	for ctx.Err() == nil && s.node.Ready() && s.node.ControlProofAge() <= maxReadProofAge {
+		if !isReading {
+			isReading = true
+			s.readBarrier.waitAsync(s.node.ConfirmRead, func(err error) { results <- err })
+		}
+		select {
+		case err := <-results:
+			if err == nil {
+				return
+			}
+			isReading = false
+			time.Sleep(pollInterval)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
 // beginRead is confirmRead, unless the client accepts whatever this node has.
 func (s *Server) beginRead(ctx context.Context, allowStale bool) (*verdict.Store, error) {
 	if allowStale {

@@ -38,6 +38,7 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
+	s.waitForNewProof(r.Context())
 	selectedName, _ := action.SplitEpoch(selectedCluster)
 	status := s.annotateStatus(s.node.GetClusterStatus(selectedName))
 	status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
