@@ -210,6 +210,10 @@ func (c *epoch) addUnmatched(added *insertion, result *cluster.EpochOutcome) err
 			return err
 		}
 		if hasVerdict {
+			// Without a digest, this may be a conflicting duplicate, which was never evaluated.
+			if version > c.GetWindowExpiredVersion() {
+				undecidable = append(undecidable, version)
+			}
 			continue
 		}
 		isLost, err := c.overlapsLostWindow(version, version)

@@ -90,12 +90,13 @@ func TestUnmatchedArrivalGetsVerdictOnlyIfItHasNone(t *testing.T) {
 	store.applyOutcomes(cluster.EpochOutcome{Cluster: "a", Evaluated: []int64{10, 20}, Documents: cluster.Documents{LostWindows: []api.VersionRange{{From: 1, To: 9}}}, State: state})
 	store.applyOutcomes(cluster.EpochOutcome{Cluster: "a", Unmatched: []int64{5, 10}, State: state})
 	require.False(t, store.Clusters()[0].NeedsSnapshot)
-	store.requireWindow(api.WindowClear, "a", 10, 20)
+	store.requireWindow(api.WindowUnchecked, "a", 10, 10)
+	store.requireWindow(api.WindowClear, "a", 11, 20)
 
 	store.applyOutcomes(cluster.EpochOutcome{Cluster: "a", Unmatched: []int64{5, 15}, State: state})
 	require.True(t, store.Clusters()[0].NeedsSnapshot)
 	require.Equal(t, []api.SourceFault{{Version: 15, Kind: api.FaultSkippedVersion}}, store.Clusters()[0].SourceFaults)
-	store.requireWindow(api.WindowUnchecked, "a", 10, 20)
+	store.requireWindow(api.WindowUnchecked, "a", 11, 20)
 
 	store.applyOutcomes(cluster.EpochOutcome{Cluster: "a", SnapshotApplied: true, State: state})
 	store.applyOutcomes(cluster.EpochOutcome{Cluster: "a", Unmatched: []int64{15}, State: state})

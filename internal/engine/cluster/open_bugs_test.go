@@ -3,7 +3,6 @@ package cluster_test
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,26 +13,15 @@ import (
 // TestOpenBugs has the expected failures of the chain. Each case reports whether the cluster behaved correctly.
 func TestOpenBugs(t *testing.T) {
 	for name, isCorrect := range map[string]func(*testing.T) bool{
-		"a conflicting duplicate is reported after its digest has expired": isOldConflictReported,
-		"parts of two uploads are not evaluated if no part repeats":        isMixedUploadRefused,
-		"a near stray version without heartbeats loses no later action":    isChainContinuedAfterStrayVersion,
-		"a delayed heartbeat without time does not count":                  isDelayedHeartbeatIgnored,
+		"parts of two uploads are not evaluated if no part repeats":     isMixedUploadRefused,
+		"a near stray version without heartbeats loses no later action": isChainContinuedAfterStrayVersion,
+		"a delayed heartbeat without time does not count":               isDelayedHeartbeatIgnored,
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.False(t, isCorrect(t), "the bug is fixed: make this case a regular test")
 			t.Skip("expected failure")
 		})
 	}
-}
-
-func isOldConflictReported(t *testing.T) bool {
-	c := newTestCluster(t, cluster.Options{MinDigestCount: -1})
-	c.applyActions(newSafeAction("a", 0, 1))
-	for range 1000 {
-		c.now = c.now.Add(10 * time.Second)
-		c.applyActions(newHeartbeat("a", 1))
-	}
-	return len(c.applyActions(newViolation("a", 0, 1))[0].Faults) > 0
 }
 
 func isMixedUploadRefused(t *testing.T) bool {
