@@ -107,3 +107,10 @@ func TestPostponedReleaseIsComparedWithOwnerAtItsPosition(t *testing.T) {
 	s.requireSafe(formatTenantNamespace("acme"), `"put_namespace":{"name":"other","tenant":"acme"}`, formatPartitionedPool("m", 80, 40), claim, formatClosedPod("p1", "other", "c1"))
 	s.requireSafe(`"tenant":"acme",` + formatTransaction(`"release":{"claim":"c1"}`, `"put_namespace":{"name":"acme","tenant":"globex"}`, strings.Replace(claim, "acme", "other", 1)))
 }
+
+func TestRepeatedAllocationsCarryNoIntermediateDevice(t *testing.T) {
+	s := newScript(t)
+	s.requireSafe(formatPartitionedPool("m", 80, 0, 0, 60), formatClaim("c1", "d0"), formatClosedPod("p1", "acme", "c1"),
+		formatTransaction(formatClaim("c1", "d1"), formatClaim("c1", "d0"), formatPartitionedPool("m", 80, 0, 60, 60), formatClaim("c1", "d0", "d1")))
+	s.requireRules(formatClaim("c2", "d2"), api.RuleCounterOvercommit)
+}

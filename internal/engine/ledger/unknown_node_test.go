@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/to-harbor/plimsoll/api"
 )
 
@@ -81,4 +83,15 @@ func TestEarlierBindIsEvaluatedOnceRetainedResourceIsPublished(t *testing.T) {
 		s.reloadLedger()
 		s.requireRules(`"put_node":{"name":"n","uid":"u","capacity":{"cpu":4}}`, expected...)
 	}
+}
+
+func TestUncheckedRequestsCountForLedgerSize(t *testing.T) {
+	measureSecondPod := func(node string) int64 {
+		s := newScript(t)
+		s.requireSafe(`"put_node":{"name":"n","capacity":{"cpu":4}}`, formatBind("p1", node, 1))
+		before := s.CountBytes()
+		s.requireSafe(formatBind("p2", node, 1))
+		return s.CountBytes() - before
+	}
+	require.Greater(t, measureSecondPod("m"), measureSecondPod("n"))
 }

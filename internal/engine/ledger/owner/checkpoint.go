@@ -24,17 +24,21 @@ type Frozen struct {
 	nodes         []node
 	pools         []pool
 	foreignWrites map[counter.Scope]foreignWrite
-	// uncheckedPods is shard.uncheckedPods by pod ID.
-	uncheckedPods map[string][]string
+	uncheckedPods []uncheckedPod
+}
+
+type uncheckedPod struct {
+	handle store.Handle
+	names  nameList
 }
 
 // Freeze returns a view, which is valid while batch.Context.HasViews is set.
 func (s *State) Freeze() *Frozen {
-	frozen := &Frozen{slices.Clone(s.nodes), slices.Clone(s.pools), map[counter.Scope]foreignWrite{}, map[string][]string{}}
+	frozen := &Frozen{slices.Clone(s.nodes), slices.Clone(s.pools), map[counter.Scope]foreignWrite{}, nil}
 	for index := range s.shards {
 		maps.Copy(frozen.foreignWrites, s.shards[index].foreignWrites)
 		for pod, names := range s.shards[index].uncheckedPods {
-			frozen.uncheckedPods[strings.Clone(s.directory.GetID(router.Pod, pod))] = names
+			frozen.uncheckedPods = append(frozen.uncheckedPods, uncheckedPod{pod, names})
 		}
 	}
 	return frozen
@@ -54,8 +58,10 @@ func (f *Frozen) WriteMarks(w *format.Writer, names *router.Frozen) {
 		}
 		w.WriteStrings(f.foreignWrites[scope].owner)
 	}
-	for _, id := range slices.Sorted(maps.Keys(f.uncheckedPods)) {
-		for _, name := range f.uncheckedPods[id] {
+	slices.SortFunc(f.uncheckedPods, func(a, b uncheckedPod) int { return cmp.Compare(a.handle, b.handle) })
+	for _, pod := range f.uncheckedPods {
+		id := names.GetPodID(pod.handle)
+		for _, name := range pod.names.decode() {
 			w.StartRecord(format.TagUncheckedRequest)
 			w.WriteStrings(id, name)
 		}
@@ -163,6 +169,9 @@ type Loader struct {
 	heldDevice *heldDevice
 	// convertedShare belongs to the next entry.
 	convertedShare amount.Packed
+	// uncheckedNames collects the consecutive unchecked requests of uncheckedPod.
+	uncheckedPod   store.Handle
+	uncheckedNames []string
 }
 
 type heldDevice struct {
@@ -180,6 +189,9 @@ func (w *Worker) NewLoader(reader *format.Reader, objects *router.Loader, tenant
 // ReadRecord restores a record, and reports whether its tag is one of the stage's. It must be offered every tag.
 func (l *Loader) ReadRecord(tag format.Tag) bool {
 	l.worker.counterUpdater.Flags = 0
+	if tag != format.TagUncheckedRequest {
+		l.storeUncheckedNames()
+	}
 	if tag == format.TagDevice || tag == format.TagCounter || tag == format.TagEntry || tag == format.TagConvertedShare || tag == format.TagRepublish ||
 		tag == format.TagFormerCost || tag == format.TagPendingRename || tag == format.TagCapacityRename {
 		l.readPoolMember(tag)
@@ -226,7 +238,17 @@ func (l *Loader) readUncheckedRequest() {
 		l.reader.Fail("pod %q of an unchecked request is not live", id)
 		return
 	}
-	l.worker.addUncheckedName(pod, name)
+	if pod != l.uncheckedPod {
+		l.storeUncheckedNames()
+	}
+	l.uncheckedPod, l.uncheckedNames = pod, append(l.uncheckedNames, name)
+}
+
+func (l *Loader) storeUncheckedNames() {
+	if len(l.uncheckedNames) > 0 {
+		l.worker.putUncheckedNames(l.uncheckedPod, append(l.worker.takeUncheckedNames(l.uncheckedPod), l.uncheckedNames...))
+		l.uncheckedNames = l.uncheckedNames[:0]
+	}
 }
 
 func (l *Loader) growRows() {

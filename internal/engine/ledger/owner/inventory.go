@@ -28,7 +28,7 @@ type node struct {
 	tenant   offheap.Text
 	// isDeleted implies isKnown. definition is zero unless isKnown is set.
 	isKnown, isDeleted bool
-	// awaitsLimits is set if the newest put_node has left a request unchecked.
+	// awaitsLimits is set if a request has been unchecked since the newest put_node.
 	awaitsLimits bool
 	definition   nodeDefinition
 }

@@ -42,8 +42,7 @@ type shard struct {
 	occupancies   map[occupancyKey]occupancy
 	foreignWrites map[counter.Scope]foreignWrite
 	// uncheckedPods has the resources that a bind has raised for each pod on an unknown node, until that publishes them.
-	// The slices are immutable.
-	uncheckedPods map[store.Handle][]string
+	uncheckedPods map[store.Handle]nameList
 	_             cpu.CacheLinePad
 }
 

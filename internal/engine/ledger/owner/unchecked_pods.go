@@ -2,11 +2,12 @@ package owner
 
 import (
 	"slices"
-	"strings"
+	"unique"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 )
@@ -14,22 +15,46 @@ import (
 // uncheckedPlacement stands among the names of shard.uncheckedPods for the bind that put the pod on its node.
 const uncheckedPlacement = ""
 
-func (s *State) getUncheckedPods(pod store.Handle) *map[store.Handle][]string {
+// uncheckedPodBytes is the size of an element of shard.uncheckedPods and of its frozen copy, besides its names.
+const uncheckedPodBytes = 96
+
+// nameList is interned, because most pods request the same resources.
+type nameList struct{ encoded unique.Handle[string] }
+
+func (l nameList) decode() []string {
+	reader := records.NewReader(l.encoded.Value())
+	return reader.ReadList()
+}
+
+func (l nameList) countBytes() int64 { return int64(uncheckedPodBytes + len(l.encoded.Value())) }
+
+func (s *State) getUncheckedPods(pod store.Handle) *map[store.Handle]nameList {
 	return &s.shards[batch.GetShard(s.directory.GetPod(pod).GetNode(), len(s.shards))].uncheckedPods
 }
 
-func (s *State) addUncheckedName(pod store.Handle, name string) {
-	pods := s.getUncheckedPods(pod)
-	store.Put(pods, pod, append((*pods)[pod], name))
-	s.nodes[s.directory.GetPod(pod).GetNode()].awaitsLimits = true
+// putUncheckedNames adds an element to shard.uncheckedPods for a pod that has none, unless names is empty.
+func (w *Worker) putUncheckedNames(pod store.Handle, names []string) {
+	if len(names) == 0 {
+		return
+	}
+	list := nameList{unique.Make(w.writer.Reset().WriteList(names).String())}
+	store.Put(w.getUncheckedPods(pod), pod, list)
+	w.counterUpdater.ByteDelta += list.countBytes()
+	w.nodes[w.directory.GetPod(pod).GetNode()].awaitsLimits = true
 }
 
 // takeUncheckedNames removes and returns a pod's element of shard.uncheckedPods.
-func (s *State) takeUncheckedNames(pod store.Handle) []string {
-	pods := *s.getUncheckedPods(pod)
-	names := pods[pod]
-	delete(pods, pod)
-	return names
+func (w *Worker) takeUncheckedNames(pod store.Handle) []string {
+	pods := w.getUncheckedPods(pod)
+	list, found := (*pods)[pod]
+	if !found {
+		return nil
+	}
+	if delete(*pods, pod); len(*pods) == 0 {
+		*pods = nil // a map never shrinks
+	}
+	w.counterUpdater.ByteDelta -= list.countBytes()
+	return list.decode()
 }
 
 // markUncheckedRequests follows the addition of a pod's record. On a known node it only passes on the marks of the former record.
@@ -54,13 +79,11 @@ func (w *Worker) markUncheckedRequests(pod store.Handle, flags batch.Flags, isNo
 	default:
 		for name, value := range w.directory.GetPod(pod).GetRequests().All() {
 			if valueBefore, _ := before.Get(name); isUnchecked && value > valueBefore || value > 0 && slices.Contains(namesBefore, name) {
-				names = append(names, strings.Clone(name))
+				names = append(names, name)
 			}
 		}
 	}
-	if len(names) > 0 {
-		store.Put(w.getUncheckedPods(pod), pod, names)
-	}
+	w.putUncheckedNames(pod, names)
 }
 
 // recheckRequests follows a node's definition. It evaluates each resource for its newest unchecked request, with the
@@ -70,6 +93,7 @@ func (w *Worker) recheckRequests(index uint32, unpublishedNames []string) {
 	var newestByName map[string]counter.Holder
 	for slot, pod := range target.pods.All() {
 		holder := counter.NewHolder(w.directory.GetPod(pod).GetOrigin(), 0)
+		var keptNames []string
 		for _, name := range w.takeUncheckedNames(pod) {
 			switch newest, found := newestByName[name]; {
 			case name == uncheckedPlacement:
@@ -77,11 +101,12 @@ func (w *Worker) recheckRequests(index uint32, unpublishedNames []string) {
 					store.Put(&w.uncheckedOccupancies, key, true)
 				}
 			case slices.Contains(unpublishedNames, name):
-				w.addUncheckedName(pod, name)
+				keptNames = append(keptNames, name)
 			case !found || counter.CompareHolders(holder, newest) < 0:
 				store.Put(&newestByName, name, holder)
 			}
 		}
+		w.putUncheckedNames(pod, keptNames)
 	}
 	if len(newestByName) == 0 {
 		return

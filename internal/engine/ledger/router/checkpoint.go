@@ -44,6 +44,11 @@ func (r *Router) Freeze() *Frozen {
 // GetNodeName returns the name of the node at index.
 func (f *Frozen) GetNodeName(index uint32) string { return f.nodes.Name(index) }
 
+// GetPodID returns a copy of the identifier of a pod.
+func (f *Frozen) GetPodID(pod store.Handle) string {
+	return string(appendID(make([]byte, 0, uidTextBytes), f.objects[Pod].Get(pod).Key()))
+}
+
 // GetPoolName returns the name of the pool at index.
 func (f *Frozen) GetPoolName(index uint32) string { return f.pools.Name(index) }
 
