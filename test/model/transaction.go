@@ -34,7 +34,8 @@ func (l *Ledger) applyTransaction(changes []action.Body, done *effects) {
 		}
 		switch body, isAllocate := change.(*action.Allocate); {
 		case isAllocate && isAllocatedLater:
-			l.replaceHolds(l.findRequiredRemoval(*body, earlier), addOmittedEntries(*body, live), done)
+			l.recordFormerGrants(key.Name, done)
+			l.replaceHolds(l.findRequiredRemoval(*body, earlier), addOmittedEntries(*body, live, done.formerGrants[key.Name].stated), done)
 		case isAllocate:
 			l.replaceHolds(l.findRequiredRemoval(*body, earlier), body, done)
 		case isAllocatedLater:
@@ -74,11 +75,11 @@ func (e *entry) isOnDeviceOf(listed action.Entry) bool {
 	return !e.Admin && !listed.Admin && listed.Pool == e.Pool && listed.Device == e.Device
 }
 
-// addOmittedEntries returns body with the entries that live has on other devices.
-func addOmittedEntries(body action.Allocate, live *claim) *action.Allocate {
+// addOmittedEntries returns body with the entries that live has on the other devices of former.
+func addOmittedEntries(body action.Allocate, live *claim, former grants) *action.Allocate {
 	stated := body.Devices
 	for _, held := range live.entries {
-		if !slices.ContainsFunc(stated, func(listed action.Entry) bool {
+		if former[grantKey{held.getDeviceKey(), held.Admin, ""}] > 0 && !slices.ContainsFunc(stated, func(listed action.Entry) bool {
 			return listed.Pool == held.Pool && listed.Device == held.Device && listed.Admin == held.Admin
 		}) {
 			body.Devices = append(slices.Clip(body.Devices), held.Entry)

@@ -109,15 +109,17 @@ func (r *Router) replaceHolds(claim store.Handle, removal action.Body, change *l
 	unpinUUIDs()
 }
 
-// addOmittedEntries returns body with the entries that claim has on other devices.
+// addOmittedEntries returns body with the entries that claim has on the other devices that it had before the action.
 func (r *Router) addOmittedEntries(claim store.Handle, body *action.Allocate) *action.Allocate {
 	isListed := map[grantKey]bool{}
 	for _, entry := range body.Devices {
 		isListed[grantKey{pool: entry.Pool, device: entry.Device, isAdmin: entry.Admin}] = true
 	}
 	r.shards.Flush(r.work.Reporter.ActionIndex)
+	change := r.work.claimChanges[r.directory.GetKey(Claim, claim)]
 	omitted := slices.DeleteFunc(r.shards.ListEntries(claim), func(entry action.Entry) bool {
-		return isListed[grantKey{pool: entry.Pool, device: entry.Device, isAdmin: entry.Admin}]
+		key := grantKey{pool: entry.Pool, device: entry.Device, isAdmin: entry.Admin}
+		return isListed[key] || change != nil && change.stated[key] == 0
 	})
 	extended := *body
 	extended.Devices = slices.Concat(body.Devices, omitted)
