@@ -140,12 +140,13 @@ type NotificationData struct {
 	Incident *Incident `json:"incident,omitempty"`
 	Alert    *Alert    `json:"alert,omitempty"`
 	Node     string    `json:"node,omitempty"`
-	// Cell is the name of the cell of Node, if it has one.
+	// Cell is the name of the cell of Node, or of an Incident without a cluster, if it has one.
 	Cell string `json:"cell,omitempty"`
 	// Waits says which nodes must return before Node can have quorum.
 	Waits []Wait `json:"waits,omitempty"`
 	// OpenIncidents has, by the name of a cluster, the IDs of all its open incidents. The cell has lost every other
-	// incident of those clusters that opened before OpenedBefore, and will send no resolution for it.
+	// incident of those clusters that opened before OpenedBefore, and will send no resolution for it. The key "cell:NAME"
+	// stands for the incidents without a cluster whose notifications had the Cell NAME.
 	OpenIncidents map[string][]string `json:"open_incidents,omitempty"`
 	OpenedBefore  time.Time           `json:"opened_before,omitzero"`
 	// URL is a page of the web console, if its address is configured.

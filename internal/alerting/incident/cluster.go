@@ -41,6 +41,8 @@ type Cluster struct {
 	Audit *Audit `json:"audit,omitempty"`
 	// Silences is set only in Handover.State.
 	Silences []api.Silence `json:"silences,omitempty"`
+	// Restores is set only in a Handover. Its keys are the target's destinations.
+	Restores map[string]ClusterRestore `json:"restores,omitempty"`
 
 	// The indexes cover Open and Delayed. Their order depends on when they were built, so no decision may depend on it.
 	byCondition recordIndex[api.ConditionKey]

@@ -44,6 +44,8 @@ type Cursor struct {
 	PausedUntil time.Time `json:"paused_until,omitzero"`
 	// RestoredAt is when the cell last recorded a DataLoss.
 	RestoredAt time.Time `json:"restored_at,omitzero"`
+	// ClusterRestores has the clusters that have arrived or left since a DataLoss of their cell. It is replaced, never modified.
+	ClusterRestores map[string]ClusterRestore `json:"cluster_restores,omitempty"`
 }
 
 // Claim keeps other nodes from sending positions, so that a change of leader repeats no request.

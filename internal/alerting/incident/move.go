@@ -158,6 +158,7 @@ func (s *State) exportCluster(tracked *Cluster) *Cluster {
 	exported := tracked.clone()
 	exported.Handover = nil
 	exported.Silences = s.exportSilences(tracked.Handover.Cluster)
+	exported.Restores = s.exportRestores(tracked.Handover)
 	exported.Open = slices.DeleteFunc(exported.Open, func(open *Record) bool { return !isMovable(open) })
 	for _, open := range exported.Open {
 		deliveries := map[string]Delivery{}
@@ -233,9 +234,11 @@ func (s *State) applyLifecycle(change *cluster.Lifecycle) {
 			// The cell was restored from before the move. Its lost entries have handed over or resolved each destination.
 			tracked.Handover = new(s.newHandoverRequest(change.Name, change.Generation))
 		}
+		s.releaseRestores(change.Name, s.pairDestinations(tracked.Handover), tracked.Open)
 		s.releaseCluster(change.Name)
 		s.releaseSilences(change.Name)
 	case cluster.Delete:
+		s.releaseRestores(change.Name, nil, nil)
 		s.resolveCluster(tracked, api.ResolutionRetired)
 		delete(s.Clusters, change.Name)
 	default:
@@ -274,6 +277,8 @@ func (s *State) installCluster(name string, encoded []byte) {
 	_ = json.Unmarshal(encoded, installed)
 	s.adoptSilences(installed.Silences)
 	installed.Silences = nil
+	s.adoptRestores(name, installed.Restores)
+	installed.Restores = nil
 	adopted := installed.Open
 	installed.Open = local
 	installed.buildIndexes()

@@ -32,6 +32,8 @@ type Progress struct {
 	Claims      map[string]Claim
 	RestoredAt  time.Time
 	PausedUntil time.Time
+	// ClusterRestores must not be modified.
+	ClusterRestores map[string]ClusterRestore
 }
 
 // GetProgress returns the progress of an endpoint.
@@ -45,7 +47,7 @@ func (t *Tracker) GetProgress(endpoint *config.Endpoint) Progress {
 	last := t.state.getLastPosition(cursor)
 	progress := Progress{
 		CursorID: cursor.ID, HighestAccepted: cursor.Position, LastDeliverable: last, PendingCount: last - cursor.Position,
-		Claims: cursor.Claims, RestoredAt: cursor.RestoredAt, PausedUntil: cursor.PausedUntil,
+		Claims: cursor.Claims, RestoredAt: cursor.RestoredAt, PausedUntil: cursor.PausedUntil, ClusterRestores: cursor.ClusterRestores,
 	}
 	for _, accepted := range cursor.Accepted {
 		progress.HighestAccepted = accepted.Last

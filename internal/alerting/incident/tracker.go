@@ -24,6 +24,8 @@ type Tracker struct {
 	state     *State
 	listener  func()
 	byteCount atomic.Int64
+
+	areLimitsUndecided atomic.Bool
 }
 
 // NewTracker returns an empty tracker.

@@ -57,7 +57,9 @@ type postableAlert struct {
 	StartsAt     time.Time         `json:"startsAt"`
 	EndsAt       time.Time         `json:"endsAt"`
 	GeneratorURL string            `json:"generatorURL,omitempty"`
-	isResolved   bool
+	// UpdatedAt is set only in a listed alert. It is the time of its last post, on the clock of Alertmanager.
+	UpdatedAt  time.Time `json:"updatedAt,omitzero"`
+	isResolved bool
 }
 
 func (a *alertmanager) isBusy() bool { return a.isPosting }
@@ -166,6 +168,9 @@ func (a *alertmanager) convertEvents(events []incident.Event) (alerts []postable
 		}
 		if _, isConfigured := alert.Labels["tenant"]; !isConfigured && events[index].TenantLabel != "" {
 			alert.Labels["tenant"] = events[index].TenantLabel
+		}
+		if converted.Cluster == "" {
+			alert.Annotations[cellLabel] = a.Cell.Status().Cell
 		}
 		if note := converted.Acknowledged; note != nil {
 			alert.Annotations["acknowledged_by"] = cmp.Or(note.By, "an operator")

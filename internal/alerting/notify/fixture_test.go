@@ -43,6 +43,8 @@ type fixture struct {
 	// expiredSeq is the last alert that retention has removed.
 	expiredSeq uint64
 	version    int64
+	// status, unless it is nil, replaces the default.
+	status *api.Status
 
 	// replyDelay is the time that a receiver takes. It acts at once.
 	replyDelay time.Duration
@@ -102,6 +104,9 @@ func (f *fixture) GetCellTime() time.Time { return simulated.Epoch.Add(f.world.G
 func (n *testNode) IsControlLeader() bool { return n.leader == n.index }
 
 func (f *fixture) Status() api.Status {
+	if f.status != nil {
+		return *f.status
+	}
 	return api.Status{Cell: f.cellName, AwaitsDirectory: f.awaitsDirectory, Clusters: []api.ClusterStatus{{Cluster: "eu.1", State: api.StateCurrent}, {Cluster: "us.1", State: api.StateUnchecked}}}
 }
 

@@ -1,28 +1,29 @@
 package notify
 
 import (
+	"cmp"
 	"encoding/json"
+	"maps"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 )
 
-// A restored cell looks for orphans from orphanGracePeriod until orphanSearchPeriod after the restore. The first
-// lets sources resend, which reopens most of those incidents under their IDs.
-const (
-	orphanGracePeriod  = time.Minute
-	orphanSearchPeriod = 7 * 24 * time.Hour
-)
+// orphanGracePeriod lets sources resend after a restore, which reopens most lost incidents under their IDs.
+const orphanGracePeriod = time.Minute
 
-// resolveOrphans ends the alerts of incidents that opened after the backup from which this cell was restored, and
-// that it has not opened again. It waits until their cluster is current: a condition that still stands has paged
-// anew by then, and a trial restore, to which no source reports, ends nothing.
+// resolveOrphans ends the alerts of incidents that a restore has discarded, and that have not opened again.
 func (a *alertmanager) resolveOrphans(done func()) {
 	now := a.Cell.GetCellTime()
-	restoredAt := a.Tracker.GetProgress(&a.endpoint).RestoredAt
-	if age := now.Sub(restoredAt); age < orphanGracePeriod || age > orphanSearchPeriod {
+	listDue := func() map[string]incident.ClusterRestore {
+		restores := a.listReconcilable()
+		maps.DeleteFunc(restores, func(_ string, restore incident.ClusterRestore) bool { return now.Sub(restore.At) < orphanGracePeriod })
+		return restores
+	}
+	if len(listDue()) == 0 {
 		done()
 		return
 	}
@@ -35,12 +36,16 @@ func (a *alertmanager) resolveOrphans(done func()) {
 			done()
 			return
 		}
-		status := a.Cell.Status()
-		newestEpochs := status.IndexNewestEpochs()
+		restores, cell := listDue(), a.Cell.Status().Cell
 		for _, alert := range listed {
 			name, _ := action.SplitEpoch(alert.Labels["cluster"])
-			isChecked := newestEpochs[name].State == api.StateCurrent && !newestEpochs[name].Retired
-			if _, isKnown := a.Tracker.Find(alert.Labels["incident"]); !isKnown && isChecked && alert.StartsAt.Before(restoredAt) {
+			restore, isDue := restores[name]
+			// Cells without a name can share an Alertmanager, so the annotation alone does not prove the sender.
+			isRefreshed := cmp.Or(reply.getDate(), now).Sub(alert.UpdatedAt) < watchdogLifetime
+			isForeign := name == "" && alert.Annotations[cellLabel] != cell || (name == "" || restore.HasLeft) && isRefreshed ||
+				slices.Contains(restore.MovedIDs, alert.Labels["incident"])
+			if _, isKnown := a.Tracker.Find(alert.Labels["incident"]); isDue && !isKnown && !isForeign && alert.StartsAt.Before(restore.At) {
+				alert.UpdatedAt = time.Time{}
 				alert.Annotations = map[string]string{
 					"summary":     alert.Annotations["summary"],
 					"description": "The cell was restored from a backup that lacks this incident. Whatever still stands has a new one.",

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 )
 
 // reconciliationDelay is how long a cluster must have been current before its open incidents are listed. It exceeds
@@ -16,58 +17,61 @@ const reconciliationDelay = 3 * refreshInterval
 // maxReconciledClusters bounds the size of a message. The other clusters wait for the next refresh.
 const maxReconciledClusters = 1024
 
+// cellKeyPrefix precedes the cell's name in the key of the incidents without a cluster. No cluster's name has a colon.
+const cellKeyPrefix = "cell:"
+
 // reconciliation is what this node has told one webhook since a restore. A webhook cannot be asked for the incidents
 // that the cell has lost, so it is told which are open. Another leader tells it again, which is harmless.
 type reconciliation struct {
-	restoredAt time.Time
-	// currentSince holds, by the name of a cluster, the monotonic time since which each refresh has found it current.
+	// currentSince holds, by the name of a cluster, the monotonic time since which each refresh has found it reconcilable.
 	currentSince map[string]time.Duration
-	isAccepted   map[string]bool
+	// acceptedRestores holds the OpenedBefore of the last accepted list of each cluster.
+	acceptedRestores map[string]time.Time
 }
 
-// reconcileIncidents waits for a cluster to be current, for the same reasons as resolveOrphans.
+// reconcileIncidents sends one message, which covers clusters of one restore.
 func (w *webhook) reconcileIncidents(done func(error)) {
-	restoredAt := w.Tracker.GetProgress(&w.endpoint).RestoredAt
-	if w.Cell.GetCellTime().Sub(restoredAt) > orphanSearchPeriod {
-		done(nil)
-		return
-	}
-	if !restoredAt.Equal(w.reconciliation.restoredAt) {
-		w.reconciliation = reconciliation{restoredAt: restoredAt, isAccepted: map[string]bool{}}
-	}
-	status := w.Cell.Status()
-	names := w.reconciliation.listDueClusters(&status, w.Clock.Elapsed())
+	restores := w.listReconcilable()
+	names := w.reconciliation.listDueClusters(restores, w.Clock.Elapsed())
 	if len(names) == 0 {
 		done(nil)
 		return
 	}
-	data := api.NotificationData{Node: w.NodeName, OpenedBefore: restoredAt, OpenIncidents: map[string][]string{}}
+	data := api.NotificationData{Node: w.NodeName, OpenedBefore: restores[names[0]].At, OpenIncidents: map[string][]string{}}
 	for _, name := range names {
-		data.OpenIncidents[name] = w.Tracker.ListOpenIDs(name)
+		key := name
+		if name == "" {
+			key = cellKeyPrefix + w.Cell.Status().Cell
+		}
+		data.OpenIncidents[key] = append(w.Tracker.ListOpenIDs(name), restores[name].MovedIDs...)
 	}
-	now, isAccepted := w.Cell.GetCellTime().UTC(), w.reconciliation.isAccepted
+	now := w.Cell.GetCellTime().UTC()
 	w.sendMessage(api.NotificationIncidentsReconciled, fmt.Sprintf("%s:%d", w.NodeName, now.UnixMilli()), now, data, func(err error) {
-		for _, name := range names {
-			isAccepted[name] = err == nil
+		if err == nil {
+			for _, name := range names {
+				w.reconciliation.acceptedRestores[name] = data.OpenedBefore
+			}
 		}
 		done(err)
 	})
 }
 
-// listDueClusters records which clusters are current at now, and returns those that are to be reconciled.
-func (r *reconciliation) listDueClusters(status *api.Status, now time.Duration) (names []string) {
+// listDueClusters records that restores are reconcilable at now, and returns the clusters of the next message.
+func (r *reconciliation) listDueClusters(restores map[string]incident.ClusterRestore, now time.Duration) (names []string) {
+	if r.acceptedRestores == nil {
+		r.acceptedRestores = map[string]time.Time{}
+	}
 	previous := r.currentSince
 	r.currentSince = map[string]time.Duration{}
-	for name, newest := range status.IndexNewestEpochs() {
-		if newest.State == api.StateCurrent && !newest.Retired {
-			r.currentSince[name] = now
+	for _, name := range slices.Sorted(maps.Keys(restores)) {
+		since, wasCurrent := previous[name]
+		if !wasCurrent {
+			since = now
 		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(r.currentSince)) {
-		if since, wasCurrent := previous[name]; wasCurrent {
-			r.currentSince[name] = since
-		}
-		if now-r.currentSince[name] >= reconciliationDelay && !r.isAccepted[name] && len(names) < maxReconciledClusters {
+		r.currentSince[name] = since
+		restoredAt := restores[name].At
+		fitsMessage := len(names) == 0 || len(names) < maxReconciledClusters && restoredAt.Equal(restores[names[0]].At)
+		if now-since >= reconciliationDelay && !r.acceptedRestores[name].Equal(restoredAt) && fitsMessage {
 			names = append(names, name)
 		}
 	}

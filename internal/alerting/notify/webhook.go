@@ -40,6 +40,9 @@ func (w *webhook) sendItems(items []item, done func(error)) {
 		kind = api.NotificationIncidentResolved
 	}
 	data := api.NotificationData{Incident: subject, URL: w.formatConsoleURL("incidents", subject.ID)}
+	if subject.Cluster == "" {
+		data.Cell = w.Cell.Status().Cell
+	}
 	w.sendMessage(kind, items[0].event.Key, cmp.Or(subject.ResolvedAt, subject.OpenedAt), data, done)
 }
 

@@ -104,6 +104,8 @@ func (s *Server) watchLimits(ctx context.Context) {
 	wait.NonSlidingUntilWithContext(ctx, func(ctx context.Context) {
 		active, nextNumber := s.options.Incidents.ListLimitBreaches()
 		configured, cell := s.node.Config().FleetLimits, s.options.Ownership.Cell()
+		isDecided := len(configured) == 0
+		defer func() { s.options.Incidents.SetLimitsUndecided(!isDecided) }()
 		if len(configured)+len(active) == 0 || !s.node.IsControlLeader() || cell != "" && cell != s.options.Ownership.Index().CellMap().Directory {
 			watcher = limits.Watcher{}
 			return
@@ -114,6 +116,7 @@ func (s *Server) watchLimits(ctx context.Context) {
 			return // The node pages for itself if that lasts.
 		}
 		update := watcher.AddSample(configured, reports, active, sampleStart, time.Since(startTime))
+		isDecided = watcher.IsDecided()
 		if len(update.Begun)+len(update.Ended) == 0 {
 			return
 		}

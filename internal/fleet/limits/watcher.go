@@ -24,7 +24,11 @@ type Watcher struct {
 	// since has the first sample from which on each breach has been due to begin, or to end if the value of its key is set.
 	since      map[change]time.Duration
 	lastSample time.Duration
+	isDecided  bool
 }
+
+// IsDecided reports whether the last sample covered every cluster of the limits, and found only active breaches.
+func (w *Watcher) IsDecided() bool { return w.isDecided }
 
 type change struct {
 	incident.LimitBreach
@@ -40,12 +44,14 @@ func (w *Watcher) AddSample(limits []config.FleetLimit, reports []CellReport, ac
 	}
 	w.since = map[change]time.Duration{}
 	w.lastSample = end
+	w.isDecided = true
 	hasLasted := func(pending change, hold time.Duration) bool {
 		since, isRunning := previous[pending]
 		if !isRunning {
 			since = end
 		}
 		w.since[pending] = since
+		w.isDecided = w.isDecided && pending.isEnd
 		return start-since >= hold && len(update.Begun)+len(update.Ended) < maxChanges
 	}
 	// remaining maps the name of a limit to its active tenants that no sum has confirmed.
@@ -57,6 +63,7 @@ func (w *Watcher) AddSample(limits []config.FleetLimit, reports []CellReport, ac
 		limit := &limits[index]
 		status, tenants := BuildStatus(limit, reports), remaining[limit.Name]
 		delete(remaining, limit.Name)
+		w.isDecided = w.isDecided && len(status.Unchecked) == 0
 		for _, usage := range status.Tenants {
 			breach := incident.LimitBreach{Limit: limit.Name, Tenant: usage.Tenant}
 			if usage.Used <= status.Limit {

@@ -127,3 +127,16 @@ func TestRemovedLimitEndsEveryBreach(t *testing.T) {
 	require.Len(t, l.addSamples(3, unreachableCell), tenantCount)
 	require.Empty(t, l.active)
 }
+
+func TestWatcherIsUndecidedWhileABreachMayBeUnpaged(t *testing.T) {
+	l := newLeader()
+	require.False(t, l.watcher.IsDecided())
+	l.addSamples(1, newReport("prod-1", 1))
+	require.True(t, l.watcher.IsDecided())
+	l.addSamples(1, newReport("prod-1", 1), unreachableCell)
+	require.False(t, l.watcher.IsDecided())
+	l.addSamples(holdSeconds, newReport("prod-1", 9))
+	require.False(t, l.watcher.IsDecided())
+	l.addSamples(2, newReport("prod-1", 9))
+	require.True(t, l.watcher.IsDecided())
+}

@@ -1,0 +1,22 @@
+# A page from before a restore never ended
+
+**Found by** an independent tester (a model).
+
+**How it showed.** An incident opened after the backup, and the cell was restored. If the cluster then moved, or the incident was that of a fleet limit,
+Alertmanager went on firing with an end ten years ahead, and a webhook got no list that covered it.
+
+**Cause.** The restored cell ended lost incidents only for clusters that were `current` in it. That left out moved, retired and deleted clusters, and the
+incidents without a cluster.
+
+**Fix.** `listReconcilable` decides for both kinds of receiver.
+
+- A move hands the time of the restore to the target, for each URL that both cells notify. Only the target knows which incidents a resend has reopened.
+- The cursor of any other URL remembers the cluster, as it does after a deletion.
+- An incident without a cluster names its cell, so that no cell ends another's. It ends once no fleet limit can be exceeded without a page.
+
+**Test.** `internal/alerting/notify/restore_scope_test.go` and `TestWatcherIsUndecidedWhileABreachMayBeUnpaged`.
+
+**Cost.** Optional fields in a cursor and a handover; the annotation `plimsoll_cell`; `cell` in some webhook messages; the key `cell:NAME` in `open_incidents`.
+
+**What remains.** A cell that is switched off within about two minutes of its restore has not ended its own lost incidents. Nor can a cell end those of a
+cluster whose name neither its backup nor the directory has, and that never reports again.
