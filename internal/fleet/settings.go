@@ -7,10 +7,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -22,6 +24,11 @@ type ClusterSettings struct {
 	// DeliveredRules lists the rules whose violations pass the filter of some receiver other than a watchdog.
 	DeliveredRules   []api.Rule `json:"delivered_rules,omitempty"`
 	LedgerLimitBytes int64      `json:"ledger_limit_bytes"`
+	// VerdictAge and VerdictLimitBytes are 0 in the reply of an earlier version.
+	VerdictAge        time.Duration `json:"verdict_age_ns,omitempty"`
+	VerdictLimitBytes int64         `json:"verdict_limit_bytes,omitempty"`
+	// RetainedVerdictBytes covers all clusters of the cell.
+	RetainedVerdictBytes int64 `json:"retained_verdict_bytes,omitempty"`
 }
 
 func (m *Mover) summarizeSettings(name string) ClusterSettings {
@@ -39,7 +46,7 @@ func (m *Mover) summarizeSettings(name string) ClusterSettings {
 		*pattern = ""
 		return isMatch
 	}
-	return ClusterSettings{
+	summary := ClusterSettings{
 		Digests: map[string]uint64{
 			"rules":            xxh3.Hash(encodeJSON(ruleSettings)),
 			"own_rules":        hashSet(encodeSelected(settings.OwnRules, func(*config.OwnRule) bool { return true })),
@@ -55,6 +62,24 @@ func (m *Mover) summarizeSettings(name string) ClusterSettings {
 		},
 		DeliveredRules: listDeliveredRules(settings, name), LedgerLimitBytes: settings.Limits.GetLedgerBytes(),
 	}
+	summary.VerdictAge, summary.VerdictLimitBytes = verdict.GetVerdictLimits(settings.Retention)
+	// Without a store, the move fails at its copy of the verdicts.
+	if store, err := m.node.Verdicts(); err == nil {
+		summary.RetainedVerdictBytes = store.Usage().Verdicts.RetainedBytes
+	}
+	return summary
+}
+
+// listLowerRetention names the limits by which remote may delete verdicts that local retains. A store has no size by
+// cluster, so that of all local verdicts is the bound.
+func listLowerRetention(local, remote ClusterSettings) (fields []string) {
+	if remote.VerdictAge > 0 && remote.VerdictAge < local.VerdictAge {
+		fields = append(fields, fmt.Sprintf("retention.verdict_age (%s is below %s)", config.Duration(remote.VerdictAge), config.Duration(local.VerdictAge)))
+	}
+	if totalBytes := local.RetainedVerdictBytes + remote.RetainedVerdictBytes; remote.VerdictLimitBytes > 0 && remote.VerdictLimitBytes < min(local.VerdictLimitBytes, totalBytes) {
+		fields = append(fields, fmt.Sprintf("retention.verdict_bytes (the verdicts of both cells take %d bytes)", totalBytes))
+	}
+	return fields
 }
 
 func listDeliveredRules(settings *config.Config, name string) []api.Rule {
@@ -87,7 +112,7 @@ func hashSet(items []string) uint64 {
 }
 
 // checkTargetSettings fails if the cluster name would get other verdicts in the cell target, would page nobody for
-// some rule, or would not fit its limit.
+// some rule, would not fit its limit, or would lose verdicts.
 func (m *Mover) checkTargetSettings(ctx context.Context, name, target string, remote ClusterSettings) error {
 	if m.ownership.HasSharedConfig() {
 		return nil
@@ -104,6 +129,7 @@ func (m *Mover) checkTargetSettings(ctx context.Context, name, target string, re
 	if ledgerBytes := clusters[name].LedgerBytes; remote.LedgerLimitBytes < min(local.LedgerLimitBytes, ledgerBytes*100/maxTargetMemoryPercent) {
 		fields = append(fields, fmt.Sprintf("limits.ledger_bytes (the ledger takes %d bytes)", ledgerBytes))
 	}
+	fields = append(fields, listLowerRetention(local, remote)...)
 	if len(fields) == 0 {
 		return nil
 	}

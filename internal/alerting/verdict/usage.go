@@ -73,6 +73,12 @@ func (u Usage) CheckRetention(proposed config.Retention) error {
 	return cmp.Or(u.Verdicts.checkLimits("verdict", r.getVerdictLimits()), u.Alerts.checkLimits("alert", r.getAlertLimits()))
 }
 
+// GetVerdictLimits returns the limits of verdicts under settings, with their defaults.
+func GetVerdictLimits(settings config.Retention) (maxAge time.Duration, maxBytes int64) {
+	limit := (&retention{Config: settings}).getVerdictLimits()
+	return limit.maxAge, limit.maxBytes
+}
+
 // CheckInitialRetention is Usage.CheckRetention for an empty store with the default limits.
 func CheckInitialRetention(proposed config.Retention) error {
 	var empty Store
