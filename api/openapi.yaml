@@ -1610,6 +1610,8 @@ components:
         done: {type: boolean}
         cancelled: {type: boolean}
         lost: {type: boolean}
+        deleted: {type: boolean}
+        recreated: {type: boolean}
     CellChange:
       type: object
       properties:

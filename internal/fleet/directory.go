@@ -338,7 +338,7 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 	completion.Confirmation.Unknown = maps.Clone(s.Moves)
 	maps.DeleteFunc(completion.Confirmation.Unknown, func(name string, move api.Move) bool {
 		local, isTracked := s.Local[name]
-		return move.To != own.Cell || isTracked && local.Generation >= move.Generation && !s.isUnknown(name)
+		return move.To != own.Cell || isTracked && local.Generation >= move.Generation && !s.isUnknown(name) && !move.Recreated
 	})
 	return m.proposeCommand(ctx, completion)
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,9 +18,34 @@ func (s *state) isUnknown(name string) bool {
 
 // mayBeLost reports that the cluster name, if its owner has no input of it, was lost in a restore and not deleted.
 func (s *state) mayBeLost(name string) bool {
-	move := s.Moves[name]
+	return (s.Moves[name].Lost || s.isUnknown(name)) && !s.wasDeleted(name)
+}
+
+// wasDeleted reports that no record says that the cluster name has had input since its last deletion.
+func (s *state) wasDeleted(name string) bool {
 	// A deletion takes a later generation than the move's.
-	return (move.Lost || s.isUnknown(name)) && s.Local[name].Generation <= move.Generation
+	return s.Moves[name].Deleted || s.Local[name].Generation > s.Moves[name].Generation
+}
+
+// recordRecreatedClusters creates a record for each deleted cluster that has input again, from which a restored cell
+// learns that its deletion is not final. The record takes the deletion's generation if that is free, and so needs no Unfence.
+func (m *Mover) recordRecreatedClusters(ctx context.Context, isListed map[string]bool) error {
+	s, own := m.getState(), m.ownership.cell
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(isListed)), func(name string) bool {
+		return !s.wasDeleted(name) || !s.Moves[name].Done || s.Moves[name].To != own || !s.isUnfenced(name) || !m.ownership.isRegistered(s)
+	})
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		// The status can still list an epoch whose deletion s has.
+		local, err := m.readCluster(ctx, name)
+		if err == nil && local.IsLive && local.Ownership == s.Local[name] {
+			record := api.Move{Generation: max(local.Generation, s.Moves[name].Generation+1), From: own, To: own, Done: true, Recreated: true}
+			err = m.swapMove(ctx, name, s.Moves[name], record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *state) findLostCandidates(cell string) (names []string) {

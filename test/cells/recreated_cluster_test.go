@@ -1,0 +1,41 @@
+package cells_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+func TestRestoreListsADeletedClusterOnlyIfItWasCreatedAgain(t *testing.T) {
+	fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	europe, america := fleet.Cells[0], fleet.Cells[1]
+	sendViolations(t, operator, "us-1:1", "us-deleted:1", "eu-1:1", "eu-deleted:1")
+	for name, owner := range map[string]*localcell.Cell{"us-1": america, "us-deleted": america, "eu-1": europe, "eu-deleted": europe} {
+		runCommand(t, owner, 0, "clusters", "delete", name, "--yes")
+	}
+	moveCluster(t, operator, "eu-1", "america")
+	backupPath := backUpCell(t, america)
+	moveCluster(t, operator, "eu-deleted", "america")
+	sendViolations(t, operator, "us-1@2:1", "eu-1@2:1")
+	directory := newClient(t, europe)
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		var cellMap api.CellMap
+		require.NoError(c, directory.Call(t.Context(), "GET", "/v1/cells", nil, &cellMap))
+		require.Equal(c, []uint64{1, 3}, []uint64{cellMap.Moves["us-1"].Generation, cellMap.Moves["eu-1"].Generation})
+	})
+	sendViolations(t, operator, "us-1@2:2", "eu-1@2:2")
+
+	restoreCell(t, america, backupPath)
+	waitForFleetStatus(t, europe, `(?s)america +eu-1 +unchecked.*america +us-1 +unchecked`)
+	require.NotContains(t, runCommand(t, europe, 3, "status", "--fleet", "--exit-code"), "-deleted")
+	waitForReply(t, america, "us-1@2:1", "200")
+	waitForReply(t, america, "eu-1@2:1", "200")
+	runCommand(t, america, 0, "clusters", "delete", "us-1", "--yes")
+	require.NotContains(t, runCommand(t, america, 0, "status"), "us-1")
+	moveCluster(t, operator, "eu-1", "europe")
+}
