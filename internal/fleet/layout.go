@@ -99,6 +99,9 @@ func (m *Mover) setServers(ctx context.Context, layout *api.CellMap, index int, 
 	if cell.State == api.CellRemoved {
 		return fmt.Errorf("%w: cell %s has been removed, and its name still identifies its alerts; choose another", ErrConflict, name)
 	}
+	if change.Dedicated && (cell.Default || cell.Shared) {
+		return fmt.Errorf("%w: cell %s is listed already and takes unpinned clusters; only a new cell can be dedicated", ErrConflict, name)
+	}
 	cell.Servers = change.Servers
 	cell.State = api.CellActive
 	if err := cellmap.ValidateCells(layout.Cells); err != nil {
