@@ -8,8 +8,9 @@
 cell the disk also lacks the commit index of the deletion's result, so the verdict store keeps the cluster.
 
 **Fix.** Such a version counts only until the pipeline has read its entry. A node that has not caught up omits the epochs that its own steps have deleted.
+Another tester (a model) showed that this still listed the cluster during the replay, so the first read of the log now follows the committed deletions too.
 
-**Test.** `TestRestartWithoutQuorumOmitsADeletedCluster`, `TestRestartWithoutQuorumListsTheEpochAfterADeletion`.
+**Test.** `TestRestartWithoutQuorumOmitsADeletedCluster`, `TestRestartWithoutQuorumListsTheEpochAfterADeletion`, `TestNoStatusAfterARestartListsADeletedCluster`.
 
-**Cost.** None. A node that has not replayed the deletion, or never learned of its commit, still lists the cluster as unchecked: that is its newest
+**Cost.** The field `is_fenced` in the header of a cluster's file. A node whose disk lacks the commit of the deletion still lists the cluster as unchecked: that is its newest
 committed state.

@@ -78,3 +78,29 @@ func TestRestartWithoutQuorumListsTheEpochAfterADeletion(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	require.EqualValues(t, 1, *c.getClusterStatus("n1", testCluster+"@2").UncheckedUpToVersion)
 }
+
+func TestNoStatusAfterARestartListsADeletedCluster(t *testing.T) {
+	for name, interval := range map[string]time.Duration{"in the log": time.Hour, "in a checkpoint": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c := startCell(t, 3, func(options *Options) { options.CheckpointInterval = interval })
+			c.appendActions("n1", 3*time.Second)
+			c.nodes["n1"].options.CheckpointInterval = time.Hour
+			c.RunFor(3 * time.Second)
+			c.proposeLifecycle("n1", cluster.Delete, 1)
+			c.RunFor(100 * time.Millisecond)
+			c.restartWithoutQuorum()
+			isListed := func() bool { return len(c.nodes["n1"].Status().Clusters) > 0 }
+			require.False(t, isListed() || c.RunUntil(3*time.Second, isListed))
+		})
+	}
+}
+
+func TestRestartListsAClusterWhoseDeletionHadNoEffect(t *testing.T) {
+	c := startCell(t, 3, useDefaults)
+	c.appendActions("n1", time.Second)
+	stale := cluster.Input{Lifecycle: &cluster.Lifecycle{Kind: cluster.Delete, Name: testCluster, Generation: 5}}
+	c.nodes["n1"].log.Propose(testRouting.SelectShard(testCluster), stale.Encode(), func(_ uint64, err error) { require.NoError(t, err) })
+	c.appendToNeighbor(0, time.Second)
+	c.restartWithoutQuorum()
+	require.Equal(t, c.lastVersion, *c.getClusterStatus("n1", testCluster).UncheckedUpToVersion)
+}

@@ -83,7 +83,7 @@ func Open(host platform.Platform, options Options) (*Node, error) {
 	}
 	n := &Node{lock: lock, environment: &environment{Platform: host, options: options, logger: options.Logger, checkpoints: checkpoints}}
 	n.tracker = status.NewTracker(n.countGroups(), options.Routing.SelectShard)
-	n.logged = loggedVersions{environment: n.environment, versions: map[string]status.LoggedVersion{}, finished: make(chan struct{})}
+	n.logged = newLoggedVersions(n.environment)
 	if n.log, err = n.openLog(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}

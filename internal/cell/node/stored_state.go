@@ -212,7 +212,7 @@ func (n *Node) readFormats(source *checkpoint.Checkpoint) error {
 	}
 	carried, _ := n.readCarriedInput(source) // The loader reports the error.
 	for group := range carried {
-		n.logged.addEntries(group, carried[group].entries)
+		n.logged.addEntries(group, carried[group].entries, true)
 	}
 	n.logged.publishVersions()
 	return err

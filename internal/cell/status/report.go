@@ -79,7 +79,7 @@ func (t *Tracker) describeStates(
 func (t *Tracker) isDeleted(state verdict.ClusterState) bool {
 	name, number := action.SplitEpoch(state.Cluster)
 	owner := t.clusters[name]
-	return owner != nil && number <= max(owner.DeletedEpoch, owner.LocalDeletedEpoch)
+	return t.logged[state.Cluster].IsDeleted || owner != nil && number <= max(owner.DeletedEpoch, owner.LocalDeletedEpoch)
 }
 
 // listAcknowledgedVersions returns the highest version of each epoch in the input that may lack a published result.

@@ -52,6 +52,8 @@ type LoggedVersion struct {
 	Version int64
 	Group   int
 	Index   uint64
+	// IsDeleted says that a committed entry has deleted the epoch.
+	IsDeleted bool
 }
 
 // EpochVersion is a version of one epoch.

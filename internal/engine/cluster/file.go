@@ -21,8 +21,9 @@ type Header struct {
 	Position Position `json:"position"`
 	// AddedIndex is the log index through which the file has all input, evaluated or pending.
 	AddedIndex uint64 `json:"added_index"`
-	// Generation is that of the cluster's Ownership.
+	// Generation and IsFenced are those of the cluster's Ownership.
 	Generation uint64 `json:"generation,omitempty"`
+	IsFenced   bool   `json:"is_fenced,omitempty"`
 	// ChainEnds has the end of each epoch's chain, by the name with the epoch suffix.
 	ChainEnds map[string]int64 `json:"chain_ends"`
 	// HighestVersions has ChainState.Highest of each epoch in which it is above the end.
@@ -65,7 +66,7 @@ func (c *Cluster) Freeze() (*Frozen, error) {
 	frozen := &Frozen{
 		Header: Header{
 			Name: c.name, Position: c.state.Position, AddedIndex: c.state.AddedIndex, Generation: c.state.Ownership.Generation,
-			ChainEnds: map[string]int64{}, HighestVersions: map[string]int64{},
+			IsFenced: c.state.Ownership.IsFenced, ChainEnds: map[string]int64{}, HighestVersions: map[string]int64{},
 		},
 		state:  storedState{Log: c.state, Contents: c.contents, HasLedger: c.ledger != nil},
 		blocks: c.options.Blocks, garbage: c.garbage, deletionCount: c.options.Blocks.getDeletionCount(c.name),
