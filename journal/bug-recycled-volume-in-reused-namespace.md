@@ -3,14 +3,18 @@
 **Found by** a developer (a model), as the remainder of [an earlier fix](bug-recycled-volume-in-lost-window.md).
 
 **Symptom.** Within one lost window, a namespace was deleted and created again for another tenant, and got the same `Recycle` volume. The snapshot paged that it was not erased.
-A volume that a user had bound in advance did so without any lost window, because the recycler clears only the UID of its `claimRef`.
 
 **Cause.** Only the namespace's name told two bindings apart.
 
-**Fix.** A bound `Recycle` volume has a second holder, without a tenant, whose ID contains the claim's UID. Its removal erases the storage.
-It is separate because adding the UID to a `claimRef` must erase nothing. A commit that replaces or clears the UID keeps the first as a retained value, unless it has the shape of the recycler's write.
+**Fix.** A bound `Recycle` volume has two more holders, without a tenant, for its namespace and for its claim's UID. A snapshot that removes either erases the storage.
+A commit that changes `claimRef` without clearing it first restates them without `erases`.
 
-**Test.** Six scripts in `storage.txt` of `TestScripts` in `internal/source/kube/adapters`. Two fail without the fix, and four require the real conflicts.
+**A bug of the first version,** found by an independent tester (a model): clearing only the UID counted as an erasure, because the recycler does that to a volume that a user has bound in advance.
+An administrator's edit looks the same, so it hid a conflict. It no longer counts, nor in a lost window if the volume was `Failed`.
 
-**Cost.** A claim that is replaced by hand inside a lost window is taken for a recycling. So is clearing the UID by hand while a volume that was bound in advance is `Released`.
-The evidence of a conflict can list the second holder, as `binding of volume NAME`.
+**Remaining.** A volume that was bound in advance, and that is really recycled for another tenant, is a false conflict.
+
+**Test.** The scripts with `@recyclable` in `storage.txt` of `TestScripts` in `internal/source/kube/adapters`. One fails without the fix, and two with its first version. `TestOpenBugs` there has the remainder.
+
+**Cost.** A claim's UID that is replaced or removed by hand inside a lost window is taken for a recycling. An upgraded agent's first snapshot forgets the former tenants of each bound `Recycle` volume.
+The evidence of a conflict can list the further holders, as `binding of volume NAME`.

@@ -78,7 +78,9 @@ func TrimObject(object commit.Object) commit.Object {
 		delete(trimmed.Annotations, corev1.LastAppliedConfigAnnotation)
 	}
 	trimmed.Spec.Tolerations, trimmed.Spec.TopologySpreadConstraints = nil, nil
-	trimmed.Spec.Volumes = slices.DeleteFunc(slices.Clone(pod.Spec.Volumes), func(volume corev1.Volume) bool { return volume.HostPath == nil })
+	trimmed.Spec.Volumes = slices.DeleteFunc(slices.Clone(pod.Spec.Volumes), func(volume corev1.Volume) bool {
+		return volume.HostPath == nil && volume.PersistentVolumeClaim == nil
+	})
 	trimmed.Spec.InitContainers, trimmed.Spec.Containers = trimContainers(pod.Spec.InitContainers), trimContainers(pod.Spec.Containers)
 	trimmed.Status.InitContainerStatuses, trimmed.Status.ContainerStatuses = trimStatuses(pod.Status.InitContainerStatuses), trimStatuses(pod.Status.ContainerStatuses)
 	return &trimmed

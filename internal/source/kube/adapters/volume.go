@@ -16,16 +16,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
-const (
-	defaultISCSIPort            = ":3260"
-	boundByControllerAnnotation = "pv.kubernetes.io/bound-by-controller"
-)
-
-// recycledNamespaces maps the UID of a bound volume with the policy Recycle to the first namespace of its claimRef.
-var recycledNamespaces = newRetainedTextIndex("namespaces of recycled volumes")
-
-// recycledClaims maps the UID of such a volume to the first UID of its claimRef.
-var recycledClaims = newRetainedTextIndex("claims of recycled volumes")
+const defaultISCSIPort = ":3260"
 
 func init() {
 	register(Adapter{Name: "persistent volumes", Rules: []api.Rule{api.RuleVolumeConflict}, Handlers: []Handler{OnObject(commit.PersistentVolumes, adaptVolume)}})
@@ -42,10 +33,6 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 			// A holder with a new name takes the present owner of its namespace, which may have been created again.
 			holder.Name = ShortenName(fmt.Sprintf("%s for claim %s", holder.Name, claim.UID))
 		}
-		if policy == corev1.PersistentVolumeReclaimRecycle {
-			// The recycler erases the data and clears claimRef, so each binding is a life of its own.
-			holder.Holder = ShortenName(holder.Holder + "/bound/" + getFirstNamespace(c, volume))
-		}
 	}
 	storage, isReadOnly := identifyStorage(volume)
 	if storage == "" {
@@ -59,38 +46,10 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 		Erases:  policy == corev1.PersistentVolumeReclaimDelete || policy == corev1.PersistentVolumeReclaimRecycle,
 	}}
 	c.Emit(holder)
-	if policy == corev1.PersistentVolumeReclaimRecycle && volume.Spec.ClaimRef != nil {
-		emitClaimHolder(c, volume, holder.Charges)
+	if claim := volume.Spec.ClaimRef; claim != nil && claim.UID != "" {
+		claimedStorage.Publish(c, string(claim.UID), holder.Charges[0])
 	}
-}
-
-// emitClaimHolder emits a holder without a tenant, whose removal erases the storage if a snapshot shows another claim in the
-// same namespace. The volume's own holder cannot have that UID in its ID: adding the UID to a claimRef erases nothing.
-func emitClaimHolder(c *Context, volume *corev1.PersistentVolume, charges []action.Charge) {
-	claimUID := string(volume.Spec.ClaimRef.UID)
-	if claimUID != "" {
-		claimUID = keepFirstValue(c, recycledClaims, string(volume.UID), claimUID)
-	} else if !isUnboundByRecycler(c, volume) {
-		claimUID, _ = recycledClaims.Get(c, string(volume.UID))
-	}
-	if claimUID != "" {
-		holder := newObjectHolder(volume, "binding of volume", "claim/"+claimUID)
-		holder.Holder, holder.Charges = ShortenName(holder.Holder), charges
-		c.Emit(holder)
-	}
-}
-
-// isUnboundByRecycler reports whether volume, whose claimRef has no UID, is as the recycler leaves one that a user has bound in
-// advance. It follows unbindVolume in Kubernetes' persistent volume controller.
-func isUnboundByRecycler(c *Context, volume *corev1.PersistentVolume) bool {
-	return volume.Status.Phase == corev1.VolumeReleased && !metav1.HasAnnotation(volume.ObjectMeta, boundByControllerAnnotation) &&
-		getFirstNamespace(c, volume) == volume.Spec.ClaimRef.Namespace
-}
-
-// getFirstNamespace returns the namespace that the claimRef of volume named when it was set. It tells two bindings apart across a
-// lost window. A commit that replaces claimRef without clearing it has erased nothing, and so does not change the result.
-func getFirstNamespace(c *Context, volume *corev1.PersistentVolume) string {
-	return keepFirstValue(c, recycledNamespaces, string(volume.UID), volume.Spec.ClaimRef.Namespace)
+	emitRecyclingHolders(c, volume, holder.Charges[0])
 }
 
 // identifyStorage returns a name that is equal for two volumes with the same data, or "" for a type that it does not know.
