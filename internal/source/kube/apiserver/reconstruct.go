@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -33,15 +34,17 @@ type listing struct {
 // A watch cannot begin before that, although etcd still has the history. Two lists do not show an object that was both created
 // and deleted between them, so there is one at every revision that is not that of another kind's event.
 type reconstruction struct {
-	source   *Source
-	kind     *commit.Kind
-	receiver commit.Receiver
-	cost     int
+	source *Source
+	kind   *commit.Kind
+	// listedKind is kind in a version that is served.
+	listedKind *commit.Kind
+	receiver   commit.Receiver
+	cost       int
 }
 
 // reconstructEvents passes receiver the events of kind after its watermark, until a watch can start there.
 func (s *Source) reconstructEvents(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch) error {
-	r := &reconstruction{source: s, kind: kind, receiver: receiver}
+	r := &reconstruction{source: s, kind: kind, listedKind: kind, receiver: receiver}
 	for {
 		shared.eventRevision.Store(0)
 		if isDone, err := r.runStep(ctx); isDone || err != nil {
@@ -53,13 +56,38 @@ func (s *Source) reconstructEvents(ctx context.Context, kind *commit.Kind, recei
 	}
 }
 
+// reconstructUnservedEvents is reconstructEvents for a kind whose version is not served. It lists another version, because events
+// that precede the definition's commit may be undelivered. If there is none, it reports the kind's removal.
+func (s *Source) reconstructUnservedEvents(ctx context.Context, kind *commit.Kind, receiver commit.Receiver) error {
+	r := &reconstruction{source: s, kind: kind, receiver: receiver}
+	definition, found, err := s.readDefinition(ctx, kind)
+	if err != nil {
+		return err
+	}
+	if found {
+		r.listedKind = commit.ParseDefinition(definition).ResolveKind(kind)
+	}
+	if r.listedKind == nil {
+		receiver.AddRemoval(kind)
+		return nil
+	}
+	for isDone := false; !isDone && err == nil; {
+		isDone, err = r.runStep(ctx)
+	}
+	// The server has not loaded that definition yet, or it has changed again. The next watch repeats this.
+	if errors.Is(err, commit.ErrNotServed) {
+		return nil
+	}
+	return err
+}
+
 // runStep advances the watermark by up to listsPerStep lists, and reports whether no further step is needed.
 func (r *reconstruction) runStep(ctx context.Context) (isDone bool, err error) {
 	earlier, err := r.readListing(ctx, r.receiver.GetWatermark(r.kind))
 	if err != nil {
 		return false, err
 	}
-	currentRevision, err := r.source.readKindRevision(ctx, r.kind)
+	currentRevision, err := r.source.readKindRevision(ctx, r.listedKind)
 	if err != nil {
 		return false, err
 	}
@@ -94,7 +122,7 @@ func (r *reconstruction) readListing(ctx context.Context, revision int64) (listi
 		return listing{}, fmt.Errorf("%w: too many commits occurred while the watch cache of %s restarted", stream.ErrHistoryLost, r.kind)
 	}
 	result := listing{revision: revision, objects: map[types.UID]commit.Object{}}
-	err := r.source.ListObjects(ctx, r.kind, revision, func(object commit.Object) { result.objects[object.GetUID()] = object })
+	err := r.source.ListObjects(ctx, r.listedKind, revision, func(object commit.Object) { result.objects[object.GetUID()] = object })
 	r.cost += listCost + len(result.objects)
 	return result, err
 }

@@ -48,15 +48,24 @@ func (s *Source) VerifySchema(ctx context.Context, kind *commit.Kind, revision i
 
 // ReadDefaults implements commit.DefaultingSource.
 func (s *Source) ReadDefaults(ctx context.Context, kind *commit.Kind) (commit.Defaults, error) {
+	definition, found, err := s.readDefinition(ctx, kind)
+	if !found {
+		return kind.Defaults, err
+	}
+	return commit.ParseDefaults(definition), nil
+}
+
+// readDefinition returns the newest definition of kind. It lists, because the agent may lack the verb get.
+func (s *Source) readDefinition(ctx context.Context, kind *commit.Kind) (definition commit.Object, found bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, listPageTimeout)
 	defer cancel()
 	selector := fields.OneTermEqualSelector(metav1.ObjectNameField, kind.String())
 	list, err := s.jsonClient.Resource(commit.Definitions.Resource).List(ctx, metav1.ListOptions{FieldSelector: selector.String()})
 	if err != nil {
-		return nil, fmt.Errorf("read the definition of %s: %w", kind, err)
+		return nil, false, fmt.Errorf("read the definition of %s: %w", kind, err)
 	}
 	if len(list.Items) == 0 {
-		return kind.Defaults, nil
+		return nil, false, nil
 	}
-	return commit.ParseDefaults(&list.Items[0]), nil
+	return &list.Items[0], true, nil
 }

@@ -66,16 +66,18 @@ type kindWatch struct {
 // watchKind runs one watch, and bridges what ends the watches of a custom kind when its definition changes.
 func (s *Source) watchKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch) error {
 	err := classifyError(kind, s.watchUntilBookmark(ctx, kind, receiver, shared))
-	if kind.IsCustom && isExpired(err) {
-		if !shared.reconstructionMutex.TryLock() {
-			return nil
-		}
-		defer shared.reconstructionMutex.Unlock()
+	if !kind.IsCustom || !isExpired(err) && !errors.Is(err, commit.ErrNotServed) {
+		return err
+	}
+	if !shared.reconstructionMutex.TryLock() {
+		return nil
+	}
+	defer shared.reconstructionMutex.Unlock()
+	if isExpired(err) {
 		err = s.reconstructEvents(ctx, kind, receiver, shared)
 	}
 	if errors.Is(err, commit.ErrNotServed) {
-		receiver.AddRemoval(kind)
-		return nil
+		return s.reconstructUnservedEvents(ctx, kind, receiver)
 	}
 	return err
 }

@@ -57,6 +57,7 @@ func (d *Definition) Serves(version string) bool {
 func (d *Definition) ResolveKind(kind *Kind) *Kind {
 	resolved := *kind
 	resolved.Namespaced = d.IsNamespaced()
+	resolved.Resource.Version = ""
 	for _, version := range d.Spec.Versions {
 		isReadable := d.Serves(version.Name) && (len(kind.Versions) == 0 || slices.Contains(kind.Versions, version.Name))
 		if isReadable && (version.Storage || resolved.Resource.Version == "") {
