@@ -168,3 +168,19 @@ func TestDeletionIsSentUntilItsVersionIsChecked(t *testing.T) {
 		{Deletions: []api.AuditedVersion{{Version: 9, User: operatorName}}},
 	}, f.reports)
 }
+
+func TestWriteThatTheAPIServerStopsRetryingIsSentAfterAnOutage(t *testing.T) {
+	f, event := newFixture(t), newEvent("create", "globex")
+	f.cellError = errors.New("no quorum")
+	for range 3 {
+		require.Equal(t, http.StatusServiceUnavailable, f.postEvent(event))
+	}
+	require.Error(t, f.sendPending(t.Context()))
+	expected := f.reports[:1]
+	f.cellError, f.reports = nil, nil
+	for range 2 {
+		require.NoError(t, f.sendPending(t.Context()))
+	}
+	require.Equal(t, expected, f.reports)
+	require.True(t, f.isReported(event))
+}

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -66,6 +65,7 @@ type Receiver struct {
 	options    Options
 	owners     *ownerHistory
 	deletions  *deletionJoin
+	backlog    writeBacklog
 	batchSlots chan struct{}
 	hasSynced  atomic.Bool
 	// receivedAt is when the last batch was accepted, in Unix nanoseconds. reportedAt is the last such time that the cell knows.
@@ -83,6 +83,7 @@ func NewReceiver(options Options) *Receiver {
 		options:      options,
 		owners:       &ownerHistory{options: options.Mapping, periods: map[string][]ownership{}},
 		deletions:    &deletionJoin{halves: lru.New(maxPendingDeletions)},
+		backlog:      writeBacklog{writes: map[string]api.ForeignWrite{}},
 		batchSlots:   make(chan struct{}, maxConcurrentBatches),
 		errorWarning: rate.Sometimes{Interval: time.Minute},
 	}
@@ -133,8 +134,11 @@ func (r *Receiver) registerKind(informer cache.SharedIndexInformer, kind *commit
 	return registration
 }
 
-// sendPending sends the complete deletions, and that the stream delivers.
+// sendPending sends the backlog, the complete deletions, and that the stream delivers.
 func (r *Receiver) sendPending(ctx context.Context) error {
+	if err := r.sendWrites(ctx, r.backlog.listWrites()); err != nil {
+		return err
+	}
 	for {
 		receivedAt := time.Unix(0, r.receivedAt.Load())
 		report := api.AuditReport{
@@ -233,10 +237,8 @@ func (r *Receiver) processEvents(ctx context.Context, events []auditv1.Event) er
 			writes = append(writes, *write)
 		}
 	}
-	for chunk := range slices.Chunk(writes, api.MaxAuditItems) {
-		if _, err := r.options.Cell.SendAuditReport(ctx, r.options.Cluster, api.AuditReport{Writes: chunk}); err != nil {
-			return fmt.Errorf("report %d writes across tenants: %w", len(writes), err)
-		}
+	if err := r.storeWrites(ctx, writes); err != nil {
+		return err
 	}
 	r.WithLabelValues("expired").Add(float64(expiredCount))
 	r.WithLabelValues("foreign").Add(float64(len(writes)))
