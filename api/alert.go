@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,13 +81,22 @@ type Subject struct {
 	RoleBinding string `json:"role_binding,omitempty"`
 }
 
-// GetNode returns the node that s names, which for a host port is the first segment of its counter.
+// GetNode returns the node that s names, which for a host port, a virtual function or a GPU is a segment of its counter.
 func (s *Subject) GetNode() string {
-	if node, _, found := strings.Cut(s.Counter, "/"); found && s.Family == string(action.FamilyHostPort) {
+	first, rest, found := strings.Cut(s.Counter, "/")
+	family := action.Family(s.Family)
+	if found && (family == action.FamilyHostPort || family == action.FamilyVirtualFunction) {
+		return first
+	}
+	if found && (family == action.FamilyDevice || family == action.FamilyFraction) && slices.Contains(gpuCounterPrefixes, first) {
+		node, _, _ := strings.Cut(rest, "/")
 		return node
 	}
 	return s.Node
 }
+
+// gpuCounterPrefixes begin the names that the agent gives to GPUs: PREFIX/NODE or PREFIX/NODE/CARD.
+var gpuCounterPrefixes = []string{"hami", "kai", "koordinator", "koordinator-pods", "nvidia", "volcano"}
 
 // Evidence shows why one subject breaks one rule.
 type Evidence struct {
