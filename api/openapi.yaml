@@ -1539,6 +1539,7 @@ components:
         lost_window_count: {type: integer, format: int64, description: All lost windows. lost_windows has only the newest.}
         uncovered_windows: {$ref: "#/components/schemas/ClusterStatus/properties/lost_windows"}
         coverage_lost: {type: boolean, description: The source still lacks the coverage of a rule that it had.}
+        has_audit_outage: {type: boolean, description: "The audit stream has stopped, or was interrupted within the last day."}
         disputed_windows: {$ref: "#/components/schemas/ClusterStatus/properties/lost_windows"}
         findings:
           type: array

@@ -59,6 +59,8 @@ type ClusterStatus struct {
 	UncoveredWindows []VersionRange `json:"uncovered_windows,omitempty"`
 	// CoverageLost reports that such a loss lasts, even if it has no checked version yet.
 	CoverageLost bool `json:"coverage_lost,omitempty"`
+	// HasAuditOutage reports that the cluster's audit stream has stopped, or was interrupted within the last day.
+	HasAuditOutage bool `json:"has_audit_outage,omitempty"`
 	// NeedsSnapshot asks the source for a snapshot, whatever Reason is.
 	NeedsSnapshot bool                 `json:"needs_snapshot,omitempty"`
 	SourceFaults  []SourceFault        `json:"source_faults,omitempty"`

@@ -86,7 +86,7 @@ func selectStatusExitCode(isReady bool, clusters []api.ClusterStatus) exitCode {
 		case newest.Retired:
 		case newest.CountFindings(api.SeverityCritical) > 0:
 			return exitViolation
-		case len(newest.ListWindowsLostSinceAttachment())+len(newest.DisputedWindows)+len(newest.UncoveredWindows) > 0 || newest.CoverageLost:
+		case len(newest.ListWindowsLostSinceAttachment())+len(newest.DisputedWindows)+len(newest.UncoveredWindows) > 0 || newest.CoverageLost, newest.HasAuditOutage:
 			code = exitLostWindow
 		}
 	}

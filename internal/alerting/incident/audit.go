@@ -34,6 +34,8 @@ type Audit struct {
 	// OutageStart and OutageEnd are the newest two values of ReceivedAt that were over auditTimeout apart.
 	OutageStart time.Time `json:"outage_start,omitzero"`
 	OutageEnd   time.Time `json:"outage_end,omitzero"`
+	// IsTimeoutReported is set once the absence of events since ReceivedAt has paged.
+	IsTimeoutReported bool `json:"is_timeout_reported,omitempty"`
 	// SeenWrites has the newest writes that no exception permits, ordered by time.
 	SeenWrites []seenWrite `json:"seen_writes,omitempty"`
 	// EvictedUntil has, by seenWrite.Tenant, the time of the newest write that has left SeenWrites. A write up to that
@@ -99,11 +101,38 @@ func (a *Audit) recordReception(at time.Time) {
 	if !at.After(a.ReceivedAt) {
 		return
 	}
-	if !a.ReceivedAt.IsZero() && at.Sub(a.ReceivedAt) > auditTimeout {
+	if a.hasTimedOut(at) {
 		a.OutageStart = a.ReceivedAt
 		a.OutageEnd = at
 	}
 	a.ReceivedAt = at
+	a.IsTimeoutReported = false
+}
+
+// hasTimedOut reports whether the stream has delivered, but not within auditTimeout before now. a may be nil.
+func (a *Audit) hasTimedOut(now time.Time) bool {
+	return a != nil && !a.ReceivedAt.IsZero() && now.Sub(a.ReceivedAt) > auditTimeout
+}
+
+// hasOutage returns api.ClusterStatus.HasAuditOutage. a may be nil.
+func (a *Audit) hasOutage(now time.Time) bool {
+	return a.hasTimedOut(now) || a != nil && now.Sub(a.OutageEnd) < outageDisplayPeriod
+}
+
+func (a *Audit) isTimeoutUnreported(now time.Time) bool {
+	return a.hasTimedOut(now) && !a.IsTimeoutReported
+}
+
+// reportAuditTimeout has no condition, because nothing would end it in a cluster whose stream was turned off.
+func (s *State) reportAuditTimeout(name string, tracked *Cluster) {
+	audit := *tracked.Audit
+	audit.IsTimeoutReported = true
+	tracked.Audit = &audit
+	s.reportProblem(problem{
+		rule: api.IncidentWindowLost, severity: api.SeverityWarning, cluster: cmp.Or(tracked.AttachedEpoch, name),
+		summary: fmt.Sprintf("%s has delivered no audit event since %s", name, audit.ReceivedAt.Format(time.RFC3339)),
+		advice:  "Writes across tenants are not checked. Check the API server's audit webhook, and the agent's log.",
+	})
 }
 
 // addWrite reports whether added is new.
@@ -199,10 +228,10 @@ func (a *Audit) adjustCoverage(gaps []action.CoverageGap, now time.Time) []actio
 	}
 	rule := []string{string(api.RuleCrossTenantWrite)}
 	gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap action.CoverageGap) bool { return slices.Equal(gap.Rules, rule) })
-	if now.Sub(a.ReceivedAt) > auditTimeout {
+	if a.hasTimedOut(now) {
 		return append(gaps, action.CoverageGap{Reason: "no audit event has arrived since " + a.ReceivedAt.Format(time.RFC3339), Rules: rule})
 	}
-	if now.Sub(a.OutageEnd) < outageDisplayPeriod {
+	if a.hasOutage(now) {
 		gaps = append(gaps, action.CoverageGap{Reason: fmt.Sprintf("writers may be unknown from %s to %s, when no audit event arrived",
 			a.OutageStart.Format(time.RFC3339), a.OutageEnd.Format(time.RFC3339))})
 	}

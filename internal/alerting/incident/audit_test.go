@@ -145,3 +145,23 @@ func TestCoverageShowsSilenceOfAuditStream(t *testing.T) {
 	require.Contains(t, c.formatCoverage(), "unknown from 2027-01-01T00:00:00Z to 2027-01-01T00:03:00Z")
 	require.NotContains(t, c.formatCoverage(), api.RuleCrossTenantWrite)
 }
+
+func TestEachTimeoutOfAuditStreamPagesOnce(t *testing.T) {
+	c := newAuditedCell(t)
+	hasOutage := func() bool {
+		status := api.Status{Clusters: []api.ClusterStatus{{Cluster: "eu-1"}}}
+		c.tracker.AnnotateStatus(&status, c.now)
+		return status.Clusters[0].HasAuditOutage
+	}
+	require.Empty(t, c.reviewAfter(time.Hour), "there is no stream")
+	for range 2 {
+		c.applyAudit(incident.AuditUpdate{ReceivedAt: c.now})
+		require.Empty(t, c.reviewAfter(time.Minute))
+		open := c.reviewAfter(2 * time.Minute)
+		require.Len(t, open, 1)
+		require.Equal(t, api.IncidentWindowLost, open[0].Rule)
+		require.True(t, hasOutage())
+		require.NoError(t, c.tracker.Restore(c.tracker.Freeze()()))
+		require.Empty(t, c.reviewAfter(time.Hour))
+	}
+}

@@ -27,6 +27,8 @@ type Review struct {
 	// Rewound lists those of Current with times from before a backward step of the cell's time. It is explicit, because a
 	// review that commits late also finds times after CheckedAt.
 	Rewound []string `json:"rewound,omitempty"`
+	// AuditTimeouts lists those of Current whose audit stream has stopped. It is explicit, so that earlier reviews replay unchanged.
+	AuditTimeouts []string `json:"audit_timeouts,omitempty"`
 	// Unchecked lists the clusters that have been unchecked for long enough to page.
 	Unchecked []UncheckedCluster `json:"unchecked,omitempty"`
 	// Reassigned lists expected clusters that have never reported here, and for which another cell is now responsible.
@@ -55,7 +57,11 @@ func (t *Tracker) NewReviewCommand(review Review) []byte {
 		if needsRewind {
 			due.Rewound = append(due.Rewound, name)
 		}
-		if needsRewind || s.isReviewDue(tracked, review.CheckedAt) {
+		isAuditDue := tracked.Audit.isTimeoutUnreported(review.CheckedAt)
+		if isAuditDue {
+			due.AuditTimeouts = append(due.AuditTimeouts, name)
+		}
+		if needsRewind || isAuditDue || s.isReviewDue(tracked, review.CheckedAt) {
 			due.Current = append(due.Current, name)
 		}
 	}
@@ -140,6 +146,9 @@ func (s *State) applyReview(review *Review) error {
 			s.reportStandingFindings(name, tracked)
 		}
 		s.reviewCluster(tracked, review.CheckedAt)
+		if slices.Contains(review.AuditTimeouts, name) && tracked.Audit.isTimeoutUnreported(review.CheckedAt) {
+			s.reportAuditTimeout(name, tracked)
+		}
 	}
 	for _, unchecked := range review.Unchecked {
 		s.reportUnchecked(unchecked)

@@ -103,6 +103,7 @@ func (t *Tracker) AnnotateStatus(status *api.Status, now time.Time) {
 		if tracked := t.state.Clusters[name]; tracked != nil && !listed.Retired {
 			listed.OpenIncidentCount = len(tracked.Open)
 			listed.Coverage = tracked.Audit.adjustCoverage(listed.Coverage, now)
+			listed.HasAuditOutage = tracked.Audit.hasOutage(now)
 		}
 	}
 }
