@@ -30,9 +30,6 @@ var kaiCardMemory = NewRetainedIndex("KAI card memory", func(memory int64) strin
 	return memory
 })
 
-// kaiChargedPods has the UID of each pod whose share in MiB has been charged.
-var kaiChargedPods = newRetainedTextIndex("KAI charged pods")
-
 func init() {
 	register(Adapter{Name: "KAI's GPU fractions", Handlers: []Handler{
 		OnObject(commit.Nodes, handleKAINode),
@@ -122,17 +119,6 @@ func isKAIReservation(pod *corev1.Pod) bool {
 	return pod.Namespace == kaiReservationNamespace && pod.Labels[kaiGroupLabel] != ""
 }
 
-// isKAIMemoryShareCharged reports false for a scheduled pod that is first seen admitted on a node without the memory label.
-// KAI refuses such a node for a share in MiB, so a charge raises unknown-device, but that pod can precede the label's removal.
-func isKAIMemoryShareCharged(c *Context, pod *corev1.Pod, isLabelled bool) bool {
-	if isLabelled || !isAdmitted(pod) || BypassedScheduler(pod) || getNodeUID(c, pod.Spec.NodeName) == "" {
-		kaiChargedPods.Publish(c, string(pod.UID), "")
-		return true
-	}
-	_, wasCharged := kaiChargedPods.Get(c, string(pod.UID))
-	return wasCharged
-}
-
 func handleKAIGroupPod(c *Context, pod *corev1.Pod) {
 	if !isCharged(pod) {
 		return
@@ -154,9 +140,6 @@ func handleKAIGroupPod(c *Context, pod *corev1.Pod) {
 	cardMemoryMiB, isLabelled := getKAICardMemory(c, pod.Spec.NodeName)
 	if !isLabelled && share.memoryMiB > 0 {
 		c.AddExampleGap("KAI's shares in MiB are not added to its fractions on nodes without the label nvidia.com/gpu.memory", pod.Spec.NodeName)
-	}
-	if share.memoryMiB > 0 && !isKAIMemoryShareCharged(c, pod, isLabelled) {
-		return
 	}
 	var charges []action.Charge
 	for _, group := range groups {

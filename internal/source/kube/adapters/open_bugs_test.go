@@ -89,3 +89,15 @@ func TestOpenBugBlockWithManyNamespacesAdmitsNewTenant(t *testing.T) {
 	require.NotEmpty(t, listBrokenRules(33), "the bug is fixed")
 	t.Skip("expected failure: the new tenant raises network-exposed")
 }
+
+// TestOpenBugRunningKAIShareIsUnknownWhileTheMemoryLabelIsAbsent is an expected failure.
+func TestOpenBugRunningKAIShareIsUnknownWhileTheMemoryLabelIsAbsent(t *testing.T) {
+	c, pod := kubetest.NewCluster(t), kubetest.BindPod(kubetest.NewPod("default", "train", "1"), "a")
+	pod.Labels, pod.Annotations = map[string]string{"runai-gpu-group": "group"}, map[string]string{"gpu-memory": "30000"}
+	pod.Status.Phase = corev1.PodRunning
+	c.Store.CommitChange(watch.Modified, kubetest.NewNode("a", "8"))
+	c.Store.CommitChange(watch.Modified, pod)
+	c.Mapper = loadMapper(t, c.Store, stream.History{})
+	require.Equal(t, []api.Rule{api.RuleUnknownDevice}, c.ApplySnapshot().Rules, "the bug is fixed")
+	t.Skip("expected failure: KAI may have placed the pod before the label's removal")
+}
