@@ -41,6 +41,31 @@ func (s *defaultingStore) ReadDefaults(context.Context, *commit.Kind) (commit.De
 	return s.newest, nil
 }
 
+// newDefaultingStore returns a store with one queue that states no capability.
+func newDefaultingStore(t *testing.T) *defaultingStore {
+	store := &defaultingStore{Store: kubetest.NewStore()}
+	store.CommitChange(watch.Modified, kubetest.ParseObject(t, `{apiVersion: scheduling.volcano.sh/v1beta1, kind: Queue, metadata: {name: default}, spec: {}}`))
+	return store
+}
+
+func (s *defaultingStore) commitDefinition(t *testing.T, unreadDefault int, capability string) (revision int64) {
+	definition := kubetest.ParseObject(t, fmt.Sprintf(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: queues.scheduling.volcano.sh},
+			spec: {versions: [{name: v1beta1, served: true, storage: true, schema: {openAPIV3Schema: {properties: {spec: {properties: {
+			unread: {default: %d}, capability: {default: {}, properties: {cpu: {%s}}}}}}}}}]}, status: {conditions: [{type: Established, status: "True"}]}}`, unreadDefault, capability))
+	s.newest = commit.ParseDefaults(definition)
+	return s.CommitChange(watch.Modified, definition).Revision
+}
+
+// loadState returns the state at revision, from a server that has loaded the newest defaults.
+func (s *defaultingStore) loadState(t *testing.T, revision int64) stream.State {
+	s.loaded = s.newest
+	connection, err := kube.Source{Store: s, Options: adapters.NewDefaultOptions()}.Connect(t.Context())
+	require.NoError(t, err)
+	state, err := connection.LoadState(t.Context(), revision, stream.History{})
+	require.NoError(t, err)
+	return state
+}
+
 var errCommitReceived = errors.New("received the first commit")
 
 // firstCommitReceiver stores the parts of one commit, and then returns errCommitReceived.
@@ -56,23 +81,10 @@ func (*firstCommitReceiver) AddProgress(int64, time.Time) error { return nil }
 // followChangeOfDefaults commits a definition of queues with each of capabilities as its default, and returns the CPU limit
 // that the second commit gives a queue that stores none.
 func followChangeOfDefaults(t *testing.T, capabilities ...string) (limit int64, err error) {
-	store := &defaultingStore{Store: kubetest.NewStore()}
-	commitDefinition := func(index int) int64 {
-		definition := kubetest.ParseObject(t, fmt.Sprintf(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: queues.scheduling.volcano.sh},
-			spec: {versions: [{name: v1beta1, served: true, storage: true, schema: {openAPIV3Schema: {properties: {spec: {properties: {
-			unread: {default: %d}, capability: {default: {}, properties: {cpu: {%s}}}}}}}}}]}, status: {conditions: [{type: Established, status: "True"}]}}`, index, capabilities[index]))
-		store.newest = commit.ParseDefaults(definition)
-		return store.CommitChange(watch.Modified, definition).Revision
-	}
-	store.CommitChange(watch.Modified, kubetest.ParseObject(t, `{apiVersion: scheduling.volcano.sh/v1beta1, kind: Queue, metadata: {name: default}, spec: {}}`))
-	revision := commitDefinition(0)
-	store.loaded = store.newest
-	connection, err := kube.Source{Store: store, Options: adapters.NewDefaultOptions()}.Connect(t.Context())
-	require.NoError(t, err)
-	state, err := connection.LoadState(t.Context(), revision, stream.History{})
-	require.NoError(t, err)
+	store := newDefaultingStore(t)
+	state := store.loadState(t, store.commitDefinition(t, 0, capabilities[0]))
 	for index := 1; index < len(capabilities); index++ {
-		commitDefinition(index)
+		store.commitDefinition(t, index, capabilities[index])
 	}
 	var receiver firstCommitReceiver
 	if err := state.FollowCommits(t.Context(), &receiver); !errors.Is(err, errCommitReceived) {
@@ -100,4 +112,16 @@ func TestLaterDefaultsThatChangeNoLimitLoseNoHistory(t *testing.T) {
 		require.NoError(t, err, later)
 		require.EqualValues(t, 2000, limit, later)
 	}
+}
+
+// TestOpenBugEarlierRevisionIsLoadedWithALaterDefault is an expected failure.
+func TestOpenBugEarlierRevisionIsLoadedWithALaterDefault(t *testing.T) {
+	store := newDefaultingStore(t)
+	revision := store.commitDefinition(t, 0, "default: 1")
+	store.commitDefinition(t, 1, "default: 2")
+	for part := range store.loadState(t, revision).BuildSnapshot() {
+		limit, _ := part.(*action.Snapshot).Objects[0].(*action.PutCounter).Limits.Get("cpu")
+		require.EqualValues(t, 2000, limit, "the bug is fixed")
+	}
+	t.Skip("expected failure: the limit at that revision was 1000")
 }

@@ -4,6 +4,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -21,7 +22,7 @@ var (
 )
 
 func init() {
-	register(Adapter{Name: "mounted volumes", Handlers: []Handler{
+	register(Adapter{Name: "mounted volumes", PartialRules: []api.Rule{api.RuleVolumeConflict}, Handlers: []Handler{
 		OnObject(commit.PersistentVolumeClaims, publishVolumeClaim), OnObject(commit.Namespaces, publishTransfer), OnObject(commit.Pods, adaptVolumeMounts),
 	}})
 }
