@@ -44,7 +44,9 @@ func adaptClaim(c *Context, claim *resourcev1.ResourceClaim) {
 		var amounts action.Amounts
 		if len(result.ConsumedCapacity) > 0 {
 			units, _ := poolUnits.Get(c, formatPoolName(result.Driver, result.Pool))
-			amounts = units.convertCharges(normalizeCapacities(result.Driver, result.ConsumedCapacity, func(amount resource.Quantity) resource.Quantity { return amount }))
+			charges := normalizeCapacities(result.Driver, result.ConsumedCapacity, func(amount resource.Quantity) resource.Quantity { return amount })
+			publishOversizedShares(c, formatPoolName(result.Driver, result.Pool), charges)
+			amounts = units.convertCharges(charges)
 		}
 		allocation.Devices = append(allocation.Devices, action.Entry{
 			Pool:    formatPoolName(result.Driver, result.Pool),
