@@ -1537,6 +1537,7 @@ components:
             type: object
             properties: {from: {$ref: "#/components/schemas/Count"}, to: {$ref: "#/components/schemas/Count"}}
         lost_window_count: {type: integer, format: int64, description: All lost windows. lost_windows has only the newest.}
+        reattached: {type: boolean, description: "A restore had lost the cluster, so its first lost window is not from before its attachment."}
         uncovered_windows: {$ref: "#/components/schemas/ClusterStatus/properties/lost_windows"}
         coverage_lost: {type: boolean, description: The source still lacks the coverage of a rule that it had.}
         has_audit_outage: {type: boolean, description: "The audit stream has stopped, or was interrupted within the last day."}

@@ -53,6 +53,8 @@ type ClusterStatus struct {
 	LostWindows          []VersionRange `json:"lost_windows,omitempty"`
 	// LostWindowCount counts all lost windows. LostWindows lists only the newest.
 	LostWindowCount int64 `json:"lost_window_count,omitempty"`
+	// Reattached reports that a restore had lost the cluster, so that its first lost window is not from before its attachment.
+	Reattached bool `json:"reattached,omitempty"`
 	// DisputedWindows has the versions whose published verdicts a majority of the nodes computed differently.
 	DisputedWindows []VersionRange `json:"disputed_windows,omitempty"`
 	// UncoveredWindows has the versions up to CheckedVersion at which the source had lost the coverage of a rule.
@@ -115,7 +117,7 @@ func (c ClusterStatus) IsUnchecked() bool { return c.State != StateCurrent && !c
 // ListWindowsLostSinceAttachment leaves out the windows before the first checked version, which nobody expects to be checked.
 func (c ClusterStatus) ListWindowsLostSinceAttachment() []VersionRange {
 	windows := c.LostWindows
-	for next := int64(1); len(windows) > 0 && windows[0].From <= next; windows = windows[1:] {
+	for next := int64(1); !c.Reattached && len(windows) > 0 && windows[0].From <= next; windows = windows[1:] {
 		next = windows[0].To + 1
 	}
 	return windows

@@ -63,3 +63,21 @@ func (m *Mover) applySharedConfig(ctx context.Context) error {
 	}
 	return err
 }
+
+// checkJoiningConfig fails if the fleet's configuration would replace another in a cell with clusters, which sent report.
+// Only 'config apply' at that cell checks its secrets and its retention.
+func (s *state) checkJoiningConfig(report Report) error {
+	if s.Config.Revision == 0 || len(report.Clusters)+len(report.DeletedClusters) == 0 {
+		return nil
+	}
+	shared, err := config.Read(bytes.NewReader(s.Config.Document))
+	if err != nil || hashJSON(shared) == report.ConfigDigest {
+		return err
+	}
+	// A cell that runs with a cell map takes fleet_limits only from the directory.
+	if shared.FleetLimits = nil; hashJSON(shared) == report.ConfigDigest {
+		return nil
+	}
+	return fmt.Errorf("%w: the fleet's configuration would replace that of cell %s; first apply it there, without fleet_limits, with 'plimsoll config apply'",
+		ErrConflict, report.Cell)
+}

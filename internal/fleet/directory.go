@@ -33,6 +33,8 @@ type Report struct {
 	DeletedClusters []string `json:"deleted_clusters,omitempty"`
 	// HasLostData accompanies Clusters. It is set after a restore or a forced recovery, which may have discarded a copy.
 	HasLostData bool `json:"has_lost_data,omitempty"`
+	// ConfigDigest accompanies Clusters. It is that of the cell's own configuration.
+	ConfigDigest string `json:"config_digest,omitempty"`
 }
 
 // Update is a request to the directory.
@@ -67,6 +69,8 @@ func (m *Mover) GetReport(ctx context.Context, known *Digest) (Report, error) {
 		return report, nil
 	}
 	report.HasLostData = m.node.GetDataLossID() != 0
+	settings, _ := m.node.GetRevisedConfig()
+	report.ConfigDigest = hashJSON(settings)
 	var err error
 	report.Clusters, report.DeletedClusters, err = m.listJoiningClusters(ctx)
 	return report, err
@@ -340,6 +344,9 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 		local, isTracked := s.Local[name]
 		return move.To != own.Cell || isTracked && local.Generation >= move.Generation && !s.isUnknown(name) && !move.Recreated
 	})
+	if err := m.markLostClusters(ctx, completion.Confirmation.Unknown); err != nil {
+		return err
+	}
 	return m.proposeCommand(ctx, completion)
 }
 

@@ -113,7 +113,7 @@ func (m *Mover) setServers(ctx context.Context, layout *api.CellMap, index int, 
 			"their cell map", ErrInvalid, report.Cell, report.CellMap.Directory, name, layout.Directory)
 	}
 	if err == nil && isAdded {
-		return cmp.Or(m.getState().checkJoiningClusters(report), m.ownership.checkListedInFile(name))
+		return cmp.Or(m.getState().checkJoiningClusters(report), m.getState().checkJoiningConfig(report), m.ownership.checkListedInFile(name))
 	}
 	return err
 }
@@ -138,10 +138,27 @@ func (m *Mover) setCellState(ctx context.Context, layout *api.CellMap, cell *api
 		}
 	}
 	cell.State = next
+	if next == api.CellDraining && !m.ownership.HasSharedConfig() {
+		load, _ := m.cells.GetLoad(ctx, cell.Name) // archiveCell repeats the check.
+		return m.checkExpectedClusters(cell.Name, load)
+	}
 	if next == api.CellRemoved {
 		return m.archiveCell(ctx, cell.Name)
 	}
 	return nil
+}
+
+// checkExpectedClusters fails if the removal of cell would drop an expectation, or leave its page open.
+func (m *Mover) checkExpectedClusters(cell string, load Load) error {
+	switch {
+	case len(load.ExpectedClusters) == 0:
+		return nil
+	case m.ownership.HasSharedConfig():
+		return fmt.Errorf("%w: cell %s has yet to resolve its incident of the expected cluster %s", ErrUnavailable, cell, load.ExpectedClusters[0])
+	default:
+		return fmt.Errorf("%w: cell %s expects cluster %s, which has never reported; first move it to the expected_clusters of another cell",
+			ErrConflict, cell, load.ExpectedClusters[0])
+	}
 }
 
 // archiveCell copies the alerts of a closed cell to this one, once that cell can raise and must deliver no further one.
@@ -154,6 +171,8 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 		return fmt.Errorf("%w: cell %s has yet to learn that it is closed", ErrUnavailable, cell)
 	case len(load.LedgerBytes) > 0:
 		return fmt.Errorf("%w: cell %s still has cluster %s", ErrConflict, cell, slices.Min(slices.Collect(maps.Keys(load.LedgerBytes))))
+	case len(load.ExpectedClusters) > 0:
+		return m.checkExpectedClusters(cell, load)
 	case load.HasUndelivered:
 		return fmt.Errorf("%w: cell %s has notifications that a receiver has yet to accept", ErrUnavailable, cell)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
@@ -88,4 +89,15 @@ func (o *Ownership) FindLostCluster(name string) (api.Cluster, bool) {
 func (m *Mover) DeleteLostCluster(ctx context.Context, lost api.Cluster) error {
 	_, err := m.node.ProposeLifecycle(ctx, cluster.Lifecycle{Kind: cluster.Delete, Name: lost.Name, Generation: lost.Generation + 1})
 	return err
+}
+
+// markLostClusters keeps the next snapshot of each cluster of moves that this cell lacks from counting as its attachment.
+func (m *Mover) markLostClusters(ctx context.Context, moves map[string]api.Move) error {
+	return forEachBatch(moves, func(batch map[string]api.Move) error {
+		generations := map[string]uint64{}
+		for name, move := range batch {
+			generations[name] = move.Generation
+		}
+		return incident.ProposeLostClusters(ctx, m.node, generations)
+	})
 }

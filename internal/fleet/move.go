@@ -82,6 +82,7 @@ type MoverOptions struct {
 func NewMover(options MoverOptions) *Mover {
 	options.Ownership.getInstance.Store(new(func() uint64 { return options.Node.GetCellID() }))
 	options.Ownership.node.Store(&options.Node)
+	options.Ownership.incidents.Store(options.Incidents)
 	return &Mover{options: options, node: options.Node, ownership: options.Ownership, cells: options.Cells}
 }
 

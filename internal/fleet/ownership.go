@@ -16,6 +16,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/base/codec"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
@@ -78,8 +79,9 @@ type Ownership struct {
 	current atomic.Pointer[snapshot]
 	// getInstance returns the ID of this cell. NewMover sets it.
 	getInstance atomic.Pointer[func() uint64]
-	// node is set by NewMover.
-	node atomic.Pointer[Node]
+	// node and incidents are set by NewMover.
+	node      atomic.Pointer[Node]
+	incidents atomic.Pointer[incident.Tracker]
 	// isAccessDenied describes the last periodic synchronization with the directory.
 	isAccessDenied atomic.Bool
 	trialEvidence  trialEvidence
@@ -327,6 +329,9 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 			status.Warnings = append(slices.Clip(status.Warnings), fmt.Sprintf(
 				"this cell has a history of cluster %s, but the cell map does not assign it here", cluster.Cluster))
 		}
+		if incidents := o.incidents.Load(); cell != "" && incidents != nil && len(cluster.LostWindows) > 0 {
+			cluster.Reattached = incidents.IsReattached(cluster.Cluster)
+		}
 		clusters = append(clusters, cluster)
 	}
 	status.Cell, status.Clusters = o.cell, o.includeLostClusters(s, clusters)
@@ -336,6 +341,10 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 // isAwaitedBy reports whether cell lists the cluster name, which its configuration expects. With a shared configuration only
 // the home or the owner does. Without one, no other cell need expect the cluster.
 func (s *snapshot) isAwaitedBy(cell, name string) bool {
+	// A home that is being drained must resolve its page before it is removed.
+	if s.Config.Revision > 0 && s.isUnassigned(name) && s.isClosed(s.index.FindRoute(name).Cell) {
+		return cell == s.Directory
+	}
 	return s.index.FindRoute(name).Cell == cell || s.Config.Revision == 0 && s.isUnassigned(name) && cmp.Or(s.index.FindPin(name), cell) == cell
 }
 

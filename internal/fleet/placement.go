@@ -36,6 +36,8 @@ type Load struct {
 	// and has given the directory all its records.
 	IsClosed       bool `json:"is_closed,omitempty"`
 	HasUndelivered bool `json:"has_undelivered,omitempty"`
+	// ExpectedClusters lists the clusters without an owner that the cell expects, or for which it still has an open incident.
+	ExpectedClusters []string `json:"expected_clusters,omitempty"`
 }
 
 // GetLoad returns the load of this cell.
@@ -55,6 +57,8 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 		LedgerBytes: map[string]int64{}, InboundBytes: map[string]int64{}, InputRates: map[string]int64{},
 		LimitBytes: m.node.Status().Memory.LimitBytes, CoreCount: m.options.CoreCount, IsClosed: s.isClosed(m.ownership.cell),
 	}
+	// This precedes HasUndelivered, which then covers the resolutions.
+	load.ExpectedClusters = m.listExpectedClusters(s)
 	if load.IsClosed {
 		if err := errors.Join(m.node.SyncVerdicts(ctx), m.Reconcile(ctx)); err != nil {
 			return Load{}, err
@@ -79,6 +83,13 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 		}
 	}
 	return load, nil
+}
+
+func (m *Mover) listExpectedClusters(s *snapshot) []string {
+	settings, _ := m.node.GetRevisedConfig()
+	return slices.DeleteFunc(slices.Clone(settings.ExpectedClusters), func(name string) bool {
+		return !s.isUnassigned(name) || !s.isAwaitedBy(m.ownership.cell, name) && !m.options.Incidents.HasOpenIncident(name)
+	})
 }
 
 // checkTargetMemory fails if the cluster name would leave the cell target so little memory that it refuses its own clusters.

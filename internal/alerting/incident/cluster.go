@@ -20,6 +20,9 @@ type Cluster struct {
 	AttachedEpoch string `json:"attached_epoch,omitempty"`
 	// IsCoverageLost says that the loss at UncoveredVersion has not ended.
 	IsCoverageLost bool `json:"is_coverage_lost,omitempty"`
+	// IsLost is set from a restore that lacks the cluster until its next evaluated action, whose epoch becomes ReattachedEpoch.
+	IsLost          bool   `json:"is_lost,omitempty"`
+	ReattachedEpoch string `json:"reattached_epoch,omitempty"`
 	// UncoveredVersion is where the newest loss of coverage in AttachedEpoch began, or 0.
 	UncoveredVersion int64 `json:"uncovered_version,omitempty"`
 	// StoppedEpoch is the epoch whose ledger has stopped, if any.

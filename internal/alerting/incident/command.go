@@ -32,6 +32,8 @@ type command struct {
 	Arrival   *arrivalPart     `json:"arrival,omitempty"`
 	Audit     *AuditUpdate     `json:"audit,omitempty"`
 	Limits    *LimitUpdate     `json:"limits,omitempty"`
+
+	Lost map[string]uint64 `json:"lost,omitempty"`
 }
 
 // NewEmptyCommand returns a command without effect, whose commit shows that the control log can be written.
@@ -68,6 +70,8 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {
 			err = s.applyAuditUpdate(committed.Audit)
 		case committed.Limits != nil:
 			err = s.applyLimitUpdate(committed.Limits)
+		case committed.Lost != nil:
+			s.applyLostClusters(committed.Lost)
 		}
 	})
 	return err

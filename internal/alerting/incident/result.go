@@ -159,7 +159,7 @@ func (c *Cluster) HasFinding(name api.Rule) bool {
 
 func (s *State) reportLostWindows(tracked *Cluster, epoch *cluster.EpochOutcome) {
 	for _, window := range epoch.LostWindows {
-		isAttached := tracked.AttachedEpoch == epoch.Cluster || len(epoch.Evaluated) > 0 && epoch.Evaluated[0] < window.From
+		isAttached := tracked.IsLost || tracked.AttachedEpoch == epoch.Cluster || len(epoch.Evaluated) > 0 && epoch.Evaluated[0] < window.From
 		if isAttached && !epoch.State.Retired {
 			s.reportProblem(problem{
 				rule: api.IncidentWindowLost, severity: api.SeverityWarning, cluster: epoch.Cluster, version: window.From,
@@ -170,6 +170,9 @@ func (s *State) reportLostWindows(tracked *Cluster, epoch *cluster.EpochOutcome)
 	}
 	if len(epoch.Evaluated) > 0 && !epoch.State.Retired {
 		tracked.AttachedEpoch = epoch.Cluster
+		if tracked.IsLost {
+			tracked.IsLost, tracked.ReattachedEpoch = false, epoch.Cluster
+		}
 	}
 }
 

@@ -213,3 +213,11 @@ func NewReview(status *api.Status, checkedAt time.Time, hasTimedOut func(cluster
 	}
 	return review
 }
+
+// HasOpenIncident reports whether the cluster name has one.
+func (t *Tracker) HasOpenIncident(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	tracked := t.state.Clusters[name]
+	return tracked != nil && len(tracked.Open) > 0
+}

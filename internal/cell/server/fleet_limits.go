@@ -71,7 +71,8 @@ func (s *Server) getUsage(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, usage)
 }
 
-// collectUsage fails if this node cannot answer for its own cell.
+// collectUsage fails if this node cannot answer for its own cell. If it cannot list the other cells, it also returns
+// reports that give a lower bound.
 func (s *Server) collectUsage(ctx context.Context) ([]limits.CellReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, cellUsageTimeout)
 	defer cancel()
@@ -79,10 +80,11 @@ func (s *Server) collectUsage(ctx context.Context) ([]limits.CellReport, error) 
 	if err != nil {
 		return nil, err
 	}
+	ownReport := limits.CellReport{Cell: s.options.Ownership.Cell(), Usage: own}
 	if err := s.fleetView.CheckListedCells(ctx); err != nil {
-		return nil, err
+		return []limits.CellReport{ownReport, {Cell: s.options.Ownership.Index().CellMap().Directory, Err: err}}, err
 	}
-	return append(s.fleetView.ListOtherUsage(ctx), limits.CellReport{Cell: s.options.Ownership.Cell(), Usage: own}), nil
+	return append(s.fleetView.ListOtherUsage(ctx), ownReport), nil
 }
 
 func (s *Server) getLimits(w http.ResponseWriter, r *http.Request) error {
@@ -97,22 +99,26 @@ func (s *Server) getLimits(w http.ResponseWriter, r *http.Request) error {
 	return writeDocuments(s, w, r, statuses)
 }
 
-// watchLimits opens and ends the incidents of fleet limits, while this node leads the directory's cell or the only one.
+// watchLimits opens and ends the incidents of fleet limits, while this node leads its cell. Those of a shared configuration
+// belong to the directory's cell.
 func (s *Server) watchLimits(ctx context.Context) {
 	var watcher limits.Watcher
 	startTime := time.Now()
 	wait.NonSlidingUntilWithContext(ctx, func(ctx context.Context) {
 		active, nextNumber := s.options.Incidents.ListLimitBreaches()
 		configured, cell := s.node.Config().FleetLimits, s.options.Ownership.Cell()
+		if s.options.Ownership.HasSharedConfig() && cell != s.options.Ownership.Index().CellMap().Directory {
+			configured = nil // This ends the breaches from before the configuration was shared.
+		}
 		isDecided := len(configured) == 0
 		defer func() { s.options.Incidents.SetLimitsUndecided(!isDecided) }()
-		if len(configured)+len(active) == 0 || !s.node.IsControlLeader() || cell != "" && cell != s.options.Ownership.Index().CellMap().Directory {
+		if len(configured)+len(active) == 0 || !s.node.IsControlLeader() {
 			watcher = limits.Watcher{}
 			return
 		}
 		sampleStart := time.Since(startTime)
-		reports, err := s.collectUsage(ctx)
-		if err != nil {
+		reports, _ := s.collectUsage(ctx)
+		if reports == nil {
 			return // The node pages for itself if that lasts.
 		}
 		update := watcher.AddSample(configured, reports, active, sampleStart, time.Since(startTime))
