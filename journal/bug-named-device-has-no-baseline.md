@@ -11,3 +11,7 @@
 **Test.** `TestNamedDeviceHasBaseline` in `internal/engine/ledger`, and `test/model`.
 
 **Cost.** Tracker table 11, which earlier commits cannot read. It has a record only while a limit that changed in use stays in use. A card that is rightly enlarged in use warns once.
+
+**Regression,** found by an independent tester (a model). A corrected memory label under KAI fractions, and a node that gained a GPU, were `capacity-inflated`.
+A raise is now believed if its action also raises an earlier charge, or if the limit counts devices in `micro`. `TestDerivedDeviceLimitHasNoBaseline` shows it.
+Raising HAMi's split count or scaling under running pods still warns once, because it is the same republish as a wrong one.

@@ -340,15 +340,18 @@ func (c *comparison) updateDeviceBaselines() {
 		current, wasUsed := c.deviceBaselines[key]
 		limit, formerLimit := getLimit(c.after, key), getLimit(c.before, key)
 		isRaised, mayHaveBeenIdle := limit > max(current.value, formerLimit), c.isSnapshot
+		isRepriced := false
 		for id, charging := range c.after.named.holders {
 			_, isCharging := charging.isExclusive[key.namedKey]
-			_, isOld := c.before.named.holders[id]
+			former, isOld := c.before.named.holders[id]
+			isRepriced = isRepriced || former.amounts[key] > 0 && charging.amounts[key] > former.amounts[key]
 			mayHaveBeenIdle = mayHaveBeenIdle && (!isCharging || !isOld)
 		}
 		if key.family != action.FamilyDevice {
 			continue
 		}
-		if !wasUsed || current.value == 0 || current == (deviceBaseline{value: math.MaxInt64}) || c.replacedCounters[key.namedKey] || isRaised && mayHaveBeenIdle {
+		unit, _ := c.getDefinition(key.namedKey).Units.Get(key.resource)
+		if !wasUsed || current.value == 0 || current == (deviceBaseline{value: math.MaxInt64}) || c.replacedCounters[key.namedKey] || isRaised && (mayHaveBeenIdle || isRepriced || unit == action.UnitMicro) {
 			baselines[key] = deviceBaseline{value: limit}
 			continue
 		}

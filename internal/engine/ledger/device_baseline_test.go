@@ -36,3 +36,14 @@ func TestNamedDeviceHasBaseline(t *testing.T) {
 	newCharged().requireSafe(strings.Replace(formatLimit(160), `"name"`, `"uid":"u","name"`, 1), formatDeviceCharge("b", 60))
 	newCharged().requireSafe(formatSnapshot(formatLimit(160), formatDeviceCharge("b", 120)))
 }
+
+func TestDerivedDeviceLimitHasNoBaseline(t *testing.T) {
+	t.Run("repriced holder", func(t *testing.T) {
+		newScript(t).requireSafe(formatCounterInUnit(80, "count"), formatDeviceCharge("a", 40),
+			formatTransaction(formatCounterInUnit(82, "count"), formatDeviceCharge("a", 41)), formatDeviceCharge("b", 41))
+	})
+	t.Run("number of devices", func(t *testing.T) {
+		const oneDevice = `"put_counter":{"family":"device","name":"k","limits":{"m":1000000},"units":{"m":"micro"}}`
+		newScript(t).requireSafe(oneDevice, formatDeviceCharge("a", 1e6), strings.Replace(oneDevice, "1", "2", 1), formatDeviceCharge("b", 1e6))
+	})
+}

@@ -80,7 +80,7 @@ func (s *Set) updateBaseline(change accountChange, reporter *report.Reporter) (c
 		stored.value = limitBefore
 	}
 	isRaised, isReplaced := limit > max(stored.value, limitBefore), owner.changeIndex != 0 && s.counterChanges[owner.changeIndex-1].isReplaced
-	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && s.hasOnlySnapshotHolders(current.counter) {
+	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && (s.hasOnlySnapshotHolders(current.counter) || s.isLimitDerived(change.account)) {
 		s.baselines.RemoveKey(s.encodeResourceKey(change.account))
 		return 0
 	}
@@ -104,6 +104,28 @@ func (s *Set) updateBaseline(change accountChange, reporter *report.Reporter) (c
 	return compared
 }
 
+// isLimitDerived reports whether the limit of an account is not the size of one device with frozen charges: it counts
+// devices, or the action has raised an earlier charge with it, as for a fraction of the limit.
+func (s *Set) isLimitDerived(target handle) bool {
+	owner, resource := s.accounts.Get(target).counter, s.getResource(target)
+	if unit, _ := s.getDefinition(owner).Units.Get(resource); unit == action.UnitMicro {
+		return true
+	}
+	key := action.Charge{Family: action.FamilyDevice, Counter: s.getName(owner)}
+	for record := range s.holderLinks.All(s.counters.Get(owner).holders) {
+		before := s.readHolder(s.findFormerRecord(record), &s.related).getAmount(&key, resource)
+		if before > 0 && s.readHolder(record, &s.subject).getAmount(&key, resource) > before {
+			return true
+		}
+	}
+	return false
+}
+
+// findFormerRecord returns the record that a live holder had before the action, or 0.
+func (s *Set) findFormerRecord(record handle) handle {
+	return s.holderChanges.Touch(s.holders.GetKey(record), holderChange{before: record, isExisting: true}).before
+}
+
 // hasOnlySnapshotHolders reports whether the action is a snapshot that has added every direct holder of a counter. The counter
 // may then have been idle in between.
 func (s *Set) hasOnlySnapshotHolders(target handle) bool {
@@ -111,7 +133,7 @@ func (s *Set) hasOnlySnapshotHolders(target handle) bool {
 		return false
 	}
 	for record := range s.holderLinks.All(s.counters.Get(target).holders) {
-		if s.holderChanges.Touch(s.holders.GetKey(record), holderChange{before: record, isExisting: true}).before != 0 {
+		if s.findFormerRecord(record) != 0 {
 			return false
 		}
 	}
