@@ -8,6 +8,10 @@
 
 **Fix.** Only clusters that have reported count.
 
-**Test.** `TestExpectedClusterPagesUntilItReportsAtItsPin/america` in `test/cells`.
+**Test.** `TestExpectedClusterPagesUntilItReportsAtItsPin` in `test/cells`.
 
-**Cost.** None.
+**A bug of that fix,** found by an independent tester (a model): if the source did not follow its redirect to a cell that did not expect the cluster, no cell listed it, and the fleet
+read `current`. A move before the first report did that on the earlier build too. Without a shared configuration the home now keeps such a cluster, and the move is refused
+(`TestUnreportedClusterGoesToNoCellThatDoesNotExpectIt`).
+
+**Cost.** If the cell of its pin does not expect it, the cluster stays in its home until a `rebalance`.

@@ -9,6 +9,6 @@
 **Fix.** Without a shared configuration, each cell lists the unassigned names that it expects, except those that are pinned to another cell and have another home. Once
 another cell gets the cluster, a review resolves the incident as `moved`. Nothing had resolved such an incident before.
 
-**Test.** `TestExpectedClusterPagesUntilItReportsAtItsPin/spare` in `test/cells`.
+**Test.** `TestExpectedClusterPagesUntilItReportsAtItsPin` in `test/cells`.
 
 **Cost.** Cells with separate configurations that expect the same unpinned name each page for it. A review has the further field `reassigned`.

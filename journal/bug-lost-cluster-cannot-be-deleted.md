@@ -10,4 +10,7 @@
 
 **Test.** `TestClusterThatARestoreHasLostCanBeDeleted` in `test/cells`.
 
-**Cost.** None.
+**A bug of that fix,** found by an independent tester (a model): the cell does not know a lost cluster's epochs, so it accepted them again, and repeated alerts that a former cell had raised.
+The deletion is now refused for a cluster that has moved or was created again.
+
+**Cost.** Such a cluster can only be retired until its source reports.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -85,8 +86,13 @@ func (o *Ownership) FindLostCluster(name string) (api.Cluster, bool) {
 	return api.Cluster{Name: name, Generation: s.Moves[name].Generation, Epochs: []string{name}}, slices.Contains(s.listLostCandidates(), name)
 }
 
-// DeleteLostCluster commits the deletion of a cluster from FindLostCluster that has no entry in the action log.
+// DeleteLostCluster commits the deletion of a cluster from FindLostCluster. It cannot refuse the unknown epochs afterwards,
+// so it fails for a cluster that can have alerts in a feed.
 func (m *Mover) DeleteLostCluster(ctx context.Context, lost api.Cluster) error {
+	if lost.Generation > 0 {
+		return fmt.Errorf("%w: a restore has lost the epochs of cluster %s, so its alerts could repeat after a deletion; "+
+			"add it to retired_clusters, or let its source report first", ErrConflict, lost.Name)
+	}
 	_, err := m.node.ProposeLifecycle(ctx, cluster.Lifecycle{Kind: cluster.Delete, Name: lost.Name, Generation: lost.Generation + 1})
 	return err
 }

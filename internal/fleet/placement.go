@@ -190,7 +190,8 @@ func (m *Mover) selectOwners(ctx context.Context, index *cellmap.Index, names []
 	if len(names) == 0 {
 		return assignments, nil
 	}
-	balance := newBalancer(index, m.cells.ListLoads(ctx))
+	loads := m.cells.ListLoads(ctx)
+	balance := newBalancer(index, loads)
 	if balance.cells[m.getDirectory()] == nil {
 		return assignments, nil
 	}
@@ -202,10 +203,18 @@ func (m *Mover) selectOwners(ctx context.Context, index *cellmap.Index, names []
 	if err != nil {
 		return nil, err
 	}
+	expected := m.listExpectedClusters(m.getState())
+	for _, load := range loads {
+		expected = append(expected, load.ExpectedClusters...)
+	}
 	for _, name := range names {
 		owner := own
 		if _, hasInput := local[name]; !hasInput {
 			owner = cmp.Or(balance.selectCell(name, own), own)
+		}
+		// The source may never follow its redirect, and no cell would then await the cluster.
+		if !m.ownership.HasSharedConfig() && slices.Contains(expected, name) && !slices.Contains(loads[owner].ExpectedClusters, name) {
+			owner = own
 		}
 		balance.addCluster(owner, name, balance.estimateUsage(Load{}, name))
 		assignments[name] = api.Move{From: own, To: owner, Done: true}

@@ -24,6 +24,7 @@ type ClusterSettings struct {
 	// DeliveredRules lists the rules whose violations pass the filter of some receiver other than a watchdog.
 	DeliveredRules   []api.Rule `json:"delivered_rules,omitempty"`
 	LedgerLimitBytes int64      `json:"ledger_limit_bytes"`
+	IsExpected       bool       `json:"is_expected,omitempty"`
 	// VerdictAge and VerdictLimitBytes are 0 in the reply of an earlier version.
 	VerdictAge        time.Duration `json:"verdict_age_ns,omitempty"`
 	VerdictLimitBytes int64         `json:"verdict_limit_bytes,omitempty"`
@@ -61,6 +62,7 @@ func (m *Mover) summarizeSettings(name string) ClusterSettings {
 			})),
 		},
 		DeliveredRules: listDeliveredRules(settings, name), LedgerLimitBytes: settings.Limits.GetLedgerBytes(),
+		IsExpected: slices.Contains(settings.ExpectedClusters, name),
 	}
 	summary.VerdictAge, summary.VerdictLimitBytes = verdict.GetVerdictLimits(settings.Retention)
 	// Without a store, the move fails at its copy of the verdicts.
@@ -128,6 +130,9 @@ func (m *Mover) checkTargetSettings(ctx context.Context, name, target string, re
 	}
 	if ledgerBytes := clusters[name].LedgerBytes; remote.LedgerLimitBytes < min(local.LedgerLimitBytes, ledgerBytes*100/maxTargetMemoryPercent) {
 		fields = append(fields, fmt.Sprintf("limits.ledger_bytes (the ledger takes %d bytes)", ledgerBytes))
+	}
+	if local.IsExpected && !remote.IsExpected && !m.listLocalClusters()[name] {
+		fields = append(fields, "expected_clusters (the cluster has never reported)")
 	}
 	fields = append(fields, listLowerRetention(local, remote)...)
 	if len(fields) == 0 {

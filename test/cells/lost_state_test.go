@@ -134,12 +134,11 @@ func TestClusterThatARestoreHasLostCanBeDeleted(t *testing.T) {
 	harness.WaitUntil(t, func(c *assert.CollectT) {
 		require.Regexp(c, `(?s)eu-1 +unchecked.*us-1 +unchecked`, runCommand(t, target, 0, "status"))
 	})
-	for _, name := range []string{"eu-1", "us-1"} {
-		runCommand(t, target, 0, "clusters", "delete", name, "--yes")
-	}
+	runCommand(t, target, 0, "clusters", "delete", "us-1", "--yes")
+	require.ErrorContains(t, operator.DeleteCluster(t.Context(), "eu-1", 1), "retired_clusters", "europe has its alerts")
 	runCommand(t, target, 2, "clusters", "describe", "us-1")
 	status, err := operator.FleetStatus(t.Context())
 	require.NoError(t, err)
-	require.Empty(t, status.Clusters)
-	waitForReply(t, target, "us-1:1", "200")
+	require.Len(t, status.Clusters, 1)
+	require.Equal(t, "eu-1", status.Clusters[0].Cluster)
 }

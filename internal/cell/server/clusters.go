@@ -47,11 +47,14 @@ func (s *Server) deleteCluster(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.options.Ownership.CheckClusters([]string{name}); err != nil && !errors.Is(err, fleet.ErrUnassigned) {
 		return err
 	}
-	err := s.node.DeleteCluster(r.Context(), name, uint64(generation))
-	if lost, isLost := s.options.Ownership.FindLostCluster(name); isLost && errors.Is(err, node.ErrUnknownCluster) && lost.Generation == uint64(generation) {
-		if err = s.mover.DeleteLostCluster(r.Context(), lost); err == nil {
-			err = s.node.DeleteCluster(r.Context(), name, lost.Generation) // The repetition checks the result, and waits as any deletion does.
+	if lost, isLost := s.options.Ownership.FindLostCluster(name); isLost && lost.Generation == uint64(generation) {
+		_, err := s.node.DescribeCluster(r.Context(), name)
+		if errors.Is(err, node.ErrUnknownCluster) {
+			err = s.mover.DeleteLostCluster(r.Context(), lost) // The call below checks the result, and waits as any deletion does.
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return writeEmptyReply(w, err)
+	return writeEmptyReply(w, s.node.DeleteCluster(r.Context(), name, uint64(generation)))
 }
