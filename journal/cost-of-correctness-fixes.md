@@ -1,0 +1,12 @@
+# What the correctness fixes cost in speed
+
+The fixes were timed together, not one by one. Each build ran three times, alternately, on an idle AMD EPYC machine with 32 cores, with three nodes on loopback.
+Every run verified every verdict and alert.
+
+| `go run ./bench --seed 1` with | Measure | Before (cf935fb) | After (8e33656) |
+|---|---|---|---|
+| `--backlog 8000000` | Checked actions/s | 1.72M, 2.06M, 2.05M | 1.91M, 1.99M, 2.02M |
+| | Peak memory of the busiest node, MiB | 1,827, 2,332, 2,476 | 2,317, 2,537, 2,436 |
+| `--secure --duration 25s --bugs all=0.0003` | p99 from commit to alert, ms | 14.7, 14.0, 14.8 | 14.8, 14.4, 14.6 |
+
+Each median after the fixes is within the range before them. The Kubernetes agent, alert storms and moves were not timed.
