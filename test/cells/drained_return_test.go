@@ -9,6 +9,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -66,6 +67,7 @@ func TestLateCellMapKeepsALostClusterInTheStatus(t *testing.T) {
 	unlisted := startAndAddCell(t, running, "unlisted")
 	require.NoError(t, unlisted.WaitUntilConfirmed(t.Context()))
 	unlisted.Kill()
+	require.NoError(t, cellmap.WriteFile(running.CellMapFile, running.CellMap.Cells[:1]))
 	restoreWithoutAddedCell(t, directory, backupPath)
 
 	require.NoError(t, unlisted.Start(t.Context()))

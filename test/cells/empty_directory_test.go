@@ -45,6 +45,18 @@ func TestEmptyDirectoryOfOneCellWaitsForAnAddedCell(t *testing.T) {
 	requireAlertsOfAddedCell(t, directory)
 }
 
+// TestOpenBugEmptyDirectoryWithAStaleFileAcceptsAClusterOfAnAddedCell is an expected failure. It times out once the bug is fixed.
+func TestOpenBugEmptyDirectoryWithAStaleFileAcceptsAClusterOfAnAddedCell(t *testing.T) {
+	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
+	directory := running.Cells[0]
+	addCellWithCluster(t, running)
+	eraseNodes(t, directory.Nodes...)
+	require.NoError(t, cellmap.WriteFile(running.CellMapFile, running.CellMap.Cells[:1]))
+	require.NoError(t, directory.Start(t.Context()))
+	waitForReply(t, directory, "late:2", "200")
+	t.Skip("expected failure: cell c1 acknowledges late:2, although the cell added owns late")
+}
+
 func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
 	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
 	europe, america := running.Cells[0], running.Cells[1]
@@ -54,6 +66,7 @@ func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
 	require.NoError(t, america.Start(t.Context()))
 	require.NoError(t, america.WaitUntilConfirmed(t.Context()))
 	added := addCellWithCluster(t, running)
+	revertCellMapFile(t, running) // Otherwise the file alone makes the cells wait.
 
 	america.Kill()
 	restoreCell(t, europe, backupPath)

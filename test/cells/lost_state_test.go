@@ -11,6 +11,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -32,6 +33,7 @@ func TestRestoredDirectoryLearnsOfACellThatWasAddedLater(t *testing.T) {
 	runCommand(t, directory, 0, "cells", "add", "added", added.URLs()[0])
 	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
 	moveCluster(t, operator, "moved", "added")
+	require.NoError(t, cellmap.WriteFile(fleet.CellMapFile, fleet.CellMap.Cells[:1]))
 
 	restoreCell(t, directory, backupPath)
 	harness.WaitUntil(t, func(c *assert.CollectT) {

@@ -10,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -33,6 +34,8 @@ func startGrownFleet(t *testing.T) (directory, added *localcell.Cell, backupPath
 	directory = running.Cells[0]
 	backupPath = backUpCell(t, directory)
 	added = startAndAddCell(t, running, "added")
+	// A restored directory must find the added cell without the file.
+	require.NoError(t, cellmap.WriteFile(running.CellMapFile, running.CellMap.Cells[:1]))
 	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
 	moveCluster(t, operator, "late", "added")
 	sendViolations(t, operator, "late:1")

@@ -22,8 +22,9 @@ import (
 
 var expiry = time.Date(2020, 1, 1, 12, 0, 0, 0, time.UTC)
 
-// listViolations adds lines one at a time, and returns the versions of the alerts.
-func listViolations(t *testing.T, lines []string, options recording.Options) []int64 {
+// listViolations adds lines one at a time, and returns the versions of the alerts. Only with hasDuplicates
+// does it retry after ErrOutOfOrder.
+func listViolations(t *testing.T, lines []string, hasDuplicates bool, options recording.Options) []int64 {
 	var versions []int64
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -43,10 +44,10 @@ func listViolations(t *testing.T, lines []string, options recording.Options) []i
 		actions, err := action.ParseJSONLines([]byte(line))
 		require.NoError(t, err)
 		err = evaluation.Add(clustertest.GroupActions(actions))
-		if errors.Is(err, recording.ErrOutOfOrder) && !options.Unordered {
+		if hasDuplicates && errors.Is(err, recording.ErrOutOfOrder) && !options.Unordered {
 			cancel()
 			options.Unordered = true
-			return listViolations(t, lines, options)
+			return listViolations(t, lines, hasDuplicates, options)
 		}
 		require.NoError(t, err)
 	}
@@ -79,7 +80,7 @@ func TestExceptionsExpireByTheTimeOfEachAction(t *testing.T) {
 	}
 	for _, now := range []time.Time{expiry.AddDate(-1, 0, 0), expiry.AddDate(1, 0, 0)} {
 		for _, inputActionCount := range []int{1, 100} {
-			require.Equal(t, []int64{4, 5}, listViolations(t, lines, recording.Options{Now: now, InputActionCount: inputActionCount}))
+			require.Equal(t, []int64{4, 5}, listViolations(t, lines, false, recording.Options{Now: now, InputActionCount: inputActionCount}))
 		}
 	}
 }
@@ -91,9 +92,9 @@ func TestLatestCopyDecidesWhetherAnExceptionApplies(t *testing.T) {
 		formatCopy := func(timeField string) string { return `{"cluster":"c","version":2,` + timeField + body + `}` }
 		before, after := formatCopy(`"time":"2020-01-01T11:59:59Z",`), formatCopy(`"time":"2020-01-01T12:00:00Z",`)
 		for _, lines := range [][]string{{first, before, after}, {first, after, before}, {first, formatCopy(""), after}} {
-			require.Equal(t, []int64{2}, listViolations(t, lines, recording.Options{}))
-			require.Equal(t, []int64{2}, listViolations(t, lines, recording.Options{InputActionCount: 1}))
+			require.Equal(t, []int64{2}, listViolations(t, lines, true, recording.Options{}))
+			require.Equal(t, []int64{2}, listViolations(t, lines, true, recording.Options{InputActionCount: 1}))
 		}
-		require.Empty(t, listViolations(t, []string{first, formatCopy(""), before}, recording.Options{Now: expiry}))
+		require.Empty(t, listViolations(t, []string{first, formatCopy(""), before}, true, recording.Options{Now: expiry}))
 	}
 }
