@@ -10,4 +10,4 @@
 
 **Test.** `TestRuleThatIsSwitchedOnDuringItsGapIsALossOfCoverage`.
 
-**Cost.** The status has a further field. The window still ends only at an action.
+**Cost.** The status has a further field. A window that has a version still ends only at an action. A first version kept an empty one open too after the rule was switched off again, which a tester found.

@@ -17,5 +17,10 @@ over-commit of a DRA pool.
 `TestPartialGapKeepsIncidentOpenOnlyDuringALoss`.
 
 **Cost.** A new form of name in a gap's `rules`, and the field `is_coverage_lost` in the incidents' state. An agent that already lacked such a permission reports the loss
-when it is upgraded. Without Koordinator's kinds or the definitions, `unknown-device` is off, because each new pod on a Koordinator card would break it.
+when it is upgraded. Without Koordinator's kinds, `unknown-device` is off, because each new pod on a Koordinator card would break it.
 The unread objects leave the ledger, so a violation that outlasts the gap alerts again at its end.
+
+**Two regressions,** found by another tester (a model):
+
+- Unreadable definitions switched `unknown-device` off for DRA claims too. It now stays on, and Koordinator's pods are not charged (`TestGapOfDefinitionsNamesTheRulesOfCustomKinds`).
+- Gaining the permission for definitions, but not for a custom kind, read as a loss. That kind's scope is now a part of the definitions' (`TestPartialGapWithinAScopeThatWasNeverCoveredIsNoLoss`).

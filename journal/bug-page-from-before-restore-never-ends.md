@@ -20,3 +20,7 @@ incidents without a cluster.
 
 **What remains.** A cell that is switched off within about two minutes of its restore has not ended its own lost incidents. Nor can a cell end those of a
 cluster whose name neither its backup nor the directory has, and that never reports again.
+
+**A regression,** found by another tester (a model). Outside a fleet, a restored cell ended the live page of a cluster that it had retired and another cell checked.
+It now leaves an alert that is still refreshed. A cell without a name sends a webhook no list for a retired or deleted cluster, whose lost incidents therefore stay open there
+(`TestRestoreOutsideAFleetEndsNoLiveIncidentOfARetiredOrDeletedCluster`).

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -52,6 +53,15 @@ func TestRuleThatIsSwitchedOnDuringItsGapIsALossOfCoverage(t *testing.T) {
 	runOnCell(t, cell, 4, "status", "--exit-code")
 	_, stderr := runOnCell(t, cell, 0, "findings")
 	require.Contains(t, stderr, "eu-1 has lost the coverage of a rule at version 3")
+
+	for index, mode := range []string{"off", "page"} {
+		runOnCell(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", "{incidents: {resolve_after: 1s}, rules: {device-conflict: {mode: "+mode+"}}}"))
+		harness.WaitUntil(t, func(c *assert.CollectT) {
+			postActions(t, cell.Nodes[0], `{"cluster":"eu-1","version":2,"heartbeat":{}}`, http.StatusOK)
+			require.Equal(c, index, strings.Count(getBody(t, cell.Nodes[0].URL+"/v1/status"), "coverage_lost"))
+			require.Equal(c, index, strings.Count(getBody(t, cell.Nodes[0].URL+"/v1/incidents?rule=window-lost"), "opened_at"))
+		})
+	}
 
 	commitGaps("3", "", "")
 	runOnCell(t, cell, 0, "status", "--exit-code")

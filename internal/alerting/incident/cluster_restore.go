@@ -11,7 +11,7 @@ const ReconciliationPeriod = 7 * 24 * time.Hour
 // ClusterRestore says that an endpoint may have incidents of a cluster, from before At, that no cell knows.
 type ClusterRestore struct {
 	At time.Time `json:"at"`
-	// HasLeft is set if the cluster was deleted, or has moved to a cell that does not notify the endpoint.
+	// HasLeft is set if the cluster was deleted or retired, or has moved to a cell that does not notify the endpoint.
 	HasLeft bool `json:"has_left,omitempty"`
 	// MovedIDs are the incidents that such a cell has continued.
 	MovedIDs []string `json:"moved_ids,omitempty"`

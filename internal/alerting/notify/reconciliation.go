@@ -32,6 +32,10 @@ type reconciliation struct {
 // reconcileIncidents sends one message, which covers clusters of one restore.
 func (w *webhook) reconcileIncidents(done func(error)) {
 	restores := w.listReconcilable()
+	// Outside a fleet, another cell may check such a cluster by now, and the list would close that cell's incidents.
+	if len(restores) > 0 && w.Cell.Status().Cell == "" {
+		maps.DeleteFunc(restores, func(_ string, restore incident.ClusterRestore) bool { return restore.HasLeft })
+	}
 	names := w.reconciliation.listDueClusters(restores, w.Clock.Elapsed())
 	if len(names) == 0 {
 		done(nil)

@@ -23,7 +23,7 @@ func (p *poster) listReconcilable() map[string]incident.ClusterRestore {
 	restores, newestEpochs := map[string]incident.ClusterRestore{}, status.IndexNewestEpochs()
 	for name, newest := range newestEpochs {
 		if isChecked(newest) || isServing && newest.Retired {
-			restores[name] = incident.ClusterRestore{At: progress.GetClusterRestore(name).At}
+			restores[name] = incident.ClusterRestore{At: progress.GetClusterRestore(name).At, HasLeft: newest.Retired}
 		}
 	}
 	for name, restore := range progress.ClusterRestores {

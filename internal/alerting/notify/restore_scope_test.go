@@ -126,3 +126,21 @@ func TestIncidentWithoutAClusterNamesItsCell(t *testing.T) {
 	require.Equal(t, "europe", f.takeAlerts("am", time.Second)[incidentAlertName].Annotations[cellLabel])
 	require.Contains(t, string(f.takeRequests("pager", 0)[0].Body), `"cell":"europe"`)
 }
+
+func TestRestoreOutsideAFleetEndsNoLiveIncidentOfARetiredOrDeletedCluster(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		f := newOrphanFixture(t, true)
+		f.status.Cell = ""
+		if isDeleted {
+			f.applyLifecycle(cluster.Delete)
+		} else {
+			f.status.Clusters = []api.ClusterStatus{{Cluster: "eu.1", State: api.StateUnchecked, Retired: true}}
+		}
+		live := postableAlert{Labels: map[string]string{"alertname": "eu.1", "incident": "eu.1", "cluster": "eu.1"}}
+		f.answer = func(Request) *Reply {
+			live.UpdatedAt = f.GetCellTime()
+			return &Reply{StatusCode: http.StatusOK, Body: encodeJSON([]postableAlert{live})}
+		}
+		f.requireReconciled("eu.1", false)
+	}
+}

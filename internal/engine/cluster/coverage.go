@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"math"
+	"path"
 	"slices"
 	"strings"
 
@@ -64,10 +65,13 @@ func (c *Cluster) trackCoverage(work *Work, previous []action.CoverageGap, decid
 }
 
 // trackEnabledRules follows a configuration. If that switches on a rule whose coverage is lost, a window begins at the next version.
+// Switching it off before that version leaves the window empty.
 func (c *Cluster) trackEnabledRules(decided *EpochOutcome) {
 	history := &c.findEpoch(c.LedgerEpoch).Coverage
-	if history.IsStarted && !history.IsImported && !history.isLost() && !c.IsLedgerStale {
-		if c.recordCoverage(history, c.ledger.Version()+1, c.ledger.Coverage()); history.isLost() {
+	wasLost := history.isLost()
+	hasUncoveredVersion := wasLost && history.Windows[len(history.Windows)-1].From <= c.ledger.Version()
+	if history.IsStarted && !history.IsImported && !hasUncoveredVersion && !c.IsLedgerStale {
+		if c.recordCoverage(history, c.ledger.Version()+1, c.ledger.Coverage()); history.isLost() != wasLost {
 			decided.UncoveredWindows = history.Windows
 		}
 	}
@@ -101,10 +105,12 @@ func (h *coverageHistory) recordGaps(version int64, gaps []action.CoverageGap, i
 	for _, gap := range gaps {
 		for _, name := range gap.Rules {
 			rule, isPartial := action.ParseGapRule(name)
-			_, isNameListed := slices.BinarySearch(h.NeverCovered, name)
-			_, isRuleListed := slices.BinarySearch(h.NeverCovered, rule)
+			isListed := slices.ContainsFunc([]string{name, path.Dir(name), rule}, func(enclosing string) bool {
+				_, found := slices.BinarySearch(h.NeverCovered, enclosing)
+				return found
+			})
 			// Release 0.1.0 read none of the kinds whose gap has only partial rules.
-			if isNameListed || isRuleListed || !h.IsStarted || isPartial && h.IsImported {
+			if isListed || !h.IsStarted || isPartial && h.IsImported {
 				neverCovered = append(neverCovered, strings.Clone(name))
 			} else if isEnabled(api.Rule(rule)) {
 				isLost = true

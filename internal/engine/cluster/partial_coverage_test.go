@@ -26,3 +26,12 @@ func TestPartialGapIsALossOnlyIfItsPartWasCovered(t *testing.T) {
 		require.Equal(t, expected, applyGap(2, "quota-exceeded/claims"), firstName)
 	}
 }
+
+func TestPartialGapWithinAScopeThatWasNeverCoveredIsNoLoss(t *testing.T) {
+	c := newTestCluster(t, cluster.Options{})
+	for index, name := range []string{"quota-exceeded/definitions", "quota-exceeded/definitions/tenants", "quota-exceeded/definitions"} {
+		snapshot := newSnapshot("a", 0, int64(index+1))
+		snapshot.Body.(*action.Snapshot).Coverage = []action.CoverageGap{{Reason: "forbidden", Rules: []string{name}}}
+		require.Equal(t, index == 2, len(c.applyActions(snapshot)[0].UncoveredWindows) > 0, index)
+	}
+}

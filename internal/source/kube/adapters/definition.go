@@ -67,14 +67,23 @@ func (o *Options) NewKindGap(kind *commit.Kind, cause string) Gap {
 		}
 		// No custom kind is read without its definition.
 		if readsKind || kind == commit.Definitions && slices.ContainsFunc(kinds, func(read *commit.Kind) bool { return read.IsCustom }) {
-			rules.Insert(adapter.Rules...)
+			for _, rule := range adapter.Rules {
+				// An adapter with a rule in both lists states nothing that breaks it while the definitions are unreadable.
+				if readsKind || !slices.Contains(adapter.PartialRules, rule) {
+					rules.Insert(rule)
+				}
+			}
 			partialRules.Insert(adapter.PartialRules...)
 		}
 	}
 	// Every cluster before Kubernetes 1.34 has unserved kinds, which must not read as a loss when its agent is upgraded.
 	if cause != commit.FormatUnservedKind(kind) {
+		scope := kind.String()
+		if kind.IsCustom {
+			scope = commit.Definitions.String() + "/" + scope
+		}
 		for rule := range partialRules.Difference(rules) {
-			rules.Insert(api.Rule(ShortenName(action.FormatPartialRule(string(rule), kind.String()))))
+			rules.Insert(api.Rule(ShortenName(action.FormatPartialRule(string(rule), scope))))
 		}
 	}
 	return Gap{Reason: fmt.Sprintf("%s, which limits the checks of: %s", cause, strings.Join(names, "; ")), Rules: sets.List(rules)}

@@ -33,7 +33,8 @@ var (
 )
 
 func init() {
-	register(Adapter{Name: "Koordinator's devices", Rules: []api.Rule{api.RuleUnknownDevice}, PartialRules: []api.Rule{api.RuleCounterOvercommit}, Handlers: []Handler{
+	partialRules := []api.Rule{api.RuleCounterOvercommit, api.RuleUnknownDevice}
+	register(Adapter{Name: "Koordinator's devices", Rules: []api.Rule{api.RuleUnknownDevice}, PartialRules: partialRules, Handlers: []Handler{
 		OnCustomResource(commit.NewCustomKind(koordinatorGroup, "devices", "v1alpha1"), handleKoordinatorDevice),
 		OnCustomResource(commit.NewCustomKind(koordinatorGroup, "reservations", "v1alpha1"), handleKoordinatorReservation),
 		OnObject(commit.Pods, handleKoordinatorPod),
@@ -139,7 +140,8 @@ func handleKoordinatorReservation(c *Context, reservation *koordinatorReservatio
 }
 
 func handleKoordinatorPod(c *Context, pod *corev1.Pod) {
-	if !isCharged(pod) {
+	// Without the definitions no card is known, so each charge would be an unknown-device.
+	if !isCharged(pod) || !c.State.IsReadable(commit.Definitions) {
 		return
 	}
 	annotation, isAllocated := readPodAnnotation(c, pod, koordinatorDeviceAnnotation, "koordinator.sh/gpu.shared", "koordinator.sh/gpu",

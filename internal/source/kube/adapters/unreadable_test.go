@@ -35,7 +35,8 @@ func TestGapOfEveryCheckedKindNamesARule(t *testing.T) {
 		"resourcepools.capsule.clastix.io", "multi-networkpolicies.k8s.cni.cncf.io",
 	}
 	for family, expectedName := range map[action.Family]string{
-		action.FamilyQuota: "quota-exceeded/boards.example.com", action.FamilyDevice: "counter-overcommit/boards.example.com",
+		action.FamilyQuota:  "quota-exceeded/customresourcedefinitions.apiextensions.k8s.io/boards.example.com",
+		action.FamilyDevice: "counter-overcommit/customresourcedefinitions.apiextensions.k8s.io/boards.example.com",
 	} {
 		options := readAllocatorOptions(t)
 		options.OwnCounters[0].Family = family
@@ -54,7 +55,7 @@ func TestGapOfDefinitionsNamesTheRulesOfCustomKinds(t *testing.T) {
 	options := adapters.NewDefaultOptions()
 	suffix := api.Rule("/" + commit.Definitions.String())
 	require.ElementsMatch(t, []api.Rule{
-		api.RuleNetworkUnprotected, api.RuleQueueExceeded, api.RuleUnknownDevice,
+		api.RuleNetworkUnprotected, api.RuleQueueExceeded, api.RuleUnknownDevice + suffix,
 		api.RuleClusterRoleBinding + suffix, api.RuleCounterOvercommit + suffix, api.RuleQuotaExceeded + suffix,
 	}, options.NewKindGap(commit.Definitions, "forbidden").Rules)
 }
