@@ -15,7 +15,7 @@ import (
 // If no cell of the file has a copy of the directory, the fleet is new, or those cells have lost their data and an added
 // cell still has its own.
 //
-// Invariant: a cell is added only once the file of a node of the directory lists it. So empty cells wait for it.
+// Invariant: a cell is added only once the file of each running node of the directory lists it. So empty cells wait for it.
 
 const firstConfirmationHint = "if all run and some were restored, list all cells of the fleet with 'plimsoll cells confirm'"
 
@@ -31,8 +31,23 @@ func isNewFleet(reports []Report) bool {
 
 func hasKeptClusters(report Report) bool { return !report.HasLostData && len(report.Clusters) > 0 }
 
-// checkListedInFile fails unless this node's file, as it is now, lists the cell name.
-func (o *Ownership) checkListedInFile(name string) error {
+// ListFileCells returns the names of the cells in this node's file as it is now. It is empty if that is unreadable, and
+// nil if the node has none.
+func (o *Ownership) ListFileCells() []string {
+	if o.SeedPath == "" {
+		return nil
+	}
+	names := []string{}
+	current, _ := cellmap.ReadFile(o.SeedPath)
+	for _, cell := range current.Cells {
+		names = append(names, cell.Name)
+	}
+	return names
+}
+
+// checkListedInFiles fails unless the file of this node, and of each other node of this cell that answers, lists the cell name.
+func (m *Mover) checkListedInFiles(ctx context.Context, name string) error {
+	o := m.ownership
 	if o.SeedPath == "" {
 		return nil
 	}
@@ -40,9 +55,19 @@ func (o *Ownership) checkListedInFile(name string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrConflict, err)
 	}
+	refusal := fmt.Errorf("%w: first append cell %s to %s on every node of cell %s, which would otherwise forget it after a loss of its disks; no restart is needed",
+		ErrConflict, name, o.SeedPath, o.cell)
 	if findCellIndex(&current, name) < 0 {
-		return fmt.Errorf("%w: first append cell %s to %s on every node of cell %s, which would otherwise forget it after a loss of its disks; no restart is needed",
-			ErrConflict, name, o.SeedPath, o.cell)
+		return refusal
+	}
+	for _, server := range o.ListServers(o.cell) {
+		report, err := m.cells.ProbeServers(ctx, o.cell, []string{server})
+		if client.GetStatusCode(err) == http.StatusServiceUnavailable {
+			return err
+		}
+		if report.FileCells != nil && !slices.Contains(report.FileCells, name) {
+			return fmt.Errorf("%w; the file of %s lacks it or is invalid", refusal, server)
+		}
 	}
 	return nil
 }

@@ -113,7 +113,7 @@ func (m *Mover) setServers(ctx context.Context, layout *api.CellMap, index int, 
 			"their cell map", ErrInvalid, report.Cell, report.CellMap.Directory, name, layout.Directory)
 	}
 	if err == nil && isAdded {
-		return cmp.Or(m.getState().checkJoiningClusters(report), m.getState().checkJoiningConfig(report), m.ownership.checkListedInFile(name))
+		return cmp.Or(m.getState().checkJoiningClusters(report), m.getState().checkJoiningConfig(report), m.checkListedInFiles(ctx, name))
 	}
 	return err
 }

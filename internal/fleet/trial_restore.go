@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -83,6 +84,7 @@ func (m *Mover) recordSyncError(ctx context.Context, err error) error {
 }
 
 // collectTrialEvidence probes each server that the backup, the file or the directory lists for this cell.
+// syncErr is nil in a follower, which does not try to register.
 func (m *Mover) collectTrialEvidence(ctx context.Context, syncErr error) {
 	s, own, e := m.getState(), m.ownership.getIdentity(), &m.ownership.trialEvidence
 	reportContext, cancel := context.WithTimeout(ctx, cellStatusTimeout)
@@ -102,11 +104,14 @@ func (m *Mover) collectTrialEvidence(ctx context.Context, syncErr error) {
 			e.hasOtherInstance.Store(true)
 		}
 	}
+	isOtherRegistered := report.Instances[own.Cell] != 0 && report.Instances[own.Cell] != own.Instance
 	switch isConflict := errors.Is(syncErr, ErrConflict) || client.GetStatusCode(syncErr) == http.StatusConflict; {
-	case isAccessDenied(syncErr):
+	case syncErr == nil && isOtherRegistered:
+		return // Only a registration shows whether this instance replaces that one.
+	case isAccessDenied(cmp.Or(syncErr, reportErr)):
 		e.wasAccessDenied.Store(true)
 	case !isConflict:
-	case s.Confirmation.Instance != 0 || report.Instances[own.Cell] != 0 && report.Instances[own.Cell] != own.Instance:
+	case s.Confirmation.Instance != 0 || isOtherRegistered:
 		e.hasOtherInstance.Store(true)
 	case reportErr != nil:
 		return // A cell that awaits 'cells add' gets a conflict too, and only report tells the two apart.

@@ -57,3 +57,21 @@ func TestRestoredInstanceWithRefusedCredentialsIsATrial(t *testing.T) {
 	require.True(t, isTrialAfterSync(t, restored, refusal, restored, original))
 	require.True(t, isTrialAfterSync(t, restored, refusal, restored), "the evidence outlasts a restart of the original")
 }
+
+type restoredFollower struct{ Node }
+
+func (restoredFollower) IsControlLeader() bool             { return false }
+func (restoredFollower) HasLostData() bool                 { return true }
+func (restoredFollower) GetDataLossID() uint64             { return 1 }
+func (restoredFollower) ConfirmRead(context.Context) error { return nil }
+
+func TestFollowerOfARestoredJoiningCellIsATrialOnlyIfAnotherInstanceAnswers(t *testing.T) {
+	for _, listed := range [][]InstanceDigests{nil, {newConfirmed(t).GetInstanceDigests()}} {
+		var node Node = restoredFollower{}
+		joining := newInstance("a", testInstance+1)
+		joining.node.Store(&node)
+		require.True(t, joining.MayBeTrialRestore())
+		(&Mover{node: node, ownership: joining, cells: &probedCells{digests: listed}}).syncAsFollower(t.Context())
+		require.Equal(t, listed != nil, joining.MayBeTrialRestore())
+	}
+}

@@ -107,6 +107,22 @@ func TestCellIsAddedOnlyOnceTheFileListsIt(t *testing.T) {
 	runCommand(t, running.Cells[1], 0, "cells", "add", "added", added.URLs()[0])
 }
 
+func TestCellIsNotAddedWhileTheFileOfAnotherNodeLacksIt(t *testing.T) {
+	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
+	directory, path := running.Cells[0], filepath.Join(t.TempDir(), "cells.yaml")
+	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
+	directory.Nodes[2].Kill()
+	directory.Nodes[2].Arguments = []string{"--cell-map", path, "--cell", "c1"}
+	require.NoError(t, directory.Start(t.Context()))
+	added, err := running.StartCell(t.Context(), "added")
+	require.NoError(t, err)
+	arguments := []string{"cells", "add", "added", added.URLs()[0], "--server", directory.Nodes[0].URL}
+	_, refusal := harness.RunCommand(t, 2, arguments...)
+	require.Contains(t, refusal, "the file of "+directory.Nodes[2].URL)
+	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
+	harness.RunCommand(t, 0, arguments...)
+}
+
 func TestEmptyDirectoryWaitsForACellInTheFileOfOneNode(t *testing.T) {
 	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
 	directory, added := running.Cells[0], addCellWithCluster(t, running)

@@ -92,6 +92,9 @@ func (s *Server) getDirectory(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if !r.URL.Query().Has("digest") {
+		report.FileCells = s.options.Ownership.ListFileCells()
+	}
 	return writeJSON(w, report)
 }
 
