@@ -20,6 +20,11 @@ func TestOpenBugs(t *testing.T) {
 				`"put_node":{"name":"m","capacity":{"cpu":9000},"units":{"cpu":"milli"}}`, `"put_quota":{"tenant":"acme","limits":{"cpu":4000},"units":{"cpu":"milli"}}`)
 			return s.applyAction(formatTenantBind("b", "m", 3000, false)).Rules != nil
 		},
+		"a raise of a named device that also raises a holder's charge is believed": func(s *script) bool {
+			s.requireSafe(formatCounterInUnit(80, "count"), formatDeviceCharge("a", 60),
+				formatTransaction(formatCounterInUnit(160, "count"), formatDeviceCharge("a", 61)))
+			return s.applyAction(formatDeviceCharge("b", 60)).Rules != nil
+		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
 			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil
