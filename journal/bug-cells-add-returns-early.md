@@ -8,3 +8,6 @@
   acknowledged, and the addition is refused as for any name that the fleet has.
 - **Tests.** `TestEveryCellKnowsTheClustersOfACellOnceItIsAdded`, `TestCellThatMissedAnAdditionKeepsAClusterThatItHasAcknowledged`.
 - **Cost.** `cells add` of a cell with clusters fails while another cell is down. The cell stays listed, and joins when that one returns.
+
+**A bug of that fix (open),** found by an independent tester (a model): the refused cell goes on acknowledging its own copy, and deleting the other cell's copy does not lift the refusal. Only deleting its own
+does. Letting the directory reassign a deleted name was rejected and not built: the owner can acknowledge a new epoch meanwhile, which would be dropped. `stray_action_blocks_cells_add.py` is the expected failure.

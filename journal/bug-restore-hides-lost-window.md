@@ -6,3 +6,7 @@
 - **Fix.** Before it is confirmed, the cell marks each cluster that it owns and lacks. The mark moves with the incidents. The first window of such a cluster pages, and counts in the status.
 - **Test.** `TestSnapshotOfAClusterThatARestoreHasLostReportsItsWindow`.
 - **Cost.** One command and two fields of the incidents' state, and `reattached` in the status. The window starts at version 1, because the earlier verdicts are lost too.
+
+**A bug of that fix (open),** found by an independent tester (a model): a source that resends its first snapshot and all later actions has lost nothing, and still gets the page. The version of
+the attachment is lost with the cell, so the cell cannot tell the two snapshots apart. The directory could record it; that was not built. The fix stays, because a hidden window is worse
+than one warning. `resent_first_snapshot_pages_lost_window.py` is the expected failure.

@@ -255,7 +255,7 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 		case cell.Name == m.ownership.cell && report.identity != m.ownership.getIdentity():
 			err = newOtherInstanceError(cell.Name)
 		case layout.Revision == 0 && report.CellMap.Revision == 0 && !reflect.DeepEqual(layout.Cells, report.CellMap.Cells):
-			err = fmt.Errorf("%w: cells %s and %s were started with different cell maps", ErrConflict, m.ownership.cell, cell.Name)
+			err = fmt.Errorf("%w: cells %s and %s were started with different cell maps; restart them with one file that lists every cell", ErrConflict, m.ownership.cell, cell.Name)
 		default:
 			err = errors.Join(m.resolveSecondOwners(ctx, report, ""), m.mergeReport(ctx, report))
 		}
