@@ -6,8 +6,8 @@
 
 **Cause.** The review looked only for an open incident.
 
-**Fix.** The cluster remembers the closure until it is `current`, retired or deleted.
+**Fix.** The cluster remembers the closure until it is `current`, retired or deleted. Another epoch, version or reason pages again: a tester showed that a first version hid those.
 
-**Test.** `TestClosedUncheckedIncidentPagesAgainOnlyAfterItsClusterWasCurrent`.
+**Test.** `TestClosedUncheckedIncidentPagesAgainOnlyForANewFault`.
 
-**Cost.** The field `is_unchecked_closed` in the tracker's state.
+**Cost.** The field `closed_unchecked` in the tracker's state.

@@ -10,6 +10,7 @@
 for each rule that was violated. A reported condition keeps its actor until a second actor violates it.
 
 A first version also accepted an exception of the finding's rule alone. A tester showed that one of `unallocated-claim` then gave exit code 0 during a `release-in-use` incident.
+A second matched an exception of `release-in-use` against the pod's namespace instead of the claim's.
 
 Incidents do not change: a reported condition is not activated again when its exception ends, so its incident must stay open. The incident tracker therefore leaves
 `unsuppressed_count` out of the excepted findings.

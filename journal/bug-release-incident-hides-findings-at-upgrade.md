@@ -10,4 +10,4 @@
 
 **Test.** `TestIncidentOfAReleaseHidesNoFindingOfAnotherClaim`.
 
-**Cost.** None.
+**Cost.** A release under an exception of `release-in-use` pages once at the upgrade, as it already did without such an incident (`TestOpenBugExceptedReleasePagesAtTheUpgrade`). The old ledger does not tell it from a claim that was never allocated.

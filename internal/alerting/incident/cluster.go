@@ -27,8 +27,8 @@ type Cluster struct {
 	UncoveredVersion int64 `json:"uncovered_version,omitempty"`
 	// StoppedEpoch is the epoch whose ledger has stopped, if any.
 	StoppedEpoch string `json:"stopped_epoch,omitempty"`
-	// IsUncheckedClosed is set from when an operator closes its incident cluster-unchecked until the cluster is current.
-	IsUncheckedClosed bool `json:"is_unchecked_closed,omitempty"`
+	// ClosedUnchecked is the summary of the incident cluster-unchecked that an operator has closed, until the cluster is current.
+	ClosedUnchecked string `json:"closed_unchecked,omitempty"`
 	// HasUntrackedMembers is set if some member has IsUntracked.
 	HasUntrackedMembers bool `json:"has_untracked_members,omitempty"`
 	// UncoveredRules and FindingCounts are replaced, never modified.

@@ -90,3 +90,14 @@ func TestActivationCoversTheDelayedConditionOfAFirstSnapshot(t *testing.T) {
 	c.activate("configuration", newEvidence(criticalRule, "node1"))
 	require.Len(t, c.reviewAfter(time.Minute), 1)
 }
+
+func TestFirstSnapshotPagesACriticalRuleUnderItsOwnName(t *testing.T) {
+	c := newCell(t)
+	c.settings.Rules = map[api.Rule]config.RuleSetting{api.RuleAdmissionOvercommit: {Severity: api.SeverityCritical}}
+	c.settings.Receivers[0].Filter.Rules = []api.Rule{api.RuleAdmissionOvercommit}
+	c.applyConfig()
+	alert := newAlert("", newEvidence(api.RuleAdmissionOvercommit, "node1"))
+	alert.FirstSnapshot = true
+	c.raise(alert)
+	c.requirePages("1:existing-conditions")
+}

@@ -129,7 +129,9 @@ func (s *State) changeIncident(requested *operation) error {
 	default:
 		record.Closed = &requested.Note
 		tracked := s.findCluster(record.Cluster)
-		tracked.IsUncheckedClosed = tracked.IsUncheckedClosed || record.Rule == api.IncidentClusterUnchecked
+		if record.Rule == api.IncidentClusterUnchecked {
+			tracked.ClosedUnchecked = record.Members[0].Summary
+		}
 		s.resolveIncident(tracked, record, api.ResolutionClosed)
 	}
 	return nil

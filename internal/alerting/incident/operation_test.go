@@ -109,14 +109,19 @@ func TestSilenceHoldsBackMatchingPagesUntilItEnds(t *testing.T) {
 	}
 }
 
-func TestClosedUncheckedIncidentPagesAgainOnlyAfterItsClusterWasCurrent(t *testing.T) {
-	c := newCell(t)
-	unchecked := incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1"}}}
-	c.applyReview(unchecked)
-	require.NoError(t, c.Propose(t.Context(), "", fmt.Appendf(nil, `{"operation":{"number":1,"note":{"at":%q},"close":%q}}`, c.now.Format(time.RFC3339), c.listOpen()[0].ID)))
-	c.applyReview(unchecked)
-	require.Empty(t, c.listOpen())
-	c.reviewAfter(time.Second)
-	c.applyReview(unchecked)
-	require.Len(t, c.listOpen(), 1)
+func TestClosedUncheckedIncidentPagesAgainOnlyForANewFault(t *testing.T) {
+	for _, next := range []incident.UncheckedCluster{{Cluster: "eu-1"}, {Cluster: "eu-1@2"}, {Cluster: "eu-1", Reason: api.ReasonGap}} {
+		c := newCell(t)
+		unchecked := incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1"}}}
+		c.applyReview(unchecked)
+		closure := fmt.Appendf(nil, `{"operation":{"number":1,"note":{"at":%q},"close":%q}}`, c.now.Format(time.RFC3339), c.listOpen()[0].ID)
+		require.NoError(t, c.Propose(t.Context(), "", closure))
+		c.applyReview(unchecked)
+		require.Empty(t, c.listOpen())
+		if next == unchecked.Unchecked[0] {
+			c.reviewAfter(time.Second)
+		}
+		c.applyReview(incident.Review{Unchecked: []incident.UncheckedCluster{next}})
+		require.Len(t, c.listOpen(), 1)
+	}
 }

@@ -134,10 +134,10 @@ func (s *State) isPaged(reported report, rule api.Rule) bool {
 	return s.Settings.IsPaged(reported.Cluster, rule) && (reported.cause == "" || s.getSeverity(reported, rule) == api.SeverityCritical)
 }
 
-// selectPagedRule returns name, or for a condition that no action is blamed for, the rule of its finding if that pages as critical.
+// selectPagedRule returns name, or for a warning that no action is blamed for, the rule of its finding if that pages as critical.
 func (s *State) selectPagedRule(reported report, name api.Rule) api.Rule {
 	if rule := rules.Find(name); reported.cause != "" && rule != nil && rule.ConditionRule != nil && rule.Parent != "" &&
-		pagesStandingFindings(s.Settings, reported.Cluster, rule.Parent) {
+		getRuleSeverity(s.Settings, name, reported.Severity) != api.SeverityCritical && pagesStandingFindings(s.Settings, reported.Cluster, rule.Parent) {
 		return rule.Parent
 	}
 	return name

@@ -42,6 +42,10 @@ type UncheckedCluster struct {
 	Reason         api.Reason `json:"reason"`
 }
 
+func (u UncheckedCluster) formatSummary() string {
+	return fmt.Sprintf("%s is unchecked after version %d: %s", u.Cluster, u.CheckedVersion, u.Reason)
+}
+
 // NewReviewCommand returns the command for the part of review that would change something, or nil if there is none.
 func (t *Tracker) NewReviewCommand(review Review) []byte {
 	t.mutex.Lock()
@@ -66,7 +70,7 @@ func (t *Tracker) NewReviewCommand(review Review) []byte {
 		}
 	}
 	for _, unchecked := range review.Unchecked {
-		if len(due.Unchecked) < maxReviewedClusters && s.isUncheckedNews(unchecked.Cluster) {
+		if len(due.Unchecked) < maxReviewedClusters && s.isUncheckedNews(unchecked) {
 			due.Unchecked = append(due.Unchecked, unchecked)
 		}
 	}
@@ -94,18 +98,19 @@ func (s *State) isReviewDue(tracked *Cluster, checkedAt time.Time) bool {
 	isIncidentDue := func(open *Record) bool {
 		return s.isCleared(tracked, open, checkedAt) || isAnnouncementDue(open, checkedAt)
 	}
-	return tracked.IsUncheckedClosed ||
+	return tracked.ClosedUnchecked != "" ||
 		slices.ContainsFunc(tracked.Delayed, isTimerDue) || slices.ContainsFunc(tracked.Open, isIncidentDue) || tracked.areEnabledRulesDue(checkedAt)
 }
 
 // isUncheckedNews reports whether no open incident says that the cluster is unchecked.
-func (s *State) isUncheckedNews(cluster string) bool {
+func (s *State) isUncheckedNews(unchecked UncheckedCluster) bool {
+	cluster := unchecked.Cluster
 	tracked := s.findCluster(cluster)
 	if tracked == nil {
 		return !s.isRetired(cluster)
 	}
 	isStoppedReported := tracked.StoppedEpoch != "" && tracked.findRule(api.IncidentLedgerStopped) != nil
-	return !s.isRetired(cluster) && !tracked.Ownership.IsDropped && !isStoppedReported && !tracked.IsUncheckedClosed &&
+	return !s.isRetired(cluster) && !tracked.Ownership.IsDropped && !isStoppedReported && tracked.ClosedUnchecked != unchecked.formatSummary() &&
 		tracked.findRule(api.IncidentClusterUnchecked) == nil
 }
 
@@ -169,7 +174,7 @@ func (s *State) applyReview(review *Review) error {
 }
 
 func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
-	tracked.IsUncheckedClosed = false
+	tracked.ClosedUnchecked = ""
 	for _, open := range slices.Clone(tracked.Open) {
 		if s.isCleared(tracked, open, checkedAt) {
 			s.resolveIncident(tracked, open, api.ResolutionCleared)
@@ -186,10 +191,10 @@ func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
 }
 
 func (s *State) reportUnchecked(unchecked UncheckedCluster) {
-	if s.isUncheckedNews(unchecked.Cluster) {
+	if s.isUncheckedNews(unchecked) {
 		s.reportProblem(problem{
 			rule: api.IncidentClusterUnchecked, severity: api.SeverityCritical, cluster: unchecked.Cluster, version: unchecked.CheckedVersion,
-			summary: fmt.Sprintf("%s is unchecked after version %d: %s", unchecked.Cluster, unchecked.CheckedVersion, unchecked.Reason),
+			summary: unchecked.formatSummary(),
 			advice:  "Violations in this cluster may go unreported. Run plimsoll status.",
 			isLocal: s.isFenced(unchecked.Cluster) || unchecked.Reason == api.ReasonMoving || unchecked.Reason == api.ReasonAwaitingDirectory,
 		})

@@ -70,3 +70,23 @@ func TestOnlyAnExceptionOfTheViolatedRuleCoversAFinding(t *testing.T) {
 		requireExcepted(t, s, true)
 	}
 }
+
+func TestFindingOfAReleaseNeedsAnExceptionForItsClaim(t *testing.T) {
+	for _, podNamespace := range []string{"acme", "other"} {
+		s := newScript(t)
+		excepted := newExceptionEvaluation(api.RuleReleaseInUse, "", "")
+		excepted.Exceptions[0].Subject.Namespace = podNamespace
+		s.Configure(excepted, 0)
+		s.requireSafe(formatPartitionedPool("memory", 80, 60), formatClaim("c1", "d0"))
+		s.applyAction(formatClosedPod("p1", podNamespace, "c1"))
+		isSafe := s.applyAction(`"release":{"claim":"c1"}`).Rules == nil
+		requireExcepted(t, s, isSafe)
+		s.reload(excepted)
+		requireExcepted(t, s, isSafe)
+		if isSafe {
+			s.Configure(newExceptionEvaluation(api.RuleUnallocatedClaim, "", ""), 0)
+			s.ResetConditions(s.now)
+			requireExcepted(t, s, false)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -22,16 +23,30 @@ func (t *Tracker) matchesException(record *store.Record[condition]) bool {
 	isUnmatched := func(cause ruleIndex) bool {
 		return !settings.MatchesException(t.getRule(cause), &subject, actor, t.context.Now)
 	}
-	if header.status != silent {
-		return !slices.ContainsFunc(header.listCauses(header.reported|header.pending), isUnmatched)
-	}
 	if t.getRule(header.rule).Name == api.RuleUnallocatedClaim {
-		// It is silent because release-in-use reports it.
+		// Findings list a release-in-use under this rule, whose own condition is then silent.
 		release := rules.Find(api.RuleReleaseInUse)
-		subject = rules.SelectFields(subject, release.SubjectFields)
-		return !isUnmatched(getRuleIndex(release))
+		handle := t.find(rules.NewConditionID(release, rules.SelectFields(subject, release.SubjectFields)))
+		if handle != 0 && !settings.MatchesException(release, new(decodeSubject(t.getEncodedSubject(handle))), "", t.context.Now) {
+			return false
+		}
+		if header.status == silent {
+			return handle != 0
+		}
 	}
-	return !isUnmatched(header.rule)
+	return !slices.ContainsFunc(header.listCauses(cmp.Or(header.reported|header.pending, ownCause)), isUnmatched)
+}
+
+// updateExceptedOnsets must follow all events of an action, because one condition can depend on another.
+func (t *Tracker) updateExceptedOnsets(events []*event) {
+	if !t.context.Settings.HasExceptions() {
+		return
+	}
+	for _, applied := range events {
+		if handle := t.find(applied.id); handle != 0 && applied.delta > 0 {
+			t.updateExcepted(handle)
+		}
+	}
 }
 
 // updateExcepted sets condition.isExcepted. It must follow a change of the condition, of the settings or of the exceptions in force.

@@ -60,9 +60,11 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 	for len(events) > 0 {
 		actionIndex := events[0].actionIndex
 		current := t.startStep(actionIndex, header, output)
-		for _, next := range takePrefix(&events, func(e *event) bool { return e.actionIndex == actionIndex }) {
+		applied := takePrefix(&events, func(e *event) bool { return e.actionIndex == actionIndex })
+		for _, next := range applied {
 			current.applyEvent(next)
 		}
+		t.updateExceptedOnsets(applied)
 		current.finishClearing()
 		violations := takePrefix(&summaries, func(s *summary) bool { return s.actionIndex == actionIndex && s.isViolation })
 		if len(violations) > 0 {
@@ -153,7 +155,7 @@ func (s *step) applyEvent(next *event) {
 		s.getCondition(handle).recordCount += int32(next.delta)
 		s.raiseStatus(handle, next)
 	case next.delta > 0:
-		s.updateExcepted(s.insert(next.id, s.newCondition(next.rule, next.cause, next.status, 1), next.subject, s.actor))
+		s.insert(next.id, s.newCondition(next.rule, next.cause, next.status, 1), next.subject, s.actor)
 		if next.status == announced {
 			store.Put(&s.revealed, next.id, next.rule)
 		}
