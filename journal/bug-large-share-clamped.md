@@ -12,7 +12,7 @@
 
 **Cost.** A limit that is raised while its baseline is clamped is believed.
 
-**Second fix.** The agent also clamped a share that was allocated while the slice was missing, which was a false alert. Such a share now keeps its capacity in whole units, as a limit of that size does.
-The same script has this case. An oversized share of a small capacity therefore rounds the pool's other charges under that name up to whole units.
+**Remaining.** The agent still clamps a share that is allocated while the slice is missing, which can be a false alert or a missed one, and a frozen pool charge of that size stays clamped. The first is an expected failure in `testdata/open-bugs.txt` of that package.
 
-**Remaining.** While the slice is missing, the limit is clamped, so an excess alerts only when it returns. A frozen pool charge of that size stays clamped.
+**Failed attempt.** Such a share kept its capacity in whole units, as a limit of that size does. An independent tester (a model) showed that one 10P share of an 800m device then rounded
+the pool's other charges down to 0, so that 900m of 800m was `safe`. That is worse than the false alert, so it was undone. `TestScripts/incomplete-pools` has the tester's case.

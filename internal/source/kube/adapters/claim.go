@@ -44,9 +44,7 @@ func adaptClaim(c *Context, claim *resourcev1.ResourceClaim) {
 		var amounts action.Amounts
 		if len(result.ConsumedCapacity) > 0 {
 			units, _ := poolUnits.Get(c, formatPoolName(result.Driver, result.Pool))
-			charges := normalizeCapacities(result.Driver, result.ConsumedCapacity, func(amount resource.Quantity) resource.Quantity { return amount })
-			publishOversizedShares(c, formatPoolName(result.Driver, result.Pool), charges)
-			amounts = units.convertCharges(charges)
+			amounts = units.convertCharges(normalizeCapacities(result.Driver, result.ConsumedCapacity, func(amount resource.Quantity) resource.Quantity { return amount }))
 		}
 		allocation.Devices = append(allocation.Devices, action.Entry{
 			Pool:    formatPoolName(result.Driver, result.Pool),

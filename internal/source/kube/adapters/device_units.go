@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	// oversizedLimits maps a pool to the base names of each slice's limits and each claim's shares whose thousandths exceed 2^63-1.
+	// oversizedLimits maps a pool to the base names of each slice's limits whose thousandths exceed 2^63-1.
 	oversizedLimits = NewIndex[string]("oversized limits")
 	// poolUnits has their union, which changes less often.
 	poolUnits = NewIndex[deviceUnits]("pool units")
@@ -27,7 +27,7 @@ type deviceUnits []string
 func publishOversizedLimits(c *Context, poolName string, slice *resourcev1.ResourceSlice) {
 	names := sets.New[string]()
 	addLimit := func(name string, limit resource.Quantity) {
-		if isOversized(limit) {
+		if quantity.ConvertToUnit(limit, action.UnitMilli) == math.MaxInt64 {
 			names.Insert(path.Base(name))
 		}
 	}
@@ -44,19 +44,6 @@ func publishOversizedLimits(c *Context, poolName string, slice *resourcev1.Resou
 	for _, name := range sets.List(names) {
 		oversizedLimits.Publish(c, poolName, name)
 	}
-}
-
-// publishOversizedShares keeps a capacity in whole units while the slice with its limit is missing.
-func publishOversizedShares(c *Context, poolName string, charges map[string]resource.Quantity) {
-	for _, name := range sets.List(sets.KeySet(charges)) {
-		if isOversized(charges[name]) {
-			oversizedLimits.Publish(c, poolName, path.Base(name))
-		}
-	}
-}
-
-func isOversized(amount resource.Quantity) bool {
-	return quantity.ConvertToUnit(amount, action.UnitMilli) == math.MaxInt64
 }
 
 func publishPoolUnits(c *Context, poolName string, names []string) {
