@@ -11,3 +11,6 @@
 **Test.** `TestEachTimeoutOfAuditStreamPagesOnce` in `internal/alerting/incident` fails without the fix.
 
 **Cost.** One optional field each in a review, the incidents' checkpoint and the status. A cluster whose stream is turned off on purpose pages once and keeps the exit code 4.
+
+**A regression,** found by another tester (a model): the cell's own downtime counted, so an outage of 130 s paged for the stream. A leader now waits a minute after its start
+or an outage (`TestOutageOfTheCellIsNoTimeoutOfTheAuditStream`). The exit code is still 4 for a day, because the cell cannot tell whether the agent kept every write.

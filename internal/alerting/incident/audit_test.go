@@ -165,3 +165,12 @@ func TestEachTimeoutOfAuditStreamPagesOnce(t *testing.T) {
 		require.Empty(t, c.reviewAfter(time.Hour))
 	}
 }
+
+func TestOutageOfTheCellIsNoTimeoutOfTheAuditStream(t *testing.T) {
+	c := newAuditedCell(t)
+	c.applyAudit(incident.AuditUpdate{ReceivedAt: c.now})
+	c.now = c.now.Add(time.Hour)
+	c.applyReview(incident.Review{Current: []string{"eu-1"}, IsAfterOutage: true})
+	require.Empty(t, c.listOpen())
+	require.Len(t, c.reviewAfter(2*time.Minute), 1)
+}

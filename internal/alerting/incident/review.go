@@ -29,6 +29,8 @@ type Review struct {
 	Rewound []string `json:"rewound,omitempty"`
 	// AuditTimeouts lists those of Current whose audit stream has stopped. It is explicit, so that earlier reviews replay unchanged.
 	AuditTimeouts []string `json:"audit_timeouts,omitempty"`
+	// IsAfterOutage says that sources may not have reported on their audit streams since the cell was unavailable.
+	IsAfterOutage bool `json:"-"`
 	// Unchecked lists the clusters that have been unchecked for long enough to page.
 	Unchecked []UncheckedCluster `json:"unchecked,omitempty"`
 	// Reassigned lists expected clusters that have never reported here, and for which another cell is now responsible.
@@ -61,7 +63,7 @@ func (t *Tracker) NewReviewCommand(review Review) []byte {
 		if needsRewind {
 			due.Rewound = append(due.Rewound, name)
 		}
-		isAuditDue := tracked.Audit.isTimeoutUnreported(review.CheckedAt)
+		isAuditDue := !review.IsAfterOutage && tracked.Audit.isTimeoutUnreported(review.CheckedAt)
 		if isAuditDue {
 			due.AuditTimeouts = append(due.AuditTimeouts, name)
 		}

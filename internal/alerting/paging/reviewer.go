@@ -9,7 +9,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 )
 
-const reviewInterval = 250 * time.Millisecond
+const (
+	reviewInterval = 250 * time.Millisecond
+	// After its start, or over maxQuorumInterruption without quorum, a node gives the audit streams auditGracePeriod to report.
+	maxQuorumInterruption = 10 * time.Second
+	auditGracePeriod      = time.Minute
+)
 
 // reviewer tells the tracker, through the control log, how far the clusters are checked.
 type reviewer struct {
@@ -19,6 +24,8 @@ type reviewer struct {
 	clock   platform.Clock
 	// uncheckedTimers is kept on followers too, so that an election does not restart the delay.
 	uncheckedTimers map[string]uncheckedTimer
+	// lastQuorumTime and auditGraceEnd are monotonic times. The second is 0 until the first quorum.
+	lastQuorumTime, auditGraceEnd time.Duration
 }
 
 // uncheckedTimer holds monotonic times. An outage is a period in which the status describes this node rather than the cluster.
@@ -37,11 +44,13 @@ func (r *reviewer) runTick() {
 	checkedAt := r.cell.GetCellTime().Add(-r.cell.ControlProofAge())
 	status := r.cell.Status()
 	r.recordUnchecked(&status)
+	isAfterOutage := status.Quorum && r.recordQuorum(r.clock.Elapsed())
 	if !status.Quorum || !r.cell.IsControlLeader() {
 		return
 	}
 	review := incident.NewReview(&status, checkedAt, r.hasTimedOut)
 	review.Reassigned = listOmittedClusters(&status, r.cell.Config().ExpectedClusters)
+	review.IsAfterOutage = isAfterOutage
 	if payload := r.tracker.NewReviewCommand(review); payload != nil {
 		// After an error, the next tick finds the same changes due.
 		r.cell.ProposeAsync(incident.MachineName, payload, func(error) {})
@@ -54,6 +63,15 @@ func listOmittedClusters(status *api.Status, names []string) []string {
 	}
 	listed := status.IndexNewestEpochs()
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return listed[name].Cluster != "" })
+}
+
+// recordQuorum records that the node has quorum at now, and reports whether that is within auditGracePeriod.
+func (r *reviewer) recordQuorum(now time.Duration) bool {
+	if r.auditGraceEnd == 0 || now-r.lastQuorumTime > maxQuorumInterruption {
+		r.auditGraceEnd = now + auditGracePeriod
+	}
+	r.lastQuorumTime = now
+	return now < r.auditGraceEnd
 }
 
 // recordUnchecked starts no timer during an outage, and ends none.

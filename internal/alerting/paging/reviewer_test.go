@@ -52,3 +52,12 @@ func TestBacklogAfterOneOutageDoesNotPage(t *testing.T) {
 	require.False(t, recordStatus(api.ReasonNoQuorum, time.Hour))
 	require.False(t, recordStatus(api.ReasonBehind, 30*time.Second))
 }
+
+func TestAuditGracePeriodFollowsOnlyAStartOrALongOutage(t *testing.T) {
+	var r reviewer
+	for _, start := range []time.Duration{time.Second, time.Hour} {
+		for age := time.Duration(0); age < 2*auditGracePeriod; age += maxQuorumInterruption {
+			require.Equal(t, age < auditGracePeriod, r.recordQuorum(start+age))
+		}
+	}
+}
