@@ -11,3 +11,5 @@
 **Test.** `TestEntriesTakeFirstUUIDsOfTheirPool` in `internal/engine/ledger`. `test/model` no longer knows such pools.
 
 **Cost.** That `put_pool` waits for the shards and visits the pool's claims. Their records are not reserved in advance, so it can take a ledger past `limits.ledger_bytes`. No format changes.
+
+**Regression,** found by an independent tester (a model). Each return of a pool's only UUID visited its claims again. A pool that has had one now stays recorded until it is deleted: `TestReturningUUIDVisitsNoClaim`.

@@ -13,3 +13,5 @@
 **Failed attempt.** Taking no first definition for a replacement raised false alerts when the agent starts between a machine's deletion and its return (`TestScripts/cards`). So holders that only a snapshot has stated stay exempt.
 
 **Cost.** Tracker table 12, which earlier commits cannot read.
+
+**Regression,** found by an independent tester (a model). The mark outlasted the holder that set it. It now counts only while a holder is as new: `TestDeletedHolderLeavesSnapshotHoldersExempt`.

@@ -12,3 +12,5 @@ If a transaction or snapshot restates or removes a pod before its node's new uni
 **Test.** `TestTransactionBlamesOnlyRequestsThatStayRaised` and `TestQuotaConvertsPodsThatChangeBeforeTheirNode` in `internal/engine/ledger`, and `TestRepeatedChangesMatchModel` in `test/model`.
 
 **Cost.** 48 bytes for each `bind` and `unbind` of a transaction while it is routed, and for each pod under a `put_quota` that a snapshot removes. The second comparison waits for the shards. Speed is not measured. No format changes.
+
+**Regression,** found by an independent tester (a model). A pod that was bound, adopted and lowered in one transaction was `quota-exceeded`. It is now compared with its requests at the adoption: `TestTransactionLowersAdoptedPod`.

@@ -15,3 +15,4 @@
 **Regression,** found by an independent tester (a model). A corrected memory label under KAI fractions, and a node that gained a GPU, were `capacity-inflated`.
 A raise is now believed if its action also raises an earlier charge, or if the limit counts devices in `micro`. `TestDerivedDeviceLimitHasNoBaseline` shows it.
 Raising HAMi's split count or scaling under running pods still warns once, because it is the same republish as a wrong one.
+The same tester found that a snapshot of a parent, or a first `uid`, still reset the baseline: `TestBaselineOutlastsSnapshotOfParentAndFirstUID`.

@@ -16,3 +16,5 @@ Pairing only equally many withdrawn and inherited names then missed the rename b
 **Cost.** Checkpoint record 28, which earlier commits cannot read. Their checkpoints lack it, so a new share does not follow a rename from before that upgrade.
 
 **Remaining.** If no share states the former name, it has a limit of 0, so the racing share is a `counter-overcommit` at any size (`TestOpenBugs`). An idle device that is reconfigured with other capacities sends the same actions, and accepting that share would hide a violation.
+
+**Regression,** found by an independent tester (a model). A recorded rename kept its ratio across a later change of unit. It is now converted: `TestRecordedRenameFollowsChangedUnit`.

@@ -12,3 +12,5 @@ While both counters are listed they can be two cards, so an over-commit during t
 **Test.** `TestChargeFollowsRenameInTwoSteps` in `internal/engine/ledger`, and `test/model`.
 
 **Cost.** Checkpoint record 27, which earlier commits cannot read. A `put_pool` compares its devices once more. A replacement card that takes over partition names in two steps now inherits the charge, as it does in one.
+
+**Regression,** found by an independent tester (a model). One partition name that moved to another card counted as a rename, a false alert when the first card failed. It now counts only if no listed device keeps the old counter: `TestMovedPartitionNameRenamesNoCounter`. So a rename that changes the devices in several bodies, while both counters are listed, is still missed.

@@ -8,8 +8,8 @@
 
 **Fix.** Nodes and named counters remember the unit of a resource in use. A retained limit is converted. A parent converts the descendants that state nothing of the resource.
 
-**Test.** `TestChargesFollowUnitAcrossWithdrawal` in `internal/engine/ledger`.
+**Test.** `TestChargesFollowUnitAcrossWithdrawal` and `TestWithdrawnParentConvertsItsChildren` in `internal/engine/ledger`.
 
 **Cost.** Tracker table 13, which earlier commits cannot read. Withdrawing a charged resource of a counter visits its holders.
 
-**Remaining.** A node that stated no unit before the withdrawal has none to convert from, and neither has a deleted parent.
+**Remaining.** A node that stated no unit before the withdrawal has none to convert from.

@@ -11,3 +11,6 @@
 **Test.** `TestEarlierBindIsEvaluatedOnceRetainedResourceIsPublished` in `internal/engine/ledger`, and `test/model`.
 
 **Cost.** Earlier commits cannot read a checkpoint with an `unchecked request` on a known node.
+
+**Regression,** found by an independent tester (a model). If the node never published the resource, nothing alerted, and an `admitted` bind dropped the marks of requests that it did not raise.
+The first `put_node` cannot tell the two cases apart, so it is now the warning `capacity-shrunk`, which pages only if it lasts. The same test shows both.

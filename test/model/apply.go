@@ -30,12 +30,14 @@ type effects struct {
 	movedPods set[string]
 	// recheckedCounters has the counters whose first limit is below their use, on a node with an unchecked bind.
 	recheckedCounters set[counterKey]
+	// awaitedCounters has those that stay unchecked, because their node only retains them.
+	awaitedCounters set[counterKey]
 	// raisedAccounts has the accounts whose use it has raised by a charge without Existing.
 	raisedAccounts set[accountKey]
-	// replacedCounters has the named counters that got a new UID.
-	replacedCounters set[namedKey]
-	erasedVolumes    []namedKey
-	rejections       []*action.Reject
+	// replacedCounters has the named counters that got a new UID, and reidentifiedCounters those of them that had one.
+	replacedCounters, reidentifiedCounters set[namedKey]
+	erasedVolumes                          []namedKey
+	rejections                             []*action.Reject
 	// formerGrants has what each claim had before the action first changed it, which is zero if it was not live.
 	formerGrants map[string]formerGrants
 	// grantedClaims has the claims that became live or gained admin access without a tenant.
@@ -56,6 +58,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
 		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{}, movedPods: set[string]{}, evaluatedPods: map[string]pod{},
 		uncheckedOccupancies: set[Condition]{}, raisedAccounts: set[accountKey]{}, existingPods: map[string]pod{},
+		awaitedCounters: set[counterKey]{}, reidentifiedCounters: set[namedKey]{},
 	}
 	l.chargedCapacities = set[counterKey]{}
 	before := l.measureUnchangedState()
@@ -179,7 +182,13 @@ func (l *Ledger) putDefinition(body action.Body, done *effects) {
 		l.quotas[body.Tenant] = body.Limits
 	case *action.PutCounter:
 		key := namedKey{body.Family, body.Name}
-		done.replacedCounters.addIf(body.UID != "" && !l.uncheckedDevices[key] && body.UID != l.getDefinition(key).UID, key)
+		isUnchecked := false
+		for id, charging := range l.holders {
+			_, isCharging := charging.isExclusive[key]
+			isUnchecked = isUnchecked || isCharging && l.uncheckedDevices[key] > 0 && l.holderVersions[id] >= l.uncheckedDevices[key]
+		}
+		done.reidentifiedCounters.addIf(body.UID != "" && l.getDefinition(key).UID != "" && body.UID != l.getDefinition(key).UID, key)
+		done.replacedCounters.addIf(body.UID != "" && !isUnchecked && body.UID != l.getDefinition(key).UID, key)
 		delete(l.uncheckedDevices, key)
 		l.definitions[key] = &published[action.PutCounter]{body: body}
 	case *action.PutRoleBinding:
@@ -276,7 +285,7 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 		for _, request := range requests {
 			former, _ := bound.requests.Get(request.Name)
 			isRaised := isUnknown && (isMoved || request.Value > former) || !isMoved && bound.uncheckedResources[request.Name]
-			unchecked.addIf(!isChecked && request.Value > 0 && isRaised, request.Name)
+			unchecked.addIf((!isChecked || !isMoved && request.Value <= former) && request.Value > 0 && isRaised, request.Name)
 		}
 		bound.bindOrdinal, bound.uncheckedResources = l.bindCount, unchecked
 	}

@@ -55,6 +55,15 @@ func (l *Ledger) renamePoolCounters(body *action.PutPool) {
 	maps.DeleteFunc(l.pendingRenames, func(key counterKey, _ string) bool {
 		return key.owner == body.Name && (!l.isCharged(key.owner, key.name) || pendingNames[key.name] != nil || newNames[key.name] != nil)
 	})
+	whole := body
+	if body.Partial {
+		whole = applyPartialPool(former.body, body)
+	}
+	for _, device := range whole.Devices {
+		for _, cost := range device.Consumes {
+			delete(pendingNames, cost.Name)
+		}
+	}
 	for name, candidates := range pendingNames {
 		if len(candidates) == 1 && newNames[name] == nil {
 			l.pendingRenames[counterKey{poolCounter, body.Name, "", name}] = candidates[0]

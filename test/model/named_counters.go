@@ -79,7 +79,7 @@ func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
 		}
 	}
 	if !reflect.DeepEqual(former, added) {
-		done.lastCharges[body.Holder] = body
+		done.lastCharges[body.Holder], l.holderVersions[body.Holder] = body, done.version
 	}
 	l.holders[body.Holder] = added
 	l.recordVolumeUse(added)
@@ -132,7 +132,7 @@ func (l *Ledger) listHolders(key namedKey) []*holder {
 }
 
 func (l *Ledger) forgetUnchargedDefinitions() {
-	maps.DeleteFunc(l.uncheckedDevices, func(key namedKey, _ bool) bool { return len(l.listHolders(key)) == 0 })
+	maps.DeleteFunc(l.uncheckedDevices, func(key namedKey, _ int64) bool { return len(l.listHolders(key)) == 0 })
 	maps.DeleteFunc(l.definitions, func(key namedKey, definition *published[action.PutCounter]) bool {
 		return definition.isDeleted && len(l.listHolders(key)) == 0
 	})
@@ -293,7 +293,9 @@ func (c *comparison) evaluateNamedCounters() {
 			if key.family == action.FamilyVolume {
 				isNew = after.tenant != "" && (isNew || before.tenant != after.tenant)
 			}
-			c.uncheckedDevices.addIf(isNew && !c.isSnapshot && key.family == action.FamilyDevice && c.definitions[key] == nil, key)
+			if isNew && !c.isSnapshot && key.family == action.FamilyDevice && c.definitions[key] == nil {
+				c.uncheckedDevices[key] = cmp.Or(c.uncheckedDevices[key], c.version)
+			}
 			condition, _ := c.findCounterCondition(key)
 			if key.family != action.FamilyHostPort {
 				c.addIfCaused(isNew, condition)
@@ -340,6 +342,9 @@ func (c *comparison) updateDeviceBaselines() {
 		current, wasUsed := c.deviceBaselines[key]
 		limit, formerLimit := getLimit(c.after, key), getLimit(c.before, key)
 		isRaised, mayHaveBeenIdle := limit > max(current.value, formerLimit), c.isSnapshot
+		for child, definition := range c.definitions {
+			mayHaveBeenIdle = mayHaveBeenIdle && (child.family != key.family || definition.body.Parent != key.name)
+		}
 		isRepriced := false
 		for id, charging := range c.after.named.holders {
 			_, isCharging := charging.isExclusive[key.namedKey]
@@ -351,7 +356,7 @@ func (c *comparison) updateDeviceBaselines() {
 			continue
 		}
 		unit, _ := c.getDefinition(key.namedKey).Units.Get(key.resource)
-		if !wasUsed || current.value == 0 || current == (deviceBaseline{value: math.MaxInt64}) || c.replacedCounters[key.namedKey] || isRaised && (mayHaveBeenIdle || isRepriced || unit == action.UnitMicro) {
+		if !wasUsed || current.value == 0 || current == (deviceBaseline{value: math.MaxInt64}) || c.reidentifiedCounters[key.namedKey] || isRaised && (mayHaveBeenIdle || isRepriced || unit == action.UnitMicro) {
 			baselines[key] = deviceBaseline{value: limit}
 			continue
 		}

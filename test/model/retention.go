@@ -152,6 +152,7 @@ func (l *Ledger) recheckRequests(node string, done *effects) {
 		for resource := range checked.uncheckedResources {
 			if limit, _ := l.nodes[node].body.Capacity.Get(resource); limit == 0 && slices.Contains(l.nodes[node].body.Retained, resource) {
 				unpublished[resource] = true
+				done.awaitedCounters[counterKey{kind: nodeCounter, owner: node, name: resource}] = true
 				continue
 			}
 			key, used := counterKey{kind: nodeCounter, owner: node, name: resource}, new(big.Int)

@@ -174,7 +174,7 @@ func (c *comparison) evaluateCounters() {
 		if key.isInPool() && c.areDevicesStale() {
 			continue
 		}
-		isExempt := key.kind == quotaCounter || key.kind == nodeCounter && c.replacedNodes[key.owner]
+		isExempt := key.kind == quotaCounter || key.kind == nodeCounter && c.replacedNodes[key.owner] && !c.awaitedCounters[key]
 		isNewInSnapshot := c.isSnapshot && !isExempt && !isExisting && !c.before.conditions[Condition{rule, key.getSubject()}]
 		if isAdmitted {
 			rule = api.RuleAdmissionOvercommit

@@ -50,8 +50,10 @@ type Ledger struct {
 	definitions     map[namedKey]*published[action.PutCounter]
 	holders         map[string]*holder
 	deviceBaselines map[accountKey]deviceBaseline
-	// uncheckedDevices has the undefined devices in use that gained a holder outside a snapshot.
-	uncheckedDevices set[namedKey]
+	// uncheckedDevices has the undefined devices in use that gained a holder outside a snapshot, with the first such version.
+	uncheckedDevices map[namedKey]int64
+	// holderVersions has the version that last changed each holder.
+	holderVersions map[string]int64
 	// volumeUsers maps a volume and each tenant that has held it since it was erased to whether that tenant could write.
 	volumeUsers  map[string]map[string]bool
 	roleBindings map[policyKey]*action.PutRoleBinding
@@ -213,7 +215,8 @@ func NewLedger(pricing Pricing) *Ledger {
 		roleBindings:        map[policyKey]*action.PutRoleBinding{},
 		withdrawals:         map[api.Subject]time.Time{},
 		raisedFrom:          map[counterKey]int64{},
-		uncheckedDevices:    set[namedKey]{},
+		uncheckedDevices:    map[namedKey]int64{},
+		holderVersions:      map[string]int64{},
 		pendingRenames:      map[counterKey]string{},
 		lostGrants:          map[string]grants{},
 		foreignWrites:       map[api.Subject]string{},

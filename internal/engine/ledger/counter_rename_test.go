@@ -91,3 +91,10 @@ func TestDroppingOneDeviceVisitsNoOtherFormerCost(t *testing.T) {
 	allocationCount := testing.AllocsPerRun(5, func() { s.requireSafe(`"put_pool":{"name":"gpu","partial":true,"dropped_devices":["d1"]}`) })
 	require.Less(t, allocationCount, float64(deviceCount))
 }
+
+func TestMovedPartitionNameRenamesNoCounter(t *testing.T) {
+	const moved = `{"name":"d1","consumes":{"b/m":60}}`
+	newScript(t).requireSafe(formatPartitionedPool("a/m", 80, 40, 40), formatClaim("c0", "d0"),
+		`"put_pool":{"name":"gpu","counters":{"a/m":80,"b/m":80},"devices":[{"name":"d0","consumes":{"a/m":40}},`+moved+`]}`, formatClaim("c1", "d1"),
+		`"put_pool":{"name":"gpu","counters":{"b/m":80},"devices":[`+moved+`]}`)
+}

@@ -33,7 +33,8 @@ func TestNamedDeviceHasBaseline(t *testing.T) {
 
 	newCharged().requireSafe(formatLimit(70), formatLimit(80), formatDeviceCharge("b", 20))
 	newCharged().requireSafe(formatLimit(160), `"delete_charges":{"holder":"a"}`, formatDeviceCharge("b", 60), formatDeviceCharge("c", 60))
-	newCharged().requireSafe(strings.Replace(formatLimit(160), `"name"`, `"uid":"u","name"`, 1), formatDeviceCharge("b", 60))
+	newCharged().requireSafe(strings.Replace(formatLimit(80), `"name"`, `"uid":"t","name"`, 1),
+		strings.Replace(formatLimit(160), `"name"`, `"uid":"u","name"`, 1), formatDeviceCharge("b", 60))
 	newCharged().requireSafe(formatSnapshot(formatLimit(160), formatDeviceCharge("b", 120)))
 }
 
@@ -46,4 +47,24 @@ func TestDerivedDeviceLimitHasNoBaseline(t *testing.T) {
 		const oneDevice = `"put_counter":{"family":"device","name":"k","limits":{"m":1000000},"units":{"m":"micro"}}`
 		newScript(t).requireSafe(oneDevice, formatDeviceCharge("a", 1e6), strings.Replace(oneDevice, "1", "2", 1), formatDeviceCharge("b", 1e6))
 	})
+}
+
+func TestBaselineOutlastsSnapshotOfParentAndFirstUID(t *testing.T) {
+	const child = `"put_counter":{"family":"device","name":"child","parent":"k"}`
+	charge, raised := strings.Replace(formatDeviceCharge("a", 60), `"k"`, `"child"`, 1), formatCounterInUnit(160, "count")
+	for name, republish := range map[string]string{"snapshot": formatSnapshot(raised, child, charge), "first uid": strings.Replace(raised, `"name"`, `"uid":"u","name"`, 1)} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(formatCounterInUnit(80, "count"), child, charge, republish)
+			s.requireRules(formatDeviceCharge("b", 60), api.RuleCapacityInflated)
+		})
+	}
+}
+
+func TestWithdrawnParentConvertsItsChildren(t *testing.T) {
+	s := newScript(t)
+	s.requireSafe(formatCounterInUnit(80, "count"), `"put_counter":{"family":"device","name":"child","parent":"k"}`,
+		strings.Replace(formatDeviceCharge("a", 60), `"k"`, `"child"`, 1), `"put_counter":{"family":"device","name":"k"}`,
+		formatCounterInUnit(80, "milli"), formatDeviceCharge("b", 20000))
+	s.requireRules(formatDeviceCharge("c", 1), api.RuleCounterOvercommit)
 }

@@ -51,3 +51,8 @@ func TestTransactionBlamesOnlyRequestsThatStayRaised(t *testing.T) {
 		})
 	}
 }
+
+func TestTransactionLowersAdoptedPod(t *testing.T) {
+	newScript(t).requireSafe(`"put_namespace":{"name":"acme","adoptable":true}`, `"put_quota":{"tenant":"acme","limits":{"cpu":2}}`,
+		formatTransaction(formatTenantBind("a", "n", 5, false), formatTenantNamespace("acme"), formatTenantBind("a", "n", 4, false)))
+}

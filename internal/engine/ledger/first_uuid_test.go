@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"strconv"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
 )
@@ -25,4 +28,17 @@ func TestEntriesTakeFirstUUIDsOfTheirPool(t *testing.T) {
 			s.requireRules(formatClaim("c2", "d2"), api.RuleDeviceConflict)
 		})
 	}
+}
+
+func TestReturningUUIDVisitsNoClaim(t *testing.T) {
+	const claimCount = 1000
+	s := newScript(t)
+	s.requireSafe(formatSharedPool("", ""))
+	for index := range claimCount {
+		s.requireSafe(formatShare(strconv.Itoa(index), ""))
+	}
+	allocationCount := testing.AllocsPerRun(5, func() {
+		s.requireSafe(`"put_pool":{"name":"gpu","partial":true,"devices":[{"name":"d1","uuid":"u"}]}`, `"put_pool":{"name":"gpu","partial":true,"dropped_devices":["d1"]}`)
+	})
+	require.Less(t, allocationCount, float64(claimCount))
 }

@@ -25,6 +25,17 @@ func TestOpenBugs(t *testing.T) {
 				formatTransaction(formatCounterInUnit(160, "count"), formatDeviceCharge("a", 61)))
 			return s.applyAction(formatDeviceCharge("b", 60)).Rules != nil
 		},
+		"a returning node warns for a resource that it publishes next": func(s *script) bool {
+			s.requireSafe(formatBind("p1", "n", 1))
+			return s.applyAction(`"put_node":{"name":"n","retained":["cpu"]}`).Rules == nil
+		},
+		"a rename is missed if its devices change one by one while both counters are listed": func(s *script) bool {
+			const partial = `"put_pool":{"name":"gpu","partial":true,`
+			s.requireSafe(formatPartitionedPool("a/m", 80, 60, 60, 60), formatClaim("c0", "d0"),
+				partial+`"counters":{"b/m":80},"dropped_devices":["d0"],"devices":[{"name":"d1","consumes":{"b/m":60}}]}`,
+				partial+`"devices":[{"name":"d2","consumes":{"b/m":60}}]}`, partial+`"dropped_counters":["a/m"]}`)
+			return s.applyAction(formatClaim("c1", "d1")).Rules != nil
+		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
 			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil

@@ -46,3 +46,10 @@ func TestShareFollowsRecordedRename(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordedRenameFollowsChangedUnit(t *testing.T) {
+	s := newScript(t)
+	s.requireSafe(formatSharedPool(`"a":80`, `"a":"count"`), formatShare("c1", `"a":20`), formatSharedPool(`"b":80`, `"b":"count"`),
+		formatSharedPool(`"b":80000`, `"b":"milli"`), formatShare("c2", `"a":50`), formatShare("c3", `"b":10000`))
+	s.requireRules(formatShare("c4", `"b":1`), api.RuleCounterOvercommit)
+}

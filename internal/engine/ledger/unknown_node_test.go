@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,7 +80,10 @@ func TestFirstDefinitionWithUIDHasNoPredecessor(t *testing.T) {
 func TestEarlierBindIsEvaluatedOnceRetainedResourceIsPublished(t *testing.T) {
 	for cpu, expected := range map[int64][]api.Rule{4: nil, 5: {api.RuleNodeOvercommit}} {
 		s := newScript(t)
-		s.requireSafe(formatBind("p1", "n", 6), `"put_node":{"name":"n","uid":"u","retained":["cpu"]}`, formatBind("p1", "n", cpu))
+		s.requireSafe(formatBind("p1", "n", 6))
+		// The warning pages only if the resource stays unpublished.
+		s.requireRules(`"put_node":{"name":"n","uid":"u","retained":["cpu"]}`, api.RuleCapacityShrunk)
+		s.requireSafe(strings.Replace(formatBind("p1", "n", cpu), `"requests"`, `"admitted":true,"requests"`, 1))
 		s.reloadLedger()
 		s.requireRules(`"put_node":{"name":"n","uid":"u","capacity":{"cpu":4}}`, expected...)
 	}
@@ -94,4 +98,11 @@ func TestUncheckedRequestsCountForLedgerSize(t *testing.T) {
 		return s.CountBytes() - before
 	}
 	require.Greater(t, measureSecondPod("m"), measureSecondPod("n"))
+}
+
+func TestDeletedHolderLeavesSnapshotHoldersExempt(t *testing.T) {
+	s := newScript(t)
+	s.applyAction(formatSnapshot(formatDeviceCharge("a", 120)))
+	s.applyAction(formatDeviceCharge("b", 1))
+	s.requireSafe(`"delete_charges":{"holder":"b"}`, `"put_counter":{"family":"device","name":"k","uid":"u","limits":{"m":80}}`)
 }

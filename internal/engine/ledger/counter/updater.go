@@ -52,6 +52,8 @@ type change struct {
 	isCharged, isExistingCharged bool
 	// isRechecked reports that the first limit is below charges which had none to be checked against.
 	isRechecked bool
+	// hasUncheckedCharge reports a charge that awaits the first limit, and so is not that of a predecessor.
+	hasUncheckedCharge bool
 	// raisedBy is the newest evaluated charge, unless the action removed it again.
 	raisedBy Holder
 }
@@ -226,6 +228,13 @@ func (u *Updater) RecheckCharges(scope Scope, table *Table, usedByName map[strin
 		if usedByName[table.rows.Name(index)].Exceeds(getLimit(u.Source, scope, table, index)) {
 			u.touchCounter(scope, index, current).isRechecked = true
 		}
+	}
+}
+
+// MarkUnchecked records that a charge of a counter awaits its first limit.
+func (u *Updater) MarkUnchecked(scope Scope, table *Table, name string) {
+	if index, found := table.rows.Find(name); found {
+		u.touchCounter(scope, index, table.rows.Get(index)).hasUncheckedCharge = true
 	}
 }
 

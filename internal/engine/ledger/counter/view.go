@@ -116,7 +116,7 @@ func (v *view) IsAdmitted() bool {
 
 func (v *view) IsReplaced() bool {
 	_, isReplaced := v.source.GetNodeChange(v.change.scope)
-	return isReplaced
+	return isReplaced && !v.change.hasUncheckedCharge
 }
 
 func (v *view) FormatName() string {

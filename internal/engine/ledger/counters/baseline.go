@@ -79,7 +79,7 @@ func (s *Set) updateBaseline(change accountChange, reporter *report.Reporter) (c
 		}
 		stored.value = limitBefore
 	}
-	isRaised, isReplaced := limit > max(stored.value, limitBefore), owner.changeIndex != 0 && s.counterChanges[owner.changeIndex-1].isReplaced
+	isRaised, isReplaced := limit > max(stored.value, limitBefore), owner.changeIndex != 0 && s.counterChanges[owner.changeIndex-1].hadOtherUID
 	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && (s.hasOnlySnapshotHolders(current.counter) || s.isLimitDerived(change.account)) {
 		s.baselines.RemoveKey(s.encodeResourceKey(change.account))
 		return 0
@@ -126,10 +126,10 @@ func (s *Set) findFormerRecord(record handle) handle {
 	return s.holderChanges.Touch(s.holders.GetKey(record), holderChange{before: record, isExisting: true}).before
 }
 
-// hasOnlySnapshotHolders reports whether the action is a snapshot that has added every direct holder of a counter. The counter
-// may then have been idle in between.
+// hasOnlySnapshotHolders reports whether the action is a snapshot that has added every holder of a counter without children.
+// The counter may then have been idle in between.
 func (s *Set) hasOnlySnapshotHolders(target handle) bool {
-	if s.context.Purpose != batch.Snapshot {
+	if s.context.Purpose != batch.Snapshot || s.counters.Get(target).children.Len() > 0 {
 		return false
 	}
 	for record := range s.holderLinks.All(s.counters.Get(target).holders) {

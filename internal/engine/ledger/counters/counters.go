@@ -134,6 +134,8 @@ type counterChange struct {
 	isErased bool
 	// isReplaced reports that the action defined the counter with a new UID.
 	isReplaced bool
+	// hadOtherUID reports that this UID was not its first.
+	hadOtherUID bool
 }
 
 // encodeCounterKey returns a key that is valid until the next use of s.key.

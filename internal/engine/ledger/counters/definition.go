@@ -92,9 +92,10 @@ func (s *Set) CountRelinkedAccounts(family action.Family, name, parent string) i
 // PutCounter creates or replaces a definition.
 func (s *Set) PutCounter(body *action.PutCounter, stamp batch.Stamp) {
 	if target := s.findCounter(body.Family, body.Name); target != 0 {
-		isUnchecked := s.uncheckedDevices.RemoveKey(s.counters.GetKey(target))
+		isUnchecked := s.takeUncheckedDevice(target)
 		if _, formerUID := s.getHardware(target); body.UID != "" && formerUID != body.UID && !isUnchecked {
-			s.touchCounter(target).isReplaced = true
+			change := s.touchCounter(target)
+			change.isReplaced, change.hadOtherUID = true, change.hadOtherUID || formerUID != ""
 		}
 		s.convertUnits(target, body, stamp)
 	}

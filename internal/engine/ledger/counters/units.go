@@ -82,7 +82,7 @@ func (s *Set) convertCharges(target handle, changes amount.UnitChanges, lastStam
 	}
 }
 
-// formerLimit is a record of Set.formerLimits: what a counter stated of a directly charged resource that it no longer states.
+// formerLimit is a record of Set.formerLimits: what a counter stated of a charged resource that it no longer states.
 type formerLimit struct {
 	amount.Limit
 	// lastStamp is that of the newest holder at that time. A later one is taken to be in the next unit.
@@ -112,7 +112,7 @@ func (s *Set) updateFormerLimits(target handle, before, after *action.PutCounter
 				store.Put(&restated, resource, withdrawn)
 				s.formerLimits.Remove(record)
 			}
-		} else if limit := amount.GetLimit(before.Limits, before.Units, resource); limit != (amount.Limit{}) && s.accounts.Get(each).holderCount > 0 {
+		} else if limit := amount.GetLimit(before.Limits, before.Units, resource); limit != (amount.Limit{}) && !s.accounts.Get(each).used.IsZero() {
 			if lastStamp == 0 {
 				lastStamp = s.findLastStamp(target)
 			}
@@ -125,6 +125,14 @@ func (s *Set) updateFormerLimits(target handle, before, after *action.PutCounter
 func (s *Set) findLastStamp(target handle) (last batch.Stamp) {
 	for record := range s.holderLinks.All(s.counters.Get(target).holders) {
 		if stamp := s.readHolder(record, &s.subject).stamp; last == 0 || s.context.CompareStamps(stamp, last) > 0 {
+			last = stamp
+		}
+	}
+	for child := range s.childLinks.All(s.counters.Get(target).children) {
+		if s.counters.Get(child).isDetached {
+			continue
+		}
+		if stamp := s.findLastStamp(child); stamp != 0 && (last == 0 || s.context.CompareStamps(stamp, last) > 0) {
 			last = stamp
 		}
 	}

@@ -4,12 +4,13 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
 // pendingRenameBytes is the size of an element of pool.pendingRenames besides its names.
 const pendingRenameBytes = 48
 
-// updatePendingRenames precedes the publication of body. It records the charged counters that its devices replace by
+// updatePendingRenames precedes the publication of body. It records the charged counters that all listed devices replace by
 // unused ones, whether or not it still lists them, and forgets those that are no longer charged.
 func (w *Worker) updatePendingRenames(target *pool, body *action.PutPool) {
 	for oldName := range target.pendingRenames.GetMap() {
@@ -19,10 +20,33 @@ func (w *Worker) updatePendingRenames(target *pool, body *action.PutPool) {
 	}
 	renamesByDevice := target.findReplacements(body, func(name string) bool { return !target.counters.GetUsed(name).IsZero() })
 	if len(renamesByDevice) > 0 {
+		isConsumed := target.collectConsumedNames(body)
 		for oldName, newName := range mergeRenames(renamesByDevice, target.collectUsedNames()) {
+			if isConsumed[oldName] {
+				newName = ""
+			}
 			w.setPendingRename(target, oldName, newName)
 		}
 	}
+}
+
+// collectConsumedNames returns the counters that a listed device consumes after body.
+func (p *pool) collectConsumedNames(body *action.PutPool) map[string]bool {
+	isConsumed, isChanged := map[string]bool{}, indexNames(body.DroppedDevices)
+	for _, listed := range body.Devices {
+		store.Put(&isChanged, listed.Name, true)
+		for _, cost := range listed.Consumes {
+			isConsumed[cost.Name] = true
+		}
+	}
+	for index, current := range p.devices.All() {
+		if body.Partial && current.isListed && !isChanged[p.devices.Name(index)] {
+			for name := range current.consumes.get().All() {
+				isConsumed[name] = true
+			}
+		}
+	}
+	return isConsumed
 }
 
 // finishPendingRenames moves the frozen charges of each pending rename of which body leaves only the new counter listed.

@@ -71,17 +71,16 @@ func (w *Worker) markUncheckedRequests(pod store.Handle, flags batch.Flags, isNo
 	if isUnchecked && !flags.Has(batch.Restated) || slices.Contains(namesBefore, uncheckedPlacement) {
 		names = []string{uncheckedPlacement}
 	}
-	switch {
-	case flags.Has(batch.Unchanged):
-		names = namesBefore
-	case w.context.Purpose != batch.Actions || flags.Has(batch.Existing|batch.Admitted):
-		// These requests may have been granted by a predecessor, or by the node itself.
-	default:
-		for name, value := range w.directory.GetPod(pod).GetRequests().All() {
-			if valueBefore, _ := before.Get(name); isUnchecked && value > valueBefore || value > 0 && slices.Contains(namesBefore, name) {
-				names = append(names, name)
-			}
+	// Such a raise may have been granted by a predecessor, or by the node itself.
+	isGranted := w.context.Purpose != batch.Actions || flags.Has(batch.Existing|batch.Admitted)
+	for name, value := range w.directory.GetPod(pod).GetRequests().All() {
+		valueBefore, _ := before.Get(name)
+		if isRaised := value > valueBefore; value > 0 && (isUnchecked && isRaised || slices.Contains(namesBefore, name)) && (!isRaised || !isGranted) {
+			names = append(names, name)
 		}
+	}
+	if flags.Has(batch.Unchanged) {
+		names = namesBefore
 	}
 	w.putUncheckedNames(pod, names)
 }
@@ -102,6 +101,7 @@ func (w *Worker) recheckRequests(index uint32, unpublishedNames []string) {
 				}
 			case slices.Contains(unpublishedNames, name):
 				keptNames = append(keptNames, name)
+				w.counterUpdater.MarkUnchecked(scope, &target.counters, name)
 			case !found || counter.CompareHolders(holder, newest) < 0:
 				store.Put(&newestByName, name, holder)
 			}

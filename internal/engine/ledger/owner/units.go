@@ -59,6 +59,12 @@ func (w *Worker) convertUnits(poolIndex uint32, body *action.PutPool) {
 				w.setConvertedShare(target, slot, after)
 			}
 		}
+		renames := target.capacityRenames.GetMap()[index]
+		w.removeCapacityRenames(target, index)
+		for _, rename := range renames {
+			rename.From.Value, rename.To.Value = changes[rename.From.Name].ConvertAmount(rename.From.Value), changes[rename.To.Name].ConvertAmount(rename.To.Value)
+			w.addCapacityRename(target, index, rename)
+		}
 		republishes := slices.Clone(w.removeRepublishes(poolIndex, index))
 		for position := range republishes {
 			republishes[position].convertUnit(changes)

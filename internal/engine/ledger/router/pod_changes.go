@@ -80,9 +80,14 @@ func (r *Router) compareChangedPods(log *podChangeLog) {
 	firstByKey, lastIndexByKey := map[string]podChange{}, map[string]int{}
 	// exemptionsByKey has the last existing bind that follows a change which is not.
 	exemptionsByKey := map[string]podChange{}
+	// adoptedByKey has the requests of each pod that was adopted between two of its changes.
+	adoptedByKey := map[string]amount.Packed{}
 	for index, change := range log.changes {
 		if previous, found := lastIndexByKey[change.key]; found && change.isExisting && !log.changes[previous].isExisting {
 			exemptionsByKey[change.key] = change
+		}
+		if previous, found := lastIndexByKey[change.key]; found && log.changes[previous].isOrphan && change.tenant != NoTenant {
+			adoptedByKey[change.key] = change.requests
 		}
 		lastIndexByKey[change.key] = index
 		if first, found := firstByKey[change.key]; found && r.isTransaction() {
@@ -116,9 +121,12 @@ func (r *Router) compareChangedPods(log *podChangeLog) {
 		if first.node == compared.Pod.GetNode() {
 			compared.NodeRequests = first.requests
 		}
-		if last.isOrphan {
-			compared.QuotaRequests = compared.Pod.GetRequests() // a later adoption raises no quota
-		} else if first.tenant == compared.Pod.GetTenant() {
+		switch adopted, isAdopted := adoptedByKey[last.key]; {
+		case last.isOrphan:
+			compared.QuotaRequests = compared.Requests // a later adoption raises no quota
+		case isAdopted:
+			compared.QuotaRequests = adopted
+		case first.tenant == compared.Pod.GetTenant():
 			compared.QuotaRequests = first.requests
 		}
 		comparisons = append(comparisons, compared)

@@ -257,6 +257,7 @@ func (t *inventoryTracker) forgetPool(name string) {
 	t.retainedPools.RemoveKey(name)
 	t.endWithdrawal(withdrawal{kind: withdrawnPool, name: name})
 	t.uuids.putPool(&action.PutPool{Name: name})
+	t.uuids.anonymousPools.RemoveKey(name)
 }
 
 func (t *inventoryTracker) putCounter(body *action.PutCounter, stamp batch.Stamp) {

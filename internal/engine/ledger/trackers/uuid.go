@@ -13,6 +13,8 @@ import (
 // uuidFamily is the Family of a subject whose Counter is the UUID of a device.
 const uuidFamily = "uuid"
 
+const recordedPool = "recorded"
+
 // uuidTracker evaluates device-conflict and counter-overcommit on hardware that is held under several names.
 // Holds under one name are left to the owner of their pool, so that one fault is reported once.
 type uuidTracker struct {
@@ -21,6 +23,7 @@ type uuidTracker struct {
 	devices       records.Table
 	devicesByPool records.Multimap
 	// anonymousPools has the pools that publish devices, none of which has a UUID. Their entries are recorded once one has.
+	// A pool that has lost its last UUID has the value recordedPool instead, and its entries go on being recorded.
 	anonymousPools records.Table
 	// claims has the claims with an entry that has a UUID or awaits one.
 	claims       records.Table
@@ -121,7 +124,7 @@ func (t *uuidTracker) ListContainers() []records.Container {
 
 func (t *uuidTracker) putPool(body *action.PutPool) {
 	t.devices.BeginSweep()
-	hadUUIDs := t.devicesByPool.Count(body.Name) > 0
+	hadUUIDs := t.devicesByPool.Count(body.Name) > 0 || t.anonymousPools.Find(body.Name) != 0 && !t.isAnonymous(body.Name)
 	for _, name := range body.DroppedDevices {
 		t.removeDevice(body.Name, name)
 	}
@@ -139,9 +142,12 @@ func (t *uuidTracker) putPool(body *action.PutPool) {
 		t.removeUnmarkedDevices(body.Name)
 	}
 	// The tracker does not count the other devices, so a partial body that lists none cannot make a pool anonymous or empty.
-	if t.devicesByPool.Count(body.Name) == 0 && len(body.Devices) > 0 {
+	switch hasUUIDs := t.devicesByPool.Count(body.Name) > 0; {
+	case !hasUUIDs && hadUUIDs:
+		t.anonymousPools.Put(body.Name, recordedPool)
+	case !hasUUIDs && len(body.Devices) > 0:
 		t.anonymousPools.Put(body.Name, "")
-	} else if !body.Partial || listedCount > 0 {
+	case !body.Partial || listedCount > 0:
 		t.anonymousPools.RemoveKey(body.Name)
 	}
 	if !hadUUIDs && listedCount > 0 {
@@ -149,6 +155,11 @@ func (t *uuidTracker) putPool(body *action.PutPool) {
 			t.putClaim(claim)
 		}
 	}
+}
+
+func (t *uuidTracker) isAnonymous(pool string) bool {
+	record := t.anonymousPools.Find(pool)
+	return record != 0 && t.anonymousPools.GetValue(record) != recordedPool
 }
 
 func (t *uuidTracker) removeUnmarkedDevices(pool string) {
@@ -218,7 +229,7 @@ func (t *uuidTracker) identifyHold(hold *uuidHold) {
 // isIgnored reports whether an allocate leaves the tracker as it is.
 func (t *uuidTracker) isIgnored(body *action.Allocate) bool {
 	for index := range body.Devices {
-		if pool := body.Devices[index].Pool; (index == 0 || pool != body.Devices[index-1].Pool) && t.anonymousPools.Find(pool) == 0 {
+		if pool := body.Devices[index].Pool; (index == 0 || pool != body.Devices[index-1].Pool) && !t.isAnonymous(pool) {
 			return false
 		}
 	}
@@ -292,7 +303,7 @@ func (t *uuidTracker) appendHolds(holds []uuidHold, added []action.Entry, droppe
 			hold.uuidDevice = former.uuidDevice
 			hold.isShareable = former.isShareable && !entry.Exclusive
 		}
-		if found || t.anonymousPools.Find(entry.Pool) == 0 {
+		if found || !t.isAnonymous(entry.Pool) {
 			holds = append(holds, hold)
 		}
 	}
