@@ -14,4 +14,7 @@
 read `current`. A move before the first report did that on the earlier build too. Without a shared configuration the home now keeps such a cluster, and the move is refused
 (`TestUnreportedClusterGoesToNoCellThatDoesNotExpectIt`).
 
-**Cost.** If the cell of its pin does not expect it, the cluster stays in its home until a `rebalance`.
+Another independent tester (a model) showed that the home was wrong if only a third cell expected the cluster. It now goes to a cell that expects it
+(`TestUnreportedClusterGoesToTheCellThatExpectsIt`). A cell that does not answer at that moment is not considered, and neither is any if only the home may take the cluster.
+
+**Cost.** If the cell of its pin does not expect it, the cluster stays in a cell that does until a `rebalance`.

@@ -179,6 +179,29 @@ func hasOtherCandidate(index *cellmap.Index, name, home string) bool {
 	return slices.ContainsFunc(index.CellMap().Cells, func(cell api.Cell) bool { return cell.Name != home && cell.TakesUnpinnedClusters() })
 }
 
+// indexExpectingCells returns, for each cluster without an owner, the cells whose own configuration expects it. Those
+// that take unpinned clusters come first, and those that are being drained are omitted.
+func (m *Mover) indexExpectingCells(loads map[string]Load) map[string][]string {
+	s, cells := m.getState(), map[string][]string{}
+	for _, cell := range s.index.CellMap().Cells {
+		if m.ownership.HasSharedConfig() || cell.State != api.CellActive {
+			continue
+		}
+		names := loads[cell.Name].ExpectedClusters
+		if cell.Name == m.ownership.cell {
+			names = m.listExpectedClusters(s)
+		}
+		for _, name := range names {
+			if cell.TakesUnpinnedClusters() {
+				cells[name] = slices.Insert(cells[name], 0, cell.Name)
+			} else {
+				cells[name] = append(cells[name], cell.Name)
+			}
+		}
+	}
+	return cells
+}
+
 // selectOwners returns an assignment for each of names.
 func (m *Mover) selectOwners(ctx context.Context, index *cellmap.Index, names []string) (map[string]api.Move, error) {
 	own, isListed := m.ownership.cell, m.listLocalClusters()
@@ -203,18 +226,16 @@ func (m *Mover) selectOwners(ctx context.Context, index *cellmap.Index, names []
 	if err != nil {
 		return nil, err
 	}
-	expected := m.listExpectedClusters(m.getState())
-	for _, load := range loads {
-		expected = append(expected, load.ExpectedClusters...)
-	}
+	expectingCells := m.indexExpectingCells(loads)
 	for _, name := range names {
 		owner := own
-		if _, hasInput := local[name]; !hasInput {
+		_, hasInput := local[name]
+		if !hasInput {
 			owner = cmp.Or(balance.selectCell(name, own), own)
 		}
 		// The source may never follow its redirect, and no cell would then await the cluster.
-		if !m.ownership.HasSharedConfig() && slices.Contains(expected, name) && !slices.Contains(loads[owner].ExpectedClusters, name) {
-			owner = own
+		if cells := expectingCells[name]; !hasInput && len(cells) > 0 && !slices.Contains(cells, owner) {
+			owner = cells[0]
 		}
 		balance.addCluster(owner, name, balance.estimateUsage(Load{}, name))
 		assignments[name] = api.Move{From: own, To: owner, Done: true}

@@ -131,7 +131,7 @@ func (m *Mover) checkTargetSettings(ctx context.Context, name, target string, re
 	if ledgerBytes := clusters[name].LedgerBytes; remote.LedgerLimitBytes < min(local.LedgerLimitBytes, ledgerBytes*100/maxTargetMemoryPercent) {
 		fields = append(fields, fmt.Sprintf("limits.ledger_bytes (the ledger takes %d bytes)", ledgerBytes))
 	}
-	if local.IsExpected && !remote.IsExpected && !m.listLocalClusters()[name] {
+	if !remote.IsExpected && !m.listLocalClusters()[name] && (local.IsExpected || len(m.indexExpectingCells(m.cells.ListLoads(ctx))[name]) > 0) {
 		fields = append(fields, "expected_clusters (the cluster has never reported)")
 	}
 	fields = append(fields, listLowerRetention(local, remote)...)

@@ -45,3 +45,15 @@ func TestUnreportedClusterGoesToNoCellThatDoesNotExpectIt(t *testing.T) {
 	require.Contains(t, postViolation(t, america, "ap-1:1"), `200 {"acknowledged":1}`)
 	moveCluster(t, newClient(t, america), "ap-1", "spare")
 }
+
+func TestUnreportedClusterGoesToTheCellThatExpectsIt(t *testing.T) {
+	fleet, operator := startFleet(t, regions, localcell.Options{NodeCount: 1})
+	added := startAndAddCell(t, fleet, "added")
+	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
+	sendViolations(t, operator, "eu-1:1")
+	moveCluster(t, operator, "eu-1", "added") // The home america then has less load.
+	runCommand(t, added, 0, "config", "apply", harness.WriteFile(t, "config.yaml", expectingConfig))
+	_, err := operator.MoveCluster(t.Context(), "ap-1", "europe")
+	require.ErrorContains(t, err, "expected_clusters")
+	require.Contains(t, postViolation(t, fleet.Cells[1], "ap-1:1"), "owned by cell added")
+}
