@@ -12,3 +12,6 @@ and it is no source fault, since it may be identical. Telling the two apart need
 **Test.** `TestWindowWithADuplicateThatCannotBeComparedIsUnchecked`.
 
 **Cost.** An identical retry of that age turns a `clear` window `unchecked` too. The conflict is not named in the status, and asks for no snapshot.
+
+**A bug of the first version,** found by an independent tester (a model): each repeat counted against `verdict_bytes` again, and could expire other verdicts. A version
+is now marked once. `TestUnmatchedDuplicateCountsAsRetainedDataAtMostOnce` shows it.

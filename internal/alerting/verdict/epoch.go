@@ -237,7 +237,22 @@ func (c *epoch) addUnmatched(added *insertion, result *cluster.EpochOutcome) err
 	}
 	c.addUnchecked(added, unchecked)
 	c.addFaults(added, faults)
-	added.insertForWindows(&c.Faults, versionmap.Block{Versions: undecidable})
+	return c.markUndecidable(added, undecidable)
+}
+
+// markUndecidable makes the windows with versions read unchecked. It stores, and counts, no version that has that effect already.
+func (c *epoch) markUndecidable(added *insertion, versions []int64) error {
+	var unmarked []int64
+	for _, version := range versions {
+		isMarked, err := containsAny(version, version, &c.Faults, &c.Unchecked)
+		if err != nil {
+			return err
+		}
+		if !isMarked {
+			unmarked = append(unmarked, version)
+		}
+	}
+	added.insertForWindows(&c.Faults, versionmap.Block{Versions: unmarked})
 	return nil
 }
 
