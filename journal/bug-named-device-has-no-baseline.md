@@ -16,3 +16,8 @@
 A raise is now believed if its action also raises an earlier charge, or if the limit counts devices in `micro`. `TestDerivedDeviceLimitHasNoBaseline` shows it.
 Raising HAMi's split count or scaling under running pods still warns once, because it is the same republish as a wrong one.
 The same tester found that a snapshot of a parent, or a first `uid`, still reset the baseline: `TestBaselineOutlastsSnapshotOfParentAndFirstUID`.
+
+**Second regression,** found by another independent tester (a model). Any growth of one charge made a whole raise believed and erased an earlier one, and each raise visited all holders.
+The charge must now rise in proportion, no earlier raise may stand, and only the changed holders are read. `TestOnlyProportionalRepricingIsBelieved` shows the verdicts; the cost has no test in the repository.
+
+**Remaining.** A wrong raise that comes with a proportional charge is believed (`TestOpenBugs`), because a corrected label sends the same action.

@@ -349,14 +349,19 @@ func (c *comparison) updateDeviceBaselines() {
 		for id, charging := range c.after.named.holders {
 			_, isCharging := charging.isExclusive[key.namedKey]
 			former, isOld := c.before.named.holders[id]
-			isRepriced = isRepriced || former.amounts[key] > 0 && charging.amounts[key] > former.amounts[key]
+			for charged, before := range former.amounts {
+				lineage, _ := c.listLineage(charged.namedKey)
+				after, scaled := charging.amounts[charged], scaleAmount(before, action.Amount{Value: max(formerLimit, 1)}, action.Amount{Value: limit})
+				isProportional := after > before && max(scaled-after, after-scaled) <= scaled/100
+				isRepriced = isRepriced || isProportional && charged.resource == key.resource && slices.Contains(lineage, key.namedKey)
+			}
 			mayHaveBeenIdle = mayHaveBeenIdle && (!isCharging || !isOld)
 		}
 		if key.family != action.FamilyDevice {
 			continue
 		}
 		unit, _ := c.getDefinition(key.namedKey).Units.Get(key.resource)
-		if !wasUsed || current.value == 0 || current == (deviceBaseline{value: math.MaxInt64}) || c.reidentifiedCounters[key.namedKey] || isRaised && (mayHaveBeenIdle || isRepriced || unit == action.UnitMicro) {
+		if !wasUsed || current.value == 0 || current == (deviceBaseline{value: math.MaxInt64}) || c.reidentifiedCounters[key.namedKey] || isRaised && (mayHaveBeenIdle || current.raisedFrom == 0 && (isRepriced || unit == action.UnitMicro && limit%action.WholeFraction == 0)) {
 			baselines[key] = deviceBaseline{value: limit}
 			continue
 		}

@@ -68,3 +68,20 @@ func TestWithdrawnParentConvertsItsChildren(t *testing.T) {
 		formatCounterInUnit(80, "milli"), formatDeviceCharge("b", 20000))
 	s.requireRules(formatDeviceCharge("c", 1), api.RuleCounterOvercommit)
 }
+
+func TestOnlyProportionalRepricingIsBelieved(t *testing.T) {
+	formatRaise := func(limit, charge int64) string {
+		return formatTransaction(formatCounterInUnit(limit, "count"), formatDeviceCharge("a", charge))
+	}
+	for name, republishes := range map[string][]string{
+		"small growth":        {formatRaise(160, 61)},
+		"after another raise": {formatCounterInUnit(160, "count"), formatRaise(176, 66)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(formatCounterInUnit(80, "count"), formatDeviceCharge("a", 60))
+			s.requireSafe(republishes...)
+			s.requireRules(formatDeviceCharge("b", 60), api.RuleCapacityInflated)
+		})
+	}
+}

@@ -20,10 +20,10 @@ func TestOpenBugs(t *testing.T) {
 				`"put_node":{"name":"m","capacity":{"cpu":9000},"units":{"cpu":"milli"}}`, `"put_quota":{"tenant":"acme","limits":{"cpu":4000},"units":{"cpu":"milli"}}`)
 			return s.applyAction(formatTenantBind("b", "m", 3000, false)).Rules != nil
 		},
-		"a raise of a named device that also raises a holder's charge is believed": func(s *script) bool {
+		"a raise of a named device that raises a holder's charge in proportion is believed": func(s *script) bool {
 			s.requireSafe(formatCounterInUnit(80, "count"), formatDeviceCharge("a", 60),
-				formatTransaction(formatCounterInUnit(160, "count"), formatDeviceCharge("a", 61)))
-			return s.applyAction(formatDeviceCharge("b", 60)).Rules != nil
+				formatTransaction(formatCounterInUnit(160, "count"), formatDeviceCharge("a", 120)))
+			return s.applyAction(formatDeviceCharge("b", 40)).Rules != nil
 		},
 		"a returning node warns for a resource that it publishes next": func(s *script) bool {
 			s.requireSafe(formatBind("p1", "n", 1))

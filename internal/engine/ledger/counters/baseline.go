@@ -80,7 +80,7 @@ func (s *Set) updateBaseline(change accountChange, reporter *report.Reporter) (c
 		stored.value = limitBefore
 	}
 	isRaised, isReplaced := limit > max(stored.value, limitBefore), owner.changeIndex != 0 && s.counterChanges[owner.changeIndex-1].hadOtherUID
-	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && (s.hasOnlySnapshotHolders(current.counter) || s.isLimitDerived(change.account)) {
+	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && (s.hasOnlySnapshotHolders(current.counter) || stored.raise.Before == 0 && s.isLimitDerived(change, limit)) {
 		s.baselines.RemoveKey(s.encodeResourceKey(change.account))
 		return 0
 	}
@@ -104,21 +104,38 @@ func (s *Set) updateBaseline(change accountChange, reporter *report.Reporter) (c
 	return compared
 }
 
-// isLimitDerived reports whether the limit of an account is not the size of one device with frozen charges: it counts
-// devices, or the action has raised an earlier charge with it, as for a fraction of the limit.
-func (s *Set) isLimitDerived(target handle) bool {
-	owner, resource := s.accounts.Get(target).counter, s.getResource(target)
-	if unit, _ := s.getDefinition(owner).Units.Get(resource); unit == action.UnitMicro {
-		return true
+// isLimitDerived reports whether the new limit of an account is not the size of one device with frozen charges: it counts
+// devices, or the action has raised an earlier charge in proportion, as for a fraction of the limit.
+func (s *Set) isLimitDerived(change accountChange, limit int64) bool {
+	if change.isRepriced || limit%action.WholeFraction != 0 {
+		return change.isRepriced
 	}
-	key := action.Charge{Family: action.FamilyDevice, Counter: s.getName(owner)}
-	for record := range s.holderLinks.All(s.counters.Get(owner).holders) {
-		before := s.readHolder(s.findFormerRecord(record), &s.related).getAmount(&key, resource)
-		if before > 0 && s.readHolder(record, &s.subject).getAmount(&key, resource) > before {
-			return true
+	unit, _ := s.getDefinition(s.accounts.Get(change.account).counter).Units.Get(s.getResource(change.account))
+	return unit == action.UnitMicro
+}
+
+// markRepricedAccounts sets accountChange.isRepriced for a holder that the action has changed from one record to another.
+func (s *Set) markRepricedAccounts(beforeRecord, afterRecord handle) {
+	before, after := s.readHolder(beforeRecord, &s.related), s.readHolder(afterRecord, &s.subject)
+	for _, charge := range after.charges {
+		for _, charged := range charge.Amounts {
+			former := before.getAmount(&charge, charged.Name)
+			if charge.Family != action.FamilyDevice || former == 0 || charged.Value <= former {
+				continue
+			}
+			for target := s.findCounter(charge.Family, charge.Counter); target != 0; target = s.counters.Get(target).parent {
+				if each := s.accounts.Find(s.encodeAccountKey(target, charged.Name)); each != 0 {
+					s.touchAccount(each).noteRepricing(former, charged.Value, s.getLimit(s.accounts.Get(each)))
+				}
+			}
 		}
 	}
-	return false
+}
+
+// noteRepricing allows 1% for the rounding of a source.
+func (c *accountChange) noteRepricing(before, after int64, limit uint128.Value) {
+	scaled := uint128.Scale(before, uint64(limit.ClampToInt64()), uint64(max(c.limitBefore.ClampToInt64(), 1))).ClampToInt64()
+	c.isRepriced = c.isRepriced || max(scaled-after, after-scaled) <= scaled/100
 }
 
 // findFormerRecord returns the record that a live holder had before the action, or 0.

@@ -24,7 +24,11 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 	}
 	s.applyDeferredChanges()
 	for id, change := range s.holderChanges.All() {
-		if after := s.holders.Find(id); after != 0 && !change.isExisting {
+		after := s.holders.Find(id)
+		if after != 0 && change.before != 0 {
+			s.markRepricedAccounts(change.before, after)
+		}
+		if after != 0 && !change.isExisting {
 			s.markRaisedCharges(change, after)
 		}
 	}
