@@ -143,4 +143,5 @@ func TestClusterThatARestoreHasLostCanBeDeleted(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, status.Clusters, 1)
 	require.Equal(t, "eu-1", status.Clusters[0].Cluster)
+	waitForReply(t, target, "us-1:1", "200")
 }

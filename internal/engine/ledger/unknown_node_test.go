@@ -78,14 +78,16 @@ func TestFirstDefinitionWithUIDHasNoPredecessor(t *testing.T) {
 }
 
 func TestEarlierBindIsEvaluatedOnceRetainedResourceIsPublished(t *testing.T) {
-	for cpu, expected := range map[int64][]api.Rule{4: nil, 5: {api.RuleNodeOvercommit}} {
-		s := newScript(t)
-		s.requireSafe(formatBind("p1", "n", 6))
-		// The warning pages only if the resource stays unpublished.
-		s.requireRules(`"put_node":{"name":"n","uid":"u","retained":["cpu"]}`, api.RuleCapacityShrunk)
-		s.requireSafe(strings.Replace(formatBind("p1", "n", cpu), `"requests"`, `"admitted":true,"requests"`, 1))
-		s.reloadLedger()
-		s.requireRules(`"put_node":{"name":"n","uid":"u","capacity":{"cpu":4}}`, expected...)
+	for _, requestsKey := range []string{`"requests"`, `"admitted":true,"requests"`} {
+		for cpu, expected := range map[int64][]api.Rule{4: nil, 5: {api.RuleNodeOvercommit}} {
+			s := newScript(t)
+			s.requireSafe(formatBind("p1", "n", 6))
+			// The warning pages only if the resource stays unpublished.
+			s.requireRules(`"put_node":{"name":"n","uid":"u","retained":["cpu"]}`, api.RuleCapacityShrunk)
+			s.requireSafe(strings.Replace(formatBind("p1", "n", cpu), `"requests"`, requestsKey, 1))
+			s.reloadLedger()
+			s.requireRules(`"put_node":{"name":"n","uid":"u","capacity":{"cpu":4}}`, expected...)
+		}
 	}
 }
 
