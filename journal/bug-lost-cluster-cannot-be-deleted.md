@@ -11,6 +11,6 @@
 **Test.** `TestClusterThatARestoreHasLostCanBeDeleted` in `test/cells`.
 
 **A bug of that fix,** found by an independent tester (a model): the cell does not know a lost cluster's epochs, so it accepted them again, and repeated alerts that a former cell had raised.
-The deletion is now refused for a cluster that has moved or was created again.
+The deletion is now refused for a cluster that has moved or was created again. Another such tester showed that this check missed a name in `expected_clusters`, which it now covers.
 
 **Cost.** Such a cluster can only be retired until its source reports.

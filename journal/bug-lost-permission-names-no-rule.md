@@ -24,3 +24,7 @@ The unread objects leave the ledger, so a violation that outlasts the gap alerts
 
 - Unreadable definitions switched `unknown-device` off for DRA claims too. It now stays on, and Koordinator's pods are not charged (`TestGapOfDefinitionsNamesTheRulesOfCustomKinds`).
 - Gaining the permission for definitions, but not for a custom kind, read as a loss. That kind's scope is now a part of the definitions' (`TestPartialGapWithinAScopeThatWasNeverCoveredIsNoLoss`).
+
+**A bug of that repair,** found by an independent tester (a model): an agent that lost its permission for the definitions dropped all of Koordinator's charges, although it still
+read the Devices. It now omits only those on a node without a Device (`cards.txt` of `TestScripts`). A card that failed under its holder before such a gap still raises an
+`unknown-device` at its end; no fix was tried.

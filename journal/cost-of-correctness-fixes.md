@@ -9,4 +9,12 @@ Every run verified every verdict and alert.
 | | Peak memory of the busiest node, MiB | 1,827, 2,332, 2,476 | 2,317, 2,537, 2,436 |
 | `--secure --duration 25s --bugs all=0.0003` | p99 from commit to alert, ms | 14.7, 14.0, 14.8 | 14.8, 14.4, 14.6 |
 
-Each median after the fixes is within the range before them. The Kubernetes agent, alert storms and moves were not timed.
+A second comparison, on another such machine, covers the later fixes:
+
+| Measure | Before (8e33656) | After (e2e3a6b) |
+|---|---|---|
+| Checked actions/s | 1.52M, 2.10M, 2.10M | 1.94M, 2.15M, 2.13M |
+| Peak memory of the busiest node, MiB | 1,926, 2,260, 2,207 | 2,199, 2,431, 2,149 |
+| p99 from commit to alert, ms | 15.0, 15.3, 14.8 | 15.8, 14.1, 14.3 |
+
+No median after the fixes is worse than the worst run before them. The Kubernetes agent, alert storms and moves were not timed.

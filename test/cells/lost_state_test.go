@@ -138,6 +138,8 @@ func TestClusterThatARestoreHasLostCanBeDeleted(t *testing.T) {
 	})
 	runCommand(t, target, 0, "clusters", "delete", "us-1", "--yes")
 	require.ErrorContains(t, operator.DeleteCluster(t.Context(), "eu-1", 1), "retired_clusters", "europe has its alerts")
+	runCommand(t, target, 0, "config", "apply", harness.WriteFile(t, "config.yaml", "expected_clusters: [eu-1]"))
+	require.ErrorContains(t, operator.DeleteCluster(t.Context(), "eu-1", 1), "retired_clusters")
 	runCommand(t, target, 2, "clusters", "describe", "us-1")
 	status, err := operator.FleetStatus(t.Context())
 	require.NoError(t, err)

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 )
@@ -49,7 +51,7 @@ func (s *Server) deleteCluster(w http.ResponseWriter, r *http.Request) error {
 	}
 	if lost, isLost := s.options.Ownership.FindLostCluster(name); isLost && lost.Generation == uint64(generation) {
 		_, err := s.node.DescribeCluster(r.Context(), name)
-		if errors.Is(err, node.ErrUnknownCluster) {
+		if errors.Is(err, node.ErrUnknownCluster) || err == nil && !slices.ContainsFunc(s.node.GetClusterStatus(name).Clusters, api.ClusterStatus.HasReported) {
 			err = s.mover.DeleteLostCluster(r.Context(), lost) // The call below checks the result, and waits as any deletion does.
 		}
 		if err != nil {
