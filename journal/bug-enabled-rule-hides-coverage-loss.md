@@ -11,3 +11,6 @@
 **Test.** `TestRuleThatIsSwitchedOnDuringItsGapIsALossOfCoverage`.
 
 **Cost.** The status has a further field. A window that has a version still ends only at an action. A first version kept an empty one open too after the rule was switched off again, which a tester found.
+
+**A bug of that repair,** found by an independent tester (a model): after a rule was switched on and off, a real loss at the next version did not page. An empty window
+no longer counts as reported (`TestLossAtTheVersionOfAnEmptyWindowPages`).

@@ -15,6 +15,7 @@ read `current`. A move before the first report did that on the earlier build too
 (`TestUnreportedClusterGoesToNoCellThatDoesNotExpectIt`).
 
 Another independent tester (a model) showed that the home was wrong if only a third cell expected the cluster. It now goes to a cell that expects it
-(`TestUnreportedClusterGoesToTheCellThatExpectsIt`). A cell that does not answer at that moment is not considered, and neither is any if only the home may take the cluster.
+(`TestUnreportedClusterGoesToTheCellThatExpectsIt`). A cell that does not answer at that moment is not considered, and neither is one that may not take the cluster:
+a third tester showed that it otherwise went to a dedicated cell (`TestDedicatedCellGetsNoUnpinnedClusterThatItExpects`).
 
 **Cost.** If the cell of its pin does not expect it, the cluster stays in a cell that does until a `rebalance`.

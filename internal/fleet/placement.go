@@ -179,8 +179,8 @@ func hasOtherCandidate(index *cellmap.Index, name, home string) bool {
 	return slices.ContainsFunc(index.CellMap().Cells, func(cell api.Cell) bool { return cell.Name != home && cell.TakesUnpinnedClusters() })
 }
 
-// indexExpectingCells returns, for each cluster without an owner, the cells whose own configuration expects it. Those
-// that take unpinned clusters come first, and those that are being drained are omitted.
+// indexExpectingCells returns, for each cluster without an owner, the cells whose own configuration expects it: first
+// those that may take it, and then its home. Those that are being drained are omitted.
 func (m *Mover) indexExpectingCells(loads map[string]Load) map[string][]string {
 	s, cells := m.getState(), map[string][]string{}
 	for _, cell := range s.index.CellMap().Cells {
@@ -192,9 +192,10 @@ func (m *Mover) indexExpectingCells(loads map[string]Load) map[string][]string {
 			names = m.listExpectedClusters(s)
 		}
 		for _, name := range names {
-			if cell.TakesUnpinnedClusters() {
+			pinned := s.index.FindPin(name)
+			if pinned == cell.Name || pinned == "" && cell.TakesUnpinnedClusters() {
 				cells[name] = slices.Insert(cells[name], 0, cell.Name)
-			} else {
+			} else if cell.Name == s.index.FindRoute(name).Cell {
 				cells[name] = append(cells[name], cell.Name)
 			}
 		}

@@ -57,3 +57,11 @@ func TestUnreportedClusterGoesToTheCellThatExpectsIt(t *testing.T) {
 	require.ErrorContains(t, err, "expected_clusters")
 	require.Contains(t, postViolation(t, fleet.Cells[1], "ap-1:1"), "owned by cell added")
 }
+
+func TestDedicatedCellGetsNoUnpinnedClusterThatItExpects(t *testing.T) {
+	fleet, operator := startFleet(t, regions, localcell.Options{NodeCount: 1})
+	require.NoError(t, startAndAddCell(t, fleet, "added").WaitUntilConfirmed(t.Context()))
+	runCommand(t, fleet.Cells[2], 0, "config", "apply", harness.WriteFile(t, "config.yaml", expectingConfig))
+	sendViolations(t, operator, "ap-1:1")
+	require.Regexp(t, "owned by cell (america|added)", postViolation(t, fleet.Cells[2], "ap-1:1"))
+}

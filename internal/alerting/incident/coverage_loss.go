@@ -27,7 +27,9 @@ func (s *State) reportUncoveredWindows(tracked *Cluster, epoch *cluster.EpochOut
 		return
 	}
 	newest := epoch.UncoveredWindows[len(epoch.UncoveredWindows)-1]
-	if newest.From > tracked.UncoveredVersion || newest.To == math.MaxInt64 && !tracked.IsCoverageLost && newest.From > epoch.State.End {
+	if newest.To < newest.From { // The loss ended before its first version, at which another can begin.
+		tracked.UncoveredVersion = newest.To
+	} else if newest.From > tracked.UncoveredVersion {
 		tracked.UncoveredVersion = newest.From
 		s.reportProblem(problem{
 			rule: api.IncidentWindowLost, severity: api.SeverityWarning, cluster: epoch.Cluster, version: newest.From, condition: uncoveredCondition,

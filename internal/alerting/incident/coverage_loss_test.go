@@ -42,3 +42,11 @@ func TestPartialGapKeepsIncidentOpenOnlyDuringALoss(t *testing.T) {
 		}
 	}
 }
+
+func TestLossAtTheVersionOfAnEmptyWindowPages(t *testing.T) {
+	c := newCell(t)
+	for index, last := range []int64{math.MaxInt64, 0, math.MaxInt64} {
+		c.applyAction(cluster.Documents{UncoveredWindows: []api.VersionRange{{From: 1, To: last}}})
+		require.Len(t, c.reviewAfter(time.Hour), 1-index%2)
+	}
+}

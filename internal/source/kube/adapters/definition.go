@@ -68,7 +68,7 @@ func (o *Options) NewKindGap(kind *commit.Kind, cause string) Gap {
 		// No custom kind is read without its definition.
 		if readsKind || kind == commit.Definitions && slices.ContainsFunc(kinds, func(read *commit.Kind) bool { return read.IsCustom }) {
 			for _, rule := range adapter.Rules {
-				// An adapter with a rule in both lists states nothing that breaks it while the definitions are unreadable.
+				// A rule in both lists stays on without the definitions, because most clusters lack the kinds of that adapter.
 				if readsKind || !slices.Contains(adapter.PartialRules, rule) {
 					rules.Insert(rule)
 				}

@@ -140,8 +140,7 @@ func handleKoordinatorReservation(c *Context, reservation *koordinatorReservatio
 }
 
 func handleKoordinatorPod(c *Context, pod *corev1.Pod) {
-	// Without the definitions, a node's Device may be unread. Each charge there would be an unknown-device.
-	if !isCharged(pod) || !c.State.IsReadable(commit.Definitions) && !annotatedNodes.Has(c, FormatKey(pod.Spec.NodeName, koordinatorDeviceAnnotation)) {
+	if !isCharged(pod) {
 		return
 	}
 	annotation, isAllocated := readPodAnnotation(c, pod, koordinatorDeviceAnnotation, "koordinator.sh/gpu.shared", "koordinator.sh/gpu",

@@ -105,7 +105,11 @@ func (s *script) runSteps(t *testing.T, variant string, interrupt func(c *kubete
 // applyChange runs a step of the operation put, delete or unreadable.
 func (step *scriptStep) applyChange(t *testing.T, c *kubetest.Cluster) api.Alert {
 	if step.operation == "unreadable" {
-		c.Store.SetScope(commit.Scope{Unreadable: map[string]string{step.argument: "forbidden"}})
+		unreadable := map[string]string{}
+		for kind := range strings.SplitSeq(step.argument, " ") {
+			unreadable[kind] = "forbidden"
+		}
+		c.Store.SetScope(commit.Scope{Unreadable: unreadable})
 		c.Mapper = loadMapper(t, c.Store, c.Mapper.GetHistory())
 		return c.ApplySnapshot()
 	}
