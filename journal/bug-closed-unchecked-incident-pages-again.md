@@ -11,3 +11,6 @@
 **Test.** `TestClosedUncheckedIncidentPagesAgainOnlyForANewFault`.
 
 **Cost.** The field `closed_unchecked` in the tracker's state.
+
+**Still open,** found by an independent tester (a model): the closure records the fault as it was at the opening. If its version or reason has changed since, it pages once more.
+No fix was tried. `TestOpenBugClosedIncidentOfAChangedFaultPagesAgain` is the expected failure.

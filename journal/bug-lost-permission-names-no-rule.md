@@ -25,6 +25,12 @@ The unread objects leave the ledger, so a violation that outlasts the gap alerts
 - Unreadable definitions switched `unknown-device` off for DRA claims too. It now stays on, and Koordinator's pods are not charged (`TestGapOfDefinitionsNamesTheRulesOfCustomKinds`).
 - Gaining the permission for definitions, but not for a custom kind, read as a loss. That kind's scope is now a part of the definitions' (`TestPartialGapWithinAScopeThatWasNeverCoveredIsNoLoss`).
 
-**A bug of that repair,** found by an independent tester (a model): an agent that lost its permission for the definitions dropped all of Koordinator's charges, although it still
-read the Devices. It now omits only those on a node without a Device (`cards.txt` of `TestScripts`). A card that failed under its holder before such a gap still raises an
-`unknown-device` at its end; no fix was tried.
+**A bug of that repair,** found by an independent tester (a model): an agent that lost its permission for the definitions dropped all of Koordinator's charges, missed an
+over-commit, and repeated another. Omitting only the charges on nodes without a Device failed on a real API server, where the Devices are unread too. The agent now omits
+none (`cards.txt` of `TestScripts`).
+
+**Still open,** with no further attempt:
+
+- Without that permission, a Koordinator pod on a card that was never read is a false `unknown-device` (`open-bugs.txt`).
+- A card that failed under its holder before such a gap raises an `unknown-device` at its end.
+- Gaining that permission, but not the one for Devices, widens the gap of `unknown-device` and opens `window-lost`.

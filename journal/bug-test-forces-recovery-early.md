@@ -5,3 +5,5 @@
 - **Cause.** The test forced the recovery 7 ms after a node's start, before that node had heard from the intact one. The cell then revoked it, as documented.
 - **Fix.** The test first waits until both erased nodes report their lost writes. Its checks are unchanged.
 - **Cost.** None.
+
+**CI showed it again** on a busy machine: the test repeated the request until each node was ready, and a second request revoked the intact node. It now sends at most one to each emptied node.

@@ -125,3 +125,15 @@ func TestClosedUncheckedIncidentPagesAgainOnlyForANewFault(t *testing.T) {
 		require.Len(t, c.listOpen(), 1)
 	}
 }
+
+func TestOpenBugClosedIncidentOfAChangedFaultPagesAgain(t *testing.T) {
+	c := newCell(t)
+	c.applyReview(incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1"}}})
+	changed := incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1", Reason: api.ReasonGap}}}
+	c.applyReview(changed)
+	closure := fmt.Appendf(nil, `{"operation":{"number":1,"note":{"at":%q},"close":%q}}`, c.now.Format(time.RFC3339), c.listOpen()[0].ID)
+	require.NoError(t, c.Propose(t.Context(), "", closure))
+	c.applyReview(changed)
+	require.Len(t, c.listOpen(), 1, "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
+}
