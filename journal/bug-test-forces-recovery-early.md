@@ -7,3 +7,4 @@
 - **Cost.** None.
 
 **CI showed it again** on a busy machine: the test repeated the request until each node was ready, and a second request revoked the intact node. It now sends at most one to each emptied node.
+That the cell accepted the second is [an open bug](bug-repeated-recovery-revokes-intact-node.md).

@@ -60,3 +60,25 @@ func TestEveryNodeLearnsOfALoweredFloor(t *testing.T) {
 		require.Equal(t, c.getSet("n1").GetStatus().DataLossID, c.getSet(name).GetStatus().DataLossID)
 	}
 }
+
+func TestOpenBugRepeatedRecoveryRevokesTheIntactPeer(t *testing.T) {
+	c := startTestCell(t, 1, 3)
+	c.commitMany("n1", 10)
+	c.restartWithDisk("n1", simulated.DiskImage{})
+	c.restartWithDisk("n2", simulated.DiskImage{})
+	c.requireMajorityLoss("n1", "n2")
+	c.failures = map[string]error{}
+	clear(c.entries)
+	clear(c.leaders)
+	c.commitIndexes = [groupCount]uint64{}
+	c.world.Network.SlowMachine, c.world.Network.SlowMachineDelay = "n3", 200*time.Millisecond
+	c.world.RunFor(100 * time.Millisecond)
+	require.NoError(t, c.getSet("n1").ForceRecovery())
+	require.NoError(t, c.getSet("n2").ForceRecovery())
+	c.world.RunFor(50 * time.Millisecond)
+	_ = c.getSet("n1").ForceRecovery() // A fix can refuse it.
+	c.world.Network.SlowMachine = ""
+	c.world.RunFor(5 * time.Second)
+	require.ErrorContains(t, c.failures["n3"], "empty its data directory", "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
+}
