@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -41,6 +42,8 @@ func (l *sharedLink) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestBacklogCrossesASlowLink(t *testing.T) {
+	// The race detector of Go 1.26 can crash when several threads run the timers of one bubble.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for _, bytesPerSecond := range []int64{250_000, 1_250_000} {
 		synctest.Test(t, func(t *testing.T) {
 			const batchCount = 64
