@@ -1,0 +1,32 @@
+package notify
+
+import (
+	"testing"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+func TestOpenBugLostIncidentOfAnUnknownClusterStaysOpen(t *testing.T) {
+	f := newOrphanFixture(t, true)
+	f.requireReconciled("eu.1", false)
+	// Control: it ends once the cell knows the cluster.
+	f.status.Clusters = []api.ClusterStatus{{Cluster: "eu.1", State: api.StateCurrent}}
+	f.requireReconciled("eu.1", true)
+	t.Skip("expected failure")
+}
+
+func TestOpenBugLostIncidentStaysOpenIfTheRestoredCellStopsEarly(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		f := newOrphanFixture(t, true)
+		f.status.Clusters = []api.ClusterStatus{{Cluster: "eu.1", State: api.StateCurrent}}
+		f.world.RunFor(40 * time.Second)
+		if isStopped {
+			for _, node := range f.nodes {
+				node.notifier.Drain(func() {})
+			}
+		}
+		f.requireReconciled("eu.1", !isStopped)
+	}
+	t.Skip("expected failure")
+}
