@@ -8,3 +8,9 @@
 - **Cost.** Two fields of `/readyz`. Each failed synchronization of an unconfirmed restore takes up to 2 s longer.
 - **Limits.** With refused credentials the cell knows only the servers in its backup and its file. A real restore on addresses that neither lists stays silent, and a trial
   on listed addresses pages if the real cell answers at none.
+
+## A restore at unlisted addresses (open)
+
+A trial on a host that cannot reach the real cell has the same backup, file and replies as this restore: the directory refuses its credentials, and no listed server answers.
+Whatever makes one page makes the other page, so no fix is possible without a statement by the operator, which the file already is. The status warns of the refused credentials,
+the fleet's status is `unchecked`, and the cell's watchdog stays silent, which pages. `TestOpenBugRestoreAtUnlistedServersWithRefusedCredentialsIsSilent` is the expected failure.

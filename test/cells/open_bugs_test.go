@@ -1,0 +1,60 @@
+package cells_test
+
+import (
+	"flag"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+var isControl = flag.Bool("control", false, "omit the trigger of each expected failure in open_bugs_test.go, which must then pass")
+
+func skipExpectedFailure(t *testing.T, hasBug bool, description string) {
+	t.Helper()
+	if hasBug {
+		require.False(t, *isControl, description)
+		t.Skip("expected failure: " + description)
+	}
+}
+
+func TestOpenBugRestoreAtUnlistedServersWithRefusedCredentialsIsSilent(t *testing.T) {
+	f := startPagingFleet(t, true)
+	america := f.Cells[1]
+	backupPath := f.backUpWithReceiver(t, america)
+	america.Kill()
+	replacement, err := f.StartCell(t.Context(), "replacement")
+	require.NoError(t, err)
+	path, cells := filepath.Join(t.TempDir(), "cells.yaml"), slices.Clone(f.CellMap.Cells[:2])
+	if *isControl {
+		cells[1].Servers = replacement.URLs()
+	}
+	require.NoError(t, cellmap.WriteFile(path, cells))
+	replacement.Nodes[0].Arguments = slices.Concat(america.Nodes[0].Arguments,
+		[]string{"--cell-map", path, "--fleet-token-file", harness.WriteFile(t, "token", "revoked")})
+	restoreCell(t, replacement, backupPath)
+	time.Sleep(4 * time.Second)
+	skipExpectedFailure(t, f.requestCount.Load() == 0, "the only instance of cell america sends no notification")
+}
+
+func TestOpenBugLeaseHidesAClusterThatOnlyADedicatedCellExpects(t *testing.T) {
+	fleet, operator := startFleet(t, regions, localcell.Options{NodeCount: 1})
+	america, spare := fleet.Cells[1], fleet.Cells[2]
+	runCommand(t, spare, 0, "config", "apply", harness.WriteFile(t, "config.yaml", expectingConfig))
+	if *isControl {
+		runCommand(t, america, 0, "cells", "pin", "ap-1", "spare")
+	}
+	waitForFleetStatus(t, america, `spare +ap-1 +unchecked`)
+	_, err := operator.SwapLease(t.Context(), "ap-1", api.Lease{Holder: "agent"})
+	require.NoError(t, err)
+	time.Sleep(2 * time.Second)
+	skipExpectedFailure(t, !strings.Contains(runCommand(t, america, 0, "status", "--fleet"), "ap-1"), "no status lists the expected cluster ap-1")
+}
