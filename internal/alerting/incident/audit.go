@@ -19,6 +19,8 @@ import (
 const (
 	// auditTimeout exceeds the 30 s for which an API server batches its events by default, with room for retries.
 	auditTimeout = 2 * time.Minute
+	// auditRetryPeriod is just below the 81.25 s after which an API server with the default backoff can drop a batch.
+	auditRetryPeriod = 80 * time.Second
 	// outageDisplayPeriod is how long the coverage shows an outage of the audit stream after its end.
 	outageDisplayPeriod = 24 * time.Hour
 	// maxSeenWrites and maxClusterDeletions bound an Audit, and maxRecordDeletions bounds api.Incident.Deletions.
@@ -31,7 +33,7 @@ const (
 type Audit struct {
 	// ReceivedAt is the cell time at which the stream was last known to deliver.
 	ReceivedAt time.Time `json:"received_at,omitzero"`
-	// OutageStart and OutageEnd are the newest two values of ReceivedAt that were over auditTimeout apart.
+	// OutageStart and OutageEnd are the newest two values of ReceivedAt that were over AuditUpdate.RetryPeriod apart.
 	OutageStart time.Time `json:"outage_start,omitzero"`
 	OutageEnd   time.Time `json:"outage_end,omitzero"`
 	// IsTimeoutReported is set once the absence of events since ReceivedAt has paged.
@@ -59,6 +61,8 @@ type AuditUpdate struct {
 	ReceivedAt time.Time          `json:"received_at,omitzero"`
 	Writes     []api.ForeignWrite `json:"writes,omitempty"`
 	Deletions  []AlertedDeletion  `json:"deletions,omitempty"`
+	// RetryPeriod is set by ProposeAuditUpdate. It is explicit, so that earlier commands replay unchanged, with auditTimeout.
+	RetryPeriod time.Duration `json:"retry_period,omitempty"`
 }
 
 // AlertedDeletion is a deletion with the conditions in the evidence of its alert.
@@ -69,6 +73,7 @@ type AlertedDeletion struct {
 
 // ProposeAuditUpdate returns once update is applied.
 func ProposeAuditUpdate(ctx context.Context, proposer Proposer, update *AuditUpdate) error {
+	update.RetryPeriod = auditRetryPeriod
 	return proposer.Propose(ctx, MachineName, encodeJSON(command{Audit: update}))
 }
 
@@ -78,7 +83,7 @@ func (s *State) applyAuditUpdate(update *AuditUpdate) error {
 		return fmt.Errorf("%w: cluster %s is moving, or is not attached to this cell", ErrConflict, update.Cluster)
 	}
 	audit := *cmp.Or(tracked.Audit, &Audit{})
-	audit.recordReception(update.ReceivedAt)
+	audit.recordReception(update.ReceivedAt, cmp.Or(update.RetryPeriod, auditTimeout))
 	for index := range update.Writes {
 		write := &update.Writes[index]
 		if s.isPermitted(update.Cluster, write) {
@@ -97,11 +102,11 @@ func (s *State) applyAuditUpdate(update *AuditUpdate) error {
 	return nil
 }
 
-func (a *Audit) recordReception(at time.Time) {
+func (a *Audit) recordReception(at time.Time, retryPeriod time.Duration) {
 	if !at.After(a.ReceivedAt) {
 		return
 	}
-	if a.hasTimedOut(at) {
+	if !a.ReceivedAt.IsZero() && at.Sub(a.ReceivedAt) > retryPeriod {
 		a.OutageStart = a.ReceivedAt
 		a.OutageEnd = at
 	}

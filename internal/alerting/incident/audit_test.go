@@ -35,6 +35,12 @@ func (c *cell) reportWrites(writes ...api.ForeignWrite) {
 	c.applyAudit(incident.AuditUpdate{Writes: writes})
 }
 
+func (c *cell) hasAuditOutage() bool {
+	status := api.Status{Clusters: []api.ClusterStatus{{Cluster: "eu-1"}}}
+	c.tracker.AnnotateStatus(&status, c.now)
+	return status.Clusters[0].HasAuditOutage
+}
+
 func (c *cell) formatCoverage() string {
 	status := api.Status{Clusters: []api.ClusterStatus{{Cluster: "eu-1", Coverage: []action.CoverageGap{requesterGap}}}}
 	c.tracker.AnnotateStatus(&status, c.now)
@@ -148,11 +154,6 @@ func TestCoverageShowsSilenceOfAuditStream(t *testing.T) {
 
 func TestEachTimeoutOfAuditStreamPagesOnce(t *testing.T) {
 	c := newAuditedCell(t)
-	hasOutage := func() bool {
-		status := api.Status{Clusters: []api.ClusterStatus{{Cluster: "eu-1"}}}
-		c.tracker.AnnotateStatus(&status, c.now)
-		return status.Clusters[0].HasAuditOutage
-	}
 	require.Empty(t, c.reviewAfter(time.Hour), "there is no stream")
 	for range 2 {
 		c.applyAudit(incident.AuditUpdate{ReceivedAt: c.now})
@@ -160,7 +161,7 @@ func TestEachTimeoutOfAuditStreamPagesOnce(t *testing.T) {
 		open := c.reviewAfter(2 * time.Minute)
 		require.Len(t, open, 1)
 		require.Equal(t, api.IncidentWindowLost, open[0].Rule)
-		require.True(t, hasOutage())
+		require.True(t, c.hasAuditOutage())
 		require.NoError(t, c.tracker.Restore(c.tracker.Freeze()()))
 		require.Empty(t, c.reviewAfter(time.Hour))
 	}
@@ -173,4 +174,38 @@ func TestOutageOfTheCellIsNoTimeoutOfTheAuditStream(t *testing.T) {
 	c.applyReview(incident.Review{Current: []string{"eu-1"}, IsAfterOutage: true})
 	require.Empty(t, c.listOpen())
 	require.Len(t, c.reviewAfter(2*time.Minute), 1)
+}
+
+// newInterruptedCell returns a cell that has received two reports of the stream, interval apart.
+func newInterruptedCell(t *testing.T, interval time.Duration) *cell {
+	c := newAuditedCell(t)
+	c.applyAudit(incident.AuditUpdate{ReceivedAt: c.now})
+	c.now = c.now.Add(interval)
+	c.applyAudit(incident.AuditUpdate{ReceivedAt: c.now})
+	return c
+}
+
+func TestInterruptionBeyondTheAPIServersRetriesIsAnAuditOutage(t *testing.T) {
+	require.False(t, newInterruptedCell(t, 80*time.Second).hasAuditOutage())
+	c := newInterruptedCell(t, 81*time.Second)
+	require.True(t, c.hasAuditOutage())
+	require.Contains(t, c.formatCoverage(), "unknown from 2027-01-01T00:00:00Z to 2027-01-01T00:01:21Z")
+	require.Empty(t, c.reviewAfter(time.Second))
+}
+
+func TestAuditCommandWithoutRetryPeriodReplaysUnchanged(t *testing.T) {
+	c := newInterruptedCell(t, time.Second)
+	for _, interval := range []time.Duration{2 * time.Minute, 3 * time.Minute} {
+		c.now = c.now.Add(interval)
+		command := fmt.Appendf(nil, `{"audit":{"cluster":"eu-1","received_at":%q}}`, c.now.Format(time.RFC3339))
+		require.NoError(t, c.Propose(t.Context(), incident.MachineName, command))
+		require.Equal(t, interval > 2*time.Minute, c.hasAuditOutage())
+	}
+}
+
+// TestOpenBugOutageOfTheCellIsAnAuditOutage is an expected failure. The agent has kept every write while the cell was down.
+func TestOpenBugOutageOfTheCellIsAnAuditOutage(t *testing.T) {
+	require.False(t, newInterruptedCell(t, 30*time.Second).hasAuditOutage())
+	require.True(t, newInterruptedCell(t, 130*time.Second).hasAuditOutage(), "the bug is fixed")
+	t.Skip("expected failure: has_audit_outage gives the exit code 4")
 }
