@@ -5,6 +5,8 @@ type Health struct {
 	Phase Phase `json:"phase,omitempty"`
 	// AwaitedPeers names the peers that a node in PhaseRecovering has yet to hear from.
 	AwaitedPeers []string `json:"awaited_peers,omitempty"`
+	// RecoveryRevision accompanies AwaitedPeers. A forced recovery that names it can end only this wait.
+	RecoveryRevision uint64 `json:"recovery_revision,omitempty"`
 	// Waits lists the nodes that have been unable to take part in the cell for over a second: the answering node, and
 	// its peers while it knows of no leader.
 	Waits []Wait `json:"waits,omitempty"`

@@ -1471,6 +1471,7 @@ components:
         clusters: {type: array, items: {$ref: "#/components/schemas/ClusterStatus"}}
         phase: {$ref: "#/components/schemas/Phase"}
         awaited_peers: {$ref: "#/components/schemas/Strings"}
+        recovery_revision: {type: integer, description: "The `revision` with which a forced recovery ends this wait, and no other."}
         waits:
           type: array
           description: Nodes that have been unable to take part in the cell for over a second

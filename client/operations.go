@@ -43,7 +43,31 @@ func (c *Client) changeMembership(ctx context.Context, method, name string, body
 // ForceRecovery makes a starting node stop waiting for its awaited peers, which can lose acknowledged actions.
 // Options.Servers should name only that node.
 func (c *Client) ForceRecovery(ctx context.Context) error {
-	return c.writeAtCurrentRevision(ctx, "", newWrite(http.MethodPost, "/v1/recovery/force"), struct{}{}, nil)
+	status, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return c.ForceRecoveryFromStatus(ctx, status)
+}
+
+// ForceRecoveryFromStatus is ForceRecovery for the wait that status shows. It fails with status 409 if the node's wait
+// has changed since, or status is older than 10 s.
+func (c *Client) ForceRecoveryFromStatus(ctx context.Context, status api.Status) error {
+	const path, maxAttemptCount, retryDelay = "/v1/recovery/force", 80, 100 * time.Millisecond
+	if len(status.AwaitedPeers) == 0 {
+		return fmt.Errorf("node %q is not waiting for any peer", status.Node)
+	}
+	if status.RecoveryRevision == 0 { // The node runs an earlier version.
+		return c.writeAtCurrentRevision(ctx, "", newWrite(http.MethodPost, path), struct{}{}, nil)
+	}
+	// The node replies 503 until its peers have had time to answer.
+	for attemptCount := 1; ; attemptCount++ {
+		err := c.Call(ctx, http.MethodPost, fmt.Sprint(path, "?revision=", status.RecoveryRevision), struct{}{}, nil)
+		if GetStatusCode(err) != http.StatusServiceUnavailable || attemptCount == maxAttemptCount {
+			return err
+		}
+		time.Sleep(retryDelay)
+	}
 }
 
 // DownloadBackup returns an archive of the cell that includes every action acknowledged before the call.

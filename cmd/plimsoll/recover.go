@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -44,7 +45,11 @@ the logs that remain.`,
 			if !acceptsDataLoss {
 				return fmt.Errorf("node %s is waiting for %s; pass --accept-data-loss to continue without them", name, awaitedPeers)
 			}
-			if err := waitingNode.ForceRecovery(command.Context()); err != nil {
+			err = waitingNode.ForceRecoveryFromStatus(command.Context(), status)
+			if client.GetStatusCode(err) == http.StatusConflict {
+				return fmt.Errorf("the wait of node %s for %s has changed or ended, or the request has expired; read the node's status", name, awaitedPeers)
+			}
+			if err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Node %s no longer waits for %s.\n", name, awaitedPeers)

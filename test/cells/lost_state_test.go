@@ -107,26 +107,19 @@ func TestRecoveredDirectoryRegainsTheFleetConfiguration(t *testing.T) {
 	for _, node := range directory.Nodes {
 		require.NoError(t, node.Start())
 	}
-	reportsLostWrites := func(c require.TestingT, node *localcell.Node) bool {
-		status, err := node.Client.Status(t.Context())
-		require.NoError(c, err)
-		return slices.ContainsFunc(status.Waits, func(wait api.Wait) bool { return wait.Node == node.Name && wait.Reason == "lost-writes" })
-	}
 	// A recovery that is forced before the intact node has answered would revoke that node.
 	for _, node := range directory.Nodes[:2] {
-		harness.WaitUntil(t, func(c *assert.CollectT) { require.True(c, reportsLostWrites(c, node)) })
-	}
-	// So would a further request, once the first has made a node ask its peers again.
-	require.NoError(t, directory.Nodes[0].Client.ForceRecovery(t.Context()))
-	time.Sleep(2 * time.Second) // That request can end the second node's wait too.
-	if second := directory.Nodes[1]; reportsLostWrites(t, second) {
-		_ = second.Client.ForceRecovery(t.Context()) // A node that no longer waits refuses.
+		harness.WaitUntil(t, func(c *assert.CollectT) {
+			status, err := node.Client.Status(t.Context())
+			require.NoError(c, err)
+			require.True(c, slices.ContainsFunc(status.Waits, func(wait api.Wait) bool { return wait.Node == node.Name && wait.Reason == "lost-writes" }))
+		})
 	}
 	harness.WaitUntil(t, func(c *assert.CollectT) {
 		for _, node := range directory.Nodes {
-			status, err := node.Client.Status(t.Context())
-			require.NoError(c, err)
-			require.True(c, status.Ready)
+			if status, err := node.Client.Status(t.Context()); !assert.True(c, status.Ready) && err == nil {
+				_ = node.Client.ForceRecovery(t.Context()) // A node that does not wait yet refuses.
+			}
 		}
 	})
 	require.NoError(t, directory.WaitUntilConfirmed(t.Context()))

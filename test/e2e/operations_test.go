@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
@@ -73,6 +75,31 @@ func TestOperatorOverridesRecovery(t *testing.T) {
 	})
 	harness.RunCommand(t, 0, "recover", "--server", rebooted.URL, "--accept-data-loss")
 	requireSecondOvercommitIsDetected(t, rebooted)
+}
+
+func TestRecoveryRevisionEndsOnlyItsOwnWait(t *testing.T) {
+	t.Parallel()
+	cell, _ := harness.StartCell(t, localcell.Options{})
+	rebooted := cell.Nodes[0]
+	postActions(t, rebooted, overcommitActions, http.StatusOK)
+	rebootWithout := func(absent *localcell.Node) (status api.Status) {
+		absent.Kill()
+		require.NoError(t, os.RemoveAll(rebooted.RuntimeDirectory))
+		require.NoError(t, rebooted.Start())
+		harness.WaitUntil(t, func(collect *assert.CollectT) {
+			var err error
+			status, err = rebooted.Client.Status(t.Context())
+			require.NoError(collect, err)
+			require.Equal(collect, []string{absent.Name}, status.AwaitedPeers)
+		})
+		return status
+	}
+	rebooted.Kill()
+	earlier := rebootWithout(cell.Nodes[2])
+	rebooted.Kill()
+	require.NoError(t, cell.Nodes[2].Start())
+	rebootWithout(cell.Nodes[1])
+	require.Equal(t, http.StatusConflict, client.GetStatusCode(rebooted.Client.ForceRecoveryFromStatus(t.Context(), earlier)))
 }
 
 func TestBackupOfOneNodeRestoresACellOfThree(t *testing.T) {

@@ -14,6 +14,9 @@ func (n *Node) describeHealth(replication replica.Status) *api.Health {
 		MembershipVersion:  replication.MembershipVersion,
 		MembershipChanging: !replication.IsRecovering && !replication.IsMembershipFinalized,
 	}
+	if len(replication.AwaitedPeers) > 0 {
+		health.RecoveryRevision = n.getRecoveryRevision(replication.WaitID)
+	}
 	health.Disk.LogBytes, health.Disk.LogWrittenBytes = replication.LogBytes, replication.LogWrittenBytes
 	if newest := n.checkpoints.Newest(); newest != nil {
 		health.Disk.CheckpointBytes, _ = newest.CountBytes()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"regexp"
@@ -88,21 +89,28 @@ func (n *Node) Shutdown(ctx context.Context) error {
 	})
 }
 
-// recoveryRevisionLifetime is how long after ForceRecovery has reported a revision it accepts it.
+// recoveryRevisionLifetime is how long ForceRecovery accepts a revision after the node has reported it.
 const recoveryRevisionLifetime = 10 * time.Second
 
+// getRecoveryRevision returns the sum of waitID and the time in milliseconds, because a node that waits has no log with
+// a revision. The revision of another wait or node therefore reads as expired.
+func (n *Node) getRecoveryRevision(waitID uint64) uint64 {
+	return waitID + uint64(n.Clock.Now().UnixMilli())
+}
+
 // ForceRecovery makes the node stop waiting for its awaited peers. If its disk has lost writes, acknowledged actions
-// that only those peers hold are lost. A node that waits has no log with a revision, so that is its time in
-// milliseconds, which keeps a delayed request from ending a later wait.
+// that only those peers hold are lost. expectedRevision must be a recent revision of the current wait.
 func (n *Node) ForceRecovery(ctx context.Context, expectedRevision uint64) error {
 	return n.runOperation(ctx, func(done func(error)) {
-		now := n.Clock.Now()
-		if age := now.Sub(time.UnixMilli(int64(expectedRevision))); age < 0 || age > recoveryRevisionLifetime {
-			done(&revision.MismatchError{Subject: "the node's recovery", Current: uint64(now.UnixMilli()), Expected: expectedRevision})
+		current := n.getRecoveryRevision(n.log.GetWaitID())
+		if expectedRevision > current || current-expectedRevision > uint64(recoveryRevisionLifetime.Milliseconds()) {
+			done(&revision.MismatchError{Subject: "the node's recovery", Current: current, Expected: expectedRevision})
 			return
 		}
 		err := n.log.ForceRecovery()
-		if err != nil {
+		if errors.Is(err, replica.ErrRecentWait) {
+			err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+		} else if err != nil {
 			err = fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 		done(err)

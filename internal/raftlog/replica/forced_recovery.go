@@ -8,9 +8,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/raftlog/recovery"
 )
 
+// ErrRecentWait refuses a forced recovery while running peers may yet answer. The request can be repeated.
+var ErrRecentWait = errors.New("the awaited peers have not had time to answer")
+
 // ForceRecovery ends this node's wait. Entries that only the awaited peers hold, or held, are lost.
 func (s *Set) ForceRecovery() error {
-	wait := s.getWait()
+	wait := s.trackWait()
 	switch {
 	case wait == nil:
 		return errors.New("this node is not waiting for any peer")
@@ -19,11 +22,18 @@ func (s *Set) ForceRecovery() error {
 	case wait.Reason == WaitAfterMajorityLoss:
 		s.acceptMajorityLoss()
 		return nil
+	case s.dependsOnRemainingLogs:
+		return fmt.Errorf("after a data loss this node continues from the remaining logs, and needs the peers %q for that; start them, "+
+			"or, to give up their logs too, restart this node and repeat the command", wait.Peers)
 	}
 	remaining := s.collectRemainingReports(wait)
 	if err := s.checkRemainingReports(remaining, wait); err != nil {
 		return err
 	}
+	if s.tickCount-s.waitChangedAtTick < s.countTicks(lastingWaitDelay) {
+		return fmt.Errorf("%w: %q", ErrRecentWait, wait.Peers)
+	}
+	s.dependsOnRemainingLogs = true
 	s.logger.Warn("recovery was forced; entries that only the awaited peers hold are lost", "peers", wait.Peers)
 	s.stepDownEverywhere()
 	s.recordDataLoss()

@@ -61,24 +61,54 @@ func TestEveryNodeLearnsOfALoweredFloor(t *testing.T) {
 	}
 }
 
-func TestOpenBugRepeatedRecoveryRevokesTheIntactPeer(t *testing.T) {
+// n3 has the only log. It stalls at each stage of the others' recovery, while they get a request every 50 ms.
+func TestRepeatedRecoveryKeepsTheIntactPeer(t *testing.T) {
+	for delay := time.Duration(0); delay <= 60*time.Millisecond; delay += 10 * time.Millisecond {
+		c := startTestCell(t, 1, 3)
+		c.commitMany("n1", 10)
+		c.world.RunFor(time.Second)
+		c.restartWithDisk("n1", simulated.DiskImage{})
+		c.restartWithDisk("n2", simulated.DiskImage{})
+		c.requireMajorityLoss("n1", "n2")
+		clear(c.leaders)
+		require.NoError(t, c.getSet("n1").ForceRecovery())
+		c.world.RunFor(delay)
+		c.GetMachine("n3").Pause(6 * time.Second)
+		for range 140 {
+			c.world.RunFor(50 * time.Millisecond)
+			_ = c.getSet("n1").ForceRecovery()
+			_ = c.getSet("n2").ForceRecovery()
+		}
+		c.requireProgress()
+	}
+}
+
+func TestPeerThatFailsAfterAMajorityLossIsRevokedOnlyAfterARestart(t *testing.T) {
 	c := startTestCell(t, 1, 3)
 	c.commitMany("n1", 10)
 	c.restartWithDisk("n1", simulated.DiskImage{})
 	c.restartWithDisk("n2", simulated.DiskImage{})
 	c.requireMajorityLoss("n1", "n2")
-	c.failures = map[string]error{}
-	clear(c.entries)
-	clear(c.leaders)
-	c.commitIndexes = [groupCount]uint64{}
-	c.world.Network.SlowMachine, c.world.Network.SlowMachineDelay = "n3", 200*time.Millisecond
-	c.world.RunFor(100 * time.Millisecond)
+	waitID := c.getSet("n1").GetWaitID()
+	c.StopNode("n3")
+	c.world.RunFor(3 * time.Second)
+	c.requireAwaited("n1", "n3")
+	require.NotEqual(t, waitID, c.getSet("n1").GetWaitID())
+	require.ErrorContains(t, c.getSet("n1").ForceRecovery(), "restart this node")
+	c.StartNode("n1")
+	c.StartNode("n2")
+	c.requireAwaited("n1", "n3")
 	require.NoError(t, c.getSet("n1").ForceRecovery())
-	require.NoError(t, c.getSet("n2").ForceRecovery())
-	c.world.RunFor(50 * time.Millisecond)
-	_ = c.getSet("n1").ForceRecovery() // A fix can refuse it.
-	c.world.Network.SlowMachine = ""
-	c.world.RunFor(5 * time.Second)
-	require.ErrorContains(t, c.failures["n3"], "empty its data directory", "the bug is fixed: remove its known issue")
-	t.Skip("expected failure")
+	c.requireAwaited("n2", "n3")
+	c.acceptDataLoss("n2")
+}
+
+func TestForcedRecoveryKeepsAPeerThatWasJustProbed(t *testing.T) {
+	c := startTestCell(t, 1, 3)
+	c.commitMany("n1", 10)
+	c.GetMachine("n3").Pause(time.Second)
+	c.reboot("n1")
+	c.world.RunFor(500 * time.Millisecond)
+	require.ErrorContains(t, c.getSet("n1").ForceRecovery(), "not had time to answer")
+	c.requireProgress()
 }

@@ -106,5 +106,6 @@ func (s *Set) evaluateRound() {
 func (s *Set) waitAfterMajorityLoss() {
 	s.damagedNodes = s.round.FindMajorityLoss()
 	s.damageFoundAtTick = s.tickCount
+	s.dependsOnRemainingLogs = true
 	s.startRound()
 }

@@ -42,6 +42,12 @@ type Set struct {
 	damagedNodes, acceptedDamagedNodes []string
 	damageFoundAtTick                  int64
 	waitingTicks                       int64
+	// trackedWait is the last wait that trackWait saw. It has been unchanged since waitChangedAtTick.
+	trackedWait       *Wait
+	waitChangedAtTick int64
+	// dependsOnRemainingLogs is set from a majority's loss or a forced recovery until this node has caught up with the
+	// logs that remained. ForceRecovery revokes no peer meanwhile. It is not stored, so a restart overrides it.
+	dependsOnRemainingLogs bool
 	// shutdown is nil until Shutdown is called.
 	shutdown *shutdown
 

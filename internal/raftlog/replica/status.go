@@ -16,6 +16,8 @@ type Status struct {
 	HasVoteFloor bool
 	// AwaitedPeers names the peers without which this node cannot finish starting or cannot vote.
 	AwaitedPeers []string
+	// WaitID identifies this node's wait, and is 0 without one. It changes with the wait's reason or peers.
+	WaitID uint64
 	// Waits lists the waits that have outlasted an ordinary start: this node's, and while a group has no leader, its peers'.
 	Waits []Wait
 	// Members is the control group's membership.
@@ -64,7 +66,7 @@ func (s *Set) GetStatus() Status {
 		LogWrittenBytes:       s.log.GetWrittenBytes(),
 	}
 	if wait := s.getWait(); wait != nil {
-		status.AwaitedPeers = wait.Peers
+		status.AwaitedPeers, status.WaitID = wait.Peers, s.GetWaitID()
 	}
 	for _, p := range s.peers {
 		if s.isConnected(p) {

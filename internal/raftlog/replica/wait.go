@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +14,8 @@ const (
 	// lastingWaitDelay exceeds the round trips of a recovery whose peers are all running.
 	lastingWaitDelay   = time.Second
 	waitingLogInterval = 9 * time.Second
+	// waitIDBitCount keeps the sum of a wait's ID and a time in milliseconds exact as a JSON number.
+	waitIDBitCount = 52
 )
 
 // WaitReason says why a node cannot take part in its cell.
@@ -58,6 +63,25 @@ func (s *Set) getWait() *Wait {
 		return nil
 	}
 	return &Wait{Node: s.options.Name, Reason: reason, Peers: peers}
+}
+
+// trackWait is getWait, and also records when the reason or the peers last changed.
+func (s *Set) trackWait() *Wait {
+	wait := s.getWait()
+	if !reflect.DeepEqual(wait, s.trackedWait) {
+		s.trackedWait, s.waitChangedAtTick = wait, s.tickCount
+	}
+	return wait
+}
+
+// GetWaitID returns Status.WaitID.
+func (s *Set) GetWaitID() uint64 {
+	wait := s.trackWait()
+	if wait == nil {
+		return 0
+	}
+	digest := sha256.Sum256(fmt.Appendln(nil, *wait, s.damagedNodes, s.getIncarnation(), s.waitChangedAtTick))
+	return binary.BigEndian.Uint64(digest[:]) >> (64 - waitIDBitCount)
 }
 
 func (s *Set) findAwaitedPeers() (WaitReason, []string) {
@@ -123,7 +147,10 @@ func (s *Set) tickWait() {
 	if s.tickCount-s.damageFoundAtTick > s.countTicks(2*lastingWaitDelay) {
 		s.damagedNodes = nil
 	}
-	wait := s.getWait()
+	if s.state.IsRecovered && len(s.state.Floors) == 0 {
+		s.dependsOnRemainingLogs = false
+	}
+	wait := s.trackWait()
 	if wait == nil {
 		s.waitingTicks = 0
 		return
