@@ -8,9 +8,6 @@
 
 **Fix.** It derives those events from lists in a version that is served, as it does after a restart of the watch cache.
 
-**Remaining.** If the definition is deleted, or serves no version that the agent reads, its undelivered events are still skipped. The API server can no longer show them, or whether there were any.
-A lost window at every deletion would instead leave the commits of all other kinds unchecked.
-
-**Test.** `TestEventBeforeTheEndOfItsVersionIsDelivered` in `internal/source/kube/apiserver` fails without the fix. The remainder is the expected failure beside it.
+**Test.** `TestEventBeforeTheEndOfItsVersionIsDelivered` in `internal/source/kube/apiserver` fails without the fix. A [deleted definition](bug-deleted-definition-skips-events.md) has no such version.
 
 **Cost.** Those lists. Their objects have the form of the served version.

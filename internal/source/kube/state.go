@@ -39,6 +39,8 @@ type state struct {
 	actionRevision int64
 	// isScopeChanged ends the watches once the version after actionRevision is unused, so that a snapshot can have it.
 	isScopeChanged atomic.Bool
+	// unappliedEvents holds what the watches had delivered beyond revision when errKindsChanged ended them.
+	unappliedEvents []commit.Event
 }
 
 func (c *connection) loadState(ctx context.Context, revision int64, history stream.History) (*state, error) {
@@ -171,6 +173,8 @@ func (s *state) followKinds(ctx context.Context, receiver stream.Receiver) error
 		}
 		group.Go(prover.AttachMerger(groupContext, merger, objectCounts, s.connection.scope))
 	}
+	merger.RestoreCustomEvents(s.unappliedEvents)
+	s.unappliedEvents = nil
 	group.Go(func() error { return s.connection.Store.WatchCommits(groupContext, kinds, merger) })
 	group.Go(func() error {
 		err := s.connection.watchScope(groupContext)
@@ -197,13 +201,18 @@ func (s *state) followKinds(ctx context.Context, receiver stream.Receiver) error
 	// A violation takes precedence, because a restart of the watches for any other cause would hide it.
 	if violation := merger.GetViolation(); violation != nil {
 		s.connection.Prover.Disable(violation)
-		return violation
+		err = violation
+	}
+	if errors.Is(err, errKindsChanged) {
+		s.unappliedEvents = append(s.unappliedEvents, merger.ListQueuedEvents()...)
+	} else {
+		s.unappliedEvents = nil
 	}
 	return err
 }
 
 func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stream.Receiver) error {
-	for _, event := range batch.Events {
+	for index, event := range batch.Events {
 		s.revision = event.Revision
 		s.updateDigest(event.Kind, event.Object, event.Type == watch.Deleted)
 		areKindsChanged, err := s.applyDefinition(ctx, event)
@@ -220,6 +229,7 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 		}
 		// The order of the later events is not proven for the new set of kinds.
 		if areKindsChanged {
+			s.unappliedEvents = batch.Events[index+1:]
 			return errKindsChanged
 		}
 	}

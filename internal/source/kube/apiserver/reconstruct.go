@@ -68,8 +68,7 @@ func (s *Source) reconstructUnservedEvents(ctx context.Context, kind *commit.Kin
 		r.listedKind = commit.ParseDefinition(definition).ResolveKind(kind)
 	}
 	if r.listedKind == nil {
-		receiver.AddRemoval(kind)
-		return nil
+		return receiver.AddRemoval(kind, s.watchHistory.wasWatchedAtRemoval(kind))
 	}
 	for isDone := false; !isDone && err == nil; {
 		isDone, err = r.runStep(ctx)

@@ -41,6 +41,7 @@ type Source struct {
 	staleCache atomic.Pointer[staleCacheError]
 	// unconvertibleKinds maps the name of each custom kind whose last list failed in its conversion webhook to its *commit.Kind.
 	unconvertibleKinds sync.Map
+	watchHistory       watchHistory
 }
 
 // New returns a Source that connects with config.

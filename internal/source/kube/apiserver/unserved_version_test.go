@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
@@ -14,11 +15,12 @@ import (
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/merge"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
 // readRevisionsAcrossDefinition returns the revisions that are delivered if a widget is created at 6, and an event of its
-// definition at 7 ends the version that the agent reads.
-func readRevisionsAcrossDefinition(t *testing.T, eventType watch.EventType) []int64 {
+// definition at 7 ends the version that the agent reads. prepare runs before the watch.
+func readRevisionsAcrossDefinition(t *testing.T, eventType watch.EventType, prepare func(*Source, *commit.Kind, *merge.Merger)) ([]int64, error) {
 	const definition = `{"apiVersion":"apiextensions.k8s.io/v1","kind":"CustomResourceDefinition","metadata":{"name":"widgets.example.com"},
 		"spec":{"versions":[{"name":"v2","served":true}]},"status":{"conditions":[{"type":"Established","status":"True"}]}}`
 	widgets := widgetServer{currentRevision: 8, listItems: func(revision int) string {
@@ -44,17 +46,44 @@ func readRevisionsAcrossDefinition(t *testing.T, eventType watch.EventType) []in
 	kind, _ := newWidgetMerger()
 	merger, object := merge.New([]*commit.Kind{kind, commit.Definitions}, 5), &unstructured.Unstructured{}
 	require.NoError(t, object.UnmarshalJSON([]byte(definition)))
+	prepare(source, kind, merger)
 	require.NoError(t, merger.AddEvent(t.Context(), commit.Event{Kind: commit.Definitions, Type: eventType, Revision: 7, Object: object}))
-	require.NoError(t, source.watchKind(t.Context(), kind, merger, &kindWatch{}))
-	return readRevisions(t, merger)
+	if err := source.watchKind(t.Context(), kind, merger, &kindWatch{}); err != nil {
+		return nil, err
+	}
+	return readRevisions(t, merger), nil
+}
+
+// recordWatchAt returns a function that records a watch at offset from now. One in the future is open however slowly the test runs.
+func recordWatchAt(offset time.Duration) func(*Source, *commit.Kind, *merge.Merger) {
+	return func(source *Source, kind *commit.Kind, _ *merge.Merger) {
+		source.watchHistory.recordResponse(kind, time.Now().Add(offset), nil)
+	}
 }
 
 func TestEventBeforeTheEndOfItsVersionIsDelivered(t *testing.T) {
-	require.Equal(t, []int64{6, 7}, readRevisionsAcrossDefinition(t, watch.Modified))
+	revisions, err := readRevisionsAcrossDefinition(t, watch.Modified, recordWatchAt(-time.Hour))
+	require.NoError(t, err)
+	require.Equal(t, []int64{6, 7}, revisions)
 }
 
-// TestOpenBugEventBeforeTheDeletionOfItsDefinitionIsSkipped is an expected failure.
+func TestUnwatchedDeletionOfDefinitionLosesHistory(t *testing.T) {
+	_, err := readRevisionsAcrossDefinition(t, watch.Deleted, recordWatchAt(-3*time.Second))
+	require.ErrorIs(t, err, stream.ErrHistoryLost)
+}
+
+func TestUnwatchedDeletionOfDefinitionLosesNothingIfEveryRevisionIsDelivered(t *testing.T) {
+	revisions, err := readRevisionsAcrossDefinition(t, watch.Deleted, func(_ *Source, _ *commit.Kind, merger *merge.Merger) {
+		require.NoError(t, merger.AddEvent(t.Context(), commit.Event{Kind: commit.Definitions, Type: watch.Added, Revision: 6, Object: &unstructured.Unstructured{}}))
+	})
+	require.NoError(t, err)
+	require.Equal(t, []int64{6, 7}, revisions)
+}
+
+// TestOpenBugEventBeforeTheDeletionOfItsDefinitionIsSkipped is an expected failure. The watch ended before it delivered the event.
 func TestOpenBugEventBeforeTheDeletionOfItsDefinitionIsSkipped(t *testing.T) {
-	require.Equal(t, []int64{7}, readRevisionsAcrossDefinition(t, watch.Deleted), "the bug is fixed")
+	revisions, err := readRevisionsAcrossDefinition(t, watch.Deleted, recordWatchAt(time.Hour))
+	require.NoError(t, err, "the bug is fixed")
+	require.Equal(t, []int64{7}, revisions, "the bug is fixed")
 	t.Skip("expected failure: revision 6 is neither delivered nor reported as lost")
 }

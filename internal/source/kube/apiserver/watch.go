@@ -123,7 +123,9 @@ func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, rece
 		// An earlier watch may have ended between two events of that revision, so it is read again.
 		startRevision--
 	}
+	requestedAt := time.Now()
 	watcher, err := s.openWatch(ctx, kind, startRevision)
+	s.watchHistory.recordResponse(kind, requestedAt, err)
 	if err != nil {
 		return err
 	}

@@ -94,8 +94,9 @@ type Receiver interface {
 	// AddProgress records that every event of kind up to revision was added.
 	AddProgress(kind *Kind, revision int64)
 	// AddRemoval records that the API server does not serve the custom kind. That is no progress by itself: a
-	// server may not know a new definition yet.
-	AddRemoval(kind *Kind)
+	// server may not know a new definition yet. Unless wasWatched states that a watch of kind was open at the removal,
+	// it returns stream.ErrHistoryLost if an event before the removal may be undelivered.
+	AddRemoval(kind *Kind, wasWatched bool) error
 	// ProbeRevision calls read, a linearizable read of the store's revision, and records the result as the
 	// basis of a freshness proof. It fails if the store is behind a revision that was already received.
 	ProbeRevision(ctx context.Context, read func(context.Context) (int64, error)) error

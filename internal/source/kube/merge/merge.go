@@ -93,12 +93,38 @@ func (m *Merger) AddEvent(ctx context.Context, event commit.Event) error {
 	if err := m.waitUntil(ctx, func() bool { return len(q.events) < maxQueuedEvents }); err != nil {
 		return err
 	}
+	m.appendEvent(q, event)
+	return nil
+}
+
+func (m *Merger) appendEvent(q *queue, event commit.Event) {
 	if event.Revision > q.watermark {
 		q.events = append(q.events, event)
 		m.recordEvent(q, event)
 		m.raiseWatermark(q, event.Revision)
 	}
-	return nil
+}
+
+// ListQueuedEvents returns the unreleased events. Those of one kind are in revision order.
+func (m *Merger) ListQueuedEvents() (events []commit.Event) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, q := range m.queues {
+		events = append(events, q.events...)
+	}
+	return events
+}
+
+// RestoreCustomEvents adds those of a preceding Merger's events whose custom kind is still followed. No watch can
+// deliver them again once their definition is deleted. Call it before any event is added.
+func (m *Merger) RestoreCustomEvents(events []commit.Event) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, event := range events {
+		if q := m.queues[event.Kind]; q != nil && event.Kind.IsCustom {
+			m.appendEvent(q, event)
+		}
+	}
 }
 
 // HasEvent implements commit.Receiver.
@@ -117,7 +143,7 @@ func (m *Merger) AddProgress(kind *commit.Kind, revision int64) {
 
 // AddRemoval implements commit.Receiver. If the removal's cause, a commit of the kind's definition, is among the queued
 // events, then no later event of the kind is needed to release it.
-func (m *Merger) AddRemoval(kind *commit.Kind) {
+func (m *Merger) AddRemoval(kind *commit.Kind, wasWatched bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, event := range m.queues[commit.Definitions].events {
@@ -125,10 +151,14 @@ func (m *Merger) AddRemoval(kind *commit.Kind) {
 			continue
 		}
 		if event.Type == watch.Deleted || !commit.ParseDefinition(event.Object).Serves(kind.Resource.Version) {
+			if !wasWatched && m.hasHoleBefore(m.queues[kind], event.Revision) {
+				return fmt.Errorf("%w: revision %d ended %s while no watch was open", stream.ErrHistoryLost, event.Revision, kind)
+			}
 			m.raiseWatermark(m.queues[kind], event.Revision)
-			return
+			break
 		}
 	}
+	return nil
 }
 
 // ProbeRevision implements commit.Receiver.

@@ -144,6 +144,16 @@ func (m *Merger) recordViolation(format string, arguments ...any) {
 	}
 }
 
+// hasHoleBefore reports whether q may have an undelivered event below revision.
+func (m *Merger) hasHoleBefore(q *queue, revision int64) bool {
+	for earlier := q.clearRevision + 1; earlier < revision; earlier++ {
+		if m.deliveries.getOrigin(earlier) == originNone {
+			return true
+		}
+	}
+	return false
+}
+
 // advanceClearRevisions moves every kind to the revision before its first hole.
 func (m *Merger) advanceClearRevisions() {
 	defer m.changed.Broadcast()
