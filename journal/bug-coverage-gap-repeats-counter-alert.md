@@ -12,6 +12,7 @@ A gap names only rules, so the ledger cannot tell a hidden holder from a deleted
 - Keeping every unlisted holder of a partly listed family was built, and [removed again](bug-coverage-gap-erases-charges.md): a deleted pod stayed charged.
 - Muting conditions that were reported before the gap was built, and did not fix the quota: that gap names no rule, so its condition clears.
 - Naming `quota-exceeded` in that gap would stop the check of pods, which turns a repeated alert into missed ones.
+- Taking all charges of the snapshot that ends a gap as `existing` was built. It removed the queue's second alert, but made an excess that began during the gap `safe`.
 
 A fix needs a gap that names the holders which it hides, which changes the encodings of actions and checkpoints.
 

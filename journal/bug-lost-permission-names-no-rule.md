@@ -29,8 +29,11 @@ The unread objects leave the ledger, so a violation that outlasts the gap alerts
 over-commit, and repeated another. Omitting only the charges on nodes without a Device failed on a real API server, where the Devices are unread too. The agent now omits
 none (`cards.txt` of `TestScripts`).
 
-**Still open,** with no further attempt:
+**Still open:**
 
 - Without that permission, a Koordinator pod on a card that was never read is a false `unknown-device` (`open-bugs.txt`).
+  An attempt defined each charged card without limits during the gap. That removed the warning, but replaced the limits that the ledger had kept, and failed the script of `cards.txt`.
+  The agent does not know which cards the ledger has.
 - A card that failed under its holder before such a gap raises an `unknown-device` at its end.
 - Gaining that permission, but not the one for Devices, widens the gap of `unknown-device` and opens `window-lost`.
+  That loss is real: the rule is then off for DRA claims too. Keeping it on would raise the false warning above.
