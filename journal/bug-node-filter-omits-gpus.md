@@ -8,7 +8,7 @@
 
 **Fix.** `Subject.GetNode` reads the node from the names that the agent gives to GPUs and virtual functions, as it did for host ports.
 
-**Remaining.** Alerts that were stored earlier are not indexed by that node. This fix does not cover a conflict of UUIDs.
+**Remaining.** Alerts that were stored earlier are not indexed by that node. A conflict of UUIDs needed [another fix](bug-node-filter-omits-uuid-conflict.md).
 
 **Test.** `TestNodeIsReadFromTheNameOfACounter` in `api` fails without the fix.
 

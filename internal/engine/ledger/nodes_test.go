@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,6 +37,34 @@ func TestNodeFilterMatchesEveryNodeOfAnAction(t *testing.T) {
 				}
 				require.Equal(t, nodeCount >= api.MaxListedNodes, (&api.AlertFilter{Node: "other"}).Matches(&alert))
 			})
+		}
+	}
+}
+
+func TestNodeFilterMatchesPoolsThatShareUUID(t *testing.T) {
+	const pool = `"put_pool":{"name":%q,"node":%q,"devices":[{"name":"d","uuid":"u","shareable":%t,"capacity":{"memory":80}}]}`
+	const claim = `"allocate":{"claim":%q,"namespace":"batch","devices":[{"pool":%[1]q,"device":"d","amounts":{"memory":60}}]}`
+	for rule, isShareable := range map[api.Rule]bool{api.RuleDeviceConflict: false, api.RuleCounterOvercommit: true} {
+		for _, secondNode := range []string{"node1", "node2", ""} {
+			first := []string{fmt.Sprintf(pool, "a", "node1", isShareable), fmt.Sprintf(claim, "a")}
+			second := []string{fmt.Sprintf(pool, "b", secondNode, isShareable), fmt.Sprintf(claim, "b")}
+			for kind, actions := range map[string][]string{
+				"allocate": second, "transaction": {formatTransaction(second...)}, "snapshot": {formatSnapshot(slices.Concat(first, second)...)},
+			} {
+				t.Run(fmt.Sprintf("%s/%s/%s", rule, kind, secondNode), func(t *testing.T) {
+					s := newScript(t)
+					s.requireSafe(slices.Concat(first, actions[:len(actions)-1])...)
+					alert := s.requireRules(actions[len(actions)-1], rule)
+					s.requireSafe(`"delete_pool":{"name":"a"}`)
+					s.reloadLedger()
+					findings := s.Findings()
+					require.Len(t, findings, 1)
+					for node, expected := range map[string]bool{"node1": true, "node2": secondNode == "node2"} {
+						require.Equal(t, expected, (&api.AlertFilter{Node: node}).Matches(&alert), node)
+						require.Equal(t, expected, (&api.FindingQuery{IncidentFilter: api.IncidentFilter{Node: node}}).Matches(&findings[0]), node)
+					}
+				})
+			}
 		}
 	}
 }

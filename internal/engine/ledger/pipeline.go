@@ -161,6 +161,9 @@ func (p *pipeline) ListEntries(claim store.Handle) []action.Entry {
 // ListPoolClaims implements router.Shards.
 func (p *pipeline) ListPoolClaims(pool uint32) []store.Handle { return p.owners.ListPoolClaims(pool) }
 
+// GetPoolNode implements router.Shards.
+func (p *pipeline) GetPoolNode(pool uint32) string { return p.owners.GetPoolNode(pool) }
+
 // ListHoldMatchers implements router.Shards.
 func (p *pipeline) ListHoldMatchers(claim store.Handle) (matchers []func(isExclusive bool) bool) {
 	for entry := range p.tenants.GetRecords().IterateEntries(claim) {

@@ -66,6 +66,9 @@ func (s *State) ListPoolClaims(poolIndex uint32) (claims []store.Handle) {
 	return claims
 }
 
+// GetPoolNode returns the node of a pool, which aliases the heap. Every message must have been applied.
+func (s *State) GetPoolNode(poolIndex uint32) string { return s.pools[poolIndex].node.String() }
+
 // MatchHold reports whether a new entry with isExclusive would take the kind of hold that entry has or awaits, and if
 // it states the same amounts, no higher charge.
 func (s *State) MatchHold(entry tenant.Entry, isExclusive bool) bool {

@@ -33,6 +33,8 @@ type Shards interface {
 	ListEntries(claim store.Handle) []action.Entry
 	// ListPoolClaims returns the claim of each entry of a pool. It must follow Flush.
 	ListPoolClaims(pool uint32) []store.Handle
+	// GetPoolNode returns the node of a pool, which aliases the heap. It must follow Flush.
+	GetPoolNode(pool uint32) string
 	// MatchEntries is tenant.Records.MatchEntries, with the requirements of ListEntries.
 	MatchEntries(claim store.Handle, entries []action.Entry, packer *amount.Packer) bool
 	// ListChargedEntries is ListEntries with the present names and units of their counters. It must follow Flush.

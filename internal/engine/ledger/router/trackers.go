@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
@@ -40,7 +41,7 @@ func (h trackerHost) ListClaims(pool string) (claims []*action.Allocate) {
 	if !found {
 		return nil
 	}
-	r.shards.Flush(r.work.Reporter.ActionIndex)
+	h.FlushShards()
 	for _, claim := range sortDistinct(r.shards.ListPoolClaims(index)) {
 		identity, entries := r.directory.DescribeObject(Claim, claim), r.shards.ListEntries(claim)
 		slices.SortFunc(entries, compareEntries)
@@ -48,6 +49,15 @@ func (h trackerHost) ListClaims(pool string) (claims []*action.Allocate) {
 	}
 	slices.SortFunc(claims, func(a, b *action.Allocate) int { return cmp.Compare(a.Claim, b.Claim) })
 	return claims
+}
+
+func (h trackerHost) FlushShards() { h.router.shards.Flush(h.router.work.Reporter.ActionIndex) }
+
+func (h trackerHost) FindPoolNode(pool string) string {
+	if index, found := h.router.directory.pools.Find(pool); found {
+		return strings.Clone(h.router.shards.GetPoolNode(index))
+	}
+	return ""
 }
 
 func compareEntries(a, b action.Entry) int {

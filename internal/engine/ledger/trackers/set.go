@@ -27,6 +27,10 @@ type Host interface {
 	FindPod(id string) (namespace, name string, found bool)
 	// ListClaims returns the live claims that have an entry in a pool. Their order, and that of their entries, depends only on the state.
 	ListClaims(pool string) []*action.Allocate
+	// FlushShards applies the changes that have been routed so far. It must be called during an action.
+	FlushShards()
+	// FindPoolNode returns the node of a pool, or "". During an action it must follow FlushShards.
+	FindPoolNode(pool string) string
 	// Route applies a body as part of the current action, without passing it to Set.Apply. It is the deletion of a
 	// retained pool, or a put_node whose retained limits a snapshot has revealed.
 	Route(body action.Body)

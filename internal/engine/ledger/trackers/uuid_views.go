@@ -39,6 +39,7 @@ func (t *uuidTracker) FinishAction(reporter *report.Reporter) {
 }
 
 func (t *uuidTracker) evaluateUUID(reporter *report.Reporter, view *uuidView) {
+	view.isInAction = true
 	evaluateSubject[rules.DeviceView](reporter, uuidChecks, view, &t.masks, records.JoinKey(view.uuid, ""))
 	capacities := view.viewCapacities()
 	for record := range t.limitedResources.All(view.uuid) {
@@ -75,6 +76,8 @@ type uuidView struct {
 	resource string
 	// holds is ordered from the newest to the oldest.
 	holds []claimedHold
+	// isInAction is false in a view for a query, which finds every change applied.
+	isInAction bool
 }
 
 type claimedHold struct {
@@ -112,6 +115,16 @@ func (v *uuidView) AppendTenants(tenants []string) []string {
 	return tenants
 }
 
+func (v *uuidView) AppendNodes(nodes []string, _ *rules.Rule) []string {
+	if v.isInAction {
+		v.tracker.host.FlushShards()
+	}
+	for _, hold := range v.holds {
+		nodes = append(nodes, v.tracker.host.FindPoolNode(hold.pool))
+	}
+	return nodes
+}
+
 func (v *uuidView) CountHolds() (exclusiveCount, shareCount int) {
 	for _, hold := range v.holds {
 		if hold.isShareable {
@@ -130,6 +143,9 @@ func (v *uuidView) FormatName() string {
 }
 
 func (v *uuidView) DescribeHolds(evidence *api.Evidence) {
+	if nodes := api.NewNodeList(v.AppendNodes(nil, nil)); len(nodes) == 1 {
+		evidence.Node = nodes[0]
+	}
 	largest := slices.SortedStableFunc(slices.Values(v.holds), func(a, b claimedHold) int { return cmp.Compare(b.amount, a.amount) })
 	evidence.HolderCount = len(largest)
 	for _, hold := range largest[:min(len(largest), rules.MaxHolders)] {
@@ -169,7 +185,8 @@ func (v *uuidView) viewCapacities() map[string]*uuidCapacityView {
 		for _, limit := range share.capacity {
 			if other := capacities[limit.Name]; other == nil || other.convertAmount(share, limit) < other.limit {
 				unit, _ := share.units.Get(limit.Name)
-				capacities[limit.Name] = &uuidCapacityView{uuidView: &uuidView{tracker: v.tracker, uuid: v.uuid, resource: limit.Name}, limit: limit.Value, unit: unit}
+				resourceView := &uuidView{tracker: v.tracker, uuid: v.uuid, resource: limit.Name, isInAction: v.isInAction}
+				capacities[limit.Name] = &uuidCapacityView{uuidView: resourceView, limit: limit.Value, unit: unit}
 			}
 		}
 	}
