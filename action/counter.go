@@ -74,7 +74,8 @@ type PutCharges struct {
 	Charges []Charge
 	// DrawsFrom is another holder, such as a reservation, which then counts only for what its drawers have not taken.
 	DrawsFrom string
-	// Existing reports that the charges were in use before the source could state them. They break no rule.
+	// Existing reports that the charges were in use before the source could state them. They break no rule,
+	// except as their tenant's first hold on a volume.
 	Existing bool
 	// Admitted reports that the node itself granted the host ports, possibly ones whose release commits later.
 	Admitted bool

@@ -11,15 +11,8 @@ Moving the volume's holder to the new owner was rejected: a mistyped label that 
 
 A first version alerted again for each pod on storage that was already in conflict, which a case of `test/kubernetes` refuted. A pod now alerts only in a namespace whose former tenant is retained.
 
-**Remaining.** After a transfer in a lost window, the binding is `safe`, and the conflict is only activated as a finding.
-
-**Test.** The last five scripts in `storage.txt` of `TestScripts` in `internal/source/kube/adapters`. The first fails without the fix.
+**Test.** Five scripts from "pod of a namespace's new tenant" on, in `storage.txt` of `TestScripts` in `internal/source/kube/adapters`. The first fails without the fix.
 
 **Cost.** One holder for each pod with a bound volume claim, index values for each claim and volume, and a retained value for each transferred namespace. Speed was not measured.
 
-**Still open,** found by an independent tester (a model). No fix was tried. `testdata/open-bugs.txt` has the four expected failures.
-
-| Case | Effect | Cause |
-|---|---|---|
-| The tenant label is removed before it is set again, or the namespace returns to its first tenant with the second one's volume | The mount is `safe`, with a finding | Only the first owner is retained, and only while the label is present |
-| The `claimRef` of a `Recycle` volume is cleared while a pod mounts it, or before it has a UID | The next tenant's binding is `safe` | It counts as an erasure |
+Transfers that the agent does not retain needed [a second fix](bug-unseen-transfer-keeps-volume.md).

@@ -54,6 +54,8 @@ type namedMeasurement struct {
 	used map[accountKey]*big.Int
 	// limits has those of their limits that exist.
 	limits map[accountKey]*big.Int
+	// volumeUsers is a copy of Ledger.volumeUsers.
+	volumeUsers map[string]map[string]bool
 }
 
 func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
@@ -250,7 +252,10 @@ func (l *Ledger) findCounterCondition(key namedKey) (current Condition, isActive
 }
 
 func (l *Ledger) measureNamedCounters(m *measurement) {
-	m.named = namedMeasurement{map[string]holder{}, map[accountKey]*big.Int{}, map[accountKey]*big.Int{}}
+	m.named = namedMeasurement{map[string]holder{}, map[accountKey]*big.Int{}, map[accountKey]*big.Int{}, map[string]map[string]bool{}}
+	for volume, users := range l.volumeUsers {
+		m.named.volumeUsers[volume] = maps.Clone(users)
+	}
 	for id, current := range l.holders {
 		m.named.holders[id] = *current
 		for key := range current.isExclusive {
@@ -279,6 +284,12 @@ func (c *comparison) evaluateNamedCounters() {
 	for id, body := range c.lastCharges {
 		before, after := c.before.named.holders[id], c.after.named.holders[id]
 		if body.Existing {
+			for key := range after.isExclusive {
+				_, wasCharged := before.isExclusive[key]
+				_, wasUser := c.before.named.volumeUsers[key.name][after.tenant]
+				condition, _ := c.findCounterCondition(key)
+				c.addIfCaused(key.family == action.FamilyVolume && after.tenant != "" && !wasCharged && !wasUser, condition)
+			}
 			continue
 		}
 		for key, amount := range after.amounts {

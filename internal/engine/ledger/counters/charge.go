@@ -2,6 +2,8 @@ package counters
 
 import (
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 )
 
@@ -124,7 +126,10 @@ func (s *Set) addHold(target handle, tenant string, hold *action.Charge) {
 	switch {
 	case hold.Family == action.FamilyVolume && tenant != "":
 		held.ownedCount++
-		s.addVolumeUser(target, tenant, !hold.Shared)
+		userCount := held.users.Len()
+		if s.addVolumeUser(target, tenant, !hold.Shared); held.users.Len() > userCount {
+			store.Put(&s.addedVolumeUsers, records.JoinKey(hold.Counter, tenant), true)
+		}
 	case hold.Family != action.FamilyVolume && !hold.Shared:
 		held.exclusiveCount++
 	}

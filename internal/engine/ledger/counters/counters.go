@@ -50,6 +50,8 @@ type Set struct {
 	counterChanges []counterChange
 	accountChanges []accountChange
 	conversions    []conversion
+	// addedVolumeUsers has the keys that volumeUsers lacked before it.
+	addedVolumeUsers map[string]bool
 	// listedRules has the rules of the families that a snapshot lists.
 	listedRules map[api.Rule]bool
 
@@ -126,7 +128,7 @@ func (c *counter) getFamily() action.Family { return action.Families[c.family] }
 // counterChange is a counter that the current action touched.
 type counterChange struct {
 	counter handle
-	// addedBy is the last holder that newly charges the counter and is not marked as existing, or 0.
+	// addedBy is the last holder that newly charges the counter and is not exempt as existing, or 0.
 	addedBy handle
 	// isAdmitted reports that any such holder is marked as admitted.
 	isAdmitted bool

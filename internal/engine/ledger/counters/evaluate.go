@@ -30,9 +30,11 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 		}
 		if after != 0 && !change.isExisting {
 			s.markRaisedCharges(change, after)
+		} else if after != 0 && len(s.addedVolumeUsers) > 0 {
+			s.markFirstVolumeHolds(change.before, after)
 		}
 	}
-	s.conversions = nil
+	s.conversions, s.addedVolumeUsers = nil, nil
 	for _, change := range s.accountChanges {
 		change.baselineBefore = s.updateBaseline(change, reporter)
 		touched := s.accounts.Get(change.account)

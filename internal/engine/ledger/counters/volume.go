@@ -1,6 +1,8 @@
 package counters
 
 import (
+	"cmp"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 )
@@ -34,6 +36,18 @@ func (s *Set) addVolumeUser(target handle, tenant string, isWriter bool) {
 	s.userLinks.Add(&volume.users, target, s.volumeUsers.Add(key, s.value.Reset().WriteFlag(isWriter).String()))
 	if isWriter {
 		volume.exclusiveCount++
+	}
+}
+
+// markFirstVolumeHolds is markRaisedCharges for a holder that is marked as existing. It marks only a new hold on a volume
+// that the holder's tenant had not held before the action, because no earlier action can be blamed for that.
+func (s *Set) markFirstVolumeHolds(beforeRecord, afterRecord handle) {
+	before, after := s.readHolder(beforeRecord, &s.related), s.readHolder(afterRecord, &s.subject)
+	for _, charge := range after.charges {
+		if charge.Family == action.FamilyVolume && before.findCharge(&charge) == nil && s.addedVolumeUsers[records.JoinKey(charge.Counter, after.tenant)] {
+			change := s.touchCounter(s.findCounter(charge.Family, charge.Counter))
+			change.addedBy = cmp.Or(change.addedBy, afterRecord)
+		}
 	}
 }
 

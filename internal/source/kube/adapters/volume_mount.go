@@ -57,7 +57,8 @@ func adaptVolumeMounts(c *Context, pod *corev1.Pod) {
 			}
 		}
 	}
-	// Elsewhere a conflict has alerted at the volume's binding. One from a transfer in a lost window is still activated.
+	// Elsewhere a conflict has alerted at the volume's binding. After a transfer that transferredNamespaces lacks, the
+	// ledger still blames the new tenant's first hold.
 	holder.Existing = !transferredNamespaces.Has(c, pod.Namespace)
 	emitCharges(c, holder)
 }
