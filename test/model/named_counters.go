@@ -353,12 +353,13 @@ func (c *comparison) updateDeviceBaselines() {
 		current, wasUsed := c.deviceBaselines[key]
 		limit, formerLimit := getLimit(c.after, key), getLimit(c.before, key)
 		isRaised, mayHaveBeenIdle := limit > max(current.value, formerLimit), c.isSnapshot
-		for child, definition := range c.definitions {
-			mayHaveBeenIdle = mayHaveBeenIdle && (child.family != key.family || definition.body.Parent != key.name)
-		}
 		isRepriced := false
 		for id, charging := range c.after.named.holders {
-			_, isCharging := charging.isExclusive[key.namedKey]
+			isCharging := false
+			for charged := range charging.isExclusive {
+				lineage, _ := c.listLineage(charged)
+				isCharging = isCharging || slices.Contains(lineage, key.namedKey)
+			}
 			former, isOld := c.before.named.holders[id]
 			for charged, before := range former.amounts {
 				lineage, _ := c.listLineage(charged.namedKey)

@@ -85,3 +85,18 @@ func TestOnlyProportionalRepricingIsBelieved(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotThatReplacesAllHoldersBelowDeviceIsBelieved(t *testing.T) {
+	const child = `"put_counter":{"family":"device","name":"child","parent":"k"}`
+	const grandchild = `"put_counter":{"family":"device","name":"grandchild","parent":"child"}`
+	for _, counter := range []string{"k", "child", "grandchild"} {
+		t.Run(counter, func(t *testing.T) {
+			for holder, expected := range map[string][]api.Rule{"a": {api.RuleCapacityInflated}, "b": nil} {
+				replacer := strings.NewReplacer(`"k"`, `"`+counter+`"`)
+				s := newScript(t)
+				s.requireSafe(formatCounterInUnit(80, "count"), child, grandchild, replacer.Replace(formatDeviceCharge("a", 60)))
+				s.requireRules(formatSnapshot(formatCounterInUnit(160, "count"), child, grandchild, replacer.Replace(formatDeviceCharge(holder, 100))), expected...)
+			}
+		})
+	}
+}

@@ -36,11 +36,6 @@ func TestOpenBugs(t *testing.T) {
 				partial+`"devices":[{"name":"d2","consumes":{"b/m":60}}]}`, partial+`"dropped_counters":["a/m"]}`)
 			return s.applyAction(formatClaim("c1", "d1")).Rules != nil
 		},
-		"an idle child makes a snapshot's larger device inflated": func(s *script) bool {
-			const child = `"put_counter":{"family":"device","name":"child","parent":"k"}`
-			s.requireSafe(formatCounterInUnit(80, "count"), child, formatDeviceCharge("a", 60))
-			return s.applyAction(formatSnapshot(formatCounterInUnit(160, "count"), child, formatDeviceCharge("b", 120))).Rules == nil
-		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
 			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil

@@ -143,14 +143,19 @@ func (s *Set) findFormerRecord(record handle) handle {
 	return s.holderChanges.Touch(s.holders.GetKey(record), holderChange{before: record, isExisting: true}).before
 }
 
-// hasOnlySnapshotHolders reports whether the action is a snapshot that has added every holder of a counter without children.
+// hasOnlySnapshotHolders reports whether the action is a snapshot that has added every holder of a counter and its descendants.
 // The counter may then have been idle in between.
 func (s *Set) hasOnlySnapshotHolders(target handle) bool {
-	if s.context.Purpose != batch.Snapshot || s.counters.Get(target).children.Len() > 0 {
+	if s.context.Purpose != batch.Snapshot {
 		return false
 	}
 	for record := range s.holderLinks.All(s.counters.Get(target).holders) {
 		if s.findFormerRecord(record) != 0 {
+			return false
+		}
+	}
+	for child := range s.childLinks.All(s.counters.Get(target).children) {
+		if !s.counters.Get(child).isDetached && !s.hasOnlySnapshotHolders(child) {
 			return false
 		}
 	}
