@@ -43,7 +43,7 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 		Family:  action.FamilyVolume,
 		Counter: ShortenName(storage),
 		Shared:  isReadOnly || slices.Contains(volume.Spec.MountOptions, "ro") || slices.Equal(volume.Spec.AccessModes, []corev1.PersistentVolumeAccessMode{corev1.ReadOnlyMany}),
-		Erases:  policy == corev1.PersistentVolumeReclaimDelete || policy == corev1.PersistentVolumeReclaimRecycle,
+		Erases:  policy == corev1.PersistentVolumeReclaimDelete,
 	}}
 	c.Emit(holder)
 	if claim := volume.Spec.ClaimRef; claim != nil && claim.UID != "" {

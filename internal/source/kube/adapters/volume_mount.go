@@ -30,6 +30,7 @@ func init() {
 func publishVolumeClaim(c *Context, claim *corev1.PersistentVolumeClaim) {
 	volumeClaimUIDs.Publish(c, FormatKey(claim.Namespace, claim.Name), string(claim.UID))
 	volumeClaimNamespaces.Publish(c, claim.Namespace, struct{}{})
+	claimedVolumeNames.Publish(c, hashBindingField(string(claim.UID)), claim.Spec.VolumeName)
 }
 
 func publishTransfer(c *Context, namespace *corev1.Namespace) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -13,24 +14,43 @@ import (
 // recyclableBindings maps "volume UID/field" to a hash of that field of the claimRef of a volume with the policy Recycle.
 var recyclableBindings = newTransientTextIndex("bindings of recyclable volumes")
 
+// claimedVolumeNames maps the hash of a PersistentVolumeClaim's UID to its spec.volumeName.
+var claimedVolumeNames = NewIndex[string]("claimed volume names")
+
+// boundByControllerAnnotation is removed by the same write with which the recycler clears claimRef.
+const boundByControllerAnnotation = "pv.kubernetes.io/bound-by-controller"
+
+func hashBindingField(value string) string { return strconv.FormatUint(xxh3.HashString(value), 16) }
+
+// mayBeRecycled reports whether the recycler can have cleared the claimRef of volume. It never does while the claim can use the volume.
+func mayBeRecycled(c *Context, volume *corev1.PersistentVolume) bool {
+	if metav1.HasAnnotation(volume.ObjectMeta, boundByControllerAnnotation) {
+		return false
+	}
+	formerHash, _ := recyclableBindings.Get(c, FormatKey(string(volume.UID), "uid"))
+	volumeName, isClaimLive := claimedVolumeNames.Get(c, formerHash)
+	return !isClaimLive || volumeName != "" && volumeName != volume.Name
+}
+
 // emitRecyclingHolders emits two holders without a tenant, for the namespace and the claim of a volume with the policy Recycle.
-// Removing either erases the storage: when claimRef is cleared, or a snapshot shows another binding. A commit that otherwise
+// Removing either erases the storage: when the recycler clears claimRef, or a snapshot shows another binding. A commit that otherwise
 // changes claimRef or the policy has erased nothing, so it restates the former holder without Erases, and a later one removes it.
 func emitRecyclingHolders(c *Context, volume *corev1.PersistentVolume, hold action.Charge) {
 	isRecyclable := volume.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRecycle
-	if isRecyclable && volume.Spec.ClaimRef == nil {
+	if isRecyclable && volume.Spec.ClaimRef == nil && mayBeRecycled(c, volume) {
 		return
 	}
+	isDeletedAfterFailure := volume.Status.Phase == corev1.VolumeFailed && volume.DeletionTimestamp != nil
 	emitHolder := func(field, value string, canErase bool) {
 		key, hash := FormatKey(string(volume.UID), field), ""
 		formerHash, _ := recyclableBindings.Get(c, key)
 		if isRecyclable && value != "" {
-			hash = strconv.FormatUint(xxh3.HashString(value), 16)
+			hash = hashBindingField(value)
 			formerHash = keepFirstValue(c, recyclableBindings, key, hash)
 		}
 		if formerHash != "" {
 			holder := newObjectHolder(volume, "binding of volume", field+"/"+formerHash)
-			hold.Erases = canErase && formerHash == hash
+			hold.Erases = canErase && formerHash == hash && !isDeletedAfterFailure
 			holder.Charges = []action.Charge{hold}
 			c.Emit(holder)
 		}
