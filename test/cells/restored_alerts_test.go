@@ -85,3 +85,19 @@ func TestFleetListsAnAlertOnceThatARestoredCellRaisesAgain(t *testing.T) {
 	runCommand(t, europe, 0, "cells", "drain", "spare")
 	waitForFleetAlerts(t, operator, "", api.AlertQuery{}, expected...)
 }
+
+func TestRestoredCellRecoversTheAlertsOfAClusterThatHasLeftAndWasDeleted(t *testing.T) {
+	fleet, operator := startFleet(t, regions, localcell.Options{NodeCount: 1})
+	europe, america := fleet.Cells[0], fleet.Cells[1]
+	sendAndGetAlert(t, operator, "us-1:1")
+	backupPath := backUpCell(t, america)
+	sendAndGetAlert(t, operator, "us-1:2")
+	moveCluster(t, operator, "us-1", "europe")
+	runCommand(t, europe, 0, "clusters", "delete", "us-1", "--yes")
+	for _, owner := range []string{"europe", "spare"} {
+		moveCluster(t, operator, "us-1", owner)
+		restoreCell(t, america, backupPath)
+		waitForFleetAlerts(t, operator, "", api.AlertQuery{}, "us-1:1", "us-1:2")
+		require.NotContains(t, runCommand(t, europe, 0, "status", "--fleet"), "us-1")
+	}
+}

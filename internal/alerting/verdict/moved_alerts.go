@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -185,4 +187,41 @@ func (s *Store) expireMovedAlerts(c *epoch, version int64) error {
 		return nil
 	}
 	return s.store.DeleteRange(getMovedAlertKey(c.Cluster, 0), getMovedAlertKey(c.Cluster, version+1))
+}
+
+// deletedCopies describes the copies of a cluster's epochs up to the number Epoch, which have no verdicts to expire with.
+// Age is the clock at their deletion, or at their arrival in this cell.
+type deletedCopies struct {
+	Epoch int           `json:"epoch"`
+	Age   time.Duration `json:"age"`
+}
+
+// recordDeletedCopies requires mutex.
+func (s *Store) recordDeletedCopies(name string, deletedEpoch int) {
+	if deletedEpoch > 0 && s.state.HasMovedAlerts[name] {
+		s.state.DeletedCopies = cloneWithEntry(s.state.DeletedCopies, name, deletedCopies{deletedEpoch, s.state.Retention.Clock.Age})
+	}
+}
+
+// expireDeletedCopies requires mutex.
+func (s *Store) expireDeletedCopies() error {
+	r := &s.state.Retention
+	for name, copies := range s.state.DeletedCopies {
+		if r.Clock.Age-copies.Age < r.getAlertLimits().maxAge {
+			continue
+		}
+		if err := s.deleteMovedAlerts(name, getMovedAlertsPrefix(name).WithNumber(uint64(copies.Epoch)+1)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteMovedAlerts deletes the copies of the cluster name below end, which is above those of its deleted epochs. The caller holds mutex.
+func (s *Store) deleteMovedAlerts(name string, end kv.Key) error {
+	if _, found := s.state.DeletedCopies[name]; found {
+		s.state.DeletedCopies = maps.Clone(s.state.DeletedCopies)
+		delete(s.state.DeletedCopies, name)
+	}
+	return s.store.DeleteRange(getMovedAlertsPrefix(name), end)
 }

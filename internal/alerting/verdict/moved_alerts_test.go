@@ -10,6 +10,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
 func TestMovedAlertsAreRecoveredOnceAndExpire(t *testing.T) {
@@ -52,4 +53,46 @@ func TestMovedAlertsAreRecoveredOnceAndExpire(t *testing.T) {
 		target.appendActions("b", 1, 1)
 	}
 	require.Zero(t, recoverAlerts(newTestStore(t, Options{}), "source"))
+}
+
+func TestMovedAlertsOutliveADeletionByTheAlertAge(t *testing.T) {
+	source, target, next := newTestStore(t, Options{}), newTestStore(t, Options{}), newTestStore(t, Options{})
+	moveVerdicts := func(from, to *testStore, generation uint64) {
+		var exported bytes.Buffer
+		require.NoError(t, from.ExportCluster("a", "source", nil, &exported))
+		require.NoError(t, to.importCluster("a", generation, exported.Bytes()))
+	}
+	applyLifecycle := func(store *testStore, kind cluster.LifecycleKind) {
+		outcome := cluster.Outcome{Lifecycle: &cluster.Lifecycle{Kind: kind, Name: "a"}, State: cluster.State{DeletedEpoch: 1}}
+		_, err := store.Apply(&cluster.Result{Name: "a", Outcome: outcome}, store.now)
+		require.NoError(t, err)
+	}
+	hasCopy := func(store *testStore, epochName string) bool {
+		value, err := store.store.Get(getMovedAlertKey(epochName, 1))
+		require.NoError(t, err)
+		return value != nil
+	}
+	source.appendActions("a", 1, 1)
+	moveVerdicts(source, target, 1)
+	target.advanceDays(30)
+	applyLifecycle(target, cluster.Delete)
+	target.appendActions("a@2", 1, 1)
+	moveVerdicts(target, next, 3)
+	applyLifecycle(next, cluster.Adopt)
+	for _, store := range []*testStore{target, next} {
+		store.restoreFromCheckpoint()
+		store.advanceDays(89)
+		require.True(t, hasCopy(store, "a"))
+	}
+	next.advanceDays(1)
+	require.False(t, hasCopy(next, "a"))
+	require.True(t, hasCopy(next, "a@2"))
+
+	// A cluster that moves here replaces a deleted one of the same name.
+	moveVerdicts(source, target, 4)
+	target.advanceDays(2)
+	require.True(t, hasCopy(target, "a"))
+	applyLifecycle(target, cluster.Delete)
+	target.advanceDays(91)
+	require.False(t, hasCopy(target, "a"))
 }

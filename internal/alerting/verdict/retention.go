@@ -101,6 +101,9 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 	if err := s.expireArchives(); err != nil {
 		return err
 	}
+	if err := s.expireDeletedCopies(); err != nil {
+		return err
+	}
 	s.endFullSegment(&r.Verdicts, r.getListLimits())
 	isCopyCheckDue := r.Alerts.isOpenSegmentFull(r.Clock.Age, r.getAlertLimits()) || r.Clock.Age-r.CopiesCheckedAt >= r.getAlertLimits().maxAge/segmentCount
 	s.endFullSegment(&r.Alerts, r.getAlertLimits())

@@ -57,6 +57,8 @@ type state struct {
 	Archives map[string]archive `json:"archives,omitempty"`
 	// HasMovedAlerts has the name of each cluster that has had copies of alerts here. It is replaced, never modified.
 	HasMovedAlerts map[string]bool `json:"has_moved_alerts,omitempty"`
+	// DeletedCopies is keyed by the name of each cluster that can have copies of a deleted epoch's alerts. It is replaced, never modified.
+	DeletedCopies map[string]deletedCopies `json:"deleted_copies,omitempty"`
 	// RecoveryCounts counts, by cluster name, the commands that have appended lost alerts. It is replaced, never modified.
 	RecoveryCounts map[string]uint64 `json:"recovery_counts,omitempty"`
 	// Copies is keyed by the name of a cluster without its epoch suffix.
@@ -183,7 +185,7 @@ func (s *Store) Apply(result *cluster.Result, committedAt time.Time) ([]api.Aler
 	err := s.update(func() error {
 		change := result.Outcome.Lifecycle
 		if change != nil && change.Kind == cluster.Delete {
-			if err := s.deleteCluster(result.Name); err != nil {
+			if err := s.deleteEpochs(result.Name); err != nil {
 				return err
 			}
 		}
@@ -203,7 +205,13 @@ func (s *Store) Apply(result *cluster.Result, committedAt time.Time) ([]api.Aler
 		if len(alerts) > 0 {
 			s.signalAlerts()
 		}
-		return s.enforceRetention(committedAt)
+		if err := s.enforceRetention(committedAt); err != nil {
+			return err
+		}
+		if change != nil && (change.Kind == cluster.Delete || change.Kind == cluster.Adopt) {
+			s.recordDeletedCopies(result.Name, result.Outcome.State.DeletedEpoch)
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("store the result of cluster %s up to step %d: %w", result.Name, result.To.Step, err)
@@ -279,6 +287,14 @@ func (s *Store) clearFindingCounts(epochName string) {
 
 // deleteCluster removes the verdicts of all epochs of name. Their alerts stay in the feed.
 func (s *Store) deleteCluster(name string) error {
+	if err := s.deleteEpochs(name); err != nil {
+		return err
+	}
+	return s.deleteMovedAlerts(name, getMovedAlertsPrefix(name).PrefixEnd())
+}
+
+// deleteEpochs is deleteCluster without the copies of alerts, from which another cell may have to recover its feed.
+func (s *Store) deleteEpochs(name string) error {
 	s.summaryMutex.Lock()
 	for _, c := range s.epochs[name] {
 		delete(s.state.Clusters, c.Cluster)
@@ -288,7 +304,8 @@ func (s *Store) deleteCluster(name string) error {
 	s.state.Retention.forgetCluster(name, s.epochs[name])
 	delete(s.epochs, name)
 	s.state.DeletionCount++
-	return s.store.DeletePrefixes(listEpochPrefixes(name)...)
+	// An epoch suffix has only digits, and so sorts before the copies.
+	return s.store.DeleteSpans(kv.NewPrefixSpan(kv.OwnerPrefix(name)), kv.Span{Start: kv.Key(name + "@"), End: getMovedAlertsPrefix(name)})
 }
 
 // listEpochPrefixes returns the key prefixes of all epochs of the cluster name.
