@@ -516,6 +516,7 @@ paths:
       x-role: admin
       parameters:
         - {name: digest, in: query, schema: {type: string}}
+        - {name: file, in: query, description: Return only the cells of this node's cell map file., schema: {type: boolean}}
       responses:
         "200": {description: The report of docs/formats/moves.md., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}

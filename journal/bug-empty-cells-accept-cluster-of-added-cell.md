@@ -10,6 +10,7 @@
 - **Tests.** `TestCellIsAddedOnlyOnceTheFileListsIt`, `TestSeveralEmptyCellsWaitForAnAddedCell`, `TestEmptyDirectoryWaitsForACellInTheFileOfOneNode`.
 - **Cost.** One edit before each `cells add`. A new fleet of one cell no longer needs `cells confirm`.
 - **Limit.** Empty cells whose files are all from before the addition still equal a new fleet, now also if those list one cell (`TestSecondOwnerEndsOnceTheAddedCellCalls`).
+  `TestOpenBugEmptyDirectoryWithAStaleFileAcceptsAClusterOfAnAddedCell` is the expected failure.
 
 **A bug of that fix,** found by an independent tester (a model): one edited file was enough for `cells add`, and the loss returned when that node got a peer's file. The command now checks
 each node of the directory that answers, by the field `file_cells` of a report (`TestCellIsNotAddedWhileTheFileOfAnotherNodeLacksIt`). A fleet that grew before this check needs its files edited by hand.

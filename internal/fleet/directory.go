@@ -35,8 +35,6 @@ type Report struct {
 	HasLostData bool `json:"has_lost_data,omitempty"`
 	// ConfigDigest accompanies Clusters. It is that of the cell's own configuration.
 	ConfigDigest string `json:"config_digest,omitempty"`
-	// FileCells is Ownership.ListFileCells of the node that answers. It is set only for Cells.ProbeServers.
-	FileCells []string `json:"file_cells,omitzero"`
 }
 
 // Update is a request to the directory.

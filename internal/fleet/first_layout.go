@@ -31,6 +31,12 @@ func isNewFleet(reports []Report) bool {
 
 func hasKeptClusters(report Report) bool { return !report.HasLostData && len(report.Clusters) > 0 }
 
+// FileReport is the reply to Cells.ProbeFile.
+type FileReport struct {
+	// FileCells is Ownership.ListFileCells of the node that answers.
+	FileCells []string `json:"file_cells,omitzero"`
+}
+
 // ListFileCells returns the names of the cells in this node's file as it is now. It is empty if that is unreadable, and
 // nil if the node has none.
 func (o *Ownership) ListFileCells() []string {
@@ -61,7 +67,7 @@ func (m *Mover) checkListedInFiles(ctx context.Context, name string) error {
 		return refusal
 	}
 	for _, server := range o.ListServers(o.cell) {
-		report, err := m.cells.ProbeServers(ctx, o.cell, []string{server})
+		report, err := m.cells.ProbeFile(ctx, o.cell, server)
 		if client.GetStatusCode(err) == http.StatusServiceUnavailable {
 			return err
 		}

@@ -123,6 +123,40 @@ func TestCellIsNotAddedWhileTheFileOfAnotherNodeLacksIt(t *testing.T) {
 	harness.RunCommand(t, 0, arguments...)
 }
 
+func TestCellIsAddedWhileANodeOfTheDirectoryIsPartitioned(t *testing.T) {
+	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
+	directory, path := running.Cells[0], filepath.Join(t.TempDir(), "cells.yaml")
+	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
+	reserveAddress := func() string {
+		port, err := localcell.ReservePort()
+		require.NoError(t, err)
+		t.Cleanup(port.Release)
+		return port.Address
+	}
+	partitioned := directory.Nodes[2]
+	partitioned.Kill()
+	partitioned.Arguments, partitioned.Peers = []string{"--cell-map", path, "--cell", "c1"}, map[string]string{}
+	for _, node := range directory.Nodes {
+		partitioned.Peers[node.Name] = reserveAddress()
+	}
+	partitioned.PeerAddress = partitioned.Peers[partitioned.Name]
+	require.NoError(t, partitioned.Start())
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		status, err := partitioned.Client.Status(t.Context())
+		require.NoError(c, err)
+		require.False(c, status.Quorum)
+	})
+	added, err := running.StartCell(t.Context(), "added")
+	require.NoError(t, err)
+	require.NoError(t, directory.Nodes[0].WaitUntilReady(t.Context()))
+	arguments := []string{"cells", "add", "added", added.URLs()[0], "--server", directory.Nodes[0].URL}
+	_, refusal := harness.RunCommand(t, 2, arguments...)
+	require.Contains(t, refusal, "the file of "+partitioned.URL)
+	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
+	harness.RunCommand(t, 0, arguments...)
+	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
+}
+
 func TestEmptyDirectoryWaitsForACellInTheFileOfOneNode(t *testing.T) {
 	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
 	directory, added := running.Cells[0], addCellWithCluster(t, running)
