@@ -78,6 +78,8 @@ type Move struct {
 	Deleted bool `json:"deleted,omitempty"`
 	// Recreated marks the record that the owner, which is From and To, creates when a deleted cluster has input again.
 	Recreated bool `json:"recreated,omitempty"`
+	// DeletedEpoch is the highest epoch of the cluster that had been deleted when the record was created, or 0.
+	DeletedEpoch int `json:"deleted_epoch,omitempty"`
 }
 
 // Supersedes reports whether m is newer than other.

@@ -1616,6 +1616,7 @@ components:
         lost: {type: boolean}
         deleted: {type: boolean}
         recreated: {type: boolean}
+        deleted_epoch: {type: integer}
     CellChange:
       type: object
       properties:

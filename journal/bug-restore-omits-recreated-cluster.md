@@ -13,6 +13,5 @@ without it. Conversely, a deleted cluster that had moved to the cell after the b
 
 **Cost.** Two optional fields in a record. Requests that are in flight when the record is committed can get a 503, which sources retry.
 
-**What remains.** As with the assignment of a new cluster to its home, the directory gets the record only at the next synchronization. A cell that is restored
-from before a deleted cluster arrived accepts the deleted epoch again, as it does after any deletion that its backup lacks.
-The record would have to carry the deleted epoch into the action log and the lease, which was not attempted. `restored_target_accepts_deleted_epoch.py` is an expected failure.
+**What remains.** As with the assignment of a new cluster to its home, the directory gets the record only at the next synchronization.
+The [deleted epoch of an arrival](bug-restore-accepts-deleted-epoch.md) has its own fix.

@@ -41,6 +41,7 @@ func (m *Mover) recordRecreatedClusters(ctx context.Context, isListed map[string
 		local, err := m.readCluster(ctx, name)
 		if err == nil && local.IsLive && local.Ownership == s.Local[name] {
 			record := api.Move{Generation: max(local.Generation, s.Moves[name].Generation+1), From: own, To: own, Done: true, Recreated: true}
+			record.DeletedEpoch = m.options.Leases.GetDeletedEpoch(name)
 			err = m.swapMove(ctx, name, s.Moves[name], record)
 		}
 		if err != nil {

@@ -203,7 +203,10 @@ func (m *Mover) recordCancellation(ctx context.Context, name string, expectedRev
 }
 
 func buildCancellation(move api.Move) api.Move {
-	return api.Move{Generation: move.Generation + 1, From: move.To, To: move.From, Done: true, Cancelled: true, Lost: move.Lost, Deleted: move.Deleted}
+	return api.Move{
+		Generation: move.Generation + 1, From: move.To, To: move.From, Done: true, Cancelled: true,
+		Lost: move.Lost, Deleted: move.Deleted, DeletedEpoch: move.DeletedEpoch,
+	}
 }
 
 // swapMove replaces the record expected with move. It has no effect if the cluster name has another.
@@ -233,6 +236,7 @@ func (m *Mover) selectGeneration(ctx context.Context, name string, move api.Move
 	if !isRecorded {
 		move.Lost = !local.IsLive && m.getState().mayBeLost(name)
 		move.Deleted = !local.IsLive && m.getState().wasDeleted(name)
+		move.DeletedEpoch = m.options.Leases.GetDeletedEpoch(name)
 		if err := m.checkTargetSettings(ctx, name, move.To, remote.Settings); err != nil {
 			return move, err
 		}

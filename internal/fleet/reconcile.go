@@ -140,11 +140,13 @@ func (m *Mover) finalizeMove(ctx context.Context, name string) error {
 }
 
 func (m *Mover) openCluster(ctx context.Context, name string, move api.Move) (cluster.Ownership, error) {
+	hasEarlierState := false
 	if m.getState().Local[name].Generation < move.Generation {
 		local, err := m.readCluster(ctx, name)
 		if err != nil {
 			return cluster.Ownership{}, err
 		}
+		hasEarlierState = local.IsLive || local.Generation < move.Generation && local.IsFenced && !local.IsDropped
 		// This cell was restored from before the cluster arrived. It starts without a ledger, so verdicts that it has from
 		// an earlier stay, or from a part of the transfer, would contradict its chain.
 		hasNoState := local.IsDropped || !local.IsFenced && !local.IsLive && !move.Cancelled
@@ -157,6 +159,12 @@ func (m *Mover) openCluster(ctx context.Context, name string, move api.Move) (cl
 			if err := m.copyRaisedAlerts(ctx, name); err != nil {
 				return cluster.Ownership{}, err
 			}
+		}
+	}
+	// A cluster that goes on from the state of a backup can still be in that epoch.
+	if !hasEarlierState {
+		if err := m.options.Leases.RaiseDeletedEpoch(ctx, m.node, name, move.DeletedEpoch); err != nil {
+			return cluster.Ownership{}, err
 		}
 	}
 	return m.node.ProposeLifecycle(ctx, cluster.Lifecycle{Kind: cluster.Unfence, Name: name, Generation: move.Generation})

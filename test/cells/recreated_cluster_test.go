@@ -39,3 +39,35 @@ func TestRestoreListsADeletedClusterOnlyIfItWasCreatedAgain(t *testing.T) {
 	require.NotContains(t, runCommand(t, america, 0, "status"), "us-1")
 	moveCluster(t, operator, "eu-1", "europe")
 }
+
+func TestRestoredCellRefusesTheDeletedEpochOfAClusterThatArrivedLater(t *testing.T) {
+	fleet, operator := startFleet(t, regions, localcell.Options{NodeCount: 1})
+	europe, america, spare := fleet.Cells[0], fleet.Cells[1], fleet.Cells[2]
+	sendViolations(t, operator, "eu-1:1", "eu-recreated:1")
+	sendAndGetAlert(t, operator, "us-1:1")
+	backupPath := backUpCell(t, america)
+	moveCluster(t, operator, "us-1", "europe")
+	for _, name := range []string{"eu-1", "eu-recreated", "us-1"} {
+		runCommand(t, europe, 0, "clusters", "delete", name, "--yes")
+		moveCluster(t, operator, name, "america")
+	}
+	sendViolations(t, operator, "eu-recreated@2:1")
+	waitForReply(t, europe, "eu-recreated@2:1", `"recreated":true`)
+
+	restoreCell(t, america, backupPath)
+	waitForReply(t, america, "eu-1:2", "send to eu-1@2")
+	waitForReply(t, america, "eu-recreated:2", "send to eu-recreated@2")
+	waitForReply(t, america, "eu-recreated@2:1", "200")
+	// The backup has the ledger of us-1, so the restore undoes its deletion.
+	waitForReply(t, america, "us-1:2", "200")
+	lease, err := operator.SwapLease(t.Context(), "eu-1", api.Lease{Holder: "agent"})
+	require.NoError(t, err)
+	require.Equal(t, 1, lease.DeletedEpoch)
+
+	america.Kill()
+	require.NoError(t, america.Start(t.Context()))
+	waitForReply(t, america, "eu-1:2", "send to eu-1@2")
+	moveCluster(t, operator, "eu-1", "spare")
+	waitForReply(t, spare, "eu-1:2", "send to eu-1@2")
+	sendAndGetAlert(t, operator, "eu-1@2:1")
+}

@@ -102,6 +102,9 @@ func (t *Table) ApplyCommand(payload []byte, _ time.Time) error {
 			t.leases[cluster] = request
 		}
 	}
+	for name, epoch := range command.DeletedEpochs {
+		t.deletedEpochs[name] = max(t.deletedEpochs[name], epoch)
+	}
 	return err
 }
 
@@ -133,6 +136,14 @@ func (t *Table) GetDeletedEpoch(name string) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.deletedEpochs[name]
+}
+
+// RaiseDeletedEpoch makes the cell refuse the epochs of the cluster name up to epoch, whose deletion its action log can lack.
+func (t *Table) RaiseDeletedEpoch(ctx context.Context, proposer Proposer, name string, epoch int) error {
+	if epoch <= t.GetDeletedEpoch(name) {
+		return nil
+	}
+	return proposer.Propose(ctx, MachineName, document{DeletedEpochs: map[string]int{name: epoch}}.encode())
 }
 
 // ApplyConfig implements pipeline.Observer. The configuration does not affect leases.
