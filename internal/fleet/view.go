@@ -47,6 +47,8 @@ type View struct {
 type cachedClient struct {
 	*client.Client
 	servers []string
+	// certificate is the result of getLeafCertificate from before the client's first connection.
+	certificate []byte
 }
 
 // NewView returns a view.
@@ -79,14 +81,27 @@ func (v *View) getClient(cell string) (*client.Client, error) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if !slices.Equal(v.clients[cell].servers, servers) {
+	// A connection keeps the certificate of its handshake, which the other cell verifies again at each request.
+	if cached, certificate := v.clients[cell], v.getLeafCertificate(); !slices.Equal(cached.servers, servers) || !slices.Equal(cached.certificate, certificate) {
 		created, err := v.newClient(servers)
 		if err != nil {
 			return nil, err
 		}
-		v.clients[cell] = cachedClient{created, servers}
+		v.clients[cell] = cachedClient{created, servers, certificate}
 	}
 	return v.clients[cell].Client, nil
+}
+
+// getLeafCertificate returns the DER encoding of the node's current certificate, or nil if it has none.
+func (v *View) getLeafCertificate() []byte {
+	if v.credentials.GetCertificate == nil {
+		return nil
+	}
+	chain, err := v.credentials.GetCertificate(&tls.CertificateRequestInfo{})
+	if err != nil || len(chain.Certificate) == 0 {
+		return nil
+	}
+	return chain.Certificate[0]
 }
 
 func (v *View) newClient(servers []string) (*client.Client, error) {

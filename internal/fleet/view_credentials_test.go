@@ -7,10 +7,12 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/security"
 )
 
 func newViewOfServer(server string, credentials Credentials) *View {
@@ -39,4 +41,29 @@ func TestClientOfAFollowedFeedTrustsAReplacedAuthority(t *testing.T) {
 	replacement.AddCert(server.Certificate())
 	authorities.Store(replacement)
 	require.NoError(t, cellClient.Call(t.Context(), http.MethodGet, "/healthz", nil, nil))
+}
+
+func TestCallToACellPresentsTheRenewedCertificate(t *testing.T) {
+	var presented atomic.Pointer[x509.Certificate]
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { presented.Store(r.TLS.PeerCertificates[0]) }))
+	server.TLS = &tls.Config{ClientAuth: tls.RequireAnyClientCert}
+	server.StartTLS()
+	defer server.Close()
+	authorities, directory := x509.NewCertPool(), t.TempDir()
+	authorities.AddCert(server.Certificate())
+	view := newViewOfServer(server.URL, Credentials{GetAuthorities: func() *x509.CertPool { return authorities }})
+	for range 2 {
+		require.NoError(t, security.IssueNodeCertificate(directory, "n1", nil, time.Hour))
+		identity, err := security.LoadNodeIdentity(security.GetCertificateFiles(directory, "n1"))
+		require.NoError(t, err)
+		view.credentials.GetCertificate = identity.GetClientCertificate
+		require.NoError(t, view.callCell(t.Context(), "a", http.MethodGet, "/healthz", nil, nil))
+		expected, err := identity.GetClientCertificate(nil)
+		require.NoError(t, err)
+		require.True(t, expected.Leaf.Equal(presented.Load()))
+	}
+	cached := view.clients["a"].Client
+	reused, err := view.getClient("a")
+	require.NoError(t, err)
+	require.Same(t, cached, reused)
 }
