@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
@@ -40,7 +41,12 @@ func (s *Server) putCell(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeEmptyReply(w, s.mover.ChangeCell(r.Context(), r.PathValue("name"), change, expectedRevision))
+	ctx, name := r.Context(), r.PathValue("name")
+	// The certificate of a node on a new host counts as a token only after this change, even in that node's own cell.
+	if _, isListed := s.options.Ownership.Index().FindCell(name); isListed && len(change.Servers) > 0 {
+		ctx = client.WithToken(ctx, getBearerSecret(r))
+	}
+	return writeEmptyReply(w, s.mover.ChangeCell(ctx, name, change, expectedRevision))
 }
 
 func (s *Server) postPin(w http.ResponseWriter, r *http.Request) error {

@@ -1,0 +1,9 @@
+# With TLS and tokens, the directory's cell could not move to other hosts
+
+- **Found by** an independent tester (a model).
+- **Symptom.** After a restore on other hosts, or a replacement of all members, `cells add` of that cell got 401 through every cell. A restored one never served.
+- **Cause.** The command probed the new servers with the node's certificate, which counts as a token only for a host that is listed already.
+- **Fix.** A change of a listed cell's servers calls other nodes with the requester's token, as a fleet-wide query does. Who is admitted has not changed.
+- **Rejected.** Admitting the hosts in a node's file to its own cell. A removed host would stay an admin until every node had restarted.
+- **Test.** `TestSecuredDirectoryIsRestoredOnAnotherHost`.
+- **Cost.** That token must be valid in the directory's cell and in the changed one.
