@@ -11,11 +11,11 @@ import (
 const followerSyncInterval = 2 * time.Second
 
 // syncAsFollower keeps the cell's copy of the directory up to date if the leader cannot, as when the cell map does not list
-// the leader's host yet. In a restored cell that has yet to join, it finds out whether this node may report a lost quorum.
+// the leader's host yet. In a restored cell that is not confirmed, it finds out whether this node may report a lost quorum.
 func (m *Mover) syncAsFollower(ctx context.Context) {
-	isJoining := func() bool { return m.getState().Confirmation.Instance == 0 && m.ownership.isUnconfirmedRestore() }
+	isRestored := m.ownership.isUnconfirmedRestore
 	// The second call sees the state that ConfirmRead has waited for.
-	if !m.node.IsControlLeader() && isJoining() && m.node.ConfirmRead(ctx) == nil && isJoining() && m.ownership.getIdentity().Instance != 0 {
+	if !m.node.IsControlLeader() && isRestored() && m.node.ConfirmRead(ctx) == nil && isRestored() && m.ownership.getIdentity().Instance != 0 {
 		m.collectTrialEvidence(ctx, nil)
 	}
 	if !m.node.IsControlLeader() && !m.isDirectory() && m.ownership.isRegistered(m.getState()) {

@@ -106,8 +106,10 @@ func (m *Mover) collectTrialEvidence(ctx context.Context, syncErr error) {
 	}
 	isOtherRegistered := report.Instances[own.Cell] != 0 && report.Instances[own.Cell] != own.Instance
 	switch isConflict := errors.Is(syncErr, ErrConflict) || client.GetStatusCode(syncErr) == http.StatusConflict; {
-	case syncErr == nil && isOtherRegistered:
+	case syncErr == nil && isOtherRegistered && report.identity != own:
 		return // Only a registration shows whether this instance replaces that one.
+	case syncErr == nil && s.Confirmation.Instance != 0 && !e.isAtListedServers.Load():
+		return // The directory may have refused the leader earlier.
 	case isAccessDenied(cmp.Or(syncErr, reportErr)):
 		e.wasAccessDenied.Store(true)
 	case !isConflict:

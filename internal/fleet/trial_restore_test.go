@@ -75,3 +75,29 @@ func TestFollowerOfARestoredJoiningCellIsATrialOnlyIfAnotherInstanceAnswers(t *t
 		require.Equal(t, listed != nil, joining.MayBeTrialRestore())
 	}
 }
+
+func TestFollowerOfARestoredCellIsNoTrialIfOnlyItsInstanceAnswersAtItsServers(t *testing.T) {
+	original := newConfirmed(t)
+	isTrial := func(cells Cells) bool {
+		restored := restoreInstance(t, original, testInstance+1)
+		(&Mover{node: restoredFollower{}, ownership: restored, cells: cells}).syncAsFollower(t.Context())
+		return restored.MayBeTrialRestore()
+	}
+	own := restoreInstance(t, original, testInstance+1).GetInstanceDigests()
+	require.False(t, isTrial(&probedCells{digests: []InstanceDigests{own}}))
+	require.True(t, isTrial(&probedCells{digests: []InstanceDigests{own, original.GetInstanceDigests()}}))
+	require.True(t, isTrial(&probedCells{}))
+	for instance, expected := range map[uint64]bool{testInstance: true, testInstance + 1: false} {
+		report := Report{identity: identity{"a", instance}, Instances: map[string]uint64{"a": testInstance}}
+		require.Equal(t, expected, isTrial(&answeringDirectory{probedCells{digests: []InstanceDigests{own}}, report}))
+	}
+}
+
+type answeringDirectory struct {
+	probedCells
+	report Report
+}
+
+func (d *answeringDirectory) GetReport(context.Context, string, *Digest) (Report, error) {
+	return d.report, nil
+}
