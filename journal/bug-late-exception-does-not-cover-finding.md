@@ -18,4 +18,4 @@ Incidents do not change: a reported condition is not activated again when its ex
 **Tests.** `late_exception_test.go` in `internal/engine/ledger`, and `TestLateExceptionHidesNoStandingFinding`.
 
 **Cost.** A reported condition is larger by its actor's name. One from an earlier commit's checkpoint, or from release 0.1.0, has no actor, so only an exception without
-`actor` covers it. The same holds for the finding of a `release-in-use`. The status has the further field `unsuppressed_count`.
+`actor` covers it. The status has the further field `unsuppressed_count`.

@@ -90,3 +90,16 @@ func TestFindingOfAReleaseNeedsAnExceptionForItsClaim(t *testing.T) {
 		}
 	}
 }
+
+func TestExceptedFindingOfARuleThatIsSwitchedOffLeavesTheCount(t *testing.T) {
+	s := newScript(t)
+	s.requireSafe(largeNode, formatBind("p1", "node1", 4), `"put_node":{"name":"node2","capacity":{"cpu":1}}`)
+	s.requireRules(shrunkNode, api.RuleCapacityShrunk)
+	s.requireRules(formatBind("p2", "node2", 2), api.RuleNodeOvercommit)
+	s.Configure(newExceptionEvaluation(api.RuleNodeOvercommit, "node2", ""), 0)
+	off := newExceptionEvaluation(api.RuleNodeOvercommit, "node2", "")
+	off.Rules = map[api.Rule]config.RuleSetting{api.RuleNodeOvercommit: {Mode: config.ModeOff}}
+	s.Configure(off, 0)
+	require.Len(t, s.Findings(), 1)
+	requireExcepted(t, s, false)
+}

@@ -25,16 +25,52 @@ func (t *Tracker) matchesException(record *store.Record[condition]) bool {
 	}
 	if t.getRule(header.rule).Name == api.RuleUnallocatedClaim {
 		// Findings list a release-in-use under this rule, whose own condition is then silent.
-		release := rules.Find(api.RuleReleaseInUse)
-		handle := t.find(rules.NewConditionID(release, rules.SelectFields(subject, release.SubjectFields)))
-		if handle != 0 && !settings.MatchesException(release, new(decodeSubject(t.getEncodedSubject(handle))), "", t.context.Now) {
+		release, isReleaseExcepted := t.findRelease(&subject)
+		if release != nil && !isReleaseExcepted {
 			return false
 		}
 		if header.status == silent {
-			return handle != 0
+			return release != nil
 		}
 	}
 	return !slices.ContainsFunc(header.listCauses(cmp.Or(header.reported|header.pending, ownCause)), isUnmatched)
+}
+
+// findRelease returns the release-in-use of the claim that listing names, or nil, and whether an exception matches it.
+func (t *Tracker) findRelease(listing *api.Subject) (release *condition, isExcepted bool) {
+	rule := rules.Find(api.RuleReleaseInUse)
+	handle := t.find(rules.NewConditionID(rule, rules.SelectFields(*listing, rule.SubjectFields)))
+	// A transaction that allocates and releases a listed claim leaves a silent condition, without a violation.
+	if handle == 0 || t.getCondition(handle).status == silent {
+		return nil, false
+	}
+	record := t.conditions.Get(handle)
+	encoded, actor := splitValue(record)
+	return &record.Header, t.context.Settings.MatchesException(rule, new(decodeSubject(encoded)), actor, t.context.Now)
+}
+
+// standsForRelease reports whether a suppressed condition is also the finding of a reported release-in-use without an exception.
+func (t *Tracker) standsForRelease(record *store.Record[condition]) bool {
+	if record.Header.status != suppressed || !t.context.Settings.HasExceptions() || t.getRule(record.Header.rule).Name != api.RuleUnallocatedClaim {
+		return false
+	}
+	encoded, _ := splitValue(record)
+	release, isExcepted := t.findRelease(new(decodeSubject(encoded)))
+	return release != nil && release.status >= announced && !isExcepted
+}
+
+// canChangeListings reports whether events have a release-in-use, which can concern findings that an exception covers.
+func (t *Tracker) canChangeListings(events []*event) bool {
+	release, settings := rules.Find(api.RuleReleaseInUse), t.context.Settings
+	return (settings.HasRuleExceptions(release) || settings.HasRuleExceptions(rules.Find(api.RuleUnallocatedClaim))) &&
+		slices.ContainsFunc(events, func(next *event) bool { return next.delta == 0 && next.rule == getRuleIndex(release) })
+}
+
+// updateExceptedListings must follow a change of a release-in-use, for which its existing findings get no event.
+func (t *Tracker) updateExceptedListings() {
+	for _, handle := range t.listHandles(getRuleIndex(rules.Find(api.RuleUnallocatedClaim))) {
+		t.updateExcepted(handle)
+	}
 }
 
 // updateExceptedOnsets must follow all events of an action, because one condition can depend on another.
@@ -49,10 +85,30 @@ func (t *Tracker) updateExceptedOnsets(events []*event) {
 	}
 }
 
-// updateExcepted sets condition.isExcepted. It must follow a change of the condition, of the settings or of the exceptions in force.
+// updateExcepted sets condition.isExcepted and isOverridden. It must follow a change of the condition,
+// of the settings or of the exceptions in force.
 func (t *Tracker) updateExcepted(handle store.Handle) {
 	record := t.conditions.Get(handle)
 	t.setExcepted(&record.Header, t.matchesException(record))
+	t.setOverridden(&record.Header, t.standsForRelease(record))
+}
+
+// clearExcepted takes a condition out of the counts. It must precede its removal, or a change of its status.
+func (t *Tracker) clearExcepted(stored *condition) {
+	t.setExcepted(stored, false)
+	t.setOverridden(stored, false)
+}
+
+func (t *Tracker) setOverridden(stored *condition, isOverridden bool) {
+	if stored.isOverridden == isOverridden {
+		return
+	}
+	stored.isOverridden, t.totals = isOverridden, nil
+	if isOverridden {
+		t.byRule[stored.rule].overriddenCount++
+	} else {
+		t.byRule[stored.rule].overriddenCount--
+	}
 }
 
 func (t *Tracker) setExcepted(stored *condition, isExcepted bool) {

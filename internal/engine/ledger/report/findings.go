@@ -144,6 +144,6 @@ func (t *Tracker) buildFinding(handle store.Handle, header Header) api.Finding {
 	DetachEvidence(detached, nil)
 	return api.Finding{
 		Cluster: header.Cluster, Version: header.Version, Severity: t.context.Settings.GetSeverity(query.Rule),
-		Excepted: stored.isExcepted || stored.status == suppressed && t.context.Settings.IsEvaluated(query.Rule), Evidence: detached[0],
+		Excepted: stored.isExcepted || stored.status == suppressed && !stored.isOverridden && t.context.Settings.IsEvaluated(query.Rule), Evidence: detached[0],
 	}
 }

@@ -51,6 +51,9 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 	if len(events) > 0 {
 		defer t.reclaim()
 	}
+	if len(events) > 0 && t.canChangeListings(events) {
+		defer t.updateExceptedListings()
+	}
 	// Within an action, onsets come first and ends last. So a condition that passes from one record to another, even
 	// in another shard, does not end.
 	slices.SortStableFunc(events, func(a, b *event) int {

@@ -41,6 +41,7 @@ func (t *Tracker) Review(cause Cause, version int64, output *Output) {
 			t.announce(handle, summaries[header.rule])
 		}
 	}
+	t.updateExceptedListings()
 	current.finishClearing()
 	var onsets []*summary
 	for _, rule := range t.context.Rules.List() {

@@ -28,7 +28,7 @@ func (t *Tracker) computeTotals() *totals {
 			}
 			counted.ExceptedCount = counted.UnsuppressedCount
 			if minStatus <= suppressed {
-				counted.ExceptedCount += conditions.statusCounts[suppressed]
+				counted.ExceptedCount += conditions.statusCounts[suppressed] - conditions.overriddenCount
 			}
 			computed.findingCounts = append(computed.findingCounts, counted)
 		}

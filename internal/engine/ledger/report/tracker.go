@@ -51,6 +51,8 @@ type condition struct {
 	reported, pending causeSet
 	// isExcepted caches Tracker.matchesException. No view reads it.
 	isExcepted bool
+	// isOverridden caches Tracker.standsForRelease: the condition is suppressed, but its finding is not excepted. No view reads it.
+	isOverridden bool
 	// recordCount is the number of records in the stages whose mask has the condition. It is above 0 between actions,
 	// except from loading until the first Rebuild, and as hasEnded describes.
 	recordCount int32
@@ -67,6 +69,8 @@ type ruleConditions struct {
 	byteCount    int64
 	// exceptedCounts counts those of statusCounts that have isExcepted.
 	exceptedCounts [named + 1]int
+	// overriddenCount counts the suppressed ones that have isOverridden.
+	overriddenCount int
 	// isGroupNamed reports that an alert or activation has named the rule's group, which has not cleared since.
 	isGroupNamed bool
 }
@@ -140,7 +144,7 @@ func (t *Tracker) insert(id rules.ConditionID, header condition, subject, actor 
 	if header.status == silent {
 		actor = ""
 	}
-	header.subjectLength, header.isExcepted = uint16(len(subject)), false
+	header.subjectLength, header.isExcepted, header.isOverridden = uint16(len(subject)), false, false
 	handle := t.conditions.Insert(store.HashKey(getKey(&id)), header, getKey(&id), subject+actor)
 	index := &t.byRule[header.rule]
 	if len(index.unsorted) == maxUnsorted {
@@ -179,7 +183,7 @@ func (t *Tracker) remove(handle store.Handle) {
 		t.getCondition(last).unsortedIndex = position
 	}
 	t.totals = nil
-	t.setExcepted(&record.Header, false)
+	t.clearExcepted(&record.Header)
 	index.statusCounts[record.Header.status]--
 	index.byteCount -= int64(conditionBytes + len(record.Value()))
 	t.conditions.Remove(store.HashKey(record.Key()), handle)
@@ -193,11 +197,12 @@ func (t *Tracker) update(handle store.Handle, header condition, subject, actor s
 		t.updateExcepted(t.insert(t.getID(handle), header, subject, actor))
 		return
 	}
+	t.clearExcepted(&record.Header)
 	t.byRule[header.rule].statusCounts[record.Header.status]--
 	t.byRule[header.rule].statusCounts[header.status]++
 	t.totals = nil
 	header.subjectLength, header.unsortedIndex = record.Header.subjectLength, record.Header.unsortedIndex
-	header.isExcepted = record.Header.isExcepted
+	header.isExcepted, header.isOverridden = false, false
 	record.Header = header
 	t.updateExcepted(handle)
 }

@@ -138,6 +138,11 @@ func (s *Settings) MatchesException(rule *rules.Rule, subject *api.Subject, acto
 	})
 }
 
+// HasRuleExceptions reports whether rule has an exception, whether or not that has expired.
+func (s *Settings) HasRuleExceptions(rule *rules.Rule) bool {
+	return len(s.rules[rule.GetIndex()].exceptions) > 0
+}
+
 // HasExpiry reports whether an exception applies at before and not at now.
 func (s *Settings) HasExpiry(before, now time.Time) bool {
 	if len(s.expiries) == 0 {
