@@ -12,5 +12,6 @@
 
 **Cost.** The field `closed_unchecked` in the tracker's state.
 
-**Still open,** found by an independent tester (a model): the closure records the fault as it was at the opening. If its version or reason has changed since, it pages once more.
-No fix was tried. `TestOpenBugClosedIncidentOfAChangedFaultPagesAgain` is the expected failure.
+**A remainder,** found by an independent tester (a model): the closure recorded the fault as it was at the opening. If its version or reason had changed since, it paged once more.
+The node that takes the request now adds the cluster's unchecked epochs from its status (`TestClosureCoversTheFaultAsItIsAtTheClosure`).
+That costs the optional fields `unchecked` in the command and `unchecked_at_closure` in the state. Earlier commands lack the first, and replay unchanged.

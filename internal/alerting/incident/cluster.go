@@ -29,6 +29,8 @@ type Cluster struct {
 	StoppedEpoch string `json:"stopped_epoch,omitempty"`
 	// ClosedUnchecked is the summary of the incident cluster-unchecked that an operator has closed, until the cluster is current.
 	ClosedUnchecked string `json:"closed_unchecked,omitempty"`
+	// UncheckedAtClosure has the cluster's unchecked epochs at that closure. It is replaced, never modified.
+	UncheckedAtClosure []UncheckedCluster `json:"unchecked_at_closure,omitempty"`
 	// HasUntrackedMembers is set if some member has IsUntracked.
 	HasUntrackedMembers bool `json:"has_untracked_members,omitempty"`
 	// UncoveredRules and FindingCounts are replaced, never modified.

@@ -290,7 +290,7 @@ func (s *State) resolveIncident(tracked *Cluster, open *Record, resolution api.R
 
 // resolveCluster resolves every incident of the cluster, and stops its timers.
 func (s *State) resolveCluster(tracked *Cluster, resolution api.Resolution) {
-	tracked.ClosedUnchecked = ""
+	tracked.ClosedUnchecked, tracked.UncheckedAtClosure = "", nil
 	tracked.removeDelayed(func(*Record) bool { return true })
 	for _, open := range slices.Clone(tracked.Open) {
 		s.resolveIncident(tracked, open, resolution)

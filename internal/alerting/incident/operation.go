@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/revision"
 )
@@ -30,6 +31,8 @@ type operation struct {
 	Note   api.OperatorNote `json:"note"`
 	// IssuedAt is when the cell reported the revision to the client.
 	IssuedAt time.Time `json:"issued_at,omitzero"`
+	// Unchecked lists the unchecked epochs of the cluster whose incident cluster-unchecked is closed.
+	Unchecked []UncheckedCluster `json:"unchecked,omitempty"`
 
 	Acknowledge   string       `json:"acknowledge,omitempty"`
 	Close         string       `json:"close,omitempty"`
@@ -43,6 +46,8 @@ type Write struct {
 	ExpectedRevision uint64
 	// Note.At is the cell's time.
 	Note api.OperatorNote
+	// Clusters is the status of the cell's clusters at Note.At. Only Close reads it.
+	Clusters []api.ClusterStatus
 }
 
 // Acknowledge records that someone works on the open incident id.
@@ -52,7 +57,16 @@ func (t *Tracker) Acknowledge(ctx context.Context, proposer Proposer, id string,
 
 // Close resolves the incident id whether or not its conditions stand. Their next alert opens a new one.
 func (t *Tracker) Close(ctx context.Context, proposer Proposer, id string, write Write) error {
-	return t.proposeOperation(ctx, proposer, operation{Number: write.ExpectedRevision, Note: write.Note, Close: id})
+	closure := operation{Number: write.ExpectedRevision, Note: write.Note, Close: id}
+	if closed, _ := t.Find(id); closed.Rule == api.IncidentClusterUnchecked {
+		name, _ := action.SplitEpoch(closed.Cluster)
+		for _, listed := range write.Clusters {
+			if listed.IsUnchecked() && action.SelectsCluster(name, listed.Cluster) {
+				closure.Unchecked = append(closure.Unchecked, UncheckedCluster{listed.Cluster, listed.CheckedVersion, listed.Reason})
+			}
+		}
+	}
+	return t.proposeOperation(ctx, proposer, closure)
 }
 
 // AddSilence adds silence, unless one with its ID and filter exists.
@@ -130,7 +144,7 @@ func (s *State) changeIncident(requested *operation) error {
 		record.Closed = &requested.Note
 		tracked := s.findCluster(record.Cluster)
 		if record.Rule == api.IncidentClusterUnchecked {
-			tracked.ClosedUnchecked = record.Members[0].Summary
+			tracked.ClosedUnchecked, tracked.UncheckedAtClosure = record.Members[0].Summary, requested.Unchecked
 		}
 		s.resolveIncident(tracked, record, api.ResolutionClosed)
 	}

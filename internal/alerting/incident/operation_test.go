@@ -126,14 +126,26 @@ func TestClosedUncheckedIncidentPagesAgainOnlyForANewFault(t *testing.T) {
 	}
 }
 
-func TestOpenBugClosedIncidentOfAChangedFaultPagesAgain(t *testing.T) {
-	c := newCell(t)
-	c.applyReview(incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1"}}})
-	changed := incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1", Reason: api.ReasonGap}}}
-	c.applyReview(changed)
-	closure := fmt.Appendf(nil, `{"operation":{"number":1,"note":{"at":%q},"close":%q}}`, c.now.Format(time.RFC3339), c.listOpen()[0].ID)
-	require.NoError(t, c.Propose(t.Context(), "", closure))
-	c.applyReview(changed)
-	require.Len(t, c.listOpen(), 1, "the bug is fixed: remove its known issue")
-	t.Skip("expected failure")
+func TestClosureCoversTheFaultAsItIsAtTheClosure(t *testing.T) {
+	for _, hasRecovered := range []bool{false, true} {
+		c := newCell(t)
+		c.applyReview(incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1"}}})
+		changed := incident.Review{Unchecked: []incident.UncheckedCluster{{Cluster: "eu-1", Reason: api.ReasonGap}, {Cluster: "eu-1@2", CheckedVersion: 3}}}
+		c.applyReview(changed)
+		write := c.buildWrite(api.OperatorNote{At: c.now})
+		for _, fault := range changed.Unchecked {
+			write.Clusters = append(write.Clusters, api.ClusterStatus{Cluster: fault.Cluster, State: api.StateUnchecked, CheckedVersion: fault.CheckedVersion, Reason: fault.Reason})
+		}
+		require.NoError(t, c.tracker.Close(t.Context(), c, c.listOpen()[0].ID, write))
+		require.NoError(t, c.tracker.Restore(c.tracker.Freeze()()))
+		c.applyReview(changed)
+		require.Empty(t, c.listOpen())
+		if hasRecovered {
+			c.reviewAfter(time.Second)
+		} else {
+			changed.Unchecked[1].CheckedVersion++
+		}
+		c.applyReview(changed)
+		require.Len(t, c.listOpen(), 1)
+	}
 }

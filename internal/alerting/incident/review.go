@@ -112,8 +112,8 @@ func (s *State) isUncheckedNews(unchecked UncheckedCluster) bool {
 		return !s.isRetired(cluster)
 	}
 	isStoppedReported := tracked.StoppedEpoch != "" && tracked.findRule(api.IncidentLedgerStopped) != nil
-	return !s.isRetired(cluster) && !tracked.Ownership.IsDropped && !isStoppedReported && tracked.ClosedUnchecked != unchecked.formatSummary() &&
-		tracked.findRule(api.IncidentClusterUnchecked) == nil
+	isClosed := tracked.ClosedUnchecked == unchecked.formatSummary() || slices.Contains(tracked.UncheckedAtClosure, unchecked)
+	return !s.isRetired(cluster) && !tracked.Ownership.IsDropped && !isStoppedReported && !isClosed && tracked.findRule(api.IncidentClusterUnchecked) == nil
 }
 
 func (s *State) isUnmuteDue(open *Record, at time.Time) bool {
@@ -176,7 +176,7 @@ func (s *State) applyReview(review *Review) error {
 }
 
 func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
-	tracked.ClosedUnchecked = ""
+	tracked.ClosedUnchecked, tracked.UncheckedAtClosure = "", nil
 	for _, open := range slices.Clone(tracked.Open) {
 		if s.isCleared(tracked, open, checkedAt) {
 			s.resolveIncident(tracked, open, api.ResolutionCleared)

@@ -89,6 +89,7 @@ func (s *Server) postAcknowledgement(w http.ResponseWriter, r *http.Request) err
 
 func (s *Server) postClosure(w http.ResponseWriter, r *http.Request) error {
 	return s.changeIncident(w, r, func(id string, write incident.Write) error {
+		write.Clusters = s.describeCell().Clusters
 		return s.options.Incidents.Close(r.Context(), s.node, id, write)
 	})
 }
