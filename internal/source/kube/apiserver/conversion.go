@@ -4,8 +4,16 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+const (
+	// conversionProbeTimeout is how long DiscoverScope waits for the list of one kind.
+	conversionProbeTimeout = 2 * time.Second
+	// refusalsPerDiagnosis avoids a list while a watch cache fills as usual.
+	refusalsPerDiagnosis = 5
 )
 
 // isConversionFailure reports the API server's error for a webhook that failed. It has no reason or cause of its own.
@@ -20,9 +28,33 @@ func (s *Source) probeConversion(ctx context.Context, kind *commit.Kind, revisio
 	if !found {
 		return ""
 	}
-	if err := s.ListObjects(ctx, failed.(*commit.Kind), revision, func(commit.Object) {}); err != nil && !errors.Is(err, commit.ErrNotServed) {
+	// A hung webhook takes longer than discoveryTimeout, and a large list can too. A later call uses the result of either.
+	done := s.conversionProbes.DoChan(kind.String(), func() (any, error) {
+		err := s.ListObjects(context.WithoutCancel(ctx), failed.(*commit.Kind), revision, func(commit.Object) {})
+		if err == nil || errors.Is(err, commit.ErrNotServed) {
+			s.unconvertibleKinds.Delete(kind.String())
+		}
+		return nil, err
+	})
+	select {
+	case <-done:
+	case <-time.After(conversionProbeTimeout):
+	}
+	if _, found := s.unconvertibleKinds.Load(kind.String()); found {
 		return commit.FormatConversionFailure(kind)
 	}
-	s.unconvertibleKinds.Delete(kind.String())
 	return ""
+}
+
+// diagnoseRefusal follows a watch that the API server refused with status 429. It returns an error if the cause is a conversion
+// webhook, which keeps the watch cache from filling. Only a list shows that.
+func (s *Source) diagnoseRefusal(ctx context.Context, kind *commit.Kind, revision int64, shared *kindWatch) error {
+	if shared.refusedCount.Add(1) != refusalsPerDiagnosis {
+		return nil
+	}
+	defer shared.refusedCount.Store(0)
+	if err := s.ListObjects(ctx, kind, revision, func(commit.Object) {}); isConversionFailure(err) {
+		return err
+	}
+	return nil
 }

@@ -14,6 +14,14 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
+const conversionMessage = "conversion webhook for example.com/v1beta1, Kind=Queue failed"
+
+func writeStatus(w http.ResponseWriter, code int, message string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	fmt.Fprintf(w, `{"apiVersion":"v1","kind":"Status","status":"Failure","code":%d,"message":%q}`, code, message)
+}
+
 func TestKindIsUnreadableWhileItsConversionWebhookFails(t *testing.T) {
 	var isRepaired atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -21,9 +29,7 @@ func TestKindIsUnreadableWhileItsConversionWebhookFails(t *testing.T) {
 			(&cacheState{cacheRevision: 5, etcdRevision: 5}).ServeHTTP(w, r)
 			return
 		}
-		w.Header().Set("Content-Type", "application/json")
-		w.WriteHeader(http.StatusInternalServerError)
-		fmt.Fprint(w, `{"apiVersion":"v1","kind":"Status","status":"Failure","code":500,"message":"conversion webhook for example.com/v1beta1, Kind=Queue failed"}`)
+		writeStatus(w, http.StatusInternalServerError, conversionMessage)
 	}))
 	defer server.Close()
 	source, err := New(&rest.Config{Host: server.URL})
@@ -39,4 +45,42 @@ func TestKindIsUnreadableWhileItsConversionWebhookFails(t *testing.T) {
 	scope, err = source.DiscoverScope(t.Context(), []*commit.Kind{kind})
 	require.NoError(t, err)
 	require.Empty(t, scope.Unreadable)
+}
+
+func TestHungConversionWebhookDoesNotFailTheDiscovery(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/apis/example.com/v1/") {
+			<-t.Context().Done()
+		}
+		(&cacheState{cacheRevision: 5, etcdRevision: 5}).ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	source, err := New(&rest.Config{Host: server.URL})
+	require.NoError(t, err)
+	kind, _ := newWidgetMerger()
+	source.unconvertibleKinds.Store(kind.String(), kind)
+	scope, err := source.DiscoverScope(t.Context(), []*commit.Kind{kind})
+	require.NoError(t, err)
+	require.Contains(t, scope.Unreadable, kind.String())
+}
+
+func TestEmptyWatchCacheEndsTheWatchesOnlyIfItsConversionWebhookFails(t *testing.T) {
+	for _, listMessage := range []string{conversionMessage, "etcdserver: request timed out"} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("watch") {
+				writeStatus(w, http.StatusTooManyRequests, "storage is (re)initializing")
+			} else {
+				writeStatus(w, http.StatusInternalServerError, listMessage)
+			}
+		}))
+		t.Cleanup(server.Close)
+		source, err := New(&rest.Config{Host: server.URL})
+		require.NoError(t, err)
+		kind, merger := newWidgetMerger()
+		var shared kindWatch
+		for watchCount := 0; watchCount < 10 && isTransient(err); watchCount++ {
+			err = source.watchKind(t.Context(), kind, merger, &shared)
+		}
+		require.Equal(t, listMessage != conversionMessage, isTransient(err), listMessage)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -41,6 +42,7 @@ type Source struct {
 	staleCache atomic.Pointer[staleCacheError]
 	// unconvertibleKinds maps the name of each custom kind whose last list failed in its conversion webhook to its *commit.Kind.
 	unconvertibleKinds sync.Map
+	conversionProbes   singleflight.Group
 	watchHistory       watchHistory
 }
 

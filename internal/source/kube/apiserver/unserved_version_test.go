@@ -19,8 +19,8 @@ import (
 )
 
 // readRevisionsAcrossDefinition returns the revisions that are delivered if a widget is created at 6, and an event of its
-// definition at 7 ends the version that the agent reads. prepare runs before the watch.
-func readRevisionsAcrossDefinition(t *testing.T, eventType watch.EventType, prepare func(*Source, *commit.Kind, *merge.Merger)) ([]int64, error) {
+// definition at 7 ends the version that the agent reads. A list at unconvertibleRevision fails, and prepare runs before the watch.
+func readRevisionsAcrossDefinition(t *testing.T, eventType watch.EventType, unconvertibleRevision int, prepare func(*Source, *commit.Kind, *merge.Merger)) ([]int64, error) {
 	const definition = `{"apiVersion":"apiextensions.k8s.io/v1","kind":"CustomResourceDefinition","metadata":{"name":"widgets.example.com"},
 		"spec":{"versions":[{"name":"v2","served":true}]},"status":{"conditions":[{"type":"Established","status":"True"}]}}`
 	widgets := widgetServer{currentRevision: 8, listItems: func(revision int) string {
@@ -34,6 +34,8 @@ func readRevisionsAcrossDefinition(t *testing.T, eventType watch.EventType, prep
 		case strings.HasSuffix(r.URL.Path, "/customresourcedefinitions"):
 			w.Header().Set("Content-Type", "application/json")
 			fmt.Fprintf(w, `{"apiVersion":"apiextensions.k8s.io/v1","kind":"CustomResourceDefinitionList","items":[%s]}`, map[watch.EventType]string{watch.Modified: definition}[eventType])
+		case strings.Contains(r.URL.Path, "/v2/") && r.URL.Query().Get("resourceVersion") == fmt.Sprint(unconvertibleRevision):
+			writeStatus(w, http.StatusInternalServerError, conversionMessage)
 		case strings.Contains(r.URL.Path, "/v2/") && eventType == watch.Modified:
 			widgets.ServeHTTP(w, r)
 		default:
@@ -62,18 +64,26 @@ func recordWatchAt(offset time.Duration) func(*Source, *commit.Kind, *merge.Merg
 }
 
 func TestEventBeforeTheEndOfItsVersionIsDelivered(t *testing.T) {
-	revisions, err := readRevisionsAcrossDefinition(t, watch.Modified, recordWatchAt(-time.Hour))
+	revisions, err := readRevisionsAcrossDefinition(t, watch.Modified, 0, recordWatchAt(-time.Hour))
 	require.NoError(t, err)
 	require.Equal(t, []int64{6, 7}, revisions)
 }
 
+func TestEndOfVersionIsARemovalIfTheConversionWebhookFails(t *testing.T) {
+	revisions, err := readRevisionsAcrossDefinition(t, watch.Modified, 5, recordWatchAt(time.Hour))
+	require.NoError(t, err)
+	require.Equal(t, []int64{7}, revisions)
+	_, err = readRevisionsAcrossDefinition(t, watch.Modified, 5, recordWatchAt(-time.Hour))
+	require.ErrorIs(t, err, stream.ErrHistoryLost)
+}
+
 func TestUnwatchedDeletionOfDefinitionLosesHistory(t *testing.T) {
-	_, err := readRevisionsAcrossDefinition(t, watch.Deleted, recordWatchAt(-3*time.Second))
+	_, err := readRevisionsAcrossDefinition(t, watch.Deleted, 0, recordWatchAt(-3*time.Second))
 	require.ErrorIs(t, err, stream.ErrHistoryLost)
 }
 
 func TestUnwatchedDeletionOfDefinitionLosesNothingIfEveryRevisionIsDelivered(t *testing.T) {
-	revisions, err := readRevisionsAcrossDefinition(t, watch.Deleted, func(_ *Source, _ *commit.Kind, merger *merge.Merger) {
+	revisions, err := readRevisionsAcrossDefinition(t, watch.Deleted, 0, func(_ *Source, _ *commit.Kind, merger *merge.Merger) {
 		require.NoError(t, merger.AddEvent(t.Context(), commit.Event{Kind: commit.Definitions, Type: watch.Added, Revision: 6, Object: &unstructured.Unstructured{}}))
 	})
 	require.NoError(t, err)
@@ -82,7 +92,7 @@ func TestUnwatchedDeletionOfDefinitionLosesNothingIfEveryRevisionIsDelivered(t *
 
 // TestOpenBugEventBeforeTheDeletionOfItsDefinitionIsSkipped is an expected failure. The watch ended before it delivered the event.
 func TestOpenBugEventBeforeTheDeletionOfItsDefinitionIsSkipped(t *testing.T) {
-	revisions, err := readRevisionsAcrossDefinition(t, watch.Deleted, recordWatchAt(time.Hour))
+	revisions, err := readRevisionsAcrossDefinition(t, watch.Deleted, 0, recordWatchAt(time.Hour))
 	require.NoError(t, err, "the bug is fixed")
 	require.Equal(t, []int64{7}, revisions, "the bug is fixed")
 	t.Skip("expected failure: revision 6 is neither delivered nor reported as lost")

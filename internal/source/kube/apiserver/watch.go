@@ -59,6 +59,8 @@ type kindWatch struct {
 	eventRevision atomic.Int64
 	// openedCount is the number of watches that have been opened.
 	openedCount atomic.Int64
+	// refusedCount is the number of watches that were refused since the last bookmark, or the last list of diagnoseRefusal.
+	refusedCount atomic.Int64
 	// reconstructionMutex is held while a reconstruction runs.
 	reconstructionMutex sync.Mutex
 }
@@ -66,6 +68,10 @@ type kindWatch struct {
 // watchKind runs one watch, and bridges what ends the watches of a custom kind when its definition changes.
 func (s *Source) watchKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch) error {
 	err := classifyError(kind, s.watchUntilBookmark(ctx, kind, receiver, shared))
+	// The client of a custom kind retries status 429 until watchDeadline.
+	if kind.IsCustom && (apierrors.IsTooManyRequests(err) || errors.Is(err, context.DeadlineExceeded)) {
+		return s.diagnoseRefusal(ctx, kind, receiver.GetWatermark(kind), shared)
+	}
 	if !kind.IsCustom || !isExpired(err) && !errors.Is(err, commit.ErrNotServed) {
 		return err
 	}
@@ -84,7 +90,8 @@ func (s *Source) watchKind(ctx context.Context, kind *commit.Kind, receiver comm
 
 // isTransient reports whether the next watch can be expected to succeed. The probes detect a lasting outage.
 func isTransient(err error) bool {
-	return !errors.Is(err, stream.ErrHistoryLost) && !errors.Is(err, stream.ErrUnsupported) && !apierrors.IsNotFound(err) && !apierrors.IsForbidden(err)
+	return !errors.Is(err, stream.ErrHistoryLost) && !errors.Is(err, stream.ErrUnsupported) && !apierrors.IsNotFound(err) && !apierrors.IsForbidden(err) &&
+		!isConversionFailure(err)
 }
 
 func (s *Source) readLowestRevision(ctx context.Context, kinds []*commit.Kind) (int64, error) {
@@ -144,6 +151,7 @@ func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, rece
 		}
 		if event.Type == watch.Bookmark {
 			receiver.AddProgress(kind, revision)
+			shared.refusedCount.Store(0)
 			hasBookmark = true
 		}
 		if hasBookmark && shared.openedCount.Load() > sequenceNumber {
