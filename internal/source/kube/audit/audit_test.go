@@ -20,6 +20,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	auditv1 "k8s.io/apiserver/pkg/apis/audit/v1"
 	"k8s.io/client-go/metadata/fake"
+	clienttesting "k8s.io/client-go/testing"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
@@ -183,4 +184,26 @@ func TestWriteThatTheAPIServerStopsRetryingIsSentAfterAnOutage(t *testing.T) {
 	}
 	require.Equal(t, expected, f.reports)
 	require.True(t, f.isReported(event))
+}
+
+func TestWritesThatAStoppingAPIServerFlushesAreCheckedAtItsReturn(t *testing.T) {
+	f, isStopped := newFixture(t, newNamespace("sold", "acme")), true
+	f.owners.recordNamespace(newNamespace("sold", "globex"), time.Now())
+	f.options.Client.(*fake.FakeMetadataClient).PrependReactor("list", "namespaces", func(clienttesting.Action) (bool, runtime.Object, error) {
+		return isStopped, nil, errors.New("connection refused")
+	})
+	events := []auditv1.Event{newEvent("create", "sold"), newEvent("create", "globex")}
+	events[1].AuditID = "second"
+	for range 2 {
+		require.Error(t, f.processEvents(t.Context(), events))
+		require.Error(t, f.sendPending(t.Context()))
+	}
+	require.Empty(t, f.reports)
+	isStopped = false
+	for range 2 {
+		require.NoError(t, f.sendPending(t.Context()))
+	}
+	require.Len(t, f.reports, 1)
+	require.Len(t, f.reports[0].Writes, 1)
+	require.Equal(t, "globex", f.reports[0].Writes[0].Namespace)
 }

@@ -66,6 +66,7 @@ type Receiver struct {
 	owners     *ownerHistory
 	deletions  *deletionJoin
 	backlog    writeBacklog
+	suspects   suspectBacklog
 	batchSlots chan struct{}
 	hasSynced  atomic.Bool
 	// receivedAt is when the last batch was accepted, in Unix nanoseconds. reportedAt is the last such time that the cell knows.
@@ -84,6 +85,7 @@ func NewReceiver(options Options) *Receiver {
 		owners:       &ownerHistory{options: options.Mapping, periods: map[string][]ownership{}},
 		deletions:    &deletionJoin{halves: lru.New(maxPendingDeletions)},
 		backlog:      writeBacklog{writes: map[string]api.ForeignWrite{}},
+		suspects:     suspectBacklog{events: map[string]*auditv1.Event{}},
 		batchSlots:   make(chan struct{}, maxConcurrentBatches),
 		errorWarning: rate.Sometimes{Interval: time.Minute},
 	}
@@ -134,9 +136,12 @@ func (r *Receiver) registerKind(informer cache.SharedIndexInformer, kind *commit
 	return registration
 }
 
-// sendPending sends the backlog, the complete deletions, and that the stream delivers.
+// sendPending sends both backlogs, the complete deletions, and that the stream delivers.
 func (r *Receiver) sendPending(ctx context.Context) error {
 	if err := r.sendWrites(ctx, r.backlog.listWrites()); err != nil {
+		return err
+	}
+	if _, err := r.checkWrites(ctx, r.suspects.listEvents()); err != nil {
 		return err
 	}
 	for {
@@ -214,12 +219,11 @@ func (r *Receiver) receiveBatch(w http.ResponseWriter, request *http.Request) (i
 }
 
 func (r *Receiver) processEvents(ctx context.Context, events []auditv1.Event) error {
-	checker := writeChecker{r, map[string]*ownership{}}
-	var writes []api.ForeignWrite
+	var writes []*auditv1.Event
 	var expiredCount int
 	for index := range events {
 		event := &events[index]
-		if time.Since(event.StageTimestamp.Time) > api.MaxAuditAge {
+		if isExpired(event) {
 			expiredCount++
 			continue
 		}
@@ -229,20 +233,15 @@ func (r *Receiver) processEvents(ctx context.Context, events []auditv1.Event) er
 		for _, uid := range listDeletedUIDs(event) {
 			r.deletions.addHalf(uid, api.AuditedVersion{User: formatUser(event)})
 		}
-		write, err := checker.findForeignWrite(ctx, event)
-		if err != nil {
-			return err
-		}
-		if write != nil {
-			writes = append(writes, *write)
-		}
+		writes = append(writes, event)
 	}
-	if err := r.storeWrites(ctx, writes); err != nil {
+	foreignCount, err := r.checkWrites(ctx, writes)
+	if err != nil {
 		return err
 	}
 	r.WithLabelValues("expired").Add(float64(expiredCount))
-	r.WithLabelValues("foreign").Add(float64(len(writes)))
-	r.WithLabelValues("checked").Add(float64(len(events) - expiredCount - len(writes)))
+	r.WithLabelValues("foreign").Add(float64(foreignCount))
+	r.WithLabelValues("checked").Add(float64(len(events) - expiredCount - foreignCount))
 	// A stream whose events have all expired checks nothing, so it must read as an outage.
 	if expiredCount < len(events) {
 		r.receivedAt.Store(time.Now().UnixNano())

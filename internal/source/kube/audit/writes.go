@@ -63,6 +63,11 @@ func formatRequest(event *auditv1.Event) string {
 	return truncateText(strings.TrimSpace(event.Verb + " " + strings.TrimSuffix(resource+"/"+target.Subresource, "/") + " " + target.Name))
 }
 
+// formatWriteID includes the time, because a client can choose the audit ID of its request.
+func formatWriteID(event *auditv1.Event) string {
+	return truncateText(fmt.Sprintf("%d %s", event.StageTimestamp.UnixMicro(), event.AuditID))
+}
+
 func truncateText(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), api.MaxAuditTextBytes)], "")
 }
@@ -72,6 +77,8 @@ type writeChecker struct {
 	*Receiver
 	// liveOwnerships holds the namespaces that were read after the batch arrived. One that does not exist has nil.
 	liveOwnerships map[string]*ownership
+	// readError is the first failure to read a namespace. No further one is requested.
+	readError error
 }
 
 // findForeignWrite returns nil unless event, for which isWrite holds, certainly crossed tenants.
@@ -126,8 +133,7 @@ func (c *writeChecker) compareOwners(event *auditv1.Event, user *authenticationv
 		return nil, false
 	}
 	return &api.ForeignWrite{
-		// A client can choose the audit ID of its request, but not the time.
-		ID:   truncateText(fmt.Sprintf("%d %s", at.UnixMicro(), event.AuditID)),
+		ID:   formatWriteID(event),
 		Time: at, User: formatUser(event), Tenant: truncateText(tenants[0]), Namespace: namespace, Owner: owners[0].tenant, Request: formatRequest(event),
 	}, false
 }
@@ -149,6 +155,9 @@ func (c *writeChecker) readNamespaces(ctx context.Context, names ...string) erro
 	for _, name := range names {
 		if _, isRead := c.liveOwnerships[name]; isRead || name == "" {
 			continue
+		}
+		if c.readError != nil {
+			return c.readError
 		}
 		options := metav1.ListOptions{FieldSelector: fields.OneTermEqualSelector(metav1.ObjectNameField, name).String()}
 		list, err := c.options.Client.Resource(commit.Namespaces.Resource).List(ctx, options)
