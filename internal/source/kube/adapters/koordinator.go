@@ -97,6 +97,10 @@ func handleKoordinatorDevice(c *Context, device *koordinatorDevice) {
 		}
 		// The Device can outlive its Node, and is then rewritten for the new machine.
 		uid := types.UID(ShortenName(string(device.UID) + "/" + card.ID))
+		if card.Type == "gpu" && card.ID != "" {
+			// That is the GPU's UUID, which outlasts a deletion of the Device.
+			uid = types.UID(ShortenName(card.ID))
+		}
 		emitCard(c, koordinatorScheduler, node, id, uid, card.convertResources(), units)
 		if hasIgnoringPod {
 			emitCard(c, koordinatorPodsScheduler, node, id, uid, card.convertResources(), units)

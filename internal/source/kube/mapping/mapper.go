@@ -23,7 +23,7 @@ import (
 
 // Version identifies the mapping rules. Increment it when the same objects give different actions, so that an
 // upgraded agent sends a snapshot instead of continuing the chain of its predecessor.
-const Version = 13
+const Version = 14
 
 // Mapper holds the mapped state of one cluster. The bodies that it returns are immutable.
 type Mapper struct {
