@@ -9,6 +9,8 @@
 | Another definition was deleted just before, as in an uninstallation | That restarted the watches, and discarded what they had delivered. The new watch got status 404. | The delivered events of custom kinds outlast the restart, so the write alerts. |
 | The agent was paused | On status 404 it took the kind as complete up to the deletion. | That is a lost window, unless a watch was open then or every revision in between is another kind's. |
 
+An independent tester (a model) found the second case for a definition that serves no version which the agent reads. The same fix covers it.
+
 **Tests.** `TestDeliveredEventOutlastsTheDeletionOfAnotherDefinition` in `internal/source/kube`, and `TestUnwatchedDeletionOfDefinitionLosesHistory` in its `apiserver`. Both fail without their fix.
 
 **Cost.** That lost window includes the commits of all other kinds during the pause.
