@@ -11,3 +11,6 @@
 
 **A bug of that fix (open),** found by an independent tester (a model): the refused cell goes on acknowledging its own copy, and deleting the other cell's copy does not lift the refusal. Only deleting its own
 does. Letting the directory reassign a deleted name was rejected and not built: the owner can acknowledge a new epoch meanwhile, which would be dropped. `stray_action_blocks_cells_add.py` is the expected failure.
+
+A handover by the owner itself would avoid that race, but not a second defect: the alert of the stray action stays in the owner's feed, and the added cell would raise it again
+when the source resends it. The handover would have to copy alerts into a cell that has not joined, beside its own verdicts, which no transfer does. No code was attempted, because a refusal is safer.

@@ -10,3 +10,6 @@
 **A bug of that fix (open),** found by an independent tester (a model): a source that resends its first snapshot and all later actions has lost nothing, and still gets the page. The version of
 the attachment is lost with the cell, so the cell cannot tell the two snapshots apart. The directory could record it; that was not built. The fix stays, because a hidden window is worse
 than one warning. `resent_first_snapshot_pages_lost_window.py` is the expected failure.
+
+Two ways to record it were examined, without code. The assignment cannot have it, because an agent's lease creates that record before any version is known. A later record needs a generation,
+which refuses the requests in flight and makes every cluster count as moved. A table of its own in the directory would work, except for the clusters of the directory's cell, and needs a new exchange between cells.

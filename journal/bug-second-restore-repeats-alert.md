@@ -6,3 +6,6 @@
 - **Why it is open.** Two designs were rejected, and none was built. If the restored cell hid its alert, a copy that names that cell could later mark the other as a repetition too,
   and the fleet's feed would have neither. Dropping repeats while the feeds are merged needs every earlier ID, which a cursor does not have.
 - **Test.** `second_restore_repeats_alert.py` is the expected failure.
+
+For a follower of the feed no fix is possible. It has read the first alert, and when the action is sent again, no running cell has any trace of that one. The state equals that of an action which
+was never evaluated, and which must alert. Only a later read from the start could omit one of the two. No code was attempted for that.

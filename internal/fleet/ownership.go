@@ -145,6 +145,23 @@ func (o *Ownership) ListServers(cell string) []string {
 	return servers
 }
 
+// ListTrustedServers returns the servers whose certificates count as an admin token. The directory includes each cell that
+// only its file lists: after a rollback of its disks, it learns of an added cell from that cell's call.
+func (o *Ownership) ListTrustedServers() (servers []string) {
+	layout := o.Index().CellMap()
+	for _, cell := range layout.Cells {
+		if cell.State != api.CellRemoved {
+			servers = append(servers, o.ListServers(cell.Name)...)
+		}
+	}
+	for _, cell := range o.seed.Cells {
+		if layout.Directory == o.cell && findCellIndex(layout, cell.Name) < 0 {
+			servers = append(servers, cell.Servers...)
+		}
+	}
+	return servers
+}
+
 // OwnsAllClusters reports that no request needs CheckClusters.
 func (o *Ownership) OwnsAllClusters() bool { return o.cell == "" && !o.current.Load().isInFleet() }
 

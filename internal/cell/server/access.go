@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/security"
 )
 
@@ -84,12 +83,9 @@ func (s *Server) isFromFleetNode(r *http.Request) bool {
 	if _, err := certificate.Verify(options); err != nil {
 		return false
 	}
-	for _, cell := range s.options.Ownership.Index().CellMap().Cells {
-		for _, server := range s.options.Ownership.ListServers(cell.Name) {
-			parsed, err := url.Parse(server)
-			if err == nil && cell.State != api.CellRemoved && certificate.VerifyHostname(parsed.Hostname()) == nil {
-				return true
-			}
+	for _, server := range s.options.Ownership.ListTrustedServers() {
+		if parsed, err := url.Parse(server); err == nil && certificate.VerifyHostname(parsed.Hostname()) == nil {
+			return true
 		}
 	}
 	return false
