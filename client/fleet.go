@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
 // moveHedgeDelay is long because a second node repeats the transfer that the first is still making.
@@ -130,18 +131,44 @@ func (c *Client) refreshRoutes(ctx context.Context, cluster string, failed *node
 }
 
 func (c *Client) fetchRoutes(ctx context.Context, cluster string, pool *nodePool) error {
+	cellMap, err := fetchCellMap(ctx, cluster, pool)
+	if err != nil {
+		return err
+	}
+	return c.updateRoutesFrom(pool.nodes[0].url, &cellMap)
+}
+
+func fetchCellMap(ctx context.Context, cluster string, pool *nodePool) (cellMap api.CellMap, err error) {
 	ctx, cancel := context.WithTimeout(ctx, routeRefreshInterval)
 	defer cancel()
 	body, err := pool.execute(ctx, newQuery("/v1/cells", url.Values{"cluster": {cluster}}))
 	if err != nil {
-		return err
+		return cellMap, err
 	}
 	defer body.Close()
-	var cellMap api.CellMap
-	if err := decodeDocument(body, &cellMap); err != nil {
-		return err
+	err = decodeDocument(body, &cellMap)
+	return cellMap, err
+}
+
+// reloadRoutes follows maxRedirects redirects of one request. It takes the directory's cell map even if the client knows
+// a higher revision or generation, which a restore of all cells has then discarded. If that fails, the routes stay.
+func (c *Client) reloadRoutes(ctx context.Context) {
+	c.mutex.Lock()
+	pool := c.cellPools[c.routes.Load().CellMap().Directory]
+	c.mutex.Unlock()
+	if pool == nil {
+		return
 	}
-	return c.updateRoutesFrom(pool.nodes[0].url, &cellMap)
+	cellMap, err := fetchCellMap(ctx, "", pool)
+	if err != nil {
+		return
+	}
+	c.mutex.Lock()
+	known := *c.routes.Load().CellMap()
+	known.Revision, known.Moves = min(known.Revision, cellMap.Revision), cellMap.Moves
+	c.routes.Store(cellmap.NewIndex(known))
+	c.mutex.Unlock()
+	_ = c.updateRoutesFrom(pool.nodes[0].url, &cellMap) // The next redirect reports an invalid cell map.
 }
 
 // checkRoute returns a redirect if cluster no longer belongs to the cell of pool, which has failed a request for it.

@@ -155,6 +155,9 @@ func (c *Client) executeAtOwner(ctx context.Context, cluster string, r *request)
 		if err := c.updateRoutesFrom(redirect.Server, redirect.Reply.CellMap); err != nil {
 			return nil, err
 		}
+		if redirectCount == maxRedirects-1 {
+			c.reloadRoutes(ctx)
+		}
 		if c.findPool(cluster) == pool {
 			// The node has yet to apply a move that the client knows of, so ask the others.
 			r.roundRobin = true

@@ -74,6 +74,9 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 		// Two cells redirect to each other only while their cell maps differ.
 		if redirectCount >= maxRedirects {
 			c.homePool.warningLimiter.Do(func() { c.options.Logger.Warn("cells disagree on an owner", "error", err) })
+			if c.routeRefreshLimiter.Allow() {
+				go c.reloadRoutes(context.WithoutCancel(ctx))
+			}
 			if err := waitBeforeRetry(ctx, startTime); err != nil {
 				return err
 			}
