@@ -49,6 +49,10 @@ func TestVersionBarShowsEachRangeOnce(t *testing.T) {
 			api.ClusterStatus{CheckedVersion: 9000, UncheckedUpToVersion: new(int64(9002)), LostWindows: []api.VersionRange{{From: 8998, To: 8999}}},
 			[]string{"checked 1 to 8997", "lost 8998 to 8999", "checked 9000 to 9000", "pending 9001 to 9002"},
 		},
+		"UncoveredWindow": {
+			api.ClusterStatus{State: api.StateCurrent, CheckedVersion: 9, UncoveredWindows: []api.VersionRange{{From: 3, To: 4}}},
+			[]string{"checked 1 to 2", "lost 3 to 4", "checked 5 to 9"},
+		},
 		"OverlappingWindows": {
 			api.ClusterStatus{
 				State: api.StateCurrent, CheckedVersion: 9,
@@ -71,5 +75,18 @@ func TestVersionBarShowsEachRangeOnce(t *testing.T) {
 			}
 			require.Less(t, endX, barWidth+1e-6)
 		})
+	}
+}
+
+func TestClusterWithUncheckedHistoryIsNotGreen(t *testing.T) {
+	for note, cluster := range map[string]api.ClusterStatus{
+		"1 uncovered window": {UncoveredWindows: []api.VersionRange{{From: 3, To: 4}}},
+		"audit outage":       {HasAuditOutage: true},
+	} {
+		cluster.State, cluster.CheckedVersion = api.StateCurrent, 9
+		banner := summarizeClusters([]api.ClusterStatus{cluster}, nil)
+		require.Equal(t, levelNote, banner.Level)
+		require.Contains(t, banner.Text, note)
+		require.Contains(t, renderOverview(t, cluster), note+"</small>")
 	}
 }

@@ -115,7 +115,7 @@ func (t Tile) partitionVersions() (segments []Segment) {
 			endVersion = toVersion
 		}
 	}
-	windows := slices.Concat(t.LostWindows, t.DisputedWindows)
+	windows := slices.Concat(t.LostWindows, t.DisputedWindows, t.UncoveredWindows)
 	slices.SortFunc(windows, func(a, b api.VersionRange) int { return cmp.Compare(a.From, b.From) })
 	for _, window := range windows {
 		appendSegment("checked", min(window.From-1, t.CheckedVersion))

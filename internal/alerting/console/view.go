@@ -98,13 +98,17 @@ func (v *View) GetBanner() Banner {
 }
 
 func summarizeClusters(clusters []api.ClusterStatus, incidents []api.Incident) (banner Banner) {
-	var uncheckedCount, criticalCount, warningCount, lostCount, uncoveredCount int
+	var uncheckedCount, criticalCount, warningCount, lostCount, uncoveredCount, uncoveredWindowCount, auditOutageCount int
 	for _, cluster := range clusters {
 		banner.Level = max(banner.Level, rateCluster(&cluster))
 		criticalCount += cluster.CountFindings(api.SeverityCritical)
 		warningCount += cluster.CountFindings(api.SeverityWarning)
 		lostCount += len(cluster.ListWindowsLostSinceAttachment()) + len(cluster.DisputedWindows)
 		uncoveredCount += len(cluster.Coverage)
+		uncoveredWindowCount += len(cluster.UncoveredWindows)
+		if cluster.HasAuditOutage {
+			auditOutageCount++
+		}
 		if cluster.IsUnchecked() {
 			uncheckedCount++
 		}
@@ -119,7 +123,10 @@ func summarizeClusters(clusters []api.ClusterStatus, incidents []api.Incident) (
 	for _, counted := range []struct {
 		count int
 		noun  string
-	}{{criticalCount, "critical finding"}, {warningCount, "warning finding"}, {lostCount, "lost window"}, {uncoveredCount, "coverage gap"}} {
+	}{
+		{criticalCount, "critical finding"}, {warningCount, "warning finding"}, {lostCount, "lost window"}, {uncoveredCount, "coverage gap"},
+		{uncoveredWindowCount, "uncovered window"}, {auditOutageCount, "audit outage"},
+	} {
 		if counted.count > 0 {
 			sentences = append(sentences, english.Plural(counted.count, counted.noun, ""))
 		}
@@ -141,7 +148,8 @@ func rateCluster(cluster *api.ClusterStatus) level {
 		return levelCritical
 	case cluster.IsUnchecked() || cluster.OpenIncidentCount > 0 || cluster.CountFindings(api.SeverityWarning) > 0:
 		return levelWarning
-	case len(cluster.ListWindowsLostSinceAttachment())+len(cluster.DisputedWindows)+len(cluster.SourceFaults)+len(cluster.Coverage)+len(cluster.Findings) > 0:
+	case len(cluster.ListWindowsLostSinceAttachment())+len(cluster.DisputedWindows)+len(cluster.SourceFaults)+len(cluster.Coverage)+len(cluster.Findings) > 0,
+		len(cluster.UncoveredWindows) > 0, cluster.HasAuditOutage:
 		return levelNote
 	}
 	return levelHealthy
