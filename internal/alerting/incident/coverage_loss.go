@@ -7,6 +7,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -31,14 +32,43 @@ func (s *State) reportUncoveredWindows(tracked *Cluster, epoch *cluster.EpochOut
 		tracked.UncoveredVersion = newest.To
 	} else if newest.From > tracked.UncoveredVersion {
 		tracked.UncoveredVersion = newest.From
-		s.reportProblem(problem{
-			rule: api.IncidentWindowLost, severity: api.SeverityWarning, cluster: epoch.Cluster, version: newest.From, condition: uncoveredCondition,
-			summary: fmt.Sprintf("%s lost the coverage of a rule at version %d", epoch.Cluster, newest.From),
-			advice:  "Its windows read unchecked until the coverage returns. Run plimsoll status, and check the source's permissions.",
-		})
+		s.reportCoverageLoss(epoch.Cluster, newest.From)
 	}
 	tracked.IsCoverageLost = newest.To == math.MaxInt64
 	tracked.setCondition(uncoveredCondition, tracked.IsCoverageLost, instant{Cell: s.Time})
+}
+
+func (s *State) reportCoverageLoss(epoch string, version int64) {
+	s.reportProblem(problem{
+		rule: api.IncidentWindowLost, severity: api.SeverityWarning, cluster: epoch, version: version, condition: uncoveredCondition,
+		summary: fmt.Sprintf("%s lost the coverage of a rule at version %d", epoch, version),
+		advice:  "Its windows read unchecked until the coverage returns. Run plimsoll status, and check the source's permissions.",
+	})
+}
+
+// hasNewGapRule reports whether epoch.Coverage names a rule that is not off, and that tracked.UncoveredRules does not include.
+func (s *State) hasNewGapRule(tracked *Cluster, epoch *cluster.EpochOutcome) bool {
+	previous := slices.Sorted(slices.Values(tracked.UncoveredRules))
+	wasUncovered := func(name string) bool {
+		_, found := slices.BinarySearch(previous, api.Rule(name))
+		return found
+	}
+	for _, gap := range epoch.Coverage {
+		for _, name := range gap.Rules {
+			rule, _ := action.ParseGapRule(name)
+			if s.Settings.GetMode(epoch.Cluster, api.Rule(rule)) != config.ModeOff && !slices.ContainsFunc(action.ListEnclosingGapRules(name), wasUncovered) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// reportFurtherLoss pages for a loss that has widened after an operator closed its incident. One window covers all rules.
+func (s *State) reportFurtherLoss(tracked *Cluster, epoch *cluster.EpochOutcome) {
+	if tracked.IsCoverageLost && tracked.AttachedEpoch == epoch.Cluster && !epoch.State.Retired && len(tracked.byCondition[uncoveredCondition]) == 0 {
+		s.reportCoverageLoss(epoch.Cluster, epoch.State.End)
+	}
 }
 
 // lacksObjects reports whether a coverage gap may have removed objects that rule checks. A partial gap counts only during

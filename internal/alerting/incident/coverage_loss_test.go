@@ -9,6 +9,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
@@ -49,4 +50,38 @@ func TestLossAtTheVersionOfAnEmptyWindowPages(t *testing.T) {
 		c.applyAction(cluster.Documents{UncoveredWindows: []api.VersionRange{{From: 1, To: last}}})
 		require.Len(t, c.reviewAfter(time.Hour), 1-index%2)
 	}
+}
+
+// newClosedLoss returns a cell that never covered host-access, and whose incident for the loss of volume-conflict is closed.
+func newClosedLoss(t *testing.T) *cell {
+	c := newCell(t)
+	gaps := []action.CoverageGap{{Rules: []string{"host-access", "volume-conflict"}}}
+	c.applyAction(cluster.Documents{HasCoverage: true, Coverage: gaps, UncoveredWindows: []api.VersionRange{{From: 1, To: math.MaxInt64}}})
+	require.NoError(t, c.tracker.Close(t.Context(), c, c.listOpen()[0].ID, c.buildWrite(api.OperatorNote{At: c.now})))
+	c.settings.Rules = map[api.Rule]config.RuleSetting{warningRule: {Mode: config.ModeOff}}
+	c.applyConfig()
+	return c
+}
+
+func (c *cell) applyGap(names ...string) []api.Incident {
+	c.applyAction(cluster.Documents{HasCoverage: true, Coverage: []action.CoverageGap{{Rules: names}}})
+	return c.reviewAfter(time.Hour)
+}
+
+func TestOnlyAFurtherLossOfCoveragePagesAfterAClosure(t *testing.T) {
+	c := newClosedLoss(t)
+	require.Empty(t, c.applyGap("host-access/pods", "volume-conflict", string(warningRule)))
+	require.Len(t, c.applyGap("volume-conflict", "network-exposed"), 1)
+	require.Len(t, c.applyGap("volume-conflict", "network-exposed", "node-overcommit"), 1)
+	c.applyAction(cluster.Documents{HasCoverage: true, UncoveredWindows: []api.VersionRange{{From: 1, To: 4}}})
+	require.Empty(t, c.reviewAfter(time.Hour))
+}
+
+func TestOpenBugUncoveredRuleThatIsEnabledAfterAClosureNeverPages(t *testing.T) {
+	c := newClosedLoss(t)
+	c.applyGap("volume-conflict", string(warningRule))
+	c.settings.Rules = nil
+	c.applyConfig()
+	require.Empty(t, c.applyGap("volume-conflict", string(warningRule)), "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
 }

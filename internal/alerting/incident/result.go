@@ -41,6 +41,7 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 	}
 	s.applyOutput(tracked, epoch.Cluster, output)
 
+	hasFurtherLoss := epoch.HasCoverage && tracked.IsCoverageLost && s.hasNewGapRule(tracked, epoch)
 	if epoch.HasCoverage {
 		tracked.SetCoverage(epoch.Coverage)
 	}
@@ -51,6 +52,9 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 		tracked.endUntrackedMembers(s.Time, len(epoch.Evaluated) > 0)
 	}
 	s.reportUncoveredWindows(tracked, epoch)
+	if hasFurtherLoss {
+		s.reportFurtherLoss(tracked, epoch)
+	}
 	s.reportLostWindows(tracked, epoch)
 	s.reportStoppedLedger(tracked, epoch)
 }

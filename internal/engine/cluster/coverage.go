@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"math"
-	"path"
 	"slices"
 	"strings"
 
@@ -105,7 +104,7 @@ func (h *coverageHistory) recordGaps(version int64, gaps []action.CoverageGap, i
 	for _, gap := range gaps {
 		for _, name := range gap.Rules {
 			rule, isPartial := action.ParseGapRule(name)
-			isListed := slices.ContainsFunc([]string{name, path.Dir(name), rule}, func(enclosing string) bool {
+			isListed := slices.ContainsFunc(action.ListEnclosingGapRules(name), func(enclosing string) bool {
 				_, found := slices.BinarySearch(h.NeverCovered, enclosing)
 				return found
 			})
