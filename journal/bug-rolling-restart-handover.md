@@ -12,3 +12,5 @@ ms.
 **Test:** `TestDrainHandsOverToPeersThatHaveJustRestarted`.
 
 **Cost:** none known.
+
+**A later report,** of one missed handover in 11 runs, did not repeat in 60 stops of real nodes on a busy machine, or in 660 simulated ones, all with `--election-timeout 3s`. Its cause is unknown.

@@ -66,7 +66,10 @@ func (g *group) tickLeader() {
 		g.restartRaft()
 		return
 	}
-	g.raft.Tick()
+	// The library checks its quorum every electionTicks, so it gets that many ticks in the current timeout.
+	if g.set.tickCount*electionTicks%g.set.history.silenceTicks < electionTicks {
+		g.raft.Tick()
+	}
 	if g.resignIfImpaired() || g.resignIfCongested() || g.continueUrgentTransfer() {
 		return
 	}

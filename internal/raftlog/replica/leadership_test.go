@@ -84,6 +84,30 @@ func TestElectionTimeoutOutlastsRepeatedStallsAndShrinksAgain(t *testing.T) {
 	})
 }
 
+func TestLeaderOutlastsRepeatedStallsOfItsMajority(t *testing.T) {
+	replicatest.RunSeeds(t, 4, func(t *testing.T, seed uint64) {
+		size := 3 + 2*int(seed%2)
+		c := startTestCell(t, seed, size)
+		stallFollowers := func(count int) (electionCount uint64) {
+			term := c.getSet("n1").GetLeadership(0).Term
+			for range count {
+				for _, name := range c.getOthers("n1")[:size/2+1] {
+					c.GetMachine(name).Pause(250 * time.Millisecond)
+				}
+				c.world.RunFor(time.Second)
+			}
+			return c.getSet("n1").GetLeadership(0).Term - term
+		}
+		require.Positive(t, stallFollowers(10))
+		require.Zero(t, stallFollowers(10))
+		c.requireLeader("n1")
+
+		c.world.RunFor(5 * time.Second)
+		c.world.Partition([]string{"n1"}, c.getOthers("n1"))
+		c.waitUntil(160*time.Millisecond, func() bool { return !c.getSet("n1").GetLeadership(0).IsLocal })
+	})
+}
+
 func TestStallsOfAFollowerDoNotSlowAFailover(t *testing.T) {
 	c := startTestCell(t, 1, 3)
 	for range 5 {

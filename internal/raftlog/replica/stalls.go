@@ -7,7 +7,8 @@ import (
 
 // A stall is a short silence of a leader, after which it went on: a busy machine, a garbage collection, a lost packet.
 // An election replaces a leader that stalls, and the node is then not preferred for a while. If leaders keep stalling,
-// elections do not help, so the timeout grows beyond the stalls (journal/elections.md).
+// elections do not help, so the timeout grows beyond the stalls (journal/elections.md). A leader sees no other leader,
+// and counts the silences of its majority instead.
 const (
 	// minStallTicks includes the silences that almost caused an election.
 	minStallTicks = electionTicks * 2 / 3
@@ -34,15 +35,46 @@ type stallHistory struct {
 
 // recordContact must be called for each message that shows p to take part in Raft, before p.heartbeat is replaced.
 func (s *Set) recordContact(p *peer) {
-	silentTicks := s.tickCount - p.heardAtTick
+	switch silentTicks := s.tickCount - p.heardAtTick; {
+	case silentTicks < minStallTicks:
+	case len(p.heartbeat.ledGroups) > 0:
+		s.recordStall("the leader has stalled", p.name, silentTicks)
+	case s.getPeerByID(s.groups[ControlGroup].leaderID) == nil:
+		s.recordStall("the majority has stalled", "", s.measureMajoritySilence(p))
+	}
 	p.heardAtTick = s.tickCount
+}
+
+// recordStall ignores a silence that is too short or too long. peerName is empty for the silence of a majority.
+func (s *Set) recordStall(message, peerName string, silentTicks int64) {
 	// A node that has just started also misses messages while its connections open.
-	if s.tickCount > maxStallTicks && len(p.heartbeat.ledGroups) > 0 && silentTicks >= minStallTicks && silentTicks <= maxStallTicks {
-		s.history.stalls = append(s.history.stalls, stall{peer: p.name, ticks: silentTicks, endedTick: s.tickCount})
+	if s.tickCount > maxStallTicks && silentTicks >= minStallTicks && silentTicks <= maxStallTicks {
+		s.history.stalls = append(s.history.stalls, stall{peer: peerName, ticks: silentTicks, endedTick: s.tickCount})
 		s.history.updateTimeout(s.tickCount)
-		s.logger.Info("the leader has stalled", "peer", p.name, "duration", time.Duration(silentTicks)*s.getTickInterval(),
+		s.logger.Info(message, "peer", peerName, "duration", time.Duration(silentTicks)*s.getTickInterval(),
 			"election_timeout", time.Duration(s.history.silenceTicks)*s.getTickInterval())
 	}
+}
+
+// measureMajoritySilence returns for how many ticks this node has heard no majority, if a message of sender ends that
+// silence, and otherwise 0.
+func (s *Set) measureMajoritySilence(sender *peer) int64 {
+	voters := s.groups[ControlGroup].voters
+	before, after := make([]int64, len(voters)), make([]int64, len(voters))
+	for index, name := range voters {
+		if p := s.getPeer(name); p != nil {
+			before[index] = s.tickCount - p.heardAtTick
+			if p != sender {
+				after[index] = before[index]
+			}
+		}
+	}
+	slices.Sort(before)
+	slices.Sort(after)
+	if len(voters) == 0 || after[len(voters)/2] >= minStallTicks {
+		return 0
+	}
+	return before[len(voters)/2]
 }
 
 func (s *Set) expireStalls() {
