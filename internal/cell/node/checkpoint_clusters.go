@@ -168,7 +168,17 @@ func (j *checkpointJob) continueUnlessFailed(err error, next func()) {
 // abandon ends the job without a call of done. A commit that the worker already has still takes place.
 func (j *checkpointJob) abandon() {
 	j.isEnded = true
+	var views []*cluster.Frozen
+	for _, planned := range j.clusters {
+		if planned.frozen != nil {
+			views = append(views, planned.frozen)
+		}
+	}
 	j.workers.Checkpoint.Submit(func() {
+		// A ledger reuses no space while it has a view, which the garbage collector would release at an arbitrary time.
+		for _, view := range views {
+			view.Discard()
+		}
 		if j.writer == nil {
 			return
 		}
@@ -265,7 +275,10 @@ func (j *checkpointJob) freezeCluster(planned *plannedCluster, next func()) {
 		if freezeErr != nil {
 			j.continueUnlessFailed(&liveStateError{freezeErr}, nil)
 		}
-		if isDecided.Swap(true) {
+		if isDecided.Swap(true) || j.isEnded {
+			if frozen != nil {
+				frozen.Discard()
+			}
 			return
 		}
 		if err == nil {

@@ -117,6 +117,13 @@ func (f *Frozen) ReleaseBlocks() error {
 	return f.blocks.deleteSpans(f.Name, f.garbage.take(f.garbageCount))
 }
 
+// Discard releases the view of the ledger, unless it is written already. No write may run or follow.
+func (f *Frozen) Discard() {
+	if f.ledger != nil {
+		f.ledger.Discard()
+	}
+}
+
 // WriteTo writes the cluster's file. Only one call of WriteTo or WriteTransfer is allowed.
 func (f *Frozen) WriteTo(output io.Writer) (int64, error) {
 	counter := &countingWriter{output: output}

@@ -37,7 +37,7 @@ type Frozen struct {
 }
 
 // Freeze returns a view of the current state, which later calls and Close do not change. It copies the rows of namespaces,
-// policies, tenants, nodes and pools. Until the view is written or garbage collected, the ledger does not reuse the space
+// policies, tenants, nodes and pools. Until the view is written, discarded or garbage collected, the ledger does not reuse the space
 // of its records, and copies the devices of a pool before it first changes them.
 func (l *Ledger) Freeze() *Frozen {
 	l.context.FreezeCount++
@@ -60,10 +60,7 @@ func (f *Frozen) WriteTo(output io.Writer) (int64, error) {
 	if f.release == nil {
 		return 0, errors.New("the frozen ledger has been written already")
 	}
-	defer func() {
-		f.release()
-		*f = Frozen{}
-	}()
+	defer f.Discard()
 	w := format.NewWriter(output)
 	f.writeHeader(w)
 	f.trackers.WriteRecords(w)
@@ -78,6 +75,14 @@ func (f *Frozen) WriteTo(output io.Writer) (int64, error) {
 	f.owners.WriteMarks(w, f.router)
 	f.tracker.WriteConditions(w)
 	return w.Finish()
+}
+
+// Discard releases the view. It does nothing if the view is written or discarded already.
+func (f *Frozen) Discard() {
+	if f.release != nil {
+		f.release()
+		*f = Frozen{}
+	}
 }
 
 func (f *Frozen) writeHeader(w *format.Writer) {
