@@ -16,3 +16,7 @@ Bounding the members instead was rejected: an incident that forgets a condition 
 
 **Cost.** Availability: delayed records expire only while their cluster is `current`, so a refused cell can need a higher `--memory-limit`. The incidents of actions that are
 acknowledged already, as behind a gap, are not reserved, and can still exceed the limit.
+`TestOpenBugIncidentsBehindGapsExceedTheMemoryLimit` is the expected failure: 32 clusters fill their gaps, and the records take 10.7 MiB under a limit of 8 MiB.
+
+**A failed attempt** bounded the delayed records of the whole cell, with 32 reserved for each cluster. With a bound of 500 that test took 7.6 MiB, but the further breaches
+paged as storms, although each had ended at once. The bound also cannot follow `--memory-limit`, which can differ between nodes that must keep equal states. The change was not kept.

@@ -19,7 +19,10 @@ incidents without a cluster.
 **Cost.** Optional fields in a cursor and a handover; the annotation `plimsoll_cell`; `cell` in some webhook messages; the key `cell:NAME` in `open_incidents`.
 
 **What remains.** A cell that is switched off within about two minutes of its restore has not ended its own lost incidents. Nor can a cell end those of a
-cluster whose name neither its backup nor the directory has, and that never reports again.
+cluster whose name neither its backup nor the directory has, and that never reports again. The expected failures are in `internal/alerting/notify/open_bugs_test.go`.
+
+- An attempt ended every unrefreshed alert of an unknown cluster. It also ended the page of another cell that was down, and was not kept. The cell cannot know either whether such a breach has ended.
+- A cell that is off sends nothing. Ending the pages sooner, or letting them expire at the receiver, would resolve breaches that still stand, so neither was built.
 
 **A regression,** found by another tester (a model). Outside a fleet, a restored cell ended the live page of a cluster that it had retired and another cell checked.
 It now leaves an alert that is still refreshed. A cell without a name sends a webhook no list for a retired or deleted cluster, whose lost incidents therefore stay open there

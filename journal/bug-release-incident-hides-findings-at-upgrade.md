@@ -11,3 +11,6 @@
 **Test.** `TestIncidentOfAReleaseHidesNoFindingOfAnotherClaim`.
 
 **Cost.** A release under an exception of `release-in-use` pages once at the upgrade, as it already did without such an incident (`TestOpenBugExceptedReleasePagesAtTheUpgrade`). The old ledger does not tell it from a claim that was never allocated.
+
+**A failed attempt** let an exception of `release-in-use` suppress the finding at the upgrade. That ended the page, but a first snapshot's pod whose claim was never allocated
+then did not page either. One page too many is the lesser fault, so the change was not kept.

@@ -13,6 +13,10 @@ give the duration. These approximations were considered:
 | Option | Obstacle |
 |---|---|
 | Page every replayed breach | Each restart of the agent pages routine work, such as a pod's address that is reused at once. |
-| Estimate commit times from the timestamps in neighbouring commits | It is the likely fix. They have a resolution of 1 s, clients can write most of them, and an idle cluster has none. |
+| Estimate commit times from the timestamps in neighbouring commits | They have a resolution of 1 s, clients can write most of them, and an idle cluster has none. |
+
+Two histories were then compared on a real API server. A policy was created, and created again 10 s later. One deleted it at once, and the other just before the second creation.
+Their watch events differed only in UIDs, revisions and a common shift of the timestamps. So no use of those events pages the breach of 10 s without paging the brief one.
+A fix needs another record of time, such as the writes of a Lease, which the agent does not watch.
 
 **Test.** `replayed_breach_never_pages.py` in `test/knownbugs`, an expected failure.
