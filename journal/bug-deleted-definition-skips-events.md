@@ -13,7 +13,8 @@ An independent tester (a model) found the second case for a definition that serv
 
 **Tests.** `TestDeliveredEventOutlastsTheDeletionOfAnotherDefinition` in `internal/source/kube`, and `TestUnwatchedDeletionOfDefinitionLosesHistory` in its `apiserver`. Both fail without their fix.
 
-**Cost.** That lost window includes the commits of all other kinds during the pause.
+**Cost.** That lost window includes the commits of all other kinds during the pause. A tester (a model) showed that their violations, which used to alert, are then lost even if the
+definition never had an object. The agent cannot know that. The fix stays, because checking those commits would let an unread violation among them read `clear`.
 
 **Still open.** A watch counts as open for its 3 s, and the API server keeps it for a second after the deletion. If it is cut off, or lags by more, its events are still skipped.
 Only a bookmark would prove otherwise, and one is not due within that second. Requiring it would lose a window at ordinary uninstallations.
