@@ -17,6 +17,6 @@ give the duration. These approximations were considered:
 
 Two histories were then compared on a real API server. A policy was created, and created again 10 s later. One deleted it at once, and the other just before the second creation.
 Their watch events differed only in UIDs, revisions and a common shift of the timestamps. So no use of those events pages the breach of 10 s without paging the brief one.
-A fix needs another record of time, such as the writes of a Lease, which the agent does not watch.
+A fix needs another record of time, such as the writes of a Lease. That was not tried.
 
 **Test.** `replayed_breach_never_pages.py` in `test/knownbugs`, an expected failure.
