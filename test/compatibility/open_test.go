@@ -166,6 +166,14 @@ func TestBackupRestores(t *testing.T) {
 		cell := startNode(t, func(dataDirectory string) {
 			harness.RunCommand(t, 0, "restore", "--data-dir", dataDirectory, filepath.Join(directory, backupFileName))
 		})
+		// A restored incident no longer follows the conditions that ended before the backup.
+		for _, incident := range expected.BackupState.Incidents {
+			for index := range incident.Subjects {
+				if !incident.Subjects[index].Active {
+					incident.Subjects[index].Condition = ""
+				}
+			}
+		}
 		requireState(t, expected.BackupState, cell)
 		sendLines(t, cell.Nodes[0].Client, expected.LoggedActions)
 		requireChainsContinue(t, cell, expected)
