@@ -36,6 +36,7 @@ type effects struct {
 	raisedAccounts set[accountKey]
 	// replacedCounters has the named counters that got a new UID, and reidentifiedCounters those of them that had one.
 	replacedCounters, reidentifiedCounters set[namedKey]
+	definedCounters                        set[namedKey]
 	erasedVolumes                          []namedKey
 	rejections                             []*action.Reject
 	// formerGrants has what each claim had before the action first changed it, which is zero if it was not live.
@@ -58,7 +59,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
 		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{}, movedPods: set[string]{}, evaluatedPods: map[string]pod{},
 		uncheckedOccupancies: set[Condition]{}, raisedAccounts: set[accountKey]{}, existingPods: map[string]pod{},
-		awaitedCounters: set[counterKey]{}, reidentifiedCounters: set[namedKey]{},
+		awaitedCounters: set[counterKey]{}, reidentifiedCounters: set[namedKey]{}, definedCounters: set[namedKey]{},
 	}
 	l.chargedCapacities = set[counterKey]{}
 	before := l.measureUnchangedState()
@@ -190,6 +191,7 @@ func (l *Ledger) putDefinition(body action.Body, done *effects) {
 		done.reidentifiedCounters.addIf(body.UID != "" && l.getDefinition(key).UID != "" && body.UID != l.getDefinition(key).UID, key)
 		done.replacedCounters.addIf(body.UID != "" && !isUnchecked && body.UID != l.getDefinition(key).UID, key)
 		delete(l.uncheckedDevices, key)
+		done.definedCounters[key] = true
 		l.definitions[key] = &published[action.PutCounter]{body: body}
 	case *action.PutRoleBinding:
 		l.roleBindings[policyKey{body.Namespace, body.Name}] = body

@@ -15,7 +15,7 @@ import (
 
 var (
 	holderID        = rapid.SampledFrom([]string{"holder0", "holder1", "holder2", "holder3", "holder4"})
-	namedCounter    = rapid.SampledFrom([]string{"counter0", "counter0", "counter1", "counter1", "counter2", "counter3"})
+	namedCounter    = rapid.SampledFrom([]string{"hami/node0/card", "hami/node0/card", "counter1", "counter1", "counter2", "counter3"})
 	optionalNode    = rapid.SampledFrom([]string{"node0", "node1", ""})
 	bindingScope    = rapid.SampledFrom([]string{"ns0", "ns1", "ns2", ""})
 	roleBindingName = rapid.SampledFrom([]string{"binding0", "binding1"})

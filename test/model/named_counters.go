@@ -277,7 +277,23 @@ func (l *Ledger) measureNamedCounters(m *measurement) {
 	}
 }
 
+// findNamedNodeUID returns the UID of the live node that the name of a counter contains, or "".
+func (l *Ledger) findNamedNodeUID(key namedKey) string {
+	if node := new(accountKey{namedKey: key}.getSubject()).GetNode(); l.isNodeLive(node) {
+		return l.nodes[node].body.UID
+	}
+	return ""
+}
+
 func (c *comparison) evaluateNamedCounters() {
+	for key, uid := range c.holderNodeUIDs {
+		if uid != "" && uid == c.findNamedNodeUID(key) {
+			delete(c.replacedCounters, key)
+		}
+		if c.definedCounters[key] || len(c.listHolders(key)) == 0 {
+			delete(c.holderNodeUIDs, key)
+		}
+	}
 	isCharged := set[accountKey]{}
 	// isPortAdmitted has each host port conflict with a new holder, and whether any such holder is admitted.
 	isPortAdmitted := map[Condition]bool{}
@@ -306,6 +322,9 @@ func (c *comparison) evaluateNamedCounters() {
 			}
 			if isNew && !c.isSnapshot && key.family == action.FamilyDevice && c.definitions[key] == nil {
 				c.uncheckedDevices[key] = cmp.Or(c.uncheckedDevices[key], c.version)
+			}
+			if isNew && c.isSnapshot && key.family == action.FamilyDevice && c.definitions[key] == nil {
+				c.holderNodeUIDs[key] = c.findNamedNodeUID(key)
 			}
 			condition, _ := c.findCounterCondition(key)
 			if key.family != action.FamilyHostPort {

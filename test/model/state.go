@@ -52,6 +52,8 @@ type Ledger struct {
 	deviceBaselines map[accountKey]deviceBaseline
 	// uncheckedDevices has the undefined devices in use that gained a holder outside a snapshot, with the first such version.
 	uncheckedDevices map[namedKey]int64
+	// holderNodeUIDs has, for an undefined device, the UID of its node in the last snapshot that added a holder.
+	holderNodeUIDs map[namedKey]string
 	// holderVersions has the version that last changed each holder.
 	holderVersions map[string]int64
 	// volumeUsers maps a volume and each tenant that has held it since it was erased to whether that tenant could write.
@@ -215,6 +217,7 @@ func NewLedger(pricing Pricing) *Ledger {
 		roleBindings:        map[policyKey]*action.PutRoleBinding{},
 		withdrawals:         map[api.Subject]time.Time{},
 		raisedFrom:          map[counterKey]int64{},
+		holderNodeUIDs:      map[namedKey]string{},
 		uncheckedDevices:    map[namedKey]int64{},
 		holderVersions:      map[string]int64{},
 		pendingRenames:      map[counterKey]string{},

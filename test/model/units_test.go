@@ -61,7 +61,7 @@ func drawDefinitions(t *rapid.T, family action.Family) *action.Transaction {
 	for _, name := range tenantNames {
 		definitions.Changes = append(definitions.Changes, &action.PutQuota{Tenant: name, Limits: limits.Draw(t, "limits")})
 	}
-	for _, name := range []string{"counter0", "counter1", "counter2", "counter3"} {
+	for _, name := range []string{"hami/node0/card", "counter1", "counter2", "counter3"} {
 		definitions.Changes = append(definitions.Changes, &action.PutCounter{Family: family, Name: name, Limits: limits.Draw(t, "limits")})
 	}
 	return definitions

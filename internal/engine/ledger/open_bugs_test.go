@@ -36,6 +36,11 @@ func TestOpenBugs(t *testing.T) {
 				partial+`"devices":[{"name":"d2","consumes":{"b/m":60}}]}`, partial+`"dropped_counters":["a/m"]}`)
 			return s.applyAction(formatClaim("c1", "d1")).Rules != nil
 		},
+		"a replacement that precedes the first snapshot warns for its stale holders": func(s *script) bool {
+			s.applyAction(formatSnapshot(`"put_node":{"name":"n","uid":"second"}`,
+				`"put_charges":{"holder":"stale","charges":[{"family":"device","counter":"kai/n/g","amounts":{"m":60}}]}`))
+			return s.applyAction(`"put_counter":{"family":"device","name":"kai/n/g","uid":"second","limits":{"m":40}}`).Rules == nil
+		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
 			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil

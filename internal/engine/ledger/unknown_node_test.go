@@ -108,3 +108,33 @@ func TestDeletedHolderLeavesSnapshotHoldersExempt(t *testing.T) {
 	s.applyAction(formatDeviceCharge("b", 1))
 	s.requireSafe(`"delete_charges":{"holder":"b"}`, `"put_counter":{"family":"device","name":"k","uid":"u","limits":{"m":80}}`)
 }
+
+func TestSnapshotHoldersOnLiveNodeHaveNoPredecessor(t *testing.T) {
+	const node, successor = `"put_node":{"name":"n","uid":"u"}`, `"put_node":{"name":"n","uid":"v"}`
+	const card = `"put_counter":{"family":"device","name":"hami/n/0","uid":"c","limits":{"m":80}}`
+	formatHolder := func(id string) string { return strings.Replace(formatDeviceCharge(id, 120), `"k"`, `"hami/n/0"`, 1) }
+	holder := formatHolder("a")
+	attachment := formatSnapshot(node, holder)
+	for name, test := range map[string]struct {
+		history    []string
+		definition string
+		expected   []api.Rule
+	}{
+		"put_counter":            {[]string{attachment}, card, []api.Rule{api.RuleCapacityShrunk}},
+		"snapshot":               {[]string{attachment, attachment}, formatSnapshot(node, card, holder), []api.Rule{api.RuleCounterOvercommit}},
+		"returning node":         {[]string{formatSnapshot(holder), node}, card, nil},
+		"replaced node":          {[]string{attachment, successor}, card, nil},
+		"replaced in a snapshot": {[]string{attachment}, formatSnapshot(card, successor, holder), nil},
+		"replaced after card":    {[]string{attachment}, formatTransaction(card, successor), nil},
+		"holder on a successor":  {[]string{attachment, successor, formatHolder("b")}, card, []api.Rule{api.RuleCapacityShrunk}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			for _, fields := range test.history {
+				s.applyAction(fields)
+			}
+			s.reloadLedger()
+			s.requireRules(test.definition, test.expected...)
+		})
+	}
+}

@@ -23,13 +23,15 @@ type Set struct {
 	context *batch.Context
 	// getOwner returns the tenant that owns a namespace now.
 	getOwner func(namespace string) string
+	// findNodeUID returns the UID of a live node, or "".
+	findNodeUID func(node string) string
 
 	// These are stored. definitions is keyed as counters is, and volumeUsers by a volume and a tenant.
 	definitions, holders, volumeUsers records.Table
 	// These are stored too, and keyed by encodeResourceKey.
 	baselines, formerLimits records.Table
 	// uncheckedDevices is stored, and keyed as counters is. It has the undefined devices in use that gained a holder outside
-	// a snapshot. The holders that the first definition of any other finds may be those of a predecessor.
+	// a snapshot, or in one that has their node. The holders that the first definition of any other finds may be those of a predecessor.
 	uncheckedDevices records.Table
 
 	counters records.Map[counter]
@@ -63,8 +65,8 @@ type Set struct {
 }
 
 // New returns an empty set.
-func New(context *batch.Context, getOwner func(namespace string) string) *Set {
-	return &Set{context: context, getOwner: getOwner}
+func New(context *batch.Context, getOwner, findNodeUID func(name string) string) *Set {
+	return &Set{context: context, getOwner: getOwner, findNodeUID: findNodeUID}
 }
 
 // ListTables returns the stored tables in the order in which they are restored.
@@ -138,6 +140,8 @@ type counterChange struct {
 	isReplaced bool
 	// hadOtherUID reports that this UID was not its first.
 	hadOtherUID bool
+	// holderNodeUID is uncheckedDevice.nodeUID of a device that the action gave its first definition.
+	holderNodeUID string
 }
 
 // encodeCounterKey returns a key that is valid until the next use of s.key.

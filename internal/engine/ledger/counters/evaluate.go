@@ -2,8 +2,6 @@ package counters
 
 import (
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
-	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -48,33 +46,6 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 		report.Evaluate(reporter, counterChecks, s.viewCounter(change), &s.counters.Get(change.counter).conditions)
 	}
 	s.removeIdleRecords()
-}
-
-func (s *Set) updateUncheckedDevice(change counterChange, reporter *report.Reporter) {
-	switch touched := s.counters.Get(change.counter); {
-	case touched.definition != 0 || touched.getFamily() != action.FamilyDevice:
-	case touched.holders.Len() == 0:
-		s.uncheckedDevices.RemoveKey(s.counters.GetKey(change.counter))
-	case change.addedBy != 0 && s.context.Purpose == batch.Actions && s.uncheckedDevices.Find(s.counters.GetKey(change.counter)) == 0:
-		s.uncheckedDevices.Add(s.counters.GetKey(change.counter), s.value.Reset().WriteInteger(reporter.GetCurrentStamp()).String())
-	}
-}
-
-// takeUncheckedDevice removes a counter from Set.uncheckedDevices, and reports whether it has a holder that is as new as that record.
-func (s *Set) takeUncheckedDevice(target handle) bool {
-	record := s.uncheckedDevices.Find(s.counters.GetKey(target))
-	if record == 0 {
-		return false
-	}
-	reader := records.NewReader(s.uncheckedDevices.GetValue(record))
-	firstStamp := reader.ReadStamp()
-	s.uncheckedDevices.Remove(record)
-	for each := range s.holderLinks.All(s.counters.Get(target).holders) {
-		if s.context.CompareStamps(s.readHolder(each, &s.subject).stamp, firstStamp) >= 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // applyDeferredChanges erases volumes, and removes the deleted definitions of the devices that are no longer charged.

@@ -182,7 +182,7 @@ func (v *accountView) IsNewlyOverInSnapshot() bool {
 // IsReplaced leaves out a device that had no charge, and so no stale holder.
 func (v *accountView) IsReplaced() bool {
 	changeIndex := v.getCounter().changeIndex
-	return changeIndex != 0 && v.set.counterChanges[changeIndex-1].isReplaced && !v.usedBefore.IsZero()
+	return changeIndex != 0 && v.set.counterChanges[changeIndex-1].isReplaced && !v.usedBefore.IsZero() && !v.set.hasSameNode(&v.set.counterChanges[changeIndex-1])
 }
 
 // IsLimitLowered leaves out a limit that only the action's existing charges exceed.

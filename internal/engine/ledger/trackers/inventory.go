@@ -67,6 +67,16 @@ func (t *inventoryTracker) ListContainers() []records.Container {
 	return []records.Container{&t.nodes, &t.retainedPools, &t.withdrawals, &t.withdrawalsByNode, &t.waitingWithdrawals, &t.masks}
 }
 
+// findNodeUID returns the UID of a live node, or "".
+func (t *inventoryTracker) findNodeUID(name string) string {
+	record := t.nodes.Find(name)
+	if record == 0 {
+		return ""
+	}
+	reader := records.NewReader(t.nodes.GetValue(record))
+	return reader.ReadString()
+}
+
 // getDedication returns the tenant that a live node is dedicated to.
 func (t *inventoryTracker) getDedication(name string) (tenant string, isLive bool) {
 	record := t.nodes.Find(name)

@@ -84,7 +84,8 @@ type Set struct {
 
 // New returns an empty set.
 func New(shared *batch.Context, host Host) *Set {
-	s := &Set{context: context{Context: shared, host: host}, counters: counters.New(shared, host.GetOwner)}
+	s := &Set{context: context{Context: shared, host: host}}
+	s.counters = counters.New(shared, host.GetOwner, s.inventory.findNodeUID)
 	s.uuids = uuidTracker{context: &s.context}
 	s.inventory = inventoryTracker{context: &s.context, counters: s.counters, uuids: &s.uuids}
 	s.roleBindings = roleBindingTracker{context: &s.context}
