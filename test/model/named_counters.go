@@ -294,7 +294,7 @@ func (c *comparison) evaluateNamedCounters() {
 			delete(c.holderNodeUIDs, key)
 		}
 	}
-	isCharged := set[accountKey]{}
+	isCharged, raised := set[accountKey]{}, map[accountKey]*big.Int{}
 	// isPortAdmitted has each host port conflict with a new holder, and whether any such holder is admitted.
 	isPortAdmitted := map[Condition]bool{}
 	for id, body := range c.lastCharges {
@@ -311,7 +311,11 @@ func (c *comparison) evaluateNamedCounters() {
 		for key, amount := range after.amounts {
 			lineage, _ := c.listLineage(key.namedKey)
 			for _, counter := range lineage {
-				isCharged.addIf(amount > before.amounts[key], accountKey{counter, key.resource})
+				account := accountKey{counter, key.resource}
+				isCharged.addIf(amount > before.amounts[key], account)
+				if amount > before.amounts[key] && after.drawsFrom == "" && key.family == action.FamilyDevice && c.getDefinition(counter).UID != "" {
+					raised[account] = new(big.Int).Add(cmp.Or(raised[account], new(big.Int)), big.NewInt(amount-before.amounts[key]))
+				}
 			}
 		}
 		for key, isExclusive := range after.isExclusive {
@@ -340,6 +344,10 @@ func (c *comparison) evaluateNamedCounters() {
 	}
 	for key := range isCharged {
 		c.raisedAccounts.addIf(c.after.named.used[key].Cmp(cmp.Or(c.before.named.used[key], new(big.Int))) > 0, key)
+	}
+	for key, amount := range raised {
+		limit, formerLimit := c.after.named.limits[key], c.before.named.limits[key]
+		c.raisedAccounts.addIf(limit != nil && formerLimit != nil && amount.Cmp(limit) > 0 && amount.Cmp(formerLimit) > 0, key)
 	}
 	c.updateDeviceBaselines()
 	for key, limit := range c.after.named.limits {

@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"maps"
+	"math/big"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -122,8 +123,8 @@ func (c *comparison) evaluateEntries() {
 }
 
 // findCharges reports whether the action charged a counter by a bind that is not existing, by one that is, and
-// whether it has an admitted bind on the counter's node.
-func (c *comparison) findCharges(key counterKey) (isCharged, isExisting, isAdmitted bool) {
+// whether it has an admitted bind on the counter's node. It adds to raised what the former have raised.
+func (c *comparison) findCharges(key counterKey, raised *big.Int) (isCharged, isExisting, isAdmitted bool) {
 	if key.isInPool() {
 		return key.kind == poolCounter || c.chargedCapacities[key], false, false
 	}
@@ -142,6 +143,7 @@ func (c *comparison) findCharges(key counterKey) (isCharged, isExisting, isAdmit
 			if evaluated := c.evaluatedPods[id]; key.kind == quotaCounter || evaluated.node == bound.node {
 				evaluatedAmount, _ := evaluated.requests.Get(key.name)
 				isCharged = isCharged || min(amount, evaluatedAmount) > amountBefore
+				raised.Add(raised, big.NewInt(max(0, min(amount, evaluatedAmount)-amountBefore)))
 			}
 			isExisting = isExisting || amount > 0 && body.Existing
 			isAdmitted = isAdmitted || key.kind == nodeCounter && body.Admitted
@@ -163,8 +165,13 @@ func (c *comparison) findFormerLimit(key counterKey) (limit int64, hasLimit bool
 // evaluateCounters runs before the baselines are updated.
 func (c *comparison) evaluateCounters() {
 	for key, limit := range c.after.limits {
-		isCharged, isExisting, isAdmitted := c.findCharges(key)
+		raised := new(big.Int)
+		isCharged, isExisting, isAdmitted := c.findCharges(key, raised)
 		isRaised := c.recheckedCounters[key] || isCharged && c.after.getUsed(key).Cmp(c.before.getUsed(key)) > 0
+		formerLimit, hadLimit := c.findFormerLimit(key)
+		if key.kind == nodeCounter && hadLimit && c.after.nodes[key.owner].UID != "" {
+			isRaised = isRaised || raised.Cmp(big.NewInt(max(limit, formerLimit))) > 0
+		}
 		rule := overLimitRules[key.kind]
 		if !c.after.isUsedAbove(key, limit) {
 			baseline, hasBaseline := c.baselines[key]
@@ -180,7 +187,6 @@ func (c *comparison) evaluateCounters() {
 			rule = api.RuleAdmissionOvercommit
 		}
 		c.broken.addIf(isRaised || isNewInSnapshot, rule)
-		formerLimit, hadLimit := c.findFormerLimit(key)
 		c.broken.addIf(!c.isSnapshot && !isExempt && !isRaised && !isExisting && (!hadLimit && key.kind == nodeCounter || limit < formerLimit), api.RuleCapacityShrunk)
 	}
 }

@@ -41,6 +41,10 @@ func TestOpenBugs(t *testing.T) {
 				`"put_charges":{"holder":"stale","charges":[{"family":"device","counter":"kai/n/g","amounts":{"m":60}}]}`))
 			return s.applyAction(`"put_counter":{"family":"device","name":"kai/n/g","uid":"second","limits":{"m":40}}`).Rules == nil
 		},
+		"a snapshot that replaces a node takes the pods that it adds for stale": func(s *script) bool {
+			s.requireSafe(`"put_node":{"name":"n","uid":"first","capacity":{"cpu":8}}`, formatBind("stale", "n", 1), formatBind("old", "n", 7))
+			return s.applyAction(formatSnapshot(`"put_node":{"name":"n","uid":"second","capacity":{"cpu":4}}`, formatBind("stale", "n", 1), formatBind("new", "n", 6))).Rules != nil
+		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
 			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil

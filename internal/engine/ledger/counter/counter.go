@@ -68,6 +68,8 @@ type Source interface {
 	DescribeCharge(scope Scope, holder Holder, charge string, evidence *api.Evidence)
 	// GetNodeChange reports whether the current action admitted a pod on the scope's node, or replaced that node.
 	GetNodeChange(Scope) (isAdmitted, isReplaced bool)
+	// HasUID reports whether the scope is a node that has a UID.
+	HasUID(Scope) bool
 }
 
 // Table holds the counters of one scope.

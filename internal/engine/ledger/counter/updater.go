@@ -50,6 +50,8 @@ type change struct {
 	isRepublished bool
 	// isCharged and isExistingCharged report that the action added a charge that is evaluated, and one that is not.
 	isCharged, isExistingCharged bool
+	// raisedAmount is the sum of what the evaluated charges rose by.
+	raisedAmount uint128.Value
 	// isRechecked reports that the first limit is below charges which had none to be checked against.
 	isRechecked bool
 	// hasUncheckedCharge reports a charge that awaits the first limit, and so is not that of a predecessor.
@@ -150,6 +152,7 @@ func (c *change) addCharge(holder Holder, chargeBefore int64, flags batch.Flags)
 		c.isExistingCharged = true
 		return
 	}
+	c.raisedAmount = c.raisedAmount.Add(uint128.New(max(holder.Charge-chargeBefore, 0)))
 	// A charge that does not rise is not to blame, unless the action has just removed the one that was.
 	if holder.Charge > chargeBefore || c.isCharged && c.raisedBy == (Holder{}) {
 		c.isCharged = true
@@ -162,6 +165,7 @@ func (u *Updater) ResetPodCharges() {
 	for index := range u.changes {
 		if current := &u.changes[index]; !current.scope.IsInPool() {
 			current.isCharged, current.isExistingCharged, current.raisedBy = false, false, Holder{}
+			current.raisedAmount = uint128.Value{}
 		}
 	}
 }

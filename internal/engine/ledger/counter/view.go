@@ -87,7 +87,16 @@ func (v *view) GetKind() rules.CounterKind { return v.change.scope.Kind }
 func (v *view) IsOverLimit() bool { return v.counter.used.Exceeds(v.getLimit()) }
 
 func (v *view) IsRaised() bool {
-	return v.change.isRechecked || v.change.isCharged && v.counter.used.Add(v.change.convertedFrom).Exceeds(v.change.usedBefore.Add(v.change.convertedTo))
+	return v.change.isRechecked ||
+		v.change.isCharged && (v.counter.used.Add(v.change.convertedFrom).Exceeds(v.change.usedBefore.Add(v.change.convertedTo)) || v.isRaiseOverLimit())
+}
+
+// isRaiseOverLimit reports whether what the action has added to a node exceeds its limit by itself, before and after. The former
+// use of a node with a UID is no bound, because it can be that of a predecessor's pods, which never alerted.
+func (v *view) isRaiseOverLimit() bool {
+	raised := v.change.raisedAmount
+	return raised.Exceeds(v.getLimit()) && (!v.change.isRepublished || raised.Exceeds(v.change.limitBefore)) &&
+		v.source.HasUID(v.change.scope) && !v.context.Settings.IsLegacy()
 }
 
 func (v *view) IsNewlyOverInSnapshot() bool {

@@ -3,6 +3,7 @@ package counters
 import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -82,18 +83,22 @@ func (s *Set) markRaisedCharges(touched holderChange, afterRecord handle) {
 			change.isAdmitted = change.isAdmitted || touched.isAdmitted
 		}
 		for _, amount := range charge.Amounts {
-			if amount.Value > before.getAmount(charge, amount.Name) {
-				s.markRaisedAccounts(target, afterRecord, amount)
+			if rise := amount.Value - before.getAmount(charge, amount.Name); rise > 0 {
+				if after.drawsFrom != "" {
+					rise = 0
+				}
+				s.markRaisedAccounts(target, afterRecord, amount, rise)
 			}
 		}
 	}
 }
 
-func (s *Set) markRaisedAccounts(target, record handle, amount action.Amount) {
+func (s *Set) markRaisedAccounts(target, record handle, amount action.Amount, rise int64) {
 	for ; target != 0; target = s.counters.Get(target).parent {
 		if raised := s.accounts.Find(s.encodeAccountKey(target, amount.Name)); raised != 0 {
 			change := s.touchAccount(raised)
 			change.raisedBy, change.raisedCharge = record, amount.Value
+			change.raisedAmount = change.raisedAmount.Add(uint128.New(rise))
 		}
 	}
 }

@@ -173,7 +173,16 @@ func (v *accountView) GetKind() rules.CounterKind {
 
 func (v *accountView) IsOverLimit() bool { return v.used.Exceeds(v.limit) }
 
-func (v *accountView) IsRaised() bool { return v.raisedBy != 0 && v.used.Exceeds(v.usedBefore) }
+func (v *accountView) IsRaised() bool {
+	return v.raisedBy != 0 && (v.used.Exceeds(v.usedBefore) || v.isRaiseOverLimit())
+}
+
+// isRaiseOverLimit reports whether what the action has added to a device exceeds its limit by itself, before and after. The former
+// use of a device with a UID is no bound, because it can be that of a predecessor's holders, which never alerted.
+func (v *accountView) isRaiseOverLimit() bool {
+	_, uid := v.set.getHardware(v.target)
+	return uid != "" && v.GetFamily() == action.FamilyDevice && v.raisedAmount.Exceeds(v.limit) && v.raisedAmount.Exceeds(v.limitBefore)
+}
 
 func (v *accountView) IsNewlyOverInSnapshot() bool {
 	return v.set.context.Purpose == batch.Snapshot && v.IsLimitLowered() && !v.usedBefore.Exceeds(v.limitBefore) && !v.IsReplaced()

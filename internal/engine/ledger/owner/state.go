@@ -302,3 +302,7 @@ func (c *counters) GetNodeChange(scope counter.Scope) (isAdmitted, isReplaced bo
 	change := c.worker.nodeChanges[scope.Target]
 	return change.isAdmitted, change.isReplaced
 }
+
+func (c *counters) HasUID(scope counter.Scope) bool {
+	return !scope.IsInPool() && !c.nodes[scope.Target].definition.uid.IsEmpty()
+}

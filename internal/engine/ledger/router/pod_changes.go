@@ -14,7 +14,7 @@ type podChangeLog struct {
 	changes []podChange
 	// conversionsByNode has the changes of unit that follow some element of changes.
 	conversionsByNode map[uint32][]nodeConversion
-	// hasRepeatedPod misses a pod that is bound after its unbind. That matters only beside an existing one.
+	// hasRepeatedPod misses a pod that is bound after its unbind.
 	hasRepeatedPod, hasUnbind, hasExisting bool
 }
 
@@ -64,10 +64,19 @@ func (l *podChangeLog) addConversion(node uint32, units amount.UnitChanges) {
 	}
 }
 
+// hasRepeatedKey reports whether two changes have one pod. Unlike hasRepeatedPod, it detects a bind that follows an unbind.
+func (l *podChangeLog) hasRepeatedKey() bool {
+	isChanged := map[string]bool{}
+	for index := range l.changes {
+		isChanged[l.changes[index].key] = true
+	}
+	return len(isChanged) < len(l.changes)
+}
+
 // finishPodChanges empties the log, after correcting the comparisons of the shards if they need it.
 func (r *Router) finishPodChanges() {
 	log := &r.work.podChanges
-	if log.hasRepeatedPod || log.hasUnbind && log.hasExisting || len(log.conversionsByNode) > 0 {
+	if log.hasRepeatedPod || log.hasUnbind && (log.hasExisting || log.hasRepeatedKey()) || len(log.conversionsByNode) > 0 {
 		r.shards.Flush(r.work.Reporter.ActionIndex)
 		r.compareChangedPods(log)
 	}

@@ -166,3 +166,5 @@ func (q quotas) DescribeCharge(scope counter.Scope, holder counter.Holder, charg
 }
 
 func (quotas) GetNodeChange(counter.Scope) (isAdmitted, isReplaced bool) { return false, false }
+
+func (quotas) HasUID(counter.Scope) bool { return false }

@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+func TestStaleExcessHidesNoOvercommitOfNewHolders(t *testing.T) {
+	for rule, subject := range map[api.Rule]struct {
+		definition, removal string
+		formatHolder        func(id string, amount int64) string
+	}{
+		api.RuleNodeOvercommit: {
+			`"put_node":{"name":"n","uid":%q,"capacity":{"cpu":%d}}`, `"unbind":{"pod":%q}`,
+			func(id string, amount int64) string { return formatBind(id, "n", amount) },
+		},
+		api.RuleCounterOvercommit: {
+			`"put_counter":{"family":"device","name":"k","uid":%q,"limits":{"m":%d}}`, `"delete_charges":{"holder":%q}`, formatDeviceCharge,
+		},
+	} {
+		predecessor, successor := fmt.Sprintf(subject.definition, "u", 8), fmt.Sprintf(subject.definition, "v", 4)
+		stale, removal := subject.formatHolder("stale", 7), fmt.Sprintf(subject.removal, "stale")
+		first, second := subject.formatHolder("a", 3), subject.formatHolder("b", 3)
+		for name, test := range map[string]struct {
+			fields   string
+			expected []api.Rule
+		}{
+			"snapshot":        {formatSnapshot(successor, first, second), []api.Rule{rule}},
+			"transaction":     {formatTransaction(removal, first, second), []api.Rule{rule}},
+			"restated":        {formatSnapshot(successor, stale), nil},
+			"added again":     {formatTransaction(removal, stale), nil},
+			"removed again":   {formatTransaction(subject.formatHolder("stale", 2), first, second, fmt.Sprintf(subject.removal, "b")), nil},
+			"further machine": {formatSnapshot(fmt.Sprintf(subject.definition, "w", 2), first), nil},
+		} {
+			t.Run(fmt.Sprint(rule, "/", name), func(t *testing.T) {
+				s := newScript(t)
+				s.requireSafe(predecessor, stale, successor)
+				s.reloadLedger()
+				s.requireRules(test.fields, test.expected...)
+			})
+		}
+	}
+}
