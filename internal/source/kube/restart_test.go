@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -60,18 +61,19 @@ func (r *revisionReceiver) AddCommit(revision int64, _ []action.Action) error {
 
 func (*revisionReceiver) AddProgress(int64, time.Time) error { return errCommitReceived }
 
-func TestDeliveredEventOutlastsTheDeletionOfAnotherDefinition(t *testing.T) {
-	newDefinition := func(plural string) commit.Object {
-		return kubetest.ParseObject(t, fmt.Sprintf(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: %s.scheduling.volcano.sh},
+func newVolcanoDefinition(t *testing.T, plural string) commit.Object {
+	return kubetest.ParseObject(t, fmt.Sprintf(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: %s.scheduling.volcano.sh},
 			spec: {versions: [{name: v1beta1, served: true, storage: true}]}, status: {conditions: [{type: Established, status: "True"}]}}`, plural))
-	}
+}
+
+func TestDeliveredEventOutlastsTheDeletionOfAnotherDefinition(t *testing.T) {
 	for name, progressIndex := range map[string]int{"queued": 0, "released": 1} {
 		t.Run(name, func(t *testing.T) {
 			store := &unservedStore{Store: kubetest.NewStore()}
-			store.CommitChange(watch.Modified, newDefinition("queues"))
-			revision := store.CommitChange(watch.Modified, newDefinition("podgroups")).Revision
+			store.CommitChange(watch.Modified, newVolcanoDefinition(t, "queues"))
+			revision := store.CommitChange(watch.Modified, newVolcanoDefinition(t, "podgroups")).Revision
 			store.events = []commit.Event{
-				store.CommitChange(watch.Deleted, newDefinition("podgroups")),
+				store.CommitChange(watch.Deleted, newVolcanoDefinition(t, "podgroups")),
 				store.CommitChange(watch.Modified, kubetest.ParseObject(t, `{apiVersion: scheduling.volcano.sh/v1beta1, kind: Queue, metadata: {name: default}}`)),
 			}
 			store.firstProgress = store.events[progressIndex].Revision
@@ -84,4 +86,33 @@ func TestDeliveredEventOutlastsTheDeletionOfAnotherDefinition(t *testing.T) {
 			require.Equal(t, []int64{store.events[0].Revision, store.events[1].Revision}, receiver.revisions)
 		})
 	}
+}
+
+// unlistableStore serves no custom kind.
+type unlistableStore struct{ *kubetest.Store }
+
+func (s unlistableStore) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
+	if kind.IsCustom {
+		return commit.ErrNotServed
+	}
+	return s.Store.ListObjects(ctx, kind, revision, visit)
+}
+
+// TestOpenBugBriefDefinitionLosesHistory is an expected failure. The definition is deleted before its kind is first listed.
+func TestOpenBugBriefDefinitionLosesHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := kubetest.NewStore()
+		store.CommitChange(watch.Modified, newVolcanoDefinition(t, "queues"))
+		store.CommitChange(watch.Deleted, newVolcanoDefinition(t, "queues"))
+		followStore := func(store commit.Source) error {
+			connection, err := kube.Source{Store: store, Options: adapters.NewDefaultOptions()}.Connect(t.Context())
+			require.NoError(t, err)
+			state, err := connection.LoadState(t.Context(), 1, stream.History{})
+			require.NoError(t, err)
+			return state.FollowCommits(t.Context(), &revisionReceiver{})
+		}
+		require.ErrorIs(t, followStore(store), errCommitReceived)
+		require.ErrorIs(t, followStore(unlistableStore{store}), stream.ErrHistoryLost, "the bug is fixed")
+	})
+	t.Skip("expected failure: the commits of all kinds are in a lost window")
 }
