@@ -50,6 +50,10 @@ func IsRetryable(err error) bool {
 		code == http.StatusTooManyRequests || code >= http.StatusInternalServerError
 }
 
+// IsRedirect reports whether err names another cell as the owner of a cluster. A call that follows redirects returns one
+// only while two nodes disagree on the owner, so it can succeed later.
+func IsRedirect(err error) bool { return findRedirect(err) != nil }
+
 // findRedirect returns the reply, with a cell map, by which a cell refused another cell's cluster, or nil.
 func findRedirect(err error) *StatusError {
 	if statusError, isReply := errors.AsType[*StatusError](err); isReply && statusError.Reply.CellMap != nil {

@@ -60,7 +60,7 @@ func (c *cellCaller) readNewestEpoch(ctx context.Context) (api.ClusterStatus, er
 
 // filterRetryable logs an error that a retry can resolve and returns nil for it. It returns any other error.
 func (c *cellCaller) filterRetryable(ctx context.Context, err error) error {
-	if err == nil || ctx.Err() != nil || errors.Is(err, errLeaseLost) || errors.Is(err, errActionsLost) || !client.IsRetryable(err) {
+	if err == nil || ctx.Err() != nil || errors.Is(err, errLeaseLost) || errors.Is(err, errActionsLost) || !client.IsRetryable(err) && !client.IsRedirect(err) {
 		return err
 	}
 	c.retryWarning.Do(func() { c.logger.Warn("the cell is unavailable; retrying", "error", err) })

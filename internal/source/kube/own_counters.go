@@ -33,7 +33,7 @@ func (f *CounterFeed) fetchCounters(ctx context.Context) ([]config.OwnCounter, e
 		return fetched, nil
 	case last != nil:
 		return *last, nil
-	case client.IsRetryable(err):
+	case client.IsRetryable(err) || client.IsRedirect(err):
 		return nil, fmt.Errorf("read the own counters from the cell: %w", err)
 	default:
 		// A cell of release 0.1.0 has none. The request for the lease reports a wrong token.
