@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"reflect"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/base/revision"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
@@ -180,13 +182,20 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 	if err != nil {
 		return err
 	}
-	writer := verdict.NewArchiveWriter(cell, store.GetArchivedSeq(cell), partBytes, func(payload []byte) error {
-		return m.node.Propose(ctx, verdict.TransferMachineName, payload)
-	})
-	if err := m.cells.ScanAlerts(ctx, cell, store.GetArchivedSeq(cell), writer.Add); err != nil {
+	copyAlerts := func(after uint64) error {
+		writer := verdict.NewArchiveWriter(cell, store.GetArchivedSeq(cell), partBytes, func(payload []byte) error {
+			return m.node.Propose(ctx, verdict.TransferMachineName, payload)
+		})
+		if err := m.cells.ScanAlerts(ctx, cell, after, writer.Add); err != nil {
+			return err
+		}
+		return writer.Flush()
+	}
+	if err := copyAlerts(store.GetArchivedSeq(cell)); client.GetStatusCode(err) != http.StatusGone {
 		return err
 	}
-	return writer.Flush()
+	// The retention of cell has passed the end of the archive of an interrupted drain.
+	return copyAlerts(0)
 }
 
 // SetPin adds, replaces or removes a pin. It moves no cluster.

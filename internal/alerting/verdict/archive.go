@@ -18,6 +18,8 @@ const archiveOwner = "#archive/"
 // archive describes the alerts that a removed cell had retained. Each block is keyed by its last seq.
 type archive struct {
 	LastSeq uint64 `json:"last_seq"`
+	// ExpiredSeq is the end of the blocks from before a gap, which no query reads.
+	ExpiredSeq uint64 `json:"expired_seq,omitempty"`
 	// Age is the retention clock at the last block. The whole archive expires at the age limit of alerts after that.
 	Age       time.Duration `json:"age"`
 	IsExpired bool          `json:"is_expired,omitempty"`
@@ -31,6 +33,8 @@ type archiveBlock struct {
 	After   uint64 `json:"after"`
 	LastSeq uint64 `json:"last_seq"`
 	IsLost  bool   `json:"is_lost,omitempty"`
+	// FollowsGap reports that the alert after the seq After has expired in Cell since an interrupted drain.
+	FollowsGap bool `json:"follows_gap,omitempty"`
 }
 
 // EncodeArchiveLoss returns the payload that starts the expiry of the archive of cell, if the store lacks it.
@@ -53,11 +57,17 @@ func NewArchiveWriter(cell string, after uint64, maxBytes int, commit func(paylo
 	return &ArchiveWriter{block: archiveBlock{Cell: cell, After: after}, maxBytes: maxBytes, commit: commit}
 }
 
-// Add takes the alerts in order of Seq.
+// Add takes the alerts in order of Seq, and skips those that the archive has.
 func (w *ArchiveWriter) Add(alert api.Alert) error {
+	if alert.Seq <= w.block.After {
+		return nil
+	}
 	line, err := json.Marshal(alert)
 	if err != nil {
 		return err
+	}
+	if len(w.lines) == 0 {
+		w.block.FollowsGap = w.block.After > 0 && alert.Seq > w.block.After+1
 	}
 	w.lines = append(append(w.lines, line...), '\n')
 	w.block.LastSeq = alert.Seq
@@ -114,7 +124,11 @@ func (s *Store) applyArchiveBlock(block *archiveBlock, lines []byte) error {
 		return fmt.Errorf("%w: the archive of cell %s ends at seq %d, expected %d", ErrInvalidTransfer, block.Cell, lastSeq, block.After)
 	}
 	return s.update(func() error {
-		s.state.Archives = cloneWithEntry(s.state.Archives, block.Cell, archive{LastSeq: block.LastSeq, Age: s.state.Retention.Clock.Age})
+		extended := archive{LastSeq: block.LastSeq, ExpiredSeq: s.state.Archives[block.Cell].ExpiredSeq, Age: s.state.Retention.Clock.Age}
+		if block.FollowsGap {
+			extended.ExpiredSeq = block.After
+		}
+		s.state.Archives = cloneWithEntry(s.state.Archives, block.Cell, extended)
 		prefix := getArchivePrefix(block.Cell)
 		if err := s.store.Write(kv.Entry{Key: prefix.WithNumber(block.LastSeq), Value: lines}); err != nil {
 			return err
@@ -156,7 +170,7 @@ func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, v
 		return err
 	}
 	lastSeq := after
-	err := s.store.Scan(prefix.WithNumber(after+1), prefix.PrefixEnd(), func(entry kv.Entry) error {
+	err := s.store.Scan(prefix.WithNumber(max(after, stored.ExpiredSeq)+1), prefix.PrefixEnd(), func(entry kv.Entry) error {
 		lines, err := blockDecompressor.DecodeAll(entry.Value, nil)
 		if err != nil {
 			return err

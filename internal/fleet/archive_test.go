@@ -1,0 +1,78 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+)
+
+type archivingNode struct {
+	Node
+	store *verdict.Store
+}
+
+func (n archivingNode) Verdicts() (*verdict.Store, error) { return n.store, nil }
+
+func (n archivingNode) Propose(_ context.Context, _ string, payload []byte) error {
+	return n.store.ApplyTransferPart(payload)
+}
+
+// closedCell retains the alerts from firstSeq to lastSeq.
+type closedCell struct {
+	Cells
+	firstSeq, lastSeq uint64
+}
+
+func (closedCell) GetLoad(context.Context, string) (Load, error) { return Load{IsClosed: true}, nil }
+
+func (c closedCell) ScanAlerts(_ context.Context, _ string, after uint64, visit func(api.Alert) error) (err error) {
+	if after > 0 && after+1 < c.firstSeq {
+		return &client.StatusError{StatusCode: http.StatusGone}
+	}
+	for seq := max(after+1, c.firstSeq); seq <= c.lastSeq && err == nil; seq++ {
+		err = visit(api.Alert{Seq: seq})
+	}
+	return err
+}
+
+func TestDrainResumesAnArchiveThatRetentionHasOvertaken(t *testing.T) {
+	store, err := verdict.Open("", verdict.Options{Storage: kv.Options{FS: vfs.NewMem()}})
+	require.NoError(t, err)
+	defer store.Close()
+	listSeqs := func(after uint64) (seqs []uint64, err error) {
+		err = store.ScanArchive("b", after, api.AlertFilter{}, func(line []byte) error {
+			var alert api.Alert
+			err := json.Unmarshal(line, &alert)
+			seqs = append(seqs, alert.Seq)
+			return err
+		})
+		return seqs, err
+	}
+	requireArchive := func(firstSeq, lastSeq uint64, expected ...uint64) {
+		mover := &Mover{node: archivingNode{store: store}, cells: closedCell{firstSeq: firstSeq, lastSeq: lastSeq}}
+		require.NoError(t, mover.archiveCell(t.Context(), "b"))
+		actual, err := listSeqs(0)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	requireArchive(1, 2, 1, 2)
+	requireArchive(3, 3, 1, 2, 3)
+	requireArchive(7, 8, 7, 8)
+	requireArchive(7, 9, 7, 8, 9)
+	for _, after := range []uint64{1, 3, 5} {
+		_, err = listSeqs(after)
+		require.ErrorIs(t, err, verdict.ErrExpired)
+	}
+	resumed, err := listSeqs(6)
+	require.NoError(t, err)
+	require.Len(t, resumed, 3)
+}
