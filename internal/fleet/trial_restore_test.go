@@ -2,7 +2,9 @@ package fleet
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,4 +102,16 @@ type answeringDirectory struct {
 
 func (d *answeringDirectory) GetReport(context.Context, string, *Digest) (Report, error) {
 	return d.report, nil
+}
+
+func TestRestoredInstanceIsATrialIfOnlyAnEarlierReleaseAnswersAtItsServers(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"status":"ok"}`) }))
+	defer server.Close()
+	restored := restoreInstance(t, newConfirmed(t), testInstance+1)
+	cells := &probedCells{digests: NewView(restored, Credentials{}).ProbeInstances(t.Context(), []string{server.URL})}
+	for _, expected := range []bool{true, false} {
+		require.Error(t, (&Mover{ownership: restored, cells: cells}).recordSyncError(t.Context(), ErrUnavailable))
+		require.Equal(t, expected, restored.MayBeTrialRestore())
+		cells.digests = append(cells.digests, restored.GetInstanceDigests())
+	}
 }
