@@ -134,6 +134,8 @@ func TestCellIsAddedWhileANodeOfTheDirectoryIsPartitioned(t *testing.T) {
 		return port.Address
 	}
 	partitioned := directory.Nodes[2]
+	// A backup makes the node write a checkpoint, from which it has the cell map after its restart.
+	harness.RunCommand(t, 0, "backup", filepath.Join(t.TempDir(), "backup"), "--server", partitioned.URL)
 	partitioned.Kill()
 	partitioned.Arguments, partitioned.Peers = []string{"--cell-map", path, "--cell", "c1"}, map[string]string{}
 	for _, node := range directory.Nodes {
@@ -155,6 +157,12 @@ func TestCellIsAddedWhileANodeOfTheDirectoryIsPartitioned(t *testing.T) {
 	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
 	harness.RunCommand(t, 0, arguments...)
 	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
+
+	// The partitioned node must not answer with its cell map, which lacks the added cell.
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		_, err := partitioned.Client.CellMap(t.Context())
+		require.ErrorContains(c, err, "ask another node")
+	})
 }
 
 func TestEmptyDirectoryWaitsForACellInTheFileOfOneNode(t *testing.T) {
