@@ -16,4 +16,7 @@ counted a release that was no violation, and was not repeated when only the rele
 
 **Tests.** `release_exception_test.go` and `TestExceptedFindingOfARuleThatIsSwitchedOffLeavesTheCount`, in `internal/engine/ledger`.
 
-**Cost.** In a cluster with an exception of either rule, a batch with a `release-in-use` reads all `unallocated-claim` findings once. No verdict or format changes.
+**Cost.** In a cluster with an exception, a `release-in-use` compares the findings of its claim once more. No verdict or format changes.
+
+**A regression,** found by another tester (a model): the first version compared all findings after each batch with a release. With 50,000 of them, verdicts took up to 6.3 s
+(`TestWorkOfAReleaseDoesNotGrowWithTheFindings`).

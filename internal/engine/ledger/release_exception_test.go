@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,4 +59,25 @@ func TestExceptionOutlastsATransientAllocationAndARestart(t *testing.T) {
 	s.requireSafe(formatTransaction(formatClaim("c1", "d0"), `"release":{"claim":"c1"}`))
 	s.reload(excepted)
 	requireExcepted(t, s, true)
+}
+
+func TestWorkOfAReleaseDoesNotGrowWithTheFindings(t *testing.T) {
+	countAllocations := func(findingCount int) float64 {
+		s := newScript(t)
+		s.Configure(newExceptionEvaluation(api.RuleReleaseInUse, "", "tool"), 0)
+		s.requireSafe(formatSharedPool(`"mem":80`, ""))
+		index := 0
+		releaseClaim := func() {
+			index++
+			name := fmt.Sprint("c", index)
+			s.requireSafe(formatShare(name, `"mem":1`), formatClosedPod(name, "acme", name))
+			s.requireRules(`"release":{"claim":"`+name+`"}`, api.RuleReleaseInUse)
+		}
+		for range findingCount {
+			releaseClaim()
+		}
+		return testing.AllocsPerRun(5, releaseClaim)
+	}
+	// Each comparison of a finding allocates its subject.
+	require.Less(t, countAllocations(1000), countAllocations(0)+500)
 }

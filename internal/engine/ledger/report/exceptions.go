@@ -59,14 +59,26 @@ func (t *Tracker) standsForRelease(record *store.Record[condition]) bool {
 	return release != nil && release.status >= announced && !isExcepted
 }
 
-// canChangeListings reports whether events have a release-in-use, which can concern findings that an exception covers.
-func (t *Tracker) canChangeListings(events []*event) bool {
-	release, settings := rules.Find(api.RuleReleaseInUse), t.context.Settings
-	return (settings.HasRuleExceptions(release) || settings.HasRuleExceptions(rules.Find(api.RuleUnallocatedClaim))) &&
-		slices.ContainsFunc(events, func(next *event) bool { return next.delta == 0 && next.rule == getRuleIndex(release) })
+// updateReleasedListings follows the events of a batch. The existing findings of a claim get no event at its further release-in-use.
+func (t *Tracker) updateReleasedListings(events []*event) {
+	if len(events) == 0 || !t.context.Settings.HasExceptions() {
+		return
+	}
+	release, listing := rules.Find(api.RuleReleaseInUse), rules.Find(api.RuleUnallocatedClaim)
+	for _, next := range events {
+		if next.delta != 0 || next.rule != getRuleIndex(release) {
+			continue
+		}
+		claim := decodeSubject(next.subject)
+		t.finder(&Query{Rule: release, Subject: claim, VisitListing: func(subject api.Subject) {
+			if handle := t.find(rules.NewConditionID(listing, rules.SelectFields(subject, listing.SubjectFields))); handle != 0 {
+				t.updateExcepted(handle)
+			}
+		}})
+	}
 }
 
-// updateExceptedListings must follow a change of a release-in-use, for which its existing findings get no event.
+// updateExceptedListings must follow a review, which can announce or suppress any release-in-use.
 func (t *Tracker) updateExceptedListings() {
 	for _, handle := range t.listHandles(getRuleIndex(rules.Find(api.RuleUnallocatedClaim))) {
 		t.updateExcepted(handle)

@@ -16,6 +16,8 @@ type Query struct {
 	Rule *rules.Rule
 	// Subject may have a stale tenant, unless the tenant is what identifies it.
 	Subject api.Subject
+	// VisitListing, if it is set, asks instead for the subject of each pod that lists the claim of a release-in-use.
+	VisitListing func(api.Subject)
 	// Answer adds the subject to onsets, or sets evidence if onsets is nil.
 	onsets   *summary
 	evidence api.Evidence

@@ -51,15 +51,13 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 	if len(events) > 0 {
 		defer t.reclaim()
 	}
-	if len(events) > 0 && t.canChangeListings(events) {
-		defer t.updateExceptedListings()
-	}
 	// Within an action, onsets come first and ends last. So a condition that passes from one record to another, even
 	// in another shard, does not end.
 	slices.SortStableFunc(events, func(a, b *event) int {
 		return cmp.Or(cmp.Compare(a.actionIndex, b.actionIndex), cmp.Compare(b.delta, a.delta))
 	})
 	slices.SortFunc(summaries, compareSummaries)
+	batchEvents := events
 	for len(events) > 0 {
 		actionIndex := events[0].actionIndex
 		current := t.startStep(actionIndex, header, output)
@@ -77,6 +75,7 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 		_, isAdoption := slices.BinarySearch(adoptions, actionIndex)
 		current.addActivation(t.selectCause(isAdoption), current.selectRevealed(mergeSummaries(onsets)))
 	}
+	t.updateReleasedListings(batchEvents)
 	for _, reporter := range reporters {
 		t.appendUnchecked(reporter.unchecked, output)
 		reporter.reset()

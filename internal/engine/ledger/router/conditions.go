@@ -60,7 +60,12 @@ func (r *Router) AnswerQuery(query *report.Query) bool {
 		return r.answerListingQuery(query)
 	case releasedClaimChecks.FindCondition(query.Rule) != nil:
 		claim := r.directory.findObject(newObjectKey(Claim, subject.Claim))
-		return claim != 0 && report.Answer[rules.ReleasedClaimView](query, releasedClaimChecks, r.newReleasedClaimView(claim))
+		if claim != 0 && query.VisitListing != nil {
+			for _, listed := range r.iterateListings(Claim, claim) {
+				query.VisitListing((&listingView{r, listed}).GetSubject())
+			}
+		}
+		return query.VisitListing != nil || claim != 0 && report.Answer[rules.ReleasedClaimView](query, releasedClaimChecks, r.newReleasedClaimView(claim))
 	case namespaceChecks.FindCondition(query.Rule) != nil:
 		index, found := r.directory.namespaces.Find(subject.Namespace)
 		return found && report.Answer[rules.NamespaceView](query, namespaceChecks, &namespaceView{r, r.directory.namespaces.Get(index), r.newIdleChange(index)})
