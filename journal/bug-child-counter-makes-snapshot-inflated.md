@@ -11,3 +11,5 @@
 **Test.** `TestSnapshotThatReplacesAllHoldersBelowDeviceIsBelieved` in `internal/engine/ledger` fails without the fix. `test/model` has the same decision.
 
 **Cost.** A snapshot visits a raised device's descendants until it finds an earlier holder. A cell that replays such a snapshot from the log of an earlier commit keeps the stored verdict and disputes it.
+
+Another independent tester (a model) found that an earlier holder of another resource caused the same warning. Only holders of the raised resource now count: `TestHolderOfAnotherResourceKeepsNoBaselineInSnapshot`.

@@ -31,3 +31,6 @@ would mend these cases. It would also erase every frozen charge and tenant that 
 exists to catch. Each case concerns pods or claims from before the upgrade.
 
 **Test.** `legacy_pod_keeps_no_tenant.py` in `test/knownbugs` is an expected failure for the first case. The others have none.
+
+A narrower repair of the first case was considered, and not implemented: adopting each pod without a tenant into its namespace's present owner at the upgrade.
+It is right if that owner was the first. After a takeover it gives the first tenant's pods to the second and clears a true `namespace-takeover`, and both histories leave the same `pod` and namespace records.

@@ -13,6 +13,8 @@ A commit that changes `claimRef` without clearing it first restates them without
 An administrator's edit looks the same, so it hid a conflict. It no longer counts, nor in a lost window if the volume was `Failed`.
 
 **Remaining.** A volume that was bound in advance, and that is really recycled for another tenant, is a false conflict.
+No fix is possible from the volume. Under a real `kube-controller-manager`, a recycling and a removal of the UID by hand left the same `claimRef`, phase and field managers, so accepting one hides the other.
+Only the success of the recycler's pod tells them apart. That pod is deleted before the volume's write, and the mapping does not follow it.
 
 **Test.** The scripts with `@recyclable` in `storage.txt` of `TestScripts` in `internal/source/kube/adapters`. One fails without the fix, and two with its first version. `TestOpenBugs` there has the remainder.
 

@@ -14,6 +14,10 @@
 A cell that replays a log of an earlier commit with this fix keeps its stored verdicts. It disputes those that now differ, so their windows read `unchecked` and page. Logs of release 0.1.0 replay as before.
 
 **Remaining.** A quota or a parent counter sums amounts in two units until all its nodes or children have changed, so a source should change them in one transaction or snapshot.
-`TestOpenBugs` has the expected failure. No fix was tried: it needs a unit on each charge, and a `put_quota` need not state one.
+`TestOpenBugs` has the expected failure. No fix was tried for quotas: it needs a unit on each charge, and a `put_quota` need not state one.
 
 **Regressions,** found by an independent tester (a model). A pod or holder that a transaction restated in the new unit before the definition was converted again. What the same action has changed is no longer converted, so it must be in the new unit. `TestChargesOutsidePoolsFollowChangedUnit` shows it; its earlier case in the former unit was changed. A quota also compared its use across the two units, and now leaves the conversion out: `TestQuotaComparesUseInOneUnit`.
+
+**Failed attempt** for parent counters. Each child's use was converted to its parent's unit if both stated one. That found 6 of 4 across separate changes.
+But a unit that changes while its limit keeps its number changes only the display, and the stored definitions do not show that: a child that was relabelled before its parent made 6 of 80 a false `queue-exceeded`.
+Rounding each child up also made twice 300m exceed a limit of 1. A fix needs a stored scale for each account, and for a quota one for each pod. The attempt was not landed.

@@ -14,3 +14,6 @@
 
 **Regression,** found by an independent tester (a model). If the node never published the resource, nothing alerted, and an `admitted` bind dropped the marks of requests that it did not raise.
 The first `put_node` cannot tell the two cases apart, so it is now the warning `capacity-shrunk`, which pages only if it lasts. The same test shows both.
+
+**Failed attempt** to remove the warning. Exempting the retained resource as that of a replaced node made the returning node `safe`. A node that never publishes it then had a critical finding without an alert or an activation.
+Both have sent the same actions when that verdict is fixed, so no verdict is right for both. The attempt was not landed.

@@ -383,9 +383,9 @@ func (c *comparison) updateDeviceBaselines() {
 		isRepriced := false
 		for id, charging := range c.after.named.holders {
 			isCharging := false
-			for charged := range charging.isExclusive {
-				lineage, _ := c.listLineage(charged)
-				isCharging = isCharging || slices.Contains(lineage, key.namedKey)
+			for charged := range charging.amounts {
+				lineage, _ := c.listLineage(charged.namedKey)
+				isCharging = isCharging || charged.resource == key.resource && slices.Contains(lineage, key.namedKey)
 			}
 			former, isOld := c.before.named.holders[id]
 			for charged, before := range former.amounts {

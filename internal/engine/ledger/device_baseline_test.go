@@ -100,3 +100,9 @@ func TestSnapshotThatReplacesAllHoldersBelowDeviceIsBelieved(t *testing.T) {
 		})
 	}
 }
+
+func TestHolderOfAnotherResourceKeepsNoBaselineInSnapshot(t *testing.T) {
+	other := strings.Replace(formatDeviceCharge("other", 1), `"m"`, `"cores"`, 1)
+	newScript(t).requireSafe(formatCounterInUnit(80, "count"), formatDeviceCharge("a", 60), other,
+		formatSnapshot(formatCounterInUnit(160, "count"), formatDeviceCharge("b", 100), other))
+}

@@ -80,7 +80,7 @@ func (s *Set) updateBaseline(change accountChange, reporter *report.Reporter) (c
 		stored.value = limitBefore
 	}
 	isRaised, isReplaced := limit > max(stored.value, limitBefore), owner.changeIndex != 0 && s.counterChanges[owner.changeIndex-1].hadOtherUID
-	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && (s.hasOnlySnapshotHolders(current.counter) || stored.raise.Before == 0 && s.isLimitDerived(change, limit)) {
+	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && (s.hasOnlySnapshotHolders(current.counter, s.getResource(change.account)) || stored.raise.Before == 0 && s.isLimitDerived(change, limit)) {
 		s.baselines.RemoveKey(s.encodeResourceKey(change.account))
 		return 0
 	}
@@ -143,19 +143,20 @@ func (s *Set) findFormerRecord(record handle) handle {
 	return s.holderChanges.Touch(s.holders.GetKey(record), holderChange{before: record, isExisting: true}).before
 }
 
-// hasOnlySnapshotHolders reports whether the action is a snapshot that has added every holder of a counter and its descendants.
+// hasOnlySnapshotHolders reports whether the action is a snapshot that has added every holder of a resource on a counter and its descendants.
 // The counter may then have been idle in between.
-func (s *Set) hasOnlySnapshotHolders(target handle) bool {
+func (s *Set) hasOnlySnapshotHolders(target handle, resource string) bool {
 	if s.context.Purpose != batch.Snapshot {
 		return false
 	}
+	key := action.Charge{Family: action.FamilyDevice, Counter: s.getName(target)}
 	for record := range s.holderLinks.All(s.counters.Get(target).holders) {
-		if s.findFormerRecord(record) != 0 {
+		if s.findFormerRecord(record) != 0 && s.readHolder(record, &s.subject).getAmount(&key, resource) > 0 {
 			return false
 		}
 	}
 	for child := range s.childLinks.All(s.counters.Get(target).children) {
-		if !s.counters.Get(child).isDetached && !s.hasOnlySnapshotHolders(child) {
+		if !s.counters.Get(child).isDetached && !s.hasOnlySnapshotHolders(child, resource) {
 			return false
 		}
 	}

@@ -40,7 +40,8 @@ func emitRecyclingHolders(c *Context, volume *corev1.PersistentVolume, hold acti
 	if isRecyclable && volume.Spec.ClaimRef == nil && mayBeRecycled(c, volume) {
 		return
 	}
-	isDeletedAfterFailure := volume.Status.Phase == corev1.VolumeFailed && volume.DeletionTimestamp != nil
+	hasFailed := volume.Status.Phase == corev1.VolumeFailed
+	isDeletedUnrecycled := volume.DeletionTimestamp != nil && (hasFailed || volume.Status.Phase == corev1.VolumeBound)
 	emitHolder := func(field, value string, canErase bool) {
 		key, hash := FormatKey(string(volume.UID), field), ""
 		formerHash, _ := recyclableBindings.Get(c, key)
@@ -50,12 +51,13 @@ func emitRecyclingHolders(c *Context, volume *corev1.PersistentVolume, hold acti
 		}
 		if formerHash != "" {
 			holder := newObjectHolder(volume, "binding of volume", field+"/"+formerHash)
-			hold.Erases = canErase && formerHash == hash && !isDeletedAfterFailure
+			hold.Erases = canErase && formerHash == hash && !isDeletedUnrecycled
 			holder.Charges = []action.Charge{hold}
 			c.Emit(holder)
 		}
 	}
 	claim := ptr.Deref(volume.Spec.ClaimRef, corev1.ObjectReference{})
-	emitHolder("namespace", claim.Namespace, true)
-	emitHolder("uid", string(claim.UID), volume.Status.Phase != corev1.VolumeFailed)
+	// Without the annotation, a retry of the recycler clears only the UID.
+	emitHolder("namespace", claim.Namespace, !hasFailed || metav1.HasAnnotation(volume.ObjectMeta, boundByControllerAnnotation))
+	emitHolder("uid", string(claim.UID), !hasFailed)
 }
