@@ -20,3 +20,4 @@ counted a release that was no violation, and was not repeated when only the rele
 
 **A regression,** found by another tester (a model): the first version compared all findings after each batch with a release. With 50,000 of them, verdicts took up to 6.3 s
 (`TestWorkOfAReleaseDoesNotGrowWithTheFindings`).
+That tester's random actions also showed an excepted release of the same claim in another namespace, which replaced the reported subject. That subject now stays.

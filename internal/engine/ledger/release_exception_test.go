@@ -81,3 +81,15 @@ func TestWorkOfAReleaseDoesNotGrowWithTheFindings(t *testing.T) {
 	// Each comparison of a finding allocates its subject.
 	require.Less(t, countAllocations(1000), countAllocations(0)+500)
 }
+
+func TestExceptedReleaseInAnotherNamespaceCoversNoReportedRelease(t *testing.T) {
+	s := newScript(t)
+	excepted := newExceptionEvaluation(api.RuleReleaseInUse, "", "")
+	excepted.Exceptions[0].Subject.Namespace = "other"
+	s.Configure(excepted, 0)
+	s.requireSafe(formatPartitionedPool("memory", 80, 10, 10), formatClaim("c1", "d0"), formatClosedPod("p1", "acme", "c1"))
+	s.requireRules(`"actor":"tool","release":{"claim":"c1"}`, api.RuleReleaseInUse)
+	s.requireSafe(`"allocate":{"claim":"c1","namespace":"other","devices":[{"pool":"gpu","device":"d1"}]}`, `"release":{"claim":"c1"}`)
+	requireExcepted(t, s, false)
+	s.reload(excepted)
+}

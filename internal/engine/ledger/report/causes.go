@@ -3,6 +3,7 @@ package report
 import (
 	"slices"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -90,6 +91,9 @@ func (t *Tracker) recordCause(handle store.Handle, cause ruleIndex, added status
 		actor = actorBefore
 	case actor != actorBefore || before.pending != 0 && before.reported != 0:
 		actor = ""
+	}
+	if added < announced && before.reported != 0 && t.getRule(header.rule).Name == api.RuleReleaseInUse {
+		subject = subjectBefore // An exception must match the reported release, whose claim may have been in another namespace.
 	}
 	if header == before && actor == actorBefore && (subject == subjectBefore || added < announced) {
 		return false
