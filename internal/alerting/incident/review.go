@@ -228,3 +228,11 @@ func (t *Tracker) HasOpenIncident(name string) bool {
 	tracked := t.state.Clusters[name]
 	return tracked != nil && len(tracked.Open) > 0
 }
+
+// IsUncheckedClosed reports whether an operator has closed a cluster-unchecked of cluster since it was last current.
+func (t *Tracker) IsUncheckedClosed(cluster string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	tracked := t.state.findCluster(cluster)
+	return tracked != nil && tracked.ClosedUnchecked != ""
+}

@@ -33,7 +33,7 @@ type uncheckedTimer struct {
 	startTime time.Duration
 	// outageStart and outageEnd bound the newest outage. It does not count, because every cluster is behind after one.
 	outageStart, outageEnd time.Duration
-	isInOutage             bool
+	isInOutage, isMoving   bool
 }
 
 // runTick does not wait for an earlier proposal, which a change of leader can lose: at most one of them applies.
@@ -91,7 +91,12 @@ func (r *reviewer) recordUnchecked(status *api.Status) {
 		case isInOutage:
 			timer.outageStart = now
 		}
-		timer.isInOutage = isInOutage
+		// The new reason would page at once for a cluster whose incident is closed, however brief the move is.
+		isMoving := cluster.Reason == api.ReasonMoving || isInOutage && timer.isMoving
+		if isMoving && !timer.isMoving && r.tracker.IsUncheckedClosed(cluster.Cluster) {
+			timer = uncheckedTimer{startTime: now}
+		}
+		timer.isInOutage, timer.isMoving = isInOutage, isMoving
 		r.uncheckedTimers[cluster.Cluster] = timer
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
@@ -16,9 +17,9 @@ type defaultConfigNode struct{ Node }
 func (defaultConfigNode) Config() *config.Config { return &config.Config{} }
 
 // newStatusRecorder returns a function that gives a cluster reason for duration, and reports whether it has timed out then.
-func newStatusRecorder() func(reason api.Reason, duration time.Duration) bool {
+func newStatusRecorder(tracker *incident.Tracker) func(reason api.Reason, duration time.Duration) bool {
 	world := simulated.NewWorld(1)
-	r := &reviewer{cell: cell{Node: defaultConfigNode{}}, clock: world.AddMachine("n0").Start().Clock}
+	r := &reviewer{cell: cell{Node: defaultConfigNode{}}, tracker: tracker, clock: world.AddMachine("n0").Start().Clock}
 	return func(reason api.Reason, duration time.Duration) bool {
 		status := api.Status{Clusters: []api.ClusterStatus{{Cluster: "c", State: api.StateUnchecked, Reason: reason}}}
 		if reason == "" {
@@ -33,7 +34,7 @@ func newStatusRecorder() func(reason api.Reason, duration time.Duration) bool {
 }
 
 func TestLossOfQuorumDoesNotRestartUncheckedTimer(t *testing.T) {
-	recordStatus := newStatusRecorder()
+	recordStatus := newStatusRecorder(incident.NewTracker())
 	require.False(t, recordStatus(api.ReasonGap, 38*time.Second))
 	require.False(t, recordStatus(api.ReasonNoQuorum, 2*time.Second))
 	require.True(t, recordStatus(api.ReasonGap, 23*time.Second))
@@ -47,7 +48,7 @@ func TestLossOfQuorumDoesNotRestartUncheckedTimer(t *testing.T) {
 }
 
 func TestBacklogAfterOneOutageDoesNotPage(t *testing.T) {
-	recordStatus := newStatusRecorder()
+	recordStatus := newStatusRecorder(incident.NewTracker())
 	require.False(t, recordStatus(api.ReasonBehind, time.Second))
 	require.False(t, recordStatus(api.ReasonNoQuorum, time.Hour))
 	require.False(t, recordStatus(api.ReasonBehind, 30*time.Second))
@@ -59,5 +60,17 @@ func TestAuditGracePeriodFollowsOnlyAStartOrALongOutage(t *testing.T) {
 		for age := time.Duration(0); age < 2*auditGracePeriod; age += maxQuorumInterruption {
 			require.Equal(t, age < auditGracePeriod, r.recordQuorum(start+age))
 		}
+	}
+}
+
+func TestOnlyALongMovePagesAfterAClosure(t *testing.T) {
+	for _, closedSummary := range []string{"", "c is unchecked"} {
+		state, tracker := incident.NewState(), incident.NewTracker()
+		state.EnsureCluster("c").ClosedUnchecked = closedSummary
+		require.NoError(t, tracker.Restore(state.Encode()))
+		recordStatus := newStatusRecorder(tracker)
+		require.True(t, recordStatus(api.ReasonSourceSilent, 2*time.Minute))
+		require.Equal(t, closedSummary == "", recordStatus(api.ReasonMoving, time.Second))
+		require.True(t, recordStatus(api.ReasonMoving, time.Minute))
 	}
 }
