@@ -7,3 +7,6 @@
 - **Test.** `TestRestoredCellRefusesTheDeletedEpochOfAClusterThatArrivedLater`.
 - **Cost.** One optional field of a record, and one command of the lease table.
 - **Limit.** A restore still undoes a deletion if its backup has the cluster's state, or if no record has followed the deletion.
+
+Another independent tester (a model) showed that `cells confirm --drained` dropped the number, which it now keeps (`TestConfirmedDrainKeepsADeletedEpochRefused`). It still lists a deleted
+cluster as `unchecked`, because the drained cell may have had a later epoch.

@@ -7,3 +7,6 @@
 - **Test.** `TestFollowerOfARestoredCellIsNoTrialIfOnlyItsInstanceAnswersAtItsServers`.
 - **Cost.** Those probes, every 2 s until the confirmation.
 - **Limit.** A follower stays silent at addresses that no file lists, or while a directory that answers has another instance registered. The leader's pages and the watchdog remain.
+
+**A bug of that fix,** found by an independent tester (a model): a follower of a refused trial counted as real after one restart of the directory. It now remembers that the directory had another
+instance (`TestFollowerStaysATrialOnceTheDirectoryHasNamedAnotherInstance`).

@@ -7,3 +7,6 @@
 - **Rejected.** Admitting the hosts in a node's file to its own cell. A removed host would stay an admin until every node had restarted.
 - **Test.** `TestSecuredDirectoryIsRestoredOnAnotherHost`.
 - **Cost.** That token must be valid in the directory's cell and in the changed one.
+
+**A bug of that fix,** found by an independent tester (a model): `cells add` on a trial of the directory made it a second serving instance, as it already did without TLS. A restored directory now
+refuses the command while a confirmed instance answers at its listed servers (`TestRestoredDirectoryTakesNewAddressesOnlyOnceTheOriginalHasStopped`). It cannot notice one that it does not reach.

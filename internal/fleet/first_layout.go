@@ -119,9 +119,9 @@ func (m *Mover) resolveSecondOwners(ctx context.Context, report Report, joining 
 		if !stored.Done || !copied.Done || stored.Generation != copied.Generation || stored.To == copied.To {
 			continue
 		}
-		resolution := api.Move{Generation: stored.Generation + 1, From: copied.To, To: stored.To, Done: true}
+		resolution := api.Move{Generation: stored.Generation + 1, From: copied.To, To: stored.To, Done: true, DeletedEpoch: stored.DeletedEpoch}
 		if copied.To == report.Cell || stored.To == joining || findCellIndex(&m.ownership.seed, copied.To) < 0 {
-			resolution.From, resolution.To = stored.To, copied.To
+			resolution.From, resolution.To, resolution.DeletedEpoch = stored.To, copied.To, copied.DeletedEpoch
 		}
 		resolutions[name] = resolution
 	}

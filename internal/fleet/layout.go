@@ -65,6 +65,9 @@ func (m *Mover) editRestoredLayout(ctx context.Context, name string, change api.
 	if err := revision.Check(layoutSubject, s.Revision, expectedRevision); err != nil {
 		return err
 	}
+	if err := m.checkOriginalStopped(ctx); err != nil {
+		return err
+	}
 	// The cell at the new servers may have a later layout too, whose revision the edit must not reuse.
 	report, err := m.cells.ProbeServers(ctx, name, change.Servers)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -31,6 +32,8 @@ type trialEvidence struct {
 	isCollected atomic.Bool
 	// hasOtherInstance is set if the directory has refused this instance, or a confirmed one has answered at the cell's servers.
 	hasOtherInstance atomic.Bool
+	// wasOtherRegistered is set once this node, as a follower, has found another instance in the directory.
+	wasOtherRegistered atomic.Bool
 	// wasAccessDenied, and hasUnidentifiedNode for the cell's servers, indicate a trial on an unlisted host, unless isAtListedServers is set.
 	wasAccessDenied, hasUnidentifiedNode, isAtListedServers atomic.Bool
 }
@@ -112,7 +115,9 @@ func (m *Mover) collectTrialEvidence(ctx context.Context, syncErr error) {
 	}
 	isOtherRegistered := report.Instances[own.Cell] != 0 && report.Instances[own.Cell] != own.Instance
 	switch isConflict := errors.Is(syncErr, ErrConflict) || client.GetStatusCode(syncErr) == http.StatusConflict; {
-	case syncErr == nil && isOtherRegistered && report.identity != own:
+	case syncErr == nil && (isOtherRegistered && report.identity != own || e.wasOtherRegistered.Load()):
+		e.wasOtherRegistered.Store(true)
+		e.isCollected.Store(false)
 		return // Only a registration shows whether this instance replaces that one.
 	case syncErr == nil && s.Confirmation.Instance != 0 && !e.isAtListedServers.Load():
 		return // The directory may have refused the leader earlier.
@@ -125,6 +130,17 @@ func (m *Mover) collectTrialEvidence(ctx context.Context, syncErr error) {
 		return // A cell that awaits 'cells add' gets a conflict too, and only report tells the two apart.
 	}
 	e.isCollected.Store(true)
+}
+
+// checkOriginalStopped fails while a confirmed instance of this restored cell answers at the cell's listed servers.
+func (m *Mover) checkOriginalStopped(ctx context.Context) error {
+	own := m.ownership.getIdentity()
+	for _, digests := range m.cells.ProbeInstances(ctx, m.ownership.ListServers(own.Cell)) {
+		if digests.Instance != hashJSON(own) && digests.ConfirmedCell == hashJSON(own.Cell) {
+			return fmt.Errorf("%w: another instance of cell %s still serves at its listed servers; stop its nodes first", ErrConflict, own.Cell)
+		}
+	}
+	return nil
 }
 
 // ProbeInstances implements Cells.

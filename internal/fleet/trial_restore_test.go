@@ -115,3 +115,13 @@ func TestRestoredInstanceIsATrialIfOnlyAnEarlierReleaseAnswersAtItsServers(t *te
 		cells.digests = append(cells.digests, restored.GetInstanceDigests())
 	}
 }
+
+func TestFollowerStaysATrialOnceTheDirectoryHasNamedAnotherInstance(t *testing.T) {
+	restored := restoreInstance(t, newConfirmed(t), testInstance+1)
+	unavailable := probedCells{digests: []InstanceDigests{restored.GetInstanceDigests()}}
+	report := Report{identity: identity{"a", testInstance}, Instances: map[string]uint64{"a": testInstance}}
+	for index, cells := range []Cells{&unavailable, &answeringDirectory{unavailable, report}, &unavailable} {
+		(&Mover{node: restoredFollower{}, ownership: restored, cells: cells}).syncAsFollower(t.Context())
+		require.Equal(t, index > 0, restored.MayBeTrialRestore())
+	}
+}

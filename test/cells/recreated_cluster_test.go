@@ -71,3 +71,24 @@ func TestRestoredCellRefusesTheDeletedEpochOfAClusterThatArrivedLater(t *testing
 	waitForReply(t, spare, "eu-1:2", "send to eu-1@2")
 	sendAndGetAlert(t, operator, "eu-1@2:1")
 }
+
+func TestConfirmedDrainKeepsADeletedEpochRefused(t *testing.T) {
+	fleet, operator := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
+	directory := fleet.Cells[0]
+	added := startAndAddCell(t, fleet, "added")
+	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
+	runCommand(t, directory, 0, "cells", "pin", "eu-1", "added")
+	sendViolations(t, operator, "eu-1:1")
+	runCommand(t, added, 0, "clusters", "delete", "eu-1", "--yes")
+	sendViolations(t, operator, "eu-1@2:1")
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		cellMap, err := operator.CellMap(t.Context())
+		require.NoError(c, err)
+		require.True(c, cellMap.Moves["eu-1"].Recreated)
+	})
+	added.Kill()
+	restoreCell(t, directory, backUpCell(t, directory))
+	runCommand(t, directory, 0, "cells", "confirm", "c1", "--drained", "added")
+	waitForReply(t, directory, "eu-1@2:1", "200")
+	require.Contains(t, postViolation(t, directory, "eu-1:2"), "send to eu-1@2")
+}

@@ -61,3 +61,16 @@ func TestDirectoryRestoredAtNewAddressesMergesTheCellMapOfACellThatWasDown(t *te
 		})
 	}
 }
+
+func TestRestoredDirectoryTakesNewAddressesOnlyOnceTheOriginalHasStopped(t *testing.T) {
+	fleet, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	original := fleet.Cells[0]
+	restored, err := localcell.New(localcell.Options{Binary: harness.Binary, NodeCount: 1, Arguments: original.Nodes[0].Arguments})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, restored.Close()) })
+	restoreCell(t, restored, backUpCell(t, original))
+	require.Contains(t, runCommand(t, restored, 2, "cells", "add", "europe", restored.URLs()[0]), "stop its nodes first")
+	original.Kill()
+	runCommand(t, restored, 0, "cells", "add", "europe", restored.URLs()[0])
+	waitForReply(t, restored, "eu-1:1", "200")
+}
