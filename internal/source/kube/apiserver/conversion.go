@@ -46,15 +46,11 @@ func (s *Source) probeConversion(ctx context.Context, kind *commit.Kind, revisio
 	return ""
 }
 
-// diagnoseRefusal follows a watch that the API server refused with status 429. It returns an error if the cause is a conversion
-// webhook, which keeps the watch cache from filling. Only a list shows that.
-func (s *Source) diagnoseRefusal(ctx context.Context, kind *commit.Kind, revision int64, shared *kindWatch) error {
-	if shared.refusedCount.Add(1) != refusalsPerDiagnosis {
-		return nil
+// diagnoseRefusal follows a watch that the API server refused with status 429. A conversion webhook can keep the watch cache
+// from filling, which only a list shows. ListObjects records that for DiscoverScope.
+func (s *Source) diagnoseRefusal(ctx context.Context, kind *commit.Kind, revision int64, shared *kindWatch) {
+	if shared.refusedCount.Add(1) == refusalsPerDiagnosis {
+		_ = s.ListObjects(ctx, kind, revision, func(commit.Object) {})
+		shared.refusedCount.Store(0)
 	}
-	defer shared.refusedCount.Store(0)
-	if err := s.ListObjects(ctx, kind, revision, func(commit.Object) {}); isConversionFailure(err) {
-		return err
-	}
-	return nil
 }

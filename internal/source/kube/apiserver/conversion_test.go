@@ -64,7 +64,7 @@ func TestHungConversionWebhookDoesNotFailTheDiscovery(t *testing.T) {
 	require.Contains(t, scope.Unreadable, kind.String())
 }
 
-func TestEmptyWatchCacheEndsTheWatchesOnlyIfItsConversionWebhookFails(t *testing.T) {
+func TestEmptyWatchCacheIsRecordedOnlyIfItsConversionWebhookFails(t *testing.T) {
 	for _, listMessage := range []string{conversionMessage, "etcdserver: request timed out"} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Query().Has("watch") {
@@ -78,9 +78,10 @@ func TestEmptyWatchCacheEndsTheWatchesOnlyIfItsConversionWebhookFails(t *testing
 		require.NoError(t, err)
 		kind, merger := newWidgetMerger()
 		var shared kindWatch
-		for watchCount := 0; watchCount < 10 && isTransient(err); watchCount++ {
-			err = source.watchKind(t.Context(), kind, merger, &shared)
+		for range 10 {
+			require.True(t, isTransient(source.watchKind(t.Context(), kind, merger, &shared)), "a brief failure must not end the watches")
 		}
-		require.Equal(t, listMessage != conversionMessage, isTransient(err), listMessage)
+		_, isRecorded := source.unconvertibleKinds.Load(kind.String())
+		require.Equal(t, listMessage == conversionMessage, isRecorded, listMessage)
 	}
 }

@@ -57,7 +57,7 @@ func (s *Source) reconstructEvents(ctx context.Context, kind *commit.Kind, recei
 }
 
 // reconstructUnservedEvents is reconstructEvents for a kind whose version is not served. It lists another version, because events
-// that precede the definition's commit may be undelivered. If none can be listed, it reports the kind's removal.
+// that precede the definition's commit may be undelivered. If there is none, it reports the kind's removal.
 func (s *Source) reconstructUnservedEvents(ctx context.Context, kind *commit.Kind, receiver commit.Receiver) error {
 	r := &reconstruction{source: s, kind: kind, receiver: receiver}
 	definition, found, err := s.readDefinition(ctx, kind)
@@ -67,11 +67,11 @@ func (s *Source) reconstructUnservedEvents(ctx context.Context, kind *commit.Kin
 	if found {
 		r.listedKind = commit.ParseDefinition(definition).ResolveKind(kind)
 	}
-	for isDone := r.listedKind == nil; !isDone && err == nil; {
-		isDone, err = r.runStep(ctx)
-	}
-	if r.listedKind == nil || isConversionFailure(err) {
+	if r.listedKind == nil {
 		return receiver.AddRemoval(kind, s.watchHistory.wasWatchedAtRemoval(kind))
+	}
+	for isDone := false; !isDone && err == nil; {
+		isDone, err = r.runStep(ctx)
 	}
 	// The server has not loaded that definition yet, or it has changed again. The next watch repeats this.
 	if errors.Is(err, commit.ErrNotServed) {

@@ -69,12 +69,11 @@ func TestEventBeforeTheEndOfItsVersionIsDelivered(t *testing.T) {
 	require.Equal(t, []int64{6, 7}, revisions)
 }
 
-func TestEndOfVersionIsARemovalIfTheConversionWebhookFails(t *testing.T) {
-	revisions, err := readRevisionsAcrossDefinition(t, watch.Modified, 5, recordWatchAt(time.Hour))
-	require.NoError(t, err)
-	require.Equal(t, []int64{7}, revisions)
-	_, err = readRevisionsAcrossDefinition(t, watch.Modified, 5, recordWatchAt(-time.Hour))
-	require.ErrorIs(t, err, stream.ErrHistoryLost)
+// TestOpenBugEndOfVersionWaitsForTheConversionWebhook is an expected failure. A fix must lose nothing if the webhook recovers soon.
+func TestOpenBugEndOfVersionWaitsForTheConversionWebhook(t *testing.T) {
+	_, err := readRevisionsAcrossDefinition(t, watch.Modified, 5, recordWatchAt(time.Hour))
+	require.True(t, isConversionFailure(err) && isTransient(err), "the bug is fixed")
+	t.Skip("expected failure: the list is retried, and the commits of all kinds wait")
 }
 
 func TestUnwatchedDeletionOfDefinitionLosesHistory(t *testing.T) {

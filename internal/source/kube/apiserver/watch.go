@@ -70,7 +70,7 @@ func (s *Source) watchKind(ctx context.Context, kind *commit.Kind, receiver comm
 	err := classifyError(kind, s.watchUntilBookmark(ctx, kind, receiver, shared))
 	// The client of a custom kind retries status 429 until watchDeadline.
 	if kind.IsCustom && (apierrors.IsTooManyRequests(err) || errors.Is(err, context.DeadlineExceeded)) {
-		return s.diagnoseRefusal(ctx, kind, receiver.GetWatermark(kind), shared)
+		s.diagnoseRefusal(ctx, kind, receiver.GetWatermark(kind), shared)
 	}
 	if !kind.IsCustom || !isExpired(err) && !errors.Is(err, commit.ErrNotServed) {
 		return err
@@ -90,8 +90,7 @@ func (s *Source) watchKind(ctx context.Context, kind *commit.Kind, receiver comm
 
 // isTransient reports whether the next watch can be expected to succeed. The probes detect a lasting outage.
 func isTransient(err error) bool {
-	return !errors.Is(err, stream.ErrHistoryLost) && !errors.Is(err, stream.ErrUnsupported) && !apierrors.IsNotFound(err) && !apierrors.IsForbidden(err) &&
-		!isConversionFailure(err)
+	return !errors.Is(err, stream.ErrHistoryLost) && !errors.Is(err, stream.ErrUnsupported) && !apierrors.IsNotFound(err) && !apierrors.IsForbidden(err)
 }
 
 func (s *Source) readLowestRevision(ctx context.Context, kinds []*commit.Kind) (int64, error) {
