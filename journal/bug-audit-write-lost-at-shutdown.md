@@ -11,3 +11,8 @@
 **Test.** `TestWritesThatAStoppingAPIServerFlushesAreCheckedAtItsReturn` in `internal/source/kube/audit` fails without the fix.
 
 **Cost.** Memory for up to 10,000 events without their bodies.
+
+**Still open,** found by another tester (a model), with the expected failure `TestOpenBugCellLearnsNothingWhileAWriteIsHeld`. No fix was built: a report has no field for an undecided write.
+
+- While a write is held, the stream reads as stopped, even if another API server delivers. That is new with this fix, and stays, because writes are not checked then.
+- If the agent restarts within 80 s, the write is lost without a note.

@@ -9,4 +9,4 @@ Also, a paged over-commit of fractions resolves and pages again when the label a
 
 **Fix.** None was built. Using the former node's memory would be wrong for a replacement machine.
 
-**Test.** The expected failure "KAI fraction over-commits a card before its node's label returns" in `internal/source/kube/adapters/testdata/open-bugs.txt`. The repeated page has none.
+**Test.** The expected failure "KAI fraction over-commits a card before its node's label returns" in `internal/source/kube/adapters/testdata/open-bugs.txt`. That of the repeated page is in `open-activation-bugs.txt`.

@@ -11,3 +11,6 @@
 **Test.** "Koordinator's GPU is the same in a Device that is created again" in `TestScripts` fails without the fix.
 
 **Cost.** A new mapping version, and so one snapshot at the upgrade, in which each such GPU counts as replaced.
+A raise that stands at that upgrade is therefore believed.
+
+**Still open,** found by another tester (a model): other devices still count as replaced. See "RDMA device is enlarged" in `internal/source/kube/adapters/testdata/open-bugs.txt`.

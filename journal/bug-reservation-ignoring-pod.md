@@ -9,4 +9,4 @@ Its binding also pages again for another card's standing over-commit.
 
 **Fix.** None was built. The ledger keeps a baseline or an omitted limit only under a charge, so every pod would have to charge both counters, and each ordinary over-commit would have two conditions.
 
-**Test.** Two expected failures, "pod that ignores reservations", in `internal/source/kube/adapters/testdata/open-bugs.txt`. The repeated page has none.
+**Test.** Two expected failures, "pod that ignores reservations", in `internal/source/kube/adapters/testdata/open-bugs.txt`. That of the repeated page is in `open-activation-bugs.txt`.

@@ -5,12 +5,14 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
 	networkingv1 "k8s.io/api/networking/v1"
 	"k8s.io/apimachinery/pkg/watch"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -100,4 +102,19 @@ func TestOpenBugRunningKAIShareIsUnknownWhileTheMemoryLabelIsAbsent(t *testing.T
 	c.Mapper = loadMapper(t, c.Store, stream.History{})
 	require.Equal(t, []api.Rule{api.RuleUnknownDevice}, c.ApplySnapshot().Rules, "the bug is fixed")
 	t.Skip("expected failure: KAI may have placed the pod before the label's removal")
+}
+
+// TestOpenBugOvercommitIsActivatedAgain has expected failures. The last step of each script should activate no condition.
+func TestOpenBugOvercommitIsActivatedAgain(t *testing.T) {
+	for _, s := range readScripts(t, "testdata/open-activation-bugs.txt") {
+		t.Run(s.name, func(t *testing.T) {
+			c, lastIndex := kubetest.NewCluster(t), len(s.steps)-1
+			for _, step := range s.steps[:lastIndex] {
+				require.ElementsMatch(t, step.expectedRules, step.applyChange(t, c).Rules, step.location)
+			}
+			mapped := c.MapEvent(c.Store.CommitChange(watch.Modified, s.steps[lastIndex].object))
+			require.NotEmpty(t, c.Ledger.Apply([]*action.Action{&mapped}, time.Time{}).Activations, "the bug is fixed")
+			t.Skip("expected failure: the reported over-commit pages under another counter")
+		})
+	}
 }
