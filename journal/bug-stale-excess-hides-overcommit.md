@@ -14,3 +14,7 @@
 
 **Remaining.** If one snapshot has the new `uid`, a stale pod and the new pods, and those fit the former limit without raising `used`, it is `safe`. They may have been bound to the predecessor within the lost window, and a `bind` does not state its node's `uid`.
 `TestOpenBugs` has the expected failure. New pods that exceed the limit only over several snapshots or transactions, none of which raises `used`, are missed too: the ledger does not store which pods are stale.
+So are those of a device that need a raised holder, or one with `draws_from`, to exceed the limit.
+
+**Regression,** found by another independent tester (a model). A stale charge that moved to a child counter, or whose reservation was stated later, counted as added: a false `counter-overcommit`.
+A device now counts only the undrawn amounts of new holders. `TestStaleExcessBlamesNoMoveOrReservation` fails without that.

@@ -158,20 +158,23 @@ func (l *Ledger) listLineage(key namedKey) (lineage []namedKey, isDetached bool)
 	return lineage, false
 }
 
+// findUndrawnAmount returns what the drawers of a holder leave of its amount.
+func (l *Ledger) findUndrawnAmount(id string, key accountKey) int64 {
+	undrawn := l.holders[id].amounts[key]
+	for _, drawer := range l.holders {
+		if drawer.drawsFrom == id {
+			undrawn -= min(undrawn, drawer.amounts[key])
+		}
+	}
+	return undrawn
+}
+
 // sumAccount returns the use of an account, and its own quota plus what its children lend.
 func (l *Ledger) sumAccount(key accountKey) (used, total *big.Int) {
 	quota, _ := l.getDefinition(key.namedKey).Limits.Get(key.resource)
 	used, total = new(big.Int), big.NewInt(quota)
-	for id, source := range l.holders {
-		undrawn := big.NewInt(source.amounts[key])
-		for _, drawer := range l.holders {
-			if drawer.drawsFrom == id {
-				undrawn.Sub(undrawn, big.NewInt(drawer.amounts[key]))
-			}
-		}
-		if undrawn.Sign() > 0 {
-			used.Add(used, undrawn)
-		}
+	for id := range l.holders {
+		used.Add(used, big.NewInt(l.findUndrawnAmount(id, key)))
 		used.Add(used, big.NewInt(l.findCycleAmount(id, key)))
 	}
 	for child, definition := range l.definitions {
@@ -313,8 +316,8 @@ func (c *comparison) evaluateNamedCounters() {
 			for _, counter := range lineage {
 				account := accountKey{counter, key.resource}
 				isCharged.addIf(amount > before.amounts[key], account)
-				if amount > before.amounts[key] && after.drawsFrom == "" && key.family == action.FamilyDevice && c.getDefinition(counter).UID != "" {
-					raised[account] = new(big.Int).Add(cmp.Or(raised[account], new(big.Int)), big.NewInt(amount-before.amounts[key]))
+				if _, isOld := c.before.named.holders[id]; !isOld && after.drawsFrom == "" && key.family == action.FamilyDevice && c.getDefinition(counter).UID != "" {
+					raised[account] = new(big.Int).Add(cmp.Or(raised[account], new(big.Int)), big.NewInt(c.findUndrawnAmount(id, key)))
 				}
 			}
 		}

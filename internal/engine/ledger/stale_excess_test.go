@@ -43,3 +43,17 @@ func TestStaleExcessHidesNoOvercommitOfNewHolders(t *testing.T) {
 		}
 	}
 }
+
+func TestStaleExcessBlamesNoMoveOrReservation(t *testing.T) {
+	const device = `"put_counter":{"family":"device","name":"k","uid":%q,"limits":{"m":%d}}`
+	const holder = `"put_charges":{"holder":%q,"draws_from":%q,"charges":[{"family":"device","counter":%q,"amounts":{"m":60}}]}`
+	for name, holders := range map[string][2]string{
+		"move to a child":  {fmt.Sprintf(holder, "a", "", "k"), fmt.Sprintf(holder, "a", "", "child")},
+		"late reservation": {fmt.Sprintf(holder, "a", "r", "k"), fmt.Sprintf(holder, "r", "", "k")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			newScript(t).requireSafe(fmt.Sprintf(device, "u", 80), `"put_counter":{"family":"device","name":"child","parent":"k"}`,
+				holders[0], fmt.Sprintf(device, "v", 40), holders[1])
+		})
+	}
+}

@@ -40,7 +40,7 @@ type accountChange struct {
 	// raisedBy is the last holder whose charge rose on the counter or a descendant and is not marked as existing, or 0.
 	raisedBy     handle
 	raisedCharge int64
-	// raisedAmount is the sum of those rises, without the holders that draw from another.
+	// raisedAmount is the sum of the undrawn amounts of all such holders that are new and draw from no other.
 	raisedAmount uint128.Value
 	// isRepriced reports that an earlier charge on the counter or a descendant has risen in proportion to the limit.
 	isRepriced bool

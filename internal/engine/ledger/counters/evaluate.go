@@ -83,9 +83,10 @@ func (s *Set) markRaisedCharges(touched holderChange, afterRecord handle) {
 			change.isAdmitted = change.isAdmitted || touched.isAdmitted
 		}
 		for _, amount := range charge.Amounts {
-			if rise := amount.Value - before.getAmount(charge, amount.Name); rise > 0 {
-				if after.drawsFrom != "" {
-					rise = 0
+			if amount.Value > before.getAmount(charge, amount.Name) {
+				var rise uint128.Value
+				if touched.before == 0 && after.drawsFrom == "" {
+					rise = s.getUndrawnAmount(after.id, charge, amount)
 				}
 				s.markRaisedAccounts(target, afterRecord, amount, rise)
 			}
@@ -93,12 +94,12 @@ func (s *Set) markRaisedCharges(touched holderChange, afterRecord handle) {
 	}
 }
 
-func (s *Set) markRaisedAccounts(target, record handle, amount action.Amount, rise int64) {
+func (s *Set) markRaisedAccounts(target, record handle, amount action.Amount, rise uint128.Value) {
 	for ; target != 0; target = s.counters.Get(target).parent {
 		if raised := s.accounts.Find(s.encodeAccountKey(target, amount.Name)); raised != 0 {
 			change := s.touchAccount(raised)
 			change.raisedBy, change.raisedCharge = record, amount.Value
-			change.raisedAmount = change.raisedAmount.Add(uint128.New(rise))
+			change.raisedAmount = change.raisedAmount.Add(rise)
 		}
 	}
 }
