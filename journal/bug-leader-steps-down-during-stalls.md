@@ -16,6 +16,9 @@ a proof of quorum for 1 to 4 s, about 20 times in each run. The control log reac
 
 **Cost.** During recurring stalls, a leader that hears nobody steps down after up to 450 ms, and a failed transfer holds back proposals for as long.
 
+**A bug of that fix,** found by an independent tester (a model): a follower counted one stall of the whole network twice, as its majority's and as its leader's, and the next failover took 500 ms.
+Such a pair now counts once (`TestOneLongStallOfTheNetworkDoesNotSlowAFailover`).
+
 **What remains.** At that load both scenarios still failed. Silences then exceed the longest timeout of 450 ms, so the cell does lose its quorum, and 503 is the promised reply. The tests allow none.
 The suite therefore needs a machine that runs little else. No run had a wrong verdict.
 

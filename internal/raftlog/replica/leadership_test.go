@@ -108,6 +108,18 @@ func TestLeaderOutlastsRepeatedStallsOfItsMajority(t *testing.T) {
 	})
 }
 
+// The followers hear each other again before they hear n1.
+func TestOneLongStallOfTheNetworkDoesNotSlowAFailover(t *testing.T) {
+	c := startTestCell(t, 1, 3)
+	c.GetMachine("n1").Pause(65 * time.Millisecond)
+	c.world.RunFor(20 * time.Second)
+	c.world.Schedule(430*time.Millisecond, c.world.Partition([]string{"n1"}, []string{"n2", "n3"}))
+	c.world.Schedule(400*time.Millisecond, c.world.Partition([]string{"n2"}, []string{"n3"}))
+	c.world.RunFor(10 * time.Second)
+	c.StopNode(c.getLeader(0))
+	c.waitUntil(250*time.Millisecond, func() bool { return c.getLeader(0) != "" })
+}
+
 func TestStallsOfAFollowerDoNotSlowAFailover(t *testing.T) {
 	c := startTestCell(t, 1, 3)
 	for range 5 {

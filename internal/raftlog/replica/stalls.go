@@ -49,10 +49,23 @@ func (s *Set) recordContact(p *peer) {
 func (s *Set) recordStall(message, peerName string, silentTicks int64) {
 	// A node that has just started also misses messages while its connections open.
 	if s.tickCount > maxStallTicks && silentTicks >= minStallTicks && silentTicks <= maxStallTicks {
-		s.history.stalls = append(s.history.stalls, stall{peer: peerName, ticks: silentTicks, endedTick: s.tickCount})
+		s.history.addStall(stall{peer: peerName, ticks: silentTicks, endedTick: s.tickCount})
 		s.history.updateTimeout(s.tickCount)
 		s.logger.Info(message, "peer", peerName, "duration", time.Duration(silentTicks)*s.getTickInterval(),
 			"election_timeout", time.Duration(s.history.silenceTicks)*s.getTickInterval())
+	}
+}
+
+// addStall keeps only the leader's stall if a silence of the majority overlaps it, so that one delay counts once.
+func (h *stallHistory) addStall(added stall) {
+	lastIndex := len(h.stalls) - 1
+	isOverlapping := lastIndex >= 0 && h.stalls[lastIndex].endedTick > added.endedTick-added.ticks
+	switch {
+	case isOverlapping && added.peer == "":
+	case isOverlapping && h.stalls[lastIndex].peer == "":
+		h.stalls[lastIndex] = added
+	default:
+		h.stalls = append(h.stalls, added)
 	}
 }
 
