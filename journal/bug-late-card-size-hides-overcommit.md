@@ -16,3 +16,5 @@ As for any first limit, a snapshot is then `counter-overcommit`, and another act
 An agent that first starts after a replacement machine has registered, and before it publishes smaller cards than its stale pods take, sends the same actions. It now gets that warning, which is why the warning was not made critical.
 `TestOpenBugs` has the expected failure. Two scripts in `cards.txt` of `internal/source/kube/adapters` attached an agent at that moment and are now marked `needs-history`.
 Each has a copy, in which the machine registers with its cards, that still attaches at every line.
+
+**Regression,** found by another independent tester (a model). A snapshot that added a holder and replaced its node recorded the successor's `uid`, so its smaller cards alerted. Such a snapshot now records none. The case "replaced with holder" fails without that.

@@ -6,7 +6,7 @@
 
 **Cause.** An action was blamed only if it raised `used`, and the former `used` included the stale pods.
 
-**Fix.** On a node or device with a `uid`, an action is also blamed if what it adds exceeds the limit by itself, both before and after. Sent as single actions, those changes would have alerted in any order.
+**Fix.** On a node or device with a `uid`, an action is also blamed if what it adds exceeds the limit by itself, both before and after. Sent as single actions, those changes would have alerted in any order, unless the limit was higher in between.
 
 **Test.** `TestStaleExcessHidesNoOvercommitOfNewHolders` in `internal/engine/ledger` fails without the fix. `test/model` has the same decision.
 
@@ -18,3 +18,6 @@ So are those of a device that need a raised holder, or one with `draws_from`, to
 
 **Regression,** found by another independent tester (a model). A stale charge that moved to a child counter, or whose reservation was stated later, counted as added: a false `counter-overcommit`.
 A device now counts only the undrawn amounts of new holders. `TestStaleExcessBlamesNoMoveOrReservation` fails without that.
+
+**Second regression,** found by the same tester through the agent. A node without published GPUs at both ends of a lost window blamed a pod that fitted in between. A node's limit of 0 no longer counts: `TestUnpublishedLimitDoesNotBoundLostWindow`.
+A positive limit that returns and falls again within the window still does, because a real over-commit gives the same snapshot. The node is then over its limit, so that alert was kept instead of the missed one. `TestOpenBugs` has the expected failure.

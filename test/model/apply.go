@@ -37,8 +37,10 @@ type effects struct {
 	// replacedCounters has the named counters that got a new UID, and reidentifiedCounters those of them that had one.
 	replacedCounters, reidentifiedCounters set[namedKey]
 	definedCounters                        set[namedKey]
-	erasedVolumes                          []namedKey
-	rejections                             []*action.Reject
+	// reidentifiedNodes has the live nodes to which a snapshot gives another UID.
+	reidentifiedNodes set[string]
+	erasedVolumes     []namedKey
+	rejections        []*action.Reject
 	// formerGrants has what each claim had before the action first changed it, which is zero if it was not live.
 	formerGrants map[string]formerGrants
 	// grantedClaims has the claims that became live or gained admin access without a tenant.
@@ -59,7 +61,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
 		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{}, movedPods: set[string]{}, evaluatedPods: map[string]pod{},
 		uncheckedOccupancies: set[Condition]{}, raisedAccounts: set[accountKey]{}, existingPods: map[string]pod{},
-		awaitedCounters: set[counterKey]{}, reidentifiedCounters: set[namedKey]{}, definedCounters: set[namedKey]{},
+		awaitedCounters: set[counterKey]{}, reidentifiedCounters: set[namedKey]{}, definedCounters: set[namedKey]{}, reidentifiedNodes: set[string]{},
 	}
 	l.chargedCapacities = set[counterKey]{}
 	before := l.measureUnchangedState()

@@ -280,10 +280,10 @@ func (l *Ledger) measureNamedCounters(m *measurement) {
 	}
 }
 
-// findNamedNodeUID returns the UID of the live node that the name of a counter contains, or "".
-func (l *Ledger) findNamedNodeUID(key namedKey) string {
-	if node := new(accountKey{namedKey: key}.getSubject()).GetNode(); l.isNodeLive(node) {
-		return l.nodes[node].body.UID
+// findNamedNodeUID returns the UID of the live node that the name of a counter contains, or "" if there is none or the snapshot replaces it.
+func (c *comparison) findNamedNodeUID(key namedKey) string {
+	if node := new(accountKey{namedKey: key}.getSubject()).GetNode(); c.isNodeLive(node) && !c.reidentifiedNodes[node] {
+		return c.nodes[node].body.UID
 	}
 	return ""
 }

@@ -20,6 +20,12 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot, done *effects) {
 	l.coverage = snapshot.Coverage
 	l.clearRepairedWrites(objects)
 	l.removeUnlistedObjects(objects, done)
+	for _, body := range objects {
+		if node, isNode := body.(*action.PutNode); isNode && l.isNodeLive(node.Name) {
+			formerUID := l.nodes[node.Name].body.UID
+			done.reidentifiedNodes.addIf(formerUID != "" && formerUID != node.UID, node.Name)
+		}
+	}
 	unknownLimits := l.findUnknownLimits(objects)
 	for _, kind := range definitionKinds {
 		for key, body := range objects {

@@ -57,3 +57,9 @@ func TestStaleExcessBlamesNoMoveOrReservation(t *testing.T) {
 		})
 	}
 }
+
+func TestUnpublishedLimitDoesNotBoundLostWindow(t *testing.T) {
+	const successor = `"put_node":{"name":"n","uid":"v"}`
+	newScript(t).requireSafe(`"put_node":{"name":"n","uid":"u","capacity":{"cpu":8}}`, formatBind("stale", "n", 8), successor,
+		formatSnapshot(successor, formatBind("new", "n", 1)))
+}

@@ -123,6 +123,7 @@ func TestSnapshotHoldersOnLiveNodeHaveNoPredecessor(t *testing.T) {
 		"put_counter":            {[]string{attachment}, card, []api.Rule{api.RuleCapacityShrunk}},
 		"snapshot":               {[]string{attachment, attachment}, formatSnapshot(node, card, holder), []api.Rule{api.RuleCounterOvercommit}},
 		"returning node":         {[]string{formatSnapshot(holder), node}, card, nil},
+		"replaced with holder":   {[]string{node, formatSnapshot(successor, holder)}, card, nil},
 		"replaced node":          {[]string{attachment, successor}, card, nil},
 		"replaced in a snapshot": {[]string{attachment}, formatSnapshot(card, successor, holder), nil},
 		"replaced after card":    {[]string{attachment}, formatTransaction(card, successor), nil},

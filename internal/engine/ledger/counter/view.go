@@ -94,9 +94,12 @@ func (v *view) IsRaised() bool {
 // isRaiseOverLimit reports whether what the action has added to a node exceeds its limit by itself, before and after. The former
 // use of a node with a UID is no bound, because it can be that of a predecessor's pods, which never alerted.
 func (v *view) isRaiseOverLimit() bool {
-	raised := v.change.raisedAmount
-	return raised.Exceeds(v.getLimit()) && (!v.change.isRepublished || raised.Exceeds(v.change.limitBefore)) &&
-		v.source.HasUID(v.change.scope) && !v.context.Settings.IsLegacy()
+	limit := v.getLimit()
+	if v.change.isRepublished && v.change.limitBefore.Exceeds(limit) {
+		limit = v.change.limitBefore
+	}
+	// A limit of 0 usually stands for a resource that is unpublished for a moment.
+	return !limit.IsZero() && v.change.raisedAmount.Exceeds(limit) && v.source.HasUID(v.change.scope) && !v.context.Settings.IsLegacy()
 }
 
 func (v *view) IsNewlyOverInSnapshot() bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counters"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
 // inventoryTracker keeps limits in force while their publisher restarts: the retained resources of a node, and the
@@ -25,6 +26,8 @@ type inventoryTracker struct {
 	withdrawalTable
 	// unknownLimits has the nodes of the current snapshot that retain a resource whose former limit is unknown.
 	unknownLimits map[string]*unknownLimits
+	// replacedNodes has the live nodes to which the current snapshot has given another UID.
+	replacedNodes map[string]bool
 }
 
 // nodeRecord is a record of inventoryTracker.nodes. Its capacity includes the retained limits.
@@ -67,10 +70,10 @@ func (t *inventoryTracker) ListContainers() []records.Container {
 	return []records.Container{&t.nodes, &t.retainedPools, &t.withdrawals, &t.withdrawalsByNode, &t.waitingWithdrawals, &t.masks}
 }
 
-// findNodeUID returns the UID of a live node, or "".
+// findNodeUID returns the UID of a live node, or "", which it also returns for one of replacedNodes.
 func (t *inventoryTracker) findNodeUID(name string) string {
 	record := t.nodes.Find(name)
-	if record == 0 {
+	if record == 0 || t.replacedNodes[name] {
 		return ""
 	}
 	reader := records.NewReader(t.nodes.GetValue(record))
@@ -90,6 +93,11 @@ func (t *inventoryTracker) getDedication(name string) (tenant string, isLive boo
 
 // putNode returns body with the limits of its retained resources. Only those without one stay in Retained.
 func (t *inventoryTracker) putNode(body *action.PutNode) *action.PutNode {
+	if t.Purpose == batch.Snapshot {
+		if uid := t.findNodeUID(body.Name); uid != "" && uid != body.UID {
+			store.Put(&t.replacedNodes, strings.Clone(body.Name), true)
+		}
+	}
 	var former nodeRecord
 	if len(body.Retained) > 0 || t.withdrawalsByNode.Count(body.Name) > 0 {
 		former = t.findFormerNode(body)

@@ -245,6 +245,7 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 		each.FinishAction(reporter)
 	}
 	s.adoptions.Reset()
+	s.inventory.replacedNodes = nil
 	s.isTouched = false
 	s.hasGarbage = true
 }
