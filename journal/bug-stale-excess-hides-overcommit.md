@@ -1,4 +1,4 @@
-# A predecessor's pods hid an over-commit by new pods
+# A predecessor's pods hid an over-commit by new pods (open for snapshots)
 
 **Found by** an independent tester (a model), on a cell of three.
 
@@ -6,18 +6,17 @@
 
 **Cause.** An action was blamed only if it raised `used`, and the former `used` included the stale pods.
 
-**Fix.** On a node or device with a `uid`, an action is also blamed if what it adds exceeds the limit by itself, both before and after. Sent as single actions, those changes would have alerted in any order, unless the limit was higher in between.
+**Fix.** On a node or device with a `uid`, a transaction is also blamed if what it adds exceeds the limit by itself, both before and after.
 
 **Test.** `TestStaleExcessHidesNoOvercommitOfNewHolders` in `internal/engine/ledger` fails without the fix. `test/model` has the same decision.
 
-**Cost.** No format changes. A cell that replays such an action from the log of an earlier commit keeps the stored verdict and disputes it. Speed was not measured.
-
-**Remaining.** If one snapshot has the new `uid`, a stale pod and the new pods, and those fit the former limit without raising `used`, it is `safe`. They may have been bound to the predecessor within the lost window, and a `bind` does not state its node's `uid`.
-`TestOpenBugs` has the expected failure. New pods that exceed the limit only over several snapshots or transactions, none of which raises `used`, are missed too: the ledger does not store which pods are stale.
-So are those of a device that need a raised holder, or one with `draws_from`, to exceed the limit.
+**Cost.** No format changes. A cell that replays such a transaction from the log of an earlier commit keeps the stored verdict and disputes it. Speed was not measured.
 
 **Regression,** found by another independent tester (a model). A stale charge that moved to a child counter, or whose reservation was stated later, counted as added: a false `counter-overcommit`.
-A device now counts only the undrawn amounts of new holders. `TestStaleExcessBlamesNoMoveOrReservation` fails without that.
+A device now counts only the undrawn amounts of new holders without `draws_from`. `TestStaleExcessBlamesNoMoveOrReservation` fails without that.
 
-**Second regression,** found by the same tester through the agent. A node without published GPUs at both ends of a lost window blamed a pod that fitted in between. A node's limit of 0 no longer counts: `TestUnpublishedLimitDoesNotBoundLostWindow`.
-A positive limit that returns and falls again within the window still does, because a real over-commit gives the same snapshot. The node is then over its limit, so that alert was kept instead of the missed one. `TestOpenBugs` has the expected failure.
+**Failed attempt.** The fix first applied to snapshots too. The same tester showed through the agent that a limit can return and fall again within a lost window, so a pod that had fitted was a critical `node-overcommit`.
+That part was undone, which `TestLimitMayReturnAndFallWithinLostWindow` checks. Limiting it to an excess that has never alerted needs a stored mark on the counter, and was not tried.
+
+**Remaining.** Such a snapshot is `safe`, also if it has the new `uid` beside a stale pod. `TestOpenBugs` has both expected failures.
+New pods that exceed the limit only over several transactions, none of which raises `used`, are missed too: the ledger does not store which pods are stale.

@@ -350,7 +350,7 @@ func (c *comparison) evaluateNamedCounters() {
 	}
 	for key, amount := range raised {
 		limit, formerLimit := c.after.named.limits[key], c.before.named.limits[key]
-		c.raisedAccounts.addIf(limit != nil && formerLimit != nil && amount.Cmp(limit) > 0 && amount.Cmp(formerLimit) > 0, key)
+		c.raisedAccounts.addIf(!c.isSnapshot && limit != nil && formerLimit != nil && amount.Cmp(limit) > 0 && amount.Cmp(formerLimit) > 0, key)
 	}
 	c.updateDeviceBaselines()
 	for key, limit := range c.after.named.limits {

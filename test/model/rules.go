@@ -169,7 +169,7 @@ func (c *comparison) evaluateCounters() {
 		isCharged, isExisting, isAdmitted := c.findCharges(key, raised)
 		isRaised := c.recheckedCounters[key] || isCharged && c.after.getUsed(key).Cmp(c.before.getUsed(key)) > 0
 		formerLimit, hadLimit := c.findFormerLimit(key)
-		if key.kind == nodeCounter && hadLimit && max(limit, formerLimit) > 0 && c.after.nodes[key.owner].UID != "" {
+		if key.kind == nodeCounter && hadLimit && !c.isSnapshot && c.after.nodes[key.owner].UID != "" {
 			isRaised = isRaised || raised.Cmp(big.NewInt(max(limit, formerLimit))) > 0
 		}
 		rule := overLimitRules[key.kind]

@@ -52,11 +52,10 @@ func TestOpenBugs(t *testing.T) {
 			return s.applyAction(`"put_node":{"name":"n","uid":"u"}`).Rules != nil ||
 				s.applyAction(`"bind":{"pod":"b","namespace":"globex","node":"n","ingress":"closed"}`).Rules != nil
 		},
-		"a limit that returns and falls again in a lost window blames the pod that fitted": func(s *script) bool {
-			const node = `"put_node":{"name":"n","uid":"u","capacity":{"cpu":7}}`
-			s.requireSafe(`"put_node":{"name":"n","uid":"u","capacity":{"cpu":8}}`, formatBind("old", "n", 8))
-			s.requireRules(node, "capacity-shrunk")
-			return s.applyAction(formatSnapshot(node, formatBind("new", "n", 8))).Rules == nil
+		"a snapshot replaces stale pods by new ones that exceed the limit": func(s *script) bool {
+			const successor = `"put_node":{"name":"n","uid":"second","capacity":{"cpu":4}}`
+			s.requireSafe(`"put_node":{"name":"n","uid":"first","capacity":{"cpu":8}}`, formatBind("stale", "n", 7), successor)
+			return s.applyAction(formatSnapshot(successor, formatBind("new", "n", 6))).Rules != nil
 		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)

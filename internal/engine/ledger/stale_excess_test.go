@@ -27,7 +27,6 @@ func TestStaleExcessHidesNoOvercommitOfNewHolders(t *testing.T) {
 			fields   string
 			expected []api.Rule
 		}{
-			"snapshot":        {formatSnapshot(successor, first, second), []api.Rule{rule}},
 			"transaction":     {formatTransaction(removal, first, second), []api.Rule{rule}},
 			"restated":        {formatSnapshot(successor, stale), nil},
 			"added again":     {formatTransaction(removal, stale), nil},
@@ -62,4 +61,12 @@ func TestUnpublishedLimitDoesNotBoundLostWindow(t *testing.T) {
 	const successor = `"put_node":{"name":"n","uid":"v"}`
 	newScript(t).requireSafe(`"put_node":{"name":"n","uid":"u","capacity":{"cpu":8}}`, formatBind("stale", "n", 8), successor,
 		formatSnapshot(successor, formatBind("new", "n", 1)))
+}
+
+func TestLimitMayReturnAndFallWithinLostWindow(t *testing.T) {
+	const shrunk = `"put_node":{"name":"n","uid":"u","capacity":{"cpu":7}}`
+	s := newScript(t)
+	s.requireSafe(`"put_node":{"name":"n","uid":"u","capacity":{"cpu":8}}`, formatBind("old", "n", 8))
+	s.requireRules(shrunk, api.RuleCapacityShrunk)
+	s.requireSafe(formatSnapshot(shrunk, formatBind("new", "n", 8)))
 }

@@ -98,8 +98,8 @@ func (v *view) isRaiseOverLimit() bool {
 	if v.change.isRepublished && v.change.limitBefore.Exceeds(limit) {
 		limit = v.change.limitBefore
 	}
-	// A limit of 0 usually stands for a resource that is unpublished for a moment.
-	return !limit.IsZero() && v.change.raisedAmount.Exceeds(limit) && v.source.HasUID(v.change.scope) && !v.context.Settings.IsLegacy()
+	// Before a snapshot, the limit may have been higher than both.
+	return v.context.Purpose == batch.Actions && v.change.raisedAmount.Exceeds(limit) && v.source.HasUID(v.change.scope) && !v.context.Settings.IsLegacy()
 }
 
 func (v *view) IsNewlyOverInSnapshot() bool {

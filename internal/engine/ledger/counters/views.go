@@ -181,7 +181,9 @@ func (v *accountView) IsRaised() bool {
 // use of a device with a UID is no bound, because it can be that of a predecessor's holders, which never alerted.
 func (v *accountView) isRaiseOverLimit() bool {
 	_, uid := v.set.getHardware(v.target)
-	return uid != "" && v.GetFamily() == action.FamilyDevice && v.raisedAmount.Exceeds(v.limit) && v.raisedAmount.Exceeds(v.limitBefore)
+	// Before a snapshot, the limit may have been higher than both.
+	return v.set.context.Purpose == batch.Actions && uid != "" && v.GetFamily() == action.FamilyDevice &&
+		v.raisedAmount.Exceeds(v.limit) && v.raisedAmount.Exceeds(v.limitBefore)
 }
 
 func (v *accountView) IsNewlyOverInSnapshot() bool {
