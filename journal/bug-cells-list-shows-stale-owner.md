@@ -7,3 +7,4 @@
 - **Test.** `TestCellIsAddedWhileANodeOfTheDirectoryIsPartitioned`.
 - **Cost.** Such a node takes up to a second to answer.
 - **Limit.** A node that reaches no ready node of its cell still answers, because clients and operators need the map in an outage.
+  Another independent tester (a model) showed that a host which only the client reaches thus keeps the bug. `TestOpenBugIsolatedNodeServesItsStaleCellMap` is the expected failure.

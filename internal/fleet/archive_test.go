@@ -76,3 +76,24 @@ func TestDrainResumesAnArchiveThatRetentionHasOvertaken(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, resumed, 3)
 }
+
+// With firstSeq 8, which retains one alert, both cases pass.
+func TestOpenBugArchiveOfACellWithOnlyExpiredAlertsLacksItsLastSeq(t *testing.T) {
+	const firstSeq, lastSeq = 9, 8
+	for name, interruptedSeq := range map[string]uint64{"first drain": 0, "repeated drain": 2} {
+		t.Run(name, func(t *testing.T) {
+			store, err := verdict.Open("", verdict.Options{Storage: kv.Options{FS: vfs.NewMem()}})
+			require.NoError(t, err)
+			defer store.Close()
+			for _, cell := range []closedCell{{firstSeq: 1, lastSeq: interruptedSeq}, {firstSeq: firstSeq, lastSeq: lastSeq}} {
+				require.NoError(t, (&Mover{node: archivingNode{store: store}, cells: cell}).archiveCell(t.Context(), "b"))
+			}
+			scanArchive := func(after uint64) error {
+				return store.ScanArchive("b", after, api.AlertFilter{}, func([]byte) error { return nil })
+			}
+			if scanArchive(3) == nil || scanArchive(lastSeq) != nil {
+				t.Skipf("expected failure: the cursor before the expired alerts gets %v, and the one after them gets %v", scanArchive(3), scanArchive(lastSeq))
+			}
+		})
+	}
+}

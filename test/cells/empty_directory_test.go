@@ -2,6 +2,7 @@ package cells_test
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -123,22 +124,20 @@ func TestCellIsNotAddedWhileTheFileOfAnotherNodeLacksIt(t *testing.T) {
 	harness.RunCommand(t, 0, arguments...)
 }
 
-func TestCellIsAddedWhileANodeOfTheDirectoryIsPartitioned(t *testing.T) {
-	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
-	directory, path := running.Cells[0], filepath.Join(t.TempDir(), "cells.yaml")
-	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
+// partitionLastNode restarts the third node of cell with further arguments, and without a connection to its peers.
+func partitionLastNode(t *testing.T, cell *localcell.Cell, arguments ...string) *localcell.Node {
 	reserveAddress := func() string {
 		port, err := localcell.ReservePort()
 		require.NoError(t, err)
 		t.Cleanup(port.Release)
 		return port.Address
 	}
-	partitioned := directory.Nodes[2]
+	partitioned := cell.Nodes[2]
 	// A backup makes the node write a checkpoint, from which it has the cell map after its restart.
-	harness.RunCommand(t, 0, "backup", filepath.Join(t.TempDir(), "backup"), "--server", partitioned.URL)
+	backUpCell(t, &localcell.Cell{Nodes: cell.Nodes[2:], Credentials: cell.Credentials})
 	partitioned.Kill()
-	partitioned.Arguments, partitioned.Peers = []string{"--cell-map", path, "--cell", "c1"}, map[string]string{}
-	for _, node := range directory.Nodes {
+	partitioned.Arguments, partitioned.Peers = slices.Concat(partitioned.Arguments, arguments), map[string]string{}
+	for _, node := range cell.Nodes {
 		partitioned.Peers[node.Name] = reserveAddress()
 	}
 	partitioned.PeerAddress = partitioned.Peers[partitioned.Name]
@@ -148,6 +147,14 @@ func TestCellIsAddedWhileANodeOfTheDirectoryIsPartitioned(t *testing.T) {
 		require.NoError(c, err)
 		require.False(c, status.Quorum)
 	})
+	return partitioned
+}
+
+func TestCellIsAddedWhileANodeOfTheDirectoryIsPartitioned(t *testing.T) {
+	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
+	directory, path := running.Cells[0], filepath.Join(t.TempDir(), "cells.yaml")
+	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
+	partitioned := partitionLastNode(t, directory, "--cell-map", path)
 	added, err := running.StartCell(t.Context(), "added")
 	require.NoError(t, err)
 	require.NoError(t, directory.Nodes[0].WaitUntilReady(t.Context()))

@@ -58,3 +58,19 @@ func TestOpenBugLeaseHidesAClusterThatOnlyADedicatedCellExpects(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	skipExpectedFailure(t, !strings.Contains(runCommand(t, america, 0, "status", "--fleet"), "ap-1"), "no status lists the expected cluster ap-1")
 }
+
+func TestOpenBugIsolatedNodeServesItsStaleCellMap(t *testing.T) {
+	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{Secure: true})
+	// A refused token stands for a partition of the API ports.
+	arguments := []string{"--fleet-token-file", harness.WriteFile(t, "token", "revoked")}
+	if *isControl {
+		arguments = nil
+	}
+	isolated := partitionLastNode(t, fleet.Cells[0], arguments...)
+	majority := &localcell.Cell{Nodes: fleet.Cells[0].Nodes[:2], Credentials: fleet.Cells[0].Credentials}
+	require.NoError(t, majority.WaitUntilReady(t.Context()))
+	sendViolations(t, newClient(t, majority), "eu-1:1")
+	time.Sleep(2 * time.Second) // The node loads its checkpoint.
+	cellMap, err := isolated.Client.CellMap(t.Context())
+	skipExpectedFailure(t, err == nil && len(cellMap.Moves) == 0, "the node answers with a cell map that lacks eu-1")
+}
