@@ -22,8 +22,6 @@ type InstanceDigests struct {
 	Instance string `json:"instance,omitempty"`
 	// ConfirmedCell is the digest of the cell's name, while the instance may acknowledge actions.
 	ConfirmedCell string `json:"confirmed_cell,omitempty"`
-	// isReady is set by ProbeInstances. A ready node of release 0.1.0 has no digests.
-	isReady bool
 }
 
 // trialEvidence holds what the synchronizations since the last successful one have shown.
@@ -34,15 +32,15 @@ type trialEvidence struct {
 	hasOtherInstance atomic.Bool
 	// wasOtherRegistered is set once this node, as a follower, has found another instance in the directory.
 	wasOtherRegistered atomic.Bool
-	// wasAccessDenied, and hasUnidentifiedNode for the cell's servers, indicate a trial on an unlisted host, unless isAtListedServers is set.
-	wasAccessDenied, hasUnidentifiedNode, isAtListedServers atomic.Bool
+	// wasAccessDenied indicates a trial on an unlisted host, unless isAtListedServers is set.
+	wasAccessDenied, isAtListedServers atomic.Bool
 }
 
 // MayBeTrialRestore reports that this instance was restored, and that the cell may still run elsewhere, or that this node
 // has yet to ask. If neither the directory nor another instance answers, it counts as the real cell.
 func (o *Ownership) MayBeTrialRestore() bool {
 	e := &o.trialEvidence
-	isUnlisted := (e.wasAccessDenied.Load() || e.hasUnidentifiedNode.Load()) && !e.isAtListedServers.Load()
+	isUnlisted := e.wasAccessDenied.Load() && !e.isAtListedServers.Load()
 	return o.isUnconfirmedRestore() && (!e.isCollected.Load() || e.hasOtherInstance.Load() || isUnlisted)
 }
 
@@ -109,8 +107,6 @@ func (m *Mover) collectTrialEvidence(ctx context.Context, syncErr error) {
 			e.isAtListedServers.Store(true)
 		case digests.ConfirmedCell == hashJSON(own.Cell):
 			e.hasOtherInstance.Store(true)
-		case digests.isReady && digests.Instance == "":
-			e.hasUnidentifiedNode.Store(true)
 		}
 	}
 	isOtherRegistered := report.Instances[own.Cell] != 0 && report.Instances[own.Cell] != own.Instance
@@ -150,8 +146,7 @@ func (v *View) ProbeInstances(ctx context.Context, servers []string) []InstanceD
 	return iter.Mapper[string, InstanceDigests]{MaxGoroutines: len(servers)}.Map(servers, func(server *string) (digests InstanceDigests) {
 		if probe, err := v.newClient([]string{*server}); err == nil {
 			defer probe.Close()
-			err = probe.Call(ctx, http.MethodGet, "/readyz", nil, &digests) // A failure leaves digests zero.
-			digests.isReady = err == nil
+			_ = probe.Call(ctx, http.MethodGet, "/readyz", nil, &digests) // A failure leaves digests zero.
 		}
 		return digests
 	})

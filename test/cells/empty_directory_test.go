@@ -164,12 +164,6 @@ func TestCellIsAddedWhileANodeOfTheDirectoryIsPartitioned(t *testing.T) {
 	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
 	harness.RunCommand(t, 0, arguments...)
 	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
-
-	// The partitioned node must not answer with its cell map, which lacks the added cell.
-	harness.WaitUntil(t, func(c *assert.CollectT) {
-		_, err := partitioned.Client.CellMap(t.Context())
-		require.ErrorContains(c, err, "ask another node")
-	})
 }
 
 func TestEmptyDirectoryWaitsForACellInTheFileOfOneNode(t *testing.T) {

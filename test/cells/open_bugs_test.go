@@ -60,14 +60,12 @@ func TestOpenBugLeaseHidesAClusterThatOnlyADedicatedCellExpects(t *testing.T) {
 }
 
 func TestOpenBugIsolatedNodeServesItsStaleCellMap(t *testing.T) {
-	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{Secure: true})
-	// A refused token stands for a partition of the API ports.
-	arguments := []string{"--fleet-token-file", harness.WriteFile(t, "token", "revoked")}
-	if *isControl {
-		arguments = nil
+	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
+	isolated := fleet.Cells[0].Nodes[2]
+	if !*isControl {
+		partitionLastNode(t, fleet.Cells[0])
 	}
-	isolated := partitionLastNode(t, fleet.Cells[0], arguments...)
-	majority := &localcell.Cell{Nodes: fleet.Cells[0].Nodes[:2], Credentials: fleet.Cells[0].Credentials}
+	majority := &localcell.Cell{Nodes: fleet.Cells[0].Nodes[:2]}
 	require.NoError(t, majority.WaitUntilReady(t.Context()))
 	sendViolations(t, newClient(t, majority), "eu-1:1")
 	time.Sleep(2 * time.Second) // The node loads its checkpoint.

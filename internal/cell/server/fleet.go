@@ -38,18 +38,10 @@ func (s *Server) checkCellMap(ctx context.Context) error {
 	if _, err := s.node.Verdicts(); err != nil {
 		return err
 	}
-	if err := s.checkNodeReady(ctx); err != nil {
-		return err
-	}
-	return s.fleetView.CheckListedCells(ctx)
-}
-
-// checkNodeReady fails if this node is not ready although its cell is.
-func (s *Server) checkNodeReady(ctx context.Context) error {
 	if !s.node.Ready() && s.fleetView.IsCellCurrent(ctx) {
 		return newHTTPError(http.StatusServiceUnavailable, "the node is not ready, so its cell map may lack a cell: ask another node")
 	}
-	return nil
+	return s.fleetView.CheckListedCells(ctx)
 }
 
 func (s *Server) getCellMap(w http.ResponseWriter, r *http.Request) error {
@@ -60,10 +52,6 @@ func (s *Server) getCellMap(w http.ResponseWriter, r *http.Request) error {
 	}
 	if cluster != "" {
 		index = index.SelectMoves(cluster)
-	} else if s.options.Ownership.Cell() != "" {
-		if err := s.checkNodeReady(r.Context()); err != nil {
-			return err
-		}
 	}
 	cellMap := *index.CellMap()
 	if cellMap.Cells == nil {
