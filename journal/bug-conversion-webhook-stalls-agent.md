@@ -14,3 +14,5 @@
 
 **A failed attempt** ended the watches at the first failure, which cut that to a few seconds. Another tester (a model) showed that an outage of 2 s then became a coverage gap
 or a lost window of 22 s, where waiting loses nothing. It was undone.
+
+A third tester (a model) showed that the stall does not end after 80 s if only past revisions need the failed webhook, because the discovery lists the present one. That is open too.
