@@ -10,3 +10,5 @@
 
 **A bug of that fix,** found by an independent tester (a model): a follower of a refused trial counted as real after one restart of the directory. It now remembers that the directory had another
 instance (`TestFollowerStaysATrialOnceTheDirectoryHasNamedAnotherInstance`).
+A third tester showed that this silenced followers after a restore of the whole fleet, so the instances of a directory that is not complete do not count
+(`TestFollowerIgnoresTheInstancesOfARestoredDirectory`).

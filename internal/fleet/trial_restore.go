@@ -110,8 +110,10 @@ func (m *Mover) collectTrialEvidence(ctx context.Context, syncErr error) {
 		}
 	}
 	isOtherRegistered := report.Instances[own.Cell] != 0 && report.Instances[own.Cell] != own.Instance
+	// A restored directory has only the instances of its backup, and refuses none.
+	mayRefuse := report.IsRegistered || s.Confirmation.Instance == 0
 	switch isConflict := errors.Is(syncErr, ErrConflict) || client.GetStatusCode(syncErr) == http.StatusConflict; {
-	case syncErr == nil && (isOtherRegistered && report.identity != own || e.wasOtherRegistered.Load()):
+	case syncErr == nil && (isOtherRegistered && mayRefuse && report.identity != own || e.wasOtherRegistered.Load()):
 		e.wasOtherRegistered.Store(true)
 		e.isCollected.Store(false)
 		return // Only a registration shows whether this instance replaces that one.

@@ -90,7 +90,7 @@ func TestFollowerOfARestoredCellIsNoTrialIfOnlyItsInstanceAnswersAtItsServers(t 
 	require.True(t, isTrial(&probedCells{digests: []InstanceDigests{own, original.GetInstanceDigests()}}))
 	require.True(t, isTrial(&probedCells{}))
 	for instance, expected := range map[uint64]bool{testInstance: true, testInstance + 1: false} {
-		report := Report{identity: identity{"a", instance}, Instances: map[string]uint64{"a": testInstance}}
+		report := Report{identity: identity{"a", instance}, IsRegistered: expected, Instances: map[string]uint64{"a": testInstance}}
 		require.Equal(t, expected, isTrial(&answeringDirectory{probedCells{digests: []InstanceDigests{own}}, report}))
 	}
 }
@@ -118,9 +118,17 @@ func TestOpenBugTrialBesideAnEarlierReleaseCountsAsTheRealCell(t *testing.T) {
 func TestFollowerStaysATrialOnceTheDirectoryHasNamedAnotherInstance(t *testing.T) {
 	restored := restoreInstance(t, newConfirmed(t), testInstance+1)
 	unavailable := probedCells{digests: []InstanceDigests{restored.GetInstanceDigests()}}
-	report := Report{identity: identity{"a", testInstance}, Instances: map[string]uint64{"a": testInstance}}
+	report := Report{identity: identity{"a", testInstance}, IsRegistered: true, Instances: map[string]uint64{"a": testInstance}}
 	for index, cells := range []Cells{&unavailable, &answeringDirectory{unavailable, report}, &unavailable} {
 		(&Mover{node: restoredFollower{}, ownership: restored, cells: cells}).syncAsFollower(t.Context())
 		require.Equal(t, index > 0, restored.MayBeTrialRestore())
 	}
+}
+
+func TestFollowerIgnoresTheInstancesOfARestoredDirectory(t *testing.T) {
+	restored := restoreInstance(t, newConfirmed(t), testInstance+1)
+	report := Report{identity: identity{"a", testInstance + 2}, Instances: map[string]uint64{"a": testInstance}}
+	cells := &answeringDirectory{probedCells{digests: []InstanceDigests{restored.GetInstanceDigests()}}, report}
+	(&Mover{node: restoredFollower{}, ownership: restored, cells: cells}).syncAsFollower(t.Context())
+	require.False(t, restored.MayBeTrialRestore())
 }
