@@ -13,3 +13,5 @@
 **Cost.** A snapshot visits a raised device's descendants until it finds an earlier holder. A cell that replays such a snapshot from the log of an earlier commit keeps the stored verdict and disputes it.
 
 Another independent tester (a model) found that an earlier holder of another resource caused the same warning. Only holders of the raised resource now count: `TestHolderOfAnotherResourceKeepsNoBaselineInSnapshot`.
+
+**Remaining,** found by a third tester (a model). A holder that the snapshot moves from another device still counts as an earlier one, because its former record is not read. No fix was tried. `TestOpenBugs` has the expected failure.

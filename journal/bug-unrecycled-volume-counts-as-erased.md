@@ -39,3 +39,5 @@ Another independent tester (a model) found two more under a real controller. Bot
 | The volume is edited by hand in a lost window | A recycling and a later edit leave the same object as the edit alone |
 | A `Failed` volume with the policy `Delete` is deleted by hand | No fix was tried. The controller retries a failed deleter, and after a success it deletes the volume in the same phase. |
 | A volume with unerased data and no `claimRef` is bound, recycled and deleted in one lost window. The next tenant gets a false conflict. | This fix caused it, and a tester (a model) found it. The deletion alone gives the same snapshot, so the false alert is kept instead of the missed one. |
+| A `Failed` volume that was bound in advance, or a terminating `Bound` one, is recycled in a lost window. The next tenant gets a false conflict. | The fix of the further cases caused it, and a tester (a model) found it. Those cases give the same snapshot, so the false alert is kept too. |
+| A `Released` volume is deleted before its recycler has finished | No fix was tried. The recycler's pod can still succeed after the deletion, and the mapping does not follow it. |

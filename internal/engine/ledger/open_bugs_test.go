@@ -57,6 +57,12 @@ func TestOpenBugs(t *testing.T) {
 			s.requireSafe(`"put_node":{"name":"n","uid":"first","capacity":{"cpu":8}}`, formatBind("stale", "n", 7), successor)
 			return s.applyAction(formatSnapshot(successor, formatBind("new", "n", 6))).Rules != nil
 		},
+		"a holder from another device makes a snapshot's larger device inflated": func(s *script) bool {
+			const other = `"put_counter":{"family":"device","name":"other"}`
+			s.requireSafe(formatCounterInUnit(40, "count"), other, formatDeviceCharge("a", 30),
+				`"put_charges":{"holder":"b","charges":[{"family":"device","counter":"other","amounts":{"m":60}}]}`)
+			return s.applyAction(formatSnapshot(formatCounterInUnit(80, "count"), other, formatDeviceCharge("b", 60))).Rules == nil
+		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)
 			return s.applyAction(formatBind("p1", "node1", 1)).Rules != nil
