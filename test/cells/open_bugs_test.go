@@ -72,3 +72,38 @@ func TestOpenBugIsolatedNodeServesItsStaleCellMap(t *testing.T) {
 	cellMap, err := isolated.Client.CellMap(t.Context())
 	skipExpectedFailure(t, err == nil && len(cellMap.Moves) == 0, "the node answers with a cell map that lacks eu-1")
 }
+
+func TestOpenBugConfirmedDrainListsADeletedCluster(t *testing.T) {
+	fleet, operator := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
+	directory := fleet.Cells[0]
+	sendViolations(t, operator, "eu-1:1")
+	runCommand(t, directory, 0, "clusters", "delete", "eu-1", "--yes")
+	added := startAndAddCell(t, fleet, "added")
+	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
+	if !*isControl {
+		moveCluster(t, operator, "eu-1", "added")
+	}
+	added.Kill()
+	restoreCell(t, directory, backUpCell(t, directory))
+	runCommand(t, directory, 0, "cells", "confirm", "c1", "--drained", "added")
+	time.Sleep(time.Second)
+	skipExpectedFailure(t, strings.Contains(runCommand(t, directory, 0, "status"), "eu-1"), "the status lists the deleted cluster eu-1")
+}
+
+func TestOpenBugTrialOfTheDirectoryConfirmsItselfAfterAnOutageOfTheOriginal(t *testing.T) {
+	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
+	original := fleet.Cells[0]
+	trial, err := localcell.New(localcell.Options{Binary: harness.Binary, NodeCount: 1, Arguments: original.Nodes[0].Arguments})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, trial.Close()) })
+	restoreCell(t, trial, backUpCell(t, original))
+	if !*isControl {
+		original.Kill()
+	}
+	operator := newClient(t, trial)
+	t.Log("addition:", operator.ChangeCell(t.Context(), "c1", api.CellChange{Servers: trial.URLs()}))
+	require.NoError(t, original.Start(t.Context()))
+	waitForReply(t, original, "eu-1:1", "200")
+	t.Log("confirmation:", operator.ChangeCell(t.Context(), "c1", api.CellChange{ConfirmedCells: []string{"c1"}}))
+	skipExpectedFailure(t, strings.HasPrefix(postViolation(t, trial, "eu-1:1"), "200"), "two instances acknowledge eu-1:1")
+}
