@@ -7,4 +7,3 @@
 - **Cost.** None.
 
 **CI showed it again** on a busy machine: the test repeated the request until each node was ready, and a second request revoked the intact node. That was [a bug of the node](bug-repeated-recovery-revokes-intact-node.md).
-That the cell accepted the second is [an open bug](bug-repeated-recovery-revokes-intact-node.md).
