@@ -6,14 +6,15 @@
 
 **Cause.** The agent reads a suspected write's namespaces again, because its watch can lag. If that failed, it kept nothing of the batch.
 
-**Fix.** It keeps such events, and decides them when the API server returns.
+**Fix.** It keeps such events, and decides them when the API server returns, before it next says that the stream delivers.
 
 **Test.** `TestWritesThatAStoppingAPIServerFlushesAreCheckedAtItsReturn` in `internal/source/kube/audit` fails without the fix.
 
 **Cost.** Memory for up to 10,000 events without their bodies.
 
-**A regression,** found by another tester (a model): a held write stopped the reports of liveness, although another API server delivered.
-They now continue (`TestLivenessIsReportedWhileAWriteIsHeld`).
+**Still open,** found by another tester (a model), with the expected failure `TestOpenBugCellLearnsNothingWhileAWriteIsHeld`. No fix was built: a report has no field for an undecided write.
 
-**Still open,** found by that tester: if the agent restarts too, a held write can be lost without a note. No fix was built, because a report has no field for an undecided write.
-The expected failure is `TestOpenBugHeldWriteIsNotReported`.
+- While a write is held, the stream reads as stopped, even if another API server delivers. That is new with this fix, and stays, because writes are not checked then.
+- If the agent restarts within 80 s, the write is lost without a note.
+
+**A failed attempt** continued the reports of liveness while a write was held. A third tester (a model) showed that `status --exit-code` was then 0 with a write unchecked for 140 s. It was undone.

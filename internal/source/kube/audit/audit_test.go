@@ -207,10 +207,3 @@ func TestWritesThatAStoppingAPIServerFlushesAreCheckedAtItsReturn(t *testing.T) 
 	require.Len(t, f.reports[0].Writes, 1)
 	require.Equal(t, "globex", f.reports[0].Writes[0].Namespace)
 }
-
-func TestLivenessIsReportedWhileAWriteIsHeld(t *testing.T) {
-	f := newFixtureWithSuspect(t)
-	require.Error(t, f.sendPending(t.Context()))
-	require.Len(t, f.reports, 1)
-	require.True(t, f.reports[0].IsReceiving)
-}

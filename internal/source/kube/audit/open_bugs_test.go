@@ -37,10 +37,10 @@ func newFixtureWithSuspect(t *testing.T) *fixture {
 	return f
 }
 
-// TestOpenBugHeldWriteIsNotReported is an expected failure. The cell should learn that a write is undecided.
-func TestOpenBugHeldWriteIsNotReported(t *testing.T) {
+// TestOpenBugCellLearnsNothingWhileAWriteIsHeld is an expected failure. The cell should learn that the stream delivers, and that a write is undecided.
+func TestOpenBugCellLearnsNothingWhileAWriteIsHeld(t *testing.T) {
 	f := newFixtureWithSuspect(t)
 	require.Error(t, f.sendPending(t.Context()))
-	require.Equal(t, []api.AuditReport{{IsReceiving: true}}, f.reports, "the bug is fixed")
-	t.Skip("expected failure: a restart loses the write without a note")
+	require.Empty(t, f.reports, "the bug is fixed")
+	t.Skip("expected failure: the stream reads as stopped, and a quick restart loses the write without a note")
 }

@@ -141,14 +141,9 @@ func (r *Receiver) sendPending(ctx context.Context) error {
 	if err := r.sendWrites(ctx, r.backlog.listWrites()); err != nil {
 		return err
 	}
-	_, err := r.checkWrites(ctx, r.suspects.listEvents())
-	if err != nil && !r.backlog.isEmpty() {
+	if _, err := r.checkWrites(ctx, r.suspects.listEvents()); err != nil {
 		return err
 	}
-	return errors.Join(err, r.sendLivenessAndDeletions(ctx))
-}
-
-func (r *Receiver) sendLivenessAndDeletions(ctx context.Context) error {
 	for {
 		receivedAt := time.Unix(0, r.receivedAt.Load())
 		report := api.AuditReport{
