@@ -113,8 +113,10 @@ func (c *Client) refreshRoutes(ctx context.Context, cluster string, failed *node
 	if previous := c.refreshedCluster.Swap(&cluster); previous != nil && *previous != cluster {
 		c.hasSeveralClusters.Store(true)
 	}
+	// Other goroutines now read cluster through refreshedCluster, so it must not be assigned.
+	queriedCluster := cluster
 	if c.hasSeveralClusters.Load() {
-		cluster = ""
+		queriedCluster = ""
 	}
 	if !c.routeRefreshLimiter.Allow() {
 		return
@@ -124,7 +126,7 @@ func (c *Client) refreshRoutes(ctx context.Context, cluster string, failed *node
 	pools = slices.AppendSeq(pools, maps.Values(c.cellPools))
 	c.mutex.Unlock()
 	for _, pool := range pools {
-		if pool != nil && !pool.hasSameNodes(failed) && c.fetchRoutes(ctx, cluster, pool) == nil {
+		if pool != nil && !pool.hasSameNodes(failed) && c.fetchRoutes(ctx, queriedCluster, pool) == nil {
 			return
 		}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,4 +47,20 @@ func TestClientLearnsAnEarlierRouteFromARestoredDirectory(t *testing.T) {
 			require.Eventually(t, func() bool { return c.routes.Load().CellMap().Revision == restored.Revision }, waitTimeout, time.Millisecond)
 		})
 	}
+}
+
+func TestConcurrentRouteRefreshesDoNotModifyThePublishedCluster(t *testing.T) {
+	c := newTestClient(t, Options{}, startFakeNode(t))
+	clusters := []string{"eu-1", "eu-2", "us-1", "us-2"}
+	var refreshes sync.WaitGroup
+	for _, cluster := range clusters {
+		refreshes.Go(func() {
+			for range 20_000 {
+				c.refreshRoutes(t.Context(), cluster, c.homePool)
+			}
+		})
+	}
+	refreshes.Wait()
+	require.True(t, c.hasSeveralClusters.Load())
+	require.Contains(t, clusters, *c.refreshedCluster.Load())
 }
