@@ -18,3 +18,5 @@ A second comparison, on another such machine, covers the later fixes:
 | p99 from commit to alert, ms | 15.0, 15.3, 14.8 | 15.8, 14.1, 14.3 |
 
 No median after the fixes is worse than the worst run before them. The Kubernetes agent, alert storms and moves were not timed.
+
+In a third comparison, other work on the host spoiled two of the three pairs. The remaining pair gave 1.99M actions/s and a p99 of 15.2 ms before (fd57c2a), and 1.95M and 14.0 ms after (5f63eac).

@@ -9,7 +9,7 @@ NEWEST_API_SERVER := .tools/kubernetes-$(NEWEST_KUBERNETES)/bin/kube-apiserver
 # Each test runs an API server, which takes about 400 MB. Most of the time it waits for a page.
 KUBERNETES_PARALLELISM ?= 6
 
-.PHONY: kubernetes-tools test-kubernetes test-kubernetes-oldest test-kubernetes-newest test-quota bench-kubernetes
+.PHONY: kubernetes-tools newest-api-server test-kubernetes test-kubernetes-oldest test-kubernetes-newest test-quota bench-kubernetes
 
 kubernetes-tools: .tools/kubernetes/installed .tools/etcd/etcd .tools/etcd/etcdctl
 
@@ -25,6 +25,8 @@ kubernetes-tools: .tools/kubernetes/installed .tools/etcd/etcd .tools/etcd/etcdc
 
 .tools/etcd/etcdctl: test/kubernetes/etcd/go.mod
 	go build -C test/kubernetes/etcd -o "$(ETCD_TOOLS)/etcdctl" go.etcd.io/etcd/etcdctl/v3
+
+newest-api-server: $(NEWEST_API_SERVER)
 
 $(NEWEST_API_SERVER):
 	go build -C test/kubernetes/quota -mod=mod -o "$(CURDIR)/$@" -ldflags "-X k8s.io/component-base/version.gitVersion=v$(NEWEST_KUBERNETES)" \
