@@ -12,8 +12,4 @@
 
 **Cost.** No format changes. The replay of an earlier build's log with such a loss has one more incident, so one push can repeat.
 
-**Still open,** found by the developer (a model) by reading: the further rule is off when its coverage is lost, and is switched on after the closure. The tracker cannot tell it
-from a rule that was never covered, and the result has no field for that. No fix was tried. `TestOpenBugUncoveredRuleThatIsEnabledAfterAClosureNeverPages` is the expected failure.
-
-Another tester (a model) confirmed that case, and found a second: a further loss that begins and ends within one step does not page, because a result has only the step's last coverage.
-A fix needs a new field in the result, and none was tried. `TestOpenBugBriefFurtherLossOfCoverageNeverPagesAfterAClosure` is the expected failure.
+That fix missed [two cases](bug-enabled-or-brief-coverage-loss-never-pages.md).

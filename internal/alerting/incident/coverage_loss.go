@@ -47,6 +47,7 @@ func (s *State) reportCoverageLoss(epoch string, version int64) {
 }
 
 // hasNewGapRule reports whether epoch.Coverage names a rule that is not off, and that tracked.UncoveredRules does not include.
+// A correction shows a further loss only in this way, because it has no CoverageLossVersion.
 func (s *State) hasNewGapRule(tracked *Cluster, epoch *cluster.EpochOutcome) bool {
 	previous := slices.Sorted(slices.Values(tracked.UncoveredRules))
 	wasUncovered := func(name string) bool {
@@ -65,9 +66,9 @@ func (s *State) hasNewGapRule(tracked *Cluster, epoch *cluster.EpochOutcome) boo
 }
 
 // reportFurtherLoss pages for a loss that has widened after an operator closed its incident. One window covers all rules.
-func (s *State) reportFurtherLoss(tracked *Cluster, epoch *cluster.EpochOutcome) {
+func (s *State) reportFurtherLoss(tracked *Cluster, epoch *cluster.EpochOutcome, version int64) {
 	if tracked.IsCoverageLost && tracked.AttachedEpoch == epoch.Cluster && !epoch.State.Retired && len(tracked.byCondition[uncoveredCondition]) == 0 {
-		s.reportCoverageLoss(epoch.Cluster, epoch.State.End)
+		s.reportCoverageLoss(epoch.Cluster, version)
 	}
 }
 

@@ -77,11 +77,9 @@ func TestOnlyAFurtherLossOfCoveragePagesAfterAClosure(t *testing.T) {
 	require.Empty(t, c.reviewAfter(time.Hour))
 }
 
-func TestOpenBugUncoveredRuleThatIsEnabledAfterAClosureNeverPages(t *testing.T) {
+func TestFurtherLossThatEndsWithItsWindowPagesAndResolves(t *testing.T) {
 	c := newClosedLoss(t)
-	c.applyGap("volume-conflict", string(warningRule))
-	c.settings.Rules = nil
-	c.applyConfig()
-	require.Empty(t, c.applyGap("volume-conflict", string(warningRule)), "the bug is fixed: remove its known issue")
-	t.Skip("expected failure")
+	c.applyAction(cluster.Documents{HasCoverage: true, CoverageLossVersion: 2, UncoveredWindows: []api.VersionRange{{From: 1, To: 2}}})
+	require.Len(t, c.listOpen(), 1)
+	require.Empty(t, c.reviewAfter(time.Hour))
 }

@@ -51,9 +51,12 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 	if tracked.HasUntrackedMembers && !epoch.State.Failed && (epoch.HasFindingCounts || epoch.HasCoverage || epoch.SnapshotApplied) {
 		tracked.endUntrackedMembers(s.Time, len(epoch.Evaluated) > 0)
 	}
+	if epoch.CoverageLossVersion != 0 { // The windows of the same result can end this loss.
+		s.reportFurtherLoss(tracked, epoch, epoch.CoverageLossVersion)
+	}
 	s.reportUncoveredWindows(tracked, epoch)
 	if hasFurtherLoss {
-		s.reportFurtherLoss(tracked, epoch)
+		s.reportFurtherLoss(tracked, epoch, epoch.State.End)
 	}
 	s.reportLostWindows(tracked, epoch)
 	s.reportStoppedLedger(tracked, epoch)

@@ -23,6 +23,8 @@ type coverageHistory struct {
 	IsImported bool `json:"is_imported,omitempty"`
 	// NeverCovered has the rules that every coverage so far has named, in earlier epochs too, sorted.
 	NeverCovered []string `json:"never_covered,omitempty"`
+	// LostRules has the rules whose loss the open window stands for, sorted. It is replaced, never modified.
+	LostRules []string `json:"lost_rules,omitempty"`
 	// Windows is replaced, never modified. The last one ends at math.MaxInt64 while the loss lasts.
 	Windows []api.VersionRange `json:"windows,omitempty"`
 }
@@ -48,13 +50,13 @@ func (c *Cluster) trackCoverage(work *Work, previous []action.CoverageGap, decid
 	history := &c.findEpoch(work.Cluster).Coverage
 	previousWindows, wasCurrent := history.Windows, history.IsCurrent
 	if work.Assembled != nil {
-		c.recordCoverage(history, work.Assembled.Version, c.LedgerReport.Coverage)
+		c.recordCoverage(history, work.Assembled.Version, c.LedgerReport.Coverage, decided)
 	}
 	for index, evaluated := range work.Actions {
 		if stated := findCoverage(evaluated.Body); stated != nil {
-			c.recordCoverage(history, evaluated.Version, stated.Gaps)
+			c.recordCoverage(history, evaluated.Version, stated.Gaps, decided)
 		} else if index == 0 && !history.IsCurrent && !history.IsImported {
-			c.recordCoverage(history, evaluated.Version, previous)
+			c.recordCoverage(history, evaluated.Version, previous, decided)
 		}
 	}
 	// An earlier release may have published the configuration's step, without the window of trackEnabledRules.
@@ -69,8 +71,15 @@ func (c *Cluster) trackEnabledRules(decided *EpochOutcome) {
 	history := &c.findEpoch(c.LedgerEpoch).Coverage
 	wasLost := history.isLost()
 	hasUncoveredVersion := wasLost && history.Windows[len(history.Windows)-1].From <= c.ledger.Version()
-	if history.IsStarted && !history.IsImported && !hasUncoveredVersion && !c.IsLedgerStale {
-		if c.recordCoverage(history, c.ledger.Version()+1, c.ledger.Coverage()); history.isLost() != wasLost {
+	switch {
+	case !history.IsStarted || history.IsImported || c.IsLedgerStale:
+	case hasUncoveredVersion: // Only an action ends this window, or the loss of one of its rules.
+		if _, lostRules := history.classifyGaps(c.ledger.Coverage(), c.isRuleEnabled); history.hasNewLoss(lostRules) {
+			history.LostRules = sortUniqueNames(append(lostRules, history.LostRules...))
+			decided.CoverageLossVersion = c.ledger.Version() + 1
+		}
+	default:
+		if c.recordCoverage(history, c.ledger.Version()+1, c.ledger.Coverage(), decided); history.isLost() != wasLost {
 			decided.UncoveredWindows = history.Windows
 		}
 	}
@@ -90,35 +99,58 @@ func findCoverage(body action.Body) (stated *action.PutCoverage) {
 	return stated
 }
 
-func (c *Cluster) recordCoverage(history *coverageHistory, version int64, gaps []action.CoverageGap) {
+func (c *Cluster) isRuleEnabled(rule api.Rule) bool {
 	evaluation := c.state.Configure.Evaluation
-	history.recordGaps(version, gaps, func(rule api.Rule) bool {
-		return evaluation == nil || evaluation.GetMode(c.name, rule) != config.ModeOff
+	return evaluation == nil || evaluation.GetMode(c.name, rule) != config.ModeOff
+}
+
+func (c *Cluster) recordCoverage(history *coverageHistory, version int64, gaps []action.CoverageGap, decided *EpochOutcome) {
+	previous := *history
+	history.recordGaps(version, gaps, c.isRuleEnabled)
+	if decided.CoverageLossVersion == 0 && previous.hasNewLoss(history.LostRules) {
+		decided.CoverageLossVersion = version
+	}
+}
+
+// hasNewLoss reports whether lostRules has a rule that h.LostRules does not include.
+func (h *coverageHistory) hasNewLoss(lostRules []string) bool {
+	return slices.ContainsFunc(lostRules, func(name string) bool { return !includesGapRule(h.LostRules, name) })
+}
+
+// includesGapRule reports whether sortedNames has name, or a rule that encloses it.
+func includesGapRule(sortedNames []string, name string) bool {
+	return slices.ContainsFunc(action.ListEnclosingGapRules(name), func(enclosing string) bool {
+		_, found := slices.BinarySearch(sortedNames, enclosing)
+		return found
 	})
+}
+
+func sortUniqueNames(names []string) []string {
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// classifyGaps returns the rules of gaps that were never covered, and those of the others that are enabled, both sorted.
+func (h *coverageHistory) classifyGaps(gaps []action.CoverageGap, isEnabled func(api.Rule) bool) (neverCovered, lostRules []string) {
+	for _, gap := range gaps {
+		for _, name := range gap.Rules {
+			rule, isPartial := action.ParseGapRule(name)
+			// Release 0.1.0 read none of the kinds whose gap has only partial rules.
+			if includesGapRule(h.NeverCovered, name) || !h.IsStarted || isPartial && h.IsImported {
+				neverCovered = append(neverCovered, strings.Clone(name))
+			} else if isEnabled(api.Rule(rule)) {
+				lostRules = append(lostRules, strings.Clone(name))
+			}
+		}
+	}
+	return sortUniqueNames(neverCovered), sortUniqueNames(lostRules)
 }
 
 // recordGaps takes the gaps that hold from version on. The first call for h does not need isEnabled.
 func (h *coverageHistory) recordGaps(version int64, gaps []action.CoverageGap, isEnabled func(api.Rule) bool) {
-	var neverCovered []string
-	isLost := false
-	for _, gap := range gaps {
-		for _, name := range gap.Rules {
-			rule, isPartial := action.ParseGapRule(name)
-			isListed := slices.ContainsFunc(action.ListEnclosingGapRules(name), func(enclosing string) bool {
-				_, found := slices.BinarySearch(h.NeverCovered, enclosing)
-				return found
-			})
-			// Release 0.1.0 read none of the kinds whose gap has only partial rules.
-			if isListed || !h.IsStarted || isPartial && h.IsImported {
-				neverCovered = append(neverCovered, strings.Clone(name))
-			} else if isEnabled(api.Rule(rule)) {
-				isLost = true
-			}
-		}
-	}
-	slices.Sort(neverCovered)
-	h.NeverCovered, h.IsStarted = slices.Compact(neverCovered), true
-	h.IsCurrent, h.IsImported = true, false
+	h.NeverCovered, h.LostRules = h.classifyGaps(gaps, isEnabled)
+	h.IsStarted, h.IsCurrent, h.IsImported = true, true, false
+	isLost := len(h.LostRules) > 0
 	if isLost == h.isLost() {
 		return
 	}

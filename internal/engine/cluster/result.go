@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -87,6 +88,8 @@ type Documents struct {
 	Coverage    []action.CoverageGap `json:"coverage,omitempty"`
 	// UncoveredWindows, unless it is nil, replaces the versions at which the source had lost the coverage of a rule.
 	UncoveredWindows []api.VersionRange `json:"uncovered_windows,omitempty"`
+	// CoverageLossVersion, unless it is 0, is the first version from which a further enabled rule had lost its coverage.
+	CoverageLossVersion int64 `json:"coverage_loss_version,omitempty"`
 	// FindingCounts replaces the counts of the cluster, whatever its epoch, if HasFindingCounts is set.
 	HasFindingCounts bool                  `json:"has_finding_counts,omitempty"`
 	FindingCounts    []ledger.FindingCount `json:"finding_counts,omitempty"`
@@ -94,7 +97,7 @@ type Documents struct {
 
 func (d *Documents) isEmpty() bool {
 	return len(d.Alerts)+len(d.Activations)+len(d.Cleared)+len(d.LostWindows)+len(d.Faults) == 0 &&
-		d.LedgerRestartVersion == 0 && !d.HasCoverage && !d.HasFindingCounts && d.UncoveredWindows == nil
+		d.LedgerRestartVersion == 0 && !d.HasCoverage && !d.HasFindingCounts && d.UncoveredWindows == nil && d.CoverageLossVersion == 0
 }
 
 // addLedgerOutput copies the lists of output.
@@ -237,6 +240,7 @@ func (o *EpochOutcome) append(later *EpochOutcome) {
 	if later.UncoveredWindows != nil {
 		o.UncoveredWindows = later.UncoveredWindows
 	}
+	o.CoverageLossVersion = cmp.Or(o.CoverageLossVersion, later.CoverageLossVersion)
 	if later.HasFindingCounts {
 		o.HasFindingCounts = true
 		o.FindingCounts = later.FindingCounts

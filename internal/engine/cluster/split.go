@@ -58,6 +58,8 @@ func (o *EpochOutcome) removeThrough(version int64) EpochOutcome {
 	head.State.End = version
 	head.State.Gap = false
 	head.UncoveredWindows = o.UncoveredWindows
+	// The loss must not follow UncoveredWindows, which can end it.
+	head.CoverageLossVersion, o.CoverageLossVersion = o.CoverageLossVersion, 0
 	getItself := func(version int64) int64 { return version }
 	head.Evaluated = removePrefix(&o.Evaluated, version, getItself)
 	head.Unchecked = removePrefix(&o.Unchecked, version, getItself)
