@@ -138,6 +138,25 @@ type cellReport struct {
 
 // GetStatus asks every cell. A cell that does not answer is unchecked, and so are its last known clusters.
 func (v *View) GetStatus(ctx context.Context) api.FleetStatus {
+	fleet := v.collectStatus(ctx)
+	// A moving cluster is in no report if its target answers before the move and its source after it. The target's next report has it.
+	if first := fleet; first.State == api.StateCurrent {
+		fleet = v.collectStatus(ctx)
+		isListed := map[string]bool{}
+		for _, cluster := range fleet.Clusters {
+			isListed[cluster.Cluster] = true
+		}
+		for _, cluster := range first.Clusters {
+			if !isListed[cluster.Cluster] {
+				fleet.Clusters = append(fleet.Clusters, cluster)
+			}
+		}
+	}
+	slices.SortStableFunc(fleet.Clusters, func(a, b api.FleetClusterStatus) int { return cmp.Compare(a.Cluster, b.Cluster) })
+	return fleet
+}
+
+func (v *View) collectStatus(ctx context.Context) api.FleetStatus {
 	fleet := api.FleetStatus{State: api.StateCurrent, Clusters: []api.FleetClusterStatus{}}
 	for _, report := range forEachCell(v.listCells(), func(cell string) cellReport { return v.fetchReport(ctx, cell) }) {
 		if report.status.State == api.StateCurrent && !report.hasAllClusters {
@@ -154,7 +173,6 @@ func (v *View) GetStatus(ctx context.Context) api.FleetStatus {
 			}
 		}
 	}
-	slices.SortStableFunc(fleet.Clusters, func(a, b api.FleetClusterStatus) int { return cmp.Compare(a.Cluster, b.Cluster) })
 	return fleet
 }
 

@@ -21,7 +21,7 @@ func (s *Server) getCluster(w http.ResponseWriter, r *http.Request) error {
 	if lost, isLost := s.options.Ownership.FindLostCluster(name); isLost && errors.Is(err, node.ErrUnknownCluster) {
 		described, err = lost, nil
 	}
-	if err != nil {
+	if err := s.recheckOwner(name, err); err != nil {
 		return err
 	}
 	return writeJSON(w, described)

@@ -49,7 +49,8 @@ func (s *Server) readView(r *http.Request, p *parameters) (*console.View, error)
 	if err := s.checkQuery(p, filter.Cluster); err != nil {
 		return nil, replaceRedirect(err)
 	}
-	return s.newView(r.Context(), filter), nil
+	view := s.newView(r.Context(), filter)
+	return view, replaceRedirect(s.recheckOwner(filter.Cluster, nil))
 }
 
 func (s *Server) getConsoleOverview(w http.ResponseWriter, r *http.Request) error {

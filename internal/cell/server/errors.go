@@ -29,6 +29,7 @@ var statusCodes = []struct {
 	code int
 }{
 	{action.ErrTooLarge, http.StatusRequestEntityTooLarge},
+	{cluster.ErrDropped, http.StatusServiceUnavailable},
 	{cluster.ErrNoLedger, http.StatusNotFound},
 	{node.ErrUnknownCluster, http.StatusNotFound},
 	{incident.ErrNotFound, http.StatusNotFound},

@@ -38,7 +38,8 @@ func (s *Server) getFindings(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
-		return s.scanFindings(r.Context(), query, func(line api.FindingLine) error { return stream.writeDocument(&line) })
+		err := s.scanFindings(r.Context(), query, func(line api.FindingLine) error { return stream.writeDocument(&line) })
+		return s.recheckOwner(query.Cluster, err)
 	})
 }
 
@@ -111,7 +112,7 @@ func (f *findingScan) scanCluster(ctx context.Context, name string, listed *api.
 			return errLimitReached
 		}
 		page, next, err := f.readPage(ctx, name, cursor)
-		if err != nil && !errors.Is(err, cluster.ErrNoLedger) {
+		if err != nil && !errors.Is(err, cluster.ErrNoLedger) || errors.Is(err, cluster.ErrDropped) && listed.HasReported() {
 			return fmt.Errorf("read the findings of cluster %s: %w", name, err)
 		}
 		page = slices.DeleteFunc(page, func(finding api.Finding) bool { return !f.query.Matches(&finding) })

@@ -41,6 +41,8 @@ type testNode struct {
 	*node.Node
 	interceptor atomic.Pointer[interceptor]
 	isIsolated  atomic.Bool
+	// beforeProofAge runs in the next call of ControlProofAge.
+	beforeProofAge atomic.Pointer[func()]
 	// transferredBytes counts the verdicts that moves have proposed.
 	transferredBytes atomic.Int64
 }
@@ -101,6 +103,9 @@ func (n *testNode) WithCluster(ctx context.Context, name string, task func(*clus
 }
 
 func (n *testNode) ControlProofAge() time.Duration {
+	if hook := n.beforeProofAge.Swap(nil); hook != nil {
+		(*hook)()
+	}
 	if n.isIsolated.Load() {
 		return time.Hour
 	}
@@ -115,6 +120,18 @@ type testServer struct {
 	client  *client.Client
 	// gapTimeout is that of the node, or 0 for the default.
 	gapTimeout time.Duration
+	// nextStatusBody replaces the next reply of GET /v1/status.
+	nextStatusBody atomic.Pointer[string]
+}
+
+func (s *testServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/v1/status" {
+		if body := s.nextStatusBody.Swap(nil); body != nil {
+			_, _ = io.WriteString(w, *body)
+			return
+		}
+	}
+	s.handler.ServeHTTP(w, r)
 }
 
 func startServer(t *testing.T, options Options) *testServer {
@@ -172,7 +189,7 @@ func (s *testServer) start(t *testing.T, options Options) {
 	s.node = &testNode{Node: member}
 	options.Node = s.node
 	s.handler = New(options)
-	s.Config.Handler = s.handler
+	s.Config.Handler = s
 	s.Start()
 	t.Cleanup(func() {
 		s.CloseClientConnections()

@@ -33,7 +33,11 @@ func (s *Server) getIncidents(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.beginRead(r.Context(), allowStale); err != nil {
 		return err
 	}
-	return writeDocuments(s, w, r, s.options.Incidents.List(filter, includeResolved))
+	incidents := s.options.Incidents.List(filter, includeResolved)
+	if err := s.recheckOwner(filter.Cluster, nil); err != nil {
+		return err
+	}
+	return writeDocuments(s, w, r, incidents)
 }
 
 func (s *Server) getIncident(w http.ResponseWriter, r *http.Request) error {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -59,6 +60,14 @@ func (s *Server) beginRead(ctx context.Context, allowStale bool) (*verdict.Store
 		return s.node.Verdicts()
 	}
 	return s.confirmRead(ctx)
+}
+
+// recheckOwner returns readErr, unless cluster has left this cell since checkQuery. The read may then have missed its data.
+func (s *Server) recheckOwner(cluster string, readErr error) error {
+	if cluster == "" {
+		return readErr
+	}
+	return cmp.Or(s.options.Ownership.CheckRead(cluster), readErr)
 }
 
 // describeCell returns the status of the clusters that this cell owns.

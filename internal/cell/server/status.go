@@ -41,6 +41,9 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	s.waitForNewProof(r.Context())
 	selectedName, _ := action.SplitEpoch(selectedCluster)
 	status := s.annotateStatus(s.node.GetClusterStatus(selectedName))
+	if err := s.recheckOwner(selectedCluster, nil); err != nil {
+		return err
+	}
 	status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
 		return !action.SelectsCluster(selectedName, cluster.Cluster) // The annotation adds the clusters that a restore has lost.
 	})

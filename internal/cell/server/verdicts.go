@@ -32,7 +32,8 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if query.store, err = s.beginRead(r.Context(), allowStale); err != nil {
+	query.store, err = s.beginRead(r.Context(), allowStale)
+	if err := s.recheckOwner(query.cluster, err); err != nil {
 		return err
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
@@ -52,7 +53,7 @@ func (s *Server) getWindow(w http.ResponseWriter, r *http.Request) error {
 			result, err = query.store.Window(query.cluster, query.from, query.to)
 		}
 	}
-	if err != nil {
+	if err := s.recheckOwner(query.cluster, err); err != nil {
 		return err
 	}
 	return writeJSON(w, api.Window{Result: result})

@@ -31,6 +31,9 @@ const (
 // ErrNoLedger reports a cluster that has evaluated nothing yet, or whose ledger was discarded after a panic.
 var ErrNoLedger = errors.New("no ledger")
 
+// ErrDropped is the ErrNoLedger of a cluster whose state a Drop has freed.
+var ErrDropped = fmt.Errorf("%w, because it belongs to another cell", ErrNoLedger)
+
 // Options configures a Cluster. Only Blocks is required.
 type Options struct {
 	Blocks *BlockStore
@@ -232,6 +235,9 @@ func (c *Cluster) HasLateArrival() bool { return c.hasLateArrival }
 
 // ReadLedger passes read the ledger, which it must not modify or keep, and the epoch whose state that is.
 func (c *Cluster) ReadLedger(read func(epoch string, current *ledger.Ledger)) error {
+	if c.state.Ownership.IsDropped {
+		return fmt.Errorf("cluster %q has %w", c.name, ErrDropped)
+	}
 	if !c.hasCurrentLedger() {
 		return fmt.Errorf("cluster %q has %w", c.name, ErrNoLedger)
 	}
