@@ -1,7 +1,9 @@
-# A drain of a cell whose alerts have all expired loses the end of its feed (open)
+# A drain of a cell whose alerts had all expired lost the end of its feed
 
 - **Found by** an independent tester (a model).
-- **Symptom.** A cursor that had missed those alerts no longer gets a notice. After an earlier interrupted drain, the copied alerts return instead, and a cursor beyond them counts as lost.
-- **Cause.** The archive takes its last `seq` from the alerts that it copies.
-- **Why it is open.** It was found too late for a tested fix, and none was attempted. The closed cell would have to report its last `seq`, and the archive to store it without a block.
-- **Test.** `TestOpenBugArchiveOfACellWithOnlyExpiredAlertsLacksItsLastSeq` is the expected failure.
+- **Symptom.** A cursor that had missed those alerts no longer got a notice. After an earlier interrupted drain, the copied alerts returned instead, and a cursor beyond them counted as lost.
+- **Cause.** The archive took its last `seq` from the alerts that it copied.
+- **Fix.** A closed cell reports its last `seq`. If the copy finds no alert although the archive ends before that, a command without alerts sets the archive's end and hides its earlier blocks.
+- **Rejected.** Reporting the last expired `seq` instead: more can expire between the report and the copy, while the end of a closed cell's feed is final.
+- **Tests.** `TestArchiveOfACellWithOnlyExpiredAlertsHasItsLastSeq`, and `TestCursorBeforeTheExpiredAlertsOfADrainedCellGetsANotice` with real processes.
+- **Cost.** The optional field `last_alert_seq` of a cell's load. The stored archive has no new field.

@@ -32,7 +32,9 @@ type closedCell struct {
 	firstSeq, lastSeq uint64
 }
 
-func (closedCell) GetLoad(context.Context, string) (Load, error) { return Load{IsClosed: true}, nil }
+func (c closedCell) GetLoad(context.Context, string) (Load, error) {
+	return Load{IsClosed: true, LastAlertSeq: c.lastSeq}, nil
+}
 
 func (c closedCell) ScanAlerts(_ context.Context, _ string, after uint64, visit func(api.Alert) error) (err error) {
 	if after > 0 && after+1 < c.firstSeq {
@@ -77,23 +79,39 @@ func TestDrainResumesAnArchiveThatRetentionHasOvertaken(t *testing.T) {
 	require.Len(t, resumed, 3)
 }
 
-// With firstSeq 8, which retains one alert, both cases pass.
-func TestOpenBugArchiveOfACellWithOnlyExpiredAlertsLacksItsLastSeq(t *testing.T) {
+func TestArchiveOfACellWithOnlyExpiredAlertsHasItsLastSeq(t *testing.T) {
 	const firstSeq, lastSeq = 9, 8
 	for name, interruptedSeq := range map[string]uint64{"first drain": 0, "repeated drain": 2} {
 		t.Run(name, func(t *testing.T) {
 			store, err := verdict.Open("", verdict.Options{Storage: kv.Options{FS: vfs.NewMem()}})
 			require.NoError(t, err)
 			defer store.Close()
-			for _, cell := range []closedCell{{firstSeq: 1, lastSeq: interruptedSeq}, {firstSeq: firstSeq, lastSeq: lastSeq}} {
+			archiveCell := func(cell closedCell) {
 				require.NoError(t, (&Mover{node: archivingNode{store: store}, cells: cell}).archiveCell(t.Context(), "b"))
 			}
+			alertCount := 0
 			scanArchive := func(after uint64) error {
-				return store.ScanArchive("b", after, api.AlertFilter{}, func([]byte) error { return nil })
+				return store.ScanArchive("b", after, api.AlertFilter{}, func([]byte) error {
+					alertCount++
+					return nil
+				})
 			}
-			if scanArchive(3) == nil || scanArchive(lastSeq) != nil {
-				t.Skipf("expected failure: the cursor before the expired alerts gets %v, and the one after them gets %v", scanArchive(3), scanArchive(lastSeq))
+			archiveCell(closedCell{firstSeq: 1, lastSeq: interruptedSeq})
+			for range 2 {
+				archiveCell(closedCell{firstSeq: firstSeq, lastSeq: lastSeq})
+				require.ErrorContains(t, scanArchive(1), "seq 2 to 8 have expired")
+				require.ErrorContains(t, scanArchive(3), "seq 4 to 8 have expired")
+				require.ErrorContains(t, scanArchive(lastSeq+1), "end at seq 8")
+				require.NoError(t, scanArchive(lastSeq))
+				require.NoError(t, scanArchive(0))
+				require.Zero(t, alertCount)
 			}
+
+			// The drain is undone, and the cell raises another alert before the next one.
+			archiveCell(closedCell{firstSeq: firstSeq, lastSeq: firstSeq})
+			require.ErrorContains(t, scanArchive(3), "seq 4 to 8 have expired")
+			require.NoError(t, scanArchive(lastSeq))
+			require.Equal(t, 1, alertCount)
 		})
 	}
 }

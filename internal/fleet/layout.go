@@ -192,7 +192,7 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 		if err := m.cells.ScanAlerts(ctx, cell, after, writer.Add); err != nil {
 			return err
 		}
-		return writer.Flush()
+		return writer.Finish(load.LastAlertSeq)
 	}
 	if err := copyAlerts(store.GetArchivedSeq(cell)); client.GetStatusCode(err) != http.StatusGone {
 		return err

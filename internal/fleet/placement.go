@@ -36,6 +36,8 @@ type Load struct {
 	// and has given the directory all its records.
 	IsClosed       bool `json:"is_closed,omitempty"`
 	HasUndelivered bool `json:"has_undelivered,omitempty"`
+	// LastAlertSeq is the end of the feed of a closed cell, even if that alert has expired.
+	LastAlertSeq uint64 `json:"last_alert_seq,omitempty"`
 	// ExpectedClusters lists the clusters without an owner that the cell expects, or for which it still has an open incident.
 	ExpectedClusters []string `json:"expected_clusters,omitempty"`
 }
@@ -67,6 +69,11 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 			return Load{}, fmt.Errorf("%w: cell %s has yet to recover its alerts from the other cells", ErrUnavailable, m.ownership.cell)
 		}
 		load.HasUndelivered = m.options.Incidents.HasUndelivered()
+		store, err := m.node.Verdicts()
+		if err != nil {
+			return Load{}, err
+		}
+		load.LastAlertSeq, _ = store.WatchAlerts()
 	}
 	local, err := m.listKeptClusters(ctx)
 	if err != nil {

@@ -28,6 +28,7 @@ type archive struct {
 }
 
 // archiveBlock is the header of a command whose only entry holds the alerts of Cell above After, as compressed lines.
+// An empty entry reports that all alerts up to LastSeq have expired.
 type archiveBlock struct {
 	Cell    string `json:"cell"`
 	After   uint64 `json:"after"`
@@ -91,6 +92,16 @@ func (w *ArchiveWriter) Flush() error {
 	return nil
 }
 
+// Finish is Flush after a scan of all retained alerts of a feed that ends at lastSeq. If the scan had none that the archive
+// lacked, it records that the alerts up to lastSeq have expired.
+func (w *ArchiveWriter) Finish(lastSeq uint64) error {
+	if hasAddedAlerts := w.block.LastSeq > 0; hasAddedAlerts || lastSeq <= w.block.After {
+		return w.Flush()
+	}
+	w.block.LastSeq = lastSeq
+	return w.commit((&transferPart{Archive: &w.block, entries: []kv.Entry{{}}}).encode())
+}
+
 // GetArchivedSeq returns the last seq in the archive of cell, or 0.
 func (s *Store) GetArchivedSeq(cell string) uint64 {
 	stored, _ := s.findArchive(cell)
@@ -128,7 +139,13 @@ func (s *Store) applyArchiveBlock(block *archiveBlock, lines []byte) error {
 		if block.FollowsGap {
 			extended.ExpiredSeq = block.After
 		}
+		if len(lines) == 0 {
+			extended.ExpiredSeq = block.LastSeq
+		}
 		s.state.Archives = cloneWithEntry(s.state.Archives, block.Cell, extended)
+		if len(lines) == 0 {
+			return nil
+		}
 		prefix := getArchivePrefix(block.Cell)
 		if err := s.store.Write(kv.Entry{Key: prefix.WithNumber(block.LastSeq), Value: lines}); err != nil {
 			return err
