@@ -10,5 +10,4 @@
 
 **A bug of that fix,** found by an independent tester (a model): `cells add` on a trial of the directory made it a second serving instance, as it already did without TLS. A restored directory now
 refuses the command while a confirmed instance answers at its listed servers (`TestRestoredDirectoryTakesNewAddressesOnlyOnceTheOriginalHasStopped`). It cannot notice one that it does not reach.
-If the original is down during that command and returns, both can serve. That is open, no code was attempted, and
-`TestOpenBugTrialOfTheDirectoryConfirmsItselfAfterAnOutageOfTheOriginal` is the expected failure.
+An original that is down during that command and returns has [its own entry](bug-replaced-directory-returns.md).

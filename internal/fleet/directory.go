@@ -270,6 +270,10 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 			deleters[name] = append(deleters[name], cell.Name)
 		}
 	}
+	// The original may have been down only while its servers were replaced.
+	if isComplete && errors.Join(failures...) == nil {
+		failures = append(failures, m.checkOriginalStopped(ctx, m.getState().RestoredServers.listFormerServers()))
+	}
 	// A later layout can have further cells, or lack the one that did not answer.
 	if m.ownership.Index().CellMap().Revision != layout.Revision {
 		return m.SyncDirectory(ctx)

@@ -65,7 +65,8 @@ func (m *Mover) editRestoredLayout(ctx context.Context, name string, change api.
 	if err := revision.Check(layoutSubject, s.Revision, expectedRevision); err != nil {
 		return err
 	}
-	if err := m.checkOriginalStopped(ctx); err != nil {
+	directoryServers := m.ownership.ListServers(m.ownership.cell)
+	if err := m.checkOriginalStopped(ctx, slices.Concat(directoryServers, s.RestoredServers.listFormerServers())); err != nil {
 		return err
 	}
 	// The cell at the new servers may have a later layout too, whose revision the edit must not reuse.
@@ -81,7 +82,7 @@ func (m *Mover) editRestoredLayout(ctx context.Context, name string, change api.
 	if err := m.setServers(ctx, layout, findCellIndex(layout, name), name, change); err != nil {
 		return err
 	}
-	edit.Layout, edit.RestoredServers = layout, edit.RestoredServers.addCell(name, layout.Revision)
+	edit.Layout, edit.RestoredServers = layout, edit.RestoredServers.addCell(name, layout.Revision, directoryServers)
 	layout.Revision++
 	if err := m.proposeCommand(ctx, edit); err != nil {
 		return err

@@ -25,7 +25,8 @@ const (
 	ResumeInterval = 5 * time.Second
 )
 
-// Run calls Reconcile, ResumeMoves and RecoverAlerts while the node leads its cell, and samples the input rates, until ctx ends.
+// Run calls Reconcile, ResumeMoves, RecoverAlerts and detectReplacement while the node leads its cell, and samples the input
+// rates, until ctx ends.
 func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 	repeat := func(interval time.Duration, failureMessage string, task func(context.Context) error) {
 		var loggedAt time.Time
@@ -49,6 +50,9 @@ func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 	loops.Go(func() { repeat(ReconcileInterval, "cannot synchronize with the directory", m.Reconcile) })
 	loops.Go(func() { repeat(ResumeInterval, "cannot finish an interrupted move", m.ResumeMoves) })
 	loops.Go(func() { repeat(ReconcileInterval, "cannot recover the alerts of moved clusters", m.RecoverAlerts) })
+	loops.Go(func() {
+		repeat(replacementCheckInterval, "cannot adopt the cell map of another directory", m.detectReplacement)
+	})
 	loops.Go(func() { wait.UntilWithContext(ctx, m.sampleInputRates, rateWindow) })
 	loops.Go(func() { wait.UntilWithContext(ctx, m.syncAsFollower, followerSyncInterval) })
 	loops.Wait()

@@ -130,12 +130,15 @@ func (m *Mover) collectTrialEvidence(ctx context.Context, syncErr error) {
 	e.isCollected.Store(true)
 }
 
-// checkOriginalStopped fails while a confirmed instance of this restored cell answers at the cell's listed servers.
-func (m *Mover) checkOriginalStopped(ctx context.Context) error {
+// checkOriginalStopped fails while a confirmed instance of this restored cell answers at one of servers.
+func (m *Mover) checkOriginalStopped(ctx context.Context, servers []string) error {
+	if len(servers) == 0 {
+		return nil
+	}
 	own := m.ownership.getIdentity()
-	for _, digests := range m.cells.ProbeInstances(ctx, m.ownership.ListServers(own.Cell)) {
+	for index, digests := range m.cells.ProbeInstances(ctx, servers) {
 		if digests.Instance != hashJSON(own) && digests.ConfirmedCell == hashJSON(own.Cell) {
-			return fmt.Errorf("%w: another instance of cell %s still serves at its listed servers; stop its nodes first", ErrConflict, own.Cell)
+			return fmt.Errorf("%w: another instance of cell %s still serves at %s; stop its nodes first", ErrConflict, own.Cell, servers[index])
 		}
 	}
 	return nil

@@ -90,20 +90,18 @@ func TestOpenBugConfirmedDrainListsADeletedCluster(t *testing.T) {
 	skipExpectedFailure(t, strings.Contains(runCommand(t, directory, 0, "status"), "eu-1"), "the status lists the deleted cluster eu-1")
 }
 
-func TestOpenBugTrialOfTheDirectoryConfirmsItselfAfterAnOutageOfTheOriginal(t *testing.T) {
+func TestOpenBugReplacedDirectoryWithoutAnotherCellServesAfterARestart(t *testing.T) {
 	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
 	original := fleet.Cells[0]
-	trial, err := localcell.New(localcell.Options{Binary: harness.Binary, NodeCount: 1, Arguments: original.Nodes[0].Arguments})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, trial.Close()) })
-	restoreCell(t, trial, backUpCell(t, original))
+	restored := restoreAtNewAddresses(t, original)
+	original.Kill()
+	runCommand(t, restored, 0, "cells", "add", "c1", restored.URLs()[0])
 	if !*isControl {
-		original.Kill()
+		runCommand(t, restored, 0, "cells", "confirm", "c1")
+		waitForReply(t, restored, "eu-1:1", "200")
 	}
-	operator := newClient(t, trial)
-	t.Log("addition:", operator.ChangeCell(t.Context(), "c1", api.CellChange{Servers: trial.URLs()}))
 	require.NoError(t, original.Start(t.Context()))
-	waitForReply(t, original, "eu-1:1", "200")
-	t.Log("confirmation:", operator.ChangeCell(t.Context(), "c1", api.CellChange{ConfirmedCells: []string{"c1"}}))
-	skipExpectedFailure(t, strings.HasPrefix(postViolation(t, trial, "eu-1:1"), "200"), "two instances acknowledge eu-1:1")
+	time.Sleep(2 * time.Second)
+	isServing := func(cell *localcell.Cell) bool { return strings.HasPrefix(postViolation(t, cell, "eu-1:1"), "200") }
+	skipExpectedFailure(t, isServing(original) && isServing(restored), "two instances acknowledge eu-1:1")
 }
