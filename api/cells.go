@@ -74,7 +74,7 @@ type Move struct {
 	Cancelled bool `json:"cancelled,omitempty"`
 	// Lost marks the move of a cluster that a restore has lost, and whose source has sent nothing since.
 	Lost bool `json:"lost,omitempty"`
-	// Deleted marks the move of a cluster that has had no input since its deletion.
+	// Deleted marks the move of a cluster that has had no input since its deletion. With Lost, a restore may have lost such input.
 	Deleted bool `json:"deleted,omitempty"`
 	// Recreated marks the record that the owner, which is From and To, creates when a deleted cluster has input again.
 	Recreated bool `json:"recreated,omitempty"`

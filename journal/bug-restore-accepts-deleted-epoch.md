@@ -10,4 +10,4 @@
 
 Another independent tester (a model) showed that `cells confirm --drained` dropped the number, which it now keeps (`TestConfirmedDrainKeepsADeletedEpochRefused`). It still lists a deleted
 cluster as `unchecked`, because the drained cell may have had a later epoch.
-That cluster pages until it is retired, and stays an open bug with the expected failure `TestOpenBugConfirmedDrainListsADeletedCluster`.
+That has [its own entry](bug-confirmed-drain-lists-deleted-cluster.md).

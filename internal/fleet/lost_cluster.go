@@ -20,7 +20,10 @@ func (s *state) isUnknown(name string) bool {
 
 // mayBeLost reports that the cluster name, if its owner has no input of it, was lost in a restore and not deleted.
 func (s *state) mayBeLost(name string) bool {
-	return (s.Moves[name].Lost || s.isUnknown(name)) && !s.wasDeleted(name)
+	if move := s.Moves[name]; move.Lost {
+		return s.Local[name].Generation <= move.Generation
+	}
+	return s.isUnknown(name) && !s.wasDeleted(name)
 }
 
 // wasDeleted reports that no record says that the cluster name has had input since its last deletion.
@@ -88,9 +91,9 @@ func (o *Ownership) FindLostCluster(name string) (api.Cluster, bool) {
 }
 
 // DeleteLostCluster commits the deletion of a cluster from FindLostCluster. It cannot refuse the unknown epochs afterwards,
-// so it fails for a cluster that can have alerts in a feed.
+// so it fails for a cluster that can have alerts in a feed. One whose newest record is Deleted has only those of refused epochs.
 func (m *Mover) DeleteLostCluster(ctx context.Context, lost api.Cluster) error {
-	if lost.Generation > 0 {
+	if lost.Generation > 0 && !m.getState().Moves[lost.Name].Deleted {
 		return fmt.Errorf("%w: a restore has lost the epochs of cluster %s, so its alerts could repeat after a deletion; "+
 			"add it to retired_clusters, or let its source report first", ErrConflict, lost.Name)
 	}

@@ -188,7 +188,11 @@ func (m *Mover) removeDrainedCells(ctx context.Context, layout *api.CellMap, dra
 	}
 	for name, move := range s.Moves {
 		if owner := s.index.FindRoute(name).Cell; slices.Contains(drained, owner) {
-			moves[name] = api.Move{Generation: max(move.Generation, s.Local[name].Generation) + 1, From: owner, To: s.Directory, Done: true, DeletedEpoch: move.DeletedEpoch}
+			// A deleted cluster counts as lost too, because owner may have had a later epoch.
+			moves[name] = api.Move{
+				Generation: max(move.Generation, s.Local[name].Generation) + 1, From: owner, To: s.Directory, Done: true,
+				Lost: move.Deleted, Deleted: move.Deleted, DeletedEpoch: move.DeletedEpoch,
+			}
 		}
 	}
 	if err := m.proposeMoves(ctx, moves); err != nil {
