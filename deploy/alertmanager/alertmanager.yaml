@@ -13,7 +13,9 @@ route:
       receiver: on-call
       group_by: ['...']
       group_wait: 0s
-      group_interval: 10s
+      # This must exceed a second instance's --cluster.peer-timeout (15s), or that pages again at a resolution. It is also
+      # the timeout of a notification, and so must outlast the time that a starting instance waits for its peers.
+      group_interval: 30s
       # The longest interval that works with the default --data.retention.
       repeat_interval: 120h
 
