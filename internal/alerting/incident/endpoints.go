@@ -148,8 +148,8 @@ func (s *State) removeEndpoint(old *config.Endpoint, current []config.Endpoint) 
 }
 
 // newCursor returns the cursor of a new URL. It gets the open incidents, and whatever the URL that it replaces never
-// got, but no resolution of an incident that only that URL saw opened. An Alertmanager that is listed again also gets the
-// resolutions that its removal owed.
+// got. A webhook gets such a resolution after its opening; a replaced Alertmanager gets its own through its removal. An
+// Alertmanager that is listed again also gets the resolutions that its removal owed.
 func (s *State) newCursor(endpoint *config.Endpoint, destination string) *Cursor {
 	s.LastCursorID++
 	created := &Cursor{
@@ -187,7 +187,9 @@ func (s *State) newCursor(endpoint *config.Endpoint, destination string) *Cursor
 			}
 		}
 		isMissed := record.Resolution != "" && (replaced != nil && !replaced.IsAccepted(record.OpenedEvent) || mayFire && position == record.ResolvedEvent)
-		if isMissed || record.Resolution == "" && !record.Deliveries[created.Destination].IsFiltered {
+		isUnresolvedAtWebhook := record.Resolution != "" && replaced != nil && endpoint.Webhook != nil &&
+			!replaced.IsAccepted(record.ResolvedEvent) && s.isDeliveredHere(record, replaced.Destination)
+		if isMissed || isUnresolvedAtWebhook || record.Resolution == "" && !record.Deliveries[created.Destination].IsFiltered {
 			pending = append(pending, position)
 		}
 	}

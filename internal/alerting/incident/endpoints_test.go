@@ -70,11 +70,27 @@ func TestNewURLGetsNoResolutionOfWhatItNeverSawOpened(t *testing.T) {
 
 	c.setReceivers(config.Receiver{Name: "pager", Webhook: &config.Webhook{URL: "http://elsewhere"}}, newWebhook("new"))
 	require.NoError(t, c.Propose(t.Context(), "", late.NewCommand()))
-	c.requirePages("2", "3", "3 cleared")
+	c.requirePages("1", "2", "3", "1 cleared", "3 cleared")
 	require.Equal(t, []string{"2"}, c.deliver("new"))
 
 	c.setReceivers(config.Receiver{Name: "renamed", Webhook: &config.Webhook{URL: "http://elsewhere"}})
 	require.Empty(t, c.deliver("renamed"))
+}
+
+func TestCorrectedURLGetsOnlyTheResolutionsThatTheFormerLacks(t *testing.T) {
+	c := newCell(t)
+	c.breach("accepted")
+	c.breach("refused")
+	c.clear(criticalRule, "accepted")
+	c.reviewAfter(time.Hour)
+	c.requirePages("1", "2", "1 cleared")
+	c.clear(criticalRule, "refused")
+	c.reviewAfter(time.Hour)
+
+	for _, address := range []string{"http://mistyped", "http://corrected"} {
+		c.setReceivers(config.Receiver{Name: "pager", Webhook: &config.Webhook{URL: address}})
+	}
+	c.requirePages("2", "2 cleared")
 }
 
 func TestIncidentKeepsTheAlertmanagerLabelsOfItsOpening(t *testing.T) {

@@ -46,6 +46,30 @@ func TestSecondOutageDoesNotReplaceTheEndOfTheFirst(t *testing.T) {
 	require.ElementsMatch(t, expected, f.takeMessageIDs("pager", time.Minute))
 }
 
+// runRefusedOutages returns the messages that a webhook gets after it has refused all those of outageCount outages.
+func runRefusedOutages(t *testing.T, outageCount int) []string {
+	f := newFixture(t, newWebhookReceiver("pager", ""))
+	f.nodes[1].machine.Kill()
+	f.answer = func(Request) *Reply { return &Reply{StatusCode: http.StatusBadGateway} }
+	for range outageCount {
+		f.hasNoQuorum = true
+		f.world.RunFor(2 * time.Minute)
+		f.hasNoQuorum = false
+		require.Empty(t, f.takeMessageIDs("pager", time.Minute))
+	}
+	f.refuse("none")
+	return f.takeMessageIDs("pager", time.Minute)
+}
+
+func TestRefusedStartOfAnOutagePrecedesItsEnd(t *testing.T) {
+	require.Regexp(t, `^\[n0:\d+:quorum_lost n0:\d+:quorum_restored\]$`, runRefusedOutages(t, 1))
+}
+
+func TestOpenBugOnlyTheLastRefusedOutageIsPaged(t *testing.T) {
+	require.Len(t, runRefusedOutages(t, 2), 3, "if both starts arrive, the bug is fixed: update its known issue")
+	t.Skip("expected failure")
+}
+
 func TestCellsWithEqualLabelsHaveDistinctAlerts(t *testing.T) {
 	getLabels := func(name string, id uint64, alertName string) map[string]string {
 		f := newFixture(t, newAlertmanagerReceiver("http://am"))
