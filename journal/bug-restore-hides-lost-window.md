@@ -13,3 +13,7 @@ than one warning. `resent_first_snapshot_pages_lost_window.py` is the expected f
 
 Two ways to record it were examined, without code. The assignment cannot have it, because an agent's lease creates that record before any version is known. A later record needs a generation,
 which refuses the requests in flight and makes every cluster count as moved. A table of its own in the directory would work, except for the clusters of the directory's cell, and needs a new exchange between cells.
+
+**A failed attempt.** A result reported that its snapshot had `prev_version` 0, and the tracker then took that for the attachment. The script passed. But a source that starts again
+also sends `prev_version` 0: with a snapshot of version 2000 after the restore, the lost versions 1000 to 1999 no longer paged. That is the first bug again, so the code was dropped.
+Nothing in the snapshot tells the two apart. The table in the directory is still untried.
