@@ -3,6 +3,7 @@ package adapters
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -105,11 +106,14 @@ func formatOwnCounterName(counter *config.OwnCounter, key string) string {
 
 func emitOwnLimits(c *Context, counter *config.OwnCounter, _ commit.Object, limits []expression.MappedAmount) {
 	for _, limit := range limits {
-		c.Emit(&action.PutCounter{
-			Family: counter.GetFamily(), Name: formatOwnCounterName(counter, limit.Counter),
-			Limits: action.Amounts{{Name: counter.Name, Value: quantity.ConvertToUnit(limit.Amount, action.UnitMilli)}},
-			Units:  action.Units{{Key: counter.Name, Value: getThousandthsUnit(limit.Amount.Format == resource.BinarySI)}},
-		})
+		definition := &action.PutCounter{Family: counter.GetFamily(), Name: formatOwnCounterName(counter, limit.Counter)}
+		if amount := quantity.ConvertToUnit(limit.Amount, action.UnitMilli); amount == math.MaxInt64 {
+			c.AddExampleGap(fmt.Sprintf("the own counter %s does not check limits above 9.2P", counter.Name), fmt.Sprintf("%.80s", limit.Counter))
+		} else {
+			definition.Limits = action.Amounts{{Name: counter.Name, Value: amount}}
+			definition.Units = action.Units{{Key: counter.Name, Value: getThousandthsUnit(limit.Amount.Format == resource.BinarySI)}}
+		}
+		c.Emit(definition)
 	}
 }
 

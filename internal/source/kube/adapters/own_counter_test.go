@@ -52,6 +52,31 @@ func TestOwnCounterChargesEachItemOfACustomResource(t *testing.T) {
 	}
 }
 
+func TestOwnCounterOmitsALimitThatOverflowsInThousandths(t *testing.T) {
+	cluster := kubetest.NewClusterOf(t, mapping.New(readAllocatorOptions(t), commit.Scope{}, stream.History{}))
+	var revision int64 = 10
+	putObject := func(kind, name, fields string) []api.Rule {
+		revision++
+		object := kubetest.ParseObject(t, fmt.Sprintf("{apiVersion: example.com/v1, kind: %s, metadata: {name: %s, uid: %[2]s}, %s}", kind, name, fields))
+		return cluster.ApplyEvent(commit.Event{Kind: commit.NewCustomKind("example.com", strings.ToLower(kind)+"s"), Type: watch.Modified, Revision: revision, Object: object}).Rules
+	}
+	assignMemory := func(name, card, memory string) []api.Rule {
+		return putObject("Assignment", name, "status: {shares: [{board: rack1, card: "+card+", memory: "+memory+"}]}")
+	}
+	require.Empty(t, putObject("Board", "rack1", "spec: {cards: [{name: a, memory: 10Pi}, {name: b, memory: 8Pi}]}"))
+	require.Empty(t, assignMemory("first", "a", "6Pi"))
+	require.Empty(t, assignMemory("second", "a", "3Pi"))
+	require.Contains(t, cluster.FormatCoverage(), "the own counter card-memory does not check limits above 9.2P")
+	require.Empty(t, assignMemory("third", "b", "6Pi"))
+
+	require.Empty(t, putObject("Board", "rack1", "spec: {cards: [{name: a, memory: 10Pi}, {name: b, memory: 10Pi}]}"))
+	require.Equal(t, []api.Rule{api.RuleCapacityInflated}, assignMemory("fourth", "b", "3Pi"), "a raise under a holder must not remove the former limit")
+
+	putObject("Board", "rack1", "spec: {cards: [{name: a, memory: 8Pi}, {name: b, memory: 8Pi}]}")
+	require.NotContains(t, cluster.FormatCoverage(), "9.2P")
+	require.Equal(t, []api.Rule{api.RuleCounterOvercommit}, assignMemory("fifth", "a", "1"))
+}
+
 func TestOwnCounterStatesAMissingPermission(t *testing.T) {
 	scope := commit.Scope{Unreadable: map[string]string{"boards.example.com": "forbidden"}}
 	cluster := kubetest.NewClusterOf(t, mapping.New(readAllocatorOptions(t), scope, stream.History{}))
