@@ -123,8 +123,8 @@ type entry struct {
 	state entryState
 	// charged is Amounts under the present names of the device's capacities.
 	charged action.Amounts
-	// isChanged is set during the allocate that adds or resizes the entry.
-	isChanged bool
+	// isChanged is set during the allocate that adds or resizes the entry, and wasChanged from then until the next.
+	isChanged, wasChanged bool
 	// identity is the device as it was published when the entry took its UUID, or nil.
 	identity *identity
 }

@@ -1,7 +1,9 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 
@@ -78,18 +80,29 @@ func (c *claim) inheritIdentities(version int64) {
 			stated.identity = &identity{former.Device, version}
 			stated.identity.Shareable = former.Shareable && !stated.Exclusive
 		}
-		stated.isChanged = false
+		stated.isChanged, stated.wasChanged = false, stated.isChanged
 	}
 }
 
 // sortIdentities gives the older of any two equal entries the older identity, so that restating keeps that.
+// Of two identities with one version, that of the entry which the last allocate added or resized is the newer.
 func (c *claim) sortIdentities() {
-	for index, older := range c.entries {
-		for _, newer := range c.entries[index+1:] {
-			isEqual := older.getDeviceKey() == newer.getDeviceKey() && older.Admin == newer.Admin && slices.Equal(older.Amounts, newer.Amounts)
-			if isEqual && newer.identity != nil && (older.identity == nil || newer.identity.version < older.identity.version) {
-				older.identity, newer.identity = newer.identity, older.identity
-			}
+	formatRank := func(e entry) string {
+		return fmt.Sprintf("%020d %t", cmp.Or(e.identity, &identity{version: math.MaxInt64}).version, e.wasChanged)
+	}
+	groups := map[string][]*entry{}
+	for _, each := range c.entries {
+		key := fmt.Sprintf("%q %q %t %v", each.Pool, each.Device, each.Admin, each.Amounts)
+		groups[key] = append(groups[key], each)
+	}
+	for _, equalEntries := range groups {
+		var sorted []entry
+		for _, each := range equalEntries {
+			sorted = append(sorted, *each)
+		}
+		slices.SortStableFunc(sorted, func(a, b entry) int { return cmp.Compare(formatRank(a), formatRank(b)) })
+		for index, each := range equalEntries {
+			each.identity = sorted[index].identity
 		}
 	}
 }
