@@ -14,4 +14,4 @@
 
 Another independent tester (a model) found that an earlier holder of another resource caused the same warning. Only holders of the raised resource now count: `TestHolderOfAnotherResourceKeepsNoBaselineInSnapshot`.
 
-**Remaining,** found by a third tester (a model). A holder that the snapshot moves from another device still counts as an earlier one, because its former record is not read. No fix was tried. `TestOpenBugs` has the expected failure.
+A third tester (a model) found the same warning for [a holder from another device](bug-moved-holder-makes-snapshot-inflated.md).

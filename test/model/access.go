@@ -49,6 +49,30 @@ func (c *comparison) evaluateRoleBindings() {
 	}
 }
 
+func (l *Ledger) hasDedicatedHostAccess(placed *pod) bool {
+	return len(placed.hostAccess) > 0 && placed.dedication != "" && placed.dedication == l.getNamespaceOwner(placed.namespace)
+}
+
+// recordPlacement runs before bound gets node.
+func (l *Ledger) recordPlacement(bound *pod, node string, done *effects) {
+	for _, other := range l.pods {
+		if bound.node != node && other.node == node && l.hasDedicatedHostAccess(other) {
+			done.placements = append(done.placements, api.Subject{Node: node, Tenant: l.getNamespaceOwner(bound.namespace)})
+		}
+	}
+}
+
+// endHostAccessExemptions gives a live node's dedication to its pods with host access once another tenant's pod is put there.
+func (l *Ledger) endHostAccessExemptions(placements []api.Subject) {
+	for _, placed := range placements {
+		for _, other := range l.pods {
+			if other.node == placed.Node && l.isNodeLive(other.node) && l.hasDedicatedHostAccess(other) && isAnotherTenant(other.dedication, placed.Tenant) {
+				other.dedication = l.getNodeTenant(other.node)
+			}
+		}
+	}
+}
+
 func (l *Ledger) measureHostAccess(m *measurement) {
 	for id, privileged := range l.pods {
 		owner := m.owners[privileged.namespace]

@@ -28,6 +28,8 @@ type effects struct {
 	uncheckedOccupancies set[Condition]
 	// movedPods has the pods that it put on their node.
 	movedPods set[string]
+	// placements has the node and the tenant of each pod that it put beside a pod with dedicated host access.
+	placements []api.Subject
 	// recheckedCounters has the counters whose first limit is below their use, on a node with an unchecked bind.
 	recheckedCounters set[counterKey]
 	// awaitedCounters has those that stay unchecked, because their node only retains them.
@@ -71,6 +73,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 	if done.isSnapshot {
 		l.forgetUnusedNamespaces(l.measureState())
 	}
+	l.endHostAccessExemptions(done.placements)
 	after := l.measureState()
 	broken := (&comparison{l, done, before, after, set[api.Rule]{}}).findBrokenRules()
 
@@ -293,6 +296,7 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 		}
 		bound.bindOrdinal, bound.uncheckedResources = l.bindCount, unchecked
 	}
+	l.recordPlacement(bound, body.Node, done)
 	if bound.node != body.Node || len(bound.hostAccess) == 0 {
 		bound.dedication = ""
 		if l.isNodeLive(body.Node) {

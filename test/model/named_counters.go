@@ -56,6 +56,8 @@ type namedMeasurement struct {
 	limits map[accountKey]*big.Int
 	// volumeUsers is a copy of Ledger.volumeUsers.
 	volumeUsers map[string]map[string]bool
+	// accountsByHolder has the accounts that the charges of each holder reach.
+	accountsByHolder map[string]set[accountKey]
 }
 
 func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
@@ -255,12 +257,12 @@ func (l *Ledger) findCounterCondition(key namedKey) (current Condition, isActive
 }
 
 func (l *Ledger) measureNamedCounters(m *measurement) {
-	m.named = namedMeasurement{map[string]holder{}, map[accountKey]*big.Int{}, map[accountKey]*big.Int{}, map[string]map[string]bool{}}
+	m.named = namedMeasurement{map[string]holder{}, map[accountKey]*big.Int{}, map[accountKey]*big.Int{}, map[string]map[string]bool{}, map[string]set[accountKey]{}}
 	for volume, users := range l.volumeUsers {
 		m.named.volumeUsers[volume] = maps.Clone(users)
 	}
 	for id, current := range l.holders {
-		m.named.holders[id] = *current
+		m.named.holders[id], m.named.accountsByHolder[id] = *current, set[accountKey]{}
 		for key := range current.isExclusive {
 			condition, isActive := l.findCounterCondition(key)
 			m.conditions.addIf(isActive, condition)
@@ -270,7 +272,7 @@ func (l *Ledger) measureNamedCounters(m *measurement) {
 			for _, counter := range lineage {
 				key := accountKey{counter, charged.resource}
 				used, total := l.sumAccount(key)
-				m.named.used[key] = used
+				m.named.used[key], m.named.accountsByHolder[id][key] = used, true
 				if limit := l.findAccountLimit(key, total); limit != nil {
 					m.named.limits[key] = limit
 					m.addCondition(used.Cmp(limit) > 0, familyRules[key.family], key.getSubject())
@@ -385,19 +387,13 @@ func (c *comparison) updateDeviceBaselines() {
 		isRaised, mayHaveBeenIdle := limit > max(current.value, formerLimit), c.isSnapshot
 		isRepriced := false
 		for id, charging := range c.after.named.holders {
-			isCharging := false
-			for charged := range charging.amounts {
-				lineage, _ := c.listLineage(charged.namedKey)
-				isCharging = isCharging || charged.resource == key.resource && slices.Contains(lineage, key.namedKey)
-			}
-			former, isOld := c.before.named.holders[id]
-			for charged, before := range former.amounts {
+			for charged, before := range c.before.named.holders[id].amounts {
 				lineage, _ := c.listLineage(charged.namedKey)
 				after, scaled := charging.amounts[charged], scaleAmount(before, action.Amount{Value: max(formerLimit, 1)}, action.Amount{Value: limit})
 				isProportional := after > before && max(scaled-after, after-scaled) <= scaled/100
 				isRepriced = isRepriced || isProportional && charged.resource == key.resource && slices.Contains(lineage, key.namedKey)
 			}
-			mayHaveBeenIdle = mayHaveBeenIdle && (!isCharging || !isOld)
+			mayHaveBeenIdle = mayHaveBeenIdle && (!c.after.named.accountsByHolder[id][key] || !c.before.named.accountsByHolder[id][key])
 		}
 		if key.family != action.FamilyDevice {
 			continue

@@ -106,3 +106,32 @@ func TestHolderOfAnotherResourceKeepsNoBaselineInSnapshot(t *testing.T) {
 	newScript(t).requireSafe(formatCounterInUnit(80, "count"), formatDeviceCharge("a", 60), other,
 		formatSnapshot(formatCounterInUnit(160, "count"), formatDeviceCharge("b", 100), other))
 }
+
+func TestSnapshotKeepsBaselineOnlyForFormerHoldersOfDevice(t *testing.T) {
+	const other = `"put_counter":{"family":"device","name":"other"}`
+	const child = `"put_counter":{"family":"device","name":"other","parent":"k"}`
+	const otherCharge = `"put_charges":{"holder":"b","charges":[{"family":"device","counter":"other","amounts":{"m":5}}]}`
+	inflated := []api.Rule{api.RuleCapacityInflated}
+	for name, test := range map[string]struct {
+		before, listed []string
+		expected       []api.Rule
+	}{
+		"from another device":    {[]string{other, otherCharge}, []string{other}, nil},
+		"from a deleted device":  {[]string{other, otherCharge}, nil, nil},
+		"from another resource":  {[]string{strings.Replace(formatDeviceCharge("b", 5), `"m"`, `"cores"`, 1)}, nil, nil},
+		"beside a former holder": {[]string{other, otherCharge}, []string{other, formatDeviceCharge("a", 10)}, inflated},
+		"from the same device":   {[]string{formatDeviceCharge("b", 5)}, nil, inflated},
+		"from a child":           {[]string{child, otherCharge}, []string{child}, inflated},
+		"from a deleted child":   {[]string{child, otherCharge}, nil, inflated},
+		"from a former child":    {[]string{child, otherCharge}, []string{other}, inflated},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(formatCounterInUnit(40, "count"), formatDeviceCharge("a", 30))
+			s.requireSafe(test.before...)
+			s.reloadLedger()
+			s.requireRules(formatSnapshot(append(test.listed, formatCounterInUnit(80, "count"), formatDeviceCharge("b", 60))...), test.expected...)
+			s.requireRules(formatDeviceCharge("c", 21), api.RuleCounterOvercommit)
+		})
+	}
+}

@@ -45,23 +45,10 @@ func TestOpenBugs(t *testing.T) {
 			s.requireSafe(`"put_node":{"name":"n","uid":"first","capacity":{"cpu":8}}`, formatBind("stale", "n", 1), formatBind("old", "n", 7))
 			return s.applyAction(formatSnapshot(`"put_node":{"name":"n","uid":"second","capacity":{"cpu":4}}`, formatBind("stale", "n", 1), formatBind("new", "n", 6))).Rules != nil
 		},
-		"a node that returns without its dedication exempts a privileged pod for good": func(s *script) bool {
-			s.requireSafe(formatTenantNamespace("acme"), formatTenantNamespace("globex"), `"put_node":{"name":"n","uid":"u","tenant":"acme"}`)
-			s.requireRules(`"bind":{"pod":"a","namespace":"acme","node":"n","ingress":"closed","host_access":["hostPID"]}`, "dedicated-host-access")
-			s.requireSafe(`"delete_node":{"name":"n"}`)
-			return s.applyAction(`"put_node":{"name":"n","uid":"u"}`).Rules != nil ||
-				s.applyAction(`"bind":{"pod":"b","namespace":"globex","node":"n","ingress":"closed"}`).Rules != nil
-		},
 		"a snapshot replaces stale pods by new ones that exceed the limit": func(s *script) bool {
 			const successor = `"put_node":{"name":"n","uid":"second","capacity":{"cpu":4}}`
 			s.requireSafe(`"put_node":{"name":"n","uid":"first","capacity":{"cpu":8}}`, formatBind("stale", "n", 7), successor)
 			return s.applyAction(formatSnapshot(successor, formatBind("new", "n", 6))).Rules != nil
-		},
-		"a holder from another device makes a snapshot's larger device inflated": func(s *script) bool {
-			const other = `"put_counter":{"family":"device","name":"other"}`
-			s.requireSafe(formatCounterInUnit(40, "count"), other, formatDeviceCharge("a", 30),
-				`"put_charges":{"holder":"b","charges":[{"family":"device","counter":"other","amounts":{"m":60}}]}`)
-			return s.applyAction(formatSnapshot(formatCounterInUnit(80, "count"), other, formatDeviceCharge("b", 60))).Rules == nil
 		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)

@@ -17,7 +17,8 @@ var _ = register(Rule{
 		Violation: "An action gives a pod in a tenant's namespace `host_access` on a node that is not dedicated to that " +
 			"tenant: it binds the pod, adds a kind of access, changes the owner of the namespace, or ends the " +
 			"dedication. The subject is the pod's `workload`, if it has one. An [adoption](ledger.md#adoption) is " +
-			"exempt, and so are the pods that a deleted node finds when it returns without its dedication.",
+			"exempt, and so are the pods that a deleted node finds when it returns without its dedication, until a pod " +
+			"of another tenant is bound there.",
 		Check:  "why admission allowed the pod. It can reach every other pod on its node.",
 		Fix:    "delete the workload, enforce a Pod Security level on the namespace, and treat the node as exposed.",
 		Clears: "when the workload has no such pod.",

@@ -80,7 +80,7 @@ func (s *Set) updateBaseline(change accountChange, reporter *report.Reporter) (c
 		stored.value = limitBefore
 	}
 	isRaised, isReplaced := limit > max(stored.value, limitBefore), owner.changeIndex != 0 && s.counterChanges[owner.changeIndex-1].hadOtherUID
-	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && (s.hasOnlySnapshotHolders(current.counter, s.getResource(change.account)) || stored.raise.Before == 0 && s.isLimitDerived(change, limit)) {
+	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && (s.hasOnlySnapshotHolders(current.counter, current.counter, s.getResource(change.account)) || stored.raise.Before == 0 && s.isLimitDerived(change, limit)) {
 		s.baselines.RemoveKey(s.encodeResourceKey(change.account))
 		return 0
 	}
@@ -143,20 +143,44 @@ func (s *Set) findFormerRecord(record handle) handle {
 	return s.holderChanges.Touch(s.holders.GetKey(record), holderChange{before: record, isExisting: true}).before
 }
 
-// hasOnlySnapshotHolders reports whether the action is a snapshot that has added every holder of a resource on a counter and its descendants.
-// The counter may then have been idle in between.
-func (s *Set) hasOnlySnapshotHolders(target handle, resource string) bool {
+// getFormerParent returns the parent that a counter had before the action, or 0.
+func (s *Set) getFormerParent(target handle) handle {
+	child := s.counters.Get(target)
+	if child.changeIndex != 0 {
+		return s.counterChanges[child.changeIndex-1].parentBefore
+	}
+	return child.parent
+}
+
+// hadCharge reports whether, before the action, a live holder charged resource on device or on one of its descendants.
+func (s *Set) hadCharge(record, device handle, resource string) bool {
+	for _, charge := range s.readHolder(s.findFormerRecord(record), &s.related).charges {
+		if charged, _ := charge.Amounts.Get(resource); charged == 0 {
+			continue
+		}
+		for target := s.findCounter(charge.Family, charge.Counter); target != 0; target = s.getFormerParent(target) {
+			if target == device {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// hasOnlySnapshotHolders reports whether the action is a snapshot that has added to device every holder of resource on target
+// and its descendants. target is device or a descendant. The device may then have been idle in between.
+func (s *Set) hasOnlySnapshotHolders(device, target handle, resource string) bool {
 	if s.context.Purpose != batch.Snapshot {
 		return false
 	}
 	key := action.Charge{Family: action.FamilyDevice, Counter: s.getName(target)}
 	for record := range s.holderLinks.All(s.counters.Get(target).holders) {
-		if s.findFormerRecord(record) != 0 && s.readHolder(record, &s.subject).getAmount(&key, resource) > 0 {
+		if s.readHolder(record, &s.subject).getAmount(&key, resource) > 0 && s.hadCharge(record, device, resource) {
 			return false
 		}
 	}
 	for child := range s.childLinks.All(s.counters.Get(target).children) {
-		if !s.counters.Get(child).isDetached && !s.hasOnlySnapshotHolders(child, resource) {
+		if !s.counters.Get(child).isDetached && !s.hasOnlySnapshotHolders(device, child, resource) {
 			return false
 		}
 	}

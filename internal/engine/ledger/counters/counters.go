@@ -130,6 +130,8 @@ func (c *counter) getFamily() action.Family { return action.Families[c.family] }
 // counterChange is a counter that the current action touched.
 type counterChange struct {
 	counter handle
+	// parentBefore is counter.parent before the action.
+	parentBefore handle
 	// addedBy is the last holder that newly charges the counter and is not exempt as existing, or 0.
 	addedBy handle
 	// isAdmitted reports that any such holder is marked as admitted.
@@ -184,7 +186,7 @@ func (s *Set) ensureCounter(family action.Family, name string) handle {
 func (s *Set) touchCounter(target handle) *counterChange {
 	touched := s.counters.Get(target)
 	if touched.changeIndex == 0 {
-		s.counterChanges = append(s.counterChanges, counterChange{counter: target})
+		s.counterChanges = append(s.counterChanges, counterChange{counter: target, parentBefore: touched.parent})
 		touched.changeIndex = uint32(len(s.counterChanges))
 	}
 	return &s.counterChanges[touched.changeIndex-1]

@@ -35,6 +35,12 @@ func (h trackerHost) FindPod(id string) (namespace, name string, found bool) {
 	return directory.GetNamespaceName(record.Header.namespace), decodeName(getEncodedName(Pod, record)), true
 }
 
+func (h trackerHost) IsPodOnNode(id, node string) bool {
+	directory := &h.router.directory
+	pod := directory.FindLiveObject(Pod, id)
+	return pod != 0 && directory.GetNodeName(directory.GetPod(pod).GetNode()) == node
+}
+
 func (h trackerHost) ListClaims(pool string) (claims []*action.Allocate) {
 	r := h.router
 	index, found := r.directory.pools.Find(pool)

@@ -26,13 +26,19 @@ type hostAccessTracker struct {
 	podsByNamespace, podsByNode records.Multimap
 	// podsByWorkload has the pods with a tenant, keyed by workload.getKey.
 	podsByWorkload records.Multimap
-	masks          conditionMasks
+	// ownPodCounts counts the pods with isOnOwnNode, keyed by node and tenant. The empty tenant has the node's total.
+	ownPodCounts records.Counts
+	masks        conditionMasks
 
 	// podChanges has the record that each touched pod had before the current action, or 0.
 	podChanges records.Changes[string, handle]
 	// workloadChanges has, for each kind of node, the last pod there that the action gave more access, or 0.
 	workloadChanges records.Changes[workload, [nodeKindCount]handle]
+	// placements has the tenants whose pods the action has put on a node of ownPodCounts.
+	placements records.Changes[tenantPlacement, struct{}]
 }
+
+type tenantPlacement struct{ node, tenant string }
 
 // hostPod is a record of hostAccessTracker.pods.
 type hostPod struct {
@@ -66,6 +72,8 @@ func (p *hostPod) getNodeKind() rules.NodeKind {
 	}
 	return rules.SharedNode
 }
+
+func (p *hostPod) isOnOwnNode() bool { return p.tenant != "" && p.getNodeKind() == rules.OwnNode }
 
 // hasMoreAccess reports whether p has a kind of access, a node or a tenant that it had not before, or no longer has its
 // node to itself.
@@ -107,17 +115,29 @@ func (t *hostAccessTracker) ListTables() []records.StoredTable {
 }
 
 func (t *hostAccessTracker) ListContainers() []records.Container {
-	return []records.Container{&t.pods, &t.podsByNamespace, &t.podsByNode, &t.podsByWorkload, &t.masks}
+	return []records.Container{&t.pods, &t.podsByNamespace, &t.podsByNode, &t.podsByWorkload, &t.ownPodCounts, &t.masks}
 }
 
 func (t *hostAccessTracker) touchWorkload(member *hostPod) *[nodeKindCount]handle {
 	return t.workloadChanges.Touch(member.getWorkload(), [nodeKindCount]handle{})
 }
 
+func (t *hostAccessTracker) countOwnPods(node, tenant string) int64 {
+	return t.ownPodCounts.Count(t.key.Reset().WriteStrings(node, tenant).String())
+}
+
+func (t *hostAccessTracker) updateOwnPodCounts(pod *hostPod, delta int64) {
+	if pod.isOnOwnNode() {
+		t.ownPodCounts.Add(t.key.Reset().WriteStrings(pod.node, pod.tenant).String(), delta)
+		t.ownPodCounts.Add(t.key.Reset().WriteStrings(pod.node, "").String(), delta)
+	}
+}
+
 func (t *hostAccessTracker) indexPod(record handle) {
 	added := t.getPod(record)
 	t.podsByNamespace.Add(added.namespace, record)
 	t.podsByNode.Add(added.node, record)
+	t.updateOwnPodCounts(&added, 1)
 	if added.tenant != "" {
 		t.touchWorkload(&added)
 		t.podsByWorkload.Add(added.getWorkload().getKey(added.getNodeKind()), record)
@@ -129,6 +149,7 @@ func (t *hostAccessTracker) unindexPod(record handle) {
 	t.podChanges.Touch(removed.id, record)
 	t.podsByNamespace.Remove(removed.namespace, record)
 	t.podsByNode.Remove(removed.node, record)
+	t.updateOwnPodCounts(&removed, -1)
 	if removed.tenant != "" {
 		t.touchWorkload(&removed)
 		t.podsByWorkload.Remove(removed.getWorkload().getKey(removed.getNodeKind()), record)
@@ -190,11 +211,44 @@ func (t *hostAccessTracker) dedicateNode(name, tenant string) {
 	for record := range t.podsByNode.All(name) {
 		pod := t.getPod(record)
 		// A deleted node can return before it is dedicated again. The pods that it finds are those of its predecessor.
-		if !isLive && pod.tenant != "" && pod.getNodeKind() == rules.OwnNode {
+		if !isLive && pod.isOnOwnNode() {
 			continue
 		}
 		pod.dedication = tenant
 		t.rewritePod(record, &pod)
+	}
+}
+
+// recordPlacement must precede the routing of body.
+func (t *hostAccessTracker) recordPlacement(body *action.Bind) {
+	if t.ownPodCounts.Len() == 0 || t.countOwnPods(body.Node, "") == 0 || t.host.IsPodOnNode(body.Pod, body.Node) {
+		return
+	}
+	namespace, _, isLive := t.host.FindPod(body.Pod)
+	if !isLive {
+		namespace = body.Namespace
+	}
+	if tenant := t.host.GetOwner(namespace); tenant != "" {
+		t.placements.Touch(tenantPlacement{strings.Clone(body.Node), strings.Clone(tenant)}, struct{}{})
+	}
+}
+
+// endExemptions gives the dedication of a live node to the pods there that dedicateNode has exempted, unless they belong
+// to placed.tenant.
+func (t *hostAccessTracker) endExemptions(placed tenantPlacement) {
+	dedication, isLive := t.inventory.getDedication(placed.node)
+	exemptCount := t.countOwnPods(placed.node, "") - t.countOwnPods(placed.node, placed.tenant)
+	if dedication != "" && dedication != placed.tenant {
+		exemptCount -= t.countOwnPods(placed.node, dedication)
+	}
+	if !isLive || exemptCount == 0 {
+		return
+	}
+	for record := range t.podsByNode.All(placed.node) {
+		if pod := t.getPod(record); pod.isOnOwnNode() && pod.tenant != placed.tenant {
+			pod.dedication = dedication
+			t.rewritePod(record, &pod)
+		}
 	}
 }
 
@@ -214,6 +268,10 @@ func (t *hostAccessTracker) TouchAll() {
 }
 
 func (t *hostAccessTracker) FinishAction(reporter *report.Reporter) {
+	for placed := range t.placements.All() {
+		t.endExemptions(placed)
+	}
+	t.placements.Reset()
 	var widenedNodes map[string][]string
 	for id, beforeRecord := range t.podChanges.All() {
 		record := t.pods.Find(id)

@@ -25,6 +25,8 @@ type Host interface {
 	GetOwner(namespace string) string
 	// FindPod returns the namespace and display name that a live pod was first recorded with.
 	FindPod(id string) (namespace, name string, found bool)
+	// IsPodOnNode reports whether a pod is live and bound to node.
+	IsPodOnNode(id, node string) bool
 	// ListClaims returns the live claims that have an entry in a pool. Their order, and that of their entries, depends only on the state.
 	ListClaims(pool string) []*action.Allocate
 	// FlushShards applies the changes that have been routed so far. It must be called during an action.
@@ -125,6 +127,7 @@ func (s *Set) Apply(body action.Body, stamp batch.Stamp) action.Body {
 	switch body := body.(type) {
 	case *action.Bind:
 		s.inventory.observePod(body)
+		s.hostAccess.recordPlacement(body)
 		s.hostAccess.putPod(body)
 	case *action.Unbind:
 		s.hostAccess.removePod(body.Pod)
