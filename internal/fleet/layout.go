@@ -146,12 +146,20 @@ func (m *Mover) setCellState(ctx context.Context, layout *api.CellMap, cell *api
 	cell.State = next
 	if next == api.CellDraining && !m.ownership.HasSharedConfig() {
 		load, _ := m.cells.GetLoad(ctx, cell.Name) // archiveCell repeats the check.
-		return m.checkExpectedClusters(cell.Name, load)
+		return cmp.Or(m.checkExpectedClusters(cell.Name, load), m.checkOwnLimits(cell.Name, load))
 	}
 	if next == api.CellRemoved {
 		return m.archiveCell(ctx, cell.Name)
 	}
 	return nil
+}
+
+// checkOwnLimits fails if the removal of cell would end the checking of its fleet_limits.
+func (m *Mover) checkOwnLimits(cell string, load Load) error {
+	if !load.HasOwnLimits || m.ownership.HasSharedConfig() {
+		return nil
+	}
+	return fmt.Errorf("%w: cell %s has its own fleet_limits; first share them with 'plimsoll config apply --fleet', or remove them", ErrConflict, cell)
 }
 
 // checkExpectedClusters fails if the removal of cell would drop an expectation, or leave its page open.
@@ -181,6 +189,9 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 		return m.checkExpectedClusters(cell, load)
 	case load.HasUndelivered:
 		return fmt.Errorf("%w: cell %s has notifications that a receiver has yet to accept", ErrUnavailable, cell)
+	}
+	if err := m.checkOwnLimits(cell, load); err != nil {
+		return err
 	}
 	store, err := m.node.Verdicts()
 	if err != nil {

@@ -40,6 +40,8 @@ type Load struct {
 	LastAlertSeq uint64 `json:"last_alert_seq,omitempty"`
 	// ExpectedClusters lists the clusters without an owner that the cell expects, or for which it still has an open incident.
 	ExpectedClusters []string `json:"expected_clusters,omitempty"`
+	// HasOwnLimits reports fleet_limits that are not from the shared configuration.
+	HasOwnLimits bool `json:"has_own_limits,omitempty"`
 }
 
 // GetLoad returns the load of this cell.
@@ -59,6 +61,8 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 		LedgerBytes: map[string]int64{}, InboundBytes: map[string]int64{}, InputRates: map[string]int64{},
 		LimitBytes: m.node.Status().Memory.LimitBytes, CoreCount: m.options.CoreCount, IsClosed: s.isClosed(m.ownership.cell),
 	}
+	settings, _ := m.node.GetRevisedConfig()
+	load.HasOwnLimits = len(settings.FleetLimits) > 0 && !m.ownership.HasSharedConfig()
 	// This precedes HasUndelivered, which then covers the resolutions.
 	load.ExpectedClusters = m.listExpectedClusters(s)
 	if load.IsClosed {
