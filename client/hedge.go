@@ -116,7 +116,7 @@ func (p *nodePool) execute(ctx context.Context, r *request) (*replyBody, error) 
 // it leaves nodes that are known to be slow for one that is not. A retry has a budget of its own.
 func (h *hedgedCall) mayAttempt(n *node) bool {
 	if h.request.isBatch && h.failureCount > 0 && len(h.inFlight) == 0 {
-		return h.pool.retryBudget.Allow()
+		return h.pool.takeToken(h.pool.retryBudget)
 	}
 	for running := range h.inFlight {
 		// A bulk batch only waits its turn on a node that acknowledges others. Its copy would overtake the queue, win, be

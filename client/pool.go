@@ -95,6 +95,7 @@ type nodePool struct {
 	refundedHedges chan struct{}
 	hedgeBudget    *rate.Limiter
 	retryBudget    *rate.Limiter
+	budgetMutex    sync.Mutex
 	congestion     *congestionWindow
 	bulkBalancer   bulkBalancer
 	isLinkSlow     atomic.Bool
@@ -223,8 +224,16 @@ func (p *nodePool) takeHedge() bool {
 	case <-p.refundedHedges:
 		return true
 	default:
-		return p.hedgeBudget.Allow()
+		return p.takeToken(p.hedgeBudget)
 	}
+}
+
+// takeToken serializes the calls of budget.Allow, which reads the clock before it takes its own lock. A caller that is
+// delayed in between would set the budget's time back, and the budget would gain the tokens of that interval again.
+func (p *nodePool) takeToken(budget *rate.Limiter) bool {
+	p.budgetMutex.Lock()
+	defer p.budgetMutex.Unlock()
+	return budget.Allow()
 }
 
 // refundHedge lets the batches on a silent node follow a hedge that has won, without waiting for the budget.

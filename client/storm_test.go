@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 )
 
 func startSends(ctx context.Context, c *Client, batchCount int) *errgroup.Group {
@@ -53,4 +54,23 @@ func TestRetriesOfManyBatchesShareABudget(t *testing.T) {
 	startTime := time.Now()
 	require.ErrorIs(t, startSends(ctx, newTestClient(t, Options{}, n), batchCount).Wait(), context.DeadlineExceeded)
 	require.LessOrEqual(t, n.postCount.Load(), batchCount+retryBudgetBurst+int64(time.Since(startTime)/retryBudgetInterval))
+}
+
+func TestConcurrentCallersDoNotExceedABudget(t *testing.T) {
+	const burst, interval = 10_000, time.Microsecond
+	var pool nodePool
+	var tokenCount atomic.Int64
+	var callers sync.WaitGroup
+	startTime, budget := time.Now(), rate.NewLimiter(rate.Every(interval), burst)
+	for range 200 {
+		callers.Go(func() {
+			for range 2000 {
+				if pool.takeToken(budget) {
+					tokenCount.Add(1)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	require.LessOrEqual(t, tokenCount.Load(), burst+int64(time.Since(startTime)/interval))
 }
