@@ -25,6 +25,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
+	"github.com/to-harbor/plimsoll/test/bubble"
 )
 
 const (
@@ -63,7 +64,7 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	// Two collections empty every sync.Pool. A pooled block encoder has a channel of the preceding bubble.
 	runtime.GC()
 	runtime.GC()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		f := &fixture{t: t, store: kubetest.NewStore(), leases: leasetable.NewTable(), clusters: map[string]clusterRecord{}}
 		f.options = Options{
 			Cluster: testCluster, Monitor: NewMonitor(),

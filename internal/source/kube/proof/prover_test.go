@@ -18,6 +18,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/merge"
+	"github.com/to-harbor/plimsoll/test/bubble"
 )
 
 // fakeStore has nodeCount nodes that never change.
@@ -89,7 +90,7 @@ func startProver(t *testing.T, store *fakeStore, minorVersion int, separateResou
 }
 
 func TestSecretsFollowedAndSeparateKindsAreNotWatched(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		store := &fakeStore{}
 		startProver(t, store, 34)
 		require.Equal(t, []string{"events", "events.events.k8s.io", "leases.coordination.k8s.io"}, store.listWatches())
@@ -100,7 +101,7 @@ func TestSecretsFollowedAndSeparateKindsAreNotWatched(t *testing.T) {
 }
 
 func TestStoresAreCheckedBeforeWatchIsReopened(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		store := &fakeStore{}
 		prover, _ := startProver(t, store, 34)
 		restartWatch := func(overrideCount int) {
@@ -134,7 +135,7 @@ func TestHolesAreListedOrWaitForBookmark(t *testing.T) {
 		"(separate-store)":     {&fakeStore{overrideCount: 1}, 34, 0, false},
 		"(server-version)":     {&fakeStore{}, 33, 0, false},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			prover, merger := startProver(t, test.store, test.minorVersion)
 			// Revisions 2 to 21 are holes.
 			require.NoError(t, merger.AddEvent(t.Context(), commit.Event{Kind: commit.Pods, Type: watch.Modified, Revision: 22}))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -15,6 +14,7 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
+	"github.com/to-harbor/plimsoll/test/bubble"
 )
 
 func parseFleet(arguments ...string) (*simulator.Fleet, load.Options, error) {
@@ -92,7 +92,7 @@ func (c *fakeCell) runLoad(ctx context.Context, t *testing.T, arguments ...strin
 
 func TestRunSendsEachActionWithinOneBatchInterval(t *testing.T) {
 	for _, argument := range []string{"--encoding=binary", "--encoding=json"} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.RunTest(t, func(t *testing.T) {
 			var cell fakeCell
 			report, err := cell.runLoad(t.Context(), t, argument)
 			require.NoError(t, err)
@@ -108,7 +108,7 @@ func TestRunSendsEachActionWithinOneBatchInterval(t *testing.T) {
 }
 
 func TestRunKeepsTheBatchIntervalThatTheCellAsksFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		cell := fakeCell{batchInterval: 50 * time.Millisecond}
 		_, err := cell.runLoad(t.Context(), t)
 		require.NoError(t, err)
@@ -118,7 +118,7 @@ func TestRunKeepsTheBatchIntervalThatTheCellAsksFor(t *testing.T) {
 }
 
 func TestStalledCellDelaysNoCommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		cell := fakeCell{stalledUntil: time.Now().Add(25 * time.Second)}
 		report, err := cell.runLoad(t.Context(), t, "--duration=30s")
 		require.NoError(t, err)
@@ -130,7 +130,7 @@ func TestStalledCellDelaysNoCommit(t *testing.T) {
 }
 
 func TestCancellationFlushesTheGeneratedActions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		report, err := new(fakeCell).runLoad(ctx, t, "--duration=0", "--jitter=1s", "--loss-rate=0.02", "--duplicate-rate=0.1")
@@ -140,7 +140,7 @@ func TestCancellationFlushesTheGeneratedActions(t *testing.T) {
 }
 
 func TestRunFailsIfActionsStayUnacknowledged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		refusing := fakeCell{err: errors.New("refused")}
 		_, err := refusing.runLoad(t.Context(), t, "--duration=0")
 		require.ErrorIs(t, err, refusing.err)
@@ -154,7 +154,7 @@ func TestRunFailsIfActionsStayUnacknowledged(t *testing.T) {
 }
 
 func TestPregenerationDelaysTheClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
 		fleet, options, err := parseFleet()
 		require.NoError(t, err)
 		options.Pregenerate, options.OnPregenerated = options.Duration, func() { time.Sleep(time.Minute) }
