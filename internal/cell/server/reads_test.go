@@ -133,8 +133,9 @@ func TestConsoleIsAllClearOnlyIfNothingStandsOrIsUnchecked(t *testing.T) {
 			s.postActions(fmt.Sprintf(`{"cluster":%q,"version":%d,"heartbeat":{}}`, name, status.Clusters[0].CheckedVersion))
 			view = s.sendRequest("GET /console/overview?cluster="+name, nil)
 			require.Contains(c, view.body, "1 cluster current. 0 open incidents.")
+			require.Contains(c, view.body, `<div id="warnings"></div>`) // One slow write of the log causes a warning.
 		}, waitTimeout, pollInterval)
-		require.Equal(t, name == "healthy", strings.Contains(view.body, "all-clear"), name)
+		require.Equal(t, name == "healthy", strings.Contains(view.body, "all-clear"), "%s: %s", name, view.body)
 	}
 	view := s.sendRequest("GET /console/overview?cluster=misspelled", nil)
 	requireReply(t, view, http.StatusOK, "no cluster named misspelled")

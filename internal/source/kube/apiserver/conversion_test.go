@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"k8s.io/client-go/rest"
@@ -42,8 +43,13 @@ func TestKindIsUnreadableWhileItsConversionWebhookFails(t *testing.T) {
 	require.Contains(t, scope.Unreadable, kind.String())
 
 	isRepaired.Store(true)
-	scope, err = source.DiscoverScope(t.Context(), []*commit.Kind{kind})
-	require.NoError(t, err)
+	// Only a call that has waited for conversionProbeTimeout may leave the result of its list to the next one.
+	for hasTimedOut, callCount := true, 0; hasTimedOut && callCount < 30; callCount++ {
+		startTime := time.Now()
+		scope, err = source.DiscoverScope(t.Context(), []*commit.Kind{kind})
+		require.NoError(t, err)
+		hasTimedOut = time.Since(startTime) >= conversionProbeTimeout
+	}
 	require.Empty(t, scope.Unreadable)
 }
 
