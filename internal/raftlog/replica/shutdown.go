@@ -32,7 +32,7 @@ type shutdown struct {
 // If a voter is silent, the node leaves Raft and writes a shutdown record, with which it can return after a reboot
 // without that voter. Otherwise it takes one heartbeat interval and changes nothing.
 func (s *Set) Shutdown(done func()) {
-	s.shutdown = &shutdown{done: done, startedAtTick: s.tickCount}
+	s.shutdown = &shutdown{done: done, startedAtTick: s.tickCount, deadlineTick: s.tickCount + s.convertToTicks(silenceTimeout+witnessTimeout)}
 	s.tickShutdown()
 }
 
@@ -50,8 +50,9 @@ func (s *Set) tickShutdown() {
 	case !s.isActive():
 		s.finishShutdown()
 	case !s.groups[ControlGroup].isQuorumConnected():
-		// A node that has only just started needs a few heartbeats to be connected.
-		if s.tickCount-s.shutdown.startedAtTick >= electionTicks {
+		// A node that has only just started needs a few heartbeats to be connected, and a witness may only have stalled.
+		mayReconnect := s.wasMajorityHeardRecently() && s.tickCount < s.shutdown.deadlineTick
+		if s.tickCount-s.shutdown.startedAtTick >= electionTicks && !mayReconnect {
 			s.finishShutdown()
 		}
 	default:
@@ -64,6 +65,17 @@ func (s *Set) tickShutdown() {
 			s.startShutdownRound(quietest.name)
 		}
 	}
+}
+
+// wasMajorityHeardRecently reports whether this node and the peers that it has heard within silenceTimeout are a majority.
+func (s *Set) wasMajorityHeardRecently() bool {
+	voters, heardCount := s.groups[ControlGroup].voters, 0
+	for _, name := range voters {
+		if p := s.getPeer(name); name == s.options.Name || p != nil && s.tickCount-p.heardAtTick < s.convertToTicks(silenceTimeout) {
+			heardCount++
+		}
+	}
+	return 2*heardCount > len(voters)
 }
 
 // findQuietestVoter returns the voting peer whose last heartbeat is the oldest, or nil in a cell of one.
@@ -81,7 +93,7 @@ func (s *Set) startShutdownRound(excludedPeer string) {
 	s.shutdown.record = &recovery.ShutdownRecord{
 		ExcludedPeer: excludedPeer, MembershipVersion: s.groups[ControlGroup].getMembership().Version,
 	}
-	s.shutdown.deadlineTick = s.tickCount + s.convertToTicks(witnessTimeout)
+	s.shutdown.deadlineTick = min(s.shutdown.deadlineTick, s.tickCount+s.convertToTicks(witnessTimeout))
 	s.startRound()
 	s.sendProbes()
 }

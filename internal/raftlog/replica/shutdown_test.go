@@ -306,3 +306,16 @@ func TestMembershipRequestAfterAShutdownLeavesTheWitnessUsable(t *testing.T) {
 	c.reboot("n2")
 	c.requirePromptCommit("n2")
 }
+
+func TestShutdownRecordOutlastsAStallOfItsWitness(t *testing.T) {
+	for _, stall := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond} {
+		for delay := time.Duration(0); delay <= time.Second; delay += 200 * time.Millisecond {
+			c := startTestCell(t, 1, 3)
+			c.StopNode("n3")
+			c.world.Schedule(delay, func() { c.GetMachine("n1").Pause(stall) })
+			c.shutDown("n2")
+			c.reboot("n2")
+			c.requirePromptCommit("n2")
+		}
+	}
+}
