@@ -55,6 +55,8 @@ type clusterOrder struct {
 	lastEpoch        string
 	lastVersion      int64
 	lastPredecessors []*orderTicket
+	// epochPredecessors includes every unacknowledged batch with an action from before the change to lastEpoch.
+	epochPredecessors []*orderTicket
 	// tickets includes every unacknowledged batch that has an action of the cluster, oldest first.
 	tickets []*orderTicket
 }
@@ -83,7 +85,7 @@ func (c *clusterOrder) listPredecessors(a *action.Action) []*orderTicket {
 	case isSnapshot:
 		return c.lastPredecessors // The parts of one snapshot can arrive in any order.
 	default:
-		return nil
+		return c.epochPredecessors // Any action can be the one that starts the chain of its epoch.
 	}
 }
 
@@ -98,6 +100,10 @@ func (c *clusterOrder) addAction(ticket *orderTicket, a *action.Action) {
 	ticket.predecessors = append(ticket.predecessors, c.listNewPredecessors(ticket, a)...)
 	c.lastPredecessors = slices.Clone(c.listPredecessors(a))
 	c.lastVersion = a.Version
+	if a.Cluster != c.lastEpoch {
+		c.epochPredecessors = slices.Clone(c.tickets)
+	}
+	c.epochPredecessors = slices.DeleteFunc(c.epochPredecessors, (*orderTicket).isAcknowledged)
 	if len(c.tickets) == 0 || c.tickets[len(c.tickets)-1] != ticket {
 		c.tickets = slices.DeleteFunc(c.tickets, func(other *orderTicket) bool { return other == ticket || other.isAcknowledged() })
 		c.tickets, ticket.clusters = append(c.tickets, ticket), append(ticket.clusters, c)

@@ -53,6 +53,23 @@ func TestSnapshotAndNewEpochWaitForEarlierBatches(t *testing.T) {
 	}
 }
 
+func TestEveryBatchOfAnEpochWaitsForTheFormerEpoch(t *testing.T) {
+	order := batchOrder{}
+	addBatch := func(cluster string, version int64) *orderTicket {
+		ticket := newOrderTicket()
+		order.findCluster(cluster).addAction(ticket, &action.Action{Cluster: cluster, Version: version})
+		return ticket
+	}
+	former := addBatch("eu-1", 1)
+	for _, version := range []int64{2, 1, 3} {
+		predecessors := addBatch("eu-1@2", version).predecessors
+		require.Len(t, predecessors, 1)
+		require.Same(t, former, predecessors[0])
+	}
+	require.NoError(t, former.sendInOrder(t.Context(), func() error { return nil }))
+	require.Empty(t, addBatch("eu-1@2", 4).predecessors)
+}
+
 func TestPartsOfOneSnapshotShareBatches(t *testing.T) {
 	const actionCount, partCount = 10_000, 100
 	actions := newActions("eu-1", actionCount)
