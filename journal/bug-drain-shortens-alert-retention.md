@@ -3,5 +3,6 @@
 - **Found by** the tester of the operator's tools.
 - **Symptom.** Alerts that were due to stay for 90 days expired at the shorter `alert_age` of the directory's cell.
 - **Cause.** An archive expires by the settings of the cell that keeps it, and nothing compared the two.
-- **Open.** A guard was written and passed its tests, but too late to be included. No attempt failed.
-- **Test.** The expected failure `drain_shortens_alert_retention.py`.
+- **Fix.** The drain is refused, at its start and again before the removal.
+- **Test.** `TestDrainThatShortensTheRetentionOfAlertsIsRefused`.
+- **Cost.** The operator must align `alert_age` first. The load of a cell has the field `alert_age_ns`.

@@ -3,5 +3,6 @@
 - **Found by** the tester of the operator's tools.
 - **Symptom.** A standing page resolved as `moved` and opened nowhere, and `cluster-unchecked` reached nobody.
 - **Cause.** The comparison of receivers counted a webhook in mode `alerts`, and omitted the incidents about checking.
-- **Open.** A guard was written and passed its tests, but too late to be included. No attempt failed.
-- **Test.** The expected failure `move_to_cell_without_incident_receiver.py`.
+- **Fix.** It also compares the rules whose incidents are delivered, with `cluster-unchecked`, `ledger-stopped`, `window-disputed` and `window-lost`.
+- **Test.** `TestMoveToACellWithoutAReceiverOfIncidentsIsRefused`.
+- **Cost.** The field `incident_rules` between cells. A target that omits it is not compared.

@@ -115,9 +115,11 @@ func (b *balancer) listCells(isSelected func(api.Cell) bool) (cells []*cellUsage
 func compareLoads(a, b *cellUsage) int { return cmp.Compare(a.computeLoad(), b.computeLoad()) }
 
 // selectCell returns the cell for the cluster name, or "" if none that has reported can take it. The cell current wins a tie,
-// so that homes which assign clusters at the same time do not all select the same cell.
-func (b *balancer) selectCell(name, current string) string {
-	candidates := b.listCells(api.Cell.TakesUnpinnedClusters)
+// so that homes which assign clusters at the same time do not all select the same cell. Only a pin selects one of excludedCells.
+func (b *balancer) selectCell(name, current string, excludedCells ...string) string {
+	candidates := b.listCells(func(cell api.Cell) bool {
+		return cell.TakesUnpinnedClusters() && !slices.Contains(excludedCells, cell.Name)
+	})
 	if pinned := b.index.FindPin(name); pinned != "" {
 		candidates = b.listCells(func(cell api.Cell) bool { return cell.Name == pinned })
 	}

@@ -3,8 +3,10 @@ package fleet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
+	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
@@ -38,6 +40,18 @@ func (m *Mover) ShareConfig(ctx context.Context, settings *config.Config, expect
 		return err
 	}
 	return m.applySharedConfig(ctx)
+}
+
+// syncSharedConfig synchronizes this cell with the directory, and applies the fleet's configuration, if there is one.
+func (m *Mover) syncSharedConfig(ctx context.Context) error {
+	if err := m.SyncDirectory(ctx); err != nil {
+		return err
+	}
+	err := m.applySharedConfig(ctx)
+	if errors.Is(err, control.ErrConflict) {
+		return fmt.Errorf("%w: the configuration of cell %s is changing", ErrUnavailable, m.ownership.cell)
+	}
+	return err
 }
 
 func (m *Mover) applySharedConfig(ctx context.Context) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/base/revision"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
@@ -146,7 +147,7 @@ func (m *Mover) setCellState(ctx context.Context, layout *api.CellMap, cell *api
 	cell.State = next
 	if next == api.CellDraining && !m.ownership.HasSharedConfig() {
 		load, _ := m.cells.GetLoad(ctx, cell.Name) // archiveCell repeats the check.
-		return cmp.Or(m.checkExpectedClusters(cell.Name, load), m.checkOwnLimits(cell.Name, load))
+		return cmp.Or(m.checkExpectedClusters(cell.Name, load), m.checkOwnLimits(cell.Name, load), m.checkAlertAge(cell.Name, load))
 	}
 	if next == api.CellRemoved {
 		return m.archiveCell(ctx, cell.Name)
@@ -160,6 +161,20 @@ func (m *Mover) checkOwnLimits(cell string, load Load) error {
 		return nil
 	}
 	return fmt.Errorf("%w: cell %s has its own fleet_limits; first share them with 'plimsoll config apply --fleet', or remove them", ErrConflict, cell)
+}
+
+// checkAlertAge fails if this cell, which archives the alerts of cell, retains alerts for a shorter time.
+func (m *Mover) checkAlertAge(cell string, load Load) error {
+	if load.AlertAge == 0 || m.ownership.HasSharedConfig() {
+		return nil
+	}
+	settings, _ := m.node.GetRevisedConfig()
+	localAge := verdict.GetAlertAge(settings.Retention)
+	if localAge >= load.AlertAge {
+		return nil
+	}
+	return fmt.Errorf("%w: cell %s would keep the alerts of cell %s for its retention.alert_age of %s, instead of %s; apply the same value to both first",
+		ErrConflict, m.ownership.cell, cell, config.Duration(localAge), config.Duration(load.AlertAge))
 }
 
 // checkExpectedClusters fails if the removal of cell would drop an expectation, or leave its page open.
@@ -187,10 +202,13 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 		return fmt.Errorf("%w: cell %s still has cluster %s", ErrConflict, cell, slices.Min(slices.Collect(maps.Keys(load.LedgerBytes))))
 	case len(load.ExpectedClusters) > 0:
 		return m.checkExpectedClusters(cell, load)
+	case load.OpenIncidentID != "":
+		return fmt.Errorf("%w: cell %s has the open incident %s, which no other cell can resolve; wait for its resolution or run "+
+			"'plimsoll incidents close' at that cell, and repeat the drain", ErrConflict, cell, load.OpenIncidentID)
 	case load.HasUndelivered:
 		return fmt.Errorf("%w: cell %s has notifications that a receiver has yet to accept", ErrUnavailable, cell)
 	}
-	if err := m.checkOwnLimits(cell, load); err != nil {
+	if err := cmp.Or(m.checkOwnLimits(cell, load), m.checkAlertAge(cell, load)); err != nil {
 		return err
 	}
 	store, err := m.node.Verdicts()

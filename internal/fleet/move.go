@@ -142,6 +142,9 @@ func (m *Mover) MoveCluster(ctx context.Context, request api.MoveRequest, expect
 		if err := m.checkTargetMemory(ctx, name, move.To); err != nil {
 			return move, err
 		}
+		if err := m.checkTransferSize(ctx, name, move.To); err != nil {
+			return move, err
+		}
 		if err := m.cells.CopyHistory(ctx, name, HistoryRequest{Move: move, SourceID: m.node.GetCellID()}); err != nil {
 			return move, err
 		}

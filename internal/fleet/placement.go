@@ -11,6 +11,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
@@ -42,6 +43,11 @@ type Load struct {
 	ExpectedClusters []string `json:"expected_clusters,omitempty"`
 	// HasOwnLimits reports fleet_limits that are not from the shared configuration.
 	HasOwnLimits bool `json:"has_own_limits,omitempty"`
+	// AlertAge is 0, and Receivers is nil, with a shared configuration and in the reply of an earlier version.
+	AlertAge  time.Duration     `json:"alert_age_ns,omitempty"`
+	Receivers []ReceiverSummary `json:"receivers,omitzero"`
+	// OpenIncidentID identifies an open incident without a cluster that a receiver of a closed cell gets.
+	OpenIncidentID string `json:"open_incident_id,omitempty"`
 }
 
 // GetLoad returns the load of this cell.
@@ -63,6 +69,9 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 	}
 	settings, _ := m.node.GetRevisedConfig()
 	load.HasOwnLimits = len(settings.FleetLimits) > 0 && !m.ownership.HasSharedConfig()
+	if !m.ownership.HasSharedConfig() {
+		load.AlertAge, load.Receivers = verdict.GetAlertAge(settings.Retention), summarizeReceivers(settings)
+	}
 	// This precedes HasUndelivered, which then covers the resolutions.
 	load.ExpectedClusters = m.listExpectedClusters(s)
 	if load.IsClosed {
@@ -72,6 +81,10 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 		if s = m.getState(); s.Confirmation.MayLackAlerts {
 			return Load{}, fmt.Errorf("%w: cell %s has yet to recover its alerts from the other cells", ErrUnavailable, m.ownership.cell)
 		}
+		// This precedes HasUndelivered too.
+		load.OpenIncidentID = m.options.Incidents.FindCellIncident(func(rule api.Rule, severity api.Severity) bool {
+			return hasIncidentReceiver(summarizeReceivers(settings), "", rule, severity)
+		})
 		load.HasUndelivered = m.options.Incidents.HasUndelivered()
 		store, err := m.node.Verdicts()
 		if err != nil {
@@ -243,7 +256,7 @@ func (m *Mover) selectOwners(ctx context.Context, index *cellmap.Index, names []
 		owner := own
 		_, hasInput := local[name]
 		if !hasInput {
-			owner = cmp.Or(balance.selectCell(name, own), own)
+			owner = cmp.Or(balance.selectCell(name, own, m.listCellsWithoutReceiver(name, loads)...), balance.selectCell(name, own), own)
 		}
 		// The source may never follow its redirect, and no cell would then await the cluster.
 		if cells := expectingCells[name]; !hasInput && len(cells) > 0 && !slices.Contains(cells, owner) {

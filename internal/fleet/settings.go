@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -14,7 +13,6 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/config"
-	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // ClusterSettings summarizes the part of a cell's configuration that applies to one cluster.
@@ -25,6 +23,8 @@ type ClusterSettings struct {
 	DeliveredRules   []api.Rule `json:"delivered_rules,omitempty"`
 	LedgerLimitBytes int64      `json:"ledger_limit_bytes"`
 	IsExpected       bool       `json:"is_expected,omitempty"`
+	// IncidentRules lists the rules whose incidents some receiver gets. It is nil in the reply of an earlier version.
+	IncidentRules []api.Rule `json:"incident_rules"`
 	// VerdictAge and VerdictLimitBytes are 0 in the reply of an earlier version.
 	VerdictAge        time.Duration `json:"verdict_age_ns,omitempty"`
 	VerdictLimitBytes int64         `json:"verdict_limit_bytes,omitempty"`
@@ -61,9 +61,10 @@ func (m *Mover) summarizeSettings(name string) ClusterSettings {
 				return takePattern(&e.Cluster) && now.Before(e.Expires)
 			})),
 		},
-		DeliveredRules: listDeliveredRules(settings, name), LedgerLimitBytes: settings.Limits.GetLedgerBytes(),
-		IsExpected: slices.Contains(settings.ExpectedClusters, name),
+		LedgerLimitBytes: settings.Limits.GetLedgerBytes(),
+		IsExpected:       slices.Contains(settings.ExpectedClusters, name),
 	}
+	summary.DeliveredRules, summary.IncidentRules = listDeliveredRules(settings, summarizeReceivers(settings), name)
 	summary.VerdictAge, summary.VerdictLimitBytes = verdict.GetVerdictLimits(settings.Retention)
 	// Without a store, the move fails at its copy of the verdicts.
 	if store, err := m.node.Verdicts(); err == nil {
@@ -82,19 +83,6 @@ func listLowerRetention(local, remote ClusterSettings) (fields []string) {
 		fields = append(fields, fmt.Sprintf("retention.verdict_bytes (the verdicts of both cells take %d bytes)", totalBytes))
 	}
 	return fields
-}
-
-func listDeliveredRules(settings *config.Config, name string) []api.Rule {
-	ruleNames := rules.ListNames()
-	for _, own := range settings.OwnRules {
-		ruleNames = append(ruleNames, own.Name)
-	}
-	return slices.DeleteFunc(ruleNames, func(rule api.Rule) bool {
-		severity := cmp.Or(settings.GetSeverity(rule), rules.Find(rule).Severity)
-		return !settings.IsPaged(name, rule) || !slices.ContainsFunc(settings.Receivers, func(receiver config.Receiver) bool {
-			return receiver.Filter.Matches(name, rule, severity) && (receiver.Webhook == nil || receiver.Webhook.GetMode() != config.WebhookWatchdog)
-		})
-	})
 }
 
 // encodeSelected passes isSelected a copy of each item, which it may modify.
@@ -121,8 +109,10 @@ func (m *Mover) checkTargetSettings(ctx context.Context, name, target string, re
 	}
 	local := m.summarizeSettings(name)
 	fields := slices.DeleteFunc(slices.Sorted(maps.Keys(local.Digests)), func(field string) bool { return local.Digests[field] == remote.Digests[field] })
-	if index := slices.IndexFunc(local.DeliveredRules, func(rule api.Rule) bool { return !slices.Contains(remote.DeliveredRules, rule) }); index >= 0 {
-		fields = append(fields, fmt.Sprintf("receivers (none gets %s)", local.DeliveredRules[index]))
+	if rule := findMissingRule(local.DeliveredRules, remote.DeliveredRules); rule != "" {
+		fields = append(fields, fmt.Sprintf("receivers (none gets %s)", rule))
+	} else if rule := findMissingRule(local.IncidentRules, remote.IncidentRules); rule != "" && remote.IncidentRules != nil {
+		fields = append(fields, fmt.Sprintf("receivers (none gets the incidents of %s)", rule))
 	}
 	clusters, err := m.node.ListLocalClusters(ctx)
 	if err != nil {

@@ -44,8 +44,9 @@ func (m *Mover) CopyHistory(ctx context.Context, name string, request HistoryReq
 	if err := m.checkMove(ctx, name, move); err != nil {
 		return err
 	}
-	// This cell may still have an earlier move of the cluster as pending, or take itself for the owner.
-	if err := m.SyncDirectory(ctx); err != nil {
+	// This cell may still have an earlier move of the cluster as pending, or take itself for the owner. Its former
+	// retention could delete the verdicts.
+	if err := m.syncSharedConfig(ctx); err != nil {
 		return err
 	}
 	return m.options.Execute(ctx, fmt.Sprint(name, request), func(ctx context.Context) error {
@@ -123,6 +124,10 @@ func (i *inboundMove) checkAdopted(ctx context.Context) (bool, error) {
 }
 
 func (i *inboundMove) adoptCluster(ctx context.Context) error {
+	// The source is fenced, so it has evaluated no action under a later configuration than the directory has now.
+	if err := i.syncSharedConfig(ctx); err != nil {
+		return err
+	}
 	store, err := i.node.Verdicts()
 	if err != nil {
 		return err

@@ -229,6 +229,20 @@ func (t *Tracker) HasOpenIncident(name string) bool {
 	return tracked != nil && len(tracked.Open) > 0
 }
 
+// FindCellIncident returns the lowest ID of the open incidents without a cluster for which isSelected holds, or "".
+func (t *Tracker) FindCellIncident(isSelected func(api.Rule, api.Severity) bool) (id string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if tracked := t.state.Clusters[""]; tracked != nil {
+		for _, open := range tracked.Open {
+			if isSelected(open.Rule, open.Severity) && (id == "" || open.ID < id) {
+				id = open.ID
+			}
+		}
+	}
+	return id
+}
+
 // IsUncheckedClosed reports whether an operator has closed a cluster-unchecked of cluster since it was last current.
 func (t *Tracker) IsUncheckedClosed(cluster string) bool {
 	t.mutex.Lock()

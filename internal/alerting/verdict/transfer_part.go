@@ -116,6 +116,12 @@ func SplitTransfer(name string, generation uint64, input io.Reader, maxBytes int
 	return splitExport(transferPart{Name: name, Generation: generation}, input, maxBytes, commit)
 }
 
+// MeasureTransferHeader returns the least size of the last payload of SplitTransfer, which has all epochs of the cluster name.
+func (s *Store) MeasureTransferHeader(name string) (int, error) {
+	epochs, segments, err := s.copyEpochs(name)
+	return len((&transferPart{Name: name, IsLast: true, Epochs: epochs, Segments: segments}).encode()), err
+}
+
 // History identifies an import of what ExportHistory wrote.
 type History struct {
 	Name       string

@@ -79,6 +79,11 @@ func GetVerdictLimits(settings config.Retention) (maxAge time.Duration, maxBytes
 	return limit.maxAge, limit.maxBytes
 }
 
+// GetAlertAge returns settings.AlertAge or its default.
+func GetAlertAge(settings config.Retention) time.Duration {
+	return (&retention{Config: settings}).getAlertLimits().maxAge
+}
+
 // CheckInitialRetention is Usage.CheckRetention for an empty store with the default limits.
 func CheckInitialRetention(proposed config.Retention) error {
 	var empty Store

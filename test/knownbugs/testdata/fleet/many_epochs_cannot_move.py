@@ -1,4 +1,4 @@
-"""A cluster whose epochs have over 2 MiB of unsealed verdicts is fenced at each move, and never moves. CONTROL=1 has 20 epochs."""
+"""A cluster whose epochs have over 2 MiB of unsealed verdicts never moves. CONTROL=1 has 20 epochs."""
 from harness import *
 
 
