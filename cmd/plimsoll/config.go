@@ -8,7 +8,6 @@ import (
 	"net/http"
 
 	"github.com/spf13/cobra"
-	"sigs.k8s.io/yaml"
 
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
@@ -98,7 +97,7 @@ func printConfig(command *cobra.Command, cell *client.Client, _ []string) error 
 		return err
 	}
 	command.PrintErrf("# revision %d\n", revision)
-	text, err := yaml.Marshal(settings)
+	text, err := config.FormatYAML(settings)
 	if err == nil {
 		_, err = command.OutOrStdout().Write(text)
 	}
