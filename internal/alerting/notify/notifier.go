@@ -84,6 +84,8 @@ type Notifier struct {
 	outageElapsed   time.Duration
 	reportedOutages []reportedOutage
 	outageWriter    platform.Worker
+	// wasMember says that this process has had quorum as a member. Before that, it can have a membership from before its addition.
+	wasMember bool
 	// wasRealCell says that the cell was no trial restore when this node last had quorum.
 	wasRealCell bool
 	isDraining  bool

@@ -32,6 +32,7 @@ type periodicSender struct {
 }
 
 func (n *Notifier) updateOutage() {
+	n.wasMember = n.wasMember || n.hasQuorum() && n.isMember()
 	switch {
 	case !n.cannotCommit() && n.hasQuorum() || n.isBehindLeader():
 		n.outageStart = time.Time{}
@@ -39,6 +40,10 @@ func (n *Notifier) updateOutage() {
 		n.outageStart = n.Cell.GetCellTime().UTC()
 		n.outageElapsed = n.Clock.Elapsed()
 	}
+}
+
+func (n *Notifier) isMember() bool {
+	return slices.ContainsFunc(n.Cell.GetHealth().Members, func(member api.Member) bool { return member.Name == n.NodeName })
 }
 
 // isBehindLeader reports that this node is only catching up with another. If that one cannot deliver, it reports so itself.
@@ -50,6 +55,10 @@ func (n *Notifier) isBehindLeader() bool {
 // operator can bring back.
 func (n *Notifier) findReportableOutage() *outage {
 	if n.outageStart.IsZero() || n.isSuppressed() && !n.wasRealCell {
+		return nil
+	}
+	// A removed member never has quorum again, whatever the state of the cell.
+	if n.wasMember && !n.isMember() {
 		return nil
 	}
 	waits := slices.DeleteFunc(slices.Clone(n.Cell.GetHealth().Waits), func(wait api.Wait) bool { return wait.Reason == "formation" })
