@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
 func init() { rootCommand.AddCommand(newClustersCommand()) }
@@ -50,6 +52,9 @@ func deleteCluster(command *cobra.Command, cell *client.Client, name string, isC
 	if err != nil {
 		return err
 	}
+	if err := checkDeletionCell(command.Context(), cell, name); err != nil {
+		return err
+	}
 	if !isConfirmed {
 		return fmt.Errorf("this would delete the verdicts and frozen charges of %s for good; add --yes to confirm", strings.Join(described.Epochs, ", "))
 	}
@@ -58,4 +63,17 @@ func deleteCluster(command *cobra.Command, cell *client.Client, name string, isC
 	}
 	command.PrintErrf("Cluster %s is deleted.\n", described.Name)
 	return nil
+}
+
+// checkDeletionCell repeats the check of the cell at --server, which gets no DELETE once the client knows the owner of name.
+func checkDeletionCell(ctx context.Context, cell *client.Client, name string) error {
+	addressed, err := cell.Status(ctx)
+	if err != nil || addressed.Cell == "" {
+		return err
+	}
+	owner, err := cell.ClusterStatus(ctx, name)
+	if err != nil {
+		return err
+	}
+	return fleet.CheckDeletionRedirect(addressed, name, owner.Cell)
 }

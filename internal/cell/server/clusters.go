@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"net/http"
@@ -47,6 +48,10 @@ func (s *Server) deleteCluster(w http.ResponseWriter, r *http.Request) error {
 	}
 	name := r.PathValue("name")
 	if _, err := s.options.Ownership.CheckClusters([]string{name}); err != nil && !errors.Is(err, fleet.ErrUnassigned) {
+		if redirect, isRedirect := errors.AsType[*fleet.MisdirectedError](err); isRedirect {
+			status := s.options.Ownership.AdjustStatus(s.node.GetClusterStatus(name))
+			return cmp.Or(fleet.CheckDeletionRedirect(status, name, redirect.Route.Cell), err)
+		}
 		return err
 	}
 	if lost, isLost := s.options.Ownership.FindLostCluster(name); isLost && lost.Generation == uint64(generation) {
