@@ -85,6 +85,8 @@ type Ownership struct {
 	// isAccessDenied describes the last periodic synchronization with the directory.
 	isAccessDenied atomic.Bool
 	trialEvidence  trialEvidence
+	// reloadedServers holds the directory's servers in the file, as of the last failed synchronization.
+	reloadedServers atomic.Pointer[[]string]
 }
 
 // snapshot is an immutable state, with the index of the cell map that is in force.
@@ -137,12 +139,27 @@ func (o *Ownership) ListServers(cell string) []string {
 		return servers
 	}
 	seeded, _ := cellmap.NewIndex(o.seed).FindCell(cell)
+	if reloaded := o.reloadedServers.Load(); reloaded != nil {
+		seeded.Servers = slices.Concat(seeded.Servers, *reloaded)
+	}
 	for _, server := range seeded.Servers {
 		if !slices.Contains(servers, server) {
 			servers = append(servers, server)
 		}
 	}
 	return servers
+}
+
+// reloadDirectoryServers lets ListServers return the directory's servers that the file has now. It ignores an invalid file.
+func (o *Ownership) reloadDirectoryServers() {
+	directory := o.Index().CellMap().Directory
+	if o.SeedPath == "" || directory == o.cell {
+		return
+	}
+	file, err := cellmap.ReadFile(o.SeedPath)
+	if index := findCellIndex(&file, directory); err == nil && index >= 0 {
+		o.reloadedServers.Store(&file.Cells[index].Servers)
+	}
 }
 
 // ListTrustedServers returns the servers whose certificates count as an admin token. The directory includes each cell that
@@ -205,7 +222,22 @@ func (o *Ownership) isRegistered(s *snapshot) bool {
 	return o.isConfirmed(s) && s.Confirmation.IsRegistered
 }
 
+// checkBackupOrigin fails if this instance was restored from the backup of a cell that the directory had registered under another name.
+func (o *Ownership) checkBackupOrigin(s *snapshot) error {
+	origin := &s.Confirmation
+	if !origin.IsRegistered || origin.Cell == o.cell {
+		return nil
+	}
+	if instance := o.getIdentity().Instance; instance == 0 || instance == origin.Instance {
+		return nil
+	}
+	return fmt.Errorf("cell %s is restored from a backup of cell %s; restore its own backup, or correct --cell", o.cell, origin.Cell)
+}
+
 func (o *Ownership) checkConfirmed(s *snapshot) error {
+	if err := o.checkBackupOrigin(s); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
 	switch directory := s.index.CellMap().Directory; {
 	case o.isConfirmed(s):
 		return nil

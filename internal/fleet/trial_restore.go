@@ -77,6 +77,9 @@ func hashJSON(value any) string {
 func (m *Mover) recordSyncError(ctx context.Context, err error) error {
 	e := &m.ownership.trialEvidence
 	m.ownership.isAccessDenied.Store(isAccessDenied(err))
+	if err != nil && m.ownership.isRegistered(m.getState()) {
+		m.ownership.reloadDirectoryServers()
+	}
 	if err == nil {
 		e.hasOtherInstance.Store(false)
 		e.wasAccessDenied.Store(false)

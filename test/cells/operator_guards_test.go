@@ -1,0 +1,51 @@
+package cells_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+func TestDeletionAtACellWithAStaleHistoryIsRefused(t *testing.T) {
+	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	europe, america := running.Cells[0], running.Cells[1]
+	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
+	prepareStandaloneCell(t, europe, "eu-1:1")
+	prepareStandaloneCell(t, america, "eu-1:1")
+	require.NoError(t, europe.Start(t.Context()))
+	require.NoError(t, america.Start(t.Context()))
+	waitForReply(t, america, "eu-1:2", "owned by cell europe")
+	waitForReply(t, europe, "eu-2:1", "200")
+	addressed := newClient(t, america)
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		status, err := addressed.Status(t.Context())
+		require.NoError(c, err)
+		require.Contains(c, status.Warnings, "this cell has a history of cluster eu-1, but the cell map does not assign it here")
+	})
+
+	require.Contains(t, runCommand(t, america, 2, "clusters", "delete", "eu-1", "--yes"), "its owner, cell europe")
+	require.Equal(t, http.StatusConflict, client.GetStatusCode(addressed.DeleteCluster(t.Context(), "eu-1", 0)))
+	waitForReply(t, europe, "eu-1:2", "200")
+	runCommand(t, america, 0, "clusters", "delete", "eu-2", "--yes")
+	runCommand(t, europe, 0, "clusters", "delete", "eu-1", "--yes")
+}
+
+func TestBackupOfAnotherCellIsNotConfirmed(t *testing.T) {
+	running, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	europe, america := running.Cells[0], running.Cells[1]
+	sendViolations(t, operator, "eu-1:1", "us-1:1")
+	ownBackupPath := backUpCell(t, america)
+
+	restoreCell(t, america, backUpCell(t, europe))
+	waitForReply(t, america, "us-1:2", "restored from a backup of cell europe")
+	requireLastingRefusal(t, america, "us-1:2", "503")
+
+	restoreCell(t, america, ownBackupPath)
+	waitForReply(t, america, "us-1:2", "200")
+}
