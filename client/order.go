@@ -4,12 +4,15 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/to-harbor/plimsoll/action"
 )
 
 // orderTicket is the position of one batch in a batchOrder.
 type orderTicket struct {
+	// sequence is higher in a later batch.
+	sequence uint64
 	// acknowledged is closed once the batch is durable.
 	acknowledged chan struct{}
 	// predecessors are earlier batches that must be durable before this one is sent.
@@ -18,7 +21,11 @@ type orderTicket struct {
 	clusters []*clusterOrder
 }
 
-func newOrderTicket() *orderTicket { return &orderTicket{acknowledged: make(chan struct{})} }
+var lastTicketSequence atomic.Uint64
+
+func newOrderTicket() *orderTicket {
+	return &orderTicket{sequence: lastTicketSequence.Add(1), acknowledged: make(chan struct{})}
+}
 
 func (t *orderTicket) isAcknowledged() bool {
 	select {
@@ -71,10 +78,13 @@ func (o batchOrder) findCluster(cluster string) *clusterOrder {
 	return found
 }
 
-// canJoin reports whether a can be added to the batch of ticket. An action that must wait for a further batch starts a
-// new one, so that a batch waits only for older ones.
+// canJoin reports whether a can be added to the batch of ticket. A snapshot or the first action of an epoch starts a
+// new one if it must wait for a further batch. Other actions do so only for a later batch, so that a batch waits only for older ones.
 func (c *clusterOrder) canJoin(ticket *orderTicket, a *action.Action) bool {
-	return len(c.listNewPredecessors(ticket, a)) == 0
+	_, isSnapshot := a.Body.(*action.Snapshot)
+	return !slices.ContainsFunc(c.listNewPredecessors(ticket, a), func(predecessor *orderTicket) bool {
+		return isSnapshot || a.Cluster != c.lastEpoch || predecessor.sequence > ticket.sequence
+	})
 }
 
 // listPredecessors returns the batches that a must not overtake.

@@ -119,3 +119,15 @@ func TestOnAcknowledgedMayCloseTheSender(t *testing.T) {
 	require.NoError(t, sender.Add(t.Context(), newActions("eu-1", 1)...))
 	require.Eventually(t, isClosed.Load, waitTimeout, pollInterval)
 }
+
+func TestInterleavedNewEpochsShareBatches(t *testing.T) {
+	const actionCount = 20_000
+	actions := slices.Concat(newActions("eu-1", actionCount), newActions("us-1", actionCount))
+	europe, america := newActions("eu-1@2", actionCount), newActions("us-1@2", actionCount)
+	c := newTestClient(t, Options{}, startFakeNode(t))
+	sequentialBatchCount := len(c.EncodeBatches(slices.Concat(actions, europe, america)))
+	for index := range actionCount {
+		actions = append(actions, europe[index], america[index])
+	}
+	require.LessOrEqual(t, len(c.EncodeBatches(actions)), sequentialBatchCount+1)
+}
