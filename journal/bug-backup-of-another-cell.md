@@ -1,9 +1,7 @@
-# A cell that was restored from another cell's backup was confirmed
+# A cell that is restored from another cell's backup is confirmed
 
-- **Found by** an independent tester (a model) of the operator's tools.
-- **Symptom.** The fleet's feed had the other cell's alerts twice, and the restored cell paged `cluster-unchecked` for a current cluster.
-- **Cause.** `confirmCell` overwrote a confirmation of another name.
-- **Fix.** A new instance whose state was registered under another name neither registers nor is confirmed. It answers 503 with both names, and counts as a trial restore, so it does not page.
-- **Test.** `TestBackupOfAnotherCellIsNotConfirmed`.
-- **Cost.** A restore cannot rename a cell. The refused cell shows as `awaiting-directory` in the fleet's status, but pages nobody.
-- **Remaining.** A backup from before its cell's registration has no name to compare.
+- **Found by** an independent tester (a model) of the operator's tools. **Open.**
+- **Symptom.** The fleet's feed has the other cell's alerts twice, and the restored cell pages `cluster-unchecked` for a current cluster.
+- **Cause.** `confirmCell` overwrites a confirmation of another name.
+- **Failed attempt** (8a876de). Such an instance refused to serve. A second tester showed that it then paged nobody for its own clusters, that a cell restored under a new name never served, and that a later cell map bypassed the check. It was undone.
+- **Test.** The expected failure `backup_of_another_cell_is_confirmed.py`.

@@ -193,10 +193,6 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 		return err
 	}
 	s, own, directory := m.getState(), m.ownership.getIdentity(), m.getDirectory()
-	// After ErrConflict the instance counts as a trial restore, and so does not page for the other cell's clusters.
-	if err := m.ownership.checkBackupOrigin(s); err != nil {
-		return fmt.Errorf("%w: %w", ErrConflict, err)
-	}
 	isRegistered := m.ownership.isRegistered(s)
 	switch {
 	case directory == own.Cell && isRegistered:
@@ -331,9 +327,6 @@ func buildFirstLayout(seed api.CellMap) *api.CellMap {
 
 // confirmCell lets this instance acknowledge actions, in one entry with completion. The copy must be up to date.
 func (m *Mover) confirmCell(ctx context.Context, completion command) error {
-	if err := m.ownership.checkBackupOrigin(m.getState()); err != nil {
-		return fmt.Errorf("%w: %w", ErrConflict, err)
-	}
 	own := m.ownership.getIdentity()
 	// The target of an earlier instance's move may have copied a state that this instance does not have.
 	if !m.ownership.isConfirmed(m.getState()) {

@@ -222,22 +222,7 @@ func (o *Ownership) isRegistered(s *snapshot) bool {
 	return o.isConfirmed(s) && s.Confirmation.IsRegistered
 }
 
-// checkBackupOrigin fails if this instance was restored from the backup of a cell that the directory had registered under another name.
-func (o *Ownership) checkBackupOrigin(s *snapshot) error {
-	origin := &s.Confirmation
-	if !origin.IsRegistered || origin.Cell == o.cell {
-		return nil
-	}
-	if instance := o.getIdentity().Instance; instance == 0 || instance == origin.Instance {
-		return nil
-	}
-	return fmt.Errorf("cell %s is restored from a backup of cell %s; restore its own backup, or correct --cell", o.cell, origin.Cell)
-}
-
 func (o *Ownership) checkConfirmed(s *snapshot) error {
-	if err := o.checkBackupOrigin(s); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
 	switch directory := s.index.CellMap().Directory; {
 	case o.isConfirmed(s):
 		return nil

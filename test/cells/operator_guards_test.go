@@ -35,17 +35,3 @@ func TestDeletionAtACellWithAStaleHistoryIsRefused(t *testing.T) {
 	runCommand(t, america, 0, "clusters", "delete", "eu-2", "--yes")
 	runCommand(t, europe, 0, "clusters", "delete", "eu-1", "--yes")
 }
-
-func TestBackupOfAnotherCellIsNotConfirmed(t *testing.T) {
-	running, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
-	europe, america := running.Cells[0], running.Cells[1]
-	sendViolations(t, operator, "eu-1:1", "us-1:1")
-	ownBackupPath := backUpCell(t, america)
-
-	restoreCell(t, america, backUpCell(t, europe))
-	waitForReply(t, america, "us-1:2", "restored from a backup of cell europe")
-	requireLastingRefusal(t, america, "us-1:2", "503")
-
-	restoreCell(t, america, ownBackupPath)
-	waitForReply(t, america, "us-1:2", "200")
-}

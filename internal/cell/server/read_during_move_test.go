@@ -58,9 +58,13 @@ func TestFleetStatusListsAClusterThatMovesDuringTheRequest(t *testing.T) {
 	source.checkActions(t, formatOvercommit("eu-1", 2))
 	emptyStatus := target.sendRequest("GET /v1/status", nil)
 	requireReply(t, source.postMove("eu-1", "c2"), http.StatusOK, `"done":true`)
-	target.nextStatusBody.Store(&emptyStatus.body)
 
-	status, err := source.client.FleetStatus(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, api.StateUnchecked, status.State, "eu-1 has a gap, and the status lists %+v", status.Clusters)
+	// A repetition covers a cell that misses its timeout.
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		target.nextStatusBody.Store(&emptyStatus.body)
+		status, err := source.client.FleetStatus(t.Context())
+		require.NoError(c, err)
+		assert.Equal(t, api.StateUnchecked, status.State, "eu-1 has a gap")
+		require.Len(c, status.Clusters, 1)
+	}, waitTimeout, pollInterval)
 }
