@@ -14,3 +14,5 @@ Until then it has the same disk and the same messages as after an ordinary resta
 
 - The directory waits for another cell at each start. An outage of the others would then stop the checking of its own clusters, and a fleet of one has no cell to ask.
 - The replacement keeps calling the former addresses and stops the original. A confirmed trial could then stop the real cell, and a secured original refuses its certificate.
+
+An independent tester (a model) found two further cases in which the original keeps serving. `detectReplacement` ignores a cell that was restored too, because its instance differs, and a layout with the original's own revision. No code was tried for those.
