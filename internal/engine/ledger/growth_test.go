@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/engine/ledger/counters"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/namedcounter"
 )
 
 func newResources(prefix string, count int) action.Amounts {
@@ -21,9 +21,9 @@ func newResources(prefix string, count int) action.Amounts {
 	return action.NewAmounts(amounts)
 }
 
-// newCounterChain returns the definitions that give the device counter name counters.MaxDepth ancestors, its own last.
+// newCounterChain returns the definitions that give the device counter name namedcounter.MaxDepth ancestors, its own last.
 func newCounterChain(name string) (definitions []action.Body) {
-	for level := counters.MaxDepth - 1; level >= 0; level-- {
+	for level := namedcounter.MaxDepth - 1; level >= 0; level-- {
 		definitions = append(definitions, &action.PutCounter{Family: action.FamilyDevice, Name: fmt.Sprint(name, "/", level), Parent: fmt.Sprint(name, "/", level+1)})
 	}
 	return definitions
@@ -106,7 +106,7 @@ func TestRelinkGrowthCoversTheAccountsOfNewAncestors(t *testing.T) {
 	require.Zero(t, l.EstimateRelinkGrowth(&action.Action{Body: &action.Transaction{Changes: newCounterChain("attached")}}), "unchanged parents")
 
 	// A ninth ancestor keeps the charged counter detached until it is deleted.
-	root := fmt.Sprint("detached/", counters.MaxDepth)
+	root := fmt.Sprint("detached/", namedcounter.MaxDepth)
 	apply(&action.PutCounter{Family: action.FamilyDevice, Name: root, Parent: "ninth"})
 	for _, definition := range newCounterChain("detached") {
 		apply(definition)

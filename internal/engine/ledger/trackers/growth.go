@@ -2,7 +2,7 @@ package trackers
 
 import (
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/engine/ledger/counters"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/namedcounter"
 )
 
 // Sizes for EstimateGrowth, with their shares of the indexes.
@@ -97,7 +97,7 @@ func HasFewCounters(family action.Family) bool {
 
 // EstimateAncestorAccounts returns the size of the accounts of resource in all ancestors of one counter.
 func EstimateAncestorAccounts(resource string) int64 {
-	return counters.MaxDepth * int64(accountBytes+len(resource))
+	return namedcounter.MaxDepth * int64(accountBytes+len(resource))
 }
 
 // EstimateRelinkGrowth returns the size of the accounts that change can open by giving a counter other ancestors.
@@ -116,5 +116,5 @@ func (s *Set) EstimateRelinkGrowth(change action.Body) int64 {
 func (s *Set) EstimateMaxRelinkGrowth() int64 { return estimateAncestors(s.counters.CountAccounts()) }
 
 func estimateAncestors(accountCount int) int64 {
-	return int64(accountCount) * counters.MaxDepth * accountBytes
+	return int64(accountCount) * namedcounter.MaxDepth * accountBytes
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
-	"github.com/to-harbor/plimsoll/internal/engine/ledger/counters"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/namedcounter"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
@@ -18,7 +18,7 @@ import (
 // deleted pools and device counters of a live node.
 type inventoryTracker struct {
 	*context
-	counters *counters.Set
+	counters *namedcounter.Set
 	uuids    *uuidTracker
 
 	// nodes has the live nodes, and retainedPools the node of each pool that has PutPool.Retain.

@@ -10,7 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
-	"github.com/to-harbor/plimsoll/internal/engine/ledger/counters"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/namedcounter"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -57,10 +57,10 @@ func newQueue(level int) *action.PutCounter {
 }
 
 func TestCounterBelowTooManyParentsIsACoverageGap(t *testing.T) {
-	f, leaf := newFixture(), fmt.Sprint("level", counters.MaxDepth)
+	f, leaf := newFixture(), fmt.Sprint("level", namedcounter.MaxDepth)
 	root := &action.PutCounter{Family: action.FamilyQueue, Name: "level0", Limits: newGPUs(1)}
 	f.applyBodies(root)
-	for level := range counters.MaxDepth {
+	for level := range namedcounter.MaxDepth {
 		f.applyBodies(newQueue(level + 1))
 	}
 	require.Equal(t, []api.Rule{api.RuleQueueExceeded}, f.applyBodies(newCharges("a", action.FamilyQueue, leaf, newGPUs(2))))
@@ -172,7 +172,7 @@ func TestPendingEntryKeepsItsUUIDThroughARename(t *testing.T) {
 }
 
 func TestAlertNamesEveryTenantOfALargeCounterAndOfItsChildren(t *testing.T) {
-	const tenantCount = 3 * counters.MaxExaminedHolders
+	const tenantCount = 3 * namedcounter.MaxExaminedHolders
 	f := newFixture()
 	f.applyBodies(&action.PutCounter{Family: action.FamilyQueue, Name: "level0", Limits: newGPUs(1)}, newQueue(1))
 	addHolder := func(id, tenant, counter string) []string {
@@ -199,8 +199,8 @@ func TestAlertNamesEveryTenantOfALargeCounterAndOfItsChildren(t *testing.T) {
 }
 
 func TestEstimateCoversTheAccountsOfAncestors(t *testing.T) {
-	f, leaf := newFixture(), fmt.Sprint("level", counters.MaxDepth)
-	for level := range counters.MaxDepth {
+	f, leaf := newFixture(), fmt.Sprint("level", namedcounter.MaxDepth)
+	for level := range namedcounter.MaxDepth {
 		f.applyBodies(newQueue(level + 1))
 	}
 	transaction := &action.Transaction{Parts: 1}

@@ -13,7 +13,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
-	"github.com/to-harbor/plimsoll/internal/engine/ledger/counters"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/namedcounter"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -66,7 +66,7 @@ type tracker interface {
 // Set is the trackers of one cluster.
 type Set struct {
 	context
-	counters     *counters.Set
+	counters     *namedcounter.Set
 	inventory    inventoryTracker
 	uuids        uuidTracker
 	roleBindings roleBindingTracker
@@ -87,7 +87,7 @@ type Set struct {
 // New returns an empty set.
 func New(shared *batch.Context, host Host) *Set {
 	s := &Set{context: context{Context: shared, host: host}}
-	s.counters = counters.New(shared, host.GetOwner, s.inventory.findNodeUID)
+	s.counters = namedcounter.New(shared, host.GetOwner, s.inventory.findNodeUID)
 	s.uuids = uuidTracker{context: &s.context}
 	s.inventory = inventoryTracker{context: &s.context, counters: s.counters, uuids: &s.uuids}
 	s.roleBindings = roleBindingTracker{context: &s.context}
@@ -287,7 +287,7 @@ func (s *Set) Answer(query *report.Query) bool {
 	}
 }
 
-// VisitCounters is counters.Set.VisitAccounts, between actions.
+// VisitCounters is namedcounter.Set.VisitAccounts, between actions.
 func (s *Set) VisitCounters(node, tenant string, visit func(rules.CounterView) bool) {
 	s.Reclaim()
 	s.counters.VisitAccounts(node, tenant, visit)
@@ -316,7 +316,7 @@ func (s *Set) ListGaps() []action.CoverageGap {
 	if !s.counters.HasDetachedCounters() {
 		return nil
 	}
-	return []action.CoverageGap{{Reason: fmt.Sprintf("the parents of some named counters form a cycle or more than %d levels, so those counters have no limit", counters.MaxDepth)}}
+	return []action.CoverageGap{{Reason: fmt.Sprintf("the parents of some named counters form a cycle or more than %d levels, so those counters have no limit", namedcounter.MaxDepth)}}
 }
 
 // Reclaim frees what earlier actions removed. It must not be called during an action.
