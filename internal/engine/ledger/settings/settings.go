@@ -9,6 +9,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -27,8 +28,9 @@ type Settings struct {
 	// measures has what the cluster's fleet limits count, each once.
 	measures []config.FleetMeasure
 	// expiries holds the sorted times at which the exceptions expire.
-	expiries []time.Time
-	isLegacy bool
+	expiries       []time.Time
+	isLegacy       bool
+	featureVersion feature.Version
 	// SetCoverage derives these from the rules that the gaps name.
 	areDevicesStale, arePoliciesStale bool
 }
@@ -45,7 +47,8 @@ type ruleSettings struct {
 // It adds the own rules that are not off to registry.
 func New(cluster string, evaluation *config.Evaluation, featureVersion int, registry *rules.Registry) *Settings {
 	clusterName, _ := action.SplitEpoch(cluster)
-	s := &Settings{Limits: newLimits(clusterName, evaluation), registry: registry, isLegacy: featureVersion == legacyFeatureVersion}
+	s := &Settings{Limits: newLimits(clusterName, evaluation), registry: registry, isLegacy: featureVersion == legacyFeatureVersion,
+		featureVersion: feature.Version(featureVersion)}
 	isOff := func(name api.Rule) bool { return evaluation.GetMode(clusterName, name) == config.ModeOff }
 	for _, own := range evaluation.OwnRules {
 		if !isOff(own.Name) && (featureVersion == 0 || featureVersion >= rules.OwnFeatureVersion) {
@@ -116,6 +119,9 @@ func (s *Settings) IsFuture(rule *rules.Rule) bool { return s.rules[rule.GetInde
 
 // IsOff reports whether the configuration or the feature version switches rule off.
 func (s *Settings) IsOff(rule *rules.Rule) bool { return s.rules[rule.GetIndex()].isOff }
+
+// Has reports whether gate is active at the feature version of the ledger.
+func (s *Settings) Has(gate feature.Gate) bool { return s.featureVersion.Has(gate) }
 
 // IsLegacy reports whether state and verdicts must be those of release 0.1.0, as in the replay of its logs and exports.
 func (s *Settings) IsLegacy() bool { return s.isLegacy }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
@@ -27,6 +28,9 @@ type Options struct {
 	OwnCounters []config.OwnCounter `json:"-"`
 	// ServerMinorVersion is that of the API server, such as 34. It is no flag: the agent reads it.
 	ServerMinorVersion int `json:"-"`
+	// FeatureVersion is active in the cell, and limits the bodies and fields that an adapter may produce. It is no flag: the
+	// agent reads it from the cell.
+	FeatureVersion feature.Version `json:"-"`
 }
 
 // Well-known labels and annotations.
