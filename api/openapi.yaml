@@ -43,7 +43,7 @@ paths:
     get:
       operationId: getStatus
       summary: How far each cluster is checked. It answers without quorum too.
-      description: A write token sees only its own clusters.
+      description: A write token sees only its own clusters and the feature version.
       x-role: any
       parameters:
         - $ref: "#/components/parameters/clusterFilter"

@@ -178,7 +178,7 @@ func (f *agentFlags) runAgent(ctx context.Context) error {
 		}
 		return errors.Join(agent.RecordToFile(ctx, options, writer), writer.Close())
 	}
-	source.Counters = &kube.CounterFeed{Cell: cell, Cluster: options.Cluster}
+	source.Cell = &kube.CellFeed{Cell: cell, Cluster: options.Cluster}
 	options.Source = source
 	return agent.SendToCell(ctx, options, cell)
 }

@@ -48,7 +48,7 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 		return !action.SelectsCluster(selectedName, cluster.Cluster) // The annotation adds the clusters that a restore has lost.
 	})
 	if token := getWriteToken(r); token != nil {
-		status.Health = api.Health{}
+		status.Health = api.Health{FeatureVersion: status.FeatureVersion} // A source may send only what that version has.
 		status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
 			return !token.CoversCluster(cluster.Cluster)
 		})

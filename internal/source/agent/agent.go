@@ -76,7 +76,11 @@ func waitForSource(ctx context.Context, options Options) (identity string, err e
 		if err == nil || errors.Is(err, stream.ErrUnsupported) {
 			return true, err
 		}
-		warning.Do(func() { options.Logger.Warn("the cluster is unreachable; retrying", "error", err) })
+		message := "the cluster is unreachable; retrying"
+		if errors.Is(err, stream.ErrCellUnavailable) {
+			message = "the cell is unavailable; retrying"
+		}
+		warning.Do(func() { options.Logger.Warn(message, "error", err) })
 		return false, nil
 	})
 	return identity, err

@@ -29,15 +29,15 @@ const (
 	servingPollInterval = 50 * time.Millisecond
 )
 
-var errScopeChanged = errors.New("the own counters, the readable kinds or the API server's version changed")
+var errScopeChanged = errors.New("the own counters, the feature version, the readable kinds or the API server's version changed")
 
 // Source implements stream.Source.
 type Source struct {
 	// Store is the API server or its etcd.
 	Store   commit.Source
 	Options adapters.Options
-	// Counters, unless it is nil, replaces Options.OwnCounters at each connection.
-	Counters *CounterFeed
+	// Cell, unless it is nil, replaces Options.OwnCounters and Options.FeatureVersion at each connection.
+	Cell *CellFeed
 	// Prover is nil by default. It lowers the API server source's delay from about a second to about 100 ms, and is off because
 	// it needs permission to watch most kinds. Set it where that is acceptable and etcd is not reachable. See journal/revision-proof.md.
 	Prover *proof.Prover
@@ -50,12 +50,12 @@ func (s Source) ReadRevision(ctx context.Context) (int64, error) { return s.Stor
 func (s Source) Connect(ctx context.Context) (stream.Connection, error) { return s.connect(ctx) }
 
 func (s Source) connect(ctx context.Context) (*connection, error) {
-	if s.Counters != nil {
-		counters, err := s.Counters.fetchCounters(ctx)
+	if s.Cell != nil {
+		inputs, err := s.Cell.fetchInputs(ctx)
 		if err != nil {
 			return nil, err
 		}
-		s.Options.OwnCounters = counters
+		s.Options.OwnCounters, s.Options.FeatureVersion = inputs.ownCounters, inputs.featureVersion
 	}
 	scope, err := s.Store.DiscoverScope(ctx, s.Options.ListKinds())
 	return &connection{s, scope}, err
@@ -84,7 +84,7 @@ func (c *connection) EncodeFlags() string {
 
 func (c *connection) WithFlags(encoded string) stream.Connection {
 	changed := *c
-	changed.Options = adapters.Options{OwnCounters: c.Options.OwnCounters}
+	changed.Options = adapters.Options{OwnCounters: c.Options.OwnCounters, FeatureVersion: c.Options.FeatureVersion}
 	if err := json.Unmarshal([]byte(encoded), &changed.Options); err != nil {
 		return c
 	}

@@ -15,6 +15,8 @@ var (
 	ErrHistoryLost = errors.New("history is not available")
 	// ErrUnsupported reports a cluster or configuration that cannot be checked. A retry does not help.
 	ErrUnsupported = errors.New("cannot check this cluster")
+	// ErrCellUnavailable reports that the cell has not yet supplied the inputs of the mapping that it decides.
+	ErrCellUnavailable = errors.New("the cell is unavailable")
 	// ErrRevisionDecreased reports that the store is behind a revision that was already observed.
 	ErrRevisionDecreased = errors.New("the revision of the store decreased")
 )
