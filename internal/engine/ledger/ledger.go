@@ -105,7 +105,7 @@ func (l *Ledger) Configure(evaluation *config.Evaluation, featureVersion int) (o
 	if !l.needsRebuild && !before.HasSameLimits(&l.context.Settings.Limits) {
 		l.rescan(batch.Rescan, &output)
 	}
-	if haveOwnRulesChanged := l.configureOwnRules(); haveOwnRulesChanged || l.needsRebuild || before.IsLegacy() != l.context.Settings.IsLegacy() {
+	if haveOwnRulesChanged := l.configureOwnRules(); haveOwnRulesChanged || l.needsRebuild || !before.HasSameGates(l.context.Settings) {
 		l.rescan(batch.Rebuild, &output)
 	}
 	l.tracker.Review(CauseConfiguration, l.version, &output)

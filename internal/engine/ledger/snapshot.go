@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -21,7 +22,7 @@ func (l *Ledger) applySnapshot(work *workspace, source *partSource, output *Outp
 		return err
 	}
 	isWidened := l.setCoverage(listed.coverage)
-	if l.context.Settings.IsLegacy() {
+	if !l.context.Settings.Has(feature.SnapshotRules) {
 		l.context.SnapshotSubjects = l.tracker.IndexSnapshotSubjects()
 	}
 	keepsClaims := l.mayOmitClaims(listed)
@@ -55,6 +56,6 @@ func (l *Ledger) applySnapshot(work *workspace, source *partSource, output *Outp
 // such a claim would lose its frozen charges, which no later snapshot can restore.
 func (l *Ledger) mayOmitClaims(listed *snapshotIndex) bool {
 	isUncovered := func(name api.Rule) bool { return l.context.Settings.IsUncovered(rules.Find(name)) }
-	return !l.context.Settings.IsLegacy() &&
+	return l.context.Settings.Has(feature.UncoveredObjectsKept) &&
 		(isUncovered(api.RuleCounterOvercommit) || isUncovered(api.RuleDeviceConflict) && !listed.hasKind(action.KindAllocate))
 }

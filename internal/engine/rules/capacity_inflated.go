@@ -13,7 +13,7 @@ var _ = register(Rule{
 		Occurs: func(c CounterView) bool { return c.IsAboveBaseline() && !c.IsOverLimit() },
 		// Only the first crossing of a baseline is reported.
 		IsExpected:        isAlways[CounterView],
-		InSnapshots:       SnapshotUnlessLegacy,
+		InSnapshots:       SnapshotIfGated,
 		Describe:          describeInflation,
 		DescribeViolation: addCharge(describeInflation),
 	}},

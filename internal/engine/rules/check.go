@@ -39,7 +39,7 @@ const (
 	SnapshotIfNew   SnapshotMode = iota // as SnapshotAsUsual, and also if the condition did not hold before
 	SnapshotAsUsual                     // as any other action does
 	SnapshotNever
-	SnapshotUnlessLegacy // as SnapshotAsUsual, but never at feature version 1
+	SnapshotIfGated // as SnapshotAsUsual, but only with feature.SnapshotRules
 )
 
 // AnyCheck is a Check of any view.

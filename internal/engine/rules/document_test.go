@@ -26,7 +26,7 @@ func describeSnapshotMode(rule *Rule) string {
 	switch mode := SnapshotMode(check.FieldByName("InSnapshots").Uint()); {
 	case rule.Kind == FindingOnly || mode == SnapshotNever:
 		return "never"
-	case mode == SnapshotAsUsual || mode == SnapshotUnlessLegacy:
+	case mode == SnapshotAsUsual || mode == SnapshotIfGated:
 		return "as usual"
 	default:
 		return "as usual, or if new"

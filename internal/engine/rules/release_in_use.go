@@ -14,7 +14,7 @@ var _ = register(Rule{
 			IsCaused: ReleasedClaimView.IsReleasedInUse,
 			// A pod that lists the claim only since the action violates unallocated-claim instead.
 			IsExpected:  isAlways[ReleasedClaimView],
-			InSnapshots: SnapshotUnlessLegacy,
+			InSnapshots: SnapshotIfGated,
 			Describe: func(c ReleasedClaimView, evidence *api.Evidence) {
 				evidence.Holders, evidence.HolderCount = c.ListPods()
 				if c.IsClaimLive() {

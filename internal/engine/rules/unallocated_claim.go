@@ -12,7 +12,7 @@ var _ = register(Rule{
 		IsCaused: func(l ListingView) bool { return l.IsNew() && !l.IsClaimLive() },
 		// release-in-use reports that case.
 		IsExpected:  ListingView.IsClaimReleased,
-		InSnapshots: SnapshotUnlessLegacy,
+		InSnapshots: SnapshotIfGated,
 		Describe: func(l ListingView, evidence *api.Evidence) {
 			problem := "is not allocated"
 			if l.IsClaimLive() {

@@ -38,7 +38,7 @@ type Context struct {
 	Now      time.Time
 	Settings *settings.Settings
 	Rules    rules.Registry
-	// SnapshotSubjects holds, during a Snapshot under Settings.IsLegacy, the conditions from before it, reduced to their SnapshotFields.
+	// SnapshotSubjects holds, during a Snapshot without feature.SnapshotRules, the conditions from before it, reduced to their SnapshotFields.
 	SnapshotSubjects map[rules.ConditionID]struct{}
 	// EpochBase is the last Stamp of all earlier epochs.
 	EpochBase Stamp

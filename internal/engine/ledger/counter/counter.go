@@ -7,6 +7,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/offheap"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
@@ -176,7 +177,7 @@ func (c *counter) isWithinBounds(scope Scope, used uint128.Value) bool {
 
 func (c *counter) updateBaseline(context *batch.Context) {
 	// A restore has no settings yet, and must leave a legacy baseline as it was stored.
-	canFall := !context.Settings.IsLegacy() && context.Purpose != batch.Restore
+	canFall := context.Settings.Has(feature.FallingBaselines) && context.Purpose != batch.Restore
 	if canFall && c.used.IsZero() {
 		c.baseline = c.limit
 	}

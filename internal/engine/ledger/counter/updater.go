@@ -5,6 +5,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
@@ -272,7 +273,7 @@ func (u *Updater) listLimits(scope Scope, table *Table, limits action.Amounts) {
 func (u *Updater) recordRaise(scope Scope, raised *counter, limit int64) {
 	before := raised.baseline
 	switch {
-	case u.Reporter.Settings.IsLegacy():
+	case !u.Reporter.Settings.Has(feature.FallingBaselines):
 	case u.Reporter.Purpose == batch.Snapshot && raised.used.IsZero():
 		// No charge outlasts the snapshot, so the limit may have risen while the counter was idle.
 		raised.baseline = limit

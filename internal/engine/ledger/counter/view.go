@@ -5,6 +5,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
@@ -99,7 +100,7 @@ func (v *view) isRaiseOverLimit() bool {
 		limit = v.change.limitBefore
 	}
 	// Before a snapshot, the limit may have been higher than both.
-	return v.context.Purpose == batch.Actions && v.change.raisedAmount.Exceeds(limit) && v.source.HasUID(v.change.scope) && !v.context.Settings.IsLegacy()
+	return v.context.Purpose == batch.Actions && v.change.raisedAmount.Exceeds(limit) && v.source.HasUID(v.change.scope) && v.context.Settings.Has(feature.OversizedRequests)
 }
 
 func (v *view) IsNewlyOverInSnapshot() bool {
@@ -112,7 +113,7 @@ func (v *view) IsLimitLowered() bool {
 
 func (v *view) IsAboveBaseline() bool {
 	// A baseline of 0 belongs to a counter that was charged before its limit was published.
-	isLimitRaised := v.change.isRepublished && v.counter.baseline > 0 && !v.context.Settings.IsLegacy()
+	isLimitRaised := v.change.isRepublished && v.counter.baseline > 0 && v.context.Settings.Has(feature.FallingBaselines)
 	return (v.IsRaised() || isLimitRaised) && v.counter.hasBaseline && v.counter.used.Exceeds(uint128.New(v.counter.baseline))
 }
 

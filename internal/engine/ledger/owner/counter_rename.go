@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
@@ -45,7 +46,7 @@ func (r counterRenames) selectCost(cost amount.Packed) (selected action.Amounts)
 // charge of a dropped or repriced device would stay under a name that no allocation is compared with.
 func (w *Worker) renamePoolCounters(poolIndex uint32, body *action.PutPool) {
 	target := &w.pools[poolIndex]
-	if w.context.Settings.IsLegacy() {
+	if !w.context.Settings.Has(feature.CounterRenames) {
 		return
 	}
 	w.updatePendingRenames(target, body)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 )
 
@@ -28,7 +29,7 @@ func (p *pool) mayOmitDevices(body *action.PutPool) bool {
 // updateFormerCosts follows the limits of body and precedes its devices. A rename is inferred from a device that consumes
 // the new counter, so the ledger must remember the omitted devices of a charged counter for which body has no other.
 func (w *Worker) updateFormerCosts(target *pool, body *action.PutPool) {
-	if len(target.formerCosts.GetMap()) == 0 && !target.mayOmitDevices(body) || w.context.Settings.IsLegacy() {
+	if len(target.formerCosts.GetMap()) == 0 && !target.mayOmitDevices(body) || !w.context.Settings.Has(feature.CounterRenames) {
 		return
 	}
 	costs := map[string]amount.Packed{}

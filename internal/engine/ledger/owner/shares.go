@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
@@ -84,7 +85,7 @@ func (w *Worker) publishCapacity(poolIndex, deviceIndex uint32, capacity action.
 	listed := target.devices.Get(deviceIndex)
 	table := listed.ensureCounters(w.context.Heap)
 	var renames []counter.Rename
-	if listed.holdCount > listed.exclusiveCount && !w.context.Settings.IsLegacy() {
+	if listed.holdCount > listed.exclusiveCount && w.context.Settings.Has(feature.CounterRenames) {
 		renames = table.FindRenames(capacity)
 	}
 	w.counterUpdater.PublishLimits(getDeviceScope(poolIndex, deviceIndex), table, capacity)

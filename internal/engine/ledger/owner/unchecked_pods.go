@@ -5,6 +5,7 @@ import (
 	"unique"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
@@ -59,7 +60,7 @@ func (w *Worker) takeUncheckedNames(pod store.Handle) []string {
 
 // markUncheckedRequests follows the addition of a pod's record. On a known node it only passes on the marks of the former record.
 func (w *Worker) markUncheckedRequests(pod store.Handle, flags batch.Flags, isNodeKnown bool) {
-	if w.context.Purpose == batch.Restore || w.context.Settings.IsLegacy() {
+	if w.context.Purpose == batch.Restore || !w.context.Settings.Has(feature.UncheckedRequests) {
 		return
 	}
 	var before action.Amounts

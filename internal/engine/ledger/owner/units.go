@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
@@ -45,7 +46,7 @@ func (p *pool) findUnitChanges(body *action.PutPool) amount.UnitChanges {
 func (w *Worker) convertUnits(poolIndex uint32, body *action.PutPool) {
 	target := &w.pools[poolIndex]
 	changes := target.findUnitChanges(body)
-	if len(changes) == 0 || w.context.Settings.IsLegacy() {
+	if len(changes) == 0 || !w.context.Settings.Has(feature.UnitConversion) {
 		return
 	}
 	w.counterUpdater.ConvertCounters(getPoolScope(poolIndex), &target.counters, changes)
@@ -108,7 +109,7 @@ func (s *State) MergeNodeUnits(index uint32, body *action.PutNode) action.Units 
 // findNodeUnitChanges returns the changes of unit that body makes to the resources of a node.
 func (s *State) findNodeUnitChanges(index uint32, body *action.PutNode) amount.UnitChanges {
 	stored := &s.nodes[index].definition
-	if stored.units.Equal(body.Units) || s.context.Settings.IsLegacy() {
+	if stored.units.Equal(body.Units) || !s.context.Settings.Has(feature.UnitConversion) {
 		return nil
 	}
 	return amount.FindUnitChanges(stored.capacity.get().Unpack(), stored.units.Unpack(), body.Capacity, body.Units)

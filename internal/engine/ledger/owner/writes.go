@@ -6,6 +6,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
@@ -36,7 +37,7 @@ func (w *Worker) evaluateWrite(scope counter.Scope, kind action.Kind, dedication
 		if dedication != w.getDedicatedTenant(scope) {
 			w.removeForeignWrite(scope)
 		}
-	case w.context.Purpose != batch.Actions || w.context.Settings.IsLegacy():
+	case w.context.Purpose != batch.Actions || !w.context.Settings.Has(feature.DedicatedScopeWrites):
 	case router.IsOtherTenant(writer, owner):
 		write.owner = strings.Clone(owner)
 		report.Evaluate[rules.WriteView](&w.Reporter, writeChecks, &writeView{w.getSubject(scope), strings.Clone(writer), write.owner, kind}, &write.mask)

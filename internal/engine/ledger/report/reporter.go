@@ -10,6 +10,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -180,11 +181,11 @@ func isViolated[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, b
 	switch isSnapshot := r.Purpose == batch.Snapshot; {
 	case r.Purpose != batch.Actions && !isSnapshot, check.Rule.Kind == rules.FindingOnly:
 		return false
-	case isSnapshot && (check.InSnapshots == rules.SnapshotNever || check.InSnapshots == rules.SnapshotUnlessLegacy && r.Settings.IsLegacy()):
+	case isSnapshot && (check.InSnapshots == rules.SnapshotNever || check.InSnapshots == rules.SnapshotIfGated && !r.Settings.Has(feature.SnapshotRules)):
 		return false
 	case isSnapshot && check.InSnapshots == rules.SnapshotIfNew && before&check.Bit == 0 && isNewInSnapshot(r, check, view):
 		return true
-	case isSnapshot && check.InSnapshots == rules.SnapshotIfNew && r.Settings.IsLegacy():
+	case isSnapshot && check.InSnapshots == rules.SnapshotIfNew && !r.Settings.Has(feature.SnapshotRules):
 		return false
 	case check.Occurs != nil:
 		return check.Occurs(view)
@@ -199,7 +200,7 @@ func isNewInSnapshot[V rules.View](r *Reporter, check *rules.BoundCheck[V], view
 	if check.Holds == nil || !check.Holds(view) || check.IsExpected != nil && check.IsExpected(view) {
 		return false
 	}
-	if check.SnapshotFields == nil || !r.Settings.IsLegacy() {
+	if check.SnapshotFields == nil || r.Settings.Has(feature.SnapshotRules) {
 		return true
 	}
 	_, wasActive := r.SnapshotSubjects[rules.NewConditionID(check.Rule, rules.SelectFields(view.GetSubject(), check.SnapshotFields))]

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 // grantBytes is the size of an element of grants besides its names.
@@ -34,7 +35,7 @@ func (r *Router) sumGrants(entries []action.Entry) grants {
 			key := grantKey{pool, device, strings.Clone(name), entry.Admin}
 			totals[key] += min(value, math.MaxInt64-totals[key])
 		}
-		if r.context.Settings.IsLegacy() {
+		if !r.context.Settings.Has(feature.ResizedShares) {
 			addAmount(string(r.work.packer.Pack(entry.Amounts)), 1) // any change of the amounts drops the entry
 			continue
 		}

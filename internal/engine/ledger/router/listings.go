@@ -6,6 +6,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -244,12 +245,12 @@ func (v *listingView) GetClaim() api.Holder {
 func (v *listingView) IsNew() bool { return v.listing.isNew }
 
 func (v *listingView) IsClaimGranted() bool {
-	return v.listing.isGranted && !v.router.context.Settings.IsLegacy()
+	return v.listing.isGranted && v.router.context.Settings.Has(feature.ListedClaimGrants)
 }
 
 func (v *listingView) HasPlatformAdminAccess() bool {
 	_, isAdmin := v.router.adminClaims[v.listing.claim]
-	return isAdmin && v.router.getObject(Pod, v.listing.pod).tenant != NoTenant && !v.router.context.Settings.IsLegacy()
+	return isAdmin && v.router.getObject(Pod, v.listing.pod).tenant != NoTenant && v.router.context.Settings.Has(feature.ListedClaimGrants)
 }
 
 func (v *listingView) IsClaimLive() bool { return v.router.getObject(Claim, v.listing.claim).isLive() }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/offheap"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/exposure"
@@ -77,7 +78,7 @@ func (n *namespace) startChange(index uint32) namespaceChange {
 // reported for the former owner counts.
 func (r *Router) isTransferred(target *namespace) bool {
 	return target.changeIndex != 0 && r.work.namespaceChanges[target.changeIndex-1].definitionBefore.getOwner() != target.tenantName.String() &&
-		!r.context.Settings.IsLegacy()
+		r.context.Settings.Has(feature.NamespaceTransfers)
 }
 
 // touchNamespace must precede a change that a rule on namespaces can see.
@@ -362,7 +363,7 @@ func (v *namespaceView) updateReported() {
 	context := v.router.context
 	if _, unstatedCount := v.CountUnprotectedPods(); unstatedCount > 0 && !v.IsReported() {
 		v.namespace.isReported = true
-		v.namespace.isExcused = context.Purpose != batch.Restore && !context.Settings.IsLegacy() &&
+		v.namespace.isExcused = context.Purpose != batch.Restore && context.Settings.Has(feature.NamespaceTransfers) &&
 			v.router.work.Reporter.IsExcused(rules.Find(api.RuleNetworkUnprotected), v)
 	} else if v.namespace.allPodsCount > 0 {
 		v.namespace.isReported = false

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
@@ -139,7 +140,7 @@ func (r *Router) releaseClaim(key objectKey) {
 	}
 	listedClaim := r.ensureClaim(key)
 	r.moveListings(claim, listedClaim)
-	if r.context.Purpose == batch.Actions || !r.context.Settings.IsLegacy() {
+	if r.context.Purpose == batch.Actions || r.context.Settings.Has(feature.SnapshotReleases) {
 		store.Put(&r.releasedClaims, listedClaim, r.releasedClaims[listedClaim])
 	}
 }

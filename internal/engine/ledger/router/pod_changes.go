@@ -3,6 +3,7 @@ package router
 import (
 	"strings"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
@@ -36,7 +37,7 @@ type nodeConversion struct {
 
 // logPodChange logs that the record pod replaces former, which is 0 for a new pod. For an unbind both are the same.
 func (r *Router) logPodChange(pod, former store.Handle, isExisting bool) {
-	if !r.flags.Has(batch.Compound) || r.context.Settings.IsLegacy() {
+	if !r.flags.Has(batch.Compound) || !r.context.Settings.Has(feature.TransactionPodChanges) {
 		return
 	}
 	log, change := &r.work.podChanges, podChange{isExisting: isExisting, isOrphan: r.directory.GetPod(pod).GetTenant() == NoTenant}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
@@ -54,7 +55,7 @@ func (a *Allocations) takeChange(change action.Body) (isAllocatedLater bool) {
 // its last allocate: its pods never stopped, so a new hold would freeze a cost and a UUID that they do not have.
 func (r *Router) postponeRemovals(change *lookup) action.Body {
 	id, found := findChangedClaim(change.body)
-	if !found || r.context.Settings.IsLegacy() {
+	if !found || !r.context.Settings.Has(feature.PostponedRemovals) {
 		return change.body
 	}
 	claim := r.directory.findObject(change.getObjectKey(Claim))

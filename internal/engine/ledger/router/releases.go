@@ -7,6 +7,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
@@ -32,7 +33,7 @@ type claimChange struct {
 
 // noteClaimChange must precede an allocate of a claim that a pod lists, or its release, for which body is nil.
 func (r *Router) noteClaimChange(claim store.Handle, body *action.Allocate) {
-	if r.context.Purpose == batch.Snapshot && r.context.Settings.IsLegacy() {
+	if r.context.Purpose == batch.Snapshot && !r.context.Settings.Has(feature.SnapshotReleases) {
 		return
 	}
 	change := r.work.claimChanges[r.directory.GetKey(Claim, claim)]
@@ -78,7 +79,7 @@ func (r *Router) evaluateReleases() {
 }
 
 func (r *Router) evaluateClaimChange(claim store.Handle, change *claimChange) {
-	view, isLive, isLegacy := r.newReleasedClaimView(claim), r.isLiveClaim(claim), r.context.Settings.IsLegacy()
+	view, isLive := r.newReleasedClaimView(claim), r.isLiveClaim(claim)
 	if isLive && change.after.findLostDevice(change.charged) != "" {
 		view.lostDevice = change.after.findLostDevice(change.stated)
 	}
@@ -86,7 +87,7 @@ func (r *Router) evaluateClaimChange(claim store.Handle, change *claimChange) {
 	state, isReleased := r.releasedClaims[claim]
 	if view.isReleasedInUse {
 		view.identity = change.identity
-		if !isLegacy {
+		if r.context.Settings.Has(feature.PersistentReleases) {
 			for key, value := range state.required {
 				change.stated[key] = max(change.stated[key], value)
 			}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/exposure"
@@ -392,7 +393,7 @@ func (r *Router) finishAction() {
 		r.evaluateListings()
 	}
 	if len(work.namespaceChanges) > 0 || len(work.touchedPolicies) > 0 {
-		if r.context.Purpose == batch.Snapshot && !r.context.Settings.IsLegacy() {
+		if r.context.Purpose == batch.Snapshot && r.context.Settings.Has(feature.SnapshotNamespaceRemoval) {
 			// An unlisted namespace need not have existed together with any object that the snapshot adds.
 			r.forgetEmptyNamespaces()
 		}

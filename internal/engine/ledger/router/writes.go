@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/report"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
@@ -38,7 +39,7 @@ func (r *Router) newDefinitionWriteView(subject api.Subject, owner uint32) rules
 // evaluateDefinitionWrite evaluates a write of a namespace, policy or quota.
 // A snapshot repairs a foreign write only if isChanged reports that it states something else.
 func (r *Router) evaluateDefinitionWrite(mark *writeMark, subject api.Subject, owner uint32, isChanged bool) {
-	if r.context.Purpose == batch.Snapshot && !isChanged && !r.context.Settings.IsLegacy() {
+	if r.context.Purpose == batch.Snapshot && !isChanged && r.context.Settings.Has(feature.LastingForeignWrites) {
 		return
 	}
 	if !r.isForeignWrite(r.directory.GetTenantName(owner)) {

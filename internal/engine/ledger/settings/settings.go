@@ -14,9 +14,6 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
-// legacyFeatureVersion is that of release 0.1.0.
-const legacyFeatureVersion = 1
-
 // Settings does not change during a batch.
 type Settings struct {
 	Limits
@@ -29,7 +26,6 @@ type Settings struct {
 	measures []config.FleetMeasure
 	// expiries holds the sorted times at which the exceptions expire.
 	expiries       []time.Time
-	isLegacy       bool
 	featureVersion feature.Version
 	// SetCoverage derives these from the rules that the gaps name.
 	areDevicesStale, arePoliciesStale bool
@@ -47,8 +43,7 @@ type ruleSettings struct {
 // It adds the own rules that are not off to registry.
 func New(cluster string, evaluation *config.Evaluation, featureVersion int, registry *rules.Registry) *Settings {
 	clusterName, _ := action.SplitEpoch(cluster)
-	s := &Settings{Limits: newLimits(clusterName, evaluation), registry: registry, isLegacy: featureVersion == legacyFeatureVersion,
-		featureVersion: feature.Version(featureVersion)}
+	s := &Settings{Limits: newLimits(clusterName, evaluation), registry: registry, featureVersion: feature.Version(featureVersion)}
 	isOff := func(name api.Rule) bool { return evaluation.GetMode(clusterName, name) == config.ModeOff }
 	for _, own := range evaluation.OwnRules {
 		if !isOff(own.Name) && (featureVersion == 0 || featureVersion >= rules.OwnFeatureVersion) {
@@ -98,8 +93,8 @@ func (s *Settings) SetCoverage(gaps []action.CoverageGap) (isWidened bool) {
 		isWidened = isWidened || s.rules[index].isUncovered && !isUncovered
 		s.rules[index].isUncovered = isUncovered
 	}
-	s.areDevicesStale = !s.isLegacy && uncovered[api.RuleDeviceConflict] && uncovered[api.RuleUnknownDevice]
-	s.arePoliciesStale = !s.isLegacy && uncovered[api.RuleNetworkExposed] && uncovered[api.RuleNetworkUnprotected]
+	s.areDevicesStale = s.Has(feature.UncoveredObjectsKept) && uncovered[api.RuleDeviceConflict] && uncovered[api.RuleUnknownDevice]
+	s.arePoliciesStale = s.Has(feature.UncoveredObjectsKept) && uncovered[api.RuleNetworkExposed] && uncovered[api.RuleNetworkUnprotected]
 	return isWidened
 }
 
@@ -123,8 +118,10 @@ func (s *Settings) IsOff(rule *rules.Rule) bool { return s.rules[rule.GetIndex()
 // Has reports whether gate is active at the feature version of the ledger.
 func (s *Settings) Has(gate feature.Gate) bool { return s.featureVersion.Has(gate) }
 
-// IsLegacy reports whether state and verdicts must be those of release 0.1.0, as in the replay of its logs and exports.
-func (s *Settings) IsLegacy() bool { return s.isLegacy }
+// HasSameGates reports whether s and other have the same active gates. If not, the conditions must be derived again.
+func (s *Settings) HasSameGates(other *Settings) bool {
+	return s.Has(feature.Release020) == other.Has(feature.Release020) && s.Has(feature.Release030) == other.Has(feature.Release030)
+}
 
 // IsUncovered reports whether a coverage gap names rule or its parent.
 func (s *Settings) IsUncovered(rule *rules.Rule) bool { return s.rules[rule.GetIndex()].isUncovered }

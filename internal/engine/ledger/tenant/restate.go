@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
@@ -60,7 +61,7 @@ func (w *Worker) dropUnlistedEntries(source *batch.Operation, entries []action.E
 		w.diff.isKept = append(w.diff.isKept, keepOldestEqual(before, content))
 	}
 	*first = 0
-	if !w.Reporter.Settings.IsLegacy() && slices.Contains(w.diff.isKept, false) {
+	if w.Reporter.Settings.Has(feature.ResizedShares) && slices.Contains(w.diff.isKept, false) {
 		w.resizeEntries(source, entries, pools)
 	}
 	for _, stored := range before {
