@@ -23,6 +23,10 @@ type Cluster struct {
 	// IsLost is set from a restore that lacks the cluster until its next evaluated action, whose epoch becomes ReattachedEpoch.
 	IsLost          bool   `json:"is_lost,omitempty"`
 	ReattachedEpoch string `json:"reattached_epoch,omitempty"`
+	// HasPredecessor is set if the cluster has moved here from a cell with a predecessor.
+	HasPredecessor bool `json:"has_predecessor,omitempty"`
+	// AttachedAt is when the cluster first reported, if it had earlier versions by then.
+	AttachedAt time.Time `json:"attached_at,omitzero"`
 	// UncoveredVersion is where the newest loss of coverage in AttachedEpoch began, or 0.
 	UncoveredVersion int64 `json:"uncovered_version,omitempty"`
 	// StoppedEpoch is the epoch whose ledger has stopped, if any.

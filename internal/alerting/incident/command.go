@@ -33,7 +33,8 @@ type command struct {
 	Audit     *AuditUpdate     `json:"audit,omitempty"`
 	Limits    *LimitUpdate     `json:"limits,omitempty"`
 
-	Lost map[string]uint64 `json:"lost,omitempty"`
+	Lost          map[string]uint64 `json:"lost,omitempty"`
+	IsReplacement bool              `json:"is_replacement,omitempty"`
 }
 
 // NewEmptyCommand returns a command without effect, whose commit shows that the control log can be written.
@@ -70,6 +71,8 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {
 			err = s.applyAuditUpdate(committed.Audit)
 		case committed.Limits != nil:
 			err = s.applyLimitUpdate(committed.Limits)
+		case committed.IsReplacement:
+			s.applyReplacement()
 		case committed.Lost != nil:
 			s.applyLostClusters(committed.Lost)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 // restoreGracePeriod lets sources resend what a restored cell lacks, before its incidents are announced again.
@@ -37,9 +38,11 @@ func (s *State) applyDataLoss(loss *DataLoss) {
 		return
 	}
 	s.DataLossIDs = append(s.DataLossIDs, loss.ID)
+	s.recordReplacement(s.Time)
 	for _, name := range slices.Sorted(maps.Keys(s.Clusters)) {
 		for _, open := range s.Clusters[name].Open {
-			if open.Muted || open.OpenedAt.After(loss.ResumedAt) {
+			// Without the gate, an incident that has opened since the cell resumed keeps its key.
+			if open.Muted || open.OpenedAt.After(loss.ResumedAt) && !s.hasFeature(feature.ReplacementPages) {
 				continue
 			}
 			open.RestoredAt = s.Time
@@ -64,17 +67,4 @@ func (s *State) applyDataLoss(loss *DataLoss) {
 
 func isAnnouncementDue(open *Record, checkedAt time.Time) bool {
 	return !open.RestoredAt.IsZero() && checkedAt.Sub(open.RestoredAt) >= restoreGracePeriod && open.isActive()
-}
-
-// ListOpenIDs returns the IDs of the open incidents of the cluster name, which has no epoch. The result is not nil.
-func (t *Tracker) ListOpenIDs(name string) []string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	ids := []string{}
-	if tracked := t.state.Clusters[name]; tracked != nil {
-		for _, open := range tracked.Open {
-			ids = append(ids, open.ID)
-		}
-	}
-	return ids
 }

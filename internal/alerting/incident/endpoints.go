@@ -154,7 +154,7 @@ func (s *State) newCursor(endpoint *config.Endpoint, destination string) *Cursor
 	s.LastCursorID++
 	created := &Cursor{
 		ID: s.LastCursorID, CreatedEvent: s.LastEvent, Destination: destination, CountsAlerts: getMode(endpoint) == config.WebhookAlerts,
-		Filter: endpoint.Filter,
+		Filter: endpoint.Filter, RestoredAt: s.ReplacedAt,
 	}
 	if endpoint.Alertmanager != nil {
 		created.Labels = endpoint.Alertmanager.Labels

@@ -242,6 +242,7 @@ func (s *State) openIncident(tracked *Cluster, opened *Record) {
 	if !opened.Storm && len(opened.Tenants) <= maxLabelTenants {
 		opened.TenantLabel = strings.Join(opened.Tenants, ",")
 	}
+	s.renewKey(opened)
 	s.insertIncident(tracked, opened)
 }
 
@@ -261,6 +262,7 @@ func (s *State) announceIncident(open *Record) {
 		open.AnnouncedAt = s.Time
 		open.Deliveries = cloneValues(open.Deliveries, func(known Delivery) Delivery { return Delivery{Labels: known.Labels} })
 	}
+	s.renewKey(open)
 	s.forgetEvents(open)
 	open.Muted = false
 	open.OpenedEvent = s.allocateEvent(open)
@@ -275,6 +277,9 @@ func (s *State) resolveIncident(tracked *Cluster, open *Record, resolution api.R
 	}
 	open.setMembers(nil)
 	open.Resolution = resolution
+	if !open.RestoredAt.IsZero() {
+		s.renewKey(open) // One predecessor may have resolved it, and another have announced it again.
+	}
 	// Alertmanager refuses an alert that ends before it starts, which a clock jump could cause.
 	open.ResolvedAt = slices.MaxFunc([]time.Time{s.Time, open.OpenedAt}, time.Time.Compare)
 	if !open.Muted {

@@ -11,6 +11,7 @@ func (s *State) applyLostClusters(generations map[string]uint64) {
 	for name, generation := range generations {
 		if tracked := s.EnsureCluster(name); tracked.Ownership.Generation <= generation && (!tracked.HasReported || tracked.Ownership.IsDropped) {
 			tracked.IsLost = true
+			s.applyReplacement()
 		}
 	}
 }

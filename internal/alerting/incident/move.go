@@ -157,6 +157,7 @@ func (s *State) isHandedOver(record *Record, destination string) bool {
 func (s *State) exportCluster(tracked *Cluster) *Cluster {
 	exported := tracked.clone()
 	exported.Handover = nil
+	exported.HasPredecessor = s.hasPredecessor(tracked)
 	exported.Silences = s.exportSilences(tracked.Handover.Cluster)
 	exported.Restores = s.exportRestores(tracked.Handover)
 	exported.Open = slices.DeleteFunc(exported.Open, func(open *Record) bool { return !isMovable(open) })

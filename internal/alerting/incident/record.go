@@ -49,6 +49,7 @@ type Record struct {
 	Deliveries map[string]Delivery `json:"deliveries,omitempty"`
 	// RestoredAt is when the cell recorded a DataLoss while the record was open. Receivers may have got its
 	// resolution in the lost entries, so it is announced again if its breach goes on, and AnnouncedAt is then set instead.
+	// AnnouncedAt is also set in a record that opens later. It makes the keys of its events unique.
 	RestoredAt  time.Time `json:"restored_at,omitzero"`
 	AnnouncedAt time.Time `json:"announced_at,omitzero"`
 

@@ -173,6 +173,8 @@ func (s *State) reportLostWindows(tracked *Cluster, epoch *cluster.EpochOutcome)
 				summary: fmt.Sprintf("%s lost versions %d to %d", epoch.Cluster, window.From, window.To),
 				advice:  "A violation in these versions is reported only if it still stands in the next snapshot. Read the source's log.",
 			})
+		} else if !isAttached {
+			s.recordEarlierHistory(tracked)
 		}
 	}
 	if len(epoch.Evaluated) > 0 && !epoch.State.Retired {

@@ -27,6 +27,10 @@ type State struct {
 	Time time.Time `json:"time,omitzero"`
 	// DataLossIDs identifies each restore and forced recovery that has been applied. It is only appended to.
 	DataLossIDs []uint64 `json:"data_loss_ids,omitempty"`
+	// ReplacedAt is when the cell last recorded that it has a predecessor.
+	ReplacedAt time.Time `json:"replaced_at,omitzero"`
+	// FeatureVersion is 0 until a version after feature.Release020 is active.
+	FeatureVersion uint64 `json:"feature_version,omitempty"`
 	// Clusters is keyed by the name without its epoch. The key "" holds the incidents about the cell.
 	Clusters map[string]*Cluster `json:"clusters"`
 	// Arrivals holds the clusters that are moving here, until their Unfence.

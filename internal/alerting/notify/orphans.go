@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 )
 
 // orphanGracePeriod lets sources resend after a restore, which reopens most lost incidents under their IDs.
@@ -18,9 +17,9 @@ const orphanGracePeriod = time.Minute
 // resolveOrphans ends the alerts of incidents that a restore has discarded, and that have not opened again.
 func (a *alertmanager) resolveOrphans(done func()) {
 	now := a.Cell.GetCellTime()
-	listDue := func() map[string]incident.ClusterRestore {
+	listDue := func() map[string]reconcilable {
 		restores := a.listReconcilable()
-		maps.DeleteFunc(restores, func(_ string, restore incident.ClusterRestore) bool { return now.Sub(restore.At) < orphanGracePeriod })
+		maps.DeleteFunc(restores, func(_ string, restore reconcilable) bool { return now.Sub(restore.At) < orphanGracePeriod })
 		return restores
 	}
 	if len(listDue()) == 0 {
@@ -37,18 +36,22 @@ func (a *alertmanager) resolveOrphans(done func()) {
 			return
 		}
 		restores, cell := listDue(), a.Cell.Status().Cell
+		posted := a.indexPostedLabels()
 		for _, alert := range listed {
 			name, _ := action.SplitEpoch(alert.Labels["cluster"])
 			restore, isDue := restores[name]
 			// Cells without a name can share an Alertmanager, so the annotation alone does not prove the sender.
 			isRefreshed := cmp.Or(reply.getDate(), now).Sub(alert.UpdatedAt) < watchdogLifetime
-			isForeign := name == "" && alert.Annotations[cellLabel] != cell || (name == "" || restore.HasLeft) && isRefreshed ||
+			isForeign := name == "" && alert.Annotations[cellLabel] != cell || (name == "" || restore.HasLeft || restore.isAttachment) && isRefreshed ||
 				slices.Contains(restore.MovedIDs, alert.Labels["incident"])
-			if _, isKnown := a.Tracker.Find(alert.Labels["incident"]); isDue && !isKnown && !isForeign && alert.StartsAt.Before(restore.At) {
+			// The ID alone does not identify an alert. A known incident can have other labels here, or be muted or filtered.
+			_, isKnown := a.Tracker.Find(alert.Labels["incident"])
+			isOwn := isKnown && (isRefreshed || alert.UpdatedAt.IsZero() || posted.has(alert))
+			if isDue && !isOwn && !isForeign && alert.StartsAt.Before(restore.At) {
 				alert.UpdatedAt = time.Time{}
 				alert.Annotations = map[string]string{
 					"summary":     alert.Annotations["summary"],
-					"description": "The cell was restored from a backup that lacks this incident. Whatever still stands has a new one.",
+					"description": "The cell that sent this alert was replaced. Whatever still stands has a new one.",
 				}
 				alert.EndsAt = now
 				alert.isResolved = true
@@ -58,4 +61,24 @@ func (a *alertmanager) resolveOrphans(done func()) {
 		// The next refresh repeats a search that failed.
 		a.postAlerts(orphans, func(error) { done() })
 	})
+}
+
+// postedLabels has the labels of the alerts that this cell keeps firing, by the ID of their incident.
+type postedLabels map[string]map[string]string
+
+func (a *alertmanager) indexPostedLabels() postedLabels {
+	posted := postedLabels{}
+	for _, alert := range a.convertEvents(a.Tracker.ListNewestEvents(&a.endpoint, a.Cell.GetCellTime())) {
+		if !alert.isResolved {
+			posted[alert.Labels["incident"]] = alert.Labels
+		}
+	}
+	return posted
+}
+
+// has reports whether listed is one of the alerts. Alertmanager omits the labels with an empty value.
+func (p postedLabels) has(listed postableAlert) bool {
+	own := maps.Clone(p[listed.Labels["incident"]])
+	maps.DeleteFunc(own, func(_, value string) bool { return value == "" })
+	return maps.Equal(own, listed.Labels)
 }

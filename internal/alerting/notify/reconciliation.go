@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 )
 
 // reconciliationDelay is how long a cluster must have been current before its open incidents are listed. It exceeds
-// every rule's delay: an incident that reopened later would repeat a webhook-id that the receiver has just closed.
+// every rule's delay, so that a breach which still stands has its new page before its former one ends.
 const reconciliationDelay = 3 * refreshInterval
 
 // maxReconciledClusters bounds the size of a message. The other clusters wait for the next refresh.
@@ -25,7 +24,7 @@ const cellKeyPrefix = "cell:"
 type reconciliation struct {
 	// currentSince holds, by the name of a cluster, the monotonic time since which each refresh has found it reconcilable.
 	currentSince map[string]time.Duration
-	// acceptedRestores holds the OpenedBefore of the last accepted list of each cluster.
+	// acceptedRestores holds the time of the restore in the last accepted list of each cluster.
 	acceptedRestores map[string]time.Time
 }
 
@@ -34,26 +33,29 @@ func (w *webhook) reconcileIncidents(done func(error)) {
 	restores := w.listReconcilable()
 	// Outside a fleet, another cell may check such a cluster by now, and the list would close that cell's incidents.
 	if len(restores) > 0 && w.Cell.Status().Cell == "" {
-		maps.DeleteFunc(restores, func(_ string, restore incident.ClusterRestore) bool { return restore.HasLeft })
+		maps.DeleteFunc(restores, func(_ string, restore reconcilable) bool { return restore.HasLeft })
 	}
 	names := w.reconciliation.listDueClusters(restores, w.Clock.Elapsed())
 	if len(names) == 0 {
 		done(nil)
 		return
 	}
-	data := api.NotificationData{Node: w.NodeName, OpenedBefore: restores[names[0]].At, OpenIncidents: map[string][]string{}}
+	data := api.NotificationData{Node: w.NodeName, OpenIncidents: map[string][]string{}}
 	for _, name := range names {
 		key := name
 		if name == "" {
 			key = cellKeyPrefix + w.Cell.Status().Cell
 		}
-		data.OpenIncidents[key] = append(w.Tracker.ListOpenIDs(name), restores[name].MovedIDs...)
+		data.OpenIncidents[key] = append(w.Tracker.ListPagedIDs(&w.endpoint, name), restores[name].MovedIDs...)
+		if restores[name].At.After(data.OpenedBefore) {
+			data.OpenedBefore = restores[name].At
+		}
 	}
 	now := w.Cell.GetCellTime().UTC()
 	w.sendMessage(api.NotificationIncidentsReconciled, fmt.Sprintf("%s:%d", w.NodeName, now.UnixMilli()), now, data, func(err error) {
 		if err == nil {
 			for _, name := range names {
-				w.reconciliation.acceptedRestores[name] = data.OpenedBefore
+				w.reconciliation.acceptedRestores[name] = restores[name].At
 			}
 		}
 		done(err)
@@ -61,7 +63,7 @@ func (w *webhook) reconcileIncidents(done func(error)) {
 }
 
 // listDueClusters records that restores are reconcilable at now, and returns the clusters of the next message.
-func (r *reconciliation) listDueClusters(restores map[string]incident.ClusterRestore, now time.Duration) (names []string) {
+func (r *reconciliation) listDueClusters(restores map[string]reconcilable, now time.Duration) (names []string) {
 	if r.acceptedRestores == nil {
 		r.acceptedRestores = map[string]time.Time{}
 	}
@@ -74,7 +76,7 @@ func (r *reconciliation) listDueClusters(restores map[string]incident.ClusterRes
 		}
 		r.currentSince[name] = since
 		restoredAt := restores[name].At
-		fitsMessage := len(names) == 0 || len(names) < maxReconciledClusters && restoredAt.Equal(restores[names[0]].At)
+		fitsMessage := len(names) == 0 || len(names) < maxReconciledClusters && restores[name].sharesMessageWith(restores[names[0]])
 		if now-since >= reconciliationDelay && !r.acceptedRestores[name].Equal(restoredAt) && fitsMessage {
 			names = append(names, name)
 		}

@@ -76,13 +76,15 @@ type Effects struct {
 	Dispute *Dispute
 	// DataLossID is 0 unless the entry has added to State.DataLosses.
 	DataLossID uint64
+	// FeatureVersion is that of the entry, which may be active already.
+	FeatureVersion uint64
 }
 
 // Apply applies the next committed entry.
 func (s *State) Apply(entry *Entry) Effects {
 	s.Time = entry.Time
 	previousRevision := s.Revision
-	effects := Effects{Time: entry.Time, ID: entry.ID, Command: entry.Command}
+	effects := Effects{Time: entry.Time, ID: entry.ID, Command: entry.Command, FeatureVersion: entry.FeatureVersion}
 	for _, result := range entry.Results {
 		// This is the exactly-once point.
 		if s.Positions[result.Name] == result.From {

@@ -45,6 +45,12 @@ type Observer interface {
 	ApplyDispute(epoch string, window api.VersionRange, at time.Time)
 }
 
+// VersionObserver is an Observer whose behavior depends on the cell's feature version.
+type VersionObserver interface {
+	// ApplyFeatureVersion takes each activation, also a repeated one.
+	ApplyFeatureVersion(version uint64, at time.Time)
+}
+
 // publication is what a run of control entries made visible.
 type publication struct {
 	results  []*cluster.Result
@@ -156,6 +162,9 @@ func (p *publisher) apply(entry *pendingEntry, published *publication) error {
 			return err
 		}
 	}
+	if effects.FeatureVersion != 0 {
+		p.applyFeatureVersion(effects.FeatureVersion, effects.Time)
+	}
 	if effects.Config != nil {
 		p.applyConfig(effects.Config, effects.Time)
 	}
@@ -174,6 +183,14 @@ func (p *publisher) apply(entry *pendingEntry, published *publication) error {
 		published.commands = append(published.commands, CommandOutcome{ID: effects.ID, Rejection: rejection})
 	}
 	return nil
+}
+
+func (p *publisher) applyFeatureVersion(version uint64, at time.Time) {
+	for _, observer := range p.observers {
+		if versioned, isVersioned := observer.(VersionObserver); isVersioned {
+			versioned.ApplyFeatureVersion(version, at)
+		}
+	}
 }
 
 func (p *publisher) applyConfig(settings *config.Config, at time.Time) {

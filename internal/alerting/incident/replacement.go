@@ -1,0 +1,85 @@
+package incident
+
+import (
+	"context"
+	"time"
+
+	"github.com/to-harbor/plimsoll/internal/base/feature"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+// A cell has a predecessor if it was restored, was recovered by force, or started empty under the name of a lost cell. Its
+// receivers then know events that it lacks, and it cannot find out which.
+//
+// Invariants:
+//   - Each event that such a cell allocates has a key that no predecessor can have used.
+//   - A page stays open at a receiver only if this cell will send its resolution there.
+
+// ProposeReplacement records that the cell has started empty in place of another. It can be repeated.
+func ProposeReplacement(ctx context.Context, proposer Proposer) error {
+	return proposer.Propose(ctx, MachineName, encodeJSON(command{IsReplacement: true}))
+}
+
+// applyReplacement leaves the time of a DataLoss, which has already recorded the predecessor.
+func (s *State) applyReplacement() {
+	if s.ReplacedAt.IsZero() {
+		s.recordReplacement(s.Time)
+	}
+}
+
+func (s *State) recordReplacement(at time.Time) {
+	if !s.hasFeature(feature.ReplacementPages) {
+		return
+	}
+	s.ReplacedAt = at
+	for _, cursor := range s.Cursors {
+		cursor.RestoredAt = at
+	}
+}
+
+// hasPredecessor reports whether receivers may have events of tracked that no running cell knows.
+func (s *State) hasPredecessor(tracked *Cluster) bool {
+	return !s.ReplacedAt.IsZero() || tracked.HasPredecessor
+}
+
+// renewKey precedes an event of opened. A resent action, or a reused version, gives it the ID of an incident that
+// a receiver may have seen resolved, and later breaches can join it.
+func (s *State) renewKey(opened *Record) {
+	if s.hasPredecessor(s.findCluster(opened.Cluster)) {
+		opened.AnnouncedAt = s.Time
+	}
+}
+
+// recordEarlierHistory marks a cluster that attaches with a snapshot. A cell that is lost may have paged for the versions before it.
+func (s *State) recordEarlierHistory(tracked *Cluster) {
+	if s.hasFeature(feature.ReplacementPages) && tracked.AttachedEpoch == "" {
+		tracked.AttachedAt = s.Time
+	}
+}
+
+// GetAttachmentTime returns Cluster.AttachedAt of the cluster name, which has no epoch.
+func (t *Tracker) GetAttachmentTime(name string) time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if tracked := t.state.Clusters[name]; tracked != nil {
+		return tracked.AttachedAt
+	}
+	return time.Time{}
+}
+
+// ListPagedIDs returns the IDs of the open incidents of the cluster name, which has no epoch, except those whose resolution
+// endpoint would not get. The result is not nil.
+func (t *Tracker) ListPagedIDs(endpoint *config.Endpoint, name string) []string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	ids, tracked, cursor := []string{}, t.state.Clusters[name], t.state.findCursor(endpoint)
+	if tracked == nil || cursor == nil {
+		return ids
+	}
+	for _, open := range tracked.Open {
+		if !open.Muted && !open.Deliveries[cursor.Destination].IsFiltered {
+			ids = append(ids, open.ID)
+		}
+	}
+	return ids
+}

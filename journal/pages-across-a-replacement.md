@@ -1,0 +1,24 @@
+# Pages across a replacement
+
+**Problem.** Two fault scripts left a receiver in the wrong state. After a restore, a source resent an over-commit, its repair and a recurrence within `resolve_after`. The recurrence joined the
+first incident, whose `webhook-id` the receiver had already seen opened and resolved, and `incidents.reconciled` closed the recurrence's own page (3 of 3 runs). And a cell that started
+empty never ended its predecessor's pages (2 of 2). Grouping depends on the cell's time, so a replay cannot be expected to form the same incidents.
+
+| Option | Result |
+|---|---|
+| Keep the plain key, and treat every later incident as one from the backup, which is sent again after a minute | Not built. Every new incident would page twice, and a brief breach under a reused version never. Nothing bounds the versions that the predecessor has seen. |
+| Keep the plain key if the action's time precedes the restore | Not built. An agent stamps the time at which it observes a commit, so its replays look new. |
+| A new incident ID after a restore | Not built. A receiver could no longer take over the page that it has. |
+| The same ID, and a new `webhook-id` for every event of a cell with a predecessor | Chosen. It needs no guess about what is a replay. |
+
+**Cost.** A resent breach that had been resolved pages a webhook again, as it always did in Alertmanager.
+
+A seeded test restores one backup twice, and resends, skips or rewrites the later steps. Without the gate, 6 of its 12 seeds leave a receiver in the wrong state. Reading the code for the same
+kind of fault found four more: a cursor that is created after the restore never reconciled; an incident that is muted or filtered in the new cell kept its old page open; so did an alert
+with a known ID and other labels; and the target of a move repeated the keys of the source's predecessor.
+
+**An empty cell outside a fleet** has no evidence of a predecessor. Reconciling in every new cell without new keys would be unsafe: after a resend from version 1, the list would close a page
+whose replacement was discarded as a repetition. New keys in every cell would change the documented `webhook-id` for all users. So a cell reconciles a cluster that attaches with a snapshot, which
+has no earlier actions to replay. That costs one `incidents.reconciled` for each leader in the week after an attachment.
+
+**What remains.** The page of a cluster that no cell knows stays open until the cluster reports or is retired, because its breach may stand. A cell that is switched off sends nothing.
