@@ -105,3 +105,6 @@ type DiskStatus struct {
 	// LogWrittenBytes counts the bytes appended to the log files since the process started.
 	LogWrittenBytes int64 `json:"log_written_bytes"`
 }
+
+// IsCaughtUp reports whether the member is reachable, and its state is up to date.
+func (m Member) IsCaughtUp() bool { return m.Reachable && m.Phase.IsCaughtUp() }

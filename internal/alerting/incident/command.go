@@ -35,6 +35,7 @@ type command struct {
 
 	Lost          map[string]uint64 `json:"lost,omitempty"`
 	IsReplacement bool              `json:"is_replacement,omitempty"`
+	Assignment    *AssignmentReport `json:"assignment,omitempty"`
 }
 
 // NewEmptyCommand returns a command without effect, whose commit shows that the control log can be written.
@@ -56,6 +57,9 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {
 			err = s.applyReview(committed.Review)
 		case committed.Progress != nil:
 			s.applyProgress(committed.Progress)
+			t.listener()
+		case committed.Assignment != nil:
+			s.applyAssignmentReport(committed.Assignment)
 			t.listener()
 		case committed.DataLoss != nil:
 			s.applyDataLoss(committed.DataLoss)

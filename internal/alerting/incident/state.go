@@ -41,6 +41,8 @@ type State struct {
 	Cursors  map[string]*Cursor `json:"cursors"`
 	Removals []Removal          `json:"removals,omitempty"`
 	Silences []api.Silence      `json:"silences,omitempty"`
+	// Assignments is keyed by FormatAssignmentKey. It is replaced, never modified.
+	Assignments map[string]Assignment `json:"assignments,omitempty"`
 	// LimitBreaches outlasts an incident that an operator closes. It is replaced, never modified.
 	LimitBreaches []LimitBreach `json:"limit_breaches,omitempty"`
 

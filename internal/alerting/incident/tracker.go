@@ -93,10 +93,11 @@ func (t *Tracker) CountOpen() map[api.Severity]int {
 }
 
 // AnnotateStatus sets the count of open incidents, and the coverage of the audit stream at the cell time now, in the
-// newest epoch of each cluster of status.
+// newest epoch of each cluster of status. It adds a warning for each endpoint to which no node can deliver.
 func (t *Tracker) AnnotateStatus(status *api.Status, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	status.Warnings = append(slices.Clip(status.Warnings), t.state.listDeliveryWarnings(status.Members, now)...)
 	for index := range status.Clusters {
 		listed := &status.Clusters[index]
 		name, _ := action.SplitEpoch(listed.Cluster)

@@ -5,12 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 )
 
 const (
-	// claimLifetime ends the claim of a node that looks healthy but neither renews nor releases it.
+	// claimLifetime ends the claim or the assignment of a node that looks healthy but neither renews nor releases it.
 	claimLifetime        = 2 * requestTimeout
 	claimRenewalInterval = claimLifetime / 3
 )
@@ -30,10 +29,7 @@ type claimer struct {
 
 // isClaimLive reports whether another node may still be sending what it has claimed.
 func (s *sender) isClaimLive(node string) bool {
-	age := s.Cell.GetCellTime().Sub(s.progress.Claims[node].At).Abs()
-	return age < claimLifetime && slices.ContainsFunc(s.Cell.GetHealth().Members, func(member api.Member) bool {
-		return member.Name == node && member.Reachable && member.Phase.IsCaughtUp()
-	})
+	return s.isLeaseLive(node, s.progress.Claims[node].At)
 }
 
 func (s *sender) listLiveForeignClaims() (claims []incident.Claim) {

@@ -34,6 +34,7 @@ type fixture struct {
 	cellName        string
 	cellID          uint64
 	leader          int
+	featureVersion  uint64
 	isBehind        bool
 	hasNoQuorum     bool
 	// cannotCommit makes every proposal time out, while reads still prove a quorum.
@@ -60,6 +61,8 @@ type testNode struct {
 	machine  *simulated.Machine
 	tracker  *incident.Tracker
 	notifier *Notifier
+	// egressReply, unless it is nil, is the reply to each request of this node, none of which reaches its receiver.
+	egressReply *Reply
 }
 
 func newFixture(t *testing.T, receivers ...config.Receiver) *fixture {
@@ -78,7 +81,7 @@ func (n *testNode) startNotifier() {
 	environment := n.machine.Start()
 	n.notifier = New(Options{
 		NodeName: "n" + strconv.Itoa(n.index), Loop: environment.Loop, Clock: environment.Clock, Cell: n, Tracker: n.tracker,
-		Disk: environment.Disk, Transport: n.fixture, Logger: slog.New(slog.DiscardHandler),
+		Disk: environment.Disk, Transport: n, Logger: slog.New(slog.DiscardHandler),
 	})
 	environment.Loop.Post(n.notifier.Start)
 }
@@ -111,7 +114,7 @@ func (f *fixture) Status() api.Status {
 }
 
 func (f *fixture) GetHealth() *api.Health {
-	health := &api.Health{Waits: f.waits}
+	health := &api.Health{Waits: f.waits, FeatureVersion: f.featureVersion}
 	for _, node := range f.nodes {
 		health.Members = append(health.Members, api.Member{Name: node.notifier.NodeName, Reachable: node.machine.IsRunning(), Phase: api.PhaseServing})
 	}
@@ -159,6 +162,17 @@ func (f *fixture) Send(request Request, done func(Reply)) {
 		f.accepted[address.Host] = append(f.accepted[address.Host], request)
 	}
 	f.world.Schedule(delay, func() { done(*reply) })
+}
+
+func (n *testNode) Send(request Request, done func(Reply)) {
+	switch reply := n.egressReply; {
+	case reply == nil:
+		n.fixture.Send(request, done)
+	case reply.Err != nil:
+		n.world.Schedule(acknowledgementTimeout, func() { done(*reply) })
+	default:
+		n.world.Schedule(0, func() { done(*reply) })
+	}
 }
 
 // refuse makes every receiver refuse the message id.

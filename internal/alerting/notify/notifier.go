@@ -1,8 +1,9 @@
 // Package notify delivers incidents and alerts to Alertmanager and to Standard Webhooks.
 //
-// Every node runs a Notifier, and the one on the control leader delivers. It is a state machine on a platform.Loop,
-// so it also runs in the simulation. Each endpoint has its own retries and committed cursor, so a slow one delays
-// nothing else. Delivery is at least once, under stable keys: only a crash or a lost reply repeats a request.
+// Every node runs a Notifier. The one on the control leader delivers, and assigns an endpoint that it cannot reach to
+// another node. It is a state machine on a platform.Loop, so it also runs in the simulation. Each endpoint has its own
+// retries and committed cursor, so a slow one delays nothing else.
+// Delivery is at least once, under stable keys: only a crash or a lost reply repeats a request.
 package notify
 
 import (
@@ -180,9 +181,7 @@ func (n *Notifier) updateSenders() {
 
 func (n *Notifier) hasQuorum() bool { return n.Cell.ControlProofAge() <= maxProofAge }
 
-func (n *Notifier) isDelivering() bool {
-	return !n.isDraining && n.hasQuorum() && n.Cell.IsControlLeader() && !n.isSuppressed()
-}
+func (n *Notifier) canDeliver() bool { return !n.isDraining && n.hasQuorum() && !n.isSuppressed() }
 
 func (n *Notifier) isSuppressed() bool { return n.MayBeTrialRestore != nil && n.MayBeTrialRestore() }
 

@@ -71,7 +71,7 @@ func (n *Notifier) findReportableOutage() *outage {
 func (s *sender) sendPeriodicRequests() {
 	periodic := &s.periodic
 	if !s.isDelivering() {
-		periodic.refreshTimer = retryTimer{}
+		s.resetTimer(&periodic.refreshTimer)
 	}
 	if periodic.isInFlight || s.isRemoved || s.isDraining || s.isPaused() || s.protocol.isBusy() {
 		return
@@ -132,6 +132,10 @@ func (s *sender) beginPeriodicRequest(timer *retryTimer, interval time.Duration)
 	s.periodic.isInFlight = true
 	return func(err error) {
 		s.periodic.isInFlight = false
-		timer.schedule(s.Clock.Elapsed(), err != nil, interval)
+		if err != nil {
+			s.scheduleRetry(timer)
+		} else {
+			timer.schedule(s.Clock.Elapsed(), false, interval)
+		}
 	}
 }

@@ -28,6 +28,7 @@ type poster struct {
 	// pausedUntil and nextLogTime are monotonic times.
 	pausedUntil time.Duration
 	nextLogTime time.Duration
+	failover    failover
 }
 
 func (p *poster) isPaused() bool { return p.Clock.Elapsed() < p.pausedUntil }
@@ -36,6 +37,7 @@ func (p *poster) isPaused() bool { return p.Clock.Elapsed() < p.pausedUntil }
 func (p *poster) send(request Request, done func(Reply)) {
 	request.Endpoint = p.endpoint
 	request.Time = p.Cell.GetCellTime()
+	startTime := p.Clock.Elapsed()
 	p.Transport.Send(request, func(reply Reply) {
 		p.Loop.Post(func() {
 			if reply.Err == nil && reply.StatusCode/100 != 2 {
@@ -43,6 +45,10 @@ func (p *poster) send(request Request, done func(Reply)) {
 				p.pausedUntil = max(p.pausedUntil, p.Clock.Elapsed()+getRequestedPause(&reply, request.Time))
 			}
 			p.recordOutcome(reply.Err)
+			// Some receivers accept posts but refuse the list that follows a restore.
+			if request.Body != nil {
+				p.failover.recordReply(startTime, p.Clock.Elapsed(), reply.Err)
+			}
 			done(reply)
 			p.scheduleAdvance()
 		})

@@ -18,7 +18,7 @@ type remover struct {
 }
 
 func (n *Notifier) advanceRemovals() {
-	if !n.isDelivering() {
+	if !n.canDeliver() {
 		return
 	}
 	removals := n.Tracker.ListRemovals()
@@ -36,9 +36,10 @@ func (n *Notifier) advanceRemovals() {
 }
 
 func (r *remover) advance() {
+	r.refreshAssignment()
 	// A request of the former sender that arrived after the resolution would reopen its alerts.
 	hasSender := slices.ContainsFunc(r.senders, func(old *sender) bool { return old.isRemoved && old.endpoint.URL == r.endpoint.URL })
-	if hasSender || r.isBusy() || r.isPaused() || r.Clock.Elapsed() < r.timer.dueTime {
+	if !r.isDelivering() || hasSender || r.isBusy() || r.isPaused() || r.Clock.Elapsed() < r.timer.dueTime {
 		return
 	}
 	events, isComplete := r.Tracker.ListRemovalEvents(&r.removal)

@@ -84,12 +84,18 @@ func (s *sender) isSending() bool { return !s.isRemoved && !s.isPaused() && s.is
 
 // isIdle reports whether the sender has nothing in flight and nothing to commit.
 func (s *sender) isIdle() bool {
-	return len(s.held) == 0 && !s.claims.isCommitting && !s.periodic.isInFlight && len(s.progress.Claims[s.NodeName].Positions) == 0
+	return len(s.held) == 0 && !s.claims.isCommitting && !s.failover.isCommitting && !s.periodic.isInFlight && len(s.progress.Claims[s.NodeName].Positions) == 0
 }
 
 func (s *sender) advance() {
 	s.progress = s.Tracker.GetProgress(&s.endpoint)
 	s.claims.cursorID = cmp.Or(s.progress.CursorID, s.claims.cursorID)
+	if !s.isRemoved {
+		s.refreshAssignment()
+	}
+	if !s.isDelivering() {
+		s.resetTimer(&s.retryTimer)
+	}
 	s.sharePause()
 	for _, current := range []*lane{&s.first, &s.retry} {
 		if s.isSending() {
@@ -130,7 +136,7 @@ func (s *sender) selectRetries() {
 	}
 	if s.hasRetryFailed {
 		s.hasRetryFailed = false
-		s.retryTimer.schedule(now, true, 0)
+		s.scheduleRetry(&s.retryTimer)
 	}
 	if now < s.retryTimer.dueTime {
 		return
@@ -272,6 +278,6 @@ func (s *sender) recordFailure(current *lane) {
 	if current == &s.retry {
 		s.hasRetryFailed = true
 	} else if s.retryTimer.delay == 0 {
-		s.retryTimer.schedule(s.Clock.Elapsed(), true, 0)
+		s.scheduleRetry(&s.retryTimer)
 	}
 }

@@ -15,11 +15,15 @@ import (
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
+	"github.com/to-harbor/plimsoll/internal/base/tcp"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
 const (
 	requestTimeout = 15 * time.Second
+	// acknowledgementTimeout ends a request whose packets are dropped, so that another node can try. It allows for one
+	// lost SYN, and does not limit the time that the receiver takes to reply.
+	acknowledgementTimeout = 2 * time.Second
 	// An HTTP/2 connection that is silent for pingTimeout gets a ping, and is closed after as long again. The timeout of a
 	// request resets only its stream.
 	pingTimeout = 7 * time.Second
@@ -64,7 +68,8 @@ func NewHTTPTransport(secretsDirectory string) *HTTPTransport {
 	return &HTTPTransport{secretsDirectory, &http.Client{
 		Timeout: requestTimeout,
 		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: webhookConcurrency, IdleConnTimeout: time.Minute,
+			DialContext: tcp.NewDialerWithUserTimeout(acknowledgementTimeout).DialContext,
+			Proxy:       http.ProxyFromEnvironment, MaxIdleConnsPerHost: webhookConcurrency, IdleConnTimeout: time.Minute,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
 		},
 		// A redirect would turn a POST into a GET that counts as delivered.
