@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -14,8 +15,12 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/source/actionfile"
 )
+
+// standaloneCellName stands in --replace for a cell whose backup has no name.
+const standaloneCellName = "standalone"
 
 func init() { rootCommand.AddCommand(newBackupCommand(), newRestoreCommand()) }
 
@@ -53,13 +58,22 @@ func saveBackup(command *cobra.Command, cell *client.Client, arguments []string)
 }
 
 func newRestoreCommand() *cobra.Command {
-	var dataDirectory string
+	var dataDirectory, replacedCell string
+	var isTrial bool
 	command := &cobra.Command{
-		Use:   "restore --data-dir DIR FILE",
+		Use:   "restore (--replace CELL | --trial) --data-dir DIR FILE",
 		Short: "Fill a new data directory from a backup",
-		Long:  "Fill a new data directory from a backup. Restore the same file on every node of the new cell, then start them.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Fill a new data directory from a backup. Restore the same file, with the same flags, on every node of the
+new cell, then start them. The new cell either replaces the one that was backed up, or is a trial.`,
+		Example: `  plimsoll restore --replace standalone --data-dir data cell.tar
+  plimsoll restore --replace europe --data-dir data europe.tar
+  plimsoll restore --trial --data-dir trial europe.tar`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if isTrial == (replacedCell != "") {
+				return fmt.Errorf("pass either --replace CELL, which takes over from that cell (--replace %s outside a fleet), "+
+					"or --trial, which never pages and never joins a fleet", standaloneCellName)
+			}
 			// A read of a pipe cannot be cancelled. No node starts from an unfinished restore, so a signal may end the process.
 			signal.Reset(os.Interrupt, syscall.SIGTERM)
 			archive := os.Stdin
@@ -69,7 +83,7 @@ func newRestoreCommand() *cobra.Command {
 				}
 				defer archive.Close()
 			}
-			restored, err := node.RestoreBackup(vfs.Default, dataDirectory, archive)
+			restored, err := node.RestoreBackup(vfs.Default, dataDirectory, archive, buildRestoreOptions(isTrial, replacedCell))
 			if err != nil {
 				return err
 			}
@@ -79,6 +93,30 @@ func newRestoreCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&dataDirectory, "data-dir", "", "empty `directory` to fill (required)")
+	command.Flags().StringVar(&replacedCell, "replace", "", "name of the `cell` that the backup is from and that the new cell replaces; "+standaloneCellName+" outside a fleet")
+	command.Flags().BoolVar(&isTrial, "trial", false, "make a copy that never pages and never joins a fleet")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	return command
+}
+
+func buildRestoreOptions(isTrial bool, replacedCell string) (options node.RestoreOptions) {
+	if options.IsTrial = isTrial; isTrial {
+		return options
+	}
+	if replacedCell != standaloneCellName {
+		options.ReplacedCell = replacedCell
+	}
+	options.CheckMachines = func(snapshots map[string][]byte) error {
+		name, err := fleet.ReadCellName(snapshots[fleet.MachineName])
+		switch {
+		case err != nil || cmp.Or(name, standaloneCellName) == replacedCell:
+			return err
+		case name == "":
+			return fmt.Errorf("--replace is %q, but the backup names no cell: it is from a single cell, from before its cell joined a fleet, "+
+				"or from release 0.1.0; if it is the right one, pass --replace %s", replacedCell, standaloneCellName)
+		default:
+			return fmt.Errorf("--replace is %q, but the backup is from cell %s", replacedCell, name)
+		}
+	}
+	return options
 }

@@ -75,6 +75,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	options := flags.node
 	options.StateMachines = endpoint.ListStateMachines()
 	options.Logger = logger
+	options.CellName = flags.api.cell
 	options.OnFailure = fail
 	if options.MemoryLimitBytes, err = findMemoryLimit(options.MemoryLimitBytes); err != nil {
 		return err
@@ -97,7 +98,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	pager := paging.Start(paging.Options{
 		NodeName: options.Name, Node: member, Tracker: endpoint.serverOptions.Incidents, Loop: pagingLoop, Clock: environment.Clock,
 		Transport: delivery, AdjustStatus: endpoint.serverOptions.Ownership.AdjustStatus, Logger: logger,
-		Disk: environment.Disk, DataDirectory: options.DataDirectory, MayBeTrialRestore: endpoint.serverOptions.Ownership.MayBeTrialRestore,
+		Disk: environment.Disk, DataDirectory: options.DataDirectory, MayBeTrialRestore: endpoint.serverOptions.Ownership.IsSilenced,
 	})
 	member.AdjustStatusMetrics(endpoint.serverOptions.Ownership.AdjustStatus)
 	endpoint.serverOptions.CheckSecrets = delivery.CheckSecrets

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -50,7 +51,7 @@ type Update struct {
 
 // GetReport returns this cell's copy of the directory. known is the digest of the caller's copy.
 func (m *Mover) GetReport(ctx context.Context, known *Digest) (Report, error) {
-	if err := m.node.ConfirmRead(ctx); err != nil {
+	if err := m.confirmFleetRead(ctx); err != nil {
 		return Report{}, err
 	}
 	s := m.getState()
@@ -74,6 +75,14 @@ func (m *Mover) GetReport(ctx context.Context, known *Digest) (Report, error) {
 	var err error
 	report.Clusters, report.DeletedClusters, err = m.listJoiningClusters(ctx)
 	return report, err
+}
+
+// confirmFleetRead is ConfirmRead for an exchange with another cell, in which a trial takes no part.
+func (m *Mover) confirmFleetRead(ctx context.Context) error {
+	if m.node.IsTrial() {
+		return fmt.Errorf("%w: %s", ErrConflict, trialWarning)
+	}
+	return m.node.ConfirmRead(ctx)
 }
 
 // fetchReport returns the report of the cell that answers at the servers of cell.
@@ -136,7 +145,7 @@ func (m *Mover) AcceptUpdate(ctx context.Context, update Update) error {
 
 // acceptLaterLayout makes the directory rebuild itself again. It could not ask a cell that was added after its backup.
 func (m *Mover) acceptLaterLayout(ctx context.Context, sender identity, layout *api.CellMap) error {
-	if err := m.node.ConfirmRead(ctx); err != nil {
+	if err := m.confirmFleetRead(ctx); err != nil {
 		return err
 	}
 	// Such a cell has the revisions of a drain that the operator has confirmed since.
@@ -189,7 +198,7 @@ func newOtherInstanceError(cell string) error {
 
 // SyncDirectory brings this cell's copy and the directory up to date with each other. It confirms a new or restored cell.
 func (m *Mover) SyncDirectory(ctx context.Context) error {
-	if err := m.node.ConfirmRead(ctx); err != nil {
+	if err := m.confirmFleetRead(ctx); err != nil {
 		return err
 	}
 	s, own, directory := m.getState(), m.ownership.getIdentity(), m.getDirectory()
@@ -252,7 +261,7 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 		case err != nil:
 		case cell.Name == m.ownership.cell && report.identity != m.ownership.getIdentity():
 			err = newOtherInstanceError(cell.Name)
-		case layout.Revision == 0 && report.CellMap.Revision == 0 && !reflect.DeepEqual(layout.Cells, report.CellMap.Cells):
+		case layout.Revision == 0 && report.CellMap.Revision == 0 && !hasEqualCells(&layout, &report.CellMap):
 			err = fmt.Errorf("%w: cells %s and %s were started with different cell maps; restart them with one file that lists every cell", ErrConflict, m.ownership.cell, cell.Name)
 		default:
 			err = errors.Join(m.resolveSecondOwners(ctx, report, ""), m.mergeReport(ctx, report))
@@ -296,6 +305,11 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 		completion.Layout = buildFirstLayout(layout)
 	}
 	return m.confirmCell(ctx, completion)
+}
+
+// hasEqualCells compares the encodings, in which an empty list of a file equals an absent one of a report.
+func hasEqualCells(a, b *api.CellMap) bool {
+	return bytes.Equal(encodeJSON(a.Cells), encodeJSON(b.Cells))
 }
 
 // assignToHolders keeps each cluster in a cell that has its ledger. Of several, it prefers the home.
@@ -354,9 +368,10 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 	return m.proposeCommand(ctx, completion)
 }
 
-// buildRevocation returns the confirmation of no instance. It keeps Unknown, which confirmCell could not derive again.
+// buildRevocation returns the confirmation of no instance. It keeps Unknown, which confirmCell could not derive again,
+// and the name, which a restore compares.
 func (s *state) buildRevocation() *confirmation {
-	return &confirmation{Unknown: s.Confirmation.Unknown}
+	return &confirmation{Cell: s.Confirmation.Cell, Unknown: s.Confirmation.Unknown}
 }
 
 // confirmUpgradedCell lets a cell that had clusters before there was a directory go on under the file's cell map, so that
@@ -381,7 +396,7 @@ func (m *Mover) mergeReport(ctx context.Context, report Report) error {
 		changes = s.buildLayoutMerge(&report.CellMap)
 	case !m.isDirectory() && report.CellMap.Revision > s.Revision:
 		changes.Layout = cloneLayout(report.CellMap)
-	case isRemovedIn(&report.CellMap, m.ownership.cell) && !reflect.DeepEqual(report.CellMap.Cells, s.Cells):
+	case isRemovedIn(&report.CellMap, m.ownership.cell) && !hasEqualCells(&report.CellMap, &s.CellMap):
 		// A removal by 'cells confirm --drained', and the changes after it, can have a lower revision than this copy.
 		changes.Layout = cloneLayout(report.CellMap)
 		changes.Layout.Revision = s.Revision + 1

@@ -17,6 +17,7 @@ import (
 type followerNode struct{ Node }
 
 func (followerNode) IsControlLeader() bool             { return false }
+func (followerNode) IsTrial() bool                     { return false }
 func (followerNode) GetCellID() uint64                 { return testInstance }
 func (followerNode) GetDataLossID() uint64             { return 0 }
 func (followerNode) ConfirmRead(context.Context) error { return nil }

@@ -25,6 +25,9 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 	if err := cellmap.ValidateName(name); err != nil {
 		return fmt.Errorf("%w: cell %w", ErrInvalid, err)
 	}
+	if err := m.confirmFleetRead(ctx); err != nil {
+		return err
+	}
 	isConfirmation := len(change.ConfirmedCells)+len(change.DrainedCells) > 0
 	switch hasServers, hasState := len(change.Servers) > 0, change.State != api.CellActive; {
 	case isConfirmation && (hasServers || hasState || name != m.getDirectory()):
@@ -235,6 +238,9 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 func (m *Mover) SetPin(ctx context.Context, pin api.Pin, expectedRevision uint64) error {
 	if err := cellmap.ValidatePattern(pin.Pattern); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if err := m.confirmFleetRead(ctx); err != nil {
+		return err
 	}
 	if !m.isDirectory() {
 		return m.syncAfter(ctx, m.cells.SetPin(ctx, m.getDirectory(), pin, expectedRevision))

@@ -24,7 +24,7 @@ type Node interface {
 	GetCellID() uint64
 	GetCellTime() time.Time
 	GetDataLossID() uint64
-	HasLostData() bool
+	IsTrial() bool
 	IsControlLeader() bool
 	GetRevisedConfig() (*config.Config, uint64)
 	ApplyConfig(ctx context.Context, settings *config.Config, expectedRevision uint64) error

@@ -84,7 +84,6 @@ type Ownership struct {
 	incidents atomic.Pointer[incident.Tracker]
 	// isAccessDenied describes the last periodic synchronization with the directory.
 	isAccessDenied atomic.Bool
-	trialEvidence  trialEvidence
 	// reloadedServers holds the directory's servers in the file, as of the last failed synchronization.
 	reloadedServers atomic.Pointer[[]string]
 }
@@ -180,7 +179,7 @@ func (o *Ownership) ListTrustedServers() (servers []string) {
 }
 
 // OwnsAllClusters reports that no request needs CheckClusters.
-func (o *Ownership) OwnsAllClusters() bool { return o.cell == "" && !o.current.Load().isInFleet() }
+func (o *Ownership) OwnsAllClusters() bool { return o.cell == "" && o.CheckFlags() == nil }
 
 // HasSharedConfig reports whether all cells have one configuration.
 func (o *Ownership) HasSharedConfig() bool {
@@ -195,7 +194,7 @@ func (s *snapshot) isInFleet() bool {
 func (o *Ownership) CheckFlags() error { return o.checkFlags(o.current.Load()) }
 
 func (o *Ownership) checkFlags(s *snapshot) error {
-	if o.cell != "" || !s.isInFleet() {
+	if o.cell != "" || !s.isInFleet() || o.isTrial() {
 		return nil
 	}
 	return fmt.Errorf("%w: the cell is part of a fleet, but this node runs without a cell map; restart it with --cell-map and --cell %s",
@@ -226,6 +225,8 @@ func (o *Ownership) checkConfirmed(s *snapshot) error {
 	switch directory := s.index.CellMap().Directory; {
 	case o.isConfirmed(s):
 		return nil
+	case o.isTrial():
+		return errTrial
 	case directory == o.cell && s.Revision > 0:
 		return fmt.Errorf("%w: cell %s is restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, confirmationHint)
 	case directory == o.cell:
@@ -341,6 +342,9 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 	if err := o.checkFlags(s); err != nil {
 		status.Warnings = append(slices.Clip(status.Warnings), err.Error())
 	}
+	if o.isTrial() && !status.AwaitsDirectory {
+		status.Warnings = append(slices.Clip(status.Warnings), trialWarning)
+	}
 	if o.isAccessDenied.Load() {
 		status.Warnings = append(slices.Clip(status.Warnings),
 			"the directory refuses this node's credentials: list its server with 'plimsoll cells add', or check --fleet-token-file")
@@ -359,7 +363,7 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 			cluster.Retired = false
 		case status.AwaitsDirectory:
 			markUnchecked(&cluster, api.ReasonAwaitingDirectory)
-		case !cluster.Retired && s.index.FindRoute(cluster.Cluster).Cell != cell:
+		case !cluster.Retired && !o.isTrial() && s.index.FindRoute(cluster.Cluster).Cell != cell:
 			status.Warnings = append(slices.Clip(status.Warnings), fmt.Sprintf(
 				"this cell has a history of cluster %s, but the cell map does not assign it here", cluster.Cluster))
 		}

@@ -36,7 +36,7 @@ func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 				return
 			case <-ticks:
 			}
-			if !m.node.IsControlLeader() {
+			if !m.node.IsControlLeader() || m.node.IsTrial() {
 				continue
 			}
 			const logInterval = 10 * time.Second
@@ -64,7 +64,7 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 	if err := m.node.ConfirmRead(ctx); err != nil {
 		return err
 	}
-	failures := []error{m.confirmUpgradedCell(ctx), m.recordSyncError(ctx, m.SyncDirectory(ctx))}
+	failures := []error{m.confirmUpgradedCell(ctx), m.recordSyncError(m.SyncDirectory(ctx))}
 	if !m.ownership.isConfirmed(m.getState()) {
 		return errors.Join(failures...)
 	}

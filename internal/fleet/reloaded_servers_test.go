@@ -22,7 +22,7 @@ func TestFailedSynchronizationReloadsTheDirectoryServers(t *testing.T) {
 	cells[0].Servers, cells[1].Servers = []string{"http://added:7420"}, []string{"http://unlisted:7420"}
 	require.NoError(t, cellmap.WriteFile(ownership.SeedPath, cells))
 	listServersAfter := func(syncErr error) []string {
-		require.Equal(t, syncErr, (&Mover{ownership: ownership}).recordSyncError(t.Context(), syncErr))
+		require.Equal(t, syncErr, (&Mover{ownership: ownership}).recordSyncError(syncErr))
 		return ownership.ListServers("a")
 	}
 	require.Equal(t, []string{"http://removed:7420"}, listServersAfter(nil))

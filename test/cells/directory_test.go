@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -66,12 +65,21 @@ func backUpCell(t *testing.T, cell *localcell.Cell) (path string) {
 	return path
 }
 
+// restoreCell replaces the cell that the last --cell of its arguments names.
 func restoreCell(t *testing.T, cell *localcell.Cell, backupPath string) {
-	cell.Kill()
+	var name string
+	for index, argument := range cell.Nodes[0].Arguments {
+		if argument == "--cell" {
+			name = cell.Nodes[0].Arguments[index+1]
+		}
+	}
+	restoreCellInMode(t, cell, backupPath, "--replace="+name)
+}
+
+func restoreCellInMode(t *testing.T, cell *localcell.Cell, backupPath, modeFlag string) {
+	eraseNodes(t, cell.Nodes...)
 	for _, node := range cell.Nodes {
-		require.NoError(t, os.RemoveAll(node.DataDirectory))
-		require.NoError(t, os.RemoveAll(node.RuntimeDirectory))
-		harness.RunCommand(t, 0, "restore", "--data-dir", node.DataDirectory, backupPath)
+		harness.RunCommand(t, 0, "restore", modeFlag, "--data-dir", node.DataDirectory, backupPath)
 	}
 	require.NoError(t, cell.Start(t.Context()))
 }

@@ -70,8 +70,8 @@ func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
 	revertCellMapFile(t, running) // Otherwise the file alone makes the cells wait.
 
 	america.Kill()
-	restoreCell(t, europe, backupPath)
-	restoreCell(t, america, backupPath)
+	restoreCellInMode(t, europe, backupPath, "--replace=standalone")
+	restoreCellInMode(t, america, backupPath, "--replace=standalone")
 	requireLastingRefusal(t, america, "late:2", "waits for the directory")
 	require.NoError(t, added.Start(t.Context()))
 	harness.WaitUntil(t, func(c *assert.CollectT) { require.Contains(c, runCommand(t, europe, 0, "cells", "list"), "added") })

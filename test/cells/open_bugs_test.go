@@ -2,8 +2,6 @@ package cells_test
 
 import (
 	"flag"
-	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
-	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -24,25 +21,6 @@ func skipExpectedFailure(t *testing.T, hasBug bool, description string) {
 		require.False(t, *isControl, description)
 		t.Skip("expected failure: " + description)
 	}
-}
-
-func TestOpenBugRestoreAtUnlistedServersWithRefusedCredentialsIsSilent(t *testing.T) {
-	f := startPagingFleet(t, true)
-	america := f.Cells[1]
-	backupPath := f.backUpWithReceiver(t, america)
-	america.Kill()
-	replacement, err := f.StartCell(t.Context(), "replacement")
-	require.NoError(t, err)
-	path, cells := filepath.Join(t.TempDir(), "cells.yaml"), slices.Clone(f.CellMap.Cells[:2])
-	if *isControl {
-		cells[1].Servers = replacement.URLs()
-	}
-	require.NoError(t, cellmap.WriteFile(path, cells))
-	replacement.Nodes[0].Arguments = slices.Concat(america.Nodes[0].Arguments,
-		[]string{"--cell-map", path, "--fleet-token-file", harness.WriteFile(t, "token", "revoked")})
-	restoreCell(t, replacement, backupPath)
-	time.Sleep(4 * time.Second)
-	skipExpectedFailure(t, f.requestCount.Load() == 0, "the only instance of cell america sends no notification")
 }
 
 func TestOpenBugLeaseHidesAClusterThatOnlyADedicatedCellExpects(t *testing.T) {

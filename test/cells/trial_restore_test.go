@@ -14,9 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
-	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -49,62 +47,82 @@ func (f *pagingFleet) waitForRequest(t *testing.T) {
 	harness.WaitUntil(t, func(c *assert.CollectT) { require.Positive(c, f.requestCount.Load()) })
 }
 
-// requireSilentTrial restores backupPath on other addresses, with the arguments that buildArguments returns for those.
-func (f *pagingFleet) requireSilentTrial(t *testing.T, backupPath string, buildArguments func(servers []string) []string) {
-	t.Helper()
-	trial, err := f.StartCell(t.Context(), "trial")
+// startSpareCell returns a stopped cell at addresses that no cell map lists, whose nodes run with arguments.
+func startSpareCell(t *testing.T, running *localcell.Fleet, arguments ...string) *localcell.Cell {
+	spare, err := running.StartCell(t.Context(), "unlisted")
 	require.NoError(t, err)
-	trial.Nodes[0].Arguments = buildArguments(trial.URLs())
-	restoreCell(t, trial, backupPath)
-	time.Sleep(4 * time.Second)
-	require.Zero(t, f.requestCount.Load())
-	trial.Kill()
+	spare.Kill()
+	for _, node := range spare.Nodes {
+		node.Arguments = arguments
+	}
+	return spare
 }
 
-func TestRestoredCellWithRefusedCredentialsPagesOnlyAtItsServers(t *testing.T) {
+func TestReplacementAtUnlistedServersPagesWithRefusedCredentials(t *testing.T) {
 	f := startPagingFleet(t, true)
 	america := f.Cells[1]
-	backupPath, node := f.backUpWithReceiver(t, america), america.Nodes[0]
-	node.Arguments = slices.Concat(node.Arguments, []string{"--fleet-token-file", harness.WriteFile(t, "token", "revoked")})
-	f.requireSilentTrial(t, backupPath, func([]string) []string { return node.Arguments })
-	restoreCell(t, america, backupPath)
-	f.waitForRequest(t)
-}
-
-func TestTrialRestoreIsSilentWhileTheDirectoryIsDown(t *testing.T) {
-	f := startPagingFleet(t, false)
-	america := f.Cells[1]
 	backupPath := f.backUpWithReceiver(t, america)
-	f.Cells[0].Kill()
-	f.requireSilentTrial(t, backupPath, func([]string) []string { return america.Nodes[0].Arguments })
-	restoreCell(t, america, backupPath)
+	america.Kill()
+	arguments := slices.Concat(america.Nodes[0].Arguments, []string{"--fleet-token-file", harness.WriteFile(t, "token", "revoked")})
+	restoreCell(t, startSpareCell(t, f.Fleet, arguments...), backupPath)
 	f.waitForRequest(t)
 }
 
-func TestTrialRestoreOfABackupFromBeforeTheJoinIsSilent(t *testing.T) {
-	f := startPagingFleet(t, false)
-	added, err := f.StartCell(t.Context(), "added")
+// The trial runs at the listed servers of the stopped cell, where a replacement would be confirmed.
+func TestTrialNeitherPagesNorJoinsTheFleet(t *testing.T) {
+	for index, name := range []string{"europe", "america"} {
+		t.Run(name, func(t *testing.T) {
+			f := startPagingFleet(t, false)
+			cell := f.Cells[index]
+			backupPath := f.backUpWithReceiver(t, cell)
+			restoreCellInMode(t, cell, backupPath, "--trial")
+			requireLastingRefusal(t, cell, "eu-1:1", "restored with --trial")
+			require.Contains(t, runCommand(t, f.Cells[0], 2, "cells", "add", name, cell.URLs()[0]), "restored with --trial")
+
+			// The mode outlasts the restore marker, and without a cell map the trial takes actions.
+			cell.Kill()
+			fleetArguments := cell.Nodes[0].Arguments
+			cell.Nodes[0].Arguments = fleetArguments[:2]
+			require.NoError(t, cell.Start(t.Context()))
+			waitForReply(t, cell, "eu-1:1", "200")
+			require.Contains(t, runCommand(t, cell, 0, "status"), "restored with --trial")
+			time.Sleep(2 * time.Second)
+			require.Zero(t, f.requestCount.Load())
+
+			cell.Nodes[0].Arguments = fleetArguments
+			restoreCell(t, cell, backupPath)
+			f.waitForRequest(t)
+		})
+	}
+}
+
+func TestTrialOfASingleCellIsSilentOnANodeWithAnEmptyDisk(t *testing.T) {
+	keyPath := harness.WriteFile(t, "key", "whsec_"+base64.StdEncoding.EncodeToString(make([]byte, 32)))
+	cell, _ := harness.StartCell(t, localcell.Options{Arguments: []string{"--secrets-dir", filepath.Dir(keyPath)}})
+	f := &pagingFleet{}
+	restoreCellInMode(t, cell, f.backUpWithReceiver(t, cell), "--trial")
+	eraseNodes(t, cell.Nodes[0])
+	require.NoError(t, cell.Start(t.Context()))
+	status, err := cell.Nodes[0].Client.Status(t.Context())
 	require.NoError(t, err)
-	node := added.Nodes[0]
-	fleetArguments, standaloneArguments := node.Arguments, node.Arguments[:2]
+	require.Contains(t, fmt.Sprint(status.Warnings), "restored with --trial")
+	time.Sleep(2 * time.Second)
+	require.Zero(t, f.requestCount.Load())
+}
+
+func TestRestoreRefusesTheBackupOfAnotherCell(t *testing.T) {
+	fleet, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	backupPath, node := backUpCell(t, fleet.Cells[0]), fleet.Cells[1].Nodes[0]
 	eraseNodes(t, node)
-	node.Arguments = standaloneArguments
-	require.NoError(t, added.Start(t.Context()))
-	backupPath := f.backUpWithReceiver(t, added)
-
-	// The directory refuses a restored cell that awaits 'cells add' too, and that one must page.
-	node.Arguments = fleetArguments
-	restoreCell(t, added, backupPath)
-	f.waitForRequest(t)
-	runCommand(t, f.Cells[0], 0, "cells", "add", "added", node.URL)
-	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
-	runCommand(t, added, 0, "config", "apply", harness.WriteFile(t, "config.yaml", "receivers: []"))
-	f.requestCount.Store(0)
-
-	f.requireSilentTrial(t, backupPath, func([]string) []string { return fleetArguments })
-	f.requireSilentTrial(t, backupPath, func(servers []string) []string {
-		path := filepath.Join(t.TempDir(), "cells.yaml")
-		require.NoError(t, cellmap.WriteFile(path, []api.Cell{f.CellMap.Cells[0], {Name: "added", Servers: servers}}))
-		return slices.Concat(standaloneArguments, []string{"--cell-map", path, "--cell", "added"})
-	})
+	restore := func(exitCode int, flags ...string) string {
+		_, stderr := harness.RunCommand(t, exitCode, append([]string{"restore", "--data-dir", node.DataDirectory, backupPath}, flags...)...)
+		return stderr
+	}
+	require.Contains(t, restore(2), "pass either --replace CELL")
+	require.Contains(t, restore(2, "--trial", "--replace=europe"), "pass either --replace CELL")
+	require.Contains(t, restore(2, "--replace=america"), "the backup is from cell europe")
+	require.Contains(t, restore(2, "--replace=standalone"), "the backup is from cell europe")
+	restore(0, "--replace=europe")
+	require.Error(t, fleet.Cells[1].Start(t.Context()))
+	require.Contains(t, node.ReadLogTail(), `restored to replace cell europe, but --cell is "america"`)
 }

@@ -164,7 +164,7 @@ func TestMigratedStateSurvivesARestart(t *testing.T) {
 func TestBackupRestores(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, directory string, expected *expectations) {
 		cell := startNode(t, func(dataDirectory string) {
-			harness.RunCommand(t, 0, "restore", "--data-dir", dataDirectory, filepath.Join(directory, backupFileName))
+			harness.RunCommand(t, 0, "restore", "--replace", "standalone", "--data-dir", dataDirectory, filepath.Join(directory, backupFileName))
 		})
 		// A restored incident no longer follows the conditions that ended before the backup.
 		for _, incident := range expected.BackupState.Incidents {

@@ -28,7 +28,7 @@ func TestCursorOfLostHistoryIsRefused(t *testing.T) {
 	restored, err := localcell.New(localcell.Options{Binary: harness.Binary, ParentDirectory: t.TempDir(), NodeCount: 1})
 	require.NoError(t, err)
 	defer restored.Close()
-	harness.RunCommand(t, 0, "restore", "--data-dir", restored.Nodes[0].DataDirectory, backupPath)
+	harness.RunCommand(t, 0, "restore", "--replace", "standalone", "--data-dir", restored.Nodes[0].DataDirectory, backupPath)
 	require.NoError(t, restored.Start(t.Context()))
 	requireSecondOvercommitIsDetected(t, restored.Nodes[0])
 

@@ -184,7 +184,7 @@ func TestRestoredCellPagesAgainAndResolvesWhatOpenedAfterTheBackup(t *testing.T)
 	require.NoError(t, err)
 	defer restored.Close()
 	for _, node := range restored.Nodes {
-		harness.RunCommand(t, 0, "restore", "--data-dir", node.DataDirectory, backupPath)
+		harness.RunCommand(t, 0, "restore", "--replace", "standalone", "--data-dir", node.DataDirectory, backupPath)
 	}
 	require.NoError(t, restored.Start(t.Context()))
 	cell.Cell = restored

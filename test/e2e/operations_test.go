@@ -109,7 +109,7 @@ func TestBackupOfOneNodeRestoresACellOfThree(t *testing.T) {
 	backupPath := filepath.Join(t.TempDir(), "cell.tar")
 	runOnCell(t, original, 0, "backup", backupPath)
 	original.Kill()
-	_, stderr := harness.RunCommand(t, 2, "restore", "--data-dir", original.Nodes[0].DataDirectory, backupPath)
+	_, stderr := harness.RunCommand(t, 2, "restore", "--replace", "standalone", "--data-dir", original.Nodes[0].DataDirectory, backupPath)
 	require.Contains(t, stderr, "is not empty")
 
 	restored, err := localcell.New(localcell.Options{Binary: harness.Binary, ParentDirectory: t.TempDir()})
@@ -117,10 +117,10 @@ func TestBackupOfOneNodeRestoresACellOfThree(t *testing.T) {
 	defer restored.Close()
 	backup := readFile(t, backupPath)
 	truncatedPath := harness.WriteFile(t, "truncated.tar", backup[:len(backup)/2])
-	harness.RunCommandWithInput(t, backup, 0, "restore", "--data-dir", restored.Nodes[0].DataDirectory, "-")
+	harness.RunCommandWithInput(t, backup, 0, "restore", "--replace", "standalone", "--data-dir", restored.Nodes[0].DataDirectory, "-")
 	for _, node := range restored.Nodes[1:] {
-		harness.RunCommand(t, 2, "restore", "--data-dir", node.DataDirectory, truncatedPath)
-		harness.RunCommand(t, 0, "restore", "--data-dir", node.DataDirectory, backupPath)
+		harness.RunCommand(t, 2, "restore", "--replace", "standalone", "--data-dir", node.DataDirectory, truncatedPath)
+		harness.RunCommand(t, 0, "restore", "--replace", "standalone", "--data-dir", node.DataDirectory, backupPath)
 	}
 	require.NoError(t, restored.Start(t.Context()))
 	requireSecondOvercommitIsDetected(t, restored.Nodes[2])

@@ -18,7 +18,7 @@ func TestRestoreFromAStalledPipeEndsOnSignal(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
 	defer cancel()
 	dataDirectory := t.TempDir()
-	command := exec.CommandContext(ctx, harness.Binary, "restore", "--data-dir", dataDirectory, "-")
+	command := exec.CommandContext(ctx, harness.Binary, "restore", "--replace", "standalone", "--data-dir", dataDirectory, "-")
 	stdin, err := command.StdinPipe()
 	require.NoError(t, err)
 	defer stdin.Close()

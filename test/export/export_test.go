@@ -70,7 +70,7 @@ func TestExportStartsAtOldestCheckpoint(t *testing.T) {
 	harness.RunCommand(t, 0, append([]string{"backup", backupPath}, cell.ClientArguments()...)...)
 	node.Kill()
 	require.NoError(t, os.RemoveAll(node.DataDirectory))
-	harness.RunCommand(t, 0, "restore", "--data-dir", node.DataDirectory, backupPath)
+	harness.RunCommand(t, 0, "restore", "--replace", "standalone", "--data-dir", node.DataDirectory, backupPath)
 	require.NoError(t, cell.Start(t.Context()))
 	sendBind(t, cellClient, 3)
 

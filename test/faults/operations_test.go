@@ -93,7 +93,7 @@ func (r *run) restoreCell(cell *localcell.Cell, backupPath string) {
 	r.eraseDisks(cell.Nodes...)
 	for _, node := range cell.Nodes {
 		require.NoError(r, os.RemoveAll(node.RuntimeDirectory))
-		r.runCommand("restore", "--data-dir", node.DataDirectory, backupPath)
+		r.runCommand("restore", "--replace", "standalone", "--data-dir", node.DataDirectory, backupPath)
 	}
 	require.NoError(r, cell.Start(r.newContext(progressTimeout)))
 }

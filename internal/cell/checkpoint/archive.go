@@ -40,8 +40,8 @@ func (d *Directory) WriteArchive(output io.Writer, source *Checkpoint) error {
 	return archive.Close()
 }
 
-// RestoreArchive verifies the archive in input and makes it the newest checkpoint.
-func (d *Directory) RestoreArchive(input io.Reader) (*Checkpoint, error) {
+// RestoreArchive verifies the archive in input and makes it the newest checkpoint, unless check refuses the staged files.
+func (d *Directory) RestoreArchive(input io.Reader, check func(staged *Checkpoint) error) (*Checkpoint, error) {
 	stagingPath, err := d.createStaging()
 	if err != nil {
 		return nil, err
@@ -54,6 +54,9 @@ func (d *Directory) RestoreArchive(input io.Reader) (*Checkpoint, error) {
 		_, err = io.Copy(writer, contents)
 		return cmp.Or(err, writer.Close())
 	})
+	if err == nil {
+		err = check(&Checkpoint{Path: stagingPath, Manifest: *manifest})
+	}
 	if err != nil {
 		return nil, errors.Join(err, d.disk.RemoveAll(stagingPath))
 	}

@@ -146,7 +146,7 @@ func TestArchiveRestoresOnlyIfIntact(t *testing.T) {
 
 	target := openDirectory(t, vfs.NewMem())
 	for _, invalid := range [][]byte{nil, []byte("text"), flipped, archive.Bytes()[:archive.Len()/2]} {
-		_, err := target.RestoreArchive(bytes.NewReader(invalid))
+		_, err := target.RestoreArchive(bytes.NewReader(invalid), func(*Checkpoint) error { return nil })
 		require.Error(t, err)
 		_, err = VerifyArchive(bytes.NewReader(invalid))
 		require.Error(t, err)
@@ -154,7 +154,7 @@ func TestArchiveRestoresOnlyIfIntact(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, names)
 	}
-	restored, err := target.RestoreArchive(&archive)
+	restored, err := target.RestoreArchive(&archive, func(*Checkpoint) error { return nil })
 	require.NoError(t, err)
 	content, err := platform.ReadFile(target.disk, restored.Path+"/"+GetClusterPath("eu"))
 	require.NoError(t, err)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
 
 // WriteBackup writes an archive of a new checkpoint to output. It includes every action that was acknowledged before
@@ -51,9 +53,26 @@ func (n *Node) WriteBackup(ctx context.Context, output io.Writer) error {
 	return err
 }
 
+// RestoreMode says what a restored cell is for. It is the contents of the restore marker. The zero value, which is also
+// that of the empty marker of release 0.2.0, replaces a cell without a name.
+type RestoreMode struct {
+	// IsTrial makes a cell that never pages and never joins a fleet.
+	IsTrial bool `json:"trial,omitempty"`
+	// ReplacedCell is the only Options.CellName with which the node starts, unless it is empty.
+	ReplacedCell string `json:"replaced_cell,omitempty"`
+}
+
+// RestoreOptions configures RestoreBackup.
+type RestoreOptions struct {
+	RestoreMode
+	// CheckMachines, unless it is nil, can refuse the backup. It gets the snapshots of the state machines by name, which
+	// are nil in a backup of release 0.1.0.
+	CheckMachines func(snapshots map[string][]byte) error
+}
+
 // RestoreBackup puts the archive in input into dataDirectory, which must hold no log and no checkpoint. Nodes whose
-// directories were restored from the same archive form a new cell with its contents.
-func RestoreBackup(disk vfs.FS, dataDirectory string, input io.Reader) (_ *checkpoint.Checkpoint, err error) {
+// directories were restored from the same archive, in the same mode, form a new cell with its contents.
+func RestoreBackup(disk vfs.FS, dataDirectory string, input io.Reader, options RestoreOptions) (_ *checkpoint.Checkpoint, err error) {
 	lock, checkpoints, err := openDataDirectory(disk, dataDirectory)
 	if err != nil {
 		return nil, err
@@ -66,21 +85,48 @@ func RestoreBackup(disk vfs.FS, dataDirectory string, input io.Reader) (_ *check
 	}
 	// The marker comes first, because a checkpoint without it would pass for one of the old cell.
 	markerPath := disk.PathJoin(dataDirectory, restoreMarkerFileName)
-	if err := errors.Join(platform.WriteFile(disk, markerPath, nil), platform.SyncPath(disk, dataDirectory)); err != nil {
+	marker, _ := json.Marshal(options.RestoreMode) // A RestoreMode always encodes.
+	if err := errors.Join(platform.WriteFile(disk, markerPath, marker), platform.SyncPath(disk, markerPath), platform.SyncPath(disk, dataDirectory)); err != nil {
 		return nil, err
 	}
-	return checkpoints.RestoreArchive(input)
+	return checkpoints.RestoreArchive(input, func(staged *checkpoint.Checkpoint) (err error) {
+		if options.CheckMachines == nil {
+			return nil
+		}
+		var saved savedState
+		if !staged.IsLegacy() {
+			if saved, err = (&environment{checkpoints: checkpoints}).readSavedState(staged); err != nil {
+				return err
+			}
+		}
+		return options.CheckMachines(saved.Control.Machines)
+	})
 }
 
-// readRestoreMarker sets n.hasRestoreMarker.
-func (n *Node) readRestoreMarker() error {
-	_, err := n.Disk.Stat(n.Disk.PathJoin(n.options.DataDirectory, restoreMarkerFileName))
-	n.hasRestoreMarker = err == nil
-	n.isStartedFromBackup.CompareAndSwap(false, n.hasRestoreMarker)
-	if errors.Is(err, fs.ErrNotExist) {
+// readRestoreMarker sets n.hasRestoreMarker and the fields of options that describe a restore.
+func (n *Node) readRestoreMarker(options *replica.Options) error {
+	path := n.Disk.PathJoin(n.options.DataDirectory, restoreMarkerFileName)
+	marker, err := platform.ReadFile(n.Disk, path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil
+	case err != nil:
+		return err
+	case len(options.Checkpoint.Groups) == 0:
+		return fmt.Errorf("a restore into %s has not finished; run 'plimsoll restore' again, or empty the data directory", n.options.DataDirectory)
 	}
-	return err
+	var mode RestoreMode
+	if len(marker) > 0 {
+		if err := json.Unmarshal(marker, &mode); err != nil {
+			return fmt.Errorf("read %s: %w; restore the backup again into an empty data directory", path, err)
+		}
+	}
+	if mode.ReplacedCell != "" && mode.ReplacedCell != n.options.CellName {
+		return fmt.Errorf("%s was restored to replace cell %s, but --cell is %q; start the node with --cell-map and --cell %[2]s, or restore another backup",
+			n.options.DataDirectory, mode.ReplacedCell, n.options.CellName)
+	}
+	n.hasRestoreMarker, options.IsRestored, options.IsTrial = true, true, mode.IsTrial
+	return nil
 }
 
 // removeRestoreMarker must be called once the log names the node's cell. The node can then rejoin it after a loss of that log.

@@ -137,7 +137,7 @@ func TestBackupCarriesWhatItsClustersLack(t *testing.T) {
 			for _, name := range c.names {
 				c.machines[name].CutPower()
 				c.machines[name].ReplaceDisk(simulated.DiskImage{})
-				_, err := RestoreBackup(c.machines[name].Start().Disk, "data", bytes.NewReader(archive.Bytes()))
+				_, err := RestoreBackup(c.machines[name].Start().Disk, "data", bytes.NewReader(archive.Bytes()), RestoreOptions{})
 				require.NoError(t, err)
 			}
 			c.startNodes(c.names...)

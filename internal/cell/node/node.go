@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -46,8 +45,6 @@ type Node struct {
 	isDraining     bool
 	// hasRestoreMarker is set from a restore until the node has joined the new cell.
 	hasRestoreMarker bool
-	// isStartedFromBackup stays set once hasRestoreMarker has been.
-	isStartedFromBackup atomic.Bool
 	// leaderTerm is the last term of the control group in which a leader was known.
 	leaderTerm uint64
 	// hasMismatched stays set for the life of the process.
@@ -61,7 +58,8 @@ type Node struct {
 	dataLossID        atomic.Uint64
 	// hasWholeHistory and isRepaired are those of the loader.
 	hasWholeHistory, isRepaired atomic.Bool
-	// cellID is stored after dataLossID.
+	isTrial                     atomic.Bool
+	// cellID is stored after dataLossID and isTrial.
 	cellID atomic.Uint64
 }
 
@@ -87,6 +85,7 @@ func Open(host platform.Platform, options Options) (*Node, error) {
 	if n.log, err = n.openLog(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
+	n.isTrial.Store(n.log.IsTrial())
 	n.workers = pipeline.NewWorkers(host.Loop, options.CoreCount)
 	n.metrics = newMetrics(n.Status)
 	n.metrics.registry.MustRegister(prometheus.CollectorFunc(n.collectRetentionMetrics))
@@ -119,13 +118,12 @@ func (n *Node) openLog() (*replica.Set, error) {
 			n.observeControlLeadership(leadership)
 		}
 	}
-	if err := errors.Join(n.checkStoredFormats(&options), n.readRestoreMarker()); err != nil {
+	if err := n.checkStoredFormats(&options); err != nil {
 		return nil, err
 	}
-	if n.hasRestoreMarker && len(options.Checkpoint.Groups) == 0 {
-		return nil, fmt.Errorf("a restore into %s has not finished; run 'plimsoll restore' again, or empty the data directory", n.options.DataDirectory)
+	if err := n.readRestoreMarker(&options); err != nil {
+		return nil, err
 	}
-	options.IsRestored = n.hasRestoreMarker
 	return replica.Open(n.Platform, options)
 }
 
@@ -180,6 +178,7 @@ func (n *Node) start() {
 func (n *Node) runTick() {
 	replication := n.log.GetStatus()
 	n.dataLossID.Store(replication.DataLossID)
+	n.isTrial.Store(n.log.IsTrial())
 	n.cellID.Store(replication.CellID)
 	n.peers.runTick(replication.Members)
 	n.clock.runTick()

@@ -41,6 +41,8 @@ type StateMachine = pipeline.StateMachine
 type Options struct {
 	// Name identifies the node in its cell. Required.
 	Name string
+	// CellName is the name of the cell in its fleet, or empty.
+	CellName string
 	// DataDirectory is on Platform.Disk. Required.
 	DataDirectory string
 	// Peers maps the name of each member to its address. It is empty for a cell of one.

@@ -105,8 +105,8 @@ func (n *Node) GetHealth() *api.Health { return n.health.Load() }
 // GetDataLossID returns replica.Status.DataLossID as of the last tick.
 func (n *Node) GetDataLossID() uint64 { return n.dataLossID.Load() }
 
-// HasLostData reports a restore or a forced recovery. Unlike GetDataLossID, it does so before a restored cell has formed.
-func (n *Node) HasLostData() bool { return n.isStartedFromBackup.Load() || n.GetDataLossID() != 0 }
+// IsTrial reports that the cell was restored with RestoreMode.IsTrial. It needs no quorum, and is set before the node loads any state.
+func (n *Node) IsTrial() bool { return n.isTrial.Load() }
 
 // GetCellID returns the ID of the cell, which a restore changes, or 0 until the node knows it.
 func (n *Node) GetCellID() uint64 { return n.cellID.Load() }

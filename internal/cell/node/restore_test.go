@@ -24,7 +24,7 @@ func (c *testCell) restoreNodes(archive []byte, names ...string) {
 	}
 	for _, name := range names {
 		c.machines[name].ReplaceDisk(simulated.DiskImage{})
-		_, err := RestoreBackup(c.machines[name].Start().Disk, "data", bytes.NewReader(archive))
+		_, err := RestoreBackup(c.machines[name].Start().Disk, "data", bytes.NewReader(archive), RestoreOptions{})
 		require.NoError(c.t, err)
 	}
 	c.startNodes(c.names...)
@@ -82,12 +82,12 @@ func TestUnfinishedRestoreStartsNoEmptyCell(t *testing.T) {
 	archive, options, machine := c.writeArchive("n1"), c.nodes["n1"].options, c.machines["n1"]
 	c.killNode("n1")
 	machine.ReplaceDisk(simulated.DiskImage{})
-	_, err := RestoreBackup(machine.Start().Disk, "data", bytes.NewReader(archive[:len(archive)/2]))
+	_, err := RestoreBackup(machine.Start().Disk, "data", bytes.NewReader(archive[:len(archive)/2]), RestoreOptions{})
 	require.Error(t, err)
 	_, err = Open(machine.Start(), options)
 	require.ErrorContains(t, err, "has not finished")
 
-	_, err = RestoreBackup(machine.Start().Disk, "data", bytes.NewReader(archive))
+	_, err = RestoreBackup(machine.Start().Disk, "data", bytes.NewReader(archive), RestoreOptions{})
 	require.NoError(t, err)
 	c.startNodes("n1")
 	c.requireChecked(c.lastVersion)

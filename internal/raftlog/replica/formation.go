@@ -23,6 +23,8 @@ type cellSettings struct {
 	GroupCount     int      `json:"group_count"`
 	// Origin is the digest of the checkpoint positions that the cell was restored from, or 0.
 	Origin uint64 `json:"origin"`
+	// IsTrial is Options.IsTrial of the initial members.
+	IsTrial bool `json:"trial,omitempty"`
 }
 
 // cell is the identity of a cell, which never changes.
@@ -42,7 +44,7 @@ func (s *Set) getConfiguredNames() []string {
 }
 
 func (s *Set) getCellSettings() cellSettings {
-	return cellSettings{InitialMembers: s.getConfiguredNames(), GroupCount: len(s.groups), Origin: s.checkpoint.getDigest()}
+	return cellSettings{InitialMembers: s.getConfiguredNames(), GroupCount: len(s.groups), Origin: s.checkpoint.getDigest(), IsTrial: s.options.IsTrial}
 }
 
 // getAwaitedInitialMembers returns the configured peers that have not answered with an empty log and this node's settings.
@@ -81,7 +83,7 @@ func (s *Set) tickGrowthCheck() {
 func (s *Set) addInitialMember(name string, settings cellSettings) {
 	expected := s.getCellSettings()
 	if !reflect.DeepEqual(settings, expected) && !reflect.DeepEqual(settings, s.initialPeerSettings[name]) {
-		s.logger.Error("cannot form a cell with a peer that has other members, action logs or another backup",
+		s.logger.Error("cannot form a cell with a peer that has other members, action logs, another backup or another mode of restore",
 			"peer", name, "actual", string(encodeJSON(settings)), "expected", string(encodeJSON(expected)))
 	}
 	s.initialPeerSettings[name] = settings
@@ -91,7 +93,7 @@ func (s *Set) addInitialMember(name string, settings cellSettings) {
 // isUndoingRestore reports whether joining other would replace the restored backup with the state of an earlier cell.
 // A cell that knows an incarnation of this node was formed by an earlier restore of the same backup.
 func (s *Set) isUndoingRestore(other *cell, known recovery.Incarnations) bool {
-	return s.options.IsRestored && (other.Origin != s.checkpoint.getDigest() || known[s.options.Name] != 0)
+	return s.options.IsRestored && (other.Origin != s.checkpoint.getDigest() || other.IsTrial != s.options.IsTrial || known[s.options.Name] != 0)
 }
 
 func (s *Set) refuseUnrestoredPeer(name string) {

@@ -47,6 +47,8 @@ type Options struct {
 	Checkpoint Positions
 	// IsRestored says that Checkpoint is a backup, and that this node has been in no cell since it was restored.
 	IsRestored bool
+	// IsTrial accompanies IsRestored. It becomes a part of the identity of the cell that the restored nodes form.
+	IsTrial bool
 
 	// ElectionTimeout is the least time without a leader's heartbeat before an election. The last candidate starts
 	// after twice that time. It grows up to five times while leaders keep stalling.

@@ -93,3 +93,6 @@ func (s *Set) GetDataLossID() uint64 {
 	}
 	return id
 }
+
+// IsTrial reports that this node is in a cell that was formed with Options.IsTrial, or is about to form one.
+func (s *Set) IsTrial() bool { return s.options.IsTrial || s.state.Cell != nil && s.state.Cell.IsTrial }

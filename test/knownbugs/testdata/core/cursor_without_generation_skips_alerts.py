@@ -12,7 +12,7 @@ with Cell(1) as cell:
     require_setup(cell.wait_checked(0, "c", 6), "version 6 was not checked")
     cell.stop_node(0)
     cell.erase_disk(0)
-    subprocess.run([BINARY, "restore", "--data-dir", str(cell.directory / "n0"), backup], check=True, capture_output=True)
+    subprocess.run([BINARY, "restore", "--replace", "standalone", "--data-dir", str(cell.directory / "n0"), backup], check=True, capture_output=True)
     cell.start_all()
     cell.commit_actions(0, [make_node("d")] + [make_bind("d", version) for version in range(2, 8)])
     require_setup(cell.wait_checked(0, "d", 7), "version 7 was not checked")

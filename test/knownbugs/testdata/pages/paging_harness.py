@@ -208,7 +208,7 @@ class Cell:
             directory = self.get_data_directory(node_index)
             shutil.rmtree(directory, ignore_errors=True)
             shutil.rmtree(f"{directory}-run", ignore_errors=True)
-            exit_code, output = self.environment.run_cli("restore", "--data-dir", directory, path)
+            exit_code, output = self.environment.run_cli("restore", "--replace", "standalone", "--data-dir", directory, path)
             require_setup(exit_code == 0, f"restore exited with {exit_code}: {output}")
 
     def format_servers(self) -> str:

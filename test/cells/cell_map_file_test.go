@@ -1,0 +1,43 @@
+package cells_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+)
+
+func TestFleetFormsFromAFileWithAnEmptyClusterList(t *testing.T) {
+	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
+	cell := fleet.Cells[0]
+	eraseNodes(t, cell.Nodes...)
+	document := fmt.Sprintf("cells: [{name: c1, servers: ['%s'], clusters: [], default: true}]", cell.URLs()[0])
+	require.NoError(t, os.WriteFile(fleet.CellMapFile, []byte(document), 0o600))
+	require.NoError(t, cell.Start(t.Context()))
+	waitForReply(t, cell, "eu-1:1", "200")
+}
+
+func TestRestoredCellFindsTheDirectoryInItsCorrectedFile(t *testing.T) {
+	fleet, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	original, america := fleet.Cells[0], fleet.Cells[1]
+	backupPath := backUpCell(t, america)
+	path, cells := filepath.Join(t.TempDir(), "cells.yaml"), slices.Clone(fleet.CellMap.Cells)
+	require.NoError(t, cellmap.WriteFile(path, cells))
+	america.Nodes[0].Arguments = slices.Concat(america.Nodes[0].Arguments, []string{"--cell-map", path})
+	relocated := restoreAtNewAddresses(t, original)
+	original.Kill()
+	runCommand(t, relocated, 0, "cells", "add", "europe", relocated.URLs()[0])
+	require.NoError(t, relocated.WaitUntilConfirmed(t.Context()))
+
+	restoreCell(t, america, backupPath)
+	requireLastingRefusal(t, america, "us-1:1", "waits for the directory")
+	cells[0].Servers = relocated.URLs()
+	require.NoError(t, cellmap.WriteFile(path, cells))
+	waitForReply(t, america, "us-1:1", "200")
+}
