@@ -128,6 +128,7 @@ func (f *agentFlags) runAgent(ctx context.Context) error {
 		return err
 	}
 	source.Store = apiServer
+	options.Monitor.AddComponent(apiServer.GetBackfiller())
 	if f.orderProof == orderProofRevisions {
 		source.Prover = proof.New(apiServer, f.separateResources, options.Logger)
 		options.Monitor.AddComponent(source.Prover)

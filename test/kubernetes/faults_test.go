@@ -4,8 +4,6 @@ package kubernetes
 
 import (
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -203,10 +201,7 @@ func (r *faultRun) requireNodeOvercommitAlerts(alerts []api.Alert, last int64, i
 func TestStoreRestoredFromBackupStartsEpoch(t *testing.T) {
 	t.Parallel()
 	e := startEnvironment(t, controlplane.Options{})
-	backupDirectory := filepath.Join(t.TempDir(), "backup")
-	e.Etcd.Kill()
-	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(e.Etcd.DataDirectory)))
-	e.Etcd.Start()
+	backupDirectory := e.Etcd.BackUpData()
 	e.WaitUntilReady()
 	e.startAllAgents()
 
@@ -215,9 +210,7 @@ func TestStoreRestoredFromBackupStartsEpoch(t *testing.T) {
 	for _, cluster := range allClusters {
 		e.waitForStatus(cluster, func(status api.ClusterStatus) bool { return status.Reason == api.ReasonSourceSilent })
 	}
-	require.NoError(t, os.RemoveAll(e.Etcd.DataDirectory))
-	require.NoError(t, os.Rename(backupDirectory, e.Etcd.DataDirectory))
-	e.Etcd.Start()
+	e.Etcd.RestoreData(backupDirectory)
 	e.RestartAPIServer()
 	for _, cluster := range allClusters {
 		e.waitUntilCurrent(cluster + "@2")

@@ -135,24 +135,6 @@ func (s *state) setCustomKind(name string, kind *commit.Kind) {
 	}
 }
 
-func (s *state) GetDigest() uint64 { return s.digest }
-
-func (s *state) updateDigest(kind *commit.Kind, object commit.Object, isDeleted bool) {
-	hashes := s.objectHashes[kind.StorageName]
-	if hashes == nil {
-		hashes = map[xxh3.Uint128]uint64{}
-		s.objectHashes[kind.StorageName] = hashes
-	}
-	key := xxh3.HashString128(object.GetNamespace() + "/" + object.GetName())
-	s.digest -= hashes[key]
-	if isDeleted {
-		delete(hashes, key)
-		return
-	}
-	hashes[key] = xxh3.HashString(string(object.GetUID()) + "/" + object.GetResourceVersion())
-	s.digest += hashes[key]
-}
-
 func (s *state) FollowCommits(ctx context.Context, receiver stream.Receiver) error {
 	for {
 		if err := s.followKinds(ctx, receiver); !errors.Is(err, errKindsChanged) {
@@ -211,8 +193,11 @@ func (s *state) followKinds(ctx context.Context, receiver stream.Receiver) error
 	return err
 }
 
-func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stream.Receiver) error {
+func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stream.Receiver) (err error) {
 	for index, event := range batch.Events {
+		if batch.Digests, err = s.verifyDigests(batch.Digests, event.Revision); err != nil {
+			return err
+		}
 		s.revision = event.Revision
 		s.updateDigest(event.Kind, event.Object, event.Type == watch.Deleted)
 		areKindsChanged, err := s.applyDefinition(ctx, event)
@@ -233,8 +218,11 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 			return errKindsChanged
 		}
 	}
+	if _, err := s.verifyDigests(batch.Digests, batch.Revision+1); err != nil {
+		return err
+	}
 	s.revision = batch.Revision
-	err := receiver.AddProgress(batch.Revision, batch.CompleteAt)
+	err = receiver.AddProgress(batch.Revision, batch.CompleteAt)
 	if err == nil && s.isScopeChanged.Load() && s.revision > s.actionRevision {
 		return errScopeChanged
 	}
@@ -263,9 +251,7 @@ func (s *state) applyDefinition(ctx context.Context, event commit.Event) (isChan
 			// An API server applies its present defaults to earlier revisions too, so the load may have shown what was never sent.
 			s.RestateDependents()
 		}
-		for _, hash := range s.objectHashes[previous.StorageName] {
-			s.digest -= hash
-		}
+		s.digest -= s.computeKindDigest(previous)
 		delete(s.objectHashes, previous.StorageName)
 	}
 	if current == nil {

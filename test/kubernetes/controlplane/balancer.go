@@ -21,13 +21,7 @@ import (
 // StartLoadBalancer starts a second API server, and a proxy that sends each request to either server at random.
 // It returns the path of an administrator's kubeconfig for the proxy.
 func (c *ControlPlane) StartLoadBalancer() string {
-	addresses := []string{strings.TrimPrefix(c.Config.Host, "https://"), ReserveAddress(c.t)}
-	_, port, err := net.SplitHostPort(addresses[1])
-	require.NoError(c.t, err)
-	second := c.copyWithHost("https://" + addresses[1])
-	second.APIServer = StartProgram(c.t, append(slices.Clone(c.APIServer.Command), "--secure-port="+port)...)
-	second.WaitUntilReady()
-
+	addresses := []string{strings.TrimPrefix(c.Config.Host, "https://"), strings.TrimPrefix(c.startSecondServer().Config.Host, "https://")}
 	transport, err := rest.TransportFor(rest.AnonymousClientConfig(c.Config))
 	require.NoError(c.t, err)
 	proxy := httptest.NewUnstartedServer(&httputil.ReverseProxy{
@@ -43,6 +37,16 @@ func (c *ControlPlane) StartLoadBalancer() string {
 	proxy.StartTLS()
 	c.t.Cleanup(proxy.Close)
 	return c.copyWithHost(proxy.URL).WriteKubeconfig(c.Config.BearerToken)
+}
+
+func (c *ControlPlane) startSecondServer() *ControlPlane {
+	address := ReserveAddress(c.t)
+	_, port, err := net.SplitHostPort(address)
+	require.NoError(c.t, err)
+	second := c.copyWithHost("https://" + address)
+	second.APIServer = StartProgram(c.t, append(slices.Clone(c.APIServer.Command), "--secure-port="+port)...)
+	second.WaitUntilReady()
+	return second
 }
 
 func (c *ControlPlane) copyWithHost(host string) *ControlPlane {

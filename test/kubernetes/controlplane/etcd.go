@@ -5,6 +5,7 @@ package controlplane
 import (
 	"context"
 	"crypto/tls"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -67,6 +68,23 @@ func (e *Etcd) ReadRevision() int64 {
 func (e *Etcd) CompactHistory(revision int64) {
 	_, err := e.Client.Compact(e.t.Context(), revision, clientv3.WithCompactPhysical())
 	require.NoError(e.t, err)
+}
+
+// BackUpData restarts etcd, and returns a copy of its data directory.
+func (e *Etcd) BackUpData() (backupDirectory string) {
+	backupDirectory = filepath.Join(e.t.TempDir(), "backup")
+	e.Kill()
+	require.NoError(e.t, os.CopyFS(backupDirectory, os.DirFS(e.DataDirectory)))
+	e.Start()
+	return backupDirectory
+}
+
+// RestoreData restarts etcd with a result of BackUpData.
+func (e *Etcd) RestoreData(backupDirectory string) {
+	e.Kill()
+	require.NoError(e.t, os.RemoveAll(e.DataDirectory))
+	require.NoError(e.t, os.Rename(backupDirectory, e.DataDirectory))
+	e.Start()
 }
 
 // ListAgentArguments returns the flags with which `plimsoll agent` reads this etcd.

@@ -58,6 +58,9 @@ func TestListKeepsLongNamesOutOfURLs(t *testing.T) {
 			err = source.ListObjects(t.Context(), commit.RoleBindings, int64(len(bindings)), func(object commit.Object) { versions = append(versions, object.GetResourceVersion()) })
 			require.NoError(t, err)
 			require.Equal(t, expectedVersions, versions)
+			object, err := source.ReadObject(t.Context(), commit.RoleBindings, "web", bindings[longIndex].Name, int64(len(bindings)))
+			require.NoError(t, err)
+			require.Equal(t, expectedVersions[longIndex], object.GetResourceVersion())
 		})
 	}
 }

@@ -8,11 +8,9 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
-	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/watch"
@@ -22,15 +20,13 @@ import (
 	_ "k8s.io/client-go/plugin/pkg/client/auth/oidc" // Registers the kubeconfig's auth-provider "oidc".
 	"k8s.io/client-go/rest"
 
+	"github.com/to-harbor/plimsoll/internal/source/kube/backfill"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
-const (
-	listPageTimeout = time.Minute
-	// probeNamespace need not exist. A list of it is empty and costs the same in a cluster of any size.
-	probeNamespace = "plimsoll-revision-probe"
-)
+// probeNamespace need not exist. A list of it is empty and costs the same in a cluster of any size.
+const probeNamespace = "plimsoll-revision-probe"
 
 // Source implements commit.Source.
 type Source struct {
@@ -44,6 +40,7 @@ type Source struct {
 	unconvertibleKinds sync.Map
 	conversionProbes   singleflight.Group
 	watchHistory       watchHistory
+	backfiller         *backfill.Backfiller
 }
 
 // New returns a Source that connects with config.
@@ -54,11 +51,13 @@ func New(config *rest.Config) (*Source, error) {
 	config.QPS = -1
 	// The warning about a deprecated version of a custom resource would be logged for every watch.
 	config.WarningHandler = rest.NoWarnings{}
+	enableHealthChecks(config)
 	httpClient, err := rest.HTTPClientFor(config)
 	if err != nil {
 		return nil, err
 	}
 	source := &Source{}
+	source.backfiller = backfill.New(source)
 	if source.jsonClient, err = dynamic.NewForConfigAndClient(config, httpClient); err != nil {
 		return nil, err
 	}
@@ -73,6 +72,9 @@ func New(config *rest.Config) (*Source, error) {
 
 // GetMetadataClient returns a client that shares the connections of s.
 func (s *Source) GetMetadataClient() metadata.Interface { return s.metadataClient }
+
+// GetBackfiller returns what reports the progress of the backfills.
+func (s *Source) GetBackfiller() *backfill.Backfiller { return s.backfiller }
 
 // ReadRevision implements commit.Source.
 func (s *Source) ReadRevision(ctx context.Context) (int64, error) {
@@ -96,59 +98,6 @@ func getProbeNamespace(kind *commit.Kind) string {
 		return probeNamespace
 	}
 	return ""
-}
-
-// maxURLValueBytes bounds a name or continue token in a URL. The names of RBAC objects have no limit, but a URL has one.
-const maxURLValueBytes = 2048
-
-// ListObjects implements commit.Source.
-func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
-	options := metav1.ListOptions{
-		Limit:                kind.GetPageSize(),
-		ResourceVersion:      strconv.FormatInt(revision, 10),
-		ResourceVersionMatch: metav1.ResourceVersionMatchExact,
-	}
-	var newest commit.Object
-	var newestRevision int64
-	for {
-		page, err := s.readPage(ctx, kind, options)
-		if isConversionFailure(err) {
-			s.unconvertibleKinds.Store(kind.String(), kind)
-		}
-		if err != nil {
-			return fmt.Errorf("list %s at revision %d: %w", kind, revision, classifyError(kind, err))
-		}
-		token := page.(metav1.ListInterface).GetContinue()
-		if len(token) > maxURLValueBytes {
-			// The token contains the page's last name, so the page must end at another object.
-			options.Limit *= 2
-			continue
-		}
-		err = meta.EachListItem(page, func(item runtime.Object) error {
-			object := item.(commit.Object)
-			if written, _ := commit.ParseRevision(object.GetResourceVersion()); written > newestRevision && len(object.GetName()) <= maxURLValueBytes {
-				newest, newestRevision = object, written
-			}
-			visit(object)
-			return nil
-		})
-		if err == nil && token == "" && newest != nil && !kind.IsCustom {
-			err = s.verifyObject(ctx, kind, newest, revision)
-		}
-		if err != nil || token == "" {
-			return err
-		}
-		options = metav1.ListOptions{Limit: kind.GetPageSize(), Continue: token}
-	}
-}
-
-func (s *Source) readPage(ctx context.Context, kind *commit.Kind, options metav1.ListOptions) (runtime.Object, error) {
-	ctx, cancel := context.WithTimeout(ctx, listPageTimeout)
-	defer cancel()
-	if kind.IsUnstructured() {
-		return s.jsonClient.Resource(kind.Resource).List(ctx, options)
-	}
-	return s.newProtobufRequest(kind, options).Do(ctx).Get()
 }
 
 func (s *Source) openWatch(ctx context.Context, kind *commit.Kind, startRevision int64) (watch.Interface, error) {

@@ -3,13 +3,11 @@ package apiserver
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -72,10 +70,7 @@ func (s *Source) findRebuiltRevision(ctx context.Context, kind *commit.Kind, sta
 func (s *Source) listStoredObject(ctx context.Context, kind *commit.Kind, namespace, name string, revision int64) (*metav1.PartialObjectMetadataList, error) {
 	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
 	defer cancel()
-	return s.metadataClient.Resource(kind.Resource).Namespace(namespace).List(ctx, metav1.ListOptions{
-		FieldSelector:   fields.OneTermEqualSelector("metadata.name", name).String(),
-		ResourceVersion: strconv.FormatInt(revision, 10), ResourceVersionMatch: metav1.ResourceVersionMatchExact,
-	})
+	return s.metadataClient.Resource(kind.Resource).Namespace(namespace).List(ctx, newNameOptions(name, revision))
 }
 
 // readStoredObject is listStoredObject, and records a stale cache if etcd has not reached revision.

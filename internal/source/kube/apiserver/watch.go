@@ -61,29 +61,38 @@ type kindWatch struct {
 	openedCount atomic.Int64
 	// refusedCount is the number of watches that were refused since the last bookmark, or the last list of diagnoseRefusal.
 	refusedCount atomic.Int64
-	// reconstructionMutex is held while a reconstruction runs.
-	reconstructionMutex sync.Mutex
+	// backfillMutex is held while a backfill runs.
+	backfillMutex sync.Mutex
+	// expiryCount is the number of backfills that have succeeded since the last bookmark.
+	expiryCount atomic.Int64
 }
 
-// watchKind runs one watch, and bridges what ends the watches of a custom kind when its definition changes.
+// watchKind runs one watch, and backfills the events that no watch can deliver.
 func (s *Source) watchKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch) error {
 	err := classifyError(kind, s.watchUntilBookmark(ctx, kind, receiver, shared))
 	// The client of a custom kind retries status 429 until watchDeadline.
 	if kind.IsCustom && (apierrors.IsTooManyRequests(err) || errors.Is(err, context.DeadlineExceeded)) {
 		s.diagnoseRefusal(ctx, kind, receiver.GetWatermark(kind), shared)
 	}
-	if !kind.IsCustom || !isExpired(err) && !errors.Is(err, commit.ErrNotServed) {
+	if !isExpired(err) && !errors.Is(err, commit.ErrNotServed) {
 		return err
 	}
-	if !shared.reconstructionMutex.TryLock() {
+	if !shared.backfillMutex.TryLock() {
 		return nil
 	}
-	defer shared.reconstructionMutex.Unlock()
 	if isExpired(err) {
-		err = s.reconstructEvents(ctx, kind, receiver, shared)
+		err = s.backfillExpiredEvents(ctx, kind, receiver, shared, err)
 	}
 	if errors.Is(err, commit.ErrNotServed) {
-		return s.reconstructUnservedEvents(ctx, kind, receiver)
+		defer shared.backfillMutex.Unlock()
+		return s.backfillUnservedEvents(ctx, kind, receiver)
+	}
+	shared.backfillMutex.Unlock()
+	if err == nil {
+		// This watch saves the wait for the next one, which repeats any failure.
+		if err := s.watchUntilBookmark(ctx, kind, receiver, shared); errors.Is(err, stream.ErrHistoryLost) {
+			return err
+		}
 	}
 	return err
 }
@@ -151,6 +160,7 @@ func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, rece
 		if event.Type == watch.Bookmark {
 			receiver.AddProgress(kind, revision)
 			shared.refusedCount.Store(0)
+			shared.expiryCount.Store(0)
 			hasBookmark = true
 		}
 		if hasBookmark && shared.openedCount.Load() > sequenceNumber {

@@ -11,8 +11,10 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/internal/source/stream"
@@ -69,6 +71,19 @@ type Summary struct {
 	NewestRevision int64
 }
 
+// Digest identifies the objects of one kind at one revision. It differs between two histories that have diverged.
+type Digest struct {
+	Kind     *Kind
+	Revision int64
+	// Sum is the sum of HashVersion over the objects.
+	Sum uint64
+}
+
+// HashVersion returns the term of one object in Digest.Sum. Cursors store such sums, so it must not change.
+func HashVersion(uid types.UID, resourceVersion string) uint64 {
+	return xxh3.HashString(string(uid) + "/" + resourceVersion)
+}
+
 // Source reads the state and the commits of one cluster. Its methods are safe for concurrent use.
 type Source interface {
 	// DiscoverScope verifies that the cluster is supported and returns which of kinds can be read.
@@ -93,6 +108,9 @@ type Receiver interface {
 	HasEvent(revision int64) bool
 	// AddProgress records that every event of kind up to revision was added.
 	AddProgress(kind *Kind, revision int64)
+	// AddDigest passes what the store now has at the kind's watermark. If the delivered events give other objects, the store was
+	// restored, and no later event is applied. It has no effect unless digest.Revision is the watermark.
+	AddDigest(digest Digest)
 	// AddRemoval records that the API server does not serve the custom kind. That is no progress by itself: a
 	// server may not know a new definition yet. Unless wasWatched states that a watch of kind was open at the removal,
 	// it returns stream.ErrHistoryLost if an event before the removal may be undelivered.

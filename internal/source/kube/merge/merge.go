@@ -32,6 +32,8 @@ type Batch struct {
 	// Events holds every event after the preceding batch up to Revision, in revision order.
 	Events   []commit.Event
 	Revision int64
+	// Digests must each be verified after the events up to its revision, and before any later one. They are in revision order.
+	Digests []commit.Digest
 	// CompleteAt is the latest time at which the store's revision is proven to have been at most Revision.
 	// It is zero until the first proof.
 	CompleteAt time.Time
@@ -57,6 +59,7 @@ type Merger struct {
 	changed          *sync.Cond
 	queues           map[*commit.Kind]*queue
 	probes           []probe
+	digests          []commit.Digest
 	highestRevision  int64
 	releasedRevision int64
 	completeAt       time.Time
@@ -141,6 +144,16 @@ func (m *Merger) AddProgress(kind *commit.Kind, revision int64) {
 	m.raiseWatermark(m.queues[kind], revision)
 }
 
+// AddDigest implements commit.Receiver.
+func (m *Merger) AddDigest(digest commit.Digest) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if digest.Revision == m.queues[digest.Kind].watermark {
+		m.digests = append(m.digests, digest)
+		slices.SortFunc(m.digests, func(a, b commit.Digest) int { return cmp.Compare(a.Revision, b.Revision) })
+	}
+}
+
 // AddRemoval implements commit.Receiver. If the removal's cause, a commit of the kind's definition, is among the queued
 // events, then no later event of the kind is needed to release it.
 func (m *Merger) AddRemoval(kind *commit.Kind, wasWatched bool) error {
@@ -214,7 +227,11 @@ func (m *Merger) ReadBatch(ctx context.Context) (Batch, error) {
 			return Batch{}, commit.NewSharedRevisionError(events[index].Revision)
 		}
 	}
-	return Batch{Events: events, Revision: m.releasedRevision, CompleteAt: m.completeAt}, nil
+	batch := Batch{Events: events, Revision: m.releasedRevision, CompleteAt: m.completeAt}
+	for len(m.digests) > 0 && m.digests[0].Revision <= m.releasedRevision {
+		batch.Digests, m.digests = append(batch.Digests, m.digests[0]), m.digests[1:]
+	}
+	return batch, nil
 }
 
 func (m *Merger) removeReleasedEvents() []commit.Event {

@@ -5,10 +5,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/client-go/rest"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -36,6 +36,8 @@ func (s *widgetServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, s.watchBody)
 	case err != nil:
 		fmt.Fprintf(w, `{"apiVersion":"meta.k8s.io/v1","kind":"PartialObjectMetadataList","metadata":{"resourceVersion":"%d"}}`, s.currentRevision)
+	case strings.Contains(r.Header.Get("Accept"), "PartialObjectMetadataList"):
+		fmt.Fprintf(w, `{"apiVersion":"meta.k8s.io/v1","kind":"PartialObjectMetadataList","items":[%s]}`, s.listItems(revision))
 	default:
 		fmt.Fprintf(w, `{"apiVersion":"example.com/v1","kind":"WidgetList","items":[%s]}`, s.listItems(revision))
 	}
@@ -47,12 +49,12 @@ func newWidgetMerger() (*commit.Kind, *merge.Merger) {
 	return kind, merge.New([]*commit.Kind{kind}, 5)
 }
 
-func (s *widgetServer) runWatch(t *testing.T, kind *commit.Kind, merger *merge.Merger) error {
+func (s *widgetServer) runWatch(t *testing.T, kind *commit.Kind, merger *merge.Merger, shared *kindWatch) error {
 	server := httptest.NewServer(s)
 	defer server.Close()
 	source, err := New(&rest.Config{Host: server.URL})
 	require.NoError(t, err)
-	return source.watchKind(t.Context(), kind, merger, &kindWatch{})
+	return source.watchKind(t.Context(), kind, merger, shared)
 }
 
 func readRevisions(t *testing.T, merger *merge.Merger) (revisions []int64) {
@@ -64,39 +66,29 @@ func readRevisions(t *testing.T, merger *merge.Merger) (revisions []int64) {
 	return revisions
 }
 
-func TestReconstructionFindsObjectThatIsCreatedAndDeleted(t *testing.T) {
+func TestBackfillFindsObjectThatIsCreatedAndDeleted(t *testing.T) {
 	kind, merger := newWidgetMerger()
 	server := widgetServer{currentRevision: 60, watchBody: expiredStatus, listItems: func(revision int) string {
 		return map[int]string{41: fmt.Sprintf(widgetFormat, 41)}[revision]
 	}}
-	require.NoError(t, server.runWatch(t, kind, merger))
+	require.NoError(t, server.runWatch(t, kind, merger, &kindWatch{}))
 	require.Equal(t, []int64{41, 42}, readRevisions(t, merger))
 }
 
-func TestReconstructionYieldsToConcurrentWatch(t *testing.T) {
+func TestBackfillEndsAtTheStartOfTheCacheUnlessThatAdvances(t *testing.T) {
 	kind, merger := newWidgetMerger()
-	server := widgetServer{currentRevision: 9, watchBody: expiredStatus, listItems: func(revision int) string {
-		if revision == 6 {
-			_ = merger.AddEvent(t.Context(), commit.Event{Kind: kind, Type: watch.Deleted, Revision: 7})
-		}
-		if revision < 7 {
-			return fmt.Sprintf(widgetFormat, 1)
-		}
-		return ""
-	}}
-	require.NoError(t, server.runWatch(t, kind, merger))
-	require.Equal(t, []int64{7}, readRevisions(t, merger))
-}
-
-func TestReconstructionBeyondCostLimitIsLostHistory(t *testing.T) {
-	kind, merger := newWidgetMerger()
-	server := widgetServer{currentRevision: 1_000_000, watchBody: expiredStatus, listItems: func(int) string { return "" }}
-	require.ErrorIs(t, server.runWatch(t, kind, merger), stream.ErrHistoryLost)
+	var shared kindWatch
+	for _, step := range []struct{ oldestRevision, expectedWatermark int64 }{{20, 20}, {30, 40}, {50, 60}} {
+		message := fmt.Sprintf(`"message":"too old resource version: 5 (%d)","code"`, step.oldestRevision)
+		server := widgetServer{currentRevision: 60, watchBody: strings.Replace(expiredStatus, `"code"`, message, 1), listItems: func(int) string { return "" }}
+		require.NoError(t, server.runWatch(t, kind, merger, &shared))
+		require.Equal(t, step.expectedWatermark, merger.GetWatermark(kind))
+	}
 }
 
 func TestSharedRevisionOfCustomKindIsLostHistory(t *testing.T) {
 	kind, merger := newWidgetMerger()
 	deletion := `{"type":"DELETED","object":` + fmt.Sprintf(widgetFormat, 8) + "}"
 	server := widgetServer{currentRevision: 9, watchBody: deletion + deletion, listItems: func(int) string { return "" }}
-	require.ErrorIs(t, server.runWatch(t, kind, merger), stream.ErrHistoryLost)
+	require.ErrorIs(t, server.runWatch(t, kind, merger, &kindWatch{}), stream.ErrHistoryLost)
 }

@@ -1,0 +1,34 @@
+package apiserver
+
+import (
+	"net"
+	"net/http"
+	"time"
+
+	utilnet "k8s.io/apimachinery/pkg/util/net"
+	"k8s.io/client-go/rest"
+	"k8s.io/client-go/transport"
+)
+
+// An API server that freezes or loses power closes no connection, and client-go notices that only after 45 s.
+const (
+	// pingInterval is how long a connection may receive nothing before it sends an HTTP/2 ping.
+	pingInterval = 500 * time.Millisecond
+	// pingTimeout closes the connection, so that the load balancer can select another server. A slow request does not delay a ping.
+	pingTimeout = time.Second
+	dialTimeout = 5 * time.Second
+)
+
+// enableHealthChecks makes the transport of config close a connection that is silent.
+func enableHealthChecks(config *rest.Config) {
+	// client-go shares a transport between equal configurations, unless they have a dialer.
+	config.Dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	config.WrapTransport = transport.Wrappers(func(base http.RoundTripper) http.RoundTripper {
+		inner := base
+		for wrapper, isWrapper := inner.(utilnet.RoundTripperWrapper); isWrapper; wrapper, isWrapper = inner.(utilnet.RoundTripperWrapper) {
+			inner = wrapper.WrappedRoundTripper()
+		}
+		inner.(*http.Transport).HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout}
+		return base
+	}, config.WrapTransport)
+}
