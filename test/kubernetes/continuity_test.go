@@ -40,7 +40,7 @@ type serverFault struct {
 	name string
 	// hasOneServer omits the second API server and the load balancer.
 	hasOneServer bool
-	// interruptServer returns once the API server has been started or resumed.
+	// interruptServer returns once the API server has been started again.
 	interruptServer func(testing.TB, *controlplane.Backend)
 }
 
@@ -54,7 +54,8 @@ var serverFaults = []serverFault{
 	{name: "freeze", interruptServer: func(t testing.TB, backend *controlplane.Backend) {
 		require.NoError(t, backend.APIServer.Signal(syscall.SIGSTOP))
 		time.Sleep(8 * time.Second)
-		require.NoError(t, backend.APIServer.Signal(syscall.SIGCONT))
+		backend.APIServer.Kill()
+		backend.APIServer.Start()
 	}},
 }
 
