@@ -48,6 +48,8 @@ type CellChange struct {
 	// Dedicated makes an added cell take only the clusters that are pinned or moved to it.
 	Dedicated bool      `json:"dedicated,omitempty"`
 	State     CellState `json:"state,omitempty"`
+	// Initializes creates the directory of a new fleet from the cell map file. The name must be that of the directory's cell.
+	Initializes bool `json:"initializes,omitempty"`
 	// ConfirmedCells tells a restored directory all cells that the fleet has now. The name must be that of the directory's cell.
 	ConfirmedCells []string `json:"confirmed_cells,omitempty"`
 	// DrainedCells accompanies ConfirmedCells. It lists the cells that were drained after the backup.

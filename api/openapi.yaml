@@ -516,7 +516,6 @@ paths:
       x-role: admin
       parameters:
         - {name: digest, in: query, schema: {type: string}}
-        - {name: file, in: query, description: Return only the cells of this node's cell map file., schema: {type: boolean}}
       responses:
         "200": {description: The report of docs/formats/moves.md., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -1623,6 +1622,7 @@ components:
         servers: {$ref: "#/components/schemas/Strings"}
         dedicated: {type: boolean}
         state: {type: string, enum: [draining, closed, removed]}
+        initializes: {type: boolean, description: Create the directory of a new fleet. The name must be that of its cell.}
         confirmed_cells: {$ref: "#/components/schemas/Strings"}
         drained_cells: {$ref: "#/components/schemas/Strings"}
     Pin:

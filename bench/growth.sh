@@ -84,13 +84,7 @@ run_node() {
   write_cell_map $(($1 / 3)) > "$output/cells-$1.yaml"
   trap 'kill -KILL $node_pid' EXIT
   start_node "$1"
-  # 'cells add' needs each later cell in the file of the directory's nodes, but the first cell map must not wait for those.
-  if (($1 < 3)); then
-    until "$binaries/plimsoll" status --server "https://${addresses[$1]}" "${client_flags[@]}" &> /dev/null; do sleep 0.5; done
-    for ((index = ${stages%%@*}; index < ${#addresses[@]} / 3; index++)); do
-      echo "  - {name: c$((index + 1)), servers: [$(list_servers $index)]}" >> "$output/cells-$1.yaml"
-    done
-  fi
+  (($1 > 0)) || until "$binaries/plimsoll" cells init --server "$(list_servers 0)" "${client_flags[@]}"; do sleep 0.5; done
   while read -r second index kind; do
     ((index == $1)) || continue
     sleep_until "$second" & wait $!

@@ -15,7 +15,7 @@ func init() { rootCommand.AddCommand(newCellsCommand()) }
 
 func newCellsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cells", Short: "Work with a deployment of several cells"}
-	command.AddCommand(newListCellsCommand(), newAddCellCommand(), newDrainCellCommand(), newConfirmCellsCommand(), newRebalanceCommand(),
+	command.AddCommand(newInitializeFleetCommand(), newListCellsCommand(), newAddCellCommand(), newDrainCellCommand(), newConfirmCellsCommand(), newRebalanceCommand(),
 		newPinCommand(), newUnpinCommand(), newMoveClusterCommand(), newCancelMoveCommand(), newStartCellsCommand())
 	return command
 }
@@ -30,6 +30,13 @@ func newListCellsCommand() *cobra.Command {
 			cellMap, err := cell.CellMap(command.Context())
 			if err != nil {
 				return err
+			}
+			if cellMap.Revision > 0 {
+				if current, err := cell.FetchDirectoryMap(command.Context()); err == nil && current.Revision > 0 {
+					cellMap = current
+				} else {
+					command.PrintErrf("The directory in cell %s does not answer at its listed servers. This copy may be outdated.\n", cellMap.Directory)
+				}
 			}
 			return display.WriteTable(command.OutOrStdout(), display.FormatCellMap(cellMap))
 		}),

@@ -62,8 +62,6 @@ type Cells interface {
 	GetReport(ctx context.Context, cell string, known *Digest) (Report, error)
 	// ProbeServers is GetReport for servers that the cell map does not list for cell.
 	ProbeServers(ctx context.Context, cell string, servers []string) (Report, error)
-	// ProbeFile needs no quorum at server.
-	ProbeFile(ctx context.Context, cell, server string) (FileReport, error)
 	// ProbeInstances needs no credentials. Its result is zero for each of servers that is not ready.
 	ProbeInstances(ctx context.Context, servers []string) []InstanceDigests
 	SendUpdate(ctx context.Context, directory string, update Update) error
@@ -115,25 +113,15 @@ func (v *View) GetReport(ctx context.Context, cell string, known *Digest) (repor
 
 // ProbeServers implements Cells.
 func (v *View) ProbeServers(ctx context.Context, cell string, servers []string) (report Report, err error) {
-	err = v.fetchFromServers(ctx, cell, servers, "/v1/directory", &report)
-	return report, err
-}
-
-// ProbeFile implements Cells.
-func (v *View) ProbeFile(ctx context.Context, cell, server string) (report FileReport, err error) {
-	err = v.fetchFromServers(ctx, cell, []string{server}, "/v1/directory?file=true", &report)
-	return report, err
-}
-
-func (v *View) fetchFromServers(ctx context.Context, cell string, servers []string, path string, output any) error {
 	probe, err := v.newClient(servers)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+		return report, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	defer probe.Close()
 	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
-	return wrapCellError(cell, probe.Call(ctx, http.MethodGet, path, nil, output))
+	err = probe.Call(ctx, http.MethodGet, "/v1/directory", nil, &report)
+	return report, wrapCellError(cell, err)
 }
 
 // SendUpdate implements Cells.

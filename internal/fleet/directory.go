@@ -248,7 +248,7 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 // it, so it needs the copies of all cells. confirmedRevision is that of a layout which the operator has confirmed, or 0.
 func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) error {
 	layout := *m.ownership.Index().CellMap()
-	isComplete := cmp.Or(layout.Revision, fileRevision) == confirmedRevision
+	isComplete := layout.Revision > 0 && layout.Revision == confirmedRevision
 	var reports []Report
 	instances, holders, deleters := map[string]uint64{}, map[string][]string{}, map[string][]string{}
 	var failures []error
@@ -290,12 +290,12 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 	if err := errors.Join(failures...); err != nil {
 		return err
 	}
-	if !isComplete && (layout.Revision > 0 || !isNewFleet(reports)) {
-		return fmt.Errorf("%w: the directory in cell %s may lack a cell that was added after its backup, or that its file omits; %s", ErrUnavailable, m.ownership.cell, confirmationHint)
+	if !isComplete && layout.Revision > 0 {
+		return fmt.Errorf("%w: the directory in cell %s may lack a cell that was added after its backup; %s", ErrUnavailable, m.ownership.cell, confirmationHint)
 	}
 	completion := command{Instances: instances, ExpectedInstances: m.getState().Instances}
 	if layout.Revision == 0 {
-		if err := m.checkPeerFiles(ctx, &layout, reports); err != nil {
+		if err := checkFirstLayout(reports, confirmedRevision); err != nil {
 			return err
 		}
 		maps.Copy(deleters, holders)

@@ -4,98 +4,51 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net/http"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
-// If no cell of the file has a copy of the directory, the fleet is new, or those cells have lost their data and an added
-// cell still has its own.
-//
-// Invariant: a cell is added only once the file of each running node of the directory lists it. So empty cells wait for it.
+// If no cell of the file has a copy of the directory, the fleet is new, or those cells have lost their data and a cell that
+// the file omits still has its own. Nothing in the cells tells the two apart, so the operator does.
 
-const firstConfirmationHint = "if all run and some were restored, list all cells of the fleet with 'plimsoll cells confirm'"
+const firstConfirmationHint = "for a new fleet, run 'plimsoll cells init' once all cells run; after a loss of data, start every cell that " +
+	"has kept its data, or if none has, list all cells with 'plimsoll cells confirm'"
 
-// fileRevision is the confirmedRevision of rebuildDirectory that stands for the cell map of the file.
-const fileRevision = math.MaxUint64
+// The values of confirmedRevision in rebuildDirectory that stand for the cell map of the file.
+const (
+	fileRevision     = math.MaxUint64     // 'cells confirm'
+	newFleetRevision = math.MaxUint64 - 1 // 'cells init'
+)
 
-// isNewFleet reports whether the reports of all cells of the file, none of which has a copy, rule out an earlier directory.
-// Cells that are all empty count as new.
-func isNewFleet(reports []Report) bool {
-	hasLostData := func(report Report) bool { return report.HasLostData }
-	return slices.ContainsFunc(reports, hasKeptClusters) || !slices.ContainsFunc(reports, hasLostData)
+// InitializeFleet creates the directory from the file of this node, which must be in the directory's cell. It has no
+// effect if one of the file's cells has a directory already.
+func (m *Mover) InitializeFleet(ctx context.Context) error {
+	if err := m.confirmFleetRead(ctx); err != nil {
+		return err
+	}
+	if m.getState().Revision > 0 {
+		return m.SyncDirectory(ctx)
+	}
+	return m.rebuildDirectory(ctx, newFleetRevision)
 }
 
-func hasKeptClusters(report Report) bool { return !report.HasLostData && len(report.Clusters) > 0 }
-
-// FileReport is the reply to Cells.ProbeFile.
-type FileReport struct {
-	// FileCells is Ownership.ListFileCells of the node that answers.
-	FileCells []string `json:"file_cells,omitzero"`
-}
-
-// ListFileCells returns the names of the cells in this node's file as it is now. It is empty if that is unreadable, and
-// nil if the node has none.
-func (o *Ownership) ListFileCells() []string {
-	if o.SeedPath == "" {
+// checkFirstLayout fails unless the file may seed the directory. reports are those of its cells, starting with this one.
+func checkFirstLayout(reports []Report, confirmedRevision uint64) error {
+	restoredIndex := slices.IndexFunc(reports, func(report Report) bool { return report.HasLostData })
+	switch own := reports[0]; {
+	case confirmedRevision == fileRevision:
+		return nil
+	case !own.HasLostData && len(own.Clusters)+len(own.DeletedClusters) > 0:
+		// The complete control log of this cell shows that it has never kept a directory. It was a single cell, or ran release 0.1.0.
+		return nil
+	case confirmedRevision != newFleetRevision:
+		return fmt.Errorf("%w: cell %s has no directory; %s", ErrUnavailable, own.Cell, firstConfirmationHint)
+	case restoredIndex >= 0:
+		return fmt.Errorf("%w: cell %s was restored, so the fleet may not be new; list all its cells with 'plimsoll cells confirm'", ErrConflict, reports[restoredIndex].Cell)
+	default:
 		return nil
 	}
-	names := []string{}
-	current, _ := cellmap.ReadFile(o.SeedPath)
-	for _, cell := range current.Cells {
-		names = append(names, cell.Name)
-	}
-	return names
-}
-
-// checkListedInFiles fails unless the file of this node, and of each other node of this cell that answers, lists the cell name.
-func (m *Mover) checkListedInFiles(ctx context.Context, name string) error {
-	o := m.ownership
-	if o.SeedPath == "" {
-		return nil
-	}
-	current, err := cellmap.ReadFile(o.SeedPath)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrConflict, err)
-	}
-	refusal := fmt.Errorf("%w: first append cell %s to %s on every node of cell %s, which would otherwise forget it after a loss of its disks; no restart is needed",
-		ErrConflict, name, o.SeedPath, o.cell)
-	if findCellIndex(&current, name) < 0 {
-		return refusal
-	}
-	for _, server := range o.ListServers(o.cell) {
-		report, err := m.cells.ProbeFile(ctx, o.cell, server)
-		if client.GetStatusCode(err) == http.StatusServiceUnavailable {
-			return err
-		}
-		if report.FileCells != nil && !slices.Contains(report.FileCells, name) {
-			return fmt.Errorf("%w; the file of %s lacks it or is invalid", refusal, server)
-		}
-	}
-	return nil
-}
-
-// checkPeerFiles fails if another node of the directory's cell was started with a cell that seed lacks. A new cell forms
-// only while all its nodes run, so a server that does not answer is ignored.
-func (m *Mover) checkPeerFiles(ctx context.Context, seed *api.CellMap, reports []Report) error {
-	if slices.ContainsFunc(reports, hasKeptClusters) {
-		return nil
-	}
-	for _, server := range seed.Cells[0].Servers {
-		report, err := m.cells.ProbeServers(ctx, seed.Directory, []string{server})
-		if client.GetStatusCode(err) == http.StatusServiceUnavailable {
-			return err
-		}
-		for _, cell := range report.CellMap.Cells {
-			if findCellIndex(seed, cell.Name) < 0 {
-				return fmt.Errorf("%w: the nodes of cell %s were started with different cell maps: %s lists cell %s", ErrConflict, seed.Directory, server, cell.Name)
-			}
-		}
-	}
-	return nil
 }
 
 // confirmFirstLayout seeds the directory from the file, if change names exactly its cells.
@@ -109,8 +62,8 @@ func (m *Mover) confirmFirstLayout(ctx context.Context, change api.CellChange) e
 	return m.rebuildDirectory(ctx, fileRevision)
 }
 
-// resolveSecondOwners supersedes each record that report has with another owner in the same generation, as after a fleet
-// was wrongly taken for new. The cell of report and each added cell keep their clusters, because they have the earlier history.
+// resolveSecondOwners supersedes each record that report has with another owner in the same generation, as after a
+// mistaken 'cells init'. The cell of report and each added cell keep their clusters, because they have the earlier history.
 // The cell joining, which has yet to register, yields.
 func (m *Mover) resolveSecondOwners(ctx context.Context, report Report, joining string) error {
 	s, resolutions := m.getState(), map[string]api.Move{}

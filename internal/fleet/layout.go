@@ -19,8 +19,8 @@ import (
 
 const layoutSubject = "the cell map"
 
-// ChangeCell adds a cell, replaces its servers, takes it one step through a drain, or confirms the layout of a restored
-// directory. Another cell passes the change to the directory.
+// ChangeCell adds a cell, replaces its servers, takes it one step through a drain, creates the directory, or confirms the layout of a
+// restored one. Another cell passes the change to the directory.
 func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChange, expectedRevision uint64) error {
 	if err := cellmap.ValidateName(name); err != nil {
 		return fmt.Errorf("%w: cell %w", ErrInvalid, err)
@@ -28,15 +28,18 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 	if err := m.confirmFleetRead(ctx); err != nil {
 		return err
 	}
-	isConfirmation := len(change.ConfirmedCells)+len(change.DrainedCells) > 0
+	isConfirmation := len(change.ConfirmedCells)+len(change.DrainedCells) > 0 || change.Initializes
 	switch hasServers, hasState := len(change.Servers) > 0, change.State != api.CellActive; {
 	case isConfirmation && (hasServers || hasState || name != m.getDirectory()):
-		return fmt.Errorf("%w: confirmed_cells and drained_cells apply to the directory's cell %s, without servers or a state", ErrInvalid, m.getDirectory())
+		return fmt.Errorf("%w: initializes, confirmed_cells and drained_cells apply to the directory's cell %s, without servers or a state", ErrInvalid, m.getDirectory())
 	case !isConfirmation && hasServers == hasState:
 		return fmt.Errorf("%w: a change has either servers or a state", ErrInvalid)
 	}
 	if !m.isDirectory() {
 		return m.syncAfter(ctx, m.cells.ChangeCell(ctx, m.getDirectory(), name, change, expectedRevision))
+	}
+	if change.Initializes {
+		return m.InitializeFleet(ctx)
 	}
 	if isConfirmation {
 		return m.confirmLayout(ctx, change)
@@ -123,7 +126,7 @@ func (m *Mover) setServers(ctx context.Context, layout *api.CellMap, index int, 
 			"their cell map", ErrInvalid, report.Cell, report.CellMap.Directory, name, layout.Directory)
 	}
 	if err == nil && isAdded {
-		return cmp.Or(m.getState().checkJoiningClusters(report), m.getState().checkJoiningConfig(report), m.checkListedInFiles(ctx, name))
+		return cmp.Or(m.getState().checkJoiningClusters(report), m.getState().checkJoiningConfig(report))
 	}
 	return err
 }

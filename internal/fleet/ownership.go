@@ -230,9 +230,9 @@ func (o *Ownership) checkConfirmed(s *snapshot) error {
 	case directory == o.cell && s.Revision > 0:
 		return fmt.Errorf("%w: cell %s is restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, confirmationHint)
 	case directory == o.cell:
-		return fmt.Errorf("%w: cell %s is new or restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, firstConfirmationHint)
+		return fmt.Errorf("%w: cell %s has no directory, and waits for every other cell; %s", ErrUnavailable, o.cell, firstConfirmationHint)
 	default:
-		return fmt.Errorf("%w: cell %s is new or restored, and waits for the directory in cell %s", ErrUnavailable, o.cell, directory)
+		return fmt.Errorf("%w: cell %s is new or restored, and waits for the directory in cell %s; a new fleet needs 'plimsoll cells init', and a new cell 'plimsoll cells add'", ErrUnavailable, o.cell, directory)
 	}
 }
 

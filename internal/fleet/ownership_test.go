@@ -53,7 +53,7 @@ func TestConfirmationHoldsForOneInstanceOfOneCell(t *testing.T) {
 	for _, restored := range []*Ownership{newInstance("a", testInstance+1), newInstance("b", testInstance)} {
 		require.NoError(t, restored.Restore(newConfirmed(t).Freeze()()))
 		_, err := restored.CheckClusters([]string{"eu-1"})
-		require.ErrorContains(t, err, "is new or restored")
+		require.ErrorContains(t, err, "waits for")
 		status := restored.AdjustStatus(api.Status{Ready: true, Clusters: []api.ClusterStatus{{Cluster: "eu-1", State: api.StateCurrent, Shards: []int{1}}}})
 		require.Equal(t, api.ReasonAwaitingDirectory, status.Clusters[0].Reason)
 	}

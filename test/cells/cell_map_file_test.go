@@ -20,6 +20,9 @@ func TestFleetFormsFromAFileWithAnEmptyClusterList(t *testing.T) {
 	document := fmt.Sprintf("cells: [{name: c1, servers: ['%s'], clusters: [], default: true}]", cell.URLs()[0])
 	require.NoError(t, os.WriteFile(fleet.CellMapFile, []byte(document), 0o600))
 	require.NoError(t, cell.Start(t.Context()))
+	requireLastingRefusal(t, cell, "eu-1:1", "cells init")
+	runCommand(t, cell, 0, "cells", "init")
+	runCommand(t, cell, 0, "cells", "init")
 	waitForReply(t, cell, "eu-1:1", "200")
 }
 

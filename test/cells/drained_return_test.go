@@ -1,12 +1,14 @@
 package cells_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
@@ -18,6 +20,16 @@ func restoreWithoutAddedCell(t *testing.T, directory *localcell.Cell, backupPath
 	restoreCell(t, directory, backupPath)
 	runCommand(t, directory, 0, "cells", "confirm", "c1", "--drained", "added")
 	waitForLostCluster(t, directory)
+}
+
+// waitForCopiedCell reads the copy of cell, whereas 'cells list' reads the directory.
+func waitForCopiedCell(t *testing.T, cell *localcell.Cell, pattern string) {
+	t.Helper()
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		cellMap, err := cell.Nodes[0].Client.CellMap(t.Context())
+		require.NoError(c, err)
+		require.Regexp(c, pattern, fmt.Sprint(display.FormatCellMap(cellMap)))
+	})
 }
 
 func waitForLostCluster(t *testing.T, directory *localcell.Cell) {
@@ -44,9 +56,7 @@ func TestCellThatReturnsAfterItsConfirmedDrainStaysRemoved(t *testing.T) {
 			restoreWithoutAddedCell(t, directory, backupPath)
 
 			require.NoError(t, added.Start(t.Context()))
-			harness.WaitUntil(t, func(c *assert.CollectT) {
-				require.Regexp(c, `added +removed`, runCommand(t, added, 0, "cells", "list"))
-			})
+			waitForCopiedCell(t, added, `added +removed`)
 			waitForReply(t, added, "late:2", "owned by cell c1")
 			waitForLostCluster(t, directory)
 			require.Regexp(t, `added +removed`, runCommand(t, directory, 0, "cells", "list"))

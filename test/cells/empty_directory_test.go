@@ -38,24 +38,13 @@ func TestEmptyDirectoryOfOneCellWaitsForAnAddedCell(t *testing.T) {
 	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
 	directory, added := running.Cells[0], addCellWithCluster(t, running)
 	eraseNodes(t, directory.Nodes...)
+	require.NoError(t, cellmap.WriteFile(running.CellMapFile, running.CellMap.Cells[:1]))
 	require.NoError(t, directory.Start(t.Context()))
 	requireLastingRefusal(t, directory, "late:2", "cells confirm")
 
 	require.NoError(t, added.Start(t.Context()))
 	waitForReply(t, directory, "late:2", "owned by cell added")
 	requireAlertsOfAddedCell(t, directory)
-}
-
-// TestOpenBugEmptyDirectoryWithAStaleFileAcceptsAClusterOfAnAddedCell is an expected failure. It times out once the bug is fixed.
-func TestOpenBugEmptyDirectoryWithAStaleFileAcceptsAClusterOfAnAddedCell(t *testing.T) {
-	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
-	directory := running.Cells[0]
-	addCellWithCluster(t, running)
-	eraseNodes(t, directory.Nodes...)
-	require.NoError(t, cellmap.WriteFile(running.CellMapFile, running.CellMap.Cells[:1]))
-	require.NoError(t, directory.Start(t.Context()))
-	waitForReply(t, directory, "late:2", "200")
-	t.Skip("expected failure: cell c1 acknowledges late:2, although the cell added owns late")
 }
 
 func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
@@ -65,6 +54,7 @@ func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
 	require.NoError(t, europe.Start(t.Context()))
 	backupPath := backUpCell(t, europe)
 	require.NoError(t, america.Start(t.Context()))
+	runCommand(t, america, 0, "cells", "init")
 	require.NoError(t, america.WaitUntilConfirmed(t.Context()))
 	added := addCellWithCluster(t, running)
 	revertCellMapFile(t, running) // Otherwise the file alone makes the cells wait.
@@ -73,6 +63,7 @@ func TestCellsRestoredFromBeforeTheDirectoryWaitForAnAddedCell(t *testing.T) {
 	restoreCellInMode(t, europe, backupPath, "--replace=standalone")
 	restoreCellInMode(t, america, backupPath, "--replace=standalone")
 	requireLastingRefusal(t, america, "late:2", "waits for the directory")
+	require.Contains(t, runCommand(t, america, 2, "cells", "init"), "was restored, so the fleet may not be new")
 	require.NoError(t, added.Start(t.Context()))
 	harness.WaitUntil(t, func(c *assert.CollectT) { require.Contains(c, runCommand(t, europe, 0, "cells", "list"), "added") })
 	waitForReply(t, america, "late:2", "owned by cell added")
@@ -84,6 +75,7 @@ func TestSeveralEmptyCellsWaitForAnAddedCell(t *testing.T) {
 	europe, america := running.Cells[0], running.Cells[1]
 	added := addCellWithCluster(t, running)
 	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
+	revertCellMapFile(t, running)
 	require.NoError(t, europe.Start(t.Context()))
 	require.NoError(t, america.Start(t.Context()))
 	requireLastingRefusal(t, america, "late:2", "waits for the directory")
@@ -96,32 +88,6 @@ func TestSeveralEmptyCellsWaitForAnAddedCell(t *testing.T) {
 // revertCellMapFile leaves only the first two cells in the file.
 func revertCellMapFile(t *testing.T, running *localcell.Fleet) {
 	require.NoError(t, cellmap.WriteFile(running.CellMapFile, running.CellMap.Cells[:2]))
-}
-
-func TestCellIsAddedOnlyOnceTheFileListsIt(t *testing.T) {
-	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
-	added, err := running.StartCell(t.Context(), "added")
-	require.NoError(t, err)
-	revertCellMapFile(t, running)
-	require.Contains(t, runCommand(t, running.Cells[1], 2, "cells", "add", "added", added.URLs()[0]), "append cell added to "+running.CellMapFile)
-	require.NoError(t, cellmap.WriteFile(running.CellMapFile, running.CellMap.Cells))
-	runCommand(t, running.Cells[1], 0, "cells", "add", "added", added.URLs()[0])
-}
-
-func TestCellIsNotAddedWhileTheFileOfAnotherNodeLacksIt(t *testing.T) {
-	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
-	directory, path := running.Cells[0], filepath.Join(t.TempDir(), "cells.yaml")
-	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
-	directory.Nodes[2].Kill()
-	directory.Nodes[2].Arguments = []string{"--cell-map", path, "--cell", "c1"}
-	require.NoError(t, directory.Start(t.Context()))
-	added, err := running.StartCell(t.Context(), "added")
-	require.NoError(t, err)
-	arguments := []string{"cells", "add", "added", added.URLs()[0], "--server", directory.Nodes[0].URL}
-	_, refusal := harness.RunCommand(t, 2, arguments...)
-	require.Contains(t, refusal, "the file of "+directory.Nodes[2].URL)
-	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
-	harness.RunCommand(t, 0, arguments...)
 }
 
 // partitionLastNode restarts the third node of cell with further arguments, and without a connection to its peers.
@@ -150,22 +116,6 @@ func partitionLastNode(t *testing.T, cell *localcell.Cell, arguments ...string) 
 	return partitioned
 }
 
-func TestCellIsAddedWhileANodeOfTheDirectoryIsPartitioned(t *testing.T) {
-	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
-	directory, path := running.Cells[0], filepath.Join(t.TempDir(), "cells.yaml")
-	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
-	partitioned := partitionLastNode(t, directory, "--cell-map", path)
-	added, err := running.StartCell(t.Context(), "added")
-	require.NoError(t, err)
-	require.NoError(t, directory.Nodes[0].WaitUntilReady(t.Context()))
-	arguments := []string{"cells", "add", "added", added.URLs()[0], "--server", directory.Nodes[0].URL}
-	_, refusal := harness.RunCommand(t, 2, arguments...)
-	require.Contains(t, refusal, "the file of "+partitioned.URL)
-	require.NoError(t, cellmap.WriteFile(path, running.CellMap.Cells))
-	harness.RunCommand(t, 0, arguments...)
-	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
-}
-
 func TestEmptyDirectoryWaitsForACellInTheFileOfOneNode(t *testing.T) {
 	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
 	directory, added := running.Cells[0], addCellWithCluster(t, running)
@@ -181,7 +131,7 @@ func TestEmptyDirectoryWaitsForACellInTheFileOfOneNode(t *testing.T) {
 	waitForReply(t, directory, "late:2", "owned by cell added")
 }
 
-// If the empty cells also get a file from before the addition, late gets a second owner.
+// If the operator takes the empty cells for a new fleet, late gets a second owner.
 func TestSecondOwnerEndsOnceTheAddedCellCalls(t *testing.T) {
 	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
 	europe, america := running.Cells[0], running.Cells[1]
@@ -190,6 +140,7 @@ func TestSecondOwnerEndsOnceTheAddedCellCalls(t *testing.T) {
 	revertCellMapFile(t, running)
 	require.NoError(t, europe.Start(t.Context()))
 	require.NoError(t, america.Start(t.Context()))
+	runCommand(t, america, 0, "cells", "init")
 	waitForReply(t, america, "late:2", "200")
 
 	require.NoError(t, added.Start(t.Context()))

@@ -37,20 +37,6 @@ func TestOpenBugLeaseHidesAClusterThatOnlyADedicatedCellExpects(t *testing.T) {
 	skipExpectedFailure(t, !strings.Contains(runCommand(t, america, 0, "status", "--fleet"), "ap-1"), "no status lists the expected cluster ap-1")
 }
 
-func TestOpenBugIsolatedNodeServesItsStaleCellMap(t *testing.T) {
-	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
-	isolated := fleet.Cells[0].Nodes[2]
-	if !*isControl {
-		partitionLastNode(t, fleet.Cells[0])
-	}
-	majority := &localcell.Cell{Nodes: fleet.Cells[0].Nodes[:2]}
-	require.NoError(t, majority.WaitUntilReady(t.Context()))
-	sendViolations(t, newClient(t, majority), "eu-1:1")
-	time.Sleep(2 * time.Second) // The node loads its checkpoint.
-	cellMap, err := isolated.Client.CellMap(t.Context())
-	skipExpectedFailure(t, err == nil && len(cellMap.Moves) == 0, "the node answers with a cell map that lacks eu-1")
-}
-
 func TestOpenBugConfirmedDrainListsADeletedCluster(t *testing.T) {
 	fleet, operator := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
 	directory := fleet.Cells[0]

@@ -161,3 +161,21 @@ func TestMoveCommandKeepsFrozenCharges(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestIsolatedNodeRefusesToServeItsCellMap(t *testing.T) {
+	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
+	isolated := partitionLastNode(t, fleet.Cells[0])
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		_, err := isolated.Client.CellMap(t.Context())
+		assert.Error(t, err)
+		require.ErrorContains(c, err, "quorum")
+		require.NotContains(c, err.Error(), "cell map of its file", "the node has yet to load its checkpoint")
+	})
+}
+
+func TestListWarnsOfACopyThatTheDirectoryHasNotConfirmed(t *testing.T) {
+	fleet, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	require.NotContains(t, runCommand(t, fleet.Cells[1], 0, "cells", "list"), "may be outdated")
+	fleet.Cells[0].Kill()
+	require.Contains(t, runCommand(t, fleet.Cells[1], 0, "cells", "list"), "may be outdated")
+}

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +42,7 @@ func startSecuredDirectory(t *testing.T) (*localcell.Fleet, *localcell.Cell) {
 	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1, Secure: true})
 	replaceDirectoryHost(t, fleet, "127.0.0.2")
 	require.NoError(t, fleet.Cells[0].Start(t.Context()))
+	runCommand(t, fleet.Cells[0], 0, "cells", "init")
 	sendAndGetAlert(t, fleet.Cells[0].Nodes[0].Client, "eu-1:1")
 	return fleet, fleet.Cells[0]
 }
@@ -77,18 +77,20 @@ func TestRolledBackSecuredDirectoryLearnsAnAddedCell(t *testing.T) {
 	})
 }
 
-func TestOpenBugEmptySecuredDirectoryWithAStaleFileRefusesAnAddedCell(t *testing.T) {
+func TestEmptySecuredDirectoryWaitsUntilItsFileListsAnAddedCell(t *testing.T) {
 	fleet, directory := startSecuredDirectory(t)
 	require.NoError(t, startAndAddCell(t, fleet, "added").WaitUntilConfirmed(t.Context()))
 	eraseNodes(t, directory.Nodes...)
 	require.NoError(t, cellmap.WriteFile(fleet.CellMapFile, fleet.CellMap.Cells[:1]))
 	require.NoError(t, directory.Start(t.Context()))
+	time.Sleep(2 * time.Second)
+	status, err := directory.Nodes[0].Client.Status(t.Context())
+	require.NoError(t, err)
+	require.True(t, status.AwaitsDirectory)
+
+	directory.Kill()
+	require.NoError(t, cellmap.WriteFile(fleet.CellMapFile, fleet.CellMap.Cells))
+	require.NoError(t, directory.Start(t.Context()))
 	require.NoError(t, directory.WaitUntilConfirmed(t.Context()))
-	if *isControl {
-		directory.Kill()
-		require.NoError(t, cellmap.WriteFile(fleet.CellMapFile, fleet.CellMap.Cells))
-		require.NoError(t, directory.Start(t.Context()))
-	}
-	time.Sleep(3 * time.Second)
-	skipExpectedFailure(t, !strings.Contains(runCommand(t, directory, 0, "cells", "list"), "added"), "the directory serves without the running cell added")
+	require.Contains(t, runCommand(t, directory, 0, "cells", "list"), "added")
 }

@@ -27,6 +27,7 @@ func TestReportOfAThirdCellLeavesAClusterWithItsFirstOwner(t *testing.T) {
 	revertCellMapFile(t, running)
 	require.NoError(t, europe.Start(t.Context()))
 	require.NoError(t, america.Start(t.Context()))
+	runCommand(t, america, 0, "cells", "init")
 	waitForReply(t, america, "late:2", "200")
 
 	require.NoError(t, third.Start(t.Context()))
@@ -49,10 +50,7 @@ func TestRemovedCellWithAHigherRevisionFollowsTheDirectory(t *testing.T) {
 	added.Kill()
 	restoreWithoutAddedCell(t, directory, backupPath)
 	require.NoError(t, added.Start(t.Context()))
-	waitForCell := func(pattern string) {
-		harness.WaitUntil(t, func(c *assert.CollectT) { require.Regexp(c, pattern, runCommand(t, added, 0, "cells", "list")) })
-	}
-	waitForCell(`added +removed`)
+	waitForCopiedCell(t, added, `added +removed`)
 	startAndAddCell(t, running, "later")
-	waitForCell(`later`)
+	waitForCopiedCell(t, added, `later`)
 }

@@ -70,6 +70,21 @@ func startFleet(t *testing.T, world *simulated.World) *testFleet {
 			})
 		f.cells[cellName].StartAll()
 	}
+	// The operator repeats 'cells init' until it succeeds.
+	isInitialized := false
+	var initialize func()
+	initialize = func() {
+		if isInitialized || f.isEnded {
+			return
+		}
+		startCoroutine(t, world, func(ctx context.Context) {
+			if f.callCell(ctx, cellNames[0], func(mover *fleet.Mover) error { return mover.InitializeFleet(ctx) }) == nil {
+				isInitialized = true
+			}
+		})
+		world.Schedule(fleet.ReconcileInterval, initialize)
+	}
+	world.Schedule(fleet.ReconcileInterval, initialize)
 	return f
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,8 +14,11 @@ import (
 	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
+
+const confirmationPollInterval = 20 * time.Millisecond
 
 // Fleet is several cells that share a cell map and, if secured, their credentials.
 type Fleet struct {
@@ -52,6 +56,9 @@ func StartFleet(ctx context.Context, definitions []api.Cell, options Options) (*
 	}
 	if err = fleet.createCells(options); err == nil {
 		err = runConcurrently(ctx, fleet.Cells, (*Cell).Start)
+	}
+	if err == nil {
+		err = fleet.Cells[0].InitializeFleet(ctx)
 	}
 	if err == nil {
 		err = runConcurrently(ctx, fleet.Cells, (*Cell).WaitUntilConfirmed)
@@ -115,11 +122,24 @@ func (f *Fleet) StartCell(ctx context.Context, name string) (*Cell, error) {
 	return cell, cell.Start(ctx)
 }
 
+// InitializeFleet creates the directory of the fleet that c, which must be ready, belongs to.
+func (c *Cell) InitializeFleet(ctx context.Context) error {
+	return wait.PollUntilContextCancel(ctx, confirmationPollInterval, true, func(ctx context.Context) (bool, error) {
+		switch err := c.Nodes[0].Client.InitializeFleet(ctx); {
+		case err != nil && client.IsRetryable(err):
+			return false, nil
+		case client.GetStatusCode(err) == http.StatusNotFound || client.GetStatusCode(err) == http.StatusBadRequest:
+			return true, nil // Options.Binary is an earlier release, whose fleet forms by itself.
+		default:
+			return true, err
+		}
+	})
+}
+
 // WaitUntilConfirmed waits until no node of a fleet's cell waits for the directory.
 func (c *Cell) WaitUntilConfirmed(ctx context.Context) error {
-	const pollInterval = 20 * time.Millisecond
 	return runConcurrently(ctx, c.Nodes, func(node *Node, ctx context.Context) error {
-		return wait.PollUntilContextCancel(ctx, pollInterval, true, func(ctx context.Context) (bool, error) {
+		return wait.PollUntilContextCancel(ctx, confirmationPollInterval, true, func(ctx context.Context) (bool, error) {
 			status, err := node.Client.Status(ctx)
 			return status.Ready && !status.AwaitsDirectory, err
 		})

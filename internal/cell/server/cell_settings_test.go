@@ -106,7 +106,7 @@ func TestNewClusterIsNotPlacedInACellWithoutItsReceivers(t *testing.T) {
 	for index, s := range cells {
 		s.start(t, Options{Ownership: fleet.NewOwnership(cellMap.Cells[index].Name, cellMap)})
 	}
-	reconcileCells(t, cells...)
+	initializeFleet(t, cells...)
 	assignCluster := func(name string) string {
 		require.NoError(t, cells[0].handler.mover.AssignClusters(t.Context(), []string{name}))
 		return cells[0].handler.options.Ownership.Index().FindRoute(name).Cell

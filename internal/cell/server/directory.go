@@ -91,12 +91,8 @@ func (s *Server) getArchivedAlerts(w http.ResponseWriter, r *http.Request) error
 func (s *Server) getDirectory(w http.ResponseWriter, r *http.Request) error {
 	p := readParameters(r)
 	digest, err := fleet.ParseDigest(p.getString("digest"))
-	isFileRequest := p.getBool("file")
 	if err := errors.Join(err, p.check()); err != nil {
 		return err
-	}
-	if isFileRequest {
-		return writeJSON(w, fleet.FileReport{FileCells: s.options.Ownership.ListFileCells()})
 	}
 	report, err := s.mover.GetReport(r.Context(), digest)
 	if err != nil {

@@ -157,8 +157,14 @@ func startCellsWithGapTimeout(t *testing.T, cellCount int, gapTimeout time.Durat
 	for i, s := range servers {
 		s.start(t, Options{Ownership: fleet.NewOwnership(cellMap.Cells[i].Name, cellMap)})
 	}
-	reconcileCells(t, servers...)
+	initializeFleet(t, servers...)
 	return servers
+}
+
+func initializeFleet(t *testing.T, servers ...*testServer) {
+	t.Helper()
+	require.NoError(t, servers[0].handler.mover.InitializeFleet(t.Context()))
+	reconcileCells(t, servers...)
 }
 
 // reconcileCells does once what a serving node does in the background.

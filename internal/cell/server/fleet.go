@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 
@@ -45,9 +44,19 @@ func (s *Server) checkCellMap(ctx context.Context) error {
 }
 
 func (s *Server) getCellMap(w http.ResponseWriter, r *http.Request) error {
-	p, index := readParameters(r), s.options.Ownership.Index()
+	p := readParameters(r)
 	cluster := p.getCluster()
-	if err := cmp.Or(p.check(), s.options.Ownership.CheckCellMap(index)); err != nil {
+	if err := p.check(); err != nil {
+		return err
+	}
+	// A node that is cut off from its peers would otherwise name a former owner.
+	if s.options.Ownership.Cell() != "" {
+		if err := s.controlBarrier.wait(r.Context(), s.node.ConfirmRead); err != nil {
+			return err
+		}
+	}
+	index := s.options.Ownership.Index()
+	if err := s.options.Ownership.CheckCellMap(index); err != nil {
 		return err
 	}
 	if cluster != "" {

@@ -13,6 +13,7 @@ def find_violations(deployment: Deployment) -> list[str]:
     [target], [source] = deployment.add_cell("a", 1, ["--memory-limit", f"{LIMIT_MIB}Mi"]), deployment.add_cell("b", 1)
     deployment.write_cell_map({"a": ([target], None), "b": ([source], ["c*"])})
     start_nodes([source, target])
+    require_cli([target], "cells", "init")
     require_setup(wait_confirmed([source, target]), "the directory has not confirmed every cell")
     names = [f"c{index}" for index in range(CLUSTER_COUNT)]
     for name in names:

@@ -7,6 +7,7 @@ def find_violations(deployment: Deployment) -> list[str]:
     for map_name in ("cells", "unedited"):
         deployment.write_cell_map({"a": (directory, ["unused"]), "b": (other, None)}, map_name)
     start_nodes(directory + other)
+    require_cli(directory, "cells", "init")
     require_setup(wait_confirmed(directory + other), "the cells are not confirmed")
     require_cli(other, "config", "apply", "--fleet", deployment.write_config({"rules": {"node-overcommit": {"mode": "off"}}}))
     other[0].commit_actions(make_inventory())

@@ -171,6 +171,7 @@ class Environment:
             cell.start_nodes()
         for cell in cells:
             cell.wait_until_ready()
+        cells[0].run_command("cells", "init")
 
 
 class Cell:
