@@ -86,6 +86,7 @@ func (g *group) tickLeader() {
 // Drain hands over the groups of a node that is about to stop. Any ready peer will do, however recently it has started.
 func (s *Set) Drain() {
 	s.health.mayLead, s.health.isDraining = false, true
+	s.sendHeartbeats() // The successor must know of this before it leads, or it hands the groups back.
 	for _, g := range s.groups {
 		if g.canAppend() {
 			g.service.nextTransferTick = 0
@@ -108,7 +109,8 @@ func (g *group) transferLeadership() {
 	}
 	successor := g.findSuccessor(candidates, func(p *peer) bool {
 		// A peer that has stalled gets a group only from an unhealthy leader, or to join the groups that it leads.
-		return p.healthyTicks >= requiredTicks && (!s.isHealthy() || len(p.heartbeat.ledGroups) > 0 || !s.history.hasStalled(p))
+		return p.heartbeat.isHealthy && p.healthyTicks >= requiredTicks &&
+			(!s.isHealthy() || len(p.heartbeat.ledGroups) > 0 || !s.history.hasStalled(p))
 	})
 	if successor == nil && !s.isReady() {
 		successor = g.findSuccessor(candidates, func(p *peer) bool {
