@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -69,6 +70,12 @@ func readState(t *testing.T, cellClient *client.Client) (state cellState) {
 func requireState(t *testing.T, expected cellState, cell *localcell.Cell) {
 	t.Helper()
 	actual := readState(t, cell.Nodes[0].Client)
+	// The activation of a feature version advances each cluster's clock, so the fixture's retained limits become overdue.
+	actual.Findings = slices.DeleteFunc(actual.Findings, func(finding api.Finding) bool { return finding.Rule == api.FindingCapacityWithdrawn })
+	for index := range actual.Clusters {
+		counts := &actual.Clusters[index].Findings
+		*counts = slices.DeleteFunc(*counts, func(count api.FindingCount) bool { return count.Rule == api.FindingCapacityWithdrawn })
+	}
 	for _, state := range []cellState{expected, actual} {
 		// A release may assign a cluster to other logs, and an open incident describes what stands at the time of reading.
 		for index := range state.Clusters {

@@ -68,11 +68,14 @@ func TestRepeatedConfigurationDoesNotUndoALaterOne(t *testing.T) {
 	require.EqualValues(t, 3, state.Revision)
 }
 
-func TestActivationReachesTheLogsAsANewRevision(t *testing.T) {
+func TestActivationSupersedesTheConfigurationAndKeepsItsRevision(t *testing.T) {
 	state := NewState()
+	before := state.BuildConfigure()
 	for range 2 {
 		applyEncoded(t, &state, Entry{FeatureVersion: FirstFeatureVersion + 1})
-		require.EqualValues(t, 2, state.BuildConfigure().Revision)
+		require.EqualValues(t, 1, state.BuildConfigure().Revision)
+		require.True(t, state.BuildConfigure().Supersedes(before))
+		require.False(t, before.Supersedes(state.BuildConfigure()))
 		require.EqualValues(t, FirstFeatureVersion+1, state.BuildConfigure().FeatureVersion)
 	}
 	require.ErrorIs(t, state.CheckSupport(FirstFeatureVersion), ErrNewerFormat)

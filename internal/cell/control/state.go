@@ -8,12 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
-// FirstFeatureVersion is active in a new or migrated cell.
-const FirstFeatureVersion = 2
+// FirstFeatureVersion is active until an entry activates another. A new cell does that before it takes input.
+const FirstFeatureVersion = feature.Release020
 
 // ErrConflict reports a compare-and-set whose expected value is no longer current.
 var ErrConflict = errors.New("conflict")
@@ -21,7 +22,7 @@ var ErrConflict = errors.New("conflict")
 // State is the replicated state of the control log.
 //
 // Invariants: the accepted results of a cluster are contiguous, so no step is published twice or skipped. Revision
-// rises with each change of Config or FeatureVersion. Config is replaced, never modified.
+// rises with each change of Config, and FeatureVersion never falls. Config is replaced, never modified.
 type State struct {
 	// FeatureVersion is the highest format and rule version that every member has declared support for.
 	FeatureVersion uint64         `json:"feature_version"`
@@ -106,10 +107,7 @@ func (s *State) Apply(entry *Entry) Effects {
 	if entry.Configure != nil {
 		effects.Rejection = s.applyConfigure(entry.Configure)
 	}
-	if entry.FeatureVersion > s.FeatureVersion {
-		s.FeatureVersion = entry.FeatureVersion
-		s.Revision++
-	}
+	s.FeatureVersion = max(s.FeatureVersion, entry.FeatureVersion)
 	if s.Revision != previousRevision {
 		effects.Config = s.Config
 	}

@@ -50,7 +50,7 @@ func startCell(t *testing.T, size int, configure func(*Options)) *testCell {
 	return startSerialCell(t, size, configure)
 }
 
-func startSerialCell(t *testing.T, size int, configure func(*Options)) *testCell {
+func newTestCell(t *testing.T, size int, configure func(*Options)) *testCell {
 	c := &testCell{
 		World: simulated.NewWorld(1), t: t, configure: configure,
 		machines: map[string]*simulated.Machine{}, nodes: map[string]*Node{}, failures: map[string]error{},
@@ -60,9 +60,15 @@ func startSerialCell(t *testing.T, size int, configure func(*Options)) *testCell
 		name := fmt.Sprintf("n%d", index+1)
 		c.names, c.machines[name] = append(c.names, name), c.AddMachine(name)
 	}
+	return c
+}
+
+func startSerialCell(t *testing.T, size int, configure func(*Options)) *testCell {
+	c := newTestCell(t, size, configure)
 	c.startNodes(c.names...)
 	c.waitUntilReady(c.names...)
-	c.RunFor(6 * time.Second) // The preferred node takes the lead.
+	// The preferred node takes the lead. Each test starts just after a tick, however long the cell took to become ready.
+	c.RunFor(6*time.Second - c.GetElapsed()%tickInterval + time.Millisecond)
 	t.Cleanup(func() { require.Empty(t, c.failures) })
 	return c
 }

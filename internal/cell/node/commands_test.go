@@ -104,13 +104,38 @@ func TestFeatureVersionActivatesOnceEveryMemberSupportsIt(t *testing.T) {
 	clear(c.failures)
 }
 
+func TestNewCellChecksItsFirstActionAtTheNewestFeatureVersion(t *testing.T) {
+	t.Parallel()
+	c := newTestCell(t, 3, useDefaults)
+	c.startNodes(c.names...)
+	c.waitUntil("n1 has loaded its state", func() bool { return c.nodes["n1"].pipeline != nil })
+	c.killNode("n3")
+	c.waitUntilReady("n1")
+	for _, log := range c.nodes["n1"].pipeline.ListLogStates() {
+		require.EqualValues(t, FeatureVersion, log.GetFeatureVersion())
+	}
+	require.NoError(t, c.applyConfig("n1", &config.Config{ConsoleURL: "https://console"}, 1), "the first revision is still 1")
+}
+
+func TestDrainedNodeGetsNoLeadershipBack(t *testing.T) {
+	for offset := time.Duration(0); offset < tickInterval; offset += tickInterval / 10 {
+		c := startSerialCell(t, 3, useDefaults)
+		c.RunFor(offset)
+		leader, followers := c.findRoles()
+		term := c.nodes[leader].log.GetLeadership(1).Term
+		require.NoError(t, c.runRequest(c.nodes[leader].drain))
+		c.RunFor(time.Second)
+		require.Equal(t, term+1, c.nodes[followers[0]].log.GetLeadership(1).Term, "drained %s after a tick", offset)
+	}
+}
+
 // The test is not parallel, so no other sees its change of the registry.
 func TestConfigurationOfANewRuleWaitsForItsFeatureVersion(t *testing.T) {
 	rule := rules.Find(api.RuleCrossTenantWrite)
 	defer func(version int) { rule.FeatureVersion = version }(rule.FeatureVersion)
 	rule.FeatureVersion = FeatureVersion + 1
 	c := startSerialCell(t, 1, useDefaults)
-	require.ErrorContains(t, c.applyConfig("n1", buildException(simulated.Epoch), 1), "needs feature version 3")
+	require.ErrorContains(t, c.applyConfig("n1", buildException(simulated.Epoch), 1), fmt.Sprint("needs feature version ", FeatureVersion+1))
 	require.NoError(t, c.applyConfig("n1", &config.Config{ConsoleURL: "https://console"}, 1))
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"strconv"
 
-	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
@@ -45,30 +44,21 @@ func (l *leaderDuties) runTick(isCaughtUp bool) {
 		l.proposeInput("gap "+timeout.Cluster, l.options.Routing.SelectShard(timeout.Cluster), cluster.Input{GapTimeout: &timeout})
 	}
 	l.copyConfiguration()
-	if next := l.pipeline.GetState().FeatureVersion + 1; l.isSupportedByEveryMember(next) {
-		l.propose("activate", replica.ControlGroup, func() []byte {
-			return control.EncodeEntry(&control.Entry{Time: l.clock.getTime(), FeatureVersion: next})
-		})
-	}
+	l.activateFeatureVersion()
 }
 
-// copyConfiguration proposes the configuration to each action log that lacks its revision.
+// copyConfiguration proposes the configuration to each action log that lacks its revision or feature version.
 func (l *leaderDuties) copyConfiguration() {
 	if !l.isLeader() {
 		return
 	}
-	state := l.pipeline.GetState()
+	configure := l.pipeline.GetState().BuildConfigure()
 	for offset, log := range l.pipeline.ListLogStates() {
 		// A log that is not read to its end may have the revision already.
-		if group := offset + 1; log.GetRevision() < state.Revision && l.tracker.ListProgress()[group].IsFresh(l.Clock.Elapsed()) {
-			l.proposeInput("configure "+strconv.Itoa(group), group, cluster.Input{Configure: state.BuildConfigure()})
+		if group := offset + 1; log.IsSupersededBy(configure) && l.tracker.ListProgress()[group].IsFresh(l.Clock.Elapsed()) {
+			l.proposeInput("configure "+strconv.Itoa(group), group, cluster.Input{Configure: configure})
 		}
 	}
-}
-
-func (l *leaderDuties) isSupportedByEveryMember(version uint64) bool {
-	return l.options.FeatureVersion >= version &&
-		1+l.peers.countPeers(func(peer *report) bool { return peer.FeatureVersion >= version }) >= len(l.peers.members)
 }
 
 func (l *leaderDuties) proposeInput(duty string, group int, input cluster.Input) {

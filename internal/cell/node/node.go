@@ -197,9 +197,7 @@ func (n *Node) runTick() {
 		sent.Votes = n.pipeline.Arbitrate(n.peers.listVotes(), n.peers.countQuorumMembers())
 		sent.Steps = n.confirmations.takeReport()
 		n.leader.runTick(n.freshness.isCaughtUp.Load())
-		if n.reconciliation.isFinished() && n.reconciliation.awaitsConfiguration() {
-			n.leader.copyConfiguration()
-		}
+		n.configureLogs()
 		n.checkpointer.runTick()
 	}
 	n.admission.advance()
@@ -249,6 +247,7 @@ func (n *Node) handleOutput() {
 	n.tracker.Apply(output.Update)
 	n.commands.recordOutcomes(output.Commands)
 	n.observeOutput(&output)
+	n.configureLogs()
 	n.freshness.update()
 	n.admission.advance()
 	for _, failure := range output.FailedClusters {

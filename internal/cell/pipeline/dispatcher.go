@@ -164,7 +164,7 @@ func (d *dispatcher) dispatchEntry(data []byte, touched []*runner) ([]*runner, e
 
 func (d *dispatcher) advanceState(shared *clusterInput, parts []namedInput, entryBytes int) {
 	d.state.Index++
-	if shared != nil && shared.input.Configure.Revision > d.state.GetRevision() {
+	if shared != nil && d.state.IsSupersededBy(shared.input.Configure) {
 		d.state.Configure = shared.input.Configure
 	}
 	volume := &d.pipeline.volume
@@ -180,6 +180,14 @@ func (s LogState) getConfigure() *cluster.Configure {
 		return &cluster.Configure{FeatureVersion: control.FirstFeatureVersion}
 	}
 	return s.Configure
+}
+
+// IsConfigured reports whether the log has had a configuration.
+func (s LogState) IsConfigured() bool { return s.Configure != nil }
+
+// IsSupersededBy reports whether configure would replace the log's configuration.
+func (s LogState) IsSupersededBy(configure *cluster.Configure) bool {
+	return configure.Supersedes(s.getConfigure())
 }
 
 // GetRevision returns the revision of the log's configuration, or 0 if it has none.

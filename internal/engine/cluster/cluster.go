@@ -15,12 +15,13 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
 
 const (
 	// MaxFeatureVersion is the highest Configure.FeatureVersion that this release can evaluate.
-	MaxFeatureVersion = 2
+	MaxFeatureVersion = feature.Release030
 
 	defaultStepActionCount = 16384
 	defaultStepBytes       = 1 << 20

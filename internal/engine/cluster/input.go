@@ -23,7 +23,7 @@ type Input struct {
 	TransferPart *TransferPart
 }
 
-// Configure has everything but the actions on which verdicts depend. It is immutable. The highest Revision wins.
+// Configure has everything but the actions on which verdicts depend. It is immutable.
 type Configure struct {
 	Revision uint64 `json:"revision"`
 	// FeatureVersion selects the rules. 0 selects all.
@@ -32,6 +32,14 @@ type Configure struct {
 	Evaluation *config.Evaluation `json:"evaluation,omitempty"`
 	// MaxLedgerBytes, unless it is 0, is the size above which the ledger of a cluster stops.
 	MaxLedgerBytes int64 `json:"max_ledger_bytes,omitempty"`
+}
+
+// Supersedes reports whether c replaces other. A feature version never falls, and within one the highest Revision wins.
+func (c *Configure) Supersedes(other *Configure) bool {
+	if c.FeatureVersion != other.FeatureVersion && c.FeatureVersion != 0 && other.FeatureVersion != 0 {
+		return c.FeatureVersion > other.FeatureVersion
+	}
+	return c.Revision > other.Revision
 }
 
 // GapTimeout ends one run of an epoch's gap timer. It has no effect unless TimeoutCount is still that of the epoch's

@@ -127,7 +127,7 @@ func (c *Cluster) startInput(outcome *Outcome) error {
 // applyCommands applies the Configure, Lifecycle or TransferPart of input. After an error the state is unchanged.
 func (c *Cluster) applyCommands(input *DecodedInput, outcome *Outcome) error {
 	configure := c.state.Configure
-	if input.Configure != nil && input.Configure.Revision > configure.Revision {
+	if input.Configure != nil && input.Configure.Supersedes(configure) {
 		configure = input.Configure
 	}
 	if configure.FeatureVersion > MaxFeatureVersion {

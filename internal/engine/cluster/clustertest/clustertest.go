@@ -48,7 +48,7 @@ func (c *Cell) Append(input *cluster.Input) (results []*cluster.Result, err erro
 		return nil, err
 	}
 	c.Log = append(c.Log, input)
-	if input.Configure != nil && (c.Configure == nil || input.Configure.Revision > c.Configure.Revision) {
+	if input.Configure != nil && (c.Configure == nil || input.Configure.Supersedes(c.Configure)) {
 		c.Configure = input.Configure
 	}
 	for _, batch := range input.Batches {
