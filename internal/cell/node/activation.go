@@ -16,30 +16,17 @@ func (l *leaderDuties) activateFeatureVersion() {
 	}
 }
 
-// configureLogs needs a pipeline.
-func (n *Node) configureLogs() {
-	if !n.freshness.isCaughtUp.Load() && n.reconciliation.isFinished() && n.reconciliation.awaitsConfiguration() {
-		n.leader.configureLogs()
+// activateFirstVersion reports whether the cell is new, and has yet to activate the version of its present members. Its
+// logs get no configuration before that, and so no input. It does not wait for an absent member, which has no data yet
+// that only an earlier release could serve.
+func (l *leaderDuties) activateFirstVersion() (isPending bool) {
+	if slices.ContainsFunc(l.pipeline.ListLogStates(), pipeline.LogState.IsConfigured) {
+		return false
 	}
-}
-
-// configureLogs gives the action logs the configuration that they await before they take input.
-//
-// A new cell first activates the version of its present members, so that its first action already has today's rules. It
-// does not wait for an absent member, which has no data yet that only an earlier release could serve.
-func (l *leaderDuties) configureLogs() {
-	if !l.isLeader() {
-		return
-	}
-	if !slices.ContainsFunc(l.pipeline.ListLogStates(), pipeline.LogState.IsConfigured) {
-		// The logs of an old cell look the same until they are read to their ends.
-		isStale := func(group status.GroupProgress) bool { return !group.IsFresh(l.Clock.Elapsed()) }
-		version, reportCount := l.findSupportedVersion()
-		if slices.ContainsFunc(l.tracker.ListProgress(), isStale) || reportCount <= l.peers.countQuorumMembers()/2 || l.proposeActivation(version) {
-			return
-		}
-	}
-	l.copyConfiguration()
+	// The logs of an old cell look the same until they are read to their ends.
+	isStale := func(group status.GroupProgress) bool { return !group.IsFresh(l.Clock.Elapsed()) }
+	version, reportCount := l.findSupportedVersion()
+	return slices.ContainsFunc(l.tracker.ListProgress(), isStale) || reportCount <= l.peers.countQuorumMembers()/2 || l.proposeActivation(version)
 }
 
 // findSupportedVersion returns the highest version that the reachable members support, and their number with this node.

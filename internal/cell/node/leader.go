@@ -49,7 +49,7 @@ func (l *leaderDuties) runTick(isCaughtUp bool) {
 
 // copyConfiguration proposes the configuration to each action log that lacks its revision or feature version.
 func (l *leaderDuties) copyConfiguration() {
-	if !l.isLeader() {
+	if !l.isLeader() || l.activateFirstVersion() {
 		return
 	}
 	configure := l.pipeline.GetState().BuildConfigure()

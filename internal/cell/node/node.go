@@ -197,7 +197,7 @@ func (n *Node) runTick() {
 		sent.Votes = n.pipeline.Arbitrate(n.peers.listVotes(), n.peers.countQuorumMembers())
 		sent.Steps = n.confirmations.takeReport()
 		n.leader.runTick(n.freshness.isCaughtUp.Load())
-		n.configureLogs()
+		n.copyAwaitedConfiguration()
 		n.checkpointer.runTick()
 	}
 	n.admission.advance()
@@ -247,7 +247,7 @@ func (n *Node) handleOutput() {
 	n.tracker.Apply(output.Update)
 	n.commands.recordOutcomes(output.Commands)
 	n.observeOutput(&output)
-	n.configureLogs()
+	n.copyAwaitedConfiguration()
 	n.freshness.update()
 	n.admission.advance()
 	for _, failure := range output.FailedClusters {

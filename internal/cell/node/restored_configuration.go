@@ -51,3 +51,10 @@ func (r *reconciliation) awaitsConfiguration() bool {
 	}
 	return false
 }
+
+// copyAwaitedConfiguration needs a pipeline.
+func (n *Node) copyAwaitedConfiguration() {
+	if !n.freshness.isCaughtUp.Load() && n.reconciliation.isFinished() && n.reconciliation.awaitsConfiguration() {
+		n.leader.copyConfiguration()
+	}
+}
