@@ -1,4 +1,4 @@
-.PHONY: test-faults test-faults-short test-migration
+.PHONY: test-faults test-faults-short test-migration test-upgrade
 
 # Every scenario at 30,000 actions/s, with its time limits. It needs Linux, 32 idle vCPUs and 48 GiB, and takes about two hours.
 test-faults:
@@ -10,12 +10,17 @@ test-faults-short:
 	go test -tags faults -count 1 -timeout 30m -parallel 3 -short ./test/faults -secure
 
 # Stops real cells of release 0.1.0 under load, and continues their data with this build. It needs the git history.
-RELEASE_0_1_0 := ad1817f
 test-migration: .tools/plimsoll-0.1.0
 	go test -tags faults -count 1 -timeout 30m -parallel 2 -short -p 1 -run TestMigration ./test/faults ./test/cells -release-0.1.0 "$(CURDIR)/$<"
 
-.tools/plimsoll-0.1.0:
+# Upgrades real cells of release 0.2.0 under load, one node at a time. It needs the git history.
+test-upgrade: .tools/plimsoll-0.2.0
+	go test -tags faults -count 1 -timeout 30m -parallel 2 -short -p 1 -run TestUpgrade ./test/faults -release-0.2.0 "$(CURDIR)/$<"
+
+COMMIT_0.1.0 := ad1817f
+COMMIT_0.2.0 := 638c78a
+.tools/plimsoll-0.1.0 .tools/plimsoll-0.2.0: .tools/plimsoll-%:
 	rm -rf $@-source && mkdir -p $@-source
-	git archive $(RELEASE_0_1_0) | tar -x -C $@-source
+	git archive $(COMMIT_$*) | tar -x -C $@-source
 	go build -C $@-source -tags faults -buildvcs=false -o "$(CURDIR)/$@" ./cmd/plimsoll
 	rm -rf $@-source
