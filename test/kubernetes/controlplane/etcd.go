@@ -5,8 +5,10 @@ package controlplane
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +20,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/security"
 )
 
-// Etcd is an etcd cluster of one member that requires client certificates, as one set up by kubeadm does.
+// Etcd is an etcd member that requires client certificates, as one set up by kubeadm does.
 type Etcd struct {
 	// Program is nil for a result of Connect.
 	*Program
@@ -32,16 +34,30 @@ type Etcd struct {
 	t testing.TB
 }
 
-// StartEtcd starts etcd and waits until it serves reads.
+// StartEtcd starts a cluster of one member.
 func StartEtcd(t testing.TB, certificates security.CertificateFiles) *Etcd {
-	e := &Etcd{URL: "https://" + ReserveAddress(t), DataDirectory: filepath.Join(t.TempDir(), "data"), Certificates: certificates}
-	peerURL := "http://" + ReserveAddress(t)
-	e.Program = StartProgram(t, "etcd", "--data-dir="+e.DataDirectory, "--log-level=error", "--quota-backend-bytes=8589934592",
-		"--listen-client-urls="+e.URL, "--advertise-client-urls="+e.URL,
-		"--listen-peer-urls="+peerURL, "--initial-advertise-peer-urls="+peerURL, "--initial-cluster=default="+peerURL,
-		"--client-cert-auth", "--trusted-ca-file="+certificates.Authority, "--cert-file="+certificates.Certificate, "--key-file="+certificates.Key)
-	e.connectClient(t)
-	return e
+	return StartEtcdCluster(t, certificates, 1)[0]
+}
+
+// StartEtcdCluster starts memberCount members and waits until each serves reads.
+func StartEtcdCluster(t testing.TB, certificates security.CertificateFiles, memberCount int) (members []*Etcd) {
+	var peers []string
+	for index := range memberCount {
+		peers = append(peers, fmt.Sprintf("member-%d=http://%s", index, ReserveAddress(t)))
+	}
+	for _, peer := range peers {
+		name, peerURL, _ := strings.Cut(peer, "=")
+		e := &Etcd{URL: "https://" + ReserveAddress(t), DataDirectory: filepath.Join(t.TempDir(), "data"), Certificates: certificates}
+		e.Program = StartProgram(t, "etcd", "--name="+name, "--data-dir="+e.DataDirectory, "--log-level=error", "--quota-backend-bytes=8589934592",
+			"--listen-client-urls="+e.URL, "--advertise-client-urls="+e.URL,
+			"--listen-peer-urls="+peerURL, "--initial-advertise-peer-urls="+peerURL, "--initial-cluster="+strings.Join(peers, ","),
+			"--client-cert-auth", "--trusted-ca-file="+certificates.Authority, "--cert-file="+certificates.Certificate, "--key-file="+certificates.Key)
+		members = append(members, e)
+	}
+	for _, e := range members {
+		e.connectClient(t)
+	}
+	return members
 }
 
 func (e *Etcd) connectClient(t testing.TB) {

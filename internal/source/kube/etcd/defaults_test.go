@@ -41,7 +41,9 @@ func TestPrefixOfAnotherClusterIsRefused(t *testing.T) {
 	apiServer := kubetest.NewStore()
 	revision, err := apiServer.ReadRevision(t.Context())
 	require.NoError(t, err)
-	source := &Source{options: Options{Prefix: DefaultPrefix, APIServer: apiServer}, client: &clientv3.Client{KV: namespaceStore{revision: revision}}}
+	members := &memberSet{}
+	members.selectMember(&member{client: &clientv3.Client{KV: namespaceStore{revision: revision}}})
+	source := &Source{options: Options{Prefix: DefaultPrefix, APIServer: apiServer}, members: members}
 	require.NoError(t, source.verifySameStore(t.Context(), "first"))
 	require.ErrorIs(t, source.verifySameStore(t.Context(), "second"), stream.ErrUnsupported)
 }

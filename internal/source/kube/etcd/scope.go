@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -37,7 +38,7 @@ func (s *Source) markDeniedKinds(ctx context.Context, kinds []*commit.Kind, unre
 	defer cancel()
 	for _, kind := range kinds {
 		// The prefix as a single key costs nothing, whereas etcd counts every key of a range.
-		_, err := s.client.Get(ctx, s.getKeyPrefix(kind), clientv3.WithSerializable())
+		_, err := s.members.readKeys(ctx, s.getKeyPrefix(kind), clientv3.WithSerializable())
 		reason := fmt.Sprintf("the etcd user may not read the keys under %s", s.getKeyPrefix(kind))
 		switch {
 		case err == nil:
@@ -52,23 +53,24 @@ func (s *Source) markDeniedKinds(ctx context.Context, kinds []*commit.Kind, unre
 	return nil
 }
 
-// verifyEndpointVersions checks every reachable endpoint, and fails if none is reachable.
+// verifyEndpointVersions checks every endpoint that answers within memberTimeout of the first, and fails if none answers.
 func (s *Source) verifyEndpointVersions(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
 	defer cancel()
 	results := make([]error, len(s.options.Endpoints))
 	var group sync.WaitGroup
-	for index, endpoint := range s.options.Endpoints {
+	for index, m := range s.members.members {
 		group.Go(func() {
-			status, err := s.client.Status(ctx, endpoint)
+			status, err := m.client.Status(ctx, m.endpoint)
 			if err == nil {
+				time.AfterFunc(memberTimeout, cancel)
 				err = verifyVersion(status.Version)
 			} else if errors.Is(err, context.DeadlineExceeded) {
 				// The etcd client reports a refused connection and a failed TLS handshake only as a timeout.
 				err = fmt.Errorf("no connection; check the address, the CA file and the client certificate: %w", err)
 			}
 			if err != nil {
-				results[index] = fmt.Errorf("etcd at %s: %w", endpoint, err)
+				results[index] = fmt.Errorf("etcd at %s: %w", m.endpoint, err)
 			}
 		})
 	}

@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
@@ -38,29 +37,27 @@ type Options struct {
 // Source implements commit.Source.
 type Source struct {
 	options Options
-	client  *clientv3.Client
+	members *memberSet
 }
 
-// New returns a Source. It connects on first use.
+// New returns a Source. It does not wait for a connection.
 func New(options Options) (*Source, error) {
-	client, err := clientv3.New(clientv3.Config{
-		Endpoints:            options.Endpoints,
-		TLS:                  options.TLS,
-		DialKeepAliveTime:    10 * time.Second,
-		DialKeepAliveTimeout: commit.ContactTimeout,
-		Logger:               zap.NewNop(),
-	})
+	members, err := newMemberSet(options, getSystemNamespaceKey(options.Prefix))
 	if err != nil {
-		return nil, fmt.Errorf("create etcd client: %w", err)
+		return nil, err
 	}
-	return &Source{options: options, client: client}, nil
+	return &Source{options: options, members: members}, nil
+}
+
+func getSystemNamespaceKey(storePrefix string) string {
+	return FormatKeyPrefix(storePrefix, commit.Namespaces) + "kube-system"
 }
 
 // MarkStoredObjects implements commit.StoredObjectSource.
 func (*Source) MarkStoredObjects() {}
 
 // Close closes the connections.
-func (s *Source) Close() error { return s.client.Close() }
+func (s *Source) Close() error { return s.members.close() }
 
 // ReadRevision implements commit.Source.
 func (s *Source) ReadRevision(ctx context.Context) (int64, error) {
@@ -74,7 +71,7 @@ func (s *Source) ReadRevision(ctx context.Context) (int64, error) {
 func (s *Source) readSystemNamespace(ctx context.Context) (*clientv3.GetResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
 	defer cancel()
-	response, err := s.client.Get(ctx, s.getKeyPrefix(commit.Namespaces)+"kube-system")
+	response, err := s.members.readKeys(ctx, getSystemNamespaceKey(s.options.Prefix))
 	if err != nil {
 		return nil, fmt.Errorf("read the revision of etcd at %v: %w", s.options.Endpoints, err)
 	}
@@ -87,7 +84,7 @@ func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision in
 	endKey := clientv3.GetPrefixRangeEnd(startKey)
 	for {
 		pageContext, cancel := context.WithTimeout(ctx, listPageTimeout)
-		page, err := s.client.Get(pageContext, startKey, clientv3.WithRange(endKey), clientv3.WithRev(revision), clientv3.WithLimit(kind.GetPageSize()))
+		page, err := s.members.readKeys(pageContext, startKey, clientv3.WithRange(endKey), clientv3.WithRev(revision), clientv3.WithLimit(kind.GetPageSize()))
 		cancel()
 		if err != nil {
 			return fmt.Errorf("list %s at revision %d: %w", kind, revision, classifyError(err))

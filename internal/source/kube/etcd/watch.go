@@ -37,7 +37,10 @@ func (s *Source) WatchCommits(ctx context.Context, kinds []*commit.Kind, receive
 	for _, kind := range kinds {
 		group.Go(func() error {
 			for {
-				if err := s.watchKind(ctx, kind, receiver); !errors.Is(err, errReceiverBlocked) {
+				err := s.members.runRequest(ctx, func(ctx context.Context, client *clientv3.Client) error {
+					return s.watchKind(ctx, client, kind, receiver)
+				})
+				if !errors.Is(err, errReceiverBlocked) {
 					return fmt.Errorf("watch %s: %w", kind, err)
 				}
 			}
@@ -49,8 +52,8 @@ func (s *Source) WatchCommits(ctx context.Context, kinds []*commit.Kind, receive
 
 // watchKind watches kind from its watermark, on a gRPC stream of its own. A progress notification goes to every
 // watch of its stream, including one that was created after etcd computed it, for which it would be a false proof.
-func (s *Source) watchKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver) error {
-	watcher := clientv3.NewWatcher(s.client)
+func (s *Source) watchKind(ctx context.Context, client *clientv3.Client, kind *commit.Kind, receiver commit.Receiver) error {
+	watcher := clientv3.NewWatcher(client)
 	defer watcher.Close()
 	var requester sync.WaitGroup
 	defer requester.Wait()
