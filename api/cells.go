@@ -112,6 +112,8 @@ type PlannedMove struct {
 	From    string `json:"from"`
 	// To is empty if no cell can take the cluster.
 	To string `json:"to"`
+	// Refusal says why each cell that could be selected may not take the cluster, if To is empty.
+	Refusal string `json:"refusal,omitempty"`
 	// Reason is "pin", "drain" or "load".
 	Reason string `json:"reason"`
 	// MemoryBytes is the cluster's size. The pause of the move grows with it.

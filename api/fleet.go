@@ -16,6 +16,8 @@ type CellStatus struct {
 	// Node is the node that answered for the cell, and Error says why none did.
 	Node  string `json:"node,omitempty"`
 	Error string `json:"error,omitempty"`
+	// Warnings are those in the status of Node.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // FleetClusterStatus is the status of a cluster in the cell that owns it.

@@ -74,6 +74,8 @@ type Member struct {
 	// Reachable reports that the member was heard from within the last second. Phase is empty otherwise.
 	Reachable bool  `json:"reachable"`
 	Phase     Phase `json:"phase,omitempty"`
+	// MissingSecret describes a secret of the receivers that a reachable member cannot read.
+	MissingSecret string `json:"missing_secret,omitempty"`
 }
 
 // AddMemberRequest is the body of PUT /v1/members/{name}.

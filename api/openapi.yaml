@@ -336,11 +336,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putConfig
-      summary: Replace the cell's configuration. It answers 409 if the cell has another revision and another configuration.
+      summary: Replace the configuration of the cell, or of its whole fleet. It answers 409 if that has another revision and another configuration.
       x-role: admin
       parameters:
         - {name: revision, in: query, description: "The expected revision.", schema: {type: integer, minimum: 1, default: 1}}
-        - {name: fleet, in: query, description: "Applies it to every cell. It is required from then on.", schema: {type: boolean}}
+        - {name: fleet, in: query, description: "Confirms that it replaces the different configurations of a fleet's cells.", schema: {type: boolean}}
         - {name: allow_deletion, in: query, description: "Confirms a retention setting that deletes most verdicts or alerts.", schema: {type: boolean}}
       requestBody:
         required: true
@@ -353,7 +353,7 @@ paths:
   /v1/config/revision:
     get:
       operationId: getConfigRevision
-      summary: The revision of the cell's configuration.
+      summary: The revision of the configuration. It is the same in every cell of a fleet.
       x-role: admin
       responses:
         "200":
@@ -1502,6 +1502,7 @@ components:
               address: {type: string}
               voter: {type: boolean}
               reachable: {type: boolean}
+              missing_secret: {type: string, description: A secret of the receivers that the member cannot read.}
               phase: {$ref: "#/components/schemas/Phase"}
         membership_version: {type: integer}
         membership_changing: {type: boolean}
@@ -1652,6 +1653,7 @@ components:
               cluster: {type: string}
               from: {type: string}
               to: {type: string, description: Empty if no cell can take the cluster.}
+              refusal: {type: string, description: Why no cell can.}
               reason: {type: string, enum: [pin, drain, load]}
               memory_bytes: {$ref: "#/components/schemas/Count"}
     FleetStatus:
@@ -1670,6 +1672,7 @@ components:
               reason: {$ref: "#/components/schemas/Reason"}
               node: {type: string}
               error: {type: string}
+              warnings: {type: array, items: {type: string}}
         clusters:
           type: array
           items:

@@ -22,7 +22,7 @@ type ConfigChange struct {
 	ExpectedRevision uint64
 	// AllowDeletion confirms a retention setting that deletes most verdicts or alerts.
 	AllowDeletion bool
-	// ForFleet applies the configuration to every cell of the fleet, also to those that are added later.
+	// ForFleet confirms that the configuration replaces those of a fleet's cells, if they still differ.
 	ForFleet bool
 }
 

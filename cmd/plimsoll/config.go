@@ -22,14 +22,14 @@ func newConfigCommand() *cobra.Command {
 	flags.register(command)
 	var change client.ConfigChange
 	applyCommand := &cobra.Command{
-		Use: "apply FILE", Short: "Replace the cell's configuration, and print the difference", Args: cobra.ExactArgs(1),
+		Use: "apply FILE", Short: "Replace the configuration of the cell, or of its whole fleet, and print the difference", Args: cobra.ExactArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, cell *client.Client, arguments []string) error {
 			return applyConfig(command, cell, arguments[0], change)
 		}),
 	}
-	applyCommand.Flags().Uint64Var(&change.ExpectedRevision, "revision", 0, "fail unless the cell still has this `revision`, which 'config get' prints (default: the current one)")
+	applyCommand.Flags().Uint64Var(&change.ExpectedRevision, "revision", 0, "fail unless the configuration still has this `revision`, which 'config get' prints (default: the current one)")
 	applyCommand.Flags().BoolVar(&change.AllowDeletion, "allow-deletion", false, "confirm a retention setting that deletes most verdicts or alerts")
-	applyCommand.Flags().BoolVar(&change.ForFleet, "fleet", false, "apply it to every cell; from then on the fleet has one configuration")
+	applyCommand.Flags().BoolVar(&change.ForFleet, "fleet", false, "confirm that it replaces the different configurations of a fleet's cells")
 	validateCommand := &cobra.Command{
 		Use: "validate FILE", Short: "Validate a configuration file without a server", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -77,6 +77,8 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	options.Logger = logger
 	options.CellName = flags.api.cell
 	options.OnFailure = fail
+	delivery := notify.NewHTTPTransport(flags.api.secretsDirectory)
+	options.CheckSecrets = delivery.CheckSecrets
 	if options.MemoryLimitBytes, err = findMemoryLimit(options.MemoryLimitBytes); err != nil {
 		return err
 	}
@@ -94,7 +96,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 		machine.Stop()
 		return err
 	}
-	delivery, pagingLoop := notify.NewHTTPTransport(flags.api.secretsDirectory), host.StartLoop()
+	pagingLoop := host.StartLoop()
 	pager := paging.Start(paging.Options{
 		NodeName: options.Name, Node: member, Tracker: endpoint.serverOptions.Incidents, Loop: pagingLoop, Clock: environment.Clock,
 		Transport: delivery, AdjustStatus: endpoint.serverOptions.Ownership.AdjustStatus, Logger: logger,

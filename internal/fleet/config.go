@@ -5,13 +5,61 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/to-harbor/plimsoll/internal/base/revision"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
-// ShareConfig makes settings the configuration of every cell, unless this cell's has changed since expectedRevision. It
-// returns once the directory has it and this cell applies it. Each other cell does so at its next synchronization.
+// revisionSyncTimeout bounds the wait for the directory in GetConfigRevision. A change that expects an older revision fails.
+const revisionSyncTimeout = time.Second
+
+// GetConfigRevision returns the revision that the next change of the configuration must expect. In a fleet it is the same in
+// every cell. This cell's configuration is then at least that new.
+func (m *Mover) GetConfigRevision(ctx context.Context) (uint64, error) {
+	if !m.usesFleetConfig() {
+		return m.getConfigRevision(m.getState().Config), nil
+	}
+	syncContext, cancel := context.WithTimeout(ctx, revisionSyncTimeout)
+	defer cancel()
+	if m.ownership.isRegistered(m.getState()) {
+		_ = m.SyncDirectory(syncContext)
+	}
+	shared := m.getState().Config
+	return m.getConfigRevision(shared), m.applySharedConfig(ctx)
+}
+
+// getConfigRevision returns the revision that clients see while the fleet's configuration is shared.
+func (m *Mover) getConfigRevision(shared sharedConfig) uint64 {
+	if m.usesFleetConfig() {
+		return max(shared.Revision, revision.First)
+	}
+	_, ownRevision := m.node.GetRevisedConfig()
+	return ownRevision
+}
+
+// ApplyConfig replaces the configuration of expectedRevision, in every cell if this one has joined a fleet. replacesOwnConfigs
+// confirms that for cells that still have their own.
+func (m *Mover) ApplyConfig(ctx context.Context, settings *config.Config, expectedRevision uint64, replacesOwnConfigs bool) error {
+	switch {
+	case m.ownership.cell == "":
+		return m.node.ApplyConfig(ctx, settings, expectedRevision)
+	case replacesOwnConfigs:
+	case m.ownership.HasSharedConfig() || m.usesFleetConfig():
+		if err := m.ensureSharedConfig(ctx); err != nil {
+			return err
+		}
+	case len(settings.FleetLimits) > 0:
+		return fmt.Errorf("%w: every cell must have fleet_limits: apply them with --fleet, or the parameter fleet=true", ErrInvalid)
+	default: // The cell has yet to join its fleet, or has a node of release 0.2.0.
+		return m.node.ApplyConfig(ctx, settings, expectedRevision)
+	}
+	return m.ShareConfig(ctx, settings, expectedRevision)
+}
+
+// ShareConfig makes settings the configuration of every cell, unless it has changed since expectedRevision. It returns once
+// the directory has it and this cell applies it. Each other cell does so at its next synchronization.
 func (m *Mover) ShareConfig(ctx context.Context, settings *config.Config, expectedRevision uint64) error {
 	if err := m.SyncDirectory(ctx); err != nil {
 		return err
@@ -24,15 +72,21 @@ func (m *Mover) ShareConfig(ctx context.Context, settings *config.Config, expect
 	if err := m.applySharedConfig(ctx); err != nil {
 		return err
 	}
-	_, revision := m.node.GetRevisedConfig()
+	current := m.getConfigRevision(shared)
 	// A new request for an equal document takes a revision too, so that an earlier request cannot apply after it.
-	if revision != expectedRevision && bytes.Equal(m.getState().Config.Document, document) { // This is a repetition of the request.
+	if current != expectedRevision && bytes.Equal(m.getState().Config.Document, document) { // This is a repetition of the request.
 		return m.applySharedConfig(ctx)
 	}
-	if revision != expectedRevision {
-		return fmt.Errorf("%w: the configuration has revision %d, expected %d", ErrConflict, revision, expectedRevision)
+	if current != expectedRevision {
+		return fmt.Errorf("%w: the configuration has revision %d, expected %d", ErrConflict, current, expectedRevision)
 	}
-	update := Update{Sender: m.ownership.getIdentity(), Config: sharedConfig{Revision: shared.Revision + 1, Document: document}}
+	// revision.First is that of the configuration which the cells had before they shared one.
+	return m.publishConfig(ctx, sharedConfig{Revision: max(shared.Revision, revision.First) + 1, Document: document})
+}
+
+// publishConfig fails unless the directory then has shared.
+func (m *Mover) publishConfig(ctx context.Context, shared sharedConfig) error {
+	update := Update{Sender: m.ownership.getIdentity(), Config: shared}
 	if err := m.cells.SendUpdate(ctx, m.getDirectory(), update); err != nil {
 		return err
 	}
@@ -56,23 +110,23 @@ func (m *Mover) syncSharedConfig(ctx context.Context) error {
 
 func (m *Mover) applySharedConfig(ctx context.Context) error {
 	// The revision is read first, so that the compare-and-set fails if a later document has been applied meanwhile.
-	current, revision := m.node.GetRevisedConfig()
+	current, ownRevision := m.node.GetRevisedConfig()
 	shared := m.getState().Config
 	if shared.Revision > m.getState().ConfigChange.SharedRevision {
-		if err := m.proposeCommand(ctx, command{ConfigChange: configChange{shared.Revision, revision}}); err != nil {
+		if err := m.proposeCommand(ctx, command{ConfigChange: configChange{shared.Revision, ownRevision}}); err != nil {
 			return err
 		}
 	}
-	if shared.Revision == 0 || revision > m.getState().ConfigChange.ReplacedRevision && bytes.Equal(encodeJSON(current), shared.Document) {
+	if shared.Revision == 0 || ownRevision > m.getState().ConfigChange.ReplacedRevision && bytes.Equal(encodeJSON(current), shared.Document) {
 		return nil
 	}
 	settings, err := config.Read(bytes.NewReader(shared.Document))
 	if err != nil {
 		return fmt.Errorf("read the fleet's configuration: %w", err)
 	}
-	err = m.node.ApplyConfig(ctx, settings, revision)
+	err = m.node.ApplyConfig(ctx, settings, ownRevision)
 	// The leader applies each revision too, and may have been first.
-	if applied, appliedRevision := m.node.GetRevisedConfig(); appliedRevision > revision && bytes.Equal(encodeJSON(applied), shared.Document) {
+	if applied, appliedRevision := m.node.GetRevisedConfig(); appliedRevision > ownRevision && bytes.Equal(encodeJSON(applied), shared.Document) {
 		return nil
 	}
 	return err
@@ -80,7 +134,10 @@ func (m *Mover) applySharedConfig(ctx context.Context) error {
 
 // checkJoiningConfig fails if the fleet's configuration would replace another in a cell with clusters, which sent report.
 // Only 'config apply' at that cell checks its secrets and its retention.
-func (s *state) checkJoiningConfig(report Report) error {
+func (m *Mover) checkJoiningConfig(ctx context.Context, report Report) error {
+	// The cells of a fleet that still has several configurations keep theirs, and so does the added one.
+	_ = m.ensureSharedConfig(ctx)
+	s := m.getState()
 	if s.Config.Revision == 0 || len(report.Clusters)+len(report.DeletedClusters) == 0 {
 		return nil
 	}
@@ -92,6 +149,7 @@ func (s *state) checkJoiningConfig(report Report) error {
 	if shared.FleetLimits = nil; hashJSON(shared) == report.ConfigDigest {
 		return nil
 	}
-	return fmt.Errorf("%w: the fleet's configuration would replace that of cell %s; first apply it there, without fleet_limits, with 'plimsoll config apply'",
+	return fmt.Errorf("%w: the fleet's configuration would replace that of cell %s; merge them into one file, and run 'plimsoll config apply' "+
+		"with it in the fleet and, without fleet_limits, in that cell",
 		ErrConflict, report.Cell)
 }

@@ -66,6 +66,9 @@ func RunMoves(ctx context.Context, operator *client.Client, moves []api.PlannedM
 }
 
 func runMove(ctx context.Context, operator *client.Client, move api.PlannedMove) error {
+	if move.Refusal != "" {
+		return fmt.Errorf("no cell can take cluster %s of cell %s: %s", move.Cluster, move.From, move.Refusal)
+	}
 	if move.To == "" {
 		return fmt.Errorf("no cell can take cluster %s of cell %s: add a cell, or pin the cluster", move.Cluster, move.From)
 	}

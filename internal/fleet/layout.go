@@ -13,7 +13,6 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/base/revision"
-	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
@@ -126,7 +125,7 @@ func (m *Mover) setServers(ctx context.Context, layout *api.CellMap, index int, 
 			"their cell map", ErrInvalid, report.Cell, report.CellMap.Directory, name, layout.Directory)
 	}
 	if err == nil && isAdded {
-		return cmp.Or(m.getState().checkJoiningClusters(report), m.getState().checkJoiningConfig(report))
+		return cmp.Or(m.getState().checkJoiningClusters(report), m.checkJoiningConfig(ctx, report))
 	}
 	return err
 }
@@ -151,49 +150,14 @@ func (m *Mover) setCellState(ctx context.Context, layout *api.CellMap, cell *api
 		}
 	}
 	cell.State = next
-	if next == api.CellDraining && !m.ownership.HasSharedConfig() {
-		load, _ := m.cells.GetLoad(ctx, cell.Name) // archiveCell repeats the check.
-		return cmp.Or(m.checkExpectedClusters(cell.Name, load), m.checkOwnLimits(cell.Name, load), m.checkAlertAge(cell.Name, load))
+	// The removal of a cell with its own configuration would drop its expected clusters, its fleet limits and its retention.
+	if err := m.ensureSharedConfig(ctx); err != nil {
+		return err
 	}
 	if next == api.CellRemoved {
 		return m.archiveCell(ctx, cell.Name)
 	}
 	return nil
-}
-
-// checkOwnLimits fails if the removal of cell would end the checking of its fleet_limits.
-func (m *Mover) checkOwnLimits(cell string, load Load) error {
-	if !load.HasOwnLimits || m.ownership.HasSharedConfig() {
-		return nil
-	}
-	return fmt.Errorf("%w: cell %s has its own fleet_limits; first share them with 'plimsoll config apply --fleet', or remove them", ErrConflict, cell)
-}
-
-// checkAlertAge fails if this cell, which archives the alerts of cell, retains alerts for a shorter time.
-func (m *Mover) checkAlertAge(cell string, load Load) error {
-	if load.AlertAge == 0 || m.ownership.HasSharedConfig() {
-		return nil
-	}
-	settings, _ := m.node.GetRevisedConfig()
-	localAge := verdict.GetAlertAge(settings.Retention)
-	if localAge >= load.AlertAge {
-		return nil
-	}
-	return fmt.Errorf("%w: cell %s would keep the alerts of cell %s for its retention.alert_age of %s, instead of %s; apply the same value to both first",
-		ErrConflict, m.ownership.cell, cell, config.Duration(localAge), config.Duration(load.AlertAge))
-}
-
-// checkExpectedClusters fails if the removal of cell would drop an expectation, or leave its page open.
-func (m *Mover) checkExpectedClusters(cell string, load Load) error {
-	switch {
-	case len(load.ExpectedClusters) == 0:
-		return nil
-	case m.ownership.HasSharedConfig():
-		return fmt.Errorf("%w: cell %s has yet to resolve its incident of the expected cluster %s", ErrUnavailable, cell, load.ExpectedClusters[0])
-	default:
-		return fmt.Errorf("%w: cell %s expects cluster %s, which has never reported; first move it to the expected_clusters of another cell",
-			ErrConflict, cell, load.ExpectedClusters[0])
-	}
 }
 
 // archiveCell copies the alerts of a closed cell to this one, once that cell can raise and must deliver no further one.
@@ -207,15 +171,12 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 	case len(load.LedgerBytes) > 0:
 		return fmt.Errorf("%w: cell %s still has cluster %s", ErrConflict, cell, slices.Min(slices.Collect(maps.Keys(load.LedgerBytes))))
 	case len(load.ExpectedClusters) > 0:
-		return m.checkExpectedClusters(cell, load)
+		return fmt.Errorf("%w: cell %s has yet to resolve its incident of the expected cluster %s", ErrUnavailable, cell, load.ExpectedClusters[0])
 	case load.OpenIncidentID != "":
 		return fmt.Errorf("%w: cell %s has the open incident %s, which no other cell can resolve; wait for its resolution or run "+
 			"'plimsoll incidents close' at that cell, and repeat the drain", ErrConflict, cell, load.OpenIncidentID)
 	case load.HasUndelivered:
 		return fmt.Errorf("%w: cell %s has notifications that a receiver has yet to accept", ErrUnavailable, cell)
-	}
-	if err := cmp.Or(m.checkOwnLimits(cell, load), m.checkAlertAge(cell, load)); err != nil {
-		return err
 	}
 	store, err := m.node.Verdicts()
 	if err != nil {

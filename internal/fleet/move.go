@@ -10,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/revision"
 	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
@@ -38,6 +39,8 @@ type Node interface {
 	WithCluster(ctx context.Context, name string, task func(*cluster.Cluster) error) error
 	Verdicts() (*verdict.Store, error)
 	CheckHistory() error
+	FindMissingSecret() string
+	GetFeatureVersion() feature.Version
 }
 
 // Mover keeps this cell in step with the directory, and runs its side of cluster moves. A move is a two-phase commit that
@@ -139,7 +142,7 @@ func (m *Mover) MoveCluster(ctx context.Context, request api.MoveRequest, expect
 		return move, err
 	}
 	if !previous.IsPending() {
-		if err := m.checkTargetMemory(ctx, name, move.To); err != nil {
+		if err := m.checkEligibility(ctx, name, move.To); err != nil {
 			return move, err
 		}
 		if err := m.checkTransferSize(ctx, name, move.To); err != nil {
@@ -240,9 +243,6 @@ func (m *Mover) selectGeneration(ctx context.Context, name string, move api.Move
 		move.Lost = !local.IsLive && m.getState().mayBeLost(name)
 		move.Deleted = !local.IsLive && m.getState().wasDeleted(name)
 		move.DeletedEpoch = m.options.Leases.GetDeletedEpoch(name)
-		if err := m.checkTargetSettings(ctx, name, move.To, remote.Settings); err != nil {
-			return move, err
-		}
 	}
 	move.Generation = max(move.Generation, local.Generation+1, remote.Generation+1, remote.Import.Generation)
 	// A move continues the history of an abandoned one only if that came from the same instance of this cell.
@@ -314,9 +314,8 @@ type ClusterState struct {
 	cluster.Ownership
 	// IsLive reports that the cell has input of the cluster and evaluates it.
 	IsLive bool `json:"is_live,omitempty"`
-	// Import and Settings are set only by DescribeCluster.
-	Import   verdict.ImportProgress `json:"import,omitzero"`
-	Settings ClusterSettings        `json:"settings,omitzero"`
+	// Import is set only by DescribeCluster.
+	Import verdict.ImportProgress `json:"import,omitzero"`
 }
 
 // DescribeCluster tells the source of a move what this cell has of the cluster name.
@@ -330,7 +329,6 @@ func (m *Mover) DescribeCluster(ctx context.Context, name string) (ClusterState,
 	}
 	local, err := m.readCluster(ctx, name)
 	local.Import = store.GetImport(name)
-	local.Settings = m.summarizeSettings(name)
 	return local, err
 }
 

@@ -84,6 +84,8 @@ type Ownership struct {
 	incidents atomic.Pointer[incident.Tracker]
 	// isAccessDenied describes the last periodic synchronization with the directory.
 	isAccessDenied atomic.Bool
+	// configWarning is set by watchConfigs.
+	configWarning atomic.Pointer[string]
 	// reloadedServers holds the directory's servers in the file, as of the last failed synchronization.
 	reloadedServers atomic.Pointer[[]string]
 }
@@ -349,6 +351,7 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 		status.Warnings = append(slices.Clip(status.Warnings),
 			"the directory refuses this node's credentials: list its server with 'plimsoll cells add', or check --fleet-token-file")
 	}
+	status.Warnings = append(slices.Clip(status.Warnings), o.listConfigWarnings()...)
 	// A node with missing or wrong flags can lead its cell, and must then page for that cell's clusters.
 	cell := cmp.Or(s.Confirmation.Cell, o.cell)
 	clusters := make([]api.ClusterStatus, 0, len(status.Clusters))

@@ -11,28 +11,20 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+	"github.com/to-harbor/plimsoll/internal/fleet/placement"
 )
 
 // maxRecordCount bounds the directory, which every node holds in memory.
 const maxRecordCount = 50_000
 
-// maxTargetMemoryPercent leaves the target of a move memory for its own input.
-const maxTargetMemoryPercent = 90
-
-// Load describes the clusters of one cell.
+// Load adds to a placement.Load what a drain, and a comparison of configurations, need to know of a cell.
 type Load struct {
-	// LedgerBytes has a key for each cluster that the cell owns.
-	LedgerBytes map[string]int64 `json:"ledger_bytes"`
-	// InboundBytes has the ledgers of the clusters that are moving to the cell.
-	InboundBytes map[string]int64 `json:"inbound_bytes,omitempty"`
-	// LimitBytes is the most that the cell's ledgers may use.
-	LimitBytes int64 `json:"limit_bytes"`
-	// InputRates has the weight of input per second, for the clusters that have been in the cell long enough.
-	InputRates map[string]int64 `json:"input_rates,omitempty"`
-	CoreCount  int              `json:"core_count"`
+	placement.Load
+	// UsesFleetConfig is as in Mover.usesFleetConfig.
+	UsesFleetConfig bool `json:"uses_fleet_config,omitempty"`
 	// IsClosed reports that the cell will acknowledge no further action, has the verdicts of all that it has acknowledged,
 	// and has given the directory all its records.
 	IsClosed       bool `json:"is_closed,omitempty"`
@@ -41,11 +33,6 @@ type Load struct {
 	LastAlertSeq uint64 `json:"last_alert_seq,omitempty"`
 	// ExpectedClusters lists the clusters without an owner that the cell expects, or for which it still has an open incident.
 	ExpectedClusters []string `json:"expected_clusters,omitempty"`
-	// HasOwnLimits reports fleet_limits that are not from the shared configuration.
-	HasOwnLimits bool `json:"has_own_limits,omitempty"`
-	// AlertAge is 0, and Receivers is nil, with a shared configuration and in the reply of an earlier version.
-	AlertAge  time.Duration     `json:"alert_age_ns,omitempty"`
-	Receivers []ReceiverSummary `json:"receivers,omitzero"`
 	// OpenIncidentID identifies an open incident without a cluster that a receiver of a closed cell gets.
 	OpenIncidentID string `json:"open_incident_id,omitempty"`
 }
@@ -63,15 +50,13 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 	if !m.ownership.isRegistered(s) {
 		return Load{}, fmt.Errorf("%w: cell %s has yet to join the fleet, which needs every other cell", ErrUnavailable, m.ownership.cell)
 	}
-	load := Load{
+	load := Load{IsClosed: s.isClosed(m.ownership.cell), UsesFleetConfig: m.usesFleetConfig(), Load: placement.Load{
 		LedgerBytes: map[string]int64{}, InboundBytes: map[string]int64{}, InputRates: map[string]int64{},
-		LimitBytes: m.node.Status().Memory.LimitBytes, CoreCount: m.options.CoreCount, IsClosed: s.isClosed(m.ownership.cell),
-	}
+		LimitBytes: m.node.Status().Memory.LimitBytes, CoreCount: m.options.CoreCount, MissingSecret: m.node.FindMissingSecret(),
+	}}
+	// It is read after UsesFleetConfig, from which on it cannot change.
 	settings, _ := m.node.GetRevisedConfig()
-	load.HasOwnLimits = len(settings.FleetLimits) > 0 && !m.ownership.HasSharedConfig()
-	if !m.ownership.HasSharedConfig() {
-		load.AlertAge, load.Receivers = verdict.GetAlertAge(settings.Retention), summarizeReceivers(settings)
-	}
+	load.ConfigDigest = hashJSON(settings)
 	// This precedes HasUndelivered, which then covers the resolutions.
 	load.ExpectedClusters = m.listExpectedClusters(s)
 	if load.IsClosed {
@@ -83,7 +68,9 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 		}
 		// This precedes HasUndelivered too.
 		load.OpenIncidentID = m.options.Incidents.FindCellIncident(func(rule api.Rule, severity api.Severity) bool {
-			return hasIncidentReceiver(summarizeReceivers(settings), "", rule, severity)
+			return slices.ContainsFunc(settings.Receivers, func(receiver config.Receiver) bool {
+				return (receiver.Webhook == nil || receiver.Webhook.GetMode() == config.WebhookIncidents) && receiver.Filter.Matches("", rule, severity)
+			})
 		})
 		load.HasUndelivered = m.options.Incidents.HasUndelivered()
 		store, err := m.node.Verdicts()
@@ -116,8 +103,8 @@ func (m *Mover) listExpectedClusters(s *snapshot) []string {
 	})
 }
 
-// checkTargetMemory fails if the cluster name would leave the cell target so little memory that it refuses its own clusters.
-func (m *Mover) checkTargetMemory(ctx context.Context, name, target string) error {
+// checkEligibility fails unless the cell target may take the cluster name from this cell.
+func (m *Mover) checkEligibility(ctx context.Context, name, target string) error {
 	local, err := m.listKeptClusters(ctx)
 	if err != nil {
 		return err
@@ -126,18 +113,26 @@ func (m *Mover) checkTargetMemory(ctx context.Context, name, target string) erro
 	if err != nil {
 		return err
 	}
-	ledgers, totalBytes := map[string]int64{}, int64(0)
-	maps.Copy(ledgers, load.LedgerBytes)
-	maps.Copy(ledgers, load.InboundBytes)
-	ledgers[name] = local[name].LedgerBytes
-	for _, ledgerBytes := range ledgers {
-		totalBytes += ledgerBytes
+	// The target may have applied a shared configuration of which this cell has yet to learn.
+	if digest := m.getRequiredConfigDigest(); digest != "" && digest != load.ConfigDigest {
+		if err := m.SyncDirectory(ctx); err != nil {
+			return err
+		}
 	}
-	if load.LimitBytes > 0 && totalBytes > load.LimitBytes/100*maxTargetMemoryPercent {
-		return fmt.Errorf("%w: with cluster %s, the ledgers of cell %s would take %d MiB, over %d%% of their limit of %d MiB: raise its --memory-limit, or add a cell",
-			ErrConflict, name, target, totalBytes>>20, maxTargetMemoryPercent, load.LimitBytes>>20)
+	cell, _ := m.ownership.Index().FindCell(target)
+	cluster := placement.Cluster{Name: name, LedgerBytes: local[name].LedgerBytes, ConfigDigest: m.getRequiredConfigDigest()}
+	if err := placement.CheckEligibility(cluster, cell, load.Load); err != nil {
+		return fmt.Errorf("%w: %w", ErrConflict, err)
 	}
 	return nil
+}
+
+func (m *Mover) newBalancer(index *cellmap.Index, loads map[string]Load) *placement.Balancer {
+	reported := make(map[string]placement.Load, len(loads))
+	for cell, load := range loads {
+		reported[cell] = load.Load
+	}
+	return placement.NewBalancer(index, reported, m.ownership.HasSharedConfig())
 }
 
 // listKeptClusters leaves out the clusters that have moved away.
@@ -239,8 +234,8 @@ func (m *Mover) selectOwners(ctx context.Context, index *cellmap.Index, names []
 		return assignments, nil
 	}
 	loads := m.cells.ListLoads(ctx)
-	balance := newBalancer(index, loads)
-	if balance.cells[m.getDirectory()] == nil {
+	balance := m.newBalancer(index, loads)
+	if _, isReachable := loads[m.getDirectory()]; !isReachable {
 		return assignments, nil
 	}
 	// A cluster from before the directory existed can have acknowledged actions, and no status yet.
@@ -256,13 +251,13 @@ func (m *Mover) selectOwners(ctx context.Context, index *cellmap.Index, names []
 		owner := own
 		_, hasInput := local[name]
 		if !hasInput {
-			owner = cmp.Or(balance.selectCell(name, own, m.listCellsWithoutReceiver(name, loads)...), balance.selectCell(name, own), own)
+			owner = cmp.Or(balance.SelectOwner(name, own), own)
 		}
 		// The source may never follow its redirect, and no cell would then await the cluster.
 		if cells := expectingCells[name]; !hasInput && len(cells) > 0 && !slices.Contains(cells, owner) {
 			owner = cells[0]
 		}
-		balance.addCluster(owner, name, balance.estimateUsage(Load{}, name))
+		balance.AddNewCluster(owner, name)
 		assignments[name] = api.Move{From: own, To: owner, Done: true}
 	}
 	return assignments, nil
@@ -284,5 +279,5 @@ func (m *Mover) GetPlan(ctx context.Context) (api.Plan, error) {
 		}
 		loads[cell.Name] = load
 	}
-	return newBalancer(index, loads).buildPlan(), nil
+	return m.newBalancer(index, loads).BuildPlan(), nil
 }

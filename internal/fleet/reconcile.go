@@ -55,6 +55,7 @@ func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 	})
 	loops.Go(func() { wait.UntilWithContext(ctx, m.sampleInputRates, rateWindow) })
 	loops.Go(func() { wait.UntilWithContext(ctx, m.syncAsFollower, followerSyncInterval) })
+	loops.Go(func() { wait.UntilWithContext(ctx, m.watchConfigs, configComparisonInterval) })
 	loops.Wait()
 }
 

@@ -64,7 +64,7 @@ func (m *Mover) decideMove(ctx context.Context, name string, move api.Move) erro
 		return err
 	}
 	// Concurrent moves have not seen each other in their first check.
-	if err := m.checkTargetMemory(ctx, name, move.To); errors.Is(err, ErrConflict) {
+	if err := m.checkEligibility(ctx, name, move.To); errors.Is(err, ErrConflict) {
 		return cmp.Or(m.swapMove(ctx, name, move, buildCancellation(move)), err)
 	} else if err != nil {
 		return err

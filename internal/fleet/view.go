@@ -197,7 +197,7 @@ func (v *View) fetchStatus(ctx context.Context, cell string) (api.Status, error)
 
 func (v *View) fetchReport(ctx context.Context, cell string) cellReport {
 	status, err := v.fetchStatus(ctx, cell)
-	summary := api.CellStatus{Cell: cell, State: api.StateUnchecked, Node: status.Node}
+	summary := api.CellStatus{Cell: cell, State: api.StateUnchecked, Node: status.Node, Warnings: status.Warnings}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	switch {

@@ -270,14 +270,13 @@ func TestOneConfigurationAppliesToEveryCell(t *testing.T) {
 	fleet, _ := startFleet(t, localcell.NewDefaultCells(2), localcell.Options{NodeCount: 1})
 	for _, retired := range []string{"first", "second"} {
 		path := harness.WriteFile(t, "config.yaml", "retired_clusters: ["+retired+"]\n")
-		runCommand(t, fleet.Cells[1], 0, "config", "apply", "--fleet", path)
+		runCommand(t, fleet.Cells[1], 0, "config", "apply", path)
 		if retired == "second" {
 			addCell(t, fleet, "c3")
 		}
 		for _, cell := range fleet.Cells {
 			harness.WaitUntil(t, func(c *assert.CollectT) { require.Contains(c, runCommand(t, cell, 0, "config", "get"), retired) })
 		}
-		require.Contains(t, runCommand(t, fleet.Cells[0], 2, "config", "apply", path), "--fleet")
 	}
 	stale := harness.WriteFile(t, "config.yaml", "{}")
 	require.Contains(t, runCommand(t, fleet.Cells[1], 2, "config", "apply", "--fleet", "--revision", "1", stale), "expected 1")

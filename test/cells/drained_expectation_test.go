@@ -18,9 +18,6 @@ func TestDrainKeepsAnExpectedClusterAndResolvesItsIncident(t *testing.T) {
 	harness.WaitUntil(t, func(c *assert.CollectT) {
 		require.Contains(c, runCommand(t, america, 0, "incidents"), "us-9:0:cluster-unchecked")
 	})
-	require.Contains(t, runCommand(t, europe, 2, "cells", "drain", "america"), "expects cluster us-9")
-
-	runCommand(t, america, 0, "config", "apply", "--fleet", path)
 	runCommand(t, europe, 0, "cells", "drain", "america")
 	require.NotContains(t, runCommand(t, america, 0, "incidents"), "us-9:0:cluster-unchecked")
 	require.Regexp(t, "us-9 +unchecked", runCommand(t, europe, 0, "status"))

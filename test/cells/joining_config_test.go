@@ -22,7 +22,7 @@ func TestCellWithClustersIsAddedOnlyWithTheFleetConfiguration(t *testing.T) {
 	runCommand(t, europe, 0, "cells", "add", "added", added.URLs()[0])
 }
 
-func TestCellPagesForItsOwnLimitUntilTheConfigurationIsShared(t *testing.T) {
+func TestCellPagesForItsOwnLimitUntilItJoins(t *testing.T) {
 	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
 	europe, added := running.Cells[0], startJoiningCell(t, running, "kept:1")
 	restartAdded := func(arguments []string) {
@@ -47,8 +47,8 @@ func TestCellPagesForItsOwnLimitUntilTheConfigurationIsShared(t *testing.T) {
 		require.Contains(c, runCommand(t, added, 0, "incidents"), "fleet-limit-exceeded")
 	})
 
+	runCommand(t, europe, 0, "config", "apply", path)
 	runCommand(t, europe, 0, "cells", "add", "added", added.URLs()[0])
-	runCommand(t, europe, 0, "config", "apply", "--fleet", path)
 	harness.WaitUntil(t, func(c *assert.CollectT) {
 		require.NotContains(c, runCommand(t, added, 0, "incidents"), "fleet-limit-exceeded")
 	})

@@ -45,6 +45,7 @@ func TestJoiningCellSendsNoCellMapThatMisroutesItsCluster(t *testing.T) {
 		requireLastingRefusal(t, added, "kept:2", "waits for the directory")
 	}
 
+	runCommand(t, running.Cells[0], 0, "config", "apply", harness.WriteFile(t, "config.yaml", "retired_clusters: [kept]"))
 	runCommand(t, running.Cells[0], 0, "cells", "add", "added", added.URLs()[0])
 	waitForReply(t, added, "kept:2", "200")
 	require.Equal(t, http.StatusOK, fetchStatusCode(t, added, http.MethodGet, "/v1/status?cluster=kept", ""))

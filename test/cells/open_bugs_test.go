@@ -8,9 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
-	"github.com/to-harbor/plimsoll/test/harness"
 )
 
 var isControl = flag.Bool("control", false, "omit the trigger of each expected failure in open_bugs_test.go, which must then pass")
@@ -21,20 +19,6 @@ func skipExpectedFailure(t *testing.T, hasBug bool, description string) {
 		require.False(t, *isControl, description)
 		t.Skip("expected failure: " + description)
 	}
-}
-
-func TestOpenBugLeaseHidesAClusterThatOnlyADedicatedCellExpects(t *testing.T) {
-	fleet, operator := startFleet(t, regions, localcell.Options{NodeCount: 1})
-	america, spare := fleet.Cells[1], fleet.Cells[2]
-	runCommand(t, spare, 0, "config", "apply", harness.WriteFile(t, "config.yaml", expectingConfig))
-	if *isControl {
-		runCommand(t, america, 0, "cells", "pin", "ap-1", "spare")
-	}
-	waitForFleetStatus(t, america, `spare +ap-1 +unchecked`)
-	_, err := operator.SwapLease(t.Context(), "ap-1", api.Lease{Holder: "agent"})
-	require.NoError(t, err)
-	time.Sleep(2 * time.Second)
-	skipExpectedFailure(t, !strings.Contains(runCommand(t, america, 0, "status", "--fleet"), "ap-1"), "no status lists the expected cluster ap-1")
 }
 
 func TestOpenBugConfirmedDrainListsADeletedCluster(t *testing.T) {

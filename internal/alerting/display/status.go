@@ -44,6 +44,15 @@ func WriteFleetStatus(w io.Writer, status *api.FleetStatus) error {
 	if err := WriteTable(w, rows); err != nil {
 		return err
 	}
+	rows = nil
+	for _, cell := range status.Cells {
+		for _, warning := range cell.Warnings {
+			rows = append(rows, []string{"Warning in cell " + cell.Cell + ": " + warning})
+		}
+	}
+	if err := WriteTable(w, rows); err != nil {
+		return err
+	}
 	rows = [][]string{append([]string{"CELL"}, clusterHeader...)}
 	var clusters []api.ClusterStatus
 	for i, cluster := range status.Clusters {

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -29,6 +30,11 @@ func (n *Node) Config() *config.Config { return n.config.Load().Config }
 func (n *Node) GetRevisedConfig() (*config.Config, uint64) {
 	current := n.config.Load()
 	return current.Config, current.Revision
+}
+
+// GetFeatureVersion returns the active feature version. Unlike that in the health, it is up to date after ConfirmRead.
+func (n *Node) GetFeatureVersion() feature.Version {
+	return feature.Version(max(n.featureVersion.Load(), control.FirstFeatureVersion))
 }
 
 // ApplyConfig replaces the configuration of expectedRevision with a valid one, or returns ErrRejected. So a request

@@ -39,12 +39,16 @@ func (n *Node) describeHealth(replication replica.Status) *api.Health {
 		health.Waits = append(health.Waits, api.Wait{Node: wait.Node, Reason: string(wait.Reason), Peers: wait.Peers})
 	}
 	for _, member := range replication.Members {
-		phase := n.peers.getReport(member.Name).Phase
+		peer := n.peers.getReport(member.Name)
+		phase, missingSecret := peer.Phase, peer.MissingSecret
 		if member.Name == n.options.Name {
-			phase = health.Phase
+			phase, missingSecret = health.Phase, n.secrets.missingSecret
+		}
+		if missingSecret != "" {
+			health.Warnings = append(health.Warnings, missingSecret)
 		}
 		health.Members = append(health.Members, api.Member{
-			Name: member.Name, Address: member.Address, Voter: !member.IsLearner, Reachable: phase != "", Phase: phase,
+			Name: member.Name, Address: member.Address, Voter: !member.IsLearner, Reachable: phase != "", Phase: phase, MissingSecret: missingSecret,
 		})
 	}
 	return health

@@ -37,6 +37,7 @@ type Node struct {
 	confirmations  confirmations
 	clock          cellClock
 	disk           diskMonitor
+	secrets        secretMonitor
 	commands       commands
 	leader         leaderDuties
 	loader         loader
@@ -55,6 +56,7 @@ type Node struct {
 	controlLeadership atomic.Pointer[leadershipState]
 	store             atomic.Pointer[verdict.Store]
 	config            atomic.Pointer[revisedConfig]
+	featureVersion    atomic.Uint64
 	dataLossID        atomic.Uint64
 	// hasWholeHistory and isRepaired are those of the loader.
 	hasWholeHistory, isRepaired atomic.Bool
@@ -183,6 +185,7 @@ func (n *Node) runTick() {
 	n.peers.runTick(replication.Members)
 	n.clock.runTick()
 	n.disk.runTick()
+	n.checkSecrets()
 	n.loader.runTick(len(replication.Members))
 	if !replication.IsRecovering {
 		n.removeRestoreMarker()
@@ -243,6 +246,7 @@ func (n *Node) handleOutput() {
 		n.config.Store(&revisedConfig{output.Config, output.Revision})
 		n.leader.copyConfiguration()
 	}
+	n.featureVersion.Store(source.GetState().FeatureVersion)
 	output.ClockOrigin = n.clock.origin.Load()
 	n.tracker.Apply(output.Update)
 	n.commands.recordOutcomes(output.Commands)

@@ -9,6 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
@@ -80,6 +81,8 @@ type Options struct {
 	InMemoryStores bool
 	// BlockEntryCount is kv.Options.BlockEntryCount. With a small one, a short simulation has history to fetch.
 	BlockEntryCount int
+	// CheckSecrets, unless it is nil, fails if the node cannot read a secret that the configuration names.
+	CheckSecrets func(*config.Config) error
 	// FeatureVersion replaces the constant of that name, to test upgrades.
 	FeatureVersion uint64
 	// CoreCount sizes the pools of workers. The default is GOMAXPROCS.

@@ -31,6 +31,8 @@ type report struct {
 	IsDiskSlow      bool              `json:"disk_slow,omitempty"`
 	// IsDiskNearReserve is as in ingest.Limits.
 	IsDiskNearReserve bool `json:"disk_near_reserve,omitempty"`
+	// MissingSecret is as in api.Member.
+	MissingSecret string `json:"missing_secret,omitempty"`
 	// NeedsLogs asks the peers to truncate no log, because the sender is catching up from a copied checkpoint.
 	NeedsLogs bool `json:"needs_logs,omitempty"`
 	// Votes has the sender's vote on each cluster for which any node has a mismatch.
@@ -58,7 +60,7 @@ type receivedReport struct {
 // buildReport leaves Phase, Votes and Steps to the caller.
 func (n *Node) buildReport() *report {
 	built := &report{
-		UnixMilli: n.Clock.Now().UnixMilli(), FeatureVersion: n.options.FeatureVersion,
+		UnixMilli: n.Clock.Now().UnixMilli(), FeatureVersion: n.options.FeatureVersion, MissingSecret: n.secrets.missingSecret,
 		DiskLevel: n.disk.getLocalLevel(), IsDiskNearReserve: n.disk.isNearReserve(), IsCheckpointing: n.checkpointer.isWriting(),
 	}
 	if n.pipeline != nil {

@@ -23,7 +23,10 @@ func (s *Server) getConfigRevision(w http.ResponseWriter, r *http.Request) error
 	if err := s.node.ConfirmRead(r.Context()); err != nil {
 		return err
 	}
-	_, revision := s.node.GetRevisedConfig()
+	revision, err := s.mover.GetConfigRevision(r.Context())
+	if err != nil {
+		return err
+	}
 	return writeJSON(w, api.ConfigRevision{Revision: revision})
 }
 
@@ -46,7 +49,7 @@ func (s *Server) putConfig(w http.ResponseWriter, r *http.Request) error {
 	p := readParameters(r)
 	expectedRevision := p.getRevision("revision")
 	allowsDeletion := p.getBool("allow_deletion")
-	isForFleet := p.getBool("fleet") && s.options.Ownership.Cell() != ""
+	isForFleet := p.getBool("fleet")
 	if err := p.check(); err != nil {
 		return err
 	}
@@ -68,12 +71,6 @@ func (s *Server) putConfig(w http.ResponseWriter, r *http.Request) error {
 	if err := s.options.Ownership.CheckFlags(); err != nil {
 		return err
 	}
-	if !isForFleet && s.options.Ownership.HasSharedConfig() {
-		return newHTTPError(http.StatusConflict, "all cells of the fleet have one configuration: change it with --fleet, or the parameter fleet=true")
-	}
-	if !isForFleet && s.options.Ownership.Cell() != "" && len(settings.FleetLimits) > 0 {
-		return newHTTPError(http.StatusBadRequest, "every cell must have fleet_limits: apply them with --fleet, or the parameter fleet=true")
-	}
 	if !allowsDeletion {
 		store, err := s.node.Verdicts()
 		if err != nil {
@@ -83,11 +80,7 @@ func (s *Server) putConfig(w http.ResponseWriter, r *http.Request) error {
 			return newHTTPError(http.StatusBadRequest, "%w: confirm that with --allow-deletion, or the parameter allow_deletion=true", err)
 		}
 	}
-	applyConfig := s.node.ApplyConfig
-	if isForFleet {
-		applyConfig = s.mover.ShareConfig
-	}
-	if err := applyConfig(r.Context(), settings, expectedRevision); err != nil {
+	if err := s.mover.ApplyConfig(r.Context(), settings, expectedRevision, isForFleet); err != nil {
 		return explainDefaultRevision(r, err, "revision", "GET /v1/config/revision")
 	}
 	return writeJSON(w, settings)

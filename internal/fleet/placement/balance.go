@@ -1,9 +1,10 @@
-package fleet
+package placement
 
 import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
@@ -36,18 +37,21 @@ func (r resources) computeShare(capacity resources) float64 {
 	return max(r.memoryBytes/max(capacity.memoryBytes, 1), r.inputRate/max(capacity.inputRate, 1))
 }
 
-// balancer decides where clusters belong. It is pure and deterministic. The load of a cell is the share of its ledger memory
+// Balancer decides where clusters belong. The load of a cell is the share of its ledger memory
 // or of its cores that is in use, whichever is higher.
-type balancer struct {
+type Balancer struct {
 	index *cellmap.Index
 	// cells holds the cells that have reported their load.
 	cells map[string]*cellUsage
 	// meanLedgerBytes stands for the size of a cluster without a ledger, and ratePerLedgerByte gives a rate that is unknown.
 	meanLedgerBytes, ratePerLedgerByte float64
+	hasSharedConfig                    bool
 }
 
 type cellUsage struct {
 	api.Cell
+	// reported has the cell's own copy of LedgerBytes, which follows the decisions of the balancer.
+	reported        Load
 	clusters        map[string]resources
 	total, capacity resources
 }
@@ -59,8 +63,9 @@ func (u *cellUsage) predictLoad(cluster resources, factor float64) float64 {
 	return u.total.add(cluster, factor).computeShare(u.capacity)
 }
 
-func newBalancer(index *cellmap.Index, loads map[string]Load) *balancer {
-	b := &balancer{index: index, cells: map[string]*cellUsage{}}
+// NewBalancer returns the balancer of the cells that have reported loads.
+func NewBalancer(index *cellmap.Index, loads map[string]Load, hasSharedConfig bool) *Balancer {
+	b := &Balancer{index: index, hasSharedConfig: hasSharedConfig, cells: map[string]*cellUsage{}}
 	var totalBytes, ledgerCount, measuredBytes, measuredRate int64
 	for _, load := range loads {
 		for name, size := range load.LedgerBytes {
@@ -77,16 +82,18 @@ func newBalancer(index *cellmap.Index, loads map[string]Load) *balancer {
 	for cellName, load := range loads {
 		cell, _ := index.FindCell(cellName)
 		capacity := resources{float64(load.LimitBytes), float64(load.CoreCount) * inputRatePerCore}
-		b.cells[cellName] = &cellUsage{Cell: cell, clusters: map[string]resources{}, capacity: capacity}
-		for name := range load.LedgerBytes {
-			b.addCluster(cellName, name, b.estimateUsage(load, name))
+		usage := &cellUsage{Cell: cell, reported: load, clusters: map[string]resources{}, capacity: capacity}
+		usage.reported.LedgerBytes = map[string]int64{}
+		for name, ledgerBytes := range load.LedgerBytes {
+			usage.addCluster(name, ledgerBytes, b.estimateUsage(load, name))
 		}
+		b.cells[cellName] = usage
 	}
 	return b
 }
 
 // estimateUsage returns whole numbers, so that their sums do not depend on the order. A cluster that load lacks is new.
-func (b *balancer) estimateUsage(load Load, name string) resources {
+func (b *Balancer) estimateUsage(load Load, name string) resources {
 	memoryBytes := minClusterBytes + cmp.Or(float64(load.LedgerBytes[name]), b.meanLedgerBytes)
 	rate, isMeasured := load.InputRates[name]
 	if !isMeasured {
@@ -95,15 +102,39 @@ func (b *balancer) estimateUsage(load Load, name string) resources {
 	return resources{memoryBytes, float64(rate + min(rate, maxBatchingRate))}
 }
 
-func (b *balancer) addCluster(cell, name string, cluster resources) {
+func (u *cellUsage) addCluster(name string, ledgerBytes int64, cluster resources) {
+	u.reported.LedgerBytes[name] = ledgerBytes
+	u.clusters[name] = cluster
+	u.total = u.total.add(cluster, 1)
+}
+
+func (u *cellUsage) removeCluster(name string) {
+	u.total = u.total.add(u.clusters[name], -1)
+	delete(u.reported.LedgerBytes, name)
+	delete(u.clusters, name)
+}
+
+// AddNewCluster counts the cluster name, which has no ledger yet, as one of cell.
+func (b *Balancer) AddNewCluster(cell, name string) {
 	if usage := b.cells[cell]; usage != nil {
-		usage.clusters[name] = cluster
-		usage.total = usage.total.add(cluster, 1)
+		usage.addCluster(name, 0, b.estimateUsage(Load{}, name))
 	}
 }
 
+// describeCluster returns the cluster name as it would leave the cell from, which may be nil.
+func (b *Balancer) describeCluster(name string, from *cellUsage) Cluster {
+	cluster := Cluster{Name: name}
+	if from != nil {
+		cluster.LedgerBytes = from.reported.LedgerBytes[name]
+		if !b.hasSharedConfig {
+			cluster.ConfigDigest = from.reported.ConfigDigest
+		}
+	}
+	return cluster
+}
+
 // listCells returns the cells for which isSelected holds, in the order of the cell map.
-func (b *balancer) listCells(isSelected func(api.Cell) bool) (cells []*cellUsage) {
+func (b *Balancer) listCells(isSelected func(api.Cell) bool) (cells []*cellUsage) {
 	for _, cell := range b.index.CellMap().Cells {
 		if usage := b.cells[cell.Name]; usage != nil && isSelected(cell) {
 			cells = append(cells, usage)
@@ -114,23 +145,37 @@ func (b *balancer) listCells(isSelected func(api.Cell) bool) (cells []*cellUsage
 
 func compareLoads(a, b *cellUsage) int { return cmp.Compare(a.computeLoad(), b.computeLoad()) }
 
-// selectCell returns the cell for the cluster name, or "" if none that has reported can take it. The cell current wins a tie,
-// so that homes which assign clusters at the same time do not all select the same cell. Only a pin selects one of excludedCells.
-func (b *balancer) selectCell(name, current string, excludedCells ...string) string {
-	candidates := b.listCells(func(cell api.Cell) bool {
-		return cell.TakesUnpinnedClusters() && !slices.Contains(excludedCells, cell.Name)
-	})
-	if pinned := b.index.FindPin(name); pinned != "" {
+// SelectOwner returns the cell for the new cluster name, or "" if none that has reported may take it.
+func (b *Balancer) SelectOwner(name, home string) string {
+	cluster := b.describeCluster(name, b.cells[home])
+	if b.index.FindPin(name) != "" {
+		cluster.ConfigDigest = "" // The cluster has no verdicts yet, and its pin selects its configuration too.
+	}
+	if selected, _ := b.selectCell(cluster, b.cells[home]); selected != nil {
+		return selected.Name
+	}
+	return ""
+}
+
+// selectCell returns the least loaded eligible cell for cluster, or else nil and the reasons. The cell current wins a tie, so
+// that homes which assign clusters at the same time do not all select the same cell.
+func (b *Balancer) selectCell(cluster Cluster, current *cellUsage) (selected *cellUsage, refusals []string) {
+	candidates := b.listCells(api.Cell.TakesUnpinnedClusters)
+	if pinned := b.index.FindPin(cluster.Name); pinned != "" {
 		candidates = b.listCells(func(cell api.Cell) bool { return cell.Name == pinned })
 	}
-	if len(candidates) == 0 {
-		return ""
+	if index := slices.Index(candidates, current); index > 0 {
+		candidates = slices.Insert(slices.Delete(candidates, index, index+1), 0, current)
 	}
-	leastLoaded := slices.MinFunc(candidates, compareLoads)
-	if usage := b.cells[current]; slices.Contains(candidates, usage) && compareLoads(usage, leastLoaded) == 0 {
-		return current
+	slices.SortStableFunc(candidates, compareLoads)
+	for _, candidate := range candidates {
+		err := CheckEligibility(cluster, candidate.Cell, candidate.reported)
+		if err == nil {
+			return candidate, nil
+		}
+		refusals = append(refusals, err.Error())
 	}
-	return leastLoaded.Name
+	return nil, refusals
 }
 
 // listLargestFirst returns the names of the cell's clusters, by their share of the cell.
@@ -142,7 +187,7 @@ func (u *cellUsage) listLargestFirst() []string {
 
 // listMovable returns the cell's clusters without a pin, in the order in which they are moved. Those whose pause is short
 // come first, the largest of them first. The others follow from the shortest pause.
-func (b *balancer) listMovable(cell *cellUsage) []string {
+func (b *Balancer) listMovable(cell *cellUsage) []string {
 	names := slices.DeleteFunc(cell.listLargestFirst(), func(name string) bool { return b.index.FindPin(name) != "" })
 	slices.SortStableFunc(names, func(a, b string) int {
 		return cmp.Compare(max(cell.clusters[a].memoryBytes, quickMoveBytes), max(cell.clusters[b].memoryBytes, quickMoveBytes))
@@ -150,8 +195,8 @@ func (b *balancer) listMovable(cell *cellUsage) []string {
 	return names
 }
 
-// buildPlan moves each cluster at most once. It changes the balancer's loads to those after the plan.
-func (b *balancer) buildPlan() api.Plan {
+// BuildPlan moves each cluster at most once. It changes the balancer's loads to those after the plan.
+func (b *Balancer) BuildPlan() api.Plan {
 	plan := api.Plan{Moves: []api.PlannedMove{}}
 	cells := b.listCells(func(api.Cell) bool { return true })
 	// movable has only clusters that the plan has not moved: those that leave a cell are no longer among its clusters.
@@ -160,25 +205,30 @@ func (b *balancer) buildPlan() api.Plan {
 		plan.Cells = append(plan.Cells, api.CellLoad{Cell: cell.Name, ClusterCount: len(cell.clusters), Load: cell.computeLoad()})
 		movable[cell] = b.listMovable(cell)
 	}
-	addMove := func(name string, from *cellUsage, to, reason string) {
-		plan.Moves = append(plan.Moves, api.PlannedMove{Cluster: name, From: from.Name, To: to, Reason: reason, MemoryBytes: int64(from.clusters[name].memoryBytes)})
-		if to != "" {
-			b.addCluster(to, name, from.clusters[name])
-			from.total = from.total.add(from.clusters[name], -1)
-			delete(from.clusters, name)
+	addMove := func(name string, from, to *cellUsage, reason string, refusals []string) {
+		move := api.PlannedMove{Cluster: name, From: from.Name, Reason: reason, Refusal: strings.Join(refusals, "; "), MemoryBytes: int64(from.clusters[name].memoryBytes)}
+		if to != nil {
+			move.To = to.Name
+			to.addCluster(name, from.reported.LedgerBytes[name], from.clusters[name])
+			from.removeCluster(name)
 		}
+		plan.Moves = append(plan.Moves, move)
+	}
+	addRequiredMove := func(name string, from *cellUsage, reason string) {
+		to, refusals := b.selectCell(b.describeCluster(name, from), from)
+		addMove(name, from, to, reason, refusals)
 	}
 	for _, cell := range cells {
 		for _, name := range cell.listLargestFirst() {
 			if pinned := b.index.FindPin(name); pinned != "" && pinned != cell.Name {
-				addMove(name, cell, b.selectCell(name, cell.Name), "pin")
+				addRequiredMove(name, cell, "pin")
 			} else if cell.State != api.CellActive {
-				addMove(name, cell, b.selectCell(name, cell.Name), "drain")
+				addRequiredMove(name, cell, "drain")
 			}
 		}
 	}
-	for name, from, to := b.findRelief(movable); name != ""; name, from, to = b.findRelief(movable) {
-		addMove(name, from, to.Name, "load")
+	for name, from, to := b.findRebalancingMove(movable); name != ""; name, from, to = b.findRebalancingMove(movable) {
+		addMove(name, from, to, "load", nil)
 	}
 	for index, cell := range cells {
 		plan.Cells[index].PlannedLoad = cell.computeLoad()
@@ -186,9 +236,9 @@ func (b *balancer) buildPlan() api.Plan {
 	return plan
 }
 
-// findRelief returns the first movable cluster of an overloaded cell whose move to the least loaded cell lowers the higher
-// of the two loads by at least half its share, or "". A smaller gain is not worth a pause.
-func (b *balancer) findRelief(movable map[*cellUsage][]string) (name string, from, to *cellUsage) {
+// findRebalancingMove returns the first movable cluster of an overloaded cell whose move to the least loaded eligible cell
+// lowers the higher of the two loads by at least half its share, or "". A smaller gain is not worth a pause.
+func (b *Balancer) findRebalancingMove(movable map[*cellUsage][]string) (name string, from, to *cellUsage) {
 	cells := b.listCells(api.Cell.TakesUnpinnedClusters)
 	var mean cellUsage
 	for _, cell := range cells {
@@ -203,8 +253,11 @@ func (b *balancer) findRelief(movable map[*cellUsage][]string) (name string, fro
 		}
 		for _, name := range movable[from] {
 			cluster, isPresent := from.clusters[name]
-			if isPresent && from.predictLoad(cluster, -1) <= load*(1-minRelief) && cells[0].predictLoad(cluster, 1) <= from.predictLoad(cluster, -0.5) {
-				return name, from, cells[0]
+			if !isPresent || from.predictLoad(cluster, -1) > load*(1-minRelief) {
+				continue
+			}
+			if to, _ := b.selectCell(b.describeCluster(name, from), nil); to != nil && to.predictLoad(cluster, 1) <= from.predictLoad(cluster, -0.5) {
+				return name, from, to
 			}
 		}
 	}

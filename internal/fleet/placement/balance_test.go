@@ -1,9 +1,8 @@
-package fleet
+package placement
 
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -18,12 +17,12 @@ func TestPlanFollowsPinsThenDrainsThenLoad(t *testing.T) {
 		Cells: []api.Cell{{Name: "full", Default: true}, {Name: "new", Shared: true}, {Name: "old", Default: true, State: api.CellDraining}, {Name: "europe"}},
 		Pins:  map[string]string{"eu-*": "europe", "eu-home": "full"},
 	})
-	plan := newBalancer(index, map[string]Load{
+	plan := NewBalancer(index, map[string]Load{
 		"full":   {LimitBytes: limit, LedgerBytes: map[string]int64{"eu-1": size, "eu-home": size, "us-1": size, "us-2": size}},
 		"new":    {LimitBytes: limit},
 		"old":    {LimitBytes: limit, LedgerBytes: map[string]int64{"us-3": size}},
 		"europe": {LimitBytes: limit},
-	}).buildPlan()
+	}, true).BuildPlan()
 	require.Equal(t, []api.PlannedMove{
 		{Cluster: "eu-1", From: "full", To: "europe", Reason: "pin", MemoryBytes: 100 << 20},
 		{Cluster: "us-3", From: "old", To: "new", Reason: "drain", MemoryBytes: 100 << 20},
@@ -44,7 +43,7 @@ func TestPlanNeverRaisesTheHighestLoad(t *testing.T) {
 				loads[name].LedgerBytes[fmt.Sprint(name, "-", index)] = size
 			}
 		}
-		plan := newBalancer(cellmap.NewIndex(cellMap), loads).buildPlan()
+		plan := NewBalancer(cellmap.NewIndex(cellMap), loads, true).BuildPlan()
 		var before, after float64
 		for _, cell := range plan.Cells {
 			before, after = max(before, cell.Load), max(after, cell.PlannedLoad)
@@ -69,30 +68,19 @@ func TestPlanFollowsTheScarcerResource(t *testing.T) {
 		},
 		"idle": {LimitBytes: limit, CoreCount: 1, LedgerBytes: map[string]int64{"large": 5 * size}, InputRates: map[string]int64{"large": 0}},
 	}
-	require.Equal(t, "idle", newBalancer(index, loads).selectCell("new", "busy"))
-	require.Equal(t, []api.PlannedMove{{Cluster: "b-hot", From: "busy", To: "idle", Reason: "load", MemoryBytes: 10 << 20}}, newBalancer(index, loads).buildPlan().Moves)
+	require.Equal(t, "idle", NewBalancer(index, loads, true).SelectOwner("new", "busy"))
+	require.Equal(t, []api.PlannedMove{{Cluster: "b-hot", From: "busy", To: "idle", Reason: "load", MemoryBytes: 10 << 20}}, NewBalancer(index, loads, true).BuildPlan().Moves)
 }
 
 func TestPlanPrefersShortPauses(t *testing.T) {
 	const limit = 1000 << 20
 	index := cellmap.NewIndex(api.CellMap{Cells: []api.Cell{{Name: "full", Shared: true}, {Name: "new", Shared: true}}})
-	plan := newBalancer(index, map[string]Load{
+	plan := NewBalancer(index, map[string]Load{
 		"full": {LimitBytes: limit, LedgerBytes: map[string]int64{"large": 59 << 20, "small-1": 29 << 20, "small-2": 29 << 20}},
 		"new":  {LimitBytes: limit},
-	}).buildPlan()
+	}, true).BuildPlan()
 	require.Equal(t, []api.PlannedMove{
 		{Cluster: "small-1", From: "full", To: "new", Reason: "load", MemoryBytes: 30 << 20},
 		{Cluster: "small-2", From: "full", To: "new", Reason: "load", MemoryBytes: 30 << 20},
 	}, plan.Moves)
-}
-
-func TestInputRateIgnoresOneBurstAndAReload(t *testing.T) {
-	var rates inputRates
-	for window, counter := range []int64{0, 500, 1_000_000, 100, 600} {
-		_, isKnown := rates.findRate("eu-1")
-		require.False(t, isKnown)
-		rates.record(time.Unix(0, 0).Add(time.Duration(window)*rateWindow), map[string]int64{"eu-1": counter})
-	}
-	rate, _ := rates.findRate("eu-1")
-	require.EqualValues(t, 100, rate)
 }

@@ -1,0 +1,29 @@
+package placement
+
+// Load is what a cell reports of its clusters, and of its ability to take more.
+type Load struct {
+	// LedgerBytes has a key for each cluster that the cell owns.
+	LedgerBytes map[string]int64 `json:"ledger_bytes"`
+	// InboundBytes has the ledgers of the clusters that are moving to the cell.
+	InboundBytes map[string]int64 `json:"inbound_bytes,omitempty"`
+	// LimitBytes is the most that the cell's ledgers may use.
+	LimitBytes int64 `json:"limit_bytes"`
+	// InputRates has the weight of input per second, for the clusters that have been in the cell long enough.
+	InputRates map[string]int64 `json:"input_rates,omitempty"`
+	CoreCount  int              `json:"core_count"`
+	// MissingSecret names a node that cannot read a secret of the cell's receivers, and that secret.
+	MissingSecret string `json:"missing_secret,omitempty"`
+	// ConfigDigest is that of the cell's configuration. It is empty in the reply of release 0.2.0.
+	ConfigDigest string `json:"config_digest,omitempty"`
+}
+
+// sumLedgerBytes returns the size of the ledgers that the cell has or is receiving, without that of the cluster excluded.
+func (l Load) sumLedgerBytes(excluded string) (totalBytes int64) {
+	for _, ledgers := range []map[string]int64{l.LedgerBytes, l.InboundBytes} {
+		for _, ledgerBytes := range ledgers {
+			totalBytes += ledgerBytes
+		}
+		totalBytes -= ledgers[excluded]
+	}
+	return totalBytes
+}
