@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/base/revision"
@@ -56,6 +58,27 @@ func (m *Mover) ApplyConfig(ctx context.Context, settings *config.Config, expect
 		return m.node.ApplyConfig(ctx, settings, expectedRevision)
 	}
 	return m.ShareConfig(ctx, settings, expectedRevision)
+}
+
+// CheckRetention fails if proposed would delete most verdicts or alerts of this cell, or of another that answers.
+func (m *Mover) CheckRetention(ctx context.Context, proposed config.Retention) error {
+	store, err := m.node.Verdicts()
+	if err != nil {
+		return err
+	}
+	err = store.Usage().CheckRetention(proposed)
+	if current, _ := m.node.GetRevisedConfig(); err == nil && m.usesFleetConfig() && (proposed != current.Retention || !m.ownership.HasSharedConfig()) {
+		loads := m.cells.ListLoads(ctx)
+		for _, cell := range slices.Sorted(maps.Keys(loads)) {
+			if cellErr := loads[cell].StoreUsage.CheckRetention(proposed); cellErr != nil {
+				err = fmt.Errorf("in cell %s, %w", cell, cellErr)
+			}
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w: confirm that with --allow-deletion, or the parameter allow_deletion=true", ErrInvalid, err)
+	}
+	return nil
 }
 
 // ShareConfig makes settings the configuration of every cell, unless it has changed since expectedRevision. It returns once

@@ -11,6 +11,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
@@ -25,6 +26,8 @@ type Load struct {
 	placement.Load
 	// UsesFleetConfig is as in Mover.usesFleetConfig.
 	UsesFleetConfig bool `json:"uses_fleet_config,omitempty"`
+	// StoreUsage is zero in the reply of release 0.2.0.
+	StoreUsage verdict.Usage `json:"store_usage,omitzero"`
 	// IsClosed reports that the cell will acknowledge no further action, has the verdicts of all that it has acknowledged,
 	// and has given the directory all its records.
 	IsClosed       bool `json:"is_closed,omitempty"`
@@ -57,6 +60,9 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 	// It is read after UsesFleetConfig, from which on it cannot change.
 	settings, _ := m.node.GetRevisedConfig()
 	load.ConfigDigest = hashJSON(settings)
+	if store, err := m.node.Verdicts(); err == nil {
+		load.StoreUsage = store.Usage()
+	}
 	// This precedes HasUndelivered, which then covers the resolutions.
 	load.ExpectedClusters = m.listExpectedClusters(s)
 	if load.IsClosed {

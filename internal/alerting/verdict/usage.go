@@ -15,7 +15,7 @@ const (
 	minUnconfirmedAge   = time.Hour
 )
 
-// Usage is the size of a Store.
+// Usage is the size of a Store. Cells exchange it as JSON.
 type Usage struct {
 	Verdicts, Alerts LogicalUsage
 	// Windows is the part of Verdicts that only window queries can still read.
@@ -27,19 +27,19 @@ type LogicalUsage struct {
 	RetainedBytes, LimitBytes int64
 	// EvictedBytes counts all data that the size limit has removed before its age limit.
 	EvictedBytes int64
-	// medianAge estimates the age that half of RetainedBytes has reached.
-	medianAge time.Duration
-	maxAge    time.Duration
+	// MedianAge estimates the age that half of RetainedBytes has reached.
+	MedianAge time.Duration
+	MaxAge    time.Duration
 }
 
 func (t *timeline) measureUsage(age time.Duration, limit limits) LogicalUsage {
-	usage := LogicalUsage{RetainedBytes: t.getRetainedBytes(), LimitBytes: limit.maxBytes, EvictedBytes: t.EvictedBytes, maxAge: limit.maxAge}
+	usage := LogicalUsage{RetainedBytes: t.getRetainedBytes(), LimitBytes: limit.maxBytes, EvictedBytes: t.EvictedBytes, MaxAge: limit.maxAge}
 	median := sort.Search(len(t.Segments), func(index int) bool { return t.Segments[index].TotalBytes-t.ExpiredBytes > usage.RetainedBytes/2 })
 	if median < len(t.Segments) {
-		usage.medianAge = age - t.Segments[median].Age
+		usage.MedianAge = age - t.Segments[median].Age
 	} else if usage.RetainedBytes > 0 {
 		// The open segment has no finer times than its start.
-		usage.medianAge = age - t.OpenSince
+		usage.MedianAge = age - t.OpenSince
 	}
 	return usage
 }
@@ -55,7 +55,7 @@ func (s *Store) publishUsage() {
 	s.usage.Verdicts.RetainedBytes += s.usage.Windows.RetainedBytes
 	if len(r.Windows.Segments) > 0 {
 		// Windows are asked for by time, whatever their size.
-		s.usage.Verdicts.medianAge = max(s.usage.Verdicts.medianAge, (r.Clock.Age-r.Windows.Segments[0].Age)/2)
+		s.usage.Verdicts.MedianAge = max(s.usage.Verdicts.MedianAge, (r.Clock.Age-r.Windows.Segments[0].Age)/2)
 	}
 }
 
@@ -73,17 +73,6 @@ func (u Usage) CheckRetention(proposed config.Retention) error {
 	return cmp.Or(u.Verdicts.checkLimits("verdict", r.getVerdictLimits()), u.Alerts.checkLimits("alert", r.getAlertLimits()))
 }
 
-// GetVerdictLimits returns the limits of verdicts under settings, with their defaults.
-func GetVerdictLimits(settings config.Retention) (maxAge time.Duration, maxBytes int64) {
-	limit := (&retention{Config: settings}).getVerdictLimits()
-	return limit.maxAge, limit.maxBytes
-}
-
-// GetAlertAge returns settings.AlertAge or its default.
-func GetAlertAge(settings config.Retention) time.Duration {
-	return (&retention{Config: settings}).getAlertLimits().maxAge
-}
-
 // CheckInitialRetention is Usage.CheckRetention for an empty store with the default limits.
 func CheckInitialRetention(proposed config.Retention) error {
 	var empty Store
@@ -95,7 +84,7 @@ func (u LogicalUsage) checkLimits(data string, proposed limits) error {
 	if proposed.maxBytes < min(u.LimitBytes, max(minUnconfirmedBytes, u.RetainedBytes/2)) {
 		return fmt.Errorf("retention.%s_bytes of %d would delete most %ss, which now take %d bytes", data, proposed.maxBytes, data, u.RetainedBytes)
 	}
-	if proposed.maxAge < min(u.maxAge, max(minUnconfirmedAge, u.medianAge)) {
+	if proposed.maxAge < min(u.MaxAge, max(minUnconfirmedAge, u.MedianAge)) {
 		return fmt.Errorf("retention.%s_age of %s would delete most %ss", data, config.Duration(proposed.maxAge), data)
 	}
 	return nil

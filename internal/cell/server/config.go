@@ -72,12 +72,8 @@ func (s *Server) putConfig(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if !allowsDeletion {
-		store, err := s.node.Verdicts()
-		if err != nil {
+		if err := s.mover.CheckRetention(r.Context(), settings.Retention); err != nil {
 			return err
-		}
-		if err := store.Usage().CheckRetention(settings.Retention); err != nil {
-			return newHTTPError(http.StatusBadRequest, "%w: confirm that with --allow-deletion, or the parameter allow_deletion=true", err)
 		}
 	}
 	if err := s.mover.ApplyConfig(r.Context(), settings, expectedRevision, isForFleet); err != nil {

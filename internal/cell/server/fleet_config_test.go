@@ -101,3 +101,10 @@ func TestNewClusterGoesToTheCellWhoseOwnConfigurationExpectsIt(t *testing.T) {
 	require.NoError(t, cells[0].handler.mover.AssignClusters(t.Context(), []string{name}))
 	require.Equal(t, "c2", cells[0].handler.options.Ownership.Index().FindRoute(name).Cell)
 }
+
+func TestRetentionThatDeletesTheDataOfAnotherCellNeedsAConfirmation(t *testing.T) {
+	cells := startCells(t, 2)
+	short := config.Config{Retention: config.Retention{AlertAge: config.Duration(time.Minute)}}
+	cells[0].applyOwnConfig(t, short)
+	require.ErrorContains(t, cells[0].applyConfig(t, short, true), "in cell c2, retention.alert_age of 1m")
+}
