@@ -5,7 +5,9 @@ import "math/bits"
 // The block format is described in docs/formats/action-block.md.
 
 const (
-	blockFormatVersion = 4
+	blockFormatVersion = 5
+	// baseBlockFormatVersion is the format of a block without a field of a later one, so that release 0.2.0 can read it.
+	baseBlockFormatVersion = 4
 	// oldestBlockFormatVersion is the oldest format that DecodeBlock reads. Stored blocks are never rewritten.
 	oldestBlockFormatVersion = 3
 	// obsoleteHeaderFieldCount is the number of integers that only the header of that format has.
@@ -89,6 +91,18 @@ func (c *blockContext) resetContext() {
 func (c *blockContext) getPrevious(f *field, index int) *string {
 	c.usedContexts[f.context/64] |= 1 << (f.context % 64)
 	return &c.previous[f.context][min(index, contextsPerName-1)]
+}
+
+// countFields returns the number of fields that a block of format version can store.
+func (s *schema) countFields(version uint64) int {
+	switch version {
+	case baseBlockFormatVersion:
+		return s.format4Count
+	case blockFormatVersion:
+		return len(s.fields)
+	default:
+		return s.denseCount
+	}
 }
 
 // listStoredFields returns the bit set of the fields that a block stores: the dense ones, then those of sparseFields.

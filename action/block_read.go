@@ -89,6 +89,9 @@ func MeasureBlock(data []byte) (actionCount, uncompressedBytes int) {
 	return header.actionCount, header.stringBytes + header.codeBytes
 }
 
+// HasFormat5Fields reports whether an action in a valid block sets a field that release 0.2.0 lacks.
+func HasFormat5Fields(data []byte) bool { return data[0] > baseBlockFormatVersion }
+
 type blockHeader struct {
 	version                             uint64
 	actionCount, stringBytes, codeBytes int
@@ -164,9 +167,9 @@ type blockReader struct {
 	decompressor        streamDecompressor
 	codes, text, random stream
 	// output is the memory of the decoded strings.
-	output          stream
-	table           []string
-	hasSparseFields bool
+	output        stream
+	table         []string
+	formatVersion uint64
 }
 
 func (r *blockReader) startBlock(header blockHeader, input *stream) error {
@@ -178,7 +181,7 @@ func (r *blockReader) startBlock(header blockHeader, input *stream) error {
 	}
 	r.codes, r.text, r.random = stream{data: data[:header.codeBytes]}, stream{data: data[header.codeBytes:]}, stream{data: random}
 	r.table = append(r.table[:0], predefinedStrings...)
-	r.hasSparseFields = header.version > oldestBlockFormatVersion
+	r.formatVersion = header.version
 	return nil
 }
 
@@ -241,8 +244,8 @@ func (r *blockReader) readNewString(code uint64, previous string) string {
 
 func (r *blockReader) readMessage(s *schema, message unsafe.Pointer) {
 	var sparseFields uint64
-	if s.denseCount < len(s.fields) && r.hasSparseFields {
-		sparseFields = uint64(r.codes.readCount(1<<(len(s.fields)-s.denseCount) - 1))
+	if sparseCount := s.countFields(r.formatVersion) - s.denseCount; sparseCount > 0 {
+		sparseFields = uint64(r.codes.readCount(1<<sparseCount - 1))
 	}
 	for remaining := s.listStoredFields(sparseFields); remaining != 0; remaining &= remaining - 1 {
 		f := &s.fields[bits.TrailingZeros64(remaining)]

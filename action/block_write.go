@@ -19,22 +19,16 @@ func AppendBlock(dst []byte, actions []*Action) []byte { return BlockBase{}.Appe
 // AppendBlock is the function AppendBlock, but the result can be decoded only with base.
 func (base BlockBase) AppendBlock(dst []byte, actions []*Action) []byte {
 	w := blockWriterPool.Get().(*blockWriter)
-	w.startBlock()
-	w.setBase(base)
-	for _, a := range actions {
-		body, message := inspectBody(a.Body)
-		w.writeHeader(a, body.kind)
-		w.writeMessage(body, message)
+	w.writeActions(base, actions, baseBlockFormatVersion)
+	if w.hasFormat5Field {
+		w.writeActions(base, actions, blockFormatVersion)
 	}
-	block := binary.AppendUvarint(append(w.block[:0], blockFormatVersion), uint64(len(actions)))
+	block := binary.AppendUvarint(append(w.block[:0], byte(w.formatVersion)), uint64(len(actions)))
 	block = binary.AppendUvarint(block, uint64(w.stringBytes))
 	block = binary.AppendUvarint(block, uint64(len(w.codes)))
 	block = protowire.AppendBytes(block, w.random)
 	w.block = w.compressor.appendStreams(block, w.codes, w.text, len(actions))
 	dst = append(dst, w.block...)
-
-	w.table.reset()
-	w.resetContext()
 	blockWriterPool.Put(w) // Not deferred: after a panic, the writer's state would corrupt the next block.
 	return dst
 }
@@ -45,6 +39,26 @@ type blockWriter struct {
 	codes, text, random, block []byte
 	table                      stringTable
 	stringBytes                int
+	formatVersion              uint64
+	// hasFormat5Field reports that a message of the block sets a field with sinceFormat5.
+	hasFormat5Field bool
+}
+
+// writeActions fills the streams. It stops at the first action that formatVersion cannot store.
+func (w *blockWriter) writeActions(base BlockBase, actions []*Action, formatVersion uint64) {
+	w.startBlock()
+	w.setBase(base)
+	w.formatVersion, w.hasFormat5Field = formatVersion, false
+	for _, a := range actions {
+		body, message := inspectBody(a.Body)
+		w.writeHeader(a, body.kind)
+		w.writeMessage(body, message)
+		if w.hasFormat5Field && formatVersion == baseBlockFormatVersion {
+			break
+		}
+	}
+	w.table.reset()
+	w.resetContext()
 }
 
 var blockWriterPool = sync.Pool{New: func() any { return &blockWriter{compressor: newStreamCompressor(), table: newStringTable()} }}
@@ -187,9 +201,10 @@ func (w *blockWriter) writeMessage(s *schema, message unsafe.Pointer) {
 	for index := s.denseCount; index < len(s.fields); index++ {
 		if !hasDefaultValue(&s.fields[index], message) {
 			sparseFields |= 1 << (index - s.denseCount)
+			w.hasFormat5Field = w.hasFormat5Field || index >= s.format4Count
 		}
 	}
-	if s.denseCount < len(s.fields) {
+	if s.denseCount < s.countFields(w.formatVersion) {
 		w.writeCode(sparseFields)
 	}
 	for remaining := s.listStoredFields(sparseFields); remaining != 0; remaining &= remaining - 1 {

@@ -133,6 +133,9 @@ type Bind struct {
 	Workload string
 	// HostAccess names the ways in which the pod reaches its node, such as "hostNetwork".
 	HostAccess []string
+	// Tentative says that the pod exists, but that the source cannot tell whether it occupies Node. The body changes nothing, so
+	// a snapshot keeps such a pod only if it is live.
+	Tentative bool
 }
 
 // Ingress says whether a pod needs an all_pods policy. If it is empty, its namespace needs one as a whole.
@@ -182,6 +185,9 @@ type Snapshot struct {
 	Coverage []CoverageGap
 	// Identity tells the cluster from another that is given the same name.
 	Identity string
+	// OmittedSources lists each PutCounter.Source and PutCharges.Source that could not be read. Their counters, with the charges
+	// on them, and their holders are kept. The union over all parts applies.
+	OmittedSources []string
 }
 
 // Transaction is part Part, counted from 0, of the Parts parts of one commit that makes several changes.

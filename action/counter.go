@@ -55,6 +55,10 @@ type PutCounter struct {
 	Units                    Units
 	// UID tells hardware from its predecessor of the same name. The holders that a new one finds are stale.
 	UID string
+	// Source names what the definition is read from, for Snapshot.OmittedSources.
+	Source string
+	// Unhealthy marks a device that must get no new holder. Without Limits, it keeps its former limits, units and UID.
+	Unhealthy bool
 }
 
 // DeleteCounter deletes the definition of a named counter. Its charges stay.
@@ -79,6 +83,15 @@ type PutCharges struct {
 	Existing bool
 	// Admitted reports that the node itself granted the host ports, possibly ones whose release commits later.
 	Admitted bool
+	// Pod ties the holder to a pod. Its Unbind deletes the holder, and until then a snapshot that omits the holder keeps it.
+	Pod string
+	// Record identifies the part of the source's input that the holder's own tenant can edit. A body with another Record than
+	// the holder's first one lowers no charge.
+	Record string
+	// FormerRecord is a Record that this one legitimately replaces.
+	FormerRecord string
+	// Source is as in PutCounter.
+	Source string
 }
 
 // Charge is what a holder takes from one named counter: Amounts, or in a family with holds, one hold.
@@ -116,12 +129,18 @@ func checkCounter(counter *PutCounter) error {
 	if counter.Family != FamilyCohort && len(counter.LendLimits)+len(counter.BorrowLimits) > 0 {
 		return errors.New("only the family cohort has lend_limits and borrow_limits")
 	}
+	if counter.Family != FamilyDevice && counter.Unhealthy {
+		return wrapField("unhealthy", errors.New("only the family device has a health"))
+	}
 	return nil
 }
 
-func checkDrawsFrom(charges *PutCharges) error {
+func checkHolder(charges *PutCharges) error {
 	if charges.DrawsFrom == charges.Holder {
 		return wrapField("draws_from", errors.New("names the holder itself"))
+	}
+	if charges.FormerRecord != "" && charges.Record == "" {
+		return wrapField("former_record", errors.New("requires record"))
 	}
 	return nil
 }

@@ -16,8 +16,10 @@ type schema struct {
 	// A field's Protocol Buffers number is its index plus 1, and blocks store fields in this order: a new field goes
 	// at the end and needs a new block format version.
 	fields []field
-	// denseCount is the number of leading fields without sinceFormat4.
+	// denseCount is the number of leading fields without sinceFormat4 or sinceFormat5.
 	denseCount int
+	// format4Count is the number of leading fields without sinceFormat5.
+	format4Count int
 	// container is set for a message that consists of one body.
 	container containers
 	// size is that of the Go struct.
@@ -70,6 +72,7 @@ const (
 	positive                            // an integer that must not be 0 when it is stated
 	unitMap                             // labels whose values are display units
 	sinceFormat4                        // a field that blocks store only if it is set, and those of format 3 never
+	sinceFormat5                        // the same, and a block that stores one has format 5
 )
 
 // defineSchema returns the schema of T. listFields describes the fields of the T that it gets. check may be nil.
@@ -80,8 +83,11 @@ func defineSchema[T any](listFields func(*T) []field, check func(*T) error) *sch
 		f := &s.fields[index]
 		f.offset, f.context = f.offset-uintptr(unsafe.Pointer(prototype)), registerFieldName(f.name)
 		f.key = newKeyPattern(f.name)
-		if f.flags&sinceFormat4 == 0 {
+		if f.flags&(sinceFormat4|sinceFormat5) == 0 {
 			s.denseCount = index + 1
+		}
+		if f.flags&sinceFormat5 == 0 {
+			s.format4Count = index + 1
 		}
 	}
 	if body, isBody := any(prototype).(Body); isBody {
@@ -93,7 +99,7 @@ func defineSchema[T any](listFields func(*T) []field, check func(*T) error) *sch
 	return s
 }
 
-const maxFieldNames = 80
+const maxFieldNames = 96
 
 // fieldNames is only appended to while the package initializes.
 var fieldNames []string

@@ -124,6 +124,7 @@ var bindSchema = defineSchema(func(m *Bind) []field {
 		newField("ingress", sinceFormat4, &m.Ingress),
 		newField("workload", sinceFormat4, &m.Workload),
 		newField("host_access", required|sinceFormat4, &m.HostAccess),
+		newField("tentative", sinceFormat5, &m.Tentative),
 	}
 }, checkIngress)
 
@@ -138,6 +139,7 @@ var snapshotSchema = defineSchema(func(m *Snapshot) []field {
 		newBodiesField("objects", &m.Objects, objectSchema),
 		newMessagesField("coverage", &m.Coverage, coverageGapSchema, func(a *arena) *slab[CoverageGap] { return &a.gaps }),
 		newField("identity", sinceFormat4, &m.Identity),
+		newField("omitted_sources", required|sinceFormat5, &m.OmittedSources),
 	}
 }, checkSnapshot)
 
@@ -168,6 +170,8 @@ var putCounterSchema = defineSchema(func(m *PutCounter) []field {
 		newField("borrow_limits", optional, &m.BorrowLimits),
 		newField("units", unitMap, &m.Units),
 		newField("uid", optional, &m.UID),
+		newField("source", sinceFormat5, &m.Source),
+		newField("unhealthy", sinceFormat5, &m.Unhealthy),
 	}
 }, checkCounter)
 
@@ -187,8 +191,12 @@ var putChargesSchema = defineSchema(func(m *PutCharges) []field {
 		newField("draws_from", optional, &m.DrawsFrom),
 		newField("existing", optional, &m.Existing),
 		newField("admitted", optional, &m.Admitted),
+		newField("pod", sinceFormat5, &m.Pod),
+		newField("record", sinceFormat5, &m.Record),
+		newField("former_record", sinceFormat5, &m.FormerRecord),
+		newField("source", sinceFormat5, &m.Source),
 	}
-}, checkDrawsFrom)
+}, checkHolder)
 
 var deleteChargesSchema = defineSchema(func(m *DeleteCharges) []field {
 	return []field{newField("holder", required, &m.Holder)}

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
@@ -133,6 +134,9 @@ func encodeShare(actions []*action.Action) *share {
 	s.snapshotBatches = appendBatches(nil, s.epoch, snapshotParts, 1)
 	for _, batch := range slices.Concat(s.batches, s.snapshotBatches) {
 		s.highestVersion = max(s.highestVersion, batch.HighestVersion)
+		if action.HasFormat5Fields(batch.Block) {
+			s.featureVersion = max(s.featureVersion, uint64(feature.BlockFormat5))
+		}
 	}
 	return s
 }
@@ -245,7 +249,7 @@ func (s *share) measureReceivedParts(waiting cluster.Waiting) (largestBytes int6
 }
 
 // findFeatureVersion returns the first feature version in which every node can decode described. A release that adds
-// a kind or a field adds a case here.
+// a kind adds a case here. The format of a block shows a new field.
 func findFeatureVersion(described *action.Action) uint64 {
 	if described.Body.Kind() >= action.KindTransaction {
 		return 2
