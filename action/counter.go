@@ -86,7 +86,7 @@ type PutCharges struct {
 	// Pod ties the holder to a pod. Its Unbind deletes the holder, and until then a snapshot that omits the holder keeps it.
 	Pod string
 	// Record identifies the part of the source's input that the holder's own tenant can edit. A body with another Record than
-	// the holder's first one lowers no charge.
+	// the holder's first one lowers no charge. One without a Record replaces the charges.
 	Record string
 	// FormerRecord is a Record that this one legitimately replaces.
 	FormerRecord string

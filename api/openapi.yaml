@@ -979,6 +979,7 @@ components:
                 objects: {type: array, items: {$ref: "#/components/schemas/ObjectBody"}}
                 coverage: {type: array, items: {$ref: "#/components/schemas/CoverageGap"}}
                 identity: {type: string}
+                omitted_sources: {$ref: "#/components/schemas/Strings"}
             transaction:
               type: object
               properties:
@@ -1146,6 +1147,7 @@ components:
             ingress: {type: string, enum: [open, closed]}
             workload: {type: string}
             host_access: {$ref: "#/components/schemas/Strings"}
+            tentative: {type: boolean}
         put_counter:
           type: object
           required: [family, name]
@@ -1157,6 +1159,8 @@ components:
             limits: {$ref: "#/components/schemas/Amounts"}
             lend_limits: {$ref: "#/components/schemas/Amounts"}
             borrow_limits: {$ref: "#/components/schemas/Amounts"}
+            source: {type: string}
+            unhealthy: {type: boolean}
             uid: {type: string}
             units: {$ref: "#/components/schemas/StringMap"}
         put_charges:
@@ -1168,6 +1172,10 @@ components:
             name: {type: string}
             charges: {type: array, items: {$ref: "#/components/schemas/Charge"}}
             draws_from: {type: string}
+            pod: {type: string}
+            record: {type: string}
+            former_record: {type: string}
+            source: {type: string}
             existing: {type: boolean}
             admitted: {type: boolean}
         put_role_binding:

@@ -16,6 +16,7 @@ type effects struct {
 	writer             string
 	isSnapshot         bool
 	isCrossTenantWrite bool
+	omittedSources     []string
 	// lastBinds and lastCharges have the last body that changed each pod and holder.
 	lastBinds         map[string]*action.Bind
 	lastCharges       map[string]*action.PutCharges
@@ -128,6 +129,9 @@ func (l *Ledger) checkWrite(body action.Body, done *effects) {
 }
 
 func (l *Ledger) applyBody(body action.Body, done *effects) {
+	if isTentativeBind(body) {
+		return
+	}
 	l.checkWrite(body, done)
 	switch body := body.(type) {
 	case *action.Snapshot:
@@ -164,6 +168,7 @@ func (l *Ledger) applyBody(body action.Body, done *effects) {
 			done.evaluatedPods[body.Pod] = pod{}
 		}
 		delete(l.pods, body.Pod)
+		l.deletePodHolders(body.Pod, done)
 		l.updateReleasedClaims()
 	case *action.PutCharges:
 		l.putCharges(body, done)
@@ -188,6 +193,7 @@ func (l *Ledger) putDefinition(body action.Body, done *effects) {
 		l.quotas[body.Tenant] = body.Limits
 	case *action.PutCounter:
 		key := namedKey{body.Family, body.Name}
+		body = l.keepLimitsOfUnhealthyDevice(body)
 		isUnchecked := false
 		for id, charging := range l.holders {
 			_, isCharging := charging.isExclusive[key]

@@ -338,6 +338,7 @@ func mergeParts(parts map[int]*action.Action) *action.Action {
 			part := parts[partIndex].Body.(*action.Snapshot)
 			whole.Objects = append(whole.Objects, part.Objects...)
 			whole.Coverage = append(whole.Coverage, part.Coverage...)
+			whole.OmittedSources = append(whole.OmittedSources, part.OmittedSources...)
 		}
 		merged.Body = whole
 	}

@@ -26,7 +26,9 @@ var (
 		action.KindPutCharges, action.KindPutCounter, action.KindPutCharges, action.KindPutCounter, action.KindPutCharges,
 		action.KindDeleteCharges, action.KindDeleteCounter, action.KindTransaction, action.KindSnapshot,
 	}
-	holdKinds = []action.Kind{
+	sourceName = rapid.SampledFrom([]string{"", "source0", "source1"})
+	recordName = rapid.SampledFrom([]string{"", "record0", "record1", "record2"})
+	holdKinds  = []action.Kind{
 		action.KindPutCharges, action.KindPutNamespace, action.KindPutCharges, action.KindDeleteCharges,
 		action.KindDeleteNamespace, action.KindTransaction, action.KindSnapshot,
 	}
@@ -37,6 +39,10 @@ var extendedSources = map[string]source{
 	"cohorts": {kinds: counterKinds, families: []action.Family{action.FamilyCohort}},
 	"quotas":  {kinds: counterKinds, families: []action.Family{action.FamilyQuota, action.FamilyQueue, action.FamilyFraction}},
 	"cards":   {kinds: append([]action.Kind{action.KindPutNode, action.KindDeleteNode}, counterKinds...), families: []action.Family{action.FamilyDevice}},
+	"kept charges": {
+		kinds:    append([]action.Kind{action.KindBind, action.KindUnbind}, counterKinds...),
+		families: []action.Family{action.FamilyQuota, action.FamilyDevice, action.FamilyAddress},
+	},
 	"holds":   {kinds: holdKinds, families: []action.Family{action.FamilyHostPort, action.FamilyAddress, action.FamilyVirtualFunction}},
 	"volumes": {kinds: holdKinds, families: []action.Family{action.FamilyVolume}},
 	"role bindings": {families: action.Families, kinds: []action.Kind{
@@ -153,6 +159,17 @@ func drawOptionalFields(t *rapid.T, body action.Body) {
 		if rarelyTrue.Draw(t, "incomplete") {
 			*body = action.PutPool{Name: body.Name, Node: body.Node, Retain: body.Retain, Incomplete: true}
 		}
+	case *action.PutCounter:
+		body.Source = sourceName.Draw(t, "source")
+		body.Unhealthy = body.Family == action.FamilyDevice && rarelyTrue.Draw(t, "unhealthy")
+	case *action.PutCharges:
+		body.Source, body.Record = sourceName.Draw(t, "source"), recordName.Draw(t, "record")
+		if body.Record != "" {
+			body.FormerRecord = recordName.Draw(t, "former_record")
+		}
+		if rapid.Bool().Draw(t, "has_pod") {
+			body.Pod = podID.Draw(t, "pod")
+		}
 	case *action.Allocate:
 		// Equal entries of one claim are interchangeable, so they must not differ in a field that is not compared.
 		for index := range body.Devices {
@@ -160,7 +177,7 @@ func drawOptionalFields(t *rapid.T, body action.Body) {
 		}
 	case *action.Bind:
 		body.Ungranted, body.Existing = rarelyTrue.Draw(t, "ungranted"), rarelyTrue.Draw(t, "existing")
-		body.Infrastructure = rarelyTrue.Draw(t, "infrastructure")
+		body.Infrastructure, body.Tentative = rarelyTrue.Draw(t, "infrastructure"), rarelyTrue.Draw(t, "tentative")
 		body.Ingress = rapid.SampledFrom([]action.Ingress{action.IngressOpen, action.IngressClosed, ""}).Draw(t, "ingress")
 		body.Workload = rapid.SampledFrom([]string{"Deployment/web", ""}).Draw(t, "workload")
 		body.HostAccess = listOf(rapid.SampledFrom([]string{"hostPID", "privileged"}), 2).Draw(t, "host_access")

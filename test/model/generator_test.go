@@ -247,6 +247,9 @@ func (s *source) drawSnapshot(t *rapid.T) *action.Snapshot {
 			snapshot.Objects = append(snapshot.Objects, object)
 		}
 	}
+	if s.families != nil && rapid.Bool().Draw(t, "has_omitted_source") {
+		snapshot.OmittedSources = []string{"source0"}
+	}
 	if s.families != nil && rarelyTrue.Draw(t, "has_coverage_gap") {
 		uncovered := rapid.SampledFrom([]api.Rule{api.RuleDeviceConflict, api.RuleCounterOvercommit, api.RuleNetworkUnprotected,
 			api.RuleVolumeConflict, api.RuleQuotaExceeded, api.RuleQueueExceeded, api.RuleForeignRoleBinding, api.RuleClusterRoleBinding}).Draw(t, "uncovered_rule")

@@ -41,6 +41,7 @@ func (k accountKey) getSubject() api.Subject {
 type holder struct {
 	name                         string
 	namespace, tenant, drawsFrom string
+	pod, record, source          string
 	amounts                      map[accountKey]int64
 	// isExclusive has each counter that the holder charges, and whether it has a hold there that is not shared.
 	isExclusive map[namedKey]bool
@@ -63,6 +64,7 @@ type namedMeasurement struct {
 func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
 	added := &holder{
 		name: body.Name, namespace: body.Namespace, tenant: l.getNamespaceOwner(body.Namespace), drawsFrom: body.DrawsFrom,
+		pod: body.Pod, record: body.Record, source: body.Source,
 		amounts: map[accountKey]int64{}, isExclusive: map[namedKey]bool{}, erases: set[namedKey]{},
 	}
 	former := l.holders[body.Holder]
@@ -81,6 +83,9 @@ func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
 				added.isExclusive[key] = false
 			}
 		}
+	}
+	if former != nil {
+		l.keepCharges(former, added, body.FormerRecord, done)
 	}
 	if !reflect.DeepEqual(former, added) {
 		done.lastCharges[body.Holder], l.holderVersions[body.Holder] = body, done.version
@@ -246,7 +251,7 @@ func (l *Ledger) findCounterCondition(key namedKey) (current Condition, isActive
 	holders := l.listHolders(key)
 	switch key.family {
 	case action.FamilyDevice:
-		return Condition{api.RuleUnknownDevice, current.Subject}, l.definitions[key] == nil && len(holders) > 0
+		return Condition{api.RuleUnknownDevice, current.Subject}, (l.definitions[key] == nil || l.getDefinition(key).Unhealthy) && len(holders) > 0
 	case action.FamilyVolume:
 		users := l.volumeUsers[key.name]
 		isHeldByTenant := slices.ContainsFunc(holders, func(h *holder) bool { return h.tenant != "" })

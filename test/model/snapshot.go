@@ -17,9 +17,10 @@ var definitionKinds = []action.Kind{
 // applySnapshot replaces the state. No verdict depends on the order of the objects.
 func (l *Ledger) applySnapshot(snapshot *action.Snapshot, done *effects) {
 	objects := indexObjects(joinPools(snapshot.Objects))
-	l.coverage = snapshot.Coverage
+	l.coverage, done.omittedSources = snapshot.Coverage, snapshot.OmittedSources
 	l.clearRepairedWrites(objects)
 	l.removeUnlistedObjects(objects, done)
+	maps.DeleteFunc(objects, func(_ objectKey, body action.Body) bool { return isTentativeBind(body) })
 	for _, body := range objects {
 		if node, isNode := body.(*action.PutNode); isNode && l.isNodeLive(node.Name) {
 			formerUID := l.nodes[node.Name].body.UID
@@ -72,12 +73,12 @@ func (l *Ledger) applySnapshot(snapshot *action.Snapshot, done *effects) {
 		for key := range former.isExclusive {
 			isVisible = isVisible || !isHidden(key)
 		}
-		if objects[objectKey{kind: action.KindPutCharges, name: id}] == nil && isVisible {
-			l.deleteCharges(id, done)
+		if objects[objectKey{kind: action.KindPutCharges, name: id}] == nil {
+			l.removeUnlistedHolder(id, isVisible, done)
 		}
 	}
 	for key := range l.definitions {
-		if objects[objectKey{action.KindPutCounter, string(key.family), key.name}] == nil && !isHidden(key) {
+		if objects[objectKey{action.KindPutCounter, string(key.family), key.name}] == nil && !isHidden(key) && !l.hasOmittedSource(key, done) {
 			l.deleteCounter(key)
 		}
 	}

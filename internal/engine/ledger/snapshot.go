@@ -27,7 +27,7 @@ func (l *Ledger) applySnapshot(work *workspace, source *partSource, output *Outp
 	}
 	keepsClaims := l.mayOmitClaims(listed)
 	l.startBatch(work, batch.Snapshot, []*action.Action{source.header}, listed.objectCount)
-	l.trackers.BeginSnapshot()
+	l.trackers.BeginSnapshot(listed.omittedSources)
 	l.pipeline.router.StartAction()
 	l.pipeline.router.RemoveUnlisted(listed, keepsClaims)
 	// The new objects take the memory of the removed ones and of the index.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
@@ -31,6 +32,7 @@ type snapshotIndex struct {
 	partKinds              []kindSet
 	objectCount, bindCount int
 	coverage               []action.CoverageGap
+	omittedSources         map[string]bool
 	// window has the keys that wait to be added or looked up together.
 	window     []fingerprint
 	results    []bool
@@ -49,6 +51,9 @@ func indexSnapshot(source *partSource) (*snapshotIndex, error) {
 		// The joiner may hold a pool of the previous part.
 		x.keys.reserve(len(snapshot.Objects) + 1)
 		x.coverage = appendGaps(x.coverage, snapshot.Coverage)
+		for _, name := range snapshot.OmittedSources {
+			store.Put(&x.omittedSources, strings.Clone(name), true)
+		}
 		for _, object := range snapshot.Objects {
 			x.partKinds[index] |= 1 << object.Kind()
 			joiner.Add(object, x.add)

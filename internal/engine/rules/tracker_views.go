@@ -31,6 +31,8 @@ type NamedCounterView interface {
 	GetFamily() action.Family
 	// IsDefined reports whether a put_counter is in force.
 	IsDefined() bool
+	// IsUnhealthy reports whether that put_counter is marked as unhealthy.
+	IsUnhealthy() bool
 	// CountHolders returns the number of holders that charge it directly.
 	CountHolders() int
 	// HasExclusiveHold reports whether a hold is not shared. For a volume, those since it was last erased count too.

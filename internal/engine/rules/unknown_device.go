@@ -21,9 +21,14 @@ var _ = register(Rule{
 		},
 	}, newHolderCheck(
 		func(c NamedCounterView) bool {
-			return c.GetFamily() == action.FamilyDevice && !c.IsDefined() && c.CountHolders() > 0
+			return c.GetFamily() == action.FamilyDevice && (!c.IsDefined() || c.IsUnhealthy()) && c.CountHolders() > 0
 		},
-		func(NamedCounterView) string { return "is charged, but is not published" },
+		func(c NamedCounterView) string {
+			if c.IsUnhealthy() {
+				return "is charged, but is unhealthy"
+			}
+			return "is charged, but is not published"
+		},
 	)},
 	Runbook: Runbook{
 		Violation: "An action adds a pending entry: one for a device that the pool does not list, or in an unknown pool. A " +

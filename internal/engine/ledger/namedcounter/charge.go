@@ -12,6 +12,10 @@ func (s *Set) addCharges(record handle, added *holder) {
 	if added.tenant == "" && added.namespace != "" {
 		s.unownedHolders.Add(added.namespace, record)
 	}
+	if added.pod != "" {
+		s.podHolders.Add(added.pod, record)
+		s.podHolderCount++
+	}
 	source := s.readSource(added)
 	for index := range added.charges {
 		charge := &added.charges[index]
@@ -38,6 +42,10 @@ func (s *Set) addCharges(record handle, added *holder) {
 func (s *Set) removeCharges(record handle, removed *holder) {
 	if removed.tenant == "" && removed.namespace != "" {
 		s.unownedHolders.Remove(removed.namespace, record)
+	}
+	if removed.pod != "" {
+		s.podHolders.Remove(removed.pod, record)
+		s.podHolderCount--
 	}
 	source := s.readSource(removed)
 	for index := range removed.charges {

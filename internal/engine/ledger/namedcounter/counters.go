@@ -44,6 +44,9 @@ type Set struct {
 	// unownedHolders lists, by namespace, the holders that have no tenant.
 	unownedHolders records.Multimap
 	detachedCount  int
+	// podHolders lists, by pod, the podHolderCount holders that end with one.
+	podHolders     records.Multimap
+	podHolderCount int
 	// tenantIndexes is a cache, which CountBytes leaves out.
 	tenantIndexes map[handle]tenantIndex
 
@@ -56,6 +59,8 @@ type Set struct {
 	addedVolumeUsers map[string]bool
 	// listedRules has the rules of the families that a snapshot lists.
 	listedRules map[api.Rule]bool
+	// omittedSources has the Snapshot.OmittedSources of a snapshot.
+	omittedSources map[string]bool
 
 	// These are buffers.
 	key, value       records.Writer
@@ -94,7 +99,7 @@ func (s *Set) ListResourceTables() []records.StoredTable {
 func (s *Set) ListContainers() []records.Container {
 	return []records.Container{
 		&s.definitions, &s.holders, &s.volumeUsers, &s.counters, &s.accounts, &s.drawn,
-		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.baselines, &s.uncheckedDevices, &s.formerLimits,
+		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.podHolders, &s.baselines, &s.uncheckedDevices, &s.formerLimits,
 	}
 }
 
@@ -121,6 +126,8 @@ type counter struct {
 	isDetached bool
 	// isDeleted marks a definition that lasts only as long as the counter is charged.
 	isDeleted bool
+	// isUnhealthy is PutCounter.Unhealthy of the definition.
+	isUnhealthy bool
 	// conditions are those of the counter as a whole.
 	conditions rules.Mask
 }

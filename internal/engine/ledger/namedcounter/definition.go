@@ -17,8 +17,12 @@ type definition struct {
 }
 
 func (s *Set) encodeDefinition(body *action.PutCounter, isDeleted bool) string {
-	return s.value.Reset().WriteFlag(isDeleted).WriteStrings(body.Parent, body.Node, body.UID).
-		WriteAmounts(body.Limits).WriteAmounts(body.LendLimits).WriteAmounts(body.BorrowLimits).WriteLabels(body.Units).String()
+	writer := s.value.Reset().WriteFlag(isDeleted).WriteStrings(body.Parent, body.Node, body.UID).
+		WriteAmounts(body.Limits).WriteAmounts(body.LendLimits).WriteAmounts(body.BorrowLimits).WriteLabels(body.Units)
+	if body.Source != "" || body.Unhealthy {
+		writer.WriteStrings(body.Source).WriteFlag(body.Unhealthy)
+	}
+	return writer.String()
 }
 
 func decodeDefinition(value string) (definition, error) {
@@ -27,6 +31,9 @@ func decodeDefinition(value string) (definition, error) {
 		Parent: reader.ReadString(), Node: reader.ReadString(), UID: reader.ReadString(), Limits: reader.AppendAmounts(nil),
 		LendLimits: reader.AppendAmounts(nil), BorrowLimits: reader.AppendAmounts(nil), Units: reader.ReadLabels(),
 	}}
+	if reader.HasFields() {
+		decoded.Source, decoded.Unhealthy = reader.ReadString(), reader.ReadFlag()
+	}
 	return decoded, reader.Finish()
 }
 
@@ -91,7 +98,11 @@ func (s *Set) CountRelinkedAccounts(family action.Family, name, parent string) i
 
 // PutCounter creates or replaces a definition.
 func (s *Set) PutCounter(body *action.PutCounter, stamp batch.Stamp) {
-	if target := s.findCounter(body.Family, body.Name); target != 0 {
+	target := s.findCounter(body.Family, body.Name)
+	if body.Unhealthy && len(body.Limits) == 0 {
+		body = s.keepLimits(target, body)
+	}
+	if target != 0 {
 		isUnchecked := s.takeUncheckedDevice(target)
 		if _, formerUID := s.getHardware(target); body.UID != "" && formerUID != body.UID && !isUnchecked {
 			change := s.touchCounter(target)
@@ -142,16 +153,6 @@ func (s *Set) DeleteCounter(family action.Family, name string) {
 	}
 }
 
-// ListUnlistedCounters returns the deletions of the definitions that the current snapshot has not put.
-func (s *Set) ListUnlistedCounters() []action.DeleteCounter {
-	var deletions []action.DeleteCounter
-	for _, key := range s.definitions.ListUnmarked() {
-		family, name, _ := decodeCounterKey(key)
-		deletions = append(deletions, action.DeleteCounter{Family: family, Name: name})
-	}
-	return deletions
-}
-
 func (s *Set) removeDefinition(target handle) {
 	removed := s.counters.Get(target)
 	s.definitions.Remove(removed.definition)
@@ -176,7 +177,7 @@ func (s *Set) applyDefinition(target, record handle, body *action.PutCounter) {
 	for _, limit := range body.BorrowLimits {
 		s.accounts.Get(s.ensureAccount(target, limit.Name)).borrowLimit = limit.Value
 	}
-	defined.definition = record
+	defined.definition, defined.isUnhealthy = record, body.Unhealthy
 	var parent handle
 	if body.Parent != "" {
 		parent = s.ensureCounter(body.Family, body.Parent)

@@ -10,13 +10,13 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
-	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // holder is a record of Set.holders. Its charges are sorted by compareCharges and have no duplicate. No amount is 0,
 // and a charge that is not a hold has an amount.
 type holder struct {
 	id, tenant, namespace, name, drawsFrom string
+	provenance
 	// stamp is the action that last changed it.
 	stamp   batch.Stamp
 	charges []action.Charge
@@ -109,6 +109,9 @@ func (s *Set) encodeHolder(h *holder) string {
 			writer.WriteAmounts(charge.Amounts)
 		}
 	}
+	if h.provenance != (provenance{}) {
+		writer.WriteStrings(h.pod, h.record, h.source)
+	}
 	return writer.String()
 }
 
@@ -130,6 +133,9 @@ func (b *holderBuffer) decode(id, value string) error {
 		}
 		b.charges = append(b.charges, charge)
 	}
+	if reader.HasFields() {
+		b.provenance = provenance{reader.ReadString(), reader.ReadString(), reader.ReadString()}
+	}
 	return reader.Finish()
 }
 
@@ -147,31 +153,37 @@ func (s *Set) readHolder(record handle, buffer *holderBuffer) *holder {
 func (s *Set) PutCharges(body *action.PutCharges, stamp batch.Stamp) {
 	after := holder{
 		id: body.Holder, namespace: body.Namespace, name: body.Name, drawsFrom: body.DrawsFrom,
-		stamp: stamp, charges: normalizeCharges(body.Charges),
+		provenance: provenance{body.Pod, body.Record, body.Source}, stamp: stamp, charges: normalizeCharges(body.Charges),
 	}
 	for index := range body.Charges {
 		s.MarkListed(body.Charges[index].Family)
 	}
 	record := s.holders.Find(body.Holder)
 	before := s.readHolder(record, &s.subject)
+	s.keepCharges(before, &after, body.FormerRecord)
 	switch {
 	case record == 0 || before.namespace != after.namespace || before.name != after.name:
 		after.tenant = s.getOwner(body.Namespace)
-	case before.drawsFrom == after.drawsFrom && slices.EqualFunc(before.charges, after.charges, areChargesEqual):
+	case before.drawsFrom == after.drawsFrom && before.provenance == after.provenance && slices.EqualFunc(before.charges, after.charges, areChargesEqual):
 		s.holders.Mark(record)
 		return
 	default:
 		after.tenant = before.tenant
 	}
+	change := s.replaceHolder(record, before, &after)
+	change.isExisting = body.Existing
+	change.isAdmitted = body.Admitted
+}
+
+// replaceHolder stores after instead of before, which is decoded from record. record is 0 for a new holder.
+func (s *Set) replaceHolder(record handle, before, after *holder) *holderChange {
 	if record != 0 {
 		s.removeCharges(record, before)
 		s.holders.Remove(record)
 	}
-	added := s.holders.Add(after.id, s.encodeHolder(&after))
-	change := s.holderChanges.Touch(s.holders.GetKey(added), holderChange{before: record, conversionIndex: len(s.conversions)})
-	change.isExisting = body.Existing
-	change.isAdmitted = body.Admitted
-	s.addCharges(added, &after)
+	added := s.holders.Add(after.id, s.encodeHolder(after))
+	s.addCharges(added, after)
+	return s.holderChanges.Touch(s.holders.GetKey(added), holderChange{before: record, conversionIndex: len(s.conversions)})
 }
 
 func (s *Set) restoreHolder(key, value string) error {
@@ -205,32 +217,6 @@ var familyRules = map[action.Family]api.Rule{
 	action.FamilyQuota: api.RuleQuotaExceeded, action.FamilyQueue: api.RuleQueueExceeded, action.FamilyCohort: api.RuleQueueExceeded,
 	action.FamilyHostPort: api.RuleHostPortConflict, action.FamilyAddress: api.RuleAddressConflict,
 	action.FamilyVirtualFunction: api.RuleVirtualFunctionConflict, action.FamilyVolume: api.RuleVolumeConflict,
-}
-
-// IsUncovered reports whether the current snapshot has a coverage gap for the rule of family, and lists nothing that this
-// rule checks. A source that lists something sees at least a part, whose deleted objects must not stay.
-func (s *Set) IsUncovered(family action.Family) bool {
-	return !s.listedRules[familyRules[family]] && s.context.Settings.IsUncovered(rules.Find(familyRules[family]))
-}
-
-// BeginSnapshot must precede the bodies of a snapshot.
-func (s *Set) BeginSnapshot() { s.listedRules = map[api.Rule]bool{} }
-
-// MarkListed records that the current action states a counter or a charge of family.
-func (s *Set) MarkListed(family action.Family) {
-	if s.context.Purpose == batch.Snapshot {
-		s.listedRules[familyRules[family]] = true
-	}
-}
-
-// RemoveUnlistedHolders removes the holders that the current snapshot has not put, unless they charge only uncovered families.
-func (s *Set) RemoveUnlistedHolders() {
-	for _, id := range s.holders.ListUnmarked() {
-		charges := s.readHolder(s.holders.Find(id), &s.subject).charges
-		if len(charges) == 0 || slices.ContainsFunc(charges, func(charge action.Charge) bool { return !s.IsUncovered(charge.Family) }) {
-			s.DeleteCharges(id)
-		}
-	}
 }
 
 // AdoptHolders gives the holders of a namespace that have no tenant its owner.

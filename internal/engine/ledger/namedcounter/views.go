@@ -117,6 +117,8 @@ func (s *Set) viewCounter(change counterChange) rules.NamedCounterView {
 
 func (v *counterView) IsDefined() bool { return v.getCounter().definition != 0 }
 
+func (v *counterView) IsUnhealthy() bool { return v.getCounter().isUnhealthy }
+
 func (v *counterView) CountHolders() int { return v.getCounter().holders.Len() }
 
 func (v *counterView) HasExclusiveHold() bool { return v.getCounter().exclusiveCount > 0 }

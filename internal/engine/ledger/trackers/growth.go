@@ -38,6 +38,9 @@ func EstimateGrowth(change action.Body) int64 {
 	case *action.PutCounter:
 		accountCount = len(body.Limits) + len(body.LendLimits) + len(body.BorrowLimits)
 	case *action.PutCharges:
+		if body.Pod != "" {
+			recordCount++
+		}
 		for _, charge := range body.Charges {
 			accountCount += 1 + len(charge.Amounts)
 		}

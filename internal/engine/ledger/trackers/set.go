@@ -104,9 +104,9 @@ func New(shared *batch.Context, host Host) *Set {
 	return s
 }
 
-// BeginSnapshot must precede the bodies of a snapshot.
-func (s *Set) BeginSnapshot() {
-	s.counters.BeginSnapshot()
+// BeginSnapshot must precede the bodies of a snapshot. omittedSources has its Snapshot.OmittedSources.
+func (s *Set) BeginSnapshot(omittedSources map[string]bool) {
+	s.counters.BeginSnapshot(omittedSources)
 	for _, table := range s.tables {
 		table.BeginSweep()
 	}
@@ -126,11 +126,18 @@ func (s *Set) Apply(body action.Body, stamp batch.Stamp) action.Body {
 	s.stamp = stamp
 	switch body := body.(type) {
 	case *action.Bind:
+		if body.Tentative {
+			if record := s.hostAccess.pods.Find(body.Pod); record != 0 {
+				s.hostAccess.pods.Mark(record)
+			}
+			return nil
+		}
 		s.inventory.observePod(body)
 		s.hostAccess.recordPlacement(body)
 		s.hostAccess.putPod(body)
 	case *action.Unbind:
 		s.hostAccess.removePod(body.Pod)
+		s.counters.DeletePodHolders(body.Pod)
 	case *action.Allocate:
 		s.uuids.putClaim(body)
 	case *action.Release:
@@ -173,9 +180,9 @@ func (s *Set) Apply(body action.Body, stamp batch.Stamp) action.Body {
 func (s *Set) isIgnored(body action.Body) bool {
 	switch body := body.(type) {
 	case *action.Bind:
-		return len(body.HostAccess) == 0 && s.hostAccess.pods.Len() == 0 && len(s.inventory.unknownLimits) == 0
+		return !body.Tentative && len(body.HostAccess) == 0 && s.hostAccess.pods.Len() == 0 && len(s.inventory.unknownLimits) == 0
 	case *action.Unbind:
-		return s.hostAccess.pods.Len() == 0
+		return s.hostAccess.pods.Len() == 0 && !s.counters.HasPodHolders()
 	case *action.Allocate:
 		return s.uuids.isIgnored(body)
 	case *action.Release:
@@ -213,11 +220,12 @@ func (s *Set) ChangeOwner(namespace string, isAdoption bool) {
 // If keepsClaims is set, it removes no claim.
 func (s *Set) RemoveUnlisted(keepsClaims bool) {
 	s.isTouched = true
-	s.counters.RemoveUnlistedHolders()
+	s.counters.RemoveUnlistedHolders(func(pod string) bool {
+		_, _, isLive := s.host.FindPod(pod)
+		return isLive
+	})
 	for _, deletion := range s.counters.ListUnlistedCounters() {
-		if !s.counters.IsUncovered(deletion.Family) {
-			s.inventory.deleteCounter(&deletion)
-		}
+		s.inventory.deleteCounter(&deletion)
 	}
 	if !keepsClaims {
 		for _, claim := range s.uuids.claims.ListUnmarked() {

@@ -1,0 +1,148 @@
+package namedcounter
+
+import (
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// This file decides what stays charged although the source does not state it. Only an observed release or the holder's end
+// lowers a charge.
+
+// provenance says where the charges of a holder come from. Its fields are those of action.PutCharges.
+type provenance struct{ pod, record, source string }
+
+// keepCharges adds to stated, the new state of a holder, what it must not lose of stored.
+func (s *Set) keepCharges(stored, stated *holder, formerRecord string) {
+	// A holder with neither a pod nor a record comes from a source that could state none, as before an upgrade.
+	isEdited := stated.record != "" && (stored.pod != "" || stored.record != "") &&
+		stored.record != stated.record && (formerRecord == "" || stored.record != formerRecord)
+	switch {
+	case isEdited && len(stored.charges) > 0:
+		// Drawing from another holder would lower the counter's use too.
+		stated.record, stated.drawsFrom = stored.record, stored.drawsFrom
+		stated.charges = raiseCharges(stated.charges, stored.charges)
+	case s.context.Purpose == batch.Snapshot && len(s.omittedSources) > 0:
+		stated.charges = raiseCharges(stated.charges, s.listChargesOfOmittedQuotas(stored))
+	}
+}
+
+// raiseCharges returns charges with each hold of minimums, and at least each of its amounts. It modifies neither.
+func raiseCharges(charges, minimums []action.Charge) []action.Charge {
+	raised := slices.Clone(charges)
+	for _, minimum := range minimums {
+		index, found := slices.BinarySearchFunc(raised, minimum, compareCharges)
+		if !found {
+			raised = slices.Insert(raised, index, minimum)
+			continue
+		}
+		amounts := map[string]int64{}
+		for _, amount := range slices.Concat(raised[index].Amounts, minimum.Amounts) {
+			amounts[amount.Name] = max(amounts[amount.Name], amount.Value)
+		}
+		raised[index].Amounts, raised[index].Shared = action.NewAmounts(amounts), raised[index].Shared && minimum.Shared
+		raised[index].Erases = raised[index].Erases || minimum.Erases
+	}
+	return raised
+}
+
+// listChargesOfOmittedQuotas returns the charges that the current snapshot cannot state: only a quota's definition says which
+// objects it applies to.
+func (s *Set) listChargesOfOmittedQuotas(stored *holder) (charges []action.Charge) {
+	for _, charge := range stored.charges {
+		if charge.Family == action.FamilyQuota && s.hasOmittedSource(s.findCounter(charge.Family, charge.Counter)) {
+			charges = append(charges, charge)
+		}
+	}
+	return charges
+}
+
+func (s *Set) hasOmittedSource(target handle) bool {
+	return len(s.omittedSources) > 0 && s.omittedSources[s.getDefinition(target).Source]
+}
+
+// HasPodHolders reports whether DeletePodHolders can have an effect.
+func (s *Set) HasPodHolders() bool { return s.podHolderCount > 0 }
+
+// DeletePodHolders removes the holders that end with pod.
+func (s *Set) DeletePodHolders(pod string) {
+	var ids []string
+	for record := range s.podHolders.All(pod) {
+		ids = append(ids, s.holders.GetKey(record))
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		s.DeleteCharges(id)
+	}
+}
+
+// BeginSnapshot must precede the bodies of a snapshot. omittedSources has its Snapshot.OmittedSources.
+func (s *Set) BeginSnapshot(omittedSources map[string]bool) {
+	s.listedRules, s.omittedSources = map[api.Rule]bool{}, omittedSources
+}
+
+// MarkListed records that the current action states a counter or a charge of family.
+func (s *Set) MarkListed(family action.Family) {
+	if s.context.Purpose == batch.Snapshot {
+		s.listedRules[familyRules[family]] = true
+	}
+}
+
+// isUncovered reports whether the current snapshot has a coverage gap for the rule of family, and lists nothing that this
+// rule checks. That stands for Snapshot.OmittedSources in a source that does not state them. One that lists something sees at
+// least a part, whose deleted objects must not stay.
+func (s *Set) isUncovered(family action.Family) bool {
+	return !s.listedRules[familyRules[family]] && s.context.Settings.IsUncovered(rules.Find(familyRules[family]))
+}
+
+// RemoveUnlistedHolders removes the holders whose end the current snapshot shows by omitting them.
+func (s *Set) RemoveUnlistedHolders(isPodLive func(pod string) bool) {
+	for _, id := range s.holders.ListUnmarked() {
+		record := s.holders.Find(id)
+		unlisted := s.readHolder(record, &s.subject)
+		isCovered := len(unlisted.charges) == 0 || slices.ContainsFunc(unlisted.charges, func(charge action.Charge) bool { return !s.isUncovered(charge.Family) })
+		if unlisted.pod != "" {
+			if !isPodLive(unlisted.pod) {
+				s.DeleteCharges(id)
+			}
+			continue
+		}
+		if s.omittedSources[unlisted.source] || !isCovered {
+			continue
+		}
+		if kept := s.listChargesOfOmittedQuotas(unlisted); len(kept) == 0 {
+			s.DeleteCharges(id)
+		} else if len(kept) < len(unlisted.charges) {
+			reduced := *unlisted
+			reduced.charges = kept
+			s.replaceHolder(record, unlisted, &reduced)
+		}
+	}
+}
+
+// ListUnlistedCounters returns the deletions of the definitions whose end the current snapshot shows by omitting them.
+func (s *Set) ListUnlistedCounters() []action.DeleteCounter {
+	var deletions []action.DeleteCounter
+	for _, key := range s.definitions.ListUnmarked() {
+		family, name, _ := decodeCounterKey(key)
+		if !s.isUncovered(family) && !s.hasOmittedSource(s.counters.Find(key)) {
+			deletions = append(deletions, action.DeleteCounter{Family: family, Name: name})
+		}
+	}
+	return deletions
+}
+
+// keepLimits returns body with the limits, units and UID of target, which may be 0. A failed device may report no size, while
+// its holders go on using it.
+func (s *Set) keepLimits(target handle, body *action.PutCounter) *action.PutCounter {
+	var former definition
+	if target != 0 {
+		former = s.getDefinition(target)
+	}
+	kept := *body
+	kept.Limits, kept.Units, kept.UID = former.Limits, former.Units, former.UID
+	return &kept
+}

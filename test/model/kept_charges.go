@@ -1,0 +1,75 @@
+package model
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+func isTentativeBind(body action.Body) bool {
+	bind, isBind := body.(*action.Bind)
+	return isBind && bind.Tentative
+}
+
+func (l *Ledger) hasOmittedSource(key namedKey, done *effects) bool {
+	return slices.Contains(done.omittedSources, l.getDefinition(key).Source)
+}
+
+func (l *Ledger) isOmittedQuota(key namedKey, done *effects) bool {
+	return key.family == action.FamilyQuota && l.hasOmittedSource(key, done)
+}
+
+// keepCharges raises added, which replaces former, to the charges that its body cannot lower.
+func (l *Ledger) keepCharges(former, added *holder, formerRecord string, done *effects) {
+	isEdited := len(former.isExclusive) > 0 && former.pod+former.record != "" && added.record != "" && former.record != added.record &&
+		(formerRecord == "" || former.record != formerRecord)
+	if isEdited {
+		added.record, added.drawsFrom = former.record, former.drawsFrom
+	}
+	for key, isExclusive := range former.isExclusive {
+		if isEdited || l.isOmittedQuota(key, done) {
+			added.isExclusive[key] = added.isExclusive[key] || isExclusive
+			added.erases.addIf(former.erases[key], key)
+		}
+	}
+	for key, amount := range former.amounts {
+		if isEdited || l.isOmittedQuota(key.namedKey, done) {
+			added.amounts[key] = max(added.amounts[key], amount)
+		}
+	}
+}
+
+func (l *Ledger) deletePodHolders(pod string, done *effects) {
+	for id, current := range l.holders {
+		if current.pod == pod {
+			l.deleteCharges(id, done)
+		}
+	}
+}
+
+// removeUnlistedHolder removes what a snapshot does not keep of a holder. isVisible is false if a coverage gap hides its families.
+func (l *Ledger) removeUnlistedHolder(id string, isVisible bool, done *effects) {
+	kept := *l.holders[id]
+	if kept.pod != "" && l.pods[kept.pod] != nil || kept.pod == "" && (!isVisible || slices.Contains(done.omittedSources, kept.source)) {
+		return
+	}
+	kept.isExclusive, kept.amounts = maps.Clone(kept.isExclusive), maps.Clone(kept.amounts)
+	maps.DeleteFunc(kept.isExclusive, func(key namedKey, _ bool) bool { return !l.isOmittedQuota(key, done) })
+	maps.DeleteFunc(kept.amounts, func(key accountKey, _ int64) bool { return !l.isOmittedQuota(key.namedKey, done) })
+	if kept.pod != "" || len(kept.isExclusive) == 0 {
+		l.deleteCharges(id, done)
+		return
+	}
+	kept.erases = set[namedKey]{}
+	l.holders[id] = &kept
+}
+
+func (l *Ledger) keepLimitsOfUnhealthyDevice(body *action.PutCounter) *action.PutCounter {
+	if !body.Unhealthy || len(body.Limits) > 0 {
+		return body
+	}
+	former, kept := l.getDefinition(namedKey{body.Family, body.Name}), *body
+	kept.Limits, kept.Units, kept.UID = former.Limits, former.Units, former.UID
+	return &kept
+}
