@@ -208,6 +208,9 @@ func (m *ownRuleMachine) listStated(next *action.Action) (stated map[ownConditio
 	}
 	stated = map[ownCondition]bool{}
 	for _, change := range listChanges(next) {
+		if bind, isBind := change.(*action.Bind); isBind && bind.Tentative {
+			continue
+		}
 		if kind, isObject := kinds[change.Kind()]; isObject {
 			stated[ownCondition{kind: kind, key: action.GetKey(change).Name}] = true
 		}
