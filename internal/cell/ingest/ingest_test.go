@@ -221,7 +221,7 @@ func TestFailedEntryFailsItsRequestOnceAndDropsTheRest(t *testing.T) {
 
 func TestNewFieldWaitsForItsFeatureVersion(t *testing.T) {
 	for holder, expectedVersion := range map[*action.PutCharges]uint64{{Holder: "a"}: 2, {Holder: "a", Pod: "p"}: 3} {
-		request := NewRequest([]action.Action{{Cluster: "eu-1", Version: 1, Body: &action.Snapshot{Parts: 1, Objects: []action.Body{holder}}}})
+		request := NewRequest([]action.Action{{Cluster: "eu-1", Version: 1, Body: &action.Transaction{Parts: 1, Changes: []action.Body{holder}}}})
 		require.Equal(t, expectedVersion, request.shares[0].featureVersion)
 	}
 }
