@@ -119,6 +119,17 @@ type Evidence struct {
 	Holders     []Holder    `json:"holders,omitempty"`
 	HolderCount int         `json:"holder_count,omitempty"`
 	Republishes []Republish `json:"republishes,omitempty"`
+	// Uncertainty is set if the input also fits a history in which the subject breaks no rule.
+	Uncertainty *Uncertainty `json:"uncertainty,omitempty"`
+}
+
+// Uncertainty states two histories that the input does not distinguish.
+type Uncertainty struct {
+	// Reason is a stable identifier, such as "replaced-hardware".
+	Reason string `json:"reason"`
+	// IfSafe and IfViolated are clauses that state what has happened in either case.
+	IfSafe     string `json:"if_safe"`
+	IfViolated string `json:"if_violated"`
 }
 
 // CounterUsage is the state of a counter.

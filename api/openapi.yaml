@@ -1348,6 +1348,14 @@ components:
         holders: {type: array, items: {$ref: "#/components/schemas/Holder"}}
         holder_count: {type: integer}
         republishes: {type: array, items: {$ref: "#/components/schemas/Republish"}}
+        uncertainty:
+          type: object
+          description: Present if the input also fits a history in which the subject breaks no rule.
+          required: [reason, if_safe, if_violated]
+          properties:
+            reason: {type: string}
+            if_safe: {type: string}
+            if_violated: {type: string}
     Holder:
       type: object
       required: [charge, version]

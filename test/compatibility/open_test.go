@@ -175,6 +175,12 @@ func TestBackupRestores(t *testing.T) {
 			}
 		}
 		requireState(t, expected.BackupState, cell)
+		// The backup precedes the replacement of that node, so the present feature version evaluates it.
+		for index, verdict := range expected.FinalVerdicts {
+			if filepath.Base(directory) == "v0.2.0" && verdict.ID == replacedNodeCluster+":5" {
+				expected.FinalVerdicts[index].Verdict = api.OutcomeUnchecked
+			}
+		}
 		sendLines(t, cell.Nodes[0].Client, expected.LoggedActions)
 		requireChainsContinue(t, cell, expected)
 	})

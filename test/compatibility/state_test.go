@@ -65,6 +65,9 @@ func readState(t *testing.T, cellClient *client.Client) (state cellState) {
 	return state
 }
 
+// replacedNodeCluster has, in the fixture of release 0.2.0, a node that version 5 replaces by a smaller one under its pod.
+const replacedNodeCluster = "case35.eu-1"
+
 // requireState requires that the cell answers with every field of expected. It may add fields that the release which
 // wrote expected did not have.
 func requireState(t *testing.T, expected cellState, cell *localcell.Cell) {
@@ -76,6 +79,10 @@ func requireState(t *testing.T, expected cellState, cell *localcell.Cell) {
 		counts := &actual.Clusters[index].Findings
 		*counts = slices.DeleteFunc(*counts, func(count api.FindingCount) bool { return count.Rule == api.FindingCapacityWithdrawn })
 	}
+	// It also pages for the lasting excess of the fixture's replaced node, which the release left without a page.
+	actual.Incidents = slices.DeleteFunc(actual.Incidents, func(incident api.Incident) bool {
+		return incident.Cluster == replacedNodeCluster && incident.Rule == api.IncidentExistingConditions
+	})
 	for _, state := range []cellState{expected, actual} {
 		// A release may assign a cluster to other logs, and an open incident describes what stands at the time of reading.
 		for index := range state.Clusters {

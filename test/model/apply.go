@@ -66,7 +66,8 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		uncheckedOccupancies: set[Condition]{}, raisedAccounts: set[accountKey]{}, existingPods: map[string]pod{},
 		awaitedCounters: set[counterKey]{}, reidentifiedCounters: set[namedKey]{}, definedCounters: set[namedKey]{}, reidentifiedNodes: set[string]{},
 	}
-	l.chargedCapacities = set[counterKey]{}
+	l.chargedCapacities, l.isUnchecked = set[counterKey]{}, false
+	l.actionCount++
 	before := l.measureUnchangedState()
 	l.applyBody(next.Body, done)
 	l.eraseVolumes(done.erasedVolumes)
@@ -300,7 +301,7 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 			isRaised := isUnknown && (isMoved || request.Value > former) || !isMoved && bound.uncheckedResources[request.Name]
 			unchecked.addIf((!isChecked || !isMoved && request.Value <= former) && request.Value > 0 && isRaised, request.Name)
 		}
-		bound.bindOrdinal, bound.uncheckedResources = l.bindCount, unchecked
+		bound.bindOrdinal, bound.changedAt, bound.uncheckedResources = l.bindCount, l.actionCount, unchecked
 	}
 	l.recordPlacement(bound, body.Node, done)
 	if bound.node != body.Node || len(bound.hostAccess) == 0 {
@@ -345,6 +346,7 @@ func (l *Ledger) forgetUnusedObjects(after *measurement) {
 	maps.DeleteFunc(l.pools, func(name string, pool *published[action.PutPool]) bool {
 		return pool.isDeleted && !after.isNamed[objectKey{kind: action.KindPutPool, name: name}]
 	})
+	maps.DeleteFunc(l.lastStaleNodeActions, func(name string, _ int) bool { return l.nodes[name] == nil })
 	maps.DeleteFunc(l.pendingRenames, func(key counterKey, _ string) bool { return l.pools[key.owner] == nil })
 	maps.DeleteFunc(l.formerCosts, func(key deviceKey, _ action.Amounts) bool { return l.pools[key.pool] == nil })
 }

@@ -178,7 +178,7 @@ func (c *Chain) applyAction(next *action.Action) {
 	if c.hasNewArrivals {
 		c.lostUpToVersion = 0
 	}
-	c.verdicts[next.Version] = NewVerdict(next, c.ledger.Apply(next))
+	c.verdicts[next.Version] = c.ledger.Evaluate(next)
 }
 
 func (c *Chain) loseVersionsUpTo(version int64) {
@@ -312,6 +312,15 @@ func CheckActions(actions []action.Action, pricing Pricing) []api.Verdict {
 		verdicts = append(verdicts, chain.Verdicts()...)
 	}
 	return verdicts
+}
+
+// Evaluate is Apply, but returns the verdict.
+func (l *Ledger) Evaluate(next *action.Action) api.Verdict {
+	rules := l.Apply(next)
+	if len(rules) == 0 && l.isUnchecked {
+		return api.Verdict{ID: next.ID(), Verdict: api.OutcomeUnchecked}
+	}
+	return NewVerdict(next, rules)
 }
 
 // NewVerdict returns the verdict of an evaluated action that broke rules.

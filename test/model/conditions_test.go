@@ -36,11 +36,13 @@ func (m *conditionMachine) commitAction(t require.TestingT, next *action.Action)
 	expected := m.model.Apply(next)
 	m.ruleCounts.addRules(expected)
 	var actual []api.Rule
-	for _, alert := range m.applyActions(t, next).Alerts {
+	output := m.applyActions(t, next)
+	for _, alert := range output.Alerts {
 		requireCompleteAlert(t, next, alert)
 		actual = append(actual, alert.Rules...)
 	}
 	require.Equal(t, expected, actual, "rules of %s", next.ID())
+	require.Equal(t, len(expected) == 0 && m.model.IsUnchecked(), len(output.Unchecked) > 0, "whether %s is unchecked", next.ID())
 }
 
 func (m *conditionMachine) advanceClock(t *rapid.T) {

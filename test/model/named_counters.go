@@ -59,6 +59,8 @@ type namedMeasurement struct {
 	volumeUsers map[string]map[string]bool
 	// accountsByHolder has the accounts that the charges of each holder reach.
 	accountsByHolder map[string]set[accountKey]
+	// changedAt is a copy of Ledger.holderActions.
+	changedAt map[string]int
 }
 
 func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
@@ -88,7 +90,7 @@ func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
 		l.keepCharges(former, added, body.FormerRecord, done)
 	}
 	if !reflect.DeepEqual(former, added) {
-		done.lastCharges[body.Holder], l.holderVersions[body.Holder] = body, done.version
+		done.lastCharges[body.Holder], l.holderVersions[body.Holder], l.holderActions[body.Holder] = body, done.version, l.actionCount
 	}
 	l.holders[body.Holder] = added
 	l.recordVolumeUse(added)
@@ -262,7 +264,7 @@ func (l *Ledger) findCounterCondition(key namedKey) (current Condition, isActive
 }
 
 func (l *Ledger) measureNamedCounters(m *measurement) {
-	m.named = namedMeasurement{map[string]holder{}, map[accountKey]*big.Int{}, map[accountKey]*big.Int{}, map[string]map[string]bool{}, map[string]set[accountKey]{}}
+	m.named = namedMeasurement{map[string]holder{}, map[accountKey]*big.Int{}, map[accountKey]*big.Int{}, map[string]map[string]bool{}, map[string]set[accountKey]{}, maps.Clone(l.holderActions)}
 	for volume, users := range l.volumeUsers {
 		m.named.volumeUsers[volume] = maps.Clone(users)
 	}
@@ -296,6 +298,7 @@ func (c *comparison) findNamedNodeUID(key namedKey) string {
 }
 
 func (c *comparison) evaluateNamedCounters() {
+	c.updateReplacedDevices()
 	for key, uid := range c.holderNodeUIDs {
 		if uid != "" && uid == c.findNamedNodeUID(key) {
 			delete(c.replacedCounters, key)
@@ -353,6 +356,8 @@ func (c *comparison) evaluateNamedCounters() {
 		c.broken.addIf(!isAdmitted, api.RuleHostPortConflict)
 	}
 	for key := range isCharged {
+		c.raisedAccounts.addIf(!c.isSnapshot && c.raisesSuccessorCharges(key), key)
+		c.isUnchecked = c.isUnchecked || c.isSnapshot && c.raisesSuccessorCharges(key) && !c.IsUncovered(api.RuleCounterOvercommit)
 		c.raisedAccounts.addIf(c.after.named.used[key].Cmp(cmp.Or(c.before.named.used[key], new(big.Int))) > 0, key)
 	}
 	for key, amount := range raised {
@@ -370,6 +375,7 @@ func (c *comparison) evaluateNamedCounters() {
 		case c.raisedAccounts[key]:
 			c.broken[rule] = true
 		case c.replacedCounters[key.namedKey]:
+			c.addUncheckedIf(rule == api.RuleCounterOvercommit && formerUse.Sign() > 0 && limit.Sign() > 0, Condition{rule, key.getSubject()})
 		case rule == api.RuleCounterOvercommit && formerUse.Cmp(limit) > 0 && (formerLimit == nil || formerLimit.Cmp(limit) > 0):
 			c.broken.addIf(!c.isSnapshot, api.RuleCapacityShrunk)
 			c.broken.addIf(c.isSnapshot && !c.before.conditions[Condition{rule, key.getSubject()}], rule)
@@ -385,18 +391,20 @@ func (c *comparison) updateDeviceBaselines() {
 	getLimit := func(m *measurement, key accountKey) int64 {
 		return cmp.Or(m.named.limits[key], big.NewInt(math.MaxInt64)).Int64()
 	}
-	baselines := map[accountKey]deviceBaseline{}
+	baselines, unconfirmedRaises := map[accountKey]deviceBaseline{}, map[accountKey]unconfirmedRaise{}
 	for key, used := range c.after.named.used {
 		current, wasUsed := c.deviceBaselines[key]
 		limit, formerLimit := getLimit(c.after, key), getLimit(c.before, key)
 		isRaised, mayHaveBeenIdle := limit > max(current.value, formerLimit), c.isSnapshot
-		isRepriced := false
+		repricedAmount := new(big.Int)
 		for id, charging := range c.after.named.holders {
 			for charged, before := range c.before.named.holders[id].amounts {
 				lineage, _ := c.listLineage(charged.namedKey)
 				after, scaled := charging.amounts[charged], scaleAmount(before, action.Amount{Value: max(formerLimit, 1)}, action.Amount{Value: limit})
 				isProportional := after > before && max(scaled-after, after-scaled) <= scaled/100
-				isRepriced = isRepriced || isProportional && charged.resource == key.resource && slices.Contains(lineage, key.namedKey)
+				if isProportional && charged.resource == key.resource && slices.Contains(lineage, key.namedKey) {
+					repricedAmount.Add(repricedAmount, big.NewInt(after-before))
+				}
 			}
 			mayHaveBeenIdle = mayHaveBeenIdle && (!c.after.named.accountsByHolder[id][key] || !c.before.named.accountsByHolder[id][key])
 		}
@@ -404,7 +412,17 @@ func (c *comparison) updateDeviceBaselines() {
 			continue
 		}
 		unit, _ := c.getDefinition(key.namedKey).Units.Get(key.resource)
-		if !wasUsed || current.value == 0 || current == (deviceBaseline{value: math.MaxInt64}) || c.reidentifiedCounters[key.namedKey] || isRaised && (mayHaveBeenIdle || current.raisedFrom == 0 && (isRepriced || unit == action.UnitMicro && limit%action.WholeFraction == 0)) {
+		countsDevices := unit == action.UnitMicro && limit%action.WholeFraction == 0
+		isBelieved := !wasUsed || current.value == 0 || current == (deviceBaseline{value: math.MaxInt64}) || isRaised && mayHaveBeenIdle
+		isDerived := c.reidentifiedCounters[key.namedKey] || isRaised && current.raisedFrom == 0 && (repricedAmount.Sign() > 0 || countsDevices)
+		unconfirmed := c.unconfirmedRaises[key]
+		if isDerived && !isBelieved && !countsDevices {
+			unconfirmed = unconfirmed.addRaise(cmp.Or(current.raisedFrom, current.value), repricedAmount)
+		}
+		if unconfirmed.from > 0 && unconfirmed.from < limit && used.Sign() > 0 && !mayHaveBeenIdle {
+			unconfirmedRaises[key] = unconfirmed.limitRepricedAmount(used, limit)
+		}
+		if isBelieved || isDerived {
 			baselines[key] = deviceBaseline{value: limit}
 			continue
 		}
@@ -422,5 +440,13 @@ func (c *comparison) updateDeviceBaselines() {
 		}
 		baselines[key] = current
 	}
-	c.deviceBaselines = baselines
+	wasInflated := set[accountKey]{}
+	for key := range unconfirmedRaises {
+		wasInflated[key] = c.exceedsRaise(c.before, key) || c.unconfirmedRaises[key].isExceeded(c.before.named.used[key])
+	}
+	c.deviceBaselines, c.unconfirmedRaises = baselines, unconfirmedRaises
+	for key, unconfirmed := range unconfirmedRaises {
+		isUncertain := !wasInflated[key] && !c.exceedsRaise(c.after, key) && unconfirmed.isExceeded(c.after.named.used[key])
+		c.isUnchecked = c.isUnchecked || isUncertain && !c.IsUncovered(api.RuleCapacityInflated)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
-	"math/big"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -99,8 +98,8 @@ func (l *Ledger) listRememberedConditions(current *measurement) []Condition {
 	for subject := range l.foreignWrites {
 		conditions[Condition{api.RuleCrossTenantWrite, subject}] = true
 	}
-	for key, baseline := range l.deviceBaselines {
-		isInflated := baseline.raisedFrom > 0 && current.named.used[key].Cmp(big.NewInt(baseline.raisedFrom)) > 0
+	for key := range l.deviceBaselines {
+		isInflated := l.exceedsRaise(current, key) || l.unconfirmedRaises[key].isExceeded(current.named.used[key])
 		conditions.addIf(isInflated, Condition{api.RuleCapacityInflated, key.getSubject()})
 	}
 	for claimID := range l.lostGrants {

@@ -58,7 +58,9 @@ func (l *Ledger) putNode(body *action.PutNode, done *effects) {
 			if wasLive && formerTenant != body.Tenant || !wasLive && !isOnOwnNode {
 				placed.dedication = body.Tenant
 			}
-			done.replacedNodes.addIf(isNew, body.Name)
+			if isNew {
+				done.replacedNodes[body.Name], l.lastStaleNodeActions[body.Name] = true, l.actionCount
+			}
 		}
 	}
 }

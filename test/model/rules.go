@@ -82,6 +82,7 @@ func (c *comparison) findBrokenRules() set[api.Rule] {
 	c.evaluateReleases()
 	c.evaluateEntries()
 	c.evaluateRejections()
+	c.evaluateReplacedNodes()
 	return c.broken
 }
 
@@ -172,7 +173,9 @@ func (c *comparison) evaluateCounters() {
 		if key.kind == nodeCounter && hadLimit && !c.isSnapshot && c.after.nodes[key.owner].UID != "" {
 			isRaised = isRaised || raised.Cmp(big.NewInt(max(limit, formerLimit))) > 0
 		}
-		rule := overLimitRules[key.kind]
+		rule, isSuccessorOver := overLimitRules[key.kind], isCharged && c.raisesSuccessorUse(key, limit)
+		isRaised = isRaised || isSuccessorOver && !c.isSnapshot
+		c.isUnchecked = c.isUnchecked || isSuccessorOver && c.isSnapshot && !c.IsUncovered(rule)
 		if !c.after.isUsedAbove(key, limit) {
 			baseline, hasBaseline := c.baselines[key]
 			c.broken.addIf(hasBaseline && (isRaised || baseline > 0) && c.after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
@@ -182,6 +185,7 @@ func (c *comparison) evaluateCounters() {
 			continue
 		}
 		isExempt := key.kind == quotaCounter || key.kind == nodeCounter && c.replacedNodes[key.owner] && !c.awaitedCounters[key]
+		c.addUncheckedIf(key.kind == nodeCounter && isExempt && !isRaised && limit > 0, Condition{rule, key.getSubject()})
 		isNewInSnapshot := c.isSnapshot && !isExempt && !isExisting && !c.before.conditions[Condition{rule, key.getSubject()}]
 		if isAdmitted {
 			rule = api.RuleAdmissionOvercommit

@@ -47,9 +47,10 @@ type Ledger struct {
 	reportedUnprotected set[string]
 	coverage            []action.CoverageGap
 
-	definitions     map[namedKey]*published[action.PutCounter]
-	holders         map[string]*holder
-	deviceBaselines map[accountKey]deviceBaseline
+	definitions       map[namedKey]*published[action.PutCounter]
+	holders           map[string]*holder
+	deviceBaselines   map[accountKey]deviceBaseline
+	unconfirmedRaises map[accountKey]unconfirmedRaise
 	// uncheckedDevices has the undefined devices in use that gained a holder outside a snapshot, with the first such version.
 	uncheckedDevices map[namedKey]int64
 	// holderNodeUIDs has, for an undefined device, the UID of its node in the last snapshot that added a holder.
@@ -59,6 +60,14 @@ type Ledger struct {
 	// volumeUsers maps a volume and each tenant that has held it since it was erased to whether that tenant could write.
 	volumeUsers  map[string]map[string]bool
 	roleBindings map[policyKey]*action.PutRoleBinding
+	// actionCount is the ordinal of the current action, through all epochs. holderActions has the one that last changed each holder.
+	actionCount   int
+	holderActions map[string]int
+	// lastStaleNodeActions and lastStaleDeviceActions have the ordinal of the last action whose holders can be a predecessor's.
+	lastStaleNodeActions   map[string]int
+	lastStaleDeviceActions map[namedKey]int
+	// isUnchecked belongs to the last action.
+	isUnchecked bool
 	// bindCount is the number of binds that have changed a node or requests.
 	bindCount int
 	// withdrawals has the time since which each retained node resource and pool has not been published.
@@ -100,6 +109,8 @@ type pod struct {
 	isUntrusted bool
 	// bindOrdinal is Ledger.bindCount at the last change of its node or requests.
 	bindOrdinal int
+	// changedAt is Ledger.actionCount at that change.
+	changedAt int
 	// uncheckedResources has the requests that a bind has raised while its node was unknown.
 	uncheckedResources set[string]
 	// isPlacementUnchecked reports that a bind has put it on its node, which has been unknown since.
@@ -198,31 +209,34 @@ func (s set[Key]) addIf(condition bool, key Key) {
 // NewLedger returns the state of a cluster before its first action.
 func NewLedger(pricing Pricing) *Ledger {
 	return &Ledger{
-		pricing:             pricing,
-		namespaces:          map[string]*published[action.PutNamespace]{},
-		nodes:               map[string]*published[action.PutNode]{},
-		pools:               map[string]*published[action.PutPool]{},
-		policies:            map[policyKey]*action.PutPolicy{},
-		quotas:              map[string]action.Amounts{},
-		pods:                map[string]*pod{},
-		claims:              map[string]*claim{},
-		heldDevices:         map[deviceKey]*heldDevice{},
-		formerCosts:         map[deviceKey]action.Amounts{},
-		lastLimits:          map[counterKey]int64{},
-		baselines:           map[counterKey]int64{},
-		reportedUnprotected: set[string]{},
-		definitions:         map[namedKey]*published[action.PutCounter]{},
-		holders:             map[string]*holder{},
-		volumeUsers:         map[string]map[string]bool{},
-		roleBindings:        map[policyKey]*action.PutRoleBinding{},
-		withdrawals:         map[api.Subject]time.Time{},
-		raisedFrom:          map[counterKey]int64{},
-		holderNodeUIDs:      map[namedKey]string{},
-		uncheckedDevices:    map[namedKey]int64{},
-		holderVersions:      map[string]int64{},
-		pendingRenames:      map[counterKey]string{},
-		lostGrants:          map[string]grants{},
-		foreignWrites:       map[api.Subject]string{},
+		pricing:                pricing,
+		namespaces:             map[string]*published[action.PutNamespace]{},
+		nodes:                  map[string]*published[action.PutNode]{},
+		pools:                  map[string]*published[action.PutPool]{},
+		policies:               map[policyKey]*action.PutPolicy{},
+		quotas:                 map[string]action.Amounts{},
+		pods:                   map[string]*pod{},
+		claims:                 map[string]*claim{},
+		heldDevices:            map[deviceKey]*heldDevice{},
+		formerCosts:            map[deviceKey]action.Amounts{},
+		lastLimits:             map[counterKey]int64{},
+		baselines:              map[counterKey]int64{},
+		reportedUnprotected:    set[string]{},
+		definitions:            map[namedKey]*published[action.PutCounter]{},
+		holders:                map[string]*holder{},
+		volumeUsers:            map[string]map[string]bool{},
+		roleBindings:           map[policyKey]*action.PutRoleBinding{},
+		withdrawals:            map[api.Subject]time.Time{},
+		raisedFrom:             map[counterKey]int64{},
+		holderNodeUIDs:         map[namedKey]string{},
+		uncheckedDevices:       map[namedKey]int64{},
+		holderVersions:         map[string]int64{},
+		pendingRenames:         map[counterKey]string{},
+		holderActions:          map[string]int{},
+		lastStaleNodeActions:   map[string]int{},
+		lastStaleDeviceActions: map[namedKey]int{},
+		lostGrants:             map[string]grants{},
+		foreignWrites:          map[api.Subject]string{},
 	}
 }
 

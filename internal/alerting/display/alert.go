@@ -22,7 +22,7 @@ func WriteAlert(w io.Writer, alert *api.Alert) error {
 }
 
 // DescribeAlert returns unescaped sentences on what the action did, its likely cause and who is at risk. Of each
-// rule it details the first subject, and the first one with a likely cause.
+// rule it details the first subject, the first one with a likely cause, and the first uncertain one.
 func DescribeAlert(alert *api.Alert) []string {
 	var lines []string
 	// Equal lines of one call all stay, because each stands for a separate charge.
@@ -35,7 +35,8 @@ func DescribeAlert(alert *api.Alert) []string {
 			addLines("Also: " + evidence.Summary + ".")
 		}
 		if slices.ContainsFunc(alert.Evidence[:index], func(earlier api.Evidence) bool {
-			return earlier.Rule == evidence.Rule && len(earlier.Republishes) >= min(1, len(evidence.Republishes))
+			return earlier.Rule == evidence.Rule && len(earlier.Republishes) >= min(1, len(evidence.Republishes)) &&
+				(earlier.Uncertainty != nil || evidence.Uncertainty == nil)
 		}) {
 			continue
 		}
@@ -91,9 +92,17 @@ func listUndescribedHolders(alert *api.Alert, evidence *api.Evidence) []api.Hold
 	return earlier
 }
 
+// DescribeUncertainty returns an unescaped sentence with both explanations of evidence, or nil if it is certain.
+func DescribeUncertainty(evidence *api.Evidence) []string {
+	if evidence.Uncertainty == nil {
+		return nil
+	}
+	return []string{"Uncertain: either " + evidence.Uncertainty.IfViolated + ", or " + evidence.Uncertainty.IfSafe + "."}
+}
+
 // describeEvidence lists the first holders of atRisk, which is a subset of evidence.Holders.
 func describeEvidence(cluster string, evidence *api.Evidence, atRisk []api.Holder) []string {
-	var lines []string
+	lines := DescribeUncertainty(evidence)
 	for _, republish := range evidence.Republishes {
 		lines = append(lines, fmt.Sprintf("Likely cause: the republish %s %s.", action.FormatID(cluster, republish.Version), describeRepublish(evidence, republish)))
 	}

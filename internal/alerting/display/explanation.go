@@ -133,6 +133,9 @@ func WriteExplanation(w io.Writer, explanation *Explanation) error {
 func (e *Explanation) describeSubject(index int) []string {
 	evidence := &e.Alert.Evidence[index]
 	lines := []string{string(evidence.Rule) + ": " + evidence.Summary}
+	for _, line := range DescribeUncertainty(evidence) {
+		lines = append(lines, "  "+line)
+	}
 	if unlistedCount := evidence.HolderCount - len(evidence.Holders); unlistedCount > 0 {
 		lines = append(lines, "  ("+english.Plural(unlistedCount, "smaller holder", "")+" not listed)")
 	}

@@ -33,6 +33,7 @@ var causeHeadlines = map[ledger.Cause]string{
 	causeUpgrade:                 "Standing at the upgrade from release 0.1.0",
 	ledger.CauseSnapshot:         "Found in a snapshot",
 	ledger.CauseAction:           "Standing after an action that broke no rule",
+	ledger.CauseUncertainty:      "Possible violation",
 	ledger.CauseCoverage:         "Found when a coverage gap ended",
 	ledger.CauseAdoption:         "Found when a namespace got its owner",
 	ledger.CauseConfiguration:    "Standing after a change of the configuration",

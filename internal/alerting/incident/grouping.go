@@ -43,7 +43,9 @@ type breach struct {
 }
 
 // canStorm reports whether every action can cause another such record.
-func (r *Record) canStorm() bool { return r.Cause == "" || r.Cause == string(ledger.CauseAction) }
+func (r *Record) canStorm() bool {
+	return r.Cause == "" || r.Cause == string(ledger.CauseAction) || r.Cause == string(ledger.CauseUncertainty)
+}
 
 // addBreaches adds the breaches of one report. Those that can join another rule's incident come last.
 func (s *State) addBreaches(tracked *Cluster, breaches []breach) {

@@ -17,7 +17,7 @@ import (
 )
 
 // safeActionDelay lets the next actions end a critical condition that began without a violation, as when a source
-// states existing use before the rest of a change.
+// states existing use before the rest of a change, or when the stale pods of a replaced node are deleted.
 const safeActionDelay = time.Minute
 
 // report is an alert, or an activation in the form of an alert without an ID.
@@ -177,7 +177,7 @@ func (s *State) newBreach(reported report, name api.Rule) breach {
 	}
 	rule := cmp.Or(rules.Find(name), &rules.Rule{})
 	delay := rule.GetPageAfter(getRuleSeverity(s.Settings, name, reported.Severity))
-	if reported.cause == ledger.CauseAction && !rule.PagesWhenSafe {
+	if reported.cause == ledger.CauseAction && !rule.PagesWhenSafe || reported.cause == ledger.CauseUncertainty {
 		delay = safeActionDelay
 	}
 	return breach{Record: record, delay: delay, start: instant{s.Time, reported.Time}}

@@ -182,6 +182,9 @@ func measureEvidence(items []api.Evidence, omitted []api.OmittedEvidence) (size 
 		size += measureStrings(item.Nodes...)
 		// The subject and the republishes have about the names that the summary has.
 		size += documentBytes + 2*len(item.Summary) + len(item.Change) + measureStrings(item.Tenants...) + documentBytes*len(item.Republishes)
+		if item.Uncertainty != nil {
+			size += smallBytes + measureStrings(item.Uncertainty.Reason, item.Uncertainty.IfSafe, item.Uncertainty.IfViolated)
+		}
 		for _, holder := range item.Holders {
 			size += 2*smallBytes + measureStrings(holder.Pod, holder.Claim, holder.Namespace, holder.Name, holder.Tenant, holder.Device)
 		}

@@ -167,6 +167,8 @@ func (d *decoder) readRecord(tag format.Tag) {
 		d.trackers.ReadRecord(d.reader)
 	case format.TagCondition:
 		d.tracker.ReadCondition(d.reader)
+	case format.TagUncertainty:
+		d.tracker.ReadUncertainty(d.reader)
 	case format.TagNamedGroup:
 		d.tracker.ReadNamedGroup(d.reader)
 	default:

@@ -20,35 +20,12 @@ func TestOpenBugs(t *testing.T) {
 				`"put_node":{"name":"m","capacity":{"cpu":9000},"units":{"cpu":"milli"}}`, `"put_quota":{"tenant":"acme","limits":{"cpu":4000},"units":{"cpu":"milli"}}`)
 			return s.applyAction(formatTenantBind("b", "m", 3000, false)).Rules != nil
 		},
-		"a raise of a named device that raises a holder's charge in proportion is believed": func(s *script) bool {
-			s.requireSafe(formatCounterInUnit(80, "count"), formatDeviceCharge("a", 60),
-				formatTransaction(formatCounterInUnit(160, "count"), formatDeviceCharge("a", 120)))
-			return s.applyAction(formatDeviceCharge("b", 40)).Rules != nil
-		},
-		"a returning node warns for a resource that it publishes next": func(s *script) bool {
-			s.requireSafe(formatBind("p1", "n", 1))
-			return s.applyAction(`"put_node":{"name":"n","retained":["cpu"]}`).Rules == nil
-		},
 		"a rename is missed if its devices change one by one while both counters are listed": func(s *script) bool {
 			const partial = `"put_pool":{"name":"gpu","partial":true,`
 			s.requireSafe(formatPartitionedPool("a/m", 80, 60, 60, 60), formatClaim("c0", "d0"),
 				partial+`"counters":{"b/m":80},"dropped_devices":["d0"],"devices":[{"name":"d1","consumes":{"b/m":60}}]}`,
 				partial+`"devices":[{"name":"d2","consumes":{"b/m":60}}]}`, partial+`"dropped_counters":["a/m"]}`)
 			return s.applyAction(formatClaim("c1", "d1")).Rules != nil
-		},
-		"a replacement that precedes the first snapshot warns for its stale holders": func(s *script) bool {
-			s.applyAction(formatSnapshot(`"put_node":{"name":"n","uid":"second"}`,
-				`"put_charges":{"holder":"stale","charges":[{"family":"device","counter":"kai/n/g","amounts":{"m":60}}]}`))
-			return s.applyAction(`"put_counter":{"family":"device","name":"kai/n/g","uid":"second","limits":{"m":40}}`).Rules == nil
-		},
-		"a snapshot that replaces a node takes the pods that it adds for stale": func(s *script) bool {
-			s.requireSafe(`"put_node":{"name":"n","uid":"first","capacity":{"cpu":8}}`, formatBind("stale", "n", 1), formatBind("old", "n", 7))
-			return s.applyAction(formatSnapshot(`"put_node":{"name":"n","uid":"second","capacity":{"cpu":4}}`, formatBind("stale", "n", 1), formatBind("new", "n", 6))).Rules != nil
-		},
-		"a snapshot replaces stale pods by new ones that exceed the limit": func(s *script) bool {
-			const successor = `"put_node":{"name":"n","uid":"second","capacity":{"cpu":4}}`
-			s.requireSafe(`"put_node":{"name":"n","uid":"first","capacity":{"cpu":8}}`, formatBind("stale", "n", 7), successor)
-			return s.applyAction(formatSnapshot(successor, formatBind("new", "n", 6))).Rules != nil
 		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)

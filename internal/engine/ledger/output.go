@@ -23,6 +23,7 @@ const (
 	CauseAction           = report.CauseAction
 	CauseSnapshot         = report.CauseSnapshot
 	CauseAdoption         = report.CauseAdoption
+	CauseUncertainty      = report.CauseUncertainty
 	CauseCoverage         = report.CauseCoverage
 	CauseConfiguration    = report.CauseConfiguration
 	CauseExceptionExpired = report.CauseExceptionExpired

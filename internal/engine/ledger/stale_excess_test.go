@@ -27,11 +27,12 @@ func TestStaleExcessHidesNoOvercommitOfNewHolders(t *testing.T) {
 			fields   string
 			expected []api.Rule
 		}{
-			"transaction":     {formatTransaction(removal, first, second), []api.Rule{rule}},
-			"restated":        {formatSnapshot(successor, stale), nil},
-			"added again":     {formatTransaction(removal, stale), nil},
-			"removed again":   {formatTransaction(subject.formatHolder("stale", 2), first, second, fmt.Sprintf(subject.removal, "b")), nil},
-			"further machine": {formatSnapshot(fmt.Sprintf(subject.definition, "w", 2), first), nil},
+			"transaction":              {formatTransaction(removal, first, second), []api.Rule{rule}},
+			"restated":                 {formatSnapshot(successor, stale), nil},
+			"added again":              {formatTransaction(removal, stale), nil},
+			"removed again":            {formatTransaction(removal, first, second, fmt.Sprintf(subject.removal, "b")), nil},
+			"resized on the successor": {formatTransaction(subject.formatHolder("stale", 2), first), []api.Rule{rule}},
+			"further machine":          {formatSnapshot(fmt.Sprintf(subject.definition, "w", 2), first), nil},
 		} {
 			t.Run(fmt.Sprint(rule, "/", name), func(t *testing.T) {
 				s := newScript(t)

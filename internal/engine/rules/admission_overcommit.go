@@ -12,9 +12,10 @@ var _ = register(Rule{
 	ConditionRule:  func(api.Subject) api.Rule { return api.RuleNodeOvercommit },
 	FindingRules:   []api.Rule{api.RuleNodeOvercommit},
 	Checks: []AnyCheck{Check[CounterView]{
-		Occurs:      func(c CounterView) bool { return isNodeOverLimit(c) && isPushedOver(c) && c.IsAdmitted() },
-		InSnapshots: SnapshotAsUsual,
-		Describe:    addCharge(describeOvercommit),
+		Occurs:          func(c CounterView) bool { return isNodeOverLimit(c) && isPushedOver(c) && c.IsAdmitted() },
+		FindUncertainty: findOvercommitUncertainty,
+		InSnapshots:     SnapshotAsUsual,
+		Describe:        addCharge(describeOvercommit),
 	}},
 	Runbook: Runbook{
 		Violation: "It replaces `node-overcommit` if the action is a `bind` with `admitted`, or a snapshot that lists one which " +

@@ -13,6 +13,7 @@ var _ = register(Rule{
 		Occurs: func(c CounterView) bool { return c.IsAboveBaseline() && !c.IsOverLimit() },
 		// Only the first crossing of a baseline is reported.
 		IsExpected:        isAlways[CounterView],
+		FindUncertainty:   findInflationUncertainty,
 		InSnapshots:       SnapshotIfGated,
 		Describe:          describeInflation,
 		DescribeViolation: addCharge(describeInflation),
@@ -22,11 +23,23 @@ var _ = register(Rule{
 			"above the limit. It fits only because a republish raised the limit under live charges. A republish that " +
 			"makes an over-committed counter fit by raising its limit above the baseline violates it too.",
 		Check: "the `limit-raised` republish against the real hardware.",
-		Fix: "if the limit is wrong, correct the driver and configure a pinned limit. If it is right, ignore the warning, " +
+		Fix: "if the limit is wrong, correct the driver and configure a pinned limit. That has no effect on a " +
+			"[named counter](named-counters.md), such as a GPU scheduler's card: correct the node's annotation or label, or the scheduler's " +
+			"Device object, and delete the newest pods. If the limit is right, ignore the warning, " +
 			"or configure an exception before the next such change.",
 		Clears: "when `used` is back at the earlier baseline, or the limit is.",
 	},
 })
+
+var unconfirmedRaise = registerUncertainty("unconfirmed-raise", LeaveUnchecked,
+	"the device really has the limit that came with its new UID or its repriced charges", "the device still has its former limit, and is over-committed")
+
+func findInflationUncertainty(c CounterView) Uncertainty {
+	if c.IsRaiseUnconfirmed() && !c.IsAboveBaseline() {
+		return unconfirmedRaise
+	}
+	return 0
+}
 
 func describeInflation(c CounterView, evidence *api.Evidence) {
 	newCounterDescriber("fits only a raised limit")(c, evidence)

@@ -18,7 +18,8 @@ var _ = register(Rule{
 		Occurs: func(c CounterView) bool {
 			return (c.GetKind() == NodeCounter || isInPool(c)) && c.IsLimitLowered() && c.IsOverLimit() && !c.IsRaised() && !c.IsReplaced()
 		},
-		InSnapshots: SnapshotNever,
+		FindUncertainty: findShrinkUncertainty,
+		InSnapshots:     SnapshotNever,
 		Describe: func(c CounterView, evidence *api.Evidence) {
 			newCounterDescriber("shrunk below its use")(c, evidence)
 			c.DescribeLimitChange(evidence)
@@ -26,8 +27,8 @@ var _ = register(Rule{
 	}},
 	Runbook: Runbook{
 		Violation: "A `put_pool` or `put_node` lowers the limit of a counter whose `used` it does not raise, and after it " +
-			"`used` exceeds the limit. A node's first limit counts as lowered, unless it is a `node-overcommit`. A node with a new `uid` is exempt. It " +
-			"also applies to a `put_counter` of the families `device` and `fraction`, with the same exemption.",
+			"`used` exceeds the limit. A node's first limit counts as lowered, unless it is a `node-overcommit`. A node with a new `uid` is [uncertain](#uncertainty) instead. It " +
+			"also applies to a `put_counter` of the families `device` and `fraction`.",
 		Check:  "the node for failed hardware, or a kubelet or device plug-in that is restarting.",
 		Fix:    "nothing if the capacity returns. Otherwise drain the node.",
 		Clears: "when `used` is at most the limit. Until then, findings list the counter as over-committed.",

@@ -19,6 +19,12 @@ type Check[V View] struct {
 	Occurs func(V) bool
 	// IsExpected, unless it is nil, reports that a condition which began without a violation needs no page.
 	IsExpected func(V) bool
+	// FindUncertainty, unless it is nil, returns why a violation, or a condition that begins without one, may not be real.
+	// It is called only for those, and only with feature.UncertainVerdicts. The condition keeps the result until it ends,
+	// or until a violation that is certain.
+	FindUncertainty func(V) Uncertainty
+	// SnapshotUncertainty applies in a snapshot if FindUncertainty has no result. A snapshot does not state the order of its changes.
+	SnapshotUncertainty Uncertainty
 
 	InSnapshots SnapshotMode
 	// SnapshotFields, unless it is nil, lists the fields of the subject by which SnapshotIfNew compares conditions at

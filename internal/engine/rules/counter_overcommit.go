@@ -3,14 +3,16 @@ package rules
 import "github.com/to-harbor/plimsoll/api"
 
 var _ = register(Rule{
-	Name:           api.RuleCounterOvercommit,
-	Severity:       api.SeverityCritical,
-	FeatureVersion: firstFeatureVersion,
-	SubjectFields:  []string{"pool", "device", "counter", "family", "resource"},
+	Name:              api.RuleCounterOvercommit,
+	Severity:          api.SeverityCritical,
+	FeatureVersion:    firstFeatureVersion,
+	SubjectFields:     []string{"pool", "device", "counter", "family", "resource"},
+	SilentUncertainty: replacedHardware,
 	Checks: []AnyCheck{Check[CounterView]{
 		Holds:             func(c CounterView) bool { return isInPool(c) && c.IsOverLimit() },
 		IsCaused:          isPushedOver,
 		IsExpected:        CounterView.IsReplaced,
+		FindUncertainty:   findOvercommitUncertainty,
 		InSnapshots:       SnapshotAsUsual,
 		Describe:          describeOvercommit,
 		DescribeViolation: addCharge(describeOvercommit),

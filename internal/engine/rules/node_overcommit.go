@@ -3,16 +3,18 @@ package rules
 import "github.com/to-harbor/plimsoll/api"
 
 var _ = register(Rule{
-	Name:           api.RuleNodeOvercommit,
-	Severity:       api.SeverityCritical,
-	FeatureVersion: firstFeatureVersion,
-	SubjectFields:  []string{"node", "counter"},
-	JoinsRule:      api.RuleCounterOvercommit,
+	Name:              api.RuleNodeOvercommit,
+	Severity:          api.SeverityCritical,
+	FeatureVersion:    firstFeatureVersion,
+	SubjectFields:     []string{"node", "counter"},
+	JoinsRule:         api.RuleCounterOvercommit,
+	SilentUncertainty: replacedHardware,
 	Checks: []AnyCheck{Check[CounterView]{
 		Holds:    isNodeOverLimit,
 		IsCaused: func(c CounterView) bool { return isPushedOver(c) && !c.IsAdmitted() },
-		// The pods of a node's predecessor are stale, and are about to be deleted.
+		// Without feature.UncertainVerdicts, the pods that a replaced node finds are assumed to be stale.
 		IsExpected:        CounterView.IsReplaced,
+		FindUncertainty:   findOvercommitUncertainty,
 		InSnapshots:       SnapshotAsUsual,
 		Describe:          describeOvercommit,
 		DescribeViolation: addCharge(describeOvercommit),

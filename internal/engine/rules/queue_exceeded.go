@@ -11,10 +11,11 @@ var _ = register(Rule{
 		Holds:    func(c CounterView) bool { return c.GetKind() == QueueCounter && c.IsOverLimit() },
 		IsCaused: CounterView.IsRaised,
 		// Lowering a limit below its use is routine.
-		IsExpected:        isAlways[CounterView],
-		InSnapshots:       SnapshotAsUsual,
-		Describe:          newCounterDescriber("over its limit"),
-		DescribeViolation: addCharge(newCounterDescriber("over its limit")),
+		IsExpected:          isAlways[CounterView],
+		SnapshotUncertainty: unorderedLimit,
+		InSnapshots:         SnapshotAsUsual,
+		Describe:            newCounterDescriber("over its limit"),
+		DescribeViolation:   addCharge(newCounterDescriber("over its limit")),
 	}},
 	Runbook: Runbook{
 		Violation: "An action raises a charge on a [named counter](named-counters.md) of the family `queue` or " +

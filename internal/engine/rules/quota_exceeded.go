@@ -11,10 +11,11 @@ var _ = register(Rule{
 		Holds:    func(c CounterView) bool { return c.GetKind() == QuotaCounter && c.IsOverLimit() },
 		IsCaused: CounterView.IsRaised,
 		// Lowering a quota below its use is routine.
-		IsExpected:        isAlways[CounterView],
-		InSnapshots:       SnapshotAsUsual,
-		Describe:          newCounterDescriber("over quota"),
-		DescribeViolation: addCharge(newCounterDescriber("over quota")),
+		IsExpected:          isAlways[CounterView],
+		SnapshotUncertainty: unorderedLimit,
+		InSnapshots:         SnapshotAsUsual,
+		Describe:            newCounterDescriber("over quota"),
+		DescribeViolation:   addCharge(newCounterDescriber("over quota")),
 	}},
 	Runbook: Runbook{
 		Violation: "An action raises `used` of a quota counter, and after it `used` exceeds the limit. Lowering a quota below " +

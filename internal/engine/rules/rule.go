@@ -56,6 +56,8 @@ type Rule struct {
 	// JoinsRule, unless it is empty, is a rule about a part of a node. An action that violates both on one node is one
 	// breach, which pages under JoinsRule.
 	JoinsRule api.Rule
+	// SilentUncertainty, unless it is 0, is that of each condition which an earlier feature version left unreported.
+	SilentUncertainty Uncertainty
 	// Checks has one element for each kind of subject.
 	Checks []AnyCheck
 	// ConditionRule is set if a violation leaves its subject in the condition of another rule, which it returns.

@@ -22,6 +22,21 @@ func (PlainCounter) IsAdmitted() bool { return false }
 // IsReplaced implements CounterView.
 func (PlainCounter) IsReplaced() bool { return false }
 
+// IsExcessStale implements CounterView.
+func (PlainCounter) IsExcessStale() bool { return false }
+
+// HasZeroLimit implements CounterView. It matters only if IsReplaced is true.
+func (PlainCounter) HasZeroLimit() bool { return false }
+
+// IsSuccessorOverInSnapshot implements CounterView.
+func (PlainCounter) IsSuccessorOverInSnapshot() bool { return false }
+
+// IsFirstLimit implements CounterView.
+func (PlainCounter) IsFirstLimit() bool { return false }
+
+// IsRaiseUnconfirmed implements CounterView.
+func (PlainCounter) IsRaiseUnconfirmed() bool { return false }
+
 // FormatFormerLimit implements CounterView.
 func (PlainCounter) FormatFormerLimit() string { return "" }
 

@@ -11,25 +11,16 @@ var _ = register(Rule{
 	FeatureVersion: firstFeatureVersion,
 	SubjectFields:  []string{"pool", "device", "tenant", "namespace", "claim", "family", "counter"},
 	Checks: []AnyCheck{Check[EntryView]{
-		Holds:          func(e EntryView) bool { return e.IsPending() && !e.IsInventoryAwaited() },
-		IsCaused:       EntryView.IsNew,
-		SnapshotFields: []string{"claim"},
-		Describe:       describeUnknownDevice,
+		Holds:               func(e EntryView) bool { return e.IsPending() && !e.IsInventoryAwaited() },
+		IsCaused:            EntryView.IsNew,
+		SnapshotUncertainty: unorderedWithdrawal,
+		SnapshotFields:      []string{"claim"},
+		Describe:            describeUnknownDevice,
 		DescribeViolation: func(e EntryView, evidence *api.Evidence) {
 			describeUnknownDevice(e, evidence)
 			e.DescribeAddition(evidence)
 		},
-	}, newHolderCheck(
-		func(c NamedCounterView) bool {
-			return c.GetFamily() == action.FamilyDevice && (!c.IsDefined() || c.IsUnhealthy()) && c.CountHolders() > 0
-		},
-		func(c NamedCounterView) string {
-			if c.IsUnhealthy() {
-				return "is charged, but is unhealthy"
-			}
-			return "is charged, but is not published"
-		},
-	)},
+	}, newUndefinedDeviceCheck()},
 	Runbook: Runbook{
 		Violation: "An action adds a pending entry: one for a device that the pool does not list, or in an unknown pool. A " +
 			"pool that has only been stated as `incomplete` is exempt. It also applies to a new holder of a [named " +
@@ -40,6 +31,25 @@ var _ = register(Rule{
 		Clears: "when the entry becomes a hold or is removed.",
 	},
 })
+
+var unorderedWithdrawal = registerUncertainty("unordered-withdrawal", MarkOnly,
+	"the device was published when it was allocated, and was withdrawn before the snapshot", "it was allocated while it was not published")
+
+func newUndefinedDeviceCheck() Check[NamedCounterView] {
+	check := newHolderCheck(
+		func(c NamedCounterView) bool {
+			return c.GetFamily() == action.FamilyDevice && (!c.IsDefined() || c.IsUnhealthy()) && c.CountHolders() > 0
+		},
+		func(c NamedCounterView) string {
+			if c.IsUnhealthy() {
+				return "is charged, but is unhealthy"
+			}
+			return "is charged, but is not published"
+		},
+	)
+	check.SnapshotUncertainty = unorderedWithdrawal
+	return check
+}
 
 func describeUnknownDevice(e EntryView, evidence *api.Evidence) {
 	problem := " of the unknown pool " + evidence.Subject.Pool

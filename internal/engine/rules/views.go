@@ -58,6 +58,15 @@ type CounterView interface {
 	IsAdmitted() bool
 	// IsReplaced reports whether the action replaced the counter's node or device by another of the same name.
 	IsReplaced() bool
+	// IsExcessStale reports whether the use would fit the limit without the holders that the last replacement found.
+	IsExcessStale() bool
+	// IsSuccessorOverInSnapshot reports whether the action is a snapshot that has raised the use without those holders above the limit.
+	IsSuccessorOverInSnapshot() bool
+	HasZeroLimit() bool
+	// IsFirstLimit reports whether the counter had no limit before the action.
+	IsFirstLimit() bool
+	// IsRaiseUnconfirmed reports whether IsInflated is true only for a raise that came with a new UID or with repriced charges.
+	IsRaiseUnconfirmed() bool
 	// FormatName returns "node7/gpu memory", and FormatUsage "120Gi of 80Gi".
 	FormatName() string
 	FormatUsage() string
@@ -126,6 +135,8 @@ type OccupancyView interface {
 	IsRededicated() bool
 	// IsReplaced reports whether the action replaced the node by another of the same name.
 	IsReplaced() bool
+	// AreMembersStale reports whether the last replacement of the node found all of them.
+	AreMembersStale() bool
 	GetDedicatedTenant() string
 	// DescribeMembers adds the newest pods or claims.
 	DescribeMembers(*api.Evidence)

@@ -71,6 +71,10 @@ type Source interface {
 	GetNodeChange(Scope) (isAdmitted, isReplaced bool)
 	// HasUID reports whether the scope is a node that has a UID.
 	HasUID(Scope) bool
+	// HasPredecessor reports whether the scope is a node that got its UID while it had pods.
+	HasPredecessor(Scope) bool
+	// IsStale reports whether holder can be a pod of that predecessor.
+	IsStale(Scope, Holder) bool
 }
 
 // Table holds the counters of one scope.

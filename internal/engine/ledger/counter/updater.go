@@ -53,6 +53,8 @@ type change struct {
 	isCharged, isExistingCharged bool
 	// raisedAmount is the sum of what the evaluated charges rose by.
 	raisedAmount uint128.Value
+	// removedStaleAmount and addedStaleAmount sum the charges for which Source.IsStale is true. A restated pod can be in both.
+	removedStaleAmount, addedStaleAmount uint128.Value
 	// isRechecked reports that the first limit is below charges which had none to be checked against.
 	isRechecked bool
 	// hasUncheckedCharge reports a charge that awaits the first limit, and so is not that of a predecessor.
@@ -133,7 +135,9 @@ func (u *Updater) AddCharges(scope Scope, table *Table, guess uint32, amounts am
 		if u.Flags.Has(batch.Compound) || !charged.isWithinBounds(scope, used) {
 			var chargeBefore int64
 			chargeBefore, u.Replaced = u.Replaced.CutThrough(name)
-			u.touchCounter(scope, index, charged).addCharge(holder, chargeBefore, u.Flags)
+			current := u.touchCounter(scope, index, charged)
+			current.addCharge(holder, chargeBefore, u.Flags)
+			u.sumStaleCharge(&current.addedStaleAmount, scope, holder)
 		}
 		if table.IsRanked() {
 			u.rankHolder(scope, table, index, holder)
@@ -200,9 +204,11 @@ func (u *Updater) RemoveCharges(scope Scope, table *Table, guess uint32, amounts
 		invariants.Assert(charged.holderCount > 0, "a charge is removed from a counter without holders")
 		used := charged.used.Subtract(uint128.New(value))
 		if !u.Flags.Has(batch.RemovalOnly) || used.IsZero() || charged.mask != 0 {
-			if current := u.touchCounter(scope, index, charged); current.raisedBy == holder {
+			current := u.touchCounter(scope, index, charged)
+			if current.raisedBy == holder {
 				current.raisedBy = Holder{}
 			}
+			u.sumStaleCharge(&current.removedStaleAmount, scope, holder)
 		}
 		if table.IsRanked() {
 			u.unrankHolder(scope, table, index, holder)

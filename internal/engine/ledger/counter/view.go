@@ -89,7 +89,8 @@ func (v *view) IsOverLimit() bool { return v.counter.used.Exceeds(v.getLimit()) 
 
 func (v *view) IsRaised() bool {
 	return v.change.isRechecked ||
-		v.change.isCharged && (v.counter.used.Add(v.change.convertedFrom).Exceeds(v.change.usedBefore.Add(v.change.convertedTo)) || v.isRaiseOverLimit())
+		v.change.isCharged && (v.counter.used.Add(v.change.convertedFrom).Exceeds(v.change.usedBefore.Add(v.change.convertedTo)) || v.isRaiseOverLimit() ||
+			v.context.Purpose == batch.Actions && v.raisesSuccessorUse())
 }
 
 // isRaiseOverLimit reports whether what the action has added to a node exceeds its limit by itself, before and after. The former

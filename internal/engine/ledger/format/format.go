@@ -48,4 +48,6 @@ const (
 	TagUncheckedRequest
 	TagPendingRename
 	TagCapacityRename
+	TagUncertainty
+	TagReplacedNode
 )

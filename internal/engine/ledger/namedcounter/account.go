@@ -42,8 +42,8 @@ type accountChange struct {
 	raisedCharge int64
 	// raisedAmount is the sum of the undrawn amounts of all such holders that are new and draw from no other.
 	raisedAmount uint128.Value
-	// isRepriced reports that an earlier charge on the counter or a descendant has risen in proportion to the limit.
-	isRepriced bool
+	// repricedAmount is the sum of what earlier charges on the counter or a descendant have risen by in proportion to the limit.
+	repricedAmount uint128.Value
 	// baselineBefore is the result of updateBaseline.
 	baselineBefore int64
 }

@@ -1,11 +1,13 @@
 package namedcounter
 
 import (
+	"cmp"
 	"math"
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
@@ -62,6 +64,12 @@ func (s *Set) convertBaseline(target handle, change amount.UnitChange) {
 		}
 		s.putBaseline(target, stored)
 	}
+	if stored := s.getUnconfirmedRaise(target); stored.Before > 0 {
+		for _, value := range []*int64{&stored.Before, &stored.After, &stored.repricedAmount} {
+			*value = change.ConvertAmount(*value)
+		}
+		s.putUnconfirmedRaise(target, stored)
+	}
 }
 
 // updateBaseline ends an action for the baseline of an account, and returns the one that the action is compared with, or 0.
@@ -80,7 +88,13 @@ func (s *Set) updateBaseline(change accountChange, reporter *report.Reporter) (c
 		stored.value = limitBefore
 	}
 	isRaised, isReplaced := limit > max(stored.value, limitBefore), owner.changeIndex != 0 && s.counterChanges[owner.changeIndex-1].hadOtherUID
-	if current.used.IsZero() || change.usedBefore.IsZero() || isReplaced || isRaised && (s.hasOnlySnapshotHolders(current.counter, current.counter, s.getResource(change.account)) || stored.raise.Before == 0 && s.isLimitDerived(change, limit)) {
+	mayHaveBeenIdle := current.used.IsZero() || change.usedBefore.IsZero() ||
+		isRaised && s.hasOnlySnapshotHolders(current.counter, current.counter, s.getResource(change.account))
+	isFirstRaise, countsDevices := isRaised && stored.raise.Before == 0, s.countsDevices(change.account, limit)
+	if mayHaveBeenIdle || isReplaced || isFirstRaise && (countsDevices || !change.repricedAmount.IsZero()) {
+		if !mayHaveBeenIdle && !countsDevices && s.context.Settings.Has(feature.UncertainVerdicts) {
+			s.recordUnconfirmedRaise(change, cmp.Or(stored.raise.Before, stored.value), limit, reporter)
+		}
 		s.baselines.RemoveKey(s.encodeResourceKey(change.account))
 		return 0
 	}
@@ -104,17 +118,16 @@ func (s *Set) updateBaseline(change accountChange, reporter *report.Reporter) (c
 	return compared
 }
 
-// isLimitDerived reports whether the new limit of an account is not the size of one device with frozen charges: it counts
-// devices, or the action has raised an earlier charge in proportion, as for a fraction of the limit.
-func (s *Set) isLimitDerived(change accountChange, limit int64) bool {
-	if change.isRepriced || limit%action.WholeFraction != 0 {
-		return change.isRepriced
+// countsDevices reports whether limit is a number of whole devices, and so not the size of one with frozen charges.
+func (s *Set) countsDevices(target handle, limit int64) bool {
+	if limit%action.WholeFraction != 0 {
+		return false
 	}
-	unit, _ := s.getDefinition(s.accounts.Get(change.account).counter).Units.Get(s.getResource(change.account))
+	unit, _ := s.getDefinition(s.accounts.Get(target).counter).Units.Get(s.getResource(target))
 	return unit == action.UnitMicro
 }
 
-// markRepricedAccounts sets accountChange.isRepriced for a holder that the action has changed from one record to another.
+// markRepricedAccounts sets accountChange.repricedAmount for a holder that the action has changed from one record to another.
 func (s *Set) markRepricedAccounts(beforeRecord, afterRecord handle) {
 	before, after := s.readHolder(beforeRecord, &s.related), s.readHolder(afterRecord, &s.subject)
 	for _, charge := range after.charges {
@@ -135,7 +148,9 @@ func (s *Set) markRepricedAccounts(beforeRecord, afterRecord handle) {
 // noteRepricing allows 1% for the rounding of a source.
 func (c *accountChange) noteRepricing(before, after int64, limit uint128.Value) {
 	scaled := uint128.Scale(before, uint64(limit.ClampToInt64()), uint64(max(c.limitBefore.ClampToInt64(), 1))).ClampToInt64()
-	c.isRepriced = c.isRepriced || max(scaled-after, after-scaled) <= scaled/100
+	if max(scaled-after, after-scaled) <= scaled/100 {
+		c.repricedAmount = c.repricedAmount.Add(uint128.New(after - before))
+	}
 }
 
 // findFormerRecord returns the record that a live holder had before the action, or 0.
@@ -191,20 +206,22 @@ func (v *accountView) IsAboveBaseline() bool {
 	return v.baselineBefore > 0 && v.used.Exceeds(uint128.New(v.baselineBefore)) && (v.IsRaised() || v.limit != v.limitBefore)
 }
 
-func (v *accountView) IsInflated() bool {
+func (v *accountView) IsInflated() bool { return v.exceedsRaise() || v.exceedsUnconfirmedRaise() }
+
+func (v *accountView) exceedsRaise() bool {
 	before := uint128.New(v.set.getBaseline(v.account).raise.Before)
 	return !before.IsZero() && v.used.Exceeds(before)
 }
 
 func (v *accountView) FormatFormerLimit() string {
-	if before := v.set.getBaseline(v.account).raise.Before; before > 0 {
+	if before := v.getDescribedRaise().Before; before > 0 {
 		return v.formatAmount(uint128.New(before))
 	}
 	return ""
 }
 
 func (v *accountView) describeRaise(evidence *api.Evidence) {
-	if raise := v.set.getBaseline(v.account).raise; raise.Before > 0 {
+	if raise := v.getDescribedRaise(); raise.Before > 0 {
 		raise.Version, raise.Actor = v.set.context.GetVersion(raise.Version), strings.Clone(raise.Actor)
 		evidence.Republishes = append(evidence.Republishes, raise)
 	}

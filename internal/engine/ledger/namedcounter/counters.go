@@ -29,10 +29,12 @@ type Set struct {
 	// These are stored. definitions is keyed as counters is, and volumeUsers by a volume and a tenant.
 	definitions, holders, volumeUsers records.Table
 	// These are stored too, and keyed by encodeResourceKey.
-	baselines, formerLimits records.Table
+	baselines, formerLimits, unconfirmedRaises records.Table
 	// uncheckedDevices is stored, and keyed as counters is. It has the undefined devices in use that gained a holder outside
 	// a snapshot, or in one that has their node. The holders that the first definition of any other finds may be those of a predecessor.
 	uncheckedDevices records.Table
+	// replacements is stored, and keyed as counters is. It has findLastStaleStamp of each device that has been in use since it got its UID.
+	replacements records.Table
 
 	counters records.Map[counter]
 	// accounts is keyed by the handle of a counter and a resource.
@@ -92,6 +94,8 @@ func (s *Set) ListResourceTables() []records.StoredTable {
 			return nil
 		}},
 		{Table: &s.formerLimits, Restore: s.restoreFormerLimit},
+		{Table: &s.replacements, Restore: s.restoreReplacement},
+		{Table: &s.unconfirmedRaises, Restore: s.restoreUnconfirmedRaise},
 	}
 }
 
@@ -100,6 +104,7 @@ func (s *Set) ListContainers() []records.Container {
 	return []records.Container{
 		&s.definitions, &s.holders, &s.volumeUsers, &s.counters, &s.accounts, &s.drawn,
 		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.podHolders, &s.baselines, &s.uncheckedDevices, &s.formerLimits,
+		&s.replacements, &s.unconfirmedRaises,
 	}
 }
 

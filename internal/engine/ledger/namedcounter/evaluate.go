@@ -34,10 +34,12 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 		}
 	}
 	s.conversions, s.addedVolumeUsers = nil, nil
+	s.updateReplacements(reporter)
 	for _, change := range s.accountChanges {
 		change.baselineBefore = s.updateBaseline(change, reporter)
+		s.updateUnconfirmedRaise(change)
 		touched := s.accounts.Get(change.account)
-		if touched.conditions != 0 || touched.used.Exceeds(s.getLimit(touched)) || s.getBaseline(change.account).value > 0 {
+		if touched.conditions != 0 || s.getUnconfirmedRaise(change.account).Before > 0 || touched.used.Exceeds(s.getLimit(touched)) || s.getBaseline(change.account).value > 0 {
 			report.Evaluate(reporter, accountChecks, s.viewAccount(change), &touched.conditions)
 		}
 	}

@@ -176,7 +176,7 @@ func (v *accountView) GetKind() rules.CounterKind {
 func (v *accountView) IsOverLimit() bool { return v.used.Exceeds(v.limit) }
 
 func (v *accountView) IsRaised() bool {
-	return v.raisedBy != 0 && (v.used.Exceeds(v.usedBefore) || v.isRaiseOverLimit())
+	return v.raisedBy != 0 && (v.used.Exceeds(v.usedBefore) || v.isRaiseOverLimit() || v.set.context.Purpose == batch.Actions && v.raisesSuccessorUse())
 }
 
 // isRaiseOverLimit reports whether what the action has added to a device exceeds its limit by itself, before and after. The former

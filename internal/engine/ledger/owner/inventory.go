@@ -30,7 +30,9 @@ type node struct {
 	isKnown, isDeleted bool
 	// awaitsLimits is set if a request has been unchecked since the newest put_node.
 	awaitsLimits bool
-	definition   nodeDefinition
+	// lastStaleStamp is the newest stamp that a pod of the node's predecessor can have, or 0 if it got its UID without pods.
+	lastStaleStamp batch.Stamp
+	definition     nodeDefinition
 }
 
 // nodeDefinition is the newest put_node. Its tenant is node.tenant.

@@ -110,6 +110,7 @@ func (w *Worker) putNode(index uint32, body *action.PutNode) {
 	// A pod that the same snapshot adds is no pod of a predecessor, so a node without pods replaces none.
 	if body.UID != "" && target.definition.uid.String() != body.UID && target.pods.Len() > 0 {
 		store.Put(&w.nodeChanges, index, nodeChange{isAdmitted: w.nodeChanges[index].isAdmitted, isReplaced: true})
+		w.recordReplacement(target)
 	}
 	// Any limit can change: that of an unlisted resource when the node becomes known, and any by a new label.
 	w.counterUpdater.TouchLimits(scope, &target.counters)
@@ -156,6 +157,7 @@ func (w *Worker) forgetNodes() {
 			w.setDedication(getNodeScope(index), &target.tenant, "")
 			target.isKnown = false
 			target.isDeleted = false
+			target.lastStaleStamp = 0
 		}
 		if !target.isKnown {
 			w.idleNodes = append(w.idleNodes, index)

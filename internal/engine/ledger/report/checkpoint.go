@@ -49,6 +49,10 @@ func (f *Frozen) WriteConditions(w *format.Writer) {
 			writeCauses(min(header.status, suppressed), header.cause)
 			writeCauses(suppressed, header.listCauses(header.pending&^getCauseBit(header.cause))...)
 		}
+		if header.uncertainty != 0 {
+			w.StartRecord(format.TagUncertainty)
+			w.WriteStrings(string(f.ruleNames[header.rule]), subject, header.uncertainty.Describe().Reason)
+		}
 	}
 	for _, rule := range f.namedGroups {
 		w.StartRecord(format.TagNamedGroup)

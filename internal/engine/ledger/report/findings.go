@@ -19,8 +19,9 @@ type Query struct {
 	// VisitListing, if it is set, asks instead for the subject of each pod that lists the claim of a release-in-use.
 	VisitListing func(api.Subject)
 	// Answer adds the subject to onsets, or sets evidence if onsets is nil.
-	onsets   *summary
-	evidence api.Evidence
+	onsets      *summary
+	uncertainty rules.Uncertainty
+	evidence    api.Evidence
 }
 
 // Finder offers a query to each stage, until one has called Answer with success. It runs between batches.
@@ -44,6 +45,7 @@ func Answer[V rules.View](query *Query, checks rules.Checks[V], view V) bool {
 		if query.onsets == nil {
 			evidence.Tenants = limitTenants(view.AppendTenants(evidence.Tenants)) // A finding has no other list of tenants.
 		}
+		evidence.Uncertainty = query.uncertainty.Describe()
 		finishCondition(evidence)
 	}
 	return true
@@ -142,6 +144,7 @@ func (t *Tracker) buildFinding(handle store.Handle, header Header) api.Finding {
 	if stored.status == announced {
 		query.evidence.Condition = getGroupID(query.Rule).FormatKey()
 	}
+	query.evidence.Uncertainty = stored.uncertainty.Describe()
 	detached := []api.Evidence{query.evidence}
 	DetachEvidence(detached, nil)
 	return api.Finding{

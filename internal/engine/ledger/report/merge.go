@@ -32,21 +32,22 @@ type step struct {
 	actor   string
 	// cleared collects the keys for Output.Cleared.
 	cleared []api.ConditionKey
-	// revealed holds the conditions that the step announced without a violation, with their rules.
-	revealed map[rules.ConditionID]ruleIndex
+	// revealed holds the conditions that the step announced without a violation, with the event that did so.
+	revealed map[rules.ConditionID]*event
 }
 
 // Merge appends the results of the batch to output, and resets the reporters.
 func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 	var events []*event
 	var summaries []*summary
-	var adoptions []uint32
+	var adoptions, unchecked []uint32
 	for _, reporter := range reporters {
 		for index := range reporter.events {
 			events = append(events, &reporter.events[index])
 		}
 		summaries = append(summaries, reporter.summaries...)
 		adoptions = append(adoptions, reporter.adoptions...)
+		unchecked = append(unchecked, reporter.unchecked...)
 	}
 	if len(events) > 0 {
 		defer t.reclaim()
@@ -67,24 +68,27 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 		}
 		t.updateExceptedOnsets(applied)
 		current.finishClearing()
-		violations := takePrefix(&summaries, func(s *summary) bool { return s.actionIndex == actionIndex && s.isViolation })
-		if len(violations) > 0 {
-			current.addAlert(t.context.Actions[actionIndex], header, mergeSummaries(violations))
+		takeSummaries := func(kind summaryKind) []*summary {
+			return mergeSummaries(takePrefix(&summaries, func(s *summary) bool { return s.actionIndex == actionIndex && s.kind == kind }))
 		}
-		onsets := takePrefix(&summaries, func(s *summary) bool { return s.actionIndex == actionIndex })
+		if violations := takeSummaries(violationSummary); len(violations) > 0 {
+			current.addAlert(t.context.Actions[actionIndex], header, violations)
+		}
 		_, isAdoption := slices.BinarySearch(adoptions, actionIndex)
-		current.addActivation(t.selectCause(isAdoption), current.selectRevealed(mergeSummaries(onsets)))
+		current.addActivation(t.selectCause(isAdoption), current.selectRevealed(takeSummaries(onsetSummary)))
+		current.addActivation(CauseUncertainty, current.selectRevealed(takeSummaries(uncertainSummary)))
 	}
 	t.updateReleasedListings(batchEvents)
+	t.appendUnchecked(unchecked, output)
 	for _, reporter := range reporters {
-		t.appendUnchecked(reporter.unchecked, output)
 		reporter.reset()
 	}
 }
 
-// appendUnchecked adds those of the actions that have no alert. Only one reporter of a batch has any.
+// appendUnchecked adds those of the actions that have no alert.
 func (t *Tracker) appendUnchecked(actionIndexes []uint32, output *Output) {
-	for _, index := range actionIndexes {
+	slices.Sort(actionIndexes)
+	for _, index := range slices.Compact(actionIndexes) {
 		version := t.context.Actions[index].Version
 		if _, hasAlert := slices.BinarySearchFunc(output.Alerts, version, compareAlertVersion); !hasAlert {
 			output.Unchecked = append(output.Unchecked, version)
@@ -157,25 +161,30 @@ func (s *step) applyEvent(next *event) {
 		s.getCondition(handle).recordCount += int32(next.delta)
 		s.raiseStatus(handle, next)
 	case next.delta > 0:
-		s.insert(next.id, s.newCondition(next.rule, next.cause, next.status, 1), next.subject, s.actor)
+		header := s.newCondition(next.rule, next.cause, next.status, 1)
+		header.uncertainty = next.uncertainty
+		s.insert(next.id, header, next.subject, s.actor)
 		if next.status == announced {
-			store.Put(&s.revealed, next.id, next.rule)
+			store.Put(&s.revealed, next.id, next)
 		}
 	}
 }
 
 // raiseStatus applies an event to a condition that is active already.
 func (s *step) raiseStatus(handle store.Handle, next *event) {
-	isViolation := next.delta == 0
+	isViolation := next.delta == 0 && next.uncertainty.GetHandling() != rules.LeaveUnchecked
 	if isViolation && next.status == announced {
 		delete(s.revealed, next.id)
 	}
 	// A stored condition keeps its status when a Rebuild finds it again.
-	if s.context.Purpose == batch.Rebuild || !isViolation && next.status <= s.getCondition(handle).status {
+	if s.context.Purpose == batch.Rebuild {
+		return
+	}
+	if handle = s.updateUncertainty(handle, next); !isViolation && next.status <= s.getCondition(handle).status {
 		return
 	}
 	if !isViolation && next.status == announced {
-		store.Put(&s.revealed, next.id, next.rule)
+		store.Put(&s.revealed, next.id, next)
 	}
 	s.recordCause(handle, next.cause, next.status, next.subject, s.actor)
 }
@@ -209,14 +218,17 @@ func (s *step) selectRevealed(summaries []*summary) []*summary {
 		return nil
 	}
 	counts := map[ruleIndex]int{}
-	for _, rule := range s.revealed {
-		counts[rule]++
+	kind := summaries[0].kind
+	for _, onset := range s.revealed {
+		if selectOnsetKind(onset.uncertainty) == kind {
+			counts[onset.rule]++
+		}
 	}
 	for _, current := range summaries {
 		current.counts = []conditionCount{{current.rule, counts[getRuleIndex(current.rule)]}}
 		current.evidence = slices.DeleteFunc(current.evidence, func(evidence api.Evidence) bool {
-			_, isRevealed := s.revealed[rules.NewConditionID(current.rule, evidence.Subject)]
-			return !isRevealed
+			onset := s.revealed[rules.NewConditionID(current.rule, evidence.Subject)]
+			return onset == nil || selectOnsetKind(onset.uncertainty) != kind
 		})
 	}
 	return slices.DeleteFunc(summaries, func(current *summary) bool { return current.counts[0].count == 0 })

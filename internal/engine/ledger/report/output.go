@@ -14,7 +14,7 @@ type Output struct {
 	Alerts      []api.Alert
 	Activations []Activation
 	Cleared     []Cleared
-	// Unchecked has the version of each action without an alert for which a rule could not be evaluated.
+	// Unchecked has the version of each action without an alert for which a rule could not be evaluated, or is uncertain.
 	Unchecked []int64
 }
 
@@ -40,6 +40,7 @@ const (
 	CauseAction           Cause = "action"
 	CauseSnapshot         Cause = "snapshot"
 	CauseAdoption         Cause = "adoption"
+	CauseUncertainty      Cause = "uncertainty"
 	CauseCoverage         Cause = "coverage"
 	CauseConfiguration    Cause = "configuration"
 	CauseExceptionExpired Cause = "exception-expired"

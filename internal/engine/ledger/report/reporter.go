@@ -32,7 +32,7 @@ type Reporter struct {
 	subjects []byte
 	// adoptions lists the actions that adopted a namespace.
 	adoptions []uint32
-	// unchecked lists the actions for which a rule could not be evaluated.
+	// unchecked lists the actions for which a rule could not be evaluated, or is uncertain. It can repeat one.
 	unchecked []uint32
 	// exceptionCount is the number of violations that matched an exception.
 	exceptionCount int
@@ -57,6 +57,8 @@ type event struct {
 	// delta is 1 if a record entered the condition, -1 if one left it, and 0 for a violation.
 	delta  int8
 	status status
+	// uncertainty with rules.LeaveUnchecked makes a violation count as an onset.
+	uncertainty rules.Uncertainty
 	// subject is encoded, and valid until the Reporter is reset. It is empty if delta is -1.
 	subject string
 }
@@ -213,22 +215,31 @@ func reportViolation[V rules.View](r *Reporter, checks rules.Checks[V], check *r
 	conditionRule := check.Rule.GetConditionRule(&subject)
 	cause := r.selectCause(check.Rule, view)
 	added := event{id: rules.NewConditionID(conditionRule, subject), rule: getRuleIndex(conditionRule), cause: getRuleIndex(cause)}
-	added.status = r.selectStatus(cause, &subject)
+	added.status, added.uncertainty = r.selectStatus(cause, &subject), findUncertainty(r, check, view)
 	r.addEvent(added, &subject)
+	condition := checks.FindCondition(conditionRule)
 
 	violation := countedViolation{added.cause, added.id}
-	if _, isCounted := r.counted[violation]; added.status == announced && !isCounted {
+	switch _, isCounted := r.counted[violation]; {
+	case added.status != announced:
+	case added.uncertainty.GetHandling() == rules.LeaveUnchecked:
+		r.unchecked = append(r.unchecked, r.ActionIndex)
+		if condition != nil && condition.Holds(view) {
+			summarizeOnset(r, condition, view, added.uncertainty)
+		}
+	case !isCounted:
 		store.Put(&r.counted, violation, struct{}{})
-		if evidence := r.ensureSummary(check.Rule, true).addSubject(subject, view); evidence != nil {
+		if evidence := r.ensureSummary(check.Rule, violationSummary).addSubject(subject, view); evidence != nil {
 			describe := check.DescribeViolation
 			if describe == nil {
 				describe = check.Describe
 			}
 			describe(view, evidence)
+			evidence.Uncertainty = added.uncertainty.Describe()
 			r.finishViolation(evidence)
 		}
 	}
-	if condition := checks.FindCondition(conditionRule); condition != nil {
+	if condition != nil {
 		return condition.Bit
 	}
 	return 0
@@ -238,8 +249,12 @@ func reportViolation[V rules.View](r *Reporter, checks rules.Checks[V], check *r
 func reportOnset[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, isBlamed bool) {
 	subject, index := getSubject(check.Rule, view), getRuleIndex(check.Rule)
 	added := event{id: rules.NewConditionID(check.Rule, subject), rule: index, cause: index, delta: 1}
+	if !isBlamed {
+		added.uncertainty = findUncertainty(r, check, view)
+	}
+	handling := added.uncertainty.GetHandling()
 	switch {
-	case isBlamed || check.Rule.Kind == rules.FindingOnly || check.IsExpected != nil && check.IsExpected(view):
+	case isBlamed || check.Rule.Kind == rules.FindingOnly || handling == rules.MarkOnly && check.IsExpected != nil && check.IsExpected(view):
 		added.status = silent
 	case r.Purpose == batch.Rescan || r.Purpose == batch.Rebuild:
 		added.status = suppressed // until the Tracker's review
@@ -251,8 +266,17 @@ func reportOnset[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, 
 	if added.status != announced {
 		return
 	}
-	if evidence := r.ensureSummary(check.Rule, false).addSubject(subject, view); evidence != nil {
+	if handling == rules.LeaveUnchecked {
+		r.unchecked = append(r.unchecked, r.ActionIndex)
+	}
+	summarizeOnset(r, check, view, added.uncertainty)
+}
+
+// summarizeOnset adds the subject of view to the activations of the current action, unless its condition was announced before.
+func summarizeOnset[V rules.View](r *Reporter, check *rules.BoundCheck[V], view V, uncertainty rules.Uncertainty) {
+	if evidence := r.ensureSummary(check.Rule, selectOnsetKind(uncertainty)).addSubject(getSubject(check.Rule, view), view); evidence != nil {
 		check.Describe(view, evidence)
+		evidence.Uncertainty = uncertainty.Describe()
 		finishCondition(evidence)
 	}
 }
@@ -296,12 +320,12 @@ func (r *Reporter) addEvent(added event, subject *api.Subject) {
 	r.events = append(r.events, added)
 }
 
-func (r *Reporter) ensureSummary(rule *rules.Rule, isViolation bool) *summary {
+func (r *Reporter) ensureSummary(rule *rules.Rule, kind summaryKind) *summary {
 	open := r.summaries[r.firstOpenSummary:]
-	if index := slices.IndexFunc(open, func(s *summary) bool { return s.rule == rule && s.isViolation == isViolation }); index >= 0 {
+	if index := slices.IndexFunc(open, func(s *summary) bool { return s.rule == rule && s.kind == kind }); index >= 0 {
 		return open[index]
 	}
-	added := &summary{actionIndex: r.ActionIndex, rule: rule, isViolation: isViolation}
+	added := &summary{actionIndex: r.ActionIndex, rule: rule, kind: kind}
 	r.summaries = append(r.summaries, added)
 	return added
 }

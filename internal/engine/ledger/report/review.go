@@ -18,6 +18,7 @@ func (t *Tracker) StartRebuild() {
 // reported a condition is off, it is reported as cleared, and is suppressed from then on. version is that of the last action.
 func (t *Tracker) Review(cause Cause, version int64, output *Output) {
 	current := step{Tracker: t, output: output, version: version}
+	t.suppressSilentConditions()
 	var pending []store.Handle
 	for handle, record := range t.conditions.All() {
 		t.updateExcepted(handle)
@@ -97,7 +98,7 @@ func (t *Tracker) isSuppressed(handle store.Handle) bool {
 }
 
 func (t *Tracker) announce(handle store.Handle, onsets *summary) {
-	t.finder(&Query{Rule: onsets.rule, Subject: decodeSubject(t.getEncodedSubject(handle)), onsets: onsets})
+	t.finder(&Query{Rule: onsets.rule, Subject: decodeSubject(t.getEncodedSubject(handle)), onsets: onsets, uncertainty: t.getCondition(handle).uncertainty})
 	subject, actor := splitValue(t.conditions.Get(handle))
 	t.recordCause(handle, t.getCondition(handle).rule, announced, subject, actor)
 }

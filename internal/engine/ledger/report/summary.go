@@ -17,7 +17,7 @@ const maxSubjectsPerRule = 4
 type summary struct {
 	actionIndex uint32
 	rule        *rules.Rule
-	isViolation bool
+	kind        summaryKind
 	// evidence is sorted by subject.
 	evidence []api.Evidence
 	// counts has the number of all subjects, by the rule of their condition.
@@ -25,6 +25,15 @@ type summary struct {
 	tenants []string
 	nodes   []string
 }
+
+// summaryKind says how the subjects of a summary are reported. Those of one action are merged in this order.
+type summaryKind uint8
+
+const (
+	violationSummary summaryKind = iota // in an alert
+	onsetSummary                        // in an activation
+	uncertainSummary                    // in an activation with CauseUncertainty
+)
 
 type conditionCount struct {
 	rule  *rules.Rule
@@ -87,15 +96,9 @@ func (s *summary) merge(other *summary) {
 	s.nodes = append(s.nodes, other.nodes...)
 }
 
-// compareSummaries orders by action, then violations first, then by rule.
+// compareSummaries orders by action, kind and rule.
 func compareSummaries(a, b *summary) int {
-	if a.actionIndex == b.actionIndex && a.isViolation != b.isViolation {
-		if a.isViolation {
-			return -1
-		}
-		return 1
-	}
-	return cmp.Or(cmp.Compare(a.actionIndex, b.actionIndex), cmp.Compare(a.rule.Name, b.rule.Name))
+	return cmp.Or(cmp.Compare(a.actionIndex, b.actionIndex), cmp.Compare(a.kind, b.kind), cmp.Compare(a.rule.Name, b.rule.Name))
 }
 
 // maxInsertedNames is the length of an unsorted end up to which sortDistinct inserts its names one by one.

@@ -49,6 +49,8 @@ type condition struct {
 	// reported has the rules that have announced the condition. pending has those whose violation is suppressed, until
 	// they or the condition's own rule announce it.
 	reported, pending causeSet
+	// uncertainty is 0 unless the condition may not be real.
+	uncertainty rules.Uncertainty
 	// isExcepted caches Tracker.matchesException. No view reads it.
 	isExcepted bool
 	// isOverridden caches Tracker.standsForRelease: the condition is suppressed, but its finding is not excepted. No view reads it.

@@ -168,3 +168,7 @@ func (q quotas) DescribeCharge(scope counter.Scope, holder counter.Holder, charg
 func (quotas) GetNodeChange(counter.Scope) (isAdmitted, isReplaced bool) { return false, false }
 
 func (quotas) HasUID(counter.Scope) bool { return false }
+
+func (quotas) HasPredecessor(counter.Scope) bool { return false }
+
+func (quotas) IsStale(counter.Scope, counter.Holder) bool { return false }

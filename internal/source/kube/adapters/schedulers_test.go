@@ -116,7 +116,7 @@ func TestSnapshotOfReplacedMachineWithSmallerCardsIsSafe(t *testing.T) {
 	c.RequirePut(c.newHAMiPod("new", "A,NVIDIA,1,1:;", ""), api.RuleCounterOvercommit)
 }
 
-func TestStalePodsOnSmallerCardsActivateNoCondition(t *testing.T) {
+func TestStalePodsOnSmallerCardsAreUncertain(t *testing.T) {
 	const group = "labels: {runai-gpu-group: g}, "
 	// The first exceeds the new card by itself, and the second only with the repriced fraction.
 	for _, memoryMiB := range []string{"20000", "10000"} {
@@ -130,7 +130,8 @@ func TestStalePodsOnSmallerCardsActivateNoCondition(t *testing.T) {
 		mapped := c.MapEvent(c.Store.CommitChange(watch.Modified, replacement))
 		output := c.Ledger.Apply([]*action.Action{&mapped}, time.Time{})
 		require.Empty(t, output.Alerts, memoryMiB)
-		require.Empty(t, output.Activations, memoryMiB)
+		require.Len(t, output.Activations, 1, memoryMiB)
+		require.Equal(t, "replaced-hardware", output.Activations[0].Evidence[0].Uncertainty.Reason, memoryMiB)
 		require.Len(t, c.Ledger.Findings(), 1, memoryMiB)
 	}
 }
