@@ -41,19 +41,22 @@ type Options struct {
 	Monitor     *Monitor
 }
 
+// cellAgent alternates between standing by and sending.
+type cellAgent struct {
+	options Options
+	calls   *cellCaller
+	// follower is nil until the lease was read.
+	follower *follower
+}
+
 // SendToCell sends the cluster's actions to cell until ctx ends. It stands by while another agent holds the lease.
 func SendToCell(ctx context.Context, options Options, cell Cell) error {
+	a := &cellAgent{options: options, calls: &cellCaller{
+		cell: cell, cluster: options.Cluster, logger: options.Logger, monitor: options.Monitor, retryWarning: rate.Sometimes{Interval: warningInterval},
+	}}
+	defer a.stopFollower()
 	for {
-		session, err := openSession(ctx, options, cell)
-		if ctx.Err() != nil {
-			return nil
-		}
-		if err == nil {
-			err = session.run(ctx)
-		}
-		switch {
-		case errors.Is(err, errLeaseLost):
-			options.Logger.Warn("lost the lease; discarding the buffered actions", "cluster", options.Cluster)
+		switch err := a.serveCluster(ctx); {
 		case errors.Is(err, errActionsLost):
 			options.Logger.Warn("the cell lacks actions that it acknowledged; resuming before them", "cluster", options.Cluster)
 		case errors.Is(err, errSourceUnreachable):
@@ -61,6 +64,48 @@ func SendToCell(ctx context.Context, options Options, cell Cell) error {
 		default:
 			return err
 		}
+		a.stopFollower()
+	}
+}
+
+// serveCluster returns nil once ctx has ended, and otherwise the error for which it has released the lease or cannot stand by.
+func (a *cellAgent) serveCluster(ctx context.Context) error {
+	a.options.Monitor.isStandbyReady.Store(false)
+	identity, err := waitForSource(ctx, a.options)
+	for err == nil {
+		var held *lease
+		var opened *session
+		if held, err = a.standBy(ctx, identity); err == nil {
+			opened, err = a.openSession(ctx, held)
+		}
+		if err != nil {
+			break
+		}
+		if err := opened.run(ctx); !errors.Is(err, errLeaseLost) {
+			return err
+		}
+		// The new holder may lack the buffered actions, or fail before it has sent them.
+		a.options.Logger.Warn("lost the lease; standing by with the buffered actions", "cluster", a.options.Cluster)
+		a.options.Monitor.isStandbyReady.Store(false)
+		a.follower.outbox.resetDelivery()
+		a.replaceFollower(a.follower.outbox)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// replaceFollower starts a follower that appends to queue.
+func (a *cellAgent) replaceFollower(queue *outbox) {
+	a.stopFollower()
+	a.follower = startFollower(a.options, queue)
+}
+
+func (a *cellAgent) stopFollower() {
+	if a.follower != nil {
+		a.follower.stop()
+		a.follower = nil
 	}
 }
 
@@ -89,7 +134,10 @@ func waitForSource(ctx context.Context, options Options) (identity string, err e
 // RecordToFile writes a snapshot and every later action to writer until ctx ends.
 // If it returns nil, the recording includes every commit that preceded the end of ctx.
 func RecordToFile(ctx context.Context, options Options, writer *actionfile.Writer) error {
-	return runPipeline(ctx, newFollower(options, cursor{Cluster: options.Cluster}, 0), func(_ context.Context, next chunk) error {
+	f := startFollower(options, newOutbox(options, cursor{Cluster: options.Cluster}))
+	f.promote(formerVersions{})
+	return runPipeline(ctx, f, func(_ context.Context, next chunk) error {
+		f.outbox.discardDelivered(f.outbox.getDeliveredCount())
 		actions, err := action.ParseBinary(next.body)
 		if err != nil || len(actions) == 0 {
 			return err
@@ -98,8 +146,8 @@ func RecordToFile(ctx context.Context, options Options, writer *actionfile.Write
 	})
 }
 
-// runPipeline runs the follower, the delivery of its chunks and tasks, until one fails or ctx ends. After the end
-// of ctx they continue until every earlier commit is delivered.
+// runPipeline runs the delivery of the chunks of f and tasks, until one of the three fails or ctx ends. After the end
+// of ctx they continue until every earlier commit is delivered. It stops f.
 func runPipeline(ctx context.Context, f *follower, deliver func(context.Context, chunk) error, tasks ...func(context.Context) error) error {
 	f.options.Monitor.outbox.Store(f.outbox)
 	defer f.options.Monitor.outbox.Store(nil)
@@ -108,15 +156,13 @@ func runPipeline(ctx context.Context, f *follower, deliver func(context.Context,
 	for _, task := range tasks {
 		group.Go(func() error { return task(groupContext) })
 	}
-	followerContext, stopFollower := context.WithCancel(groupContext)
-	defer stopFollower()
-	followerDone := make(chan struct{})
+	defer f.stop() // It precedes the reset of the coverage.
 	group.Go(func() error {
-		defer close(followerDone)
-		if err := f.run(followerContext); followerContext.Err() == nil {
-			return err
+		select {
+		case <-groupContext.Done():
+		case <-f.done:
 		}
-		return nil
+		return f.getError()
 	})
 	group.Go(func() error { return f.outbox.deliverChunks(groupContext, deliver) })
 	errDrained := errors.New("drained")
@@ -133,8 +179,8 @@ func runPipeline(ctx context.Context, f *follower, deliver func(context.Context,
 		}
 		// With the later commits delivered too, a successor knows where the chain ends. It can do without that.
 		f.isStopping.Store(true)
-		timer := time.AfterFunc(unusedVersionTimeout, stopFollower)
-		<-followerDone
+		timer := time.AfterFunc(unusedVersionTimeout, f.cancel)
+		<-f.done
 		timer.Stop()
 		_ = f.outbox.waitUntilEmpty(drainContext)
 		return errDrained

@@ -268,15 +268,13 @@ func TestChangedMappingAfterCrashCausesNoConflict(t *testing.T) {
 		lostWindows := f.requireCurrent(testCluster, 1, 0).LostWindows
 		f.commitNodes(20, commitInterval)
 		crashed.isDisconnected.Store(true)
-		// The last commits may be in the lost window.
-		f.committed = nil
 		f.store.SetScope(commit.Scope{Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion + 1})
 		f.startAgent()
 		for range 200 {
 			f.store.CommitChange(watch.Modified, kubetest.NewPod("prod", "pending", "1"))
 			time.Sleep(commitInterval)
 		}
-		require.Len(t, f.requireCurrent(testCluster, 2, 0).LostWindows, len(lostWindows)+1)
+		require.Equal(t, lostWindows, f.requireCurrent(testCluster, 2, 0).LostWindows)
 	})
 }
 

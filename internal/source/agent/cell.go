@@ -11,6 +11,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 const (
@@ -47,15 +48,17 @@ func (c *cellCaller) swapLease(ctx context.Context, lease api.Lease) (api.Lease,
 	return current, err
 }
 
-// readNewestEpoch returns the status of the cluster's newest epoch. For an unknown cluster only its name is set.
-func (c *cellCaller) readNewestEpoch(ctx context.Context) (api.ClusterStatus, error) {
+// readNewestEpoch returns the status of the cluster's newest epoch, and the cell's feature version. For an unknown cluster
+// only its name is set.
+func (c *cellCaller) readNewestEpoch(ctx context.Context) (api.ClusterStatus, feature.Version, error) {
 	status, err := c.cell.ClusterStatus(ctx, c.cluster)
 	if err == nil && !status.Ready {
 		err = errors.New("no node of the cell is ready")
 	}
 	newest := status.IndexNewestEpochs()[c.cluster]
 	newest.Cluster = cmp.Or(newest.Cluster, c.cluster)
-	return newest, err
+	// A node of release 0.2.0 omits the version.
+	return newest, max(feature.Version(status.FeatureVersion), feature.Release020), err
 }
 
 // filterRetryable logs an error that a retry can resolve and returns nil for it. It returns any other error.

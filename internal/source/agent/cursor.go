@@ -1,8 +1,12 @@
 package agent
 
-import "github.com/to-harbor/plimsoll/internal/source/stream"
+import (
+	"encoding/json"
 
-// cursor is a position in both the store's history and the action chain. The lease stores it as JSON.
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+// cursor is a position in both the store's history and the action chain.
 type cursor struct {
 	// Cluster is the cluster name with its epoch.
 	Cluster string `json:"cluster"`
@@ -13,12 +17,14 @@ type cursor struct {
 	Revision int64 `json:"revision"`
 	// Fingerprint identifies the mapping that produced the chain. If it is 0, the next action must be a snapshot.
 	Fingerprint uint64 `json:"fingerprint,string"`
+	// SnapshotFingerprint replaces Fingerprint until the last part of the snapshot at Version is acknowledged.
+	SnapshotFingerprint uint64 `json:"snapshot_fingerprint,string,omitempty"`
+	// SnapshotVersion is that of the chain's newest snapshot, or 0 if an agent of release 0.2.0 has stored the cursor since.
+	SnapshotVersion int64 `json:"snapshot_version,omitempty"`
 	// Flags are those of that mapping, from stream.Connection.EncodeFlags.
 	Flags string `json:"flags,omitempty"`
 	// StateDigest identifies the objects of the store at Revision.
 	StateDigest uint64 `json:"state_digest,string"`
-	// UsedVersion is set only in a lease that was released. No agent has sent a higher version, or a part of one.
-	UsedVersion int64 `json:"used_version,omitempty"`
 	// History is that of the stream.State at Revision.
 	stream.History
 }
@@ -26,4 +32,39 @@ type cursor struct {
 // advanceToRevision moves c to revision, at which the store has state.
 func (c *cursor) advanceToRevision(revision int64, state stream.State) {
 	c.Revision, c.StateDigest, c.History = revision, state.GetDigest(), state.GetHistory()
+}
+
+// hasSameOrigin reports whether the chains of c and other start at one complete snapshot and have one mapping.
+func (c *cursor) hasSameOrigin(other *cursor) bool {
+	return c.Fingerprint != 0 && c.Fingerprint == other.Fingerprint && c.Cluster == other.Cluster && c.SnapshotVersion == other.SnapshotVersion
+}
+
+// holderState says whether a standby should take the lease from a holder that still renews it.
+type holderState string
+
+const (
+	holderWorking holderState = ""
+	// holderStalled has nothing to send, and no recent proof that it has read every commit.
+	holderStalled holderState = "stalled"
+	// holderLosingWindow is about to send a snapshot that ends a lost window.
+	holderLosingWindow holderState = "losing-window"
+)
+
+// leaseRecord is the JSON document in api.Lease.Cursor.
+type leaseRecord struct {
+	cursor
+	// UsedVersion is set only in a lease that was released. No agent has sent a higher version, or a part of one.
+	UsedVersion int64 `json:"used_version,omitempty"`
+	// RenewsFast reports that the holder renews once per fastRenewInterval, and that the cell has feature.FastTakeover.
+	RenewsFast  bool        `json:"renews_fast,omitempty"`
+	HolderState holderState `json:"holder_state,omitempty"`
+}
+
+// decodeLeaseRecord returns the zero record, which leads to a snapshot, if encoded is empty or from another kind of source.
+func decodeLeaseRecord(encoded string) leaseRecord {
+	var decoded leaseRecord
+	if err := json.Unmarshal([]byte(encoded), &decoded); err != nil {
+		return leaseRecord{}
+	}
+	return decoded
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	leasetable "github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster/clustertest"
@@ -38,10 +39,11 @@ var errDisconnected = errors.New("disconnected")
 
 type clusterRecord struct {
 	api.ClusterStatus
-	evaluated     []int64
-	alerts        []api.Alert
-	snapshotCount int
-	heartbeatAt   time.Time
+	evaluated       []int64
+	alerts          []api.Alert
+	snapshotCount   int
+	snapshotVersion int64
+	heartbeatAt     time.Time
 }
 
 // fixture is a store and a cell in one synctest bubble. The cell has the real state machines and lease table.
@@ -53,7 +55,12 @@ type fixture struct {
 	source  kube.Source
 	leases  *leasetable.Table
 	// committed holds the revision of each commitNodes write.
-	committed []int64
+	committed      []int64
+	featureVersion atomic.Uint64
+	// leaseCommandCount counts the requests that can change the lease.
+	leaseCommandCount atomic.Int64
+	// electionEnd is the time, in Unix nanoseconds, until which requests for the lease wait.
+	electionEnd atomic.Int64
 
 	mutex    sync.Mutex
 	cell     *clustertest.Cell
@@ -66,6 +73,7 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	runtime.GC()
 	bubble.RunTest(t, func(t *testing.T) {
 		f := &fixture{t: t, store: kubetest.NewStore(), leases: leasetable.NewTable(), clusters: map[string]clusterRecord{}}
+		f.featureVersion.Store(feature.Release030)
 		f.options = Options{
 			Cluster: testCluster, Monitor: NewMonitor(),
 			BufferBytes: DefaultBufferBytes, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
@@ -105,6 +113,7 @@ func (f *fixture) applyActions(actions ...action.Action) error {
 		record.alerts = append(record.alerts, changed.Alerts...)
 		if changed.SnapshotApplied {
 			record.snapshotCount++
+			record.snapshotVersion = changed.Evaluated[0]
 		}
 		if changed.HasCoverage {
 			record.Coverage = changed.Coverage
@@ -156,6 +165,8 @@ type testAgent struct {
 	disconnectsAfterSend bool
 	// losesLeaseReplies makes a swap take effect and return an error.
 	losesLeaseReplies atomic.Bool
+	// skipsRenewals makes every request for the lease fail.
+	skipsRenewals atomic.Bool
 	// discardsBatches makes the cell acknowledge a batch without storing it.
 	discardsBatches atomic.Bool
 	beforeFirstSend func()
@@ -207,13 +218,15 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 	})
 }
 
+func (*testAgent) GetOwnCounters(context.Context, string, any) error { return nil }
+
 func (a *testAgent) ClusterStatus(context.Context, string) (api.Status, error) {
 	if a.isDisconnected.Load() {
 		return api.Status{}, errDisconnected
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	status := api.Status{Ready: true}
+	status := api.Status{Ready: true, Health: api.Health{FeatureVersion: a.featureVersion.Load()}}
 	for _, record := range a.clusters {
 		status.Clusters = append(status.Clusters, record.ClusterStatus)
 	}
@@ -221,8 +234,18 @@ func (a *testAgent) ClusterStatus(context.Context, string) (api.Status, error) {
 }
 
 func (a *testAgent) SwapLease(ctx context.Context, cluster string, request api.Lease) (api.Lease, error) {
-	if a.isDisconnected.Load() {
+	if a.isDisconnected.Load() || a.skipsRenewals.Load() {
 		return api.Lease{}, errDisconnected
+	}
+	if remaining := time.Until(time.Unix(0, a.electionEnd.Load())); remaining > 0 {
+		time.Sleep(remaining)
+		// A command that was sent to the former leader is lost, unlike a read.
+		if request.Generation > 0 {
+			return api.Lease{}, errDisconnected
+		}
+	}
+	if request.Generation > 0 {
+		a.leaseCommandCount.Add(1)
 	}
 	stored, err := a.leases.SwapLease(ctx, a.fixture, cluster, request)
 	if a.losesLeaseReplies.Load() {

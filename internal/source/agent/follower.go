@@ -16,10 +16,21 @@ const retryInterval = time.Second
 
 var errStopped = errors.New("stopped before an unused version")
 
-// follower reads the source and appends the action chain to its outbox.
+// follower reads the source and appends the action chain to its outbox. Until promote is called, it only continues the
+// chain that another agent has started, with that agent's mapping.
 type follower struct {
-	options Options
-	outbox  *outbox
+	options   Options
+	outbox    *outbox
+	startedAt time.Time
+	cancel    context.CancelFunc
+	// done is closed after err is set.
+	done      chan struct{}
+	err       error
+	promotion chan formerVersions
+	// obstacle is set while the follower waits for promote. Other goroutines may read it.
+	obstacle atomic.Pointer[obstacle]
+	// isLoadingSnapshot reports that the follower has left the chain for a snapshot. Other goroutines may read it.
+	isLoadingSnapshot atomic.Bool
 	// snapshotRequest is the newest status that asks for a snapshot. Other goroutines may set it.
 	snapshotRequest atomic.Pointer[api.ClusterStatus]
 	// isSourceUnreachable reports that the last attempt to contact the source failed. Other goroutines may read it.
@@ -27,9 +38,10 @@ type follower struct {
 	// isStopping makes run return once the version after the cursor's is unused. Other goroutines may set it.
 	isStopping atomic.Bool
 
-	cursor cursor
-	// foreignVersion is the highest version that another agent can have sent in this epoch.
-	foreignVersion int64
+	cursor     cursor
+	isPromoted bool
+	// formerVersions is valid if isPromoted is set.
+	formerVersions
 	// ownVersion is the highest version of which this follower has appended a part in this epoch.
 	ownVersion int64
 	// snapshotVersion is the version of this follower's newest snapshot in this epoch.
@@ -39,14 +51,43 @@ type follower struct {
 	needsLostWindow bool
 }
 
-func newFollower(options Options, start cursor, foreignVersion int64) *follower {
-	return &follower{options: options, outbox: newOutbox(options.BufferBytes, options.Logger), cursor: start, foreignVersion: foreignVersion}
+// startFollower returns a running follower that continues after the last chunk of queue.
+func startFollower(options Options, queue *outbox) *follower {
+	ctx, cancel := context.WithCancel(context.Background())
+	f := &follower{options: options, outbox: queue, startedAt: time.Now(), cancel: cancel, done: make(chan struct{}), promotion: make(chan formerVersions, 1)}
+	f.cursor, f.ownVersion = queue.getEnd()
+	go func() {
+		defer close(f.done)
+		if err := f.run(ctx); ctx.Err() == nil {
+			f.err = err
+		}
+	}()
+	return f
+}
+
+// stop returns once the follower has ended. Its fields can then be read.
+func (f *follower) stop() {
+	f.cancel()
+	<-f.done
+}
+
+// getError returns the failure that has ended the follower, or nil. Any goroutine may call it.
+func (f *follower) getError() error {
+	select {
+	case <-f.done:
+		return f.err
+	default:
+		return nil
+	}
 }
 
 // run follows the source, and starts again from the cursor after every failure that a retry can resolve.
 func (f *follower) run(ctx context.Context) error {
 	return pollUntil(ctx, retryInterval, func(ctx context.Context) (bool, error) {
 		err := f.followSource(ctx)
+		if errors.Is(err, errPromoted) {
+			err = f.followSource(ctx)
+		}
 		if errors.Is(err, errStopped) {
 			return true, nil
 		}
@@ -54,7 +95,7 @@ func (f *follower) run(ctx context.Context) error {
 			return false, err
 		}
 		if errors.Is(err, stream.ErrHistoryLost) {
-			f.cursor.Fingerprint = 0
+			f.cursor.Fingerprint, f.cursor.SnapshotFingerprint = 0, 0
 			f.needsLostWindow = f.cursor.Version > 0
 		}
 		f.options.Logger.Warn("reading the cluster again", "revision", f.cursor.Revision, "cause", err)
@@ -63,6 +104,9 @@ func (f *follower) run(ctx context.Context) error {
 }
 
 func (f *follower) followSource(ctx context.Context) error {
+	if !f.isHolder() && f.cursor.Fingerprint == 0 {
+		return f.requireLease(ctx, obstacleHistory)
+	}
 	connection, err := f.options.Source.Connect(ctx)
 	f.isSourceUnreachable.Store(err != nil)
 	if err != nil {
@@ -73,6 +117,7 @@ func (f *follower) followSource(ctx context.Context) error {
 	}
 	f.cursor.Identity = connection.GetIdentity()
 	state, err := f.restoreState(ctx, connection)
+	f.isLoadingSnapshot.Store(false)
 	if err != nil {
 		return err
 	}
@@ -127,7 +172,9 @@ func (r commitReceiver) AddProgress(revision int64, completeAt time.Time) error 
 		}
 	}
 	r.outbox.addProgress(progress{cursor: r.cursor, completeAt: completeAt})
-	r.options.Monitor.setCoverage(r.state.ListCoverageGaps())
+	if r.isHolder() {
+		r.options.Monitor.setCoverage(r.state.ListCoverageGaps())
+	}
 	if r.isStopping.Load() && revision > r.cursor.Version {
 		return errStopped
 	}
@@ -138,23 +185,23 @@ func (r commitReceiver) AddProgress(revision int64, completeAt time.Time) error 
 // cursor's revision is above every version that was sent.
 func (f *follower) isSnapshotDue() bool {
 	request := f.snapshotRequest.Load()
-	return request != nil && request.Cluster == f.cursor.Cluster && request.CheckedVersion >= f.snapshotVersion &&
+	return request != nil && f.isHolder() && request.Cluster == f.cursor.Cluster && request.CheckedVersion >= f.snapshotVersion &&
 		f.cursor.Revision > max(f.cursor.Version, f.foreignVersion, request.CheckedVersion)
 }
 
 // appendSnapshot appends a snapshot of state, which is the state at the cursor's revision. version is at most that.
 // Its PrevVersion is 0, so that it depends on nothing but that state.
 func (f *follower) appendSnapshot(ctx context.Context, state stream.State, version int64) error {
-	f.cursor.Version, f.ownVersion, f.snapshotVersion = version, version, version
+	f.cursor.Version, f.cursor.SnapshotVersion, f.ownVersion, f.snapshotVersion = version, version, version, version
 	f.needsLostWindow = false
 	f.options.Logger.Info("sending a snapshot", "id", action.FormatID(f.cursor.Cluster, f.cursor.Version))
 	f.options.Monitor.snapshotCount.Inc()
 	for _, gap := range state.ListCoverageGaps() {
 		f.options.Logger.Info("not checked", "reason", gap.Reason)
 	}
-	// Another agent can resume only from a cursor that follows the last part.
+	// Until the last part is acknowledged, another agent can resume only by sending all parts again.
 	unfinished := f.cursor
-	unfinished.Fingerprint = 0
+	unfinished.Fingerprint, unfinished.SnapshotFingerprint = 0, f.cursor.Fingerprint
 	for part := range state.BuildSnapshot() {
 		if err := f.outbox.addAction(ctx, &action.Action{Cluster: f.cursor.Cluster, Version: f.cursor.Version, Body: part}, unfinished); err != nil {
 			return err

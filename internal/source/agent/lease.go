@@ -2,29 +2,22 @@ package agent
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"net/url"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/to-harbor/plimsoll/api"
 )
 
 const (
-	renewInterval = time.Second
+	// renewInterval applies in a cell without feature.FastTakeover. With it, a standby's polls commit nothing, so
+	// fastRenewInterval gives two agents the same number of commands.
+	renewInterval     = time.Second
+	fastRenewInterval = renewInterval / 2
 	// leaseValidity is how long after the start of a renewal the holder may start a send.
 	leaseValidity = 3 * time.Second
-	// takeoverPollCount is the number of consecutive polls, renewInterval apart, that must show no renewal before a
-	// standby takes the lease. A failed poll restarts the count: after an outage of the cell the holder, which has
-	// the buffered actions, gets the time to renew.
-	takeoverPollCount = 5
 )
 
 var errLeaseLost = errors.New("another agent holds the lease")
@@ -35,6 +28,12 @@ type lease struct {
 	holder string
 	// deletedEpoch is that of api.Lease. A deletion ends the lease, so it does not change.
 	deletedEpoch int
+	// inherited is the record that the lease had when this agent took it.
+	inherited leaseRecord
+	// isFirst reports that no agent has held the lease before.
+	isFirst bool
+	// inheritedValidUntil is the time until which the former holder may start a send. It is zero if the lease was free.
+	inheritedValidUntil time.Time
 	// cursor is what the next renewal stores.
 	cursor    atomic.Pointer[cursor]
 	renewedAt atomic.Pointer[time.Time]
@@ -44,69 +43,35 @@ type lease struct {
 	generation uint64
 }
 
-// acquireLease blocks until the cluster's lease is free or no longer renewed, and takes it. It fails if the lease
-// is that of a cluster with another identity.
-func acquireLease(ctx context.Context, calls *cellCaller, identity string) (*lease, error) {
-	hostname, _ := os.Hostname()
-	l := &lease{calls: calls, holder: url.PathEscape(hostname) + "/" + rand.Text()}
-	var observed api.Lease
-	var unchangedCount int
-	standbyLog := rate.Sometimes{Interval: 10 * time.Minute}
-	err := pollUntil(ctx, renewInterval, func(ctx context.Context) (bool, error) {
-		// Generation 0 matches only a lease that was never held. For any other, this is a linearizable read.
-		current, err := calls.swapLease(ctx, api.Lease{Holder: l.holder})
-		if err := verifyIdentity(calls.cluster, decodeCursor(current.Cursor).Identity, identity); err != nil {
-			return false, err
-		}
-		unchangedCount++
-		if err != nil || current != observed {
-			unchangedCount = 0
-		}
-		if err == nil && (current.Holder == "" || unchangedCount >= takeoverPollCount) {
-			current, err = calls.swapLease(ctx, api.Lease{Generation: current.Generation, Holder: l.holder, Cursor: current.Cursor})
-		}
-		observed = current
-		if err != nil {
-			return false, calls.filterRetryable(ctx, err)
-		}
-		if current.Holder != l.holder {
-			standbyLog.Do(func() { calls.logger.Info("standing by", "cluster", calls.cluster, "lease_holder", current.Holder) })
-		}
-		return current.Holder == l.holder, nil
-	})
-	if err != nil {
-		return nil, fmt.Errorf("acquire the lease of cluster %s: %w", calls.cluster, err)
+// newLease returns the lease that the cell has just stored as acquired.
+func newLease(calls *cellCaller, acquired api.Lease, inheritedValidUntil time.Time) *lease {
+	l := &lease{
+		calls: calls, holder: acquired.Holder, deletedEpoch: acquired.DeletedEpoch, inherited: decodeLeaseRecord(acquired.Cursor),
+		isFirst: acquired.Generation == 1, inheritedValidUntil: inheritedValidUntil, generation: acquired.Generation,
 	}
-	l.generation = observed.Generation
-	l.deletedEpoch = observed.DeletedEpoch
-	l.cursor.Store(decodeCursor(observed.Cursor))
+	l.cursor.Store(&l.inherited.cursor)
+	// The first send waits for a renewal, which ends inherited.UsedVersion.
 	l.renewedAt.Store(&time.Time{})
-	return l, nil
-}
-
-// decodeCursor returns the zero cursor, which leads to a snapshot, if encoded is empty or from another kind of source.
-func decodeCursor(encoded string) *cursor {
-	var decoded cursor
-	if err := json.Unmarshal([]byte(encoded), &decoded); err != nil {
-		return &cursor{}
-	}
-	return &decoded
+	return l
 }
 
 func (l *lease) isValid() bool { return time.Since(*l.renewedAt.Load()) < leaseValidity }
 
-// renew stores the cursor. It returns errLeaseLost if another agent took the lease.
-func (l *lease) renew(ctx context.Context) error {
-	return l.storeHolder(ctx, l.holder, l.calls.monitor.formatNote())
+// renew stores record with the cursor. It returns errLeaseLost if another agent took the lease.
+func (l *lease) renew(ctx context.Context, record leaseRecord) error {
+	return l.storeHolder(ctx, l.holder, l.calls.monitor.formatNote(), record)
 }
 
-// release stores the cursor and lets a standby take over without waiting.
-func (l *lease) release(ctx context.Context) error { return l.storeHolder(ctx, "", "") }
+// release stores record with the cursor, and lets a standby take over without waiting.
+func (l *lease) release(ctx context.Context, record leaseRecord) error {
+	return l.storeHolder(ctx, "", "", record)
+}
 
-func (l *lease) storeHolder(ctx context.Context, holder, note string) error {
+func (l *lease) storeHolder(ctx context.Context, holder, note string, record leaseRecord) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	encoded, err := json.Marshal(l.cursor.Load())
+	record.cursor = *l.cursor.Load()
+	encoded, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}

@@ -31,8 +31,10 @@ type Monitor struct {
 	// cellContactTime is when the cell last answered a request for the lease, in Unix nanoseconds.
 	cellContactTime atomic.Int64
 	// outbox is nil while the agent stands by.
-	outbox   atomic.Pointer[outbox]
-	coverage atomic.Pointer[[]action.CoverageGap]
+	outbox atomic.Pointer[outbox]
+	// isStandbyReady reports that the agent could take over without a loss or a long delay.
+	isStandbyReady atomic.Bool
+	coverage       atomic.Pointer[[]action.CoverageGap]
 	// components is fixed before NewHandler is called.
 	components []Component
 }
@@ -101,6 +103,8 @@ func (m *Monitor) NewHandler() http.Handler {
 			http.Error(w, "the cell does not answer requests for the lease", http.StatusServiceUnavailable)
 		case active != nil && time.Since(active.getDeliveredProgress().completeAt) > readinessTimeout:
 			http.Error(w, "the agent is behind its cluster", http.StatusServiceUnavailable)
+		case active == nil && !m.isStandbyReady.Load():
+			http.Error(w, "the standby has not caught up with the holder of the lease", http.StatusServiceUnavailable)
 		default:
 			fmt.Fprintln(w, "ok")
 		}

@@ -34,3 +34,13 @@ func runPeriodically(ctx context.Context, interval time.Duration, task func(cont
 		}
 	}
 }
+
+// sleepUntil blocks until deadline, but for at least minDuration, unless ctx ends.
+func sleepUntil(ctx context.Context, deadline time.Time, minDuration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(max(time.Until(deadline), minDuration)):
+		return nil
+	}
+}

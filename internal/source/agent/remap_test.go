@@ -1,13 +1,15 @@
 package agent
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"k8s.io/apimachinery/pkg/watch"
 
-	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
+	"github.com/to-harbor/plimsoll/internal/source/kube"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
@@ -49,11 +51,13 @@ func TestSnapshotForChangedScopeHidesNoAction(t *testing.T) {
 			require.NoError(t, first.stop())
 			revision := f.store.CommitChange(watch.Modified, kubetest.NewNode("last", cpu)).Revision
 			if isAction {
-				expectedWindows = append(expectedWindows, api.VersionRange{From: revision, To: revision})
+				f.committed = append(f.committed, revision)
 			}
 			f.store.SetScope(commit.Scope{Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion + 1})
 			f.startAgent()
-			require.Equal(t, expectedWindows, f.requireCurrent(testCluster, 2, 0).LostWindows)
+			record := f.requireCurrent(testCluster, 2, 0)
+			require.Equal(t, expectedWindows, record.LostWindows)
+			require.Equal(t, isAction, record.snapshotVersion > revision)
 		})
 	}
 }
@@ -72,5 +76,89 @@ func TestChangedScopeWaitsForUnusedVersion(t *testing.T) {
 		require.Len(t, record.alerts, 1)
 		require.Equal(t, revision, record.alerts[0].Version)
 		require.EqualValues(t, "bind", record.alerts[0].Kind)
+	})
+}
+
+// commitOvercommit binds a pod that exceeds a new node, deletes it again, and returns the revision of the binding.
+func (f *fixture) commitOvercommit() int64 {
+	name := fmt.Sprint("small-", len(f.committed))
+	f.committed = append(f.committed, f.store.CommitChange(watch.Modified, kubetest.NewNode(name, "8")).Revision)
+	pod := kubetest.BindPod(kubetest.NewPod("prod", name, "9"), name)
+	revision := f.store.CommitChange(watch.Modified, pod).Revision
+	f.committed = append(f.committed, revision)
+	f.store.CommitChange(watch.Deleted, pod)
+	return revision
+}
+
+func (r clusterRecord) listAlertVersions() (versions []int64) {
+	for _, alert := range r.alerts {
+		versions = append(versions, alert.Version)
+	}
+	return versions
+}
+
+var scopeWithoutPolicies = commit.Scope{
+	Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion, Unreadable: map[string]string{commit.NetworkPolicies.String(): "no policies"},
+}
+
+func TestSuccessorOfKilledAgentReproducesItsMapping(t *testing.T) {
+	for name, changeMapping := range map[string]func(*fixture){
+		"granted permission": func(f *fixture) {
+			f.store.SetScope(commit.Scope{Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion})
+		},
+		"Kubernetes version": func(f *fixture) {
+			scope := scopeWithoutPolicies
+			scope.ServerMinorVersion++
+			f.store.SetScope(scope)
+		},
+		"feature version": func(f *fixture) { f.featureVersion.Store(feature.Release030) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				f.store.SetScope(scopeWithoutPolicies)
+				f.featureVersion.Store(feature.Release020)
+				f.source.Cell = &kube.CellFeed{Cell: &testAgent{fixture: f}, Cluster: testCluster}
+				killed := f.startAgent()
+				expectedWindows := f.requireCurrent(testCluster, 1, 0).LostWindows
+				killed.isDisconnected.Store(true)
+				revision := f.commitOvercommit()
+				changeMapping(f)
+				f.startAgent()
+				record := f.requireCurrent(testCluster, 2, 0)
+				require.Equal(t, expectedWindows, record.LostWindows)
+				require.Equal(t, []int64{revision}, record.listAlertVersions())
+			})
+		})
+	}
+}
+
+func TestMappingThatCannotBeReproducedContinuesInNextEpoch(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		killed := f.startAgent()
+		expectedWindows := f.requireCurrent(testCluster, 1, 0).LostWindows
+		// The cell evaluates this violation after the last renewal.
+		killed.skipsRenewals.Store(true)
+		evaluatedRevision := f.commitOvercommit()
+		time.Sleep(time.Second)
+		killed.isDisconnected.Store(true)
+		f.store.SetScope(scopeWithoutPolicies)
+		f.committed = f.committed[:0]
+		unsentRevision := f.commitOvercommit()
+		f.startAgent()
+		require.Equal(t, []int64{unsentRevision}, f.requireCurrent(testCluster+"@2", 1, 0).listAlertVersions())
+		former := f.getRecord(testCluster)
+		require.Equal(t, []int64{evaluatedRevision}, former.listAlertVersions())
+		require.Equal(t, expectedWindows, former.LostWindows)
+		require.Equal(t, former.CheckedVersion, f.getRecord(testCluster+"@2").snapshotVersion)
+	})
+}
+
+func TestSuccessorFinishesSnapshotOfKilledAgent(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.commitObjects(kubetest.NewNode("node", "8"))
+		f.startAgent(func(a *testAgent) { a.disconnectsAfterSend = true })
+		revision := f.commitOvercommit()
+		f.startAgent()
+		require.Equal(t, []int64{revision}, f.requireCurrent(testCluster, 1, 0).listAlertVersions())
 	})
 }

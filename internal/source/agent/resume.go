@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,28 +17,39 @@ const revisionPollInterval = 250 * time.Millisecond
 
 var errUnusedVersion = errors.New("the version after the last action is unused")
 
-// restoreState returns the state at the cursor if the chain can continue from there. Otherwise it moves the cursor
-// to the store's current revision, appends a snapshot and returns the state at that revision.
+// restoreState returns the state at the cursor if the chain can continue from there with the mapping of connection.
+// Otherwise it appends a snapshot, as early as it can, and returns the state of that snapshot.
 func (f *follower) restoreState(ctx context.Context, connection stream.Connection) (stream.State, error) {
 	revision, err := f.options.Source.ReadRevision(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if known := max(f.cursor.Revision, f.foreignVersion); revision < known {
-		f.startEpoch(fmt.Sprintf("its revision is %d, but revision %d was already observed", revision, known))
+		if err := f.abandonChain(ctx, fmt.Sprintf("its revision is %d, but revision %d was already observed", revision, known)); err != nil {
+			return nil, err
+		}
 	}
 	fingerprint := connection.GetFingerprint()
-	if f.cursor.Fingerprint == fingerprint {
+	chainFingerprint := cmp.Or(f.cursor.Fingerprint, f.cursor.SnapshotFingerprint)
+	if chainFingerprint == fingerprint {
 		if state, err := f.loadCursorState(ctx, connection); state != nil || err != nil {
 			return state, err
 		}
-	} else if former := connection.WithFlags(f.cursor.Flags); former.GetFingerprint() == f.cursor.Fingerprint {
+	} else if former := connection.WithFlags(f.cursor.Flags); former.GetFingerprint() == chainFingerprint {
 		if err := f.followUntilUnusedVersion(ctx, former); err != nil {
 			return nil, err
 		}
 	}
-	// Only the mapping has changed, and the version after the cursor's is unused.
-	if f.cursor.Fingerprint != 0 && f.cursor.Fingerprint != fingerprint && f.cursor.Revision >= f.foreignVersion {
+	// Each function above that finds the history lost clears the cursor's fingerprint.
+	isMappingChanged, cause := f.cursor.Fingerprint != 0, obstacleHistory
+	if isMappingChanged {
+		cause = obstacleMapping
+	}
+	if err := f.requireLease(ctx, cause); err != nil {
+		return nil, err
+	}
+	f.isLoadingSnapshot.Store(true)
+	if isMappingChanged {
 		state, err := f.remapState(ctx, connection)
 		if !errors.Is(err, stream.ErrHistoryLost) {
 			return state, err
@@ -47,36 +59,47 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 	if revision, err = f.waitForUnusedRevision(ctx); err != nil {
 		return nil, err
 	}
-	return f.loadSnapshot(ctx, connection, revision, revision)
+	state, err := connection.LoadState(ctx, revision, f.cursor.History)
+	if err != nil {
+		return nil, err
+	}
+	if f.cursor.Version > 0 {
+		f.outbox.markLostWindow()
+	}
+	return state, f.appendMappedSnapshot(ctx, connection, state, revision, revision)
 }
 
-// loadCursorState returns the state at the cursor, or nil if the chain cannot continue from there.
-func (f *follower) loadCursorState(ctx context.Context, connection stream.Connection) (state stream.State, err error) {
-	state, err = connection.LoadState(ctx, f.cursor.Revision, f.cursor.History)
+// loadCursorState returns the state at the cursor, or nil if the chain cannot continue from there. It appends the snapshot
+// that a former holder has not finished, whose parts equal those that the cell has.
+func (f *follower) loadCursorState(ctx context.Context, connection stream.Connection) (stream.State, error) {
+	state, err := connection.LoadState(ctx, f.cursor.Revision, f.cursor.History)
 	switch {
 	case errors.Is(err, stream.ErrHistoryLost):
 		f.options.Logger.Warn("cannot resume", "cause", err)
+		f.cursor.Fingerprint, f.cursor.SnapshotFingerprint = 0, 0
+		return nil, nil
 	case err != nil:
 		return nil, err
-	case state.GetDigest() == f.cursor.StateDigest:
-		return state, nil
+	case state.GetDigest() != f.cursor.StateDigest:
+		return nil, f.abandonChain(ctx, fmt.Sprintf("its objects at revision %d differ from those observed earlier", f.cursor.Revision))
+	case f.cursor.Fingerprint == 0:
+		return state, f.appendMappedSnapshot(ctx, connection, state, f.cursor.Revision, f.cursor.Version)
 	default:
-		f.startEpoch(fmt.Sprintf("its objects at revision %d differ from those observed earlier", f.cursor.Revision))
+		return state, nil
 	}
-	return nil, nil
 }
 
 // followUntilUnusedVersion continues the chain with former, the mapping that produced it, until the snapshot of another
 // mapping can follow without a lost window.
 func (f *follower) followUntilUnusedVersion(ctx context.Context, former stream.Connection) error {
-	if f.hasUnusedVersion(f.cursor.Revision) {
+	if f.cursor.Fingerprint != 0 && f.hasUnusedVersion(f.cursor.Revision) {
 		return nil
 	}
 	state, err := f.loadCursorState(ctx, former)
 	if state == nil {
 		return err
 	}
-	f.options.Logger.Info("following the cluster with the former flags until a version is unused", "cluster", f.cursor.Cluster, "revision", f.cursor.Revision)
+	f.options.Logger.Info("following the cluster with the mapping of the stored chain", "cluster", f.cursor.Cluster, "revision", f.cursor.Revision)
 	if err := state.FollowCommits(ctx, unusedVersionReceiver{commitReceiver{ctx, f, state}}); !errors.Is(err, errUnusedVersion) {
 		return err
 	}
@@ -85,7 +108,7 @@ func (f *follower) followUntilUnusedVersion(ctx context.Context, former stream.C
 
 // hasUnusedVersion reports whether no agent can send the version after the cursor's. No commit between that and revision may give an action.
 func (f *follower) hasUnusedVersion(revision int64) bool {
-	return revision > f.cursor.Version && revision >= f.foreignVersion
+	return f.isHolder() && revision > f.cursor.Version && revision >= f.foreignVersion
 }
 
 // unusedVersionReceiver is a commitReceiver that returns errUnusedVersion as soon as the cursor's revision satisfies hasUnusedVersion.
@@ -107,29 +130,45 @@ func (r unusedVersionReceiver) AddProgress(revision int64, completeAt time.Time)
 	return err
 }
 
-// remapState appends a snapshot at the version after the cursor's, so that no version is lost and later commits follow as usual.
-// No commit between that version and the cursor's revision gave an action, so the state can be that of the revision.
+// remapState appends a snapshot that leaves no commit without its action, and returns its state.
 func (f *follower) remapState(ctx context.Context, connection stream.Connection) (stream.State, error) {
-	if _, err := f.waitForUnusedRevision(ctx); err != nil {
+	// No commit between that version and the cursor's revision gave an action, so the state can be that of the revision.
+	version := f.cursor.Version + 1
+	revision := max(f.cursor.Revision, version)
+	isUnused, err := f.isNextVersionUnused(ctx, connection)
+	if err != nil {
 		return nil, err
 	}
-	version := f.cursor.Version + 1
-	if f.cursor.Revision < version {
-		if err := f.verifyNoAction(ctx, connection, version); err != nil {
-			return nil, err
-		}
+	if !isUnused {
+		// A former holder may have sent actions after its last renewal, and their alerts must not be repeated.
+		revision = max(f.cursor.Revision, f.evaluatedVersion)
+		version = revision
 	}
-	return f.loadSnapshot(ctx, connection, max(f.cursor.Revision, version), version)
+	state, err := connection.LoadState(ctx, revision, f.cursor.History)
+	if err != nil {
+		return nil, err
+	}
+	if !isUnused {
+		// The next epoch takes over the ledger, can use any version, and keeps late requests of this one from being evaluated.
+		f.startEpoch("the mapping has changed, the former one cannot be reproduced, and no version is unused")
+	}
+	return state, f.appendMappedSnapshot(ctx, connection, state, revision, version)
 }
 
-// verifyNoAction returns stream.ErrHistoryLost if the commit of revision changes the mapped state. A snapshot of that version
-// would stand for its action and be evaluated by fewer rules, so the version must be in a lost window instead.
-func (f *follower) verifyNoAction(ctx context.Context, connection stream.Connection, revision int64) error {
+// isNextVersionUnused reports whether a snapshot can have the version after the cursor's. It cannot if another agent may
+// have sent that version, or if its commit changes the mapped state: a snapshot is evaluated by fewer rules than that action.
+func (f *follower) isNextVersionUnused(ctx context.Context, connection stream.Connection) (bool, error) {
+	if f.cursor.Revision < f.foreignVersion {
+		return false, nil
+	}
+	if _, err := f.waitForUnusedRevision(ctx); err != nil || f.cursor.Revision > f.cursor.Version {
+		return true, err
+	}
 	var digests [2]xxh3.Uint128
 	for index := range digests {
-		state, err := connection.LoadState(ctx, revision-1+int64(index), f.cursor.History)
+		state, err := connection.LoadState(ctx, f.cursor.Version+int64(index), f.cursor.History)
 		if err != nil {
-			return err
+			return false, err
 		}
 		hash := xxh3.New()
 		for part := range state.BuildSnapshot() {
@@ -137,30 +176,30 @@ func (f *follower) verifyNoAction(ctx context.Context, connection stream.Connect
 		}
 		digests[index] = hash.Sum128()
 	}
-	if digests[0] != digests[1] {
-		f.needsLostWindow = true
-		return fmt.Errorf("%w: the mapping has changed, and no version before the action of revision %d is unused", stream.ErrHistoryLost, revision)
-	}
-	return nil
+	return digests[0] == digests[1], nil
 }
 
-// loadSnapshot moves the cursor to revision, and appends the state there as a snapshot of version.
-func (f *follower) loadSnapshot(ctx context.Context, connection stream.Connection, revision, version int64) (stream.State, error) {
-	state, err := connection.LoadState(ctx, revision, f.cursor.History)
-	if err != nil {
-		return nil, err
-	}
-	f.cursor.Fingerprint, f.cursor.Flags = connection.GetFingerprint(), connection.EncodeFlags()
+// appendMappedSnapshot moves the cursor to revision and to the mapping of connection, and appends state as a snapshot of version.
+func (f *follower) appendMappedSnapshot(ctx context.Context, connection stream.Connection, state stream.State, revision, version int64) error {
+	f.cursor.Fingerprint, f.cursor.SnapshotFingerprint, f.cursor.Flags = connection.GetFingerprint(), 0, connection.EncodeFlags()
 	f.cursor.advanceToRevision(revision, state)
-	return state, f.appendSnapshot(ctx, state, version)
+	return f.appendSnapshot(ctx, state, version)
 }
 
-// startEpoch abandons the chain, because the store reuses its versions.
-func (f *follower) startEpoch(evidence string) {
+// abandonChain starts the next epoch, because the store reuses its versions.
+func (f *follower) abandonChain(ctx context.Context, evidence string) error {
+	err := f.requireLease(ctx, obstacleHistory)
+	if err == nil {
+		f.startEpoch("the store was restored or replaced: " + evidence)
+	}
+	return err
+}
+
+func (f *follower) startEpoch(cause string) {
 	name, epoch := action.SplitEpoch(f.cursor.Cluster)
 	f.cursor = cursor{Cluster: fmt.Sprintf("%s@%d", name, epoch+1), Identity: f.cursor.Identity}
-	f.foreignVersion, f.ownVersion, f.snapshotVersion = 0, 0, 0
-	f.options.Logger.Warn("the store was restored or replaced; starting a new epoch", "cluster", f.cursor.Cluster, "evidence", evidence)
+	f.formerVersions, f.ownVersion, f.snapshotVersion = formerVersions{}, 0, 0
+	f.options.Logger.Warn("starting a new epoch", "cluster", f.cursor.Cluster, "cause", cause)
 }
 
 // waitForUnusedRevision returns the store's revision once it exceeds every version that was sent, as the version of

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"log/slog"
 	"testing"
 	"testing/synctest"
 
@@ -25,7 +24,7 @@ func (s *advancingSource) ReadRevision(context.Context) (int64, error) {
 func TestSnapshotAfterMissedCommitLeavesVersionForLostWindow(t *testing.T) {
 	for needsLostWindow, expectedRevision := range map[bool]int64{false: 205, true: 206} {
 		synctest.Test(t, func(t *testing.T) {
-			f := newFollower(Options{Source: &advancingSource{revision: 203}, Logger: slog.New(slog.DiscardHandler)}, cursor{Version: 204}, 0)
+			f := &follower{options: Options{Source: &advancingSource{revision: 203}}, cursor: cursor{Version: 204}}
 			f.needsLostWindow = needsLostWindow
 			revision, err := f.waitForUnusedRevision(t.Context())
 			require.NoError(t, err)

@@ -68,10 +68,9 @@ func (h *deliveryHistory) rewindCursor(current cursor) cursor {
 	defer h.mutex.Unlock()
 	for _, earlier := range slices.Backward(h.cursors) {
 		if earlier.Version <= h.gapVersion {
-			earlier.UsedVersion = current.UsedVersion
 			return earlier
 		}
 	}
-	current.Fingerprint = 0
+	current.Fingerprint, current.SnapshotFingerprint = 0, 0
 	return current
 }

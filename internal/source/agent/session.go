@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 const (
@@ -19,6 +19,12 @@ const (
 	// maxProofAge is the age up to which a freshness proof justifies a heartbeat. With the API server source, the
 	// newest proof of a healthy agent is up to 2.4 s old: two probe intervals, a cache refresh and a bookmark period.
 	maxProofAge = 2500 * time.Millisecond
+	// stalledProofAge is the age from which the holder prefers a standby that is ahead.
+	stalledProofAge = 3 * time.Second
+	// offerDuration is how long a snapshot that ends a lost window waits for a standby that has those commits.
+	offerDuration = 2 * time.Second
+	// reconnectionTimeout extends that wait after a takeover from a silent holder, which may have them and be cut off.
+	reconnectionTimeout = 30 * time.Second
 )
 
 var errSourceUnreachable = errors.New("the cluster is unreachable")
@@ -29,80 +35,144 @@ type session struct {
 	lease    *lease
 	follower *follower
 	history  deliveryHistory
+	// startEpoch is the cluster name, with its epoch, in which the session continues the chain.
+	startEpoch string
+	// canRenewFast reports that the cell has feature.FastTakeover.
+	canRenewFast atomic.Bool
+	// isOffering reports that delivery waits in offerLease.
+	isOffering atomic.Bool
 }
 
-// openSession acquires the lease and determines where the chain continues.
-func openSession(ctx context.Context, options Options, cell Cell) (*session, error) {
-	identity, err := waitForSource(ctx, options)
-	if err != nil {
-		return nil, err
-	}
-	calls := &cellCaller{cell: cell, cluster: options.Cluster, logger: options.Logger, monitor: options.Monitor, retryWarning: rate.Sometimes{Interval: warningInterval}}
-	held, err := acquireLease(ctx, calls, identity)
-	if err != nil {
-		return nil, err
-	}
+// openSession determines where the chain continues. The follower of the standby goes on if it can continue there.
+func (a *cellAgent) openSession(ctx context.Context, held *lease) (*session, error) {
+	s := &session{calls: a.calls, lease: held}
 	var status api.ClusterStatus
-	err = calls.retryCall(ctx, func(ctx context.Context) (err error) {
-		status, err = calls.readNewestEpoch(ctx)
+	err := a.calls.retryCall(ctx, func(ctx context.Context) (err error) {
+		status, err = s.readStatus(ctx)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	start := *held.cursor.Load()
-	// UsedVersion ends with the first renewal, which precedes the first send.
-	renewed := start
-	renewed.UsedVersion = 0
-	held.cursor.Store(&renewed)
+	start := held.inherited.cursor
 	name, cursorEpoch := action.SplitEpoch(start.Cluster)
-	if _, newestEpoch := action.SplitEpoch(status.Cluster); name != options.Cluster || cursorEpoch < newestEpoch {
+	if _, newestEpoch := action.SplitEpoch(status.Cluster); name != a.options.Cluster || cursorEpoch < newestEpoch {
 		start = cursor{Cluster: status.Cluster}
 	}
 	if _, epoch := action.SplitEpoch(start.Cluster); epoch <= held.deletedEpoch {
-		start = cursor{Cluster: fmt.Sprintf("%s@%d", options.Cluster, held.deletedEpoch+1)}
+		start = cursor{Cluster: fmt.Sprintf("%s@%d", a.options.Cluster, held.deletedEpoch+1)}
 	}
-	var foreignVersion int64
-	if status.Cluster == start.Cluster {
-		foreignVersion = status.CheckedVersion
-		if status.UncheckedUpToVersion != nil {
-			foreignVersion = max(foreignVersion, *status.UncheckedUpToVersion)
-		}
+	if a.follower == nil || a.follower.outbox.alignWithCursor(start) < standingLevel && !a.follower.outbox.isBasedOn(start) {
+		a.replaceFollower(newOutbox(a.options, start))
 	}
-	if start.UsedVersion > 0 {
-		foreignVersion = max(foreignVersion, start.UsedVersion)
-		start.UsedVersion = 0
-	} else if held.generation > 1 {
-		// A request of an earlier holder can still commit. Its versions are at most the store's present revision, so
-		// above that a snapshot can neither share a version with it nor be followed by it.
-		revision, err := options.Source.ReadRevision(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", errSourceUnreachable, errors.Join(err, held.release(ctx)))
-		}
-		foreignVersion = max(foreignVersion, revision)
-	}
-	opened := &session{calls: calls, lease: held, follower: newFollower(options, start, foreignVersion)}
-	opened.history.recordCursor(start)
-	return opened, nil
+	s.follower, s.startEpoch = a.follower, start.Cluster
+	s.history.recordCursor(start)
+	return s, nil
 }
 
+// readStatus returns the status of the cluster's newest epoch, and updates s.canRenewFast.
+func (s *session) readStatus(ctx context.Context) (api.ClusterStatus, error) {
+	status, version, err := s.calls.readNewestEpoch(ctx)
+	if err == nil {
+		s.canRenewFast.Store(version.Has(feature.FastTakeover))
+	}
+	return status, err
+}
+
+// run stops the follower before it returns.
 func (s *session) run(ctx context.Context) error {
-	err := runPipeline(ctx, s.follower, s.sendPacedChunk,
-		s.calls.newPeriodicTask(renewInterval, s.lease.renew),
+	err := runPipeline(ctx, s.follower, s.sendPacedChunk, s.promoteFollower, s.renewPeriodically,
 		s.calls.newPeriodicTask(heartbeatInterval, s.sendHeartbeat),
 		s.calls.newPeriodicTask(statusInterval, s.pollSnapshotRequest),
 		s.watchSourceContact)
-	if !errors.Is(err, errLeaseLost) {
-		if final := *s.lease.cursor.Load(); final.Cluster == s.follower.cursor.Cluster {
-			final.UsedVersion = max(final.Version, s.follower.ownVersion, s.follower.foreignVersion)
-			if errors.Is(err, errActionsLost) {
-				final = s.history.rewindCursor(final)
-			}
+	if errors.Is(err, errLeaseLost) {
+		return err
+	}
+	var usedVersion int64
+	if final := *s.lease.cursor.Load(); final.Cluster == s.follower.cursor.Cluster {
+		if s.follower.isHolder() {
+			usedVersion = max(final.Version, s.follower.ownVersion, s.follower.foreignVersion)
+		}
+		if errors.Is(err, errActionsLost) {
+			final = s.history.rewindCursor(final)
 			s.lease.cursor.Store(&final)
 		}
-		if err := s.lease.release(context.WithoutCancel(ctx)); err != nil {
-			s.calls.logger.Warn("could not release the lease", "error", err)
+	}
+	if err := s.lease.release(context.WithoutCancel(ctx), leaseRecord{UsedVersion: usedVersion, RenewsFast: s.canRenewFast.Load()}); err != nil {
+		s.calls.logger.Warn("could not release the lease", "error", err)
+	}
+	return err
+}
+
+// promoteFollower permits snapshots once it knows which versions former holders can have used. Delivery does not wait for
+// that: an action that continues their chain equals theirs.
+func (s *session) promoteFollower(ctx context.Context) error {
+	if err := sleepUntil(ctx, s.lease.inheritedValidUntil, 0); err != nil {
+		return err
+	}
+	var status api.ClusterStatus
+	err := s.calls.retryCall(ctx, func(ctx context.Context) (err error) {
+		status, err = s.readStatus(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var known formerVersions
+	if status.Cluster == s.startEpoch {
+		known = formerVersions{evaluatedVersion: status.CheckedVersion, foreignVersion: status.CheckedVersion}
+		if status.UncheckedUpToVersion != nil {
+			known.foreignVersion = max(known.foreignVersion, *status.UncheckedUpToVersion)
 		}
+	}
+	if inherited := s.lease.inherited; inherited.UsedVersion > 0 && inherited.Cluster == s.startEpoch {
+		known.foreignVersion = max(known.foreignVersion, inherited.UsedVersion)
+	} else if !s.lease.isFirst {
+		// A request of an earlier holder can still commit. Its versions are at most the store's present revision, so
+		// above that a snapshot can neither share a version with it nor be followed by it.
+		err = pollUntil(ctx, retryInterval, func(ctx context.Context) (bool, error) {
+			revision, err := s.follower.options.Source.ReadRevision(ctx)
+			known.foreignVersion = max(known.foreignVersion, revision)
+			s.follower.isSourceUnreachable.Store(err != nil)
+			return err == nil, nil
+		})
+	}
+	if err == nil {
+		s.follower.promote(known)
+	}
+	return err
+}
+
+// renewPeriodically retries a failed renewal at once, so that the holder is not silent after an election in the cell.
+func (s *session) renewPeriodically(ctx context.Context) error {
+	for {
+		startedAt, interval := time.Now(), renewInterval
+		if err := s.calls.retryCall(ctx, s.renewLease); err != nil {
+			return err
+		}
+		if s.canRenewFast.Load() {
+			interval = fastRenewInterval
+		}
+		if err := sleepUntil(ctx, startedAt.Add(interval), 0); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) renewLease(ctx context.Context) error {
+	queue := s.follower.outbox
+	record := leaseRecord{RenewsFast: s.canRenewFast.Load()}
+	if s.isOffering.Load() {
+		record.HolderState = holderLosingWindow
+	} else if queue.getProofAge() > stalledProofAge && !s.follower.isLoadingSnapshot.Load() && queue.getQueuedBytes() == 0 {
+		// A successor would have to load the same snapshot, so that is no stall.
+		record.HolderState = holderStalled
+	}
+	// sendChunk sets the lease's cursor before a chunk counts as delivered.
+	deliveredCount := queue.getDeliveredCount()
+	err := s.lease.renew(ctx, record)
+	if err == nil {
+		queue.discardDelivered(deliveredCount)
 	}
 	return err
 }
@@ -129,6 +199,11 @@ func (s *session) sendPacedChunk(ctx context.Context, next chunk) error {
 }
 
 func (s *session) sendChunk(ctx context.Context, next chunk) error {
+	if next.endsLostWindow {
+		if err := s.offerLease(ctx); err != nil {
+			return err
+		}
+	}
 	// A successor that resumed from a cursor before this snapshot would link the next action to another prev_version.
 	// So the stored cursor must demand a snapshot before any part is sent.
 	if next.isSnapshot {
@@ -136,7 +211,7 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 	}
 	if len(next.body) > 0 {
 		if next.isSnapshot || !s.lease.isValid() {
-			if err := s.calls.retryCall(ctx, s.lease.renew); err != nil {
+			if err := s.calls.retryCall(ctx, s.renewLease); err != nil {
 				return err
 			}
 		}
@@ -147,6 +222,20 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 	s.lease.cursor.Store(&next.cursor)
 	s.history.recordCursor(next.cursor)
 	return nil
+}
+
+// offerLease gives an agent that has the commits after the lease's cursor the time to take over, since a lost window is final.
+func (s *session) offerLease(ctx context.Context) error {
+	if stored := s.lease.cursor.Load(); stored.Fingerprint == 0 || stored.Cluster != s.startEpoch {
+		return nil
+	}
+	s.isOffering.Store(true)
+	defer s.isOffering.Store(false)
+	if err := s.calls.retryCall(ctx, s.renewLease); err != nil {
+		return err
+	}
+	s.calls.logger.Info("commits are missing; waiting for another agent that has them", "cluster", s.startEpoch)
+	return sleepUntil(ctx, s.lease.inheritedValidUntil.Add(reconnectionTimeout), offerDuration)
 }
 
 // sendHeartbeat sends a heartbeat if every commit older than maxProofAge is proven to be acknowledged.
@@ -168,7 +257,7 @@ func (s *session) sendHeartbeat(ctx context.Context) error {
 
 func (s *session) pollSnapshotRequest(ctx context.Context) error {
 	acknowledged := s.follower.outbox.getDeliveredProgress().cursor
-	status, err := s.calls.readNewestEpoch(ctx)
+	status, err := s.readStatus(ctx)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func TestRequestThatCommitsAfterTakeoverCannotReplaceSnapshot(t *testing.T) {
 		require.NoError(t, err)
 		state, err := connection.LoadState(t.Context(), 7, stream.History{})
 		require.NoError(t, err)
-		_, err = acquireLease(t.Context(), &cellCaller{cell: &testAgent{fixture: f}, cluster: testCluster, monitor: NewMonitor()}, "store")
+		_, err = f.leases.SwapLease(t.Context(), f, testCluster, api.Lease{Holder: "former"})
 		require.NoError(t, err)
 
 		f.source.Options.TenantLabels = []string{"team"}
@@ -60,10 +60,12 @@ func TestAgentThatMissedTakeoverCannotSend(t *testing.T) {
 		stored, err := f.leases.SwapLease(t.Context(), f, testCluster, api.Lease{})
 		require.NoError(t, err)
 		stored.Holder = "successor"
-		_, err = f.leases.SwapLease(t.Context(), f, testCluster, stored)
-		require.NoError(t, err)
 		takeoverTime := time.Now()
-		f.commitNodes(1, 2*renewInterval)
+		f.commitNodes(1, 0)
+		for ; time.Since(takeoverTime) < 2*renewInterval; time.Sleep(fastRenewInterval) {
+			stored, err = f.leases.SwapLease(t.Context(), f, testCluster, stored)
+			require.NoError(t, err)
+		}
 		require.Equal(t, checkedVersion, f.getRecord(testCluster).CheckedVersion)
 		require.Less(t, f.getRecord(testCluster).heartbeatAt, takeoverTime)
 	})

@@ -4,18 +4,14 @@ package kube
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
-	"github.com/to-harbor/plimsoll/internal/source/kube/mapping"
 	"github.com/to-harbor/plimsoll/internal/source/kube/proof"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
@@ -58,38 +54,20 @@ func (s Source) connect(ctx context.Context) (*connection, error) {
 		s.Options.OwnCounters, s.Options.FeatureVersion = inputs.ownCounters, inputs.featureVersion
 	}
 	scope, err := s.Store.DiscoverScope(ctx, s.Options.ListKinds())
-	return &connection{s, scope}, err
+	connected := &connection{Source: s, scope: scope}
+	connected.discoveredFingerprint = connected.GetFingerprint()
+	return connected, err
 }
 
 // connection implements stream.Connection.
 type connection struct {
 	Source
 	scope commit.Scope
+	// discoveredFingerprint is that of Connect's result, which WithFlags keeps.
+	discoveredFingerprint uint64
 }
 
 func (c *connection) GetIdentity() string { return c.scope.Identity }
-
-func (c *connection) GetFingerprint() uint64 {
-	return xxh3.Hash(fmt.Appendf(nil, "%d %+v %+v %q", mapping.Version, c.Options, c.scope, adapters.ListKinds())) | 1
-}
-
-func (c *connection) EncodeFlags() string {
-	// Options has only values that JSON can encode.
-	encoded, _ := json.Marshal(c.Options)
-	if quoted, _ := json.Marshal(string(encoded)); len(quoted) > stream.MaxFlagBytes {
-		return ""
-	}
-	return string(encoded)
-}
-
-func (c *connection) WithFlags(encoded string) stream.Connection {
-	changed := *c
-	changed.Options = adapters.Options{OwnCounters: c.Options.OwnCounters, FeatureVersion: c.Options.FeatureVersion}
-	if err := json.Unmarshal([]byte(encoded), &changed.Options); err != nil {
-		return c
-	}
-	return &changed
-}
 
 func (c *connection) LoadState(ctx context.Context, revision int64, history stream.History) (stream.State, error) {
 	return c.loadState(ctx, revision, history)
@@ -107,7 +85,7 @@ func (c *connection) watchScope(ctx context.Context) error {
 	return wait.PollUntilContextCancel(ctx, scopeInterval, false, func(ctx context.Context) (bool, error) {
 		// Other errors are ignored, because the etcd source continues while the API server is down.
 		current, err := c.connect(ctx)
-		if errors.Is(err, stream.ErrUnsupported) || (err == nil && current.GetFingerprint() != c.GetFingerprint()) {
+		if errors.Is(err, stream.ErrUnsupported) || (err == nil && current.GetFingerprint() != c.discoveredFingerprint) {
 			return false, errScopeChanged
 		}
 		return false, nil

@@ -38,9 +38,10 @@ type Connection interface {
 	GetIdentity() string
 	// GetFingerprint hashes every input of the actions other than the store's objects and the History. It is not 0.
 	GetFingerprint() uint64
-	// EncodeFlags returns the inputs of the fingerprint that the operator has chosen, or "" if they exceed MaxFlagBytes.
+	// EncodeFlags returns the inputs of the fingerprint that another agent can adopt, or "" if they exceed MaxFlagBytes.
 	EncodeFlags() string
 	// WithFlags returns this Connection with the result of another one's EncodeFlags, or unchanged if that is malformed.
+	// Only an equal fingerprint shows that it has reproduced the other mapping.
 	WithFlags(encoded string) Connection
 	// LoadState returns the state at exactly revision. history is that of an earlier State at or before revision.
 	LoadState(ctx context.Context, revision int64, history History) (State, error)

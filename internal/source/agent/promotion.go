@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"context"
+	"errors"
+)
+
+// errPromoted makes a follower that has waited for the lease examine the source again.
+var errPromoted = errors.New("the agent has taken the lease")
+
+// obstacle is the reason for which the follower of a standby cannot go on. Each takes a snapshot, which only the holder may decide.
+type obstacle string
+
+const (
+	obstacleNone obstacle = ""
+	// obstacleMapping is a chain whose mapping this agent cannot reproduce. A takeover loses no commit.
+	obstacleMapping obstacle = "the holder has a mapping that this agent cannot reproduce"
+	// obstacleHistory is a cursor that the store cannot continue, or one that demands a snapshot.
+	obstacleHistory obstacle = "the chain cannot continue from the stored cursor"
+)
+
+// formerVersions is what a holder knows about the actions of its predecessors in the present epoch.
+type formerVersions struct {
+	// foreignVersion is the highest version that another agent can have sent.
+	foreignVersion int64
+	// evaluatedVersion is the highest that the cell had evaluated when none of them could send any more.
+	evaluatedVersion int64
+}
+
+// promote permits snapshots. Another goroutine may call it, once.
+func (f *follower) promote(known formerVersions) { f.promotion <- known }
+
+// isHolder reports whether promote was called.
+func (f *follower) isHolder() bool {
+	if !f.isPromoted {
+		select {
+		case f.formerVersions = <-f.promotion:
+			f.isPromoted = true
+		default:
+		}
+	}
+	return f.isPromoted
+}
+
+// requireLease returns nil if the follower may append a snapshot. Otherwise it reports cause, blocks until that changes, and
+// returns errPromoted.
+func (f *follower) requireLease(ctx context.Context, cause obstacle) error {
+	if f.isPromoted {
+		return nil
+	}
+	f.obstacle.Store(&cause)
+	defer f.obstacle.Store(nil)
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case f.formerVersions = <-f.promotion:
+		f.isPromoted = true
+		return errPromoted
+	}
+}
+
+// getObstacle may be called by any goroutine.
+func (f *follower) getObstacle() obstacle {
+	if cause := f.obstacle.Load(); cause != nil {
+		return *cause
+	}
+	return obstacleNone
+}
