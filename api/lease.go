@@ -20,8 +20,8 @@ const HeaderFeedGeneration = "Plimsoll-Feed-Generation"
 // HeaderFeedAnyOwner is "true" for AlertQuery.AllowAnyOwner.
 const HeaderFeedAnyOwner = "Plimsoll-Feed-Any-Owner"
 
-// HeaderLeaseHolder is an optional header of POST /v1/actions. A node answers 503 unless, as far as it has applied
-// the control log, the value is the Lease.Holder of every cluster in the request.
+// HeaderLeaseHolder is an optional header of POST /v1/actions. A node answers 503 unless, at some time after it
+// has received the request, the value is the Lease.Holder of every cluster in it.
 const HeaderLeaseHolder = "Plimsoll-Lease-Holder"
 
 // Lease is the request and the reply of POST /v1/leases/{cluster}: a compare-and-set register with which the

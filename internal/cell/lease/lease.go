@@ -65,17 +65,25 @@ func (t *Table) SwapLease(ctx context.Context, proposer Proposer, cluster string
 	if !t.canStore(cluster) {
 		return api.Lease{}, ErrFull
 	}
-	stored := t.leases[cluster]
-	stored.DeletedEpoch = t.deletedEpochs[cluster]
-	return stored, nil
+	return t.describeLease(cluster), nil
 }
 
-// GetHolder returns the holder of the lease of cluster, as far as the local node has applied the commands.
-func (t *Table) GetHolder(cluster string) string {
+// GetLease returns the lease of cluster, as far as the local node has applied the commands.
+func (t *Table) GetLease(cluster string) api.Lease {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.leases[cluster].Holder
+	return t.describeLease(cluster)
 }
+
+// describeLease needs the mutex.
+func (t *Table) describeLease(cluster string) api.Lease {
+	stored := t.leases[cluster]
+	stored.DeletedEpoch = t.deletedEpochs[cluster]
+	return stored
+}
+
+// GetHolder returns the Holder of GetLease.
+func (t *Table) GetHolder(cluster string) string { return t.GetLease(cluster).Holder }
 
 // AnnotateStatus adds the note of each lease to its cluster's epochs that are not retired.
 func (t *Table) AnnotateStatus(status *api.Status) {

@@ -170,11 +170,13 @@ func (a *actionStream) startBatch(r *http.Request, header actionstream.Header, r
 	leaseHolder := string(payload[:header.Code])
 	request, err := encodeFrame(payload[header.Code:], reserved)
 	isEmpty := err == nil && request.CountActions() == 0
-	if err == nil && !isEmpty {
-		err = a.server.commitActionsAsync(r, leaseHolder, request, finish)
+	// The check of a lease blocks, as does the assignment of a new cluster.
+	needsLeaseCheck := err == nil && !isEmpty && leaseHolder != ""
+	if err == nil && !isEmpty && !needsLeaseCheck {
+		err = a.server.commitActionsAsync(r, request, finish)
 	}
 	switch {
-	case errors.Is(err, fleet.ErrUnassigned):
+	case needsLeaseCheck || errors.Is(err, fleet.ErrUnassigned):
 		go func() {
 			defer a.recoverPanic(reserved)
 			finish(a.server.commitActions(r, leaseHolder, request, reserved))

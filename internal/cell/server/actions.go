@@ -94,6 +94,9 @@ func (s *Server) submitActions(r *http.Request, leaseHolder string, request *ing
 	clusters, admittedBy, err := s.admitRequest(r, leaseHolder, request, func(clusters []string) (*cellmap.Index, error) {
 		return s.admitClusters(ctx, clusters)
 	})
+	if err == nil {
+		err = s.checkLeaseHolder(ctx, leaseHolder, clusters)
+	}
 	if err != nil {
 		return err
 	}
@@ -111,11 +114,11 @@ func (s *Server) submitActions(r *http.Request, leaseHolder string, request *ing
 	return ownership.RecheckClusters(clusters, admittedBy)
 }
 
-// commitActionsAsync is commitActions with a callback. It does not block, and so assigns no new cluster. If it returns
+// commitActionsAsync is commitActions with a callback and without a lease. It does not block, and so assigns no new cluster. If it returns
 // an error, it does not call done.
-func (s *Server) commitActionsAsync(r *http.Request, leaseHolder string, request *ingest.Request, done func(error)) error {
+func (s *Server) commitActionsAsync(r *http.Request, request *ingest.Request, done func(error)) error {
 	ownership := s.options.Ownership
-	clusters, admittedBy, err := s.admitRequest(r, leaseHolder, request, ownership.CheckClusters)
+	clusters, admittedBy, err := s.admitRequest(r, "", request, ownership.CheckClusters)
 	if err != nil {
 		return err
 	}
@@ -134,7 +137,7 @@ func (s *Server) commitActionsAsync(r *http.Request, leaseHolder string, request
 	return nil
 }
 
-// admitRequest checks the token, the ownership and the lease. clusters is nil if none of them depends on it.
+// admitRequest checks the token and the ownership. clusters is nil if neither they nor a lease depend on it.
 func (s *Server) admitRequest(
 	r *http.Request, leaseHolder string, request *ingest.Request, checkOwnership func([]string) (*cellmap.Index, error),
 ) (clusters []string, admittedBy *cellmap.Index, err error) {
@@ -144,8 +147,6 @@ func (s *Server) admitRequest(
 	if err := checkClusterAccess(r, clusters...); err != nil {
 		return nil, nil, err
 	}
-	if admittedBy, err = checkOwnership(clusters); err != nil {
-		return nil, nil, err
-	}
-	return clusters, admittedBy, s.checkLeaseHolder(leaseHolder, clusters)
+	admittedBy, err = checkOwnership(clusters)
+	return clusters, admittedBy, err
 }

@@ -33,7 +33,7 @@ func (s *Server) postLease(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
-	stored, err := s.options.Leases.SwapLease(ctx, s.node, cluster, request)
+	stored, err := s.swapLease(ctx, cluster, request)
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
 		return newHTTPError(http.StatusServiceUnavailable, "no majority confirmed the lease within %s", commitTimeout)
@@ -51,11 +51,28 @@ func (s *Server) postLease(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, stored)
 }
 
-// checkLeaseHolder implements api.HeaderLeaseHolder. Its error is retryable, because this node may not have applied
-// the sender's acquisition yet.
-func (s *Server) checkLeaseHolder(sender string, clusters []string) error {
+// swapLease commits nothing for a request of generation 0, with which a standby polls, unless the lease was never held.
+func (s *Server) swapLease(ctx context.Context, cluster string, request api.Lease) (api.Lease, error) {
+	if request.Generation == 0 {
+		if err := s.controlBarrier.wait(ctx, s.node.ConfirmRead); err != nil {
+			return api.Lease{}, err
+		}
+		if stored := s.options.Leases.GetLease(cluster); stored.Generation > 0 {
+			return stored, nil
+		}
+	}
+	return s.options.Leases.SwapLease(ctx, s.node, cluster, request)
+}
+
+// checkLeaseHolder implements api.HeaderLeaseHolder. The read is linearizable, so an accepted request was complete before
+// any takeover, and a successor can bound its versions. The error is retryable, as in release 0.2.0: a sender learns of
+// a takeover from its renewal.
+func (s *Server) checkLeaseHolder(ctx context.Context, sender string, clusters []string) error {
 	if sender == "" {
 		return nil
+	}
+	if err := s.controlBarrier.wait(ctx, s.node.ConfirmRead); err != nil {
+		return err
 	}
 	for _, cluster := range clusters {
 		if name, _ := action.SplitEpoch(cluster); s.options.Leases.GetHolder(name) != sender {

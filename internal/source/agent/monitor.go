@@ -21,8 +21,6 @@ import (
 // a proof that it is caught up.
 const readinessTimeout = 10 * time.Second
 
-var coverageGapDescription = prometheus.NewDesc("plimsoll_agent_coverage_gap", "1 for each thing that is not checked.", []string{"reason"}, nil)
-
 // Monitor serves an agent's probes and metrics.
 type Monitor struct {
 	registry      *prometheus.Registry
@@ -34,7 +32,8 @@ type Monitor struct {
 	outbox atomic.Pointer[outbox]
 	// isStandbyReady reports that the agent could take over without a loss or a long delay.
 	isStandbyReady atomic.Bool
-	coverage       atomic.Pointer[[]action.CoverageGap]
+	// coverageGapCount has no label for the reasons: they name namespaces and objects, and the metrics need no token.
+	coverageGapCount prometheus.Gauge
 	// components is fixed before NewHandler is called.
 	components []Component
 }
@@ -55,11 +54,11 @@ type NoteSource interface {
 // NewMonitor returns the Monitor of an agent that has not started.
 func NewMonitor() *Monitor {
 	m := &Monitor{registry: prometheus.NewRegistry()}
-	m.setCoverage(nil)
-	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), prometheus.CollectorFunc(m.collectCoverage))
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(m.registry)
 	m.actionCount = factory.NewCounter(prometheus.CounterOpts{Name: "plimsoll_agent_actions_total", Help: "Actions that the agent has produced, without snapshots."})
 	m.snapshotCount = factory.NewCounter(prometheus.CounterOpts{Name: "plimsoll_agent_snapshots_total", Help: "Snapshots that the agent has produced."})
+	m.coverageGapCount = factory.NewGauge(prometheus.GaugeOpts{Name: "plimsoll_agent_coverage_gaps", Help: "Things that are not checked. The cell's status names them."})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "plimsoll_agent_cell_contact_timestamp_seconds", Help: "When the cell last answered a request for the lease."},
 		func() float64 { return time.Duration(m.cellContactTime.Load()).Seconds() })
 	addOutboxGauge := func(name, help string, readValue func(*outbox) float64) {
@@ -124,10 +123,4 @@ func (m *Monitor) formatNote() string {
 	return strings.ToValidUTF8(note[:min(len(note), api.MaxLeaseFieldBytes)], "")
 }
 
-func (m *Monitor) setCoverage(gaps []action.CoverageGap) { m.coverage.Store(&gaps) }
-
-func (m *Monitor) collectCoverage(metrics chan<- prometheus.Metric) {
-	for _, gap := range *m.coverage.Load() {
-		metrics <- prometheus.MustNewConstMetric(coverageGapDescription, prometheus.GaugeValue, 1, gap.Reason)
-	}
-}
+func (m *Monitor) setCoverage(gaps []action.CoverageGap) { m.coverageGapCount.Set(float64(len(gaps))) }

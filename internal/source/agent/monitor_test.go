@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
 
 func (a *testAgent) sendProbe(path string) *httptest.ResponseRecorder {
@@ -18,6 +20,7 @@ func (a *testAgent) sendProbe(path string) *httptest.ResponseRecorder {
 
 func TestAgentIsReadyOnlyWithCellAndWhileCaughtUp(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
+		f.commitObjects(kubetest.NewNamespace("prod", "acme"), kubetest.NewNamespace("unowned", ""))
 		active, standby := f.startAgent(), f.startAgent()
 		misconfigured := f.startAgent(func(a *testAgent) { a.isDisconnected.Store(true) })
 		f.requireCurrent(testCluster, 1, 0)
@@ -27,9 +30,12 @@ func TestAgentIsReadyOnlyWithCellAndWhileCaughtUp(t *testing.T) {
 		require.Equal(t, http.StatusOK, misconfigured.sendProbe("/healthz").Code)
 
 		metrics := active.sendProbe("/metrics").Body.String()
-		for _, expected := range []string{"plimsoll_agent_active 1\n", "plimsoll_agent_actions_total 1\n", "plimsoll_agent_snapshots_total 1\n", `gap{reason="no namespace has a tenant`} {
+		for _, expected := range []string{"plimsoll_agent_active 1\n", "plimsoll_agent_actions_total 1\n", "plimsoll_agent_snapshots_total 1\n",
+			fmt.Sprintf("plimsoll_agent_coverage_gaps %d\n", len(f.getRecord(testCluster).Coverage))} {
 			require.Contains(t, metrics, expected)
 		}
+		require.Contains(t, fmt.Sprint(f.getRecord(testCluster).Coverage), "unowned")
+		require.NotContains(t, metrics+active.sendProbe("/status").Body.String(), "unowned")
 		require.Contains(t, standby.sendProbe("/metrics").Body.String(), "plimsoll_agent_active 0\n")
 
 		f.store.StallKind(commit.Pods)
