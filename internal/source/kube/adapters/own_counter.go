@@ -28,8 +28,10 @@ func (o *Options) ListAdapters() []Adapter {
 	return listed
 }
 
-// ListKinds returns every kind that one of ListAdapters reads, sorted by name.
-func (o *Options) ListKinds() []*commit.Kind { return listKindsOf(o.ListAdapters()) }
+// ListKinds returns every kind that one of ListAdapters reads at the feature version, sorted by name.
+func (o *Options) ListKinds() []*commit.Kind {
+	return slices.DeleteFunc(listKindsOf(o.ListAdapters()), o.isAwaitingGate)
+}
 
 func newOwnCounterAdapter(counter config.OwnCounter) Adapter {
 	adapter := Adapter{Name: "the own counter " + counter.Name, Handlers: []Handler{
