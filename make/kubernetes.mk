@@ -34,13 +34,13 @@ $(NEWEST_API_SERVER):
 
 test-kubernetes: test-kubernetes-oldest test-kubernetes-newest
 
-test-kubernetes-oldest: kubernetes-tools
+test-kubernetes-oldest: kubernetes-tools .tools/plimsoll-0.2.0
 	$(KUBERNETES_TEST) -timeout 45m -parallel $(KUBERNETES_PARALLELISM) $(TEST_FLAGS) ./test/kubernetes
 
 # The tests that need no other program than the API server.
 test-kubernetes-newest: .tools/etcd/etcd $(NEWEST_API_SERVER)
 	PATH="$(ETCD_TOOLS):$(CURDIR)/$(dir $(NEWEST_API_SERVER)):$$PATH" go test -tags kubernetes -count 1 -timeout 45m \
-		-parallel $(KUBERNETES_PARALLELISM) -run 'TestCases|TestDefinition|TestContinuity' $(TEST_FLAGS) ./test/kubernetes
+		-parallel $(KUBERNETES_PARALLELISM) -run 'TestCases|TestDefinition|TestContinuity|TestStandby|TestOutageOfCell' $(TEST_FLAGS) ./test/kubernetes
 
 # -mod=mod, because that module must follow every change of the main module's requirements.
 test-quota:

@@ -58,8 +58,9 @@ type agentFlags struct {
 	etcdTLS    transport.TLSInfo
 	orderProof string
 	// separateResources lists the resources that the API server stores in another etcd.
-	separateResources  []string
-	printsEtcdPrefixes bool
+	separateResources   []string
+	printsEtcdPrefixes  bool
+	refusesSecretAccess bool
 }
 
 func newAgentCommand() *cobra.Command {
@@ -95,6 +96,7 @@ The agent keeps no local state. If several run for one cluster, one sends and th
 	flags.StringVar(&f.etcdTLS.TrustedCAFile, "etcd-ca", "", "PEM `file` of the authority that signed etcd's certificate")
 	flags.StringVar(&f.etcdTLS.CertFile, "etcd-cert", "", "PEM `file` of the etcd client certificate")
 	flags.StringVar(&f.etcdTLS.KeyFile, "etcd-key", "", "PEM `file` of the etcd client key")
+	flags.BoolVar(&f.refusesSecretAccess, "etcd-refuse-secret-access", false, "exit if etcd lets the client certificate read Secrets")
 	flags.BoolVar(&f.printsEtcdPrefixes, "print-etcd-prefixes", false, "print the etcd key prefixes that the agent reads, and exit")
 	f.audit.register(command)
 	command.MarkFlagsMutuallyExclusive("output", "server")
@@ -139,6 +141,11 @@ func (f *agentFlags) runAgent(ctx context.Context) error {
 			return err
 		}
 		defer store.Close()
+		if f.refusesSecretAccess {
+			if err := store.VerifySecretsAreDenied(ctx); err != nil {
+				return err
+			}
+		}
 		source.Store = store
 	}
 	options.Source = source
@@ -196,6 +203,8 @@ func (f *agentFlags) buildOptions() (options agent.Options, err error) {
 		return options, fmt.Errorf("--cluster: %q has an epoch, but the agent selects the epoch itself; pass %q", f.cluster, name)
 	case f.audit.listen == "" && len(f.audit.users)+len(f.audit.groups) > 0:
 		return options, errors.New("--tenant-user and --tenant-group apply only with --audit-listen")
+	case f.refusesSecretAccess && len(f.etcd.Endpoints) == 0:
+		return options, errors.New("--etcd-refuse-secret-access applies only with --etcd-endpoints")
 	case f.bufferMiB == 0:
 		return options, errors.New("--buffer-mib must be at least 1")
 	case f.orderProof != orderProofBookmarks && f.orderProof != orderProofRevisions:

@@ -41,18 +41,21 @@ func TestEtcdUserReadsOnlyFollowedKinds(t *testing.T) {
 		output, err := runShell(administrator, script)
 		require.NoError(t, err, output)
 	}
+	arguments := []string{"--etcd-cert=" + reader.Certificate, "--etcd-key=" + reader.Key, "--server=" + e.servers, "--etcd-refuse-secret-access"}
+	command := append(e.buildAgentCommand(etcdCluster), arguments...)
+	_, message := harness.RunCommand(t, 2, command[1:]...)
+	require.Contains(t, message, "the etcd client may read the Secrets under /registry/secrets/")
+
 	// The API server's certificate has the common name loopback.
 	runAsAdministrator(`etcdctl role add root
 		for name in root loopback; do etcdctl user add --no-password $name; etcdctl user grant-role $name root; done
 		etcdctl auth enable`)
-	arguments := []string{"--etcd-cert=" + reader.Certificate, "--etcd-key=" + reader.Key, "--server=" + e.servers}
-	command := append(e.buildAgentCommand(etcdCluster), arguments...)
 	createReader := func(filter string) {
 		runAsAdministrator(`"$PLIMSOLL" agent --print-etcd-prefixes | ` + filter + ` | ../../deploy/etcd/create-reader.sh ` + user)
 	}
 
 	createReader("grep -v -e /pods/ -e /registry/networkpolicies/")
-	_, message := harness.RunCommand(t, 2, command[1:]...)
+	_, message = harness.RunCommand(t, 2, command[1:]...)
 	require.Contains(t, message, "the etcd user may not read the keys under /registry/pods/")
 
 	createReader("grep -v /registry/networkpolicies/")

@@ -4,7 +4,6 @@ package kubernetes
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,6 +22,7 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/security"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
@@ -46,7 +46,7 @@ func TestChartsInstallWorkingCellAndAgents(t *testing.T) {
 	clientOptions := e.createChartSecrets()
 	e.connectToCell(e.installCell(clientOptions))
 	e.installAgent(apiServerCluster)
-	e.installAgent(etcdCluster, "etcd.endpoints={"+e.Etcd.URL+"}", "etcd.tlsSecret=etcd")
+	e.installAgent(etcdCluster, "etcd.endpoints={"+e.Etcd.URL+"}", "etcd.tlsSecret=etcd", "etcd.allowSecretAccess=true")
 	address := e.installAgent(revisionsCluster, "orderProof=revisions", `revisionProof.extraResources.node\.k8s\.io={runtimeclasses}`)
 	status := waitForAgentStatus(t, address, "order proof: revisions, with watches of 30 other kinds")
 	require.NotContains(t, status, "runtimeclasses")
@@ -65,6 +65,36 @@ func TestChartsInstallWorkingCellAndAgents(t *testing.T) {
 		}
 	}
 	e.requireLeastPrivilege(apiServerCluster)
+}
+
+func TestAgentChartKeepsOneAgentThroughDrains(t *testing.T) {
+	t.Parallel()
+	e := startControlPlane(t, controlplane.Options{WithControllers: true})
+	e.CreateObjects(&corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: chartNamespace}}, kubetest.NewNode("large", "64"), kubetest.NewNode("small", "1"), newReservedNode("tainted"))
+	e.installChart("plimsoll-agent", "agent", "cluster=eu-1,servers={https://cell},credentialsSecret=credentials,etcd.endpoints={https://etcd},etcd.tlsSecret=etcd")
+	deployment, err := e.Client.AppsV1().Deployments(chartNamespace).Get(t.Context(), "agent", metav1.GetOptions{})
+	require.NoError(t, err)
+	template := deployment.Spec.Template
+	require.Contains(t, template.Spec.Containers[0].Args, "--etcd-refuse-secret-access")
+	require.Zero(t, deployment.Spec.Strategy.RollingUpdate.MaxUnavailable.IntValue())
+
+	// No Deployment controller runs, so the test creates its pods.
+	var nodeNames []string
+	template.Labels["pod-template-hash"] = "first"
+	for index := range *deployment.Spec.Replicas {
+		pod := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Namespace: chartNamespace, Name: fmt.Sprint("agent-", index), Labels: template.Labels}, Spec: template.Spec}
+		e.CreateObjects(pod)
+		e.waitForPod(pod, isRunning)
+		running, err := e.kubelets.Pods.Pods(chartNamespace).Get(pod.Name)
+		require.NoError(t, err)
+		nodeNames = append(nodeNames, running.Spec.NodeName)
+	}
+	require.ElementsMatch(t, []string{"large", "small"}, nodeNames)
+
+	budget, err := e.Client.PolicyV1().PodDisruptionBudgets(chartNamespace).Get(t.Context(), "agent", metav1.GetOptions{})
+	require.NoError(t, err)
+	require.Equal(t, deployment.Spec.Selector, budget.Spec.Selector)
+	require.Equal(t, 1, budget.Spec.MaxUnavailable.IntValue())
 }
 
 func TestChartsRequireCredentials(t *testing.T) {
@@ -177,17 +207,7 @@ func (e *environment) installAgent(cluster string, values ...string) string {
 	address := controlplane.ReserveAddress(e.t)
 	controlplane.StartProgram(e.t, append(e.buildContainerCommand(spec, "0.0.0.0:7422", address, "0.0.0.0:7423", e.auditAddress), "--kubeconfig="+e.WriteKubeconfig(token.Status.Token))...)
 	for _, probe := range []*corev1.Probe{spec.Containers[0].LivenessProbe, spec.Containers[0].ReadinessProbe} {
-		controlplane.WaitForSuccess(e.t, func() error {
-			response, err := http.Get("http://" + address + probe.HTTPGet.Path)
-			if err != nil {
-				return err
-			}
-			defer response.Body.Close()
-			if response.StatusCode != http.StatusOK {
-				return fmt.Errorf("%s answered %s", probe.HTTPGet.Path, response.Status)
-			}
-			return nil
-		})
+		controlplane.WaitForSuccess(e.t, func() error { return sendProbe(address, probe.HTTPGet.Path) })
 	}
 	return address
 }

@@ -12,7 +12,7 @@ servers: []
 # Required. A Secret with the keys token (a write token for the cluster) and ca.crt (the cell's authority).
 credentialsSecret: ""
 
-# One agent sends. The others stand by and do not watch the cluster.
+# One agent sends. The others follow the cluster too, on other nodes, and take over within a second.
 replicas: 2
 
 # Reading etcd gives the lowest latency. deploy/etcd/create-reader.sh creates a user that can read only the followed kinds.
@@ -22,6 +22,9 @@ etcd:
   tlsSecret: ""
   # The API server's --etcd-prefix.
   prefix: /registry
+  # The agent exits if its certificate can read Secrets, as every certificate can without etcd's authentication. Set this only if
+  # whoever can read tlsSecret, or run a pod in this namespace, may read and write all of etcd.
+  allowSecretAccess: false
 
 ownCounters:
   # The custom resources that the own_counters of the cell's configuration read, by API group, as in {example.com: [licenseservers]}.

@@ -6,8 +6,8 @@ metadata:
   labels: {{- include "plimsoll-agent.labels" . | nindent 4 }}
 spec:
   replicas: {{ .Values.replicas }}
-  # An agent is ready once it has reached its cluster and the cell, so an update does not replace a working agent with a
-  # misconfigured one.
+  # An agent is ready once it has reached the cell and caught up with its cluster, so an update stops an agent only when
+  # another can take over from memory.
   minReadySeconds: 10
   strategy:
     rollingUpdate: {maxUnavailable: 0, maxSurge: 1}
@@ -25,7 +25,10 @@ spec:
       topologySpreadConstraints:
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
+          # Unlike an anti-affinity, this admits both agents to a cluster of one node, and a third during an update.
+          whenUnsatisfiable: DoNotSchedule
+          nodeTaintsPolicy: Honor
+          matchLabelKeys: [pod-template-hash]
           labelSelector:
             matchLabels: {{- include "plimsoll-agent.labels" . | nindent 14 }}
       securityContext:
@@ -49,6 +52,9 @@ spec:
             - --etcd-ca=/etc/plimsoll/etcd/ca.crt
             - --etcd-cert=/etc/plimsoll/etcd/tls.crt
             - --etcd-key=/etc/plimsoll/etcd/tls.key
+            {{- if not $.Values.etcd.allowSecretAccess }}
+            - --etcd-refuse-secret-access
+            {{- end }}
             - {{ print "--etcd-prefix=" $.Values.etcd.prefix | quote }}
             {{- end }}
             {{- if eq .Values.orderProof "revisions" }}
