@@ -1,10 +1,16 @@
 package api
 
+// HeaderGrant is in the reply to a write, with a token that names the term of the answering instance of the cell. A source
+// sends the token with the highest term back. An instance with a lower term then stops.
+const HeaderGrant = "Plimsoll-Grant"
+
 // CellMap assigns clusters to cells. It is the reply of GET /v1/cells.
 type CellMap struct {
 	Cells []Cell `json:"cells"`
 	// Revision rises with each change of Cells or Pins. It is 0 until the directory has stored the map.
 	Revision uint64 `json:"revision,omitempty"`
+	// Term is that of the directory, or 0 if it has none. A restore of the directory raises it, and can lower Revision.
+	Term uint64 `json:"term,omitempty"`
 	// Directory is the name of the cell that keeps the fleet's directory.
 	Directory string `json:"directory,omitempty"`
 	// Pins maps cluster names, and prefixes that end in "*", to the cell in which those clusters belong.
@@ -14,7 +20,7 @@ type CellMap struct {
 }
 
 // Cell is one group of nodes. Clusters and Default never change. They select the home cell of a cluster, which
-// assigns it to its first owner.
+// proposes its first owner to the directory.
 type Cell struct {
 	Name string `json:"name"`
 	// Servers lists the API URLs of the nodes.

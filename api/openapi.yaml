@@ -537,6 +537,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/directory/servers:
+    post:
+      operationId: announceDirectory
+      summary: Called by the directory, to tell this cell its new servers. Any node certificate suffices, because the body is signed.
+      x-role: admin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/directory/load:
     get:
       operationId: getLoad
@@ -917,7 +928,7 @@ components:
     Phase: {type: string, enum: [recovering, rebuilding, catching-up, repairing, serving]}
     Reason:
       type: string
-      enum: [no-quorum, catching-up, disputed, superseded, ledger-limit, needs-snapshot, gap, behind, source-behind, source-silent, moving, cell-unreachable, awaiting-directory]
+      enum: [no-quorum, catching-up, disputed, superseded, ledger-limit, needs-snapshot, gap, behind, source-behind, source-silent, moving, cell-unreachable, awaiting-directory, directory-unreachable, replaced]
     Rule: {type: string, description: "The name of a rule in docs/rules.md, such as counter-overcommit. Releases add rules."}
     Config: {type: object, description: See docs/configuration.md.}
     LimitStatus:
@@ -1482,6 +1493,8 @@ components:
         cell: {type: string}
         behind_shards: {type: array, items: {type: integer}, description: The action logs whose new clusters the list can omit.}
         awaits_directory: {type: boolean, description: The cell is new or restored and acknowledges nothing yet.}
+        lags_directory: {type: boolean, description: The cell has not synchronized with the directory for 5 s.}
+        replaced: {type: boolean, description: A later instance of the cell has replaced this one.}
         quorum: {type: boolean}
         ready: {type: boolean}
         clusters: {type: array, items: {$ref: "#/components/schemas/ClusterStatus"}}
@@ -1611,6 +1624,7 @@ components:
               shared: {type: boolean}
               state: {type: string, enum: [draining, closed, removed]}
         revision: {$ref: "#/components/schemas/Count"}
+        term: {$ref: "#/components/schemas/Count"}
         directory: {type: string}
         pins: {type: object, additionalProperties: {type: string}}
         moves: {type: object, additionalProperties: {$ref: "#/components/schemas/Move"}}

@@ -17,6 +17,10 @@ type Status struct {
 	Cell string `json:"cell,omitempty"`
 	// AwaitsDirectory is set in a new or restored cell of a fleet, which acknowledges nothing until the directory confirms it.
 	AwaitsDirectory bool `json:"awaits_directory,omitempty"`
+	// LagsDirectory is set in a cell of a fleet that has not synchronized with the directory for 5 s.
+	LagsDirectory bool `json:"lags_directory,omitempty"`
+	// Replaced is set once this instance of the cell knows of a later one. It acknowledges nothing, and does not page.
+	Replaced bool `json:"replaced,omitempty"`
 	Health
 }
 
@@ -151,9 +155,11 @@ const (
 
 // The reasons that only a deployment of several cells has.
 const (
-	ReasonMoving            Reason = "moving"
-	ReasonCellUnreachable   Reason = "cell-unreachable"
-	ReasonAwaitingDirectory Reason = "awaiting-directory"
+	ReasonMoving               Reason = "moving"
+	ReasonCellUnreachable      Reason = "cell-unreachable"
+	ReasonAwaitingDirectory    Reason = "awaiting-directory"
+	ReasonDirectoryUnreachable Reason = "directory-unreachable"
+	ReasonReplaced             Reason = "replaced"
 )
 
 // SourceFault is an action that contradicts its cluster's chain.

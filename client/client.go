@@ -78,6 +78,7 @@ type Client struct {
 	// refreshedCluster is the cluster of the last call of refreshRoutes, and hasSeveralClusters is set once that has changed.
 	refreshedCluster   atomic.Pointer[string]
 	hasSeveralClusters atomic.Bool
+	grants             grantTracker
 
 	mutex sync.Mutex
 	// cellPools holds the nodes of each cell in routes.
@@ -184,8 +185,15 @@ func (c *Client) updateRoutesFrom(server string, cellMap *api.CellMap) error {
 func (c *Client) updateRoutes(cellMap *api.CellMap) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if known := c.routes.Load(); cellMap.Revision < known.CellMap().Revision {
-		c.routes.Store(known.MergeMoves(cellMap.Moves))
+	known := c.routes.Load()
+	keptMoves := known.CellMap().Moves
+	switch knownTerm := known.CellMap().Term; {
+	case cellMap.Term > knownTerm && knownTerm > 0:
+		keptMoves = nil // The directory was restored, and can have discarded cells, revisions and moves.
+	case cellMap.Term > 0 && cellMap.Term < knownTerm || cellMap.Revision < known.CellMap().Revision:
+		moves := maps.Clone(cellMap.Moves)
+		maps.DeleteFunc(moves, func(_ string, move api.Move) bool { return cellMap.Term < knownTerm && c.cellPools[move.To] == nil })
+		c.routes.Store(known.MergeMoves(moves))
 		return nil
 	}
 	pools := make(map[string]*nodePool, len(cellMap.Cells))
@@ -203,6 +211,6 @@ func (c *Client) updateRoutes(cellMap *api.CellMap) error {
 		pools[cell.Name] = pool
 	}
 	c.cellPools = pools
-	c.routes.Store(cellmap.NewIndex(*cellMap).MergeMoves(c.routes.Load().CellMap().Moves))
+	c.routes.Store(cellmap.NewIndex(*cellMap).MergeMoves(keptMoves))
 	return nil
 }

@@ -194,9 +194,16 @@ func (c *Client) openReplyWithToken(ctx context.Context, server string, r *reque
 	if token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
+	if grant := c.grants.findToken(server); grant != "" {
+		httpRequest.Header.Set(api.HeaderGrant, grant)
+	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
 		return nil, err
+	}
+	if err := c.grants.checkToken(server, response.Header.Get(api.HeaderGrant)); err != nil {
+		response.Body.Close()
+		return nil, fmt.Errorf("%s: %w", server, err)
 	}
 	if response.StatusCode < http.StatusMultipleChoices {
 		return response, nil

@@ -12,7 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/actionstream"
+	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
 
 // upgradeRetryDelay is how long batches are posted to a node that has refused the upgrade.
@@ -24,6 +26,8 @@ var errStreamClosed = errors.New("the stream of actions is closed")
 type actionStream struct {
 	connection io.ReadWriteCloser
 	writeMutex sync.Mutex
+	// grant is that of the reply to the upgrade. It is zero if that had none.
+	grant membership.Token
 	// ctx ends when the stream is closed. Its cause is the reason.
 	ctx   context.Context
 	close context.CancelCauseFunc
@@ -124,6 +128,7 @@ func (c *Client) openStream(server string) (*actionStream, error) {
 		return nil, nil
 	}
 	stream := &actionStream{connection: connection, replies: map[uint32]chan streamReply{}}
+	stream.grant, _ = membership.ParseToken(response.Header.Get(api.HeaderGrant))
 	stream.ctx, stream.close = context.WithCancelCause(context.Background())
 	context.AfterFunc(stream.ctx, func() { connection.Close() })
 	go func() { stream.close(stream.readReplies()) }()
@@ -201,6 +206,10 @@ func (s *actionStream) exchangeFrame(ctx context.Context, header actionstream.He
 func (s *actionStream) attemptBatch(ctx context.Context, p *nodePool, n *node, r *request) (*replyBody, error) {
 	startTime := time.Now()
 	reply, err := s.exchangeBatch(ctx, r.streamableBatch, r.timeout)
+	if err == nil && p.client.grants.isOutdated(s.grant) {
+		err = errEarlierTerm
+		s.close(err) // The next upgrade carries the later token.
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n.url, err)
 	}

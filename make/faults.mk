@@ -15,7 +15,7 @@ test-migration: .tools/plimsoll-0.1.0
 
 # Upgrades real cells of release 0.2.0 under load, one node at a time. It needs the git history.
 test-upgrade: .tools/plimsoll-0.2.0
-	go test -tags faults -count 1 -timeout 30m -parallel 2 -short -p 1 -run TestUpgrade ./test/faults -release-0.2.0 "$(CURDIR)/$<"
+	go test -tags faults -count 1 -timeout 30m -parallel 2 -short -p 1 -run TestUpgrade ./test/faults ./test/cells -release-0.2.0 "$(CURDIR)/$<"
 
 COMMIT_0.1.0 := ad1817f
 COMMIT_0.2.0 := 638c78a

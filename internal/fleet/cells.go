@@ -63,7 +63,9 @@ type Cells interface {
 	// ProbeServers is GetReport for servers that the cell map does not list for cell.
 	ProbeServers(ctx context.Context, cell string, servers []string) (Report, error)
 	// ProbeInstances needs no credentials. Its result is zero for each of servers that is not ready.
+	// It sends the token of this instance, if that has a grant, which stops an earlier one.
 	ProbeInstances(ctx context.Context, servers []string) []InstanceDigests
+	AnnounceServers(ctx context.Context, cell string, announcement Announcement) error
 	SendUpdate(ctx context.Context, directory string, update Update) error
 	// RequestSync calls SyncDirectory in each of cells, and ignores failures.
 	RequestSync(ctx context.Context, cells []string)

@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
 
 // maxBatchMoves keeps a command, and a request with moves, below their size limits.
@@ -21,8 +23,9 @@ type Report struct {
 	identity
 	// IsRegistered is set in the directory once it has collected every cell's copy, and in another cell once it has
 	// merged the directory's.
-	IsRegistered bool              `json:"is_registered,omitempty"`
-	Instances    map[string]uint64 `json:"instances,omitempty"`
+	IsRegistered bool                 `json:"is_registered,omitempty"`
+	Instances    map[string]uint64    `json:"instances,omitempty"`
+	Authority    membership.Authority `json:"authority,omitzero"`
 	// Buckets lists those in which the caller's copy differs. CellMap.Moves has only their records, and Config is set
 	// only if the caller's is older.
 	Buckets []int        `json:"buckets,omitempty"`
@@ -56,7 +59,7 @@ func (m *Mover) GetReport(ctx context.Context, known *Digest) (Report, error) {
 	}
 	s := m.getState()
 	report := Report{
-		identity: m.ownership.getIdentity(), IsRegistered: m.ownership.isRegistered(s), Instances: s.Instances,
+		identity: m.ownership.getIdentity(), IsRegistered: m.ownership.isRegistered(s), Instances: s.Instances, Authority: s.Authority,
 		CellMap: *s.index.CellMap(), Buckets: s.getDigest().listDifferentBuckets(known),
 	}
 	if report.Instance == 0 {
@@ -204,23 +207,19 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 	s, own, directory := m.getState(), m.ownership.getIdentity(), m.getDirectory()
 	isRegistered := m.ownership.isRegistered(s)
 	switch {
+	case m.ownership.getMembership(s) == membership.Superseded:
+		return errSuperseded
 	case directory == own.Cell && isRegistered:
 		return nil
 	case directory == own.Cell:
 		return m.rebuildDirectory(ctx, 0)
-	case !isRegistered:
-		// From here on the directory refuses what an earlier instance still has in flight, so its report is final.
-		if err := m.cells.SendUpdate(ctx, directory, Update{Sender: own, Registers: true}); err != nil {
-			// A restored directory refuses a cell that was added after its backup.
-			if report, reportErr := m.fetchReport(ctx, directory, s.getDigest()); reportErr == nil {
-				return errors.Join(err, m.offerLayout(ctx, s, report))
-			}
-			return err
-		}
 	}
-	report, err := m.fetchReport(ctx, directory, s.getDigest())
-	if err == nil {
-		err = m.offerLayout(ctx, s, report)
+	report, err := m.fetchDirectoryReport(ctx, s)
+	if err == nil && !isRegistered {
+		// From here on the directory refuses what an earlier instance still has in flight, so its next report is final.
+		if err = m.cells.SendUpdate(ctx, directory, Update{Sender: own, Registers: true}); err == nil {
+			report, err = m.fetchDirectoryReport(ctx, s)
+		}
 	}
 	switch {
 	case err != nil:
@@ -242,6 +241,23 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 		return nil
 	}
 	return m.publishMoves(ctx, selectNewer(selectBuckets(m.getState().Moves, report.Buckets), report.CellMap.Moves))
+}
+
+// fetchDirectoryReport fails if this instance or the directory's has been replaced, or if the directory lacks a part of s.
+func (m *Mover) fetchDirectoryReport(ctx context.Context, s *snapshot) (Report, error) {
+	report, err := m.fetchReport(ctx, m.getDirectory(), s.getDigest())
+	if err == nil {
+		err = cmp.Or(s.checkDirectoryTerm(report), m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms))
+	}
+	switch {
+	case err != nil:
+		return report, err
+	case m.ownership.getMembership(m.getState()) == membership.Superseded:
+		return report, errSuperseded
+	default:
+		// A restored directory refuses a cell that was added after its backup, until it has that cell's layout.
+		return report, m.offerLayout(ctx, s, report)
+	}
 }
 
 // rebuildDirectory seeds a new directory, or completes a restored one. Every record is in the copy of the cell that created
@@ -356,6 +372,13 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 	}
 	completion.Confirmation = &confirmation{Cell: own.Cell, Instance: own.Instance, DataLossID: m.node.GetDataLossID(), IsRegistered: true}
 	s := m.getState()
+	completion.Authority = m.buildGrant(s, m.isDirectory())
+	// A restore records its predecessor as a data loss. An empty cell has one if the fleet knew its name.
+	if hasPredecessor := s.Authority.Terms[own.Cell] > 0 || m.isDirectory() && s.Revision > 0; hasPredecessor && s.Confirmation.Cell == "" && m.hasGrants() {
+		if err := incident.ProposeReplacement(ctx, m.node); err != nil {
+			return err
+		}
+	}
 	completion.Confirmation.MayLackAlerts = len(s.listMovedClusters()) > 0
 	completion.Confirmation.Unknown = maps.Clone(s.Moves)
 	maps.DeleteFunc(completion.Confirmation.Unknown, func(name string, move api.Move) bool {
@@ -389,7 +412,7 @@ func (m *Mover) confirmUpgradedCell(ctx context.Context) error {
 func (m *Mover) mergeReport(ctx context.Context, report Report) error {
 	s := m.getState()
 	// The moves come first: a cell that learns of a removal takes over the clusters that have no record.
-	err := m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, s.Moves))
+	err := errors.Join(m.mergeAuthority(ctx, report.Authority), m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, s.Moves)))
 	var changes command
 	switch {
 	case m.isDirectory() && report.identity != m.ownership.getIdentity():

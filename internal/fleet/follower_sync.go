@@ -8,7 +8,11 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 )
 
-const followerSyncInterval = 2 * time.Second
+const (
+	followerSyncInterval = 2 * time.Second
+	// maxSyncLag is how long synchronizations may fail before the status says so.
+	maxSyncLag = 5 * time.Second
+)
 
 // syncAsFollower keeps the cell's copy of the directory up to date if the leader cannot, as when the cell map does not list
 // the leader's host yet.
@@ -21,7 +25,10 @@ func (m *Mover) syncAsFollower(ctx context.Context) {
 // recordSyncError takes and returns the result of SyncDirectory.
 func (m *Mover) recordSyncError(err error) error {
 	m.ownership.isAccessDenied.Store(isAccessDenied(err))
-	if err != nil {
+	if err == nil {
+		m.ownership.syncFailedAt.Store(nil)
+	} else {
+		m.ownership.syncFailedAt.CompareAndSwap(nil, new(time.Now()))
 		m.ownership.reloadDirectoryServers()
 	}
 	return err

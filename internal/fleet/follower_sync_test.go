@@ -22,6 +22,8 @@ func (followerNode) GetCellID() uint64                 { return testInstance }
 func (followerNode) GetDataLossID() uint64             { return 0 }
 func (followerNode) ConfirmRead(context.Context) error { return nil }
 
+func (followerNode) GetHealth() *api.Health { return &api.Health{} }
+
 func (followerNode) ListLocalClusters(context.Context) (map[string]pipeline.ClusterInfo, error) {
 	return map[string]pipeline.ClusterInfo{}, nil
 }

@@ -35,9 +35,6 @@ func (o *Ownership) isTrial() bool {
 	return node != nil && (*node).IsTrial()
 }
 
-// IsSilenced reports that this instance must send no notification. That also holds until the node is known.
-func (o *Ownership) IsSilenced() bool { return o.node.Load() == nil || o.isTrial() }
-
 // GetInstanceDigests returns those of this instance.
 func (o *Ownership) GetInstanceDigests() (digests InstanceDigests) {
 	if o.cell == "" {
@@ -76,6 +73,7 @@ func (v *View) ProbeInstances(ctx context.Context, servers []string) []InstanceD
 	return iter.Mapper[string, InstanceDigests]{MaxGoroutines: len(servers)}.Map(servers, func(server *string) (digests InstanceDigests) {
 		if probe, err := v.newClient([]string{*server}); err == nil {
 			defer probe.Close()
+			probe.RecordGrant(v.ownership.GetGrantToken())
 			_ = probe.Call(ctx, http.MethodGet, "/readyz", nil, &digests) // A failure leaves digests zero.
 		}
 		return digests

@@ -33,7 +33,7 @@ func (s *state) wasDeleted(name string) bool {
 }
 
 // recordRecreatedClusters creates a record for each deleted cluster that has input again, from which a restored cell
-// learns that its deletion is not final. The record takes the deletion's generation if that is free, and so needs no Unfence.
+// learns that its deletion is not final. It finds only input that was acknowledged without publishRecreation.
 func (m *Mover) recordRecreatedClusters(ctx context.Context, isListed map[string]bool) error {
 	s, own := m.getState(), m.ownership.cell
 	names := slices.DeleteFunc(slices.Collect(maps.Keys(isListed)), func(name string) bool {
@@ -43,15 +43,21 @@ func (m *Mover) recordRecreatedClusters(ctx context.Context, isListed map[string
 		// The status can still list an epoch whose deletion s has.
 		local, err := m.readCluster(ctx, name)
 		if err == nil && local.IsLive && local.Ownership == s.Local[name] {
-			record := api.Move{Generation: max(local.Generation, s.Moves[name].Generation+1), From: own, To: own, Done: true, Recreated: true}
-			record.DeletedEpoch = m.options.Leases.GetDeletedEpoch(name)
-			err = m.swapMove(ctx, name, s.Moves[name], record)
+			err = m.swapMove(ctx, name, s.Moves[name], m.buildRecreation(s, name))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// buildRecreation takes the deletion's generation if that is free, and then needs no Unfence.
+func (m *Mover) buildRecreation(s *snapshot, name string) api.Move {
+	return api.Move{
+		Generation: max(s.Local[name].Generation, s.Moves[name].Generation+1), From: m.ownership.cell, To: m.ownership.cell,
+		Done: true, Recreated: true, DeletedEpoch: m.options.Leases.GetDeletedEpoch(name),
+	}
 }
 
 func (s *state) findLostCandidates(cell string) (names []string) {

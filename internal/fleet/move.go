@@ -22,6 +22,7 @@ import (
 // Node is the part of *node.Node that a Mover uses.
 type Node interface {
 	Status() api.Status
+	GetHealth() *api.Health
 	GetCellID() uint64
 	GetCellTime() time.Time
 	GetDataLossID() uint64
@@ -86,6 +87,7 @@ func NewMover(options MoverOptions) *Mover {
 	options.Ownership.getInstance.Store(new(func() uint64 { return options.Node.GetCellID() }))
 	options.Ownership.node.Store(&options.Node)
 	options.Ownership.incidents.Store(options.Incidents)
+	options.Ownership.leases.Store(options.Leases)
 	return &Mover{options: options, node: options.Node, ownership: options.Ownership, cells: options.Cells}
 }
 
@@ -93,6 +95,10 @@ func (m *Mover) getState() *snapshot { return m.ownership.current.Load() }
 
 func (m *Mover) proposeCommand(ctx context.Context, proposed command) error {
 	proposed.Version = formatVersion
+	// The layout may move this cell away from the servers of the instance that it replaces.
+	if s := m.getState(); proposed.Layout != nil && s.Authority.Key != "" && m.ownership.GetTerm() == 0 {
+		proposed.FormerServers = listServers(&s.CellMap, m.ownership.cell)
+	}
 	return m.node.Propose(ctx, MachineName, encodeJSON(proposed))
 }
 
@@ -120,7 +126,7 @@ func (m *Mover) MoveCluster(ctx context.Context, request api.MoveRequest, expect
 	case route.Cell != m.ownership.cell:
 		return move, cmp.Or(m.ownership.CheckCellMap(index), newRedirect(index, name))
 	case route.Cell == request.To:
-		return api.Move{Generation: move.Generation, From: move.From, To: request.To, Done: true}, m.keepCluster(ctx, name)
+		return api.Move{Generation: move.Generation, From: move.From, To: request.To, Done: true}, cmp.Or(m.keepCluster(ctx, name), m.finalizeMove(ctx, name))
 	case !move.IsPending():
 		if err := checkMoveRevision(name, move, expectedRevision); err != nil {
 			return move, err
@@ -152,6 +158,13 @@ func (m *Mover) MoveCluster(ctx context.Context, request api.MoveRequest, expect
 			return move, err
 		}
 	}
+	// The move would supersede an assignment to another cell that only the directory has yet.
+	if previous == (api.Move{}) {
+		if err := m.keepCluster(ctx, name); err != nil {
+			return move, err
+		}
+		previous = m.buildOwnAssignment()
+	}
 	// From this entry on, no node acknowledges an action of the cluster. So each acknowledged one precedes the Fence.
 	// A higher generation alone would also replace a move that another request has decided meanwhile.
 	if err := m.swapMove(ctx, name, previous, move); err != nil {
@@ -166,12 +179,22 @@ func checkMoveRevision(name string, move api.Move, expectedRevision uint64) erro
 	return revision.Check("the record of the moves of cluster "+name, getMoveRevision(move), expectedRevision)
 }
 
-// keepCluster ends a request for a move to the cell that has the cluster, which a new cluster could otherwise leave.
+func (m *Mover) buildOwnAssignment() api.Move {
+	return api.Move{From: m.ownership.cell, To: m.ownership.cell, Done: true}
+}
+
+// keepCluster assigns the cluster name to this cell if it is new. It fails if the directory has given it to another.
 func (m *Mover) keepCluster(ctx context.Context, name string) error {
-	if m.getState().isUnassigned(name) {
-		return m.swapMove(ctx, name, api.Move{}, api.Move{From: m.ownership.cell, To: m.ownership.cell, Done: true})
+	if !m.getState().isUnassigned(name) {
+		return nil
 	}
-	return m.finalizeMove(ctx, name)
+	if err := m.commitAssignments(ctx, map[string]api.Move{name: m.buildOwnAssignment()}); err != nil {
+		return err
+	}
+	if index := m.ownership.Index(); index.FindRoute(name).Cell != m.ownership.cell {
+		return newRedirect(index, name)
+	}
+	return nil
 }
 
 // CancelMove ends the pending move of a cluster of this cell, which goes on checking it. It needs no other cell. It also

@@ -18,9 +18,11 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/base/codec"
+	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
 
 // MachineName is the key of Ownership among a node's state machines.
@@ -34,7 +36,7 @@ var (
 	ErrConflict    = errors.New("conflicting change")
 	ErrNotFound    = errors.New("not found")
 
-	// ErrUnassigned reports a new cluster of which this cell is the home. Mover.AssignClusters resolves it.
+	// ErrUnassigned reports a cluster about which this cell has to ask the directory. Mover.AssignClusters resolves it.
 	ErrUnassigned = fmt.Errorf("%w: a new cluster is being assigned to a cell", ErrUnavailable)
 )
 
@@ -79,13 +81,20 @@ type Ownership struct {
 	current atomic.Pointer[snapshot]
 	// getInstance returns the ID of this cell. NewMover sets it.
 	getInstance atomic.Pointer[func() uint64]
-	// node and incidents are set by NewMover.
+	// node, incidents and leases are set by NewMover.
 	node      atomic.Pointer[Node]
 	incidents atomic.Pointer[incident.Tracker]
+	leases    atomic.Pointer[lease.Table]
+	// awaitsFirstSync is set from the start of Mover.Run until this process has asked the fleet.
+	awaitsFirstSync atomic.Bool
+	// announcement is the last one that was later than the layout.
+	announcement atomic.Pointer[Announcement]
 	// isAccessDenied describes the last periodic synchronization with the directory.
 	isAccessDenied atomic.Bool
 	// configWarning is set by watchConfigs.
 	configWarning atomic.Pointer[string]
+	// syncFailedAt is the time of the first of the periodic synchronizations that have failed since the last success, or nil.
+	syncFailedAt atomic.Pointer[time.Time]
 	// reloadedServers holds the directory's servers in the file, as of the last failed synchronization.
 	reloadedServers atomic.Pointer[[]string]
 }
@@ -93,8 +102,9 @@ type Ownership struct {
 // snapshot is an immutable state, with the index of the cell map that is in force.
 type snapshot struct {
 	state
-	index     *cellmap.Index
-	getDigest func() *Digest
+	index         *cellmap.Index
+	getDigest     func() *Digest
+	getGrantToken func() string
 	// listLostCandidates returns the names for which mayBeLost holds, and that are in this cell or moving to it.
 	listLostCandidates func() []string
 }
@@ -119,9 +129,15 @@ func (o *Ownership) publishState() {
 		cellMap = o.seed
 		cellMap.Moves = o.applied.Moves
 	}
+	if o.cell != "" {
+		cellMap.Term = o.applied.Authority.Terms[cellMap.Directory]
+	}
 	published := &snapshot{state: o.applied, index: cellmap.NewIndex(cellMap)}
 	published.getDigest = sync.OnceValue(func() *Digest { return computeDigest(&published.state) })
 	published.listLostCandidates = sync.OnceValue(func() []string { return published.findLostCandidates(o.cell) })
+	published.getGrantToken = sync.OnceValue(func() string {
+		return published.Authority.IssueToken(published.Authority.Grant.Cell, published.Authority.Grant.Term).String()
+	})
 	o.current.Store(published)
 }
 
@@ -142,6 +158,9 @@ func (o *Ownership) ListServers(cell string) []string {
 	seeded, _ := cellmap.NewIndex(o.seed).FindCell(cell)
 	if reloaded := o.reloadedServers.Load(); reloaded != nil {
 		seeded.Servers = slices.Concat(seeded.Servers, *reloaded)
+	}
+	if announced := o.announcement.Load(); announced != nil && announced.Revision > o.Index().CellMap().Revision {
+		servers = slices.Clone(announced.Servers)
 	}
 	for _, server := range seeded.Servers {
 		if !slices.Contains(servers, server) {
@@ -212,23 +231,24 @@ func (o *Ownership) getIdentity() identity {
 }
 
 func (o *Ownership) isConfirmed(s *snapshot) bool {
-	if node := o.node.Load(); node != nil && (*node).GetDataLossID() != s.Confirmation.DataLossID {
-		return false
-	}
-	own := o.getIdentity()
-	return own.Instance != 0 && own == identity{s.Confirmation.Cell, s.Confirmation.Instance}
+	return o.cell != "" && o.getMembership(s).IsServing()
 }
 
 func (o *Ownership) isRegistered(s *snapshot) bool {
-	return o.isConfirmed(s) && s.Confirmation.IsRegistered
+	return o.getMembership(s) == membership.Registered
 }
 
+// checkConfirmed fails unless this instance may acknowledge actions.
 func (o *Ownership) checkConfirmed(s *snapshot) error {
-	switch directory := s.index.CellMap().Directory; {
-	case o.isConfirmed(s):
+	switch state, directory := o.getMembership(s), s.index.CellMap().Directory; {
+	case state.IsServing() || state == membership.Trial && o.cell == "":
 		return nil
-	case o.isTrial():
+	case state == membership.Trial:
 		return errTrial
+	case state == membership.Superseded:
+		return errSuperseded
+	case state == membership.Ungranted:
+		return fmt.Errorf("%w: the cell has lost data, and has yet to commit its new term", ErrUnavailable)
 	case directory == o.cell && s.Revision > 0:
 		return fmt.Errorf("%w: cell %s is restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, confirmationHint)
 	case directory == o.cell:
@@ -253,11 +273,14 @@ func (o *Ownership) CheckClusters(clusters []string) (*cellmap.Index, error) {
 	if err := o.checkFlags(s); err != nil {
 		return nil, err
 	}
+	if err := o.checkConfirmed(s); err != nil {
+		return nil, err
+	}
 	if o.cell == "" {
 		return s.index, nil
 	}
-	if err := o.checkConfirmed(s); err != nil {
-		return nil, err
+	if o.awaitsFirstSync.Load() {
+		return nil, ErrUnassigned
 	}
 	if err := o.checkSeedRoutes(s.index, clusters...); err != nil {
 		return nil, err
@@ -272,7 +295,7 @@ func (o *Ownership) CheckClusters(clusters []string) (*cellmap.Index, error) {
 		routes[route] = true
 		switch {
 		case route == cellmap.Route{Cell: o.cell}:
-			hasUnassigned = hasUnassigned || s.isUnassigned(epoch)
+			hasUnassigned = hasUnassigned || s.isUnassigned(epoch) || o.needsRecord(s, epoch)
 		case route.Cell == "":
 			return nil, fmt.Errorf("%w: %s is not pinned, and no cell takes other clusters", ErrNoOwner, epoch)
 		case refusal == nil:
@@ -337,8 +360,9 @@ func (o *Ownership) CheckRead(cluster string) error {
 // AdjustStatus leaves out the clusters that have moved away, and marks those that this cell refuses as unchecked.
 func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 	s := o.current.Load()
-	if err := o.checkConfirmed(s); o.cell != "" && status.Ready && err != nil {
-		status.AwaitsDirectory = true
+	isSuperseded := o.getMembership(s) == membership.Superseded
+	if err := o.checkConfirmed(s); o.cell != "" && status.Ready && err != nil || isSuperseded {
+		status.AwaitsDirectory, status.Replaced = o.cell != "", isSuperseded
 		status.Warnings = append(slices.Clip(status.Warnings), err.Error())
 	}
 	if err := o.checkFlags(s); err != nil {
@@ -346,6 +370,9 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 	}
 	if o.isTrial() && !status.AwaitsDirectory {
 		status.Warnings = append(slices.Clip(status.Warnings), trialWarning)
+	}
+	if failedAt := o.syncFailedAt.Load(); failedAt != nil && time.Since(*failedAt) > maxSyncLag && o.isRegistered(s) && s.Directory != o.cell {
+		status.LagsDirectory = true
 	}
 	if o.isAccessDenied.Load() {
 		status.Warnings = append(slices.Clip(status.Warnings),
@@ -364,6 +391,8 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 		case move.Generation > 0 && (!move.Done || !s.isUnfenced(cluster.Cluster)):
 			markUnchecked(&cluster, api.ReasonMoving)
 			cluster.Retired = false
+		case isSuperseded:
+			markUnchecked(&cluster, api.ReasonReplaced)
 		case status.AwaitsDirectory:
 			markUnchecked(&cluster, api.ReasonAwaitingDirectory)
 		case !cluster.Retired && !o.isTrial() && s.index.FindRoute(cluster.Cluster).Cell != cell:

@@ -159,8 +159,11 @@ func (m *Mover) sampleInputRates(ctx context.Context) {
 }
 
 // AssignClusters gives an owner to each of clusters that is new and has this cell as its home: the cell of its pin, or else
-// the least loaded one. If that cell or the directory is unreachable, this cell keeps the cluster.
+// the least loaded one. If that cell is unreachable, this cell keeps the cluster. It needs the directory.
 func (m *Mover) AssignClusters(ctx context.Context, clusters []string) error {
+	if err := m.prepareClusters(ctx, clusters); err != nil {
+		return err
+	}
 	s, own := m.getState(), m.ownership.cell
 	unassigned := map[string]api.Move{}
 	for _, epoch := range clusters {
@@ -179,22 +182,7 @@ func (m *Mover) AssignClusters(ctx context.Context, clusters []string) error {
 	if err != nil {
 		return err
 	}
-	if err := m.proposeCommand(ctx, command{Moves: assignments, Expected: unassigned}); err != nil {
-		return err
-	}
-	// Another node may have been first. An assignment to this cell needs no other cell, and is published later.
-	departed, isTarget := map[string]api.Move{}, map[string]bool{}
-	for name := range unassigned {
-		if move := m.getState().Moves[name]; move.Generation == 0 && move.To != own {
-			departed[name] = move
-			isTarget[move.To] = true
-		}
-	}
-	if err := m.publishMoves(ctx, departed); err != nil {
-		return err
-	}
-	m.cells.RequestSync(ctx, slices.Sorted(maps.Keys(isTarget))) // This only saves the client a retry.
-	return nil
+	return m.commitAssignments(ctx, assignments)
 }
 
 func hasOtherCandidate(index *cellmap.Index, name, home string) bool {

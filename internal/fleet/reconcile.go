@@ -21,12 +21,14 @@ import (
 const (
 	// ReconcileInterval is the time between two calls of Mover.Reconcile.
 	ReconcileInterval = 250 * time.Millisecond
+	// TermInterval is the time between two calls of Mover.ExchangeTerms.
+	TermInterval = 500 * time.Millisecond
 	// ResumeInterval is the time between two calls of Mover.ResumeMoves. It outlasts the restart of a target's nodes.
 	ResumeInterval = 5 * time.Second
 )
 
-// Run calls Reconcile, ResumeMoves, RecoverAlerts and detectReplacement while the node leads its cell, and samples the input
-// rates, until ctx ends.
+// Run calls SyncGrant while the node leads its cell, until ctx ends. In a fleet it does so with Reconcile, ResumeMoves,
+// RecoverAlerts and ExchangeTerms too, and samples the input rates.
 func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 	repeat := func(interval time.Duration, failureMessage string, task func(context.Context) error) {
 		var loggedAt time.Time
@@ -47,16 +49,22 @@ func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 		}
 	}
 	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { repeat(ReconcileInterval, "cannot commit the grant of this instance", m.SyncGrant) })
+	if m.ownership.cell == "" {
+		return
+	}
+	m.ownership.awaitsFirstSync.Store(true)
+	loops.Go(func() {
+		_ = wait.PollUntilContextCancel(ctx, ReconcileInterval, true, func(ctx context.Context) (bool, error) { return m.runFirstSync(ctx) == nil, nil })
+	})
 	loops.Go(func() { repeat(ReconcileInterval, "cannot synchronize with the directory", m.Reconcile) })
 	loops.Go(func() { repeat(ResumeInterval, "cannot finish an interrupted move", m.ResumeMoves) })
 	loops.Go(func() { repeat(ReconcileInterval, "cannot recover the alerts of moved clusters", m.RecoverAlerts) })
-	loops.Go(func() {
-		repeat(replacementCheckInterval, "cannot adopt the cell map of another directory", m.detectReplacement)
-	})
+	loops.Go(func() { repeat(TermInterval, "cannot record the terms of other cells", m.ExchangeTerms) })
 	loops.Go(func() { wait.UntilWithContext(ctx, m.sampleInputRates, rateWindow) })
 	loops.Go(func() { wait.UntilWithContext(ctx, m.syncAsFollower, followerSyncInterval) })
 	loops.Go(func() { wait.UntilWithContext(ctx, m.watchConfigs, configComparisonInterval) })
-	loops.Wait()
 }
 
 // Reconcile synchronizes this cell with the directory, and then brings its clusters and its configuration in line with

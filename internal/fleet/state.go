@@ -8,6 +8,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
 
 // formatVersion is that of a command and of a snapshot. A snapshot of version 1, which a migration writes, has only moves.
@@ -17,7 +18,7 @@ const formatVersion = 2
 // Its maps and slices are replaced, never modified.
 //
 // Invariants:
-//   - Only a cluster's home cell creates its assignment, and only its owner creates a later record. Each does so by
+//   - Only the directory creates a cluster's assignment, and only its owner creates a later record. Each does so by
 //     compare-and-set, so two copies never hold different records of one generation.
 //   - The directory has a move before its target prepares it, and has an assignment or a decision before the new owner
 //     acknowledges an action. So a restored cell learns from the directory alone what it no longer owns.
@@ -32,6 +33,12 @@ type state struct {
 
 	// RestoredServers is set only in a restored directory, from its first edit until it is complete.
 	RestoredServers *restoredServers `json:"restored_servers,omitempty"`
+
+	Authority membership.Authority `json:"authority,omitzero"`
+	// FormerServers lists where the instances that this one has replaced may start again.
+	FormerServers []string `json:"former_servers,omitempty"`
+	// Unpublished holds the clusters whose record of a recreation the directory may lack.
+	Unpublished map[string]bool `json:"unpublished,omitempty"`
 
 	Confirmation confirmation `json:"confirmation,omitzero"`
 	ConfigChange configChange `json:"config_change,omitzero"`
@@ -102,6 +109,11 @@ type command struct {
 	Local        map[string]cluster.Ownership `json:"local,omitempty"`
 
 	RecoveredInstance recoveredInstance `json:"recovered_instance,omitzero"`
+
+	Authority *membership.Change `json:"authority,omitempty"`
+	// FormerServers are added with Layout. Each of Unpublished sets or clears its entry.
+	FormerServers []string        `json:"former_servers,omitempty"`
+	Unpublished   map[string]bool `json:"unpublished,omitempty"`
 }
 
 // applyCommand returns an error, without any change, if the directory refuses c.
@@ -115,6 +127,14 @@ func (s *state) applyCommand(c *command) error {
 		s.CellMap = *c.Layout
 		s.Moves = moves
 		s.RestoredServers = c.RestoredServers
+		s.FormerServers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.FormerServers, c.FormerServers))))
+	}
+	if c.Authority != nil {
+		s.Authority = s.Authority.ApplyChange(*c.Authority)
+	}
+	if len(c.Unpublished) > 0 {
+		s.Unpublished = mergeEntries(s.Unpublished, c.Unpublished, func(string, bool, bool) bool { return true })
+		maps.DeleteFunc(s.Unpublished, func(_ string, isUnpublished bool) bool { return !isUnpublished })
 	}
 	if c.Config.Revision > s.Config.Revision {
 		s.Config = c.Config
@@ -123,7 +143,8 @@ func (s *state) applyCommand(c *command) error {
 		s.ConfigChange = c.ConfigChange
 	}
 	s.Moves = mergeEntries(s.Moves, c.Moves, func(name string, move, stored api.Move) bool {
-		if expected, isSwap := c.Expected[name]; isSwap && stored != expected {
+		// A swap of generation 0 is from assignWithoutDirectory, and can arrive after the key.
+		if expected, isSwap := c.Expected[name]; isSwap && (stored != expected || move.Generation == 0 && s.Authority.Key != "") {
 			return false
 		}
 		return move.Supersedes(stored) && (c.Sender == nil || !move.IsPending() || !s.isClosed(move.To))

@@ -134,6 +134,7 @@ type cellReport struct {
 	clusters []api.ClusterStatus
 	// hasAllClusters is as in api.Status.
 	hasAllClusters bool
+	lagsDirectory  bool
 }
 
 // GetStatus asks every cell. A cell that does not answer is unchecked, and so are its last known clusters.
@@ -158,7 +159,15 @@ func (v *View) GetStatus(ctx context.Context) api.FleetStatus {
 
 func (v *View) collectStatus(ctx context.Context) api.FleetStatus {
 	fleet := api.FleetStatus{State: api.StateCurrent, Clusters: []api.FleetClusterStatus{}}
-	for _, report := range forEachCell(v.listCells(), func(cell string) cellReport { return v.fetchReport(ctx, cell) }) {
+	reports := forEachCell(v.listCells(), func(cell string) cellReport { return v.fetchReport(ctx, cell) })
+	// A directory that is down changes nothing, so no cell lags behind it.
+	isDirectoryCurrent := slices.ContainsFunc(reports, func(report cellReport) bool {
+		return report.status.Cell == v.ownership.Index().CellMap().Directory && report.status.State == api.StateCurrent
+	})
+	for _, report := range reports {
+		if report.status.State == api.StateCurrent && report.lagsDirectory && isDirectoryCurrent {
+			report.status.State, report.status.Reason = api.StateUnchecked, api.ReasonDirectoryUnreachable
+		}
 		if report.status.State == api.StateCurrent && !report.hasAllClusters {
 			report.status.State, report.status.Reason = api.StateUnchecked, api.ReasonBehind
 		}
@@ -207,6 +216,8 @@ func (v *View) fetchReport(ctx context.Context, cell string) cellReport {
 		summary.Reason = api.ReasonNoQuorum
 	case !status.Ready:
 		summary.Reason = api.ReasonCatchingUp
+	case status.Replaced:
+		summary.Reason = api.ReasonReplaced
 	case status.AwaitsDirectory:
 		summary.Reason = api.ReasonAwaitingDirectory
 	default:
@@ -224,5 +235,5 @@ func (v *View) fetchReport(ctx context.Context, cell string) cellReport {
 	for i := range clusters {
 		markUnchecked(&clusters[i], summary.Reason)
 	}
-	return cellReport{summary, slices.Concat(status.Clusters, clusters), status.HasAllClusters()}
+	return cellReport{summary, slices.Concat(status.Clusters, clusters), status.HasAllClusters(), status.LagsDirectory}
 }

@@ -26,10 +26,10 @@ func TestFleetFormsFromAFileWithAnEmptyClusterList(t *testing.T) {
 	waitForReply(t, cell, "eu-1:1", "200")
 }
 
-func TestRestoredCellFindsTheDirectoryInItsCorrectedFile(t *testing.T) {
+// An empty cell has no key, and so cannot verify the announcement of the directory.
+func TestWaitingCellFindsTheDirectoryInItsCorrectedFile(t *testing.T) {
 	fleet, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
 	original, america := fleet.Cells[0], fleet.Cells[1]
-	backupPath := backUpCell(t, america)
 	path, cells := filepath.Join(t.TempDir(), "cells.yaml"), slices.Clone(fleet.CellMap.Cells)
 	require.NoError(t, cellmap.WriteFile(path, cells))
 	america.Nodes[0].Arguments = slices.Concat(america.Nodes[0].Arguments, []string{"--cell-map", path})
@@ -38,7 +38,8 @@ func TestRestoredCellFindsTheDirectoryInItsCorrectedFile(t *testing.T) {
 	runCommand(t, relocated, 0, "cells", "add", "europe", relocated.URLs()[0])
 	require.NoError(t, relocated.WaitUntilConfirmed(t.Context()))
 
-	restoreCell(t, america, backupPath)
+	eraseNodes(t, america.Nodes...)
+	require.NoError(t, america.Start(t.Context()))
 	requireLastingRefusal(t, america, "us-1:1", "waits for the directory")
 	cells[0].Servers = relocated.URLs()
 	require.NoError(t, cellmap.WriteFile(path, cells))

@@ -151,6 +151,7 @@ func TestCellKeepsCheckingWithoutTheDirectory(t *testing.T) {
 	sendViolations(t, operator, "moved:1")
 	moveCluster(t, operator, "moved", "c2")
 	other := fleet.Cells[1]
+	waitForGrant(t, other, 0)
 	fleet.Cells[0].Kill()
 	other.Kill()
 	// A careless edit of the file changes no owner.
@@ -159,9 +160,10 @@ func TestCellKeepsCheckingWithoutTheDirectory(t *testing.T) {
 	}))
 	require.NoError(t, other.Start(t.Context()))
 	ids := []string{"moved:2"}
-	for index := 0; len(ids) < 3; index++ {
+	for index := 0; ; index++ {
 		if name := fmt.Sprint("new-", index); cellmap.NewIndex(fleet.CellMap).FindRoute(name).Cell == "c2" {
-			ids = append(ids, name+":1")
+			waitForReply(t, other, name+":1", "waits for the directory")
+			break
 		}
 	}
 	sendViolations(t, newClient(t, other), ids...)

@@ -56,8 +56,8 @@ func TestCellThatReturnsAfterItsConfirmedDrainStaysRemoved(t *testing.T) {
 			restoreWithoutAddedCell(t, directory, backupPath)
 
 			require.NoError(t, added.Start(t.Context()))
-			waitForCopiedCell(t, added, `added +removed`)
 			waitForReply(t, added, "late:2", "owned by cell c1")
+			waitForCopiedCell(t, added, `added +removed`)
 			waitForLostCluster(t, directory)
 			require.Regexp(t, `added +removed`, runCommand(t, directory, 0, "cells", "list"))
 			waitForReply(t, directory, "other:1", "200")

@@ -44,6 +44,7 @@ func TestFirstCellMapIsConfirmedAtACellWithAnUnlistedCluster(t *testing.T) {
 	eraseNodes(t, america.Nodes[0])
 	prepareStandaloneCell(t, europe, "us-1:1")
 	require.NoError(t, europe.Start(t.Context()))
+	require.NoError(t, europe.WaitUntilConfirmed(t.Context()))
 	restoreCell(t, europe, backUpCell(t, europe))
 	require.NoError(t, america.Start(t.Context()))
 	runCommand(t, europe, 0, "cells", "confirm", "europe", "america")

@@ -37,19 +37,3 @@ func TestOpenBugConfirmedDrainListsADeletedCluster(t *testing.T) {
 	time.Sleep(time.Second)
 	skipExpectedFailure(t, strings.Contains(runCommand(t, directory, 0, "status"), "eu-1"), "the status lists the deleted cluster eu-1")
 }
-
-func TestOpenBugReplacedDirectoryWithoutAnotherCellServesAfterARestart(t *testing.T) {
-	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
-	original := fleet.Cells[0]
-	restored := restoreAtNewAddresses(t, original)
-	original.Kill()
-	runCommand(t, restored, 0, "cells", "add", "c1", restored.URLs()[0])
-	if !*isControl {
-		runCommand(t, restored, 0, "cells", "confirm", "c1")
-		waitForReply(t, restored, "eu-1:1", "200")
-	}
-	require.NoError(t, original.Start(t.Context()))
-	time.Sleep(2 * time.Second)
-	isServing := func(cell *localcell.Cell) bool { return strings.HasPrefix(postViolation(t, cell, "eu-1:1"), "200") }
-	skipExpectedFailure(t, isServing(original) && isServing(restored), "two instances acknowledge eu-1:1")
-}

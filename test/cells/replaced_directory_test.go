@@ -17,6 +17,7 @@ func restoreAtNewAddresses(t *testing.T, original *localcell.Cell) *localcell.Ce
 	restored, err := localcell.New(localcell.Options{Binary: harness.Binary, NodeCount: 1, Arguments: original.Nodes[0].Arguments})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, restored.Close()) })
+	waitForGrant(t, original, 0)
 	restoreCell(t, restored, backUpCell(t, original))
 	return restored
 }
@@ -66,10 +67,38 @@ func TestReplacedDirectoryStopsServingOnceItReachesAnotherCell(t *testing.T) {
 
 	for range 2 {
 		require.NoError(t, original.Start(t.Context()))
-		waitForNewAddresses(original)
-		waitForReply(t, original, "eu-1:2", "waits for every other cell")
+		waitForReply(t, original, "eu-1:2", replacedMessage)
 		waitForReply(t, restored, "eu-1:2", "200")
 		waitForReply(t, america, "us-1:1", "200")
 		original.Kill()
 	}
+}
+
+func TestReplacedDirectoryWithoutAnotherCellLearnsOfItsSuccessor(t *testing.T) {
+	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
+	original := fleet.Cells[0]
+	restored := restoreAtNewAddresses(t, original)
+	original.Kill()
+	runCommand(t, restored, 0, "cells", "add", "c1", restored.URLs()[0])
+	runCommand(t, restored, 0, "cells", "confirm", "c1")
+	waitForReply(t, restored, "eu-1:1", "200")
+
+	require.NoError(t, original.Start(t.Context()))
+	waitUntilReplaced(t, original)
+	restored.Kill()
+	original.Kill()
+	require.NoError(t, original.Start(t.Context()))
+	requireLastingRefusal(t, original, "eu-1:1", replacedMessage)
+}
+
+// The file of america lists only the former servers.
+func TestDirectoryAnnouncesItsNewServers(t *testing.T) {
+	fleet, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	original, america := fleet.Cells[0], fleet.Cells[1]
+	restored := restoreAtNewAddresses(t, original)
+	original.Kill()
+	runCommand(t, restored, 0, "cells", "add", "europe", restored.URLs()[0])
+	require.NoError(t, restored.WaitUntilConfirmed(t.Context()))
+	runCommand(t, restored, 0, "config", "apply", "--fleet", harness.WriteFile(t, "config.yaml", "retired_clusters: [later]"))
+	harness.WaitUntil(t, func(c *assert.CollectT) { require.Contains(c, runCommand(t, america, 0, "config", "get"), "later") })
 }

@@ -94,3 +94,17 @@ func TestEmptySecuredDirectoryWaitsUntilItsFileListsAnAddedCell(t *testing.T) {
 	require.NoError(t, directory.WaitUntilConfirmed(t.Context()))
 	require.Contains(t, runCommand(t, directory, 0, "cells", "list"), "added")
 }
+
+// The other cell neither knows the new host nor trusts its certificate.
+func TestSecuredDirectoryAnnouncesItsNewHost(t *testing.T) {
+	fleet, directory := startSecuredDirectory(t)
+	added := startAndAddCell(t, fleet, "added")
+	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
+	node := directory.Nodes[0]
+	rollBack := copyDisk(t, node)
+	replaceDirectoryHost(t, fleet, "127.0.0.3")
+	rollBack()
+	require.NoError(t, directory.Start(t.Context()))
+	runCommand(t, directory, 0, "cells", "add", "c1", node.URL)
+	waitForCopiedCell(t, added, "127.0.0.3")
+}

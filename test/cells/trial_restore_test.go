@@ -22,6 +22,8 @@ import (
 type pagingFleet struct {
 	*localcell.Fleet
 	requestCount atomic.Int64
+	// document is the configuration with the receiver.
+	document string
 }
 
 func startPagingFleet(t *testing.T, isSecure bool) *pagingFleet {
@@ -33,8 +35,8 @@ func startPagingFleet(t *testing.T, isSecure bool) *pagingFleet {
 func (f *pagingFleet) backUpWithReceiver(t *testing.T, cell *localcell.Cell) (backupPath string) {
 	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { f.requestCount.Add(1) }))
 	t.Cleanup(receiver.Close)
-	document := fmt.Sprintf("receivers: [{name: pager, webhook: {url: '%s', signing_secret: key, mode: watchdog}}]", receiver.URL)
-	runCommand(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", document))
+	f.document = fmt.Sprintf("receivers: [{name: pager, webhook: {url: '%s', signing_secret: key, mode: watchdog}}]", receiver.URL)
+	runCommand(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", f.document))
 	f.waitForRequest(t)
 	backupPath = backUpCell(t, cell)
 	runCommand(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", "receivers: []"))
@@ -91,6 +93,8 @@ func TestTrialNeitherPagesNorJoinsTheFleet(t *testing.T) {
 
 			cell.Nodes[0].Arguments = fleetArguments
 			restoreCell(t, cell, backupPath)
+			require.NoError(t, cell.WaitUntilConfirmed(t.Context()))
+			runCommand(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", f.document))
 			f.waitForRequest(t)
 		})
 	}

@@ -39,20 +39,3 @@ func TestUnregisteredCellGetsNoNewCluster(t *testing.T) {
 	runCommand(t, europe, 0, "cells", "pin", "eu-new", "added")
 	require.Regexp(t, "^200", postViolation(t, europe, "eu-new:1"))
 }
-
-func TestCellThatMissedAnAdditionKeepsAClusterThatItHasAcknowledged(t *testing.T) {
-	europe, america, added := addCellWhileAnotherIsDown(t)
-	waitForReply(t, europe, "kept:2", "owned by cell added")
-	europe.Kill()
-	require.NoError(t, america.Start(t.Context()))
-	waitForReply(t, america, "kept:2", "200")
-	require.NoError(t, europe.Start(t.Context()))
-	waitForReply(t, europe, "kept:2", "owned by cell america")
-	waitForReply(t, america, "kept:1", "200")
-	harness.WaitUntil(t, func(c *assert.CollectT) {
-		verdicts, err := america.Nodes[0].Client.Verdicts(t.Context(), "kept", 1, 2)
-		require.NoError(c, err)
-		require.Len(c, verdicts, 2)
-	})
-	require.Contains(t, runCommand(t, europe, 2, "cells", "add", "added", added.URLs()[0]), "own history of cluster kept")
-}

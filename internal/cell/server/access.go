@@ -83,6 +83,9 @@ func (s *Server) isFromFleetNode(r *http.Request) bool {
 	if _, err := certificate.Verify(options); err != nil {
 		return false
 	}
+	if r.Pattern == announcementPattern { // The handler requires the signature of the fleet.
+		return true
+	}
 	for _, server := range s.options.Ownership.ListTrustedServers() {
 		if parsed, err := url.Parse(server); err == nil && certificate.VerifyHostname(parsed.Hostname()) == nil {
 			return true

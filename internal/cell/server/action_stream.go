@@ -21,6 +21,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/actionstream"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
 
 // streamedBatchOverheadBytes is about the stack of the goroutine that commits the batch of a new cluster in a fleet.
@@ -41,6 +42,8 @@ type actionStream struct {
 	openSlots        *semaphore.Weighted
 	outcomes         chan frameOutcome
 	awaitsLeadership atomic.Bool
+	// term is that of the token in the reply to the upgrade, or 0.
+	term uint64
 }
 
 type frameOutcome struct {
@@ -65,7 +68,11 @@ func (s *Server) getActionStream(w http.ResponseWriter, r *http.Request) error {
 		server: s, connection: connection, reader: buffered.Reader, route: route{pattern: r.Pattern}, readContext: readContext, authorized: r,
 		openSlots: semaphore.NewWeighted(actionstream.MaxOpenBatches), outcomes: make(chan frameOutcome, actionstream.MaxOpenBatches),
 	}
-	stream.write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + actionstream.Protocol + "\r\n\r\n"))
+	reply := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + actionstream.Protocol + "\r\n"
+	if token, hasGrant := membership.ParseToken(w.Header().Get(api.HeaderGrant)); hasGrant {
+		reply, stream.term = reply+api.HeaderGrant+": "+token.String()+"\r\n", token.Term
+	}
+	stream.write([]byte(reply + "\r\n"))
 	go stream.writeReplies(r.Context())
 	for err == nil {
 		err = stream.readFrame(w, r)
@@ -83,6 +90,9 @@ func (a *actionStream) readFrame(w http.ResponseWriter, r *http.Request) error {
 	header, err := actionstream.ReadHeader(a.reader)
 	_, isTooLarge := errors.AsType[*actionstream.SizeError](err)
 	if err != nil && !isTooLarge {
+		return err
+	}
+	if err := a.checkGrant(); err != nil {
 		return err
 	}
 	if err := a.openSlots.Acquire(a.readContext, 1); err != nil {

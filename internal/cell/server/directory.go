@@ -15,9 +15,7 @@ import (
 
 // runReconciler keeps the cell of a fleet in step with the directory until ctx ends.
 func (s *Server) runReconciler(ctx context.Context) {
-	if s.options.Ownership.Cell() != "" {
-		s.mover.Run(ctx, s.options.Logger)
-	}
+	s.mover.Run(ctx, s.options.Logger)
 }
 
 // admitClusters is Ownership.CheckClusters after the new clusters have been assigned.

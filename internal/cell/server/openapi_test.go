@@ -118,6 +118,7 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "GET /v1/directory?digest="},
 		{requestLine: "POST /v1/directory", body: `{"sender":{"cell":"c2","instance":2}}`, code: http.StatusConflict},
 		{requestLine: "POST /v1/directory/sync"},
+		{requestLine: "POST /v1/directory/servers", body: `{"revision":9,"servers":["http://127.0.0.1:1"],"signature":"invalid"}`, code: http.StatusBadRequest},
 		{requestLine: "GET /v1/directory/load"},
 		{requestLine: "POST /v1/pins", body: `{"pattern":"eu-*","cell":"c1"}`},
 		{requestLine: "GET /v1/fleet/plan"},

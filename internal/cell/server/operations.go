@@ -60,6 +60,10 @@ func (s *Server) postForcedRecovery(w http.ResponseWriter, r *http.Request) erro
 }
 
 func (s *Server) getBackup(w http.ResponseWriter, r *http.Request) error {
+	// A cell that is restored from a backup without the key could not stop this one.
+	if err := s.mover.SyncGrant(r.Context()); err != nil {
+		return err
+	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
 		w.Header().Set("Content-Type", "application/x-tar")
 		return s.node.WriteBackup(r.Context(), streamWriter{stream})

@@ -168,6 +168,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *Server) serveRoute(w http.ResponseWriter, r *http.Request, route route) {
 	r, err := s.authorizeRequest(w, r, route.access)
 	if err == nil {
+		err = s.exchangeGrants(w, r, route.access)
+	}
+	if err == nil {
 		err = route.handle(w, r)
 	}
 	code := http.StatusOK

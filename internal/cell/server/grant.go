@@ -1,0 +1,57 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+	"github.com/to-harbor/plimsoll/internal/fleet/membership"
+)
+
+const announcementPattern = "POST /v1/directory/servers"
+
+var errGrantChanged = errors.New("the cell has a new term")
+
+// exchangeGrants takes the token of r, which needs no authorization because it is signed, and adds this instance's to the
+// reply of a write.
+func (s *Server) exchangeGrants(w http.ResponseWriter, r *http.Request, required access) error {
+	token, isWrite := r.Header.Get(api.HeaderGrant), required == accessWrite
+	if token != "" {
+		ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
+		defer cancel()
+		// A node without quorum must still answer a request for its status.
+		if err := s.mover.ObserveToken(ctx, token); err != nil && isWrite {
+			return err
+		}
+	}
+	if !isWrite {
+		return nil
+	}
+	if s.options.Ownership.NeedsGrant() {
+		ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
+		defer cancel()
+		_ = s.mover.SyncGrant(ctx) // This only saves the source a retry. The handler refuses the request after a failure.
+	}
+	if own := s.options.Ownership.GetGrantToken(); own != "" {
+		w.Header().Set(api.HeaderGrant, own)
+	}
+	return nil
+}
+
+// checkGrant fails once the cell has a term that the source has not seen. It learns that from its next upgrade.
+func (a *actionStream) checkGrant() error {
+	if term := a.server.options.Ownership.GetTerm(); term > max(a.term, membership.FirstTerm) {
+		return errGrantChanged
+	}
+	return nil
+}
+
+func (s *Server) postAnnouncement(w http.ResponseWriter, r *http.Request) error {
+	var announcement fleet.Announcement
+	if err := readJSON(w, r, &announcement); err != nil {
+		return err
+	}
+	return writeEmptyReply(w, s.mover.AcceptAnnouncement(r.Context(), announcement))
+}

@@ -1,0 +1,74 @@
+package cells_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+var release020Flag = flag.String("release-0.2.0", "", "`path` of the binary of release 0.2.0")
+
+// After each node, the half-upgraded fleet assigns a new cluster in each cell, and checks one that release 0.2.0 has moved.
+func TestUpgradeOfAFleetKeepsEveryOwner(t *testing.T) {
+	if *release020Flag == "" {
+		t.Skip("make test-upgrade sets -release-0.2.0")
+	}
+	for name, cellOrder := range map[string][]int{"directory first": {0, 1}, "directory last": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			noFaults := "PLIMSOLL_FAULT_FILE=" + harness.WriteFile(t, "faults.json", "{}")
+			fleet, operator := startFleet(t, regions[:2], localcell.Options{Binary: *release020Flag, Environment: []string{noFaults}})
+			ids, owners, version := []string{"moved:1"}, map[string]string{"moved": "europe"}, 1
+			sendViolations(t, operator, ids...)
+			moveCluster(t, operator, "moved", "europe")
+			oldBackupPath := backUpCell(t, fleet.Cells[1])
+			for _, cellIndex := range cellOrder {
+				for _, node := range fleet.Cells[cellIndex].Nodes {
+					require.NoError(t, node.Stop(t.Context()))
+					node.Command = []string{harness.Binary}
+					require.NoError(t, node.Start())
+					require.NoError(t, node.WaitUntilReady(t.Context()))
+					version++
+					owners[fmt.Sprint("eu-", version)], owners[fmt.Sprint("us-", version)] = "europe", "america"
+					added := []string{fmt.Sprint("moved:", version), fmt.Sprint("eu-", version, ":1"), fmt.Sprint("us-", version, ":1")}
+					sendViolations(t, operator, added...)
+					ids = append(ids, added...)
+				}
+			}
+			for _, cell := range fleet.Cells {
+				waitForGrant(t, cell, 0)
+				harness.WaitUntil(t, func(c *assert.CollectT) {
+					cellMap, err := cell.Nodes[0].Client.CellMap(t.Context())
+					require.NoError(c, err)
+					require.Len(c, cellMap.Moves, len(owners))
+					for cluster, owner := range owners {
+						require.Equal(c, owner, cellmap.NewIndex(cellMap).FindRoute(cluster).Cell, cluster)
+					}
+				})
+			}
+			moveCluster(t, operator, "moved", "america")
+			harness.WaitUntil(t, func(c *assert.CollectT) {
+				var alertIDs []string
+				require.NoError(c, operator.ScanFleetAlerts(t.Context(), "", api.AlertQuery{}, func(line api.FleetAlert) error {
+					if line.Alert != nil {
+						alertIDs = append(alertIDs, line.ID)
+					}
+					return nil
+				}))
+				require.ElementsMatch(c, ids, alertIDs)
+			})
+
+			// A backup of release 0.2.0 names its cell, and gets a later term from the fleet.
+			replaced := waitForGrant(t, fleet.Cells[1], 0)
+			restoreCell(t, fleet.Cells[1], oldBackupPath)
+			require.Equal(t, replaced.FleetID, waitForGrant(t, fleet.Cells[1], replaced.Term).FleetID)
+		})
+	}
+}
