@@ -6,4 +6,7 @@ const (
 	// KeptCharges makes the agent state what it does not know: the pod, record and source of a holder, tentative binds, and the
 	// sources that a snapshot omits. Before it, an edited annotation or an unreadable kind lowered a charge.
 	KeptCharges Gate = Release030
+	// FixedCardCounters makes the counters that a pod charges depend on no other pod, node label or health. Before it, such a
+	// change moved charges to a counter that had no baseline and no incident.
+	FixedCardCounters Gate = Release030
 )

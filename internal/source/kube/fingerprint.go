@@ -23,7 +23,7 @@ const release020Inputs = "%d {TenantLabels:%v DedicatedLabel:%v SystemNamespaces
 
 func (c *connection) GetFingerprint() uint64 {
 	o := &c.Options
-	version, kinds := mapping.Version, (&adapters.Options{FeatureVersion: o.FeatureVersion}).ListKinds()
+	version, kinds := mapping.GetVersion(o.FeatureVersion), (&adapters.Options{FeatureVersion: o.FeatureVersion}).ListKinds()
 	inputs := fmt.Appendf(nil, "%d %+v %+v %q", version, c.Options, c.scope, kinds)
 	if o.FeatureVersion == feature.Release020 {
 		inputs = fmt.Appendf(nil, release020Inputs, version, o.TenantLabels, o.DedicatedLabel, o.SystemNamespaces, o.PodCIDRs, o.IgnoredResources,

@@ -15,6 +15,7 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 // This file has what the adapters of fractional GPUs share. Each card is a counter named SCHEDULER/NODE/CARD.
@@ -33,9 +34,6 @@ const (
 	// cardAmountBits keeps sums of parsed amounts, also converted from MiB to bytes, far from overflow.
 	cardAmountBits = 32
 )
-
-// unhealthyCards has the counter name of each card that its scheduler must not allocate.
-var unhealthyCards = NewIndex[struct{}]("unhealthy cards")
 
 // annotatedNodes has "node/annotation" for each node whose nvidia.com/gpu are cards that the pod annotation allocates.
 var annotatedNodes = NewIndex[struct{}]("nodes with allocation annotations")
@@ -71,18 +69,38 @@ func formatCardCounter(scheduler, node, card string) string {
 	return ShortenName(scheduler + "/" + node + "/" + card)
 }
 
-// emitCard states the limits of a card. The ledger keeps them if the card is later omitted, until node is deleted.
-// uid changes with the machine, so that smaller cards under the stale pods of a predecessor are no violation.
-func emitCard(c *Context, scheduler, node, card string, uid types.UID, limits map[string]int64, units map[string]string) {
-	allUnits := map[string]string{}
-	maps.Copy(allUnits, units)
-	if _, isListed := limits[cardExclusiveUse]; isListed {
-		allUnits[cardExclusiveUse] = action.UnitMilli
+func hasFixedCardCounters(c *Context) bool {
+	return c.Options.FeatureVersion.Has(feature.FixedCardCounters)
+}
+
+// card is one device, as its node registers it.
+type card struct {
+	scheduler, node, id string
+	// uid changes with the machine, so that smaller cards under the stale pods of a predecessor are no violation.
+	uid    types.UID
+	limits map[string]int64
+	units  map[string]string
+	// isUnhealthy says that its scheduler must not allocate it. A limit of 0 would instead make a failure under its holders a violation.
+	isUnhealthy bool
+}
+
+// emitCard states a card. The ledger keeps its limits if it is later omitted, until its node is deleted.
+func emitCard(c *Context, stated card) {
+	units := map[string]string{}
+	maps.Copy(units, stated.units)
+	if _, isListed := stated.limits[cardExclusiveUse]; isListed {
+		units[cardExclusiveUse] = action.UnitMilli
 	}
-	c.Emit(&action.PutCounter{
-		Family: action.FamilyDevice, Name: formatCardCounter(scheduler, node, card), Node: node, UID: string(uid),
-		Limits: action.NewAmounts(limits), Units: action.NewLabels(allUnits),
-	})
+	counter := &action.PutCounter{
+		Family: action.FamilyDevice, Name: formatCardCounter(stated.scheduler, stated.node, stated.id), Node: stated.node, UID: string(stated.uid),
+		Limits: action.NewAmounts(stated.limits), Units: action.NewLabels(units),
+	}
+	if hasFixedCardCounters(c) {
+		counter.Unhealthy = stated.isUnhealthy
+	} else if stated.isUnhealthy {
+		unhealthyCards.Publish(c, counter.Name, struct{}{})
+	}
+	c.Emit(counter)
 }
 
 // listCardCharges converts the usage of the cards of node.
@@ -100,31 +118,17 @@ func listCardCharges(scheduler, node string, usage cardUsage) []action.Charge {
 	return charges
 }
 
-// emitPodCards charges usage to the cards of the pod's node.
-func emitPodCards(c *Context, scheduler string, pod *corev1.Pod, usage cardUsage) {
+// emitPodCards charges usage to the cards of the pod's node. purpose names the holder.
+func emitPodCards(c *Context, scheduler, purpose string, pod *corev1.Pod, usage cardUsage, record podRecord) {
 	charges := listCardCharges(scheduler, pod.Spec.NodeName, usage)
-	emitSchedulerCharges(c, pod, scheduler, charges)
-	emitUnhealthyCards(c, pod, scheduler, charges)
+	emitSchedulerCharges(c, pod, purpose, charges, record)
+	emitUnhealthyCards(c, pod, purpose, charges)
 }
 
-// emitUnhealthyCards charges a counter that nothing defines for each unhealthy card, which raises unknown-device at a
-// binding. A limit of 0 would instead make a card's failure under its holders a violation.
-func emitUnhealthyCards(c *Context, pod *corev1.Pod, scheduler string, cardCharges []action.Charge) {
-	var charges []action.Charge
-	for _, charge := range cardCharges {
-		if unhealthyCards.Has(c, charge.Counter) {
-			charges = append(charges, action.Charge{
-				Family: action.FamilyDevice, Counter: charge.Counter + " (unhealthy)", Amounts: action.Amounts{{Name: cardShares, Value: 1}},
-			})
-		}
-	}
-	emitSchedulerCharges(c, pod, scheduler+"/unhealthy", charges)
-}
-
-func emitSchedulerCharges(c *Context, pod *corev1.Pod, purpose string, charges []action.Charge) {
+func emitSchedulerCharges(c *Context, pod *corev1.Pod, purpose string, charges []action.Charge, record podRecord) {
 	holder := newPodHolder(pod, purpose)
 	holder.Charges = charges
-	emitCharges(c, holder)
+	emitPodHolder(c, holder, pod, record)
 }
 
 // parseContainerShares reads one container's entry in the annotation that HAMi and Volcano write:
@@ -207,7 +211,8 @@ func addAnnotationGap(c *Context, key string) {
 	c.AddObjectGap(fmt.Sprintf("objects whose annotation %s cannot be parsed are not checked against it", key))
 }
 
-// addWritableAnnotationGap states that a tenant who edits the annotation key of its own pod changes what is checked.
+// addWritableAnnotationGap states that a tenant who edits the annotation key of its own pod before the agent has seen it bound changes
+// what is checked.
 func addWritableAnnotationGap(c *Context, subject, key string) {
 	c.AddGap(fmt.Sprintf("%s are checked as the pod annotation %s states them, which a tenant can write", subject, key))
 }

@@ -119,6 +119,8 @@ type Gap struct {
 	Example string
 	// Rules is as in action.CoverageGap.
 	Rules []api.Rule
+	// OmittedKinds names the kinds whose objects exist, but cannot be listed.
+	OmittedKinds []string
 }
 
 // Context is the input and the output of one call of an adapter's function.
@@ -127,7 +129,9 @@ type Context struct {
 	State   State
 	// Subject is "namespace/name" or "name" of the object, or the index key.
 	Subject string
-	Output  Output
+	// Kind is that of the object, or nil.
+	Kind   *commit.Kind
+	Output Output
 	// Memo is kept from one call for an index key to the next. It may make a call faster, and must not change its output.
 	Memo any
 }
@@ -135,7 +139,17 @@ type Context struct {
 // Emit contributes body, which is one that a snapshot can list. Once no call emits a body with its identifier, the agent
 // sends its removal. If several calls emit one identifier, that of the first Subject applies. An invalid body, such as
 // one with an overlong name from an annotation, becomes a coverage gap. The caller must not modify body afterwards.
-func (c *Context) Emit(body action.Body) { c.Contribute(Contribution{Body: body}) }
+func (c *Context) Emit(body action.Body) {
+	if c.Kind != nil && !c.Kind.IsRequired() && keepsCharges(c) {
+		switch body := body.(type) {
+		case *action.PutCounter:
+			body.Source = c.Kind.String()
+		case *action.PutCharges:
+			body.Source = c.Kind.String()
+		}
+	}
+	c.Contribute(Contribution{Body: body})
+}
 
 // Contribute is Emit for a body whose changes need more than to be sent as they are.
 func (c *Context) Contribute(contribution Contribution) {

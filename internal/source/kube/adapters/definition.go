@@ -9,6 +9,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -76,8 +77,10 @@ func (o *Options) NewKindGap(kind *commit.Kind, cause string) Gap {
 			partialRules.Insert(adapter.PartialRules...)
 		}
 	}
+	var omittedKinds []string
 	// Every cluster before Kubernetes 1.34 has unserved kinds, which must not read as a loss when its agent is upgraded.
 	if cause != commit.FormatUnservedKind(kind) {
+		omittedKinds = o.listOmittedKinds(kind)
 		scope := kind.String()
 		if kind.IsCustom {
 			scope = commit.Definitions.String() + "/" + scope
@@ -86,5 +89,18 @@ func (o *Options) NewKindGap(kind *commit.Kind, cause string) Gap {
 			rules.Insert(api.Rule(ShortenName(action.FormatPartialRule(string(rule), scope))))
 		}
 	}
-	return Gap{Reason: fmt.Sprintf("%s, which limits the checks of: %s", cause, strings.Join(names, "; ")), Rules: sets.List(rules)}
+	return Gap{Reason: fmt.Sprintf("%s, which limits the checks of: %s", cause, strings.Join(names, "; ")), Rules: sets.List(rules), OmittedKinds: omittedKinds}
+}
+
+// listOmittedKinds returns the Gap.OmittedKinds of an unreadable kind.
+func (o *Options) listOmittedKinds(unreadable *commit.Kind) (names []string) {
+	if !o.FeatureVersion.Has(feature.KeptCharges) {
+		return nil
+	}
+	for _, kind := range o.ListKinds() {
+		if kind.String() == unreadable.String() || unreadable == commit.Definitions && kind.IsCustom {
+			names = append(names, kind.String())
+		}
+	}
+	return names
 }

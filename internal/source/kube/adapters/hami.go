@@ -70,19 +70,19 @@ func handleHAMiNode(c *Context, node *corev1.Node) {
 		addAnnotationGap(c, hamiRegisterAnnotation)
 		return
 	}
-	for _, card := range cards {
-		limits := map[string]int64{cardShares: int64(card.ShareCount), cardMemory: int64(card.MemoryMiB) * mebibyte, cardCores: int64(card.Cores)}
-		if card.Cores == allCores {
+	for _, registered := range cards {
+		limits := map[string]int64{cardShares: int64(registered.ShareCount), cardMemory: int64(registered.MemoryMiB) * mebibyte, cardCores: int64(registered.Cores)}
+		if registered.Cores == allCores {
 			limits[cardExclusiveUse] = wholeCard
 		}
-		if card.Mode == "mig" {
+		if registered.Mode == "mig" {
 			limits = nil
 			c.AddObjectGap("the MIG placements on HAMi's cards are not checked")
 		}
-		emitCard(c, hamiScheduler, node.Name, card.ID, node.UID, limits, map[string]string{cardMemory: action.UnitBytes})
-		if !card.IsHealthy {
-			unhealthyCards.Publish(c, formatCardCounter(hamiScheduler, node.Name, card.ID), struct{}{})
-		}
+		emitCard(c, card{
+			scheduler: hamiScheduler, node: node.Name, id: registered.ID, uid: node.UID,
+			limits: limits, units: map[string]string{cardMemory: action.UnitBytes}, isUnhealthy: !registered.IsHealthy,
+		})
 	}
 }
 
@@ -130,6 +130,7 @@ func handleHAMiPod(c *Context, pod *corev1.Pod) {
 	initCount := len(containers) - len(pod.Spec.Containers)
 	usage, initPeak := cardUsage{}, cardUsage{}
 	memoryFactor := int64(0)
+	var recorded []cardUsage
 	for index, entry := range entries {
 		shares, err := parseContainerShares(entry, mebibyte)
 		if err != nil {
@@ -138,9 +139,15 @@ func handleHAMiPod(c *Context, pod *corev1.Pod) {
 		}
 		container := &containers[index]
 		memoryFactor = max(memoryFactor, inferHAMiMemoryFactor(container, shares))
+		if keepsCharges(c) {
+			raiseToHAMiRequests(shares, container)
+		}
+		recorded = append(recorded, shares)
 		if index < initCount && !isSidecar(container) {
-			shares.addAll(usage) // the sidecars that started earlier
-			initPeak.raiseTo(shares)
+			running := cardUsage{}
+			running.addAll(shares)
+			running.addAll(usage) // the sidecars that started earlier
+			initPeak.raiseTo(running)
 		} else {
 			usage.addAll(shares)
 		}
@@ -148,8 +155,19 @@ func handleHAMiPod(c *Context, pod *corev1.Pod) {
 	if !hasFinishedInitialization(pod) {
 		usage.raiseTo(initPeak)
 	}
-	emitPodCards(c, hamiScheduler, pod, usage)
-	emitHAMiQuota(c, pod, usage, memoryFactor)
+	record := newCardRecord(recorded)
+	emitPodCards(c, hamiScheduler, hamiScheduler, pod, usage, record)
+	emitHAMiQuota(c, pod, usage, memoryFactor, podRecord{request: record.request, derivation: complete})
+}
+
+// raiseToHAMiRequests raises each share to what container requests of a card. HAMi never records less, and unlike its
+// record the requests cannot be edited.
+func raiseToHAMiRequests(shares cardUsage, container *corev1.Container) {
+	memoryMiB, cores := container.Resources.Requests[hamiMemory], container.Resources.Requests[hamiCores]
+	for _, amounts := range shares {
+		amounts[cardMemory] = max(amounts[cardMemory], min(memoryMiB.Value(), math.MaxUint32)*mebibyte)
+		amounts[cardCores] = max(amounts[cardCores], min(cores.Value(), allCores))
+	}
 }
 
 // hasFinishedInitialization stays true if a node's reboot runs the init containers again, which no scheduler decided.
@@ -182,7 +200,7 @@ func inferHAMiMemoryFactor(container *corev1.Container, shares cardUsage) int64 
 }
 
 // emitHAMiQuota charges the quota keys that HAMi enforces itself, on allocated amounts.
-func emitHAMiQuota(c *Context, pod *corev1.Pod, usage cardUsage, memoryFactor int64) {
+func emitHAMiQuota(c *Context, pod *corev1.Pod, usage cardUsage, memoryFactor int64, record podRecord) {
 	if memoryFactor > 0 {
 		hamiFactorPods.Publish(c, strconv.FormatInt(memoryFactor, 10), memoryFactor)
 	}
@@ -204,10 +222,13 @@ func emitHAMiQuota(c *Context, pod *corev1.Pod, usage cardUsage, memoryFactor in
 		if memoryFactor > 0 {
 			charged[hamiMemoryQuotaKey] = min(memoryMiB, math.MaxInt64/1000) * 1000 / memoryFactor
 		} else {
+			record.derivation = incomplete
 			c.AddObjectGap("no pod requests " + hamiMemory + " and --hami-memory-factor is not set, so HAMi's memoryFactor is unknown and its memory quotas are not checked")
 		}
 	}
-	emitPodQuotaCharges(c, pod, "hami/quota", charged)
+	holder := newPodHolder(pod, "hami/quota")
+	tieHolder(c, holder, pod, record)
+	emitPodQuotaCharges(c, pod, holder, charged)
 }
 
 // findHAMiMemoryFactor returns the cluster's memoryFactor, or 0 if it is unknown. Pods show several after a change of it,

@@ -42,10 +42,14 @@ func adaptHostPorts(c *Context, pod *corev1.Pod) {
 	holder := newPodHolder(pod, "ports")
 	// A scheduler sees every committed holder. The kubelet also knows of pods whose end it has not reported yet.
 	holder.Admitted = isAdmitted(pod) && BypassedScheduler(pod)
+	if len(isShared) > 0 && keepsCharges(c) && isAdmitted(pod) && wasCreatedUnbound(pod) {
+		// Mutating admission has set the node of such a pod.
+		_, holder.Admitted = unadmittedPods.Get(c, string(pod.UID))
+	}
 	for _, name := range slices.Sorted(maps.Keys(isShared)) {
 		holder.Charges = append(holder.Charges, action.Charge{Family: action.FamilyHostPort, Counter: name, Shared: isShared[name]})
 	}
-	emitCharges(c, holder)
+	emitPodHolder(c, holder, pod, podRecord{})
 }
 
 // listHostPorts returns the host ports that kube-scheduler reserves: those of containers and of sidecars.

@@ -151,11 +151,16 @@ func handleKAIGroupPod(c *Context, pod *corev1.Pod) {
 				Family: action.FamilyDevice, Name: charge.Counter, UID: getNodeUID(c, pod.Spec.NodeName),
 				Limits: action.Amounts{{Name: cardMemory, Value: cardMemoryMiB * mebibyte}}, Units: action.Units{{Key: cardMemory, Value: action.UnitBytes}},
 			})
-		} else if share.fraction > 0 {
-			charge.Family = action.FamilyFraction
-			charge.Amounts[0].Value = share.computeMemory(kaiDefaultCardMemory) * action.WholeFraction / kaiDefaultCardMemory
 		}
-		charges = append(charges, charge)
+		if isLabelled || share.fraction == 0 {
+			charges = append(charges, charge)
+		}
+		// The fractions alone must fit too. That needs no label, so its arrival or removal moves no charge.
+		if share.fraction > 0 && (!isLabelled || hasFixedCardCounters(c)) {
+			fraction := share.computeMemory(kaiDefaultCardMemory) * action.WholeFraction / kaiDefaultCardMemory
+			charges = append(charges, action.Charge{Family: action.FamilyFraction, Counter: charge.Counter, Amounts: action.Amounts{{Name: cardMemory, Value: fraction}}})
+		}
 	}
-	emitSchedulerCharges(c, pod, kaiScheduler, charges)
+	record := podRecord{request: hashRecord(share), cards: hashRecord(groups), derivation: describeDerivation(isLabelled)}
+	emitSchedulerCharges(c, pod, kaiScheduler, charges, record)
 }

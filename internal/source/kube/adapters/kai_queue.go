@@ -76,6 +76,7 @@ type kaiPodGroup struct {
 }
 
 func handleKAIQueue(c *Context, queue *kaiQueue) {
+	queuePurposes.Publish(c, "kai/queue", struct{}{})
 	limits, quotas := map[string]int64{}, map[string]int64{}
 	// KAI states cards, millicores and megabytes.
 	for name, scale := range map[string]float64{"gpu": 1000, "cpu": 1, "memory": 1e6} {
@@ -111,7 +112,11 @@ func handleKAIPriorityClass(c *Context, class *schedulingv1.PriorityClass) {
 
 func handleKAIQueuedPod(c *Context, pod *corev1.Pod) {
 	groupName := pod.Annotations["pod-group-name"]
-	if groupName == "" || !isChargedToQueue(pod) {
+	if !isChargedToQueue(pod) {
+		releaseQueue(c, pod, "kai/queue", groupName)
+		return
+	}
+	if groupName == "" {
 		return
 	}
 	group, found := kaiPodGroups.Get(c, FormatKey(pod.Namespace, groupName))
@@ -121,12 +126,15 @@ func handleKAIQueuedPod(c *Context, pod *corev1.Pod) {
 	if group.Queue == "" {
 		return
 	}
-	amounts := computeKAIQueueCharge(c, pod)
+	// handleKAIGroupPod states the gap of a share that cannot be parsed.
+	share, _ := parseKAIShare(pod.Annotations)
+	amounts, isComplete := computeKAIQueueCharge(c, pod, share)
 	charges := []action.Charge{{Family: action.FamilyQueue, Counter: kaiLimitPrefix + group.Queue, Amounts: amounts}}
 	if isChargedToKAIQuota(c, group) {
 		charges = append(charges, action.Charge{Family: action.FamilyQueue, Counter: kaiQuotaPrefix + group.Queue, Amounts: amounts})
 	}
-	emitSchedulerCharges(c, pod, "kai/queue", charges)
+	isComplete = isComplete && (group.Preemptibility != "" || c.State.IsReadable(commit.PriorityClasses))
+	emitSchedulerCharges(c, pod, "kai/queue", charges, podRecord{request: hashRecord(groupName, share), derivation: describeDerivation(isComplete)})
 }
 
 func isChargedToKAIQuota(c *Context, group kaiPodGroupSpec) bool {
@@ -147,7 +155,8 @@ func isChargedToKAIQuota(c *Context, group kaiPodGroupSpec) bool {
 	return priority >= kaiNonPreemptiblePriority
 }
 
-func computeKAIQueueCharge(c *Context, pod *corev1.Pod) action.Amounts {
+// computeKAIQueueCharge also reports whether the charge includes share.
+func computeKAIQueueCharge(c *Context, pod *corev1.Pod, share kaiShare) (charged action.Amounts, isComplete bool) {
 	amounts := map[string]int64{}
 	for _, request := range convertResources(computePodRequests(pod)) {
 		switch request.Name {
@@ -166,12 +175,13 @@ func computeKAIQueueCharge(c *Context, pod *corev1.Pod) action.Amounts {
 	if len(pod.Spec.ResourceClaims) > 0 {
 		c.AddObjectGap("GPUs in resource claims are not charged to KAI's queues")
 	}
-	// handleKAIGroupPod states the gap of a share that cannot be parsed.
-	if share, _ := parseKAIShare(pod.Annotations); share.isRequested() {
+	if share.isRequested() {
+		cardMemoryMiB, isLabelled := getKAICardMemory(c, pod.Spec.NodeName)
 		// Without the label, as after the node's deletion, the fraction that a size in MiB stands for is unknown.
-		if cardMemoryMiB, isLabelled := getKAICardMemory(c, pod.Spec.NodeName); isLabelled || share.fraction > 0 {
-			amounts["gpu"] = share.computeHundredths(cmp.Or(cardMemoryMiB, kaiDefaultCardMemory)) * 10
+		if !isLabelled && share.fraction == 0 {
+			return action.NewAmounts(amounts), false
 		}
+		amounts["gpu"] = share.computeHundredths(cmp.Or(cardMemoryMiB, kaiDefaultCardMemory)) * 10
 	}
-	return action.NewAmounts(amounts)
+	return action.NewAmounts(amounts), true
 }

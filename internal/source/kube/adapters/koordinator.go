@@ -2,6 +2,7 @@ package adapters
 
 import (
 	"encoding/json"
+	"maps"
 	"strconv"
 	"strings"
 
@@ -15,19 +16,20 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
-// A card's counter is charged by Reservations and by the pods that respect them. A pod may also ignore Reservations,
-// so on a node with such a pod each card has a second counter, which all pods and no Reservation charge.
+// Each resource of a card is charged by Reservations and by the pods that respect them. A pod may also ignore Reservations,
+// so each has a twin with koordinatorPodsSuffix, which all pods and no Reservation charge.
 const (
 	koordinatorScheduler             = "koordinator"
-	koordinatorPodsScheduler         = "koordinator-pods"
+	koordinatorPodsSuffix            = "-of-pods"
 	koordinatorGroup                 = "scheduling.koordinator.sh"
 	koordinatorDeviceAnnotation      = koordinatorGroup + "/device-allocated"
 	koordinatorReservationAnnotation = koordinatorGroup + "/reservation-allocated"
 )
 
 var (
-	// koordinatorIgnoringNodes has each node with a pod that ignores Reservations.
-	koordinatorIgnoringNodes = NewIndex[struct{}]("Koordinator nodes with pods that ignore reservations")
+	koordinatorDevices = commit.NewCustomKind(koordinatorGroup, "devices", "v1alpha1")
+	// koordinatorPreAllocations has the UID of each Reservation that may cover the devices of a running pod.
+	koordinatorPreAllocations = NewIndex[struct{}]("Koordinator reservations with preAllocation")
 	// koordinatorUsedReservations has the UID of each Reservation that a pod draws from.
 	koordinatorUsedReservations = NewIndex[struct{}]("used Koordinator reservations")
 )
@@ -35,7 +37,7 @@ var (
 func init() {
 	partialRules := []api.Rule{api.RuleCounterOvercommit, api.RuleUnknownDevice}
 	register(Adapter{Name: "Koordinator's devices", Rules: []api.Rule{api.RuleUnknownDevice}, PartialRules: partialRules, Handlers: []Handler{
-		OnCustomResource(commit.NewCustomKind(koordinatorGroup, "devices", "v1alpha1"), handleKoordinatorDevice),
+		OnCustomResource(koordinatorDevices, handleKoordinatorDevice),
 		OnCustomResource(commit.NewCustomKind(koordinatorGroup, "reservations", "v1alpha1"), handleKoordinatorReservation),
 		OnObject(commit.Pods, handleKoordinatorPod),
 	}})
@@ -87,25 +89,38 @@ func handleKoordinatorDevice(c *Context, device *koordinatorDevice) {
 	node, units := device.Name, map[string]string{"gpu-memory": action.UnitBytes}
 	annotatedNodes.Publish(c, FormatKey(node, koordinatorDeviceAnnotation), struct{}{})
 	addWritableAnnotationGap(c, "Koordinator's devices", koordinatorDeviceAnnotation)
-	hasIgnoringPod := koordinatorIgnoringNodes.Has(c, node)
-	for _, card := range device.Spec.Devices {
-		id := card.formatID(card.Type)
-		if !card.IsHealthy {
-			// Its resources may be empty. The ledger keeps its last limits.
-			unhealthyCards.Publish(c, formatCardCounter(koordinatorScheduler, node, id), struct{}{})
-			continue
-		}
+	for _, listed := range device.Spec.Devices {
 		// The Device can outlive its Node, and is then rewritten for the new machine.
-		uid := types.UID(ShortenName(string(device.UID) + "/" + card.ID))
-		if card.Type == "gpu" && card.ID != "" {
+		uid := types.UID(ShortenName(string(device.UID) + "/" + listed.ID))
+		if listed.Type == "gpu" && listed.ID != "" {
 			// That is the GPU's UUID, which outlasts a deletion of the Device.
-			uid = types.UID(ShortenName(card.ID))
+			uid = types.UID(ShortenName(listed.ID))
 		}
-		emitCard(c, koordinatorScheduler, node, id, uid, card.convertResources(), units)
-		if hasIgnoringPod {
-			emitCard(c, koordinatorPodsScheduler, node, id, uid, card.convertResources(), units)
+		stated := card{
+			scheduler: koordinatorScheduler, node: node, id: listed.formatID(listed.Type), uid: uid,
+			limits: listed.convertResources(), units: units, isUnhealthy: !listed.IsHealthy,
 		}
+		switch {
+		case !hasFixedCardCounters(c):
+			emitSplitKoordinatorCard(c, stated)
+			continue
+		case stated.isUnhealthy:
+			// Its resources may be empty or 0. The ledger keeps its last limits.
+			stated.limits = nil
+		default:
+			stated.limits, stated.units = addPodResources(stated.limits), addPodResources(units)
+		}
+		emitCard(c, stated)
 	}
+}
+
+// addPodResources returns a copy of values in which each resource has its twin.
+func addPodResources[Value any](values map[string]Value) map[string]Value {
+	extended := maps.Clone(values)
+	for name, value := range values {
+		extended[name+koordinatorPodsSuffix] = value
+	}
+	return extended
 }
 
 func parseKoordinatorUsage(c *Context, annotation string) cardUsage {
@@ -131,17 +146,31 @@ func formatReservationHolder(uid string) string {
 
 func handleKoordinatorReservation(c *Context, reservation *koordinatorReservation) {
 	annotation, status := reservation.Annotations[koordinatorDeviceAnnotation], reservation.Status
-	if annotation == "" || status.NodeName == "" || status.Phase != "Available" && status.Phase != "Waiting" {
+	if reservation.Spec.PreAllocation {
+		koordinatorPreAllocations.Publish(c, string(reservation.UID), struct{}{})
+	}
+	if status.NodeName == "" || status.Phase != "Available" && status.Phase != "Waiting" {
 		return
 	}
 	// Such a Reservation covers the devices of a running pod, which names it only in a later commit.
 	if reservation.Spec.PreAllocation && !koordinatorUsedReservations.Has(c, string(reservation.UID)) {
 		return
 	}
-	if charges := listCardCharges(koordinatorScheduler, status.NodeName, parseKoordinatorUsage(c, annotation)); len(charges) > 0 {
-		c.Emit(&action.PutCharges{Holder: formatReservationHolder(string(reservation.UID)), Name: "reservation " + reservation.Name, Charges: charges})
+	holder := &action.PutCharges{Holder: formatReservationHolder(string(reservation.UID)), Name: "reservation " + reservation.Name}
+	if annotation != "" {
+		holder.Charges = listCardCharges(koordinatorScheduler, status.NodeName, parseKoordinatorUsage(c, annotation))
 	}
+	if !keepsCharges(c) {
+		emitCharges(c, holder)
+		return
+	}
+	// It is stated without charges too, because a removal of the annotation releases nothing.
+	holder.Record = hashRecord(holder.Charges)
+	c.Emit(holder)
 }
+
+// koordinatorRole is how the labels of a pod relate it to Reservations.
+type koordinatorRole struct{ ignoresReservations, isReservation bool }
 
 func handleKoordinatorPod(c *Context, pod *corev1.Pod) {
 	if !isCharged(pod) {
@@ -152,32 +181,54 @@ func handleKoordinatorPod(c *Context, pod *corev1.Pod) {
 	if !isAllocated {
 		return
 	}
-	node, usage := pod.Spec.NodeName, parseKoordinatorUsage(c, annotation)
-	charges := listCardCharges(koordinatorScheduler, node, usage)
-	if len(charges) == 0 {
+	usage := parseKoordinatorUsage(c, annotation)
+	if len(usage) == 0 {
 		return
 	}
-	emitUnhealthyCards(c, pod, koordinatorScheduler, charges)
-	ignoresReservations := pod.Labels[koordinatorGroup+"/reservation-ignored"] == "true"
-	isReservation := pod.Labels[koordinatorGroup+"/operating-mode"] == "Reservation"
-	if ignoresReservations {
-		koordinatorIgnoringNodes.Publish(c, node, struct{}{})
-	}
-	if ignoresReservations || !isReservation && koordinatorIgnoringNodes.Has(c, node) {
-		emitSchedulerCharges(c, pod, koordinatorPodsScheduler, listCardCharges(koordinatorPodsScheduler, node, usage))
-	}
-	if !ignoresReservations {
-		holder := newPodHolder(pod, koordinatorScheduler)
-		holder.Charges = charges
-		if isReservation {
+	role := koordinatorRole{pod.Labels[koordinatorGroup+"/reservation-ignored"] == "true", pod.Labels[koordinatorGroup+"/operating-mode"] == "Reservation"}
+	holder, reservationUID := newPodHolder(pod, koordinatorScheduler), ""
+	if !role.ignoresReservations {
+		if reservationUID = findKoordinatorReservation(c, pod); reservationUID != "" {
+			holder.DrawsFrom = formatReservationHolder(reservationUID)
+		}
+		if role.isReservation {
 			holder.Holder = formatReservationHolder(string(pod.UID))
 		}
-		holder.DrawsFrom = findKoordinatorReservation(c, pod)
-		c.Emit(holder)
 	}
+	if !hasFixedCardCounters(c) {
+		holder.Charges = listCardCharges(koordinatorScheduler, pod.Spec.NodeName, usage)
+		emitSplitKoordinatorPod(c, pod, holder, usage, role)
+		return
+	}
+	if !c.State.IsReadable(commit.Definitions) {
+		// No Device is read then, and only such a pod shows that the cluster has any.
+		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewKindGap(koordinatorDevices, c.State.GetUnreadableCause(commit.Definitions)))
+	}
+	// Only such a Reservation legitimately gains a pod after its binding.
+	if reservationUID != "" && koordinatorPreAllocations.Has(c, reservationUID) {
+		reservationUID = ""
+	}
+	holder.Charges = listCardCharges(koordinatorScheduler, pod.Spec.NodeName, role.selectResources(usage))
+	emitPodHolder(c, holder, pod, newCardRecord([]cardUsage{usage}, role, reservationUID))
 }
 
-// findKoordinatorReservation returns the holder that pod draws from, if any.
+// selectResources returns what a pod with usage charges.
+func (r koordinatorRole) selectResources(usage cardUsage) cardUsage {
+	charged := cardUsage{}
+	for id, amounts := range usage {
+		for name, amount := range amounts {
+			if !r.ignoresReservations {
+				charged.add(id, name, amount)
+			}
+			if r.ignoresReservations || !r.isReservation {
+				charged.add(id, name+koordinatorPodsSuffix, amount)
+			}
+		}
+	}
+	return charged
+}
+
+// findKoordinatorReservation returns the UID of the Reservation that pod draws from, if any.
 func findKoordinatorReservation(c *Context, pod *corev1.Pod) string {
 	annotation := pod.Annotations[koordinatorReservationAnnotation]
 	if annotation == "" {
@@ -191,5 +242,5 @@ func findKoordinatorReservation(c *Context, pod *corev1.Pod) string {
 		return ""
 	}
 	koordinatorUsedReservations.Publish(c, reservation.UID, struct{}{})
-	return formatReservationHolder(reservation.UID)
+	return reservation.UID
 }

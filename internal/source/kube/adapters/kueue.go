@@ -166,6 +166,10 @@ func handleKueueWorkload(c *Context, workload *kueueWorkload) {
 			c.AddObjectGap("a Kueue workload is not charged beside the one that it claims to replace, in an annotation that a tenant can write")
 		}
 	}
+	if keepsCharges(c) {
+		// Kueue sets that annotation when it creates a slice, so a later edit frees nothing.
+		charges.Record = hashRecord(charges.DrawsFrom)
+	}
 	kueueAdmittedWorkloads.Publish(c, FormatKey(workload.Namespace, workload.Name), struct{}{})
 	c.Emit(charges)
 }

@@ -52,22 +52,6 @@ func TestOpenBugOwnRuleMissesRequestOfGPUScheduler(t *testing.T) {
 	t.Skip("expected failure: the bind omits the request")
 }
 
-// TestOpenBugStatusResetBeforeFirstStartEndsCharge is an expected failure.
-func TestOpenBugStatusResetBeforeFirstStartEndsCharge(t *testing.T) {
-	c, pod := kubetest.NewCluster(t), kubetest.NewPod("default", "static", "5")
-	c.RequirePut(kubetest.NewNode("a", "8"))
-	pod.Spec.NodeName = "a"
-	for _, phase := range []corev1.PodPhase{corev1.PodRunning, corev1.PodPending} {
-		pod.Status = corev1.PodStatus{Phase: phase}
-		c.RequirePut(pod)
-	}
-	c.Mapper = loadMapper(t, c.Store, stream.History{})
-	c.RequireSnapshot()
-	later := kubetest.BindPod(kubetest.NewPod("default", "web", "5"), "a")
-	require.Empty(t, c.ApplyEvent(c.Store.CommitChange(watch.Modified, later)).Rules, "the bug is fixed")
-	t.Skip("expected failure: the over-commit is safe")
-}
-
 // TestOpenBugBlockWithManyNamespacesAdmitsNewTenant is an expected failure.
 func TestOpenBugBlockWithManyNamespacesAdmitsNewTenant(t *testing.T) {
 	listBrokenRules := func(namespaceCount int) []api.Rule {

@@ -115,7 +115,12 @@ func emitOwnLimits(c *Context, counter *config.OwnCounter, _ commit.Object, limi
 			definition.Limits = action.Amounts{{Name: counter.Name, Value: amount}}
 			definition.Units = action.Units{{Key: counter.Name, Value: getThousandthsUnit(limit.Amount.Format == resource.BinarySI)}}
 		}
-		c.Emit(definition)
+		if definition.Family == action.FamilyQuota {
+			// With a source, a snapshot that omits it would keep the charges on it. Those are stated without the limits.
+			c.Contribute(Contribution{Body: definition})
+		} else {
+			c.Emit(definition)
+		}
 	}
 }
 
@@ -131,6 +136,15 @@ func emitOwnCharges(c *Context, counter *config.OwnCounter, object commit.Object
 			// Rounding up could exceed a limit that the exact quantities fit.
 			Amounts: action.Amounts{{Name: counter.Name, Value: quantity.TruncateToUnit(charge.Amount, action.UnitMilli)}},
 		})
+	}
+	// A pod keeps its share of a device, whatever its tenant then writes in its labels and annotations.
+	if pod, isPod := object.(*corev1.Pod); isPod && counter.GetFamily() == action.FamilyDevice {
+		usage := cardUsage{}
+		for _, charge := range holder.Charges {
+			usage.add(charge.Counter, counter.Name, charge.Amounts[0].Value)
+		}
+		emitPodHolder(c, holder, pod, newCardRecord([]cardUsage{usage}))
+		return
 	}
 	emitCharges(c, holder)
 }

@@ -75,6 +75,7 @@ func adaptUnchargedPod(c *Context, pod *corev1.Pod) {
 	case pod.Spec.NodeName == "":
 	case !isFinished(pod):
 		unadmittedPods.Publish(c, string(pod.UID), "")
+		emitTentativeBind(c, pod)
 	case hasRun(pod):
 		if _, wasUnadmitted := unadmittedPods.Get(c, string(pod.UID)); wasUnadmitted {
 			c.Emit(newBind(pod))
@@ -125,7 +126,7 @@ func (b bindChange) restateBind(contribution Contribution, isOwnCommit bool) act
 	// Once the kubelet has the pod, it decides whatever rises.
 	restated.Admitted = b.isAdmitted
 	previous, wasBound := contribution.Body.(*action.Bind)
-	if !wasBound {
+	if !wasBound || previous.Tentative {
 		return &restated
 	}
 	if !isOwnCommit {

@@ -153,10 +153,14 @@ func addQuotaCharges(c *Context, holder *action.PutCharges, usage quotaUsage, sc
 	return firstCreationSeconds
 }
 
-// emitPodQuotaCharges charges usage to the quotas that apply to pod, under a holder that purpose names.
-func emitPodQuotaCharges(c *Context, pod *corev1.Pod, purpose string, usage quotaUsage) {
-	holder := newPodHolder(pod, purpose)
+// emitPodQuotaCharges charges usage to the quotas that apply to pod, and emits holder.
+func emitPodQuotaCharges(c *Context, pod *corev1.Pod, holder *action.PutCharges, usage quotaUsage) {
 	firstCreationSeconds := addQuotaCharges(c, holder, usage, action.NewLabels(listPodScopes(pod)))
+	if len(holder.Charges) == 0 && holder.Pod != "" {
+		// The ledger would otherwise keep the charges to a quota whose scopes no longer match.
+		c.Emit(holder)
+		return
+	}
 	if len(holder.Charges) == 0 || pod.Generation > 1 || pod.CreationTimestamp.IsZero() || pod.CreationTimestamp.Unix() >= firstCreationSeconds {
 		emitCharges(c, holder)
 		return
@@ -180,7 +184,7 @@ func chargePodToQuotas(c *Context, pod *corev1.Pod) {
 	}
 	publishExtendedUsage(c, pod, usage)
 	usage.addCount("count/pods", 1)
-	emitPodQuotaCharges(c, pod, "quota", usage)
+	emitPodQuotaCharges(c, pod, newPodHolder(pod, "quota"), usage)
 }
 
 // hasOutlastedGracePeriod reports whether Kubernetes may have stopped charging a deleted pod, as on an unreachable node.

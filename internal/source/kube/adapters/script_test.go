@@ -74,13 +74,25 @@ func TestScripts(t *testing.T) {
 
 func (s *script) runSteps(t *testing.T, variant string, interrupt func(c *kubetest.Cluster, index int)) {
 	c := kubetest.NewCluster(t)
+	isLost := false
 	for index, step := range s.steps {
-		interrupt(c, index)
+		if isLost && step.object != nil {
+			step.commitChange(c.Store)
+			continue
+		} else if !isLost {
+			interrupt(c, index)
+		}
 		var rules []api.Rule
 		var summaries []string
 		switch step.operation {
 		case "put", "delete", "unreadable":
 			alert := step.applyChange(t, c)
+			rules, summaries = alert.Rules, []string{alert.Summary}
+		case "lose":
+			isLost = true
+		case "resume":
+			isLost, c.Mapper = false, loadMapper(t, c.Store, stream.History{})
+			alert := c.ApplySnapshot()
 			rules, summaries = alert.Rules, []string{alert.Summary}
 		case "findings":
 			for _, finding := range c.Ledger.Findings() {
@@ -113,13 +125,17 @@ func (step *scriptStep) applyChange(t *testing.T, c *kubetest.Cluster) api.Alert
 		c.Mapper = loadMapper(t, c.Store, c.Mapper.GetHistory())
 		return c.ApplySnapshot()
 	}
-	event := c.Store.CommitChange(map[string]watch.EventType{"put": watch.Modified, "delete": watch.Deleted}[step.operation], step.object)
+	event := step.commitChange(c.Store)
 	scope, err := c.Store.DiscoverScope(t.Context(), nil)
 	require.NoError(t, err)
 	if scope.Unreadable[event.Kind.String()] != "" {
 		return api.Alert{}
 	}
 	return c.ApplyEvent(event)
+}
+
+func (step *scriptStep) commitChange(store *kubetest.Store) commit.Event {
+	return store.CommitChange(map[string]watch.EventType{"put": watch.Modified, "delete": watch.Deleted}[step.operation], step.object)
 }
 
 func loadMapper(t *testing.T, store *kubetest.Store, history stream.History) *mapping.Mapper {

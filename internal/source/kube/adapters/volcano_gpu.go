@@ -53,7 +53,7 @@ func handleVolcanoVGPUNode(c *Context, node *corev1.Node) {
 			c.AddObjectGap("whether the MIG instances on one of Volcano's cards fit together is not checked")
 		}
 		limits := map[string]int64{cardShares: amounts[0], cardMemory: amounts[1], cardCores: allCores, cardExclusiveUse: wholeCard}
-		emitCard(c, volcanoScheduler, node.Name, fields[0], node.UID, limits, nil)
+		emitCard(c, card{scheduler: volcanoScheduler, node: node.Name, id: fields[0], uid: node.UID, limits: limits})
 	}
 }
 
@@ -71,7 +71,7 @@ func handleVolcanoVGPUPod(c *Context, pod *corev1.Pod) {
 		addAnnotationGap(c, volcanoVGPUAnnotation)
 		return
 	}
-	emitPodCards(c, volcanoScheduler, pod, usage)
+	emitPodCards(c, volcanoScheduler, volcanoScheduler, pod, usage, newCardRecord([]cardUsage{usage}))
 }
 
 func formatVolcanoCard(index int64) string { return "gpu-" + strconv.FormatInt(index, 10) }
@@ -88,14 +88,15 @@ func handleVolcanoShareNode(c *Context, node *corev1.Node) {
 		return
 	}
 	addWritableAnnotationGap(c, "Volcano's shared GPUs", volcanoIndexAnnotation)
-	for index := range cardCount {
-		limits := map[string]int64{cardMemory: memory.Value() / cardCount, cardExclusiveUse: wholeCard}
-		emitCard(c, volcanoScheduler, node.Name, formatVolcanoCard(index), node.UID, limits, nil)
-	}
+	isUnhealthy := map[int64]bool{}
 	for field := range strings.SplitSeq(node.Annotations["volcano.sh/gpu-unhealthy-ids"], ",") {
 		if index, err := strconv.ParseInt(field, 10, 64); err == nil {
-			unhealthyCards.Publish(c, formatCardCounter(volcanoScheduler, node.Name, formatVolcanoCard(index)), struct{}{})
+			isUnhealthy[index] = true
 		}
+	}
+	for index := range cardCount {
+		limits := map[string]int64{cardMemory: memory.Value() / cardCount, cardExclusiveUse: wholeCard}
+		emitCard(c, card{scheduler: volcanoScheduler, node: node.Name, id: formatVolcanoCard(index), uid: node.UID, limits: limits, isUnhealthy: isUnhealthy[index]})
 	}
 }
 
@@ -124,7 +125,5 @@ func handleVolcanoSharePod(c *Context, pod *corev1.Pod) {
 			usage.add(card, cardExclusiveUse, wholeCard)
 		}
 	}
-	charges := listCardCharges(volcanoScheduler, pod.Spec.NodeName, usage)
-	emitSchedulerCharges(c, pod, "volcano/share", charges)
-	emitUnhealthyCards(c, pod, "volcano/share", charges)
+	emitPodCards(c, volcanoScheduler, "volcano/share", pod, usage, newCardRecord([]cardUsage{usage}))
 }

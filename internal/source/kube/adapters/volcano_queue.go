@@ -19,6 +19,9 @@ const missingPodGroupGap = "a bound pod without its PodGroup is charged to no qu
 // volcanoGroupQueues maps each PodGroup to its queue.
 var volcanoGroupQueues = newRetainedTextIndex("Volcano pod group queues")
 
+// queuePurposes has the purpose of the holders of each scheduler that has a queue.
+var queuePurposes = NewIndex[struct{}]("purposes of queue holders")
+
 func init() {
 	register(Adapter{Name: "Volcano's queues", Rules: []api.Rule{api.RuleQueueExceeded}, Handlers: []Handler{
 		OnCustomResource(commit.NewCustomKind("scheduling.volcano.sh", "queues", "v1beta1"), handleVolcanoQueue),
@@ -45,6 +48,7 @@ type volcanoPodGroup struct {
 func formatVolcanoQueue(name string) string { return "volcano/" + name }
 
 func handleVolcanoQueue(c *Context, queue *volcanoQueue) {
+	queuePurposes.Publish(c, "volcano/queue", struct{}{})
 	// The scheduler itself writes the capability of root, from the nodes that it has seen so far.
 	const rootQueue = "root"
 	if queue.Name == rootQueue {
@@ -71,7 +75,11 @@ func handleVolcanoPodGroup(c *Context, group *volcanoPodGroup) {
 
 func handleVolcanoQueuedPod(c *Context, pod *corev1.Pod) {
 	groupName := pod.Annotations["scheduling.k8s.io/group-name"]
-	if groupName == "" || !isChargedToQueue(pod) {
+	if !isChargedToQueue(pod) {
+		releaseQueue(c, pod, "volcano/queue", groupName)
+		return
+	}
+	if groupName == "" {
 		return
 	}
 	queue, found := volcanoGroupQueues.Get(c, FormatKey(pod.Namespace, groupName))
@@ -83,10 +91,19 @@ func handleVolcanoQueuedPod(c *Context, pod *corev1.Pod) {
 	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
 	emitSchedulerCharges(c, pod, "volcano/queue", []action.Charge{
 		{Family: action.FamilyQueue, Counter: formatVolcanoQueue(queue), Amounts: convertResources(requests)},
-	})
+	}, podRecord{request: hashRecord(groupName)})
 }
 
-// isChargedToQueue follows Volcano and KAI, which free a queue when a pod's deletion begins or its phase is unknown.
-func isChargedToQueue(pod *corev1.Pod) bool {
-	return isCharged(pod) && pod.DeletionTimestamp == nil && pod.Status.Phase != corev1.PodUnknown
+// releaseQueue frees the queue of a pod that keeps its node. groupName is empty if its tenant has removed the annotation.
+func releaseQueue(c *Context, pod *corev1.Pod, purpose, groupName string) {
+	if isLeavingQueue(pod) && (groupName != "" || queuePurposes.Has(c, purpose)) {
+		emitRelease(c, pod, purpose)
+	}
+}
+
+func isChargedToQueue(pod *corev1.Pod) bool { return isCharged(pod) && !isLeavingQueue(pod) }
+
+// isLeavingQueue follows Volcano and KAI, which free a queue when a pod's deletion begins or its phase is unknown.
+func isLeavingQueue(pod *corev1.Pod) bool {
+	return pod.DeletionTimestamp != nil || pod.Status.Phase == corev1.PodUnknown
 }

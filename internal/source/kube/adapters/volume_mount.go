@@ -47,10 +47,12 @@ func adaptVolumeMounts(c *Context, pod *corev1.Pod) {
 		return
 	}
 	holder := newPodHolder(pod, "volumes")
+	claimCount := 0
 	for _, volume := range pod.Spec.Volumes {
 		if volume.PersistentVolumeClaim == nil {
 			continue
 		}
+		claimCount++
 		if uid, exists := volumeClaimUIDs.Get(c, FormatKey(pod.Namespace, volume.PersistentVolumeClaim.ClaimName)); exists {
 			if hold, isBound := claimedStorage.Get(c, uid); isBound {
 				hold.Erases = false
@@ -61,5 +63,5 @@ func adaptVolumeMounts(c *Context, pod *corev1.Pod) {
 	// Elsewhere a conflict has alerted at the volume's binding. After a transfer that transferredNamespaces lacks, the
 	// ledger still blames the new tenant's first hold.
 	holder.Existing = !transferredNamespaces.Has(c, pod.Namespace)
-	emitCharges(c, holder)
+	emitPodHolder(c, holder, pod, podRecord{derivation: describeDerivation(len(holder.Charges) == claimCount)})
 }

@@ -82,7 +82,7 @@ func (c *Cluster) ApplyEvent(event commit.Event) api.Alert { return c.applyActio
 
 // ApplySnapshot passes a snapshot of the mapper to the ledger, and returns its alert, or one without rules.
 func (c *Cluster) ApplySnapshot() api.Alert {
-	snapshot := &action.Snapshot{Parts: 1, Objects: c.Mapper.ListObjects(), Coverage: c.Mapper.ListCoverageGaps()}
+	snapshot := &action.Snapshot{Parts: 1, Objects: c.Mapper.ListObjects(), Coverage: c.Mapper.ListCoverageGaps(), OmittedSources: c.Mapper.ListOmittedSources()}
 	return c.applyAction(action.Action{Cluster: ClusterName, Version: c.revision + 1, Body: snapshot})
 }
 

@@ -163,7 +163,7 @@ func (t *bodyTable) collectChanges(committed *subject) (changes []action.Body, p
 	}
 	slices.SortFunc(changes, compareChanges)
 	for _, event := range t.events[committed] {
-		if key := hashKey(event.Removed); t.before[key].subject != nil && t.owners[key] == nil {
+		if key := hashKey(event.Removed); t.before[key].subject != nil && t.owners[key] == nil && !isTentative(t.before[key].body.decode()) {
 			changes = append(changes, event.Body)
 		}
 	}
@@ -180,7 +180,11 @@ func (t *bodyTable) computeChange(previous, current bodyEntry, isOwnCommit bool)
 	case previous.source == current.source && bytes.Equal(previous.body, current.body) && (!t.isRestating || current.subject == nil):
 		return nil
 	case current.subject == nil:
-		return action.GetKey(previous.body.decode()).NewRemoval()
+		removed := previous.body.decode()
+		if t.isKeptByPod(removed) {
+			return nil
+		}
+		return action.NewRemoval(removed)
 	}
 	contribution, isEvaluated := t.evaluated[contributor{current.subject, current.body.getKey()}]
 	if !isEvaluated { // A successor has taken over.
@@ -195,6 +199,17 @@ func (t *bodyTable) computeChange(previous, current bodyEntry, isOwnCommit bool)
 		return &existing
 	}
 	return contribution.Body
+}
+
+// isKeptByPod reports whether body is a holder whose pod is still bound. That it is no longer stated is then no release.
+func (t *bodyTable) isKeptByPod(body action.Body) bool {
+	holder, isHolder := body.(*action.PutCharges)
+	return isHolder && holder.Pod != "" && t.owners[hashKey(action.Key{Kind: action.KindBind, Name: holder.Pod})] != nil
+}
+
+func isTentative(body action.Body) bool {
+	bind, isBind := body.(*action.Bind)
+	return isBind && bind.Tentative
 }
 
 func (e bodyEntry) buildBody() action.Body {

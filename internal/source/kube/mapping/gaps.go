@@ -21,6 +21,8 @@ const (
 // gapTable combines the gaps of all subjects into the cluster's coverage.
 type gapTable struct {
 	reasons map[string]*gapRecord
+	// omittedKinds is sorted, and has an entry for each element of a Gap.OmittedKinds.
+	omittedKinds []string
 	// coverage describes reasons, unless isChanged is set.
 	coverage  []action.CoverageGap
 	isChanged bool
@@ -44,12 +46,18 @@ func (t *gapTable) replaceGaps(previous, current []adapters.Gap) {
 		for _, rule := range gap.Rules {
 			record.rules = insertSorted(record.rules, string(rule))
 		}
+		for _, kind := range gap.OmittedKinds {
+			t.omittedKinds = insertSorted(t.omittedKinds, kind)
+		}
 	}
 	for _, gap := range previous {
 		record := t.reasons[gap.Reason]
 		record.examples = deleteSorted(record.examples, gap.Example)
 		for _, rule := range gap.Rules {
 			record.rules = deleteSorted(record.rules, string(rule))
+		}
+		for _, kind := range gap.OmittedKinds {
+			t.omittedKinds = deleteSorted(t.omittedKinds, kind)
 		}
 		if len(record.examples) == 0 {
 			delete(t.reasons, gap.Reason)

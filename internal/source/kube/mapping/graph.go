@@ -203,7 +203,7 @@ func (g *graph) evaluateSubject(s *subject, object commit.Object) {
 
 // callHandlers returns the output of the functions of s, and makes s a reader of what they read.
 func (g *graph) callHandlers(s *subject, object commit.Object) (output adapters.Output, memo any) {
-	call := adapters.Context{Options: g.options, State: reader{g, s}, Subject: s.name, Memo: s.getExtras().memo}
+	call := adapters.Context{Options: g.options, State: reader{g, s}, Subject: s.name, Kind: s.group.kind, Memo: s.getExtras().memo}
 	object = adapters.RestoreObject(&call, object)
 	for _, handler := range s.group.handlers {
 		if object != nil {

@@ -16,6 +16,7 @@ import (
 	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
@@ -23,7 +24,18 @@ import (
 
 // Version identifies the mapping rules. Increment it when the same objects give different actions, so that an
 // upgraded agent sends a snapshot instead of continuing the chain of its predecessor.
-const Version = 14
+const Version = 15
+
+// release020Version is the Version of release 0.2.0.
+const release020Version = 14
+
+// GetVersion returns the version of the rules that apply at featureVersion.
+func GetVersion(featureVersion feature.Version) int {
+	if featureVersion.Has(feature.KeptCharges) {
+		return Version
+	}
+	return release020Version
+}
 
 // Mapper holds the mapped state of one cluster. The bodies that it returns are immutable.
 type Mapper struct {
@@ -172,6 +184,11 @@ func (m *Mapper) GetHistory() stream.History { return m.history }
 // ListCoverageGaps returns what is not checked, sorted by reason. The caller must not modify the result.
 func (m *Mapper) ListCoverageGaps() []action.CoverageGap { return m.gaps.coverage }
 
+// ListOmittedSources returns the Snapshot.OmittedSources of the current state.
+func (m *Mapper) ListOmittedSources() []string {
+	return listDistinct(m.gaps.omittedKinds, len(m.gaps.omittedKinds))
+}
+
 // ListObjects returns the objects of a snapshot of the current state, in a stable order.
 func (m *Mapper) ListObjects() []action.Body { return slices.Collect(m.iterateObjects()) }
 
@@ -195,7 +212,7 @@ func (m *Mapper) BuildSnapshot() iter.Seq[action.Body] {
 		for objects := range groups {
 			part := &action.Snapshot{Part: index, Parts: partCount, Objects: objects, Identity: m.identity}
 			if index == 0 {
-				part.Coverage = m.gaps.coverage
+				part.Coverage, part.OmittedSources = m.gaps.coverage, m.ListOmittedSources()
 			}
 			if !yield(part) {
 				return

@@ -2,12 +2,14 @@ package mapping_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/watch"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
@@ -27,9 +29,16 @@ func TestRetainedValuesAreBoundedAndKeepTheOldest(t *testing.T) {
 	}
 	for index := range podCount {
 		commitPod(watch.Modified, index, corev1.PodRunning)
-		require.Equal(t, index >= retainedCount, commitPod(watch.Modified, index, corev1.PodPending) == "unbind", "pod %d", index)
+		require.NotContains(t, commitPod(watch.Modified, index, corev1.PodPending), "unbind", "pod %d", index)
 	}
-	require.Len(t, mapper.ListObjects(), retainedCount)
+	require.Len(t, mapper.ListObjects(), podCount)
+	for _, object := range mapper.ListObjects() {
+		var index int
+		bind := object.(*action.Bind)
+		_, err := fmt.Sscanf(bind.Pod[strings.Index(bind.Pod, "pod-"):], "pod-%d", &index)
+		require.NoError(t, err)
+		require.Equal(t, index >= retainedCount, bind.Tentative, "pod %d", index)
+	}
 	require.LessOrEqual(t, len(mapper.GetHistory().Retained), api.MaxLeaseCursorBytes/2)
 	require.Contains(t, fmt.Sprint(mapper.ListCoverageGaps()), "too many pods")
 	for index := range podCount {
