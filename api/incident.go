@@ -46,6 +46,8 @@ type Incident struct {
 	Subjects []IncidentSubject `json:"subjects,omitempty"`
 	// ActiveCount is the number of its conditions that still stand. The subjects that its alerts omit count as one.
 	ActiveCount int `json:"active_count,omitempty"`
+	// UncheckedAfterVersion is set in an open incident while its cluster is unchecked. What stands is known only up to that version.
+	UncheckedAfterVersion *int64 `json:"unchecked_after_version,omitempty"`
 	// Deletions lists the newest of its alerts that an audit stream has attributed to a user's deletion.
 	Deletions []AuditedDeletion `json:"deletions,omitempty"`
 	// Storm marks the incident that takes the breaches of a cluster, rule and actor past the first ten.
@@ -107,6 +109,8 @@ type Silence struct {
 	Created OperatorNote `json:"created"`
 	// Expired is set if an operator ended the silence early.
 	Expired *OperatorNote `json:"expired,omitempty"`
+	// Warning says that the cell has no such tenant or node. Only the reply to the request that adds a silence has it.
+	Warning string `json:"warning,omitempty"`
 }
 
 // SilenceRequest is the body of PUT /v1/silences/{id}.

@@ -1432,6 +1432,7 @@ components:
         storm: {type: boolean}
         tenants: {$ref: "#/components/schemas/Strings"}
         active_count: {type: integer, description: The number of its conditions that still stand.}
+        unchecked_after_version: {type: integer, description: Set in an open incident while its cluster is unchecked. What stands is known only up to this version.}
         subjects:
           type: array
           description: The first 16, the active ones first.
@@ -1484,6 +1485,7 @@ components:
             end: {$ref: "#/components/schemas/Time"}
             created: {$ref: "#/components/schemas/OperatorNote"}
             expired: {$ref: "#/components/schemas/OperatorNote"}
+            warning: {type: string, description: The cell has no such tenant or node. Only the reply to a PUT has it.}
 
     Status:
       type: object

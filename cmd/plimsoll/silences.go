@@ -35,6 +35,9 @@ func newSilencesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if created.Warning != "" {
+				command.PrintErrln("Warning:", created.Warning)
+			}
 			return f.printSilences(command, created)
 		}),
 	}

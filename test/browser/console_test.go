@@ -183,7 +183,7 @@ func TestOperatorWorksAnIncidentAndNothingIsGreenWhileItsFindingStands(t *testin
 	p.runSteps(chromedp.SendKeys("#add-silence [name=comment]", "migration\r"))
 	p.waitForText("tenant acme, until")
 	p.clickElement("#silences li button")
-	p.waitForText("None")
+	p.waitForText("Expired by")
 }
 
 func TestAlertsArePagedAndANewOneKeepsTheFocus(t *testing.T) {

@@ -90,3 +90,29 @@ func TestClusterWithUncheckedHistoryIsNotGreen(t *testing.T) {
 		require.Contains(t, renderOverview(t, cluster), note+"</small>")
 	}
 }
+
+func TestWhatIsActiveComesFirst(t *testing.T) {
+	list := IncidentList{}
+	list.SetRows([]api.Incident{
+		{ID: "ended", Severity: api.SeverityCritical, AlertCount: 1000},
+		{ID: "active", Severity: api.SeverityCritical, AlertCount: 1, ActiveCount: 1},
+	})
+	require.Equal(t, "active", list.Incidents[0].ID)
+
+	view := &View{IsConfirmed: true, OpenIncidents: []api.Incident{{Cluster: "a", Severity: api.SeverityCritical}}}
+	view.Status.Quorum, view.Status.Clusters = true, []api.ClusterStatus{
+		{Cluster: "a", State: api.StateCurrent},
+		{Cluster: "b", State: api.StateUnchecked},
+		{Cluster: "c", State: api.StateCurrent, Findings: []api.FindingCount{{Severity: api.SeverityCritical, Count: 1}}},
+	}
+	tiles := (&Overview{View: view}).ListTiles()
+	require.Equal(t, []string{"c", "b", "a"}, []string{tiles[0].Cluster, tiles[1].Cluster, tiles[2].Cluster})
+	require.Contains(t, view.GetBanner().Text, "Critical: c. Cluster b is unchecked")
+}
+
+func TestBannerNamesAnUnreachableNode(t *testing.T) {
+	view := &View{IsConfirmed: true}
+	view.Status.Quorum, view.Status.Clusters = true, []api.ClusterStatus{{Cluster: "a", State: api.StateCurrent}}
+	view.Status.Members = []api.Member{{Name: "n1", Reachable: true}, {Name: "n2"}, {Name: "n3", Reachable: true}}
+	require.Equal(t, Banner{levelWarning, "1 cluster current. 0 open incidents. Of the cell's 3 nodes, n2 cannot be reached."}, view.GetBanner())
+}

@@ -3,6 +3,7 @@ package console
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
@@ -13,6 +14,8 @@ type IncidentList struct {
 	*View
 	Search          string
 	IncludeResolved bool
+	// MayOmitResolved reports that the cell may have forgotten older resolved incidents.
+	MayOmitResolved bool
 	// Incidents holds the rows from Offset on, of TotalCount.
 	Incidents          []api.Incident
 	Offset, TotalCount int
@@ -28,6 +31,14 @@ func (l *IncidentList) SetRows(incidents []api.Incident) {
 	l.TotalCount = len(incidents)
 	l.Offset = min(l.Offset, len(incidents))
 	l.Incidents = incidents[l.Offset:min(len(incidents), l.Offset+PageLength)]
+}
+
+// DescribeEmptyList returns what stands in place of a list without rows.
+func (l *IncidentList) DescribeEmptyList() string {
+	if text := l.View.DescribeEmptyList(); text != noRowsText || !l.MayOmitResolved {
+		return text
+	}
+	return "None among those that the cell has kept"
 }
 
 // GetNextOffset returns the offset of the next page, which is TotalCount if there is none.
@@ -58,10 +69,27 @@ type FindingList struct {
 	IsCutShort bool
 }
 
-// SilenceList holds the silences that are in force.
+// endedSilenceAge is how long a silence stays in the list after its end.
+const endedSilenceAge = 24 * time.Hour
+
+// SilenceList holds the silences in order of creation. One that ends keeps its row, so that no other takes its button.
 type SilenceList struct {
 	*View
+	Now      time.Time
 	Silences []api.Silence
+}
+
+// SetRows keeps the silences that are in force at l.Now, or have ended recently.
+func (l *SilenceList) SetRows(silences []api.Silence) {
+	l.Silences = slices.DeleteFunc(silences, func(silence api.Silence) bool { return l.Now.Sub(silence.End) > endedSilenceAge })
+}
+
+// DescribeEmptyList returns what stands in place of a list without rows. Silences do not depend on what is checked.
+func (l *SilenceList) DescribeEmptyList() string {
+	if !l.IsConfirmed {
+		return "Unknown"
+	}
+	return noRowsText
 }
 
 // IncidentPage is the view of one incident.

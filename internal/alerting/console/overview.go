@@ -28,11 +28,26 @@ type Overview struct {
 	CounterCount int
 	// HasCounters reports that the ledger could be read.
 	HasCounters bool
+	// IsCountCutShort reports that CountFinding has not seen every finding of the view's tenant or node.
+	IsCountCutShort bool
+	findingCounts   []api.FindingCount
+}
+
+// SelectsSubjects reports whether the view is of a tenant or a node, whose findings the caller passes to CountFinding.
+func (o *Overview) SelectsSubjects() bool { return o.Filter.Node != "" || o.Filter.Tenant != "" }
+
+// CountFinding adds a finding that matches the filter.
+func (o *Overview) CountFinding(finding *api.Finding) {
+	count := api.FindingCount{Rule: finding.Rule, Severity: finding.Severity, Count: 1}
+	if finding.Excepted {
+		count.ExceptedCount = 1
+	}
+	o.findingCounts = append(o.findingCounts, count)
 }
 
 // ShowsCounters reports whether the view is of one node or tenant in one cluster.
 func (o *Overview) ShowsCounters() bool {
-	return o.Filter.Cluster != "" && (o.Filter.Node != "" || o.Filter.Tenant != "")
+	return o.Filter.Cluster != "" && o.SelectsSubjects()
 }
 
 // SetCounters takes the counters of the view's node or tenant, the fullest first.
@@ -67,15 +82,24 @@ func (o *Overview) ListTiles() []Tile {
 		name, _ := action.SplitEpoch(cluster.Cluster)
 		tiles = append(tiles, Tile{&cluster, max(rateCluster(&cluster), incidentLevels[name])})
 	}
-	slices.SortStableFunc(tiles, func(a, b Tile) int { return cmp.Or(cmp.Compare(b.Level, a.Level), cmp.Compare(b.State, a.State)) })
+	// An incident stays open for a while after its condition has ended, so what is wrong now comes before it.
+	slices.SortStableFunc(tiles, func(a, b Tile) int {
+		return cmp.Or(cmp.Compare(rankCluster(b.ClusterStatus), rankCluster(a.ClusterStatus)), cmp.Compare(b.Level, a.Level))
+	})
 	return tiles[:min(len(tiles), maxTiles)]
 }
 
-// ListFindingCounts sums the findings of the clusters by rule, critical ones first.
+// ListFindingCounts sums the findings that match the filter by rule, critical ones first.
 func (o *Overview) ListFindingCounts() []api.FindingCount {
+	counts := o.findingCounts
+	if !o.SelectsSubjects() {
+		for _, cluster := range o.ListClusters() {
+			counts = append(counts, cluster.Findings...)
+		}
+	}
 	sums := map[api.Rule]api.FindingCount{}
-	for _, cluster := range o.ListClusters() {
-		for _, count := range cluster.Findings {
+	for _, count := range counts {
+		if o.Filter.Rule == "" || o.Filter.Rule == count.Rule || o.SelectsSubjects() {
 			count.Count += sums[count.Rule].Count
 			count.ExceptedCount += sums[count.Rule].ExceptedCount
 			sums[count.Rule] = count

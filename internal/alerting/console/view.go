@@ -11,10 +11,17 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 )
 
 // PageLength is the number of rows of a list.
 const PageLength = 50
+
+// maxNamedClusters bounds the clusters that a sentence of the banner names.
+const maxNamedClusters = 5
+
+// noRowsText says that a list is known to be empty.
+const noRowsText = "None"
 
 // level says how much attention something needs. Its text is a class of the style sheet.
 type level int
@@ -38,6 +45,8 @@ type View struct {
 	Filter api.IncidentFilter
 	// OpenIncidents holds those of Filter.Cluster, or of the cell if it is empty.
 	OpenIncidents []api.Incident
+	// NameWarning is set if no ledger has the filter's tenant or node.
+	NameWarning string
 }
 
 // Banner is the verdict at the top of a view. Nothing else on the page is green unless it is.
@@ -76,11 +85,61 @@ func (v *View) DescribeEmptyList() string {
 	if v.isClusterRetired() {
 		return "Nothing to show: the cluster is retired, and is not checked"
 	}
-	return "None"
+	if v.NameWarning != "" {
+		return "Nothing has that name"
+	}
+	if unchecked := describeUnchecked(v.ListClusters()); unchecked != "" {
+		return "Unknown. There were none up to the checked version, but " + unchecked
+	}
+	return noRowsText
 }
 
-// GetBanner sums up the clusters that the view covers.
+// describeUnchecked returns a clause on the first unchecked clusters, or "" if there is none.
+func describeUnchecked(clusters []api.ClusterStatus) string {
+	var clauses []string
+	for _, cluster := range clusters {
+		switch version := cluster.UncheckedUpToVersion; {
+		case !cluster.IsUnchecked():
+		case version != nil && *version > cluster.CheckedVersion:
+			clauses = append(clauses, fmt.Sprintf("%s is unchecked up to version %d", cluster.Cluster, *version))
+		default:
+			clauses = append(clauses, fmt.Sprintf("%s is unchecked after version %d", cluster.Cluster, cluster.CheckedVersion))
+		}
+	}
+	return display.JoinFirst(clauses, maxNamedClusters)
+}
+
+// GetBanner sums up the clusters that the view covers, and the nodes of the cell.
 func (v *View) GetBanner() Banner {
+	banner := v.rateClusters()
+	warn := func(sentence string) { banner = Banner{max(banner.Level, levelWarning), banner.Text + " " + sentence} }
+	var criticalNames, unreachableNames []string
+	for _, cluster := range v.ListClusters() {
+		if rateCluster(&cluster) == levelCritical {
+			criticalNames = append(criticalNames, cluster.Cluster)
+		}
+	}
+	if len(criticalNames) > 0 {
+		warn("Critical: " + display.JoinFirst(criticalNames, maxNamedClusters) + ".")
+	}
+	if unchecked := describeUnchecked(v.ListClusters()); unchecked != "" {
+		warn("Cluster " + unchecked + ".")
+	}
+	for _, member := range v.Status.Members {
+		if !member.Reachable {
+			unreachableNames = append(unreachableNames, member.Name)
+		}
+	}
+	if len(unreachableNames) > 0 {
+		warn(fmt.Sprintf("Of the cell's %d nodes, %s cannot be reached.", len(v.Status.Members), english.OxfordWordSeries(unreachableNames, "and")))
+	}
+	if v.NameWarning != "" {
+		warn(v.NameWarning)
+	}
+	return banner
+}
+
+func (v *View) rateClusters() Banner {
 	clusters := v.ListClusters()
 	switch {
 	case !v.Status.Quorum:
@@ -155,6 +214,17 @@ func rateCluster(cluster *api.ClusterStatus) level {
 	return levelHealthy
 }
 
+// rankCluster is highest for a cluster with a critical condition, and next for one that may hide any.
+func rankCluster(cluster *api.ClusterStatus) int {
+	switch {
+	case rateCluster(cluster) == levelCritical:
+		return 2
+	case cluster.IsUnchecked():
+		return 1
+	}
+	return 0
+}
+
 // FormatLink returns the address of the view at path with the current filter, in which pairs of names and values
 // replace or add parameters.
 func (v *View) FormatLink(path string, pairs ...any) string {
@@ -170,12 +240,14 @@ func (v *View) FormatLink(path string, pairs ...any) string {
 	return strings.TrimSuffix("#/"+path+"?"+parameters.Encode(), "?")
 }
 
-// compareUrgency puts open before resolved, unattended before acknowledged or muted, critical before warning, and
-// then the incidents with more alerts.
+// compareUrgency puts open before resolved, active before inactive, unattended before acknowledged or muted, critical
+// before warning, and then the incidents with more alerts.
 func compareUrgency(a, b api.Incident) int {
 	rank := func(listed *api.Incident) int {
 		switch {
 		case listed.Resolution != "":
+			return 3
+		case listed.ActiveCount == 0:
 			return 2
 		case listed.Acknowledged != nil || listed.Muted:
 			return 1

@@ -28,9 +28,16 @@ func WriteIncidentTable(w io.Writer, incidents []api.Incident) error {
 	return WriteTable(w, rows)
 }
 
-// FormatIncidentState returns words such as "open, acknowledged".
+// FormatIncidentState returns words such as "open, active, acknowledged".
 func FormatIncidentState(listed *api.Incident) string {
 	state := cmp.Or(string(listed.Resolution), "open")
+	switch {
+	case listed.Resolution != "":
+	case listed.ActiveCount > 0:
+		state += ", active"
+	case listed.UncheckedAfterVersion == nil:
+		state += ", inactive"
+	}
 	if listed.Muted {
 		state += ", muted"
 	}
@@ -51,15 +58,8 @@ func DescribeResolution(described *api.Incident) string {
 // DescribeIncidentState returns unescaped sentences on whether an incident still holds, and who has worked on it.
 func DescribeIncidentState(described *api.Incident) []string {
 	lines := []string{fmt.Sprintf("Opened at %s, and %s.", FormatTime(described.OpenedAt), DescribeResolution(described))}
-	if described.Resolution == "" && described.ActiveCount > 0 {
-		count := english.Plural(described.ActiveCount, "condition", "")
-		// Only an incident with several conditions can have one that stands for a whole group.
-		if described.ActiveCount > 1 {
-			count = "at least " + count
-		}
-		lines = append(lines, "Still standing: "+count+".")
-	} else if described.Resolution == "" {
-		lines = append(lines, "No condition of it is known to stand. It resolves once its cluster is current, and covered, after incidents.resolve_after.")
+	if described.Resolution == "" {
+		lines = append(lines, describeConditions(described))
 	}
 	if described.Muted {
 		lines = append(lines, "A maintenance window or a silence has held back its page.")
@@ -71,6 +71,25 @@ func DescribeIncidentState(described *api.Incident) []string {
 		lines = append(lines, "Closed "+DescribeNote(described.Closed))
 	}
 	return lines
+}
+
+func describeConditions(open *api.Incident) string {
+	count := english.Plural(open.ActiveCount, "condition", "")
+	// Only an incident with several conditions can have one that stands for a whole group.
+	if open.ActiveCount > 1 {
+		count = "at least " + count
+	}
+	isAboutChecking := open.Rule == api.IncidentClusterUnchecked || open.Rule == api.IncidentLedgerStopped
+	switch version := open.UncheckedAfterVersion; {
+	case version != nil && isAboutChecking && open.ActiveCount > 0:
+		return fmt.Sprintf("Still standing: the cluster is unchecked after version %d.", *version)
+	case version != nil:
+		return fmt.Sprintf("Whether it still stands is unknown: the cluster is unchecked after version %d, at which it had %s.", *version, count)
+	case open.ActiveCount > 0:
+		return "Still standing: " + count + "."
+	default:
+		return "No condition of it is known to stand. It resolves once its cluster is current, and covered, after incidents.resolve_after."
+	}
 }
 
 // DescribeNote returns the unescaped end of a sentence such as "Closed by NAME at TIME: COMMENT".
@@ -128,6 +147,8 @@ func ListRunbookRules(names []api.Rule) (found []*rules.Rule) {
 	for _, name := range names {
 		if rule := rules.Find(name); rule != nil && rule.Runbook.Fix != "" {
 			found = append(found, rule)
+		} else if runbook, isListed := incidentRunbooks[name]; isListed {
+			found = append(found, &rules.Rule{Name: name, Runbook: runbook})
 		}
 	}
 	return found

@@ -10,13 +10,6 @@ import (
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
-// Bounds on the resolved incidents that are kept.
-const (
-	resolvedHistoryLength = 1000
-	// maxUndeliveredResolved applies while an endpoint still lacks the oldest of them.
-	maxUndeliveredResolved = 20_000
-)
-
 // Event is the opening or the resolution of an incident.
 type Event struct {
 	Position uint64
@@ -158,28 +151,6 @@ func (t *Tracker) ListNewestEvents(endpoint *config.Endpoint, since time.Time) (
 		}
 	}
 	return events
-}
-
-func (s *State) trimResolved() {
-	for len(s.Resolved) > resolvedHistoryLength {
-		oldest := s.Resolved[0]
-		if len(s.Resolved) <= maxUndeliveredResolved && s.isUndelivered(oldest.ResolvedEvent) {
-			return
-		}
-		for _, key := range slices.Sorted(maps.Keys(s.Cursors)) {
-			for _, position := range oldest.listEvents() {
-				if !s.Cursors[key].CountsAlerts {
-					s.dropPosition(key, position)
-				}
-			}
-		}
-		s.forgetEvents(oldest)
-		if !s.isSuperseded(oldest) {
-			delete(s.recordsByID, oldest.ID)
-		}
-		s.Resolved[0] = nil
-		s.Resolved = s.Resolved[1:]
-	}
 }
 
 func (s *State) isUndelivered(position uint64) bool {

@@ -31,7 +31,10 @@ func (s *Server) newView(ctx context.Context, filter api.IncidentFilter) *consol
 	_, err := s.confirmRead(ctx)
 	view := &console.View{Status: s.describeCell(), Filter: filter}
 	view.IsConfirmed = err == nil && view.Status.Ready
-	view.OpenIncidents = s.options.Incidents.List(api.IncidentFilter{Cluster: filter.Cluster}, false)
+	view.OpenIncidents = s.listIncidents(&view.Status, api.IncidentFilter{Cluster: filter.Cluster}, false)
+	if view.IsConfirmed {
+		view.NameWarning = s.describeUnknownNames(ctx, &view.Status, filter)
+	}
 	return view
 }
 
@@ -59,14 +62,27 @@ func (s *Server) getConsoleOverview(w http.ResponseWriter, r *http.Request) erro
 		return err
 	}
 	overview := console.Overview{View: view, Incidents: console.IncidentList{View: view}}
-	overview.Incidents.SetRows(s.options.Incidents.List(view.Filter, false))
+	overview.Incidents.SetRows(s.listIncidents(&view.Status, view.Filter, false))
 	if overview.Alerts, err = s.listConsoleAlerts(view, 0); err != nil {
 		return err
 	}
 	if overview.ShowsCounters() && view.IsConfirmed && !view.IsClusterUnknown() {
 		s.readConsoleCounters(r.Context(), &overview)
 	}
+	if overview.SelectsSubjects() {
+		s.countConsoleFindings(r.Context(), &overview)
+	}
 	return console.WriteView(w, "overview", &overview)
+}
+
+// countConsoleFindings counts those of one tenant or node, which the status does not.
+func (s *Server) countConsoleFindings(ctx context.Context, overview *console.Overview) {
+	ctx, cancel := context.WithTimeout(ctx, consoleTimeout)
+	defer cancel()
+	overview.IsCountCutShort = !overview.IsConfirmed || s.scanFindings(ctx, api.FindingQuery{IncidentFilter: overview.Filter}, func(line api.FindingLine) error {
+		overview.CountFinding(&line.Finding)
+		return nil
+	}) != nil
 }
 
 // readConsoleCounters leaves them unknown if the cluster has no ledger, or is busy.
@@ -160,7 +176,8 @@ func (s *Server) getConsoleIncidents(w http.ResponseWriter, r *http.Request) (er
 	if list.View, err = s.readView(r, p); err != nil {
 		return err
 	}
-	list.SetRows(s.options.Incidents.List(list.Filter, list.IncludeResolved))
+	list.SetRows(s.listIncidents(&list.Status, list.Filter, list.IncludeResolved))
+	list.MayOmitResolved = list.IncludeResolved && s.options.Incidents.IsResolvedHistoryFull()
 	return console.WriteView(w, "incidents", &list)
 }
 
@@ -209,5 +226,14 @@ func (s *Server) getConsoleSilences(w http.ResponseWriter, r *http.Request) erro
 	if err != nil {
 		return err
 	}
-	return console.WriteView(w, "silences", &console.SilenceList{View: view, Silences: s.listSilences(false)})
+	list := console.SilenceList{View: view, Now: s.node.GetCellTime()}
+	list.SetRows(s.listSilences(true))
+	ctx, cancel := context.WithTimeout(r.Context(), consoleTimeout)
+	defer cancel()
+	for index := range list.Silences {
+		if silence := &list.Silences[index]; view.IsConfirmed && silence.End.After(list.Now) {
+			silence.Warning = s.describeUnknownNames(ctx, &view.Status, silence.IncidentFilter)
+		}
+	}
+	return console.WriteView(w, "silences", &list)
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"regexp"
 	"slices"
@@ -33,11 +34,23 @@ func (s *Server) getIncidents(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.beginRead(r.Context(), allowStale); err != nil {
 		return err
 	}
-	incidents := s.options.Incidents.List(filter, includeResolved)
+	incidents := s.listIncidents(new(s.describeCell()), filter, includeResolved)
 	if err := s.recheckOwner(filter.Cluster, nil); err != nil {
 		return err
 	}
 	return writeDocuments(s, w, r, incidents)
+}
+
+func (s *Server) listIncidents(status *api.Status, filter api.IncidentFilter, includeResolved bool) []api.Incident {
+	incidents := s.options.Incidents.List(filter, includeResolved)
+	incident.AnnotateIncidents(incidents, status)
+	return incidents
+}
+
+func (s *Server) annotateIncident(found api.Incident) api.Incident {
+	incidents := []api.Incident{found}
+	incident.AnnotateIncidents(incidents, new(s.describeCell()))
+	return incidents[0]
 }
 
 func (s *Server) getIncident(w http.ResponseWriter, r *http.Request) error {
@@ -55,7 +68,7 @@ func (s *Server) getIncident(w http.ResponseWriter, r *http.Request) error {
 func (s *Server) findIncident(id string) (api.Incident, error) {
 	found, isKnown := s.options.Incidents.Find(id)
 	if isKnown && found.Resolution != api.ResolutionMoved {
-		return found, nil
+		return s.annotateIncident(found), nil
 	}
 	if cluster, _, _ := strings.Cut(id, ":"); action.ValidateCluster(cluster) == nil {
 		if err := s.options.Ownership.CheckRead(cluster); err != nil {
@@ -117,7 +130,7 @@ func (s *Server) changeIncident(w http.ResponseWriter, r *http.Request, change f
 		return err
 	}
 	changed, _ := s.options.Incidents.Find(found.ID)
-	return writeJSON(w, changed)
+	return writeJSON(w, s.annotateIncident(changed))
 }
 
 func (s *Server) getSilences(w http.ResponseWriter, r *http.Request) error {
@@ -160,7 +173,9 @@ func (s *Server) putSilence(w http.ResponseWriter, r *http.Request) error {
 	if err := s.options.Incidents.AddSilence(r.Context(), s.node, silence, write.ExpectedRevision); err != nil {
 		return err
 	}
-	return s.writeSilence(w, id)
+	ctx, cancel := context.WithTimeout(r.Context(), consoleTimeout)
+	defer cancel()
+	return s.writeSilence(w, id, s.describeUnknownNames(ctx, new(s.describeCell()), request.IncidentFilter))
 }
 
 func validateSilence(id string, request *api.SilenceRequest, settings *config.Config) (time.Duration, error) {
@@ -201,12 +216,13 @@ func (s *Server) deleteSilence(w http.ResponseWriter, r *http.Request) error {
 	if err := s.options.Incidents.ExpireSilence(r.Context(), s.node, id, write); err != nil {
 		return err
 	}
-	return s.writeSilence(w, id)
+	return s.writeSilence(w, id, "")
 }
 
-func (s *Server) writeSilence(w http.ResponseWriter, id string) error {
+func (s *Server) writeSilence(w http.ResponseWriter, id, warning string) error {
 	for _, silence := range s.options.Incidents.ListSilences() {
 		if silence.ID == id {
+			silence.Warning = warning
 			return writeJSON(w, silence)
 		}
 	}

@@ -77,7 +77,7 @@ function isPatchable(existing, replacement) {
     return true;
   }
   const isSameForm = existing.matches("form") && existing.id === replacement.id;
-  return !isSameForm && !existing.matches("#alerts .rows:hover:has(a)");
+  return !isSameForm && !existing.matches("body.mouse #alerts .rows:hover:has(a)");
 }
 
 /** @type {(html: string) => void} */
@@ -140,9 +140,15 @@ async function submitForm(form) {
     return;
   }
   const output = /** @type {HTMLOutputElement} */ (form.querySelector("output"));
-  const newID = [...crypto.getRandomValues(new Uint32Array(2))].map((number) => number.toString(36)).join("");
+  const body = JSON.stringify(Object.fromEntries(fields));
+  // The same fields keep their ID until they are accepted, so that a second click or a lost reply adds no second silence.
+  if (form.dataset.submittedBody !== body) {
+    form.dataset.submittedBody = body;
+    form.dataset.submittedId = [...crypto.getRandomValues(new Uint32Array(2))].map((number) => number.toString(36)).join("");
+  }
   try {
-    await sendRequest(path.replace(/\/NEW_ID$/, `/${newID}`), { method, body: method === "DELETE" ? null : JSON.stringify(Object.fromEntries(fields)) });
+    await sendRequest(path.replace(/\/NEW_ID$/, `/${form.dataset.submittedId}`), { method, body: method === "DELETE" ? null : body });
+    delete form.dataset.submittedBody;
     form.reset();
     refreshView();
   } catch (error) {
@@ -165,6 +171,8 @@ getElement("sign-out").addEventListener("click", () => {
   sessionStorage.removeItem(TOKEN_KEY);
   restartView();
 });
+// A touch leaves :hover set after the finger has gone, so only a mouse may pause a list.
+addEventListener("pointerover", (event) => document.body.classList.toggle("mouse", event.pointerType === "mouse"));
 addEventListener("hashchange", restartView);
 document.addEventListener("visibilitychange", updateFreshness);
 setInterval(updateFreshness, 100);

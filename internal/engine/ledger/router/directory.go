@@ -49,6 +49,16 @@ type tenant struct {
 // GetTenantName returns the name of the tenant at index.
 func (d *Directory) GetTenantName(index uint32) string { return d.tenantNames[index] }
 
+// ListTenantNames returns the names of the tenants, in no order.
+func (d *Directory) ListTenantNames() (names []string) {
+	for index := range d.tenants.All() {
+		if index != NoTenant {
+			names = append(names, d.GetTenantName(index))
+		}
+	}
+	return names
+}
+
 // GetNamespaceName returns the name of the namespace at index.
 func (d *Directory) GetNamespaceName(index uint32) string { return d.namespaces.Name(index) }
 
