@@ -1,4 +1,4 @@
-# `check` and `send` refuse a file that `pzstd` made (open)
+# `check` and `send` refuse a file that `pzstd` made
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The file starts with a skippable frame, and `ReadDecompressed` knows only the magic number of a data frame.
 
-**Fix.** None was tried.
+**Fix.** The magic numbers of skippable frames select zstd too.
 
-**Test.** `pzstd_file_is_refused.py` is the expected failure.
+**Test.** `TestSkippableZstdFrameIsIgnored`.

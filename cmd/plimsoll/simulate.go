@@ -41,7 +41,8 @@ own ground truth and fails if one differs. Otherwise it writes them at once, in 
 	}
 	flags.load.Register(command.Flags(), simulator.PresetDemo, 1000)
 	flags.client.register(command)
-	command.Flag("server").Usage = "comma-separated API `URLs` of the cell that receives the actions"
+	command.Flag("server").Usage = "comma-separated API `URLs` of the cell that receives the actions ($PLIMSOLL_SERVER is ignored)"
+	command.Flag("server").DefValue = "[]"
 	command.Flags().StringVar(&flags.outputPath, "output", "", "`file` that receives the actions; .gz and .zst are compressed (default: standard output)")
 	command.Flags().StringVar(&flags.expectedPath, "expected", "", "`file` that receives the expected output of check --all --output json")
 	command.MarkFlagsMutuallyExclusive("server", "output")

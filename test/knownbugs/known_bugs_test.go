@@ -5,6 +5,7 @@ package knownbugs_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -29,8 +30,7 @@ const (
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
-// TestOpenBugs has expected failures. A script exits with 1 while its bug exists, and with 0 if the promise holds. Some
-// depend on timing, so only a script that cannot be loaded fails the test.
+// TestOpenBugs has expected failures. It fails if a script's bug is gone, and if the script has no result.
 func TestOpenBugs(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*/*.py")
 	require.NoError(t, err)
@@ -40,16 +40,30 @@ func TestOpenBugs(t *testing.T) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
 			t.Parallel()
 			exitCode, output := runScript(t, path, firstPort+index*portsPerScript)
-			require.NotRegexp(t, `(?m)^(ModuleNotFound|Import|Syntax|Name)Error`, output)
-			switch {
-			case exitCode == 0:
-				t.Log("the bug did not show; if it is fixed, replace this script with a regression test")
-			case exitCode == 1 && !strings.Contains(output, ", in <module>"):
-				t.Skipf("expected failure: %s", output[max(0, len(output)-300):])
-			default:
-				t.Skipf("no result, with exit code %d: %s", exitCode, output)
-			}
+			require.NoError(t, checkExpectedFailure(exitCode, output), output)
+			t.Skipf("expected failure: %s", output[max(0, len(output)-300):])
 		})
+	}
+}
+
+// checkExpectedFailure returns nil if a script has shown its bug, for which it exits with 1. So does Python after an
+// uncaught exception.
+func checkExpectedFailure(exitCode int, output string) error {
+	switch {
+	case exitCode == 0:
+		return errors.New("the bug did not show: if it is fixed, replace this script with a regression test")
+	case exitCode != 1 || strings.Contains(output, ", in <module>") || strings.Contains(output, "SyntaxError"):
+		return fmt.Errorf("the script has no result, with exit code %d", exitCode)
+	}
+	return nil
+}
+
+func TestOnlyAShownBugIsAnExpectedFailure(t *testing.T) {
+	for source, isExpected := range map[string]bool{
+		"raise SystemExit(1)": true, "raise SystemExit(0)": false, "raise SystemExit(2)": false, "raise RuntimeError": false, "(": false,
+	} {
+		err := checkExpectedFailure(runScript(t, harness.WriteFile(t, "script.py", source), 0))
+		require.Equal(t, isExpected, err == nil, source)
 	}
 }
 

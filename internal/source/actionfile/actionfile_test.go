@@ -114,3 +114,12 @@ func TestCompressedStandardInputIsDetected(t *testing.T) {
 		require.Equal(t, expected[0].ID(), actual[0].ID())
 	}
 }
+
+// pzstd starts each file with a skippable frame.
+func TestSkippableZstdFrameIsIgnored(t *testing.T) {
+	path, expected := writeRecording(t, "a.zst")
+	rewriteFile(t, path, func(data []byte) []byte { return append([]byte("\x50\x2a\x4d\x18\x04\x00\x00\x00abcd"), data...) })
+	actual, err := recording.ReadAll(t.Context(), path)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

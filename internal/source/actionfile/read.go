@@ -112,7 +112,7 @@ func wrapPath(path string, err error) error {
 	return fmt.Errorf("%s: %w", path, err)
 }
 
-// ReadDecompressed passes input to read, decompressed if it starts as gzip or zstd data does. No text starts that way.
+// ReadDecompressed passes input to read, decompressed if it starts as gzip or zstd data does. No JSON starts that way.
 func ReadDecompressed(input io.Reader, read func(text io.Reader) error) error {
 	buffered := bufio.NewReader(input)
 	input = buffered
@@ -120,12 +120,13 @@ func ReadDecompressed(input io.Reader, read func(text io.Reader) error) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	switch string(magic) {
-	case "\x1f\x8b":
+	switch {
+	case string(magic) == "\x1f\x8b":
 		if input, err = gzip.NewReader(input); err != nil {
 			return err
 		}
-	case "\x28\xb5":
+	// A zstd file starts with a data frame, or with a skippable frame, whose first byte is 0x50 to 0x5f.
+	case string(magic) == "\x28\xb5", len(magic) == 2 && magic[0]&0xf0 == 0x50 && magic[1] == 0x2a:
 		decompressor, err := zstd.NewReader(input)
 		if err != nil {
 			return err

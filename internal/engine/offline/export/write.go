@@ -144,7 +144,8 @@ func (s *Source) selectHistory(window *Window, published verdict.ClusterState) (
 			window.Cluster, published.MigratedVersion, verdict.ErrExpired, uint64(oldestEnd)+1)
 	}
 	if window.From > 0 || window.To <= oldestEnd || len(s.Histories) == 0 {
-		return nil, fmt.Errorf("this node's history of cluster %s up to version %d has %w: export from version %d on, or raise --history-age and --history-size",
+		return nil, fmt.Errorf("this node's history of cluster %s up to version %d has %w: export from version %d on. "+
+			"A node has no history from before a restore, a move or a copy of a peer's checkpoint, and otherwise keeps it within --history-age and --history-size",
 			window.Cluster, oldestEnd, verdict.ErrExpired, uint64(oldestEnd)+1)
 	}
 	window.From = oldestEnd + 1
