@@ -40,12 +40,12 @@ func TestOperatorSilencesAcknowledgesAndClosesAnIncident(t *testing.T) {
 			require.NotContains(c, stdout, "\x1b")
 		})
 	}
-	waitForOutput(id+` +open, muted +critical`, "incidents", "--rule", "node-overcommit")
+	waitForOutput(id+` +open, active, muted +critical`, "incidents", "--rule", "node-overcommit")
 	runOnCell(t, cell, 0, "silences", "expire", silenceID)
-	waitForOutput(id+` +open +critical`, "incidents")
+	waitForOutput(id+` +open, active +critical`, "incidents")
 
 	runOnCell(t, cell, 0, "incidents", "acknowledge", id, "--comment", "draining\x1b[2J")
-	waitForOutput(`(?s)Still standing: 1 condition.*Acknowledged by \w+ at .*: draining`, "explain", id)
+	waitForOutput(`(?s)unchecked after version 2, at which it had 1 condition.*Acknowledged by \w+ at .*: draining`, "explain", id)
 	runOnCell(t, cell, 0, "incidents", "close", id)
 	waitForOutput(id+` +closed`, "incidents", "--resolved")
 	waitForOutput(`eu-1 .* 1 critical finding`, "status", "--cluster", "eu-1")
