@@ -40,7 +40,7 @@ func TestConfigurationAndIncidentsSurviveReplay(t *testing.T) {
 			})
 		}
 		stdout, _ := runOnCell(t, cell, 0, "incidents")
-		require.Regexp(t, `eu-1:2:node-overcommit +open, active +critical`, stdout)
+		require.Regexp(t, `eu-1:2:node-overcommit +open +critical`, stdout)
 		require.NotContains(t, stdout, "\x1b")
 	}
 
