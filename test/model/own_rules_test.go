@@ -244,9 +244,9 @@ func (m *ownRuleMachine) checkVerdict(t *rapid.T, next *action.Action, output le
 	}
 	require.Equal(t, slices.Compact(expected), actual, "rules of %s", next.ID())
 	// An action that changes the inputs of a rule that goes on failing is unchecked too.
-	if len(actual) > 0 || !hasFailure {
+	if len(actual) > 0 || !hasFailure && !m.model.IsUnchecked() {
 		require.Empty(t, output.Unchecked)
-	} else if hasNewFailure {
+	} else if hasNewFailure || m.model.IsUnchecked() {
 		require.Equal(t, []int64{next.Version}, output.Unchecked)
 		m.counts["unchecked"]++
 	}
