@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -86,33 +85,4 @@ func TestDeliveredEventOutlastsTheDeletionOfAnotherDefinition(t *testing.T) {
 			require.Equal(t, []int64{store.events[0].Revision, store.events[1].Revision}, receiver.revisions)
 		})
 	}
-}
-
-// unlistableStore serves no custom kind.
-type unlistableStore struct{ *kubetest.Store }
-
-func (s unlistableStore) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
-	if kind.IsCustom {
-		return commit.ErrNotServed
-	}
-	return s.Store.ListObjects(ctx, kind, revision, visit)
-}
-
-// TestOpenBugBriefDefinitionLosesHistory is an expected failure. The definition is deleted before its kind is first listed.
-func TestOpenBugBriefDefinitionLosesHistory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := kubetest.NewStore()
-		store.CommitChange(watch.Modified, newVolcanoDefinition(t, "queues"))
-		store.CommitChange(watch.Deleted, newVolcanoDefinition(t, "queues"))
-		followStore := func(store commit.Source) error {
-			connection, err := kube.Source{Store: store, Options: adapters.NewDefaultOptions()}.Connect(t.Context())
-			require.NoError(t, err)
-			state, err := connection.LoadState(t.Context(), 1, stream.History{})
-			require.NoError(t, err)
-			return state.FollowCommits(t.Context(), &revisionReceiver{})
-		}
-		require.ErrorIs(t, followStore(store), errCommitReceived)
-		require.ErrorIs(t, followStore(unlistableStore{store}), stream.ErrHistoryLost, "the bug is fixed")
-	})
-	t.Skip("expected failure: the commits of all kinds are in a lost window")
 }

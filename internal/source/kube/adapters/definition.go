@@ -47,8 +47,8 @@ func adaptDefinition(c *Context, object commit.Object) {
 		if strings.HasSuffix(plural, "networkpolicies") && !strings.HasPrefix(plural, "staged") {
 			c.AddObjectGap("some kinds of network policy are not read, and may protect or expose a pod")
 		}
-	case c.State.GetUnreadableCause(kinds[index]) == commit.FormatConversionFailure(kinds[index]):
-		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewKindGap(kinds[index], commit.FormatConversionFailure(kinds[index])))
+	case slices.Contains([]string{commit.FormatConversionFailure(kinds[index]), commit.FormatEndedKind(kinds[index])}, c.State.GetUnreadableCause(kinds[index])):
+		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewKindGap(kinds[index], c.State.GetUnreadableCause(kinds[index])))
 	case !c.State.IsReadable(kinds[index]):
 		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewKindGap(kinds[index], "the credentials do not permit listing and watching "+object.GetName()))
 	case definition.ResolveKind(kinds[index]) == nil:

@@ -1,26 +1,79 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/backfill"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
+const (
+	// stallTimeout is how long the watermark of a custom kind may stay behind. A bookmark is due within 2.4 s.
+	stallTimeout      = 2500 * time.Millisecond
+	stallPollInterval = 100 * time.Millisecond
+)
+
+var errBackfillRunning = errors.New("a backfill of the kind is running")
+
 // expiryPattern matches the watch cache's message for status 410. It names the oldest revision at which a watch can start.
 var expiryPattern = regexp.MustCompile(`too old resource version: \d+ \((\d+)\)`)
 
-// backfillExpiredEvents passes receiver the events of kind from its watermark until a watch can start. expiry is the error of a watch.
-func (s *Source) backfillExpiredEvents(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch, expiry error) error {
-	endRevision, err := s.readKindRevision(ctx, kind)
+// backfillKind passes receiver the events of kind from its watermark until a watch can start. cause is the error of a watch, or nil.
+func (s *Source) backfillKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch, cause error) error {
+	if !shared.backfillMutex.TryLock() {
+		return errBackfillRunning
+	}
+	defer shared.backfillMutex.Unlock()
+	err := cause
+	if !errors.Is(err, commit.ErrNotServed) {
+		err = s.backfillServedKind(ctx, kind, receiver, shared, cause)
+	}
+	if errors.Is(err, commit.ErrNotServed) {
+		err = cmp.Or(s.backfillUnservedKind(ctx, kind, receiver), err)
+	}
+	if errors.Is(err, commit.ErrKindFailed) {
+		receiver.AddFailure(kind, err)
+	}
+	return err
+}
+
+// backfillStalls backfills kind whenever its watches deliver nothing although commits wait for it, until ctx ends. A cache stops
+// without an error at an object that its conversion webhook fails to convert.
+func (s *Source) backfillStalls(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch) error {
+	for {
+		if err := receiver.WaitForDemand(ctx, kind); err != nil {
+			return err
+		}
+		watermark := receiver.GetWatermark(kind)
+		isStalled := true
+		for deadline := time.Now().Add(stallTimeout); isStalled && time.Now().Before(deadline); isStalled = receiver.GetWatermark(kind) == watermark {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-time.After(stallPollInterval):
+			}
+		}
+		if isStalled {
+			// Only a watch can show that history is lost: its cache outlasts a compaction.
+			_ = s.backfillKind(ctx, kind, receiver, shared, nil)
+		}
+	}
+}
+
+func (s *Source) backfillServedKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch, cause error) error {
+	// Pods have the same revision, and need no conversion.
+	endRevision, err := s.readKindRevision(ctx, commit.Pods)
 	if err != nil {
 		return err
 	}
 	// Any end is correct. The earliest is the cheapest, because a watch delivers the rest.
-	if match := expiryPattern.FindStringSubmatch(expiry.Error()); match != nil {
+	if match := expiryPattern.FindStringSubmatch(fmt.Sprint(cause)); match != nil {
 		oldestRevision, _ := strconv.ParseInt(match[1], 10, 64)
 		// A busy cache drops history during the backfill. Without a growing margin, each backfill would end just before the cache's start.
 		margin := shared.expiryCount.Load() * max(0, oldestRevision-receiver.GetWatermark(kind))
@@ -35,26 +88,27 @@ func (s *Source) backfillExpiredEvents(ctx context.Context, kind *commit.Kind, r
 	return nil
 }
 
-// backfillUnservedEvents is backfillExpiredEvents for a kind whose version is not served. It lists another version, because events
+// backfillUnservedKind is backfillServedKind for a kind whose version is not served. It lists another version, because events
 // that precede the definition's commit may be undelivered. If there is none, it reports the kind's removal.
-func (s *Source) backfillUnservedEvents(ctx context.Context, kind *commit.Kind, receiver commit.Receiver) error {
-	request := backfill.Request{Kind: kind, Receiver: receiver}
+func (s *Source) backfillUnservedKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver) error {
+	evidence := s.watchHistory.recordRemoval(kind)
 	definition, found, err := s.readDefinition(ctx, kind)
 	if err != nil {
 		return err
 	}
+	request := backfill.Request{Kind: kind, Receiver: receiver}
 	if found {
 		request.ListedKind = commit.ParseDefinition(definition).ResolveKind(kind)
 	}
 	if request.ListedKind == nil {
-		return receiver.AddRemoval(kind, s.watchHistory.wasWatchedAtRemoval(kind))
-	}
-	if request.EndRevision, err = s.readKindRevision(ctx, request.ListedKind); err == nil {
-		err = s.backfiller.DeliverEvents(ctx, request)
-	}
-	// The server has not loaded that definition yet, or it has changed again. The next watch repeats this.
-	if errors.Is(err, commit.ErrNotServed) {
+		if evidence != evidencePending && receiver.AddRemoval(kind, evidence == evidenceComplete) {
+			return s.failedKinds.recordFailure(kind, receiver.GetWatermark(kind), commit.FormatEndedKind(kind), errors.New("no watch lasted until its removal"))
+		}
 		return nil
 	}
-	return err
+	if request.EndRevision, err = s.readKindRevision(ctx, commit.Pods); err != nil {
+		return err
+	}
+	// This gives commit.ErrNotServed if the server has not loaded that definition yet, or it has changed again. The next watch repeats it.
+	return s.backfiller.DeliverEvents(ctx, request)
 }

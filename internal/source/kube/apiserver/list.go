@@ -29,19 +29,26 @@ const (
 type listRequest struct {
 	kind *commit.Kind
 	// namespace is empty for all.
-	namespace      string
-	options        metav1.ListOptions
+	namespace string
+	revision  int64
+	// name is empty for all. Only a list can select one object at a past revision: a get returns a newer state.
+	name  string
+	limit int64
+	// token is that of the preceding page, if there is one.
+	token          string
 	isMetadataOnly bool
+	// isUrgent makes a slow conversion webhook a failure, because the commits of all kinds wait.
+	isUrgent bool
 }
 
-func newExactOptions(revision, limit int64) metav1.ListOptions {
-	return metav1.ListOptions{Limit: limit, ResourceVersion: strconv.FormatInt(revision, 10), ResourceVersionMatch: metav1.ResourceVersionMatchExact}
-}
-
-// newNameOptions selects one object. Only a list can do that at a past revision: a get returns a newer state.
-func newNameOptions(name string, revision int64) metav1.ListOptions {
-	options := newExactOptions(revision, 0)
-	options.FieldSelector = fields.OneTermEqualSelector(metav1.ObjectNameField, name).String()
+func (r listRequest) getOptions() metav1.ListOptions {
+	if r.token != "" {
+		return metav1.ListOptions{Limit: r.limit, Continue: r.token}
+	}
+	options := metav1.ListOptions{Limit: r.limit, ResourceVersion: strconv.FormatInt(r.revision, 10), ResourceVersionMatch: metav1.ResourceVersionMatchExact}
+	if r.name != "" {
+		options.FieldSelector = fields.OneTermEqualSelector(metav1.ObjectNameField, r.name).String()
+	}
 	return options
 }
 
@@ -49,12 +56,15 @@ func newNameOptions(name string, revision int64) metav1.ListOptions {
 func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
 	var newest commit.Object
 	var newestRevision int64
-	err := s.listPages(ctx, listRequest{kind: kind, options: newExactOptions(revision, kind.GetPageSize())}, func(object commit.Object) {
+	err := s.listPages(ctx, listRequest{kind: kind, revision: revision, limit: kind.GetPageSize()}, func(object commit.Object) {
 		if written, _ := commit.ParseRevision(object.GetResourceVersion()); written > newestRevision && len(object.GetName()) <= maxURLValueBytes {
 			newest, newestRevision = object, written
 		}
 		visit(object)
 	})
+	if errors.Is(err, commit.ErrNotServed) {
+		return s.classifyUnservedKind(ctx, kind, revision, err)
+	}
 	if err != nil || newest == nil || kind.IsCustom {
 		return err
 	}
@@ -63,13 +73,16 @@ func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision in
 
 // ListMetadata implements backfill.Store.
 func (s *Source) ListMetadata(ctx context.Context, kind *commit.Kind, namespace string, revision int64, visit func(metav1.Object)) error {
-	request := listRequest{kind: kind, namespace: namespace, options: newExactOptions(revision, kind.GetPageSize()), isMetadataOnly: true}
+	request := listRequest{kind: kind, namespace: namespace, revision: revision, limit: kind.GetPageSize(), isMetadataOnly: true, isUrgent: true}
+	if kind.IsCustom {
+		request.limit = conversionPageSize
+	}
 	return s.listPages(ctx, request, func(object commit.Object) { visit(object) })
 }
 
 // CountObjects implements backfill.Store.
 func (s *Source) CountObjects(ctx context.Context, kind *commit.Kind, revision int64) (count int, err error) {
-	page, err := s.readPage(ctx, listRequest{kind: kind, options: newExactOptions(revision, 1), isMetadataOnly: true})
+	page, err := s.readPage(ctx, listRequest{kind: kind, revision: revision, limit: 1, isMetadataOnly: true, isUrgent: true})
 	if err != nil {
 		return 0, fmt.Errorf("count %s at revision %d: %w", kind, revision, err)
 	}
@@ -87,9 +100,9 @@ func (s *Source) CountObjects(ctx context.Context, kind *commit.Kind, revision i
 
 // ReadObject implements backfill.Store.
 func (s *Source) ReadObject(ctx context.Context, kind *commit.Kind, namespace, name string, revision int64) (found commit.Object, err error) {
-	request := listRequest{kind: kind, namespace: namespace, options: newNameOptions(name, revision)}
+	request := listRequest{kind: kind, namespace: namespace, name: name, revision: revision, isUrgent: true}
 	if len(name) > maxURLValueBytes {
-		request.options = newExactOptions(revision, kind.GetPageSize())
+		request.name, request.limit = "", kind.GetPageSize()
 	}
 	err = s.listPages(ctx, request, func(object commit.Object) {
 		if object.GetName() == name {
@@ -100,16 +113,16 @@ func (s *Source) ReadObject(ctx context.Context, kind *commit.Kind, namespace, n
 }
 
 func (s *Source) listPages(ctx context.Context, request listRequest, visit func(commit.Object)) error {
-	first := request.options
+	pageSize := request.limit
 	for {
 		page, err := s.readPage(ctx, request)
 		if err != nil {
-			return fmt.Errorf("list %s at revision %s: %w", request.kind, first.ResourceVersion, err)
+			return fmt.Errorf("list %s at revision %d: %w", request.kind, request.revision, err)
 		}
 		token := page.(metav1.ListInterface).GetContinue()
 		if len(token) > maxURLValueBytes {
 			// The token contains the page's last name, so the page must end at another object.
-			request.options.Limit *= 2
+			request.limit *= 2
 			continue
 		}
 		err = meta.EachListItem(page, func(item runtime.Object) error {
@@ -119,7 +132,7 @@ func (s *Source) listPages(ctx context.Context, request listRequest, visit func(
 		if err != nil || token == "" {
 			return err
 		}
-		request.options = metav1.ListOptions{Limit: first.Limit, Continue: token}
+		request.limit, request.token = pageSize, token
 	}
 }
 
@@ -128,23 +141,30 @@ func (s *Source) listPages(ctx context.Context, request listRequest, visit func(
 func (s *Source) readPage(ctx context.Context, request listRequest) (page runtime.Object, err error) {
 	ctx, cancel := context.WithTimeout(ctx, listPageTimeout)
 	defer cancel()
+	kind, options := request.kind, request.getOptions()
+	if kind.IsCustom && request.isUrgent {
+		ctx, cancel = s.limitConversionTime(ctx, kind)
+		defer cancel()
+	}
 	isConnectionFailure := func(err error) bool {
 		return ctx.Err() == nil && !errors.As(err, new(apierrors.APIStatus))
 	}
-	kind := request.kind
 	err = retry.OnError(retry.DefaultBackoff, isConnectionFailure, func() (err error) {
 		switch {
 		case request.isMetadataOnly:
-			page, err = s.metadataClient.Resource(kind.Resource).Namespace(request.namespace).List(ctx, request.options)
+			page, err = s.metadataClient.Resource(kind.Resource).Namespace(request.namespace).List(ctx, options)
 		case kind.IsUnstructured():
-			page, err = s.jsonClient.Resource(kind.Resource).Namespace(request.namespace).List(ctx, request.options)
+			page, err = s.jsonClient.Resource(kind.Resource).Namespace(request.namespace).List(ctx, options)
 		default:
-			page, err = s.newProtobufRequest(kind, request.options).NamespaceIfScoped(request.namespace, request.namespace != "").Do(ctx).Get()
+			page, err = s.newProtobufRequest(kind, options).NamespaceIfScoped(request.namespace, request.namespace != "").Do(ctx).Get()
 		}
 		return err
 	})
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
 	if isConversionFailure(err) {
-		s.unconvertibleKinds.Store(kind.String(), kind)
+		return nil, s.failedKinds.recordFailure(kind, request.revision, commit.FormatConversionFailure(kind), err)
 	}
 	return page, classifyError(kind, err)
 }

@@ -25,7 +25,7 @@ import (
 func (s *Source) ReadSummary(ctx context.Context, kind *commit.Kind, revision int64) (commit.Summary, error) {
 	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
 	defer cancel()
-	options := newExactOptions(revision, 0)
+	options := listRequest{revision: revision}.getOptions()
 	list, err := s.metadataClient.Resource(kind.Resource).List(ctx, options)
 	if err != nil {
 		return commit.Summary{}, fmt.Errorf("list %s at revision %d: %w", kind, revision, err)

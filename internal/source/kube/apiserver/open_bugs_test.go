@@ -4,10 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
-	"github.com/to-harbor/plimsoll/internal/source/kube/merge"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
@@ -30,13 +28,4 @@ func TestOpenBugRestartIsMissed(t *testing.T) {
 	_, err = source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
 	require.Error(t, err, "the bug is fixed")
 	t.Skip("expected failure: the agent stays stopped")
-}
-
-// TestOpenBugStateBeforeTheEndOfAVersionCannotBeLoaded is an expected failure. An agent resumes at revision 6, at which v1 was served.
-func TestOpenBugStateBeforeTheEndOfAVersionCannotBeLoaded(t *testing.T) {
-	_, err := readRevisionsAcrossDefinition(t, watch.Modified, 0, func(source *Source, kind *commit.Kind, _ *merge.Merger) {
-		require.ErrorIs(t, source.ListObjects(t.Context(), kind, 6, func(commit.Object) {}), commit.ErrNotServed, "the bug is fixed")
-	})
-	require.NoError(t, err)
-	t.Skip("expected failure: only an agent that kept running continues without a lost window")
 }

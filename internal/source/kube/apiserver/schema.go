@@ -2,9 +2,9 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -39,11 +39,14 @@ func (s *Source) VerifySchema(ctx context.Context, kind *commit.Kind, revision i
 		}
 		return fmt.Errorf("%w: %s has a schema from before revision %d", commit.ErrNotServed, kind, revision)
 	}
-	// A cache that is still being filled is new too. Only its message tells that from other causes of status 429.
-	if isExpired(err) || apierrors.IsTooManyRequests(err) && strings.Contains(err.Error(), "storage is (re)initializing") {
+	// A cache that is still being filled is new too.
+	if isExpired(err) || isInitializing(err) {
 		return nil
 	}
-	return fmt.Errorf("watch %s: %w", kind, classifyError(kind, err))
+	if err = classifyError(kind, err); errors.Is(err, commit.ErrNotServed) {
+		err = s.classifyUnservedKind(ctx, kind, revision, err)
+	}
+	return fmt.Errorf("watch %s: %w", kind, err)
 }
 
 // ReadDefaults implements commit.DefaultingSource.

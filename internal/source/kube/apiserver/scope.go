@@ -94,7 +94,7 @@ func (s *Source) probeKind(ctx context.Context, kind *commit.Kind, sequence *seq
 	if err == nil {
 		watcher.Stop()
 	}
-	return s.probeConversion(ctx, kind, sequence.revision), nil
+	return s.probeFailedKind(ctx, kind, sequence.revision), nil
 }
 
 func (s *Source) readIdentity(ctx context.Context) (string, error) {

@@ -6,10 +6,9 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-	"sync"
+	"strings"
 	"sync/atomic"
 
-	"golang.org/x/sync/singleflight"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -35,12 +34,10 @@ type Source struct {
 	jsonClient     dynamic.Interface
 	metadataClient metadata.Interface
 	// staleCache is set from the detection of a restored etcd until the API server has restarted.
-	staleCache atomic.Pointer[staleCacheError]
-	// unconvertibleKinds maps the name of each custom kind whose last list failed in its conversion webhook to its *commit.Kind.
-	unconvertibleKinds sync.Map
-	conversionProbes   singleflight.Group
-	watchHistory       watchHistory
-	backfiller         *backfill.Backfiller
+	staleCache   atomic.Pointer[staleCacheError]
+	failedKinds  failedKinds
+	watchHistory watchHistory
+	backfiller   *backfill.Backfiller
 }
 
 // New returns a Source that connects with config.
@@ -56,7 +53,7 @@ func New(config *rest.Config) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	source := &Source{}
+	source := &Source{watchHistory: watchHistory{newestWatches: map[string]*watchRecord{}}}
 	source.backfiller = backfill.New(source)
 	if source.jsonClient, err = dynamic.NewForConfigAndClient(config, httpClient); err != nil {
 		return nil, err
@@ -107,10 +104,11 @@ func (s *Source) openWatch(ctx context.Context, kind *commit.Kind, startRevision
 		ResourceVersion:     strconv.FormatInt(startRevision, 10),
 		TimeoutSeconds:      new(watchTimeoutSeconds),
 	}
+	request := s.newProtobufRequest(kind, options).MaxRetries(0)
 	if kind.IsUnstructured() {
-		return s.jsonClient.Resource(kind.Resource).Watch(ctx, options)
+		return openJSONWatch(ctx, request)
 	}
-	return s.newProtobufRequest(kind, options).MaxRetries(0).Watch(ctx)
+	return request.Watch(ctx)
 }
 
 func (s *Source) newProtobufRequest(kind *commit.Kind, options metav1.ListOptions) *rest.Request {
@@ -129,6 +127,11 @@ func classifyError(kind *commit.Kind, err error) error {
 	default:
 		return err
 	}
+}
+
+// isInitializing reports a watch cache that is being filled. Only its message tells that from other causes of status 429.
+func isInitializing(err error) bool {
+	return apierrors.IsTooManyRequests(err) && strings.Contains(err.Error(), "storage is (re)initializing")
 }
 
 // isExpired reports status 410.

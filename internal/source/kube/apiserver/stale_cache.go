@@ -70,7 +70,7 @@ func (s *Source) findRebuiltRevision(ctx context.Context, kind *commit.Kind, sta
 func (s *Source) listStoredObject(ctx context.Context, kind *commit.Kind, namespace, name string, revision int64) (*metav1.PartialObjectMetadataList, error) {
 	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
 	defer cancel()
-	return s.metadataClient.Resource(kind.Resource).Namespace(namespace).List(ctx, newNameOptions(name, revision))
+	return s.metadataClient.Resource(kind.Resource).Namespace(namespace).List(ctx, listRequest{name: name, revision: revision}.getOptions())
 }
 
 // readStoredObject is listStoredObject, and records a stale cache if etcd has not reached revision.

@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
-	"k8s.io/apimachinery/pkg/util/wait"
+	utilnet "k8s.io/apimachinery/pkg/util/net"
 	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -28,28 +27,44 @@ const (
 	watchInterval             = 900 * time.Millisecond
 	// watchDeadline ends a watch that the server did not end, which bounds the number of concurrent watches.
 	watchDeadline = 5 * time.Second
-	probeInterval = 500 * time.Millisecond
 )
 
 // WatchCommits implements commit.Source.
 func (s *Source) WatchCommits(ctx context.Context, kinds []*commit.Kind, receiver commit.Receiver) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return commit.RunProbes(ctx, receiver, probeInterval, func(ctx context.Context) (int64, error) {
-			return s.readLowestRevision(ctx, kinds)
-		})
-	})
+	group.Go(func() error { return s.runProbes(ctx, kinds, receiver) })
 	watches := make([]kindWatch, len(kinds))
-	wait.UntilWithContext(ctx, func(ctx context.Context) {
+	for index, kind := range kinds {
+		if kind.IsCustom {
+			group.Go(func() error { return s.backfillStalls(ctx, kind, receiver, &watches[index]) })
+		}
+	}
+	// A lost connection ends all watches, and has already cost the ping's timeout, so the next ones start at once.
+	connectionLosses, lossLimiter := make(chan struct{}, 1), rate.NewLimiter(rate.Every(watchInterval), 1)
+	for ctx.Err() == nil {
 		for index, kind := range kinds {
 			group.Go(func() error {
-				if err := s.watchKind(ctx, kind, receiver, &watches[index]); err != nil && !isTransient(err) {
+				err := s.watchKind(ctx, kind, receiver, &watches[index])
+				if utilnet.IsHTTP2ConnectionLost(err) && lossLimiter.Allow() {
+					select {
+					case connectionLosses <- struct{}{}:
+					default:
+					}
+					// The regular probe waits for a second before its retry, and no bookmark advances without one.
+					_, _ = s.readLowestRevision(ctx, kinds)
+				}
+				if err != nil && !isTransient(err) {
 					return fmt.Errorf("watch %s: %w", kind, err)
 				}
 				return nil
 			})
 		}
-	}, watchInterval)
+		select {
+		case <-ctx.Done():
+		case <-connectionLosses:
+		case <-time.After(watchInterval):
+		}
+	}
 	return group.Wait()
 }
 
@@ -59,8 +74,6 @@ type kindWatch struct {
 	eventRevision atomic.Int64
 	// openedCount is the number of watches that have been opened.
 	openedCount atomic.Int64
-	// refusedCount is the number of watches that were refused since the last bookmark, or the last list of diagnoseRefusal.
-	refusedCount atomic.Int64
 	// backfillMutex is held while a backfill runs.
 	backfillMutex sync.Mutex
 	// expiryCount is the number of backfills that have succeeded since the last bookmark.
@@ -70,61 +83,24 @@ type kindWatch struct {
 // watchKind runs one watch, and backfills the events that no watch can deliver.
 func (s *Source) watchKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch) error {
 	err := classifyError(kind, s.watchUntilBookmark(ctx, kind, receiver, shared))
-	// The client of a custom kind retries status 429 until watchDeadline.
-	if kind.IsCustom && (apierrors.IsTooManyRequests(err) || errors.Is(err, context.DeadlineExceeded)) {
-		s.diagnoseRefusal(ctx, kind, receiver.GetWatermark(kind), shared)
-	}
-	if !isExpired(err) && !errors.Is(err, commit.ErrNotServed) {
+	// A cache that is being filled will lack the history up to now. A conversion webhook can keep it empty, which only a list shows.
+	if !isExpired(err) && !errors.Is(err, commit.ErrNotServed) && (!kind.IsCustom || !isInitializing(err)) {
 		return err
 	}
-	if !shared.backfillMutex.TryLock() {
-		return nil
+	if err := s.backfillKind(ctx, kind, receiver, shared, err); err != nil {
+		return err
 	}
-	if isExpired(err) {
-		err = s.backfillExpiredEvents(ctx, kind, receiver, shared, err)
+	// This watch saves the wait for the next one, which repeats any failure but a shared revision.
+	if err := s.watchUntilBookmark(ctx, kind, receiver, shared); errors.Is(err, stream.ErrHistoryLost) {
+		return err
 	}
-	if errors.Is(err, commit.ErrNotServed) {
-		defer shared.backfillMutex.Unlock()
-		return s.backfillUnservedEvents(ctx, kind, receiver)
-	}
-	shared.backfillMutex.Unlock()
-	if err == nil {
-		// This watch saves the wait for the next one, which repeats any failure.
-		if err := s.watchUntilBookmark(ctx, kind, receiver, shared); errors.Is(err, stream.ErrHistoryLost) {
-			return err
-		}
-	}
-	return err
+	return nil
 }
 
 // isTransient reports whether the next watch can be expected to succeed. The probes detect a lasting outage.
 func isTransient(err error) bool {
-	return !errors.Is(err, stream.ErrHistoryLost) && !errors.Is(err, stream.ErrUnsupported) && !apierrors.IsNotFound(err) && !apierrors.IsForbidden(err)
-}
-
-func (s *Source) readLowestRevision(ctx context.Context, kinds []*commit.Kind) (int64, error) {
-	revisions := make([]int64, len(kinds))
-	group, ctx := errgroup.WithContext(ctx)
-	for index, kind := range kinds {
-		group.Go(func() (err error) {
-			read := s.readKindRevision
-			// The probes keep all caches at about one revision, so one kind shows a restore.
-			if kind == commit.Pods {
-				read = s.readVerifiedRevision
-			}
-			revisions[index], err = read(ctx, kind)
-			if errors.Is(err, commit.ErrNotServed) {
-				// The kind's watermark stays behind, so the other kinds' revision proves nothing about it.
-				revisions[index] = math.MaxInt64
-				return nil
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return 0, err
-	}
-	return slices.Min(revisions), nil
+	return errors.Is(err, commit.ErrNotServed) ||
+		!errors.Is(err, stream.ErrHistoryLost) && !errors.Is(err, stream.ErrUnsupported) && !apierrors.IsNotFound(err) && !apierrors.IsForbidden(err)
 }
 
 // watchUntilBookmark runs one watch from the watermark of kind. Concurrent watches deliver the same events, and the
@@ -140,46 +116,58 @@ func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, rece
 	}
 	requestedAt := time.Now()
 	watcher, err := s.openWatch(ctx, kind, startRevision)
-	s.watchHistory.recordResponse(kind, requestedAt, err)
 	if err != nil {
 		return err
 	}
 	defer watcher.Stop()
+	if !kind.IsCustom {
+		_, err := forwardEvents(ctx, kind, watcher, receiver, shared)
+		return err
+	}
+	recordEnd := s.watchHistory.recordOpening(kind, requestedAt)
+	isDrained, err := forwardEvents(ctx, kind, watcher, receiver, shared)
+	if recordEnd(isDrained && watcher.(*jsonWatch).isComplete.Load()) == evidenceComplete {
+		return commit.ErrNotServed
+	}
+	return err
+}
+
+// forwardEvents reports whether it has passed receiver all that watcher delivered until its end.
+func forwardEvents(ctx context.Context, kind *commit.Kind, watcher watch.Interface, receiver commit.Receiver, shared *kindWatch) (isDrained bool, err error) {
 	sequenceNumber := shared.openedCount.Add(1)
 	var previousRevision int64
 	var hasBookmark bool
 	for event := range watcher.ResultChan() {
 		object, isObject := event.Object.(commit.Object)
 		if !isObject || event.Type == watch.Error {
-			return apierrors.FromObject(event.Object)
+			return false, apierrors.FromObject(event.Object)
 		}
 		revision, err := commit.ParseRevision(object.GetResourceVersion())
 		if err != nil {
-			return err
+			return false, err
 		}
 		if event.Type == watch.Bookmark {
 			receiver.AddProgress(kind, revision)
-			shared.refusedCount.Store(0)
 			shared.expiryCount.Store(0)
 			hasBookmark = true
 		}
 		if hasBookmark && shared.openedCount.Load() > sequenceNumber {
-			return nil
+			return false, nil
 		}
 		if event.Type == watch.Bookmark {
 			continue
 		}
 		if revision == previousRevision {
-			return commit.NewSharedRevisionError(revision)
+			return false, commit.NewSharedRevisionError(revision)
 		}
 		previousRevision = revision
 		raiseRevision(&shared.eventRevision, revision)
 		err = receiver.AddEvent(ctx, commit.Event{Kind: kind, Type: event.Type, Revision: revision, Object: object, ReceivedAt: time.Now()})
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return true, nil
 }
 
 // raiseRevision sets highest to revision, unless a concurrent watch has stored a higher one.

@@ -26,6 +26,9 @@ const ContactTimeout = 5 * time.Second
 // ErrNotServed reports that the API server does not serve a custom kind: not yet, or no longer.
 var ErrNotServed = errors.New("the kind is not served")
 
+// ErrKindFailed reports that a custom kind cannot be read at a revision. The next Scope lists it as unreadable.
+var ErrKindFailed = errors.New("a custom kind cannot be read")
+
 // Object is a Kubernetes object of a followed kind.
 type Object interface {
 	metav1.Object
@@ -50,13 +53,18 @@ type Scope struct {
 	// ServerMinorVersion is that of the API server, such as 34.
 	ServerMinorVersion int
 	// Unreadable maps Kind.String() to the reason why the kind cannot be read. It includes a custom kind only if the
-	// credentials do not permit it, whether or not it is defined, or if its conversion webhook fails.
+	// credentials do not permit it, whether or not it is defined, or after ErrKindFailed.
 	Unreadable map[string]string
 }
 
 // FormatConversionFailure returns the value of Scope.Unreadable for a kind that the API server cannot convert.
 func FormatConversionFailure(kind *Kind) string {
 	return fmt.Sprintf("the conversion webhook of %s fails", kind)
+}
+
+// FormatEndedKind returns the value of Scope.Unreadable for a custom kind whose definition or version ended before it was read.
+func FormatEndedKind(kind *Kind) string {
+	return fmt.Sprintf("the API server ceased to serve %s before its last commits were read", kind)
 }
 
 // FormatUnservedKind returns the value of Scope.Unreadable for a built-in kind that the API server lacks.
@@ -112,9 +120,11 @@ type Receiver interface {
 	// restored, and no later event is applied. It has no effect unless digest.Revision is the watermark.
 	AddDigest(digest Digest)
 	// AddRemoval records that the API server does not serve the custom kind. That is no progress by itself: a
-	// server may not know a new definition yet. Unless wasWatched states that a watch of kind was open at the removal,
-	// it returns stream.ErrHistoryLost if an event before the removal may be undelivered.
-	AddRemoval(kind *Kind, wasWatched bool) error
+	// server may not know a new definition yet. Unless wasWatched states that a watch of kind delivered all up to the removal,
+	// it returns true if an event before the removal may be undelivered.
+	AddRemoval(kind *Kind, wasWatched bool) (hasHole bool)
+	// AddFailure records that kind cannot advance. Unless it does, failure ends the commits at the first that may be one of kind.
+	AddFailure(kind *Kind, failure error)
 	// ProbeRevision calls read, a linearizable read of the store's revision, and records the result as the
 	// basis of a freshness proof. It fails if the store is behind a revision that was already received.
 	ProbeRevision(ctx context.Context, read func(context.Context) (int64, error)) error

@@ -12,7 +12,10 @@ import (
 // are the same in v1 and in v1beta1, in which etcd may hold it.
 type Definition struct {
 	Spec struct {
-		Scope    string `json:"scope"`
+		Scope      string `json:"scope"`
+		Conversion struct {
+			Strategy string `json:"strategy"`
+		} `json:"conversion"`
 		Versions []struct {
 			Name    string `json:"name"`
 			Served  bool   `json:"served"`
@@ -34,6 +37,9 @@ func ParseDefinition(object Object) *Definition {
 
 // IsNamespaced reports the scope of the defined kind.
 func (d *Definition) IsNamespaced() bool { return d.Spec.Scope == "Namespaced" }
+
+// HasConversionWebhook reports whether the API server calls a webhook to read an object in another version.
+func (d *Definition) HasConversionWebhook() bool { return d.Spec.Conversion.Strategy == "Webhook" }
 
 // IsEstablished reports whether the API server serves the defined kind.
 func (d *Definition) IsEstablished() bool {

@@ -46,6 +46,8 @@ type queue struct {
 	clearRevision int64
 	// objectCount is the number of objects at watermark. It is valid only with the revision proof.
 	objectCount int
+	// failure is why the watermark cannot advance, or nil.
+	failure error
 }
 
 type probe struct {
@@ -156,7 +158,7 @@ func (m *Merger) AddDigest(digest commit.Digest) {
 
 // AddRemoval implements commit.Receiver. If the removal's cause, a commit of the kind's definition, is among the queued
 // events, then no later event of the kind is needed to release it.
-func (m *Merger) AddRemoval(kind *commit.Kind, wasWatched bool) error {
+func (m *Merger) AddRemoval(kind *commit.Kind, wasWatched bool) (hasHole bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, event := range m.queues[commit.Definitions].events {
@@ -165,13 +167,13 @@ func (m *Merger) AddRemoval(kind *commit.Kind, wasWatched bool) error {
 		}
 		if event.Type == watch.Deleted || !commit.ParseDefinition(event.Object).Serves(kind.Resource.Version) {
 			if !wasWatched && m.hasHoleBefore(m.queues[kind], event.Revision) {
-				return fmt.Errorf("%w: revision %d ended %s while no watch was open", stream.ErrHistoryLost, event.Revision, kind)
+				return true
 			}
 			m.raiseWatermark(m.queues[kind], event.Revision)
 			break
 		}
 	}
-	return nil
+	return false
 }
 
 // ProbeRevision implements commit.Receiver.
@@ -210,9 +212,9 @@ func (m *Merger) ReadBatch(ctx context.Context) (Batch, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	err := m.waitUntil(ctx, func() bool {
-		return m.violation != nil || m.getLowestClearRevision() > m.releasedRevision || m.hasReachedProbe()
+		return m.violation != nil || m.getLowestClearRevision() > m.releasedRevision || m.hasReachedProbe() || m.getBlockingFailure() != nil
 	})
-	if err := cmp.Or(m.violation, err); err != nil {
+	if err := cmp.Or(m.violation, err, m.getBlockingFailure()); err != nil {
 		return Batch{}, err
 	}
 	m.releasedRevision = m.getLowestClearRevision()
@@ -248,7 +250,9 @@ func (m *Merger) removeReleasedEvents() []commit.Event {
 }
 
 func (m *Merger) raiseWatermark(q *queue, revision int64) {
-	q.watermark = max(q.watermark, revision)
+	if revision > q.watermark {
+		q.watermark, q.failure = revision, nil
+	}
 	q.clearRevision = max(q.clearRevision, revision)
 	m.highestRevision = max(m.highestRevision, revision)
 	m.advanceClearRevisions()

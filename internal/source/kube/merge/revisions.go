@@ -154,14 +154,11 @@ func (m *Merger) hasHoleBefore(q *queue, revision int64) bool {
 	return false
 }
 
-// advanceClearRevisions moves every kind to the revision before its first hole.
+// advanceClearRevisions moves every kind to the revision before its first hole. Without the revision proof, only a failed one moves.
 func (m *Merger) advanceClearRevisions() {
 	defer m.changed.Broadcast()
-	if !m.isProofEnabled {
-		return
-	}
 	for _, q := range m.queues {
-		for m.deliveries.getOrigin(q.clearRevision+1) != originNone {
+		for (m.isProofEnabled || q.failure != nil) && m.deliveries.getOrigin(q.clearRevision+1) != originNone {
 			q.clearRevision++
 		}
 	}
