@@ -37,6 +37,9 @@ type AlertQuery struct {
 	// AllowAnyOwner makes a cell answer with its own alerts of Cluster, even with none, if another cell owns that.
 	// The fleet's feed sets it, so it also leaves out the alerts with FirstRaisedIn.
 	AllowAnyOwner bool
+	// SkipExpired passes over expired alerts instead of failing. It includes the alerts that have left the feed and that
+	// their cluster still retains, so Seq can have gaps.
+	SkipExpired bool
 }
 
 // Matches reports whether alert passes the filter.

@@ -17,6 +17,9 @@ const HeaderFeedPositions = "Plimsoll-Feed-Positions"
 // HeaderFeedGeneration carries AlertQuery.Generation. It is no parameter, because release 0.1.0 refuses unknown ones.
 const HeaderFeedGeneration = "Plimsoll-Feed-Generation"
 
+// HeaderFeedSkipExpired is "true" for AlertQuery.SkipExpired.
+const HeaderFeedSkipExpired = "Plimsoll-Feed-Skip-Expired"
+
 // HeaderFeedAnyOwner is "true" for AlertQuery.AllowAnyOwner.
 const HeaderFeedAnyOwner = "Plimsoll-Feed-Any-Owner"
 

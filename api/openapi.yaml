@@ -159,7 +159,8 @@ paths:
       x-role: read
       parameters:
         - {name: after, in: query, description: Start after this seq. 409 if the feed ends before it., schema: {$ref: "#/components/schemas/Count"}}
-        - {name: Plimsoll-Feed-Generation, in: header, description: "The generation of the alert in after, or 0 if it has none. 409 if the cell has lost that alert.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: Plimsoll-Feed-Generation, in: header, description: "The generation of the alert in after, or 0 if it has none. 409 if the cell has lost that alert, or if this header is absent and the seq follows a restore or a data loss.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: Plimsoll-Feed-Skip-Expired, in: header, description: "Pass over expired alerts instead of answering 410, and include those that only their cluster retains.", schema: {type: boolean}}
         - {name: Plimsoll-Feed-Any-Owner, in: header, description: "Do not redirect if another cell owns the cluster.", schema: {type: boolean}}
         - {name: before, in: query, description: End before this seq. It excludes follow., schema: {type: integer, minimum: 1}}
         - $ref: "#/components/parameters/allowStale"
@@ -597,6 +598,7 @@ paths:
       x-role: read
       parameters:
         - {name: cursor, in: query, description: Start after the line with this cursor., schema: {type: string}}
+        - {name: Plimsoll-Feed-Skip-Expired, in: header, description: "As for /v1/alerts.", schema: {type: boolean}}
         - $ref: "#/components/parameters/clusterFilter"
         - $ref: "#/components/parameters/tenant"
         - $ref: "#/components/parameters/rule"

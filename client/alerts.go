@@ -95,7 +95,7 @@ func hasSeqUpTo(line []byte, lastSeq uint64) bool {
 func newAlertQuery(path string, parameters url.Values) *request {
 	header := http.Header{}
 	parameters = maps.Clone(parameters)
-	for _, name := range []string{api.HeaderFeedGeneration, api.HeaderFeedAnyOwner} {
+	for _, name := range []string{api.HeaderFeedGeneration, api.HeaderFeedAnyOwner, api.HeaderFeedSkipExpired} {
 		header[name] = parameters[name]
 		parameters.Del(name)
 	}
@@ -119,6 +119,9 @@ func encodeAlertQuery(query api.AlertQuery) url.Values {
 	}
 	if query.AllowAnyOwner {
 		parameters.Set(api.HeaderFeedAnyOwner, "true")
+	}
+	if query.SkipExpired {
+		parameters.Set(api.HeaderFeedSkipExpired, "true")
 	}
 	if query.Generation != nil {
 		parameters.Set(api.HeaderFeedGeneration, strconv.FormatUint(uint64(*query.Generation), 10))

@@ -37,7 +37,7 @@ func ExampleClient_FollowAlerts() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	query := api.AlertQuery{After: 1200, AlertFilter: api.AlertFilter{Tenant: "acme"}}
+	query := api.AlertQuery{After: 1200, Generation: new(uint32(7)), AlertFilter: api.AlertFilter{Tenant: "acme"}}
 	log.Print(cell.FollowAlerts(context.Background(), query, func(alert api.Alert) error {
 		_, err := fmt.Printf("%d %s %q\n", alert.Seq, alert.ID, alert.Summary)
 		return err

@@ -36,7 +36,7 @@ func (c *Client) FleetStatus(ctx context.Context) (api.FleetStatus, error) {
 // ScanFleetAlerts passes the matching alerts of all cells after cursor ("" for the start) to visit, with a
 // notice for each cell that cannot be read. query.After must be 0.
 func (c *Client) ScanFleetAlerts(ctx context.Context, cursor string, query api.AlertQuery, visit func(api.FleetAlert) error) error {
-	return scanLines(ctx, c, "", newQuery("/v1/fleet/alerts", encodeFleetQuery(cursor, query)), visit)
+	return scanLines(ctx, c, "", newAlertQuery("/v1/fleet/alerts", encodeFleetQuery(cursor, query)), visit)
 }
 
 // FollowFleetAlerts is to ScanFleetAlerts what FollowAlerts is to ScanAlerts. A notice can repeat.

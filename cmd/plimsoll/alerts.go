@@ -51,6 +51,7 @@ func newAlertsCommand() *cobra.Command {
 		f.query.Generation = new(uint32(generation))
 		return err
 	})
+	flags.BoolVar(&f.query.SkipExpired, "skip-expired", false, "pass over expired alerts instead of failing, and include those that only their cluster retains")
 	flags.IntVar(&f.query.Limit, "limit", 0, "stop after `N` alerts")
 	flags.IntVar(&f.query.Newest, "newest", 0, "start with the newest `N` alerts")
 	flags.StringVar(&f.query.Cluster, "cluster", "", "only alerts of this cluster")
@@ -85,6 +86,8 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 	if command.Flags().Changed("newest") && f.query.Newest == 0 {
 		return errors.New("--newest is 0: expected 1 or more; for new alerts only, pass --since 0s")
 	}
+	// A list from the start has no cursor that could miss an alert.
+	f.query.SkipExpired = f.query.SkipExpired || !f.follow && f.query.After == 0 && f.cursor == ""
 	printLine := f.newLinePrinter(command)
 	if f.follow {
 		ctx, stop := context.WithCancel(command.Context())
@@ -92,11 +95,11 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 		go reportOutages(ctx, command, cell)
 	}
 	lineCount, isIncomplete := 0, false
-	remaining := api.AlertQuery{AlertFilter: f.query.AlertFilter, Limit: 1}
+	remaining := api.AlertQuery{AlertFilter: f.query.AlertFilter, Limit: 1, SkipExpired: f.query.SkipExpired}
 	err := f.readAlerts(command, cell, func(line api.FleetAlert) error {
 		lineCount++
 		if line.Alert != nil {
-			remaining.After = line.Seq
+			remaining.After, remaining.Generation = line.Seq, new(line.Generation)
 			return printLine(line)
 		}
 		isIncomplete = true

@@ -68,8 +68,8 @@ func TestDrainResumesAnArchiveThatRetentionHasOvertaken(t *testing.T) {
 	}
 	requireArchive(1, 2, 1, 2)
 	requireArchive(3, 3, 1, 2, 3)
-	requireArchive(7, 8, 7, 8)
-	requireArchive(7, 9, 7, 8, 9)
+	requireArchive(7, 8, 1, 2, 3, 7, 8)
+	requireArchive(7, 9, 1, 2, 3, 7, 8, 9)
 	for _, after := range []uint64{1, 3, 5} {
 		_, err = listSeqs(after)
 		require.ErrorIs(t, err, verdict.ErrExpired)

@@ -198,7 +198,13 @@ func (v *View) ScanAlerts(ctx context.Context, cell string, after uint64, visit 
 	if err != nil {
 		return err
 	}
-	return wrapCellError(cell, cellClient.ScanAlerts(ctx, api.AlertQuery{After: after}, visit))
+	// A restored cell would refuse after as a cursor, since its generation is unknown.
+	return wrapCellError(cell, cellClient.ScanAlerts(ctx, api.AlertQuery{}, func(alert api.Alert) error {
+		if alert.Seq <= after {
+			return nil
+		}
+		return visit(alert)
+	}))
 }
 
 // HandOverIncidents implements Cells.

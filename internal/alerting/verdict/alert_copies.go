@@ -149,6 +149,45 @@ func (s *Store) getExpiredSeq(name string) uint64 {
 	return f.ExpiredSeq
 }
 
+// copiedSpan says that the copies of the cluster name have all its alerts in (after, last].
+type copiedSpan struct {
+	name        string
+	after, last uint64
+}
+
+func (s *Store) listCopiedSpans() (spans []copiedSpan) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for name, copies := range s.state.Copies {
+		spans = append(spans, copiedSpan{name, max(copies.ExpiredSeq, s.state.Retention.AgedSeq), copies.getLastSeq()})
+	}
+	return spans
+}
+
+// findFirstCopiedSeq returns a seq in [after, last] up to which no cluster has a copy above after. It is last if none
+// has one in that range.
+func (s *Store) findFirstCopiedSeq(after, last uint64) uint64 {
+	for _, span := range s.listCopiedSpans() {
+		if start := max(span.after, after); start < span.last {
+			last = min(last, start)
+		}
+	}
+	return last
+}
+
+// readAllCopies returns the copies of every cluster in (after, last], in order of Seq.
+func (s *Store) readAllCopies(after, last uint64) (entries []feedEntry, err error) {
+	for _, span := range s.listCopiedSpans() {
+		copies, err := s.readCopies(span.name, max(after, span.after), min(last, span.last))
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, copies...)
+	}
+	slices.SortFunc(entries, func(a, b feedEntry) int { return cmp.Compare(a.alert.Seq, b.alert.Seq) })
+	return entries, nil
+}
+
 // readCopies returns the stored copies of the cluster name in (after, last]. Retention may remove some meanwhile.
 func (s *Store) readCopies(name string, after, last uint64) (entries []feedEntry, err error) {
 	prefix := getCopiesPrefix(name)

@@ -1,6 +1,8 @@
 package verdict
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,6 +44,13 @@ func TestStormEvictsNoAlertOfAnotherCluster(t *testing.T) {
 		newest, err := store.ListAlerts(api.AlertQuery{AlertFilter: filter, Newest: quietCount - index})
 		require.NoError(t, err)
 		require.Equal(t, all[index:], newest)
+	}
+	for _, query := range []api.AlertQuery{{}, {After: 1}, {Newest: 10_000}} {
+		query.SkipExpired = true
+		listed, err := store.ListAlerts(query)
+		require.NoError(t, err)
+		require.True(t, slices.IsSortedFunc(listed, func(a, b api.Alert) int { return cmp.Compare(a.Seq, b.Seq) }))
+		require.Equal(t, all[query.After:], slices.DeleteFunc(listed, func(alert api.Alert) bool { return alert.Cluster == "noisy" }))
 	}
 	deliverable, err := store.ListRetainedAlerts(0, 256)
 	require.NoError(t, err)

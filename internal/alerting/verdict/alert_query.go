@@ -13,7 +13,7 @@ import (
 // ScanAlerts passes each match of query, as an immutable JSON line with its newline, to visit. It returns the seq
 // after which to resume, which advances over alerts that do not match. If query.After is 0, the scan starts at the
 // oldest retained alert. Any other cursor that an expired alert follows is ErrExpired, so no follower misses one.
-// A query for one cluster also gets the alerts that only its copies retain.
+// A query for one cluster, or with SkipExpired, also gets the alerts that only the copies of a cluster retain.
 func (s *Store) ScanAlerts(query api.AlertQuery, visit func(seq uint64, line []byte) error) (uint64, error) {
 	view, err := s.copyFeed()
 	if err != nil {
@@ -22,8 +22,17 @@ func (s *Store) ScanAlerts(query api.AlertQuery, visit func(seq uint64, line []b
 	scan := alertScan{store: s, query: query, reader: lineReader{feed: &view}, visit: visit}
 	scan.clusterName, _ = action.SplitEpoch(query.Cluster)
 	expiredSeq := min(view.ExpiredSeq, s.getExpiredSeq(scan.clusterName))
-	if query.After == 0 {
-		scan.query.After = expiredSeq
+	if scan.clusterName == "" && query.After < expiredSeq {
+		copiedAfter := s.findFirstCopiedSeq(query.After, expiredSeq)
+		if query.SkipExpired {
+			expiredSeq = copiedAfter
+		} else if query.After > 0 && copiedAfter < expiredSeq {
+			return query.After, fmt.Errorf("some clusters retain alerts that have left the feed, which the header %s: true (--skip-expired) returns; otherwise %w",
+				api.HeaderFeedSkipExpired, checkCursor(query.After, expiredSeq))
+		}
+	}
+	if query.After == 0 || query.SkipExpired {
+		scan.query.After = max(query.After, expiredSeq)
 	}
 	if err = checkCursor(scan.query.After, expiredSeq); err == nil && query.Newest > 0 {
 		err = scan.seekNewest()
@@ -103,13 +112,20 @@ func (s *alertScan) findMatches(after, upTo uint64) (err error) {
 }
 
 func (s *alertScan) findCopiedMatches(after, upTo uint64) error {
-	entries, err := s.store.readCopies(s.clusterName, after, upTo)
+	var entries []feedEntry
+	var err error
+	if s.clusterName == "" {
+		entries, err = s.store.readAllCopies(after, upTo)
+	} else {
+		entries, err = s.store.readCopies(s.clusterName, after, upTo)
+		err = cmp.Or(checkCursor(after, s.store.getExpiredSeq(s.clusterName)), err)
+	}
 	for _, entry := range entries {
 		if s.query.Matches(entry.alert) && (!s.query.AllowAnyOwner || entry.alert.FirstRaisedIn == "") {
 			s.seqs, s.copiedLines = append(s.seqs, entry.alert.Seq), append(s.copiedLines, entry.line)
 		}
 	}
-	return cmp.Or(checkCursor(after, s.store.getExpiredSeq(s.clusterName)), err)
+	return err
 }
 
 // readMatch returns the line of seqs[index].

@@ -18,7 +18,7 @@ const archiveOwner = "#archive/"
 // archive describes the alerts that a removed cell had retained. Each block is keyed by its last seq.
 type archive struct {
 	LastSeq uint64 `json:"last_seq"`
-	// ExpiredSeq is the end of the blocks from before a gap, which no query reads.
+	// ExpiredSeq is the end of the blocks from before a gap, or of a gap without a later block.
 	ExpiredSeq uint64 `json:"expired_seq,omitempty"`
 	// Age is the retention clock at the last block. The whole archive expires at the age limit of alerts after that.
 	Age       time.Duration `json:"age"`
@@ -172,7 +172,7 @@ func (s *Store) expireArchives() error {
 }
 
 // ScanArchive passes visit the line of each alert of a removed cell that is above after and matches filter. It has no index,
-// and so reads them all. It leaves out those with FirstRaisedIn.
+// and so reads them all. It leaves out those with FirstRaisedIn. An expired alert above after is ErrExpired, unless after is 0.
 func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, visit func(line []byte) error) error {
 	stored, found := s.findArchive(cell)
 	if !found || stored.IsLost && !stored.IsExpired {
@@ -187,7 +187,7 @@ func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, v
 		return err
 	}
 	lastSeq := after
-	err := s.store.Scan(prefix.WithNumber(max(after, stored.ExpiredSeq)+1), prefix.PrefixEnd(), func(entry kv.Entry) error {
+	err := s.store.Scan(prefix.WithNumber(after+1), prefix.PrefixEnd(), func(entry kv.Entry) error {
 		lines, err := blockDecompressor.DecodeAll(entry.Value, nil)
 		if err != nil {
 			return err
@@ -197,7 +197,7 @@ func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, v
 			if err := json.Unmarshal(line, &alert); err != nil {
 				return err
 			}
-			if lastSeq > 0 && alert.Seq > lastSeq+1 {
+			if after > 0 && alert.Seq > lastSeq+1 {
 				return newArchiveExpiryError(cell, lastSeq+1, alert.Seq-1)
 			}
 			lastSeq = max(lastSeq, alert.Seq)
@@ -209,6 +209,9 @@ func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, v
 		}
 		return nil
 	})
+	if after == 0 && lastSeq > 0 {
+		lastSeq = max(lastSeq, stored.ExpiredSeq)
+	}
 	if err == nil && lastSeq > 0 && lastSeq < stored.LastSeq {
 		return newArchiveExpiryError(cell, lastSeq+1, stored.LastSeq)
 	}

@@ -1,11 +1,16 @@
 package verdict
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // feedGeneration is the alerts of a new cell or after a data loss, whose seqs a lost history may have used too.
 type feedGeneration struct {
 	ID       uint32 `json:"id"`
 	AfterSeq uint64 `json:"after_seq"`
+	// IsRequired says that a cursor above AfterSeq must name its generation.
+	IsRequired bool `json:"is_required,omitempty"`
 }
 
 func (f *feed) getGeneration() uint32 {
@@ -16,10 +21,11 @@ func (f *feed) getGeneration() uint32 {
 }
 
 // StartGeneration gives the following alerts a generation that is derived from dataLossID, whose low bits are random.
-func (s *Store) StartGeneration(dataLossID uint64) error {
+// isRequired makes IsCursorAmbiguous true for them.
+func (s *Store) StartGeneration(dataLossID uint64, isRequired bool) error {
 	return s.update(func() error {
 		f := &s.state.Feed
-		f.Generations = append(f.Generations, feedGeneration{ID: max(uint32(dataLossID), 1), AfterSeq: f.LastSeq})
+		f.Generations = append(f.Generations, feedGeneration{ID: max(uint32(dataLossID), 1), AfterSeq: f.LastSeq, IsRequired: isRequired})
 		return nil
 	})
 }
@@ -33,7 +39,7 @@ func (s *Store) StartFirstGeneration(publishedAt time.Time) error {
 	if isStarted {
 		return nil
 	}
-	return s.StartGeneration(uint64(publishedAt.UnixMicro()))
+	return s.StartGeneration(uint64(publishedAt.UnixMicro()), false)
 }
 
 // IsCursorLost reports whether the alert with seq and generation belongs to a history that this feed does not continue.
@@ -48,6 +54,13 @@ func (s *Store) IsCursorLost(seq uint64, generation uint32) bool {
 		current = next.ID
 	}
 	return current != generation && seq > 0
+}
+
+// IsCursorAmbiguous reports whether a lost history may have issued seq too, so that only a generation identifies its alert.
+func (s *Store) IsCursorAmbiguous(seq uint64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.ContainsFunc(s.state.Feed.Generations, func(started feedGeneration) bool { return started.IsRequired && seq > started.AfterSeq })
 }
 
 // FindGeneration returns the generation of the alert seq.

@@ -1,11 +1,8 @@
 package verdict
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
-	"maps"
-	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
 )
@@ -21,28 +18,10 @@ func (s *Store) ListAlerts(query api.AlertQuery) (alerts []api.Alert, err error)
 
 // ListRetainedAlerts returns the alerts in (after, last] that the feed or the copies of a cluster retain, in order of Seq.
 func (s *Store) ListRetainedAlerts(after, last uint64) ([]api.Alert, error) {
-	alerts, err := []api.Alert(nil), ErrExpired
-	for errors.Is(err, ErrExpired) {
-		alerts, err = s.ListAlerts(api.AlertQuery{After: max(after, s.getExpiredSeq("")), Before: last + 1})
-	}
-	if len(alerts) > 0 {
-		last = alerts[0].Seq - 1
-	}
-	if err != nil || after >= last {
-		return alerts, err
-	}
-	s.mutex.RLock()
-	all, agedSeq := maps.Clone(s.state.Copies), s.state.Retention.AgedSeq
-	s.mutex.RUnlock()
-	for name, copies := range all {
-		entries, err := s.readCopies(name, max(after, copies.ExpiredSeq, agedSeq), min(last, copies.getLastSeq()))
-		if err != nil {
-			return nil, err
-		}
-		for _, entry := range entries {
-			alerts = append(alerts, *entry.alert)
+	for {
+		alerts, err := s.ListAlerts(api.AlertQuery{After: after, Before: last + 1, SkipExpired: true})
+		if !errors.Is(err, ErrExpired) { // Otherwise retention has overtaken the scan.
+			return alerts, err
 		}
 	}
-	slices.SortFunc(alerts, func(a, b api.Alert) int { return cmp.Compare(a.Seq, b.Seq) })
-	return alerts, nil
 }

@@ -79,6 +79,8 @@ type Effects struct {
 	DataLossID uint64
 	// FeatureVersion is that of the entry, which may be active already.
 	FeatureVersion uint64
+	// ActiveVersion is the feature version that was active before the entry. It is set only with DataLossID.
+	ActiveVersion feature.Version
 }
 
 // Apply applies the next committed entry.
@@ -103,6 +105,7 @@ func (s *State) Apply(entry *Entry) Effects {
 	if id := entry.DataLossID; id != 0 && !s.HasDataLoss(id) {
 		s.DataLosses = append(s.DataLosses, DataLoss{ID: id, Time: entry.Time, Revision: s.Revision})
 		effects.DataLossID = id
+		effects.ActiveVersion = feature.Version(s.FeatureVersion)
 	}
 	if entry.Configure != nil {
 		effects.Rejection = s.applyConfigure(entry.Configure)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -158,7 +159,7 @@ func (p *publisher) apply(entry *pendingEntry, published *publication) error {
 		published.results = append(published.results, correction)
 	}
 	if effects.DataLossID != 0 {
-		if err := p.store.StartGeneration(effects.DataLossID); err != nil {
+		if err := p.store.StartGeneration(effects.DataLossID, effects.ActiveVersion.Has(feature.RequiredFeedGeneration)); err != nil {
 			return err
 		}
 	}

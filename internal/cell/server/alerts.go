@@ -41,12 +41,13 @@ func (p *parameters) getAlertFilter() api.AlertFilter {
 	}
 }
 
-func (p *parameters) getFeedRequest() feedRequest {
+func (p *parameters) getFeedRequest(r *http.Request) feedRequest {
 	request := feedRequest{
 		query: api.AlertQuery{
 			AlertFilter: p.getAlertFilter(),
 			Limit:       int(p.getInteger("limit", 0, 1, math.MaxInt32)),
 			Newest:      int(p.getInteger("newest", 0, 1, maxNewestAlerts)),
+			SkipExpired: r.Header.Get(api.HeaderFeedSkipExpired) == "true",
 		},
 		follow:            p.getBool("follow"),
 		keepAliveInterval: max(p.getDuration("keepalive", defaultKeepAliveInterval), minKeepAliveInterval),
@@ -59,10 +60,14 @@ func (p *parameters) getFeedRequest() feedRequest {
 
 func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	p := readParameters(r)
-	request := p.getFeedRequest()
+	request := p.getFeedRequest(r)
 	request.query.After = uint64(p.getInteger("after", 0, 0, math.MaxInt64))
 	request.query.Before = uint64(p.getInteger("before", 0, 1, math.MaxInt64))
 	request.query.AllowAnyOwner = r.Header.Get(api.HeaderFeedAnyOwner) == "true"
+	// A reader that may continue from its last line must ask for the older copies, since expired alerts lie between them.
+	if query := &request.query; query.After == 0 && query.Limit+query.Newest == 0 && !request.follow {
+		query.SkipExpired = true
+	}
 	if request.follow && request.query.Before != 0 {
 		p.reject("parameters before and follow cannot be combined")
 	}
@@ -78,7 +83,7 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkAlertCursor(r.Context(), store, request.query.After); err != nil {
 		return err
 	}
-	if err := s.checkAlertGeneration(r, store, request.query.After); err != nil {
+	if err := s.checkAlertGeneration(r, store, request); err != nil {
 		return err
 	}
 	if err := s.checkAlertOwner(store, request.query); err != nil {
@@ -115,10 +120,10 @@ func (s *Server) checkAlertCursor(ctx context.Context, store *verdict.Store, aft
 }
 
 // checkAlertGeneration refuses a cursor whose seq the feed has used again.
-func (s *Server) checkAlertGeneration(r *http.Request, store *verdict.Store, after uint64) error {
-	text := r.Header.Get(api.HeaderFeedGeneration)
+func (s *Server) checkAlertGeneration(r *http.Request, store *verdict.Store, request feedRequest) error {
+	text, after := r.Header.Get(api.HeaderFeedGeneration), request.query.After
 	if text == "" {
-		return nil
+		return checkCursorWithoutGeneration(store, request)
 	}
 	generation, err := strconv.ParseUint(text, 10, 32)
 	if err != nil {
@@ -134,6 +139,24 @@ func (s *Server) checkAlertGeneration(r *http.Request, store *verdict.Store, aft
 			"and that seq is used again; read the feed again from the start, and deduplicate by id", after, generation)
 	}
 	return err
+}
+
+// checkCursorWithoutGeneration refuses a seq that can be from before or after a restore. One of the former would skip alerts.
+func checkCursorWithoutGeneration(store *verdict.Store, request feedRequest) error {
+	query := request.query
+	if !store.IsCursorAmbiguous(query.After) {
+		return nil
+	}
+	// 'plimsoll alerts --cluster' of release 0.2.0 ends with such a query, to learn whether the cluster has moved. An
+	// empty reply advances no cursor, so a reader that polls in this way is still refused at the next alert.
+	if query.Cluster != "" && query.Limit == 1 && !request.follow {
+		if later, err := store.ListAlerts(query); err != nil || len(later) == 0 {
+			return err
+		}
+	}
+	return newHTTPError(http.StatusConflict, "the cell has been restored or has lost data, so seq %d can name two alerts; send the generation of the alert that you read "+
+		"in the header %s (--generation), or read the feed again from the start and deduplicate by id; this feed's seq %[1]d has generation %[3]d",
+		query.After, api.HeaderFeedGeneration, store.FindGeneration(query.After))
 }
 
 func hasFeedPositions(r *http.Request) bool { return r.Header.Get(api.HeaderFeedPositions) == "true" }

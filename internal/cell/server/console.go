@@ -109,7 +109,7 @@ func (s *Server) listConsoleAlerts(view *console.View, before uint64) (console.A
 		return list, nil
 	}
 	filter := api.AlertFilter{Cluster: view.Filter.Cluster, Tenant: view.Filter.Tenant, Node: view.Filter.Node, Rule: view.Filter.Rule}
-	alerts, err := store.ListAlerts(api.AlertQuery{AlertFilter: filter, Before: before, Newest: console.PageLength + 1})
+	alerts, err := store.ListAlerts(api.AlertQuery{AlertFilter: filter, Before: before, Newest: console.PageLength + 1, SkipExpired: true})
 	list.SetRows(alerts)
 	return list, err
 }

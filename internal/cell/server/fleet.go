@@ -75,7 +75,7 @@ func (s *Server) getFleetStatus(w http.ResponseWriter, r *http.Request) error {
 
 func (s *Server) getFleetAlerts(w http.ResponseWriter, r *http.Request) error {
 	p := readParameters(r)
-	request := p.getFeedRequest()
+	request := p.getFeedRequest(r)
 	cursor, err := fleet.ParseCursor(p.getString("cursor"))
 	if err != nil {
 		return err
