@@ -14,6 +14,8 @@ type ClusterUsage struct {
 	Reason Reason `json:"reason,omitempty"`
 	// Amounts maps an identifier of what a limit counts, and a tenant, to an amount. It is absent for a cluster that has had no action.
 	Amounts map[string]map[string]int64 `json:"amounts,omitzero"`
+	// UncoveredRules lists the rules that the cluster's coverage gaps switch off. Amounts may lack their objects.
+	UncoveredRules []Rule `json:"uncovered_rules,omitempty"`
 }
 
 // LimitState says whether the tenants keep a limit across clusters.
@@ -21,7 +23,7 @@ type LimitState string
 
 // The states.
 const (
-	LimitWithin    LimitState = "within"    // every matching cluster is current, and no tenant is above the limit
+	LimitWithin    LimitState = "within"    // every matching cluster is current and covered, and no tenant is above the limit
 	LimitExceeded  LimitState = "exceeded"  // a tenant is above the limit in the current clusters alone
 	LimitUnchecked LimitState = "unchecked" // neither
 )

@@ -1288,6 +1288,7 @@ components:
       required: [result]
       properties:
         result: {type: string, enum: [clear, violations, unchecked]}
+        disabled_rules: {type: array, items: {type: string}, description: "The rules that were off at some version of the window."}
 
     Alert:
       type: object

@@ -32,6 +32,8 @@ const (
 // Window is the reply of GET /v1/window.
 type Window struct {
 	Result WindowResult `json:"result"`
+	// DisabledRules were off at some version of the window, so Result says nothing about them there.
+	DisabledRules []Rule `json:"disabled_rules,omitempty"`
 }
 
 // VersionRange is the versions from From to To, both included.

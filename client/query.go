@@ -69,9 +69,15 @@ func (c *Client) ScanVerdicts(ctx context.Context, cluster string, from, to int6
 
 // Window summarizes the verdicts of cluster with from <= version <= to.
 func (c *Client) Window(ctx context.Context, cluster string, from, to int64) (api.WindowResult, error) {
+	window, err := c.DescribeWindow(ctx, cluster, from, to)
+	return window.Result, err
+}
+
+// DescribeWindow is Window with the rules that were off, of which its result says nothing.
+func (c *Client) DescribeWindow(ctx context.Context, cluster string, from, to int64) (api.Window, error) {
 	var window api.Window
 	err := c.fetchDocument(ctx, cluster, newQuery("/v1/window", encodeRange(cluster, from, to)), &window)
-	return window.Result, err
+	return window, err
 }
 
 // Findings returns the conditions that hold now in cluster, or in every cluster of the cell if it is empty.

@@ -104,7 +104,8 @@ func TestArchiveOfACellWithOnlyExpiredAlertsHasItsLastSeq(t *testing.T) {
 				require.ErrorContains(t, scanArchive(lastSeq+1), "end at seq 8")
 				require.NoError(t, scanArchive(lastSeq))
 				require.NoError(t, scanArchive(0))
-				require.Zero(t, alertCount)
+				require.EqualValues(t, interruptedSeq, alertCount, "a read from the start gets what the first drain has archived")
+				alertCount = 0
 			}
 
 			// The drain is undone, and the cell raises another alert before the next one.

@@ -36,6 +36,9 @@ func TestCursorOfLostHistoryIsRefused(t *testing.T) {
 	var second api.Alert
 	require.NoError(t, json.Unmarshal([]byte(stdout), &second))
 	runOnCell(t, restored, 0, "alerts", "--after", "2", "--generation", fmt.Sprint(second.Generation))
+	_, stderr := runOnCell(t, restored, 2, "alerts", "--after", "2")
+	require.Contains(t, stderr, "--generation")
+	runOnCell(t, restored, 0, "alerts", "--after", "1")
 	for _, generation := range []uint32{0, first.Generation, second.Generation + 1} {
 		_, stderr := runOnCell(t, restored, 2, "alerts", "--after", "2", "--generation", fmt.Sprint(generation))
 		require.Contains(t, stderr, "409")

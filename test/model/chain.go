@@ -19,7 +19,7 @@ type Chain struct {
 	verdicts               map[int64]api.Verdict
 	// conflicts holds the versions with a source fault, and mixed those with two different copies of a part.
 	conflicts, mixed set[int64]
-	// announced holds the versions that a heartbeat named before the chain had passed them.
+	// announced holds the versions that a heartbeat has named.
 	announced set[int64]
 	// maySkipVersions holds the versions of the snapshots that ReleaseSnapshots has covered.
 	maySkipVersions                                              set[int64]
@@ -59,9 +59,7 @@ func (c *Chain) Receive(next *action.Action) {
 	if next.IsHeartbeat() {
 		c.highestHeartbeat = max(c.highestHeartbeat, next.Version)
 		c.lastHeartbeat, c.isHeartbeatNewer = next.Version, true
-		if next.Version > c.passedVersion {
-			c.announced[next.Version] = true
-		}
+		c.announced[next.Version] = true
 		return
 	}
 	_, hasVerdict := c.verdicts[next.Version]

@@ -187,7 +187,11 @@ func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, v
 		return err
 	}
 	lastSeq := after
-	err := s.store.Scan(prefix.WithNumber(after+1), prefix.PrefixEnd(), func(entry kv.Entry) error {
+	firstSeq := after + 1
+	if after > 0 { // A cursor before a known gap fails before its first line, while the reply can still say why.
+		firstSeq = max(after, stored.ExpiredSeq) + 1
+	}
+	err := s.store.Scan(prefix.WithNumber(firstSeq), prefix.PrefixEnd(), func(entry kv.Entry) error {
 		lines, err := blockDecompressor.DecodeAll(entry.Value, nil)
 		if err != nil {
 			return err

@@ -42,7 +42,8 @@ type ClusterState struct {
 	// DisputedWindows has the versions whose published verdicts a majority of the nodes contradicted.
 	DisputedWindows []api.VersionRange `json:"disputed_windows,omitempty"`
 	// UncoveredWindows has the versions at which the source had lost the coverage of a rule.
-	UncoveredWindows []api.VersionRange `json:"uncovered_windows,omitempty"`
+	UncoveredWindows []api.VersionRange          `json:"uncovered_windows,omitempty"`
+	DisabledRules    cluster.DisabledRuleHistory `json:"disabled_rules,omitempty"`
 	// FindingCounts is set only in the epoch that has the cluster's ledger.
 	FindingCounts []ledger.FindingCount `json:"finding_counts,omitempty"`
 	// ExpiredVersion is the version up to which retention has removed the verdicts.
@@ -138,6 +139,9 @@ func (c *epoch) applyResult(result *cluster.EpochOutcome, firstSeq uint64) (adde
 	}
 	if result.HasCoverage {
 		c.Coverage = result.Coverage
+	}
+	if result.DisabledRules != nil {
+		c.DisabledRules = result.DisabledRules
 	}
 	if result.UncoveredWindows != nil {
 		c.UncoveredWindows = result.UncoveredWindows

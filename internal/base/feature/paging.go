@@ -7,3 +7,13 @@ const DeliveryFailover Gate = Release030
 // RequiredFeedGeneration refuses a cursor without a generation whose seq a restore or a data loss may have used twice.
 // It covers only the losses from its activation on, so an upgrade alone refuses no reader.
 const RequiredFeedGeneration Gate = Release030
+
+// LateHeartbeatCheck makes it a source fault if a heartbeat names a version that the chain has already passed without an
+// action. Faults are part of a result's digest.
+const LateHeartbeatCheck Gate = Release030
+
+// ConfirmedHeartbeats keeps a single heartbeat without a time from ending a source's silence.
+const ConfirmedHeartbeats Gate = Release030
+
+// DisabledRuleHistory records the versions at which each rule was off, so that a window can name it.
+const DisabledRuleHistory Gate = Release030

@@ -19,7 +19,7 @@ func TestHeartbeatThatCommitsLateCountsFromItsArrival(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	leader, followers := c.findRoles()
 	unblock := c.Block(followers[:1], c.names)
-	c.nodes[followers[0]].SubmitAsync(ingest.NewRequest([]action.Action{buildHeartbeat(testCluster, 0)}), func(error) {})
+	c.nodes[followers[0]].SubmitAsync(ingest.NewRequest([]action.Action{c.buildTimedHeartbeat(testCluster, 0)}), func(error) {})
 	c.RunFor(2 * time.Second)
 	unblock()
 	c.RunFor(2 * time.Second)

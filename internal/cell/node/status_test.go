@@ -25,10 +25,17 @@ func (c *testCell) requireReason(expected api.Reason, cluster string, names ...s
 func (c *testCell) sendHeartbeats(version int64, clusters ...string) {
 	c.t.Helper()
 	for _, cluster := range clusters {
-		require.NoError(c.t, c.submitActions("n1", buildHeartbeat(cluster, version)))
+		require.NoError(c.t, c.submitActions("n1", c.buildTimedHeartbeat(cluster, version)))
 		c.RunFor(100 * time.Millisecond)
 		c.requireReason("", cluster, c.names...)
 	}
+}
+
+// buildTimedHeartbeat returns a heartbeat that counts by itself, even after a silence.
+func (c *testCell) buildTimedHeartbeat(cluster string, version int64) action.Action {
+	heartbeat := buildHeartbeat(cluster, version)
+	heartbeat.Time = c.nodes["n1"].GetCellTime().UnixNano()
+	return heartbeat
 }
 
 func TestEveryNodeIsUncheckedWithoutQuorum(t *testing.T) {

@@ -53,6 +53,7 @@ func (s *Server) readClusterUsage(ctx context.Context, listed *api.ClusterStatus
 	name, _ := action.SplitEpoch(listed.Cluster)
 	err := s.node.ReadLedger(ctx, name, func(epoch string, current *ledger.Ledger) {
 		read = api.ClusterUsage{Cluster: epoch, Version: current.Version(), Amounts: current.ListUsage()}
+		read.UncoveredRules = limits.ListUncoveredRules(current.Coverage())
 	})
 	if err == nil {
 		return read

@@ -53,8 +53,13 @@ func (s *Server) getWindow(w http.ResponseWriter, r *http.Request) error {
 			result, err = query.store.Window(query.cluster, query.from, query.to)
 		}
 	}
+	window := api.Window{Result: result}
+	if err == nil {
+		state, _ := query.store.FindCluster(query.cluster)
+		window.DisabledRules = state.DisabledRules.ListRules(query.from, query.to)
+	}
 	if err := s.recheckOwner(query.cluster, err); err != nil {
 		return err
 	}
-	return writeJSON(w, api.Window{Result: result})
+	return writeJSON(w, window)
 }

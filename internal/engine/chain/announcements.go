@@ -34,3 +34,30 @@ func (c *Chain) checkAnnouncements() {
 		}
 	}
 }
+
+// AddLateHeartbeats makes the next admission check the heartbeats of arrivals whose versions the chain has passed.
+func (c *Chain) AddLateHeartbeats(arrivals []Arrival) {
+	state := &c.state
+	for _, arrival := range arrivals {
+		// The history no longer knows the versions up to Horizon, and End has an action.
+		if version := arrival.version; version > state.Horizon && version <= state.Passed && version != state.End && arrival.action.IsHeartbeat() {
+			c.lateHeartbeats = append(c.lateHeartbeats, version)
+		}
+	}
+}
+
+// checkLateHeartbeats reports the faults that checkAnnouncements would have, had the heartbeats arrived in time.
+func (c *Chain) checkLateHeartbeats() error {
+	for _, version := range c.lateHeartbeats {
+		_, hasAction, err := c.findDigest(version)
+		if err != nil {
+			return err
+		}
+		if !hasAction && !c.isInLostWindow(version) {
+			c.addFault(version, api.FaultSkippedVersion)
+			c.output.HasLateArrival = true
+		}
+	}
+	c.lateHeartbeats = nil
+	return nil
+}

@@ -88,6 +88,8 @@ type Chain struct {
 
 	arrivals, sortBuffer []entry
 	output               Output
+	// lateHeartbeats has the passed versions that heartbeats have named since the last admission.
+	lateHeartbeats []int64
 	// ready is the memory of the last Output.Ready.
 	ready []*action.Action
 	// passed has the digests that are not in the history yet.
@@ -197,8 +199,8 @@ func (c *Chain) NeedsSnapshot() bool { return c.IsGapLost() || c.state.HighestFa
 
 // admitArrivals checks the arrivals that the chain has passed against the history, and makes the others wait.
 func (c *Chain) admitArrivals() error {
-	if len(c.arrivals) == 0 {
-		return nil
+	if err := c.checkLateHeartbeats(); err != nil || len(c.arrivals) == 0 {
+		return err
 	}
 	describeArrivals(c.arrivals)
 	c.arrivals, c.sortBuffer = sortEntries(c.arrivals, c.sortBuffer)

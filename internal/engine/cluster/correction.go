@@ -60,7 +60,7 @@ func (c *Cluster) NewCorrection() *Correction {
 		if report := &c.LedgerReport; report.Epoch == e.Name {
 			restated.Documents = Documents{HasCoverage: true, Coverage: report.Coverage, HasFindingCounts: true, FindingCounts: report.FindingCounts}
 		}
-		restated.UncoveredWindows = e.Coverage.Windows
+		restated.UncoveredWindows, restated.DisabledRules = e.Coverage.Windows, e.DisabledRules
 	}
 	return correction
 }
@@ -90,7 +90,7 @@ func (c *Correction) addEpoch(added *EpochOutcome) {
 	window := c.getWindow(restated)
 	restated.append(&EpochOutcome{State: added.State, Documents: Documents{
 		HasCoverage: added.HasCoverage, Coverage: added.Coverage, HasFindingCounts: added.HasFindingCounts, FindingCounts: added.FindingCounts,
-		UncoveredWindows: added.UncoveredWindows,
+		UncoveredWindows: added.UncoveredWindows, DisabledRules: added.DisabledRules,
 	}})
 	window.To = max(window.To, added.State.End)
 	decided := c.decided[added.Cluster]

@@ -7,6 +7,7 @@ import (
 	"github.com/sourcegraph/conc"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 	"github.com/to-harbor/plimsoll/internal/engine/chain"
 )
@@ -27,9 +28,10 @@ type epoch struct {
 	// IsNamed says that the last started input has an arrival or a timeout of this epoch.
 	IsNamed bool `json:"is_named,omitempty"`
 	// IndirectProgress is as in ChainState. It is 0 unless HasGap is set.
-	IndirectProgress int64           `json:"indirect_progress,omitempty"`
-	Heartbeats       heartbeatFilter `json:"heartbeats,omitzero"`
-	Coverage         coverageHistory `json:"coverage,omitzero"`
+	IndirectProgress int64               `json:"indirect_progress,omitempty"`
+	Heartbeats       heartbeatFilter     `json:"heartbeats,omitzero"`
+	Coverage         coverageHistory     `json:"coverage,omitzero"`
+	DisabledRules    DisabledRuleHistory `json:"disabled_rules,omitempty"`
 	// SupersededCount is as in ChainState.
 	SupersededCount int64 `json:"superseded_count,omitempty"`
 	// RestartCount counts the panics in the chain. The last one has lost the versions up to RestartVersion.
@@ -55,6 +57,9 @@ func (c *Cluster) addGroup(group *Group, heartbeatTime int64, outcome *Outcome) 
 	if c.Identity == "" {
 		c.Identity = strings.Clone(group.identity)
 	}
+	if c.hasFeature(feature.ConfirmedHeartbeats) {
+		e.Heartbeats.recordInput(c.state.Clock.UnixMilli(), e.Reported.Highest)
+	}
 	e.Heartbeats.sampleEnd(c.state.Clock.UnixMilli(), e.Reported.End)
 	hasValidHeartbeat := group.hasHeartbeat && e.Heartbeats.acceptGroup(group, heartbeatTime)
 	// A reported heartbeat lets the status read current, which a superseded epoch must not: it evaluates nothing.
@@ -64,6 +69,9 @@ func (c *Cluster) addGroup(group *Group, heartbeatTime int64, outcome *Outcome) 
 	}
 	if e.chain != nil {
 		e.chain.AddBatch(group.arrivals, !hasValidHeartbeat)
+		if group.hasHeartbeat && c.hasFeature(feature.LateHeartbeatCheck) {
+			e.chain.AddLateHeartbeats(group.arrivals)
+		}
 		e.IsDraining = true
 		e.IsNamed = true
 		e.pinned.groups = append(e.pinned.groups, pinnedGroup{group.Memory, group.highestVersion})
@@ -222,7 +230,7 @@ func (c *Cluster) restartChain(e *epoch, start chain.Progress, decided *EpochOut
 	// The old keys are deleted only after the next durable file, so the new chain has another owner.
 	c.garbage.add(kv.NewPrefixSpan(kv.OwnerPrefix(c.getKeySpace().getOwner(e))))
 	*e = epoch{
-		Name: e.Name, Reported: e.Reported, Heartbeats: e.Heartbeats, Coverage: e.Coverage, SupersededCount: e.SupersededCount,
+		Name: e.Name, Reported: e.Reported, Heartbeats: e.Heartbeats, Coverage: e.Coverage, DisabledRules: e.DisabledRules, SupersededCount: e.SupersededCount,
 		RestartCount: e.RestartCount + 1, RestartVersion: state.Passed,
 	}
 	e.chain = chain.New(c.getKeySpace().getOwner(e), c.options.Blocks.store, state)

@@ -186,6 +186,7 @@ func (c *Cluster) applyWork(work *Work, versions []int64, decided *EpochOutcome)
 		previous.Coverage = nil
 	}
 	c.trackCoverage(work, previous.Coverage, decided)
+	c.trackDisabledRules(c.findEpoch(work.Cluster), versions[0], decided)
 	decided.SetVersions(versions, output.Unchecked)
 	return nil
 }

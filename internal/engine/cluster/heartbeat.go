@@ -5,6 +5,13 @@ import "time"
 // maxHeartbeatDelay, in milliseconds, is twice the timeout with which a source sends a heartbeat.
 const maxHeartbeatDelay = 2000
 
+// After minSilence without input, the cluster reads source-silent. Heartbeats that the network has held back arrive
+// within maxBurstDuration, which is half of a source's interval. Both are in milliseconds.
+const (
+	minSilence       = 5000
+	maxBurstDuration = 500
+)
+
 // heartbeatFilter rejects the heartbeats of one epoch that do not show a source which has caught up. Its times are in
 // milliseconds, like Batch.HeartbeatTime.
 type heartbeatFilter struct {
@@ -19,6 +26,23 @@ type heartbeatFilter struct {
 	// All heartbeats since DelayedSince, unless that is 0, have had about the larger DelayedOffset.
 	DelayedOffset int64 `json:"delayed_offset,omitempty"`
 	DelayedSince  int64 `json:"delayed_since,omitempty"`
+	// SilenceEnd, unless it is 0, is when the first input after the last silence arrived, and SilentVersion the highest
+	// version that the source had named before it.
+	SilenceEnd    int64 `json:"silence_end,omitempty"`
+	SilentVersion int64 `json:"silent_version,omitempty"`
+}
+
+// recordInput must precede sampleEnd.
+func (f *heartbeatFilter) recordInput(now, highestVersion int64) {
+	if f.LastInputAt != 0 && now-f.LastInputAt >= minSilence {
+		f.SilenceEnd, f.SilentVersion = now, highestVersion
+	}
+}
+
+// mayBeDelayed reports whether a heartbeat without a time can be a copy from before the source fell silent. A source
+// that is running sends another, which counts.
+func (f *heartbeatFilter) mayBeDelayed(version int64) bool {
+	return f.SilenceEnd != 0 && f.LastInputAt-f.SilenceEnd < maxBurstDuration && version <= f.SilentVersion
 }
 
 // sampleEnd takes the end of the chain before each input of the epoch.
@@ -39,7 +63,10 @@ func (f *heartbeatFilter) acceptGroup(group *Group, receivedAt int64) (isAccepte
 	}
 	for _, arrival := range group.arrivals {
 		if added := arrival.GetAction(); added.IsHeartbeat() && added.Version >= f.MinVersion {
-			isTimely := added.Time == 0 || f.acceptOffset(receivedAt-added.Time/int64(time.Millisecond), receivedAt)
+			isTimely := !f.mayBeDelayed(added.Version)
+			if added.Time != 0 {
+				isTimely = f.acceptOffset(receivedAt-added.Time/int64(time.Millisecond), receivedAt)
+			}
 			isAccepted = isAccepted || isTimely
 		}
 	}

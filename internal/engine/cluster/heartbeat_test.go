@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster/clustertest"
 )
@@ -63,4 +65,32 @@ func TestDelayedHeartbeatRetractsNothing(t *testing.T) {
 	c.deliverHeartbeat(older, 0)
 	c.applyTimeout("a", 0, 0)
 	require.NotEmpty(t, c.applyTimeout("a", 0, 1)[0].LostWindows)
+}
+
+func TestHeartbeatWithoutTimeEndsASilenceOnlyWithASuccessor(t *testing.T) {
+	for version, isFirstCounted := range map[uint64]bool{feature.Release020: true, 0: false} {
+		c := newTestCluster(t, cluster.Options{})
+		c.applyConfigure(cluster.Configure{FeatureVersion: version})
+		require.True(t, c.deliverHeartbeat(newHeartbeat("a", 0), 0))
+		require.True(t, c.deliverHeartbeat(newHeartbeat("a", 0), 4))
+		for range 3 {
+			require.Equal(t, isFirstCounted, c.deliverHeartbeat(newHeartbeat("a", 0), 20), "the network has held back a burst")
+		}
+		require.True(t, c.deliverHeartbeat(newHeartbeat("a", 0), 21))
+		require.True(t, c.deliverHeartbeat(newHeartbeat("a", 7), 40))
+	}
+}
+
+func TestLateHeartbeatOfASkippedVersionIsAFault(t *testing.T) {
+	c := newPublishedCluster(t)
+	c.sendActions(newSafeAction("a", 2, 9), newSnapshot("a", 9, 20))
+	c.sendActions(newHeartbeat("a", 0), newHeartbeat("a", 2), newHeartbeat("a", 9), newHeartbeat("a", 15), newHeartbeat("a", 20))
+	require.Empty(t, c.getState().SourceFaults, "each version has an action, or is in a lost window")
+	c.requireWindow(1, 9, api.WindowClear)
+	for range 2 {
+		c.sendActions(newHeartbeat("a", 5))
+		require.Equal(t, []api.SourceFault{{Version: 5, Kind: api.FaultSkippedVersion}}, c.getState().SourceFaults)
+	}
+	c.requireWindow(1, 9, api.WindowUnchecked)
+	require.True(t, c.getState().NeedsSnapshot)
 }

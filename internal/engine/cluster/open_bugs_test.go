@@ -15,7 +15,6 @@ func TestOpenBugs(t *testing.T) {
 	for name, isCorrect := range map[string]func(*testing.T) bool{
 		"parts of two uploads are not evaluated if no part repeats":     isMixedUploadRefused,
 		"a near stray version without heartbeats loses no later action": isChainContinuedAfterStrayVersion,
-		"a delayed heartbeat without time does not count":               isDelayedHeartbeatIgnored,
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.False(t, isCorrect(t), "the bug is fixed: make this case a regular test")
@@ -42,11 +41,4 @@ func isChainContinuedAfterStrayVersion(t *testing.T) bool {
 	c.timeOutGap(c.getState())
 	c.sendActions(newSafeAction("a", 2, 3))
 	return c.getState().End == 3
-}
-
-func isDelayedHeartbeatIgnored(t *testing.T) bool {
-	c := newTestCluster(t, cluster.Options{})
-	// The source sends both heartbeats at second 0, and stops.
-	require.True(t, c.deliverHeartbeat(newHeartbeat("a", 0), 0))
-	return !c.deliverHeartbeat(newHeartbeat("a", 0), 20)
 }

@@ -90,6 +90,8 @@ type Documents struct {
 	UncoveredWindows []api.VersionRange `json:"uncovered_windows,omitempty"`
 	// CoverageLossVersion, unless it is 0, is the first version from which a further enabled rule had lost its coverage.
 	CoverageLossVersion int64 `json:"coverage_loss_version,omitempty"`
+	// DisabledRules, unless it is nil, replaces the history of the rules that were off.
+	DisabledRules DisabledRuleHistory `json:"disabled_rules,omitempty"`
 	// FindingCounts replaces the counts of the cluster, whatever its epoch, if HasFindingCounts is set.
 	HasFindingCounts bool                  `json:"has_finding_counts,omitempty"`
 	FindingCounts    []ledger.FindingCount `json:"finding_counts,omitempty"`
@@ -97,7 +99,8 @@ type Documents struct {
 
 func (d *Documents) isEmpty() bool {
 	return len(d.Alerts)+len(d.Activations)+len(d.Cleared)+len(d.LostWindows)+len(d.Faults) == 0 &&
-		d.LedgerRestartVersion == 0 && !d.HasCoverage && !d.HasFindingCounts && d.UncoveredWindows == nil && d.CoverageLossVersion == 0
+		d.LedgerRestartVersion == 0 && !d.HasCoverage && !d.HasFindingCounts && d.UncoveredWindows == nil && d.CoverageLossVersion == 0 &&
+		d.DisabledRules == nil
 }
 
 // addLedgerOutput copies the lists of output.
@@ -239,6 +242,9 @@ func (o *EpochOutcome) append(later *EpochOutcome) {
 	}
 	if later.UncoveredWindows != nil {
 		o.UncoveredWindows = later.UncoveredWindows
+	}
+	if later.DisabledRules != nil {
+		o.DisabledRules = later.DisabledRules
 	}
 	o.CoverageLossVersion = cmp.Or(o.CoverageLossVersion, later.CoverageLossVersion)
 	if later.HasFindingCounts {

@@ -57,7 +57,7 @@ func (o *EpochOutcome) removeThrough(version int64) EpochOutcome {
 	head := EpochOutcome{Cluster: o.Cluster, State: o.State}
 	head.State.End = version
 	head.State.Gap = false
-	head.UncoveredWindows = o.UncoveredWindows
+	head.UncoveredWindows, head.DisabledRules = o.UncoveredWindows, o.DisabledRules
 	// The loss must not follow UncoveredWindows, which can end it.
 	head.CoverageLossVersion, o.CoverageLossVersion = o.CoverageLossVersion, 0
 	getItself := func(version int64) int64 { return version }

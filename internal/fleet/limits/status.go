@@ -47,6 +47,9 @@ func BuildStatus(limit *config.FleetLimit, reports []CellReport) api.LimitStatus
 				// A cluster that has just moved can be in the reports of both cells.
 				isCounted[name] = true
 				addShares(tenants, &cluster, amounts)
+				if objects := findUncoveredObjects(limit, cluster.UncoveredRules); objects != "" {
+					status.Unchecked = append(status.Unchecked, fmt.Sprintf("%s (its source cannot read all %s)", cluster.Cluster, objects))
+				}
 			}
 		}
 	}
@@ -57,6 +60,31 @@ func BuildStatus(limit *config.FleetLimit, reports []CellReport) api.LimitStatus
 		status.State = api.LimitUnchecked
 	}
 	return status
+}
+
+// ListUncoveredRules returns api.ClusterUsage.UncoveredRules. A rule that is only partly covered still has its pods and claims.
+func ListUncoveredRules(gaps []action.CoverageGap) (rules []api.Rule) {
+	for _, gap := range gaps {
+		for _, name := range gap.Rules {
+			if _, isPartial := action.ParseGapRule(name); !isPartial {
+				rules = append(rules, api.Rule(name))
+			}
+		}
+	}
+	slices.Sort(rules)
+	return slices.Compact(rules)
+}
+
+// findUncoveredObjects names what limit counts and the source cannot observe, or returns "". A gap names rules, so each
+// kind of object is recognized by a rule that needs all of them and nothing optional.
+func findUncoveredObjects(limit *config.FleetLimit, uncovered []api.Rule) string {
+	switch {
+	case limit.Pool != "" && (slices.Contains(uncovered, api.RuleDeviceConflict) || slices.Contains(uncovered, api.RuleCounterOvercommit)):
+		return "claims and pools"
+	case limit.Resource != "" && slices.Contains(uncovered, api.RuleCounterOvercommit):
+		return "pods and nodes"
+	}
+	return ""
 }
 
 func addShares(tenants map[string]*api.TenantUsage, cluster *api.ClusterUsage, amounts map[string]int64) {
