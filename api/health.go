@@ -22,6 +22,8 @@ type Health struct {
 	MembershipVersion uint64 `json:"membership_version,omitempty"`
 	// MembershipChanging is set until every log has the membership in Members, and every member votes.
 	MembershipChanging bool `json:"membership_changing,omitempty"`
+	// Removed is set on a node that knows that it has been removed from its cell.
+	Removed bool `json:"removed,omitempty"`
 	// BacklogActions is the number of committed actions that the node has yet to evaluate or publish.
 	BacklogActions int64 `json:"backlog_actions"`
 	// FeatureVersion is the format and rule version that is active in the cell.

@@ -1540,6 +1540,7 @@ components:
               phase: {$ref: "#/components/schemas/Phase"}
         membership_version: {type: integer}
         membership_changing: {type: boolean}
+        removed: {type: boolean, description: The node knows that it has been removed from its cell.}
         disk:
           type: object
           properties:

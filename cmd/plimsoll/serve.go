@@ -101,6 +101,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 		NodeName: options.Name, Node: member, Tracker: endpoint.serverOptions.Incidents, Loop: pagingLoop, Clock: environment.Clock,
 		Transport: delivery, AdjustStatus: endpoint.serverOptions.Ownership.AdjustStatus, Logger: logger,
 		Disk: environment.Disk, DataDirectory: options.DataDirectory, MayBeTrialRestore: endpoint.serverOptions.Ownership.IsSilenced,
+		IsDrained: endpoint.serverOptions.Ownership.IsDrained,
 	})
 	member.AdjustStatusMetrics(endpoint.serverOptions.Ownership.AdjustStatus)
 	endpoint.serverOptions.CheckSecrets = delivery.CheckSecrets

@@ -36,6 +36,7 @@ type fixture struct {
 	leader          int
 	featureVersion  uint64
 	isBehind        bool
+	isRemoved       bool
 	hasNoQuorum     bool
 	// cannotCommit makes every proposal time out, while reads still prove a quorum.
 	cannotCommit bool
@@ -114,7 +115,7 @@ func (f *fixture) Status() api.Status {
 }
 
 func (f *fixture) GetHealth() *api.Health {
-	health := &api.Health{Waits: f.waits, FeatureVersion: f.featureVersion}
+	health := &api.Health{Waits: f.waits, FeatureVersion: f.featureVersion, Removed: f.isRemoved}
 	for _, node := range f.nodes {
 		health.Members = append(health.Members, api.Member{Name: node.notifier.NodeName, Reachable: node.machine.IsRunning(), Phase: api.PhaseServing})
 	}

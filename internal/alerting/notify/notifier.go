@@ -60,8 +60,10 @@ type Options struct {
 	Tracker   *incident.Tracker
 	Transport Transport
 	Logger    *slog.Logger
-	// MayBeTrialRestore, unless it is nil, stops delivery while it returns true. For reports of a lost quorum see wasRealCell.
+	// MayBeTrialRestore, unless it is nil, stops delivery while it returns true.
 	MayBeTrialRestore func() bool
+	// IsDrained, unless it is nil, reports that the cell has left its fleet, so that nobody needs to know of a lost quorum.
+	IsDrained func() bool
 	// Disk and DataDirectory keep the reported outages through a restart, unless Disk is nil.
 	Disk          vfs.FS
 	DataDirectory string
@@ -85,12 +87,8 @@ type Notifier struct {
 	outageElapsed   time.Duration
 	reportedOutages []reportedOutage
 	outageWriter    platform.Worker
-	// wasMember says that this process has had quorum as a member. Before that, it can have a membership from before its addition.
-	wasMember bool
-	// wasRealCell says that the cell was no trial restore when this node last had quorum.
-	wasRealCell bool
-	isDraining  bool
-	onDrained   func()
+	isDraining      bool
+	onDrained       func()
 }
 
 // New returns a notifier that does nothing until Start is called.
@@ -99,8 +97,6 @@ func New(options Options) *Notifier {
 	if n.Disk != nil {
 		n.outageWriter = n.Loop.NewWorker("outage-writer", 1)
 		n.loadOutages()
-		_, err := n.Disk.Stat(n.Disk.PathJoin(n.DataDirectory, realCellFileName))
-		n.wasRealCell = err == nil
 	}
 	return n
 }
@@ -137,7 +133,6 @@ func (n *Notifier) scheduleAdvance() {
 // advance starts whatever is due. Every completion schedules it again.
 func (n *Notifier) advance() {
 	n.updateSenders()
-	n.recordRealCell()
 	n.updateOutage()
 	for _, endpointSender := range n.senders {
 		endpointSender.advance()

@@ -8,19 +8,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 )
 
 const (
 	outageFileName = "outages.json"
-	// realCellFileName exists while Notifier.wasRealCell is set. A node that restarts without quorum may have only a
-	// checkpoint from before the directory's confirmation.
-	realCellFileName = "PAGING"
 	// maxReportedOutages bounds the outages whose end dead or removed endpoints have not accepted.
 	maxReportedOutages = 1024
 )
 
-// reportedOutage is an outage of which one endpoint may know the start but not the end. Without quorum it cannot be
+// reportedOutage is an outage whose end one endpoint has yet to accept. Without quorum it cannot be
 // committed, so the node keeps it in a file of its own.
 type reportedOutage struct {
 	// Destination is the digest of the endpoint's URL and mode.
@@ -28,6 +26,9 @@ type reportedOutage struct {
 	Start       time.Time `json:"start"`
 	// Labels are those that an Alertmanager had at the time.
 	Labels map[string]string `json:"labels,omitempty"`
+	// IsStartPending is set until the endpoint has accepted the start, which names Waits.
+	IsStartPending bool       `json:"is_start_pending,omitempty"`
+	Waits          []api.Wait `json:"waits,omitempty"`
 }
 
 // loadOutages reads what an earlier process has reported. A damaged file must not keep the node from paging.
@@ -41,42 +42,32 @@ func (n *Notifier) loadOutages() {
 	}
 }
 
-// recordRealCell updates wasRealCell and its file.
-func (n *Notifier) recordRealCell() {
-	if n.MayBeTrialRestore == nil || !n.hasQuorum() || n.wasRealCell != n.isSuppressed() {
-		return
-	}
-	n.wasRealCell = !n.wasRealCell
-	if n.Disk == nil {
-		return
-	}
-	isRealCell, path := n.wasRealCell, n.Disk.PathJoin(n.DataDirectory, realCellFileName)
-	n.outageWriter.Submit(func() {
-		var err error
-		if isRealCell {
-			err = platform.WriteFile(n.Disk, path, nil)
-		} else {
-			err = n.Disk.Remove(path)
-		}
-		if err != nil {
-			n.Logger.Warn("cannot record whether this cell is a trial restore", "file", realCellFileName, "error", err)
-		}
-	}, func() {})
+// findOutageIndex returns the index of the stored record of the same outage and endpoint, or -1.
+func (n *Notifier) findOutageIndex(record *reportedOutage) int {
+	return slices.IndexFunc(n.reportedOutages, func(known reportedOutage) bool {
+		return known.Destination == record.Destination && known.Start.Equal(record.Start) && maps.Equal(known.Labels, record.Labels)
+	})
 }
 
-// setReported adds or removes an outage. No request waits for the write, because a hung disk may be the outage's cause.
-func (n *Notifier) setReported(changed reportedOutage, isReported bool) {
-	index := slices.IndexFunc(n.reportedOutages, func(known reportedOutage) bool {
-		return known.Destination == changed.Destination && known.Start.Equal(changed.Start) && maps.Equal(known.Labels, changed.Labels)
-	})
-	switch {
-	case isReported == (index >= 0):
-		return
-	case isReported:
-		n.reportedOutages = append(n.reportedOutages[max(0, len(n.reportedOutages)+1-maxReportedOutages):], changed)
-	default:
-		n.reportedOutages = slices.Delete(n.reportedOutages, index, index+1)
+// storeOutage adds or replaces record.
+func (n *Notifier) storeOutage(record reportedOutage) {
+	if index := n.findOutageIndex(&record); index >= 0 {
+		n.reportedOutages[index] = record
+	} else {
+		n.reportedOutages = append(n.reportedOutages[max(0, len(n.reportedOutages)+1-maxReportedOutages):], record)
 	}
+	n.writeOutages()
+}
+
+func (n *Notifier) removeOutage(record *reportedOutage) {
+	if index := n.findOutageIndex(record); index >= 0 {
+		n.reportedOutages = slices.Delete(n.reportedOutages, index, index+1)
+		n.writeOutages()
+	}
+}
+
+// writeOutages does not block, and no request waits for it, because a hung disk may be the outage's cause.
+func (n *Notifier) writeOutages() {
 	if n.Disk == nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
@@ -65,9 +66,57 @@ func TestRefusedStartOfAnOutagePrecedesItsEnd(t *testing.T) {
 	require.Regexp(t, `^\[n0:\d+:quorum_lost n0:\d+:quorum_restored\]$`, runRefusedOutages(t, 1))
 }
 
-func TestOpenBugOnlyTheLastRefusedOutageIsPaged(t *testing.T) {
-	require.Len(t, runRefusedOutages(t, 2), 3, "if both starts arrive, the bug is fixed: update its known issue")
-	t.Skip("expected failure")
+func TestEachRefusedOutageIsPaged(t *testing.T) {
+	require.Regexp(t, `^\[(n0:\d+:quorum_lost n0:\d+:quorum_restored ?){2}\]$`, runRefusedOutages(t, 2))
+}
+
+func TestUnreportedOutageIsPagedAfterARestart(t *testing.T) {
+	for name, reply := range map[string]*Reply{"down": droppedPackets, "paused": {StatusCode: http.StatusGone}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, newWebhookReceiver("pager", ""), newAlertmanagerReceiver("http://am"))
+			f.nodes[1].machine.Kill()
+			f.answer = func(Request) *Reply { return reply }
+			f.raiseAlerts(1)
+			f.world.RunFor(time.Second)
+			f.hasNoQuorum = true
+			f.world.RunFor(2 * time.Minute)
+			f.nodes[0].machine.Kill()
+			f.hasNoQuorum = false
+			f.refuse("none")
+			f.nodes[0].startNotifier()
+			f.world.RunFor(maxPause + time.Minute)
+			require.Regexp(t, `n0:\d+:quorum_lost .*n0:\d+:quorum_restored`, f.takeMessageIDs("pager", 0))
+			var posts []postableAlert
+			for _, request := range f.takeRequests("am", 0) {
+				var alerts []postableAlert
+				require.NoError(t, json.Unmarshal(request.Body, &alerts))
+				if alerts[0].Labels["alertname"] == "PlimsollNoQuorum" && alerts[0].Labels["node"] == "n0" {
+					posts = append(posts, alerts[0])
+				}
+			}
+			require.Len(t, posts, 2)
+			require.True(t, posts[0].EndsAt.After(f.GetCellTime()))
+			require.GreaterOrEqual(t, posts[1].EndsAt.Sub(posts[0].StartsAt), firingDelay)
+			require.True(t, posts[1].EndsAt.Before(f.GetCellTime()))
+		})
+	}
+}
+
+func TestOutageEndsAlthoughItsStartIsAlwaysRefused(t *testing.T) {
+	for _, statusCode := range []int{http.StatusConflict, http.StatusInternalServerError} {
+		f := newFixture(t, newWebhookReceiver("pager", ""))
+		f.nodes[1].machine.Kill()
+		f.answer = func(request Request) *Reply {
+			if strings.HasSuffix(request.MessageID, "lost") {
+				return &Reply{StatusCode: statusCode}
+			}
+			return nil
+		}
+		f.hasNoQuorum = true
+		require.Empty(t, f.takeMessageIDs("pager", 2*time.Minute))
+		f.hasNoQuorum = false
+		require.Regexp(t, `^\[n0:\d+:quorum_restored\]$`, f.takeMessageIDs("pager", time.Minute))
+	}
 }
 
 func TestCellsWithEqualLabelsHaveDistinctAlerts(t *testing.T) {

@@ -2,6 +2,7 @@ package notify
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -20,6 +21,9 @@ const (
 	// failureLogInterval keeps a dead endpoint from filling the log.
 	failureLogInterval = 10 * time.Second
 )
+
+// errRefused is the error of a request whose reply is not 2xx.
+var errRefused = errors.New("the endpoint answered")
 
 // poster sends requests to one endpoint, and obeys its requests for a pause.
 type poster struct {
@@ -41,7 +45,7 @@ func (p *poster) send(request Request, done func(Reply)) {
 	p.Transport.Send(request, func(reply Reply) {
 		p.Loop.Post(func() {
 			if reply.Err == nil && reply.StatusCode/100 != 2 {
-				reply.Err = fmt.Errorf("the endpoint answered with status %d", reply.StatusCode)
+				reply.Err = fmt.Errorf("%w with status %d", errRefused, reply.StatusCode)
 				p.pausedUntil = max(p.pausedUntil, p.Clock.Elapsed()+getRequestedPause(&reply, request.Time))
 			}
 			p.recordOutcome(reply.Err)

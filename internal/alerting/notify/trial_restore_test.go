@@ -21,15 +21,13 @@ func TestTrialRestoreSendsNothing(t *testing.T) {
 }
 
 func TestOnlyTheRealCellReportsALostQuorum(t *testing.T) {
-	for wasTrial, expectedCount := range map[bool]int{true: 0, false: 1} {
+	for isTrial, expectedCount := range map[bool]int{true: 0, false: 1} {
 		f := newFixture(t, newWebhookReceiver("pager", ""))
 		f.nodes[1].machine.Kill()
-		f.nodes[0].notifier.MayBeTrialRestore = func() bool { return wasTrial }
-		f.world.RunFor(time.Second)
-		f.hasNoQuorum = true
 		f.nodes[0].machine.Kill()
+		f.hasNoQuorum = true
 		f.nodes[0].startNotifier()
-		f.nodes[0].notifier.MayBeTrialRestore = func() bool { return true }
+		f.nodes[0].notifier.MayBeTrialRestore = func() bool { return isTrial }
 		require.Len(t, f.takeMessageIDs("pager", 2*time.Minute), expectedCount)
 	}
 }

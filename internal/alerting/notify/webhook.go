@@ -17,10 +17,6 @@ const webhookConcurrency = 16
 // webhook implements Standard Webhooks.
 type webhook struct {
 	*poster
-	// acceptedOutageStart identifies the last outage whose start was accepted.
-	acceptedOutageStart time.Time
-	// refusedOutage is the last outage whose start was sent, while no attempt has succeeded.
-	refusedOutage  outage
 	reconciliation reconciliation
 }
 
@@ -64,26 +60,10 @@ func (w *webhook) sendOutage(reported outage, done func(error)) {
 	switch {
 	case w.endpoint.Webhook.GetMode() == config.WebhookWatchdog || reported.start.IsZero():
 		done(nil)
-	case reported.isEnded && reported.start.Equal(w.refusedOutage.start):
-		w.sendOutage(w.refusedOutage, func(err error) {
-			if err != nil {
-				done(err)
-				return
-			}
-			w.sendNodeMessage(api.NotificationQuorumRestored, reported.start, nil, done)
-		})
 	case reported.isEnded:
 		w.sendNodeMessage(api.NotificationQuorumRestored, reported.start, nil, done)
-	case reported.start.Equal(w.acceptedOutageStart):
-		done(nil)
 	default:
-		w.refusedOutage = reported
-		w.sendNodeMessage(api.NotificationQuorumLost, reported.start, reported.waits, func(err error) {
-			if err == nil {
-				w.acceptedOutageStart, w.refusedOutage = reported.start, outage{}
-			}
-			done(err)
-		})
+		w.sendNodeMessage(api.NotificationQuorumLost, reported.start, reported.waits, done)
 	}
 }
 

@@ -47,6 +47,8 @@ type Options struct {
 	Logger       *slog.Logger
 	// MayBeTrialRestore keeps a copy of a running cell from notifying that cell's receivers.
 	MayBeTrialRestore func() bool
+	// IsDrained keeps a cell that has left its fleet from reporting a lost quorum.
+	IsDrained func() bool
 	// Disk and DataDirectory are those of the node.
 	Disk          vfs.FS
 	DataDirectory string
@@ -64,7 +66,7 @@ func Start(options Options) *Service {
 	notifier := notify.New(notify.Options{
 		NodeName: options.NodeName, Loop: options.Loop, Clock: options.Clock, Cell: local, Tracker: options.Tracker,
 		Transport: options.Transport, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		Disk: options.Disk, DataDirectory: options.DataDirectory, MayBeTrialRestore: options.MayBeTrialRestore,
+		Disk: options.Disk, DataDirectory: options.DataDirectory, MayBeTrialRestore: options.MayBeTrialRestore, IsDrained: options.IsDrained,
 	})
 	options.Loop.Post(notifier.Start)
 	timers := &reviewer{cell: local, tracker: options.Tracker, loop: options.Loop, clock: options.Clock}

@@ -12,6 +12,7 @@ func (n *Node) describeHealth(replication replica.Status) *api.Health {
 		Phase: n.determinePhase(replication), AwaitedPeers: replication.AwaitedPeers, Warnings: n.listWarnings(replication),
 		Disk:               n.disk.status,
 		MembershipVersion:  replication.MembershipVersion,
+		Removed:            replication.IsRemoved,
 		MembershipChanging: !replication.IsRecovering && !replication.IsMembershipFinalized,
 	}
 	if len(replication.AwaitedPeers) > 0 {
@@ -73,6 +74,7 @@ func (n *Node) listWarnings(replication replica.Status) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf(format, values...))
 		}
 	}
+	warnIf(replication.IsRemoved, "this node has been removed from its cell, and can be stopped")
 	warnIf(replication.DiskError != nil, "the log cannot be written: %v", replication.DiskError)
 	for _, wait := range replication.Waits {
 		warnings = append(warnings, wait.Describe())

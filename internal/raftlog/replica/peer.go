@@ -92,6 +92,9 @@ func (s *Set) updatePeers() {
 		peers = append(peers, cmp.Or(s.getPeer(name), &peer{name: name, raftID: getRaftID(name), heardAtTick: -electionTicks}))
 	}
 	s.peers = peers
+	for name, former := range s.formerMembers {
+		addresses[name] = cmp.Or(addresses[name], former.address)
+	}
 	s.environment.Network.SetPeers(addresses)
 }
 
@@ -222,6 +225,9 @@ func (s *Set) handleNotice(name string, sender header, n notice) {
 	}
 	if s.state.Cell != nil && n.Membership.Version > s.newestMembership.Version {
 		s.adoptMembership(n.Membership)
+	}
+	if s.state.Cell != nil && sender.CellID == s.getCellID() {
+		s.answerFormerMember(name, n.Membership)
 	}
 	// The commits of a node whose disk was revoked can contradict the cell's.
 	if s.isActive() && sender.CellID == s.getCellID() && sender.Incarnations[name] == s.state.Incarnations[name] {

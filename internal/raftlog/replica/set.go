@@ -55,9 +55,11 @@ type Set struct {
 	peers []*peer
 	// newestMembership is the newest committed one that this node has heard of, which its groups may not have yet.
 	newestMembership Membership
-	health           health
-	history          stallHistory
-	requests         requestTable
+	// formerMembers has the removed nodes that have recently announced an older membership, by name.
+	formerMembers map[string]formerMember
+	health        health
+	history       stallHistory
+	requests      requestTable
 
 	tickCount int64
 	// soleRecoveryTick is the first tick at which a recovery without peers may finish.
@@ -97,6 +99,7 @@ func Open(environment platform.Platform, options Options) (*Set, error) {
 	s := &Set{
 		options: options, environment: environment, logger: options.Logger, proof: proof,
 		initialPeerSettings: map[string]cellSettings{},
+		formerMembers:       map[string]formerMember{},
 		history:             stallHistory{silenceTicks: electionTicks},
 		requests:            requestTable{byID: map[uint64]*request{}},
 	}
@@ -195,6 +198,7 @@ func (s *Set) tick() {
 	if !s.hasFailed {
 		s.tickSoleRound()
 		s.tickWait()
+		s.tickRemoval()
 		s.sendProbes()
 	}
 	s.tickShutdown()

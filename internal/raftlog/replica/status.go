@@ -26,6 +26,8 @@ type Status struct {
 	MembershipVersion uint64
 	// IsMembershipFinalized is set if every group has that membership and no member is a learner.
 	IsMembershipFinalized bool
+	// IsRemoved is set once this node knows that it is no member any more, even if Members still lists it.
+	IsRemoved bool
 	// ConnectedPeers names the peers with which messages currently pass in both directions.
 	ConnectedPeers []string
 	// ImpairedPeers names those of them whose link is slow or drops large packets.
@@ -60,6 +62,7 @@ func (s *Set) GetStatus() Status {
 		MembershipVersion:     control.getMembership().Version,
 		Members:               members,
 		IsMembershipFinalized: len(members) > 0 && len(control.voters) == len(members) && s.isMembershipUniform(),
+		IsRemoved:             s.isRemoved(),
 		IsDiskSlow:            s.isDiskSlow(),
 		DiskError:             s.log.GetWriteError(),
 		LogBytes:              s.log.GetSize(),
