@@ -19,6 +19,31 @@ type AuditReport struct {
 	IsReceiving bool             `json:"is_receiving,omitempty"`
 	Writes      []ForeignWrite   `json:"writes,omitempty"`
 	Deletions   []AuditedVersion `json:"deletions,omitempty"`
+	// Receiver replaces IsReceiving once a reply has had AcceptsReceiver.
+	Receiver *AuditReceiverState `json:"receiver,omitempty"`
+}
+
+// AuditRetryPeriod is just below the 81.25 s after which an API server with the default backoff can drop a batch.
+const AuditRetryPeriod = 80 * time.Second
+
+// AuditReceiverState describes one process that receives an audit stream. It reports at least every 20 s.
+type AuditReceiverState struct {
+	// ID differs for each process.
+	ID string `json:"id"`
+	// Reception is nil until its first batch.
+	Reception *AuditReception `json:"reception,omitempty"`
+	// PendingCount is the number of suspected writes that only its memory holds, and DroppedCount of those that it has
+	// discarded since its start.
+	PendingCount int `json:"pending_count,omitempty"`
+	DroppedCount int `json:"dropped_count,omitempty"`
+	// IsStopping marks its last report.
+	IsStopping bool `json:"is_stopping,omitempty"`
+}
+
+// AuditReception is a run of batches that were at most AuditRetryPeriod apart. Ages need no agreement between clocks.
+type AuditReception struct {
+	StartAgeMilliseconds int64 `json:"start_age_ms"`
+	EndAgeMilliseconds   int64 `json:"end_age_ms"`
 }
 
 // ForeignWrite is a write by a tenant into a namespace that it does not own.
@@ -46,6 +71,8 @@ type AuditedVersion struct {
 type AuditReply struct {
 	// CheckedVersion is the version after which the cell has ignored the deletions. Send those again later.
 	CheckedVersion int64 `json:"checked_version"`
+	// AcceptsReceiver says that every node of the cell accepts AuditReport.Receiver.
+	AcceptsReceiver bool `json:"accepts_receiver,omitempty"`
 }
 
 // AuditedDeletion names the user whose deletion raised an alert.

@@ -1248,6 +1248,24 @@ components:
         is_receiving: {type: boolean, description: The audit stream has just delivered an event of any kind.}
         writes: {type: array, items: {$ref: "#/components/schemas/ForeignWrite"}}
         deletions: {type: array, items: {$ref: "#/components/schemas/AuditedVersion"}}
+        receiver: {$ref: "#/components/schemas/AuditReceiverState"}
+    AuditReceiverState:
+      type: object
+      description: One process that receives the stream. It replaces is_receiving once a reply has had accepts_receiver, and is sent at least every 20 s.
+      required: [id]
+      properties:
+        id: {type: string, description: Differs for each process.}
+        reception: {$ref: "#/components/schemas/AuditReception"}
+        pending_count: {type: integer, minimum: 0, description: The suspected writes that only its memory holds.}
+        dropped_count: {type: integer, minimum: 0, description: The suspected writes that it has discarded since its start.}
+        is_stopping: {type: boolean}
+    AuditReception:
+      type: object
+      description: The newest run of batches that were at most 80 s apart.
+      required: [start_age_ms, end_age_ms]
+      properties:
+        start_age_ms: {$ref: "#/components/schemas/Count"}
+        end_age_ms: {$ref: "#/components/schemas/Count"}
     ForeignWrite:
       type: object
       required: [id, time, user, tenant, namespace, request]
@@ -1270,6 +1288,7 @@ components:
       required: [checked_version]
       properties:
         checked_version: {$ref: "#/components/schemas/Count", description: Deletions after this version were ignored. Send them again later.}
+        accepts_receiver: {type: boolean}
     AuditedDeletion:
       type: object
       required: [alert_id, user]

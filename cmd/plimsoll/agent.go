@@ -157,12 +157,13 @@ func (f *agentFlags) runAgent(ctx context.Context) error {
 		defer cell.Close()
 	}
 	if f.audit.listen != "" {
-		receiver, err := f.audit.startReceiver(ctx, audit.Options{
+		receiver, stopReceiver, err := f.audit.startReceiver(ctx, audit.Options{
 			Cluster: options.Cluster, Cell: cell, Client: apiServer.GetMetadataClient(), Mapping: source.Options, Logger: options.Logger,
 		})
 		if err != nil {
 			return err
 		}
+		defer stopReceiver()
 		options.Monitor.AddComponent(receiver)
 	}
 	if f.listen != "" {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -42,18 +43,18 @@ func parsePatterns(flagName string, texts []string) (patterns []audit.Pattern, e
 	return patterns, nil
 }
 
-// startReceiver completes options from the flags, and serves the webhook until ctx ends.
-func (f *auditFlags) startReceiver(ctx context.Context, options audit.Options) (receiver *audit.Receiver, err error) {
+// startReceiver completes options from the flags, and serves the webhook until ctx ends or stop is called.
+func (f *auditFlags) startReceiver(ctx context.Context, options audit.Options) (receiver *audit.Receiver, stop func(), err error) {
 	options.TokenPath = f.tokenPath
 	options.Identities.PlatformGroups = f.platformGroups
 	if options.Identities.Users, err = parsePatterns("--tenant-user", f.users); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if options.Identities.Groups, err = parsePatterns("--tenant-group", f.groups); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if _, err := security.ReadSecretFile(f.tokenPath); err != nil {
-		return nil, fmt.Errorf("--audit-token-file: %w", err)
+		return nil, nil, fmt.Errorf("--audit-token-file: %w", err)
 	}
 	// Each handshake reads the files, so replacing them rotates the certificate.
 	loadCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
@@ -61,19 +62,22 @@ func (f *auditFlags) startReceiver(ctx context.Context, options audit.Options) (
 		return &certificate, err
 	}
 	if _, err := loadCertificate(nil); err != nil {
-		return nil, fmt.Errorf("--audit-cert and --audit-key: %w", err)
+		return nil, nil, fmt.Errorf("--audit-cert and --audit-key: %w", err)
 	}
 	listener, err := tls.Listen("tcp", f.listen, &tls.Config{GetCertificate: loadCertificate, MinVersion: tls.VersionTLS13})
 	if err != nil {
-		return nil, fmt.Errorf("--audit-listen: %w", err)
+		return nil, nil, fmt.Errorf("--audit-listen: %w", err)
 	}
 	receiver = audit.NewReceiver(options)
 	server := &http.Server{Handler: receiver, ReadTimeout: audit.RequestTimeout}
 	// Serve returns only after Close, or if the listener fails, which the cluster's coverage then shows.
 	go func() { _ = server.Serve(listener) }()
-	go func() {
-		defer server.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
 		receiver.Run(ctx)
-	}()
-	return receiver, nil
+		_ = server.Close() // The API server retries the batches that this interrupts.
+		receiver.Stop(context.WithoutCancel(ctx))
+	})
+	return receiver, func() { cancel(); running.Wait() }, nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/zeebo/xxh3"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -19,8 +20,6 @@ import (
 const (
 	// auditTimeout exceeds the 30 s for which an API server batches its events by default, with room for retries.
 	auditTimeout = 2 * time.Minute
-	// auditRetryPeriod is just below the 81.25 s after which an API server with the default backoff can drop a batch.
-	auditRetryPeriod = 80 * time.Second
 	// outageDisplayPeriod is how long the coverage shows an outage of the audit stream after its end.
 	outageDisplayPeriod = 24 * time.Hour
 	// maxSeenWrites and maxClusterDeletions bound an Audit, and maxRecordDeletions bounds api.Incident.Deletions.
@@ -33,7 +32,7 @@ const (
 type Audit struct {
 	// ReceivedAt is the cell time at which the stream was last known to deliver.
 	ReceivedAt time.Time `json:"received_at,omitzero"`
-	// OutageStart and OutageEnd are the newest two values of ReceivedAt that were over AuditUpdate.RetryPeriod apart.
+	// OutageStart and OutageEnd bound the newest interruption of over AuditUpdate.RetryPeriod, or a receiver's loss of writes.
 	OutageStart time.Time `json:"outage_start,omitzero"`
 	OutageEnd   time.Time `json:"outage_end,omitzero"`
 	// IsTimeoutReported is set once the absence of events since ReceivedAt has paged.
@@ -44,6 +43,8 @@ type Audit struct {
 	// time counts as seen: it is part of a storm by that tenant, which has paged.
 	EvictedUntil map[uint64]time.Time  `json:"evicted_until,omitempty"`
 	Deletions    []api.AuditedDeletion `json:"deletions,omitempty"`
+	// Receivers has the running processes that have reported, by api.AuditReceiverState.ID.
+	Receivers map[string]auditReceiver `json:"receivers,omitempty"`
 }
 
 // seenWrite has the hashes of the ID and of the tenant of an api.ForeignWrite.
@@ -62,7 +63,8 @@ type AuditUpdate struct {
 	Writes     []api.ForeignWrite `json:"writes,omitempty"`
 	Deletions  []AlertedDeletion  `json:"deletions,omitempty"`
 	// RetryPeriod is set by ProposeAuditUpdate. It is explicit, so that earlier commands replay unchanged, with auditTimeout.
-	RetryPeriod time.Duration `json:"retry_period,omitempty"`
+	RetryPeriod time.Duration        `json:"retry_period,omitempty"`
+	Receiver    *AuditReceiverUpdate `json:"receiver,omitempty"`
 }
 
 // AlertedDeletion is a deletion with the conditions in the evidence of its alert.
@@ -73,7 +75,7 @@ type AlertedDeletion struct {
 
 // ProposeAuditUpdate returns once update is applied.
 func ProposeAuditUpdate(ctx context.Context, proposer Proposer, update *AuditUpdate) error {
-	update.RetryPeriod = auditRetryPeriod
+	update.RetryPeriod = api.AuditRetryPeriod
 	return proposer.Propose(ctx, MachineName, encodeJSON(command{Audit: update}))
 }
 
@@ -83,7 +85,16 @@ func (s *State) applyAuditUpdate(update *AuditUpdate) error {
 		return fmt.Errorf("%w: cluster %s is moving, or is not attached to this cell", ErrConflict, update.Cluster)
 	}
 	audit := *cmp.Or(tracked.Audit, &Audit{})
-	audit.recordReception(update.ReceivedAt, cmp.Or(update.RetryPeriod, auditTimeout))
+	audit.recordReception(update.ReceivedAt, update.ReceivedAt, cmp.Or(update.RetryPeriod, auditTimeout))
+	if receiver := update.Receiver; receiver != nil {
+		// An older batch ends no timeout. Each report would date it a little differently, and so page again.
+		if run := receiver.Reception; run != nil && time.Duration(run.EndAgeMilliseconds)*time.Millisecond < auditTimeout {
+			audit.recordReception(receiver.subtractAge(run.StartAgeMilliseconds), receiver.subtractAge(run.EndAgeMilliseconds), update.RetryPeriod)
+		}
+		if lostSince := audit.recordReceiver(receiver, update.RetryPeriod); !lostSince.IsZero() {
+			s.reportAuditLoss(update.Cluster, tracked, &audit, lostSince)
+		}
+	}
 	for index := range update.Writes {
 		write := &update.Writes[index]
 		if s.isPermitted(update.Cluster, write) {
@@ -102,15 +113,16 @@ func (s *State) applyAuditUpdate(update *AuditUpdate) error {
 	return nil
 }
 
-func (a *Audit) recordReception(at time.Time, retryPeriod time.Duration) {
-	if !at.After(a.ReceivedAt) {
+// recordReception records that the stream has delivered without interruption from start to end.
+func (a *Audit) recordReception(start, end time.Time, retryPeriod time.Duration) {
+	if !end.After(a.ReceivedAt) {
 		return
 	}
-	if !a.ReceivedAt.IsZero() && at.Sub(a.ReceivedAt) > retryPeriod {
+	if !a.ReceivedAt.IsZero() && start.Sub(a.ReceivedAt) > retryPeriod {
 		a.OutageStart = a.ReceivedAt
-		a.OutageEnd = at
+		a.OutageEnd = start
 	}
-	a.ReceivedAt = at
+	a.ReceivedAt = end
 	a.IsTimeoutReported = false
 }
 
@@ -233,11 +245,14 @@ func (a *Audit) adjustCoverage(gaps []action.CoverageGap, now time.Time) []actio
 	}
 	rule := []string{string(api.RuleCrossTenantWrite)}
 	gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap action.CoverageGap) bool { return slices.Equal(gap.Rules, rule) })
+	if count := a.countPendingWrites(); count > 0 {
+		gaps = append(gaps, action.CoverageGap{Reason: fmt.Sprintf("the check of %s is pending", english.Plural(count, "suspected write", ""))})
+	}
 	if a.hasTimedOut(now) {
 		return append(gaps, action.CoverageGap{Reason: "no audit event has arrived since " + a.ReceivedAt.Format(time.RFC3339), Rules: rule})
 	}
 	if a.hasOutage(now) {
-		gaps = append(gaps, action.CoverageGap{Reason: fmt.Sprintf("writers may be unknown from %s to %s, when no audit event arrived",
+		gaps = append(gaps, action.CoverageGap{Reason: fmt.Sprintf("writers may be unknown from %s to %s, when audit events did not arrive or were lost",
 			a.OutageStart.Format(time.RFC3339), a.OutageEnd.Format(time.RFC3339))})
 	}
 	return append(gaps, action.CoverageGap{Reason: "writers are known from the audit stream only, whose events can be late or lost"})

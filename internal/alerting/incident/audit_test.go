@@ -202,10 +202,3 @@ func TestAuditCommandWithoutRetryPeriodReplaysUnchanged(t *testing.T) {
 		require.Equal(t, interval > 2*time.Minute, c.hasAuditOutage())
 	}
 }
-
-// TestOpenBugOutageOfTheCellIsAnAuditOutage is an expected failure. The agent has kept every write while the cell was down.
-func TestOpenBugOutageOfTheCellIsAnAuditOutage(t *testing.T) {
-	require.False(t, newInterruptedCell(t, 30*time.Second).hasAuditOutage())
-	require.True(t, newInterruptedCell(t, 130*time.Second).hasAuditOutage(), "the bug is fixed")
-	t.Skip("expected failure: has_audit_outage gives the exit code 4")
-}

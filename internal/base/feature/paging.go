@@ -17,3 +17,7 @@ const ConfirmedHeartbeats Gate = Release030
 
 // DisabledRuleHistory records the versions at which each rule was off, so that a window can name it.
 const DisabledRuleHistory Gate = Release030
+
+// AuditReceivers lets each agent state what its audit receiver has received and holds, and the cell keep that. A node of
+// an earlier release refuses such a report.
+const AuditReceivers Gate = Release030

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -12,10 +14,14 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 // maxAuditReportBytes holds api.MaxAuditItems writes whose every byte is escaped.
 const maxAuditReportBytes = 1 << 20
+
+// maxAuditReceptionAge keeps an age within a time.Duration.
+const maxAuditReceptionAge = 100 * 365 * 24 * time.Hour
 
 func (s *Server) postAuditReport(w http.ResponseWriter, r *http.Request) error {
 	name := r.PathValue("cluster")
@@ -41,18 +47,25 @@ func (s *Server) postAuditReport(w http.ResponseWriter, r *http.Request) error {
 	if report.IsReceiving {
 		update.ReceivedAt = s.node.GetCellTime().UTC()
 	}
+	acceptsReceiver := feature.Version(max(status.FeatureVersion, feature.Release020)).Has(feature.AuditReceivers)
+	if report.Receiver != nil && !acceptsReceiver {
+		return newHTTPError(http.StatusBadRequest, "receiver needs feature version %d, which is active only once every node is upgraded", feature.AuditReceivers)
+	}
+	if report.Receiver != nil {
+		update.Receiver = &incident.AuditReceiverUpdate{AuditReceiverState: *report.Receiver, At: s.node.GetCellTime().UTC()}
+	}
 	var err error
 	if update.Deletions, err = s.listAlertedDeletions(&newest, report.Deletions); err != nil {
 		return err
 	}
-	if report.IsReceiving || len(update.Writes)+len(update.Deletions) > 0 {
+	if report.IsReceiving || report.Receiver != nil || len(update.Writes)+len(update.Deletions) > 0 {
 		ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 		defer cancel()
 		if err := incident.ProposeAuditUpdate(ctx, s.node, &update); err != nil {
 			return newHTTPError(http.StatusServiceUnavailable, "store the audit report: %w", err)
 		}
 	}
-	return writeJSON(w, api.AuditReply{CheckedVersion: newest.CheckedVersion})
+	return writeJSON(w, api.AuditReply{CheckedVersion: newest.CheckedVersion, AcceptsReceiver: acceptsReceiver})
 }
 
 func validateAuditReport(report *api.AuditReport) error {
@@ -60,6 +73,14 @@ func validateAuditReport(report *api.AuditReport) error {
 		return newHTTPError(http.StatusRequestEntityTooLarge, "the report has %d writes and deletions; the limit is %d", count, api.MaxAuditItems)
 	}
 	isInvalid := func(text string) bool { return text == "" || len(text) > api.MaxAuditTextBytes }
+	if state := report.Receiver; state != nil {
+		run := cmp.Or(state.Reception, &api.AuditReception{})
+		if isInvalid(state.ID) || min(state.PendingCount, state.DroppedCount) < 0 || state.PendingCount > math.MaxInt32 ||
+			run.EndAgeMilliseconds < 0 || run.StartAgeMilliseconds < run.EndAgeMilliseconds || run.StartAgeMilliseconds > maxAuditReceptionAge.Milliseconds() {
+			return newHTTPError(http.StatusBadRequest, "receiver: expected an id of 1 to %d bytes, counts from 0, and 0 <= end_age_ms <= start_age_ms <= %d",
+				api.MaxAuditTextBytes, maxAuditReceptionAge.Milliseconds())
+		}
+	}
 	for index, write := range report.Writes {
 		required := []string{write.ID, write.User, write.Tenant, write.Namespace, write.Request}
 		if write.Time.IsZero() || len(write.Owner) > api.MaxAuditTextBytes || slices.ContainsFunc(required, isInvalid) {

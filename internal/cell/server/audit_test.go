@@ -25,6 +25,13 @@ func TestAuditReportOpensIncidentOrIsRefusedWithItsCause(t *testing.T) {
 	requireReply(t, post(`{"deletions":[{"version":1}]}`), http.StatusBadRequest, "deletions[0]")
 	requireReply(t, post(`{"deletions":[`+strings.Repeat(`{},`, api.MaxAuditItems)+`{}]}`), http.StatusRequestEntityTooLarge, "the limit is 32")
 
+	require.Eventually(t, func() bool { return strings.Contains(post(`{}`).body, `"accepts_receiver":true`) }, waitTimeout, pollInterval)
+	for _, state := range []string{`{}`, `{"id":"a","pending_count":-1}`, `{"id":"a","reception":{"start_age_ms":1,"end_age_ms":2}}`} {
+		requireReply(t, post(`{"receiver":`+state+`}`), http.StatusBadRequest, "receiver: expected")
+	}
+	requireReply(t, post(`{"receiver":{"id":"a","pending_count":2,"reception":{"start_age_ms":9,"end_age_ms":2}}}`), http.StatusOK, `"accepts_receiver":true`)
+	requireReply(t, s.sendRequest("GET /v1/status", nil), http.StatusOK, "the check of 2 suspected writes is pending")
+
 	reply, err := s.client.SendAuditReport(t.Context(), "eu-1", api.AuditReport{
 		Writes:    []api.ForeignWrite{{ID: "1", Time: time.Now(), User: "alice", Tenant: "acme", Namespace: "web", Request: "create pods"}},
 		Deletions: []api.AuditedVersion{{Version: 1, User: "bob"}, {Version: 1000, User: "bob"}},

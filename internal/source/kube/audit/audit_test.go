@@ -31,10 +31,11 @@ const operatorName = "system:serviceaccount:acme:operator"
 // fixture is a receiver whose watch has delivered the namespaces acme and globex, and its cell.
 type fixture struct {
 	*Receiver
-	t              *testing.T
-	reports        []api.AuditReport
-	cellError      error
-	checkedVersion int64
+	t               *testing.T
+	reports         []api.AuditReport
+	cellError       error
+	checkedVersion  int64
+	acceptsReceiver bool
 }
 
 func newNamespace(name, tenant string) *metav1.PartialObjectMetadata {
@@ -62,7 +63,7 @@ func newFixture(t *testing.T, liveNamespaces ...runtime.Object) *fixture {
 
 func (f *fixture) SendAuditReport(_ context.Context, _ string, report api.AuditReport) (api.AuditReply, error) {
 	f.reports = append(f.reports, report)
-	return api.AuditReply{CheckedVersion: f.checkedVersion}, f.cellError
+	return api.AuditReply{CheckedVersion: f.checkedVersion, AcceptsReceiver: f.acceptsReceiver}, f.cellError
 }
 
 // newEvent returns a write of acme's operator, one minute ago.
@@ -151,7 +152,7 @@ func TestBatchIsAcknowledgedOnlyIfAuthenticatedValidAndStored(t *testing.T) {
 	require.Contains(t, f.post("secret", []byte(`"`+strings.Repeat("x", maxBatchBytes))).Body.String(), "too large")
 	f.cellError = errors.New("no quorum")
 	require.Equal(t, http.StatusServiceUnavailable, f.postEvent(newEvent("create", "globex")))
-	require.Zero(t, f.receivedAt.Load())
+	require.Zero(t, f.reception.lastBatchTime)
 }
 
 func TestDeletionIsSentUntilItsVersionIsChecked(t *testing.T) {
@@ -198,12 +199,14 @@ func TestWritesThatAStoppingAPIServerFlushesAreCheckedAtItsReturn(t *testing.T) 
 		require.Error(t, f.processEvents(t.Context(), events))
 		require.Error(t, f.sendPending(t.Context()))
 	}
-	require.Empty(t, f.reports)
+	require.Equal(t, make([]api.AuditReport, 2), f.reports, "a cell that accepts no state learns nothing")
+	f.reports = nil
 	isStopped = false
 	for range 2 {
 		require.NoError(t, f.sendPending(t.Context()))
 	}
-	require.Len(t, f.reports, 1)
-	require.Len(t, f.reports[0].Writes, 1)
-	require.Equal(t, "globex", f.reports[0].Writes[0].Namespace)
+	require.Len(t, f.reports, 2)
+	require.Zero(t, f.reports[0])
+	require.Len(t, f.reports[1].Writes, 1)
+	require.Equal(t, "globex", f.reports[1].Writes[0].Namespace)
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -23,14 +24,18 @@ var errBacklogPending = errors.New("the cell has not stored earlier writes yet")
 type writeBacklog struct {
 	mutex  sync.Mutex
 	writes map[string]api.ForeignWrite
+	// droppedCount counts the writes that found it full, or have expired in it.
+	droppedCount atomic.Int64
 }
 
 func (b *writeBacklog) addWrites(writes []api.ForeignWrite) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, write := range writes {
-		if len(b.writes) < maxBacklogWrites {
+		if _, isKnown := b.writes[write.ID]; isKnown || len(b.writes) < maxBacklogWrites {
 			b.writes[write.ID] = write
+		} else {
+			b.droppedCount.Add(1)
 		}
 	}
 }
@@ -43,17 +48,19 @@ func (b *writeBacklog) removeWrites(writes []api.ForeignWrite) {
 	}
 }
 
-func (b *writeBacklog) isEmpty() bool {
+func (b *writeBacklog) countWrites() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return len(b.writes) == 0
+	return len(b.writes)
 }
 
 // listWrites drops the writes that are older than api.MaxAuditAge, and returns the others, oldest first.
 func (b *writeBacklog) listWrites() []api.ForeignWrite {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	countBefore := len(b.writes)
 	maps.DeleteFunc(b.writes, func(_ string, write api.ForeignWrite) bool { return time.Since(write.Time) > api.MaxAuditAge })
+	b.droppedCount.Add(int64(countBefore - len(b.writes)))
 	return slices.SortedFunc(maps.Values(b.writes), func(first, second api.ForeignWrite) int { return first.Time.Compare(second.Time) })
 }
 
@@ -61,7 +68,7 @@ func (b *writeBacklog) listWrites() []api.ForeignWrite {
 // known to fail, so that later batches get one of batchSlots.
 func (r *Receiver) storeWrites(ctx context.Context, writes []api.ForeignWrite) error {
 	err := errBacklogPending
-	if len(writes) == 0 || r.backlog.isEmpty() {
+	if len(writes) == 0 || r.backlog.countWrites() == 0 {
 		err = r.sendWrites(ctx, writes)
 	}
 	if err != nil {
@@ -74,7 +81,7 @@ func (r *Receiver) storeWrites(ctx context.Context, writes []api.ForeignWrite) e
 // sendWrites removes from the backlog each of writes that the cell stores or refuses as invalid.
 func (r *Receiver) sendWrites(ctx context.Context, writes []api.ForeignWrite) error {
 	for chunk := range slices.Chunk(writes, api.MaxAuditItems) {
-		_, err := r.options.Cell.SendAuditReport(ctx, r.options.Cluster, api.AuditReport{Writes: chunk})
+		_, err := r.sendReport(ctx, api.AuditReport{Writes: chunk})
 		if err == nil || client.GetStatusCode(err) == http.StatusBadRequest {
 			r.backlog.removeWrites(chunk)
 		}

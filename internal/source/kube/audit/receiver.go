@@ -4,6 +4,7 @@ package audit
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
@@ -38,6 +39,7 @@ const (
 	// RequestTimeout is below the 30 s after which the API server gives up a request.
 	RequestTimeout = 25 * time.Second
 	reportInterval = 250 * time.Millisecond
+	stopTimeout    = 2 * time.Second
 	// livenessInterval bounds the commits in the cell that only say that the stream delivers.
 	livenessInterval = 20 * time.Second
 )
@@ -62,17 +64,23 @@ type Options struct {
 // Receiver is the http.Handler of the webhook. It acknowledges a batch once the cell has stored its foreign writes.
 type Receiver struct {
 	*prometheus.CounterVec
-	options    Options
-	owners     *ownerHistory
-	deletions  *deletionJoin
-	backlog    writeBacklog
-	suspects   suspectBacklog
-	batchSlots chan struct{}
-	hasSynced  atomic.Bool
-	// receivedAt is when the last batch was accepted, in Unix nanoseconds. reportedAt is the last such time that the cell knows.
-	receivedAt   atomic.Int64
-	reportedAt   time.Time
+	options      Options
+	owners       *ownerHistory
+	deletions    *deletionJoin
+	backlog      writeBacklog
+	suspects     suspectBacklog
+	batchSlots   chan struct{}
+	hasSynced    atomic.Bool
 	errorWarning rate.Sometimes
+
+	id        string
+	reception reception
+	// isStateAccepted is api.AuditReply.AcceptsReceiver.
+	isStateAccepted atomic.Bool
+	// Only Run uses the rest. The cell got reportedState, and a reception from reportedStartTime, at stateReportedAt.
+	// reportedAt is the last batch that api.AuditReport.IsReceiving has announced.
+	reportedState                                  api.AuditReceiverState
+	reportedStartTime, stateReportedAt, reportedAt time.Time
 }
 
 // NewReceiver returns a receiver that refuses every batch until Run has read the namespaces.
@@ -82,6 +90,7 @@ func NewReceiver(options Options) *Receiver {
 			Name: "plimsoll_agent_audit_events_total", Help: "Audit events that the agent has received, by result: checked, foreign or expired.",
 		}, []string{"result"}),
 		options:      options,
+		id:           rand.Text(),
 		owners:       &ownerHistory{options: options.Mapping, periods: map[string][]ownership{}},
 		deletions:    &deletionJoin{halves: lru.New(maxPendingDeletions)},
 		backlog:      writeBacklog{writes: map[string]api.ForeignWrite{}},
@@ -106,6 +115,13 @@ func (r *Receiver) Run(ctx context.Context) {
 	r.hasSynced.Store(cache.WaitForCacheSync(ctx.Done(), namespacesSynced))
 	go wait.Until(func() { r.owners.removeExpired(time.Now()) }, time.Minute, ctx.Done())
 	wait.UntilWithContext(ctx, func(ctx context.Context) { r.logError(r.sendPending(ctx)) }, reportInterval)
+}
+
+// Stop tells the cell that the receiver has ended, and whether writes end with it. It follows Run and the last batch.
+func (r *Receiver) Stop(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	r.logError(errors.Join(r.sendWrites(ctx, r.backlog.listWrites()), r.sendState(ctx, true)))
 }
 
 // registerKind needs an informer that has not started, so that none of its calls can fail.
@@ -141,19 +157,23 @@ func (r *Receiver) sendPending(ctx context.Context) error {
 	if err := r.sendWrites(ctx, r.backlog.listWrites()); err != nil {
 		return err
 	}
+	// The cell learns of a held write before its check, which can take RequestTimeout.
+	if err := r.sendState(ctx, false); err != nil {
+		return err
+	}
 	if _, err := r.checkWrites(ctx, r.suspects.listEvents()); err != nil {
 		return err
 	}
 	for {
-		receivedAt := time.Unix(0, r.receivedAt.Load())
+		_, receivedAt := r.reception.getTimes()
 		report := api.AuditReport{
-			IsReceiving: receivedAt.Sub(r.reportedAt) >= livenessInterval && time.Since(receivedAt) < livenessInterval,
+			IsReceiving: !r.isStateAccepted.Load() && receivedAt.Sub(r.reportedAt) >= livenessInterval && time.Since(receivedAt) < livenessInterval,
 			Deletions:   r.deletions.listComplete(),
 		}
 		if !report.IsReceiving && len(report.Deletions) == 0 {
 			return nil
 		}
-		reply, err := r.options.Cell.SendAuditReport(ctx, r.options.Cluster, report)
+		reply, err := r.sendReport(ctx, report)
 		if err != nil {
 			return err
 		}
@@ -174,10 +194,11 @@ func (r *Receiver) logError(err error) {
 
 // FormatStatus implements agent.Component.
 func (r *Receiver) FormatStatus() string {
-	if r.receivedAt.Load() == 0 {
+	_, receivedAt := r.reception.getTimes()
+	if receivedAt.IsZero() {
 		return "audit stream: no event yet\n"
 	}
-	return fmt.Sprintf("audit stream: last event %s ago\n", time.Since(time.Unix(0, r.receivedAt.Load())).Round(time.Second))
+	return fmt.Sprintf("audit stream: last event %s ago\n", time.Since(receivedAt).Round(time.Second))
 }
 
 func (r *Receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
@@ -236,15 +257,16 @@ func (r *Receiver) processEvents(ctx context.Context, events []auditv1.Event) er
 		writes = append(writes, event)
 	}
 	foreignCount, err := r.checkWrites(ctx, writes)
+	// A stream whose events have all expired checks nothing, so it must read as an outage. A batch that is refused
+	// counts only where the cell also learns of the writes that are held.
+	if expiredCount < len(events) && (err == nil || r.isStateAccepted.Load()) {
+		r.reception.recordBatch(time.Now())
+	}
 	if err != nil {
 		return err
 	}
 	r.WithLabelValues("expired").Add(float64(expiredCount))
 	r.WithLabelValues("foreign").Add(float64(foreignCount))
 	r.WithLabelValues("checked").Add(float64(len(events) - expiredCount - foreignCount))
-	// A stream whose events have all expired checks nothing, so it must read as an outage.
-	if expiredCount < len(events) {
-		r.receivedAt.Store(time.Now().UnixNano())
-	}
 	return nil
 }

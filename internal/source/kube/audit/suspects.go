@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	auditv1 "k8s.io/apiserver/pkg/apis/audit/v1"
@@ -18,17 +19,27 @@ import (
 type suspectBacklog struct {
 	mutex  sync.Mutex
 	events map[string]*auditv1.Event
+	// droppedCount counts the events that found it full, or have expired in it.
+	droppedCount atomic.Int64
 }
 
 func (b *suspectBacklog) addEvent(event *auditv1.Event) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.events) < maxBacklogWrites {
+	if b.events[formatWriteID(event)] != nil || len(b.events) < maxBacklogWrites {
 		b.events[formatWriteID(event)] = &auditv1.Event{
 			AuditID: event.AuditID, StageTimestamp: event.StageTimestamp, Verb: event.Verb,
 			User: event.User, ImpersonatedUser: event.ImpersonatedUser, ObjectRef: event.ObjectRef,
 		}
+	} else {
+		b.droppedCount.Add(1)
 	}
+}
+
+func (b *suspectBacklog) countEvents() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.events)
 }
 
 func (b *suspectBacklog) removeEvent(event *auditv1.Event) {
@@ -43,7 +54,9 @@ func (b *suspectBacklog) removeEvent(event *auditv1.Event) {
 func (b *suspectBacklog) listEvents() []*auditv1.Event {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	countBefore := len(b.events)
 	maps.DeleteFunc(b.events, func(_ string, event *auditv1.Event) bool { return isExpired(event) })
+	b.droppedCount.Add(int64(countBefore - len(b.events)))
 	return slices.SortedFunc(maps.Values(b.events), func(first, second *auditv1.Event) int {
 		return first.StageTimestamp.Compare(second.StageTimestamp.Time)
 	})
