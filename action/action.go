@@ -32,6 +32,8 @@ type Action struct {
 	Body   Body
 	// ActorInferred reports that the source deduced Actor instead of observing it.
 	ActorInferred bool
+	// Replayed reports that the source learned of the commit late, so Time is only an upper bound of the commit time.
+	Replayed bool
 
 	// cachedDigest is 0 unless CacheDigests has set it.
 	cachedDigest uint64

@@ -24,6 +24,8 @@ const (
 	flagNewCluster    = 0x20
 	flagActorInferred = 0x40
 	flagCount         = 3
+	// flagReplayed, of format 5, lies above the bits of every kind.
+	flagReplayed = 0x2000
 )
 
 func packKind(kind Kind) uint64 {
@@ -32,7 +34,7 @@ func packKind(kind Kind) uint64 {
 
 // unpackKind returns the kind of a first code. It is invalid if the code is.
 func unpackKind(code uint64) Kind {
-	return Kind(min(code&lowKindMask|code>>flagCount&^lowKindMask, uint64(kindCount)))
+	return Kind(min(code&lowKindMask|code&^flagReplayed>>flagCount&^lowKindMask, uint64(kindCount)))
 }
 
 // The first code of a string.

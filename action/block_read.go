@@ -202,7 +202,7 @@ func (r *blockReader) readAction(a *Action) {
 	}
 	r.version = a.PrevVersion + int64(r.codes.readUnsigned())
 	r.time += protowire.DecodeZigZag(r.random.readUnsigned())
-	a.Version, a.Time, a.ActorInferred = r.version, r.time, flags&flagActorInferred != 0
+	a.Version, a.Time, a.ActorInferred, a.Replayed = r.version, r.time, flags&flagActorInferred != 0, flags&flagReplayed != 0
 	a.Actor = r.readString(&r.actors[kind])
 	a.Tenant = r.readString(&r.tenant)
 	r.readMessage(kindTable[kind].schema, r.allocateBody(&a.Body, kind))

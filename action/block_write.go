@@ -130,7 +130,11 @@ func (w *blockWriter) writeCode(value uint64) { w.codes = binary.AppendUvarint(w
 
 func (w *blockWriter) writeHeader(a *Action, kind Kind) {
 	flagsOffset := len(w.codes) // the flags are in the first byte of the varint
-	w.writeCode(packKind(kind))
+	code := packKind(kind)
+	if a.Replayed {
+		code, w.hasFormat5Field = code|flagReplayed, true
+	}
+	w.writeCode(code)
 	var flags byte
 	if a.Cluster != w.cluster {
 		flags |= flagNewCluster

@@ -188,6 +188,8 @@ type Snapshot struct {
 	// OmittedSources lists each PutCounter.Source and PutCharges.Source that could not be read. Their counters, with the charges
 	// on them, and their holders are kept. The union over all parts applies.
 	OmittedSources []string
+	// Upload is equal in all parts, and differs if the same version is sent again with other parts. It may be empty.
+	Upload string
 }
 
 // Transaction is part Part, counted from 0, of the Parts parts of one commit that makes several changes.
@@ -196,6 +198,8 @@ type Transaction struct {
 	Parts int
 	// Changes holds bodies of any kind but Snapshot, Transaction and Heartbeat, in the order in which they apply.
 	Changes []Body
+	// Upload is as in Snapshot.
+	Upload string
 }
 
 // PutCoverage replaces the coverage gaps of the cluster.

@@ -164,8 +164,9 @@ func drawAction(t *rapid.T) action.Action {
 		Version: version, PrevVersion: version - rapid.Int64Range(1, version).Draw(t, "distance"),
 		Time:  rapid.Int64().Draw(t, "time"),
 		Actor: optionalNameGenerator.Draw(t, "actor"), ActorInferred: rapid.Bool().Draw(t, "inferred"),
-		Tenant: optionalNameGenerator.Draw(t, "tenant"),
-		Body:   drawBody(t, inAction),
+		Replayed: rapid.Bool().Draw(t, "replayed"),
+		Tenant:   optionalNameGenerator.Draw(t, "tenant"),
+		Body:     drawBody(t, inAction),
 	}
 	require.NoError(t, drawn.Normalize())
 	return drawn
@@ -239,7 +240,7 @@ func TestDigestIgnoresOnlyTimeAndActor(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		original, other := drawAction(t), drawAction(t)
 		repeated := original
-		repeated.Time, repeated.Actor, repeated.ActorInferred = other.Time, other.Actor, other.ActorInferred
+		repeated.Time, repeated.Actor, repeated.ActorInferred, repeated.Replayed = other.Time, other.Actor, other.ActorInferred, other.Replayed
 		require.Equal(t, original.Digest(), repeated.Digest())
 		changed := original
 		changed.Body = other.Body

@@ -10,6 +10,7 @@ var actionSchema = defineSchema(func(m *Action) []field {
 		newField("actor", optional, &m.Actor),
 		newField("tenant", optional, &m.Tenant),
 		newField("actor_inferred", optional, &m.ActorInferred),
+		newField("replayed", optional, &m.Replayed),
 	}
 }, nil)
 
@@ -140,6 +141,7 @@ var snapshotSchema = defineSchema(func(m *Snapshot) []field {
 		newMessagesField("coverage", &m.Coverage, coverageGapSchema, func(a *arena) *slab[CoverageGap] { return &a.gaps }),
 		newField("identity", sinceFormat4, &m.Identity),
 		newField("omitted_sources", required|sinceFormat5, &m.OmittedSources),
+		newField("upload", sinceFormat5, &m.Upload),
 	}
 }, checkSnapshot)
 
@@ -152,6 +154,7 @@ var transactionSchema = defineSchema(func(m *Transaction) []field {
 		newField("part", optional, &m.Part),
 		newField("parts", positive, &m.Parts),
 		newBodiesField("changes", &m.Changes, changeSchema),
+		newField("upload", sinceFormat5, &m.Upload),
 	}
 }, checkTransaction)
 

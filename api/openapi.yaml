@@ -983,6 +983,7 @@ components:
             time: {$ref: "#/components/schemas/Time"}
             actor: {type: string}
             actor_inferred: {type: boolean}
+            replayed: {type: boolean, description: "The source learned of the commit late, so time is only an upper bound."}
             tenant: {type: string}
             snapshot:
               type: object
@@ -993,12 +994,14 @@ components:
                 coverage: {type: array, items: {$ref: "#/components/schemas/CoverageGap"}}
                 identity: {type: string}
                 omitted_sources: {$ref: "#/components/schemas/Strings"}
+                upload: {type: string, description: "Equal in all parts, and different for other parts of the same version."}
             transaction:
               type: object
               properties:
                 part: {type: integer, default: 0}
                 parts: {type: integer, default: 1}
                 changes: {type: array, items: {$ref: "#/components/schemas/ChangeBody"}}
+                upload: {type: string, description: As in a snapshot.}
             heartbeat:
               type: object
               properties:

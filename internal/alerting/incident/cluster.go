@@ -44,6 +44,8 @@ type Cluster struct {
 	// EnabledRules have begun to page, most recently at EnabledAt, and their findings await a review. It is replaced, never modified.
 	EnabledRules []api.Rule `json:"enabled_rules,omitempty"`
 	EnabledAt    time.Time  `json:"enabled_at,omitzero"`
+	// HeartbeatAt is the cell time of the last result that showed the source caught up.
+	HeartbeatAt time.Time `json:"heartbeat_at,omitzero"`
 	// Handover is set while the cluster moves away.
 	Handover *HandoverRequest `json:"handover,omitempty"`
 	// Audit is nil until the cluster's source reports on an audit stream.
@@ -53,6 +55,8 @@ type Cluster struct {
 	// Restores is set only in a Handover. Its keys are the target's destinations.
 	Restores map[string]ClusterRestore `json:"restores,omitempty"`
 
+	// replayedWindows is that of the result that is being applied.
+	replayedWindows []api.VersionRange
 	// The indexes cover Open and Delayed. Their order depends on when they were built, so no decision may depend on it.
 	byCondition recordIndex[api.ConditionKey]
 	byScope     recordIndex[scope]

@@ -30,6 +30,7 @@ const causeUpgrade ledger.Cause = "upgrade"
 // causeHeadlines says when the conditions of a summary became known.
 var causeHeadlines = map[ledger.Cause]string{
 	causeAttachment:              "Found at first attachment",
+	causeReplay:                  "Duration unknown",
 	causeUpgrade:                 "Standing at the upgrade from release 0.1.0",
 	ledger.CauseSnapshot:         "Found in a snapshot",
 	ledger.CauseAction:           "Standing after an action that broke no rule",

@@ -25,20 +25,22 @@ type report struct {
 	*api.Alert
 	// cause is set if no action is blamed for the conditions. The critical ones then page as one summary.
 	cause ledger.Cause
+	// start is set only in the report of a result.
+	start instant
 }
 
 func newAlertReport(alert *api.Alert) report {
 	if alert.FirstSnapshot {
-		return report{alert, causeAttachment}
+		return report{Alert: alert, cause: causeAttachment}
 	}
 	return report{Alert: alert}
 }
 
 func newActivationReport(epoch string, activation *ledger.Activation) report {
-	return report{&api.Alert{
+	return report{Alert: &api.Alert{
 		Cluster: epoch, Version: activation.Version, Time: activation.Time, Severity: activation.Severity,
 		Evidence: activation.Evidence, OmittedEvidence: activation.OmittedEvidence, Tenants: activation.Tenants,
-	}, activation.Cause}
+	}, cause: activation.Cause}
 }
 
 // listBreaches returns one breach for each scope of reported that pages.
@@ -180,5 +182,5 @@ func (s *State) newBreach(reported report, name api.Rule) breach {
 	if reported.cause == ledger.CauseAction && !rule.PagesWhenSafe || reported.cause == ledger.CauseUncertainty {
 		delay = safeActionDelay
 	}
-	return breach{Record: record, delay: delay, start: instant{s.Time, reported.Time}}
+	return breach{Record: record, delay: delay, start: instant{s.Time, reported.Time, reported.start.Earliest}}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -33,6 +34,7 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 		s.LastAlertSeq = epoch.Alerts[len(epoch.Alerts)-1].Seq
 	}
 	output := ledger.Output{Alerts: epoch.Alerts, Activations: epoch.Activations, Cleared: epoch.Cleared}
+	tracked.replayedWindows = epoch.ReplayedWindows
 	if epoch.LedgerRestartVersion != 0 {
 		var earlier ledger.Output
 		earlier, output = output.SplitAfter(epoch.LedgerRestartVersion - 1)
@@ -40,6 +42,10 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 		tracked.markUntracked()
 	}
 	s.applyOutput(tracked, epoch.Cluster, output)
+	tracked.replayedWindows = nil
+	if epoch.Heartbeat && s.hasFeature(feature.ReplayedActions) {
+		tracked.HeartbeatAt = s.Time
+	}
 
 	hasFurtherLoss := epoch.HasCoverage && tracked.IsCoverageLost && s.hasNewGapRule(tracked, epoch)
 	if epoch.HasCoverage {
@@ -68,7 +74,7 @@ func (s *State) applyOutput(tracked *Cluster, epoch string, output ledger.Output
 		var current ledger.Output
 		current, output = output.SplitAfter(getFirstVersion(output))
 		for _, cleared := range current.Cleared {
-			tracked.setCondition(cleared.Key, false, instant{s.Time, cleared.Time})
+			tracked.setCondition(cleared.Key, false, s.newInstant(tracked, cleared.Version, cleared.Time))
 		}
 		for index := range current.Alerts {
 			s.applyReport(tracked, newAlertReport(&current.Alerts[index]))
@@ -95,16 +101,16 @@ func getFirstVersion(output ledger.Output) int64 {
 }
 
 func (s *State) applyReport(tracked *Cluster, reported report) {
+	reported.start = s.newInstant(tracked, reported.Version, reported.Time)
 	if !s.isRetired(reported.Cluster) {
 		s.addBreaches(tracked, s.listBreaches(reported))
 	}
 	// Other records may follow the same conditions, also under a related rule.
-	start := instant{s.Time, reported.Time}
 	for index := range reported.Evidence {
-		tracked.setCondition(reported.Evidence[index].Condition, true, start)
+		tracked.setCondition(reported.Evidence[index].Condition, true, reported.start)
 	}
 	for _, omitted := range reported.OmittedEvidence {
-		tracked.setCondition(omitted.Condition, true, start)
+		tracked.setCondition(omitted.Condition, true, reported.start)
 	}
 }
 

@@ -95,7 +95,7 @@ func (c *Cluster) isOnlyExpected() bool { return c != nil && !c.HasReported }
 
 func (s *State) isReviewDue(tracked *Cluster, checkedAt time.Time) bool {
 	isTimerDue := func(delayed *Record) bool {
-		return delayed.Timer.hasRunOut(checkedAt) || delayed.Timer.isObsolete(checkedAt)
+		return delayed.Timer.hasRunOut(checkedAt) || delayed.Timer.mayHaveRunOut() || delayed.Timer.isObsolete(checkedAt)
 	}
 	isIncidentDue := func(open *Record) bool {
 		return s.isCleared(tracked, open, checkedAt) || isAnnouncementDue(open, checkedAt)
@@ -184,8 +184,18 @@ func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
 			s.announceIncident(open)
 		}
 	}
+	for _, ended := range tracked.removeDelayed(func(delayed *Record) bool {
+		return delayed.Timer.mayHaveRunOut() && !delayed.Timer.hasRunOut(checkedAt)
+	}) {
+		if s.Settings.IsPaged(ended.Cluster, ended.Members[0].Rule) {
+			s.pageReplayedBreach(tracked, ended)
+		}
+	}
 	tracked.removeDelayed(func(delayed *Record) bool { return delayed.Timer.isObsolete(checkedAt) })
 	for _, due := range tracked.removeDelayed(func(delayed *Record) bool { return delayed.Timer.hasRunOut(checkedAt) }) {
+		if due.Timer.HasReplayedEnd && !due.Timer.isRunning() {
+			due.prependDetail(replayedEndDetail)
+		}
 		if s.Settings.IsPaged(due.Cluster, due.Members[0].Rule) {
 			s.pageBreach(tracked, breach{Record: due, victims: due.Tenants})
 		}

@@ -88,7 +88,7 @@ func (s *State) reportStandingFindings(name string, tracked *Cluster) {
 				continue
 			}
 			if count := tracked.countUnpagedFindings(listFindingRules(enabled)); count > 0 {
-				added := s.newBreach(report{&api.Alert{Cluster: cmp.Or(tracked.AttachedEpoch, name)}, ledger.CauseConfiguration}, enabled)
+				added := s.newBreach(report{Alert: &api.Alert{Cluster: cmp.Or(tracked.AttachedEpoch, name)}, cause: ledger.CauseConfiguration}, enabled)
 				summary := fmt.Sprintf("%s of %s", english.Plural(count, "finding", ""), enabled)
 				added.Members = []Member{{IncidentSubject: api.IncidentSubject{Rule: enabled, Summary: summary}, SubjectCount: count}}
 				tracked.SetUntracked(&added.Members[0])
@@ -158,7 +158,7 @@ func (c *Cluster) countUnexceptedFindings(findingRules []api.Rule) (count int) {
 func (t *Tracker) ReportUpgradeFindings(epoch string, unpaged *ledger.Activation) {
 	t.updateState(func(s *State) {
 		tracked := s.EnsureCluster(epoch)
-		s.applyReport(tracked, report{newActivationReport(epoch, unpaged).Alert, causeUpgrade})
+		s.applyReport(tracked, report{Alert: newActivationReport(epoch, unpaged).Alert, cause: causeUpgrade})
 		tracked.markUntracked()
 	})
 }

@@ -18,6 +18,8 @@ type instant struct {
 	Cell time.Time `json:"cell,omitzero"`
 	// Source is the commit time that it stated, if any.
 	Source time.Time `json:"source,omitzero"`
+	// Earliest is set if the action was replayed. It was committed after this cell time, and before Source.
+	Earliest time.Time `json:"earliest,omitzero"`
 }
 
 // measureSince prefers the source's clock, because an action can wait behind a gap or in a backlog.
@@ -35,6 +37,10 @@ type Timer struct {
 	Start instant `json:"start,omitzero"`
 	// Periods lists the ended periods, oldest first.
 	Periods []period `json:"periods,omitempty"`
+	// MaxReplayedDuration is the longest that an ended period with a replayed start may have lasted.
+	MaxReplayedDuration time.Duration `json:"max_replayed_duration,omitempty"`
+	// HasReplayedEnd says that an ended period may have been shorter than its Duration.
+	HasReplayedEnd bool `json:"has_replayed_end,omitempty"`
 }
 
 type period struct {
@@ -58,6 +64,10 @@ func (t *Timer) setRunning(isRunning bool, at instant) {
 		t.Periods = slices.Delete(t.Periods, 0, 1)
 	}
 	t.Periods = append(t.Periods, period{at.Cell, at.measureSince(t.Start)})
+	if !t.Start.Earliest.IsZero() {
+		t.MaxReplayedDuration = max(t.MaxReplayedDuration, at.Cell.Sub(t.Start.Earliest))
+	}
+	t.HasReplayedEnd = t.HasReplayedEnd || !at.Earliest.IsZero()
 	t.Start = instant{}
 }
 
@@ -77,6 +87,11 @@ func (t *Timer) hasRunOut(checkedAt time.Time) bool {
 		}
 	}
 	return total >= t.Delay
+}
+
+// mayHaveRunOut reports whether the breach has ended, and may have stood for its delay while the source was down.
+func (t *Timer) mayHaveRunOut() bool {
+	return !t.isRunning() && t.MaxReplayedDuration > 0 && t.MaxReplayedDuration >= t.Delay
 }
 
 // isObsolete reports whether nothing counts towards the delay any more.

@@ -21,3 +21,10 @@ const DisabledRuleHistory Gate = Release030
 // AuditReceivers lets each agent state what its audit receiver has received and holds, and the cell keep that. A node of
 // an earlier release refuses such a report.
 const AuditReceivers Gate = Release030
+
+// ReplayedActions lets a source mark the actions whose time is only an upper bound, and pages a warning for a breach
+// among them that may have outlasted its delay.
+const ReplayedActions Gate = Release030
+
+// UploadIDs lets the parts of a snapshot or a transaction name their upload.
+const UploadIDs Gate = Release030

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -22,7 +23,9 @@ type Assembly struct {
 	ReceivedCount int   `json:"received_count"`
 	// Received has bit i%8 of byte i/8 set if part i has arrived. The store cannot tell, since it may be newer.
 	Received []byte `json:"received"`
-	// IsMixed says that two copies of a part differ, so the parts may be from two uploads. It is never evaluated.
+	// Upload is that of the first part to arrive.
+	Upload string `json:"upload,omitempty"`
+	// IsMixed says that two copies of a part differ, or two parts in their upload. It is never evaluated.
 	IsMixed bool `json:"is_mixed,omitempty"`
 	// Growth has the most that the received parts can take in a ledger.
 	Growth ledger.Growth `json:"growth"`
@@ -62,6 +65,13 @@ func (a *Assembled) ReadPart(index int) (*action.Action, error) {
 type partDescription struct {
 	index, count  int
 	isTransaction bool
+}
+
+func getUpload(part *action.Action) string {
+	if snapshot, isSnapshot := part.Body.(*action.Snapshot); isSnapshot {
+		return snapshot.Upload
+	}
+	return part.Body.(*action.Transaction).Upload
 }
 
 // describePart reports whether arrival needs an Assembly. A transaction of one part is an ordinary action.
@@ -117,7 +127,7 @@ func (c *Chain) extractParts(arrivals []entry) ([]entry, error) {
 			c.output.HasLateArrival = c.output.HasLateArrival || isQueued
 			c.state.Assemblies = slices.Insert(c.state.Assemblies, index, Assembly{
 				Version: arrival.version, PrevVersion: arrival.prevVersion, IsTransaction: part.isTransaction,
-				PartCount: part.count, Received: make([]byte, (part.count+7)/8),
+				PartCount: part.count, Received: make([]byte, (part.count+7)/8), Upload: strings.Clone(getUpload(arrival.action)),
 			})
 		}
 		if err := c.addPart(&c.state.Assemblies[index], arrival.action); err != nil {
@@ -138,6 +148,10 @@ func (c *Chain) addPart(assembly *Assembly, arrival *action.Action) error {
 		isEqual, err := c.comparePartDigest(arrival)
 		assembly.IsMixed = assembly.IsMixed || !isEqual && assembly.PartCount > 1
 		return err
+	}
+	if getUpload(arrival) != assembly.Upload {
+		assembly.IsMixed = true
+		c.addFault(arrival.Version, api.FaultConflictingDuplicate)
 	}
 	assembly.countPart(arrival)
 	return c.store.Write(

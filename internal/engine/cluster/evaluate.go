@@ -179,6 +179,11 @@ func (c *Cluster) applyWork(work *Work, versions []int64, decided *EpochOutcome)
 	if err != nil {
 		return err
 	}
+	if len(output.Alerts)+len(output.Activations)+len(output.Cleared) > 0 {
+		if decided.ReplayedWindows, err = listReplayedWindows(work); err != nil {
+			return err
+		}
+	}
 	decided.addLedgerOutput(output)
 	previous := c.LedgerReport
 	c.reportLedger(decided)

@@ -1,19 +1,14 @@
 package cluster_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
 // TestOpenBugs has the expected failures of the chain. Each case reports whether the cluster behaved correctly.
 func TestOpenBugs(t *testing.T) {
 	for name, isCorrect := range map[string]func(*testing.T) bool{
-		"parts of two uploads are not evaluated if no part repeats":     isMixedUploadRefused,
 		"a near stray version without heartbeats loses no later action": isChainContinuedAfterStrayVersion,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -21,17 +16,6 @@ func TestOpenBugs(t *testing.T) {
 			t.Skip("expected failure")
 		})
 	}
-}
-
-func isMixedUploadRefused(t *testing.T) bool {
-	c := newTestCluster(t, cluster.Options{})
-	// The first upload has node1 in part 0 and node2 in part 1. The second has the reverse order.
-	first, second := newSnapshotPart("a", 0, 10, 0, 2), newSnapshotPart("a", 0, 10, 1, 2)
-	for _, part := range []action.Action{first, second} {
-		part.Body.(*action.Snapshot).Objects = []action.Body{&action.PutNode{Name: "node1"}}
-	}
-	c.applyActions(first)
-	return !slices.Contains(c.applyActions(second)[0].Evaluated, 10)
 }
 
 func isChainContinuedAfterStrayVersion(t *testing.T) bool {

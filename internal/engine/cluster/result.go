@@ -90,6 +90,8 @@ type Documents struct {
 	UncoveredWindows []api.VersionRange `json:"uncovered_windows,omitempty"`
 	// CoverageLossVersion, unless it is 0, is the first version from which a further enabled rule had lost its coverage.
 	CoverageLossVersion int64 `json:"coverage_loss_version,omitempty"`
+	// ReplayedWindows spans the actions with action.Action.Replayed, in the steps that began or ended a condition.
+	ReplayedWindows []api.VersionRange `json:"replayed_windows,omitempty"`
 	// DisabledRules, unless it is nil, replaces the history of the rules that were off.
 	DisabledRules DisabledRuleHistory `json:"disabled_rules,omitempty"`
 	// FindingCounts replaces the counts of the cluster, whatever its epoch, if HasFindingCounts is set.
@@ -100,7 +102,7 @@ type Documents struct {
 func (d *Documents) isEmpty() bool {
 	return len(d.Alerts)+len(d.Activations)+len(d.Cleared)+len(d.LostWindows)+len(d.Faults) == 0 &&
 		d.LedgerRestartVersion == 0 && !d.HasCoverage && !d.HasFindingCounts && d.UncoveredWindows == nil && d.CoverageLossVersion == 0 &&
-		d.DisabledRules == nil
+		d.DisabledRules == nil && d.ReplayedWindows == nil
 }
 
 // addLedgerOutput copies the lists of output.
@@ -235,6 +237,7 @@ func (o *EpochOutcome) append(later *EpochOutcome) {
 	o.addLedgerOutput(ledger.Output{Alerts: later.Alerts, Activations: later.Activations, Cleared: later.Cleared})
 	o.LostWindows = append(o.LostWindows, later.LostWindows...)
 	o.Faults = append(o.Faults, later.Faults...)
+	o.ReplayedWindows = append(o.ReplayedWindows, later.ReplayedWindows...)
 	o.LedgerRestartVersion = max(o.LedgerRestartVersion, later.LedgerRestartVersion)
 	if later.HasCoverage {
 		o.HasCoverage = true

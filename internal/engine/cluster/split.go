@@ -58,6 +58,7 @@ func (o *EpochOutcome) removeThrough(version int64) EpochOutcome {
 	head.State.End = version
 	head.State.Gap = false
 	head.UncoveredWindows, head.DisabledRules = o.UncoveredWindows, o.DisabledRules
+	head.ReplayedWindows = o.ReplayedWindows
 	// The loss must not follow UncoveredWindows, which can end it.
 	head.CoverageLossVersion, o.CoverageLossVersion = o.CoverageLossVersion, 0
 	getItself := func(version int64) int64 { return version }

@@ -37,6 +37,8 @@ type state struct {
 	digest uint64
 	// actionRevision is the newest revision that may have given an action.
 	actionRevision int64
+	// completeAt is the latest time at which the store is proven to have been at most at revision, or zero.
+	completeAt time.Time
 	// isScopeChanged ends the watches once the version after actionRevision is unused, so that a snapshot can have it.
 	isScopeChanged atomic.Bool
 	// unappliedEvents holds what the watches had delivered beyond revision when errKindsChanged ended them.
@@ -206,6 +208,7 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 		}
 		event.Object = s.applyDefaults(event.Kind, event.Object)
 		parts := s.MapEvent(event)
+		s.markReplayed(parts, event.ReceivedAt)
 		if len(parts) > 0 {
 			s.actionRevision = event.Revision
 		}
@@ -222,6 +225,9 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 		return err
 	}
 	s.revision = batch.Revision
+	if batch.CompleteAt.After(s.completeAt) {
+		s.completeAt = batch.CompleteAt
+	}
 	err = receiver.AddProgress(batch.Revision, batch.CompleteAt)
 	if err == nil && s.isScopeChanged.Load() && s.revision > s.actionRevision {
 		return errScopeChanged

@@ -164,7 +164,7 @@ func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 		header.ActorInferred = header.Actor != ""
 	}
 	var parts []action.Action
-	for _, body := range buildTransaction(changes) {
+	for _, body := range buildTransaction(changes, m.options.FeatureVersion) {
 		header.Body = body
 		parts = append(parts, header)
 	}
@@ -205,12 +205,14 @@ func (m *Mapper) iterateObjects() iter.Seq[action.Body] {
 func (m *Mapper) BuildSnapshot() iter.Seq[action.Body] {
 	return func(yield func(action.Body) bool) {
 		groups := splitBodies(m.iterateObjects())
-		var partCount, index int
-		for range groups {
-			partCount++
-		}
+		var upload uploadDigest
 		for objects := range groups {
-			part := &action.Snapshot{Part: index, Parts: partCount, Objects: objects, Identity: m.identity}
+			upload.addPart(objects)
+		}
+		var index int
+		for objects := range groups {
+			part := &action.Snapshot{Part: index, Parts: upload.partCount, Objects: objects, Identity: m.identity}
+			part.Upload = upload.formatUpload(m.options.FeatureVersion)
 			if index == 0 {
 				part.Coverage, part.OmittedSources = m.gaps.coverage, m.ListOmittedSources()
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 // maxBodyBytes bounds the binary size of a body, and of all bodies of one part. Their JSON can be six times as large, if
@@ -12,14 +13,20 @@ import (
 const maxBodyBytes = action.MaxLineBytes / 8
 
 // buildTransaction returns the parts of a transaction with changes, or the only change if it can stand alone.
-func buildTransaction(changes []action.Body) []action.Body {
+func buildTransaction(changes []action.Body, version feature.Version) []action.Body {
 	groups := slices.Collect(splitBodies(slices.Values(changes)))
 	if len(groups) == 1 && len(groups[0]) == 1 {
 		return groups[0]
 	}
+	var upload uploadDigest
+	if len(groups) > 1 {
+		for _, group := range groups {
+			upload.addPart(group)
+		}
+	}
 	parts := make([]action.Body, len(groups))
 	for index, group := range groups {
-		parts[index] = &action.Transaction{Part: index, Parts: len(groups), Changes: group}
+		parts[index] = &action.Transaction{Part: index, Parts: len(groups), Changes: group, Upload: upload.formatUpload(version)}
 	}
 	return parts
 }
