@@ -1235,6 +1235,7 @@ components:
         error: {type: string}
         line: {type: integer, description: The number of the invalid line or binary record.}
         revision: {type: integer, description: "The current revision, if a write has expected another."}
+        outcome_unknown: {type: boolean, description: "An operator's write may be in the log, and can still take effect."}
         cell_map: {$ref: "#/components/schemas/CellMap"}
     Lease:
       type: object

@@ -13,6 +13,11 @@ type Error struct {
 	Line int `json:"line,omitempty"`
 	// Revision is set when a write has expected another revision than this, the current one.
 	Revision uint64 `json:"revision,omitempty"`
+	// OutcomeUnknown is set when an operator's write may be in the log, and can still take effect.
+	OutcomeUnknown bool `json:"outcome_unknown,omitempty"`
 	// CellMap is set when the request names a cluster that another cell owns.
 	CellMap *CellMap `json:"cell_map,omitempty"`
 }
+
+// OutcomeUnknownAdvice explains Error.OutcomeUnknown.
+const OutcomeUnknownAdvice = "the outcome is unknown: the write may still take effect when the cell has quorum, so read its subject then, or repeat it"

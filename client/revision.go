@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/to-harbor/plimsoll/api"
 )
 
 func newWrite(method, path string) *request {
@@ -22,6 +24,10 @@ func (c *Client) writeAtCurrentRevision(ctx context.Context, cluster string, r *
 	for attempt := r; ; {
 		err := c.fetchDocument(ctx, cluster, attempt, output)
 		refusal, isReply := errors.AsType[*StatusError](err)
+		// The error is only that of the last node, which may have refused the write before it proposed it.
+		if err != nil && attempt != r && IsRetryable(err) && (!isReply || !refusal.Reply.OutcomeUnknown) {
+			return fmt.Errorf("%s %s: %w; %s", r.method, r.path, err, api.OutcomeUnknownAdvice)
+		}
 		if !isReply || refusal.Reply.Revision == 0 {
 			return err
 		}

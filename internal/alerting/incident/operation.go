@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,6 +24,10 @@ const (
 	operationNumberMask = 1<<operationNumberBits - 1
 	operationSubject    = "the record of operations on incidents and silences"
 )
+
+// ErrUncommitted reports that an operation was proposed, and that its commit was not seen. Its entry can still commit
+// after a loss of quorum: a new leader cannot tell it from one that was committed and acknowledged just before.
+var ErrUncommitted = errors.New("was not confirmed")
 
 // operation is an operator's write. One of the last four fields is set.
 type operation struct {
@@ -97,7 +102,24 @@ func (t *Tracker) proposeOperation(ctx context.Context, proposer Proposer, reque
 		return fmt.Errorf("%w: %w", ErrConflict, &revision.MismatchError{Subject: operationSubject, Current: current, Expected: requested.Number})
 	}
 	requested.Number, requested.IssuedAt = number, issuedAt
-	return proposer.Propose(ctx, MachineName, encodeJSON(command{Operation: &requested}))
+	err := proposer.Propose(ctx, MachineName, encodeJSON(command{Operation: &requested}))
+	if err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrNotFound) {
+		return fmt.Errorf("%s %w: %w", requested.formatName(), ErrUncommitted, err)
+	}
+	return err
+}
+
+func (o *operation) formatName() string {
+	switch {
+	case o.Silence != nil:
+		return "silence " + o.Silence.ID
+	case o.ExpireSilence != "":
+		return "the expiry of silence " + o.ExpireSilence
+	case o.Close != "":
+		return "the closure of incident " + o.Close
+	default:
+		return "the acknowledgement of incident " + o.Acknowledge
+	}
 }
 
 func (s *State) checkOperationNumber(number uint64) error {

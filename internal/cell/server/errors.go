@@ -89,6 +89,10 @@ func findStatusCode(err error) int {
 // describeError returns the status code and the body of the reply for err, and logs an internal error.
 func (s *Server) describeError(routePattern string, err error) (int, api.Error) {
 	code, reply := findStatusCode(err), api.Error{Message: err.Error()}
+	if code == http.StatusServiceUnavailable && errors.Is(err, incident.ErrUncommitted) {
+		reply.OutcomeUnknown = true
+		reply.Message += "; " + api.OutcomeUnknownAdvice
+	}
 	if lineError, hasLine := errors.AsType[*action.LineError](err); hasLine {
 		reply.Line = lineError.Line
 	}

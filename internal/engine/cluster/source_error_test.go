@@ -227,6 +227,23 @@ func TestDistantActionWithoutHeartbeatsDoesNotEndChecking(t *testing.T) {
 	c.requireComplete(3)
 }
 
+// A stray action and the first one after a real loss are the same input. The cell reports a loss, and calls nothing checked.
+func TestNearStrayVersionWithoutHeartbeatsReadsAsALoss(t *testing.T) {
+	for name, next := range map[string]action.Action{"stray": newSafeAction("a", 2, 3), "real loss": newSnapshot("a", 1000, 1001)} {
+		t.Run(name, func(t *testing.T) {
+			c := newPublishedCluster(t)
+			c.sendActions(newSafeAction("a", 999, 1000))
+			c.timeOutGap(c.getState())
+			c.timeOutGap(c.getState())
+			require.True(t, c.getState().NeedsSnapshot)
+			c.sendActions(next)
+			c.requireWindow(3, 3, api.WindowUnchecked)
+			require.Equal(t, []api.VersionRange{{From: 3, To: 1000}}, c.getState().LostWindows)
+			require.Equal(t, !next.IsSnapshot(), c.getState().NeedsSnapshot)
+		})
+	}
+}
+
 func TestManyWaitingSnapshotsDrainInLinearMemory(t *testing.T) {
 	measureAllocatedBytes := func(snapshotCount int64) uint64 {
 		var snapshots []action.Action
