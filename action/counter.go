@@ -35,6 +35,9 @@ var Families = []Family{
 // WholeFraction is one whole device in FamilyFraction, whose default unit is UnitMicro.
 const WholeFraction = 1_000_000
 
+// FractionResource, in FamilyFraction, is the share of the FamilyDevice counter with the same name. Both have one incident.
+const FractionResource = "fraction"
+
 // HasHolds reports whether the charges of the family are holds instead of amounts.
 func (f Family) HasHolds() bool {
 	return f == FamilyHostPort || f == FamilyAddress || f == FamilyVirtualFunction || f == FamilyVolume

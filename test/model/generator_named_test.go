@@ -95,6 +95,9 @@ func (s *source) drawCharges(t *rapid.T) *action.PutCharges {
 	for range rapid.SampledFrom([]int{1, 1, 2, 3, 0}).Draw(t, "charge_count") {
 		charge := action.Charge{Family: rapid.SampledFrom(s.families).Draw(t, "family"), Counter: namedCounter.Draw(t, "counter")}
 		if charge.Family.HasHolds() {
+			if charge.Family == action.FamilyVolume {
+				charge.Counter += rapid.SampledFrom([]string{"", "", "/", "/a", "/ab", "/a/b"}).Draw(t, "path")
+			}
 			charge.Shared = rapid.Bool().Draw(t, "shared")
 			charge.Erases = charge.Family == action.FamilyVolume && rapid.Bool().Draw(t, "erases")
 		} else {

@@ -14,6 +14,7 @@ func (l *Ledger) putPool(body *action.PutPool, done *effects) {
 		l.putIncompletePool(body)
 		return
 	}
+	body = l.completePool(body, done)
 	delete(l.withdrawals, api.Subject{Pool: body.Name})
 	if former := l.pools[body.Name]; former != nil {
 		l.renamePoolCounters(body)

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -72,4 +73,17 @@ func (l *Ledger) keepLimitsOfUnhealthyDevice(body *action.PutCounter) *action.Pu
 	former, kept := l.getDefinition(namedKey{body.Family, body.Name}), *body
 	kept.Limits, kept.Units, kept.UID = former.Limits, former.Units, former.UID
 	return &kept
+}
+
+// completePool returns what a body that is not incomplete stands for, and records the dedication of a pool without a node.
+func (l *Ledger) completePool(body *action.PutPool, done *effects) *action.PutPool {
+	completed := *body
+	if body.Provisional {
+		completed.Partial, completed.Tenant = body.Partial || done.isSnapshot, cmp.Or(body.Tenant, l.poolDedications[body.Name])
+	}
+	delete(l.poolDedications, body.Name)
+	if body.Node == "" {
+		l.poolDedications[body.Name] = completed.Tenant
+	}
+	return &completed
 }

@@ -117,7 +117,7 @@ func (l *Ledger) deleteCharges(id string, done *effects) {
 // eraseVolumes runs at the end of an action.
 func (l *Ledger) eraseVolumes(volumes []namedKey) {
 	for _, key := range volumes {
-		delete(l.volumeUsers, key.name)
+		maps.DeleteFunc(l.volumeUsers, func(name string, _ map[string]bool) bool { return name == key.name || containsVolume(key.name, name) })
 	}
 	for _, remaining := range l.holders {
 		l.recordVolumeUse(remaining)
@@ -267,6 +267,9 @@ func (l *Ledger) measureNamedCounters(m *measurement) {
 	m.named = namedMeasurement{map[string]holder{}, map[accountKey]*big.Int{}, map[accountKey]*big.Int{}, map[string]map[string]bool{}, map[string]set[accountKey]{}, maps.Clone(l.holderActions)}
 	for volume, users := range l.volumeUsers {
 		m.named.volumeUsers[volume] = maps.Clone(users)
+		for _, condition := range l.listNestedConflicts(volume) {
+			m.conditions[condition] = true
+		}
 	}
 	for id, current := range l.holders {
 		m.named.holders[id], m.named.accountsByHolder[id] = *current, set[accountKey]{}
@@ -318,6 +321,7 @@ func (c *comparison) evaluateNamedCounters() {
 				_, wasUser := c.before.named.volumeUsers[key.name][after.tenant]
 				condition, _ := c.findCounterCondition(key)
 				c.addIfCaused(key.family == action.FamilyVolume && after.tenant != "" && !wasCharged && !wasUser, condition)
+				c.addNestedConflicts(after.tenant != "" && !wasCharged && !wasUser, key)
 			}
 			continue
 		}
@@ -346,6 +350,7 @@ func (c *comparison) evaluateNamedCounters() {
 			condition, _ := c.findCounterCondition(key)
 			if key.family != action.FamilyHostPort {
 				c.addIfCaused(isNew, condition)
+				c.addNestedConflicts(isNew, key)
 			} else if isNew && c.after.conditions[condition] {
 				isPortAdmitted[condition] = isPortAdmitted[condition] || body.Admitted
 			}

@@ -57,6 +57,8 @@ type Ledger struct {
 	holderNodeUIDs map[namedKey]string
 	// holderVersions has the version that last changed each holder.
 	holderVersions map[string]int64
+	// poolDedications has the last tenant of each pool without a node.
+	poolDedications map[string]string
 	// volumeUsers maps a volume and each tenant that has held it since it was erased to whether that tenant could write.
 	volumeUsers  map[string]map[string]bool
 	roleBindings map[policyKey]*action.PutRoleBinding
@@ -224,6 +226,7 @@ func NewLedger(pricing Pricing) *Ledger {
 		reportedUnprotected:    set[string]{},
 		definitions:            map[namedKey]*published[action.PutCounter]{},
 		holders:                map[string]*holder{},
+		poolDedications:        map[string]string{},
 		volumeUsers:            map[string]map[string]bool{},
 		roleBindings:           map[policyKey]*action.PutRoleBinding{},
 		withdrawals:            map[api.Subject]time.Time{},

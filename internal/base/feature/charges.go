@@ -10,3 +10,11 @@ const (
 	// change moved charges to a counter that had no baseline and no incident.
 	FixedCardCounters Gate = Release030
 )
+
+const (
+	// NestedVolumes makes a volume conflict with the volumes whose path it contains.
+	NestedVolumes Gate = Release030
+	// ProvisionalPools lets a provisional pool keep the devices of its missing parts in a snapshot, and the dedication that it had
+	// before its deletion.
+	ProvisionalPools Gate = Release030
+)

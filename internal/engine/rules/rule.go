@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 )
 
@@ -133,6 +134,9 @@ func (r *Rule) GetPageAfter(severity api.Severity) time.Duration {
 func (r *Rule) GetIncidentSubject(subject api.Subject) api.Subject {
 	if r.IncidentFields != nil {
 		return SelectFields(subject, r.IncidentFields)
+	}
+	if subject.Family == string(action.FamilyFraction) && subject.Resource == action.FractionResource {
+		subject.Family = string(action.FamilyDevice)
 	}
 	subject.Resource = ""
 	if subject.Node != "" || subject.Pool != "" || subject.Tenant != "" {

@@ -56,6 +56,8 @@ type NamedCounterView interface {
 	IsHeldByTenant() bool
 	// CountUsers returns the number of tenants that have held a volume since it was last erased.
 	CountUsers() int
+	// FindInnerConflict returns a volume below this one that another tenant has held, not all of them read-only, or "".
+	FindInnerConflict() string
 	// HasNewHolder reports whether the action added a holder, or made its hold exclusive, other than as an existing one.
 	HasNewHolder() bool
 	// HasAdmittedHolder reports whether any such new holder is marked as admitted.

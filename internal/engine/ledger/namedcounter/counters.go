@@ -49,6 +49,7 @@ type Set struct {
 	// podHolders lists, by pod, the podHolderCount holders that end with one.
 	podHolders     records.Multimap
 	podHolderCount int
+	volumeTree     volumeTree
 	// tenantIndexes is a cache, which CountBytes leaves out.
 	tenantIndexes map[handle]tenantIndex
 
@@ -103,7 +104,7 @@ func (s *Set) ListResourceTables() []records.StoredTable {
 func (s *Set) ListContainers() []records.Container {
 	return []records.Container{
 		&s.definitions, &s.holders, &s.volumeUsers, &s.counters, &s.accounts, &s.drawn,
-		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.podHolders, &s.baselines, &s.uncheckedDevices, &s.formerLimits,
+		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.podHolders, &s.volumeTree, &s.baselines, &s.uncheckedDevices, &s.formerLimits,
 		&s.replacements, &s.unconfirmedRaises,
 	}
 }
@@ -146,6 +147,8 @@ type counterChange struct {
 	parentBefore handle
 	// addedBy is the last holder that newly charges the counter and is not exempt as existing, or 0.
 	addedBy handle
+	// innerAddedBy is the addedBy of innerVolume, a volume below this one that is in conflict with it, or 0.
+	innerAddedBy, innerVolume handle
 	// isAdmitted reports that any such holder is marked as admitted.
 	isAdmitted bool
 	// isErased reports that the action deleted a holder that erases the volume.
@@ -190,7 +193,11 @@ func (s *Set) findCounter(family action.Family, name string) handle {
 
 // ensureCounter returns a counter, which the current action has then touched.
 func (s *Set) ensureCounter(family action.Family, name string) handle {
+	countBefore := s.counters.Len()
 	target := s.counters.Ensure(s.encodeCounterKey(family, name), counter{family: uint8(slices.Index(action.Families, family))})
+	if family == action.FamilyVolume && s.counters.Len() > countBefore {
+		s.volumeTree.addVolume(name, target)
+	}
 	s.touchCounter(target)
 	return target
 }

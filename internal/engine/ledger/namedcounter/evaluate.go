@@ -33,6 +33,7 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 			s.markFirstVolumeHolds(change.before, after)
 		}
 	}
+	s.touchOuterVolumes()
 	s.conversions, s.addedVolumeUsers = nil, nil
 	s.updateReplacements(reporter)
 	for _, change := range s.accountChanges {
@@ -59,6 +60,7 @@ func (s *Set) applyDeferredChanges() {
 		change := s.counterChanges[index]
 		if change.isErased {
 			s.eraseVolume(change.counter)
+			s.eraseInnerVolumes(change.counter)
 		}
 		if touched := s.counters.Get(change.counter); touched.isDeleted && touched.holders.Len() == 0 {
 			s.removeDefinition(change.counter)
@@ -162,6 +164,9 @@ func (s *Set) removeIdleRecords() {
 		touched := s.counters.Get(change.counter)
 		touched.changeIndex = 0
 		if touched.definition == 0 && touched.children.Len()+touched.accounts.Len()+touched.holders.Len()+touched.users.Len() == 0 {
+			if touched.getFamily() == action.FamilyVolume {
+				s.volumeTree.removeVolume(s.getName(change.counter), change.counter)
+			}
 			s.counters.Remove(change.counter)
 			delete(s.tenantIndexes, change.counter)
 		}

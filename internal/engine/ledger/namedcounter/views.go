@@ -105,13 +105,13 @@ func (v *subjectView) describeHolder(described *holder, charge int64) api.Holder
 // counterView implements rules.NamedCounterView.
 type counterView struct {
 	subjectView
-	addedBy    handle
-	isAdmitted bool
+	addedBy, innerVolume handle
+	isAdmitted           bool
 }
 
 // viewCounter returns a view that is valid until the next call.
 func (s *Set) viewCounter(change counterChange) rules.NamedCounterView {
-	s.counterView = counterView{subjectView{set: s, target: change.counter}, change.addedBy, change.isAdmitted}
+	s.counterView = counterView{subjectView{set: s, target: change.counter}, cmp.Or(change.innerAddedBy, change.addedBy), change.innerVolume, change.isAdmitted}
 	return &s.counterView
 }
 
@@ -135,13 +135,18 @@ func (v *counterView) DescribeHolders(evidence *api.Evidence) {
 	evidence.HolderCount = v.CountHolders()
 	v.addLargestHolders(evidence)
 	if v.GetFamily() == action.FamilyVolume {
+		if inner := v.findNamedConflict(); inner != 0 {
+			evidence.HolderCount += v.set.counters.Get(inner).holders.Len()
+			(&subjectView{set: v.set, target: inner}).addLargestHolders(evidence)
+		}
 		users := slices.Compact(slices.Sorted(slices.Values(v.AppendTenants(nil))))
 		evidence.Tenants = append(evidence.Tenants, users[:min(len(users), rules.MaxNamedTenants)]...)
 	}
 }
 
 func (v *counterView) DescribeNewHolder(evidence *api.Evidence) {
-	rules.DescribeCharging(evidence, v.describeHolder(v.set.readHolder(v.addedBy, &v.set.subject), 0), v.FormatName())
+	charged := subjectView{set: v.set, target: cmp.Or(v.innerVolume, v.target)}
+	rules.DescribeCharging(evidence, v.describeHolder(v.set.readHolder(v.addedBy, &v.set.subject), 0), charged.FormatName())
 }
 
 // accountView implements rules.CounterView.

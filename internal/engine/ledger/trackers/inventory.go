@@ -23,6 +23,9 @@ type inventoryTracker struct {
 
 	// nodes has the live nodes, and retainedPools the node of each pool that has PutPool.Retain.
 	nodes, retainedPools records.Table
+	// poolDedications has the last tenant of each dedicated pool of no single node. It outlasts the pool, which has no node to be
+	// retained by while its driver republishes it.
+	poolDedications records.Table
 	withdrawalTable
 	// unknownLimits has the nodes of the current snapshot that retain a resource whose former limit is unknown.
 	unknownLimits map[string]*unknownLimits
@@ -67,7 +70,7 @@ func (t *inventoryTracker) ListTables() []records.StoredTable {
 }
 
 func (t *inventoryTracker) ListContainers() []records.Container {
-	return []records.Container{&t.nodes, &t.retainedPools, &t.withdrawals, &t.withdrawalsByNode, &t.waitingWithdrawals, &t.masks}
+	return []records.Container{&t.nodes, &t.retainedPools, &t.poolDedications, &t.withdrawals, &t.withdrawalsByNode, &t.waitingWithdrawals, &t.masks}
 }
 
 // findNodeUID returns the UID of a live node, or "", which it also returns for one of replacedNodes.

@@ -98,6 +98,10 @@ func New(shared *batch.Context, host Host) *Set {
 		s.containers = append(s.containers, each.ListContainers()...)
 	}
 	s.tables = append(s.tables, s.counters.ListResourceTables()...)
+	s.tables = append(s.tables, records.StoredTable{Table: &s.inventory.poolDedications, Restore: func(key, value string) error {
+		s.inventory.poolDedications.Add(key, value)
+		return nil
+	}})
 	for _, container := range s.containers {
 		container.SetHeap(shared.Heap)
 	}
@@ -148,7 +152,9 @@ func (s *Set) Apply(body action.Body, stamp batch.Stamp) action.Body {
 	case *action.DeleteNode:
 		s.inventory.deleteNode(body.Name)
 	case *action.PutPool:
-		s.inventory.putPool(body)
+		completed := s.inventory.completePool(body)
+		s.inventory.putPool(completed)
+		return completed
 	case *action.DeletePool:
 		if !s.inventory.deletePool(body.Name) {
 			return nil

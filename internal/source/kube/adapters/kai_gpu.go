@@ -157,8 +157,11 @@ func handleKAIGroupPod(c *Context, pod *corev1.Pod) {
 		}
 		// The fractions alone must fit too. That needs no label, so its arrival or removal moves no charge.
 		if share.fraction > 0 && (!isLabelled || hasFixedCardCounters(c)) {
-			fraction := share.computeMemory(kaiDefaultCardMemory) * action.WholeFraction / kaiDefaultCardMemory
-			charges = append(charges, action.Charge{Family: action.FamilyFraction, Counter: charge.Counter, Amounts: action.Amounts{{Name: cardMemory, Value: fraction}}})
+			fraction := action.Amount{Name: cardMemory, Value: share.computeMemory(kaiDefaultCardMemory) * action.WholeFraction / kaiDefaultCardMemory}
+			if hasFixedCardCounters(c) {
+				fraction.Name = action.FractionResource
+			}
+			charges = append(charges, action.Charge{Family: action.FamilyFraction, Counter: charge.Counter, Amounts: action.Amounts{fraction}})
 		}
 	}
 	record := podRecord{request: hashRecord(share), cards: hashRecord(groups), derivation: describeDerivation(isLabelled)}
