@@ -75,12 +75,17 @@ func (l *Ledger) keepLimitsOfUnhealthyDevice(body *action.PutCounter) *action.Pu
 	return &kept
 }
 
+func (l *Ledger) findStatedTenant(body *action.PutPool) string {
+	if body.Provisional && !body.Incomplete {
+		return cmp.Or(body.Tenant, l.poolDedications[body.Name])
+	}
+	return body.Tenant
+}
+
 // completePool returns what a body that is not incomplete stands for, and records the dedication of a pool without a node.
 func (l *Ledger) completePool(body *action.PutPool, done *effects) *action.PutPool {
 	completed := *body
-	if body.Provisional {
-		completed.Partial, completed.Tenant = body.Partial || done.isSnapshot, cmp.Or(body.Tenant, l.poolDedications[body.Name])
-	}
+	completed.Partial, completed.Tenant = body.Partial || body.Provisional && done.isSnapshot, l.findStatedTenant(body)
 	delete(l.poolDedications, body.Name)
 	if body.Node == "" {
 		l.poolDedications[body.Name] = completed.Tenant

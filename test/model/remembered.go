@@ -79,7 +79,7 @@ func (l *Ledger) clearRepairedWrites(objects map[objectKey]action.Body) {
 			return isListed && node.Tenant != l.getNodeTenant(subject.Node)
 		case subject.Pool != "":
 			pool, isListed := objects[objectKey{kind: action.KindPutPool, name: subject.Pool}].(*action.PutPool)
-			return isListed && pool.Tenant != l.getPoolTenant(subject.Pool)
+			return isListed && l.findStatedTenant(pool) != l.getPoolTenant(subject.Pool)
 		case subject.Policy != "":
 			listed := objects[objectKey{action.KindPutPolicy, subject.Namespace, subject.Policy}]
 			return (listed != nil || !l.arePoliciesStale()) && !isEqual(l.policies[policyKey{subject.Namespace, subject.Policy}], listed)
