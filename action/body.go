@@ -55,10 +55,12 @@ type PutPool struct {
 type Device struct {
 	Name string
 	// UUID identifies the hardware, whatever its name.
-	UUID      string
-	Consumes  Amounts
-	Capacity  Amounts
-	Shareable bool
+	UUID string
+	// ParentUUID is the UUID of the device of which this one is a partition. It has no effect without UUID.
+	ParentUUID string
+	Consumes   Amounts
+	Capacity   Amounts
+	Shareable  bool
 }
 
 // PutPolicy creates or replaces a network policy.

@@ -23,13 +23,15 @@ const (
 	FamilyHostPort        Family = "host-port"
 	FamilyAddress         Family = "address"
 	FamilyVirtualFunction Family = "virtual-function"
-	FamilyVolume          Family = "volume" // exclusive between tenants, one after the other too
+	FamilyVolume          Family = "volume"    // exclusive between tenants, one after the other too
+	FamilyDeviceID        Family = "device-id" // a device that a node has assigned
+	FamilyFabric          Family = "fabric"    // a network or channel that must have one tenant
 )
 
 // Families lists every family. The indexes are stored on disk, so a new family goes at the end.
 var Families = []Family{
 	FamilyDevice, FamilyFraction, FamilyQuota, FamilyQueue, FamilyCohort,
-	FamilyHostPort, FamilyAddress, FamilyVirtualFunction, FamilyVolume,
+	FamilyHostPort, FamilyAddress, FamilyVirtualFunction, FamilyVolume, FamilyDeviceID, FamilyFabric,
 }
 
 // WholeFraction is one whole device in FamilyFraction, whose default unit is UnitMicro.
@@ -40,7 +42,7 @@ const FractionResource = "fraction"
 
 // HasHolds reports whether the charges of the family are holds instead of amounts.
 func (f Family) HasHolds() bool {
-	return f == FamilyHostPort || f == FamilyAddress || f == FamilyVirtualFunction || f == FamilyVolume
+	return f == FamilyHostPort || f == FamilyAddress || f == FamilyVirtualFunction || f == FamilyVolume || f == FamilyDeviceID || f == FamilyFabric
 }
 
 // PutCounter creates or replaces the definition of a named counter.

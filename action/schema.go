@@ -249,6 +249,7 @@ var deviceSchema = defineSchema(func(m *Device) []field {
 		newField("shareable", optional, &m.Shareable),
 		newField("capacity", optional, &m.Capacity),
 		newField("uuid", sinceFormat4, &m.UUID),
+		newField("parent_uuid", sinceFormat5, &m.ParentUUID),
 	}
 }, nil)
 

@@ -81,11 +81,11 @@ type Subject struct {
 	RoleBinding string `json:"role_binding,omitempty"`
 }
 
-// GetNode returns the node that s names, which for a host port, a virtual function or a GPU is a segment of its counter.
+// GetNode returns the node that s names, which for a host port, a virtual function, a device ID or a GPU is a segment of its counter.
 func (s *Subject) GetNode() string {
 	first, rest, found := strings.Cut(s.Counter, "/")
 	family := action.Family(s.Family)
-	if found && (family == action.FamilyHostPort || family == action.FamilyVirtualFunction) {
+	if found && (family == action.FamilyHostPort || family == action.FamilyVirtualFunction || family == action.FamilyDeviceID) {
 		return first
 	}
 	if found && (family == action.FamilyDevice || family == action.FamilyFraction) && slices.Contains(gpuCounterPrefixes, first) {

@@ -1052,7 +1052,7 @@ components:
                 resource: {$ref: "#/components/schemas/Name"}
     Family:
       type: string
-      enum: [device, fraction, quota, queue, cohort, host-port, address, virtual-function, volume]
+      enum: [device, fraction, quota, queue, cohort, host-port, address, virtual-function, volume, device-id, fabric]
     Charge:
       type: object
       required: [family, counter]
@@ -1106,6 +1106,7 @@ components:
                   capacity: {$ref: "#/components/schemas/Amounts"}
                   shareable: {type: boolean}
                   uuid: {type: string}
+                  parent_uuid: {type: string}
             retain: {type: boolean}
             incomplete: {type: boolean}
             partial: {type: boolean}

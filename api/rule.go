@@ -30,6 +30,8 @@ const (
 	RuleAdmissionPortConflict   Rule = "admission-port-conflict"
 	RuleClusterRoleBinding      Rule = "cluster-role-binding"
 	RuleDedicatedHostAccess     Rule = "dedicated-host-access"
+	RuleDeviceIDConflict        Rule = "device-id-conflict"
+	RuleFabricConflict          Rule = "fabric-conflict"
 	RuleForeignRoleBinding      Rule = "foreign-role-binding"
 	RuleHostAccess              Rule = "host-access"
 	RuleHostPortConflict        Rule = "host-port-conflict"

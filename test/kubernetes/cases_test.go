@@ -33,8 +33,9 @@ type kubernetesCase struct {
 	CustomResources []customResource `json:"custom_resources"`
 	Setup           []caseStep       `json:"setup"`
 	Steps           []caseStep       `json:"steps"`
-	// MaximumMinorVersion is 0 if every version accepts the objects.
+	// MaximumMinorVersion and MinimumMinorVersion are 0 if every version accepts the objects.
 	MaximumMinorVersion int `json:"maximum_minor_version"`
+	MinimumMinorVersion int `json:"minimum_minor_version"`
 }
 
 // appliedStep is a step with the revisions that it committed: those after previousRevision, up to revision.
@@ -69,7 +70,7 @@ func runCase(t *testing.T, cell *localcell.Cell, clusterSuffix string, scenario 
 	})}
 	e.connectToCell(cell.ClientOptions())
 	runner := newStepRunner(e)
-	if scenario.MaximumMinorVersion != 0 && runner.minorVersion > scenario.MaximumMinorVersion {
+	if scenario.MaximumMinorVersion != 0 && runner.minorVersion > scenario.MaximumMinorVersion || runner.minorVersion < scenario.MinimumMinorVersion {
 		t.Skipf("Kubernetes 1.%d refuses the objects of this case", runner.minorVersion)
 	}
 	runner.aggregateClusterRoles()

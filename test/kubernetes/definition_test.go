@@ -44,7 +44,7 @@ func TestDefinitionIsInstalledUpgradedAndDeletedWithoutLostWindow(t *testing.T) 
 	kind := customResource{Group: "cilium.io", Version: "v2", Kind: "CiliumNetworkPolicy", Plural: "ciliumnetworkpolicies", Scope: "Namespaced"}
 	createPolicy := func(version, namespace string) {
 		policy := fmt.Sprintf(`{"apiVersion": "cilium.io/%s", "kind": %q, "metadata": {"namespace": %q, "name": "deny"},
-			"spec": {"endpointSelector": {}, "ingress": [{}]}}`, version, kind.Kind, namespace)
+			"spec": {"endpointSelector": {}, "ingress": [{"fromEndpoints": [{}]}, {"fromCIDR": ["0.0.0.0/0"]}]}}`, version, kind.Kind, namespace)
 		runner.applySteps([]caseStep{{Operation: "create", Object: []byte(policy)}})
 	}
 	patchDefinition := func(operation, patch string) {
@@ -72,12 +72,12 @@ func TestDefinitionIsInstalledUpgradedAndDeletedWithoutLostWindow(t *testing.T) 
 	e.waitUntilCurrent(allClusters...)
 	for _, cluster := range allClusters {
 		require.Empty(t, e.listAlerts(cluster), cluster)
-		require.Contains(t, fmt.Sprint(e.readStatus(cluster).Coverage), "edited, installed, upgraded", cluster)
+		require.Contains(t, fmt.Sprint(e.readStatus(cluster).Coverage), "edited/deny, installed/deny, upgraded/deny", cluster)
 	}
 
 	patchDefinition("delete", "")
 	for _, cluster := range allClusters {
-		e.waitForStatus(cluster, func(status api.ClusterStatus) bool { return !strings.Contains(fmt.Sprint(status.Coverage), "cilium") })
+		e.waitForStatus(cluster, func(status api.ClusterStatus) bool { return !strings.Contains(fmt.Sprint(status.Coverage), "Cilium") })
 	}
 	unprotectedRevision := e.startUnprotectedPod("deleted", func() {})
 	e.waitUntilCurrent(allClusters...)

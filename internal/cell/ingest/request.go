@@ -251,8 +251,28 @@ func (s *share) measureReceivedParts(waiting cluster.Waiting) (largestBytes int6
 // findFeatureVersion returns the first feature version in which every node can decode described. A release that adds
 // a kind adds a case here. The format of a block shows a new field.
 func findFeatureVersion(described *action.Action) uint64 {
-	if described.Body.Kind() >= action.KindTransaction {
+	switch {
+	case chargesIdentityFamily(described.Body):
+		return uint64(feature.IdentityHolds)
+	case described.Body.Kind() >= action.KindTransaction:
 		return 2
+	default:
+		return 1
 	}
-	return 1
+}
+
+// chargesIdentityFamily reports whether body has a charge in a family of feature.IdentityHolds.
+func chargesIdentityFamily(body action.Body) bool {
+	switch typed := body.(type) {
+	case *action.Transaction:
+		return slices.ContainsFunc(typed.Changes, chargesIdentityFamily)
+	case *action.Snapshot:
+		return slices.ContainsFunc(typed.Objects, chargesIdentityFamily)
+	case *action.PutCharges:
+		return slices.ContainsFunc(typed.Charges, func(charge action.Charge) bool {
+			return charge.Family == action.FamilyDeviceID || charge.Family == action.FamilyFabric
+		})
+	default:
+		return false
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -37,7 +38,8 @@ func (h *coverageHistory) isLost() bool {
 func (h *coverageHistory) startFromImport(gaps []action.CoverageGap) {
 	var laterRules action.CoverageGap
 	for _, name := range rules.ListNames() {
-		if rules.Find(name).FeatureVersion > 1 {
+		// The result is stored, so it must not change with the rules of later releases.
+		if rules.Find(name).FeatureVersion == feature.Release020 {
 			laterRules.Rules = append(laterRules.Rules, string(name))
 		}
 	}

@@ -21,7 +21,7 @@ var _ = register(Rule{
 	}},
 	Runbook: Runbook{
 		Violation: "An action adds a hold to a device that after it has two or more holds, at least one of them exclusive. " +
-			"Holds on the same [`uuid`](ledger.md#device-uuids) count as holds on one device.",
+			"Holds on the same [`uuid`](ledger.md#device-uuids) count as holds on one device, and so do holds on a device and on its partition.",
 		Check: "the holders' versions. Close versions mean an allocator race. A `sharing-changed` republish means that the " +
 			"driver changed the device's mode while it was held.",
 		Fix:    "delete the newer claim and its pod. If the tenants differ, treat the device's memory as exposed to both.",

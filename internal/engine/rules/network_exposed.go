@@ -20,7 +20,8 @@ var _ = register(Rule{
 			"`public` policy admits none. If its namespace changes owner, every tenant that it admits is new. " +
 			"What an [adoption](ledger.md#adoption) reveals is exempt.",
 		Check: "the action's kind. After `put_policy`, the selector is too wide. After `put_namespace`, a namespace took a " +
-			"label that the selector trusts.",
+			"label that the selector trusts. In Kubernetes, the commit may instead have removed a deny rule, or widened the " +
+			"[sender's egress](kubernetes-checks.md#network-policies).",
 		Fix:    "select on a label that tenants cannot set, remove the label, or mark the policy as public.",
 		Clears: "when the policy admits no tenant.",
 	},

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 )
@@ -15,8 +16,8 @@ const uuidFamily = "uuid"
 
 const recordedPool = "recorded"
 
-// uuidTracker evaluates device-conflict and counter-overcommit on hardware that is held under several names.
-// Holds under one name are left to the owner of their pool, so that one fault is reported once.
+// uuidTracker evaluates device-conflict and counter-overcommit on hardware that is held under several names, or
+// both whole and in part. Holds under one name are left to the owner of their pool, so that one fault is reported once.
 type uuidTracker struct {
 	*context
 	// devices has the published devices that have a UUID, keyed by pool and name.
@@ -28,6 +29,8 @@ type uuidTracker struct {
 	// claims has the claims with an entry that has a UUID or awaits one.
 	claims       records.Table
 	claimsByUUID records.Multimap
+	// claimsByParent is keyed by the parent of a partition that the claim holds.
+	claimsByParent records.Multimap
 	// awaitingClaims is keyed by the pool and device of an entry that awaits its UUID.
 	awaitingClaims records.Multimap
 	// holdCounts is keyed by a UUID, a pool and a device. nameCounts has the number of its keys for each UUID.
@@ -47,6 +50,10 @@ type uuidDevice struct {
 	isShareable bool
 	capacity    action.Amounts
 	units       action.Units
+	// parent is the UUID of the device of which this one is a partition, or empty.
+	parent string
+	// hasCounters reports that the device consumes counters of its pool.
+	hasCounters bool
 }
 
 // uuidClaim is a record of uuidTracker.claims.
@@ -62,14 +69,6 @@ type uuidHold struct {
 	amounts      action.Amounts
 	stamp        batch.Stamp
 	uuidDevice
-}
-
-func writeUUIDDevice(writer *records.Writer, device *uuidDevice) string {
-	return writer.WriteStrings(device.uuid).WriteFlag(device.isShareable).WriteAmounts(device.capacity).WriteLabels(device.units).String()
-}
-
-func readUUIDDevice(reader *records.Reader) uuidDevice {
-	return uuidDevice{reader.ReadString(), reader.ReadFlag(), reader.AppendAmounts(nil), reader.ReadLabels()}
 }
 
 func (t *uuidTracker) encodeClaim(claim *uuidClaim) string {
@@ -117,7 +116,7 @@ func (t *uuidTracker) ListTables() []records.StoredTable {
 
 func (t *uuidTracker) ListContainers() []records.Container {
 	return []records.Container{
-		&t.devices, &t.devicesByPool, &t.anonymousPools, &t.claims, &t.claimsByUUID, &t.awaitingClaims,
+		&t.devices, &t.devicesByPool, &t.anonymousPools, &t.claims, &t.claimsByUUID, &t.claimsByParent, &t.awaitingClaims,
 		&t.holdCounts, &t.nameCounts, &t.masks, &t.limitedResources,
 	}
 }
@@ -180,6 +179,12 @@ func (t *uuidTracker) removeDevice(pool, device string) {
 
 func (t *uuidTracker) putDevice(pool *action.PutPool, device *action.Device) {
 	stored := uuidDevice{uuid: device.UUID, isShareable: device.Shareable}
+	if t.Settings.Has(feature.PartitionParents) {
+		stored.hasCounters = len(device.Consumes) > 0
+		if device.ParentUUID != device.UUID {
+			stored.parent = device.ParentUUID
+		}
+	}
 	if device.Shareable {
 		stored.capacity = device.Capacity
 	}
@@ -194,6 +199,9 @@ func (t *uuidTracker) putDevice(pool *action.PutPool, device *action.Device) {
 		t.devicesByPool.Add(pool.Name, record)
 		if former != 0 {
 			t.devicesByPool.Remove(pool.Name, former)
+		}
+		if stored.parent != "" {
+			t.completeHolds(&stored)
 		}
 	}
 }
@@ -333,6 +341,7 @@ func (t *uuidTracker) countHolds(record handle, delta int64) {
 	if delta < 0 {
 		updateIndex = (*records.Multimap).Remove
 	}
+	t.indexParents(record, holds, updateIndex)
 	for index, hold := range holds {
 		if hold.uuid == "" {
 			if index == 0 || holds[index-1].pool != hold.pool || holds[index-1].device != hold.device {

@@ -23,15 +23,15 @@ var (
 
 func (t *uuidTracker) TouchAll() {
 	for record := range t.nameCounts.All() {
-		if *t.nameCounts.Get(record) >= 2 {
-			t.changes.Touch(t.nameCounts.GetKey(record), struct{}{})
+		if uuid := t.nameCounts.GetKey(record); t.mayConflict(uuid) {
+			t.changes.Touch(uuid, struct{}{})
 		}
 	}
 }
 
 func (t *uuidTracker) FinishAction(reporter *report.Reporter) {
 	for uuid := range t.changes.All() {
-		if t.nameCounts.Count(uuid) >= 2 || t.masks.Len() > 0 {
+		if t.mayConflict(uuid) || t.masks.Len() > 0 {
 			t.evaluateUUID(reporter, t.viewUUID(uuid))
 		}
 	}
@@ -68,7 +68,7 @@ func (t *uuidTracker) answer(query *report.Query) bool {
 	return capacity != nil && report.Answer[rules.CounterView](query, uuidCapacityChecks, capacity)
 }
 
-// uuidView implements rules.DeviceView. It has no holds unless they have several names.
+// uuidView implements rules.DeviceView. It has no holds unless they have several names, or one is on a partition.
 type uuidView struct {
 	tracker *uuidTracker
 	uuid    string
@@ -78,6 +78,8 @@ type uuidView struct {
 	holds []claimedHold
 	// isInAction is false in a view for a query, which finds every change applied.
 	isInAction bool
+	// hasPartitionHold reports that holds includes one on a partition of uuid.
+	hasPartitionHold bool
 }
 
 type claimedHold struct {
@@ -89,7 +91,7 @@ type claimedHold struct {
 
 func (t *uuidTracker) viewUUID(uuid string) *uuidView {
 	view := &uuidView{tracker: t, uuid: uuid}
-	if t.nameCounts.Count(uuid) < 2 {
+	if !t.mayConflict(uuid) {
 		return view
 	}
 	for record := range t.claimsByUUID.All(uuid) {
@@ -100,6 +102,11 @@ func (t *uuidTracker) viewUUID(uuid string) *uuidView {
 			}
 		}
 	}
+	partitionHolds := t.listPartitionHolds(uuid, view.holds)
+	if view.hasPartitionHold = len(partitionHolds) > 0; !view.hasPartitionHold && t.nameCounts.Count(uuid) < 2 {
+		view.holds = nil
+	}
+	view.holds = append(view.holds, partitionHolds...)
 	slices.SortStableFunc(view.holds, func(a, b claimedHold) int { return t.CompareStamps(b.stamp, a.stamp) })
 	return view
 }
@@ -139,6 +146,9 @@ func (v *uuidView) HasNewHold() bool { return len(v.holds) > 0 && v.holds[0].sta
 func (v *uuidView) IsHidden() bool { return false }
 
 func (v *uuidView) FormatName() string {
+	if v.hasPartitionHold {
+		return "device " + v.uuid + ", held both whole and in partitions,"
+	}
 	return strings.TrimSpace("device " + v.uuid + ", held under several names, " + v.resource)
 }
 
@@ -177,6 +187,10 @@ type uuidCapacityView struct {
 // viewCapacities returns a view of each capacity that the newest shares froze. Of several limits the lowest stands.
 func (v *uuidView) viewCapacities() map[string]*uuidCapacityView {
 	capacities := map[string]*uuidCapacityView{}
+	// Shares under one name are left to their pool.
+	if v.tracker.nameCounts.Count(v.uuid) < 2 {
+		return capacities
+	}
 	shares := slices.DeleteFunc(slices.Clone(v.holds), func(hold claimedHold) bool { return !hold.isShareable })
 	for _, share := range shares {
 		if share.stamp != shares[0].stamp {

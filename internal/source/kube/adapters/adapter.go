@@ -16,6 +16,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -27,7 +28,34 @@ type Adapter struct {
 	Rules []api.Rule
 	// PartialRules could only miss a violation in that case. They are still evaluated, on the objects of the other kinds.
 	PartialRules []api.Rule
-	Handlers     []Handler
+	// Gate, unless it is 0, must be active for the adapter to run. Its kinds are followed regardless.
+	Gate feature.Gate
+	// ReplacedBy, unless it is 0, is the gate from which the adapter no longer runs.
+	ReplacedBy feature.Gate
+	Handlers   []Handler
+}
+
+func (a *Adapter) isActive(version feature.Version) bool {
+	return version.Has(a.Gate) && (a.ReplacedBy == 0 || !version.Has(a.ReplacedBy))
+}
+
+// guardHandler returns handler with functions that do nothing while a is not active.
+func (a *Adapter) guardHandler(handler Handler) Handler {
+	guarded := handler
+	if handler.HandleObject != nil {
+		guarded.HandleObject = func(c *Context, object commit.Object) {
+			if a.isActive(c.Options.FeatureVersion) {
+				handler.HandleObject(c, object)
+			}
+		}
+		return guarded
+	}
+	guarded.HandleKey = func(c *Context, key string) {
+		if a.isActive(c.Options.FeatureVersion) {
+			handler.HandleKey(c, key)
+		}
+	}
+	return guarded
 }
 
 // Handler is one function of an Adapter. Either Kind and HandleObject are set, or HandleKey. Without
@@ -43,8 +71,13 @@ var registry []Adapter
 
 // register adds adapter to those that always run. Call it from the init function of the adapter's file.
 func register(adapter Adapter) {
+	if adapter.Gate != 0 || adapter.ReplacedBy != 0 {
+		for index, handler := range adapter.Handlers {
+			adapter.Handlers[index] = adapter.guardHandler(handler)
+		}
+	}
 	registry = append(registry, adapter)
-	slices.SortFunc(registry, func(a, b Adapter) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortStableFunc(registry, func(a, b Adapter) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 // ListKinds returns every kind that a built-in adapter reads, sorted by name.
@@ -71,18 +104,25 @@ func OnObject[Object commit.Object](kind *commit.Kind, handle func(*Context, Obj
 // only the fields that handle reads. An object that cannot be decoded is a coverage gap.
 func OnCustomResource[Object any](kind *commit.Kind, handle func(*Context, *Object)) Handler {
 	return Handler{Kind: kind, HandleObject: func(c *Context, object commit.Object) {
-		content := object.(*unstructured.Unstructured)
-		if version := content.GroupVersionKind().Version; len(kind.Versions) > 0 && !slices.Contains(kind.Versions, version) {
-			c.AddGap(fmt.Sprintf("%s of version %s are not read", kind, version))
-			return
+		if decoded, isValid := decodeCustomResource[Object](c, kind, object); isValid {
+			handle(c, decoded)
 		}
-		var decoded Object
-		if err := runtime.DefaultUnstructuredConverter.FromUnstructured(content.Object, &decoded); err != nil {
-			c.AddObjectGap(fmt.Sprintf("some %s are not checked, because a field has an unexpected type", kind))
-			return
-		}
-		handle(c, &decoded)
 	}}
+}
+
+// decodeCustomResource states a gap if it cannot decode object.
+func decodeCustomResource[Object any](c *Context, kind *commit.Kind, object commit.Object) (decoded *Object, isValid bool) {
+	content := object.(*unstructured.Unstructured)
+	if version := content.GroupVersionKind().Version; len(kind.Versions) > 0 && !slices.Contains(kind.Versions, version) {
+		c.AddGap(fmt.Sprintf("%s of version %s are not read", kind, version))
+		return nil, false
+	}
+	decoded = new(Object)
+	if err := runtime.DefaultUnstructuredConverter.FromUnstructured(content.Object, decoded); err != nil {
+		c.AddObjectGap(fmt.Sprintf("some %s are not checked, because a field has an unexpected type", kind))
+		return nil, false
+	}
+	return decoded, true
 }
 
 // OnCluster calls handle once for the whole cluster.

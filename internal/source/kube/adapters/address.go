@@ -7,10 +7,12 @@ import (
 	"strings"
 
 	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/util/sets"
 	netutils "k8s.io/utils/net"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -68,10 +70,20 @@ func listPodAddresses(pod *corev1.Pod) (addresses []netip.Addr) {
 	return addresses
 }
 
+// findPrimaryNetwork returns the name of the network within which the addresses in the status of pod are unique.
+func findPrimaryNetwork(c *Context, pod *corev1.Pod) string {
+	if c.Options.FeatureVersion.Has(feature.AddressScopes) {
+		if vpc := findVPC(c, pod); vpc != "" {
+			return "vpc:" + vpc
+		}
+	}
+	return primaryNetwork
+}
+
 func adaptAddresses(c *Context, pod *corev1.Pod) {
 	counters := sets.New[string]()
 	for _, address := range listPodAddresses(pod) {
-		counters.Insert(primaryNetwork + "/" + address.String())
+		counters.Insert(ShortenName(findPrimaryNetwork(c, pod) + "/" + address.String()))
 	}
 	emitHolds(c, pod, "addresses", action.FamilyAddress, counters)
 }
@@ -121,10 +133,29 @@ func emitHolds(c *Context, pod *corev1.Pod, purpose string, family action.Family
 	if counters.Len() == 0 || !isOnCurrentNode(c, pod) {
 		return
 	}
+	// During a live migration, two pods of one virtual machine can have one address. Both then emit the same holder for it.
+	if owner := metav1.GetControllerOfNoCopy(pod); owner != nil && isVirtualMachine(owner) && family == action.FamilyAddress &&
+		c.Options.FeatureVersion.Has(feature.AddressScopes) {
+		for _, counter := range sets.List(counters) {
+			contributeHolds(c, &action.PutCharges{
+				Holder: ShortenName(FormatKey(pod.Namespace, string(owner.UID)) + "/" + counter), Namespace: pod.Namespace,
+				Name: ShortenName("virtual machine " + owner.Name), Charges: []action.Charge{{Family: family, Counter: counter}},
+			})
+		}
+		return
+	}
 	holder := newPodHolder(pod, purpose)
 	for _, counter := range sets.List(counters) {
 		holder.Charges = append(holder.Charges, action.Charge{Family: family, Counter: counter})
 	}
+	contributeHolds(c, holder)
+}
+
+func isVirtualMachine(owner *metav1.OwnerReference) bool {
+	return owner.Kind == "VirtualMachineInstance" && strings.HasPrefix(owner.APIVersion, "kubevirt.io/")
+}
+
+func contributeHolds(c *Context, holder *action.PutCharges) {
 	c.Contribute(Contribution{Body: holder, Restate: func(_ Contribution, isOwnCommit bool) action.Body {
 		// The timestamps are whole seconds and optional, so isOnCurrentNode can miss that a Node has returned.
 		if !isOwnCommit {

@@ -1,13 +1,12 @@
 package adapters
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 
 	corev1 "k8s.io/api/core/v1"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -19,6 +18,8 @@ const (
 	// severalTenants is not a valid label value, so it differs from every tenant.
 	severalTenants      = "*"
 	maxPrefixNamespaces = 32
+	// maxBlockNamespaces bounds a put_policy, since each namespace of a cluster can have one with the same block.
+	maxBlockNamespaces = 1024
 )
 
 // prefixTenant is the tenant of the pods in prefix, or severalTenants.
@@ -35,9 +36,12 @@ var (
 	// queriedPrefixes has each prefix that a policy admits, and queriedTenants maps it to its pods.
 	queriedPrefixes = NewIndex[netip.Prefix]("queried prefixes")
 	queriedTenants  = NewIndex[prefixTenant]("queried tenants")
+	// expandedPrefixes has those with more than maxPrefixNamespaces, and expandedNamespaces maps each to all its namespaces.
+	expandedPrefixes   = NewIndex[netip.Prefix]("expanded prefixes")
+	expandedNamespaces = NewIndex[[]string]("expanded namespaces")
 )
 
-// addressTenantHandlers maintain the indexes that selectForeignPods reads.
+// addressTenantHandlers maintain the indexes that findForeignPods and listBlockNamespaces read.
 var addressTenantHandlers = []Handler{
 	OnObject(commit.Pods, publishAddressTenant),
 	OnIndexKey(addressTrie, func(c *Context, _ string, children []prefixTenant) {
@@ -47,6 +51,9 @@ var addressTenantHandlers = []Handler{
 	}),
 	OnFirstValue(queriedPrefixes, func(c *Context, prefix netip.Prefix) {
 		queriedTenants.Publish(c, c.Subject, combineChildren(prefix, addressTrie.List(c, getTrieParent(prefix).String())))
+	}),
+	OnFirstValue(expandedPrefixes, func(c *Context, prefix netip.Prefix) {
+		expandedNamespaces.Publish(c, c.Subject, slices.Compact(slices.Sorted(slices.Values(expandPrefix(c, prefix, getTrieParent(prefix))))))
 	}),
 }
 
@@ -98,21 +105,43 @@ func (p *prefixTenant) addPods(other prefixTenant) {
 	}
 }
 
-// selectForeignPods returns a selector of the namespaces whose pods have an address in one of prefixes, if one of those belongs to
-// another tenant than namespace. Beyond maxPrefixNamespaces, it selects every namespace.
-func selectForeignPods(c *Context, namespace string, prefixes []netip.Prefix) (selectors []action.Selector) {
-	var combined prefixTenant
+// findForeignPods returns the pods with an address in one of prefixes, or none unless one belongs to another tenant than namespace.
+func findForeignPods(c *Context, namespace string, prefixes []netip.Prefix) (combined prefixTenant) {
 	for _, prefix := range prefixes {
 		queriedPrefixes.Publish(c, prefix.String(), prefix)
 		pods, _ := queriedTenants.Get(c, prefix.String())
 		combined.addPods(pods)
 	}
-	switch owner, _ := namespaceOwners.Get(c, namespace); {
-	case combined.tenant == "" || combined.tenant == owner:
-		return nil
-	case combined.namespaces == nil:
-		return []action.Selector{{}}
-	default:
-		return []action.Selector{{MatchExpressions: []action.Expression{{Key: corev1.LabelMetadataName, Operator: action.Operator(metav1.LabelSelectorOpIn), Values: combined.namespaces}}}}
+	if combined.tenant == getOwner(c, namespace) {
+		return prefixTenant{}
 	}
+	return combined
+}
+
+// listBlockNamespaces returns the namespaces of the pods in prefixes, where they are more than maxPrefixNamespaces.
+func listBlockNamespaces(c *Context, prefixes []netip.Prefix) (names []string) {
+	for _, prefix := range prefixes {
+		expandedPrefixes.Publish(c, prefix.String(), prefix)
+		expanded, _ := expandedNamespaces.Get(c, prefix.String())
+		names = append(names, expanded...)
+	}
+	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) > maxBlockNamespaces {
+		c.AddObjectGap(fmt.Sprintf("network-exposed considers only the first %d namespaces with a pod in an address block", maxBlockNamespaces))
+		return names[:maxBlockNamespaces]
+	}
+	return names
+}
+
+// expandPrefix returns the namespaces of the pods in prefix, with duplicates. It descends into the nodes that do not list theirs.
+func expandPrefix(c *Context, prefix, node netip.Prefix) (names []string) {
+	for _, child := range addressTrie.List(c, node.String()) {
+		switch {
+		case !prefix.Contains(child.prefix.Addr()):
+		case child.namespaces == nil:
+			names = append(names, expandPrefix(c, prefix, child.prefix)...)
+		default:
+			names = append(names, child.namespaces...)
+		}
+	}
+	return names
 }

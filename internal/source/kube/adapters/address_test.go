@@ -35,7 +35,7 @@ func TestAddressStaysFreeWhenItsNodeReturns(t *testing.T) {
 func TestSecondaryNetworkWithoutNamespaceIsThatOfThePod(t *testing.T) {
 	s := newScenario(t)
 	s.RequirePut(s.newAddressedPod("first", "10.0.0.1", `[{"name": "storage", "ips": ["192.0.2.1/24", "fe80::1"]}]`))
-	s.RequirePut(s.newAddressedPod("second", "10.0.0.2", `[{"name": "acme/storage", "ips": ["fe80::1"]}, {"name": "globex/storage", "ips": ["192.0.2.1"]}]`))
+	s.RequirePut(s.newAddressedPod("second", "10.0.0.2", `[{"name": "acme/storage", "ips": ["fe80::1"]}, {"name": "default/storage", "ips": ["192.0.2.1"]}]`))
 	s.RequirePut(s.newAddressedPod("third", "10.0.0.3", `[{"name": "acme/storage", "ips": ["192.0.2.1"]}]`), api.RuleAddressConflict)
 }
 

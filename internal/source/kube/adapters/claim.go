@@ -80,6 +80,10 @@ func listClaims(c *Context, pod *corev1.Pod) (claims []string) {
 	for _, name := range names {
 		if claim := resolveClaim(c, pod, name); claim.isAllocated {
 			claims = append(claims, claim.uid)
+			// This ID is never live either.
+			if isAllocatedElsewhere(c, pod, claim.uid) {
+				claims = append(claims, ShortenName(FormatKey(pod.Namespace, name)+" on node "+pod.Spec.NodeName))
+			}
 		} else if !isWaitingForClaims(pod) {
 			claims = append(claims, identifyUnallocatedClaim(c, pod, name, claim))
 		}

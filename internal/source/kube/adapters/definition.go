@@ -39,7 +39,7 @@ func adaptDefinition(c *Context, object commit.Object) {
 		return
 	}
 	establishedDefinitions.Publish(c, object.GetName(), struct{}{})
-	kinds := c.Options.ListKinds()
+	kinds := listKindsOf(c.Options.listActiveAdapters())
 	index := slices.IndexFunc(kinds, func(kind *commit.Kind) bool { return kind.String() == object.GetName() })
 	switch {
 	case index < 0:
@@ -56,11 +56,15 @@ func adaptDefinition(c *Context, object commit.Object) {
 	}
 }
 
+func (o *Options) listActiveAdapters() []Adapter {
+	return slices.DeleteFunc(slices.Clone(o.ListAdapters()), func(adapter Adapter) bool { return !adapter.isActive(o.FeatureVersion) })
+}
+
 // NewKindGap returns the gap that follows if kind cannot be read because of cause.
 func (o *Options) NewKindGap(kind *commit.Kind, cause string) Gap {
 	var names []string
 	rules, partialRules := sets.New[api.Rule](), sets.New[api.Rule]()
-	for _, adapter := range o.ListAdapters() {
+	for _, adapter := range o.listActiveAdapters() {
 		kinds := listKindsOf([]Adapter{adapter})
 		readsKind := slices.ContainsFunc(kinds, func(read *commit.Kind) bool { return read.String() == kind.String() })
 		if readsKind {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
@@ -104,7 +105,7 @@ func TestCapsuleProvisionerIsExemptOnlyForNamespaces(t *testing.T) {
 	s.RequirePut(s.parseObject(roleFormat, "namespaces, pods"), api.RuleClusterRoleBinding)
 }
 
-func TestForeignPolicyExcludesOnlyNamespacesThatItCanProtect(t *testing.T) {
+func TestForeignPolicyOfRelease020ExcludesOnlyNamespacesThatItCanProtect(t *testing.T) {
 	const (
 		cilium = "cilium.io/v2, kind: CiliumClusterwideNetworkPolicy, "
 		calico = "crd.projectcalico.org/v1, kind: GlobalNetworkPolicy, "
@@ -126,7 +127,7 @@ func TestForeignPolicyExcludesOnlyNamespacesThatItCanProtect(t *testing.T) {
 		`policy.networking.k8s.io/v1alpha2, kind: ClusterNetworkPolicy, spec: {ingress: [{}], subject: {pods: {namespaceSelector: {matchLabels: {plimsoll.io/tenant: acme}}}}}`: "acme",
 	} {
 		t.Run(policy, func(t *testing.T) {
-			s := newScenario(t)
+			s := newScenario(t, func(options *adapters.Options) { options.FeatureVersion = feature.Release020 })
 			object := s.parseObject(`{metadata: {name: policy}, apiVersion: %s}`, policy)
 			s.RequirePut(object)
 			for _, name := range []string{"acme", "globex"} {

@@ -4,23 +4,22 @@ import (
 	"net/netip"
 	"slices"
 
-	"go4.org/netipx"
 	corev1 "k8s.io/api/core/v1"
 	networkingv1 "k8s.io/api/networking/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/labels"
-	netutils "k8s.io/utils/net"
+	"k8s.io/apimachinery/pkg/util/intstr"
+	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/reachability"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
-// privateRanges lists, for each IP family, the ranges from which pod addresses are normally taken.
-var privateRanges = [][]netip.Prefix{
-	parseCIDRs("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10"),
-	parseCIDRs("::/0"),
-}
+const virtualClusterGap = "network-exposed skips the open API port of a virtual cluster's policy, which a tenant can write"
+
+var networkRules = []api.Rule{api.RuleNetworkExposed, api.RuleNetworkUnprotected}
 
 var (
 	// isolatedNamespaces has each namespace in which an ingress policy selects every pod. Its pods do not read
@@ -34,7 +33,7 @@ var (
 )
 
 func init() {
-	register(Adapter{Name: "network policies", Rules: []api.Rule{api.RuleNetworkExposed, api.RuleNetworkUnprotected}, Handlers: append([]Handler{
+	register(Adapter{Name: "network policies", Rules: networkRules, Handlers: append([]Handler{
 		OnObject(commit.NetworkPolicies, adaptPolicy),
 		OnObject(commit.Nodes, func(c *Context, node *corev1.Node) {
 			for _, prefix := range parseCIDRs(node.Spec.PodCIDRs...) {
@@ -46,14 +45,20 @@ func init() {
 		}),
 		OnCluster(func(c *Context) { c.AddGap("whether the network plug-in enforces NetworkPolicies is not visible") }),
 	}, addressTenantHandlers...)})
+
+	register(Adapter{Name: "policies of secondary networks", Handlers: []Handler{
+		OnObject(commit.NewCustomKind("k8s.cni.cncf.io", "multi-networkpolicies"), func(c *Context, policy commit.Object) {
+			c.AddExampleGap("multi-networkpolicies protect only secondary networks, whose isolation is not checked; namespaces", policy.GetNamespace())
+		}),
+	}})
 }
 
 func adaptPolicy(c *Context, policy *networkingv1.NetworkPolicy) {
-	body := &action.PutPolicy{Namespace: policy.Namespace, Name: policy.Name, Public: policy.Annotations[PublicAnnotation] == "true"}
-	if slices.Contains(policy.Spec.PolicyTypes, networkingv1.PolicyTypeIngress) {
-		body.AllPods = len(policy.Spec.PodSelector.MatchLabels)+len(policy.Spec.PodSelector.MatchExpressions) == 0
-		body.FromNamespaces = listAdmittedNamespaces(c, policy)
-		if body.AllPods {
+	object := newPolicyObject(commit.NetworkPolicies, policy, policy.Name)
+	isIngress := slices.Contains(policy.Spec.PolicyTypes, networkingv1.PolicyTypeIngress)
+	selectsAllPods := isIngress && len(policy.Spec.PodSelector.MatchLabels)+len(policy.Spec.PodSelector.MatchExpressions) == 0
+	if isIngress {
+		if selectsAllPods {
 			isolatedNamespaces.Publish(c, policy.Namespace, struct{}{})
 		} else if selector, err := metav1.LabelSelectorAsSelector(&policy.Spec.PodSelector); err == nil {
 			ingressSelectors.Publish(c, policy.Namespace, selector)
@@ -61,12 +66,84 @@ func adaptPolicy(c *Context, policy *networkingv1.NetworkPolicy) {
 			c.AddObjectGap("a NetworkPolicy with an invalid podSelector is taken to select no pod")
 		}
 	}
-	if body.Public {
-		if owner, _ := namespaceOwners.Get(c, policy.Namespace); owner != "" {
-			c.AddObjectGap("network-exposed skips policies with the annotation " + PublicAnnotation + ", which a tenant can write")
+	if !c.Options.FeatureVersion.Has(orderedPoliciesGate) {
+		body := &action.PutPolicy{Namespace: policy.Namespace, Name: policy.Name, Public: object.isPublic, AllPods: selectsAllPods}
+		if isIngress {
+			body.FromNamespaces = listAdmittedNamespaces(c, policy)
 		}
+		contributePolicy(c, body)
+		return
 	}
-	source := policySource{body, namespaceOwners.Has(c, policy.Namespace)}
+	object.policies = compileNetworkPolicy(c, policy)
+	publishPolicy(c, object)
+	emitNamespacedPolicy(c, object, selectsAllPods)
+}
+
+func compileNetworkPolicy(c *Context, policy *networkingv1.NetworkPolicy) (policies []reachability.Policy) {
+	// Calico orders a NetworkPolicy among its own by this name.
+	position := defaultTier
+	position.Name = "knp.default." + policy.Name
+	newPolicy := func(direction reachability.Direction) reachability.Policy {
+		return reachability.Policy{Position: position, Direction: direction, Subject: matchSelector(reachability.SubjectPod, &policy.Spec.PodSelector), Isolates: true}
+	}
+	addRule := func(compiled *reachability.Policy, peers []networkingv1.NetworkPolicyPeer, ports []networkingv1.NetworkPolicyPort) {
+		match := matchAnyOrAll(peers, func(peer networkingv1.NetworkPolicyPeer) reachability.Match {
+			return matchPolicyPeer(c, blockRule{policy.Namespace, compiled.Direction, reachability.Allow}, peer)
+		})
+		compiled.Rules = append(compiled.Rules, reachability.Rule{Verdict: reachability.Allow, Match: match.And(matchAnyOrAll(ports, matchPolicyPort))})
+	}
+	if slices.Contains(policy.Spec.PolicyTypes, networkingv1.PolicyTypeIngress) {
+		compiled := newPolicy(reachability.Ingress)
+		for _, rule := range policy.Spec.Ingress {
+			if len(rule.From) == 0 && isVirtualClusterAPIRule(policy, &rule) {
+				c.AddObjectGap(virtualClusterGap)
+			} else {
+				addRule(&compiled, rule.From, rule.Ports)
+			}
+		}
+		policies = append(policies, compiled)
+	}
+	if slices.Contains(policy.Spec.PolicyTypes, networkingv1.PolicyTypeEgress) {
+		compiled := newPolicy(reachability.Egress)
+		for _, rule := range policy.Spec.Egress {
+			addRule(&compiled, rule.To, rule.Ports)
+		}
+		policies = append(policies, compiled)
+		orderedNamespaces.Publish(c, policy.Namespace, struct{}{})
+	}
+	return policies
+}
+
+func matchPolicyPeer(c *Context, rule blockRule, peer networkingv1.NetworkPolicyPeer) reachability.Match {
+	switch {
+	case peer.IPBlock != nil:
+		return matchBlock(c, rule, []string{peer.IPBlock.CIDR}, peer.IPBlock.Except)
+	case peer.NamespaceSelector == nil:
+		return matchNamespaces(rule.namespace).And(matchSelector(reachability.PeerPod, peer.PodSelector))
+	default:
+		return matchSelector(reachability.PeerNamespace, peer.NamespaceSelector).And(matchSelector(reachability.PeerPod, peer.PodSelector))
+	}
+}
+
+func matchPolicyPort(port networkingv1.NetworkPolicyPort) reachability.Match {
+	protocol, number := string(ptr.Deref(port.Protocol, corev1.ProtocolTCP)), ptr.Deref(port.Port, intstr.IntOrString{})
+	if number.Type == intstr.String {
+		return reachability.MatchNamedPort(protocol, number.StrVal)
+	}
+	return reachability.MatchPorts(protocol, int64(number.IntVal), int64(ptr.Deref(port.EndPort, 0)))
+}
+
+func isSelectedByNetworkPolicy(c *Context, pod *corev1.Pod) bool {
+	return isolatedNamespaces.Has(c, pod.Namespace) ||
+		slices.ContainsFunc(ingressSelectors.List(c, pod.Namespace), func(selector labels.Selector) bool { return selector.Matches(labels.Set(pod.Labels)) })
+}
+
+// contributePolicy contributes the put_policy of a namespaced object.
+func contributePolicy(c *Context, body *action.PutPolicy) {
+	if body.Public && getOwner(c, body.Namespace) != "" {
+		c.AddObjectGap("network-exposed skips policies with the annotation " + PublicAnnotation + ", which a tenant can write")
+	}
+	source := policySource{body, namespaceOwners.Has(c, body.Namespace)}
 	c.Contribute(Contribution{Body: body, Source: source, Restate: source.restatePolicy})
 }
 
@@ -87,32 +164,6 @@ func (s policySource) restatePolicy(previous Contribution, _ bool) action.Body {
 	return s.body
 }
 
-func listAdmittedNamespaces(c *Context, policy *networkingv1.NetworkPolicy) (selectors []action.Selector) {
-	for _, rule := range policy.Spec.Ingress {
-		switch {
-		case len(rule.From) > 0:
-		case isVirtualClusterAPIRule(policy, &rule):
-			c.AddObjectGap("network-exposed skips the open API port of a virtual cluster's policy, which a tenant can write")
-		default:
-			selectors = append(selectors, action.Selector{})
-		}
-		for _, peer := range rule.From {
-			if peer.NamespaceSelector != nil {
-				selectors = append(selectors, convertSelector(peer.NamespaceSelector))
-			}
-			if peer.IPBlock == nil {
-				continue
-			}
-			if block := buildIPSet(parseCIDRs(peer.IPBlock.CIDR), parseCIDRs(peer.IPBlock.Except...)); admitsPodAddresses(c, block) {
-				selectors = append(selectors, action.Selector{})
-			} else {
-				selectors = append(selectors, selectForeignPods(c, policy.Namespace, block.Prefixes())...)
-			}
-		}
-	}
-	return selectors
-}
-
 // isVirtualClusterAPIRule reports whether rule opens only the API port of a vCluster's control plane, which authenticates
 // its clients itself. That policy selects the control plane by its release, and admits the virtual cluster's pods.
 func isVirtualClusterAPIRule(policy *networkingv1.NetworkPolicy, rule *networkingv1.NetworkPolicyIngressRule) bool {
@@ -131,39 +182,6 @@ func isVirtualClusterAPIRule(policy *networkingv1.NetworkPolicy, rule *networkin
 	})
 }
 
-// getIngress returns whether any source can connect to pod. Policies do not apply to a pod on the host's network.
-func getIngress(c *Context, pod *corev1.Pod) action.Ingress {
-	isReachable := pod.Status.PodIP != "" || len(pod.Status.PodIPs) > 0 || pod.Status.Phase == corev1.PodRunning
-	if !isReachable || pod.DeletionTimestamp != nil || pod.Spec.HostNetwork || !c.State.IsReadable(commit.NetworkPolicies) {
-		return action.IngressClosed
-	}
-	selectsPod := func(selector labels.Selector) bool { return selector.Matches(labels.Set(pod.Labels)) }
-	if isolatedNamespaces.Has(c, pod.Namespace) || foreignNamespaces.Has(c, pod.Namespace) ||
-		slices.ContainsFunc(ingressSelectors.List(c, pod.Namespace), selectsPod) {
-		return action.IngressClosed
-	}
-	return action.IngressOpen
-}
-
-// admitsPodAddresses reports whether block contains an address that any pod can have.
-// A block that contains every private range of its family does so even if no pod range is known.
-func admitsPodAddresses(c *Context, block *netipx.IPSet) bool {
-	prefixes, _ := podRanges.Get(c, "")
-	if len(prefixes)+len(c.Options.PodCIDRs) == 0 {
-		c.AddGap("no node has spec.podCIDRs and --pod-cidr is not set, so a narrow ipBlock counts only while another tenant's pod has an address in it")
-		if containsPrivateRanges(block) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(prefixes, block.OverlapsPrefix) || slices.ContainsFunc(c.Options.PodCIDRs, block.OverlapsPrefix)
-}
-
-func containsPrivateRanges(block *netipx.IPSet) bool {
-	return slices.ContainsFunc(privateRanges, func(family []netip.Prefix) bool {
-		return !slices.ContainsFunc(family, func(prefix netip.Prefix) bool { return !block.ContainsPrefix(prefix) })
-	})
-}
-
 func convertSelector(selector *metav1.LabelSelector) action.Selector {
 	converted := action.Selector{MatchLabels: action.NewLabels(selector.MatchLabels)}
 	for _, requirement := range selector.MatchExpressions {
@@ -171,30 +189,4 @@ func convertSelector(selector *metav1.LabelSelector) action.Selector {
 			action.Expression{Key: requirement.Key, Operator: action.Operator(requirement.Operator), Values: requirement.Values})
 	}
 	return converted
-}
-
-func buildIPSet(included, excluded []netip.Prefix) *netipx.IPSet {
-	var builder netipx.IPSetBuilder
-	for _, prefix := range included {
-		builder.AddPrefix(prefix)
-	}
-	for _, prefix := range excluded {
-		builder.RemovePrefix(prefix)
-	}
-	// IPSet fails only for an invalid prefix, and parseCIDRs returns none.
-	set, _ := builder.IPSet()
-	return set
-}
-
-// parseCIDRs uses the parser of the API server's validation, which accepts leading zeros, and skips invalid values.
-func parseCIDRs(values ...string) []netip.Prefix {
-	var prefixes []netip.Prefix
-	for _, value := range values {
-		if _, network, err := netutils.ParseCIDRSloppy(value); err == nil {
-			if prefix, isValid := netipx.FromStdIPNet(network); isValid && prefix.IsValid() {
-				prefixes = append(prefixes, prefix)
-			}
-		}
-	}
-	return prefixes
 }

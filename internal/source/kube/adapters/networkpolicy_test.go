@@ -1,14 +1,17 @@
 package adapters_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
 	networkingv1 "k8s.io/api/networking/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
@@ -67,4 +70,21 @@ func TestIPBlockAdmitsEveryoneIfItCoversPodAddresses(t *testing.T) {
 			require.Equal(t, test.admitsEveryone, len(f.putObject(test.policy).(*action.PutPolicy).FromNamespaces) == 1)
 		})
 	}
+}
+
+func TestBlockWithManyNamespacesAdmitsOnlyThose(t *testing.T) {
+	s := newScenario(t)
+	addTenant := func(name, tenant, address string, expectedRules ...api.Rule) {
+		namespace, pod := kubetest.NewNamespace(name, tenant), s.newRunningPod(name, "client", "")
+		namespace.Labels[corev1.LabelMetadataName], pod.Status.PodIP = name, address
+		s.RequirePut(namespace)
+		s.RequirePut(kubetest.NewPolicy(name, "deny"))
+		s.RequirePut(pod, expectedRules...)
+	}
+	for index := range 40 {
+		addTenant(fmt.Sprint("globex-", index), "globex", fmt.Sprint("10.8.1.", index+1))
+	}
+	s.RequirePut(kubetest.NewPolicy("acme", "block", networkingv1.NetworkPolicyPeer{IPBlock: &networkingv1.IPBlock{CIDR: "10.8.0.0/20"}}), api.RuleNetworkExposed)
+	addTenant("outside", "outside", "10.8.16.1")
+	addTenant("inside", "inside", "10.8.1.200", api.RuleNetworkExposed)
 }

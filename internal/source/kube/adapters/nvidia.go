@@ -14,6 +14,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/quantity"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
@@ -40,6 +41,10 @@ var (
 	nvidiaDeviceClaims = NewIndex[types.NamespacedName]("NVIDIA device claims")
 	// nvidiaUnitCosts maps each node on which both publish to the millionths of a GPU that one nvidia.com/gpu is.
 	nvidiaUnitCosts = NewIndex[int64]("NVIDIA unit costs")
+	// nvidiaPluginUnits maps a node to the amount of nvidia.com/gpu that each of its pods has from the device plug-in.
+	nvidiaPluginUnits = NewIndex[int64]("NVIDIA plug-in units")
+	// nvidiaUnitCounts maps the UID of a node without the label of replicas to its capacity of nvidia.com/gpu, in decimal.
+	nvidiaUnitCounts = newRetainedTextIndex("NVIDIA unit counts")
 )
 
 // nvidiaWholeGPU matches "pool/device" of a whole GPU as the driver names it. The pool is named after its node.
@@ -83,16 +88,26 @@ func publishNVIDIAClaim(c *Context, claim *resourcev1.ResourceClaim) {
 func adaptNVIDIANode(c *Context, node *corev1.Node) {
 	// While the kubelet restarts, the capacity is 0 and the slices are gone, but the allocations stand.
 	capacity, isListed := node.Status.Capacity[nvidiaResource]
-	if !isListed || !nvidiaDriverGPUs.Has(c, node.Name) && !nvidiaClaimedNodes.Has(c, node.Name) {
+	unitCount := quantity.ConvertToUnit(capacity, action.UnitCount)
+	replicaCount, _ := strconv.ParseInt(node.Labels["nvidia.com/gpu.replicas"], 10, 16)
+	var isMigrating bool
+	if c.Options.FeatureVersion.Has(feature.DevicePluginMigration) {
+		isMigrating = unitCount == 0 && nvidiaPluginUnits.Has(c, node.Name)
+		if replicaCount == 0 && (unitCount > 0 || isMigrating) {
+			unitCount = recallUnitCount(c, node, unitCount)
+		}
+	}
+	if !isListed && !isMigrating || !nvidiaDriverGPUs.Has(c, node.Name) && !nvidiaClaimedNodes.Has(c, node.Name) {
 		return
 	}
-	unitCount := quantity.ConvertToUnit(capacity, action.UnitCount)
 	// An unparsable label counts as 0. Without any label, the two are taken to publish the same GPUs.
 	labelledCount, _ := strconv.ParseInt(node.Labels[nvidiaCountLabel], 10, 16)
-	replicaCount, _ := strconv.ParseInt(node.Labels["nvidia.com/gpu.replicas"], 10, 16)
 	gpuCount := max(labelledCount, int64(sets.New(nvidiaDriverGPUs.List(c, node.Name)...).Len()))
+	if gpuCount == 0 {
+		return
+	}
 	// With time-slicing, nvidia.com/gpu counts replicas. Without a capacity, only the label says how many.
-	if gpuCount == 0 || unitCount == 0 && replicaCount == 0 {
+	if unitCount == 0 && replicaCount == 0 && (!isMigrating || !mayHoldWholeGPUs(c, node.Name, gpuCount)) {
 		return
 	}
 	unitCost := millionthsPerGPU / max(1, replicaCount)
@@ -107,6 +122,30 @@ func adaptNVIDIANode(c *Context, node *corev1.Node) {
 	})
 }
 
+// recallUnitCount returns unitCount, or if that is 0, the last capacity of node that was not, or else 0.
+func recallUnitCount(c *Context, node *corev1.Node, unitCount int64) int64 {
+	if unitCount > 0 {
+		nvidiaUnitCounts.Publish(c, string(node.UID), strconv.FormatInt(unitCount, 10))
+		return unitCount
+	}
+	retained, _ := nvidiaUnitCounts.Get(c, string(node.UID))
+	unitCount, _ = strconv.ParseInt(retained, 10, 64)
+	return unitCount
+}
+
+// mayHoldWholeGPUs reports whether the units of an absent device plug-in, whose capacity was never seen, fit gpuCount as
+// whole GPUs. Otherwise they are replicas of an unknown size, which is a gap.
+func mayHoldWholeGPUs(c *Context, node string, gpuCount int64) bool {
+	var heldCount int64
+	for _, unitCount := range nvidiaPluginUnits.List(c, node) {
+		heldCount += unitCount
+	}
+	if heldCount > gpuCount {
+		c.AddObjectGap("counter-overcommit does not add time-sliced GPUs of an absent device plug-in to those of DRA without the label nvidia.com/gpu.replicas")
+	}
+	return heldCount <= gpuCount
+}
+
 func chargeNVIDIAPod(c *Context, pod *corev1.Pod) {
 	if !isCharged(pod) {
 		return
@@ -115,6 +154,7 @@ func chargeNVIDIAPod(c *Context, pod *corev1.Pod) {
 	if unitCount == 0 || isServedByClaim(c, pod, nvidiaResource) {
 		return
 	}
+	nvidiaPluginUnits.Publish(c, pod.Spec.NodeName, unitCount)
 	if unitCost, found := nvidiaUnitCosts.Get(c, pod.Spec.NodeName); found {
 		holder := newPodHolder(pod, "nvidia")
 		holder.Charges = newNVIDIACharges(pod.Spec.NodeName, unitCount*unitCost)

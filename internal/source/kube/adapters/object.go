@@ -100,7 +100,7 @@ func trimStatuses(statuses []corev1.ContainerStatus) (trimmed []corev1.Container
 	for _, status := range statuses {
 		trimmed = append(trimmed, corev1.ContainerStatus{
 			Name: status.Name, State: status.State, LastTerminationState: status.LastTerminationState, Ready: status.Ready, Started: status.Started,
-			AllocatedResources: status.AllocatedResources, Resources: status.Resources,
+			AllocatedResources: status.AllocatedResources, Resources: status.Resources, AllocatedResourcesStatus: status.AllocatedResourcesStatus,
 		})
 	}
 	return trimmed

@@ -9,13 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
-	networkingv1 "k8s.io/api/networking/v1"
 	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
-	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
@@ -50,30 +48,6 @@ func TestOpenBugOwnRuleMissesRequestOfGPUScheduler(t *testing.T) {
 	require.Equal(t, []api.Rule{"own-forbidden"}, listBrokenRules(corev1.ResourceCPU))
 	require.Empty(t, listBrokenRules("nvidia.com/gpumem"), "the bug is fixed")
 	t.Skip("expected failure: the bind omits the request")
-}
-
-// TestOpenBugBlockWithManyNamespacesAdmitsNewTenant is an expected failure.
-func TestOpenBugBlockWithManyNamespacesAdmitsNewTenant(t *testing.T) {
-	listBrokenRules := func(namespaceCount int) []api.Rule {
-		c := kubetest.NewCluster(t)
-		c.RequirePut(kubetest.NewNode("a", "64"))
-		for index := range namespaceCount {
-			namespace := fmt.Sprint("globex-", index)
-			pod := kubetest.BindPod(kubetest.NewPod(namespace, "client", "1"), "a")
-			pod.Status.PodIP = fmt.Sprint("10.8.1.", index+1)
-			labelled := kubetest.NewNamespace(namespace, "globex")
-			labelled.Labels[corev1.LabelMetadataName] = namespace
-			for _, object := range []commit.Object{labelled, kubetest.NewPolicy(namespace, "deny"), pod} {
-				c.RequirePut(object)
-			}
-		}
-		c.RequirePut(kubetest.NewNamespace("prod", "acme"))
-		c.RequirePut(kubetest.NewPolicy("prod", "block", networkingv1.NetworkPolicyPeer{IPBlock: &networkingv1.IPBlock{CIDR: "10.8.1.0/24"}}), api.RuleNetworkExposed)
-		return c.ApplyEvent(c.Store.CommitChange(watch.Modified, kubetest.NewNamespace("bank", "bank"))).Rules
-	}
-	require.Empty(t, listBrokenRules(32))
-	require.NotEmpty(t, listBrokenRules(33), "the bug is fixed")
-	t.Skip("expected failure: the new tenant raises network-exposed")
 }
 
 // TestOpenBugRunningKAIShareIsUnknownWhileTheMemoryLabelIsAbsent is an expected failure.

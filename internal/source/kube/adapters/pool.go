@@ -34,7 +34,7 @@ func adaptSlice(c *Context, slice *resourcev1.ResourceSlice) {
 	poolName := formatPoolName(slice.Spec.Driver, slice.Spec.Pool.Name)
 	publishOversizedLimits(c, poolName, slice)
 	units, _ := poolUnits.Get(c, poolName)
-	poolSlices.Publish(c, poolName, newSliceRecord(slice, c.Options.DedicatedLabel, units))
+	poolSlices.Publish(c, poolName, newSliceRecord(slice, c.Options, units))
 	for _, field := range listUnreadFields(slice) {
 		c.AddExampleGap(fmt.Sprintf("the ResourceSlice field %s is not checked; drivers that set it", field), slice.Spec.Driver)
 	}
@@ -83,8 +83,8 @@ func adaptPool(c *Context, name string, records []*sliceRecord) {
 }
 
 // clearPartitionUUIDs clears a UUID that several devices with shared counters have. It is that of the hardware which they
-// divide, and the counters say which of them can be used together.
-func clearPartitionUUIDs(devices []action.Device) {
+// divide, and the counters say which of them can be used together. If statesParents is set, it becomes their parent.
+func clearPartitionUUIDs(devices []action.Device, statesParents bool) {
 	partitionCounts := map[string]int{}
 	for index := range devices {
 		if device := &devices[index]; device.UUID != "" && len(device.Consumes) > 0 {
@@ -92,8 +92,16 @@ func clearPartitionUUIDs(devices []action.Device) {
 		}
 	}
 	for index := range devices {
-		if device := &devices[index]; partitionCounts[device.UUID] > 1 {
+		device := &devices[index]
+		if partitionCounts[device.UUID] > 1 {
+			if statesParents {
+				device.ParentUUID = device.UUID
+			}
 			device.UUID = ""
+		}
+		// A partition that is created on demand has no UUID, and the ledger tracks only devices with one.
+		if device.UUID == "" && device.ParentUUID != "" {
+			device.UUID = ShortenName(FormatKey(device.ParentUUID, device.Name))
 		}
 	}
 }
@@ -117,5 +125,5 @@ func containsSorted[Value any](outer, inner []Value, isEqual func(a, b Value) bo
 func compareDeviceNames(a, b action.Device) int { return strings.Compare(a.Name, b.Name) }
 
 func isSameDevice(a, b action.Device) bool {
-	return a.Name == b.Name && a.UUID == b.UUID && a.Shareable == b.Shareable && slices.Equal(a.Consumes, b.Consumes) && slices.Equal(a.Capacity, b.Capacity)
+	return a.Name == b.Name && a.UUID == b.UUID && a.ParentUUID == b.ParentUUID && a.Shareable == b.Shareable && slices.Equal(a.Consumes, b.Consumes) && slices.Equal(a.Capacity, b.Capacity)
 }

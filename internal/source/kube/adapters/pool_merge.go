@@ -28,7 +28,7 @@ func (i *inventory) mergeSlices(records []*sliceRecord) *action.PutPool {
 		}
 	}
 	slices.SortFunc(merged.devices, compareDeviceNames)
-	clearPartitionUUIDs(merged.devices)
+	clearPartitionUUIDs(merged.devices, i.records[0].statesParents)
 	pool := i.buildHeader()
 	pool.Counters, pool.Devices = merged.listCounters(), merged.devices
 	pool.Units = i.listUnits(pool)

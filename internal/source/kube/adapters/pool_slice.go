@@ -10,6 +10,7 @@ import (
 	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 // sliceRecord is the part of a ResourceSlice that affects its pool.
@@ -29,6 +30,8 @@ type sliceRecord struct {
 	// binaryNames has the base names of the counters and capacities that the driver writes as in 80Gi.
 	binaryNames sets.Set[string]
 	units       deviceUnits
+	// statesParents reports that feature.PartitionParents is active.
+	statesParents bool
 }
 
 type deviceRecord struct {
@@ -52,16 +55,17 @@ func (d *deviceRecord) listCosts(slice *sliceRecord, resolveSet setResolver) act
 	return action.NewAmounts(costs)
 }
 
-func newSliceRecord(slice *resourcev1.ResourceSlice, dedicatedLabel string, units deviceUnits) *sliceRecord {
+func newSliceRecord(slice *resourcev1.ResourceSlice, options *Options, units deviceUnits) *sliceRecord {
 	record := &sliceRecord{
-		name:        slice.Name,
-		driver:      slice.Spec.Driver,
-		node:        ptr.Deref(slice.Spec.NodeName, ""),
-		tenant:      slice.Labels[dedicatedLabel],
-		generation:  slice.Spec.Pool.Generation,
-		sliceCount:  slice.Spec.Pool.ResourceSliceCount,
-		binaryNames: sets.New[string](),
-		units:       units,
+		name:          slice.Name,
+		driver:        slice.Spec.Driver,
+		node:          ptr.Deref(slice.Spec.NodeName, ""),
+		tenant:        slice.Labels[options.DedicatedLabel],
+		generation:    slice.Spec.Pool.Generation,
+		sliceCount:    slice.Spec.Pool.ResourceSliceCount,
+		binaryNames:   sets.New[string](),
+		units:         units,
+		statesParents: options.FeatureVersion.Has(feature.PartitionParents),
 	}
 	for _, set := range slice.Spec.SharedCounters {
 		record.counterSets = append(record.counterSets, setAmounts{set.Name, record.convertLimits(getCounterValues(set.Counters))})
@@ -120,6 +124,9 @@ func newDeviceRecord(slice *sliceRecord, device *resourcev1.Device) deviceRecord
 		Capacity:  slice.convertLimits(capacity),
 		Shareable: ptr.Deref(device.AllowMultipleAllocations, false),
 	}}
+	if slice.statesParents {
+		record.device.ParentUUID = getStringAttribute(slice.driver, device, "parentUUID")
+	}
 	for _, consumption := range device.ConsumesCounters {
 		record.consumption = append(record.consumption, setAmounts{consumption.CounterSet, slice.units.convertCharges(getCounterValues(consumption.Counters))})
 	}

@@ -55,7 +55,7 @@ func TestGapOfDefinitionsNamesTheRulesOfCustomKinds(t *testing.T) {
 	options := adapters.NewDefaultOptions()
 	suffix := api.Rule("/" + commit.Definitions.String())
 	require.ElementsMatch(t, []api.Rule{
-		api.RuleNetworkUnprotected, api.RuleQueueExceeded, api.RuleUnknownDevice + suffix,
+		api.RuleNetworkUnprotected, api.RuleQueueExceeded, api.RuleUnknownDevice + suffix, api.RuleNetworkExposed + suffix, api.RuleFabricConflict + suffix,
 		api.RuleClusterRoleBinding + suffix, api.RuleCounterOvercommit + suffix, api.RuleQuotaExceeded + suffix,
 	}, options.NewKindGap(commit.Definitions, "forbidden").Rules)
 }

@@ -61,8 +61,8 @@ func handleVolcanoQueue(c *Context, queue *volcanoQueue) {
 			capability[name] = limit.Quantity
 		}
 	}
-	counter := &action.PutCounter{Family: action.FamilyQueue, Name: formatVolcanoQueue(queue.Name), Limits: convertResources(capability)}
-	counter.Units = listUnits(getResourceUnit, counter.Limits)
+	counter := &action.PutCounter{Family: action.FamilyQueue, Name: formatVolcanoQueue(queue.Name)}
+	counter.Limits, counter.Units = convertVolcanoCapability(c, capability)
 	if parent := queue.Spec.Parent; parent != "" && parent != rootQueue {
 		counter.Parent = formatVolcanoQueue(parent)
 	}
@@ -92,6 +92,7 @@ func handleVolcanoQueuedPod(c *Context, pod *corev1.Pod) {
 	emitSchedulerCharges(c, pod, "volcano/queue", []action.Charge{
 		{Family: action.FamilyQueue, Counter: formatVolcanoQueue(queue), Amounts: convertResources(requests)},
 	}, podRecord{request: hashRecord(groupName)})
+	chargeVolcanoClaims(c, pod, queue)
 }
 
 // releaseQueue frees the queue of a pod that keeps its node. groupName is empty if its tenant has removed the annotation.

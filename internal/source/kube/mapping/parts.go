@@ -84,7 +84,7 @@ func computePoolSizeBound(pool *action.PutPool) int {
 	size := 2*messageBytes + len(pool.Name) + len(pool.Tenant) + len(pool.Node) + sumAmounts(pool.Counters)
 	for index := range pool.Devices {
 		device := &pool.Devices[index]
-		size += messageBytes + len(device.Name) + len(device.UUID) + sumAmounts(device.Consumes) + sumAmounts(device.Capacity)
+		size += messageBytes + len(device.Name) + len(device.UUID) + len(device.ParentUUID) + sumAmounts(device.Consumes) + sumAmounts(device.Capacity)
 	}
 	for _, unit := range pool.Units {
 		size += messageBytes + len(unit.Key) + len(unit.Value)

@@ -1,11 +1,13 @@
 package adapters
 
 import (
+	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
 
 	corev1 "k8s.io/api/core/v1"
+	networkingv1 "k8s.io/api/networking/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -13,6 +15,8 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
+// This file runs only before feature.OrderedPolicies, for a cell that still has a node of release 0.2.0.
+//
 // The policies of network plug-ins are not evaluated. Where one can restrict a pod's ingress, network-unprotected would be
 // a guess, so those namespaces become a coverage gap. A selector is widened wherever it cannot be translated.
 
@@ -61,7 +65,7 @@ type foreignSelection struct {
 }
 
 var (
-	// foreignSelections has the selections under the keys of listSelectorKeys. With one policy for each tenant, a commit of
+	// foreignSelections has the selections under the keys of listForeignSelectorKeys. With one policy for each tenant, a commit of
 	// one then evaluates only that tenant's namespaces.
 	foreignSelections = NewIndex[foreignSelection]("foreign policy selections")
 	// foreignNamespaces has a key for each namespace in which network-unprotected is not checked.
@@ -92,13 +96,7 @@ func init() {
 	addKinds("projectcalico.org", selectCalicoNamespaces, "networkpolicies", "globalnetworkpolicies")
 	addKinds("policy.networking.k8s.io", selectAdminNamespaces, "adminnetworkpolicies", "baselineadminnetworkpolicies", "clusternetworkpolicies")
 	addKinds("crd.antrea.io", selectAntreaNamespaces, "networkpolicies", "clusternetworkpolicies")
-	register(Adapter{Name: "policies of network plug-ins", Rules: []api.Rule{api.RuleNetworkUnprotected}, Handlers: handlers})
-
-	register(Adapter{Name: "policies of secondary networks", Handlers: []Handler{
-		OnObject(commit.NewCustomKind("k8s.cni.cncf.io", "multi-networkpolicies"), func(c *Context, policy commit.Object) {
-			c.AddExampleGap("multi-networkpolicies protect only secondary networks, whose isolation is not checked; namespaces", policy.GetNamespace())
-		}),
-	}})
+	register(Adapter{Name: "policies of network plug-ins", Rules: []api.Rule{api.RuleNetworkUnprotected}, ReplacedBy: orderedPoliciesGate, Handlers: handlers})
 }
 
 func adaptForeignPolicy(c *Context, kind *commit.Kind, policy *foreignPolicy, selectNamespaces func(*foreignPolicySpec) []action.Selector) {
@@ -110,7 +108,7 @@ func adaptForeignPolicy(c *Context, kind *commit.Kind, policy *foreignPolicy, se
 	case len(selectors) == 0:
 	case policy.Namespace == "":
 		for _, selector := range selectors {
-			for _, key := range listSelectorKeys(selector) {
+			for _, key := range listForeignSelectorKeys(selector) {
 				foreignSelections.Publish(c, key, foreignSelection{kind.String(), selector})
 			}
 		}
@@ -119,8 +117,8 @@ func adaptForeignPolicy(c *Context, kind *commit.Kind, policy *foreignPolicy, se
 	}
 }
 
-// listSelectorKeys returns labels of which every namespace that selector matches has one, or else the empty key.
-func listSelectorKeys(selector action.Selector) (keys []string) {
+// listForeignSelectorKeys returns labels of which every namespace that selector matches has one, or else the empty key.
+func listForeignSelectorKeys(selector action.Selector) (keys []string) {
 	if len(selector.MatchLabels) > 0 {
 		return []string{formatLabel(selector.MatchLabels[0].Key, selector.MatchLabels[0].Value)}
 	}
@@ -134,8 +132,6 @@ func listSelectorKeys(selector action.Selector) (keys []string) {
 	}
 	return []string{""}
 }
-
-func formatLabel(key, value string) string { return key + "=" + value }
 
 func excludeNamespace(c *Context, kind, namespace string) {
 	foreignNamespaces.Publish(c, namespace, struct{}{})
@@ -197,13 +193,13 @@ func selectCalicoNamespaces(spec *foreignPolicySpec) (selectors []action.Selecto
 	if !slices.Contains(spec.Types, "Ingress") && (len(spec.Types) > 0 || len(spec.Ingress) == 0 && len(spec.Egress) > 0) {
 		return nil
 	}
-	byNamespace := parseCalicoSelector(spec.NamespaceSelector, func(key string) string {
+	byNamespace := widenCalicoSelector(spec.NamespaceSelector, func(key string) string {
 		if key == "projectcalico.org/name" {
 			return corev1.LabelMetadataName
 		}
 		return key
 	})
-	byPod := parseCalicoSelector(spec.Selector, func(key string) string {
+	byPod := widenCalicoSelector(spec.Selector, func(key string) string {
 		if key == "projectcalico.org/namespace" {
 			return corev1.LabelMetadataName
 		}
@@ -224,13 +220,13 @@ var (
 	calicoPresence   = regexp.MustCompile(`^(!?)\s*has\(\s*([\w./-]+)\s*\)$`)
 	calicoComparison = regexp.MustCompile(`^([\w./-]+)\s*(==|!=|\sin|\snot\s+in)\s*\{?((?:\s*["'][\w.-]*["']\s*,?)+)\}?$`)
 	calicoValue      = regexp.MustCompile(`["']([\w.-]*)["']`)
-	calicoFunction   = regexp.MustCompile(`(has|all|global)\([^()]*\)`)
+	calicoCall       = regexp.MustCompile(`(has|all|global)\([^()]*\)`)
 )
 
-// parseCalicoSelector returns alternatives, each a conjunction, that together match every namespace that expression does.
+// widenCalicoSelector returns alternatives, each a conjunction, that together match every namespace that expression does.
 // translateKey returns the namespace label that a key stands for, or "".
-func parseCalicoSelector(expression string, translateKey func(string) string) (alternatives [][]action.Expression) {
-	if strings.Contains(calicoFunction.ReplaceAllString(expression, ""), "(") || strings.Count(expression, "||") >= maxCalicoAlternatives {
+func widenCalicoSelector(expression string, translateKey func(string) string) (alternatives [][]action.Expression) {
+	if strings.Contains(calicoCall.ReplaceAllString(expression, ""), "(") || strings.Count(expression, "||") >= maxCalicoAlternatives {
 		return [][]action.Expression{nil}
 	}
 	for alternative := range strings.SplitSeq(expression, "||") {
@@ -271,4 +267,42 @@ func parseCalicoTerm(term string) action.Expression {
 		parsed.Values = append(parsed.Values, value[1])
 	}
 	return parsed
+}
+
+func listAdmittedNamespaces(c *Context, policy *networkingv1.NetworkPolicy) (selectors []action.Selector) {
+	for _, rule := range policy.Spec.Ingress {
+		switch {
+		case len(rule.From) > 0:
+		case isVirtualClusterAPIRule(policy, &rule):
+			c.AddObjectGap(virtualClusterGap)
+		default:
+			selectors = append(selectors, action.Selector{})
+		}
+		for _, peer := range rule.From {
+			if peer.NamespaceSelector != nil {
+				selectors = append(selectors, convertSelector(peer.NamespaceSelector))
+			}
+			if peer.IPBlock == nil {
+				continue
+			}
+			if block := buildIPSet(parseCIDRs(peer.IPBlock.CIDR), parseCIDRs(peer.IPBlock.Except...)); admitsPodAddresses(c, block) {
+				selectors = append(selectors, action.Selector{})
+			} else {
+				selectors = append(selectors, selectForeignPods(c, policy.Namespace, block.Prefixes())...)
+			}
+		}
+	}
+	return selectors
+}
+
+// selectForeignPods returns a selector of the result of findForeignPods. Beyond maxPrefixNamespaces, it selects every namespace.
+func selectForeignPods(c *Context, namespace string, prefixes []netip.Prefix) []action.Selector {
+	switch pods := findForeignPods(c, namespace, prefixes); {
+	case pods.tenant == "":
+		return nil
+	case pods.namespaces == nil:
+		return []action.Selector{{}}
+	default:
+		return []action.Selector{{MatchExpressions: []action.Expression{{Key: corev1.LabelMetadataName, Operator: action.OperatorIn, Values: pods.namespaces}}}}
+	}
 }

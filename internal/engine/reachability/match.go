@@ -1,0 +1,103 @@
+package reachability
+
+import (
+	"slices"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// Bound selects one side of a Match.
+type Bound bool
+
+// The bounds.
+const (
+	Lower Bound = false // the connections that certainly match
+	Upper Bound = true  // the connections that may match
+)
+
+// Match is what a selector or a rule matches, as far as that is known. The zero value matches nothing.
+type Match struct {
+	lower Region
+	// upper is set only if isApproximate is.
+	upper         Region
+	isApproximate bool
+}
+
+var (
+	// Everything matches every connection.
+	Everything = Match{lower: AllConnections}
+	// Unknown may match any connection.
+	Unknown = Match{upper: AllConnections, isApproximate: true}
+)
+
+// MatchLabel matches one requirement on the labels of scope. It returns Unknown for an invalid operator.
+func MatchLabel(scope Scope, key string, operator action.Operator, values ...string) Match {
+	required := constraint{scope: scope, key: key}
+	switch operator {
+	case action.OperatorIn, action.OperatorNotIn:
+		required.values = sortValues(slices.Clone(values))
+	case action.OperatorExists, action.OperatorDoesNotExist:
+		required.isNegated = true
+	default:
+		return Unknown
+	}
+	if operator == action.OperatorNotIn || operator == action.OperatorDoesNotExist {
+		required = required.complement()
+	}
+	switch {
+	case required.isEmpty():
+		return Match{}
+	case required.complement().isEmpty():
+		return Everything
+	default:
+		return Match{lower: Region{{[]constraint{required}, allPorts}}}
+	}
+}
+
+// GetRegion returns one bound of m.
+func (m Match) GetRegion(bound Bound) Region {
+	if bound == Upper && m.isApproximate {
+		return m.upper
+	}
+	return m.lower
+}
+
+// IsApproximate reports whether the bounds of m may differ.
+func (m Match) IsApproximate() bool { return m.isApproximate }
+
+// newMatch returns the Match whose bounds compute returns. An incomplete result is still a lower bound.
+func newMatch(isApproximate bool, compute func(Bound) (region Region, isComplete bool)) Match {
+	lower, isComplete := compute(Lower)
+	if isComplete && !isApproximate {
+		return Match{lower: lower}
+	}
+	upper, isComplete := compute(Upper)
+	if !isComplete {
+		upper = AllConnections
+	}
+	return Match{lower, upper, len(upper) > 0}
+}
+
+// And returns the intersection of m and other.
+func (m Match) And(other Match) Match {
+	return newMatch(m.isApproximate || other.isApproximate, func(bound Bound) (Region, bool) {
+		return m.GetRegion(bound).Intersect(other.GetRegion(bound))
+	})
+}
+
+// Or returns the union of m and other.
+func (m Match) Or(other Match) Match {
+	return newMatch(m.isApproximate || other.isApproximate, func(bound Bound) (Region, bool) {
+		return slices.Concat(m.GetRegion(bound), other.GetRegion(bound)), true
+	})
+}
+
+// Not returns the complement of m.
+func (m Match) Not() Match {
+	return newMatch(m.isApproximate, func(bound Bound) (Region, bool) { return AllConnections.subtract(m.GetRegion(!bound)) })
+}
+
+// Bind is Region.Bind for both bounds.
+func (m Match) Bind(scope Scope, labels map[string]string) Match {
+	return newMatch(m.isApproximate, func(bound Bound) (Region, bool) { return m.GetRegion(bound).Bind(scope, labels), true })
+}

@@ -1,0 +1,196 @@
+package adapters
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/reachability"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// Each dialect of network policy has one file, which compiles an object into reachability policies. This file has what they share.
+// policy_ingress.go and policy_egress.go evaluate the result. See journal/network-policy-tiers.md.
+
+// The tiers that every dialect has in common. Their orders are Calico's, whose own tiers can lie between them.
+var (
+	// networkTier separates networks, which no policy connects.
+	networkTier  = reachability.Position{TierOrder: -1, TierName: "network"}
+	adminTier    = reachability.Position{TierOrder: 1_000, TierName: "kube-admin"}
+	overrideTier = reachability.Position{TierOrder: 999_999, TierName: "deny"}
+	// defaultTier has the Order of a NetworkPolicy.
+	defaultTier  = reachability.Position{TierOrder: 1_000_000, TierName: "default", Order: 1_000}
+	baselineTier = reachability.Position{TierOrder: 10_000_000, TierName: "kube-baseline"}
+)
+
+// The labels that the evaluation adds to those of a pod. No valid key has a space.
+const (
+	serviceAccountLabel = "service account"
+	vpcLabel            = "virtual private cloud"
+)
+
+// unmodelledScope is the scope of the partial rules in the gap of a policy that is not evaluated exactly.
+const unmodelledScope = "unmodelled"
+
+// policyObject is one compiled object.
+type policyObject struct {
+	kind string
+	// name is that of its put_policy, and the ID of its policies. namespace is empty for a cluster-wide object.
+	namespace, name string
+	isPublic        bool
+	policies        []reachability.Policy
+}
+
+var (
+	// namespacedPolicies maps a namespace to its objects.
+	namespacedPolicies = NewIndex[*policyObject]("namespaced policies")
+	// orderedNamespaces has each namespace with an object that does more than a NetworkPolicy for ingress can.
+	orderedNamespaces = NewIndex[struct{}]("namespaces with ordered policies")
+	// clusterPolicies has each cluster-wide object under the keys of listSelectorKeys. With one policy for each tenant, a commit of
+	// one then evaluates only that tenant's namespaces.
+	clusterPolicies = NewIndex[*policyObject]("cluster-wide policies")
+)
+
+// newDialect returns the adapter of some kinds of policy. Without one of them, a protected pod can look unprotected.
+func newDialect(name string, handlers ...Handler) Adapter {
+	return Adapter{
+		Name: name, Gate: orderedPoliciesGate, Handlers: handlers,
+		Rules: []api.Rule{api.RuleNetworkUnprotected}, PartialRules: []api.Rule{api.RuleNetworkExposed},
+	}
+}
+
+// onPolicy is OnCustomResource for a kind of policy. An object that cannot be decoded may isolate or expose any pod in its scope.
+func onPolicy[Object any](group, plural string, compile func(*Context, *Object) []reachability.Policy) Handler {
+	kind := commit.NewCustomKind(group, plural)
+	return Handler{Kind: kind, HandleObject: func(c *Context, object commit.Object) {
+		compiled := newPolicyObject(kind, object, object.GetObjectKind().GroupVersionKind().GroupKind().String()+"/"+object.GetName())
+		if decoded, isValid := decodeCustomResource[Object](c, kind, object); isValid {
+			compiled.policies = compile(c, decoded)
+		} else {
+			compiled.policies = []reachability.Policy{{
+				Position: defaultTier, Subject: reachability.Unknown, Isolates: true,
+				Rules: []reachability.Rule{{Verdict: reachability.Allow, Match: reachability.Unknown}},
+			}}
+		}
+		publishPolicy(c, compiled)
+		if compiled.namespace != "" {
+			orderedNamespaces.Publish(c, compiled.namespace, struct{}{})
+			emitNamespacedPolicy(c, compiled, false)
+		}
+	}}
+}
+
+func newPolicyObject(kind *commit.Kind, object metav1.Object, name string) *policyObject {
+	return &policyObject{kind: kind.String(), namespace: object.GetNamespace(), name: name, isPublic: object.GetAnnotations()[PublicAnnotation] == "true"}
+}
+
+// publishPolicy makes object part of the plans of the namespaces that it can select.
+func publishPolicy(c *Context, object *policyObject) {
+	for index := range object.policies {
+		object.policies[index].ID = object.name
+	}
+	if object.namespace != "" {
+		namespacedPolicies.Publish(c, object.namespace, object)
+		return
+	}
+	var keys []string
+	for _, policy := range object.policies {
+		for _, selector := range policy.Subject.GetRegion(reachability.Upper).ListSelectors(reachability.SubjectNamespace) {
+			keys = append(keys, listSelectorKeys(c.Options, selector)...)
+		}
+	}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		clusterPolicies.Publish(c, key, object)
+	}
+}
+
+// listSelectorKeys returns labels of which every namespace that selector matches has one, or else the empty key. It prefers those
+// that few namespaces have.
+func listSelectorKeys(options *Options, selector action.Selector) (keys []string) {
+	requirements := slices.Clone(selector.MatchExpressions)
+	for _, label := range selector.MatchLabels {
+		requirements = append(requirements, action.Expression{Key: label.Key, Operator: action.OperatorIn, Values: []string{label.Value}})
+	}
+	requirements = slices.DeleteFunc(requirements, func(required action.Expression) bool { return required.Operator != action.OperatorIn })
+	if len(requirements) == 0 {
+		return []string{""}
+	}
+	chosen := requirements[max(0, slices.IndexFunc(requirements, func(required action.Expression) bool {
+		return required.Key == corev1.LabelMetadataName || slices.Contains(options.TenantLabels, required.Key)
+	}))]
+	for _, value := range chosen.Values {
+		keys = append(keys, formatLabel(chosen.Key, value))
+	}
+	return keys
+}
+
+// listLabelKeys returns each key of listSelectorKeys under which a selector that matches labels can be.
+func listLabelKeys(labels map[string]string) []string {
+	keys := []string{""}
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		keys = append(keys, formatLabel(key, labels[key]))
+	}
+	return keys
+}
+
+func formatLabel(key, value string) string { return key + "=" + value }
+
+// matchSelector returns reachability.Everything for a nil selector.
+func matchSelector(scope reachability.Scope, selector *metav1.LabelSelector) reachability.Match {
+	return matchRequirements(selector, func(key string, operator action.Operator, values ...string) reachability.Match {
+		return reachability.MatchLabel(scope, key, operator, values...)
+	})
+}
+
+// labelMatcher compiles one requirement, in a dialect in which its key decides whose label it tests.
+type labelMatcher func(key string, operator action.Operator, values ...string) reachability.Match
+
+func matchRequirements(selector *metav1.LabelSelector, matchLabel labelMatcher) reachability.Match {
+	match := reachability.Everything
+	if selector == nil {
+		return match
+	}
+	for _, key := range slices.Sorted(maps.Keys(selector.MatchLabels)) {
+		match = match.And(matchLabel(key, action.OperatorIn, selector.MatchLabels[key]))
+	}
+	for _, required := range selector.MatchExpressions {
+		match = match.And(matchLabel(required.Key, action.Operator(required.Operator), required.Values...))
+	}
+	return match
+}
+
+// matchNamespaces matches the peers in the namespaces with one of names.
+func matchNamespaces(names ...string) reachability.Match {
+	return reachability.MatchLabel(reachability.PeerNamespace, corev1.LabelMetadataName, action.OperatorIn, names...)
+}
+
+// matchAny returns the union of the matches of values, which is empty if they are.
+func matchAny[Value any](values []Value, compile func(Value) reachability.Match) (match reachability.Match) {
+	for _, value := range values {
+		match = match.Or(compile(value))
+	}
+	return match
+}
+
+// matchAnyOrAll is matchAny for a list that matches everything if it is empty.
+func matchAnyOrAll[Value any](values []Value, compile func(Value) reachability.Match) reachability.Match {
+	if len(values) == 0 {
+		return reachability.Everything
+	}
+	return matchAny(values, compile)
+}
+
+// addUnmodelledGap states that a policy of kind can keep rules from finding a violation in namespace.
+func addUnmodelledGap(c *Context, kind, namespace string, rules ...api.Rule) {
+	for _, rule := range rules {
+		c.Output.Gaps = append(c.Output.Gaps, Gap{
+			Reason:  fmt.Sprintf("some %s cannot be evaluated, so %s can miss violations in these namespaces", kind, rule),
+			Example: namespace, Rules: []api.Rule{api.Rule(action.FormatPartialRule(string(rule), unmodelledScope))},
+		})
+	}
+}

@@ -1,0 +1,67 @@
+package adapters
+
+import (
+	"slices"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/to-harbor/plimsoll/internal/engine/reachability"
+)
+
+// Antrea's policies are compiled only as far as their gap needs: each rule may apply to any peer of the pods that it selects.
+// They do not isolate.
+
+type antreaPolicy struct {
+	Spec struct {
+		Tier      string          `json:"tier"`
+		AppliedTo []antreaSubject `json:"appliedTo"`
+		Ingress   []antreaRule    `json:"ingress"`
+		Egress    []antreaRule    `json:"egress"`
+	} `json:"spec"`
+}
+
+type antreaRule struct {
+	Action    string          `json:"action"`
+	AppliedTo []antreaSubject `json:"appliedTo"`
+}
+
+type antreaSubject struct {
+	NamespaceSelector *metav1.LabelSelector `json:"namespaceSelector"`
+	PodSelector       *metav1.LabelSelector `json:"podSelector"`
+	NodeSelector      *metav1.LabelSelector `json:"nodeSelector"`
+}
+
+func init() {
+	const group = "crd.antrea.io"
+	register(newDialect("Antrea's policies", onPolicy(group, "networkpolicies", compileAntreaPolicy), onPolicy(group, "clusternetworkpolicies", compileAntreaPolicy)))
+}
+
+func compileAntreaPolicy(_ *Context, policy *antreaPolicy) (policies []reachability.Policy) {
+	position := adminTier
+	if policy.Spec.Tier == "baseline" {
+		position = baselineTier
+	}
+	for direction, rules := range [...][]antreaRule{reachability.Ingress: policy.Spec.Ingress, reachability.Egress: policy.Spec.Egress} {
+		for _, rule := range rules {
+			compiled := reachability.Rule{Verdict: reachability.Deny, Match: reachability.Unknown}
+			// A rule that passes can only lead to an allow rule of a NetworkPolicy, which is evaluated.
+			if rule.Action == "Allow" {
+				compiled.Verdict = reachability.Allow
+			} else if rule.Action == "Pass" {
+				continue
+			}
+			policies = append(policies, reachability.Policy{
+				Position: position, Direction: reachability.Direction(direction), Rules: []reachability.Rule{compiled},
+				Subject: matchAny(slices.Concat(policy.Spec.AppliedTo, rule.AppliedTo), antreaSubject.matchPods),
+			})
+		}
+	}
+	return policies
+}
+
+func (s antreaSubject) matchPods() reachability.Match {
+	if s.NodeSelector != nil {
+		return reachability.Match{}
+	}
+	return matchSelector(reachability.SubjectNamespace, s.NamespaceSelector).And(matchSelector(reachability.SubjectPod, s.PodSelector))
+}

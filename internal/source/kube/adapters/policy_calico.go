@@ -1,0 +1,220 @@
+package adapters
+
+import (
+	"cmp"
+	"math"
+	"strconv"
+	"strings"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/intstr"
+	"k8s.io/utils/ptr"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/reachability"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// Calico takes the first match: by the order of the tier, the order of the policy, its name, and the index of the rule.
+
+// calicoLastOrder stands for a missing order.
+const calicoLastOrder = math.MaxFloat64
+
+// calicoTiers maps the name of each Tier to its spec.
+var calicoTiers = NewIndex[calicoTierSpec]("Calico tiers")
+
+type calicoTier struct {
+	metav1.ObjectMeta `json:"metadata"`
+	Spec              calicoTierSpec `json:"spec"`
+}
+
+type calicoTierSpec struct {
+	Order         *float64 `json:"order"`
+	DefaultAction string   `json:"defaultAction"`
+}
+
+type calicoPolicy struct {
+	metav1.ObjectMeta `json:"metadata"`
+	Spec              struct {
+		Tier                   string       `json:"tier"`
+		Order                  *float64     `json:"order"`
+		Types                  []string     `json:"types"`
+		Selector               string       `json:"selector"`
+		NamespaceSelector      string       `json:"namespaceSelector"`
+		ServiceAccountSelector string       `json:"serviceAccountSelector"`
+		Ingress                []calicoRule `json:"ingress"`
+		Egress                 []calicoRule `json:"egress"`
+		DoNotTrack             bool         `json:"doNotTrack"`
+		PreDNAT                bool         `json:"preDNAT"`
+	} `json:"spec"`
+}
+
+type calicoRule struct {
+	Action      string              `json:"action"`
+	Protocol    *intstr.IntOrString `json:"protocol"`
+	NotProtocol *intstr.IntOrString `json:"notProtocol"`
+	Source      calicoEntity        `json:"source"`
+	Destination calicoEntity        `json:"destination"`
+}
+
+type calicoEntity struct {
+	Selector          string               `json:"selector"`
+	NotSelector       string               `json:"notSelector"`
+	NamespaceSelector string               `json:"namespaceSelector"`
+	Nets              []string             `json:"nets"`
+	NotNets           []string             `json:"notNets"`
+	Ports             []intstr.IntOrString `json:"ports"`
+	NotPorts          []intstr.IntOrString `json:"notPorts"`
+	ServiceAccounts   *struct {
+		Names    []string `json:"names"`
+		Selector string   `json:"selector"`
+	} `json:"serviceAccounts"`
+	Services *struct {
+		Namespace string `json:"namespace"`
+	} `json:"services"`
+}
+
+func init() {
+	var policyHandlers, tierHandlers []Handler
+	for _, group := range []string{"crd.projectcalico.org", "projectcalico.org"} {
+		tierKind := commit.NewCustomKind(group, "tiers")
+		compile := func(c *Context, policy *calicoPolicy) []reachability.Policy {
+			return compileCalicoPolicy(c, policy, tierKind)
+		}
+		policyHandlers = append(policyHandlers, onPolicy(group, "networkpolicies", compile), onPolicy(group, "globalnetworkpolicies", compile))
+		tierHandlers = append(tierHandlers, OnCustomResource(tierKind, func(c *Context, tier *calicoTier) { calicoTiers.Publish(c, tier.Name, tier.Spec) }))
+	}
+	register(newDialect("Calico's policies", policyHandlers...))
+	register(Adapter{Name: "Calico's tiers", Gate: orderedPoliciesGate, PartialRules: networkRules, Handlers: tierHandlers})
+}
+
+// findCalicoTier returns the position of the tier name, and whether it ends with a denial. isKnown is false if tierKind is
+// needed and cannot be read.
+func findCalicoTier(c *Context, name string, tierKind *commit.Kind) (position reachability.Position, isolates, isKnown bool) {
+	switch name {
+	case "", defaultTier.TierName:
+		return defaultTier, true, true
+	case adminTier.TierName:
+		return adminTier, false, true
+	case baselineTier.TierName:
+		return baselineTier, false, true
+	}
+	if !c.State.IsReadable(tierKind) {
+		return reachability.Position{TierName: name}, true, false
+	}
+	tier, _ := calicoTiers.Get(c, name)
+	return reachability.Position{TierOrder: ptr.Deref(tier.Order, calicoLastOrder), TierName: name}, tier.DefaultAction != "Pass", true
+}
+
+func compileCalicoPolicy(c *Context, policy *calicoPolicy, tierKind *commit.Kind) (policies []reachability.Policy) {
+	spec := &policy.Spec
+	// Such a policy applies only to hosts.
+	if spec.DoNotTrack || spec.PreDNAT {
+		return nil
+	}
+	position, isolates, isTierKnown := findCalicoTier(c, spec.Tier, tierKind)
+	position.Order, position.Name = ptr.Deref(spec.Order, calicoLastOrder), strings.TrimPrefix(policy.Name, position.TierName+".")
+	subject := parseCalicoPodSelector(spec.Selector, reachability.SubjectNamespace, reachability.SubjectPod).
+		And(parseCalicoNamespaceSelector(spec.NamespaceSelector, reachability.SubjectNamespace))
+	if !isTierKnown || !isCalicoWildcard(spec.ServiceAccountSelector) {
+		subject = subject.And(reachability.Unknown)
+	}
+	// Without types, a policy applies to each direction that has rules, or else to ingress.
+	applies := [...]bool{reachability.Ingress: len(spec.Ingress) > 0 || len(spec.Egress) == 0, reachability.Egress: len(spec.Egress) > 0}
+	if len(spec.Types) > 0 {
+		applies = [2]bool{}
+		for _, name := range spec.Types {
+			applies[reachability.Ingress] = applies[reachability.Ingress] || name == "Ingress"
+			applies[reachability.Egress] = applies[reachability.Egress] || name == "Egress"
+		}
+	}
+	for direction, rules := range [...][]calicoRule{reachability.Ingress: spec.Ingress, reachability.Egress: spec.Egress} {
+		if !applies[direction] {
+			continue
+		}
+		compiled := reachability.Policy{Position: position, Direction: reachability.Direction(direction), Subject: subject, Isolates: isolates}
+		for _, rule := range rules {
+			if verdict, isKnown := adminVerdicts[rule.Action]; rule.Action != "Log" {
+				compiled.Rules = appendRule(compiled.Rules, verdict, isKnown, rule.compile(c, blockRule{policy.Namespace, compiled.Direction, verdict}))
+			}
+		}
+		policies = append(policies, compiled)
+	}
+	return policies
+}
+
+func isCalicoWildcard(selector string) bool {
+	return cmp.Or(strings.TrimSpace(selector), "all()") == "all()"
+}
+
+func (r *calicoRule) compile(c *Context, rule blockRule) reachability.Match {
+	peer, subject := &r.Source, &r.Destination
+	if rule.direction == reachability.Egress {
+		peer, subject = subject, peer
+	}
+	match := peer.matchPods(rule.namespace, reachability.PeerNamespace, reachability.PeerPod).
+		And(subject.matchPods(rule.namespace, reachability.SubjectNamespace, reachability.SubjectPod))
+	if len(peer.Nets)+len(peer.NotNets) > 0 {
+		match = match.And(matchPodAddresses(c, rule, peer.listNets(), peer.NotNets))
+	}
+	if len(subject.Nets)+len(subject.NotNets) > 0 {
+		match = match.And(matchSubjectAddresses(c, subject.listNets(), subject.NotNets))
+	}
+	// The sender chooses its own port, and so whether the rule matches.
+	if len(r.Source.Ports)+len(r.Source.NotPorts) > 0 && rule.verdict == reachability.Deny {
+		return reachability.Match{}
+	}
+	if r.Protocol != nil {
+		match = match.And(matchCalicoProtocol(r.Protocol))
+	}
+	if r.NotProtocol != nil {
+		match = match.And(matchCalicoProtocol(r.NotProtocol).Not())
+	}
+	return match.And(matchAnyOrAll(r.Destination.Ports, matchCalicoPort)).And(matchAny(r.Destination.NotPorts, matchCalicoPort).Not())
+}
+
+func (e *calicoEntity) listNets() []string {
+	if len(e.Nets) == 0 {
+		return []string{"0.0.0.0/0", "::/0"}
+	}
+	return e.Nets
+}
+
+// matchPods matches the selectors of e, in a policy of namespace, which is empty for a global one.
+func (e *calicoEntity) matchPods(namespace string, namespaceScope, podScope reachability.Scope) reachability.Match {
+	if e.Services != nil {
+		return matchNamespaceName(namespaceScope, action.OperatorIn, []string{cmp.Or(e.Services.Namespace, namespace)}).And(reachability.Unknown)
+	}
+	match := parseCalicoPodSelector(e.Selector, namespaceScope, podScope).And(parseCalicoNamespaceSelector(e.NamespaceSelector, namespaceScope))
+	if e.NotSelector != "" {
+		match = match.And(parseCalicoPodSelector(e.NotSelector, namespaceScope, podScope).Not())
+	}
+	if accounts := e.ServiceAccounts; accounts != nil {
+		if len(accounts.Names) > 0 {
+			match = match.And(reachability.MatchLabel(podScope, serviceAccountLabel, action.OperatorIn, accounts.Names...))
+		}
+		if !isCalicoWildcard(accounts.Selector) {
+			match = match.And(reachability.Unknown)
+		}
+	}
+	if namespace != "" && e.NamespaceSelector == "" && (e.Selector != "" || e.NotSelector != "" || e.ServiceAccounts != nil) {
+		match = match.And(matchNamespaceName(namespaceScope, action.OperatorIn, []string{namespace}))
+	}
+	return match
+}
+
+func matchCalicoProtocol(protocol *intstr.IntOrString) reachability.Match {
+	names := map[string]string{"6": "TCP", "17": "UDP", "132": "SCTP"}
+	return reachability.MatchPorts(cmp.Or(names[protocol.String()], protocol.String()), 0, 0)
+}
+
+// matchCalicoPort matches a number, "FIRST:LAST" or a name.
+func matchCalicoPort(port intstr.IntOrString) reachability.Match {
+	firstText, lastText, _ := strings.Cut(port.String(), ":")
+	first, firstErr := strconv.ParseInt(firstText, 10, 32)
+	last, lastErr := strconv.ParseInt(cmp.Or(lastText, firstText), 10, 32)
+	if firstErr != nil || lastErr != nil {
+		return reachability.MatchNamedPort("", port.String())
+	}
+	return reachability.MatchPorts("", max(first, 1), last)
+}

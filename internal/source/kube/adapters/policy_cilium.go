@@ -1,0 +1,242 @@
+package adapters
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/intstr"
+	"k8s.io/utils/ptr"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/reachability"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// Cilium adds its allow rules to those of NetworkPolicies. Its deny rules override both, but not an admin policy.
+
+const (
+	ciliumGroup                = "cilium.io"
+	ciliumNamespaceKey         = "io.kubernetes.pod.namespace"
+	ciliumNamespaceLabelPrefix = "io.cilium.k8s.namespace.labels."
+)
+
+var (
+	ciliumNodeKind = commit.NewCustomKind(ciliumGroup, "ciliumnodes")
+	// ciliumNodes has a value under the empty key for each CiliumNode.
+	ciliumNodes = NewIndex[struct{}]("Cilium nodes")
+)
+
+type ciliumPolicy struct {
+	metav1.ObjectMeta `json:"metadata"`
+	Spec              ciliumSpec   `json:"spec"`
+	Specs             []ciliumSpec `json:"specs"`
+}
+
+type ciliumSpec struct {
+	EndpointSelector  *metav1.LabelSelector `json:"endpointSelector"`
+	Ingress           []ciliumRule          `json:"ingress"`
+	IngressDeny       []ciliumRule          `json:"ingressDeny"`
+	Egress            []ciliumRule          `json:"egress"`
+	EgressDeny        []ciliumRule          `json:"egressDeny"`
+	EnableDefaultDeny struct {
+		Ingress *bool `json:"ingress"`
+		Egress  *bool `json:"egress"`
+	} `json:"enableDefaultDeny"`
+}
+
+// ciliumRule has the fields of both directions.
+type ciliumRule struct {
+	FromEndpoints []metav1.LabelSelector `json:"fromEndpoints"`
+	ToEndpoints   []metav1.LabelSelector `json:"toEndpoints"`
+	FromEntities  []string               `json:"fromEntities"`
+	ToEntities    []string               `json:"toEntities"`
+	FromCIDR      []string               `json:"fromCIDR"`
+	ToCIDR        []string               `json:"toCIDR"`
+	FromCIDRSet   []ciliumCIDR           `json:"fromCIDRSet"`
+	ToCIDRSet     []ciliumCIDR           `json:"toCIDRSet"`
+	ToPorts       []ciliumPorts          `json:"toPorts"`
+	// These select no pod.
+	FromNodes  []any `json:"fromNodes"`
+	ToNodes    []any `json:"toNodes"`
+	FromGroups []any `json:"fromGroups"`
+	ToGroups   []any `json:"toGroups"`
+	ToFQDNs    []any `json:"toFQDNs"`
+	ICMPs      []any `json:"icmps"`
+	// These are not modelled.
+	ToServices   []any `json:"toServices"`
+	FromRequires []any `json:"fromRequires"`
+}
+
+type ciliumCIDR struct {
+	CIDR   string   `json:"cidr"`
+	Except []string `json:"except"`
+}
+
+type ciliumPorts struct {
+	Ports []ciliumPort `json:"ports"`
+}
+
+type ciliumPort struct {
+	Port     intstr.IntOrString `json:"port"`
+	EndPort  int64              `json:"endPort"`
+	Protocol string             `json:"protocol"`
+}
+
+func init() {
+	register(newDialect("Cilium's policies",
+		onPolicy(ciliumGroup, "ciliumnetworkpolicies", compileCiliumPolicy),
+		onPolicy(ciliumGroup, "ciliumclusterwidenetworkpolicies", compileCiliumPolicy),
+	))
+	register(Adapter{Name: "address blocks under Cilium", Gate: orderedPoliciesGate, PartialRules: []api.Rule{api.RuleNetworkExposed}, Handlers: []Handler{
+		OnObject(ciliumNodeKind, func(c *Context, _ commit.Object) { ciliumNodes.Publish(c, "", struct{}{}) }),
+	}})
+}
+
+// isCiliumRunning takes the definition as evidence if the agent cannot read its objects.
+func isCiliumRunning(c *Context) bool {
+	return ciliumNodes.Has(c, "") || establishedDefinitions.Has(c, ciliumNodeKind.String()) && !c.State.IsReadable(ciliumNodeKind)
+}
+
+// matchCiliumBlock returns no pod, and states a gap if block is what an allow rule for ingress would match in Cilium's other mode.
+func matchCiliumBlock(c *Context, rule blockRule, block reachability.Match) reachability.Match {
+	if rule.direction == reachability.Ingress && rule.verdict == reachability.Allow && len(block.GetRegion(reachability.Upper)) > 0 {
+		c.AddObjectGap("Cilium matches no pod by its address, unless its policy-cidr-match-mode says so, which network-exposed does not read; policies with a pod's address")
+	}
+	return reachability.Match{}
+}
+
+func compileCiliumPolicy(c *Context, policy *ciliumPolicy) (policies []reachability.Policy) {
+	for _, spec := range append(policy.Specs, policy.Spec) {
+		// A policy with a nodeSelector instead applies to hosts.
+		if spec.EndpointSelector == nil {
+			continue
+		}
+		subject := matchCiliumEndpoints(spec.EndpointSelector, reachability.SubjectNamespace, reachability.SubjectPod)
+		addDirection := func(direction reachability.Direction, allowRules, denyRules []ciliumRule, enablesDefaultDeny *bool) {
+			if len(allowRules)+len(denyRules) == 0 {
+				return
+			}
+			allowing := reachability.Policy{Position: defaultTier, Direction: direction, Subject: subject, Isolates: ptr.Deref(enablesDefaultDeny, true)}
+			denying := reachability.Policy{Position: overrideTier, Direction: direction, Subject: subject}
+			for _, rule := range allowRules {
+				allowing.Rules = append(allowing.Rules, rule.compile(c, blockRule{policy.Namespace, direction, reachability.Allow}))
+				// A requirement also narrows the allow rules of other policies.
+				if len(rule.FromRequires) > 0 {
+					denying.Rules = append(denying.Rules, reachability.Rule{Verdict: reachability.Deny, Match: reachability.Unknown})
+				}
+			}
+			for _, rule := range denyRules {
+				denying.Rules = append(denying.Rules, rule.compile(c, blockRule{policy.Namespace, direction, reachability.Deny}))
+			}
+			policies = append(policies, allowing)
+			if len(denying.Rules) > 0 {
+				policies = append(policies, denying)
+			}
+		}
+		addDirection(reachability.Ingress, spec.Ingress, spec.IngressDeny, spec.EnableDefaultDeny.Ingress)
+		addDirection(reachability.Egress, spec.Egress, spec.EgressDeny, spec.EnableDefaultDeny.Egress)
+	}
+	return policies
+}
+
+func (r *ciliumRule) compile(c *Context, rule blockRule) reachability.Rule {
+	peers := matchAny(slices.Concat(r.FromEndpoints, r.ToEndpoints), func(selector metav1.LabelSelector) reachability.Match {
+		match := matchCiliumEndpoints(&selector, reachability.PeerNamespace, reachability.PeerPod)
+		if rule.namespace != "" && !namesCiliumNamespace(&selector) {
+			return match.And(matchNamespaces(rule.namespace))
+		}
+		return match
+	})
+	blocks := slices.Concat(r.FromCIDRSet, r.ToCIDRSet)
+	for _, cidr := range slices.Concat(r.FromCIDR, r.ToCIDR) {
+		blocks = append(blocks, ciliumCIDR{CIDR: cidr})
+	}
+	for _, block := range blocks {
+		matchCiliumBlock(c, rule, matchPodAddresses(c, rule, []string{block.CIDR}, block.Except))
+	}
+	entities := slices.Concat(r.FromEntities, r.ToEntities)
+	// An empty list of peers admits nobody, and differs from an absent one.
+	hasPeers := r.FromEndpoints != nil || r.ToEndpoints != nil || r.FromEntities != nil || r.ToEntities != nil || r.FromCIDR != nil || r.ToCIDR != nil ||
+		r.FromCIDRSet != nil || r.ToCIDRSet != nil || r.FromNodes != nil || r.ToNodes != nil || r.FromGroups != nil || r.ToGroups != nil ||
+		r.ToFQDNs != nil || r.ToServices != nil
+	switch {
+	case !hasPeers && len(r.ToPorts) > 0, slices.Contains(entities, "all"), slices.Contains(entities, "cluster"), slices.Contains(entities, "cluster-mesh"):
+		peers = reachability.Everything
+	case len(r.ToServices) > 0:
+		peers = peers.Or(reachability.Unknown)
+	}
+	if len(r.ICMPs) > 0 && len(r.ToPorts) == 0 {
+		return reachability.Rule{Verdict: rule.verdict}
+	}
+	ports := matchAnyOrAll(r.ToPorts, func(ports ciliumPorts) reachability.Match { return matchAnyOrAll(ports.Ports, ciliumPort.matchPorts) })
+	return reachability.Rule{Verdict: rule.verdict, Match: peers.And(ports)}
+}
+
+func (p ciliumPort) matchPorts() reachability.Match {
+	if strings.EqualFold(p.Protocol, "ANY") {
+		p.Protocol = ""
+	}
+	number, err := strconv.ParseInt(p.Port.String(), 10, 32)
+	if err != nil && p.Port.StrVal != "" {
+		return reachability.MatchNamedPort(p.Protocol, p.Port.StrVal)
+	}
+	return reachability.MatchPorts(p.Protocol, number, p.EndPort)
+}
+
+// cutCiliumSource returns key without its source, and reports whether the labels of a pod have that source.
+func cutCiliumSource(key string) (name string, isPodLabel bool) {
+	source, name, hasSource := strings.Cut(key, ":")
+	if !hasSource {
+		return key, true
+	}
+	return name, source == "k8s" || source == "any"
+}
+
+// namesCiliumNamespace reports whether selector leaves the namespace of its policy.
+func namesCiliumNamespace(selector *metav1.LabelSelector) (isNamed bool) {
+	matchRequirements(selector, func(key string, _ action.Operator, _ ...string) reachability.Match {
+		name, isPodLabel := cutCiliumSource(key)
+		isNamed = isNamed || isPodLabel && (name == ciliumNamespaceKey || strings.HasPrefix(name, ciliumNamespaceLabelPrefix))
+		return reachability.Everything
+	})
+	return isNamed
+}
+
+func matchCiliumEndpoints(selector *metav1.LabelSelector, namespaceScope, podScope reachability.Scope) reachability.Match {
+	return matchRequirements(selector, func(key string, operator action.Operator, values ...string) reachability.Match {
+		name, isPodLabel := cutCiliumSource(key)
+		namespaceLabel, isNamespaceLabel := strings.CutPrefix(name, ciliumNamespaceLabelPrefix)
+		switch {
+		case !isPodLabel: // Such as reserved:host, which no pod has.
+			return reachability.MatchLabel(podScope, key, operator, values...).Bind(podScope, nil)
+		case name == ciliumNamespaceKey:
+			return matchNamespaceName(namespaceScope, operator, values)
+		case isNamespaceLabel:
+			return reachability.MatchLabel(namespaceScope, namespaceLabel, operator, values...)
+		case name == "io.cilium.k8s.policy.serviceaccount":
+			return reachability.MatchLabel(podScope, serviceAccountLabel, operator, values...)
+		case name == "io.cilium.k8s.policy.cluster" && operator == action.OperatorExists:
+			return reachability.Everything
+		case name == "io.cilium.k8s.policy.cluster": // Only Cilium's configuration has the name of this cluster.
+			return reachability.Unknown
+		default:
+			return reachability.MatchLabel(podScope, name, operator, values...)
+		}
+	})
+}
+
+// matchNamespaceName matches a requirement on the name of a namespace, which it always has.
+func matchNamespaceName(scope reachability.Scope, operator action.Operator, values []string) reachability.Match {
+	switch operator {
+	case action.OperatorExists:
+		return reachability.Everything
+	case action.OperatorDoesNotExist:
+		return reachability.Match{}
+	default:
+		return reachability.MatchLabel(scope, corev1.LabelMetadataName, operator, values...)
+	}
+}

@@ -1,0 +1,236 @@
+package adapters
+
+import (
+	"fmt"
+	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/reachability"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// This file removes the senders whose egress rules stop them from the ones that a namespace admits.
+//
+// A tenant's namespace is confined if its pods, whatever their labels, can send to other tenants only through rules that name a
+// label of the receiving namespace. Those rules are its grants. Any other namespace is open, and can send everything everywhere.
+// No function reads all pairs of namespaces: a receiver gets the grants under its own labels, and equal selectors share a query.
+
+// maxOpenSenders bounds the open senders that a put_policy lists by name.
+const maxOpenSenders = 256
+
+type tenantNamespace struct {
+	name, tenant string
+	labels       map[string]string
+}
+
+// sender is a tenant's namespace with the result of its egress rules.
+type sender struct {
+	tenantNamespace
+	isConfined, hasPods bool
+}
+
+// grant is connections that the egress rules of a confined namespace allow. Their subject is the receiver.
+type grant struct {
+	sender tenantNamespace
+	region reachability.Region
+}
+
+// senderQuery asks for the tenants' namespaces that selector matches.
+type senderQuery struct {
+	selector action.Selector
+	// ignoresEgress asks only for senderSummary.tenants. The evaluation of egress rules can depend on no other query.
+	ignoresEgress bool
+	// needsPods omits the open namespaces without a reachable pod.
+	needsPods bool
+}
+
+// senderSummary answers a senderQuery. It changes less often than the namespaces do.
+type senderSummary struct {
+	// tenants and confinedTenants have up to two of the tenants of all the namespaces, and of the confined ones.
+	tenants, confinedTenants []string
+	// open has the names and tenants of up to maxOpenSenders+1 open namespaces.
+	open [][2]string
+}
+
+var (
+	// labelledTenants and senders have each namespace of a tenant under the keys of listLabelKeys. senders is empty while
+	// confinedNamespaces is.
+	labelledTenants = NewIndex[tenantNamespace]("labelled tenants")
+	senders         = NewIndex[sender]("senders")
+	// confinedNamespaces has each confined namespace under its name, and under the empty key.
+	confinedNamespaces = NewIndex[struct{}]("confined namespaces")
+	// populatedNamespaces has each namespace with a reachable pod.
+	populatedNamespaces = NewIndex[struct{}]("populated namespaces")
+	// grants has each grant under the keys of listSelectorKeys, and inboundGrants maps a namespace to those of other tenants for it.
+	grants        = NewIndex[grant]("egress grants")
+	inboundGrants = NewIndex[grant]("inbound grants")
+	// senderQueries and senderSummaries have the same keys.
+	senderQueries   = NewIndex[senderQuery]("sender queries")
+	senderSummaries = NewIndex[senderSummary]("sender summaries")
+)
+
+func init() {
+	register(Adapter{Name: "egress rules", Gate: orderedPoliciesGate, Handlers: []Handler{
+		OnFirstValue(senderQueries, answerSenderQuery),
+		OnObject(commit.Pods, func(c *Context, pod *corev1.Pod) {
+			if isReachable(pod) && !isFinished(pod) {
+				populatedNamespaces.Publish(c, pod.Namespace, struct{}{})
+			}
+		}),
+	}})
+}
+
+func formatSelector(selector action.Selector) string { return fmt.Sprintf("%q", selector) }
+
+func querySenders(c *Context, query senderQuery) senderSummary {
+	key := fmt.Sprint(formatSelector(query.selector), query.ignoresEgress, query.needsPods)
+	senderQueries.Publish(c, key, query)
+	summary, _ := senderSummaries.Get(c, key)
+	return summary
+}
+
+func answerSenderQuery(c *Context, query senderQuery) {
+	var summary senderSummary
+	addTenant := func(tenants *[]string, tenant string) {
+		if len(*tenants) < 2 && !slices.Contains(*tenants, tenant) {
+			*tenants = append(*tenants, tenant)
+		}
+	}
+	isSelected := func(namespace tenantNamespace) bool {
+		return isUnconstrained(query.selector) || query.selector.Matches(action.NewLabels(namespace.labels))
+	}
+	for _, key := range listSelectorKeys(c.Options, query.selector) {
+		if query.ignoresEgress {
+			for _, namespace := range labelledTenants.List(c, key) {
+				if len(summary.tenants) < 2 && isSelected(namespace) {
+					addTenant(&summary.tenants, namespace.tenant)
+				}
+			}
+			continue
+		}
+		for _, namespace := range senders.List(c, key) {
+			switch {
+			case namespace.isConfined && len(summary.confinedTenants) < 2 && isSelected(namespace.tenantNamespace):
+				addTenant(&summary.confinedTenants, namespace.tenant)
+			case !namespace.isConfined && (namespace.hasPods || !query.needsPods) && len(summary.open) <= maxOpenSenders && isSelected(namespace.tenantNamespace):
+				summary.open = append(summary.open, [2]string{namespace.name, namespace.tenant})
+			}
+		}
+	}
+	senderSummaries.Publish(c, c.Subject, summary)
+}
+
+func hasOtherTenant(tenants []string, tenant string) bool {
+	return slices.ContainsFunc(tenants, func(other string) bool { return other != tenant })
+}
+
+// evaluateEgress publishes what namespace can send under policies, which are bound to it, and the grants that it receives.
+func evaluateEgress(c *Context, namespace tenantNamespace, policies []reachability.Policy) {
+	keys := listLabelKeys(namespace.labels)
+	for _, key := range keys {
+		labelledTenants.Publish(c, key, namespace)
+	}
+	isConfined := len(policies) > 0 && publishGrants(c, namespace, policies)
+	if isConfined {
+		confinedNamespaces.Publish(c, "", struct{}{})
+		confinedNamespaces.Publish(c, namespace.name, struct{}{})
+	}
+	if !confinedNamespaces.Has(c, "") {
+		return
+	}
+	published := sender{namespace, isConfined, !isConfined && populatedNamespaces.Has(c, namespace.name)}
+	for _, key := range keys {
+		senders.Publish(c, key, published)
+		for _, granted := range grants.List(c, key) {
+			if granted.sender.tenant == namespace.tenant {
+				continue
+			}
+			if granted.region = granted.region.Bind(reachability.SubjectNamespace, namespace.labels); len(granted.region) > 0 {
+				inboundGrants.Publish(c, namespace.name, granted)
+			}
+		}
+	}
+}
+
+// publishGrants reports whether policies confine namespace, and if so publishes its grants. Unknown egress is open.
+func publishGrants(c *Context, namespace tenantNamespace, policies []reachability.Policy) (isConfined bool) {
+	plan := reachability.NewPlan(reachability.Upper, policies)
+	allowed, isComplete := plan.FindUnrestricted()
+	for index := 0; isComplete && index < len(policies); index++ {
+		var region reachability.Region
+		region, isComplete = plan.FindAllowed(&policies[index])
+		allowed = append(allowed, region...)
+	}
+	if !isComplete {
+		return false
+	}
+	var keys []string
+	for _, selector := range allowed.ListSelectors(reachability.PeerNamespace) {
+		selectorKeys := listSelectorKeys(c.Options, selector)
+		if selectorKeys[0] != "" {
+			keys = append(keys, selectorKeys...)
+		} else if isUnconstrained(selector) || hasOtherTenant(querySenders(c, senderQuery{selector: selector, ignoresEgress: true}).tenants, namespace.tenant) {
+			return false
+		}
+	}
+	granted := grant{namespace, allowed.Reverse().ResolveNamedPorts()}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		grants.Publish(c, key, granted)
+	}
+	return true
+}
+
+func isUnconstrained(selector action.Selector) bool {
+	return len(selector.MatchLabels)+len(selector.MatchExpressions) == 0
+}
+
+// selectSenders returns selectors of the other namespaces that have a connection in allowed, which is ingress of namespace, and
+// whose egress rules permit it.
+func selectSenders(c *Context, namespace string, allowed reachability.Region) (selectors []action.Selector) {
+	var names []string
+	var hasConfinedSender bool
+	for _, selector := range allowed.ListSelectors(reachability.PeerNamespace) {
+		if slices.Contains(selector.MatchLabels, action.Label{Key: corev1.LabelMetadataName, Value: namespace}) {
+			continue
+		}
+		if open, hasConfined := listOpenSenders(c, namespace, selector); hasConfined {
+			names, hasConfinedSender = append(names, open...), true
+		} else {
+			selectors = append(selectors, selector)
+		}
+	}
+	if !hasConfinedSender {
+		return selectors
+	}
+	for _, granted := range inboundGrants.List(c, namespace) {
+		if common, _ := allowed.Bind(reachability.PeerNamespace, granted.sender.labels).Intersect(granted.region); len(common) > 0 {
+			names = append(names, granted.sender.name)
+		}
+	}
+	return append(selectors, matchNamespaces(names...).GetRegion(reachability.Lower).ListSelectors(reachability.PeerNamespace)...)
+}
+
+// listOpenSenders returns the open namespaces that selector matches, of other tenants than that of namespace. It returns false if
+// selector can stand for them, because it matches no confined one.
+func listOpenSenders(c *Context, namespace string, selector action.Selector) (names []string, hasConfined bool) {
+	if !confinedNamespaces.Has(c, "") {
+		return nil, false
+	}
+	// Where tenants are isolated at the sender, a new namespace is open until it gets its policy, which precedes its pods.
+	owner, summary := getOwner(c, namespace), querySenders(c, senderQuery{selector: selector, needsPods: confinedNamespaces.Has(c, namespace)})
+	if owner == "" || !hasOtherTenant(summary.confinedTenants, owner) {
+		return nil, false
+	}
+	if len(summary.open) > maxOpenSenders {
+		c.AddExampleGap(fmt.Sprintf("network-exposed ignores egress rules where a policy admits over %d namespaces that have none; namespaces", maxOpenSenders), namespace)
+		return nil, false
+	}
+	for _, open := range summary.open {
+		if open[1] != owner {
+			names = append(names, open[0])
+		}
+	}
+	return names, true
+}

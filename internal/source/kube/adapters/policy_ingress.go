@@ -1,0 +1,254 @@
+package adapters
+
+import (
+	"maps"
+	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/labels"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
+	"github.com/to-harbor/plimsoll/internal/engine/reachability"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// This file states who can connect to the pods of a namespace. Each object that allows ingress becomes a put_policy with the
+// namespaces that are left after the rules before it, and a pod that nothing restricts is open.
+
+const orderedPoliciesGate = feature.OrderedPolicies
+
+// implicitPolicyName is that of the put_policy for the senders that no rule decides. No object has such a name.
+const implicitPolicyName = "(no policy)"
+
+// ingressPlan is what the policies and pods of a namespace need to know of each other.
+type ingressPlan struct {
+	plan reachability.Plan
+	// podSubjects maps the name of a cluster-wide object that allows ingress to only some pods to those pods.
+	podSubjects map[string]reachability.Region
+}
+
+var (
+	// ingressPlans has each namespace that an object other than a NetworkPolicy for ingress selects.
+	ingressPlans = NewIndex[*ingressPlan]("ingress plans")
+	// namespaceLabels maps each namespace to its labels.
+	namespaceLabels = NewIndex[map[string]string]("namespace labels")
+	// selectingPolicies has the key "namespace/name" while a reachable pod is in that element of podSubjects.
+	selectingPolicies = NewIndex[struct{}]("policies that select a pod")
+	// undecidedSenders maps a namespace to the selectors of those that reach one of its pods because no rule decides them.
+	undecidedSenders = NewIndex[action.Selector]("undecided senders")
+)
+
+func init() {
+	register(Adapter{Name: "the order of network policies", Gate: orderedPoliciesGate, Handlers: []Handler{
+		OnObject(commit.Namespaces, evaluateNamespacePolicies),
+		OnIndexKey(undecidedSenders, func(c *Context, namespace string, selectors []action.Selector) {
+			distinct := map[string]action.Selector{}
+			for _, selector := range selectors {
+				distinct[formatSelector(selector)] = selector
+			}
+			body := &action.PutPolicy{Namespace: namespace, Name: implicitPolicyName}
+			for _, key := range slices.Sorted(maps.Keys(distinct)) {
+				body.FromNamespaces = append(body.FromNamespaces, distinct[key])
+			}
+			c.Emit(body)
+		}),
+	}})
+}
+
+// listSelectingObjects returns the objects that can select a pod of namespace, bound to it, or nil if all are NetworkPolicies
+// for ingress.
+func listSelectingObjects(c *Context, namespace *corev1.Namespace) (objects []*policyObject) {
+	isListed := map[*policyObject]bool{}
+	addObjects := func(candidates []*policyObject) {
+		for _, object := range candidates {
+			if bound := object.bindNamespace(namespace.Labels); !isListed[object] && len(bound.policies) > 0 {
+				objects, isListed[object] = append(objects, bound), true
+			}
+		}
+	}
+	addObjects(listNetworkBoundaries(c, namespace))
+	for _, key := range listLabelKeys(namespace.Labels) {
+		addObjects(clusterPolicies.List(c, key))
+	}
+	if len(objects) > 0 || orderedNamespaces.Has(c, namespace.Name) {
+		addObjects(namespacedPolicies.List(c, namespace.Name))
+	}
+	return objects
+}
+
+// bindNamespace returns o with the policies that can select a pod in a namespace with labels.
+func (o *policyObject) bindNamespace(labels map[string]string) *policyObject {
+	bound := *o
+	bound.policies = nil
+	for _, policy := range o.policies {
+		if policy = policy.BindNamespace(labels); len(policy.Subject.GetRegion(reachability.Upper)) > 0 {
+			bound.policies = append(bound.policies, policy)
+		}
+	}
+	return &bound
+}
+
+func listPolicies(direction reachability.Direction, objects ...*policyObject) (policies []reachability.Policy) {
+	for _, object := range objects {
+		for _, policy := range object.policies {
+			if policy.Direction == direction {
+				policies = append(policies, policy)
+			}
+		}
+	}
+	return policies
+}
+
+func evaluateNamespacePolicies(c *Context, namespace *corev1.Namespace) {
+	namespaceLabels.Publish(c, namespace.Name, namespace.Labels)
+	owner, _ := namespaceOwners.Get(c, namespace.Name)
+	objects := listSelectingObjects(c, namespace)
+	if owner != "" {
+		evaluateEgress(c, tenantNamespace{namespace.Name, owner, namespace.Labels}, listPolicies(reachability.Egress, objects...))
+	}
+	policies := listPolicies(reachability.Ingress, objects...)
+	if len(policies) == 0 {
+		return
+	}
+	published := &ingressPlan{reachability.NewPlan(reachability.Lower, policies), map[string]reachability.Region{}}
+	for _, object := range objects {
+		if owner != "" {
+			describeRestrictionGaps(c, namespace.Name, object)
+		}
+		if object.namespace != "" {
+			continue
+		}
+		// A cluster-wide policy for some pods, such as those of the cluster's DNS, is not meant for each namespace.
+		if subject := object.findExposedSubject(); len(subject) == 0 {
+			continue
+		} else if !subject.CoversScope(reachability.SubjectPod) {
+			published.podSubjects[object.name] = subject
+			if !selectingPolicies.Has(c, FormatKey(namespace.Name, object.name)) {
+				continue
+			}
+		}
+		if body := buildPolicyBody(c, namespace.Name, object, published.plan); len(body.FromNamespaces) > 0 {
+			c.Emit(body)
+		}
+	}
+	ingressPlans.Publish(c, namespace.Name, published)
+}
+
+// findExposedSubject returns the pods to which an allow rule of o may apply.
+func (o *policyObject) findExposedSubject() (subject reachability.Region) {
+	for _, policy := range listPolicies(reachability.Ingress, o) {
+		for _, rule := range policy.Rules {
+			if rule.Verdict == reachability.Allow {
+				subject = append(subject, policy.Subject.And(rule.Match).GetRegion(reachability.Upper)...)
+			}
+		}
+	}
+	return subject
+}
+
+// describeRestrictionGaps states a gap if object is assumed to deny more ingress than it may.
+func describeRestrictionGaps(c *Context, namespace string, object *policyObject) {
+	for _, policy := range listPolicies(reachability.Ingress, object) {
+		if policy.HasApproximateRestriction() {
+			addUnmodelledGap(c, object.kind, namespace, api.RuleNetworkExposed, api.RuleNetworkUnprotected)
+		}
+	}
+}
+
+// emitNamespacedPolicy emits the put_policy of object, which isolates each pod of its namespace if selectsAllPods is set.
+func emitNamespacedPolicy(c *Context, object *policyObject, selectsAllPods bool) {
+	var plan reachability.Plan
+	if published, found := ingressPlans.Get(c, object.namespace); found {
+		plan = published.plan
+	}
+	labels, _ := namespaceLabels.Get(c, object.namespace)
+	body := buildPolicyBody(c, object.namespace, object.bindNamespace(labels), plan)
+	body.AllPods = selectsAllPods && !plan.HasPass()
+	contributePolicy(c, body)
+}
+
+// buildPolicyBody returns the put_policy of object, which is bound to namespace.
+func buildPolicyBody(c *Context, namespace string, object *policyObject, plan reachability.Plan) *action.PutPolicy {
+	body := &action.PutPolicy{Namespace: namespace, Name: object.name, Public: object.isPublic}
+	var allowed reachability.Region
+	var mayMissSenders bool
+	for _, policy := range listPolicies(reachability.Ingress, object) {
+		region, isComplete := plan.FindAllowed(&policy)
+		allowed = append(allowed, region...)
+		mayMissSenders = mayMissSenders || !isComplete || slices.ContainsFunc(policy.Rules, func(rule reachability.Rule) bool {
+			return rule.Verdict == reachability.Allow && mayAdmitOtherTenant(c, namespace, policy.Subject.And(rule.Match))
+		})
+	}
+	if mayMissSenders && !body.Public && getOwner(c, namespace) != "" {
+		addUnmodelledGap(c, object.kind, namespace, api.RuleNetworkExposed)
+	}
+	body.FromNamespaces = selectSenders(c, namespace, allowed)
+	return body
+}
+
+// mayAdmitOtherTenant reports whether match is approximate, and may have a peer of another tenant than that of namespace.
+func mayAdmitOtherTenant(c *Context, namespace string, match reachability.Match) bool {
+	return match.IsApproximate() && slices.ContainsFunc(match.GetRegion(reachability.Upper).ListSelectors(reachability.PeerNamespace), func(selector action.Selector) bool {
+		return hasOtherTenant(querySenders(c, senderQuery{selector: selector, ignoresEgress: true}).tenants, getOwner(c, namespace))
+	})
+}
+
+func getOwner(c *Context, namespace string) string {
+	owner, _ := namespaceOwners.Get(c, namespace)
+	return owner
+}
+
+// isReachable reports whether pod can get connections that policies apply to. They do not apply on the host's network.
+func isReachable(pod *corev1.Pod) bool {
+	hasStarted := pod.Status.PodIP != "" || len(pod.Status.PodIPs) > 0 || pod.Status.Phase == corev1.PodRunning
+	return hasStarted && pod.DeletionTimestamp == nil && !pod.Spec.HostNetwork
+}
+
+// getIngress returns whether any namespace can connect to pod because no policy restricts it.
+func getIngress(c *Context, pod *corev1.Pod) action.Ingress {
+	if !isReachable(pod) || !c.State.IsReadable(commit.NetworkPolicies) {
+		return action.IngressClosed
+	}
+	if !c.Options.FeatureVersion.Has(orderedPoliciesGate) {
+		if foreignNamespaces.Has(c, pod.Namespace) || isSelectedByNetworkPolicy(c, pod) {
+			return action.IngressClosed
+		}
+		return action.IngressOpen
+	}
+	undecided := findUndecidedIngress(c, pod)
+	switch selectors := selectSenders(c, pod.Namespace, undecided); {
+	case len(selectors) == 0:
+	case undecided.CoversScope(reachability.PeerNamespace):
+		return action.IngressOpen
+	default:
+		// Some rule restricts the senders. Only the ledger knows whether another tenant is among the rest.
+		for _, selector := range selectors {
+			undecidedSenders.Publish(c, pod.Namespace, selector)
+		}
+	}
+	return action.IngressClosed
+}
+
+// findUndecidedIngress returns the connections to pod that nothing denies.
+func findUndecidedIngress(c *Context, pod *corev1.Pod) reachability.Region {
+	published, found := ingressPlans.Get(c, pod.Namespace)
+	if !found {
+		if isSelectedByNetworkPolicy(c, pod) {
+			return nil
+		}
+		return reachability.AllConnections
+	}
+	podLabels := labels.Merge(pod.Labels, labels.Set{serviceAccountLabel: pod.Spec.ServiceAccountName, vpcLabel: findVPC(c, pod)})
+	for _, name := range slices.Sorted(maps.Keys(published.podSubjects)) {
+		if len(published.podSubjects[name].Bind(reachability.SubjectPod, podLabels)) > 0 {
+			selectingPolicies.Publish(c, FormatKey(pod.Namespace, name), struct{}{})
+		}
+	}
+	undecided, isComplete := published.plan.BindPod(podLabels).FindUnrestricted()
+	if !isComplete {
+		addUnmodelledGap(c, "combinations of deny rules", pod.Namespace, api.RuleNetworkUnprotected)
+	}
+	return undecided
+}

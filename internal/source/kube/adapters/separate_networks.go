@@ -1,0 +1,248 @@
+package adapters
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/engine/reachability"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+)
+
+// A pod in a VPC of Kube-OVN, or on a primary network of OVN-Kubernetes, can exchange traffic only within that network. That
+// becomes a deny rule before every policy. A label or annotation counts only if the plug-in's kinds are defined.
+
+const (
+	kubeOVNGroup        = "kubeovn.io"
+	vpcAnnotation       = "ovn.kubernetes.io/logical_router"
+	defaultVPC          = "ovn-cluster"
+	ovnGroup            = "k8s.ovn.org"
+	primaryNetworkLabel = "k8s.ovn.org/primary-user-defined-network"
+	podNetworksKey      = "k8s.ovn.org/pod-networks"
+)
+
+var (
+	// namespaceVPCs maps a namespace to the VPC of each of its pods and subnets, which is "" for the default one. vpcNamespaces
+	// is its inverse, without the default.
+	namespaceVPCs = NewIndex[string]("namespace VPCs")
+	vpcNamespaces = NewIndex[string]("VPC namespaces")
+	// distinctVPCs has the distinct values of namespaceVPCs, which change less often.
+	distinctVPCs = NewIndex[[]string]("distinct VPCs")
+	// defaultVPCs has each Vpc that is the cluster's own, and peerVPCs maps one to those that it peers with.
+	defaultVPCs = NewIndex[struct{}]("default VPCs")
+	peerVPCs    = NewIndex[string]("peer VPCs")
+
+	// primaryNetworkNamespaces has each namespace with a primary UserDefinedNetwork, or with a pod on a primary network.
+	primaryNetworkNamespaces = NewIndex[struct{}]("namespaces with a primary network")
+	// defaultNetworkNamespaces has each namespace with a pod whose primary network is the default one.
+	defaultNetworkNamespaces = NewIndex[struct{}]("namespaces on the default network")
+	// sharedNetworks has the selector of each primary ClusterUserDefinedNetwork, under the keys of listSelectorKeys.
+	sharedNetworks = NewIndex[*metav1.LabelSelector]("shared primary networks")
+)
+
+type kubeOVNSubnet struct {
+	Spec struct {
+		VPC        string   `json:"vpc"`
+		Provider   string   `json:"provider"`
+		Namespaces []string `json:"namespaces"`
+	} `json:"spec"`
+}
+
+type kubeOVNVPC struct {
+	metav1.ObjectMeta `json:"metadata"`
+	Spec              struct {
+		Peerings []struct {
+			RemoteVPC string `json:"remoteVpc"`
+		} `json:"vpcPeerings"`
+	} `json:"spec"`
+	Status struct {
+		IsDefault bool `json:"default"`
+	} `json:"status"`
+}
+
+type ovnNetworkSpec struct {
+	Layer2 ovnTopology `json:"layer2"`
+	Layer3 ovnTopology `json:"layer3"`
+}
+
+type ovnTopology struct {
+	Role string `json:"role"`
+}
+
+func (s *ovnNetworkSpec) isPrimary() bool { return cmp.Or(s.Layer2.Role, s.Layer3.Role) == "Primary" }
+
+type ovnNetwork struct {
+	metav1.ObjectMeta `json:"metadata"`
+	Spec              ovnNetworkSpec `json:"spec"`
+}
+
+type ovnClusterNetwork struct {
+	Spec struct {
+		NamespaceSelector metav1.LabelSelector `json:"namespaceSelector"`
+		Network           ovnNetworkSpec       `json:"network"`
+	} `json:"spec"`
+}
+
+var (
+	subnetKind            = commit.NewCustomKind(kubeOVNGroup, "subnets")
+	vpcKind               = commit.NewCustomKind(kubeOVNGroup, "vpcs")
+	ovnNetworkKind        = commit.NewCustomKind(ovnGroup, "userdefinednetworks")
+	ovnClusterNetworkKind = commit.NewCustomKind(ovnGroup, "clusteruserdefinednetworks")
+)
+
+func init() {
+	register(Adapter{Name: "separate networks", Gate: orderedPoliciesGate, PartialRules: networkRules, Handlers: []Handler{
+		OnObject(commit.Pods, publishPodNetwork),
+		OnCustomResource(subnetKind, publishSubnet),
+		OnCustomResource(vpcKind, publishVPC),
+		OnIndexKey(namespaceVPCs, publishDistinctVPCs),
+		OnCustomResource(ovnNetworkKind, func(c *Context, network *ovnNetwork) {
+			if network.Spec.isPrimary() {
+				primaryNetworkNamespaces.Publish(c, network.Namespace, struct{}{})
+			}
+		}),
+		OnCustomResource(ovnClusterNetworkKind, func(c *Context, network *ovnClusterNetwork) {
+			if selector := &network.Spec.NamespaceSelector; network.Spec.Network.isPrimary() {
+				for _, key := range listSelectorKeys(c.Options, convertSelector(selector)) {
+					sharedNetworks.Publish(c, key, selector)
+				}
+			}
+		}),
+		OnObject(commit.NewCustomKind(ovnGroup, "clusternetworkconnects"), func(c *Context, connection commit.Object) {
+			addUnmodelledGap(c, "clusternetworkconnects."+ovnGroup, "those that "+connection.GetName()+" connects", networkRules...)
+		}),
+	}})
+}
+
+func isAnyDefined(c *Context, kinds ...*commit.Kind) bool {
+	return slices.ContainsFunc(kinds, func(kind *commit.Kind) bool { return establishedDefinitions.Has(c, kind.String()) })
+}
+
+// findVPC returns the VPC of pod, or "" if it is on the cluster's own network.
+func findVPC(c *Context, pod *corev1.Pod) string {
+	if name := pod.Annotations[vpcAnnotation]; name != "" && isAnyDefined(c, subnetKind, vpcKind) {
+		return resolveVPC(c, name)
+	}
+	return ""
+}
+
+func resolveVPC(c *Context, name string) string {
+	if name == defaultVPC || defaultVPCs.Has(c, name) {
+		return ""
+	}
+	return ShortenName(name)
+}
+
+func publishPodNetwork(c *Context, pod *corev1.Pod) {
+	if !isReachable(pod) || isFinished(pod) {
+		return
+	}
+	if pod.Annotations[vpcAnnotation] != "" {
+		vpc := findVPC(c, pod)
+		namespaceVPCs.Publish(c, pod.Namespace, vpc)
+		if vpc != "" {
+			addWritableAnnotationGap(c, "Kube-OVN's VPCs", vpcAnnotation)
+		}
+	}
+	if annotation := pod.Annotations[podNetworksKey]; annotation != "" {
+		var networks map[string]ovnTopology
+		if err := json.Unmarshal([]byte(annotation), &networks); err != nil {
+			c.AddObjectGap("the primary network of a pod is taken from its namespace where the annotation " + podNetworksKey + " cannot be parsed")
+		} else if role := networks["default"].Role; role == "infrastructure-locked" {
+			primaryNetworkNamespaces.Publish(c, pod.Namespace, struct{}{})
+		} else if role == "primary" {
+			defaultNetworkNamespaces.Publish(c, pod.Namespace, struct{}{})
+		}
+	}
+}
+
+func publishSubnet(c *Context, subnet *kubeOVNSubnet) {
+	// A subnet of another provider is that of a secondary network.
+	if cmp.Or(subnet.Spec.Provider, "ovn") == "ovn" {
+		for _, namespace := range subnet.Spec.Namespaces {
+			namespaceVPCs.Publish(c, namespace, resolveVPC(c, subnet.Spec.VPC))
+		}
+	}
+}
+
+func publishVPC(c *Context, vpc *kubeOVNVPC) {
+	if vpc.Status.IsDefault {
+		defaultVPCs.Publish(c, vpc.Name, struct{}{})
+	}
+	for _, peering := range vpc.Spec.Peerings {
+		peerVPCs.Publish(c, vpc.Name, peering.RemoteVPC)
+	}
+}
+
+func publishDistinctVPCs(c *Context, namespace string, vpcs []string) {
+	vpcs = slices.Compact(slices.Sorted(slices.Values(vpcs)))
+	distinctVPCs.Publish(c, namespace, vpcs)
+	for _, vpc := range vpcs {
+		if vpc != "" {
+			vpcNamespaces.Publish(c, vpc, namespace)
+		}
+	}
+}
+
+// listNetworkBoundaries returns an object for each separate network that a pod of namespace is on.
+func listNetworkBoundaries(c *Context, namespace *corev1.Namespace) (objects []*policyObject) {
+	addBoundary := func(kind *commit.Kind, subject, members reachability.Match) {
+		object := &policyObject{kind: kind.String(), namespace: namespace.Name}
+		for _, direction := range []reachability.Direction{reachability.Ingress, reachability.Egress} {
+			object.policies = append(object.policies, reachability.Policy{
+				Position: networkTier, Direction: direction, Subject: subject, Rules: []reachability.Rule{{Verdict: reachability.Deny, Match: members.Not()}},
+			})
+		}
+		objects = append(objects, object)
+	}
+	vpcs, _ := distinctVPCs.Get(c, namespace.Name)
+	for _, vpc := range vpcs {
+		subject := reachability.Everything
+		if len(vpcs) > 1 {
+			subject = reachability.MatchLabel(reachability.SubjectPod, vpcLabel, action.OperatorIn, vpc)
+		}
+		if vpc != "" {
+			addBoundary(vpcKind, subject, matchVPCMembers(c, vpc))
+		}
+	}
+	if members, found := matchPrimaryNetwork(c, namespace); found {
+		addBoundary(ovnClusterNetworkKind, reachability.Everything, members)
+	}
+	return objects
+}
+
+// matchVPCMembers matches the namespaces in vpc, and in each VPC that has a peering with it in both directions.
+func matchVPCMembers(c *Context, vpc string) reachability.Match {
+	members := vpcNamespaces.List(c, vpc)
+	for _, peer := range peerVPCs.List(c, vpc) {
+		if !slices.Contains(peerVPCs.List(c, peer), vpc) {
+			continue
+		}
+		if resolveVPC(c, peer) == "" {
+			return reachability.Everything
+		}
+		members = append(members, vpcNamespaces.List(c, peer)...)
+	}
+	return matchNamespaces(members...)
+}
+
+// matchPrimaryNetwork matches the namespaces that share the primary network of namespace, if that is not the default one.
+func matchPrimaryNetwork(c *Context, namespace *corev1.Namespace) (members reachability.Match, found bool) {
+	_, isLabelled := namespace.Labels[primaryNetworkLabel]
+	if !isLabelled || !isAnyDefined(c, ovnNetworkKind, ovnClusterNetworkKind) || defaultNetworkNamespaces.Has(c, namespace.Name) {
+		return members, false
+	}
+	for _, key := range listLabelKeys(namespace.Labels) {
+		for _, selector := range sharedNetworks.List(c, key) {
+			shared := matchSelector(reachability.PeerNamespace, selector).And(reachability.MatchLabel(reachability.PeerNamespace, primaryNetworkLabel, action.OperatorExists))
+			if len(shared.GetRegion(reachability.Lower).Bind(reachability.PeerNamespace, namespace.Labels)) > 0 {
+				return shared, true
+			}
+		}
+	}
+	return matchNamespaces(namespace.Name), primaryNetworkNamespaces.Has(c, namespace.Name)
+}
