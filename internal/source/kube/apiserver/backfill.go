@@ -24,6 +24,15 @@ var errBackfillRunning = errors.New("a backfill of the kind is running")
 // expiryPattern matches the watch cache's message for status 410. It names the oldest revision at which a watch can start.
 var expiryPattern = regexp.MustCompile(`too old resource version: \d+ \((\d+)\)`)
 
+func parseOldestRevision(watchError error) (revision int64, found bool) {
+	match := expiryPattern.FindStringSubmatch(fmt.Sprint(watchError))
+	if match == nil {
+		return 0, false
+	}
+	revision, err := strconv.ParseInt(match[1], 10, 64)
+	return revision, err == nil
+}
+
 // backfillKind passes receiver the events of kind from its watermark until a watch can start. cause is the error of a watch, or nil.
 func (s *Source) backfillKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch, cause error) error {
 	if !shared.backfillMutex.TryLock() {
@@ -73,8 +82,7 @@ func (s *Source) backfillServedKind(ctx context.Context, kind *commit.Kind, rece
 		return err
 	}
 	// Any end is correct. The earliest is the cheapest, because a watch delivers the rest.
-	if match := expiryPattern.FindStringSubmatch(fmt.Sprint(cause)); match != nil {
-		oldestRevision, _ := strconv.ParseInt(match[1], 10, 64)
+	if oldestRevision, found := parseOldestRevision(cause); found {
 		// A busy cache drops history during the backfill. Without a growing margin, each backfill would end just before the cache's start.
 		margin := shared.expiryCount.Load() * max(0, oldestRevision-receiver.GetWatermark(kind))
 		endRevision = min(endRevision, oldestRevision+margin)

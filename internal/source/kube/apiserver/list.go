@@ -54,21 +54,20 @@ func (r listRequest) getOptions() metav1.ListOptions {
 
 // ListObjects implements commit.Source.
 func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision int64, visit func(commit.Object)) error {
-	var newest commit.Object
-	var newestRevision int64
+	var listed []objectVersion
 	err := s.listPages(ctx, listRequest{kind: kind, revision: revision, limit: kind.GetPageSize()}, func(object commit.Object) {
-		if written, _ := commit.ParseRevision(object.GetResourceVersion()); written > newestRevision && len(object.GetName()) <= maxURLValueBytes {
-			newest, newestRevision = object, written
+		if !kind.IsCustom && len(object.GetName()) <= maxURLValueBytes {
+			listed = append(listed, getObjectVersion(object))
 		}
 		visit(object)
 	})
 	if errors.Is(err, commit.ErrNotServed) {
 		return s.classifyUnservedKind(ctx, kind, revision, err)
 	}
-	if err != nil || newest == nil || kind.IsCustom {
+	if err != nil {
 		return err
 	}
-	return s.verifyObject(ctx, kind, newest, revision)
+	return s.verifySample(ctx, kind, listed, revision)
 }
 
 // ListMetadata implements backfill.Store.

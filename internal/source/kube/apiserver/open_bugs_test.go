@@ -1,31 +1,33 @@
 package apiserver
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/client-go/rest"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
-	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
-// TestOpenBugStaleCacheIsTrustedAfterNewerWrite is an expected failure. etcd does not have the cached object, and has the newest one.
-func TestOpenBugStaleCacheIsTrustedAfterNewerWrite(t *testing.T) {
-	source, _ := startCacheServer(t, &cacheState{cacheRevision: 400, etcdRevision: 400, cachedVersion: 390, storedVersion: 390, abandonedVersion: 300})
-	var names []string
-	require.NoError(t, source.ListObjects(t.Context(), commit.Pods, 400, func(object commit.Object) { names = append(names, object.GetName()) }), "the bug is fixed")
-	require.Contains(t, names, "abandoned", "the bug is fixed")
-	t.Skip("expected failure: the list has an object of the abandoned history")
-}
-
-// TestOpenBugRestartIsMissed is an expected failure. The stale server started at revision 300, and its successor at 250.
-func TestOpenBugRestartIsMissed(t *testing.T) {
-	source, state := startCacheServer(t, &cacheState{cacheRevision: 350, etcdRevision: 200, oldestRevision: 300})
-	_, err := source.ReadRevision(t.Context())
-	require.ErrorIs(t, err, stream.ErrRevisionDecreased)
-
-	state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, oldestRevision: 250})
-	_, err = source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
-	require.Error(t, err, "the bug is fixed")
-	t.Skip("expected failure: the agent stays stopped")
+// TestOpenBugStaleCacheThatOnlyLacksObjectsIsTrusted is an expected failure. The cache skipped the creation of the only pod.
+func TestOpenBugStaleCacheThatOnlyLacksObjectsIsTrusted(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("fieldSelector") {
+			(&cacheState{cacheRevision: 400, etcdRevision: 400, storedVersion: 300}).ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprint(w, `{"apiVersion":"v1","kind":"PodList","metadata":{"resourceVersion":"400"}}`)
+	}))
+	defer server.Close()
+	source, err := New(&rest.Config{Host: server.URL})
+	require.NoError(t, err)
+	stored, err := source.ReadObject(t.Context(), commit.Pods, "web", "a", 400)
+	require.NoError(t, err)
+	require.NotNil(t, stored)
+	require.NoError(t, source.ListObjects(t.Context(), commit.Pods, 400, func(commit.Object) { t.Error("the bug is fixed") }), "the bug is fixed")
+	t.Skip("expected failure: the list lacks an object of etcd")
 }

@@ -1,14 +1,19 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/apimachinery/pkg/types"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
@@ -17,12 +22,24 @@ import (
 // If etcd is restored under a running API server, its watch caches keep the abandoned history and skip the new commits up to
 // their own revision. They also answer consistent lists. This file detects that state with reads that only etcd can answer.
 
+const (
+	// A sample has the 2*sampleDensity newest objects of a kind, and then about 0.7*sampleDensity for each doubling of their number.
+	sampleDensity     = 16
+	sampleConcurrency = 8
+)
+
+var errNotStored = errors.New("etcd does not have the cached object")
+
 // staleCacheError reports that the watch cache of kind has reached revision in a history that etcd does not have.
 type staleCacheError struct {
 	kind     *commit.Kind
 	revision int64
 	// rebuiltRevision is a revision before which the stale caches have history. A cache without that history is a new one.
 	rebuiltRevision int64
+	// restoredRevision is etcd's revision at the detection, if that is below revision. Otherwise it is revision.
+	restoredRevision int64
+	// abandonedRevisions maps a *commit.Kind to the revision of an event after restoredRevision that a cache had and etcd has not.
+	abandonedRevisions sync.Map
 }
 
 func (e *staleCacheError) Error() string {
@@ -34,17 +51,25 @@ func (e *staleCacheError) Unwrap() error { return stream.ErrRevisionDecreased }
 
 func (s *Source) recordStaleCache(ctx context.Context, kind *commit.Kind, revision int64) error {
 	// Concurrent callers of DiscoverScope must fail during the search too.
-	s.staleCache.Store(&staleCacheError{kind, revision, revision})
-	stale := &staleCacheError{kind, revision, s.findRebuiltRevision(ctx, kind, revision)}
+	s.staleCache.Store(&staleCacheError{kind: kind, revision: revision, rebuiltRevision: revision, restoredRevision: revision})
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commit.ContactTimeout+watchDeadline)
+	defer cancel()
+	stale := &staleCacheError{kind: kind, revision: revision, rebuiltRevision: revision, restoredRevision: s.findStoreRevision(ctx, kind, revision)}
+	// No later cache has history before restoredRevision. A kind that is rarely written has its history since the start of the API server.
+	for _, probed := range []*commit.Kind{commit.PriorityClasses, commit.Namespaces} {
+		if stale.restoredRevision == 1 || stale.restoredRevision == stale.rebuiltRevision {
+			break
+		}
+		if _, err := s.readFirstEvent(ctx, probed, stale.restoredRevision-1); err == nil && ctx.Err() == nil {
+			stale.rebuiltRevision = stale.restoredRevision
+		}
+	}
 	s.staleCache.Store(stale)
 	return stale
 }
 
-// findRebuiltRevision returns etcd's revision, before which no later cache has history, if it is below staleRevision and the
-// stale caches have history before it. Otherwise it returns staleRevision.
-func (s *Source) findRebuiltRevision(ctx context.Context, kind *commit.Kind, staleRevision int64) int64 {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commit.ContactTimeout+watchDeadline)
-	defer cancel()
+// findStoreRevision returns etcd's revision if it is known to be below staleRevision, and otherwise staleRevision.
+func (s *Source) findStoreRevision(ctx context.Context, kind *commit.Kind, staleRevision int64) int64 {
 	reached, limit := int64(1), staleRevision
 	for reached < limit {
 		middle := limit - (limit-reached)/2
@@ -57,13 +82,7 @@ func (s *Source) findRebuiltRevision(ctx context.Context, kind *commit.Kind, sta
 			return staleRevision
 		}
 	}
-	// A kind that is rarely written has its history since the start of the API server.
-	for _, probed := range []*commit.Kind{commit.PriorityClasses, commit.Namespaces} {
-		if reached > 1 && reached < staleRevision && s.readFirstEvent(ctx, probed, reached-1) == nil && ctx.Err() == nil {
-			return reached
-		}
-	}
-	return staleRevision
+	return reached
 }
 
 // listStoredObject lists one object as it was at revision. The watch cache serves no exact list of a single name.
@@ -71,19 +90,6 @@ func (s *Source) listStoredObject(ctx context.Context, kind *commit.Kind, namesp
 	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
 	defer cancel()
 	return s.metadataClient.Resource(kind.Resource).Namespace(namespace).List(ctx, listRequest{name: name, revision: revision}.getOptions())
-}
-
-// readStoredObject is listStoredObject, and records a stale cache if etcd has not reached revision.
-func (s *Source) readStoredObject(ctx context.Context, kind *commit.Kind, namespace, name string, revision int64) ([]metav1.PartialObjectMetadata, error) {
-	list, err := s.listStoredObject(ctx, kind, namespace, name, revision)
-	switch {
-	case isFutureRevision(err):
-		return nil, s.recordStaleCache(ctx, kind, revision)
-	case err != nil:
-		return nil, fmt.Errorf("read one of %s at revision %d: %w", kind, revision, err)
-	default:
-		return list.Items, nil
-	}
 }
 
 // isFutureRevision reports that etcd has not reached the requested revision. Older API servers pass etcd's error on without a cause.
@@ -98,60 +104,57 @@ func (s *Source) readVerifiedRevision(ctx context.Context, kind *commit.Kind) (i
 	if err != nil {
 		return 0, err
 	}
-	if _, err := s.readStoredObject(ctx, kind, getProbeNamespace(kind), probeNamespace, revision); err != nil && !isExpired(err) {
-		return 0, err
+	switch _, err := s.listStoredObject(ctx, kind, getProbeNamespace(kind), probeNamespace, revision); {
+	case isFutureRevision(err):
+		return 0, s.recordStaleCache(ctx, kind, revision)
+	case err != nil && !isExpired(err):
+		return 0, fmt.Errorf("read one of %s at revision %d: %w", kind, revision, err)
+	default:
+		return revision, nil
 	}
-	return revision, nil
 }
 
-// verifyObject fails unless etcd has object at revision. This detects a restore after etcd has passed the cache's revision.
-func (s *Source) verifyObject(ctx context.Context, kind *commit.Kind, object commit.Object, revision int64) error {
-	stored, err := s.readStoredObject(ctx, kind, object.GetNamespace(), object.GetName(), revision)
-	switch {
+// objectVersion identifies one state of an object.
+type objectVersion struct {
+	namespace, name string
+	uid             types.UID
+	revision        int64
+}
+
+func getObjectVersion(object commit.Object) objectVersion {
+	revision, _ := commit.ParseRevision(object.GetResourceVersion())
+	return objectVersion{object.GetNamespace(), object.GetName(), object.GetUID(), revision}
+}
+
+// compareWithStore returns errNotStored unless etcd has cached at revision.
+func (s *Source) compareWithStore(ctx context.Context, kind *commit.Kind, cached objectVersion, revision int64) error {
+	switch list, err := s.listStoredObject(ctx, kind, cached.namespace, cached.name, revision); {
+	case isFutureRevision(err), err == nil && (len(list.Items) != 1 || getObjectVersion(&list.Items[0]) != cached):
+		return errNotStored
+	case err != nil:
+		return fmt.Errorf("read one of %s at revision %d: %w", kind, revision, err)
+	default:
+		return nil
+	}
+}
+
+// verifySample compares the newest objects of a list at revision with etcd, and others of every age. This detects a restore
+// after etcd has passed the cache's revision. No request makes the API server list from etcd, and each object costs one.
+func (s *Source) verifySample(ctx context.Context, kind *commit.Kind, listed []objectVersion, revision int64) error {
+	slices.SortFunc(listed, func(a, b objectVersion) int { return cmp.Compare(b.revision, a.revision) })
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(sampleConcurrency)
+	for index, stride := 0, 1; index < len(listed); index += stride {
+		cached := listed[index]
+		group.Go(func() error { return s.compareWithStore(groupContext, kind, cached, revision) })
+		stride = max(1, index/sampleDensity)
+	}
+	switch err := group.Wait(); {
+	case errors.Is(err, errNotStored):
+		return s.recordStaleCache(ctx, kind, revision)
 	case isExpired(err):
 		return nil
-	case err == nil && (len(stored) != 1 || stored[0].UID != object.GetUID() || stored[0].ResourceVersion != object.GetResourceVersion()):
-		return s.recordStaleCache(ctx, kind, revision)
 	default:
 		return err
 	}
-}
-
-// verifyCacheRebuilt returns the recorded staleCacheError until the API server has restarted. A cache does not
-// repair itself when etcd passes its revision.
-func (s *Source) verifyCacheRebuilt(ctx context.Context, kinds []*commit.Kind) error {
-	stale := s.staleCache.Load()
-	if stale == nil {
-		return nil
-	}
-	revision, err := s.readKindRevision(ctx, stale.kind)
-	if err != nil {
-		return err
-	}
-	// A new cache is either below the stale revision or has no history before rebuiltRevision. A busy kind loses that history anyway.
-	for _, kind := range kinds {
-		if revision < stale.revision || kind.IsCustom {
-			continue
-		}
-		if err := s.readFirstEvent(ctx, kind, stale.rebuiltRevision-1); !isExpired(err) && !apierrors.IsForbidden(err) && !apierrors.IsNotFound(err) {
-			return stale
-		}
-	}
-	s.staleCache.CompareAndSwap(stale, nil)
-	return nil
-}
-
-// readFirstEvent returns the error with which a watch after startRevision begins, or nil.
-func (s *Source) readFirstEvent(ctx context.Context, kind *commit.Kind, startRevision int64) error {
-	ctx, cancel := context.WithTimeout(ctx, watchDeadline)
-	defer cancel()
-	watcher, err := s.openWatch(ctx, kind, startRevision)
-	if err != nil {
-		return err
-	}
-	defer watcher.Stop()
-	if event := <-watcher.ResultChan(); event.Type == watch.Error {
-		return apierrors.FromObject(event.Object)
-	}
-	return nil
 }

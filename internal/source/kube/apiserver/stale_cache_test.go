@@ -25,6 +25,8 @@ type cacheState struct {
 	cachedVersion, storedVersion                int
 	// abandonedVersion, unless it is 0, is that of a second object, which only the cache has.
 	abandonedVersion int
+	// eventRevision, unless it is 0, is that of the only event in the cache's history.
+	eventRevision int
 }
 
 func (c *cacheState) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -38,7 +40,9 @@ func (c *cacheState) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/version":
 		fmt.Fprint(w, `{"gitVersion":"v1.34.3"}`)
 	case query.Has("watch") && revision < c.oldestRevision:
-		fmt.Fprint(w, `{"type":"ERROR","object":`+statusPrefix+`"reason":"Expired","code":410}}`)
+		fmt.Fprintf(w, `{"type":"ERROR","object":`+statusPrefix+`"reason":"Expired","code":410,"message":"too old resource version: %d (%d)"}}`, revision, c.oldestRevision)
+	case query.Has("watch") && revision < c.eventRevision:
+		fmt.Fprintf(w, `{"type":"MODIFIED","object":{"apiVersion":"v1","kind":"Pod","metadata":{"name":"a","uid":"a","resourceVersion":"%d"}}}`, c.eventRevision)
 	case query.Has("watch"):
 	case c.abandonedVersion != 0 && !query.Has("fieldSelector"):
 		abandoned := fmt.Sprintf(`"items":[{"metadata":{"name":"abandoned","resourceVersion":"%d"}},`, c.abandonedVersion)
@@ -106,4 +110,33 @@ func TestStaleCacheThatStartedAfterBackupStaysRefused(t *testing.T) {
 	state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, oldestRevision: 300})
 	_, err = source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
 	require.ErrorContains(t, err, "restart every API server")
+}
+
+func TestOlderObjectOfAbandonedHistoryIsRefused(t *testing.T) {
+	source, _ := startCacheServer(t, &cacheState{cacheRevision: 400, etcdRevision: 400, cachedVersion: 390, storedVersion: 390, abandonedVersion: 300})
+	require.ErrorIs(t, source.ListObjects(t.Context(), commit.Pods, 400, func(commit.Object) {}), stream.ErrRevisionDecreased)
+}
+
+// The stale server started at revision 300, after the backup of revision 200. The server that answers later started at 250.
+func TestCacheThatStartedBeforeTheStaleRevisionIsJudgedByItsEvents(t *testing.T) {
+	for name, test := range map[string]struct {
+		staleEventRevision, eventRevision, storedVersion int
+		isRebuilt                                        bool
+	}{
+		"has an event of etcd":       {eventRevision: 260, storedVersion: 260, isRebuilt: true},
+		"lacks an abandoned event":   {staleEventRevision: 320, eventRevision: 390, storedVersion: 390, isRebuilt: true},
+		"has an abandoned event":     {staleEventRevision: 320, eventRevision: 260, storedVersion: 100},
+		"has only an event after it": {eventRevision: 390, storedVersion: 390},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source, state := startCacheServer(t, &cacheState{cacheRevision: 350, etcdRevision: 200, oldestRevision: 300, eventRevision: test.staleEventRevision})
+			for range 2 {
+				_, err := source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
+				require.ErrorIs(t, err, stream.ErrRevisionDecreased)
+			}
+			state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, oldestRevision: 250, eventRevision: test.eventRevision, storedVersion: test.storedVersion})
+			_, err := source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
+			require.Equal(t, test.isRebuilt, err == nil, err)
+		})
+	}
 }

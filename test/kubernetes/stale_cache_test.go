@@ -1,0 +1,59 @@
+//go:build kubernetes
+
+package kubernetes
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/apiserver"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
+)
+
+func TestAPIServerThatOutlivesARestoreIsRefusedUntilItRestarts(t *testing.T) {
+	t.Parallel()
+	e := startControlPlane(t, controlplane.Options{})
+	writeHolesUntil := func(revision int64) {
+		for e.Etcd.ReadRevision() < revision {
+			require.NoError(t, e.writeHole(t.Context()))
+		}
+	}
+	backupDirectory := e.Etcd.BackUpData()
+	writeHolesUntil(e.Etcd.ReadRevision() + 50)
+	e.RestartAPIServer()
+	writeHolesUntil(e.Etcd.ReadRevision() + 200)
+	staleRevision := e.CreateObjects(kubetest.NewPod("acme", "abandoned", "1"))
+	early, err := apiserver.New(e.Config)
+	require.NoError(t, err)
+	_, err = early.DiscoverScope(t.Context(), adapters.ListKinds())
+	require.NoError(t, err)
+
+	e.Etcd.RestoreData(backupDirectory)
+	e.WaitUntilReady()
+	for range 2 {
+		_, err = early.DiscoverScope(t.Context(), adapters.ListKinds())
+		require.ErrorContains(t, err, "restart every API server")
+	}
+	e.RestartAPIServer()
+	writeHolesUntil(staleRevision + 100)
+	_, err = early.DiscoverScope(t.Context(), adapters.ListKinds())
+	require.NoError(t, err, "the new cache started before the stale revision, and has passed it")
+
+	backupDirectory = e.Etcd.BackUpData()
+	e.WaitUntilReady()
+	staleRevision = e.CreateObjects(kubetest.NewPod("acme", "abandoned", "1"))
+	_, err = early.ReadRevision(t.Context())
+	require.NoError(t, err)
+	e.Etcd.RestoreData(backupDirectory)
+	e.WaitUntilReady()
+	writeHolesUntil(staleRevision + 100)
+	newestRevision := e.CreateObjects(kubetest.NewPod("acme", "newest", "1"))
+	late, err := apiserver.New(e.Config)
+	require.NoError(t, err)
+	require.ErrorIs(t, late.ListObjects(t.Context(), commit.Pods, newestRevision, func(commit.Object) {}), stream.ErrRevisionDecreased)
+}
