@@ -40,6 +40,8 @@ type serverFault struct {
 	name string
 	// hasOneServer omits the second API server and the load balancer.
 	hasOneServer bool
+	// stopsAgent stops the agent for faultLoad.agentDowntime before the failure, so that it resumes on a server younger than its cursor.
+	stopsAgent bool
 	// interruptServer returns once the API server has been started again.
 	interruptServer func(testing.TB, *controlplane.Backend)
 }
@@ -47,6 +49,7 @@ type serverFault struct {
 var serverFaults = []serverFault{
 	{name: "rolling-restart", interruptServer: stopAndStartServer},
 	{name: "only-server", hasOneServer: true, interruptServer: stopAndStartServer},
+	{name: "only-server-and-agent", hasOneServer: true, stopsAgent: true, interruptServer: stopAndStartServer},
 	{name: "power-loss", interruptServer: func(_ testing.TB, backend *controlplane.Backend) {
 		backend.CutPower()
 		backend.APIServer.Start()
@@ -65,14 +68,17 @@ func stopAndStartServer(t testing.TB, backend *controlplane.Backend) {
 }
 
 // faultLoad is the size of a cluster, and its rate of writes that no followed kind explains.
-type faultLoad struct{ podGroupCount, podCount, holesPerSecond, roundCount int }
+type faultLoad struct {
+	podGroupCount, podCount, holesPerSecond, roundCount int
+	agentDowntime                                       time.Duration
+}
 
 func TestContinuityThroughFailuresOfAPIServers(t *testing.T) {
 	t.Parallel()
 	for _, fault := range serverFaults {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
-			delays, _ := fault.measureDelays(t, faultLoad{podGroupCount: 5000, podCount: 1000, holesPerSecond: 100, roundCount: 1})
+			delays, _ := fault.measureDelays(t, faultLoad{podGroupCount: 5000, podCount: 1000, holesPerSecond: 100, roundCount: 1, agentDowntime: 2 * time.Second})
 			t.Logf("%d over-commits, the slowest alert after %s", len(delays), slices.Max(delays))
 		})
 	}
@@ -83,7 +89,7 @@ func TestContinuityThroughFailuresOfAPIServers(t *testing.T) {
 func BenchmarkAPIServerFailure(b *testing.B) {
 	for _, fault := range serverFaults {
 		b.Run(fault.name, func(b *testing.B) {
-			delays, recoveryTimes := fault.measureDelays(b, faultLoad{podGroupCount: 5000, podCount: 20_000, holesPerSecond: 100, roundCount: 3})
+			delays, recoveryTimes := fault.measureDelays(b, faultLoad{podGroupCount: 5000, podCount: 20_000, holesPerSecond: 100, roundCount: 3, agentDowntime: 30 * time.Second})
 			b.ReportMetric(float64(len(delays)), "violations")
 			reportLatencies(b, "alert", delays)
 			b.ReportMetric(slices.Max(recoveryTimes).Seconds()*1000, "current-max-ms")
@@ -109,11 +115,18 @@ func (f serverFault) measureDelays(t testing.TB, load faultLoad) (alertDelays, r
 	stopLoad := e.startViolations(backends, load.holesPerSecond)
 	for range load.roundCount {
 		time.Sleep(2 * time.Second)
+		if f.stopsAgent {
+			require.NoError(t, agent.Stop())
+			time.Sleep(load.agentDowntime)
+		}
 		for _, backend := range backends {
 			f.interruptServer(t, backend)
 			waitUntilServing(backend)
 		}
 		readyAt := time.Now()
+		if f.stopsAgent {
+			agent.Start()
+		}
 		e.waitUntilCurrent(apiServerCluster)
 		recoveryTimes = append(recoveryTimes, time.Since(readyAt))
 	}

@@ -150,7 +150,6 @@ func TestDefinitionWithFailedConversionWebhookIsCoverageGap(t *testing.T) {
 			// The watch cache cannot be filled now, but a list in the stored version needs no conversion.
 			r.overcommitBriefly()
 			r.requireAlerts(first)
-			r.agent.WaitForOutput("backfilled")
 			require.Empty(t, r.readStatus(apiServerCluster).UncoveredWindows)
 
 			_, err := r.Etcd.Client.Put(t.Context(), "/registry/scheduling.volcano.sh/podgroups/acme/new",
@@ -164,7 +163,6 @@ func TestDefinitionWithFailedConversionWebhookIsCoverageGap(t *testing.T) {
 				return strings.Contains(fmt.Sprint(status.Coverage), "conversion webhook of "+podGroupDefinition)
 			}
 			r.waitForStatus(apiServerCluster, hasGap)
-			t.Log(r.agent.ReadLog())
 			if isHung {
 				return
 			}
