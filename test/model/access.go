@@ -73,6 +73,23 @@ func (l *Ledger) endHostAccessExemptions(placements []api.Subject) {
 	}
 }
 
+// endSharedExemptions does the same for the pods of other tenants that are there already.
+func (l *Ledger) endSharedExemptions(before *measurement, done *effects) {
+	done.revealedHostPods = set[string]{}
+	for id, exempt := range l.pods {
+		for _, other := range l.pods {
+			isExempt := l.isNodeLive(exempt.node) && l.hasDedicatedHostAccess(exempt) && exempt.dedication != l.getNodeTenant(exempt.node)
+			if isExempt && other.node == exempt.node && isAnotherTenant(exempt.dedication, l.getNamespaceOwner(other.namespace)) {
+				former := before.pods[id]
+				isUnchanged := before.hostConditions[id].Rule == api.RuleDedicatedHostAccess && former.node == exempt.node && former.dedication == exempt.dedication &&
+					former.workload == exempt.workload && slices.Equal(former.hostAccess, exempt.hostAccess)
+				done.revealedHostPods.addIf(len(done.adoptedNamespaces) > 0 && isUnchanged, id)
+				exempt.dedication = l.getNodeTenant(exempt.node)
+			}
+		}
+	}
+}
+
 func (l *Ledger) measureHostAccess(m *measurement) {
 	for id, privileged := range l.pods {
 		owner := m.owners[privileged.namespace]
@@ -97,6 +114,6 @@ func (c *comparison) evaluateHostAccess() {
 		hasMoreAccess := before.node != after.node || c.before.owners[before.namespace] != c.after.owners[after.namespace] ||
 			current.Rule == api.RuleHostAccess && c.before.hostConditions[id].Rule != api.RuleHostAccess ||
 			slices.ContainsFunc(after.hostAccess, func(kind string) bool { return !slices.Contains(before.hostAccess, kind) })
-		c.addIfCaused(hasMoreAccess && !c.adoptedNamespaces[after.namespace], current)
+		c.addIfCaused(hasMoreAccess && !c.adoptedNamespaces[after.namespace] && !c.revealedHostPods[id], current)
 	}
 }

@@ -27,6 +27,8 @@ type effects struct {
 	replacedNodes set[string]
 	// uncheckedOccupancies has the conditions of the misplaced pods that a bind has put on a node before its first definition.
 	uncheckedOccupancies set[Condition]
+	// revealedHostPods has the pods with host access whose node an adoption has shown to be shared.
+	revealedHostPods set[string]
 	// movedPods has the pods that it put on their node.
 	movedPods set[string]
 	// placements has the node and the tenant of each pod that it put beside a pod with dedicated host access.
@@ -76,6 +78,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 		l.forgetUnusedNamespaces(l.measureState())
 	}
 	l.endHostAccessExemptions(done.placements)
+	l.endSharedExemptions(before, done)
 	after := l.measureState()
 	broken := (&comparison{l, done, before, after, set[api.Rule]{}}).findBrokenRules()
 
@@ -302,6 +305,7 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 			unchecked.addIf((!isChecked || !isMoved && request.Value <= former) && request.Value > 0 && isRaised, request.Name)
 		}
 		bound.bindOrdinal, bound.changedAt, bound.uncheckedResources = l.bindCount, l.actionCount, unchecked
+		bound.isChangedBySnapshot = done.isSnapshot
 	}
 	l.recordPlacement(bound, body.Node, done)
 	if bound.node != body.Node || len(bound.hostAccess) == 0 {

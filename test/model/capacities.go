@@ -63,6 +63,14 @@ func (l *Ledger) renameCapacities(key deviceKey, capacity action.Amounts) {
 	}
 	keepsName := len(mergeLimits(listed, capacity)) < len(listed)+len(capacity)
 	dropped, added := subtractLimits(listed, capacity), subtractLimits(capacity, listed)
+	added = slices.DeleteFunc(added, func(limit action.Amount) bool {
+		_, wasRenamed := l.heldDevices[key].renames[limit.Name]
+		return formerLimits[limit.Name] > 0 && !wasRenamed
+	})
+	for _, limit := range capacity {
+		_, wasRenamed := l.heldDevices[key].renames[limit.Name]
+		keepsName = keepsName || formerLimits[limit.Name] > 0 && !wasRenamed
+	}
 	if len(dropped) == 0 && !keepsName {
 		dropped = subtractLimits(action.NewAmounts(formerLimits), capacity)
 	}

@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"maps"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -59,14 +60,16 @@ func (l *Ledger) renamePoolCounters(body *action.PutPool) {
 	if body.Partial {
 		whole = applyPartialPool(former.body, body)
 	}
+	isConsumed := set[string]{}
 	for _, device := range whole.Devices {
 		for _, cost := range device.Consumes {
-			delete(pendingNames, cost.Name)
+			isConsumed[cost.Name] = true
 		}
 	}
 	for name, candidates := range pendingNames {
 		if len(candidates) == 1 && newNames[name] == nil {
-			l.pendingRenames[counterKey{poolCounter, body.Name, "", name}] = candidates[0]
+			key := counterKey{poolCounter, body.Name, "", name}
+			l.pendingRenames[key], l.stepwiseRenames[key] = candidates[0], isConsumed[name]
 		}
 	}
 	devices := slices.Sorted(maps.Keys(costs))
@@ -76,18 +79,18 @@ func (l *Ledger) renamePoolCounters(body *action.PutPool) {
 		}
 		return cmp.Or(ownRenames[device][name], name)
 	})
-	l.finishPendingRenames(body, devices)
+	l.finishPendingRenames(body, devices, isConsumed)
 }
 
 // finishPendingRenames moves the frozen charges of each pending rename of which body leaves only the new counter listed.
-func (l *Ledger) finishPendingRenames(body *action.PutPool, devices []string) {
+func (l *Ledger) finishPendingRenames(body *action.PutPool, devices []string, isConsumed set[string]) {
 	listed, newNames := body.Counters, map[[2]string]string{}
 	if body.Partial {
 		listed = applyPartialPool(l.pools[body.Name].body, body).Counters
 	}
 	for key, newName := range l.pendingRenames {
 		_, isOldListed := listed.Get(key.name)
-		if _, isNewListed := listed.Get(newName); key.owner != body.Name || isOldListed || !isNewListed {
+		if _, isNewListed := listed.Get(newName); key.owner != body.Name || isOldListed || !isNewListed || l.stepwiseRenames[key] && isConsumed[key.name] {
 			continue
 		}
 		delete(l.pendingRenames, key)
@@ -95,6 +98,7 @@ func (l *Ledger) finishPendingRenames(body *action.PutPool, devices []string) {
 			_, hasOld := held.frozenCharge[key.name]
 			if _, hasNew := held.frozenCharge[newName]; heldKey.pool == body.Name && hasOld && !hasNew {
 				newNames[[2]string{heldKey.device, key.name}] = newName
+				held.hasStepwiseCharge = held.hasStepwiseCharge || l.stepwiseRenames[key]
 			}
 		}
 	}
@@ -192,4 +196,15 @@ func (l *Ledger) updateFormerCosts(body *action.PutPool, stated []action.Device)
 			return key.pool == body.Name && (isListed && isConsumed[cost.Name] || !l.isCharged(body.Name, cost.Name))
 		})
 	}
+}
+
+// requiresStepwiseCharges reports whether a pool counter would fit limit without the charges that stepwise renames have moved to it.
+func (l *Ledger) requiresStepwiseCharges(key counterKey, limit int64) bool {
+	used := new(big.Int)
+	for heldKey, held := range l.heldDevices {
+		if heldKey.pool == key.owner && !held.hasStepwiseCharge {
+			used.Add(used, big.NewInt(held.frozenCharge[key.name]))
+		}
+	}
+	return key.kind == poolCounter && l.pricing == PricingFrozen && used.Cmp(big.NewInt(limit)) <= 0
 }

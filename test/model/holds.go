@@ -61,7 +61,7 @@ func addInventory(pool action.PutPool, later *action.PutPool) *action.PutPool {
 }
 
 func (h *heldDevice) define(device action.Device) {
-	h.lastDefinition = device
+	h.lastDefinition, h.hasStepwiseCharge = device, false
 	for _, cost := range device.Consumes {
 		if _, isCharged := h.frozenCharge[cost.Name]; !isCharged {
 			h.frozenCharge[cost.Name] = cost.Value

@@ -14,6 +14,8 @@ type measurement struct {
 	used map[counterKey]*big.Int
 	// limits has the limit of each counter in used, unless that counter has no limit.
 	limits map[counterKey]int64
+	// isListed has the pool and device counters that are listed.
+	isListed set[counterKey]
 	// isNamed holds the namespaces, nodes and pools that a live pod or claim names.
 	isNamed set[objectKey]
 	// namespaceOf maps each live pod and claim to its namespace.
@@ -80,6 +82,10 @@ func (l *Ledger) measureState() *measurement {
 	}
 	for name := range l.pools {
 		m.poolTenants[name] = l.getPoolTenant(name)
+	}
+	m.isListed = set[counterKey]{}
+	for key := range l.collectListedLimits() {
+		m.isListed[key] = true
 	}
 	l.measureNamespaces(m)
 	l.measurePods(m)

@@ -1,8 +1,9 @@
 package model
 
 import (
+	"cmp"
 	"maps"
-	"math"
+	"math/big"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -16,15 +17,17 @@ type grantKey struct {
 	name    string
 }
 
-type grants map[grantKey]int64
+type grants map[grantKey]*big.Int
 
 // formerGrants is what a claim had, as it was stated and under the present names.
 type formerGrants struct{ stated, charged grants }
 
+func (g grants) getAmount(key grantKey) *big.Int { return cmp.Or(g[key], new(big.Int)) }
+
 func (g grants) addEntry(held *entry, amounts action.Amounts) {
 	for _, amount := range append(action.Amounts{{Value: 1}}, amounts...) {
 		key := grantKey{held.getDeviceKey(), held.Admin, amount.Name}
-		g[key] += min(amount.Value, math.MaxInt64-g[key])
+		g[key] = new(big.Int).Add(g.getAmount(key), big.NewInt(amount.Value))
 	}
 }
 
@@ -38,7 +41,7 @@ func (l *Ledger) hasGrants(claimID string, required grants) bool {
 		present.addEntry(held, held.Amounts)
 	}
 	for key, value := range required {
-		if present[key] < value {
+		if present.getAmount(key).Cmp(value) < 0 {
 			return false
 		}
 	}
@@ -62,7 +65,8 @@ func (l *Ledger) recordFormerGrants(claimID string, done *effects) {
 				return false
 			}
 			_, isListed := l.heldDevices[held.getDeviceKey()].lastDefinition.Capacity.Get(charge.Name)
-			return !isListed && l.lastLimits[counterKey{deviceCounter, held.Pool, held.Device, charge.Name}] > 0
+			_, isRenamed := l.heldDevices[held.getDeviceKey()].renames[charge.Name]
+			return isRenamed && !isListed && l.lastLimits[counterKey{deviceCounter, held.Pool, held.Device, charge.Name}] > 0
 		}))
 	}
 	done.formerGrants[claimID] = former
@@ -97,7 +101,9 @@ func (l *Ledger) addLostGrants(claimID string, lost grants) {
 		l.lostGrants[claimID] = grants{}
 	}
 	for key, value := range lost {
-		l.lostGrants[claimID][key] = max(l.lostGrants[claimID][key], value)
+		if l.lostGrants[claimID].getAmount(key).Cmp(value) < 0 {
+			l.lostGrants[claimID][key] = value
+		}
 	}
 }
 

@@ -144,6 +144,10 @@ func (l *Ledger) putIncompletePool(body *action.PutPool) {
 
 // recheckRequests compares each unchecked request on a node, with those of the older pods, to the node's first limit.
 func (l *Ledger) recheckRequests(node string, done *effects) {
+	uncheckedResources := map[*pod]set[string]{}
+	for _, bound := range l.pods {
+		uncheckedResources[bound] = bound.uncheckedResources
+	}
 	for _, checked := range l.pods {
 		if checked.node != node {
 			continue
@@ -159,7 +163,11 @@ func (l *Ledger) recheckRequests(node string, done *effects) {
 			}
 			key, used := counterKey{kind: nodeCounter, owner: node, name: resource}, new(big.Int)
 			for _, other := range l.pods {
-				if request, _ := other.requests.Get(resource); other.node == node && other.bindOrdinal <= checked.bindOrdinal {
+				isOlder := other.bindOrdinal <= checked.bindOrdinal
+				if other.changedAt == checked.changedAt && checked.isChangedBySnapshot {
+					isOlder = uncheckedResources[other][resource]
+				}
+				if request, _ := other.requests.Get(resource); other.node == node && isOlder {
 					used.Add(used, big.NewInt(request))
 				}
 			}

@@ -178,10 +178,15 @@ func (c *comparison) evaluateCounters() {
 		c.isUnchecked = c.isUnchecked || isSuccessorOver && c.isSnapshot && !c.IsUncovered(rule)
 		if !c.after.isUsedAbove(key, limit) {
 			baseline, hasBaseline := c.baselines[key]
-			c.broken.addIf(hasBaseline && (isRaised || baseline > 0) && c.after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
+			c.broken.addIf(hasBaseline && (isRaised || baseline > 0 || c.before.isListed[key]) && c.after.isUsedAbove(key, baseline), api.RuleCapacityInflated)
 			continue
 		}
 		if key.isInPool() && c.areDevicesStale() {
+			continue
+		}
+		if c.requiresStepwiseCharges(key, limit) {
+			isNew := !c.before.conditions[Condition{rule, key.getSubject()}]
+			c.isUnchecked = c.isUnchecked || (isRaised || isNew) && !c.IsUncovered(rule) || !c.isSnapshot && limit < formerLimit && !c.IsUncovered(api.RuleCapacityShrunk)
 			continue
 		}
 		isExempt := key.kind == quotaCounter || key.kind == nodeCounter && c.replacedNodes[key.owner] && !c.awaitedCounters[key]

@@ -41,6 +41,8 @@ type Ledger struct {
 	formerCosts map[deviceKey]action.Amounts
 	// pendingRenames has the new name of each charged pool counter that devices have replaced while it was still listed.
 	pendingRenames map[counterKey]string
+	// stepwiseRenames has those of pendingRenames that began while other devices still consumed the former counter.
+	stepwiseRenames set[counterKey]
 	// lastLimits and baselines cover the pool and device counters that are listed or in use.
 	lastLimits          map[counterKey]int64
 	baselines           map[counterKey]int64
@@ -113,6 +115,8 @@ type pod struct {
 	bindOrdinal int
 	// changedAt is Ledger.actionCount at that change.
 	changedAt int
+	// isChangedBySnapshot reports that this was a snapshot.
+	isChangedBySnapshot bool
 	// uncheckedResources has the requests that a bind has raised while its node was unknown.
 	uncheckedResources set[string]
 	// isPlacementUnchecked reports that a bind has put it on its node, which has been unknown since.
@@ -163,6 +167,8 @@ func (e *entry) getDeviceKey() deviceKey { return deviceKey{e.Pool, e.Device} }
 type heldDevice struct {
 	lastDefinition action.Device
 	frozenCharge   map[string]int64
+	// hasStepwiseCharge reports that a stepwise rename has moved the charge since the device was last listed.
+	hasStepwiseCharge bool
 	// renames has the former and the new capacity of each rename that its shares have followed, by former name.
 	renames map[string][2]action.Amount
 }
@@ -238,6 +244,7 @@ func NewLedger(pricing Pricing) *Ledger {
 		holderActions:          map[string]int{},
 		lastStaleNodeActions:   map[string]int{},
 		lastStaleDeviceActions: map[namedKey]int{},
+		stepwiseRenames:        set[counterKey]{},
 		lostGrants:             map[string]grants{},
 		foreignWrites:          map[api.Subject]string{},
 	}

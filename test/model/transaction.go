@@ -79,7 +79,7 @@ func (e *entry) isOnDeviceOf(listed action.Entry) bool {
 func addOmittedEntries(body action.Allocate, live *claim, former grants) *action.Allocate {
 	stated := body.Devices
 	for _, held := range live.entries {
-		if former[grantKey{held.getDeviceKey(), held.Admin, ""}] > 0 && !slices.ContainsFunc(stated, func(listed action.Entry) bool {
+		if former.getAmount(grantKey{held.getDeviceKey(), held.Admin, ""}).Sign() > 0 && !slices.ContainsFunc(stated, func(listed action.Entry) bool {
 			return listed.Pool == held.Pool && listed.Device == held.Device && listed.Admin == held.Admin
 		}) {
 			body.Devices = append(slices.Clip(body.Devices), held.Entry)

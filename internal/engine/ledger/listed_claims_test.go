@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 func TestSnapshotReportsReleaseInUse(t *testing.T) {
@@ -47,4 +49,27 @@ func TestForeignClaimIsReportedInEitherOrder(t *testing.T) {
 		s.requireSafe(claim, formatClosedPod("monitor", "system", "c1"))
 		s.requireRules(formatClosedPod("p2", "globex", "c1"), api.RuleForeignClaim)
 	}
+}
+
+func TestFirstFeatureVersionReportsTheLossOfAWithdrawnAmount(t *testing.T) {
+	s := newScript(t)
+	s.Configure(nil, feature.Release010)
+	const claim = `"allocate":{"claim":"k","namespace":"ns","devices":[{"pool":"g","device":"d"%s}]}`
+	s.requireSafe(`"put_pool":{"name":"g","devices":[{"name":"d","shareable":true,"capacity":{"memory":4}}]}`, fmt.Sprintf(claim, `,"amounts":{"memory":1}`),
+		`"bind":{"pod":"p","namespace":"ns","node":"n","claims":["k"]}`, `"put_pool":{"name":"g","devices":[{"name":"d"}]}`)
+	s.requireRules(fmt.Sprintf(claim, ""), api.RuleReleaseInUse)
+}
+
+func TestLostGrantAboveTheLargestIntegerSurvivesACheckpoint(t *testing.T) {
+	const entry = `{"pool":"p","device":"d","amounts":{"x":9223372036854775807}}`
+	const claim = `"allocate":{"claim":"c","namespace":"n","devices":[` + entry + `,%s]}`
+	s := newScript(t)
+	s.requireRules(fmt.Sprintf(claim, entry), api.RuleUnknownDevice)
+	s.requireSafe(`"bind":{"pod":"a","namespace":"n","node":"n","claims":["c"]}`)
+	key := s.requireRules(fmt.Sprintf(claim, `{"pool":"p","device":"d"}`), api.RuleReleaseInUse).Evidence[0].Condition
+	s.reloadLedger()
+	s.requireSafe(fmt.Sprintf(claim, `{"pool":"p","device":"d","amounts":{"x":1}}`))
+	require.True(t, s.IsConditionActive(key))
+	s.requireSafe(fmt.Sprintf(claim, entry))
+	require.False(t, s.IsConditionActive(key))
 }

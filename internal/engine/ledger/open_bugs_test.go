@@ -11,21 +11,10 @@ import (
 // TestOpenBugs has expected failures. Each case reports whether the ledger is right, and fails the test once it is.
 func TestOpenBugs(t *testing.T) {
 	for name, isRight := range map[string]func(*script) bool{
-		"a share under a former name alerts on a device that had no share at the rename": func(s *script) bool {
-			s.requireSafe(formatSharedPool(`"mem":80`, ""), formatSharedPool(`"vram":80`, ""))
-			return s.applyAction(formatShare("c1", `"mem":10`)).Rules == nil
-		},
 		"a quota sums two units while only some nodes have changed theirs": func(s *script) bool {
 			s.requireSafe(formatTenantNamespace("acme"), formatNodeInUnit(9, "count"), formatTenantBind("a", "n", 3, false),
 				`"put_node":{"name":"m","capacity":{"cpu":9000},"units":{"cpu":"milli"}}`, `"put_quota":{"tenant":"acme","limits":{"cpu":4000},"units":{"cpu":"milli"}}`)
 			return s.applyAction(formatTenantBind("b", "m", 3000, false)).Rules != nil
-		},
-		"a rename is missed if its devices change one by one while both counters are listed": func(s *script) bool {
-			const partial = `"put_pool":{"name":"gpu","partial":true,`
-			s.requireSafe(formatPartitionedPool("a/m", 80, 60, 60, 60), formatClaim("c0", "d0"),
-				partial+`"counters":{"b/m":80},"dropped_devices":["d0"],"devices":[{"name":"d1","consumes":{"b/m":60}}]}`,
-				partial+`"devices":[{"name":"d2","consumes":{"b/m":60}}]}`, partial+`"dropped_counters":["a/m"]}`)
-			return s.applyAction(formatClaim("c1", "d1")).Rules != nil
 		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)

@@ -212,6 +212,9 @@ func (p *pipeline) ListChargedEntries(claim store.Handle) []action.Entry {
 	return entries
 }
 
+// ListNodePods implements router.Shards.
+func (p *pipeline) ListNodePods(node uint32) []store.Handle { return p.owners.ListNodePods(node) }
+
 // ListConvertedPods implements router.Shards.
 func (p *pipeline) ListConvertedPods(node uint32, body *action.PutNode) (amount.UnitChanges, []store.Handle) {
 	return p.owners.ListConvertedPods(node, body)

@@ -65,3 +65,27 @@ func TestPodOfAnotherTenantEndsHostAccessExemptionOfReturnedNode(t *testing.T) {
 		})
 	}
 }
+
+func TestPodOfAnotherTenantEndsTheExemptionInAnyOrder(t *testing.T) {
+	const bind, adoption = `"bind":{"pod":"b","namespace":"web","node":"n","ingress":"closed"}`, `"put_namespace":{"name":"web","tenant":"globex"}`
+	const deletion, node = `"delete_node":{"name":"n"}`, `"put_node":{"name":"n"}`
+	for name, actions := range map[string][]string{
+		"bind before the adoption": {node, bind, adoption},
+		"one transaction":          {node, formatTransaction(bind, adoption)},
+		"bind on the deleted node": {node, adoption, deletion, bind, node},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.requireSafe(formatTenantNamespace("acme"), `"put_node":{"name":"n","tenant":"acme"}`, `"put_namespace":{"name":"web","adoptable":true}`)
+			s.requireRules(`"bind":{"pod":"a","namespace":"acme","node":"n","ingress":"closed","host_access":["hostPID"]}`, api.RuleDedicatedHostAccess)
+			s.requireSafe(deletion)
+			s.requireSafe(actions[:len(actions)-1]...)
+			reported := s.applyAction(actions[len(actions)-1]).Evidence
+			for _, activation := range s.output.Activations {
+				reported = append(reported, activation.Evidence...)
+			}
+			require.Len(t, reported, 1)
+			require.Equal(t, api.RuleHostAccess, reported[0].Rule)
+		})
+	}
+}

@@ -186,3 +186,52 @@ func TestQuotaThatOnlyASnapshotExceedsKeepsItsAlertAndIsUncertain(t *testing.T) 
 	s.requireAlertReason(pod, api.RuleQuotaExceeded, "")
 	newScript(t).requireAlertReason(formatSnapshot(namespace, pod, quota), api.RuleQuotaExceeded, "unordered-limit")
 }
+
+func TestChargeThatAStepwiseRenameMovesIsUnchecked(t *testing.T) {
+	const partial = `"put_pool":{"name":"gpu","partial":true,`
+	prefix := []string{formatPartitionedPool("a/m", 80, 60, 60, 60), formatClaim("c0", "d0")}
+	rename := []string{
+		partial + `"counters":{"b/m":80},"dropped_devices":["d0"],"devices":[{"name":"d1","consumes":{"b/m":60}}]}`,
+		partial + `"devices":[{"name":"d2","consumes":{"b/m":60}}]}`, partial + `"dropped_counters":["a/m"]}`,
+	}
+	s := newScript(t)
+	for _, fields := range append(prefix, rename...) {
+		s.requireChecked(fields)
+		s.reloadLedger()
+	}
+	s.requireUnchecked(formatClaim("c1", "d1"), api.RuleCounterOvercommit, "stepwise-rename")
+	s.requireAlertReason(formatClaim("c2", "d2"), api.RuleCounterOvercommit, "")
+
+	// A source that knew the history would keep the counter's name, or give the devices of another card other names.
+	s = newScript(t)
+	s.requireChecked(append(prefix, partial+`"dropped_devices":["d0"]}`)...)
+	s.requireAlertReason(formatClaim("c1", "d1"), api.RuleCounterOvercommit, "")
+	newScript(t).requireChecked(append(prefix, `"put_pool":{"name":"gpu","counters":{"b/m":80},"devices":[{"name":"e1","consumes":{"b/m":60}}]}`, formatClaim("c1", "e1"))...)
+}
+
+func TestChargeThatARenameMovesKeepsItsAlertAndIsUncertain(t *testing.T) {
+	s := newScript(t)
+	s.requireChecked(formatPartitionedPool("a/m", 80, 60, 60), formatClaim("held", "d1"), formatPartitionedPool("b/m", 80, 60))
+	s.reloadLedger()
+	s.requireAlertReason(formatClaim("new", "d0"), api.RuleCounterOvercommit, "inferred-rename")
+
+	s = newScript(t)
+	s.requireChecked(formatPartitionedPool("a/m", 80, 60, 60), formatClaim("held", "d1"), formatPartitionedPool("b/m", 80, 60, 60), formatPartitionedPool("b/m", 80, 60))
+	s.requireAlertReason(formatClaim("new", "d0"), api.RuleCounterOvercommit, "")
+}
+
+func TestShareOfAnUnlistedCapacityKeepsItsAlertAndIsUncertain(t *testing.T) {
+	s := newScript(t)
+	s.requireChecked(formatSharedPool(`"mem":80`, ""), formatSharedPool(`"vram":80`, ""))
+	s.requireAlertReason(formatShare("c1", `"mem":10`), api.RuleCounterOvercommit, "unlisted-capacity")
+	s.requireAlertReason(formatShare("c2", `"vram":90`), api.RuleCounterOvercommit, "")
+}
+
+func TestDeviceThatAProvisionalPoolLacksKeepsItsAlertAndIsUncertain(t *testing.T) {
+	s := newScript(t)
+	s.requireChecked(`"put_pool":{"name":"gpu","provisional":true,"devices":[{"name":"d0"}]}`)
+	s.reloadLedger()
+	s.requireAlertReason(formatClaim("c1", "d1"), api.RuleUnknownDevice, "provisional-inventory")
+	s.requireChecked(`"put_pool":{"name":"gpu","devices":[{"name":"d0"}]}`)
+	s.requireAlertReason(formatClaim("c2", "d2"), api.RuleUnknownDevice, "")
+}

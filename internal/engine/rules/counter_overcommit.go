@@ -12,7 +12,7 @@ var _ = register(Rule{
 		Holds:             func(c CounterView) bool { return isInPool(c) && c.IsOverLimit() },
 		IsCaused:          isPushedOver,
 		IsExpected:        CounterView.IsReplaced,
-		FindUncertainty:   findOvercommitUncertainty,
+		FindUncertainty:   findPoolUncertainty,
 		InSnapshots:       SnapshotAsUsual,
 		Describe:          describeOvercommit,
 		DescribeViolation: addCharge(describeOvercommit),

@@ -30,7 +30,8 @@ var _ = register(Rule{
 			"| `allocate`, `release`, `bind`, `unbind`, `put_policy`, `delete_policy` | That of the object's namespace |\n" +
 			"| `put_namespace`, `delete_namespace` | That of the namespace, if it is known |\n" +
 			"| `put_quota` | The quota's tenant |\n" +
-			"| `put_node`, `delete_node`, `put_pool`, `delete_pool` | The tenant that it is dedicated to, if any |\n" +
+			"| `put_node`, `delete_node`, `put_pool`, `delete_pool` | The tenant that it is dedicated to, if any. While an earlier `cross-tenant-write` " +
+			"of it has not cleared, the tenant that it was dedicated to before that write, so that a writer cannot make itself the owner. |\n" +
 			"\n" +
 			"On Kubernetes no action has a `tenant`. There the [audit stream](audit.md) opens incidents of this rule, without an alert.",
 		Check: "the actor's credentials and permissions, and its other writes: `plimsoll alerts --actor NAME`.",

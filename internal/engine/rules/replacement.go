@@ -40,7 +40,7 @@ func findShrinkUncertainty(c CounterView) Uncertainty {
 	if c.IsFirstLimit() {
 		return firstLimit
 	}
-	return findOvercommitUncertainty(c)
+	return findPoolUncertainty(c)
 }
 
 // findOccupancyUncertainty is the FindUncertainty of the pods that do not belong on a dedicated node.

@@ -37,6 +37,12 @@ func (PlainCounter) IsFirstLimit() bool { return false }
 // IsRaiseUnconfirmed implements CounterView.
 func (PlainCounter) IsRaiseUnconfirmed() bool { return false }
 
+// FindRequiredInference implements CounterView.
+func (PlainCounter) FindRequiredInference() RenameInference { return NoRename }
+
+// IsUnlistedCapacity implements CounterView.
+func (PlainCounter) IsUnlistedCapacity() bool { return false }
+
 // FormatFormerLimit implements CounterView.
 func (PlainCounter) FormatFormerLimit() string { return "" }
 

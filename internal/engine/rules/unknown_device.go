@@ -13,6 +13,7 @@ var _ = register(Rule{
 	Checks: []AnyCheck{Check[EntryView]{
 		Holds:               func(e EntryView) bool { return e.IsPending() && !e.IsInventoryAwaited() },
 		IsCaused:            EntryView.IsNew,
+		FindUncertainty:     findEntryUncertainty,
 		SnapshotUncertainty: unorderedWithdrawal,
 		SnapshotFields:      []string{"claim"},
 		Describe:            describeUnknownDevice,
@@ -34,6 +35,16 @@ var _ = register(Rule{
 
 var unorderedWithdrawal = registerUncertainty("unordered-withdrawal", MarkOnly,
 	"the device was published when it was allocated, and was withdrawn before the snapshot", "it was allocated while it was not published")
+
+var provisionalInventory = registerUncertainty("provisional-inventory", MarkOnly,
+	"the device is moving to a part of the pool that has not been published yet", "the driver has withdrawn it")
+
+func findEntryUncertainty(e EntryView) Uncertainty {
+	if e.IsInventoryProvisional() {
+		return provisionalInventory
+	}
+	return 0
+}
 
 func newUndefinedDeviceCheck() Check[NamedCounterView] {
 	check := newHolderCheck(

@@ -67,6 +67,10 @@ type CounterView interface {
 	IsFirstLimit() bool
 	// IsRaiseUnconfirmed reports whether IsInflated is true only for a raise that came with a new UID or with repriced charges.
 	IsRaiseUnconfirmed() bool
+	// FindRequiredInference returns the lowest inference whose charges, with those of the lower ones, exceed the limit.
+	FindRequiredInference() RenameInference
+	// IsUnlistedCapacity reports whether the counter is a capacity without a known limit, of a device that lists others.
+	IsUnlistedCapacity() bool
 	// FormatName returns "node7/gpu memory", and FormatUsage "120Gi of 80Gi".
 	FormatName() string
 	FormatUsage() string
@@ -119,6 +123,8 @@ type EntryView interface {
 	IsPoolKnown() bool
 	// IsInventoryAwaited reports whether the pool has only been stated as incomplete.
 	IsInventoryAwaited() bool
+	// IsInventoryProvisional reports whether the pool's newest inventory is provisional.
+	IsInventoryProvisional() bool
 	// DescribeAddition sets Evidence.Change.
 	DescribeAddition(*api.Evidence)
 }

@@ -75,6 +75,9 @@ type Source interface {
 	HasPredecessor(Scope) bool
 	// IsStale reports whether holder can be a pod of that predecessor.
 	IsStale(Scope, Holder) bool
+	// GetInference returns how the charges of holder came to their counters. That is rules.NoRename unless MayHaveInference is true.
+	GetInference(Scope, Holder) rules.RenameInference
+	MayHaveInference(Scope) bool
 }
 
 // Table holds the counters of one scope.

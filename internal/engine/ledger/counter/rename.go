@@ -22,11 +22,12 @@ func compareLimits(a, b action.Amount) int {
 
 // FindRenames returns the renames that PublishLimits of limits would make. It pairs counters with equal limits first.
 // If every name is replaced and equally many then remain on both sides, it pairs those in the order of their limits.
-func (t *Table) FindRenames(limits action.Amounts) []Rename {
+// A name for which isReturning is true counts as kept.
+func (t *Table) FindRenames(limits action.Amounts, isReturning func(name string) bool) []Rename {
 	var dropped, withdrawn, added []action.Amount
 	keepsName := false
 	for _, limit := range limits {
-		if index, found := t.rows.Find(limit.Name); found && t.rows.Get(index).isListed {
+		if index, found := t.rows.Find(limit.Name); found && t.rows.Get(index).isListed || isReturning(limit.Name) {
 			keepsName = true
 		} else if limit.Value > 0 {
 			added = append(added, limit)

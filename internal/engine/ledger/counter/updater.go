@@ -46,9 +46,9 @@ type change struct {
 	usedBefore uint128.Value
 	// convertedFrom and convertedTo are the sums of a quota's charges before and after their nodes changed their units.
 	convertedFrom, convertedTo uint128.Value
-	// limitBefore is valid if isRepublished is set.
-	limitBefore   uint128.Value
-	isRepublished bool
+	// limitBefore and wasListed are valid if isRepublished is set.
+	limitBefore              uint128.Value
+	isRepublished, wasListed bool
 	// isCharged and isExistingCharged report that the action added a charge that is evaluated, and one that is not.
 	isCharged, isExistingCharged bool
 	// raisedAmount is the sum of what the evaluated charges rose by.
@@ -76,7 +76,7 @@ func (u *Updater) touchLimit(scope Scope, table *Table, index uint32) {
 	touched := table.rows.Get(index)
 	if current := u.touchCounter(scope, index, touched); !current.isRepublished {
 		current.limitBefore = getLimit(u.Source, scope, table, index)
-		current.isRepublished = true
+		current.isRepublished, current.wasListed = true, touched.isListed
 	}
 	touched.cachedLimit = 0
 }

@@ -50,4 +50,7 @@ const (
 	TagCapacityRename
 	TagUncertainty
 	TagReplacedNode
+	TagStepwiseRename
+	TagInheritedCharge
+	TagProvisionalPool
 )

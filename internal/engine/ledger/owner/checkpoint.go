@@ -113,8 +113,15 @@ func (f *Frozen) WritePools(w *format.Writer, names *router.Frozen, records *ten
 			w.WriteAmounts(written.formerCosts.GetMap()[name])
 		}
 		for _, name := range slices.Sorted(maps.Keys(written.pendingRenames.GetMap())) {
-			w.StartRecord(format.TagPendingRename)
-			w.WriteStrings(name, written.pendingRenames.GetMap()[name])
+			pending, tag := written.pendingRenames.GetMap()[name], format.TagPendingRename
+			if pending.isStepwise {
+				tag = format.TagStepwiseRename
+			}
+			w.StartRecord(tag)
+			w.WriteStrings(name, pending.newName)
+		}
+		if written.isProvisional {
+			w.StartRecord(format.TagProvisionalPool)
 		}
 		for _, entry := range written.entries.All() {
 			if entry.state == entryAdmin {
@@ -146,6 +153,10 @@ func (p *pool) writeDevice(w *format.Writer, index uint32) {
 	}
 	w.WriteAmounts(written.frozen.get())
 	w.WriteIntegers(written.heldStamp, int64(written.heldOrdinal))
+	if written.inference != rules.NoRename {
+		w.StartRecord(format.TagInheritedCharge)
+		w.WriteIntegers(int64(written.inference))
+	}
 	for _, republish := range p.republishes.GetMap()[index] {
 		w.StartRecord(format.TagRepublish)
 		w.WriteRepublish(&republish.Republish)
@@ -194,7 +205,8 @@ func (l *Loader) ReadRecord(tag format.Tag) bool {
 		l.storeUncheckedNames()
 	}
 	if tag == format.TagDevice || tag == format.TagCounter || tag == format.TagEntry || tag == format.TagConvertedShare || tag == format.TagRepublish ||
-		tag == format.TagFormerCost || tag == format.TagPendingRename || tag == format.TagCapacityRename {
+		tag == format.TagFormerCost || tag == format.TagPendingRename || tag == format.TagCapacityRename ||
+		tag == format.TagStepwiseRename || tag == format.TagInheritedCharge || tag == format.TagProvisionalPool {
 		l.readPoolMember(tag)
 		return true
 	}
@@ -287,18 +299,22 @@ func (l *Loader) readPoolMember(tag format.Tag) {
 		l.reader.Fail("record with tag %d does not follow a pool", tag)
 	case tag == format.TagConvertedShare:
 		l.convertedShare = amount.Packed(strings.Clone(string(l.reader.ReadAmounts())))
-	case tag == format.TagRepublish && l.heldDevice == nil:
-		l.reader.Fail("a republish does not follow a held device")
+	case (tag == format.TagRepublish || tag == format.TagInheritedCharge) && (l.heldDevice == nil || l.scope.Kind != rules.DeviceCounter):
+		l.reader.Fail("record with tag %d does not follow a held device", tag)
+	case tag == format.TagInheritedCharge:
+		l.worker.pools[l.scope.Target].devices.Get(l.scope.Device).inference = rules.RenameInference(l.reader.ReadBounded(uint64(rules.StepwiseRename)))
+	case tag == format.TagProvisionalPool:
+		l.worker.pools[l.scope.Target].isProvisional = true
 	case tag == format.TagRepublish:
 		l.heldDevice.republishes = append(l.heldDevice.republishes, deviceRepublish{l.reader.ReadRepublish(), l.reader.ReadCopy()})
 	case tag == format.TagCapacityRename:
 		l.readCapacityRename()
 	case tag == format.TagEntry:
 		l.readEntry()
-	case !l.worker.pools[l.scope.Target].isKnown && (tag == format.TagCounter || tag == format.TagFormerCost || tag == format.TagPendingRename):
+	case !l.worker.pools[l.scope.Target].isKnown && (tag == format.TagCounter || tag == format.TagFormerCost || tag == format.TagPendingRename || tag == format.TagStepwiseRename):
 		l.reader.Fail("unknown pool %q has a counter", l.worker.directory.GetPoolName(l.scope.Target))
-	case tag == format.TagPendingRename:
-		l.worker.setPendingRename(&l.worker.pools[l.scope.Target], l.reader.ReadCopy(), l.reader.ReadCopy())
+	case tag == format.TagPendingRename || tag == format.TagStepwiseRename:
+		l.worker.setPendingRename(&l.worker.pools[l.scope.Target], l.reader.ReadCopy(), pendingRename{l.reader.ReadCopy(), tag == format.TagStepwiseRename})
 	case tag == format.TagFormerCost:
 		l.worker.setFormerCost(&l.worker.pools[l.scope.Target], l.reader.ReadCopy(), l.reader.ReadAmounts())
 	case tag == format.TagCounter && l.scope.Kind == rules.DeviceCounter:

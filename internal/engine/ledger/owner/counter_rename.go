@@ -10,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // counterRenames maps the former name of a pool counter to its new one, or to "" if that is ambiguous.
@@ -52,14 +53,14 @@ func (w *Worker) renamePoolCounters(poolIndex uint32, body *action.PutPool) {
 	w.updatePendingRenames(target, body)
 	if renamesByDevice := target.findRenames(body); len(renamesByDevice) > 0 {
 		poolRenames := mergeRenames(renamesByDevice, target.collectUsedNames())
-		w.renameCosts(poolIndex, body, func(index uint32) counterRenames {
+		w.renameCosts(poolIndex, body, rules.DirectRename, func(index uint32) counterRenames {
 			if renames := renamesByDevice[target.devices.Name(index)]; len(renames) > 0 {
 				return renames
 			}
 			return poolRenames
 		})
 		for oldName := range poolRenames {
-			w.setPendingRename(target, oldName, "")
+			w.setPendingRename(target, oldName, pendingRename{})
 		}
 	}
 	w.finishPendingRenames(poolIndex, body)
@@ -91,7 +92,7 @@ func mergeRenames(renamesByDevice map[string]counterRenames, isUsed map[string]b
 }
 
 // renameCosts applies to the cost and the frozen charge of each device the result of getRenames for its index.
-func (w *Worker) renameCosts(poolIndex uint32, body *action.PutPool, getRenames func(index uint32) counterRenames) {
+func (w *Worker) renameCosts(poolIndex uint32, body *action.PutPool, inference rules.RenameInference, getRenames func(index uint32) counterRenames) {
 	target := &w.pools[poolIndex]
 	var indexes []uint32
 	for index := range target.devices.All() {
@@ -108,6 +109,9 @@ func (w *Worker) renameCosts(poolIndex uint32, body *action.PutPool, getRenames 
 		}
 		if len(changes) > 0 {
 			w.setConsumes(target, current, renames.renameCost(changes.ConvertPacked(current.consumes.get())))
+			if len(renames.selectCost(current.frozen.get())) > 0 {
+				w.markInheritedCharge(target, index, body, inference)
+			}
 			w.moveFrozenCharge(poolIndex, index, renames, changes)
 		}
 	}

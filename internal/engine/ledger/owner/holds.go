@@ -189,6 +189,7 @@ func (w *Worker) releaseHold(poolIndex, slot uint32) {
 	}
 	w.removeCapacityRenames(target, entry.device)
 	w.setCost(&held.frozen, "")
+	held.inference = rules.NoRename
 }
 
 // replaceEntry gives an entry the record that its claim has after an adoption. Its hold stays as it is.
@@ -398,6 +399,8 @@ func (v *entryView) IsPending() bool {
 func (v *entryView) IsPoolKnown() bool { return v.state.pools[v.pool].isKnown }
 
 func (v *entryView) IsInventoryAwaited() bool { return v.state.pools[v.pool].isAwaited }
+
+func (v *entryView) IsInventoryProvisional() bool { return v.state.pools[v.pool].isProvisional }
 
 func (v *entryView) DescribeAddition(evidence *api.Evidence) {
 	rules.DescribeAllocation(evidence, v.GetClaim(), "")

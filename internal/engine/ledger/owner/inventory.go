@@ -62,6 +62,8 @@ type pool struct {
 	isKnown, isDeleted bool
 	// isAwaited reports that the pool is known, but only from incomplete put_pools.
 	isAwaited bool
+	// isProvisional is that of the newest put_pool with an inventory.
+	isProvisional bool
 	// republishes holds, by device index, what republishes have done to held devices. The slices are immutable, and an
 	// api.EffectDropped is the last element.
 	republishes offheap.PinnedMap[uint32, []deviceRepublish]
@@ -74,7 +76,7 @@ type pool struct {
 	// formerCostCounts holds, by counter, the number of formerCosts that name it. No frozen view reads it.
 	formerCostCounts offheap.PinnedMap[string, int]
 	// pendingRenames holds the new name of each charged counter that devices have replaced while it was still listed.
-	pendingRenames offheap.PinnedMap[string, string]
+	pendingRenames offheap.PinnedMap[string, pendingRename]
 	tenant, node   offheap.Text
 	units          store.Labels
 	// drifts indexes the republishes by counter. No frozen view reads it.
@@ -98,6 +100,8 @@ type device struct {
 	isListed, isShareable bool
 	// isTouched reports that the device is in Worker.touchedDevices.
 	isTouched bool
+	// inference is rules.NoRename unless the device is held and not listed.
+	inference rules.RenameInference
 	// counters is nil until the device has a capacity or a share, which most never have.
 	counters *counter.Table
 }

@@ -61,6 +61,14 @@ func (w *Worker) removePod(ref batch.RecordRef) {
 	}
 }
 
+// ListNodePods returns the pods of a node. Every message must have been applied.
+func (s *State) ListNodePods(index uint32) (pods []store.Handle) {
+	for _, pod := range s.nodes[index].pods.All() {
+		pods = append(pods, pod)
+	}
+	return pods
+}
+
 // ResetPodCharges is counter.Updater.ResetPodCharges.
 func (w *Worker) ResetPodCharges() { w.counterUpdater.ResetPodCharges() }
 

@@ -4,28 +4,37 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // pendingRenameBytes is the size of an element of pool.pendingRenames besides its names.
 const pendingRenameBytes = 48
 
-// updatePendingRenames precedes the publication of body. It records the charged counters that all listed devices replace by
+// pendingRename is the new name of a charged counter that devices have replaced while it was still listed.
+type pendingRename struct {
+	newName string
+	// isStepwise reports that other listed devices still consumed the former counter at that time.
+	isStepwise bool
+}
+
+// updatePendingRenames precedes the publication of body. It records the charged counters that listed devices replace by
 // unused ones, whether or not it still lists them, and forgets those that are no longer charged.
 func (w *Worker) updatePendingRenames(target *pool, body *action.PutPool) {
 	for oldName := range target.pendingRenames.GetMap() {
 		if target.counters.GetUsed(oldName).IsZero() {
-			w.setPendingRename(target, oldName, "")
+			w.setPendingRename(target, oldName, pendingRename{})
 		}
 	}
 	renamesByDevice := target.findReplacements(body, func(name string) bool { return !target.counters.GetUsed(name).IsZero() })
 	if len(renamesByDevice) > 0 {
 		isConsumed := target.collectConsumedNames(body)
 		for oldName, newName := range mergeRenames(renamesByDevice, target.collectUsedNames()) {
-			if isConsumed[oldName] {
+			if isConsumed[oldName] && !w.context.Settings.Has(feature.UncertainVerdicts) {
 				newName = ""
 			}
-			w.setPendingRename(target, oldName, newName)
+			w.setPendingRename(target, oldName, pendingRename{newName, isConsumed[oldName]})
 		}
 	}
 }
@@ -60,18 +69,31 @@ func (w *Worker) finishPendingRenames(poolIndex uint32, body *action.PutPool) {
 		_, found := body.Counters.Get(name)
 		return found || body.Partial && target.counters.IsListed(name) && !isDropped[name]
 	}
-	finished := counterRenames{}
-	for oldName, newName := range target.pendingRenames.GetMap() {
-		if !isListed(oldName) && isListed(newName) {
-			finished[oldName] = newName
-			w.setPendingRename(target, oldName, "")
+	direct, stepwise := counterRenames{}, counterRenames{}
+	for oldName, pending := range target.pendingRenames.GetMap() {
+		switch {
+		case isListed(oldName) || !isListed(pending.newName):
+			continue
+		case !pending.isStepwise:
+			direct[oldName] = pending.newName
+		case target.collectConsumedNames(body)[oldName]:
+			continue
+		default:
+			stepwise[oldName] = pending.newName
 		}
+		w.setPendingRename(target, oldName, pendingRename{})
 	}
+	w.moveRemainingCharges(poolIndex, body, direct, rules.DirectRename)
+	w.moveRemainingCharges(poolIndex, body, stepwise, rules.StepwiseRename)
+}
+
+// moveRemainingCharges applies finished to the frozen charges that lack the new counter.
+func (w *Worker) moveRemainingCharges(poolIndex uint32, body *action.PutPool, finished counterRenames, inference rules.RenameInference) {
 	if len(finished) == 0 {
 		return
 	}
-	w.renameCosts(poolIndex, body, func(index uint32) counterRenames {
-		renames, frozen := counterRenames{}, target.devices.Get(index).frozen.get().Unpack()
+	w.renameCosts(poolIndex, body, inference, func(index uint32) counterRenames {
+		renames, frozen := counterRenames{}, w.pools[poolIndex].devices.Get(index).frozen.get().Unpack()
 		for _, cost := range frozen {
 			// A held device that was listed with the new counter has been charged for it.
 			if _, isCharged := frozen.Get(finished[cost.Name]); !isCharged {
@@ -82,14 +104,15 @@ func (w *Worker) finishPendingRenames(poolIndex uint32, body *action.PutPool) {
 	})
 }
 
-// setPendingRename sets an element of pool.pendingRenames, or removes it if newName is empty.
-func (w *Worker) setPendingRename(target *pool, oldName, newName string) {
+// setPendingRename sets an element of pool.pendingRenames, or removes it if pending has no name.
+func (w *Worker) setPendingRename(target *pool, oldName string, pending pendingRename) {
 	if before, found := target.pendingRenames.GetMap()[oldName]; found {
-		w.counterUpdater.ByteDelta -= int64(pendingRenameBytes + len(oldName) + len(before))
+		w.counterUpdater.ByteDelta -= int64(pendingRenameBytes + len(oldName) + len(before.newName))
 		target.pendingRenames.Delete(w.context.Heap, oldName)
 	}
-	if newName != "" {
-		w.counterUpdater.ByteDelta += int64(pendingRenameBytes + len(oldName) + len(newName))
-		target.pendingRenames.Put(w.context.Heap, strings.Clone(oldName), strings.Clone(newName))
+	if pending.newName != "" {
+		w.counterUpdater.ByteDelta += int64(pendingRenameBytes + len(oldName) + len(pending.newName))
+		pending.newName = strings.Clone(pending.newName)
+		target.pendingRenames.Put(w.context.Heap, strings.Clone(oldName), pending)
 	}
 }

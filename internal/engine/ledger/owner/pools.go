@@ -5,11 +5,13 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/invariants"
 	"github.com/to-harbor/plimsoll/internal/base/offheap"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/counter"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // editPool returns a pool for writing, after copying the tables that it shares with a frozen view.
@@ -67,6 +69,7 @@ func (w *Worker) putPool(index uint32, body *action.PutPool, firstOrdinal uint32
 		body = new(*body)
 		body.Tenant = target.tenant.String()
 	}
+	target.isProvisional = body.Provisional && w.context.Settings.Has(feature.UncertainVerdicts)
 	w.renamePoolCounters(index, body)
 	if body.Partial {
 		w.patchPool(index, body, firstOrdinal)
@@ -221,7 +224,7 @@ func (w *Worker) publishDevice(poolIndex, deviceIndex uint32, definition *action
 			w.republishHeldDevice(poolIndex, deviceIndex, definition)
 		}
 		w.setConsumes(target, listed, consumes)
-		listed.isListed = true
+		listed.isListed, listed.inference = true, rules.NoRename
 		listed.isShareable = definition.Shareable
 	}
 	if listed.getCounters().Len() > 0 || len(definition.Capacity) > 0 {
@@ -278,7 +281,7 @@ func (w *Worker) forgetPools() {
 				w.setFormerCost(target, name, "")
 			}
 			for name := range target.pendingRenames.GetMap() {
-				w.setPendingRename(target, name, "")
+				w.setPendingRename(target, name, pendingRename{})
 			}
 			w.counterUpdater.ForgetCounters(getPoolScope(index), &target.counters)
 			w.removeForeignWrite(getPoolScope(index))

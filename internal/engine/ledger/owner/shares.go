@@ -32,8 +32,14 @@ func (s *State) GetChargedAmounts(entry tenant.Entry) action.Amounts {
 	held := target.entries.Get(slot)
 	_, amounts := s.getShare(entry.GetPool(), slot)
 	return slices.DeleteFunc(amounts.Unpack(), func(charge action.Amount) bool {
-		return held.state == entryShare && target.devices.Get(held.device).getCounters().IsWithdrawn(charge.Name)
+		return held.state == entryShare && target.devices.Get(held.device).getCounters().IsWithdrawn(charge.Name) &&
+			(target.isFormerName(held.device, charge.Name) || !s.context.Settings.Has(feature.WithdrawnGrants))
 	})
+}
+
+// isFormerName reports whether a capacity of a held device has been renamed.
+func (p *pool) isFormerName(deviceIndex uint32, name string) bool {
+	return slices.ContainsFunc(p.capacityRenames.GetMap()[deviceIndex], func(rename counter.Rename) bool { return rename.From.Name == name })
 }
 
 // setConvertedShare sets an element of pool.convertedShares, or removes it if amounts is empty.
@@ -86,7 +92,9 @@ func (w *Worker) publishCapacity(poolIndex, deviceIndex uint32, capacity action.
 	table := listed.ensureCounters(w.context.Heap)
 	var renames []counter.Rename
 	if listed.holdCount > listed.exclusiveCount && w.context.Settings.Has(feature.CounterRenames) {
-		renames = table.FindRenames(capacity)
+		renames = table.FindRenames(capacity, func(name string) bool {
+			return w.context.Settings.Has(feature.ReturningCapacities) && table.IsWithdrawn(name) && table.IsChargedUnlisted(name) && !target.isFormerName(deviceIndex, name)
+		})
 	}
 	w.counterUpdater.PublishLimits(getDeviceScope(poolIndex, deviceIndex), table, capacity)
 	if len(renames) == 0 {

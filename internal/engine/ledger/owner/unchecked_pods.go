@@ -16,6 +16,10 @@ import (
 // uncheckedPlacement stands among the names of shard.uncheckedPods for the bind that put the pod on its node.
 const uncheckedPlacement = ""
 
+// restatedBySnapshot stands among them if a snapshot last changed the pod's requests, so that its ordinal has no meaning.
+// No resource has this name.
+const restatedBySnapshot = "\x00"
+
 // uncheckedPodBytes is the size of an element of shard.uncheckedPods and of its frozen copy, besides its names.
 const uncheckedPodBytes = 96
 
@@ -80,6 +84,9 @@ func (w *Worker) markUncheckedRequests(pod store.Handle, flags batch.Flags, isNo
 			names = append(names, name)
 		}
 	}
+	if len(names) > 0 && w.context.Purpose == batch.Snapshot && w.context.Settings.Has(feature.UnorderedSnapshotRequests) {
+		names = append(names, restatedBySnapshot)
+	}
 	if flags.Has(batch.Unchanged) {
 		names = namesBefore
 	}
@@ -91,11 +98,18 @@ func (w *Worker) markUncheckedRequests(pod store.Handle, flags batch.Flags, isNo
 func (w *Worker) recheckRequests(index uint32, unpublishedNames []string) {
 	target, scope := &w.nodes[index], getNodeScope(index)
 	var newestByName map[string]counter.Holder
+	// snapshotNames has, by slot, the unchecked requests of the pods with restatedBySnapshot.
+	var snapshotNames map[uint32][]string
 	for slot, pod := range target.pods.All() {
-		holder := counter.NewHolder(w.directory.GetPod(pod).GetOrigin(), 0)
+		holder := counter.NewHolder(w.directory.GetPod(pod).GetOrigin(), slot)
 		var keptNames []string
-		for _, name := range w.takeUncheckedNames(pod) {
+		names := w.takeUncheckedNames(pod)
+		for _, name := range names {
 			switch newest, found := newestByName[name]; {
+			case name == restatedBySnapshot:
+				if store.Put(&snapshotNames, slot, names); len(keptNames) > 0 {
+					keptNames = append(keptNames, name)
+				}
 			case name == uncheckedPlacement:
 				if key, isExcluded := w.findOccupancy(scope, slot); isExcluded {
 					store.Put(&w.uncheckedOccupancies, key, true)
@@ -115,7 +129,12 @@ func (w *Worker) recheckRequests(index uint32, unpublishedNames []string) {
 	usedByName := map[string]uint128.Value{}
 	for holder, requests := range w.IterateHolders(scope) {
 		for name, value := range requests.All() {
-			if newest, found := newestByName[name]; found && counter.CompareHolders(holder, newest) >= 0 {
+			newest, found := newestByName[name]
+			isOlder := counter.CompareHolders(holder, newest) >= 0
+			if holder.Stamp == newest.Stamp && snapshotNames[newest.Slot] != nil {
+				isOlder = slices.Contains(snapshotNames[holder.Slot], name)
+			}
+			if found && isOlder {
 				usedByName[name] = usedByName[name].Add(uint128.New(value))
 			}
 		}

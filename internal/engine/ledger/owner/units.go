@@ -119,9 +119,7 @@ func (s *State) findNodeUnitChanges(index uint32, body *action.PutNode) amount.U
 // have been applied.
 func (s *State) ListConvertedPods(index uint32, body *action.PutNode) (changes amount.UnitChanges, pods []store.Handle) {
 	if changes = s.findNodeUnitChanges(index, body); len(changes) > 0 {
-		for _, pod := range s.nodes[index].pods.All() {
-			pods = append(pods, pod)
-		}
+		pods = s.ListNodePods(index)
 	}
 	return changes, pods
 }

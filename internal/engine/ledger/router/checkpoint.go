@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -10,6 +11,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/format"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 )
 
 // Frozen is an immutable view of a Router.
@@ -146,11 +148,20 @@ func (f *Frozen) WriteMarks(w *format.Writer) {
 		w.WriteIntegers(int64(claim))
 		required := f.releasedClaims[claim].required
 		for _, key := range slices.SortedFunc(maps.Keys(required), compareGrantKeys) {
-			w.StartRecord(format.TagLostGrant)
-			w.WriteIntegers(int64(claim), required[key])
-			w.WriteStrings(key.pool, key.device, key.name)
-			w.WriteFlags(key.isAdmin)
+			writeLostGrant(w, claim, key, required[key])
 		}
+	}
+}
+
+// writeLostGrant writes several records if value exceeds the range of an integer.
+func writeLostGrant(w *format.Writer, claim store.Handle, key grantKey, value uint128.Value) {
+	for isFirst := true; isFirst || !value.IsZero(); isFirst = false {
+		part := value.ClampToInt64()
+		w.StartRecord(format.TagLostGrant)
+		w.WriteIntegers(int64(claim), part)
+		w.WriteStrings(key.pool, key.device, key.name)
+		w.WriteFlags(key.isAdmin)
+		value = value.Subtract(uint128.New(part))
 	}
 }
 
@@ -247,12 +258,15 @@ func (l *Loader) readLostGrant() {
 	reader := l.reader
 	state, isReleased := l.router.releasedClaims[l.readReference(Claim)]
 	value, key := reader.ReadInteger(), grantKey{reader.ReadCopy(), reader.ReadCopy(), reader.ReadCopy(), reader.ReadFlag()}
-	if _, isRepeated := state.required[key]; !isReleased || isRepeated {
+	earlier, isRepeated := state.required[key]
+	if !isReleased || isRepeated && earlier.ClampToInt64() < math.MaxInt64 {
 		reader.Fail("a lost grant on device %q is repeated, or its claim is not released", key.device)
 		return
 	}
-	state.required[key] = value
-	l.router.byteCount += grants{key: value}.countBytes()
+	state.required[key] = earlier.Add(uint128.New(value))
+	if !isRepeated {
+		l.router.byteCount += grants{key: {}}.countBytes()
+	}
 }
 
 // RestoreAdminEntry records that a live claim has an admin entry.

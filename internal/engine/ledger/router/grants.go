@@ -2,12 +2,12 @@ package router
 
 import (
 	"cmp"
-	"math"
 	"strconv"
 	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 )
 
 // grantBytes is the size of an element of grants besides its names.
@@ -25,7 +25,7 @@ func compareGrantKeys(a, b grantKey) int {
 }
 
 // grants has the totals of what a claim's entries give its pods. Its keys share no memory with an action or the heap.
-type grants map[grantKey]int64
+type grants map[grantKey]uint128.Value
 
 func (r *Router) sumGrants(entries []action.Entry) grants {
 	totals := grants{}
@@ -33,7 +33,10 @@ func (r *Router) sumGrants(entries []action.Entry) grants {
 		pool, device := strings.Clone(entry.Pool), strings.Clone(entry.Device)
 		addAmount := func(name string, value int64) {
 			key := grantKey{pool, device, strings.Clone(name), entry.Admin}
-			totals[key] += min(value, math.MaxInt64-totals[key])
+			totals[key] = totals[key].Add(uint128.New(value))
+			if !r.context.Settings.Has(feature.WideGrants) {
+				totals[key] = uint128.New(totals[key].ClampToInt64())
+			}
 		}
 		if !r.context.Settings.Has(feature.ResizedShares) {
 			addAmount(string(r.work.packer.Pack(entry.Amounts)), 1) // any change of the amounts drops the entry
@@ -50,7 +53,7 @@ func (r *Router) sumGrants(entries []action.Entry) grants {
 // findLostDevice returns the first device of which g has less than required, or "".
 func (g grants) findLostDevice(required grants) (device string) {
 	for key, value := range required {
-		if g[key] < value && (device == "" || key.device < device) {
+		if value.Exceeds(g[key]) && (device == "" || key.device < device) {
 			device = key.device
 		}
 	}

@@ -80,7 +80,8 @@ func (r *Router) evaluateReleases() {
 
 func (r *Router) evaluateClaimChange(claim store.Handle, change *claimChange) {
 	view, isLive := r.newReleasedClaimView(claim), r.isLiveClaim(claim)
-	if isLive && change.after.findLostDevice(change.charged) != "" {
+	// Without feature.ResizedShares the key of a grant is all its amounts, so that charged has other keys than after.
+	if isLive && (!r.context.Settings.Has(feature.ResizedShares) || change.after.findLostDevice(change.charged) != "") {
 		view.lostDevice = change.after.findLostDevice(change.stated)
 	}
 	view.isReleasedInUse = change.stated != nil && (!isLive || view.lostDevice != "") && r.hasOlderListing(claim)
@@ -89,7 +90,9 @@ func (r *Router) evaluateClaimChange(claim store.Handle, change *claimChange) {
 		view.identity = change.identity
 		if r.context.Settings.Has(feature.PersistentReleases) {
 			for key, value := range state.required {
-				change.stated[key] = max(change.stated[key], value)
+				if value.Exceeds(change.stated[key]) || change.stated[key].IsZero() {
+					change.stated[key] = value
+				}
 			}
 			r.byteCount += change.stated.countBytes() - state.required.countBytes()
 			state.required = change.stated

@@ -34,6 +34,8 @@ type Shards interface {
 	ListEntries(claim store.Handle) []action.Entry
 	// ListPoolClaims returns the claim of each entry of a pool. It must follow Flush.
 	ListPoolClaims(pool uint32) []store.Handle
+	// ListNodePods returns the pods of a node. It must follow Flush.
+	ListNodePods(node uint32) []store.Handle
 	// GetPoolNode returns the node of a pool, which aliases the heap. It must follow Flush.
 	GetPoolNode(pool uint32) string
 	// MatchEntries is tenant.Records.MatchEntries, with the requirements of ListEntries.

@@ -59,6 +59,19 @@ func (h trackerHost) ListClaims(pool string) (claims []*action.Allocate) {
 
 func (h trackerHost) FlushShards() { h.router.shards.Flush(h.router.work.Reporter.ActionIndex) }
 
+func (h trackerHost) ListPodNamespaces(node string) (namespaces []string) {
+	directory := &h.router.directory
+	index, found := directory.nodes.Find(node)
+	if !found {
+		return nil
+	}
+	h.FlushShards()
+	for _, pod := range h.router.shards.ListNodePods(index) {
+		namespaces = append(namespaces, directory.GetNamespaceName(directory.GetPod(pod).GetNamespace()))
+	}
+	return namespaces
+}
+
 func (h trackerHost) FindPoolNode(pool string) string {
 	if index, found := h.router.directory.pools.Find(pool); found {
 		return strings.Clone(h.router.shards.GetPoolNode(index))

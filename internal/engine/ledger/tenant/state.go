@@ -172,3 +172,9 @@ func (quotas) HasUID(counter.Scope) bool { return false }
 func (quotas) HasPredecessor(counter.Scope) bool { return false }
 
 func (quotas) IsStale(counter.Scope, counter.Holder) bool { return false }
+
+func (quotas) GetInference(counter.Scope, counter.Holder) rules.RenameInference {
+	return rules.NoRename
+}
+
+func (quotas) MayHaveInference(counter.Scope) bool { return false }

@@ -36,6 +36,10 @@ type hostAccessTracker struct {
 	workloadChanges records.Changes[workload, [nodeKindCount]handle]
 	// placements has the tenants whose pods the action has put on a node of ownPodCounts.
 	placements records.Changes[tenantPlacement, struct{}]
+	// returnedNodes has the nodes that the action has stated again under a pod with isOnOwnNode.
+	returnedNodes records.Changes[string, struct{}]
+	// hasOwnerChange reports that it has changed the owner of a namespace.
+	hasOwnerChange bool
 }
 
 type tenantPlacement struct{ node, tenant string }
@@ -212,6 +216,7 @@ func (t *hostAccessTracker) dedicateNode(name, tenant string) {
 		pod := t.getPod(record)
 		// A deleted node can return before it is dedicated again. The pods that it finds are those of its predecessor.
 		if !isLive && pod.isOnOwnNode() {
+			t.returnedNodes.Touch(strings.Clone(name), struct{}{})
 			continue
 		}
 		pod.dedication = tenant
@@ -253,6 +258,7 @@ func (t *hostAccessTracker) endExemptions(placed tenantPlacement) {
 }
 
 func (t *hostAccessTracker) changeOwner(namespace string) {
+	t.hasOwnerChange = t.ownPodCounts.Len() > 0
 	for record := range t.podsByNamespace.All(namespace) {
 		pod := t.getPod(record)
 		pod.tenant = t.host.GetOwner(namespace)
@@ -272,11 +278,12 @@ func (t *hostAccessTracker) FinishAction(reporter *report.Reporter) {
 		t.endExemptions(placed)
 	}
 	t.placements.Reset()
+	revealedPods := t.endSharedExemptions(reporter)
 	var widenedNodes map[string][]string
 	for id, beforeRecord := range t.podChanges.All() {
 		record := t.pods.Find(id)
 		before, after := t.getPod(beforeRecord), t.getPod(record)
-		if after.tenant != "" && after.hasMoreAccess(&before) && !t.adoptions.Has(after.namespace) {
+		if after.tenant != "" && after.hasMoreAccess(&before) && !t.adoptions.Has(after.namespace) && !revealedPods[id] {
 			t.touchWorkload(&after)[after.getNodeKind()] = record
 			key := after.getWorkload().getKey(after.getNodeKind())
 			store.Put(&widenedNodes, key, append(widenedNodes[key], strings.Clone(after.node)))

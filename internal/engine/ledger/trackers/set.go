@@ -31,6 +31,8 @@ type Host interface {
 	ListClaims(pool string) []*action.Allocate
 	// FlushShards applies the changes that have been routed so far. It must be called during an action.
 	FlushShards()
+	// ListPodNamespaces returns the namespace of each pod on a node. It must be called during an action.
+	ListPodNamespaces(node string) []string
 	// FindPoolNode returns the node of a pool, or "". During an action it must follow FlushShards.
 	FindPoolNode(pool string) string
 	// Route applies a body as part of the current action, without passing it to Set.Apply. It is the deletion of a
