@@ -56,6 +56,7 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 	load := Load{IsClosed: s.isClosed(m.ownership.cell), UsesFleetConfig: m.usesFleetConfig(), Load: placement.Load{
 		LedgerBytes: map[string]int64{}, InboundBytes: map[string]int64{}, InputRates: map[string]int64{},
 		LimitBytes: m.node.Status().Memory.LimitBytes, CoreCount: m.options.CoreCount, MissingSecret: m.node.FindMissingSecret(),
+		FeatureVersion: m.node.GetFeatureVersion(),
 	}}
 	// It is read after UsesFleetConfig, from which on it cannot change.
 	settings, _ := m.node.GetRevisedConfig()
@@ -126,7 +127,7 @@ func (m *Mover) checkEligibility(ctx context.Context, name, target string) error
 		}
 	}
 	cell, _ := m.ownership.Index().FindCell(target)
-	cluster := placement.Cluster{Name: name, LedgerBytes: local[name].LedgerBytes, ConfigDigest: m.getRequiredConfigDigest()}
+	cluster := placement.Cluster{Name: name, LedgerBytes: local[name].LedgerBytes, FeatureVersion: m.node.GetFeatureVersion(), ConfigDigest: m.getRequiredConfigDigest()}
 	if err := placement.CheckEligibility(cluster, cell, load.Load); err != nil {
 		return fmt.Errorf("%w: %w", ErrConflict, err)
 	}

@@ -200,9 +200,8 @@ func TestRestoredCellPagesAgainAndResolvesWhatOpenedAfterTheBackup(t *testing.T)
 			}
 		}
 	}
-	// It is the first form if the action precedes the command that records the restore.
-	cell.sendUntilReceived(`eu-1:(4:node-overcommit:restored-\d+|8:node-overcommit(:restored-\d+)?):opened`, formatBind("p4", "b"))
-	cell.sendUntilReceived(`eu-1:7:node-overcommit(:restored-\d+)?:resolved`, `"unbind":{"pod":"p3"}`)
+	cell.sendUntilReceived(`eu-1:[48]:node-overcommit:restored-\d+:opened`, formatBind("p4", "b"))
+	cell.sendUntilReceived(`eu-1:7:node-overcommit:restored-\d+:resolved`, `"unbind":{"pod":"p3"}`)
 }
 
 func TestStatusExitCodeIsZeroOnlyIfNothingStandsOrWasLost(t *testing.T) {

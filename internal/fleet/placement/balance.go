@@ -125,7 +125,7 @@ func (b *Balancer) AddNewCluster(cell, name string) {
 func (b *Balancer) describeCluster(name string, from *cellUsage) Cluster {
 	cluster := Cluster{Name: name}
 	if from != nil {
-		cluster.LedgerBytes = from.reported.LedgerBytes[name]
+		cluster.LedgerBytes, cluster.FeatureVersion = from.reported.LedgerBytes[name], from.reported.FeatureVersion
 		if !b.hasSharedConfig {
 			cluster.ConfigDigest = from.reported.ConfigDigest
 		}
@@ -147,7 +147,7 @@ func compareLoads(a, b *cellUsage) int { return cmp.Compare(a.computeLoad(), b.c
 
 // SelectOwner returns the cell for the new cluster name, or "" if none that has reported may take it.
 func (b *Balancer) SelectOwner(name, home string) string {
-	cluster := b.describeCluster(name, b.cells[home])
+	cluster := Cluster{Name: name, ConfigDigest: b.describeCluster(name, b.cells[home]).ConfigDigest}
 	if b.index.FindPin(name) != "" {
 		cluster.ConfigDigest = "" // The cluster has no verdicts yet, and its pin selects its configuration too.
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 // maxMemoryPercent leaves a cell memory for its own input.
@@ -15,6 +16,8 @@ type Cluster struct {
 	Name string
 	// LedgerBytes is 0 for a new cluster.
 	LedgerBytes int64
+	// FeatureVersion is that of the cell which has evaluated the cluster, and 0 for a new cluster.
+	FeatureVersion feature.Version
 	// ConfigDigest is that of the configuration which the cluster must keep. It is empty if any cell's will do, as in a
 	// fleet with one configuration.
 	ConfigDigest string
@@ -28,6 +31,8 @@ func CheckEligibility(cluster Cluster, cell api.Cell, load Load) error {
 		return fmt.Errorf("cell %s is %s", cell.Name, cell.State)
 	case load.MissingSecret != "":
 		return fmt.Errorf("cell %s takes no cluster, because %s", cell.Name, load.MissingSecret)
+	case cluster.FeatureVersion > max(load.FeatureVersion, feature.Release020):
+		return fmt.Errorf("cluster %s needs feature version %d, which cell %s lacks: upgrade all its nodes", cluster.Name, cluster.FeatureVersion, cell.Name)
 	case cluster.ConfigDigest != "" && load.ConfigDigest == "":
 		return fmt.Errorf("cell %s runs release 0.2.0 and has its own configuration: upgrade it, or run 'plimsoll config apply --fleet'", cell.Name)
 	case cluster.ConfigDigest != "" && cluster.ConfigDigest != load.ConfigDigest:

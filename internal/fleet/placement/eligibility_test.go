@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
@@ -62,4 +63,11 @@ func TestEachPlannedMoveIsEligibleAfterTheEarlierOnes(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestClusterMovesToNoCellOfALowerFeatureVersion(t *testing.T) {
+	index := cellmap.NewIndex(api.CellMap{Cells: []api.Cell{{Name: "upgraded", Shared: true}, {Name: "old", Shared: true}}, Pins: map[string]string{"eu-*": "old"}})
+	loads := map[string]Load{"upgraded": {FeatureVersion: feature.Release030, LedgerBytes: map[string]int64{"eu-1": 1}}, "old": {}}
+	require.Contains(t, NewBalancer(index, loads, true).BuildPlan().Moves[0].Refusal, "needs feature version 3")
+	require.Equal(t, "old", NewBalancer(index, loads, true).SelectOwner("eu-2", "upgraded"))
 }

@@ -1,5 +1,7 @@
 package placement
 
+import "github.com/to-harbor/plimsoll/internal/base/feature"
+
 // Load is what a cell reports of its clusters, and of its ability to take more.
 type Load struct {
 	// LedgerBytes has a key for each cluster that the cell owns.
@@ -13,6 +15,8 @@ type Load struct {
 	CoreCount  int              `json:"core_count"`
 	// MissingSecret names a node that cannot read a secret of the cell's receivers, and that secret.
 	MissingSecret string `json:"missing_secret,omitempty"`
+	// FeatureVersion is the cell's active one. It is 0 in the reply of release 0.2.0.
+	FeatureVersion feature.Version `json:"feature_version,omitempty"`
 	// ConfigDigest is that of the cell's configuration. It is empty in the reply of release 0.2.0.
 	ConfigDigest string `json:"config_digest,omitempty"`
 }
