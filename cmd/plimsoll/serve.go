@@ -18,11 +18,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/internal/alerting/notify"
-	"github.com/to-harbor/plimsoll/internal/alerting/paging"
 	"github.com/to-harbor/plimsoll/internal/base/codec"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/base/platform/host"
-	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/cell/service"
+	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/raftlog/transport"
 )
 
@@ -73,9 +73,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 		return err
 	}
 	options := flags.node
-	options.StateMachines = endpoint.ListStateMachines()
 	options.Logger = logger
-	options.CellName = flags.api.cell
 	options.OnFailure = fail
 	delivery := notify.NewHTTPTransport(flags.api.secretsDirectory)
 	options.CheckSecrets = delivery.CheckSecrets
@@ -90,26 +88,24 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	if err != nil {
 		return err
 	}
-	environment := wrapPlatform(machine.Platform)
-	member, err := node.Open(environment, options)
+	ownership, pagingLoop := endpoint.serverOptions.Ownership, host.StartLoop()
+	view := fleet.NewView(ownership, endpoint.serverOptions.CellCredentials)
+	served, err := service.Open(wrapPlatform(machine.Platform), service.Options{
+		Node: options, Ownership: ownership, Mover: fleet.NewHostOptions(view), PagingLoop: pagingLoop, Transport: delivery,
+	})
 	if err != nil {
+		pagingLoop.Stop()
 		machine.Stop()
 		return err
 	}
-	pagingLoop := host.StartLoop()
-	pager := paging.Start(paging.Options{
-		NodeName: options.Name, Node: member, Tracker: endpoint.serverOptions.Incidents, Loop: pagingLoop, Clock: environment.Clock,
-		Transport: delivery, AdjustStatus: endpoint.serverOptions.Ownership.AdjustStatus, Logger: logger,
-		Disk: environment.Disk, DataDirectory: options.DataDirectory, MayBeTrialRestore: endpoint.serverOptions.Ownership.IsSilenced,
-		IsDrained: endpoint.serverOptions.Ownership.IsDrained,
-	})
-	member.AdjustStatusMetrics(endpoint.serverOptions.Ownership.AdjustStatus)
-	endpoint.serverOptions.CheckSecrets = delivery.CheckSecrets
+	member, pager := served.Node, served.Paging
+	endpoint.serverOptions.CheckSecrets, endpoint.serverOptions.FleetView = delivery.CheckSecrets, view
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(member.Collector(), pager.Collector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	member.WaitForLoggedVersions(ctx)
-	err = endpoint.Serve(ctx, member, registry)
+	go served.Mover.Run(ctx, logger)
+	err = endpoint.Serve(ctx, served, registry)
 	deliveryContext, finishDelivery := context.WithTimeout(context.Background(), deliveryDrainTimeout)
 	pager.Drain(finishDelivery)
 	if signalContext.Err() == nil {

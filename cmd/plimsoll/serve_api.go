@@ -12,11 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/base/tcp"
-	"github.com/to-harbor/plimsoll/internal/cell/lease"
-	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/cell/server"
+	"github.com/to-harbor/plimsoll/internal/cell/service"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 	"github.com/to-harbor/plimsoll/internal/raftlog/transport"
@@ -53,7 +51,7 @@ func (f *apiFlags) register(command *cobra.Command) {
 
 // apiEndpoint is a bound API listener with the node's credentials.
 type apiEndpoint struct {
-	// serverOptions is complete except for Node and Registry.
+	// serverOptions lacks the registry, and the parts of the service.
 	serverOptions server.Options
 	insecure      bool
 	identity      *security.NodeIdentity
@@ -62,7 +60,7 @@ type apiEndpoint struct {
 
 // open loads the credentials and the cell map and binds the API listener. The caller must close the endpoint.
 func (f *apiFlags) open(logger *slog.Logger) (*apiEndpoint, error) {
-	e := &apiEndpoint{insecure: f.insecure, serverOptions: server.Options{AllowAnyHost: f.insecure, Leases: lease.NewTable(), Incidents: incident.NewTracker(), Logger: logger}}
+	e := &apiEndpoint{insecure: f.insecure, serverOptions: server.Options{AllowAnyHost: f.insecure, Logger: logger}}
 	var err error
 	if e.serverOptions.Ownership, err = f.loadOwnership(); err != nil {
 		return nil, err
@@ -161,17 +159,10 @@ func (e *apiEndpoint) ConfigurePeers(ctx context.Context, options *transport.Opt
 	return nil
 }
 
-// ListStateMachines returns the replicated state that the API needs the node to run.
-func (e *apiEndpoint) ListStateMachines() map[string]node.StateMachine {
-	return map[string]node.StateMachine{
-		fleet.MachineName: e.serverOptions.Ownership, lease.MachineName: e.serverOptions.Leases, incident.MachineName: e.serverOptions.Incidents,
-	}
-}
-
 // Serve answers requests, and reloads the credentials, until ctx ends.
-func (e *apiEndpoint) Serve(ctx context.Context, n server.Node, registry *prometheus.Registry) error {
+func (e *apiEndpoint) Serve(ctx context.Context, served *service.Service, registry *prometheus.Registry) error {
 	options := e.serverOptions
-	options.Node, options.Registry = n, registry
+	options.Node, options.Incidents, options.Leases, options.Mover, options.Registry = served.Node, served.Incidents, served.Leases, served.Mover, registry
 	if e.identity != nil {
 		go e.identity.Watch(ctx, options.Logger)
 		go e.identity.WarnOfExpiry(ctx, options.Logger)

@@ -2,9 +2,13 @@ package fleet
 
 import (
 	"context"
+	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/to-harbor/plimsoll/api"
 )
 
 const moveTimeout = time.Hour
@@ -29,4 +33,20 @@ func NewDetachedExecutor() Executor {
 			return ctx.Err()
 		}
 	}
+}
+
+// NewHostOptions returns the MoverOptions of a real process, without the node and its state machines.
+func NewHostOptions(cells Cells) MoverOptions {
+	return MoverOptions{Cells: cells, Execute: NewDetachedExecutor(), DrawAttemptID: rand.Uint64, CoreCount: runtime.GOMAXPROCS(0), GetTime: time.Now}
+}
+
+// callCells is forEachCell, unless the options require the calls to be in order.
+func (m *Mover) callCells(cells []api.Cell, call func(cell string) error) (results []error) {
+	if !m.options.CallsCellsInOrder {
+		return forEachCell(cells, call)
+	}
+	for _, cell := range cells {
+		results = append(results, call(cell.Name))
+	}
+	return results
 }

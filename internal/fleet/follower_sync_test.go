@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,7 +41,7 @@ func TestFollowerSynchronizesAndWarnsIfTheDirectoryRefusesIt(t *testing.T) {
 		require.NoError(t, applyCommand(ownership, command{Confirmation: &confirmation{Cell: "b", Instance: testInstance, IsRegistered: true}}))
 		ctx, cancel := context.WithTimeout(t.Context(), 2*followerSyncInterval)
 		defer cancel()
-		NewMover(MoverOptions{Node: followerNode{}, Ownership: ownership, Cells: refusingDirectory{}}).Run(ctx, slog.New(slog.DiscardHandler))
+		NewMover(MoverOptions{Node: followerNode{}, Ownership: ownership, Cells: refusingDirectory{}, GetTime: time.Now}).Run(ctx, slog.New(slog.DiscardHandler))
 		warnings := ownership.AdjustStatus(api.Status{Ready: true}).Warnings
 		require.Len(t, warnings, 1)
 		require.Contains(t, warnings[0], "cells add")

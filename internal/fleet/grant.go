@@ -182,7 +182,7 @@ func (m *Mover) ExchangeTerms(ctx context.Context) error {
 // visitReports has no effect outside the directory. There it calls visit for each other cell that has registered.
 func (m *Mover) visitReports(ctx context.Context, visit func(cell string, report Report, err error) error) error {
 	s := m.getState()
-	return errors.Join(forEachCell(s.Cells, func(cell string) error {
+	return errors.Join(m.callCells(s.Cells, func(cell string) error {
 		if cell == m.ownership.cell || s.Instances[cell] == 0 || s.getCellState(cell) == api.CellRemoved {
 			return nil
 		}

@@ -80,6 +80,9 @@ type MoverOptions struct {
 	Execute       Executor
 	DrawAttemptID func() uint64
 	CoreCount     int
+	// GetTime measures durations. CallsCellsInOrder keeps the Mover from starting goroutines.
+	GetTime           func() time.Time
+	CallsCellsInOrder bool
 }
 
 // NewMover returns the mover of the cell of options.Node.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -156,7 +155,7 @@ func (m *Mover) sampleInputRates(ctx context.Context) {
 	for name, info := range local {
 		inputBytes[name] = info.InputBytes
 	}
-	m.inputRates.record(time.Now(), inputBytes)
+	m.inputRates.record(m.options.GetTime(), inputBytes)
 }
 
 // AssignClusters gives an owner to each of clusters that is new and has this cell as its home: the cell of its pin, or else

@@ -4,68 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
-	"sync"
-	"time"
-
-	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
-
-const (
-	// ReconcileInterval is the time between two calls of Mover.Reconcile.
-	ReconcileInterval = 250 * time.Millisecond
-	// TermInterval is the time between two calls of Mover.ExchangeTerms.
-	TermInterval = 500 * time.Millisecond
-	// ResumeInterval is the time between two calls of Mover.ResumeMoves. It outlasts the restart of a target's nodes.
-	ResumeInterval = 5 * time.Second
-)
-
-// Run calls SyncGrant while the node leads its cell, until ctx ends. In a fleet it does so with Reconcile, ResumeMoves,
-// RecoverAlerts and ExchangeTerms too, and samples the input rates.
-func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
-	repeat := func(interval time.Duration, failureMessage string, task func(context.Context) error) {
-		var loggedAt time.Time
-		for ticks := time.Tick(interval); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
-			if !m.node.IsControlLeader() || m.node.IsTrial() {
-				continue
-			}
-			const logInterval = 10 * time.Second
-			if err := task(ctx); err != nil && ctx.Err() == nil && time.Since(loggedAt) >= logInterval {
-				loggedAt = time.Now()
-				logger.Warn(failureMessage, "error", err)
-			}
-		}
-	}
-	var loops sync.WaitGroup
-	defer loops.Wait()
-	loops.Go(func() { repeat(ReconcileInterval, "cannot commit the grant of this instance", m.SyncGrant) })
-	if m.ownership.cell == "" {
-		return
-	}
-	m.ownership.awaitsFirstSync.Store(true)
-	loops.Go(func() {
-		_ = wait.PollUntilContextCancel(ctx, ReconcileInterval, true, func(ctx context.Context) (bool, error) { return m.runFirstSync(ctx) == nil, nil })
-	})
-	loops.Go(func() { repeat(ReconcileInterval, "cannot synchronize with the directory", m.Reconcile) })
-	loops.Go(func() { repeat(ResumeInterval, "cannot finish an interrupted move", m.ResumeMoves) })
-	loops.Go(func() { repeat(ReconcileInterval, "cannot recover the alerts of moved clusters", m.RecoverAlerts) })
-	loops.Go(func() { repeat(TermInterval, "cannot record the terms of other cells", m.ExchangeTerms) })
-	loops.Go(func() { wait.UntilWithContext(ctx, m.sampleInputRates, rateWindow) })
-	loops.Go(func() { wait.UntilWithContext(ctx, m.syncAsFollower, followerSyncInterval) })
-	loops.Go(func() { wait.UntilWithContext(ctx, m.watchConfigs, configComparisonInterval) })
-}
 
 // Reconcile synchronizes this cell with the directory, and then brings its clusters and its configuration in line with
 // its copy. The second part does not depend on the first.

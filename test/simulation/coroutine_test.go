@@ -3,7 +3,9 @@ package simulation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -30,6 +32,12 @@ func startCoroutine(t *testing.T, world *simulated.World, body func(ctx context.
 	started := &coroutine{world: world}
 	resume, stop := iter.Pull(func(yield func(struct{}) bool) {
 		started.yield = yield
+		// iter.Pull would raise a panic again in the caller, without this stack.
+		defer func() {
+			if value := recover(); value != nil {
+				panic(fmt.Sprintf("%v\n%s", value, debug.Stack()))
+			}
+		}()
 		body(context.WithValue(context.Background(), coroutineKey{}, started))
 	})
 	started.resume = resume

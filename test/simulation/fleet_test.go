@@ -3,9 +3,13 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,105 +19,164 @@ import (
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
-	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
+	"github.com/to-harbor/plimsoll/internal/cell/service"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica/replicatest"
 )
 
-var (
-	cellNames = []string{"a", "b"}
-	// In testCellMap, cell a keeps the directory, and each cell is the home of some clusters.
-	testCellMap = api.CellMap{Cells: []api.Cell{{Name: "a", Default: true}, {Name: "b", Default: true}}}
-
-	errRequestLost = errors.New("the request or its reply was lost")
+const (
+	directoryCellName = "a"
+	dataDirectory     = "/data"
+	formationTimeout  = 2 * time.Second
 )
 
-// testFleet is two cells in one world. It implements fleet.Cells without HTTP, except for changes of the cell map.
+var errRequestLost = errors.New("the request or its reply was lost")
+
+// testFleet is several cells in one world. It implements fleet.Cells without HTTP, except for the calls that pass an operator's
+// change to the directory.
 type testFleet struct {
 	fleet.Cells
 	t      *testing.T
 	world  *simulated.World
 	random *rand.Rand
-	cells  map[string]*replicatest.Cell
+	// cellNames lists the keys of cells, which has the instance at each cell's servers.
+	cellNames []string
+	cells     map[string]*replicatest.Cell
+	// options has the node options of each cell, which its replacement keeps.
+	options map[string]node.Options
 	// members holds the latest process of each machine.
 	members map[string]*fleetMember
+	pager   *pager
+	// hasNodeFaults gives each new instance a period of faults.
+	hasNodeFaults bool
 	// lossRate is the probability that a call between cells is lost, and also that its reply is.
 	lossRate float64
 	// isEnded makes the coroutines that are left return.
 	isEnded bool
 }
 
-// fleetMember is a process with what serve adds to a node. It implements fleet.Node for coroutines.
+// fleetMember is a service.Service. It implements fleet.Node for coroutines.
 type fleetMember struct {
 	*process
 	*node.Node
 	ownership *fleet.Ownership
 	incidents *incident.Tracker
 	mover     *fleet.Mover
+	// isReplaced reports that another instance runs at the servers of the member's cell.
+	isReplaced func() bool
 	// isAssigning is set during a call of AssignClusters.
 	isAssigning bool
 }
 
-func startFleet(t *testing.T, world *simulated.World) *testFleet {
-	f := &testFleet{t: t, world: world, random: world.NewRandom(), cells: map[string]*replicatest.Cell{}, members: map[string]*fleetMember{}}
-	for _, cellName := range cellNames {
-		options := drawOptions(f.random)
-		options.DataDirectory, options.InMemoryStores, options.CoreCount = "/data", true, 2
-		options.Logger = replicatest.NewLogger(t, world)
-		f.cells[cellName] = replicatest.NewNamedCell(world, cellName, 3, options.Logger,
-			func(name string, environment platform.Platform, peers map[string]string) replicatest.Node {
-				options.Name, options.Peers = name, peers
-				return f.startMember(cellName, environment, options).process
-			})
-		f.cells[cellName].StartAll()
+func listServers(cell string) []string { return []string{"http://" + cell} }
+
+// buildCellMap returns the file of cell. Cell a keeps the directory, and each of the first two is the home of some clusters.
+func buildCellMap(cell string) (file api.CellMap) {
+	for _, name := range []string{directoryCellName, "b", cell} {
+		if !slices.ContainsFunc(file.Cells, func(listed api.Cell) bool { return listed.Name == name }) {
+			file.Cells = append(file.Cells, api.Cell{Name: name, Servers: listServers(name), Default: true})
+		}
 	}
-	// The operator repeats 'cells init' until it succeeds.
+	return file
+}
+
+func newFleet(t *testing.T, world *simulated.World) *testFleet {
+	return &testFleet{
+		t: t, world: world, random: world.NewRandom(),
+		cells: map[string]*replicatest.Cell{}, options: map[string]node.Options{}, members: map[string]*fleetMember{},
+		pager: &pager{t: t, world: world, logger: replicatest.NewLogger(t, world), seenMessageIDs: map[string]bool{}, openPages: map[string]api.NotificationData{}},
+	}
+}
+
+// startCells starts the cells a and b. The operator repeats 'cells init' until it succeeds.
+func (f *testFleet) startCells() {
+	f.startInstance(directoryCellName, nil)
+	f.startInstance("b", nil)
 	isInitialized := false
 	var initialize func()
 	initialize = func() {
 		if isInitialized || f.isEnded {
 			return
 		}
-		startCoroutine(t, world, func(ctx context.Context) {
-			if f.callCell(ctx, cellNames[0], func(mover *fleet.Mover) error { return mover.InitializeFleet(ctx) }) == nil {
+		startCoroutine(f.t, f.world, func(ctx context.Context) {
+			if f.callCell(ctx, directoryCellName, func(mover *fleet.Mover) error { return mover.InitializeFleet(ctx) }) == nil {
 				isInitialized = true
 			}
 		})
-		world.Schedule(fleet.ReconcileInterval, initialize)
+		f.world.Schedule(fleet.ReconcileInterval, initialize)
 	}
-	world.Schedule(fleet.ReconcileInterval, initialize)
-	return f
+	f.world.Schedule(fleet.ReconcileInterval, initialize)
 }
 
-func (f *testFleet) startMember(cellName string, environment platform.Platform, options node.Options) *fleetMember {
-	member := &fleetMember{ownership: fleet.NewOwnership(cellName, testCellMap), incidents: incident.NewTracker()}
-	options.Logger = options.Logger.With("node", options.Name)
-	leases := lease.NewTable()
-	options.StateMachines = map[string]node.StateMachine{fleet.MachineName: member.ownership, incident.MachineName: member.incidents, lease.MachineName: leases}
-	options.OnFailure = func(err error) { f.t.Fatalf("%s failed at %v: %v", options.Name, f.world.GetElapsed(), err) }
-	var err error
-	member.Node, err = node.Open(environment, options)
-	require.NoError(f.t, err)
-	member.process = &process{Set: member.GetLog(), name: options.Name, node: member.Node, checkedVersions: map[string]int64{}}
-	member.mover = fleet.NewMover(fleet.MoverOptions{
-		Node: member, Ownership: member.ownership, Incidents: member.incidents, Leases: leases, Cells: f, DrawAttemptID: f.random.Uint64, CoreCount: options.CoreCount,
-		Execute: func(ctx context.Context, _ string, steps func(context.Context) error) error { return steps(ctx) },
+// startInstance starts three new machines at the servers of cellName. prepareMachine may be nil.
+func (f *testFleet) startInstance(cellName string, prepareMachine func(*simulated.Machine)) {
+	options, isReplacement := f.options[cellName]
+	prefix := cellName
+	if isReplacement {
+		prefix = fmt.Sprint(cellName, len(f.members), "-")
+	} else {
+		options = drawOptions(f.random)
+		options.DataDirectory, options.InMemoryStores, options.CoreCount = dataDirectory, true, 2
+		options.Logger = replicatest.NewLogger(f.t, f.world)
+		f.cellNames, f.options[cellName] = append(f.cellNames, cellName), options
+	}
+	var instance *replicatest.Cell
+	instance = replicatest.NewNamedCell(f.world, prefix, 3, options.Logger, func(name string, environment platform.Platform, peers map[string]string) replicatest.Node {
+		options.Name, options.Peers = name, peers
+		return f.startMember(cellName, environment, options, func() bool { return f.cells[cellName] != instance }).process
 	})
+	f.cells[cellName] = instance
+	for _, name := range instance.GetMembers() {
+		if prepareMachine != nil {
+			prepareMachine(instance.GetMachine(name))
+		}
+	}
+	instance.StartAll()
+	if f.hasNodeFaults {
+		// A cell that lacks a disk before it has formed waits for an operator.
+		f.world.Schedule(formationTimeout, func() { instance.ScheduleFaults(faultPeriod-formationTimeout, false) })
+	}
+}
+
+func (f *testFleet) startMember(cellName string, environment platform.Platform, options node.Options, isReplaced func() bool) *fleetMember {
+	member := &fleetMember{isReplaced: isReplaced}
+	options.Logger = options.Logger.With("node", options.Name)
+	options.OnFailure = func(err error) { f.t.Fatalf("%s failed at %v: %v", options.Name, f.world.GetElapsed(), err) }
+	served, err := service.Open(environment, service.Options{
+		Node: options, Ownership: fleet.NewOwnership(cellName, buildCellMap(cellName)), PagingLoop: environment.Loop, Transport: pagerLink{f.pager, isReplaced},
+		Mover: fleet.MoverOptions{
+			Cells: f, DrawAttemptID: f.random.Uint64, CoreCount: options.CoreCount, CallsCellsInOrder: true,
+			GetTime: func() time.Time { return simulated.Epoch.Add(f.world.GetElapsed()) },
+			Execute: func(ctx context.Context, _ string, steps func(context.Context) error) error { return steps(ctx) },
+		},
+		AdaptNode: func(opened *node.Node) fleet.Node {
+			member.Node = opened
+			return member
+		},
+	})
+	require.NoError(f.t, err)
+	member.ownership, member.incidents, member.mover = served.Ownership, served.Incidents, served.Mover
+	member.process = &process{Set: member.GetLog(), name: options.Name, node: member.Node, checkedVersions: map[string]int64{}}
 	f.members[options.Name] = member
-	f.repeatOnLeader(member, fleet.ReconcileInterval, member.mover.Reconcile)
-	f.repeatOnLeader(member, fleet.ResumeInterval>>f.random.IntN(5), member.mover.ResumeMoves)
+	for _, task := range member.mover.ListTasks() {
+		if task.Interval == fleet.ResumeInterval {
+			task.Interval >>= f.random.IntN(5)
+		}
+		f.repeatTask(member, task)
+	}
 	return member
 }
 
-// repeatOnLeader stands for Mover.Run, until another process replaces member.
-func (f *testFleet) repeatOnLeader(member *fleetMember, interval time.Duration, task func(context.Context) error) {
+// repeatTask stands for Mover.Run, until another process or another instance replaces member.
+func (f *testFleet) repeatTask(member *fleetMember, task fleet.Task) {
 	startCoroutine(f.t, f.world, func(ctx context.Context) {
-		for f.members[member.name] == member && f.sleep(ctx, interval/2) == nil && f.sleep(ctx, interval/2) == nil {
-			if member.IsControlLeader() {
-				_ = task(ctx)
+		for f.sleep(ctx, task.Interval/2) == nil && f.sleep(ctx, task.Interval/2) == nil && f.members[member.name] == member && !member.isReplaced() {
+			if err := task.Run(ctx); err != nil && task.FailureMessage != "" {
+				f.options[member.ownership.Cell()].Logger.Warn(task.FailureMessage, "node", member.name, "error", err)
 			}
 		}
 	})
@@ -129,6 +192,10 @@ func (f *testFleet) pickMember(cell string) *fleetMember {
 
 // callCell runs call on a random member of cell, which may have died.
 func (f *testFleet) callCell(ctx context.Context, cell string, call func(*fleet.Mover) error) error {
+	return f.callMember(ctx, cell, func(member *fleetMember) error { return call(member.mover) })
+}
+
+func (f *testFleet) callMember(ctx context.Context, cell string, call func(*fleetMember) error) error {
 	err := f.sleep(ctx, simulated.DrawDuration(f.random, 0, time.Second>>f.random.IntN(20)))
 	if err != nil || f.random.Float64() < f.lossRate {
 		return errRequestLost
@@ -137,7 +204,7 @@ func (f *testFleet) callCell(ctx context.Context, cell string, call func(*fleet.
 	if !f.cells[cell].GetMachine(member.name).IsRunning() {
 		return errRequestLost
 	}
-	if err := call(member.mover); err != nil || f.random.Float64() >= f.lossRate {
+	if err := call(member); err != nil || f.random.Float64() >= f.lossRate {
 		return err
 	}
 	return errRequestLost
@@ -145,7 +212,96 @@ func (f *testFleet) callCell(ctx context.Context, cell string, call func(*fleet.
 
 func (f *testFleet) CheckReady(context.Context, string) error { return nil }
 
-func (f *testFleet) ProbeInstances(context.Context, []string) []fleet.InstanceDigests { return nil }
+func (f *testFleet) ProbeInstances(_ context.Context, servers []string) (digests []fleet.InstanceDigests) {
+	for _, server := range servers {
+		digests = append(digests, f.pickMember(strings.TrimPrefix(server, "http://")).ownership.GetInstanceDigests())
+	}
+	return digests
+}
+
+func (f *testFleet) AnnounceServers(ctx context.Context, cell string, announcement fleet.Announcement) error {
+	return f.callCell(ctx, cell, func(mover *fleet.Mover) error { return mover.AcceptAnnouncement(ctx, announcement) })
+}
+
+func (f *testFleet) ProbeServers(ctx context.Context, _ string, servers []string) (fleet.Report, error) {
+	return f.GetReport(ctx, strings.TrimPrefix(servers[0], "http://"), &fleet.Digest{})
+}
+
+func (f *testFleet) ScanAlerts(ctx context.Context, cell string, after uint64, visit func(api.Alert) error) error {
+	var alerts []api.Alert
+	err := f.callMember(ctx, cell, func(member *fleetMember) error {
+		if err := member.ConfirmRead(ctx); err != nil {
+			return err
+		}
+		store, err := member.Verdicts()
+		if err == nil {
+			alerts, err = store.ListAlerts(api.AlertQuery{After: after})
+		}
+		return err
+	})
+	for index := 0; err == nil && index < len(alerts); index++ {
+		err = visit(alerts[index])
+	}
+	return err
+}
+
+func (f *testFleet) ScanClusterAlerts(ctx context.Context, name string, visit func(cell string, alert api.Alert) error) error {
+	var feeds []func() error
+	for _, cell := range f.cellNames {
+		err := f.callMember(ctx, cell, func(member *fleetMember) error {
+			if err := member.ConfirmRead(ctx); err != nil {
+				return err
+			}
+			if member.ownership.AdjustStatus(member.Status()).AwaitsDirectory {
+				return fleet.ErrUnavailable
+			}
+			return f.scanFeed(member, func(raisedIn string, alert api.Alert) error {
+				if alert.Cluster == name {
+					feeds = append(feeds, func() error { return visit(raisedIn, alert) })
+				}
+				return nil
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, visitAlert := range feeds {
+		if err := visitAlert(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scanFeed passes visit the part of the fleet's feed that the cell of member serves: its own alerts and its archives.
+func (f *testFleet) scanFeed(member *fleetMember, visit func(cell string, alert api.Alert) error) error {
+	store, err := member.Verdicts()
+	if err != nil {
+		return err
+	}
+	for _, cell := range member.ownership.Index().CellMap().Cells {
+		var alerts []api.Alert
+		switch {
+		case cell.State != api.CellRemoved && cell.Name == member.ownership.Cell():
+			alerts, err = store.ListAlerts(api.AlertQuery{})
+		case cell.State == api.CellRemoved && store.GetArchivedSeq(cell.Name) > 0:
+			err = store.ScanArchive(cell.Name, 0, api.AlertFilter{}, func(line []byte) error {
+				alerts = append(alerts, api.Alert{})
+				return json.Unmarshal(line, &alerts[len(alerts)-1])
+			})
+		}
+		for index := 0; err == nil && index < len(alerts); index++ {
+			if alerts[index].FirstRaisedIn == "" {
+				err = visit(cell.Name, alerts[index])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 func (f *testFleet) CopyHistory(ctx context.Context, name string, request fleet.HistoryRequest) error {
 	return f.callCell(ctx, request.Move.To, func(mover *fleet.Mover) error { return mover.CopyHistory(ctx, name, request) })
@@ -179,7 +335,7 @@ func (f *testFleet) GetLoad(ctx context.Context, cell string) (load fleet.Load, 
 
 func (f *testFleet) ListLoads(ctx context.Context) map[string]fleet.Load {
 	loads := map[string]fleet.Load{}
-	for _, cell := range cellNames {
+	for _, cell := range f.cellNames {
 		_ = f.callCell(ctx, cell, func(mover *fleet.Mover) error {
 			load, err := mover.GetLoad(ctx)
 			if err == nil {
@@ -262,4 +418,12 @@ func (m *fleetMember) SyncInput(ctx context.Context) error {
 func (m *fleetMember) ListLocalClusters(ctx context.Context) (map[string]pipeline.ClusterInfo, error) {
 	clusters := map[string]pipeline.ClusterInfo{}
 	return clusters, waitForCallback(ctx, func(done func(error)) { m.ListLocalClustersAsync(clusters, done) })
+}
+
+func (m *fleetMember) SyncVerdicts(ctx context.Context) error {
+	return waitForCallback(ctx, m.SyncVerdictsAsync)
+}
+
+func (m *fleetMember) ApplyConfig(ctx context.Context, settings *config.Config, expectedRevision uint64) error {
+	return waitForCallback(ctx, func(done func(error)) { m.ApplyConfigAsync(settings, expectedRevision, done) })
 }

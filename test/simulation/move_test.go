@@ -43,7 +43,10 @@ func (r *moveRun) sendActions() {
 			r.pendingCount++
 			// A batch that is held back leaves a gap, which then moves with its cluster.
 			r.world.Schedule(simulated.DrawDuration(r.random, 0, 2*time.Second>>r.random.IntN(20)), func() {
-				r.sendBatch(batch, func() { r.pendingCount-- })
+				r.sendBatch(batch, func() {
+					r.pendingCount--
+					r.source.acknowledged = append(r.source.acknowledged, batch)
+				})
 			})
 		}
 	}
@@ -83,7 +86,7 @@ func (r *moveRun) sendBatch(batch []action.Action, done func()) {
 	var send func()
 	send = func() {
 		if !isAcknowledged {
-			for _, cell := range cellNames {
+			for _, cell := range r.cellNames {
 				offer(r.pickMember(cell))
 			}
 			r.world.Schedule(hedgeDelay, send)
@@ -110,7 +113,7 @@ func (r *moveRun) startMove(request api.MoveRequest) {
 	startCoroutine(r.t, r.world, func(ctx context.Context) {
 		for isDone := false; !isDone; {
 			var move api.Move
-			err := r.callCell(ctx, simulated.Pick(r.random, cellNames), func(mover *fleet.Mover) (err error) {
+			err := r.callCell(ctx, simulated.Pick(r.random, r.cellNames), func(mover *fleet.Mover) (err error) {
 				return writeAtCurrentRevision(func(expectedRevision uint64) (err error) {
 					move, err = mover.MoveCluster(ctx, request, expectedRevision)
 					return err
@@ -125,7 +128,7 @@ func (r *moveRun) startMove(request api.MoveRequest) {
 
 // startCancellation asks each cell once to cancel the move of the cluster name.
 func (r *moveRun) startCancellation(name string) {
-	for _, cell := range cellNames {
+	for _, cell := range r.cellNames {
 		startCoroutine(r.t, r.world, func(ctx context.Context) {
 			_ = r.callCell(ctx, cell, func(mover *fleet.Mover) error {
 				return writeAtCurrentRevision(func(expectedRevision uint64) error {
@@ -142,7 +145,7 @@ func (r *moveRun) startCancellation(name string) {
 func (r *moveRun) checkOwners() {
 	for _, generated := range r.source.fleet.Clusters {
 		ownerCount := 0
-		for _, cell := range cellNames {
+		for _, cell := range r.cellNames {
 			isOwner := true
 			for _, name := range r.cells[cell].GetMembers() {
 				_, err := r.members[name].ownership.CheckClusters([]string{generated.Name})
@@ -159,6 +162,9 @@ func (r *moveRun) checkOwners() {
 
 // checkMember runs before every callback of member.
 func (r *moveRun) checkMember(member *fleetMember) {
+	if member.isReplaced() {
+		return
+	}
 	store, _ := member.Verdicts()
 	for _, status := range member.ownership.AdjustStatus(member.Status()).Clusters {
 		h := r.source.histories[status.Cluster]
@@ -177,7 +183,7 @@ func (r *moveRun) checkMember(member *fleetMember) {
 // isComplete reports whether every member is ready, and has checked each cluster that it lists to its end.
 func (r *moveRun) isComplete() bool {
 	listedCount := 0
-	for _, cell := range cellNames {
+	for _, cell := range r.cellNames {
 		for _, name := range r.cells[cell].GetMembers() {
 			status := r.members[name].ownership.AdjustStatus(r.members[name].Status())
 			isIncomplete := func(listed api.ClusterStatus) bool {
@@ -192,17 +198,12 @@ func (r *moveRun) isComplete() bool {
 	return r.pendingCount == 0 && r.source.isDrained() && listedCount == 3*len(r.source.histories)
 }
 
-// checkFinalState requires the true verdicts at each cluster's owner, its open incidents there alone, and each alert in
-// the feed of exactly one cell.
-func (r *moveRun) checkFinalState(memberIndex int) {
-	var alerts []api.Alert
-	for _, cell := range cellNames {
+// checkOwnedClusters requires the true verdicts at each cluster's owner, and its open incidents there alone.
+func (r *moveRun) checkOwnedClusters(memberIndex int) {
+	for _, cell := range r.cellNames {
 		member := r.members[r.cells[cell].GetMembers()[memberIndex]]
 		store, err := member.Verdicts()
 		require.NoError(r.t, err, member.name)
-		cellAlerts, err := store.ListAlerts(api.AlertQuery{})
-		require.NoError(r.t, err)
-		alerts = append(alerts, cellAlerts...)
 		for _, generated := range r.source.fleet.Clusters {
 			if member.ownership.CheckRead(generated.Name) != nil {
 				require.Empty(r.t, member.incidents.List(api.IncidentFilter{Cluster: generated.Name}, false), "incidents on %s", member.name)
@@ -214,32 +215,66 @@ func (r *moveRun) checkFinalState(memberIndex int) {
 			}), "verdicts of %s on %s", generated.Name, member.name)
 		}
 	}
+}
+
+// checkFeeds requires each alert in the feed of exactly one cell.
+func (r *moveRun) checkFeeds(memberIndex int) {
+	var alerts []api.Alert
+	for _, cell := range r.cellNames {
+		store, err := r.members[r.cells[cell].GetMembers()[memberIndex]].Verdicts()
+		require.NoError(r.t, err)
+		cellAlerts, err := store.ListAlerts(api.AlertQuery{})
+		require.NoError(r.t, err)
+		alerts = append(alerts, cellAlerts...)
+	}
 	slices.SortStableFunc(alerts, func(a, b api.Alert) int { return int(a.Version - b.Version) })
 	require.NotEmpty(r.t, alerts)
 	require.NoError(r.t, r.source.fleet.CompareAlerts(alerts).Err())
 }
 
-func runRandomMoves(t *testing.T, seed uint64) uint64 {
-	world := simulated.NewWorld(seed)
-	r := &moveRun{testFleet: startFleet(t, world)}
-	defer func() { r.isEnded = true }()
-	r.source = newSource(&cell{t: t, world: world, random: world.NewRandom()})
-	r.checker = &checker{t: t, world: world, source: r.source, random: world.NewRandom()}
-	world.BeforeCallback = func(name string) { r.checkMember(r.members[name]) }
+// startSources sends the actions of generator, and starts the checks that run throughout.
+func (r *moveRun) startSources(generator *source) {
+	r.source = generator
+	r.checker = &checker{t: r.t, world: r.world, source: r.source, random: r.world.NewRandom()}
+	r.world.BeforeCallback = func(name string) { r.checkMember(r.members[name]) }
 	r.sendActions()
 	r.checkOwners()
 	for _, generated := range r.source.fleet.Clusters {
 		r.sendHeartbeats(generated)
 	}
+}
+
+// waitUntilComplete ends the loss of calls and the new actions.
+func (r *moveRun) waitUntilComplete() {
+	r.lossRate, r.isStopping = 0, true
+	for deadline := r.world.GetElapsed() + 2*time.Minute; !r.isComplete(); r.world.RunFor(pollInterval) {
+		if r.world.GetElapsed() < deadline {
+			continue
+		}
+		for _, cell := range r.cellNames {
+			member := r.pickMember(cell)
+			r.t.Logf("%sstatus: %+v", r.cells[cell].DescribeNodes(), member.ownership.AdjustStatus(member.Status()))
+		}
+		require.FailNow(r.t, "no progress", "%d pending requests", r.pendingCount)
+	}
+	r.world.RunFor(freshnessLimit)
+}
+
+func runRandomMoves(t *testing.T, seed uint64) uint64 {
+	world := simulated.NewWorld(seed)
+	r := &moveRun{testFleet: newFleet(t, world)}
+	defer func() { r.isEnded = true }()
+	r.startCells()
+	r.startSources(newSource(&cell{t: t, world: world, random: world.NewRandom()}))
 	for delay := time.Second; delay < faultPeriod; delay += simulated.DrawDuration(r.random, 0, time.Second) {
-		request := api.MoveRequest{Cluster: simulated.Pick(r.random, r.source.fleet.Clusters).Name, To: simulated.Pick(r.random, cellNames)}
+		request := api.MoveRequest{Cluster: simulated.Pick(r.random, r.source.fleet.Clusters).Name, To: simulated.Pick(r.random, r.cellNames)}
 		world.Schedule(delay, func() { r.startMove(request) })
 		if r.random.IntN(2) == 0 {
 			world.Schedule(delay+simulated.DrawDuration(r.random, 0, 2*time.Second), func() { r.startCancellation(request.Cluster) })
 		}
 	}
 	// Every fourth seed has no fault of a node, and so finishes many more moves.
-	for _, name := range cellNames {
+	for _, name := range r.cellNames {
 		if seed%4 != 0 {
 			r.cells[name].ScheduleFaults(faultPeriod, false)
 		}
@@ -247,14 +282,11 @@ func runRandomMoves(t *testing.T, seed uint64) uint64 {
 	r.lossRate = simulated.Pick(r.random, []float64{0, 0.05, 0.15})
 	world.RunFor(faultPeriod + simulated.MaxFaultDuration)
 
-	r.lossRate, r.isStopping = 0, true
-	for deadline := world.GetElapsed() + 2*time.Minute; !r.isComplete(); world.RunFor(pollInterval) {
-		require.Less(t, world.GetElapsed(), deadline, "no progress with %d pending requests:\n%s%s", r.pendingCount, r.cells["a"].DescribeNodes(), r.cells["b"].DescribeNodes())
-	}
-	world.RunFor(freshnessLimit)
+	r.waitUntilComplete()
 	require.Positive(t, r.moveCount)
 	for memberIndex := range 3 {
-		r.checkFinalState(memberIndex)
+		r.checkOwnedClusters(memberIndex)
+		r.checkFeeds(memberIndex)
 	}
 	return world.GetDigest()
 }

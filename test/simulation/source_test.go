@@ -57,12 +57,15 @@ type acknowledgement struct {
 	time    time.Duration
 }
 
-func newSource(c *cell) *source {
+func newSource(c *cell) *source { return newSourceWith(c, func(*simulator.Config) {}) }
+
+func newSourceWith(c *cell, editConfig func(*simulator.Config)) *source {
 	seed := c.random.Uint64()
 	config, err := simulator.NewConfig([]simulator.Preset{simulator.PresetTiny, simulator.PresetTinyGPUCloud}[seed%2])
 	require.NoError(c.t, err)
 	config.Seed, config.SnapshotRate = seed, 0.001
 	config.LossRate = simulated.Pick(c.random, []float64{0, 0.002})
+	editConfig(&config)
 	fleet, err := simulator.NewFleet(config)
 	require.NoError(c.t, err)
 	options := simulator.DeliveryOptions{Jitter: 20 * time.Millisecond, DuplicateRate: 0.05}

@@ -21,13 +21,29 @@ func (n *Node) WriteBackup(ctx context.Context, output io.Writer) error {
 	if err := n.ConfirmRead(ctx); err != nil {
 		return err
 	}
-	if err := n.CheckHistory(); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var source *checkpoint.Checkpoint
-	err := n.runOperation(ctx, func(done func(error)) {
+	err := waitForCallback(ctx, func(done func(error)) {
+		n.TakeBackupAsync(ctx, func(written *checkpoint.Checkpoint, err error) {
+			source = written
+			done(err)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return n.WriteArchive(output, source)
+}
+
+// TakeBackupAsync passes done the checkpoint of a backup, which is kept until ctx ends.
+func (n *Node) TakeBackupAsync(ctx context.Context, done func(*checkpoint.Checkpoint, error)) {
+	if err := n.CheckHistory(); err != nil {
+		done(nil, err)
+		return
+	}
+	var source *checkpoint.Checkpoint
+	n.startOperation(func(done func(error)) {
 		n.checkpointer.takeBackup(func(written *checkpoint.Checkpoint, err error) {
 			source = written
 			if err == nil && written.IsPartial() {
@@ -38,10 +54,11 @@ func (n *Node) WriteBackup(ctx context.Context, output io.Writer) error {
 			}
 			done(err)
 		})
-	})
-	if err != nil {
-		return err
-	}
+	}, func(err error) { done(source, err) })
+}
+
+// WriteArchive writes source, which is from TakeBackupAsync, to output.
+func (n *Node) WriteArchive(output io.Writer, source *checkpoint.Checkpoint) (err error) {
 	// The reader cannot be told why an archive ends early, so damage is sought before the first byte too.
 	if err = n.checkpoints.Verify(source); err == nil {
 		err = n.checkpoints.WriteArchive(output, source)

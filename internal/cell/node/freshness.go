@@ -52,8 +52,11 @@ func (n *Node) SyncInputAsync(done func(error)) {
 
 // SyncVerdicts waits until the node has published the results for all that was acknowledged before the call.
 func (n *Node) SyncVerdicts(ctx context.Context) error {
-	return waitForCallback(ctx, func(done func(error)) { n.syncResults(n.listGroups(), "", done) })
+	return waitForCallback(ctx, n.SyncVerdictsAsync)
 }
+
+// SyncVerdictsAsync is SyncVerdicts with a callback.
+func (n *Node) SyncVerdictsAsync(done func(error)) { n.syncResults(n.listGroups(), "", done) }
 
 // SyncCluster is SyncVerdicts for the cluster name alone, which has no epoch suffix.
 func (n *Node) SyncCluster(ctx context.Context, name string) error {

@@ -13,11 +13,6 @@ import (
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
 
-// runReconciler keeps the cell of a fleet in step with the directory until ctx ends.
-func (s *Server) runReconciler(ctx context.Context) {
-	s.mover.Run(ctx, s.options.Logger)
-}
-
 // admitClusters is Ownership.CheckClusters after the new clusters have been assigned.
 func (s *Server) admitClusters(ctx context.Context, clusters []string) (*cellmap.Index, error) {
 	index, err := s.options.Ownership.CheckClusters(clusters)

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"runtime"
@@ -71,6 +70,9 @@ type Options struct {
 	CheckSecrets func(*config.Config) error
 	// Incidents must be the state machine that Node runs.
 	Incidents *incident.Tracker
+	// Mover and FleetView are those of the service. If they are nil, the server makes its own.
+	Mover     *fleet.Mover
+	FleetView *fleet.View
 	// Registry gets the server's metrics and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -112,15 +114,18 @@ func New(options Options) *Server {
 		node:               options.Node,
 		pacer:              batchPacer{targetRate: batchRatePerCore * float64(runtime.GOMAXPROCS(0))},
 		mux:                http.NewServeMux(),
-		fleetView:          fleet.NewView(options.Ownership, options.CellCredentials),
+		fleetView:          options.FleetView,
+		mover:              options.Mover,
 		encodingSlots:      semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)*3/8))),
 		decompressionSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxDecompressions))),
 		querySlots:         semaphore.NewWeighted(maxConcurrentQueries),
 	}
-	s.mover = fleet.NewMover(fleet.MoverOptions{
-		Node: options.Node, Ownership: options.Ownership, Incidents: options.Incidents, Leases: options.Leases,
-		Cells: s.fleetView, Execute: fleet.NewDetachedExecutor(), DrawAttemptID: rand.Uint64, CoreCount: runtime.GOMAXPROCS(0),
-	})
+	if s.mover == nil {
+		s.fleetView = fleet.NewView(options.Ownership, options.CellCredentials)
+		moverOptions := fleet.NewHostOptions(s.fleetView)
+		moverOptions.Node, moverOptions.Ownership, moverOptions.Incidents, moverOptions.Leases = options.Node, options.Ownership, options.Incidents, options.Leases
+		s.mover = fleet.NewMover(moverOptions)
+	}
 	s.assignments = fleet.NewAssignmentQueue(s.mover)
 	s.registerMetrics()
 	for _, route := range s.listRoutes() {
@@ -139,7 +144,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          newConnectionLog(s.options.Logger),
 	}
-	go s.runReconciler(ctx)
 	go s.watchLimits(ctx)
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- httpServer.Serve(listener) }()

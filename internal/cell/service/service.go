@@ -1,0 +1,62 @@
+// Package service assembles a node with its state machines, its part in a fleet and its paging. Production and the
+// simulation differ only in the Options that they pass.
+package service
+
+import (
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/alerting/notify"
+	"github.com/to-harbor/plimsoll/internal/alerting/paging"
+	"github.com/to-harbor/plimsoll/internal/base/platform"
+	"github.com/to-harbor/plimsoll/internal/cell/lease"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+)
+
+// Options has everything that a Service waits for or draws. Only AdaptNode is optional.
+type Options struct {
+	// Node lacks StateMachines and CellName, which Open sets.
+	Node      node.Options
+	Ownership *fleet.Ownership
+	// Mover lacks the node and its state machines, which Open sets.
+	Mover fleet.MoverOptions
+	// AdaptNode replaces the blocking methods of the node, for a Mover that runs in virtual time.
+	AdaptNode func(*node.Node) fleet.Node
+	// PagingLoop and Transport are as in paging.Options.
+	PagingLoop platform.Loop
+	Transport  notify.Transport
+}
+
+// Service is one process of a cell, without its HTTP API. Its owner runs Mover.ListTasks.
+type Service struct {
+	Node      *node.Node
+	Ownership *fleet.Ownership
+	Incidents *incident.Tracker
+	Leases    *lease.Table
+	Mover     *fleet.Mover
+	Paging    *paging.Service
+}
+
+// Open starts the node and its paging.
+func Open(environment platform.Platform, options Options) (_ *Service, err error) {
+	s := &Service{Ownership: options.Ownership, Incidents: incident.NewTracker(), Leases: lease.NewTable()}
+	options.Node.CellName = s.Ownership.Cell()
+	options.Node.StateMachines = map[string]node.StateMachine{fleet.MachineName: s.Ownership, incident.MachineName: s.Incidents, lease.MachineName: s.Leases}
+	if s.Node, err = node.Open(environment, options.Node); err != nil {
+		return nil, err
+	}
+	s.Node.AdjustStatusMetrics(s.Ownership.AdjustStatus)
+
+	options.Mover.Node, options.Mover.Ownership, options.Mover.Incidents, options.Mover.Leases = s.Node, s.Ownership, s.Incidents, s.Leases
+	if options.AdaptNode != nil {
+		options.Mover.Node = options.AdaptNode(s.Node)
+	}
+	s.Mover = fleet.NewMover(options.Mover)
+	s.Mover.RequireFirstSync()
+
+	s.Paging = paging.Start(paging.Options{
+		NodeName: options.Node.Name, Node: s.Node, Tracker: s.Incidents, Loop: options.PagingLoop, Clock: environment.Clock,
+		Transport: options.Transport, AdjustStatus: s.Ownership.AdjustStatus, Logger: options.Node.Logger,
+		Disk: environment.Disk, DataDirectory: options.Node.DataDirectory, MayBeTrialRestore: s.Ownership.IsSilenced, IsDrained: s.Ownership.IsDrained,
+	})
+	return s, nil
+}
