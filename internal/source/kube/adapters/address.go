@@ -89,6 +89,7 @@ func adaptAddresses(c *Context, pod *corev1.Pod) {
 }
 
 func adaptAttachments(c *Context, pod *corev1.Pod) {
+	releaseAttachments(c, pod)
 	annotation := pod.Annotations[networkStatusAnnotation]
 	if annotation == "" || !holdsAddresses(pod) {
 		return
@@ -124,8 +125,8 @@ func adaptAttachments(c *Context, pod *corev1.Pod) {
 	if addresses.Len()+functions.Len() > 0 {
 		addWritableAnnotationGap(c, "secondary addresses and SR-IOV functions", networkStatusAnnotation)
 	}
-	emitHolds(c, pod, "secondary-addresses", action.FamilyAddress, addresses)
-	emitHolds(c, pod, "virtual-functions", action.FamilyVirtualFunction, functions)
+	emitAttachmentHolds(c, pod, secondaryAddressPurpose, action.FamilyAddress, addresses)
+	emitAttachmentHolds(c, pod, virtualFunctionPurpose, action.FamilyVirtualFunction, functions)
 }
 
 // emitHolds emits exclusive holds that end with the deletion of the pod's Node, whose range another node may then get.

@@ -26,6 +26,7 @@ var startedClaims = newRetainedTextIndex("claims of started pods")
 type claimState struct {
 	uid                 string
 	exists, isAllocated bool
+	creationSeconds     int64
 }
 
 func init() {
@@ -33,7 +34,7 @@ func init() {
 }
 
 func adaptClaim(c *Context, claim *resourcev1.ResourceClaim) {
-	claimStates.Publish(c, FormatKey(claim.Namespace, claim.Name), claimState{string(claim.UID), true, claim.Status.Allocation != nil})
+	claimStates.Publish(c, FormatKey(claim.Namespace, claim.Name), claimState{string(claim.UID), true, claim.Status.Allocation != nil, claim.CreationTimestamp.Unix()})
 	publishClaimUsers(c, claim)
 	if claim.Status.Allocation == nil || !areDevicesReadable(c) {
 		return
@@ -119,11 +120,34 @@ func resolveClaim(c *Context, pod *corev1.Pod, name string) claimState {
 	if !isAdmitted(pod) || isWaitingForClaims(pod) {
 		return claim
 	}
+	key := FormatKey(string(pod.UID), name)
+	if keepsCharges(c) && claim.uid != "" && !claim.exists {
+		// Unless it is published, the value is in the history, and so outlasts a creation that no agent observes.
+		first, _ := startedClaims.Get(c, key)
+		return claimState{uid: cmp.Or(first, claim.uid)}
+	}
+	if keepsCharges(c) && isCreatedAfterStart(c, pod, name, claim) {
+		if first, _ := startedClaims.Get(c, key); first != claim.uid {
+			claim = claimState{}
+		}
+	}
 	id := cmp.Or(claim.uid, FormatKey(pod.Namespace, name))
-	if first := keepFirstValue(c, startedClaims, FormatKey(string(pod.UID), name), id); first != id {
+	if first := keepFirstValue(c, startedClaims, key, id); first != id {
 		return claimState{uid: first}
 	}
 	return claim
+}
+
+// isCreatedAfterStart reports whether claim shows by itself that it only has the name of the one that pod started with.
+// The kubelet's clock may be wrong, but it starts no pod that a claim is not reserved for.
+func isCreatedAfterStart(c *Context, pod *corev1.Pod, name string, claim claimState) bool {
+	startedEarlier := func(status corev1.ContainerStatus) bool {
+		running := status.State.Running
+		return running != nil && !running.StartedAt.IsZero() && running.StartedAt.Unix() < claim.creationSeconds
+	}
+	return claim.exists && claim.creationSeconds > pod.CreationTimestamp.Unix() &&
+		(slices.ContainsFunc(pod.Status.ContainerStatuses, startedEarlier) || slices.ContainsFunc(pod.Status.InitContainerStatuses, startedEarlier)) &&
+		!slices.ContainsFunc(podClaims.List(c, FormatKey(pod.Namespace, string(pod.UID))), func(own podClaim) bool { return own.name == name })
 }
 
 // identifyUnallocatedClaim returns the ID under which pod lists the claim name. A claim that is created after the binding

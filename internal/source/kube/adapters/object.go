@@ -73,6 +73,9 @@ func TrimObject(object commit.Object) commit.Object {
 	if hasResizeManager(pod) {
 		trimmed.ManagedFields[0].Subresource = resizeSubresource
 	}
+	if _, isAnnotated := pod.Annotations[networkStatusAnnotation]; isAnnotated && isNetworkStatusReported(pod) {
+		trimmed.ManagedFields = append(trimmed.ManagedFields, metav1.ManagedFieldsEntry{Subresource: statusSubresource, FieldsV1: metav1.NewFieldsV1("{" + networkStatusField + "{}}")})
+	}
 	if _, isApplied := pod.Annotations[corev1.LastAppliedConfigAnnotation]; isApplied {
 		trimmed.Annotations = maps.Clone(pod.Annotations)
 		delete(trimmed.Annotations, corev1.LastAppliedConfigAnnotation)

@@ -1,0 +1,70 @@
+package adapters
+
+import (
+	"bytes"
+	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/sets"
+
+	"github.com/to-harbor/plimsoll/action"
+)
+
+// This file keeps the holds that a tenant removes from networkStatusAnnotation. Multus itself rewrites that annotation for each
+// new sandbox, but through the status subresource, which tenants cannot write.
+
+const (
+	attachmentDefinitions = "network-attachment-definitions.k8s.cni.cncf.io"
+	// networksAnnotation is where a pod requests its secondary networks.
+	networksAnnotation = "k8s.v1.cni.cncf.io/networks"
+	statusSubresource  = "status"
+	// networkStatusField is the key of networkStatusAnnotation in managedFields.
+	networkStatusField = `"f:` + networkStatusAnnotation + `":`
+
+	secondaryAddressPurpose = "secondary-addresses"
+	virtualFunctionPurpose  = "virtual-functions"
+)
+
+// isNetworkStatusReported reports whether the status subresource last wrote the networkStatusAnnotation of pod.
+func isNetworkStatusReported(pod *corev1.Pod) bool {
+	return slices.ContainsFunc(pod.ManagedFields, func(entry metav1.ManagedFieldsEntry) bool {
+		return entry.Subresource == statusSubresource && entry.FieldsV1 != nil && bytes.Contains(entry.FieldsV1.GetRawBytes(), []byte(networkStatusField))
+	})
+}
+
+// releaseAttachments frees the secondary addresses and functions of a bound pod that no longer has any.
+func releaseAttachments(c *Context, pod *corev1.Pod) {
+	annotation, isAnnotated := pod.Annotations[networkStatusAnnotation]
+	if !keepsCharges(c) || pod.Spec.NodeName == "" || pod.Spec.HostNetwork || !isAnnotated && !establishedDefinitions.Has(c, attachmentDefinitions) {
+		return
+	}
+	isCleared := (annotation == "" || annotation == "[]") && isNetworkStatusReported(pod)
+	if isCleared || !holdsAddresses(pod) || !isOnCurrentNode(c, pod) {
+		emitRelease(c, pod, secondaryAddressPurpose)
+		emitRelease(c, pod, virtualFunctionPurpose)
+	}
+}
+
+// emitAttachmentHolds is emitHolds for what networkStatusAnnotation lists.
+func emitAttachmentHolds(c *Context, pod *corev1.Pod, purpose string, family action.Family, counters sets.Set[string]) {
+	// The addresses of a virtual machine belong to none of its pods.
+	if owner := metav1.GetControllerOfNoCopy(pod); !keepsCharges(c) || owner != nil && isVirtualMachine(owner) {
+		emitHolds(c, pod, purpose, family, counters)
+		return
+	}
+	// Most pods have only the default network, and need no empty holder.
+	_, hasNetworks := pod.Annotations[networksAnnotation]
+	if counters.Len() == 0 && !hasNetworks || !isOnCurrentNode(c, pod) {
+		return
+	}
+	holder := newPodHolder(pod, purpose)
+	holder.Pod = string(pod.UID)
+	for _, counter := range sets.List(counters) {
+		holder.Charges = append(holder.Charges, action.Charge{Family: family, Counter: counter})
+	}
+	if !isNetworkStatusReported(pod) {
+		holder.Record = hashRecord(sets.List(counters))
+	}
+	contributeHolds(c, holder)
+}
