@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"maps"
+	"math/big"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -41,6 +42,16 @@ func (l *Ledger) keepCharges(former, added *holder, formerRecord string, done *e
 	}
 }
 
+func (l *Ledger) sumUnconfirmedCharges(key accountKey) *big.Int {
+	sum := new(big.Int)
+	for id, current := range l.holders {
+		if current.isUnconfirmed {
+			sum.Add(sum, big.NewInt(l.findUndrawnAmount(id, key)))
+		}
+	}
+	return sum
+}
+
 func (l *Ledger) deletePodHolders(pod string, done *effects) {
 	for id, current := range l.holders {
 		if current.pod == pod {
@@ -52,7 +63,11 @@ func (l *Ledger) deletePodHolders(pod string, done *effects) {
 // removeUnlistedHolder removes what a snapshot does not keep of a holder. isVisible is false if a coverage gap hides its families.
 func (l *Ledger) removeUnlistedHolder(id string, isVisible bool, done *effects) {
 	kept := *l.holders[id]
-	if kept.pod != "" && l.pods[kept.pod] != nil || kept.pod == "" && (!isVisible || slices.Contains(done.omittedSources, kept.source)) {
+	if kept.pod == "" && slices.Contains(done.omittedSources, kept.source) {
+		kept.isUnconfirmed, l.holders[id] = true, &kept
+		return
+	}
+	if kept.pod != "" && l.pods[kept.pod] != nil || kept.pod == "" && !isVisible {
 		return
 	}
 	kept.isExclusive, kept.amounts = maps.Clone(kept.isExclusive), maps.Clone(kept.amounts)

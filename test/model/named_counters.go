@@ -42,6 +42,7 @@ func (k accountKey) getSubject() api.Subject {
 type holder struct {
 	name                         string
 	namespace, tenant, drawsFrom string
+	isUnconfirmed                bool
 	pod, record, source          string
 	amounts                      map[accountKey]int64
 	// isExclusive has each counter that the holder charges, and whether it has a hold there that is not shared.
@@ -378,6 +379,8 @@ func (c *comparison) evaluateNamedCounters() {
 		}
 		switch rule := familyRules[key.family]; {
 		case used.Cmp(limit) <= 0:
+		case c.raisedAccounts[key] && used.Cmp(new(big.Int).Add(limit, c.sumUnconfirmedCharges(key))) <= 0:
+			c.addUncheckedIf(true, Condition{rule, key.getSubject()})
 		case c.raisedAccounts[key]:
 			c.broken[rule] = true
 		case c.replacedCounters[key.namedKey]:

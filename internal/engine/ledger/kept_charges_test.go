@@ -82,3 +82,16 @@ func TestUnhealthyDeviceKeepsItsLimitAndTakesNoHolder(t *testing.T) {
 	s.requireSafe(`"delete_charges":{"holder":"h2"}`, sharedCard)
 	require.Empty(t, s.Findings())
 }
+
+// The reservation may have ended, which makes the second share safe, or may still hold its part of the card.
+func TestExcessBesideAHolderOfAnOmittedSourceIsUnchecked(t *testing.T) {
+	reservation := formatCardShare("reservation", 60, `,"source":"reservations"`)
+	for findingCount, listed := range [][]string{nil, {reservation}} {
+		s := newScript(t)
+		s.requireChecked(sharedCard, reservation, `"snapshot":{"objects":[{`+sharedCard+`}],"omitted_sources":["reservations"]}`)
+		s.requireUnchecked(formatCardShare("h1", 60, ""), api.RuleCounterOvercommit, "unconfirmed-holders")
+		s.requireRules(formatCardShare("h2", 60, ""), api.RuleCounterOvercommit)
+		s.requireSafe(formatSnapshot(append(listed, sharedCard, formatCardShare("h1", 60, ""))...))
+		require.Len(t, s.Findings(), findingCount)
+	}
+}

@@ -12,6 +12,7 @@ var _ = register(Rule{
 		IsCaused: CounterView.IsRaised,
 		// Lowering a limit below its use is routine.
 		IsExpected:          isAlways[CounterView],
+		FindUncertainty:     findHolderUncertainty,
 		SnapshotUncertainty: unorderedLimit,
 		InSnapshots:         SnapshotAsUsual,
 		Describe:            newCounterDescriber("over its limit"),

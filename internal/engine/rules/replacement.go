@@ -22,6 +22,8 @@ var (
 // findOvercommitUncertainty is the FindUncertainty of a counter that is over its limit.
 func findOvercommitUncertainty(c CounterView) Uncertainty {
 	switch isFound := c.IsReplaced() && !c.IsRaised(); {
+	case findHolderUncertainty(c) != 0:
+		return unconfirmedHolders
 	case isFound && c.HasZeroLimit():
 		return awaitedLimit
 	case isFound:

@@ -22,6 +22,9 @@ func (PlainCounter) IsAdmitted() bool { return false }
 // IsReplaced implements CounterView.
 func (PlainCounter) IsReplaced() bool { return false }
 
+// IsExcessUnconfirmed implements CounterView.
+func (PlainCounter) IsExcessUnconfirmed() bool { return false }
+
 // IsExcessStale implements CounterView.
 func (PlainCounter) IsExcessStale() bool { return false }
 

@@ -48,3 +48,6 @@ func (v *view) IsFirstLimit() bool {
 }
 
 func (v *view) IsRaiseUnconfirmed() bool { return false }
+
+// IsExcessUnconfirmed is false, because only the holders of named counters have a source.
+func (*view) IsExcessUnconfirmed() bool { return false }

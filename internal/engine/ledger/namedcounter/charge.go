@@ -16,6 +16,9 @@ func (s *Set) addCharges(record handle, added *holder) {
 		s.podHolders.Add(added.pod, record)
 		s.podHolderCount++
 	}
+	if added.isUnconfirmed {
+		s.unconfirmedCount++
+	}
 	source := s.readSource(added)
 	for index := range added.charges {
 		charge := &added.charges[index]
@@ -46,6 +49,9 @@ func (s *Set) removeCharges(record handle, removed *holder) {
 	if removed.pod != "" {
 		s.podHolders.Remove(removed.pod, record)
 		s.podHolderCount--
+	}
+	if removed.isUnconfirmed {
+		s.unconfirmedCount--
 	}
 	source := s.readSource(removed)
 	for index := range removed.charges {

@@ -49,7 +49,9 @@ type Set struct {
 	// podHolders lists, by pod, the podHolderCount holders that end with one.
 	podHolders     records.Multimap
 	podHolderCount int
-	volumeTree     volumeTree
+	// unconfirmedCount is the number of holders with isUnconfirmed.
+	unconfirmedCount int
+	volumeTree       volumeTree
 	// tenantIndexes is a cache, which CountBytes leaves out.
 	tenantIndexes map[handle]tenantIndex
 

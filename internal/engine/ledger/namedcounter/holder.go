@@ -110,7 +110,7 @@ func (s *Set) encodeHolder(h *holder) string {
 		}
 	}
 	if h.provenance != (provenance{}) {
-		writer.WriteStrings(h.pod, h.record, h.source)
+		writer.WriteStrings(h.pod, h.record, h.source).WriteFlag(h.isUnconfirmed)
 	}
 	return writer.String()
 }
@@ -134,7 +134,7 @@ func (b *holderBuffer) decode(id, value string) error {
 		b.charges = append(b.charges, charge)
 	}
 	if reader.HasFields() {
-		b.provenance = provenance{reader.ReadString(), reader.ReadString(), reader.ReadString()}
+		b.provenance = provenance{reader.ReadString(), reader.ReadString(), reader.ReadString(), reader.ReadFlag()}
 	}
 	return reader.Finish()
 }
@@ -153,7 +153,7 @@ func (s *Set) readHolder(record handle, buffer *holderBuffer) *holder {
 func (s *Set) PutCharges(body *action.PutCharges, stamp batch.Stamp) {
 	after := holder{
 		id: body.Holder, namespace: body.Namespace, name: body.Name, drawsFrom: body.DrawsFrom,
-		provenance: provenance{body.Pod, body.Record, body.Source}, stamp: stamp, charges: normalizeCharges(body.Charges),
+		provenance: provenance{pod: body.Pod, record: body.Record, source: body.Source}, stamp: stamp, charges: normalizeCharges(body.Charges),
 	}
 	for index := range body.Charges {
 		s.MarkListed(body.Charges[index].Family)

@@ -6,14 +6,20 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // This file decides what stays charged although the source does not state it. Only an observed release or the holder's end
 // lowers a charge.
 
-// provenance says where the charges of a holder come from. Its fields are those of action.PutCharges.
-type provenance struct{ pod, record, source string }
+// provenance says where the charges of a holder come from.
+type provenance struct {
+	// These are the fields of action.PutCharges.
+	pod, record, source string
+	// isUnconfirmed reports that a snapshot has omitted source, and nothing has stated the holder since.
+	isUnconfirmed bool
+}
 
 // keepCharges adds to stated, the new state of a holder, what it must not lose of stored.
 func (s *Set) keepCharges(stored, stated *holder, formerRecord string) {
@@ -110,6 +116,12 @@ func (s *Set) RemoveUnlistedHolders(isPodLive func(pod string) bool) {
 			}
 			continue
 		}
+		if s.omittedSources[unlisted.source] && !unlisted.isUnconfirmed {
+			marked := *unlisted
+			marked.isUnconfirmed = true
+			s.replaceHolder(record, unlisted, &marked)
+			continue
+		}
 		if s.omittedSources[unlisted.source] || !isCovered {
 			continue
 		}
@@ -121,6 +133,22 @@ func (s *Set) RemoveUnlistedHolders(isPodLive func(pod string) bool) {
 			s.replaceHolder(record, unlisted, &reduced)
 		}
 	}
+}
+
+// IsExcessUnconfirmed visits every direct holder, but only while the ledger has an unconfirmed one.
+func (v *accountView) IsExcessUnconfirmed() bool {
+	s := v.set
+	if s.unconfirmedCount == 0 {
+		return false
+	}
+	key, unconfirmed := action.Charge{Family: v.GetFamily(), Counter: s.getName(v.target)}, uint128.Value{}
+	for record := range s.holderLinks.All(v.getCounter().holders) {
+		if examined := s.readHolder(record, &s.related); examined.isUnconfirmed {
+			amount := action.Amount{Name: v.resource, Value: examined.getAmount(&key, v.resource)}
+			unconfirmed = unconfirmed.Add(s.getUndrawnAmount(examined.id, &key, amount))
+		}
+	}
+	return v.IsOverLimit() && !v.used.Exceeds(v.limit.Add(unconfirmed))
 }
 
 // ListUnlistedCounters returns the deletions of the definitions whose end the current snapshot shows by omitting them.
