@@ -14,6 +14,8 @@ const (
 const (
 	// NestedVolumes makes a volume conflict with the volumes whose path it contains.
 	NestedVolumes Gate = Release030
+	// InlineVolumes makes the agent state the network storage that a pod mounts without a PersistentVolume.
+	InlineVolumes Gate = Release030
 	// ProvisionalPools lets a provisional pool keep the devices of its missing parts in a snapshot, and the dedication that it had
 	// before its deletion.
 	ProvisionalPools Gate = Release030

@@ -16,9 +16,7 @@ import (
 
 const (
 	attachmentDefinitions = "network-attachment-definitions.k8s.cni.cncf.io"
-	// networksAnnotation is where a pod requests its secondary networks.
-	networksAnnotation = "k8s.v1.cni.cncf.io/networks"
-	statusSubresource  = "status"
+	statusSubresource     = "status"
 	// networkStatusField is the key of networkStatusAnnotation in managedFields.
 	networkStatusField = `"f:` + networkStatusAnnotation + `":`
 

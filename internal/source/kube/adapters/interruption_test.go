@@ -140,15 +140,22 @@ func (r *historyRun) applyAction(next action.Action) (broken []api.Rule, isUnche
 	}
 	for _, alert := range output.Alerts {
 		broken = alert.Rules
-		r.addReports(alert.Evidence)
+		r.addReports(alert.Evidence, alert.OmittedEvidence)
 	}
 	for _, activation := range output.Activations {
-		r.addReports(activation.Evidence)
+		r.addReports(activation.Evidence, activation.OmittedEvidence)
 	}
 	return broken, len(output.Unchecked) > 0
 }
 
-func (r *historyRun) addReports(evidence []api.Evidence) {
+func (r *historyRun) addReports(evidence []api.Evidence, omitted []api.OmittedEvidence) {
+	for _, summary := range omitted {
+		// A report names only the first subjects of a rule, and pages for the others together.
+		findings, _ := r.Ledger.ListFindings(ledger.FindingQuery{Rule: summary.Rule})
+		for _, finding := range findings {
+			r.reported[finding.Condition] = true
+		}
+	}
 	for _, item := range evidence {
 		r.reported[item.Condition] = true
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -51,7 +52,11 @@ func adaptNamespace(c *Context, namespace *corev1.Namespace) {
 
 func describeTenancyGaps(c *Context) {
 	c.AddGap("a Kubernetes commit does not record the tenant that requested it", api.RuleCrossTenantWrite)
-	c.AddGap("no rule checks RoleBindings in a system namespace, or network storage that a pod mounts without a PersistentVolume")
+	if c.Options.FeatureVersion.Has(feature.InlineVolumes) {
+		c.AddGap("no rule checks RoleBindings in a system namespace, or storage that a pod mounts without a PersistentVolume, except for NFS, iSCSI, FC and some cloud disks")
+	} else {
+		c.AddGap("no rule checks RoleBindings in a system namespace, or network storage that a pod mounts without a PersistentVolume")
+	}
 	if !tenantNamespaces.Has(c, "") {
 		c.AddGap(fmt.Sprintf("no namespace has a tenant label (%s), so no isolation rule applies; see --tenant-label", strings.Join(c.Options.TenantLabels, ", ")))
 	}

@@ -82,19 +82,23 @@ func TrimObject(object commit.Object) commit.Object {
 	}
 	trimmed.Spec.Tolerations, trimmed.Spec.TopologySpreadConstraints = nil, nil
 	trimmed.Spec.Volumes = slices.DeleteFunc(slices.Clone(pod.Spec.Volumes), func(volume corev1.Volume) bool {
-		return volume.HostPath == nil && volume.PersistentVolumeClaim == nil
+		return volume.HostPath == nil && volume.PersistentVolumeClaim == nil && !isInlineStorage(volume)
 	})
-	trimmed.Spec.InitContainers, trimmed.Spec.Containers = trimContainers(pod.Spec.InitContainers), trimContainers(pod.Spec.Containers)
+	keepsMounts := slices.ContainsFunc(trimmed.Spec.Volumes, isInlineStorage)
+	trimmed.Spec.InitContainers, trimmed.Spec.Containers = trimContainers(pod.Spec.InitContainers, keepsMounts), trimContainers(pod.Spec.Containers, keepsMounts)
 	trimmed.Status.InitContainerStatuses, trimmed.Status.ContainerStatuses = trimStatuses(pod.Status.InitContainerStatuses), trimStatuses(pod.Status.ContainerStatuses)
 	return &trimmed
 }
 
-func trimContainers(containers []corev1.Container) (trimmed []corev1.Container) {
+func trimContainers(containers []corev1.Container, keepsMounts bool) (trimmed []corev1.Container) {
 	for _, container := range containers {
 		trimmed = append(trimmed, corev1.Container{
 			Name: container.Name, Resources: container.Resources, Ports: container.Ports,
 			RestartPolicy: container.RestartPolicy, SecurityContext: container.SecurityContext,
 		})
+		if keepsMounts {
+			trimmed[len(trimmed)-1].VolumeMounts = container.VolumeMounts
+		}
 	}
 	return trimmed
 }
