@@ -20,3 +20,5 @@ the storm for each other one.
 
 **Cost.** Every alert is compressed and written twice, and alerts take up to 1.5 times the limit before compression; the speed was not measured. The store has
 a new table. A reader without the filter `cluster` still gets 410. Alerts of release 0.1.0 have no copies, and a drained cell's archive has only its feed.
+
+What remained is taken up in [what-clear-leaves-out.md](what-clear-leaves-out.md).

@@ -15,3 +15,5 @@ The status was `current`, and the window from 1 to 9 read `clear`.
 A cell that replays a log of an earlier commit with such a heartbeat computes a fault that the stored result lacks.
 
 **Remaining.** A heartbeat that arrives after the chain has passed its version is not checked. Nor are those between the lowest 4,095 and the highest.
+
+What remained is taken up in [requests-and-their-history.md](requests-and-their-history.md).

@@ -18,3 +18,5 @@
 - If the agent restarts within 80 s, the write is lost without a note.
 
 **A failed attempt** continued the reports of liveness while a write was held. A third tester (a model) showed that `status --exit-code` was then 0 with a write unchecked for 140 s. It was undone.
+
+What remained is taken up in [outages-outside-the-log.md](outages-outside-the-log.md).

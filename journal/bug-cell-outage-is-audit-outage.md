@@ -11,3 +11,5 @@ If the cell waits for that statement from every replica that it knows, it still 
 the cell was down, and agents write nothing to Kubernetes. So the cell gets the same reports with and without a loss, and it keeps the note that writers *may* be unknown.
 
 **Test.** The expected failure `TestOpenBugOutageOfTheCellIsAnAuditOutage` in `internal/alerting/incident`.
+
+What remained is taken up in [outages-outside-the-log.md](outages-outside-the-log.md).

@@ -9,3 +9,5 @@
 **Fix.** None. No rule can tell the two apart, and requiring `time` would leave every source of release 0.1.0 that omits it `unchecked`. Counting only the second heartbeat after a silence would narrow it, and was not tried.
 
 **Test.** `TestOpenBugs` in `internal/engine/cluster`, an expected failure.
+
+What remained is taken up in [requests-and-their-history.md](requests-and-their-history.md).

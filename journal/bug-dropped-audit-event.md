@@ -9,3 +9,5 @@ The commits cannot fill the hole: they name no user, and the agent follows few k
 which names no event and which the agent cannot read from each server behind one address. No verdict depends on this stream.
 
 **Test.** The expected failure `TestOpenBugDroppedEventIsNotNoticed` in `internal/source/kube/audit`.
+
+What remained is taken up in [outages-outside-the-log.md](outages-outside-the-log.md).

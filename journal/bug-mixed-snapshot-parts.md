@@ -12,3 +12,5 @@ A second upload whose other parts complete the first before any repeated part ar
 **Test.** `TestPartsOfTwoUploadsAreNotEvaluated`.
 
 **Cost.** The source must send another snapshot.
+
+What remained is taken up in [requests-and-their-history.md](requests-and-their-history.md).

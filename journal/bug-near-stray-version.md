@@ -9,3 +9,5 @@
 **Fix.** Retraction by a heartbeat or by distance covers the other cases. Retracting every such action was not tried: a real loss would then have no lost window.
 
 **Test.** `TestOpenBugs` in `internal/engine/cluster`, an expected failure.
+
+What remained is taken up in [requests-and-their-history.md](requests-and-their-history.md).

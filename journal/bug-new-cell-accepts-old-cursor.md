@@ -21,3 +21,5 @@ An upgrade from 0.1.0 is not affected, so no migration was written.
 **Still open:** a reader that sends `after` without a generation (`cursor_without_generation_skips_alerts.py`). Its request is the same
 whether the cursor is lost or valid, and a restored cell does not know how far the lost feed went. Two options were considered and not
 built: refusing such requests stops every client of release 0.1.0 at its first reconnection, and a jump in `seq` breaks the promise of no gaps.
+
+What remained is taken up in [requests-and-their-history.md](requests-and-their-history.md).

@@ -7,3 +7,5 @@
   the entry for its age would also discard an acknowledged one. A second, confirming entry has the same problem itself. No code was changed.
 - **What holds.** The operation is ordered before every later entry, so the first list that a node with quorum returns shows whether it applied.
 - **Test.** `TestOpenBugOperationCommitsAfterALossOfQuorum` is the expected failure.
+
+What remained is taken up in [requests-and-their-history.md](requests-and-their-history.md).

@@ -14,3 +14,5 @@
 
 **Still open.** The sender keeps one start, in memory, so a restart or a further outage drops it. An Alertmanager gets only the end. A fix would store each acceptance in the file of outages,
 and was not tried. `TestOpenBugOnlyTheLastRefusedOutageIsPaged` is the expected failure.
+
+What remained is taken up in [outages-outside-the-log.md](outages-outside-the-log.md).

@@ -7,3 +7,5 @@
 - **Test.** `TestRemovedMemberReportsNoLostQuorum`, and `TestNodeThatHasYetToApplyItsAdditionReportsALostQuorum` for the opposite case.
 - **Cost.** None.
 - **Remaining.** A node that misses its removal, or is started again, still pages. So does the last node of a drained cell that is stopped node by node. No code was tried for those.
+
+What remained is taken up in [outages-outside-the-log.md](outages-outside-the-log.md).

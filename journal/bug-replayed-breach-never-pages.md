@@ -20,3 +20,5 @@ Their watch events differed only in UIDs, revisions and a common shift of the ti
 A fix needs another record of time, such as the writes of a Lease. That was not tried.
 
 **Test.** `replayed_breach_never_pages.py` in `test/knownbugs`, an expected failure.
+
+What remained is taken up in [replayed-breaches.md](replayed-breaches.md).
