@@ -28,6 +28,9 @@ A delayed one has the bytes of a fresh one, but a running source sends another a
 first 500 ms do not count. That costs such a source one second. A heartbeat with a new version still counts at once, because scripts send their actions and a single heartbeat.
 For that case the two histories stay equal.
 
+The first version timed those 500 ms on the cluster's clock, which is the highest time so far. A seed of the simulated moves stepped the cell's time back by two hours, so that clock stood still
+and no heartbeat counted again. It now uses each heartbeat's time of arrival.
+
 Four tests of the node sent one heartbeat without a time after a silence, and now set it.
 
 ## A heartbeat that arrives after its version was skipped

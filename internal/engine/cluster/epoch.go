@@ -58,7 +58,7 @@ func (c *Cluster) addGroup(group *Group, heartbeatTime int64, outcome *Outcome) 
 		c.Identity = strings.Clone(group.identity)
 	}
 	if c.hasFeature(feature.ConfirmedHeartbeats) {
-		e.Heartbeats.recordInput(c.state.Clock.UnixMilli(), e.Reported.Highest)
+		e.Heartbeats.recordInput(c.state.Clock.UnixMilli(), heartbeatTime, e.Reported.Highest)
 	}
 	e.Heartbeats.sampleEnd(c.state.Clock.UnixMilli(), e.Reported.End)
 	hasValidHeartbeat := group.hasHeartbeat && e.Heartbeats.acceptGroup(group, heartbeatTime)

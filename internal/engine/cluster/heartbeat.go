@@ -1,6 +1,9 @@
 package cluster
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // maxHeartbeatDelay, in milliseconds, is twice the timeout with which a source sends a heartbeat.
 const maxHeartbeatDelay = 2000
@@ -32,17 +35,18 @@ type heartbeatFilter struct {
 	SilentVersion int64 `json:"silent_version,omitempty"`
 }
 
-// recordInput must precede sampleEnd.
-func (f *heartbeatFilter) recordInput(now, highestVersion int64) {
+// recordInput must precede sampleEnd. receivedAt is 0 for an input without a heartbeat.
+func (f *heartbeatFilter) recordInput(now, receivedAt, highestVersion int64) {
 	if f.LastInputAt != 0 && now-f.LastInputAt >= minSilence {
-		f.SilenceEnd, f.SilentVersion = now, highestVersion
+		f.SilenceEnd, f.SilentVersion = cmp.Or(receivedAt, now), highestVersion
 	}
 }
 
 // mayBeDelayed reports whether a heartbeat without a time can be a copy from before the source fell silent. A source
-// that is running sends another, which counts.
-func (f *heartbeatFilter) mayBeDelayed(version int64) bool {
-	return f.SilenceEnd != 0 && f.LastInputAt-f.SilenceEnd < maxBurstDuration && version <= f.SilentVersion
+// that is running sends another, which counts. The cluster's clock cannot time that: it stops while the cell's time is
+// behind an earlier value.
+func (f *heartbeatFilter) mayBeDelayed(version, receivedAt int64) bool {
+	return f.SilenceEnd != 0 && isWithin(receivedAt, f.SilenceEnd, maxBurstDuration) && version <= f.SilentVersion
 }
 
 // sampleEnd takes the end of the chain before each input of the epoch.
@@ -63,7 +67,7 @@ func (f *heartbeatFilter) acceptGroup(group *Group, receivedAt int64) (isAccepte
 	}
 	for _, arrival := range group.arrivals {
 		if added := arrival.GetAction(); added.IsHeartbeat() && added.Version >= f.MinVersion {
-			isTimely := !f.mayBeDelayed(added.Version)
+			isTimely := !f.mayBeDelayed(added.Version, receivedAt)
 			if added.Time != 0 {
 				isTimely = f.acceptOffset(receivedAt-added.Time/int64(time.Millisecond), receivedAt)
 			}

@@ -94,3 +94,10 @@ func TestLateHeartbeatOfASkippedVersionIsAFault(t *testing.T) {
 	c.requireWindow(1, 9, api.WindowUnchecked)
 	require.True(t, c.getState().NeedsSnapshot)
 }
+
+func TestHeartbeatsWithoutTimeCountAfterTheCellsTimeHasSteppedBack(t *testing.T) {
+	c := newTestCluster(t, cluster.Options{})
+	require.True(t, c.deliverHeartbeat(newHeartbeat("a", 0), 0))
+	require.False(t, c.deliverHeartbeat(newHeartbeat("a", 0), 7200))
+	require.True(t, c.deliverHeartbeat(newHeartbeat("a", 0), 2))
+}
