@@ -17,7 +17,7 @@ const retryInterval = time.Second
 var errStopped = errors.New("stopped before an unused version")
 
 // follower reads the source and appends the action chain to its outbox. Until promote is called, it only continues the
-// chain that another agent has started, with that agent's mapping.
+// chain that another agent has started, with that agent's mapping if it can.
 type follower struct {
 	options   Options
 	outbox    *outbox
@@ -105,7 +105,7 @@ func (f *follower) run(ctx context.Context) error {
 
 func (f *follower) followSource(ctx context.Context) error {
 	if !f.isHolder() && f.cursor.Fingerprint == 0 {
-		return f.requireLease(ctx, obstacleHistory)
+		return f.waitForSnapshotPermission(ctx, obstacleHistory)
 	}
 	connection, err := f.options.Source.Connect(ctx)
 	f.isSourceUnreachable.Store(err != nil)

@@ -98,7 +98,7 @@ func (m *Monitor) NewHandler() http.Handler {
 	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		switch active := m.outbox.Load(); {
-		case time.Since(time.Unix(0, m.cellContactTime.Load())) > readinessTimeout:
+		case m.getCellSilence() > readinessTimeout:
 			http.Error(w, "the cell does not answer requests for the lease", http.StatusServiceUnavailable)
 		case active != nil && time.Since(active.getDeliveredProgress().completeAt) > readinessTimeout:
 			http.Error(w, "the agent is behind its cluster", http.StatusServiceUnavailable)
@@ -109,6 +109,11 @@ func (m *Monitor) NewHandler() http.Handler {
 		}
 	})
 	return mux
+}
+
+// getCellSilence returns the time since the cell last answered a request for the lease.
+func (m *Monitor) getCellSilence() time.Duration {
+	return time.Since(time.Unix(0, m.cellContactTime.Load()))
 }
 
 // formatNote returns the api.Lease.Note of the agent.

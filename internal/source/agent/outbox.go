@@ -201,7 +201,7 @@ func (o *outbox) discardFirstChunk() {
 	o.changed.Broadcast()
 }
 
-// resetDelivery makes every chunk undelivered. Only the holder of the lease decides on a snapshot, so it
+// resetDelivery makes every chunk undelivered. The next holder of the lease may use the version of a snapshot, so it
 // drops the first one and all that follows it. No follower may be running.
 func (o *outbox) resetDelivery() {
 	o.mutex.Lock()
@@ -263,8 +263,15 @@ func (o *outbox) alignWithCursor(stored cursor) standing {
 	}
 	// The last chunk must end, or no cursor would ever pass it. While the holder is stuck, it grows.
 	o.isLastSealed = o.isLastSealed || len(o.chunks) == 1 && stored.Revision > o.base.Revision
-	for len(o.chunks) > 0 && o.chunks[0].getLastRevision() <= stored.Revision {
+	for len(o.chunks) > 0 && !o.chunks[0].isSnapshot && o.chunks[0].getLastRevision() <= stored.Revision {
 		o.discardFirstChunk()
+	}
+	if len(o.chunks) > 0 && o.chunks[0].isSnapshot {
+		// The standby has started the next epoch, which would repeat the commits that the holder has sent since.
+		if stored.Version > o.chunks[0].cursor.Revision {
+			return standingDiverged
+		}
+		return standingAhead
 	}
 	head := o.getHead()
 	if !o.hasAdditions || head.Revision < stored.Revision {

@@ -3,12 +3,16 @@ package agent
 import (
 	"context"
 	"errors"
+	"time"
 )
+
+// outageTimeout is the time without an answer of the cell after which a standby changes its mapping by itself.
+const outageTimeout = 10 * time.Second
 
 // errPromoted makes a follower that has waited for the lease examine the source again.
 var errPromoted = errors.New("the agent has taken the lease")
 
-// obstacle is the reason for which the follower of a standby cannot go on. Each takes a snapshot, which only the holder may decide.
+// obstacle is the reason for which the follower of a standby cannot go on. Each takes a snapshot.
 type obstacle string
 
 const (
@@ -42,21 +46,26 @@ func (f *follower) isHolder() bool {
 	return f.isPromoted
 }
 
-// requireLease returns nil if the follower may append a snapshot. Otherwise it reports cause, blocks until that changes, and
-// returns errPromoted.
-func (f *follower) requireLease(ctx context.Context, cause obstacle) error {
+// waitForSnapshotPermission returns nil if the follower may append a snapshot. A standby reports cause and blocks. It gets
+// errPromoted once it holds the lease.
+func (f *follower) waitForSnapshotPermission(ctx context.Context, cause obstacle) error {
 	if f.isPromoted {
 		return nil
 	}
 	f.obstacle.Store(&cause)
 	defer f.obstacle.Store(nil)
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case f.formerVersions = <-f.promotion:
-		f.isPromoted = true
-		return errPromoted
+	// The store's history can end before the outage does. A snapshot in the next epoch is valid whatever the holder has sent.
+	for cause != obstacleMapping || f.options.Monitor.getCellSilence() < outageTimeout {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case f.formerVersions = <-f.promotion:
+			f.isPromoted = true
+			return errPromoted
+		case <-time.After(retryInterval):
+		}
 	}
+	return nil
 }
 
 // getObstacle may be called by any goroutine.

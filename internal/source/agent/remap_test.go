@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"k8s.io/apimachinery/pkg/watch"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -160,5 +161,23 @@ func TestSuccessorFinishesSnapshotOfKilledAgent(t *testing.T) {
 		revision := f.commitOvercommit()
 		f.startAgent()
 		require.Equal(t, []int64{revision}, f.requireCurrent(testCluster, 1, 0).listAlertVersions())
+	})
+}
+
+func TestChangedMappingsDoNotUseUpEpochs(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		lastEpoch := fmt.Sprint(testCluster, "@", maxRemapEpoch)
+		_, err := f.leases.SwapLease(t.Context(), f, testCluster, api.Lease{Cursor: fmt.Sprintf(`{"cluster":%q}`, lastEpoch)})
+		require.NoError(t, err)
+		killed := f.startAgent()
+		f.commitObjects(kubetest.NewNode("node", "8"))
+		windowCount := len(f.requireCurrent(lastEpoch, 1, 0).LostWindows)
+		killed.isDisconnected.Store(true)
+		f.store.SetScope(scopeWithoutPolicies)
+		f.commitObjects(kubetest.NewNode("lost", "8"))
+		f.startAgent()
+		time.Sleep(convergenceTime)
+		f.commitObjects(kubetest.NewNode("later", "8"))
+		require.Len(t, f.requireCurrent(lastEpoch, 2, 0).LostWindows, windowCount+1)
 	})
 }

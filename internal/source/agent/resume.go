@@ -13,7 +13,11 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
-const revisionPollInterval = 250 * time.Millisecond
+const (
+	revisionPollInterval = 250 * time.Millisecond
+	// maxRemapEpoch is the last epoch that a changed mapping starts. A cell accepts at least 64, and restores need the rest.
+	maxRemapEpoch = 32
+)
 
 var errUnusedVersion = errors.New("the version after the last action is unused")
 
@@ -45,13 +49,13 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 	if isMappingChanged {
 		cause = obstacleMapping
 	}
-	if err := f.requireLease(ctx, cause); err != nil {
+	if err := f.waitForSnapshotPermission(ctx, cause); err != nil {
 		return nil, err
 	}
 	f.isLoadingSnapshot.Store(true)
 	if isMappingChanged {
 		state, err := f.remapState(ctx, connection)
-		if !errors.Is(err, stream.ErrHistoryLost) {
+		if !errors.Is(err, stream.ErrHistoryLost) || !f.isPromoted {
 			return state, err
 		}
 		f.options.Logger.Warn("cannot resume", "cause", err)
@@ -139,6 +143,10 @@ func (f *follower) remapState(ctx context.Context, connection stream.Connection)
 	if err != nil {
 		return nil, err
 	}
+	if _, epoch := action.SplitEpoch(f.cursor.Cluster); !isUnused && epoch >= maxRemapEpoch {
+		f.needsLostWindow = true
+		return nil, fmt.Errorf("%w: the mapping has changed in epoch %d, and no version is unused", stream.ErrHistoryLost, epoch)
+	}
 	if !isUnused {
 		// A former holder may have sent actions after its last renewal, and their alerts must not be repeated.
 		revision = max(f.cursor.Revision, f.evaluatedVersion)
@@ -158,7 +166,7 @@ func (f *follower) remapState(ctx context.Context, connection stream.Connection)
 // isNextVersionUnused reports whether a snapshot can have the version after the cursor's. It cannot if another agent may
 // have sent that version, or if its commit changes the mapped state: a snapshot is evaluated by fewer rules than that action.
 func (f *follower) isNextVersionUnused(ctx context.Context, connection stream.Connection) (bool, error) {
-	if f.cursor.Revision < f.foreignVersion {
+	if !f.isPromoted || f.cursor.Revision < f.foreignVersion {
 		return false, nil
 	}
 	if _, err := f.waitForUnusedRevision(ctx); err != nil || f.cursor.Revision > f.cursor.Version {
@@ -188,7 +196,7 @@ func (f *follower) appendMappedSnapshot(ctx context.Context, connection stream.C
 
 // abandonChain starts the next epoch, because the store reuses its versions.
 func (f *follower) abandonChain(ctx context.Context, evidence string) error {
-	err := f.requireLease(ctx, obstacleHistory)
+	err := f.waitForSnapshotPermission(ctx, obstacleHistory)
 	if err == nil {
 		f.startEpoch("the store was restored or replaced: " + evidence)
 	}

@@ -271,3 +271,32 @@ func TestRandomFaultsOfAgentsLoseNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyBuffersThroughOutageAfterPermissionIsRevoked(t *testing.T) {
+	for _, isHolderFirst := range []bool{false, true} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			holder, standby := f.startAgentPair()
+			holder.isDisconnected.Store(true)
+			standby.isDisconnected.Store(true)
+			expectedAlerts := []int64{f.commitOvercommit()}
+			f.store.SetScope(scopeWithoutPolicies)
+			for range 30 {
+				time.Sleep(5 * time.Second)
+				expectedAlerts = append(expectedAlerts, f.commitOvercommit())
+			}
+			time.Sleep(time.Second)
+			f.store.CompactHistory()
+			holder.isDisconnected.Store(!isHolderFirst)
+			time.Sleep(time.Second)
+			standby.isDisconnected.Store(false)
+			time.Sleep(convergenceTime)
+			holder.isDisconnected.Store(true)
+			expectedAlerts = append(expectedAlerts, f.commitOvercommit())
+			time.Sleep(convergenceTime)
+			first, second := f.getRecord(testCluster), f.getRecord(testCluster+"@2")
+			require.Equal(t, expectedAlerts, append(first.listAlertVersions(), second.listAlertVersions()...))
+			require.Equal(t, isHolderFirst, second.snapshotCount == 0)
+			require.Empty(t, append(first.SourceFaults, second.SourceFaults...))
+		})
+	}
+}
