@@ -65,7 +65,7 @@ func sendProbe(address, path string) error {
 	return nil
 }
 
-// overcommitRun keeps over-committing a node and repairing it at once, so that no snapshot can show a violation.
+// overcommitRun keeps over-committing nodes and repairing each at once, so that no snapshot can show a violation.
 type overcommitRun struct {
 	*environment
 	cluster       string
@@ -78,7 +78,6 @@ type overcommitRun struct {
 // startOvercommits needs a running agent of cluster.
 func (e *environment) startOvercommits(cluster string) *overcommitRun {
 	r := &overcommitRun{environment: e, cluster: cluster, stop: make(chan struct{}), done: make(chan struct{})}
-	e.CreateObjects(newReservedNode("small"))
 	r.firstRevision = e.waitUntilCurrent(cluster)
 	go func() {
 		defer close(r.done)
@@ -102,10 +101,15 @@ func (e *environment) startOvercommits(cluster string) *overcommitRun {
 func (r *overcommitRun) overcommitNode() error {
 	ctx, pods := r.t.Context(), r.Client.CoreV1().Pods("acme")
 	pod := kubetest.NewPod("acme", fmt.Sprintf("fault-%05d", len(r.podNames)), "9")
+	// With a node and an actor of its own, each violation opens an incident, and none joins a storm.
+	pod.Spec.SchedulerName = pod.Name
+	if _, err := r.Client.CoreV1().Nodes().Create(ctx, newReservedNode(pod.Name), metav1.CreateOptions{}); err != nil {
+		return err
+	}
 	if _, err := pods.Create(ctx, pod, metav1.CreateOptions{}); err != nil {
 		return err
 	}
-	binding := &corev1.Binding{ObjectMeta: pod.ObjectMeta, Target: corev1.ObjectReference{Kind: "Node", Name: "small"}}
+	binding := &corev1.Binding{ObjectMeta: pod.ObjectMeta, Target: corev1.ObjectReference{Kind: "Node", Name: pod.Name}}
 	if err := pods.Bind(ctx, binding, metav1.CreateOptions{}); err != nil {
 		return err
 	}
@@ -122,7 +126,7 @@ func (r *overcommitRun) requireEveryAlert() []api.Alert {
 	alerts := r.listAlerts(r.cluster)
 	var alertedNames []string
 	for _, alert := range alerts {
-		alertedNames = append(alertedNames, violationName.FindString(fmt.Sprint(alert.Evidence)))
+		alertedNames = append(alertedNames, violationName.FindString(alert.Summary))
 	}
 	require.NotEmpty(r.t, r.podNames)
 	require.Equal(r.t, r.podNames, alertedNames)

@@ -3,30 +3,43 @@
 package kubernetes
 
 import (
+	"encoding/base64"
+	"encoding/json"
 	"flag"
+	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
+const signingKeyName = "signing-key"
+
 var faultCountFlag = flag.Int("faults", 10, "`number` of faults of each kind in BenchmarkTakeover")
 
-// BenchmarkTakeover reports the time from each commit to its alert on the feed, with the default source, while one kind of
+// BenchmarkTakeover reports the time from each commit to its page at a webhook, with the default source, while one kind of
 // fault is repeated. It also counts the takeovers, of which the faults of the cell's leader must cause none.
 func BenchmarkTakeover(b *testing.B) {
 	for _, name := range []string{"none", "kill", "pause", "drain", "leader-kill", "leader-pause"} {
 		b.Run(name, func(b *testing.B) {
-			e := startEnvironment(b, controlplane.Options{})
+			e := startControlPlane(b, controlplane.Options{})
+			keyPath := harness.WriteFile(b, signingKeyName, "whsec_"+base64.StdEncoding.EncodeToString(make([]byte, 32)))
+			e.cell, _ = harness.StartCell(b, localcell.Options{Arguments: []string{"--secrets-dir=" + filepath.Dir(keyPath)}})
+			e.connectToCell(e.cell.ClientOptions())
 			agents := []probedAgent{e.startReadyAgent(harness.Binary, apiServerCluster), e.startReadyAgent(harness.Binary, apiServerCluster)}
-			commitTimes, alertTimes := e.recordCommitTimes("/registry/pods/"), e.recordAlertTimes(b.Context(), apiServerCluster)
+			commitTimes, pageTimes := e.recordCommitTimes("/registry/pods/"), e.recordPageTimes()
 			r := e.startOvercommits(apiServerCluster)
 			for range *faultCountFlag {
 				// The fault must not keep its phase to the renewals and the bookmarks.
@@ -39,10 +52,10 @@ func BenchmarkTakeover(b *testing.B) {
 			}
 			var latencies []time.Duration
 			for _, alert := range r.requireEveryAlert() {
-				latencies = append(latencies, waitForTime(b, alertTimes, alert.ID).Sub(waitForTime(b, commitTimes, alert.Version)))
+				latencies = append(latencies, waitForTime(b, pageTimes, alert.ID).Sub(waitForTime(b, commitTimes, alert.Version)))
 			}
-			reportLatencies(b, "alert", latencies)
-			b.ReportMetric(float64(len(latencies)), "alerts")
+			reportLatencies(b, "page", latencies)
+			b.ReportMetric(float64(len(latencies)), "pages")
 			takeoverCount := -1 // The first holder takes a free lease.
 			for _, agent := range agents {
 				takeoverCount += strings.Count(agent.ReadLog(), "took the lease")
@@ -50,6 +63,21 @@ func BenchmarkTakeover(b *testing.B) {
 			b.ReportMetric(float64(takeoverCount), "takeovers")
 		})
 	}
+}
+
+// recordPageTimes configures a webhook, and maps the ID of each incident's first alert to the arrival of its page.
+func (e *environment) recordPageTimes() *sync.Map {
+	var times sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var notification api.Notification
+		if json.NewDecoder(request.Body).Decode(&notification) == nil && notification.Type == api.NotificationIncidentOpened {
+			times.LoadOrStore(notification.Data.Incident.FirstAlertID, time.Now())
+		}
+	}))
+	e.t.Cleanup(server.Close)
+	settings := fmt.Sprintf("receivers: [{name: pager, webhook: {url: %q, signing_secret: %s}}]", server.URL, signingKeyName)
+	harness.RunCommand(e.t, 0, "config", "apply", harness.WriteFile(e.t, "config.yaml", settings), "--server="+e.servers)
+	return &times
 }
 
 // interruptLeader kills or pauses the leader of the control log for two seconds.
