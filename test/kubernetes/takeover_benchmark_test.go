@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,9 +31,10 @@ const signingKeyName = "signing-key"
 var faultCountFlag = flag.Int("faults", 10, "`number` of faults of each kind in BenchmarkTakeover")
 
 // BenchmarkTakeover reports the time from each commit to its page at a webhook, with the default source, while one kind of
-// fault is repeated. It also counts the takeovers, of which the faults of the cell's leader must cause none.
+// fault is repeated. It also counts the takeovers, of which the faults of the cell's leader must cause none. The fault
+// "machine" stops the holder and the leader together.
 func BenchmarkTakeover(b *testing.B) {
-	for _, name := range []string{"none", "kill", "pause", "drain", "leader-kill", "leader-pause"} {
+	for _, name := range []string{"none", "kill", "pause", "drain", "leader-kill", "leader-pause", "machine"} {
 		b.Run(name, func(b *testing.B) {
 			e := startControlPlane(b, controlplane.Options{})
 			keyPath := harness.WriteFile(b, signingKeyName, "whsec_"+base64.StdEncoding.EncodeToString(make([]byte, 32)))
@@ -46,8 +48,15 @@ func BenchmarkTakeover(b *testing.B) {
 				time.Sleep(2*time.Second + rand.N(time.Second))
 				if signal, isAgentFault := holderFaults[name]; isAgentFault {
 					agents = append(agents, r.replaceHolder(agents[len(agents)-2], agents[len(agents)-1], signal))
+				} else if name == "machine" {
+					// A machine that loses power closes no connection, as a paused process does not.
+					e.interruptLeader(true, func() {
+						require.NoError(b, agents[len(agents)-2].Signal(syscall.SIGSTOP))
+						time.Sleep(3 * time.Second)
+					})
+					agents = append(agents, r.replaceHolder(agents[len(agents)-2], agents[len(agents)-1], syscall.SIGKILL))
 				} else if name != "none" {
-					e.interruptLeader(name == "leader-pause")
+					e.interruptLeader(name == "leader-pause", func() { time.Sleep(2 * time.Second) })
 				}
 			}
 			var latencies []time.Duration
@@ -80,8 +89,8 @@ func (e *environment) recordPageTimes() *sync.Map {
 	return &times
 }
 
-// interruptLeader kills or pauses the leader of the control log for two seconds.
-func (e *environment) interruptLeader(isPause bool) {
+// interruptLeader kills or pauses the leader of the control log while meanwhile runs.
+func (e *environment) interruptLeader(isPause bool, meanwhile func()) {
 	status, err := e.cellClient.Status(e.t.Context())
 	require.NoError(e.t, err)
 	leader := e.cell.Nodes[slices.IndexFunc(e.cell.Nodes, func(node *localcell.Node) bool { return node.Name == status.ControlLeader })]
@@ -92,7 +101,7 @@ func (e *environment) interruptLeader(isPause bool) {
 	} else {
 		leader.Kill()
 	}
-	time.Sleep(2 * time.Second)
+	meanwhile()
 	require.NoError(e.t, restore())
 	require.NoError(e.t, e.cell.WaitUntilReady(e.t.Context()))
 }

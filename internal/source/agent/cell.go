@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,6 +18,8 @@ import (
 const (
 	callTimeout       = 2 * time.Second
 	callRetryInterval = 100 * time.Millisecond
+	// outageTimeout is the time without an answer of the cell that counts as an outage.
+	outageTimeout = 10 * time.Second
 	// maxPacedBytes is the backlog from which the next batch is sent without delay.
 	maxPacedBytes = 32 << 10
 )
@@ -36,6 +39,8 @@ type cellCaller struct {
 	logger       *slog.Logger
 	monitor      *Monitor
 	retryWarning rate.Sometimes
+	// reconnectionTime is when the last outage of the cell ended, in Unix nanoseconds.
+	reconnectionTime atomic.Int64
 }
 
 func (c *cellCaller) swapLease(ctx context.Context, lease api.Lease) (api.Lease, error) {
@@ -43,7 +48,10 @@ func (c *cellCaller) swapLease(ctx context.Context, lease api.Lease) (api.Lease,
 	defer cancel()
 	current, err := c.cell.SwapLease(ctx, c.cluster, lease)
 	if err == nil {
-		c.monitor.cellContactTime.Store(time.Now().UnixNano())
+		now := time.Now().UnixNano()
+		if previous := c.monitor.cellContactTime.Swap(now); previous != 0 && time.Duration(now-previous) >= outageTimeout {
+			c.reconnectionTime.Store(now)
+		}
 	}
 	return current, err
 }

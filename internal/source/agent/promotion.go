@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// outageTimeout is the time without an answer of the cell after which a standby changes its mapping by itself.
-const outageTimeout = 10 * time.Second
-
 // errPromoted makes a follower that has waited for the lease examine the source again.
 var errPromoted = errors.New("the agent has taken the lease")
 

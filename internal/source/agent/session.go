@@ -23,7 +23,8 @@ const (
 	stalledProofAge = 3 * time.Second
 	// offerDuration is how long a snapshot that ends a lost window waits for a standby that has those commits.
 	offerDuration = 2 * time.Second
-	// reconnectionTimeout extends that wait after a takeover from a silent holder, which may have them and be cut off.
+	// reconnectionTimeout extends that wait after an outage of the cell, or a takeover from a silent holder. The agent that
+	// has them may still be cut off.
 	reconnectionTimeout = 30 * time.Second
 )
 
@@ -235,7 +236,8 @@ func (s *session) offerLease(ctx context.Context) error {
 		return err
 	}
 	s.calls.logger.Info("commits are missing; waiting for another agent that has them", "cluster", s.startEpoch)
-	return sleepUntil(ctx, s.lease.inheritedValidUntil.Add(reconnectionTimeout), offerDuration)
+	afterOutage := time.Until(time.Unix(0, s.calls.reconnectionTime.Load()).Add(reconnectionTimeout))
+	return sleepUntil(ctx, s.lease.inheritedValidUntil.Add(reconnectionTimeout), max(offerDuration, afterOutage))
 }
 
 // sendHeartbeat sends a heartbeat if every commit older than maxProofAge is proven to be acknowledged.

@@ -43,9 +43,7 @@ func (s *slowSource) WatchCommits(ctx context.Context, kinds []*commit.Kind, rec
 		cancel()
 	}()
 	err := s.Source.WatchCommits(watchContext, kinds, receiver)
-	if s.isFrozen.Load() {
-		<-ctx.Done()
-	}
+	_ = pollUntil(ctx, callRetryInterval, func(context.Context) (bool, error) { return !s.isFrozen.Load(), nil })
 	return err
 }
 
@@ -168,22 +166,22 @@ func TestOutageOfCellLosesNothingWhileOneAgentSurvives(t *testing.T) {
 
 func TestHolderThatMissedCommitsYieldsToStandbyThatHasThem(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
-		f.options.BufferBytes = 300
+		frozen := &slowSource{Source: f.store}
+		f.source.Store = frozen
 		holder := f.startAgent()
-		f.options.BufferBytes = DefaultBufferBytes
+		f.source.Store = f.store
 		standby := f.startAgent()
 		f.requireCurrent(testCluster, 1, 0)
 		holder.isDisconnected.Store(true)
 		standby.isDisconnected.Store(true)
-		// The holder's source fails while its buffer is full.
-		f.commitNodes(20, time.Second)
-		f.store.SetScope(commit.Scope{Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion + 1})
+		frozen.isFrozen.Store(true)
 		f.commitDuringOutage()
-		f.commitDuringOutage()
+		frozen.isFrozen.Store(false)
+		f.commitNodes(10, time.Second)
 		holder.isDisconnected.Store(false)
-		time.Sleep(time.Second)
+		f.commitNodes(20, time.Second)
 		standby.isDisconnected.Store(false)
-		f.requireCurrent(testCluster, 2, 0)
+		f.requireCurrent(testCluster, 1, 0)
 	})
 }
 
