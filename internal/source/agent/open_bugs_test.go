@@ -6,24 +6,46 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"k8s.io/apimachinery/pkg/watch"
-
-	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
 
-// TestOpenBugEveryAgentDiesDuringLongOutage is an expected failure. The commit was only in the memory of that agent.
-func TestOpenBugEveryAgentDiesDuringLongOutage(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		killed := f.startAgent()
-		f.requireCurrent(testCluster, 1, 0)
-		killed.isDisconnected.Store(true)
-		revision := f.store.CommitChange(watch.Modified, kubetest.NewNode("node", "8")).Revision
-		time.Sleep(10 * time.Minute)
-		f.store.CompactHistory()
-		f.startAgent()
-		time.Sleep(convergenceTime)
-		f.commitObjects(kubetest.NewNode("later", "8"))
-		require.False(t, slices.Contains(f.requireCurrent(testCluster, 2, 0).evaluated, revision), "the bug is fixed")
-	})
-	t.Skip("expected failure: the commit is in a lost window")
+// TestOpenBugs has expected failures. Each function ends an outage of the cell that has outlasted the store's history. Only
+// the agents had the commits of its last 150 s.
+func TestOpenBugs(t *testing.T) {
+	for name, outage := range map[string]struct {
+		missesCommits bool
+		end           func(f *fixture, holder, standby *testAgent)
+	}{
+		"every agent dies": {end: func(f *fixture, _, _ *testAgent) { f.startAgent() }},
+		"the survivor reconnects a minute after a new agent": {end: func(f *fixture, _, standby *testAgent) {
+			f.startAgent()
+			f.commitNodes(12, 5*time.Second)
+			standby.isDisconnected.Store(false)
+		}},
+		"both agents miss earlier commits, and the standby reconnects first": {missesCommits: true, end: func(_ *fixture, holder, standby *testAgent) {
+			standby.isDisconnected.Store(false)
+			time.Sleep(10 * time.Second)
+			holder.isDisconnected.Store(false)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				source := &slowSource{Source: f.store}
+				f.source.Store = source
+				holder, standby := f.startAgent(), f.startAgent()
+				f.requireCurrent(testCluster, 1, 0)
+				holder.isDisconnected.Store(true)
+				standby.isDisconnected.Store(true)
+				source.isFrozen.Store(outage.missesCommits)
+				f.commitDuringOutage()
+				source.isFrozen.Store(false)
+				f.commitDuringOutage()
+				revision := f.committed[len(f.committed)-2]
+				outage.end(f, holder, standby)
+				f.commitNodes(20, time.Second)
+				f.committed = nil
+				require.False(t, slices.Contains(f.requireCurrent(testCluster, 2, 0).evaluated, revision), "the bug is fixed")
+			})
+			t.Skip("expected failure: the commit is in a lost window")
+		})
+	}
 }
