@@ -1,6 +1,6 @@
 # Commits that no agent can map are lost
 
-**Found by** a model that listed the documented limits, and an independent tester (a model). Open.
+**Found by** a model that listed the documented limits, and an independent tester (a model). The [hot standby](hot-standby.md) fixes the second trigger, and the first while one agent survives.
 
 | Trigger | Why the commits are lost |
 |---|---|

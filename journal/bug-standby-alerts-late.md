@@ -1,6 +1,6 @@
 # A standby's first alert is late
 
-**Found by** a model that listed the documented limits. Open.
+**Found by** a model that listed the documented limits. Fixed by the [hot standby](hot-standby.md).
 
 **Symptom.** The active agent is killed. A violation just afterwards alerts after about 7 s. Nothing is lost, and the cluster reads `unchecked` until the standby has caught up.
 
@@ -11,4 +11,4 @@ The former holder then discards its buffer. The load of a large cluster would ex
 
 **Attempt.** With one poll instead of five, five other tests of the agent failed, among them `TestCellOutageOf20MinutesLosesNothing` and `TestAgentThatMissedTakeoverCannotSend`.
 
-**Test.** The expected failure `TestOpenBugTakeoverDelaysAlert` in `internal/source/agent`.
+**Test.** `TestStandbyTakesOverFromMemory` in `internal/source/agent`.
