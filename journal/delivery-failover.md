@@ -32,9 +32,10 @@ Every error counts, also a status code: an allow list or a missing secret can af
 
 ## Measured
 
-Three nodes, a probe of 10 violations a second, and the leader's packets to the webhook dropped with nftables for 60 s. One run on a shared 32-core machine.
+Three nodes, a probe of 10 violations a second, and the leader's packets to the webhook dropped with nftables for 60 s. One run each on a shared 32-core machine.
 
 | | Pages | Missing | p50 | p99 | Maximum |
 |---|---|---|---|---|---|
 | Leader only (an earlier run) | 582 | 581 | | | |
 | With failover | 592 | 0 | 0.01 s | 2.05 s | 2.26 s |
+| The same for 120 s | 1,179 | 0 | 0.02 s | 2.04 s | 2.25 s |

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
 )
 
 func TestCursorWithoutGenerationIsRefusedAboveARestore(t *testing.T) {
@@ -55,4 +56,17 @@ func TestStormLeavesOtherClustersInUnfilteredLists(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, []string{"quiet:2", "quiet:4"}, fleetIDs)
+}
+
+func TestOpenBugNewCellAcceptsACursorOfItsPredecessorWithoutGeneration(t *testing.T) {
+	lost, replacement := startServer(t, Options{}), startServer(t, Options{})
+	lost.checkActions(t, formatOvercommit("c", 1))
+	replacement.checkActions(t, formatOvercommit("d", 1)+formatOvercommit("d", 2))
+	read, err := lost.client.Alerts(t.Context(), api.AlertQuery{})
+	require.NoError(t, err)
+	_, err = replacement.client.Alerts(t.Context(), api.AlertQuery{After: read[0].Seq, Generation: &read[0].Generation})
+	require.Equal(t, http.StatusConflict, client.GetStatusCode(err), "control: the generation reveals it")
+	_, err = replacement.client.Alerts(t.Context(), api.AlertQuery{After: read[0].Seq})
+	require.NoError(t, err, "the bug is fixed: remove its known issue")
+	t.Skip("expected failure: the reader skips the first alert of the new cell")
 }
