@@ -108,6 +108,8 @@ type Charge struct {
 	Shared bool
 	// Erases reports that a volume's contents are erased when the holder is deleted.
 	Erases bool
+	// ErasureUncertain reports that the source only infers Erases, whether that is true or false.
+	ErasureUncertain bool
 }
 
 // DeleteCharges removes a holder.
@@ -159,6 +161,8 @@ func checkCharge(charge *Charge) error {
 		return wrapField("amounts", fmt.Errorf("the family %s has holds, not amounts", charge.Family))
 	case charge.Shared && !charge.Family.HasHolds():
 		return wrapField("shared", fmt.Errorf("the family %s has amounts, not holds", charge.Family))
+	case charge.ErasureUncertain && charge.Family != FamilyVolume:
+		return wrapField("erasure_uncertain", errors.New("only the family volume has contents to erase"))
 	case charge.Erases && charge.Family != FamilyVolume:
 		return wrapField("erases", errors.New("only the family volume has contents to erase"))
 	}

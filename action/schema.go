@@ -239,6 +239,7 @@ var chargeSchema = defineSchema(func(m *Charge) []field {
 		newField("amounts", optional, &m.Amounts),
 		newField("shared", optional, &m.Shared),
 		newField("erases", optional, &m.Erases),
+		newField("erasure_uncertain", sinceFormat5, &m.ErasureUncertain),
 	}
 }, checkCharge)
 

@@ -1062,6 +1062,7 @@ components:
         amounts: {$ref: "#/components/schemas/Amounts"}
         shared: {type: boolean}
         erases: {type: boolean}
+        erasure_uncertain: {type: boolean}
     Deletion: {type: object, required: [name], properties: {name: {$ref: "#/components/schemas/Name"}}}
     ObjectBody:
       type: object

@@ -45,6 +45,7 @@ type effects struct {
 	// reidentifiedNodes has the live nodes to which a snapshot gives another UID.
 	reidentifiedNodes set[string]
 	erasedVolumes     []namedKey
+	certainErasures   set[namedKey]
 	rejections        []*action.Reject
 	// formerGrants has what each claim had before the action first changed it, which is zero if it was not live.
 	formerGrants map[string]formerGrants
@@ -61,7 +62,7 @@ func (l *Ledger) AdvanceClock(now time.Time) { l.now = now }
 // A snapshot or transaction must hold the bodies of all its parts.
 func (l *Ledger) Apply(next *action.Action) []api.Rule {
 	done := &effects{
-		version: next.Version, writer: next.Tenant, isSnapshot: next.IsSnapshot(),
+		version: next.Version, writer: next.Tenant, isSnapshot: next.IsSnapshot(), certainErasures: set[namedKey]{},
 		lastBinds: map[string]*action.Bind{}, lastCharges: map[string]*action.PutCharges{}, adoptedNamespaces: set[string]{},
 		replacedNodes: set[string]{}, replacedCounters: set[namedKey]{}, formerGrants: map[string]formerGrants{}, grantedClaims: set[string]{},
 		releasedClaims: set[string]{}, recheckedCounters: set[counterKey]{}, movedPods: set[string]{}, evaluatedPods: map[string]pod{},
@@ -72,6 +73,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 	l.actionCount++
 	before := l.measureUnchangedState()
 	l.applyBody(next.Body, done)
+	l.eraseUnerasedUsers(done)
 	l.eraseVolumes(done.erasedVolumes)
 	l.forgetUnchargedDefinitions()
 	if done.isSnapshot {

@@ -100,6 +100,7 @@ func (s *source) drawCharges(t *rapid.T) *action.PutCharges {
 			}
 			charge.Shared = rapid.Bool().Draw(t, "shared")
 			charge.Erases = charge.Family == action.FamilyVolume && rapid.Bool().Draw(t, "erases")
+			charge.ErasureUncertain = charge.Family == action.FamilyVolume && rapid.Bool().Draw(t, "erasure_uncertain")
 		} else {
 			charge.Amounts = amounts.Draw(t, "amounts")
 		}

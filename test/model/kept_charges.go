@@ -33,6 +33,7 @@ func (l *Ledger) keepCharges(former, added *holder, formerRecord string, done *e
 		if isEdited || l.isOmittedQuota(key, done) {
 			added.isExclusive[key] = added.isExclusive[key] || isExclusive
 			added.erases.addIf(former.erases[key], key)
+			added.uncertainErasures.addIf(former.uncertainErasures[key], key)
 		}
 	}
 	for key, amount := range former.amounts {
@@ -77,7 +78,7 @@ func (l *Ledger) removeUnlistedHolder(id string, isVisible bool, done *effects) 
 		l.deleteCharges(id, done)
 		return
 	}
-	kept.erases = set[namedKey]{}
+	kept.erases, kept.uncertainErasures = set[namedKey]{}, set[namedKey]{}
 	l.holders[id] = &kept
 }
 

@@ -46,8 +46,8 @@ type holder struct {
 	pod, record, source          string
 	amounts                      map[accountKey]int64
 	// isExclusive has each counter that the holder charges, and whether it has a hold there that is not shared.
-	isExclusive map[namedKey]bool
-	erases      set[namedKey]
+	isExclusive               map[namedKey]bool
+	erases, uncertainErasures set[namedKey]
 }
 
 // namedMeasurement is the part of a measurement that concerns named counters.
@@ -69,7 +69,7 @@ func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
 	added := &holder{
 		name: body.Name, namespace: body.Namespace, tenant: l.getNamespaceOwner(body.Namespace), drawsFrom: body.DrawsFrom,
 		pod: body.Pod, record: body.Record, source: body.Source,
-		amounts: map[accountKey]int64{}, isExclusive: map[namedKey]bool{}, erases: set[namedKey]{},
+		amounts: map[accountKey]int64{}, isExclusive: map[namedKey]bool{}, erases: set[namedKey]{}, uncertainErasures: set[namedKey]{},
 	}
 	former := l.holders[body.Holder]
 	if former != nil && former.namespace == added.namespace && former.name == added.name {
@@ -78,6 +78,7 @@ func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
 	for _, charge := range body.Charges {
 		key := namedKey{charge.Family, charge.Counter}
 		added.erases.addIf(charge.Erases, key)
+		added.uncertainErasures.addIf(charge.ErasureUncertain, key)
 		if charge.Family.HasHolds() {
 			added.isExclusive[key] = added.isExclusive[key] || !charge.Shared
 		}
@@ -101,6 +102,7 @@ func (l *Ledger) putCharges(body *action.PutCharges, done *effects) {
 func (l *Ledger) recordVolumeUse(user *holder) {
 	for key, isExclusive := range user.isExclusive {
 		if key.family == action.FamilyVolume && user.tenant != "" {
+			l.recordUnerasedUse(user, key)
 			if l.volumeUsers[key.name] == nil {
 				l.volumeUsers[key.name] = map[string]bool{}
 			}
@@ -112,6 +114,9 @@ func (l *Ledger) recordVolumeUse(user *holder) {
 func (l *Ledger) deleteCharges(id string, done *effects) {
 	if removed := l.holders[id]; removed != nil {
 		done.erasedVolumes = slices.AppendSeq(done.erasedVolumes, maps.Keys(removed.erases))
+		for key := range removed.erases {
+			done.certainErasures.addIf(!done.isSnapshot && !removed.uncertainErasures[key], key)
+		}
 		delete(l.holders, id)
 	}
 }

@@ -95,6 +95,7 @@ func (l *Ledger) clearRepairedWrites(objects map[objectKey]action.Body) {
 
 func (l *Ledger) listRememberedConditions(current *measurement) []Condition {
 	conditions := set[Condition]{}
+	maps.Copy(conditions, l.unerasedConflicts)
 	for subject := range l.foreignWrites {
 		conditions[Condition{api.RuleCrossTenantWrite, subject}] = true
 	}

@@ -83,6 +83,7 @@ func (c *comparison) findBrokenRules() set[api.Rule] {
 	c.evaluateEntries()
 	c.evaluateRejections()
 	c.evaluateReplacedNodes()
+	c.evaluateErasures()
 	return c.broken
 }
 

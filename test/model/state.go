@@ -62,8 +62,11 @@ type Ledger struct {
 	// poolDedications has the last tenant of each pool without a node.
 	poolDedications map[string]string
 	// volumeUsers maps a volume and each tenant that has held it since it was erased to whether that tenant could write.
-	volumeUsers  map[string]map[string]bool
-	roleBindings map[policyKey]*action.PutRoleBinding
+	volumeUsers map[string]map[string]bool
+	// unerasedUsers is volumeUsers without the uncertain erasures, and unerasedConflicts has the conditions that result.
+	unerasedUsers     map[string]map[string]unerasedUser
+	unerasedConflicts set[Condition]
+	roleBindings      map[policyKey]*action.PutRoleBinding
 	// actionCount is the ordinal of the current action, through all epochs. holderActions has the one that last changed each holder.
 	actionCount   int
 	holderActions map[string]int
@@ -245,6 +248,7 @@ func NewLedger(pricing Pricing) *Ledger {
 		lastStaleNodeActions:   map[string]int{},
 		lastStaleDeviceActions: map[namedKey]int{},
 		stepwiseRenames:        set[counterKey]{},
+		unerasedUsers:          map[string]map[string]unerasedUser{},
 		lostGrants:             map[string]grants{},
 		foreignWrites:          map[api.Subject]string{},
 	}

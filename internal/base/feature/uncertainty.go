@@ -20,3 +20,7 @@ const (
 	// only at that pod's bind, which can precede its tenant or the node's return.
 	SharedReturnedNodes Gate = Release030
 )
+
+// UncertainErasures lets a source state that it only infers whether a volume was erased, and keeps the volume's former tenants
+// then. Forgetting them would hide that the next tenant reads their data.
+const UncertainErasures Gate = Release030

@@ -67,6 +67,8 @@ type NamedCounterView interface {
 	CountUsers() int
 	// FindInnerConflict returns a volume below this one that another tenant has held, not all of them read-only, or "".
 	FindInnerConflict() string
+	// FindLowestErasure returns the least likely erasure that would have prevented a conflict of a volume.
+	FindLowestErasure() Erasure
 	// HasNewHolder reports whether the action added a holder, or made its hold exclusive, other than as an existing one.
 	HasNewHolder() bool
 	// HasAdmittedHolder reports whether any such new holder is marked as admitted.

@@ -10,7 +10,7 @@ var _ = register(Rule{
 	Severity:       api.SeverityCritical,
 	FeatureVersion: secondFeatureVersion,
 	SubjectFields:  []string{"family", "counter"},
-	Checks: []AnyCheck{newHolderCheck(
+	Checks: []AnyCheck{addErasureUncertainty(newHolderCheck(
 		func(c NamedCounterView) bool {
 			return c.GetFamily() == action.FamilyVolume && (c.IsHeldByTenant() && c.CountUsers() >= 2 && c.HasExclusiveHold() || c.FindInnerConflict() != "")
 		},
@@ -20,7 +20,7 @@ var _ = register(Rule{
 			}
 			return "was given to " + formatCount(c.CountUsers(), "tenant") + " without being erased, and not only for reading"
 		},
-	)},
+	))},
 	Runbook: Runbook{
 		Violation: "An action gives a tenant a hold on a [volume](named-counters.md#volumes) that two or more tenants have then held " +
 			"since it was last erased, not all of them read-only. A volume also conflicts with those whose path it contains.",

@@ -140,8 +140,7 @@ func (s *Set) addHold(target handle, tenant string, hold *action.Charge) {
 	switch {
 	case hold.Family == action.FamilyVolume && tenant != "":
 		held.ownedCount++
-		userCount := held.users.Len()
-		if s.addVolumeUser(target, tenant, !hold.Shared); held.users.Len() > userCount {
+		if s.addVolumeUser(target, tenant, hold) {
 			store.Put(&s.addedVolumeUsers, records.JoinKey(hold.Counter, tenant), true)
 		}
 	case hold.Family != action.FamilyVolume && !hold.Shared:

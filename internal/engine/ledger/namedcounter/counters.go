@@ -153,8 +153,8 @@ type counterChange struct {
 	innerAddedBy, innerVolume handle
 	// isAdmitted reports that any such holder is marked as admitted.
 	isAdmitted bool
-	// isErased reports that the action deleted a holder that erases the volume.
-	isErased bool
+	// erasure is the highest of the holders of the volume that the action deleted.
+	erasure rules.Erasure
 	// isReplaced reports that the action defined the counter with a new UID.
 	isReplaced bool
 	// hadOtherUID reports that this UID was not its first.

@@ -58,9 +58,9 @@ func (s *Set) applyDeferredChanges() {
 	// Removing a definition can touch its parent, and so extend the list.
 	for index := 0; index < len(s.counterChanges); index++ {
 		change := s.counterChanges[index]
-		if change.isErased {
-			s.eraseVolume(change.counter)
-			s.eraseInnerVolumes(change.counter)
+		if change.erasure != rules.NotErased {
+			s.eraseVolume(change.counter, change.erasure)
+			s.eraseInnerVolumes(change.counter, change.erasure)
 		}
 		if touched := s.counters.Get(change.counter); touched.isDeleted && touched.holders.Len() == 0 {
 			s.removeDefinition(change.counter)

@@ -10,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // holder is a record of Set.holders. Its charges are sorted by compareCharges and have no duplicate. No amount is 0,
@@ -59,7 +60,8 @@ func (h *holder) getAmount(other *action.Charge, resource string) (amount int64)
 }
 
 func areChargesEqual(a, b action.Charge) bool {
-	return compareCharges(a, b) == 0 && a.Shared == b.Shared && a.Erases == b.Erases && slices.Equal(a.Amounts, b.Amounts)
+	return compareCharges(a, b) == 0 && a.Shared == b.Shared && a.Erases == b.Erases && a.ErasureUncertain == b.ErasureUncertain &&
+		slices.Equal(a.Amounts, b.Amounts)
 }
 
 // normalizeCharges returns charges in the form of holder.charges. It does not modify them.
@@ -81,6 +83,7 @@ func normalizeCharges(charges []action.Charge) []action.Charge {
 		merged.Amounts = append(merged.Amounts, charge.Amounts...)
 		merged.Shared = merged.Shared && charge.Shared
 		merged.Erases = merged.Erases || charge.Erases
+		merged.ErasureUncertain = merged.ErasureUncertain || charge.ErasureUncertain
 	}
 	for index := range normal {
 		normal[index].Amounts = mergeAmounts(normal[index].Amounts)
@@ -104,7 +107,7 @@ func (s *Set) encodeHolder(h *holder) string {
 	for _, charge := range h.charges {
 		writer.WriteInteger(int64(slices.Index(action.Families, charge.Family))).WriteStrings(charge.Counter)
 		if charge.Family.HasHolds() {
-			writer.WriteFlag(charge.Shared).WriteFlag(charge.Erases)
+			writer.WriteFlag(charge.Shared).WriteInteger(encodeErasure(&charge))
 		} else {
 			writer.WriteAmounts(charge.Amounts)
 		}
@@ -125,7 +128,8 @@ func (b *holderBuffer) decode(id, value string) error {
 	for range reader.ReadCount() {
 		charge := action.Charge{Family: readFamily(&reader), Counter: reader.ReadString()}
 		if charge.Family.HasHolds() {
-			charge.Shared, charge.Erases = reader.ReadFlag(), reader.ReadFlag()
+			charge.Shared = reader.ReadFlag()
+			decodeErasure(&charge, reader.ReadInteger())
 		} else {
 			start := len(b.amounts)
 			b.amounts = reader.AppendAmounts(b.amounts)
@@ -205,8 +209,9 @@ func (s *Set) DeleteCharges(id string) {
 	s.removeCharges(record, removed)
 	s.holders.Remove(record)
 	for _, charge := range removed.charges {
-		if charge.Erases {
-			s.touchCounter(s.ensureCounter(charge.Family, charge.Counter)).isErased = true
+		if erasure := s.getErasure(&charge); erasure != rules.NotErased {
+			change := s.touchCounter(s.ensureCounter(charge.Family, charge.Counter))
+			change.erasure = max(change.erasure, erasure)
 		}
 	}
 }

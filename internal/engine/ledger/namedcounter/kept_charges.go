@@ -51,6 +51,7 @@ func raiseCharges(charges, minimums []action.Charge) []action.Charge {
 		}
 		raised[index].Amounts, raised[index].Shared = action.NewAmounts(amounts), raised[index].Shared && minimum.Shared
 		raised[index].Erases = raised[index].Erases || minimum.Erases
+		raised[index].ErasureUncertain = raised[index].ErasureUncertain || minimum.ErasureUncertain
 	}
 	return raised
 }

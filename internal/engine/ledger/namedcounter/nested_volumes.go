@@ -8,6 +8,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // The name of a volume is a path. Whoever holds a volume also reaches the volumes below it, so the users of an outer volume
@@ -81,11 +82,11 @@ func (s *Set) findInnerConflict(outer handle) (first handle) {
 }
 
 // eraseInnerVolumes marks the volumes below an erased one as erased.
-func (s *Set) eraseInnerVolumes(outer handle) {
+func (s *Set) eraseInnerVolumes(outer handle, erasure rules.Erasure) {
 	compareNames := func(a, b handle) int { return strings.Compare(s.getName(a), s.getName(b)) }
 	for _, inner := range slices.SortedFunc(s.iterateInnerVolumes(outer), compareNames) {
 		s.touchCounter(inner)
-		s.eraseVolume(inner)
+		s.eraseVolume(inner, erasure)
 	}
 }
 

@@ -5,17 +5,25 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
-// volumeUser is a record of Set.volumeUsers: a tenant that has held a volume since it was last erased.
+// volumeUser is a record of Set.volumeUsers: a tenant that has held a volume since it was last certainly erased.
 type volumeUser struct {
 	volume, tenant string
 	isWriter       bool
+	// isReserved reports that none of its holds need have given it access.
+	isReserved bool
+	// erasure has followed its last hold, and writeErasure its last exclusive one.
+	erasure, writeErasure rules.Erasure
 }
 
 func decodeVolumeUser(key, value string) (volumeUser, error) {
 	reader := records.NewReader(key + value)
-	user := volumeUser{reader.ReadString(), reader.ReadString(), reader.ReadFlag()}
+	user := volumeUser{volume: reader.ReadString(), tenant: reader.ReadString(), isWriter: reader.ReadFlag()}
+	if reader.HasFields() {
+		user.isReserved, user.erasure, user.writeErasure = reader.ReadFlag(), rules.Erasure(reader.ReadInteger()), rules.Erasure(reader.ReadInteger())
+	}
 	return user, reader.Finish()
 }
 
@@ -24,17 +32,37 @@ func (s *Set) getVolumeUser(record handle) volumeUser {
 	return user
 }
 
-// addVolumeUser records that tenant holds a volume. A tenant that has written stays a writer.
-func (s *Set) addVolumeUser(target handle, tenant string, isWriter bool) {
-	volume, key := s.counters.Get(target), records.JoinKey(s.getName(target), tenant)
-	if record := s.volumeUsers.Find(key); record != 0 {
-		if !isWriter || s.getVolumeUser(record).isWriter {
-			return
-		}
+// addVolumeUser records that tenant has hold, and reports whether it is the tenant's first since an erasure. A tenant that has
+// written stays a writer.
+func (s *Set) addVolumeUser(target handle, tenant string, hold *action.Charge) (isFirst bool) {
+	record := s.volumeUsers.Find(records.JoinKey(s.getName(target), tenant))
+	before := volumeUser{volume: s.getName(target), tenant: tenant, isReserved: true}
+	if record != 0 {
+		before = s.getVolumeUser(record)
+	}
+	after := before
+	after.erasure, after.isReserved = rules.NotErased, before.isReserved && hold.ErasureUncertain && !hold.Erases
+	if !hold.Shared || !before.isWriter {
+		after.isWriter, after.writeErasure = !hold.Shared, rules.NotErased
+	}
+	if record != 0 && after == before {
+		return false
+	}
+	if record != 0 {
 		s.removeVolumeUser(target, record)
 	}
-	s.userLinks.Add(&volume.users, target, s.volumeUsers.Add(key, s.value.Reset().WriteFlag(isWriter).String()))
-	if isWriter {
+	s.insertVolumeUser(target, after)
+	return record == 0 || before.erasure == rules.ProbablyErased
+}
+
+func (s *Set) insertVolumeUser(target handle, user volumeUser) {
+	volume, key := s.counters.Get(target), records.JoinKey(user.volume, user.tenant)
+	// Release 0.2.0 has only the first field.
+	if s.value.Reset().WriteFlag(user.isWriter); user.isReserved || max(user.erasure, user.writeErasure) != rules.NotErased {
+		s.value.WriteFlag(user.isReserved).WriteInteger(int64(user.erasure)).WriteInteger(int64(user.writeErasure))
+	}
+	s.userLinks.Add(&volume.users, target, s.volumeUsers.Add(key, s.value.String()))
+	if user.isWriter {
 		volume.exclusiveCount++
 	}
 }
@@ -63,21 +91,7 @@ func (s *Set) removeVolumeUser(target, record handle) {
 func (s *Set) restoreVolumeUser(key, value string) error {
 	user, err := decodeVolumeUser(key, value)
 	if err == nil {
-		s.addVolumeUser(s.ensureCounter(action.FamilyVolume, user.volume), user.tenant, user.isWriter)
+		s.insertVolumeUser(s.ensureCounter(action.FamilyVolume, user.volume), user)
 	}
 	return err
-}
-
-// eraseVolume forgets the users of a volume, but for its present holders.
-func (s *Set) eraseVolume(target handle) {
-	volume := s.counters.Get(target)
-	for record := range s.userLinks.All(volume.users) {
-		s.removeVolumeUser(target, record)
-	}
-	key := action.Charge{Family: action.FamilyVolume, Counter: s.getName(target)}
-	for record := range s.holderLinks.All(volume.holders) {
-		if present := s.readHolder(record, &s.related); present.tenant != "" {
-			s.addVolumeUser(target, present.tenant, !present.findCharge(&key).Shared)
-		}
-	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
-	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
 // TestOpenBugs runs scripts whose last step is expected to fail. Move one that passes to testdata/scripts.
@@ -48,18 +47,6 @@ func TestOpenBugOwnRuleMissesRequestOfGPUScheduler(t *testing.T) {
 	require.Equal(t, []api.Rule{"own-forbidden"}, listBrokenRules(corev1.ResourceCPU))
 	require.Empty(t, listBrokenRules("nvidia.com/gpumem"), "the bug is fixed")
 	t.Skip("expected failure: the bind omits the request")
-}
-
-// TestOpenBugRunningKAIShareIsUnknownWhileTheMemoryLabelIsAbsent is an expected failure.
-func TestOpenBugRunningKAIShareIsUnknownWhileTheMemoryLabelIsAbsent(t *testing.T) {
-	c, pod := kubetest.NewCluster(t), kubetest.BindPod(kubetest.NewPod("default", "train", "1"), "a")
-	pod.Labels, pod.Annotations = map[string]string{"runai-gpu-group": "group"}, map[string]string{"gpu-memory": "30000"}
-	pod.Status.Phase = corev1.PodRunning
-	c.Store.CommitChange(watch.Modified, kubetest.NewNode("a", "8"))
-	c.Store.CommitChange(watch.Modified, pod)
-	c.Mapper = loadMapper(t, c.Store, stream.History{})
-	require.Equal(t, []api.Rule{api.RuleUnknownDevice}, c.ApplySnapshot().Rules, "the bug is fixed")
-	t.Skip("expected failure: KAI may have placed the pod before the label's removal")
 }
 
 // TestOpenBugOvercommitIsActivatedAgain has expected failures. The last step of each script should activate no condition.

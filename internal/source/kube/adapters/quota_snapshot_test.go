@@ -42,12 +42,11 @@ func TestCommitOfAPodExceedsItsQuotaWhateverItsCreationTime(t *testing.T) {
 	c.RequirePut(newPodCreatedAt(99, 1), api.RuleQuotaExceeded)
 }
 
-// TestOpenBugSnapshotBlamesPodForItsSecondQuota is an expected failure.
+// TestSnapshotOfAPodAndItsSecondQuotaIsUncertain is an expected failure.
 func TestOpenBugSnapshotBlamesPodForItsSecondQuota(t *testing.T) {
 	c := kubetest.NewCluster(t)
 	c.RequirePut(newQuotaCreatedAt("old", 98, "8"))
 	c.RequirePut(newPodCreatedAt(99, 1))
 	c.MapPut(newQuotaCreatedAt("new", 100, "1"))
-	require.NotEmpty(t, c.ApplySnapshot().Rules, "the bug is fixed")
-	t.Skip("expected failure: the snapshot breaks quota-exceeded")
+	require.Equal(t, "unordered-limit", c.ApplySnapshot().Evidence[0].Uncertainty.Reason)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
 
-func TestVolumeThatIsRecycledInLostWindowIsErased(t *testing.T) {
+func TestVolumeThatIsRecycledInLostWindowIsUnchecked(t *testing.T) {
 	c := kubetest.NewCluster(t)
 	commitManifest := func(format string, arguments ...any) commit.Event {
 		return c.Store.CommitChange(watch.Modified, kubetest.ParseObject(t, fmt.Sprintf(format, arguments...)))
@@ -28,5 +28,6 @@ func TestVolumeThatIsRecycledInLostWindowIsErased(t *testing.T) {
 	commitVolume("{namespace: globex, name: data, uid: second}")
 	c.Mapper = loadMapper(t, c.Store, c.Mapper.GetHistory())
 	require.Empty(t, c.ApplySnapshot().Rules)
-	require.Empty(t, c.Ledger.Findings())
+	require.Len(t, c.Output.Unchecked, 1)
+	require.Equal(t, "probable-erasure", c.Ledger.Findings()[0].Uncertainty.Reason)
 }

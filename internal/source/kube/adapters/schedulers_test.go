@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -13,6 +14,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
 // schedulerCluster builds objects from the members of YAML flow mappings. Its pods are bound to the node gpu-a.
@@ -307,4 +309,16 @@ func TestKueueReclaimsFromTheRequestedCount(t *testing.T) {
 	c.RequirePut(c.newKueueWorkload("excess", "team", 1, 1, 0), api.RuleQueueExceeded)
 	c.RequirePut(c.newKueueWorkload("partial", "team", 8, 4, 6))
 	c.RequirePut(c.newKueueWorkload("fit", "team", 1, 1, 0))
+}
+
+func TestRunningKAIShareIsUncertainWhileTheMemoryLabelIsAbsent(t *testing.T) {
+	c, pod := kubetest.NewCluster(t), kubetest.BindPod(kubetest.NewPod("default", "train", "1"), "a")
+	pod.Labels, pod.Annotations = map[string]string{"runai-gpu-group": "group"}, map[string]string{"gpu-memory": "30000"}
+	pod.Status.Phase = corev1.PodRunning
+	c.Store.CommitChange(watch.Modified, kubetest.NewNode("a", "8"))
+	c.Store.CommitChange(watch.Modified, pod)
+	c.Mapper = loadMapper(t, c.Store, stream.History{})
+	alert := c.ApplySnapshot()
+	require.Equal(t, []api.Rule{api.RuleUnknownDevice}, alert.Rules)
+	require.Equal(t, "unordered-withdrawal", alert.Evidence[0].Uncertainty.Reason)
 }

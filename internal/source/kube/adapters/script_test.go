@@ -88,6 +88,7 @@ func (s *script) runSteps(t *testing.T, variant string, interrupt func(c *kubete
 		case "put", "delete", "unreadable":
 			alert := step.applyChange(t, c)
 			rules, summaries = alert.Rules, []string{alert.Summary}
+			rules = append(rules, listUncertainties(c.Output, step.expectedRules)...)
 		case "lose":
 			isLost = true
 		case "resume":
@@ -112,6 +113,26 @@ func (s *script) runSteps(t *testing.T, variant string, interrupt func(c *kubete
 	if t.Failed() {
 		t.FailNow()
 	}
+}
+
+// listUncertainties returns "unchecked" for that verdict, and "?REASON" for each uncertainty in output. It leaves out the reasons
+// of an alert unless expected has one.
+func listUncertainties(output ledger.Output, expected []api.Rule) (labels []api.Rule) {
+	var evidence []api.Evidence
+	if len(output.Unchecked) > 0 {
+		labels = []api.Rule{"unchecked"}
+		for _, activation := range output.Activations {
+			evidence = append(evidence, activation.Evidence...)
+		}
+	} else if len(output.Alerts) > 0 && slices.ContainsFunc(expected, func(label api.Rule) bool { return label[0] == '?' }) {
+		evidence = output.Alerts[0].Evidence
+	}
+	for _, item := range evidence {
+		if item.Uncertainty != nil {
+			labels = append(labels, api.Rule("?"+item.Uncertainty.Reason))
+		}
+	}
+	return slices.Compact(labels)
 }
 
 // applyChange runs a step of the operation put, delete or unreadable.

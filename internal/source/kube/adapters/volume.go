@@ -45,11 +45,13 @@ func adaptVolume(c *Context, volume *corev1.PersistentVolume) {
 		Shared:  isReadOnly || slices.Contains(volume.Spec.MountOptions, "ro") || slices.Equal(volume.Spec.AccessModes, []corev1.PersistentVolumeAccessMode{corev1.ReadOnlyMany}),
 		Erases:  policy == corev1.PersistentVolumeReclaimDelete,
 	}}
+	hold := holder.Charges[0]
+	holder.Charges[0].ErasureUncertain = statesUncertainErasures(c) && isStorageErasureUncertain(volume)
 	c.Emit(holder)
 	if claim := volume.Spec.ClaimRef; claim != nil && claim.UID != "" {
-		claimedStorage.Publish(c, string(claim.UID), holder.Charges[0])
+		claimedStorage.Publish(c, string(claim.UID), hold)
 	}
-	emitRecyclingHolders(c, volume, holder.Charges[0])
+	emitRecyclingHolders(c, volume, hold)
 }
 
 // identifyStorage returns a name that is equal for two volumes with the same data, or "" for a type that it does not know.

@@ -30,6 +30,8 @@ type Cluster struct {
 	Store  *Store
 	Mapper *mapping.Mapper
 	Ledger *ledger.Ledger
+	// Output is that of the last event or snapshot that the ledger got.
+	Output ledger.Output
 
 	t require.TestingT
 	// revision is that of the last event.
@@ -87,10 +89,12 @@ func (c *Cluster) ApplySnapshot() api.Alert {
 }
 
 func (c *Cluster) applyAction(mapped action.Action) api.Alert {
+	c.Output = ledger.Output{}
 	if mapped.Body != nil {
-		if alerts := c.Ledger.Apply([]*action.Action{&mapped}, time.Time{}).Alerts; len(alerts) > 0 {
-			return alerts[0]
-		}
+		c.Output = c.Ledger.Apply([]*action.Action{&mapped}, time.Time{})
+	}
+	if len(c.Output.Alerts) > 0 {
+		return c.Output.Alerts[0]
 	}
 	return api.Alert{}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 	"github.com/to-harbor/plimsoll/test/traces"
@@ -74,6 +75,15 @@ func TestRoutineWorkOfRealKubeletsPagesNothingCritical(t *testing.T) {
 			}
 		}
 		alert := cluster.ApplyEvent(event)
+		require.Empty(t, cluster.Output.Unchecked, event.Revision)
+		for _, activation := range cluster.Output.Activations {
+			for _, evidence := range activation.Evidence {
+				if activation.Cause == ledger.CauseUncertainty {
+					t.Logf("%d: %s: %s", event.Revision, evidence.Uncertainty.Reason, evidence.Summary)
+					pageTimes[evidence.Condition] = event.ReceivedAt.Add(time.Minute)
+				}
+			}
+		}
 		for _, phase := range nodePhases {
 			brokenRules[phase] = append(brokenRules[phase], alert.Rules...)
 		}
