@@ -4,6 +4,7 @@ package kubernetes
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -91,6 +92,7 @@ func runCase(t *testing.T, cell *localcell.Cell, clusterSuffix string, scenario 
 	for _, cluster := range clusters {
 		require.Empty(t, e.listLostWindows(cluster, attachedRevision), cluster)
 		requireExpectedAlerts(t, scenario, steps, e.listAlerts(cluster))
+		e.requireNothingUncertain(cluster, attachedRevision, scenario.Pages)
 		coverage := e.readStatus(cluster).Coverage
 		for _, note := range scenario.CoverageNotes {
 			require.Contains(t, fmt.Sprint(coverage), note, cluster)
@@ -124,6 +126,19 @@ func requireExpectedAlerts(t *testing.T, scenario *kubernetesCase, steps []appli
 	}
 	for _, alert := range alerts {
 		require.True(t, isExplained[alert.ID], "no step caused %s: %s", alert.ID, alert.Summary)
+	}
+}
+
+// requireNothingUncertain requires that no commit after attachedRevision is unchecked. Unless the case pages, no uncertain
+// critical finding may remain either, because that pages later than requireExpectedPages waits.
+func (e *environment) requireNothingUncertain(cluster string, attachedRevision int64, pages bool) {
+	for version, verdict := range e.readVerdicts(cluster, attachedRevision, math.MaxInt64) {
+		require.NotEqual(e.t, api.OutcomeUnchecked, verdict.Verdict, "%s, version %d", cluster, version)
+	}
+	findings, err := e.cellClient.Findings(e.t.Context(), cluster)
+	require.NoError(e.t, err)
+	for _, finding := range findings {
+		require.False(e.t, !pages && finding.Uncertainty != nil && finding.Severity == api.SeverityCritical, finding.Summary)
 	}
 }
 
