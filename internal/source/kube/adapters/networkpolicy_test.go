@@ -88,3 +88,14 @@ func TestBlockWithManyNamespacesAdmitsOnlyThose(t *testing.T) {
 	addTenant("outside", "outside", "10.8.16.1")
 	addTenant("inside", "inside", "10.8.1.200", api.RuleNetworkExposed)
 }
+
+// A partial rule makes the cell's windows unchecked, and leaves the rule on for the other namespaces.
+func TestGapOfUnmodelledPolicyNamesPartialRules(t *testing.T) {
+	s := newScenario(t)
+	s.RequirePut(s.parseObject(`{apiVersion: cilium.io/v2, kind: CiliumNetworkPolicy, metadata: {namespace: acme, name: broken}, spec: {ingress: 7}}`))
+	var rules []string
+	for _, gap := range s.Mapper.ListCoverageGaps() {
+		rules = append(rules, gap.Rules...)
+	}
+	require.ElementsMatch(t, []string{string(api.RuleCrossTenantWrite), "network-exposed/unmodelled", "network-unprotected/unmodelled"}, rules)
+}

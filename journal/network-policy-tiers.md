@@ -1,0 +1,45 @@
+# Network policies as ordered tiers
+
+## Problem
+
+Release 0.2.0 evaluated only the ingress of NetworkPolicies. Any other kind switched `network-unprotected` off in the namespaces that it could select.
+So one cluster-wide policy that admitted monitoring blinded the whole cluster, an allow rule of Cilium or Calico was never seen, and an open NetworkPolicy behind a deny rule paged.
+Of eight model-labelled cases of policies and separate networks, it passed none.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Keep the gaps, and also suppress `network-exposed` wherever a deny rule exists | Not built. It trades each false alert for a blind namespace, and a tenant could blind its own with one rule. |
+| Evaluate pairs of existing pods | Not built. It is quadratic, and a policy would be safe until another tenant relabels a pod, which that tenant decides. |
+| New action kinds for rules, evaluated by the ledger | Not built yet. It gives witnesses with ports, but needs a stored format and an index of its own. |
+| Subtract deny rules symbolically in the agent, and send the rest as the selectors of `put_policy` | Chosen. Label selectors are closed under complement, so the difference is exact, and the ledger's index of namespaces still does the matching. No format changes. |
+
+`engine/reachability` is pure and knows no dialect, so the ledger can take it over.
+
+## Decisions
+
+- **Two bounds.** A term that no constraint states, such as Calico's `starts with`, has a lower and an upper bound. Ingress uses the lower one and states a gap. Egress uses the upper one, so unknown egress is open.
+  The first version gave an uncertain `Pass` one bound. The property test against a first-match interpreter failed after 1,074 cases: such a connection stayed in its tier and reached a later allow rule.
+  A step now has one region that leaves the tier and another that enters the next. That passed 30,000 cases.
+- **An earlier allow rule does not hide a later one.** Otherwise an allow-all admin policy would hide an unprotected pod in a cluster with one tenant, where `network-exposed` has nobody to name.
+- **A pod is open only if no namespace is restricted.** If denials leave some senders, the ledger decides through the policy `(no policy)`. A made-up new tenant was considered instead, and rejected:
+  whichever labels it gets, some correct denial, such as one that lists the other tenants, does not cover it.
+- **A cluster-wide policy for some pods needs such a pod.** With hypothetical pods, the usual policy that opens the cluster's DNS would expose every tenant.
+- **Egress is summarized for each sender**, as confined with grants, or open. Listing the confined senders in each receiver is quadratic on a platform that isolates at the sender. Listing the open ones is empty there.
+- **Cilium's ConfigMap is not read.** The agent follows whole kinds, and would need every ConfigMap of the cluster. It assumes the default mode, and a note names the policies for which the other matters.
+- **Services and EndpointSlices are not read**, because they would add the commits of every readiness change to the proof of order. They are a stated gap.
+- **An address block with many namespaces** is expanded by its own query. Raising the bound of the trie would have cost each pod's commit, also in clusters without such a block.
+
+## Measurements
+
+`BenchmarkPolicyCommit` has 5,000 tenants and 20,000 policies with egress rules. It times the mapper alone, in runs of 4 to 6 commits on a shared, busy machine of 32 cores.
+
+| Commit | Mean |
+|---|---|
+| One NetworkPolicy | 0.15 ms |
+| One namespace | 1.2 ms |
+| An admin policy for all namespaces | 1.6 s and 2.2 s |
+
+The last evaluates every namespace and policy again. In its profile, 45% is the mapper's replacing of outputs, more than half of it `reflect.DeepEqual`. Nothing was tuned.
+No result has been compared with Cilium's engine or with netpol-analyzer.
