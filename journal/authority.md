@@ -17,13 +17,14 @@ The operator supplies the two facts that no cell can observe: `restore --trial` 
 | Tokens are signed | A plain number in a header | Any holder of a write token for one cluster could have stopped the whole cell for good. The cell ID cannot be the key, because feeds publish it. |
 | Terms are comparable only under one key | One global order by time | An empty single cell at the old address would be refused by its agents if the old cell's clock had been ahead. |
 | The term is the time, or the highest known plus one | A counter | The model finds a violation in five steps with a frozen clock: two instances that know the same terms take the same one. |
+| An empty cell replaces another only after `cells add` | Registering at the listed servers, as before | Once superseded was final, a start with unmounted disks would have stopped the cell that has the ledgers for good. |
 | Superseded is final | Registering again at the listed servers | That was the old behavior, and it is an address granting authority. A backup and a restore revive an instance, so no `cells activate` is needed. |
 | The grant is in the entry of the confirmation | A separate entry | An instance that crashed between the two, and was replaced, would take a higher term at its return. |
 | The replacement pushes its token to the former servers | The old instance asks | A fleet of one cell has nobody to ask, and a secured fleet refuses the old certificate. A signed token needs no authorization. |
 | Only the announcement of servers is authorized by the key | All calls between cells | A removed node keeps the key, and unlisting its host would no longer revoke it. |
 | The directory creates an assignment | The home, as before | A home that had missed `cells add` took the added cell's cluster for new. The cost is 503 for a new cluster while the directory is down. |
 | A recreation is committed by the owner, then published, then opened | The directory first | It could then take the generation of a concurrent move. |
-| A node asks once, for up to 1 s, before its first acknowledgement | Waiting for the directory | A cell must check its clusters after a restart without the directory. |
+| A node asks once, for up to 1 s, before its first acknowledgement | Waiting for the directory | A cell must check its clusters after a restart without the directory. If nobody answers, the node refuses actions for that second, because the token of a replacement comes only twice a second. |
 
 A directory's cell that has clusters and has never lost data still forms a fleet without `cells init`. Its own control log proves that it has kept no directory,
 and the upgrade from release 0.1.0 needs no further command that way.

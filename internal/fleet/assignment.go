@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -15,8 +15,8 @@ import (
 // Invariant, once a cell has a key: it acknowledges the first action of a new cluster, or of a deleted one, only after the
 // directory has a record of that. So no two cells take one cluster for new, and a restore omits none.
 
-// firstSyncTimeout bounds the delay of a node's first acknowledgement while the directory is unreachable.
-const firstSyncTimeout = time.Second
+// firstSyncTimeout bounds the delay of a node's first acknowledgement while the fleet is unreachable.
+const firstSyncTimeout = 2 * TermInterval
 
 // needsRecord reports that epoch recreates a deleted cluster of this cell, and that the directory may not know.
 func (o *Ownership) needsRecord(s *snapshot, epoch string) bool {
@@ -43,28 +43,45 @@ func (m *Mover) prepareClusters(ctx context.Context, clusters []string) error {
 	return nil
 }
 
-// runFirstSync asks the fleet once before the first acknowledgement of this process, because the cell's disks may be
-// old copies, or it may have been replaced. It goes on if nobody answers: a cell checks its clusters without the directory.
+// runFirstSync asks the fleet before the first acknowledgement of this process, because the cell's disks may be old copies,
+// or it may have been replaced. If nobody answers, it fails for firstSyncTimeout, in which a replacement's token arrives.
+// After that the cell checks its clusters alone.
 func (m *Mover) runFirstSync(ctx context.Context) error {
-	if !m.ownership.awaitsFirstSync.Load() {
+	o := m.ownership
+	if !o.awaitsFirstSync.Load() {
 		return nil
 	}
 	if err := m.node.ConfirmRead(ctx); err != nil {
 		return err
 	}
+	o.firstSyncAt.CompareAndSwap(nil, new(m.node.GetCellTime()))
+	// An instance that is not registered has nobody to ask, or learns everything from its registration.
+	if o.isRegistered(m.getState()) && !m.askFleet(ctx) && m.node.GetCellTime().Sub(*o.firstSyncAt.Load()).Abs() < firstSyncTimeout {
+		return fmt.Errorf("%w: the node has just started, and no other cell has answered it", ErrUnavailable)
+	}
+	o.awaitsFirstSync.Store(false)
+	return nil
+}
+
+// askFleet merges the terms and the finished moves of the directory, or in the directory those of every cell.
+func (m *Mover) askFleet(ctx context.Context) (hasAnswer bool) {
 	ctx, cancel := context.WithTimeout(ctx, firstSyncTimeout)
 	defer cancel()
-	_ = m.SyncDirectory(ctx)
-	_ = m.visitReports(ctx, func(cell string, report Report, err error) error {
+	if !m.isDirectory() {
+		return m.SyncDirectory(ctx) == nil
+	}
+	var isAnswered atomic.Bool
+	err := m.visitReports(ctx, func(cell string, report Report, err error) error {
+		termsErr := m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms)
 		if err != nil || report.Instance != m.getState().Instances[cell] {
-			return m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms)
+			return termsErr
 		}
+		isAnswered.Store(true)
 		// The directory can refuse a pending move, which its source publishes itself.
 		maps.DeleteFunc(report.CellMap.Moves, func(_ string, move api.Move) bool { return !move.Done })
-		return errors.Join(m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms), m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, m.getState().Moves)))
+		return errors.Join(termsErr, m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, m.getState().Moves)))
 	})
-	m.ownership.awaitsFirstSync.Store(false)
-	return nil
+	return err == nil && isAnswered.Load()
 }
 
 // publishRecreation records that the deleted cluster name has input again. Only its owner may create that record, so it

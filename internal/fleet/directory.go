@@ -180,6 +180,9 @@ func (m *Mover) registerCell(ctx context.Context, sender identity) error {
 	if report.identity != sender {
 		return newOtherInstanceError(sender.Cell)
 	}
+	if s.isEmptyReplacement(report) {
+		return newEmptyCellError(ErrConflict, sender.Cell)
+	}
 	if err := m.assignJoiningClusters(ctx, report); err != nil {
 		return err
 	}
@@ -264,7 +267,9 @@ func (m *Mover) fetchDirectoryReport(ctx context.Context, s *snapshot) (Report, 
 // it, so it needs the copies of all cells. confirmedRevision is that of a layout which the operator has confirmed, or 0.
 func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) error {
 	layout := *m.ownership.Index().CellMap()
-	isComplete := layout.Revision > 0 && layout.Revision == confirmedRevision
+	isConfirmedByOperator := layout.Revision > 0 && layout.Revision == confirmedRevision
+	isAccepted := func(cell string) bool { return isConfirmedByOperator || m.getState().RestoredServers.hasCell(cell) }
+	isComplete := isConfirmedByOperator
 	var reports []Report
 	instances, holders, deleters := map[string]uint64{}, map[string][]string{}, map[string][]string{}
 	var failures []error
@@ -285,7 +290,8 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 		failures, reports = append(failures, err), append(reports, report)
 		isComplete = isComplete || m.getState().isWitness(cell.Name, report)
 		// An added cell that has never registered must still pass checkListedByWitnesses.
-		if layout.Revision == 0 || report.CellMap.Revision > 0 || m.getState().Instances[cell.Name] != 0 {
+		isKnown := layout.Revision == 0 || report.CellMap.Revision > 0 || m.getState().Instances[cell.Name] != 0
+		if isEmpty := m.getState().isEmptyReplacement(report); isEmpty && isAccepted(cell.Name) || !isEmpty && isKnown {
 			instances[cell.Name] = report.Instance
 		}
 		for _, name := range report.Clusters {
@@ -308,6 +314,9 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 	}
 	if !isComplete && layout.Revision > 0 {
 		return fmt.Errorf("%w: the directory in cell %s may lack a cell that was added after its backup; %s", ErrUnavailable, m.ownership.cell, confirmationHint)
+	}
+	if m.ownership.isEmptyDirectory(m.getState()) && !isAccepted(m.ownership.cell) {
+		return newEmptyCellError(ErrUnavailable, m.ownership.cell)
 	}
 	completion := command{Instances: instances, ExpectedInstances: m.getState().Instances}
 	if layout.Revision == 0 {

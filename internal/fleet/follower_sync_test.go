@@ -23,6 +23,7 @@ func (followerNode) GetCellID() uint64                 { return testInstance }
 func (followerNode) GetDataLossID() uint64             { return 0 }
 func (followerNode) ConfirmRead(context.Context) error { return nil }
 
+func (followerNode) GetCellTime() time.Time { return time.Now() }
 func (followerNode) GetHealth() *api.Health { return &api.Health{} }
 
 func (followerNode) ListLocalClusters(context.Context) (map[string]pipeline.ClusterInfo, error) {

@@ -160,17 +160,27 @@ func (s *state) checkDirectoryTerm(report Report) error {
 	return nil
 }
 
-// ExchangeTerms tells the former servers of this cell of its term. In the directory it also collects the terms of every cell,
-// by which a replaced directory learns of its successor, and announces the directory's servers to each cell that may lack them.
+// NotifyPredecessors sends the token of this instance to the former servers of its cell.
+func (m *Mover) NotifyPredecessors(ctx context.Context) error {
+	s := m.getState()
+	listed := listServers(&s.CellMap, m.ownership.cell)
+	former := slices.DeleteFunc(slices.Clone(s.FormerServers), func(server string) bool { return slices.Contains(listed, server) })
+	if len(former) > 0 && m.ownership.isRegistered(s) {
+		ctx, cancel := context.WithTimeout(ctx, TermInterval)
+		defer cancel()
+		m.cells.ProbeInstances(ctx, former)
+	}
+	return nil
+}
+
+// ExchangeTerms collects the terms of every cell in the directory, by which a replaced one learns of its successor. It
+// announces the directory's servers to each cell that may lack them.
 func (m *Mover) ExchangeTerms(ctx context.Context) error {
 	s := m.getState()
 	if !m.ownership.isRegistered(s) || s.Authority.Key == "" {
 		return nil
 	}
 	listed, _ := s.index.FindCell(m.ownership.cell)
-	if former := slices.DeleteFunc(slices.Clone(s.FormerServers), func(server string) bool { return slices.Contains(listed.Servers, server) }); len(former) > 0 {
-		m.cells.ProbeInstances(ctx, former)
-	}
 	return m.visitReports(ctx, func(cell string, report Report, err error) error {
 		if isAccessDenied(err) || err == nil && report.CellMap.Revision < s.Revision && !slices.Equal(listServers(&report.CellMap, s.Directory), listed.Servers) {
 			_ = m.cells.AnnounceServers(ctx, cell, s.buildAnnouncement(listed.Servers)) // The status of the fleet shows a lasting failure.

@@ -57,6 +57,9 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 		}
 		return m.setCellState(ctx, layout, &layout.Cells[index], change.State)
 	})
+	if err == nil && len(change.Servers) > 0 && name != m.ownership.cell {
+		err = m.acceptEmptyReplacement(ctx, name)
+	}
 	if err == nil && len(change.Servers) > 0 && m.getState().Instances[name] == 0 {
 		return m.announceAddedCell(ctx, name)
 	}

@@ -87,6 +87,8 @@ type Ownership struct {
 	leases    atomic.Pointer[lease.Table]
 	// awaitsFirstSync is set from the start of Mover.Run until this process has asked the fleet.
 	awaitsFirstSync atomic.Bool
+	// firstSyncAt is the cell's time at the first attempt.
+	firstSyncAt atomic.Pointer[time.Time]
 	// announcement is the last one that was later than the layout.
 	announcement atomic.Pointer[Announcement]
 	// isAccessDenied describes the last periodic synchronization with the directory.
@@ -249,12 +251,14 @@ func (o *Ownership) checkConfirmed(s *snapshot) error {
 		return errSuperseded
 	case state == membership.Ungranted:
 		return fmt.Errorf("%w: the cell has lost data, and has yet to commit its new term", ErrUnavailable)
+	case directory == o.cell && o.isEmptyDirectory(s) && !s.RestoredServers.hasCell(o.cell):
+		return newEmptyCellError(ErrUnavailable, o.cell)
 	case directory == o.cell && s.Revision > 0:
 		return fmt.Errorf("%w: cell %s is restored, and waits for every other cell to rebuild the directory; %s", ErrUnavailable, o.cell, confirmationHint)
 	case directory == o.cell:
 		return fmt.Errorf("%w: cell %s has no directory, and waits for every other cell; %s", ErrUnavailable, o.cell, firstConfirmationHint)
 	default:
-		return fmt.Errorf("%w: cell %s is new or restored, and waits for the directory in cell %s; a new fleet needs 'plimsoll cells init', and a new cell 'plimsoll cells add'", ErrUnavailable, o.cell, directory)
+		return fmt.Errorf("%w: cell %s is new or restored, and waits for the directory in cell %s; a new fleet needs 'plimsoll cells init', and a new or empty cell 'plimsoll cells add'", ErrUnavailable, o.cell, directory)
 	}
 }
 

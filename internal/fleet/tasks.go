@@ -12,7 +12,7 @@ import (
 const (
 	// ReconcileInterval is the time between two calls of Mover.Reconcile.
 	ReconcileInterval = 250 * time.Millisecond
-	// TermInterval is the time between two calls of Mover.ExchangeTerms.
+	// TermInterval is the time between two calls of Mover.ExchangeTerms, and of Mover.NotifyPredecessors.
 	TermInterval = 500 * time.Millisecond
 	// ResumeInterval is the time between two calls of Mover.ResumeMoves. It outlasts the restart of a target's nodes.
 	ResumeInterval = 5 * time.Second
@@ -53,6 +53,7 @@ func (m *Mover) ListTasks() []Task {
 		Task{ResumeInterval, runOnLeader(m.ResumeMoves), "cannot finish an interrupted move"},
 		Task{ReconcileInterval, runOnLeader(m.RecoverAlerts), "cannot recover the alerts of moved clusters"},
 		Task{TermInterval, runOnLeader(m.ExchangeTerms), "cannot record the terms of other cells"},
+		Task{Interval: TermInterval, Run: runOnLeader(m.NotifyPredecessors)},
 		Task{Interval: ReconcileInterval, Run: m.runFirstSync},
 		Task{Interval: rateWindow, Run: runOnEveryNode(m.sampleInputRates)},
 		Task{Interval: followerSyncInterval, Run: runOnEveryNode(m.syncAsFollower)},

@@ -7,10 +7,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
+	"github.com/to-harbor/plimsoll/test/harness"
 )
 
 func TestFleetFormsFromAFileWithAnEmptyClusterList(t *testing.T) {
@@ -43,5 +46,8 @@ func TestWaitingCellFindsTheDirectoryInItsCorrectedFile(t *testing.T) {
 	requireLastingRefusal(t, america, "us-1:1", "waits for the directory")
 	cells[0].Servers = relocated.URLs()
 	require.NoError(t, cellmap.WriteFile(path, cells))
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		require.NoError(c, america.Nodes[0].Client.ChangeCell(t.Context(), "america", api.CellChange{Servers: america.URLs()}))
+	})
 	waitForReply(t, america, "us-1:1", "200")
 }

@@ -43,6 +43,7 @@ func TestEmptyDirectoryOfOneCellWaitsForAnAddedCell(t *testing.T) {
 	requireLastingRefusal(t, directory, "late:2", "cells confirm")
 
 	require.NoError(t, added.Start(t.Context()))
+	addEmptyCell(t, directory, "c1", "late:2")
 	waitForReply(t, directory, "late:2", "owned by cell added")
 	requireAlertsOfAddedCell(t, directory)
 }
@@ -81,6 +82,8 @@ func TestSeveralEmptyCellsWaitForAnAddedCell(t *testing.T) {
 	requireLastingRefusal(t, america, "late:2", "waits for the directory")
 
 	require.NoError(t, added.Start(t.Context()))
+	addEmptyCell(t, europe, "europe", "late:2")
+	addEmptyCell(t, america, "america", "late:2")
 	waitForReply(t, america, "late:2", "owned by cell added")
 	requireAlertsOfAddedCell(t, america)
 }
@@ -128,6 +131,7 @@ func TestEmptyDirectoryWaitsForACellInTheFileOfOneNode(t *testing.T) {
 	require.NoError(t, directory.Start(t.Context()))
 	requireLastingRefusal(t, directory, "late:2", "waits for every other cell")
 	require.NoError(t, added.Start(t.Context()))
+	addEmptyCell(t, directory, "c1", "late:2")
 	waitForReply(t, directory, "late:2", "owned by cell added")
 }
 

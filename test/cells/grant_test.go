@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,13 @@ func copyDisk(t *testing.T, node *localcell.Node) (rollBack func()) {
 		eraseNodes(t, node)
 		require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(directory)))
 	}
+}
+
+// addEmptyCell accepts cell in place of the cell name. It must refuse id until then.
+func addEmptyCell(t *testing.T, cell *localcell.Cell, name, id string) {
+	t.Helper()
+	requireLastingRefusal(t, cell, id, "plimsoll cells add")
+	runCommand(t, cell, 0, "cells", "add", name, strings.Join(cell.URLs(), ","))
 }
 
 // requireUnacknowledged lets source retry id for a second.
@@ -162,6 +170,7 @@ func TestReplacedCellDoesNotRegisterAgainAtItsListedServers(t *testing.T) {
 	rollBack := copyDisk(t, america.Nodes[0])
 	eraseNodes(t, america.Nodes...)
 	require.NoError(t, america.Start(t.Context()))
+	addEmptyCell(t, america, "america", "us-1:2")
 	waitForReply(t, america, "us-1:2", "200")
 	time.Sleep(2 * time.Second) // The directory collects the term.
 
@@ -189,6 +198,25 @@ func TestRolledBackCellNeverAcknowledgesAClusterThatHasLeft(t *testing.T) {
 			require.NoError(t, former.Start(t.Context()))
 			defer time.AfterFunc(200*time.Millisecond, func() { _ = slow.Resume() }).Stop()
 			waitForReply(t, former, cluster+":2", "owned by cell "+owner)
+		})
+	}
+}
+
+func TestEmptyStartAtTheListedServersDoesNotReplaceACell(t *testing.T) {
+	for index, cluster := range []string{"eu-1", "us-1"} {
+		t.Run(cluster, func(t *testing.T) {
+			fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+			cell := fleet.Cells[index]
+			sendViolations(t, operator, cluster+":1")
+			rollBack := copyDisk(t, cell.Nodes[0])
+			eraseNodes(t, cell.Nodes...)
+			require.NoError(t, cell.Start(t.Context()))
+			requireLastingRefusal(t, cell, cluster+":2", "plimsoll cells add")
+
+			rollBack()
+			require.NoError(t, cell.Start(t.Context()))
+			sendViolations(t, operator, cluster+":2")
+			waitForFleetAlerts(t, operator, "", api.AlertQuery{}, cluster+":1", cluster+":2")
 		})
 	}
 }

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
 )
 
 var isControl = flag.Bool("control", false, "omit the trigger of each expected failure in open_bugs_test.go, which must then pass")
@@ -36,4 +38,38 @@ func TestOpenBugConfirmedDrainListsADeletedCluster(t *testing.T) {
 	runCommand(t, directory, 0, "cells", "confirm", "c1", "--drained", "added")
 	time.Sleep(time.Second)
 	skipExpectedFailure(t, strings.Contains(runCommand(t, directory, 0, "status"), "eu-1"), "the status lists the deleted cluster eu-1")
+}
+
+func TestOpenBugReplacedSingleCellAcknowledgesARestartedSource(t *testing.T) {
+	original, _ := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	replacement, _ := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	waitForReply(t, original, "c:1", "200")
+	restoreCellInMode(t, replacement, backUpCell(t, original), "--replace=standalone")
+	token := waitForGrant(t, replacement, 0)
+	if *isControl {
+		postWithGrant(t, original, token.String())
+	}
+	isAcknowledged := strings.HasPrefix(postViolation(t, original, "c:2"), "200")
+	require.Regexp(t, `c +unchecked`, runCommand(t, replacement, 3, "status", "--exit-code"))
+	skipExpectedFailure(t, isAcknowledged, "the replaced instance acknowledges c:2")
+}
+
+func TestOpenBugRolledBackCellWithoutTheDirectoryAcknowledgesAClusterThatHasLeft(t *testing.T) {
+	fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	america := fleet.Cells[1]
+	sendViolations(t, operator, "us-1:1")
+	rollBack := copyDisk(t, america.Nodes[0])
+	require.NoError(t, america.Start(t.Context()))
+	moveCluster(t, operator, "us-1", "europe")
+	if !*isControl {
+		fleet.Cells[0].Kill()
+	}
+	rollBack()
+	require.NoError(t, america.Start(t.Context()))
+	var reply string
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		reply = postViolation(c, america, "us-1:2")
+		require.NotRegexp(c, "^503", reply)
+	})
+	skipExpectedFailure(t, strings.HasPrefix(reply, "200"), "cell america acknowledges us-1:2, although cell europe owns us-1")
 }

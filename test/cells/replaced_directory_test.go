@@ -84,7 +84,7 @@ func TestReplacedDirectoryWithoutAnotherCellLearnsOfItsSuccessor(t *testing.T) {
 	waitForReply(t, restored, "eu-1:1", "200")
 
 	require.NoError(t, original.Start(t.Context()))
-	waitUntilReplaced(t, original)
+	waitForReply(t, original, "eu-1:1", replacedMessage)
 	restored.Kill()
 	original.Kill()
 	require.NoError(t, original.Start(t.Context()))

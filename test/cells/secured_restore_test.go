@@ -91,6 +91,10 @@ func TestEmptySecuredDirectoryWaitsUntilItsFileListsAnAddedCell(t *testing.T) {
 	directory.Kill()
 	require.NoError(t, cellmap.WriteFile(fleet.CellMapFile, fleet.CellMap.Cells))
 	require.NoError(t, directory.Start(t.Context()))
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		require.Contains(c, runCommand(t, directory, 0, "status"), "has started empty")
+	})
+	runCommand(t, directory, 0, "cells", "add", "c1", directory.URLs()[0])
 	require.NoError(t, directory.WaitUntilConfirmed(t.Context()))
 	require.Contains(t, runCommand(t, directory, 0, "cells", "list"), "added")
 }
