@@ -64,6 +64,7 @@ func migrateDuringMove(t *testing.T, fraction float64) {
 		}
 		require.NoError(t, cell.Start(t.Context()))
 	}
+	runCommand(t, fleet.Cells[0], 0, "cells", "init") // The first cell may have no cluster.
 	require.NoError(t, <-moveErrors)
 
 	for _, cluster := range []string{moved, moving} {
