@@ -174,6 +174,11 @@ func (r *changeRun) replaceCell(name string, backup []byte) {
 		}
 	})
 	r.resendActions()
+	if backup == nil {
+		r.runOperation("accept the empty cell "+name, func(ctx context.Context) error {
+			return r.changeCell(ctx, name, api.CellChange{Servers: listServers(name)})
+		})
+	}
 	var token string
 	r.runOperation("confirm the replacement of cell "+name, func(context.Context) error {
 		if token = r.pickMember(name).ownership.GetGrantToken(); token == "" {
