@@ -22,3 +22,10 @@ whose replacement was discarded as a repetition. New keys in every cell would ch
 has no earlier actions to replay. That costs one `incidents.reconciled` for each leader in the week after an attachment.
 
 **What remains.** The page of a cluster that no cell knows stays open until the cluster reports or is retired, because its breach may stand. A cell that is switched off sends nothing.
+
+**What the simulation of a fleet then found.** In 2 of its first 96 seeds, a replacement paged `cluster-unchecked` for a cluster that it never got, and dropped that cluster without a resolution: a drop without a
+handover assumed that every open incident came from the backup and lived on at the owner. In 1 of 80 further seeds, a change of leader restarted the 90 s before `incidents.reconciled`, which frequent changes could have
+done for good. Followers now keep that timer too.
+
+**Not fixed: `raised_at` of alerts in flight at a backup.** A backup carries input whose results were not published when its publisher froze, and the restored cell raises those alerts at its own time. Cutting that input
+would make the feed an exact prefix, but would drop acknowledged actions, and leave lease cursors ahead of their chains. No code was tried.

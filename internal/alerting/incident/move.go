@@ -234,6 +234,7 @@ func (s *State) applyLifecycle(change *cluster.Lifecycle) {
 		if tracked.Handover == nil {
 			// The cell was restored from before the move. Its lost entries have handed over or resolved each destination.
 			tracked.Handover = new(s.newHandoverRequest(change.Name, change.Generation))
+			s.keepUnsharedIncidents(tracked)
 		}
 		s.releaseRestores(change.Name, s.pairDestinations(tracked.Handover), tracked.Open)
 		s.releaseCluster(change.Name)

@@ -50,6 +50,16 @@ func (s *State) renewKey(opened *Record) {
 	}
 }
 
+// keepUnsharedIncidents precedes the Drop of a cluster that this history has not handed over. Only an incident from the backup
+// can be open at the cluster's owner, so this cell must send the resolution of each other one.
+func (s *State) keepUnsharedIncidents(tracked *Cluster) {
+	for _, open := range tracked.Open {
+		if s.hasFeature(feature.ReplacementPages) && open.RestoredAt.IsZero() && !open.OpenedAt.Before(s.ReplacedAt) {
+			open.IsLocal = true
+		}
+	}
+}
+
 // recordEarlierHistory marks a cluster that attaches with a snapshot. A cell that is lost may have paged for the versions before it.
 func (s *State) recordEarlierHistory(tracked *Cluster) {
 	if s.hasFeature(feature.ReplacementPages) && tracked.AttachedEpoch == "" {

@@ -85,6 +85,8 @@ func (a *alertmanager) sendItems(items []item, done func(error)) {
 	})
 }
 
+func (a *alertmanager) prepareRefresh() {}
+
 func (a *alertmanager) sendRefresh(done func(error)) {
 	now := a.Cell.GetCellTime()
 	watchdog := postableAlert{

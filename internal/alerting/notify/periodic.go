@@ -22,6 +22,7 @@ func (s *sender) sendPeriodicRequests() {
 	periodic := &s.periodic
 	if !s.isDelivering() {
 		s.resetTimer(&periodic.refreshTimer)
+		s.protocol.prepareRefresh()
 	}
 	if s.isRemoved || s.isDraining {
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
 )
 
 // reconciliationDelay is how long a cluster must have been current before its open incidents are listed. It exceeds
@@ -26,6 +27,16 @@ type reconciliation struct {
 	currentSince map[string]time.Duration
 	// acceptedRestores holds the time of the restore in the last accepted list of each cluster.
 	acceptedRestores map[string]time.Time
+	// nextSampleTime is the monotonic time at which a node that does not deliver updates currentSince.
+	nextSampleTime time.Duration
+}
+
+// prepareRefresh keeps currentSince up to date on a follower. Otherwise each change of leader would restart reconciliationDelay.
+func (w *webhook) prepareRefresh() {
+	if now := w.Clock.Elapsed(); now >= w.reconciliation.nextSampleTime && w.endpoint.Webhook.GetMode() == config.WebhookIncidents {
+		w.reconciliation.nextSampleTime = now + refreshInterval
+		w.reconciliation.listDueClusters(w.listReconcilable(), now)
+	}
 }
 
 // reconcileIncidents sends one message, which covers clusters of one restore.

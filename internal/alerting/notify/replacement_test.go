@@ -288,3 +288,27 @@ func TestRetiringAnUnknownClusterEndsItsAlerts(t *testing.T) {
 	c.runReviews(time.Minute)
 	require.Empty(t, c.firingAlerts)
 }
+
+func TestReplacementEndsItsOwnPageOfAClusterThatItNeverGets(t *testing.T) {
+	c := newPagedCell(t)
+	c.restoreBackup(c.takeBackup())
+	unchecked := incident.UncheckedCluster{Cluster: "eu.1", Reason: api.ReasonSourceSilent}
+	review := incident.Review{CheckedAt: c.GetCellTime(), Unchecked: []incident.UncheckedCluster{unchecked}}
+	require.NoError(t, c.Propose(t.Context(), "", c.nodes[0].tracker.NewReviewCommand(review)))
+	c.world.RunFor(time.Second)
+	require.Equal(t, 1, c.requirePagesMatch())
+	c.applyLifecycle(cluster.Drop)
+	c.world.RunFor(5 * time.Second)
+	require.Zero(t, c.requirePagesMatch())
+}
+
+func TestChangesOfLeaderDoNotDelayTheEndOfLostPages(t *testing.T) {
+	c := newPagedCell(t)
+	backup := c.takeBackup()
+	c.breachPod(1, "a")
+	c.restoreBackup(backup)
+	c.world.RunFor(45 * time.Second)
+	c.leader = 1
+	c.world.RunFor(80 * time.Second)
+	require.Zero(t, c.requirePagesMatch())
+}

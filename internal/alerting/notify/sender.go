@@ -24,6 +24,8 @@ type protocol interface {
 	sendItems(items []item, done func(error))
 	// isBusy reports whether no further request may start.
 	isBusy() bool
+	// prepareRefresh is called at every advance of a node that does not deliver.
+	prepareRefresh()
 	// sendRefresh sends what the leader repeats every refreshInterval.
 	sendRefresh(done func(error))
 	// sendOutage reports a change in this node's quorum.
