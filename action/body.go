@@ -138,6 +138,8 @@ type Bind struct {
 	// Tentative says that the pod exists, but that the source cannot tell whether it occupies Node. The body changes nothing, so
 	// a snapshot keeps such a pod only if it is live.
 	Tentative bool
+	// Unreported says that Requests may omit what the node has granted: no amount of a live pod falls.
+	Unreported bool
 }
 
 // Ingress says whether a pod needs an all_pods policy. If it is empty, its namespace needs one as a whole.

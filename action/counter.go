@@ -37,7 +37,7 @@ var Families = []Family{
 // WholeFraction is one whole device in FamilyFraction, whose default unit is UnitMicro.
 const WholeFraction = 1_000_000
 
-// FractionResource, in FamilyFraction, is the share of the FamilyDevice counter with the same name. Both have one incident.
+// FractionResource is, in FamilyFraction, the share of the FamilyDevice counter with the same name. Both have one incident.
 const FractionResource = "fraction"
 
 // HasHolds reports whether the charges of the family are holds instead of amounts.

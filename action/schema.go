@@ -126,6 +126,7 @@ var bindSchema = defineSchema(func(m *Bind) []field {
 		newField("workload", sinceFormat4, &m.Workload),
 		newField("host_access", required|sinceFormat4, &m.HostAccess),
 		newField("tentative", sinceFormat5, &m.Tentative),
+		newField("unreported", sinceFormat5, &m.Unreported),
 	}
 }, checkIngress)
 

@@ -1166,6 +1166,7 @@ components:
             workload: {type: string}
             host_access: {$ref: "#/components/schemas/Strings"}
             tentative: {type: boolean}
+            unreported: {type: boolean}
         put_counter:
           type: object
           required: [family, name]

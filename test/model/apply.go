@@ -287,6 +287,9 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 			return !wasListed
 		})
 	}
+	if body.Unreported {
+		requests = raiseAmounts(requests, bound.requests)
+	}
 	if bound.node != body.Node || !slices.Equal(bound.requests, requests) {
 		done.lastBinds[body.Pod] = body
 		if !body.Existing {

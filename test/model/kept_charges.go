@@ -108,3 +108,11 @@ func (l *Ledger) completePool(body *action.PutPool, done *effects) *action.PutPo
 	}
 	return &completed
 }
+
+func raiseAmounts(amounts, minimums action.Amounts) action.Amounts {
+	raised := map[string]int64{}
+	for _, amount := range slices.Concat(amounts, minimums) {
+		raised[amount.Name] = max(raised[amount.Name], amount.Value)
+	}
+	return action.NewAmounts(raised)
+}

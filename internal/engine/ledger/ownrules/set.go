@@ -159,7 +159,7 @@ func (s *Set) ObserveChange(change action.Body, isCompound bool) {
 	case *action.Bind:
 		s.namespaceMembers.addPending(rules.PodObject, body.Pod)
 		// The requests of an ungranted bind depend on those that the pod had.
-		if isCompound || body.Ungranted {
+		if isCompound || body.Ungranted || body.Unreported {
 			s.touchStated(rules.PodObject, body.Pod)
 		} else {
 			s.wholeChange = body

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"strings"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/amount"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
@@ -79,6 +81,9 @@ func (r *Router) restatePod(key objectKey, pod store.Handle, body *action.Bind, 
 	if body.Ungranted {
 		placed.requests = r.limitRequests(body.Requests, before.requests)
 	}
+	if body.Unreported {
+		placed.requests = r.raiseRequests(placed.requests, before.requests)
+	}
 	var flags batch.Flags
 	if before.node == placed.node && before.requests == placed.requests {
 		if before.traits == placed.traits {
@@ -118,6 +123,18 @@ func (r *Router) limitRequests(stated action.Amounts, granted amount.Packed) amo
 		}
 	}
 	return r.work.packer.Pack(limited)
+}
+
+// raiseRequests returns the larger of the stated and the granted amount of each resource.
+func (r *Router) raiseRequests(stated, granted amount.Packed) amount.Packed {
+	raised := map[string]int64{}
+	for _, requests := range []amount.Packed{stated, granted} {
+		for name, value := range requests.All() {
+			// The names of stated alias the packer's buffer.
+			raised[strings.Clone(name)] = max(raised[name], value)
+		}
+	}
+	return r.work.packer.Pack(action.NewAmounts(raised))
 }
 
 func (r *Router) unbindPod(key objectKey) {

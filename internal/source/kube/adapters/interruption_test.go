@@ -230,7 +230,7 @@ func compareRuns(t *testing.T, steps []scriptStep, interrupted interruption, ran
 			tested.restartAgent("", stream.History{})
 		case index == interrupted.end:
 			tested.restartAgent("", tested.Mapper.GetHistory())
-		case index >= 0 && !(isInterrupted && isLost) && random.IntN(10) == 0:
+		case index >= 0 && (!isInterrupted || !isLost) && random.IntN(10) == 0:
 			tested.Mapper, tested.Ledger = loadMapper(t, tested.Store, tested.Mapper.GetHistory()), reloadLedger(t, tested.Ledger)
 		}
 		expected, _ := reference.applyAction(reference.MapEvent(step.commitChange(reference.Store)))

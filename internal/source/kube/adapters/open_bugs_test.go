@@ -5,13 +5,11 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/watch"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
@@ -47,19 +45,4 @@ func TestOpenBugOwnRuleMissesRequestOfGPUScheduler(t *testing.T) {
 	require.Equal(t, []api.Rule{"own-forbidden"}, listBrokenRules(corev1.ResourceCPU))
 	require.Empty(t, listBrokenRules("nvidia.com/gpumem"), "the bug is fixed")
 	t.Skip("expected failure: the bind omits the request")
-}
-
-// TestOpenBugOvercommitIsActivatedAgain has expected failures. The last step of each script should activate no condition.
-func TestOpenBugOvercommitIsActivatedAgain(t *testing.T) {
-	for _, s := range readScripts(t, "testdata/open-activation-bugs.txt") {
-		t.Run(s.name, func(t *testing.T) {
-			c, lastIndex := kubetest.NewCluster(t), len(s.steps)-1
-			for _, step := range s.steps[:lastIndex] {
-				require.ElementsMatch(t, step.expectedRules, step.applyChange(t, c).Rules, step.location)
-			}
-			mapped := c.MapEvent(c.Store.CommitChange(watch.Modified, s.steps[lastIndex].object))
-			require.NotEmpty(t, c.Ledger.Apply([]*action.Action{&mapped}, time.Time{}).Activations, "the bug is fixed")
-			t.Skip("expected failure: the reported over-commit pages under another counter")
-		})
-	}
 }

@@ -52,6 +52,7 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 	// A snapshot cannot tell which pod exceeded a node, so it blames the kubelet only where no scheduler decided.
 	bind.Admitted = isAdmitted(pod) && (mayBeResized(pod) || BypassedScheduler(pod))
 	bind.Ungranted = pod.Generation > 1 && !isWhollyGranted && !isSpecGranted(pod)
+	bind.Unreported = keepsCharges(c) && isResizePending(pod) && omitsGrant(pod)
 	change := bindChange{bind: bind, isAdmitted: isAdmitted(pod), isWaiting: isWaitingForClaims(pod), isRunning: pod.Status.Phase == corev1.PodRunning}
 	c.Contribute(Contribution{Body: bind, Restate: change.restateBind})
 }

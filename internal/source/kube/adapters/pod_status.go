@@ -133,3 +133,27 @@ func restoreRequests(c *Context, pod *corev1.Pod, containerName string, grant, s
 	}
 	return requests, isRestored
 }
+
+// omitsGrant reports whether the status of pod lacks a resizable request of its spec. During a resize that is either a first
+// request, which is not granted, or one that a client has erased.
+func omitsGrant(pod *corev1.Pod) bool {
+	omitsRequest := func(grant, specified corev1.ResourceList) bool {
+		return slices.ContainsFunc(resizableResources, func(name corev1.ResourceName) bool {
+			_, isReported := grant[name]
+			amount := specified[name]
+			return !isReported && !amount.IsZero()
+		})
+	}
+	if resourcehelper.IsPodLevelRequestsSet(pod) && len(pod.Status.AllocatedResources) > 0 {
+		return omitsRequest(pod.Status.AllocatedResources, pod.Spec.Resources.Requests)
+	}
+	statuses := slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses)
+	return slices.ContainsFunc(slices.Concat(pod.Spec.InitContainers, pod.Spec.Containers), func(container corev1.Container) bool {
+		index := slices.IndexFunc(statuses, func(status corev1.ContainerStatus) bool { return status.Name == container.Name })
+		if index < 0 || statuses[index].State.Running == nil {
+			return false
+		}
+		grant, isGranted := findGrant(&container, &statuses[index], true)
+		return !isGranted || omitsRequest(grant, container.Resources.Requests)
+	})
+}

@@ -35,7 +35,9 @@ type script struct {
 type scriptStep struct {
 	location, operation, argument string
 	object                        commit.Object
-	expectedRules                 []api.Rule
+	// isLost marks the steps after a lose, up to its resume.
+	isLost        bool
+	expectedRules []api.Rule
 }
 
 // TestScripts requires the same verdicts from each script, wherever the agent or the ledger is interrupted.
@@ -74,27 +76,17 @@ func TestScripts(t *testing.T) {
 
 func (s *script) runSteps(t *testing.T, variant string, interrupt func(c *kubetest.Cluster, index int)) {
 	c := kubetest.NewCluster(t)
-	isLost := false
 	for index, step := range s.steps {
-		if isLost && step.object != nil {
-			step.commitChange(c.Store)
-			continue
-		} else if !isLost {
+		if !step.isLost {
 			interrupt(c, index)
 		}
 		var rules []api.Rule
 		var summaries []string
 		switch step.operation {
-		case "put", "delete", "unreadable":
+		case "put", "delete", "unreadable", "lose", "resume":
 			alert := step.applyChange(t, c)
 			rules, summaries = alert.Rules, []string{alert.Summary}
 			rules = append(rules, listUncertainties(c.Output, step.expectedRules)...)
-		case "lose":
-			isLost = true
-		case "resume":
-			isLost, c.Mapper = false, loadMapper(t, c.Store, stream.History{})
-			alert := c.ApplySnapshot()
-			rules, summaries = alert.Rules, []string{alert.Summary}
 		case "findings":
 			for _, finding := range c.Ledger.Findings() {
 				rules, summaries = append(rules, finding.Rule), append(summaries, finding.Summary)
@@ -135,9 +127,15 @@ func listUncertainties(output ledger.Output, expected []api.Rule) (labels []api.
 	return slices.Compact(labels)
 }
 
-// applyChange runs a step of the operation put, delete or unreadable.
+// applyChange runs a step of the operation put, delete, unreadable, lose or resume.
 func (step *scriptStep) applyChange(t *testing.T, c *kubetest.Cluster) api.Alert {
-	if step.operation == "unreadable" {
+	switch step.operation {
+	case "lose":
+		return api.Alert{}
+	case "resume":
+		c.Mapper = loadMapper(t, c.Store, stream.History{})
+		return c.ApplySnapshot()
+	case "unreadable":
 		unreadable := map[string]string{}
 		for kind := range strings.SplitSeq(step.argument, " ") {
 			unreadable[kind] = "forbidden"
@@ -149,7 +147,7 @@ func (step *scriptStep) applyChange(t *testing.T, c *kubetest.Cluster) api.Alert
 	event := step.commitChange(c.Store)
 	scope, err := c.Store.DiscoverScope(t.Context(), nil)
 	require.NoError(t, err)
-	if scope.Unreadable[event.Kind.String()] != "" {
+	if step.isLost || scope.Unreadable[event.Kind.String()] != "" {
 		return api.Alert{}
 	}
 	return c.ApplyEvent(event)
@@ -192,6 +190,7 @@ type scriptParser struct {
 	objects map[string]any
 	// creationCounts numbers the UIDs of each name.
 	creationCounts map[string]int
+	isLost         bool
 }
 
 func readScripts(t *testing.T, path string) (scripts []*script) {
@@ -249,6 +248,8 @@ func (p *scriptParser) parseStep(location, line string) scriptStep {
 		step.expectedRules = append(step.expectedRules, api.Rule(rule))
 	}
 	step.operation, step.argument, _ = strings.Cut(line, " ")
+	step.isLost = p.isLost
+	p.isLost = step.operation == "lose" || p.isLost && step.operation != "resume"
 	if step.operation != "put" && step.operation != "delete" {
 		return step
 	}

@@ -35,7 +35,8 @@ func TestRetainedValuesAreBoundedAndKeepTheOldest(t *testing.T) {
 	for _, object := range mapper.ListObjects() {
 		var index int
 		bind := object.(*action.Bind)
-		_, err := fmt.Sscanf(bind.Pod[strings.Index(bind.Pod, "pod-"):], "pod-%d", &index)
+		_, suffix, _ := strings.Cut(bind.Pod, "pod-")
+		_, err := fmt.Sscanf(suffix, "%d", &index)
 		require.NoError(t, err)
 		require.Equal(t, index >= retainedCount, bind.Tentative, "pod %d", index)
 	}
