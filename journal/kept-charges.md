@@ -51,6 +51,11 @@ Charging memory only in groups that have a share in MiB would avoid the second f
 - KAI's memory label is removed in a lost window, and a fraction is bound before it returns. That pod charges no memory until then, and the coverage says so if a share in MiB depends on it.
 - A pod's status is reset in a lost window, and its next status says that it has finished. It then keeps its host ports and cards until the next commit of an object without a namespace.
 
+A pending resize has the same problem inside one `bind`: a status that omits a request means either a first request or an erased grant. `unreported` keeps the ledger's amounts. Sent on every commit, it
+also kept the spec's amount that a first snapshot had stated, and raised a false `node-overcommit`. So the commit that first follows an `ungranted` bind does not set it.
+
+A claim that is charged to a Volcano queue can be shared by several pods, so its holder has no single pod to end with, and is not kept.
+
 ## What no input shows
 
 - What a record said before the agent first saw the pod bound. HAMi's requests give a lower bound, which the adapter applies.

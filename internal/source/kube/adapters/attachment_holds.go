@@ -22,6 +22,8 @@ const (
 
 	secondaryAddressPurpose = "secondary-addresses"
 	virtualFunctionPurpose  = "virtual-functions"
+	// guidPurpose holds what networksAnnotation lists, which Multus does not rewrite.
+	guidPurpose = "guids"
 )
 
 // isNetworkStatusReported reports whether the status subresource last wrote the networkStatusAnnotation of pod.
@@ -34,17 +36,22 @@ func isNetworkStatusReported(pod *corev1.Pod) bool {
 // releaseAttachments frees the secondary addresses and functions of a bound pod that no longer has any.
 func releaseAttachments(c *Context, pod *corev1.Pod) {
 	annotation, isAnnotated := pod.Annotations[networkStatusAnnotation]
-	if !keepsCharges(c) || pod.Spec.NodeName == "" || pod.Spec.HostNetwork || !isAnnotated && !establishedDefinitions.Has(c, attachmentDefinitions) {
+	_, hasNetworks := pod.Annotations[networksAnnotation]
+	if !keepsCharges(c) || pod.Spec.NodeName == "" || pod.Spec.HostNetwork || !isAnnotated && !hasNetworks && !establishedDefinitions.Has(c, attachmentDefinitions) {
 		return
 	}
 	isCleared := (annotation == "" || annotation == "[]") && isNetworkStatusReported(pod)
-	if isCleared || !holdsAddresses(pod) || !isOnCurrentNode(c, pod) {
+	hasLostSandbox := !holdsAddresses(pod) || !isOnCurrentNode(c, pod)
+	if hasLostSandbox {
+		emitRelease(c, pod, guidPurpose)
+	}
+	if isCleared || hasLostSandbox {
 		emitRelease(c, pod, secondaryAddressPurpose)
 		emitRelease(c, pod, virtualFunctionPurpose)
 	}
 }
 
-// emitAttachmentHolds is emitHolds for what networkStatusAnnotation lists.
+// emitAttachmentHolds is emitHolds for what an annotation of Multus lists.
 func emitAttachmentHolds(c *Context, pod *corev1.Pod, purpose string, family action.Family, counters sets.Set[string]) {
 	// The addresses of a virtual machine belong to none of its pods.
 	if owner := metav1.GetControllerOfNoCopy(pod); !keepsCharges(c) || owner != nil && isVirtualMachine(owner) {
@@ -53,7 +60,7 @@ func emitAttachmentHolds(c *Context, pod *corev1.Pod, purpose string, family act
 	}
 	// Most pods have only the default network, and need no empty holder.
 	_, hasNetworks := pod.Annotations[networksAnnotation]
-	if counters.Len() == 0 && !hasNetworks || !isOnCurrentNode(c, pod) {
+	if counters.Len() == 0 && (!hasNetworks || purpose == guidPurpose) || !isOnCurrentNode(c, pod) {
 		return
 	}
 	holder := newPodHolder(pod, purpose)
@@ -61,7 +68,7 @@ func emitAttachmentHolds(c *Context, pod *corev1.Pod, purpose string, family act
 	for _, counter := range sets.List(counters) {
 		holder.Charges = append(holder.Charges, action.Charge{Family: family, Counter: counter})
 	}
-	if !isNetworkStatusReported(pod) {
+	if purpose == guidPurpose || !isNetworkStatusReported(pod) {
 		holder.Record = hashRecord(sets.List(counters))
 	}
 	contributeHolds(c, holder)

@@ -152,7 +152,7 @@ func adaptGUIDs(c *Context, pod *corev1.Pod, annotation string) {
 	if guids.Len() > 0 {
 		addWritableAnnotationGap(c, "InfiniBand GUIDs", networksAnnotation)
 	}
-	emitHolds(c, pod, "guids", action.FamilyAddress, guids)
+	emitAttachmentHolds(c, pod, guidPurpose, action.FamilyAddress, guids)
 }
 
 // adaptComputeDomains emits the ComputeDomain and the reserved channel of an allocated claim. Either lets its pods import the

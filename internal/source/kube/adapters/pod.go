@@ -130,6 +130,8 @@ func (b bindChange) restateBind(contribution Contribution, isOwnCommit bool) act
 	if !wasBound || previous.Tentative {
 		return &restated
 	}
+	// If the former requests were those of the spec, this status is the first to show what is not granted.
+	restated.Unreported = restated.Unreported && (previous.Unreported || !previous.Ungranted)
 	if !isOwnCommit {
 		restated.Existing = true
 		// The pod goes on using a claim that is released or deleted.
@@ -142,7 +144,7 @@ func (b bindChange) restateBind(contribution Contribution, isOwnCommit bool) act
 		}
 	}
 	compared := restated
-	compared.Admitted = previous.Admitted
+	compared.Admitted, compared.Unreported = previous.Admitted, previous.Unreported && b.bind.Unreported
 	compared.Existing = false
 	if action.AreBodiesEqual(&compared, previous) {
 		return nil
