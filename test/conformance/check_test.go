@@ -93,6 +93,7 @@ func TestExitCodesAndTextOutput(t *testing.T) {
 		{first + `{"cluster":"a","version":9,"prev_version":1,"snapshot":{}}`, 3, "versions 2 to 8 are a lost window"},
 		{first + `{"cluster":"a","version":2,"heartbeat":{}}`, 3, "UNCHECKED a up to version 2"},
 		{readFile(t, "testdata/held-device-dropped-from-inventory.jsonl"), 1, "Likely cause: the republish"},
+		{readFile(t, "testdata/node-returns-over-stale-pods.jsonl"), 1, "UNCHECKED eu-1:5 node1 gpu over-committed: 8 of 4 [node-overcommit]\n  Uncertain: either"},
 		{"\n", 2, "the input has no actions"},
 	} {
 		stdout, stderr := harness.RunCommandWithInput(t, test.input, test.exitCode, "check", "-")

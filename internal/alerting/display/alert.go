@@ -21,6 +21,18 @@ func WriteAlert(w io.Writer, alert *api.Alert) error {
 	return writeParagraph(w, formatHeadline(alert.Severity, alert.ID, alert.Summary, alert.Rules...), DescribeAlert(alert))
 }
 
+// WriteUncertainAction writes a paragraph for each uncertain condition for which an action is unchecked.
+func WriteUncertainAction(w io.Writer, cluster string, version int64, evidence []api.Evidence) error {
+	for index := range evidence {
+		item := &evidence[index]
+		headline := fmt.Sprintf("UNCHECKED %s %s [%s]", action.FormatID(cluster, version), item.Summary, item.Rule)
+		if err := writeParagraph(w, headline, describeEvidence(cluster, item, item.Holders)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // DescribeAlert returns unescaped sentences on what the action did, its likely cause and who is at risk. Of each
 // rule it details the first subject, the first one with a likely cause, and the first uncertain one.
 func DescribeAlert(alert *api.Alert) []string {

@@ -30,6 +30,9 @@ func DescribeFinding(finding *api.Finding) []string {
 func WriteFindingTable(w io.Writer, findings []api.Finding) error {
 	rows := [][]string{{"CLUSTER", "SEVERITY", "RULE", "SUMMARY"}}
 	for _, finding := range findings {
+		if finding.Uncertainty != nil {
+			finding.Summary += " (uncertain: " + finding.Uncertainty.Reason + ")"
+		}
 		rows = append(rows, []string{finding.Cluster, string(finding.Severity), string(finding.Rule), finding.Summary})
 	}
 	return WriteTable(w, rows)

@@ -44,12 +44,15 @@ func (r *Report) WriteText(w io.Writer) error {
 	return output.Flush()
 }
 
-// writeVerdicts summarizes the unchecked verdicts in one line, and also lists each if listAll is set.
+// writeVerdicts describes each uncertain action. It summarizes the other unchecked verdicts in one line, and also lists each if listAll is set.
 func (c *clusterReport) writeVerdicts(output *bufio.Writer, listAll bool) {
 	var unchecked []int64
 	for _, listed := range c.verdicts {
 		if listed.alert != nil {
 			_ = display.WriteAlert(output, listed.alert)
+		} else if listed.uncertainEvidence != nil {
+			_ = display.WriteUncertainAction(output, c.name, listed.version, listed.uncertainEvidence)
+			continue
 		} else if listAll {
 			verdict := c.convertVerdict(listed)
 			fmt.Fprintln(output, strings.ToUpper(string(verdict.Verdict)), verdict.ID)
@@ -65,10 +68,17 @@ func (c *clusterReport) writeVerdicts(output *bufio.Writer, listAll bool) {
 }
 
 func (c *clusterReport) describeUncheckedCause() string {
+	var causes []string
 	if c.hasFailedRule {
-		return "an own rule fails on, or the chain does not reach,"
+		causes = append(causes, "an own rule fails on")
 	}
-	return "the chain does not reach"
+	if c.hasUncertainty {
+		causes = append(causes, "the input does not decide")
+	}
+	if len(causes) == 0 {
+		return "the chain does not reach"
+	}
+	return strings.Join(causes, ", ") + ", or the chain does not reach,"
 }
 
 func (c *clusterReport) writeLimitations(output *bufio.Writer) {

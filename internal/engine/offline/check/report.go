@@ -9,6 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/ownrules"
 	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
 )
@@ -32,6 +33,8 @@ type clusterReport struct {
 	state       cluster.ChainState
 	// hasFailedRule reports that the coverage has named an own rule that fails.
 	hasFailedRule bool
+	// hasUncertainty reports that an uncertain condition has begun. A later action that adds to it can be unchecked without evidence.
+	hasUncertainty bool
 }
 
 // listedVerdict is a violation if it has an alert.
@@ -39,6 +42,8 @@ type listedVerdict struct {
 	version     int64
 	alert       *api.Alert
 	isUnchecked bool
+	// uncertainEvidence has the uncertain conditions that an unchecked action has begun.
+	uncertainEvidence []api.Evidence
 }
 
 func newReport(includeSafe bool) *Report {
@@ -66,8 +71,14 @@ func (c *clusterReport) addOutcome(added *cluster.EpochOutcome, includeSafe bool
 			c.verdicts = append(c.verdicts, listedVerdict{version: version})
 		}
 	}
+	uncertainEvidence := map[int64][]api.Evidence{}
+	for _, activation := range added.Activations {
+		if activation.Cause == ledger.CauseUncertainty {
+			uncertainEvidence[activation.Version], c.hasUncertainty = activation.Evidence, true
+		}
+	}
 	for _, version := range added.Unchecked {
-		c.verdicts = append(c.verdicts, listedVerdict{version: version, isUnchecked: true})
+		c.verdicts = append(c.verdicts, listedVerdict{version: version, isUnchecked: true, uncertainEvidence: uncertainEvidence[version]})
 	}
 	for _, window := range added.LostWindows {
 		// The versions before a cluster's first snapshot are outside the recording, not lost from it.
