@@ -39,11 +39,10 @@ func (c *cursor) hasSameOrigin(other *cursor) bool {
 	return c.Fingerprint != 0 && c.Fingerprint == other.Fingerprint && c.Cluster == other.Cluster && c.SnapshotVersion == other.SnapshotVersion
 }
 
-// holderState says whether a standby should take the lease from a holder that still renews it.
+// holderState says whether a standby should take the lease from a holder that still renews it. It is empty if not.
 type holderState string
 
 const (
-	holderWorking holderState = ""
 	// holderStalled has nothing to send, and no recent proof that it has read every commit.
 	holderStalled holderState = "stalled"
 	// holderLosingWindow is about to send a snapshot that ends a lost window.

@@ -152,7 +152,7 @@ func TestOutageOfCellLosesNothingWhileOneAgentSurvives(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runFixture(t, func(t *testing.T, f *fixture) {
+			runFixture(t, func(_ *testing.T, f *fixture) {
 				holder, standby := f.startAgentPair()
 				holder.isDisconnected.Store(true)
 				standby.isDisconnected.Store(true)
