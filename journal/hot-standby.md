@@ -64,6 +64,7 @@ My first test of a holder that has missed commits passed without the wait, becau
 
 The cursor had the flags. It now also has the feature version, Kubernetes' version and the unreadable kinds, so a successor reproduces the former mapping and continues the chain until a version is unused.
 At feature version 2 the mapping, the followed kinds and the fingerprint equal those of release 0.2.0, so that covers the upgrade too.
+In a single comparison, both releases mapped all adapter scripts of 0.2.0 to the same 7,934 lines of actions, snapshots and histories.
 
 A revoked permission cannot be reproduced. Two designs were weighed:
 
