@@ -184,7 +184,9 @@ func TestTransientIsNotHiddenByItsCreationFromAWatch(t *testing.T) {
 	store.addHole()
 	merger := merge.New(testKinds, 1)
 	store.onRequest = func(*commit.Kind, int64) error { return merger.AddEvent(t.Context(), store.events[0]) }
-	require.NoError(t, deliverAllKinds(t.Context(), New(store), store, merger))
+	for range 2 {
+		require.NoError(t, New(store).DeliverEvents(t.Context(), newRequest(store, commit.Pods, merger)))
+	}
 	require.Equal(t, formatEvents(store.events, 0), formatEvents(merger.ListQueuedEvents(), 0))
 }
 
