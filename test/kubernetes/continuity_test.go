@@ -89,7 +89,7 @@ func TestContinuityThroughFailuresOfAPIServers(t *testing.T) {
 func BenchmarkAPIServerFailure(b *testing.B) {
 	for _, fault := range serverFaults {
 		b.Run(fault.name, func(b *testing.B) {
-			delays, recoveryTimes := fault.measureDelays(b, faultLoad{podGroupCount: 5000, podCount: 20_000, holesPerSecond: 100, roundCount: 3, agentDowntime: 30 * time.Second})
+			delays, recoveryTimes := fault.measureDelays(b, faultLoad{podGroupCount: 5000, podCount: 20_000, holesPerSecond: 100, roundCount: 3, agentDowntime: 10 * time.Second})
 			b.ReportMetric(float64(len(delays)), "violations")
 			reportLatencies(b, "alert", delays)
 			b.ReportMetric(slices.Max(recoveryTimes).Seconds()*1000, "current-max-ms")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"strconv"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// stallTimeout is how long the watermark of a custom kind may stay behind. A bookmark is due within 2.4 s.
 	stallTimeout      = 2500 * time.Millisecond
 	stallPollInterval = 100 * time.Millisecond
+	// minBackfillMargin is the kindWatch.backfillMargin after one backfill, in revisions.
+	minBackfillMargin = 1000
 )
 
 var errBackfillRunning = errors.New("a backfill of the kind is running")
@@ -83,14 +86,13 @@ func (s *Source) backfillServedKind(ctx context.Context, kind *commit.Kind, rece
 	}
 	// Any end is correct. The earliest is the cheapest, because a watch delivers the rest.
 	if oldestRevision, found := parseOldestRevision(cause); found {
-		// A busy cache drops history during the backfill. Without a growing margin, each backfill would end just before the cache's start.
-		margin := shared.expiryCount.Load() * max(0, oldestRevision-receiver.GetWatermark(kind))
-		endRevision = min(endRevision, oldestRevision+margin)
+		endRevision = min(endRevision, oldestRevision+shared.backfillMargin.Load())
 	}
 	if err := s.backfiller.DeliverEvents(ctx, backfill.Request{Kind: kind, ListedKind: kind, EndRevision: endRevision, Receiver: receiver}); err != nil {
 		return err
 	}
-	shared.expiryCount.Add(1)
+	// A busy cache drops history during the backfill. Without a growing margin, each backfill would end just before the cache's start.
+	shared.backfillMargin.Store(min(math.MaxInt32, 2*shared.backfillMargin.Load()+minBackfillMargin))
 	// The next watch must not read the watermark's revision again, which may be before the cache's start.
 	shared.eventRevision.Store(0)
 	return nil

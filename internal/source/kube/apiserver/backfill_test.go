@@ -78,9 +78,9 @@ func TestBackfillFindsObjectThatIsCreatedAndDeleted(t *testing.T) {
 func TestBackfillEndsAtTheStartOfTheCacheUnlessThatAdvances(t *testing.T) {
 	kind, merger := newWidgetMerger()
 	var shared kindWatch
-	for _, step := range []struct{ oldestRevision, expectedWatermark int64 }{{20, 20}, {30, 40}, {50, 60}} {
+	for _, step := range []struct{ oldestRevision, expectedWatermark int64 }{{20, 20}, {30, 30 + minBackfillMargin}, {1040, 1100}} {
 		message := fmt.Sprintf(`"message":"too old resource version: 5 (%d)","code"`, step.oldestRevision)
-		server := widgetServer{currentRevision: 60, watchBody: strings.Replace(expiredStatus, `"code"`, message, 1), listItems: func(int) string { return "" }}
+		server := widgetServer{currentRevision: 1100, watchBody: strings.Replace(expiredStatus, `"code"`, message, 1), listItems: func(int) string { return "" }}
 		require.NoError(t, server.runWatch(t, kind, merger, &shared))
 		require.Equal(t, step.expectedWatermark, merger.GetWatermark(kind))
 	}

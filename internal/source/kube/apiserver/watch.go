@@ -76,8 +76,8 @@ type kindWatch struct {
 	openedCount atomic.Int64
 	// backfillMutex is held while a backfill runs.
 	backfillMutex sync.Mutex
-	// expiryCount is the number of backfills that have succeeded since the last bookmark.
-	expiryCount atomic.Int64
+	// backfillMargin is how far the next backfill goes beyond the start of the cache. It grows with each, until a bookmark arrives.
+	backfillMargin atomic.Int64
 }
 
 // watchKind runs one watch, and backfills the events that no watch can deliver.
@@ -148,7 +148,7 @@ func forwardEvents(ctx context.Context, kind *commit.Kind, watcher watch.Interfa
 		}
 		if event.Type == watch.Bookmark {
 			receiver.AddProgress(kind, revision)
-			shared.expiryCount.Store(0)
+			shared.backfillMargin.Store(0)
 			hasBookmark = true
 		}
 		if hasBookmark && shared.openedCount.Load() > sequenceNumber {
