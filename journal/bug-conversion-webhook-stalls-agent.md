@@ -16,3 +16,5 @@
 or a lost window of 22 s, where waiting loses nothing. It was undone.
 
 A third tester (a model) showed that the stall does not end after 80 s if only past revisions need the failed webhook, because the discovery lists the present one. That is open too.
+
+**Later.** The kind now becomes [a coverage gap](failed-custom-kinds.md) within seconds, also if only past revisions need the webhook.

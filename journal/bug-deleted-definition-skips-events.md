@@ -19,3 +19,5 @@ definition never had an object. The agent cannot know that. The fix stays, becau
 **Still open.** A watch counts as open for its 3 s, and the API server keeps it for a second after the deletion. If it is cut off, or lags by more, its events are still skipped.
 Only a bookmark would prove otherwise, and one is not due within that second. Requiring it would lose a window at ordinary uninstallations.
 The expected failure is `TestOpenBugEventBeforeTheDeletionOfItsDefinitionIsSkipped`.
+
+**Later.** Both the lost window and the skipped events are now [a coverage gap](failed-custom-kinds.md). The tests of `apiserver` that are named here gave way to `TestDeletionOfDefinitionNeedsAWatchThatLastsUntilItsEnd`.

@@ -13,3 +13,5 @@ only if it has a single name, or the cache has no snapshot of that revision. Rea
 That bound was read, not measured. The etcd source does not use the cache.
 
 **Test.** The expected failure `TestOpenBugStaleCacheIsTrustedAfterNewerWrite` in `internal/source/kube/apiserver`.
+
+**Later.** Each load now compares a sample of every age, which is all of a kind with up to 32 objects. A cache that only lacks objects, or whose abandoned ones the sample misses, is still trusted. The expected failure is now `TestOpenBugStaleCacheThatOnlyLacksObjectsIsTrusted`.

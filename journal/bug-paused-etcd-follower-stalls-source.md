@@ -1,4 +1,4 @@
-# One paused etcd follower stops the etcd source for about 35 s (open)
+# One paused etcd follower stops the etcd source for about 35 s
 
 **Found by** an independent tester (a model).
 
@@ -10,3 +10,5 @@ The standby's idle connection takes as long again.
 **Fix.** None was tried.
 
 **Test.** `paused_etcd_follower_stalls_etcd_source.py` is the expected failure.
+
+**Later.** Fixed by [using one member at a time](etcd-members.md). `TestEtcdSourceContinuesWhileOneMemberIsFrozen` replaces the script.

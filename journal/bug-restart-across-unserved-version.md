@@ -1,4 +1,4 @@
-# A restart across the end of a custom kind's version loses a window (open)
+# A restart across the end of a custom kind's version loses a window
 
 **Found by** an independent tester (a model), on a real API server.
 
@@ -11,3 +11,5 @@ Another tester (a model) saw the same with a running agent, for a definition tha
 The etcd source is not affected.
 
 **Test.** The expected failure `TestOpenBugStateBeforeTheEndOfAVersionCannotBeLoaded` in `internal/source/kube/apiserver`, and `TestOpenBugBriefDefinitionLosesHistory` in its parent.
+
+**Later.** The kind is now [a coverage gap](failed-custom-kinds.md) instead. `TestDefinitionEndsWhileOtherKindsAreChecked` replaces the expected failures.
