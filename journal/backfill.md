@@ -22,6 +22,7 @@ even an orderly rolling restart reached the old reconstruction, which listed the
 - **The end is the revision that the 410 names.** A watch delivers the rest for free.
 - **A concurrent watch.** An event that it delivers explains a revision, which would hide the deletion of a transient object. So a backfill stops once the watermark has passed it. The randomized unit test finds this without the check.
 - **A restore of etcd.** The list at the start gives a digest, which the state compares with its own before it applies a later event.
+  The same check follows 5 s without a watch. An agent that was paused during a restore saw neither a failed probe nor a 410, and continued in the other history.
 - **Pings** after 0.5 s, with a timeout of 1 s, set on the transport. client-go's environment variables take whole seconds and are global. A page whose connection fails is repeated, since a false timeout would otherwise discard a whole load.
 
 ## Wrong guesses

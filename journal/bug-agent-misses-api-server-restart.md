@@ -11,4 +11,4 @@ while the servers are restarted one by one. It would then load the abandoned his
 
 **Test.** The expected failure `TestOpenBugRestartIsMissed` in `internal/source/kube/apiserver`.
 
-**Later.** The agent now compares the first cached event after the restore with etcd. A stale cache has skipped all of etcd's events up to its revision, and has every abandoned one since its start, so either an event of etcd or a missing abandoned one shows a new cache. A second stale server shows neither. Without any such event the agent still waits. The tests are `TestCacheThatStartedBeforeTheStaleRevisionIsJudgedByItsEvents` and `TestAPIServerThatOutlivesARestoreIsRefusedUntilItRestarts`.
+**Later.** The agent now compares the first cached event after the restore with etcd. A stale cache has skipped all of etcd's events up to its revision, and has every abandoned one since its start, so either an event of etcd or a missing abandoned one shows a new cache. A second stale server shows neither. Without any such event the agent still waits (`TestOpenBugRestartWithoutEventsIsMissed`). The tests are `TestCacheThatStartedBeforeTheStaleRevisionIsJudgedByItsEvents` and `TestAPIServerThatOutlivesARestoreIsRefusedUntilItRestarts`.

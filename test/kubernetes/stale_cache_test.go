@@ -3,7 +3,9 @@
 package kubernetes
 
 import (
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,4 +58,28 @@ func TestAPIServerThatOutlivesARestoreIsRefusedUntilItRestarts(t *testing.T) {
 	late, err := apiserver.New(e.Config)
 	require.NoError(t, err)
 	require.ErrorIs(t, late.ListObjects(t.Context(), commit.Pods, newestRevision, func(commit.Object) {}), stream.ErrRevisionDecreased)
+}
+
+func TestRestoreDuringAPauseOfTheAgentStartsEpoch(t *testing.T) {
+	t.Parallel()
+	e := startEnvironment(t, controlplane.Options{})
+	backupDirectory := e.Etcd.BackUpData()
+	e.WaitUntilReady()
+	for range 100 {
+		require.NoError(t, e.writeHole(t.Context()))
+	}
+	agent := e.startAgent(apiServerCluster)
+	abandonedRevision := e.waitUntilCurrent(apiServerCluster)
+
+	require.NoError(t, agent.Signal(syscall.SIGSTOP))
+	e.APIServer.Kill()
+	time.Sleep(commit.ContactTimeout)
+	e.Etcd.RestoreData(backupDirectory)
+	e.RestartAPIServer()
+	// The new cache has the agent's revision, so no watch fails.
+	for e.Etcd.ReadRevision() < abandonedRevision+100 {
+		require.NoError(t, e.writeHole(t.Context()))
+	}
+	require.NoError(t, agent.Signal(syscall.SIGCONT))
+	e.waitUntilCurrent(apiServerCluster + "@2")
 }

@@ -22,7 +22,10 @@ const (
 	minBackfillMargin = 1000
 )
 
-var errBackfillRunning = errors.New("a backfill of the kind is running")
+var (
+	errBackfillRunning    = errors.New("a backfill of the kind is running")
+	errContactInterrupted = errors.New("no watch of the kind was opened for a time in which etcd can have been restored")
+)
 
 // expiryPattern matches the watch cache's message for status 410. It names the oldest revision at which a watch can start.
 var expiryPattern = regexp.MustCompile(`too old resource version: \d+ \((\d+)\)`)
@@ -53,6 +56,25 @@ func (s *Source) backfillKind(ctx context.Context, kind *commit.Kind, receiver c
 		receiver.AddFailure(kind, err)
 	}
 	return err
+}
+
+// verifyHistory passes receiver the digest of kind before another watch may deliver. After a restore during a pause of the agent,
+// no probe has failed, and a new cache can have the watermark's revision in another history.
+func (s *Source) verifyHistory(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch) error {
+	if !shared.backfillMutex.TryLock() {
+		return errBackfillRunning
+	}
+	defer shared.backfillMutex.Unlock()
+	revision := receiver.GetWatermark(kind)
+	// A watch cache outlasts a compaction, so that loses nothing yet.
+	if err := s.backfiller.DeliverDigest(ctx, kind, revision, receiver); err != nil && !isExpired(err) {
+		return err
+	}
+	// A watch from before the pause can still raise the watermark, which voids the digest.
+	if receiver.GetWatermark(kind) == revision {
+		shared.contactTime.Store(new(time.Now()))
+	}
+	return nil
 }
 
 // backfillStalls backfills kind whenever its watches deliver nothing although commits wait for it, until ctx ends. A cache stops

@@ -144,10 +144,9 @@ func (s *Source) verifySample(ctx context.Context, kind *commit.Kind, listed []o
 	slices.SortFunc(listed, func(a, b objectVersion) int { return cmp.Compare(b.revision, a.revision) })
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(sampleConcurrency)
-	for index, stride := 0, 1; index < len(listed); index += stride {
+	for index := 0; index < len(listed); index += max(1, index/sampleDensity) {
 		cached := listed[index]
 		group.Go(func() error { return s.compareWithStore(groupContext, kind, cached, revision) })
-		stride = max(1, index/sampleDensity)
 	}
 	switch err := group.Wait(); {
 	case errors.Is(err, errNotStored):

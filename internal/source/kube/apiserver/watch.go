@@ -74,6 +74,8 @@ type kindWatch struct {
 	eventRevision atomic.Int64
 	// openedCount is the number of watches that have been opened.
 	openedCount atomic.Int64
+	// contactTime is when a watch was last opened or the history verified, or nil before the first watch.
+	contactTime atomic.Pointer[time.Time]
 	// backfillMutex is held while a backfill runs.
 	backfillMutex sync.Mutex
 	// backfillMargin is how far the next backfill goes beyond the start of the cache. It grows with each, until a bookmark arrives.
@@ -83,6 +85,9 @@ type kindWatch struct {
 // watchKind runs one watch, and backfills the events that no watch can deliver.
 func (s *Source) watchKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch) error {
 	err := classifyError(kind, s.watchUntilBookmark(ctx, kind, receiver, shared))
+	if errors.Is(err, errContactInterrupted) {
+		return s.verifyHistory(ctx, kind, receiver, shared)
+	}
 	// A cache that is being filled will lack the history up to now. A conversion webhook can keep it empty, which only a list shows.
 	if !isExpired(err) && !errors.Is(err, commit.ErrNotServed) && (!kind.IsCustom || !isInitializing(err)) {
 		return err
@@ -121,6 +126,10 @@ func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, rece
 	}
 	defer watcher.Stop()
 	if !kind.IsCustom {
+		if contactTime := shared.contactTime.Load(); contactTime != nil && time.Since(*contactTime) > commit.ContactTimeout {
+			return errContactInterrupted
+		}
+		shared.contactTime.Store(new(time.Now()))
 		_, err := forwardEvents(ctx, kind, watcher, receiver, shared)
 		return err
 	}

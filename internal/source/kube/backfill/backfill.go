@@ -77,6 +77,13 @@ func (b *Backfiller) DeliverEvents(ctx context.Context, request Request) error {
 	return nil
 }
 
+// DeliverDigest passes receiver only the digest of kind at revision.
+func (b *Backfiller) DeliverDigest(ctx context.Context, kind *commit.Kind, revision int64, receiver commit.Receiver) error {
+	j := &job{Request: Request{Kind: kind, ListedKind: kind, Receiver: receiver}, store: b.store, startRevision: revision}
+	_, err := j.deliverDigest(ctx)
+	return err
+}
+
 // job is one call of DeliverEvents.
 type job struct {
 	Request
@@ -93,12 +100,20 @@ type job struct {
 
 func (j *job) isOvertaken() bool { return j.Receiver.GetWatermark(j.Kind) > j.deliveredRevision }
 
-func (j *job) deliverWindows(ctx context.Context) error {
+// deliverDigest returns the listing at startRevision.
+func (j *job) deliverDigest(ctx context.Context) (listing, error) {
 	start, err := j.readListing(ctx, "", j.startRevision)
+	if err == nil {
+		j.Receiver.AddDigest(commit.Digest{Kind: j.Kind, Revision: start.revision, Sum: start.computeDigest()})
+	}
+	return start, err
+}
+
+func (j *job) deliverWindows(ctx context.Context) error {
+	start, err := j.deliverDigest(ctx)
 	if err != nil {
 		return err
 	}
-	j.Receiver.AddDigest(commit.Digest{Kind: j.Kind, Revision: start.revision, Sum: start.computeDigest()})
 	for start.revision < j.EndRevision {
 		revisionCount := max(minWindowRevisions, int64(len(start.revisions)/objectsPerWindowRevision))
 		end, err := j.readListing(ctx, "", min(j.EndRevision, start.revision+revisionCount))
