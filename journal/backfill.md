@@ -22,14 +22,14 @@ even an orderly rolling restart reached the old reconstruction, which listed the
 - **The end is the revision that the 410 names.** A watch delivers the rest for free.
 - **A concurrent watch.** An event that it delivers explains a revision, which would hide the deletion of a transient object. So a backfill stops once the watermark has passed it. The randomized unit test finds this without the check.
 - **A restore of etcd.** The list at the start gives a digest, which the state compares with its own before it applies a later event.
-  The same check follows 5 s without a watch. An agent that was paused during a restore saw neither a failed probe nor a 410, and continued in the other history.
+  The same check follows 5 s without a watch. An agent that is paused during a restore gets no 410, and sees a failed probe only if one was in flight: without the check, one of two runs did not start the new epoch in 60 s.
 - **Pings** after 0.5 s, with a timeout of 1 s, set on the transport. client-go's environment variables take whole seconds and are global. A page whose connection fails is repeated, since a false timeout would otherwise discard a whole load.
 
 ## Wrong guesses
 
 - **The margin.** A busy cache drops history while the backfill runs. The first margin was a multiple of the missing interval, which shrinks as the backfill comes close: pods needed six backfills in a row, and 30 s for the last five. It now doubles.
 - **Waiting for the tick.** After a lost connection the watches waited up to 0.9 s, and a custom kind waited for its cache before it backfilled. The slowest alert of the benchmark was 7.0 s after a power loss and 5.2 s after a freeze.
-  Both now start at once. The two changes were measured only together, on a machine whose load differed between the runs.
+  Both now start at once. Afterwards it was 4.6 s and 4.9 s on 1.34, and 7.3 s and 4.6 s on 1.37. The two changes were measured only together, at a load average of 100 instead of 30, so their gain is not established.
 
 ## What remains
 

@@ -140,3 +140,16 @@ func TestCacheThatStartedBeforeTheStaleRevisionIsJudgedByItsEvents(t *testing.T)
 		})
 	}
 }
+
+func TestDigestPrecedesTheEventsAfterAPause(t *testing.T) {
+	source, _ := startCacheServer(t, &cacheState{cacheRevision: 400, etcdRevision: 400, cachedVersion: 300, eventRevision: 390})
+	merger := merge.New([]*commit.Kind{commit.Pods}, 350)
+	var shared kindWatch
+	shared.contactTime.Store(new(time.Now().Add(-2 * commit.ContactTimeout)))
+	for merger.GetWatermark(commit.Pods) == 350 {
+		require.NoError(t, source.watchKind(t.Context(), commit.Pods, merger, &shared))
+	}
+	batch, err := merger.ReadBatch(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, batch.Digests, commit.Digest{Kind: commit.Pods, Revision: 350, Sum: commit.HashVersion("a", "300")})
+}
