@@ -303,7 +303,7 @@ func runRandomChanges(t *testing.T, seed uint64) uint64 {
 	r.runOperations()
 	world.RunFor(faultPeriod + simulated.MaxFaultDuration)
 
-	r.cellNames = slices.DeleteFunc(r.cellNames, func(name string) bool { return name == r.drainedCell })
+	r.cellNames = slices.DeleteFunc(slices.Clone(r.cellNames), func(name string) bool { return name == r.drainedCell })
 	for _, machine := range r.cells[r.drainedCell].GetMembers() {
 		r.cells[r.drainedCell].StopNode(machine)
 	}

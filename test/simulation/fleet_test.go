@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -174,7 +175,9 @@ func (f *testFleet) startMember(cellName string, environment platform.Platform, 
 // repeatTask stands for Mover.Run, until another process or another instance replaces member.
 func (f *testFleet) repeatTask(member *fleetMember, task fleet.Task) {
 	startCoroutine(f.t, f.world, func(ctx context.Context) {
-		for f.sleep(ctx, task.Interval/2) == nil && f.sleep(ctx, task.Interval/2) == nil && f.members[member.name] == member && !member.isReplaced() {
+		// An interval can be as long as callTimeout, which would end a single sleep.
+		sleep := func() error { return cmp.Or(f.sleep(ctx, task.Interval/2), f.sleep(ctx, task.Interval/2)) }
+		for sleep() == nil && f.members[member.name] == member && !member.isReplaced() {
 			if err := task.Run(ctx); err != nil && task.FailureMessage != "" {
 				f.options[member.ownership.Cell()].Logger.Warn(task.FailureMessage, "node", member.name, "error", err)
 			}

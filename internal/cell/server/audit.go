@@ -41,7 +41,7 @@ func (s *Server) postAuditReport(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.admitClusters(r.Context(), []string{name}); err != nil {
 		return err
 	}
-	status := s.describeCell()
+	status := s.reader.GetStatus()
 	newest := status.IndexNewestEpochs()[name]
 	update := incident.AuditUpdate{Cluster: name, Writes: report.Writes}
 	if report.IsReceiving {

@@ -15,14 +15,15 @@ import (
 
 func (s *Server) getCluster(w http.ResponseWriter, r *http.Request) error {
 	name := r.PathValue("name")
-	if err := s.options.Ownership.CheckRead(name); err != nil {
+	var described api.Cluster
+	err := s.reader.ReadCluster(r.Context(), name, nil, func() (err error) {
+		described, err = s.node.DescribeCluster(r.Context(), name)
+		if lost, isLost := s.options.Ownership.FindLostCluster(name); isLost && errors.Is(err, node.ErrUnknownCluster) {
+			described, err = lost, nil
+		}
 		return err
-	}
-	described, err := s.node.DescribeCluster(r.Context(), name)
-	if lost, isLost := s.options.Ownership.FindLostCluster(name); isLost && errors.Is(err, node.ErrUnknownCluster) {
-		described, err = lost, nil
-	}
-	if err := s.recheckOwner(name, err); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	return writeJSON(w, described)
@@ -33,10 +34,12 @@ func (s *Server) getClusterState(w http.ResponseWriter, r *http.Request) error {
 	if err := action.ValidateClusterName(name); err != nil {
 		return newHTTPError(http.StatusBadRequest, "cluster name: %w", err)
 	}
-	if err := s.checkQuery(readParameters(r), name); err != nil {
+	if err := s.readCluster(r, readParameters(r), name, nil, nil); err != nil {
 		return err
 	}
-	return s.streamLines(w, r, func(stream *lineStream) error { return s.node.WriteState(r.Context(), name, streamWriter{stream}) })
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		return s.reader.ReadCluster(r.Context(), name, nil, func() error { return s.node.WriteState(r.Context(), name, streamWriter{stream}) })
+	})
 }
 
 func (s *Server) deleteCluster(w http.ResponseWriter, r *http.Request) error {
@@ -49,7 +52,7 @@ func (s *Server) deleteCluster(w http.ResponseWriter, r *http.Request) error {
 	name := r.PathValue("name")
 	if _, err := s.options.Ownership.CheckClusters([]string{name}); err != nil && !errors.Is(err, fleet.ErrUnassigned) {
 		if redirect, isRedirect := errors.AsType[*fleet.MisdirectedError](err); isRedirect {
-			status := s.options.Ownership.AdjustStatus(s.node.GetClusterStatus(name))
+			status := s.reader.GetClusterStatus(name)
 			return cmp.Or(fleet.CheckDeletionRedirect(status, name, redirect.Route.Cell), err)
 		}
 		return err

@@ -29,7 +29,7 @@ func (s *Server) newView(ctx context.Context, filter api.IncidentFilter) *consol
 	ctx, cancel := context.WithTimeout(ctx, consoleTimeout)
 	defer cancel()
 	_, err := s.confirmRead(ctx)
-	view := &console.View{Status: s.describeCell(), Filter: filter}
+	view := &console.View{Status: s.reader.GetStatus(), Filter: filter}
 	view.IsConfirmed = err == nil && view.Status.Ready
 	view.OpenIncidents = s.listIncidents(&view.Status, api.IncidentFilter{Cluster: filter.Cluster}, false)
 	if view.IsConfirmed {
@@ -49,11 +49,12 @@ func replaceRedirect(err error) error {
 // readView reads the filter, after the handler has read its own parameters.
 func (s *Server) readView(r *http.Request, p *parameters) (*console.View, error) {
 	filter := p.getIncidentFilter()
-	if err := s.checkQuery(p, filter.Cluster); err != nil {
-		return nil, replaceRedirect(err)
-	}
-	view := s.newView(r.Context(), filter)
-	return view, replaceRedirect(s.recheckOwner(filter.Cluster, nil))
+	var view *console.View
+	err := s.readCluster(r, p, filter.Cluster, nil, func() error {
+		view = s.newView(r.Context(), filter)
+		return nil
+	})
+	return view, replaceRedirect(err)
 }
 
 func (s *Server) getConsoleOverview(w http.ResponseWriter, r *http.Request) error {

@@ -31,21 +31,19 @@ func (s *Server) getFindings(w http.ResponseWriter, r *http.Request) error {
 		p.require("cluster")
 	}
 	allowStale := p.getBool("allow_stale")
-	if err := s.checkQuery(p, query.Cluster); err != nil {
-		return err
-	}
-	if _, err := s.beginRead(r.Context(), allowStale); err != nil {
+	if err := s.readCluster(r, p, query.Cluster, s.selectConfirmation(allowStale), nil); err != nil {
 		return err
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
-		err := s.scanFindings(r.Context(), query, func(line api.FindingLine) error { return stream.writeDocument(&line) })
-		return s.recheckOwner(query.Cluster, err)
+		return s.reader.ReadCluster(r.Context(), query.Cluster, nil, func() error {
+			return s.scanFindings(r.Context(), query, func(line api.FindingLine) error { return stream.writeDocument(&line) })
+		})
 	})
 }
 
 // scanFindings passes the matching findings to visit, cluster by cluster.
 func (s *Server) scanFindings(ctx context.Context, query api.FindingQuery, visit func(api.FindingLine) error) error {
-	status := s.describeCell()
+	status := s.reader.GetStatus()
 	newestEpochs := status.IndexNewestEpochs()
 	selectedName, _ := action.SplitEpoch(query.Cluster)
 	if _, isKnown := newestEpochs[selectedName]; selectedName != "" && !isKnown {

@@ -32,7 +32,7 @@ func (s *Server) readUsage(ctx context.Context) (api.CellUsage, error) {
 	if err := s.node.ConfirmRead(ctx); err != nil {
 		return api.CellUsage{}, err
 	}
-	status := s.options.Ownership.AdjustStatus(s.node.Status())
+	status := s.reader.GetStatus()
 	if !status.Ready || status.AwaitsDirectory {
 		return api.CellUsage{}, newHTTPError(http.StatusServiceUnavailable, "the node is catching up, or its cell awaits the directory")
 	}

@@ -28,14 +28,12 @@ var silenceIDPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 func (s *Server) getIncidents(w http.ResponseWriter, r *http.Request) error {
 	p := readParameters(r)
 	filter, includeResolved, allowStale := p.getIncidentFilter(), p.getBool("resolved"), p.getBool("allow_stale")
-	if err := s.checkQuery(p, filter.Cluster); err != nil {
-		return err
-	}
-	if _, err := s.beginRead(r.Context(), allowStale); err != nil {
-		return err
-	}
-	incidents := s.listIncidents(new(s.describeCell()), filter, includeResolved)
-	if err := s.recheckOwner(filter.Cluster, nil); err != nil {
+	var incidents []api.Incident
+	err := s.readCluster(r, p, filter.Cluster, s.selectConfirmation(allowStale), func() error {
+		incidents = s.listIncidents(new(s.reader.GetStatus()), filter, includeResolved)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	return writeDocuments(s, w, r, incidents)
@@ -49,7 +47,7 @@ func (s *Server) listIncidents(status *api.Status, filter api.IncidentFilter, in
 
 func (s *Server) annotateIncident(found api.Incident) api.Incident {
 	incidents := []api.Incident{found}
-	incident.AnnotateIncidents(incidents, new(s.describeCell()))
+	incident.AnnotateIncidents(incidents, new(s.reader.GetStatus()))
 	return incidents[0]
 }
 
@@ -106,7 +104,7 @@ func (s *Server) postAcknowledgement(w http.ResponseWriter, r *http.Request) err
 
 func (s *Server) postClosure(w http.ResponseWriter, r *http.Request) error {
 	return s.changeIncident(w, r, func(id string, write incident.Write) error {
-		write.Clusters = s.describeCell().Clusters
+		write.Clusters = s.reader.GetStatus().Clusters
 		return s.options.Incidents.Close(r.Context(), s.node, id, write)
 	})
 }
@@ -175,7 +173,7 @@ func (s *Server) putSilence(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), consoleTimeout)
 	defer cancel()
-	return s.writeSilence(w, id, s.describeUnknownNames(ctx, new(s.describeCell()), request.IncidentFilter))
+	return s.writeSilence(w, id, s.describeUnknownNames(ctx, new(s.reader.GetStatus()), request.IncidentFilter))
 }
 
 func validateSilence(id string, request *api.SilenceRequest, settings *config.Config) (time.Duration, error) {

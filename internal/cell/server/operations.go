@@ -71,11 +71,18 @@ func (s *Server) getBackup(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) getExport(w http.ResponseWriter, r *http.Request) error {
-	query, err := s.readRangeQuery(readParameters(r), "cluster")
+	p := readParameters(r)
+	p.require("cluster")
+	window := export.Window{Cluster: p.getCluster()}
+	window.From, window.To = p.getVersionRange()
+	err := s.readCluster(r, p, window.Cluster, nil, func() error {
+		_, err := s.node.Verdicts()
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
-		return s.node.WriteExport(r.Context(), export.Window{Cluster: query.cluster, From: query.from, To: query.to}, streamWriter{stream})
+		return s.node.WriteExport(r.Context(), window, streamWriter{stream})
 	})
 }

@@ -148,11 +148,3 @@ func (p *parameters) getVersionRange() (from, to int64) {
 	}
 	return from, to
 }
-
-// checkQuery returns the error of p, or a redirect if cluster is not empty and belongs to another cell.
-func (s *Server) checkQuery(p *parameters, cluster string) error {
-	if err := p.check(); err != nil || cluster == "" {
-		return err
-	}
-	return s.options.Ownership.CheckRead(cluster)
-}

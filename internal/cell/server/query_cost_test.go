@@ -27,6 +27,7 @@ func TestStatusOfOneClusterDescribesNoOther(t *testing.T) {
 	s := startServer(t, Options{})
 	s.checkActions(t, formatOvercommit("eu-1", 1)+formatOvercommit("eu-1@2", 1)+formatOvercommit("eu-10", 1))
 	s.handler.node = nodeWithoutFullStatus{s.node, t}
+	s.handler.reader.Node = s.handler.node
 	actual := s.sendRequest("GET /v1/status?cluster=eu-1", nil)
 	requireReply(t, actual, http.StatusOK, `"cluster":"eu-1@2"`)
 	require.Equal(t, 2, strings.Count(actual.body, `"checked_version":2`))

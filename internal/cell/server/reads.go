@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/cell/query"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -62,22 +62,20 @@ func (s *Server) beginRead(ctx context.Context, allowStale bool) (*verdict.Store
 	return s.confirmRead(ctx)
 }
 
-// recheckOwner returns readErr, unless cluster has left this cell since checkQuery. The read may then have missed its data.
-func (s *Server) recheckOwner(cluster string, readErr error) error {
-	if cluster == "" {
-		return readErr
+// selectConfirmation returns that of beginRead.
+func (s *Server) selectConfirmation(allowStale bool) query.Confirmation {
+	return func(ctx context.Context) error {
+		_, err := s.beginRead(ctx, allowStale)
+		return err
 	}
-	return cmp.Or(s.options.Ownership.CheckRead(cluster), readErr)
 }
 
-// describeCell returns the status of the clusters that this cell owns.
-func (s *Server) describeCell() api.Status { return s.annotateStatus(s.node.Status()) }
-
-func (s *Server) annotateStatus(status api.Status) api.Status {
-	status = s.options.Ownership.AdjustStatus(status)
-	s.options.Incidents.AnnotateStatus(&status, s.node.GetCellTime())
-	s.options.Leases.AnnotateStatus(&status)
-	return status
+// readCluster is query.Reader.ReadCluster for a request with valid parameters p.
+func (s *Server) readCluster(r *http.Request, p *parameters, cluster string, confirm query.Confirmation, read func() error) error {
+	if err := p.check(); err != nil {
+		return err
+	}
+	return s.reader.ReadCluster(r.Context(), cluster, confirm, read)
 }
 
 // getRule returns the parameter "rule", which must be one of known.

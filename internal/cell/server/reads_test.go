@@ -106,6 +106,7 @@ func (n failedNode) ReadLedger(context.Context, string, func(string, *ledger.Led
 func TestFindingsNameAClusterWhoseLedgerFailed(t *testing.T) {
 	s := startServer(t, Options{})
 	s.handler.node = failedNode{s.node}
+	s.handler.reader.Node = s.handler.node
 	for _, query := range []string{"", "cluster=eu-1", "rule=node-overcommit"} {
 		requireReply(t, s.sendRequest("GET /v1/findings?"+query, nil), http.StatusOK, `"severity":"critical","rule":"ledger-stopped"`)
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/lease"
+	"github.com/to-harbor/plimsoll/internal/cell/query"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/fleet"
@@ -83,6 +84,7 @@ type Server struct {
 	options     Options
 	node        Node
 	mux         *http.ServeMux
+	reader      *query.Reader
 	crossOrigin http.CrossOriginProtection
 	fleetView   *fleet.View
 	mover       *fleet.Mover
@@ -113,6 +115,7 @@ func New(options Options) *Server {
 		options:            options,
 		node:               options.Node,
 		pacer:              batchPacer{targetRate: batchRatePerCore * float64(runtime.GOMAXPROCS(0))},
+		reader:             &query.Reader{Node: options.Node, Ownership: options.Ownership, Incidents: options.Incidents, Leases: options.Leases},
 		mux:                http.NewServeMux(),
 		fleetView:          options.FleetView,
 		mover:              options.Mover,

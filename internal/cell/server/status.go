@@ -30,18 +30,19 @@ func (s *Server) getReadiness(w http.ResponseWriter, _ *http.Request) error {
 func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	p := readParameters(r)
 	selectedCluster := p.getCluster()
-	if err := s.checkQuery(p, selectedCluster); err != nil {
-		return err
-	}
-	if selectedCluster != "" {
-		if err := checkClusterAccess(r, selectedCluster); err != nil {
-			return err
-		}
-	}
-	s.waitForNewProof(r.Context())
 	selectedName, _ := action.SplitEpoch(selectedCluster)
-	status := s.annotateStatus(s.node.GetClusterStatus(selectedName))
-	if err := s.recheckOwner(selectedCluster, nil); err != nil {
+	var status api.Status
+	err := s.readCluster(r, p, selectedCluster, nil, func() error {
+		if selectedCluster != "" {
+			if err := checkClusterAccess(r, selectedCluster); err != nil {
+				return err
+			}
+		}
+		s.waitForNewProof(r.Context())
+		status = s.reader.GetClusterStatus(selectedName)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
