@@ -29,3 +29,6 @@ done for good. Followers now keep that timer too.
 
 **Not fixed: `raised_at` of alerts in flight at a backup.** A backup carries input whose results were not published when its publisher froze, and the restored cell raises those alerts at its own time. Cutting that input
 would make the feed an exact prefix, but would drop acknowledged actions, and leave lease cursors ahead of their chains. No code was tried.
+
+**Clocks.** In 1 of 120 later seeds, the clocks of the two instances differed by minutes, and a lost page's `opened_at` followed `opened_before`. In Alertmanager the cell now also ends an alert that nobody has refreshed.
+For a webhook this stays open. A later `opened_before` would close an incident whose opening overtakes the list. Naming the sender's instance in each message would remove the need for a time, but changes what receivers must do.

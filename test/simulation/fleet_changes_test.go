@@ -165,6 +165,9 @@ func (r *changeRun) replaceCell(name string, backup []byte) {
 	for _, machine := range lost.GetMembers() {
 		lost.StopNode(machine)
 	}
+	if r.hasNodeFaults {
+		r.pager.earlierMessageIDs = maps.Clone(r.pager.seenMessageIDs)
+	}
 	r.isArchiveLost = name == directoryCellName && r.drainedCell != ""
 	r.startInstance(name, func(machine *simulated.Machine) {
 		if backup != nil {

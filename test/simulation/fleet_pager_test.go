@@ -23,6 +23,10 @@ type pager struct {
 	logger         *slog.Logger
 	seenMessageIDs map[string]bool
 	openPages      map[string]api.NotificationData
+	// openingIDs has the webhook-id of the last opening of each incident.
+	openingIDs map[string]string
+	// earlierMessageIDs is seenMessageIDs as of a replacement whose clocks, or whose predecessor's, can be wrong.
+	earlierMessageIDs map[string]bool
 }
 
 func (p *pager) receiveMessage(request notify.Request) {
@@ -32,7 +36,7 @@ func (p *pager) receiveMessage(request notify.Request) {
 	switch {
 	case p.seenMessageIDs[request.MessageID]:
 	case received.Type == api.NotificationIncidentOpened:
-		p.openPages[received.Data.Incident.ID] = received.Data
+		p.openPages[received.Data.Incident.ID], p.openingIDs[received.Data.Incident.ID] = received.Data, request.MessageID
 	case received.Type == api.NotificationIncidentResolved:
 		delete(p.openPages, received.Data.Incident.ID)
 	case received.Type == api.NotificationIncidentsReconciled:
@@ -42,7 +46,9 @@ func (p *pager) receiveMessage(request notify.Request) {
 				key = "cell:" + page.Cell
 			}
 			openIDs, isListed := received.Data.OpenIncidents[key]
-			return isListed && !slices.Contains(openIDs, id) && page.Incident.OpenedAt.Before(received.Data.OpenedBefore)
+			// As a known issue, a real webhook keeps an earlier page whose time is ahead of the replacement's clock.
+			isEarlier := page.Incident.OpenedAt.Before(received.Data.OpenedBefore) || p.earlierMessageIDs[p.openingIDs[id]]
+			return isListed && !slices.Contains(openIDs, id) && isEarlier
 		})
 	}
 	p.seenMessageIDs[request.MessageID] = true

@@ -89,7 +89,8 @@ func newFleet(t *testing.T, world *simulated.World) *testFleet {
 	return &testFleet{
 		t: t, world: world, random: world.NewRandom(),
 		cells: map[string]*replicatest.Cell{}, options: map[string]node.Options{}, members: map[string]*fleetMember{},
-		pager: &pager{t: t, world: world, logger: replicatest.NewLogger(t, world), seenMessageIDs: map[string]bool{}, openPages: map[string]api.NotificationData{}},
+		pager: &pager{t: t, world: world, logger: replicatest.NewLogger(t, world),
+			seenMessageIDs: map[string]bool{}, openingIDs: map[string]string{}, openPages: map[string]api.NotificationData{}},
 	}
 }
 

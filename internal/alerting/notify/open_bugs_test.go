@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/to-harbor/plimsoll/api"
 )
 
@@ -27,6 +29,15 @@ func TestOpenBugLostIncidentStaysOpenIfTheRestoredCellStopsEarly(t *testing.T) {
 			}
 		}
 		f.requireReconciled("eu.1", !isStopped)
+	}
+	t.Skip("expected failure")
+}
+
+func TestOpenBugWebhookKeepsThePageOfAPredecessorWhoseClockWasAhead(t *testing.T) {
+	for lead, expectedPageCount := range map[time.Duration]int{0: 0, time.Hour: 1} {
+		c := newPagedCell(t)
+		c.restoreAfterPageFromAheadClock(lead)
+		require.Len(t, c.webhookPages, expectedPageCount)
 	}
 	t.Skip("expected failure")
 }

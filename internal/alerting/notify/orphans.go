@@ -47,7 +47,9 @@ func (a *alertmanager) resolveOrphans(done func()) {
 			// The ID alone does not identify an alert. A known incident can have other labels here, or be muted or filtered.
 			_, isKnown := a.Tracker.Find(alert.Labels["incident"])
 			isOwn := isKnown && (isRefreshed || alert.UpdatedAt.IsZero() || posted.has(alert))
-			if isDue && !isOwn && !isForeign && alert.StartsAt.Before(restore.At) {
+			// The predecessor's clock may have been ahead. Nobody else can end an abandoned alert of a cluster that is checked here.
+			isAbandoned := name != "" && !restore.HasLeft && !isRefreshed && !alert.UpdatedAt.IsZero()
+			if isDue && !isOwn && !isForeign && (alert.StartsAt.Before(restore.At) || isAbandoned) {
 				alert.UpdatedAt = time.Time{}
 				alert.Annotations = map[string]string{
 					"summary":     alert.Annotations["summary"],

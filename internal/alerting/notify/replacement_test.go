@@ -312,3 +312,27 @@ func TestChangesOfLeaderDoNotDelayTheEndOfLostPages(t *testing.T) {
 	c.world.RunFor(80 * time.Second)
 	require.Zero(t, c.requirePagesMatch())
 }
+
+// restoreAfterPageFromAheadClock restores a cell that has paged while its clock was ahead by lead.
+func (c *pagedCell) restoreAfterPageFromAheadClock(lead time.Duration) {
+	backup := c.takeBackup()
+	c.breachPod(1, "a")
+	c.restoreBackup(backup)
+	require.Len(c.t, c.webhookPages, 1)
+	for id, page := range c.webhookPages {
+		page.OpenedAt = page.OpenedAt.Add(lead)
+		c.webhookPages[id] = page
+	}
+	require.Len(c.t, c.firingAlerts, 1)
+	for key, alert := range c.firingAlerts {
+		alert.StartsAt = alert.StartsAt.Add(lead)
+		c.firingAlerts[key] = alert
+	}
+	c.runReviews(3 * time.Minute)
+}
+
+func TestAlertOfAPredecessorWhoseClockWasAheadEnds(t *testing.T) {
+	c := newPagedCell(t)
+	c.restoreAfterPageFromAheadClock(time.Hour)
+	require.Empty(t, c.firingAlerts)
+}
