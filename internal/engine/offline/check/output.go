@@ -48,12 +48,13 @@ func (r *Report) WriteText(w io.Writer) error {
 func (c *clusterReport) writeVerdicts(output *bufio.Writer, listAll bool) {
 	var unchecked []int64
 	for _, listed := range c.verdicts {
-		if listed.alert != nil {
+		switch {
+		case listed.alert != nil:
 			_ = display.WriteAlert(output, listed.alert)
-		} else if listed.uncertainEvidence != nil {
+		case listed.uncertainEvidence != nil:
 			_ = display.WriteUncertainAction(output, c.name, listed.version, listed.uncertainEvidence)
 			continue
-		} else if listAll {
+		case listAll:
 			verdict := c.convertVerdict(listed)
 			fmt.Fprintln(output, strings.ToUpper(string(verdict.Verdict)), verdict.ID)
 		}
