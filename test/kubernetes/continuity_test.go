@@ -110,6 +110,8 @@ func (f serverFault) measureDelays(t testing.TB, load faultLoad) (alertDelays, r
 		waitUntilServing = (*controlplane.Backend).WaitUntilBalanced
 	}
 	agent := controlplane.StartProgram(t, append(e.buildAgentCommand(apiServerCluster), "--server="+e.servers, "--kubeconfig="+endpoint.WriteKubeconfig(e.createReaderToken()))...)
+	// The versions before the first snapshot are a lost window, so the marker must follow it.
+	agent.WaitForOutput("following the cluster")
 	first := e.waitUntilCurrent(apiServerCluster)
 	commitTimes, alertTimes := e.recordCommitTimes(overcommitPrefix), e.recordAlertTimes(t.Context(), apiServerCluster)
 	stopLoad := e.startViolations(backends, load.holesPerSecond)

@@ -87,6 +87,8 @@ func startFailedKindRun(t *testing.T) (r *failedKindRun, first int64) {
 	e.CreateObjects(kubetest.NewNode("small", "1"))
 	r.installPodGroups()
 	r.agent = e.startAgent(apiServerCluster)
+	// The versions before the first snapshot are a lost window, so the marker must follow it.
+	r.agent.WaitForOutput("following the cluster")
 	return r, e.waitUntilCurrent(apiServerCluster)
 }
 
