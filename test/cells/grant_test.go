@@ -145,21 +145,32 @@ func TestSourceNeverReturnsToTheOldDiskOfAGrownCell(t *testing.T) {
 	rollBack, ownPeers := copyDisk(t, first), map[string]string{first.Name: first.PeerAddress}
 	first.Peers = ownPeers
 	require.NoError(t, cell.Start(t.Context()))
-	second, err := cell.AddNode()
-	require.NoError(t, err)
-	first.Peers = ownPeers
-	harness.RunCommand(t, 0, "members", "add", fmt.Sprint(second.Name, "=", second.PeerAddress), "--server", first.URL)
-	require.NoError(t, second.Start())
-	require.NoError(t, cell.WaitUntilReady(t.Context()))
+	for range 2 {
+		added, err := cell.AddNode()
+		require.NoError(t, err)
+		harness.RunCommand(t, 0, "members", "add", fmt.Sprint(added.Name, "=", added.PeerAddress), "--server", first.URL)
+		require.NoError(t, added.Start())
+		harness.WaitUntil(t, func(c *assert.CollectT) {
+			status, err := added.Client.Status(t.Context())
+			require.NoError(c, err)
+			require.True(c, status.Ready && !status.MembershipChanging)
+		})
+	}
 	waitForGrant(t, cell, membership.FirstTerm)
 	sendViolations(t, source, "c:2")
 
-	second.Kill()
+	cell.Kill()
 	rollBack()
 	alone := &localcell.Cell{Nodes: cell.Nodes[:1]}
 	require.NoError(t, alone.Start(t.Context()))
 	requireUnacknowledged(t, source, "c:3")
 	waitUntilReplaced(t, alone)
+
+	// With an empty disk the node is a member of the grown cell again.
+	eraseNodes(t, first)
+	first.Peers = cell.Nodes[2].Peers
+	require.NoError(t, cell.Start(t.Context()))
+	sendViolations(t, source, "c:3")
 }
 
 func TestReplacedCellDoesNotRegisterAgainAtItsListedServers(t *testing.T) {
