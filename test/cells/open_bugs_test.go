@@ -17,8 +17,8 @@ var isControl = flag.Bool("control", false, "omit the trigger of each expected f
 
 func skipExpectedFailure(t *testing.T, hasBug bool, description string) {
 	t.Helper()
+	require.Equal(t, !*isControl, hasBug, "%s; if that is fixed, make this a regression test and remove the known issue", description)
 	if hasBug {
-		require.False(t, *isControl, description)
 		t.Skip("expected failure: " + description)
 	}
 }
