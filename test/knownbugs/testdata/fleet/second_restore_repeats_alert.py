@@ -13,6 +13,8 @@ def find_violations(deployment: Deployment) -> list[str]:
         stop_nodes(nodes)
         nodes[0].delete_data()
     start_nodes(first if IS_CONTROL else first + second)
+    for name, nodes in [("b", first)] if IS_CONTROL else [("b", first), ("d", second)]:
+        require_cli(directory, "cells", "add", name, format_servers(nodes))
     second[0].commit_actions(actions)
     second[0].wait_checked(4)
     restore_nodes(first, backup_path)
