@@ -385,7 +385,7 @@ func (c *comparison) evaluateNamedCounters() {
 		switch rule := familyRules[key.family]; {
 		case used.Cmp(limit) <= 0:
 		case c.raisedAccounts[key] && used.Cmp(new(big.Int).Add(limit, c.sumUnconfirmedCharges(key))) <= 0:
-			c.addUncheckedIf(true, Condition{rule, key.getSubject()})
+			c.isUnchecked = c.isUnchecked || !c.IsUncovered(rule) // also if the condition held before
 		case c.raisedAccounts[key]:
 			c.broken[rule] = true
 		case c.replacedCounters[key.namedKey]:

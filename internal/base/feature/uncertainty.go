@@ -16,6 +16,8 @@ const (
 	ReturningCapacities Gate = Release030
 	// UnorderedSnapshotRequests ignores the order in which a snapshot lists the pods of an unknown node, because it has no meaning.
 	UnorderedSnapshotRequests Gate = Release030
+	// AdoptedKeptClaims evaluates each claim that a snapshot adopts, because one that a coverage gap keeps is not restated.
+	AdoptedKeptClaims Gate = Release030
 	// SharedReturnedNodes ends the host-access exemption on a returned node whenever another tenant's pod is there, and not
 	// only at that pod's bind, which can precede its tenant or the node's return.
 	SharedReturnedNodes Gate = Release030

@@ -52,3 +52,11 @@ func TestCoverageGapKeepsNoHolderOfPartlyListedFamily(t *testing.T) {
 	const holder = `"put_charges":{"holder":%q,"charges":[{"family":"queue","counter":"q1","amounts":{"cpu":2}}]}`
 	newScript(t).requireSafe(queue, fmt.Sprintf(holder, "h1"), formatUncoveredSnapshot(api.RuleQueueExceeded, queue), `"put_coverage":{}`, fmt.Sprintf(holder, "h2"))
 }
+
+func TestSnapshotEvaluatesAnAdoptedClaimThatItKeeps(t *testing.T) {
+	s := newScript(t)
+	s.requireSafe(`"put_namespace":{"name":"ns","adoptable":true}`, `"allocate":{"claim":"c","namespace":"ns","devices":[{"pool":"p","device":"d","admin":true}]}`)
+	s.applyAction(`"snapshot":{"objects":[{"put_namespace":{"name":"ns","tenant":"acme"}}],"coverage":[{"reason":"r","rules":["counter-overcommit"]}]}`)
+	findings, _ := s.ListFindings(FindingQuery{Rule: api.RuleTenantAdminAccess})
+	require.Len(t, findings, 1)
+}

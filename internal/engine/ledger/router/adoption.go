@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
@@ -97,7 +98,8 @@ func (r *Router) adoptObject(orphan objectRef, owner uint32) {
 	r.countObject(orphan.kind, &record.Header, traits, -1)
 	r.countObject(orphan.kind, &replacement, traits, 1)
 	message.Object = r.replaceRecord(r.directory.getStoredKey(orphan.kind, orphan.handle), orphan.handle, record.Value(), replacement, traits&^batch.Untrusted)
-	if orphan.kind == Claim && r.isTransaction() {
+	isInSnapshot := r.context.Purpose == batch.Snapshot && r.context.Settings.Has(feature.AdoptedKeptClaims)
+	if orphan.kind == Claim && (r.isTransaction() || isInSnapshot) {
 		r.work.allocatedClaims = append(r.work.allocatedClaims, message.Object)
 	}
 	r.sendOperation(message)

@@ -145,7 +145,7 @@ func (r *Router) releaseClaim(key objectKey) {
 	}
 }
 
-// finishClaims has the tenant ledgers evaluate the claims that a transaction allocated and left live.
+// finishClaims has the tenant ledgers evaluate the claims that a transaction allocated, or that it or a snapshot adopted, and left live.
 func (r *Router) finishClaims() {
 	for _, claim := range sortDistinct(r.work.allocatedClaims) {
 		if !r.directory.isIndexed(Claim, claim) {

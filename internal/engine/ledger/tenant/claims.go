@@ -92,7 +92,7 @@ func (w *Worker) adoptClaim(source *batch.Operation) {
 	if mask != 0 {
 		store.Put(&w.shard.claimMasks, source.Object, mask)
 	}
-	// A transaction evaluates the claim at its end, and a snapshot when it restates it.
+	// A transaction or a snapshot evaluates the claim at its end.
 	if _, isPlain := w.Reporter.GetAction().Body.(*action.PutNamespace); isPlain {
 		w.evaluateClaim(source)
 	}
