@@ -43,7 +43,7 @@ func TestCommitOfAPodExceedsItsQuotaWhateverItsCreationTime(t *testing.T) {
 }
 
 // TestSnapshotOfAPodAndItsSecondQuotaIsUncertain is an expected failure.
-func TestOpenBugSnapshotBlamesPodForItsSecondQuota(t *testing.T) {
+func TestSnapshotIsUncertainAboutAQuotaThatIsNewerThanItsPod(t *testing.T) {
 	c := kubetest.NewCluster(t)
 	c.RequirePut(newQuotaCreatedAt("old", 98, "8"))
 	c.RequirePut(newPodCreatedAt(99, 1))
