@@ -39,6 +39,7 @@ func requireSameVerdicts(t *testing.T, expected, actual []api.Verdict) {
 
 // The fault suite trusts the simulator's ground truth, because the model is too slow for its load.
 func TestSimulatorGroundTruthAgreesWithModel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		actions, expected := simulateCluster(t, 3000, func(config *simulator.Config) {
 			config.Seed, config.LossRate, config.SnapshotRate = seed, 0.003, 0.003
@@ -87,6 +88,7 @@ func countWrongVerdicts(t *testing.T, checker string, expected, actual []api.Ver
 }
 
 func TestBaselineCheckersGiveWrongVerdicts(t *testing.T) {
+	t.Parallel()
 	actions, expected := simulateCluster(t, 10_000, func(*simulator.Config) {})
 	requireSameVerdicts(t, expected, model.CheckActions(actions, model.PricingFrozen))
 

@@ -160,6 +160,7 @@ func (m *cellMachine) compareWithModel(t *rapid.T) {
 }
 
 func TestClustersMatchModel(t *testing.T) {
+	t.Parallel()
 	counts, outcomeCounts := ruleCounts{}, map[api.Outcome]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		machine := &cellMachine{chains: map[string]*model.Chain{}}

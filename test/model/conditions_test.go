@@ -136,6 +136,7 @@ func checkConditions(t *rapid.T, mix source, counts ruleCounts) {
 }
 
 func TestTransactionsCountersAndConditionsMatchModel(t *testing.T) {
+	t.Parallel()
 	counts, finishedCount := ruleCounts{}, 0
 	for _, name := range slices.Sorted(maps.Keys(extendedSources)) {
 		t.Run(name, func(t *testing.T) {

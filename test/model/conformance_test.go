@@ -28,6 +28,7 @@ func readVerdicts(t *testing.T, path string) []api.Verdict {
 }
 
 func TestModelPassesConformanceCases(t *testing.T) {
+	t.Parallel()
 	const suffix = ".expected.jsonl"
 	expectedPaths, err := filepath.Glob("../conformance/testdata/*" + suffix)
 	require.NoError(t, err)
@@ -41,6 +42,7 @@ func TestModelPassesConformanceCases(t *testing.T) {
 }
 
 func TestModelPassesKubernetesTrace(t *testing.T) {
+	t.Parallel()
 	verdicts := checkFile(t, traces.GetPath("kube-scheduler.actions.jsonl.gz"))
 	verdicts = slices.DeleteFunc(verdicts, func(verdict api.Verdict) bool { return verdict.Verdict == api.OutcomeSafe })
 	require.Equal(t, readVerdicts(t, traces.GetPath("kube-scheduler.expected.jsonl")), verdicts)

@@ -134,6 +134,7 @@ func requireSameJSON[Element any](t require.TestingT, expected, actual []Element
 }
 
 func TestLedgerMatchesModel(t *testing.T) {
+	t.Parallel()
 	counts := ruleCounts{}
 	rapid.Check(t, func(t *rapid.T) {
 		machine := &ledgerMachine{

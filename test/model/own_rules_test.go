@@ -315,6 +315,7 @@ func (m *ownRuleMachine) restoreCheckpoint(t *rapid.T) {
 }
 
 func TestOwnRulesMatchNaiveEvaluation(t *testing.T) {
+	t.Parallel()
 	kinds := []action.Kind{
 		action.KindPutNamespace, action.KindPutNode, action.KindPutPool, action.KindBind, action.KindAllocate, action.KindTransaction,
 		action.KindPutNamespace, action.KindPutNode, action.KindPutPool, action.KindBind, action.KindAllocate, action.KindSnapshot,

@@ -29,6 +29,7 @@ func (s *source) drawRepeatedChanges(t *rapid.T) *action.Transaction {
 }
 
 func TestRepeatedChangesMatchModel(t *testing.T) {
+	t.Parallel()
 	for name, kinds := range map[string][]action.Kind{
 		"claims": {action.KindAllocate, action.KindRelease, action.KindAllocate, action.KindPutPool},
 		"pods":   {action.KindBind, action.KindUnbind, action.KindBind, action.KindPutNode, action.KindPutQuota},

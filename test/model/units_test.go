@@ -69,6 +69,7 @@ func drawDefinitions(t *rapid.T, family action.Family) *action.Transaction {
 
 // TestChangedUnitChangesNoVerdict gives the model a history in one unit, and the ledger the same one in alternating units.
 func TestChangedUnitChangesNoVerdict(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		family := rapid.SampledFrom([]action.Family{action.FamilyDevice, action.FamilyQueue, action.FamilyCohort}).Draw(t, "family")
 		mix := source{cluster: ledgerCluster, families: []action.Family{family}, kinds: slices.Concat(counterKinds, extendedSources["pods"].kinds)}

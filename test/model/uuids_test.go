@@ -16,6 +16,7 @@ import (
 )
 
 func TestResizedEntryIsNewerThanEqualEntryOfSameVersion(t *testing.T) {
+	t.Parallel()
 	const entry, claim = `{"pool":"p","device":"d0"}`, `"allocate":{"claim":"c","namespace":"ns","devices":[`
 	first := []string{
 		`"put_pool":{"name":"p","devices":[{"name":"d0","shareable":true,"capacity":{"m":9},"uuid":"old"}]}`,
