@@ -77,14 +77,17 @@ func (l *Ledger) endHostAccessExemptions(placements []api.Subject) {
 func (l *Ledger) endSharedExemptions(before *measurement, done *effects) {
 	done.revealedHostPods = set[string]{}
 	for id, exempt := range l.pods {
+		if !l.isNodeLive(exempt.node) || !l.hasDedicatedHostAccess(exempt) || exempt.dedication == l.getNodeTenant(exempt.node) {
+			continue
+		}
 		for _, other := range l.pods {
-			isExempt := l.isNodeLive(exempt.node) && l.hasDedicatedHostAccess(exempt) && exempt.dedication != l.getNodeTenant(exempt.node)
-			if isExempt && other.node == exempt.node && isAnotherTenant(exempt.dedication, l.getNamespaceOwner(other.namespace)) {
+			if other.node == exempt.node && isAnotherTenant(exempt.dedication, l.getNamespaceOwner(other.namespace)) {
 				former := before.pods[id]
 				isUnchanged := before.hostConditions[id].Rule == api.RuleDedicatedHostAccess && former.node == exempt.node && former.dedication == exempt.dedication &&
 					former.workload == exempt.workload && slices.Equal(former.hostAccess, exempt.hostAccess)
 				done.revealedHostPods.addIf(len(done.adoptedNamespaces) > 0 && isUnchanged, id)
 				exempt.dedication = l.getNodeTenant(exempt.node)
+				break
 			}
 		}
 	}

@@ -19,6 +19,9 @@ func (c *comparison) addUncheckedIf(isUncertain bool, current Condition) {
 
 // raisesSuccessorUse reports whether the pods that a replaced node did not find take more than before, and more than limit.
 func (c *comparison) raisesSuccessorUse(key counterKey, limit int64) bool {
+	if key.kind != nodeCounter || c.lastStaleNodeActions[key.owner] == 0 || c.replacedNodes[key.owner] {
+		return false
+	}
 	sumUse := func(m *measurement) *big.Int {
 		used := new(big.Int)
 		for _, bound := range m.pods {
@@ -29,7 +32,7 @@ func (c *comparison) raisesSuccessorUse(key counterKey, limit int64) bool {
 		return used
 	}
 	used := sumUse(c.after)
-	return key.kind == nodeCounter && c.lastStaleNodeActions[key.owner] > 0 && !c.replacedNodes[key.owner] && used.Cmp(sumUse(c.before)) > 0 && used.Cmp(big.NewInt(limit)) > 0
+	return used.Cmp(sumUse(c.before)) > 0 && used.Cmp(big.NewInt(limit)) > 0
 }
 
 // updateReplacedDevices ends an action for Ledger.lastStaleDeviceActions.

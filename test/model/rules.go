@@ -237,14 +237,15 @@ func (c *comparison) isTransferred(namespace string) bool {
 	return c.before.owners[namespace] != c.after.owners[namespace]
 }
 
-// countUnstatedPods counts the unprotected pods of a namespace whose ingress is not stated.
-func (m *measurement) countUnstatedPods(namespace string) (count int) {
+// countUnstatedPods counts the unprotected pods whose ingress is not stated, by namespace.
+func (m *measurement) countUnstatedPods() map[string]int {
+	counts := map[string]int{}
 	for _, exposed := range m.pods {
-		if exposed.namespace == namespace && exposed.ingress == "" && m.isUnprotected(exposed) {
-			count++
+		if exposed.ingress == "" && m.isUnprotected(exposed) {
+			counts[exposed.namespace]++
 		}
 	}
-	return count
+	return counts
 }
 
 func (c *comparison) evaluateNetwork() {
@@ -254,10 +255,11 @@ func (c *comparison) evaluateNetwork() {
 	maps.DeleteFunc(c.reportedUnprotected, func(namespace string, _ bool) bool {
 		return c.after.hasAllPodsPolicy[namespace] || c.isTransferred(namespace)
 	})
+	unstatedBefore, unstatedAfter := c.before.countUnstatedPods(), c.after.countUnstatedPods()
 	for _, exposed := range c.after.pods {
 		isAlerted, hasOccurred := c.reportedUnprotected[exposed.namespace]
 		openGrowth := c.after.openPodCounts[exposed.namespace] - c.before.openPodCounts[exposed.namespace]
-		unstatedGrowth := c.after.countUnstatedPods(exposed.namespace) - c.before.countUnstatedPods(exposed.namespace)
+		unstatedGrowth := unstatedAfter[exposed.namespace] - unstatedBefore[exposed.namespace]
 		isNew, hasGrown := openGrowth > 0 && (!isAlerted || openGrowth+unstatedGrowth > 0), unstatedGrowth > 0
 		if exposed.ingress == "" && c.after.isUnprotected(exposed) && (!hasOccurred || !isAlerted && hasGrown) {
 			c.reportedUnprotected[exposed.namespace], isNew = !c.IsUncovered(api.RuleNetworkUnprotected), true
