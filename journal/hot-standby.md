@@ -75,6 +75,21 @@ A revoked permission cannot be reproduced. Two designs were weighed:
 
 The cost is a new name for the cluster's later actions. An alert repeats if the cell evaluates an action of the former holder after its successor has chosen that version.
 
+### Snapshots that meet an outage
+
+Scripts with real processes combined two faults each, and compared the alerts with the committed violations. Every control missed none.
+
+| Faults | Missed | Cause | Change |
+|---|---|---|---|
+| The cell is unreachable, and the API server too for 18 s | 229 of 248 | Releasing the lease stopped the follower, and the next one needed the stored cursor. | The agent keeps its outbox, as after a loss of the lease. |
+| A permission is granted during an outage, and a new agent reconnects first | 296 of 378 | A former holder drops its first snapshot and all that follows. | A holder that is cut off acts as a standby, and a snapshot that starts an epoch is kept. |
+| The holder dies just after a snapshot, and the own counters change again | 56 of 184 | An unfinished snapshot of another mapping counted as lost history. | It starts the next epoch, unless that would hide a lost window. |
+| An outage begins during a snapshot, and the holder dies | 330 of 372 | The standby waited for the end of that snapshot. | In an outage it builds the snapshot itself. |
+| The standby lacks a permission of the holder, which dies during an outage | 302 of 332 | Its epoch starts at a cursor that the holder has passed. | None. |
+
+For the second, rewriting the buffered actions into the next epoch was rejected: it would use an epoch even where the former mapping can be reproduced.
+For the last, a newer cursor was rejected. The holder still passes it in a busy cluster, and where it does not, the alerts since its last renewal repeat although the store may still have the history.
+
 ## Fencing
 
 A node now checks the holder after a linearizable read of the control log. An accepted request was therefore complete before the takeover, so its versions are at most the store's revision

@@ -59,12 +59,14 @@ func SendToCell(ctx context.Context, options Options, cell Cell) error {
 		switch err := a.serveCluster(ctx); {
 		case errors.Is(err, errActionsLost):
 			options.Logger.Warn("the cell lacks actions that it acknowledged; resuming before them", "cluster", options.Cluster)
+			a.stopFollower()
 		case errors.Is(err, errSourceUnreachable):
 			options.Logger.Warn("released the lease, because the cluster is unreachable", "cluster", options.Cluster)
+			// The cluster can return during an outage of the cell, in which the cursor in the lease cannot be read.
+			a.resumeAsStandby()
 		default:
 			return err
 		}
-		a.stopFollower()
 	}
 }
 
@@ -87,13 +89,18 @@ func (a *cellAgent) serveCluster(ctx context.Context) error {
 		// The new holder may lack the buffered actions, or fail before it has sent them.
 		a.options.Logger.Warn("lost the lease; standing by with the buffered actions", "cluster", a.options.Cluster)
 		a.options.Monitor.isStandbyReady.Store(false)
-		a.follower.outbox.resetDelivery()
-		a.replaceFollower(a.follower.outbox)
+		a.resumeAsStandby()
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	return err
+}
+
+// resumeAsStandby continues after the buffered actions of a session that has ended.
+func (a *cellAgent) resumeAsStandby() {
+	a.follower.outbox.resetDelivery()
+	a.replaceFollower(a.follower.outbox)
 }
 
 // replaceFollower starts a follower that appends to queue.

@@ -161,7 +161,9 @@ type testAgent struct {
 	batchCount    atomic.Int64
 	*fixture
 	isDisconnected atomic.Bool
-	// disconnectsAfterSend makes the connection fail between the next stored batch and its acknowledgement.
+	// disconnectsBeforeSend makes the connection fail at the next batch, which is not stored.
+	disconnectsBeforeSend bool
+	// disconnectsAfterSend makes the connection fail between the next stored batch of actions and its acknowledgement.
 	disconnectsAfterSend bool
 	// losesLeaseReplies makes a swap take effect and return an error.
 	losesLeaseReplies atomic.Bool
@@ -202,6 +204,9 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 	}
 	if !actions[0].IsHeartbeat() {
 		a.batchCount.Add(1)
+		if a.disconnectsBeforeSend {
+			a.isDisconnected.Store(true)
+		}
 	}
 	return wait.PollUntilContextCancel(ctx, callRetryInterval, true, func(context.Context) (bool, error) {
 		if a.isDisconnected.Load() || batch.LeaseHolder != "" && batch.LeaseHolder != a.leases.GetHolder(testCluster) {
@@ -211,10 +216,11 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 			return true, nil
 		}
 		a.beforeFirstSend()
-		if a.disconnectsAfterSend {
+		losesReply := a.disconnectsAfterSend && !actions[0].IsHeartbeat()
+		if losesReply {
 			a.isDisconnected.Store(true)
 		}
-		return !a.disconnectsAfterSend, a.applyActions(actions...)
+		return !losesReply, a.applyActions(actions...)
 	})
 }
 

@@ -105,7 +105,13 @@ func (f *follower) run(ctx context.Context) error {
 
 func (f *follower) followSource(ctx context.Context) error {
 	if !f.isHolder() && f.cursor.Fingerprint == 0 {
-		return f.waitForSnapshotPermission(ctx, obstacleHistory)
+		cause := obstacleHistory
+		if f.cursor.SnapshotFingerprint != 0 {
+			cause = obstacleSnapshot
+		}
+		if err := f.waitForSnapshotPermission(ctx, cause); err != nil {
+			return err
+		}
 	}
 	connection, err := f.options.Source.Connect(ctx)
 	f.isSourceUnreachable.Store(err != nil)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
 
 // TestOpenBugs has expected failures. Each function ends an outage of the cell that has outlasted the store's history. Only
@@ -48,4 +50,27 @@ func TestOpenBugs(t *testing.T) {
 			t.Skip("expected failure: the commit is in a lost window")
 		})
 	}
+}
+
+// TestOpenBugStandbyWithFewerPermissionsDiscardsBuffer is an expected failure. The standby starts the next epoch at a cursor
+// that the holder has passed, so it loads the cluster again after the outage.
+func TestOpenBugStandbyWithFewerPermissionsDiscardsBuffer(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		holder := f.startAgent()
+		f.requireCurrent(testCluster, 1, 0)
+		permissions := kubetest.NewStore()
+		permissions.SetScope(scopeWithoutPolicies)
+		f.source.Store = scopedSource{f.store, permissions}
+		standby := f.startAgent()
+		f.commitNodes(5, time.Second)
+		holder.isDisconnected.Store(true)
+		standby.isDisconnected.Store(true)
+		revisions := f.commitOvercommitsDuringOutage()
+		standby.isDisconnected.Store(false)
+		f.commitNodes(3, convergenceTime)
+		first, second := f.getRecord(testCluster), f.getRecord(testCluster+"@2")
+		require.Contains(t, append(first.evaluated, second.evaluated...), f.committed[len(f.committed)-1])
+		require.NotContains(t, append(first.listAlertVersions(), second.listAlertVersions()...), revisions[0], "the bug is fixed")
+	})
+	t.Skip("expected failure: the commits of the outage are in a lost window")
 }

@@ -202,12 +202,17 @@ func (o *outbox) discardFirstChunk() {
 }
 
 // resetDelivery makes every chunk undelivered. The next holder of the lease may use the version of a snapshot, so it
-// drops the first one and all that follows it. No follower may be running.
+// drops the first one that starts no epoch, and all that follows it. No follower may be running.
 func (o *outbox) resetDelivery() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if index := slices.IndexFunc(o.chunks, func(c *chunk) bool { return c.isSnapshot }); index >= 0 {
-		o.chunks = slices.Delete(o.chunks, index, len(o.chunks))
+	previous := &chunk{progress: progress{cursor: o.base}}
+	for index, next := range o.chunks {
+		if next.isSnapshot && !previous.isSnapshot && next.cursor.Cluster == previous.cursor.Cluster {
+			o.chunks = slices.Delete(o.chunks, index, len(o.chunks))
+			break
+		}
+		previous = next
 	}
 	o.deliveredCount, o.delivered, o.retainedBytes, o.isLastSealed = o.discardedCount, progress{}, 0, true
 	for _, retained := range o.chunks {

@@ -16,6 +16,8 @@ const (
 	obstacleNone obstacle = ""
 	// obstacleMapping is a chain whose mapping this agent cannot reproduce. A takeover loses no commit.
 	obstacleMapping obstacle = "the holder has a mapping that this agent cannot reproduce"
+	// obstacleSnapshot is a cursor within a snapshot, which the holder is expected to finish.
+	obstacleSnapshot obstacle = "the holder is sending a snapshot"
 	// obstacleHistory is a cursor that the store cannot continue, or one that demands a snapshot.
 	obstacleHistory obstacle = "the chain cannot continue from the stored cursor"
 )
@@ -43,6 +45,13 @@ func (f *follower) isHolder() bool {
 	return f.isPromoted
 }
 
+// canUseVersion reports whether a snapshot for a changed mapping may take a version of the present epoch. A holder that is cut
+// off from the cell acts as a standby instead, because it would discard that snapshot and all later actions with the lease.
+func (f *follower) canUseVersion() bool {
+	isRecording := f.options.Monitor.cellContactTime.Load() == 0
+	return f.isHolder() && (isRecording || f.options.Monitor.getCellSilence() < leaseValidity)
+}
+
 // waitForSnapshotPermission returns nil if the follower may append a snapshot. A standby reports cause and blocks. It gets
 // errPromoted once it holds the lease.
 func (f *follower) waitForSnapshotPermission(ctx context.Context, cause obstacle) error {
@@ -51,8 +60,9 @@ func (f *follower) waitForSnapshotPermission(ctx context.Context, cause obstacle
 	}
 	f.obstacle.Store(&cause)
 	defer f.obstacle.Store(nil)
-	// The store's history can end before the outage does. A snapshot in the next epoch is valid whatever the holder has sent.
-	for cause != obstacleMapping || f.options.Monitor.getCellSilence() < outageTimeout {
+	// The store's history can end before the outage does. A snapshot in the next epoch is valid whatever the holder has sent,
+	// and so is a copy of its unfinished one.
+	for cause == obstacleHistory || f.options.Monitor.getCellSilence() < outageTimeout {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -164,6 +165,40 @@ func TestSuccessorFinishesSnapshotOfKilledAgent(t *testing.T) {
 	})
 }
 
+func TestUnfinishedSnapshotThatCannotBeReproducedContinuesInNextEpoch(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		first := f.startAgent()
+		expectedWindows := f.requireCurrent(testCluster, 1, 0).LostWindows
+		require.NoError(t, first.stop())
+		f.source.Options.TenantLabels = []string{"team"}
+		f.startAgent(func(a *testAgent) { a.disconnectsAfterSend = true })
+		time.Sleep(convergenceTime)
+		require.Equal(t, 2, f.getRecord(testCluster).snapshotCount)
+		f.store.SetScope(scopeWithoutPolicies)
+		f.committed = f.committed[:0]
+		revision := f.commitOvercommit()
+		f.startAgent()
+		require.Equal(t, []int64{revision}, f.requireCurrent(testCluster+"@2", 1, 0).listAlertVersions())
+		require.Equal(t, expectedWindows, f.getRecord(testCluster).LostWindows)
+	})
+}
+
+func TestNextEpochHidesNoLostWindowOfUnsentSnapshot(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		first := f.startAgent()
+		windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
+		require.NoError(t, first.stop())
+		f.commitDuringOutage()
+		f.startAgent(func(a *testAgent) { a.disconnectsBeforeSend = true })
+		time.Sleep(convergenceTime)
+		f.store.SetScope(scopeWithoutPolicies)
+		f.startAgent()
+		f.commitNodes(2, convergenceTime)
+		f.committed = nil
+		require.Len(t, f.requireCurrent(testCluster, 2, 0).LostWindows, windowCount+1)
+	})
+}
+
 func TestChangedMappingsDoNotUseUpEpochs(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		lastEpoch := fmt.Sprint(testCluster, "@", maxRemapEpoch)
@@ -179,5 +214,20 @@ func TestChangedMappingsDoNotUseUpEpochs(t *testing.T) {
 		time.Sleep(convergenceTime)
 		f.commitObjects(kubetest.NewNode("later", "8"))
 		require.Len(t, f.requireCurrent(lastEpoch, 2, 0).LostWindows, windowCount+1)
+	})
+}
+
+func TestStandbyWithOtherFlagsLoadsClusterOnce(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.startAgent()
+		f.requireCurrent(testCluster, 1, 0)
+		f.source.Store = &slowSource{Source: f.store, loadDuration: 12 * time.Second}
+		f.source.Options.TenantLabels = []string{"team"}
+		standby := f.startAgent()
+		time.Sleep(15 * time.Second)
+		for range 60 {
+			f.commitNodes(1, time.Second)
+			require.Equal(t, http.StatusOK, standby.sendProbe("/readyz").Code)
+		}
 	})
 }

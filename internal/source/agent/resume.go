@@ -44,8 +44,8 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 			return nil, err
 		}
 	}
-	// Each function above that finds the history lost clears the cursor's fingerprint.
-	isMappingChanged, cause := f.cursor.Fingerprint != 0, obstacleHistory
+	// Each function above that finds the history lost clears the cursor's fingerprints.
+	isMappingChanged, cause := f.cursor.Fingerprint != 0 || f.cursor.SnapshotFingerprint != 0 && !f.isLostWindowPending(), obstacleHistory
 	if isMappingChanged {
 		cause = obstacleMapping
 	}
@@ -71,6 +71,12 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 		f.outbox.markLostWindow()
 	}
 	return state, f.appendMappedSnapshot(ctx, connection, state, revision, revision)
+}
+
+// isLostWindowPending reports whether the cell has yet to record a lost window before the cursor's unfinished snapshot. The next
+// epoch would leave those versions without an incident.
+func (f *follower) isLostWindowPending() bool {
+	return f.evaluatedVersion > 0 && f.evaluatedVersion < f.cursor.Version-1
 }
 
 // loadCursorState returns the state at the cursor, or nil if the chain cannot continue from there. It appends the snapshot
@@ -112,7 +118,7 @@ func (f *follower) followUntilUnusedVersion(ctx context.Context, former stream.C
 
 // hasUnusedVersion reports whether no agent can send the version after the cursor's. No commit between that and revision may give an action.
 func (f *follower) hasUnusedVersion(revision int64) bool {
-	return f.isHolder() && revision > f.cursor.Version && revision >= f.foreignVersion
+	return f.canUseVersion() && revision > f.cursor.Version && revision >= f.foreignVersion
 }
 
 // unusedVersionReceiver is a commitReceiver that returns errUnusedVersion as soon as the cursor's revision satisfies hasUnusedVersion.
@@ -143,9 +149,9 @@ func (f *follower) remapState(ctx context.Context, connection stream.Connection)
 	if err != nil {
 		return nil, err
 	}
-	if _, epoch := action.SplitEpoch(f.cursor.Cluster); !isUnused && epoch >= maxRemapEpoch {
+	if !isUnused && !f.canStartEpoch() {
 		f.needsLostWindow = true
-		return nil, fmt.Errorf("%w: the mapping has changed in epoch %d, and no version is unused", stream.ErrHistoryLost, epoch)
+		return nil, fmt.Errorf("%w: the mapping has changed in %s, and no version is unused", stream.ErrHistoryLost, f.cursor.Cluster)
 	}
 	if !isUnused {
 		// A former holder may have sent actions after its last renewal, and their alerts must not be repeated.
@@ -163,10 +169,17 @@ func (f *follower) remapState(ctx context.Context, connection stream.Connection)
 	return state, f.appendMappedSnapshot(ctx, connection, state, revision, version)
 }
 
+// canStartEpoch reports whether a changed mapping may start the next epoch.
+func (f *follower) canStartEpoch() bool {
+	_, epoch := action.SplitEpoch(f.cursor.Cluster)
+	return epoch < maxRemapEpoch
+}
+
 // isNextVersionUnused reports whether a snapshot can have the version after the cursor's. It cannot if another agent may
 // have sent that version, or if its commit changes the mapped state: a snapshot is evaluated by fewer rules than that action.
 func (f *follower) isNextVersionUnused(ctx context.Context, connection stream.Connection) (bool, error) {
-	if !f.isPromoted || f.cursor.Revision < f.foreignVersion {
+	isSnapshotUnfinished := f.cursor.Fingerprint == 0
+	if !f.isPromoted || f.cursor.Revision < f.foreignVersion || isSnapshotUnfinished || !f.canUseVersion() && f.canStartEpoch() {
 		return false, nil
 	}
 	if _, err := f.waitForUnusedRevision(ctx); err != nil || f.cursor.Revision > f.cursor.Version {

@@ -293,7 +293,7 @@ func TestStandbyBuffersThroughOutageAfterPermissionIsRevoked(t *testing.T) {
 			time.Sleep(convergenceTime)
 			first, second := f.getRecord(testCluster), f.getRecord(testCluster+"@2")
 			require.Equal(t, expectedAlerts, append(first.listAlertVersions(), second.listAlertVersions()...))
-			require.Equal(t, isHolderFirst, second.snapshotCount == 0)
+			require.Equal(t, 1, second.snapshotCount)
 			require.Empty(t, append(first.SourceFaults, second.SourceFaults...))
 		})
 	}

@@ -54,7 +54,7 @@ func (s Source) connect(ctx context.Context) (*connection, error) {
 		s.Options.OwnCounters, s.Options.FeatureVersion = inputs.ownCounters, inputs.featureVersion
 	}
 	scope, err := s.Store.DiscoverScope(ctx, s.Options.ListKinds())
-	connected := &connection{Source: s, scope: scope}
+	connected := &connection{Source: s, scope: scope, discoveredBy: s}
 	connected.discoveredFingerprint = connected.GetFingerprint()
 	return connected, err
 }
@@ -63,7 +63,8 @@ func (s Source) connect(ctx context.Context) (*connection, error) {
 type connection struct {
 	Source
 	scope commit.Scope
-	// discoveredFingerprint is that of Connect's result, which WithFlags keeps.
+	// discoveredBy has the agent's own flags, and discoveredFingerprint is that of Connect's result. WithFlags keeps both.
+	discoveredBy          Source
 	discoveredFingerprint uint64
 }
 
@@ -84,7 +85,7 @@ func (c *connection) listKinds(isCustom bool) []*commit.Kind {
 func (c *connection) watchScope(ctx context.Context) error {
 	return wait.PollUntilContextCancel(ctx, scopeInterval, false, func(ctx context.Context) (bool, error) {
 		// Other errors are ignored, because the etcd source continues while the API server is down.
-		current, err := c.connect(ctx)
+		current, err := c.discoveredBy.connect(ctx)
 		if errors.Is(err, stream.ErrUnsupported) || (err == nil && current.GetFingerprint() != c.discoveredFingerprint) {
 			return false, errScopeChanged
 		}
