@@ -77,16 +77,17 @@ The cost is a new name for the cluster's later actions. An alert repeats if the 
 
 ### Snapshots that meet an outage
 
-Scripts with real processes combined two faults each, and compared the alerts with the committed violations. Every control missed none.
+Scripts with real processes combined two faults each, and compared the alerts with the committed violations.
 
 | Faults | Missed | Cause | Change |
 |---|---|---|---|
-| The cell is unreachable, and the API server too for 18 s | 229 of 248 | Releasing the lease stopped the follower, and the next one needed the stored cursor. | The agent keeps its outbox, as after a loss of the lease. |
+| The cell is unreachable, and the API server too for 18 s | 547 of 561 | Releasing the lease stopped the follower, and the next one needed the stored cursor. | The agent keeps its outbox, as after a loss of the lease. |
 | A permission is granted during an outage, and a new agent reconnects first | 296 of 378 | A former holder drops its first snapshot and all that follows. | A holder that is cut off acts as a standby, and a snapshot that starts an epoch is kept. |
 | The holder dies just after a snapshot, and the own counters change again | 56 of 184 | An unfinished snapshot of another mapping counted as lost history. | It starts the next epoch, unless that would hide a lost window. |
-| An outage begins during a snapshot, and the holder dies | 330 of 372 | The standby waited for the end of that snapshot. | In an outage it builds the snapshot itself. |
+| An outage begins during a snapshot, and the holder dies | 330 of 372 | The standby waited for the end of that snapshot. | In an outage it builds the snapshot itself. That does not help if the holder's last renewal follows the standby's last poll. |
 | The standby lacks a permission of the holder, which dies during an outage | 302 of 332 | Its epoch starts at a cursor that the holder has passed. | None. |
 
+The first script at first compacted etcd every 10 s, so its 18 s lost history with the fix too. With 35 s it missed none.
 For the second, rewriting the buffered actions into the next epoch was rejected: it would use an epoch even where the former mapping can be reproduced.
 For the last, a newer cursor was rejected. The holder still passes it in a busy cluster, and where it does not, the alerts since its last renewal repeat although the store may still have the history.
 

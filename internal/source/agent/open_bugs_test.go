@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
 )
 
@@ -68,6 +69,25 @@ func TestOpenBugStandbyWithFewerPermissionsDiscardsBuffer(t *testing.T) {
 		revisions := f.commitOvercommitsDuringOutage()
 		standby.isDisconnected.Store(false)
 		f.commitNodes(3, convergenceTime)
+		first, second := f.getRecord(testCluster), f.getRecord(testCluster+"@2")
+		require.Contains(t, append(first.evaluated, second.evaluated...), f.committed[len(f.committed)-1])
+		require.NotContains(t, append(first.listAlertVersions(), second.listAlertVersions()...), revisions[0], "the bug is fixed")
+	})
+	t.Skip("expected failure: the commits of the outage are in a lost window")
+}
+
+// TestOpenBugStandbyThatMissedSnapshotDiscardsBuffer is an expected failure. The outage begins for the standby before it has
+// seen the holder's snapshot, so its chain has another origin than the stored cursor.
+func TestOpenBugStandbyThatMissedSnapshotDiscardsBuffer(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		holder, standby := f.startAgentPair()
+		standby.isDisconnected.Store(true)
+		f.store.SetScope(commit.Scope{Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion + 1})
+		f.requireCurrent(testCluster, 2, 0)
+		holder.isDisconnected.Store(true)
+		revisions := f.commitOvercommitsDuringOutage()
+		standby.isDisconnected.Store(false)
+		f.commitNodes(4, convergenceTime)
 		first, second := f.getRecord(testCluster), f.getRecord(testCluster+"@2")
 		require.Contains(t, append(first.evaluated, second.evaluated...), f.committed[len(f.committed)-1])
 		require.NotContains(t, append(first.listAlertVersions(), second.listAlertVersions()...), revisions[0], "the bug is fixed")
