@@ -29,6 +29,10 @@ Every error counts, also a status code: an allow list or a missing secret can af
 - Each new sender started its backoff anew, so a dead receiver got 26 requests a minute where a test allows 19. Letting a node keep the endpoint for 10 s gave 23.
   Now a node that has already failed waits 5 s when its turn comes, and passes the endpoint on at its next failure. That is also less code.
 - When its first requests timed out, the leader started the next ones before the assignment had committed, and they took another 2 s. It now stops when it proposes.
+- Passing the endpoint on at the next failure starved retries. With 100 messages that a webhook always refused, each node sent the oldest 16 and dropped its queue: 720 requests
+  for the same 16 IDs in 75 s, and no retry of a later page. A refused `node.quorum_restored` ended each node's 5 s before its first retry. Now only a failure after that
+  wait counts, a node with untried requests goes on for a second, and its next window begins with what it left out. Draining the queue first would cost 32 s with dropped
+  packets. One retry position for all nodes would let a node that cannot connect skip the same window each time.
 
 ## Measured
 

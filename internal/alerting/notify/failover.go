@@ -27,6 +27,9 @@ type failover struct {
 	hasReply  bool
 	// All requests have failed from failingSince to lastReplyTime, which are monotonic times, if lastError is set.
 	failingSince, lastReplyTime time.Duration
+	// firstRetryTime is the monotonic time until which resetTimer delays this node's retries. An earlier failure does not
+	// count, because nodes that each give the endpoint away before their retries would never send any.
+	firstRetryTime time.Duration
 	// isCommitting says that a report is in flight, and isFailingOver that this assigns the endpoint to the next node.
 	isCommitting, isFailingOver bool
 	retryTimer                  retryTimer
@@ -55,6 +58,7 @@ func (p *poster) resetTimer(timer *retryTimer) {
 	if p.failover.assignment.Errors[p.NodeName] != "" {
 		p.scheduleRetry(timer)
 	}
+	p.failover.firstRetryTime = timer.dueTime
 }
 
 // isDelivering reports whether this node is to send the endpoint's notifications. That is the assigned node while it
@@ -78,7 +82,8 @@ func (n *Notifier) isLeaseLive(node string, renewedAt time.Time) bool {
 }
 
 // refreshAssignment reads the endpoint's assignment, and proposes the change that this node's replies call for.
-func (p *poster) refreshAssignment() {
+// hasUntriedRequests says that further requests are due or in flight, which the endpoint may accept.
+func (p *poster) refreshAssignment(hasUntriedRequests bool) {
 	key, state := incident.FormatAssignmentKey(&p.endpoint), &p.failover
 	state.assignment = p.Tracker.GetAssignment(key)
 	if !p.isDelivering() {
@@ -88,7 +93,7 @@ func (p *poster) refreshAssignment() {
 		!feature.Version(p.Cell.GetHealth().FeatureVersion).Has(feature.DeliveryFailover) {
 		return
 	}
-	report, isDue := p.buildAssignmentReport()
+	report, isDue := p.buildAssignmentReport(hasUntriedRequests)
 	if !isDue {
 		return
 	}
@@ -103,21 +108,21 @@ func (p *poster) refreshAssignment() {
 	})
 }
 
-func (p *poster) buildAssignmentReport() (report incident.AssignmentReport, isDue bool) {
+func (p *poster) buildAssignmentReport(hasUntriedRequests bool) (report incident.AssignmentReport, isDue bool) {
 	state := &p.failover
 	isAssigned := state.assignment.Node == p.NodeName
 	if isAssigned && !p.isDraining {
 		report.Successor = p.NodeName
 	}
-	var delay time.Duration // After another node has failed, one attempt suffices.
-	if len(state.assignment.Errors) == 0 {
+	var delay time.Duration // After another node has failed, one attempt at each message suffices.
+	if len(state.assignment.Errors) == 0 || hasUntriedRequests {
 		delay = failoverDelay
 	}
 	switch {
 	case !p.isDelivering():
 		// A node that stops returns the endpoint to the leader, which would otherwise wait until it has seen the stop.
 		return report, isAssigned && p.isDraining
-	case state.lastError != nil && state.lastReplyTime-state.failingSince >= delay && !p.isPaused():
+	case state.lastError != nil && state.lastReplyTime-max(state.failingSince, state.firstRetryTime) >= delay && !p.isPaused():
 		message := state.lastError.Error()
 		report.Error, report.Successor = strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], ""), p.selectSuccessor()
 		return report, true

@@ -2,8 +2,10 @@ package notify
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,4 +109,57 @@ func TestOnlyTheLeaderDeliversDuringAnUpgrade(t *testing.T) {
 	require.Empty(t, f.takeMessageIDs("pager", time.Minute))
 	f.featureVersion = feature.Release030
 	require.Len(t, f.takeMessageIDs("pager", 3*time.Second), 1)
+}
+
+// A node that assigns the endpoint to the next one at its first failure never gets past the oldest refused messages.
+func TestRefusedMessagesDoNotStarveAnotherRetry(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		refusedCount int
+		refusal      Reply
+		replyDelay   time.Duration
+		timeout      time.Duration
+	}{
+		"fast refusals":     {100, Reply{StatusCode: http.StatusBadRequest}, time.Millisecond, maxRetryDelay + time.Second},
+		"reset connections": {100, Reply{Err: errors.New("connection reset")}, time.Millisecond, maxRetryDelay + time.Second},
+		"several windows":   {2 * windowLength, Reply{StatusCode: http.StatusBadRequest}, time.Millisecond, time.Minute},
+		"slow refusals":     {40, Reply{StatusCode: http.StatusBadRequest}, 2 * time.Second, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, newWebhookReceiver("pager", ""))
+			acceptedID := "none"
+			f.replyDelay = testCase.replyDelay
+			f.answer = func(request Request) *Reply {
+				if request.MessageID == acceptedID {
+					return nil
+				}
+				return &testCase.refusal
+			}
+			f.raiseAlerts(testCase.refusedCount + 1)
+			f.world.RunFor(time.Minute)
+			acceptedID = fmt.Sprintf("eu%%2E1:%d:foreign-claim:opened", f.version)
+			require.Equal(t, []string{acceptedID}, f.takeMessageIDs("pager", testCase.timeout))
+		})
+	}
+}
+
+// Each node repeats the notices of its own outage, whether or not it delivers.
+func TestRefusedOutageNoticesDoNotStarveARetry(t *testing.T) {
+	for offset := time.Duration(0); offset < maxRetryDelay; offset += 500 * time.Millisecond {
+		f := newFixture(t, newWebhookReceiver("pager", ""))
+		isDown := true
+		f.answer = func(request Request) *Reply {
+			if isDown || strings.Contains(request.MessageID, ":quorum_") {
+				return &Reply{StatusCode: http.StatusBadRequest}
+			}
+			return nil
+		}
+		f.hasNoQuorum = true
+		f.world.RunFor(2 * time.Minute)
+		f.hasNoQuorum = false
+		f.world.RunFor(time.Minute + offset)
+		f.raiseAlerts(1)
+		f.world.RunFor(time.Minute)
+		isDown = false
+		require.Equal(t, []string{firstOpening}, f.takeMessageIDs("pager", maxRetryDelay+time.Second), "offset=%s", offset)
+	}
 }

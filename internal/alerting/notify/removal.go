@@ -36,7 +36,7 @@ func (n *Notifier) advanceRemovals() {
 }
 
 func (r *remover) advance() {
-	r.refreshAssignment()
+	r.refreshAssignment(false)
 	// A request of the former sender that arrived after the resolution would reopen its alerts.
 	hasSender := slices.ContainsFunc(r.senders, func(old *sender) bool { return old.isRemoved && old.endpoint.URL == r.endpoint.URL })
 	if !r.isDelivering() || hasSender || r.isBusy() || r.isPaused() || r.Clock.Elapsed() < r.timer.dueTime {

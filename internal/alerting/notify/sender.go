@@ -93,12 +93,16 @@ func (s *sender) advance() {
 	s.progress = s.Tracker.GetProgress(&s.endpoint)
 	s.claims.cursorID = cmp.Or(s.progress.CursorID, s.claims.cursorID)
 	if !s.isRemoved {
-		s.refreshAssignment()
+		s.refreshAssignment(s.hasUntriedRequests())
 	}
 	if !s.isDelivering() {
 		s.resetTimer(&s.retryTimer)
 	}
 	s.sharePause()
+	if !s.isSending() && len(s.retry.queue) > 0 {
+		// The next window begins with the items that have had no attempt, or the same ones could be left out each time.
+		s.retry.lastSelected = s.retry.queue[0].position - 1
+	}
 	for _, current := range []*lane{&s.first, &s.retry} {
 		if s.isSending() {
 			s.startRequests(current)
@@ -113,6 +117,13 @@ func (s *sender) advance() {
 	}
 	s.commitProgress()
 	s.sendPeriodicRequests()
+}
+
+// hasUntriedRequests reports whether a request is queued, in flight or due.
+func (s *sender) hasUntriedRequests() bool {
+	now := s.Clock.Elapsed()
+	isRetryDue := s.progress.PendingCount > 0 && !s.hasRetryFailed && now >= s.retryTimer.dueTime
+	return !s.first.isIdle() || !s.retry.isIdle() || isRetryDue || now >= s.periodic.refreshTimer.dueTime
 }
 
 func (s *sender) releaseItems(items []item) {
