@@ -44,8 +44,9 @@ type Cluster struct {
 	// EnabledRules have begun to page, most recently at EnabledAt, and their findings await a review. It is replaced, never modified.
 	EnabledRules []api.Rule `json:"enabled_rules,omitempty"`
 	EnabledAt    time.Time  `json:"enabled_at,omitzero"`
-	// HeartbeatAt is the cell time of the last result that showed the source caught up.
-	HeartbeatAt time.Time `json:"heartbeat_at,omitzero"`
+	// HeartbeatAt is the cell time of the last heartbeat whose version the chain has reached.
+	HeartbeatAt      time.Time        `json:"heartbeat_at,omitzero"`
+	PendingHeartbeat pendingHeartbeat `json:"pending_heartbeat,omitzero"`
 	// Handover is set while the cluster moves away.
 	Handover *HandoverRequest `json:"handover,omitempty"`
 	// Audit is nil until the cluster's source reports on an audit stream.

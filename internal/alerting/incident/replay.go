@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
 
@@ -20,6 +21,29 @@ const (
 	replayedEndDetail = "It ended while the source was not following the cluster. " +
 		"It may have outlasted its rule's delay, or have been a brief step of routine work."
 )
+
+// pendingHeartbeat is the oldest heartbeat that has overtaken actions. Those can be replayed ones, from before it.
+type pendingHeartbeat struct {
+	At time.Time `json:"at"`
+	// Version is the highest that the source had named at At.
+	Version int64 `json:"version"`
+}
+
+// trackHeartbeat updates HeartbeatAt once the actions of epoch are applied, at the cell time now.
+func (c *Cluster) trackHeartbeat(epoch *cluster.EpochOutcome, now time.Time) {
+	chain, pending := &epoch.State, &c.PendingHeartbeat
+	// Highest falls at a retraction and in a new epoch.
+	if !pending.At.IsZero() && chain.End >= min(pending.Version, chain.Highest) {
+		c.HeartbeatAt, *pending = pending.At, pendingHeartbeat{}
+	}
+	switch {
+	case !epoch.Heartbeat:
+	case chain.End >= chain.Highest:
+		c.HeartbeatAt = now
+	case pending.At.IsZero():
+		*pending = pendingHeartbeat{At: now, Version: chain.Highest}
+	}
+}
 
 // newInstant returns the time of the action at version, which has stated sourceTime. Its result is being applied.
 func (s *State) newInstant(tracked *Cluster, version int64, sourceTime time.Time) instant {

@@ -86,3 +86,22 @@ func TestPageSaysThatItsEndWasReplayed(t *testing.T) {
 	require.Equal(t, api.SeverityCritical, open[0].Severity)
 	require.Contains(t, open[0].Description, "It ended while the source was not following")
 }
+
+func TestHeartbeatCountsOnceTheChainReachesIt(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		chainEnd      int64
+		expectedCount int
+	}{
+		"the replayed actions precede the heartbeat": {99, 1},
+		"only later actions are missing":             {100, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCellWithSilentSource(t, time.Minute)
+			c.applyEpoch(cluster.EpochOutcome{Heartbeat: true, State: cluster.ChainState{Highest: 100, Gap: true}})
+			c.applyEpoch(cluster.EpochOutcome{Heartbeat: true, State: cluster.ChainState{End: testCase.chainEnd, Highest: 200, Gap: true}})
+			c.applyUnprotected("acme", true, true)
+			c.applyUnprotected("acme", false, true)
+			require.Len(t, c.reviewAfter(time.Second), testCase.expectedCount)
+		})
+	}
+}

@@ -43,8 +43,8 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 	}
 	s.applyOutput(tracked, epoch.Cluster, output)
 	tracked.replayedWindows = nil
-	if epoch.Heartbeat && s.hasFeature(feature.ReplayedActions) {
-		tracked.HeartbeatAt = s.Time
+	if s.hasFeature(feature.ReplayedActions) {
+		tracked.trackHeartbeat(epoch, s.Time)
 	}
 
 	hasFurtherLoss := epoch.HasCoverage && tracked.IsCoverageLost && s.hasNewGapRule(tracked, epoch)
