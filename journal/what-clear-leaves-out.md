@@ -7,6 +7,9 @@ A window read `clear` although a rule was off in it. Each epoch now records from
 Making the window `unchecked`, as for a lost coverage, was rejected. Switching a rule off is the documented way to end such a loss, and a cluster with one unused rule would never again have a `clear` or a `violations` window.
 Nothing is unknown either: the operator chose it. Beyond 100 changes the oldest two periods merge, which can name a rule too many but never too few.
 
+The history first began with the action after an upgrade, so a rule that had always been off was missing from every older window. The activation now names the rules that are off
+for all earlier versions. A rule that release 0.2.0 switched off and on again left no record: the control log is truncated, and the verdicts are those of a rule that was on.
+
 ## Fleet limits
 
 A limit read `within` while its cluster's agent could not read claims. Gaps name rules and not objects, so the limit looks for `device-conflict` and `counter-overcommit`, which need all claims or pods.

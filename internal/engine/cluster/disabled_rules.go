@@ -38,13 +38,7 @@ func (c *Cluster) trackDisabledRules(e *epoch, version int64, decided *EpochOutc
 	if !c.hasFeature(feature.DisabledRuleHistory) {
 		return
 	}
-	var disabled []api.Rule
-	for rule := range cmp.Or(c.state.Configure.Evaluation, &config.Evaluation{}).Rules {
-		if !c.isRuleEnabled(rule) {
-			disabled = append(disabled, rule)
-		}
-	}
-	slices.Sort(disabled)
+	disabled := c.listDisabledRules(c.state.Configure)
 	if slices.Equal(disabled, e.DisabledRules.ListRules(version, version)) {
 		return
 	}
@@ -54,6 +48,32 @@ func (c *Cluster) trackDisabledRules(e *epoch, version int64, decided *EpochOutc
 		history = history[1:]
 	}
 	e.DisabledRules, decided.DisabledRules = history, history
+}
+
+// startDisabledRuleHistories follows a change of the configuration from previous. If that activates the histories, the
+// rules that were off count as off at every earlier version, since nothing has recorded when they were switched off.
+func (c *Cluster) startDisabledRuleHistories(previous *Configure, outcome *Outcome) {
+	if feature.Version(previous.FeatureVersion).Has(feature.DisabledRuleHistory) || !c.hasFeature(feature.DisabledRuleHistory) {
+		return
+	}
+	disabled := c.listDisabledRules(previous)
+	for _, e := range c.epochs {
+		if len(disabled) > 0 && e.Reported.End > 0 {
+			e.DisabledRules = DisabledRuleHistory{{From: 1, Rules: disabled}}
+			outcome.ensureEpoch(e.Name).DisabledRules = e.DisabledRules
+		}
+	}
+}
+
+// listDisabledRules returns the sorted rules that configure switches off in this cluster.
+func (c *Cluster) listDisabledRules(configure *Configure) (disabled []api.Rule) {
+	for rule := range cmp.Or(configure.Evaluation, &config.Evaluation{}).Rules {
+		if configure.Evaluation.GetMode(c.name, rule) == config.ModeOff {
+			disabled = append(disabled, rule)
+		}
+	}
+	slices.Sort(disabled)
+	return disabled
 }
 
 // hasFeature reports whether gate is active at the cluster's position in its log.

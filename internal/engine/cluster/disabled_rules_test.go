@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
@@ -25,4 +26,39 @@ func TestMergedPeriodsKeepEveryDisabledRule(t *testing.T) {
 		require.Contains(t, history.ListRules(version, version), names[version%2])
 	}
 	require.Len(t, history.ListRules(lastVersion-1, lastVersion-1), 1)
+}
+
+var hostAccessOff = &config.Evaluation{Rules: map[api.Rule]config.RuleSetting{api.RuleHostAccess: {Mode: config.ModeOff}}}
+
+// newUpgradedCluster evaluates one action under each of evaluations at release 0.2.0, from version 3, and then upgrades.
+func newUpgradedCluster(t *testing.T, evaluations ...*config.Evaluation) *publishedCluster {
+	c := newPublishedCluster(t)
+	configure := func(version uint64, evaluation *config.Evaluation) {
+		c.publishInput(&cluster.DecodedInput{Input: cluster.Input{
+			Configure: &cluster.Configure{Revision: c.AddedIndex() + 1, FeatureVersion: version, Evaluation: evaluation},
+		}})
+	}
+	for index, evaluation := range evaluations {
+		configure(feature.Release020, evaluation)
+		c.sendActions(newSafeAction("a", int64(index+2), int64(index+3)))
+	}
+	require.Empty(t, c.getState().DisabledRules)
+	configure(feature.Release030, evaluations[len(evaluations)-1])
+	return c
+}
+
+func TestRuleThatIsOffAtTheUpgradeIsNamedForEarlierVersions(t *testing.T) {
+	c := newUpgradedCluster(t, hostAccessOff)
+	require.Equal(t, []api.Rule{api.RuleHostAccess}, c.getState().DisabledRules.ListRules(3, 3))
+	c.applyConfigure(cluster.Configure{FeatureVersion: feature.Release030})
+	c.sendActions(newSafeAction("a", 3, 4))
+	require.Equal(t, []api.Rule{api.RuleHostAccess}, c.getState().DisabledRules.ListRules(3, 3))
+	require.Empty(t, c.getState().DisabledRules.ListRules(4, 4))
+}
+
+// Release 0.2.0 stored nothing that tells this history from one in which the rule was always on.
+func TestOpenBugRuleThatWasOffOnlyBeforeTheUpgradeIsNotNamed(t *testing.T) {
+	c := newUpgradedCluster(t, hostAccessOff, nil)
+	require.Empty(t, c.getState().DisabledRules.ListRules(3, 3), "the bug is fixed: make this a regular test")
+	t.Skip("expected failure")
 }

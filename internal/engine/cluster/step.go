@@ -74,6 +74,7 @@ func (c *Cluster) startInput(outcome *Outcome) error {
 			return err
 		}
 	}
+	previousConfigure := c.state.Configure
 	if err := c.applyCommands(input.DecodedInput, outcome); err != nil {
 		return err
 	}
@@ -95,6 +96,7 @@ func (c *Cluster) startInput(outcome *Outcome) error {
 		c.LedgerBudget = input.Batches[len(input.Batches)-1].LedgerBudget
 	}
 	c.ageHistories(input.Time)
+	c.startDisabledRuleHistories(previousConfigure, outcome)
 	if err := c.updateLedger(outcome); err != nil {
 		return err
 	}
