@@ -33,6 +33,8 @@ const (
 var (
 	// nvidiaDriverGPUs maps a node to the UUID, or else the name, of each whole GPU that the DRA driver lists there.
 	nvidiaDriverGPUs = NewIndex[string]("NVIDIA driver GPUs")
+	// nvidiaPools maps a node to the pool of each of the driver's slices there.
+	nvidiaPools = NewIndex[resourcev1.ResourcePool]("NVIDIA pools")
 	// nvidiaDeviceNodes maps "pool/device" of each of those GPUs to its node, and of the driver's other devices to "".
 	nvidiaDeviceNodes = NewIndex[string]("NVIDIA device nodes")
 	// nvidiaClaimedNodes has each node of which a claim holds a whole GPU, listed or not.
@@ -64,6 +66,7 @@ func publishNVIDIADevices(c *Context, slice *resourcev1.ResourceSlice) {
 	if slice.Spec.Driver != nvidiaDriver || slice.Spec.NodeName == nil {
 		return
 	}
+	nvidiaPools.Publish(c, *slice.Spec.NodeName, slice.Spec.Pool)
 	for index := range slice.Spec.Devices {
 		device, node := &slice.Spec.Devices[index], ""
 		if getStringAttribute(nvidiaDriver, device, "type") == "gpu" {
@@ -102,7 +105,12 @@ func adaptNVIDIANode(c *Context, node *corev1.Node) {
 	}
 	// An unparsable label counts as 0. Without any label, the two are taken to publish the same GPUs.
 	labelledCount, _ := strconv.ParseInt(node.Labels[nvidiaCountLabel], 10, 16)
-	gpuCount := max(labelledCount, int64(sets.New(nvidiaDriverGPUs.List(c, node.Name)...).Len()))
+	driverCount := int64(sets.New(nvidiaDriverGPUs.List(c, node.Name)...).Len())
+	if c.Options.FeatureVersion.Has(feature.DevicePluginMigration) && labelledCount == 0 && !hasAllNVIDIASlices(c, node.Name) {
+		c.AddObjectGap("counter-overcommit does not add the GPUs of NVIDIA's device plug-in to those of DRA on a node without the label " + nvidiaCountLabel + " whose driver's slices are missing")
+		return
+	}
+	gpuCount := max(labelledCount, driverCount)
 	if gpuCount == 0 {
 		return
 	}
@@ -120,6 +128,22 @@ func adaptNVIDIANode(c *Context, node *corev1.Node) {
 		Limits: action.Amounts{{Name: string(nvidiaResource), Value: gpuCount * millionthsPerGPU}},
 		Units:  action.Units{{Key: string(nvidiaResource), Value: action.UnitMicro}},
 	})
+}
+
+// hasAllNVIDIASlices reports whether node has slices, and as many of each pool as any of them states. The driver writes them
+// one at a time, and the kubelet deletes them when it restarts.
+func hasAllNVIDIASlices(c *Context, node string) bool {
+	storedCounts, expectedCounts := map[string]int64{}, map[string]int64{}
+	for _, pool := range nvidiaPools.List(c, node) {
+		storedCounts[pool.Name]++
+		expectedCounts[pool.Name] = max(expectedCounts[pool.Name], pool.ResourceSliceCount)
+	}
+	for name, expectedCount := range expectedCounts {
+		if storedCounts[name] < expectedCount {
+			return false
+		}
+	}
+	return len(storedCounts) > 0
 }
 
 // recallUnitCount returns unitCount, or if that is 0, the last capacity of node that was not, or else 0.
