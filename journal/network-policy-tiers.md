@@ -25,7 +25,12 @@ Of eight model-labelled cases of policies and separate networks, it passed none.
 - **An earlier allow rule does not hide a later one.** Otherwise an allow-all admin policy would hide an unprotected pod in a cluster with one tenant, where `network-exposed` has nobody to name.
 - **A pod is open only if no namespace is restricted.** If denials leave some senders, the ledger decides through the policy `(no policy)`. A made-up new tenant was considered instead, and rejected:
   whichever labels it gets, some correct denial, such as one that lists the other tenants, does not cover it.
-- **A cluster-wide policy for some pods needs such a pod.** With hypothetical pods, the usual policy that opens the cluster's DNS would expose every tenant.
+- **A cluster-wide rule for some pods needs such a pod.** With hypothetical pods, the usual policy that opens the cluster's DNS would expose every tenant.
+  The first version asked that once for each object, so one that also admitted monitoring to all pods paged for every tenant. Asking for each rule fails where an earlier denial narrows the pods.
+  The allowed connections are now grouped by their constraints on the pod, and each group needs a pod.
+- **What no label decides is a property of the connection**: its IP family, its source port, the name of its port, and whether its address is in a block. Each is one more binary constraint.
+  Port names were first ports of their own, which missed a name behind a `Pass` of its number. A `Pass` for a part of the pod range was taken to match everything, which hid the allow rules after it.
+  The family is a constraint only in a dual-stack cluster. Otherwise every denial would leave the absent family open.
 - **Egress is summarized for each sender**, as confined with grants, or open. Listing the confined senders in each receiver is quadratic on a platform that isolates at the sender. Listing the open ones is empty there.
 - **Cilium's ConfigMap is not read.** The agent follows whole kinds, and would need every ConfigMap of the cluster. It assumes the default mode, and a note names the policies for which the other matters.
 - **Services and EndpointSlices are not read**, because they would add the commits of every readiness change to the proof of order. They are a stated gap.

@@ -10,12 +10,14 @@ import (
 // Scope says whose labels a constraint tests.
 type Scope uint8
 
-// The scopes. Flipping the lowest bit exchanges the two ends of a connection.
+// The scopes. Below packetScope, flipping the lowest bit exchanges the two ends of a connection.
 const (
 	SubjectNamespace Scope = iota
 	PeerNamespace
 	SubjectPod
 	PeerPod
+	// packetScope has the properties of MatchProperty, which both ends see alike.
+	packetScope
 )
 
 // constraint is a set of the states of one label: its values, and its absence.

@@ -33,9 +33,14 @@ var (
 // MatchLabel matches one requirement on the labels of scope. It returns Unknown for an invalid operator.
 func MatchLabel(scope Scope, key string, operator action.Operator, values ...string) Match {
 	required := constraint{scope: scope, key: key}
+	// No namespace has a key or a value that an action cannot state, and one such term would invalidate the whole action.
+	isNamespace, isTooLong := scope == SubjectNamespace || scope == PeerNamespace, func(text string) bool { return len(text) > action.MaxNameBytes }
+	if isNamespace && (key == "" || isTooLong(key)) {
+		return MatchLabel(packetScope, key, operator, values...).Bind(packetScope, nil)
+	}
 	switch operator {
 	case action.OperatorIn, action.OperatorNotIn:
-		required.values = sortValues(slices.Clone(values))
+		required.values = sortValues(slices.DeleteFunc(slices.Clone(values), isTooLong))
 	case action.OperatorExists, action.OperatorDoesNotExist:
 		required.isNegated = true
 	default:
@@ -53,6 +58,10 @@ func MatchLabel(scope Scope, key string, operator action.Operator, values ...str
 		return Match{lower: Region{{[]constraint{required}, allPorts}}}
 	}
 }
+
+// MatchProperty matches the connections that have a property which no label decides, such as a source port. Any two pods have
+// connections with it and without it, and properties with different names are independent.
+func MatchProperty(name string) Match { return MatchLabel(packetScope, name, action.OperatorExists) }
 
 // GetRegion returns one bound of m.
 func (m Match) GetRegion(bound Bound) Region {

@@ -185,7 +185,7 @@ func TestExponentialDifferenceIsIncomplete(t *testing.T) {
 
 func TestNamedPortMayBeAnyNumber(t *testing.T) {
 	overlaps := func(a, b Match) bool {
-		common, _ := a.lower.ResolveNamedPorts().Intersect(b.lower)
+		common, _ := a.lower.Reverse().Intersect(b.lower)
 		return len(common) > 0
 	}
 	require.True(t, overlaps(MatchNamedPort("TCP", "http"), MatchPorts("TCP", 80, 80)))

@@ -1,18 +1,9 @@
 package reachability
 
-import (
-	"slices"
-	"strings"
+import "strings"
 
-	"github.com/zeebo/xxh3"
-)
-
-// The ports of each protocol are one block of integers: first the numbers, then a hash of each name. A pod's spec decides the
-// number of a name, so a rule for one name covers no number, and only a rule for every number covers the names.
-const (
-	maxPortNumber = 65535
-	protocolSize  = 1 << 32
-)
+// The ports of each protocol are one block of integers, in which port 1 has the offset 0.
+const protocolSize = 65535
 
 var protocols = [...]string{"TCP", "UDP", "SCTP"}
 
@@ -30,16 +21,15 @@ func (r portRange) isEmpty() bool { return r.start >= r.end }
 // MatchPorts matches the port numbers from first to last of protocol, or of every protocol if that is empty. A first of 0 matches
 // every port. Other protocols than TCP, UDP and SCTP are not modelled, and match nothing.
 func MatchPorts(protocol string, first, last int64) Match {
-	if first == 0 || first == 1 && last >= maxPortNumber {
+	if first == 0 {
 		return matchOffsets(protocol, portRange{0, protocolSize})
 	}
-	return matchOffsets(protocol, portRange{first, max(first, last) + 1}.intersect(portRange{0, maxPortNumber + 1}))
+	return matchOffsets(protocol, portRange{first - 1, max(first, last)}.intersect(portRange{0, protocolSize}))
 }
 
-// MatchNamedPort is MatchPorts for the name of a container's port.
+// MatchNamedPort is MatchPorts for the name of a container's port, which the pod's spec can give to any number.
 func MatchNamedPort(protocol, name string) Match {
-	offset := maxPortNumber + 1 + int64(xxh3.HashString(name)>>33)
-	return matchOffsets(protocol, portRange{offset, offset + 1})
+	return MatchPorts(protocol, 0, 0).And(MatchProperty("port " + name))
 }
 
 func matchOffsets(protocol string, offsets portRange) Match {
@@ -50,19 +40,4 @@ func matchOffsets(protocol string, offsets portRange) Match {
 		}
 	}
 	return Match{lower: region}
-}
-
-// ResolveNamedPorts returns r with every port that a name in r could stand for, and every name that could stand for a port in r.
-func (r Region) ResolveNamedPorts() (resolved Region) {
-	for _, b := range r {
-		// The last protocol of the range is the only one whose names it can lack.
-		base := (b.ports.end - 1) / protocolSize * protocolSize
-		names := portRange{base + maxPortNumber + 1, base + protocolSize}
-		if b.ports.end > names.start {
-			resolved = append(resolved, box{b.constraints, portRange{b.ports.start / protocolSize * protocolSize, names.end}})
-		} else {
-			resolved = append(resolved, b, box{b.constraints, names})
-		}
-	}
-	return slices.Clip(resolved)
 }

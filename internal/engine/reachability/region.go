@@ -1,6 +1,7 @@
 package reachability
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 
@@ -111,7 +112,9 @@ func (r Region) Reverse() (reversed Region) {
 	for _, b := range r {
 		b.constraints = slices.Clone(b.constraints)
 		for index := range b.constraints {
-			b.constraints[index].scope ^= 1
+			if b.constraints[index].scope != packetScope {
+				b.constraints[index].scope ^= 1
+			}
 		}
 		slices.SortFunc(b.constraints, compareLabels)
 		reversed = append(reversed, b)
@@ -133,13 +136,42 @@ func (r Region) project(scope Scope) (projected Region) {
 	return projected
 }
 
+// GroupByScope partitions r by its constraints in scope. The key identifies them, and is empty if there are none.
+func (r Region) GroupByScope(scope Scope) map[string]Region {
+	groups := map[string]Region{}
+	for _, b := range r {
+		var key []byte
+		for _, c := range b.constraints {
+			if c.scope == scope {
+				key = fmt.Appendf(key, "%q%q%t%t", c.key, c.values, c.isNegated, c.allowsAbsence)
+			}
+		}
+		groups[string(key)] = append(groups[string(key)], b)
+	}
+	return groups
+}
+
 // CoversScope reports whether r has some connection for every set of labels in scope.
 func (r Region) CoversScope(scope Scope) bool {
 	rest, isComplete := AllConnections.subtract(r.project(scope))
 	return isComplete && len(rest) == 0
 }
 
-// ListSelectors returns selectors that together match exactly the sets of labels in scope for which r has a connection.
+// CanListSelectors reports whether ListSelectors omits no selector. A constraint that takes two doubles those of its box.
+func (r Region) CanListSelectors(scope Scope) bool {
+	for _, b := range r.project(scope) {
+		selectorCount := 1
+		for _, required := range b.constraints {
+			if selectorCount *= len(required.extendSelector(action.Selector{})); selectorCount > maxBoxCount {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// ListSelectors returns selectors that together match exactly the sets of labels in scope for which r has a connection, unless
+// CanListSelectors is false.
 func (r Region) ListSelectors(scope Scope) (selectors []action.Selector) {
 	for _, b := range r.project(scope) {
 		alternatives := []action.Selector{{}}

@@ -73,7 +73,7 @@ func listPodAddresses(pod *corev1.Pod) (addresses []netip.Addr) {
 // findPrimaryNetwork returns the name of the network within which the addresses in the status of pod are unique.
 func findPrimaryNetwork(c *Context, pod *corev1.Pod) string {
 	if c.Options.FeatureVersion.Has(feature.AddressScopes) {
-		if vpc := findVPC(c, pod); vpc != "" {
+		if vpc := findVPC(c, pod, ovnProvider); vpc != "" {
 			return "vpc:" + vpc
 		}
 	}
@@ -91,13 +91,18 @@ func adaptAddresses(c *Context, pod *corev1.Pod) {
 func adaptAttachments(c *Context, pod *corev1.Pod) {
 	releaseAttachments(c, pod)
 	annotation := pod.Annotations[networkStatusAnnotation]
-	if annotation == "" || !holdsAddresses(pod) {
+	if !holdsAddresses(pod) {
 		return
 	}
 	const gapReason = "secondary addresses and SR-IOV functions are not checked where the Multus annotation " + networkStatusAnnotation + " cannot be parsed"
 	var attachments []networkStatus
-	if err := json.Unmarshal([]byte(annotation), &attachments); err != nil {
-		c.AddObjectGap(gapReason)
+	if annotation == "" || json.Unmarshal([]byte(annotation), &attachments) != nil {
+		if annotation != "" {
+			c.AddObjectGap(gapReason)
+		}
+		if isVirtualMachinePod(pod) {
+			emitAttachmentHolds(c, pod, secondaryAddressPurpose, action.FamilyAddress, nil)
+		}
 		return
 	}
 	addresses, functions := sets.New[string](), sets.New[string]()
@@ -112,6 +117,12 @@ func adaptAttachments(c *Context, pod *corev1.Pod) {
 		network := attachment.Name
 		if !strings.Contains(network, "/") {
 			network = FormatKey(pod.Namespace, network)
+		}
+		// The pods of one definition can choose subnets of Kube-OVN in different VPCs.
+		if namespace, name, _ := strings.Cut(network, "/"); c.Options.FeatureVersion.Has(feature.AddressScopes) {
+			if vpc := findVPC(c, pod, name+"."+namespace+"."+ovnProvider); vpc != "" {
+				network += "/vpc:" + vpc
+			}
 		}
 		for _, text := range attachment.IPs {
 			switch address, isValid := parseAddress(text); {
@@ -135,7 +146,7 @@ func emitHolds(c *Context, pod *corev1.Pod, purpose string, family action.Family
 		return
 	}
 	// During a live migration, two pods of one virtual machine can have one address. Both then emit the same holder for it.
-	if owner := metav1.GetControllerOfNoCopy(pod); owner != nil && isVirtualMachine(owner) && family == action.FamilyAddress &&
+	if owner := metav1.GetControllerOfNoCopy(pod); isVirtualMachinePod(pod) && family == action.FamilyAddress &&
 		c.Options.FeatureVersion.Has(feature.AddressScopes) {
 		for _, counter := range sets.List(counters) {
 			contributeHolds(c, &action.PutCharges{
@@ -152,8 +163,9 @@ func emitHolds(c *Context, pod *corev1.Pod, purpose string, family action.Family
 	contributeHolds(c, holder)
 }
 
-func isVirtualMachine(owner *metav1.OwnerReference) bool {
-	return owner.Kind == "VirtualMachineInstance" && strings.HasPrefix(owner.APIVersion, "kubevirt.io/")
+func isVirtualMachinePod(pod *corev1.Pod) bool {
+	owner := metav1.GetControllerOfNoCopy(pod)
+	return owner != nil && owner.Kind == "VirtualMachineInstance" && strings.HasPrefix(owner.APIVersion, "kubevirt.io/")
 }
 
 func contributeHolds(c *Context, holder *action.PutCharges) {

@@ -26,6 +26,9 @@ const (
 	guidPurpose = "guids"
 )
 
+// machineAddresses maps "UID/purpose" of a virtual machine's pod to the counters that its annotations have listed.
+var machineAddresses = newRetainedTextIndex("virtual machine addresses")
+
 // isNetworkStatusReported reports whether the status subresource last wrote the networkStatusAnnotation of pod.
 func isNetworkStatusReported(pod *corev1.Pod) bool {
 	return slices.ContainsFunc(pod.ManagedFields, func(entry metav1.ManagedFieldsEntry) bool {
@@ -53,8 +56,17 @@ func releaseAttachments(c *Context, pod *corev1.Pod) {
 
 // emitAttachmentHolds is emitHolds for what an annotation of Multus lists.
 func emitAttachmentHolds(c *Context, pod *corev1.Pod, purpose string, family action.Family, counters sets.Set[string]) {
-	// The addresses of a virtual machine belong to none of its pods.
-	if owner := metav1.GetControllerOfNoCopy(pod); !keepsCharges(c) || owner != nil && isVirtualMachine(owner) {
+	if !keepsCharges(c) {
+		emitHolds(c, pod, purpose, family, counters)
+		return
+	}
+	// The addresses of a virtual machine belong to none of its pods, so the ledger cannot keep them with one.
+	if key := FormatKey(string(pod.UID), purpose); family == action.FamilyAddress && isVirtualMachinePod(pod) {
+		if purpose != guidPurpose && isNetworkStatusReported(pod) {
+			replaceValues(c, machineAddresses, key, counters)
+		} else {
+			counters = keepValues(c, machineAddresses, key, counters)
+		}
 		emitHolds(c, pod, purpose, family, counters)
 		return
 	}

@@ -29,8 +29,12 @@ const (
 	partitionKeyMask = 0x7fff
 )
 
-// partitionKeys maps "namespace/name" of a NetworkAttachmentDefinition to its InfiniBand partitions.
-var partitionKeys = NewIndex[uint64]("partition keys")
+var (
+	// partitionKeys maps "namespace/name" of a NetworkAttachmentDefinition to its InfiniBand partitions, in hexadecimal.
+	partitionKeys = NewIndex[string]("partition keys")
+	// joinedPartitions maps the UID of a pod to its partitions.
+	joinedPartitions = newRetainedTextIndex("joined partitions")
+)
 
 type attachmentDefinition struct {
 	metav1.ObjectMeta `json:"metadata"`
@@ -93,20 +97,21 @@ func publishPartitionKeys(c *Context, definition *attachmentDefinition) {
 		if err != nil {
 			c.AddObjectGap(gapReason)
 		} else if key &= partitionKeyMask; key != partitionKeyMask {
-			partitionKeys.Publish(c, FormatKey(definition.Namespace, definition.Name), key)
+			partitionKeys.Publish(c, FormatKey(definition.Namespace, definition.Name), fmt.Sprintf("%#x", key))
 		}
 	}
 }
 
 func adaptSecondaryNetworks(c *Context, pod *corev1.Pod) {
 	status, selections := pod.Annotations[networkStatusAnnotation], pod.Annotations[networksAnnotation]
-	if status == "" && selections == "" || !holdsAddresses(pod) {
+	if status == "" && selections == "" && !establishedDefinitions.Has(c, attachmentDefinitions) || !holdsAddresses(pod) {
 		return
 	}
 	// A request for another namespace's definition can fail, so only the status shows an attachment. adaptAttachments states
 	// the gap of a status that cannot be parsed.
 	var attachments []networkStatus
 	_ = json.Unmarshal([]byte(status), &attachments)
+	partitions := sets.New[string]()
 	for _, attachment := range attachments {
 		namespace, name, isQualified := strings.Cut(attachment.Name, "/")
 		if !isQualified {
@@ -116,28 +121,33 @@ func adaptSecondaryNetworks(c *Context, pod *corev1.Pod) {
 			emitMembership(c, "network/"+attachment.Name, namespace, "attachment definition "+name)
 			emitMembership(c, "network/"+attachment.Name, pod.Namespace, "pod "+pod.Name)
 		}
-		joinPartitions(c, pod, namespace, name)
+		partitions.Insert(listPartitions(c, namespace, name)...)
 	}
 	// The other form is a list of names, which has no GUID.
-	if strings.HasPrefix(strings.TrimSpace(selections), "[") {
-		adaptGUIDs(c, pod, selections)
+	if !strings.HasPrefix(strings.TrimSpace(selections), "[") {
+		selections = "[]"
+	}
+	adaptGUIDs(c, pod, selections, partitions)
+	// Changing a definition or an annotation does not take a pod out of its partition.
+	for _, key := range sets.List(keepValues(c, joinedPartitions, string(pod.UID), partitions)) {
+		emitMembership(c, "infiniband/"+key, pod.Namespace, "pod "+pod.Name)
 	}
 }
 
-// joinPartitions emits the partitions of a definition that pod uses. One in a namespace without a tenant is shared deliberately.
-func joinPartitions(c *Context, pod *corev1.Pod, namespace, name string) {
-	for _, key := range partitionKeys.List(c, FormatKey(namespace, name)) {
-		if getOwner(c, namespace) != "" {
-			emitMembership(c, fmt.Sprintf("infiniband/%#x", key), pod.Namespace, "pod "+pod.Name)
-		}
+// listPartitions returns the partitions of a definition. One in a namespace without a tenant is shared deliberately.
+func listPartitions(c *Context, namespace, name string) []string {
+	if getOwner(c, namespace) == "" {
+		return nil
 	}
+	return partitionKeys.List(c, FormatKey(namespace, name))
 }
 
-func adaptGUIDs(c *Context, pod *corev1.Pod, annotation string) {
+// adaptGUIDs emits the GUIDs in annotation, and adds the partitions that they are in to partitions.
+func adaptGUIDs(c *Context, pod *corev1.Pod, annotation string, partitions sets.Set[string]) {
 	var selections []networkSelection
 	if err := json.Unmarshal([]byte(annotation), &selections); err != nil {
 		c.AddObjectGap("address-conflict does not check InfiniBand GUIDs where the Multus annotation " + networksAnnotation + " cannot be parsed")
-		return
+		selections = nil
 	}
 	guids := sets.New[string]()
 	for _, selection := range selections {
@@ -146,7 +156,7 @@ func adaptGUIDs(c *Context, pod *corev1.Pod, annotation string) {
 		}
 		// ib-kubernetes has then added the GUID to the partition, whether or not Multus attaches the pod.
 		if selection.Arguments.State == "configured" {
-			joinPartitions(c, pod, cmp.Or(selection.Namespace, pod.Namespace), selection.Name)
+			partitions.Insert(listPartitions(c, cmp.Or(selection.Namespace, pod.Namespace), selection.Name)...)
 		}
 	}
 	if guids.Len() > 0 {

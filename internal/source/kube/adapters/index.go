@@ -1,6 +1,10 @@
 package adapters
 
-import "strings"
+import (
+	"strings"
+
+	"k8s.io/apimachinery/pkg/util/sets"
+)
 
 // IndexID identifies an Index. IndexIDs compare by pointer.
 type IndexID struct {
@@ -50,6 +54,23 @@ func keepFirstValue(c *Context, index Index[string], key, value string) string {
 	}
 	index.Publish(c, key, value)
 	return value
+}
+
+// keepValues adds to values each one that the caller has passed earlier for key of a retained index. Those are part of
+// stream.History only while values lacks one of them.
+func keepValues(c *Context, index Index[string], key string, values sets.Set[string]) sets.Set[string] {
+	if kept, _ := index.Get(c, key); kept != "" && !values.HasAll(strings.Split(kept, "\n")...) {
+		return values.Union(sets.New(strings.Split(kept, "\n")...))
+	}
+	if values.Len() > 0 {
+		replaceValues(c, index, key, values)
+	}
+	return values
+}
+
+// replaceValues makes keepValues forget what values lacks.
+func replaceValues(c *Context, index Index[string], key string, values sets.Set[string]) {
+	index.Publish(c, key, strings.Join(sets.List(values), "\n"))
 }
 
 // Publish adds value to key, for as long as the calls for this object do so.

@@ -1,6 +1,7 @@
 package adapters
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 
@@ -11,6 +12,9 @@ import (
 )
 
 // This file finds the pods that a block of addresses in a policy matches.
+
+// ipFamilies has all the addresses of IPv4, and then those of IPv6.
+var ipFamilies = parseCIDRs("0.0.0.0/0", "::/0")
 
 // privateRanges lists, for each IP family, the ranges from which pod addresses are normally taken.
 var privateRanges = [][]netip.Prefix{
@@ -35,18 +39,87 @@ func matchBlock(c *Context, rule blockRule, cidrs, exceptions []string) reachabi
 }
 
 // matchPodAddresses matches the peers with an address in cidrs and outside exceptions. A pod can get any address of the pod
-// ranges, so a block admits everyone if it overlaps them, and denies someone only if it contains them.
+// ranges, so a block admits everyone if it overlaps them, and certainly matches someone only if it contains them.
 func matchPodAddresses(c *Context, rule blockRule, cidrs, exceptions []string) reachability.Match {
 	block := buildIPSet(parseCIDRs(cidrs...), parseCIDRs(exceptions...))
+	if len(block.Ranges()) == 0 {
+		return reachability.Match{}
+	}
+	if rule.verdict == reachability.Deny {
+		return matchContainedPods(c, rule, block)
+	}
+	possible := matchOverlappingPods(c, rule, block)
+	if isDualStack(c) {
+		possible = possible.And(matchAny(slices.DeleteFunc(slices.Clone(ipFamilies), func(family netip.Prefix) bool { return !block.OverlapsPrefix(family) }), matchDualStackFamily))
+	}
+	if rule.verdict == reachability.Allow {
+		return possible
+	}
+	// The peers with another address stay in the tier, and can reach its later rules.
+	return matchContainedPods(c, rule, block).Or(possible.And(reachability.MatchProperty(fmt.Sprint("address in ", block.Prefixes()))))
+}
+
+// matchContainedPods matches the connections whose peer cannot have an address outside block. A plug-in with its own address
+// management ignores the nodes' ranges, so the addresses that pods have count too.
+func matchContainedPods(c *Context, rule blockRule, block *netipx.IPSet) (match reachability.Match) {
+	for index, family := range ipFamilies {
+		ranges := listPodRanges(c, family)
+		if len(ranges) == 0 {
+			ranges = privateRanges[index]
+		}
+		if !containsAllPrefixes(block, ranges) {
+			continue
+		}
+		outside := buildIPSet([]netip.Prefix{family}, block.Prefixes()).Prefixes()
+		match = match.Or(matchIPFamily(c, family).And(matchAddressHolders(c, rule, outside).Not()))
+	}
+	return match
+}
+
+// matchIPFamily matches the connections of family, an element of ipFamilies. A cluster that shows no family has IPv4.
+func matchIPFamily(c *Context, family netip.Prefix) reachability.Match {
 	switch {
-	case len(block.Ranges()) == 0:
+	case isDualStack(c):
+		return matchDualStackFamily(family)
+	case family.Addr().Is6() == hasIPFamily(c, ipFamilies[1]):
+		return reachability.Everything
+	default:
 		return reachability.Match{}
-	case rule.verdict == reachability.Deny && !containsPodAddresses(c, block):
-		return reachability.Match{}
-	case rule.verdict == reachability.Deny, admitsPodAddresses(c, block):
+	}
+}
+
+func matchDualStackFamily(family netip.Prefix) reachability.Match {
+	if family.Addr().Is6() {
+		return reachability.MatchProperty("IPv6")
+	}
+	return reachability.MatchProperty("IPv6").Not()
+}
+
+func isDualStack(c *Context) bool {
+	return hasIPFamily(c, ipFamilies[1]) && hasIPFamily(c, ipFamilies[0])
+}
+
+// hasIPFamily reports whether a pod range or a tenant's pod is in family.
+func hasIPFamily(c *Context, family netip.Prefix) bool {
+	return len(listPodRanges(c, family)) > 0 || addressTrie.Has(c, family.String())
+}
+
+func listPodRanges(c *Context, family netip.Prefix) []netip.Prefix {
+	prefixes, _ := podRanges.Get(c, "")
+	return slices.DeleteFunc(slices.Concat(prefixes, c.Options.PodCIDRs), func(prefix netip.Prefix) bool { return !family.Overlaps(prefix) })
+}
+
+// matchOverlappingPods matches the peers that can have an address in block.
+func matchOverlappingPods(c *Context, rule blockRule, block *netipx.IPSet) reachability.Match {
+	if admitsPodAddresses(c, block) {
 		return reachability.Everything
 	}
-	switch pods := findForeignPods(c, rule.namespace, block.Prefixes()); {
+	return matchAddressHolders(c, rule, block.Prefixes())
+}
+
+// matchAddressHolders matches the namespaces with a pod in prefixes, unless all are of the tenant of the rule's namespace.
+func matchAddressHolders(c *Context, rule blockRule, prefixes []netip.Prefix) reachability.Match {
+	switch pods := findForeignPods(c, rule.namespace, prefixes); {
 	case pods.tenant == "":
 		return reachability.Match{}
 	case pods.namespaces != nil:
@@ -54,7 +127,7 @@ func matchPodAddresses(c *Context, rule blockRule, cidrs, exceptions []string) r
 	case rule.direction == reachability.Egress:
 		return reachability.Everything
 	default:
-		return matchNamespaces(listBlockNamespaces(c, block.Prefixes())...)
+		return matchNamespaces(listBlockNamespaces(c, prefixes)...)
 	}
 }
 
@@ -76,6 +149,10 @@ func containsPodAddresses(c *Context, block *netipx.IPSet) bool {
 	if prefixes = slices.Concat(prefixes, c.Options.PodCIDRs); len(prefixes) == 0 {
 		prefixes = privateRanges[0]
 	}
+	return containsAllPrefixes(block, prefixes)
+}
+
+func containsAllPrefixes(block *netipx.IPSet, prefixes []netip.Prefix) bool {
 	return !slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return !block.ContainsPrefix(prefix) })
 }
 
@@ -93,9 +170,7 @@ func admitsPodAddresses(c *Context, block *netipx.IPSet) bool {
 }
 
 func containsPrivateRanges(block *netipx.IPSet) bool {
-	return slices.ContainsFunc(privateRanges, func(family []netip.Prefix) bool {
-		return !slices.ContainsFunc(family, func(prefix netip.Prefix) bool { return !block.ContainsPrefix(prefix) })
-	})
+	return slices.ContainsFunc(privateRanges, func(family []netip.Prefix) bool { return containsAllPrefixes(block, family) })
 }
 
 func buildIPSet(included, excluded []netip.Prefix) *netipx.IPSet {

@@ -2,7 +2,9 @@ package adapters
 
 import (
 	"cmp"
+	"fmt"
 	"math"
+	"net/netip"
 	"strconv"
 	"strings"
 
@@ -19,6 +21,9 @@ import (
 
 // calicoLastOrder stands for a missing order.
 const calicoLastOrder = math.MaxFloat64
+
+// calicoFamilies maps an ipVersion to its element of ipFamilies.
+var calicoFamilies = map[int]netip.Prefix{4: ipFamilies[0], 6: ipFamilies[1]}
 
 // calicoTiers maps the name of each Tier to its spec.
 var calicoTiers = NewIndex[calicoTierSpec]("Calico tiers")
@@ -51,6 +56,7 @@ type calicoPolicy struct {
 
 type calicoRule struct {
 	Action      string              `json:"action"`
+	IPVersion   int                 `json:"ipVersion"`
 	Protocol    *intstr.IntOrString `json:"protocol"`
 	NotProtocol *intstr.IntOrString `json:"notProtocol"`
 	Source      calicoEntity        `json:"source"`
@@ -160,9 +166,12 @@ func (r *calicoRule) compile(c *Context, rule blockRule) reachability.Match {
 	if len(subject.Nets)+len(subject.NotNets) > 0 {
 		match = match.And(matchSubjectAddresses(c, subject.listNets(), subject.NotNets))
 	}
+	if r.IPVersion != 0 {
+		match = match.And(matchIPFamily(c, calicoFamilies[r.IPVersion]))
+	}
 	// The sender chooses its own port, and so whether the rule matches.
-	if len(r.Source.Ports)+len(r.Source.NotPorts) > 0 && rule.verdict == reachability.Deny {
-		return reachability.Match{}
+	if len(r.Source.Ports)+len(r.Source.NotPorts) > 0 && rule.verdict != reachability.Allow {
+		match = match.And(reachability.MatchProperty(fmt.Sprint("source port ", r.Source.Ports, r.Source.NotPorts)))
 	}
 	if r.Protocol != nil {
 		match = match.And(matchCalicoProtocol(r.Protocol))

@@ -7,6 +7,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/reachability"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
@@ -163,7 +164,7 @@ func publishGrants(c *Context, namespace tenantNamespace, policies []reachabilit
 		region, isComplete = plan.FindAllowed(&policies[index])
 		allowed = append(allowed, region...)
 	}
-	if !isComplete {
+	if !isComplete || !allowed.CanListSelectors(reachability.PeerNamespace) {
 		return false
 	}
 	var keys []string
@@ -175,7 +176,7 @@ func publishGrants(c *Context, namespace tenantNamespace, policies []reachabilit
 			return false
 		}
 	}
-	granted := grant{namespace, allowed.Reverse().ResolveNamedPorts()}
+	granted := grant{namespace, allowed.Reverse()}
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		grants.Publish(c, key, granted)
 	}
@@ -187,8 +188,11 @@ func isUnconstrained(selector action.Selector) bool {
 }
 
 // selectSenders returns selectors of the other namespaces that have a connection in allowed, which is ingress of namespace, and
-// whose egress rules permit it.
-func selectSenders(c *Context, namespace string, allowed reachability.Region) (selectors []action.Selector) {
+// whose egress rules permit it. receiver is the pod that allowed is bound to, or nil.
+func selectSenders(c *Context, namespace string, allowed reachability.Region, receiver *corev1.Pod) (selectors []action.Selector) {
+	if !allowed.CanListSelectors(reachability.PeerNamespace) {
+		addUnmodelledGap(c, "combinations of selectors", namespace, api.RuleNetworkExposed)
+	}
 	var names []string
 	var hasConfinedSender bool
 	for _, selector := range allowed.ListSelectors(reachability.PeerNamespace) {
@@ -205,6 +209,9 @@ func selectSenders(c *Context, namespace string, allowed reachability.Region) (s
 		return selectors
 	}
 	for _, granted := range inboundGrants.List(c, namespace) {
+		if receiver != nil {
+			granted.region = granted.region.Bind(reachability.SubjectPod, getPolicyLabels(c, receiver))
+		}
 		if common, _ := allowed.Bind(reachability.PeerNamespace, granted.sender.labels).Intersect(granted.region); len(common) > 0 {
 			names = append(names, granted.sender.name)
 		}

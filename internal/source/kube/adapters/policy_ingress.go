@@ -25,7 +25,7 @@ const implicitPolicyName = "(no policy)"
 // ingressPlan is what the policies and pods of a namespace need to know of each other.
 type ingressPlan struct {
 	plan reachability.Plan
-	// podSubjects maps the name of a cluster-wide object that allows ingress to only some pods to those pods.
+	// podSubjects has the connections that cluster-wide objects allow to only some pods, under the keys of GroupByScope.
 	podSubjects map[string]reachability.Region
 }
 
@@ -34,8 +34,8 @@ var (
 	ingressPlans = NewIndex[*ingressPlan]("ingress plans")
 	// namespaceLabels maps each namespace to its labels.
 	namespaceLabels = NewIndex[map[string]string]("namespace labels")
-	// selectingPolicies has the key "namespace/name" while a reachable pod is in that element of podSubjects.
-	selectingPolicies = NewIndex[struct{}]("policies that select a pod")
+	// populatedSubjects has the key "namespace/key" while a reachable pod is in that element of podSubjects.
+	populatedSubjects = NewIndex[struct{}]("policy subjects with a pod")
 	// undecidedSenders maps a namespace to the selectors of those that reach one of its pods because no rule decides them.
 	undecidedSenders = NewIndex[action.Selector]("undecided senders")
 )
@@ -120,32 +120,29 @@ func evaluateNamespacePolicies(c *Context, namespace *corev1.Namespace) {
 		if object.namespace != "" {
 			continue
 		}
-		// A cluster-wide policy for some pods, such as those of the cluster's DNS, is not meant for each namespace.
-		if subject := object.findExposedSubject(); len(subject) == 0 {
-			continue
-		} else if !subject.CoversScope(reachability.SubjectPod) {
-			published.podSubjects[object.name] = subject
-			if !selectingPolicies.Has(c, FormatKey(namespace.Name, object.name)) {
-				continue
-			}
+		selectPods := func(region reachability.Region) reachability.Region {
+			return published.selectExistingPods(c, namespace.Name, region)
 		}
-		if body := buildPolicyBody(c, namespace.Name, object, published.plan); len(body.FromNamespaces) > 0 {
+		if body := buildPolicyBody(c, namespace.Name, object, published.plan, selectPods); len(body.FromNamespaces) > 0 {
 			c.Emit(body)
 		}
 	}
 	ingressPlans.Publish(c, namespace.Name, published)
 }
 
-// findExposedSubject returns the pods to which an allow rule of o may apply.
-func (o *policyObject) findExposedSubject() (subject reachability.Region) {
-	for _, policy := range listPolicies(reachability.Ingress, o) {
-		for _, rule := range policy.Rules {
-			if rule.Verdict == reachability.Allow {
-				subject = append(subject, policy.Subject.And(rule.Match).GetRegion(reachability.Upper)...)
-			}
+// selectExistingPods returns the connections of region to every pod of namespace, or to pods of which it has one. A cluster-wide
+// rule for some pods, such as those of the cluster's DNS, is not meant for each namespace.
+func (p *ingressPlan) selectExistingPods(c *Context, namespace string, region reachability.Region) (selected reachability.Region) {
+	groups := region.GroupByScope(reachability.SubjectPod)
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		if key != "" {
+			p.podSubjects[key] = groups[key][:1]
+		}
+		if key == "" || populatedSubjects.Has(c, FormatKey(namespace, key)) {
+			selected = append(selected, groups[key]...)
 		}
 	}
-	return subject
+	return selected
 }
 
 // describeRestrictionGaps states a gap if object is assumed to deny more ingress than it may.
@@ -164,13 +161,13 @@ func emitNamespacedPolicy(c *Context, object *policyObject, selectsAllPods bool)
 		plan = published.plan
 	}
 	labels, _ := namespaceLabels.Get(c, object.namespace)
-	body := buildPolicyBody(c, object.namespace, object.bindNamespace(labels), plan)
+	body := buildPolicyBody(c, object.namespace, object.bindNamespace(labels), plan, slices.Clip)
 	body.AllPods = selectsAllPods && !plan.HasPass()
 	contributePolicy(c, body)
 }
 
-// buildPolicyBody returns the put_policy of object, which is bound to namespace.
-func buildPolicyBody(c *Context, namespace string, object *policyObject, plan reachability.Plan) *action.PutPolicy {
+// buildPolicyBody returns the put_policy of object, which is bound to namespace. selectPods returns the connections that count.
+func buildPolicyBody(c *Context, namespace string, object *policyObject, plan reachability.Plan, selectPods func(reachability.Region) reachability.Region) *action.PutPolicy {
 	body := &action.PutPolicy{Namespace: namespace, Name: object.name, Public: object.isPublic}
 	var allowed reachability.Region
 	var mayMissSenders bool
@@ -178,19 +175,23 @@ func buildPolicyBody(c *Context, namespace string, object *policyObject, plan re
 		region, isComplete := plan.FindAllowed(&policy)
 		allowed = append(allowed, region...)
 		mayMissSenders = mayMissSenders || !isComplete || slices.ContainsFunc(policy.Rules, func(rule reachability.Rule) bool {
-			return rule.Verdict == reachability.Allow && mayAdmitOtherTenant(c, namespace, policy.Subject.And(rule.Match))
+			if rule.Verdict != reachability.Allow {
+				return false
+			}
+			match := policy.Subject.And(rule.Match)
+			return match.IsApproximate() && admitsOtherTenant(c, namespace, selectPods(match.GetRegion(reachability.Upper)))
 		})
 	}
 	if mayMissSenders && !body.Public && getOwner(c, namespace) != "" {
 		addUnmodelledGap(c, object.kind, namespace, api.RuleNetworkExposed)
 	}
-	body.FromNamespaces = selectSenders(c, namespace, allowed)
+	body.FromNamespaces = selectSenders(c, namespace, selectPods(allowed), nil)
 	return body
 }
 
-// mayAdmitOtherTenant reports whether match is approximate, and may have a peer of another tenant than that of namespace.
-func mayAdmitOtherTenant(c *Context, namespace string, match reachability.Match) bool {
-	return match.IsApproximate() && slices.ContainsFunc(match.GetRegion(reachability.Upper).ListSelectors(reachability.PeerNamespace), func(selector action.Selector) bool {
+// admitsOtherTenant reports whether region has a peer of another tenant than that of namespace.
+func admitsOtherTenant(c *Context, namespace string, region reachability.Region) bool {
+	return slices.ContainsFunc(region.ListSelectors(reachability.PeerNamespace), func(selector action.Selector) bool {
 		return hasOtherTenant(querySenders(c, senderQuery{selector: selector, ignoresEgress: true}).tenants, getOwner(c, namespace))
 	})
 }
@@ -218,7 +219,7 @@ func getIngress(c *Context, pod *corev1.Pod) action.Ingress {
 		return action.IngressOpen
 	}
 	undecided := findUndecidedIngress(c, pod)
-	switch selectors := selectSenders(c, pod.Namespace, undecided); {
+	switch selectors := selectSenders(c, pod.Namespace, undecided, pod); {
 	case len(selectors) == 0:
 	case undecided.CoversScope(reachability.PeerNamespace):
 		return action.IngressOpen
@@ -231,6 +232,11 @@ func getIngress(c *Context, pod *corev1.Pod) action.Ingress {
 	return action.IngressClosed
 }
 
+// getPolicyLabels returns the labels by which policies select pod.
+func getPolicyLabels(c *Context, pod *corev1.Pod) map[string]string {
+	return labels.Merge(pod.Labels, labels.Set{serviceAccountLabel: pod.Spec.ServiceAccountName, vpcLabel: findVPC(c, pod, ovnProvider)})
+}
+
 // findUndecidedIngress returns the connections to pod that nothing denies.
 func findUndecidedIngress(c *Context, pod *corev1.Pod) reachability.Region {
 	published, found := ingressPlans.Get(c, pod.Namespace)
@@ -240,10 +246,10 @@ func findUndecidedIngress(c *Context, pod *corev1.Pod) reachability.Region {
 		}
 		return reachability.AllConnections
 	}
-	podLabels := labels.Merge(pod.Labels, labels.Set{serviceAccountLabel: pod.Spec.ServiceAccountName, vpcLabel: findVPC(c, pod)})
-	for _, name := range slices.Sorted(maps.Keys(published.podSubjects)) {
-		if len(published.podSubjects[name].Bind(reachability.SubjectPod, podLabels)) > 0 {
-			selectingPolicies.Publish(c, FormatKey(pod.Namespace, name), struct{}{})
+	podLabels := getPolicyLabels(c, pod)
+	for _, key := range slices.Sorted(maps.Keys(published.podSubjects)) {
+		if len(published.podSubjects[key].Bind(reachability.SubjectPod, podLabels)) > 0 {
+			populatedSubjects.Publish(c, FormatKey(pod.Namespace, key), struct{}{})
 		}
 	}
 	undecided, isComplete := published.plan.BindPod(podLabels).FindUnrestricted()

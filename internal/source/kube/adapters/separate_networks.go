@@ -17,8 +17,11 @@ import (
 // becomes a deny rule before every policy. A label or annotation counts only if the plug-in's kinds are defined.
 
 const (
-	kubeOVNGroup        = "kubeovn.io"
-	vpcAnnotation       = "ovn.kubernetes.io/logical_router"
+	kubeOVNGroup = "kubeovn.io"
+	// ovnProvider is that of the primary network. Each provider prefixes the annotations of its attachment.
+	ovnProvider         = "ovn"
+	vpcAnnotationSuffix = ".kubernetes.io/logical_router"
+	vpcAnnotation       = ovnProvider + vpcAnnotationSuffix
 	defaultVPC          = "ovn-cluster"
 	ovnGroup            = "k8s.ovn.org"
 	primaryNetworkLabel = "k8s.ovn.org/primary-user-defined-network"
@@ -32,6 +35,10 @@ var (
 	vpcNamespaces = NewIndex[string]("VPC namespaces")
 	// distinctVPCs has the distinct values of namespaceVPCs, which change less often.
 	distinctVPCs = NewIndex[[]string]("distinct VPCs")
+	// subnetVPCs has the VPC of each subnet that selects namespaces, under the keys of listSelectorKeys. listingVPCs maps a
+	// namespace to each Vpc that lists it.
+	subnetVPCs  = NewIndex[subnetSelection]("subnet VPCs")
+	listingVPCs = NewIndex[string]("listing VPCs")
 	// defaultVPCs has each Vpc that is the cluster's own, and peerVPCs maps one to those that it peers with.
 	defaultVPCs = NewIndex[struct{}]("default VPCs")
 	peerVPCs    = NewIndex[string]("peer VPCs")
@@ -44,18 +51,25 @@ var (
 	sharedNetworks = NewIndex[*metav1.LabelSelector]("shared primary networks")
 )
 
+type subnetSelection struct {
+	selector *metav1.LabelSelector
+	vpc      string
+}
+
 type kubeOVNSubnet struct {
 	Spec struct {
-		VPC        string   `json:"vpc"`
-		Provider   string   `json:"provider"`
-		Namespaces []string `json:"namespaces"`
+		VPC        string                 `json:"vpc"`
+		Provider   string                 `json:"provider"`
+		Namespaces []string               `json:"namespaces"`
+		Selectors  []metav1.LabelSelector `json:"namespaceSelectors"`
 	} `json:"spec"`
 }
 
 type kubeOVNVPC struct {
 	metav1.ObjectMeta `json:"metadata"`
 	Spec              struct {
-		Peerings []struct {
+		Namespaces []string `json:"namespaces"`
+		Peerings   []struct {
 			RemoteVPC string `json:"remoteVpc"`
 		} `json:"vpcPeerings"`
 	} `json:"spec"`
@@ -97,6 +111,7 @@ var (
 func init() {
 	register(Adapter{Name: "separate networks", Gate: orderedPoliciesGate, PartialRules: networkRules, Handlers: []Handler{
 		OnObject(commit.Pods, publishPodNetwork),
+		OnObject(commit.Namespaces, publishNamespaceVPCs),
 		OnCustomResource(subnetKind, publishSubnet),
 		OnCustomResource(vpcKind, publishVPC),
 		OnIndexKey(namespaceVPCs, publishDistinctVPCs),
@@ -122,9 +137,9 @@ func isAnyDefined(c *Context, kinds ...*commit.Kind) bool {
 	return slices.ContainsFunc(kinds, func(kind *commit.Kind) bool { return establishedDefinitions.Has(c, kind.String()) })
 }
 
-// findVPC returns the VPC of pod, or "" if it is on the cluster's own network.
-func findVPC(c *Context, pod *corev1.Pod) string {
-	if name := pod.Annotations[vpcAnnotation]; name != "" && isAnyDefined(c, subnetKind, vpcKind) {
+// findVPC returns the VPC of the attachment that provider gives pod, or "" if that is on the cluster's own network.
+func findVPC(c *Context, pod *corev1.Pod, provider string) string {
+	if name := pod.Annotations[provider+vpcAnnotationSuffix]; name != "" && isAnyDefined(c, subnetKind, vpcKind) {
 		return resolveVPC(c, name)
 	}
 	return ""
@@ -142,7 +157,7 @@ func publishPodNetwork(c *Context, pod *corev1.Pod) {
 		return
 	}
 	if pod.Annotations[vpcAnnotation] != "" {
-		vpc := findVPC(c, pod)
+		vpc := findVPC(c, pod, ovnProvider)
 		namespaceVPCs.Publish(c, pod.Namespace, vpc)
 		if vpc != "" {
 			addWritableAnnotationGap(c, "Kube-OVN's VPCs", vpcAnnotation)
@@ -162,14 +177,43 @@ func publishPodNetwork(c *Context, pod *corev1.Pod) {
 
 func publishSubnet(c *Context, subnet *kubeOVNSubnet) {
 	// A subnet of another provider is that of a secondary network.
-	if cmp.Or(subnet.Spec.Provider, "ovn") == "ovn" {
-		for _, namespace := range subnet.Spec.Namespaces {
-			namespaceVPCs.Publish(c, namespace, resolveVPC(c, subnet.Spec.VPC))
+	if cmp.Or(subnet.Spec.Provider, ovnProvider) != ovnProvider {
+		return
+	}
+	selectors := subnet.Spec.Selectors
+	for _, namespace := range subnet.Spec.Namespaces {
+		selectors = append(selectors, metav1.LabelSelector{MatchLabels: map[string]string{corev1.LabelMetadataName: namespace}})
+	}
+	for _, selector := range selectors {
+		for _, key := range listSelectorKeys(c.Options, convertSelector(&selector)) {
+			subnetVPCs.Publish(c, key, subnetSelection{&selector, resolveVPC(c, subnet.Spec.VPC)})
 		}
 	}
 }
 
+// publishNamespaceVPCs publishes the VPCs in which Kube-OVN starts the pods of namespace: those of its subnets, or if it has
+// none, of the Vpc that lists it.
+func publishNamespaceVPCs(c *Context, namespace *corev1.Namespace) {
+	var vpcs []string
+	for _, key := range listLabelKeys(namespace.Labels) {
+		for _, subnet := range subnetVPCs.List(c, key) {
+			if selector := convertSelector(subnet.selector); selector.Matches(action.NewLabels(namespace.Labels)) {
+				vpcs = append(vpcs, subnet.vpc)
+			}
+		}
+	}
+	if len(vpcs) == 0 {
+		vpcs = listingVPCs.List(c, namespace.Name)
+	}
+	for _, vpc := range vpcs {
+		namespaceVPCs.Publish(c, namespace.Name, vpc)
+	}
+}
+
 func publishVPC(c *Context, vpc *kubeOVNVPC) {
+	for _, namespace := range vpc.Spec.Namespaces {
+		listingVPCs.Publish(c, namespace, resolveVPC(c, vpc.Name))
+	}
 	if vpc.Status.IsDefault {
 		defaultVPCs.Publish(c, vpc.Name, struct{}{})
 	}
@@ -200,10 +244,11 @@ func listNetworkBoundaries(c *Context, namespace *corev1.Namespace) (objects []*
 		objects = append(objects, object)
 	}
 	vpcs, _ := distinctVPCs.Get(c, namespace.Name)
-	for _, vpc := range vpcs {
-		subject := reachability.Everything
-		if len(vpcs) > 1 {
-			subject = reachability.MatchLabel(reachability.SubjectPod, vpcLabel, action.OperatorIn, vpc)
+	for index, vpc := range vpcs {
+		// A pod that does not exist yet is in one of these too. The first is the default one, if the namespace uses that.
+		subject := reachability.MatchLabel(reachability.SubjectPod, vpcLabel, action.OperatorIn, vpc)
+		if index == 0 {
+			subject = reachability.MatchLabel(reachability.SubjectPod, vpcLabel, action.OperatorNotIn, vpcs[1:]...)
 		}
 		if vpc != "" {
 			addBoundary(vpcKind, subject, matchVPCMembers(c, vpc))
@@ -244,5 +289,6 @@ func matchPrimaryNetwork(c *Context, namespace *corev1.Namespace) (members reach
 			}
 		}
 	}
-	return matchNamespaces(namespace.Name), primaryNetworkNamespaces.Has(c, namespace.Name)
+	// A namespace gets its label before its network, and its pods only after that. Until then it can reach nobody.
+	return matchNamespaces(namespace.Name), primaryNetworkNamespaces.Has(c, namespace.Name) || !populatedNamespaces.Has(c, namespace.Name)
 }
