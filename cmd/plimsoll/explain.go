@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"net/http"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,7 +19,7 @@ func newExplainCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
 		Use:     "explain ID",
-		Short:   "Show what led to an alert or an incident, whether it still holds, and what to do",
+		Short:   "Show what led to an alert, an incident or an unchecked verdict, whether it still holds, and what to do",
 		Example: "  plimsoll explain eu-1:1042\n  plimsoll explain eu-1:1042:counter-overcommit",
 		Args:    cobra.ExactArgs(1),
 		RunE:    flags.runWithClient(explainID),
@@ -50,7 +52,11 @@ func explainIncident(command *cobra.Command, cell *client.Client, id string) err
 func explainAlert(command *cobra.Command, cell *client.Client, id string) (err error) {
 	ctx := command.Context()
 	var explanation display.Explanation
-	if explanation.Alert, err = cell.Alert(ctx, id); err != nil {
+	explanation.Alert, err = cell.Alert(ctx, id)
+	if client.GetStatusCode(err) == http.StatusNotFound {
+		return explainVerdict(command, cell, id, err)
+	}
+	if err != nil {
 		return err
 	}
 	status, err := cell.ClusterStatus(ctx, explanation.Alert.Cluster)
@@ -72,4 +78,35 @@ func explainAlert(command *cobra.Command, cell *client.Client, id string) (err e
 		}
 	}
 	return display.WriteExplanation(command.OutOrStdout(), &explanation)
+}
+
+// explainVerdict explains an action that has no alert. It returns notFoundError unless the verdict is unchecked.
+func explainVerdict(command *cobra.Command, cell *client.Client, id string, notFoundError error) error {
+	ctx := command.Context()
+	cluster, version, err := action.ParseID(id)
+	if err != nil {
+		return err
+	}
+	verdicts, err := cell.Verdicts(ctx, cluster, version, version)
+	if err != nil {
+		return fmt.Errorf("%w; reading its verdict: %w", notFoundError, err)
+	}
+	if len(verdicts) == 0 || verdicts[0].Verdict != api.OutcomeUnchecked {
+		return notFoundError
+	}
+	status, err := cell.ClusterStatus(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	unchecked := display.UncheckedAction{Version: version, Cluster: api.ClusterStatus{Cluster: cluster}}
+	for _, epoch := range status.Clusters {
+		if epoch.Cluster == cluster {
+			unchecked.Cluster = epoch
+		}
+	}
+	query := api.FindingQuery{IncidentFilter: api.IncidentFilter{Cluster: cluster}}
+	if err := cell.ScanFindings(ctx, query, unchecked.AddFinding); err != nil {
+		return err
+	}
+	return display.WriteUncheckedAction(command.OutOrStdout(), &unchecked)
 }
