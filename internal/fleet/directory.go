@@ -374,6 +374,9 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 				return err
 			}
 		}
+		if err := m.dropIncompleteArrivals(ctx); err != nil {
+			return err
+		}
 	}
 	// The first actions must not be evaluated under the configuration of a backup.
 	if err := m.applySharedConfig(ctx); err != nil {

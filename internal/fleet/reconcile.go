@@ -70,6 +70,8 @@ func (m *Mover) needsFinalization(s *snapshot, name string, isListed bool) bool 
 	local, isTracked := s.Local[name]
 	isBehind := local.Generation < move.Generation || local.Generation == move.Generation && local.IsFenced && !local.IsDropped
 	switch {
+	case s.isDroppedByOwner(m.ownership.cell, name):
+		return true
 	case !move.Done || !isBehind:
 		return false
 	case move.To == m.ownership.cell || move.From == m.ownership.cell:
@@ -81,6 +83,11 @@ func (m *Mover) needsFinalization(s *snapshot, name string, isListed bool) bool 
 
 // finalizeMove opens the cluster name if its finished move makes this cell the owner, and otherwise frees it.
 func (m *Mover) finalizeMove(ctx context.Context, name string) error {
+	if s := m.getState(); s.isDroppedByOwner(m.ownership.cell, name) {
+		if err := m.renewDroppedCluster(ctx, s, name); err != nil {
+			return err
+		}
+	}
 	s := m.getState()
 	if !m.needsFinalization(s, name, false) && !m.needsFinalization(s, name, m.listLocalClusters()[name]) {
 		return nil
@@ -114,7 +121,7 @@ func (m *Mover) openCluster(ctx context.Context, name string, move api.Move) (cl
 				return cluster.Ownership{}, err
 			}
 		}
-		if local.Generation < move.Generation && m.getState().isUnknown(name) {
+		if local.Generation < move.Generation && (m.getState().isUnknown(name) || move.Lost && local.IsDropped) {
 			if err := m.copyRaisedAlerts(ctx, name); err != nil {
 				return cluster.Ownership{}, err
 			}

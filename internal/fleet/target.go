@@ -117,6 +117,9 @@ func (i *inboundMove) checkAdopted(ctx context.Context) (bool, error) {
 	if i.getState().Moves[i.name].Generation > i.move.Generation {
 		return false, fmt.Errorf("%w: move %d of cluster %s has ended", ErrUnavailable, i.move.Generation, i.name)
 	}
+	if isAdopted && local.IsDropped {
+		return false, fmt.Errorf("%w: a restore of cell %s has discarded move %d of cluster %s", ErrUnavailable, i.move.To, i.move.Generation, i.name)
+	}
 	if !isAdopted && (local.IsLive || local.Generation > i.move.Generation) {
 		return false, newOwnHistoryError(i.move.To, i.name)
 	}

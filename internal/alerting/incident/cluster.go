@@ -25,7 +25,7 @@ type Cluster struct {
 	ReattachedEpoch string `json:"reattached_epoch,omitempty"`
 	// HasPredecessor is set if the cluster has moved here from a cell with a predecessor.
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
-	// AttachedAt is when the cluster first reported, if it had earlier versions by then.
+	// AttachedAt is when the cluster first reported.
 	AttachedAt time.Time `json:"attached_at,omitzero"`
 	// UncoveredVersion is where the newest loss of coverage in AttachedEpoch began, or 0.
 	UncoveredVersion int64 `json:"uncovered_version,omitempty"`
@@ -47,6 +47,8 @@ type Cluster struct {
 	// HeartbeatAt is the cell time of the last heartbeat whose version the chain has reached.
 	HeartbeatAt      time.Time        `json:"heartbeat_at,omitzero"`
 	PendingHeartbeat pendingHeartbeat `json:"pending_heartbeat,omitzero"`
+	// AwaitsArrival is set from the Adopt of a move until its incidents are installed.
+	AwaitsArrival bool `json:"awaits_arrival,omitempty"`
 	// Handover is set while the cluster moves away.
 	Handover *HandoverRequest `json:"handover,omitempty"`
 	// Audit is nil until the cluster's source reports on an audit stream.

@@ -14,6 +14,7 @@ import (
 	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
@@ -225,6 +226,9 @@ func (s *State) applyLifecycle(change *cluster.Lifecycle) {
 	tracked := s.EnsureCluster(change.Name)
 	staged := s.Arrivals[change.Name]
 	switch change.Kind {
+	case cluster.Adopt:
+		tracked.AwaitsArrival = s.hasFeature(feature.IncompleteArrivals)
+		return
 	case cluster.Unfence:
 		tracked.Handover = nil
 		if staged.Generation == change.Generation && staged.Complete != nil {
