@@ -146,7 +146,7 @@ func (t *Tracker) ListNewestEvents(endpoint *config.Endpoint, since time.Time) (
 	for _, position := range slices.Sorted(maps.Keys(t.state.recordsByEvent)) {
 		record := t.state.recordsByEvent[position]
 		isNewest := record.Resolution == "" || position == record.ResolvedEvent && position > cursor.CreatedEvent && record.ResolvedAt.After(since)
-		if isNewest && cursor.IsAccepted(position) && t.state.isDeliveredHere(record, cursor.Destination) {
+		if isNewest && cursor.IsAccepted(position) && t.state.isDeliveredHere(record, cursor.Destination) && !t.isWithheld(cursor, position) {
 			events = append(events, record.newEvent(position, cursor.Destination, cursor.Labels))
 		}
 	}

@@ -87,7 +87,7 @@ func (t *Tracker) ListSendable(endpoint *config.Endpoint, span Span, limit int, 
 	for position := max(span.After, cursor.Position) + 1; position <= span.Last && len(positions) < limit; position++ {
 		if cursor.IsAccepted(position) {
 			position = cursor.Accepted[cursor.findSpan(position)].Last
-		} else if t.state.isSendable(cursor, position) && !isExcluded(position) {
+		} else if t.state.isSendable(cursor, position) && !t.isWithheld(cursor, position) && !isExcluded(position) {
 			positions = append(positions, position)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
@@ -42,6 +43,11 @@ func (s *State) hasPredecessor(tracked *Cluster) bool {
 	return !s.ReplacedAt.IsZero() || tracked.HasPredecessor
 }
 
+// awaitsAnnouncement reports whether open is from before a loss of data, and has not been sent since.
+func (s *State) awaitsAnnouncement(open *Record) bool {
+	return !open.RestoredAt.IsZero() && s.hasFeature(feature.ReplacementPages)
+}
+
 // renewKey precedes an event of opened. A resent action, or a reused version, gives it the ID of an incident that
 // a receiver may have seen resolved, and later breaches can join it.
 func (s *State) renewKey(opened *Record) {
@@ -60,8 +66,26 @@ func (s *State) keepUnsharedIncidents(tracked *Cluster) {
 	}
 }
 
-// recordEarlierHistory marks a cluster that attaches with a snapshot. A cell that is lost may have paged for the versions before it.
-func (s *State) recordEarlierHistory(tracked *Cluster) {
+// SetDepartureCheck makes the tracker withhold the open incidents of each cluster for which mayHaveLeft holds. That must not block.
+func (t *Tracker) SetDepartureCheck(mayHaveLeft func(name string) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.mayHaveLeft = mayHaveLeft
+}
+
+// isWithheld reports whether the event at position would open a page that nobody might end. The cluster's owner may have
+// resolved the incident since the backup, and the Drop leaves the resolution to that cell. It requires mutex.
+func (t *Tracker) isWithheld(cursor *Cursor, position uint64) bool {
+	record := t.state.recordsByEvent[position]
+	if cursor.CountsAlerts || record == nil || record.Resolution != "" || record.Cluster == "" || record.IsLocal {
+		return false
+	}
+	name, _ := action.SplitEpoch(record.Cluster)
+	return t.mayHaveLeft(name)
+}
+
+// recordAttachment marks a cluster that attaches. A cell that is lost may have paged for it, even if its source resends every version.
+func (s *State) recordAttachment(tracked *Cluster) {
 	if s.hasFeature(feature.ReplacementPages) && tracked.AttachedEpoch == "" {
 		tracked.AttachedAt = s.Time
 	}

@@ -179,11 +179,10 @@ func (s *State) reportLostWindows(tracked *Cluster, epoch *cluster.EpochOutcome)
 				summary: fmt.Sprintf("%s lost versions %d to %d", epoch.Cluster, window.From, window.To),
 				advice:  "A violation in these versions is reported only if it still stands in the next snapshot. Read the source's log.",
 			})
-		} else if !isAttached {
-			s.recordEarlierHistory(tracked)
 		}
 	}
 	if len(epoch.Evaluated) > 0 && !epoch.State.Retired {
+		s.recordAttachment(tracked)
 		tracked.AttachedEpoch = epoch.Cluster
 		if tracked.IsLost {
 			tracked.IsLost, tracked.ReattachedEpoch = false, epoch.Cluster
@@ -264,6 +263,10 @@ func (s *State) reportProblem(reported problem) {
 	tracked := s.EnsureCluster(reported.cluster)
 	// A lasting condition must not hide the later events of its rule.
 	isSameKind := func(open *Record) bool {
+		// An incident from the backup is withheld while its cluster may have left, and a local one must page meanwhile.
+		if reported.isLocal && !open.IsLocal && s.awaitsAnnouncement(open) {
+			return false
+		}
 		return open.Rule == reported.rule && (open.Members[0].Condition == "") == (reported.condition == "")
 	}
 	if open := tracked.findOpen(isSameKind); open != nil {

@@ -72,7 +72,7 @@ func (t *Tracker) NewReviewCommand(review Review) []byte {
 		}
 	}
 	for _, unchecked := range review.Unchecked {
-		if len(due.Unchecked) < maxReviewedClusters && s.isUncheckedNews(unchecked) {
+		if len(due.Unchecked) < maxReviewedClusters && s.isUncheckedNews(unchecked, review.CheckedAt) {
 			due.Unchecked = append(due.Unchecked, unchecked)
 		}
 	}
@@ -105,15 +105,21 @@ func (s *State) isReviewDue(tracked *Cluster, checkedAt time.Time) bool {
 }
 
 // isUncheckedNews reports whether no open incident says that the cluster is unchecked.
-func (s *State) isUncheckedNews(unchecked UncheckedCluster) bool {
+func (s *State) isUncheckedNews(unchecked UncheckedCluster, checkedAt time.Time) bool {
 	cluster := unchecked.Cluster
 	tracked := s.findCluster(cluster)
 	if tracked == nil {
 		return !s.isRetired(cluster)
 	}
-	isStoppedReported := tracked.StoppedEpoch != "" && tracked.findRule(api.IncidentLedgerStopped) != nil
+	// The predecessor may have resolved an incident from the backup, and only a current cluster has it announced again.
+	isReported := func(rule api.Rule) bool {
+		return tracked.findOpen(func(open *Record) bool {
+			return open.Rule == rule && (!s.awaitsAnnouncement(open) || s.isMuted(open, checkedAt))
+		}) != nil
+	}
+	isStoppedReported := tracked.StoppedEpoch != "" && isReported(api.IncidentLedgerStopped)
 	isClosed := tracked.ClosedUnchecked == unchecked.formatSummary() || slices.Contains(tracked.UncheckedAtClosure, unchecked)
-	return !s.isRetired(cluster) && !tracked.Ownership.IsDropped && !isStoppedReported && !isClosed && tracked.findRule(api.IncidentClusterUnchecked) == nil
+	return !s.isRetired(cluster) && !tracked.Ownership.IsDropped && !isStoppedReported && !isClosed && !isReported(api.IncidentClusterUnchecked)
 }
 
 func (s *State) isUnmuteDue(open *Record, at time.Time) bool {
@@ -158,7 +164,7 @@ func (s *State) applyReview(review *Review) error {
 		}
 	}
 	for _, unchecked := range review.Unchecked {
-		s.reportUnchecked(unchecked)
+		s.reportUnchecked(unchecked, review.CheckedAt)
 	}
 	for _, name := range review.Reassigned {
 		if tracked := s.Clusters[name]; tracked.isOnlyExpected() {
@@ -202,8 +208,8 @@ func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
 	}
 }
 
-func (s *State) reportUnchecked(unchecked UncheckedCluster) {
-	if s.isUncheckedNews(unchecked) {
+func (s *State) reportUnchecked(unchecked UncheckedCluster, checkedAt time.Time) {
+	if s.isUncheckedNews(unchecked, checkedAt) {
 		s.reportProblem(problem{
 			rule: api.IncidentClusterUnchecked, severity: api.SeverityCritical, cluster: unchecked.Cluster, version: unchecked.CheckedVersion,
 			summary: unchecked.formatSummary(),

@@ -20,16 +20,20 @@ const MachineName = "incidents"
 
 // Tracker holds the incidents and delivery cursors of a cell. It is safe for concurrent use.
 type Tracker struct {
-	mutex     sync.Mutex
-	state     *State
-	listener  func()
-	byteCount atomic.Int64
+	mutex    sync.Mutex
+	state    *State
+	listener func()
+	// mayHaveLeft is the last argument of SetDepartureCheck.
+	mayHaveLeft func(name string) bool
+	byteCount   atomic.Int64
 
 	areLimitsUndecided atomic.Bool
 }
 
 // NewTracker returns an empty tracker.
-func NewTracker() *Tracker { return &Tracker{state: NewState(), listener: func() {}} }
+func NewTracker() *Tracker {
+	return &Tracker{state: NewState(), listener: func() {}, mayHaveLeft: func(string) bool { return false }}
+}
 
 // SetListener makes the tracker call listener, which must not block, whenever there may be something new to deliver.
 func (t *Tracker) SetListener(listener func()) {

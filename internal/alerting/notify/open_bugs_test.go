@@ -41,3 +41,26 @@ func TestOpenBugWebhookKeepsThePageOfAPredecessorWhoseClockWasAhead(t *testing.T
 	}
 	t.Skip("expected failure")
 }
+
+func TestOpenBugEmptySingleCellRepeatsTheWebhookIDOfAResolvedIncident(t *testing.T) {
+	for isRestored, expectedPageCount := range map[bool]int{true: 1, false: 0} {
+		c := newPagedCell(t)
+		backup := c.takeBackup()
+		c.breachPod(2, "a")
+		c.repairPod("a")
+		c.runReviews(6 * time.Minute)
+		if isRestored {
+			c.restoreBackup(backup)
+		} else {
+			c.replaceState(backup)
+		}
+		c.evaluateFirstVersion()
+		c.breachPod(2, "a")
+		c.repairPod("a")
+		c.breachPod(4, "a")
+		c.runReviews(3 * time.Minute)
+		require.Len(t, c.firingAlerts, 1)
+		require.Len(t, c.webhookPages, expectedPageCount)
+	}
+	t.Skip("expected failure")
+}

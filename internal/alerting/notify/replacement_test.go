@@ -117,6 +117,13 @@ func (c *pagedCell) breachPod(version int64, pod string) {
 	}}})
 }
 
+func (c *pagedCell) evaluateFirstVersion() {
+	outcome := cluster.Outcome{Epochs: []cluster.EpochOutcome{{Cluster: "eu.1", Evaluated: []int64{1}}}}
+	for _, node := range c.nodes {
+		node.tracker.ApplyResult(&cluster.Result{Name: "eu.1", Outcome: outcome}, c.GetCellTime())
+	}
+}
+
 func (c *pagedCell) repairPod(pod string) {
 	c.applyDocuments(cluster.Documents{Cleared: []ledger.Cleared{{Key: api.ConditionKey(pod)}}})
 }
@@ -224,6 +231,10 @@ func TestNewCellEndsThePagesOfItsPredecessor(t *testing.T) {
 		"empty outside a fleet": func(c *pagedCell) {
 			startEmpty(c)
 			attach(c)
+		},
+		"empty outside a fleet, with a source that starts at version 1": func(c *pagedCell) {
+			startEmpty(c)
+			c.evaluateFirstVersion()
 		},
 		"backup of release 0.2.0 without receivers": func(c *pagedCell) {
 			c.restoreBackup(nil)

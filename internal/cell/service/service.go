@@ -52,6 +52,7 @@ func Open(environment platform.Platform, options Options) (_ *Service, err error
 	}
 	s.Mover = fleet.NewMover(options.Mover)
 	s.Mover.RequireFirstSync()
+	s.Incidents.SetDepartureCheck(s.Ownership.MayHaveLeft)
 
 	s.Paging = paging.Start(paging.Options{
 		NodeName: options.Node.Name, Node: s.Node, Tracker: s.Incidents, Loop: options.PagingLoop, Clock: environment.Clock,
