@@ -229,11 +229,6 @@ func (c *Cluster) findOpen(isSelected func(*Record) bool) *Record {
 	return nil
 }
 
-// findRule returns the oldest open record of rule, or nil.
-func (c *Cluster) findRule(rule api.Rule) *Record {
-	return c.findOpen(func(open *Record) bool { return open.Rule == rule })
-}
-
 func (c *Cluster) clone() *Cluster {
 	cloned := *c
 	cloned.Open = cloneRecords(c.Open)

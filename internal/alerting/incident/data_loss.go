@@ -45,13 +45,16 @@ func (s *State) applyDataLoss(loss *DataLoss) {
 			if open.Muted || open.OpenedAt.After(loss.ResumedAt) && !s.hasFeature(feature.ReplacementPages) {
 				continue
 			}
-			open.RestoredAt = s.Time
-			s.Clusters[name].forgetEndedConditions(open)
+			s.markRestored(s.Clusters[name], open)
 			// An alert has joined it since the cell resumed.
 			if open.UpdatedAt.After(loss.ResumedAt) {
 				s.announceIncident(open)
 			}
 		}
+	}
+	for name, staged := range s.Arrivals {
+		staged.IsRestored = s.hasFeature(feature.IncompleteArrivals)
+		s.Arrivals[name] = staged
 	}
 	for _, progress := range s.Cursors {
 		progress.Claims = nil
@@ -63,6 +66,12 @@ func (s *State) applyDataLoss(loss *DataLoss) {
 			advice: "The cell has continued without log entries that no remaining disk has. Run plimsoll status, and have the sources of clusters with a gap resend or send a snapshot.",
 		})
 	}
+}
+
+// markRestored makes open, which a predecessor may have resolved, page again if it still stands.
+func (s *State) markRestored(tracked *Cluster, open *Record) {
+	open.RestoredAt = s.Time
+	tracked.forgetEndedConditions(open)
 }
 
 func isAnnouncementDue(open *Record, checkedAt time.Time) bool {

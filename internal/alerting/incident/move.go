@@ -57,6 +57,8 @@ type Arrival struct {
 	// Received is only appended to. Complete is the last state that was received whole.
 	Received []byte `json:"received,omitempty"`
 	Complete []byte `json:"complete,omitempty"`
+	// IsRestored is set if the cell has lost data since. Its predecessor may have installed and resolved these incidents.
+	IsRestored bool `json:"is_restored,omitempty"`
 }
 
 type arrivalPart struct {
@@ -232,7 +234,7 @@ func (s *State) applyLifecycle(change *cluster.Lifecycle) {
 	case cluster.Unfence:
 		tracked.Handover = nil
 		if staged.Generation == change.Generation && staged.Complete != nil {
-			s.installCluster(change.Name, staged.Complete)
+			s.installCluster(change.Name, staged)
 		}
 	case cluster.Drop:
 		if tracked.Handover == nil {
@@ -271,7 +273,7 @@ func (s *State) releaseCluster(name string) {
 }
 
 // installCluster replaces what this cell kept of the incidents from before the cluster last left it.
-func (s *State) installCluster(name string, encoded []byte) {
+func (s *State) installCluster(name string, staged Arrival) {
 	// Only an incident about the move itself can be open here, and it stays.
 	local := slices.DeleteFunc(slices.Clone(s.Clusters[name].Open), isMovable)
 	for _, open := range local {
@@ -280,7 +282,7 @@ func (s *State) installCluster(name string, encoded []byte) {
 	s.releaseCluster(name)
 	installed := s.Clusters[name]
 	// Adopt has decoded the same bytes.
-	_ = json.Unmarshal(encoded, installed)
+	_ = json.Unmarshal(staged.Complete, installed)
 	s.adoptSilences(installed.Silences)
 	installed.Silences = nil
 	s.adoptRestores(name, installed.Restores)
@@ -293,6 +295,9 @@ func (s *State) installCluster(name string, encoded []byte) {
 			s.supersedeRecord(earlier, open)
 		}
 		s.insertIncident(installed, open)
+		if staged.IsRestored && !open.Muted {
+			s.markRestored(installed, open)
+		}
 	}
 }
 

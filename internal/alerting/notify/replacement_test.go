@@ -347,3 +347,19 @@ func TestAlertOfAPredecessorWhoseClockWasAheadEnds(t *testing.T) {
 	c.restoreAfterPageFromAheadClock(time.Hour)
 	require.Empty(t, c.firingAlerts)
 }
+
+func TestRecurrenceOfAnIncidentThatWasArrivingDuringTheBackupHasAPage(t *testing.T) {
+	source, target := newPagedCell(t), newPagedCell(t)
+	source.breachPod(1, "a")
+	source.repairPod("a")
+	source.runReviews(time.Minute)
+	source.prepareMove(target.fixture)
+	backup := target.takeBackup()
+	target.applyLifecycle(cluster.Unfence)
+	target.runReviews(6 * time.Minute)
+	target.restoreBackup(backup)
+	target.applyLifecycle(cluster.Unfence)
+	target.breachPod(3, "a")
+	target.runReviews(6 * time.Minute)
+	require.Equal(t, 1, target.requirePagesMatch())
+}

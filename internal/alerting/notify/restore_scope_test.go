@@ -32,12 +32,16 @@ func (f *fixture) applyLifecycle(kind cluster.LifecycleKind) {
 	}
 }
 
-func (f *fixture) moveCluster(target *fixture) {
+func (f *fixture) prepareMove(target *fixture) {
 	f.applyLifecycle(cluster.Fence)
 	target.applyLifecycle(cluster.Adopt)
 	handover, err := f.nodes[0].tracker.HandOver(f.t.Context(), f, target.nodes[0].tracker.NewHandoverRequest("eu.1", 1))
 	require.NoError(f.t, err)
 	require.NoError(f.t, incident.Adopt(f.t.Context(), target, handover))
+}
+
+func (f *fixture) moveCluster(target *fixture) {
+	f.prepareMove(target)
 	target.applyLifecycle(cluster.Unfence)
 	f.applyLifecycle(cluster.Drop)
 }
