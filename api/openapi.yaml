@@ -541,7 +541,7 @@ paths:
   /v1/directory/servers:
     post:
       operationId: announceDirectory
-      summary: Called by the directory, to tell this cell its new servers. Any node certificate suffices, because the body is signed.
+      summary: Called by the directory, to tell this cell its new servers. Any node certificate suffices if the body is signed.
       x-role: admin
       requestBody:
         required: true

@@ -72,7 +72,7 @@ func (m *Mover) askFleet(ctx context.Context) (hasAnswer bool) {
 	}
 	var isAnswered atomic.Bool
 	err := m.visitReports(ctx, func(cell string, report Report, err error) error {
-		termsErr := m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms)
+		termsErr := m.detectSuccessor(ctx, report)
 		if err != nil || report.Instance != m.getState().Instances[cell] {
 			return termsErr
 		}

@@ -424,7 +424,7 @@ func (m *Mover) confirmUpgradedCell(ctx context.Context) error {
 func (m *Mover) mergeReport(ctx context.Context, report Report) error {
 	s := m.getState()
 	// The moves come first: a cell that learns of a removal takes over the clusters that have no record.
-	err := errors.Join(m.mergeAuthority(ctx, report.Authority), m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, s.Moves)))
+	err := errors.Join(m.mergeAuthority(ctx, report), m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, s.Moves)))
 	var changes command
 	switch {
 	case m.isDirectory() && report.identity != m.ownership.getIdentity():

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -30,7 +31,12 @@ func (m *Mover) InitializeFleet(ctx context.Context) error {
 	if m.getState().Revision > 0 {
 		return m.SyncDirectory(ctx)
 	}
-	return m.rebuildDirectory(ctx, newFleetRevision)
+	if err := m.rebuildDirectory(ctx, newFleetRevision); err != nil {
+		return err
+	}
+	// Until a cell has joined, 'config apply' fails in the directory, and changes only that cell's configuration there.
+	m.cells.RequestSync(ctx, slices.Sorted(maps.Keys(m.getState().Instances)))
+	return nil
 }
 
 // checkFirstLayout fails unless the file may seed the directory. reports are those of its cells, starting with this one.

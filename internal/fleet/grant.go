@@ -80,10 +80,11 @@ func (m *Mover) mergeTerms(ctx context.Context, key string, terms map[string]uin
 }
 
 // mergeAuthority is mergeTerms for a report that this cell trusts. A cell takes the key of the directory, and a
-// directory that has none takes that of a cell.
-func (m *Mover) mergeAuthority(ctx context.Context, reported membership.Authority) error {
-	s := m.getState()
-	if reported.Key == "" || reported.Key == s.Authority.Key || m.isDirectory() && s.Authority.Key != "" || !m.hasGrants() {
+// directory that has none takes that of a cell which has joined. Any other cell has made its key and its terms alone.
+func (m *Mover) mergeAuthority(ctx context.Context, report Report) error {
+	s, reported := m.getState(), report.Authority
+	keepsKey := m.isDirectory() && (s.Authority.Key != "" || report.CellMap.Revision == 0)
+	if reported.Key == "" || reported.Key == s.Authority.Key || keepsKey || !m.hasGrants() {
 		return m.mergeTerms(ctx, reported.Key, reported.Terms)
 	}
 	change := membership.Change{Key: reported.Key, ReplacedKey: s.Authority.Key, Terms: reported.Terms}
@@ -183,10 +184,19 @@ func (m *Mover) ExchangeTerms(ctx context.Context) error {
 	listed, _ := s.index.FindCell(m.ownership.cell)
 	return m.visitReports(ctx, func(cell string, report Report, err error) error {
 		if isAccessDenied(err) || err == nil && report.CellMap.Revision < s.Revision && !slices.Equal(listServers(&report.CellMap, s.Directory), listed.Servers) {
-			_ = m.cells.AnnounceServers(ctx, cell, s.buildAnnouncement(listed.Servers)) // The status of the fleet shows a lasting failure.
+			_ = m.cells.AnnounceServers(ctx, cell, s.buildAnnouncement(cell, listed.Servers)) // The status of the fleet shows a lasting failure.
 		}
-		return m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms)
+		return m.detectSuccessor(ctx, report)
 	})
+}
+
+// detectSuccessor stops this directory if report, which is from another cell, shows a later instance. A successor has another
+// key if its backup had none. No term then orders the two, but its layout is later, because that lists its new servers.
+func (m *Mover) detectSuccessor(ctx context.Context, report Report) error {
+	if s := m.getState(); report.IsRegistered && report.Authority.Key != s.Authority.Key && recoverLayout(&s.CellMap, &report.CellMap) != nil {
+		return m.acceptLaterLayout(ctx, report.identity, cloneLayout(report.CellMap))
+	}
+	return m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms)
 }
 
 // visitReports has no effect outside the directory. There it calls visit for each other cell that has registered.

@@ -375,7 +375,7 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 	if o.isTrial() && !status.AwaitsDirectory {
 		status.Warnings = append(slices.Clip(status.Warnings), trialWarning)
 	}
-	if failedAt := o.syncFailedAt.Load(); failedAt != nil && time.Since(*failedAt) > maxSyncLag && o.isRegistered(s) && s.Directory != o.cell {
+	if failedAt := o.syncFailedAt.Load(); failedAt != nil && time.Since(*failedAt) > maxSyncLag && o.isConfirmed(s) && s.index.CellMap().Directory != o.cell {
 		status.LagsDirectory = true
 	}
 	if o.isAccessDenied.Load() {

@@ -3,10 +3,12 @@ package cells_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
 )
 
 // prepareStandaloneCell leaves cell stopped, with only the action id, which it has acknowledged outside a fleet.
@@ -66,4 +68,52 @@ func TestEveryCellKnowsTheClustersOfACellOnceItIsAdded(t *testing.T) {
 	require.NoError(t, operator.ChangeCell(t.Context(), "added", api.CellChange{Servers: added.URLs()}))
 	waitForReply(t, fleet.Cells[1], "us-1:2", "owned by cell added")
 	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
+}
+
+func TestFormerSingleCellJoinsANewDirectory(t *testing.T) {
+	fleet, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	europe, america := fleet.Cells[0], fleet.Cells[1]
+	eraseNodes(t, europe.Nodes[0])
+	prepareStandaloneCell(t, america, "us-1:1")
+	node, fleetArguments := america.Nodes[0], america.Nodes[0].Arguments
+	node.Arguments = nil
+	require.NoError(t, america.Start(t.Context()))
+	waitForGrant(t, america, 0)
+	america.Kill()
+	node.Arguments = fleetArguments
+	require.NoError(t, america.Start(t.Context()))
+	// The cell has a key of its own, and under that a term for its name.
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		token, _ := postWithGrant(c, america, "")
+		require.Equal(c, "america", token.Cell)
+	})
+	require.NoError(t, europe.Start(t.Context()))
+	runCommand(t, europe, 0, "cells", "init")
+	waitForReply(t, america, "us-2:1", "200")
+	require.Equal(t, waitForGrant(t, europe, 0).FleetID, waitForGrant(t, america, 0).FleetID)
+}
+
+func TestCellThatCannotRegisterIsUnchecked(t *testing.T) {
+	fleet, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+	prepareStandaloneCell(t, fleet.Cells[1], "us-1:1")
+	require.NoError(t, fleet.Cells[1].Start(t.Context()))
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		require.Regexp(c, `america +unchecked +directory-unreachable`, runCommand(t, fleet.Cells[0], 0, "status", "--fleet"))
+	})
+}
+
+func TestEveryCellHasJoinedOnceTheFleetIsInitialized(t *testing.T) {
+	fleet, _ := startFleet(t, regions, localcell.Options{NodeCount: 1})
+	for _, cell := range fleet.Cells {
+		eraseNodes(t, cell.Nodes[0])
+	}
+	for _, cell := range fleet.Cells {
+		require.NoError(t, cell.Start(t.Context()))
+	}
+	require.NoError(t, fleet.Cells[0].InitializeFleet(t.Context()))
+	for _, cell := range fleet.Cells {
+		status, err := cell.Nodes[0].Client.Status(t.Context())
+		require.NoError(t, err)
+		require.False(t, status.AwaitsDirectory, "cell %s", status.Cell)
+	}
 }

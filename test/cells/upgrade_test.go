@@ -72,3 +72,38 @@ func TestUpgradeOfAFleetKeepsEveryOwner(t *testing.T) {
 		})
 	}
 }
+
+// The original has made a key since the backup, and no other cell has one, so no term orders the two instances.
+func TestUpgradeWithALostDirectoryLeavesOneInstance(t *testing.T) {
+	if *release020Flag == "" {
+		t.Skip("make test-upgrade sets -release-0.2.0")
+	}
+	noFaults := "PLIMSOLL_FAULT_FILE=" + harness.WriteFile(t, "faults.json", "{}")
+	fleet, operator := startFleet(t, regions[:2], localcell.Options{Binary: *release020Flag, NodeCount: 1, Environment: []string{noFaults}})
+	original, america := fleet.Cells[0], fleet.Cells[1]
+	upgradeCell := func(cell *localcell.Cell) {
+		require.NoError(t, cell.Nodes[0].Stop(t.Context()))
+		cell.Nodes[0].Command = []string{harness.Binary}
+		require.NoError(t, cell.Start(t.Context()))
+	}
+	sendViolations(t, operator, "eu-1:1", "us-1:1")
+	backupPath := backUpCell(t, original)
+	upgradeCell(original)
+	originalToken := waitForGrant(t, original, 0)
+	original.Kill()
+
+	restored, err := localcell.New(localcell.Options{Binary: harness.Binary, NodeCount: 1, Arguments: original.Nodes[0].Arguments})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, restored.Close()) })
+	restoreCell(t, restored, backupPath)
+	runCommand(t, restored, 0, "cells", "add", "europe", restored.URLs()[0])
+	restoredToken := waitForGrant(t, restored, 0)
+	require.NotEqual(t, originalToken.FleetID, restoredToken.FleetID)
+	upgradeCell(america)
+	require.Equal(t, restoredToken.FleetID, waitForGrant(t, america, 0).FleetID)
+	waitForReply(t, america, "us-2:1", "200")
+
+	require.NoError(t, original.Start(t.Context()))
+	requireLastingRefusal(t, original, "eu-1:2", "503")
+	waitForReply(t, restored, "eu-1:2", "200")
+}

@@ -224,7 +224,7 @@ func (f *testFleet) ProbeInstances(_ context.Context, servers []string) (digests
 }
 
 func (f *testFleet) AnnounceServers(ctx context.Context, cell string, announcement fleet.Announcement) error {
-	return f.callCell(ctx, cell, func(mover *fleet.Mover) error { return mover.AcceptAnnouncement(ctx, announcement) })
+	return f.callCell(ctx, cell, func(mover *fleet.Mover) error { return mover.AcceptAnnouncement(ctx, announcement, true) })
 }
 
 func (f *testFleet) ProbeServers(ctx context.Context, _ string, servers []string) (fleet.Report, error) {

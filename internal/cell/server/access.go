@@ -83,9 +83,12 @@ func (s *Server) isFromFleetNode(r *http.Request) bool {
 	if _, err := certificate.Verify(options); err != nil {
 		return false
 	}
-	if r.Pattern == announcementPattern { // The handler requires the signature of the fleet.
-		return true
-	}
+	// The handler of an announcement requires the signature of the fleet from any other host.
+	return r.Pattern == announcementPattern || s.isTrustedHost(certificate)
+}
+
+// isTrustedHost reports whether certificate, which the caller has verified, is valid for a server in the cell map.
+func (s *Server) isTrustedHost(certificate *x509.Certificate) bool {
 	for _, server := range s.options.Ownership.ListTrustedServers() {
 		if parsed, err := url.Parse(server); err == nil && certificate.VerifyHostname(parsed.Hostname()) == nil {
 			return true

@@ -53,5 +53,7 @@ func (s *Server) postAnnouncement(w http.ResponseWriter, r *http.Request) error 
 	if err := readJSON(w, r, &announcement); err != nil {
 		return err
 	}
-	return writeEmptyReply(w, s.mover.AcceptAnnouncement(r.Context(), announcement))
+	// Without a token, authorizeRequest has verified the certificate.
+	isFromAdmin := s.options.Tokens == nil || getToken(r) != nil || s.isTrustedHost(r.TLS.PeerCertificates[0])
+	return writeEmptyReply(w, s.mover.AcceptAnnouncement(r.Context(), announcement, isFromAdmin))
 }
