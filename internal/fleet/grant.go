@@ -193,7 +193,9 @@ func (m *Mover) ExchangeTerms(ctx context.Context) error {
 // detectSuccessor stops this directory if report, which is from another cell, shows a later instance. A successor has another
 // key if its backup had none. No term then orders the two, but its layout is later, because that lists its new servers.
 func (m *Mover) detectSuccessor(ctx context.Context, report Report) error {
-	if s := m.getState(); report.IsRegistered && report.Authority.Key != s.Authority.Key && recoverLayout(&s.CellMap, &report.CellMap) != nil {
+	s := m.getState()
+	isInFleet := report.IsRegistered && report.Instance == s.Instances[report.Cell] // Another fleet may have reused the address.
+	if isInFleet && report.Authority.Key != s.Authority.Key && recoverLayout(&s.CellMap, &report.CellMap) != nil {
 		return m.acceptLaterLayout(ctx, report.identity, cloneLayout(report.CellMap))
 	}
 	return m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms)
