@@ -298,6 +298,6 @@ func TestOnlyTheInstanceAtTheListedServersIsConfirmed(t *testing.T) {
 	runCommand(t, fleet.Cells[0], 0, "cells", "add", "america", replacement.URLs()[0])
 	waitForReply(t, replacement, "us-1:3", "200")
 	harness.WaitUntil(t, func(c *assert.CollectT) {
-		require.Contains(c, postViolation(c, original, "us-1:3"), "waits for the directory")
+		require.Contains(c, postViolation(c, original, "us-1:3"), replacedMessage)
 	})
 }
