@@ -50,10 +50,13 @@ func TestFenceSurvivesSnapshotsAndAMissingCellMap(t *testing.T) {
 }
 
 func TestConfirmationHoldsForOneInstanceOfOneCell(t *testing.T) {
-	for _, restored := range []*Ownership{newInstance("a", testInstance+1), newInstance("b", testInstance)} {
+	for expected, restored := range map[string]*Ownership{
+		"cell a has no directory, and waits for every other cell": newInstance("a", testInstance+1),
+		"cell b is new or restored, and waits for the directory":  newInstance("b", testInstance),
+	} {
 		require.NoError(t, restored.Restore(newConfirmed(t).Freeze()()))
 		_, err := restored.CheckClusters([]string{"eu-1"})
-		require.ErrorContains(t, err, "waits for")
+		require.ErrorContains(t, err, expected)
 		status := restored.AdjustStatus(api.Status{Ready: true, Clusters: []api.ClusterStatus{{Cluster: "eu-1", State: api.StateCurrent, Shards: []int{1}}}})
 		require.Equal(t, api.ReasonAwaitingDirectory, status.Clusters[0].Reason)
 	}

@@ -151,7 +151,6 @@ func TestCellKeepsCheckingWithoutTheDirectory(t *testing.T) {
 	sendViolations(t, operator, "moved:1")
 	moveCluster(t, operator, "moved", "c2")
 	other := fleet.Cells[1]
-	waitForGrant(t, other, 0)
 	fleet.Cells[0].Kill()
 	other.Kill()
 	// A careless edit of the file changes no owner.

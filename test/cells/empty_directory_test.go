@@ -119,6 +119,17 @@ func partitionLastNode(t *testing.T, cell *localcell.Cell, arguments ...string) 
 	return partitioned
 }
 
+func TestCellIsAddedWhileANodeOfTheDirectoryIsPartitioned(t *testing.T) {
+	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
+	directory := running.Cells[0]
+	partitionLastNode(t, directory)
+	added, err := running.StartCell(t.Context(), "added")
+	require.NoError(t, err)
+	require.NoError(t, directory.Nodes[0].WaitUntilReady(t.Context()))
+	harness.RunCommand(t, 0, "cells", "add", "added", added.URLs()[0], "--server", directory.Nodes[0].URL)
+	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
+}
+
 func TestEmptyDirectoryWaitsForACellInTheFileOfOneNode(t *testing.T) {
 	running, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{})
 	directory, added := running.Cells[0], addCellWithCluster(t, running)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -68,21 +69,40 @@ func readState(t *testing.T, cellClient *client.Client) (state cellState) {
 // replacedNodeCluster has, in the fixture of release 0.2.0, a node that version 5 replaces by a smaller one under its pod.
 const replacedNodeCluster = "case35.eu-1"
 
+// retainedLimitCluster has, in the same fixture, a node and a pool that are checked against retained limits.
+const retainedLimitCluster = "case25.eu-1"
+
+// removeActivationResults removes the two findings and the incident that the activation of feature version 3 can add to the
+// fixture of release 0.2.0. It advances each cluster's clock, so the retained limits and the replaced node's excess become overdue.
+func removeActivationResults(state *cellState) {
+	for _, prefix := range []string{"node1/gpu has had no complete inventory", "node1 has published no gpu"} {
+		state.Findings = deleteFirstMatch(state.Findings, func(finding api.Finding) bool {
+			return finding.Cluster == retainedLimitCluster && finding.Rule == api.FindingCapacityWithdrawn && strings.HasPrefix(finding.Summary, prefix)
+		})
+	}
+	for index, status := range state.Clusters {
+		state.Clusters[index].Findings = deleteFirstMatch(status.Findings, func(count api.FindingCount) bool {
+			return status.Cluster == retainedLimitCluster && count.Rule == api.FindingCapacityWithdrawn && count.Count == 2
+		})
+	}
+	state.Incidents = deleteFirstMatch(state.Incidents, func(incident api.Incident) bool {
+		return strings.HasPrefix(incident.ID, replacedNodeCluster+":5:existing-conditions:")
+	})
+}
+
+func deleteFirstMatch[Element any](elements []Element, matches func(Element) bool) []Element {
+	if index := slices.IndexFunc(elements, matches); index >= 0 {
+		return slices.Delete(elements, index, index+1)
+	}
+	return elements
+}
+
 // requireState requires that the cell answers with every field of expected. It may add fields that the release which
 // wrote expected did not have.
 func requireState(t *testing.T, expected cellState, cell *localcell.Cell) {
 	t.Helper()
 	actual := readState(t, cell.Nodes[0].Client)
-	// The activation of a feature version advances each cluster's clock, so the fixture's retained limits become overdue.
-	actual.Findings = slices.DeleteFunc(actual.Findings, func(finding api.Finding) bool { return finding.Rule == api.FindingCapacityWithdrawn })
-	for index := range actual.Clusters {
-		counts := &actual.Clusters[index].Findings
-		*counts = slices.DeleteFunc(*counts, func(count api.FindingCount) bool { return count.Rule == api.FindingCapacityWithdrawn })
-	}
-	// It also pages for the lasting excess of the fixture's replaced node, which the release left without a page.
-	actual.Incidents = slices.DeleteFunc(actual.Incidents, func(incident api.Incident) bool {
-		return incident.Cluster == replacedNodeCluster && incident.Rule == api.IncidentExistingConditions
-	})
+	removeActivationResults(&actual)
 	for _, state := range []cellState{expected, actual} {
 		// A release may assign a cluster to other logs, and an open incident describes what stands at the time of reading.
 		for index := range state.Clusters {

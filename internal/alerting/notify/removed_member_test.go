@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
 )
 
 func TestRemovedMemberAndDrainedCellReportNoLostQuorum(t *testing.T) {
@@ -27,4 +29,23 @@ func TestRemovedMemberAndDrainedCellReportNoLostQuorum(t *testing.T) {
 			require.Empty(t, f.takeMessageIDs("pager", 2*time.Minute))
 		})
 	}
+}
+
+// cellWithoutFirstMember has a membership that lacks node n0.
+type cellWithoutFirstMember struct{ Cell }
+
+func (c cellWithoutFirstMember) GetHealth() *api.Health {
+	health := c.Cell.GetHealth()
+	health.Members = health.Members[1:]
+	return health
+}
+
+func TestNodeThatHasYetToApplyItsAdditionReportsALostQuorum(t *testing.T) {
+	f := newFixture(t, newWebhookReceiver("pager", ""))
+	f.nodes[0].machine.Kill()
+	f.nodes[1].machine.Kill()
+	f.hasNoQuorum = true
+	f.nodes[0].startNotifier()
+	f.nodes[0].notifier.Cell = cellWithoutFirstMember{f.nodes[0].notifier.Cell}
+	require.Len(t, f.takeMessageIDs("pager", 2*time.Minute), 1)
 }

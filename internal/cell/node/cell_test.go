@@ -67,8 +67,7 @@ func startSerialCell(t *testing.T, size int, configure func(*Options)) *testCell
 	c := newTestCell(t, size, configure)
 	c.startNodes(c.names...)
 	c.waitUntilReady(c.names...)
-	// The preferred node takes the lead. Each test starts just after a tick, however long the cell took to become ready.
-	c.RunFor(6*time.Second - c.GetElapsed()%tickInterval + time.Millisecond)
+	c.RunFor(6 * time.Second) // The preferred node takes the lead.
 	t.Cleanup(func() { require.Empty(t, c.failures) })
 	return c
 }

@@ -252,6 +252,8 @@ func TestAbandonedConfigurationDoesNotApplyLate(t *testing.T) {
 
 func TestNewLeaderCopiesTheConfigurationToAStalledLog(t *testing.T) {
 	c := startCell(t, 3, useDefaults)
+	// The leader transfers a stalled log after about a second. A stall that starts just after a tick lasts the longest.
+	c.RunFor(tickInterval - c.GetElapsed()%tickInterval + time.Millisecond)
 	leader, followers := c.findRoles()
 	c.nodes[leader].log.SetStalled(testRouting.SelectShard(testCluster), true)
 	isApplied := false
