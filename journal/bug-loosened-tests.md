@@ -38,8 +38,8 @@ rewritten form. The limits, rates and fault durations of `test/faults` were unch
 
 ## Changes since release 0.2.0
 
-A model that had written none of the changes read the changes to existing tests, their data and the CI targets from `638c78a` to `bf134b8`. It read only part
-of the changes to the reference model in `test/model`, and did not review new tests. It ran the tests that it changed, and not the fault suite or the simulation.
+A model that had written none of the changes read the changes to existing tests, their data and the CI targets from `638c78a` to `e26774a`. It read only part
+of the changes to the reference model in `test/model` and to the adapters' `open-bugs.txt`, and did not review new tests. It ran the tests that it changed, and not the fault suite or the simulation.
 No limit, rate, fault duration or seed changed in `test/faults`, `test/simulation` or `internal/raftlog`.
 
 | Change | Judgement | Action |
@@ -53,6 +53,7 @@ No limit, rate, fault duration or seed changed in `test/faults`, `test/simulatio
 | Three scripts of `storage.txt` got `needs-history` | They expect `probable-erasure` now, which an agent that attaches later cannot know. They lose the runs with a late attachment, and fail with them. | None. Those runs would need their own expectations. |
 | `TestFirstCellMapIsConfirmedAtACellWithAnUnlistedCluster` waits before its backup | Right: without the wait, the backup named no cell in 1 of 3 runs, and `--replace` refused it as documented | |
 | `restoreAtNewAddresses` waits for a grant before its backup | Narrower: these tests no longer restore a backup from before the first grant. One of them passed 3 of 3 runs without the wait, which does not show that any backup was that early. | None |
+| `TestOnlyTheInstanceAtTheListedServersIsConfirmed` expects that the original is replaced, not that it waits for the directory | As strict: the former message is transient, and the new one is final | |
 | The simulated fleet runs `cells init` and the tasks of the real service | The same faults, deadline and final checks. The order of random draws has changed, so a seed gives another history. | |
 | The heartbeats of the node tests have a time | As strict. `TestHeartbeatWithoutTimeEndsASilenceOnlyWithASuccessor` covers those without one. | |
 | Tests of inferred trial restores, of settings that differ between cells, and of the former reconstruction and conversion probe were deleted | Their mechanisms are gone. Tests of `--trial`, of the configuration's digest, of the backfill and of failed kinds replace them. They were matched by subject, not case by case. | |
