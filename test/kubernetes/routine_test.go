@@ -118,7 +118,8 @@ func requireIdenticalActions(t *testing.T, earlierPath, laterPath string, last i
 		require.NoError(t, err)
 		// The first action is the snapshot, and the second links to it.
 		for _, recorded := range actions[2:] {
-			if recorded.Cluster, recorded.Time = "", 0; recorded.Version <= last {
+			// Time and Replayed say when an agent learned of the commit, and are no part of an action's digest.
+			if recorded.Cluster, recorded.Time, recorded.Replayed = "", 0, false; recorded.Version <= last {
 				lines = append(lines, string(action.AppendJSON(nil, &recorded)))
 			}
 		}
