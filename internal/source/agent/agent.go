@@ -72,7 +72,6 @@ func SendToCell(ctx context.Context, options Options, cell Cell) error {
 
 // serveCluster returns nil once ctx has ended, and otherwise the error for which it has released the lease or cannot stand by.
 func (a *cellAgent) serveCluster(ctx context.Context) error {
-	a.options.Monitor.isStandbyReady.Store(false)
 	identity, err := waitForSource(ctx, a.options)
 	for err == nil {
 		var held *lease
@@ -83,12 +82,12 @@ func (a *cellAgent) serveCluster(ctx context.Context) error {
 		if err != nil {
 			break
 		}
+		a.options.Monitor.isStandbyReady.Store(false)
 		if err := opened.run(ctx); !errors.Is(err, errLeaseLost) {
 			return err
 		}
 		// The new holder may lack the buffered actions, or fail before it has sent them.
 		a.options.Logger.Warn("lost the lease; standing by with the buffered actions", "cluster", a.options.Cluster)
-		a.options.Monitor.isStandbyReady.Store(false)
 		a.resumeAsStandby()
 	}
 	if ctx.Err() != nil {

@@ -68,7 +68,7 @@ func TestCrashAfterUnacknowledgedSnapshotCausesNoConflict(t *testing.T) {
 		f.commitNodes(1, 0)
 		originalSource := f.source
 		f.source.Options.TenantLabels = []string{"team"}
-		f.startAgent(func(a *testAgent) { a.disconnectsAfterSend = true })
+		f.startAgent(func(a *testAgent) { a.disconnectsAfterSnapshot = true })
 		// A successor sends its snapshot only after the store's next commit.
 		f.commitNodes(1, time.Second)
 		f.source = originalSource

@@ -163,8 +163,8 @@ type testAgent struct {
 	isDisconnected atomic.Bool
 	// disconnectsBeforeSend makes the connection fail at the next batch, which is not stored.
 	disconnectsBeforeSend bool
-	// disconnectsAfterSend makes the connection fail between the next stored batch of actions and its acknowledgement.
-	disconnectsAfterSend bool
+	// disconnectsAfterSnapshot makes the connection fail between the next stored snapshot and its acknowledgement.
+	disconnectsAfterSnapshot bool
 	// losesLeaseReplies makes a swap take effect and return an error.
 	losesLeaseReplies atomic.Bool
 	// skipsRenewals makes every request for the lease fail.
@@ -216,7 +216,7 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 			return true, nil
 		}
 		a.beforeFirstSend()
-		losesReply := a.disconnectsAfterSend && !actions[0].IsHeartbeat()
+		losesReply := a.disconnectsAfterSnapshot && actions[0].Body.Kind() == action.KindSnapshot
 		if losesReply {
 			a.isDisconnected.Store(true)
 		}

@@ -108,7 +108,7 @@ func TestStandbyBuffersThroughOutageThatBeginsDuringSnapshot(t *testing.T) {
 		t.Run(fmt.Sprint("isReproducible=", isReproducible), func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
 				f.commitObjects(kubetest.NewNode("node", "8"))
-				f.startAgent(func(a *testAgent) { a.disconnectsAfterSend = true })
+				f.startAgent(func(a *testAgent) { a.disconnectsAfterSnapshot = true })
 				time.Sleep(time.Second)
 				if !isReproducible {
 					f.store.SetScope(scopeWithoutPolicies)

@@ -69,7 +69,7 @@ type outbox struct {
 	delivered                  progress
 	// hasAdditions reports that a follower has got beyond loading the state at base.
 	hasAdditions bool
-	// provenAt is the newest freshness proof of any chunk.
+	// provenAt is the newest freshness proof of the present follower.
 	provenAt time.Time
 }
 
@@ -219,6 +219,8 @@ func (o *outbox) resetDelivery() {
 		o.retainedBytes += len(retained.body)
 	}
 	o.queuedBytes, o.isWindowLost = o.retainedBytes, false
+	// The next follower must load the cluster first, and misses commits if the store's history ends meanwhile.
+	o.provenAt = time.Time{}
 }
 
 // isBasedOn reports whether the chunks start at exactly position.

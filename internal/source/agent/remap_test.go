@@ -158,7 +158,7 @@ func TestMappingThatCannotBeReproducedContinuesInNextEpoch(t *testing.T) {
 func TestSuccessorFinishesSnapshotOfKilledAgent(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.commitObjects(kubetest.NewNode("node", "8"))
-		f.startAgent(func(a *testAgent) { a.disconnectsAfterSend = true })
+		f.startAgent(func(a *testAgent) { a.disconnectsAfterSnapshot = true })
 		revision := f.commitOvercommit()
 		f.startAgent()
 		require.Equal(t, []int64{revision}, f.requireCurrent(testCluster, 1, 0).listAlertVersions())
@@ -171,7 +171,7 @@ func TestUnfinishedSnapshotThatCannotBeReproducedContinuesInNextEpoch(t *testing
 		expectedWindows := f.requireCurrent(testCluster, 1, 0).LostWindows
 		require.NoError(t, first.stop())
 		f.source.Options.TenantLabels = []string{"team"}
-		f.startAgent(func(a *testAgent) { a.disconnectsAfterSend = true })
+		f.startAgent(func(a *testAgent) { a.disconnectsAfterSnapshot = true })
 		time.Sleep(convergenceTime)
 		require.Equal(t, 2, f.getRecord(testCluster).snapshotCount)
 		f.store.SetScope(scopeWithoutPolicies)

@@ -298,3 +298,19 @@ func TestStandbyBuffersThroughOutageAfterPermissionIsRevoked(t *testing.T) {
 		})
 	}
 }
+
+func TestFormerHolderIsReadyOnlyOnceItFollowsAgain(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		holder, _ := f.startAgentPair()
+		holder.skipsRenewals.Store(true)
+		time.Sleep(2 * time.Second)
+		holder.skipsRenewals.Store(false)
+		// It has now lost the lease, and takes 12 s to load the cluster.
+		for range 10 {
+			time.Sleep(time.Second)
+			require.Contains(t, holder.sendProbe("/readyz").Body.String(), "has not caught up")
+		}
+		time.Sleep(5 * time.Second)
+		require.Equal(t, http.StatusOK, holder.sendProbe("/readyz").Code)
+	})
+}
