@@ -35,6 +35,10 @@ type Page struct {
 	IncidentID, Cluster string
 	Rule                api.Rule
 	Resolution          api.Resolution
+	OpenedAt            time.Time
+	// OpenIncidents and OpenedBefore are those of an incidents.reconciled.
+	OpenIncidents map[string][]string
+	OpenedBefore  time.Time
 }
 
 // ListRead is a successful reply of a list that must be complete. Interval runs from the request to the reply.
@@ -85,12 +89,29 @@ func (c *checker) checkIncidentPages(hasRestore bool) {
 			if _, isRepeated := resolved[page.IncidentID]; !isRepeated {
 				resolved[page.IncidentID] = page
 			}
+		case api.NotificationIncidentsReconciled:
+			c.checkReconciliation(page, opened, resolved)
 		default:
 			c.reportError(ErrPage, "the webhook received %+v, whose type it is not configured for", page)
 		}
 	}
 	if c.Breaches != nil {
 		c.checkBreachPages(opened, resolved)
+	}
+}
+
+// checkReconciliation requires that a list of open incidents ends no page. A cell sends one for each cluster that is new to
+// it, which is meant for the pages of a predecessor, and the recorded cell has none.
+func (c *checker) checkReconciliation(list Page, opened, resolved map[string]Page) {
+	if list.OpenedBefore.IsZero() || len(list.OpenIncidents) == 0 {
+		c.reportError(ErrPage, "the webhook received %+v, expected opened_before and open_incidents", list)
+	}
+	for _, id := range slices.Sorted(maps.Keys(opened)) {
+		name, _ := action.SplitEpoch(opened[id].Cluster)
+		openIDs, isCovered := list.OpenIncidents[name]
+		if _, isResolved := resolved[id]; isCovered && !isResolved && opened[id].OpenedAt.Before(list.OpenedBefore) && !slices.Contains(openIDs, id) {
+			c.reportError(ErrPage, "the list %s ends the open incident %s", list.Key, id)
+		}
 	}
 }
 

@@ -56,7 +56,9 @@ func (w *webhookReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	var body struct {
 		Type api.NotificationType
 		Data struct {
-			Incident api.Incident
+			Incident      api.Incident
+			OpenIncidents map[string][]string `json:"open_incidents"`
+			OpenedBefore  time.Time           `json:"opened_before"`
 		}
 	}
 	if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
@@ -77,6 +79,7 @@ func (w *webhookReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 		w.pages = append(w.pages, history.Page{
 			Key: key, Type: body.Type, ReceivedAt: time.Since(w.start),
 			IncidentID: incident.ID, Cluster: incident.Cluster, Rule: incident.Rule, Resolution: incident.Resolution,
+			OpenedAt: incident.OpenedAt, OpenIncidents: body.Data.OpenIncidents, OpenedBefore: body.Data.OpenedBefore,
 		})
 	}
 }
