@@ -2,6 +2,7 @@ package cells_test
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,11 +15,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-// pagingFleet has a receiver that only the backups of backUpWithReceiver list, so each request is from a restored instance.
+// pagingFleet has a receiver that only the backups of backUpWithReceiver list, so each counted request is from a restored instance.
 type pagingFleet struct {
 	*localcell.Fleet
 	requestCount atomic.Int64
@@ -33,7 +35,13 @@ func startPagingFleet(t *testing.T, isSecure bool) *pagingFleet {
 }
 
 func (f *pagingFleet) backUpWithReceiver(t *testing.T, cell *localcell.Cell) (backupPath string) {
-	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { f.requestCount.Add(1) }))
+	otherCells := f.listOtherCells(cell)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var notification api.Notification
+		if err := json.NewDecoder(request.Body).Decode(&notification); err != nil || !slices.Contains(otherCells, notification.Data.Cell) {
+			f.requestCount.Add(1)
+		}
+	}))
 	t.Cleanup(receiver.Close)
 	f.document = fmt.Sprintf("receivers: [{name: pager, webhook: {url: '%s', signing_secret: key, mode: watchdog}}]", receiver.URL)
 	runCommand(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", f.document))
@@ -42,6 +50,19 @@ func (f *pagingFleet) backUpWithReceiver(t *testing.T, cell *localcell.Cell) (ba
 	runCommand(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", "receivers: []"))
 	f.requestCount.Store(0)
 	return backupPath
+}
+
+// listOtherCells names the cells that send their own watchdog at any time, because the configuration is fleet-wide.
+func (f *pagingFleet) listOtherCells(cell *localcell.Cell) (names []string) {
+	if f.Fleet == nil {
+		return nil
+	}
+	for index, other := range f.Cells {
+		if other != cell {
+			names = append(names, regions[index].Name)
+		}
+	}
+	return names
 }
 
 func (f *pagingFleet) waitForRequest(t *testing.T) {
