@@ -54,7 +54,11 @@ Charging memory only in groups that have a share in MiB would avoid the second f
 A pending resize has the same problem inside one `bind`: a status that omits a request means either a first request or an erased grant. `unreported` keeps the ledger's amounts. Sent on every commit, it
 also kept the spec's amount that a first snapshot had stated, and raised a false `node-overcommit`. So the commit that first follows an `ungranted` bind does not set it.
 
-A claim that is charged to a Volcano queue can be shared by several pods, so its holder has no single pod to end with, and is not kept.
+A claim that is charged to a Volcano queue can be shared by several pods, so its holder has no single pod to end with, and the ledger does not keep it.
+The agent retains the groups that each such pod has named instead, which survives a restart but not a removal in a lost window.
+
+To close the first of the two cases above, a share in MiB was also charged to the family `fraction`, less 100 MiB for KAI's rounding. That found the over-commit, and was not kept:
+a replacement machine with smaller cards repriced the share, which turned one uncertain finding into a second, certain one in three scripts and one test.
 
 ## What no input shows
 

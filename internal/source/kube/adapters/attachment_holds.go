@@ -62,6 +62,7 @@ func emitAttachmentHolds(c *Context, pod *corev1.Pod, purpose string, family act
 	}
 	// The addresses of a virtual machine belong to none of its pods, so the ledger cannot keep them with one.
 	if key := FormatKey(string(pod.UID), purpose); family == action.FamilyAddress && isVirtualMachinePod(pod) {
+		handOverHolds(c, pod, purpose, counters)
 		if purpose != guidPurpose && isNetworkStatusReported(pod) {
 			replaceValues(c, machineAddresses, key, counters)
 		} else {
@@ -84,4 +85,16 @@ func emitAttachmentHolds(c *Context, pod *corev1.Pod, purpose string, family act
 		holder.Record = hashRecord(sets.List(counters))
 	}
 	contributeHolds(c, holder)
+}
+
+// handOverHolds ends the holds that pod had before a virtual machine became its controller, unless its tenant has edited them.
+func handOverHolds(c *Context, pod *corev1.Pod, purpose string, counters sets.Set[string]) {
+	if counters.Len() == 0 {
+		return
+	}
+	holder := newPodHolder(pod, purpose)
+	if purpose == guidPurpose || !isNetworkStatusReported(pod) {
+		holder.Pod, holder.Record, holder.FormerRecord = string(pod.UID), "virtual machine", hashRecord(sets.List(counters))
+	}
+	c.Emit(holder)
 }

@@ -21,6 +21,12 @@ import (
 // maxOpenSenders bounds the open senders that a put_policy lists by name.
 const maxOpenSenders = 256
 
+const dnsPort = 53
+
+// nonDNSConnections has all egress but that which policies commonly allow to every namespace, in order to reach the cluster's DNS.
+var nonDNSConnections = reachability.MatchPorts("", dnsPort, dnsPort).
+	Or(reachability.MatchLabel(reachability.PeerPod, "k8s-app", action.OperatorIn, "kube-dns")).Not().GetRegion(reachability.Upper)
+
 type tenantNamespace struct {
 	name, tenant string
 	labels       map[string]string
@@ -30,6 +36,8 @@ type tenantNamespace struct {
 type sender struct {
 	tenantNamespace
 	isConfined, hasPods bool
+	// isNetworkUnknown is the result of the function of that name.
+	isNetworkUnknown bool
 }
 
 // grant is connections that the egress rules of a confined namespace allow. Their subject is the receiver.
@@ -45,6 +53,8 @@ type senderQuery struct {
 	ignoresEgress bool
 	// needsPods omits the open namespaces without a reachable pod.
 	needsPods bool
+	// needsNetwork counts the namespaces with sender.isNetworkUnknown as confined.
+	needsNetwork bool
 }
 
 // senderSummary answers a senderQuery. It changes less often than the namespaces do.
@@ -60,7 +70,8 @@ var (
 	// confinedNamespaces is.
 	labelledTenants = NewIndex[tenantNamespace]("labelled tenants")
 	senders         = NewIndex[sender]("senders")
-	// confinedNamespaces has each confined namespace under its name, and under the empty key.
+	// confinedNamespaces has each confined namespace under its name. The empty key has a value while one is confined or has an
+	// unknown network.
 	confinedNamespaces = NewIndex[struct{}]("confined namespaces")
 	// populatedNamespaces has each namespace with a reachable pod.
 	populatedNamespaces = NewIndex[struct{}]("populated namespaces")
@@ -86,7 +97,7 @@ func init() {
 func formatSelector(selector action.Selector) string { return fmt.Sprintf("%q", selector) }
 
 func querySenders(c *Context, query senderQuery) senderSummary {
-	key := fmt.Sprint(formatSelector(query.selector), query.ignoresEgress, query.needsPods)
+	key := fmt.Sprint(formatSelector(query.selector), query.ignoresEgress, query.needsPods, query.needsNetwork)
 	senderQueries.Publish(c, key, query)
 	summary, _ := senderSummaries.Get(c, key)
 	return summary
@@ -112,10 +123,10 @@ func answerSenderQuery(c *Context, query senderQuery) {
 			continue
 		}
 		for _, namespace := range senders.List(c, key) {
-			switch {
-			case namespace.isConfined && len(summary.confinedTenants) < 2 && isSelected(namespace.tenantNamespace):
+			switch isConfined := namespace.isConfined || namespace.isNetworkUnknown && query.needsNetwork; {
+			case isConfined && len(summary.confinedTenants) < 2 && isSelected(namespace.tenantNamespace):
 				addTenant(&summary.confinedTenants, namespace.tenant)
-			case !namespace.isConfined && (namespace.hasPods || !query.needsPods) && len(summary.open) <= maxOpenSenders && isSelected(namespace.tenantNamespace):
+			case !isConfined && (namespace.hasPods || !query.needsPods) && len(summary.open) <= maxOpenSenders && isSelected(namespace.tenantNamespace):
 				summary.open = append(summary.open, [2]string{namespace.name, namespace.tenant})
 			}
 		}
@@ -135,13 +146,16 @@ func evaluateEgress(c *Context, namespace tenantNamespace, policies []reachabili
 	}
 	isConfined := len(policies) > 0 && publishGrants(c, namespace, policies)
 	if isConfined {
-		confinedNamespaces.Publish(c, "", struct{}{})
 		confinedNamespaces.Publish(c, namespace.name, struct{}{})
+	}
+	hasUnknownNetwork := isNetworkUnknown(c, namespace.name)
+	if isConfined || hasUnknownNetwork {
+		confinedNamespaces.Publish(c, "", struct{}{})
 	}
 	if !confinedNamespaces.Has(c, "") {
 		return
 	}
-	published := sender{namespace, isConfined, !isConfined && populatedNamespaces.Has(c, namespace.name)}
+	published := sender{namespace, isConfined, !isConfined && populatedNamespaces.Has(c, namespace.name), hasUnknownNetwork}
 	for _, key := range keys {
 		senders.Publish(c, key, published)
 		for _, granted := range grants.List(c, key) {
@@ -168,19 +182,36 @@ func publishGrants(c *Context, namespace tenantNamespace, policies []reachabilit
 		return false
 	}
 	var keys []string
-	for _, selector := range allowed.ListSelectors(reachability.PeerNamespace) {
-		selectorKeys := listSelectorKeys(c.Options, selector)
-		if selectorKeys[0] != "" {
-			keys = append(keys, selectorKeys...)
-		} else if isUnconstrained(selector) || hasOtherTenant(querySenders(c, senderQuery{selector: selector, ignoresEgress: true}).tenants, namespace.tenant) {
+	var named reachability.Region
+	for index := range allowed {
+		part := allowed[index : index+1]
+		if partKeys, isOpen := listGrantKeys(c, namespace.tenant, part); !isOpen {
+			keys, named = append(keys, partKeys...), append(named, part...)
+		} else if rest, _ := part.Intersect(nonDNSConnections); len(rest) > 0 {
 			return false
 		}
 	}
-	granted := grant{namespace, allowed.Reverse()}
+	if len(named) < len(allowed) {
+		c.AddExampleGap("network-exposed and network-unprotected ignore egress rules for DNS, although they reach port 53 or pods with the label k8s-app=kube-dns in every namespace; senders", namespace.name)
+	}
+	granted := grant{namespace, named.Reverse()}
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		grants.Publish(c, key, granted)
 	}
 	return true
+}
+
+// listGrantKeys returns the keys of the receivers in allowed, or reports that it reaches other tenants without naming a label.
+func listGrantKeys(c *Context, tenant string, allowed reachability.Region) (keys []string, isOpen bool) {
+	for _, selector := range allowed.ListSelectors(reachability.PeerNamespace) {
+		selectorKeys := listSelectorKeys(c.Options, selector)
+		if selectorKeys[0] != "" {
+			keys = append(keys, selectorKeys...)
+		} else if isUnconstrained(selector) || hasOtherTenant(querySenders(c, senderQuery{selector: selector, ignoresEgress: true}).tenants, tenant) {
+			return nil, true
+		}
+	}
+	return keys, false
 }
 
 func isUnconstrained(selector action.Selector) bool {
@@ -199,7 +230,7 @@ func selectSenders(c *Context, namespace string, allowed reachability.Region, re
 		if slices.Contains(selector.MatchLabels, action.Label{Key: corev1.LabelMetadataName, Value: namespace}) {
 			continue
 		}
-		if open, hasConfined := listOpenSenders(c, namespace, selector); hasConfined {
+		if open, hasConfined := listOpenSenders(c, namespace, selector, receiver == nil); hasConfined {
 			names, hasConfinedSender = append(names, open...), true
 		} else {
 			selectors = append(selectors, selector)
@@ -211,6 +242,8 @@ func selectSenders(c *Context, namespace string, allowed reachability.Region, re
 	for _, granted := range inboundGrants.List(c, namespace) {
 		if receiver != nil {
 			granted.region = granted.region.Bind(reachability.SubjectPod, getPolicyLabels(c, receiver))
+		} else if isNetworkUnknown(c, granted.sender.name) {
+			continue
 		}
 		if common, _ := allowed.Bind(reachability.PeerNamespace, granted.sender.labels).Intersect(granted.region); len(common) > 0 {
 			names = append(names, granted.sender.name)
@@ -220,13 +253,14 @@ func selectSenders(c *Context, namespace string, allowed reachability.Region, re
 }
 
 // listOpenSenders returns the open namespaces that selector matches, of other tenants than that of namespace. It returns false if
-// selector can stand for them, because it matches no confined one.
-func listOpenSenders(c *Context, namespace string, selector action.Selector) (names []string, hasConfined bool) {
+// selector can stand for them, because it matches no confined one. needsNetwork is that of senderQuery.
+func listOpenSenders(c *Context, namespace string, selector action.Selector, needsNetwork bool) (names []string, hasConfined bool) {
 	if !confinedNamespaces.Has(c, "") {
 		return nil, false
 	}
 	// Where tenants are isolated at the sender, a new namespace is open until it gets its policy, which precedes its pods.
-	owner, summary := getOwner(c, namespace), querySenders(c, senderQuery{selector: selector, needsPods: confinedNamespaces.Has(c, namespace)})
+	query := senderQuery{selector: selector, needsPods: confinedNamespaces.Has(c, namespace), needsNetwork: needsNetwork}
+	owner, summary := getOwner(c, namespace), querySenders(c, query)
 	if owner == "" || !hasOtherTenant(summary.confinedTenants, owner) {
 		return nil, false
 	}

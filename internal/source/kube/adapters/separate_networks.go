@@ -42,6 +42,8 @@ var (
 	// defaultVPCs has each Vpc that is the cluster's own, and peerVPCs maps one to those that it peers with.
 	defaultVPCs = NewIndex[struct{}]("default VPCs")
 	peerVPCs    = NewIndex[string]("peer VPCs")
+	// vpcTypes has the key "default" while the cluster's own Vpc exists, and "custom" while another does.
+	vpcTypes = NewIndex[struct{}]("VPC types")
 
 	// primaryNetworkNamespaces has each namespace with a primary UserDefinedNetwork, or with a pod on a primary network.
 	primaryNetworkNamespaces = NewIndex[struct{}]("namespaces with a primary network")
@@ -214,6 +216,11 @@ func publishVPC(c *Context, vpc *kubeOVNVPC) {
 	for _, namespace := range vpc.Spec.Namespaces {
 		listingVPCs.Publish(c, namespace, resolveVPC(c, vpc.Name))
 	}
+	if vpc.Status.IsDefault || vpc.Name == defaultVPC {
+		vpcTypes.Publish(c, "default", struct{}{})
+	} else {
+		vpcTypes.Publish(c, "custom", struct{}{})
+	}
 	if vpc.Status.IsDefault {
 		defaultVPCs.Publish(c, vpc.Name, struct{}{})
 	}
@@ -244,6 +251,11 @@ func listNetworkBoundaries(c *Context, namespace *corev1.Namespace) (objects []*
 		objects = append(objects, object)
 	}
 	vpcs, _ := distinctVPCs.Get(c, namespace.Name)
+	if isNetworkUnknown(c, namespace.Name) {
+		addBoundary(vpcKind, reachability.Everything, matchNamespaces(namespace.Name))
+		// sender.isNetworkUnknown stands for the egress, which must not protect the pods of other namespaces.
+		objects[0].policies = listPolicies(reachability.Ingress, objects[0])
+	}
 	for index, vpc := range vpcs {
 		// A pod that does not exist yet is in one of these too. The first is the default one, if the namespace uses that.
 		subject := reachability.MatchLabel(reachability.SubjectPod, vpcLabel, action.OperatorIn, vpc)
@@ -258,6 +270,12 @@ func listNetworkBoundaries(c *Context, namespace *corev1.Namespace) (objects []*
 		addBoundary(ovnClusterNetworkKind, reachability.Everything, members)
 	}
 	return objects
+}
+
+// isNetworkUnknown reports whether only the next pod of namespace will show which VPC it is in. Until then it exposes nobody.
+func isNetworkUnknown(c *Context, namespace string) bool {
+	return isAnyDefined(c, vpcKind) && (vpcTypes.Has(c, "custom") || !vpcTypes.Has(c, "default")) &&
+		!distinctVPCs.Has(c, namespace) && !populatedNamespaces.Has(c, namespace)
 }
 
 // matchVPCMembers matches the namespaces in vpc, and in each VPC that has a peering with it in both directions.

@@ -8,6 +8,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	resourcev1 "k8s.io/api/resource/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
+	"k8s.io/apimachinery/pkg/util/sets"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -29,6 +30,8 @@ var (
 	volcanoDeviceQueues = NewIndex[struct{}]("Volcano queues with device limits")
 	// volcanoClaims maps "namespace/name" to a ResourceClaim, while there is such a queue.
 	volcanoClaims = NewIndex[volcanoClaim]("Volcano claims")
+	// volcanoClaimGroups maps the UID of a bound pod with claims to the PodGroups that it has named.
+	volcanoClaimGroups = newRetainedTextIndex("Volcano groups of pods with claims")
 )
 
 type volcanoClaim struct {
@@ -100,11 +103,21 @@ func publishVolcanoClaim(c *Context, claim *resourcev1.ResourceClaim) {
 	volcanoClaims.Publish(c, FormatKey(claim.Namespace, claim.Name), published)
 }
 
-// chargeVolcanoClaims charges the claims of pod to queue. The pods that share a claim emit the same holder.
-func chargeVolcanoClaims(c *Context, pod *corev1.Pod, queue string) {
+// chargeVolcanoClaims charges the claims of pod to the queue of groupName, and of each group that its tenant has since removed
+// from the annotation.
+func chargeVolcanoClaims(c *Context, pod *corev1.Pod, groupName string) {
 	if len(pod.Spec.ResourceClaims) == 0 || !volcanoDeviceQueues.Has(c, "") {
 		return
 	}
+	for _, name := range sets.List(keepValues(c, volcanoClaimGroups, string(pod.UID), sets.New(groupName).Delete(""))) {
+		if queue, found := volcanoGroupQueues.Get(c, FormatKey(pod.Namespace, name)); found {
+			chargeClaimsToQueue(c, pod, queue)
+		}
+	}
+}
+
+// chargeClaimsToQueue emits one holder for each claim of pod. The pods that share a claim emit the same holder.
+func chargeClaimsToQueue(c *Context, pod *corev1.Pod, queue string) {
 	names, _ := listSpecifiedClaims(c, pod)
 	for _, name := range names {
 		claim, _ := volcanoClaims.Get(c, FormatKey(pod.Namespace, name))

@@ -79,6 +79,7 @@ func handleVolcanoQueuedPod(c *Context, pod *corev1.Pod) {
 		releaseQueue(c, pod, "volcano/queue", groupName)
 		return
 	}
+	chargeVolcanoClaims(c, pod, groupName)
 	if groupName == "" {
 		return
 	}
@@ -92,7 +93,6 @@ func handleVolcanoQueuedPod(c *Context, pod *corev1.Pod) {
 	emitSchedulerCharges(c, pod, "volcano/queue", []action.Charge{
 		{Family: action.FamilyQueue, Counter: formatVolcanoQueue(queue), Amounts: convertResources(requests)},
 	}, podRecord{request: hashRecord(groupName)})
-	chargeVolcanoClaims(c, pod, queue)
 }
 
 // releaseQueue frees the queue of a pod that keeps its node. groupName is empty if its tenant has removed the annotation.
