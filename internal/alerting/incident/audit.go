@@ -84,6 +84,7 @@ func (s *State) applyAuditUpdate(update *AuditUpdate) error {
 	if tracked == nil || !tracked.HasReported || tracked.Ownership.IsFenced {
 		return fmt.Errorf("%w: cluster %s is moving, or is not attached to this cell", ErrConflict, update.Cluster)
 	}
+	s.prepareChange(update.Cluster)
 	audit := *cmp.Or(tracked.Audit, &Audit{})
 	audit.recordReception(update.ReceivedAt, update.ReceivedAt, cmp.Or(update.RetryPeriod, auditTimeout))
 	if receiver := update.Receiver; receiver != nil {
@@ -209,7 +210,7 @@ func (c *Cluster) attributeDeletion(deletion AlertedDeletion) {
 		return record.FirstAlertID != deletion.AlertID && record.LastAlertID != deletion.AlertID
 	})
 	for _, key := range deletion.Conditions {
-		records = append(records, c.byCondition[key]...)
+		records = slices.AppendSeq(records, c.byCondition.find(hashCondition(key)))
 	}
 	for _, record := range records {
 		record.Deletions = appendDeletion(record.Deletions, deletion.AuditedDeletion, maxRecordDeletions)

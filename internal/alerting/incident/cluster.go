@@ -2,6 +2,7 @@ package incident
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -61,40 +62,29 @@ type Cluster struct {
 	// replayedWindows is that of the result that is being applied.
 	replayedWindows []api.VersionRange
 	// The indexes cover Open and Delayed. Their order depends on when they were built, so no decision may depend on it.
-	byCondition recordIndex[api.ConditionKey]
-	byScope     recordIndex[scope]
+	byCondition, byScope recordIndex
+	// byOrigin has Open, in the same order.
+	byOrigin map[origin][]*Record
 	// activeKeys has some of the keys whose members are all active. Thousands of records can follow the key of a rule's
 	// group, and each alert of a storm names it again.
-	activeKeys map[api.ConditionKey]bool
+	activeKeys map[digest]bool
+	// isChanged is set by each step of a result that can affect the cluster's summary in the schedule.
+	isChanged bool
+	// snapshot is set while a frozen state refers to this cluster instead of a copy.
+	snapshot *frozenCluster
 }
 
-// recordIndex lists, for each key, the records that have a member with it.
-type recordIndex[K comparable] map[K][]*Record
-
-func (i *recordIndex[K]) add(key K, record *Record) {
-	if *i == nil {
-		*i = recordIndex[K]{}
-	}
-	if !slices.Contains((*i)[key], record) {
-		(*i)[key] = append((*i)[key], record)
-	}
+// origin is what the incidents of a storm have in common.
+type origin struct {
+	rule  api.Rule
+	actor string
 }
 
-func (i *recordIndex[K]) remove(key K, record *Record) {
-	if remaining := removeRecord((*i)[key], record); len(remaining) > 0 {
-		(*i)[key] = remaining
-	} else {
-		delete(*i, key)
-	}
-}
-
-func removeRecord(records []*Record, removed *Record) []*Record {
-	return slices.DeleteFunc(records, func(record *Record) bool { return record == removed })
-}
+func (r *Record) getOrigin() origin { return origin{r.Rule, r.Actor} }
 
 // SetCoverage replaces UncoveredRules.
 func (c *Cluster) SetCoverage(gaps []action.CoverageGap) {
-	c.UncoveredRules = nil
+	c.UncoveredRules, c.isChanged = nil, true
 	for _, gap := range gaps {
 		for _, rule := range gap.Rules {
 			c.UncoveredRules = append(c.UncoveredRules, api.Rule(rule))
@@ -102,29 +92,62 @@ func (c *Cluster) SetCoverage(gaps []action.CoverageGap) {
 	}
 }
 
-func (c *Cluster) buildIndexes() {
-	for _, record := range slices.Concat(c.Open, c.Delayed) {
-		c.indexMembers(record, record.Members)
+// buildIndexes follows the decoding of c.
+func (c *Cluster) buildIndexes(names nameTable) {
+	open := c.Open
+	c.Open = nil
+	for _, record := range open {
+		c.addOpen(record, names)
+	}
+	for _, delayed := range c.Delayed {
+		c.holdRecord(delayed, names)
 	}
 }
 
-func (c *Cluster) indexMembers(record *Record, members []Member) {
-	for index := range members {
-		c.byScope.add(members[index].getScope(), record)
-		if key := members[index].Condition; key != "" {
+// holdRecord packs and indexes a record that enters Open or Delayed.
+func (c *Cluster) holdRecord(record *Record, names nameTable) {
+	record.packMembers(names)
+	c.indexMembers(record, record.members.slots)
+}
+
+func (c *Cluster) addOpen(opened *Record, names nameTable) {
+	c.holdRecord(opened, names)
+	if c.byOrigin == nil {
+		c.byOrigin = map[origin][]*Record{}
+	}
+	c.Open = append(c.Open, opened)
+	c.byOrigin[opened.getOrigin()] = append(c.byOrigin[opened.getOrigin()], opened)
+}
+
+func (c *Cluster) removeOpen(open *Record) {
+	c.unindexMembers(open)
+	c.Open = removeRecord(c.Open, open)
+	if remaining := removeRecord(c.byOrigin[open.getOrigin()], open); len(remaining) > 0 {
+		c.byOrigin[open.getOrigin()] = remaining
+	} else {
+		delete(c.byOrigin, open.getOrigin())
+	}
+}
+
+func (c *Cluster) indexMembers(record *Record, slots []memberSlot) {
+	c.isChanged = true
+	for index := range slots {
+		c.byScope.add(slots[index].scope, record)
+		if key := slots[index].condition; key != (digest{}) {
 			c.byCondition.add(key, record)
 		}
 	}
 }
 
 func (c *Cluster) unindexMembers(record *Record) {
-	for index := range record.Members {
-		c.byScope.remove(record.Members[index].getScope(), record)
-		c.byCondition.remove(record.Members[index].Condition, record)
+	c.isChanged = true
+	for index := range record.members.slots {
+		c.byScope.remove(record.members.slots[index].scope, record)
+		c.byCondition.remove(record.members.slots[index].condition, record)
 	}
 }
 
-// removeDelayed removes and returns the delayed records for which isSelected is true.
+// removeDelayed removes and returns the delayed records for which isSelected is true. Their members stay packed.
 func (c *Cluster) removeDelayed(isSelected func(*Record) bool) (removed []*Record) {
 	c.Delayed = slices.DeleteFunc(c.Delayed, func(delayed *Record) bool {
 		if !isSelected(delayed) {
@@ -138,25 +161,28 @@ func (c *Cluster) removeDelayed(isSelected func(*Record) bool) (removed []*Recor
 }
 
 // setCondition records that the condition key began or ended, in every record that follows it.
-func (c *Cluster) setCondition(key api.ConditionKey, isActive bool, at instant) {
-	records := c.byCondition[key]
+func (c *Cluster) setCondition(condition api.ConditionKey, isActive bool, at instant) {
+	key := hashCondition(condition)
 	if isActive && c.activeKeys[key] {
 		return
 	}
-	for _, record := range records {
+	var restored []*Record
+	recordCount := 0
+	for record := range c.byCondition.find(key) {
+		recordCount++
+		c.isChanged = true
 		record.setCondition(key, isActive, at)
-	}
-	if !isActive {
-		for _, record := range slices.Clone(records) {
-			if !record.RestoredAt.IsZero() {
-				c.forgetEndedConditions(record)
-			}
+		if !isActive && !record.RestoredAt.IsZero() {
+			restored = append(restored, record)
 		}
 	}
+	for _, record := range restored {
+		c.forgetEndedConditions(record)
+	}
 	delete(c.activeKeys, key)
-	if isActive && len(records) > 1 {
+	if isActive && recordCount > 1 {
 		if c.activeKeys == nil {
-			c.activeKeys = map[api.ConditionKey]bool{}
+			c.activeKeys = map[digest]bool{}
 		}
 		c.activeKeys[key] = true
 	}
@@ -166,26 +192,28 @@ func (c *Cluster) setCondition(key api.ConditionKey, isActive bool, at instant) 
 // between, and opened another incident, which only the same alert can open again.
 func (c *Cluster) forgetEndedConditions(restored *Record) {
 	c.unindexMembers(restored)
-	for index := range restored.Members {
-		if !restored.Members[index].Active {
-			restored.Members[index].Condition = ""
+	for index := range restored.members.slots {
+		if slot := &restored.members.slots[index]; !slot.isActive {
+			slot.condition = digest{}
 		}
 	}
-	restored.setMembers(restored.Members)
-	c.indexMembers(restored, restored.Members)
+	restored.members.index = nil
+	c.indexMembers(restored, restored.members.slots)
 }
 
-// mergeRecord adds the subjects, tenants and alerts of added to target, which is indexed.
-func (c *Cluster) mergeRecord(target, added *Record) {
-	if len(target.Members) >= maxMembers && slices.ContainsFunc(target.Members, func(member Member) bool { return !member.Active }) {
-		c.removeMembers(target, func(member Member) bool { return !member.Active })
+// mergeRecord adds the subjects, tenants and alerts of added, which no cluster holds, to target, which c holds.
+func (c *Cluster) mergeRecord(target, added *Record, names nameTable) {
+	c.isChanged = true
+	hasEnded := func(slot *memberSlot) bool { return !slot.isActive }
+	if len(target.members.slots) >= maxMembers && target.members.countSlots(hasEnded) > 0 {
+		c.removeMembers(target, hasEnded)
 	}
-	for index, member := range added.Members {
-		if target.addMember(member) {
-			c.indexMembers(target, added.Members[index:index+1])
+	for index := range added.Members {
+		if target.addMember(&added.Members[index]) {
+			c.indexMembers(target, target.members.slots[len(target.members.slots)-1:])
 		}
 	}
-	target.AddTenants(added.Tenants)
+	target.addTenants(added.Tenants, names)
 	target.addNodes(added.Nodes...)
 	for _, deletion := range added.Deletions {
 		target.Deletions = appendDeletion(target.Deletions, deletion, maxRecordDeletions)
@@ -193,7 +221,7 @@ func (c *Cluster) mergeRecord(target, added *Record) {
 	// The subjects of one alert can arrive as several records.
 	if added.AlertCount > 0 && added.LastAlertID != target.LastAlertID {
 		target.AlertCount += added.AlertCount
-		target.LastAlertID = added.LastAlertID
+		target.LastAlertID = strings.Clone(added.LastAlertID)
 	}
 	if added.UpdatedAt.After(target.UpdatedAt) {
 		target.UpdatedAt = added.UpdatedAt
@@ -203,22 +231,19 @@ func (c *Cluster) mergeRecord(target, added *Record) {
 // forgetExpiredMembers removes the members that ended before expiry, and so cover no breach any more. Otherwise a storm
 // that never ends would grow to maxMembers. It waits until they are a quarter, which amortizes indexing the others again.
 func (c *Cluster) forgetExpiredMembers(open *Record, expiry time.Time) {
-	isExpired := func(member Member) bool { return !member.Active && member.EndedAt.Before(expiry) }
-	expiredCount := 0
-	for _, member := range open.Members {
-		if isExpired(member) {
-			expiredCount++
-		}
+	expirySeconds := expiry.Unix()
+	isExpired := func(slot *memberSlot) bool {
+		return !slot.isActive && slot.endedSeconds <= expirySeconds && slot.getEndedAt().Before(expiry)
 	}
-	if expiredCount >= len(open.Members)/4 && expiredCount < len(open.Members) {
+	if count, expiredCount := len(open.members.slots), open.members.countSlots(isExpired); expiredCount >= count/4 && expiredCount < count {
 		c.removeMembers(open, isExpired)
 	}
 }
 
-func (c *Cluster) removeMembers(record *Record, isRemoved func(Member) bool) {
+func (c *Cluster) removeMembers(record *Record, isRemoved func(*memberSlot) bool) {
 	c.unindexMembers(record)
-	record.setMembers(slices.Clone(slices.DeleteFunc(record.Members, isRemoved))) // The copy frees the former array.
-	c.indexMembers(record, record.Members)
+	record.members.removeSlots(isRemoved)
+	c.indexMembers(record, record.members.slots)
 }
 
 // findOpen returns the oldest open record for which isSelected is true, or nil.
@@ -233,8 +258,16 @@ func (c *Cluster) clone() *Cluster {
 	cloned := *c
 	cloned.Open = cloneRecords(c.Open)
 	cloned.Delayed = cloneRecords(c.Delayed)
-	cloned.byCondition = nil
-	cloned.byScope = nil
-	cloned.activeKeys = nil
+	cloned.byCondition, cloned.byScope = recordIndex{}, recordIndex{}
+	cloned.byOrigin, cloned.activeKeys, cloned.snapshot = nil, nil, nil
 	return &cloned
+}
+
+// newDocument returns a copy of c in the form that is encoded.
+func (c *Cluster) newDocument() *Cluster {
+	document := c.clone()
+	for _, record := range slices.Concat(document.Open, document.Delayed) {
+		record.unpackMembers()
+	}
+	return document
 }

@@ -47,7 +47,11 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {
 	if err := json.Unmarshal(payload, &committed); err != nil {
 		return fmt.Errorf("decode the incident command: %w", err)
 	}
-	t.updateState(func(s *State) {
+	update := t.updateClusters
+	if committed.DataLoss != nil || committed.Operation != nil || committed.Lost != nil {
+		update = t.updateState
+	}
+	update(func(s *State) {
 		// A command can commit long after it was made. A result cannot, so only that and Review.Rewound set the time back.
 		if at.After(s.Time) {
 			s.Time = at.UTC()

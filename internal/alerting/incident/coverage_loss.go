@@ -21,7 +21,7 @@ func (s *State) reportUncoveredWindows(tracked *Cluster, epoch *cluster.EpochOut
 		return
 	}
 	if len(epoch.Evaluated) > 0 && tracked.AttachedEpoch != epoch.Cluster {
-		tracked.UncoveredVersion, tracked.IsCoverageLost = 0, false
+		tracked.UncoveredVersion, tracked.IsCoverageLost, tracked.isChanged = 0, false, true
 		tracked.setCondition(uncoveredCondition, false, instant{Cell: s.Time})
 	}
 	if len(epoch.UncoveredWindows) == 0 {
@@ -34,7 +34,7 @@ func (s *State) reportUncoveredWindows(tracked *Cluster, epoch *cluster.EpochOut
 		tracked.UncoveredVersion = newest.From
 		s.reportCoverageLoss(epoch.Cluster, newest.From)
 	}
-	tracked.IsCoverageLost = newest.To == math.MaxInt64
+	tracked.IsCoverageLost, tracked.isChanged = newest.To == math.MaxInt64, true
 	tracked.setCondition(uncoveredCondition, tracked.IsCoverageLost, instant{Cell: s.Time})
 }
 
@@ -67,7 +67,7 @@ func (s *State) hasNewGapRule(tracked *Cluster, epoch *cluster.EpochOutcome) boo
 
 // reportFurtherLoss pages for a loss that has widened after an operator closed its incident. One window covers all rules.
 func (s *State) reportFurtherLoss(tracked *Cluster, epoch *cluster.EpochOutcome, version int64) {
-	if tracked.IsCoverageLost && tracked.AttachedEpoch == epoch.Cluster && !epoch.State.Retired && len(tracked.byCondition[uncoveredCondition]) == 0 {
+	if tracked.IsCoverageLost && tracked.AttachedEpoch == epoch.Cluster && !epoch.State.Retired && tracked.byCondition.first[hashCondition(uncoveredCondition)] == nil {
 		s.reportCoverageLoss(epoch.Cluster, version)
 	}
 }

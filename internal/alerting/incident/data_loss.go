@@ -75,5 +75,5 @@ func (s *State) markRestored(tracked *Cluster, open *Record) {
 }
 
 func isAnnouncementDue(open *Record, checkedAt time.Time) bool {
-	return !open.RestoredAt.IsZero() && checkedAt.Sub(open.RestoredAt) >= restoreGracePeriod && open.isActive()
+	return !open.RestoredAt.IsZero() && checkedAt.Sub(open.RestoredAt) >= restoreGracePeriod && open.members.isActive()
 }

@@ -44,35 +44,35 @@ var causeHeadlines = map[ledger.Cause]string{
 // describe returns the incident as it stands.
 func (r *Record) describe() api.Incident {
 	described := r.Incident
-	if len(r.Members) == 0 {
+	if len(r.members.slots) == 0 {
 		return described
 	}
-	ranked := r.rankMembers()
-	for _, member := range ranked {
-		if member.Active {
-			described.ActiveCount++
-		}
-		if len(described.Subjects) < maxListedSubjects {
-			described.Subjects = append(described.Subjects, member.IncidentSubject)
-		}
+	ranked := r.members.rankMembers()
+	var listed []Member
+	for _, index := range ranked[:min(len(ranked), maxListedSubjects)] {
+		listed = append(listed, r.members.getMember(index))
+		described.Subjects = append(described.Subjects, listed[len(listed)-1].IncidentSubject)
 	}
-	active := ranked[:cmp.Or(described.ActiveCount, len(ranked))]
-	described.Summary = r.formatSummary(active[0].Summary)
-	described.Description = strings.Join(r.listDescriptionLines(active), "\n")
+	described.ActiveCount += r.members.countSlots(func(slot *memberSlot) bool { return slot.isActive })
+	described.Summary = r.formatSummary(listed[0].Summary)
+	described.Description = strings.Join(r.listDescriptionLines(listed, cmp.Or(described.ActiveCount, len(ranked))), "\n")
 	return described
 }
 
-// rankMembers returns the active members, and then the others from the one that ended last.
-func (r *Record) rankMembers() []*Member {
-	var active, ended []*Member
-	for index := range r.Members {
-		if member := &r.Members[index]; member.Active {
-			active = append(active, member)
+// rankMembers returns the indexes of the active members, and then those of the others from the one that ended last.
+func (l *memberList) rankMembers() []int {
+	var active, ended []int
+	for index := range l.slots {
+		if l.slots[index].isActive {
+			active = append(active, index)
 		} else {
-			ended = append(ended, member)
+			ended = append(ended, index)
 		}
 	}
-	slices.SortStableFunc(ended, func(a, b *Member) int { return b.EndedAt.Compare(a.EndedAt) })
+	slices.SortFunc(ended, func(a, b int) int {
+		first, second := &l.slots[a], &l.slots[b]
+		return cmp.Or(cmp.Compare(second.endedSeconds, first.endedSeconds), cmp.Compare(second.endedNanoseconds, first.endedNanoseconds), a-b)
+	})
 	return append(active, ended...)
 }
 
@@ -86,16 +86,17 @@ func (r *Record) formatSummary(firstSummary string) string {
 	return firstSummary
 }
 
-func (r *Record) listDescriptionLines(active []*Member) []string {
+// listDescriptionLines describes the first activeCount ranked members, of which active has the first ones.
+func (r *Record) listDescriptionLines(active []Member, activeCount int) []string {
 	lines := slices.Clone(active[0].Details)
 	for _, deletion := range r.Deletions {
 		lines = append(lines, fmt.Sprintf("%s is a deletion by %s.", deletion.AlertID, display.Escape(deletion.User)))
 	}
-	for _, member := range active[1:min(len(active), maxDescribedSubjects)] {
+	for _, member := range active[1:min(activeCount, maxDescribedSubjects)] {
 		lines = append(lines, "Also: "+member.Summary+".")
 	}
-	if len(active) > maxDescribedSubjects {
-		lines = append(lines, fmt.Sprintf("Further subjects: at least %d. Run plimsoll findings.", len(active)-maxDescribedSubjects))
+	if activeCount > maxDescribedSubjects {
+		lines = append(lines, fmt.Sprintf("Further subjects: at least %d. Run plimsoll findings.", activeCount-maxDescribedSubjects))
 	}
 	if len(r.Tenants) > 0 {
 		lines = append(lines, "Affected tenants: "+display.Escape(display.JoinFirst(r.Tenants, maxDescribedTenants))+".")

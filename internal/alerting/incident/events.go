@@ -70,15 +70,15 @@ func (r *Record) newEvent(position uint64, destination string, labels map[string
 	return event
 }
 
-// passesFilter reports whether the record passes under its own rule, or under that of one of members.
-func (r *Record) passesFilter(filter *config.Filter, members []Member) bool {
+// passesFilter reports whether the record passes under its own rule, or under that of a member of subjects.
+func (r *Record) passesFilter(filter *config.Filter, subjects *Record) bool {
 	matchesRule := func(rule api.Rule) bool { return filter.Matches(r.Cluster, rule, r.Severity) }
-	return matchesRule(r.Rule) || slices.ContainsFunc(members, func(member Member) bool { return matchesRule(member.Rule) })
+	return matchesRule(r.Rule) || subjects.hasMemberRule(matchesRule)
 }
 
 // applyFilter decides whether the endpoint of cursor is to get an open incident that it lacks.
 func (r *Record) applyFilter(cursor *Cursor) {
-	isMatch := r.passesFilter(&cursor.Filter, r.Members)
+	isMatch := r.passesFilter(&cursor.Filter, r)
 	if known := r.getDelivery(cursor.Destination, cursor.Labels); !known.HasOpening && known.IsFiltered == isMatch {
 		known.IsFiltered = !isMatch
 		r.setDelivery(cursor.Destination, known)

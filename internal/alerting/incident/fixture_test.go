@@ -3,6 +3,7 @@ package incident_test
 import (
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,6 +60,7 @@ func (c *cell) setReceivers(receivers ...config.Receiver) {
 func (c *cell) Propose(_ context.Context, _ string, payload []byte) error {
 	err := c.tracker.ApplyCommand(payload, c.now)
 	_ = c.tracker.ApplyCommand(payload, c.now)
+	c.tracker.RequireExactSchedule(c.t)
 	return err
 }
 
@@ -67,6 +69,7 @@ func (c *cell) applyEpoch(epoch cluster.EpochOutcome) {
 	outcome := cluster.Outcome{Epochs: []cluster.EpochOutcome{epoch}, State: cluster.State{Ownership: c.ownership}}
 	name, _ := action.SplitEpoch(c.epoch)
 	c.tracker.ApplyResult(&cluster.Result{Name: name, Outcome: outcome}, c.now)
+	c.tracker.RequireExactSchedule(c.t)
 }
 
 // applyAction applies the result of the next version.
@@ -127,6 +130,9 @@ func (c *cell) clear(rule api.Rule, names ...string) {
 
 func (c *cell) applyReview(review incident.Review) {
 	review.CheckedAt = c.now
+	dueNames, scheduled := c.tracker.ListDueClusters(c.now), review
+	scheduled.Current = slices.DeleteFunc(slices.Clone(review.Current), func(name string) bool { return !slices.Contains(dueNames, name) })
+	require.Equal(c.t, c.tracker.NewReviewCommand(review), c.tracker.NewReviewCommand(scheduled), "a cluster is due before its deadline")
 	if payload := c.tracker.NewReviewCommand(review); payload != nil {
 		require.NoError(c.t, c.Propose(c.t.Context(), "", payload))
 	}

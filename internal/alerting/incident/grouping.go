@@ -40,6 +40,14 @@ type breach struct {
 	start   instant
 	// sibling is an incident of another rule, which the same action has for the same breach, or nil.
 	sibling *Record
+	// scope is the digest of the scope of its first member.
+	scope digest
+}
+
+// newRecordBreach returns the breach of a record that no cluster holds, whose tenants are all victims.
+func newRecordBreach(record *Record) breach {
+	firstScope := record.Members[0].getScope()
+	return breach{Record: record, victims: record.Tenants, scope: firstScope.hash()}
 }
 
 // canStorm reports whether every action can cause another such record.
@@ -49,6 +57,10 @@ func (r *Record) canStorm() bool {
 
 // addBreaches adds the breaches of one report. Those that can join another rule's incident come last.
 func (s *State) addBreaches(tracked *Cluster, breaches []breach) {
+	if len(breaches) == 1 {
+		s.addBreach(tracked, breaches[0])
+		return
+	}
 	type nodeRule struct {
 		node string
 		rule api.Rule
@@ -61,8 +73,11 @@ func (s *State) addBreaches(tracked *Cluster, breaches []breach) {
 	for _, added := range breaches {
 		if rule := rules.Find(added.Rule); rule != nil && rule.JoinsRule != "" && hasRule(rule.JoinsRule) {
 			joining = append(joining, added)
-		} else if open := s.addBreach(tracked, added); open != nil && added.Members[0].Node != "" {
-			incidents[nodeRule{added.Members[0].Node, added.Rule}] = open
+			continue
+		}
+		node := added.Members[0].Node
+		if open := s.addBreach(tracked, added); open != nil && node != "" {
+			incidents[nodeRule{node, added.Rule}] = open
 		}
 	}
 	for _, added := range joining {
@@ -89,12 +104,12 @@ func (r *Record) isAsSevereAs(other *Record) bool {
 // addBreach pages for added now, or starts its timer, unless an incident covers it. It returns the incident, if it is open.
 func (s *State) addBreach(tracked *Cluster, added breach) *Record {
 	hasEvent := slices.ContainsFunc(added.Members, func(member Member) bool { return !member.Active })
-	isInStorm := tracked.findOpen(func(open *Record) bool { return open.Storm && open.Rule == added.Rule && open.Actor == added.Actor }) != nil
+	isStorm := func(open *Record) bool { return open.Storm }
 	switch {
 	case added.delay == 0 || hasEvent || s.findCoveringIncident(tracked, added) != nil:
-	case isInStorm && len(tracked.Delayed) >= maxDelayedRecords:
+	case len(tracked.Delayed) >= maxDelayedRecords && slices.ContainsFunc(tracked.byOrigin[added.getOrigin()], isStorm):
 		added.Storm = true
-	case tracked.delayBreach(added):
+	case tracked.delayBreach(added, s.names):
 		return nil
 	default:
 		added.Storm = added.canStorm()
@@ -103,8 +118,8 @@ func (s *State) addBreach(tracked *Cluster, added breach) *Record {
 }
 
 // delayBreach starts or resumes the timer of the breach's scope. It returns false if no timer is free.
-func (c *Cluster) delayBreach(added breach) bool {
-	for _, delayed := range c.byScope[added.Members[0].getScope()] {
+func (c *Cluster) delayBreach(added breach, names nameTable) bool {
+	for delayed := range c.byScope.find(added.scope) {
 		// A scope has at most one delayed record of each cause.
 		if delayed.Timer == nil || delayed.Cause != added.Cause {
 			continue
@@ -112,13 +127,12 @@ func (c *Cluster) delayBreach(added breach) bool {
 		// Another subject of the earlier alert may have opened an incident under its ID since.
 		if !delayed.Timer.isRunning() {
 			delayed.ID = added.ID
-			delayed.Cluster = added.Cluster
-			delayed.Actor = added.Actor
+			delayed.Cluster, delayed.Actor = names.internName(added.Cluster), names.internName(added.Actor)
 		}
 		if !delayed.Timer.isRunning() || !delayed.isAsSevereAs(added.Record) {
 			delayed.Severity, delayed.Timer.Delay = added.Severity, added.delay
 		}
-		c.mergeRecord(delayed, added.Record)
+		c.mergeRecord(delayed, added.Record, names)
 		delayed.Timer.setRunning(true, added.start)
 		return true
 	}
@@ -130,7 +144,7 @@ func (c *Cluster) delayBreach(added breach) bool {
 	}
 	added.Timer = &Timer{Delay: added.delay, Start: added.start}
 	c.Delayed = append(c.Delayed, added.Record)
-	c.indexMembers(added.Record, added.Members)
+	c.holdRecord(added.Record, names)
 	return true
 }
 
@@ -150,13 +164,14 @@ func (s *State) pageBreach(tracked *Cluster, added breach) *Record {
 
 // joinIncident adds to an open incident, which is announced if its receivers may not know that it is open.
 func (s *State) joinIncident(tracked *Cluster, open, added *Record) {
-	countBefore := len(open.Members)
-	tracked.mergeRecord(open, added)
-	if len(open.Members)/expiryInterval > countBefore/expiryInterval {
+	countBefore := len(open.members.slots)
+	tracked.mergeRecord(open, added, s.names)
+	if len(open.members.slots)/expiryInterval > countBefore/expiryInterval {
 		tracked.forgetExpiredMembers(open, s.Time.Add(-s.Settings.Incidents.GetResolveAfter()))
 	}
 	for _, cursor := range s.Cursors {
-		if !cursor.CountsAlerts && open.Deliveries[cursor.Destination].IsFiltered && open.passesFilter(&cursor.Filter, added.Members) {
+		if !cursor.CountsAlerts && open.Deliveries[cursor.Destination].IsFiltered && open.passesFilter(&cursor.Filter, added) {
+			s.prepareAllChanges()
 			s.setFilter(cursor, cursor.Filter)
 		}
 	}
@@ -173,7 +188,7 @@ func (s *State) findCoveringIncident(tracked *Cluster, added breach) *Record {
 			return open.Cause == added.Cause && added.UpdatedAt.Sub(open.UpdatedAt) < adoptionWindow
 		})
 	}
-	for _, open := range tracked.byScope[added.Members[0].getScope()] {
+	for open := range tracked.byScope.find(added.scope) {
 		if s.coversBreach(open, added) && (covering == nil || compareAge(open, covering) > 0) {
 			covering = open
 		}
@@ -192,16 +207,12 @@ func compareAge(a, b *Record) int {
 // coversBreach reports whether open has paged for the scope and the victims of added. A summary covers no alert,
 // because that is a new act, and a subject that cleared long ago is not covered by the others that still stand.
 func (s *State) coversBreach(open *Record, added breach) bool {
-	addedScope := added.Members[0].getScope()
-	if open.Timer != nil || open.Cause != "" && added.Cause == "" || addedScope.subject == (api.Subject{}) || !open.isAsSevereAs(added.Record) {
+	if open.Timer != nil || open.Cause != "" && added.Cause == "" || !open.isAsSevereAs(added.Record) || added.Members[0].getScope().subject == (api.Subject{}) {
 		return false
 	}
-	if slices.ContainsFunc(added.victims, func(tenant string) bool { return !open.hasTenant(tenant) }) {
-		return false
-	}
-	for _, member := range open.findByScope(addedScope) {
-		if member.Active || open.RestoredAt.IsZero() && s.Time.Sub(member.EndedAt) < s.Settings.Incidents.GetResolveAfter() {
-			return true
+	for _, slot := range open.members.findByScope(added.scope) {
+		if slot.isActive || open.RestoredAt.IsZero() && s.Time.Sub(slot.getEndedAt()) < s.Settings.Incidents.GetResolveAfter() {
+			return !slices.ContainsFunc(added.victims, func(tenant string) bool { return !open.hasTenant(tenant) })
 		}
 	}
 	return false
@@ -209,15 +220,15 @@ func (s *State) coversBreach(open *Record, added breach) bool {
 
 // assignStorm returns the open storm that added must join. If added must open one, it marks added and returns nil.
 func (s *State) assignStorm(tracked *Cluster, added *Record) *Record {
-	if len(tracked.Open) >= reservedIncidentCount && s.countOpen() >= maxOpenIncidents {
+	if len(tracked.Open) >= reservedIncidentCount && s.openCount >= maxOpenIncidents {
 		added.Actor = ""
 		added.Storm = true
 	}
 	var storm *Record
 	var count int
-	for _, open := range tracked.Open {
+	for _, open := range tracked.byOrigin[added.getOrigin()] {
 		switch {
-		case open.Rule != added.Rule || open.Actor != added.Actor || !open.isAsSevereAs(added):
+		case !open.isAsSevereAs(added):
 		case open.Storm:
 			storm = open
 		default:
@@ -249,8 +260,8 @@ func (s *State) openIncident(tracked *Cluster, opened *Record) {
 }
 
 func (s *State) insertIncident(tracked *Cluster, opened *Record) {
-	tracked.Open = append(tracked.Open, opened)
-	tracked.indexMembers(opened, opened.Members)
+	tracked.addOpen(opened, s.names)
+	s.openCount++
 	s.recordsByID[opened.ID] = opened
 	if !opened.Muted {
 		opened.OpenedEvent = s.allocateEvent(opened)
@@ -271,13 +282,13 @@ func (s *State) announceIncident(open *Record) {
 }
 
 func (s *State) resolveIncident(tracked *Cluster, open *Record, resolution api.Resolution) {
-	tracked.Open = removeRecord(tracked.Open, open)
-	tracked.unindexMembers(open)
+	tracked.removeOpen(open)
+	s.openCount--
 	open.Incident = open.describe()
-	for _, unlisted := range open.rankMembers()[min(len(open.Members), maxListedSubjects):] {
-		open.addNodes(getSubjectNode(&unlisted.IncidentSubject))
+	for _, unlisted := range open.members.rankMembers()[min(len(open.members.slots), maxListedSubjects):] {
+		open.addNodes(getSubjectNode(new(open.members.getSubject(unlisted))))
 	}
-	open.setMembers(nil)
+	open.members, open.tenantSet = memberList{}, nil
 	open.Resolution = resolution
 	if !open.RestoredAt.IsZero() {
 		s.renewKey(open) // One predecessor may have resolved it, and another have announced it again.
@@ -293,6 +304,7 @@ func (s *State) resolveIncident(tracked *Cluster, open *Record, resolution api.R
 		}
 	}
 	s.Resolved = append(s.Resolved, open)
+	s.resolvedBytes += open.measureBytes()
 }
 
 // resolveCluster resolves every incident of the cluster, and stops its timers.
@@ -309,7 +321,10 @@ func (s *State) isMuted(record *Record, at time.Time) bool {
 	if s.Settings.IsMuted(record.Cluster, record.Rule, at) {
 		return true
 	}
-	return !slices.ContainsFunc(record.Members, func(member Member) bool {
+	coversEverySubject := func(silence api.Silence) bool {
+		return at.Before(silence.End) && silence.Tenant == "" && record.matchesSubject(&silence.IncidentFilter, &api.IncidentSubject{})
+	}
+	return slices.ContainsFunc(s.Silences, coversEverySubject) || !record.hasMember(func(member Member) bool {
 		isSilenced := slices.ContainsFunc(s.Silences, func(silence api.Silence) bool {
 			hasTenant := silence.Tenant == "" || member.Tenants == nil || slices.Contains(member.Tenants, silence.Tenant)
 			return at.Before(silence.End) && hasTenant && record.matchesSubject(&silence.IncidentFilter, &member.IncidentSubject)

@@ -52,6 +52,7 @@ func (s *State) applyLimitUpdate(update *LimitUpdate) error {
 		return fmt.Errorf("%w: limit update %d does not follow update %d", ErrConflict, update.Number, s.LimitUpdateCount)
 	}
 	s.LimitUpdateCount++
+	s.prepareChange("")
 	tracked := s.EnsureCluster("")
 	active := slices.DeleteFunc(slices.Clone(s.LimitBreaches), func(breach LimitBreach) bool { return slices.Contains(update.Ended, breach) })
 	for _, ended := range update.Ended {
@@ -68,7 +69,7 @@ func (s *State) applyLimitUpdate(update *LimitUpdate) error {
 			ID: fmt.Sprintf("cell:%d:%s:%d", s.LimitBreachCount, api.IncidentFleetLimitExceeded, s.Time.Unix()), Rule: member.Rule, Severity: begun.Severity, UpdatedAt: s.Time,
 		}}
 		added.AddTenants([]string{begun.Tenant})
-		s.pageBreach(tracked, breach{Record: added, victims: added.Tenants})
+		s.pageBreach(tracked, newRecordBreach(added))
 		tracked.setCondition(member.Condition, true, instant{Cell: s.Time})
 	}
 	s.LimitBreaches = active

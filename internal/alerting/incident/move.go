@@ -128,6 +128,7 @@ func (s *State) applyHandover(request *HandoverRequest) error {
 	if tracked == nil || tracked.Ownership != (cluster.Ownership{Generation: request.Generation, IsFenced: true}) {
 		return fmt.Errorf("%w: cluster %s is not fenced at generation %d", ErrConflict, request.Cluster, request.Generation)
 	}
+	s.prepareChange(request.Cluster)
 	tracked.Handover = request
 	return nil
 }
@@ -158,7 +159,7 @@ func (s *State) isHandedOver(record *Record, destination string) bool {
 }
 
 func (s *State) exportCluster(tracked *Cluster) *Cluster {
-	exported := tracked.clone()
+	exported := tracked.newDocument()
 	exported.Handover = nil
 	exported.HasPredecessor = s.hasPredecessor(tracked)
 	exported.Silences = s.exportSilences(tracked.Handover.Cluster)
@@ -277,7 +278,7 @@ func (s *State) installCluster(name string, staged Arrival) {
 	// Only an incident about the move itself can be open here, and it stays.
 	local := slices.DeleteFunc(slices.Clone(s.Clusters[name].Open), isMovable)
 	for _, open := range local {
-		s.Clusters[name].Open = removeRecord(s.Clusters[name].Open, open)
+		s.Clusters[name].removeOpen(open)
 	}
 	s.releaseCluster(name)
 	installed := s.Clusters[name]
@@ -289,7 +290,7 @@ func (s *State) installCluster(name string, staged Arrival) {
 	installed.Restores = nil
 	adopted := installed.Open
 	installed.Open = local
-	installed.buildIndexes()
+	installed.buildIndexes(s.names)
 	for _, open := range adopted {
 		if earlier := s.recordsByID[open.ID]; earlier != nil {
 			s.supersedeRecord(earlier, open)
@@ -299,6 +300,7 @@ func (s *State) installCluster(name string, staged Arrival) {
 			s.markRestored(installed, open)
 		}
 	}
+	s.schedule.recordTime(installed.findHighestStartTime())
 }
 
 // supersedeRecord lets returned take the ID of earlier, which was resolved when the cluster left. A webhook still gets the

@@ -166,7 +166,7 @@ func (s *State) changeIncident(requested *operation) error {
 		record.Closed = &requested.Note
 		tracked := s.findCluster(record.Cluster)
 		if record.Rule == api.IncidentClusterUnchecked {
-			tracked.ClosedUnchecked, tracked.UncheckedAtClosure = record.Members[0].Summary, requested.Unchecked
+			tracked.ClosedUnchecked, tracked.UncheckedAtClosure = record.members.getMember(0).Summary, requested.Unchecked
 		}
 		s.resolveIncident(tracked, record, api.ResolutionClosed)
 	}

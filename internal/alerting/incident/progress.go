@@ -193,6 +193,7 @@ func (s *State) dropPosition(endpointKey string, position uint64) {
 
 func (s *State) endDropping(endpointKey string) {
 	if cell := s.Clusters[""]; cell != nil {
+		s.prepareChange("")
 		cell.setCondition(formatDroppingCondition(endpointKey), false, instant{Cell: s.Time})
 	}
 }

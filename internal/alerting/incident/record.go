@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -18,15 +19,14 @@ const (
 	maxMembers = 2048
 	// An open record looks for expired members whenever their number reaches a multiple of expiryInterval.
 	expiryInterval = 8
-	// maxTenants bounds the tenants of a record. The alerts name the rest.
-	maxTenants = 10_000
 )
 
 // Record is a breach: an incident, or what becomes one if its Timer runs out. Until it is resolved, describe derives
 // the Summary, Description, Subjects and ActiveCount of its incident from Members.
 type Record struct {
 	api.Incident
-	// Members is not empty until the record is resolved.
+	// Members is set only in an encoding, and in a record that no cluster holds. A record that a cluster holds has
+	// members instead, which is not empty.
 	Members []Member `json:"members,omitempty"`
 	// Nodes has the nodes of the subjects that Members or Subjects does not name. It is replaced, never modified.
 	Nodes api.NodeList `json:"nodes,omitempty"`
@@ -53,8 +53,10 @@ type Record struct {
 	RestoredAt  time.Time `json:"restored_at,omitzero"`
 	AnnouncedAt time.Time `json:"announced_at,omitzero"`
 
-	index *memberIndex
-	size  recordSize
+	members memberList
+	// tenantSet is nil, or has Tenants.
+	tenantSet map[string]struct{}
+	size      recordSize
 }
 
 // Member is one subject of a record.
@@ -71,6 +73,17 @@ type Member struct {
 	// IsUntracked marks an active condition whose end the ledger may not report, as after a panic. It ends at the
 	// latest when the cluster has no finding of its rule.
 	IsUntracked bool `json:"is_untracked,omitempty"`
+
+	// alert and evidence, if they are set, stand for Details. Most members of a storm need none.
+	alert    *api.Alert
+	evidence *api.Evidence
+}
+
+func (m *Member) listDetails() []string {
+	if m.alert != nil {
+		return describeEvidence(*m.alert, m.evidence)
+	}
+	return m.Details
 }
 
 // scope is what distinguishes one incident of a cluster from another, apart from its tenants.
@@ -95,63 +108,68 @@ func (m *Member) setActive(isActive bool, at time.Time) {
 	}
 }
 
-func (r *Record) isActive() bool {
-	return slices.ContainsFunc(r.Members, func(member Member) bool { return member.Active })
+// packMembers moves r.Members to r.members, and makes r share its names.
+func (r *Record) packMembers(names nameTable) {
+	for index := range r.Members {
+		r.members.setMember(index, &r.Members[index], true)
+	}
+	r.Members = nil
+	r.internNames(names)
+}
+
+func (r *Record) internNames(names nameTable) {
+	r.Cluster, r.Actor = names.internName(r.Cluster), names.internName(r.Actor)
+	r.Rule, r.Severity = api.Rule(names.internName(string(r.Rule))), api.Severity(names.internName(string(r.Severity)))
+	r.Tenants, r.Nodes = names.internNames(r.Tenants), names.internNames(r.Nodes)
+	isSameAlert := r.FirstAlertID == r.LastAlertID
+	if r.FirstAlertID = strings.Clone(r.FirstAlertID); isSameAlert {
+		r.LastAlertID = r.FirstAlertID
+	}
+}
+
+// unpackMembers reverses packMembers, if that was called.
+func (r *Record) unpackMembers() {
+	if len(r.members.slots) > 0 {
+		r.Members, r.members = r.members.listMembers(), memberList{}
+	}
+}
+
+// hasMemberRule reports whether matches holds for the rule of a member.
+func (r *Record) hasMemberRule(matches func(api.Rule) bool) bool {
+	var previous api.Rule
+	for index := range r.members.slots {
+		rule := r.members.getRule(index)
+		if (index == 0 || rule != previous) && matches(rule) {
+			return true
+		}
+		previous = rule
+	}
+	return slices.ContainsFunc(r.Members, func(member Member) bool { return matches(member.Rule) })
+}
+
+// hasMember reports whether matches holds for a member.
+func (r *Record) hasMember(matches func(Member) bool) bool {
+	for index := range r.members.slots {
+		if matches(r.members.getMember(index)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.Members, matches)
 }
 
 func (r *Record) listEvents() []uint64 {
 	return slices.DeleteFunc([]uint64{r.OpenedEvent, r.ResolvedEvent}, func(position uint64) bool { return position == 0 })
 }
 
-func (r *Record) hasTenant(tenant string) bool {
-	_, isListed := slices.BinarySearch(r.Tenants, tenant)
-	return isListed
-}
-
-// AddTenants replaces r.Tenants, which readers and frozen states may share.
-func (r *Record) AddTenants(tenants []string) {
-	if len(r.Tenants) >= maxTenants {
-		return
-	}
-	// An alert can name a thousand tenants, nearly all of which its incident already lists.
-	missing := make([]string, 0, max(len(tenants)-len(r.Tenants), 0))
-	next := 0
-	for _, tenant := range tenants {
-		if next < len(r.Tenants) && r.Tenants[next] == tenant {
-			next++
-			continue
-		}
-		index, isListed := slices.BinarySearch(r.Tenants, tenant)
-		next = index
-		if isListed {
-			next++
-		} else if tenant != "" {
-			missing = append(missing, tenant)
+func (r *Record) addNodes(nodes ...string) {
+	var missing []string
+	for _, node := range nodes {
+		if node != "" && !r.Nodes.Matches(node) {
+			missing = append(missing, strings.Clone(node)) // A node can share the memory of r.members.text.
 		}
 	}
 	if len(missing) > 0 {
-		slices.Sort(missing)
-		r.Tenants = mergeSorted(r.Tenants, slices.Compact(missing))
-	}
-}
-
-// mergeSorted returns the union of two sorted lists that share no element. It may return added, and modifies neither.
-func mergeSorted(listed, added []string) []string {
-	if len(listed) == 0 {
-		return added
-	}
-	merged := make([]string, 0, len(listed)+len(added))
-	for _, name := range added {
-		count, _ := slices.BinarySearch(listed, name)
-		merged = append(append(merged, listed[:count]...), name)
-		listed = listed[count:]
-	}
-	return append(merged, listed...)
-}
-
-func (r *Record) addNodes(nodes ...string) {
-	if slices.ContainsFunc(nodes, func(node string) bool { return node != "" && !r.Nodes.Matches(node) }) {
-		r.Nodes = api.NewNodeList(slices.Concat(r.Nodes, nodes))
+		r.Nodes = api.NewNodeList(slices.Concat(r.Nodes, missing))
 	}
 }
 
@@ -159,37 +177,31 @@ func getSubjectNode(subject *api.IncidentSubject) string {
 	return cmp.Or(subject.Node, subject.Subject.GetNode())
 }
 
-// addMember reports whether added is a new element of r.Members.
-func (r *Record) addMember(added Member) bool {
-	isFull := len(r.Members) >= maxDetailedMembers
-	for index, member := range r.findByCondition(added.Condition) {
-		if member.Subject == added.Subject && member.Rule == added.Rule {
-			if index >= maxDetailedMembers {
-				added.Details = nil
+// addMember reports whether added is a new element of r.members.
+func (r *Record) addMember(added *Member) bool {
+	isFull := len(r.members.slots) >= maxDetailedMembers
+	for index, slot := range r.members.findByCondition(hashCondition(added.Condition)) {
+		if r.members.hasIdentity(index, added) {
+			if former := r.members.getSubject(index).Node; former != added.Node {
+				r.addNodes(former)
 			}
-			if member.Node != added.Node {
-				r.addNodes(member.Node)
-			}
-			*member = added
+			r.members.setMember(index, added, index < maxDetailedMembers)
 			return false
 		}
-		if isFull && member.Active == added.Active {
+		if isFull && slot.isActive == added.Active {
 			r.addNodes(getSubjectNode(&added.IncidentSubject))
 			return false
 		}
 	}
-	if isFull {
-		added.Details = nil
-	}
-	r.Members = append(r.Members, added)
+	r.members.setMember(len(r.members.slots), added, !isFull)
 	return true
 }
 
 // setCondition records that the condition key began or ended at a time.
-func (r *Record) setCondition(key api.ConditionKey, isActive bool, at instant) {
-	for _, member := range r.findByCondition(key) {
-		if member.Active != isActive {
-			member.setActive(isActive, at.Cell)
+func (r *Record) setCondition(key digest, isActive bool, at instant) {
+	for _, slot := range r.members.findByCondition(key) {
+		if slot.isActive != isActive {
+			slot.setActive(isActive, at.Cell)
 		}
 	}
 	r.updateTimer(at)
@@ -197,7 +209,7 @@ func (r *Record) setCondition(key api.ConditionKey, isActive bool, at instant) {
 
 func (r *Record) updateTimer(at instant) {
 	if r.Timer != nil {
-		r.Timer.setRunning(r.isActive(), at)
+		r.Timer.setRunning(r.members.isActive(), at)
 	}
 }
 
@@ -207,10 +219,19 @@ func (r *Record) matchesFilter(filter *api.IncidentFilter) bool {
 		filter = new(*filter)
 		filter.Node = ""
 	}
-	matchesMember := func(member Member) bool { return r.matchesSubject(filter, &member.IncidentSubject) }
+	if r.matchesSubject(filter, &api.IncidentSubject{Rule: r.Rule}) {
+		return true
+	}
+	if !r.matchesSubject(&api.IncidentFilter{Cluster: filter.Cluster, Tenant: filter.Tenant}, &api.IncidentSubject{}) {
+		return false
+	}
 	matchesListed := func(subject api.IncidentSubject) bool { return r.matchesSubject(filter, &subject) }
-	return slices.ContainsFunc(r.Members, matchesMember) || slices.ContainsFunc(r.Subjects, matchesListed) ||
-		r.matchesSubject(filter, &api.IncidentSubject{Rule: r.Rule})
+	for index := range r.members.slots {
+		if matchesListed(r.members.getSubject(index)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.Subjects, matchesListed)
 }
 
 // matchesSubject selects by the cluster's name alone, because an incident outlives the epoch in which it opened.
@@ -224,7 +245,7 @@ func (r *Record) matchesSubject(filter *api.IncidentFilter, subject *api.Inciden
 
 func (r *Record) clone() *Record {
 	cloned := *r
-	cloned.setMembers(slices.Clone(r.Members))
+	cloned.members, cloned.tenantSet = r.members.clone(), nil
 	if r.Timer != nil {
 		cloned.Timer = new(*r.Timer)
 		cloned.Timer.Periods = slices.Clone(r.Timer.Periods)

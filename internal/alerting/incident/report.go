@@ -47,23 +47,29 @@ func newActivationReport(epoch string, activation *ledger.Activation) report {
 func (s *State) listBreaches(reported report) (breaches []breach) {
 	addMember := func(violated api.Rule, member Member, memberScope scope, victims []string, nodes api.NodeList) {
 		member.setActive(member.Condition != "", s.Time)
-		index := slices.IndexFunc(breaches, func(other breach) bool { return other.Members[0].getScope() == memberScope })
+		key := memberScope.hash()
+		index := slices.IndexFunc(breaches, func(other breach) bool { return other.scope == key })
 		if index < 0 {
 			index = len(breaches)
 			breaches = append(breaches, s.newBreach(reported, violated))
+			breaches[index].scope = new(member.getScope()).hash()
 		}
 		if violated == member.Rule && reported.cause != "" {
 			// The breach may have the longer delay of a warning.
 			breaches[index].delay = s.newBreach(reported, violated).delay
 		}
 		breaches[index].Members = append(breaches[index].Members, member)
-		breaches[index].victims = append(breaches[index].victims, victims...)
+		if breaches[index].victims == nil {
+			breaches[index].victims = slices.Clip(victims)
+		} else if !slices.Equal(breaches[index].victims, victims) {
+			breaches[index].victims = append(breaches[index].victims, victims...)
+		}
 		breaches[index].AddTenants(victims)
 		breaches[index].addNodes(nodes...)
 	}
 	for index := range reported.Evidence {
 		if evidence := &reported.Evidence[index]; s.isPaged(reported, evidence.Rule) {
-			member := Member{Details: describeEvidence(*reported.Alert, evidence), IncidentSubject: api.IncidentSubject{
+			member := Member{alert: reported.Alert, evidence: evidence, IncidentSubject: api.IncidentSubject{
 				Rule: s.selectPagedRule(reported, evidence.Rule), Subject: evidence.Subject, Node: evidence.Node,
 				Condition: evidence.Condition, Summary: display.Escape(evidence.Summary),
 			}}
@@ -118,7 +124,10 @@ func hasOneScope(alert *api.Alert) bool {
 // setTenants keeps no long list, which each of a storm's members would repeat.
 func (m *Member) setTenants(tenants []string) {
 	if len(tenants) <= maxLabelTenants {
-		m.Tenants = append([]string{}, tenants...)
+		m.Tenants = tenants
+		if tenants == nil {
+			m.Tenants = []string{}
+		}
 	}
 }
 

@@ -73,6 +73,7 @@ func (s *State) forgetResolved(resolved *Record) {
 		}
 	}
 	s.forgetEvents(resolved)
+	s.resolvedBytes -= resolved.measureBytes()
 	if !s.isSuperseded(resolved) {
 		delete(s.recordsByID, resolved.ID)
 	}

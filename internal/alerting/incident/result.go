@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
@@ -15,21 +16,32 @@ import (
 
 // ApplyResult applies a result that the control log has accepted. Its alerts have their Seq and RaisedAt.
 func (t *Tracker) ApplyResult(result *cluster.Result, at time.Time) {
-	t.updateState(func(s *State) {
+	update := t.updateClusters
+	if result.Outcome.Lifecycle != nil {
+		update = t.updateState
+	}
+	update(func(s *State) {
 		s.Time = at.UTC()
 		if change := result.Outcome.Lifecycle; change != nil {
 			s.applyLifecycle(change)
 		}
 		tracked := s.EnsureCluster(result.Name)
+		// Most results change no record, and so need no new summary.
+		tracked.detachSnapshot()
+		tracked.isChanged = tracked.Ownership != result.Outcome.State.Ownership
 		tracked.Ownership = result.Outcome.State.Ownership
 		for index := range result.Outcome.Epochs {
 			s.applyEpoch(tracked, &result.Outcome.Epochs[index])
+		}
+		if tracked.isChanged {
+			name, _ := action.SplitEpoch(result.Name)
+			s.prepareChange(name)
 		}
 	})
 }
 
 func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
-	tracked.HasReported = true
+	tracked.HasReported, tracked.isChanged = true, tracked.isChanged || !tracked.HasReported
 	if len(epoch.Alerts) > 0 {
 		s.LastAlertSeq = epoch.Alerts[len(epoch.Alerts)-1].Seq
 	}
@@ -116,15 +128,16 @@ func (s *State) applyReport(tracked *Cluster, reported report) {
 
 func (c *Cluster) markUntracked() {
 	for _, record := range slices.Concat(c.Open, c.Delayed) {
-		for index := range record.Members {
-			if member := &record.Members[index]; member.Active && rules.Find(member.Rule) != nil {
-				c.SetUntracked(member)
+		for index := range record.members.slots {
+			if slot := &record.members.slots[index]; slot.isActive && rules.Find(record.members.getRule(index)) != nil {
+				slot.setActive(true, time.Time{})
+				slot.isUntracked, c.HasUntrackedMembers = true, true
 			}
 		}
 	}
 }
 
-// SetUntracked makes a member of one of the cluster's records active and untracked.
+// SetUntracked makes a member of a record that the cluster is about to hold active and untracked.
 func (c *Cluster) SetUntracked(member *Member) {
 	member.setActive(true, time.Time{})
 	member.IsUntracked = true
@@ -133,16 +146,20 @@ func (c *Cluster) SetUntracked(member *Member) {
 
 // endUntrackedMembers takes counts without an evaluated action as evidence only for what a configuration has opened.
 func (c *Cluster) endUntrackedMembers(at time.Time, hasAction bool) {
-	c.HasUntrackedMembers = false
+	c.HasUntrackedMembers, c.isChanged = false, true
 	clear(c.activeKeys)
 	for _, record := range slices.Concat(c.Open, c.Delayed) {
 		hasEnded := func(rule api.Rule) bool {
 			return hasAction && !c.HasFinding(rule) || record.Cause == string(ledger.CauseConfiguration) && c.countUnexceptedFindings(listFindingRules(rule)) == 0
 		}
-		for index := range record.Members {
-			if member := &record.Members[index]; member.IsUntracked && !c.areFindingsHidden(member.Rule) && hasEnded(member.Rule) {
-				member.setActive(false, at)
-			} else if member.IsUntracked {
+		for index := range record.members.slots {
+			slot := &record.members.slots[index]
+			if !slot.isUntracked {
+				continue
+			}
+			if rule := record.members.getRule(index); !c.areFindingsHidden(rule) && hasEnded(rule) {
+				slot.setActive(false, at)
+			} else {
 				c.HasUntrackedMembers = true
 			}
 		}
@@ -260,14 +277,16 @@ func (s *State) reportProblem(reported problem) {
 		Members:  []Member{member},
 		IsLocal:  reported.isLocal,
 	}
-	tracked := s.EnsureCluster(reported.cluster)
+	name, _ := action.SplitEpoch(reported.cluster)
+	s.prepareChange(name)
+	tracked := s.EnsureCluster(name)
 	// A lasting condition must not hide the later events of its rule.
 	isSameKind := func(open *Record) bool {
 		// An incident from the backup is withheld while its cluster may have left, and a local one must page meanwhile.
 		if reported.isLocal && !open.IsLocal && s.awaitsAnnouncement(open) {
 			return false
 		}
-		return open.Rule == reported.rule && (open.Members[0].Condition == "") == (reported.condition == "")
+		return open.Rule == reported.rule && (open.members.getSubject(0).Condition == "") == (reported.condition == "")
 	}
 	if open := tracked.findOpen(isSameKind); open != nil {
 		s.joinIncident(tracked, open, added)

@@ -2,7 +2,6 @@ package incident
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -50,16 +49,18 @@ func (u UncheckedCluster) formatSummary() string {
 
 // NewReviewCommand returns the command for the part of review that would change something, or nil if there is none.
 func (t *Tracker) NewReviewCommand(review Review) []byte {
+	t.updateSchedule()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s := t.state
 	due := Review{Number: s.ReviewCount + 1, CheckedAt: review.CheckedAt}
+	rewound := s.listRewoundClusters(review.CheckedAt)
 	for _, name := range append([]string{""}, review.Current...) {
 		tracked := s.Clusters[name]
 		if tracked == nil || tracked.Ownership.IsFenced || len(due.Current) == maxReviewedClusters {
 			continue
 		}
-		needsRewind := tracked.needsRewind(review.CheckedAt)
+		_, needsRewind := slices.BinarySearch(rewound, name)
 		if needsRewind {
 			due.Rewound = append(due.Rewound, name)
 		}
@@ -81,11 +82,7 @@ func (t *Tracker) NewReviewCommand(review Review) []byte {
 			due.Reassigned = append(due.Reassigned, name)
 		}
 	}
-	isDue := len(due.Current)+len(due.Unchecked)+len(due.Reassigned) > 0
-	for open := range s.iterateOpen() {
-		isDue = isDue || s.isUnmuteDue(open, review.CheckedAt)
-	}
-	if !isDue {
+	if len(due.Current)+len(due.Unchecked)+len(due.Reassigned) == 0 && len(s.listUnmutedClusters(review.CheckedAt)) == 0 {
 		return nil
 	}
 	return encodeJSON(command{Review: &due})
@@ -128,9 +125,18 @@ func (s *State) isUnmuteDue(open *Record, at time.Time) bool {
 
 // isCleared reports whether open can resolve in a cluster that is checked up to checkedAt.
 func (s *State) isCleared(tracked *Cluster, open *Record, checkedAt time.Time) bool {
-	return checkedAt.Sub(open.UpdatedAt) >= s.Settings.Incidents.GetResolveAfter() && !slices.ContainsFunc(open.Members, func(member Member) bool {
-		return s.Settings.GetMode(open.Cluster, member.Rule) != config.ModeOff && (member.Active || tracked.isHidden(member.Rule))
-	})
+	return checkedAt.Sub(open.UpdatedAt) >= s.Settings.Incidents.GetResolveAfter() && !s.mayStand(tracked, open)
+}
+
+// mayStand reports whether a member of open whose rule is not off is active, or may be hidden.
+func (s *State) mayStand(tracked *Cluster, open *Record) bool {
+	isChecked := func(rule api.Rule) bool { return s.Settings.GetMode(open.Cluster, rule) != config.ModeOff }
+	for index := range open.members.slots {
+		if open.members.slots[index].isActive && isChecked(open.members.getRule(index)) {
+			return true
+		}
+	}
+	return len(tracked.UncoveredRules) > 0 && open.hasMemberRule(func(rule api.Rule) bool { return isChecked(rule) && tracked.isHidden(rule) })
 }
 
 // isHidden reports whether the ledger may lack the objects that are in the condition of the rule name, because the source
@@ -151,7 +157,9 @@ func (s *State) applyReview(review *Review) error {
 		if tracked == nil || tracked.Ownership.IsFenced {
 			continue
 		}
+		s.prepareChange(name)
 		if slices.Contains(review.Rewound, name) {
+			s.schedule.recordTime(s.Time)
 			s.Time = review.CheckedAt
 			tracked.rewindTimes(review.CheckedAt)
 		}
@@ -168,10 +176,13 @@ func (s *State) applyReview(review *Review) error {
 	}
 	for _, name := range review.Reassigned {
 		if tracked := s.Clusters[name]; tracked.isOnlyExpected() {
+			s.prepareChange(name)
 			s.resolveCluster(tracked, api.ResolutionMoved)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(s.Clusters)) {
+	s.updateSummaries()
+	for _, name := range s.listUnmutedClusters(review.CheckedAt) {
+		s.prepareChange(name)
 		for _, open := range s.Clusters[name].Open {
 			if s.isUnmuteDue(open, review.CheckedAt) {
 				s.announceIncident(open)
@@ -193,17 +204,18 @@ func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
 	for _, ended := range tracked.removeDelayed(func(delayed *Record) bool {
 		return delayed.Timer.mayHaveRunOut() && !delayed.Timer.hasRunOut(checkedAt)
 	}) {
-		if s.Settings.IsPaged(ended.Cluster, ended.Members[0].Rule) {
+		if ended.unpackMembers(); s.Settings.IsPaged(ended.Cluster, ended.Members[0].Rule) {
 			s.pageReplayedBreach(tracked, ended)
 		}
 	}
 	tracked.removeDelayed(func(delayed *Record) bool { return delayed.Timer.isObsolete(checkedAt) })
 	for _, due := range tracked.removeDelayed(func(delayed *Record) bool { return delayed.Timer.hasRunOut(checkedAt) }) {
+		due.unpackMembers()
 		if due.Timer.HasReplayedEnd && !due.Timer.isRunning() {
 			due.prependDetail(replayedEndDetail)
 		}
 		if s.Settings.IsPaged(due.Cluster, due.Members[0].Rule) {
-			s.pageBreach(tracked, breach{Record: due, victims: due.Tenants})
+			s.pageBreach(tracked, newRecordBreach(due))
 		}
 	}
 }

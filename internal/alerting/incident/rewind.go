@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"iter"
 	"slices"
 	"time"
 )
@@ -10,44 +9,71 @@ import (
 // the accepted skew of two nodes' clocks, and the age of a current status.
 const maxTimeLead = 15 * time.Second
 
-// iterateStartTimes iterates over the times from which the cluster's records measure a duration.
-func (c *Cluster) iterateStartTimes() iter.Seq[*time.Time] {
-	return func(yield func(*time.Time) bool) {
-		for _, record := range slices.Concat(c.Open, c.Delayed) {
-			if !yield(&record.UpdatedAt) || !yield(&record.RestoredAt) || record.Timer != nil && !yield(&record.Timer.Start.Cell) {
-				return
+// updateStartTimes replaces each time from which the cluster's records measure a duration by the result of update.
+// It writes only those that change.
+func (c *Cluster) updateStartTimes(update func(time.Time) time.Time) {
+	updateField := func(start *time.Time) {
+		if updated := update(*start); !updated.Equal(*start) {
+			*start = updated
+		}
+	}
+	for _, record := range slices.Concat(c.Open, c.Delayed) {
+		updateField(&record.UpdatedAt)
+		updateField(&record.RestoredAt)
+		for index := range record.members.slots {
+			slot := &record.members.slots[index]
+			if updated := update(slot.getEndedAt()); !updated.Equal(slot.getEndedAt()) {
+				slot.setEndedAt(updated)
 			}
-			for index := range record.Members {
-				if !yield(&record.Members[index].EndedAt) {
-					return
-				}
-			}
-			for index := 0; record.Timer != nil && index < len(record.Timer.Periods); index++ {
-				if !yield(&record.Timer.Periods[index].End) {
-					return
-				}
+		}
+		if record.Timer != nil {
+			updateField(&record.Timer.Start.Cell)
+			for index := range record.Timer.Periods {
+				updateField(&record.Timer.Periods[index].End)
 			}
 		}
 	}
 }
 
-// needsRewind reports whether the cell's time has stepped back since the cluster recorded one of its start times.
-func (c *Cluster) needsRewind(checkedAt time.Time) bool {
+func (c *Cluster) findHighestStartTime() (highest time.Time) {
+	c.updateStartTimes(func(start time.Time) time.Time {
+		if start.After(highest) {
+			highest = start
+		}
+		return start
+	})
+	return highest
+}
+
+// recordTime must follow the recording of at in a record.
+func (s *schedule) recordTime(at time.Time) {
+	if at.After(s.highestTime) {
+		s.highestTime = at
+	}
+}
+
+// listRewoundClusters returns, sorted, the clusters that have recorded a start time since which the cell's time has
+// stepped back. It visits none unless there may be one.
+func (s *State) listRewoundClusters(checkedAt time.Time) (names []string) {
 	limit := checkedAt.Add(maxTimeLead)
-	for start := range c.iterateStartTimes() {
-		if start.After(limit) {
-			return true
+	if !s.schedule.highestTime.After(limit) {
+		return nil
+	}
+	s.schedule.highestTime = time.Time{}
+	for name, tracked := range s.Clusters {
+		highest := tracked.findHighestStartTime()
+		if s.schedule.recordTime(highest); highest.After(limit) {
+			names = append(names, name)
 		}
 	}
-	return false
+	slices.Sort(names)
+	return names
 }
 
 // rewindTimes moves the start times that are after checkedAt back to it. Otherwise a delayed page or a resolution would
 // wait for as long as the cell's time has stepped back, and a recurrence would count as paged for as long.
 func (c *Cluster) rewindTimes(checkedAt time.Time) {
-	for start := range c.iterateStartTimes() {
-		if start.After(checkedAt) {
-			*start = checkedAt
-		}
-	}
+	c.updateStartTimes(func(start time.Time) time.Time {
+		return slices.MinFunc([]time.Time{start, checkedAt}, time.Time.Compare)
+	})
 }

@@ -8,12 +8,12 @@ import (
 // The sizes besides the text. They include the indexes, and the copy that a checkpoint makes.
 const (
 	recordBytes  = 1792
-	memberBytes  = 1280
+	memberBytes  = 384
 	subjectBytes = 320
 	stringBytes  = 24
 )
 
-// recordSize caches the size of a record for as long as its lists keep their lengths.
+// recordSize caches the size of a record without its members, for as long as its lists keep their lengths.
 type recordSize struct {
 	lengths   [3]int32
 	byteCount int64
@@ -35,38 +35,30 @@ func measureSubject(subject *api.IncidentSubject) int {
 }
 
 func (r *Record) measureBytes() int64 {
-	lengths := [...]int32{int32(len(r.Members)), int32(len(r.Tenants)), int32(len(r.Nodes))}
-	if r.size.byteCount > 0 && r.size.lengths == lengths {
-		return r.size.byteCount
+	if lengths := [...]int32{int32(len(r.Subjects)), int32(len(r.Tenants)), int32(len(r.Nodes))}; r.size.byteCount == 0 || r.size.lengths != lengths {
+		byteCount := recordBytes + len(r.Actor) + len(r.Summary) + len(r.Description) + len(r.TenantLabel) + measureStrings(r.Tenants) + measureStrings(r.Nodes)
+		for index := range r.Subjects {
+			byteCount += measureSubject(&r.Subjects[index])
+		}
+		r.size = recordSize{lengths, int64(byteCount)}
 	}
-	byteCount := recordBytes + len(r.Actor) + len(r.Summary) + len(r.Description) + len(r.TenantLabel) + measureStrings(r.Tenants) + measureStrings(r.Nodes)
-	for index := range r.Members {
-		member := &r.Members[index]
-		byteCount += memberBytes + measureSubject(&member.IncidentSubject) + measureStrings(member.Details) + measureStrings(member.Tenants)
-	}
-	for index := range r.Subjects {
-		byteCount += measureSubject(&r.Subjects[index])
-	}
-	r.size = recordSize{lengths, int64(byteCount)}
-	return r.size.byteCount
+	return r.size.byteCount + int64(memberBytes*len(r.members.slots)+cap(r.members.text))
 }
 
-// UpdateByteCount estimates the memory of the open, delayed and resolved records. Its cost follows their number.
+func measureRecords(records []*Record) (byteCount int64) {
+	for _, record := range records {
+		byteCount += record.measureBytes()
+	}
+	return byteCount
+}
+
+// UpdateByteCount estimates the memory of the open, delayed and resolved records. It visits only the clusters whose
+// records have changed.
 func (t *Tracker) UpdateByteCount() {
+	t.updateSchedule()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var byteCount int64
-	addRecords := func(records []*Record) {
-		for _, record := range records {
-			byteCount += record.measureBytes()
-		}
-	}
-	addRecords(t.state.Resolved)
-	for _, tracked := range t.state.Clusters {
-		addRecords(tracked.Open)
-		addRecords(tracked.Delayed)
-	}
-	t.byteCount.Store(byteCount)
+	t.byteCount.Store(t.state.schedule.byteCount + t.state.resolvedBytes)
 }
 
 // GetByteCount returns the result of the last UpdateByteCount. It does not block.

@@ -19,6 +19,10 @@ const snapshotWindowBytes = 1 << 18
 // Encode returns a snapshot that Tracker.Restore accepts: a compressed sequence of JSON documents, which together are
 // the state. It has one for each cluster, because a single one took six times its size in buffers at each checkpoint.
 func (s *State) Encode() []byte {
+	return s.encodeClusters(slices.Sorted(maps.Keys(s.Clusters)), func(name string) *Cluster { return s.Clusters[name] })
+}
+
+func (s *State) encodeClusters(names []string, getCluster func(name string) *Cluster) []byte {
 	var snapshot bytes.Buffer
 	// The options are valid and the buffer accepts every write, so no call can fail.
 	compressor, _ := zstd.NewWriter(&snapshot,
@@ -26,8 +30,8 @@ func (s *State) Encode() []byte {
 	shared := *s
 	shared.Clusters = map[string]*Cluster{}
 	_, _ = compressor.Write(encodeJSON(&shared))
-	for _, name := range slices.Sorted(maps.Keys(s.Clusters)) {
-		_, _ = compressor.Write(encodeJSON(map[string]map[string]*Cluster{"clusters": {name: s.Clusters[name]}}))
+	for _, name := range names {
+		_, _ = compressor.Write(encodeJSON(map[string]map[string]*Cluster{"clusters": {name: getCluster(name).newDocument()}}))
 	}
 	_ = compressor.Close()
 	return snapshot.Bytes()
@@ -49,18 +53,42 @@ func (s *State) decode(snapshot []byte) error {
 	}
 }
 
-// Freeze returns a function that encodes the current state. It copies only what later changes write in place.
+// frozenCluster is a cluster as it was at a Freeze. Tracker.mutex guards it.
+type frozenCluster struct{ cluster *Cluster }
+
+// detachSnapshot gives the frozen states that refer to c a copy, so that c can change. c may be nil.
+func (c *Cluster) detachSnapshot() {
+	if c != nil && c.snapshot != nil {
+		c.snapshot.cluster, c.snapshot = c.clone(), nil
+	}
+}
+
+// Freeze returns a function that encodes the current state. Each cluster is copied only when it next changes or is
+// encoded, so that the publisher never waits for more than one.
 func (t *Tracker) Freeze() (encode func() []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	frozen := *t.state
-	frozen.Clusters = cloneValues(frozen.Clusters, (*Cluster).clone)
+	clusters := make(map[string]*frozenCluster, len(frozen.Clusters))
+	for name, tracked := range frozen.Clusters {
+		if tracked.snapshot == nil {
+			tracked.snapshot = &frozenCluster{tracked}
+		}
+		clusters[name] = tracked.snapshot
+	}
 	frozen.Arrivals = maps.Clone(frozen.Arrivals)
 	frozen.Cursors = cloneValues(frozen.Cursors, (*Cursor).clone)
 	frozen.Resolved = cloneRecords(frozen.Resolved)
 	frozen.Removals = slices.Clone(frozen.Removals)
 	frozen.Silences = slices.Clone(frozen.Silences)
-	return frozen.Encode
+	return func() []byte {
+		return frozen.encodeClusters(slices.Sorted(maps.Keys(clusters)), func(name string) *Cluster {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			clusters[name].cluster.detachSnapshot()
+			return clusters[name].cluster
+		})
+	}
 }
 
 // Restore replaces the state by a snapshot, or by the empty state if there is none.
@@ -78,8 +106,11 @@ func (t *Tracker) Restore(snapshot []byte) error {
 		restored.indexRecord(record)
 	}
 	for _, tracked := range restored.Clusters {
-		tracked.buildIndexes()
+		tracked.buildIndexes(restored.names)
+		restored.openCount += len(tracked.Open)
+		restored.schedule.recordTime(tracked.findHighestStartTime())
 	}
+	restored.resolvedBytes = measureRecords(restored.Resolved)
 	t.updateState(func(s *State) { *s = *restored })
 	return nil
 }

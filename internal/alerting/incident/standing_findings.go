@@ -92,6 +92,7 @@ func (s *State) reportStandingFindings(name string, tracked *Cluster) {
 				summary := fmt.Sprintf("%s of %s", english.Plural(count, "finding", ""), enabled)
 				added.Members = []Member{{IncidentSubject: api.IncidentSubject{Rule: enabled, Summary: summary}, SubjectCount: count}}
 				tracked.SetUntracked(&added.Members[0])
+				added.scope = new(added.Members[0].getScope()).hash()
 				s.pageBreach(tracked, added)
 			}
 		}
@@ -104,19 +105,19 @@ func (s *State) reportStandingFindings(name string, tracked *Cluster) {
 
 func (c *Cluster) countUnpagedFindings(findingRules []api.Rule) (count int) {
 	isCounted := func(rule api.Rule) bool { return slices.Contains(findingRules, rule) }
-	pagedCounts := map[api.ConditionKey]int{}
+	pagedCounts := map[digest]int{}
 	for _, record := range slices.Concat(c.Open, c.Delayed) {
-		for _, member := range record.Members {
-			if !member.Active || record.Severity != api.SeverityCritical || !slices.ContainsFunc(listFindingRules(member.Rule), isCounted) {
+		for index, slot := range record.members.slots {
+			if !slot.isActive || record.Severity != api.SeverityCritical || !slices.ContainsFunc(listFindingRules(record.members.getRule(index)), isCounted) {
 				continue
 			}
-			pagedCounts[member.Condition] = max(pagedCounts[member.Condition], member.SubjectCount, 1)
-			if member.Condition == "" {
-				count -= member.SubjectCount
+			if slot.condition == (digest{}) {
+				count -= int(slot.subjectCount)
+			} else {
+				pagedCounts[slot.condition] = max(pagedCounts[slot.condition], int(slot.subjectCount), 1)
 			}
 		}
 	}
-	delete(pagedCounts, "")
 	for _, pagedCount := range pagedCounts {
 		count -= pagedCount
 	}
@@ -134,11 +135,11 @@ func (c *Cluster) setFindingCounts(counts []api.FindingCount) {
 		if record.Cause != string(ledger.CauseConfiguration) {
 			continue
 		}
-		for index := range record.Members {
-			if summary := &record.Members[index]; summary.IsUntracked && summary.Condition == "" && !c.areFindingsHidden(summary.Rule) {
-				findingRules := listFindingRules(summary.Rule)
+		for index := range record.members.slots {
+			if slot, rule := &record.members.slots[index], record.members.getRule(index); slot.isUntracked && slot.condition == (digest{}) && !c.areFindingsHidden(rule) {
+				findingRules := listFindingRules(rule)
 				endedCount := max(previous.countUnexceptedFindings(findingRules)-c.countUnexceptedFindings(findingRules), 0)
-				summary.SubjectCount = max(summary.SubjectCount-endedCount, 0)
+				slot.subjectCount = int32(max(int(slot.subjectCount)-endedCount, 0))
 			}
 		}
 	}

@@ -60,6 +60,10 @@ type State struct {
 
 	recordsByID    map[string]*Record
 	recordsByEvent map[uint64]*Record
+	openCount      int
+	resolvedBytes  int64
+	names          nameTable
+	schedule       *schedule
 }
 
 // NewState returns the state of a new cell.
@@ -67,7 +71,7 @@ func NewState() *State {
 	return &State{
 		FormatVersion: formatVersion, Settings: &config.Config{},
 		Clusters: map[string]*Cluster{}, Arrivals: map[string]Arrival{}, Cursors: map[string]*Cursor{},
-		recordsByID: map[string]*Record{}, recordsByEvent: map[uint64]*Record{},
+		recordsByID: map[string]*Record{}, recordsByEvent: map[uint64]*Record{}, names: nameTable{}, schedule: newSchedule(),
 	}
 }
 
@@ -89,13 +93,6 @@ func (s *State) findCluster(cluster string) *Cluster {
 func (s *State) isFenced(cluster string) bool {
 	tracked := s.findCluster(cluster)
 	return tracked != nil && tracked.Ownership.IsFenced
-}
-
-func (s *State) countOpen() (count int) {
-	for _, tracked := range s.Clusters {
-		count += len(tracked.Open)
-	}
-	return count
 }
 
 // isSuperseded reports whether the incident of a resolved record has returned with its cluster, as another record.

@@ -72,8 +72,10 @@ func (t *Timer) setRunning(isRunning bool, at instant) {
 }
 
 func (t *Timer) isRecent(ended period, now time.Time) bool {
-	return now.Sub(ended.End) < max(minRecurrenceWindow, 10*t.Delay)
+	return now.Sub(ended.End) < t.getRecurrenceWindow()
 }
+
+func (t *Timer) getRecurrenceWindow() time.Duration { return max(minRecurrenceWindow, 10*t.Delay) }
 
 // hasRunOut reports whether the breach has stood for its delay, in a cluster that is checked up to checkedAt.
 func (t *Timer) hasRunOut(checkedAt time.Time) bool {
@@ -97,4 +99,22 @@ func (t *Timer) mayHaveRunOut() bool {
 // isObsolete reports whether nothing counts towards the delay any more.
 func (t *Timer) isObsolete(now time.Time) bool {
 	return !t.isRunning() && !slices.ContainsFunc(t.Periods, func(ended period) bool { return t.isRecent(ended, now) })
+}
+
+// findDeadline returns a time before which hasRunOut, mayHaveRunOut and isObsolete are false.
+func (t *Timer) findDeadline() time.Time {
+	remaining, lastEnd := t.Delay, time.Time{}
+	for _, ended := range t.Periods {
+		remaining -= ended.Duration
+		if ended.End.After(lastEnd) {
+			lastEnd = ended.End
+		}
+	}
+	switch {
+	case remaining <= 0 || t.mayHaveRunOut():
+		return time.Time{}
+	case t.isRunning():
+		return t.Start.Cell.Add(remaining)
+	}
+	return lastEnd.Add(t.getRecurrenceWindow())
 }

@@ -42,12 +42,23 @@ func (t *Tracker) SetListener(listener func()) {
 	t.listener = listener
 }
 
+// updateState runs an update that can change any cluster. Its cost follows their number.
 func (t *Tracker) updateState(update func(*State)) {
+	t.updateClusters(func(s *State) {
+		s.prepareAllChanges()
+		update(s)
+		s.prepareAllChanges() // The update may have added clusters.
+	})
+}
+
+// updateClusters runs an update that calls State.prepareChange for each cluster that it changes.
+func (t *Tracker) updateClusters(update func(*State)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	lastEvent, lastAlertSeq := t.state.LastEvent, t.state.LastAlertSeq
 	update(t.state)
 	t.state.trimResolved()
+	t.state.schedule.recordTime(t.state.Time)
 	if t.state.LastEvent != lastEvent || t.state.LastAlertSeq != lastAlertSeq {
 		t.listener()
 	}

@@ -58,7 +58,7 @@ func TestOpenBugIncidentsBehindGapsExceedTheMemoryLimit(t *testing.T) {
 		options.StateMachines = map[string]StateMachine{incident.MachineName: tracker}
 	})
 	var missing []action.Action
-	for index := range 32 {
+	for index := range 64 {
 		actions := buildBriefOvercommits(fmt.Sprint("cluster", index), 0, 100)
 		require.NoError(t, c.submitActions("n1", actions[1:]...))
 		missing = append(missing, actions[0])
