@@ -12,10 +12,10 @@ import (
 func TestLatenciesAreGroupedByDueTime(t *testing.T) {
 	var samples []sample
 	for milliseconds := time.Duration(1000); milliseconds > 0; milliseconds-- {
-		samples = append(samples, sample{9 * time.Second, milliseconds * time.Millisecond})
+		samples = append(samples, sample{dueOffset: 9 * time.Second, latency: milliseconds * time.Millisecond})
 	}
 	var measured result
-	measured.setLatencies(append(samples, sample{20 * time.Second, 5 * time.Second}))
+	measured.setLatencies(append(samples, sample{dueOffset: 20 * time.Second, latency: 5 * time.Second}))
 	require.Equal(t, []latency{{1000, 500, 990, 999, 1000}, {}, {1, 5000, 5000, 5000, 5000}}, measured.Intervals)
 	require.Equal(t, latency{1001, 501, 991, 1000, 5000}, measured.Latency)
 }
@@ -52,4 +52,21 @@ func TestBenchmarkVerifiesEachDisturbance(t *testing.T) {
 	}
 	_, err = parseOptions([]string{"--disturbance=flood"})
 	require.ErrorContains(t, err, "expected snapshot, storm or gap")
+}
+
+func TestBenchmarkVerifiesAReleaseFromEachSender(t *testing.T) {
+	binary, err := localcell.BuildBinary(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	for _, sender := range [][]string{{"--sender=agents"}, {"--sender=relay"}, {"--sender=http", "--encoding=json", "--hedge-after=1ms"}} {
+		o, err := parseOptions(append(sender,
+			"--preset=bad-release", "--clusters=120", "--nodes=100", "--tenants=10", "--pods-per-node=5", "--seed=1", "--rate=4000",
+			"--duration=500ms", "--release-after=100ms", "--cell-size=1", "--binary", binary, "--directory", t.TempDir(),
+		))
+		require.NoError(t, err)
+		measured, err := runBenchmark(t.Context(), o)
+		require.NoError(t, err, sender)
+		require.True(t, measured.Verified)
+		require.Positive(t, measured.Release.Largest.SampleCount)
+		require.Positive(t, measured.Release.OtherAffected.SampleCount)
+	}
 }

@@ -133,14 +133,23 @@ func runWithClients(options client.Options, local *localcell.Cell, run func(*cel
 	return run(target)
 }
 
-// killControlLeader kills the local node that leads the control group.
-func (c *cell) killControlLeader(ctx context.Context) error {
+// findControlLeader returns the index of the node that leads the control group.
+func (c *cell) findControlLeader(ctx context.Context) (int, error) {
 	for index, member := range c.nodes {
 		if values, err := fetchMetrics(ctx, member); err == nil && values["plimsoll_control_leader"] == 1 {
-			c.local.Nodes[index].Kill()
-			log.Printf("killed %s", member.url)
-			return nil
+			return index, nil
 		}
 	}
-	return errors.New("--kill-after found no control leader")
+	return 0, errors.New("no node is the control leader")
+}
+
+// killControlLeader kills the local node that leads the control group.
+func (c *cell) killControlLeader(ctx context.Context) error {
+	index, err := c.findControlLeader(ctx)
+	if err != nil {
+		return fmt.Errorf("--kill-after: %w", err)
+	}
+	c.local.Nodes[index].Kill()
+	log.Printf("killed %s", c.nodes[index].url)
+	return nil
 }

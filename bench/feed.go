@@ -28,8 +28,9 @@ type feed struct {
 
 func (f *feed) recordAlert(alert api.Alert) error {
 	f.arrivalTimes = append(f.arrivalTimes, time.Now())
-	alert.Evidence, alert.Summary = nil, ""
-	f.alerts = append(f.alerts, alert)
+	f.alerts = append(f.alerts, api.Alert{
+		Seq: alert.Seq, ID: alert.ID, Cluster: alert.Cluster, Version: alert.Version, Rules: alert.Rules, Time: alert.Time, RaisedAt: alert.RaisedAt,
+	})
 	f.alertCount.Add(1)
 	return nil
 }
@@ -124,18 +125,21 @@ func (s *feedSet) fetchStoredAlerts(ctx context.Context, source node) ([]api.Ale
 }
 
 // sample is one arrival of an alert whose action was due at dueOffset into the load.
-type sample struct{ dueOffset, latency time.Duration }
+type sample struct {
+	dueOffset, latency time.Duration
+	cluster            *simulator.Cluster
+}
 
 func (s *feedSet) listSamples(fleet *simulator.Fleet, report load.Report) []sample {
-	isOwnCluster := map[string]bool{}
+	clusters := map[string]*simulator.Cluster{}
 	for _, cluster := range fleet.Clusters {
-		isOwnCluster[cluster.Name] = true
+		clusters[cluster.Name] = cluster
 	}
 	var samples []sample
 	for _, f := range s.feeds {
 		for index, alert := range f.alerts {
-			if dueTime := alert.Time.Add(report.TimeShift); isOwnCluster[alert.Cluster] {
-				samples = append(samples, sample{dueTime.Sub(report.Start), f.arrivalTimes[index].Sub(dueTime)})
+			if dueTime := alert.Time.Add(report.TimeShift); clusters[alert.Cluster] != nil {
+				samples = append(samples, sample{dueTime.Sub(report.Start), f.arrivalTimes[index].Sub(dueTime), clusters[alert.Cluster]})
 			}
 		}
 	}

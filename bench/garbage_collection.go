@@ -14,6 +14,8 @@ const (
 	allocationPollInterval = 100 * time.Millisecond
 	// garbageBytesPerAction is about what the generator allocates for an action that is not pregenerated.
 	garbageBytesPerAction = 2 << 10
+	// garbageBytesPerSecond is about what the clients allocate for requests and alerts.
+	garbageBytesPerSecond = 128 << 20
 )
 
 // startManualCollection replaces automatic garbage collection, until ctx ends, with one explicit collection now and

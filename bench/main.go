@@ -10,6 +10,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -32,6 +33,8 @@ type options struct {
 	killAfter          time.Duration
 	failover           bool
 	printJSON          bool
+	senderKind         string
+	hedgeDelay         time.Duration
 }
 
 func parseOptions(arguments []string) (*options, error) {
@@ -51,10 +54,17 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.BoolVar(&o.failover, "failover", false, "time alerts on one feed that moves between nodes, instead of on every node's feed")
 	flags.Int64Var(&o.garbageGiB, "garbage-gib", 8, "GiB that the generator allocates between two garbage collections during the load")
 	flags.StringVar(&o.configPath, "config", "", "configuration `file` to apply first, such as bench/own-rules.yaml; it must change no verdict")
+	flags.StringVar(&o.senderKind, "sender", senderAgents,
+		"agents (a Go client for each cluster), relay (mixed batches through a Go client) or http (mixed batches in plain POST requests)")
+	flags.DurationVar(&o.hedgeDelay, "hedge-after", 0, "with --sender http, the time after which a request also goes to the next node (default: never)")
 	flags.BoolVar(&o.printJSON, "json", false, "print the result as JSON")
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err
 	}
+	if err := o.applyPresetDefaults(flags); err != nil {
+		return nil, err
+	}
+	o.load.Options.Relay = o.senderKind != senderAgents
 	if o.backlogCount > 0 {
 		o.load.Options.Duration, o.load.Options.Pregenerate = time.Millisecond, time.Millisecond
 		o.load.Options.Rate = float64(o.backlogCount) / time.Millisecond.Seconds()
@@ -65,12 +75,39 @@ func parseOptions(arguments []string) (*options, error) {
 		return nil, fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	case o.load.Options.Duration == 0 || o.garbageGiB <= 0:
 		return nil, errors.New("--duration and --garbage-gib must be positive")
+	case !slices.Contains([]string{senderAgents, senderRelay, senderHTTP}, o.senderKind):
+		return nil, fmt.Errorf("--sender is %q, expected agents, relay or http", o.senderKind)
+	case o.hedgeDelay < 0 || o.hedgeDelay > 0 && o.senderKind != senderHTTP:
+		return nil, errors.New("--hedge-after must be positive, and needs --sender http")
+	case o.isFleet && o.load.Options.Relay:
+		return nil, errors.New("--fleet needs --sender agents")
 	case o.isFleet && (len(o.cell.servers) == 0 || o.disturbanceOptions.kind != "" || o.load.GetLossRate() > 0):
 		return nil, errors.New("--fleet needs --server, and takes neither --disturbance nor --loss-rate")
 	case o.killAfter > 0 && len(o.cell.servers) > 0:
 		return nil, errors.New("--kill-after needs a local cell; with --server use --failover and kill a node yourself")
 	}
 	return o, o.disturbanceOptions.validate()
+}
+
+// presetDefaults has the flags whose default depends on the preset. The whole load of these presets is pregenerated.
+var presetDefaults = map[simulator.Preset]map[string]string{
+	simulator.PresetBadRelease:   {"rate": "100000", "duration": "30s", "garbage-gib": "16"},
+	simulator.PresetManyClusters: {"rate": "100000", "duration": "30s", "garbage-gib": "16", "sender": senderRelay},
+}
+
+func (o *options) applyPresetDefaults(flags *pflag.FlagSet) error {
+	defaults := presetDefaults[simulator.Preset(o.load.Preset)]
+	for name, value := range defaults {
+		if !flags.Changed(name) {
+			if err := flags.Set(name, value); err != nil {
+				return err
+			}
+		}
+	}
+	if defaults != nil && !flags.Changed("pregenerate") {
+		o.load.Options.Pregenerate = o.load.Options.Duration
+	}
+	return nil
 }
 
 func runCommand(ctx context.Context) error {

@@ -30,6 +30,7 @@ type result struct {
 	// Intervals groups the samples by the time at which their action was due.
 	Intervals   []latency          `json:"intervals"`
 	Disturbance *disturbanceResult `json:"disturbance,omitempty"`
+	Release     *releaseResult     `json:"release,omitempty"`
 	Nodes       []nodeUsage        `json:"nodes"`
 	Alerts      string             `json:"alerts"`
 	// StatusCount is the number of cluster statuses that --fleet has checked.
@@ -100,6 +101,11 @@ func (r *result) writeText(output io.Writer) error {
 	if d := r.Disturbance; d != nil {
 		writeRow("during the "+d.Kind, d.Latency)
 	}
+	if release := r.Release; release != nil {
+		writeRow("release: largest cluster", release.Largest)
+		writeRow("release: other affected", release.OtherAffected)
+		writeRow("release: healthy", release.Healthy)
+	}
 	fmt.Fprintln(table, "\nNODE\tCORES\tCPU US/ACTION\tPEAK RSS MIB\tLOG B/ACTION\tCHECKPOINT MIB\tVERDICTS MIB\tREFUSED\tFAILED SCRAPES")
 	for _, n := range r.Nodes {
 		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f\t%.1f\t%.1f\t%.2f\t%.0f\t%d\n", n.URL, n.Cores, n.CPUMicrosecondsPerAction,
@@ -111,6 +117,9 @@ func (r *result) writeText(output io.Writer) error {
 	fmt.Fprintf(table, "checked:\t%.0f actions/s, all after %.2f s\n", r.CheckedRate, r.CheckedSeconds)
 	if d := r.Disturbance; d != nil {
 		fmt.Fprintf(table, "%s:\tchecked after %.2f s; %d of %d statuses of the other clusters were not current\n", d.Kind, d.Seconds, d.UncheckedCount, d.StatusCount)
+	}
+	if release := r.Release; release != nil {
+		fmt.Fprintf(table, "release:\t%.0f violations/s, %.0f in the largest cluster\n", release.ViolationRate, release.LargestViolationRate)
 	}
 	fmt.Fprintf(table, "alerts:\t%s\n", r.Alerts)
 	fmt.Fprintf(table, "verified:\t%t (every verdict and alert)\n", r.Verified)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,8 +18,8 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 )
 
-// maxConnectingClients keeps the handshakes from delaying a load that other processes already send.
-const maxConnectingClients = 16
+// defaultMaxClusters is the default of --max-clusters in release 0.2.0.
+const defaultMaxClusters = 4096
 
 // benchmark is one run of a load against a cell.
 type benchmark struct {
@@ -38,6 +39,10 @@ func runBenchmark(ctx context.Context, o *options) (measured *result, err error)
 		return nil, err
 	}
 	log.Printf("preset %s, seed %d", o.load.Preset, seed)
+	if len(fleet.Clusters) > defaultMaxClusters {
+		// Of two equal flags the later one counts, so --serve-argument can replace this one.
+		o.cell.local.Arguments = slices.Insert(o.cell.local.Arguments, 0, fmt.Sprint("--max-clusters=", 2*len(fleet.Clusters)))
+	}
 	err = o.cell.runWithCell(ctx, func(target *cell) (err error) {
 		b := &benchmark{options: o, fleet: fleet, target: target, timedNodes: target.nodes}
 		if o.failover {
@@ -109,57 +114,13 @@ func (b *benchmark) waitUntilChecked(ctx context.Context, fleet *simulator.Fleet
 	return group.Wait()
 }
 
-// agentClients gives each cluster a client, as its agent would have. One shared stream would save the cell system calls.
-type agentClients map[string]*client.Client
-
-func (c agentClients) SendBatch(ctx context.Context, batch client.Batch) error {
-	return c[batch.Cluster].SendBatch(ctx, batch)
-}
-
-func (c agentClients) GetBatchInterval(cluster string) time.Duration {
-	return c[cluster].GetBatchInterval(cluster)
-}
-
-// buildSender returns one client for a pregenerated load, whose bulk batches then share a congestion window.
-func (b *benchmark) buildSender(ctx context.Context) (load.Sender, error) {
-	if b.load.Options.Pregenerate > 0 {
-		return b.target.client, nil
-	}
-	clients := agentClients{}
-	var connecting errgroup.Group
-	connecting.SetLimit(maxConnectingClients)
-	for _, cluster := range b.fleet.Clusters {
-		created, err := client.New(b.target.clientOptions)
-		if err != nil {
-			return nil, err
-		}
-		clients[cluster.Name] = created
-		connecting.Go(func() error {
-			// An empty batch is never redirected, so a query finds the cluster's cell first. If a move fails it, the first action does.
-			if b.isFleet {
-				_, _ = created.ClusterStatus(ctx, cluster.Name)
-			}
-			return connectClient(ctx, created, cluster.Name, len(b.target.nodes))
-		})
-	}
-	return clients, connecting.Wait()
-}
-
-// connectClient sends empty batches until the client has a stream to the leader, as an agent that has been running does.
-func connectClient(ctx context.Context, connected *client.Client, cluster string, nodeCount int) error {
-	for range nodeCount + 1 {
-		if err := connected.SendBatch(ctx, client.Batch{Cluster: cluster}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
-	sender, err := b.buildSender(ctx)
+	sender, connect, err := b.buildSender()
 	if err != nil {
 		return nil, err
 	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
 	var monitor *resourceMonitor
 	monitoredNodes := b.target.nodes
 	if b.isFleet {
@@ -169,8 +130,10 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 	collectionContext, stopCollection := context.WithCancel(ctx)
 	defer stopCollection()
 	startMeasuring := func() {
-		liveActionCount := b.load.Options.Rate * max(b.load.Options.Duration-b.load.Options.Pregenerate, 0).Seconds()
-		startManualCollection(collectionContext, uint64(b.garbageGiB)<<30, uint64(liveActionCount)*garbageBytesPerAction)
+		startManualCollection(collectionContext, uint64(b.garbageGiB)<<30, b.estimateGarbageBytes())
+		if err := connect(ctx); err != nil {
+			abort(err)
+		}
 		if b.startAt != 0 && time.Now().Unix() >= b.startAt {
 			log.Printf("warning: --start-at passed %v ago", time.Since(time.Unix(b.startAt, 0)))
 		}
@@ -191,6 +154,7 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 		}
 	}
 	loadOptions := b.load.Options
+	loadOptions.DiscardState = true
 	if loadOptions.OnPregenerated = startMeasuring; loadOptions.Pregenerate == 0 {
 		startMeasuring()
 	} else {
@@ -204,7 +168,7 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 		}
 	}
 	report, err := load.Run(ctx, sender, b.fleet, loadOptions)
-	if err = cmp.Or(err, ctx.Err()); err == nil {
+	if err = cmp.Or(context.Cause(ctx), err); err == nil {
 		err = b.waitUntilChecked(ctx, b.fleet)
 	}
 	measured := newResult(report, time.Since(report.Start))
@@ -215,6 +179,13 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 	return measured, nil
 }
 
+// estimateGarbageBytes returns about what the generator allocates during the load.
+func (b *benchmark) estimateGarbageBytes() uint64 {
+	o := &b.load.Options
+	liveActionCount := o.Rate * max(o.Duration-o.Pregenerate, 0).Seconds()
+	return uint64(liveActionCount*garbageBytesPerAction + o.Duration.Seconds()*garbageBytesPerSecond)
+}
+
 // verifyAnswers compares every node with the ground truth, and completes measured with the feeds' latencies.
 func (b *benchmark) verifyAnswers(ctx context.Context, feeds *feedSet, measured *result) error {
 	log.Print("verifying every verdict and alert")
@@ -223,6 +194,7 @@ func (b *benchmark) verifyAnswers(ctx context.Context, feeds *feedSet, measured 
 	}
 	samples := feeds.listSamples(b.fleet, measured.report)
 	measured.setLatencies(samples)
+	measured.Release = b.summarizeRelease(samples)
 	if err := writeSamples(b.samplesPath, measured.report.Start, samples); err != nil {
 		return err
 	}

@@ -105,6 +105,10 @@ func (a *allocator) tryAllocate(subject *pod, target *pool) bool {
 		findDevice = a.kubernetes.findDevice
 	}
 	device, isFound := findDevice(target, allocated.request)
+	if !isFound && target.layout.kind.isShareable() && a.triggerReleaseError() {
+		device = a.random.IntN(len(target.layout.devices))
+		isFound = target.allocator.inventory.isSelectable(device)
+	}
 	if !isFound {
 		return false
 	}

@@ -9,7 +9,8 @@ func startClaimController(c *Cluster) {
 		if held == nil || held.index == 0 {
 			return
 		}
-		if isPodGone := event.kind == podUnbound || event.kind == podRejected; !isPodGone && !c.triggerBug(BugEarlyRelease) {
+		isPodGone := event.kind == podUnbound || event.kind == podRejected
+		if !isPodGone && !c.triggerBug(BugEarlyRelease) && (event.kind != podTerminating || !c.triggerReleaseError()) {
 			return
 		}
 		held.pool.holdCounts[held.device]--

@@ -26,6 +26,8 @@ type Cluster struct {
 	Name string
 	// Weight is the cluster's fraction of the fleet's nodes and traffic.
 	Weight float64
+	// HasRelease reports whether Config.Release runs in this cluster.
+	HasRelease bool
 
 	config   *Config
 	random   *random
@@ -107,6 +109,12 @@ func (c *Cluster) runControllers(minCommitCount int) {
 
 // RequestSnapshot makes Next return a snapshot, after the commits that are generated already. Next must have been called.
 func (c *Cluster) RequestSnapshot() { c.store.sendSnapshot() }
+
+// DiscardState frees the controllers and objects, and keeps the expected verdicts. Next must not be called afterwards.
+func (c *Cluster) DiscardState() {
+	c.store, c.oracle, c.topology, c.tasks, c.timer = new(store), nil, nil, nil, nil
+	clear(c.podWatches[:])
+}
 
 // IsPopulated reports whether Next has returned the actions that create the initial state, which are all safe.
 func (c *Cluster) IsPopulated() bool { return c.isSteady && c.LastVersion() >= c.lastInitialVersion }

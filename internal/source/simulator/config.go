@@ -17,6 +17,8 @@ type Config struct {
 	ClusterCount int
 	NodeCount    int
 	TenantCount  int
+	// ClusterExponent is the exponent of Zipf's law for the clusters' sizes and traffic.
+	ClusterExponent float64
 	// NamespacesPerTenant counts long-lived namespaces in each cluster that the tenant uses.
 	NamespacesPerTenant  int
 	PoliciesPerNamespace int
@@ -39,7 +41,8 @@ type Config struct {
 	// LossRate is the rate of actions that are never delivered. Those that follow are unchecked, up to a snapshot.
 	LossRate float64
 	// Bugs holds the rate at which each bug is triggered. A trigger causes any number of violations, or none.
-	Bugs map[Bug]float64
+	Bugs    map[Bug]float64
+	Release Release
 }
 
 // Allocator selects the implementation that picks GPU partitions.
@@ -86,7 +89,7 @@ func (c *Config) validateRates() error {
 	rates := map[string]float64{
 		"fabric fraction": c.FabricFraction, "republish rate": c.RepublishRate, "node change rate": c.NodeChangeRate,
 		"tenant change rate": c.TenantChangeRate, "snapshot rate": c.SnapshotRate, "loss rate": c.LossRate,
-		"GPU job rate": c.GPUJobRate,
+		"GPU job rate": c.GPUJobRate, "error probability of the release": c.Release.ErrorProbability,
 	}
 	for bug, rate := range c.Bugs {
 		if !slices.Contains(Bugs, bug) {

@@ -35,10 +35,12 @@ func NewFleet(config Config) (*Fleet, error) {
 	if config.ClusterCount > maxClusterCount {
 		return nil, fmt.Errorf("cluster count is %d after scaling, expected at most %d", config.ClusterCount, maxClusterCount)
 	}
-	fleet := &Fleet{random: newRandom(config.Seed, config.ClusterPrefix), weights: newZipf(config.ClusterCount, 1)}
+	fleet := &Fleet{random: newRandom(config.Seed, config.ClusterPrefix), weights: newZipf(config.ClusterCount, config.ClusterExponent)}
 	for index := range config.ClusterCount {
 		name := fmt.Sprintf("%s%s-%d", config.ClusterPrefix, regions[index%len(regions)], index/len(regions)+1)
-		fleet.Clusters = append(fleet.Clusters, &Cluster{Name: name, Weight: fleet.weights.getWeight(index), config: &config})
+		fleet.Clusters = append(fleet.Clusters, &Cluster{
+			Name: name, Weight: fleet.weights.getWeight(index), HasRelease: config.Release.ErrorProbability > 0 && index%2 == 0, config: &config,
+		})
 	}
 	return fleet, nil
 }

@@ -1,6 +1,9 @@
 package simulator
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // Preset is the name of a predefined Config.
 type Preset string
@@ -23,10 +26,17 @@ const (
 	PresetGPUCloud Preset = "gpu-cloud"
 	// PresetTinyGPUCloud is PresetTiny with the same.
 	PresetTinyGPUCloud Preset = "tiny-gpu-cloud"
+	// PresetBadRelease has 300 clusters, and a Release that makes a third of the actions in half of them violations.
+	PresetBadRelease Preset = "bad-release"
+	// PresetManyClusters has 10,000 clusters of 130,000 down to 6 nodes, with few pods on each node.
+	PresetManyClusters Preset = "many-clusters"
 )
 
 // Presets lists every preset.
-var Presets = []Preset{PresetTiny, PresetDemo, PresetReference, PresetHotCluster, PresetPolicyChurn, PresetAlertStorm, PresetGPUCloud, PresetTinyGPUCloud}
+var Presets = []Preset{
+	PresetTiny, PresetDemo, PresetReference, PresetHotCluster, PresetPolicyChurn, PresetAlertStorm, PresetGPUCloud, PresetTinyGPUCloud,
+	PresetBadRelease, PresetManyClusters,
+}
 
 // ReferenceRate is the load of the reference fleet, in actions per second.
 const ReferenceRate = 30_000
@@ -34,7 +44,7 @@ const ReferenceRate = 30_000
 // NewConfig returns the configuration of preset, with seed 1.
 func NewConfig(preset Preset) (Config, error) {
 	config := Config{
-		Seed: 1, Scale: 1, ClusterCount: 60, NodeCount: 14_000, TenantCount: 3500,
+		Seed: 1, Scale: 1, ClusterCount: 60, NodeCount: 14_000, TenantCount: 3500, ClusterExponent: 1,
 		NamespacesPerTenant: 2, PoliciesPerNamespace: 3, PodsPerNode: 150, MaxGPUsPerNode: 8,
 		FabricFraction: 0.07, WatchLag: 4, Allocator: AllocatorBuiltin,
 		RepublishRate: 2000.0 / 60 / ReferenceRate, NodeChangeRate: 0.0005, TenantChangeRate: 0.001,
@@ -61,6 +71,14 @@ func NewConfig(preset Preset) (Config, error) {
 		config.TenantChangeRate = 0.005
 		config.Bugs = NewBugRates(0.0005)
 		config.Bugs[BugStaleCache], config.Bugs[BugEarlyRelease], config.Bugs[BugFailover] = 0.045, 0.05, 0.01
+	case PresetBadRelease:
+		config.ClusterCount, config.ClusterExponent, config.FabricFraction = 300, 1.2, 0.2
+		config.Bugs = NewBugRates(0.0001)
+		config.Release = Release{ErrorProbability: 0.85, EndActionCount: math.Inf(1)}
+	case PresetManyClusters:
+		config.ClusterCount, config.NodeCount, config.TenantCount, config.ClusterExponent = 10_000, 923_020, 10_000, 1.08
+		config.NamespacesPerTenant, config.PoliciesPerNamespace, config.PodsPerNode, config.MaxGPUsPerNode = 1, 2, 2, 1
+		config.Bugs = NewBugRates(0.0001)
 	default:
 		return Config{}, fmt.Errorf("unknown preset %q, expected one of %v", preset, Presets)
 	}

@@ -7,6 +7,8 @@ type scheduler struct {
 	*Cluster
 	// previousClaimUID is the claim that the scheduler resolved last.
 	previousClaimUID string
+	// favoredNode is the node that a faulty Release scores highest, or nil.
+	favoredNode *node
 }
 
 // nodeView is what the scheduler knows about a node.
@@ -23,7 +25,11 @@ type nodeEvent struct {
 	capacity resources
 }
 
-const resizeRate = 0.005
+const (
+	resizeRate          = 0.005
+	releaseOvercommit   = 3
+	maxFavoredNodePicks = 16
+)
 
 func startScheduler(c *Cluster) *watch[nodeEvent] {
 	s := &scheduler{Cluster: c}
@@ -50,6 +56,9 @@ func (s *scheduler) observePod(event podEvent) {
 		view.confirmedUsage = view.confirmedUsage.subtract(subject.getRequests())
 		s.offerNode(subject.node)
 	case subject.claim == nil || subject.claim.pool.node == nil:
+		if subject.class.nodes.tenant == nil && s.triggerReleaseError() && s.tryBindToFavoredNode(subject) {
+			return
+		}
 		placement := &subject.class.nodes.scheduler
 		placement.pendingPods.push(subject)
 		placement.placePods(s.Cluster, s.tryBind)
@@ -73,7 +82,27 @@ func (s *scheduler) tryBind(subject *pod, target *node) bool {
 	if !usage.fitsIn(view.capacity) || !usage.add(view.assumedUsage).fitsIn(view.capacity) && !s.triggerBug(BugStaleCache) {
 		return false
 	}
-	view.assumedUsage = view.assumedUsage.add(requests)
+	s.bindPod(subject, target)
+	return true
+}
+
+// tryBindToFavoredNode ignores the node's capacity. It favors another node once this one has releaseOvercommit times its capacity.
+func (s *scheduler) tryBindToFavoredNode(subject *pod) bool {
+	for range maxFavoredNodePicks {
+		if target := s.favoredNode; target != nil && target.group == subject.class.nodes {
+			view := &target.scheduler
+			if view.confirmedUsage.add(view.assumedUsage).add(subject.getRequests()).fitsIn(view.capacity.scale(releaseOvercommit)) {
+				s.bindPod(subject, target)
+				return true
+			}
+		}
+		s.favoredNode = pickItem(s.random, s.topology.nodes)
+	}
+	return false
+}
+
+func (s *scheduler) bindPod(subject *pod, target *node) {
+	target.scheduler.assumedUsage = target.scheduler.assumedUsage.add(subject.getRequests())
 	subject.node = target
 	subject.binding = &action.Bind{
 		Pod: s.random.generateUID(), Namespace: subject.namespace.name, Name: s.random.generateName(subject.template.namePrefix),
@@ -81,7 +110,6 @@ func (s *scheduler) tryBind(subject *pod, target *node) bool {
 	}
 	s.store.putObject(&subject.index, writer{"kube-scheduler", subject.namespace.tenant.name}, subject.binding)
 	s.startPod(subject)
-	return true
 }
 
 func (s *scheduler) resolveClaims(subject *pod) []string {

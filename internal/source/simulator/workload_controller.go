@@ -94,7 +94,7 @@ func (w *workloadController) pickNamespace(class *workloadClass) *namespace {
 func (w *workloadController) admitPod(owner *tenant, requests resources) bool {
 	view := &owner.admission
 	isAdmitted := view.usage.add(requests).fitsIn(owner.quota) ||
-		view.syncedUsage.add(requests).fitsIn(owner.quota) && w.triggerBug(BugStaleCache)
+		view.syncedUsage.add(requests).fitsIn(owner.quota) && w.triggerBug(BugStaleCache) || w.triggerReleaseError()
 	if isAdmitted {
 		view.usage = view.usage.add(requests)
 	}

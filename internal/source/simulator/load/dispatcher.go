@@ -53,6 +53,8 @@ func newDispatcher(s *stream, sender Sender, requests *errgroup.Group) *dispatch
 	}
 }
 
+func (d *dispatcher) getMaxGeneratorDelay() time.Duration { return d.maxGeneratorDelay }
+
 // dispatchRequests returns when the stream has ended. Once flush is closed, it sends without waiting.
 func (d *dispatcher) dispatchRequests(ctx context.Context, flush <-chan struct{}, start time.Time) error {
 	heartbeats := time.NewTicker(heartbeatInterval)

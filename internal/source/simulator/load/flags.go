@@ -22,6 +22,8 @@ type Flags struct {
 	// overrides holds the values that replace the preset's. A zero count keeps the preset's count.
 	overrides simulator.Config
 	bugs      []string
+	// releaseDelay and releaseDuration place the preset's faulty release, if it has one.
+	releaseDelay, releaseDuration time.Duration
 }
 
 // Register adds the flags to flags.
@@ -39,6 +41,8 @@ func (f *Flags) Register(flags *pflag.FlagSet, defaultPreset simulator.Preset, d
 		fmt.Sprintf("none, or `NAME=RATE`,... in triggers per action, with all or a name from %v (default: the preset's)", simulator.Bugs))
 	flags.Float64Var(&f.overrides.LossRate, "loss-rate", 0, "fraction of actions that are lost; a snapshot follows each loss")
 	flags.Float64Var(&f.overrides.SnapshotRate, "snapshot-rate", 0, "snapshots per action that follow no loss")
+	flags.DurationVar(&f.releaseDelay, "release-after", 8*time.Second, "time from the start of the load to the faulty release of bad-release")
+	flags.DurationVar(&f.releaseDuration, "release-duration", 12*time.Second, "time until that release is rolled back")
 
 	flags.Float64Var(&f.Options.Rate, "rate", defaultRate, "actions per second")
 	flags.DurationVar(&f.Options.Duration, "duration", time.Minute, "length of the load after the initial state; 0 runs until interrupted")
@@ -55,6 +59,11 @@ func (f *Flags) GetClusterPrefix() string { return f.overrides.ClusterPrefix }
 // GetLossRate returns the value of --loss-rate.
 func (f *Flags) GetLossRate() float64 { return f.overrides.LossRate }
 
+// GetReleaseOffsets returns the times from the start of the load to the start and to the end of the faulty release.
+func (f *Flags) GetReleaseOffsets() (start, end time.Duration) {
+	return f.releaseDelay, f.releaseDelay + f.releaseDuration
+}
+
 // BuildFleet validates the flags and returns the fleet that they describe, with its seed.
 func (f *Flags) BuildFleet() (fleet *simulator.Fleet, seed uint64, err error) {
 	config, err := simulator.NewConfig(simulator.Preset(f.Preset))
@@ -68,6 +77,8 @@ func (f *Flags) BuildFleet() (fleet *simulator.Fleet, seed uint64, err error) {
 	config.PodsPerNode = cmp.Or(f.overrides.PodsPerNode, config.PodsPerNode)
 	config.Scale, config.ClusterPrefix, config.Allocator = f.overrides.Scale, f.overrides.ClusterPrefix, f.overrides.Allocator
 	config.LossRate, config.SnapshotRate = f.overrides.LossRate, f.overrides.SnapshotRate
+	config.Release.StartActionCount = f.releaseDelay.Seconds() * f.Options.Rate
+	config.Release.EndActionCount = (f.releaseDelay + f.releaseDuration).Seconds() * f.Options.Rate
 	if f.bugs != nil {
 		if config.Bugs, err = parseBugRates(f.bugs); err != nil {
 			return nil, 0, err

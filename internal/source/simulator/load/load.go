@@ -2,7 +2,7 @@
 // the cell's answers against the fleet's ground truth.
 //
 // The load is open-loop. Each cluster commits as a Poisson process, and an action's Time is when it was due,
-// however late it is sent. Each cluster has its own requests, as if it had its own agent.
+// however late it is sent. Each cluster has its own requests, as if it had its own agent, unless Options.Relay is set.
 package load
 
 import (
@@ -42,6 +42,12 @@ type Options struct {
 	Delivery simulator.DeliveryOptions
 	// BatchInterval is the least time between two requests of one cluster. The default is DefaultBatchInterval.
 	BatchInterval time.Duration
+	// Relay mixes the actions and heartbeats of many clusters in one request for each BatchInterval. The clusters that
+	// have the faulty release share one relay, and the others another. OnProgress is not called.
+	Relay bool
+	// DiscardState frees each cluster's simulated state once its load is generated, which leaves the garbage collector
+	// little to mark. The fleet can then be verified, but generates no further action.
+	DiscardState bool
 	// Pregenerate is how much of the load is generated and encoded before the clock starts.
 	Pregenerate time.Duration
 	// OnPregenerated, if set, is called between pregeneration and the start of the clock.
@@ -79,7 +85,7 @@ func (o *Options) Validate() error {
 
 // Report describes a load of which every action was acknowledged.
 type Report struct {
-	// ActionCount and ByteCount include duplicates, and exclude heartbeats and retries.
+	// ActionCount and ByteCount include duplicates, and exclude retries. Only ByteCount has heartbeats, and only a relay's.
 	ActionCount, ByteCount int64
 	Start                  time.Time
 	// Elapsed is the time from Start to the last acknowledgement.
@@ -118,20 +124,22 @@ func runStreams(ctx context.Context, sender Sender, fleet *simulator.Fleet, opti
 
 	report := Report{Start: time.Now()}
 	var pregeneration sync.WaitGroup
-	var dispatchers []*dispatcher
+	var streams []*stream
 	// The largest clusters come first and keep a core each. With equal shares, the first would end long after the others.
 	slots := make(chan struct{}, len(fleet.Clusters))
 	if options.Pregenerate > 0 {
 		slots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	}
 	for _, cluster := range fleet.Clusters {
-		slots <- struct{}{}
-		pregeneration.Add(1)
-		s := newStream(newSource(cluster, &options, report.Start), sync.OnceFunc(func() {
+		streams = append(streams, newStream(newSource(cluster, &options, report.Start), sync.OnceFunc(func() {
 			<-slots
 			pregeneration.Done()
-		}))
-		dispatchers = append(dispatchers, newDispatcher(s, sender, group))
+		})))
+	}
+	dispatchers := buildDispatchers(streams, &options, sender, group)
+	for _, s := range streams {
+		slots <- struct{}{}
+		pregeneration.Add(1)
 		group.Go(func() error {
 			defer s.close()
 			generate(s, ctx)
@@ -151,10 +159,35 @@ func runStreams(ctx context.Context, sender Sender, fleet *simulator.Fleet, opti
 	}
 	err := group.Wait()
 	report.Elapsed = time.Since(report.Start)
+	for _, s := range streams {
+		report.ActionCount += s.actionCount
+		report.ByteCount += s.byteCount
+	}
 	for _, d := range dispatchers {
-		report.ActionCount += d.stream.actionCount
-		report.ByteCount += d.stream.byteCount
-		report.MaxGeneratorDelay = max(report.MaxGeneratorDelay, d.maxGeneratorDelay)
+		report.MaxGeneratorDelay = max(report.MaxGeneratorDelay, d.getMaxGeneratorDelay())
 	}
 	return report, err
+}
+
+// requestDispatcher is a dispatcher or a relay.
+type requestDispatcher interface {
+	dispatchRequests(ctx context.Context, flush <-chan struct{}, start time.Time) error
+	getMaxGeneratorDelay() time.Duration
+}
+
+func buildDispatchers(streams []*stream, options *Options, sender Sender, requests *errgroup.Group) (dispatchers []requestDispatcher) {
+	relayByRelease := map[bool]*relay{}
+	for _, s := range streams {
+		if !options.Relay {
+			dispatchers = append(dispatchers, newDispatcher(s, sender, requests))
+			continue
+		}
+		shared := relayByRelease[s.cluster.HasRelease]
+		if shared == nil {
+			shared = newRelay(options, sender, requests)
+			relayByRelease[s.cluster.HasRelease], dispatchers = shared, append(dispatchers, shared)
+		}
+		shared.streams = append(shared.streams, s)
+	}
+	return dispatchers
 }

@@ -180,3 +180,34 @@ func TestInvalidFlagsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, message)
 	}
 }
+
+func TestRelaySendsOneMixedBatchForEachInterval(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		fleet, options, err := parseFleet("--clusters=50", "--rate=5000", "--batch-interval=10ms")
+		require.NoError(t, err)
+		options.Relay, options.DiscardState, options.Pregenerate = true, true, options.Duration
+		cell := fakeCell{delays: map[string]time.Duration{}}
+		report, err := load.Run(t.Context(), &cell, fleet, options)
+		require.NoError(t, err)
+		require.Equal(t, 500, cell.batchCount)
+		require.Equal(t, 50*5, cell.heartbeatCount)
+		require.LessOrEqual(t, cell.maxDelay, options.BatchInterval)
+		require.Len(t, cell.delays, int(report.ActionCount))
+		for _, cluster := range fleet.Clusters {
+			for verdict := range cluster.ExpectedVerdicts() {
+				require.Contains(t, cell.delays, verdict.ID)
+			}
+		}
+	})
+}
+
+func TestRelayEndsAtAPermanentError(t *testing.T) {
+	bubble.RunTest(t, func(t *testing.T) {
+		fleet, options, err := parseFleet("--duration=0")
+		require.NoError(t, err)
+		options.Relay = true
+		cell := fakeCell{delays: map[string]time.Duration{}, err: errors.New("refused")}
+		_, err = load.Run(t.Context(), &cell, fleet, options)
+		require.ErrorIs(t, err, cell.err)
+	})
+}

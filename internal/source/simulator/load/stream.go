@@ -51,7 +51,12 @@ type interval struct {
 }
 
 func newStream(s *source, markPregenerated func()) *stream {
-	capacity := lookaheadIntervals + s.options.Pregenerate/s.options.BatchInterval
+	// Each interval has an action or a heartbeat. The margin is far beyond the variance of a Poisson process.
+	capacity := int(s.options.Pregenerate / s.options.BatchInterval)
+	if eventCount := (s.options.Rate*s.cluster.Weight + 1) * s.options.Pregenerate.Seconds(); 2*eventCount < float64(capacity) {
+		capacity = int(2 * eventCount)
+	}
+	capacity += lookaheadIntervals
 	return &stream{source: s, intervals: make(chan interval, capacity), hasCapacity: make(chan struct{}, 1), markPregenerated: markPregenerated}
 }
 
@@ -66,16 +71,31 @@ func (s *stream) generateLoad(ctx context.Context) {
 	end := cmp.Or(s.options.Duration, math.MaxInt64)
 	// The random phase keeps the clusters' requests from being synchronized.
 	offset := -time.Duration(s.random.Int64N(int64(s.options.BatchInterval)))
+	heartbeatOffset := time.Duration(math.MaxInt64)
+	if s.options.Relay {
+		offset, heartbeatOffset = 0, time.Duration(s.cluster.DeriveSeed()%uint64(heartbeatInterval))
+	}
 	for offset < end && ctx.Err() == nil {
-		offset = min(end, max(offset+s.options.BatchInterval, time.Duration(s.nextOffset)))
+		offset = max(offset+s.options.BatchInterval, min(time.Duration(s.nextOffset), heartbeatOffset))
+		if s.options.Relay { // All clusters of a relay share its ticks.
+			offset = (offset + s.options.BatchInterval - 1).Truncate(s.options.BatchInterval)
+		}
+		offset = min(offset, end)
 		s.visitUntil(offset, s.encodeAction)
+		if offset >= heartbeatOffset {
+			s.buffer = s.options.Encoding.AppendAction(s.buffer, new(s.cluster.Heartbeat()))
+			heartbeatOffset += heartbeatInterval
+		}
 		s.finishInterval(offset)
-		if offset >= s.options.Pregenerate {
+		if offset >= s.options.Pregenerate && offset < end {
 			s.markPregenerated()
 		}
 	}
 	s.visitRemainder(s.encodeAction)
 	s.finishInterval(offset)
+	if s.options.DiscardState {
+		s.cluster.DiscardState()
+	}
 }
 
 func (s *stream) encodeAction(next *action.Action) {
@@ -101,6 +121,7 @@ func (s *stream) finishBody() {
 func (s *stream) finishInterval(offset time.Duration) {
 	s.finishBody()
 	for isFull := len(s.intervals) == cap(s.intervals); isFull; isFull = !s.canRefill() {
+		s.markPregenerated() // Nothing is received before that.
 		<-s.hasCapacity
 	}
 	s.intervals <- interval{offset, s.bodies, s.cluster.LastVersion()}

@@ -25,6 +25,8 @@ const (
 	// progressTimeout is how long WaitUntilChecked waits for a cluster's checked version to change.
 	progressTimeout  = time.Minute
 	verdictsPerQuery = 200_000
+	// maxSingleStatusQueries is the number of clusters up to which each one's status is queried by itself.
+	maxSingleStatusQueries = 100
 )
 
 func fetchClusterStatus(ctx context.Context, cell *client.Client, cluster string) (api.ClusterStatus, error) {
@@ -32,11 +34,29 @@ func fetchClusterStatus(ctx context.Context, cell *client.Client, cluster string
 	return status.IndexNewestEpochs()[cluster], err
 }
 
+// fetchAllStatuses saves a fleet of many clusters a query for each. isComplete is false if the fleet is small, if the
+// query fails, or if other cells can have some of the clusters.
+func fetchAllStatuses(ctx context.Context, cell *client.Client, fleet *simulator.Fleet) (statuses map[string]api.ClusterStatus, isComplete bool) {
+	if len(fleet.Clusters) <= maxSingleStatusQueries {
+		return nil, false
+	}
+	status, err := cell.Status(ctx)
+	if err != nil || !status.Ready {
+		return nil, false
+	}
+	cellMap, err := cell.CellMap(ctx)
+	return status.IndexNewestEpochs(), err == nil && len(cellMap.Cells) == 0
+}
+
 // CheckClustersAreNew fails if cell already has a cluster with the name of one of fleet's, whose history the
 // simulated actions would contradict.
 func CheckClustersAreNew(ctx context.Context, cell *client.Client, fleet *simulator.Fleet) error {
+	statuses, isComplete := fetchAllStatuses(ctx, cell, fleet)
 	for _, cluster := range fleet.Clusters {
-		status, err := fetchClusterStatus(ctx, cell, cluster.Name)
+		status, err := statuses[cluster.Name], error(nil)
+		if !isComplete {
+			status, err = fetchClusterStatus(ctx, cell, cluster.Name)
+		}
 		if err != nil {
 			return err
 		}
@@ -49,9 +69,17 @@ func CheckClustersAreNew(ctx context.Context, cell *client.Client, fleet *simula
 
 // WaitUntilChecked waits until cell has evaluated every action that fleet has generated, and answers queries.
 func WaitUntilChecked(ctx context.Context, cell *client.Client, fleet *simulator.Fleet) error {
+	var statuses map[string]api.ClusterStatus
+	isComplete := true
 	for _, cluster := range fleet.Clusters {
+		if statuses[cluster.Name].CheckedVersion >= max(1, cluster.LastVersion()) {
+			continue
+		}
 		if err := waitForVersion(ctx, cell, cluster.Name, cluster.LastVersion()); err != nil {
 			return err
+		}
+		if isComplete {
+			statuses, isComplete = fetchAllStatuses(ctx, cell, fleet)
 		}
 	}
 	return nil
