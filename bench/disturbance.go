@@ -22,6 +22,7 @@ const (
 	disturbanceSnapshot = "snapshot"
 	disturbanceStorm    = "storm"
 	disturbanceGap      = "gap"
+	disturbanceOverload = "overload"
 )
 
 const (
@@ -46,23 +47,25 @@ type disturbanceOptions struct {
 	kind                   string
 	delay                  time.Duration
 	nodeCount, actionCount int
+	overload               overloadOptions
 }
 
 func (o *disturbanceOptions) register(flags *pflag.FlagSet) {
-	flags.StringVar(&o.kind, "disturbance", "", "what one further cluster does during the load: snapshot, storm or gap")
+	flags.StringVar(&o.kind, "disturbance", "", "what one further cluster does during the load: snapshot, storm or gap; or overload, by a further fleet")
+	o.overload.register(flags)
 	flags.DurationVar(&o.delay, "disturbance-after", 5*time.Second, "time from the start of the load to the disturbance")
 	flags.IntVar(&o.nodeCount, "disturbance-nodes", 0, "simulated nodes of that cluster (default 15,000 for a snapshot, otherwise 3,000)")
 	flags.IntVar(&o.actionCount, "disturbance-actions", 0, "actions of the storm (default 500,000) or behind the gap (default 11,500,000)")
 }
 
 func (o *disturbanceOptions) validate() error {
-	if _, isKnown := disturbanceDefaults[o.kind]; o.kind != "" && !isKnown {
-		return fmt.Errorf("--disturbance is %q, expected snapshot, storm or gap", o.kind)
+	if _, isKnown := disturbanceDefaults[o.kind]; o.kind != "" && o.kind != disturbanceOverload && !isKnown {
+		return fmt.Errorf("--disturbance is %q, expected snapshot, storm, gap or overload", o.kind)
 	}
 	if o.delay < 0 || o.actionCount < 0 {
 		return errors.New("--disturbance-after and --disturbance-actions must not be negative")
 	}
-	return nil
+	return o.overload.validate()
 }
 
 // disturbance is one cluster that gives the cell a burst of work, while the other clusters are timed.
@@ -74,6 +77,8 @@ type disturbance struct {
 	start, end time.Time
 	// statusCount counts the states of the other clusters that were read meanwhile.
 	statusCount, uncheckedCount int
+	// These describe an overload. requestCount includes hedges and retries.
+	actionCount, requestCount int64
 }
 
 // disturbanceResult describes the other clusters from the start of a disturbance to its last verdict.
@@ -83,10 +88,16 @@ type disturbanceResult struct {
 	Latency        latency `json:"latency"`
 	StatusCount    int     `json:"statuses"`
 	UncheckedCount int     `json:"statuses_not_current"`
+	// These describe an overload.
+	CheckedRate      float64 `json:"checked_per_second,omitempty"`
+	RequestsPerBatch float64 `json:"requests_per_batch,omitempty"`
 }
 
 // prepareDisturbance sends the cluster's initial state, and the actions behind a gap. It encodes the rest.
 func (b *benchmark) prepareDisturbance(ctx context.Context, seed uint64) (*disturbance, error) {
+	if b.disturbanceOptions.kind == disturbanceOverload {
+		return b.prepareOverload(ctx, seed)
+	}
 	o, defaults := b.disturbanceOptions, disturbanceDefaults[b.disturbanceOptions.kind]
 	config, err := simulator.NewConfig(defaults.preset)
 	if err != nil {
@@ -152,7 +163,12 @@ func (b *benchmark) runDisturbance(ctx context.Context, d *disturbance) error {
 	sampleContext, stopSampling := context.WithCancel(ctx)
 	var sampler errgroup.Group
 	sampler.Go(func() error { return b.sampleStatuses(sampleContext, d) })
-	err := sendBatches(ctx, b.target.client, d.batches)
+	var err error
+	if b.disturbanceOptions.kind == disturbanceOverload {
+		d.requestCount, err = sendOverload(ctx, b.target, d.batches)
+	} else {
+		err = sendBatches(ctx, b.target.client, d.batches)
+	}
 	if err == nil {
 		err = b.waitUntilChecked(ctx, d.fleet)
 	}
@@ -163,7 +179,9 @@ func (b *benchmark) runDisturbance(ctx context.Context, d *disturbance) error {
 
 // sampleStatuses reads the state of each cluster of the load on each timed node, until ctx ends.
 func (b *benchmark) sampleStatuses(ctx context.Context, d *disturbance) error {
-	for ; ; time.Sleep(statusSampleInterval) {
+	// A status of thousands of clusters is itself a load.
+	interval := max(statusSampleInterval, time.Duration(len(d.fleet.Clusters))*time.Millisecond)
+	for ; ; time.Sleep(interval) {
 		for _, member := range b.timedNodes {
 			status, err := member.client.ClusterStatus(ctx, "")
 			if ctx.Err() != nil {
@@ -190,5 +208,9 @@ func (d *disturbance) summarize(kind string, samples []sample, loadStart time.Ti
 			latencies = append(latencies, s.latency)
 		}
 	}
-	return &disturbanceResult{kind, d.end.Sub(d.start).Seconds(), summarizeLatencies(latencies), d.statusCount, d.uncheckedCount}
+	seconds := d.end.Sub(d.start).Seconds()
+	return &disturbanceResult{
+		kind, seconds, summarizeLatencies(latencies), d.statusCount, d.uncheckedCount,
+		float64(d.actionCount) / seconds, float64(d.requestCount) / float64(len(d.batches)),
+	}
 }

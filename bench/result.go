@@ -117,6 +117,9 @@ func (r *result) writeText(output io.Writer) error {
 	fmt.Fprintf(table, "checked:\t%.0f actions/s, all after %.2f s\n", r.CheckedRate, r.CheckedSeconds)
 	if d := r.Disturbance; d != nil {
 		fmt.Fprintf(table, "%s:\tchecked after %.2f s; %d of %d statuses of the other clusters were not current\n", d.Kind, d.Seconds, d.UncheckedCount, d.StatusCount)
+		if d.Kind == disturbanceOverload {
+			fmt.Fprintf(table, "relay:\t%.0f actions/s checked, with %.2f requests a batch\n", d.CheckedRate, d.RequestsPerBatch)
+		}
 	}
 	if release := r.Release; release != nil {
 		fmt.Fprintf(table, "release:\t%.0f violations/s, %.0f in the largest cluster\n", release.ViolationRate, release.LargestViolationRate)
