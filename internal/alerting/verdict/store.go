@@ -328,6 +328,16 @@ func (s *Store) Clusters() []ClusterState {
 	return states
 }
 
+// VisitClusters passes visit each element of Clusters, in any order. visit must neither keep it nor call the store.
+func (s *Store) VisitClusters(visit func(*ClusterState)) {
+	s.summaryMutex.Lock()
+	defer s.summaryMutex.Unlock()
+	var state ClusterState
+	for _, state = range s.summaries {
+		visit(&state)
+	}
+}
+
 // FindCluster returns the element of Clusters for name, which has its epoch suffix.
 func (s *Store) FindCluster(name string) (ClusterState, bool) {
 	s.summaryMutex.Lock()

@@ -21,12 +21,12 @@ func (n *Node) Ready() bool { return n.freshness.checkReady() == nil }
 
 // ControlProofAge returns a time within which the node is proven to have published all of the control log.
 func (n *Node) ControlProofAge() time.Duration {
-	return n.Clock.Elapsed() - n.tracker.ListProgress()[replica.ControlGroup].AppliedAt
+	return n.Clock.Elapsed() - n.tracker.GetProgress(replica.ControlGroup).AppliedAt
 }
 
 // HasControlQuorum reports whether the node has a recent proof of the control log's quorum, however far behind it is.
 func (n *Node) HasControlQuorum() bool {
-	return n.tracker.ListProgress()[replica.ControlGroup].IsAvailable(n.Clock.Elapsed())
+	return n.tracker.GetProgress(replica.ControlGroup).IsAvailable(n.Clock.Elapsed())
 }
 
 // ConfirmRead waits until the node has published every control entry that was committed before the call. A read that

@@ -55,7 +55,7 @@ func (l *leaderDuties) copyConfiguration() {
 	configure := l.pipeline.GetState().BuildConfigure()
 	for offset, log := range l.pipeline.ListLogStates() {
 		// A log that is not read to its end may have the revision already.
-		if group := offset + 1; log.IsSupersededBy(configure) && l.tracker.ListProgress()[group].IsFresh(l.Clock.Elapsed()) {
+		if group := offset + 1; log.IsSupersededBy(configure) && l.tracker.GetProgress(group).IsFresh(l.Clock.Elapsed()) {
 			l.proposeInput("configure "+strconv.Itoa(group), group, cluster.Input{Configure: configure})
 		}
 	}

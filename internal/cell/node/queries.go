@@ -11,19 +11,52 @@ import (
 )
 
 // Status describes every cluster at the time of the call. It never waits for the loop.
-func (n *Node) Status() api.Status { return n.GetClusterStatus("") }
+func (n *Node) Status() api.Status { return n.buildStatus(nil) }
 
 // GetClusterStatus is Status for the epochs of the cluster name, or for all if name is "".
 func (n *Node) GetClusterStatus(name string) api.Status {
+	if name == "" {
+		return n.Status()
+	}
+	status := n.buildStatus([]string{name})
+	status.BehindShards = slices.DeleteFunc(status.BehindShards, func(shard int) bool { return shard != n.options.Routing.SelectShard(name) })
+	return status
+}
+
+// GetPartialStatus is Status, but may leave out a cluster that is not among names, and has only current and retired epochs.
+func (n *Node) GetPartialStatus(names []string) api.Status {
+	store, err := n.Verdicts()
+	if err != nil {
+		return n.Status()
+	}
+	unchecked, isKnown := n.tracker.ListUnchecked(store.VisitClusters, n.Clock.Elapsed())
+	if !isKnown {
+		return n.Status()
+	}
+	selected := append(append([]string{}, names...), unchecked...)
+	for _, name := range n.Config().ExpectedClusters {
+		if n.tracker.CountClusterEpochs(name) == 0 {
+			selected = append(selected, name)
+		}
+	}
+	slices.Sort(selected)
+	return n.buildStatus(selected)
+}
+
+// buildStatus describes the clusters with the sorted names, or all if names is nil.
+func (n *Node) buildStatus(names []string) api.Status {
 	isCaughtUp := n.freshness.isCaughtUp.Load()
 	status := api.Status{Node: n.options.Name, Health: *n.health.Load()}
 	expectedNames := n.Config().ExpectedClusters
 	progress := n.tracker.ListProgress() // It is read first, so that the clusters include all that it covers.
-	if name == "" {
+	if names == nil {
 		status.Quorum, status.Clusters = n.tracker.Report(n.Clock.Elapsed, isCaughtUp)
 	} else {
-		status.Quorum, status.Clusters = n.tracker.ReportCluster(name, n.findPublishedState, n.Clock.Elapsed, isCaughtUp)
-		expectedNames = slices.DeleteFunc(slices.Clone(expectedNames), func(expected string) bool { return expected != name })
+		status.Quorum, status.Clusters = n.tracker.ReportClusters(names, n.findPublishedState, n.Clock.Elapsed, isCaughtUp)
+		expectedNames = slices.DeleteFunc(slices.Clone(expectedNames), func(expected string) bool {
+			_, isSelected := slices.BinarySearch(names, expected)
+			return !isSelected
+		})
 	}
 	status.Clusters = includeExpectedClusters(&status, expectedNames, isCaughtUp)
 	status.Ready = status.Quorum && isCaughtUp
@@ -33,7 +66,7 @@ func (n *Node) GetClusterStatus(name string) api.Status {
 	status.Shards = slices.Clone(status.Shards)
 	now := n.Clock.Elapsed()
 	for shard := 1; shard < len(progress); shard++ {
-		if !progress[shard].IsFresh(now) && (name == "" || shard == n.options.Routing.SelectShard(name)) {
+		if !progress[shard].IsFresh(now) {
 			status.BehindShards = append(status.BehindShards, shard)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
@@ -23,6 +24,7 @@ type waitingMark struct {
 
 // epoch is the published state of one epoch of a cluster.
 type epoch struct {
+	name  string
 	owner *clusterState
 	chain cluster.ChainState
 	// waiting dates the versions above the end of the chain, oldest first. Without it, the brief gaps of ordinary
@@ -60,18 +62,37 @@ func (e *epoch) update(chain cluster.ChainState, heartbeatAfter, acknowledgedAft
 	e.heartbeatAfter = max(e.heartbeatAfter, heartbeatAfter)
 }
 
-// findReason returns why the epoch is unchecked on a node that has quorum and has caught up, or "" if it is current.
-// Each of its inputs from before publishedAt has a published result.
-func (e *epoch) findReason(chain cluster.ChainState, publishedAt, now time.Duration) api.Reason {
-	checkedAt := publishedAt
-	if len(e.waiting) > 0 {
-		checkedAt = min(checkedAt, e.waiting[0].knownAfter)
+// epochView is what decides the status of an epoch, besides its state in the verdict store and the time.
+type epochView struct {
+	name string
+	// checkedAt is a time such that each input from before it has a published result, and waits behind no gap.
+	checkedAt, heartbeatAfter, advancedAfter time.Duration
+	shard                                    int
+	isDisputed, isFenced                     bool
+	// deletedEpoch includes ClusterProgress.LocalDeletedEpoch.
+	deletedEpoch int
+}
+
+// buildView takes a time such that each input of the epoch from before it has a published result.
+func (e *epoch) buildView(publishedAt time.Duration) epochView {
+	view := epochView{
+		name: e.name, checkedAt: publishedAt, heartbeatAfter: e.heartbeatAfter, advancedAfter: e.advancedAfter, shard: e.owner.shard,
+		isDisputed: e.owner.IsDisputed, isFenced: e.owner.IsFenced, deletedEpoch: max(e.owner.DeletedEpoch, e.owner.LocalDeletedEpoch),
 	}
-	isLate, isSilent := now-checkedAt > MaxProofAge, now-e.heartbeatAfter > MaxHeartbeatAge
+	if len(e.waiting) > 0 {
+		view.checkedAt = min(publishedAt, e.waiting[0].knownAfter)
+	}
+	return view
+}
+
+// findReason returns why the epoch is unchecked on a node that has quorum and has caught up, or "" if it is current.
+func (e *epochView) findReason(state *verdict.ClusterState, now time.Duration) api.Reason {
+	chain := &state.ChainState
+	isLate, isSilent := now-e.checkedAt > MaxProofAge, now-e.heartbeatAfter > MaxHeartbeatAge
 	switch {
-	case e.owner.IsDisputed:
+	case e.isDisputed:
 		return api.ReasonDisputed
-	case e.owner.IsFenced:
+	case e.isFenced:
 		return api.ReasonMoving
 	case chain.SupersededCount > 0:
 		return api.ReasonSuperseded
@@ -87,6 +108,9 @@ func (e *epoch) findReason(chain cluster.ChainState, publishedAt, now time.Durat
 		return api.ReasonSourceBehind
 	case isSilent:
 		return api.ReasonSourceSilent
+	case len(state.LostWindows) > 0 && state.LostWindows[len(state.LostWindows)-1].To > state.End:
+		// The chain takes several steps to pass a lost window, and nothing after the window is checked until then.
+		return api.ReasonGap
 	default:
 		return ""
 	}

@@ -16,101 +16,102 @@ import (
 func (t *Tracker) Report(readClock func() time.Duration, isCaughtUp bool) (hasQuorum bool, clusters []api.ClusterStatus) {
 	t.reportMutex.Lock()
 	defer t.reportMutex.Unlock()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.describeStates(t.listStates(), "", readClock, isCaughtUp)
+	taken, listStates := t.takeFullSnapshot(isCaughtUp)
+	return t.describeStates(taken, listStates(), readClock, isCaughtUp)
 }
 
-// ReportCluster is Report for the epochs of the cluster name, in a time that does not grow with the other clusters.
+// ReportClusters is Report for the epochs of the clusters names, in a time that does not grow with the other clusters.
 // findState reads the current verdict store.
-func (t *Tracker) ReportCluster(
-	name string, findState func(epoch string) (verdict.ClusterState, bool), readClock func() time.Duration, isCaughtUp bool,
+func (t *Tracker) ReportClusters(
+	names []string, findState func(epoch string) (verdict.ClusterState, bool), readClock func() time.Duration, isCaughtUp bool,
 ) (hasQuorum bool, clusters []api.ClusterStatus) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var states []verdict.ClusterState
-	for _, epochName := range slices.Sorted(slices.Values(cmp.Or(t.clusters[name], &clusterState{}).epochNames)) {
-		state, found := findState(epochName)
-		if !found {
-			state = verdict.ClusterState{Cluster: epochName, ChainState: t.epochs[epochName].chain}
+	taken, states := t.takeSnapshot(slices.Compact(slices.Sorted(slices.Values(names))), isCaughtUp)
+	slices.SortFunc(states, compareStates)
+	for index := range states {
+		if stored, found := findState(states[index].Cluster); found {
+			states[index] = stored
 		}
-		states = append(states, state)
 	}
-	return t.describeStates(states, name, readClock, isCaughtUp)
+	if t.isResetSince(taken) {
+		// findState may have read another store, which can lack what the proofs in taken vouch for.
+		return t.ReportClusters(names, findState, readClock, isCaughtUp)
+	}
+	return t.describeStates(taken, states, readClock, isCaughtUp)
 }
 
-// describeStates needs states that were read under mutex. The store applies a result before Apply, so those include
-// everything that the proofs vouch for.
-func (t *Tracker) describeStates(
-	states []verdict.ClusterState, selectedName string, readClock func() time.Duration, isCaughtUp bool,
-) (hasQuorum bool, clusters []api.ClusterStatus) {
-	now := readClock()
-	hasQuorum = t.hasQuorum(now)
-	highestVersions := t.listAcknowledgedVersions(selectedName, isCaughtUp, now)
-	states = includeUnpublishedEpochs(states, highestVersions)
-	if !isCaughtUp {
-		states = slices.DeleteFunc(slices.Clone(states), t.isDeleted)
+// ListUnchecked returns the names, without an epoch suffix, of the clusters that are fenced or that Report lists with an
+// unchecked epoch that is not retired, on a node that has caught up. visitStates reads the current verdict store. isKnown
+// is false while a log is behind, which can concern any cluster.
+func (t *Tracker) ListUnchecked(visitStates func(func(*verdict.ClusterState)), now time.Duration) (names []string, isKnown bool) {
+	t.reportMutex.Lock()
+	defer t.reportMutex.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if slices.ContainsFunc(t.groups, func(group groupProofs) bool { return !group.IsFresh(now) }) {
+		return nil, false
 	}
-	clusters = make([]api.ClusterStatus, len(states))
-	for index, state := range states {
+	storedCount := 0
+	visitStates(func(state *verdict.ClusterState) {
 		tracked := t.epochs[state.Cluster]
 		if tracked == nil {
 			name, _ := action.SplitEpoch(state.Cluster)
-			tracked = &epoch{owner: t.getCluster(name), heartbeatAfter: Never}
+			names = append(names, name)
+			return
 		}
-		reason := tracked.findReason(state.ChainState, t.getPublishedAt(tracked.owner), now)
-		switch {
-		case !hasQuorum:
-			reason = api.ReasonNoQuorum
-		case !isCaughtUp:
+		storedCount++
+		if view := tracked.buildView(t.getPublishedAt(tracked.owner)); view.isFenced || !state.Retired && view.findReason(state, now) != "" {
+			names = append(names, tracked.owner.Name)
+		}
+	})
+	if storedCount < len(t.epochs) {
+		// An epoch without a published result has had no heartbeat.
+		for _, e := range t.epochs {
+			if e.heartbeatAfter == Never && !e.chain.Retired {
+				names = append(names, e.owner.Name)
+			}
+		}
+	}
+	return names, true
+}
+
+// describeStates needs states that were read after taken. The store applies a result before Apply, so those include
+// everything that the proofs vouch for.
+func (t *Tracker) describeStates(
+	taken *snapshot, states []verdict.ClusterState, readClock func() time.Duration, isCaughtUp bool,
+) (hasQuorum bool, clusters []api.ClusterStatus) {
+	views := make(map[string]*epochView, len(taken.epochs))
+	for index := range taken.epochs {
+		views[taken.epochs[index].name] = &taken.epochs[index]
+	}
+	now := readClock()
+	hasQuorum = slices.ContainsFunc(taken.groups, func(group GroupProgress) bool { return group.IsAvailable(now) })
+	highestVersions := taken.listAcknowledgedVersions(now)
+	states = includeUnpublishedEpochs(states, highestVersions)
+	clusters = make([]api.ClusterStatus, 0, len(states))
+	for _, state := range states {
+		view := views[state.Cluster]
+		if view == nil {
+			view = new(t.buildUnknownView(state.Cluster))
+		}
+		reason := view.findReason(&state, now)
+		if !isCaughtUp {
+			if _, number := action.SplitEpoch(state.Cluster); taken.deletedEpochs[state.Cluster] || number <= view.deletedEpoch {
+				continue
+			}
 			reason = api.ReasonCatchingUp
-		case reason == "" && len(state.LostWindows) > 0 && state.LostWindows[len(state.LostWindows)-1].To > state.End:
-			// The chain takes several steps to pass a lost window, and nothing after the window is checked until then.
-			reason = api.ReasonGap
+		}
+		if !hasQuorum {
+			reason = api.ReasonNoQuorum
 		}
 		if reason != "" {
 			state.Highest = max(state.Highest, highestVersions[state.Cluster])
 		}
-		clusters[index] = describeCluster(state, tracked.owner.shard, reason)
+		clusters = append(clusters, describeCluster(state, view.shard, reason))
 	}
 	return hasQuorum, clusters
 }
 
-func (t *Tracker) isDeleted(state verdict.ClusterState) bool {
-	name, number := action.SplitEpoch(state.Cluster)
-	owner := t.clusters[name]
-	return t.logged[state.Cluster].IsDeleted || owner != nil && number <= max(owner.DeletedEpoch, owner.LocalDeletedEpoch)
-}
-
-// listAcknowledgedVersions returns the highest version of each epoch in the input that may lack a published result.
-// The name "" stands for every cluster.
-func (t *Tracker) listAcknowledgedVersions(name string, isCaughtUp bool, now time.Duration) map[string]int64 {
-	versions := map[string]int64{}
-	if !isCaughtUp {
-		for epochName, logged := range t.logged {
-			if action.SelectsCluster(name, epochName) && logged.Index > t.groups[logged.Group].appliedIndex {
-				versions[epochName] = logged.Version
-			}
-		}
-	}
-	if slices.ContainsFunc(t.groups, func(group groupProofs) bool { return !group.IsFresh(now) }) {
-		for epochName, committed := range t.committed {
-			if action.SelectsCluster(name, epochName) && !t.isDispatched(committed) && !t.groups[committed.shard].IsFresh(now) {
-				versions[epochName] = max(versions[epochName], committed.version)
-			}
-		}
-	}
-	selected := t.clusters
-	if name != "" {
-		selected = map[string]*clusterState{name: cmp.Or(t.clusters[name], &clusterState{})}
-	}
-	for _, state := range selected {
-		for _, acknowledged := range state.Acknowledged {
-			versions[acknowledged.Cluster] = max(versions[acknowledged.Cluster], acknowledged.Version)
-		}
-	}
-	return versions
-}
+func compareStates(a, b verdict.ClusterState) int { return cmp.Compare(a.Cluster, b.Cluster) }
 
 // includeUnpublishedEpochs adds an empty state for each key of versions that the sorted states lack.
 func includeUnpublishedEpochs(states []verdict.ClusterState, versions map[string]int64) []verdict.ClusterState {
@@ -124,7 +125,7 @@ func includeUnpublishedEpochs(states []verdict.ClusterState, versions map[string
 	if len(added) == 0 {
 		return states
 	}
-	return slices.SortedFunc(slices.Values(slices.Concat(states, added)), func(a, b verdict.ClusterState) int { return cmp.Compare(a.Cluster, b.Cluster) })
+	return slices.SortedFunc(slices.Values(slices.Concat(states, added)), compareStates)
 }
 
 func describeCluster(state verdict.ClusterState, shard int, reason api.Reason) api.ClusterStatus {

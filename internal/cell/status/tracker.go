@@ -2,9 +2,9 @@ package status
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,9 +33,11 @@ type Update struct {
 type ClusterProgress struct {
 	// Name has no epoch suffix.
 	Name string
+	// Handle, unless it is nil, saves the lookup of Name. The caller keeps one for each cluster.
+	Handle *Handle
 	// CoveredIndex is the log index up to which each input has a published result.
 	CoveredIndex uint64
-	// Acknowledged has the highest version of each epoch in the input above CoveredIndex.
+	// Acknowledged has the highest version of each epoch in the input above CoveredIndex. Apply copies it.
 	Acknowledged []EpochVersion
 	// IsDisputed is set while nodes disagree on the cluster's results.
 	IsDisputed bool
@@ -45,6 +47,12 @@ type ClusterProgress struct {
 	// LocalDeletedEpoch is the same in this node's own steps, which need no quorum.
 	LocalDeletedEpoch int
 	Identity          string
+}
+
+// Handle caches the tracker's state of one cluster. The zero value is ready, and only Apply may use it.
+type Handle struct {
+	state      *clusterState
+	resetCount int
 }
 
 // LoggedVersion is the highest version of an epoch in the action log Group, whose last entry of that epoch is at Index.
@@ -66,7 +74,7 @@ type EpochVersion struct {
 type Tracker struct {
 	selectShard func(cluster string) int
 
-	// reportMutex is taken before mutex, so that the event loop waits behind at most one call of Report.
+	// reportMutex is taken before mutex for a pass over all clusters, so that the event loop waits behind at most one.
 	reportMutex sync.Mutex
 
 	mutex    sync.Mutex
@@ -74,29 +82,32 @@ type Tracker struct {
 	clusters map[string]*clusterState
 	// epochs has each epoch that has a published result or dispatched input.
 	epochs map[string]*epoch
+	// gapped has the elements of epochs whose chain has a gap.
+	gapped     map[string]*epoch
+	resetCount int
 	// logged has the highest version of each epoch that was on the disk when the node started.
 	logged map[string]LoggedVersion
-	// committed has, by epoch, what this node has acknowledged, which a follower can do before it has the entry.
-	committed  map[string]committedVersion
+	// committed has, by cluster name, what this node has acknowledged, which a follower can do before it has the entry.
+	committed  map[string][]committedVersion
 	listStates func() []verdict.ClusterState
 }
 
 type committedVersion struct {
-	version int64
-	shard   int
-	at      time.Duration
+	EpochVersion
+	shard int
+	at    time.Duration
 }
 
 type clusterState struct {
 	ClusterProgress
 	shard int
-	// epochNames has the keys of the cluster's elements of Tracker.epochs.
-	epochNames []string
+	// epochs has the cluster's elements of Tracker.epochs, in order of creation.
+	epochs []*epoch
 }
 
 // NewTracker returns a tracker with no proof.
 func NewTracker(groupCount int, selectShard func(cluster string) int) *Tracker {
-	tracker := &Tracker{selectShard: selectShard, groups: make([]groupProofs, groupCount), committed: map[string]committedVersion{}}
+	tracker := &Tracker{selectShard: selectShard, groups: make([]groupProofs, groupCount), committed: map[string][]committedVersion{}}
 	for group := range tracker.groups {
 		tracker.groups[group].ConfirmedAt = Never
 	}
@@ -115,8 +126,11 @@ func (t *Tracker) Reset(listStates func() []verdict.ClusterState) {
 	t.listStates = listStates
 	t.clusters = map[string]*clusterState{}
 	t.epochs = map[string]*epoch{}
+	t.gapped = map[string]*epoch{}
+	t.resetCount++
 	for _, state := range listStates() {
-		t.getEpoch(state.Cluster).update(state.ChainState, Never, Never)
+		name, _ := action.SplitEpoch(state.Cluster)
+		t.updateEpoch(t.getEpoch(t.getCluster(name), state.Cluster), state.ChainState, Never, Never)
 	}
 }
 
@@ -139,11 +153,19 @@ func (t *Tracker) SetLoggedVersions(versions map[string]LoggedVersion) {
 func (t *Tracker) RecordCommit(epochName string, version int64, at time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if previous, found := t.committed[epochName]; found && !t.isDispatched(previous) {
-		version = max(version, previous.version)
-	}
 	name, _ := action.SplitEpoch(epochName)
-	t.committed[epochName] = committedVersion{version, t.selectShard(name), at}
+	versions := t.committed[name]
+	for index := len(versions) - 1; index >= 0; index-- {
+		if previous := &versions[index]; previous.Cluster == epochName {
+			if !t.isDispatched(*previous) {
+				version = max(version, previous.Version)
+			}
+			previous.Version, previous.at = version, at
+			return
+		}
+	}
+	epochName = strings.Clone(epochName)
+	t.committed[epochName[:len(name)]] = append(versions, committedVersion{EpochVersion{epochName, version}, t.selectShard(name), at})
 }
 
 func (t *Tracker) isDispatched(committed committedVersion) bool {
@@ -157,33 +179,55 @@ func (t *Tracker) Apply(update Update) {
 	for _, result := range update.Results {
 		t.applyResult(result, update.ClockOrigin)
 	}
-	for _, progress := range update.Clusters {
-		progress.Acknowledged = slices.DeleteFunc(progress.Acknowledged, func(acknowledged EpochVersion) bool {
-			_, number := action.SplitEpoch(acknowledged.Cluster)
-			return number <= progress.DeletedEpoch
-		})
-		t.getCluster(progress.Name).ClusterProgress = progress
-		for _, acknowledged := range progress.Acknowledged {
-			t.getEpoch(acknowledged.Cluster)
-		}
+	for index := range update.Clusters {
+		t.applyProgress(&update.Clusters[index])
 	}
 	for group, index := range update.Indexes {
 		t.groups[group].advance(index)
 	}
 }
 
+func (t *Tracker) applyProgress(progress *ClusterProgress) {
+	handle := cmp.Or(progress.Handle, &Handle{})
+	if handle.resetCount != t.resetCount {
+		*handle = Handle{t.getCluster(progress.Name), t.resetCount}
+	}
+	owner := handle.state
+	kept := owner.Acknowledged[:0]
+	for _, acknowledged := range progress.Acknowledged {
+		if _, number := action.SplitEpoch(acknowledged.Cluster); number > progress.DeletedEpoch {
+			kept = append(kept, EpochVersion{t.getEpoch(owner, acknowledged.Cluster).name, acknowledged.Version})
+		}
+	}
+	owner.ClusterProgress = *progress
+	owner.Handle, owner.Acknowledged = nil, kept
+}
+
 func (t *Tracker) applyResult(result *cluster.Result, clockOrigin *time.Time) {
 	owner := t.getCluster(result.Name)
 	if result.Outcome.Lifecycle != nil {
 		// The result lists each epoch that is left. Their gaps and heartbeats are of unknown age.
-		maps.DeleteFunc(t.epochs, func(_ string, e *epoch) bool { return e.owner == owner })
-		owner.epochNames = nil
+		for _, e := range owner.epochs {
+			delete(t.epochs, e.name)
+			delete(t.gapped, e.name)
+		}
+		owner.epochs = nil
 	}
 	acknowledgedAfter := t.getPublishedAt(owner)
 	for index := range result.Outcome.Epochs {
 		changed := &result.Outcome.Epochs[index]
-		t.getEpoch(changed.Cluster).update(changed.State, dateHeartbeat(changed, clockOrigin, acknowledgedAfter), acknowledgedAfter)
+		t.updateEpoch(t.getEpoch(owner, changed.Cluster), changed.State, dateHeartbeat(changed, clockOrigin, acknowledgedAfter), acknowledgedAfter)
 	}
+}
+
+// updateEpoch is epoch.update, which it must replace for an element of t.epochs.
+func (t *Tracker) updateEpoch(e *epoch, chain cluster.ChainState, heartbeatAfter, acknowledgedAfter time.Duration) {
+	if chain.Gap && !e.chain.Gap {
+		t.gapped[e.name] = e
+	} else if !chain.Gap && e.chain.Gap {
+		delete(t.gapped, e.name)
+	}
+	e.update(chain, heartbeatAfter, acknowledgedAfter)
 }
 
 // dateHeartbeat returns a lower bound of the arrival of the heartbeat in outcome, or Never if there is none. A pause or
@@ -208,13 +252,15 @@ func (t *Tracker) getCluster(name string) *clusterState {
 	return found
 }
 
-func (t *Tracker) getEpoch(epochName string) *epoch {
+func (t *Tracker) getEpoch(owner *clusterState, epochName string) *epoch {
+	if count := len(owner.epochs); count > 0 && owner.epochs[count-1].name == epochName {
+		return owner.epochs[count-1]
+	}
 	found := t.epochs[epochName]
 	if found == nil {
-		name, _ := action.SplitEpoch(epochName)
-		found = &epoch{owner: t.getCluster(name), heartbeatAfter: Never}
-		t.epochs[epochName] = found
-		found.owner.epochNames = append(found.owner.epochNames, epochName)
+		found = &epoch{name: strings.Clone(epochName), owner: owner, heartbeatAfter: Never}
+		t.epochs[found.name] = found
+		owner.epochs = append(owner.epochs, found)
 	}
 	return found
 }
@@ -229,10 +275,21 @@ func (t *Tracker) getPublishedAt(target *clusterState) time.Duration {
 	return publishedAt
 }
 
+// GetProgress returns the progress of group.
+func (t *Tracker) GetProgress(group int) GroupProgress {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.groups[group].GroupProgress
+}
+
 // ListProgress returns the progress of each group.
 func (t *Tracker) ListProgress() []GroupProgress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.listProgress()
+}
+
+func (t *Tracker) listProgress() []GroupProgress {
 	progress := make([]GroupProgress, len(t.groups))
 	for group := range t.groups {
 		progress[group] = t.groups[group].GroupProgress
@@ -300,7 +357,7 @@ func (t *Tracker) CountClusterEpochs(name string) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if found := t.clusters[name]; found != nil {
-		return len(found.epochNames)
+		return len(found.epochs)
 	}
 	return 0
 }
@@ -339,8 +396,8 @@ func (t *Tracker) ListOpenGaps(now time.Duration) []control.OpenGap {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var gaps []control.OpenGap
-	for name, e := range t.epochs {
-		if e.chain.Gap && !e.owner.IsFenced {
+	for name, e := range t.gapped {
+		if !e.owner.IsFenced {
 			gaps = append(gaps, control.OpenGap{
 				GapTimeout: cluster.GapTimeout{Cluster: name, ChainEnd: e.chain.GetTimedEnd(), TimeoutCount: e.chain.TimeoutCount},
 				IsTimed:    now-t.getPublishedAt(e.owner) <= MaxProofAge,

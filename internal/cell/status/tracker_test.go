@@ -1,6 +1,7 @@
 package status
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -147,4 +148,89 @@ func TestCurrentCoversEveryOldAcknowledgement(t *testing.T) {
 			},
 		})
 	})
+}
+
+func (f *fixture) findState(epoch string) (verdict.ClusterState, bool) {
+	index := slices.IndexFunc(f.states, func(state verdict.ClusterState) bool { return state.Cluster == epoch })
+	if index < 0 {
+		return verdict.ClusterState{}, false
+	}
+	return f.states[index], true
+}
+
+func (f *fixture) visitStates(visit func(*verdict.ClusterState)) {
+	for index := range f.states {
+		visit(&f.states[index])
+	}
+}
+
+func TestPartialReportsAgreeWithTheFullReport(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture()
+		readClock := func() time.Duration { return f.now }
+		handles := map[string]*Handle{"a": {}, "b": {}, "c": {}}
+		shardIndex := uint64(1)
+		for range rapid.IntRange(1, 30).Draw(t, "updateCount") {
+			f.now += time.Duration(rapid.IntRange(0, 2000).Draw(t, "milliseconds")) * time.Millisecond
+			epoch := rapid.SampledFrom([]string{"a", "a@2", "b", "c"}).Draw(t, "epoch")
+			name := epoch[:1]
+			shardIndex++
+			progress := ClusterProgress{Name: name, Handle: handles[name], CoveredIndex: AllIndexes, IsDisputed: rapid.IntRange(0, 9).Draw(t, "dispute") == 0}
+			update := Update{Indexes: []uint64{0, shardIndex, 0}}
+			switch kind := rapid.IntRange(0, 7).Draw(t, "kind"); kind {
+			case 0:
+				progress.CoveredIndex, progress.Acknowledged = shardIndex-1, []EpochVersion{{epoch, 100}}
+			case 1:
+				f.Reset(func() []verdict.ClusterState { return f.states })
+			default:
+				chain := cluster.ChainState{End: 5, Highest: 9, Gap: kind == 2, Retired: kind == 3}
+				stored := verdict.ClusterState{Cluster: epoch, ChainState: chain}
+				stored.NeedsSnapshot = kind == 4 // Only the store knows of an unmatched fault.
+				f.states = append(slices.DeleteFunc(f.states, func(state verdict.ClusterState) bool { return state.Cluster == epoch }), stored)
+				slices.SortFunc(f.states, compareStates)
+				update.Results = []*cluster.Result{{Name: name, Outcome: cluster.Outcome{Epochs: []cluster.EpochOutcome{{Cluster: epoch, State: chain, Heartbeat: true}}}}}
+			}
+			update.Clusters = []ClusterProgress{progress}
+			f.Apply(update)
+			f.proveGroups(f.now, shardIndex)
+			f.AddProof(2, f.now, 0)
+
+			names, isKnown := f.ListUnchecked(f.visitStates, f.now)
+			require.True(t, isKnown)
+			_, full := f.Report(readClock, true)
+			_, partial := f.ReportClusters(names, f.findState, readClock, true)
+			var expectedGaps, gaps []string
+			for _, listed := range full {
+				if listed.IsUnchecked() {
+					require.Contains(t, partial, listed)
+				}
+				if stored, _ := f.findState(listed.Cluster); stored.Gap {
+					expectedGaps = append(expectedGaps, listed.Cluster)
+				}
+			}
+			for _, name := range names {
+				isUnchecked := func(listed api.ClusterStatus) bool { return listed.Cluster[:1] == name[:1] && listed.IsUnchecked() }
+				require.True(t, slices.ContainsFunc(partial, isUnchecked), "%s is listed without an unchecked epoch", name)
+			}
+			for _, gap := range f.ListOpenGaps(f.now) {
+				gaps = append(gaps, gap.Cluster)
+			}
+			require.Equal(t, expectedGaps, gaps)
+		}
+	})
+}
+
+func TestReportDoesNotCombineEarlierProofsWithAReplacedStore(t *testing.T) {
+	f := newFixture()
+	isReplaced := false
+	findState := func(epoch string) (verdict.ClusterState, bool) {
+		if !isReplaced {
+			isReplaced = true
+			f.states = []verdict.ClusterState{{Cluster: "eu-1"}}
+			f.Reset(func() []verdict.ClusterState { return f.states })
+		}
+		return f.findState(epoch)
+	}
+	_, clusters := f.ReportClusters([]string{"eu-1"}, findState, func() time.Duration { return f.now }, true)
+	require.Equal(t, api.StateUnchecked, clusters[0].State)
 }
