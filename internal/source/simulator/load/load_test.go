@@ -195,7 +195,8 @@ func TestRelaySendsOneMixedBatchForEachInterval(t *testing.T) {
 		require.Len(t, cell.delays, int(report.ActionCount))
 		for _, cluster := range fleet.Clusters {
 			for verdict := range cluster.ExpectedVerdicts() {
-				require.Contains(t, cell.delays, verdict.ID)
+				_, isReceived := cell.delays[verdict.ID]
+				require.True(t, isReceived, verdict.ID)
 			}
 		}
 	})
