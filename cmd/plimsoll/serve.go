@@ -19,6 +19,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/internal/alerting/notify"
 	"github.com/to-harbor/plimsoll/internal/base/codec"
+	"github.com/to-harbor/plimsoll/internal/base/phasetrace"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/base/platform/host"
 	"github.com/to-harbor/plimsoll/internal/cell/service"
@@ -162,6 +163,9 @@ func serveProfiles(ctx context.Context, endpoint *apiEndpoint, address string) e
 		return fmt.Errorf("--pprof-listen: %w", err)
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
-	go http.Serve(listener, http.DefaultServeMux) //nolint:errcheck // It returns only when the listener is closed.
+	handler := http.NewServeMux()
+	handler.Handle("/", http.DefaultServeMux)
+	handler.HandleFunc("GET "+phasetrace.Path, phasetrace.ServeStamps)
+	go http.Serve(listener, handler) //nolint:errcheck // It returns only when the listener is closed.
 	return nil
 }

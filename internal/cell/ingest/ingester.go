@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/internal/base/phasetrace"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
@@ -369,6 +370,7 @@ func (i *Ingester) proposeEntry(shard int, taken []queuedBatch, weight int64) {
 	input := cluster.Input{Time: i.options.GetCellTime(), Batches: make([]cluster.Batch, len(taken))}
 	for index := range taken {
 		input.Batches[index] = taken[index].Batch
+		phasetrace.Record(phasetrace.Admitted, taken[index].Cluster, taken[index].HighestVersion)
 	}
 	log := &i.logs[shard-1]
 	i.proposedCount += len(taken)
@@ -381,6 +383,8 @@ func (i *Ingester) proposeEntry(shard int, taken []queuedBatch, weight int64) {
 			committed.request.remainingBatches--
 			if err != nil {
 				committed.request.finish(err)
+			} else {
+				phasetrace.Record(phasetrace.Committed, committed.Cluster, committed.HighestVersion)
 			}
 			i.continueRequest(committed.request)
 		}

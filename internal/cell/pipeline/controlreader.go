@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/base/kv"
+	"github.com/to-harbor/plimsoll/internal/base/phasetrace"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
@@ -102,6 +103,9 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 		err := p.publisher.applyAll(accepted, byteCount, &published)
 		if err != nil {
 			p.isStopped.Store(true) // The worker's next task would build on a state that misses these entries.
+		}
+		for index := range accepted {
+			phasetrace.Record(phasetrace.Published, "", accepted[index].Time.UnixNano())
 		}
 		return err
 	}, func(err error) {

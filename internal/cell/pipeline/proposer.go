@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/internal/base/phasetrace"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
@@ -55,6 +56,11 @@ func (r *runner) restartProposals() {
 func (r *runner) observeUrgency(step *localStep) {
 	if !step.HasAlerts() && step.Outcome.Lifecycle == nil && r.outputBytes < entryBytes {
 		return
+	}
+	for index := range step.Outcome.Epochs {
+		if epoch := &step.Outcome.Epochs[index]; len(epoch.Evaluated) > 0 {
+			phasetrace.Record(phasetrace.Evaluated, epoch.Cluster, epoch.Evaluated[len(epoch.Evaluated)-1])
+		}
 	}
 	if r.urgentStep <= r.published.Step {
 		r.urgentAt = step.readyAt
@@ -221,6 +227,7 @@ func (q *proposer) proposeEntry(now time.Duration) {
 		q.waiting = append(q.waiting, result.runner)
 	}
 	q.open = append(q.open, proposed)
+	proposedAt := entry.Time
 	q.pipeline.options.Log.Propose(replica.ControlGroup, control.EncodeEntry(entry), func(index uint64, err error) {
 		proposed.index = index
 		if err != nil {
@@ -228,6 +235,7 @@ func (q *proposer) proposeEntry(now time.Duration) {
 			q.pipeline.options.Platform.Loop.PostAfter(followerDelay, func() { q.finishProposals(proposed) })
 			return
 		}
+		phasetrace.Record(phasetrace.ResultCommitted, "", proposedAt.UnixNano())
 		q.finishProposals(nil)
 	})
 }
