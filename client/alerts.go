@@ -36,7 +36,7 @@ func (c *Client) Alerts(ctx context.Context, query api.AlertQuery) ([]api.Alert,
 
 // ScanAlerts is Alerts in constant memory. It stops at the first error of visit and returns it.
 func (c *Client) ScanAlerts(ctx context.Context, query api.AlertQuery, visit func(api.Alert) error) error {
-	return scanLines(ctx, c, "", newAlertQuery("/v1/alerts", encodeAlertQuery(query)), visit)
+	return scanAlertLines(ctx, c, newAlertQuery("/v1/alerts", encodeAlertQuery(query)), visit)
 }
 
 // FollowAlerts is ScanAlerts that goes on with new alerts, each exactly once, until ctx ends, visit fails or

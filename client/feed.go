@@ -11,9 +11,6 @@ import (
 	"slices"
 	"time"
 
-	// With encoding/json, a follower falls behind in a storm (journal/alert-storms.md).
-	"github.com/segmentio/encoding/json"
-
 	"github.com/to-harbor/plimsoll/api"
 )
 
@@ -44,13 +41,14 @@ func followFeed[T any](
 		}
 		return err
 	}
+	var decoder lineDecoder
 	deliverChunk := func(chunk feedChunk) error {
 		for line := range bytes.Lines(chunk.lines) {
 			if len(line) == 1 || isHandled(line) {
 				continue
 			}
 			var item T
-			if err := json.Unmarshal(line, &item); err != nil {
+			if err := decoder.decodeLine(line, &item); err != nil {
 				return fmt.Errorf("decode the feed of %s: %w", chunk.node.url, err)
 			}
 			if err := deliver(item); err != nil || ctx.Err() != nil {

@@ -2,15 +2,16 @@
 package storm_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/segmentio/encoding/json"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alertcodec"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
@@ -74,14 +75,18 @@ func BenchmarkStorm(b *testing.B) {
 			measure("decode", func() { result, err = cluster.DecodeResult(data) })
 			require.NoError(b, err)
 			measure("encode", func() { resultBytes += len(result.Encode()) })
-			measure("store", func() { _, err = store.Apply(result, now) })
+			measure("store", func() { err = store.Append(result, now) })
 			require.NoError(b, err)
 			measure("incidents", func() { tracker.ApplyResult(result, now) })
 		}
+		var reader alertcodec.LineReader
 		measure("read", func() {
 			_, err = store.ScanAlerts(api.AlertQuery{}, func(_ uint64, line []byte) error {
 				feedBytes += len(line)
-				return json.Unmarshal(line, new(api.Alert))
+				if !reader.DecodeLine(line, new(api.Alert)) {
+					return fmt.Errorf("the line is not canonical: %s", line)
+				}
+				return nil
 			})
 		})
 		require.NoError(b, err)

@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
 
@@ -48,37 +49,38 @@ func (c *alertCopies) getLastSeq() uint64 {
 
 func getCopiesPrefix(name string) kv.Key { return kv.NewPrefix(copiesOwner+name, 'b') }
 
-// copyBlock stores the copies of a full block of the feed. The caller holds mutex.
-func (s *Store) copyBlock(block []feedEntry) error {
+// copyBlock accounts for the copies of a full block of the feed, which starts at firstSeq, and returns them in the
+// order of their keys. The caller holds mutex.
+func (s *Store) copyBlock(block []feedEntry, firstSeq uint64) (copied []copiedBlock) {
 	if s.state.Retention.isMigrating {
 		return nil // The copies must not depend on the checkpoint from which a node migrates.
 	}
-	byCluster := map[string][]feedEntry{}
-	for _, entry := range block {
-		name, _ := action.SplitEpoch(entry.alert.Cluster)
-		byCluster[name] = append(byCluster[name], entry)
+	var order [blockAlertCount]int
+	for index := range order {
+		order[index] = index
 	}
-	for _, name := range slices.Sorted(maps.Keys(byCluster)) {
-		if err := s.appendCopies(name, byCluster[name]); err != nil {
-			return err
+	slices.SortFunc(order[:], func(a, b int) int { return cmp.Or(strings.Compare(block[a].clusterName, block[b].clusterName), a-b) })
+	sorted, first := make([]feedEntry, len(order)), 0
+	for position, index := range order {
+		sorted[position] = block[index]
+		if end := position + 1; end == len(order) || block[order[end]].clusterName != block[index].clusterName {
+			copied = append(copied, s.appendCopies(sorted[first:end], firstSeq+uint64(order[first]), firstSeq+uint64(index)))
+			first = end
 		}
 	}
-	return nil
+	return copied
 }
 
-// appendCopies stores entries, which are the alerts of the cluster name in the next block.
-func (s *Store) appendCopies(name string, entries []feedEntry) error {
-	r := &s.state.Retention
+// appendCopies accounts for entries, which are the alerts of one cluster in the next block, from firstSeq to lastSeq.
+func (s *Store) appendCopies(entries []feedEntry, firstSeq, lastSeq uint64) copiedBlock {
+	r, name := &s.state.Retention, entries[0].clusterName
 	copies, found := s.state.Copies[name]
 	if !found {
-		copies.ExpiredSeq = entries[0].alert.Seq - 1
+		copies.ExpiredSeq = firstSeq - 1
 	}
 	prefix := getCopiesPrefix(name)
-	added := copySegment{LastSeq: entries[len(entries)-1].alert.Seq, Bytes: measureEntries(entries), StartAge: r.Clock.Age, Age: r.Clock.Age}
-	if err := s.store.Write(kv.Entry{Key: prefix.WithNumber(added.LastSeq), Value: compressEntries(entries)}); err != nil {
-		return err
-	}
-	s.store.Seal(kv.SealedSpan{Span: getNumberSpan(prefix, copies.getLastSeq()+1, added.LastSeq+1)})
+	added := copySegment{LastSeq: lastSeq, Bytes: measureEntries(entries), StartAge: r.Clock.Age, Age: r.Clock.Age}
+	copied := copiedBlock{key: prefix.WithNumber(lastSeq), span: getNumberSpan(prefix, copies.getLastSeq()+1, lastSeq+1), entries: entries}
 	copies.Bytes += added.Bytes
 	ended := copies.Segments
 	if found {
@@ -88,7 +90,7 @@ func (s *Store) appendCopies(name string, entries []feedEntry) error {
 	}
 	copies.Segments = slices.Concat(ended, []copySegment{added})
 	s.state.Copies[name] = copies
-	return nil
+	return copied
 }
 
 // expireCopies enforces the limits of the copies. expired has just left the timeline Alerts. The caller holds mutex.
@@ -175,8 +177,14 @@ func (s *Store) findFirstCopiedSeq(after, last uint64) uint64 {
 	return last
 }
 
+// decodedEntry is a stored line with its alert.
+type decodedEntry struct {
+	alert *api.Alert
+	line  []byte
+}
+
 // readAllCopies returns the copies of every cluster in (after, last], in order of Seq.
-func (s *Store) readAllCopies(after, last uint64) (entries []feedEntry, err error) {
+func (s *Store) readAllCopies(after, last uint64) (entries []decodedEntry, err error) {
 	for _, span := range s.listCopiedSpans() {
 		copies, err := s.readCopies(span.name, max(after, span.after), min(last, span.last))
 		if err != nil {
@@ -184,12 +192,12 @@ func (s *Store) readAllCopies(after, last uint64) (entries []feedEntry, err erro
 		}
 		entries = append(entries, copies...)
 	}
-	slices.SortFunc(entries, func(a, b feedEntry) int { return cmp.Compare(a.alert.Seq, b.alert.Seq) })
+	slices.SortFunc(entries, func(a, b decodedEntry) int { return cmp.Compare(a.alert.Seq, b.alert.Seq) })
 	return entries, nil
 }
 
 // readCopies returns the stored copies of the cluster name in (after, last]. Retention may remove some meanwhile.
-func (s *Store) readCopies(name string, after, last uint64) (entries []feedEntry, err error) {
+func (s *Store) readCopies(name string, after, last uint64) (entries []decodedEntry, err error) {
 	prefix := getCopiesPrefix(name)
 	for after < last {
 		// A block is keyed by its last seq, and lies within one block of the feed.
@@ -207,7 +215,7 @@ func (s *Store) readCopies(name string, after, last uint64) (entries []feedEntry
 		}
 		previous := after
 		for line := range bytes.Lines(lines) {
-			entry := feedEntry{line: slices.Clip(line)}
+			entry := decodedEntry{line: slices.Clip(line)}
 			if err := json.Unmarshal(line, &entry.alert); err != nil {
 				return nil, fmt.Errorf("decode the alert of cluster %s after seq %d: %w", name, after, err)
 			}

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -70,36 +71,43 @@ func (t term) findBitmap(decoder *codec.Decoder) (bitmap uint64) {
 // anyNodeTerm selects the alerts that match every node.
 var anyNodeTerm = term{fieldAnyNode, "*"}
 
-func appendNodeTerms(terms []term, nodes api.NodeList) []term {
-	if nodes.IsFull() {
-		return append(terms, anyNodeTerm)
+// appendTerm appends field and value, unless value is empty.
+func appendTerm(terms []byte, field byte, value string) []byte {
+	if value == "" {
+		return terms
 	}
-	for _, node := range nodes {
-		terms = append(terms, term{fieldNode, node})
+	return codec.AppendBytes(append(terms, field), value)
+}
+
+func appendTerms(terms []byte, field byte, values ...string) []byte {
+	for _, value := range values {
+		terms = appendTerm(terms, field, value)
 	}
 	return terms
 }
 
-// appendAlertTerms appends the terms that select alert, by the meaning of api.AlertFilter.
-func appendAlertTerms(terms []term, alert *api.Alert) []term {
-	baseName, _ := action.SplitEpoch(alert.Cluster)
-	terms = append(terms, term{fieldCluster, alert.Cluster}, term{fieldCluster, baseName}, term{fieldActor, alert.Actor}, term{fieldTenant, alert.Tenant})
-	for _, tenant := range alert.Tenants {
-		terms = append(terms, term{fieldTenant, tenant})
+func appendNodeTerms(terms []byte, nodes api.NodeList) []byte {
+	if nodes.IsFull() {
+		return appendTerm(terms, anyNodeTerm.field, anyNodeTerm.value)
 	}
+	return appendTerms(terms, fieldNode, nodes...)
+}
+
+// appendAlertTerms appends the terms that select alert, by the meaning of api.AlertFilter.
+func appendAlertTerms(terms []byte, alert *api.Alert) []byte {
+	baseName, _ := action.SplitEpoch(alert.Cluster)
+	terms = appendTerm(appendTerms(terms, fieldCluster, alert.Cluster, baseName), fieldActor, alert.Actor)
+	terms = appendTerms(appendTerm(terms, fieldTenant, alert.Tenant), fieldTenant, alert.Tenants...)
 	for _, rule := range alert.Rules {
-		terms = append(terms, term{fieldRule, string(rule)})
+		terms = appendTerm(terms, fieldRule, string(rule))
 	}
 	for _, omitted := range alert.OmittedEvidence {
 		terms = appendNodeTerms(terms, omitted.Nodes)
 	}
 	for index := range alert.Evidence {
 		evidence := &alert.Evidence[index]
-		terms = appendNodeTerms(terms, evidence.Nodes)
-		terms = append(terms, term{fieldNode, evidence.Node}, term{fieldNode, evidence.Subject.GetNode()}, term{fieldTenant, evidence.Subject.Tenant})
-		for _, tenant := range evidence.Tenants {
-			terms = append(terms, term{fieldTenant, tenant})
-		}
+		terms = appendTerms(appendNodeTerms(terms, evidence.Nodes), fieldNode, evidence.Node, evidence.Subject.GetNode())
+		terms = appendTerms(appendTerm(terms, fieldTenant, evidence.Subject.Tenant), fieldTenant, evidence.Tenants...)
 	}
 	return terms
 }
@@ -111,68 +119,78 @@ func listFilterTerms(filter *api.AlertFilter) []term {
 	}
 }
 
-// posting has one bit for each alert of a block that term selects.
+// posting has one bit for each alert of a block that a term selects.
 type posting struct {
-	term
+	// term is encoded as by appendTerm.
+	term   []byte
 	bitmap uint64
 }
 
-// listPostings returns the postings of a block, in the order of their first alerts.
-func listPostings(entries []feedEntry) (postings []posting) {
-	indexes := make(map[term]int, 8*len(entries))
-	var terms []term
-	for alertIndex, entry := range entries {
-		terms = appendAlertTerms(terms[:0], entry.alert)
-		for _, indexed := range terms {
-			if indexed.value == "" {
-				continue
-			}
-			index, found := indexes[indexed]
-			if !found {
-				index = len(postings)
-				indexes[indexed] = index
-				postings = append(postings, posting{term: indexed})
-			}
-			postings[index].bitmap |= 1 << alertIndex
-		}
-	}
-	return postings
-}
-
-// indexBlock returns the index entries of a full block.
-func indexBlock(number uint64, entries []feedEntry) (writes []kv.Entry) {
-	addEntry := func(indexed term, value []byte) {
-		writes = append(writes, kv.Entry{Key: append(indexed.getPrefix(number/partitionBlockCount), byte(number%partitionBlockCount)), Value: value})
-	}
-	var times []byte
-	previousTime := int64(0)
-	for _, entry := range entries {
-		times = binary.AppendUvarint(times, uint64(entry.alert.RaisedAt.UnixNano()-previousTime))
-		previousTime = entry.alert.RaisedAt.UnixNano()
-	}
-	addEntry(term{field: fieldTime}, times)
-
-	postings := listPostings(entries)
-	var buckets [bucketCount]struct {
+// blockIndexer reuses its buffers for one block after the other.
+type blockIndexer struct {
+	// postings is in the order of their first alerts. indexes has the index of each by its term.
+	postings []posting
+	indexes  map[string]int
+	buckets  [bucketCount]struct {
 		count uint64
 		data  []byte
 	}
-	for _, listed := range postings {
-		if len(postings) <= bucketCount {
+}
+
+func (x *blockIndexer) collectPostings(entries []feedEntry) {
+	if x.indexes == nil {
+		x.indexes = map[string]int{}
+	}
+	for alertIndex := range entries {
+		for encoded := range entries[alertIndex].iterateTerms() {
+			key := unsafe.String(&encoded[0], len(encoded)) // An entry is immutable.
+			index, found := x.indexes[key]
+			if !found {
+				index = len(x.postings)
+				x.indexes[key] = index
+				x.postings = append(x.postings, posting{term: encoded})
+			}
+			x.postings[index].bitmap |= 1 << alertIndex
+		}
+	}
+}
+
+// appendIndexEntries appends the index entries of a full block.
+func (x *blockIndexer) appendIndexEntries(writes []kv.Entry, number uint64, entries []feedEntry) []kv.Entry {
+	firstIndex, prefix := len(writes), indexPrefix.WithNumber(number/partitionBlockCount)
+	addEntry := func(encodedTerm, value []byte) {
+		writes = append(writes, kv.Entry{Key: slices.Concat(prefix, encodedTerm, []byte{byte(number % partitionBlockCount)}), Value: value})
+	}
+	var times []byte
+	previousTime := int64(0)
+	for index := range entries {
+		nanos := entries[index].raisedAt.UnixNano()
+		times, previousTime = binary.AppendUvarint(times, uint64(nanos-previousTime)), nanos
+	}
+	addEntry([]byte{fieldTime, 0}, times)
+
+	x.collectPostings(entries)
+	for _, listed := range x.postings {
+		if len(x.postings) <= bucketCount {
 			addEntry(listed.term, binary.AppendUvarint(nil, listed.bitmap))
 			continue
 		}
-		bucket := &buckets[listed.selectBucket()]
+		bucket := &x.buckets[xxh3.Hash(codec.NewDecoder(listed.term[1:]).ReadBytes())%bucketCount]
 		bucket.count++
-		bucket.data = binary.AppendUvarint(codec.AppendBytes(append(bucket.data, listed.field), listed.value), listed.bitmap)
+		bucket.data = binary.AppendUvarint(append(bucket.data, listed.term...), listed.bitmap)
 	}
-	for index, bucket := range buckets {
-		if bucket.count > 0 {
-			addEntry(newBucketTerm(byte(index)), append(binary.AppendUvarint(nil, bucket.count), bucket.data...))
+	for index := range x.buckets {
+		if bucket := &x.buckets[index]; bucket.count > 0 {
+			value := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32+len(bucket.data)), bucket.count)
+			addEntry([]byte{fieldBucket, 1, byte(index)}, append(value, bucket.data...))
+			bucket.count, bucket.data = 0, bucket.data[:0]
 		}
 	}
+	clear(x.indexes)
+	clear(x.postings)
+	x.postings = x.postings[:0]
 	// The store's memory table inserts a key next to the previous one without a new search.
-	slices.SortFunc(writes, func(a, b kv.Entry) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(writes[firstIndex:], func(a, b kv.Entry) int { return bytes.Compare(a.Key, b.Key) })
 	return writes
 }
 

@@ -100,8 +100,9 @@ func (s *alertScan) findMatches(after, upTo uint64) (err error) {
 		s.seqs, err = view.appendIndexedMatches(s.seqs, &s.query.AlertFilter, after, min(upTo, beforeTail))
 		err = s.store.recheckCursor(after, err)
 	}
+	filter := newEntryFilter(&s.query.AlertFilter)
 	for seq := max(after, beforeTail) + 1; seq <= upTo; seq++ {
-		if s.query.Matches(view.Tail[seq-beforeTail-1].alert) {
+		if filter.matches(&view.Tail[seq-beforeTail-1]) {
 			s.seqs = append(s.seqs, seq)
 		}
 	}
@@ -112,7 +113,7 @@ func (s *alertScan) findMatches(after, upTo uint64) (err error) {
 }
 
 func (s *alertScan) findCopiedMatches(after, upTo uint64) error {
-	var entries []feedEntry
+	var entries []decodedEntry
 	var err error
 	if s.clusterName == "" {
 		entries, err = s.store.readAllCopies(after, upTo)

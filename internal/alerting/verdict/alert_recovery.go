@@ -94,15 +94,13 @@ func (s *Store) applyRecovery(part *transferPart) error {
 		return err
 	}
 	return s.update(func() error {
-		f := &s.state.Feed
-		entries, err := f.encodeAlerts(alerts, f.LastSeq+1, part.Recovery.RaisedAt)
+		entries, err := s.encodeAlerts(alerts, part.Recovery.RaisedAt)
 		if err != nil {
 			return err
 		}
 		s.state.RecoveryCounts = cloneWithEntry(s.state.RecoveryCounts, part.Name, count+1)
-		s.state.Retention.Alerts.TotalBytes += measureEntries(entries)
 		s.signalAlerts()
-		return f.appendEntries(entries, s.options.TailBytes, s.copyBlock)
+		return s.appendEntries(entries)
 	})
 }
 

@@ -2,13 +2,8 @@ package verdict
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
-	"time"
 
-	"github.com/klauspost/compress/zstd"
-
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
 
@@ -20,48 +15,7 @@ const (
 	feedOwner = "#alerts"
 )
 
-var (
-	blockPrefix = kv.NewPrefix(feedOwner, 'b')
-
-	blockCompressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18))
-	blockDecompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<30))
-)
-
-// feedEntry is an alert with its JSON line, which ends in a newline.
-type feedEntry struct {
-	alert *api.Alert
-	line  []byte
-}
-
-func (e feedEntry) MarshalJSON() ([]byte, error) { return e.line, nil }
-
-func (e *feedEntry) UnmarshalJSON(data []byte) error {
-	e.line = append(bytes.Clone(data), '\n')
-	return json.Unmarshal(data, &e.alert)
-}
-
-// encodeAlerts numbers alerts from firstSeq, sets their time and generation, and encodes them.
-func (f *feed) encodeAlerts(alerts []api.Alert, firstSeq uint64, raisedAt time.Time) ([]feedEntry, error) {
-	entries := make([]feedEntry, len(alerts))
-	for index := range alerts {
-		alert := &alerts[index]
-		alert.Seq, alert.RaisedAt = firstSeq+uint64(index), raisedAt.UTC()
-		alert.Generation = f.getGeneration()
-		line, err := json.Marshal(alert)
-		if err != nil {
-			return nil, fmt.Errorf("encode alert %s: %w", alert.ID, err)
-		}
-		entries[index] = feedEntry{alert, append(line, '\n')}
-	}
-	return entries, nil
-}
-
-func measureEntries(entries []feedEntry) (size int64) {
-	for _, entry := range entries {
-		size += int64(len(entry.line))
-	}
-	return size
-}
+var blockPrefix = kv.NewPrefix(feedOwner, 'b')
 
 // feed is the sequence of all alerts. Full blocks are in the key-value store. A copy can be read while the
 // original is modified.
@@ -73,7 +27,7 @@ type feed struct {
 	// FirstRepeatedSeq and LastRepeatedSeq bound the alerts with FirstRaisedIn.
 	FirstRepeatedSeq uint64 `json:"first_repeated_seq,omitempty"`
 	LastRepeatedSeq  uint64 `json:"last_repeated_seq,omitempty"`
-	// Tail has the newest alerts: at least those that are in no full block.
+	// Tail has the newest alerts: at least those that are in no written block.
 	Tail []feedEntry `json:"tail"`
 
 	store     *kv.Store
@@ -85,48 +39,12 @@ func (f *feed) attach(store *kv.Store) { f.store, f.tailBytes = store, measureEn
 // getSeqBeforeTail returns the highest seq that is not in memory.
 func (f *feed) getSeqBeforeTail() uint64 { return f.LastSeq - uint64(len(f.Tail)) }
 
-// appendEntries passes handleBlock each block that entries complete.
-func (f *feed) appendEntries(entries []feedEntry, maxTailBytes int, handleBlock func([]feedEntry) error) error {
-	for _, entry := range entries {
-		f.Tail = append(f.Tail, entry)
-		f.LastSeq++
-		if f.LastSeq%blockAlertCount == 0 {
-			block := keepLast(f.Tail, blockAlertCount)
-			if err := f.writeBlock(f.LastSeq/blockAlertCount-1, block); err != nil {
-				return err
-			}
-			if err := handleBlock(block); err != nil {
-				return err
-			}
-		}
-	}
-	f.tailBytes += measureEntries(entries)
-	f.trimTail(maxTailBytes)
-	return nil
-}
-
-func (f *feed) trimTail(maxBytes int) {
-	for f.tailBytes > int64(maxBytes) && uint64(len(f.Tail)) > f.LastSeq%blockAlertCount {
+// trimTail keeps the alerts of the last unwrittenCount full blocks, and those after them.
+func (f *feed) trimTail(maxBytes, unwrittenCount int) {
+	for f.tailBytes > int64(maxBytes) && len(f.Tail) > int(f.LastSeq%blockAlertCount)+unwrittenCount*blockAlertCount {
 		f.tailBytes -= int64(len(f.Tail[0].line))
 		f.Tail = f.Tail[1:]
 	}
-}
-
-func compressEntries(entries []feedEntry) []byte {
-	lines := make([]byte, 0, measureEntries(entries))
-	for _, entry := range entries {
-		lines = append(lines, entry.line...)
-	}
-	return blockCompressor.EncodeAll(lines, nil)
-}
-
-func (f *feed) writeBlock(number uint64, entries []feedEntry) error {
-	block := kv.Entry{Key: blockPrefix.WithNumber(number), Value: compressEntries(entries)}
-	if err := f.store.Write(append(indexBlock(number, entries), block)...); err != nil {
-		return err
-	}
-	f.sealBlocks(number, number+1)
-	return nil
 }
 
 // expireUpTo removes the alerts up to seq.

@@ -117,6 +117,10 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 	}
 	alertSegments := s.removeExpiredWithWarning(&r.Alerts, r.getAlertLimits(), "retention.alert_bytes")
 	if alertSegments != nil || isCopyCheckDue {
+		// A block that was written after its deletion would stay.
+		if err := s.writeBlocks(0); err != nil {
+			return err
+		}
 		if err := s.expireCopies(alertSegments); err != nil {
 			return err
 		}

@@ -65,11 +65,14 @@ type state struct {
 	Copies map[string]alertCopies `json:"copies,omitempty"`
 }
 
-// Store holds verdicts and alerts. Apply, Dispute, ApplyTransferPart, SetRetention and Freeze must not be called
-// concurrently with each other.
+// Store holds verdicts and alerts. Apply, Append, Dispute, ApplyTransferPart, SetRetention, Freeze, WriteBlocks and
+// HasUnwrittenBlocks must not be called concurrently with each other.
 type Store struct {
 	options Options
 	store   *kv.Store
+	encoder entryEncoder
+	// unwrittenBlocks has the newest full blocks of the feed, oldest first.
+	unwrittenBlocks []*unwrittenBlock
 
 	// mutex guards the fields up to summaryMutex. A query holds it only to copy a cluster or the feed.
 	mutex sync.RWMutex
@@ -115,13 +118,13 @@ func Open(checkpointDirectory string, options Options) (_ *Store, err error) {
 
 // Freeze returns a checkpoint of the current state, which can be written while later results are applied.
 func (s *Store) Freeze() (*kv.Checkpoint, error) {
-	if err := s.Err(); err != nil {
+	if err := cmp.Or(s.Err(), s.WriteBlocks()); err != nil {
 		return nil, err
 	}
 	frozen := s.state
 	frozen.Clusters = map[string]*epoch{}
 	frozen.Copies = maps.Clone(s.state.Copies)
-	frozen.Feed.trimTail(0)
+	frozen.Feed.trimTail(0, 0)
 	for name, c := range s.state.Clusters {
 		frozen.Clusters[name] = new(*c)
 	}
@@ -177,12 +180,22 @@ func (s *Store) update(change func() error) error {
 	return nil
 }
 
-// Apply adds a committed result, and returns its alerts. It sets their Seq and RaisedAt in result too, and removes
-// from result the verdicts that a disputed window has already. The caller must modify neither afterwards.
-// CheckFetched must have accepted result.
-func (s *Store) Apply(result *cluster.Result, committedAt time.Time) ([]api.Alert, error) {
-	var alerts []api.Alert
+// Apply is Append and WriteBlocks. It returns the alerts of result.
+func (s *Store) Apply(result *cluster.Result, committedAt time.Time) (alerts []api.Alert, err error) {
+	if err := s.Append(result, committedAt); err != nil {
+		return nil, err
+	}
+	for index := range result.Outcome.Epochs {
+		alerts = append(alerts, result.Outcome.Epochs[index].Alerts...)
+	}
+	return alerts, s.WriteBlocks()
+}
+
+// Append adds a committed result. It sets the Seq and RaisedAt of its alerts, and removes from it the verdicts that a
+// disputed window has already. The caller must not modify result afterwards. CheckFetched must have accepted it.
+func (s *Store) Append(result *cluster.Result, committedAt time.Time) error {
 	err := s.update(func() error {
+		previousSeq := s.state.Feed.LastSeq
 		change := result.Outcome.Lifecycle
 		if change != nil && change.Kind == cluster.Delete {
 			if err := s.deleteEpochs(result.Name); err != nil {
@@ -200,9 +213,8 @@ func (s *Store) Apply(result *cluster.Result, committedAt time.Time) ([]api.Aler
 			if err := s.applyOutcome(outcome, committedAt); err != nil {
 				return err
 			}
-			alerts = append(alerts, outcome.Alerts...)
 		}
-		if len(alerts) > 0 {
+		if s.state.Feed.LastSeq > previousSeq {
 			s.signalAlerts()
 		}
 		if err := s.enforceRetention(committedAt); err != nil {
@@ -214,9 +226,9 @@ func (s *Store) Apply(result *cluster.Result, committedAt time.Time) ([]api.Aler
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("store the result of cluster %s up to step %d: %w", result.Name, result.To.Step, err)
+		return fmt.Errorf("store the result of cluster %s up to step %d: %w", result.Name, result.To.Step, err)
 	}
-	return alerts, nil
+	return nil
 }
 
 // signalAlerts requires mutex.
@@ -234,7 +246,7 @@ func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Tim
 		return err
 	}
 	firstSeq := s.state.Feed.LastSeq + 1
-	entries, err := s.state.Feed.encodeAlerts(outcome.Alerts, firstSeq, committedAt)
+	entries, err := s.encodeAlerts(outcome.Alerts, committedAt)
 	if err != nil {
 		return err
 	}
@@ -249,12 +261,23 @@ func (s *Store) applyOutcome(outcome *cluster.EpochOutcome, committedAt time.Tim
 	if !s.state.Retention.isMigrating {
 		c.OpenSize = c.OpenSize.addSize(dataSize{added.addedBytes, added.windowBytes})
 	}
-	s.state.Retention.Alerts.TotalBytes += measureEntries(entries)
-	if err := s.state.Feed.appendEntries(entries, s.options.TailBytes, s.copyBlock); err != nil {
+	if err := s.appendEntries(entries); err != nil {
 		return err
 	}
 	s.publishSummary(c)
 	return nil
+}
+
+// encodeAlerts numbers alerts as the next ones of the feed, sets their time and generation, and encodes them.
+func (s *Store) encodeAlerts(alerts []api.Alert, raisedAt time.Time) (entries []feedEntry, err error) {
+	f := &s.state.Feed
+	entries = make([]feedEntry, len(alerts))
+	for index := 0; err == nil && index < len(alerts); index++ {
+		alert := &alerts[index]
+		alert.Seq, alert.RaisedAt, alert.Generation = f.LastSeq+1+uint64(index), raisedAt.UTC(), f.getGeneration()
+		entries[index], err = s.encoder.encodeAlert(alert)
+	}
+	return entries, err
 }
 
 func (s *Store) ensureEpoch(name string) *epoch {

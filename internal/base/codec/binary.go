@@ -63,6 +63,9 @@ func (d *Decoder) Finish() error {
 // HasMore reports whether input is left.
 func (d *Decoder) HasMore() bool { return len(d.data) > 0 }
 
+// Len returns the number of unread bytes.
+func (d *Decoder) Len() int { return len(d.data) }
+
 // ReadUint reads a varint.
 func (d *Decoder) ReadUint() uint64 {
 	value, size := binary.Uvarint(d.data)
@@ -95,8 +98,14 @@ func (d *Decoder) ReadCount() int {
 }
 
 // ReadBytes reads what AppendBytes wrote. The result aliases the input.
-func (d *Decoder) ReadBytes() []byte {
-	size := d.ReadCount()
+func (d *Decoder) ReadBytes() []byte { return d.ReadFixed(d.ReadUint()) }
+
+// ReadFixed reads size bytes. The result aliases the input.
+func (d *Decoder) ReadFixed(size uint64) []byte {
+	if size > uint64(len(d.data)) {
+		d.Fail()
+		return nil
+	}
 	value := d.data[:size:size]
 	d.data = d.data[size:]
 	return value

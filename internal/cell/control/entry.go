@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
@@ -35,9 +36,9 @@ type Result struct {
 	Data     []byte
 }
 
-// NewResult encodes result.
-func NewResult(result *cluster.Result) Result {
-	return Result{Name: result.Name, From: result.From, To: result.To, Data: result.EncodeOutcome()}
+// NewResult encodes result for the nodes of a feature version.
+func NewResult(result *cluster.Result, version feature.Version) Result {
+	return Result{Name: result.Name, From: result.From, To: result.To, Data: result.EncodeOutcome(version)}
 }
 
 // Decode is the inverse of NewResult.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 	"github.com/to-harbor/plimsoll/internal/base/phasetrace"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
@@ -19,6 +20,9 @@ const (
 // awaitInterval is how often the publisher tries a result again for which the verdict store has lacked a block.
 const awaitInterval = 10 * time.Millisecond
 
+// blockWriteDelay is how long the verdict store keeps a full block of alerts only in memory, unless further ones follow.
+const blockWriteDelay = 200 * time.Millisecond
+
 // controlReader holds the position of a pipeline in the control log.
 //
 // Invariant: publishedIndex <= appliedIndex. The entries between them are with the publisher.
@@ -27,8 +31,15 @@ type controlReader struct {
 	appliedIndex, publishedIndex     uint64
 	publishingBytes, publishingTasks int
 	isReading                        bool
+	// isBlockWriteDue is set from the end of a task that has left unwritten blocks until writeAlertBlocks.
+	isBlockWriteDue bool
 	// awaited is set while the publisher waits for verdicts that the node has yet to fetch.
 	awaited *kv.NotFetchedError
+}
+
+// getActiveVersion returns the feature version that every entry proposed from now on can rely on.
+func (p *Pipeline) getActiveVersion() feature.Version {
+	return feature.Version(p.control.state.FeatureVersion)
 }
 
 func (p *Pipeline) readControlLog() {
@@ -101,6 +112,7 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 	var published publication
 	p.submit(p.options.Workers.Publish, func() error {
 		err := p.publisher.applyAll(accepted, byteCount, &published)
+		published.hasUnwrittenBlocks = p.publisher.store.HasUnwrittenBlocks()
 		if err != nil {
 			p.isStopped.Store(true) // The worker's next task would build on a state that misses these entries.
 		}
@@ -116,6 +128,10 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 		c.publishingBytes -= byteCount
 		c.publishingTasks--
 		c.awaited = published.awaited
+		if published.hasUnwrittenBlocks && !c.isBlockWriteDue {
+			c.isBlockWriteDue = true
+			p.options.Platform.Loop.PostAfter(blockWriteDelay, p.writeAlertBlocks)
+		}
 		for _, result := range published.results {
 			p.getRunner(result.Name).observePublication(result)
 		}
@@ -132,6 +148,19 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 		p.output.Commands = append(p.output.Commands, published.commands...)
 		p.notify()
 		p.readControlLog()
+	})
+}
+
+// writeAlertBlocks lets peers fetch the newest blocks of alerts.
+func (p *Pipeline) writeAlertBlocks() {
+	p.control.isBlockWriteDue = false
+	if p.isStopped.Load() {
+		return
+	}
+	p.submit(p.options.Workers.Publish, p.publisher.store.WriteBlocks, func(err error) {
+		if err != nil {
+			p.fail(err)
+		}
 	})
 }
 

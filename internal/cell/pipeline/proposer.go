@@ -251,7 +251,7 @@ func (r *runner) mergeUnproposedSteps(maxBytes int) control.Result {
 		byteCount += step.byteCount
 	}
 	merged, _ := cluster.MergeResults(results, maxBytes)
-	return control.NewResult(&merged)
+	return control.NewResult(&merged, r.pipeline.getActiveVersion())
 }
 
 // finishProposals closes the proposals that have been applied, and failed unless it is nil.

@@ -57,7 +57,8 @@ type publication struct {
 	results  []*cluster.Result
 	commands []CommandOutcome
 	// awaited is set if the run has stopped at a result that needs verdicts which the node has yet to fetch.
-	awaited *kv.NotFetchedError
+	awaited            *kv.NotFetchedError
+	hasUnwrittenBlocks bool
 }
 
 // pendingEntry is the part of a control entry that is not published yet.
@@ -210,7 +211,7 @@ func (p *publisher) applyCommand(command *control.Command, at time.Time) error {
 }
 
 func (p *publisher) applyResult(result *cluster.Result, at time.Time) error {
-	if _, err := p.store.Apply(result, at); err != nil {
+	if err := p.store.Append(result, at); err != nil {
 		return err
 	}
 	for _, observer := range p.observers {

@@ -264,7 +264,7 @@ func (r *runner) proposeCorrectionPart(parts *cluster.CorrectionParts, published
 	if isLast {
 		correction.To = corrected
 	}
-	dispute := &control.Dispute{Name: r.name, From: correction.From, To: correction.To, Correction: correction.Encode()}
+	dispute := &control.Dispute{Name: r.name, From: correction.From, To: correction.To, Correction: correction.EncodeForVersion(r.pipeline.getActiveVersion())}
 	for index, window := range parts.Windows {
 		dispute.Windows = append(dispute.Windows, control.Window{Cluster: outcome.Epochs[index].Cluster, VersionRange: window})
 	}

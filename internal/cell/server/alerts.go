@@ -1,12 +1,15 @@
 package server
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"math"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -20,6 +23,8 @@ const (
 	// maxFeedWritesPerSecond bounds the CPU that all followers together take from evaluation. Above it, each
 	// write carries more alerts.
 	maxFeedWritesPerSecond = 40_000
+	// feedWriteBytes bounds one write of several alerts. In a storm, a system call for each would cost more than storing it.
+	feedWriteBytes = 64 << 10
 )
 
 // feedRequest holds the parameters that the feeds of a cell and of the fleet share.
@@ -97,9 +102,37 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 				return s.followAlerts(ctx, stream, store, request.query, hasFeedPositions(r))
 			})
 		}
-		_, err := store.ScanAlerts(request.query, func(_ uint64, line []byte) error { return stream.writeLines(line) })
+		_, err := writeAlerts(stream, store, request.query, func(uint64) {})
 		return err
 	})
+}
+
+var feedBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, feedWriteBytes) }}
+
+// writeAlerts writes the matches of query, many in one call, and passes each seq to observe. It returns the cursor of the scan.
+func writeAlerts(stream *lineStream, store *verdict.Store, query api.AlertQuery, observe func(seq uint64)) (uint64, error) {
+	var buffer *bufio.Writer
+	cursor, err := store.ScanAlerts(query, func(seq uint64, line []byte) error {
+		if buffer == nil {
+			buffer = feedBuffers.Get().(*bufio.Writer)
+			buffer.Reset(streamWriter{stream})
+		}
+		// A keep-alive must not split a line.
+		if len(line) > buffer.Available() {
+			if err := buffer.Flush(); err != nil {
+				return err
+			}
+		}
+		observe(seq)
+		_, err := buffer.Write(line)
+		return err
+	})
+	if buffer != nil {
+		err = cmp.Or(err, buffer.Flush())
+		buffer.Reset(nil)
+		feedBuffers.Put(buffer)
+	}
+	return cursor, err
 }
 
 // checkAlertCursor refuses a cursor that no node has issued, whose reader would miss the alerts up to it. One that is
@@ -167,10 +200,7 @@ func (s *Server) followAlerts(ctx context.Context, stream *lineStream, store *ve
 	for isFirstScan := true; ; isFirstScan = false {
 		_, nextAlert := store.WatchAlerts()
 		sentSeq := query.After
-		cursor, err := store.ScanAlerts(query, func(seq uint64, line []byte) error {
-			query.Limit, sentSeq = max(query.Limit-1, 0), seq
-			return stream.writeLines(line)
-		})
+		cursor, err := writeAlerts(stream, store, query, func(seq uint64) { query.Limit, sentSeq = max(query.Limit-1, 0), seq })
 		if err != nil || hasLimit && query.Limit == 0 {
 			return err
 		}

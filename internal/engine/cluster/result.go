@@ -72,7 +72,7 @@ type EpochOutcome struct {
 	State           ChainState
 }
 
-// Documents has the infrequent parts of an EpochOutcome, which are encoded as JSON.
+// Documents has the parts of an EpochOutcome that most steps lack.
 type Documents struct {
 	Alerts      []api.Alert         `json:"alerts,omitempty"`
 	Activations []ledger.Activation `json:"activations,omitempty"`

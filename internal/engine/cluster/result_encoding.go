@@ -6,25 +6,29 @@ import (
 	"fmt"
 	"strings"
 
-	// Every node decodes every alert, for which encoding/json takes three times as long (journal/alert-storms.md).
-	"github.com/segmentio/encoding/json"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster/clusterpb"
 )
 
-// Encode returns the stored form of the result.
-func (r *Result) Encode() []byte {
-	message := r.buildOutcomeMessage()
+// Encode returns the newest stored form of the result.
+func (r *Result) Encode() []byte { return r.EncodeForVersion(0) }
+
+// EncodeForVersion returns the stored form that the nodes of a feature version can decode.
+func (r *Result) EncodeForVersion(version feature.Version) []byte {
+	message := r.buildOutcomeMessage(version)
 	message.Name, message.From, message.To = r.Name, r.From.buildMessage(), r.To.buildMessage()
 	return mustEncode(proto.Marshal(message))
 }
 
-// EncodeOutcome is Encode for a container that stores Name, From and To.
-func (r *Result) EncodeOutcome() []byte { return mustEncode(proto.Marshal(r.buildOutcomeMessage())) }
+// EncodeOutcome is EncodeForVersion for a container that stores Name, From and To.
+func (r *Result) EncodeOutcome(version feature.Version) []byte {
+	return mustEncode(proto.Marshal(r.buildOutcomeMessage(version)))
+}
 
-func (r *Result) buildOutcomeMessage() *clusterpb.Result {
+func (r *Result) buildOutcomeMessage(version feature.Version) *clusterpb.Result {
 	state := &r.Outcome.State
 	message := &clusterpb.Result{
 		Lifecycle:  r.Outcome.Lifecycle.buildMessage(),
@@ -33,7 +37,7 @@ func (r *Result) buildOutcomeMessage() *clusterpb.Result {
 		DeletedEpoch: int32(state.DeletedEpoch), Identity: state.Identity,
 	}
 	for index := range r.Outcome.Epochs {
-		message.Epochs = append(message.Epochs, r.Outcome.Epochs[index].buildMessage(r.Name))
+		message.Epochs = append(message.Epochs, r.Outcome.Epochs[index].buildMessage(r.Name, version))
 	}
 	return message
 }
@@ -42,7 +46,7 @@ func (p Position) buildMessage() *clusterpb.Position {
 	return &clusterpb.Position{Step: p.Step, Index: p.Index, Digest: p.Digest}
 }
 
-func (o *EpochOutcome) buildMessage(name string) *clusterpb.EpochOutcome {
+func (o *EpochOutcome) buildMessage(name string, version feature.Version) *clusterpb.EpochOutcome {
 	state := &o.State
 	message := &clusterpb.EpochOutcome{
 		Suffix:    strings.TrimPrefix(o.Cluster, name),
@@ -53,7 +57,7 @@ func (o *EpochOutcome) buildMessage(name string) *clusterpb.EpochOutcome {
 		IndirectProgress: state.IndirectProgress, SupersededCount: state.SupersededCount,
 	}
 	if !o.isEmpty() {
-		message.Documents = mustEncode(json.Marshal(&o.Documents))
+		message.Documents = o.encodeDocuments(version)
 	}
 	return message
 }
@@ -131,7 +135,7 @@ func (o *EpochOutcome) readMessage(message *clusterpb.EpochOutcome) error {
 	o.Unchecked, errs[1] = decodeDifferences(message.Unchecked)
 	o.Unmatched, errs[2] = decodeDifferences(message.Unmatched)
 	if len(message.Documents) > 0 {
-		errs[3] = json.Unmarshal(message.Documents, &o.Documents)
+		errs[3] = o.decodeDocuments(message.Documents)
 	}
 	o.Heartbeat, o.SnapshotApplied = message.Heartbeat, message.SnapshotApplied
 	o.HeartbeatTime = message.HeartbeatTime

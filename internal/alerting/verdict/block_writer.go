@@ -1,0 +1,128 @@
+package verdict
+
+import (
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/to-harbor/plimsoll/internal/base/kv"
+)
+
+// Compressing and indexing a full block of the feed takes several times as long as appending its alerts. Both are pure
+// functions of the block, so they run on other goroutines while readers get its alerts from the tail. The block is
+// written at a point that depends only on the calls of the Store, never on the timing of those goroutines.
+const (
+	maxUnwrittenBlocks = 8
+	compressorCount    = 4
+)
+
+var (
+	blockCompressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(compressorCount), zstd.WithWindowSize(1<<18))
+	blockDecompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<30))
+)
+
+// unwrittenBlock is a full block of the feed on its way to the key-value store.
+type unwrittenBlock struct {
+	number  uint64
+	entries []feedEntry
+	copies  []copiedBlock
+	// writes is valid once encoding has ended.
+	writes   []kv.Entry
+	encoding sync.WaitGroup
+}
+
+// copiedBlock is the alerts of one cluster in a block.
+type copiedBlock struct {
+	key kv.Key
+	// span is sealed by the write.
+	span    kv.Span
+	entries []feedEntry
+}
+
+// blockEncoder has the buffers that encoding a block reuses.
+type blockEncoder struct {
+	lines, frame []byte
+	indexer      blockIndexer
+}
+
+var blockEncoders = sync.Pool{New: func() any { return new(blockEncoder) }}
+
+func (e *blockEncoder) compressEntries(entries []feedEntry) []byte {
+	e.lines = e.lines[:0]
+	for index := range entries {
+		e.lines = append(e.lines, entries[index].line...)
+	}
+	e.frame = blockCompressor.EncodeAll(e.lines, e.frame[:0])
+	return append([]byte(nil), e.frame...)
+}
+
+func (b *unwrittenBlock) encode() {
+	encoder := blockEncoders.Get().(*blockEncoder)
+	defer blockEncoders.Put(encoder)
+	frame := encoder.compressEntries(b.entries)
+	b.writes = append(b.writes, kv.Entry{Key: blockPrefix.WithNumber(b.number), Value: frame})
+	b.writes = encoder.indexer.appendIndexEntries(b.writes, b.number, b.entries)
+	for _, copied := range b.copies {
+		if len(copied.entries) < len(b.entries) {
+			frame = encoder.compressEntries(copied.entries)
+		}
+		b.writes = append(b.writes, kv.Entry{Key: copied.key, Value: frame})
+	}
+}
+
+// appendEntries adds entries to the feed, and starts to encode each block that they complete. The caller holds mutex.
+func (s *Store) appendEntries(entries []feedEntry) error {
+	f := &s.state.Feed
+	for _, entry := range entries {
+		f.Tail = append(f.Tail, entry)
+		if f.LastSeq++; f.LastSeq%blockAlertCount != 0 {
+			continue
+		}
+		block := &unwrittenBlock{number: f.LastSeq/blockAlertCount - 1, entries: keepLast(f.Tail, blockAlertCount)}
+		block.copies = s.copyBlock(block.entries, f.LastSeq-blockAlertCount+1)
+		block.encoding.Go(block.encode)
+		s.unwrittenBlocks = append(s.unwrittenBlocks, block)
+		if err := s.writeBlocks(maxUnwrittenBlocks); err != nil {
+			return err
+		}
+	}
+	size := measureEntries(entries)
+	f.tailBytes += size
+	s.state.Retention.Alerts.TotalBytes += size
+	f.trimTail(s.options.TailBytes, len(s.unwrittenBlocks))
+	return nil
+}
+
+// writeBlocks writes the oldest unwritten blocks, until keptCount remain.
+func (s *Store) writeBlocks(keptCount int) error {
+	for len(s.unwrittenBlocks) > keptCount {
+		block := s.unwrittenBlocks[0]
+		block.encoding.Wait()
+		if err := s.store.Write(block.writes...); err != nil {
+			return err
+		}
+		s.state.Feed.sealBlocks(block.number, block.number+1)
+		for _, copied := range block.copies {
+			s.store.Seal(kv.SealedSpan{Span: copied.span})
+		}
+		s.unwrittenBlocks[0], s.unwrittenBlocks = nil, s.unwrittenBlocks[1:]
+	}
+	return nil
+}
+
+// HasUnwrittenBlocks reports whether WriteBlocks has work.
+func (s *Store) HasUnwrittenBlocks() bool { return len(s.unwrittenBlocks) > 0 }
+
+// WriteBlocks writes what Append has left in memory. No query and no checkpoint depends on it, but until then a peer
+// cannot fetch those blocks.
+func (s *Store) WriteBlocks() error {
+	if !s.HasUnwrittenBlocks() {
+		return nil
+	}
+	// No query waits for the encoding or for the disk.
+	err := s.writeBlocks(0)
+	return s.update(func() error {
+		s.state.Feed.trimTail(s.options.TailBytes, len(s.unwrittenBlocks))
+		return err
+	})
+}

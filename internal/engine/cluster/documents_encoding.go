@@ -1,0 +1,73 @@
+package cluster
+
+import (
+	// Every node decodes every result, for which encoding/json takes three times as long (journal/alert-storms.md).
+	"github.com/segmentio/encoding/json"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alertcodec"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+)
+
+// compactMarker starts the binary form of Documents. JSON never starts with it.
+const compactMarker = 0
+
+// noField is passed to the binary coders, which ignore the names of fields.
+var noField alertcodec.Field
+
+func (d *Documents) encodeDocuments(version feature.Version) []byte {
+	if !version.Has(feature.CompactResults) {
+		return mustEncode(json.Marshal(d))
+	}
+	rest, restJSON := *d, ""
+	rest.Alerts, rest.Activations, rest.Cleared, rest.FindingCounts, rest.HasFindingCounts = nil, nil, nil, nil, false
+	if !rest.isEmpty() {
+		restJSON = string(mustEncode(json.Marshal(new(rest))))
+	}
+	return alertcodec.AppendBinary([]byte{compactMarker}, func(c alertcodec.Coder) { d.visit(c, &restJSON) })
+}
+
+// decodeDocuments requires that data is not empty.
+func (d *Documents) decodeDocuments(data []byte) error {
+	if data[0] != compactMarker {
+		return json.Unmarshal(data, d)
+	}
+	var restJSON string
+	if err := alertcodec.DecodeBinary(data[1:], func(c alertcodec.Coder) { d.visit(c, &restJSON) }); err != nil || restJSON == "" {
+		return err
+	}
+	return json.Unmarshal([]byte(restJSON), d)
+}
+
+// visit visits the lists that a storm has in every result, and the JSON of the other fields.
+func (d *Documents) visit(c alertcodec.Coder, restJSON *string) {
+	alertcodec.VisitList(c, &d.Alerts, alertcodec.VisitAlert)
+	alertcodec.VisitList(c, &d.Activations, visitActivation)
+	alertcodec.VisitList(c, &d.Cleared, visitCleared)
+	c.VisitFlag(noField, &d.HasFindingCounts)
+	alertcodec.VisitList(c, &d.FindingCounts, visitFindingCount)
+	c.VisitText(noField, restJSON)
+}
+
+func visitActivation(c alertcodec.Coder, activation *ledger.Activation) {
+	alertcodec.VisitInteger(c, noField, &activation.Version)
+	c.VisitTime(noField, &activation.Time)
+	c.VisitText(noField, (*string)(&activation.Cause))
+	c.VisitText(noField, (*string)(&activation.Severity))
+	alertcodec.VisitConditions(c, &activation.Evidence, &activation.OmittedEvidence, &activation.Tenants)
+}
+
+func visitCleared(c alertcodec.Coder, cleared *ledger.Cleared) {
+	alertcodec.VisitInteger(c, noField, &cleared.Version)
+	c.VisitTime(noField, &cleared.Time)
+	c.VisitText(noField, (*string)(&cleared.Key))
+}
+
+func visitFindingCount(c alertcodec.Coder, count *api.FindingCount) {
+	c.VisitText(noField, (*string)(&count.Rule))
+	c.VisitText(noField, (*string)(&count.Severity))
+	alertcodec.VisitInteger(c, noField, &count.Count)
+	alertcodec.VisitInteger(c, noField, &count.ExceptedCount)
+	alertcodec.VisitInteger(c, noField, &count.UnsuppressedCount)
+}

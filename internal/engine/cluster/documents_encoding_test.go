@@ -1,0 +1,28 @@
+package cluster_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/alertcodec/alerttest"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+)
+
+func TestCompactResultDecodesAsItsJSONFormDoes(t *testing.T) {
+	for seed := range uint64(300) {
+		result := cluster.Result{Name: "a", Outcome: cluster.Outcome{Epochs: []cluster.EpochOutcome{{Cluster: "a"}}}}
+		documents := &result.Outcome.Epochs[0].Documents
+		alerttest.NewGenerator(seed).Fill(documents)
+		earlier, compact := result.EncodeForVersion(feature.Release020), result.EncodeForVersion(feature.Release030)
+		require.Equal(t, len(documents.Alerts) > 0, bytes.Contains(earlier, []byte(`{"alerts":[{"seq":`)), "release 0.2.0 reads only JSON")
+		require.NotContains(t, string(compact), `"alerts"`)
+		expected, err := cluster.DecodeResult(earlier)
+		require.NoError(t, err)
+		decoded, err := cluster.DecodeResult(compact)
+		require.NoError(t, err)
+		require.Equal(t, expected, decoded, "seed %d", seed)
+	}
+}
