@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 )
 
@@ -69,4 +70,26 @@ func TestBenchmarkVerifiesAReleaseFromEachSender(t *testing.T) {
 		require.Positive(t, measured.Release.Largest.SampleCount)
 		require.Positive(t, measured.Release.OtherAffected.SampleCount)
 	}
+}
+
+func TestPhasesAddUpToTheLatency(t *testing.T) {
+	leader, follower := stampIndex{}, stampIndex{}
+	require.NoError(t, leader.addLines([]byte("sent,a,6,850\nsent,a,9,860\nadmitted,a,9,1300\nadmitted,a,9,880\nadmitted,a,12,870\n\n"+
+		"committed,a,9,910\nevaluated,a,12,1400\nresult-committed,,1007,1090\npubl")))
+	require.NoError(t, follower.addLines([]byte("evaluated,a,12,950\npublished,,0,1010\npublished,,1000,1060\n")))
+	leader.sortStamps()
+	alert, all := &api.Alert{Cluster: "a", Version: 7, RaisedAt: time.Unix(0, 1000)}, []stampIndex{leader, follower}
+	traced := traceAlert(alert, time.Unix(0, 850), time.Unix(0, 1130), all, follower)
+	require.Equal(t, [...]time.Duration{10, 20, 30, 40, 50, 60, 0, 70}, traced.durations)
+	require.True(t, traced.isComplete)
+	require.False(t, traceAlert(alert, time.Unix(0, 850), time.Unix(0, 1130), all, leader).isComplete)
+}
+
+func TestBenchmarkTracesThePhases(t *testing.T) {
+	o, err := parseOptions([]string{"--preset=tiny", "--seed=1", "--rate=1000", "--duration=1s", "--cell-size=1", "--phases", "--directory", t.TempDir()})
+	require.NoError(t, err)
+	measured, err := runBenchmark(t.Context(), o)
+	require.NoError(t, err)
+	require.Less(t, measured.Phases.IncompleteCount, measured.Latency.SampleCount, "a node records no stamp for one of the phases")
+	require.Len(t, measured.Phases.Nodes, 1)
 }

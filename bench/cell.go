@@ -23,6 +23,8 @@ type cellOptions struct {
 	cpuSets           []string
 	servers           []string
 	caFile, tokenFile string
+	// isProfiled gives each local node a profiling listener.
+	isProfiled bool
 }
 
 func (o *cellOptions) register(flags *pflag.FlagSet) {
@@ -46,6 +48,8 @@ type cell struct {
 	nodes         []node
 	// local is nil unless this program started the cell.
 	local *localcell.Cell
+	// profilingURLs has one URL for each node if cellOptions.isProfiled is set.
+	profilingURLs []string
 }
 
 type node struct {
@@ -77,10 +81,23 @@ func (o cellOptions) runWithCell(ctx context.Context, run func(*cell) error) (er
 		return err
 	}
 	defer func() { err = errors.Join(err, local.Close()) }()
+	var profilingURLs []string
+	for index := 0; o.isProfiled && index < len(local.Nodes); index++ {
+		port, err := localcell.ReservePort()
+		if err != nil {
+			return err
+		}
+		defer port.Release()
+		local.Nodes[index].Arguments = append(local.Nodes[index].Arguments, "--pprof-listen", port.Address)
+		profilingURLs = append(profilingURLs, "http://"+port.Address)
+	}
 	if err := o.startNodes(ctx, local); err != nil {
 		return err
 	}
-	if err = runWithClients(local.ClientOptions(), local, run); err != nil && ctx.Err() == nil {
+	if err = runWithClients(local.ClientOptions(), local, func(target *cell) error {
+		target.profilingURLs = profilingURLs
+		return run(target)
+	}); err != nil && ctx.Err() == nil {
 		for _, member := range local.Nodes {
 			log.Printf("end of the log of %s:\n%s", member.URL, member.ReadLogTail())
 		}

@@ -33,6 +33,7 @@ type options struct {
 	killAfter          time.Duration
 	failover           bool
 	printJSON          bool
+	profileDirectory   string
 	senderKind         string
 	hedgeDelay         time.Duration
 }
@@ -57,6 +58,8 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.StringVar(&o.senderKind, "sender", senderAgents,
 		"agents (a Go client for each cluster), relay (mixed batches through a Go client) or http (mixed batches in plain POST requests)")
 	flags.DurationVar(&o.hedgeDelay, "hedge-after", 0, "with --sender http, the time after which a request also goes to the next node (default: never)")
+	flags.BoolVar(&o.cell.isProfiled, "phases", false, "split the latency into phases, and profile the nodes of the local cell")
+	flags.StringVar(&o.profileDirectory, "profile-directory", "", "existing `directory` in which --phases saves each node's CPU profile")
 	flags.BoolVar(&o.printJSON, "json", false, "print the result as JSON")
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err
@@ -79,6 +82,8 @@ func parseOptions(arguments []string) (*options, error) {
 		return nil, fmt.Errorf("--sender is %q, expected agents, relay or http", o.senderKind)
 	case o.hedgeDelay < 0 || o.hedgeDelay > 0 && o.senderKind != senderHTTP:
 		return nil, errors.New("--hedge-after must be positive, and needs --sender http")
+	case o.cell.isProfiled && (o.failover || len(o.cell.servers) > 0 || o.backlogCount > 0):
+		return nil, errors.New("--phases needs a local cell, and takes none of --kill-after, --failover and --backlog")
 	case o.isFleet && o.load.Options.Relay:
 		return nil, errors.New("--fleet needs --sender agents")
 	case o.isFleet && (len(o.cell.servers) == 0 || o.disturbanceOptions.kind != "" || o.load.GetLossRate() > 0):

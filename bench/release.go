@@ -11,10 +11,17 @@ type releaseResult struct {
 	LargestViolationRate float64 `json:"largest_violations_per_second"`
 }
 
+// getReleaseOffsets returns the part of the load in which a release runs, if there is one.
+func (b *benchmark) getReleaseOffsets() (start, end time.Duration, hasRelease bool) {
+	start, end = b.load.GetReleaseOffsets()
+	end = min(end, b.load.Options.Duration)
+	return start, end, b.fleet.Clusters[0].HasRelease && start < end
+}
+
 // summarizeRelease returns nil unless a release ran during the load.
 func (b *benchmark) summarizeRelease(samples []sample) *releaseResult {
-	start, end := b.load.GetReleaseOffsets()
-	if end = min(end, b.load.Options.Duration); !b.fleet.Clusters[0].HasRelease || end <= start {
+	start, end, hasRelease := b.getReleaseOffsets()
+	if !hasRelease {
 		return nil
 	}
 	var largest, otherAffected, healthy []time.Duration

@@ -31,6 +31,7 @@ type result struct {
 	Intervals   []latency          `json:"intervals"`
 	Disturbance *disturbanceResult `json:"disturbance,omitempty"`
 	Release     *releaseResult     `json:"release,omitempty"`
+	Phases      *phaseResult       `json:"phases,omitempty"`
 	Nodes       []nodeUsage        `json:"nodes"`
 	Alerts      string             `json:"alerts"`
 	// StatusCount is the number of cluster statuses that --fleet has checked.
@@ -81,11 +82,13 @@ func summarizeLatencies(latencies []time.Duration) latency {
 		return latency{}
 	}
 	slices.Sort(latencies)
-	getPermille := func(permille int) float64 {
-		rank := (permille*len(latencies) + 999) / 1000
-		return math.Round(latencies[rank-1].Seconds()*1e4) / 10
-	}
-	return latency{len(latencies), getPermille(500), getPermille(990), getPermille(999), getPermille(1000)}
+	return latency{len(latencies), getPermille(latencies, 500), getPermille(latencies, 990), getPermille(latencies, 999), getPermille(latencies, 1000)}
+}
+
+// getPermille returns a nearest-rank quantile of sorted, in milliseconds.
+func getPermille(sorted []time.Duration, permille int) float64 {
+	rank := (permille*len(sorted) + 999) / 1000
+	return math.Round(sorted[rank-1].Seconds()*1e4) / 10
 }
 
 func (r *result) writeText(output io.Writer) error {
@@ -105,6 +108,9 @@ func (r *result) writeText(output io.Writer) error {
 		writeRow("release: largest cluster", release.Largest)
 		writeRow("release: other affected", release.OtherAffected)
 		writeRow("release: healthy", release.Healthy)
+	}
+	if r.Phases != nil {
+		r.Phases.writeText(table)
 	}
 	fmt.Fprintln(table, "\nNODE\tCORES\tCPU US/ACTION\tPEAK RSS MIB\tLOG B/ACTION\tCHECKPOINT MIB\tVERDICTS MIB\tREFUSED\tFAILED SCRAPES")
 	for _, n := range r.Nodes {

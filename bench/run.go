@@ -30,6 +30,8 @@ type benchmark struct {
 	timedNodes []node
 	// disturbance is nil without --disturbance.
 	disturbance *disturbance
+	// phases is nil without --phases.
+	phases *phaseMonitor
 }
 
 // runBenchmark returns a result whenever the load completed, also together with a verification error.
@@ -119,6 +121,7 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 	if err != nil {
 		return nil, err
 	}
+	parentContext := ctx
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	var monitor *resourceMonitor
@@ -138,6 +141,11 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 			log.Printf("warning: --start-at passed %v ago", time.Since(time.Unix(b.startAt, 0)))
 		}
 		time.Sleep(time.Until(time.Unix(b.startAt, 0)))
+		if b.phases != nil {
+			if err := b.phases.start(parentContext); err != nil {
+				abort(err)
+			}
+		}
 		log.Print("sending the load")
 		monitor = startResourceMonitor(ctx, monitoredNodes)
 		if b.disturbance != nil {
@@ -155,6 +163,10 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 	}
 	loadOptions := b.load.Options
 	loadOptions.DiscardState = true
+	if b.cell.isProfiled {
+		b.phases = b.newPhaseMonitor()
+		loadOptions.OnProgress = b.phases.recordProgress
+	}
 	if loadOptions.OnPregenerated = startMeasuring; loadOptions.Pregenerate == 0 {
 		startMeasuring()
 	} else {
@@ -208,6 +220,12 @@ func (b *benchmark) verifyAnswers(ctx context.Context, feeds *feedSet, measured 
 	measured.Alerts = comparison.String()
 	if err := errors.Join(comparison.Err(), feeds.checkEqual()); err != nil {
 		return err
+	}
+	if b.phases != nil {
+		var err error
+		if measured.Phases, err = b.phases.finish(feeds, measured.report); err != nil {
+			return err
+		}
 	}
 	if b.killAfter > 0 {
 		if err := b.target.local.Start(ctx); err != nil {

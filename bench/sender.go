@@ -22,6 +22,8 @@ const (
 	// maxConnectingClients keeps the handshakes from delaying a load that other processes already send.
 	maxConnectingClients = 16
 	connectTimeout       = time.Minute
+	// Above maxClientsWithIdleConnections, the connections that found the leader would use up the file descriptors.
+	maxClientsWithIdleConnections = 1000
 )
 
 // agentClients gives each cluster a client, as its agent would have. One shared stream would save the cell system calls.
@@ -79,7 +81,13 @@ func (b *benchmark) connectClients(ctx context.Context, clients agentClients, cl
 			if b.isFleet {
 				_, _ = clients[cluster].ClusterStatus(ctx, cluster)
 			}
-			return connectClient(ctx, clients[cluster], cluster, len(b.target.nodes))
+			err := connectClient(ctx, clients[cluster], cluster, len(b.target.nodes))
+			if err != nil || len(clusters) <= maxClientsWithIdleConnections {
+				return err
+			}
+			// The client knows the leader now, and opens only the stream to it again.
+			clients[cluster].Close()
+			return clients[cluster].SendBatch(ctx, client.Batch{Cluster: cluster})
 		})
 	}
 	if err := connecting.Wait(); err != nil {

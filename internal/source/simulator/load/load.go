@@ -43,7 +43,7 @@ type Options struct {
 	// BatchInterval is the least time between two requests of one cluster. The default is DefaultBatchInterval.
 	BatchInterval time.Duration
 	// Relay mixes the actions and heartbeats of many clusters in one request for each BatchInterval. The clusters that
-	// have the faulty release share one relay, and the others another. OnProgress is not called.
+	// have the faulty release share one relay, and the others another.
 	Relay bool
 	// DiscardState frees each cluster's simulated state once its load is generated, which leaves the garbage collector
 	// little to mark. The fleet can then be verified, but generates no further action.
@@ -52,7 +52,7 @@ type Options struct {
 	Pregenerate time.Duration
 	// OnPregenerated, if set, is called between pregeneration and the start of the clock.
 	OnPregenerated func()
-	// OnProgress, if set, gets the highest version of each request before it is sent, and again once it is acknowledged.
+	// OnProgress, if set, gets each cluster's highest version in a request before it is sent, and again once it is acknowledged.
 	// It is called concurrently.
 	OnProgress func(cluster string, version int64, isAcknowledged bool)
 }

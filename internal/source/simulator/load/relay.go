@@ -28,6 +28,12 @@ type relay struct {
 	maxGeneratorDelay time.Duration
 }
 
+// relayedPart describes the actions of one cluster in a batch.
+type relayedPart struct {
+	cluster    string
+	maxVersion int64
+}
+
 type head struct {
 	interval
 	stream *stream
@@ -57,28 +63,45 @@ func (r *relay) dispatchRequests(ctx context.Context, flush <-chan struct{}, sta
 		}
 		// After an error the streams are still drained, so that their generators end.
 		hasCapacity := r.window.Acquire(ctx, 1) == nil
-		batch := r.takeBatch(max(dueOffset, time.Since(start)), start)
+		batch, parts := r.takeBatch(max(dueOffset, time.Since(start)), start)
 		if hasCapacity {
 			r.requests.Go(func() error {
 				defer r.window.Release(1)
-				if len(batch.Body) == 0 {
-					return nil
-				}
-				return r.sender.SendBatch(ctx, batch)
+				return r.sendBatch(ctx, batch, parts)
 			})
 		}
 	}
 	return ctx.Err()
 }
 
+func (r *relay) sendBatch(ctx context.Context, batch client.Batch, parts []relayedPart) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	r.reportProgress(parts, false)
+	err := r.sender.SendBatch(ctx, batch)
+	if err == nil {
+		r.reportProgress(parts, true)
+	}
+	return err
+}
+
+func (r *relay) reportProgress(parts []relayedPart, isAcknowledged bool) {
+	for index := 0; r.options.OnProgress != nil && index < len(parts); index++ {
+		r.options.OnProgress(parts[index].cluster, parts[index].maxVersion, isAcknowledged)
+	}
+}
+
 // takeBatch removes the intervals that are due at offset, until the batch is full.
-func (r *relay) takeBatch(offset time.Duration, start time.Time) client.Batch {
-	batch := client.Batch{Encoding: r.options.Encoding, Compressed: r.options.Compress, Cluster: r.heads[0].stream.cluster.Name}
-	var parts [][]byte
+func (r *relay) takeBatch(offset time.Duration, start time.Time) (batch client.Batch, parts []relayedPart) {
+	batch = client.Batch{Encoding: r.options.Encoding, Compressed: r.options.Compress, Cluster: r.heads[0].stream.cluster.Name}
+	var bodies [][]byte
 	for byteCount := 0; len(r.heads) > 0 && r.heads[0].offset <= offset && byteCount < maxBodyBytes; {
 		first := r.heads[0]
 		if len(first.bodies) > 0 {
-			parts, byteCount = append(parts, first.bodies[0].data), byteCount+first.bodies[0].uncompressedBytes
+			taken := first.bodies[0]
+			bodies, byteCount = append(bodies, taken.data), byteCount+taken.uncompressedBytes
+			parts = append(parts, relayedPart{first.stream.cluster.Name, taken.maxVersion})
 			first.bodies = first.bodies[1:]
 		} else if next, isOpen := r.receiveInterval(first.stream, start); isOpen {
 			first.interval = next
@@ -87,8 +110,8 @@ func (r *relay) takeBatch(offset time.Duration, start time.Time) client.Batch {
 			heap.Pop(&r.heads)
 		}
 	}
-	batch.Body = slices.Concat(parts...)
-	return batch
+	batch.Body = slices.Concat(bodies...)
+	return batch, parts
 }
 
 func (r *relay) receiveInterval(s *stream, start time.Time) (next interval, isOpen bool) {
