@@ -26,12 +26,13 @@ const (
 	FamilyVolume          Family = "volume"    // exclusive between tenants, one after the other too
 	FamilyDeviceID        Family = "device-id" // a device that a node has assigned
 	FamilyFabric          Family = "fabric"    // a network or channel that must have one tenant
+	FamilyRoute           Family = "route"     // an address or hostname whose traffic must go to one tenant
 )
 
 // Families lists every family. The indexes are stored on disk, so a new family goes at the end.
 var Families = []Family{
 	FamilyDevice, FamilyFraction, FamilyQuota, FamilyQueue, FamilyCohort,
-	FamilyHostPort, FamilyAddress, FamilyVirtualFunction, FamilyVolume, FamilyDeviceID, FamilyFabric,
+	FamilyHostPort, FamilyAddress, FamilyVirtualFunction, FamilyVolume, FamilyDeviceID, FamilyFabric, FamilyRoute,
 }
 
 // WholeFraction is one whole device in FamilyFraction, whose default unit is UnitMicro.
@@ -42,7 +43,8 @@ const FractionResource = "fraction"
 
 // HasHolds reports whether the charges of the family are holds instead of amounts.
 func (f Family) HasHolds() bool {
-	return f == FamilyHostPort || f == FamilyAddress || f == FamilyVirtualFunction || f == FamilyVolume || f == FamilyDeviceID || f == FamilyFabric
+	return f == FamilyHostPort || f == FamilyAddress || f == FamilyVirtualFunction || f == FamilyVolume || f == FamilyDeviceID || f == FamilyFabric ||
+		f == FamilyRoute
 }
 
 // PutCounter creates or replaces the definition of a named counter.

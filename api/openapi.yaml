@@ -1052,7 +1052,7 @@ components:
                 resource: {$ref: "#/components/schemas/Name"}
     Family:
       type: string
-      enum: [device, fraction, quota, queue, cohort, host-port, address, virtual-function, volume, device-id, fabric]
+      enum: [device, fraction, quota, queue, cohort, host-port, address, virtual-function, volume, device-id, fabric, route]
     Charge:
       type: object
       required: [family, counter]

@@ -38,6 +38,7 @@ const (
 	RuleNodeRejection           Rule = "node-rejection"
 	RuleQueueExceeded           Rule = "queue-exceeded"
 	RuleSystemNamespaceOwned    Rule = "system-namespace-owned"
+	RuleTrafficCapture          Rule = "traffic-capture"
 	RuleUntrustedPod            Rule = "untrusted-pod"
 	RuleVirtualFunctionConflict Rule = "virtual-function-conflict"
 	RuleVolumeConflict          Rule = "volume-conflict"

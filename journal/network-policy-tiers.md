@@ -33,7 +33,8 @@ Of eight model-labelled cases of policies and separate networks, it passed none.
   The family is a constraint only in a dual-stack cluster. Otherwise every denial would leave the absent family open.
 - **Egress is summarized for each sender**, as confined with grants, or open. Listing the confined senders in each receiver is quadratic on a platform that isolates at the sender. Listing the open ones is empty there.
 - **Cilium's ConfigMap is not read.** The agent follows whole kinds, and would need every ConfigMap of the cluster. It assumes the default mode, and a note names the policies for which the other matters.
-- **Services and EndpointSlices are not read**, because they would add the commits of every readiness change to the proof of order. They are a stated gap.
+- **A rule for DNS does not open a sender.** Nearly every egress policy allows port 53, or `k8s-app: kube-dns`, in all namespaces. As a grant it would be delivered to every receiver, which is quadratic, and would page each tenant. It is dropped, with a coverage note.
+- **A namespace whose Kube-OVN VPC only its pods show is closed while it has none.** Retaining its last VPC would fill the lease with idle namespaces. A boundary in both directions hid an unprotected pod of another tenant, so its egress counts only for `network-exposed`.
 - **An address block with many namespaces** is expanded by its own query. Raising the bound of the trie would have cost each pod's commit, also in clusters without such a block.
 
 ## Measurements

@@ -65,7 +65,9 @@ func TestSourcesResumeAfterBackpressureAndDetectSharedRevision(t *testing.T) {
 	require.NoError(t, err)
 	defer etcdSource.Close()
 
-	kinds := slices.DeleteFunc(adapters.ListKinds(), func(kind *commit.Kind) bool { return kind.IsCustom })
+	scope, err := apiServerSource.DiscoverScope(t.Context(), adapters.ListKinds())
+	require.NoError(t, err)
+	kinds := slices.DeleteFunc(adapters.ListKinds(), func(kind *commit.Kind) bool { return kind.IsCustom || !scope.HasKind(kind) })
 	for sourceIndex, source := range []commit.Source{apiServerSource, etcdSource} {
 		ctx, cancel := context.WithTimeout(t.Context(), controlplane.WaitTimeout)
 		defer cancel()

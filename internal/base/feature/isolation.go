@@ -17,9 +17,15 @@ const OrderedPolicies Gate = Release030
 // AddressScopes makes an address exclusive only within its VPC, and lets the pods of one virtual machine share it.
 const AddressScopes Gate = Release030
 
-// IsolationGaps adds the coverage gaps of the devices, fabrics and routes that no rule checks.
+// IsolationGaps adds the coverage gaps of the devices that no rule checks.
 const IsolationGaps Gate = Release030
 
 // IdentityHolds adds the families device-id and fabric with their rules, and the checks of InfiniBand GUIDs and of the nodes
 // of a claim.
 const IdentityHolds Gate = Release030
+
+// TrafficCapture adds the family route with its rule, and the checks of Services, EndpointSlices, Ingresses and Gateways.
+const TrafficCapture Gate = Release030
+
+// DeviceTaints makes the allocation of a device with an untolerated taint unknown-device.
+const DeviceTaints Gate = Release030

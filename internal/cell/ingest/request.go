@@ -261,7 +261,7 @@ func findFeatureVersion(described *action.Action) uint64 {
 	}
 }
 
-// chargesIdentityFamily reports whether body has a charge in a family of feature.IdentityHolds.
+// chargesIdentityFamily reports whether body has a charge in a family that release 0.2.0 lacks.
 func chargesIdentityFamily(body action.Body) bool {
 	switch typed := body.(type) {
 	case *action.Transaction:
@@ -270,7 +270,7 @@ func chargesIdentityFamily(body action.Body) bool {
 		return slices.ContainsFunc(typed.Objects, chargesIdentityFamily)
 	case *action.PutCharges:
 		return slices.ContainsFunc(typed.Charges, func(charge action.Charge) bool {
-			return charge.Family == action.FamilyDeviceID || charge.Family == action.FamilyFabric
+			return slices.Index(action.Families, charge.Family) >= slices.Index(action.Families, action.FamilyDeviceID)
 		})
 	default:
 		return false

@@ -77,7 +77,7 @@ func (c *connection) LoadState(ctx context.Context, revision int64, history stre
 // listKinds returns the readable kinds that are custom, or those that are not.
 func (c *connection) listKinds(isCustom bool) []*commit.Kind {
 	return slices.DeleteFunc(c.Options.ListKinds(), func(kind *commit.Kind) bool {
-		return kind.IsCustom != isCustom || c.scope.Unreadable[kind.String()] != ""
+		return kind.IsCustom != isCustom || !c.scope.IsReadable(kind)
 	})
 }
 

@@ -55,6 +55,8 @@ type History struct {
 	Clock int64 `json:"clock"`
 	// Retained encodes values that were removed from the store while a charge depends on them.
 	Retained string `json:"retained,omitempty"`
+	// ReadKinds has a bit for each kind that has been readable, of those that an earlier release did not read.
+	ReadKinds uint64 `json:"read_kinds,omitempty"`
 }
 
 // State is a store at one revision. Two States with equal fingerprints, objects and History give equal actions.

@@ -82,6 +82,11 @@ func Start(t testing.TB, options Options) *ControlPlane {
 		"--disable-admission-plugins=ServiceAccount,TaintNodesByCondition",
 	}, options.APIServerArguments...)...)
 	c.WaitUntilReady()
+	// Agents follow Services, so this one must not commit in the middle of a test.
+	WaitForSuccess(t, func() error {
+		_, err := c.Client.CoreV1().Services(metav1.NamespaceDefault).Get(t.Context(), "kubernetes", metav1.GetOptions{})
+		return err
+	})
 	if options.WithControllers {
 		c.startController("kube-scheduler")
 		// The node lifecycle controller is left out, because it would evict the pods of nodes without a kubelet.

@@ -5,15 +5,14 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 
 {{/* The built-in kinds that the agent does not follow and that are written in routine operation, by API group. */}}
 {{- define "plimsoll-agent.builtInResources" -}}
-"": [configmaps, endpoints, events, limitranges, podtemplates, replicationcontrollers, serviceaccounts, services]
+"": [configmaps, endpoints, events, limitranges, podtemplates, replicationcontrollers, serviceaccounts]
 apps: [controllerrevisions, daemonsets, deployments, replicasets, statefulsets]
 autoscaling: [horizontalpodautoscalers]
 batch: [cronjobs, jobs]
 certificates.k8s.io: [certificatesigningrequests]
 coordination.k8s.io: [leases]
-discovery.k8s.io: [endpointslices]
 flowcontrol.apiserver.k8s.io: [flowschemas, prioritylevelconfigurations]
-networking.k8s.io: [ingresses, ipaddresses]
+networking.k8s.io: [ipaddresses]
 policy: [poddisruptionbudgets]
 rbac.authorization.k8s.io: [roles]
 resource.k8s.io: [resourceclaimtemplates]

@@ -222,7 +222,7 @@ var familyRules = map[action.Family]api.Rule{
 	action.FamilyQuota: api.RuleQuotaExceeded, action.FamilyQueue: api.RuleQueueExceeded, action.FamilyCohort: api.RuleQueueExceeded,
 	action.FamilyHostPort: api.RuleHostPortConflict, action.FamilyAddress: api.RuleAddressConflict,
 	action.FamilyVirtualFunction: api.RuleVirtualFunctionConflict, action.FamilyVolume: api.RuleVolumeConflict,
-	action.FamilyDeviceID: api.RuleDeviceIDConflict, action.FamilyFabric: api.RuleFabricConflict,
+	action.FamilyDeviceID: api.RuleDeviceIDConflict, action.FamilyFabric: api.RuleFabricConflict, action.FamilyRoute: api.RuleTrafficCapture,
 }
 
 // AdoptHolders gives the holders of a namespace that have no tenant its owner.

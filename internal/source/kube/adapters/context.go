@@ -70,6 +70,8 @@ type State interface {
 	IsReadable(kind *commit.Kind) bool
 	// GetUnreadableCause returns why it cannot, or "".
 	GetUnreadableCause(kind *commit.Kind) string
+	// GetReadKinds returns the kinds that the agent or an earlier one has been able to read.
+	GetReadKinds() KindSet
 }
 
 // Output is everything that the functions of all adapters contribute for one object or one index key.
@@ -100,6 +102,8 @@ type Contribution struct {
 	// Restate must be pure too. Without it, a
 	// PutCharges that changes at another object's commit is sent as Existing, and any other body as it is.
 	Restate func(previous Contribution, isOwnCommit bool) action.Body
+	// BlamesAnyCommit sends a PutCharges without Restate as Existing only at the commit that gives a namespace an owner.
+	BlamesAnyCommit bool
 }
 
 // BodySource builds the body of a Contribution for a snapshot.

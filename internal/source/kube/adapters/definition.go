@@ -50,7 +50,8 @@ func adaptDefinition(c *Context, object commit.Object) {
 	case slices.Contains([]string{commit.FormatConversionFailure(kinds[index]), commit.FormatEndedKind(kinds[index])}, c.State.GetUnreadableCause(kinds[index])):
 		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewKindGap(kinds[index], c.State.GetUnreadableCause(kinds[index])))
 	case !c.State.IsReadable(kinds[index]):
-		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewKindGap(kinds[index], "the credentials do not permit listing and watching "+object.GetName()))
+		cause := "the credentials do not permit listing and watching " + object.GetName()
+		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewUnreadableKindGap(kinds[index], cause, c.State.GetReadKinds()))
 	case definition.ResolveKind(kinds[index]) == nil:
 		c.Output.Gaps = append(c.Output.Gaps, c.Options.NewKindGap(kinds[index], object.GetName()+" is not served in a version that the agent reads"))
 	}

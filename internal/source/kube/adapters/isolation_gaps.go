@@ -13,9 +13,6 @@ import (
 // This file states the ways between tenants that a cluster has and no rule checks. A rule that would cover one has never seen it,
 // so these gaps name it only in their text, and leave the cluster's windows checked.
 
-// routeDefinitions are the kinds of the Gateway API that claim hostnames.
-var routeDefinitions = []string{"grpcroutes.gateway.networking.k8s.io", "httproutes.gateway.networking.k8s.io", "tlsroutes.gateway.networking.k8s.io"}
-
 var (
 	// classServedResources has each extended resource that a DeviceClass serves.
 	classServedResources = NewIndex[struct{}]("resources of device classes")
@@ -24,8 +21,6 @@ var (
 )
 
 func init() {
-	register(Adapter{Name: "routes between tenants", Gate: feature.IsolationGaps, Handlers: []Handler{OnCluster(describeRouteGaps)}})
-	register(Adapter{Name: "device taints", Gate: feature.IsolationGaps, Handlers: []Handler{OnObject(commit.ResourceSlices, describeTaintGap)}})
 	register(Adapter{Name: "resources of both a device plug-in and DRA", Gate: feature.IsolationGaps, Handlers: []Handler{
 		OnObject(commit.DeviceClasses, func(c *Context, class *resourcev1.DeviceClass) {
 			if name := class.Spec.ExtendedResourceName; name != nil {
@@ -39,27 +34,6 @@ func init() {
 		}),
 		OnObject(commit.Pods, describeMigrationGap),
 	}})
-}
-
-func describeRouteGaps(c *Context) {
-	if !tenantNamespaces.Has(c, "") {
-		return
-	}
-	c.AddGap("network-exposed and address-conflict do not check whether a Service's externalIPs, an EndpointSlice or an Ingress takes another tenant's address or hostname")
-	for _, name := range routeDefinitions {
-		if establishedDefinitions.Has(c, name) {
-			c.AddExampleGap("network-exposed does not check whether a route of a shared Gateway takes another tenant's hostname", name)
-		}
-	}
-}
-
-func describeTaintGap(c *Context, slice *resourcev1.ResourceSlice) {
-	forbidsAllocation := func(taint resourcev1.DeviceTaint) bool {
-		return taint.Effect == resourcev1.DeviceTaintEffectNoSchedule || taint.Effect == resourcev1.DeviceTaintEffectNoExecute
-	}
-	if slices.ContainsFunc(slice.Spec.Devices, func(device resourcev1.Device) bool { return slices.ContainsFunc(device.Taints, forbidsAllocation) }) {
-		c.AddExampleGap("unknown-device does not check whether an allocation tolerates the taints of its device; pools with such a taint", formatPoolName(slice.Spec.Driver, slice.Spec.Pool.Name))
-	}
 }
 
 // describeMigrationGap finds a device of a plug-in on a node where DRA can hand out the same resource. Only NVIDIA's are added up.

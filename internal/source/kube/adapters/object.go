@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -59,10 +60,29 @@ func findSpecManager(object metav1.Object, fieldName string) string {
 // TrimObject returns object without the large fields that no adapter reads, because the agent keeps every pod in memory.
 // It does not modify object.
 func TrimObject(object commit.Object) commit.Object {
-	pod, isPod := object.(*corev1.Pod)
-	if !isPod {
+	switch typed := object.(type) {
+	case *corev1.Pod:
+		return trimPod(typed)
+	case *discoveryv1.EndpointSlice:
+		return trimEndpointSlice(typed)
+	default:
 		return object
 	}
+}
+
+func trimEndpointSlice(slice *discoveryv1.EndpointSlice) *discoveryv1.EndpointSlice {
+	trimmed := &discoveryv1.EndpointSlice{ObjectMeta: metav1.ObjectMeta{Namespace: slice.Namespace, Name: slice.Name, UID: slice.UID}, AddressType: slice.AddressType}
+	for _, endpoint := range slice.Endpoints {
+		kept := discoveryv1.Endpoint{Addresses: endpoint.Addresses, Conditions: discoveryv1.EndpointConditions{Ready: endpoint.Conditions.Ready}}
+		if target := endpoint.TargetRef; target != nil {
+			kept.TargetRef = &corev1.ObjectReference{Kind: target.Kind, Namespace: target.Namespace}
+		}
+		trimmed.Endpoints = append(trimmed.Endpoints, kept)
+	}
+	return trimmed
+}
+
+func trimPod(pod *corev1.Pod) *corev1.Pod {
 	trimmed := *pod
 	trimmed.ManagedFields = nil
 	if manager := findSpecManager(pod, "nodeName"); manager != "" {

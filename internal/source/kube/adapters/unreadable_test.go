@@ -1,14 +1,19 @@
 package adapters_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/mapping"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
 // The ledger keeps the objects of an unreadable kind only if its gap names their rule.
@@ -56,7 +61,7 @@ func TestGapOfDefinitionsNamesTheRulesOfCustomKinds(t *testing.T) {
 	suffix := api.Rule("/" + commit.Definitions.String())
 	require.ElementsMatch(t, []api.Rule{
 		api.RuleNetworkUnprotected, api.RuleQueueExceeded, api.RuleUnknownDevice + suffix, api.RuleNetworkExposed + suffix, api.RuleFabricConflict + suffix,
-		api.RuleClusterRoleBinding + suffix, api.RuleCounterOvercommit + suffix, api.RuleQuotaExceeded + suffix,
+		api.RuleClusterRoleBinding + suffix, api.RuleCounterOvercommit + suffix, api.RuleQuotaExceeded + suffix, api.RuleTrafficCapture + suffix,
 	}, options.NewKindGap(commit.Definitions, "forbidden").Rules)
 }
 
@@ -65,4 +70,27 @@ func TestGapOfUnservedKindNamesNoPartialRule(t *testing.T) {
 	name := api.Rule("quota-exceeded/" + commit.ResourceClaims.String())
 	require.Contains(t, options.NewKindGap(commit.ResourceClaims, "forbidden").Rules, name)
 	require.NotContains(t, options.NewKindGap(commit.ResourceClaims, "the API server does not serve resourceclaims in resource.k8s.io/v1").Rules, name)
+}
+
+// The cell pages for each rule that a gap newly names.
+func TestGapOfFurtherKindNamesItsRuleOnlyAfterItWasRead(t *testing.T) {
+	forbidden := commit.Scope{Unreadable: map[string]string{commit.Services.String(): "forbidden"}}
+	listGapRules := func(mapper *mapping.Mapper) []string {
+		mapper.FinishLoading()
+		gaps := mapper.ListCoverageGaps()
+		index := slices.IndexFunc(gaps, func(gap action.CoverageGap) bool { return strings.HasPrefix(gap.Reason, "forbidden") })
+		require.GreaterOrEqual(t, index, 0, "the gap is stated")
+		return gaps[index].Rules
+	}
+	options := adapters.NewDefaultOptions()
+	options.FeatureVersion = feature.Release020
+	released := mapping.New(options, commit.Scope{}, stream.History{})
+	require.Zero(t, released.GetHistory())
+
+	options.FeatureVersion = feature.Release030
+	upgraded := mapping.New(options, forbidden, released.GetHistory())
+	require.Empty(t, listGapRules(upgraded))
+	require.Empty(t, listGapRules(mapping.New(options, forbidden, upgraded.GetHistory())))
+	permitted := mapping.New(options, commit.Scope{}, upgraded.GetHistory())
+	require.Equal(t, []string{"traffic-capture/services"}, listGapRules(mapping.New(options, forbidden, permitted.GetHistory())))
 }

@@ -30,9 +30,16 @@ func (s *Source) DiscoverScope(ctx context.Context, kinds []*commit.Kind) (commi
 		return commit.Scope{}, err
 	}
 	scope := commit.Scope{Unreadable: map[string]string{}}
+	var err error
+	if scope.ServerMinorVersion, err = s.readMinorVersion(ctx); err != nil {
+		return commit.Scope{}, err
+	}
 	var sequence sequenceCheck
 	// The first and the last reading are of one kind, which closes the cycle that sequenceCheck needs.
 	for _, kind := range slices.Concat([]*commit.Kind{commit.Pods}, kinds, []*commit.Kind{commit.Pods}) {
+		if !scope.HasKind(kind) {
+			continue
+		}
 		reason, err := s.probeKind(ctx, kind, &sequence)
 		switch {
 		case err != nil:
@@ -43,11 +50,7 @@ func (s *Source) DiscoverScope(ctx context.Context, kinds []*commit.Kind) (commi
 			scope.Unreadable[kind.String()] = reason
 		}
 	}
-	var err error
-	if scope.Identity, err = s.readIdentity(ctx); err != nil {
-		return commit.Scope{}, err
-	}
-	scope.ServerMinorVersion, err = s.readMinorVersion(ctx)
+	scope.Identity, err = s.readIdentity(ctx)
 	return scope, err
 }
 

@@ -57,6 +57,14 @@ type Scope struct {
 	Unreadable map[string]string
 }
 
+// HasKind reports whether the cluster's version has kind.
+func (s Scope) HasKind(kind *Kind) bool { return s.ServerMinorVersion >= kind.MinimumMinorVersion }
+
+// IsReadable reports whether the objects of kind can be listed and watched, if it is defined.
+func (s Scope) IsReadable(kind *Kind) bool {
+	return s.HasKind(kind) && s.Unreadable[kind.String()] == ""
+}
+
 // FormatConversionFailure returns the value of Scope.Unreadable for a kind that the API server cannot convert.
 func FormatConversionFailure(kind *Kind) string {
 	return fmt.Sprintf("the conversion webhook of %s fails", kind)

@@ -2,6 +2,7 @@ package commit
 
 import (
 	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
 	networkingv1 "k8s.io/api/networking/v1"
 	rbacv1 "k8s.io/api/rbac/v1"
 	resourcev1 "k8s.io/api/resource/v1"
@@ -18,6 +19,8 @@ type Kind struct {
 	StorageName string
 	// NewObject returns an empty object of the kind.
 	NewObject func() Object
+	// MinimumMinorVersion, unless it is 0, is the first Kubernetes version that has the kind. An earlier one has no gap for it.
+	MinimumMinorVersion int
 	// IsCustom reports that a CustomResourceDefinition defines the kind, so that a cluster may lack it.
 	IsCustom bool
 	// Versions lists the versions of a custom kind that its adapters can read. Empty means any.
@@ -94,6 +97,26 @@ var (
 	RoleBindings = &Kind{
 		Resource: rbacv1.SchemeGroupVersion.WithResource("rolebindings"), StorageName: "rolebindings", Namespaced: true,
 		NewObject: func() Object { return &rbacv1.RoleBinding{} },
+	}
+	Services = &Kind{
+		Resource: corev1.SchemeGroupVersion.WithResource("services"), StorageName: "services/specs", Namespaced: true,
+		NewObject: func() Object { return &corev1.Service{} },
+	}
+	EndpointSlices = &Kind{
+		Resource: discoveryv1.SchemeGroupVersion.WithResource("endpointslices"), StorageName: "endpointslices", Namespaced: true,
+		NewObject: func() Object { return &discoveryv1.EndpointSlice{} },
+	}
+	Ingresses = &Kind{
+		Resource: networkingv1.SchemeGroupVersion.WithResource("ingresses"), StorageName: "ingress", Namespaced: true,
+		NewObject: func() Object { return &networkingv1.Ingress{} },
+	}
+	IngressClasses = &Kind{
+		Resource: networkingv1.SchemeGroupVersion.WithResource("ingressclasses"), StorageName: "ingressclasses",
+		NewObject: func() Object { return &networkingv1.IngressClass{} },
+	}
+	DeviceTaintRules = &Kind{
+		Resource: resourcev1.SchemeGroupVersion.WithResource("devicetaintrules"), StorageName: "devicetaintrules", MinimumMinorVersion: 37,
+		NewObject: func() Object { return &resourcev1.DeviceTaintRule{} },
 	}
 	// Definitions are the CustomResourceDefinitions. They are stored as JSON, so they are read like a custom resource.
 	Definitions = &Kind{

@@ -26,6 +26,7 @@ func (s *Source) DiscoverScope(ctx context.Context, kinds []*commit.Kind) (commi
 	if err := s.verifyEndpointVersions(ctx); err != nil {
 		return commit.Scope{}, err
 	}
+	kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind *commit.Kind) bool { return !scope.HasKind(kind) })
 	if err := s.markDeniedKinds(ctx, kinds, scope.Unreadable); err != nil {
 		return commit.Scope{}, err
 	}

@@ -46,6 +46,9 @@ func NewStore() *Store {
 // FindKind returns the kind of object, or nil if no adapter reads it.
 func FindKind(object commit.Object) *commit.Kind {
 	resource, _ := meta.UnsafeGuessKindToResource(object.GetObjectKind().GroupVersionKind())
+	if resource.Resource == "gatewaies" {
+		resource.Resource = "gateways"
+	}
 	_, isUnstructured := object.(*unstructured.Unstructured)
 	for _, kind := range adapters.ListKinds() {
 		// The plural of MultiNetworkPolicy has a hyphen.

@@ -26,7 +26,7 @@ func inferActor(object commit.Object, body action.Body) string {
 	case *action.PutPool:
 		return adapters.FindManager(object, "devices", "sharedCounters", "pool", "labels")
 	case *action.PutCharges:
-		return adapters.FindManager(object, "claimRef", "admission", "podIP", "spec")
+		return adapters.FindManager(object, "claimRef", "admission", "podIP", "spec", "endpoints")
 	case *action.PutRoleBinding:
 		return adapters.FindManager(object, "subjects")
 	case *action.PutCounter:

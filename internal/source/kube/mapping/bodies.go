@@ -42,6 +42,8 @@ type bodyTable struct {
 	events    map[*subject][]adapters.Event
 	// isRestating makes each key of before count as changed, if it has a body.
 	isRestating bool
+	// isAdopting reports that the commit gives a namespace without an owner one.
+	isAdopting bool
 }
 
 func newBodyTable() bodyTable {
@@ -193,7 +195,7 @@ func (t *bodyTable) computeChange(previous, current bodyEntry, isOwnCommit bool)
 	if contribution.Restate != nil {
 		return contribution.Restate(adapters.Contribution{Body: previous.body.decode(), Source: previous.source}, isOwnCommit)
 	}
-	if charges, isCharges := contribution.Body.(*action.PutCharges); isCharges && !isOwnCommit {
+	if charges, isCharges := contribution.Body.(*action.PutCharges); isCharges && !isOwnCommit && (!contribution.BlamesAnyCommit || t.isAdopting) {
 		existing := *charges
 		existing.Existing = true
 		return &existing

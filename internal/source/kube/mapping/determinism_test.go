@@ -36,6 +36,11 @@ var manifests = []string{
 	`{apiVersion: resource.k8s.io/v1, kind: ResourceClaim, metadata: {namespace: NAMESPACE, name: nvidia}, status: {allocation: {devices: {results: [{driver: gpu.nvidia.com, pool: a, device: NAME}]}}}}`,
 	`{apiVersion: scheduling.volcano.sh/v1beta1, kind: PodGroup, metadata: {namespace: NAMESPACE, name: job}, spec: {queue: NAME}}`,
 	`{apiVersion: v1, kind: PersistentVolume, metadata: {name: NAME}, spec: {claimRef: {namespace: NAMESPACE}, csi: {driver: d, volumeHandle: h}}}`,
+	`{apiVersion: v1, kind: Service, metadata: {namespace: NAMESPACE, name: NAME}, spec: {externalIPs: [10.1.0.1], ports: [{port: 80}]}}`,
+	`{apiVersion: discovery.k8s.io/v1, kind: EndpointSlice, metadata: {namespace: NAMESPACE, name: NAME}, endpoints: [{addresses: [10.1.0.1]}]}`,
+	`{apiVersion: networking.k8s.io/v1, kind: Ingress, metadata: {namespace: NAMESPACE, name: NAME}, spec: {rules: [{host: NAME.example}]}}`,
+	`{apiVersion: networking.k8s.io/v1, kind: Ingress, metadata: {namespace: NAMESPACE, name: NAME}, spec: {rules: [{host: "*.example"}]}}`,
+	`{apiVersion: resource.k8s.io/v1, kind: DeviceTaintRule, metadata: {name: NAME}, spec: {deviceSelector: {}, taint: {effect: NoSchedule}}}`,
 }
 
 func drawObject(t *rapid.T) commit.Object {

@@ -361,3 +361,5 @@ func (r reader) IsReadable(kind *commit.Kind) bool { return r.GetUnreadableCause
 func (r reader) GetUnreadableCause(kind *commit.Kind) string {
 	return r.graph.unreadable[kind.String()]
 }
+
+func (r reader) GetReadKinds() adapters.KindSet { return adapters.KindSet(r.graph.history.ReadKinds) }

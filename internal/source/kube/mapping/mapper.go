@@ -46,6 +46,7 @@ type Mapper struct {
 // New returns a Mapper with no objects.
 func New(options adapters.Options, scope commit.Scope, history stream.History) *Mapper {
 	options.ServerMinorVersion = scope.ServerMinorVersion
+	history.ReadKinds |= uint64(options.ListReadableKinds(scope))
 	m := &Mapper{identity: scope.Identity, graph: graph{
 		options: &options, unreadable: scope.Unreadable, history: history, retention: decodeRetentionTable(history.Retained),
 		kindGroups: map[string]*subjectGroup{}, indexGroups: map[*adapters.IndexID]*subjectGroup{}, cells: map[cellKey]*cell{},
@@ -60,7 +61,7 @@ func New(options adapters.Options, scope commit.Scope, history stream.History) *
 	for _, kind := range adapters.ListKinds() {
 		// The adapter of the definitions states the gap of a custom kind, if the cluster has that kind.
 		if cause := scope.Unreadable[kind.String()]; cause != "" && !kind.IsCustom {
-			m.gaps.replaceGaps(nil, []adapters.Gap{options.NewKindGap(kind, cause)})
+			m.gaps.replaceGaps(nil, []adapters.Gap{options.NewUnreadableKindGap(kind, cause, adapters.KindSet(history.ReadKinds))})
 		}
 	}
 	m.enqueueSubject(m.loadSubject(m.indexGroups[nil], ""))
@@ -133,6 +134,7 @@ func (m *Mapper) FinishLoading() {
 // Cluster and PrevVersion.
 func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 	group, name := m.kindGroups[event.Kind.String()], formatSubject(event.Object)
+	wasUnowned := event.Kind == commit.Namespaces && adapters.GetOwner(m.peekValues, name) == ""
 	if event.Object.GetNamespace() == "" {
 		m.dropTransientValues()
 	}
@@ -148,6 +150,7 @@ func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 	}
 	m.evaluateQueue()
 	m.updateRetention()
+	m.bodies.isAdopting = wasUnowned && adapters.GetOwner(m.peekValues, name) != ""
 	changes, principal := m.bodies.collectChanges(committed)
 	if m.gaps.updateCoverage() {
 		changes = slices.Insert(changes, 0, action.Body(&action.PutCoverage{Gaps: m.gaps.coverage}))

@@ -35,8 +35,9 @@ RBAC_API = "/apis/rbac.authorization.k8s.io/v1"
 RESOURCE_API = "/apis/resource.k8s.io/v1"
 ETCD_PORT, API_PORT, AUDIT_PORT, RECEIVER_PORT, ALERTMANAGER_PORT = (BASE_PORT + offset for offset in (20, 30, 35, 40, 50))
 AGENT_RESOURCES = {
-    "": ["namespaces", "nodes", "persistentvolumeclaims", "persistentvolumes", "pods", "resourcequotas"],
-    "networking.k8s.io": ["networkpolicies"],
+    "": ["namespaces", "nodes", "persistentvolumeclaims", "persistentvolumes", "pods", "resourcequotas", "services"],
+    "discovery.k8s.io": ["endpointslices"],
+    "networking.k8s.io": ["ingressclasses", "ingresses", "networkpolicies"],
     "resource.k8s.io": ["deviceclasses", "resourceclaims", "resourceslices"],
     "rbac.authorization.k8s.io": ["clusterrolebindings", "clusterroles", "rolebindings"],
     "scheduling.k8s.io": ["priorityclasses"],
