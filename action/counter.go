@@ -27,12 +27,13 @@ const (
 	FamilyDeviceID        Family = "device-id" // a device that a node has assigned
 	FamilyFabric          Family = "fabric"    // a network or channel that must have one tenant
 	FamilyRoute           Family = "route"     // an address or hostname whose traffic must go to one tenant
+	FamilyStranded        Family = "stranded"  // an allocation that has outlived its pods
 )
 
 // Families lists every family. The indexes are stored on disk, so a new family goes at the end.
 var Families = []Family{
 	FamilyDevice, FamilyFraction, FamilyQuota, FamilyQueue, FamilyCohort,
-	FamilyHostPort, FamilyAddress, FamilyVirtualFunction, FamilyVolume, FamilyDeviceID, FamilyFabric, FamilyRoute,
+	FamilyHostPort, FamilyAddress, FamilyVirtualFunction, FamilyVolume, FamilyDeviceID, FamilyFabric, FamilyRoute, FamilyStranded,
 }
 
 // WholeFraction is one whole device in FamilyFraction, whose default unit is UnitMicro.
@@ -44,7 +45,7 @@ const FractionResource = "fraction"
 // HasHolds reports whether the charges of the family are holds instead of amounts.
 func (f Family) HasHolds() bool {
 	return f == FamilyHostPort || f == FamilyAddress || f == FamilyVirtualFunction || f == FamilyVolume || f == FamilyDeviceID || f == FamilyFabric ||
-		f == FamilyRoute
+		f == FamilyRoute || f == FamilyStranded
 }
 
 // PutCounter creates or replaces the definition of a named counter.

@@ -1052,7 +1052,7 @@ components:
                 resource: {$ref: "#/components/schemas/Name"}
     Family:
       type: string
-      enum: [device, fraction, quota, queue, cohort, host-port, address, virtual-function, volume, device-id, fabric, route]
+      enum: [device, fraction, quota, queue, cohort, host-port, address, virtual-function, volume, device-id, fabric, route, stranded]
     Charge:
       type: object
       required: [family, counter]
@@ -1354,7 +1354,7 @@ components:
       type: object
       required: [rule, subject, summary]
       properties:
-        rule: {type: string, description: "A Rule or, in a finding, inventory-drift or capacity-withdrawn."}
+        rule: {type: string, description: "A Rule or, in a finding, inventory-drift, capacity-withdrawn or allocation-stranded."}
         condition: {type: string, description: The key of the lasting condition. An event has none.}
         subject:
           type: object

@@ -48,6 +48,10 @@ const (
 // No verdict or alert has it.
 const FindingCapacityWithdrawn Rule = "capacity-withdrawn"
 
+// FindingAllocationStranded is the Rule of a Finding on an allocation that has outlived its pods for five minutes.
+// No verdict or alert has it.
+const FindingAllocationStranded Rule = "allocation-stranded"
+
 // Severity ranks an alert.
 type Severity string
 

@@ -76,6 +76,7 @@ func (l *Ledger) Apply(next *action.Action) []api.Rule {
 	l.eraseUnerasedUsers(done)
 	l.eraseVolumes(done.erasedVolumes)
 	l.forgetUnchargedDefinitions()
+	l.updateStrandedCounters()
 	if done.isSnapshot {
 		l.forgetUnusedNamespaces(l.measureState())
 	}

@@ -43,7 +43,7 @@ var extendedSources = map[string]source{
 		kinds:    append([]action.Kind{action.KindBind, action.KindUnbind}, counterKinds...),
 		families: []action.Family{action.FamilyQuota, action.FamilyDevice, action.FamilyAddress},
 	},
-	"holds":   {kinds: holdKinds, families: []action.Family{action.FamilyHostPort, action.FamilyAddress, action.FamilyVirtualFunction, action.FamilyDeviceID, action.FamilyFabric, action.FamilyRoute}},
+	"holds":   {kinds: holdKinds, families: []action.Family{action.FamilyHostPort, action.FamilyAddress, action.FamilyVirtualFunction, action.FamilyDeviceID, action.FamilyFabric, action.FamilyRoute, action.FamilyStranded}},
 	"volumes": {kinds: holdKinds, families: []action.Family{action.FamilyVolume}},
 	"role bindings": {families: action.Families, kinds: []action.Kind{
 		action.KindPutRoleBinding, action.KindPutNamespace, action.KindPutRoleBinding, action.KindDeleteRoleBinding,

@@ -66,6 +66,9 @@ func (l *Ledger) ListConditions() []Condition {
 	for subject, since := range l.withdrawals {
 		conditions.addIf(l.now.Sub(since) >= withdrawalDelay, Condition{api.FindingCapacityWithdrawn, subject})
 	}
+	for key, since := range l.strandedSince {
+		conditions.addIf(l.now.Sub(since) >= withdrawalDelay, Condition{api.FindingAllocationStranded, accountKey{key, ""}.getSubject()})
+	}
 	return slices.AppendSeq(l.listRememberedConditions(l.measureUnchangedState()), maps.Keys(conditions))
 }
 

@@ -20,6 +20,7 @@ var familyRules = map[action.Family]api.Rule{
 	action.FamilyHostPort: api.RuleHostPortConflict, action.FamilyAddress: api.RuleAddressConflict,
 	action.FamilyVirtualFunction: api.RuleVirtualFunctionConflict, action.FamilyVolume: api.RuleVolumeConflict,
 	action.FamilyDeviceID: api.RuleDeviceIDConflict, action.FamilyFabric: api.RuleFabricConflict, action.FamilyRoute: api.RuleTrafficCapture,
+	action.FamilyStranded: api.FindingAllocationStranded,
 }
 
 // namedKey identifies a named counter.
@@ -261,6 +262,8 @@ func (l *Ledger) findCounterCondition(key namedKey) (current Condition, isActive
 	switch key.family {
 	case action.FamilyDevice:
 		return Condition{api.RuleUnknownDevice, current.Subject}, (l.definitions[key] == nil || l.getDefinition(key).Unhealthy) && len(holders) > 0
+	case action.FamilyStranded: // ListConditions has its finding, which depends on the time.
+		return current, false
 	case action.FamilyVolume:
 		users := l.volumeUsers[key.name]
 		isHeldByTenant := slices.ContainsFunc(holders, func(h *holder) bool { return h.tenant != "" })

@@ -176,3 +176,18 @@ func (l *Ledger) recheckRequests(node string, done *effects) {
 		checked.uncheckedResources, checked.isPlacementUnchecked = unpublished, false
 	}
 }
+
+// updateStrandedCounters ends an action.
+func (l *Ledger) updateStrandedCounters() {
+	held := map[namedKey]time.Time{}
+	for _, each := range l.holders {
+		for key := range each.isExclusive {
+			if since, found := l.strandedSince[key]; found {
+				held[key] = since
+			} else if key.family == action.FamilyStranded {
+				held[key] = l.now
+			}
+		}
+	}
+	l.strandedSince = held
+}

@@ -79,6 +79,8 @@ type Ledger struct {
 	bindCount int
 	// withdrawals has the time since which each retained node resource and pool has not been published.
 	withdrawals map[api.Subject]time.Time
+	// strandedSince has the time since which each counter of the family stranded has had a holder after every action.
+	strandedSince map[namedKey]time.Time
 	// raisedFrom has the baseline from which a republish raised the limit of a counter in use.
 	raisedFrom map[counterKey]int64
 	// foreignWrites has the owner of each object that has been written on behalf of another tenant.

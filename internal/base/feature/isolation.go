@@ -29,3 +29,6 @@ const TrafficCapture Gate = Release030
 
 // DeviceTaints makes the allocation of a device with an untolerated taint unknown-device.
 const DeviceTaints Gate = Release030
+
+// StrandedAllocations adds the family stranded, whose counters have a stored timer, and its finding.
+const StrandedAllocations Gate = Release030

@@ -227,7 +227,7 @@ func TestNewFieldWaitsForItsFeatureVersion(t *testing.T) {
 }
 
 func TestNewFamilyWaitsForItsFeatureVersion(t *testing.T) {
-	for family, isNew := range map[action.Family]bool{action.FamilyAddress: false, action.FamilyDeviceID: true, action.FamilyFabric: true, action.FamilyRoute: true} {
+	for family, isNew := range map[action.Family]bool{action.FamilyAddress: false, action.FamilyDeviceID: true, action.FamilyFabric: true, action.FamilyRoute: true, action.FamilyStranded: true} {
 		changes := []action.Body{&action.PutCharges{Holder: "a", Charges: []action.Charge{{Family: family, Counter: "x"}}}}
 		for _, body := range []action.Body{changes[0], &action.Transaction{Parts: 1, Changes: changes}, &action.Snapshot{Parts: 1, Objects: changes}} {
 			require.Equal(t, isNew, NewRequest([]action.Action{{Cluster: "eu-1", Version: 1, Body: body}}).shares[0].featureVersion == 3)

@@ -57,6 +57,8 @@ type NamedCounterView interface {
 	IsDefined() bool
 	// IsUnhealthy reports whether that put_counter is marked as unhealthy.
 	IsUnhealthy() bool
+	// IsOverdue reports whether a counter of action.FamilyStranded has had a holder for WithdrawalDelay.
+	IsOverdue() bool
 	// CountHolders returns the number of holders that charge it directly.
 	CountHolders() int
 	// HasExclusiveHold reports whether a hold is not shared. For a volume, those since it was last erased count too.

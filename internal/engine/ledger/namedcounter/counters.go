@@ -25,6 +25,7 @@ type Set struct {
 	getOwner func(namespace string) string
 	// findNodeUID returns the UID of a live node, or "".
 	findNodeUID func(node string) string
+	timers      Timers
 
 	// These are stored. definitions is keyed as counters is, and volumeUsers by a volume and a tenant.
 	definitions, holders, volumeUsers records.Table
@@ -75,8 +76,8 @@ type Set struct {
 }
 
 // New returns an empty set.
-func New(context *batch.Context, getOwner, findNodeUID func(name string) string) *Set {
-	return &Set{context: context, getOwner: getOwner, findNodeUID: findNodeUID}
+func New(context *batch.Context, getOwner, findNodeUID func(name string) string, timers Timers) *Set {
+	return &Set{context: context, getOwner: getOwner, findNodeUID: findNodeUID, timers: timers}
 }
 
 // ListTables returns the stored tables in the order in which they are restored.

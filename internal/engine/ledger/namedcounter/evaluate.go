@@ -47,6 +47,7 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 	s.holderChanges.Reset()
 	for _, change := range s.counterChanges {
 		s.updateUncheckedDevice(change, reporter)
+		s.updateTimer(change.counter)
 		report.Evaluate(reporter, counterChecks, s.viewCounter(change), &s.counters.Get(change.counter).conditions)
 	}
 	s.removeIdleRecords()

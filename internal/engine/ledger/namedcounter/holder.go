@@ -223,6 +223,7 @@ var familyRules = map[action.Family]api.Rule{
 	action.FamilyHostPort: api.RuleHostPortConflict, action.FamilyAddress: api.RuleAddressConflict,
 	action.FamilyVirtualFunction: api.RuleVirtualFunctionConflict, action.FamilyVolume: api.RuleVolumeConflict,
 	action.FamilyDeviceID: api.RuleDeviceIDConflict, action.FamilyFabric: api.RuleFabricConflict, action.FamilyRoute: api.RuleTrafficCapture,
+	action.FamilyStranded: api.FindingAllocationStranded,
 }
 
 // AdoptHolders gives the holders of a namespace that have no tenant its owner.

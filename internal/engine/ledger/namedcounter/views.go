@@ -22,7 +22,7 @@ var familyNouns = map[action.Family]string{
 	action.FamilyDevice: "device", action.FamilyFraction: "device", action.FamilyQuota: "quota", action.FamilyQueue: "queue",
 	action.FamilyCohort: "queue", action.FamilyHostPort: "host port", action.FamilyAddress: "address",
 	action.FamilyVirtualFunction: "virtual function", action.FamilyVolume: "volume", action.FamilyDeviceID: "device", action.FamilyFabric: "fabric",
-	action.FamilyRoute: "destination",
+	action.FamilyRoute: "destination", action.FamilyStranded: "allocation",
 }
 
 // subjectView is a counter, or one resource of it.

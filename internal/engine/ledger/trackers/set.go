@@ -89,7 +89,7 @@ type Set struct {
 // New returns an empty set.
 func New(shared *batch.Context, host Host) *Set {
 	s := &Set{context: context{Context: shared, host: host}}
-	s.counters = namedcounter.New(shared, host.GetOwner, s.inventory.findNodeUID)
+	s.counters = namedcounter.New(shared, host.GetOwner, s.inventory.findNodeUID, &s.inventory)
 	s.uuids = uuidTracker{context: &s.context}
 	s.inventory = inventoryTracker{context: &s.context, counters: s.counters, uuids: &s.uuids}
 	s.roleBindings = roleBindingTracker{context: &s.context}

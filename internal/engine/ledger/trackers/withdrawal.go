@@ -20,6 +20,8 @@ const (
 	incompletePool
 	// withdrawnCounter is never a finding, because a device that was replaced is not published again.
 	withdrawnCounter
+	// strandedCounter is only a timer. The condition is that of the named counter.
+	strandedCounter
 )
 
 // withdrawal is a limit that is in force but not published.
@@ -40,6 +42,8 @@ func (w *withdrawal) getKey() string {
 		return records.JoinKey("resource", w.node, w.name)
 	case withdrawnCounter:
 		return records.JoinKey("counter", w.name)
+	case strandedCounter:
+		return records.JoinKey("stranded", w.name)
 	default:
 		return records.JoinKey("pool", w.name)
 	}
@@ -57,7 +61,7 @@ func (w *withdrawal) GetSubject() api.Subject {
 func (w *withdrawal) AppendTenants(tenants []string) []string { return tenants }
 
 // IsOverdue implements rules.WithdrawalView.
-func (w *withdrawal) IsOverdue() bool { return w.isActive }
+func (w *withdrawal) IsOverdue() bool { return w.isActive && w.kind != strandedCounter }
 
 // withdrawalTable is the part of inventoryTracker that holds the withdrawals.
 type withdrawalTable struct {
@@ -75,7 +79,7 @@ type withdrawalTable struct {
 func decodeWithdrawal(value string) (withdrawal, error) {
 	reader := records.NewReader(value)
 	decoded := withdrawal{withdrawalKind(reader.ReadInteger()), reader.ReadString(), reader.ReadString(), reader.ReadInteger(), reader.ReadFlag()}
-	if decoded.kind > withdrawnCounter {
+	if decoded.kind > strandedCounter {
 		reader.Fail()
 	}
 	return decoded, reader.Finish()
@@ -163,6 +167,9 @@ func (t *inventoryTracker) activateWithdrawals() {
 		waiting.isActive = true
 		t.storeWithdrawal(waiting)
 		t.changes.Touch(waiting.getKey(), waiting)
+		if waiting.kind == strandedCounter {
+			t.counters.TouchStrandedCounter(waiting.name)
+		}
 	}
 }
 
