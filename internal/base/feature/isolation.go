@@ -32,3 +32,6 @@ const DeviceTaints Gate = Release030
 
 // StrandedAllocations adds the family stranded, whose counters have a stored timer, and its finding.
 const StrandedAllocations Gate = Release030
+
+// SystemRoleBindings states a RoleBinding that reaches the credentials of a system namespace as a cluster-wide binding.
+const SystemRoleBindings Gate = Release030

@@ -89,6 +89,9 @@ func init() {
 				reach = max(reach, computeRuleReach(c, &role.Rules[index]))
 			}
 			clusterRoleReaches.Publish(c, role.Name, reach)
+			if slices.ContainsFunc(role.Rules, grantsCredentials) {
+				credentialRoles.Publish(c, role.Name, struct{}{})
+			}
 		}),
 	}})
 }
@@ -96,6 +99,7 @@ func init() {
 func adaptRoleBinding(c *Context, binding *rbacv1.RoleBinding) {
 	if body := newRoleBinding(binding, binding.RoleRef, binding.Subjects); body != nil {
 		c.Emit(body)
+		adaptSystemRoleBinding(c, binding, *body)
 	}
 }
 
@@ -137,8 +141,10 @@ func newRoleBinding(binding metav1.Object, role rbacv1.RoleRef, subjects []rbacv
 	return body
 }
 
+func isWriteVerb(verb string) bool { return verb != "get" && verb != "list" && verb != "watch" }
+
 func computeRuleReach(c *Context, rule *rbacv1.PolicyRule) roleReach {
-	isWrite := slices.ContainsFunc(rule.Verbs, func(verb string) bool { return verb != "get" && verb != "list" && verb != "watch" })
+	isWrite := slices.ContainsFunc(rule.Verbs, isWriteVerb)
 	reach := reachesNothing
 	for _, group := range rule.APIGroups {
 		isCoreGroup := group == corev1.GroupName || group == rbacv1.APIGroupAll
