@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	maxPublishTasks = 4
 	maxPublishBytes = 16 << 20
 )
+
+// minOffloadedBytes is the size of control entries from which encoding or decoding them takes longer than waking a worker.
+const minOffloadedBytes = 8 << 10
 
 // awaitInterval is how often the publisher tries a result again for which the verdict store has lacked a block.
 const awaitInterval = 10 * time.Millisecond
@@ -54,18 +58,52 @@ func (p *Pipeline) readControlLog() {
 }
 
 func (p *Pipeline) handleControlEntries(entries []replica.Entry, err error) {
+	byteCount := 0
+	for index := range entries {
+		byteCount += len(entries[index].Data)
+	}
+	var decoded []*control.Entry
+	decode := func() (err error) {
+		decoded, err = decodeControlEntries(entries)
+		return err
+	}
+	apply := func(err error) { p.applyControlEntries(decoded, byteCount, err) }
+	switch {
+	case err != nil:
+		apply(err)
+	case byteCount < minOffloadedBytes:
+		apply(decode())
+	default:
+		p.submit(p.options.Workers.Decode, decode, apply)
+	}
+}
+
+// decodeControlEntries returns the entries before the first error. Those that Raft itself writes are empty, and yield nil.
+func decodeControlEntries(entries []replica.Entry) (decoded []*control.Entry, err error) {
+	for index := range entries {
+		var entry *control.Entry
+		if data := entries[index].Data; len(data) > 0 {
+			if entry, err = control.DecodeEntry(data); err != nil {
+				break
+			}
+		}
+		decoded = append(decoded, entry)
+	}
+	return decoded, err
+}
+
+// applyControlEntries takes the error, if any, of the entry that follows decoded.
+func (p *Pipeline) applyControlEntries(decoded []*control.Entry, byteCount int, readErr error) {
 	p.control.isReading = false
 	if p.isStopped.Load() {
 		return
 	}
 	var accepted []control.Effects
-	byteCount := 0
-	for index := 0; err == nil && index < len(entries); index++ {
-		data := entries[index].Data
-		byteCount += len(data)
-		accepted, err = p.applyControlEntry(data, accepted)
+	var err error
+	for index := 0; err == nil && index < len(decoded); index++ {
+		accepted, err = p.applyControlEntry(decoded[index], accepted)
 	}
-	if err != nil {
+	if err := cmp.Or(err, readErr); err != nil {
 		p.fail(fmt.Errorf("apply control entry %d: %w", p.control.appliedIndex+1, err))
 		return
 	}
@@ -75,27 +113,25 @@ func (p *Pipeline) handleControlEntries(entries []replica.Entry, err error) {
 	p.readControlLog()
 }
 
-// applyControlEntry appends the entry's effects to accepted. The entries that Raft itself writes are empty.
-func (p *Pipeline) applyControlEntry(data []byte, accepted []control.Effects) ([]control.Effects, error) {
+// applyControlEntry appends the effects of entry, unless that is nil, to accepted.
+func (p *Pipeline) applyControlEntry(entry *control.Entry, accepted []control.Effects) ([]control.Effects, error) {
 	c := &p.control
-	if len(data) == 0 {
+	if entry == nil {
 		c.appliedIndex++
 		return accepted, nil
-	}
-	entry, err := control.DecodeEntry(data)
-	if err != nil {
-		return nil, err
 	}
 	effects := c.state.Apply(entry)
 	if err := c.state.CheckSupport(p.options.FeatureVersion); err != nil {
 		return nil, err
 	}
 	c.appliedIndex++
-	for _, result := range effects.Results {
+	now := p.getElapsed()
+	for index := range effects.Results {
+		result := &effects.Results[index]
 		r := p.getRunner(result.Name)
 		r.pacer.chargeResult(result.To.Step, len(result.Data))
-		r.pacer.acceptedAt = p.getElapsed()
-		r.observeAccepted(result.To)
+		r.pacer.acceptedAt = now
+		r.observeAccepted(result.To, now)
 	}
 	if dispute := effects.Dispute; dispute != nil && dispute.IsFinal() {
 		p.getRunner(dispute.Name).observeDispute(dispute.To)
@@ -132,8 +168,9 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 			c.isBlockWriteDue = true
 			p.options.Platform.Loop.PostAfter(blockWriteDelay, p.writeAlertBlocks)
 		}
+		now := p.getElapsed()
 		for _, result := range published.results {
-			p.getRunner(result.Name).observePublication(result)
+			p.getRunner(result.Name).observePublication(result, now)
 		}
 		if c.awaited == nil {
 			c.publishedIndex = index

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
@@ -49,6 +50,9 @@ type dispatcher struct {
 	queuedBytes int64
 	// wasFullAtTick is cleared by each read.
 	wasFullAtTick bool
+	// parts and touched are reused by each read.
+	parts   []runnerInput
+	touched []*runner
 }
 
 // clusterInput is the part of a log entry that concerns one cluster.
@@ -59,10 +63,12 @@ type clusterInput struct {
 	decoded *cluster.DecodedInput
 	// queuedBytes is the memory that the input holds, and weight its cost to evaluate.
 	queuedBytes, weight, actionCount int64
+	// logBytes is the part of the log that it takes.
+	logBytes int64
 }
 
-type namedInput struct {
-	name string
+type runnerInput struct {
+	runner *runner
 	clusterInput
 }
 
@@ -112,65 +118,61 @@ func (d *dispatcher) handleEntries(entries []replica.Entry, err error) {
 	if p.isStopped.Load() {
 		return
 	}
-	var touched []*runner
+	d.touched = d.touched[:0]
+	now := p.getElapsed()
 	for index := 0; err == nil && index < len(entries); index++ {
-		touched, err = d.dispatchEntry(entries[index].Data, touched)
+		err = d.dispatchEntry(entries[index].Data, now)
 	}
 	if err != nil {
 		p.fail(fmt.Errorf("read entry %d of action log %d: %w", d.readIndex+1, d.group, err))
 		return
 	}
-	for _, r := range touched {
+	for _, r := range d.touched {
 		r.schedule()
 	}
 	p.notify()
 	d.readLog()
 }
 
-// dispatchEntry appends the runners that got input to touched.
-func (d *dispatcher) dispatchEntry(data []byte, touched []*runner) ([]*runner, error) {
-	index := d.readIndex + 1
-	shared, parts, err := splitEntry(index, data)
-	if err != nil {
-		return touched, err
+// dispatchEntry appends the runners that got input to touched. The entries that Raft itself writes are empty.
+func (d *dispatcher) dispatchEntry(data []byte, now time.Duration) (err error) {
+	index, input := d.readIndex+1, &cluster.Input{}
+	if len(data) > 0 {
+		if input, err = cluster.ParseInput(data); err != nil {
+			return err
+		}
+	}
+	if err := d.splitEntry(index, input); err != nil {
+		return err
 	}
 	isNew := index > d.state.Index
-	if shared != nil {
-		for _, r := range d.runners {
-			if r.isCreated() && r.addInput(*shared) {
-				touched = append(touched, r)
-			}
-		}
-	}
-	for _, part := range parts {
-		r := d.pipeline.getRunner(part.name)
-		if r.dispatcher != d {
-			return touched, fmt.Errorf("cluster %s belongs to action log %d", r.name, r.dispatcher.group)
-		}
+	for _, part := range d.parts {
+		r := part.runner
 		if isNew && !r.isCreated() {
 			r.origin = &Origin{Index: index, Configure: d.state.getConfigure()}
 			r.install(r.buildFromOrigin())
 		}
-		if r.isCreated() && r.addInput(part.clusterInput) {
-			touched = append(touched, r)
+		if r.isCreated() && r.addInput(part.clusterInput, now) {
+			d.touched = append(d.touched, r)
 		}
 	}
 	if isNew {
-		d.advanceState(shared, parts, len(data))
+		d.advanceState(input.Configure, len(data))
 	}
+	clear(d.parts)
 	d.readIndex = index
-	return touched, nil
+	return nil
 }
 
-func (d *dispatcher) advanceState(shared *clusterInput, parts []namedInput, entryBytes int) {
+func (d *dispatcher) advanceState(configure *cluster.Configure, entryBytes int) {
 	d.state.Index++
-	if shared != nil && d.state.IsSupersededBy(shared.input.Configure) {
-		d.state.Configure = shared.input.Configure
+	if configure != nil && d.state.IsSupersededBy(configure) {
+		d.state.Configure = configure
 	}
 	volume := &d.pipeline.volume
 	volume.LogBytes += int64(entryBytes)
-	for _, part := range parts {
-		volume.ActionCount += part.actionCount
+	for index := range d.parts {
+		volume.ActionCount += d.parts[index].actionCount
 	}
 }
 
@@ -196,56 +198,88 @@ func (s LogState) GetRevision() uint64 { return s.getConfigure().Revision }
 // GetFeatureVersion returns the feature version that is active in the log.
 func (s LogState) GetFeatureVersion() uint64 { return s.getConfigure().FeatureVersion }
 
-// splitEntry returns either an input for every cluster of the log, or one for each cluster that the entry names.
-// The entries that Raft itself writes are empty, and have neither.
-func splitEntry(index uint64, data []byte) (shared *clusterInput, parts []namedInput, err error) {
-	if len(data) == 0 {
-		return nil, nil, nil
-	}
-	input, err := cluster.ParseInput(data)
-	if err != nil {
-		return nil, nil, err
-	}
-	whole := clusterInput{index: index, input: input, queuedBytes: inputOverheadBytes, weight: inputOverheadBytes}
+// splitEntry sets parts to the share of input, the entry at index, of each cluster that it concerns.
+func (d *dispatcher) splitEntry(index uint64, input *cluster.Input) error {
+	d.parts = d.parts[:0]
+	addWhole := func(r *runner) { d.parts = append(d.parts, runnerInput{r, measureInput(index, input)}) }
 	switch {
 	case input.Configure != nil:
-		return &whole, nil, nil
+		for _, r := range d.runners {
+			if r.isCreated() {
+				addWhole(r)
+			}
+		}
 	case input.GapTimeout != nil:
 		name, _ := action.SplitEpoch(input.GapTimeout.Cluster)
-		return nil, []namedInput{{name, whole}}, nil
+		addWhole(d.pipeline.getRunner(name))
 	case input.Lifecycle != nil:
-		return nil, []namedInput{{input.Lifecycle.Name, whole}}, nil
+		addWhole(d.pipeline.getRunner(input.Lifecycle.Name))
 	case input.TransferPart != nil:
-		whole.queuedBytes += int64(len(input.TransferPart.Data))
-		whole.weight = whole.queuedBytes
-		return nil, []namedInput{{input.TransferPart.Name, whole}}, nil
+		addWhole(d.pipeline.getRunner(input.TransferPart.Name))
+	default:
+		d.splitBatches(index, input)
 	}
-	partIndexes := map[string]int{}
+	for index := range d.parts {
+		if r := d.parts[index].runner; r.dispatcher != d {
+			return fmt.Errorf("cluster %s belongs to action log %d", r.name, r.dispatcher.group)
+		}
+	}
+	return nil
+}
+
+func (d *dispatcher) splitBatches(index uint64, input *cluster.Input) {
 	for _, batch := range input.Batches {
 		name, _ := action.SplitEpoch(batch.Cluster)
-		partIndex, found := partIndexes[name]
-		if !found {
-			partIndex = len(parts)
-			partIndexes[name] = partIndex
-			parts = append(parts, namedInput{name, clusterInput{index: index, input: &cluster.Input{Time: input.Time}, queuedBytes: inputOverheadBytes}})
+		r := d.pipeline.getRunner(name)
+		if r.partEntry != index || r.dispatcher != d {
+			r.partEntry, r.partIndex = index, len(d.parts)
+			share := &struct {
+				cluster.Input
+				first [1]cluster.Batch
+			}{Input: cluster.Input{Time: input.Time}}
+			share.Batches = share.first[:0]
+			d.parts = append(d.parts, runnerInput{r, clusterInput{input: &share.Input}})
 		}
-		part := &parts[partIndex]
-		part.input.Batches = append(part.input.Batches, batch)
-		part.queuedBytes += int64(len(batch.Block))
-		part.weight += ingest.WeighBlock(batch.Block)
-		actionCount, _ := action.MeasureBlock(batch.Block)
-		part.actionCount += int64(actionCount)
+		share := d.parts[r.partIndex].input
+		share.Batches = append(share.Batches, batch)
 	}
-	return nil, parts, nil
+	for partIndex := range d.parts {
+		part := &d.parts[partIndex]
+		part.clusterInput = measureInput(index, part.input)
+	}
+}
+
+// measureInput describes the share of one cluster in the entry at index.
+func measureInput(index uint64, share *cluster.Input) clusterInput {
+	measured := clusterInput{index: index, input: share}
+	if share.TransferPart != nil {
+		measured.logBytes = int64(len(share.TransferPart.Data))
+	}
+	if len(share.Batches) == 0 {
+		measured.weight = inputOverheadBytes + measured.logBytes
+	}
+	for batchIndex := range share.Batches {
+		block := share.Batches[batchIndex].Block
+		actionCount, _ := action.MeasureBlock(block)
+		measured.actionCount += int64(actionCount)
+		measured.weight += ingest.WeighBlock(block)
+		measured.logBytes += int64(len(block))
+	}
+	measured.queuedBytes = inputOverheadBytes + measured.logBytes
+	return measured
 }
 
 // selectInput returns the input that an entry has for the cluster name, or nil.
 func selectInput(name string, index uint64, data []byte) (*clusterInput, error) {
-	shared, parts, err := splitEntry(index, data)
-	for partIndex := range parts {
-		if parts[partIndex].name == name {
-			return &parts[partIndex].clusterInput, nil
-		}
+	if len(data) == 0 {
+		return nil, nil
 	}
-	return shared, err
+	input, err := cluster.ParseInput(data)
+	if err != nil {
+		return nil, err
+	}
+	if share := input.Select(name); share != nil {
+		return new(measureInput(index, share)), nil
+	}
+	return nil, nil
 }

@@ -18,9 +18,9 @@ type Workers struct {
 	// Step runs short tasks of clusters, and Bulk long ones, such as snapshots. Pipelined runs those of the few
 	// clusters that dominate a backlog, so that they wait behind no others. All three run tasks in parallel.
 	Step, Bulk, Pipelined platform.Worker
-	// Publish and Checkpoint are serial.
-	Publish, Checkpoint platform.Worker
-	CoreCount           int
+	// The others are serial. Encode and Decode take large control entries off the loop.
+	Encode, Decode, Publish, Checkpoint platform.Worker
+	CoreCount                           int
 }
 
 // NewWorkers creates the workers on loop, for a machine with coreCount cores.
@@ -30,29 +30,49 @@ func NewWorkers(loop platform.Loop, coreCount int) Workers {
 		Step:       loop.NewWorker("step", max(8, coreCount)),
 		Pipelined:  loop.NewWorker("pipelined", max(8, coreCount)),
 		Bulk:       loop.NewWorker("bulk", max(2, coreCount/2)),
+		Encode:     loop.NewWorker("encode", 1),
+		Decode:     loop.NewWorker("decode", 1),
 		Publish:    loop.NewWorker("publish", 1),
 		Checkpoint: loop.NewWorker("checkpoint", 1),
 		CoreCount:  coreCount,
 	}
 }
 
-// submit runs task on worker unless the pipeline has stopped by then, and afterwards completion on the loop. The
-// error of completion is that of task, or ErrStopped.
-func (p *Pipeline) submit(worker platform.Worker, task func() error, completion func(error)) {
-	p.taskCount++
-	err := ErrStopped
-	worker.Submit(func() {
+// submission is a task with its completion. It can be started again once that has begun.
+type submission struct {
+	err           error
+	run, complete func()
+}
+
+// prepare makes s run task unless the pipeline has stopped by then, and afterwards completion on the loop. The error of
+// completion is that of task, or ErrStopped.
+func (s *submission) prepare(p *Pipeline, task func() error, completion func(error)) {
+	s.run = func() {
 		if !p.isStopped.Load() {
-			err = task()
+			s.err = task()
 		}
-	}, func() {
-		if err == nil && p.isStopped.Load() {
-			err = ErrStopped
+	}
+	s.complete = func() {
+		if s.err == nil && p.isStopped.Load() {
+			s.err = ErrStopped
 		}
-		completion(err)
+		completion(s.err)
 		p.taskCount--
 		p.finishClose()
-	})
+	}
+}
+
+func (p *Pipeline) start(worker platform.Worker, prepared *submission) {
+	p.taskCount++
+	prepared.err = ErrStopped
+	worker.Submit(prepared.run, prepared.complete)
+}
+
+// submit prepares a submission and starts it on worker.
+func (p *Pipeline) submit(worker platform.Worker, task func() error, completion func(error)) {
+	started := &submission{}
+	started.prepare(p, task, completion)
+	p.start(worker, started)
 }
 
 // fail stops the whole pipeline, and reports err unless it is a consequence of an earlier stop.

@@ -1,8 +1,6 @@
 package pipeline
 
 import (
-	"slices"
-
 	"github.com/to-harbor/plimsoll/internal/cell/status"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
@@ -39,23 +37,25 @@ type ClusterFailure struct {
 	Count int
 }
 
-// TakeOutput returns the accumulated output.
+// TakeOutput returns the accumulated output. Its Update is valid until the next call of any method.
 func (p *Pipeline) TakeOutput() Output {
 	taken := p.output
 	p.output = Output{Config: taken.Config, Revision: taken.Revision}
-	taken.Indexes = []uint64{p.control.publishedIndex}
+	taken.Indexes = append(taken.Indexes, p.control.publishedIndex)
 	for _, d := range p.dispatchers {
 		taken.Indexes = append(taken.Indexes, d.readIndex)
 	}
 	for _, r := range p.changed {
 		r.isChanged = false
+		visible := r.getVisibleState()
 		taken.Clusters = append(taken.Clusters, status.ClusterProgress{
-			Name: r.name, CoveredIndex: r.getPublishedCoverage(), Acknowledged: slices.Clone(r.acknowledged),
-			IsDisputed: r.mismatch != nil || r.isContested, IsFenced: r.getVisibleState().IsFenced, DeletedEpoch: r.getVisibleState().DeletedEpoch,
-			LocalDeletedEpoch: r.summary.state.DeletedEpoch, Identity: r.getVisibleState().Identity,
+			Name: r.name, Handle: &r.statusHandle, CoveredIndex: r.getPublishedCoverage(), Acknowledged: r.acknowledged,
+			IsDisputed: r.mismatch != nil || r.isContested, IsFenced: visible.IsFenced, DeletedEpoch: visible.DeletedEpoch,
+			LocalDeletedEpoch: r.summary.state.DeletedEpoch, Identity: visible.Identity,
 		})
 	}
 	p.changed = p.changed[:0]
+	p.output.Indexes, p.output.Clusters = taken.Indexes[:0], taken.Clusters[:0]
 	return taken
 }
 

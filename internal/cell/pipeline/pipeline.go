@@ -59,6 +59,8 @@ type Pipeline struct {
 	options     Options
 	dispatchers []*dispatcher // dispatchers[0] reads group 1
 	runners     map[string]*runner
+	// sortedRunners is the result of listRunners, or nil.
+	sortedRunners []*runner
 	// contested holds the runners for which any node has a mismatch.
 	contested map[string]*runner
 	control   controlReader
@@ -85,6 +87,7 @@ type Pipeline struct {
 
 	isStopped atomic.Bool
 	taskCount int
+	idleTasks []*stepTask
 	onClosed  func(error)
 }
 
@@ -189,13 +192,18 @@ func (p *Pipeline) getRunner(name string) *runner {
 	r := p.runners[name]
 	if r == nil {
 		name = strings.Clone(name)
-		r = &runner{pipeline: p, name: name, dispatcher: p.dispatchers[p.options.Routing.SelectShard(name)-1]}
+		r = newRunner(p, name)
 		p.runners[name] = r
+		p.sortedRunners = nil
 		r.dispatcher.runners = append(r.dispatcher.runners, r)
 	}
 	return r
 }
 
+// listRunners returns the runners by name. The caller must not modify the list.
 func (p *Pipeline) listRunners() []*runner {
-	return slices.SortedFunc(maps.Values(p.runners), func(a, b *runner) int { return strings.Compare(a.name, b.name) })
+	if p.sortedRunners == nil {
+		p.sortedRunners = slices.SortedFunc(maps.Values(p.runners), func(a, b *runner) int { return strings.Compare(a.name, b.name) })
+	}
+	return p.sortedRunners
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/phasetrace"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
@@ -17,13 +18,22 @@ const (
 	minResultInterval        = 50 * time.Millisecond
 	maxResultInterval        = 150 * time.Millisecond
 	resultIntervalPerCluster = 250 * time.Microsecond
-	// maxEarlyResults is the number of results at which an entry takes none that is not due. An alert waits behind the entry.
-	maxEarlyResults = 64
+	// It goes on growing to maxQuietResultInterval for a cluster whose unpublished input weighs less than quietBytes, and
+	// thus holds back no admission. The cluster reads current as long as that input is published within a second.
+	maxQuietResultInterval = 300 * time.Millisecond
+	quietBytes             = 32 << 10
+	// An entry takes results that are not due until it has maxEarlyResults, and after that those due within
+	// maxEarlyDuration. It takes none that nobody waits for beyond maxEntryResults. An alert waits behind the entry.
+	maxEarlyResults  = 64
+	maxEarlyDuration = 10 * time.Millisecond
+	maxEntryResults  = 512
 	// followerDelay is how much later than the leader a follower proposes, and how long the published position must
 	// have stood still. A leader that evaluates slowly therefore costs no election.
 	followerDelay = 30 * time.Millisecond
-	// entryBytes is the size at which an entry takes no further result. Only a single large step exceeds it by much.
+	// entryBytes is the size of its steps at which an entry takes no further result. Only a single large step exceeds it by much.
 	entryBytes = 256 << 10
+	// minOffloadedStepBytes is the size of steps from which encoding them takes longer than waking a worker.
+	minOffloadedStepBytes = 32 << 10
 	// maxOpenProposals bounds the entries that are proposed but not applied. Beyond it, steps merge into larger results.
 	// While they have less than entryBytes together, the bound is maxSmallProposals, so that an alert need not wait.
 	maxOpenProposals  = 4
@@ -42,9 +52,11 @@ type proposalState struct {
 	urgentStep uint64
 	urgentAt   time.Duration
 	// movedAt is when the published position last changed.
-	movedAt  time.Duration
-	isListed bool
-	pacer    resultPacer
+	movedAt time.Duration
+	// scheduledIn is the queue that has the runner's valid element, which has the time scheduledAt, or nil.
+	scheduledIn *dueQueue
+	scheduledAt time.Duration
+	pacer       resultPacer
 }
 
 func (r *runner) restartProposals() {
@@ -77,39 +89,49 @@ func (r *runner) listUnproposedSteps() []localStep {
 	return r.steps[min(proposedCount, uint64(len(r.steps))):]
 }
 
-func (r *runner) getDueTime(isLeader bool) time.Duration {
+// getDueTime returns when the runner should propose, and whether someone waits for that.
+func (r *runner) getDueTime(isLeader bool) (dueAt time.Duration, isUrgent bool) {
 	steps := r.listUnproposedSteps()
 	if len(steps) == 0 || r.pacer.isFull() {
-		return notDue
+		return notDue, false
 	}
-	dueAt := steps[0].readyAt + r.pipeline.proposer.getResultInterval()
-	if r.urgentStep >= steps[0].To.Step {
+	interval := r.pipeline.proposer.getResultInterval()
+	if r.unpublished.weight < quietBytes {
+		interval = r.pipeline.proposer.getQuietResultInterval()
+	}
+	dueAt, isUrgent = steps[0].readyAt+interval, r.urgentStep >= steps[0].To.Step
+	if isUrgent {
 		dueAt = min(dueAt, r.urgentAt)
 	}
 	dueAt = max(dueAt, r.pacer.resumeAt)
 	if isLeader {
-		return dueAt
+		return dueAt, isUrgent
 	}
-	return max(dueAt, r.movedAt) + followerDelay
+	return max(dueAt, r.movedAt) + followerDelay, isUrgent
 }
 
 // proposer proposes the runners' steps to the control log.
 //
-// Invariant: each runner with unproposed steps is in waiting unless its pacer is full, and none is due before dueAt.
+// Invariant: each runner with unproposed steps is scheduled unless its pacer is full, and not later than it is due or
+// was last served.
 type proposer struct {
 	pipeline *Pipeline
-	// waiting is served round-robin.
-	waiting []*runner
-	dueAt   time.Duration
+	// urgent is served before regular.
+	urgent, regular dueQueue
+	// servedAt is when the last entry was filled. The runners that were due by then come before any that is added later.
+	servedAt time.Duration
 	// timerAt is the time of the earliest scheduled timer.
 	timerAt time.Duration
 	open    []*proposal
+	// isEncoding is set while a worker has the last element of open.
+	isEncoding bool
 }
 
 // proposal is an entry that this node has proposed.
 type proposal struct {
 	// index is 0 until the entry has committed.
 	index     uint64
+	time      time.Time
 	results   []proposedResult
 	byteCount int
 }
@@ -118,6 +140,8 @@ type proposedResult struct {
 	runner   *runner
 	attempt  int
 	lastStep uint64
+	// stepCount is the number of steps, and byteCount their encoded size.
+	stepCount, byteCount int
 }
 
 func (q *proposer) isLeader() bool {
@@ -125,7 +149,11 @@ func (q *proposer) isLeader() bool {
 }
 
 func (q *proposer) getResultInterval() time.Duration {
-	return min(max(time.Duration(len(q.pipeline.runners))*resultIntervalPerCluster, minResultInterval), maxResultInterval)
+	return min(q.getQuietResultInterval(), maxResultInterval)
+}
+
+func (q *proposer) getQuietResultInterval() time.Duration {
+	return min(max(time.Duration(len(q.pipeline.runners))*resultIntervalPerCluster, minResultInterval), maxQuietResultInterval)
 }
 
 // hasCapacity reports whether a further entry may be proposed.
@@ -139,50 +167,56 @@ func (q *proposer) hasCapacity() bool {
 
 // addRunner must be called when r may have become due earlier.
 func (q *proposer) addRunner(r *runner) {
-	dueAt := r.getDueTime(q.isLeader())
-	if dueAt == notDue {
-		return
+	dueAt, isUrgent := r.getDueTime(q.isLeader())
+	queue := &q.regular
+	if isUrgent {
+		queue = &q.urgent
 	}
-	q.dueAt = min(q.dueAt, dueAt)
-	if !r.isListed {
-		r.isListed = true
-		q.waiting = append(q.waiting, r)
+	if dueAt = max(dueAt, q.servedAt); dueAt != notDue && (r.scheduledIn != queue || dueAt < r.scheduledAt) {
+		queue.push(r, dueAt)
 	}
 }
 
-// reschedule computes dueAt again, and proposes what is due.
+// reschedule computes the due times again, and proposes what is due.
 func (q *proposer) reschedule() {
-	q.updateDueTime()
+	for _, r := range slices.Concat(q.urgent.takeAll(), q.regular.takeAll()) {
+		q.addRunner(r)
+	}
 	q.advance()
 }
 
-func (q *proposer) updateDueTime() {
-	isLeader := q.isLeader()
-	q.dueAt = notDue
-	q.waiting = slices.DeleteFunc(q.waiting, func(r *runner) bool {
-		dueAt := r.getDueTime(isLeader)
-		q.dueAt = min(q.dueAt, dueAt)
-		r.isListed = dueAt != notDue
-		return !r.isListed
-	})
+// getNextTime returns a time before which no runner is due.
+func (q *proposer) getNextTime() time.Duration {
+	return min(q.urgent.getFirstTime(), q.regular.getFirstTime())
 }
 
 // advance proposes what is due, and sets a timer for the rest.
-func (q *proposer) advance() {
+func (q *proposer) advance() { q.advanceAt(q.pipeline.getElapsed()) }
+
+func (q *proposer) advanceAt(now time.Duration) {
 	p := q.pipeline
-	now := p.getElapsed()
-	if q.dueAt <= now && !p.options.IsCellTimeKnown() {
-		q.dueAt = now + followerDelay
+	if q.getNextTime() <= now && !p.options.IsCellTimeKnown() {
+		q.setTimer(now+followerDelay, now)
+		return
 	}
+	for q.getNextTime() <= now && q.mayPropose() {
+		q.proposeEntry(now)
+	}
+	q.setTimer(q.getNextTime(), now)
+}
+
+// mayPropose returns false only if a later event calls advance.
+func (q *proposer) mayPropose() bool {
+	p := q.pipeline
 	// A follower that has yet to apply committed entries would propose steps that they may have published.
 	isInformed := q.isLeader() || p.control.appliedIndex >= p.options.Log.GetCommitIndex(replica.ControlGroup)
-	for isInformed && q.dueAt <= now && q.hasCapacity() && !p.isStopped.Load() {
-		q.proposeEntry(now)
-		q.updateDueTime()
-	}
-	if dueAt := q.dueAt; now < dueAt && dueAt < q.timerAt {
+	return isInformed && !q.isEncoding && q.hasCapacity() && !p.isStopped.Load()
+}
+
+func (q *proposer) setTimer(dueAt, now time.Duration) {
+	if now < dueAt && dueAt < q.timerAt {
 		q.timerAt = dueAt
-		p.options.Platform.Loop.PostAfter(dueAt-now, func() {
+		q.pipeline.options.Platform.Loop.PostAfter(dueAt-now, func() {
 			if q.timerAt == dueAt {
 				q.timerAt = notDue
 			}
@@ -191,67 +225,124 @@ func (q *proposer) advance() {
 	}
 }
 
-// proposeEntry proposes the due steps, if there are any. On the leader the other steps use the rest of the entry.
-func (q *proposer) proposeEntry(now time.Duration) {
-	isLeader := q.isLeader()
-	var due, early []*runner
-	for _, r := range q.waiting {
-		switch dueAt := r.getDueTime(isLeader); {
-		case dueAt <= now:
-			due = append(due, r)
-		case isLeader && dueAt != notDue && r.pacer.resumeAt <= now:
-			early = append(early, r)
+// findFirst returns the first runner of queue and when it is due, or nil. It schedules those again that are due later
+// than they were scheduled, usually because another node has published their steps.
+func (q *proposer) findFirst(queue *dueQueue, isLeader bool) (*runner, time.Duration) {
+	for r := queue.peek(); r != nil; r = queue.peek() {
+		if dueAt, _ := r.getDueTime(isLeader); dueAt <= r.scheduledAt {
+			return r, r.scheduledAt
 		}
+		queue.pop()
+		q.addRunner(r)
 	}
+	return nil, notDue
+}
+
+// takeDueRunners removes the runners of the next entry from the queues. On the leader, those that are not due yet use
+// the rest of the entry. An alert is not delayed by the encoding of other clusters' safe verdicts, unless some are due anyway.
+func (q *proposer) takeDueRunners(now time.Duration) (due []*runner) {
+	isLeader := q.isLeader()
+	for r, dueAt := q.findFirst(&q.urgent, isLeader); dueAt <= now && len(due) < maxEntryResults; r, dueAt = q.findFirst(&q.urgent, isLeader) {
+		q.urgent.pop()
+		due = append(due, r)
+	}
+	for urgentCount := len(due); len(due) < maxEntryResults; {
+		r, dueAt := q.findFirst(&q.regular, isLeader)
+		allowsEarly := r != nil && isLeader && len(due) > urgentCount && r.pacer.resumeAt <= now
+		if dueAt > now && (!allowsEarly || len(due) >= maxEarlyResults && dueAt > now+maxEarlyDuration) {
+			break
+		}
+		q.regular.pop()
+		due = append(due, r)
+	}
+	return due
+}
+
+// proposeEntry proposes the due steps, if there are any.
+func (q *proposer) proposeEntry(now time.Duration) {
+	p, due := q.pipeline, q.takeDueRunners(now)
 	if len(due) == 0 {
 		return
 	}
-	// An alert is not delayed by the encoding of other clusters' safe verdicts, unless they are due anyway.
-	if slices.ContainsFunc(due, func(r *runner) bool { return r.listUnproposedSteps()[0].readyAt+q.getResultInterval() <= now }) {
-		due = append(due, early[:min(len(early), max(maxEarlyResults-len(due), 0))]...)
+	proposed := &proposal{time: p.options.GetCellTime(), results: make([]proposedResult, 0, len(due))}
+	steps, stepBytes := make([]cluster.Result, 0, 2*len(due)), int64(0)
+	for ; len(due) > 0 && stepBytes < entryBytes; due = due[1:] {
+		r, earlierCount, maxBytes := due[0], len(steps), stepBytes+int64(max(entryBytes/len(due), entryBytes/8))
+		unproposed := r.listUnproposedSteps()
+		for index := 0; index < len(unproposed) && (index == 0 || stepBytes+unproposed[index].byteCount <= maxBytes); index++ {
+			steps = append(steps, unproposed[index].Result)
+			stepBytes += unproposed[index].byteCount
+		}
+		r.proposedStep = steps[len(steps)-1].To.Step
+		proposed.results = append(proposed.results, proposedResult{runner: r, attempt: r.attempt, lastStep: r.proposedStep, stepCount: len(steps) - earlierCount})
 	}
-	entry, proposed := &control.Entry{Time: q.pipeline.options.GetCellTime()}, &proposal{}
-	served := map[*runner]bool{}
-	for ; len(due) > 0 && proposed.byteCount < entryBytes; due = due[1:] {
-		r := due[0]
-		result := r.mergeUnproposedSteps(max(entryBytes/len(due), entryBytes/8))
-		r.proposedStep = result.To.Step
-		r.pacer.chargeResult(result.To.Step, len(result.Data))
-		served[r] = true
-		proposed.byteCount += len(result.Data)
-		entry.Results = append(entry.Results, result)
-		proposed.results = append(proposed.results, proposedResult{r, r.attempt, result.To.Step})
+	for _, r := range due {
+		q.addRunner(r)
 	}
-	q.waiting = slices.DeleteFunc(q.waiting, func(r *runner) bool { return served[r] })
-	for _, result := range proposed.results {
-		q.waiting = append(q.waiting, result.runner)
-	}
+	q.servedAt = now
 	q.open = append(q.open, proposed)
-	proposedAt := entry.Time
-	q.pipeline.options.Log.Propose(replica.ControlGroup, control.EncodeEntry(entry), func(index uint64, err error) {
+	version := p.getActiveVersion()
+	if stepBytes < minOffloadedStepBytes {
+		q.proposeEncoded(proposed, proposed.encode(steps, version))
+		return
+	}
+	q.isEncoding = true
+	var data []byte
+	p.submit(p.options.Workers.Encode, func() error {
+		data = proposed.encode(steps, version)
+		return nil
+	}, func(err error) {
+		q.isEncoding = false
+		switch {
+		case err != nil:
+		case !p.options.IsCellTimeKnown():
+			for _, result := range proposed.results {
+				q.addRunner(result.runner)
+			}
+			q.finishProposals(proposed)
+		default:
+			q.proposeEncoded(proposed, data)
+			q.advance()
+		}
+	})
+}
+
+// encode returns the entry for steps, which are in the order of p.results. It can run on a worker, and sets only the sizes of
+// p.results. Steps that cannot be merged yield consecutive results.
+func (p *proposal) encode(steps []cluster.Result, version feature.Version) []byte {
+	entry := &control.Entry{Time: p.time, Results: make([]control.Result, 0, len(p.results))}
+	for index := range p.results {
+		result := &p.results[index]
+		for remaining := steps[:result.stepCount]; len(remaining) > 0; {
+			merged, count := cluster.MergeResults(remaining, math.MaxInt)
+			encoded := control.NewResult(&merged, version)
+			entry.Results = append(entry.Results, encoded)
+			result.byteCount += len(encoded.Data)
+			remaining = remaining[count:]
+		}
+		steps = steps[result.stepCount:]
+	}
+	return control.EncodeEntry(entry)
+}
+
+func (q *proposer) proposeEncoded(proposed *proposal, data []byte) {
+	for _, result := range proposed.results {
+		proposed.byteCount += result.byteCount
+		if r := result.runner; r.attempt == result.attempt {
+			r.pacer.chargeResult(result.lastStep, result.byteCount)
+		}
+		q.addRunner(result.runner)
+	}
+	q.pipeline.options.Log.Propose(replica.ControlGroup, data, func(index uint64, err error) {
 		proposed.index = index
 		if err != nil {
 			// The log refuses at once while it is overloaded, so the next attempt waits.
 			q.pipeline.options.Platform.Loop.PostAfter(followerDelay, func() { q.finishProposals(proposed) })
 			return
 		}
-		phasetrace.Record(phasetrace.ResultCommitted, "", proposedAt.UnixNano())
+		phasetrace.Record(phasetrace.ResultCommitted, "", proposed.time.UnixNano())
 		q.finishProposals(nil)
 	})
-}
-
-func (r *runner) mergeUnproposedSteps(maxBytes int) control.Result {
-	var results []cluster.Result
-	byteCount := int64(0)
-	for _, step := range r.listUnproposedSteps() {
-		if byteCount >= int64(maxBytes) {
-			break
-		}
-		results = append(results, step.Result)
-		byteCount += step.byteCount
-	}
-	merged, _ := cluster.MergeResults(results, maxBytes)
-	return control.NewResult(&merged, r.pipeline.getActiveVersion())
 }
 
 // finishProposals closes the proposals that have been applied, and failed unless it is nil.

@@ -1,10 +1,10 @@
 package pipeline
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/to-harbor/plimsoll/internal/base/codec"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
@@ -61,16 +61,40 @@ type runner struct {
 
 	// visibleIndex is the index of the last result that the publisher has applied.
 	visibleIndex uint64
-	// visibleState is that of the last such result, or nil if there was none since the checkpoint.
-	visibleState             *cluster.State
+	// visibleState is that of the last such result, if there was one since the checkpoint.
+	visibleState             cluster.State
+	hasVisibleState          bool
 	unpublished, unevaluated backlog
 	// acknowledged has the highest version of each epoch in unpublished.
 	acknowledged []status.EpochVersion
 	// load is the runner's share of Pipeline.load.
-	load ingest.Load
+	load         ingest.Load
+	statusHandle status.Handle
+	// partIndex locates the cluster's part of the entry partEntry while the dispatcher splits that.
+	partEntry uint64
+	partIndex int
 
 	verification
 	proposalState
+	buffers runnerBuffers
+}
+
+// runnerBuffers has the first arrays of a runner's lists. Most clusters are small and need no others, and their runners
+// are not in the CPU cache, so each separate allocation would cost the loop a cache miss for every input.
+type runnerBuffers struct {
+	queue        [1]clusterInput
+	unevaluated  [1]backlogSpan
+	unpublished  [2]backlogSpan
+	acknowledged [1]status.EpochVersion
+	targets      [1]cluster.Position
+}
+
+func newRunner(p *Pipeline, name string) *runner {
+	r := &runner{pipeline: p, name: name, dispatcher: p.dispatchers[p.options.Routing.SelectShard(name)-1]}
+	b := &r.buffers
+	r.queue, r.acknowledged, r.targets.positions = b.queue[:0], b.acknowledged[:0], b.targets[:0]
+	r.unevaluated.spans, r.unpublished.spans = b.unevaluated[:0], b.unpublished[:0]
+	return r
 }
 
 type machineSummary struct {
@@ -113,19 +137,19 @@ func (r *runner) install(loaded LoadedCluster) {
 }
 
 // addInput takes the cluster's next input from the dispatcher, and reports whether the runner has new work.
-func (r *runner) addInput(added clusterInput) bool {
-	span := backlogSpan{firstIndex: added.index, lastIndex: added.index, weight: added.weight, actionCount: added.actionCount, addedAt: r.pipeline.getElapsed()}
+func (r *runner) addInput(added clusterInput, now time.Duration) bool {
+	span := backlogSpan{firstIndex: added.index, lastIndex: added.index, weight: added.weight, actionCount: added.actionCount, addedAt: now}
 	if spans := r.unpublished.spans; added.index > r.visibleIndex && (len(spans) == 0 || spans[len(spans)-1].lastIndex < added.index) {
 		r.unpublished.add(span)
 		r.recordAcknowledged(added.input.Batches)
-		r.markChanged()
+		r.addToOutput()
 	}
+	defer r.updateLoad()
 	if added.index <= r.queuedIndex {
 		return false
 	}
 	r.unevaluated.add(span)
 	r.lastInputIndex = added.index
-	r.markChanged()
 	if !r.isDetached {
 		r.enqueue(added)
 	}
@@ -144,7 +168,11 @@ func (r *runner) recordAcknowledged(batches []cluster.Batch) {
 }
 
 func (r *runner) enqueue(added clusterInput) {
+	isGrowing := len(r.queue) == cap(r.queue)
 	r.queue = append(r.queue, added)
+	if isGrowing {
+		clear(r.buffers.queue[:]) // It would keep an input allocated.
+	}
 	r.queuedIndex = added.index
 	r.waitingBytes += added.queuedBytes
 	r.dispatcher.queuedBytes += added.queuedBytes
@@ -218,34 +246,34 @@ func (r *runner) startSteps() {
 	p := r.pipeline
 	task := r.newStepTask()
 	if !p.scheduler.admitTask(r, task) {
+		p.recycleTask(task)
 		return
 	}
 	r.takeInputs(task)
-	worker := p.options.Workers.Step
+	task.worker = p.options.Workers.Step
 	if r.summary.isLarge {
-		worker = p.options.Workers.Bulk
+		task.worker = p.options.Workers.Bulk
 	} else if task.isPipelined {
-		worker = p.options.Workers.Pipelined
+		task.worker = p.options.Workers.Pipelined
 	}
 	r.isBusy = true
 	r.wasVisited = false
-	p.submit(worker, func() error {
-		err := task.run()
-		if task.hasAlerts() {
-			worker.Expedite()
-		}
-		return err
-	}, func(err error) {
-		// A pipelined task is usually followed by another, which must not lose its cores in between.
-		if !task.isPipelined {
-			p.scheduler.releaseTask(task, p.options.Workers.CoreCount)
-		}
-		r.finishSteps(task, err)
-		if task.isPipelined {
-			p.scheduler.releaseTask(task, p.options.Workers.CoreCount)
-		}
-	})
+	p.start(task.worker, &task.submission)
 	r.dispatcher.readLog()
+}
+
+// complete runs on the loop, after run.
+func (t *stepTask) complete(err error) {
+	p := t.runner.pipeline
+	// A pipelined task is usually followed by another, which must not lose its cores in between.
+	if !t.isPipelined {
+		p.scheduler.releaseTask(t, p.options.Workers.CoreCount)
+	}
+	t.runner.finishSteps(t, err)
+	if t.isPipelined {
+		p.scheduler.releaseTask(t, p.options.Workers.CoreCount)
+	}
+	p.recycleTask(t)
 }
 
 func (r *runner) finishSteps(task *stepTask, err error) {
@@ -262,14 +290,18 @@ func (r *runner) finishSteps(task *stepTask, err error) {
 		r.fail(err, false)
 		return
 	}
+	if task.summary.state.DeletedEpoch != r.summary.state.DeletedEpoch || !r.hasVisibleState {
+		r.addToOutput()
+	}
 	r.setSummary(task.summary)
 	r.keepDecodedInputs(task)
 	now, previousWeight := r.pipeline.getElapsed(), r.unevaluated.weight
 	r.unevaluated.removeThrough(r.summary.position.Index, now)
 	r.pipeline.evaluated.add(previousWeight-r.unevaluated.weight, now)
-	r.addSteps(task.results)
-	r.markChanged()
-	r.pipeline.proposer.advance()
+	r.addSteps(task.results, now)
+	r.updateLoad()
+	r.pipeline.notify()
+	r.pipeline.proposer.advanceAt(now)
 	r.schedule()
 }
 
@@ -287,20 +319,25 @@ func (r *runner) finishTask(err error) bool {
 }
 
 // observePublication takes a result that has become visible.
-func (r *runner) observePublication(result *cluster.Result) {
-	if r.pacer.observeVisible(result.To.Step, r.pipeline.getElapsed()) {
+func (r *runner) observePublication(result *cluster.Result, now time.Duration) {
+	if r.pacer.observeVisible(result.To.Step, now) {
 		r.pipeline.proposer.addRunner(r)
 	}
 	r.visibleIndex = result.To.Index
-	r.visibleState = new(result.Outcome.State)
-	r.unpublished.removeThrough(r.visibleIndex, r.pipeline.getElapsed())
+	r.visibleState, r.hasVisibleState = result.Outcome.State, true
+	r.unpublished.removeThrough(r.visibleIndex, now)
 	if len(r.unpublished.spans) == 0 {
 		r.acknowledged = r.acknowledged[:0]
 	}
 	r.markChanged()
 }
 
-func (r *runner) getVisibleState() *cluster.State { return cmp.Or(r.visibleState, &r.summary.state) }
+func (r *runner) getVisibleState() *cluster.State {
+	if r.hasVisibleState {
+		return &r.visibleState
+	}
+	return &r.summary.state
+}
 
 // getPublishedCoverage returns the index up to which each input that the dispatcher has read has a visible result.
 func (r *runner) getPublishedCoverage() uint64 {
@@ -312,16 +349,23 @@ func (r *runner) getPublishedCoverage() uint64 {
 
 // markChanged updates the load, and includes the runner in the next output.
 func (r *runner) markChanged() {
-	p := r.pipeline
+	r.updateLoad()
+	r.addToOutput()
+}
+
+func (r *runner) updateLoad() {
 	load := ingest.Load{
 		BacklogBytes: max(r.unpublished.weight, r.unevaluated.weight), LagBytes: max(0, r.unevaluated.weight-r.unpublished.weight),
 		BacklogActions: max(r.unpublished.actionCount, r.unevaluated.actionCount),
 		LedgerBytes:    r.summary.state.LedgerBytes, WaitingBytes: r.summary.state.WaitingBytes,
 	}
 	load.SetQueuedBytes(r.summary.waiting.QueuedBytes)
-	p.load.Replace(r.load, load)
+	r.pipeline.load.Replace(r.load, load)
 	r.load = load
-	if !r.isChanged {
+}
+
+func (r *runner) addToOutput() {
+	if p := r.pipeline; !r.isChanged {
 		r.isChanged = true
 		p.changed = append(p.changed, r)
 		p.notify()

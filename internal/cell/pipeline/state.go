@@ -67,7 +67,7 @@ func Open(initial Initial, options Options) (*Pipeline, error) {
 		publisher: newPublisher(initial.Verdicts, options.StateMachines), gapTimer: saved.GapTimer, volume: initial.Volume,
 		isNotified: true, // Open may run off the loop, so nothing is reported before Start.
 	}
-	p.proposer = proposer{pipeline: p, dueAt: notDue, timerAt: notDue}
+	p.proposer = proposer{pipeline: p, timerAt: notDue}
 	p.publisher.applyConfig(saved.State.Config, saved.State.Time)
 	p.restoreRunners(initial)
 	p.isNotified = false
@@ -146,7 +146,8 @@ func (r *runner) describe() ClusterInfo {
 }
 
 // ListClusters describes every cluster that the action logs have created so far, sorted by name.
-func (p *Pipeline) ListClusters() (clusters []ClusterInfo) {
+func (p *Pipeline) ListClusters() []ClusterInfo {
+	clusters := make([]ClusterInfo, 0, len(p.runners))
 	for _, r := range p.listRunners() {
 		if r.isCreated() {
 			clusters = append(clusters, r.describe())

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
@@ -15,12 +16,21 @@ const minParallelBytes = 1 << 20
 
 const maxParallelDecoders = 4
 
+// A pipeline keeps up to maxIdleTasks for reuse, each with lists of up to maxReusedTaskInputs.
+const (
+	maxIdleTasks        = 4096
+	maxReusedTaskInputs = 16
+)
+
 // stepTask adds input to a machine and runs its steps, on a worker.
 //
 // The steps of a cluster are serial, so the task of one that dominates the backlog is pipelined: other goroutines decode
 // its input ahead of the steps, and then that of the next task (journal/backlog-speed.md).
 type stepTask struct {
-	machine *cluster.Cluster
+	submission submission
+	runner     *runner
+	worker     platform.Worker
+	machine    *cluster.Cluster
 	// upcoming follows inputs in the runner's queue. It is empty unless isPipelined. The task sets its decoded inputs.
 	inputs, upcoming                      []clusterInput
 	resources                             cluster.Resources
@@ -30,13 +40,40 @@ type stepTask struct {
 	summary machineSummary
 }
 
-// selectTaskInputs returns a copy of the leading inputs that one task takes.
-func selectTaskInputs(queue []clusterInput, maxWeight int64) []clusterInput {
+// takeIdleTask returns a task whose lists are empty. Allocating one for each input would be a fifth of the loop's work.
+func (p *Pipeline) takeIdleTask() *stepTask {
+	if last := len(p.idleTasks) - 1; last >= 0 {
+		task := p.idleTasks[last]
+		p.idleTasks = p.idleTasks[:last]
+		return task
+	}
+	task := &stepTask{}
+	task.submission.prepare(p, func() error {
+		err := task.run()
+		if task.hasAlerts() {
+			task.worker.Expedite()
+		}
+		return err
+	}, task.complete)
+	return task
+}
+
+func (p *Pipeline) recycleTask(task *stepTask) {
+	if len(p.idleTasks) < maxIdleTasks && max(cap(task.inputs), cap(task.results)) <= maxReusedTaskInputs {
+		clear(task.inputs)
+		clear(task.results)
+		*task = stepTask{submission: task.submission, inputs: task.inputs[:0], results: task.results[:0]}
+		p.idleTasks = append(p.idleTasks, task)
+	}
+}
+
+// appendTaskInputs appends to inputs the leading inputs of queue that one task takes.
+func appendTaskInputs(inputs, queue []clusterInput, maxWeight int64) []clusterInput {
 	count := 0
 	for weight := int64(0); count < len(queue) && weight < maxWeight; count++ {
 		weight += queue[count].weight
 	}
-	return slices.Clone(queue[:count])
+	return append(inputs, queue[:count]...)
 }
 
 // newStepTask decides what the runner's next task may use.
@@ -49,10 +86,10 @@ func (r *runner) newStepTask() *stepTask {
 	hasIdleCores := int64(p.taskCount) < coreCount/2
 	isDominant := r.unevaluated.weight*coreCount >= p.load.BacklogBytes
 	unusedBytes := p.options.MaxPinnedBytes - (p.pinnedBytes - r.summary.pinnedBytes)
-	task := &stepTask{
-		machine: r.machine, allowsLargeStep: r.summary.isLarge, isPipelined: isBehind && (hasIdleCores || isDominant),
-		resources: cluster.Resources{IsParallel: isBehind && hasIdleCores, ExtraSpillBytes: int(max(unusedBytes/2, 0))},
-	}
+	task := p.takeIdleTask()
+	task.runner, task.machine = r, r.machine
+	task.allowsLargeStep, task.isPipelined = r.summary.isLarge, isBehind && (hasIdleCores || isDominant)
+	task.resources = cluster.Resources{IsParallel: isBehind && hasIdleCores, ExtraSpillBytes: int(max(unusedBytes/2, 0))}
 	task.isHeavy = !task.allowsLargeStep && r.unevaluated.weight >= minHeavyBytes
 	return task
 }
@@ -61,12 +98,12 @@ func (r *runner) newStepTask() *stepTask {
 func (r *runner) takeInputs(task *stepTask) {
 	// Input is added only to an idle machine, which bounds the decoded actions that it holds.
 	if !r.summary.hasWork {
-		task.inputs = selectTaskInputs(r.queue, task.getMaxWeight())
+		task.inputs = appendTaskInputs(task.inputs, r.queue, task.getMaxWeight())
 	}
 	if task.isPipelined {
-		task.upcoming = selectTaskInputs(r.queue[len(task.inputs):], task.getMaxWeight())
+		task.upcoming = appendTaskInputs(nil, r.queue[len(task.inputs):], task.getMaxWeight())
 	}
-	task.results = make([]cluster.Result, 0, len(task.inputs))
+	task.results = slices.Grow(task.results, len(task.inputs))
 	r.takenCount = len(task.inputs)
 	for _, taken := range task.inputs {
 		r.inputBytes += taken.weight

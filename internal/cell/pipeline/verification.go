@@ -31,7 +31,9 @@ type localStep struct {
 // Invariants: steps is contiguous, starts at compared, and holds only steps above published. targets has published
 // positions that the local steps have not passed.
 type verification struct {
-	steps       []localStep
+	steps []localStep
+	// stepBuffer is the start of the array of steps, or nil if that is too large to keep.
+	stepBuffer  []localStep
 	outputBytes int64
 	compared    cluster.Position
 	published   cluster.Position
@@ -73,8 +75,7 @@ func (r *runner) restartVerification() {
 	r.verifySteps()
 }
 
-func (r *runner) addSteps(results []cluster.Result) {
-	now := r.pipeline.getElapsed()
+func (r *runner) addSteps(results []cluster.Result, now time.Duration) {
 	for index := range results {
 		step := localStep{Result: results[index], byteCount: int64(results[index].MeasureBytes()), readyAt: now}
 		previous := r.compared
@@ -82,7 +83,11 @@ func (r *runner) addSteps(results []cluster.Result) {
 			previous = r.steps[len(r.steps)-1].To
 		}
 		invariants.Assert(step.From == previous && step.To.Step == previous.Step+1, "the steps of a cluster are not contiguous")
+		isGrowing := len(r.steps) == cap(r.steps)
 		r.steps = append(r.steps, step)
+		if isGrowing {
+			r.keepStepBuffer()
+		}
 		r.outputBytes += step.byteCount
 		r.pipeline.outputBytes += step.byteCount
 		r.observeUrgency(&step)
@@ -94,24 +99,31 @@ func (r *runner) addSteps(results []cluster.Result) {
 // maxReusedStepCount holds the steps of a busy cluster between two results.
 const maxReusedStepCount = 64
 
+// keepStepBuffer must be called when steps has got a new array.
+func (r *runner) keepStepBuffer() {
+	r.stepBuffer = nil
+	if cap(r.steps) <= maxReusedStepCount {
+		r.stepBuffer = r.steps[:0]
+	}
+}
+
 func (r *runner) dropSteps(count int) {
 	for index := range count {
 		r.outputBytes -= r.steps[index].byteCount
 		r.pipeline.outputBytes -= r.steps[index].byteCount
 	}
 	clear(r.steps[:count])
-	if count == len(r.steps) && cap(r.steps) <= maxReusedStepCount {
-		r.steps = r.steps[:0]
-	} else {
-		r.steps = r.steps[count:]
+	r.steps = r.steps[count:]
+	if len(r.steps) == 0 {
+		r.steps = r.stepBuffer
 	}
 }
 
 // observeAccepted takes the position that the control log has accepted.
-func (r *runner) observeAccepted(position cluster.Position) {
+func (r *runner) observeAccepted(position cluster.Position, now time.Duration) {
 	r.published = position
 	r.targets.push(position)
-	r.movedAt = r.pipeline.getElapsed()
+	r.movedAt = now
 	r.verifySteps()
 	r.pipeline.proposer.addRunner(r)
 	r.schedule()
@@ -124,12 +136,15 @@ func (r *runner) observeDispute(position cluster.Position) {
 	r.mismatch = nil
 	r.pendingMismatch = nil
 	r.restartProposals()
-	r.observeAccepted(position)
+	r.observeAccepted(position, r.pipeline.getElapsed())
 	r.markChanged()
 }
 
 // verifySteps drops the local steps that are published, and compares the digest at each target on the way.
 func (r *runner) verifySteps() {
+	// Usually the local steps reach the published position, and need no record from which to correct it.
+	count := r.published.Step - r.compared.Step
+	isEqual := r.published.Step > r.compared.Step && count <= uint64(len(r.steps)) && r.steps[count-1].To == r.published
 	for r.machine != nil {
 		if target, found := r.targets.popThrough(r.compared.Step); found {
 			r.compareWithTarget(target)
@@ -140,7 +155,11 @@ func (r *runner) verifySteps() {
 			return
 		}
 		r.compared = r.steps[0].To
-		r.correction.Add(&r.steps[0].Outcome)
+		if isEqual {
+			r.correction.AddVerified(&r.steps[0].Outcome)
+		} else {
+			r.correction.Add(&r.steps[0].Outcome)
+		}
 		r.dropSteps(1)
 	}
 }

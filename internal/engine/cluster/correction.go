@@ -66,7 +66,12 @@ func (c *Cluster) NewCorrection() *Correction {
 }
 
 // Add takes the outcome of the next step.
-func (c *Correction) Add(outcome *Outcome) {
+func (c *Correction) Add(outcome *Outcome) { c.add(outcome, false) }
+
+// AddVerified is a cheaper Add for a step that the next call of Verify covers. Split may not precede that call.
+func (c *Correction) AddVerified(outcome *Outcome) { c.add(outcome, true) }
+
+func (c *Correction) add(outcome *Outcome, isVerified bool) {
 	c.outcome.State = outcome.State
 	if outcome.Lifecycle != nil {
 		// Such an outcome lists every epoch that is left.
@@ -75,23 +80,29 @@ func (c *Correction) Add(outcome *Outcome) {
 		})
 	}
 	for index := range outcome.Epochs {
-		c.addEpoch(&outcome.Epochs[index])
+		added := &outcome.Epochs[index]
+		restated := c.outcome.ensureEpoch(added.Cluster)
+		if !isVerified {
+			c.extendWindow(c.getWindow(restated), added)
+		}
+		c.restateEpoch(restated, added)
 	}
 }
 
-func (c *Correction) addEpoch(added *EpochOutcome) {
+func (c *Correction) restateEpoch(restated, added *EpochOutcome) {
 	if added.HasFindingCounts {
 		for index := range c.outcome.Epochs {
 			c.outcome.Epochs[index].HasFindingCounts = false
 			c.outcome.Epochs[index].FindingCounts = nil
 		}
 	}
-	restated := c.outcome.ensureEpoch(added.Cluster)
-	window := c.getWindow(restated)
 	restated.append(&EpochOutcome{State: added.State, Documents: Documents{
 		HasCoverage: added.HasCoverage, Coverage: added.Coverage, HasFindingCounts: added.HasFindingCounts, FindingCounts: added.FindingCounts,
 		UncoveredWindows: added.UncoveredWindows, DisabledRules: added.DisabledRules,
 	}})
+}
+
+func (c *Correction) extendWindow(window api.VersionRange, added *EpochOutcome) {
 	window.To = max(window.To, added.State.End)
 	decided := c.decided[added.Cluster]
 	for _, versions := range [...][]int64{added.Evaluated, added.Unchecked, added.Unmatched} {
@@ -123,8 +134,10 @@ func (c *Correction) getWindow(restated *EpochOutcome) api.VersionRange {
 
 // Verify records that the published results are right up to the last added step.
 func (c *Correction) Verify() {
-	clear(c.windows)
-	clear(c.decided)
+	if len(c.windows) > 0 {
+		clear(c.windows)
+		clear(c.decided)
+	}
 }
 
 // CorrectionParts is a Correction as of one step, which is published in one or more parts.
