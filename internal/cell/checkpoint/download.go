@@ -206,7 +206,7 @@ func (d *download) writeReceivedChunks() {
 			case !d.isActive():
 			case err != nil:
 				d.finish(err)
-			case next.isLast() && isClusterFile(next.Path) && d.OnClusterFile != nil:
+			case next.isLast() && isClusterFile(next.Path) && !isPack(next.Path) && d.OnClusterFile != nil:
 				d.OnClusterFile(next.File, d.directory.disk.PathJoin(d.staging.path, next.Path))
 			}
 		})

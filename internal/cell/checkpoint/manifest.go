@@ -59,11 +59,25 @@ type Cluster struct {
 	Step, AddedIndex uint64
 	// CoveredIndex is at least AddedIndex. No entry between the two concerns the cluster.
 	CoveredIndex uint64
+	// Packed is the zero value unless the cluster's file is part of a pack.
+	Packed PackedFile
 }
+
+// GetPath returns the path of the file that holds the cluster, which can be a pack.
+func (c *Cluster) GetPath() string {
+	if c.IsPacked() {
+		return c.Packed.Path
+	}
+	return GetClusterPath(c.Name)
+}
+
+// IsPacked reports whether Packed is set.
+func (c *Cluster) IsPacked() bool { return c.Packed.Path != "" }
 
 // GetClusterPath returns the path of the file of the cluster name.
 func GetClusterPath(name string) string { return clusterDirectoryPrefix + name + ".state" }
 
+// isClusterFile is true for a pack too.
 func isClusterFile(path string) bool { return strings.HasPrefix(path, clusterDirectoryPrefix) }
 
 // IsLegacy reports whether an earlier release wrote the checkpoint. Only package migrate can read its files.
@@ -85,6 +99,15 @@ func (m *Manifest) FindCluster(name string) (Cluster, bool) {
 		return Cluster{}, false
 	}
 	return m.Clusters[index], true
+}
+
+// GetClusterSize returns the size of the file of listed, which is an element of Clusters.
+func (m *Manifest) GetClusterSize(listed Cluster) int64 {
+	if listed.IsPacked() {
+		return listed.Packed.Size
+	}
+	file, _ := m.FindFile(GetClusterPath(listed.Name))
+	return file.Size
 }
 
 // Covers reports whether the checkpoint includes every log entry up to indexes.

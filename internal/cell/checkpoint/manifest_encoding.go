@@ -20,10 +20,12 @@ import (
 )
 
 const (
-	manifestName        = "MANIFEST"
-	manifestMagic       = "PLCK"
-	manifestVersion     = 2
-	manifestHeaderBytes = 16 // magic, checksum, version
+	manifestName    = "MANIFEST"
+	manifestMagic   = "PLCK"
+	manifestVersion = 2
+	// packedManifestVersion keeps a release that cannot read packs from taking the checkpoint for damaged.
+	packedManifestVersion = 3
+	manifestHeaderBytes   = 16 // magic, checksum, version
 )
 
 func encodeManifest(manifest *Manifest) ([]byte, error) {
@@ -41,12 +43,17 @@ func encodeManifest(manifest *Manifest) ([]byte, error) {
 	for _, file := range manifest.Files {
 		message.Files = append(message.Files, &checkpointpb.File{Path: file.Path, Size: file.Size, Checksum: file.Checksum})
 	}
+	version := uint32(manifestVersion)
 	for _, c := range manifest.Clusters {
 		message.Clusters = append(message.Clusters, &checkpointpb.Cluster{
 			Name: c.Name, Group: uint32(c.Group), Step: c.Step, AddedIndex: c.AddedIndex, CoveredIndex: c.CoveredIndex,
+			PackPath: c.Packed.Path, PackOffset: c.Packed.Offset, PackSize: c.Packed.Size, PackChecksum: c.Packed.Checksum,
 		})
+		if c.IsPacked() {
+			version = packedManifestVersion
+		}
 	}
-	body, err := proto.MarshalOptions{}.MarshalAppend(binary.LittleEndian.AppendUint32(nil, manifestVersion), message)
+	body, err := proto.MarshalOptions{}.MarshalAppend(binary.LittleEndian.AppendUint32(nil, version), message)
 	return append(binary.LittleEndian.AppendUint64([]byte(manifestMagic), xxh3.Hash(body)), body...), err
 }
 
@@ -58,13 +65,13 @@ func decodeManifest(data []byte) (*Manifest, error) {
 	manifest := new(Manifest)
 	var err error
 	switch version := binary.LittleEndian.Uint32(data[12:]); version {
-	case manifestVersion:
+	case manifestVersion, packedManifestVersion:
 		err = manifest.decodeBody(data[manifestHeaderBytes:])
 	case legacymanifest.FormatVersion:
 		manifest.legacyEncoding = slices.Clone(data)
 		err = manifest.decodeLegacyBody(data[manifestHeaderBytes:])
 	default:
-		return nil, codec.NewVersionError("checkpoint manifest", version, manifestVersion)
+		return nil, codec.NewVersionError("checkpoint manifest", version, packedManifestVersion)
 	}
 	if err := cmp.Or(err, manifest.validate()); err != nil {
 		return nil, &DamageError{Path: manifestName, Cause: err}
@@ -83,7 +90,10 @@ func (m *Manifest) decodeBody(body []byte) error {
 		m.Files = append(m.Files, File{Path: file.Path, Size: file.Size, Checksum: file.Checksum})
 	}
 	for _, c := range message.Clusters {
-		m.Clusters = append(m.Clusters, Cluster{Name: c.Name, Group: int(c.Group), Step: c.Step, AddedIndex: c.AddedIndex, CoveredIndex: c.CoveredIndex})
+		m.Clusters = append(m.Clusters, Cluster{
+			Name: c.Name, Group: int(c.Group), Step: c.Step, AddedIndex: c.AddedIndex, CoveredIndex: c.CoveredIndex,
+			Packed: PackedFile{Path: c.PackPath, Offset: c.PackOffset, Size: c.PackSize, Checksum: c.PackChecksum},
+		})
 	}
 	return json.Unmarshal(message.Positions, &m.Positions)
 }
@@ -108,6 +118,9 @@ func (m *Manifest) validate() error {
 	for _, listed := range m.Clusters {
 		if listed.Group < 1 || listed.Group >= len(m.Positions.Groups) {
 			return fmt.Errorf("it lists cluster %q in group %d of %d", listed.Name, listed.Group, len(m.Positions.Groups))
+		}
+		if err := m.validatePacked(listed); err != nil {
+			return err
 		}
 	}
 	return validateFiles(m.Files)

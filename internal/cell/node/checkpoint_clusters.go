@@ -26,6 +26,10 @@ const (
 	pacedBytesPerSecond = 64 << 20
 	// maxParallelWriteCount cores write files faster than a peer copies them.
 	maxParallelWriteCount = 3
+	// maxUnconfirmedCount bounds the clusters that wait for a confirmation at a time, because each report lists them.
+	maxUnconfirmedCount = 1024
+	// pollIntervalPerCluster keeps the passes of phase 3 within a tenth of the loop's time.
+	pollIntervalPerCluster = 4 * time.Microsecond
 )
 
 // checkpointKind says how much a checkpoint hurries, and what it must contain.
@@ -90,7 +94,9 @@ type plannedCluster struct {
 	info  pipeline.ClusterInfo
 	isDue bool
 	// frozen is nil unless the cluster has a new file.
-	frozen        *cluster.Frozen
+	frozen *cluster.Frozen
+	// packed is set once frozen is written to a pack.
+	packed        checkpoint.PackedFile
 	confirmedStep uint64
 	// listed is set in phase 4. isFromOrigin says that it describes an empty cluster, which has no file yet.
 	listed       checkpoint.Cluster
@@ -100,12 +106,16 @@ type plannedCluster struct {
 func (j *checkpointJob) start() {
 	j.logs = j.source.ListLogStates()
 	j.manifest.Volume = checkpoint.Volume(j.source.GetVolume())
+	var isSparsePack map[string]bool
+	if j.storage.isBaseUsable {
+		isSparsePack = j.storage.base.ListSparsePacks()
+	}
 	for _, info := range j.source.ListClusters() {
-		j.clusters = append(j.clusters, &plannedCluster{info: info, isDue: j.isClusterDue(info)})
+		j.clusters = append(j.clusters, &plannedCluster{info: info, isDue: j.isClusterDue(info, isSparsePack)})
 	}
 	// A peer decodes each file as it arrives, and the largest would otherwise end alone.
-	bySize := slices.SortedStableFunc(slices.Values(j.clusters), func(a, b *plannedCluster) int { return cmp.Compare(b.info.LedgerBytes, a.info.LedgerBytes) })
-	bySize = slices.DeleteFunc(bySize, func(planned *plannedCluster) bool { return !planned.isDue })
+	bySize := slices.DeleteFunc(slices.Clone(j.clusters), func(planned *plannedCluster) bool { return !planned.isDue })
+	slices.SortStableFunc(bySize, func(a, b *plannedCluster) int { return cmp.Compare(b.info.LedgerBytes, a.info.LedgerBytes) })
 	startWriting := func() {
 		j.runTask(func() (err error) {
 			j.writer, err = j.checkpoints.NewWriter(j.storage.disk)
@@ -120,24 +130,23 @@ func (j *checkpointJob) start() {
 }
 
 // isClusterDue makes the cost of checkpoints follow the input: a file is rewritten once its log has outgrown it.
-func (j *checkpointJob) isClusterDue(info pipeline.ClusterInfo) bool {
+func (j *checkpointJob) isClusterDue(info pipeline.ClusterInfo, isSparsePack map[string]bool) bool {
 	listed, hasFile := j.storage.findBaseFile(info.Name)
 	switch {
-	case !hasFile:
+	case !hasFile, isSparsePack[listed.Packed.Path]:
 		return true
 	case isFileCurrent(listed, info) && info.CoveredIndex >= j.logs[info.Group-1].Index:
 		return false
 	case j.kind != routineCheckpoint:
 		return true
 	}
-	file, _ := j.storage.base.FindFile(checkpoint.GetClusterPath(info.Name))
 	record := j.records[info.Name]
 	inputBytes := info.InputBytes
 	if record.loadCount == info.LoadCount {
 		inputBytes -= record.inputBytes
 	}
 	// The age limit takes effect at every second checkpoint, and bounds the log that a restart replays.
-	return inputBytes > file.Size || j.Clock.Elapsed()-record.savedAt > j.options.CheckpointInterval*3/2
+	return inputBytes > j.storage.base.GetClusterSize(listed) || j.Clock.Elapsed()-record.savedAt > j.options.CheckpointInterval*3/2
 }
 
 func isFileCurrent(listed checkpoint.Cluster, info pipeline.ClusterInfo) bool {
@@ -194,11 +203,15 @@ func (j *checkpointJob) writeClusters(remaining []*plannedCluster) {
 		j.waitForVerification(j.Clock.Elapsed() + verificationTimeout)
 		return
 	}
-	batch := remaining[:min(j.getBatchSize(), len(remaining))]
+	batch, write := remaining[:min(j.getBatchSize(), len(remaining))], j.writeBatch
+	if count := j.countPackedClusters(remaining); count > 0 {
+		id := j.Random.Uint64()
+		batch, write = remaining[:count], func(batch []*plannedCluster) (int64, error) { return j.writePack(id, batch) }
+	}
 	j.freezeClusters(batch, func() {
 		var size int64
 		j.runTask(func() (err error) {
-			size, err = j.writeBatch(batch)
+			size, err = write(batch)
 			return err
 		}, func() { j.continueAfter(j.getPacingDelay(size), func() { j.writeClusters(remaining[len(batch):]) }) })
 	})
@@ -299,17 +312,24 @@ func (j *checkpointJob) freezeCluster(planned *plannedCluster, next func()) {
 func (j *checkpointJob) waitForVerification(deadline time.Duration) {
 	// A peer that waits for this checkpoint may be the one that the majority lacks.
 	expectsConfirmation := j.requestedIndexes == nil || j.confirmations.peers.isMajorityServing()
-	isPending := false
+	pendingCount := 0
 	for _, planned := range j.clusters {
+		if pendingCount == maxUnconfirmedCount {
+			break
+		}
 		previousStep := planned.confirmedStep
 		state := j.checkFile(planned)
-		if state == fileVerified && planned.confirmedStep > previousStep {
+		// Beyond maxUnconfirmedCount, a confirmation lets another cluster ask for its own.
+		if (state == fileVerified || len(j.clusters) > maxUnconfirmedCount) && planned.confirmedStep > previousStep {
 			deadline = j.Clock.Elapsed() + verificationTimeout
 		}
-		isPending = isPending || state == fileUnverified || state == fileVerified && expectsConfirmation
+		if state == fileUnverified || state == fileVerified && expectsConfirmation {
+			pendingCount++
+		}
 	}
-	if isPending && j.Clock.Elapsed() < deadline {
-		j.continueAfter(checkpointPollInterval, func() { j.waitForVerification(deadline) })
+	if pendingCount > 0 && j.Clock.Elapsed() < deadline {
+		interval := min(max(time.Duration(len(j.clusters))*pollIntervalPerCluster, checkpointPollInterval), tickInterval/2)
+		j.continueAfter(interval, func() { j.waitForVerification(deadline) })
 		return
 	}
 	j.continueUnlessFailed(j.selectFiles(), j.commit)
@@ -363,7 +383,7 @@ func (j *checkpointJob) selectFiles() error {
 		}
 		switch {
 		case planned.frozen != nil:
-			planned.listed = checkpoint.Cluster{Step: info.Position.Step, AddedIndex: info.AddedIndex, CoveredIndex: info.CoveredIndex}
+			planned.listed = checkpoint.Cluster{Step: info.Position.Step, AddedIndex: info.AddedIndex, CoveredIndex: info.CoveredIndex, Packed: planned.packed}
 		case hasPrevious:
 			if isFileCurrent(previous, *info) {
 				previous.CoveredIndex = max(previous.CoveredIndex, info.CoveredIndex)

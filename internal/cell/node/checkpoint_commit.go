@@ -189,6 +189,7 @@ func (j *checkpointJob) install() {
 
 // addRemainingFiles runs on the worker.
 func (j *checkpointJob) addRemainingFiles(base *checkpoint.Checkpoint, options cluster.Options) (err error) {
+	isLinked := map[string]bool{}
 	for index := 0; err == nil && index < len(j.clusters); index++ {
 		switch planned := j.clusters[index]; {
 		case planned.isFromOrigin:
@@ -196,8 +197,9 @@ func (j *checkpointJob) addRemainingFiles(base *checkpoint.Checkpoint, options c
 			if frozen, err = cluster.New(planned.info.Name, planned.info.Origin.Configure, options).Freeze(); err == nil {
 				_, err = j.writeClusterFile(frozen)
 			}
-		case planned.frozen == nil:
-			err = j.writer.LinkFile(base, checkpoint.GetClusterPath(planned.info.Name))
+		case planned.frozen == nil && !isLinked[planned.listed.GetPath()]:
+			isLinked[planned.listed.GetPath()] = true
+			err = j.writer.LinkFile(base, planned.listed.GetPath())
 		}
 	}
 	for group := 0; err == nil && group < len(j.carried); group++ {

@@ -94,10 +94,11 @@ func (h *history) readLogState(name string) (pipeline.LogState, error) {
 }
 
 func (h *history) ReadHeader(name string) (cluster.Header, error) {
-	if _, hasFile := h.findFile(name); !hasFile {
+	listed, hasFile := h.findFile(name)
+	if !hasFile {
 		return cluster.Header{}, nil
 	}
-	return h.node.readClusterHeader(h.start, name)
+	return h.node.readClusterHeader(h.start, listed)
 }
 
 func (h *history) OpenCluster(name string, options cluster.Options) (opened *cluster.Cluster, release func(), err error) {

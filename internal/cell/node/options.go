@@ -32,6 +32,9 @@ const (
 	DefaultMaxReplayActions      = 2_000_000
 )
 
+// Below defaultMinPackedClusters, separate files cost little and leave no unused parts.
+const defaultMinPackedClusters = 64
+
 // maxPinnedBytes holds about 0.5 s of the highest load, which is how far admission can reorder it.
 const maxPinnedBytes = 256 << 20
 
@@ -81,6 +84,8 @@ type Options struct {
 	InMemoryStores bool
 	// BlockEntryCount is kv.Options.BlockEntryCount. With a small one, a short simulation has history to fetch.
 	BlockEntryCount int
+	// MinPackedClusters is the number of small clusters from which a checkpoint writes them to packs.
+	MinPackedClusters int
 	// CheckSecrets, unless it is nil, fails if the node cannot read a secret that the configuration names.
 	CheckSecrets func(*config.Config) error
 	// FeatureVersion replaces the constant of that name, to test upgrades.
@@ -103,6 +108,7 @@ func (o *Options) applyDefaults() {
 	o.History = cmp.Or(o.History, &checkpoint.History{Age: DefaultHistoryAge, Bytes: DefaultHistoryBytes})
 	o.DiskReserveBytes = cmp.Or(o.DiskReserveBytes, DefaultDiskReserveBytes)
 	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, DefaultCatchUpBytesPerSecond)
+	o.MinPackedClusters = cmp.Or(o.MinPackedClusters, defaultMinPackedClusters)
 	o.MaxReplayActions = cmp.Or(o.MaxReplayActions, DefaultMaxReplayActions)
 	o.MaxClusters = cmp.Or(o.MaxClusters, DefaultMaxClusters)
 	o.FeatureVersion = cmp.Or(o.FeatureVersion, FeatureVersion)

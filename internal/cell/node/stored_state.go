@@ -137,9 +137,12 @@ func (e *environment) readSavedState(source *checkpoint.Checkpoint) (saved saved
 // startClusterLoads returns the list that loads fills. The largest file comes first, since it would otherwise end alone.
 func (e *environment) startClusterLoads(loads *errgroup.Group, source *checkpoint.Checkpoint, options cluster.Options, preloaded preloadedClusters) []pipeline.LoadedCluster {
 	loaded := make([]pipeline.LoadedCluster, len(source.Clusters))
+	// files has the zero value for a packed cluster, which is small and not preloaded.
 	files, order := make([]checkpoint.File, len(loaded)), make([]int, len(loaded))
 	for index, listed := range source.Clusters {
-		files[index], _ = source.FindFile(checkpoint.GetClusterPath(listed.Name))
+		if !listed.IsPacked() {
+			files[index], _ = source.FindFile(listed.GetPath())
+		}
 		order[index] = index
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(files[b].Size, files[a].Size) })
@@ -159,22 +162,27 @@ func (e *environment) startClusterLoads(loads *errgroup.Group, source *checkpoin
 
 func (e *environment) loadCluster(source *checkpoint.Checkpoint, listed checkpoint.Cluster, options cluster.Options) (pipeline.LoadedCluster, error) {
 	loaded := pipeline.LoadedCluster{CoveredIndex: listed.CoveredIndex}
-	err := e.checkpoints.ReadFile(source, checkpoint.GetClusterPath(listed.Name), func(input io.Reader) (err error) {
+	err := e.checkpoints.ReadCluster(source, listed, func(input io.Reader) (err error) {
 		loaded.Cluster, err = cluster.Load(input, options)
 		return err
 	})
 	return loaded, err
 }
 
-func (e *environment) readClusterHeader(source *checkpoint.Checkpoint, name string) (cluster.Header, error) {
-	file, err := e.Disk.Open(e.Disk.PathJoin(source.Path, checkpoint.GetClusterPath(name)))
+func (e *environment) readClusterHeader(source *checkpoint.Checkpoint, listed checkpoint.Cluster) (cluster.Header, error) {
+	path := e.Disk.PathJoin(source.Path, listed.GetPath())
+	file, err := e.Disk.Open(path)
 	if err != nil {
 		return cluster.Header{}, err
 	}
 	defer file.Close()
-	header, err := cluster.ReadHeader(file)
+	input := io.Reader(file)
+	if listed.IsPacked() {
+		input = io.NewSectionReader(file, listed.Packed.Offset, listed.Packed.Size)
+	}
+	header, err := cluster.ReadHeader(input)
 	if err != nil {
-		return header, fmt.Errorf("read %s: %w", e.Disk.PathJoin(source.Path, checkpoint.GetClusterPath(name)), err)
+		return header, fmt.Errorf("read %s: %w", path, err)
 	}
 	return header, nil
 }
@@ -207,7 +215,7 @@ func (n *Node) readFormats(source *checkpoint.Checkpoint) error {
 		verdict.CheckFormat(n.Disk, n.getStorePath(source, verdictsDirectoryName)))
 	for index := 0; err == nil && index < len(source.Clusters); index++ {
 		var header cluster.Header
-		header, err = n.readClusterHeader(source, source.Clusters[index].Name)
+		header, err = n.readClusterHeader(source, source.Clusters[index])
 		n.logged.addHeader(source.Clusters[index], header)
 	}
 	carried, _ := n.readCarriedInput(source) // The loader reports the error.

@@ -63,7 +63,7 @@ type clusterInput struct {
 	decoded *cluster.DecodedInput
 	// queuedBytes is the memory that the input holds, and weight its cost to evaluate.
 	queuedBytes, weight, actionCount int64
-	// logBytes is the part of the log that it takes.
+	// logBytes is the size of its blocks, or of its part of a transfer.
 	logBytes int64
 }
 

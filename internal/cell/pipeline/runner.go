@@ -44,7 +44,7 @@ type runner struct {
 	failedMachine *cluster.Cluster
 	// summary describes machine as of its last task.
 	summary machineSummary
-	// inputBytes counts the weight of the input that was added since machine was loaded.
+	// inputBytes counts the log bytes of the input that was added since machine was loaded.
 	inputBytes int64
 
 	queue        []clusterInput

@@ -122,7 +122,7 @@ type ClusterInfo struct {
 	VerifiedStep uint64
 	// PublishedStep is the last step that the control log has accepted.
 	PublishedStep uint64
-	// InputBytes counts the input since the cluster was loaded, and LoadCount the times that it was.
+	// InputBytes counts the log bytes of the input since the cluster was loaded, and LoadCount the times that it was.
 	InputBytes int64
 	LoadCount  int
 	// IsBusy is set during a task, and IsFailed from a failure until ReplaceCluster.

@@ -16,6 +16,9 @@ const minParallelBytes = 1 << 20
 
 const maxParallelDecoders = 4
 
+// batchHeaderBytes is about what a batch takes in the log besides its block.
+const batchHeaderBytes = 24
+
 // A pipeline keeps up to maxIdleTasks for reuse, each with lists of up to maxReusedTaskInputs.
 const (
 	maxIdleTasks        = 4096
@@ -106,7 +109,7 @@ func (r *runner) takeInputs(task *stepTask) {
 	task.results = slices.Grow(task.results, len(task.inputs))
 	r.takenCount = len(task.inputs)
 	for _, taken := range task.inputs {
-		r.inputBytes += taken.weight
+		r.inputBytes += taken.logBytes + batchHeaderBytes*int64(max(len(taken.input.Batches), 1))
 		r.waitingBytes -= taken.queuedBytes
 		r.dispatcher.queuedBytes -= taken.queuedBytes
 	}

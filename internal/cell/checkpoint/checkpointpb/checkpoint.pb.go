@@ -9,12 +9,11 @@
 package checkpointpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -171,12 +170,17 @@ func (x *File) GetChecksum() uint64 {
 }
 
 type Cluster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Step          uint64                 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
-	AddedIndex    uint64                 `protobuf:"varint,4,opt,name=added_index,json=addedIndex,proto3" json:"added_index,omitempty"`
-	CoveredIndex  uint64                 `protobuf:"varint,5,opt,name=covered_index,json=coveredIndex,proto3" json:"covered_index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Group        uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Step         uint64                 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	AddedIndex   uint64                 `protobuf:"varint,4,opt,name=added_index,json=addedIndex,proto3" json:"added_index,omitempty"`
+	CoveredIndex uint64                 `protobuf:"varint,5,opt,name=covered_index,json=coveredIndex,proto3" json:"covered_index,omitempty"`
+	// The part of a pack that holds the cluster's file. Its path is empty if that is a file of its own.
+	PackPath      string `protobuf:"bytes,6,opt,name=pack_path,json=packPath,proto3" json:"pack_path,omitempty"`
+	PackOffset    int64  `protobuf:"varint,7,opt,name=pack_offset,json=packOffset,proto3" json:"pack_offset,omitempty"`
+	PackSize      int64  `protobuf:"varint,8,opt,name=pack_size,json=packSize,proto3" json:"pack_size,omitempty"`
+	PackChecksum  uint64 `protobuf:"fixed64,9,opt,name=pack_checksum,json=packChecksum,proto3" json:"pack_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +250,34 @@ func (x *Cluster) GetCoveredIndex() uint64 {
 	return 0
 }
 
+func (x *Cluster) GetPackPath() string {
+	if x != nil {
+		return x.PackPath
+	}
+	return ""
+}
+
+func (x *Cluster) GetPackOffset() int64 {
+	if x != nil {
+		return x.PackOffset
+	}
+	return 0
+}
+
+func (x *Cluster) GetPackSize() int64 {
+	if x != nil {
+		return x.PackSize
+	}
+	return 0
+}
+
+func (x *Cluster) GetPackChecksum() uint64 {
+	if x != nil {
+		return x.PackChecksum
+	}
+	return 0
+}
+
 var File_checkpoint_proto protoreflect.FileDescriptor
 
 const file_checkpoint_proto_rawDesc = "" +
@@ -262,14 +294,19 @@ const file_checkpoint_proto_rawDesc = "" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\x8d\x01\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\x8d\x02\n" +
 	"\aCluster\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\x04R\x04step\x12\x1f\n" +
 	"\vadded_index\x18\x04 \x01(\x04R\n" +
 	"addedIndex\x12#\n" +
-	"\rcovered_index\x18\x05 \x01(\x04R\fcoveredIndexBEZCgithub.com/to-harbor/plimsoll/internal/cell/checkpoint/checkpointpbb\x06proto3"
+	"\rcovered_index\x18\x05 \x01(\x04R\fcoveredIndex\x12\x1b\n" +
+	"\tpack_path\x18\x06 \x01(\tR\bpackPath\x12\x1f\n" +
+	"\vpack_offset\x18\a \x01(\x03R\n" +
+	"packOffset\x12\x1b\n" +
+	"\tpack_size\x18\b \x01(\x03R\bpackSize\x12#\n" +
+	"\rpack_checksum\x18\t \x01(\x06R\fpackChecksumBEZCgithub.com/to-harbor/plimsoll/internal/cell/checkpoint/checkpointpbb\x06proto3"
 
 var (
 	file_checkpoint_proto_rawDescOnce sync.Once
