@@ -21,17 +21,21 @@ type cursor struct {
 	SnapshotFingerprint uint64 `json:"snapshot_fingerprint,string,omitempty"`
 	// SnapshotVersion is that of the chain's newest snapshot, or 0 if an agent of release 0.2.0 has stored the cursor since.
 	SnapshotVersion int64 `json:"snapshot_version,omitempty"`
+	// LinkedVersion is set only while a snapshot is being sent that follows an empty transaction. It is the prev_version of that.
+	LinkedVersion int64 `json:"linked_version,omitempty"`
 	// Flags are those of that mapping, from stream.Connection.EncodeFlags.
 	Flags string `json:"flags,omitempty"`
 	// StateDigest identifies the objects of the store at Revision.
 	StateDigest uint64 `json:"state_digest,string"`
+	// Witness is that of the stream.State at Revision. Release 0.2.0 omits it.
+	Witness stream.Witness `json:"witness,omitzero"`
 	// History is that of the stream.State at Revision.
 	stream.History
 }
 
 // advanceToRevision moves c to revision, at which the store has state.
 func (c *cursor) advanceToRevision(revision int64, state stream.State) {
-	c.Revision, c.StateDigest, c.History = revision, state.GetDigest(), state.GetHistory()
+	c.Revision, c.StateDigest, c.Witness, c.History = revision, state.GetDigest(), state.GetWitness(), state.GetHistory()
 }
 
 // hasSameOrigin reports whether the chains of c and other start at one complete snapshot and have one mapping.

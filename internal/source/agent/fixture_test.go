@@ -165,6 +165,8 @@ type testAgent struct {
 	disconnectsBeforeSend bool
 	// disconnectsAfterSnapshot makes the connection fail between the next stored snapshot and its acknowledgement.
 	disconnectsAfterSnapshot bool
+	// disconnectsAfterBatch does so for the next batch of any kind but a heartbeat.
+	disconnectsAfterBatch atomic.Bool
 	// losesLeaseReplies makes a swap take effect and return an error.
 	losesLeaseReplies atomic.Bool
 	// skipsRenewals makes every request for the lease fail.
@@ -216,7 +218,7 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 			return true, nil
 		}
 		a.beforeFirstSend()
-		losesReply := a.disconnectsAfterSnapshot && actions[0].Body.Kind() == action.KindSnapshot
+		losesReply := a.disconnectsAfterSnapshot && actions[0].Body.Kind() == action.KindSnapshot || a.disconnectsAfterBatch.Load() && !actions[0].IsHeartbeat()
 		if losesReply {
 			a.isDisconnected.Store(true)
 		}

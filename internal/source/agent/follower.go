@@ -46,6 +46,8 @@ type follower struct {
 	ownVersion int64
 	// snapshotVersion is the version of this follower's newest snapshot in this epoch.
 	snapshotVersion int64
+	// unreadRevision is the newest revision that cannot be the version of a snapshot, because the former mapping has not read its commit.
+	unreadRevision int64
 	// needsLostWindow reports that a commit was missed, perhaps at or below the last version that was sent. The next
 	// snapshot then skips a version, because the cell records a lost window only for versions between the two.
 	needsLostWindow bool
@@ -85,7 +87,7 @@ func (f *follower) getError() error {
 func (f *follower) run(ctx context.Context) error {
 	return pollUntil(ctx, retryInterval, func(ctx context.Context) (bool, error) {
 		err := f.followSource(ctx)
-		if errors.Is(err, errPromoted) {
+		if errors.Is(err, errPromoted) || errors.Is(err, errUnreadCommit) {
 			err = f.followSource(ctx)
 		}
 		if errors.Is(err, errStopped) {
@@ -173,7 +175,7 @@ func (r commitReceiver) AddCommit(revision int64, parts []action.Action) error {
 func (r commitReceiver) AddProgress(revision int64, completeAt time.Time) error {
 	r.cursor.advanceToRevision(revision, r.state)
 	if r.isSnapshotDue() {
-		if err := r.appendSnapshot(r.ctx, r.state, revision); err != nil {
+		if err := r.appendSnapshot(r.ctx, r.state, revision, 0); err != nil {
 			return err
 		}
 	}
@@ -196,8 +198,10 @@ func (f *follower) isSnapshotDue() bool {
 }
 
 // appendSnapshot appends a snapshot of state, which is the state at the cursor's revision. version is at most that.
-// Its PrevVersion is 0, so that it depends on nothing but that state.
-func (f *follower) appendSnapshot(ctx context.Context, state stream.State, version int64) error {
+// Its PrevVersion is 0, so that it depends on nothing but that state. linkedVersion is 0, or the version of the last action if
+// no commit between the two gave one. An empty transaction then keeps those versions out of a lost window.
+func (f *follower) appendSnapshot(ctx context.Context, state stream.State, version, linkedVersion int64) error {
+	f.cursor.LinkedVersion = 0
 	f.cursor.Version, f.cursor.SnapshotVersion, f.ownVersion, f.snapshotVersion = version, version, version, version
 	f.needsLostWindow = false
 	f.options.Logger.Info("sending a snapshot", "id", action.FormatID(f.cursor.Cluster, f.cursor.Version))
@@ -208,6 +212,13 @@ func (f *follower) appendSnapshot(ctx context.Context, state stream.State, versi
 	// Until the last part is acknowledged, another agent can resume only by sending all parts again.
 	unfinished := f.cursor
 	unfinished.Fingerprint, unfinished.SnapshotFingerprint = 0, f.cursor.Fingerprint
+	if linkedVersion > 0 && linkedVersion < version-1 {
+		unfinished.LinkedVersion = linkedVersion
+		link := &action.Action{Cluster: f.cursor.Cluster, Version: version - 1, PrevVersion: linkedVersion, Body: &action.Transaction{Parts: 1}}
+		if err := f.outbox.addAction(ctx, link, unfinished); err != nil {
+			return err
+		}
+	}
 	for part := range state.BuildSnapshot() {
 		if err := f.outbox.addAction(ctx, &action.Action{Cluster: f.cursor.Cluster, Version: f.cursor.Version, Body: part}, unfinished); err != nil {
 			return err

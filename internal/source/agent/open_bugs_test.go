@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"k8s.io/apimachinery/pkg/watch"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
@@ -94,44 +93,4 @@ func TestOpenBugStandbyThatMissedSnapshotDiscardsBuffer(t *testing.T) {
 		require.NotContains(t, append(first.listAlertVersions(), second.listAlertVersions()...), revisions[0], "the bug is fixed")
 	})
 	t.Skip("expected failure: the commits of the outage are in a lost window")
-}
-
-// TestOpenBugGapEndsBeforeUnreadCommits is an expected failure. A coverage gap ends at the version of the snapshot that follows it.
-func TestOpenBugGapEndsBeforeUnreadCommits(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		f.store.SetScope(scopeWithoutPolicies)
-		f.startAgent()
-		expectedWindows := f.requireCurrent(testCluster, 1, 0).LostWindows
-		f.store.CommitChange(watch.Added, kubetest.NewPolicy("prod", "short-lived"))
-		unreadRevision := f.store.CommitChange(watch.Deleted, kubetest.NewPolicy("prod", "short-lived")).Revision
-		time.Sleep(convergenceTime)
-		f.store.SetScope(commit.Scope{Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion})
-		time.Sleep(time.Minute)
-		record := f.requireCurrent(testCluster, 2, 0)
-		require.Equal(t, expectedWindows, record.LostWindows)
-		require.Less(t, record.snapshotVersion, unreadRevision, "the bug is fixed")
-		require.NotContains(t, record.evaluated, unreadRevision, "the bug is fixed")
-	})
-	t.Skip("expected failure: the gap ends before a commit that the agent has not read")
-}
-
-// TestOpenBugRestoreWithEqualObjectsIsMissed is an expected failure. Both histories have only a short-lived pod after the backup.
-func TestOpenBugRestoreWithEqualObjectsIsMissed(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		commitShortLivedPod := func(cpu string) {
-			f.store.CommitChange(watch.Added, kubetest.BindPod(kubetest.NewPod("prod", "web", cpu), "node"))
-			f.store.CommitChange(watch.Deleted, kubetest.BindPod(kubetest.NewPod("prod", "web", cpu), "node"))
-		}
-		first := f.startAgent()
-		f.requireCurrent(testCluster, 1, 0)
-		backupRevision := f.commitWithoutSuccessor(kubetest.NewNode("node", "8"))
-		commitShortLivedPod("1")
-		time.Sleep(convergenceTime)
-		require.NoError(t, first.stop())
-		f.store.RestoreBackup(backupRevision)
-		commitShortLivedPod("9")
-		f.startAgent()
-		require.Empty(t, f.requireCurrent(testCluster, 1, 0).alerts, "the bug is fixed")
-	})
-	t.Skip("expected failure: the over-commit of the new history has no alert, lost window or epoch")
 }

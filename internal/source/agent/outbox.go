@@ -29,7 +29,7 @@ type chunk struct {
 	body []byte
 	// versions has the version of each action or part in body.
 	versions []int64
-	// isSnapshot reports that body is one part of a snapshot.
+	// isSnapshot reports that body is one part of a snapshot, or the empty transaction that precedes it.
 	isSnapshot bool
 	// endsLostWindow reports that it is the first part, and that the follower has missed commits before it.
 	endsLostWindow bool
@@ -89,7 +89,7 @@ func (o *outbox) addAction(ctx context.Context, next *action.Action, after curso
 	if err := condition.WaitUntil(ctx, o.changed, func() bool { return o.retainedBytes < o.maxBytes }); err != nil {
 		return err
 	}
-	last := o.openChunk(next.Body.Kind() == action.KindSnapshot)
+	last := o.openChunk(after.SnapshotFingerprint != 0)
 	previousBytes := len(last.body)
 	last.body, last.versions, last.cursor = action.AppendBinary(last.body, next), append(last.versions, next.Version), after
 	o.queuedBytes += len(last.body) - previousBytes
@@ -189,7 +189,7 @@ func (o *outbox) discardFirstChunk() {
 	o.base = first.cursor
 	if first.isSnapshot {
 		// The chunks that remain are of use only once the lease has a cursor after the whole snapshot.
-		o.base.Fingerprint, o.base.SnapshotFingerprint = o.base.SnapshotFingerprint, 0
+		o.base.Fingerprint, o.base.SnapshotFingerprint, o.base.LinkedVersion = o.base.SnapshotFingerprint, 0, 0
 	}
 	o.retainedBytes -= len(first.body)
 	if o.deliveredCount == o.discardedCount {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"k8s.io/apimachinery/pkg/watch"
 
@@ -56,10 +57,12 @@ func TestSnapshotForChangedScopeHidesNoAction(t *testing.T) {
 				f.committed = append(f.committed, revision)
 			}
 			f.store.SetScope(commit.Scope{Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion + 1})
-			f.startAgent()
+			second := f.startAgent()
 			record := f.requireCurrent(testCluster, 2, 0)
 			require.Equal(t, expectedWindows, record.LostWindows)
-			require.Equal(t, isAction, record.snapshotVersion > revision)
+			// requireCurrent has committed one more node.
+			require.Equal(t, isAction, testutil.ToFloat64(second.monitor.actionCount) == 2)
+			require.True(t, !isAction || record.snapshotVersion > revision)
 		})
 	}
 }
@@ -230,4 +233,37 @@ func TestStandbyWithOtherFlagsLoadsClusterOnce(t *testing.T) {
 			require.Equal(t, http.StatusOK, standby.sendProbe("/readyz").Code)
 		}
 	})
+}
+
+func TestCoverageGapIncludesEveryUnreadCommit(t *testing.T) {
+	for name, scenario := range map[string]struct{ isNewestCommit, killsAgent bool }{
+		"a later commit follows":                            {},
+		"the unread commit is the newest":                   {isNewestCommit: true},
+		"the agent dies after the snapshot's first request": {killsAgent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				f.store.SetScope(scopeWithoutPolicies)
+				first := f.startAgent()
+				expectedWindows := f.requireCurrent(testCluster, 1, 0).LostWindows
+				time.Sleep(time.Millisecond) // No poll of the store is due now.
+				f.store.CommitChange(watch.Added, kubetest.NewPolicy("prod", "short-lived"))
+				unreadRevision := f.store.CommitChange(watch.Deleted, kubetest.NewPolicy("prod", "short-lived")).Revision
+				if scenario.isNewestCommit {
+					f.store.RestoreBackup(unreadRevision)
+				}
+				time.Sleep(convergenceTime)
+				first.disconnectsAfterBatch.Store(scenario.killsAgent)
+				f.store.SetScope(commit.Scope{Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion})
+				time.Sleep(time.Minute)
+				if scenario.killsAgent {
+					require.Equal(t, 1, f.getRecord(testCluster).snapshotCount)
+					f.startAgent()
+				}
+				record := f.requireCurrent(testCluster, 2, 0)
+				require.Equal(t, expectedWindows, record.LostWindows)
+				require.Greater(t, record.snapshotVersion, unreadRevision)
+			})
+		})
+	}
 }

@@ -19,7 +19,10 @@ const (
 	maxRemapEpoch = 32
 )
 
-var errUnusedVersion = errors.New("the version after the last action is unused")
+var (
+	errUnusedVersion = errors.New("the version after the last action is unused")
+	errUnreadCommit  = errors.New("the version of the snapshot has a commit that the former mapping has not read")
+)
 
 // restoreState returns the state at the cursor if the chain can continue from there with the mapping of connection.
 // Otherwise it appends a snapshot, as early as it can, and returns the state of that snapshot.
@@ -35,11 +38,13 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 	}
 	fingerprint := connection.GetFingerprint()
 	chainFingerprint := cmp.Or(f.cursor.Fingerprint, f.cursor.SnapshotFingerprint)
+	var canFollowFormer bool
 	if chainFingerprint == fingerprint {
 		if state, err := f.loadCursorState(ctx, connection); state != nil || err != nil {
 			return state, err
 		}
 	} else if former := connection.WithFlags(f.cursor.Flags); former.GetFingerprint() == chainFingerprint {
+		canFollowFormer = true
 		if err := f.followUntilUnusedVersion(ctx, former); err != nil {
 			return nil, err
 		}
@@ -54,7 +59,7 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 	}
 	f.isLoadingSnapshot.Store(true)
 	if isMappingChanged {
-		state, err := f.remapState(ctx, connection)
+		state, err := f.remapState(ctx, connection, canFollowFormer)
 		if !errors.Is(err, stream.ErrHistoryLost) || !f.isPromoted {
 			return state, err
 		}
@@ -70,13 +75,13 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 	if f.cursor.Version > 0 {
 		f.outbox.markLostWindow()
 	}
-	return state, f.appendMappedSnapshot(ctx, connection, state, revision, revision)
+	return state, f.appendMappedSnapshot(ctx, connection, state, revision, revision, 0)
 }
 
 // isLostWindowPending reports whether the cell has yet to record a lost window before the cursor's unfinished snapshot. The next
 // epoch would leave those versions without an incident.
 func (f *follower) isLostWindowPending() bool {
-	return f.evaluatedVersion > 0 && f.evaluatedVersion < f.cursor.Version-1
+	return f.evaluatedVersion > 0 && f.evaluatedVersion < cmp.Or(f.cursor.LinkedVersion, f.cursor.Version-1)
 }
 
 // loadCursorState returns the state at the cursor, or nil if the chain cannot continue from there. It appends the snapshot
@@ -92,8 +97,14 @@ func (f *follower) loadCursorState(ctx context.Context, connection stream.Connec
 		return nil, err
 	case state.GetDigest() != f.cursor.StateDigest:
 		return nil, f.abandonChain(ctx, fmt.Sprintf("its objects at revision %d differ from those observed earlier", f.cursor.Revision))
+	}
+	switch err := state.AdoptWitness(ctx, f.cursor.Witness); {
+	case errors.Is(err, stream.ErrHistoryDiverged):
+		return nil, f.abandonChain(ctx, err.Error())
+	case err != nil:
+		return nil, err
 	case f.cursor.Fingerprint == 0:
-		return state, f.appendMappedSnapshot(ctx, connection, state, f.cursor.Revision, f.cursor.Version)
+		return state, f.appendMappedSnapshot(ctx, connection, state, f.cursor.Revision, f.cursor.Version, f.cursor.LinkedVersion)
 	default:
 		return state, nil
 	}
@@ -118,7 +129,7 @@ func (f *follower) followUntilUnusedVersion(ctx context.Context, former stream.C
 
 // hasUnusedVersion reports whether no agent can send the version after the cursor's. No commit between that and revision may give an action.
 func (f *follower) hasUnusedVersion(revision int64) bool {
-	return f.canUseVersion() && revision > f.cursor.Version && revision >= f.foreignVersion
+	return f.canUseVersion() && revision > max(f.cursor.Version, f.unreadRevision) && revision >= f.foreignVersion
 }
 
 // unusedVersionReceiver is a commitReceiver that returns errUnusedVersion as soon as the cursor's revision satisfies hasUnusedVersion.
@@ -140,11 +151,10 @@ func (r unusedVersionReceiver) AddProgress(revision int64, completeAt time.Time)
 	return err
 }
 
-// remapState appends a snapshot that leaves no commit without its action, and returns its state.
-func (f *follower) remapState(ctx context.Context, connection stream.Connection) (stream.State, error) {
-	// No commit between that version and the cursor's revision gave an action, so the state can be that of the revision.
-	version := f.cursor.Version + 1
-	revision := max(f.cursor.Revision, version)
+// remapState appends a snapshot that leaves no commit without its action, and returns its state. Its version is the revision of
+// that state, so that the coverage gaps of the former mapping include every commit that it has not read.
+func (f *follower) remapState(ctx context.Context, connection stream.Connection, canFollowFormer bool) (stream.State, error) {
+	revision := max(f.cursor.Revision, f.cursor.Version+1)
 	isUnused, err := f.isNextVersionUnused(ctx, connection)
 	if err != nil {
 		return nil, err
@@ -156,17 +166,20 @@ func (f *follower) remapState(ctx context.Context, connection stream.Connection)
 	if !isUnused {
 		// A former holder may have sent actions after its last renewal, and their alerts must not be repeated.
 		revision = max(f.cursor.Revision, f.evaluatedVersion)
-		version = revision
 	}
 	state, err := connection.LoadState(ctx, revision, f.cursor.History)
 	if err != nil {
 		return nil, err
 	}
+	if isUnused && canFollowFormer && revision == f.cursor.Revision && state.MayEndWithUnreadCommit(ctx, f.cursor.Flags) {
+		f.unreadRevision = revision
+		return nil, errUnreadCommit
+	}
 	if !isUnused {
 		// The next epoch takes over the ledger, can use any version, and keeps late requests of this one from being evaluated.
 		f.startEpoch("the mapping has changed, the former one cannot be reproduced, and no version is unused")
 	}
-	return state, f.appendMappedSnapshot(ctx, connection, state, revision, version)
+	return state, f.appendMappedSnapshot(ctx, connection, state, revision, revision, f.cursor.Version)
 }
 
 // canStartEpoch reports whether a changed mapping may start the next epoch.
@@ -200,11 +213,11 @@ func (f *follower) isNextVersionUnused(ctx context.Context, connection stream.Co
 	return digests[0] == digests[1], nil
 }
 
-// appendMappedSnapshot moves the cursor to revision and to the mapping of connection, and appends state as a snapshot of version.
-func (f *follower) appendMappedSnapshot(ctx context.Context, connection stream.Connection, state stream.State, revision, version int64) error {
+// appendMappedSnapshot moves the cursor to revision and to the mapping of connection, and calls appendSnapshot.
+func (f *follower) appendMappedSnapshot(ctx context.Context, connection stream.Connection, state stream.State, revision, version, linkedVersion int64) error {
 	f.cursor.Fingerprint, f.cursor.SnapshotFingerprint, f.cursor.Flags = connection.GetFingerprint(), 0, connection.EncodeFlags()
 	f.cursor.advanceToRevision(revision, state)
-	return f.appendSnapshot(ctx, state, version)
+	return f.appendSnapshot(ctx, state, version, linkedVersion)
 }
 
 // abandonChain starts the next epoch, because the store reuses its versions.
@@ -219,7 +232,7 @@ func (f *follower) abandonChain(ctx context.Context, evidence string) error {
 func (f *follower) startEpoch(cause string) {
 	name, epoch := action.SplitEpoch(f.cursor.Cluster)
 	f.cursor = cursor{Cluster: fmt.Sprintf("%s@%d", name, epoch+1), Identity: f.cursor.Identity}
-	f.formerVersions, f.ownVersion, f.snapshotVersion = formerVersions{}, 0, 0
+	f.formerVersions, f.ownVersion, f.snapshotVersion, f.unreadRevision = formerVersions{}, 0, 0, 0
 	f.options.Logger.Warn("starting a new epoch", "cluster", f.cursor.Cluster, "cause", cause)
 }
 

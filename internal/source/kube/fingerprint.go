@@ -2,6 +2,7 @@ package kube
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -53,6 +54,23 @@ func (c *connection) EncodeFlags() string {
 		}
 	}
 	return ""
+}
+
+func (s *state) MayEndWithUnreadCommit(ctx context.Context, formerFlags string) bool {
+	var former storedInputs
+	if json.Unmarshal([]byte(formerFlags), &former) != nil {
+		return false
+	}
+	return slices.ContainsFunc(s.listFollowedKinds(), func(kind *commit.Kind) bool {
+		if former.Unreadable[kind.String()] == "" {
+			return false
+		}
+		var sum uint64
+		err := s.connection.Store.ListObjects(ctx, kind, max(1, s.revision-1), func(object commit.Object) {
+			sum += commit.HashVersion(object.GetUID(), object.GetResourceVersion())
+		})
+		return err != nil || sum != s.computeKindDigest(kind)
+	})
 }
 
 func (c *connection) WithFlags(encoded string) stream.Connection {

@@ -34,7 +34,8 @@ type state struct {
 	// objectHashes maps the name of a kind and a hash of an object's key to a hash of its UID and resourceVersion.
 	objectHashes map[string]map[xxh3.Uint128]uint64
 	// digest is the sum of the values of objectHashes.
-	digest uint64
+	digest  uint64
+	witness stream.Witness
 	// actionRevision is the newest revision that may have given an action.
 	actionRevision int64
 	// completeAt is the latest time at which the store is proven to have been at most at revision, or zero.
@@ -48,6 +49,7 @@ type state struct {
 func (c *connection) loadState(ctx context.Context, revision int64, history stream.History) (*state, error) {
 	s := &state{
 		Mapper: mapping.New(c.Options, c.scope, history), connection: c, revision: revision, actionRevision: revision,
+		witness:     stream.Witness{Revision: revision},
 		customKinds: map[string]*commit.Kind{}, objectHashes: map[string]map[xxh3.Uint128]uint64{},
 	}
 	// Pods read most other kinds, so they are evaluated only once if they come last.
@@ -145,9 +147,14 @@ func (s *state) FollowCommits(ctx context.Context, receiver stream.Receiver) err
 	}
 }
 
+// listFollowedKinds returns the readable kinds that exist at s.revision.
+func (s *state) listFollowedKinds() []*commit.Kind {
+	return slices.AppendSeq(s.connection.listKinds(false), maps.Values(s.customKinds))
+}
+
 // followKinds watches the kinds that exist at s.revision.
 func (s *state) followKinds(ctx context.Context, receiver stream.Receiver) error {
-	kinds := slices.AppendSeq(s.connection.listKinds(false), maps.Values(s.customKinds))
+	kinds := s.listFollowedKinds()
 	merger := merge.New(kinds, s.revision)
 	group, groupContext := errgroup.WithContext(ctx)
 	if prover := s.connection.Prover; prover != nil {
@@ -196,12 +203,21 @@ func (s *state) followKinds(ctx context.Context, receiver stream.Receiver) error
 }
 
 func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stream.Receiver) (err error) {
+	if batch.FollowsInterruption {
+		// No probe fails if the store is restored while the agent is paused.
+		if err := s.verifyWitness(ctx); err != nil {
+			return err
+		}
+	}
 	for index, event := range batch.Events {
 		if batch.Digests, err = s.verifyDigests(batch.Digests, event.Revision); err != nil {
 			return err
 		}
 		s.revision = event.Revision
 		s.updateDigest(event.Kind, event.Object, event.Type == watch.Deleted)
+		if isWitness(event) {
+			s.witness = newWitness(event)
+		}
 		areKindsChanged, err := s.applyDefinition(ctx, event)
 		if err != nil {
 			return err

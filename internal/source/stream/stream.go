@@ -13,6 +13,8 @@ import (
 var (
 	// ErrHistoryLost reports that the store cannot supply the commits after a revision, or the state at it.
 	ErrHistoryLost = errors.New("history is not available")
+	// ErrHistoryDiverged reports that the store has other commits than those that were observed, as after a restore from a backup.
+	ErrHistoryDiverged = errors.New("the store has another history")
 	// ErrUnsupported reports a cluster or configuration that cannot be checked. A retry does not help.
 	ErrUnsupported = errors.New("cannot check this cluster")
 	// ErrCellUnavailable reports that the cell has not yet supplied the inputs of the mapping that it decides.
@@ -59,12 +61,27 @@ type History struct {
 	ReadKinds uint64 `json:"read_kinds,omitempty"`
 }
 
+// Witness identifies the newest write of a followed object, which a later commit may have deleted. It distinguishes two histories
+// that end with equal objects. The zero value is satisfied by every history.
+type Witness struct {
+	// Revision is that of the write. If Hash is 0, it is the revision at which the State was loaded, and no write has followed.
+	Revision int64  `json:"revision"`
+	Hash     uint64 `json:"hash,string"`
+}
+
 // State is a store at one revision. Two States with equal fingerprints, objects and History give equal actions.
 // It is not safe for concurrent use.
 type State interface {
 	// GetDigest identifies the objects. It differs between two histories that have diverged.
 	GetDigest() uint64
 	GetHistory() History
+	GetWitness() Witness
+	// AdoptWitness continues witness, which is that of an earlier State at the same revision. It returns ErrHistoryDiverged if the
+	// store has other writes since witness.Revision.
+	AdoptWitness(ctx context.Context, witness Witness) error
+	// MayEndWithUnreadCommit reports whether the commit of the State's revision can be one that the mapping with formerFlags,
+	// a result of Connection.EncodeFlags, could not read. Call it before FollowCommits.
+	MayEndWithUnreadCommit(ctx context.Context, formerFlags string) bool
 	ListCoverageGaps() []action.CoverageGap
 	// BuildSnapshot yields the parts of a snapshot of the state.
 	BuildSnapshot() iter.Seq[action.Body]

@@ -110,6 +110,9 @@ func (s *Source) backfillServedKind(ctx context.Context, kind *commit.Kind, rece
 	if oldestRevision, found := parseOldestRevision(cause); found {
 		endRevision = min(endRevision, oldestRevision+shared.backfillMargin.Load())
 	}
+	if bounded, isBounded := receiver.(commit.BoundedReceiver); isBounded {
+		endRevision = min(endRevision, bounded.EndRevision)
+	}
 	if err := s.backfiller.DeliverEvents(ctx, backfill.Request{Kind: kind, ListedKind: kind, EndRevision: endRevision, Receiver: receiver}); err != nil {
 		return err
 	}

@@ -24,7 +24,9 @@ func (s *Source) runProbes(ctx context.Context, kinds []*commit.Kind, receiver c
 		for _, kind := range kinds {
 			lowestWatermark = min(lowestWatermark, receiver.GetWatermark(kind))
 		}
-		s.failedKinds.followedRevision.Store(lowestWatermark)
+		if _, isBounded := receiver.(commit.BoundedReceiver); !isBounded {
+			s.failedKinds.followedRevision.Store(lowestWatermark)
+		}
 		return s.readLowestRevision(ctx, kinds)
 	})
 }

@@ -138,6 +138,14 @@ func (s *Source) compareWithStore(ctx context.Context, kind *commit.Kind, cached
 	}
 }
 
+// VerifyWrite implements commit.CachedSource.
+func (s *Source) VerifyWrite(ctx context.Context, event commit.Event) error {
+	if len(event.Object.GetName()) > maxURLValueBytes {
+		return nil
+	}
+	return s.verifySample(ctx, event.Kind, []objectVersion{getObjectVersion(event.Object)}, event.Revision)
+}
+
 // verifySample compares the newest objects of a list at revision with etcd, and others of every age. This detects a restore
 // after etcd has passed the cache's revision. No request makes the API server list from etcd, and each object costs one.
 func (s *Source) verifySample(ctx context.Context, kind *commit.Kind, listed []objectVersion, revision int64) error {

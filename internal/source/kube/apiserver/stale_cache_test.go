@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/client-go/rest"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -152,4 +154,12 @@ func TestDigestPrecedesTheEventsAfterAPause(t *testing.T) {
 	batch, err := merger.ReadBatch(t.Context())
 	require.NoError(t, err)
 	require.Contains(t, batch.Digests, commit.Digest{Kind: commit.Pods, Revision: 350, Sum: commit.HashVersion("a", "300")})
+}
+
+func TestCachedWriteThatEtcdLacksIsRefused(t *testing.T) {
+	source, state := startCacheServer(t, &cacheState{cacheRevision: 400, etcdRevision: 400, storedVersion: 300})
+	event := commit.Event{Kind: commit.Pods, Revision: 300, Object: &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Name: "a", UID: "a", ResourceVersion: "300"}}}
+	require.NoError(t, source.VerifyWrite(t.Context(), event))
+	state.Store(&cacheState{cacheRevision: 400, etcdRevision: 400, storedVersion: 100})
+	require.ErrorIs(t, source.VerifyWrite(t.Context(), event), stream.ErrRevisionDecreased)
 }

@@ -113,6 +113,13 @@ type Source interface {
 	WatchCommits(ctx context.Context, kinds []*Kind, receiver Receiver) error
 }
 
+// CachedSource is a Source that reads a cache of the store, which can keep a history that a restore has abandoned.
+type CachedSource interface {
+	Source
+	// VerifyWrite returns stream.ErrRevisionDecreased if the store itself lacks event, which is no deletion.
+	VerifyWrite(ctx context.Context, event Event) error
+}
+
 // Receiver accepts the output of Source.WatchCommits. Its methods are safe for concurrent use.
 type Receiver interface {
 	// GetWatermark returns the revision up to which every event of kind was received. A stream starts after it.
@@ -138,6 +145,12 @@ type Receiver interface {
 	ProbeRevision(ctx context.Context, read func(context.Context) (int64, error)) error
 	// WaitForDemand blocks until an event or a probe is waiting for the progress of kind.
 	WaitForDemand(ctx context.Context, kind *Kind) error
+}
+
+// BoundedReceiver is a Receiver that needs no event after EndRevision.
+type BoundedReceiver struct {
+	Receiver
+	EndRevision int64
 }
 
 // ParseRevision converts a resourceVersion.

@@ -77,6 +77,13 @@ func (s *Store) CommitChange(eventType watch.EventType, object commit.Object) co
 	return event
 }
 
+// CommitUnfollowed commits count revisions of another kind.
+func (s *Store) CommitUnfollowed(count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.history = append(s.history, make([]commit.Event, count)...)
+}
+
 // CompactHistory makes everything before the current revision unavailable.
 func (s *Store) CompactHistory() {
 	s.mutex.Lock()

@@ -37,6 +37,8 @@ type Batch struct {
 	// CompleteAt is the latest time at which the store's revision is proven to have been at most Revision.
 	// It is zero until the first proof.
 	CompleteAt time.Time
+	// FollowsInterruption reports that no probe has succeeded for commit.ContactTimeout since the preceding batch.
+	FollowsInterruption bool
 }
 
 type queue struct {
@@ -66,6 +68,9 @@ type Merger struct {
 	releasedRevision int64
 	completeAt       time.Time
 	deliveries       deliveryTable
+	// contactTime is when the last probe succeeded or an interruption was recorded, or zero.
+	contactTime   time.Time
+	isInterrupted bool
 	// newestEventRevision is the revision of the newest event that was added.
 	newestEventRevision int64
 	isProofEnabled      bool
@@ -191,6 +196,8 @@ func (m *Merger) ProbeRevision(ctx context.Context, read func(context.Context) (
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.recordInterruption()
+	m.contactTime = time.Now()
 	if len(m.probes) == maxProbes {
 		m.probes = m.probes[1:]
 	}
@@ -198,6 +205,12 @@ func (m *Merger) ProbeRevision(ctx context.Context, read func(context.Context) (
 	m.highestRevision = max(m.highestRevision, revision)
 	m.changed.Broadcast()
 	return nil
+}
+
+func (m *Merger) recordInterruption() {
+	if !m.contactTime.IsZero() && time.Since(m.contactTime) > commit.ContactTimeout {
+		m.contactTime, m.isInterrupted = time.Now(), true
+	}
 }
 
 // WaitForDemand implements commit.Receiver.
@@ -229,7 +242,9 @@ func (m *Merger) ReadBatch(ctx context.Context) (Batch, error) {
 			return Batch{}, commit.NewSharedRevisionError(events[index].Revision)
 		}
 	}
-	batch := Batch{Events: events, Revision: m.releasedRevision, CompleteAt: m.completeAt}
+	m.recordInterruption()
+	batch := Batch{Events: events, Revision: m.releasedRevision, CompleteAt: m.completeAt, FollowsInterruption: m.isInterrupted}
+	m.isInterrupted = false
 	for len(m.digests) > 0 && m.digests[0].Revision <= m.releasedRevision {
 		batch.Digests, m.digests = append(batch.Digests, m.digests[0]), m.digests[1:]
 	}
