@@ -3,6 +3,8 @@
 package kubernetes
 
 import (
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -191,6 +193,65 @@ func TestOutageOfCellLosesNoCommitWhileOneAgentSurvives(t *testing.T) {
 	replacement.WaitForOutput("waiting for another agent")
 	require.NoError(t, first.Signal(syscall.SIGCONT))
 	r.requireEveryAlert()
+}
+
+// The holder's flags do not fit the lease, so the standby cannot reproduce its mapping, and has only its recording.
+func TestOutageOfCellLosesNoCommitWhileStandbyWithAnotherMappingSurvives(t *testing.T) {
+	t.Parallel()
+	e := startEnvironment(t, controlplane.Options{})
+	holder := e.startReadyAgent(harness.Binary, etcdCluster, "--system-namespace=kube-system"+strings.Repeat(","+strings.Repeat("n", 60), 20))
+	e.waitUntilCurrent(etcdCluster)
+	standby := e.startReadyAgent(harness.Binary, etcdCluster)
+	r := e.startOvercommits(etcdCluster)
+	// The holder passes the last cursor that the standby has read.
+	require.NoError(t, standby.Signal(syscall.SIGSTOP))
+	e.waitUntilCurrent(etcdCluster)
+	marker := e.waitUntilCurrent(etcdCluster)
+	controlplane.WaitForSuccess(t, func() error {
+		lease, err := e.cellClient.SwapLease(t.Context(), etcdCluster, api.Lease{})
+		var cursor struct{ Version int64 }
+		parseErr := json.Unmarshal([]byte(lease.Cursor), &cursor)
+		return errors.Join(err, parseErr, checkMinimum(cursor.Version, marker))
+	})
+	holder.Kill()
+	marker = e.Etcd.ReadRevision()
+	e.cell.Kill()
+	require.NoError(t, standby.Signal(syscall.SIGCONT))
+	controlplane.WaitForSuccess(t, func() error { return checkMinimum(e.Etcd.ReadRevision(), marker+20) })
+	revision := e.Etcd.ReadRevision()
+	// The recording grows once its lists have ended, and again only if the watches of all kinds have started.
+	var recordedBytes int64
+	for range 2 {
+		controlplane.WaitForSuccess(t, func() error {
+			metrics, err := readAgentPage(standby.address, "/metrics")
+			_, line, _ := strings.Cut(metrics, "\nplimsoll_agent_recorded_bytes ")
+			var value float64
+			_, parseErr := fmt.Sscan(line, &value)
+			if err = errors.Join(err, parseErr, checkMinimum(int64(value), recordedBytes+1)); err == nil {
+				recordedBytes = int64(value)
+			}
+			return err
+		})
+	}
+	e.Etcd.CompactHistory(revision)
+	require.NoError(t, e.cell.Start(t.Context()))
+	standby.WaitForOutput("reading the recorded commits")
+
+	close(r.stop)
+	<-r.done
+	e.waitUntilCurrent(etcdCluster + "@2")
+	var alertedNames []string
+	for _, alert := range e.listAlerts(etcdCluster) {
+		alertedNames = append(alertedNames, violationName.FindString(alert.Summary))
+	}
+	require.Equal(t, r.podNames, alertedNames)
+}
+
+func checkMinimum(value, minValue int64) error {
+	if value < minValue {
+		return fmt.Errorf("the value %d is below %d", value, minValue)
+	}
+	return nil
 }
 
 // The cell is upgraded under an agent of release 0.2.0, which is then killed. Its successor reproduces the mapping of that

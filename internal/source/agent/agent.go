@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,7 +36,8 @@ type Options struct {
 	// Cluster is the cluster name, without an epoch.
 	Cluster string
 	Source  stream.Source
-	// BufferBytes bounds the encoded actions that wait for delivery. At the bound the agent stops reading.
+	// BufferBytes bounds the encoded actions that wait for delivery. At the bound the agent stops reading. It separately bounds
+	// the commits that the agent records during an outage of the cell.
 	BufferBytes int
 	Logger      *slog.Logger
 	Monitor     *Monitor
@@ -43,18 +45,24 @@ type Options struct {
 
 // cellAgent alternates between standing by and sending.
 type cellAgent struct {
-	options Options
-	calls   *cellCaller
+	options  Options
+	calls    *cellCaller
+	recorder stream.Recorder
 	// follower is nil until the lease was read.
 	follower *follower
 }
 
 // SendToCell sends the cluster's actions to cell until ctx ends. It stands by while another agent holds the lease.
 func SendToCell(ctx context.Context, options Options, cell Cell) error {
-	a := &cellAgent{options: options, calls: &cellCaller{
+	a := &cellAgent{options: options, recorder: options.Source.NewRecorder(options.BufferBytes), calls: &cellCaller{
 		cell: cell, cluster: options.Cluster, logger: options.Logger, monitor: options.Monitor, retryWarning: rate.Sometimes{Interval: warningInterval},
 	}}
 	defer a.stopFollower()
+	var recording sync.WaitGroup
+	defer recording.Wait()
+	recordingContext, stopRecording := context.WithCancel(ctx)
+	defer stopRecording()
+	recording.Go(func() { a.recordOutages(recordingContext) })
 	for {
 		switch err := a.serveCluster(ctx); {
 		case errors.Is(err, errActionsLost):
@@ -105,7 +113,7 @@ func (a *cellAgent) resumeAsStandby() {
 // replaceFollower starts a follower that appends to queue.
 func (a *cellAgent) replaceFollower(queue *outbox) {
 	a.stopFollower()
-	a.follower = startFollower(a.options, queue)
+	a.follower = startFollower(a.options, a.recorder, queue)
 }
 
 func (a *cellAgent) stopFollower() {
@@ -140,7 +148,7 @@ func waitForSource(ctx context.Context, options Options) (identity string, err e
 // RecordToFile writes a snapshot and every later action to writer until ctx ends.
 // If it returns nil, the recording includes every commit that preceded the end of ctx.
 func RecordToFile(ctx context.Context, options Options, writer *actionfile.Writer) error {
-	f := startFollower(options, newOutbox(options, cursor{Cluster: options.Cluster}))
+	f := startFollower(options, options.Source.NewRecorder(0), newOutbox(options, cursor{Cluster: options.Cluster}))
 	f.promote(formerVersions{})
 	return runPipeline(ctx, f, func(_ context.Context, next chunk) error {
 		f.outbox.discardDelivered(f.outbox.getDeliveredCount())

@@ -41,6 +41,8 @@ type cellCaller struct {
 	retryWarning rate.Sometimes
 	// reconnectionTime is when the last outage of the cell ended, in Unix nanoseconds.
 	reconnectionTime atomic.Int64
+	// storedRecord is the api.Lease.Cursor of the cell's last answer, or nil.
+	storedRecord atomic.Pointer[string]
 }
 
 func (c *cellCaller) swapLease(ctx context.Context, lease api.Lease) (api.Lease, error) {
@@ -48,12 +50,18 @@ func (c *cellCaller) swapLease(ctx context.Context, lease api.Lease) (api.Lease,
 	defer cancel()
 	current, err := c.cell.SwapLease(ctx, c.cluster, lease)
 	if err == nil {
+		c.storedRecord.Store(&current.Cursor)
 		now := time.Now().UnixNano()
 		if previous := c.monitor.cellContactTime.Swap(now); previous != 0 && time.Duration(now-previous) >= outageTimeout {
 			c.reconnectionTime.Store(now)
 		}
 	}
 	return current, err
+}
+
+// getStoredCursor returns the cursor of the cell's last answer. There must have been one.
+func (c *cellCaller) getStoredCursor() cursor {
+	return decodeLeaseRecord(*c.storedRecord.Load()).cursor
 }
 
 // readNewestEpoch returns the status of the cluster's newest epoch, and the cell's feature version. For an unknown cluster

@@ -20,6 +20,7 @@ var errStopped = errors.New("stopped before an unused version")
 // chain that another agent has started, with that agent's mapping if it can.
 type follower struct {
 	options   Options
+	recorder  stream.Recorder
 	outbox    *outbox
 	startedAt time.Time
 	cancel    context.CancelFunc
@@ -48,15 +49,17 @@ type follower struct {
 	snapshotVersion int64
 	// unreadRevision is the newest revision that cannot be the version of a snapshot, because the former mapping has not read its commit.
 	unreadRevision int64
+	// lostRevision is that of the cursor at the last stream.ErrHistoryLost.
+	lostRevision int64
 	// needsLostWindow reports that a commit was missed, perhaps at or below the last version that was sent. The next
 	// snapshot then skips a version, because the cell records a lost window only for versions between the two.
 	needsLostWindow bool
 }
 
 // startFollower returns a running follower that continues after the last chunk of queue.
-func startFollower(options Options, queue *outbox) *follower {
+func startFollower(options Options, recorder stream.Recorder, queue *outbox) *follower {
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &follower{options: options, outbox: queue, startedAt: time.Now(), cancel: cancel, done: make(chan struct{}), promotion: make(chan formerVersions, 1)}
+	f := &follower{options: options, recorder: recorder, outbox: queue, startedAt: time.Now(), cancel: cancel, done: make(chan struct{}), promotion: make(chan formerVersions, 1)}
 	f.cursor, f.ownVersion = queue.getEnd()
 	go func() {
 		defer close(f.done)
@@ -96,7 +99,7 @@ func (f *follower) run(ctx context.Context) error {
 		if ctx.Err() != nil || errors.Is(err, stream.ErrUnsupported) {
 			return false, err
 		}
-		if errors.Is(err, stream.ErrHistoryLost) {
+		if f.isHistoryLost(err) {
 			f.cursor.Fingerprint, f.cursor.SnapshotFingerprint = 0, 0
 			f.needsLostWindow = f.cursor.Version > 0
 		}

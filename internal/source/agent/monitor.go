@@ -26,6 +26,7 @@ type Monitor struct {
 	registry      *prometheus.Registry
 	actionCount   prometheus.Counter
 	snapshotCount prometheus.Counter
+	recordedBytes prometheus.Gauge
 	// cellContactTime is when the cell last answered a request for the lease, in Unix nanoseconds.
 	cellContactTime atomic.Int64
 	// outbox is nil while the agent stands by.
@@ -58,6 +59,7 @@ func NewMonitor() *Monitor {
 	factory := promauto.With(m.registry)
 	m.actionCount = factory.NewCounter(prometheus.CounterOpts{Name: "plimsoll_agent_actions_total", Help: "Actions that the agent has produced, without snapshots."})
 	m.snapshotCount = factory.NewCounter(prometheus.CounterOpts{Name: "plimsoll_agent_snapshots_total", Help: "Snapshots that the agent has produced."})
+	m.recordedBytes = factory.NewGauge(prometheus.GaugeOpts{Name: "plimsoll_agent_recorded_bytes", Help: "Bytes of commits that are recorded because of an outage of the cell."})
 	m.coverageGapCount = factory.NewGauge(prometheus.GaugeOpts{Name: "plimsoll_agent_coverage_gaps", Help: "Things that are not checked. The cell's status names them."})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "plimsoll_agent_cell_contact_timestamp_seconds", Help: "When the cell last answered a request for the lease."},
 		func() float64 { return time.Duration(m.cellContactTime.Load()).Seconds() })

@@ -26,6 +26,8 @@ const (
 type formerVersions struct {
 	// foreignVersion is the highest version that another agent can have sent.
 	foreignVersion int64
+	// receivedVersion is the highest that the cell had received or a released lease named when none of them could send any more.
+	receivedVersion int64
 	// evaluatedVersion is the highest that the cell had evaluated when none of them could send any more.
 	evaluatedVersion int64
 }

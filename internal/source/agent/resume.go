@@ -65,10 +65,7 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 		}
 		f.options.Logger.Warn("cannot resume", "cause", err)
 	}
-	if revision, err = f.waitForUnusedRevision(ctx); err != nil {
-		return nil, err
-	}
-	state, err := connection.LoadState(ctx, revision, f.cursor.History)
+	state, revision, err := f.loadStateAfterLostWindow(ctx, connection)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +84,7 @@ func (f *follower) isLostWindowPending() bool {
 // loadCursorState returns the state at the cursor, or nil if the chain cannot continue from there. It appends the snapshot
 // that a former holder has not finished, whose parts equal those that the cell has.
 func (f *follower) loadCursorState(ctx context.Context, connection stream.Connection) (stream.State, error) {
-	state, err := connection.LoadState(ctx, f.cursor.Revision, f.cursor.History)
+	state, err := f.loadState(ctx, connection, f.cursor.Revision)
 	switch {
 	case errors.Is(err, stream.ErrHistoryLost):
 		f.options.Logger.Warn("cannot resume", "cause", err)
@@ -167,7 +164,7 @@ func (f *follower) remapState(ctx context.Context, connection stream.Connection,
 		// A former holder may have sent actions after its last renewal, and their alerts must not be repeated.
 		revision = max(f.cursor.Revision, f.evaluatedVersion)
 	}
-	state, err := connection.LoadState(ctx, revision, f.cursor.History)
+	state, err := f.loadState(ctx, connection, revision)
 	if err != nil {
 		return nil, err
 	}
@@ -200,7 +197,7 @@ func (f *follower) isNextVersionUnused(ctx context.Context, connection stream.Co
 	}
 	var digests [2]xxh3.Uint128
 	for index := range digests {
-		state, err := connection.LoadState(ctx, f.cursor.Version+int64(index), f.cursor.History)
+		state, err := f.loadState(ctx, connection, f.cursor.Version+int64(index))
 		if err != nil {
 			return false, err
 		}

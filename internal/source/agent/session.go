@@ -128,7 +128,8 @@ func (s *session) promoteFollower(ctx context.Context) error {
 	}
 	if inherited := s.lease.inherited; inherited.UsedVersion > 0 && inherited.Cluster == s.startEpoch {
 		known.foreignVersion = max(known.foreignVersion, inherited.UsedVersion)
-	} else if !s.lease.isFirst {
+		known.receivedVersion = known.foreignVersion
+	} else if known.receivedVersion = known.foreignVersion; !s.lease.isFirst {
 		// A request of an earlier holder can still commit. Its versions are at most the store's present revision, so
 		// above that a snapshot can neither share a version with it nor be followed by it.
 		err = pollUntil(ctx, retryInterval, func(ctx context.Context) (bool, error) {

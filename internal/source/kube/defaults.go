@@ -34,7 +34,7 @@ func (s *state) loadKindWithNewDefaults(ctx context.Context, kind *commit.Kind) 
 func (s *state) verifyUnaffectedByDefaults(ctx context.Context, kind *commit.Kind, newest commit.Defaults) error {
 	var isAffected bool
 	err := s.listAhead(ctx, kind, func(served commit.Object) {
-		isAffected = isAffected || !s.AreEquivalent(kind, s.applyDefaults(kind, served), kind.Defaults.ApplyDefaults(newest.RemoveDefaults(served)))
+		isAffected = isAffected || !s.sink.AreEquivalent(kind, s.applyDefaults(kind, served), kind.Defaults.ApplyDefaults(newest.RemoveDefaults(served)))
 	})
 	if err == nil && isAffected {
 		return fmt.Errorf("%w: the API server no longer serves %s with the defaults of revision %d", stream.ErrHistoryLost, kind, s.revision)

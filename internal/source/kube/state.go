@@ -15,6 +15,7 @@ import (
 	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apimachinery/pkg/watch"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/mapping"
 	"github.com/to-harbor/plimsoll/internal/source/kube/merge"
@@ -24,9 +25,20 @@ import (
 // errKindsChanged ends the watches after a commit that changes which kinds are followed.
 var errKindsChanged = errors.New("a definition changed the followed kinds")
 
+// objectSink is the part of *mapping.Mapper that gets the objects and events of a state.
+type objectSink interface {
+	LoadObject(kind *commit.Kind, object commit.Object)
+	RemoveKind(kind *commit.Kind)
+	RestateDependents()
+	AreEquivalent(kind *commit.Kind, first, second commit.Object) bool
+	MapEvent(event commit.Event) []action.Action
+}
+
 // state implements stream.State.
 type state struct {
+	// Mapper is nil in the state of a recorder. Otherwise it is the sink.
 	*mapping.Mapper
+	sink       objectSink
 	connection *connection
 	revision   int64
 	// customKinds holds the custom kinds that are established at revision, by name.
@@ -46,32 +58,45 @@ type state struct {
 	unappliedEvents []commit.Event
 }
 
-func (c *connection) loadState(ctx context.Context, revision int64, history stream.History) (*state, error) {
-	s := &state{
-		Mapper: mapping.New(c.Options, c.scope, history), connection: c, revision: revision, actionRevision: revision,
-		witness:     stream.Witness{Revision: revision},
+func (c *connection) newState(revision int64) *state {
+	return &state{
+		connection: c, revision: revision, actionRevision: revision, witness: stream.Witness{Revision: revision},
 		customKinds: map[string]*commit.Kind{}, objectHashes: map[string]map[xxh3.Uint128]uint64{},
 	}
+}
+
+func (c *connection) loadState(ctx context.Context, revision int64, history stream.History) (*state, error) {
+	s := c.newState(revision)
+	s.Mapper = mapping.New(c.Options, c.scope, history)
+	s.sink = s.Mapper
+	if err := s.loadKinds(ctx); err != nil {
+		return nil, err
+	}
+	s.FinishLoading()
+	return s, nil
+}
+
+// loadKinds adds the objects of every kind.
+func (s *state) loadKinds(ctx context.Context) error {
 	// Pods read most other kinds, so they are evaluated only once if they come last.
-	for _, kind := range slices.DeleteFunc(c.listKinds(false), func(kind *commit.Kind) bool { return kind == commit.Pods }) {
+	for _, kind := range slices.DeleteFunc(s.connection.listKinds(false), func(kind *commit.Kind) bool { return kind == commit.Pods }) {
 		if err := s.loadKind(ctx, kind); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for _, kind := range append(slices.Collect(maps.Values(s.customKinds)), commit.Pods) {
 		if err := s.loadKind(ctx, kind); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	s.FinishLoading()
-	return s, nil
+	return nil
 }
 
 // loadKind adds the objects that kind has at s.revision.
 func (s *state) loadKind(ctx context.Context, kind *commit.Kind) error {
 	visit := func(object commit.Object) {
 		s.updateDigest(kind, object, false)
-		s.LoadObject(kind, s.applyDefaults(kind, object))
+		s.sink.LoadObject(kind, s.applyDefaults(kind, object))
 		if kind == commit.Definitions {
 			s.setCustomKind(object.GetName(), s.resolveKind(object))
 		}
@@ -143,6 +168,9 @@ func (s *state) FollowCommits(ctx context.Context, receiver stream.Receiver) err
 	for {
 		if err := s.followKinds(ctx, receiver); !errors.Is(err, errKindsChanged) {
 			return err
+		}
+		if s.isRecordingEnded() {
+			return errRecordingEnded
 		}
 	}
 }
@@ -223,7 +251,7 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 			return err
 		}
 		event.Object = s.applyDefaults(event.Kind, event.Object)
-		parts := s.MapEvent(event)
+		parts := s.sink.MapEvent(event)
 		s.markReplayed(parts, event.ReceivedAt)
 		if len(parts) > 0 {
 			s.actionRevision = event.Revision
@@ -245,6 +273,9 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 		s.completeAt = batch.CompleteAt
 	}
 	err = receiver.AddProgress(batch.Revision, batch.CompleteAt)
+	if err == nil && s.isRecordingEnded() {
+		return errRecordingEnded
+	}
 	if err == nil && s.isScopeChanged.Load() && s.revision > s.actionRevision {
 		return errScopeChanged
 	}
@@ -268,10 +299,10 @@ func (s *state) applyDefinition(ctx context.Context, event commit.Event) (isChan
 	}
 	s.setCustomKind(event.Object.GetName(), current)
 	if previous != nil {
-		s.RemoveKind(previous)
+		s.sink.RemoveKind(previous)
 		if hasNewDefaults {
 			// An API server applies its present defaults to earlier revisions too, so the load may have shown what was never sent.
-			s.RestateDependents()
+			s.sink.RestateDependents()
 		}
 		s.digest -= s.computeKindDigest(previous)
 		delete(s.objectHashes, previous.StorageName)

@@ -15,6 +15,8 @@ var (
 	ErrHistoryLost = errors.New("history is not available")
 	// ErrHistoryDiverged reports that the store has other commits than those that were observed, as after a restore from a backup.
 	ErrHistoryDiverged = errors.New("the store has another history")
+	// ErrRecordingFull reports that a Recorder has reached its size.
+	ErrRecordingFull = errors.New("the recording has reached the size of the buffer")
 	// ErrUnsupported reports a cluster or configuration that cannot be checked. A retry does not help.
 	ErrUnsupported = errors.New("cannot check this cluster")
 	// ErrCellUnavailable reports that the cell has not yet supplied the inputs of the mapping that it decides.
@@ -32,6 +34,24 @@ type Source interface {
 	Connect(ctx context.Context) (Connection, error)
 	// ReadRevision returns the current revision with a linearizable read.
 	ReadRevision(ctx context.Context) (int64, error)
+	// NewRecorder returns an empty Recorder that uses about maxBytes at most.
+	NewRecorder(maxBytes int) Recorder
+}
+
+// Recorder keeps the objects and commits of a Source in memory, unmapped, so that they outlast the store's history. One
+// goroutine at a time may call RecordCommits or Clear, and any the other methods.
+type Recorder interface {
+	// RecordCommits records from startRevision or the end of the recording, whichever is later, or from the current revision if the
+	// store lacks that. It always returns an error. Unless that is ErrRecordingFull, another call can continue.
+	RecordCommits(ctx context.Context, startRevision int64) error
+	Clear()
+	CountBytes() int
+	// GetEndRevision returns the newest recorded revision, or 0.
+	GetEndRevision() int64
+	// FindRevision returns the first revision from minRevision on that is recorded with its successor, or 0.
+	FindRevision(minRevision int64) int64
+	// LoadState is connection.LoadState from the recording. The result follows only the commits that are recorded by now.
+	LoadState(ctx context.Context, connection Connection, revision int64, history History) (State, error)
 }
 
 // Connection reads a store under one set of permissions.

@@ -53,7 +53,7 @@ func New(config *rest.Config) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	source := &Source{watchHistory: watchHistory{newestWatches: map[string]*watchRecord{}}}
+	source := &Source{watchHistory: watchHistory{newestWatches: map[*commit.Kind]*watchRecord{}}}
 	source.backfiller = backfill.New(source)
 	if source.jsonClient, err = dynamic.NewForConfigAndClient(config, httpClient); err != nil {
 		return nil, err

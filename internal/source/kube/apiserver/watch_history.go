@@ -1,11 +1,14 @@
 package apiserver
 
 import (
+	"maps"
 	"sync"
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
+
+const watchRecordRetention = time.Minute
 
 // removalEvidence says whether the last events of a kind that is no longer served have been delivered. The API server keeps an open
 // watch for another second, in which it sends them, and then ends the response. No later request can show them.
@@ -24,13 +27,11 @@ const (
 // definitions restarts the watches.
 type watchHistory struct {
 	mutex sync.Mutex
-	// newestWatches is keyed by Kind.String().
-	newestWatches map[string]*watchRecord
+	// newestWatches is keyed by identity, because a watch proves nothing for the kind of another load or definition.
+	newestWatches map[*commit.Kind]*watchRecord
 }
 
 type watchRecord struct {
-	// kind differs after a new load or definition, for which this watch proves nothing.
-	kind        *commit.Kind
 	requestedAt time.Time
 	isOpen      bool
 	evidence    removalEvidence
@@ -40,8 +41,14 @@ type watchRecord struct {
 func (h *watchHistory) recordOpening(kind *commit.Kind, requestedAt time.Time) (recordEnd func(isComplete bool) removalEvidence) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	record := &watchRecord{kind: kind, requestedAt: requestedAt, isOpen: true}
-	h.newestWatches[kind.String()] = record
+	if h.newestWatches[kind] == nil {
+		// The agent's recorder and its follower watch one kind at the same time, so a recent record stays.
+		maps.DeleteFunc(h.newestWatches, func(other *commit.Kind, record *watchRecord) bool {
+			return other.String() == kind.String() && time.Since(record.requestedAt) > watchRecordRetention
+		})
+	}
+	record := &watchRecord{requestedAt: requestedAt, isOpen: true}
+	h.newestWatches[kind] = record
 	return func(isComplete bool) removalEvidence {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
@@ -58,8 +65,8 @@ func (h *watchHistory) recordOpening(kind *commit.Kind, requestedAt time.Time) (
 func (h *watchHistory) recordRemoval(kind *commit.Kind) removalEvidence {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	record := h.newestWatches[kind.String()]
-	if record == nil || record.kind != kind {
+	record := h.newestWatches[kind]
+	if record == nil {
 		return evidenceMissing
 	}
 	// A paused agent has not read the end of a watch that the server ended long ago.

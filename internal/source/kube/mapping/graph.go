@@ -174,7 +174,7 @@ func (g *graph) evaluateQueue() {
 		}
 		switch {
 		case s.group.kind != nil:
-			g.evaluateSubject(s, decodeObject(s.group.kind, s.encoded))
+			g.evaluateSubject(s, commit.DecodeObject(s.group.kind, s.encoded))
 		case s.group.handlers[0].Index == nil, len(g.cells[cellKey{s.group.handlers[0].Index, s.name}].getPublishers()) > 0:
 			g.evaluateSubject(s, nil)
 		default:

@@ -1,0 +1,102 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+// The buffered actions of an agent are of use only if they continue the cell's cursor, and it cannot read that during an outage.
+// So it also records the commits themselves, from which it can start again at any cursor. See journal/outage-recording.md.
+
+// recordingCheckInterval is also by how much the cell may be behind the recording when that is freed.
+const recordingCheckInterval = 2 * time.Second
+
+// recordOutages runs recorder from each outage of the cell until the cell has caught up, and returns when ctx ends.
+func (a *cellAgent) recordOutages(ctx context.Context) {
+	monitor := a.options.Monitor
+	isOutage := func(context.Context) (bool, error) {
+		return monitor.cellContactTime.Load() != 0 && monitor.getCellSilence() >= outageTimeout, nil
+	}
+	for ctx.Err() == nil && pollUntil(ctx, retryInterval, isOutage) == nil {
+		recordingContext, cancel := context.WithCancel(ctx)
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			a.recordCommits(recordingContext, a.calls.getStoredCursor().Revision)
+		}()
+		a.waitUntilRecordingIsObsolete(ctx)
+		cancel()
+		<-done
+		a.recorder.Clear()
+		monitor.recordedBytes.Set(0)
+	}
+}
+
+// recordCommits returns when ctx ends or the recording is full.
+func (a *cellAgent) recordCommits(ctx context.Context, startRevision int64) {
+	a.options.Logger.Info("recording the commits of the cluster until the cell has caught up", "revision", startRevision)
+	_ = pollUntil(ctx, retryInterval, func(ctx context.Context) (bool, error) {
+		err := a.recorder.RecordCommits(ctx, startRevision)
+		if ctx.Err() == nil {
+			a.options.Logger.Warn("the recording is interrupted", "revision", a.recorder.GetEndRevision(), "cause", err)
+		}
+		return errors.Is(err, stream.ErrRecordingFull), nil
+	})
+}
+
+// waitUntilRecordingIsObsolete blocks until the cell answers with a cursor that has passed the recent end of the recording, or ctx ends.
+func (a *cellAgent) waitUntilRecordingIsObsolete(ctx context.Context) {
+	var previousEnd int64
+	_ = pollUntil(ctx, recordingCheckInterval, func(context.Context) (bool, error) {
+		stored := a.calls.getStoredCursor()
+		isObsolete := a.options.Monitor.getCellSilence() < leaseValidity && stored.Fingerprint != 0 && stored.Revision >= previousEnd
+		previousEnd = a.recorder.GetEndRevision()
+		a.options.Monitor.recordedBytes.Set(float64(a.recorder.CountBytes()))
+		return isObsolete, nil
+	})
+}
+
+// loadState returns the state at revision, from the recording if the store no longer has it.
+func (f *follower) loadState(ctx context.Context, connection stream.Connection, revision int64) (stream.State, error) {
+	state, err := connection.LoadState(ctx, revision, f.cursor.History)
+	if errors.Is(err, stream.ErrHistoryLost) && f.isRecorded(revision) {
+		f.options.Logger.Info("reading the recorded commits", "revision", revision)
+		return f.recorder.LoadState(ctx, connection, revision, f.cursor.History)
+	}
+	return state, err
+}
+
+func (f *follower) isRecorded(revision int64) bool {
+	return revision > 0 && f.recorder.FindRevision(revision) == revision
+}
+
+// loadStateAfterLostWindow returns the earliest state that it can for a snapshot, and its revision.
+func (f *follower) loadStateAfterLostWindow(ctx context.Context, connection stream.Connection) (stream.State, int64, error) {
+	// A former holder has stored its cursor before any snapshot. So a request of it that commits later than receivedVersion was read
+	// has only actions that continue its chain, and the cell reports a source fault if they contradict those that follow here.
+	if revision := f.recorder.FindRevision(max(f.cursor.Version, f.cursor.Revision, f.receivedVersion) + 2); revision > 0 && f.cursor.Version > 0 {
+		if state, err := f.loadState(ctx, connection, revision); !errors.Is(err, stream.ErrHistoryLost) {
+			return state, revision, err
+		}
+	}
+	revision, err := f.waitForUnusedRevision(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	state, err := connection.LoadState(ctx, revision, f.cursor.History)
+	return state, revision, err
+}
+
+// isHistoryLost reports whether err, a result of followSource, means that the chain cannot continue. If the store has compacted
+// the cursor's revision during a watch, the next attempt reads the recording.
+func (f *follower) isHistoryLost(err error) bool {
+	if !errors.Is(err, stream.ErrHistoryLost) {
+		return false
+	}
+	isRepeated := f.lostRevision == f.cursor.Revision
+	f.lostRevision = f.cursor.Revision
+	return isRepeated || !f.isRecorded(f.cursor.Revision)
+}

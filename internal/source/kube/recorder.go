@@ -1,0 +1,206 @@
+package kube
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/recording"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+// errRecordingEnded makes the agent load its cursor again, from the next segment or the store. That verifies that they continue this history.
+var errRecordingEnded = errors.New("the last recorded commit was read")
+
+// recorder implements stream.Recorder.
+type recorder struct {
+	source   Source
+	maxBytes int
+
+	mutex sync.Mutex
+	// segments are in revision order, and do not overlap.
+	segments []recordedSegment
+}
+
+type recordedSegment struct {
+	*recording.Segment
+	// kindNames has each kind that was readable when it was recorded. Another mapping can have further ones.
+	kindNames map[string]bool
+}
+
+// NewRecorder implements stream.Source.
+func (s Source) NewRecorder(maxBytes int) stream.Recorder {
+	s.Prover = nil // It serves one merger at a time.
+	return &recorder{source: s, maxBytes: maxBytes}
+}
+
+func (r *recorder) RecordCommits(ctx context.Context, startRevision int64) error {
+	c, err := r.source.connect(ctx)
+	if err != nil {
+		return err
+	}
+	currentRevision, err := c.ReadRevision(ctx)
+	if err != nil {
+		return err
+	}
+	if startRevision = max(startRevision, r.GetEndRevision()); startRevision > currentRevision {
+		r.Clear() // The store was restored.
+	} else if startRevision > 0 {
+		if err := r.recordSegment(ctx, c, startRevision); !errors.Is(err, stream.ErrHistoryLost) {
+			return err
+		}
+		if currentRevision, err = c.ReadRevision(ctx); err != nil {
+			return err
+		}
+	}
+	return r.recordSegment(ctx, c, currentRevision)
+}
+
+// recordSegment always returns an error.
+func (r *recorder) recordSegment(ctx context.Context, c *connection, startRevision int64) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	writer := &segmentWriter{
+		segment: recording.NewSegment(startRevision), state: c.newState(startRevision), maxBytes: r.maxBytes - r.CountBytes(), cancel: cancel,
+	}
+	writer.state.sink = writer
+	err := writer.state.loadKinds(ctx)
+	if err == nil && ctx.Err() == nil {
+		added := recordedSegment{writer.segment, map[string]bool{}}
+		for _, kind := range c.listReadableKinds() {
+			added.kindNames[kind.String()] = true
+		}
+		r.mutex.Lock()
+		// One that has no commit would only use memory.
+		r.segments = append(slices.DeleteFunc(r.segments, func(s recordedSegment) bool {
+			start, end := s.GetRange()
+			return start == end
+		}), added)
+		r.mutex.Unlock()
+		err = writer.state.FollowCommits(ctx, writer)
+	}
+	if cause := context.Cause(ctx); cause != nil {
+		return cause
+	}
+	return err
+}
+
+func (c *connection) listReadableKinds() []*commit.Kind {
+	return append(c.listKinds(false), c.listKinds(true)...)
+}
+
+func (r *recorder) listSegments() []recordedSegment {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.segments)
+}
+
+func (r *recorder) Clear() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.segments = nil
+}
+
+func (r *recorder) CountBytes() (byteCount int) {
+	for _, segment := range r.listSegments() {
+		byteCount += segment.CountBytes()
+	}
+	return byteCount
+}
+
+func (r *recorder) GetEndRevision() (endRevision int64) {
+	for _, segment := range r.listSegments() {
+		_, endRevision = segment.GetRange()
+	}
+	return endRevision
+}
+
+func (r *recorder) FindRevision(minRevision int64) int64 {
+	_, revision := r.findSegment(minRevision)
+	return revision
+}
+
+// findSegment returns the result of FindRevision with its segment.
+func (r *recorder) findSegment(minRevision int64) (recordedSegment, int64) {
+	for _, segment := range r.listSegments() {
+		if start, end := segment.GetRange(); max(start, minRevision) < end {
+			return segment, max(start, minRevision)
+		}
+	}
+	return recordedSegment{}, 0
+}
+
+func (r *recorder) LoadState(ctx context.Context, mapped stream.Connection, revision int64, history stream.History) (stream.State, error) {
+	c := *mapped.(*connection)
+	segment, recordedRevision := r.findSegment(revision)
+	isUnrecorded := func(kind *commit.Kind) bool { return !segment.kindNames[kind.String()] }
+	if recordedRevision != revision || slices.ContainsFunc(c.listReadableKinds(), isUnrecorded) {
+		return nil, fmt.Errorf("%w: revision %d is not recorded for every kind", stream.ErrHistoryLost, revision)
+	}
+	_, endRevision := segment.GetRange()
+	c.Store, c.Prover = recording.Reader{Source: c.Store, Segment: segment.Segment, EndRevision: endRevision}, nil
+	return c.LoadState(ctx, revision, history)
+}
+
+// isRecordingEnded reports whether s comes from a recording, and has reached its end.
+func (s *state) isRecordingEnded() bool {
+	reader, isRecorded := s.connection.Store.(recording.Reader)
+	return isRecorded && s.revision >= reader.EndRevision
+}
+
+// segmentWriter is the objectSink and the stream.Receiver of a state that maps nothing.
+type segmentWriter struct {
+	segment  *recording.Segment
+	state    *state
+	maxBytes int
+	isFull   bool
+	cancel   context.CancelCauseFunc
+}
+
+// hasSpace ends the recording if it returns false.
+func (w *segmentWriter) hasSpace() bool {
+	if !w.isFull && w.segment.CountBytes() >= w.maxBytes {
+		w.isFull = true
+		w.cancel(stream.ErrRecordingFull)
+	}
+	return !w.isFull
+}
+
+func (w *segmentWriter) LoadObject(kind *commit.Kind, object commit.Object) {
+	if w.hasSpace() {
+		w.segment.AddObject(kind, w.state.revision, adapters.TrimObject(object))
+	}
+}
+
+func (w *segmentWriter) RemoveKind(kind *commit.Kind) { w.segment.RemoveKind(kind, w.state.revision) }
+
+func (*segmentWriter) RestateDependents() {}
+
+// AreEquivalent must hold for every mapping.
+func (*segmentWriter) AreEquivalent(_ *commit.Kind, first, second commit.Object) bool {
+	return reflect.DeepEqual(first, second)
+}
+
+func (w *segmentWriter) MapEvent(event commit.Event) []action.Action {
+	w.segment.AddEvent(event)
+	return nil
+}
+
+func (w *segmentWriter) AddCommit(revision int64, _ []action.Action) error {
+	return w.AddProgress(revision, time.Time{})
+}
+
+func (w *segmentWriter) AddProgress(revision int64, _ time.Time) error {
+	if !w.hasSpace() {
+		return stream.ErrRecordingFull
+	}
+	w.segment.AddProgress(revision)
+	return nil
+}
