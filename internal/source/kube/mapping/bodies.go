@@ -26,14 +26,15 @@ type bodyEntry struct {
 }
 
 // bodyTable knows whose contribution applies to each key, and what the current commit has changed. The contributions are in
-// subject.bodies.
+// subject.content.
 type bodyTable struct {
 	// owners has the first contributor to each key by compareSubjects, whose body applies. successors has any others, sorted.
 	owners     map[keyHash]*subject
 	successors map[keyHash][]*subject
 	// sources has each Contribution.Source.
-	sources map[contributor]adapters.BodySource
-	buffer  storedBodies
+	sources   map[contributor]adapters.BodySource
+	buffer    storedBodies
+	templates templateTable
 
 	// before holds, for each key that the commit has written, the entry that applied before it. It is nil during the load.
 	before map[keyHash]bodyEntry
@@ -60,15 +61,16 @@ func (t *bodyTable) getEntry(key keyHash) bodyEntry {
 	if owner == nil {
 		return bodyEntry{}
 	}
-	return bodyEntry{owner, owner.bodies.findBody(key), t.sources[contributor{owner, key}]}
+	return bodyEntry{owner, owner.content.getBodies().findBody(key), t.sources[contributor{owner, key}]}
 }
 
-// replaceContributions makes those of output the only ones of s. It returns a gap for each one that the cell would refuse.
-func (t *bodyTable) replaceContributions(s *subject, output adapters.Output) (gaps []adapters.Gap) {
+// replaceContributions makes those of output the only ones of s, and stores them with the encoded object. It returns
+// a gap for each one that the cell would refuse.
+func (t *bodyTable) replaceContributions(s *subject, output adapters.Output, encoded []byte) (gaps []adapters.Gap) {
 	if t.events != nil && len(output.Events)+len(t.events[s]) > 0 {
 		t.events[s] = output.Events
 	}
-	for body := range s.bodies.iterateBodies {
+	for body := range s.content.getBodies().iterateBodies {
 		t.recordKey(body.getKey())
 		t.removeContributor(contributor{s, body.getKey()})
 	}
@@ -96,12 +98,15 @@ func (t *bodyTable) replaceContributions(s *subject, output adapters.Output) (ga
 			t.evaluated[added] = contribution
 		}
 	}
-	s.bodies = nil
-	if len(t.buffer) > 0 {
-		s.bodies = slices.Clone(t.buffer)
+	s.content, s.bodyKinds = t.templates.packContent(s, t.buffer, encoded, s.bodyKinds == 0), 0
+	for body := range t.buffer.iterateBodies {
+		s.bodyKinds |= getKindBit(body.getKind())
 	}
 	return gaps
 }
+
+// getKindBit is equal for some kinds.
+func getKindBit(kind action.Kind) uint16 { return 1 << (kind % 16) }
 
 // addContributor returns false if the subject already contributes to the key.
 func (t *bodyTable) addContributor(added contributor) bool {
@@ -149,11 +154,11 @@ func (t *bodyTable) recordKey(key keyHash) {
 // collectChanges returns the bodies that lead from the state before the commit to the current one, in the order in which
 // they apply, and starts the next commit. committed is the subject that the commit wrote, or nil. principal is the change
 // that best describes what the commit's author did, or nil.
-func (t *bodyTable) collectChanges(committed *subject) (changes []action.Body, principal action.Body) {
+func (t *bodyTable) collectChanges(committed *subject, definesSubject func(s, other *subject) bool) (changes []action.Body, principal action.Body) {
 	var ownChanges []action.Body
 	for key, previous := range t.before {
 		current := t.getEntry(key)
-		isOwnCommit := committed != nil && committed.definesSubject(cmp.Or(current.subject, previous.subject))
+		isOwnCommit := committed != nil && definesSubject(committed, cmp.Or(current.subject, previous.subject))
 		change := t.computeChange(previous, current, isOwnCommit)
 		if change == nil {
 			continue
@@ -246,15 +251,19 @@ func compareChanges(a, b action.Body) int {
 func (t *bodyTable) iterateBodies(subjects []*subject) iter.Seq[action.Body] {
 	kinds := map[action.Kind]bool{}
 	for _, s := range subjects {
-		for body := range s.bodies.iterateBodies {
+		for body := range s.content.getBodies().iterateBodies {
 			kinds[body.getKind()] = true
 		}
 	}
 	return func(yield func(action.Body) bool) {
 		for _, kind := range slices.SortedFunc(maps.Keys(kinds), compareKinds) {
 			for _, s := range subjects {
-				for body := range s.bodies.iterateBodies {
-					if body.getKind() == kind && t.owners[body.getKey()] == s && !yield(t.getEntry(body.getKey()).buildBody()) {
+				if s.bodyKinds&getKindBit(kind) == 0 {
+					continue
+				}
+				for body := range s.content.getBodies().iterateBodies {
+					if body.getKind() == kind && t.owners[body.getKey()] == s &&
+						!yield(bodyEntry{s, body, t.sources[contributor{s, body.getKey()}]}.buildBody()) {
 						return
 					}
 				}

@@ -3,7 +3,6 @@ package mapping
 import (
 	"cmp"
 	"fmt"
-	"reflect"
 	"slices"
 	"strconv"
 
@@ -24,6 +23,8 @@ type subjectGroup struct {
 	kind     *commit.Kind
 	handlers []adapters.Handler
 	subjects map[string]*subject
+	// fallback is the template of subjects that have no similar ones.
+	fallback templateEntry
 }
 
 // subject is one object or one index key, with the last output of its functions.
@@ -31,21 +32,23 @@ type subjectGroup struct {
 // Unless isQueued is set, that output equals what the functions would return now, and the subject is a reader of
 // exactly the cells in reads.
 type subject struct {
-	group *subjectGroup
-	name  string
-	// encoded is the object. It is nil if the functions read nothing else, so that they never run on it again.
-	encoded []byte
-	bodies  storedBodies
-	reads   []*cell
+	group   *subjectGroup
+	name    string
+	content content
+	reads   []readEntry
+	// publications has the ID of each cell in which the subject publishes.
+	publications []uint32
 	// extras is nil if it would be empty, as for most pods.
-	extras   *subjectExtras
-	isQueued bool
+	extras *subjectExtras
+	id     uint32
+	// bodyKinds has the getKindBit of each body.
+	bodyKinds uint16
+	isQueued  bool
 }
 
 type subjectExtras struct {
-	publications []*cell
-	gaps         []adapters.Gap
-	memo         any
+	gaps []adapters.Gap
+	memo any
 }
 
 func (s *subject) getExtras() subjectExtras { return ptr.Deref(s.extras, subjectExtras{}) }
@@ -55,44 +58,11 @@ func compareSubjects(a, b *subject) int {
 }
 
 // definesSubject reports whether other, which may be nil, is s or an index key to which s publishes.
-func (s *subject) definesSubject(other *subject) bool {
+func (g *graph) definesSubject(s, other *subject) bool {
 	return other == s || other != nil && other.group.kind == nil &&
-		slices.ContainsFunc(s.getExtras().publications, func(c *cell) bool { return c.cellKey == cellKey{other.group.handlers[0].Index, other.name} })
-}
-
-type cellKey struct {
-	index *adapters.IndexID
-	key   string
-}
-
-// cell is one key of one index. It exists while it has a publisher or a reader.
-type cell struct {
-	cellKey
-	// publishers is sorted by compareSubjects.
-	publishers []publisher
-	// values caches the concatenated values of publishers, or is nil.
-	values []any
-	// readers maps each reader to whether it read the values, and not only their presence.
-	readers map[*subject]bool
-	// valueReaderCount is the number of true values in readers.
-	valueReaderCount int
-}
-
-type publisher struct {
-	subject *subject
-	values  []any
-}
-
-func (c *cell) listValues() []any {
-	if len(c.publishers) == 1 {
-		return c.publishers[0].values
-	}
-	if c.values == nil {
-		for _, entry := range c.publishers {
-			c.values = append(c.values, entry.values...)
-		}
-	}
-	return c.values
+		slices.ContainsFunc(s.publications, func(id uint32) bool {
+			return g.cellIDs.values[id].cellKey == cellKey{other.group.handlers[0].Index, other.name}
+		})
 }
 
 // graph evaluates subjects, and evaluates them again when what they read has changed.
@@ -102,6 +72,8 @@ type graph struct {
 	kindGroups  map[string]*subjectGroup
 	indexGroups map[*adapters.IndexID]*subjectGroup
 	cells       map[cellKey]*cell
+	subjectIDs  idTable[subject]
+	cellIDs     idTable[cell]
 	queue       []*subject
 	bodies      bodyTable
 	gaps        gapTable
@@ -122,40 +94,18 @@ func newDeadlineKey(unixSeconds int64) cellKey {
 }
 
 func (g *graph) loadSubject(group *subjectGroup, name string) *subject {
-	if group.subjects[name] == nil {
-		group.subjects[name] = &subject{group: group, name: name}
+	s := group.subjects[name]
+	if s == nil {
+		s = &subject{group: group, name: name}
+		s.id, group.subjects[name] = g.subjectIDs.addValue(s), s
 	}
-	return group.subjects[name]
-}
-
-func (g *graph) loadCell(key cellKey) *cell {
-	if g.cells[key] == nil {
-		g.cells[key] = &cell{cellKey: key}
-	}
-	return g.cells[key]
-}
-
-func (g *graph) deleteUnusedCell(c *cell) {
-	if len(c.publishers) == 0 && len(c.readers) == 0 {
-		delete(g.cells, c.cellKey)
-	}
+	return s
 }
 
 func (g *graph) enqueueSubject(s *subject) {
 	if !s.isQueued {
 		s.isQueued = true
 		g.queue = append(g.queue, s)
-	}
-}
-
-func (g *graph) enqueueReaders(c *cell, isPresenceChanged bool) {
-	if c == nil || !isPresenceChanged && c.valueReaderCount == 0 {
-		return
-	}
-	for reader, readsValues := range c.readers {
-		if readsValues || isPresenceChanged {
-			g.enqueueSubject(reader)
-		}
 	}
 }
 
@@ -174,9 +124,10 @@ func (g *graph) evaluateQueue() {
 		}
 		switch {
 		case s.group.kind != nil:
-			g.evaluateSubject(s, commit.DecodeObject(s.group.kind, s.encoded))
-		case s.group.handlers[0].Index == nil, len(g.cells[cellKey{s.group.handlers[0].Index, s.name}].getPublishers()) > 0:
-			g.evaluateSubject(s, nil)
+			_, encoded := s.content.unpack(true)
+			g.evaluateSubject(s, commit.DecodeObject(s.group.kind, encoded), encoded)
+		case s.group.handlers[0].Index == nil, len(g.cells[cellKey{s.group.handlers[0].Index, s.name}].getValues()) > 0:
+			g.evaluateSubject(s, nil, nil)
 		default:
 			g.removeSubject(s)
 		}
@@ -184,18 +135,15 @@ func (g *graph) evaluateQueue() {
 	g.queue = nil
 }
 
-func (c *cell) getPublishers() []publisher {
-	if c == nil {
-		return nil
-	}
-	return c.publishers
-}
-
-// evaluateSubject runs the functions of s. object is nil for an index key.
-func (g *graph) evaluateSubject(s *subject, object commit.Object) {
+// evaluateSubject runs the functions of s. object is nil for an index key. encoded is nil, or the encoding of object.
+func (g *graph) evaluateSubject(s *subject, object commit.Object, encoded []byte) {
 	previousReads := g.detachReads(s)
 	output, memo := g.callHandlers(s, object)
-	g.replaceOutput(s, output, memo)
+	if object != nil && encoded == nil && len(s.reads) > 0 {
+		encoded = encodeObject(object)
+	}
+	s.reads = slices.Clone(s.reads) // The clone has no spare capacity.
+	g.replaceOutput(s, output, memo, encoded)
 	for _, c := range previousReads {
 		g.deleteUnusedCell(c)
 	}
@@ -219,72 +167,39 @@ func (g *graph) removeSubject(s *subject) {
 	for _, c := range g.detachReads(s) {
 		g.deleteUnusedCell(c)
 	}
-	g.replaceOutput(s, adapters.Output{}, nil)
+	g.replaceOutput(s, adapters.Output{}, nil, nil)
 	delete(s.group.subjects, s.name)
+	g.subjectIDs.removeValue(s.id)
 }
 
-// detachReads removes s from the queue and from the readers of each cell, and returns those cells.
-func (g *graph) detachReads(s *subject) []*cell {
-	reads := s.reads
-	s.reads, s.isQueued = nil, false
-	for _, c := range reads {
-		if c.readers[s] {
-			c.valueReaderCount--
-		}
-		delete(c.readers, s)
-	}
-	return reads
-}
-
-func (g *graph) replaceOutput(s *subject, output adapters.Output, memo any) {
-	gaps := slices.Concat(output.Gaps, g.bodies.replaceContributions(s, output))
+func (g *graph) replaceOutput(s *subject, output adapters.Output, memo any, encoded []byte) {
+	gaps := slices.Concat(output.Gaps, g.bodies.replaceContributions(s, output, encoded))
 	g.gaps.replaceGaps(s.getExtras().gaps, gaps)
 
-	var published []*cell
+	var published []uint32
 	values := map[*cell][]any{}
 	for _, publication := range output.Publications {
 		c := g.loadCell(cellKey{publication.Index, publication.Key})
 		if values[c] == nil {
-			published = append(published, c)
+			published = append(published, c.id)
 		}
 		values[c] = append(values[c], publication.Value)
 	}
-	for _, c := range s.getExtras().publications {
-		if values[c] == nil {
+	for _, id := range s.publications {
+		if c := g.cellIDs.values[id]; values[c] == nil {
 			g.setValues(c, s, nil)
 			g.deleteUnusedCell(c)
 		}
 	}
-	for _, c := range published {
+	for _, id := range published {
+		c := g.cellIDs.values[id]
 		g.setValues(c, s, values[c])
 	}
-	s.extras = nil
-	if len(published)+len(gaps) > 0 || memo != nil {
-		s.extras = &subjectExtras{published, gaps, memo}
+	s.publications, s.extras = published, nil
+	if len(gaps) > 0 || memo != nil {
+		s.extras = &subjectExtras{gaps, memo}
 	}
 	g.addFilterBits(output.FilterBits)
-}
-
-// setValues replaces what s publishes in c, and queues the subjects that this affects.
-func (g *graph) setValues(c *cell, s *subject, values []any) {
-	position, found := slices.BinarySearchFunc(c.publishers, s, func(entry publisher, s *subject) int { return compareSubjects(entry.subject, s) })
-	wasEmpty := len(c.publishers) == 0
-	g.retention.recordWrite(c)
-	switch {
-	case values == nil:
-		c.publishers = slices.Delete(c.publishers, position, position+1)
-	case !found:
-		c.publishers = slices.Insert(c.publishers, position, publisher{s, values})
-	case reflect.DeepEqual(c.publishers[position].values, values):
-		return
-	default:
-		c.publishers[position].values = values
-	}
-	c.values = nil
-	g.enqueueReaders(c, wasEmpty || len(c.publishers) == 0)
-	if group := g.indexGroups[c.index]; group != nil {
-		g.enqueueSubject(g.loadSubject(group, c.key))
-	}
 }
 
 func (g *graph) addFilterBits(bits adapters.Filter) {
@@ -311,33 +226,23 @@ type reader struct {
 
 func (r reader) readCell(key cellKey, readsValues bool) *cell {
 	c := r.graph.loadCell(key)
-	hasReadValues, isReader := c.readers[r.subject]
-	if !isReader {
-		r.subject.reads = append(r.subject.reads, c)
-	}
-	if c.readers == nil {
-		c.readers = map[*subject]bool{}
-	}
-	if readsValues && !hasReadValues {
-		c.valueReaderCount++
-	}
-	c.readers[r.subject] = readsValues || hasReadValues
+	c.addReader(r.subject, readsValues)
 	return c
 }
 
 func (r reader) ListValues(index *adapters.IndexID, key string) []any {
-	return r.readCell(cellKey{index, key}, true).listValues()
+	return r.readCell(cellKey{index, key}, true).values
 }
 
 func (r reader) GetFirstValue(index *adapters.IndexID, key string) any {
-	if c := r.readCell(cellKey{index, key}, true); len(c.publishers) > 0 {
-		return c.publishers[0].values[0]
+	if c := r.readCell(cellKey{index, key}, true); len(c.values) > 0 {
+		return c.values[0]
 	}
 	return nil
 }
 
 func (r reader) HasValue(index *adapters.IndexID, key string) bool {
-	return len(r.readCell(cellKey{index, key}, false).publishers) > 0
+	return len(r.readCell(cellKey{index, key}, false).values) > 0
 }
 
 func (r reader) HasClockReached(unixSeconds int64) bool {

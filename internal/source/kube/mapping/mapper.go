@@ -88,18 +88,14 @@ func (m *Mapper) LoadObject(kind *commit.Kind, object commit.Object) {
 	if kind == commit.Pods {
 		m.advanceClock(object.GetCreationTimestamp().Unix())
 	}
-	object = adapters.TrimObject(object)
-	s := m.loadSubject(m.kindGroups[kind.String()], formatSubject(object))
-	m.evaluateSubject(s, object)
-	s.encoded = nil
-	if len(s.reads) > 0 {
-		s.encoded = encodeObject(object)
-	}
+	m.evaluateSubject(m.loadSubject(m.kindGroups[kind.String()], formatSubject(object)), adapters.TrimObject(object), nil)
 }
 
 // AreEquivalent reports whether the adapters give equal outputs for two objects of kind. It does not change the state.
 func (m *Mapper) AreEquivalent(kind *commit.Kind, first, second commit.Object) bool {
 	temporary := &subject{group: m.kindGroups[kind.String()], name: formatSubject(first)}
+	temporary.id = m.subjectIDs.addValue(temporary)
+	defer m.subjectIDs.removeValue(temporary.id)
 	firstOutput, _ := m.callHandlers(temporary, first)
 	secondOutput, _ := m.callHandlers(temporary, second)
 	for _, c := range m.detachReads(temporary) {
@@ -151,7 +147,7 @@ func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 	m.evaluateQueue()
 	m.updateRetention()
 	m.bodies.isAdopting = wasUnowned && adapters.GetOwner(m.peekValues, name) != ""
-	changes, principal := m.bodies.collectChanges(committed)
+	changes, principal := m.bodies.collectChanges(committed, m.definesSubject)
 	if m.gaps.updateCoverage() {
 		changes = slices.Insert(changes, 0, action.Body(&action.PutCoverage{Gaps: m.gaps.coverage}))
 	}
@@ -175,10 +171,7 @@ func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 }
 
 func (m *Mapper) peekValues(index *adapters.IndexID, key string) []any {
-	if c := m.cells[cellKey{index, key}]; c != nil {
-		return c.listValues()
-	}
-	return nil
+	return m.cells[cellKey{index, key}].getValues()
 }
 
 // GetHistory returns what a Mapper that continues the work of m must start with.

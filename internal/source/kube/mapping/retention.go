@@ -61,9 +61,9 @@ func (t *retentionTable) recordWrite(c *cell) {
 	if _, isWritten := t.written[hash]; isWritten {
 		return
 	}
-	t.written[hash] = len(c.publishers) > 0
-	if len(c.publishers) > 0 {
-		t.values[hash] = c.index.EncodeValue(c.publishers[0].values[0])
+	t.written[hash] = len(c.values) > 0
+	if len(c.values) > 0 {
+		t.values[hash] = c.index.EncodeValue(c.values[0])
 	}
 }
 
@@ -132,7 +132,7 @@ func (g *graph) dropRetainedValues() (hasQueuedReaders bool) {
 				continue
 			}
 			c, valueBytes := g.cells[table.readKeys[hash]], len(table.values[hash])
-			isNeeded := c != nil && len(c.publishers) == 0 && c.valueReaderCount > 0
+			isNeeded := c != nil && len(c.values) == 0 && c.valueReaderCount > 0
 			if isNeeded && valueBytes <= maxRetainedValueBytes && byteCount+retainedHeaderBytes+valueBytes <= maxRetainedBytes {
 				byteCount += retainedHeaderBytes + valueBytes
 				continue
