@@ -32,7 +32,7 @@ var IncidentRules = []Rule{
 type Incident struct {
 	// ID is the ID of the action that opened it, a colon and the rule. A time follows if no action opened it.
 	ID string `json:"id"`
-	// Cluster is empty for an incident about the cell.
+	// Cluster is empty for an incident about the cell, and for a group.
 	Cluster  string   `json:"cluster"`
 	Rule     Rule     `json:"rule"`
 	Actor    string   `json:"actor,omitempty"`
@@ -50,6 +50,12 @@ type Incident struct {
 	UncheckedAfterVersion *int64 `json:"unchecked_after_version,omitempty"`
 	// Deletions lists the newest of its alerts that an audit stream has attributed to a user's deletion.
 	Deletions []AuditedDeletion `json:"deletions,omitempty"`
+	// Group is the ID of the group that pages for this incident, if there is one.
+	Group string `json:"group,omitempty"`
+	// Clusters and MemberCount are set only in a group: the sorted names, without epochs, of the clusters in which it has
+	// had a member, and the number of its open members.
+	Clusters    []string `json:"clusters,omitempty"`
+	MemberCount int      `json:"member_count,omitempty"`
 	// Storm marks the incident that takes the breaches of a cluster, rule and actor past the first ten.
 	Storm        bool      `json:"storm,omitempty"`
 	AlertCount   int       `json:"alert_count"`
@@ -150,7 +156,8 @@ type NotificationData struct {
 	Waits []Wait `json:"waits,omitempty"`
 	// OpenIncidents has, by the name of a cluster, the IDs of all its open incidents. The cell has lost every other
 	// incident of those clusters that opened before OpenedBefore, and will send no resolution for it. The key "cell:NAME"
-	// stands for the incidents without a cluster whose notifications had the Cell NAME.
+	// stands for the incidents without a cluster whose notifications had the Cell NAME. A group is also listed under
+	// each cluster in which it has had a member.
 	OpenIncidents map[string][]string `json:"open_incidents,omitempty"`
 	OpenedBefore  time.Time           `json:"opened_before,omitzero"`
 	// URL is a page of the web console, if its address is configured.

@@ -1441,7 +1441,7 @@ components:
       required: [id, cluster, rule, severity, summary, alert_count, opened_at, updated_at]
       properties:
         id: {type: string}
-        cluster: {type: string, description: Empty for an incident about the cell.}
+        cluster: {type: string, description: Empty for a group and for an incident about the cell.}
         rule:
           type: string
           description: A Rule, cluster-unchecked, data-loss, existing-conditions, fleet-limit-exceeded, ledger-stopped, notifications-dropped, window-disputed or window-lost.
@@ -1458,6 +1458,9 @@ components:
         resolution: {type: string, enum: [cleared, closed, retired, moved]}
         muted: {type: boolean}
         deletions: {type: array, items: {$ref: "#/components/schemas/AuditedDeletion"}}
+        group: {type: string, description: "The ID of the group that pages for this incident, if there is one."}
+        clusters: {type: array, items: {type: string}, description: "In a group, the clusters in which it has had a member."}
+        member_count: {type: integer, description: "In a group, the number of its open members."}
         storm: {type: boolean}
         tenants: {$ref: "#/components/schemas/Strings"}
         active_count: {type: integer, description: The number of its conditions that still stand.}

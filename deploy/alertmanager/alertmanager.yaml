@@ -1,4 +1,4 @@
-# Add these routes to your Alertmanager configuration, and give the two receivers their integrations.
+# Add these routes to your Alertmanager configuration, and give dead-mans-switch and on-call their integrations.
 route:
   receiver: on-call
   routes:
@@ -18,7 +18,13 @@ route:
       group_interval: 30s
       # The longest interval that works with the default --data.retention.
       repeat_interval: 120h
+      routes:
+        # A group pages for its members. Routes of tenants or clusters get them, if they precede the parent or follow this route.
+        - matchers: ['plimsoll_group!=""']
+          receiver: group-members
+          continue: true
 
 receivers:
   - name: dead-mans-switch
+  - name: group-members
   - name: on-call

@@ -66,6 +66,8 @@ func (n *stubNode) Status() api.Status {
 	return api.Status{Quorum: !n.hasNoQuorum.Load(), Ready: !n.hasNoQuorum.Load(), Clusters: []api.ClusterStatus{{Cluster: "eu-1", State: api.StateCurrent}}}
 }
 
+func (n *stubNode) GetPartialStatus([]string) api.Status { return n.Status() }
+
 func (n *stubNode) HasControlQuorum() bool { return n.ControlProofAge() <= time.Second }
 
 func (n *stubNode) ControlProofAge() time.Duration {

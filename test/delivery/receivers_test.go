@@ -112,10 +112,15 @@ func handleAlertmanagerPage(r *receiver, _ http.Header, body []byte) error {
 // startAlertmanager runs the shipped routes. Its resolve_timeout is shorter than the test's outage, so an alert
 // that relied on being posted again would be resolved.
 func startAlertmanager(t *testing.T) (url string, pager *receiver) {
+	return startAlertmanagerWith(t, func(settings string) string { return settings })
+}
+
+// startAlertmanagerWith passes the configuration, which ends with its receivers, through changeSettings.
+func startAlertmanagerWith(t *testing.T, changeSettings func(string) string) (url string, pager *receiver) {
 	pager = startReceiver(t, handleAlertmanagerPage)
 	shipped, err := os.ReadFile("../../deploy/alertmanager/alertmanager.yaml")
 	require.NoError(t, err)
-	configPath := harness.WriteFile(t, "alertmanager.yaml", string(shipped)+"    webhook_configs: [{url: '"+pager.url+"'}]\nglobal: {resolve_timeout: 1s}\n")
+	configPath := harness.WriteFile(t, "alertmanager.yaml", changeSettings(string(shipped)+"    webhook_configs: [{url: '"+pager.url+"'}]\n")+"global: {resolve_timeout: 1s}\n")
 	address := reserveAddress(t)
 	process, err := localcell.StartProcess(exec.CommandContext(t.Context(), *alertmanagerBinary, "--config.file", configPath,
 		"--storage.path", t.TempDir(), "--web.listen-address", address, "--cluster.listen-address="))

@@ -21,6 +21,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica/replicatest"
+	"github.com/to-harbor/plimsoll/internal/source/simulator"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -88,12 +89,16 @@ func drawOptions(random *rand.Rand) node.Options {
 }
 
 func startCell(t *testing.T, world *simulated.World, size int, options node.Options) *cell {
+	return startCellWith(t, world, size, options, func(*simulator.Config) {})
+}
+
+func startCellWith(t *testing.T, world *simulated.World, size int, options node.Options, editConfig func(*simulator.Config)) *cell {
 	options.DataDirectory, options.InMemoryStores, options.CoreCount = "/data", true, 2
 	options.Logger = replicatest.NewLogger(t, world)
 	c := &cell{t: t, world: world, random: world.NewRandom(), options: options, processes: map[string]*process{}}
 	c.transferDelay = simulated.Pick(c.random, []time.Duration{0, 200 * time.Millisecond})
 	c.Cell = replicatest.NewCell(world, size, options.Logger, c.startProcess)
-	c.source = newSource(c)
+	c.source = newSourceWith(c, editConfig)
 	c.operator = newOperator(c)
 	c.receivers = newReceivers(c)
 	c.checker = &checker{t: t, world: world, source: c.source, random: world.NewRandom()}

@@ -110,6 +110,9 @@ func (r *receivers) Send(request notify.Request, done func(notify.Reply)) {
 
 func (r *receivers) acceptRequest(request *notify.Request) {
 	t := r.cell.t
+	if request.Body == nil {
+		return // The cell lists the alerts of a predecessor, and it has none.
+	}
 	if request.Endpoint.Alertmanager != nil {
 		var alerts []struct {
 			Labels           map[string]string
@@ -135,6 +138,10 @@ func (r *receivers) acceptRequest(request *notify.Request) {
 	case received.Data.Incident != nil:
 		id := received.Data.Incident.ID
 		expectedPrevious := map[api.NotificationType]api.NotificationType{api.NotificationIncidentResolved: api.NotificationIncidentOpened}[received.Type]
+		require.Empty(t, received.Data.Incident.Group, "a webhook gets no member of a group")
+		if len(received.Data.Incident.Clusters) > 0 && r.pages[id].Type == api.NotificationIncidentOpened {
+			expectedPrevious = api.NotificationIncidentOpened // A group is sent again for further tenants.
+		}
 		require.Equal(t, expectedPrevious, r.pages[id].Type, "%s of %s is out of order", received.Type, id)
 		r.pages[id] = received
 	}
@@ -145,16 +152,22 @@ func (r *receivers) findDifference(p *process) string {
 	incidents := slices.DeleteFunc(p.incidents.List(api.IncidentFilter{}, true), func(listed api.Incident) bool {
 		return r.earlierIDs[listed.ID]
 	})
+	memberCount := 0
 	for _, expected := range incidents {
 		page, end := r.pages[expected.ID], r.postedEnds[expected.ID]
-		if page.Type == "" || page.Data.Incident.Resolution != expected.Resolution {
+		if group := r.pages[expected.Group]; expected.Group != "" {
+			if memberCount++; expected.Resolution == "" && group.Type != api.NotificationIncidentOpened || group.Type == "" {
+				return "the webhook's state of the group of " + expected.ID
+			}
+		} else if page.Type == "" || page.Data.Incident.Resolution != expected.Resolution ||
+			len(expected.Clusters) > 0 && !slices.Equal(page.Data.Incident.Tenants, expected.Tenants) {
 			return "the webhook's state of " + expected.ID
 		}
 		if end.IsZero() || end.Equal(expected.ResolvedAt) != (expected.Resolution != "") {
 			return "Alertmanager's state of " + expected.ID
 		}
 	}
-	if len(r.pages) != len(incidents) || len(r.postedEnds) != len(incidents) {
+	if len(r.pages) != len(incidents)-memberCount || len(r.postedEnds) != len(incidents) {
 		return "an incident that the cell does not have"
 	}
 	// The archive gets the alerts from its creation on.
@@ -230,6 +243,11 @@ func (r *receivers) checkIncidents(p *process, incidents []api.Incident) {
 	newestEpochs := status.IndexNewestEpochs()
 	for _, open := range incidents {
 		rule := rules.Find(open.Rule)
+		isOpenMember := func(member api.Incident) bool { return member.Group == open.ID && member.Resolution == "" }
+		if len(open.Clusters) > 0 {
+			require.Equal(t, open.Resolution == "", slices.ContainsFunc(incidents, isOpenMember), "the group %s must end with its last member", open.ID)
+			continue
+		}
 		if rule == nil || open.Resolution != "" || isOperated(open.Cluster) || p.node.GetCellTime().Sub(open.UpdatedAt) < resolveAfter+time.Second {
 			continue
 		}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -274,17 +275,18 @@ func (r *changeRun) checkAlerts() {
 	}
 }
 
-// checkPages requires that the webhook ends up with a page for each open incident of the fleet, and no other.
+// checkPages requires that the webhook ends up with a page for each open incident of the fleet, or for its group, and no other.
 func (r *changeRun) checkPages() {
 	r.world.RunFor(reconciliationTimeout)
 	for deadline := r.world.GetElapsed() + time.Minute; ; r.world.RunFor(time.Second) {
 		var openIDs []string
 		for _, cell := range r.cellNames {
 			for _, open := range r.pickMember(cell).incidents.List(api.IncidentFilter{}, false) {
-				openIDs = append(openIDs, open.ID)
+				openIDs = append(openIDs, cmp.Or(open.Group, open.ID))
 			}
 		}
 		slices.Sort(openIDs)
+		openIDs = slices.Compact(openIDs)
 		pagedIDs := slices.Sorted(maps.Keys(r.pager.openPages))
 		if slices.Equal(openIDs, pagedIDs) || r.world.GetElapsed() > deadline {
 			require.Equal(r.t, openIDs, pagedIDs, "open incidents, and open pages")
@@ -294,14 +296,18 @@ func (r *changeRun) checkPages() {
 }
 
 func runRandomChanges(t *testing.T, seed uint64) uint64 {
+	// A later snapshot could overtake the resent actions, which would leave them unchecked.
+	return runRandomChangesWith(t, seed, func(config *simulator.Config) { config.SnapshotRate, config.LossRate = 0, 0 })
+}
+
+func runRandomChangesWith(t *testing.T, seed uint64, editConfig func(*simulator.Config)) uint64 {
 	world := simulated.NewWorld(seed)
 	r := &changeRun{moveRun: &moveRun{testFleet: newFleet(t, world)}}
 	defer func() { r.isEnded = true }()
 	// Every fourth seed has no fault of a node.
 	r.hasNodeFaults, r.lossRate = seed%4 != 0, simulated.Pick(r.random, []float64{0, 0.02, 0.05})
 	r.startCells()
-	// A later snapshot could overtake the resent actions, which would leave them unchecked.
-	r.startSources(newSourceWith(&cell{t: t, world: world, random: world.NewRandom()}, func(config *simulator.Config) { config.SnapshotRate, config.LossRate = 0, 0 }))
+	r.startSources(newSourceWith(&cell{t: t, world: world, random: world.NewRandom()}, editConfig))
 	r.startRandomMoves()
 	r.runOperations()
 	world.RunFor(faultPeriod + simulated.MaxFaultDuration)

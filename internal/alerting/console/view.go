@@ -247,7 +247,7 @@ func compareUrgency(a, b api.Incident) int {
 		switch {
 		case listed.Resolution != "":
 			return 3
-		case listed.ActiveCount == 0:
+		case listed.ActiveCount == 0 && listed.MemberCount == 0:
 			return 2
 		case listed.Acknowledged != nil || listed.Muted:
 			return 1

@@ -33,6 +33,8 @@ func FormatIncidentState(listed *api.Incident) string {
 	state := cmp.Or(string(listed.Resolution), "open")
 	switch {
 	case listed.Resolution != "":
+	case listed.MemberCount > 0:
+		state += ", group of " + strconv.Itoa(listed.MemberCount)
 	case listed.ActiveCount > 0:
 		state += ", active"
 	case listed.UncheckedAfterVersion == nil:
@@ -40,6 +42,9 @@ func FormatIncidentState(listed *api.Incident) string {
 	}
 	if listed.Muted {
 		state += ", muted"
+	}
+	if listed.Group != "" {
+		state += ", grouped"
 	}
 	if listed.Acknowledged != nil && listed.Resolution == "" {
 		state += ", acknowledged"
@@ -64,6 +69,9 @@ func DescribeIncidentState(described *api.Incident) []string {
 	if described.Muted {
 		lines = append(lines, "A maintenance window or a silence has held back its page.")
 	}
+	if described.Group != "" {
+		lines = append(lines, "The group "+described.Group+" pages for it.")
+	}
 	if described.Acknowledged != nil {
 		lines = append(lines, "Acknowledged "+DescribeNote(described.Acknowledged))
 	}
@@ -81,6 +89,8 @@ func describeConditions(open *api.Incident) string {
 	}
 	isAboutChecking := open.Rule == api.IncidentClusterUnchecked || open.Rule == api.IncidentLedgerStopped
 	switch version := open.UncheckedAfterVersion; {
+	case open.MemberCount > 0:
+		return "It resolves with the last of its members."
 	case version != nil && isAboutChecking && open.ActiveCount > 0:
 		return fmt.Sprintf("Still standing: the cluster is unchecked after version %d.", *version)
 	case version != nil:

@@ -46,6 +46,9 @@ type Cursor struct {
 	RestoredAt time.Time `json:"restored_at,omitzero"`
 	// ClusterRestores has the clusters that have arrived or left since a DataLoss of their cell. It is replaced, never modified.
 	ClusterRestores map[string]ClusterRestore `json:"cluster_restores,omitempty"`
+
+	// isWebhook follows from State.Settings.
+	isWebhook bool
 }
 
 // Claim keeps other nodes from sending positions, so that a change of leader repeats no request.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -43,6 +44,9 @@ var causeHeadlines = map[ledger.Cause]string{
 
 // describe returns the incident as it stands.
 func (r *Record) describe() api.Incident {
+	if r.Membership != nil {
+		return r.describeGroup(&config.Filter{})
+	}
 	described := r.Incident
 	if len(r.members.slots) == 0 {
 		return described
@@ -98,10 +102,15 @@ func (r *Record) listDescriptionLines(active []Member, activeCount int) []string
 	if activeCount > maxDescribedSubjects {
 		lines = append(lines, fmt.Sprintf("Further subjects: at least %d. Run plimsoll findings.", activeCount-maxDescribedSubjects))
 	}
-	if len(r.Tenants) > 0 {
-		lines = append(lines, "Affected tenants: "+display.Escape(display.JoinFirst(r.Tenants, maxDescribedTenants))+".")
+	return append(lines, listClosingLines(r.Tenants, active[0].Rule)...)
+}
+
+// listClosingLines says who is affected, and what to do about a violation of name.
+func listClosingLines(tenants []string, name api.Rule) (lines []string) {
+	if len(tenants) > 0 {
+		lines = append(lines, "Affected tenants: "+display.Escape(display.JoinFirst(tenants, maxDescribedTenants))+".")
 	}
-	if rule := rules.Find(active[0].Rule); rule != nil && rule.Runbook.Fix != "" {
+	if rule := rules.Find(name); rule != nil && rule.Runbook.Fix != "" {
 		lines = append(lines, display.FixPrefix+display.FormatRunbookText(rule.Runbook.Fix))
 	}
 	return lines

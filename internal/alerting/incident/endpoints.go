@@ -99,6 +99,9 @@ func (s *State) updateCursors(settings *config.Config) {
 			s.setLabels(cursor, endpoint.Alertmanager.Labels)
 			s.Removals = slices.DeleteFunc(s.Removals, func(removal Removal) bool { return removal.isUndoneBy(&endpoint, cursor.Destination) })
 		}
+		if string(encodeJSON(cursor.Filter)) != string(encodeJSON(endpoint.Filter)) && !cursor.CountsAlerts {
+			s.requestGroupUpdates(cursor)
+		}
 		s.setFilter(cursor, endpoint.Filter)
 	}
 	for index := range previous {
@@ -154,7 +157,7 @@ func (s *State) newCursor(endpoint *config.Endpoint, destination string) *Cursor
 	s.LastCursorID++
 	created := &Cursor{
 		ID: s.LastCursorID, CreatedEvent: s.LastEvent, Destination: destination, CountsAlerts: getMode(endpoint) == config.WebhookAlerts,
-		Filter: endpoint.Filter, RestoredAt: s.ReplacedAt,
+		Filter: endpoint.Filter, RestoredAt: s.ReplacedAt, isWebhook: endpoint.Webhook != nil,
 	}
 	if endpoint.Alertmanager != nil {
 		created.Labels = endpoint.Alertmanager.Labels
@@ -278,7 +281,7 @@ func (t *Tracker) ListRemovalEvents(removal *Removal) (events []Event, isComplet
 		if isContinued && !removal.EndsIncidents {
 			continue // It is still open in another cell.
 		}
-		event := record.newEvent(record.ResolvedEvent, destination, removal.Endpoint.Alertmanager.Labels)
+		event := record.newEvent(record.ResolvedEvent, &Cursor{Destination: destination, Labels: removal.Endpoint.Alertmanager.Labels})
 		if record.Resolution == "" && !removal.EndsIncidents {
 			isComplete = false
 			continue

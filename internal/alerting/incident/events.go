@@ -33,7 +33,8 @@ type Delivery struct {
 	Generation uint64 `json:"generation,omitempty"`
 	// IsHandedOver is set if another cell now sends the incident.
 	IsHandedOver bool `json:"is_handed_over,omitempty"`
-	// IsFiltered is set if the receiver's filter left out the opening. It then gets no event of the incident.
+	// IsFiltered is set if the receiver's filter left out the opening, or a webhook gets the group instead. It then
+	// gets no event of the incident.
 	IsFiltered bool `json:"is_filtered,omitempty"`
 }
 
@@ -52,14 +53,20 @@ func (r *Record) setDelivery(destination string, delivery Delivery) {
 	r.Deliveries = deliveries
 }
 
-func (r *Record) newEvent(position uint64, destination string, labels map[string]string) Event {
-	delivery := r.getDelivery(destination, labels)
+func (r *Record) newEvent(position uint64, cursor *Cursor) Event {
+	delivery := r.getDelivery(cursor.Destination, cursor.Labels)
 	event := Event{Position: position, Incident: r.describe(), Key: r.ID, Labels: delivery.Labels, TenantLabel: r.TenantLabel}
 	if delivery.Generation > 0 {
 		event.Key += fmt.Sprintf(":%d", delivery.Generation)
 	}
 	if !r.AnnouncedAt.IsZero() {
 		event.Key += fmt.Sprintf(":restored-%d", r.AnnouncedAt.Unix())
+	}
+	// The resolution of a group names every tenant, since an earlier filter may have selected other clusters.
+	if position == r.OpenedEvent && r.Membership != nil {
+		if event.Incident = r.describeGroup(&cursor.Filter); r.Membership.UpdateCount > 0 {
+			event.Key += fmt.Sprintf(":update-%d", r.Membership.UpdateCount)
+		}
 	}
 	if position == r.OpenedEvent && r.Resolution != "" {
 		event.IsOutdated = true
@@ -72,13 +79,16 @@ func (r *Record) newEvent(position uint64, destination string, labels map[string
 
 // passesFilter reports whether the record passes under its own rule, or under that of a member of subjects.
 func (r *Record) passesFilter(filter *config.Filter, subjects *Record) bool {
+	if r.Membership != nil {
+		return r.hasSelectedMember(filter)
+	}
 	matchesRule := func(rule api.Rule) bool { return filter.Matches(r.Cluster, rule, r.Severity) }
 	return matchesRule(r.Rule) || subjects.hasMemberRule(matchesRule)
 }
 
 // applyFilter decides whether the endpoint of cursor is to get an open incident that it lacks.
 func (r *Record) applyFilter(cursor *Cursor) {
-	isMatch := r.passesFilter(&cursor.Filter, r)
+	isMatch := r.passesFilter(&cursor.Filter, r) && !r.isPagedByGroup(cursor)
 	if known := r.getDelivery(cursor.Destination, cursor.Labels); !known.HasOpening && known.IsFiltered == isMatch {
 		known.IsFiltered = !isMatch
 		r.setDelivery(cursor.Destination, known)
@@ -93,14 +103,21 @@ func (s *State) isDeliveredHere(record *Record, destination string) bool {
 // allocateEvent returns the position of the next event of record. It is accepted at once where another cell has sent
 // it, or will, and where a filter leaves it out.
 func (s *State) allocateEvent(record *Record) uint64 {
+	for _, cursor := range s.Cursors {
+		if !cursor.CountsAlerts && record.Resolution == "" {
+			record.applyFilter(cursor)
+		}
+	}
+	return s.appendEvent(record)
+}
+
+// appendEvent is allocateEvent with the filters' earlier decisions.
+func (s *State) appendEvent(record *Record) uint64 {
 	s.LastEvent++
 	s.recordsByEvent[s.LastEvent] = record
 	for _, cursor := range s.Cursors {
 		if cursor.CountsAlerts {
 			continue
-		}
-		if record.Resolution == "" {
-			record.applyFilter(cursor)
 		}
 		if known := record.Deliveries[cursor.Destination]; known.IsFiltered || known.IsHandedOver || known.HasOpening && record.Resolution == "" {
 			cursor.AcceptPosition(s.LastEvent)
@@ -128,7 +145,7 @@ func (t *Tracker) ListEvents(endpoint *config.Endpoint, positions []uint64) (eve
 	cursor := t.state.findCursor(endpoint)
 	for _, position := range positions {
 		if record := t.state.recordsByEvent[position]; record != nil && cursor != nil && !cursor.IsAccepted(position) {
-			events = append(events, record.newEvent(position, cursor.Destination, cursor.Labels))
+			events = append(events, record.newEvent(position, cursor))
 		}
 	}
 	return events
@@ -147,7 +164,7 @@ func (t *Tracker) ListNewestEvents(endpoint *config.Endpoint, since time.Time) (
 		record := t.state.recordsByEvent[position]
 		isNewest := record.Resolution == "" || position == record.ResolvedEvent && position > cursor.CreatedEvent && record.ResolvedAt.After(since)
 		if isNewest && cursor.IsAccepted(position) && t.state.isDeliveredHere(record, cursor.Destination) && !t.isWithheld(cursor, position) {
-			events = append(events, record.newEvent(position, cursor.Destination, cursor.Labels))
+			events = append(events, record.newEvent(position, cursor))
 		}
 	}
 	return events

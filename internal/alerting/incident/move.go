@@ -155,7 +155,7 @@ func (s *State) isHandedOver(record *Record, destination string) bool {
 		return record.Deliveries[destination].IsHandedOver
 	}
 	handover := s.findCluster(record.Cluster).Handover
-	return handover != nil && isMovable(record) && s.pairDestinations(handover)[destination] != ""
+	return handover != nil && isMovable(record) && record.Group == "" && s.pairDestinations(handover)[destination] != ""
 }
 
 func (s *State) exportCluster(tracked *Cluster) *Cluster {
@@ -175,6 +175,7 @@ func (s *State) exportCluster(tracked *Cluster) *Cluster {
 			}
 		}
 		open.Deliveries = deliveries
+		open.WasGrouped, open.Group = open.Group != "", ""
 		open.OpenedEvent = 0
 		open.PrecedingEvent = 0
 		open.Generation = tracked.Handover.Generation
@@ -307,6 +308,9 @@ func (s *State) installCluster(name string, staged Arrival) {
 // events of earlier, under their own key. An Alertmanager that lacks the resolution keeps its alert firing instead.
 func (s *State) supersedeRecord(earlier, returned *Record) {
 	returned.PrecedingEvent = earlier.ResolvedEvent
+	if returned.formerGroup = earlier.Group; earlier.Group != "" {
+		return // Its alert has other labels than that of returned.
+	}
 	for _, endpoint := range s.Settings.ListEndpoints() {
 		if endpoint.Alertmanager == nil {
 			continue

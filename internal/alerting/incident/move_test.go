@@ -38,10 +38,14 @@ func prepareMove(t *testing.T, source, target *cell, generation uint64) (handove
 
 func moveCluster(t *testing.T, source, target *cell, generation uint64) incident.Handover {
 	handover := prepareMove(t, source, target, generation)
-	target.applyLifecycle(cluster.Unfence, generation)
-	source.applyLifecycle(cluster.Drop, generation)
+	target.finishMove(source, generation)
 	require.Empty(t, source.listOpen())
 	return handover
+}
+
+func (c *cell) finishMove(source *cell, generation uint64) {
+	c.applyLifecycle(cluster.Unfence, generation)
+	source.applyLifecycle(cluster.Drop, generation)
 }
 
 func TestMoveSendsEachDestinationOneOpeningAndOneResolution(t *testing.T) {

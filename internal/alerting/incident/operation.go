@@ -162,6 +162,8 @@ func (s *State) changeIncident(requested *operation) error {
 		return fmt.Errorf("%w: the cluster of incident %s is moving", ErrConflict, id)
 	case requested.Acknowledge != "":
 		record.Acknowledged = &requested.Note
+	case record.Membership != nil:
+		return s.closeGroup(record, &requested.Note)
 	default:
 		record.Closed = &requested.Note
 		tracked := s.findCluster(record.Cluster)

@@ -52,8 +52,16 @@ type Record struct {
 	// AnnouncedAt is also set in a record that opens later. It makes the keys of its events unique.
 	RestoredAt  time.Time `json:"restored_at,omitzero"`
 	AnnouncedAt time.Time `json:"announced_at,omitzero"`
+	// PagedAt is when it paged by itself, if it could have joined a group instead.
+	PagedAt time.Time `json:"paged_at,omitzero"`
+	// Membership is set in a group.
+	Membership *Membership `json:"membership,omitempty"`
+	// WasGrouped is set only in Handover.State, for a member of a group of the former cell.
+	WasGrouped bool `json:"was_grouped,omitempty"`
 
-	members memberList
+	// formerGroup is set while an incident that returns with its cluster is installed.
+	formerGroup string
+	members     memberList
 	// tenantSet is nil, or has Tenants.
 	tenantSet map[string]struct{}
 	size      recordSize
@@ -157,6 +165,12 @@ func (r *Record) hasMember(matches func(Member) bool) bool {
 	return slices.ContainsFunc(r.Members, matches)
 }
 
+// getClusterName returns r.Cluster without its epoch.
+func (r *Record) getClusterName() string {
+	name, _ := action.SplitEpoch(r.Cluster)
+	return name
+}
+
 func (r *Record) listEvents() []uint64 {
 	return slices.DeleteFunc([]uint64{r.OpenedEvent, r.ResolvedEvent}, func(position uint64) bool { return position == 0 })
 }
@@ -246,6 +260,7 @@ func (r *Record) matchesSubject(filter *api.IncidentFilter, subject *api.Inciden
 func (r *Record) clone() *Record {
 	cloned := *r
 	cloned.members, cloned.tenantSet = r.members.clone(), nil
+	cloned.Membership = r.Membership.clone()
 	if r.Timer != nil {
 		cloned.Timer = new(*r.Timer)
 		cloned.Timer.Periods = slices.Clone(r.Timer.Periods)

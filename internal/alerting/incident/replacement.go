@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -102,18 +103,19 @@ func (t *Tracker) GetAttachmentTime(name string) time.Time {
 }
 
 // ListPagedIDs returns the IDs of the open incidents of the cluster name, which has no epoch, except those whose resolution
-// endpoint would not get. The result is not nil.
+// endpoint would not get. They include each group that has had a member there. The result is not nil.
 func (t *Tracker) ListPagedIDs(endpoint *config.Endpoint, name string) []string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	ids, tracked, cursor := []string{}, t.state.Clusters[name], t.state.findCursor(endpoint)
-	if tracked == nil || cursor == nil {
-		return ids
-	}
-	for _, open := range tracked.Open {
-		if !open.Muted && !open.Deliveries[cursor.Destination].IsFiltered {
-			ids = append(ids, open.ID)
+	ids, cursor := []string{}, t.state.findCursor(endpoint)
+	addPaged := func(tracked *Cluster, isSelected func(*Record) bool) {
+		for _, open := range cmp.Or(tracked, &Cluster{}).Open {
+			if cursor != nil && isSelected(open) && !open.Muted && !open.Deliveries[cursor.Destination].IsFiltered {
+				ids = append(ids, open.ID)
+			}
 		}
 	}
+	addPaged(t.state.Clusters[name], func(*Record) bool { return true })
+	addPaged(t.state.Clusters[""], func(open *Record) bool { return open.Membership.hasCluster(name) })
 	return ids
 }

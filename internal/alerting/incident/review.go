@@ -95,7 +95,7 @@ func (s *State) isReviewDue(tracked *Cluster, checkedAt time.Time) bool {
 		return delayed.Timer.hasRunOut(checkedAt) || delayed.Timer.mayHaveRunOut() || delayed.Timer.isObsolete(checkedAt)
 	}
 	isIncidentDue := func(open *Record) bool {
-		return s.isCleared(tracked, open, checkedAt) || isAnnouncementDue(open, checkedAt)
+		return s.isCleared(tracked, open, checkedAt) || isAnnouncementDue(open, checkedAt) || open.isUpdateDue(checkedAt)
 	}
 	return tracked.ClosedUnchecked != "" ||
 		slices.ContainsFunc(tracked.Delayed, isTimerDue) || slices.ContainsFunc(tracked.Open, isIncidentDue) || tracked.areEnabledRulesDue(checkedAt)
@@ -128,8 +128,11 @@ func (s *State) isCleared(tracked *Cluster, open *Record, checkedAt time.Time) b
 	return checkedAt.Sub(open.UpdatedAt) >= s.Settings.Incidents.GetResolveAfter() && !s.mayStand(tracked, open)
 }
 
-// mayStand reports whether a member of open whose rule is not off is active, or may be hidden.
+// mayStand reports whether open is a group, or a member of open whose rule is not off is active, or may be hidden.
 func (s *State) mayStand(tracked *Cluster, open *Record) bool {
+	if open.Membership != nil {
+		return true
+	}
 	isChecked := func(rule api.Rule) bool { return s.Settings.GetMode(open.Cluster, rule) != config.ModeOff }
 	for index := range open.members.slots {
 		if open.members.slots[index].isActive && isChecked(open.members.getRule(index)) {
@@ -199,6 +202,8 @@ func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
 			s.resolveIncident(tracked, open, api.ResolutionCleared)
 		} else if isAnnouncementDue(open, checkedAt) {
 			s.announceIncident(open)
+		} else if open.isUpdateDue(checkedAt) {
+			s.updateGroup(open)
 		}
 	}
 	for _, ended := range tracked.removeDelayed(func(delayed *Record) bool {

@@ -147,6 +147,9 @@ func (s *State) findDeadline(tracked *Cluster) time.Time {
 		if !open.RestoredAt.IsZero() && open.members.isActive() {
 			addDeadline(open.RestoredAt.Add(restoreGracePeriod))
 		}
+		if open.Membership != nil && open.Membership.NeedsUpdate {
+			addDeadline(time.Time{})
+		}
 		if !s.mayStand(tracked, open) {
 			addDeadline(open.UpdatedAt.Add(s.Settings.Incidents.GetResolveAfter()))
 		}

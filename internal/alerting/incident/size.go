@@ -10,7 +10,9 @@ const (
 	recordBytes  = 1792
 	memberBytes  = 384
 	subjectBytes = 320
-	stringBytes  = 24
+	// groupClusterBytes includes a typical summary and list of tenants.
+	groupClusterBytes = 512
+	stringBytes       = 24
 )
 
 // recordSize caches the size of a record without its members, for as long as its lists keep their lengths.
@@ -41,6 +43,9 @@ func (r *Record) measureBytes() int64 {
 			byteCount += measureSubject(&r.Subjects[index])
 		}
 		r.size = recordSize{lengths, int64(byteCount)}
+	}
+	if r.Membership != nil {
+		return r.size.byteCount + int64(groupClusterBytes*len(r.Membership.Clusters))
 	}
 	return r.size.byteCount + int64(memberBytes*len(r.members.slots)+cap(r.members.text))
 }

@@ -110,6 +110,11 @@ func (t *Tracker) Restore(snapshot []byte) error {
 		restored.openCount += len(tracked.Open)
 		restored.schedule.recordTime(tracked.findHighestStartTime())
 	}
+	for _, endpoint := range restored.Settings.ListEndpoints() {
+		if cursor := restored.Cursors[endpoint.Key]; cursor != nil {
+			cursor.isWebhook = endpoint.Webhook != nil
+		}
+	}
 	restored.resolvedBytes = measureRecords(restored.Resolved)
 	t.updateState(func(s *State) { *s = *restored })
 	return nil

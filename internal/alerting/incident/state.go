@@ -60,10 +60,12 @@ type State struct {
 
 	recordsByID    map[string]*Record
 	recordsByEvent map[uint64]*Record
-	openCount      int
-	resolvedBytes  int64
-	names          nameTable
-	schedule       *schedule
+	// pagesByGroupKey has the open records with a PagedAt. No decision may depend on their order.
+	pagesByGroupKey map[groupKey][]*Record
+	openCount       int
+	resolvedBytes   int64
+	names           nameTable
+	schedule        *schedule
 }
 
 // NewState returns the state of a new cell.
@@ -71,7 +73,8 @@ func NewState() *State {
 	return &State{
 		FormatVersion: formatVersion, Settings: &config.Config{},
 		Clusters: map[string]*Cluster{}, Arrivals: map[string]Arrival{}, Cursors: map[string]*Cursor{},
-		recordsByID: map[string]*Record{}, recordsByEvent: map[uint64]*Record{}, names: nameTable{}, schedule: newSchedule(),
+		recordsByID: map[string]*Record{}, recordsByEvent: map[uint64]*Record{},
+		pagesByGroupKey: map[groupKey][]*Record{}, names: nameTable{}, schedule: newSchedule(),
 	}
 }
 
@@ -113,6 +116,9 @@ func (s *State) iterateOpen() iter.Seq[*Record] {
 
 func (s *State) indexRecord(record *Record) {
 	s.recordsByID[record.ID] = record
+	if record.Resolution == "" {
+		s.indexPage(record)
+	}
 	for _, position := range record.listEvents() {
 		s.recordsByEvent[position] = record
 	}

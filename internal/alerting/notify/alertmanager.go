@@ -37,6 +37,9 @@ const (
 	incidentAlertName = "PlimsollIncident"
 	// cellLabel tells apart the alerts of cells whose configured labels are equal.
 	cellLabel = "plimsoll_cell"
+	// groupLabel has the ID of the group that pages for an incident. Only the alert of a group has memberCountAnnotation.
+	groupLabel            = "plimsoll_group"
+	memberCountAnnotation = "member_count"
 )
 
 // alertmanager posts to one Alertmanager instance, which keeps alerts in memory only and identifies them by labels.
@@ -170,6 +173,12 @@ func (a *alertmanager) convertEvents(events []incident.Event) (alerts []postable
 		}
 		if _, isConfigured := alert.Labels["tenant"]; !isConfigured && events[index].TenantLabel != "" {
 			alert.Labels["tenant"] = events[index].TenantLabel
+		}
+		if converted.Group != "" {
+			alert.Labels[groupLabel] = converted.Group
+		}
+		if len(converted.Clusters) > 0 {
+			alert.Annotations[memberCountAnnotation] = strconv.Itoa(converted.MemberCount)
 		}
 		if converted.Cluster == "" {
 			alert.Annotations[cellLabel] = a.Cell.Status().Cell

@@ -36,33 +36,52 @@ func (a *alertmanager) resolveOrphans(done func()) {
 			return
 		}
 		restores, cell := listDue(), a.Cell.Status().Cell
-		posted := a.indexPostedLabels()
+		posted, hasFiringMember := a.indexPostedLabels(), map[string]bool{}
+		isRefreshed := func(alert postableAlert) bool {
+			return cmp.Or(reply.getDate(), now).Sub(alert.UpdatedAt) < watchdogLifetime
+		}
+		// The ID alone does not identify an alert. A known incident can have other labels here, or be muted or filtered.
+		isOwn := func(alert postableAlert) bool {
+			_, isKnown := a.Tracker.Find(alert.Labels["incident"])
+			return isKnown && (isRefreshed(alert) || alert.UpdatedAt.IsZero() || posted.has(alert))
+		}
+		var groups []postableAlert
 		for _, alert := range listed {
+			if alert.Annotations[memberCountAnnotation] != "" {
+				groups = append(groups, alert)
+				continue
+			}
 			name, _ := action.SplitEpoch(alert.Labels["cluster"])
 			restore, isDue := restores[name]
 			// Cells without a name can share an Alertmanager, so the annotation alone does not prove the sender.
-			isRefreshed := cmp.Or(reply.getDate(), now).Sub(alert.UpdatedAt) < watchdogLifetime
-			isForeign := name == "" && alert.Annotations[cellLabel] != cell || (name == "" || restore.HasLeft || restore.isAttachment) && isRefreshed ||
-				slices.Contains(restore.MovedIDs, alert.Labels["incident"])
-			// The ID alone does not identify an alert. A known incident can have other labels here, or be muted or filtered.
-			_, isKnown := a.Tracker.Find(alert.Labels["incident"])
-			isOwn := isKnown && (isRefreshed || alert.UpdatedAt.IsZero() || posted.has(alert))
+			isForeign := name == "" && alert.Annotations[cellLabel] != cell || (name == "" || restore.HasLeft || restore.isAttachment) && isRefreshed(alert) ||
+				slices.Contains(restore.MovedIDs, alert.Labels["incident"]) && (alert.Labels[groupLabel] == "" || isRefreshed(alert))
 			// The predecessor's clock may have been ahead. Nobody else can end an abandoned alert of a cluster that is checked here.
-			isAbandoned := name != "" && !restore.HasLeft && !isRefreshed && !alert.UpdatedAt.IsZero()
-			if isDue && !isOwn && !isForeign && (alert.StartsAt.Before(restore.At) || isAbandoned) {
-				alert.UpdatedAt = time.Time{}
-				alert.Annotations = map[string]string{
-					"summary":     alert.Annotations["summary"],
-					"description": "The cell that sent this alert was replaced. Whatever still stands has a new one.",
-				}
-				alert.EndsAt = now
-				alert.isResolved = true
-				orphans = append(orphans, alert)
+			isAbandoned := name != "" && !restore.HasLeft && !isRefreshed(alert) && !alert.UpdatedAt.IsZero()
+			if isDue && !isForeign && (alert.StartsAt.Before(restore.At) || isAbandoned) && !isOwn(alert) {
+				orphans = append(orphans, resolveOrphan(alert, now))
+			} else {
+				hasFiringMember[alert.Labels[groupLabel]] = true
+			}
+		}
+		// A lost group ends with its last member, which may be in a cluster that is not checked again yet.
+		for _, group := range groups {
+			if !hasFiringMember[group.Labels["incident"]] && !isRefreshed(group) && !isOwn(group) {
+				orphans = append(orphans, resolveOrphan(group, now))
 			}
 		}
 		// The next refresh repeats a search that failed.
 		a.postAlerts(orphans, func(error) { done() })
 	})
+}
+
+func resolveOrphan(alert postableAlert, now time.Time) postableAlert {
+	alert.UpdatedAt, alert.EndsAt, alert.isResolved = time.Time{}, now, true
+	alert.Annotations = map[string]string{
+		"summary":     alert.Annotations["summary"],
+		"description": "The cell that sent this alert was replaced. Whatever still stands has a new one.",
+	}
+	return alert
 }
 
 // postedLabels has the labels of the alerts that this cell keeps firing, by the ID of their incident.

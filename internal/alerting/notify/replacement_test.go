@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -57,8 +58,14 @@ func (c *pagedCell) receiveMessage(request Request) {
 		delete(c.webhookPages, received.Data.Incident.ID)
 	default:
 		maps.DeleteFunc(c.webhookPages, func(id string, page api.Incident) bool {
-			openIDs, isListed := received.Data.OpenIncidents[page.Cluster]
-			return isListed && !slices.Contains(openIDs, id) && page.OpenedAt.Before(received.Data.OpenedBefore)
+			isOmittedUnder := func(key string) bool {
+				openIDs, isListed := received.Data.OpenIncidents[key]
+				return isListed && !slices.Contains(openIDs, id) && page.OpenedAt.Before(received.Data.OpenedBefore)
+			}
+			isGroup := len(page.Clusters) > 0
+			page.Clusters = slices.DeleteFunc(page.Clusters, isOmittedUnder)
+			c.webhookPages[id] = page
+			return isOmittedUnder(cmp.Or(page.Cluster, cellKeyPrefix)) || isGroup && len(page.Clusters) == 0
 		})
 	}
 	c.seenMessageIDs[request.MessageID] = true
@@ -128,11 +135,21 @@ func (c *pagedCell) repairPod(pod string) {
 	c.applyDocuments(cluster.Documents{Cleared: []ledger.Cleared{{Key: api.ConditionKey(pod)}}})
 }
 
-// runReviews lets duration pass while the cluster is current.
+func (c *pagedCell) listCurrentNames() []string {
+	names := []string{"eu.1"}
+	for _, listed := range c.status.Clusters {
+		if listed.State == api.StateCurrent && listed.Cluster != names[0] {
+			names = append(names, listed.Cluster)
+		}
+	}
+	return names
+}
+
+// runReviews lets duration pass while eu.1, and each other cluster that c.status says so of, is current.
 func (c *pagedCell) runReviews(duration time.Duration) {
 	for range duration / (20 * time.Second) {
 		c.world.RunFor(19 * time.Second)
-		if payload := c.nodes[0].tracker.NewReviewCommand(incident.Review{CheckedAt: c.GetCellTime(), Current: []string{"eu.1"}}); payload != nil {
+		if payload := c.nodes[0].tracker.NewReviewCommand(incident.Review{CheckedAt: c.GetCellTime(), Current: c.listCurrentNames()}); payload != nil {
 			require.NoError(c.t, c.Propose(c.t.Context(), "", payload))
 		}
 		c.world.RunFor(time.Second)
@@ -140,18 +157,22 @@ func (c *pagedCell) runReviews(duration time.Duration) {
 }
 
 // requirePagesMatch requires that each receiver has exactly one page for each open incident, and returns their number.
+// A webhook has none for the member of a group.
 func (c *pagedCell) requirePagesMatch() int {
 	c.t.Helper()
-	var openIDs, firingIDs []string
+	var openIDs, pagedIDs, firingIDs []string
 	for _, open := range c.nodes[0].tracker.List(api.IncidentFilter{}, false) {
 		if !open.Muted {
 			openIDs = append(openIDs, open.ID)
+		}
+		if !open.Muted && open.Group == "" {
+			pagedIDs = append(pagedIDs, open.ID)
 		}
 	}
 	for _, alert := range c.firingAlerts {
 		firingIDs = append(firingIDs, alert.Labels["incident"])
 	}
-	require.ElementsMatch(c.t, openIDs, slices.Collect(maps.Keys(c.webhookPages)), "webhook")
+	require.ElementsMatch(c.t, pagedIDs, slices.Collect(maps.Keys(c.webhookPages)), "webhook")
 	require.ElementsMatch(c.t, openIDs, firingIDs, "Alertmanager")
 	return len(openIDs)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
@@ -11,9 +12,14 @@ import (
 
 const (
 	reviewInterval = 250 * time.Millisecond
+	// maxReviewedProofAge is above the age at which no cluster is current.
+	maxReviewedProofAge = 5 * time.Second
 	// After its start, or over maxQuorumInterruption without quorum, a node gives the audit streams auditGracePeriod to report.
 	maxQuorumInterruption = 10 * time.Second
 	auditGracePeriod      = time.Minute
+	// The interval between two reads of every cluster's status grows with their number, within these bounds.
+	fullStatusIntervalPerCluster                 = 500 * time.Microsecond
+	minFullStatusInterval, maxFullStatusInterval = time.Second, 5 * time.Second
 )
 
 // reviewer tells the tracker, through the control log, how far the clusters are checked.
@@ -26,6 +32,8 @@ type reviewer struct {
 	uncheckedTimers map[string]uncheckedTimer
 	// lastQuorumTime and auditGraceEnd are monotonic times. The second is 0 until the first quorum.
 	lastQuorumTime, auditGraceEnd time.Duration
+	// nextFullStatusTime is monotonic too.
+	nextFullStatusTime time.Duration
 }
 
 // uncheckedTimer holds monotonic times. An outage is a period in which the status describes this node rather than the cluster.
@@ -42,19 +50,49 @@ func (r *reviewer) runTick() {
 	r.tracker.UpdateByteCount()
 	// The time is read first, so that the status proves at least this much.
 	checkedAt := r.cell.GetCellTime().Add(-r.cell.ControlProofAge())
-	status := r.cell.Status()
+	var dueNames []string
+	isLeader := r.cell.IsControlLeader()
+	if isLeader && r.cell.ControlProofAge() <= maxReviewedProofAge {
+		dueNames = r.tracker.ListDueClusters(checkedAt)
+	}
+	status := r.readStatus(dueNames)
 	r.recordUnchecked(&status)
 	isAfterOutage := status.Quorum && r.recordQuorum(r.clock.Elapsed())
-	if !status.Quorum || !r.cell.IsControlLeader() {
+	if !status.Quorum || !isLeader {
 		return
 	}
 	review := incident.NewReview(&status, checkedAt, r.hasTimedOut)
-	review.Reassigned = listOmittedClusters(&status, r.cell.Config().ExpectedClusters)
+	review.Current = slices.DeleteFunc(review.Current, func(name string) bool {
+		_, isDue := slices.BinarySearch(dueNames, name)
+		return !isDue
+	})
+	review.Reassigned = slices.DeleteFunc(listOmittedClusters(&status, dueNames), func(name string) bool {
+		return !slices.Contains(r.cell.Config().ExpectedClusters, name)
+	})
 	review.IsAfterOutage = isAfterOutage
 	if payload := r.tracker.NewReviewCommand(review); payload != nil {
 		// After an error, the next tick finds the same changes due.
 		r.cell.ProposeAsync(incident.MachineName, payload, func(error) {})
 	}
+}
+
+// readStatus returns the status of at least the clusters dueNames, and those that have a timer or need one. A cluster that
+// is unchecked only because it moves gets its timer at the next full status.
+func (r *reviewer) readStatus(dueNames []string) api.Status {
+	now := r.clock.Elapsed()
+	if now < r.nextFullStatusTime {
+		names := slices.Clone(dueNames)
+		for epoch := range r.uncheckedTimers {
+			name, _ := action.SplitEpoch(epoch)
+			names = append(names, name)
+		}
+		if status := r.cell.GetPartialStatus(names); !status.AwaitsDirectory && !status.Replaced {
+			return status
+		}
+	}
+	status := r.cell.Status()
+	r.nextFullStatusTime = now + min(max(time.Duration(len(status.Clusters))*fullStatusIntervalPerCluster, minFullStatusInterval), maxFullStatusInterval)
+	return status
 }
 
 func listOmittedClusters(status *api.Status, names []string) []string {

@@ -25,6 +25,8 @@ type Node interface {
 	GetCellTime() time.Time
 	GetHealth() *api.Health
 	Status() api.Status
+	// GetPartialStatus is Status with at least the clusters names, and those that are not current.
+	GetPartialStatus(names []string) api.Status
 	IsControlLeader() bool
 	ControlProofAge() time.Duration
 	HasControlQuorum() bool
@@ -86,11 +88,18 @@ type cell struct {
 	adjustStatus func(api.Status) api.Status
 }
 
-func (c cell) Status() api.Status {
+func (c cell) Status() api.Status { return c.adjust(c.Node.Status()) }
+
+// GetPartialStatus can omit a cluster that only adjustStatus makes unchecked, and can list an omitted one as lost.
+func (c cell) GetPartialStatus(names []string) api.Status {
+	return c.adjust(c.Node.GetPartialStatus(names))
+}
+
+func (c cell) adjust(status api.Status) api.Status {
 	if c.adjustStatus == nil {
-		return c.Node.Status()
+		return status
 	}
-	return c.adjustStatus(c.Node.Status())
+	return c.adjustStatus(status)
 }
 
 // ReadAlerts reports an alert as missing only if retention has removed it.

@@ -62,10 +62,10 @@ func (s *Server) getIncident(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, found)
 }
 
-// findIncident redirects to the cell that continues an incident.
+// findIncident redirects to the cell that continues an incident. None continues a group.
 func (s *Server) findIncident(id string) (api.Incident, error) {
 	found, isKnown := s.options.Incidents.Find(id)
-	if isKnown && found.Resolution != api.ResolutionMoved {
+	if isKnown && (found.Resolution != api.ResolutionMoved || len(found.Clusters) > 0) {
 		return s.annotateIncident(found), nil
 	}
 	if cluster, _, _ := strings.Cut(id, ":"); action.ValidateCluster(cluster) == nil {

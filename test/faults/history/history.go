@@ -27,6 +27,8 @@ type History struct {
 	PageTimes map[string]time.Duration
 	// Pages lists the requests about incidents, in the order of their arrival.
 	Pages []Page
+	// FinalIncidents is nil without a webhook.
+	FinalIncidents *IncidentList
 	// Breaches and ConfigWrites are nil unless an operator was simulated.
 	Breaches     []Breach
 	ConfigWrites []ConfigWrite

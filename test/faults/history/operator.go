@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -35,7 +36,10 @@ type Page struct {
 	IncidentID, Cluster string
 	Rule                api.Rule
 	Resolution          api.Resolution
-	OpenedAt            time.Time
+	OpenedAt, Timestamp time.Time
+	Actor, Group        string
+	// Clusters and Tenants are set only for a group.
+	Clusters, Tenants []string
 	// OpenIncidents and OpenedBefore are those of an incidents.reconciled.
 	OpenIncidents map[string][]string
 	OpenedBefore  time.Time
@@ -67,6 +71,9 @@ type ConfigRead struct {
 	Number int
 }
 
+// cellKey is the key of the incidents without a cluster in a list of the recorded cell, which has no name.
+const cellKey = "cell:"
+
 var restoredInfix = regexp.MustCompile(`:restored-\d+`)
 
 // checkIncidentPages allows a page to repeat, but only under the same key.
@@ -78,7 +85,11 @@ func (c *checker) checkIncidentPages(hasRestore bool) {
 		}
 		switch page.Type {
 		case api.NotificationIncidentOpened:
-			c.checkOpening(page)
+			if len(page.Clusters) > 0 {
+				c.checkGroupOpening(page)
+			} else {
+				c.checkOpening(page)
+			}
 			if _, isRepeated := opened[page.IncidentID]; !isRepeated {
 				opened[page.IncidentID] = page
 			}
@@ -90,11 +101,12 @@ func (c *checker) checkIncidentPages(hasRestore bool) {
 				resolved[page.IncidentID] = page
 			}
 		case api.NotificationIncidentsReconciled:
-			c.checkReconciliation(page, opened, resolved)
+			c.checkReconciliation(page, opened, resolved, hasRestore)
 		default:
 			c.reportError(ErrPage, "the webhook received %+v, whose type it is not configured for", page)
 		}
 	}
+	c.checkGroups(opened, resolved, hasRestore)
 	if c.Breaches != nil {
 		c.checkBreachPages(opened, resolved)
 	}
@@ -102,24 +114,60 @@ func (c *checker) checkIncidentPages(hasRestore bool) {
 
 // checkReconciliation requires that a list of open incidents ends no page. A cell sends one for each cluster that is new to
 // it, which is meant for the pages of a predecessor, and the recorded cell has none.
-func (c *checker) checkReconciliation(list Page, opened, resolved map[string]Page) {
+func (c *checker) checkReconciliation(list Page, opened, resolved map[string]Page, hasRestore bool) {
 	if list.OpenedBefore.IsZero() || len(list.OpenIncidents) == 0 {
 		c.reportError(ErrPage, "the webhook received %+v, expected opened_before and open_incidents", list)
 	}
+	hasKey := func(node *Node) bool {
+		return list.Key == fmt.Sprintf("%s:%d:reconciled", node.Name, list.Timestamp.UnixMilli())
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(c.Nodes)), hasKey) {
+		c.reportError(ErrPage, "the list %s has the timestamp %v, expected the key NODE:TIME:reconciled", list.Key, list.Timestamp)
+	}
+	isKnown := map[string]bool{cellKey: hasRestore}
+	for epoch := range c.Clusters {
+		name, _ := action.SplitEpoch(epoch)
+		isKnown[name] = true
+	}
+	for name := range list.OpenIncidents {
+		// A scenario can send a cluster that has no recorded source.
+		isReported := func(status Status) bool {
+			return slices.ContainsFunc(status.Clusters, func(reported ClusterStatus) bool { return reported.Cluster == name })
+		}
+		if !isKnown[name] && (strings.Contains(name, "@") || !c.hasStatusBefore(list.ReceivedAt, isReported)) {
+			c.reportError(ErrPage, "the list %s names %q, which is no cluster of the cell", list.Key, name)
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(opened)) {
 		name, _ := action.SplitEpoch(opened[id].Cluster)
-		openIDs, isCovered := list.OpenIncidents[name]
-		if _, isResolved := resolved[id]; isCovered && !isResolved && opened[id].OpenedAt.Before(list.OpenedBefore) && !slices.Contains(openIDs, id) {
+		isOmitted := slices.ContainsFunc(append([]string{cmp.Or(name, cellKey)}, opened[id].Clusters...), func(key string) bool {
+			openIDs, isCovered := list.OpenIncidents[key]
+			return isCovered && !slices.Contains(openIDs, id)
+		})
+		if _, isResolved := resolved[id]; isOmitted && !isResolved && opened[id].OpenedAt.Before(list.OpenedBefore) && !c.hasOvertakenResolution(list, id) {
 			c.reportError(ErrPage, "the list %s ends the open incident %s", list.Key, id)
 		}
 	}
+}
+
+// hasOvertakenResolution reports whether the cell had resolved the incident id when it made list. The two times can be
+// from the clocks of different nodes.
+func (c *checker) hasOvertakenResolution(list Page, id string) bool {
+	isEarlier := func(resolvedAt time.Time) bool {
+		return !resolvedAt.IsZero() && resolvedAt.Before(list.Timestamp.Add(maxPageDistance))
+	}
+	return slices.ContainsFunc(c.Pages, func(page Page) bool {
+		return page.IncidentID == id && page.Type == api.NotificationIncidentResolved && isEarlier(page.Timestamp)
+	}) || c.FinalIncidents != nil && slices.ContainsFunc(c.FinalIncidents.Incidents, func(listed api.Incident) bool {
+		return listed.ID == id && isEarlier(listed.ResolvedAt)
+	})
 }
 
 // checkOpening requires a cause for an incident in what the sources did.
 func (c *checker) checkOpening(page Page) {
 	cluster, hasCause := c.Clusters[page.Cluster], false
 	switch {
-	case cluster == nil || page.Key != page.IncidentID+":opened":
+	case cluster == nil || page.Group != "" || page.Key != page.IncidentID+":opened":
 	case page.Rule == api.IncidentClusterUnchecked:
 		hasCause = c.hasStatusBefore(page.ReceivedAt, func(status Status) bool {
 			return slices.ContainsFunc(status.Clusters, func(reported ClusterStatus) bool { return reported.Cluster == page.Cluster && !reported.IsCurrent })

@@ -40,9 +40,10 @@ type Recorder struct {
 	client  *client.Client
 	sources []*Source
 	// observers is keyed by URL.
-	observers    map[string]*observer
-	failoverFeed feed
-	webhook      webhookReceiver
+	observers      map[string]*observer
+	failoverFeed   feed
+	webhook        webhookReceiver
+	finalIncidents *history.IncidentList
 	// settings is the configuration that the recorder gave the cell. breaches is nil without an operator.
 	settings     map[string]any
 	configWrites []history.ConfigWrite
@@ -234,6 +235,9 @@ func (r *Recorder) Finish(ctx context.Context, memberURLs []string) *history.His
 	if r.breaches != nil {
 		progressErrors = append(progressErrors, r.webhook.waitForBreaches(ctx, r.listBreaches()))
 	}
+	if r.settings != nil {
+		progressErrors = append(progressErrors, r.recordFinalIncidents(ctx))
+	}
 	r.cancel()
 	r.goroutines.Wait()
 	r.client.Close()
@@ -244,7 +248,7 @@ func (r *Recorder) buildHistory(progressErrors []error) *history.History {
 	result := &history.History{
 		Start: r.start, Clusters: map[string]*history.Cluster{}, Nodes: map[string]*history.Node{},
 		FailoverAlerts: r.failoverFeed.alerts, PushCounts: r.webhook.getPushCounts(), PageTimes: r.webhook.getPageTimes(),
-		Pages: r.webhook.listPages(), Breaches: r.listBreaches(), ConfigWrites: r.configWrites,
+		Pages: r.webhook.listPages(), FinalIncidents: r.finalIncidents, Breaches: r.listBreaches(), ConfigWrites: r.configWrites,
 	}
 	for _, source := range r.sources {
 		result.Clusters[source.Name()] = &source.record

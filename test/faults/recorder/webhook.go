@@ -54,8 +54,9 @@ func (w *webhookReceiver) startServing(ctx context.Context, address string) (rec
 
 func (w *webhookReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var body struct {
-		Type api.NotificationType
-		Data struct {
+		Type      api.NotificationType
+		Timestamp time.Time
+		Data      struct {
 			Incident      api.Incident
 			OpenIncidents map[string][]string `json:"open_incidents"`
 			OpenedBefore  time.Time           `json:"opened_before"`
@@ -76,10 +77,14 @@ func (w *webhookReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	case request.URL.Path == "/alerts":
 		w.pushCounts[key]++
 	default:
+		if len(incident.Clusters) == 0 {
+			incident.Tenants = nil
+		}
 		w.pages = append(w.pages, history.Page{
 			Key: key, Type: body.Type, ReceivedAt: time.Since(w.start),
 			IncidentID: incident.ID, Cluster: incident.Cluster, Rule: incident.Rule, Resolution: incident.Resolution,
 			OpenedAt: incident.OpenedAt, OpenIncidents: body.Data.OpenIncidents, OpenedBefore: body.Data.OpenedBefore,
+			Timestamp: body.Timestamp, Actor: incident.Actor, Group: incident.Group, Clusters: incident.Clusters, Tenants: incident.Tenants,
 		})
 	}
 }
@@ -123,6 +128,24 @@ func (w *webhookReceiver) waitForBreaches(ctx context.Context, breaches []histor
 			if id := breach.GetIncidentID(); !hasKey[id+":opened"] || breach.RepairVersion != 0 && !hasKey[id+":resolved"] {
 				return fmt.Errorf("the webhook lacks a page of %+v", breach)
 			}
+		}
+		return nil
+	})
+}
+
+// recordFinalIncidents lists the incidents, and waits for the pages of the groups among them.
+func (r *Recorder) recordFinalIncidents(ctx context.Context) error {
+	return retryCall(ctx, func() error {
+		if r.finalIncidents == nil {
+			start := r.Now()
+			incidents, err := r.client.Incidents(ctx, "", true)
+			if err != nil {
+				return fmt.Errorf("list the incidents: %w", err)
+			}
+			r.finalIncidents = &history.IncidentList{Start: start, Incidents: incidents}
+		}
+		if ids := r.finalIncidents.ListUnpagedGroups(r.webhook.listPages()); len(ids) > 0 {
+			return fmt.Errorf("the webhook lacks an opening or a tenant of the groups %v", ids)
 		}
 		return nil
 	})

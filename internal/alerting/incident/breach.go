@@ -170,7 +170,7 @@ func (s *State) joinIncident(tracked *Cluster, open, added *Record) {
 		tracked.forgetExpiredMembers(open, s.Time.Add(-s.Settings.Incidents.GetResolveAfter()))
 	}
 	for _, cursor := range s.Cursors {
-		if !cursor.CountsAlerts && open.Deliveries[cursor.Destination].IsFiltered && open.passesFilter(&cursor.Filter, added) {
+		if !cursor.CountsAlerts && open.Deliveries[cursor.Destination].IsFiltered && !open.isPagedByGroup(cursor) && open.passesFilter(&cursor.Filter, added) {
 			s.prepareAllChanges()
 			s.setFilter(cursor, cursor.Filter)
 		}
@@ -242,12 +242,17 @@ func (s *State) assignStorm(tracked *Cluster, added *Record) *Record {
 	return storm
 }
 
-// openIncident makes opened an open incident, which is announced unless it is muted.
-func (s *State) openIncident(tracked *Cluster, opened *Record) {
-	// A deleted cluster can reuse its versions, and a closed incident's alert can have a delayed subject left.
+// makeIDUnique precedes the opening of a record. A deleted cluster can reuse its versions, and a closed incident's alert
+// can have a delayed subject left.
+func (s *State) makeIDUnique(opened *Record) {
 	for baseID, suffix := opened.ID, s.Time.Unix(); s.recordsByID[opened.ID] != nil; suffix++ {
 		opened.ID = fmt.Sprintf("%s:%d", baseID, suffix)
 	}
+}
+
+// openIncident makes opened an open incident, which is announced unless it is muted.
+func (s *State) openIncident(tracked *Cluster, opened *Record) {
+	s.makeIDUnique(opened)
 	opened.Timer = nil
 	opened.OpenedAt = s.Time
 	opened.UpdatedAt = s.Time
@@ -263,9 +268,16 @@ func (s *State) insertIncident(tracked *Cluster, opened *Record) {
 	tracked.addOpen(opened, s.names)
 	s.openCount++
 	s.recordsByID[opened.ID] = opened
-	if !opened.Muted {
+	s.indexPage(opened)
+	// Any other incident that has moved here has paged by itself.
+	isNews := opened.Generation == 0 || opened.WasGrouped
+	if opened.WasGrouped = false; !opened.Muted {
+		if isNews {
+			s.assignGroup(opened)
+		}
 		opened.OpenedEvent = s.allocateEvent(opened)
 	}
+	opened.formerGroup = ""
 }
 
 // announceIncident sends the opening of an incident that was muted, or that came from a backup.
@@ -277,6 +289,12 @@ func (s *State) announceIncident(open *Record) {
 	}
 	s.renewKey(open)
 	s.forgetEvents(open)
+	if open.Muted {
+		s.assignGroup(open)
+	} else if group := s.recordsByID[open.Group]; group != nil && !group.RestoredAt.IsZero() {
+		s.prepareChange("")
+		s.announceIncident(group)
+	}
 	open.Muted = false
 	open.OpenedEvent = s.allocateEvent(open)
 }
@@ -284,6 +302,7 @@ func (s *State) announceIncident(open *Record) {
 func (s *State) resolveIncident(tracked *Cluster, open *Record, resolution api.Resolution) {
 	tracked.removeOpen(open)
 	s.openCount--
+	s.unindexPage(open)
 	open.Incident = open.describe()
 	for _, unlisted := range open.members.rankMembers()[min(len(open.members.slots), maxListedSubjects):] {
 		open.addNodes(getSubjectNode(new(open.members.getSubject(unlisted))))
@@ -305,6 +324,9 @@ func (s *State) resolveIncident(tracked *Cluster, open *Record, resolution api.R
 	}
 	s.Resolved = append(s.Resolved, open)
 	s.resolvedBytes += open.measureBytes()
+	if open.Group != "" {
+		s.removeGroupMember(open)
+	}
 }
 
 // resolveCluster resolves every incident of the cluster, and stops its timers.

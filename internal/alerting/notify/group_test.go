@@ -1,0 +1,125 @@
+package notify
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+)
+
+const releaseClusterCount = 4
+
+// newReleaseCell returns a cell whose clusters c0, c1 and so on are current.
+func newReleaseCell(t *testing.T) *pagedCell {
+	c := newPagedCell(t)
+	c.status.Clusters = nil
+	for index := range releaseClusterCount {
+		c.status.Clusters = append(c.status.Clusters, api.ClusterStatus{Cluster: fmt.Sprint("c", index), State: api.StateCurrent})
+	}
+	return c
+}
+
+// applyReleaseStep evaluates version in the cluster with that index. It breaches the pod of that version, or repairs that of repaired.
+func (c *pagedCell) applyReleaseStep(index int, version, repaired int64) {
+	name := fmt.Sprint("c", index)
+	epoch := cluster.EpochOutcome{Cluster: name, Evaluated: []int64{version}}
+	if pod := strconv.FormatInt(version, 10); repaired == 0 {
+		epoch.Alerts = []api.Alert{{
+			ID: action.FormatID(name, version), Cluster: name, Version: version, Actor: "kubelet", Tenants: []string{"tenant" + pod},
+			Evidence: []api.Evidence{{Rule: api.RuleForeignClaim, Subject: api.Subject{Pod: pod}, Condition: api.ConditionKey(pod)}},
+		}}
+	} else {
+		epoch.Cleared = []ledger.Cleared{{Key: api.ConditionKey(strconv.FormatInt(repaired, 10))}}
+	}
+	for _, node := range c.nodes {
+		node.tracker.ApplyResult(&cluster.Result{Name: name, Outcome: cluster.Outcome{Epochs: []cluster.EpochOutcome{epoch}}}, c.GetCellTime())
+	}
+}
+
+// breachEverywhere breaches the versions from first to last of each cluster, in a random order of the clusters.
+func (c *pagedCell) breachEverywhere(random *rand.Rand, first, last int64) {
+	for version := first; version <= last; version++ {
+		for _, index := range random.Perm(releaseClusterCount) {
+			c.applyReleaseStep(index, version, 0)
+			c.world.RunFor(time.Duration(random.IntN(100)) * time.Millisecond)
+		}
+	}
+}
+
+func (c *pagedCell) countGroupPages() (count int) {
+	for _, page := range c.webhookPages {
+		count += min(len(page.Clusters), 1)
+	}
+	return count
+}
+
+// The resent actions arrive in another order, so that other incidents page by themselves and the groups have other IDs.
+func TestGroupsMatchTheirPagesAfterRandomRestores(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			c, random, backupVersion := newReleaseCell(t), rand.New(rand.NewPCG(seed, 0)), int64(seed%5)
+			repairAll := func() {
+				for step := range releaseClusterCount * 6 {
+					c.applyReleaseStep(step%releaseClusterCount, 100, int64(1+step/releaseClusterCount))
+				}
+				c.runReviews(6 * time.Minute)
+				require.Zero(t, c.requirePagesMatch())
+			}
+			c.breachEverywhere(random, 1, backupVersion)
+			backup := c.takeBackup()
+			c.breachEverywhere(random, backupVersion+1, 6)
+			c.runReviews(20 * time.Second)
+			require.Len(t, c.webhookPages, 11)
+			if seed >= 5 {
+				repairAll()
+			}
+			c.restoreBackup(backup)
+			c.breachEverywhere(random, backupVersion+1, backupVersion+random.Int64N(7-backupVersion))
+			c.runReviews(4 * time.Minute)
+			c.requirePagesMatch()
+			repairAll()
+		})
+	}
+}
+
+func TestLostGroupFiresUntilEachOfItsClustersIsChecked(t *testing.T) {
+	c := newReleaseCell(t)
+	backup := c.takeBackup()
+	c.breachEverywhere(rand.New(rand.NewPCG(1, 0)), 1, 6)
+	c.runReviews(20 * time.Second)
+	c.restoreBackup(backup)
+	c.status.Clusters[0].State = api.StateUnchecked
+	c.runReviews(4 * time.Minute)
+	var firingClusters []string
+	for _, alert := range c.firingAlerts {
+		firingClusters = append(firingClusters, alert.Labels["cluster"])
+	}
+	slices.Sort(firingClusters)
+	require.Equal(t, []string{"", "c0"}, slices.Compact(firingClusters))
+	c.status.Clusters[0].State = api.StateCurrent
+	c.runReviews(4 * time.Minute)
+	require.Zero(t, c.requirePagesMatch())
+}
+
+func TestEmptySingleCellEndsTheGroupOfItsPredecessor(t *testing.T) {
+	c, random := newReleaseCell(t), rand.New(rand.NewPCG(1, 0))
+	empty := c.takeBackup()
+	c.breachEverywhere(random, 1, 6)
+	c.runReviews(20 * time.Second)
+	require.Equal(t, 1, c.countGroupPages())
+	c.replaceState(empty)
+	c.breachEverywhere(random, 11, 16)
+	c.runReviews(4 * time.Minute)
+	c.requirePagesMatch()
+	require.Equal(t, 1, c.countGroupPages())
+}
