@@ -4,6 +4,8 @@ import "time"
 
 // The rules of the incidents that no single verdict causes.
 const (
+	// IncidentCellUnreachable is about another cell of the fleet that does not answer.
+	IncidentCellUnreachable Rule = "cell-unreachable"
 	// IncidentClusterUnchecked is about a cluster that stays unchecked.
 	IncidentClusterUnchecked Rule = "cluster-unchecked"
 	// IncidentDataLoss is about a cell that has continued without log entries which may have been acknowledged.
@@ -24,7 +26,7 @@ const (
 
 // IncidentRules lists the rules that only incidents have.
 var IncidentRules = []Rule{
-	IncidentClusterUnchecked, IncidentDataLoss, IncidentExistingConditions, IncidentFleetLimitExceeded, IncidentLedgerStopped,
+	IncidentCellUnreachable, IncidentClusterUnchecked, IncidentDataLoss, IncidentExistingConditions, IncidentFleetLimitExceeded, IncidentLedgerStopped,
 	IncidentNotificationsDropped, IncidentWindowDisputed, IncidentWindowLost,
 }
 

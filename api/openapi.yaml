@@ -1444,7 +1444,7 @@ components:
         cluster: {type: string, description: Empty for a group and for an incident about the cell.}
         rule:
           type: string
-          description: A Rule, cluster-unchecked, data-loss, existing-conditions, fleet-limit-exceeded, ledger-stopped, notifications-dropped, window-disputed or window-lost.
+          description: A Rule, cell-unreachable, cluster-unchecked, data-loss, existing-conditions, fleet-limit-exceeded, ledger-stopped, notifications-dropped, window-disputed or window-lost.
         actor: {type: string}
         severity: {$ref: "#/components/schemas/Severity"}
         summary: {type: string}

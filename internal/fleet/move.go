@@ -62,8 +62,9 @@ type Mover struct {
 	ownership *Ownership
 	cells     Cells
 	// lastPending holds the moves that the last call of ResumeMoves found pending.
-	lastPending map[string]api.Move
-	inputRates  inputRates
+	lastPending   map[string]api.Move
+	inputRates    inputRates
+	failureTimers failureTimers
 	// isRecovered holds the clusters whose alerts RecoverAlerts has recovered for recoveryInstance.
 	isRecovered      map[string]bool
 	recoveryInstance recoveredInstance

@@ -53,6 +53,7 @@ func (m *Mover) ListTasks() []Task {
 		Task{ResumeInterval, runOnLeader(m.ResumeMoves), "cannot finish an interrupted move"},
 		Task{ReconcileInterval, runOnLeader(m.RecoverAlerts), "cannot recover the alerts of moved clusters"},
 		Task{TermInterval, runOnLeader(m.ExchangeTerms), "cannot record the terms of other cells"},
+		Task{reachabilityInterval, runOnLeader(m.WatchCells), "cannot record which cells are unreachable"},
 		Task{Interval: TermInterval, Run: runOnLeader(m.NotifyPredecessors)},
 		Task{Interval: ReconcileInterval, Run: m.runFirstSync},
 		Task{Interval: rateWindow, Run: runOnEveryNode(m.sampleInputRates)},

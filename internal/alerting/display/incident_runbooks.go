@@ -7,6 +7,11 @@ import (
 
 // incidentRunbooks has the runbooks of the lasting incidents that no rule of the ledger raises.
 var incidentRunbooks = map[api.Rule]rules.Runbook{
+	api.IncidentCellUnreachable: {
+		Check:  "the output of plimsoll cells list, the nodes of that cell, and the network between the cells.",
+		Fix:    "start the cell's nodes or repair the network. Replace a cell that is lost.",
+		Clears: "when the cell answers again, or has left the fleet.",
+	},
 	api.IncidentClusterUnchecked: {
 		Check: "the cluster's reason in the output of plimsoll status, and the log of its agent.",
 		Fix: "start the agent, or restore its connection to the cell and to the API server. " +

@@ -33,9 +33,10 @@ type command struct {
 	Audit     *AuditUpdate     `json:"audit,omitempty"`
 	Limits    *LimitUpdate     `json:"limits,omitempty"`
 
-	Lost          map[string]uint64 `json:"lost,omitempty"`
-	IsReplacement bool              `json:"is_replacement,omitempty"`
-	Assignment    *AssignmentReport `json:"assignment,omitempty"`
+	Reachability  *ReachabilityUpdate `json:"reachability,omitempty"`
+	Lost          map[string]uint64   `json:"lost,omitempty"`
+	IsReplacement bool                `json:"is_replacement,omitempty"`
+	Assignment    *AssignmentReport   `json:"assignment,omitempty"`
 }
 
 // NewEmptyCommand returns a command without effect, whose commit shows that the control log can be written.
@@ -79,6 +80,8 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {
 			err = s.applyAuditUpdate(committed.Audit)
 		case committed.Limits != nil:
 			err = s.applyLimitUpdate(committed.Limits)
+		case committed.Reachability != nil:
+			err = s.applyReachabilityUpdate(committed.Reachability)
 		case committed.IsReplacement:
 			s.applyReplacement()
 		case committed.Lost != nil:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -255,7 +256,9 @@ type problem struct {
 	cluster string
 	version int64
 	// condition is empty for an event.
-	condition       api.ConditionKey
+	condition api.ConditionKey
+	// qualifier, if it is set, is part of the ID, and gives each condition an incident of its own.
+	qualifier       string
 	summary, advice string
 	isLocal         bool
 }
@@ -271,7 +274,8 @@ func (s *State) reportProblem(reported problem) {
 	}
 	member.setActive(reported.condition != "", s.Time)
 	// An idle cluster can have the same problem twice at one version, so the ID includes the time.
-	id := fmt.Sprintf("%s:%d:%s:%d", cmp.Or(reported.cluster, "cell"), reported.version, reported.rule, s.Time.Unix())
+	kind := strings.TrimSuffix(string(reported.rule)+":"+reported.qualifier, ":")
+	id := fmt.Sprintf("%s:%d:%s:%d", cmp.Or(reported.cluster, "cell"), reported.version, kind, s.Time.Unix())
 	added := &Record{
 		Incident: api.Incident{ID: id, Cluster: reported.cluster, Rule: reported.rule, Severity: reported.severity, UpdatedAt: s.Time},
 		Members:  []Member{member},
@@ -286,7 +290,11 @@ func (s *State) reportProblem(reported problem) {
 		if reported.isLocal && !open.IsLocal && s.awaitsAnnouncement(open) {
 			return false
 		}
-		return open.Rule == reported.rule && (open.members.getSubject(0).Condition == "") == (reported.condition == "")
+		if open.Rule != reported.rule {
+			return false
+		}
+		condition := open.members.getSubject(0).Condition
+		return condition == reported.condition || condition != "" && reported.condition != "" && reported.qualifier == ""
 	}
 	if open := tracked.findOpen(isSameKind); open != nil {
 		s.joinIncident(tracked, open, added)

@@ -198,11 +198,12 @@ func (s *State) applyReview(review *Review) error {
 func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
 	tracked.ClosedUnchecked, tracked.UncheckedAtClosure = "", nil
 	for _, open := range slices.Clone(tracked.Open) {
-		if s.isCleared(tracked, open, checkedAt) {
+		switch {
+		case s.isCleared(tracked, open, checkedAt):
 			s.resolveIncident(tracked, open, api.ResolutionCleared)
-		} else if isAnnouncementDue(open, checkedAt) {
+		case isAnnouncementDue(open, checkedAt):
 			s.announceIncident(open)
-		} else if open.isUpdateDue(checkedAt) {
+		case open.isUpdateDue(checkedAt):
 			s.updateGroup(open)
 		}
 	}

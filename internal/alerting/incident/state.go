@@ -45,6 +45,9 @@ type State struct {
 	Assignments map[string]Assignment `json:"assignments,omitempty"`
 	// LimitBreaches outlasts an incident that an operator closes. It is replaced, never modified.
 	LimitBreaches []LimitBreach `json:"limit_breaches,omitempty"`
+	// UnreachableCells outlasts a closed incident too, and is replaced, never modified.
+	UnreachableCells        []string `json:"unreachable_cells,omitempty"`
+	ReachabilityUpdateCount uint64   `json:"reachability_update_count,omitempty"`
 
 	LastEvent    uint64 `json:"last_event"`
 	LastAlertSeq uint64 `json:"last_alert_seq"`
