@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	minParallelDecodeBytes = 128 << 10
-	maxDecoders            = 4
+	// minParallelPublishBytes is about 15 alerts. Fewer take less time than waking other goroutines saves.
+	minParallelPublishBytes = 16 << 10
+	maxDecoders             = 4
 )
 
 // StateMachine is replicated state that another package keeps on top of the control log. Its methods are called
@@ -71,8 +72,7 @@ type pendingEntry struct {
 type publisher struct {
 	store    *verdict.Store
 	machines map[string]StateMachine
-	// observers is sorted by name.
-	observers []Observer
+	observerStage
 	// pending is empty between two calls of applyAll, unless the first has set publication.awaited.
 	pending []pendingEntry
 }
@@ -93,12 +93,17 @@ func (p *publisher) applyAll(entries []control.Effects, byteCount int, published
 	if err != nil {
 		return err
 	}
+	totalCount := len(results)
 	for index := range entries {
 		resultCount := len(entries[index].Results)
 		p.pending = append(p.pending, pendingEntry{&entries[index], results[:resultCount]})
 		results = results[resultCount:]
 	}
+	defer p.waitForObservers()
 	for index := range p.pending {
+		if byteCount >= minParallelPublishBytes && totalCount > 1 && len(p.pending[index].results) > 0 {
+			p.startObservers(totalCount)
+		}
 		if err := p.apply(&p.pending[index], published); err != nil {
 			p.pending = slices.Delete(p.pending, 0, index)
 			if errors.As(err, &published.awaited) {
@@ -111,8 +116,7 @@ func (p *publisher) applyAll(entries []control.Effects, byteCount int, published
 	return nil
 }
 
-// decodeResults returns the results of all entries, in order. Publication is serial, and decoding alerts is a quarter
-// of its work, so a node that catches up through an alert storm decodes in parallel.
+// decodeResults returns the results of all entries, in order. It decodes those of a storm in parallel.
 func decodeResults(entries []control.Effects, byteCount int) ([]*cluster.Result, error) {
 	var encoded []control.Result
 	for index := range entries {
@@ -126,7 +130,7 @@ func decodeResults(entries []control.Effects, byteCount int) ([]*cluster.Result,
 			errs[index] = fmt.Errorf("decode step %d of cluster %s: %w", accepted.To.Step, accepted.Name, err)
 		}
 	}
-	if byteCount >= minParallelDecodeBytes {
+	if byteCount >= minParallelPublishBytes && len(encoded) > 1 {
 		iter.Iterator[control.Result]{MaxGoroutines: maxDecoders}.ForEachIdx(encoded, decode)
 	} else {
 		for index := range encoded {
@@ -151,6 +155,9 @@ func (p *publisher) apply(entry *pendingEntry, published *publication) error {
 			return fmt.Errorf("publish step %d of cluster %s: %w", result.To.Step, result.Name, err)
 		}
 		published.results = append(published.results, result)
+	}
+	if effects.Dispute != nil || effects.FeatureVersion != 0 || effects.Config != nil || effects.Command != nil {
+		p.waitForObservers()
 	}
 	if effects.Dispute != nil {
 		correction, err := p.applyDispute(effects.Dispute, effects.Time)
@@ -214,9 +221,7 @@ func (p *publisher) applyResult(result *cluster.Result, at time.Time) error {
 	if err := p.store.Append(result, at); err != nil {
 		return err
 	}
-	for _, observer := range p.observers {
-		observer.ApplyResult(result, at)
-	}
+	p.observeResult(result, at)
 	return nil
 }
 

@@ -34,6 +34,8 @@ type step struct {
 	cleared []api.ConditionKey
 	// revealed holds the conditions that the step announced without a violation, with the event that did so.
 	revealed map[rules.ConditionID]*event
+	// tenantLists is shared by the steps of a batch. It can be nil.
+	tenantLists tenantLists
 }
 
 // Merge appends the results of the batch to output, and resets the reporters.
@@ -59,9 +61,14 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 	})
 	slices.SortFunc(summaries, compareSummaries)
 	batchEvents := events
+	var sharedTenants tenantLists
+	if len(summaries) > 1 {
+		sharedTenants = tenantLists{}
+	}
 	for len(events) > 0 {
 		actionIndex := events[0].actionIndex
 		current := t.startStep(actionIndex, header, output)
+		current.tenantLists = sharedTenants
 		applied := takePrefix(&events, func(e *event) bool { return e.actionIndex == actionIndex })
 		for _, next := range applied {
 			current.applyEvent(next)
@@ -237,8 +244,10 @@ func (s *step) selectRevealed(summaries []*summary) []*summary {
 // combineSummaries names the conditions of summaries. It returns them as the fields that an Activation shares with an
 // alert, and the summary of the first of the most severe.
 func (s *step) combineSummaries(summaries []*summary) (combined Activation, text string) {
-	summaryIndex := -1
+	summaryIndex, tenants := -1, summaries[0].ensureTenants()
+	defer tenants.release()
 	for _, current := range summaries {
+		current.moveTenants(tenants)
 		severity := s.context.Settings.GetSeverity(current.rule)
 		if combined.Severity == "" || severity == api.SeverityCritical && combined.Severity != severity {
 			combined.Severity = severity
@@ -250,10 +259,9 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 			evidence := &current.evidence[index]
 			evidence.Condition = s.nameCondition(rules.NewConditionID(current.rule, evidence.Subject))
 			current.addCount(current.rule.GetConditionRule(&evidence.Subject), -1)
-			current.tenants = append(current.tenants, evidence.Tenants...)
+			tenants.names = append(tenants.names, evidence.Tenants...)
 		}
 		combined.Evidence = appendOrTake(combined.Evidence, current.evidence)
-		combined.Tenants = appendOrTake(combined.Tenants, current.tenants)
 		slices.SortFunc(current.counts, func(a, b conditionCount) int { return cmp.Compare(a.rule.Name, b.rule.Name) })
 		for _, omitted := range current.counts {
 			if omitted.count > 0 {
@@ -262,8 +270,16 @@ func (s *step) combineSummaries(summaries []*summary) (combined Activation, text
 			}
 		}
 	}
-	combined.Tenants = limitTenants(combined.Tenants)
-	DetachEvidence(combined.Evidence, combined.Tenants)
+	var condition api.ConditionKey
+	if len(combined.Evidence) > 0 {
+		condition = combined.Evidence[0].Condition
+	}
+	var isDetached bool
+	if combined.Tenants, isDetached = s.tenantLists.copyTenants(condition, limitTenants(tenants.names)); isDetached {
+		DetachEvidence(combined.Evidence, nil)
+	} else {
+		DetachEvidence(combined.Evidence, combined.Tenants)
+	}
 	if summaryIndex >= 0 {
 		text = combined.Evidence[summaryIndex].Summary
 	}

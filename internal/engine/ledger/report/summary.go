@@ -21,8 +21,9 @@ type summary struct {
 	// evidence is sorted by subject.
 	evidence []api.Evidence
 	// counts has the number of all subjects, by the rule of their condition.
-	counts  []conditionCount
-	tenants []string
+	counts []conditionCount
+	// tenants is nil until the first subject, and after combineSummaries.
+	tenants *tenantBuffer
 	nodes   []string
 }
 
@@ -52,15 +53,31 @@ func (s *summary) addCount(conditionRule *rules.Rule, count int) {
 // addSubject counts a subject. If it is among the first, addSubject returns its evidence for the caller to complete.
 func (s *summary) addSubject(subject api.Subject, view rules.View) *api.Evidence {
 	s.addCount(s.rule.GetConditionRule(&subject), 1)
-	s.tenants = view.AppendTenants(append(s.tenants, subject.Tenant))
-	if len(s.tenants) > 4*api.MaxAlertTenants {
-		s.tenants = limitTenants(s.tenants)
+	tenants := s.ensureTenants()
+	if tenants.names = view.AppendTenants(append(tenants.names, subject.Tenant)); len(tenants.names) > 4*api.MaxAlertTenants {
+		tenants.compact()
 	}
 	evidence := newEvidence(s.rule, subject)
 	if s.nodes = appendNodes(s.nodes, s.rule, view, &evidence); len(s.nodes) > 4*api.MaxListedNodes {
 		s.nodes = api.NewNodeList(s.nodes)
 	}
 	return s.insertEvidence(evidence)
+}
+
+func (s *summary) ensureTenants() *tenantBuffer {
+	if s.tenants == nil {
+		s.tenants = tenantBuffers.Get().(*tenantBuffer)
+	}
+	return s.tenants
+}
+
+// moveTenants adds the tenants to target, and releases their buffer unless it is target.
+func (s *summary) moveTenants(target *tenantBuffer) {
+	if s.tenants != nil && s.tenants != target {
+		target.names = append(target.names, s.tenants.names...)
+		s.tenants.release()
+	}
+	s.tenants = nil
 }
 
 func newEvidence(rule *rules.Rule, subject api.Subject) api.Evidence {
@@ -92,60 +109,13 @@ func (s *summary) merge(other *summary) {
 	for _, counted := range other.counts {
 		s.addCount(counted.rule, counted.count)
 	}
-	s.tenants = append(s.tenants, other.tenants...)
+	other.moveTenants(s.ensureTenants())
 	s.nodes = append(s.nodes, other.nodes...)
 }
 
 // compareSummaries orders by action, kind and rule.
 func compareSummaries(a, b *summary) int {
 	return cmp.Or(cmp.Compare(a.actionIndex, b.actionIndex), cmp.Compare(a.kind, b.kind), cmp.Compare(a.rule.Name, b.rule.Name))
-}
-
-// maxInsertedNames is the length of an unsorted end up to which sortDistinct inserts its names one by one.
-const maxInsertedNames = 8
-
-// sortDistinct is slices.Sort and slices.Compact. Most lists are the sorted tenants of a counter, and then a few more.
-func sortDistinct(names []string) []string {
-	sorted := names[:0]
-	for index, name := range names {
-		if len(sorted) == 0 || sorted[len(sorted)-1] < name {
-			sorted = append(sorted, name)
-		} else if position, found := slices.BinarySearch(sorted, name); !found {
-			if len(names)-index > maxInsertedNames && len(sorted) > maxInsertedNames {
-				sorted = append(sorted, names[index:]...)
-				slices.Sort(sorted)
-				return slices.Compact(sorted)
-			}
-			sorted = slices.Insert(sorted, position, name)
-		}
-	}
-	return sorted
-}
-
-// sortTenants returns the distinct non-empty names in order, or nil. It reuses their memory.
-func sortTenants(names []string) []string {
-	names = sortDistinct(names)
-	if len(names) > 0 && names[0] == "" {
-		names = names[1:]
-	}
-	if len(names) == 0 {
-		return nil
-	}
-	return names
-}
-
-func limitTenants(names []string) []string {
-	names = sortTenants(names)
-	return names[:min(len(names), api.MaxAlertTenants)]
-}
-
-// collectTenants adds the tenants of the subject and the holders to Evidence.Tenants.
-func collectTenants(evidence *api.Evidence) {
-	tenants := append(slices.Grow(evidence.Tenants, len(evidence.Holders)+1), evidence.Subject.Tenant)
-	for index := range evidence.Holders {
-		tenants = append(tenants, evidence.Holders[index].Tenant)
-	}
-	evidence.Tenants = sortTenants(tenants)
 }
 
 // finishCondition completes evidence for which no action is to blame.

@@ -1,0 +1,112 @@
+package report
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// maxMovesPerName bounds the names that sortDistinct moves, for each one of its input, before it sorts the rest instead.
+const maxMovesPerName = 16
+
+// sortDistinct is slices.Sort and slices.Compact. Most lists are the sorted tenants of a counter, then nearly the same
+// ones of another counter, and then a few more. Those take a few comparisons for each name.
+func sortDistinct(names []string) []string {
+	sorted, next, moveBudget := names[:0], 0, maxMovesPerName*len(names)
+	for index, name := range names {
+		// next follows the position of the previous name.
+		position, found := next, next < len(sorted) && sorted[next] == name
+		if !found && (next > 0 && sorted[next-1] >= name || next < len(sorted) && sorted[next] < name) {
+			position, found = slices.BinarySearch(sorted, name)
+		}
+		if next = position + 1; found {
+			continue
+		}
+		if moveBudget -= len(sorted) - position; moveBudget < 0 {
+			sorted = append(sorted, names[index:]...)
+			slices.Sort(sorted)
+			return slices.Compact(sorted)
+		}
+		sorted = sorted[:len(sorted)+1]
+		copy(sorted[next:], sorted[position:])
+		sorted[position] = name
+	}
+	return sorted
+}
+
+// sortTenants returns the distinct non-empty names in order, or nil. It reuses their memory.
+func sortTenants(names []string) []string {
+	names = sortDistinct(names)
+	if len(names) > 0 && names[0] == "" {
+		names = names[1:]
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return names
+}
+
+func limitTenants(names []string) []string {
+	names = sortTenants(names)
+	return names[:min(len(names), api.MaxAlertTenants)]
+}
+
+// collectTenants adds the tenants of the subject and the holders to Evidence.Tenants.
+func collectTenants(evidence *api.Evidence) {
+	tenants := append(slices.Grow(evidence.Tenants, len(evidence.Holders)+1), evidence.Subject.Tenant)
+	for index := range evidence.Holders {
+		tenants = append(tenants, evidence.Holders[index].Tenant)
+	}
+	evidence.Tenants = sortTenants(tenants)
+}
+
+// tenantBuffer collects the tenants of a summary. In a storm, a new one for each alert was most of a ledger's garbage.
+type tenantBuffer struct{ names []string }
+
+var tenantBuffers = sync.Pool{New: func() any { return new(tenantBuffer) }}
+
+// compact keeps the first api.MaxAlertTenants of the distinct names.
+func (b *tenantBuffer) compact() {
+	length := copy(b.names, limitTenants(b.names))
+	clear(b.names[length:])
+	b.names = b.names[:length]
+}
+
+func (b *tenantBuffer) release() {
+	clear(b.names)
+	b.names = b.names[:0]
+	tenantBuffers.Put(b)
+}
+
+// minSharedTenants is the length from which comparing a list of tenants with an earlier one costs less than detaching it.
+const minSharedTenants = 16
+
+// tenantLists holds the last long list of tenants of each condition in one batch. They are detached, and never modified.
+type tenantLists map[api.ConditionKey][]string
+
+// copyTenants returns a copy of the sorted names. That is the last list of condition if it is equal, and otherwise has
+// its strings where they are equal. isDetached is false if the result has a string of names.
+func (l tenantLists) copyTenants(condition api.ConditionKey, names []string) (copied []string, isDetached bool) {
+	if len(names) == 0 {
+		return nil, true
+	}
+	earlier := l[condition]
+	if slices.Equal(earlier, names) {
+		return earlier, true
+	}
+	copied = make([]string, len(names))
+	for index, name := range names {
+		for len(earlier) > 0 && earlier[0] != name && earlier[0] < name {
+			earlier = earlier[1:]
+		}
+		if len(earlier) > 0 && earlier[0] == name {
+			name, earlier = earlier[0], earlier[1:]
+		}
+		copied[index] = name
+	}
+	if l != nil && len(copied) >= minSharedTenants {
+		l[condition] = copied
+	}
+	return copied, false
+}
