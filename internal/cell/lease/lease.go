@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 // ErrFull reports that a new cluster cannot get a lease.
 var ErrFull = fmt.Errorf("the cell already stores the leases of %d clusters", MaxClusters)
 
-// document is the encoding of a snapshot, and of a command, whose Leases holds one request.
+// document is the encoding of a snapshot, and of a command, whose Leases holds one request or several renewals.
 type document struct {
 	Version int                  `json:"version"`
 	Leases  map[string]api.Lease `json:"leases"`
@@ -43,6 +44,8 @@ type Proposer interface {
 
 // Table is a state machine of a node. It is safe for concurrent use.
 type Table struct {
+	renewals renewalQueue
+
 	mutex           sync.Mutex
 	leases          map[string]api.Lease
 	deletedEpochs   map[string]int
@@ -51,13 +54,22 @@ type Table struct {
 
 // NewTable returns an empty Table.
 func NewTable() *Table {
-	return &Table{leases: map[string]api.Lease{}, deletedEpochs: map[string]int{}, moveGenerations: map[string]uint64{}}
+	return &Table{
+		renewals: renewalQueue{slots: make(chan struct{}, maxOpenBatches)},
+		leases:   map[string]api.Lease{}, deletedEpochs: map[string]int{}, moveGenerations: map[string]uint64{},
+	}
 }
 
 // SwapLease commits request through proposer and returns the lease of cluster after it.
 func (t *Table) SwapLease(ctx context.Context, proposer Proposer, cluster string, request api.Lease) (api.Lease, error) {
 	request.DeletedEpoch = 0
-	if err := proposer.Propose(ctx, MachineName, document{Leases: map[string]api.Lease{cluster: request}}.encode()); err != nil {
+	var err error
+	if request.Generation > 0 {
+		err = t.renewals.commit(ctx, proposer, cluster, request)
+	} else {
+		err = proposer.Propose(ctx, MachineName, document{Leases: map[string]api.Lease{cluster: request}}.encode())
+	}
+	if err != nil {
 		return api.Lease{}, err
 	}
 	t.mutex.Lock()
@@ -164,8 +176,7 @@ func (*Table) ApplyDispute(string, api.VersionRange, time.Time) {}
 func (t *Table) Freeze() (encode func() []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	encoded := document{Leases: t.leases, DeletedEpochs: t.deletedEpochs, MoveGenerations: t.moveGenerations}.encode()
-	return func() []byte { return encoded }
+	return document{Leases: maps.Clone(t.leases), DeletedEpochs: maps.Clone(t.deletedEpochs), MoveGenerations: maps.Clone(t.moveGenerations)}.encode
 }
 
 // Restore implements node.StateMachine. An empty snapshot is an empty table.
