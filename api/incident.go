@@ -154,6 +154,8 @@ type NotificationData struct {
 	Node     string    `json:"node,omitempty"`
 	// Cell is the name of the cell of Node, or of an Incident without a cluster, if it has one.
 	Cell string `json:"cell,omitempty"`
+	// Instance changes when a cell is restored or replaced. It is set for an Incident and for OpenIncidents.
+	Instance string `json:"instance,omitempty"`
 	// Waits says which nodes must return before Node can have quorum.
 	Waits []Wait `json:"waits,omitempty"`
 	// OpenIncidents has, by the name of a cluster, the IDs of all its open incidents. The cell has lost every other
@@ -162,6 +164,9 @@ type NotificationData struct {
 	// each cluster in which it has had a member.
 	OpenIncidents map[string][]string `json:"open_incidents,omitempty"`
 	OpenedBefore  time.Time           `json:"opened_before,omitzero"`
+	// OwnedKeys has the keys of OpenIncidents under which no other running cell has incidents. There the cell has also lost
+	// every unlisted incident that another Instance has opened, whatever its time.
+	OwnedKeys []string `json:"owned_keys,omitempty"`
 	// URL is a page of the web console, if its address is configured.
 	URL string `json:"url,omitempty"`
 }

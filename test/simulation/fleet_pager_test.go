@@ -46,8 +46,13 @@ func (p *pager) receiveMessage(request notify.Request) {
 				key = "cell:" + page.Cell
 			}
 			openIDs, isListed := received.Data.OpenIncidents[key]
-			// As a known issue, a real webhook keeps an earlier page whose time is ahead of the replacement's clock.
-			isEarlier := page.Incident.OpenedAt.Before(received.Data.OpenedBefore) || p.earlierMessageIDs[p.openingIDs[id]]
+			isEarlier := page.Incident.OpenedAt.Before(received.Data.OpenedBefore)
+			if slices.Contains(received.Data.OwnedKeys, key) {
+				isEarlier = isEarlier || page.Instance != received.Data.Instance
+			} else {
+				// As a known issue, a real webhook keeps such a page if its time is ahead of the replacement's clock.
+				isEarlier = isEarlier || p.earlierMessageIDs[p.openingIDs[id]]
+			}
 			return isListed && !slices.Contains(openIDs, id) && isEarlier
 		})
 	}

@@ -165,6 +165,7 @@ func (s *State) pageBreach(tracked *Cluster, added breach) *Record {
 // joinIncident adds to an open incident, which is announced if its receivers may not know that it is open.
 func (s *State) joinIncident(tracked *Cluster, open, added *Record) {
 	countBefore := len(open.members.slots)
+	open.recordRecurrence(s.Time)
 	tracked.mergeRecord(open, added, s.names)
 	if len(open.members.slots)/expiryInterval > countBefore/expiryInterval {
 		tracked.forgetExpiredMembers(open, s.Time.Add(-s.Settings.Incidents.GetResolveAfter()))
@@ -290,6 +291,9 @@ func (s *State) announceIncident(open *Record) {
 	s.renewKey(open)
 	s.forgetEvents(open)
 	if open.Muted {
+		if !open.RecurredAt.IsZero() {
+			open.AnnouncedAt = s.Time
+		}
 		s.assignGroup(open)
 	} else if group := s.recordsByID[open.Group]; group != nil && !group.RestoredAt.IsZero() {
 		s.prepareChange("")

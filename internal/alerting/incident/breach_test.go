@@ -284,3 +284,36 @@ func TestDeletedClusterPagesUnderNewIDs(t *testing.T) {
 	c.breach("node1")
 	c.requirePages("1", fmt.Sprintf("1:%d", c.now.Unix()), "1 retired")
 }
+
+func TestOnlyARecurrenceOfAnOldActionIsSentAgain(t *testing.T) {
+	for _, test := range []struct {
+		// age is that of the first action, or 0 if it states no time. attachmentAge is that of the cluster.
+		age, attachmentAge time.Duration
+		isRepaired         bool
+		expected           []string
+	}{
+		{time.Hour, 0, true, []string{"2:restored-1798761660"}},
+		{0, 0, true, []string{"2:restored-1798761660"}},
+		{time.Hour, 0, false, nil},
+		{time.Second, 0, true, nil},
+		{0, time.Hour, true, nil},
+	} {
+		c := newGroupingCell(t, "cell")
+		c.applyAction(cluster.Documents{})
+		c.now = c.now.Add(test.attachmentAge)
+		alert := newAlert("scheduler", newEvidence(criticalRule, "node"))
+		if test.age > 0 {
+			alert.Time = c.now.Add(-test.age)
+		}
+		c.raise(alert)
+		c.requirePages("2")
+		for _, expected := range [][]string{test.expected, nil} {
+			if test.isRepaired {
+				c.clear(criticalRule, "node")
+			}
+			c.breach("node")
+			c.reviewAfter(time.Minute)
+			c.requirePages(expected...)
+		}
+	}
+}

@@ -52,6 +52,10 @@ type Record struct {
 	// AnnouncedAt is also set in a record that opens later. It makes the keys of its events unique.
 	RestoredAt  time.Time `json:"restored_at,omitzero"`
 	AnnouncedAt time.Time `json:"announced_at,omitzero"`
+	// MayBeResent is set if an unknown predecessor may have had its first alert. RecurredAt is then when a breach first
+	// joined it while none of its conditions stood.
+	MayBeResent bool      `json:"may_be_resent,omitempty"`
+	RecurredAt  time.Time `json:"recurred_at,omitzero"`
 	// PagedAt is when it paged by itself, if it could have joined a group instead.
 	PagedAt time.Time `json:"paged_at,omitzero"`
 	// Membership is set in a group.

@@ -169,7 +169,7 @@ func getRuleSeverity(settings *config.Config, name api.Rule, defaultSeverity api
 // newBreach returns a breach of name that has no members yet.
 func (s *State) newBreach(reported report, name api.Rule) breach {
 	severity := s.getSeverity(reported, name)
-	record := &Record{Cause: string(reported.cause), Incident: api.Incident{
+	record := &Record{Cause: string(reported.cause), MayBeResent: s.mayBeResent(reported.Alert), Incident: api.Incident{
 		Cluster: reported.Cluster, Rule: name, Actor: reported.Actor, Severity: severity,
 		FirstAlertID: reported.ID, LastAlertID: reported.ID, UpdatedAt: s.Time,
 	}}

@@ -95,7 +95,7 @@ func (s *State) isReviewDue(tracked *Cluster, checkedAt time.Time) bool {
 		return delayed.Timer.hasRunOut(checkedAt) || delayed.Timer.mayHaveRunOut() || delayed.Timer.isObsolete(checkedAt)
 	}
 	isIncidentDue := func(open *Record) bool {
-		return s.isCleared(tracked, open, checkedAt) || isAnnouncementDue(open, checkedAt) || open.isUpdateDue(checkedAt)
+		return s.isCleared(tracked, open, checkedAt) || isAnnouncementDue(open, checkedAt) || open.isUpdateDue(checkedAt) || open.isRepetitionDue(checkedAt)
 	}
 	return tracked.ClosedUnchecked != "" ||
 		slices.ContainsFunc(tracked.Delayed, isTimerDue) || slices.ContainsFunc(tracked.Open, isIncidentDue) || tracked.areEnabledRulesDue(checkedAt)
@@ -205,6 +205,8 @@ func (s *State) reviewCluster(tracked *Cluster, checkedAt time.Time) {
 			s.announceIncident(open)
 		case open.isUpdateDue(checkedAt):
 			s.updateGroup(open)
+		case open.isRepetitionDue(checkedAt):
+			s.repeatOpening(open)
 		}
 	}
 	for _, ended := range tracked.removeDelayed(func(delayed *Record) bool {

@@ -20,6 +20,7 @@ func (c *Cluster) updateStartTimes(update func(time.Time) time.Time) {
 	for _, record := range slices.Concat(c.Open, c.Delayed) {
 		updateField(&record.UpdatedAt)
 		updateField(&record.RestoredAt)
+		updateField(&record.RecurredAt)
 		for index := range record.members.slots {
 			slot := &record.members.slots[index]
 			if updated := update(slot.getEndedAt()); !updated.Equal(slot.getEndedAt()) {

@@ -150,6 +150,9 @@ func (s *State) findDeadline(tracked *Cluster) time.Time {
 		if open.Membership != nil && open.Membership.NeedsUpdate {
 			addDeadline(time.Time{})
 		}
+		if open.awaitsRepetition() {
+			addDeadline(open.RecurredAt.Add(restoreGracePeriod))
+		}
 		if !s.mayStand(tracked, open) {
 			addDeadline(open.UpdatedAt.Add(s.Settings.Incidents.GetResolveAfter()))
 		}

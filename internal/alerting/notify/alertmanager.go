@@ -94,7 +94,7 @@ func (a *alertmanager) sendRefresh(done func(error)) {
 	now := a.Cell.GetCellTime()
 	watchdog := postableAlert{
 		Labels: labels.Merge(a.endpoint.Alertmanager.Labels, labels.Set{
-			"alertname": "PlimsollWatchdog", "severity": "none", cellLabel: cmp.Or(a.Cell.Status().Cell, fmt.Sprintf("%016x", a.Cell.GetCellID())),
+			"alertname": "PlimsollWatchdog", "severity": "none", cellLabel: cmp.Or(a.Cell.Status().Cell, a.formatInstance()),
 		}),
 		Annotations: map[string]string{"summary": "Fires for as long as the cell can commit and deliver. Route it to a dead-man's switch."},
 		StartsAt:    now, EndsAt: now.Add(watchdogLifetime),

@@ -7,6 +7,7 @@
 package notify
 
 import (
+	"fmt"
 	"log/slog"
 	"net/url"
 	"reflect"
@@ -184,6 +185,9 @@ func (n *Notifier) isSuppressed() bool { return n.MayBeTrialRestore != nil && n.
 func (n *Notifier) propose(payload []byte, done func(error)) {
 	n.Cell.ProposeAsync(incident.MachineName, payload, func(err error) { n.Loop.Post(func() { done(err) }) })
 }
+
+// formatInstance returns the ID of the cell, which a restore changes.
+func (n *Notifier) formatInstance() string { return fmt.Sprintf("%016x", n.Cell.GetCellID()) }
 
 // formatConsoleURL returns the console's page of an alert or an incident, or "" if its address is not configured.
 func (n *Notifier) formatConsoleURL(kind, id string) string {

@@ -33,33 +33,18 @@ func TestOpenBugLostIncidentStaysOpenIfTheRestoredCellStopsEarly(t *testing.T) {
 	t.Skip("expected failure")
 }
 
-func TestOpenBugWebhookKeepsThePageOfAPredecessorWhoseClockWasAhead(t *testing.T) {
+func TestOpenBugEmptySingleCellKeepsThePageOfAPredecessorWhoseClockWasAhead(t *testing.T) {
 	for lead, expectedPageCount := range map[time.Duration]int{0: 0, time.Hour: 1} {
 		c := newPagedCell(t)
-		c.restoreAfterPageFromAheadClock(lead)
-		require.Len(t, c.webhookPages, expectedPageCount)
-	}
-	t.Skip("expected failure")
-}
-
-func TestOpenBugEmptySingleCellRepeatsTheWebhookIDOfAResolvedIncident(t *testing.T) {
-	for isRestored, expectedPageCount := range map[bool]int{true: 1, false: 0} {
-		c := newPagedCell(t)
-		backup := c.takeBackup()
+		empty := c.takeBackup()
 		c.breachPod(2, "a")
-		c.repairPod("a")
-		c.runReviews(6 * time.Minute)
-		if isRestored {
-			c.restoreBackup(backup)
-		} else {
-			c.replaceState(backup)
+		c.replaceState(empty)
+		for id, page := range c.webhookPages {
+			page.OpenedAt = page.OpenedAt.Add(lead)
+			c.webhookPages[id] = page
 		}
 		c.evaluateFirstVersion()
-		c.breachPod(2, "a")
-		c.repairPod("a")
-		c.breachPod(4, "a")
 		c.runReviews(3 * time.Minute)
-		require.Len(t, c.firingAlerts, 1)
 		require.Len(t, c.webhookPages, expectedPageCount)
 	}
 	t.Skip("expected failure")

@@ -51,13 +51,17 @@ func (w *webhook) reconcileIncidents(done func(error)) {
 		done(nil)
 		return
 	}
-	data := api.NotificationData{Node: w.NodeName, OpenIncidents: map[string][]string{}}
+	data := api.NotificationData{Node: w.NodeName, Instance: w.formatInstance(), OpenIncidents: map[string][]string{}}
 	for _, name := range names {
 		key := name
 		if name == "" {
 			key = cellKeyPrefix + w.Cell.Status().Cell
 		}
 		data.OpenIncidents[key] = append(w.Tracker.ListPagedIDs(&w.endpoint, name), restores[name].MovedIDs...)
+		// A running cell can have a cluster of the same name as a new one, or one that has left. Unnamed cells share a key.
+		if !restores[name].isAttachment && !restores[name].HasLeft && key != cellKeyPrefix {
+			data.OwnedKeys = append(data.OwnedKeys, key)
+		}
 		if restores[name].At.After(data.OpenedBefore) {
 			data.OpenedBefore = restores[name].At
 		}

@@ -28,12 +28,15 @@ type pagedCell struct {
 	*fixture
 	seenMessageIDs map[string]bool
 	webhookPages   map[string]api.Incident
+	// pageInstances has the instance that sent each of webhookPages.
+	pageInstances map[string]string
 	// firingAlerts is keyed by the alert's labels.
 	firingAlerts map[string]postableAlert
 }
 
 func newPagedCell(t *testing.T) *pagedCell {
 	c := &pagedCell{fixture: newFixture(t), seenMessageIDs: map[string]bool{}, webhookPages: map[string]api.Incident{}, firingAlerts: map[string]postableAlert{}}
+	c.pageInstances = map[string]string{}
 	c.status = &api.Status{Ready: true, Clusters: []api.ClusterStatus{{Cluster: "eu.1", State: api.StateCurrent}}}
 	c.answer = func(request Request) *Reply {
 		if request.MessageID != "" {
@@ -53,14 +56,15 @@ func (c *pagedCell) receiveMessage(request Request) {
 	switch {
 	case c.seenMessageIDs[request.MessageID]:
 	case received.Type == api.NotificationIncidentOpened:
-		c.webhookPages[received.Data.Incident.ID] = *received.Data.Incident
+		c.webhookPages[received.Data.Incident.ID], c.pageInstances[received.Data.Incident.ID] = *received.Data.Incident, received.Data.Instance
 	case received.Type == api.NotificationIncidentResolved:
 		delete(c.webhookPages, received.Data.Incident.ID)
 	default:
 		maps.DeleteFunc(c.webhookPages, func(id string, page api.Incident) bool {
 			isOmittedUnder := func(key string) bool {
 				openIDs, isListed := received.Data.OpenIncidents[key]
-				return isListed && !slices.Contains(openIDs, id) && page.OpenedAt.Before(received.Data.OpenedBefore)
+				isReplaced := slices.Contains(received.Data.OwnedKeys, key) && c.pageInstances[id] != received.Data.Instance
+				return isListed && !slices.Contains(openIDs, id) && (page.OpenedAt.Before(received.Data.OpenedBefore) || isReplaced)
 			}
 			isGroup := len(page.Clusters) > 0
 			page.Clusters = slices.DeleteFunc(page.Clusters, isOmittedUnder)
@@ -103,6 +107,7 @@ func (c *pagedCell) takeBackup() []byte { return c.nodes[0].tracker.Freeze()() }
 // replaceState restarts the nodes with backup, or empty if that is nil.
 func (c *pagedCell) replaceState(backup []byte) {
 	c.world.RunFor(2 * time.Second)
+	c.cellID++
 	for _, node := range c.nodes {
 		node.machine.Kill()
 		require.NoError(c.t, node.tracker.Restore(backup))
@@ -363,10 +368,29 @@ func (c *pagedCell) restoreAfterPageFromAheadClock(lead time.Duration) {
 	c.runReviews(3 * time.Minute)
 }
 
-func TestAlertOfAPredecessorWhoseClockWasAheadEnds(t *testing.T) {
+func TestPagesOfAPredecessorWhoseClockWasAheadEnd(t *testing.T) {
 	c := newPagedCell(t)
 	c.restoreAfterPageFromAheadClock(time.Hour)
 	require.Empty(t, c.firingAlerts)
+	require.Empty(t, c.webhookPages)
+}
+
+func TestRecurrenceHasAPageInAnEmptySingleCell(t *testing.T) {
+	c := newPagedCell(t)
+	empty := c.takeBackup()
+	c.breachPod(2, "a")
+	c.repairPod("a")
+	c.runReviews(6 * time.Minute)
+	c.replaceState(empty)
+	c.evaluateFirstVersion()
+	c.breachPod(2, "a")
+	c.repairPod("a")
+	c.breachPod(4, "a")
+	c.runReviews(3 * time.Minute)
+	require.Equal(t, 1, c.requirePagesMatch())
+	c.repairPod("a")
+	c.runReviews(6 * time.Minute)
+	require.Zero(t, c.requirePagesMatch())
 }
 
 func TestRecurrenceOfAnIncidentThatWasArrivingDuringTheBackupHasAPage(t *testing.T) {

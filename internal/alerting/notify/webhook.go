@@ -37,7 +37,7 @@ func (w *webhook) sendItems(items []item, done func(error)) {
 	if subject.Resolution != "" {
 		kind = api.NotificationIncidentResolved
 	}
-	data := api.NotificationData{Incident: subject, URL: w.formatConsoleURL("incidents", subject.ID)}
+	data := api.NotificationData{Incident: subject, Instance: w.formatInstance(), URL: w.formatConsoleURL("incidents", subject.ID)}
 	if subject.Cluster == "" {
 		data.Cell = w.Cell.Status().Cell
 	}

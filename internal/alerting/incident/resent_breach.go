@@ -1,0 +1,63 @@
+package incident
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
+)
+
+// A cell that starts empty outside a fleet cannot know that it has a predecessor, so its events have the plain keys that
+// the predecessor used. A webhook discards the opening of a resent breach that it has seen resolved. That loses a page only if
+// a further breach then joins the incident, which is therefore sent once more, under a key that names this cell's time.
+
+const (
+	// minResendAge is the least time between an action whose incident a predecessor has resolved, and the attachment here.
+	minResendAge = time.Minute
+	// resendPeriod is how long after an attachment an action that states no time may be a resent one.
+	resendPeriod = 10 * time.Minute
+)
+
+// mayBeResent reports whether a predecessor that the cell does not know of may have evaluated the action of alert.
+func (s *State) mayBeResent(alert *api.Alert) bool {
+	tracked := s.findCluster(alert.Cluster)
+	if !s.hasFeature(feature.ResentBreachPages) || alert.ID == "" || s.hasPredecessor(tracked) {
+		return false
+	}
+	attachedAt := tracked.AttachedAt
+	if tracked.AttachedEpoch == "" {
+		attachedAt = cmp.Or(attachedAt, s.Time)
+	}
+	if alert.Time.IsZero() {
+		return s.Time.Sub(attachedAt) < resendPeriod
+	}
+	return attachedAt.Sub(alert.Time) >= minResendAge
+}
+
+// recordRecurrence precedes the addition of a breach to the open record r. A webhook gets no event of the member of a group.
+func (r *Record) recordRecurrence(now time.Time) {
+	if r.MayBeResent && r.RecurredAt.IsZero() && r.AnnouncedAt.IsZero() && r.Group == "" && !r.members.isActive() {
+		r.RecurredAt = now
+	}
+}
+
+// awaitsRepetition reports whether r is to be sent again, once restoreGracePeriod has let the source resend the repair too.
+func (r *Record) awaitsRepetition() bool {
+	return !r.RecurredAt.IsZero() && r.AnnouncedAt.IsZero() && !r.Muted && r.Group == "" && r.members.isActive()
+}
+
+func (r *Record) isRepetitionDue(checkedAt time.Time) bool {
+	return r.awaitsRepetition() && checkedAt.Sub(r.RecurredAt) >= restoreGracePeriod
+}
+
+// repeatOpening applies no filter, because an endpoint that has the earlier opening must get the resolution.
+func (s *State) repeatOpening(open *Record) {
+	open.AnnouncedAt = s.Time
+	open.Deliveries = cloneValues(open.Deliveries, func(known Delivery) Delivery {
+		known.HasOpening = false
+		return known
+	})
+	s.forgetEvents(open)
+	open.OpenedEvent = s.appendEvent(open)
+}
