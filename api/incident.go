@@ -6,6 +6,8 @@ import "time"
 const (
 	// IncidentCellUnreachable is about another cell of the fleet that does not answer.
 	IncidentCellUnreachable Rule = "cell-unreachable"
+	// IncidentArchiveBehind is about a cell whose archive lacks its recent logs or checkpoints.
+	IncidentArchiveBehind Rule = "archive-behind"
 	// IncidentClusterUnchecked is about a cluster that stays unchecked.
 	IncidentClusterUnchecked Rule = "cluster-unchecked"
 	// IncidentDataLoss is about a cell that has continued without log entries which may have been acknowledged.
@@ -26,7 +28,7 @@ const (
 
 // IncidentRules lists the rules that only incidents have.
 var IncidentRules = []Rule{
-	IncidentCellUnreachable, IncidentClusterUnchecked, IncidentDataLoss, IncidentExistingConditions, IncidentFleetLimitExceeded, IncidentLedgerStopped,
+	IncidentArchiveBehind, IncidentCellUnreachable, IncidentClusterUnchecked, IncidentDataLoss, IncidentExistingConditions, IncidentFleetLimitExceeded, IncidentLedgerStopped,
 	IncidentNotificationsDropped, IncidentWindowDisputed, IncidentWindowLost,
 }
 

@@ -92,6 +92,16 @@ paths:
       responses:
         "101": {description: The connection now carries frames.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/actions/watermark:
+    get:
+      operationId: getWatermark
+      summary: Say which acknowledged actions are in the archive, as docs/archive.md describes.
+      x-role: write
+      responses:
+        "200":
+          description: Each action that was acknowledged under grant before this request is archived once archived reaches this pending.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Watermark"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/leases/{cluster}:
     post:
       operationId: swapLease
@@ -1226,6 +1236,22 @@ components:
         reason: {type: string}
         rules: {$ref: "#/components/schemas/Strings"}
 
+    Watermark:
+      type: object
+      required: [pending, archived]
+      properties:
+        grant: {type: string, description: The Plimsoll-Grant of the instance. It is absent if that does not accept actions.}
+        pending: {type: integer, format: int64, description: It is 0 if the cell has no archive.}
+        archived: {type: integer, format: int64}
+
+    ArchiveStatus:
+      type: object
+      required: [timeline]
+      properties:
+        timeline: {type: string, description: The directory of this instance below archive.url.}
+        archived_until: {type: string, format: date-time, description: Every action that was acknowledged before this time is in the archive.}
+        checkpoint_time: {type: string, format: date-time, description: The time of the newest archived checkpoint.}
+
     Acknowledgement:
       type: object
       required: [acknowledged]
@@ -1444,7 +1470,7 @@ components:
         cluster: {type: string, description: Empty for a group and for an incident about the cell.}
         rule:
           type: string
-          description: A Rule, cell-unreachable, cluster-unchecked, data-loss, existing-conditions, fleet-limit-exceeded, ledger-stopped, notifications-dropped, window-disputed or window-lost.
+          description: A Rule, archive-behind, cell-unreachable, cluster-unchecked, data-loss, existing-conditions, fleet-limit-exceeded, ledger-stopped, notifications-dropped, window-disputed or window-lost.
         actor: {type: string}
         severity: {$ref: "#/components/schemas/Severity"}
         summary: {type: string}
@@ -1529,6 +1555,7 @@ components:
         awaits_directory: {type: boolean, description: The cell is new or restored and acknowledges nothing yet.}
         lags_directory: {type: boolean, description: The cell has not synchronized with the directory for 5 s.}
         replaced: {type: boolean, description: A later instance of the cell has replaced this one.}
+        archive: {$ref: "#/components/schemas/ArchiveStatus"}
         quorum: {type: boolean}
         ready: {type: boolean}
         clusters: {type: array, items: {$ref: "#/components/schemas/ClusterStatus"}}
@@ -1602,6 +1629,7 @@ components:
           items:
             type: object
             properties: {from: {$ref: "#/components/schemas/Count"}, to: {$ref: "#/components/schemas/Count"}}
+        archived_version: {type: integer, format: int64, description: The version up to which the archive has the actions and their verdicts.}
         lost_window_count: {type: integer, format: int64, description: All lost windows. lost_windows has only the newest.}
         reattached: {type: boolean, description: "A restore had lost the cluster, so its first lost window is not from before its attachment."}
         uncovered_windows: {$ref: "#/components/schemas/ClusterStatus/properties/lost_windows"}

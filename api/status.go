@@ -21,6 +21,8 @@ type Status struct {
 	LagsDirectory bool `json:"lags_directory,omitempty"`
 	// Replaced is set once this instance of the cell knows of a later one. It acknowledges nothing, and does not page.
 	Replaced bool `json:"replaced,omitempty"`
+	// Archive is nil unless this instance has an archive.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
 	Health
 }
 
@@ -55,6 +57,8 @@ type ClusterStatus struct {
 	CheckedVersion       int64          `json:"checked_version"`
 	UncheckedUpToVersion *int64         `json:"unchecked_up_to_version,omitempty"`
 	LostWindows          []VersionRange `json:"lost_windows,omitempty"`
+	// ArchivedVersion is the version up to which the archive has the actions and their verdicts.
+	ArchivedVersion int64 `json:"archived_version,omitempty"`
 	// LostWindowCount counts all lost windows. LostWindows lists only the newest.
 	LostWindowCount int64 `json:"lost_window_count,omitempty"`
 	// Reattached reports that a restore had lost the cluster, so that its first lost window is not from before its attachment.

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/archive"
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/fleet"
@@ -20,7 +21,7 @@ import (
 )
 
 // standaloneCellName stands in --replace for a cell whose backup has no name.
-const standaloneCellName = "standalone"
+const standaloneCellName = archive.StandaloneCellName
 
 func init() { rootCommand.AddCommand(newBackupCommand(), newRestoreCommand()) }
 
@@ -40,13 +41,13 @@ func newBackupCommand() *cobra.Command {
 func saveBackup(command *cobra.Command, cell *client.Client, arguments []string) error {
 	var manifest *checkpoint.Manifest
 	err := replaceFile(arguments[0], func(output io.Writer) error {
-		archive, err := cell.DownloadBackup(command.Context())
+		backup, err := cell.DownloadBackup(command.Context())
 		if err != nil {
 			return err
 		}
-		defer archive.Close()
-		if manifest, err = checkpoint.VerifyArchive(io.TeeReader(archive, output)); err == nil {
-			_, err = io.Copy(output, archive)
+		defer backup.Close()
+		if manifest, err = checkpoint.VerifyArchive(io.TeeReader(backup, output)); err == nil {
+			_, err = io.Copy(output, backup)
 		}
 		return err
 	})
@@ -60,15 +61,17 @@ func saveBackup(command *cobra.Command, cell *client.Client, arguments []string)
 func newRestoreCommand() *cobra.Command {
 	var dataDirectory, replacedCell string
 	var isTrial bool
+	var archived archiveRestoreFlags
 	command := &cobra.Command{
-		Use:   "restore (--replace CELL | --trial) --data-dir DIR FILE",
-		Short: "Fill a new data directory from a backup",
-		Long: `Fill a new data directory from a backup. Restore the same file, with the same flags, on every node of the
-new cell, then start them. The new cell either replaces the one that was backed up, or is a trial.`,
+		Use:   "restore (--replace CELL | --trial) --data-dir DIR (FILE | --from URL)",
+		Short: "Fill a new data directory from a backup or an archive",
+		Long: `Fill a new data directory from a backup or an archive. Restore the same state, with the same flags, on every
+node of the new cell, then start them. The new cell either replaces the one that was backed up, or is a trial.`,
 		Example: `  plimsoll restore --replace standalone --data-dir data cell.tar
   plimsoll restore --replace europe --data-dir data europe.tar
-  plimsoll restore --trial --data-dir trial europe.tar`,
-		Args: cobra.ExactArgs(1),
+  plimsoll restore --trial --data-dir trial europe.tar
+  plimsoll restore --replace europe --data-dir data --from s3://plimsoll/archive`,
+		Args: archived.checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if isTrial == (replacedCell != "") {
 				return fmt.Errorf("pass either --replace CELL, which takes over from that cell (--replace %s outside a fleet), "+
@@ -76,14 +79,17 @@ new cell, then start them. The new cell either replaces the one that was backed 
 			}
 			// A read of a pipe cannot be cancelled. No node starts from an unfinished restore, so a signal may end the process.
 			signal.Reset(os.Interrupt, syscall.SIGTERM)
-			archive := os.Stdin
+			if archived.url != "" {
+				return archived.restore(command, dataDirectory, replacedCell, buildRestoreOptions(isTrial, replacedCell).RestoreMode)
+			}
+			backup := os.Stdin
 			if arguments[0] != actionfile.StandardStream {
-				if archive, err = os.Open(arguments[0]); err != nil {
+				if backup, err = os.Open(arguments[0]); err != nil {
 					return err
 				}
-				defer archive.Close()
+				defer backup.Close()
 			}
-			restored, err := node.RestoreBackup(vfs.Default, dataDirectory, archive, buildRestoreOptions(isTrial, replacedCell))
+			restored, err := node.RestoreBackup(vfs.Default, dataDirectory, backup, buildRestoreOptions(isTrial, replacedCell))
 			if err != nil {
 				return err
 			}
@@ -95,6 +101,7 @@ new cell, then start them. The new cell either replaces the one that was backed 
 	command.Flags().StringVar(&dataDirectory, "data-dir", "", "empty `directory` to fill (required)")
 	command.Flags().StringVar(&replacedCell, "replace", "", "name of the `cell` that the backup is from and that the new cell replaces; "+standaloneCellName+" outside a fleet")
 	command.Flags().BoolVar(&isTrial, "trial", false, "make a copy that never pages and never joins a fleet")
+	archived.register(command)
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	return command
 }

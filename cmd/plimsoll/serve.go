@@ -18,10 +18,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/internal/alerting/notify"
+	"github.com/to-harbor/plimsoll/internal/archive/bucket"
 	"github.com/to-harbor/plimsoll/internal/base/codec"
 	"github.com/to-harbor/plimsoll/internal/base/phasetrace"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/base/platform/host"
+	"github.com/to-harbor/plimsoll/internal/cell/archiver"
 	"github.com/to-harbor/plimsoll/internal/cell/service"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/raftlog/transport"
@@ -93,6 +95,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	view := fleet.NewView(ownership, endpoint.serverOptions.CellCredentials)
 	served, err := service.Open(wrapPlatform(machine.Platform), service.Options{
 		Node: options, Ownership: ownership, Mover: fleet.NewHostOptions(view), PagingLoop: pagingLoop, Transport: delivery,
+		Archive: archiver.Environment{OpenStore: bucket.Open},
 	})
 	if err != nil {
 		pagingLoop.Stop()
@@ -102,10 +105,11 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	member, pager := served.Node, served.Paging
 	endpoint.serverOptions.CheckSecrets, endpoint.serverOptions.FleetView = delivery.CheckSecrets, view
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(member.Collector(), pager.Collector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(member.Collector(), pager.Collector(), served.Archiver, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	member.WaitForLoggedVersions(ctx)
 	go served.Mover.Run(ctx, logger)
+	go fleet.RunTasks(ctx, logger, served.Archiver.ListTasks())
 	err = endpoint.Serve(ctx, served, registry)
 	deliveryContext, finishDelivery := context.WithTimeout(context.Background(), deliveryDrainTimeout)
 	pager.Drain(finishDelivery)

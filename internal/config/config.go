@@ -23,6 +23,7 @@ type Config struct {
 	Incidents          Incidents           `json:"incidents,omitzero"`
 	Retention          Retention           `json:"retention,omitzero"`
 	Limits             Limits              `json:"limits,omitzero"`
+	Archive            Archive             `json:"archive,omitzero"`
 	// ConsoleURL is the address under which notifications link to the web console.
 	ConsoleURL string `json:"console_url,omitempty"`
 }

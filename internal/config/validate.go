@@ -40,6 +40,7 @@ func (c *Config) Validate() error {
 	checkEach(field.NewPath("maintenance_windows"), c.MaintenanceWindows, v.checkMaintenanceWindow)
 	checkEach(field.NewPath("receivers"), c.Receivers, v.checkReceiver)
 	v.checkSharedURLs(c)
+	v.checkArchive(field.NewPath("archive"), c.Archive)
 	if c.ConsoleURL != "" {
 		v.checkURL(field.NewPath("console_url"), c.ConsoleURL)
 		v.requireThat(field.NewPath("console_url"), !strings.Contains(c.ConsoleURL, "#"), "must have no fragment (#), because each link appends one")

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/to-harbor/plimsoll/internal/base/timetext"
 )
 
 // convertToJSON reads YAML 1.2, in which off and no are strings. It refuses a file whose later documents would be
@@ -144,9 +146,11 @@ func findFieldType(parent reflect.Type, key string) reflect.Type {
 func resolveScalar(node *yaml.Node, key string, target reflect.Type) error {
 	switch {
 	case target == reflect.TypeFor[time.Time]():
-		if err := node.Decode(new(time.Time)); err != nil {
+		parsed, err := timetext.ParseAbsolute(node.Value, time.UTC)
+		if err != nil {
 			return fmt.Errorf("line %d: %s is %.100q: expected a time such as 2027-03-01T00:00:00Z", node.Line, key, node.Value)
 		}
+		node.Tag, node.Value = "!!str", parsed.Format(time.RFC3339Nano)
 	case target.Kind() == reflect.Float64:
 		number, err := strconv.ParseFloat(node.Value, 64)
 		if err != nil {

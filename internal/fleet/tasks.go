@@ -66,9 +66,12 @@ func (m *Mover) ListTasks() []Task {
 func (m *Mover) RequireFirstSync() { m.ownership.awaitsFirstSync.Store(m.ownership.cell != "") }
 
 // Run repeats each of ListTasks until ctx ends.
-func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
+func (m *Mover) Run(ctx context.Context, logger *slog.Logger) { RunTasks(ctx, logger, m.ListTasks()) }
+
+// RunTasks repeats each of tasks until ctx ends.
+func RunTasks(ctx context.Context, logger *slog.Logger, tasks []Task) {
 	var loops sync.WaitGroup
-	for _, task := range m.ListTasks() {
+	for _, task := range tasks {
 		var loggedAt time.Time
 		loops.Go(func() {
 			wait.NonSlidingUntilWithContext(ctx, func(ctx context.Context) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -20,7 +21,11 @@ var clusterHeader = []string{"CLUSTER", "STATE", "REASON", "CHECKED", "UNCHECKED
 
 // WriteStatus writes the state of the answering node and a table of its clusters.
 func WriteStatus(w io.Writer, status *api.Status) error {
-	if err := writeParagraph(w, describeNode(status), describeHealth(&status.Health)); err != nil {
+	lines := describeHealth(&status.Health)
+	if status.Archive != nil && !status.Archive.ArchivedUntil.IsZero() {
+		lines = append(lines, "Archived until: "+status.Archive.ArchivedUntil.UTC().Format(time.RFC3339))
+	}
+	if err := writeParagraph(w, describeNode(status), lines); err != nil {
 		return err
 	}
 	rows := [][]string{clusterHeader}
@@ -153,6 +158,9 @@ func listClusterNotes(cluster *api.ClusterStatus) []string {
 	notes = appendNewestItems(notes, cluster.SourceFaults, "source faults", func(fault api.SourceFault) string {
 		return fmt.Sprintf("%s at %d", fault.Kind, fault.Version)
 	})
+	if cluster.ArchivedVersion > 0 {
+		notes = append(notes, fmt.Sprintf("archived to %d", cluster.ArchivedVersion))
+	}
 	if len(cluster.Coverage) > 0 {
 		notes = append(notes, english.Plural(len(cluster.Coverage), "coverage gap", ""))
 	}

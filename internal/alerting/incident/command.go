@@ -31,6 +31,7 @@ type command struct {
 	HandOver  *HandoverRequest `json:"hand_over,omitempty"`
 	Arrival   *arrivalPart     `json:"arrival,omitempty"`
 	Audit     *AuditUpdate     `json:"audit,omitempty"`
+	Archive   *archiveReport   `json:"archive,omitempty"`
 	Limits    *LimitUpdate     `json:"limits,omitempty"`
 
 	Reachability  *ReachabilityUpdate `json:"reachability,omitempty"`
@@ -82,6 +83,8 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {
 			err = s.applyLimitUpdate(committed.Limits)
 		case committed.Reachability != nil:
 			err = s.applyReachabilityUpdate(committed.Reachability)
+		case committed.Archive != nil:
+			s.applyArchiveReport(committed.Archive)
 		case committed.IsReplacement:
 			s.applyReplacement()
 		case committed.Lost != nil:

@@ -97,3 +97,9 @@ func readArchive(input io.Reader, readFile func(File, io.Reader) error) (*Manife
 	}
 	return manifest, nil
 }
+
+// EncodeManifest returns the stored form of manifest.
+func EncodeManifest(manifest *Manifest) ([]byte, error) { return encodeManifest(manifest) }
+
+// DecodeManifest is the inverse of EncodeManifest.
+func DecodeManifest(data []byte) (*Manifest, error) { return decodeManifest(data) }

@@ -89,7 +89,25 @@ type RestoreOptions struct {
 
 // RestoreBackup puts the archive in input into dataDirectory, which must hold no log and no checkpoint. Nodes whose
 // directories were restored from the same archive, in the same mode, form a new cell with its contents.
-func RestoreBackup(disk vfs.FS, dataDirectory string, input io.Reader, options RestoreOptions) (_ *checkpoint.Checkpoint, err error) {
+func RestoreBackup(disk vfs.FS, dataDirectory string, input io.Reader, options RestoreOptions) (*checkpoint.Checkpoint, error) {
+	return fillDataDirectory(disk, dataDirectory, options.RestoreMode, func(checkpoints *checkpoint.Directory) (*checkpoint.Checkpoint, error) {
+		return checkpoints.RestoreArchive(input, func(staged *checkpoint.Checkpoint) (err error) {
+			if options.CheckMachines == nil {
+				return nil
+			}
+			var saved savedState
+			if !staged.IsLegacy() {
+				if saved, err = (&environment{checkpoints: checkpoints}).readSavedState(staged); err != nil {
+					return err
+				}
+			}
+			return options.CheckMachines(saved.Control.Machines)
+		})
+	})
+}
+
+// fillDataDirectory marks the empty dataDirectory as restored, and has restore add its only checkpoint.
+func fillDataDirectory(disk vfs.FS, dataDirectory string, mode RestoreMode, restore func(*checkpoint.Directory) (*checkpoint.Checkpoint, error)) (_ *checkpoint.Checkpoint, err error) {
 	lock, checkpoints, err := openDataDirectory(disk, dataDirectory)
 	if err != nil {
 		return nil, err
@@ -102,22 +120,11 @@ func RestoreBackup(disk vfs.FS, dataDirectory string, input io.Reader, options R
 	}
 	// The marker comes first, because a checkpoint without it would pass for one of the old cell.
 	markerPath := disk.PathJoin(dataDirectory, restoreMarkerFileName)
-	marker, _ := json.Marshal(options.RestoreMode) // A RestoreMode always encodes.
+	marker, _ := json.Marshal(mode) // A RestoreMode always encodes.
 	if err := errors.Join(platform.WriteFile(disk, markerPath, marker), platform.SyncPath(disk, markerPath), platform.SyncPath(disk, dataDirectory)); err != nil {
 		return nil, err
 	}
-	return checkpoints.RestoreArchive(input, func(staged *checkpoint.Checkpoint) (err error) {
-		if options.CheckMachines == nil {
-			return nil
-		}
-		var saved savedState
-		if !staged.IsLegacy() {
-			if saved, err = (&environment{checkpoints: checkpoints}).readSavedState(staged); err != nil {
-				return err
-			}
-		}
-		return options.CheckMachines(saved.Control.Machines)
-	})
+	return restore(checkpoints)
 }
 
 // readRestoreMarker sets n.hasRestoreMarker and the fields of options that describe a restore.

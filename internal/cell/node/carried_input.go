@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"slices"
@@ -20,7 +21,7 @@ const (
 	maxCarriedReadCount = 4096
 )
 
-// carriedInput stands in for the entries of one action log in (afterIndex, lastIndex], which a checkpoint's position
+// carriedInput stands in for the entries of one log in (afterIndex, lastIndex], which a checkpoint's position
 // covers although some of its clusters lack them. It is immutable once it is complete.
 type carriedInput struct {
 	afterIndex, lastIndex uint64
@@ -80,7 +81,7 @@ func (c *carriedInput) readFrom(input io.Reader) error {
 	})
 	for err == nil && uint64(len(c.entries)) < entryCount {
 		err = readRecord(func(decoder *codec.Decoder) {
-			c.entries = append(c.entries, replica.Entry{Index: decoder.ReadUint(), Data: decoder.ReadBytes()})
+			c.entries = append(c.entries, replica.Entry{Index: decoder.ReadUint(), Data: bytes.Clone(decoder.ReadBytes())})
 		})
 	}
 	return err

@@ -136,7 +136,7 @@ func (c *checkpointer) isInUse(candidate *checkpoint.Checkpoint) bool {
 
 func (c *checkpointer) runTick() {
 	switch {
-	case c.job != nil || c.isScrubbing || !c.loader.isStable():
+	case c.job != nil || c.isScrubbing || !c.loader.isStable() || c.isReplayingCarriedControl():
 	case c.Clock.Elapsed() >= c.nextScrubAt && (c.scrubbedPath == "" || !c.isDue()):
 		c.scrub()
 	case c.isDue():
@@ -236,7 +236,7 @@ func (c *checkpointer) deleteHistory() {
 		return
 	}
 	if c.disk.isNearReserve() || c.loader.peers.countPeers(func(peer *report) bool { return peer.NeedsLogs }) == 0 {
-		c.log.Truncate(checkpoints[oldest].Positions)
+		c.log.Truncate(c.keepUnarchivedEntries(checkpoints[oldest].Positions))
 	}
 	c.workers.Checkpoint.Submit(func() {
 		if err := c.checkpoints.Prune(expired); err != nil {

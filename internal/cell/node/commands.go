@@ -75,6 +75,9 @@ func (n *Node) ApplyConfigAsync(applied *config.Config, expectedRevision uint64,
 // findFeatureVersion returns the first feature version in which every node understands settings. A release that adds
 // a setting adds a case here.
 func findFeatureVersion(settings *config.Config) (version uint64) {
+	if settings.Archive != (config.Archive{}) {
+		version = uint64(feature.Archive)
+	}
 	names := slices.Collect(maps.Keys(settings.Rules))
 	for _, own := range settings.OwnRules {
 		names = append(names, own.Name)

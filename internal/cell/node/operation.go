@@ -75,3 +75,8 @@ func waitForCallback(ctx context.Context, start func(done func(error))) error {
 		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
 }
+
+// WaitForCallback blocks until start has called done, or ctx ends.
+func WaitForCallback(ctx context.Context, start func(done func(error))) error {
+	return waitForCallback(ctx, start)
+}

@@ -88,6 +88,9 @@ type Options struct {
 	MinPackedClusters int
 	// CheckSecrets, unless it is nil, fails if the node cannot read a secret that the configuration names.
 	CheckSecrets func(*config.Config) error
+	// GetArchivedIndexes, unless it is nil, returns the index of each group after which the archive still needs the log at
+	// the cell time now, or nil.
+	GetArchivedIndexes func(now time.Time) []uint64
 	// FeatureVersion replaces the constant of that name, to test upgrades.
 	FeatureVersion uint64
 	// CoreCount sizes the pools of workers. The default is GOMAXPROCS.

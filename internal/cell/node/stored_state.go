@@ -219,7 +219,7 @@ func (n *Node) readFormats(source *checkpoint.Checkpoint) error {
 		n.logged.addHeader(source.Clusters[index], header)
 	}
 	carried, _ := n.readCarriedInput(source) // The loader reports the error.
-	for group := range carried {
+	for group := 1; group < len(carried); group++ {
 		n.logged.addEntries(group, carried[group].entries, true)
 	}
 	n.logged.publishVersions()

@@ -31,6 +31,8 @@ type Reader struct {
 	Ownership Ownership
 	Incidents *incident.Tracker
 	Leases    *lease.Table
+	// Archive may be nil.
+	Archive interface{ AnnotateStatus(*api.Status) }
 }
 
 // GetStatus returns the status of the clusters that the cell owns.
@@ -45,6 +47,9 @@ func (r *Reader) completeStatus(status api.Status) api.Status {
 	status = r.Ownership.AdjustStatus(status)
 	r.Incidents.AnnotateStatus(&status, r.Node.GetCellTime())
 	r.Leases.AnnotateStatus(&status)
+	if r.Archive != nil {
+		r.Archive.AnnotateStatus(&status)
+	}
 	return status
 }
 

@@ -77,6 +77,7 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "GET /console/alerts/eu-1:2"},
 		{requestLine: "GET /v1/status?cluster=eu-1"},
 		{requestLine: "POST /v1/actions", body: formatOvercommit("eu-1", 1)},
+		{requestLine: "GET /v1/actions/watermark"},
 		{requestLine: "POST /v1/leases/eu-1", body: `{"holder":"agent"}`},
 		{requestLine: "POST /v1/audit/eu-1", body: `{"is_receiving":true}`},
 		{requestLine: "GET /v1/verdicts?cluster=eu-1"},

@@ -23,6 +23,7 @@ func (s *Server) listRoutes() []route {
 
 		{"POST /v1/actions", accessWrite, refuseParameters(s.postActions)},
 		{"GET /v1/actions/stream", accessWrite, refuseParameters(s.getActionStream)},
+		{"GET /v1/actions/watermark", accessWrite, refuseParameters(s.getWatermark)},
 		{"POST /v1/leases/{cluster}", accessWrite, refuseParameters(s.postLease)},
 		{"POST /v1/audit/{cluster}", accessWrite, refuseParameters(s.postAuditReport)},
 		{"GET /v1/verdicts", accessRead, s.limitConcurrency(s.getVerdicts)},

@@ -74,6 +74,8 @@ type Options struct {
 	// Mover and FleetView are those of the service. If they are nil, the server makes its own.
 	Mover     *fleet.Mover
 	FleetView *fleet.View
+	// Archive is that of the service, or nil.
+	Archive Archive
 	// Registry gets the server's metrics and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -115,7 +117,7 @@ func New(options Options) *Server {
 		options:            options,
 		node:               options.Node,
 		pacer:              batchPacer{targetRate: batchRatePerCore * float64(runtime.GOMAXPROCS(0))},
-		reader:             &query.Reader{Node: options.Node, Ownership: options.Ownership, Incidents: options.Incidents, Leases: options.Leases},
+		reader:             &query.Reader{Node: options.Node, Ownership: options.Ownership, Incidents: options.Incidents, Leases: options.Leases, Archive: options.Archive},
 		mux:                http.NewServeMux(),
 		fleetView:          options.FleetView,
 		mover:              options.Mover,

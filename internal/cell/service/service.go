@@ -7,6 +7,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/alerting/notify"
 	"github.com/to-harbor/plimsoll/internal/alerting/paging"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
+	"github.com/to-harbor/plimsoll/internal/cell/archiver"
 	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/fleet"
@@ -21,12 +22,14 @@ type Options struct {
 	Mover fleet.MoverOptions
 	// AdaptNode replaces the blocking methods of the node, for a Mover that runs in virtual time.
 	AdaptNode func(*node.Node) fleet.Node
+	// Archive needs OpenStore only if a configuration has archive.url.
+	Archive archiver.Environment
 	// PagingLoop and Transport are as in paging.Options.
 	PagingLoop platform.Loop
 	Transport  notify.Transport
 }
 
-// Service is one process of a cell, without its HTTP API. Its owner runs Mover.ListTasks.
+// Service is one process of a cell, without its HTTP API. Its owner runs the ListTasks of Mover and of Archiver.
 type Service struct {
 	Node      *node.Node
 	Ownership *fleet.Ownership
@@ -34,6 +37,7 @@ type Service struct {
 	Leases    *lease.Table
 	Mover     *fleet.Mover
 	Paging    *paging.Service
+	Archiver  *archiver.Archiver
 }
 
 // Open starts the node and its paging.
@@ -41,6 +45,8 @@ func Open(environment platform.Platform, options Options) (_ *Service, err error
 	s := &Service{Ownership: options.Ownership, Incidents: incident.NewTracker(), Leases: lease.NewTable()}
 	options.Node.CellName = s.Ownership.Cell()
 	options.Node.StateMachines = map[string]node.StateMachine{fleet.MachineName: s.Ownership, incident.MachineName: s.Incidents, lease.MachineName: s.Leases}
+	cursor := archiver.NewCursorMachine()
+	options.Node.StateMachines[archiver.MachineName], options.Node.GetArchivedIndexes = cursor, cursor.GetArchivedIndexes
 	if s.Node, err = node.Open(environment, options.Node); err != nil {
 		return nil, err
 	}
@@ -53,6 +59,10 @@ func Open(environment platform.Platform, options Options) (_ *Service, err error
 	s.Mover = fleet.NewMover(options.Mover)
 	s.Mover.RequireFirstSync()
 	s.Incidents.SetDepartureCheck(s.Ownership.MayHaveLeft)
+	s.Archiver = archiver.New(archiver.Options{
+		Environment: options.Archive, Clock: environment.Clock, Node: s.Node, Cursor: cursor, Ownership: s.Ownership, Incidents: s.Incidents,
+		ObserveToken: s.Mover.ObserveToken,
+	})
 
 	s.Paging = paging.Start(paging.Options{
 		NodeName: options.Node.Name, Node: s.Node, Tracker: s.Incidents, Loop: options.PagingLoop, Clock: environment.Clock,

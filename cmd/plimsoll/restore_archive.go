@@ -1,0 +1,65 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/to-harbor/plimsoll/internal/archive"
+	"github.com/to-harbor/plimsoll/internal/archive/bucket"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+)
+
+// archiveRestoreFlags holds the flags of restore that select a state in an archive.
+type archiveRestoreFlags struct {
+	url, timeline string
+	until         timeFlag
+}
+
+func (f *archiveRestoreFlags) register(command *cobra.Command) {
+	command.Flags().StringVar(&f.url, "from", "", "restore from the archive at this `URL`, the value of archive.url, instead of a file")
+	command.Flags().StringVar(&f.timeline, "timeline", "", "with --from: the `CELL[/FLEET[/TIMELINE]]` to restore, if the archive has several")
+	command.Flags().Var(&f.until, "until", "with --from: leave out what was archived after this `time`")
+}
+
+func (f *archiveRestoreFlags) checkArguments(_ *cobra.Command, arguments []string) error {
+	switch {
+	case len(arguments) > 1 || (len(arguments) == 1) == (f.url != ""):
+		return errors.New("pass either one FILE, which 'plimsoll backup' has written, or --from URL")
+	case f.url == "" && (f.timeline != "" || !f.until.IsZero()):
+		return errors.New("--timeline and --until need --from")
+	default:
+		return nil
+	}
+}
+
+// restore takes the value of --replace as replacedCell.
+func (f *archiveRestoreFlags) restore(command *cobra.Command, dataDirectory, replacedCell string, mode node.RestoreMode) error {
+	if cell, _, _ := strings.Cut(f.timeline, "/"); cell != "" && replacedCell != "" && cell != replacedCell {
+		return fmt.Errorf("--replace is %q, but --timeline is of cell %q", replacedCell, cell)
+	}
+	store, err := bucket.Open(command.Context(), f.url)
+	if err != nil {
+		return fmt.Errorf("--from: %w", err)
+	}
+	defer store.Close()
+	source := node.ArchiveSource{Store: store, Until: f.until.getOr(archive.EndOfTime), Warn: func(err error) { command.PrintErrln("Warning:", err) }}
+	if source.Timelines, err = archive.SelectLineage(command.Context(), store, cmp.Or(f.timeline, replacedCell)); err != nil {
+		return err
+	}
+	restored, err := node.RestoreFromArchive(command.Context(), vfs.Default, dataDirectory, source, mode)
+	if gap, isGap := errors.AsType[*archive.GapError](err); isGap && !gap.CompleteUntil.IsZero() {
+		return fmt.Errorf("%w; put the object back, or accept the loss of what follows it with --until %s", err, archive.FormatTime(gap.CompleteUntil))
+	}
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Restored every action that was acknowledged before %s, from timeline %s.\n"+
+		"If the old cell may still be running, restore the other nodes with --until %s. Start the node with --shards %d.\n",
+		archive.FormatTime(restored.CompleteUntil), restored.Timeline, archive.FormatTime(restored.Checkpoint.CreatedAt), len(restored.Checkpoint.Positions.Groups)-1)
+	return err
+}

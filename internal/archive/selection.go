@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// SelectLineage returns the timelines that prefix selects, oldest first. prefix is empty, CELL, CELL/FLEET or
+// CELL/FLEET/TIMELINE. It fails unless they belong to one cell of one fleet, since only their terms are comparable.
+func SelectLineage(ctx context.Context, store Store, prefix string) ([]Timeline, error) {
+	all, err := ListTimelines(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	if len(all) == 0 {
+		return nil, fmt.Errorf("every timeline is %w: expected the value of archive.url, below which each cell has a directory", ErrMissing)
+	}
+	prefix = strings.TrimSuffix(prefix, "/")
+	selected := slices.DeleteFunc(slices.Clone(all), func(timeline Timeline) bool {
+		return prefix != "" && !strings.HasPrefix(timeline.String()+"/", prefix+"/")
+	})
+	switch {
+	case len(selected) == 0:
+		return nil, fmt.Errorf("%q is %w, which has %s", prefix, ErrMissing, describeLineages(ctx, store, all))
+	case selected[0].getLineagePath() != selected[len(selected)-1].getLineagePath():
+		return nil, fmt.Errorf("the archive has unrelated cells; select one with --timeline: %s", describeLineages(ctx, store, selected))
+	}
+	return selected, nil
+}
+
+func describeLineages(ctx context.Context, store Store, timelines []Timeline) string {
+	var descriptions []string
+	for index, timeline := range timelines {
+		if index+1 < len(timelines) && timelines[index+1].getLineagePath() == timeline.getLineagePath() {
+			continue
+		}
+		description := strings.TrimSuffix(timeline.getLineagePath(), "/")
+		for newest, err := range timeline.ListCheckpoints(ctx, store, EndOfTime) {
+			if err == nil {
+				description += " (last checkpoint " + FormatTime(newest.Time) + ")"
+			}
+			break
+		}
+		descriptions = append(descriptions, description)
+	}
+	return strings.Join(descriptions, ", ")
+}
+
+// HasSegment reports whether the timeline has a segment up to until.
+func (t Timeline) HasSegment(ctx context.Context, store Store, until time.Time) (bool, error) {
+	days, err := t.listDays(ctx, store)
+	for index := 0; err == nil && index < len(days) && !days[index].After(until); index++ {
+		var objects []Object
+		if objects, err = t.listObjects(ctx, store, days[index], segmentDirectory); len(objects) > 0 && !objects[0].Time.After(until) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// NewRetentionError returns the ErrMissing for a time before every checkpoint of timelines. It names the oldest time.
+func NewRetentionError(ctx context.Context, store Store, timelines []Timeline) error {
+	for _, timeline := range timelines {
+		days, err := timeline.listDays(ctx, store)
+		for index := 0; err == nil && index < len(days); index++ {
+			var objects []Object
+			if objects, err = timeline.listObjects(ctx, store, days[index], checkpointDirectory); len(objects) > 0 {
+				return fmt.Errorf("that time is %w, whose oldest time is %s", ErrMissing, FormatTime(objects[0].Time))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("every checkpoint of the cell is %w", ErrMissing)
+}

@@ -1,0 +1,90 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/to-harbor/plimsoll/internal/archive"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
+)
+
+const (
+	// defaultSegmentBytes is the weight at which a segment ends before its cut.
+	defaultSegmentBytes = 32 << 20
+	readBytes           = 1 << 20
+	// entryOverheadBytes is what an entry weighs in memory besides its data.
+	entryOverheadBytes = 64
+)
+
+func (a *Archiver) runUpload(ctx context.Context) error {
+	err := a.runOnLeader(a.uploadLogs)(ctx)
+	a.lastFailure.Store(&err)
+	return err
+}
+
+// uploadLogs archives the logs through a new cut. If they do not continue the archive, it starts again with a checkpoint.
+func (a *Archiver) uploadLogs(ctx context.Context, target destination) error {
+	// The cursor is read first. Its compare-and-set then proves that the cut is later than the previous one's count.
+	current := *a.Cursor.current.Load()
+	cut, err := waitForValue(ctx, a, a.Node.ReadCutAsync)
+	if err != nil {
+		return err
+	}
+	if current.Destination != target.getDigest() {
+		return a.startLogs(ctx, target, current, cut)
+	}
+	for cutCount := current.CutCount; current.CutCount == cutCount; {
+		next, err := a.uploadSegment(ctx, target, current, cut)
+		if errors.Is(err, replica.ErrCompacted) {
+			return a.startLogs(ctx, target, current, cut)
+		}
+		if err != nil {
+			return err
+		}
+		current = next
+	}
+	return nil
+}
+
+// uploadSegment archives the entries after current, towards cut, and returns the committed cursor.
+func (a *Archiver) uploadSegment(ctx context.Context, target destination, current cursor, cut node.Cut) (next cursor, err error) {
+	next = current
+	next.Sequence, next.Indexes = current.Sequence+1, slices.Clone(current.Indexes)
+	segment := &archive.Segment{Sequence: next.Sequence, Time: cut.Time, Entries: make([][][]byte, len(cut.Indexes))}
+	maxLogBytes := current.LogBytes + cmp.Or(a.SegmentBytes, defaultSegmentBytes)
+	// The control log comes last, so that no result is archived without its input.
+	for group, lastIndex := range slices.Backward(cut.Indexes) {
+		for next.Indexes[group] < lastIndex && next.LogBytes < maxLogBytes {
+			entries, err := waitForValue(ctx, a, func(done func([]replica.Entry, error)) {
+				a.Node.ReadLogAsync(group, next.Indexes[group]+1, lastIndex, min(readBytes, maxLogBytes-next.LogBytes), done)
+			})
+			if err != nil {
+				return next, err
+			}
+			for _, entry := range entries {
+				segment.Entries[group] = append(segment.Entries[group], entry.Data)
+				next.Indexes[group]++
+				next.LogBytes += int64(len(entry.Data)) + entryOverheadBytes
+			}
+		}
+		segment.IsPartial = segment.IsPartial || next.Indexes[group] < lastIndex
+	}
+	segment.Positions, err = waitForValue(ctx, a, func(done func(replica.Positions, error)) { a.Node.GetPositionsAsync(next.Indexes, done) })
+	if err == nil {
+		err = target.timeline.PutSegment(ctx, target.store, segment)
+	}
+	if err != nil {
+		return next, err
+	}
+	if !segment.IsPartial {
+		next.recordCut(cut)
+	}
+	return next, a.propose(ctx, MachineName, encodeJSON(command{Advance: &next}))
+}
+
+func (c *cursor) recordCut(cut node.Cut) {
+	c.CutCount, c.CutSequence, c.Time, c.Versions = c.CutCount+1, c.Sequence, cut.Time.UTC(), cut.Versions
+}

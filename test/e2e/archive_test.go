@@ -1,0 +1,219 @@
+package e2e_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+func applyArchiveConfig(t *testing.T, cell *localcell.Cell, url, settings string) {
+	runOnCell(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", fmt.Sprintf("archive: {url: '%s', checkpoint_interval: 1s}\n%s", url, settings)))
+}
+
+// waitUntilArchived returns a status whose archive has all that was acknowledged before the call.
+func waitUntilArchived(t *testing.T, cell *client.Client) (status api.Status) {
+	t.Helper()
+	calledAt, ctx := time.Now(), t.Context()
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		var err error
+		status, err = cell.Status(ctx)
+		require.NoError(t, err)
+		require.NotNil(t, status.Archive)
+		require.True(t, status.Archive.ArchivedUntil.After(calledAt), "%+v %q", status.Archive, status.Warnings)
+	})
+	return status
+}
+
+func destroyCell(t *testing.T, cell *localcell.Cell) {
+	cell.Kill()
+	for _, node := range cell.Nodes {
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+	}
+}
+
+// restoreCell restores the further nodes with the --until that the first one has printed, and starts the cell.
+func restoreCell(t *testing.T, cell *localcell.Cell, flags ...string) {
+	t.Helper()
+	for index, node := range cell.Nodes {
+		output, _ := harness.RunCommand(t, 0, append([]string{"restore", "--data-dir", node.DataDirectory}, flags...)...)
+		if index == 0 {
+			flags = append(flags, "--until", regexp.MustCompile(`--until (\S+)\. `).FindStringSubmatch(output)[1])
+		}
+	}
+	require.NoError(t, cell.Start(t.Context()))
+}
+
+func sendLines(t *testing.T, cell *localcell.Cell, lines string) {
+	runOnCell(t, cell, 0, "send", harness.WriteFile(t, "actions.jsonl", lines))
+}
+
+// formatBreach over-commits a new node with versions version and version+1.
+func formatBreach(version int) string {
+	node := fmt.Sprint("node-", version)
+	return fmt.Sprintf(`{"cluster":"eu-1","version":%d,%s}`+"\n"+`{"cluster":"eu-1","version":%d,"actor":"scheduler",%s}`+"\n",
+		version, formatNode(node), version+1, formatCPUBind(node, node, 11))
+}
+
+func waitForAlertLines(t *testing.T, cell *localcell.Cell, count int) (lines []string) {
+	t.Helper()
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		output, _ := runOnCell(t, cell, 0, "alerts", "--output", "json")
+		lines = slices.Collect(strings.Lines(output))
+		require.Len(c, lines, count)
+	})
+	// A restore starts a new generation of the feed.
+	for index := range lines {
+		lines[index] = regexp.MustCompile(`"generation":"?\w+"?,?`).ReplaceAllString(lines[index], "")
+	}
+	return lines
+}
+
+func listObjects(t *testing.T, directory, kind string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, "*/*/*/*", kind, "*"))
+	require.NoError(t, err)
+	return slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".tmp") })
+}
+
+// checkLossOfCell loses a secured cell twice, with a trial beside it and a change of leader.
+func checkLossOfCell(t *testing.T, url string) {
+	cell, admin := harness.StartCell(t, localcell.Options{Secure: true, Arguments: []string{"--checkpoint-interval", "1s"}})
+	sendLines(t, cell, formatBreach(1))
+	applyArchiveConfig(t, cell, url, "")
+	first := waitUntilArchived(t, admin)
+	for _, node := range cell.Nodes {
+		if node.Name == first.ControlLeader {
+			node.Kill()
+		}
+	}
+	sendLines(t, cell, formatBreach(3))
+	ctx := t.Context()
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		status, err := admin.Status(ctx)
+		require.NoError(t, err)
+		require.True(t, status.Archive != nil && status.Archive.CheckpointTime.After(first.Archive.ArchivedUntil))
+	})
+	sendLines(t, cell, formatBreach(5))
+	expected := waitForAlertLines(t, cell, 3)
+	require.Equal(t, int64(6), waitUntilArchived(t, admin).Clusters[0].ArchivedVersion)
+
+	trial, err := localcell.New(localcell.Options{Binary: harness.Binary, NodeCount: 1})
+	require.NoError(t, err)
+	defer trial.Close()
+	restoreCell(t, trial, "--trial", "--from", url)
+	require.Equal(t, expected, waitForAlertLines(t, trial, 3))
+	sendLines(t, trial, formatBreach(7)+formatBreach(9))
+
+	for alertCount := 3; alertCount <= 4; alertCount++ {
+		destroyCell(t, cell)
+		restoreCell(t, cell, "--replace", "standalone", "--from", url)
+		require.Equal(t, expected, waitForAlertLines(t, cell, alertCount), "the alerts must keep their seq and raised_at")
+		// Only the frozen charge of 11 on node-1 makes this bind a violation.
+		sendLines(t, cell, fmt.Sprintf(`{"cluster":"eu-1","version":%d,"actor":"scheduler",%s}`, alertCount+4, formatCPUBind(fmt.Sprint("late-", alertCount), "node-1", 1)))
+		expected = waitForAlertLines(t, cell, alertCount+1)
+		replacement, err := cell.NewClient()
+		require.NoError(t, err)
+		status := waitUntilArchived(t, replacement)
+		replacement.Close()
+		require.NotEqual(t, first.Archive.Timeline, status.Archive.Timeline)
+		require.Empty(t, status.Clusters[0].DisputedWindows)
+		require.Empty(t, status.Clusters[0].LostWindows)
+	}
+}
+
+func TestRestoreFromArchiveSurvivesLossOfCell(t *testing.T) {
+	t.Parallel()
+	checkLossOfCell(t, t.TempDir())
+}
+
+func TestFailedStorePagesAndLeavesCheckingAlone(t *testing.T) {
+	t.Parallel()
+	cell, admin := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	directory := filepath.Join(t.TempDir(), "unmounted")
+	applyArchiveConfig(t, cell, directory, "incidents: {unchecked_after: 1s}")
+	postActions(t, cell.Nodes[0], overcommitActions, http.StatusOK)
+	waitForAlert(t, cell.Nodes[0], "eu-1:2")
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		require.Contains(t, getBody(t, cell.Nodes[0].URL+"/v1/incidents"), `"rule":"archive-behind"`)
+		require.Contains(t, getBody(t, cell.Nodes[0].URL+"/v1/status"), "the archive has no checkpoint of this instance yet: open the archive: stat "+directory)
+	})
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	waitUntilArchived(t, admin)
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		require.NotContains(t, getBody(t, cell.Nodes[0].URL+"/v1/incidents"), "archive-behind")
+	})
+}
+
+func TestReplacedCellStopsOnceItSeesLaterTimeline(t *testing.T) {
+	t.Parallel()
+	old, admin := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	directory := t.TempDir()
+	applyArchiveConfig(t, old, directory, "")
+	waitUntilArchived(t, admin)
+	replacement, err := localcell.New(localcell.Options{Binary: harness.Binary, NodeCount: 1})
+	require.NoError(t, err)
+	defer replacement.Close()
+	restoreCell(t, replacement, "--replace", "standalone", "--from", directory)
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		require.Contains(t, getBody(t, old.Nodes[0].URL+"/v1/status"), `"replaced":true`)
+	})
+}
+
+func TestRestoreNamesDamagedMissingAndForeignObjects(t *testing.T) {
+	t.Parallel()
+	cell, admin := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	directory := t.TempDir()
+	runOnCell(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", "archive: {url: "+directory+"}"))
+	for version := 1; version <= 7; version += 2 {
+		waitUntilArchived(t, admin)
+		sendLines(t, cell, formatBreach(version))
+	}
+	waitUntilArchived(t, admin)
+	destroyCell(t, cell)
+	// A day that starts during the test has a checkpoint of its own.
+	for _, later := range listObjects(t, directory, "checkpoints")[1:] {
+		require.NoError(t, os.Remove(later))
+	}
+	requireFailure := func(expected string, flags ...string) string {
+		t.Helper()
+		_, stderr := harness.RunCommand(t, 2, append([]string{"restore", "--trial", "--data-dir", cell.Nodes[0].DataDirectory, "--from", directory}, flags...)...)
+		require.Regexp(t, expected, stderr)
+		return stderr
+	}
+	requireFailure("missing from the archive, whose oldest time is", "--until", "2020-01-01")
+	requireFailure(`"europe" is missing from the archive, which has standalone/`, "--timeline", "europe")
+	requireFailure("every timeline is missing", "--from", t.TempDir())
+
+	part := listObjects(t, directory, "parts")[0]
+	require.NoError(t, os.Rename(part, part+".tmp"))
+	requireFailure(filepath.Base(part) + " is missing from the archive")
+	require.NoError(t, os.Rename(part+".tmp", part))
+
+	segments := listObjects(t, directory, "log")
+	segment := segments[len(segments)-2]
+	// The last hexadecimal digits of the name are the checksum, so the copy matches its name.
+	foreign := segment[:len(segment)-64] + segments[0][len(segments[0])-64:]
+	require.NoError(t, os.WriteFile(segment, []byte("overwritten"), 0o600))
+	requireFailure(filepath.Base(segment) + " is damaged")
+	require.NoError(t, os.Remove(segment))
+	require.NoError(t, os.Link(segments[0], foreign))
+	requireFailure(filepath.Base(foreign) + " is foreign")
+	require.NoError(t, os.Remove(foreign))
+	stderr := requireFailure(`log entries between segments \d+ and \d+ .* are missing from the archive`)
+
+	restoreCell(t, cell, "--trial", "--from", directory, "--until", regexp.MustCompile(`--until (\S+)`).FindStringSubmatch(stderr)[1])
+	waitForAlert(t, cell.Nodes[0], "eu-1:2")
+}
