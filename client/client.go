@@ -59,6 +59,9 @@ type Options struct {
 	HedgeDelay time.Duration
 	// FeedTimeout is the silence after which FollowAlerts resumes on another node. The default is 300 ms.
 	FeedTimeout time.Duration
+	// ArchiveBufferBytes bounds, for each cell with an archive, the acknowledged batches that the client keeps until they are
+	// archived. Above it the oldest are dropped. The default is 64 MiB, and a negative value keeps none.
+	ArchiveBufferBytes int
 	// Logger gets a rate-limited warning while requests are being retried. The default discards it.
 	Logger *slog.Logger
 }
@@ -79,6 +82,7 @@ type Client struct {
 	refreshedCluster   atomic.Pointer[string]
 	hasSeveralClusters atomic.Bool
 	grants             grantTracker
+	retention          retention
 
 	mutex sync.Mutex
 	// cellPools holds the nodes of each cell in routes.
@@ -90,6 +94,7 @@ func New(options Options) (*Client, error) {
 	options.Encoding = cmp.Or(options.Encoding, EncodingBinary)
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, 20*time.Millisecond)
 	options.FeedTimeout = cmp.Or(options.FeedTimeout, 300*time.Millisecond)
+	options.ArchiveBufferBytes = cmp.Or(options.ArchiveBufferBytes, defaultArchiveBufferBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.Encoding != EncodingBinary && options.Encoding != EncodingJSON {
 		return nil, fmt.Errorf("unknown encoding %q: expected %s or %s", options.Encoding, EncodingBinary, EncodingJSON)
@@ -119,8 +124,9 @@ func New(options Options) (*Client, error) {
 	return c, nil
 }
 
-// Close closes the idle connections and the streams.
+// Close closes the idle connections and the streams, and discards the actions that it keeps for an archive.
 func (c *Client) Close() {
+	c.retention.discardQueues()
 	c.httpClient.CloseIdleConnections()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
 
 const (
@@ -120,6 +121,9 @@ type replyBody struct {
 	latency time.Duration
 	// leaderHeader is the value of api.HeaderLeader.
 	leaderHeader string
+	// grant is that of the instance that has replied, or zero. hasArchive is the value of api.HeaderArchive.
+	grant      membership.Token
+	hasArchive bool
 	// cancel releases the attempt and interrupts a concurrent read.
 	cancel context.CancelFunc
 	closer io.Closer
@@ -161,6 +165,8 @@ func (c *Client) attemptRequest(ctx context.Context, n *node, r *request) (*repl
 	buffered := bufio.NewReaderSize(response.Body, cmp.Or(r.bufferBytes, defaultBufferBytes))
 	body := &replyBody{Reader: buffered, node: n, cancel: func() { cancel(nil) }, closer: response.Body}
 	body.leaderHeader = response.Header.Get(api.HeaderLeader)
+	body.grant, _ = membership.ParseToken(response.Header.Get(api.HeaderGrant))
+	body.hasArchive = response.Header.Get(api.HeaderArchive) == "true"
 	if r.accept != nil {
 		if err := r.accept(body.Reader); err != nil {
 			body.Close()

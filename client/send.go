@@ -136,6 +136,7 @@ func postToPool(ctx context.Context, pool *nodePool, batch Batch, bodyBytes int)
 		return err
 	}
 	pool.recordAcknowledgement(body.node, body.leaderHeader)
+	pool.client.keepBatch(ctx, pool, batch, body)
 	if !r.prefersLeader {
 		body.node.acknowledgedAt.Store(new(time.Now()))
 	}

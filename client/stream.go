@@ -217,5 +217,8 @@ func (s *actionStream) attemptBatch(ctx context.Context, p *nodePool, n *node, r
 	if reply.Code != http.StatusOK {
 		return nil, newStatusError(n.url, int(reply.Code), reply.payload)
 	}
-	return &replyBody{node: n, latency: time.Since(startTime), leaderHeader: strconv.FormatBool(reply.Flags&actionstream.FlagLeader != 0), cancel: func() {}, closer: http.NoBody}, nil
+	return &replyBody{
+		node: n, latency: time.Since(startTime), leaderHeader: strconv.FormatBool(reply.Flags&actionstream.FlagLeader != 0),
+		grant: s.grant, hasArchive: reply.Flags&actionstream.FlagArchive != 0, cancel: func() {}, closer: http.NoBody,
+	}, nil
 }

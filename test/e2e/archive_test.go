@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
@@ -216,4 +217,45 @@ func TestRestoreNamesDamagedMissingAndForeignObjects(t *testing.T) {
 
 	restoreCell(t, cell, "--trial", "--from", directory, "--until", regexp.MustCompile(`--until (\S+)`).FindStringSubmatch(stderr)[1])
 	waitForAlert(t, cell.Nodes[0], "eu-1:2")
+}
+
+func TestSenderResendsWhatTheArchiveLacksAndNothingPagesTwice(t *testing.T) {
+	c := startSingleNode(t, "")
+	directory := filepath.Join(t.TempDir(), "archive")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	c.applyConfig("/pager", "incidents", "archive: {url: "+directory+"}")
+	source, err := c.cell.NewClient()
+	require.NoError(t, err)
+	defer source.Close()
+	sender := source.NewSender(client.SenderOptions{})
+	defer sender.Close()
+	sendActions := func(lines string) {
+		actions, err := action.ParseJSONLines([]byte(lines))
+		require.NoError(t, err)
+		require.NoError(t, sender.Add(t.Context(), actions...))
+		require.NoError(t, sender.Flush(t.Context()))
+	}
+	// This breach has paged, resolved, and been archived with both deliveries.
+	waitUntilArchived(t, source)
+	c.send("archived", formatNode("node"), formatCPUBind("pod", "node", 11))
+	c.waitForKey("archived", "archived:2:node-overcommit:opened")
+	c.send("archived", `"unbind":{"pod":"pod"}`)
+	c.waitForKey("archived", "archived:2:node-overcommit:resolved")
+	sendActions(formatBreach(1))
+	c.waitForKey("archived", "eu-1:2:node-overcommit:opened")
+	waitUntilArchived(t, source)
+
+	require.NoError(t, os.Rename(directory, directory+"-unreachable"))
+	sendActions(formatBreach(3))
+	sendActions(formatBreach(5))
+	destroyCell(t, c.cell)
+	require.NoError(t, os.Rename(directory+"-unreachable", directory))
+	restoreCell(t, c.cell, "--replace", "standalone", "--from", directory)
+	waitForAlertLines(t, c.cell, 4)
+	keys := c.waitForKey("archived", `eu-1:6:node-overcommit:restored-\d+:opened`)
+	slices.Sort(keys)
+	require.Len(t, slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return !strings.Contains(key, "archived:2") }), 2, "%q", keys)
+	status := new(waitUntilArchived(t, source)).IndexNewestEpochs()["eu-1"]
+	require.Equal(t, int64(6), status.CheckedVersion)
+	require.Empty(t, status.LostWindows)
 }

@@ -44,6 +44,9 @@ type Header struct {
 // which the node answers once it leads.
 const FlagLeader = 1
 
+// FlagArchive is set in the reply of a cell that has an archive.
+const FlagArchive = 2
+
 // AppendHeader appends the encoding of header to frame.
 func AppendHeader(frame []byte, header Header) []byte {
 	frame = binary.BigEndian.AppendUint32(frame, header.ID)

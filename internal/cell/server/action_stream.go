@@ -276,6 +276,9 @@ func (a *actionStream) appendReply(replies []byte, outcome frameOutcome) []byte 
 	if a.server.node.IsControlLeader() {
 		header.Flags = actionstream.FlagLeader
 	}
+	if a.server.hasArchive() {
+		header.Flags |= actionstream.FlagArchive
+	}
 	var payload []byte
 	if outcome.err != nil {
 		code, document := a.server.describeError(a.route.pattern, outcome.err)

@@ -38,6 +38,9 @@ func (s *Server) postActions(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Set(api.HeaderLeader, strconv.FormatBool(s.node.IsControlLeader()))
+	if s.hasArchive() {
+		w.Header().Set(api.HeaderArchive, "true")
+	}
 	return writeJSON(w, reply)
 }
 

@@ -64,6 +64,12 @@ func (c *cellCaller) getStoredCursor() cursor {
 	return decodeLeaseRecord(*c.storedRecord.Load()).cursor
 }
 
+// canResend is client.Client.CanResend. A Cell without that method cannot.
+func (c *cellCaller) canResend() bool {
+	resender, isResender := c.cell.(interface{ CanResend(cluster string) bool })
+	return isResender && resender.CanResend(c.cluster)
+}
+
 // readNewestEpoch returns the status of the cluster's newest epoch, and the cell's feature version. For an unknown cluster
 // only its name is set.
 func (c *cellCaller) readNewestEpoch(ctx context.Context) (api.ClusterStatus, feature.Version, error) {

@@ -173,6 +173,7 @@ type testAgent struct {
 	skipsRenewals atomic.Bool
 	// discardsBatches makes the cell acknowledge a batch without storing it.
 	discardsBatches atomic.Bool
+	canResend       bool
 	beforeFirstSend func()
 	monitor         *Monitor
 	stop            func() error

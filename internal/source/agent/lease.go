@@ -81,6 +81,11 @@ func (l *lease) storeHolder(ctx context.Context, holder, note string, record lea
 		if err != nil {
 			return err
 		}
+		if current.Generation < l.generation && current.Holder == l.holder && l.calls.canResend() {
+			// The cell was restored from its archive. The client supplies what that lacks, so the chain continues from the outbox.
+			l.generation = current.Generation
+			continue
+		}
 		// The generation also differs if the cell was restored from a backup. Its cursor is then the one to resume from.
 		if current.Generation != l.generation+1 || (current.Holder != holder && current.Holder != l.holder) {
 			return errLeaseLost

@@ -1,0 +1,243 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/fleet/membership"
+)
+
+const (
+	defaultArchiveBufferBytes = 64 << 20
+	// keptBatchOverheadBytes is about the size of a keptBatch.
+	keptBatchOverheadBytes = 256
+	watermarkInterval      = 2 * time.Second
+	// maxKeptAge ends the wait for a cell that an unrelated one has replaced for good.
+	maxKeptAge = 24 * time.Hour
+	// resendBytes is the size of the batches that are decoded and sent again at a time.
+	resendBytes   = 4 << 20
+	resendTimeout = time.Minute
+)
+
+// keptBatch is acknowledged, but may not be in the cell's archive yet.
+type keptBatch struct {
+	Batch
+	keptAt time.Time
+	// grant is that of the instance that has the batch. Its term is 0 if an unrelated cell has acknowledged the batch.
+	grant membership.Token
+	// pending is the first api.Watermark.Pending that was requested after the acknowledgement, or 0.
+	pending uint64
+}
+
+func (b *keptBatch) getWeight() int { return cap(b.Body) + keptBatchOverheadBytes }
+
+// keptQueue holds the kept batches of one cell, oldest first. One goroutine polls for it while it is not empty.
+type keptQueue struct {
+	batches []*keptBatch
+	bytes   int
+	// hasEvicted says that the limit has dropped a batch which may not be archived.
+	hasEvicted bool
+	wake       chan struct{}
+	stop       context.CancelFunc
+}
+
+func (q *keptQueue) deleteBatches(isDeleted func(*keptBatch) bool) {
+	q.batches = slices.DeleteFunc(q.batches, func(kept *keptBatch) bool {
+		if !isDeleted(kept) {
+			return false
+		}
+		q.bytes -= kept.getWeight()
+		return true
+	})
+}
+
+// retention keeps each acknowledged batch until it is archived, and sends it again if the cell is restored before that.
+// It never makes a send wait. The zero value is empty.
+type retention struct {
+	mutex  sync.Mutex
+	queues map[*nodePool]*keptQueue
+}
+
+// resendKey marks the context of batches that are kept already.
+type resendKey struct{}
+
+// CanResend reports whether the cell of cluster has an archive, and the client keeps every action that it has sent there and
+// that the archive lacks. After a restore from the archive, the client sends those again by itself.
+func (c *Client) CanResend(cluster string) bool {
+	pool := c.findPool(cluster)
+	c.retention.mutex.Lock()
+	defer c.retention.mutex.Unlock()
+	queue := c.retention.queues[pool]
+	return queue != nil && !queue.hasEvicted
+}
+
+// keepBatch takes a batch that pool has acknowledged with reply.
+func (c *Client) keepBatch(ctx context.Context, pool *nodePool, batch Batch, reply *replyBody) {
+	if c.options.ArchiveBufferBytes < 0 || ctx.Value(resendKey{}) != nil || ctx.Value(tokenKey{}) != nil {
+		return
+	}
+	c.retention.mutex.Lock()
+	defer c.retention.mutex.Unlock()
+	queue, grant := c.retention.queues[pool], reply.grant
+	switch {
+	case reply.hasArchive && grant.Term > 0:
+	case queue != nil && len(queue.batches) > 0 && queue.batches[0].grant.FleetID != grant.FleetID:
+		// Nodes that have started empty stand in for the cell until it is restored.
+		grant = membership.Token{FleetID: queue.batches[0].grant.FleetID}
+	default:
+		return
+	}
+	if queue == nil {
+		queue = c.startQueue(pool)
+	}
+	if count := len(queue.batches); count > 0 && queue.batches[count-1].grant != grant {
+		select {
+		case queue.wake <- struct{}{}:
+		default:
+		}
+	}
+	kept := &keptBatch{Batch: batch, keptAt: time.Now(), grant: grant}
+	queue.batches, queue.bytes = append(queue.batches, kept), queue.bytes+kept.getWeight()
+	for queue.bytes > c.options.ArchiveBufferBytes {
+		queue.bytes, queue.hasEvicted = queue.bytes-queue.batches[0].getWeight(), true
+		queue.batches[0], queue.batches = nil, queue.batches[1:]
+	}
+}
+
+// startQueue requires the mutex.
+func (c *Client) startQueue(pool *nodePool) *keptQueue {
+	ctx, stop := context.WithCancel(context.Background())
+	queue := &keptQueue{wake: make(chan struct{}, 1), stop: stop}
+	if c.retention.queues == nil {
+		c.retention.queues = map[*nodePool]*keptQueue{}
+	}
+	c.retention.queues[pool] = queue
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case <-time.After(watermarkInterval):
+			case <-queue.wake:
+			case <-ctx.Done():
+				return
+			}
+			c.resendMovedBatches(ctx, pool, queue)
+			c.applyWatermark(ctx, pool, queue)
+			c.retention.expireBatches(pool, queue)
+		}
+	}()
+	return queue
+}
+
+// expireBatches also ends a queue that is empty.
+func (r *retention) expireBatches(pool *nodePool, queue *keptQueue) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	oldestTime := time.Now().Add(-maxKeptAge)
+	queue.deleteBatches(func(kept *keptBatch) bool { return kept.keptAt.Before(oldestTime) })
+	if len(queue.batches) == 0 && r.queues[pool] == queue {
+		queue.stop()
+		delete(r.queues, pool)
+	}
+}
+
+func (r *retention) discardQueues() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, queue := range r.queues {
+		queue.stop()
+	}
+	r.queues = nil
+}
+
+func (r *retention) listBatches(queue *keptQueue) []*keptBatch {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(queue.batches)
+}
+
+// resendMovedBatches passes the batches whose clusters have other servers now to the queue of those. The archive of a cell
+// that has just taken over a cluster does not have it yet.
+func (c *Client) resendMovedBatches(ctx context.Context, pool *nodePool, queue *keptQueue) {
+	hasMoved := map[string]bool{}
+	moved := slices.DeleteFunc(c.retention.listBatches(queue), func(kept *keptBatch) bool {
+		if _, isKnown := hasMoved[kept.Cluster]; !isKnown {
+			hasMoved[kept.Cluster] = c.findPool(kept.Cluster) != pool
+		}
+		return !hasMoved[kept.Cluster]
+	})
+	isResent := map[*keptBatch]bool{}
+	c.resendBatches(ctx, moved, func(kept *keptBatch) { isResent[kept] = true })
+	c.retention.mutex.Lock()
+	defer c.retention.mutex.Unlock()
+	queue.deleteBatches(func(kept *keptBatch) bool { return isResent[kept] })
+}
+
+// applyWatermark drops the batches that are archived, and sends again those that an earlier instance has acknowledged.
+func (c *Client) applyWatermark(ctx context.Context, pool *nodePool, queue *keptQueue) {
+	batches := c.retention.listBatches(queue)
+	var watermark api.Watermark
+	body, err := pool.execute(ctx, &request{method: http.MethodGet, path: "/v1/actions/watermark", timeout: watermarkInterval, roundRobin: true})
+	if err != nil {
+		return // The next poll tries again.
+	}
+	err = decodeDocument(&timedReader{body, queryTimeout}, &watermark)
+	body.Close()
+	grant, hasGrant := membership.ParseToken(watermark.Grant)
+	if err != nil || !hasGrant {
+		return
+	}
+	c.retention.mutex.Lock()
+	for _, kept := range batches {
+		if kept.grant == grant && kept.pending == 0 {
+			kept.pending = watermark.Pending
+		}
+	}
+	queue.deleteBatches(func(kept *keptBatch) bool {
+		isArchived := kept.grant == grant && kept.pending != 0 && kept.pending <= watermark.Archived
+		queue.hasEvicted = queue.hasEvicted && !isArchived // Every evicted batch is older.
+		return isArchived || kept.grant == grant && watermark.Pending == 0
+	})
+	lost := slices.DeleteFunc(batches, func(kept *keptBatch) bool { return kept.grant == grant || kept.grant.FleetID != grant.FleetID })
+	c.retention.mutex.Unlock()
+	c.resendBatches(context.WithValue(ctx, resendKey{}, true), lost, func(kept *keptBatch) {
+		c.retention.mutex.Lock()
+		defer c.retention.mutex.Unlock()
+		kept.grant, kept.pending = grant, 0
+	})
+}
+
+// resendBatches sends batches in their order, and calls finish for each that is acknowledged or refused for good. It
+// leaves the rest to the next call after any other failure.
+func (c *Client) resendBatches(ctx context.Context, batches []*keptBatch, finish func(*keptBatch)) {
+	for maxBytes := resendBytes; len(batches) > 0; {
+		var actions []action.Action
+		count := 0
+		for byteCount := 0; count < len(batches) && (count == 0 || byteCount < maxBytes); count++ {
+			decoded, _ := batches[count].decodeActions() // The cell has parsed the same bytes.
+			actions, byteCount = append(actions, decoded...), byteCount+len(batches[count].Body)
+		}
+		// An old heartbeat would make its cluster read as current. An acknowledged action needs no lease.
+		actions = slices.DeleteFunc(actions, func(kept action.Action) bool { return kept.IsHeartbeat() })
+		sendContext, cancel := context.WithTimeout(ctx, resendTimeout)
+		err := c.Send(sendContext, actions)
+		cancel()
+		switch {
+		case err != nil && (IsRetryable(err) || GetStatusCode(err) == http.StatusUnauthorized):
+			return
+		case err != nil && count > 1:
+			maxBytes = 0 // One refused batch must not take others with it.
+			continue
+		case err != nil:
+			c.options.Logger.Warn("the cell refuses actions that its predecessor has acknowledged", "error", err)
+		}
+		for _, kept := range batches[:count] {
+			finish(kept)
+		}
+		batches = batches[count:]
+	}
+}

@@ -1,0 +1,28 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (a *testAgent) CanResend(string) bool { return a.canResend }
+
+// The cell keeps its actions here, as if the client had sent them again.
+func TestHolderContinuesFromOutboxAfterRestoreFromArchive(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		holder, standby := f.startAgent(func(a *testAgent) { a.canResend = true }), f.startAgent()
+		windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
+		archivedLeases := f.leases.Freeze()()
+		f.commitNodes(3, time.Second)
+		holder.isDisconnected.Store(true)
+		standby.isDisconnected.Store(true)
+		f.commitNodes(30, 10*time.Second)
+		f.store.CompactHistory()
+		require.NoError(t, f.leases.Restore(archivedLeases))
+		standby.isDisconnected.Store(false)
+		holder.isDisconnected.Store(false)
+		require.Len(t, f.requireCurrent(testCluster, 1, 0).LostWindows, windowCount)
+	})
+}
