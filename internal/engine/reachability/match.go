@@ -110,3 +110,5 @@ func (m Match) Not() Match {
 func (m Match) Bind(scope Scope, labels map[string]string) Match {
 	return newMatch(m.isApproximate, func(bound Bound) (Region, bool) { return m.GetRegion(bound).Bind(scope, labels), true })
 }
+
+func (m Match) hasScope(scope Scope) bool { return m.lower.hasScope(scope) || m.upper.hasScope(scope) }

@@ -73,16 +73,39 @@ func (t *tier) addPolicy(bound Bound, policy *Policy) {
 	switch subject := policy.Subject.GetRegion(!bound); {
 	case subject.CoversScope(SubjectPod):
 		t.isolated = AllConnections
-	case len(t.isolated) != 1 || len(t.isolated[0].constraints) > 0:
+	case !t.isolatesEveryPod():
 		t.isolated = append(t.isolated, subject...)
 	}
 }
 
 // HasPass reports whether a rule of p can exempt a connection from the isolation of its tier.
 func (p Plan) HasPass() bool {
-	return slices.ContainsFunc(p.tiers, func(t tier) bool {
-		return slices.ContainsFunc(t.steps, func(s step) bool { return len(s.passed) > 0 })
+	return slices.ContainsFunc(p.tiers, func(t tier) bool { return t.hasPass() })
+}
+
+func (t *tier) hasPass() bool {
+	return slices.ContainsFunc(t.steps, func(s step) bool { return len(s.passed) > 0 })
+}
+
+func (t *tier) isolatesEveryPod() bool {
+	return len(t.isolated) == 1 && len(t.isolated[0].constraints) == 0
+}
+
+// MayRestrict reports whether FindAllowed can return other connections for policy than a plan with the same bound and no rule does.
+func (p Plan) MayRestrict(policy Policy) bool {
+	return slices.ContainsFunc(policy.Rules, func(rule Rule) bool {
+		region := rule.Match.GetRegion(p.bound)
+		return rule.Verdict == Allow && slices.ContainsFunc(p.tiers, func(t tier) bool {
+			order := compareTiers(t.position, policy.Position)
+			return order < 0 && region.overlaps(t.isolated) ||
+				order <= 0 && slices.ContainsFunc(t.steps, func(s step) bool { return region.overlaps(s.region) || region.overlaps(s.passed) })
+		})
 	})
+}
+
+// IsolatesEveryPod reports that some tier isolates every pod and passes nothing, so that FindUnrestricted returns no connection.
+func (p Plan) IsolatesEveryPod() bool {
+	return slices.ContainsFunc(p.tiers, func(t tier) bool { return t.isolatesEveryPod() && !t.hasPass() })
 }
 
 // BindPod returns p for the one subject with labels.

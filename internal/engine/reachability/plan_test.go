@@ -144,6 +144,9 @@ func TestPlanAgreesWithFirstMatch(t *testing.T) {
 					policy.Rules = append(policy.Rules, Rule{rapid.SampledFrom([]Verdict{Allow, Deny, Pass}).Draw(t, "verdict"), rule.match})
 					isExact = isExact && !rule.match.isApproximate
 				}
+				if policy.AppliesToEveryNamespace() {
+					require.Equal(t, policy.Subject.GetRegion(Upper), policy.Subject.Bind(SubjectNamespace, namespace).GetRegion(Upper))
+				}
 				tiers[tierIndex] = append(tiers[tierIndex], policy)
 				policies = slices.Insert(policies, 0, policy.BindNamespace(namespace))
 			}
@@ -151,8 +154,13 @@ func TestPlanAgreesWithFirstMatch(t *testing.T) {
 		for _, bound := range []Bound{Lower, Upper} {
 			plan := NewPlan(bound, policies)
 			allowed, isComplete := plan.FindUnrestricted()
+			require.False(t, plan.IsolatesEveryPod() && len(allowed) > 0, "an isolated pod has an unrestricted connection")
 			for _, policy := range policies {
 				region, isPolicyComplete := plan.FindAllowed(&policy)
+				if !plan.MayRestrict(policy) {
+					unrestricted, _ := Plan{bound: bound}.FindAllowed(&policy)
+					require.Equal(t, unrestricted, region)
+				}
 				allowed, isComplete = slices.Concat(allowed, region), isComplete && isPolicyComplete
 			}
 			for range 20 {

@@ -62,6 +62,12 @@ func (p *Policy) BindNamespace(labels map[string]string) Policy {
 	return bound
 }
 
+// AppliesToEveryNamespace reports whether BindNamespace would return p as it is, with a subject that is not empty.
+func (p *Policy) AppliesToEveryNamespace() bool {
+	return len(p.Subject.GetRegion(Upper)) > 0 && !p.Subject.hasScope(SubjectNamespace) &&
+		!slices.ContainsFunc(p.Rules, func(rule Rule) bool { return rule.Match.hasScope(SubjectNamespace) })
+}
+
 // HasVerdict reports whether some rule of p has verdict.
 func (p *Policy) HasVerdict(verdict Verdict) bool {
 	return slices.ContainsFunc(p.Rules, func(rule Rule) bool { return rule.Verdict == verdict })

@@ -92,6 +92,22 @@ func (r Region) subtract(removed Region) (rest Region, isComplete bool) {
 	return rest, isComplete
 }
 
+func (r Region) overlaps(other Region) bool {
+	return slices.ContainsFunc(r, func(first box) bool {
+		return slices.ContainsFunc(other, func(second box) bool {
+			_, isInhabited := first.intersect(second)
+			return isInhabited
+		})
+	})
+}
+
+// hasScope reports whether r has a constraint of scope.
+func (r Region) hasScope(scope Scope) bool {
+	return slices.ContainsFunc(r, func(b box) bool {
+		return slices.ContainsFunc(b.constraints, func(c constraint) bool { return c.scope == scope })
+	})
+}
+
 // Bind returns the connections of r whose labels in scope are exactly labels, without the constraints of scope.
 func (r Region) Bind(scope Scope, labels map[string]string) (bound Region) {
 	isInScope := func(c constraint) bool { return c.scope == scope }

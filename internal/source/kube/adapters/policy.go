@@ -47,13 +47,19 @@ type policyObject struct {
 }
 
 var (
-	// namespacedPolicies maps a namespace to its objects.
-	namespacedPolicies = NewIndex[*policyObject]("namespaced policies")
+	// namespacedPolicies maps, for each direction, a namespace to its objects.
+	namespacedPolicies = [...]Index[*policyObject]{
+		reachability.Ingress: NewIndex[*policyObject]("namespaced ingress policies"),
+		reachability.Egress:  NewIndex[*policyObject]("namespaced egress policies"),
+	}
 	// orderedNamespaces has each namespace with an object that does more than a NetworkPolicy for ingress can.
 	orderedNamespaces = NewIndex[struct{}]("namespaces with ordered policies")
-	// clusterPolicies has each cluster-wide object under the keys of listSelectorKeys. With one policy for each tenant, a commit of
-	// one then evaluates only that tenant's namespaces.
-	clusterPolicies = NewIndex[*policyObject]("cluster-wide policies")
+	// clusterPolicies has, for each direction, each cluster-wide object under the keys of listSelectorKeys. With one policy for each
+	// tenant, a commit of one then evaluates only that tenant's namespaces.
+	clusterPolicies = [...]Index[*policyObject]{
+		reachability.Ingress: NewIndex[*policyObject]("cluster-wide ingress policies"),
+		reachability.Egress:  NewIndex[*policyObject]("cluster-wide egress policies"),
+	}
 )
 
 // newDialect returns the adapter of some kinds of policy. Without one of them, a protected pod can look unprotected.
@@ -94,19 +100,29 @@ func publishPolicy(c *Context, object *policyObject) {
 	for index := range object.policies {
 		object.policies[index].ID = object.name
 	}
-	if object.namespace != "" {
-		namespacedPolicies.Publish(c, object.namespace, object)
-		return
-	}
-	var keys []string
-	for _, policy := range object.policies {
-		for _, selector := range policy.Subject.GetRegion(reachability.Upper).ListSelectors(reachability.SubjectNamespace) {
-			keys = append(keys, listSelectorKeys(c.Options, selector)...)
+	for _, direction := range []reachability.Direction{reachability.Ingress, reachability.Egress} {
+		part := object.selectDirection(direction)
+		if len(part.policies) > 0 && part.namespace != "" {
+			namespacedPolicies[direction].Publish(c, part.namespace, part)
+			continue
+		}
+		var keys []string
+		for _, policy := range part.policies {
+			for _, selector := range policy.Subject.GetRegion(reachability.Upper).ListSelectors(reachability.SubjectNamespace) {
+				keys = append(keys, listSelectorKeys(c.Options, selector)...)
+			}
+		}
+		for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+			clusterPolicies[direction].Publish(c, key, part)
 		}
 	}
-	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
-		clusterPolicies.Publish(c, key, object)
-	}
+}
+
+// selectDirection returns o with only its policies of direction.
+func (o *policyObject) selectDirection(direction reachability.Direction) *policyObject {
+	part := *o
+	part.policies = slices.DeleteFunc(slices.Clone(o.policies), func(policy reachability.Policy) bool { return policy.Direction != direction })
+	return &part
 }
 
 // listSelectorKeys returns labels of which every namespace that selector matches has one, or else the empty key. It prefers those

@@ -3,6 +3,7 @@ package adapters
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	corev1 "k8s.io/api/core/v1"
 
@@ -73,6 +74,8 @@ var (
 	// confinedNamespaces has each confined namespace under its name. The empty key has a value while one is confined or has an
 	// unknown network.
 	confinedNamespaces = NewIndex[struct{}]("confined namespaces")
+	// egressNamespaces has each namespace of a tenant under its name.
+	egressNamespaces = NewIndex[tenantNamespace]("namespaces with egress")
 	// populatedNamespaces has each namespace with a reachable pod.
 	populatedNamespaces = NewIndex[struct{}]("populated namespaces")
 	// grants has each grant under the keys of listSelectorKeys, and inboundGrants maps a namespace to those of other tenants for it.
@@ -86,6 +89,8 @@ var (
 func init() {
 	register(Adapter{Name: "egress rules", Gate: orderedPoliciesGate, Handlers: []Handler{
 		OnFirstValue(senderQueries, answerSenderQuery),
+		OnObject(commit.Namespaces, publishSender),
+		OnFirstValue(egressNamespaces, evaluateEgress),
 		OnObject(commit.Pods, func(c *Context, pod *corev1.Pod) {
 			if isReachable(pod) && !isFinished(pod) {
 				populatedNamespaces.Publish(c, pod.Namespace, struct{}{})
@@ -94,7 +99,19 @@ func init() {
 	}})
 }
 
-func formatSelector(selector action.Selector) string { return fmt.Sprintf("%q", selector) }
+func formatSelector(selector action.Selector) string {
+	var text []byte
+	for _, label := range selector.MatchLabels {
+		text = strconv.AppendQuote(strconv.AppendQuote(text, label.Key), label.Value)
+	}
+	for _, required := range selector.MatchExpressions {
+		text = append(strconv.AppendQuote(append(text, ' '), required.Key), required.Operator...)
+		for _, value := range required.Values {
+			text = strconv.AppendQuote(text, value)
+		}
+	}
+	return string(text)
+}
 
 func querySenders(c *Context, query senderQuery) senderSummary {
 	key := fmt.Sprint(formatSelector(query.selector), query.ignoresEgress, query.needsPods, query.needsNetwork)
@@ -138,16 +155,25 @@ func hasOtherTenant(tenants []string, tenant string) bool {
 	return slices.ContainsFunc(tenants, func(other string) bool { return other != tenant })
 }
 
-// evaluateEgress publishes what namespace can send under policies, which are bound to it, and the grants that it receives.
-func evaluateEgress(c *Context, namespace tenantNamespace, policies []reachability.Policy) {
+// evaluateEgress publishes what namespace can send.
+func evaluateEgress(c *Context, namespace tenantNamespace) {
+	if policies := listPolicies(listSelectingObjects(c, namespace, reachability.Egress)); len(policies) > 0 && publishGrants(c, namespace, policies) {
+		confinedNamespaces.Publish(c, namespace.name, struct{}{})
+	}
+}
+
+// publishSender publishes a tenant's namespace with the result of evaluateEgress, and the grants that it receives.
+func publishSender(c *Context, object *corev1.Namespace) {
+	namespace := tenantNamespace{object.Name, getOwner(c, object.Name), object.Labels}
+	if namespace.tenant == "" {
+		return
+	}
+	egressNamespaces.Publish(c, namespace.name, namespace)
 	keys := listLabelKeys(namespace.labels)
 	for _, key := range keys {
 		labelledTenants.Publish(c, key, namespace)
 	}
-	isConfined := len(policies) > 0 && publishGrants(c, namespace, policies)
-	if isConfined {
-		confinedNamespaces.Publish(c, namespace.name, struct{}{})
-	}
+	isConfined := confinedNamespaces.Has(c, namespace.name)
 	hasUnknownNetwork := isNetworkUnknown(c, namespace.name)
 	if isConfined || hasUnknownNetwork {
 		confinedNamespaces.Publish(c, "", struct{}{})

@@ -22,7 +22,7 @@ const orderedPoliciesGate = feature.OrderedPolicies
 // implicitPolicyName is that of the put_policy for the senders that no rule decides. No object has such a name.
 const implicitPolicyName = "(no policy)"
 
-// ingressPlan is what the policies and pods of a namespace need to know of each other.
+// ingressPlan is what the pods of a namespace need to know of its policies.
 type ingressPlan struct {
 	plan reachability.Plan
 	// podSubjects has the connections that cluster-wide objects allow to only some pods, under the keys of GroupByScope.
@@ -30,8 +30,12 @@ type ingressPlan struct {
 }
 
 var (
-	// ingressPlans has each namespace that an object other than a NetworkPolicy for ingress selects.
+	// ingressPlans has each namespace that an object other than a NetworkPolicy for ingress selects, unless isolatedNamespaces
+	// gives its pods the same result.
 	ingressPlans = NewIndex[*ingressPlan]("ingress plans")
+	// restrictingPlans maps "namespace/name" of a put_policy to the plan of its namespace, if that can change the body. A cluster-wide
+	// object then evaluates only the policies that it affects.
+	restrictingPlans = NewIndex[*reachability.Plan]("plans that restrict a policy")
 	// namespaceLabels maps each namespace to its labels.
 	namespaceLabels = NewIndex[map[string]string]("namespace labels")
 	// populatedSubjects has the key "namespace/key" while a reachable pod is in that element of podSubjects.
@@ -40,9 +44,15 @@ var (
 	undecidedSenders = NewIndex[action.Selector]("undecided senders")
 )
 
+// closedPlan stands for each plan that leaves no connection undecided, so that a change among those evaluates no pod.
+var closedPlan = &ingressPlan{plan: reachability.NewPlan(reachability.Lower, []reachability.Policy{{Subject: reachability.Everything, Isolates: true}})}
+
 func init() {
 	register(Adapter{Name: "the order of network policies", Gate: orderedPoliciesGate, Handlers: []Handler{
-		OnObject(commit.Namespaces, evaluateNamespacePolicies),
+		OnObject(commit.Namespaces, func(c *Context, namespace *corev1.Namespace) {
+			namespaceLabels.Publish(c, namespace.Name, namespace.Labels)
+		}),
+		OnFirstValue(namespaceLabels, evaluateIngress),
 		OnIndexKey(undecidedSenders, func(c *Context, namespace string, selectors []action.Selector) {
 			distinct := map[string]action.Selector{}
 			for _, selector := range selectors {
@@ -57,29 +67,38 @@ func init() {
 	}})
 }
 
-// listSelectingObjects returns the objects that can select a pod of namespace, bound to it, or nil if all are NetworkPolicies
-// for ingress.
-func listSelectingObjects(c *Context, namespace *corev1.Namespace) (objects []*policyObject) {
-	isListed := map[*policyObject]bool{}
+// listSelectingObjects returns the objects that can select a pod of namespace, with their policies of direction bound to it. It
+// returns nil if all are NetworkPolicies for ingress.
+func listSelectingObjects(c *Context, namespace tenantNamespace, direction reachability.Direction) (objects []*policyObject) {
 	addObjects := func(candidates []*policyObject) {
 		for _, object := range candidates {
-			if bound := object.bindNamespace(namespace.Labels); !isListed[object] && len(bound.policies) > 0 {
-				objects, isListed[object] = append(objects, bound), true
+			if bound := object.bindNamespace(namespace.labels); len(bound.policies) > 0 {
+				objects = append(objects, bound)
 			}
 		}
 	}
-	addObjects(listNetworkBoundaries(c, namespace))
-	for _, key := range listLabelKeys(namespace.Labels) {
-		addObjects(clusterPolicies.List(c, key))
+	addObjects(listNetworkBoundaries(c, namespace, direction))
+	var clusterWide []*policyObject
+	isListed := map[*policyObject]bool{}
+	for _, key := range listLabelKeys(namespace.labels) {
+		for _, object := range clusterPolicies[direction].List(c, key) {
+			if !isListed[object] {
+				clusterWide, isListed[object] = append(clusterWide, object), true
+			}
+		}
 	}
-	if len(objects) > 0 || orderedNamespaces.Has(c, namespace.Name) {
-		addObjects(namespacedPolicies.List(c, namespace.Name))
+	addObjects(clusterWide)
+	if len(objects) > 0 || orderedNamespaces.Has(c, namespace.name) {
+		addObjects(namespacedPolicies[direction].List(c, namespace.name))
 	}
 	return objects
 }
 
 // bindNamespace returns o with the policies that can select a pod in a namespace with labels.
 func (o *policyObject) bindNamespace(labels map[string]string) *policyObject {
+	if !slices.ContainsFunc(o.policies, func(policy reachability.Policy) bool { return !policy.AppliesToEveryNamespace() }) {
+		return o
+	}
 	bound := *o
 	bound.policies = nil
 	for _, policy := range o.policies {
@@ -90,44 +109,46 @@ func (o *policyObject) bindNamespace(labels map[string]string) *policyObject {
 	return &bound
 }
 
-func listPolicies(direction reachability.Direction, objects ...*policyObject) (policies []reachability.Policy) {
+func listPolicies(objects []*policyObject) []reachability.Policy {
+	policies := make([]reachability.Policy, 0, len(objects))
 	for _, object := range objects {
-		for _, policy := range object.policies {
-			if policy.Direction == direction {
-				policies = append(policies, policy)
-			}
-		}
+		policies = append(policies, object.policies...)
 	}
 	return policies
 }
 
-func evaluateNamespacePolicies(c *Context, namespace *corev1.Namespace) {
-	namespaceLabels.Publish(c, namespace.Name, namespace.Labels)
-	owner, _ := namespaceOwners.Get(c, namespace.Name)
-	objects := listSelectingObjects(c, namespace)
-	if owner != "" {
-		evaluateEgress(c, tenantNamespace{namespace.Name, owner, namespace.Labels}, listPolicies(reachability.Egress, objects...))
-	}
-	policies := listPolicies(reachability.Ingress, objects...)
-	if len(policies) == 0 {
+// evaluateIngress evaluates the namespace c.Subject, which has labels.
+func evaluateIngress(c *Context, labels map[string]string) {
+	namespace := tenantNamespace{c.Subject, getOwner(c, c.Subject), labels}
+	objects := listSelectingObjects(c, namespace, reachability.Ingress)
+	if len(objects) == 0 {
 		return
 	}
-	published := &ingressPlan{reachability.NewPlan(reachability.Lower, policies), map[string]reachability.Region{}}
+	published := &ingressPlan{plan: reachability.NewPlan(reachability.Lower, listPolicies(objects))}
+	hasPass := published.plan.HasPass()
 	for _, object := range objects {
-		if owner != "" {
-			describeRestrictionGaps(c, namespace.Name, object)
+		if namespace.tenant != "" {
+			describeRestrictionGaps(c, namespace.name, object)
 		}
 		if object.namespace != "" {
+			if object.name != "" && (hasPass || slices.ContainsFunc(object.policies, published.plan.MayRestrict)) {
+				restrictingPlans.Publish(c, FormatKey(namespace.name, object.name), &published.plan)
+			}
 			continue
 		}
 		selectPods := func(region reachability.Region) reachability.Region {
-			return published.selectExistingPods(c, namespace.Name, region)
+			return published.selectExistingPods(c, namespace.name, region)
 		}
-		if body := buildPolicyBody(c, namespace.Name, object, published.plan, selectPods); len(body.FromNamespaces) > 0 {
+		if body := buildPolicyBody(c, namespace.name, object, published.plan, selectPods); len(body.FromNamespaces) > 0 {
 			c.Emit(body)
 		}
 	}
-	ingressPlans.Publish(c, namespace.Name, published)
+	switch {
+	case len(published.podSubjects) > 0 || !published.plan.IsolatesEveryPod():
+		ingressPlans.Publish(c, namespace.name, published)
+	case !isolatedNamespaces.Has(c, namespace.name):
+		ingressPlans.Publish(c, namespace.name, closedPlan)
+	}
 }
 
 // selectExistingPods returns the connections of region to every pod of namespace, or to pods of which it has one. A cluster-wide
@@ -136,6 +157,9 @@ func (p *ingressPlan) selectExistingPods(c *Context, namespace string, region re
 	groups := region.GroupByScope(reachability.SubjectPod)
 	for _, key := range slices.Sorted(maps.Keys(groups)) {
 		if key != "" {
+			if p.podSubjects == nil {
+				p.podSubjects = map[string]reachability.Region{}
+			}
 			p.podSubjects[key] = groups[key][:1]
 		}
 		if key == "" || populatedSubjects.Has(c, FormatKey(namespace, key)) {
@@ -147,7 +171,7 @@ func (p *ingressPlan) selectExistingPods(c *Context, namespace string, region re
 
 // describeRestrictionGaps states a gap if object is assumed to deny more ingress than it may.
 func describeRestrictionGaps(c *Context, namespace string, object *policyObject) {
-	for _, policy := range listPolicies(reachability.Ingress, object) {
+	for _, policy := range object.policies {
 		if policy.HasApproximateRestriction() {
 			addUnmodelledGap(c, object.kind, namespace, api.RuleNetworkExposed, api.RuleNetworkUnprotected)
 		}
@@ -157,21 +181,21 @@ func describeRestrictionGaps(c *Context, namespace string, object *policyObject)
 // emitNamespacedPolicy emits the put_policy of object, which isolates each pod of its namespace if selectsAllPods is set.
 func emitNamespacedPolicy(c *Context, object *policyObject, selectsAllPods bool) {
 	var plan reachability.Plan
-	if published, found := ingressPlans.Get(c, object.namespace); found {
-		plan = published.plan
+	if restricting, found := restrictingPlans.Get(c, FormatKey(object.namespace, object.name)); found {
+		plan = *restricting
 	}
 	labels, _ := namespaceLabels.Get(c, object.namespace)
-	body := buildPolicyBody(c, object.namespace, object.bindNamespace(labels), plan, slices.Clip)
+	body := buildPolicyBody(c, object.namespace, object.selectDirection(reachability.Ingress).bindNamespace(labels), plan, slices.Clip)
 	body.AllPods = selectsAllPods && !plan.HasPass()
 	contributePolicy(c, body)
 }
 
-// buildPolicyBody returns the put_policy of object, which is bound to namespace. selectPods returns the connections that count.
+// buildPolicyBody returns the put_policy of object, whose policies are for ingress and bound to namespace. selectPods returns the connections that count.
 func buildPolicyBody(c *Context, namespace string, object *policyObject, plan reachability.Plan, selectPods func(reachability.Region) reachability.Region) *action.PutPolicy {
 	body := &action.PutPolicy{Namespace: namespace, Name: object.name, Public: object.isPublic}
 	var allowed reachability.Region
 	var mayMissSenders bool
-	for _, policy := range listPolicies(reachability.Ingress, object) {
+	for _, policy := range object.policies {
 		region, isComplete := plan.FindAllowed(&policy)
 		allowed = append(allowed, region...)
 		mayMissSenders = mayMissSenders || !isComplete || slices.ContainsFunc(policy.Rules, func(rule reachability.Rule) bool {

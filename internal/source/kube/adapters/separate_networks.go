@@ -239,22 +239,17 @@ func publishDistinctVPCs(c *Context, namespace string, vpcs []string) {
 	}
 }
 
-// listNetworkBoundaries returns an object for each separate network that a pod of namespace is on.
-func listNetworkBoundaries(c *Context, namespace *corev1.Namespace) (objects []*policyObject) {
+// listNetworkBoundaries returns an object for each separate network that a pod of namespace is on, with its policy for direction.
+func listNetworkBoundaries(c *Context, namespace tenantNamespace, direction reachability.Direction) (objects []*policyObject) {
 	addBoundary := func(kind *commit.Kind, subject, members reachability.Match) {
-		object := &policyObject{kind: kind.String(), namespace: namespace.Name}
-		for _, direction := range []reachability.Direction{reachability.Ingress, reachability.Egress} {
-			object.policies = append(object.policies, reachability.Policy{
-				Position: networkTier, Direction: direction, Subject: subject, Rules: []reachability.Rule{{Verdict: reachability.Deny, Match: members.Not()}},
-			})
-		}
-		objects = append(objects, object)
+		objects = append(objects, &policyObject{kind: kind.String(), namespace: namespace.name, policies: []reachability.Policy{{
+			Position: networkTier, Direction: direction, Subject: subject, Rules: []reachability.Rule{{Verdict: reachability.Deny, Match: members.Not()}},
+		}}})
 	}
-	vpcs, _ := distinctVPCs.Get(c, namespace.Name)
-	if isNetworkUnknown(c, namespace.Name) {
-		addBoundary(vpcKind, reachability.Everything, matchNamespaces(namespace.Name))
-		// sender.isNetworkUnknown stands for the egress, which must not protect the pods of other namespaces.
-		objects[0].policies = listPolicies(reachability.Ingress, objects[0])
+	vpcs, _ := distinctVPCs.Get(c, namespace.name)
+	// sender.isNetworkUnknown stands for the egress, which must not protect the pods of other namespaces.
+	if direction == reachability.Ingress && isNetworkUnknown(c, namespace.name) {
+		addBoundary(vpcKind, reachability.Everything, matchNamespaces(namespace.name))
 	}
 	for index, vpc := range vpcs {
 		// A pod that does not exist yet is in one of these too. The first is the default one, if the namespace uses that.
@@ -294,19 +289,19 @@ func matchVPCMembers(c *Context, vpc string) reachability.Match {
 }
 
 // matchPrimaryNetwork matches the namespaces that share the primary network of namespace, if that is not the default one.
-func matchPrimaryNetwork(c *Context, namespace *corev1.Namespace) (members reachability.Match, found bool) {
-	_, isLabelled := namespace.Labels[primaryNetworkLabel]
-	if !isLabelled || !isAnyDefined(c, ovnNetworkKind, ovnClusterNetworkKind) || defaultNetworkNamespaces.Has(c, namespace.Name) {
+func matchPrimaryNetwork(c *Context, namespace tenantNamespace) (members reachability.Match, found bool) {
+	_, isLabelled := namespace.labels[primaryNetworkLabel]
+	if !isLabelled || !isAnyDefined(c, ovnNetworkKind, ovnClusterNetworkKind) || defaultNetworkNamespaces.Has(c, namespace.name) {
 		return members, false
 	}
-	for _, key := range listLabelKeys(namespace.Labels) {
+	for _, key := range listLabelKeys(namespace.labels) {
 		for _, selector := range sharedNetworks.List(c, key) {
 			shared := matchSelector(reachability.PeerNamespace, selector).And(reachability.MatchLabel(reachability.PeerNamespace, primaryNetworkLabel, action.OperatorExists))
-			if len(shared.GetRegion(reachability.Lower).Bind(reachability.PeerNamespace, namespace.Labels)) > 0 {
+			if len(shared.GetRegion(reachability.Lower).Bind(reachability.PeerNamespace, namespace.labels)) > 0 {
 				return shared, true
 			}
 		}
 	}
 	// A namespace gets its label before its network, and its pods only after that. Until then it can reach nobody.
-	return matchNamespaces(namespace.Name), primaryNetworkNamespaces.Has(c, namespace.Name) || !populatedNamespaces.Has(c, namespace.Name)
+	return matchNamespaces(namespace.name), primaryNetworkNamespaces.Has(c, namespace.name) || !populatedNamespaces.Has(c, namespace.name)
 }
