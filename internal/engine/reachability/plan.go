@@ -40,13 +40,21 @@ func NewPlan(bound Bound, policies []Policy) Plan {
 		return 1
 	}
 	plan := Plan{bound: bound}
-	for _, policy := range slices.SortedStableFunc(slices.Values(policies), func(a, b Policy) int {
-		return cmp.Or(comparePositions(a.Position, b.Position), cmp.Compare(rankTie(&a), rankTie(&b)))
-	}) {
+	sorted := make([]*Policy, len(policies))
+	for index := range policies {
+		sorted[index] = &policies[index]
+	}
+	slices.SortStableFunc(sorted, func(a, b *Policy) int {
+		if order := comparePositions(a.Position, b.Position); order != 0 {
+			return order
+		}
+		return cmp.Compare(rankTie(a), rankTie(b))
+	})
+	for _, policy := range sorted {
 		if len(plan.tiers) == 0 || compareTiers(plan.tiers[len(plan.tiers)-1].position, policy.Position) != 0 {
 			plan.tiers = append(plan.tiers, tier{position: Position{TierOrder: policy.Position.TierOrder, TierName: policy.Position.TierName}})
 		}
-		plan.tiers[len(plan.tiers)-1].addPolicy(bound, &policy)
+		plan.tiers[len(plan.tiers)-1].addPolicy(bound, policy)
 	}
 	return plan
 }
@@ -66,14 +74,13 @@ func (t *tier) addPolicy(bound Bound, policy *Policy) {
 			t.steps = append(t.steps, added)
 		}
 	}
-	if !policy.Isolates {
+	if !policy.Isolates || t.isolatesEveryPod() {
 		return
 	}
 	// One policy for all pods replaces the others, whose differences could be many.
-	switch subject := policy.Subject.GetRegion(!bound); {
-	case subject.CoversScope(SubjectPod):
+	if subject := policy.Subject.GetRegion(!bound); subject.CoversScope(SubjectPod) {
 		t.isolated = AllConnections
-	case !t.isolatesEveryPod():
+	} else {
 		t.isolated = append(t.isolated, subject...)
 	}
 }

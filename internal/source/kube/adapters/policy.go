@@ -44,6 +44,8 @@ type policyObject struct {
 	namespace, name string
 	isPublic        bool
 	policies        []reachability.Policy
+	// isBound reports that bindNamespace would change nothing.
+	isBound bool
 }
 
 var (
@@ -122,6 +124,7 @@ func publishPolicy(c *Context, object *policyObject) {
 func (o *policyObject) selectDirection(direction reachability.Direction) *policyObject {
 	part := *o
 	part.policies = slices.DeleteFunc(slices.Clone(o.policies), func(policy reachability.Policy) bool { return policy.Direction != direction })
+	part.isBound = !slices.ContainsFunc(part.policies, func(policy reachability.Policy) bool { return !policy.AppliesToEveryNamespace() })
 	return &part
 }
 

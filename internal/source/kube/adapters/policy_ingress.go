@@ -71,6 +71,7 @@ func init() {
 // returns nil if all are NetworkPolicies for ingress.
 func listSelectingObjects(c *Context, namespace tenantNamespace, direction reachability.Direction) (objects []*policyObject) {
 	addObjects := func(candidates []*policyObject) {
+		objects = slices.Grow(objects, len(candidates))
 		for _, object := range candidates {
 			if bound := object.bindNamespace(namespace.labels); len(bound.policies) > 0 {
 				objects = append(objects, bound)
@@ -96,7 +97,7 @@ func listSelectingObjects(c *Context, namespace tenantNamespace, direction reach
 
 // bindNamespace returns o with the policies that can select a pod in a namespace with labels.
 func (o *policyObject) bindNamespace(labels map[string]string) *policyObject {
-	if !slices.ContainsFunc(o.policies, func(policy reachability.Policy) bool { return !policy.AppliesToEveryNamespace() }) {
+	if o.isBound {
 		return o
 	}
 	bound := *o
