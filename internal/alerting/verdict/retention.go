@@ -170,7 +170,7 @@ func (s *Store) describeOpenSegment(t *timeline) segment {
 	r := &s.state.Retention
 	open := segment{
 		StartAge: t.OpenSince, Age: r.Clock.Age, TotalBytes: t.TotalBytes, LastSeq: s.state.Feed.LastSeq,
-		LastVersions: map[string]int64{}, LateCounts: map[string]uint64{}, Sizes: map[string]dataSize{},
+		LastVersions: make(map[string]int64, len(s.state.Clusters)), LateCounts: map[string]uint64{}, Sizes: map[string]dataSize{},
 	}
 	for name, c := range s.state.Clusters {
 		open.LastVersions[name] = c.getLastDecided()

@@ -84,9 +84,11 @@ type Store struct {
 	// damage is the error of a query that found a block missing.
 	damage error
 
-	// summaryMutex guards the next two fields. It is never held during disk I/O, so status always answers.
+	// summaryMutex guards the next three fields. It is never held during disk I/O, so status always answers.
 	summaryMutex sync.Mutex
 	summaries    map[string]ClusterState
+	// summaryNames has the sorted keys of summaries, unless it is shorter.
+	summaryNames []string
 	usage        Usage
 }
 
@@ -323,6 +325,7 @@ func (s *Store) deleteEpochs(name string) error {
 		delete(s.state.Clusters, c.Cluster)
 		delete(s.summaries, c.Cluster)
 	}
+	s.summaryNames = nil
 	s.summaryMutex.Unlock()
 	s.state.Retention.forgetCluster(name, s.epochs[name])
 	delete(s.epochs, name)
@@ -345,9 +348,14 @@ func (s *Store) publishSummary(c *epoch) {
 // Clusters returns every cluster, sorted by name. It never waits for the disk, and works after Close.
 func (s *Store) Clusters() []ClusterState {
 	s.summaryMutex.Lock()
-	states := slices.AppendSeq(make([]ClusterState, 0, len(s.summaries)), maps.Values(s.summaries))
-	s.summaryMutex.Unlock()
-	slices.SortFunc(states, func(a, b ClusterState) int { return cmp.Compare(a.Cluster, b.Cluster) })
+	defer s.summaryMutex.Unlock()
+	if len(s.summaryNames) != len(s.summaries) {
+		s.summaryNames = slices.Sorted(maps.Keys(s.summaries))
+	}
+	states := make([]ClusterState, len(s.summaryNames))
+	for index, name := range s.summaryNames {
+		states[index] = s.summaries[name]
+	}
 	return states
 }
 
