@@ -82,6 +82,7 @@ func drawOptions(random *rand.Rand) node.Options {
 		MaxReplayActions:   simulated.Pick(random, []int64{50, node.DefaultMaxReplayActions}),
 		BlockEntryCount:    simulated.Pick(random, []int{2, 16, 0}),
 		MinPackedClusters:  shardCount % 2,
+		ManyClusterCount:   shardCount / 2,
 		MaxQueuedBytes:     simulated.Pick(random, []int64{0, 2 << 10}),
 		Cluster:            cluster.Options{StepActionCount: simulated.Pick(random, []int{0, 3}), SpillBytes: simulated.Pick(random, []int{0, 1})},
 		Replica:            replica.Options{SegmentBytes: 16 << 10, CacheBytes: 16 << 10, RetainedBytes: 32 << 10},

@@ -79,12 +79,25 @@ func (m *metrics) observeSubmit(actionCount int, latency time.Duration, err erro
 	}
 }
 
-func (m *metrics) observeOutcome(outcome *cluster.EpochOutcome, now time.Time) {
-	m.verdicts.WithLabelValues(string(api.OutcomeSafe)).Add(float64(max(0, len(outcome.Evaluated)-len(outcome.Alerts))))
-	m.verdicts.WithLabelValues(string(api.OutcomeViolation)).Add(float64(len(outcome.Alerts)))
-	m.verdicts.WithLabelValues(string(api.OutcomeUnchecked)).Add(float64(len(outcome.Unchecked)))
-	for index := range outcome.Alerts {
-		alert := &outcome.Alerts[index]
+func (m *metrics) observeResults(results []*cluster.Result, now time.Time) {
+	var safeCount, violationCount, uncheckedCount int
+	for _, result := range results {
+		for index := range result.Outcome.Epochs {
+			outcome := &result.Outcome.Epochs[index]
+			safeCount += max(0, len(outcome.Evaluated)-len(outcome.Alerts))
+			violationCount += len(outcome.Alerts)
+			uncheckedCount += len(outcome.Unchecked)
+			m.observeAlerts(outcome.Alerts, now)
+		}
+	}
+	m.verdicts.WithLabelValues(string(api.OutcomeSafe)).Add(float64(safeCount))
+	m.verdicts.WithLabelValues(string(api.OutcomeViolation)).Add(float64(violationCount))
+	m.verdicts.WithLabelValues(string(api.OutcomeUnchecked)).Add(float64(uncheckedCount))
+}
+
+func (m *metrics) observeAlerts(alerts []api.Alert, now time.Time) {
+	for index := range alerts {
+		alert := &alerts[index]
 		for _, rule := range alert.Rules {
 			m.violations.WithLabelValues(string(rule)).Inc()
 		}

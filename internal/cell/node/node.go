@@ -163,7 +163,7 @@ func (n *Node) buildPipelineOptions() pipeline.Options {
 		Platform: n.Platform, Workers: n.workers, Log: n.log, Routing: n.options.Routing, Cluster: clusterOptions,
 		StateMachines: n.options.StateMachines, InitialMachines: pipeline.FreezeMachines(n.options.StateMachines)(),
 		FeatureVersion: n.options.FeatureVersion, MaxQueuedBytes: n.options.MaxQueuedBytes, MaxPinnedBytes: n.options.getMaxPinnedBytes(),
-		GetCellTime: n.clock.getTime, Notify: n.handleOutput,
+		ManyClusterCount: n.options.ManyClusterCount, GetCellTime: n.clock.getTime, Notify: n.handleOutput,
 		// No alert may be raised between a data loss and its record, which starts the feed's next generation.
 		IsCellTimeKnown: func() bool { return n.clock.isKnown() && n.reconciliation.isFinished() },
 	}
@@ -269,12 +269,7 @@ func (n *Node) observeOutput(output *pipeline.Output) {
 	if len(output.Results) == 0 || !n.freshness.isCaughtUp.Load() {
 		return
 	}
-	now := n.clock.getTime()
-	for _, result := range output.Results {
-		for index := range result.Outcome.Epochs {
-			n.metrics.observeOutcome(&result.Outcome.Epochs[index], now)
-		}
-	}
+	n.metrics.observeResults(output.Results, n.clock.getTime())
 }
 
 // GetLog returns the replicated logs, which may be used on the loop only. A simulation inspects and stalls them.

@@ -86,6 +86,8 @@ type Options struct {
 	BlockEntryCount int
 	// MinPackedClusters is the number of small clusters from which a checkpoint writes them to packs.
 	MinPackedClusters int
+	// ManyClusterCount is pipeline.Options.ManyClusterCount.
+	ManyClusterCount int
 	// CheckSecrets, unless it is nil, fails if the node cannot read a secret that the configuration names.
 	CheckSecrets func(*config.Config) error
 	// GetArchivedIndexes, unless it is nil, returns the index of each group after which the archive still needs the log at

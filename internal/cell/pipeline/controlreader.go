@@ -62,9 +62,9 @@ func (p *Pipeline) handleControlEntries(entries []replica.Entry, err error) {
 	for index := range entries {
 		byteCount += len(entries[index].Data)
 	}
-	var decoded []*control.Entry
+	var decoded []decodedEntry
 	decode := func() (err error) {
-		decoded, err = decodeControlEntries(entries)
+		decoded, err = p.decodeControlEntries(entries)
 		return err
 	}
 	apply := func(err error) { p.applyControlEntries(decoded, byteCount, err) }
@@ -78,14 +78,23 @@ func (p *Pipeline) handleControlEntries(entries []replica.Entry, err error) {
 	}
 }
 
-// decodeControlEntries returns the entries before the first error. Those that Raft itself writes are empty, and yield nil.
-func decodeControlEntries(entries []replica.Entry) (decoded []*control.Entry, err error) {
+// decodedEntry is a control entry. Those that Raft itself writes are empty, and yield the zero value.
+type decodedEntry struct {
+	*control.Entry
+	// runners has what findRunners has found for Results.
+	runners []*runner
+}
+
+// decodeControlEntries returns the entries before the first error. It can run on a worker.
+func (p *Pipeline) decodeControlEntries(entries []replica.Entry) (decoded []decodedEntry, err error) {
 	for index := range entries {
-		var entry *control.Entry
+		var entry decodedEntry
 		if data := entries[index].Data; len(data) > 0 {
-			if entry, err = control.DecodeEntry(data); err != nil {
+			if entry.Entry, err = control.DecodeEntry(data); err != nil {
 				break
 			}
+			entry.runners = make([]*runner, len(entry.Results))
+			p.findRunners(len(entry.runners), func(index int) (string, **runner) { return entry.Results[index].Name, &entry.runners[index] })
 		}
 		decoded = append(decoded, entry)
 	}
@@ -93,7 +102,7 @@ func decodeControlEntries(entries []replica.Entry) (decoded []*control.Entry, er
 }
 
 // applyControlEntries takes the error, if any, of the entry that follows decoded.
-func (p *Pipeline) applyControlEntries(decoded []*control.Entry, byteCount int, readErr error) {
+func (p *Pipeline) applyControlEntries(decoded []decodedEntry, byteCount int, readErr error) {
 	p.control.isReading = false
 	if p.isStopped.Load() {
 		return
@@ -113,22 +122,25 @@ func (p *Pipeline) applyControlEntries(decoded []*control.Entry, byteCount int, 
 	p.readControlLog()
 }
 
-// applyControlEntry appends the effects of entry, unless that is nil, to accepted.
-func (p *Pipeline) applyControlEntry(entry *control.Entry, accepted []control.Effects) ([]control.Effects, error) {
+// applyControlEntry appends the effects of entry to accepted.
+func (p *Pipeline) applyControlEntry(entry decodedEntry, accepted []control.Effects) ([]control.Effects, error) {
 	c := &p.control
-	if entry == nil {
+	if entry.Entry == nil {
 		c.appliedIndex++
 		return accepted, nil
 	}
-	effects := c.state.Apply(entry)
+	effects := c.state.Apply(entry.Entry)
 	if err := c.state.CheckSupport(p.options.FeatureVersion); err != nil {
 		return nil, err
 	}
 	c.appliedIndex++
 	now := p.getElapsed()
-	for index := range effects.Results {
+	if len(effects.Results) < len(entry.Results) {
+		clear(entry.runners) // Those of the rejected results are among them.
+	}
+	for index := range p.prefetchRunners(len(effects.Results), func(index int) *runner { return entry.runners[index] }) {
 		result := &effects.Results[index]
-		r := p.getRunner(result.Name)
+		r := p.ensureRunner(entry.runners[index], result.Name)
 		r.pacer.chargeResult(result.To.Step, len(result.Data))
 		r.pacer.acceptedAt = now
 		r.observeAccepted(result.To, now)
@@ -146,9 +158,12 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 	c.publishingBytes += byteCount
 	c.publishingTasks++
 	var published publication
+	var runners []*runner
 	p.submit(p.options.Workers.Publish, func() error {
 		err := p.publisher.applyAll(accepted, byteCount, &published)
 		published.hasUnwrittenBlocks = p.publisher.store.HasUnwrittenBlocks()
+		runners = make([]*runner, len(published.results))
+		p.findRunners(len(runners), func(index int) (string, **runner) { return published.results[index].Name, &runners[index] })
 		if err != nil {
 			p.isStopped.Store(true) // The worker's next task would build on a state that misses these entries.
 		}
@@ -169,8 +184,11 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 			p.options.Platform.Loop.PostAfter(blockWriteDelay, p.writeAlertBlocks)
 		}
 		now := p.getElapsed()
-		for _, result := range published.results {
-			p.getRunner(result.Name).observePublication(result, now)
+		for index := range p.prefetchRunners(len(runners), func(index int) *runner { return runners[index] }) {
+			result := published.results[index]
+			r := p.ensureRunner(runners[index], result.Name)
+			r.observePublication(result, now)
+			p.output.ResultHandles = append(p.output.ResultHandles, &r.statusHandle)
 		}
 		if c.awaited == nil {
 			c.publishedIndex = index

@@ -6,9 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
-	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
@@ -17,8 +15,6 @@ const (
 	defaultMaxQueuedBytes = 16 << 20
 	// A runner that holds 1/largeQueueDivisor of a full dispatcher's bytes is detached at once.
 	largeQueueDivisor = 16
-	// inputOverheadBytes is the memory of a queued input besides its blocks.
-	inputOverheadBytes = 256
 )
 
 // LogState is what an action log holds besides the input of its clusters, after the entry at Index.
@@ -50,26 +46,9 @@ type dispatcher struct {
 	queuedBytes int64
 	// wasFullAtTick is cleared by each read.
 	wasFullAtTick bool
-	// parts and touched are reused by each read.
-	parts   []runnerInput
-	touched []*runner
-}
-
-// clusterInput is the part of a log entry that concerns one cluster.
-type clusterInput struct {
-	index uint64
-	input *cluster.Input
-	// decoded is nil unless a task has decoded input ahead of its steps.
-	decoded *cluster.DecodedInput
-	// queuedBytes is the memory that the input holds, and weight its cost to evaluate.
-	queuedBytes, weight, actionCount int64
-	// logBytes is the size of its blocks, or of its part of a transfer.
-	logBytes int64
-}
-
-type runnerInput struct {
-	runner *runner
-	clusterInput
+	// touched and partIndexes are reused by each read. Only splitEntries uses the second.
+	touched     []*runner
+	partIndexes map[string]int
 }
 
 func (d *dispatcher) isFull() bool { return d.queuedBytes >= d.pipeline.options.MaxQueuedBytes }
@@ -113,6 +92,25 @@ func (d *dispatcher) detachLargestQueue(minBytes int64) {
 }
 
 func (d *dispatcher) handleEntries(entries []replica.Entry, err error) {
+	var split []splitEntry
+	firstIndex := d.readIndex + 1
+	splitAll := func() (err error) {
+		split, err = d.splitEntries(firstIndex, entries)
+		return err
+	}
+	switch p := d.pipeline; {
+	case err != nil:
+		d.dispatchEntries(nil, err)
+	case p.hasManyClusters():
+		p.submit(p.options.Workers.Split, splitAll, func(err error) { d.dispatchEntries(split, err) })
+	default:
+		err = splitAll()
+		d.dispatchEntries(split, err)
+	}
+}
+
+// dispatchEntries takes the error, if any, of the entry that follows entries.
+func (d *dispatcher) dispatchEntries(entries []splitEntry, readErr error) {
 	p := d.pipeline
 	d.isReading = false
 	if p.isStopped.Load() {
@@ -120,34 +118,40 @@ func (d *dispatcher) handleEntries(entries []replica.Entry, err error) {
 	}
 	d.touched = d.touched[:0]
 	now := p.getElapsed()
+	var err error
 	for index := 0; err == nil && index < len(entries); index++ {
-		err = d.dispatchEntry(entries[index].Data, now)
+		err = d.dispatchEntry(&entries[index], now)
 	}
-	if err != nil {
+	if err := cmp.Or(err, readErr); err != nil {
 		p.fail(fmt.Errorf("read entry %d of action log %d: %w", d.readIndex+1, d.group, err))
 		return
 	}
-	for _, r := range d.touched {
-		r.schedule()
-	}
+	p.grouper.groupTasks(func() {
+		for _, r := range d.touched {
+			r.schedule()
+		}
+	})
 	p.notify()
 	d.readLog()
 }
 
-// dispatchEntry appends the runners that got input to touched. The entries that Raft itself writes are empty.
-func (d *dispatcher) dispatchEntry(data []byte, now time.Duration) (err error) {
-	index, input := d.readIndex+1, &cluster.Input{}
-	if len(data) > 0 {
-		if input, err = cluster.ParseInput(data); err != nil {
-			return err
+// dispatchEntry appends the runners that got input to touched.
+func (d *dispatcher) dispatchEntry(entry *splitEntry, now time.Duration) error {
+	p, index := d.pipeline, d.readIndex+1
+	isNew := index > d.state.Index
+	if entry.shared != nil {
+		for _, r := range d.runners {
+			if r.isCreated() && r.addInput(*entry.shared, now) {
+				d.touched = append(d.touched, r)
+			}
 		}
 	}
-	if err := d.splitEntry(index, input); err != nil {
-		return err
-	}
-	isNew := index > d.state.Index
-	for _, part := range d.parts {
-		r := part.runner
+	for partIndex := range p.prefetchRunners(len(entry.parts), func(partIndex int) *runner { return entry.parts[partIndex].runner }) {
+		part := &entry.parts[partIndex]
+		r := p.ensureRunner(part.runner, part.name)
+		if r.dispatcher != d {
+			return fmt.Errorf("cluster %s belongs to action log %d", r.name, r.dispatcher.group)
+		}
 		if isNew && !r.isCreated() {
 			r.origin = &Origin{Index: index, Configure: d.state.getConfigure()}
 			r.install(r.buildFromOrigin())
@@ -157,22 +161,21 @@ func (d *dispatcher) dispatchEntry(data []byte, now time.Duration) (err error) {
 		}
 	}
 	if isNew {
-		d.advanceState(input.Configure, len(data))
+		d.advanceState(entry)
 	}
-	clear(d.parts)
 	d.readIndex = index
 	return nil
 }
 
-func (d *dispatcher) advanceState(configure *cluster.Configure, entryBytes int) {
+func (d *dispatcher) advanceState(entry *splitEntry) {
 	d.state.Index++
-	if configure != nil && d.state.IsSupersededBy(configure) {
-		d.state.Configure = configure
+	if entry.shared != nil && d.state.IsSupersededBy(entry.shared.input.Configure) {
+		d.state.Configure = entry.shared.input.Configure
 	}
 	volume := &d.pipeline.volume
-	volume.LogBytes += int64(entryBytes)
-	for index := range d.parts {
-		volume.ActionCount += d.parts[index].actionCount
+	volume.LogBytes += int64(entry.byteCount)
+	for index := range entry.parts {
+		volume.ActionCount += entry.parts[index].actionCount
 	}
 }
 
@@ -197,89 +200,3 @@ func (s LogState) GetRevision() uint64 { return s.getConfigure().Revision }
 
 // GetFeatureVersion returns the feature version that is active in the log.
 func (s LogState) GetFeatureVersion() uint64 { return s.getConfigure().FeatureVersion }
-
-// splitEntry sets parts to the share of input, the entry at index, of each cluster that it concerns.
-func (d *dispatcher) splitEntry(index uint64, input *cluster.Input) error {
-	d.parts = d.parts[:0]
-	addWhole := func(r *runner) { d.parts = append(d.parts, runnerInput{r, measureInput(index, input)}) }
-	switch {
-	case input.Configure != nil:
-		for _, r := range d.runners {
-			if r.isCreated() {
-				addWhole(r)
-			}
-		}
-	case input.GapTimeout != nil:
-		name, _ := action.SplitEpoch(input.GapTimeout.Cluster)
-		addWhole(d.pipeline.getRunner(name))
-	case input.Lifecycle != nil:
-		addWhole(d.pipeline.getRunner(input.Lifecycle.Name))
-	case input.TransferPart != nil:
-		addWhole(d.pipeline.getRunner(input.TransferPart.Name))
-	default:
-		d.splitBatches(index, input)
-	}
-	for index := range d.parts {
-		if r := d.parts[index].runner; r.dispatcher != d {
-			return fmt.Errorf("cluster %s belongs to action log %d", r.name, r.dispatcher.group)
-		}
-	}
-	return nil
-}
-
-func (d *dispatcher) splitBatches(index uint64, input *cluster.Input) {
-	for _, batch := range input.Batches {
-		name, _ := action.SplitEpoch(batch.Cluster)
-		r := d.pipeline.getRunner(name)
-		if r.partEntry != index || r.dispatcher != d {
-			r.partEntry, r.partIndex = index, len(d.parts)
-			share := &struct {
-				cluster.Input
-				first [1]cluster.Batch
-			}{Input: cluster.Input{Time: input.Time}}
-			share.Batches = share.first[:0]
-			d.parts = append(d.parts, runnerInput{r, clusterInput{input: &share.Input}})
-		}
-		share := d.parts[r.partIndex].input
-		share.Batches = append(share.Batches, batch)
-	}
-	for partIndex := range d.parts {
-		part := &d.parts[partIndex]
-		part.clusterInput = measureInput(index, part.input)
-	}
-}
-
-// measureInput describes the share of one cluster in the entry at index.
-func measureInput(index uint64, share *cluster.Input) clusterInput {
-	measured := clusterInput{index: index, input: share}
-	if share.TransferPart != nil {
-		measured.logBytes = int64(len(share.TransferPart.Data))
-	}
-	if len(share.Batches) == 0 {
-		measured.weight = inputOverheadBytes + measured.logBytes
-	}
-	for batchIndex := range share.Batches {
-		block := share.Batches[batchIndex].Block
-		actionCount, _ := action.MeasureBlock(block)
-		measured.actionCount += int64(actionCount)
-		measured.weight += ingest.WeighBlock(block)
-		measured.logBytes += int64(len(block))
-	}
-	measured.queuedBytes = inputOverheadBytes + measured.logBytes
-	return measured
-}
-
-// selectInput returns the input that an entry has for the cluster name, or nil.
-func selectInput(name string, index uint64, data []byte) (*clusterInput, error) {
-	if len(data) == 0 {
-		return nil, nil
-	}
-	input, err := cluster.ParseInput(data)
-	if err != nil {
-		return nil, err
-	}
-	if share := input.Select(name); share != nil {
-		return new(measureInput(index, share)), nil
-	}
-	return nil, nil
-}

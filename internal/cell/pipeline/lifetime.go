@@ -18,9 +18,9 @@ type Workers struct {
 	// Step runs short tasks of clusters, and Bulk long ones, such as snapshots. Pipelined runs those of the few
 	// clusters that dominate a backlog, so that they wait behind no others. All three run tasks in parallel.
 	Step, Bulk, Pipelined platform.Worker
-	// The others are serial. Encode and Decode take large control entries off the loop.
-	Encode, Decode, Publish, Checkpoint platform.Worker
-	CoreCount                           int
+	// The others are serial. Split takes the entries of many clusters off the loop, and Encode and Decode large control entries.
+	Split, Encode, Decode, Publish, Checkpoint platform.Worker
+	CoreCount                                  int
 }
 
 // NewWorkers creates the workers on loop, for a machine with coreCount cores.
@@ -30,6 +30,7 @@ func NewWorkers(loop platform.Loop, coreCount int) Workers {
 		Step:       loop.NewWorker("step", max(8, coreCount)),
 		Pipelined:  loop.NewWorker("pipelined", max(8, coreCount)),
 		Bulk:       loop.NewWorker("bulk", max(2, coreCount/2)),
+		Split:      loop.NewWorker("split", 1),
 		Encode:     loop.NewWorker("encode", 1),
 		Decode:     loop.NewWorker("decode", 1),
 		Publish:    loop.NewWorker("publish", 1),

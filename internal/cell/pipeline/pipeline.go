@@ -1,9 +1,7 @@
 package pipeline
 
 import (
-	"maps"
-	"slices"
-	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
 
@@ -44,6 +43,9 @@ type Options struct {
 	FeatureVersion uint64
 	// MaxQueuedBytes bounds the input that waits in memory, for each action log. 0 selects the default.
 	MaxQueuedBytes int64
+	// ManyClusterCount is the number of clusters from which entries are split on a worker, and small clusters share tasks.
+	// 0 selects the default.
+	ManyClusterCount int
 	// MaxPinnedBytes is what the clusters share for actions that wait in memory, besides Cluster.SpillBytes for each.
 	MaxPinnedBytes int64
 	// GetCellTime returns the wall time for a control entry.
@@ -58,7 +60,10 @@ type Options struct {
 type Pipeline struct {
 	options     Options
 	dispatchers []*dispatcher // dispatchers[0] reads group 1
-	runners     map[string]*runner
+	// runners is only added to, on the loop and under runnersMutex, which only other goroutines need for reading.
+	runners      map[string]*runner
+	runnersMutex sync.RWMutex
+	prefetcher   store.Prefetcher
 	// sortedRunners is the result of listRunners, or nil.
 	sortedRunners []*runner
 	// contested holds the runners for which any node has a mismatch.
@@ -67,6 +72,7 @@ type Pipeline struct {
 	publisher *publisher
 	proposer  proposer
 	scheduler taskScheduler
+	grouper   taskGrouper
 	// evaluated measures the input of all clusters.
 	evaluated throughputMeter
 	gapTimer  control.GapTimer
@@ -186,24 +192,3 @@ func (p *Pipeline) GetClusterLoad(name string) ingest.ClusterLoad {
 }
 
 func (p *Pipeline) getElapsed() time.Duration { return p.options.Platform.Clock.Elapsed() }
-
-// getRunner returns the runner of name, which it creates if necessary.
-func (p *Pipeline) getRunner(name string) *runner {
-	r := p.runners[name]
-	if r == nil {
-		name = strings.Clone(name)
-		r = newRunner(p, name)
-		p.runners[name] = r
-		p.sortedRunners = nil
-		r.dispatcher.runners = append(r.dispatcher.runners, r)
-	}
-	return r
-}
-
-// listRunners returns the runners by name. The caller must not modify the list.
-func (p *Pipeline) listRunners() []*runner {
-	if p.sortedRunners == nil {
-		p.sortedRunners = slices.SortedFunc(maps.Values(p.runners), func(a, b *runner) int { return strings.Compare(a.name, b.name) })
-	}
-	return p.sortedRunners
-}

@@ -66,11 +66,11 @@ func (r *runner) restartProposals() {
 }
 
 func (r *runner) observeUrgency(step *localStep) {
-	if !step.HasAlerts() && step.Outcome.Lifecycle == nil && r.outputBytes < entryBytes {
+	if !step.isAwaited && r.outputBytes < entryBytes {
 		return
 	}
-	for index := range step.Outcome.Epochs {
-		if epoch := &step.Outcome.Epochs[index]; len(epoch.Evaluated) > 0 {
+	for index := range step.result.Outcome.Epochs {
+		if epoch := &step.result.Outcome.Epochs[index]; len(epoch.Evaluated) > 0 {
 			phasetrace.Record(phasetrace.Evaluated, epoch.Cluster, epoch.Evaluated[len(epoch.Evaluated)-1])
 		}
 	}
@@ -265,12 +265,12 @@ func (q *proposer) proposeEntry(now time.Duration) {
 		return
 	}
 	proposed := &proposal{time: p.options.GetCellTime(), results: make([]proposedResult, 0, len(due))}
-	steps, stepBytes := make([]cluster.Result, 0, 2*len(due)), int64(0)
+	steps, stepBytes := make([]*cluster.Result, 0, 2*len(due)), int64(0)
 	for ; len(due) > 0 && stepBytes < entryBytes; due = due[1:] {
 		r, earlierCount, maxBytes := due[0], len(steps), stepBytes+int64(max(entryBytes/len(due), entryBytes/8))
 		unproposed := r.listUnproposedSteps()
 		for index := 0; index < len(unproposed) && (index == 0 || stepBytes+unproposed[index].byteCount <= maxBytes); index++ {
-			steps = append(steps, unproposed[index].Result)
+			steps = append(steps, unproposed[index].result)
 			stepBytes += unproposed[index].byteCount
 		}
 		r.proposedStep = steps[len(steps)-1].To.Step
@@ -309,11 +309,16 @@ func (q *proposer) proposeEntry(now time.Duration) {
 
 // encode returns the entry for steps, which are in the order of p.results. It can run on a worker, and sets only the sizes of
 // p.results. Steps that cannot be merged yield consecutive results.
-func (p *proposal) encode(steps []cluster.Result, version feature.Version) []byte {
+func (p *proposal) encode(steps []*cluster.Result, version feature.Version) []byte {
 	entry := &control.Entry{Time: p.time, Results: make([]control.Result, 0, len(p.results))}
+	var own []cluster.Result
 	for index := range p.results {
 		result := &p.results[index]
-		for remaining := steps[:result.stepCount]; len(remaining) > 0; {
+		own = own[:0]
+		for _, step := range steps[:result.stepCount] {
+			own = append(own, *step)
+		}
+		for remaining := own; len(remaining) > 0; {
 			merged, count := cluster.MergeResults(remaining, math.MaxInt)
 			encoded := control.NewResult(&merged, version)
 			entry.Results = append(entry.Results, encoded)

@@ -38,7 +38,7 @@ func (r *runner) hasEvaluatedAllInput() bool {
 // addLostEpochs makes the correction restate as empty each published epoch that the machine lacks.
 func (r *runner) addLostEpochs() {
 	if !r.isCreated() {
-		r.correction = cluster.New(r.name, nil, r.pipeline.options.Cluster).NewCorrection()
+		r.correction = *cluster.New(r.name, nil, r.pipeline.options.Cluster).NewCorrection()
 	}
 	restated, _ := r.correction.Split().TakeNext()
 	for _, stored := range r.pipeline.GetStore().Clusters() {

@@ -70,9 +70,6 @@ type runner struct {
 	// load is the runner's share of Pipeline.load.
 	load         ingest.Load
 	statusHandle status.Handle
-	// partIndex locates the cluster's part of the entry partEntry while the dispatcher splits that.
-	partEntry uint64
-	partIndex int
 
 	verification
 	proposalState
@@ -87,6 +84,7 @@ type runnerBuffers struct {
 	unpublished  [2]backlogSpan
 	acknowledged [1]status.EpochVersion
 	targets      [1]cluster.Position
+	steps        [2]localStep
 }
 
 func newRunner(p *Pipeline, name string) *runner {
@@ -94,6 +92,7 @@ func newRunner(p *Pipeline, name string) *runner {
 	b := &r.buffers
 	r.queue, r.acknowledged, r.targets.positions = b.queue[:0], b.acknowledged[:0], b.targets[:0]
 	r.unevaluated.spans, r.unpublished.spans = b.unevaluated[:0], b.unpublished[:0]
+	r.steps, r.stepBuffer = b.steps[:0], b.steps[:0]
 	return r
 }
 
@@ -258,7 +257,9 @@ func (r *runner) startSteps() {
 	}
 	r.isBusy = true
 	r.wasVisited = false
-	p.start(task.worker, &task.submission)
+	if !p.grouper.addTask(task) {
+		p.start(task.worker, &task.submission)
+	}
 	r.dispatcher.readLog()
 }
 
@@ -298,7 +299,7 @@ func (r *runner) finishSteps(task *stepTask, err error) {
 	now, previousWeight := r.pipeline.getElapsed(), r.unevaluated.weight
 	r.unevaluated.removeThrough(r.summary.position.Index, now)
 	r.pipeline.evaluated.add(previousWeight-r.unevaluated.weight, now)
-	r.addSteps(task.results, now)
+	r.addSteps(task.steps, now)
 	r.updateLoad()
 	r.pipeline.notify()
 	r.pipeline.proposer.advanceAt(now)

@@ -60,6 +60,7 @@ func Open(initial Initial, options Options) (*Pipeline, error) {
 	}
 	options.Cluster.Blocks = initial.Blocks
 	options.Cluster.Logger = cmp.Or(options.Cluster.Logger, slog.New(slog.DiscardHandler))
+	options.ManyClusterCount = cmp.Or(options.ManyClusterCount, DefaultManyClusterCount)
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, defaultMaxQueuedBytes)
 	p := &Pipeline{
 		options: options, runners: map[string]*runner{}, contested: map[string]*runner{},
@@ -68,6 +69,7 @@ func Open(initial Initial, options Options) (*Pipeline, error) {
 		isNotified: true, // Open may run off the loop, so nothing is reported before Start.
 	}
 	p.proposer = proposer{pipeline: p, timerAt: notDue}
+	p.grouper.pipeline = p
 	p.publisher.applyConfig(saved.State.Config, saved.State.Time)
 	p.restoreRunners(initial)
 	p.isNotified = false
@@ -91,7 +93,7 @@ func (p *Pipeline) restoreRunners(initial Initial) {
 	logs := make([]LogState, p.options.Routing.ShardCount)
 	copy(logs, initial.Logs)
 	for offset, state := range logs {
-		p.dispatchers = append(p.dispatchers, &dispatcher{pipeline: p, group: offset + 1, state: state, readIndex: state.Index})
+		p.dispatchers = append(p.dispatchers, &dispatcher{pipeline: p, group: offset + 1, state: state, readIndex: state.Index, partIndexes: map[string]int{}})
 	}
 	positions := p.control.state.Positions
 	for _, name := range slices.Sorted(maps.Keys(positions)) {

@@ -39,7 +39,9 @@ type stepTask struct {
 	resources                             cluster.Resources
 	isPipelined, isHeavy, allowsLargeStep bool
 
+	// results is used only while the task runs, and then becomes steps.
 	results []cluster.Result
+	steps   []localStep
 	summary machineSummary
 }
 
@@ -51,21 +53,15 @@ func (p *Pipeline) takeIdleTask() *stepTask {
 		return task
 	}
 	task := &stepTask{}
-	task.submission.prepare(p, func() error {
-		err := task.run()
-		if task.hasAlerts() {
-			task.worker.Expedite()
-		}
-		return err
-	}, task.complete)
+	task.submission.prepare(p, task.run, task.complete)
 	return task
 }
 
 func (p *Pipeline) recycleTask(task *stepTask) {
-	if len(p.idleTasks) < maxIdleTasks && max(cap(task.inputs), cap(task.results)) <= maxReusedTaskInputs {
+	if len(p.idleTasks) < maxIdleTasks && max(cap(task.inputs), cap(task.steps)) <= maxReusedTaskInputs {
 		clear(task.inputs)
-		clear(task.results)
-		*task = stepTask{submission: task.submission, inputs: task.inputs[:0], results: task.results[:0]}
+		clear(task.steps)
+		task.machine, task.upcoming, task.inputs, task.steps = nil, nil, task.inputs[:0], task.steps[:0]
 		p.idleTasks = append(p.idleTasks, task)
 	}
 }
@@ -106,10 +102,9 @@ func (r *runner) takeInputs(task *stepTask) {
 	if task.isPipelined {
 		task.upcoming = appendTaskInputs(nil, r.queue[len(task.inputs):], task.getMaxWeight())
 	}
-	task.results = slices.Grow(task.results, len(task.inputs))
 	r.takenCount = len(task.inputs)
 	for _, taken := range task.inputs {
-		r.inputBytes += taken.logBytes + batchHeaderBytes*int64(max(len(taken.input.Batches), 1))
+		r.inputBytes += taken.logBytes + batchHeaderBytes*int64(max(taken.batchCount, 1))
 		r.waitingBytes -= taken.queuedBytes
 		r.dispatcher.queuedBytes -= taken.queuedBytes
 	}
@@ -137,7 +132,21 @@ func (r *runner) setSummary(summary machineSummary) {
 	r.summary = summary
 }
 
+// run is the task on its worker.
 func (t *stepTask) run() error {
+	err := t.evaluate()
+	for _, result := range t.results {
+		t.steps = append(t.steps, newLocalStep(result))
+	}
+	clear(t.results)
+	t.results = t.results[:0]
+	if slices.ContainsFunc(t.steps, func(step localStep) bool { return step.isAwaited }) {
+		t.worker.Expedite()
+	}
+	return err
+}
+
+func (t *stepTask) evaluate() error {
 	t.machine.SetResources(t.resources)
 	if !t.isPipelined {
 		return t.runSteps()
@@ -212,13 +221,4 @@ func (t *stepTask) continueSteps(remainingBytes *int) (err error) {
 		*remainingBytes -= t.results[index].MeasureBytes()
 	}
 	return err
-}
-
-func (t *stepTask) hasAlerts() bool {
-	for index := range t.results {
-		if t.results[index].HasAlerts() {
-			return true
-		}
-	}
-	return false
 }

@@ -19,11 +19,25 @@ import (
 // three nodes down, the two that disagree both reload, and the one whose memory was wrong then changes its vote.
 const undecidedTimeout = 3 * time.Second
 
-// localStep is a step that this node has computed.
+// maxPlainBytes bounds what a correction keeps allocated for an idle cluster.
+const maxPlainBytes = 1 << 10
+
+// localStep is a step that this node has computed. It repeats what the loop needs from result, which another core has written.
 type localStep struct {
-	cluster.Result
+	result    *cluster.Result
+	From, To  cluster.Position
 	byteCount int64
 	readyAt   time.Duration
+	// isAwaited is set for an alert or a change of the lifecycle. isPlain implies cluster.Outcome.IsPlain.
+	isAwaited, isPlain bool
+}
+
+func newLocalStep(result cluster.Result) localStep {
+	byteCount := int64(result.MeasureBytes())
+	return localStep{
+		result: &result, From: result.From, To: result.To, byteCount: byteCount,
+		isAwaited: result.HasAlerts() || result.Outcome.Lifecycle != nil, isPlain: byteCount <= maxPlainBytes && result.Outcome.IsPlain(),
+	}
 }
 
 // verification compares a runner's steps with the published ones. Either can come first.
@@ -32,7 +46,7 @@ type localStep struct {
 // positions that the local steps have not passed.
 type verification struct {
 	steps []localStep
-	// stepBuffer is the start of the array of steps, or nil if that is too large to keep.
+	// stepBuffer is what steps becomes when it is empty: the start of its array, unless that is too large to keep.
 	stepBuffer  []localStep
 	outputBytes int64
 	compared    cluster.Position
@@ -41,7 +55,7 @@ type verification struct {
 
 	verifiedStep uint64
 	// correction has the steps up to compared.
-	correction *cluster.Correction
+	correction cluster.Correction
 	mismatch   *control.Mismatch
 	// pendingMismatch is the mismatch from before an undecided reload, until the new steps have been compared beyond it.
 	// The peers still get it as this node's vote. Otherwise the one that is wrong would report the cluster as current
@@ -69,15 +83,15 @@ func (r *runner) restartVerification() {
 	if r.compared.Step <= r.published.Step {
 		r.verifiedStep = r.compared.Step // A file enters a checkpoint only once a majority has verified it.
 	}
-	r.correction = r.machine.NewCorrection()
+	r.correction = *r.machine.NewCorrection()
 	r.mismatch = nil
 	r.restartProposals()
 	r.verifySteps()
 }
 
-func (r *runner) addSteps(results []cluster.Result, now time.Duration) {
-	for index := range results {
-		step := localStep{Result: results[index], byteCount: int64(results[index].MeasureBytes()), readyAt: now}
+func (r *runner) addSteps(added []localStep, now time.Duration) {
+	for _, step := range added {
+		step.readyAt = now
 		previous := r.compared
 		if len(r.steps) > 0 {
 			previous = r.steps[len(r.steps)-1].To
@@ -101,7 +115,8 @@ const maxReusedStepCount = 64
 
 // keepStepBuffer must be called when steps has got a new array.
 func (r *runner) keepStepBuffer() {
-	r.stepBuffer = nil
+	clear(r.buffers.steps[:])
+	r.stepBuffer = r.buffers.steps[:0]
 	if cap(r.steps) <= maxReusedStepCount {
 		r.stepBuffer = r.steps[:0]
 	}
@@ -155,10 +170,13 @@ func (r *runner) verifySteps() {
 			return
 		}
 		r.compared = r.steps[0].To
-		if isEqual {
-			r.correction.AddVerified(&r.steps[0].Outcome)
-		} else {
-			r.correction.Add(&r.steps[0].Outcome)
+		switch step := &r.steps[0]; {
+		case !isEqual:
+			r.correction.Add(&step.result.Outcome)
+		case step.isPlain:
+			r.correction.AddPlain(&step.result.Outcome)
+		default:
+			r.correction.AddVerified(&step.result.Outcome)
 		}
 		r.dropSteps(1)
 	}

@@ -23,6 +23,8 @@ type Update struct {
 	Indexes []uint64
 	// Results lists what the verdict store has applied, in order.
 	Results []*cluster.Result
+	// ResultHandles is empty, or has the ClusterProgress.Handle of each result's cluster.
+	ResultHandles []*Handle
 	// Clusters includes each cluster whose progress has changed, so it is valid together with Indexes.
 	Clusters []ClusterProgress
 	// ClockOrigin is the cell's time at the zero of the monotonic clock, or nil if that is not known.
@@ -176,8 +178,12 @@ func (t *Tracker) isDispatched(committed committedVersion) bool {
 func (t *Tracker) Apply(update Update) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, result := range update.Results {
-		t.applyResult(result, update.ClockOrigin)
+	for index, result := range update.Results {
+		var handle *Handle
+		if len(update.ResultHandles) > 0 {
+			handle = update.ResultHandles[index]
+		}
+		t.applyResult(t.resolveHandle(handle, result.Name), result, update.ClockOrigin)
 	}
 	for index := range update.Clusters {
 		t.applyProgress(&update.Clusters[index])
@@ -187,12 +193,19 @@ func (t *Tracker) Apply(update Update) {
 	}
 }
 
-func (t *Tracker) applyProgress(progress *ClusterProgress) {
-	handle := cmp.Or(progress.Handle, &Handle{})
-	if handle.resetCount != t.resetCount {
-		*handle = Handle{t.getCluster(progress.Name), t.resetCount}
+// resolveHandle is getCluster with a handle, which may be nil.
+func (t *Tracker) resolveHandle(handle *Handle, name string) *clusterState {
+	if handle == nil {
+		return t.getCluster(name)
 	}
-	owner := handle.state
+	if handle.resetCount != t.resetCount {
+		*handle = Handle{t.getCluster(name), t.resetCount}
+	}
+	return handle.state
+}
+
+func (t *Tracker) applyProgress(progress *ClusterProgress) {
+	owner := t.resolveHandle(progress.Handle, progress.Name)
 	kept := owner.Acknowledged[:0]
 	for _, acknowledged := range progress.Acknowledged {
 		if _, number := action.SplitEpoch(acknowledged.Cluster); number > progress.DeletedEpoch {
@@ -203,8 +216,7 @@ func (t *Tracker) applyProgress(progress *ClusterProgress) {
 	owner.Handle, owner.Acknowledged = nil, kept
 }
 
-func (t *Tracker) applyResult(result *cluster.Result, clockOrigin *time.Time) {
-	owner := t.getCluster(result.Name)
+func (t *Tracker) applyResult(owner *clusterState, result *cluster.Result, clockOrigin *time.Time) {
 	if result.Outcome.Lifecycle != nil {
 		// The result lists each epoch that is left. Their gaps and heartbeats are of unknown age.
 		for _, e := range owner.epochs {

@@ -21,6 +21,10 @@ type Correction struct {
 	windows          map[string]api.VersionRange
 	decided          map[string]versionQueue
 	partVersionCount int
+	// hasWindows spares Verify the cache misses of two empty maps.
+	hasWindows bool
+	// deferred is the last argument of AddPlain, unless outcome has it.
+	deferred *Outcome
 }
 
 // versionQueue holds versions as varint differences, which take one or two bytes each. A copy can be read while the
@@ -71,7 +75,24 @@ func (c *Correction) Add(outcome *Outcome) { c.add(outcome, false) }
 // AddVerified is a cheaper Add for a step that the next call of Verify covers. Split may not precede that call.
 func (c *Correction) AddVerified(outcome *Outcome) { c.add(outcome, true) }
 
+// AddPlain is AddVerified for an outcome for which IsPlain holds. It keeps outcome without reading it.
+func (c *Correction) AddPlain(outcome *Outcome) { c.deferred = outcome }
+
+// IsPlain reports whether a Correction needs nothing from the outcome once the next step is plain too: it has only the
+// states of the cluster and of its newest epoch. An epoch that stops being the newest is reported as retired.
+func (o *Outcome) IsPlain() bool {
+	return o.Lifecycle == nil && len(o.Epochs) == 1 && !o.Epochs[0].State.Retired && o.Epochs[0].isEmpty()
+}
+
+func (c *Correction) addDeferred() {
+	if deferred := c.deferred; deferred != nil {
+		c.deferred = nil
+		c.add(deferred, true)
+	}
+}
+
 func (c *Correction) add(outcome *Outcome, isVerified bool) {
+	c.addDeferred()
 	c.outcome.State = outcome.State
 	if outcome.Lifecycle != nil {
 		// Such an outcome lists every epoch that is left.
@@ -120,6 +141,7 @@ func (c *Correction) extendWindow(window api.VersionRange, added *EpochOutcome) 
 		window.From = min(window.From, fault.Version)
 		window.To = max(window.To, fault.Version)
 	}
+	c.hasWindows = true
 	c.windows[added.Cluster] = window
 	c.decided[added.Cluster] = decided
 }
@@ -134,7 +156,8 @@ func (c *Correction) getWindow(restated *EpochOutcome) api.VersionRange {
 
 // Verify records that the published results are right up to the last added step.
 func (c *Correction) Verify() {
-	if len(c.windows) > 0 {
+	if c.hasWindows {
+		c.hasWindows = false
 		clear(c.windows)
 		clear(c.decided)
 	}
@@ -153,6 +176,7 @@ type CorrectionParts struct {
 
 // Split returns the correction up to the last added step. Later calls of Add do not affect it.
 func (c *Correction) Split() *CorrectionParts {
+	c.addDeferred()
 	parts := &CorrectionParts{
 		outcome: Outcome{State: c.outcome.State, Epochs: slices.Clone(c.outcome.Epochs)}, remaining: maps.Clone(c.decided), partVersionCount: c.partVersionCount,
 	}
