@@ -39,8 +39,10 @@ type follower struct {
 	// isStopping makes run return once the version after the cursor's is unused. Other goroutines may set it.
 	isStopping atomic.Bool
 
-	cursor     cursor
-	isPromoted bool
+	cursor cursor
+	// releaseState ends the watches of the newest state.
+	releaseState context.CancelFunc
+	isPromoted   bool
 	// formerVersions is valid if isPromoted is set.
 	formerVersions
 	// ownVersion is the highest version of which this follower has appended a part in this epoch.
@@ -60,6 +62,7 @@ type follower struct {
 func startFollower(options Options, recorder stream.Recorder, queue *outbox) *follower {
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &follower{options: options, recorder: recorder, outbox: queue, startedAt: time.Now(), cancel: cancel, done: make(chan struct{}), promotion: make(chan formerVersions, 1)}
+	f.releaseState = func() {}
 	f.cursor, f.ownVersion = queue.getEnd()
 	go func() {
 		defer close(f.done)
@@ -109,6 +112,7 @@ func (f *follower) run(ctx context.Context) error {
 }
 
 func (f *follower) followSource(ctx context.Context) error {
+	defer func() { f.releaseState() }()
 	if !f.isHolder() && f.cursor.Fingerprint == 0 {
 		cause := obstacleHistory
 		if f.cursor.SnapshotFingerprint != 0 {

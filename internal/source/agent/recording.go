@@ -59,8 +59,10 @@ func (a *cellAgent) waitUntilRecordingIsObsolete(ctx context.Context) {
 	})
 }
 
-// loadState returns the state at revision, from the recording if the store no longer has it.
+// loadState returns the state at revision, from the recording if the store no longer has it. It releases the previous state.
 func (f *follower) loadState(ctx context.Context, connection stream.Connection, revision int64) (stream.State, error) {
+	f.releaseState()
+	ctx, f.releaseState = context.WithCancel(ctx)
 	state, err := connection.LoadState(ctx, revision, f.cursor.History)
 	if errors.Is(err, stream.ErrHistoryLost) && f.isRecorded(revision) {
 		f.options.Logger.Info("reading the recorded commits", "revision", revision)
@@ -86,7 +88,7 @@ func (f *follower) loadStateAfterLostWindow(ctx context.Context, connection stre
 	if err != nil {
 		return nil, 0, err
 	}
-	state, err := connection.LoadState(ctx, revision, f.cursor.History)
+	state, err := f.loadState(ctx, connection, revision)
 	return state, revision, err
 }
 

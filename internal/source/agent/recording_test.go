@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+	discoveryv1 "k8s.io/api/discovery/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
@@ -58,6 +60,8 @@ func TestStandbyWithFewerPermissionsCoversOutage(t *testing.T) {
 
 func TestStandbyThatMissedSnapshotCoversOutage(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
+		// The recording trims these objects, and must give the digest of the stored cursor.
+		f.commitObjects(kubetest.NewPod("prod", "pending", "1"), &discoveryv1.EndpointSlice{ObjectMeta: metav1.ObjectMeta{Namespace: "prod", Name: "web"}})
 		holder, standby := f.startAgentPair()
 		standby.isDisconnected.Store(true)
 		f.store.SetScope(commit.Scope{Identity: "store", ServerMinorVersion: kubetest.ServerMinorVersion + 1})

@@ -174,8 +174,13 @@ func (w *segmentWriter) hasSpace() bool {
 }
 
 func (w *segmentWriter) LoadObject(kind *commit.Kind, object commit.Object) {
+	trimmed := adapters.TrimObject(object)
+	if trimmed != object { // The digest of a state needs these fields.
+		trimmed.SetUID(object.GetUID())
+		trimmed.SetResourceVersion(object.GetResourceVersion())
+	}
 	if w.hasSpace() {
-		w.segment.AddObject(kind, w.state.revision, adapters.TrimObject(object))
+		w.segment.AddObject(kind, w.state.revision, trimmed)
 	}
 }
 

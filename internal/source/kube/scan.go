@@ -24,6 +24,8 @@ type ScanResult struct {
 
 // ScanCluster checks the current state of the cluster, under the name cluster. evaluation may be nil.
 func (s Source) ScanCluster(ctx context.Context, cluster string, evaluation *config.Evaluation) (*ScanResult, error) {
+	ctx, cancel := context.WithCancel(ctx) // It ends the watches of a long load.
+	defer cancel()
 	connection, err := s.connect(ctx)
 	if err != nil {
 		return nil, err

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apimachinery/pkg/watch"
 
@@ -54,6 +53,8 @@ type state struct {
 	completeAt time.Time
 	// isScopeChanged ends the watches once the version after actionRevision is unused, so that a snapshot can have it.
 	isScopeChanged atomic.Bool
+	// watches is nil unless they are running.
+	watches *watchSession
 	// unappliedEvents holds what the watches had delivered beyond revision when errKindsChanged ended them.
 	unappliedEvents []commit.Event
 }
@@ -97,8 +98,11 @@ func (s *state) loadKind(ctx context.Context, kind *commit.Kind) error {
 	visit := func(object commit.Object) {
 		s.updateDigest(kind, object, false)
 		s.sink.LoadObject(kind, s.applyDefaults(kind, object))
-		if kind == commit.Definitions {
+		switch kind {
+		case commit.Definitions:
 			s.setCustomKind(object.GetName(), s.resolveKind(object))
+		case commit.Pods:
+			s.watchDuringLoad(ctx)
 		}
 	}
 	return retryUntilServed(ctx, func(ctx context.Context) error { return s.listAhead(ctx, kind, visit) })
@@ -178,56 +182,6 @@ func (s *state) FollowCommits(ctx context.Context, receiver stream.Receiver) err
 // listFollowedKinds returns the readable kinds that exist at s.revision.
 func (s *state) listFollowedKinds() []*commit.Kind {
 	return slices.AppendSeq(s.connection.listKinds(false), maps.Values(s.customKinds))
-}
-
-// followKinds watches the kinds that exist at s.revision.
-func (s *state) followKinds(ctx context.Context, receiver stream.Receiver) error {
-	kinds := s.listFollowedKinds()
-	merger := merge.New(kinds, s.revision)
-	group, groupContext := errgroup.WithContext(ctx)
-	if prover := s.connection.Prover; prover != nil {
-		objectCounts := map[*commit.Kind]int{}
-		for _, kind := range kinds {
-			objectCounts[kind] = len(s.objectHashes[kind.StorageName])
-		}
-		group.Go(prover.AttachMerger(groupContext, merger, objectCounts, s.connection.scope))
-	}
-	merger.RestoreCustomEvents(s.unappliedEvents)
-	s.unappliedEvents = nil
-	group.Go(func() error { return s.connection.Store.WatchCommits(groupContext, kinds, merger) })
-	group.Go(func() error {
-		err := s.connection.watchScope(groupContext)
-		s.isScopeChanged.Store(errors.Is(err, errScopeChanged))
-		select {
-		case <-groupContext.Done():
-		case <-time.After(unusedVersionTimeout):
-		}
-		return err
-	})
-	group.Go(func() error {
-		for {
-			batch, err := merger.ReadBatch(groupContext)
-			if err != nil {
-				return err
-			}
-			// A failure of the watches must not discard a batch that is proven complete, so this uses ctx.
-			if err := s.applyBatch(ctx, batch, receiver); err != nil {
-				return err
-			}
-		}
-	})
-	err := group.Wait()
-	// A violation takes precedence, because a restart of the watches for any other cause would hide it.
-	if violation := merger.GetViolation(); violation != nil {
-		s.connection.Prover.Disable(violation)
-		err = violation
-	}
-	if errors.Is(err, errKindsChanged) {
-		s.unappliedEvents = append(s.unappliedEvents, merger.ListQueuedEvents()...)
-	} else {
-		s.unappliedEvents = nil
-	}
-	return err
 }
 
 func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stream.Receiver) (err error) {

@@ -65,7 +65,8 @@ type Connection interface {
 	// WithFlags returns this Connection with the result of another one's EncodeFlags, or unchanged if that is malformed.
 	// Only an equal fingerprint shows that it has reproduced the other mapping.
 	WithFlags(encoded string) Connection
-	// LoadState returns the state at exactly revision. history is that of an earlier State at or before revision.
+	// LoadState returns the state at exactly revision. history is that of an earlier State at or before revision. The State
+	// may read ahead until ctx ends, and must not follow commits after that.
 	LoadState(ctx context.Context, revision int64, history History) (State, error)
 }
 

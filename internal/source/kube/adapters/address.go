@@ -57,6 +57,12 @@ func holdsAddresses(pod *corev1.Pod) bool {
 	return pod.Spec.NodeName != "" && !pod.Spec.HostNetwork && !isFinished(pod) && pod.DeletionTimestamp == nil
 }
 
+// splitPodSubject returns the namespace and name of the pod of c. A publication of these strings takes no further memory.
+func splitPodSubject(c *Context) (namespace, name string) {
+	namespace, name, _ = strings.Cut(c.Subject, "/")
+	return namespace, name
+}
+
 // listPodAddresses returns the addresses that pod holds on the pod network.
 func listPodAddresses(pod *corev1.Pod) (addresses []netip.Addr) {
 	if !holdsAddresses(pod) {

@@ -65,7 +65,8 @@ func publishAddressTenant(c *Context, pod *corev1.Pod) {
 	if owner, _ := namespaceOwners.Get(c, pod.Namespace); owner != "" {
 		for _, address := range addresses {
 			prefix := netip.PrefixFrom(address, address.BitLen())
-			addressTrie.Publish(c, getTrieParent(prefix).String(), prefixTenant{prefix, owner, []string{pod.Namespace}})
+			namespace, _ := splitPodSubject(c)
+			addressTrie.Publish(c, getTrieParent(prefix).String(), prefixTenant{prefix, owner, []string{namespace}})
 		}
 	}
 }

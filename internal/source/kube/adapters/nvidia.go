@@ -171,7 +171,7 @@ func mayHoldWholeGPUs(c *Context, node string, gpuCount int64) bool {
 }
 
 func chargeNVIDIAPod(c *Context, pod *corev1.Pod) {
-	if !isCharged(pod) {
+	if !isCharged(pod) || !mayRequest(pod, nvidiaResource) {
 		return
 	}
 	unitCount := min(math.MaxInt32, quantity.ConvertToUnit(computePodRequests(pod)[nvidiaResource], action.UnitCount))

@@ -100,6 +100,10 @@ func trimPod(pod *corev1.Pod) *corev1.Pod {
 		trimmed.Annotations = maps.Clone(pod.Annotations)
 		delete(trimmed.Annotations, corev1.LastAppliedConfigAnnotation)
 	}
+	trimmed.ResourceVersion, trimmed.Status.HostIP, trimmed.Status.HostIPs = "", "", nil
+	trimmed.Status.Conditions = slices.DeleteFunc(slices.Clone(pod.Status.Conditions), func(condition corev1.PodCondition) bool {
+		return condition.Type == corev1.PodInitialized || condition.Type == corev1.ContainersReady || condition.Type == corev1.PodReady
+	})
 	trimmed.Spec.Tolerations, trimmed.Spec.TopologySpreadConstraints = nil, nil
 	trimmed.Spec.Volumes = slices.DeleteFunc(slices.Clone(pod.Spec.Volumes), func(volume corev1.Volume) bool {
 		return volume.HostPath == nil && volume.PersistentVolumeClaim == nil && !isInlineStorage(volume)

@@ -182,6 +182,16 @@ func computePodRequests(pod *corev1.Pod) corev1.ResourceList {
 	return requests
 }
 
+// mayRequest reports whether computePodRequests can have name, which is not resizable. It allocates nothing.
+func mayRequest(pod *corev1.Pod, name corev1.ResourceName) bool {
+	hasRequest := func(container corev1.Container) bool {
+		_, found := container.Resources.Requests[name]
+		return found
+	}
+	_, hasOverhead := pod.Spec.Overhead[name]
+	return hasOverhead || pod.Spec.Resources != nil || slices.ContainsFunc(pod.Spec.Containers, hasRequest) || slices.ContainsFunc(pod.Spec.InitContainers, hasRequest)
+}
+
 // computeGrantedRequests is computePodRequests, and also reports whether every container that can be resized has a grant.
 // PodResourcesOptions.UseStatusResources does not fit: it also counts a deferred resize.
 func computeGrantedRequests(pod *corev1.Pod) (requests corev1.ResourceList, isWhollyGranted bool) {
@@ -226,10 +236,10 @@ func sumGrants(pod *corev1.Pod, prefersActuated bool) (requests corev1.ResourceL
 		}
 		return containers
 	}
-	granted := copyForSumming(pod)
+	granted := *copyForSumming(pod)
 	granted.Spec.Containers = applyGrants(pod.Spec.Containers, pod.Status.ContainerStatuses)
 	granted.Spec.InitContainers = applyGrants(pod.Spec.InitContainers, pod.Status.InitContainerStatuses)
-	return resourcehelper.PodRequests(granted, resourcehelper.PodResourcesOptions{}), isWhollyGranted
+	return resourcehelper.PodRequests(&granted, resourcehelper.PodResourcesOptions{}), isWhollyGranted
 }
 
 // addOmittedRequests returns grant with each resizable request of specified that it omits, and reports whether it added none.
@@ -248,8 +258,11 @@ func addOmittedRequests(pod *corev1.Pod, grant, specified corev1.ResourceList) (
 }
 
 // copyForSumming returns a copy of pod for one call of resourcehelper, which adds the overhead to a pod-level quantity in
-// place if that quantity is held as a decimal, as 1.2Gi is.
+// place if that quantity is held as a decimal, as 1.2Gi is. It returns pod itself if that has no such quantity.
 func copyForSumming(pod *corev1.Pod) *corev1.Pod {
+	if pod.Spec.Resources == nil {
+		return pod
+	}
 	copied := *pod
 	copied.Spec.Resources = pod.Spec.Resources.DeepCopy()
 	return &copied

@@ -51,7 +51,8 @@ func init() {
 func publishPodAddresses(c *Context, pod *corev1.Pod) {
 	for _, address := range listPodAddresses(pod) {
 		if isOnCurrentNode(c, pod) {
-			addressOwners.Publish(c, address.String(), addressOwner{namespace: pod.Namespace, name: pod.Name, isInVPC: findVPC(c, pod, ovnProvider) != ""})
+			namespace, name := splitPodSubject(c)
+			addressOwners.Publish(c, address.String(), addressOwner{namespace: namespace, name: name, isInVPC: findVPC(c, pod, ovnProvider) != ""})
 		}
 	}
 }

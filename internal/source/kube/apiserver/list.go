@@ -59,6 +59,9 @@ func (s *Source) ListObjects(ctx context.Context, kind *commit.Kind, revision in
 		if !kind.IsCustom && len(object.GetName()) <= maxURLValueBytes {
 			listed = append(listed, getObjectVersion(object))
 		}
+		if len(listed) == maxSampleCandidates {
+			listed = selectSample(listed)
+		}
 		visit(object)
 	})
 	if errors.Is(err, commit.ErrNotServed) {

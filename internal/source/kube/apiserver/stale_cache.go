@@ -26,6 +26,8 @@ const (
 	// A sample has the 2*sampleDensity newest objects of a kind, and then about 0.7*sampleDensity for each doubling of their number.
 	sampleDensity     = 16
 	sampleConcurrency = 8
+	// maxSampleCandidates bounds the memory of a list. At this number the candidates are reduced to their sample.
+	maxSampleCandidates = 16384
 )
 
 var errNotStored = errors.New("etcd does not have the cached object")
@@ -146,14 +148,22 @@ func (s *Source) VerifyWrite(ctx context.Context, event commit.Event) error {
 	return s.verifySample(ctx, event.Kind, []objectVersion{getObjectVersion(event.Object)}, event.Revision)
 }
 
+// selectSample returns the newest of candidates, and others of every age. It overwrites candidates.
+func selectSample(candidates []objectVersion) []objectVersion {
+	slices.SortFunc(candidates, func(a, b objectVersion) int { return cmp.Compare(b.revision, a.revision) })
+	sample := candidates[:0]
+	for index := 0; index < len(candidates); index += max(1, index/sampleDensity) {
+		sample = append(sample, candidates[index])
+	}
+	return sample
+}
+
 // verifySample compares the newest objects of a list at revision with etcd, and others of every age. This detects a restore
 // after etcd has passed the cache's revision. No request makes the API server list from etcd, and each object costs one.
 func (s *Source) verifySample(ctx context.Context, kind *commit.Kind, listed []objectVersion, revision int64) error {
-	slices.SortFunc(listed, func(a, b objectVersion) int { return cmp.Compare(b.revision, a.revision) })
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(sampleConcurrency)
-	for index := 0; index < len(listed); index += max(1, index/sampleDensity) {
-		cached := listed[index]
+	for _, cached := range selectSample(listed) {
 		group.Go(func() error { return s.compareWithStore(groupContext, kind, cached, revision) })
 	}
 	switch err := group.Wait(); {

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"hash/maphash"
 	"reflect"
 	"slices"
 	"sort"
@@ -11,41 +12,30 @@ import (
 // A pod reads and publishes in about ten cells. Those edges are 32-bit IDs, which are half the size of pointers, and which the
 // garbage collector does not follow.
 
-// idTable gives each of its values an ID, and reuses those of removed values.
-type idTable[Value any] struct {
-	values  []*Value
-	freeIDs []uint32
-}
-
-func (t *idTable[Value]) addValue(value *Value) (id uint32) {
-	if len(t.freeIDs) == 0 {
-		t.values = append(t.values, value)
-		return uint32(len(t.values) - 1)
-	}
-	id, t.freeIDs = t.freeIDs[len(t.freeIDs)-1], t.freeIDs[:len(t.freeIDs)-1]
-	t.values[id] = value
-	return id
-}
-
-func (t *idTable[Value]) removeValue(id uint32) {
-	t.values[id], t.freeIDs = nil, append(t.freeIDs, id)
-}
+// keySeed is random, because tenants choose names.
+var keySeed = maphash.MakeSeed()
 
 type cellKey struct {
 	index *adapters.IndexID
 	key   string
 }
 
+func (k cellKey) computeHash() uint32 { return uint32(maphash.Comparable(keySeed, k)) }
+
 // cell is one key of one index. It exists while it has a publisher or a reader.
 type cell struct {
 	cellKey
-	// publisherIDs has the subject of each of values. Both are sorted by compareSubjects.
-	publisherIDs []uint32
-	values       []any
+	// publications is sorted by compareSubjects.
+	publications []publication
 	readers      []readerEntry
 	id           uint32
 	// valueReaderCount is the number of readers with readsValues.
 	valueReaderCount uint32
+}
+
+type publication struct {
+	subjectID uint32
+	value     any
 }
 
 // readerEntry and readEntry are the two ends of one edge. Each has the index of the other.
@@ -61,28 +51,38 @@ const valueReadFlag = 1 << 31
 
 func (e readerEntry) readsValues() bool { return e.taggedIndex&valueReadFlag != 0 }
 
-// getValues accepts a nil c. The result is valid until the next publication.
-func (c *cell) getValues() []any {
+// hasValue and listValues accept a nil c.
+func (c *cell) hasValue() bool { return c != nil && len(c.publications) > 0 }
+
+func (c *cell) listValues() []any {
 	if c == nil {
 		return nil
 	}
-	return c.values
+	values := make([]any, len(c.publications))
+	for index := range values {
+		values[index] = c.publications[index].value
+	}
+	return values
+}
+
+// findCell returns nil if key has no cell.
+func (g *graph) findCell(key cellKey) *cell {
+	return g.cells.findValue(key.computeHash(), func(c *cell) bool { return c.cellKey == key })
 }
 
 func (g *graph) loadCell(key cellKey) *cell {
-	c := g.cells[key]
+	c := g.findCell(key)
 	if c == nil {
 		c = &cell{cellKey: key}
-		c.id, g.cells[key] = g.cellIDs.addValue(c), c
+		c.id = g.cells.addValue(key.computeHash(), c)
 	}
 	return c
 }
 
 // deleteUnusedCell accepts a cell that is already deleted.
 func (g *graph) deleteUnusedCell(c *cell) {
-	if len(c.values) == 0 && len(c.readers) == 0 && g.cellIDs.values[c.id] == c {
-		delete(g.cells, c.cellKey)
-		g.cellIDs.removeValue(c.id)
+	if !c.hasValue() && len(c.readers) == 0 && g.cells.values[c.id] == c {
+		g.cells.removeValue(c.computeHash(), c.id)
 	}
 }
 
@@ -102,12 +102,12 @@ func (c *cell) addReader(s *subject, readsValues bool) {
 func (g *graph) detachReads(s *subject) []*cell {
 	cells := make([]*cell, len(s.reads))
 	for index, read := range s.reads {
-		c := g.cellIDs.values[read.cellID]
+		c := g.cells.values[read.cellID]
 		if c.readers[read.readerIndex].readsValues() {
 			c.valueReaderCount--
 		}
 		moved := c.readers[len(c.readers)-1]
-		g.subjectIDs.values[moved.subjectID].reads[moved.taggedIndex&^valueReadFlag].readerIndex = read.readerIndex
+		g.subjects.values[moved.subjectID].reads[moved.taggedIndex&^valueReadFlag].readerIndex = read.readerIndex
 		c.readers[read.readerIndex] = moved
 		cells[index], c.readers = c, c.readers[:len(c.readers)-1]
 	}
@@ -121,26 +121,31 @@ func (g *graph) enqueueReaders(c *cell, isPresenceChanged bool) {
 	}
 	for _, entry := range c.readers {
 		if isPresenceChanged || entry.readsValues() {
-			g.enqueueSubject(g.subjectIDs.values[entry.subjectID])
+			g.enqueueSubject(g.subjects.values[entry.subjectID])
 		}
 	}
 }
 
 // setValues replaces what s publishes in c, and queues the subjects that this affects.
 func (g *graph) setValues(c *cell, s *subject, values []any) {
-	start := sort.Search(len(c.publisherIDs), func(index int) bool { return compareSubjects(g.subjectIDs.values[c.publisherIDs[index]], s) >= 0 })
+	start := sort.Search(len(c.publications), func(index int) bool {
+		return compareSubjects(g.subjects.values[c.publications[index].subjectID], s) >= 0
+	})
 	end := start
-	for end < len(c.publisherIDs) && c.publisherIDs[end] == s.id {
+	for end < len(c.publications) && c.publications[end].subjectID == s.id {
 		end++
 	}
-	wasEmpty := len(c.values) == 0
+	hadValue := c.hasValue()
 	g.retention.recordWrite(c)
-	if slices.EqualFunc(c.values[start:end], values, reflect.DeepEqual) {
+	if slices.EqualFunc(c.publications[start:end], values, func(previous publication, value any) bool { return reflect.DeepEqual(previous.value, value) }) {
 		return
 	}
-	c.publisherIDs = slices.Replace(c.publisherIDs, start, end, slices.Repeat([]uint32{s.id}, len(values))...)
-	c.values = slices.Replace(c.values, start, end, values...)
-	g.enqueueReaders(c, wasEmpty || len(c.values) == 0)
+	added := make([]publication, len(values))
+	for index, value := range values {
+		added[index] = publication{s.id, value}
+	}
+	c.publications = slices.Replace(c.publications, start, end, added...)
+	g.enqueueReaders(c, hadValue != c.hasValue())
 	if group := g.indexGroups[c.index]; group != nil {
 		g.enqueueSubject(g.loadSubject(group, c.key))
 	}

@@ -1,9 +1,13 @@
 package mapping
 
-import "encoding/binary"
+import (
+	"cmp"
+	"encoding/binary"
+)
 
 // A delta expresses data as literals and as copies from a template or from earlier data. It is a sequence of a literal's length,
-// the literal, a copy's length and the copy's distance, as varints. It may end after a literal.
+// the literal, a copy's length and the copy's distance, as varints. It may end after a literal. The distance 0 repeats the last one,
+// which at first is the template's length.
 //
 // The replicas of a workload differ in a few short fields. The dictionaries of s2 and zstd need tables of 32 KiB or more for each
 // template, which is larger than what a small workload saves.
@@ -12,6 +16,8 @@ const (
 	// maxDeltaInputBytes bounds the data and the template, so that a position fits deltaEncoder.positions.
 	maxDeltaInputBytes = 16 << 10
 	minCopyBytes       = 4
+	// A new distance takes more bytes, and the next copy then often needs another one.
+	newDistancePenalty = 3
 	positionHashBits   = 12
 )
 
@@ -46,17 +52,16 @@ func (e *deltaEncoder) encodeDelta(template, data []byte) []byte {
 			continue
 		}
 		// After a field of equal length, the last copy continues.
-		var length, distance int
-		for _, candidate := range [...]int{lastDistance, hashedDistance} {
-			if candidate > 0 {
-				if count := countCommonBytes(window[position-candidate:], window[position:]); count > length {
-					length, distance = count, candidate
-				}
-			}
+		var length, distance, encodedDistance int
+		if lastDistance > 0 {
+			length, distance = countCommonBytes(window[position-lastDistance:], window[position:]), lastDistance
+		}
+		if count := countCommonBytes(window[position-hashedDistance:], window[position:]); hashedDistance > 0 && count >= max(length, minCopyBytes)+newDistancePenalty {
+			length, distance, encodedDistance = count, hashedDistance, hashedDistance
 		}
 		if length >= minCopyBytes {
 			e.appendLiteral(window[literalStart:position])
-			e.delta = binary.AppendUvarint(binary.AppendUvarint(e.delta, uint64(length)), uint64(distance))
+			e.delta = binary.AppendUvarint(binary.AppendUvarint(e.delta, uint64(length)), uint64(encodedDistance))
 			literalStart, lastDistance = position+length, distance
 		}
 	}
@@ -76,7 +81,7 @@ func decodeDelta(template, delta []byte, byteCount int) []byte {
 		return int(value)
 	}
 	data := make([]byte, byteCount)
-	for position := 0; position < byteCount; {
+	for position, distance := 0, len(template); position < byteCount; {
 		length := readInteger()
 		position += copy(data[position:], delta[:length])
 		if delta = delta[length:]; position == byteCount {
@@ -84,7 +89,7 @@ func decodeDelta(template, delta []byte, byteCount int) []byte {
 		}
 		end := min(position+readInteger(), byteCount)
 		// A copy can span both sources, and overlap its own output.
-		for distance := readInteger(); position < end; {
+		for distance = cmp.Or(readInteger(), distance); position < end; {
 			if start := position - distance; start < 0 {
 				position += copy(data[position:end], template[len(template)+start:])
 			} else {

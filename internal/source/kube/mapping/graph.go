@@ -3,6 +3,7 @@ package mapping
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"strconv"
 
@@ -22,7 +23,6 @@ type subjectGroup struct {
 	// kind is nil for an index, and for the group whose only subject is the cluster.
 	kind     *commit.Kind
 	handlers []adapters.Handler
-	subjects map[string]*subject
 	// fallback is the template of subjects that have no similar ones.
 	fallback templateEntry
 }
@@ -61,7 +61,7 @@ func compareSubjects(a, b *subject) int {
 func (g *graph) definesSubject(s, other *subject) bool {
 	return other == s || other != nil && other.group.kind == nil &&
 		slices.ContainsFunc(s.publications, func(id uint32) bool {
-			return g.cellIDs.values[id].cellKey == cellKey{other.group.handlers[0].Index, other.name}
+			return g.cells.values[id].cellKey == cellKey{other.group.handlers[0].Index, other.name}
 		})
 }
 
@@ -71,9 +71,8 @@ type graph struct {
 	unreadable  map[string]string
 	kindGroups  map[string]*subjectGroup
 	indexGroups map[*adapters.IndexID]*subjectGroup
-	cells       map[cellKey]*cell
-	subjectIDs  idTable[subject]
-	cellIDs     idTable[cell]
+	subjects    idTable[subject]
+	cells       idTable[cell]
 	queue       []*subject
 	bodies      bodyTable
 	gaps        gapTable
@@ -93,11 +92,20 @@ func newDeadlineKey(unixSeconds int64) cellKey {
 	return cellKey{clockIndex, strconv.FormatInt(unixSeconds, 10)}
 }
 
+func hashSubjectKey(group *subjectGroup, name string) uint32 {
+	return uint32(maphash.Comparable(keySeed, group) ^ maphash.String(keySeed, name))
+}
+
+// findSubject returns nil if there is none.
+func (g *graph) findSubject(group *subjectGroup, name string) *subject {
+	return g.subjects.findValue(hashSubjectKey(group, name), func(s *subject) bool { return s.group == group && s.name == name })
+}
+
 func (g *graph) loadSubject(group *subjectGroup, name string) *subject {
-	s := group.subjects[name]
+	s := g.findSubject(group, name)
 	if s == nil {
 		s = &subject{group: group, name: name}
-		s.id, group.subjects[name] = g.subjectIDs.addValue(s), s
+		s.id = g.subjects.addValue(hashSubjectKey(group, name), s)
 	}
 	return s
 }
@@ -126,7 +134,7 @@ func (g *graph) evaluateQueue() {
 		case s.group.kind != nil:
 			_, encoded := s.content.unpack(true)
 			g.evaluateSubject(s, commit.DecodeObject(s.group.kind, encoded), encoded)
-		case s.group.handlers[0].Index == nil, len(g.cells[cellKey{s.group.handlers[0].Index, s.name}].getValues()) > 0:
+		case s.group.handlers[0].Index == nil, g.findCell(cellKey{s.group.handlers[0].Index, s.name}).hasValue():
 			g.evaluateSubject(s, nil, nil)
 		default:
 			g.removeSubject(s)
@@ -168,8 +176,7 @@ func (g *graph) removeSubject(s *subject) {
 		g.deleteUnusedCell(c)
 	}
 	g.replaceOutput(s, adapters.Output{}, nil, nil)
-	delete(s.group.subjects, s.name)
-	g.subjectIDs.removeValue(s.id)
+	g.subjects.removeValue(hashSubjectKey(s.group, s.name), s.id)
 }
 
 func (g *graph) replaceOutput(s *subject, output adapters.Output, memo any, encoded []byte) {
@@ -186,13 +193,13 @@ func (g *graph) replaceOutput(s *subject, output adapters.Output, memo any, enco
 		values[c] = append(values[c], publication.Value)
 	}
 	for _, id := range s.publications {
-		if c := g.cellIDs.values[id]; values[c] == nil {
+		if c := g.cells.values[id]; values[c] == nil {
 			g.setValues(c, s, nil)
 			g.deleteUnusedCell(c)
 		}
 	}
 	for _, id := range published {
-		c := g.cellIDs.values[id]
+		c := g.cells.values[id]
 		g.setValues(c, s, values[c])
 	}
 	s.publications, s.extras = published, nil
@@ -205,7 +212,7 @@ func (g *graph) replaceOutput(s *subject, output adapters.Output, memo any, enco
 func (g *graph) addFilterBits(bits adapters.Filter) {
 	if uint64(bits)&^g.history.Filter != 0 {
 		g.history.Filter |= uint64(bits)
-		g.enqueueReaders(g.cells[filterKey], true)
+		g.enqueueReaders(g.findCell(filterKey), true)
 	}
 }
 
@@ -213,7 +220,7 @@ func (g *graph) addFilterBits(bits adapters.Filter) {
 func (g *graph) advanceClock(unixSeconds int64) {
 	g.history.Clock = max(g.history.Clock, unixSeconds)
 	for len(g.deadlines) > 0 && g.deadlines[0] <= g.history.Clock {
-		g.enqueueReaders(g.cells[newDeadlineKey(g.deadlines[0])], true)
+		g.enqueueReaders(g.findCell(newDeadlineKey(g.deadlines[0])), true)
 		g.deadlines = g.deadlines[1:]
 	}
 }
@@ -231,18 +238,18 @@ func (r reader) readCell(key cellKey, readsValues bool) *cell {
 }
 
 func (r reader) ListValues(index *adapters.IndexID, key string) []any {
-	return r.readCell(cellKey{index, key}, true).values
+	return r.readCell(cellKey{index, key}, true).listValues()
 }
 
 func (r reader) GetFirstValue(index *adapters.IndexID, key string) any {
-	if c := r.readCell(cellKey{index, key}, true); len(c.values) > 0 {
-		return c.values[0]
+	if c := r.readCell(cellKey{index, key}, true); c.hasValue() {
+		return c.publications[0].value
 	}
 	return nil
 }
 
 func (r reader) HasValue(index *adapters.IndexID, key string) bool {
-	return len(r.readCell(cellKey{index, key}, false).values) > 0
+	return r.readCell(cellKey{index, key}, false).hasValue()
 }
 
 func (r reader) HasClockReached(unixSeconds int64) bool {

@@ -9,7 +9,6 @@ package mapping
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"reflect"
 	"slices"
 
@@ -49,7 +48,7 @@ func New(options adapters.Options, scope commit.Scope, history stream.History) *
 	history.ReadKinds |= uint64(options.ListReadableKinds(scope))
 	m := &Mapper{identity: scope.Identity, graph: graph{
 		options: &options, unreadable: scope.Unreadable, history: history, retention: decodeRetentionTable(history.Retained),
-		kindGroups: map[string]*subjectGroup{}, indexGroups: map[*adapters.IndexID]*subjectGroup{}, cells: map[cellKey]*cell{},
+		kindGroups: map[string]*subjectGroup{}, indexGroups: map[*adapters.IndexID]*subjectGroup{},
 		bodies: newBodyTable(), gaps: gapTable{reasons: map[string]*gapRecord{}},
 	}}
 	for _, adapter := range options.ListAdapters() {
@@ -69,7 +68,7 @@ func New(options adapters.Options, scope commit.Scope, history stream.History) *
 }
 
 func (m *Mapper) loadGroup(handler adapters.Handler) *subjectGroup {
-	group := &subjectGroup{kind: handler.Kind, subjects: map[string]*subject{}}
+	group := &subjectGroup{kind: handler.Kind}
 	if handler.Kind != nil {
 		group.name = handler.Kind.String()
 		m.kindGroups[group.name] = cmp.Or(m.kindGroups[group.name], group)
@@ -94,8 +93,8 @@ func (m *Mapper) LoadObject(kind *commit.Kind, object commit.Object) {
 // AreEquivalent reports whether the adapters give equal outputs for two objects of kind. It does not change the state.
 func (m *Mapper) AreEquivalent(kind *commit.Kind, first, second commit.Object) bool {
 	temporary := &subject{group: m.kindGroups[kind.String()], name: formatSubject(first)}
-	temporary.id = m.subjectIDs.addValue(temporary)
-	defer m.subjectIDs.removeValue(temporary.id)
+	temporary.id = m.subjects.addValue(0, temporary)
+	defer m.subjects.removeValue(0, temporary.id)
 	firstOutput, _ := m.callHandlers(temporary, first)
 	secondOutput, _ := m.callHandlers(temporary, second)
 	for _, c := range m.detachReads(temporary) {
@@ -107,8 +106,11 @@ func (m *Mapper) AreEquivalent(kind *commit.Kind, first, second commit.Object) b
 
 // RemoveKind removes every object of kind, as part of the next event.
 func (m *Mapper) RemoveKind(kind *commit.Kind) {
-	for _, s := range m.kindGroups[kind.String()].subjects {
-		m.removeSubject(s)
+	group := m.kindGroups[kind.String()]
+	for _, s := range m.subjects.values {
+		if s != nil && s.group == group {
+			m.removeSubject(s)
+		}
 	}
 }
 
@@ -135,12 +137,12 @@ func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 		m.dropTransientValues()
 	}
 	if event.Type != watch.Deleted {
-		if group.subjects[name] == nil {
+		if m.findSubject(group, name) == nil {
 			m.retention.addValues(adapters.ListCreationValues(event.Object))
 		}
 		m.LoadObject(event.Kind, event.Object)
 	}
-	committed := group.subjects[name]
+	committed := m.findSubject(group, name)
 	if event.Type == watch.Deleted && committed != nil {
 		m.removeSubject(committed)
 	}
@@ -171,7 +173,7 @@ func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 }
 
 func (m *Mapper) peekValues(index *adapters.IndexID, key string) []any {
-	return m.cells[cellKey{index, key}].getValues()
+	return m.findCell(cellKey{index, key}).listValues()
 }
 
 // GetHistory returns what a Mapper that continues the work of m must start with.
@@ -189,10 +191,7 @@ func (m *Mapper) ListOmittedSources() []string {
 func (m *Mapper) ListObjects() []action.Body { return slices.Collect(m.iterateObjects()) }
 
 func (m *Mapper) iterateObjects() iter.Seq[action.Body] {
-	var subjects []*subject
-	for _, group := range slices.AppendSeq(slices.Collect(maps.Values(m.kindGroups)), maps.Values(m.indexGroups)) {
-		subjects = slices.AppendSeq(subjects, maps.Values(group.subjects))
-	}
+	subjects := slices.DeleteFunc(slices.Clone(m.subjects.values), func(s *subject) bool { return s == nil })
 	slices.SortFunc(subjects, compareSubjects)
 	return m.bodies.iterateBodies(subjects)
 }

@@ -61,9 +61,9 @@ func (t *retentionTable) recordWrite(c *cell) {
 	if _, isWritten := t.written[hash]; isWritten {
 		return
 	}
-	t.written[hash] = len(c.values) > 0
-	if len(c.values) > 0 {
-		t.values[hash] = c.index.EncodeValue(c.values[0])
+	t.written[hash] = c.hasValue()
+	if c.hasValue() {
+		t.values[hash] = c.index.EncodeValue(c.publications[0].value)
 	}
 }
 
@@ -89,7 +89,7 @@ func (g *graph) dropTransientValues() {
 		if key.index.IsTransient {
 			delete(g.retention.values, hash)
 			delete(g.retention.readKeys, hash)
-			g.enqueueReaders(g.cells[key], false)
+			g.enqueueReaders(g.findCell(key), false)
 		}
 	}
 }
@@ -131,8 +131,8 @@ func (g *graph) dropRetainedValues() (hasQueuedReaders bool) {
 			if table.written[hash] != isNew {
 				continue
 			}
-			c, valueBytes := g.cells[table.readKeys[hash]], len(table.values[hash])
-			isNeeded := c != nil && len(c.values) == 0 && c.valueReaderCount > 0
+			c, valueBytes := g.findCell(table.readKeys[hash]), len(table.values[hash])
+			isNeeded := c != nil && !c.hasValue() && c.valueReaderCount > 0
 			if isNeeded && valueBytes <= maxRetainedValueBytes && byteCount+retainedHeaderBytes+valueBytes <= maxRetainedBytes {
 				byteCount += retainedHeaderBytes + valueBytes
 				continue

@@ -4,10 +4,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
+	"sync"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 	"k8s.io/apimachinery/pkg/watch"
+
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
 // blockBytes is the uncompressed size at which a block ends. Objects of one kind repeat each other, so a block has many.
@@ -21,7 +25,7 @@ const (
 	typeCleared watch.EventType = "CLEARED"
 )
 
-// record is one entry of the log of a kind.
+// record is one entry of a recordLog.
 type record struct {
 	recordType      watch.EventType
 	revision        int64
@@ -31,14 +35,50 @@ type record struct {
 	object []byte
 }
 
-// kindLog holds records in revision order. A copy of it is an immutable view of those appended so far.
-type kindLog struct {
+func encodeEvent(event commit.Event) record {
+	encoded := record{recordType: event.Type, revision: event.Revision, receivedAt: event.ReceivedAt, namespace: event.Object.GetNamespace(), name: event.Object.GetName()}
+	if event.Type != watch.Deleted {
+		encoded.object = commit.EncodeObject(event.Object)
+	}
+	return encoded
+}
+
+func (r record) decodeEvent(kind *commit.Kind) commit.Event {
+	event := commit.Event{Kind: kind, Type: r.recordType, Revision: r.revision, ReceivedAt: r.receivedAt}
+	if event.Type == watch.Deleted {
+		event.Object = kind.NewObject()
+		event.Object.SetNamespace(r.namespace)
+		event.Object.SetName(r.name)
+	} else {
+		event.Object = commit.DecodeObject(kind, r.object)
+	}
+	return event
+}
+
+// codec is safe for concurrent use. Its zero value allocates nothing until a block is compressed.
+type codec struct {
+	once    sync.Once
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
+}
+
+func (c *codec) initialize() *codec {
+	c.once.Do(func() {
+		// The options are valid. With a concurrency of 1, neither starts a goroutine.
+		c.encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(blockBytes))
+		c.decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	})
+	return c
+}
+
+// recordLog holds records in revision order. A copy of it is an immutable view of those appended so far.
+type recordLog struct {
 	compressedBlocks [][]byte
 	openBlock        []byte
 }
 
 // appendRecord returns by how many bytes the log has grown. That is negative if a block was compressed.
-func (l *kindLog) appendRecord(next record) int {
+func (l *recordLog) appendRecord(c *codec, next record) int {
 	previousBytes := len(l.openBlock)
 	var receivedAt int64
 	if !next.receivedAt.IsZero() {
@@ -51,17 +91,23 @@ func (l *kindLog) appendRecord(next record) int {
 	if len(l.openBlock) < blockBytes {
 		return len(l.openBlock) - previousBytes
 	}
-	block := append([]byte(nil), s2.EncodeBetter(nil, l.openBlock)...)
+	return len(l.openBlock) - previousBytes + l.compressOpenBlock(c)
+}
+
+// compressOpenBlock returns by how many bytes the log has grown.
+func (l *recordLog) compressOpenBlock(c *codec) int {
+	previousBytes := len(l.openBlock)
+	block := slices.Clone(c.initialize().encoder.EncodeAll(l.openBlock, nil))
 	l.compressedBlocks, l.openBlock = append(l.compressedBlocks, block), nil
 	return len(block) - previousBytes
 }
 
 // iterateRecords yields the index and the content of each record up to maxRevision.
-func (l kindLog) iterateRecords(maxRevision int64) iter.Seq2[int, record] {
+func (l recordLog) iterateRecords(c *codec, maxRevision int64) iter.Seq2[int, record] {
 	return func(yield func(int, record) bool) {
 		var index int
 		for blockIndex := range len(l.compressedBlocks) + 1 {
-			for reader := l.openReader(blockIndex); len(reader) > 0; index++ {
+			for reader := l.openReader(c, blockIndex); len(reader) > 0; index++ {
 				if next := reader.readRecord(); next.revision > maxRevision || !yield(index, next) {
 					return
 				}
@@ -70,11 +116,11 @@ func (l kindLog) iterateRecords(maxRevision int64) iter.Seq2[int, record] {
 	}
 }
 
-func (l kindLog) openReader(blockIndex int) blockReader {
+func (l recordLog) openReader(c *codec, blockIndex int) blockReader {
 	if blockIndex == len(l.compressedBlocks) {
 		return l.openBlock
 	}
-	block, err := s2.Decode(nil, l.compressedBlocks[blockIndex])
+	block, err := c.initialize().decoder.DecodeAll(l.compressedBlocks[blockIndex], nil)
 	if err != nil {
 		panic(fmt.Sprintf("recording: decompress block %d: %v", blockIndex, err))
 	}

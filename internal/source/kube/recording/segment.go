@@ -1,4 +1,4 @@
-// Package recording keeps a section of a store's history in memory, and serves it after the store has compacted it.
+// Package recording keeps sections of a store's history compressed in memory, for a reader that is later than the store's own history permits.
 package recording
 
 import (
@@ -17,17 +17,18 @@ import (
 // Segment has the objects at one revision, and the events since. One goroutine writes it, and any may read it.
 type Segment struct {
 	startRevision int64
+	codec         codec
 
 	mutex sync.Mutex
 	// logs is keyed by commit.Kind.String().
-	logs        map[string]kindLog
+	logs        map[string]recordLog
 	endRevision int64
 	byteCount   int
 }
 
 // NewSegment returns a Segment that has no revision until AddProgress passes startRevision.
 func NewSegment(startRevision int64) *Segment {
-	return &Segment{startRevision: startRevision, endRevision: startRevision, logs: map[string]kindLog{}}
+	return &Segment{startRevision: startRevision, endRevision: startRevision, logs: map[string]recordLog{}}
 }
 
 // AddObject adds an object of a list of kind at revision.
@@ -42,18 +43,14 @@ func (s *Segment) RemoveKind(kind *commit.Kind, revision int64) {
 
 // AddEvent adds the next event.
 func (s *Segment) AddEvent(event commit.Event) {
-	next := record{recordType: event.Type, revision: event.Revision, receivedAt: event.ReceivedAt, namespace: event.Object.GetNamespace(), name: event.Object.GetName()}
-	if event.Type != watch.Deleted {
-		next.object = commit.EncodeObject(event.Object)
-	}
-	s.appendRecord(event.Kind, next)
+	s.appendRecord(event.Kind, encodeEvent(event))
 }
 
 func (s *Segment) appendRecord(kind *commit.Kind, next record) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	log := s.logs[kind.String()]
-	s.byteCount += log.appendRecord(next)
+	s.byteCount += log.appendRecord(&s.codec, next)
 	s.logs[kind.String()] = log
 }
 
@@ -87,10 +84,10 @@ type Reader struct {
 }
 
 // getLog returns stream.ErrHistoryLost unless the segment has revision.
-func (r Reader) getLog(kind *commit.Kind, revision int64) (kindLog, error) {
+func (r Reader) getLog(kind *commit.Kind, revision int64) (recordLog, error) {
 	s := r.Segment
 	if revision < s.startRevision || revision > r.EndRevision {
-		return kindLog{}, fmt.Errorf("%w: the recording of revisions %d to %d lacks %s at revision %d", stream.ErrHistoryLost, s.startRevision, r.EndRevision, kind, revision)
+		return recordLog{}, fmt.Errorf("%w: the recording of revisions %d to %d lacks %s at revision %d", stream.ErrHistoryLost, s.startRevision, r.EndRevision, kind, revision)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -105,7 +102,7 @@ func (r Reader) ListObjects(ctx context.Context, kind *commit.Kind, revision int
 	}
 	// lastEvents has the index of the last event of each object that has one after firstIndex.
 	lastEvents, firstIndex := map[xxh3.Uint128]int{}, 0
-	for index, next := range log.iterateRecords(revision) {
+	for index, next := range log.iterateRecords(&r.Segment.codec, revision) {
 		if next.recordType == typeCleared {
 			clear(lastEvents)
 			firstIndex = index + 1
@@ -113,7 +110,7 @@ func (r Reader) ListObjects(ctx context.Context, kind *commit.Kind, revision int
 			lastEvents[next.hashKey()] = index
 		}
 	}
-	for index, next := range log.iterateRecords(revision) {
+	for index, next := range log.iterateRecords(&r.Segment.codec, revision) {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -145,19 +142,11 @@ func (r Reader) deliverEvents(ctx context.Context, kind *commit.Kind, receiver c
 	if err != nil {
 		return err
 	}
-	for _, next := range log.iterateRecords(r.EndRevision) {
+	for _, next := range log.iterateRecords(&r.Segment.codec, r.EndRevision) {
 		if next.revision <= watermark || next.recordType == typeListed || next.recordType == typeCleared {
 			continue
 		}
-		event := commit.Event{Kind: kind, Type: next.recordType, Revision: next.revision, ReceivedAt: next.receivedAt}
-		if event.Type == watch.Deleted {
-			event.Object = kind.NewObject()
-			event.Object.SetNamespace(next.namespace)
-			event.Object.SetName(next.name)
-		} else {
-			event.Object = commit.DecodeObject(kind, next.object)
-		}
-		if err := receiver.AddEvent(ctx, event); err != nil {
+		if err := receiver.AddEvent(ctx, next.decodeEvent(kind)); err != nil {
 			return err
 		}
 	}
