@@ -30,10 +30,24 @@ func (q *dueQueue) getFirstTime() time.Duration {
 	return q.elements[0].at
 }
 
+func (q *dueQueue) isValid(element dueElement) bool {
+	return element.runner.scheduledIn == q && element.runner.scheduledAt == element.at
+}
+
+// takeElements removes up to maxCount leading elements while isSelected holds, without reading their runners. The caller
+// must clear runner.scheduledIn of each valid one.
+func (q *dueQueue) takeElements(maxCount int, isSelected func(at time.Duration, takenCount int) bool) (taken []dueElement) {
+	for len(taken) < maxCount && len(q.elements) > 0 && isSelected(q.elements[0].at, len(taken)) {
+		taken = append(taken, q.elements[0])
+		heap.Pop(&q.elements)
+	}
+	return taken
+}
+
 // peek returns the runner with the earliest time, or nil.
 func (q *dueQueue) peek() *runner {
 	for len(q.elements) > 0 {
-		if first := q.elements[0]; first.runner.scheduledIn == q && first.runner.scheduledAt == first.at {
+		if first := q.elements[0]; q.isValid(first) {
 			return first.runner
 		}
 		heap.Pop(&q.elements)

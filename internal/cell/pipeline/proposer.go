@@ -246,14 +246,23 @@ func (q *proposer) takeDueRunners(now time.Duration) (due []*runner) {
 		q.urgent.pop()
 		due = append(due, r)
 	}
-	for urgentCount := len(due); len(due) < maxEntryResults; {
-		r, dueAt := q.findFirst(&q.regular, isLeader)
-		allowsEarly := r != nil && isLeader && len(due) > urgentCount && r.pacer.resumeAt <= now
-		if dueAt > now && (!allowsEarly || len(due) >= maxEarlyResults && dueAt > now+maxEarlyDuration) {
-			break
+	if _, dueAt := q.findFirst(&q.regular, isLeader); dueAt > now {
+		return due
+	}
+	candidates := q.regular.takeElements(maxEntryResults-len(due), func(at time.Duration, takenCount int) bool {
+		return at <= now || isLeader && (len(due)+takenCount < maxEarlyResults || at <= now+maxEarlyDuration)
+	})
+	for index := range q.pipeline.prefetchRunners(len(candidates), func(index int) *runner { return candidates[index].runner }) {
+		r := candidates[index].runner
+		if !q.regular.isValid(candidates[index]) {
+			continue
 		}
-		q.regular.pop()
-		due = append(due, r)
+		r.scheduledIn = nil
+		if dueAt, _ := r.getDueTime(isLeader); dueAt <= candidates[index].at && r.pacer.resumeAt <= now {
+			due = append(due, r)
+		} else {
+			q.addRunner(r)
+		}
 	}
 	return due
 }

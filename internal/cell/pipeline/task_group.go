@@ -3,6 +3,8 @@ package pipeline
 import (
 	"cmp"
 	"slices"
+
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
 // The clusters of a group wait for each other. These limits keep that wait near a quarter of a millisecond.
@@ -59,6 +61,14 @@ func (g *taskGrouper) submitGroup() {
 		}
 		return nil
 	}, func(err error) {
+		for _, task := range tasks {
+			store.Prefetch(&p.prefetcher, task)
+		}
+		p.prefetcher.Flush()
+		for _, task := range tasks {
+			store.PrefetchSlice(&p.prefetcher, task.steps)
+			store.PrefetchSlice(&p.prefetcher, task.inputs)
+		}
 		g.groupTasks(func() {
 			for index := range p.prefetchRunners(len(tasks), func(index int) *runner { return tasks[index].runner }) {
 				tasks[index].complete(cmp.Or(err, errs[index]))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -82,4 +83,40 @@ func TestLargeCorrectionGivesEveryOmittedActionAVerdict(t *testing.T) {
 		fmt.Fprintf(&expected, "{\"id\":\"a:%d\",\"verdict\":\"unchecked\"}\n", version)
 	}
 	require.Equal(t, expected.String(), readVerdictLines(t, store, "a"))
+}
+
+func TestCheaperAdditionsOfVerifiedStepsYieldTheSameCorrection(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newTestCluster(t, cluster.Options{})
+		expected, actual := c.NewCorrection(), c.NewCorrection()
+		lastVersions := map[string]int64{}
+		for step := range rapid.IntRange(1, 20).Draw(t, "stepCount") {
+			name := rapid.SampledFrom([]string{"a", "a", "a@2", "a@3"}).Draw(t, "epoch")
+			last := lastVersions[name]
+			var outcome cluster.Outcome
+			switch rapid.IntRange(0, 9).Draw(t, "kind") {
+			case 0:
+				outcome = c.applyLifecycle(cluster.Delete, c.Ownership().Generation+1)
+			case 1:
+				snapshot := newSnapshot(name, last, last+1)
+				snapshot.Body.(*action.Snapshot).Coverage = []action.CoverageGap{{Reason: fmt.Sprint("reason ", step)}}
+				outcome, lastVersions[name] = c.apply(cluster.Input{}, snapshot), last+1
+			default:
+				outcome, lastVersions[name] = c.apply(cluster.Input{}, newSafeAction(name, last, last+1)), last+1
+			}
+			expected.Add(&outcome)
+			switch {
+			case rapid.IntRange(0, 3).Draw(t, "verification") == 0:
+				actual.Add(&outcome)
+				continue
+			case outcome.IsPlain():
+				actual.AddPlain(&outcome)
+			default:
+				actual.AddVerified(&outcome)
+			}
+			expected.Verify()
+			actual.Verify()
+		}
+		require.Equal(t, expected.Split(), actual.Split())
+	})
 }
