@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
@@ -16,6 +17,11 @@ const (
 
 	// maxClockStep is the most that one result, and so one clock jump, can age the data.
 	maxClockStep = time.Hour
+
+	// A segment lists every epoch, and ending one of 10,000 epochs stops the publisher for 15 ms. So it has at least
+	// segmentBytesPerEpoch for each beyond unchargedEpochCount (journal/many-clusters.md).
+	segmentBytesPerEpoch = 256
+	unchargedEpochCount  = 256
 )
 
 // retention decides what expires. A copy is immutable.
@@ -30,6 +36,8 @@ type retention struct {
 	// AgedSeq is the last alert that the age limit has removed from the feed, and CopiesCheckedAt the clock at the last expireCopies.
 	AgedSeq         uint64        `json:"aged_seq,omitempty"`
 	CopiesCheckedAt time.Duration `json:"copies_checked_at,omitempty"`
+	// HasLargeSegments is set once feature.LargeSegments is active.
+	HasLargeSegments bool `json:"has_large_segments,omitempty"`
 
 	// isMigrating is set from BeginMigration to FinishMigration.
 	isMigrating bool
@@ -68,11 +76,15 @@ func (r *retention) keepWindows(expired []segment) {
 }
 
 func (r *retention) getVerdictLimits() limits {
-	return limits{cmp.Or(time.Duration(r.Config.VerdictAge), defaultVerdictAge), cmp.Or(int64(r.Config.VerdictBytes), defaultMaxBytes), r.isMigrating}
+	return limits{
+		maxAge: cmp.Or(time.Duration(r.Config.VerdictAge), defaultVerdictAge), maxBytes: cmp.Or(int64(r.Config.VerdictBytes), defaultMaxBytes), isLegacy: r.isMigrating,
+	}
 }
 
 func (r *retention) getAlertLimits() limits {
-	return limits{cmp.Or(time.Duration(r.Config.AlertAge), defaultAlertAge), cmp.Or(int64(r.Config.AlertBytes), defaultMaxBytes), r.isMigrating}
+	return limits{
+		maxAge: cmp.Or(time.Duration(r.Config.AlertAge), defaultAlertAge), maxBytes: cmp.Or(int64(r.Config.AlertBytes), defaultMaxBytes), isLegacy: r.isMigrating,
+	}
 }
 
 // forgetCluster stops counting the verdicts of name, which has epochs, and keeps the segments from expiring those of a
@@ -92,6 +104,20 @@ func (s *Store) SetRetention(limits config.Retention) {
 	s.publishUsage()
 }
 
+// ApplyFeatureVersion takes each activation of a feature version. Checkpoints keep its effect.
+func (s *Store) ApplyFeatureVersion(version feature.Version) {
+	r := &s.state.Retention
+	r.HasLargeSegments = r.HasLargeSegments || version.Has(feature.LargeSegments)
+}
+
+// isOpenSegmentFull is t.isOpenSegmentFull for the present clock and number of epochs.
+func (s *Store) isOpenSegmentFull(t *timeline, limit limits) bool {
+	if s.state.Retention.HasLargeSegments {
+		limit.minSegmentBytes = int64(len(s.state.Clusters)-unchargedEpochCount) * segmentBytesPerEpoch
+	}
+	return t.isOpenSegmentFull(s.state.Retention.Clock.Age, limit)
+}
+
 // enforceRetention removes what has expired at committedAt. The caller holds mutex.
 func (s *Store) enforceRetention(committedAt time.Time) error {
 	r := &s.state.Retention
@@ -105,7 +131,7 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 		return err
 	}
 	s.endFullSegment(&r.Verdicts, r.getListLimits())
-	isCopyCheckDue := r.Alerts.isOpenSegmentFull(r.Clock.Age, r.getAlertLimits()) || r.Clock.Age-r.CopiesCheckedAt >= r.getAlertLimits().maxAge/segmentCount
+	isCopyCheckDue := s.isOpenSegmentFull(&r.Alerts, r.getAlertLimits()) || r.Clock.Age-r.CopiesCheckedAt >= r.getAlertLimits().maxAge/segmentCount
 	s.endFullSegment(&r.Alerts, r.getAlertLimits())
 	verdictSegments := r.Verdicts.removeExpired(r.Clock.Age, r.getListLimits())
 	windowSegments := verdictSegments
@@ -152,7 +178,7 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 // endFullSegment ends the growing segment of t if that is due.
 func (s *Store) endFullSegment(t *timeline, limit limits) {
 	r := &s.state.Retention
-	if !t.isOpenSegmentFull(r.Clock.Age, limit) {
+	if !s.isOpenSegmentFull(t, limit) {
 		return
 	}
 	t.Segments = append(t.Segments, s.describeOpenSegment(t))

@@ -20,6 +20,8 @@ type limits struct {
 	maxBytes int64
 	// isLegacy selects the arithmetic of release 0.1.0, whose segments are sized by maxBytes and removed whatever is left.
 	isLegacy bool
+	// minSegmentBytes is the least size at which a segment ends, unless that exceeds its share of maxBytes.
+	minSegmentBytes int64
 }
 
 // dataSize is the logical size of verdicts.
@@ -123,7 +125,8 @@ func (t *timeline) getSegmentBytes(limit limits) int64 {
 // isOpenSegmentFull reports whether the growing segment has to end at age.
 func (t *timeline) isOpenSegmentFull(age time.Duration, limit limits) bool {
 	openBytes := t.TotalBytes - t.getBytesBefore(len(t.Segments))
-	return openBytes > 0 && (openBytes >= t.getSegmentBytes(limit) || age-t.OpenSince >= limit.maxAge/segmentCount)
+	fullBytes := max(t.getSegmentBytes(limit), min(limit.minSegmentBytes, limit.maxBytes/segmentCount))
+	return openBytes > 0 && (openBytes >= fullBytes || age-t.OpenSince >= limit.maxAge/segmentCount)
 }
 
 // joinSmallSegments bounds the number of segments while the retained size grows.

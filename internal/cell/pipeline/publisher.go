@@ -195,6 +195,7 @@ func (p *publisher) apply(entry *pendingEntry, published *publication) error {
 }
 
 func (p *publisher) applyFeatureVersion(version uint64, at time.Time) {
+	p.store.ApplyFeatureVersion(feature.Version(version))
 	for _, observer := range p.observers {
 		if versioned, isVersioned := observer.(VersionObserver); isVersioned {
 			versioned.ApplyFeatureVersion(version, at)
