@@ -7,7 +7,7 @@ const HeaderGrant = "Plimsoll-Grant"
 // CellMap assigns clusters to cells. It is the reply of GET /v1/cells.
 type CellMap struct {
 	Cells []Cell `json:"cells"`
-	// Revision rises with each change of Cells or Pins. It is 0 until the directory has stored the map.
+	// Revision rises with each change of Cells, Pins or Balancing. It is 0 until the directory has stored the map.
 	Revision uint64 `json:"revision,omitempty"`
 	// Term is that of the directory, or 0 if it has none. A restore of the directory raises it, and can lower Revision.
 	Term uint64 `json:"term,omitempty"`
@@ -15,6 +15,8 @@ type CellMap struct {
 	Directory string `json:"directory,omitempty"`
 	// Pins maps cluster names, and prefixes that end in "*", to the cell in which those clusters belong.
 	Pins map[string]string `json:"pins,omitempty"`
+	// Balancing makes the directory move clusters off overloaded cells.
+	Balancing bool `json:"balancing,omitempty"`
 	// Moves holds the assignment or the newest known move of each cluster, by name without an epoch. It overrides Cells.
 	Moves map[string]Move `json:"moves,omitempty"`
 }
@@ -68,6 +70,11 @@ type Pin struct {
 	Pattern string `json:"pattern"`
 	// Cell is empty to remove the pin.
 	Cell string `json:"cell,omitempty"`
+}
+
+// Balancing is the body of PUT /v1/fleet/balancing.
+type Balancing struct {
+	Enabled bool `json:"enabled"`
 }
 
 // Move is the transfer of one cluster between two cells.

@@ -76,6 +76,10 @@ type Member struct {
 	// Reachable reports that the member was heard from within the last second. Phase is empty otherwise.
 	Reachable bool  `json:"reachable"`
 	Phase     Phase `json:"phase,omitempty"`
+	// FeatureVersion is the highest one that a reachable member supports.
+	FeatureVersion uint64 `json:"feature_version,omitempty"`
+	// Utilization is the share of its cores that a reachable member has used or waited for in about the last 10 s, from 0 to 1.
+	Utilization float64 `json:"utilization,omitempty"`
 	// MissingSecret describes a secret of the receivers that a reachable member cannot read.
 	MissingSecret string `json:"missing_secret,omitempty"`
 }

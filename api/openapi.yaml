@@ -512,6 +512,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/fleet/balancing:
+    put:
+      operationId: setBalancing
+      summary: Switch the automatic moves off overloaded cells on or off.
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/revision"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [enabled], properties: {enabled: {type: boolean}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/fleet/plan:
     get:
       operationId: getPlan
@@ -1592,6 +1605,8 @@ components:
               address: {type: string}
               voter: {type: boolean}
               reachable: {type: boolean}
+              feature_version: {type: integer, description: The highest feature version that the member supports.}
+              utilization: {type: number, description: "The share of its cores that the member has used or waited for in about the last 10 s, from 0 to 1."}
               missing_secret: {type: string, description: A secret of the receivers that the member cannot read.}
               phase: {$ref: "#/components/schemas/Phase"}
         membership_version: {type: integer}
@@ -1689,6 +1704,7 @@ components:
         revision: {$ref: "#/components/schemas/Count"}
         term: {$ref: "#/components/schemas/Count"}
         directory: {type: string}
+        balancing: {type: boolean, description: The directory moves clusters off overloaded cells.}
         pins: {type: object, additionalProperties: {type: string}}
         moves: {type: object, additionalProperties: {$ref: "#/components/schemas/Move"}}
     MoveRequest:

@@ -83,6 +83,11 @@ func (c *Client) SetPin(ctx context.Context, pin api.Pin) error {
 	return c.writeAtCurrentRevision(ctx, "", newWrite(http.MethodPost, "/v1/pins"), pin, nil)
 }
 
+// SetBalancing switches the automatic moves off overloaded cells on or off. A move that has begun goes on.
+func (c *Client) SetBalancing(ctx context.Context, balancing api.Balancing) error {
+	return c.writeAtCurrentRevision(ctx, "", newWrite(http.MethodPut, "/v1/fleet/balancing"), balancing, nil)
+}
+
 // GetPlan returns the moves that would rebalance the fleet.
 func (c *Client) GetPlan(ctx context.Context) (api.Plan, error) {
 	var plan api.Plan

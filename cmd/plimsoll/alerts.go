@@ -94,23 +94,30 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 		defer stop()
 		go reportOutages(ctx, command, cell)
 	}
-	lineCount, isIncomplete := 0, false
-	remaining := api.AlertQuery{AlertFilter: f.query.AlertFilter, Limit: 1, SkipExpired: f.query.SkipExpired}
-	err := f.readAlerts(command, cell, func(line api.FleetAlert) error {
+	lineCount, isIncomplete, isFleetQuery := 0, false, f.fleet || f.cursor != ""
+	var lastRaisedAt time.Time
+	remaining := api.AlertQuery{AlertFilter: f.query.AlertFilter, After: f.query.After, Generation: f.query.Generation, Limit: 1, SkipExpired: f.query.SkipExpired}
+	visit := func(line api.FleetAlert) error {
 		lineCount++
 		if line.Alert != nil {
-			remaining.After, remaining.Generation = line.Seq, new(line.Generation)
+			remaining.After, remaining.Generation, lastRaisedAt = line.Seq, new(line.Generation), line.RaisedAt
 			return printLine(line)
 		}
 		isIncomplete = true
 		command.PrintErrln(display.Escape(fmt.Sprintf("The alerts of cell %s are unavailable (%s). %s", line.Cell, line.Unavailable, line.Error)))
 		return nil
-	})
+	}
+	err := f.readAlerts(command, cell, visit)
 	// A cell that the cluster has left lists the alerts that it raised, and redirects a query for later ones.
-	if err == nil && lineCount > 0 && f.query.Cluster != "" && !f.fleet && f.cursor == "" && lineCount != f.query.Limit {
+	if err == nil && lineCount > 0 && f.query.Cluster != "" && !isFleetQuery && lineCount != f.query.Limit {
 		_, err = cell.Alerts(command.Context(), remaining)
 	}
-	if err == nil && !isIncomplete && !f.follow && (f.fleet || f.cursor != "") {
+	if client.GetStatusCode(err) == http.StatusTemporaryRedirect && f.canContinueInFleet(remaining) {
+		if err = f.continueInFleet(command.Context(), cell, remaining, lineCount, lastRaisedAt); err == nil {
+			err = f.readAlerts(command, cell, visit)
+		}
+	}
+	if err == nil && !isIncomplete && !f.follow && isFleetQuery {
 		isIncomplete, err = f.reportUncheckedClusters(command, cell)
 	}
 	switch {
@@ -124,6 +131,35 @@ func (f *alertsFlags) printAlerts(command *cobra.Command, cell *client.Client, _
 		return f.reportNoAlerts(command, cell)
 	}
 	return err
+}
+
+// canContinueInFleet is false for a list of the newest alerts, which has printed some that may not be among those.
+// It is also false for a position without its generation, which a cursor needs.
+func (f *alertsFlags) canContinueInFleet(position api.AlertQuery) bool {
+	return (f.follow || f.query.Newest == 0) && (position.After == 0 || position.Generation != nil)
+}
+
+// continueInFleet changes the flags to read the other cells, and this one after position, once the cluster has left it.
+// printedCount alerts are printed already.
+func (f *alertsFlags) continueInFleet(ctx context.Context, cell *client.Client, position api.AlertQuery, printedCount int, lastRaisedAt time.Time) error {
+	// maxClockOffset is more than the clocks of two cells differ.
+	const maxClockOffset = time.Minute
+	status, err := cell.Status(ctx)
+	if err != nil {
+		return err
+	}
+	f.cursor = fmt.Sprint(status.Cell, ":", position.After)
+	if position.Generation != nil {
+		f.cursor += fmt.Sprint(".", *position.Generation)
+	}
+	if f.query.Newest > 0 && printedCount > 0 {
+		f.query.Newest = 0
+		if since := lastRaisedAt.Add(-maxClockOffset); since.After(f.query.Since) {
+			f.query.Since = since
+		}
+	}
+	f.query.After, f.query.Generation, f.query.Limit = 0, nil, max(f.query.Limit-printedCount, 0)
+	return nil
 }
 
 // reportUncheckedClusters warns of each unchecked cluster of the fleet that f.query selects.

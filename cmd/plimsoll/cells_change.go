@@ -72,6 +72,17 @@ func newRebalanceCommand() *cobra.Command {
 	return command
 }
 
+func newBalancingCommand() *cobra.Command {
+	return newFleetCommand(&cobra.Command{
+		Use:       "balancing on|off",
+		Short:     "Switch the automatic moves off overloaded cells on or off",
+		ValidArgs: []string{"on", "off"},
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+	}, func(command *cobra.Command, operator *client.Client, arguments []string) error {
+		return operator.SetBalancing(command.Context(), api.Balancing{Enabled: arguments[0] == "on"})
+	})
+}
+
 func newMovePrinter(command *cobra.Command) func(api.PlannedMove) {
 	return func(move api.PlannedMove) {
 		fmt.Fprintf(command.OutOrStdout(), "Cell %s owns cluster %s.\n", move.To, move.Cluster)

@@ -78,6 +78,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	options := flags.node
 	options.Logger = logger
 	options.OnFailure = fail
+	options.GetUtilization = host.StartUtilizationMeter(ctx)
 	delivery := notify.NewHTTPTransport(flags.api.secretsDirectory)
 	options.CheckSecrets = delivery.CheckSecrets
 	if options.MemoryLimitBytes, err = findMemoryLimit(options.MemoryLimitBytes); err != nil {

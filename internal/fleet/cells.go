@@ -71,6 +71,9 @@ type Cells interface {
 	RequestSync(ctx context.Context, cells []string)
 	ChangeCell(ctx context.Context, directory, name string, change api.CellChange, expectedRevision uint64) error
 	SetPin(ctx context.Context, directory string, pin api.Pin, expectedRevision uint64) error
+	SetBalancing(ctx context.Context, directory string, balancing api.Balancing, expectedRevision uint64) error
+	// MoveCluster calls Mover.MoveCluster in the cell source.
+	MoveCluster(ctx context.Context, source string, request api.MoveRequest, expectedRevision uint64) error
 	GetLoad(ctx context.Context, cell string) (Load, error)
 	// ListLoads returns the loads of the cells that answer promptly.
 	ListLoads(ctx context.Context) map[string]Load
@@ -157,6 +160,19 @@ func (v *View) ChangeCell(ctx context.Context, directory, name string, change ap
 // SetPin implements Cells.
 func (v *View) SetPin(ctx context.Context, directory string, pin api.Pin, expectedRevision uint64) error {
 	return v.callCell(ctx, directory, http.MethodPost, fmt.Sprint("/v1/pins?revision=", expectedRevision), pin, nil)
+}
+
+// SetBalancing implements Cells.
+func (v *View) SetBalancing(ctx context.Context, directory string, balancing api.Balancing, expectedRevision uint64) error {
+	return v.callCell(ctx, directory, http.MethodPut, fmt.Sprint("/v1/fleet/balancing?revision=", expectedRevision), balancing, nil)
+}
+
+// MoveCluster implements Cells. A move that has begun outlives automaticMoveTimeout, and its source finishes or cancels it.
+func (v *View) MoveCluster(ctx context.Context, source string, request api.MoveRequest, expectedRevision uint64) error {
+	const automaticMoveTimeout = time.Minute
+	ctx, cancel := context.WithTimeout(ctx, automaticMoveTimeout)
+	defer cancel()
+	return v.callCell(ctx, source, http.MethodPost, fmt.Sprint("/v1/moves?revision=", expectedRevision), request, nil)
 }
 
 // GetLoad implements Cells.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
 
@@ -328,6 +329,7 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 			return err
 		}
 		completion.Layout = buildFirstLayout(layout)
+		completion.Layout.Balancing = confirmedRevision == newFleetRevision && m.node.GetFeatureVersion().Has(feature.AutomaticBalancing)
 	}
 	return m.confirmCell(ctx, completion)
 }

@@ -258,7 +258,7 @@ func (m *Mover) copyLayout() *api.CellMap { return cloneLayout(m.getState().Cell
 
 // cloneLayout returns a copy without moves, whose cells and pins can be modified.
 func cloneLayout(original api.CellMap) *api.CellMap {
-	layout := &api.CellMap{Revision: original.Revision, Directory: original.Directory, Cells: slices.Clone(original.Cells), Pins: map[string]string{}}
+	layout := &api.CellMap{Revision: original.Revision, Directory: original.Directory, Balancing: original.Balancing, Cells: slices.Clone(original.Cells), Pins: map[string]string{}}
 	maps.Copy(layout.Pins, original.Pins)
 	return layout
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -36,7 +37,7 @@ type Node interface {
 	ConfirmRead(ctx context.Context) error
 	Propose(ctx context.Context, machineName string, payload []byte) error
 	ProposeLifecycle(ctx context.Context, change cluster.Lifecycle) (cluster.Ownership, error)
-	ProposeTransferPart(ctx context.Context, part cluster.TransferPart) error
+	ProposeTransferParts(ctx context.Context, parts []cluster.TransferPart) error
 	WithCluster(ctx context.Context, name string, task func(*cluster.Cluster) error) error
 	Verdicts() (*verdict.Store, error)
 	CheckHistory() error
@@ -65,12 +66,13 @@ type Mover struct {
 	lastPending   map[string]api.Move
 	inputRates    inputRates
 	failureTimers failureTimers
+	balancing     balancingState
 	// isRecovered holds the clusters whose alerts RecoverAlerts has recovered for recoveryInstance.
 	isRecovered      map[string]bool
 	recoveryInstance recoveredInstance
 }
 
-// MoverOptions has everything that a Mover waits for or draws, so that a simulation can run it. All are required.
+// MoverOptions has everything that a Mover waits for or draws, so that a simulation can run it. All but Logger are required.
 type MoverOptions struct {
 	Node Node
 	// Ownership, Incidents and Leases must be the state machines that Node runs.
@@ -81,6 +83,7 @@ type MoverOptions struct {
 	Execute       Executor
 	DrawAttemptID func() uint64
 	CoreCount     int
+	Logger        *slog.Logger
 	// GetTime measures durations. CallsCellsInOrder keeps the Mover from starting goroutines.
 	GetTime           func() time.Time
 	CallsCellsInOrder bool
@@ -92,6 +95,7 @@ func NewMover(options MoverOptions) *Mover {
 	options.Ownership.node.Store(&options.Node)
 	options.Ownership.incidents.Store(options.Incidents)
 	options.Ownership.leases.Store(options.Leases)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Mover{options: options, node: options.Node, ownership: options.Ownership, cells: options.Cells}
 }
 

@@ -25,6 +25,8 @@ type Load struct {
 	placement.Load
 	// UsesFleetConfig is as in Mover.usesFleetConfig.
 	UsesFleetConfig bool `json:"uses_fleet_config,omitempty"`
+	// IsRestoring reports that the cell has yet to recover its alerts after a restore.
+	IsRestoring bool `json:"is_restoring,omitempty"`
 	// StoreUsage is zero in the reply of release 0.2.0.
 	StoreUsage verdict.Usage `json:"store_usage,omitzero"`
 	// IsClosed reports that the cell will acknowledge no further action, has the verdicts of all that it has acknowledged,
@@ -52,11 +54,14 @@ func (m *Mover) GetLoad(ctx context.Context) (Load, error) {
 	if !m.ownership.isRegistered(s) {
 		return Load{}, fmt.Errorf("%w: cell %s has yet to join the fleet, which needs every other cell", ErrUnavailable, m.ownership.cell)
 	}
+	status := m.node.Status()
 	load := Load{IsClosed: s.isClosed(m.ownership.cell), UsesFleetConfig: m.usesFleetConfig(), Load: placement.Load{
 		LedgerBytes: map[string]int64{}, InboundBytes: map[string]int64{}, InputRates: map[string]int64{},
-		LimitBytes: m.node.Status().Memory.LimitBytes, CoreCount: m.options.CoreCount, MissingSecret: m.node.FindMissingSecret(),
+		LimitBytes: status.Memory.LimitBytes, CoreCount: m.options.CoreCount, MissingSecret: m.node.FindMissingSecret(),
 		FeatureVersion: m.node.GetFeatureVersion(),
 	}}
+	load.IsRestoring = s.Confirmation.MayLackAlerts
+	measurePressure(&status, &load.Load)
 	// It is read after UsesFleetConfig, from which on it cannot change.
 	settings, _ := m.node.GetRevisedConfig()
 	load.ConfigDigest = hashJSON(settings)

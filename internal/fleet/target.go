@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -12,8 +13,13 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
-// partBytes is the size of one log entry of a transfer. Only one is in flight, so it delays other clusters little.
-const partBytes = 512 << 10
+const (
+	// partBytes is the size of one log entry of a transfer.
+	partBytes = 512 << 10
+	// statePartWindow parts of the state are in flight at once, because the cluster is paused meanwhile. More would
+	// delay the other clusters of its log (journal/move-pause.md).
+	statePartWindow = 8
+)
 
 // inboundMove is one attempt at the target's steps.
 type inboundMove struct {
@@ -161,14 +167,20 @@ func (i *inboundMove) copyLease(ctx context.Context, input io.Reader) error {
 	return lease.Import(ctx, i.node, i.name, i.move.Generation, input)
 }
 
-func (i *inboundMove) copyState(ctx context.Context, input io.Reader) (err error) {
+func (i *inboundMove) copyState(ctx context.Context, input io.Reader) error {
 	part := cluster.TransferPart{Name: i.name, Generation: i.move.Generation, AttemptID: i.options.DrawAttemptID()}
-	for ; !part.IsLast; part.Index++ {
-		if part.Data, err = io.ReadAll(io.LimitReader(input, partBytes)); err != nil {
-			return err
+	for !part.IsLast {
+		var parts []cluster.TransferPart
+		for ; !part.IsLast && len(parts) < statePartWindow; part.Index++ {
+			var data bytes.Buffer
+			data.Grow(partBytes + bytes.MinRead)
+			if _, err := data.ReadFrom(io.LimitReader(input, partBytes)); err != nil {
+				return err
+			}
+			part.Data, part.IsLast = data.Bytes(), data.Len() < partBytes
+			parts = append(parts, part)
 		}
-		part.IsLast = len(part.Data) < partBytes
-		if err := i.node.ProposeTransferPart(ctx, part); err != nil {
+		if err := i.node.ProposeTransferParts(ctx, parts); err != nil {
 			return err
 		}
 	}

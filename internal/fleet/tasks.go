@@ -54,6 +54,7 @@ func (m *Mover) ListTasks() []Task {
 		Task{ReconcileInterval, runOnLeader(m.RecoverAlerts), "cannot recover the alerts of moved clusters"},
 		Task{TermInterval, runOnLeader(m.ExchangeTerms), "cannot record the terms of other cells"},
 		Task{reachabilityInterval, runOnLeader(m.WatchCells), "cannot record which cells are unreachable"},
+		Task{balanceInterval, runOnLeader(m.Balance), "cannot move a cluster off an overloaded cell"},
 		Task{Interval: TermInterval, Run: runOnLeader(m.NotifyPredecessors)},
 		Task{Interval: ReconcileInterval, Run: m.runFirstSync},
 		Task{Interval: rateWindow, Run: runOnEveryNode(m.sampleInputRates)},

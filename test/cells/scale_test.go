@@ -126,6 +126,13 @@ func measureMovePauses(b *testing.B, historyCount float64) {
 	}
 	stopLoad()
 	require.NoError(b, source.Wait())
+	verifySimulation(b, operator, simulation)
+	b.ReportMetric(float64(slices.Max(pauses).Milliseconds()), "pause-ms")
+}
+
+// verifySimulation compares every verdict and alert of the fleet with the ground truth.
+func verifySimulation(b *testing.B, operator *client.Client, simulation *simulator.Fleet) {
+	ctx := b.Context()
 	require.NoError(b, load.WaitUntilChecked(ctx, operator, simulation))
 	require.NoError(b, load.VerifyVerdicts(ctx, operator, simulation))
 	var alerts []api.Alert
@@ -135,7 +142,6 @@ func measureMovePauses(b *testing.B, historyCount float64) {
 		return nil
 	}))
 	require.NoError(b, simulation.CompareAlerts(alerts).Err())
-	b.ReportMetric(float64(slices.Max(pauses).Milliseconds()), "pause-ms")
 }
 
 // replaceFirstDisks returns once the nodes are ready, which is before they have the older verdicts.

@@ -56,6 +56,8 @@ type testFleet struct {
 	hasNodeFaults bool
 	// lossRate is the probability that a call between cells is lost, and also that its reply is.
 	lossRate float64
+	// getUtilization may be nil.
+	getUtilization func(cell string) float64
 	// isEnded makes the coroutines that are left return.
 	isEnded bool
 }
@@ -148,6 +150,9 @@ func (f *testFleet) startMember(cellName string, environment platform.Platform, 
 	member := &fleetMember{isReplaced: isReplaced}
 	options.Logger = options.Logger.With("node", options.Name)
 	options.OnFailure = func(err error) { f.t.Fatalf("%s failed at %v: %v", options.Name, f.world.GetElapsed(), err) }
+	if f.getUtilization != nil {
+		options.GetUtilization = func() float64 { return f.getUtilization(cellName) }
+	}
 	served, err := service.Open(environment, service.Options{
 		Node: options, Ownership: fleet.NewOwnership(cellName, buildCellMap(cellName)), PagingLoop: environment.Loop, Transport: pagerLink{f.pager, isReplaced},
 		Mover: fleet.MoverOptions{
@@ -351,6 +356,13 @@ func (f *testFleet) ListLoads(ctx context.Context) map[string]fleet.Load {
 	return loads
 }
 
+func (f *testFleet) MoveCluster(ctx context.Context, source string, request api.MoveRequest, expectedRevision uint64) error {
+	return f.callCell(ctx, source, func(mover *fleet.Mover) error {
+		_, err := mover.MoveCluster(ctx, request, expectedRevision)
+		return err
+	})
+}
+
 func (f *testFleet) DescribeCluster(ctx context.Context, cell, name string) (state fleet.ClusterState, err error) {
 	err = f.callCell(ctx, cell, func(mover *fleet.Mover) error {
 		state, err = mover.DescribeCluster(ctx, name)
@@ -392,8 +404,8 @@ func (m *fleetMember) Propose(ctx context.Context, machineName string, payload [
 	return waitForCallback(ctx, func(done func(error)) { m.ProposeAsync(machineName, payload, done) })
 }
 
-func (m *fleetMember) ProposeTransferPart(ctx context.Context, part cluster.TransferPart) error {
-	return waitForCallback(ctx, func(done func(error)) { m.ProposeTransferPartAsync(part, done) })
+func (m *fleetMember) ProposeTransferParts(ctx context.Context, parts []cluster.TransferPart) error {
+	return waitForCallback(ctx, func(done func(error)) { m.ProposeTransferPartsAsync(parts, done) })
 }
 
 func (m *fleetMember) WithCluster(ctx context.Context, name string, task func(*cluster.Cluster) error) error {

@@ -26,6 +26,9 @@ func FormatCellMap(cellMap api.CellMap) [][]string {
 			strings.Join(pins, ","), strings.Join(cell.Servers, ","),
 		})
 	}
+	if cellMap.Balancing {
+		rows = append(rows, nil, []string{"Automatic balancing is on."})
+	}
 	if len(cellMap.Moves) > 0 {
 		rows = append(rows, nil, []string{"CLUSTER", "OWNER", "MOVING TO"})
 	}

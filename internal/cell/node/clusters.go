@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,20 +102,30 @@ func (n *Node) ProposeLifecycleAsync(change cluster.Lifecycle, done func(cluster
 	}, func(err error) { done(info.Ownership, err) })
 }
 
-// ProposeTransferPart commits part in its cluster's log.
-func (n *Node) ProposeTransferPart(ctx context.Context, part cluster.TransferPart) error {
-	return waitForCallback(ctx, func(done func(error)) { n.ProposeTransferPartAsync(part, done) })
+// ProposeTransferParts commits parts, which are one or more of one cluster, in its log. They are all in flight at once.
+// A change of the leader can reorder them, which leaves their attempt incomplete.
+func (n *Node) ProposeTransferParts(ctx context.Context, parts []cluster.TransferPart) error {
+	return waitForCallback(ctx, func(done func(error)) { n.ProposeTransferPartsAsync(parts, done) })
 }
 
-// ProposeTransferPartAsync is ProposeTransferPart with a callback.
-func (n *Node) ProposeTransferPartAsync(part cluster.TransferPart, done func(error)) {
+// ProposeTransferPartsAsync is ProposeTransferParts with a callback.
+func (n *Node) ProposeTransferPartsAsync(parts []cluster.TransferPart, done func(error)) {
 	n.startOperation(func(done func(error)) {
-		if err := errors.Join(validateClusterName(part.Name), n.freshness.checkReady()); err != nil {
+		if err := errors.Join(validateClusterName(parts[0].Name), n.freshness.checkReady()); err != nil {
 			done(err)
 			return
 		}
-		input := cluster.Input{Time: n.clock.getTime(), TransferPart: &part}
-		n.log.Propose(n.options.Routing.SelectShard(part.Name), input.Encode(), func(_ uint64, err error) { done(err) })
+		var firstErr error
+		pendingCount := len(parts)
+		for _, part := range parts {
+			input := cluster.Input{Time: n.clock.getTime(), TransferPart: &part}
+			n.log.Propose(n.options.Routing.SelectShard(part.Name), input.Encode(), func(_ uint64, err error) {
+				firstErr = cmp.Or(firstErr, err)
+				if pendingCount--; pendingCount == 0 {
+					done(firstErr)
+				}
+			})
+		}
 	}, done)
 }
 

@@ -41,15 +41,15 @@ func (n *Node) describeHealth(replication replica.Status) *api.Health {
 	}
 	for _, member := range replication.Members {
 		peer := n.peers.getReport(member.Name)
-		phase, missingSecret := peer.Phase, peer.MissingSecret
 		if member.Name == n.options.Name {
-			phase, missingSecret = health.Phase, n.secrets.missingSecret
+			peer = report{Phase: health.Phase, MissingSecret: n.secrets.missingSecret, FeatureVersion: n.options.FeatureVersion, Utilization: n.getUtilization()}
 		}
-		if missingSecret != "" {
-			health.Warnings = append(health.Warnings, missingSecret)
+		if peer.MissingSecret != "" {
+			health.Warnings = append(health.Warnings, peer.MissingSecret)
 		}
 		health.Members = append(health.Members, api.Member{
-			Name: member.Name, Address: member.Address, Voter: !member.IsLearner, Reachable: phase != "", Phase: phase, MissingSecret: missingSecret,
+			Name: member.Name, Address: member.Address, Voter: !member.IsLearner, Reachable: peer.Phase != "", Phase: peer.Phase,
+			FeatureVersion: peer.FeatureVersion, Utilization: peer.Utilization, MissingSecret: peer.MissingSecret,
 		})
 	}
 	return health

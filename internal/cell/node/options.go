@@ -97,6 +97,8 @@ type Options struct {
 	FeatureVersion uint64
 	// CoreCount sizes the pools of workers. The default is GOMAXPROCS.
 	CoreCount int
+	// GetUtilization returns the node's api.Member.Utilization. It may be nil.
+	GetUtilization func() float64
 
 	StateMachines map[string]StateMachine
 	Logger        *slog.Logger

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"iter"
 	"maps"
+	"math"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -31,8 +32,9 @@ type report struct {
 	IsDiskSlow      bool              `json:"disk_slow,omitempty"`
 	// IsDiskNearReserve is as in ingest.Limits.
 	IsDiskNearReserve bool `json:"disk_near_reserve,omitempty"`
-	// MissingSecret is as in api.Member.
-	MissingSecret string `json:"missing_secret,omitempty"`
+	// Utilization and MissingSecret are as in api.Member.
+	Utilization   float64 `json:"utilization,omitempty"`
+	MissingSecret string  `json:"missing_secret,omitempty"`
 	// NeedsLogs asks the peers to truncate no log, because the sender is catching up from a copied checkpoint.
 	NeedsLogs bool `json:"needs_logs,omitempty"`
 	// Votes has the sender's vote on each cluster for which any node has a mismatch.
@@ -63,6 +65,7 @@ func (n *Node) buildReport() *report {
 		UnixMilli: n.Clock.Now().UnixMilli(), FeatureVersion: n.options.FeatureVersion, MissingSecret: n.secrets.missingSecret,
 		DiskLevel: n.disk.getLocalLevel(), IsDiskNearReserve: n.disk.isNearReserve(), IsCheckpointing: n.checkpointer.isWriting(),
 	}
+	built.Utilization = n.getUtilization()
 	if n.pipeline != nil {
 		built.AppliedIndex = n.pipeline.GetAppliedIndex()
 		if n.Clock.Elapsed()%gapReportInterval < tickInterval {
@@ -74,6 +77,14 @@ func (n *Node) buildReport() *report {
 		built.Checkpoint = checkpointSummary{newest.Positions.Groups[replica.ControlGroup].Index, newest.Volume.ActionCount, copiedBytes, newest.CountSteps()}
 	}
 	return built
+}
+
+// getUtilization rounds to a percent, which keeps a report short.
+func (n *Node) getUtilization() float64 {
+	if n.options.GetUtilization == nil {
+		return 0
+	}
+	return math.Round(100*n.options.GetUtilization()) / 100
 }
 
 // peers exchanges reports with the other members.

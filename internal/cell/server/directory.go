@@ -54,6 +54,18 @@ func (s *Server) postPin(w http.ResponseWriter, r *http.Request) error {
 	return writeEmptyReply(w, s.mover.SetPin(r.Context(), pin, expectedRevision))
 }
 
+func (s *Server) putBalancing(w http.ResponseWriter, r *http.Request) error {
+	var balancing api.Balancing
+	if err := readJSON(w, r, &balancing); err != nil {
+		return err
+	}
+	expectedRevision, err := readRevision(r)
+	if err != nil {
+		return err
+	}
+	return writeEmptyReply(w, s.mover.SetBalancing(r.Context(), balancing, expectedRevision))
+}
+
 func (s *Server) getPlan(w http.ResponseWriter, r *http.Request) error {
 	plan, err := s.mover.GetPlan(r.Context())
 	if err != nil {

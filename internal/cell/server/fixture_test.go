@@ -44,7 +44,7 @@ type testNode struct {
 	// beforeProofAge runs in the next call of ControlProofAge.
 	beforeProofAge atomic.Pointer[func()]
 	// transferredBytes counts the verdicts that moves have proposed.
-	transferredBytes atomic.Int64
+	transferredBytes, statePartCount atomic.Int64
 }
 
 func (n *testNode) setInterceptor(intercept interceptor) { n.interceptor.Store(&intercept) }
@@ -86,8 +86,9 @@ func (n *testNode) Propose(ctx context.Context, name string, payload []byte) err
 	return n.interceptCall("Propose "+name, func() error { return n.Node.Propose(ctx, name, payload) })
 }
 
-func (n *testNode) ProposeTransferPart(ctx context.Context, part cluster.TransferPart) error {
-	return n.interceptCall("ProposeTransferPart", func() error { return n.Node.ProposeTransferPart(ctx, part) })
+func (n *testNode) ProposeTransferParts(ctx context.Context, parts []cluster.TransferPart) error {
+	n.statePartCount.Add(int64(len(parts)))
+	return n.interceptCall("ProposeTransferParts", func() error { return n.Node.ProposeTransferParts(ctx, parts) })
 }
 
 func (n *testNode) ProposeLifecycle(ctx context.Context, change cluster.Lifecycle) (ownership cluster.Ownership, err error) {

@@ -65,7 +65,7 @@ func TestMoveIsNotDecidedAfterTheDirectoryHasFailed(t *testing.T) {
 		return call()
 	})
 	cells[2].node.setInterceptor(func(method string, call func() error) error {
-		isDirectoryDown.CompareAndSwap(false, method == "ProposeTransferPart")
+		isDirectoryDown.CompareAndSwap(false, method == "ProposeTransferParts")
 		return call()
 	})
 	_, err = cells[1].handler.mover.MoveCluster(t.Context(), api.MoveRequest{Cluster: "c", To: "c3"}, 2)
@@ -99,7 +99,7 @@ func TestMoveToACellWithoutMemoryIsRefused(t *testing.T) {
 		var isFull atomic.Bool
 		isFull.Store(isFullAtStart)
 		cells[1].node.setInterceptor(func(method string, call func() error) error {
-			isFull.CompareAndSwap(false, method == "ProposeTransferPart")
+			isFull.CompareAndSwap(false, method == "ProposeTransferParts")
 			return call()
 		})
 		options := cells[1].handler.options

@@ -293,17 +293,10 @@ func TestLargeLedgerMovesInSeveralParts(t *testing.T) {
 		lines.WriteString(formatBind(index))
 	}
 	source.checkActions(t, lines.String())
-	var partCount atomic.Int64
-	target.node.setInterceptor(func(method string, call func() error) error {
-		if method == "ProposeTransferPart" {
-			partCount.Add(1)
-		}
-		return call()
-	})
 	startTime := time.Now()
 	requireReply(t, source.postMove("eu-1", "c2"), http.StatusOK, `"done":true`)
-	t.Logf("moved %d pods in %d parts in %v", podCount, partCount.Load(), time.Since(startTime))
-	require.Greater(t, partCount.Load(), int64(1))
+	t.Logf("moved %d pods in %d parts in %v", podCount, target.node.statePartCount.Load(), time.Since(startTime))
+	require.Greater(t, target.node.statePartCount.Load(), int64(1))
 
 	// This bind exceeds the capacity only if every charge has moved.
 	target.checkActions(t, formatBind(podCount))

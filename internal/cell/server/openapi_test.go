@@ -124,6 +124,7 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "POST /v1/pins", body: `{"pattern":"eu-*","cell":"c1"}`},
 		{requestLine: "GET /v1/fleet/plan"},
 		{requestLine: "PUT /v1/cells/c2?revision=2", body: `{"state":"draining"}`},
+		{requestLine: "PUT /v1/fleet/balancing?revision=3", body: `{"enabled":false}`},
 		{requestLine: "GET /v1/cells/c2/alerts?after=0", code: http.StatusNotFound},
 		{requestLine: "GET /v1/verdicts?cluster=eu-2", code: http.StatusTemporaryRedirect},
 		{requestLine: "GET /v1/cells"},

@@ -77,6 +77,7 @@ func TestDelayedWritesToTheDirectoryAreRefused(t *testing.T) {
 		require.NoError(t, cells[1].client.SetPin(ctx, api.Pin{Pattern: "asia-*"}))
 	}
 	for _, cell := range cells {
+		cell.requireLateCopiesRefused(t, "PUT /v1/fleet/balancing", "revision", `{"enabled":false}`)
 		cell.requireLateCopiesRefused(t, "POST /v1/pins", "revision", `{"pattern":"asia-*","cell":"c1"}`)
 		cell.requireLateCopiesRefused(t, "PUT /v1/cells/c2", "revision", `{"state":"draining"}`)
 	}

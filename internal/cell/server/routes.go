@@ -71,6 +71,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/fleet/plan", accessAdmin, refuseParameters(s.requireCellMap(s.getPlan))},
 		{"PUT /v1/cells/{name}", accessAdmin, s.requireCellMap(s.putCell)},
 		{"GET /v1/cells/{name}/alerts", accessRead, s.requireCellMap(s.limitConcurrency(s.getArchivedAlerts))},
+		{"PUT /v1/fleet/balancing", accessAdmin, s.requireCellMap(s.putBalancing)},
 		{"POST /v1/pins", accessAdmin, s.requireCellMap(s.postPin)},
 		{"GET /v1/directory", accessAdmin, s.requireCellMap(s.getDirectory)},
 		{"POST /v1/directory", accessAdmin, refuseParameters(s.requireCellMap(s.postDirectory))},

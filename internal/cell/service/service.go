@@ -53,6 +53,7 @@ func Open(environment platform.Platform, options Options) (_ *Service, err error
 	s.Node.AdjustStatusMetrics(s.Ownership.AdjustStatus)
 
 	options.Mover.Node, options.Mover.Ownership, options.Mover.Incidents, options.Mover.Leases = s.Node, s.Ownership, s.Incidents, s.Leases
+	options.Mover.Logger = options.Node.Logger
 	if options.AdaptNode != nil {
 		options.Mover.Node = options.AdaptNode(s.Node)
 	}

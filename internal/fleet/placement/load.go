@@ -13,6 +13,12 @@ type Load struct {
 	// InputRates has the weight of input per second, for the clusters that have been in the cell long enough.
 	InputRates map[string]int64 `json:"input_rates,omitempty"`
 	CoreCount  int              `json:"core_count"`
+	// Utilization is the highest api.Member.Utilization of the cell.
+	Utilization float64 `json:"utilization,omitempty"`
+	// LaggingCount counts the clusters that the cell does not check as fast as their actions arrive.
+	LaggingCount int `json:"lagging_count,omitempty"`
+	// IsUpgrading reports that a reachable node has another feature version than the active one.
+	IsUpgrading bool `json:"is_upgrading,omitempty"`
 	// MissingSecret names a node that cannot read a secret of the cell's receivers, and that secret.
 	MissingSecret string `json:"missing_secret,omitempty"`
 	// FeatureVersion is the cell's active one. It is 0 in the reply of release 0.2.0.
