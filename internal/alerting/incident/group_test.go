@@ -268,3 +268,18 @@ func TestMembersKeepAPageThroughRandomMoves(t *testing.T) {
 		requireCoverage(t, webhook, alertmanager, owner, other)
 	}
 }
+
+// Alertmanager would end the returned member at each repetition of its earlier resolution, which has the same labels.
+func TestReturnedMemberDoesNotRejoinItsGroup(t *testing.T) {
+	first, second := newGroupingCell(t, "first"), newGroupingCell(t, "second")
+	id := first.startGroup("eu-2").ID
+	first.breachIn("eu-1", "node")
+	second.startGroup("eu-3")
+	for generation, cells := range [][2]*cell{{first, second}, {second, first}} {
+		prepareMove(t, cells[0], cells[1], uint64(generation+1))
+		cells[1].finishMove(cells[0], uint64(generation+1))
+	}
+	returned := first.tracker.List(api.IncidentFilter{Cluster: "eu-1"}, false)
+	require.Len(t, returned, 1)
+	require.NotContains(t, []string{"", id}, returned[0].Group)
+}
