@@ -32,3 +32,8 @@ would make the feed an exact prefix, but would drop acknowledged actions, and le
 
 **Clocks.** In 1 of 120 later seeds, the clocks of the two instances differed by minutes, and a lost page's `opened_at` followed `opened_before`. In Alertmanager the cell now also ends an alert that nobody has refreshed.
 For a webhook this stays open. A later `opened_before` would close an incident whose opening overtakes the list. Naming the sender's instance in each message would remove the need for a time, but changes what receivers must do.
+
+**Instances.** Messages now have `instance`, and a list says under which keys a page of another instance is lost. It leaves out the keys that a running cell may share, since each new leader repeats the list for a week.
+
+**The repeated `webhook-id` of an empty single cell.** Naming the instance in every key would end it, but receivers compare the documented `INCIDENT:opened`. Choosing the key by the action's age would change it for every recording that is sent to a new cell.
+A page is lost only when a breach joins an incident that the predecessor may have resolved. So the first key stays, and only such an incident is sent once more. In a cell without a predecessor, that repeats the opening of a breach which is old or has no time, and recurs.

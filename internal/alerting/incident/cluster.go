@@ -68,6 +68,8 @@ type Cluster struct {
 	// activeKeys has some of the keys whose members are all active. Thousands of records can follow the key of a rule's
 	// group, and each alert of a storm names it again.
 	activeKeys map[digest]bool
+	// mergedLists has the long lists of tenants that the result which is being applied has added to each record.
+	mergedLists map[mergedList]bool
 	// isChanged is set by each step of a result that can affect the cluster's summary in the schedule.
 	isChanged bool
 	// snapshot is set while a frozen state refers to this cluster instead of a copy.
@@ -213,7 +215,7 @@ func (c *Cluster) mergeRecord(target, added *Record, names nameTable) {
 			c.indexMembers(target, target.members.slots[len(target.members.slots)-1:])
 		}
 	}
-	target.addTenants(added.Tenants, names)
+	c.mergeTenants(target, added.Tenants, names)
 	target.addNodes(added.Nodes...)
 	for _, deletion := range added.Deletions {
 		target.Deletions = appendDeletion(target.Deletions, deletion, maxRecordDeletions)

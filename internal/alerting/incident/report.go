@@ -52,7 +52,13 @@ func (s *State) listBreaches(reported report) (breaches []breach) {
 		if index < 0 {
 			index = len(breaches)
 			breaches = append(breaches, s.newBreach(reported, violated))
-			breaches[index].scope = new(member.getScope()).hash()
+			breaches[index].scope = key
+			if member.Subject == (api.Subject{}) { // Its own scope can differ from the guessed one.
+				breaches[index].scope = new(member.getScope()).hash()
+			}
+			if index == 0 {
+				breaches[index].Members = make([]Member, 0, min(len(reported.Evidence), maxListedSubjects))
+			}
 		}
 		if violated == member.Rule && reported.cause != "" {
 			// The breach may have the longer delay of a warning.
@@ -113,8 +119,9 @@ func hasOneScope(alert *api.Alert) bool {
 	getScope := func(evidence *api.Evidence) scope {
 		return (&Member{IncidentSubject: api.IncidentSubject{Rule: evidence.Rule, Subject: evidence.Subject}}).getScope()
 	}
-	for index := range alert.Evidence {
-		if getScope(&alert.Evidence[index]) != getScope(&alert.Evidence[0]) {
+	for index := 1; index < len(alert.Evidence); index++ {
+		other, first := &alert.Evidence[index], &alert.Evidence[0]
+		if other.Rule != first.Rule || getScope(other) != getScope(first) {
 			return false
 		}
 	}

@@ -34,7 +34,7 @@ func (t *Tracker) ApplyResult(result *cluster.Result, at time.Time) {
 		for index := range result.Outcome.Epochs {
 			s.applyEpoch(tracked, &result.Outcome.Epochs[index])
 		}
-		if tracked.isChanged {
+		if tracked.mergedLists = nil; tracked.isChanged {
 			name, _ := action.SplitEpoch(result.Name)
 			s.prepareChange(name)
 		}

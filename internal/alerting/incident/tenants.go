@@ -94,6 +94,28 @@ func (r *Record) addTenants(tenants []string, names nameTable) {
 	}
 }
 
+// mergedList identifies a list by its memory, which the alerts of one condition in a result share.
+type mergedList struct {
+	target *Record
+	first  *string
+	length int
+}
+
+// mergeTenants adds tenants to target, which c holds.
+func (c *Cluster) mergeTenants(target *Record, tenants []string, names nameTable) {
+	if len(tenants) >= minIndexedTenants {
+		key := mergedList{target, &tenants[0], len(tenants)}
+		if c.mergedLists[key] {
+			return
+		}
+		if c.mergedLists == nil {
+			c.mergedLists = map[mergedList]bool{}
+		}
+		c.mergedLists[key] = true
+	}
+	target.addTenants(tenants, names)
+}
+
 func (r *Record) indexTenants(tenants []string) {
 	for _, tenant := range tenants {
 		r.tenantSet[tenant] = struct{}{}
