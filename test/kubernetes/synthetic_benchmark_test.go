@@ -62,7 +62,7 @@ func BenchmarkSyntheticCluster(b *testing.B) {
 	progressLog := rate.Sometimes{Interval: 10 * time.Second}
 	for status := sampleStatus(); status.State != api.StateCurrent; status = sampleStatus() {
 		progressLog.Do(func() {
-			fmt.Printf("%.0f s: %s, %d revisions behind, %.0f s of CPU time, peak of %.0f MiB\n", time.Since(startTime).Seconds(), status.Reason,
+			fmt.Printf("%.0f s: %s, %d revisions behind, %.0f s of CPU time, peak of %.0f MiB\n", time.Since(startTime).Seconds(), cmp.Or(status.Reason, "loading"),
 				cluster.GetRevision(time.Now())-status.CheckedVersion, readCPUSeconds(b, agent), readPeakMiB(b, agent))
 		})
 		require.Less(b, time.Since(startTime), attachTimeout, "peak of %.0f MiB, %d expired watches", readPeakMiB(b, agent), handler.ExpiredWatchCount.Load())

@@ -226,7 +226,9 @@ func (f *follower) appendSnapshot(ctx context.Context, state stream.State, versi
 			return err
 		}
 	}
+	isDelivering := true
 	for part := range state.BuildSnapshot() {
+		isDelivering = isDelivering && f.outbox.waitForShortQueue(ctx)
 		if err := f.outbox.addAction(ctx, &action.Action{Cluster: f.cursor.Cluster, Version: f.cursor.Version, Body: part}, unfinished); err != nil {
 			return err
 		}

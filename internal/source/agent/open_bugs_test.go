@@ -37,3 +37,22 @@ func TestOpenBugs(t *testing.T) {
 		})
 	}
 }
+
+// TestOpenBugRestoreWithCompactedDifferenceIsMissed is an expected failure. Only the restored history has a short-lived pod.
+func TestOpenBugRestoreWithCompactedDifferenceIsMissed(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		first := f.startAgent()
+		backupRevision := f.requireCurrent(testCluster, 1, 0).CheckedVersion
+		f.commitShortLivedPod("")
+		time.Sleep(convergenceTime)
+		require.NoError(t, first.stop())
+		f.store.RestoreBackup(backupRevision + 1)
+		f.commitShortLivedPod("restored")
+		f.store.CompactHistory()
+		f.startAgent()
+		f.commitNodes(2, convergenceTime)
+		require.Zero(t, f.getRecord(testCluster+"@2").snapshotCount, "the bug is fixed")
+		f.requireCurrent(testCluster, 1, 0)
+	})
+	t.Skip("expected failure: the commits of the new history have no action, lost window or epoch")
+}

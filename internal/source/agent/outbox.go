@@ -13,8 +13,13 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/condition"
 )
 
-// chunkBytes is the size at which a chunk stops growing.
-const chunkBytes = 512 << 10
+const (
+	// chunkBytes is the size at which a chunk stops growing.
+	chunkBytes = 512 << 10
+	// A snapshot is built at most shortQueueBytes ahead of its delivery, unless a part has waited for shortQueueTimeout.
+	shortQueueBytes   = 16 << 20
+	shortQueueTimeout = 10 * time.Second
+)
 
 // progress is a cursor with the newest freshness proof (see stream.Receiver) at or before it.
 type progress struct {
@@ -95,6 +100,15 @@ func (o *outbox) addAction(ctx context.Context, next *action.Action, after curso
 	o.queuedBytes += len(last.body) - previousBytes
 	o.retainedBytes += len(last.body) - previousBytes
 	return nil
+}
+
+// waitForShortQueue keeps a large snapshot from filling the outbox. It returns false if delivery has stalled or ctx has ended.
+func (o *outbox) waitForShortQueue(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, shortQueueTimeout)
+	defer cancel()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return condition.WaitUntil(ctx, o.changed, func() bool { return o.queuedBytes < shortQueueBytes }) == nil
 }
 
 // addProgress records progress that is reached once everything added so far is delivered.
