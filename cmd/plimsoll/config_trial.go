@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -16,6 +18,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/offline/trial"
 )
@@ -24,6 +27,7 @@ import (
 type configTest struct {
 	exportPaths, clusters []string
 	format                outputFlag
+	window                archiveWindowFlags
 
 	candidate               *config.Config
 	output                  *bufio.Writer
@@ -37,16 +41,21 @@ func newConfigTestCommand(flags *clientFlags) *cobra.Command {
 		Use:   "test FILE",
 		Short: "Show what a configuration would raise, without applying it",
 		Long: `Show the findings that a configuration would add or remove in the present state of a cell's clusters.
-With --export it needs no server, and also shows the alerts of the exported actions. It evaluates on this machine.
+With --export it needs no server, and also shows the alerts of the exported actions.
+With --since it shows the alerts of that time in the archive, and the findings at its end. It evaluates on this machine.
 
 Exit codes: 0 nothing new; 1 a new alert or finding; 2 bad input; 3 nothing new, but something could not be tested.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			t.output = bufio.NewWriter(command.OutOrStdout())
 			t.candidate, err = config.ReadFile(arguments[0])
-			if err == nil && len(t.exportPaths) > 0 {
+			switch {
+			case err != nil:
+			case len(t.exportPaths) > 0:
 				err = t.testExports()
-			} else if err == nil {
+			case t.window.isSet():
+				err = t.testArchive(command, flags)
+			default:
 				err = flags.runWithClient(t.testCell)(command, arguments)
 			}
 			if err != nil {
@@ -58,7 +67,10 @@ Exit codes: 0 nothing new; 1 a new alert or finding; 2 bad input; 3 nothing new,
 	t.format.register(command, formatText, formatJSON)
 	command.Flags().StringSliceVar(&t.exportPaths, "export", nil, "test on these `files` of 'plimsoll export'")
 	command.Flags().StringSliceVar(&t.clusters, "cluster", nil, "test on these clusters (default: all of the cell)")
-	command.MarkFlagsMutuallyExclusive("export", "cluster")
+	t.window.register(command)
+	for _, name := range []string{"cluster", "since", "until", "archive", "timeline"} {
+		command.MarkFlagsMutuallyExclusive("export", name)
+	}
 	return command
 }
 
@@ -107,15 +119,11 @@ func (t *configTest) testCluster(ctx context.Context, cell *client.Client, name 
 		return err
 	}
 	defer state.Close()
-	file, err := os.CreateTemp("", "plimsoll-state-")
+	file, err := createUnnamedFile()
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	// The file has no name from here on, so that no exit leaves it behind.
-	if err := os.Remove(file.Name()); err != nil {
-		return err
-	}
 	size, err := io.Copy(file, state)
 	if err != nil {
 		return err
@@ -129,6 +137,60 @@ func (t *configTest) testExport(input io.ReadSeeker) error {
 		return err
 	}
 	t.testedCount++
+	return t.printResult(result)
+}
+
+// testArchive continues after each part of the window that the archive lacks.
+func (t *configTest) testArchive(command *cobra.Command, flags *clientFlags) error {
+	replay, err := t.window.open(command, flags, "")
+	if err != nil {
+		return err
+	}
+	defer replay.Store.Close()
+	testedNames, actionCount := map[string]bool{}, 0
+	for isComplete := false; !isComplete; {
+		observers := map[string]*trial.Replay{}
+		replay.NewObserver = func(name string) node.ClusterObserver {
+			if len(t.clusters) > 0 && !slices.Contains(t.clusters, name) {
+				return nil
+			}
+			observers[name] = trial.NewReplay(&t.candidate.Evaluation, replay.Since)
+			return observers[name]
+		}
+		err := replay.Run(command.Context())
+		missing, isMissing := errors.AsType[*node.MissingWindowError](err)
+		if err != nil && !isMissing {
+			return err
+		}
+		for _, name := range slices.Sorted(maps.Keys(observers)) {
+			if observer := observers[name]; observer.Result != nil {
+				testedNames[name], actionCount = true, actionCount+observer.ActionCount
+				if observer.HasLostWindow {
+					t.isUnchecked = true
+					command.PrintErrf("Cluster %s is not tested in a lost window.\n", name)
+				}
+				if err := t.printResult(*observer.Result); err != nil {
+					return err
+				}
+			}
+		}
+		if isComplete = !isMissing || missing.To.IsZero() || !missing.To.Before(replay.Until); isMissing {
+			t.isUnchecked, replay.Since = true, missing.To
+			command.PrintErrf("Not tested: %v.\n", missing)
+		}
+	}
+	for _, name := range t.clusters {
+		if !testedNames[name] {
+			t.isUnchecked = true
+			command.PrintErrf("Cluster %s is not tested: the cell's archive does not have it in that time.\n", name)
+		}
+	}
+	t.testedCount = len(testedNames)
+	command.PrintErrf("Replayed %s.\n", english.Plural(actionCount, "action", ""))
+	return nil
+}
+
+func (t *configTest) printResult(result trial.Result) error {
 	t.isUnchecked = t.isUnchecked || result.NewUncheckedCount > 0
 	// A bufio.Writer keeps its first error for Flush.
 	for _, effect := range result.Effects {

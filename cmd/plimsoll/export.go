@@ -2,12 +2,16 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"math"
 
 	"github.com/spf13/cobra"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
 	"github.com/to-harbor/plimsoll/internal/source/actionfile"
 )
 
@@ -17,24 +21,34 @@ type exportFlags struct {
 	client   clientFlags
 	cluster  string
 	from, to int64
+	window   archiveWindowFlags
 }
 
 func newExportCommand() *cobra.Command {
 	var f exportFlags
 	command := &cobra.Command{
-		Use:   "export --cluster NAME [--from VERSION] [--to VERSION] FILE",
+		Use:   "export --cluster NAME ([--from VERSION] [--to VERSION] | --since TIME [--until TIME]) FILE",
 		Short: "Write a window of actions with its starting ledger, for 'plimsoll check'",
 		Long: `Write a window of one cluster's actions with its starting ledger and configuration, so that
 "plimsoll check FILE" reproduces its verdicts. "-" is standard output; .gz and .zst files are compressed.
 
-The window must start within the history that the node keeps (serve --history-age and --history-size).`,
+A window of versions must start within the history that the node keeps (serve --history-age and --history-size).
+A window of time is read from the archive, and evaluated on this machine.`,
 		Args: cobra.ExactArgs(1),
-		RunE: f.client.runWithClient(f.writeExport),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if f.window.isSet() {
+				return f.writeArchivedExport(command, arguments[0])
+			}
+			return f.client.runWithClient(f.writeExport)(command, arguments)
+		},
 	}
 	f.client.register(command)
 	command.Flags().StringVar(&f.cluster, "cluster", "", "cluster `name`, with its epoch suffix if it has one (required)")
 	command.Flags().Int64Var(&f.from, "from", 0, "first `version` (default: the oldest in the node's history)")
 	command.Flags().Int64Var(&f.to, "to", 0, "last `version` (default: the newest with a verdict)")
+	f.window.register(command)
+	command.MarkFlagsMutuallyExclusive("since", "from")
+	command.MarkFlagsMutuallyExclusive("since", "to")
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	return command
 }
@@ -49,10 +63,51 @@ func (f *exportFlags) writeExport(command *cobra.Command, cell *client.Client, a
 			return err
 		}
 		defer lines.Close()
-		output, err := actionfile.NewWriter(file, arguments[0])
-		if err != nil {
-			return err
+		return copyLines(file, arguments[0], lines)
+	})
+}
+
+// copyLines compresses lines as the extension of path says.
+func copyLines(file io.Writer, path string, lines io.Reader) error {
+	output, err := actionfile.NewWriter(file, path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(output.CopyLines(lines), output.Close())
+}
+
+func (f *exportFlags) writeArchivedExport(command *cobra.Command, path string) error {
+	if err := action.ValidateCluster(f.cluster); err != nil {
+		return fmt.Errorf("--cluster: %w", err)
+	}
+	replay, err := f.window.open(command, &f.client, f.cluster)
+	if err != nil {
+		return err
+	}
+	defer replay.Store.Close()
+	spool, err := createUnnamedFile()
+	if err != nil {
+		return err
+	}
+	defer spool.Close()
+	exported := export.NewReplay(f.cluster, replay.Since, spool)
+	replay.NewObserver = func(name string) node.ClusterObserver {
+		if !action.SelectsCluster(name, f.cluster) {
+			return nil
 		}
-		return cmp.Or(output.CopyLines(lines), output.Close())
+		// A replay can start again from an older checkpoint.
+		_, _ = spool.Seek(0, io.SeekStart)
+		_ = spool.Truncate(0)
+		exported = export.NewReplay(f.cluster, replay.Since, spool)
+		return exported
+	}
+	if err := replay.Run(command.Context()); err != nil {
+		return err
+	}
+	return replaceFile(path, func(file io.Writer) error {
+		lines, pipe := io.Pipe()
+		defer lines.Close()
+		go func() { pipe.CloseWithError(exported.Write(pipe)) }()
+		return copyLines(file, path, lines)
 	})
 }

@@ -39,6 +39,21 @@ func (t Timeline) ListCheckpoints(ctx context.Context, store Store, until time.T
 	}
 }
 
+// ListCheckpointsAfter returns the checkpoints after after, oldest first, up to the end of the day after the first one.
+func (t Timeline) ListCheckpointsAfter(ctx context.Context, store Store, after time.Time) (objects []Object, err error) {
+	days, err := t.listDays(ctx, store)
+	for index, dayCount := 0, 0; err == nil && index < len(days) && dayCount < 2; index++ {
+		if days[index].Add(day).After(after) {
+			var listed []Object
+			listed, err = t.listObjects(ctx, store, days[index], checkpointDirectory)
+			if objects = append(objects, slices.DeleteFunc(listed, func(object Object) bool { return !object.Time.After(after) })...); len(objects) > 0 {
+				dayCount++
+			}
+		}
+	}
+	return objects, err
+}
+
 // GapError says that the logs which continue a checkpoint end before the archive does.
 type GapError struct {
 	// CompleteUntil is the time up to which they are complete. It is zero if the checkpoint itself needs what is missing.
@@ -121,7 +136,8 @@ func (c *Checkpoint) skipCoveredSegments(ctx context.Context, store Store, objec
 			return nil, err
 		}
 		if err == nil && continuesIndexes(segment, c.Indexes) {
-			return objects[end-distance:], nil
+			// The next segment may continue another attempt of the same number.
+			return objects[slices.IndexFunc(objects, func(object Object) bool { return object.Sequence == segment.Sequence }):], nil
 		}
 	}
 	return objects, nil

@@ -68,7 +68,7 @@ func NewRetentionError(ctx context.Context, store Store, timelines []Timeline) e
 		for index := 0; err == nil && index < len(days); index++ {
 			var objects []Object
 			if objects, err = timeline.listObjects(ctx, store, days[index], checkpointDirectory); len(objects) > 0 {
-				return fmt.Errorf("that time is %w, whose oldest time is %s", ErrMissing, FormatTime(objects[0].Time))
+				return fmt.Errorf("%w, whose oldest time is %s", ErrExpired, FormatTime(objects[0].Time))
 			}
 		}
 		if err != nil {

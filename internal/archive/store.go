@@ -17,6 +17,8 @@ import (
 // The errors of an archive's contents. Any other error is one of its Store.
 var (
 	ErrMissing = errors.New("missing from the archive")
+	// ErrExpired is the ErrMissing of a time before the oldest checkpoint.
+	ErrExpired = fmt.Errorf("that time is %w", ErrMissing)
 	ErrDamaged = errors.New("damaged")
 	ErrForeign = errors.New("foreign")
 )

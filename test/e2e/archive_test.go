@@ -259,3 +259,60 @@ func TestSenderResendsWhatTheArchiveLacksAndNothingPagesTwice(t *testing.T) {
 	require.Equal(t, int64(6), status.CheckedVersion)
 	require.Empty(t, status.LostWindows)
 }
+
+func TestExportAndConfigTestReadWindowOfTime(t *testing.T) {
+	t.Parallel()
+	cell, admin := harness.StartCell(t, localcell.Options{NodeCount: 1, Arguments: []string{"--checkpoint-interval", "1s"}})
+	directory := t.TempDir()
+	sendLines(t, cell, formatBreach(1))
+	_, stderr := runOnCell(t, cell, 2, "export", "--cluster", "eu-1", "--since", "1h", "-")
+	require.Contains(t, stderr, "has no archive.url")
+	applyArchiveConfig(t, cell, directory, "")
+	// The second call passes the end of the first checkpoint.
+	waitUntilArchived(t, admin)
+	waitUntilArchived(t, admin)
+	readClock := func() string { return time.Now().Format("2006-01-02 15:04:05.000000 -07:00") }
+	sendLines(t, cell, formatBreach(3))
+	since := readClock()
+	// Only the charge from before the window makes version 7 a violation. Version 9 waits behind a gap.
+	sendLines(t, cell, formatBreach(5)+`{"cluster":"eu-1","version":7,`+formatCPUBind("late", "node-3", 1)+"}\n"+`{"cluster":"us-1","version":1,`+formatNode("node")+"}")
+	until := readClock()
+	sendLines(t, cell, `{"cluster":"eu-1","version":9,`+formatNode("late")+"}")
+	waitUntilArchived(t, admin)
+
+	path := filepath.Join(t.TempDir(), "window.jsonl.zst")
+	runOnCell(t, cell, 0, "export", "--cluster", "eu-1", "--since", since, "--until", until, path)
+	stdout, stderr := harness.RunCommand(t, 1, "check", path)
+	require.Equal(t, []string{"CRITICAL eu-1:6", "CRITICAL eu-1:7"}, regexp.MustCompile(`CRITICAL eu-1:\d+`).FindAllString(stdout, -1))
+	require.Contains(t, stdout+stderr, "3 actions in 1 cluster: 1 safe, 2 violations, 0 unchecked")
+	runOnCell(t, cell, 0, "export", "--cluster", "eu-1", "--since", until, path)
+	harness.RunCommand(t, 3, "check", path)
+	_, stderr = runOnCell(t, cell, 2, "export", "--cluster", "eu-2", "--since", since, path)
+	require.Contains(t, stderr, "cluster eu-2 has no action in that time")
+	_, stderr = runOnCell(t, cell, 2, "export", "--cluster", "eu-1", "--since", "2020-01-01", path)
+	require.Regexp(t, `the time from \S+ until \S+ is missing from the archive\n`, stderr)
+
+	destroyCell(t, cell)
+	candidate := harness.WriteFile(t, "candidate.yaml", "rules: {node-overcommit: {severity: warning}}")
+	stdout, stderr = harness.RunCommand(t, 1, "config", "test", candidate, "--archive", directory, "--since", since, "--until", until)
+	require.Contains(t, stdout, "eu-1 node-overcommit (warning, page): alerts +2 -0, findings +3 -0")
+	require.Contains(t, stderr, "Replayed 4 actions.\nTested on 2 clusters.")
+	unchanged := harness.WriteFile(t, "unchanged.yaml", "{}")
+	harness.RunCommand(t, 0, "config", "test", unchanged, "--archive", directory, "--since", since)
+	_, stderr = harness.RunCommand(t, 3, "config", "test", unchanged, "--archive", directory, "--since", "7d")
+	require.Regexp(t, `Not tested: the time from .* is missing from the archive.\nReplayed 6 actions`, stderr)
+
+	// The later timeline continues the test after the time in which no cell ran.
+	restoreCell(t, cell, "--replace", "standalone", "--from", directory)
+	replacement, err := cell.NewClient()
+	require.NoError(t, err)
+	defer replacement.Close()
+	waitUntilArchived(t, replacement)
+	waitUntilArchived(t, replacement)
+	sendLines(t, cell, `{"cluster":"eu-1","version":8,`+formatCPUBind("later", "node-1", 1)+"}")
+	waitUntilArchived(t, replacement)
+	_, stderr = runOnCell(t, cell, 3, "config", "test", unchanged, "--since", since)
+	require.Regexp(t, `Not tested: the time from .* is missing from the archive.\nReplayed 6 actions`, stderr)
+	_, stderr = runOnCell(t, cell, 2, "export", "--cluster", "eu-1", "--since", since, path)
+	require.Contains(t, stderr, "is missing from the archive")
+}

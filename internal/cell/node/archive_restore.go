@@ -67,7 +67,9 @@ func (s ArchiveSource) UseNewestCheckpoint(ctx context.Context, use func(archive
 			if gap, isGap := errors.AsType[*archive.GapError](err); isGap && !gap.CompleteUntil.IsZero() || !archive.IsContentError(err) {
 				return err
 			}
-			s.Warn(fmt.Errorf("cannot use the checkpoint of %s: %w", archive.FormatTime(object.Time), err))
+			if !errors.Is(err, archive.ErrExpired) {
+				s.Warn(fmt.Errorf("cannot use the checkpoint of %s: %w", archive.FormatTime(object.Time), err))
+			}
 			firstFailure = cmp.Or(firstFailure, err)
 		}
 		if firstFailure != nil {

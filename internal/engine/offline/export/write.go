@@ -241,15 +241,20 @@ func (w *writer) applyWork(work *cluster.Work, target *ledger.Ledger) (ledger.Ou
 		target.Apply(work.Actions[:start], work.Now)
 		remaining.Actions = work.Actions[start:]
 	}
+	if err := w.writeEvaluation(&remaining, target, end-start); err != nil {
+		return ledger.Output{}, err
+	}
+	return remaining.ApplyTo(target)
+}
+
+// writeEvaluation writes up to count actions of work, after what their evaluation on target needs.
+func (w *writer) writeEvaluation(work *cluster.Work, target *ledger.Ledger, count int) error {
 	if !w.hasLedger {
 		w.hasLedger = true
 		w.err = cmp.Or(w.err, w.writeLedger(target.Freeze()))
 	}
 	w.writeConfigure(work.Configure)
-	if err := w.writeWork(&remaining, end-start); err != nil {
-		return ledger.Output{}, err
-	}
-	return remaining.ApplyTo(target)
+	return w.writeWork(work, min(count, len(work.Actions)))
 }
 
 func (w *writer) writeConfigure(configure *cluster.Configure) {

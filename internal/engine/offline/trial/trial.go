@@ -118,40 +118,70 @@ func getTreatment(evaluation *config.Evaluation, cluster string, rule api.Rule) 
 
 // Compare reads the export in input twice. It keeps one ledger in memory at a time.
 func Compare(input io.ReadSeeker, candidate *config.Evaluation) (Result, error) {
-	remaining := map[item]struct{}{}
-	before, err := evaluate(input, nil, func(raised item, _ string) { remaining[raised] = struct{}{} })
+	compared := newComparison(candidate)
+	before, err := evaluate(input, nil, compared.addItemInForce)
 	if err != nil {
 		return Result{}, err
 	}
 	if _, err := input.Seek(0, io.SeekStart); err != nil {
 		return Result{}, err
 	}
-	effects := map[api.Rule]*Effect{}
-	ensureEffect := func(rule api.Rule) *Effect {
-		if effects[rule] == nil {
-			treated := getTreatment(candidate, before.cluster, rule)
-			effects[rule] = &Effect{Cluster: before.cluster, Rule: rule, Severity: treated.severity, Mode: treated.mode}
-		}
-		return effects[rule]
-	}
+	compared.cluster = before.cluster
 	after, err := evaluate(input, candidate, func(raised item, description string) {
-		_, wasRaised := remaining[raised]
-		delete(remaining, raised)
-		if !wasRaised || getTreatment(before.evaluation, before.cluster, raised.rule) != getTreatment(candidate, before.cluster, raised.rule) {
-			ensureEffect(raised.rule).addNew(raised, description)
-		}
+		compared.addCandidateItem(raised, description, before.evaluation)
 	})
 	if err != nil {
 		return Result{}, err
 	}
-	for removed := range remaining {
-		ensureEffect(removed.rule).addRemoved(removed)
+	return compared.buildResult(after.uncheckedCount - before.uncheckedCount), nil
+}
+
+// comparison collects the effects in one cluster.
+type comparison struct {
+	cluster   string
+	candidate *config.Evaluation
+	// remaining has the items of the configuration in force that the candidate has not raised so far.
+	remaining map[item]struct{}
+	effects   map[api.Rule]*Effect
+}
+
+func newComparison(candidate *config.Evaluation) *comparison {
+	return &comparison{candidate: candidate, remaining: map[item]struct{}{}, effects: map[api.Rule]*Effect{}}
+}
+
+func (c *comparison) ensureEffect(rule api.Rule) *Effect {
+	if c.effects[rule] == nil {
+		treated := getTreatment(c.candidate, c.cluster, rule)
+		c.effects[rule] = &Effect{Cluster: c.cluster, Rule: rule, Severity: treated.severity, Mode: treated.mode}
 	}
-	result := Result{NewUncheckedCount: max(0, after.uncheckedCount-before.uncheckedCount)}
-	for _, rule := range slices.Sorted(maps.Keys(effects)) {
-		result.Effects = append(result.Effects, *effects[rule])
+	return c.effects[rule]
+}
+
+func (c *comparison) addItemInForce(raised item, _ string) { c.remaining[raised] = struct{}{} }
+
+func (c *comparison) addCandidateItem(raised item, description string, inForce *config.Evaluation) {
+	_, wasRaised := c.remaining[raised]
+	delete(c.remaining, raised)
+	if !wasRaised || getTreatment(inForce, c.cluster, raised.rule) != getTreatment(c.candidate, c.cluster, raised.rule) {
+		c.ensureEffect(raised.rule).addNew(raised, description)
 	}
-	return result, nil
+}
+
+// countRemoved ends the items that the candidate has not raised.
+func (c *comparison) countRemoved() {
+	for removed := range c.remaining {
+		c.ensureEffect(removed.rule).addRemoved(removed)
+	}
+	clear(c.remaining)
+}
+
+func (c *comparison) buildResult(newUncheckedCount int) Result {
+	c.countRemoved()
+	result := Result{NewUncheckedCount: max(0, newUncheckedCount)}
+	for _, rule := range slices.Sorted(maps.Keys(c.effects)) {
+		result.Effects = append(result.Effects, *c.effects[rule])
+	}
+	return result
 }
 
 func (e *Effect) addNew(raised item, description string) {

@@ -1,0 +1,187 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/to-harbor/plimsoll/internal/archive"
+	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+)
+
+// ClusterObserver follows the replay of one cluster, which starts some time before the window. Its calls are serial.
+type ClusterObserver interface {
+	// ApplyWork is cluster.Options.ApplyWork.
+	ApplyWork(work *cluster.Work, target *ledger.Ledger) (ledger.Output, error)
+	// ObserveOutcome takes the outcome of the steps for an input of the time at.
+	ObserveOutcome(outcome *cluster.Outcome, at time.Time) error
+	// Finish takes the cluster at the end of the replay.
+	Finish(final *cluster.Cluster) error
+}
+
+// ArchiveReplay evaluates a window of an archive on this machine.
+type ArchiveReplay struct {
+	// ArchiveSource.Until is the end of the window.
+	ArchiveSource
+	Since time.Time
+	// NewObserver returns nil for a cluster that is not to be replayed. name has no epoch suffix. Calls are serial.
+	NewObserver func(name string) ClusterObserver
+}
+
+// MissingWindowError says that the archive lacks the time from From until To. To is zero if it has nothing later.
+type MissingWindowError struct {
+	From, To time.Time
+	// Cause may be nil.
+	Cause error
+}
+
+func (e *MissingWindowError) Error() string {
+	if e.From.Equal(e.To) {
+		return "a restored cell has taken over at " + archive.FormatTime(e.From) + ", and a window cannot span that"
+	}
+	message := "the time after " + archive.FormatTime(e.From) + " is missing from the archive"
+	if !e.To.IsZero() {
+		message = "the time from " + archive.FormatTime(e.From) + " until " + archive.FormatTime(e.To) + " is missing from the archive"
+	}
+	if e.Cause != nil {
+		message += ": " + e.Cause.Error()
+	}
+	return message
+}
+
+// Run replays from the last checkpoint before Since, and finishes each observer. If the archive lacks a part of the window,
+// it finishes them where that part starts, unless that is Since, and returns a MissingWindowError.
+func (r ArchiveReplay) Run(ctx context.Context) error {
+	start, missing := r.ArchiveSource, &MissingWindowError{From: r.Since}
+	start.Until = r.Since
+	isReplayed := false
+	err := start.UseNewestCheckpoint(ctx, func(timeline archive.Timeline, index *archive.Checkpoint) error {
+		// The later timeline wins from its start on.
+		end, err := r.findNextStart(ctx, r.Timelines[slices.Index(r.Timelines, timeline)+1:], time.Time{})
+		if err != nil {
+			return err
+		}
+		until := r.Until
+		if !end.IsZero() && end.Before(until) {
+			until = end
+		}
+		reached, err := r.replayCheckpoint(ctx, index, until)
+		if isReplayed = !reached.Before(r.Since); isReplayed {
+			if missing.From, missing.Cause = reached, err; reached.Equal(end) {
+				missing.To = end
+			}
+			return nil
+		}
+		return err
+	})
+	if !isReplayed {
+		missing.Cause = err
+	}
+	if missing.Cause != nil && !archive.IsContentError(missing.Cause) {
+		return missing.Cause
+	}
+	if isReplayed && !missing.From.Before(r.Until) {
+		return nil
+	}
+	if !missing.To.IsZero() {
+		return missing
+	}
+	if missing.To, err = r.findNextStart(ctx, r.Timelines, missing.From); err != nil {
+		return err
+	}
+	if isReplayed && missing.Cause == nil && missing.To.IsZero() && r.Until.Equal(archive.EndOfTime) {
+		return nil
+	}
+	if errors.Is(missing.Cause, archive.ErrExpired) {
+		missing.Cause = nil // It only repeats To.
+	}
+	return missing
+}
+
+// findNextStart returns the first time after after at which a replay of timelines can start, or the zero time.
+func (r ArchiveReplay) findNextStart(ctx context.Context, timelines []archive.Timeline, after time.Time) (time.Time, error) {
+	for _, timeline := range timelines {
+		// The files of a standalone checkpoint can be newer than its time.
+		objects, err := timeline.ListCheckpointsAfter(ctx, r.Store, after.Add(-time.Hour))
+		for ; err == nil && len(objects) > 0; objects = objects[1:] {
+			var manifest *checkpoint.Manifest
+			index, err := timeline.GetCheckpoint(ctx, r.Store, objects[0])
+			if err == nil {
+				manifest, err = decodeArchivedManifest(index)
+			}
+			if err != nil && !archive.IsContentError(err) {
+				return time.Time{}, err
+			}
+			if err == nil && getReplayStart(index, manifest).After(after) {
+				return getReplayStart(index, manifest), nil
+			}
+		}
+		if err != nil {
+			return time.Time{}, err
+		}
+	}
+	return time.Time{}, nil
+}
+
+// getReplayStart returns a time after all input in the files of a checkpoint.
+func getReplayStart(index *archive.Checkpoint, manifest *checkpoint.Manifest) time.Time {
+	if manifest.CreatedAt.After(index.Time) {
+		return manifest.CreatedAt
+	}
+	return index.Time
+}
+
+var errWindowReplayed = errors.New("the window is replayed")
+
+// replayCheckpoint returns the time up to which it has replayed, also with an error.
+func (r ArchiveReplay) replayCheckpoint(ctx context.Context, index *archive.Checkpoint, until time.Time) (reached time.Time, err error) {
+	manifest, err := decodeArchivedManifest(index)
+	if err != nil {
+		return reached, err
+	}
+	if getReplayStart(index, manifest).After(r.Since) {
+		return reached, fmt.Errorf("the checkpoint was still being written: %w", archive.ErrExpired)
+	}
+	directory, err := os.MkdirTemp("", "plimsoll-replay-")
+	if err != nil {
+		return reached, err
+	}
+	defer os.RemoveAll(directory)
+	replay := &checkpointReplay{newObserver: r.NewObserver, until: until, clusters: map[string]*replayedCluster{}, round: new(errgroup.Group)}
+	defer replay.close()
+	if err := replay.load(ctx, index.NewFileReader(r.Store), manifest, directory); err != nil {
+		return reached, err
+	}
+	if index.IsStandalone {
+		reached = index.Time
+	}
+	// After an outage of the store, the entries of a time are in segments of a later one.
+	err = index.ScanLog(ctx, r.Store, until.Add(24*time.Hour), func(segment *archive.Segment) error {
+		if err := replay.addSegment(segment); err != nil {
+			return err
+		}
+		if !segment.IsPartial && segment.Time.After(reached) {
+			reached = segment.Time
+		}
+		if reached.After(until) {
+			reached = until
+			return errWindowReplayed
+		}
+		return nil
+	})
+	if errors.Is(err, errWindowReplayed) {
+		err = nil
+	}
+	if reached.Before(r.Since) || err != nil && !archive.IsContentError(err) {
+		return reached, err
+	}
+	return reached, cmp.Or(replay.finish(), err)
+}
