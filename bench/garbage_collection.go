@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -14,8 +15,10 @@ const (
 	allocationPollInterval = 100 * time.Millisecond
 	// garbageBytesPerAction is about what the generator allocates for an action that is not pregenerated.
 	garbageBytesPerAction = 2 << 10
-	// garbageBytesPerSecond is about what the clients allocate for requests and alerts.
-	garbageBytesPerSecond = 128 << 20
+	// The clients allocate about garbageBytesPerSentAction for requests. While a faulty release runs, the feeds' readers
+	// add garbageBytesPerReleaseAction.
+	garbageBytesPerSentAction    = 2 << 10
+	garbageBytesPerReleaseAction = 8 << 10
 )
 
 // startManualCollection replaces automatic garbage collection, until ctx ends, with one explicit collection now and
@@ -58,4 +61,23 @@ func readAllocatedBytes() uint64 {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
 	return samples[0].Value.Uint64()
+}
+
+// generatorUsage is what this process has consumed.
+type generatorUsage struct {
+	CPUSeconds      float64 `json:"cpu_seconds"`
+	AllocatedGiB    float64 `json:"allocated_gib"`
+	CollectionCount int64   `json:"garbage_collections"`
+}
+
+func readGeneratorUsage() generatorUsage {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	var collections debug.GCStats
+	debug.ReadGCStats(&collections)
+	return generatorUsage{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(), float64(readAllocatedBytes()) / (1 << 30), collections.NumGC}
+}
+
+func (u generatorUsage) subtract(earlier generatorUsage) generatorUsage {
+	return generatorUsage{u.CPUSeconds - earlier.CPUSeconds, u.AllocatedGiB - earlier.AllocatedGiB, u.CollectionCount - earlier.CollectionCount}
 }

@@ -21,12 +21,13 @@ type result struct {
 	ActionCount           int64   `json:"actions"`
 	RequestBytesPerAction float64 `json:"request_bytes_per_action"`
 	// AcknowledgedSeconds and CheckedSeconds run from the start of the load to its last acknowledgement and verdict.
-	AcknowledgedSeconds           float64 `json:"acknowledged_seconds"`
-	AcknowledgedRate              float64 `json:"acknowledged_per_second"`
-	CheckedSeconds                float64 `json:"checked_seconds"`
-	CheckedRate                   float64 `json:"checked_per_second"`
-	MaxGeneratorDelayMilliseconds int64   `json:"max_generator_delay_ms"`
-	Latency                       latency `json:"latency"`
+	AcknowledgedSeconds           float64        `json:"acknowledged_seconds"`
+	AcknowledgedRate              float64        `json:"acknowledged_per_second"`
+	CheckedSeconds                float64        `json:"checked_seconds"`
+	CheckedRate                   float64        `json:"checked_per_second"`
+	MaxGeneratorDelayMilliseconds int64          `json:"max_generator_delay_ms"`
+	Generator                     generatorUsage `json:"generator"`
+	Latency                       latency        `json:"latency"`
 	// Intervals groups the samples by the time at which their action was due.
 	Intervals   []latency          `json:"intervals"`
 	Disturbance *disturbanceResult `json:"disturbance,omitempty"`
@@ -118,7 +119,8 @@ func (r *result) writeText(output io.Writer) error {
 			n.PeakResidentMiB, n.LogBytesPerAction, n.CheckpointMiB, n.VerdictStoreMiB, n.RefusedRequests, n.FailedScrapes)
 	}
 	fmt.Fprintf(table, "\nload:\t%d actions of %.0f bytes, preset %s, seed %d\n", r.ActionCount, r.RequestBytesPerAction, r.Preset, r.Seed)
-	fmt.Fprintf(table, "generator:\tat most %d ms late\n", r.MaxGeneratorDelayMilliseconds)
+	fmt.Fprintf(table, "generator:\tat most %d ms late; %.1f cores, %.1f GiB allocated, %d garbage collections\n",
+		r.MaxGeneratorDelayMilliseconds, r.Generator.CPUSeconds/r.CheckedSeconds, r.Generator.AllocatedGiB, r.Generator.CollectionCount)
 	fmt.Fprintf(table, "acknowledged:\t%.0f actions/s, all after %.2f s\n", r.AcknowledgedRate, r.AcknowledgedSeconds)
 	fmt.Fprintf(table, "checked:\t%.0f actions/s, all after %.2f s\n", r.CheckedRate, r.CheckedSeconds)
 	if d := r.Disturbance; d != nil {

@@ -117,7 +117,7 @@ func (b *benchmark) waitUntilChecked(ctx context.Context, fleet *simulator.Fleet
 }
 
 func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
-	sender, connect, err := b.buildSender()
+	sender, connect, err := b.buildSender(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +125,7 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	var monitor *resourceMonitor
+	var usageAtStart generatorUsage
 	monitoredNodes := b.target.nodes
 	if b.isFleet {
 		monitoredNodes = nil // They do not have this load alone, or all of it.
@@ -147,7 +148,7 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 			}
 		}
 		log.Print("sending the load")
-		monitor = startResourceMonitor(ctx, monitoredNodes)
+		monitor, usageAtStart = startResourceMonitor(ctx, monitoredNodes), readGeneratorUsage()
 		if b.disturbance != nil {
 			background.Go(func() error {
 				time.Sleep(b.disturbanceOptions.delay)
@@ -184,6 +185,7 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 		err = b.waitUntilChecked(ctx, b.fleet)
 	}
 	measured := newResult(report, time.Since(report.Start))
+	measured.Generator = readGeneratorUsage().subtract(usageAtStart)
 	measured.Nodes = monitor.stop(report.ActionCount)
 	if err = errors.Join(err, background.Wait()); err != nil {
 		return nil, err
@@ -194,8 +196,15 @@ func (b *benchmark) measureLoad(ctx context.Context) (*result, error) {
 // estimateGarbageBytes returns about what the generator allocates during the load.
 func (b *benchmark) estimateGarbageBytes() uint64 {
 	o := &b.load.Options
+	if b.backlogCount > 0 {
+		return 0
+	}
 	liveActionCount := o.Rate * max(o.Duration-o.Pregenerate, 0).Seconds()
-	return uint64(liveActionCount*garbageBytesPerAction + o.Duration.Seconds()*garbageBytesPerSecond)
+	byteCount := liveActionCount*garbageBytesPerAction + o.Rate*o.Duration.Seconds()*garbageBytesPerSentAction
+	if start, end, hasRelease := b.getReleaseOffsets(); hasRelease {
+		byteCount += o.Rate * (end - start).Seconds() * garbageBytesPerReleaseAction
+	}
+	return uint64(byteCount)
 }
 
 // verifyAnswers compares every node with the ground truth, and completes measured with the feeds' latencies.

@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"log"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
@@ -24,6 +26,7 @@ const (
 	connectTimeout       = time.Minute
 	// Above maxClientsWithIdleConnections, the connections that found the leader would use up the file descriptors.
 	maxClientsWithIdleConnections = 1000
+	reservedDescriptorCount       = 256
 )
 
 // agentClients gives each cluster a client, as its agent would have. One shared stream would save the cell system calls.
@@ -38,7 +41,7 @@ func (c agentClients) GetBatchInterval(cluster string) time.Duration {
 }
 
 // buildSender returns the sender of the load, and a function that connects it just before the load starts.
-func (b *benchmark) buildSender() (sender load.Sender, connect func(context.Context) error, err error) {
+func (b *benchmark) buildSender(ctx context.Context) (sender load.Sender, connect func(context.Context) error, err error) {
 	o := &b.load.Options
 	switch {
 	case b.senderKind == senderHTTP:
@@ -53,6 +56,10 @@ func (b *benchmark) buildSender() (sender load.Sender, connect func(context.Cont
 	case b.senderKind == senderAgents && (b.backlogCount > 0 || o.Pregenerate > 0 && o.Compress):
 		return b.target.client, func(context.Context) error { return nil }, nil
 	}
+	clientOptions, err := b.buildAgentOptions(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	clients, relays := agentClients{}, map[bool]*client.Client{}
 	// firstClusters has one cluster of each client.
 	var firstClusters []string
@@ -60,7 +67,7 @@ func (b *benchmark) buildSender() (sender load.Sender, connect func(context.Cont
 		if clients[cluster.Name] = relays[cluster.HasRelease]; clients[cluster.Name] != nil {
 			continue
 		}
-		if clients[cluster.Name], err = client.New(b.target.clientOptions); err != nil {
+		if clients[cluster.Name], err = client.New(clientOptions); err != nil {
 			return nil, nil, err
 		}
 		if firstClusters = append(firstClusters, cluster.Name); o.Relay {
@@ -68,6 +75,26 @@ func (b *benchmark) buildSender() (sender load.Sender, connect func(context.Cont
 		}
 	}
 	return clients, func(ctx context.Context) error { return b.connectClients(ctx, clients, firstClusters) }, nil
+}
+
+// buildAgentOptions gives the clients only the leader if this process cannot have a connection from each to every node.
+func (b *benchmark) buildAgentOptions(ctx context.Context) (client.Options, error) {
+	options := b.target.clientOptions
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return options, err
+	}
+	requiredCount := uint64(len(b.fleet.Clusters)*len(options.Servers) + reservedDescriptorCount)
+	if b.load.Options.Relay || requiredCount <= limit.Cur {
+		return options, nil
+	}
+	if b.failover {
+		return options, fmt.Errorf("%d agents that fail over need %d open files, but the limit is %d", len(b.fleet.Clusters), requiredCount, limit.Cur)
+	}
+	log.Printf("warning: the agents use only the leader, and cannot hedge: that needs %d open files, but the limit is %d", requiredCount, limit.Cur)
+	index, err := b.target.findControlLeader(ctx)
+	options.Servers = options.Servers[index : index+1]
+	return options, err
 }
 
 func (b *benchmark) connectClients(ctx context.Context, clients agentClients, clusters []string) error {

@@ -5,3 +5,98 @@
 Which phase holds the median and the slowest 1% of commit to alert on three 8-core nodes, and are the nodes computing or waiting then?
 The development machine cannot say: other work keeps most of its cores busy, and a node's threads waited there for a core longer than they ran.
 The smallest setup that answers it is one quiet machine of 32 cores, which also gives all stamps one clock.
+
+## Method
+
+```sh
+go build -o bin/bench ./bench && go build -o bin/plimsoll ./cmd/plimsoll
+bench/phases.sh bin/bench bin/plimsoll /tmp/phases     # six minutes; SEED=2 and load names are optional
+```
+
+One VM with 32 vCPUs of an AMD EPYC host and 64 GiB. Each of three nodes is pinned to 8 cores, and the generator to the other 8. They share
+loopback and one disk, without TLS, so **a real network's round trips are not in these figures**. The host stole up to 4 of the 32 cores for single seconds, and mostly under 1.
+Each load ran with seeds 1, 2 and 3. Every verdict and alert on every node matched the ground truth. A range covers the three runs; a single figure is from seed 1.
+[The manual](../docs/simulator.md#phases) defines the phases. Commit 26cbf0a has no stamps, so it was built with cfc10c30, which adds only them, picked onto it. The CPU profiler ran throughout.
+
+| Load | Clusters | Actions/s | Sources | Measured |
+|---|---|---|---|---|
+| Reference | 60 | 30,000 | One stream each | 40 s |
+| Bad release | 300 | 100,000, with 19,000 violations/s, 8,500 in one cluster | One stream each | The release's 12 s of 30 |
+| 10,000 clusters | One of 130,000 nodes | 100,000, and a heartbeat a second from each | One relay, a mixed batch every 5 ms | 30 s |
+| Ten times | 600 | 300,000 | One stream each | 60 s |
+
+## The table, at 26cbf0a
+
+Times are in milliseconds, as median; p99.
+
+| | Reference | Bad release | 10,000 clusters | Ten times |
+|---|---|---|---|---|
+| **Commit to alert: median** | **8.4 to 8.8** | **9,200 to 10,300** | **1,020 to 1,250** | **42 to 45** |
+| 90% | 11.0 to 11.6 | 35,900 to 36,500 | 1,300 to 1,510 | 64 to 72 |
+| **p99** | **13.1 to 14.4** | **41,000 to 41,900** | **1,540 to 1,730** | **273 to 372** |
+| Last | 17 to 20 | 41,600 to 42,500 | 1,820 to 2,010 | 462 to 558 |
+| The limit, see below | 3.0; 6.0 | 3.0; 6.0 | 3.0; 6.0 | 3.0; 6.0 |
+| p99 over its limit | 2.2 to 2.4 | 7,000 | 260 to 290 | 45 to 62 |
+| Sender | 2.7; 5.8 | 21; 27,100 | 4.2; 16 | **25; 52** |
+| Admission | 1.7; 3.2 | 10; 21,300 | 208; 778 | 2.4; 62 |
+| Log write and replication | 1.1; 2.3 | 4.2; 51 | 268; 472 | 3.9; 97 |
+| Evaluation | 1.0; 2.2 | **4,220; 22,600** | 113; 456 | 3.1; 38 |
+| Result proposal | 0.0; 0.1 | **730; 4,820** | 106; 376 | 0.1; 57 |
+| Result commit | 1.2; 2.4 | 6.1; 40 | 211; 482 | 3.2; 101 |
+| Publication | 0.3; 3.3 | 17; 802 | 66; 266 | 1.2; 27 |
+| Feed | 0.2; 0.5 | 0.0; 76 | 0.0; 6.4 | 0.2; 4.2 |
+| The last node's alert after the first node's | 0.4; 2.0 | 18; 809 | 91; 251 | 1.4; 54 |
+| **Of the leader's 8 cores** (a follower's) | | | | |
+| Computing | 16% (6%) | 49% (35%) | 33% (31%) | 44% (28%) |
+| Collecting garbage | 0.5% (0.3%) | 4.5% (3.4%) | 7.9% (7.4%) | 2.4% (1.7%) |
+| Go's scheduler | 3.4% (0.8%) | 2.6% (1.4%) | 0.5% (0.3%) | 2.9% (1.0%) |
+| Sending and receiving | 3.8% (0.9%) | 6.8% (2.3%) | 0.5% (0.4%) | 6.3% (1.1%) |
+| System calls for the disk | 0.8% (0.8%) | 3.3% (3.1%) | 0.1% (0.1%) | 2.1% (2.2%) |
+| **Waiting** | **76% (91%)** | **34% (55%)** | **58% (61%)** | **42% (66%)** |
+| Part of the time in which some thread waits for the disk | 12% (11%) | 17% (17%) | 1% (2%) | 24% (23%) |
+| Threads that wait for a core | 0.02 | 0.20 | 0.08 | 0.21 |
+| The event loop, which has at most one core | 53% (19%) | **100%** (42%) | **100% (96%)** | **93%** (37%) |
+| The serial publisher, with its decoders | 5% | **111%** | 22% | 14% |
+| Waiting for | Input and timers | The publisher and the result pacer | The event loop | The sources' pacing, and the leader's loop |
+| Leader's CPU for an action, µs | 71 to 74 | 62 to 63 | 35 to 37 | 16 |
+
+The loop's profile reads up to 108%, because some helper goroutines inherit its label. The shares cover the whole measured time, and not only the fastest 90% of the alerts, since a profile cannot tell those apart.
+In the bad release, the p99 was 41.2 to 42.2 s in the largest cluster, 12.0 to 13.7 s in the other affected ones, and 0.67 to 1.03 s in the healthy ones.
+
+### How the limit is counted
+
+On this machine, a loopback round trip takes 0.06 ms (p99 0.12), and a write of 4 or 64 KiB with `fdatasync` 0.15 ms (p99 0.30), over 2,000 and 1,000 trials.
+An alert needs seven one-way messages and two syncs in sequence: 0.5 ms, or 1.0 ms with each at its p99. That is the hardware's limit. Sources that batch for 5 ms add 2.5 ms to the median and 5 ms to the p99.
+
+No load needs a queue on top of that. The same build checks a backlog of 8M actions at 2.3M a second with 2.95 µs of CPU each, so 300,000 actions/s need 0.9 of 8 cores.
+That cost is demonstrated, not a hardware limit. The release's alerts write about 45 MB/s of log, a tenth of what those synced 64 KiB writes carry.
+Evaluating an alert takes an estimated 80 µs (1.2 cores of steps, less 5 µs for each action), so the largest cluster's 8,500 a second fit in the one core that a cluster's steps have.
+
+### Why the slowest were slowest
+
+| Load | The slowest 1% | Cause |
+|---|---|---|
+| Reference | Spread over 23 to 30 of the 41 seconds. They waited 4.2 to 4.7 ms in the sender, and 2 ms instead of 0.3 in publication. | No fault and no slow node: they just missed a batch and a round. With 8 cores the pacer allows 12,000 batches a second, so a batch has about 3 actions, and the leader's CPU goes to batches. |
+| Bad release | All in the largest cluster, and all due in one second | Waiting for others. While the release runs, the publisher is saturated: two thirds for the store, of which compression is 44%, and a third for incidents. The result pacer then lets that cluster publish 1,900 alerts a second over 54 s, while most cores idle. Its unpublished results stop its evaluation, its backlog stops admission, and 429s fill the sender's window, so the wait shows in whichever of those phases comes first. |
+| 10,000 clusters | In no particular cluster, and not during collections. Every phase on the loop is slow. | Waiting for one thread, on all three nodes. An alert passes the loop's queue in six phases, for 70 to 270 ms each. The loop spends 20% on control entries, 20% on the reviewer's scans, 16% on proposing results, 13% each on finished steps and dispatch, and 12% on admission. |
+| Ten times | In 2 or 3 seconds of the first ten, in every run. The later intervals of 10 s have a p99 of 72 to 172. | More work for the leader's loop, which is 93% busy on average: its phases take ten to thirty times their median, and the sender's does not change. The likely trigger, not isolated, is that 600 sources start at 5 ms until the cell paces them. The median is that pacing: 25 of 45 ms. |
+
+No node was ever short of cores, disk or network. So the machines mostly waited, and the remedy is in how they coordinate: less work on the loop and the publisher, no pacing of a cluster while
+they are idle, and cheaper batches, so that sources need not be slowed to 50 ms.
+
+## Wrong guesses
+
+- The first run at ten times had steal time, and I blamed its slow first seconds on that. They repeated in both further runs, with under one core stolen.
+- Garbage collection was expected to be the tail at ten times. At this commit only 1 to 24% of the slowest alerts were due during one, against 13% of all. The loop hid it: see the next table.
+- A release that only accepts pods that do not fit made at most 14,000 violations a second, because most binds still fill freed room. The preset piles pods on one node at a time, and releases claims early too.
+
+## After the first changes, at dc56bba6
+
+One run each with seed 1, as above.
+
+| | Bad release | 10,000 clusters | Ten times |
+|---|---|---|---|
+| Commit to alert | 329; 9,840 | 145; 434 | 37; 79 |
+| Largest phases | Admission 3.6; 7,210, evaluation 7.0; 7,830, result proposal 15; 1,060 | Log 33; 119, result commit 30; 127, evaluation 24; 122 | Sender 26; 52, evaluation 2.0; 22 |
+| The leader's loop | 100% | 100% | 72% |
+| The slowest 1% | All in the largest cluster | 59% due during a collection, against 17% of all | 81% due during a collection, against 13% of all |
