@@ -52,7 +52,7 @@ func TestBenchmarkVerifiesEachDisturbance(t *testing.T) {
 		require.Positive(t, measured.Disturbance.Seconds)
 	}
 	_, err = parseOptions([]string{"--disturbance=flood"})
-	require.ErrorContains(t, err, "expected snapshot, storm or gap")
+	require.ErrorContains(t, err, "expected snapshot, storm, gap or overload")
 }
 
 func TestBenchmarkVerifiesAReleaseFromEachSender(t *testing.T) {

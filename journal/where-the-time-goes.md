@@ -89,14 +89,23 @@ they are idle, and cheaper batches, so that sources need not be slowed to 50 ms.
 - The first run at ten times had steal time, and I blamed its slow first seconds on that. They repeated in both further runs, with under one core stolen.
 - Garbage collection was expected to be the tail at ten times. At this commit only 1 to 24% of the slowest alerts were due during one, against 13% of all. The loop hid it: see the next table.
 - A release that only accepts pods that do not fit made at most 14,000 violations a second, because most binds still fill freed room. The preset piles pods on one node at a time, and releases claims early too.
+- The generator touched too little memory before a release, whose three feed readers allocate 12 GiB. At dc56bba6 that run had a feed phase with a p99 of 385 ms, and 9.9 s in the largest cluster.
+  With the memory touched first, the same build had 3 ms and 2.9 s. Both are single runs, and the machine was also faster in the second: its backlog rate had risen from 2.4M to 3.3M actions/s. The table above has the earlier generator, but its feed phase is a thousandth of its p99.
 
-## After the first changes, at dc56bba6
+## After the first changes
 
-One run each with seed 1, as above.
+One run each with seed 1. The last column is 42b67c6f with room for 12,000 connections instead of 5,000, for 15 s. Its agents knew only the leader, since the generator may open 20,000 files.
 
-| | Bad release | 10,000 clusters | Ten times |
-|---|---|---|---|
-| Commit to alert | 329; 9,840 | 145; 434 | 37; 79 |
-| Largest phases | Admission 3.6; 7,210, evaluation 7.0; 7,830, result proposal 15; 1,060 | Log 33; 119, result commit 30; 127, evaluation 24; 122 | Sender 26; 52, evaluation 2.0; 22 |
-| The leader's loop | 100% | 100% | 72% |
-| The slowest 1% | All in the largest cluster | 59% due during a collection, against 17% of all | 81% due during a collection, against 13% of all |
+| | Bad release, dc56bba6 | 10,000 clusters, dc56bba6 | Ten times, dc56bba6 | 10,000 agents |
+|---|---|---|---|---|
+| Commit to alert | Largest cluster 1,870; 2,880. Other affected 27; 225. Healthy 26; 228. | 145; 434 | 37; 79 | 76; 443 |
+| Notable phases | Publication 3.3; 183 | Log 33; 119, result commit 30; 127, evaluation 24; 122 | Sender 26; 52, evaluation 2.0; 22 | Sender 27; 66, admission 12; 147, publication 1.9; 156 |
+| The leader's loop | | 100% | 72% | 95% |
+| Due during a collection: the slowest 1%, and all | | 59%, 17% | 81%, 13% | 83%, 19% |
+
+## NATS JetStream as a peer
+
+`bench/jetstream` sends the same batches through three servers. [The results](../docs/performance.md#compared-with-nats-jetstream) are from the same machine, alternated with dc56bba6.
+Twelve streams instead of six raised its median with 60 sources from 14 to 16 ms to 19 to 21, and lowered its p99 from 75 to 105 ms to 43 to 56. No other setting was tuned.
+The aim was half of its p99 and all of its uncompressed throughput. The throughput is met. The p99 is met with 60 sources in two runs of three, and missed with a relay, where
+the sender's own batching takes 5 ms of JetStream's 12.
