@@ -140,10 +140,7 @@ func (p *Pipeline) applyControlEntry(entry decodedEntry, accepted []control.Effe
 	}
 	for index := range p.prefetchRunners(len(effects.Results), func(index int) *runner { return entry.runners[index] }) {
 		result := &effects.Results[index]
-		r := p.ensureRunner(entry.runners[index], result.Name)
-		r.pacer.chargeResult(result.To.Step, len(result.Data))
-		r.pacer.acceptedAt = now
-		r.observeAccepted(result.To, now)
+		p.ensureRunner(entry.runners[index], result.Name).observeAccepted(result.To, now)
 	}
 	if dispute := effects.Dispute; dispute != nil && dispute.IsFinal() {
 		p.getRunner(dispute.Name).observeDispute(dispute.To)
@@ -184,6 +181,7 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 			p.options.Platform.Loop.PostAfter(blockWriteDelay, p.writeAlertBlocks)
 		}
 		now := p.getElapsed()
+		p.proposer.window.observePublication(byteCount, now)
 		for index := range p.prefetchRunners(len(runners), func(index int) *runner { return runners[index] }) {
 			result := published.results[index]
 			r := p.ensureRunner(runners[index], result.Name)

@@ -56,16 +56,22 @@ type proposalState struct {
 	// scheduledIn is the queue that has the runner's valid element, which has the time scheduledAt, or nil.
 	scheduledIn *dueQueue
 	scheduledAt time.Duration
-	pacer       resultPacer
+	// isInStormQueue says whether the runner was last scheduled in proposer.storming.
+	isInStormQueue bool
+	storm          stormMeter
 }
 
 func (r *runner) restartProposals() {
 	r.attempt++
 	r.proposedStep = 0
-	r.pacer.cancelProposals(r.published.Step)
 }
 
 func (r *runner) observeUrgency(step *localStep) {
+	awaitedBytes := int64(0)
+	if step.isAwaited {
+		awaitedBytes = step.byteCount
+	}
+	r.storm.addStep(awaitedBytes, step.readyAt)
 	if !step.isAwaited && r.outputBytes < entryBytes {
 		return
 	}
@@ -92,7 +98,7 @@ func (r *runner) listUnproposedSteps() []localStep {
 // getDueTime returns when the runner should propose, and whether someone waits for that.
 func (r *runner) getDueTime(isLeader bool) (dueAt time.Duration, isUrgent bool) {
 	steps := r.listUnproposedSteps()
-	if len(steps) == 0 || r.pacer.isFull() {
+	if len(steps) == 0 {
 		return notDue, false
 	}
 	interval := r.pipeline.proposer.getResultInterval()
@@ -100,24 +106,27 @@ func (r *runner) getDueTime(isLeader bool) (dueAt time.Duration, isUrgent bool) 
 		interval = r.pipeline.proposer.getQuietResultInterval()
 	}
 	dueAt, isUrgent = steps[0].readyAt+interval, r.urgentStep >= steps[0].To.Step
-	if isUrgent {
+	delay := followerDelay
+	switch {
+	case isUrgent && r.storm.isStorming():
+		dueAt, delay = steps[0].readyAt+stormInterval, stormFollowerDelay
+	case isUrgent:
 		dueAt = min(dueAt, r.urgentAt)
 	}
-	dueAt = max(dueAt, r.pacer.resumeAt)
 	if isLeader {
 		return dueAt, isUrgent
 	}
-	return max(dueAt, r.movedAt) + followerDelay, isUrgent
+	return max(dueAt, r.movedAt) + delay, isUrgent
 }
 
 // proposer proposes the runners' steps to the control log.
 //
-// Invariant: each runner with unproposed steps is scheduled unless its pacer is full, and not later than it is due or
+// Invariant: each runner with unproposed steps is scheduled, and not later than it is due or
 // was last served.
 type proposer struct {
 	pipeline *Pipeline
-	// urgent is served before regular.
-	urgent, regular dueQueue
+	// The queues are served in this order. storming has the urgent runners that are in a storm.
+	urgent, regular, storming dueQueue
 	// servedAt is when the last entry was filled. The runners that were due by then come before any that is added later.
 	servedAt time.Duration
 	// timerAt is the time of the earliest scheduled timer.
@@ -125,6 +134,7 @@ type proposer struct {
 	open    []*proposal
 	// isEncoding is set while a worker has the last element of open.
 	isEncoding bool
+	window     stormWindow
 }
 
 // proposal is an entry that this node has proposed.
@@ -132,8 +142,10 @@ type proposal struct {
 	// index is 0 until the entry has committed.
 	index     uint64
 	time      time.Time
+	filledAt  time.Duration
 	results   []proposedResult
 	byteCount int
+	hasStorm  bool
 }
 
 type proposedResult struct {
@@ -156,38 +168,47 @@ func (q *proposer) getQuietResultInterval() time.Duration {
 	return min(max(time.Duration(len(q.pipeline.runners))*resultIntervalPerCluster, minResultInterval), maxQuietResultInterval)
 }
 
-// hasCapacity reports whether a further entry may be proposed.
+// hasCapacity reports whether a further entry may be proposed. hasStormCapacity bounds those that it does not count.
 func (q *proposer) hasCapacity() bool {
-	openBytes := 0
+	openCount, openBytes := 0, 0
 	for _, proposed := range q.open {
-		openBytes += proposed.byteCount
+		if !proposed.hasStorm {
+			openCount, openBytes = openCount+1, openBytes+proposed.byteCount
+		}
 	}
-	return len(q.open) < maxOpenProposals || len(q.open) < maxSmallProposals && openBytes < entryBytes
+	return openCount < maxOpenProposals || openCount < maxSmallProposals && openBytes < entryBytes
 }
 
 // addRunner must be called when r may have become due earlier.
 func (q *proposer) addRunner(r *runner) {
 	dueAt, isUrgent := r.getDueTime(q.isLeader())
 	queue := &q.regular
-	if isUrgent {
+	if isUrgent && r.storm.isStorming() {
+		queue = &q.storming
+	} else if isUrgent {
 		queue = &q.urgent
 	}
 	if dueAt = max(dueAt, q.servedAt); dueAt != notDue && (r.scheduledIn != queue || dueAt < r.scheduledAt) {
 		queue.push(r, dueAt)
+		r.isInStormQueue = queue == &q.storming
 	}
 }
 
 // reschedule computes the due times again, and proposes what is due.
 func (q *proposer) reschedule() {
-	for _, r := range slices.Concat(q.urgent.takeAll(), q.regular.takeAll()) {
+	for _, r := range slices.Concat(q.urgent.takeAll(), q.regular.takeAll(), q.storming.takeAll()) {
 		q.addRunner(r)
 	}
 	q.advance()
 }
 
-// getNextTime returns a time before which no runner is due.
+// getNextTime returns a time before which no runner is due, unless the window of storms opens.
 func (q *proposer) getNextTime() time.Duration {
-	return min(q.urgent.getFirstTime(), q.regular.getFirstTime())
+	next := min(q.urgent.getFirstTime(), q.regular.getFirstTime())
+	if stormTime := q.storming.getFirstTime(); stormTime < next && q.hasStormCapacity() {
+		return stormTime
+	}
+	return next
 }
 
 // advance proposes what is due, and sets a timer for the rest.
@@ -258,7 +279,7 @@ func (q *proposer) takeDueRunners(now time.Duration) (due []*runner) {
 			continue
 		}
 		r.scheduledIn = nil
-		if dueAt, _ := r.getDueTime(isLeader); dueAt <= candidates[index].at && r.pacer.resumeAt <= now {
+		if dueAt, _ := r.getDueTime(isLeader); dueAt <= candidates[index].at {
 			due = append(due, r)
 		} else {
 			q.addRunner(r)
@@ -269,15 +290,21 @@ func (q *proposer) takeDueRunners(now time.Duration) (due []*runner) {
 
 // proposeEntry proposes the due steps, if there are any.
 func (q *proposer) proposeEntry(now time.Duration) {
-	p, due := q.pipeline, q.takeDueRunners(now)
+	p, due := q.pipeline, q.appendStormingRunners(q.takeDueRunners(now), now)
 	if len(due) == 0 {
 		return
 	}
-	proposed := &proposal{time: p.options.GetCellTime(), results: make([]proposedResult, 0, len(due))}
+	proposed := &proposal{time: p.options.GetCellTime(), filledAt: now, results: make([]proposedResult, 0, len(due))}
 	steps, stepBytes := make([]*cluster.Result, 0, 2*len(due)), int64(0)
-	for ; len(due) > 0 && stepBytes < entryBytes; due = due[1:] {
-		r, earlierCount, maxBytes := due[0], len(steps), stepBytes+int64(max(entryBytes/len(due), entryBytes/8))
+	maxEntryBytes := entryBytes
+	if due[len(due)-1].isInStormQueue {
+		maxEntryBytes = stormEntryBytes
+	}
+	for ; len(due) > 0 && stepBytes < int64(maxEntryBytes); due = due[1:] {
+		// The last runners can use what the others have left.
+		r, earlierCount, maxBytes := due[0], len(steps), stepBytes+max((int64(maxEntryBytes)-stepBytes)/int64(len(due)), entryBytes/8)
 		unproposed := r.listUnproposedSteps()
+		proposed.hasStorm = proposed.hasStorm || r.isInStormQueue
 		for index := 0; index < len(unproposed) && (index == 0 || stepBytes+unproposed[index].byteCount <= maxBytes); index++ {
 			steps = append(steps, unproposed[index].result)
 			stepBytes += unproposed[index].byteCount
@@ -286,7 +313,11 @@ func (q *proposer) proposeEntry(now time.Duration) {
 		proposed.results = append(proposed.results, proposedResult{runner: r, attempt: r.attempt, lastStep: r.proposedStep, stepCount: len(steps) - earlierCount})
 	}
 	for _, r := range due {
-		q.addRunner(r)
+		if r.isInStormQueue {
+			q.storming.push(r, r.scheduledAt) // It keeps its turn.
+		} else {
+			q.addRunner(r)
+		}
 	}
 	q.servedAt = now
 	q.open = append(q.open, proposed)
@@ -342,9 +373,6 @@ func (p *proposal) encode(steps []*cluster.Result, version feature.Version) []by
 func (q *proposer) proposeEncoded(proposed *proposal, data []byte) {
 	for _, result := range proposed.results {
 		proposed.byteCount += result.byteCount
-		if r := result.runner; r.attempt == result.attempt {
-			r.pacer.chargeResult(result.lastStep, result.byteCount)
-		}
 		q.addRunner(result.runner)
 	}
 	q.pipeline.options.Log.Propose(replica.ControlGroup, data, func(index uint64, err error) {
@@ -354,6 +382,7 @@ func (q *proposer) proposeEncoded(proposed *proposal, data []byte) {
 			q.pipeline.options.Platform.Loop.PostAfter(followerDelay, func() { q.finishProposals(proposed) })
 			return
 		}
+		q.window.observeCommit(q.pipeline.getElapsed() - proposed.filledAt)
 		phasetrace.Record(phasetrace.ResultCommitted, "", proposed.time.UnixNano())
 		q.finishProposals(nil)
 	})

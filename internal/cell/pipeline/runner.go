@@ -19,8 +19,9 @@ const (
 	// pipelinedTaskBytes amortizes the wait for the loop between two tasks of a cluster that is behind.
 	pipelinedTaskBytes = 6 << 20
 	// A cluster stops at maxOutputBytes of unpublished steps. While all together have maxTotalOutputBytes, it stops at
-	// its first.
-	maxOutputBytes      = 4 << 20
+	// minOutputBytes, which holds the safe steps of one result interval, so that storms stop no other cluster.
+	minOutputBytes      = 8 << 10
+	maxOutputBytes      = 8 << 20
 	maxTotalOutputBytes = 64 << 20
 )
 
@@ -228,7 +229,7 @@ func (r *runner) schedule() {
 	if r.isBusy || r.machine == nil || p.isStopped.Load() {
 		return
 	}
-	isBlocked := r.outputBytes >= maxOutputBytes || r.outputBytes > 0 && p.outputBytes >= maxTotalOutputBytes
+	isBlocked := r.outputBytes >= maxOutputBytes || r.outputBytes >= minOutputBytes && p.outputBytes >= maxTotalOutputBytes
 	hasWork := !isBlocked && (r.summary.hasWork || len(r.queue) > 0)
 	switch {
 	case len(r.visits) > 0 && (!hasWork || !r.wasVisited):
@@ -321,9 +322,6 @@ func (r *runner) finishTask(err error) bool {
 
 // observePublication takes a result that has become visible.
 func (r *runner) observePublication(result *cluster.Result, now time.Duration) {
-	if r.pacer.observeVisible(result.To.Step, now) {
-		r.pipeline.proposer.addRunner(r)
-	}
 	r.visibleIndex = result.To.Index
 	r.visibleState, r.hasVisibleState = result.Outcome.State, true
 	r.unpublished.removeThrough(r.visibleIndex, now)
