@@ -15,6 +15,9 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
+// MayTrailStore lets the publisher call t after the verdict store has gone on, so that a storm's incidents delay no alert.
+func (*Tracker) MayTrailStore() {}
+
 // ApplyResult applies a result that the control log has accepted. Its alerts have their Seq and RaisedAt.
 func (t *Tracker) ApplyResult(result *cluster.Result, at time.Time) {
 	update := t.updateClusters

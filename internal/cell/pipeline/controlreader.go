@@ -14,7 +14,7 @@ import (
 
 // The control log is read only while the publisher has fewer than maxPublishTasks tasks and maxPublishBytes.
 const (
-	maxPublishTasks = 4
+	maxPublishTasks = 8
 	maxPublishBytes = 16 << 20
 )
 
@@ -35,6 +35,8 @@ type controlReader struct {
 	appliedIndex, publishedIndex     uint64
 	publishingBytes, publishingTasks int
 	isReading                        bool
+	// stagedCount is the number of tasks whose second stage is for Workers.Observe.
+	stagedCount int
 	// isBlockWriteDue is set from the end of a task that has left unwritten blocks until writeAlertBlocks.
 	isBlockWriteDue bool
 	// awaited is set while the publisher waits for verdicts that the node has yet to fetch.
@@ -156,8 +158,8 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 	c.publishingTasks++
 	var published publication
 	var runners []*runner
-	p.submit(p.options.Workers.Publish, func() error {
-		err := p.publisher.applyAll(accepted, byteCount, &published)
+	p.submitStages(byteCount >= minStagedBytes, func(trailing *trailingCalls) error {
+		err := p.publisher.applyAll(accepted, byteCount, &published, trailing)
 		published.hasUnwrittenBlocks = p.publisher.store.HasUnwrittenBlocks()
 		runners = make([]*runner, len(published.results))
 		p.findRunners(len(runners), func(index int) (string, **runner) { return published.results[index].Name, &runners[index] })

@@ -19,8 +19,9 @@ type Workers struct {
 	// clusters that dominate a backlog, so that they wait behind no others. All three run tasks in parallel.
 	Step, Bulk, Pipelined platform.Worker
 	// The others are serial. Split takes the entries of many clusters off the loop, and Encode and Decode large control entries.
-	Split, Encode, Decode, Publish, Checkpoint platform.Worker
-	CoreCount                                  int
+	// Publish and Observe are the two stages of publication.
+	Split, Encode, Decode, Publish, Observe, Checkpoint platform.Worker
+	CoreCount                                           int
 }
 
 // NewWorkers creates the workers on loop, for a machine with coreCount cores.
@@ -34,6 +35,7 @@ func NewWorkers(loop platform.Loop, coreCount int) Workers {
 		Encode:     loop.NewWorker("encode", 1),
 		Decode:     loop.NewWorker("decode", 1),
 		Publish:    loop.NewWorker("publish", 1),
+		Observe:    loop.NewWorker("observe", 1),
 		Checkpoint: loop.NewWorker("checkpoint", 1),
 		CoreCount:  coreCount,
 	}

@@ -18,11 +18,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
-const (
-	// minParallelPublishBytes is about 15 alerts. Fewer take less time than waking other goroutines saves.
-	minParallelPublishBytes = 16 << 10
-	maxDecoders             = 4
-)
+const maxDecoders = 4
 
 // StateMachine is replicated state that another package keeps on top of the control log. Its methods are called
 // serially, in control log order, and must be deterministic. A time is that of the entry, and can step back.
@@ -72,7 +68,10 @@ type pendingEntry struct {
 type publisher struct {
 	store    *verdict.Store
 	machines map[string]StateMachine
-	observerStage
+	// observers is sorted by name.
+	observers []Observer
+	// trailing collects the second stage during applyAll, and is nil otherwise.
+	trailing *trailingCalls
 	// pending is empty between two calls of applyAll, unless the first has set publication.awaited.
 	pending []pendingEntry
 }
@@ -87,23 +86,21 @@ func newPublisher(store *verdict.Store, machines map[string]StateMachine) *publi
 	return created
 }
 
-// applyAll publishes what is pending, and then the effects of consecutive entries, which have byteCount bytes.
-func (p *publisher) applyAll(entries []control.Effects, byteCount int, published *publication) error {
+// applyAll publishes what is pending, and then the effects of consecutive entries, which have byteCount bytes. It adds
+// the second stage to trailing. The outcomes in published are complete after that.
+func (p *publisher) applyAll(entries []control.Effects, byteCount int, published *publication, trailing *trailingCalls) error {
+	p.trailing = trailing
+	defer func() { p.trailing = nil }()
 	results, err := decodeResults(entries, byteCount)
 	if err != nil {
 		return err
 	}
-	totalCount := len(results)
 	for index := range entries {
 		resultCount := len(entries[index].Results)
 		p.pending = append(p.pending, pendingEntry{&entries[index], results[:resultCount]})
 		results = results[resultCount:]
 	}
-	defer p.waitForObservers()
 	for index := range p.pending {
-		if byteCount >= minParallelPublishBytes && totalCount > 1 && len(p.pending[index].results) > 0 {
-			p.startObservers(totalCount)
-		}
 		if err := p.apply(&p.pending[index], published); err != nil {
 			p.pending = slices.Delete(p.pending, 0, index)
 			if errors.As(err, &published.awaited) {
@@ -130,7 +127,7 @@ func decodeResults(entries []control.Effects, byteCount int) ([]*cluster.Result,
 			errs[index] = fmt.Errorf("decode step %d of cluster %s: %w", accepted.To.Step, accepted.Name, err)
 		}
 	}
-	if byteCount >= minParallelPublishBytes && len(encoded) > 1 {
+	if byteCount >= minStagedBytes && len(encoded) > 1 {
 		iter.Iterator[control.Result]{MaxGoroutines: maxDecoders}.ForEachIdx(encoded, decode)
 	} else {
 		for index := range encoded {
@@ -156,9 +153,6 @@ func (p *publisher) apply(entry *pendingEntry, published *publication) error {
 		}
 		published.results = append(published.results, result)
 	}
-	if effects.Dispute != nil || effects.FeatureVersion != 0 || effects.Config != nil || effects.Command != nil {
-		p.waitForObservers()
-	}
 	if effects.Dispute != nil {
 		correction, err := p.applyDispute(effects.Dispute, effects.Time)
 		if err != nil {
@@ -177,28 +171,22 @@ func (p *publisher) apply(entry *pendingEntry, published *publication) error {
 	if effects.Config != nil {
 		p.applyConfig(effects.Config, effects.Time)
 	}
-	rejection := effects.Rejection
-	switch command := effects.Command; {
-	case command == nil:
-	case command.Machine == verdict.TransferMachineName:
-		rejection = p.store.ApplyTransferPart(command.Payload)
-		if rejection != nil && !errors.Is(rejection, verdict.ErrInvalidTransfer) {
-			return rejection
-		}
-	default:
-		rejection = p.applyCommand(command, effects.Time)
-	}
+	outcomeIndex := len(published.commands)
 	if effects.ID != 0 {
-		published.commands = append(published.commands, CommandOutcome{ID: effects.ID, Rejection: rejection})
+		published.commands = append(published.commands, CommandOutcome{ID: effects.ID, Rejection: effects.Rejection})
 	}
-	return nil
+	return p.applyCommand(effects.Command, effects.Time, func(rejection error) {
+		if effects.ID != 0 {
+			published.commands[outcomeIndex].Rejection = rejection
+		}
+	})
 }
 
 func (p *publisher) applyFeatureVersion(version uint64, at time.Time) {
 	p.store.ApplyFeatureVersion(feature.Version(version))
 	for _, observer := range p.observers {
 		if versioned, isVersioned := observer.(VersionObserver); isVersioned {
-			versioned.ApplyFeatureVersion(version, at)
+			p.trailing.callMachine(observer, func() { versioned.ApplyFeatureVersion(version, at) })
 		}
 	}
 }
@@ -206,23 +194,37 @@ func (p *publisher) applyFeatureVersion(version uint64, at time.Time) {
 func (p *publisher) applyConfig(settings *config.Config, at time.Time) {
 	p.store.SetRetention(settings.Retention)
 	for _, observer := range p.observers {
-		observer.ApplyConfig(settings, at)
+		p.trailing.callMachine(observer, func() { observer.ApplyConfig(settings, at) })
 	}
 }
 
-func (p *publisher) applyCommand(command *control.Command, at time.Time) error {
-	machine := p.machines[command.Machine]
-	if machine == nil {
-		return fmt.Errorf("no state machine is named %q", command.Machine)
+// applyCommand passes setRejection the outcome of command, unless that is nil. It returns an error of the verdict store.
+func (p *publisher) applyCommand(command *control.Command, at time.Time, setRejection func(error)) error {
+	if command == nil {
+		return nil
 	}
-	return machine.ApplyCommand(command.Payload, at)
+	switch machine := p.machines[command.Machine]; {
+	case command.Machine == verdict.TransferMachineName:
+		rejection := p.store.ApplyTransferPart(command.Payload)
+		if rejection != nil && !errors.Is(rejection, verdict.ErrInvalidTransfer) {
+			return rejection
+		}
+		setRejection(rejection)
+	case machine == nil:
+		setRejection(fmt.Errorf("no state machine is named %q", command.Machine))
+	default:
+		p.trailing.callMachine(machine, func() { setRejection(machine.ApplyCommand(command.Payload, at)) })
+	}
+	return nil
 }
 
 func (p *publisher) applyResult(result *cluster.Result, at time.Time) error {
 	if err := p.store.Append(result, at); err != nil {
 		return err
 	}
-	p.observeResult(result, at)
+	for _, observer := range p.observers {
+		p.trailing.callMachine(observer, func() { observer.ApplyResult(result, at) })
+	}
 	return nil
 }
 
@@ -255,7 +257,7 @@ func (p *publisher) applyDispute(dispute *control.Dispute, at time.Time) (*clust
 			return nil, err
 		}
 		for _, observer := range p.observers {
-			observer.ApplyDispute(disputed.Cluster, window, at)
+			p.trailing.callMachine(observer, func() { observer.ApplyDispute(disputed.Cluster, window, at) })
 		}
 	}
 	return correction, p.applyResult(correction, at)
@@ -263,9 +265,14 @@ func (p *publisher) applyDispute(dispute *control.Dispute, at time.Time) (*clust
 
 // FreezeMachines returns a function that encodes the current state of each state machine.
 func FreezeMachines(machines map[string]StateMachine) (encode func() map[string][]byte) {
+	return freezeInStages(machines, nil)
+}
+
+// freezeInStages is FreezeMachines, but encode may be called only after the second stage.
+func freezeInStages(machines map[string]StateMachine, trailing *trailingCalls) (encode func() map[string][]byte) {
 	encoders := map[string]func() []byte{}
 	for name, machine := range machines {
-		encoders[name] = machine.Freeze()
+		trailing.callMachine(machine, func() { encoders[name] = machine.Freeze() })
 	}
 	return func() map[string][]byte {
 		snapshots := map[string][]byte{}

@@ -219,11 +219,11 @@ func (f *FrozenPublisher) EncodeControl() SavedControl {
 // ErrPublisherWaits while the publisher cannot reach that index.
 func (p *Pipeline) FreezePublisher(done func(*FrozenPublisher, error)) {
 	frozen := &FrozenPublisher{control: SavedControl{Index: p.control.appliedIndex, State: p.control.state.Clone(), GapTimer: p.gapTimer}}
-	p.submit(p.options.Workers.Publish, func() (err error) {
+	p.submitStages(false, func(trailing *trailingCalls) (err error) {
 		if len(p.publisher.pending) > 0 {
 			return ErrPublisherWaits
 		}
-		frozen.encodeMachines = FreezeMachines(p.options.StateMachines)
+		frozen.encodeMachines = freezeInStages(p.options.StateMachines, trailing)
 		frozen.Verdicts, err = p.publisher.store.Freeze()
 		return err
 	}, func(err error) {
