@@ -121,8 +121,7 @@ func (r *runner) getDueTime(isLeader bool) (dueAt time.Duration, isUrgent bool) 
 
 // proposer proposes the runners' steps to the control log.
 //
-// Invariant: each runner with unproposed steps is scheduled, and not later than it is due or
-// was last served.
+// Invariant: each runner with unproposed steps is scheduled, and not later than it is due or was last served.
 type proposer struct {
 	pipeline *Pipeline
 	// The queues are served in this order. storming has the urgent runners that are in a storm.
@@ -184,7 +183,8 @@ func (q *proposer) addRunner(r *runner) {
 	dueAt, isUrgent := r.getDueTime(q.isLeader())
 	queue := &q.regular
 	if isUrgent && r.storm.isStorming() {
-		queue = &q.storming
+		// Its turn follows that of every runner that was due for the last entry.
+		queue, dueAt = &q.storming, max(dueAt, q.servedAt+time.Nanosecond)
 	} else if isUrgent {
 		queue = &q.urgent
 	}

@@ -1,0 +1,147 @@
+package pipeline
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/platform"
+	"github.com/to-harbor/plimsoll/internal/cell/control"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
+)
+
+// pacedLeader is a leader's proposer whose entries stay open. It is its own clock, loop, worker and log.
+type pacedLeader struct {
+	platform.Clock
+	platform.Loop
+	platform.Worker
+	Log
+	t        *testing.T
+	pipeline *Pipeline
+	now      time.Duration
+	// proposedNames has the cluster of each proposed result.
+	proposedNames []string
+}
+
+func newPacedLeader(t *testing.T) *pacedLeader {
+	l := &pacedLeader{t: t}
+	l.pipeline = &Pipeline{runners: map[string]*runner{}, options: Options{
+		Platform: platform.Platform{Clock: l, Loop: l}, Workers: Workers{Encode: l}, Log: l,
+		GetCellTime: time.Now, IsCellTimeKnown: func() bool { return true },
+	}}
+	l.pipeline.proposer = proposer{pipeline: l.pipeline, timerAt: notDue}
+	return l
+}
+
+func (l *pacedLeader) Elapsed() time.Duration { return l.now }
+
+func (*pacedLeader) PostAfter(time.Duration, func()) {}
+
+func (l *pacedLeader) Submit(task, completion func()) {
+	task()
+	completion()
+}
+
+func (*pacedLeader) GetLeadership(int) replica.Leadership { return replica.Leadership{IsLocal: true} }
+
+func (l *pacedLeader) Propose(_ int, data []byte, _ func(uint64, error)) {
+	entry, err := control.DecodeEntry(data)
+	require.NoError(l.t, err)
+	for _, result := range entry.Results {
+		l.proposedNames = append(l.proposedNames, result.Name)
+	}
+}
+
+// addSteps adds stepCount steps with an alert of about byteCount bytes each.
+func (l *pacedLeader) addSteps(name string, stepCount, byteCount int) {
+	r := l.pipeline.runners[name]
+	if r == nil {
+		r = &runner{pipeline: l.pipeline, name: name}
+		l.pipeline.runners[name] = r
+	}
+	for range stepCount {
+		from := cluster.Position{Step: uint64(len(r.steps))}
+		alert := api.Alert{Summary: fmt.Sprint(from.Step, strings.Repeat("x", byteCount))}
+		epoch := cluster.EpochOutcome{Cluster: name, Documents: cluster.Documents{Alerts: []api.Alert{alert}}}
+		step := newLocalStep(cluster.Result{Name: name, From: from, To: cluster.Position{Step: from.Step + 1}, Outcome: cluster.Outcome{Epochs: []cluster.EpochOutcome{epoch}}})
+		step.readyAt = l.now
+		r.steps = append(r.steps, step)
+		r.observeUrgency(&step)
+	}
+	l.pipeline.proposer.addRunner(r)
+}
+
+// advanceBy returns the clusters of the results that are proposed after duration.
+func (l *pacedLeader) advanceBy(duration time.Duration) []string {
+	l.now, l.proposedNames = l.now+duration, nil
+	l.pipeline.proposer.advance()
+	return l.proposedNames
+}
+
+func TestStormsFillTheirWindowInTurnsAndDelayNoOtherCluster(t *testing.T) {
+	const stormCount, stepBytes = 100, 30 << 10
+	leader := newPacedLeader(t)
+	for index := range stormCount {
+		leader.addSteps(fmt.Sprint("storm-", index), 10, stepBytes)
+	}
+	require.Empty(t, leader.advanceBy(0), "the steps of storms are gathered")
+	turnCounts := map[string]int{}
+	for len(turnCounts) < stormCount {
+		names := leader.advanceBy(stormInterval)
+		require.NotEmpty(t, names)
+		require.LessOrEqual(t, len(names)*stepBytes, stormQueueBytes+stormEntryBytes+stepBytes)
+		for _, name := range names {
+			turnCounts[name]++
+			require.True(t, turnCounts[name] == 1 || len(turnCounts) == stormCount, "%s has a second turn before another has its first", name)
+		}
+		require.Empty(t, leader.advanceBy(time.Second), "the window is full")
+
+		leader.addSteps("healthy", 1, 2000)
+		require.Equal(t, []string{"healthy"}, leader.advanceBy(0))
+
+		leader.pipeline.proposer.open, leader.pipeline.control.publishingBytes = nil, stormQueueBytes
+		require.Empty(t, leader.advanceBy(time.Second), "what the publisher has yet to apply fills the window too")
+		leader.pipeline.control.publishingBytes = 0
+	}
+}
+
+func TestStormStartsAboveItsRateAndEndsWithinTwoSeconds(t *testing.T) {
+	var meter stormMeter
+	now := time.Duration(0)
+	addSteps := func(bytesPerSecond int64, stepCount int) {
+		for range stepCount {
+			now += time.Second / 16
+			meter.addStep(bytesPerSecond/16, now)
+		}
+	}
+	addSteps(stormBytesPerSecond, 1000)
+	require.False(t, meter.isStorming())
+	addSteps(100*stormBytesPerSecond, 1000)
+	require.True(t, meter.isStorming())
+	addSteps(0, 31)
+	require.True(t, meter.isStorming())
+	addSteps(0, 1)
+	require.False(t, meter.isStorming())
+}
+
+func TestStormWindowGrowsWithTheDelayOfTheLog(t *testing.T) {
+	const bytesPerSecond = 10 << 20
+	var window stormWindow
+	now := time.Duration(0)
+	runFor := func(commitDuration time.Duration) int {
+		for range 2000 {
+			now += time.Millisecond
+			window.observeCommit(commitDuration)
+			window.observePublication(bytesPerSecond/1000, now)
+		}
+		return window.getBytes()
+	}
+	require.InEpsilon(t, stormQueueBytes+bytesPerSecond/10, runFor(100*time.Millisecond), 0.01)
+	require.Equal(t, maxStormWindowBytes, runFor(time.Hour))
+	require.InEpsilon(t, stormQueueBytes+bytesPerSecond/1000, runFor(time.Millisecond), 0.01)
+}
