@@ -96,7 +96,7 @@ func (p *Pipeline) decodeControlEntries(entries []replica.Entry) (decoded []deco
 				break
 			}
 			entry.runners = make([]*runner, len(entry.Results))
-			p.findRunners(len(entry.runners), func(index int) (string, **runner) { return entry.Results[index].Name, &entry.runners[index] })
+			p.findRunners(len(entry.runners), func(index int) (*string, **runner) { return &entry.Results[index].Name, &entry.runners[index] })
 		}
 		decoded = append(decoded, entry)
 	}
@@ -162,7 +162,11 @@ func (p *Pipeline) publish(accepted []control.Effects, byteCount int) {
 		err := p.publisher.applyAll(accepted, byteCount, &published, trailing)
 		published.hasUnwrittenBlocks = p.publisher.store.HasUnwrittenBlocks()
 		runners = make([]*runner, len(published.results))
-		p.findRunners(len(runners), func(index int) (string, **runner) { return published.results[index].Name, &runners[index] })
+		var name string
+		p.findRunners(len(runners), func(index int) (*string, **runner) {
+			name = published.results[index].Name
+			return &name, &runners[index]
+		})
 		if err != nil {
 			p.isStopped.Store(true) // The worker's next task would build on a state that misses these entries.
 		}

@@ -52,7 +52,14 @@ func (d *dispatcher) splitEntries(firstIndex uint64, entries []replica.Entry) ([
 		split[offset] = d.splitInput(firstIndex+uint64(offset), input)
 		split[offset].byteCount = len(entry.Data)
 		parts := split[offset].parts
-		d.pipeline.findRunners(len(parts), func(index int) (string, **runner) { return parts[index].name, &parts[index].runner })
+		d.pipeline.findRunners(len(parts), func(index int) (*string, **runner) { return &parts[index].name, &parts[index].runner })
+		for _, part := range parts {
+			for index := range part.input.Batches {
+				if batch := &part.input.Batches[index]; batch.Cluster == part.name {
+					batch.Cluster = part.name // This shares the string too.
+				}
+			}
+		}
 	}
 	return split, nil
 }

@@ -41,13 +41,15 @@ func (p *Pipeline) listRunners() []*runner {
 }
 
 // findRunners looks up count names, which takes three cache misses each, on any goroutine. locate returns a name, and where
-// to store its runner or nil.
-func (p *Pipeline) findRunners(count int, locate func(index int) (name string, target **runner)) {
+// to store its runner or nil. The name becomes the runner's own string, so that later comparisons need not read it.
+func (p *Pipeline) findRunners(count int, locate func(index int) (name *string, target **runner)) {
 	p.runnersMutex.RLock()
 	defer p.runnersMutex.RUnlock()
 	for index := range count {
 		name, target := locate(index)
-		*target = p.runners[name]
+		if *target = p.runners[*name]; *target != nil {
+			*name = (*target).name
+		}
 	}
 }
 

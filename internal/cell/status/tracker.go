@@ -12,6 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 )
 
 // AllIndexes is the ClusterProgress.CoveredIndex of a cluster that has no unpublished input.
@@ -92,6 +93,7 @@ type Tracker struct {
 	// committed has, by cluster name, what this node has acknowledged, which a follower can do before it has the entry.
 	committed  map[string][]committedVersion
 	listStates func() []verdict.ClusterState
+	prefetcher store.Prefetcher
 }
 
 type committedVersion struct {
@@ -105,6 +107,10 @@ type clusterState struct {
 	shard int
 	// epochs has the cluster's elements of Tracker.epochs, in order of creation.
 	epochs []*epoch
+	// These are the first elements of the lists, so that a cluster with one epoch is a single allocation.
+	firstEpoch         epoch
+	epochBuffer        [1]*epoch
+	acknowledgedBuffer [1]EpochVersion
 }
 
 // NewTracker returns a tracker with no proof.
@@ -181,16 +187,32 @@ func (t *Tracker) Apply(update Update) {
 	for index, result := range update.Results {
 		var handle *Handle
 		if len(update.ResultHandles) > 0 {
+			t.prefetchClusters(index, len(update.Results), func(index int) *Handle { return update.ResultHandles[index] })
 			handle = update.ResultHandles[index]
 		}
 		t.applyResult(t.resolveHandle(handle, result.Name), result, update.ClockOrigin)
 	}
 	for index := range update.Clusters {
+		t.prefetchClusters(index, len(update.Clusters), func(index int) *Handle { return update.Clusters[index].Handle })
 		t.applyProgress(&update.Clusters[index])
 	}
 	for group, index := range update.Indexes {
 		t.groups[group].advance(index)
 	}
+}
+
+// prefetchClusters loads the states of the next few of count handles into the CPU cache, at every few values of index.
+func (t *Tracker) prefetchClusters(index, count int, getHandle func(index int) *Handle) {
+	const prefetchedCount = 16
+	if index%prefetchedCount != 0 {
+		return
+	}
+	for ahead := index; ahead < min(index+prefetchedCount, count); ahead++ {
+		if handle := getHandle(ahead); handle != nil && handle.state != nil {
+			store.Prefetch(&t.prefetcher, handle.state)
+		}
+	}
+	t.prefetcher.Flush()
 }
 
 // resolveHandle is getCluster with a handle, which may be nil.
@@ -223,7 +245,7 @@ func (t *Tracker) applyResult(owner *clusterState, result *cluster.Result, clock
 			delete(t.epochs, e.name)
 			delete(t.gapped, e.name)
 		}
-		owner.epochs = nil
+		owner.epochs = owner.epochBuffer[:0]
 	}
 	acknowledgedAfter := t.getPublishedAt(owner)
 	for index := range result.Outcome.Epochs {
@@ -259,6 +281,7 @@ func (t *Tracker) getCluster(name string) *clusterState {
 	found := t.clusters[name]
 	if found == nil {
 		found = &clusterState{ClusterProgress: ClusterProgress{Name: name, CoveredIndex: AllIndexes}, shard: t.selectShard(name)}
+		found.epochs, found.Acknowledged = found.epochBuffer[:0], found.acknowledgedBuffer[:0]
 		t.clusters[name] = found
 	}
 	return found
@@ -270,7 +293,10 @@ func (t *Tracker) getEpoch(owner *clusterState, epochName string) *epoch {
 	}
 	found := t.epochs[epochName]
 	if found == nil {
-		found = &epoch{name: strings.Clone(epochName), owner: owner, heartbeatAfter: Never}
+		if found = &owner.firstEpoch; len(owner.epochs) > 0 {
+			found = new(epoch)
+		}
+		*found = epoch{name: epochName, owner: owner, heartbeatAfter: Never}
 		t.epochs[found.name] = found
 		owner.epochs = append(owner.epochs, found)
 	}
