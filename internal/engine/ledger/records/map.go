@@ -37,7 +37,10 @@ const recordOverheadBytes = 32
 
 // Map maps string keys to values of H, which must not contain pointers. Values never move.
 type Map[H any] struct {
-	dictionary store.Dictionary[H]
+	// dictionary is nil until the first record. Most maps of a small cluster stay empty, and the garbage collector would
+	// scan 27 KB of them for each ledger (journal/many-clusters.md).
+	dictionary *store.Dictionary[H]
+	heap       *offheap.Heap
 	count      int
 	textBytes  int64
 }
@@ -56,13 +59,19 @@ func (m *Map[H]) Find(key string) Handle {
 // Ensure returns the record of key, after adding one with the value initial if there is none.
 func (m *Map[H]) Ensure(key string, initial H) Handle {
 	hash := store.HashKey(key)
-	if handle := m.dictionary.Find(hash, key); handle != 0 {
-		return handle
+	if m.count > 0 {
+		if handle := m.dictionary.Find(hash, key); handle != 0 {
+			return handle
+		}
 	}
 	return m.insert(hash, initial, key, "")
 }
 
 func (m *Map[H]) insert(hash store.Hash, header H, key, value string) Handle {
+	if m.dictionary == nil {
+		m.dictionary = &store.Dictionary[H]{}
+		m.dictionary.Heap = m.heap
+	}
 	m.count++
 	m.textBytes += int64(len(key) + len(value))
 	return m.dictionary.Insert(hash, header, key, value)
@@ -85,6 +94,9 @@ func (m *Map[H]) Remove(handle Handle) {
 // All iterates, in no particular order, over the records. None may have been removed since the last Reclaim.
 func (m *Map[H]) All() iter.Seq[Handle] {
 	return func(yield func(Handle) bool) {
+		if m.dictionary == nil {
+			return
+		}
 		for handle := range m.dictionary.All() {
 			if !yield(handle) {
 				return
@@ -94,17 +106,25 @@ func (m *Map[H]) All() iter.Seq[Handle] {
 }
 
 // SetHeap implements Container.
-func (m *Map[H]) SetHeap(heap *offheap.Heap) { m.dictionary.Heap = heap }
+func (m *Map[H]) SetHeap(heap *offheap.Heap) { m.heap = heap }
 
 // Free empties the map.
 func (m *Map[H]) Free() {
-	m.dictionary.Free()
+	if m.dictionary != nil {
+		m.dictionary.Free()
+	}
 	m.count = 0
 	m.textBytes = 0
 }
 
 // Reclaim implements Container. A Map has no views.
-func (m *Map[H]) Reclaim(bool) { m.dictionary.Reclaim(false) }
+func (m *Map[H]) Reclaim(bool) { m.reclaimRecords(false) }
+
+func (m *Map[H]) reclaimRecords(hasViews bool) {
+	if m.dictionary != nil {
+		m.dictionary.Reclaim(hasViews)
+	}
+}
 
 // CountBytes implements Container.
 func (m *Map[H]) CountBytes() int64 {

@@ -100,6 +100,9 @@ func (t *Table) ListUnmarked() []string { return t.listKeys(t.sweepSequence) }
 func (t *Table) ListKeys() []string { return t.listKeys(t.sequence) }
 
 func (t *Table) listKeys(maxMarkSequence uint64) []string {
+	if t.rows.dictionary == nil {
+		return []string{}
+	}
 	var unmarked []*store.Record[row]
 	for _, record := range t.rows.dictionary.All() {
 		if mark := record.Header.markSequence; mark != 0 && mark <= maxMarkSequence {
@@ -125,7 +128,7 @@ func (t *Table) SetHeap(heap *offheap.Heap) { t.rows.SetHeap(heap) }
 func (t *Table) Free() { t.rows.Free() }
 
 // Reclaim implements Container.
-func (t *Table) Reclaim(hasViews bool) { t.rows.dictionary.Reclaim(hasViews) }
+func (t *Table) Reclaim(hasViews bool) { t.rows.reclaimRecords(hasViews) }
 
 // CountBytes implements Container.
 func (t *Table) CountBytes() int64 { return t.rows.CountBytes() }
@@ -135,11 +138,19 @@ type View struct{ rows *store.View[row] }
 
 // Freeze returns a view, which is valid for as long as every call of Reclaim has hasViews set. No record may have been
 // removed since the last Reclaim.
-func (t *Table) Freeze() View { return View{t.rows.dictionary.Freeze()} }
+func (t *Table) Freeze() View {
+	if t.rows.dictionary == nil {
+		return View{}
+	}
+	return View{t.rows.dictionary.Freeze()}
+}
 
 // All iterates over the keys and values, oldest first.
 func (v View) All() iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
+		if v.rows == nil {
+			return
+		}
 		var rows []*store.Record[row]
 		for _, record := range v.rows.All() {
 			rows = append(rows, record)
