@@ -1278,6 +1278,7 @@ components:
         line: {type: integer, description: The number of the invalid line or binary record.}
         revision: {type: integer, description: "The current revision, if a write has expected another."}
         outcome_unknown: {type: boolean, description: "An operator's write may be in the log, and can still take effect."}
+        refused_clusters: {type: array, items: {type: string}, description: "With 429, the clusters that were refused. The actions of all others are then durable."}
         cell_map: {$ref: "#/components/schemas/CellMap"}
     Lease:
       type: object

@@ -15,6 +15,8 @@ type Error struct {
 	Revision uint64 `json:"revision,omitempty"`
 	// OutcomeUnknown is set when an operator's write may be in the log, and can still take effect.
 	OutcomeUnknown bool `json:"outcome_unknown,omitempty"`
+	// RefusedClusters can be set with the status code 429. The actions of all other clusters of the request are then durable.
+	RefusedClusters []string `json:"refused_clusters,omitempty"`
 	// CellMap is set when the request names a cluster that another cell owns.
 	CellMap *CellMap `json:"cell_map,omitempty"`
 }

@@ -72,12 +72,13 @@ type Cell interface {
 	GetFeatureVersion(name string) uint64
 }
 
-// checkRequest returns the reason why request must be refused, whatever the length of the queues.
+// checkRequest returns the reason why request must be refused. An overload that only some of its clusters meet excludes
+// these from it instead.
 func (i *Ingester) checkRequest(request *Request) error {
-	if err := i.CheckDeletions(request); err != nil {
+	if err := cmp.Or(i.CheckCapacity(), i.CheckDeletions(request)); err != nil {
 		return err
 	}
-	limits := i.cell.GetLimits()
+	limits, total, now := i.cell.GetLimits(), i.cell.GetLoad(), i.options.Platform.Clock.Elapsed()
 	addedEpochCounts := map[string]int{}
 	epochCount := i.cell.CountEpochs()
 	fillsAnyGap := false
@@ -87,6 +88,7 @@ func (i *Ingester) checkRequest(request *Request) error {
 			return err
 		}
 		chain, isKnown := i.cell.FindChain(s.epoch)
+		s.queue, s.isNewEpoch = i.queues[s.name], !isKnown
 		if !isKnown && i.newEpochs[s.epoch] == 0 {
 			epochCount++
 			if epochCount+i.countNewEpochs("") > limits.ClusterCount {
@@ -106,14 +108,25 @@ func (i *Ingester) checkRequest(request *Request) error {
 				ErrNotAccepting, s.epoch, s.featureVersion, active)
 		}
 		fillsGap := s.fillsGap(chain)
-		if err := i.checkMemory(s, limits, fillsGap, addedBytes); err != nil {
-			return err
+		err := i.checkQueue(s, now)
+		if err == nil {
+			err = i.checkMemory(s, total, limits, fillsGap, addedBytes)
 		}
-		if limits.IsDiskNearReserve && chain.Gap && !fillsGap && len(s.runs) > 0 && i.cell.GetClusterLoad(s.name).measureQueue() > maxSmallGrowthBytes {
-			return fmt.Errorf("%w: free disk space is near the reserve, so no further action may wait behind the gap of cluster %s", ErrOverloaded, s.epoch)
+		if err == nil && limits.IsDiskNearReserve && chain.Gap && !fillsGap && len(s.runs) > 0 && i.cell.GetClusterLoad(s.name).measureQueue() > maxSmallGrowthBytes {
+			err = fmt.Errorf("%w: free disk space is near the reserve, so no further action may wait behind the gap of cluster %s", ErrOverloaded, s.epoch)
+		}
+		if errors.Is(err, ErrOverloaded) {
+			request.refuseCluster(s, err)
+			continue
+		}
+		if err != nil {
+			return err
 		}
 		fillsAnyGap = fillsAnyGap || fillsGap
 		addedBytes += s.growthBytes + s.snapshotBytes
+	}
+	if request.isWhollyRefused() {
+		return request.refusal
 	}
 	if limits.Disk == DiskCritical || limits.Disk == DiskLow && !fillsAnyGap {
 		return fmt.Errorf("%w: free disk space is below the reserve", ErrOverloaded)

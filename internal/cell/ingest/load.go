@@ -22,6 +22,11 @@ const (
 	// RefillDuration is the remaining work at which a cluster with an old backlog is admitted again. If it waited until
 	// the backlog was gone, its evaluation would be idle until the next entry had committed (journal/backlog-speed.md).
 	RefillDuration = 200 * time.Millisecond
+	// The limits above apply to each cluster, and thousands of clusters can be within them. So a node also bounds the
+	// RunnableBytes of all, by what it has evaluated in the last RefillDuration, but at least minRunnableLimit. A cluster
+	// counts with at most MaxRunnableBytes, so that a few with a long backlog leave room for the others.
+	MaxRunnableBytes = 256 << 10
+	minRunnableLimit = 4 << 20
 	// maxLagBytes is the lag at which a node leaves the lead to its peers.
 	maxLagBytes = 64 << 20
 )
@@ -37,7 +42,13 @@ type Load struct {
 	LedgerBytes, WaitingBytes int64
 	// QueuedBytes is cluster.Waiting.QueuedBytes. LongQueueCount counts the clusters in which it exceeds longQueueBytes.
 	QueuedBytes, LongQueueCount int64
+	// RunnableBytes weighs the input that waits only for a core, up to MaxRunnableBytes for each cluster.
+	RunnableBytes int64
+	// EvaluatedBytes is about the weight that the node has evaluated in the last RefillDuration. Only the sum has it.
+	EvaluatedBytes int64
 }
+
+func (l Load) getRunnableLimit() int64 { return max(l.EvaluatedBytes, minRunnableLimit) }
 
 // SetQueuedBytes sets QueuedBytes and LongQueueCount in the load of one cluster.
 func (l *Load) SetQueuedBytes(queuedBytes int64) {
@@ -56,6 +67,7 @@ func (l *Load) Replace(previous, current Load) {
 	l.LedgerBytes += current.LedgerBytes - previous.LedgerBytes
 	l.WaitingBytes += current.WaitingBytes - previous.WaitingBytes
 	l.QueuedBytes += current.QueuedBytes - previous.QueuedBytes
+	l.RunnableBytes += current.RunnableBytes - previous.RunnableBytes
 	l.LongQueueCount += current.LongQueueCount - previous.LongQueueCount
 }
 

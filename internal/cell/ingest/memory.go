@@ -23,19 +23,19 @@ const (
 
 // checkMemory returns the reason why the ledgers have no room for s. otherBytes is the growth of the request's earlier
 // shares.
-func (i *Ingester) checkMemory(s *share, limits Limits, fillsGap bool, otherBytes int64) error {
+func (i *Ingester) checkMemory(s *share, total Load, limits Limits, fillsGap bool, otherBytes int64) error {
 	addedBytes := s.growthBytes + s.snapshotBytes
 	if addedBytes == 0 {
 		return nil
 	}
-	load, total := i.cell.GetClusterLoad(s.name), i.cell.GetLoad()
-	if err := i.checkPartBitmaps(s, load, limits); err != nil {
+	load := i.cell.GetClusterLoad(s.name)
+	if err := s.checkPartBitmaps(load, limits); err != nil {
 		return err
 	}
 	// Each part of a transaction fills the gap that its first part has opened, and stays reserved until the last.
 	isLargeTransaction := slices.ContainsFunc(s.transactionVersions, func(version int64) bool {
 		receivedBytes := load.Waiting.TransactionBytes[cluster.SnapshotID{Cluster: s.epoch, Version: version}]
-		return receivedBytes+i.getPendingGrowth(s.name)+addedBytes > limits.getSmallGrowthBytes()
+		return receivedBytes+s.queue.getGrowthBytes()+addedBytes > limits.getSmallGrowthBytes()
 	})
 	if s.snapshotBytes == 0 && fillsGap && load.Waiting.HasActions && !isLargeTransaction {
 		return nil // Acknowledged actions depend on it, and may free memory. The budget bounds what they add.
@@ -59,7 +59,7 @@ func (i *Ingester) checkMemory(s *share, limits Limits, fillsGap bool, otherByte
 			return nil
 		}
 	}
-	reservedBytes := load.WaitingBytes + load.BacklogBytes + i.getPendingGrowth(s.name) + addedBytes
+	reservedBytes := load.WaitingBytes + load.BacklogBytes + s.queue.getGrowthBytes() + addedBytes
 	// A snapshot replaces the ledger, and checkSnapshot has compared it with the limit.
 	if s.snapshotBytes == 0 && load.LedgerBytes+reservedBytes > limits.LedgerBytes {
 		return fmt.Errorf("%w: the ledger of cluster %s has %s, and its input could add %s, above %s",
@@ -82,7 +82,7 @@ func (i *Ingester) checkMemory(s *share, limits Limits, fillsGap bool, otherByte
 }
 
 // checkPartBitmaps bounds the incomplete actions whose parts are smaller than the bitmap that the first of them allocates.
-func (i *Ingester) checkPartBitmaps(s *share, load ClusterLoad, limits Limits) error {
+func (s *share) checkPartBitmaps(load ClusterLoad, limits Limits) error {
 	var addedBytes, largestBytes int64
 	for version, bitmapBytes := range s.bitmapBytes {
 		id := cluster.SnapshotID{Cluster: s.epoch, Version: version}
@@ -92,7 +92,7 @@ func (i *Ingester) checkPartBitmaps(s *share, load ClusterLoad, limits Limits) e
 		}
 	}
 	// Each action of the backlog may be such a part too.
-	reservedBytes := load.Waiting.OverheadBytes + load.BacklogActions*largestBytes + i.getPendingGrowth(s.name) + addedBytes
+	reservedBytes := load.Waiting.OverheadBytes + load.BacklogActions*largestBytes + s.queue.getGrowthBytes() + addedBytes
 	if 2*addedBytes > s.growthBytes+s.snapshotBytes && reservedBytes > limits.getSmallGrowthBytes() {
 		return fmt.Errorf("%w: tracking the parts of the incomplete actions of cluster %s could take %s, above %s",
 			ErrOverloaded, s.name, formatBytes(reservedBytes), formatBytes(limits.getSmallGrowthBytes()))
@@ -100,10 +100,9 @@ func (i *Ingester) checkPartBitmaps(s *share, load ClusterLoad, limits Limits) e
 	return nil
 }
 
-// computeLedgerBudget returns the cluster.Batch.LedgerBudget of the cluster name. It lies above the size at which
+// computeLedgerBudget returns the cluster.Batch.LedgerBudget of a cluster whose unfinished requests can add growthBytes. It lies above the size at which
 // checkMemory refuses the cluster's input, so that a source gets a refusal before its ledger stops.
-func (i *Ingester) computeLedgerBudget(name string) int64 {
-	load, total, limits := i.cell.GetClusterLoad(name), i.cell.GetLoad(), i.cell.GetLimits()
+func computeLedgerBudget(load, total Load, limits Limits, growthBytes int64) int64 {
 	stopBytes := limits.TotalLedgerBytes / 8 * 9
 	if load.QueuedBytes > limits.getSmallGrowthBytes() {
 		stopBytes = limits.TotalLedgerBytes / 20 * 19 // This leaves half of the last tenth to the other clusters.
@@ -115,7 +114,7 @@ func (i *Ingester) computeLedgerBudget(name string) int64 {
 	}
 	// The lowest budget stops the ledger, but lets a snapshot restate it.
 	minBudget := max(load.LedgerBytes-1, 1)
-	if load.QueuedBytes == 0 && i.getPendingGrowth(name) == 0 {
+	if load.QueuedBytes == 0 && growthBytes == 0 {
 		minBudget = load.LedgerBytes + limits.getSmallGrowthBytes() // A full node still evaluates removals.
 	}
 	return max(cluster.RoundLedgerBudget(max(load.LedgerBytes+load.WaitingBytes+freeBytes, 1)), minBudget)

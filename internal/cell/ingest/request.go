@@ -35,6 +35,9 @@ type Request struct {
 
 	remainingBatches int
 	done             func(error) // nil once it has been called
+	// refusal is the overload of the first of the refusedCount shares with isRefused.
+	refusal      error
+	refusedCount int
 }
 
 // share is the part of a request that belongs to one epoch.
@@ -59,6 +62,12 @@ type share struct {
 	bitmapBytes map[int64]int64
 	// highestVersion outlasts the batches.
 	highestVersion int64
+
+	// sibling links the shares of one name in a ring. It is nil if there is no other.
+	sibling *share
+	// queue is that of name. It is nil for a share that was refused on arrival.
+	queue                 *clusterQueue
+	isNewEpoch, isRefused bool
 }
 
 // run is a snapshot part, or consecutive actions of which each follows the one before.
@@ -86,6 +95,7 @@ func NewRequest(actions []action.Action) *Request {
 		}
 	}
 	slices.SortStableFunc(request.shares, func(a, b *share) int { return cmp.Compare(a.epochNumber, b.epochNumber) })
+	linkSiblings(request.shares)
 	clear(pointers)
 	*buffer = pointers
 	pointerBuffers.Put(buffer)
@@ -212,10 +222,12 @@ func (r *Request) ListClusters() []string {
 	return clusters
 }
 
-// VisitHighestVersions passes visit each cluster, with its epoch suffix, and its highest version.
+// VisitHighestVersions passes visit each cluster that was not refused, with its epoch suffix, and its highest version.
 func (r *Request) VisitHighestVersions(visit func(cluster string, version int64)) {
 	for _, s := range r.shares {
-		visit(s.epoch, s.highestVersion)
+		if !s.isRefused {
+			visit(s.epoch, s.highestVersion)
+		}
 	}
 }
 

@@ -53,6 +53,24 @@ func (n *Node) CheckOverload() error {
 	return *overload
 }
 
+// IsSaturated reports whether admitted actions wait because the node as a whole has too many. A server then holds large
+// requests back before it parses them.
+func (n *Node) IsSaturated() bool { return n.admission.isSaturated.Load() }
+
+// OpenBody announces a large request to the node's peers, so that its copies can wait for it.
+func (n *Node) OpenBody(key ingest.BodyKey) *ingest.OpenBody {
+	return n.peers.bodies.OpenBody(key)
+}
+
+func (n *Node) newCopyFilter() func(data []byte) []byte {
+	filter := ingest.NewCopyFilter(n.Random.Uint64())
+	return func(data []byte) []byte {
+		filtered, removedCount := filter.FilterEntry(data)
+		n.metrics.droppedCopies.Add(float64(removedCount))
+		return filtered
+	}
+}
+
 // admission connects the ingester to the rest of the node. It implements ingest.Cell.
 type admission struct {
 	*environment
@@ -64,12 +82,14 @@ type admission struct {
 	lastRefusal error
 	refusedAt   time.Duration
 	overload    atomic.Pointer[error]
+	isSaturated atomic.Bool
 }
 
 func (a *admission) assemble(shared *environment, freshness *freshness, disk *diskMonitor, clock *cellClock) {
 	*a = admission{environment: shared, Tracker: shared.tracker, freshness: freshness, disk: disk}
 	a.ingester = ingest.NewIngester(ingest.Options{
 		Platform: shared.Platform, Log: shared.log, Routing: shared.options.Routing, Cell: a, GetCellTime: clock.getTime,
+		CoreCount: shared.options.CoreCount,
 	})
 }
 
@@ -83,12 +103,16 @@ func (a *admission) submit(request *ingest.Request, done func(error)) {
 			a.lastRefusal = err
 			a.refusedAt = a.Clock.Elapsed()
 		}
-		if err != nil {
+		switch _, isPartial := errors.AsType[*ingest.PartialError](err); {
+		case isPartial:
+			a.acknowledge(request, func(other error) { done(cmp.Or(other, err)) })
+		case err != nil:
 			done(err)
-			return
+		default:
+			a.acknowledge(request, done)
 		}
-		a.acknowledge(request, done)
 	})
+	a.isSaturated.Store(a.ingester.IsSaturated())
 }
 
 // acknowledge finishes a committed request once the node knows every deletion that had returned before its commit.
@@ -121,6 +145,7 @@ func (a *admission) advance() {
 		overload = new(err)
 	}
 	a.overload.Store(overload)
+	a.isSaturated.Store(a.ingester.IsSaturated())
 }
 
 func (a *admission) getRecentRefusal() error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
@@ -79,6 +80,15 @@ func TestOverloadIsRefusedBeforeAcknowledgement(t *testing.T) {
 	c.requireChecked(9)
 }
 
+// repeatActions returns duplicates with different times, so that the leader drops no block of them as a copy.
+func repeatActions(actions []action.Action, count int) []action.Action {
+	repeated := slices.Repeat(actions, count)
+	for index := range repeated {
+		repeated[index].Time += int64(index)
+	}
+	return repeated
+}
+
 // findNeighbour returns a cluster in the log of testCluster.
 func findNeighbour() string {
 	return findName("cluster-", func(name string) bool { return testRouting.SelectShard(name) == testRouting.SelectShard(testCluster) })
@@ -87,7 +97,7 @@ func findNeighbour() string {
 func TestBacklogRefusesOnlyItsCluster(t *testing.T) {
 	c := startCell(t, 3, useDefaults)
 	resume := c.pauseCluster(testCluster, c.names...)
-	require.NoError(t, c.submitActions("n1", slices.Repeat(buildActions(1, 10), 6400)...))
+	require.NoError(t, c.submitActions("n1", repeatActions(buildActions(1, 10), 6400)...))
 	c.RunFor(500 * time.Millisecond)
 	for index, name := range c.names {
 		require.ErrorContains(t, c.submitActions(name, buildActions(11, 20)...), "overloaded: cluster eu-1 has")
@@ -108,7 +118,7 @@ func TestNodeThatLagsInAClusterLeavesItToItsPeers(t *testing.T) {
 	c := startCell(t, 3, useDefaults)
 	leader, followers := c.findRoles()
 	resume := c.pauseCluster(testCluster, followers[0])
-	require.NoError(t, c.submitActions(leader, slices.Repeat(buildActions(1, 10), 7000)...))
+	require.NoError(t, c.submitActions(leader, repeatActions(buildActions(1, 10), 7000)...))
 	c.RunFor(600 * time.Millisecond)
 	require.ErrorIs(t, c.submitActions(followers[0], buildActions(11, 20)...), ErrOverloaded)
 	require.NoError(t, c.submitActions(followers[1], buildActions(11, 20)...))

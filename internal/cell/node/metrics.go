@@ -28,7 +28,7 @@ type metrics struct {
 	getStatus func() api.Status
 
 	acknowledgedActions, digestMismatches, checkpointFailures, checkpointDownloads prometheus.Counter
-	fetchedBytes                                                                   prometheus.Counter
+	fetchedBytes, droppedCopies                                                    prometheus.Counter
 	leaderChanges                                                                  prometheus.Counter
 	refusedRequests, verdicts, violations                                          *prometheus.CounterVec
 	acknowledgementLatency, alertLatency, checkpointDuration                       prometheus.Histogram
@@ -56,6 +56,7 @@ func newMetrics(getStatus func() api.Status) (created *metrics) {
 		checkpointFailures:     newCounter("plimsoll_checkpoint_failures_total", "Checkpoints that could not be written."),
 		checkpointDownloads:    newCounter("plimsoll_checkpoint_downloads_total", "Checkpoints that were copied from a peer."),
 		fetchedBytes:           newCounter("plimsoll_history_fetched_bytes_total", "Older verdicts, alerts and digests that were fetched from peers."),
+		droppedCopies:          newCounter("plimsoll_dropped_copies_total", "Batches of one cluster that this node, as the leader, kept out of a log because they equal an earlier one."),
 		leaderChanges:          newCounter("plimsoll_leader_changes_total", "Terms of the control log in which this node has known a leader."),
 		refusedRequests:        newCounters("plimsoll_refused_requests_total", "Requests with actions that were not acknowledged.", "reason"),
 		verdicts:               newCounters("plimsoll_verdicts_total", "Verdicts that this node published after it had caught up.", "verdict"),

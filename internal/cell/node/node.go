@@ -14,6 +14,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/cell/status"
 	"github.com/to-harbor/plimsoll/internal/config"
@@ -110,6 +111,7 @@ func (n *Node) openLog() (*replica.Set, error) {
 	options.OnFailure = n.options.OnFailure
 	options.OnCheckpointNeeded = n.loader.requestDownload
 	options.IsInputHeld = n.reconciliation.isInputHeld
+	options.NewEntryFilter = n.newCopyFilter
 	options.OnCommit = func(group int, _ uint64) {
 		if n.pipeline != nil {
 			n.pipeline.ObserveCommit(group)
@@ -144,7 +146,7 @@ func (n *Node) observeControlLeadership(leadership replica.Leadership) {
 func (n *Node) assembleComponents() {
 	shared := n.environment
 	n.freshness = freshness{environment: shared, clock: &n.clock, reconciliation: &n.reconciliation}
-	n.peers = peers{environment: shared, reports: map[string]receivedReport{}}
+	n.peers = peers{environment: shared, reports: map[string]receivedReport{}, bodies: ingest.NewBodyTable(n.options.Name, n.Clock)}
 	n.confirmations = confirmations{environment: shared, peers: &n.peers, confirmedSteps: map[string]uint64{}, requested: map[string]bool{}}
 	n.clock = cellClock{environment: shared, peers: &n.peers}
 	n.disk = diskMonitor{environment: shared, peers: &n.peers, worker: n.Loop.NewWorker("disk-usage", 1)}

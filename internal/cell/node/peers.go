@@ -42,6 +42,8 @@ type report struct {
 	Steps stepReport              `json:"steps,omitzero"`
 	// GapTimer is set in about one report of each gapReportInterval.
 	GapTimer control.GapTimer `json:"gap_timer,omitempty"`
+	// Bodies is the result of ingest.BodyTable.Announce.
+	Bodies []byte `json:"bodies,omitempty"`
 }
 
 // checkpointSummary describes a node's newest checkpoint.
@@ -64,6 +66,7 @@ func (n *Node) buildReport() *report {
 	built := &report{
 		UnixMilli: n.Clock.Now().UnixMilli(), FeatureVersion: n.options.FeatureVersion, MissingSecret: n.secrets.missingSecret,
 		DiskLevel: n.disk.getLocalLevel(), IsDiskNearReserve: n.disk.isNearReserve(), IsCheckpointing: n.checkpointer.isWriting(),
+		Bodies: n.peers.bodies.Announce(),
 	}
 	built.Utilization = n.getUtilization()
 	if n.pipeline != nil {
@@ -92,6 +95,7 @@ type peers struct {
 	*environment
 	members []replica.Member
 	reports map[string]receivedReport
+	bodies  *ingest.BodyTable
 }
 
 func (p *peers) broadcast(sent *report) {
@@ -107,6 +111,7 @@ func (p *peers) handleReport(peer string, message []byte) {
 	received := receivedReport{report: &report{}, receivedAt: p.Clock.Elapsed()}
 	if json.Unmarshal(message, received.report) == nil {
 		p.reports[peer] = received
+		p.bodies.ReadAnnouncement(peer, received.report.Bodies, time.UnixMilli(received.report.UnixMilli))
 	}
 }
 

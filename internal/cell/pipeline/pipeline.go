@@ -171,7 +171,11 @@ func (p *Pipeline) GetState() *control.State { return &p.control.state }
 func (p *Pipeline) GetAppliedIndex() uint64 { return p.control.appliedIndex }
 
 // GetLoad returns the unfinished work and the memory of all clusters.
-func (p *Pipeline) GetLoad() ingest.Load { return p.load }
+func (p *Pipeline) GetLoad() ingest.Load {
+	load := p.load
+	load.EvaluatedBytes = p.evaluated.measure(p.getElapsed())
+	return load
+}
 
 // HasLastingLag reports a lag that takes a second or more to evaluate. At top load, any node has a shorter one at times.
 func (p *Pipeline) HasLastingLag() bool {

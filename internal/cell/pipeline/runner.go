@@ -223,13 +223,18 @@ func (r *runner) enqueueEntry(index uint64, data []byte) error {
 	return nil
 }
 
+// isBlocked reports whether the runner's steps wait for the publication of earlier ones.
+func (r *runner) isBlocked() bool {
+	return r.outputBytes >= maxOutputBytes || r.outputBytes >= minOutputBytes && r.pipeline.outputBytes >= maxTotalOutputBytes
+}
+
 // schedule starts the runner's next task or read, if it has one and may run it.
 func (r *runner) schedule() {
 	p := r.pipeline
 	if r.isBusy || r.machine == nil || p.isStopped.Load() {
 		return
 	}
-	isBlocked := r.outputBytes >= maxOutputBytes || r.outputBytes >= minOutputBytes && p.outputBytes >= maxTotalOutputBytes
+	isBlocked := r.isBlocked()
 	hasWork := !isBlocked && (r.summary.hasWork || len(r.queue) > 0)
 	switch {
 	case len(r.visits) > 0 && (!hasWork || !r.wasVisited):
@@ -357,6 +362,9 @@ func (r *runner) updateLoad() {
 		BacklogBytes: max(r.unpublished.weight, r.unevaluated.weight), LagBytes: max(0, r.unevaluated.weight-r.unpublished.weight),
 		BacklogActions: max(r.unpublished.actionCount, r.unevaluated.actionCount),
 		LedgerBytes:    r.summary.state.LedgerBytes, WaitingBytes: r.summary.state.WaitingBytes,
+	}
+	if r.machine != nil && !r.summary.isLarge && !r.isBlocked() {
+		load.RunnableBytes = min(r.unevaluated.weight, ingest.MaxRunnableBytes)
 	}
 	load.SetQueuedBytes(r.summary.waiting.QueuedBytes)
 	r.pipeline.load.Replace(r.load, load)

@@ -189,7 +189,7 @@ func (a *actionStream) startBatch(r *http.Request, header actionstream.Header, r
 	case needsLeaseCheck || errors.Is(err, fleet.ErrUnassigned):
 		go func() {
 			defer a.recoverPanic(reserved)
-			finish(a.server.commitActions(r, leaseHolder, request, reserved))
+			finish(a.server.commitActions(r, leaseHolder, request))
 		}()
 	case err != nil || isEmpty:
 		finish(err)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"mime"
@@ -17,24 +18,21 @@ import (
 // commitTimeout bounds the wait for a majority.
 const commitTimeout = 10 * time.Second
 
-// A body above maxQueuedBodyBytes would hold one of Server.encodingSlots for too long. The memory budget admits few.
-const maxQueuedBodyBytes = 2 << 20
-
 func (s *Server) postActions(w http.ResponseWriter, r *http.Request) error {
 	if err := s.node.CheckOverload(); err != nil {
 		return err
 	}
+	if encoding, isCompressed := getContentEncoding(r); !isCompressed && encoding != "" && encoding != "identity" {
+		return newHTTPError(http.StatusUnsupportedMediaType, "Content-Encoding %.100q is not zstd or gzip", encoding)
+	}
 	reserved := &reservation{budget: &s.bodyBudget}
 	defer reserved.release()
-	body, err := s.readBody(w, r, reserved)
-	if err != nil {
-		return err
+	commit := s.commitBody
+	if r.ContentLength <= action.MaxRequestBytes && estimateBodyBytes(r, int(r.ContentLength)) >= minBulkBodyBytes {
+		commit = s.commitBulkBody
 	}
-	request, reply, err := s.encodeBody(r, body, reserved)
+	reply, err := commit(w, r, reserved)
 	if err != nil {
-		return err
-	}
-	if err := s.commitActions(r, r.Header.Get(api.HeaderLeaseHolder), request, reserved); err != nil {
 		return err
 	}
 	w.Header().Set(api.HeaderLeader, strconv.FormatBool(s.node.IsControlLeader()))
@@ -44,14 +42,29 @@ func (s *Server) postActions(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, reply)
 }
 
-// encodeBody parses and encodes the actions of a request. Large bodies take turns, because a goroutine for each would
-// take the cores from the evaluation, and would reorder them (journal/backlog-speed.md).
-func (s *Server) encodeBody(r *http.Request, body []byte, reserved *reservation) (_ *ingest.Request, reply api.Acknowledgement, err error) {
-	if len(body) >= minReusedBytes && len(body) <= maxQueuedBodyBytes {
-		if err := s.encodingSlots.Acquire(r.Context(), 1); err != nil {
-			return nil, reply, err
-		}
-		defer s.encodingSlots.Release(1)
+func (s *Server) commitBody(w http.ResponseWriter, r *http.Request, reserved *reservation) (reply api.Acknowledgement, err error) {
+	body, err := reserved.readAll(newPacedReader(w, r), r.ContentLength, 0)
+	if err != nil {
+		return reply, err
+	}
+	request, reply, err := s.encodeBody(r, body, reserved, nil)
+	if err != nil {
+		return reply, err
+	}
+	return reply, s.commitActions(r, r.Header.Get(api.HeaderLeaseHolder), request)
+}
+
+// encodeBody decompresses, parses and encodes the actions of a request, in its turn. It takes yield as
+// encoderQueue.acquire does, and recycles the memory of body.
+func (s *Server) encodeBody(r *http.Request, body []byte, reserved *reservation, yield func() bool) (_ *ingest.Request, reply api.Acknowledgement, err error) {
+	release, err := s.encoders.acquire(r.Context(), estimateBodyBytes(r, len(body)), yield)
+	if err != nil {
+		reserved.recycleMemory(0)
+		return nil, reply, err
+	}
+	defer release()
+	if body, err = s.decodeContent(r, body, reserved); err != nil {
+		return nil, reply, err
 	}
 	actions, err := parseActions(reserved, r.Header.Get("Content-Type"), body)
 	if err != nil {
@@ -62,7 +75,9 @@ func (s *Server) encodeBody(r *http.Request, body []byte, reserved *reservation)
 			reply.Acknowledged++
 		}
 	}
-	return ingest.NewRequest(actions), reply, nil
+	request := ingest.NewRequest(actions)
+	reserved.recycleMemory(int64(request.MeasureEncodedBytes()))
+	return request, reply, nil
 }
 
 // parseActions reads JSON lines unless contentType names the binary encoding, so curl's default type works.
@@ -78,16 +93,15 @@ func parseActions(reserved *reservation, contentType string, body []byte) ([]act
 	return reserved.newParser(len(text)).ParseJSONLines(text)
 }
 
-// commitActions may recycle the memory of actions.
-func (s *Server) commitActions(r *http.Request, leaseHolder string, request *ingest.Request, reserved *reservation) error {
-	err := s.submitActions(r, leaseHolder, request, reserved)
+func (s *Server) commitActions(r *http.Request, leaseHolder string, request *ingest.Request) error {
+	err := s.submitActions(r, leaseHolder, request)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return newHTTPError(http.StatusServiceUnavailable, "no majority confirmed the actions within %s", commitTimeout)
 	}
 	return err
 }
 
-func (s *Server) submitActions(r *http.Request, leaseHolder string, request *ingest.Request, reserved *reservation) error {
+func (s *Server) submitActions(r *http.Request, leaseHolder string, request *ingest.Request) error {
 	if request.CountActions() == 0 {
 		return nil
 	}
@@ -103,18 +117,22 @@ func (s *Server) submitActions(r *http.Request, leaseHolder string, request *ing
 	if err != nil {
 		return err
 	}
-	if reserved.parser != nil {
-		reserved.recycleMemory(int64(request.MeasureEncodedBytes()))
-	}
-	if err := s.node.Submit(ctx, request); err != nil || ownership.OwnsAllClusters() {
-		return err
+	outcome := s.node.Submit(ctx, request)
+	if !acknowledgesAny(outcome) || ownership.OwnsAllClusters() {
+		return outcome
 	}
 	// A move exports only what was committed before its fence. If the control log has no fence after the
 	// commit, every later export includes these actions.
 	if err := s.controlBarrier.wait(ctx, s.node.ConfirmRead); err != nil {
 		return err
 	}
-	return ownership.RecheckClusters(clusters, admittedBy)
+	return cmp.Or(ownership.RecheckClusters(clusters, admittedBy), outcome)
+}
+
+// acknowledgesAny reports whether the outcome of a request says that actions are durable.
+func acknowledgesAny(outcome error) bool {
+	_, isPartial := errors.AsType[*ingest.PartialError](outcome)
+	return outcome == nil || isPartial
 }
 
 // commitActionsAsync is commitActions with a callback and without a lease. It does not block, and so assigns no new cluster. If it returns
@@ -125,16 +143,16 @@ func (s *Server) commitActionsAsync(r *http.Request, request *ingest.Request, do
 	if err != nil {
 		return err
 	}
-	s.node.SubmitAsync(request, func(err error) {
-		if err != nil || ownership.OwnsAllClusters() {
-			done(err)
+	s.node.SubmitAsync(request, func(outcome error) {
+		if !acknowledgesAny(outcome) || ownership.OwnsAllClusters() {
+			done(outcome)
 			return
 		}
 		s.controlBarrier.waitAsync(s.node.ConfirmRead, func(err error) {
 			if err == nil {
 				err = ownership.RecheckClusters(clusters, admittedBy)
 			}
-			done(err)
+			done(cmp.Or(err, outcome))
 		})
 	})
 	return nil

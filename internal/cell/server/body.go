@@ -108,18 +108,26 @@ func (p *pacedReader) Read(buffer []byte) (int, error) {
 	return readCount, err
 }
 
-// readBody returns the request body, decompressed according to its Content-Encoding.
-func (s *Server) readBody(w http.ResponseWriter, r *http.Request, reserved *reservation) ([]byte, error) {
-	encoding := strings.ToLower(r.Header.Get("Content-Encoding"))
-	isCompressed := encoding == "zstd" || encoding == "gzip"
-	if !isCompressed && encoding != "" && encoding != "identity" {
-		return nil, newHTTPError(http.StatusUnsupportedMediaType, "Content-Encoding %.100q is not zstd or gzip", encoding)
+func getContentEncoding(r *http.Request) (encoding string, isCompressed bool) {
+	encoding = strings.ToLower(r.Header.Get("Content-Encoding"))
+	return encoding, encoding == "zstd" || encoding == "gzip"
+}
+
+// decodeContent decompresses body according to its Content-Encoding.
+func (s *Server) decodeContent(r *http.Request, body []byte, reserved *reservation) ([]byte, error) {
+	if encoding, isCompressed := getContentEncoding(r); isCompressed {
+		return s.decompressBody(r.Context(), body, encoding, reserved)
 	}
-	body, err := reserved.readAll(newPacedReader(w, r), r.ContentLength, 0)
-	if err != nil || !isCompressed {
-		return body, err
+	return body, nil
+}
+
+// estimateBodyBytes returns about the size of the result of decodeContent.
+func estimateBodyBytes(r *http.Request, encodedBytes int) int {
+	const typicalCompressionRatio = 3
+	if _, isCompressed := getContentEncoding(r); isCompressed {
+		return typicalCompressionRatio * encodedBytes
 	}
-	return s.decompressBody(r.Context(), body, encoding, reserved)
+	return encodedBytes
 }
 
 // decodeText returns a body of JSON lines as UTF-8, so that a file can be posted as it was saved.

@@ -15,6 +15,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/base/revision"
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/fleet"
@@ -95,6 +96,9 @@ func (s *Server) describeError(routePattern string, err error) (int, api.Error) 
 	}
 	if lineError, hasLine := errors.AsType[*action.LineError](err); hasLine {
 		reply.Line = lineError.Line
+	}
+	if partial, isPartial := errors.AsType[*ingest.PartialError](err); isPartial {
+		reply.RefusedClusters = partial.Clusters
 	}
 	if mismatch, isMismatch := errors.AsType[*revision.MismatchError](err); isMismatch {
 		reply.Revision = mismatch.Current

@@ -41,6 +41,9 @@ type testNode struct {
 	*node.Node
 	interceptor atomic.Pointer[interceptor]
 	isIsolated  atomic.Bool
+	isSaturated atomic.Bool
+	// onSaturationCheck runs in each call of IsSaturated.
+	onSaturationCheck atomic.Pointer[func()]
 	// beforeProofAge runs in the next call of ControlProofAge.
 	beforeProofAge atomic.Pointer[func()]
 	// transferredBytes counts the verdicts that moves have proposed.
@@ -54,6 +57,13 @@ func (n *testNode) interceptCall(method string, call func() error) error {
 		return (*intercept)(method, call)
 	}
 	return call()
+}
+
+func (n *testNode) IsSaturated() bool {
+	if hook := n.onSaturationCheck.Load(); hook != nil {
+		(*hook)()
+	}
+	return n.isSaturated.Load() || n.Node.IsSaturated()
 }
 
 func (n *testNode) Submit(ctx context.Context, request *ingest.Request) error {

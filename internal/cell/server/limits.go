@@ -14,7 +14,7 @@ import (
 
 // Limits that bound the server's memory, together with those in body.go.
 const (
-	maxConnections       = 16384
+	maxConnections       = 32768
 	maxHeaderBytes       = 16 << 10
 	maxFollowers         = 8192
 	maxFleetRequests     = 256
@@ -25,9 +25,16 @@ const (
 	// maxConcurrentQueries. Above that limit its reply is aborted.
 	slowReaderDelay = 250 * time.Millisecond
 	maxSlowReaders  = 1024
-	// API connections get at most this fraction of the file descriptors. Logs, checkpoints and peers need the rest.
-	descriptorsPerConnection = 4
+	// Logs, checkpoints and peers get a quarter of the file descriptors, but at least minReservedDescriptors as long as that
+	// leaves a quarter to the API.
+	minReservedDescriptors = 4096
 )
+
+func computeConnectionLimit(descriptorLimit uint64) int {
+	quarter := descriptorLimit / 4
+	reserved := min(max(quarter, minReservedDescriptors), descriptorLimit-quarter)
+	return int(min(descriptorLimit-reserved, maxConnections))
+}
 
 // LimitConnections makes connections above the server's limit wait in the backlog of listener.
 func LimitConnections(listener net.Listener) (net.Listener, error) {
@@ -35,7 +42,7 @@ func LimitConnections(listener net.Listener) (net.Listener, error) {
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	return netutil.LimitListener(socketListener{listener}, int(min(maxConnections, descriptors.Cur/descriptorsPerConnection))), nil
+	return netutil.LimitListener(socketListener{listener}, computeConnectionLimit(descriptors.Cur)), nil
 }
 
 // limitConcurrency makes a query wait for one of maxConcurrentQueries slots. A follower never ends, so it

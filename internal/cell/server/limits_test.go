@@ -75,3 +75,9 @@ func TestResetDuringARefusedBodyCausesNoPanic(t *testing.T) {
 	endpoint.Close()
 	require.Empty(t, errorLog.String())
 }
+
+func TestConnectionsGetTheDescriptorsThatStorageDoesNotNeed(t *testing.T) {
+	for descriptorLimit, expected := range map[uint64]int{1024: 256, 4096: 1024, 8192: 4096, 20_000: 15_000, 1 << 20: 32_768, 1<<64 - 1: 32_768} {
+		require.Equal(t, expected, computeConnectionLimit(descriptorLimit), descriptorLimit)
+	}
+}

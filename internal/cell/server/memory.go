@@ -105,7 +105,7 @@ func (r *reservation) recycleMemory(keptBytes int64) {
 	for _, buffer := range r.buffers {
 		bufferPools[bits.Len(uint(len(*buffer)-1))].Put(buffer)
 	}
-	if r.heldBytes <= maxReusedBytes {
+	if r.parser != nil && r.heldBytes <= maxReusedBytes {
 		r.parser.Reset()
 		parserPool.Put(r.parser)
 	}

@@ -40,6 +40,8 @@ const (
 type Node interface {
 	Operations
 	CheckOverload() error
+	IsSaturated() bool
+	OpenBody(key ingest.BodyKey) *ingest.OpenBody
 	Submit(ctx context.Context, request *ingest.Request) error
 	SubmitAsync(request *ingest.Request, done func(error))
 	Status() api.Status
@@ -97,7 +99,8 @@ type Server struct {
 	readBarrier        sharedBarrier
 	controlBarrier     sharedBarrier
 	decompressionSlots *semaphore.Weighted
-	encodingSlots      *semaphore.Weighted
+	uploads            uploadQueue
+	encoders           *encoderQueue
 	querySlots         *semaphore.Weighted
 	followerCount      atomic.Int64
 	slowReaderCount    atomic.Int64
@@ -121,7 +124,7 @@ func New(options Options) *Server {
 		mux:                http.NewServeMux(),
 		fleetView:          options.FleetView,
 		mover:              options.Mover,
-		encodingSlots:      semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)*3/8))),
+		encoders:           newEncoderQueue(runtime.GOMAXPROCS(0), func() bool { return options.Node.IsSaturated() }),
 		decompressionSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxDecompressions))),
 		querySlots:         semaphore.NewWeighted(maxConcurrentQueries),
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -84,33 +85,78 @@ func encodeBatches(microseconds int64, batches []Batch) []byte {
 	return data
 }
 
-// parseBatches copies each block, so that a cluster whose input waits does not keep the whole entry allocated.
-func parseBatches(data []byte) (*Input, error) {
+// scanBatches passes visit each batch of an entry without its marker, and returns the entry's time. The name is separate
+// from the batch and valid only during the call, and the block aliases data. start is called first.
+func scanBatches(data []byte, start func(count int, entryTime time.Time), visit func(name []byte, batch Batch)) (microseconds int64, err error) {
 	const minBatchBytes = 8
 	decoder := codec.NewDecoder(data)
 	microseconds, count := int64(decoder.ReadUint()), decoder.ReadUint()
 	if count == 0 || count > uint64(len(data)/minBatchBytes) {
-		return nil, fmt.Errorf("parse action log entry: %d bytes cannot have %d batches", len(data), count)
+		return 0, fmt.Errorf("parse action log entry: %d bytes cannot have %d batches", len(data), count)
 	}
-	input := &Input{Time: readTime(microseconds), Batches: make([]Batch, count)}
-	previousName := ""
-	for index := range input.Batches {
-		batch := &input.Batches[index]
+	start(int(count), readTime(microseconds))
+	var name []byte
+	for range count {
 		prefixBytes, suffix := decoder.ReadUint(), decoder.ReadBytes()
-		if prefixBytes > uint64(len(previousName)) {
+		if prefixBytes > uint64(len(name)) {
 			decoder.Fail()
 			break
 		}
-		batch.Cluster = previousName[:prefixBytes] + string(suffix)
-		previousName = batch.Cluster
+		name = append(name[:prefixBytes], suffix...)
+		var batch Batch
 		batch.HighestVersion = int64(decoder.ReadUint())
 		batch.LedgerBudget = int64(decoder.ReadUint() << decoder.ReadUint())
 		batch.FirstTime = protowire.DecodeZigZag(decoder.ReadUint()) + microseconds*nanosecondsPerMicrosecond
 		batch.HeartbeatTime = int64(decoder.ReadUint())
-		batch.Block = bytes.Clone(decoder.ReadBytes())
+		batch.Block = decoder.ReadBytes()
+		visit(name, batch)
 	}
 	if err := decoder.Finish(); err != nil {
-		return nil, fmt.Errorf("parse action log entry: %w", err)
+		return 0, fmt.Errorf("parse action log entry: %w", err)
 	}
-	return input, nil
+	return microseconds, nil
+}
+
+// parseBatches copies each block, so that a cluster whose input waits does not keep the whole entry allocated.
+func parseBatches(data []byte) (*Input, error) {
+	var batches []Batch
+	microseconds, err := scanBatches(data, func(count int, _ time.Time) { batches = make([]Batch, 0, count) }, func(name []byte, batch Batch) {
+		batch.Cluster, batch.Block = string(name), bytes.Clone(batch.Block)
+		batches = append(batches, batch)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Input{Time: readTime(microseconds), Batches: batches}, nil
+}
+
+// RemoveBatches returns the encoded entry data without the batches for which shouldRemove is true, or nil if none is left.
+// The name is valid only during the call. hasBatches is false for any other entry, and for a malformed one.
+func RemoveBatches(data []byte, shouldRemove func(name []byte, batch Batch, entryTime time.Time) bool) (remaining []byte, removedCount int, hasBatches bool) {
+	if len(data) == 0 || data[0] != batchesMarker {
+		return data, 0, false
+	}
+	isRemoved := make([]bool, 0, 256)
+	var entryTime time.Time
+	_, err := scanBatches(data[1:], func(_ int, read time.Time) { entryTime = read }, func(name []byte, batch Batch) {
+		isRemoved = append(isRemoved, shouldRemove(name, batch, entryTime))
+		if isRemoved[len(isRemoved)-1] {
+			removedCount++
+		}
+	})
+	switch {
+	case err != nil || removedCount == 0:
+		return data, 0, err == nil
+	case removedCount == len(isRemoved):
+		return nil, removedCount, true
+	}
+	kept := make([]Batch, 0, len(isRemoved)-removedCount)
+	microseconds, _ := scanBatches(data[1:], func(int, time.Time) {}, func(name []byte, batch Batch) { // The first scan has checked data.
+		if !isRemoved[0] {
+			batch.Cluster = string(name)
+			kept = append(kept, batch)
+		}
+		isRemoved = isRemoved[1:]
+	})
+	return encodeBatches(microseconds, kept), removedCount, true
 }

@@ -73,6 +73,9 @@ type Options struct {
 
 	// IsInputHeld, unless it is nil, holds back the proposals to the action logs that this node leads while it is true.
 	IsInputHeld func() bool
+	// NewEntryFilter, unless it is nil, is called once in each term in which this node appends to an action log. The result
+	// gets the data of each proposal, in log order, and returns what to append instead. That may be empty.
+	NewEntryFilter func() func(data []byte) []byte
 
 	// OnCommit reports that GetCommitIndex(group) has risen to index. Required.
 	OnCommit func(group int, index uint64)

@@ -33,6 +33,9 @@ type leaderService struct {
 	// replies and olderReplies hold each known request's reply, or the zero value while it has none.
 	replies, olderReplies map[uint64]reply
 
+	// filterEntry is nil until the first proposal to an action log.
+	filterEntry func(data []byte) []byte
+
 	lastIndex           uint64
 	readRound           uint64
 	membershipIndex     uint64
@@ -55,7 +58,7 @@ func (s *Set) ProposeAsLeader(group int, data []byte) (uint64, error) {
 	case s.isLogFull():
 		return 0, ErrOverloaded
 	}
-	g.appendEntries(&raftpb.Entry{Data: data})
+	g.appendEntries(g.buildEntry(data))
 	return g.service.lastIndex, nil
 }
 
@@ -81,6 +84,18 @@ func (g *group) canAppend() bool {
 	}
 	status := g.raft.BasicStatus()
 	return status.RaftState == raft.StateLeader && status.GetTerm() == g.leadership.Term && status.LeadTransferee == raft.None
+}
+
+// buildEntry returns the entry of a proposal, which the caller must append next.
+func (g *group) buildEntry(data []byte) *raftpb.Entry {
+	newFilter := g.set.options.NewEntryFilter
+	if g.id == ControlGroup || newFilter == nil {
+		return &raftpb.Entry{Data: data}
+	}
+	if g.service.filterEntry == nil {
+		g.service.filterEntry = newFilter()
+	}
+	return &raftpb.Entry{Data: g.service.filterEntry(data)}
 }
 
 // appendEntries requires canAppend.
@@ -129,7 +144,7 @@ func (g *group) serveRequests() {
 			r.minIndex = service.sharedIndex
 			service.reads = append(service.reads, r)
 		case r.kind == requestProposal && !isHeld:
-			entries = append(entries, &raftpb.Entry{Data: r.data})
+			entries = append(entries, g.buildEntry(r.data))
 			r.awaited = service.lastIndex + uint64(len(entries))
 			service.proposals = append(service.proposals, r)
 		default:
