@@ -27,6 +27,10 @@ const (
 	// The first arrival of up to maxRefusedBodies is kept for one to two refusalLifetime after their last refusal.
 	maxRefusedBodies = 1 << 14
 	refusalLifetime  = 10 * time.Second
+	// A body that has waited for orderingDelay may overtake the older ones of a peer by half of what that peer acknowledges
+	// in announcementLifetime, and minOvertakenCount more. That covers the age of an announcement.
+	orderingDelay     = 300 * time.Millisecond
+	minOvertakenCount = 4
 )
 
 // BodyKey is equal in a request and its copies. It is known before the body is read, so other requests can share it.
@@ -76,8 +80,8 @@ type OpenBody struct {
 	// receipt is set once another body with the key has been acknowledged.
 	receipt *BodyReceipt
 	// released is nil unless the body has yielded. It is closed once no original is open, or receipt is set.
-	released    chan struct{}
-	isAnnounced bool
+	released               chan struct{}
+	isAnnounced, isStarted bool
 }
 
 type issuedReceipt struct {
@@ -89,6 +93,8 @@ type issuedReceipt struct {
 type peerBodies struct {
 	arrivals   map[BodyKey]int64
 	receivedAt time.Duration
+	// horizon is the first arrival beyond which a body would overtake too many that wait at the peer, or 0 for none.
+	horizon int64
 }
 
 // NewBodyTable returns the table of the node name.
@@ -125,6 +131,30 @@ func (b *OpenBody) YieldToOriginal() bool {
 		t.copies = append(t.copies, b)
 	}
 	return b.released != nil
+}
+
+// IsAheadOfPeers reports whether the body must wait for older ones at another node. Each node works through its queue at
+// its own speed, so a sender that uses all of them would otherwise be reordered by seconds.
+func (b *OpenBody) IsAheadOfPeers() bool {
+	t := b.table
+	if t.clock.Now().UnixMicro()-b.firstArrival < orderingDelay.Microseconds() {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, peer := range t.peers {
+		if peer.horizon != 0 && b.firstArrival > peer.horizon {
+			return true
+		}
+	}
+	return false
+}
+
+// MarkStarted says that the body no longer waits to be parsed.
+func (b *OpenBody) MarkStarted() {
+	b.table.mutex.Lock()
+	defer b.table.mutex.Unlock()
+	b.isStarted = true
 }
 
 // WaitForOriginal returns once the original has ended. The caller must compare the receipt with its own body.
@@ -204,8 +234,8 @@ func (t *BodyTable) releaseCopies() {
 	})
 }
 
-// An announcement is a list of records of announcedFieldCount little-endian integers: the key, then either the arrival and
-// two zeros, or -1 minus the number of acknowledged actions and the digest.
+// An announcement is a list of records of announcedFieldCount little-endian integers: the key, then either the arrival, the
+// first arrival or 0 once it has started, and 0; or -1 minus the number of acknowledged actions and the digest.
 const (
 	announcedFieldCount  = 5
 	announcedRecordBytes = 8 * announcedFieldCount
@@ -217,8 +247,8 @@ func (t *BodyTable) Announce() (announcement []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.expire(now)
-	appendRecord := func(key BodyKey, value int64, digest xxh3.Uint128) {
-		for _, field := range [announcedFieldCount]uint64{key.prefix, key.sender, uint64(value), digest.Hi, digest.Lo} {
+	appendRecord := func(key BodyKey, value int64, first, second uint64) {
+		for _, field := range [announcedFieldCount]uint64{key.prefix, key.sender, uint64(value), first, second} {
 			announcement = binary.LittleEndian.AppendUint64(announcement, field)
 		}
 	}
@@ -234,10 +264,14 @@ func (t *BodyTable) Announce() (announcement []byte) {
 	})
 	for _, body := range originals[:min(len(originals), maxAnnouncedBodies)] {
 		body.isAnnounced = true
-		appendRecord(body.key, body.arrival, xxh3.Uint128{})
+		waitingSince := uint64(body.firstArrival)
+		if body.isStarted {
+			waitingSince = 0
+		}
+		appendRecord(body.key, body.arrival, waitingSince, 0)
 	}
 	for _, receipt := range t.receipts[max(0, len(t.receipts)-maxAnnouncedBodies):] {
-		appendRecord(receipt.key, -1-int64(receipt.ActionCount), receipt.Digest)
+		appendRecord(receipt.key, -1-int64(receipt.ActionCount), receipt.Digest.Hi, receipt.Digest.Lo)
 	}
 	return announcement
 }
@@ -256,16 +290,26 @@ func (t *BodyTable) ReadAnnouncement(peer string, announcement []byte, sentAt ti
 	if t.clock.Now().Sub(sentAt).Abs() > maxAnnouncementAge {
 		announcement = nil
 	}
-	received := peerBodies{map[BodyKey]int64{}, t.clock.Elapsed()}
+	received := peerBodies{arrivals: map[BodyKey]int64{}, receivedAt: t.clock.Elapsed()}
+	var waiting []int64
+	receiptCount := 0
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for ; len(announcement) >= announcedRecordBytes; announcement = announcement[announcedRecordBytes:] {
 		readField := func(index int) uint64 { return binary.LittleEndian.Uint64(announcement[8*index:]) }
 		if key, value := (BodyKey{readField(0), readField(1)}), int64(readField(2)); value >= 0 {
 			received.arrivals[key] = value
+			if waitingSince := int64(readField(3)); waitingSince != 0 {
+				waiting = append(waiting, waitingSince)
+			}
 		} else {
+			receiptCount++
 			t.addReceipt(key, BodyReceipt{xxh3.Uint128{Hi: readField(3), Lo: readField(4)}, int(-1 - value)})
 		}
+	}
+	// No body waits for a peer that acknowledges none. waiting is sorted.
+	if overtakenCount := receiptCount/2 + minOvertakenCount; receiptCount > 0 && len(waiting) > overtakenCount {
+		received.horizon = waiting[overtakenCount]
 	}
 	t.peers[peer] = received
 	t.releaseCopies()

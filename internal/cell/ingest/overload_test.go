@@ -191,3 +191,28 @@ func TestCopyOfABodyWaitsForItsOriginalOnAnotherNode(t *testing.T) {
 	second.Announce()
 	requireOutcome(copied, BodyReceipt{}) // The original's node is silent.
 }
+
+func TestBodyWaitsForOlderOnesOnlyAtAPeerThatMakesProgress(t *testing.T) {
+	world := simulated.NewWorld(1)
+	clock := world.AddMachine("n1").Start().Clock
+	first, second := NewBodyTable("n1", clock), NewBodyTable("n2", clock)
+	exchange := func() {
+		world.RunFor(orderingDelay)
+		second.ReadAnnouncement("n1", first.Announce(), clock.Now())
+	}
+	var older []*OpenBody
+	for index := range minOvertakenCount + 2 {
+		older = append(older, first.OpenBody(NewBodyKey(fmt.Append(nil, index), "")))
+		world.RunFor(time.Millisecond)
+	}
+	younger := second.OpenBody(NewBodyKey(nil, ""))
+	exchange()
+	require.False(t, younger.IsAheadOfPeers(), "the peer has acknowledged nothing")
+	older[0].Close(&BodyReceipt{})
+	exchange()
+	require.True(t, younger.IsAheadOfPeers())
+	require.False(t, second.OpenBody(NewBodyKey(nil, "other")).IsAheadOfPeers(), "a node without a queue")
+	older[1].MarkStarted()
+	second.ReadAnnouncement("n1", first.Announce(), clock.Now())
+	require.False(t, younger.IsAheadOfPeers())
+}

@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math/bits"
 	"net"
 	"net/http"
 	"runtime"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +29,12 @@ import (
 // streamedBatchOverheadBytes is about the stack of the goroutine that commits the batch of a new cluster in a fleet.
 const streamedBatchOverheadBytes = 16 << 10
 
+// maxKeptReplyBytes bounds the buffer that a stream keeps between two writes.
+const maxKeptReplyBytes = 1 << 10
+
 // actionStream is a connection that carries batches as frames. Each is handled as a POST of its own would be, at a
-// fraction of the CPU time (journal/latency.md). The handler's goroutine reads, and a second one writes.
+// fraction of the CPU time (journal/latency.md). The handler's goroutine reads. A second one exists only while there are
+// replies to write, so a quiet source costs one goroutine.
 type actionStream struct {
 	server     *Server
 	connection net.Conn
@@ -38,10 +44,16 @@ type actionStream struct {
 	authorized *http.Request
 	// readContext ends when the stream has no further frame.
 	readContext context.Context
-	// Each frame holds one of openSlots until its reply is written. So a send to outcomes never blocks.
-	openSlots        *semaphore.Weighted
-	outcomes         chan frameOutcome
-	awaitsLeadership atomic.Bool
+	// Each frame holds one of openSlots until its reply is written, which bounds outcomes.
+	openSlots *semaphore.Weighted
+	// readDeadline is that of the connection, and belongs to the reader.
+	readDeadline time.Time
+	// mutex guards outcomes and isWriting. spareOutcomes and replies are buffers of the writer.
+	mutex                   sync.Mutex
+	outcomes, spareOutcomes []frameOutcome
+	isWriting               bool
+	replies                 []byte
+	awaitsLeadership        atomic.Bool
 	// term is that of the token in the reply to the upgrade, or 0.
 	term uint64
 }
@@ -66,14 +78,13 @@ func (s *Server) getActionStream(w http.ResponseWriter, r *http.Request) error {
 	defer endReading()
 	stream := &actionStream{
 		server: s, connection: connection, reader: buffered.Reader, route: route{pattern: r.Pattern}, readContext: readContext, authorized: r,
-		openSlots: semaphore.NewWeighted(actionstream.MaxOpenBatches), outcomes: make(chan frameOutcome, actionstream.MaxOpenBatches),
+		openSlots: semaphore.NewWeighted(actionstream.MaxOpenBatches),
 	}
 	reply := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + actionstream.Protocol + "\r\n"
 	if token, hasGrant := membership.ParseToken(w.Header().Get(api.HeaderGrant)); hasGrant {
 		reply, stream.term = reply+api.HeaderGrant+": "+token.String()+"\r\n", token.Term
 	}
 	stream.write([]byte(reply + "\r\n"))
-	go stream.writeReplies(r.Context())
 	for err == nil {
 		err = stream.readFrame(w, r)
 	}
@@ -84,8 +95,11 @@ func (s *Server) getActionStream(w http.ResponseWriter, r *http.Request) error {
 
 // readFrame reads one frame and starts to handle it. An error ends the stream.
 func (a *actionStream) readFrame(w http.ResponseWriter, r *http.Request) error {
-	if err := a.connection.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return err
+	// Moving a deadline moves a timer, which costs more than parsing an action.
+	if deadline := time.Now().Add(idleTimeout); deadline.Sub(a.readDeadline) > time.Second {
+		if err := a.setReadDeadline(deadline); err != nil {
+			return err
+		}
 	}
 	header, err := actionstream.ReadHeader(a.reader)
 	_, isTooLarge := errors.AsType[*actionstream.SizeError](err)
@@ -169,7 +183,7 @@ func (a *actionStream) startBatch(r *http.Request, header actionstream.Header, r
 			a.openSlots.Release(1)
 		}
 	}()
-	payload, err := a.readPayload(header)
+	buffer, err := a.readPayload(header)
 	if err != nil {
 		return err
 	}
@@ -177,8 +191,11 @@ func (a *actionStream) startBatch(r *http.Request, header actionstream.Header, r
 		reserved.release()
 		a.reply(header, err)
 	}
-	leaseHolder := string(payload[:header.Code])
-	request, err := encodeFrame(payload[header.Code:], reserved)
+	leaseHolder := string((*buffer)[:header.Code])
+	request, err := encodeFrame((*buffer)[header.Code:header.PayloadBytes], reserved)
+	if err == nil {
+		recycleBuffer(buffer) // An error may refer to it.
+	}
 	isEmpty := err == nil && request.CountActions() == 0
 	// The check of a lease blocks, as does the assignment of a new cluster.
 	needsLeaseCheck := err == nil && !isEmpty && leaseHolder != ""
@@ -198,16 +215,22 @@ func (a *actionStream) startBatch(r *http.Request, header actionstream.Header, r
 	return nil
 }
 
-func (a *actionStream) readPayload(header actionstream.Header) ([]byte, error) {
+func (a *actionStream) setReadDeadline(deadline time.Time) error {
+	a.readDeadline = deadline
+	return a.connection.SetReadDeadline(deadline)
+}
+
+// readPayload returns a buffer of bufferPools, whose start is the payload.
+func (a *actionStream) readPayload(header actionstream.Header) (*[]byte, error) {
 	if int(header.PayloadBytes) > a.reader.Buffered() {
 		// A stalled upload must release its reservation.
-		if err := a.connection.SetReadDeadline(time.Now().Add(bodyTimeout)); err != nil {
+		if err := a.setReadDeadline(time.Now().Add(bodyTimeout)); err != nil {
 			return nil, err
 		}
 	}
-	payload := make([]byte, header.PayloadBytes)
-	_, err := io.ReadFull(a.reader, payload)
-	return payload, err
+	buffer := takeBuffer(bits.Len32(max(header.PayloadBytes, 1) - 1))
+	_, err := io.ReadFull(a.reader, (*buffer)[:header.PayloadBytes])
+	return buffer, err
 }
 
 // frameParsers bounds the frames that the process encodes at a time. The others wait blocked, because a burst of runnable
@@ -250,24 +273,43 @@ func (a *actionStream) recoverPanic(reserved *reservation) {
 
 // reply answers a frame that holds a slot. It is safe for concurrent use, and never blocks.
 func (a *actionStream) reply(frame actionstream.Header, err error) {
-	a.outcomes <- frameOutcome{frame.ID, err}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.outcomes = append(a.outcomes, frameOutcome{frame.ID, err})
+	if !a.isWriting {
+		a.isWriting = true
+		go a.writeReplies()
+	}
 }
 
-// writeReplies runs until ctx ends. The replies that are ready together share a write.
-func (a *actionStream) writeReplies(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case first := <-a.outcomes:
-			replies, count := a.appendReply(nil, first), int64(1)
-			for ; len(a.outcomes) > 0 && len(replies) < actionstream.MaxPayloadBytes; count++ {
-				replies = a.appendReply(replies, <-a.outcomes)
+// writeReplies runs until no outcome is left. The replies that are ready together share a write.
+func (a *actionStream) writeReplies() {
+	for outcomes := a.takeOutcomes(); len(outcomes) > 0; outcomes = a.takeOutcomes() {
+		replies := a.replies[:0]
+		for index, outcome := range outcomes {
+			if replies = a.appendReply(replies, outcome); len(replies) >= actionstream.MaxPayloadBytes || index == len(outcomes)-1 {
+				a.write(replies)
+				replies = replies[:0]
 			}
-			a.write(replies)
-			a.openSlots.Release(count)
 		}
+		if cap(replies) <= maxKeptReplyBytes {
+			a.replies = replies
+		}
+		clear(outcomes)
+		a.spareOutcomes = outcomes[:0]
+		a.openSlots.Release(int64(len(outcomes)))
 	}
+}
+
+// takeOutcomes ends the writer's run if there are none.
+func (a *actionStream) takeOutcomes() []frameOutcome {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	outcomes := a.outcomes
+	if a.isWriting = len(outcomes) > 0; a.isWriting {
+		a.outcomes, a.spareOutcomes = a.spareOutcomes, nil
+	}
+	return outcomes
 }
 
 func (a *actionStream) appendReply(replies []byte, outcome frameOutcome) []byte {

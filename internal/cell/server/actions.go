@@ -54,15 +54,18 @@ func (s *Server) commitBody(w http.ResponseWriter, r *http.Request, reserved *re
 	return reply, s.commitActions(r, r.Header.Get(api.HeaderLeaseHolder), request)
 }
 
-// encodeBody decompresses, parses and encodes the actions of a request, in its turn. It takes yield as
+// encodeBody decompresses, parses and encodes the actions of a request, in its turn. It takes open as
 // encoderQueue.acquire does, and recycles the memory of body.
-func (s *Server) encodeBody(r *http.Request, body []byte, reserved *reservation, yield func() bool) (_ *ingest.Request, reply api.Acknowledgement, err error) {
-	release, err := s.encoders.acquire(r.Context(), estimateBodyBytes(r, len(body)), yield)
+func (s *Server) encodeBody(r *http.Request, body []byte, reserved *reservation, open *ingest.OpenBody) (_ *ingest.Request, reply api.Acknowledgement, err error) {
+	release, err := s.encoders.acquire(r.Context(), estimateBodyBytes(r, len(body)), open)
 	if err != nil {
 		reserved.recycleMemory(0)
 		return nil, reply, err
 	}
 	defer release()
+	if open != nil {
+		open.MarkStarted()
+	}
 	if body, err = s.decodeContent(r, body, reserved); err != nil {
 		return nil, reply, err
 	}

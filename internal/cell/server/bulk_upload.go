@@ -88,7 +88,7 @@ func (u *bulkUpload) commitInTurn() (reply api.Acknowledgement, err error) {
 	if err != nil {
 		return reply, err
 	}
-	request, reply, err := s.encodeBody(r, u.body, u.reserved, u.open.YieldToOriginal)
+	request, reply, err := s.encodeBody(r, u.body, u.reserved, u.open)
 	release()
 	if err != nil {
 		return reply, err

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 )
 
 const (
@@ -38,8 +40,8 @@ func newEncoderQueue(coreCount int, isSaturated func() bool) *encoderQueue {
 }
 
 // acquire returns once a body of bodyBytes may be encoded. The caller must then call release. A body that has to wait gets
-// errYielded if yield, which may be nil, returns true before or after that.
-func (q *encoderQueue) acquire(ctx context.Context, bodyBytes int, yield func() bool) (release func(), err error) {
+// errYielded if open, which may be nil, turns out to be a copy.
+func (q *encoderQueue) acquire(ctx context.Context, bodyBytes int, open *ingest.OpenBody) (release func(), err error) {
 	slots, slotCount := q.smallSlots, int64(1)
 	isBulk := bodyBytes >= minBulkBodyBytes
 	if isBulk {
@@ -49,11 +51,11 @@ func (q *encoderQueue) acquire(ctx context.Context, bodyBytes int, yield func() 
 		slotCount = 0
 	}
 	release = func() { slots.Release(slotCount) }
-	isHeld := func() bool { return isBulk && q.isSaturated() }
+	isHeld := func() bool { return isBulk && q.isSaturated() || open != nil && open.IsAheadOfPeers() }
 	if !isHeld() && (slotCount == 0 || slots.TryAcquire(slotCount)) {
 		return release, nil
 	}
-	hasYielded := func() bool { return yield != nil && yield() }
+	hasYielded := func() bool { return open != nil && open.YieldToOriginal() }
 	if hasYielded() {
 		return nil, errYielded
 	}

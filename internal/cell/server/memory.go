@@ -38,6 +38,16 @@ var (
 	parserPool  = sync.Pool{New: func() any { return new(action.Parser) }}
 )
 
+// takeBuffer returns a buffer of 2^sizeBits bytes.
+func takeBuffer(sizeBits int) *[]byte {
+	if reused, isFound := bufferPools[sizeBits].Get().(*[]byte); isFound {
+		return reused
+	}
+	return new(make([]byte, 1<<sizeBits))
+}
+
+func recycleBuffer(buffer *[]byte) { bufferPools[bits.Len(uint(len(*buffer)-1))].Put(buffer) }
+
 // bodyBudget counts the bytes of all body buffers and decoded actions.
 type bodyBudget struct{ usedBytes atomic.Int64 }
 
@@ -81,10 +91,7 @@ func (r *reservation) growBuffer(buffer []byte, capacity int64) ([]byte, error) 
 	if !isReused {
 		return append(make([]byte, 0, capacity), buffer...), nil
 	}
-	reused, _ := bufferPools[sizeBits].Get().(*[]byte)
-	if reused == nil {
-		reused = new(make([]byte, allocatedBytes))
-	}
+	reused := takeBuffer(sizeBits)
 	r.buffers = append(r.buffers, reused)
 	return (*reused)[:0:capacity], nil
 }
@@ -103,7 +110,7 @@ func (r *reservation) newParser(bodyBytes int) *action.Parser {
 // reservation shrinks to keptBytes. Nothing may use the body or the actions afterwards.
 func (r *reservation) recycleMemory(keptBytes int64) {
 	for _, buffer := range r.buffers {
-		bufferPools[bits.Len(uint(len(*buffer)-1))].Put(buffer)
+		recycleBuffer(buffer)
 	}
 	if r.parser != nil && r.heldBytes <= maxReusedBytes {
 		r.parser.Reset()
