@@ -1,5 +1,5 @@
 #!/bin/bash
-# Shows where the time goes in four loads, on three nodes of 8 cores. It needs 32 cores and 64 GiB, and takes about ten minutes.
+# Shows where the time goes in four loads, on three nodes of 8 cores. It needs 32 cores and 64 GiB, and takes about six minutes.
 # Usage: bench/phases.sh BENCH_EXECUTABLE PLIMSOLL_EXECUTABLE OUTPUT_DIRECTORY [LOAD...]
 set -euo pipefail
 bench=$1 binary=$2 output_directory=$3
