@@ -48,4 +48,28 @@ Of eight model-labelled cases of policies and separate networks, it passed none.
 | An admin policy for all namespaces | 1.6 s and 2.2 s |
 
 The last evaluates every namespace and policy again. In its profile, 45% is the mapper's replacing of outputs, more than half of it `reflect.DeepEqual`. Nothing was tuned.
+
+### Evaluating only what a cluster-wide policy affects
+
+The target is 100 ms. With 25,000 subjects that is 4 µs each, which is less than decoding one, so fewer had to run:
+
+- Ingress and egress have their own indexes and subjects, and neither decodes the Namespace or republishes its labels.
+- A policy reads the plan only if `MayRestrict` finds an overlap. A pod reads none if a tier isolates every pod.
+
+With those, denying one port took 160 ms, and 124 ms after the mapper's subjects became more compact. Binding an object once and sorting pointers gave the rest. The two changes in the list were not measured apart.
+The table has three alternating runs of 4 commits, on 6 threads of a busy machine. Both columns have the compact mapper.
+
+| Commit | Before | After |
+|---|---|---|
+| One NetworkPolicy | 0.17 to 0.24 ms | 0.11 to 0.41 ms |
+| One namespace | 0.24 to 0.37 ms | 0.28 to 0.57 ms |
+| Deny ingress on a port that no policy opens | 1,246 to 1,399 ms | 77 to 88 ms |
+| The same with 50,000 pods (one run) | 3,611 ms | 92 ms |
+| Admit monitoring, which changes 5,000 bodies | 1,599 to 1,853 ms | 184 to 226 ms |
+| Deny egress on one port | 1,087 to 1,227 ms | 448 to 501 ms |
+| Deny all ingress, which affects all 20,000 policies | 1,466 to 1,846 ms | 1,139 to 1,279 ms |
+
+The first version of the change and its predecessor gave equal bodies and gaps in 37,500 random states of admin, Cilium, Calico and Kubernetes policies.
+The last three rows miss the target. An affected policy is decoded and compiled again, at about 60 µs, and egress recomputes each sender's grants. Namespaces with equal policies could share that work, which is not built.
+
 No result has been compared with Cilium's engine or with netpol-analyzer.

@@ -17,7 +17,12 @@ Each match is an index key that looks up its parent paths, under its hostname an
 specific hostname's, so a wildcard also marks its parent paths. A key publishes only its first two tenants, which is enough to know of another one.
 `TestRoutesConflictExactlyIfARequestMatchesTwoTenants` compares the result with a model that sends requests.
 
-MEASUREMENTS
+`BenchmarkRouteCommit` adds and deletes one route on a listener with one route for each tenant (one run of 4, busy machine):
+
+| Route | 5,000 tenants | 50,000 tenants |
+|---|---|---|
+| A new hostname | 0.08 ms | 0.12 ms |
+| The first wildcard over all hostnames | 107 ms | 1,281 ms |
 
 - **Precedence is not evaluated.** Whichever route wins, one tenant's requests can reach the other, at the latest when the winner is deleted.
 - **A route without any hostname overlaps only its like.** It claims no name, and would otherwise conflict with every tenant of its listener.
