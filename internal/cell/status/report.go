@@ -11,6 +11,9 @@ import (
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 )
 
+// maxLockedEpochs bounds how long ListUnchecked makes the event loop wait.
+const maxLockedEpochs = 256
+
 // Report describes every epoch. It reads the clock last, so that a pause during the call cannot make old state look
 // fresh.
 func (t *Tracker) Report(readClock func() time.Duration, isCaughtUp bool) (hasQuorum bool, clusters []api.ClusterStatus) {
@@ -45,24 +48,29 @@ func (t *Tracker) ReportClusters(
 func (t *Tracker) ListUnchecked(visitStates func(func(*verdict.ClusterState)), now time.Duration) (names []string, isKnown bool) {
 	t.reportMutex.Lock()
 	defer t.reportMutex.Unlock()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if slices.ContainsFunc(t.groups, func(group groupProofs) bool { return !group.IsFresh(now) }) {
+	if slices.ContainsFunc(t.ListProgress(), func(group GroupProgress) bool { return !group.IsFresh(now) }) {
 		return nil, false
 	}
+	t.visitedStates = t.visitedStates[:0]
+	visitStates(func(state *verdict.ClusterState) { t.visitedStates = append(t.visitedStates, *state) })
 	storedCount := 0
-	visitStates(func(state *verdict.ClusterState) {
-		tracked := t.epochs[state.Cluster]
-		if tracked == nil {
+	for states := range slices.Chunk(t.visitedStates, maxLockedEpochs) {
+		t.mutex.Lock()
+		for index := range states {
+			state := &states[index]
+			if tracked := t.epochs[state.Cluster]; tracked != nil {
+				storedCount++
+				if view := tracked.buildView(t.getPublishedAt(tracked.owner)); !view.isFenced && (state.Retired || view.findReason(state, now) == "") {
+					continue
+				}
+			}
 			name, _ := action.SplitEpoch(state.Cluster)
 			names = append(names, name)
-			return
 		}
-		storedCount++
-		if view := tracked.buildView(t.getPublishedAt(tracked.owner)); view.isFenced || !state.Retired && view.findReason(state, now) != "" {
-			names = append(names, tracked.owner.Name)
-		}
-	})
+		t.mutex.Unlock()
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if storedCount < len(t.epochs) {
 		// An epoch without a published result has had no heartbeat.
 		for _, e := range t.epochs {

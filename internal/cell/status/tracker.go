@@ -79,6 +79,8 @@ type Tracker struct {
 
 	// reportMutex is taken before mutex for a pass over all clusters, so that the event loop waits behind at most one.
 	reportMutex sync.Mutex
+	// visitedStates is reused by ListUnchecked, under reportMutex.
+	visitedStates []verdict.ClusterState
 
 	mutex    sync.Mutex
 	groups   []groupProofs // group 0 is the control log
