@@ -23,6 +23,10 @@ const (
 	// are cheapIntervalFactor times rarer, which keeps them below 1% of the time (journal/latency.md).
 	cheapIntervalFactor   = 3
 	maxCheapHeadroomBytes = 384 << 20
+	// A collection takes time by the bytes that it scans, which 10,000 clusters or connections make hundreds of megabytes.
+	// Such a heap gets scannedHeadroomFactor times those, for up to scannedIntervalFactor intervals (journal/many-clusters.md).
+	scannedHeadroomFactor = 4
+	scannedIntervalFactor = 8
 	// headroomDecay halves the headroom in about 9 s. Memory that is returned early must be faulted in again.
 	headroomDecay = 0.98
 	// minLiveBytes bounds the percentage, by which the runtime also scales its minimum heap size.
@@ -37,10 +41,11 @@ const (
 // TuneGarbageCollection adapts the process's GC percentage to its allocation rate until ctx ends. LimitMemory still
 // bounds the heap.
 func TuneGarbageCollection(ctx context.Context, limitBytes int64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	tuner := newGCTuner(runtime.GOMAXPROCS(0), limitBytes)
 	for currentPercent := 0; ctx.Err() == nil; time.Sleep(gcTuningInterval) {
 		metrics.Read(samples)
+		tuner.observeScan(samples[2].Value.Uint64(), samples[3].Value.Uint64())
 		if percent := tuner.computePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()); percent != currentPercent {
 			currentPercent = percent
 			debug.SetGCPercent(percent)
@@ -49,15 +54,29 @@ func TuneGarbageCollection(ctx context.Context, limitBytes int64) {
 }
 
 type gcTuner struct {
-	maxHeadroomBytes float64
-	headroomBytes    float64
-	percent          int
+	// Only a heap with many pointers may exceed maxHeadroomBytes, up to maxScannedHeadroomBytes.
+	maxHeadroomBytes, maxScannedHeadroomBytes float64
+	// scannedBytes is the first reading after the collection cycleCount.
+	scannedBytes  float64
+	cycleCount    uint64
+	headroomBytes float64
+	percent       int
 	// allocatedBytes holds the cumulative allocation at each call of the last targetGCInterval, oldest first.
 	allocatedBytes [targetGCInterval / gcTuningInterval]uint64
 }
 
 func newGCTuner(coreCount int, limitBytes int64) gcTuner {
-	return gcTuner{maxHeadroomBytes: float64(min(int64(coreCount)*maxHeadroomBytesPerCore, limitBytes/headroomDivisor))}
+	return gcTuner{
+		maxHeadroomBytes:        float64(min(int64(coreCount)*maxHeadroomBytesPerCore, limitBytes/headroomDivisor)),
+		maxScannedHeadroomBytes: float64(limitBytes / headroomDivisor),
+	}
+}
+
+// observeScan takes the scannable memory, which includes the garbage since the last of cycleCount collections.
+func (t *gcTuner) observeScan(scannableBytes, cycleCount uint64) {
+	if cycleCount != t.cycleCount {
+		t.scannedBytes, t.cycleCount = float64(scannableBytes), cycleCount
+	}
 }
 
 // computePercent must be called once per gcTuningInterval. It ignores changes of less than an eighth, because each change
@@ -67,7 +86,8 @@ func (t *gcTuner) computePercent(allocatedBytes, liveBytes uint64) int {
 	t.allocatedBytes[copy(t.allocatedBytes[:], t.allocatedBytes[1:])] = allocatedBytes
 	neededBytes := max(recentBytes, min(cheapIntervalFactor*recentBytes, maxCheapHeadroomBytes))
 	t.headroomBytes = min(max(neededBytes, t.headroomBytes*headroomDecay), t.maxHeadroomBytes)
-	percent := int(100 * t.headroomBytes / float64(max(liveBytes, minLiveBytes)))
+	scannedHeadroomBytes := min(scannedHeadroomFactor*t.scannedBytes, scannedIntervalFactor*recentBytes, t.maxScannedHeadroomBytes)
+	percent := int(100 * max(t.headroomBytes, scannedHeadroomBytes) / float64(max(liveBytes, minLiveBytes)))
 	percent = max(minGCPercent, percent-percent%gcPercentStep)
 	if 8*max(percent-t.percent, t.percent-percent) >= t.percent {
 		t.percent = percent

@@ -37,3 +37,17 @@ func TestHeapGoalStaysFarBelowTheMemoryLimitOnManyCores(t *testing.T) {
 	percent := tuner.computePercent(10*limitBytes, liveBytes)
 	require.Less(t, liveBytes*(100+percent)/100, limitBytes/2)
 }
+
+func TestOnlyABusyHeapWithManyPointersGetsFurtherHeadroom(t *testing.T) {
+	const liveBytes = 1 << 30
+	computePercent := func(limitBytes int64, scannedBytes, recentBytes uint64) int {
+		tuner := newGCTuner(8, limitBytes)
+		tuner.observeScan(scannedBytes, 1)
+		tuner.observeScan(liveBytes*2, 1)
+		return tuner.computePercent(recentBytes, liveBytes)
+	}
+	require.Equal(t, 200, computePercent(64<<30, 512<<20, 512<<20))
+	require.Equal(t, minGCPercent, computePercent(64<<30, 64<<20, 512<<20), "the heap has few pointers")
+	require.Equal(t, minGCPercent, computePercent(64<<30, 512<<20, 8<<20), "the node is idle")
+	require.Equal(t, 100, computePercent(6<<30, 512<<20, 512<<20), "the memory limit bounds the headroom")
+}
