@@ -88,7 +88,10 @@ type Tracker struct {
 	// epochs has each epoch that has a published result or dispatched input.
 	epochs map[string]*epoch
 	// gapped has the elements of epochs whose chain has a gap.
-	gapped     map[string]*epoch
+	gapped map[string]*epoch
+	// restricted has the elements of clusters that are fenced or have a deleted epoch. Admission asks that of each request,
+	// and a map of few clusters stays in the CPU cache.
+	restricted map[string]*clusterState
 	resetCount int
 	// logged has the highest version of each epoch that was on the disk when the node started.
 	logged map[string]LoggedVersion
@@ -137,6 +140,7 @@ func (t *Tracker) Reset(listStates func() []verdict.ClusterState) {
 	t.clusters = map[string]*clusterState{}
 	t.epochs = map[string]*epoch{}
 	t.gapped = map[string]*epoch{}
+	t.restricted = map[string]*clusterState{}
 	t.resetCount++
 	for _, state := range listStates() {
 		name, _ := action.SplitEpoch(state.Cluster)
@@ -235,6 +239,11 @@ func (t *Tracker) applyProgress(progress *ClusterProgress) {
 		if _, number := action.SplitEpoch(acknowledged.Cluster); number > progress.DeletedEpoch {
 			kept = append(kept, EpochVersion{t.getEpoch(owner, acknowledged.Cluster).name, acknowledged.Version})
 		}
+	}
+	if progress.IsFenced || progress.DeletedEpoch > 0 {
+		t.restricted[progress.Name] = owner
+	} else if owner.IsFenced || owner.DeletedEpoch > 0 {
+		delete(t.restricted, progress.Name)
 	}
 	owner.ClusterProgress = *progress
 	owner.Handle, owner.Acknowledged = nil, kept
@@ -416,7 +425,7 @@ func (t *Tracker) GetIdentity(name string) string {
 func (t *Tracker) IsFenced(name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	found := t.clusters[name]
+	found := t.restricted[name]
 	return found != nil && found.IsFenced
 }
 
@@ -424,7 +433,7 @@ func (t *Tracker) IsFenced(name string) bool {
 func (t *Tracker) GetDeletedEpoch(name string) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if found := t.clusters[name]; found != nil {
+	if found := t.restricted[name]; found != nil {
 		return found.DeletedEpoch
 	}
 	return 0

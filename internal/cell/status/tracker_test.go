@@ -234,3 +234,15 @@ func TestReportDoesNotCombineEarlierProofsWithAReplacedStore(t *testing.T) {
 	_, clusters := f.ReportClusters([]string{"eu-1"}, findState, func() time.Duration { return f.now }, true)
 	require.Equal(t, api.StateUnchecked, clusters[0].State)
 }
+
+func TestFenceAndDeletionFollowTheLastProgress(t *testing.T) {
+	f := newFixture()
+	for _, progress := range []ClusterProgress{{IsFenced: true}, {}, {DeletedEpoch: 2}, {IsFenced: true, DeletedEpoch: 2}, {DeletedEpoch: 3}, {}, {IsFenced: true}} {
+		progress.Name = "eu-1"
+		f.Apply(Update{Clusters: []ClusterProgress{progress}})
+		require.Equal(t, progress.IsFenced, f.IsFenced("eu-1"))
+		require.Equal(t, progress.DeletedEpoch, f.GetDeletedEpoch("eu-1"))
+	}
+	f.Reset(func() []verdict.ClusterState { return nil })
+	require.False(t, f.IsFenced("eu-1"))
+}
