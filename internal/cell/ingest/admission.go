@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
 
-	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
@@ -80,7 +82,7 @@ func (i *Ingester) checkRequest(request *Request) error {
 	}
 	limits, total, now := i.cell.GetLimits(), i.cell.GetLoad(), i.options.Platform.Clock.Elapsed()
 	addedEpochCounts := map[string]int{}
-	epochCount := i.cell.CountEpochs()
+	epochCount, pendingCount := i.cell.CountEpochs(), -1
 	fillsAnyGap := false
 	var addedBytes int64
 	for _, s := range request.shares {
@@ -91,12 +93,17 @@ func (i *Ingester) checkRequest(request *Request) error {
 		s.queue, s.isNewEpoch = i.queues[s.name], !isKnown
 		if !isKnown && i.newEpochs[s.epoch] == 0 {
 			epochCount++
-			if epochCount+i.countNewEpochs("") > limits.ClusterCount {
+			// Counting for each of thousands of new clusters would stop the loop for seconds.
+			if pendingCount < 0 && epochCount+len(i.newEpochs) > limits.ClusterCount {
+				pendingCount = i.countUnknownEpochs(maps.Keys(i.newEpochs))
+			}
+			if epochCount+max(pendingCount, 0) > limits.ClusterCount {
 				return fmt.Errorf("%w: cluster %s would exceed the cell's limit of %d, epochs included (--max-clusters)",
 					ErrTooManyClusters, s.epoch, limits.ClusterCount)
 			}
 			addedEpochCounts[s.name]++
-			if maxCount := limits.getMaxEpochCount(); i.cell.CountClusterEpochs(s.name)+i.countNewEpochs(s.name)+addedEpochCounts[s.name] > maxCount {
+			ownCount := i.cell.CountClusterEpochs(s.name) + i.countUnknownEpochs(slices.Values(i.newEpochNames[s.name])) + addedEpochCounts[s.name]
+			if maxCount := limits.getMaxEpochCount(); ownCount > maxCount {
 				return fmt.Errorf("%w: cluster %s would have more than %d epochs; delete it, or raise --max-clusters", ErrTooManyClusters, s.name, maxCount)
 			}
 		}
@@ -157,12 +164,9 @@ func (i *Ingester) checkIdentity(s *share) error {
 // getMaxEpochCount bounds the epochs of one name, so that its source cannot use up ClusterCount.
 func (l Limits) getMaxEpochCount() int { return max(l.ClusterCount/16, 64) }
 
-// countNewEpochs counts the epochs of the cluster name, or of all if name is "", that only uncommitted requests name.
-func (i *Ingester) countNewEpochs(name string) (count int) {
-	for epoch := range i.newEpochs {
-		if !action.SelectsCluster(name, epoch) {
-			continue
-		}
+// countUnknownEpochs counts those of epochs that only uncommitted requests name.
+func (i *Ingester) countUnknownEpochs(epochs iter.Seq[string]) (count int) {
+	for epoch := range epochs {
 		if _, isKnown := i.cell.FindChain(epoch); !isKnown {
 			count++
 		}

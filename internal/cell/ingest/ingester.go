@@ -2,8 +2,10 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 )
 
@@ -58,6 +60,8 @@ type Ingester struct {
 	queuedWeight, pendingGrowthBytes int64
 	// newEpochs counts the unfinished requests of each epoch that the cell did not know when they arrived.
 	newEpochs map[string]int
+	// newEpochNames has the keys of newEpochs by cluster name.
+	newEpochNames map[string][]string
 	// phaseCount numbers the calls of continueRequest.
 	phaseCount uint64
 	// inspectedAt is the time of the last inspectQueues, and blockedWeight the weight that then waited because of
@@ -73,7 +77,7 @@ type Ingester struct {
 func NewIngester(options Options) *Ingester {
 	return &Ingester{
 		options: options, cell: options.Cell, logs: make([]logQueue, options.Routing.ShardCount),
-		queues: map[string]*clusterQueue{}, newEpochs: map[string]int{},
+		queues: map[string]*clusterQueue{}, newEpochs: map[string]int{}, newEpochNames: map[string][]string{},
 	}
 }
 
@@ -143,7 +147,9 @@ func (i *Ingester) reserve(request *Request) {
 		s.queue.growthBytes += s.growthBytes + s.snapshotBytes
 		i.pendingGrowthBytes += s.growthBytes + s.snapshotBytes
 		if s.isNewEpoch {
-			i.newEpochs[s.epoch]++
+			if i.newEpochs[s.epoch]++; i.newEpochs[s.epoch] == 1 {
+				i.newEpochNames[s.name] = append(i.newEpochNames[s.name], s.epoch)
+			}
 		}
 	}
 }
@@ -191,8 +197,13 @@ func (i *Ingester) finishRequest(request *Request, err error) {
 func (i *Ingester) releaseEpochs(epochs []string) {
 	for _, epoch := range epochs {
 		i.newEpochs[epoch]--
-		if i.newEpochs[epoch] == 0 {
-			delete(i.newEpochs, epoch)
+		if i.newEpochs[epoch] > 0 {
+			continue
+		}
+		delete(i.newEpochs, epoch)
+		name, _ := action.SplitEpoch(epoch)
+		if i.newEpochNames[name] = slices.DeleteFunc(i.newEpochNames[name], func(listed string) bool { return listed == epoch }); len(i.newEpochNames[name]) == 0 {
+			delete(i.newEpochNames, name)
 		}
 	}
 }
