@@ -316,3 +316,36 @@ func TestExportAndConfigTestReadWindowOfTime(t *testing.T) {
 	_, stderr = runOnCell(t, cell, 2, "export", "--cluster", "eu-1", "--since", since, path)
 	require.Contains(t, stderr, "is missing from the archive")
 }
+
+func TestEachCellOfFleetIsRestoredFromSharedArchive(t *testing.T) {
+	t.Parallel()
+	definitions := []api.Cell{{Name: "c1", Default: true}, {Name: "c2", Clusters: []string{"eu-1"}}}
+	fleet, err := localcell.StartFleet(t.Context(), definitions, localcell.Options{Binary: harness.Binary, NodeCount: 1})
+	require.NoError(t, err)
+	defer fleet.Close()
+	directory := t.TempDir()
+	applyArchiveConfig(t, fleet.Cells[0], directory, "")
+	waitForCell := func(cell *localcell.Cell) api.Status {
+		admin, err := cell.NewClient()
+		require.NoError(t, err)
+		defer admin.Close()
+		return waitUntilArchived(t, admin)
+	}
+	waitForCell(fleet.Cells[0])
+	waitForCell(fleet.Cells[1])
+	// The assignments of both clusters are only in the archived control logs.
+	sendLines(t, fleet.Cells[0], formatBreach(1)+strings.ReplaceAll(formatBreach(1), "eu-1", "us-1"))
+	for index, cluster := range []string{"us-1", "eu-1"} {
+		cell := fleet.Cells[index]
+		expected := waitForAlertLines(t, cell, 1)
+		waitForCell(cell)
+		destroyCell(t, cell)
+		restoreCell(t, cell, "--replace", definitions[index].Name, "--from", directory)
+		require.NoError(t, cell.WaitUntilConfirmed(t.Context()))
+		sendLines(t, cell, fmt.Sprintf(`{"cluster":%q,"version":3,%s}`, cluster, formatCPUBind("late", "node-1", 1)))
+		require.Equal(t, expected, waitForAlertLines(t, cell, 2)[:1])
+		require.True(t, strings.HasPrefix(waitForCell(cell).Archive.Timeline, definitions[index].Name+"/"))
+	}
+	_, stderr := harness.RunCommand(t, 2, "restore", "--trial", "--data-dir", t.TempDir(), "--from", directory)
+	require.Regexp(t, `select one with --timeline: c1/\w+ \(last checkpoint \S+\), c2/`, stderr)
+}
