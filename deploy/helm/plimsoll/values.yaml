@@ -14,6 +14,8 @@ tlsSecret: ""
 tokensSecret: ""
 # A Secret with one key for each secret that the configured receivers name.
 receiversSecret: ""
+# A Secret whose keys become environment variables, such as AWS_ACCESS_KEY_ID, for the store at archive.url.
+archiveSecret: ""
 
 storage:
   size: 50Gi

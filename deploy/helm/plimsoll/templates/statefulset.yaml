@@ -66,6 +66,10 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+          {{- with .Values.archiveSecret }}
+          envFrom:
+            - secretRef: {name: {{ quote . }}}
+          {{- end }}
           ports:
             - {name: api, containerPort: 7420}
             - {name: peer, containerPort: 7421}
