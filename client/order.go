@@ -19,6 +19,8 @@ type orderTicket struct {
 	predecessors []*orderTicket
 	// clusters has those of the batch's actions.
 	clusters []*clusterOrder
+	// skipsActions is set for a batch with a snapshot, or with the start of a further epoch.
+	skipsActions bool
 }
 
 var lastTicketSequence atomic.Uint64
@@ -110,6 +112,9 @@ func (c *clusterOrder) addAction(ticket *orderTicket, a *action.Action) {
 	ticket.predecessors = append(ticket.predecessors, c.listNewPredecessors(ticket, a)...)
 	c.lastPredecessors = slices.Clone(c.listPredecessors(a))
 	c.lastVersion = a.Version
+	if _, isSnapshot := a.Body.(*action.Snapshot); isSnapshot || a.Cluster != c.lastEpoch && c.lastEpoch != "" {
+		ticket.skipsActions = true
+	}
 	if a.Cluster != c.lastEpoch {
 		c.epochPredecessors = slices.Clone(c.tickets)
 	}

@@ -17,6 +17,8 @@ const (
 	// keptBatchOverheadBytes is about the size of a keptBatch.
 	keptBatchOverheadBytes = 256
 	watermarkInterval      = 2 * time.Second
+	// confirmationAge is less than any restore takes.
+	confirmationAge = 250 * time.Millisecond
 	// maxKeptAge ends the wait for a cell that an unrelated one has replaced for good.
 	maxKeptAge = 24 * time.Hour
 	// resendBytes is the size of the batches that are decoded and sent again at a time.
@@ -42,8 +44,10 @@ type keptQueue struct {
 	bytes   int
 	// hasEvicted says that the limit has dropped a batch which may not be archived.
 	hasEvicted bool
-	wake       chan struct{}
-	stop       context.CancelFunc
+	// polling serializes applyWatermark.
+	polling sync.Mutex
+	wake    chan struct{}
+	stop    context.CancelFunc
 }
 
 func (q *keptQueue) deleteBatches(isDeleted func(*keptBatch) bool) {
@@ -57,7 +61,7 @@ func (q *keptQueue) deleteBatches(isDeleted func(*keptBatch) bool) {
 }
 
 // retention keeps each acknowledged batch until it is archived, and sends it again if the cell is restored before that.
-// It never makes a send wait. The zero value is empty.
+// It makes only a snapshot wait. The zero value is empty.
 type retention struct {
 	mutex  sync.Mutex
 	queues map[*nodePool]*keptQueue
@@ -74,6 +78,39 @@ func (c *Client) CanResend(cluster string) bool {
 	defer c.retention.mutex.Unlock()
 	queue := c.retention.queues[pool]
 	return queue != nil && !queue.hasEvicted
+}
+
+// WaitForResend returns once the cell of cluster answers, and has every action that the client keeps for its archive. A
+// snapshot must wait for that, because it would make a restored cell skip them. Send and a Sender call it by themselves.
+func (c *Client) WaitForResend(ctx context.Context, cluster string) error {
+	for startTime := time.Now(); ctx.Value(resendKey{}) == nil; {
+		pool := c.findPool(cluster)
+		if queue := c.retention.findUnconfirmedQueue(pool); queue == nil || c.applyWatermark(ctx, pool, queue) {
+			return nil
+		}
+		if c.routes.Load().CellMap().Revision > 0 && c.routeRefreshLimiter.Allow() {
+			go c.reloadRoutes(context.WithoutCancel(ctx))
+		}
+		if err := waitBeforeRetry(ctx, startTime); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findUnconfirmedQueue returns the queue of pool, unless it is empty or the instance that has all of it has just answered.
+func (r *retention) findUnconfirmedQueue(pool *nodePool) *keptQueue {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queue := r.queues[pool]
+	if queue == nil || len(queue.batches) == 0 {
+		return nil
+	}
+	newest := queue.batches[len(queue.batches)-1]
+	if time.Since(newest.keptAt) < confirmationAge && !slices.ContainsFunc(queue.batches, func(kept *keptBatch) bool { return kept.grant != newest.grant }) {
+		return nil
+	}
+	return queue
 }
 
 // keepBatch takes a batch that pool has acknowledged with reply.
@@ -178,18 +215,23 @@ func (c *Client) resendMovedBatches(ctx context.Context, pool *nodePool, queue *
 }
 
 // applyWatermark drops the batches that are archived, and sends again those that an earlier instance has acknowledged.
-func (c *Client) applyWatermark(ctx context.Context, pool *nodePool, queue *keptQueue) {
+// It reports false if a further call may have something to send.
+func (c *Client) applyWatermark(ctx context.Context, pool *nodePool, queue *keptQueue) bool {
+	if !queue.polling.TryLock() {
+		return false
+	}
+	defer queue.polling.Unlock()
 	batches := c.retention.listBatches(queue)
 	var watermark api.Watermark
 	body, err := pool.execute(ctx, &request{method: http.MethodGet, path: "/v1/actions/watermark", timeout: watermarkInterval, roundRobin: true})
 	if err != nil {
-		return // The next poll tries again.
+		return !IsRetryable(err)
 	}
 	err = decodeDocument(&timedReader{body, queryTimeout}, &watermark)
 	body.Close()
 	grant, hasGrant := membership.ParseToken(watermark.Grant)
 	if err != nil || !hasGrant {
-		return
+		return false
 	}
 	c.retention.mutex.Lock()
 	for _, kept := range batches {
@@ -204,16 +246,16 @@ func (c *Client) applyWatermark(ctx context.Context, pool *nodePool, queue *kept
 	})
 	lost := slices.DeleteFunc(batches, func(kept *keptBatch) bool { return kept.grant == grant || kept.grant.FleetID != grant.FleetID })
 	c.retention.mutex.Unlock()
-	c.resendBatches(context.WithValue(ctx, resendKey{}, true), lost, func(kept *keptBatch) {
+	return c.resendBatches(context.WithValue(ctx, resendKey{}, true), lost, func(kept *keptBatch) {
 		c.retention.mutex.Lock()
 		defer c.retention.mutex.Unlock()
 		kept.grant, kept.pending = grant, 0
 	})
 }
 
-// resendBatches sends batches in their order, and calls finish for each that is acknowledged or refused for good. It
-// leaves the rest to the next call after any other failure.
-func (c *Client) resendBatches(ctx context.Context, batches []*keptBatch, finish func(*keptBatch)) {
+// resendBatches sends batches in their order, and calls finish for each that is acknowledged or refused for good. After
+// any other failure it leaves the rest to the next call, and reports false.
+func (c *Client) resendBatches(ctx context.Context, batches []*keptBatch, finish func(*keptBatch)) bool {
 	for maxBytes := resendBytes; len(batches) > 0; {
 		var actions []action.Action
 		count := 0
@@ -228,7 +270,7 @@ func (c *Client) resendBatches(ctx context.Context, batches []*keptBatch, finish
 		cancel()
 		switch {
 		case err != nil && (IsRetryable(err) || GetStatusCode(err) == http.StatusUnauthorized):
-			return
+			return false
 		case err != nil && count > 1:
 			maxBytes = 0 // One refused batch must not take others with it.
 			continue
@@ -240,4 +282,5 @@ func (c *Client) resendBatches(ctx context.Context, batches []*keptBatch, finish
 		}
 		batches = batches[count:]
 	}
+	return true
 }

@@ -173,3 +173,12 @@ func TestClientKeepsNothingForCellWithoutArchive(t *testing.T) {
 	c.startInstance("fleet", 2, true)
 	c.requireResent()
 }
+
+func TestSnapshotFollowsResentActions(t *testing.T) {
+	c := startArchivingCell(t, 0)
+	c.send("eu-1", 1)
+	c.startInstance("fleet", 2, true)
+	c.send("eu-1", 2)
+	require.NoError(t, c.client.Send(t.Context(), []action.Action{{Cluster: "eu-1", Version: 3, PrevVersion: 2, Body: &action.Snapshot{}}}))
+	c.requireResent(2, 0, 1, 3)
+}

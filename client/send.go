@@ -37,14 +37,25 @@ func (c *Client) Send(ctx context.Context, actions []action.Action) error {
 
 func (c *Client) sendBatches(ctx context.Context, batches []Batch, tickets []*orderTicket) error {
 	if len(batches) == 1 {
-		return c.SendBatch(ctx, batches[0])
+		return c.sendOrderedBatch(ctx, batches[0], tickets[0])
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(sendConcurrency)
 	for index, batch := range batches {
-		group.Go(func() error { return tickets[index].sendInOrder(ctx, func() error { return c.SendBatch(ctx, batch) }) })
+		group.Go(func() error { return c.sendOrderedBatch(ctx, batch, tickets[index]) })
 	}
 	return group.Wait()
+}
+
+func (c *Client) sendOrderedBatch(ctx context.Context, batch Batch, ticket *orderTicket) error {
+	return ticket.sendInOrder(ctx, func() error {
+		if ticket.skipsActions {
+			if err := c.WaitForResend(ctx, batch.Cluster); err != nil {
+				return err
+			}
+		}
+		return c.SendBatch(ctx, batch)
+	})
 }
 
 // SendBatch is Send for a body that is already encoded.

@@ -182,7 +182,7 @@ func (q *sendQueue) deferUntilInterval() bool {
 
 func (q *sendQueue) deliverBatch(batch *queuedBatch) {
 	s := q.sender
-	err := batch.ticket.sendInOrder(s.ctx, func() error { return s.client.SendBatch(s.ctx, batch.Batch) })
+	err := s.client.sendOrderedBatch(s.ctx, batch.Batch, batch.ticket)
 	s.requests.Done() // OnAcknowledged may call Close, which waits for the requests.
 	if err != nil {
 		s.stop(err)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 )
 
 func (a *testAgent) CanResend(string) bool { return a.canResend }
+
+func (*testAgent) WaitForResend(context.Context, string) error { return nil }
 
 // The cell keeps its actions here, as if the client had sent them again.
 func TestHolderContinuesFromOutboxAfterRestoreFromArchive(t *testing.T) {

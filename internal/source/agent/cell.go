@@ -64,10 +64,24 @@ func (c *cellCaller) getStoredCursor() cursor {
 	return decodeLeaseRecord(*c.storedRecord.Load()).cursor
 }
 
-// canResend is client.Client.CanResend. A Cell without that method cannot.
+// resender is a Cell that keeps actions until they are archived.
+type resender interface {
+	CanResend(cluster string) bool
+	WaitForResend(ctx context.Context, cluster string) error
+}
+
+var _ resender = (*client.Client)(nil)
+
 func (c *cellCaller) canResend() bool {
-	resender, isResender := c.cell.(interface{ CanResend(cluster string) bool })
-	return isResender && resender.CanResend(c.cluster)
+	cell, isResender := c.cell.(resender)
+	return isResender && cell.CanResend(c.cluster)
+}
+
+func (c *cellCaller) waitForResend(ctx context.Context) error {
+	if cell, isResender := c.cell.(resender); isResender {
+		return cell.WaitForResend(ctx, c.cluster)
+	}
+	return nil
 }
 
 // readNewestEpoch returns the status of the cluster's newest epoch, and the cell's feature version. For an unknown cluster

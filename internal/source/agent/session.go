@@ -209,6 +209,9 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 	// A successor that resumed from a cursor before this snapshot would link the next action to another prev_version.
 	// So the stored cursor must demand a snapshot before any part is sent.
 	if next.isSnapshot {
+		if err := s.calls.waitForResend(ctx); err != nil {
+			return err
+		}
 		s.lease.cursor.Store(&next.cursor)
 	}
 	if len(next.body) > 0 {
