@@ -53,7 +53,7 @@ func (n *Node) ApplyConfigAsync(applied *config.Config, expectedRevision uint64,
 			return
 		}
 		// A node of an older release would ignore what it does not know, and evaluate differently.
-		if required, active := findFeatureVersion(applied), n.health.Load().FeatureVersion; required > max(active, control.FirstFeatureVersion) {
+		if required := findFeatureVersion(applied); required > uint64(n.GetFeatureVersion()) {
 			done(fmt.Errorf("%w: the configuration needs feature version %d, which is active only once every node is upgraded", ErrRejected, required))
 			return
 		}

@@ -117,6 +117,17 @@ func TestNewCellChecksItsFirstActionAtTheNewestFeatureVersion(t *testing.T) {
 	require.NoError(t, c.applyConfig("n1", &config.Config{ConsoleURL: "https://console"}, 1), "the first revision is still 1")
 }
 
+func TestGatedConfigurationIsAcceptedBeforeTheHealthHasTheFeatureVersion(t *testing.T) {
+	t.Parallel()
+	c := newTestCell(t, 1, useDefaults)
+	c.startNodes(c.names...)
+	c.waitUntilReady("n1")
+	outdated := *c.nodes["n1"].GetHealth()
+	outdated.FeatureVersion = 0
+	c.nodes["n1"].health.Store(&outdated)
+	require.NoError(t, c.applyConfig("n1", &config.Config{Archive: config.Archive{URL: "file:///archive"}}, 1))
+}
+
 func TestDrainedNodeGetsNoLeadershipBack(t *testing.T) {
 	for offset := time.Duration(0); offset < tickInterval; offset += tickInterval / 10 {
 		c := startSerialCell(t, 3, useDefaults)
