@@ -62,7 +62,7 @@ So the watches start after the first 10,000 pods, and their batches wait in a co
 | Loaded in about 75 s, then over 2 GiB with 7 cores busy, and no complete snapshot after 250 s | Probably the snapshot, which could fill the buffer of 256 MiB, so that the collector ran without a pause. | A snapshot is built at most 16 MiB ahead of its delivery. |
 | The same after that change: 2,421 MiB after 250 s | So that guess was wrong. The memory limit is reached after 70 s, and the collector then slows the snapshot while the backlog grows. | None. |
 
-**The target is missed.** With 300,000 pods the agent is `current` after 67 s and stays so, in 998 MiB. With 700,000 it exited after sending its snapshot began.
+**The target is missed.** With 300,000 pods the agent is `current` after 67 s and stays so, in 998 MiB. With 700,000 the cell answers 413, because it estimates the ledger above the default `limits.ledger_bytes`. The benchmark must raise that for more pods.
 
 At 1M pods the mapper has about 1.3 GB, to which the backlog, two seconds of decoded events and the garbage of one collection add. A write allocates about 25 KB in the mapper, and is decoded by each watch that overlaps.
 The next steps are fewer bytes for the two publications of each address (about 300), a sum of a pod's requests without `resourcehelper`'s maps (a third of the allocation), and a snapshot in one pass instead of two.
