@@ -25,7 +25,7 @@ import (
 )
 
 var (
-	syntheticPodCountFlag = flag.Int64("synthetic-pods", 1_000_000, "`count` of pods in BenchmarkSyntheticCluster, a multiple of 200")
+	syntheticPodCountFlag = flag.Int64("synthetic-pods", 300_000, "`count` of pods in BenchmarkSyntheticCluster, a multiple of 200")
 	syntheticRateFlag     = flag.Int64("synthetic-writes", 5000, "writes a second in BenchmarkSyntheticCluster")
 	syntheticDurationFlag = flag.Duration("synthetic-duration", time.Minute, "how long BenchmarkSyntheticCluster samples the status once it is current")
 	syntheticBinaryFlag   = flag.String("synthetic-binary", "", "`file` of the agent in BenchmarkSyntheticCluster, instead of this tree's")
