@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -43,7 +44,8 @@ func followFeed[T any](
 	}
 	var decoder lineDecoder
 	deliverChunk := func(chunk feedChunk) error {
-		for line := range bytes.Lines(chunk.lines) {
+		defer chunkBuffers.Put(chunk.lines)
+		for line := range bytes.Lines(chunk.lines.Bytes()) {
 			if len(line) == 1 || isHandled(line) {
 				continue
 			}
@@ -86,8 +88,28 @@ func followFeed[T any](
 // feedChunk is whole lines of a node's feed. In a storm, passing each line to another goroutine takes longer than
 // decoding it.
 type feedChunk struct {
-	node  *node
-	lines []byte
+	node *node
+	// lines returns to chunkBuffers once it is decoded.
+	lines *bytes.Buffer
+}
+
+var chunkBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// readChunk replaces the content of lines with the next line of reader, and all whole lines that it has buffered.
+func readChunk(reader *bufio.Reader, lines *bytes.Buffer) error {
+	lines.Reset()
+	for err := bufio.ErrBufferFull; err != nil; {
+		var part []byte
+		if part, err = reader.ReadSlice('\n'); err != nil && !errors.Is(err, bufio.ErrBufferFull) {
+			return err
+		}
+		lines.Write(part)
+	}
+	buffered, _ := reader.Peek(reader.Buffered()) // Neither Peek nor Discard can fail within the buffer.
+	buffered = buffered[:bytes.LastIndexByte(buffered, '\n')+1]
+	lines.Write(buffered)
+	_, _ = reader.Discard(len(buffered))
+	return nil
 }
 
 // openFeed returns the first feed that sends a byte. A node without contact to the control leader sends no keep-alive,
@@ -183,18 +205,14 @@ func readFeed(ctx context.Context, c *Client, body *replyBody, deliver func(feed
 	defer body.Close()
 	reader := bufio.NewReaderSize(&timedReader{body, c.options.FeedTimeout}, feedBufferBytes)
 	for {
-		lines, err := reader.ReadBytes('\n')
-		switch {
+		lines := chunkBuffers.Get().(*bytes.Buffer)
+		switch err := readChunk(reader, lines); {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case err != nil:
 			body.node.avoid()
 			return waitBeforeRetry(ctx, time.Now())
 		}
-		buffered, _ := reader.Peek(reader.Buffered()) // Neither Peek nor Discard can fail within the buffer.
-		buffered = buffered[:bytes.LastIndexByte(buffered, '\n')+1]
-		lines = append(lines, buffered...)
-		_, _ = reader.Discard(len(buffered))
 		if err := deliver(feedChunk{body.node, lines}); err != nil {
 			return err
 		}
