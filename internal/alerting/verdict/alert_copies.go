@@ -128,7 +128,7 @@ func (s *Store) expireCopies(expired []segment) error {
 	for _, name := range names {
 		copies, prefix := all[name], getCopiesPrefix(name)
 		if copies.ExpiredSeq > previous[name].ExpiredSeq {
-			if err := s.store.DeleteRange(prefix, prefix.WithNumber(copies.ExpiredSeq+1)); err != nil {
+			if err := cmp.Or(s.writeBlocksUpTo(copies.ExpiredSeq), s.store.DeleteRange(prefix, prefix.WithNumber(copies.ExpiredSeq+1))); err != nil {
 				return err
 			}
 		}

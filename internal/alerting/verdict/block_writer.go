@@ -110,6 +110,18 @@ func (s *Store) writeBlocks(keptCount int) error {
 	return nil
 }
 
+// writeBlocksUpTo must precede the expiry of the alerts up to seq. A block that was written after its deletion would
+// stay, and the copies replace the tail only once they are written.
+func (s *Store) writeBlocksUpTo(seq uint64) error {
+	keptCount := len(s.unwrittenBlocks)
+	for _, block := range s.unwrittenBlocks {
+		if block.number*blockAlertCount < seq {
+			keptCount--
+		}
+	}
+	return s.writeBlocks(keptCount)
+}
+
 // HasUnwrittenBlocks reports whether WriteBlocks has work.
 func (s *Store) HasUnwrittenBlocks() bool { return len(s.unwrittenBlocks) > 0 }
 

@@ -46,7 +46,7 @@ func (s *testStore) listEntries() (entries []kv.Entry) {
 
 // One store gets each result as JSON and writes each block at once. The other gets the compact form and writes blocks late.
 func TestUnwrittenBlocksAndCompactResultsChangeNoAnswer(t *testing.T) {
-	for _, limitBytes := range []config.Quantity{0, 1 << 20} {
+	for _, limitBytes := range []config.Quantity{0, 1 << 20, 200 << 10} {
 		eager, deferred, generator := newTestStore(t, Options{}), newTestStore(t, Options{TailBytes: 1}), alerttest.NewGenerator(1)
 		eager.SetRetention(config.Retention{AlertBytes: limitBytes})
 		deferred.SetRetention(config.Retention{AlertBytes: limitBytes})

@@ -143,10 +143,6 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 	}
 	alertSegments := s.removeExpiredWithWarning(&r.Alerts, r.getAlertLimits(), "retention.alert_bytes")
 	if alertSegments != nil || isCopyCheckDue {
-		// A block that was written after its deletion would stay.
-		if err := s.writeBlocks(0); err != nil {
-			return err
-		}
 		if err := s.expireCopies(alertSegments); err != nil {
 			return err
 		}
@@ -156,7 +152,7 @@ func (s *Store) enforceRetention(committedAt time.Time) error {
 	}
 	verdicts, windows, alerts := joinSegments(verdictSegments...), joinSegments(windowSegments...), joinSegments(alertSegments...)
 	if alertSegments != nil {
-		if err := s.state.Feed.expireUpTo(alerts.LastSeq); err != nil {
+		if err := cmp.Or(s.writeBlocksUpTo(alerts.LastSeq), s.state.Feed.expireUpTo(alerts.LastSeq)); err != nil {
 			return err
 		}
 	}
