@@ -43,6 +43,9 @@ type cell struct {
 	maxStepDelay time.Duration
 	// transferDelay follows each task of a checkpoint's download, and of the fetch of history.
 	transferDelay time.Duration
+	// observeDelay follows each second stage of a publication that has its own worker, and observeCount counts those.
+	observeDelay time.Duration
+	observeCount int
 }
 
 // process implements replicatest.Node.
@@ -174,6 +177,9 @@ type slowLoop struct {
 func (l slowLoop) NewWorker(name string, concurrency int) platform.Worker {
 	if name == "checkpoint-transfer" {
 		return slowSerialWorker{l.Loop.NewWorker(name, concurrency), l}
+	}
+	if name == "observe" {
+		return slowObserveWorker{l.Loop.NewWorker(name, concurrency), l}
 	}
 	if name != "step" && name != "bulk" && name != "pipelined" {
 		return l.Loop.NewWorker(name, concurrency)

@@ -68,8 +68,8 @@ type Cluster struct {
 	// activeKeys has some of the keys whose members are all active. Thousands of records can follow the key of a rule's
 	// group, and each alert of a storm names it again.
 	activeKeys map[digest]bool
-	// mergedLists has the long lists of tenants that the result which is being applied has added to each record.
-	mergedLists map[mergedList]bool
+	// mergedLists has the last long list of tenants that the result which is being applied has added to each record.
+	mergedLists map[*Record][]string
 	// isChanged is set by each step of a result that can affect the cluster's summary in the schedule.
 	isChanged bool
 	// snapshot is set while a frozen state refers to this cluster instead of a copy.

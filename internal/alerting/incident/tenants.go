@@ -94,26 +94,37 @@ func (r *Record) addTenants(tenants []string, names nameTable) {
 	}
 }
 
-// mergedList identifies a list by its memory, which the alerts of one condition in a result share.
-type mergedList struct {
-	target *Record
-	first  *string
-	length int
-}
-
-// mergeTenants adds tenants to target, which c holds.
+// mergeTenants adds tenants to target, which c holds. Of a long list it looks up only those that the previous one lacks,
+// because the consecutive alerts of a counter differ in about one tenant.
 func (c *Cluster) mergeTenants(target *Record, tenants []string, names nameTable) {
 	if len(tenants) >= minIndexedTenants {
-		key := mergedList{target, &tenants[0], len(tenants)}
-		if c.mergedLists[key] {
-			return
-		}
 		if c.mergedLists == nil {
-			c.mergedLists = map[mergedList]bool{}
+			c.mergedLists = map[*Record][]string{}
 		}
-		c.mergedLists[key] = true
+		c.mergedLists[target], tenants = tenants, subtractSorted(tenants, c.mergedLists[target])
 	}
 	target.addTenants(tenants, names)
+}
+
+// subtractSorted returns the elements of a sorted list that removed, which is sorted too, lacks. It may return list.
+func subtractSorted(list, removed []string) (rest []string) {
+	if len(removed) == 0 {
+		return list
+	}
+	if len(list) == len(removed) && &list[0] == &removed[0] {
+		return nil
+	}
+	for _, name := range list {
+		for len(removed) > 0 && removed[0] != name && removed[0] < name {
+			removed = removed[1:]
+		}
+		if len(removed) > 0 && removed[0] == name {
+			removed = removed[1:]
+		} else {
+			rest = append(rest, name)
+		}
+	}
+	return rest
 }
 
 func (r *Record) indexTenants(tenants []string) {

@@ -12,9 +12,11 @@ import (
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
 
-// The control log is read only while the publisher has fewer than maxPublishTasks tasks and maxPublishBytes.
+// The control log is read only while the publisher has less than maxPublishBytes, and fewer than maxPublishTasks tasks in
+// its first stage and maxObserveTasks in its second.
 const (
-	maxPublishTasks = 8
+	maxPublishTasks = 4
+	maxObserveTasks = 256
 	maxPublishBytes = 16 << 20
 )
 
@@ -35,8 +37,8 @@ type controlReader struct {
 	appliedIndex, publishedIndex     uint64
 	publishingBytes, publishingTasks int
 	isReading                        bool
-	// stagedCount is the number of tasks whose second stage is for Workers.Observe.
-	stagedCount int
+	// stagedCount is the number of tasks whose second stage is for Workers.Observe. observingCount of them are there.
+	stagedCount, observingCount int
 	// isBlockWriteDue is set from the end of a task that has left unwritten blocks until writeAlertBlocks.
 	isBlockWriteDue bool
 	// awaited is set while the publisher waits for verdicts that the node has yet to fetch.
@@ -51,7 +53,8 @@ func (p *Pipeline) getActiveVersion() feature.Version {
 func (p *Pipeline) readControlLog() {
 	c := &p.control
 	commitIndex := p.options.Log.GetCommitIndex(replica.ControlGroup)
-	isPublisherFull := c.publishingTasks >= maxPublishTasks || c.publishingBytes >= maxPublishBytes || c.awaited != nil
+	isPublisherFull := c.publishingTasks-c.observingCount >= maxPublishTasks || c.observingCount >= maxObserveTasks ||
+		c.publishingBytes >= maxPublishBytes || c.awaited != nil
 	if c.isReading || c.appliedIndex >= commitIndex || isPublisherFull || p.isStopped.Load() {
 		return
 	}

@@ -52,6 +52,7 @@ func (p *Pipeline) submitStages(isLarge bool, firstStage func(calls *trailingCal
 	}
 	c.stagedCount++
 	p.submit(workers.Publish, func() error { return firstStage(&calls) }, func(firstErr error) {
+		c.observingCount++
 		p.submit(workers.Observe, func() error {
 			if firstErr == nil {
 				calls.run()
@@ -59,7 +60,9 @@ func (p *Pipeline) submitStages(isLarge bool, firstStage func(calls *trailingCal
 			return nil
 		}, func(err error) {
 			c.stagedCount--
+			c.observingCount--
 			completion(cmp.Or(firstErr, err))
 		})
+		p.readControlLog()
 	})
 }
