@@ -45,3 +45,69 @@ At 120 alerts/s, `OpenGap` and `RandomFaults` grew by 28 to 45% between their fi
 | 1.4 MB a minute | The ledger's cache of the holders of counters that had an alert | None. The number of counters bounds it. |
 
 The first guess was a leak for each action. Nothing leaked: each of these has a bound, but reached it only after most of the run.
+
+## A faulty release in half of the fleet
+
+### Problem
+
+`bench --preset bad-release` raises 19,000 alerts/s at 100,000 actions/s, 8,500 of them in one cluster. An alert there is a line of 4.2 KB, most of it the counter's holders and tenants, and 2.4 KB in a small cluster.
+On three nodes of 8 cores, p99 was 42 s in the largest cluster, 14 s in the other affected ones and 1 s in the healthy ones, with cores idle. The serial publisher was saturated at 8,000 alerts/s, and the pacer held the largest cluster far below that.
+
+### Roofline
+
+A reader of the feed gets about 63 MB/s of JSON whatever a node stores, so a node that is read must render each line once. At 1 GB/s that is 3 µs an alert. Evaluating the 100,000 actions takes 0.15 cores in a backlog.
+Latency without a storm is about 35 ms at p99 for this fleet, of which 25 are the pacing of 300 sources. So the limit is about 35 ms and well under one core, and no stage needs to be near saturation.
+
+### Where to remove the repetition
+
+| Option | Judgement |
+|---|---|
+| Later alerts refer to a list that an earlier alert of the condition has | Not built. Retention, the copies of a cluster, moves, archives and restores would each have to keep or expand what is referred to, and a rejected result could break a chain. |
+| Each result is self-contained, with every string once and each list of tenants as a difference | **Chosen.** A result is decoded to complete alerts, so nothing after the publisher knows of it, and digests do not change. |
+| The same form in the store's blocks, expanded when read | Not built. The line has to be rendered for readers anyway, and Zstandard removes the repetition within a block. It would save about 0.5 cores of background work a node, and need a second format in every reader of blocks. |
+
+### Changes
+
+`go test ./test/storm -bench .`, in µs for an alert of the preset `alert-storm`. The machine was lightly loaded for the first column, and busy for the second. One run each.
+
+| Stage | Before | After | Change |
+|---|---|---|---|
+| Size of a result | 2,170 B | 847 B | The compact form. In the largest cluster of the release, a line of 4,223 B takes 1,071 B. |
+| Encoding | 6.4 | 7.2 | No gain: hashing each string costs what writing it did. It now runs on a worker. |
+| Decoding | 17.7 | 8.0 | The compact form |
+| Verdict store, on the publisher | 49 | 21 | Lines are written without reflection, and full blocks are compressed and indexed on other goroutines |
+| A reader's decoding | 16 | 8.2 | The Go client reads a canonical line without reflection, and falls back to the library for any other |
+
+The tail of the feed now has a line and a string of index terms for each alert, instead of an `api.Alert` with hundreds of pointers. Filters read the terms.
+In the ledger, sorting an alert's tenants took 27% of the largest cluster's evaluation, and takes 8%: the lists of two counters of one node are nearly equal, so each name is first compared with the successor of the previous one. That sort reuses its buffer, and equal lists of a batch share their memory.
+
+The whole cell, on an otherwise idle 32-core machine with three nodes of 8 cores, for a release of 6 s. p99 in ms, with every verdict and alert verified. Each row includes those above it, and other changes of the same day.
+
+| Build | Largest cluster | Other affected | Healthy |
+|---|---|---|---|
+| Compact results, and blocks off the publisher | 3,777, 3,958 | 145, 128 | 150, 118 |
+| **Failed:** a shared window, and the incidents on a goroutine that each run of entries waits for (release of 12 s, with steal time) | 5,614; 3,465 with a leader kill | 1,424; 263 | 1,465; 188 |
+| The incidents as a second stage on their own worker | 121; 260 with a leader kill; 1,227 while profiled, with steal time | 100; 152; 650 | 92; 181; 585 |
+
+The first row showed that the pacer was a rate limit: 64 KiB for each 20 ms is 3.2 MB/s, and the largest cluster needs 9. I had assumed that smaller results alone would lift it.
+
+The second row had a benchmark whose readers page-faulted, which explains part of its figures but not the largest cluster's. The stages hardly overlapped, because that cluster's entry is one large result, which the store and then the incidents applied while the other waited.
+Decoding, the store and the incidents summed to about 80% of one core before any wake-up, and fair turns gave the whole deficit to the largest cluster.
+
+Only the incident tracker trails the store. Ownership and leases stay in the first stage, since a read compares ownership before and after it reads the store.
+
+### Pacing
+
+The old pacer bounded each cluster by itself, so 150 storms could queue 150 times 64 KiB ahead of a healthy cluster, while one large storm starved. Now a leaky bucket of each cluster's steps with alerts says whether it is in a storm,
+and all storms share one window. A fixed window of 768 KiB limited throughput on a loaded machine, where a commit took 10 ms or more, so the window adds the measured bandwidth-delay product of the control log.
+A test of the turns found that a served cluster could tie with one that was still waiting.
+
+### What stands in the way
+
+| Limit | Measurement |
+|---|---|
+| The incident tracker is serial | 0.7 cores at 19,000 alerts/s while profiled, so storms queue from about 27,000 alerts/s. Its time is spread over describing members, merging tenants and building breaches. Sharding it by cluster needs the cell's limits and groups to be split off. |
+| Each small cluster's copies are a Zstandard frame of one or two lines | 25 µs an alert, about 0.3 cores in the background. Uncompressed frames would avoid it, but raise what the store must buffer during a checkpoint by half. |
+| A follower's publisher sends no backpressure | A slower follower's own feed lags. A client that follows two nodes gets the faster one. |
+| A leader kill | The healthy clusters' p99 includes the election, because they raise only 330 alerts in the run. |
+| The leader uses over 5 of its 8 cores | With steal time and the profiler, it had no margin: the third row. |
