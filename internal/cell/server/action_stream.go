@@ -26,8 +26,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
 
-// streamedBatchOverheadBytes is about the stack of the goroutine that commits the batch of a new cluster in a fleet.
-const streamedBatchOverheadBytes = 16 << 10
+const (
+	// streamedBatchOverheadBytes is about the memory of an open batch besides its actions.
+	streamedBatchOverheadBytes = 2 << 10
+	// commitGoroutineBytes is about the stack of the goroutine that commits a batch with a lease, or of a new cluster in a fleet.
+	commitGoroutineBytes = 12 << 10
+)
 
 // maxKeptReplyBytes bounds the buffer that a stream keeps between two writes.
 const maxKeptReplyBytes = 1 << 10
@@ -204,6 +208,10 @@ func (a *actionStream) startBatch(r *http.Request, header actionstream.Header, r
 	}
 	switch {
 	case needsLeaseCheck || errors.Is(err, fleet.ErrUnassigned):
+		if err := reserved.grow(commitGoroutineBytes); err != nil {
+			finish(err)
+			break
+		}
 		go func() {
 			defer a.recoverPanic(reserved)
 			finish(a.server.commitActions(r, leaseHolder, request))
