@@ -45,8 +45,8 @@ The archive took a checkpoint every 10 s, which is 360 times the default rate. A
 A backlog lasts 2 s, so it overlaps about one upload. The p99 is about 2 ms worse at this rate of checkpoints, against a target of no loss. The cause was not isolated; the store shares the disk with the logs.
 
 The reference fleet archives 1.7 MB of logs a second, which is 150 GB a day. A checkpoint has 125 MB, and one is due for every 256 MiB of logs. Extrapolated, 13 months take about 90 TB.
-One restored node of that fleet was ready 3.6 s after its start, with about 40 s of logs to replay.
+One restored node of that fleet was ready 3.6 s after its start, from a checkpoint that was 22 s older than the end of the logs.
 
 `config test` replayed 4.0 and 3.8 million actions in 4.9 and 6.3 s on 32 cores, so 0.6 to 0.8 million a second, against a target of 1 million. With 627,000 actions it took 2.6 and 2.9 s.
 The difference suggests about 2 s for loading each ledger twice, and 0.9 to 1.5 million actions a second after that. In a profile, loading was 37% of the CPU time for 1.3 million actions.
-Only five cores are busy on average, because the largest cluster decodes its input and evaluates both configurations on one goroutine. Running those three in parallel is the next step.
+Only five cores are busy on average, probably because the largest cluster decodes its input and evaluates both configurations on one goroutine. Running those three in parallel is the next step.
