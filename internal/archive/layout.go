@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -60,6 +61,27 @@ func (t Timeline) getDayPath(at time.Time) string {
 func (t Timeline) Announce(ctx context.Context, store Store) error {
 	data := []byte(t.String() + "\n")
 	return store.Put(ctx, t.String()+"/timeline-"+computeChecksum(data), data)
+}
+
+func (t Timeline) buildStartMarker(startIndexes []uint64) (key string, data []byte) {
+	data = fmt.Appendln(nil, t, startIndexes)
+	return t.String() + "/start-" + computeChecksum(data), data
+}
+
+// MarkStart records that store has the standalone checkpoint with startIndexes, from which the logs continue.
+func (t Timeline) MarkStart(ctx context.Context, store Store, startIndexes []uint64) error {
+	key, data := t.buildStartMarker(startIndexes)
+	return store.Put(ctx, key, data)
+}
+
+// CheckStart returns ErrMissing unless store is the one that got MarkStart. In any other, a segment continues nothing.
+func (t Timeline) CheckStart(ctx context.Context, store Store, startIndexes []uint64) error {
+	key, _ := t.buildStartMarker(startIndexes)
+	_, err := store.Get(ctx, key)
+	if errors.Is(err, ErrMissing) {
+		return fmt.Errorf("object %s is %w, as if the store were not mounted or had been emptied", key, ErrMissing)
+	}
+	return err
 }
 
 // ListLineage returns the timelines of all instances of t's cell, oldest first.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -260,4 +261,48 @@ func TestCellIsRestoredFromArchiveThroughFaults(t *testing.T) {
 			c.checker.checkFinalState(c.processes[name])
 		}
 	})
+}
+
+// A volume that is not mounted looks like an empty store. Segments there would continue no checkpoint.
+func TestArchiveDoesNotAdvanceInStoreWithoutItsTimeline(t *testing.T) {
+	t.Parallel()
+	world := simulated.NewWorld(1)
+	c := startArchivedCell(t, world)
+	c.waitForStatus(time.Minute, "archived", func(api.Status) bool { return c.droppedCount > 0 })
+	c.source.isStopping = true
+	c.waitForStatus(time.Minute, "drained", func(api.Status) bool { return c.source.isDrained() })
+	getArchivedTime := func() time.Time {
+		var status api.Status
+		c.services[c.GetMembers()[0]].Archiver.AnnotateStatus(&status)
+		return status.Archive.ArchivedUntil
+	}
+	emptyStore := func() (objects map[string][]byte) {
+		objects = map[string][]byte{}
+		for _, key := range c.objects.ListKeys("") {
+			objects[key], _ = c.objects.Get(t.Context(), key)
+		}
+		require.NoError(t, c.objects.DeleteAll(t.Context(), ""))
+		emptiedAt := simulated.Epoch.Add(world.GetElapsed())
+		world.RunFor(20 * time.Second)
+		require.Less(t, getArchivedTime().Sub(emptiedAt), 10*time.Second)
+		return objects
+	}
+	requireRestorable := func(timeout time.Duration) {
+		stalledAt := getArchivedTime()
+		c.waitForStatus(timeout, "archived again", func(api.Status) bool { return getArchivedTime().After(stalledAt) })
+		timelines, err := archive.SelectLineage(t.Context(), &c.objects, archive.StandaloneCellName)
+		require.NoError(t, err)
+		source := node.ArchiveSource{Store: &c.objects, Timelines: timelines, Until: archive.EndOfTime, Warn: func(err error) { t.Error(err) }}
+		restored, err := node.RestoreFromArchive(t.Context(), vfs.NewMem(), dataDirectory, source, node.RestoreMode{})
+		require.NoError(t, err)
+		require.True(t, restored.CompleteUntil.After(stalledAt))
+	}
+
+	for key, data := range emptyStore() {
+		require.NoError(t, c.objects.Put(t.Context(), key, data))
+	}
+	requireRestorable(time.Minute)
+	// A store that stays empty gets a new checkpoint.
+	emptyStore()
+	requireRestorable(11 * time.Minute)
 }

@@ -31,6 +31,9 @@ func (a *Archiver) startLogs(ctx context.Context, target destination, next curso
 	if err := a.uploadCheckpoint(ctx, target, source, next.Checkpoint, true); err != nil {
 		return err
 	}
+	if err := target.timeline.MarkStart(ctx, target.store, next.StartIndexes); err != nil {
+		return err
+	}
 	return a.propose(ctx, MachineName, encodeJSON(command{Advance: &next}))
 }
 

@@ -36,6 +36,14 @@ func (a *Archiver) uploadLogs(ctx context.Context, target destination) error {
 	if current.Destination != target.getDigest() {
 		return a.startLogs(ctx, target, current, cut)
 	}
+	// The store can still return with its objects, so the archive starts again only once the logs are no longer held for it.
+	err = target.timeline.CheckStart(ctx, target.store, current.StartIndexes)
+	if errors.Is(err, archive.ErrMissing) && cut.Time.Sub(current.Time) >= logHoldDuration {
+		return a.startLogs(ctx, target, current, cut)
+	}
+	if err != nil {
+		return err
+	}
 	for cutCount := current.CutCount; current.CutCount == cutCount; {
 		next, err := a.uploadSegment(ctx, target, current, cut)
 		if errors.Is(err, replica.ErrCompacted) {
@@ -75,6 +83,10 @@ func (a *Archiver) uploadSegment(ctx context.Context, target destination, curren
 	segment.Positions, err = waitForValue(ctx, a, func(done func(replica.Positions, error)) { a.Node.GetPositionsAsync(next.Indexes, done) })
 	if err == nil {
 		err = target.timeline.PutSegment(ctx, target.store, segment)
+	}
+	if err == nil {
+		// The store may have been replaced during the upload.
+		err = target.timeline.CheckStart(ctx, target.store, current.StartIndexes)
 	}
 	if err != nil {
 		return next, err
