@@ -349,3 +349,33 @@ func TestEachCellOfFleetIsRestoredFromSharedArchive(t *testing.T) {
 	_, stderr := harness.RunCommand(t, 2, "restore", "--trial", "--data-dir", t.TempDir(), "--from", directory)
 	require.Regexp(t, `select one with --timeline: c1/\w+ \(last checkpoint \S+\), c2/`, stderr)
 }
+
+// TestOpenBugLossOfTargetBeforeMoveIsArchivedLosesLedger is an expected failure. The ledger is only in the source's archive.
+func TestOpenBugLossOfTargetBeforeMoveIsArchivedLosesLedger(t *testing.T) {
+	t.Parallel()
+	definitions := []api.Cell{{Name: "c1", Default: true, Clusters: []string{"eu-1"}}, {Name: "c2"}}
+	fleet, err := localcell.StartFleet(t.Context(), definitions, localcell.Options{Binary: harness.Binary, NodeCount: 1})
+	require.NoError(t, err)
+	defer fleet.Close()
+	source, target := fleet.Cells[0], fleet.Cells[1]
+	directory := t.TempDir()
+	applyArchiveConfig(t, source, directory, "")
+	sendLines(t, source, formatBreach(1))
+	for _, cell := range fleet.Cells {
+		admin, err := cell.NewClient()
+		require.NoError(t, err)
+		waitUntilArchived(t, admin)
+		admin.Close()
+	}
+	// The archive ends here for the restore, as if the target had uploaded nothing more.
+	until := time.Now().UTC().Format(time.RFC3339Nano)
+	runOnCell(t, source, 0, "cells", "move", "eu-1", "c2")
+	destroyCell(t, target)
+	restoreCell(t, target, "--replace", "c2", "--from", directory, "--until", until)
+	require.NoError(t, target.WaitUntilConfirmed(t.Context()))
+	sendLines(t, target, fmt.Sprintf(`{"cluster":"eu-1","version":3,%s}`, formatCPUBind("late", "node-1", 1)))
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		require.Contains(t, getBody(t, target.Nodes[0].URL+"/v1/status?cluster=eu-1"), `"checked_version":0,"unchecked_up_to_version":3`, "the bug is fixed")
+	})
+	t.Skip("expected failure: the cluster has no ledger until it gets a snapshot")
+}

@@ -29,3 +29,19 @@ func TestHolderContinuesFromOutboxAfterRestoreFromArchive(t *testing.T) {
 		require.Len(t, f.requireCurrent(testCluster, 1, 0).LostWindows, windowCount)
 	})
 }
+
+// TestOpenBugLeaseMissingFromArchiveDiscardsBuffer is an expected failure. The archive ends before the cluster's first lease.
+func TestOpenBugLeaseMissingFromArchiveDiscardsBuffer(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		archivedLeases := f.leases.Freeze()()
+		holder := f.startAgent(func(a *testAgent) { a.canResend = true })
+		windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
+		holder.isDisconnected.Store(true)
+		f.commitNodes(30, 10*time.Second)
+		require.NoError(t, f.leases.Restore(archivedLeases))
+		holder.isDisconnected.Store(false)
+		f.committed = nil
+		require.Greater(t, len(f.requireCurrent(testCluster, 2, 0).LostWindows), windowCount, "the bug is fixed")
+	})
+	t.Skip("expected failure: the commits of the outage are in a lost window")
+}
