@@ -82,7 +82,12 @@ type OpenBody struct {
 	// released is nil unless the body has yielded. It is closed once no original is open, or receipt is set.
 	released               chan struct{}
 	isAnnounced, isStarted bool
+	// isArriving is set from MarkArriving until MarkReceived, which sets isReceived.
+	isArriving, isReceived bool
 }
+
+// mayBeOriginal reports whether the outcome of the body depends only on the cell.
+func (b *OpenBody) mayBeOriginal() bool { return b.released == nil && !b.isArriving }
 
 type issuedReceipt struct {
 	BodyReceipt
@@ -150,6 +155,24 @@ func (b *OpenBody) IsAheadOfPeers() bool {
 	return false
 }
 
+// MarkArriving says that the body waits for its sender, whose connection may have stalled. Until MarkReceived, no other
+// body waits for it. It has no effect after MarkReceived.
+func (b *OpenBody) MarkArriving() {
+	b.table.mutex.Lock()
+	defer b.table.mutex.Unlock()
+	b.isArriving = !b.isReceived
+	if len(b.table.open[b.key]) > 1 {
+		b.table.releaseCopies()
+	}
+}
+
+// MarkReceived says that the node has all of the body.
+func (b *OpenBody) MarkReceived() {
+	b.table.mutex.Lock()
+	defer b.table.mutex.Unlock()
+	b.isArriving, b.isReceived = false, true
+}
+
 // MarkStarted says that the body no longer waits to be parsed.
 func (b *OpenBody) MarkStarted() {
 	b.table.mutex.Lock()
@@ -212,7 +235,7 @@ func (t *BodyTable) hasOriginal(b *OpenBody) bool {
 		if other == b {
 			break
 		}
-		if other.released == nil {
+		if other.mayBeOriginal() {
 			return true
 		}
 	}
@@ -254,7 +277,7 @@ func (t *BodyTable) Announce() (announcement []byte) {
 	}
 	var originals []*OpenBody
 	for _, bodies := range t.open {
-		index := slices.IndexFunc(bodies, func(body *OpenBody) bool { return body.released == nil && body.receipt == nil })
+		index := slices.IndexFunc(bodies, func(body *OpenBody) bool { return body.mayBeOriginal() && body.receipt == nil })
 		if index >= 0 && now-bodies[index].openedAt >= announcementDelay {
 			originals = append(originals, bodies[index])
 		}

@@ -192,6 +192,35 @@ func TestCopyOfABodyWaitsForItsOriginalOnAnotherNode(t *testing.T) {
 	requireOutcome(copied, BodyReceipt{}) // The original's node is silent.
 }
 
+func TestCopyDoesNotWaitForABodyThatIsStillArriving(t *testing.T) {
+	world := simulated.NewWorld(1)
+	clock := world.AddMachine("n1").Start().Clock
+	first, second := NewBodyTable("n1", clock), NewBodyTable("n2", clock)
+	exchange := func() {
+		world.RunFor(100 * time.Millisecond)
+		second.ReadAnnouncement("n1", first.Announce(), clock.Now())
+	}
+	key := NewBodyKey([]byte("body"), "token")
+	original := first.OpenBody(key)
+	exchange()
+	for _, table := range []*BodyTable{first, second} {
+		require.True(t, table.OpenBody(key).YieldToOriginal())
+	}
+	original.MarkArriving()
+	exchange()
+	for _, table := range []*BodyTable{second, first} {
+		require.Empty(t, table.copies)
+		copied := table.OpenBody(key)
+		require.False(t, copied.YieldToOriginal())
+		copied.Close(nil)
+	}
+
+	original.MarkReceived()
+	original.MarkArriving()
+	exchange()
+	require.True(t, second.OpenBody(key).YieldToOriginal(), "a late MarkArriving has no effect")
+}
+
 func TestBodyWaitsForOlderOnesOnlyAtAPeerThatMakesProgress(t *testing.T) {
 	world := simulated.NewWorld(1)
 	clock := world.AddMachine("n1").Start().Clock

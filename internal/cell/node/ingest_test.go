@@ -222,3 +222,15 @@ func TestQueuedRequestOutlastsTheLossOfThePipeline(t *testing.T) {
 	require.NoError(t, err)
 	c.requireChecked(10)
 }
+
+func TestCopyDoesNotWaitForABodyOnANodeWithoutQuorum(t *testing.T) {
+	c := startCell(t, 3, useDefaults)
+	leader, followers := c.findRoles()
+	key := ingest.NewBodyKey([]byte("body"), "token")
+	c.nodes[followers[0]].OpenBody(key)
+	c.RunFor(time.Second)
+	require.True(t, c.nodes[leader].OpenBody(key).YieldToOriginal())
+	c.Block([]string{leader, followers[1]}, followers[:1])
+	c.RunFor(3 * time.Second)
+	require.False(t, c.nodes[followers[1]].OpenBody(key).YieldToOriginal())
+}

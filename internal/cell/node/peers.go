@@ -66,7 +66,10 @@ func (n *Node) buildReport() *report {
 	built := &report{
 		UnixMilli: n.Clock.Now().UnixMilli(), FeatureVersion: n.options.FeatureVersion, MissingSecret: n.secrets.missingSecret,
 		DiskLevel: n.disk.getLocalLevel(), IsDiskNearReserve: n.disk.isNearReserve(), IsCheckpointing: n.checkpointer.isWriting(),
-		Bodies: n.peers.bodies.Announce(),
+	}
+	// Without quorum no body commits, so a peer's copy must not wait for one.
+	if announcement := n.peers.bodies.Announce(); n.tracker.HasQuorum(n.Clock.Elapsed()) {
+		built.Bodies = announcement
 	}
 	built.Utilization = n.getUtilization()
 	if n.pipeline != nil {

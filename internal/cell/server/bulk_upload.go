@@ -21,7 +21,7 @@ const (
 	bodyPrefixBytes = 2 << 10
 	// uploadTimeout bounds the wait for a turn, from the arrival of a request.
 	uploadTimeout = 2500 * time.Millisecond
-	// slowUploadDelay is how long a body that is still arriving keeps its turn.
+	// slowUploadDelay is how long a body that is still arriving keeps its turn and its copies.
 	slowUploadDelay = 100 * time.Millisecond
 )
 
@@ -82,12 +82,20 @@ func (u *bulkUpload) commitInTurn() (reply api.Acknowledgement, err error) {
 	if hasWaited && u.open.YieldToOriginal() {
 		return reply, errYielded
 	}
-	slowUploadTimer := time.AfterFunc(slowUploadDelay, release)
+	// The copies of a body that has waited go on waiting for it, unless it turns out to be slow.
+	if !hasWaited {
+		u.open.MarkArriving()
+	}
+	slowUploadTimer := time.AfterFunc(slowUploadDelay, func() {
+		release()
+		u.open.MarkArriving()
+	})
 	err = u.readBody()
 	slowUploadTimer.Stop()
 	if err != nil {
 		return reply, err
 	}
+	u.open.MarkReceived()
 	request, reply, err := s.encodeBody(r, u.body, u.reserved, u.open)
 	release()
 	if err != nil {

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -65,6 +68,44 @@ func TestBusyNodeAcknowledgesOnlyAnIdenticalCopyWithoutParsingIt(t *testing.T) {
 	require.Equal(t, expected, <-postBody(differingBody))
 	require.EqualValues(t, 3, submitCount.Load())
 }
+
+func TestBusyNodeParsesACopyOfAStalledUpload(t *testing.T) {
+	s := startServer(t, Options{})
+	var lines strings.Builder
+	for version := 1; version <= 500; version++ {
+		fmt.Fprintf(&lines, `{"cluster":"eu-1","version":%d,"tenant":"t","unbind":{"pod":"pod-%d"}}`+"\n", version, version)
+	}
+	postBody := func(body io.Reader) *httptest.ResponseRecorder {
+		request, recorder := httptest.NewRequest(http.MethodPost, s.URL+"/v1/actions", body), httptest.NewRecorder()
+		request.ContentLength = int64(lines.Len())
+		s.handler.ServeHTTP(deadlineRecorder{recorder}, request)
+		return recorder
+	}
+	reader, writer := io.Pipe()
+	var stalled sync.WaitGroup
+	stalled.Go(func() {
+		defer reader.Close()
+		postBody(reader)
+	})
+	defer stalled.Wait()
+	defer writer.CloseWithError(io.ErrUnexpectedEOF)
+	// The write returns once the node has read beyond the prefix.
+	_, err := io.WriteString(writer, lines.String()[:2*bodyPrefixBytes])
+	require.NoError(t, err)
+
+	// The node is saturated only at the copy's first check.
+	var checkCount atomic.Int64
+	s.node.onSaturationCheck.Store(new(func() { s.node.isSaturated.Store(checkCount.Add(1) == 1) }))
+	reply := postBody(strings.NewReader(lines.String()))
+	require.Equal(t, http.StatusOK, reply.Code, reply.Body.String())
+	require.Greater(t, checkCount.Load(), int64(1))
+}
+
+// deadlineRecorder accepts the deadlines of a handler, and ignores them.
+type deadlineRecorder struct{ *httptest.ResponseRecorder }
+
+func (deadlineRecorder) SetReadDeadline(time.Time) error  { return nil }
+func (deadlineRecorder) SetWriteDeadline(time.Time) error { return nil }
 
 func TestUploadsStartByTheAgeOfTheirFirstAttempt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
