@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -33,8 +35,44 @@ func encodeIncidentFilter(filter api.IncidentFilter) url.Values {
 // Incident returns an open or recently resolved incident. GetStatusCode is 404 if there is none.
 func (c *Client) Incident(ctx context.Context, id string) (found api.Incident, err error) {
 	cluster, _, _ := strings.Cut(id, ":")
-	err = c.fetchDocument(ctx, cluster, newQuery("/v1/incidents/"+url.PathEscape(id), nil), &found)
+	err = c.fetchDocument(ctx, cluster, newIncidentQuery(id), &found)
+	if isUnknownGroup(id, err) {
+		_, err = c.findGroup(ctx, id, &found, err)
+	}
 	return found, err
+}
+
+func newIncidentQuery(id string) *request { return newQuery("/v1/incidents/"+url.PathEscape(id), nil) }
+
+func isUnknownGroup(id string, err error) bool {
+	return strings.Contains(id, ":group") && GetStatusCode(err) == http.StatusNotFound
+}
+
+// findGroup asks every cell for the group id, which stays in its cell when the cluster in its ID moves. If each cell
+// answers that it has none, the error is notFound.
+func (c *Client) findGroup(ctx context.Context, id string, found *api.Incident, notFound error) (*nodePool, error) {
+	cellMap, err := c.CellMap(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the cells that may have the group %s: %w", id, err)
+	}
+	var firstFailure error
+	for _, cell := range cellMap.Cells {
+		r := newIncidentQuery(id)
+		c.mutex.Lock()
+		r.pool = c.cellPools[cell.Name]
+		c.mutex.Unlock()
+		if r.pool == nil {
+			continue
+		}
+		err := c.fetchDocument(ctx, "", r, found)
+		if err == nil {
+			return r.pool, nil
+		}
+		if firstFailure == nil && GetStatusCode(err) != http.StatusNotFound && findRedirect(err) == nil {
+			firstFailure = fmt.Errorf("ask cell %s for the group %s: %w", cell.Name, id, err)
+		}
+	}
+	return nil, cmp.Or(firstFailure, notFound)
 }
 
 // AcknowledgeIncident records that the token's owner works on an open incident.
@@ -48,9 +86,18 @@ func (c *Client) CloseIncident(ctx context.Context, id, comment string) (api.Inc
 }
 
 func (c *Client) changeIncident(ctx context.Context, id, change, comment string) (changed api.Incident, err error) {
-	r := newWrite(http.MethodPost, "/v1/incidents/"+url.PathEscape(id)+"/"+change)
 	cluster, _, _ := strings.Cut(id, ":")
-	err = c.writeAtCurrentRevision(ctx, cluster, r, api.IncidentChange{Comment: comment}, &changed)
+	writeChange := func(pool *nodePool) error {
+		r := newWrite(http.MethodPost, "/v1/incidents/"+url.PathEscape(id)+"/"+change)
+		r.pool = pool
+		return c.writeAtCurrentRevision(ctx, cluster, r, api.IncidentChange{Comment: comment}, &changed)
+	}
+	if err = writeChange(nil); isUnknownGroup(id, err) {
+		var pool *nodePool
+		if pool, err = c.findGroup(ctx, id, new(api.Incident), err); err == nil {
+			err = writeChange(pool)
+		}
+	}
 	return changed, err
 }
 

@@ -146,6 +146,9 @@ func encodeRange(cluster string, from, to int64) url.Values {
 
 // executeAtOwner runs r on the cell that owns cluster, following redirects.
 func (c *Client) executeAtOwner(ctx context.Context, cluster string, r *request) (*replyBody, error) {
+	if r.pool != nil {
+		return r.pool.execute(ctx, r)
+	}
 	r.cluster = cluster
 	for redirectCount := 0; ; redirectCount++ {
 		pool := c.findPool(cluster)

@@ -72,6 +72,8 @@ func WithToken(ctx context.Context, token string) context.Context {
 
 // request is an API call that any node of a cell can answer.
 type request struct {
+	// pool, unless it is nil, gets the request instead of the owner of its cluster.
+	pool   *nodePool
 	method string
 	// path includes the query string.
 	path   string

@@ -164,9 +164,12 @@ func (s *State) pageBreach(tracked *Cluster, added breach) *Record {
 
 // joinIncident adds to an open incident, which is announced if its receivers may not know that it is open.
 func (s *State) joinIncident(tracked *Cluster, open, added *Record) {
-	countBefore := len(open.members.slots)
+	countBefore, tenantCountBefore := len(open.members.slots), len(open.Tenants)
 	open.recordRecurrence(s.Time)
 	tracked.mergeRecord(open, added, s.names)
+	if open.Group != "" && len(open.Tenants) > tenantCountBefore {
+		s.extendGroup(open)
+	}
 	if len(open.members.slots)/expiryInterval > countBefore/expiryInterval {
 		tracked.forgetExpiredMembers(open, s.Time.Add(-s.Settings.Incidents.GetResolveAfter()))
 	}

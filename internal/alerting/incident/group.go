@@ -53,7 +53,7 @@ type Membership struct {
 // GroupCluster describes the members that a group has had in one cluster.
 type GroupCluster struct {
 	OpenCount int `json:"open_count,omitempty"`
-	// Tenants has those of each member when it joined. It is replaced, never modified.
+	// Tenants has those of each member. It is replaced, never modified.
 	Tenants []string `json:"tenants,omitempty"`
 	// Summary is that of the first member.
 	Summary string `json:"summary"`
@@ -183,6 +183,24 @@ func (s *State) addGroupMember(group, added *Record) (hasNewTenant bool) {
 	if !isListed {
 		listed.Summary = added.members.getMember(0).Summary
 	}
+	listed.OpenCount++
+	group.Membership.Clusters[name] = listed
+	group.Membership.OpenCount++
+	group.UpdatedAt, added.Group = s.Time, group.ID
+	return s.addGroupTenants(group, added)
+}
+
+// extendGroup follows the addition of tenants to an open member. The next review updates its group.
+func (s *State) extendGroup(member *Record) {
+	s.prepareChange("")
+	group := s.recordsByID[member.Group]
+	group.Membership.NeedsUpdate = s.addGroupTenants(group, member) || group.Membership.NeedsUpdate
+}
+
+// addGroupTenants has the result of addGroupMember.
+func (s *State) addGroupTenants(group, added *Record) (hasNewTenant bool) {
+	name := added.getClusterName()
+	listed := group.Membership.Clusters[name]
 	merged := Record{Incident: api.Incident{Tenants: listed.Tenants}}
 	merged.AddTenants(added.Tenants)
 	countBefore := len(group.Tenants)
@@ -194,10 +212,7 @@ func (s *State) addGroupMember(group, added *Record) (hasNewTenant bool) {
 		hasNewTenant = hasNewTenant || isSelective && len(merged.Tenants) > len(listed.Tenants) && !group.Deliveries[cursor.Destination].IsFiltered
 	}
 	listed.Tenants = merged.Tenants
-	listed.OpenCount++
 	group.Membership.Clusters[name] = listed
-	group.Membership.OpenCount++
-	group.UpdatedAt, added.Group = s.Time, group.ID
 	return hasNewTenant
 }
 
@@ -265,6 +280,14 @@ func (s *State) updateGroup(group *Record) {
 	group.Membership.SentAt, group.Membership.NeedsUpdate = s.Time, false
 	s.forgetEvents(group)
 	group.OpenedEvent = s.appendEvent(group)
+}
+
+// IsOpeningReplaced reports whether a later opening has replaced that of a group, whose resolution endpoint is yet to get.
+func (t *Tracker) IsOpeningReplaced(endpoint *config.Endpoint, opening *Event) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	cursor, group := t.state.findCursor(endpoint), t.state.recordsByID[opening.Incident.ID]
+	return cursor != nil && group != nil && group.Resolution == "" && group.OpenedEvent > opening.Position && t.state.isDeliveredHere(group, cursor.Destination)
 }
 
 // requestGroupUpdates follows a change of a webhook's filter, which may now select further tenants of a group that it has.

@@ -283,3 +283,18 @@ func TestReturnedMemberDoesNotRejoinItsGroup(t *testing.T) {
 	require.Len(t, returned, 1)
 	require.NotContains(t, []string{"", id}, returned[0].Group)
 }
+
+func TestGroupNamesTheTenantsThatJoinTheStormOfAMember(t *testing.T) {
+	c, board := newGroupingCell(t, "cell"), newPageBoard()
+	id := c.startGroup("eu-1", "acme").ID
+	for index := range 10 {
+		c.breachIn("eu-1", strconv.Itoa(index), "acme")
+	}
+	c.reviewClusters(time.Second)
+	board.receiveEvents(c, "pager")
+	c.breachIn("eu-1", "later", "beta")
+	c.reviewClusters(time.Second)
+	board.receiveEvents(c, "pager")
+	require.Equal(t, 11, board.getPage(id).MemberCount)
+	require.Equal(t, []string{"acme", "beta"}, board.getPage(id).Tenants)
+}

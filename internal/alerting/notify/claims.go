@@ -19,6 +19,8 @@ type claimer struct {
 	// finished has the positions that are done with, and are not in a report yet.
 	finished     incident.ProgressReport
 	isCommitting bool
+	// hasFailed is set if the last report was not committed, so that the tracker may be out of date.
+	hasFailed bool
 	// knownPause is the last value of poster.pausedUntil, and committedPause that of the cursor, which sharePause has seen.
 	knownPause     time.Duration
 	committedPause time.Time
@@ -95,7 +97,7 @@ func (s *sender) commitProgress() {
 }
 
 func (s *sender) finishCommit(report *incident.ProgressReport, err error) {
-	s.claims.isCommitting = false
+	s.claims.isCommitting, s.claims.hasFailed = false, err != nil
 	s.claims.retryTimer = retryTimer{}
 	if err != nil {
 		s.claims.retryTimer.schedule(s.Clock.Elapsed(), true, 0)

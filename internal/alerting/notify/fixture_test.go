@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -40,8 +41,10 @@ type fixture struct {
 	hasNoQuorum     bool
 	// cannotCommit makes every proposal time out, while reads still prove a quorum.
 	cannotCommit bool
-	waits        []api.Wait
-	alerts       []api.Alert
+	// commitDelay, unless it is 0, replaces the constant.
+	commitDelay time.Duration
+	waits       []api.Wait
+	alerts      []api.Alert
 	// expiredSeq is the last alert that retention has removed.
 	expiredSeq uint64
 	version    int64
@@ -136,7 +139,7 @@ func (f *fixture) ProposeAsync(_ string, payload []byte, done func(error)) {
 		f.world.Schedule(3*time.Second, func() { done(errors.New("timeout")) })
 		return
 	}
-	f.world.Schedule(commitDelay, func() {
+	f.world.Schedule(cmp.Or(f.commitDelay, commitDelay), func() {
 		for _, node := range f.nodes {
 			require.NoError(f.t, node.tracker.ApplyCommand(payload, f.GetCellTime()))
 		}

@@ -2,7 +2,9 @@ package notify
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strconv"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
@@ -122,4 +125,68 @@ func TestEmptySingleCellEndsTheGroupOfItsPredecessor(t *testing.T) {
 	c.runReviews(4 * time.Minute)
 	c.requirePagesMatch()
 	require.Equal(t, 1, c.countGroupPages())
+}
+
+// startGroup pages for ten breaches, and applies the first member of a group without running the notifier.
+func (c *pagedCell) startGroup() (id string) {
+	for version := range int64(10) {
+		c.applyReleaseStep(0, version+1, 0)
+	}
+	c.world.RunFor(time.Second)
+	c.applyReleaseStep(1, 1, 0)
+	return c.nodes[0].tracker.List(api.IncidentFilter{Cluster: "c1"}, false)[0].Group
+}
+
+func TestUpdatesOfAGroupDoNotDelayItsFirstPage(t *testing.T) {
+	c := newReleaseCell(t)
+	c.commitDelay = 400 * time.Millisecond
+	c.world.RunFor(5 * time.Second)
+	id := c.startGroup()
+	for version := range int64(30) {
+		c.world.RunFor(100 * time.Millisecond)
+		c.applyReleaseStep(int(1+version%3), version+2, 0)
+	}
+	require.Contains(t, c.webhookPages, id)
+	require.Contains(t, c.webhookPages[id].Tenants, "tenant10")
+	require.True(t, slices.ContainsFunc(slices.Collect(maps.Values(c.firingAlerts)), func(alert postableAlert) bool { return alert.Labels["incident"] == id }))
+}
+
+func TestResolutionOfAGroupFollowsEachOpeningInFlight(t *testing.T) {
+	c := newReleaseCell(t)
+	id := c.startGroup()
+	c.replyDelay = 10 * time.Second
+	c.world.RunFor(time.Second)
+	c.replyDelay = 0
+	c.applyReleaseStep(2, 2, 0)
+	c.world.RunFor(time.Second)
+	require.Contains(t, c.webhookPages[id].Tenants, "tenant2", "an update does not wait for the first opening")
+
+	c.applyReleaseStep(1, 3, 1)
+	c.applyReleaseStep(2, 3, 2)
+	review := incident.Review{CheckedAt: c.GetCellTime().Add(time.Hour), Current: c.listCurrentNames()}
+	require.NoError(t, c.Propose(t.Context(), "", c.nodes[0].tracker.NewReviewCommand(review)))
+	c.world.RunFor(5 * time.Second)
+	require.Contains(t, c.webhookPages, id, "the first opening is still in flight")
+	c.world.RunFor(5 * time.Second)
+	require.NotContains(t, c.webhookPages, id)
+}
+
+// The event of the first member follows the group's opening, and a webhook's cursor accepts it at once.
+func TestRefusedMessageDoesNotDelayAGroup(t *testing.T) {
+	c := newReleaseCell(t)
+	receiveRequest := c.answer
+	c.answer = func(request Request) *Reply {
+		if request.MessageID == "c0:1:foreign-claim:opened" {
+			return &Reply{StatusCode: http.StatusBadRequest}
+		}
+		return receiveRequest(request)
+	}
+	c.startGroup()
+	for version := range int64(30) {
+		c.world.RunFor(time.Second)
+		c.applyReleaseStep(int(1+version%3), version+2, 0)
+		c.world.RunFor(100 * time.Millisecond)
+		id := c.nodes[0].tracker.List(api.IncidentFilter{Cluster: "c1"}, false)[0].Group
+		require.Contains(t, c.webhookPages[id].Tenants, fmt.Sprint("tenant", version+2))
+	}
 }

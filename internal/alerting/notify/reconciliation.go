@@ -67,6 +67,11 @@ func (w *webhook) reconcileIncidents(done func(error)) {
 		}
 	}
 	now := w.Cell.GetCellTime().UTC()
+	// This cell may have paged for the cluster before the lost cell had it. Such a page has this instance, and a time from
+	// this cell's clock, which can be ahead of the restore's. It precedes the period for which the cluster has been current.
+	if currentSince := now.Add(-reconciliationDelay); restores[names[0]].hasArrived && currentSince.After(data.OpenedBefore) {
+		data.OpenedBefore = currentSince
+	}
 	w.sendMessage(api.NotificationIncidentsReconciled, fmt.Sprintf("%s:%d", w.NodeName, now.UnixMilli()), now, data, func(err error) {
 		if err == nil {
 			for _, name := range names {

@@ -13,11 +13,13 @@ type reconcilable struct {
 	incident.ClusterRestore
 	// isAttachment is set if At is only when the cluster first reported here. Nothing says that its former cell is lost.
 	isAttachment bool
+	// hasArrived is set if the cluster has moved here since the restore, so that At is from the clock of another cell.
+	hasArrived bool
 }
 
 // sharesMessageWith reports whether one opened_before serves both. Any later time does for a cluster that is checked here.
 func (r reconcilable) sharesMessageWith(other reconcilable) bool {
-	return r.At.Equal(other.At) || r.isAttachment && other.isAttachment
+	return r.At.Equal(other.At) && r.hasArrived == other.hasArrived || r.isAttachment && other.isAttachment
 }
 
 // listReconcilable returns, by the name of a cluster, the restores whose lost incidents can be ended, because whatever
@@ -36,7 +38,9 @@ func (p *poster) listReconcilable() map[string]reconcilable {
 		restore := incident.ClusterRestore{At: progress.GetClusterRestore(name).At, HasLeft: newest.Retired}
 		switch {
 		case isChecked(newest) && restore.IsExpired(now):
-			restores[name] = reconcilable{incident.ClusterRestore{At: p.Tracker.GetAttachmentTime(name)}, true}
+			restores[name] = reconcilable{ClusterRestore: incident.ClusterRestore{At: p.Tracker.GetAttachmentTime(name)}, isAttachment: true}
+		case isChecked(newest) && restore.At.After(progress.RestoredAt):
+			restores[name] = reconcilable{ClusterRestore: restore, hasArrived: true}
 		case isChecked(newest) || isServing && newest.Retired:
 			addRestore(name, restore)
 		}

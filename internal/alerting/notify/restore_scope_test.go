@@ -148,3 +148,17 @@ func TestRestoreOutsideAFleetEndsNoLiveIncidentOfARetiredOrDeletedCluster(t *tes
 		f.requireReconciled("eu.1", false)
 	}
 }
+
+// The target may have paged for the cluster before the lost cell had it, by a clock that is ahead of the restored cell's.
+func TestListOfAnArrivedClusterCoversTheEarlierPagesOfItsTarget(t *testing.T) {
+	source, target := newOrphanFixture(t, true), newOrphanFixture(t, false)
+	target.world.RunFor(10 * time.Minute)
+	arrivalTime := target.GetCellTime()
+	source.moveCluster(target)
+	target.status.Clusters = []api.ClusterStatus{{Cluster: "eu.1", State: api.StateCurrent}}
+	requests := target.takeRequests("pager", 5*time.Minute)
+	require.Len(t, requests, 1)
+	var received api.Notification
+	require.NoError(t, json.Unmarshal(requests[0].Body, &received))
+	require.WithinRange(t, received.Data.OpenedBefore, arrivalTime, received.Timestamp.Add(-reconciliationDelay))
+}

@@ -2,6 +2,7 @@ package notify
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,6 +40,12 @@ type item struct {
 	alert    *api.Alert
 	// isRequested is set once a claim for the position has been proposed.
 	isRequested bool
+	// isReplaced marks the opening of a group that is sent without a claim, because an update has replaced it.
+	isReplaced bool
+}
+
+func (i item) isGroupOpening() bool {
+	return i.event != nil && len(i.event.Incident.Clusters) > 0 && i.event.Incident.Resolution == ""
 }
 
 // lane sends one window of positions after another.
@@ -62,6 +69,8 @@ type sender struct {
 	poster
 	protocol  protocol
 	isRemoved bool
+	// wasSending is the result of isSending at the last advance.
+	wasSending bool
 
 	progress       incident.Progress
 	first, retry   lane
@@ -70,10 +79,12 @@ type sender struct {
 	held           map[uint64]bool
 	claims         claimer
 	periodic       periodicSender
+	// groupOpenings has the group's ID for at least each held position that opens one.
+	groupOpenings map[uint64]string
 }
 
 func newSender(notifier *Notifier, endpoint config.Endpoint) *sender {
-	s := &sender{poster: poster{Notifier: notifier, endpoint: endpoint}, held: map[uint64]bool{}}
+	s := &sender{poster: poster{Notifier: notifier, endpoint: endpoint}, held: map[uint64]bool{}, groupOpenings: map[uint64]string{}}
 	if endpoint.Webhook != nil {
 		s.protocol = &webhook{poster: &s.poster}
 	} else {
@@ -99,6 +110,12 @@ func (s *sender) advance() {
 		s.resetTimer(&s.retryTimer)
 	}
 	s.sharePause()
+	if !s.wasSending {
+		// Another node may have tried the earlier positions. While this one sends, an accepted position proves no such
+		// attempt, because the cursor accepts a filtered event, or that of a group's member, at once.
+		s.first.lastSelected = max(s.first.lastSelected, s.progress.HighestAccepted)
+	}
+	s.wasSending = s.isSending()
 	if !s.isSending() && len(s.retry.queue) > 0 {
 		// The next window begins with the items that have had no attempt, or the same ones could be left out each time.
 		s.retry.lastSelected = s.retry.queue[0].position - 1
@@ -137,7 +154,7 @@ func (s *sender) selectFirstAttempts() {
 	if len(s.first.queue) > 0 || s.first.isLoading {
 		return
 	}
-	span := incident.Span{After: max(s.progress.HighestAccepted, s.first.lastSelected), Last: s.progress.LastDeliverable}
+	span := incident.Span{After: s.first.lastSelected, Last: s.progress.LastDeliverable}
 	s.first.lastSelected = max(s.first.lastSelected, cmp.Or(s.selectWindow(&s.first, span), span.Last))
 }
 
@@ -173,15 +190,30 @@ func (s *sender) selectWindow(current *lane, span incident.Span) uint64 {
 	if s.endpoint.Webhook != nil && s.endpoint.Webhook.GetMode() == config.WebhookAlerts {
 		s.loadAlerts(current, positions)
 	} else {
-		for _, event := range s.Tracker.ListEvents(&s.endpoint, positions) {
-			s.held[event.Position] = true
-			current.queue = append(current.queue, item{position: event.Position, event: &event})
-		}
+		s.loadEvents(current, positions)
 	}
 	if len(positions) < windowLength {
 		return 0
 	}
 	return positions[len(positions)-1]
+}
+
+// loadEvents passes over the resolution of a group while it holds a replaced opening, which the cursor no longer awaits.
+// That opening has a key of its own, so it would open the page again if it arrived later.
+func (s *sender) loadEvents(current *lane, positions []uint64) {
+	maps.DeleteFunc(s.groupOpenings, func(position uint64, _ string) bool { return !s.held[position] })
+	heldGroups := slices.Collect(maps.Values(s.groupOpenings))
+	for _, event := range s.Tracker.ListEvents(&s.endpoint, positions) {
+		if event.Incident.Resolution != "" && slices.Contains(heldGroups, event.Incident.ID) {
+			continue
+		}
+		loaded := item{position: event.Position, event: &event}
+		if loaded.isGroupOpening() {
+			s.groupOpenings[event.Position] = event.Incident.ID
+		}
+		s.held[event.Position] = true
+		current.queue = append(current.queue, loaded)
+	}
 }
 
 func (s *sender) loadAlerts(current *lane, positions []uint64) {
@@ -233,15 +265,22 @@ func readAlerts(cell Cell, positions []uint64) (map[uint64]*api.Alert, error) {
 // startRequests sends the queued items whose claim is committed.
 func (s *sender) startRequests(current *lane) {
 	claim := s.progress.Claims[s.NodeName]
+	isAllowed := func(queued item) bool { return queued.isRequested && (queued.isReplaced || claim.Has(queued.position)) }
+	// If a claim takes longer than the interval between a group's updates, each opening is replaced before it is claimed.
+	for index := range current.queue {
+		if queued := &current.queue[index]; queued.isRequested && !s.claims.isCommitting && !isAllowed(*queued) && queued.isGroupOpening() {
+			queued.isReplaced = !s.claims.hasFailed && s.Tracker.IsOpeningReplaced(&s.endpoint, queued.event)
+		}
+	}
 	current.queue = slices.DeleteFunc(current.queue, func(queued item) bool {
-		isRefused := queued.isRequested && !s.claims.isCommitting && !claim.Has(queued.position)
+		isRefused := queued.isRequested && !s.claims.isCommitting && !isAllowed(queued)
 		if isRefused {
 			delete(s.held, queued.position)
 		}
 		return isRefused
 	})
 	for {
-		claimedCount := slices.IndexFunc(current.queue, func(queued item) bool { return !queued.isRequested || !claim.Has(queued.position) })
+		claimedCount := slices.IndexFunc(current.queue, func(queued item) bool { return !isAllowed(queued) })
 		if claimedCount < 0 {
 			claimedCount = len(current.queue)
 		}
