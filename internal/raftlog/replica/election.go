@@ -56,7 +56,7 @@ func (g *group) tick() {
 		return
 	}
 	_ = g.raft.ForgetLeader() // From now on this node grants pre-votes.
-	if e.silentTicks > g.getElectionTimeout() && g.set.tickCount >= e.campaignedAtTick+staggerTicks {
+	if e.silentTicks > g.getElectionTimeout() && g.set.tickCount >= e.campaignedAtTick+g.set.scaleTicks(staggerTicks) {
 		g.campaign()
 	}
 }
@@ -77,7 +77,7 @@ func (g *group) getElectionTimeout() int64 {
 		}
 	}
 	backoffShift := min(max(g.election.leaderlessTerms-1, 0), maxBackoffShift)
-	return s.history.silenceTicks - electionTicks + (electionTicks+rank*staggerTicks)<<backoffShift
+	return s.history.silenceTicks - s.history.baseTicks + s.scaleTicks(electionTicks+rank*staggerTicks)<<backoffShift
 }
 
 // campaign starts a pre-vote if this node could win it.

@@ -49,7 +49,7 @@ func (g *group) lowerFloor(lowered recovery.Floor) {
 
 func (g *group) isBlockedByFloor() bool {
 	_, hasFloor := g.set.state.Floors[g.id]
-	return hasFloor && g.leadership.Leader == "" && g.election.silentTicks > blockedElectionTicks
+	return hasFloor && g.leadership.Leader == "" && g.election.silentTicks > g.set.scaleTicks(blockedElectionTicks)
 }
 
 func (g *group) getLastPosition() recovery.Position {

@@ -90,7 +90,7 @@ func (s *Set) updateHealth() {
 			s.logger.Warn("a log write is slow or failing", "age", s.log.GetWriteAge(), "error", s.log.GetWriteError())
 		}
 	}
-	if h.isDiskSlow || h.underconnectedTicks >= partialPartitionTicks || !s.groups[ControlGroup].isQuorumConnected() {
+	if h.isDiskSlow || h.underconnectedTicks >= s.scaleTicks(partialPartitionTicks) || !s.groups[ControlGroup].isQuorumConnected() {
 		h.unhealthyUntilTick = max(h.unhealthyUntilTick, s.tickCount+s.countTicks(healthPenalty))
 	}
 }
@@ -138,6 +138,7 @@ func (s *Set) handleHeartbeat(p *peer, h heartbeat) {
 			g.expireLease()
 		}
 	}
+	s.recordRoundTrip(p, h)
 	p.heartbeat = h
 	p.isProbing = false
 	// A peer that missed a membership change needs the new members' addresses in order to answer a new leader.

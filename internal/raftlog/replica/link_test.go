@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 )
 
@@ -59,4 +61,28 @@ func TestUniformlySlowLinksKeepTheLeader(t *testing.T) {
 	c.raiseDelay(400*time.Millisecond, &c.world.Network.MinDelay, &c.world.Network.MaxDelay)
 	c.world.RunFor(15 * time.Second)
 	c.requireLeader("n1")
+}
+
+func TestDistantNodesReplaceTheirLeaderWithinTwoSeconds(t *testing.T) {
+	for seed := range uint64(10) {
+		c := startTestCell(t, seed, 3)
+		c.raiseDelay(40*time.Millisecond, &c.world.Network.MinDelay, &c.world.Network.MaxDelay)
+		c.world.Network.MaxDelay += 10 * time.Millisecond
+		c.world.RunFor(10 * time.Second)
+		c.requireLeader("n1")
+		c.world.Partition([]string{"n1"}, c.getOthers("n1"))
+		c.world.RunFor(2 * time.Second)
+		leader := c.getSet("n2").GetLeadership(0)
+		require.Contains(t, c.getOthers("n1"), leader.Leader, "seed %d", seed)
+		require.NoError(t, c.commit("n3", 1))
+
+		// TCP holds everything back for two round trips after a loss.
+		for range 5 {
+			heal := c.world.Partition([]string{"n2"}, []string{"n3"})
+			c.world.RunFor(150 * time.Millisecond)
+			heal()
+			c.world.RunFor(time.Second)
+		}
+		require.Equal(t, leader.Term, c.getSet("n2").GetLeadership(0).Term, "seed %d", seed)
+	}
 }

@@ -36,6 +36,7 @@ type peer struct {
 	heartbeat   heartbeat
 	heardAtTick int64
 	link        link
+	roundTrips  roundTripMeter
 	// healthyTicks is how long the peer has been connected and healthy without interruption.
 	healthyTicks int64
 	// readyTicks is how long its heartbeats have said that it is ready.

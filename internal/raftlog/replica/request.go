@@ -160,7 +160,7 @@ func (g *group) sendRequests() {
 		if r.isFinished() {
 			continue
 		}
-		r.sentTerm, r.resendAtTick = g.leadership.Term, g.set.tickCount+max(electionTicks, g.set.convertToTicks(minResendInterval))<<min(r.sendCount, 2)
+		r.sentTerm, r.resendAtTick = g.leadership.Term, g.set.tickCount+max(g.set.history.baseTicks, g.set.convertToTicks(minResendInterval))<<min(r.sendCount, 2)
 		r.sendCount++
 		if leader == nil {
 			g.acceptRequest(nil, r.forwardedRequest)

@@ -100,7 +100,7 @@ func Open(environment platform.Platform, options Options) (*Set, error) {
 		options: options, environment: environment, logger: options.Logger, proof: proof,
 		initialPeerSettings: map[string]cellSettings{},
 		formerMembers:       map[string]formerMember{},
-		history:             stallHistory{silenceTicks: electionTicks},
+		history:             stallHistory{silenceTicks: electionTicks, baseTicks: electionTicks},
 		requests:            requestTable{byID: map[uint64]*request{}},
 	}
 	s.log, err = openLog(environment, wal.Options{
@@ -185,6 +185,7 @@ func (s *Set) tick() {
 	s.environment.Loop.PostAfter(s.getTickInterval(), s.tick)
 	s.tickCount++
 	if s.isActive() {
+		s.history.baseTicks = s.computeBaseTicks()
 		s.expireStalls()
 		s.updateHealth()
 		for _, g := range s.groups {

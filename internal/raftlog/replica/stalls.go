@@ -29,14 +29,15 @@ type stall struct {
 // stallHistory holds the stalls of the last stallMemory that this node has seen, oldest first.
 type stallHistory struct {
 	stalls []stall
-	// silenceTicks is the silence after which a peer counts as failed. It is from electionTicks to maxSilenceTicks.
-	silenceTicks int64
+	// silenceTicks is the silence after which a peer counts as failed. It is at least baseTicks, the result of
+	// computeBaseTicks, and stalls raise it up to maxSilenceTicks.
+	silenceTicks, baseTicks int64
 }
 
 // recordContact must be called for each message that shows p to take part in Raft, before p.heartbeat is replaced.
 func (s *Set) recordContact(p *peer) {
 	switch silentTicks := s.tickCount - p.heardAtTick; {
-	case silentTicks < minStallTicks:
+	case silentTicks < s.scaleTicks(minStallTicks):
 	case len(p.heartbeat.ledGroups) > 0:
 		s.recordStall("the leader has stalled", p.name, silentTicks)
 	case s.getPeerByID(s.groups[ControlGroup].leaderID) == nil:
@@ -111,7 +112,7 @@ func (h *stallHistory) isRecurring(tick int64) bool {
 
 // updateTimeout follows the second longest stall, so that a single one does not slow the next failover.
 func (h *stallHistory) updateTimeout(tick int64) {
-	h.silenceTicks = electionTicks
+	h.silenceTicks = max(h.baseTicks, electionTicks)
 	if !h.isRecurring(tick) {
 		return
 	}
@@ -120,7 +121,7 @@ func (h *stallHistory) updateTimeout(tick int64) {
 		secondLongest = max(secondLongest, min(longest, recorded.ticks))
 		longest = max(longest, recorded.ticks)
 	}
-	h.silenceTicks = min(max(secondLongest*3/2, electionTicks), maxSilenceTicks)
+	h.silenceTicks = max(min(secondLongest*3/2, maxSilenceTicks), h.silenceTicks)
 }
 
 // hasStalled reports whether p has recently stalled for long enough to cause an election.

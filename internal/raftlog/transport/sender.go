@@ -24,6 +24,9 @@ const (
 	// extraConnectionCount connections join the checkpoint lane while it carries large messages. Packet loss limits
 	// the rate of each TCP connection separately; journal/peer-transport.md has the figures.
 	extraConnectionCount = 7
+	// A connection may go unacknowledged for Options.Timeout and timeoutRoundTripCount times the duration of its dial, in
+	// which TCP repairs a loss. That at most doubles the timeout.
+	timeoutRoundTripCount = 5
 )
 
 var errIdle = errors.New("the connection is idle")
@@ -140,10 +143,12 @@ func (s *sender) run(ctx context.Context) {
 
 // runConnection dials and sends until the connection fails or has carried maxIdlePings pings in a row.
 func (s *sender) runConnection(ctx context.Context, maxIdlePings int) error {
+	startTime := time.Now()
 	socket, err := tcp.NewDialer(s.network.options.Timeout).DialContext(ctx, "tcp", s.address)
 	if err != nil {
 		return err
 	}
+	timeout := s.network.options.Timeout + min(timeoutRoundTripCount*time.Since(startTime), s.network.options.Timeout)
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { socket.Close() })
 	group.Go(func() error {
@@ -151,7 +156,7 @@ func (s *sender) runConnection(ctx context.Context, maxIdlePings int) error {
 		if err != nil {
 			return err
 		}
-		group.Go(func() error { return s.readAcknowledgements(connection) })
+		group.Go(func() error { return readAcknowledgements(connection, timeout) })
 		return s.writeMessages(ctx, connection, maxIdlePings)
 	})
 	return group.Wait()
@@ -159,10 +164,10 @@ func (s *sender) runConnection(ctx context.Context, maxIdlePings int) error {
 
 // readAcknowledgements fails once the peer has read nothing for the timeout. TCP alone would keep retransmitting with
 // exponential backoff, and so stay silent for seconds after a partition has healed.
-func (s *sender) readAcknowledgements(connection net.Conn) error {
+func readAcknowledgements(connection net.Conn, timeout time.Duration) error {
 	buffer := make([]byte, 64)
 	for {
-		if err := connection.SetReadDeadline(time.Now().Add(s.network.options.Timeout)); err != nil {
+		if err := connection.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 			return err
 		}
 		if _, err := connection.Read(buffer); err != nil {
