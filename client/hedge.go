@@ -99,6 +99,7 @@ func (p *nodePool) execute(ctx context.Context, r *request) (*replyBody, error) 
 			if ctx.Err() != nil {
 				continue
 			}
+			reportClusterRefusal(ctx, result.err)
 			if err := call.handleFailure(result); err != nil {
 				return nil, err
 			}

@@ -23,6 +23,8 @@ const (
 	congestedBatchCount = 4
 	congestedInterval   = 50 * time.Millisecond
 	heartbeatLifetime   = time.Second
+	// refusalDelay is the age from which a batch that the cell refuses for some of its clusters stops holding back the others.
+	refusalDelay = 500 * time.Millisecond
 )
 
 // queuedBatch is a batch that is not acknowledged yet.
@@ -37,6 +39,8 @@ type queuedBatch struct {
 	routes *cellmap.Index
 	// startOffset is sendQueue.sentBytes before this batch was sent.
 	startOffset int64
+	// isRefused is set once the cell has refused some of its clusters for refusalDelay.
+	isRefused bool
 }
 
 // heartbeatBatch holds the newest heartbeat of each cluster.
@@ -52,7 +56,7 @@ type sendQueue struct {
 	route  cellmap.Route
 	// inFlight and waiting are in order of number. Actions are appended to the last waiting batch.
 	inFlight, waiting []*queuedBatch
-	// rerouted has left inFlight, in order of number, because of a cluster that has another route now.
+	// rerouted has left inFlight, in order of number, because of a cluster that has another route now or is refused.
 	rerouted         []*queuedBatch
 	bufferedBytes    int
 	sentBytes        int64
@@ -123,11 +127,14 @@ func (q *sendQueue) addAction(a *action.Action, routes *cellmap.Index) {
 	}
 }
 
-// skipReroutedBatches keeps a batch that waits for the move of one cluster from stopping the queue's other clusters.
+// skipReroutedBatches keeps a batch that waits for the move or the overload of one cluster from stopping the queue's other clusters.
 func (q *sendQueue) skipReroutedBatches() {
 	routes := q.sender.client.routes.Load()
 	isRerouted := func(cluster *clusterOrder) bool { return routes.FindRoute(cluster.lastEpoch) != q.route }
-	for len(q.inFlight) > 0 && q.inFlight[0].routes != routes && slices.ContainsFunc(q.inFlight[0].ticket.clusters, isRerouted) {
+	isSkipped := func(batch *queuedBatch) bool {
+		return batch.isRefused && len(q.sender.order) > 1 || batch.routes != routes && slices.ContainsFunc(batch.ticket.clusters, isRerouted)
+	}
+	for len(q.inFlight) > 0 && isSkipped(q.inFlight[0]) {
 		q.rerouted = append(q.rerouted, q.inFlight[0])
 		q.inFlight = slices.Delete(q.inFlight, 0, 1)
 	}
@@ -180,9 +187,25 @@ func (q *sendQueue) deferUntilInterval() bool {
 	return true
 }
 
+// clusterRefusalKey has a function that is called for each reply with api.Error.RefusedClusters.
+type clusterRefusalKey struct{}
+
+func reportClusterRefusal(ctx context.Context, err error) {
+	refusal, isReply := errors.AsType[*StatusError](err)
+	if report, isSet := ctx.Value(clusterRefusalKey{}).(func()); isSet && isReply && len(refusal.Reply.RefusedClusters) > 0 {
+		report()
+	}
+}
+
 func (q *sendQueue) deliverBatch(batch *queuedBatch) {
 	s := q.sender
-	err := s.client.sendOrderedBatch(s.ctx, batch.Batch, batch.ticket)
+	ctx := context.WithValue(s.ctx, clusterRefusalKey{}, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		batch.isRefused = time.Since(batch.createdAt) >= refusalDelay
+		q.dispatchBatches()
+	})
+	err := s.client.sendOrderedBatch(ctx, batch.Batch, batch.ticket)
 	s.requests.Done() // OnAcknowledged may call Close, which waits for the requests.
 	if err != nil {
 		s.stop(err)

@@ -184,3 +184,23 @@ func BenchmarkSender(b *testing.B) {
 		})
 	}
 }
+
+func TestRefusedClusterDoesNotStopTheOtherClustersOfASender(t *testing.T) {
+	n := startFakeNode(t)
+	n.setHandler(func(w http.ResponseWriter, r *http.Request) {
+		received := readActions(r)
+		if slices.ContainsFunc(received, func(a action.Action) bool { return a.Cluster == "full" }) {
+			writeReply(w, http.StatusTooManyRequests, api.Error{Message: "overloaded", RefusedClusters: []string{"full"}})
+		} else {
+			n.acknowledgeActions(w, received)
+		}
+	})
+	sender := newTestSender(t, SenderOptions{MaxBatchBytes: 1, MaxInFlightBytes: 1}, n)
+	refused, others := newActions("full", 2), newActions("eu-1", 20)
+	require.NoError(t, sender.Add(t.Context(), slices.Concat(refused, others)...))
+	require.Eventually(t, func() bool { return len(listIDs(false, n)) == len(others) }, waitTimeout, pollInterval)
+
+	n.setHandler(nil)
+	require.NoError(t, sender.Flush(t.Context()))
+	require.Equal(t, sortIDs(slices.Concat(refused, others)), listIDs(false, n))
+}

@@ -133,7 +133,7 @@ func (i *Ingester) checkRequest(request *Request) error {
 		addedBytes += s.growthBytes + s.snapshotBytes
 	}
 	if request.isWhollyRefused() {
-		return request.refusal
+		return request.describeRefusal()
 	}
 	if limits.Disk == DiskCritical || limits.Disk == DiskLow && !fillsAnyGap {
 		return fmt.Errorf("%w: free disk space is below the reserve", ErrOverloaded)

@@ -97,7 +97,7 @@ func (i *Ingester) IsSaturated() bool {
 }
 
 // Submit calls done once: with nil when all of request is durable, or with the reason why it may not be. That is a
-// *PartialError if only the actions of some clusters have met an overload.
+// *PartialError if the actions of particular clusters have met an overload.
 func (i *Ingester) Submit(request *Request, done func(error)) {
 	if err := i.checkRequest(request); err != nil {
 		done(err)
@@ -271,7 +271,7 @@ func (i *Ingester) dropExpiredBatches(q *clusterQueue, now time.Duration) {
 		case i.isFull(q) || !q.log.isStalled(now) && i.cell.IsStateLoaded():
 			expired.request.refuseCluster(expired.share, i.describeOverload(q))
 			if expired.request.isWhollyRefused() {
-				i.finishRequest(expired.request, expired.request.refusal)
+				i.finishRequest(expired.request, expired.request.describeRefusal())
 			}
 		default:
 			i.finishRequest(expired.request, fmt.Errorf("%w: the log of cluster %s has not taken the actions within %s", ErrNotAccepting, q.name, queueTimeout))

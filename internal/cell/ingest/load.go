@@ -83,6 +83,9 @@ type ClusterLoad struct {
 	BacklogAge time.Duration
 	// RefillBytes is about the part of the backlog that ends in RefillDuration, at the recent speed.
 	RefillBytes int64
+	// HighestVersion is the highest of HighestEpoch in the backlog.
+	HighestEpoch   string
+	HighestVersion int64
 }
 
 // measureQueue returns the bytes that the actions behind a gap can take on disk, before or after their evaluation.

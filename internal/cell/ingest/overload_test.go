@@ -245,3 +245,16 @@ func TestBodyWaitsForOlderOnesOnlyAtAPeerThatMakesProgress(t *testing.T) {
 	second.ReadAnnouncement("n1", first.Announce(), clock.Now())
 	require.False(t, younger.IsAheadOfPeers())
 }
+
+func TestFullBacklogAdmitsOnlyTheActionsThatCommittedOnesWaitFor(t *testing.T) {
+	f, actions := newFixture(t), buildActions("eu-1", 30, &action.Unbind{Pod: "p"})
+	f.chain = cluster.ChainState{End: 5, Highest: 15, Gap: true}
+	f.clusterLoad = ClusterLoad{Load: Load{BacklogBytes: initialBacklogBytes}, HighestEpoch: "eu-1", HighestVersion: 20}
+	f.submit(actions[20:])
+	f.submit(actions[5:10])
+	f.world.RunFor(maxGatheringDelay)
+	f.ingester.Advance()
+	f.world.RunFor(roundInterval)
+	require.Equal(t, actions[5:10], f.commitAll(nil))
+	require.Empty(t, f.proposals)
+}

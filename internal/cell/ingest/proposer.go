@@ -55,6 +55,33 @@ type round struct {
 type turn struct {
 	queue                *clusterQueue
 	ledgerBudget, weight int64
+	// overtaken is set in a cluster whose backlog is full. The turn then takes only the batches that it includes.
+	overtaken *versionRange
+}
+
+// versionRange is the versions of epoch above after and below before.
+type versionRange struct {
+	epoch         string
+	after, before int64
+}
+
+func (r *versionRange) includes(batch *cluster.Batch) bool {
+	return batch.Cluster == r.epoch && batch.HighestVersion > r.after && batch.HighestVersion < r.before
+}
+
+// findOvertakenVersions returns the versions that committed actions wait for, if the first batch of q has some. Each node
+// judges a backlog by itself, so another can have admitted later ones. Holding these back would only spill those to disk.
+func (i *Ingester) findOvertakenVersions(q *clusterQueue, load *ClusterLoad) *versionRange {
+	first := q.batches[0].Batch
+	if load.BacklogBytes >= maxBacklogBytes || first.Cluster != load.HighestEpoch {
+		return nil
+	}
+	chain, _ := i.cell.FindChain(first.Cluster)
+	overtaken := versionRange{first.Cluster, chain.End, max(load.HighestVersion, chain.Highest)}
+	if !chain.Gap || !overtaken.includes(first) {
+		return nil
+	}
+	return new(overtaken)
 }
 
 // takenBatch is a batch of an uncommitted entry, without its block.
@@ -184,11 +211,16 @@ func (i *Ingester) selectTurns(log *logQueue, r *round) (turns []turn, readyWeig
 		}
 		load := i.cell.GetClusterLoad(q.name)
 		isGathering := q.weight < maxEntryWeight && load.BacklogBytes >= gatheringBacklogBytes && q.measureDelay(r.now) < maxGatheringDelay
-		if isGathering || load.isFull(r.total) {
+		isFull := load.isFull(r.total)
+		var overtaken *versionRange
+		if isFull {
+			overtaken = i.findOvertakenVersions(q, &load)
+		}
+		if isGathering || isFull && overtaken == nil {
 			log.pushQueue(q)
 			continue
 		}
-		turns = append(turns, turn{queue: q, ledgerBudget: computeLedgerBudget(load.Load, r.total, r.limits, q.growthBytes)})
+		turns = append(turns, turn{queue: q, overtaken: overtaken, ledgerBudget: computeLedgerBudget(load.Load, r.total, r.limits, q.growthBytes)})
 		readyWeight += q.weight
 		if q.weight >= fullEntryWeight {
 			uncommittedLimit = max(uncommittedLimit, min(load.RefillBytes/2, maxFastUncommittedWeight))
@@ -218,7 +250,7 @@ func (i *Ingester) takeBatches(turns []turn, maxRunnableBytes int64) (taken []ta
 			weight += batch.weight
 			runnableBytes += min(given.weight+batch.weight, MaxRunnableBytes) - min(given.weight, MaxRunnableBytes)
 			given.weight += batch.weight
-			if !given.queue.isEmpty() {
+			if !given.queue.isEmpty() && (given.overtaken == nil || given.overtaken.includes(given.queue.batches[0].Batch)) {
 				remaining = append(remaining, given)
 			}
 		}

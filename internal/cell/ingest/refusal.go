@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// PartialError reports a request of which the actions of all clusters but some are durable.
+// PartialError reports a request of which the actions of all clusters but some, if there are such, are durable.
 type PartialError struct {
 	// Clusters has the others with their epoch suffixes, sorted.
 	Clusters []string
@@ -47,8 +47,8 @@ func (r *Request) isWhollyRefused() bool { return r.refusal != nil && r.refusedC
 
 // describeRefusal returns the outcome of a request whose other shares have committed.
 func (r *Request) describeRefusal() error {
-	if r.refusal == nil || r.isWhollyRefused() {
-		return r.refusal
+	if r.refusal == nil {
+		return nil
 	}
 	partial := &PartialError{Cause: r.refusal}
 	for _, s := range r.shares {

@@ -9,6 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
+	"github.com/to-harbor/plimsoll/internal/cell/status"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/store"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
@@ -189,7 +190,12 @@ func (p *Pipeline) GetClusterLoad(name string) ingest.ClusterLoad {
 		return ingest.ClusterLoad{}
 	}
 	now := p.getElapsed()
+	var highest status.EpochVersion
+	if len(r.acknowledged) > 0 {
+		highest = r.acknowledged[len(r.acknowledged)-1]
+	}
 	return ingest.ClusterLoad{
+		HighestEpoch: highest.Cluster, HighestVersion: highest.Version,
 		Load: r.load, Waiting: r.summary.waiting, BacklogAge: max(r.unpublished.measureAge(now), r.unevaluated.measureAge(now)),
 		RefillBytes: min(r.unpublished.removed.measure(now), r.unevaluated.removed.measure(now)),
 	}
