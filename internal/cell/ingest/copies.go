@@ -15,8 +15,9 @@ const (
 	// maxHeartbeatCopyDelay, in milliseconds, is half of a source's interval. Heartbeats without a time are all alike, so a
 	// later one is not a copy.
 	maxHeartbeatCopyDelay = 500
-	// The table doubles between these sizes while originals displace each other. The largest takes 8 MiB.
-	minOriginalCount, maxOriginalCount = 1 << 6, 1 << 18
+	// The table doubles between these sizes while originals displace each other. The largest takes 1 MiB, since each
+	// batch reads it on the loop.
+	minOriginalCount, maxOriginalCount = 1 << 6, 1 << 15
 )
 
 // CopyFilter removes from the entries of one leader, during one term of one log, the batches that equal an earlier one.
