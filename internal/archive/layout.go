@@ -84,6 +84,31 @@ func (t Timeline) CheckStart(ctx context.Context, store Store, startIndexes []ui
 	return err
 }
 
+func (t Timeline) buildFence() (key string, data []byte) {
+	data = fmt.Appendln(nil, t, "is being replaced")
+	return t.String() + "/fence-" + computeChecksum(data), data
+}
+
+// Fence keeps the instance of t from reporting anything as archived that it uploads after the call. So a restore that
+// starts then has every action that a source has dropped.
+func (t Timeline) Fence(ctx context.Context, store Store) error {
+	key, data := t.buildFence()
+	return store.Put(ctx, key, data)
+}
+
+// CheckFence fails after Fence.
+func (t Timeline) CheckFence(ctx context.Context, store Store) error {
+	key, _ := t.buildFence()
+	switch _, err := store.Get(ctx, key); {
+	case err == nil:
+		return fmt.Errorf("this instance is being replaced by 'plimsoll restore --replace'; if that was abandoned, delete the object %s", key)
+	case errors.Is(err, ErrMissing):
+		return nil
+	default:
+		return err
+	}
+}
+
 // ListLineage returns the timelines of all instances of t's cell, oldest first.
 func (t Timeline) ListLineage(ctx context.Context, store Store) (timelines []Timeline, err error) {
 	names, err := store.List(ctx, t.getLineagePath())

@@ -379,3 +379,27 @@ func TestOpenBugLossOfTargetBeforeMoveIsArchivedLosesLedger(t *testing.T) {
 	})
 	t.Skip("expected failure: the cluster has no ledger until it gets a snapshot")
 }
+
+// The old cell is only cut off from the operator. It acknowledges between the restore and the start of its replacement.
+func TestRestoreFencesArchiveOfCellThatStillRuns(t *testing.T) {
+	t.Parallel()
+	cell, admin := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	directory := t.TempDir()
+	applyArchiveConfig(t, cell, directory, "")
+	waitUntilArchived(t, admin)
+	harness.RunCommand(t, 0, "restore", "--trial", "--from", directory, "--data-dir", filepath.Join(t.TempDir(), "trial"))
+	waitUntilArchived(t, admin)
+
+	restoredDirectory := filepath.Join(t.TempDir(), "restored")
+	harness.RunCommand(t, 0, "restore", "--replace", "standalone", "--from", directory, "--data-dir", restoredDirectory)
+	actions, err := action.ParseJSONLines([]byte(formatBreach(1)))
+	require.NoError(t, err)
+	require.NoError(t, admin.Send(t.Context(), actions))
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		require.Contains(t, getBody(t, cell.Nodes[0].URL+"/v1/status"), "is being replaced")
+	})
+	destroyCell(t, cell)
+	require.NoError(t, os.Rename(restoredDirectory, cell.Nodes[0].DataDirectory))
+	require.NoError(t, cell.Start(t.Context()))
+	waitForAlert(t, cell.Nodes[0], "eu-1:2")
+}

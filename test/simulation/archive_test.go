@@ -293,7 +293,7 @@ func TestArchiveDoesNotAdvanceInStoreWithoutItsTimeline(t *testing.T) {
 		timelines, err := archive.SelectLineage(t.Context(), &c.objects, archive.StandaloneCellName)
 		require.NoError(t, err)
 		source := node.ArchiveSource{Store: &c.objects, Timelines: timelines, Until: archive.EndOfTime, Warn: func(err error) { t.Error(err) }}
-		restored, err := node.RestoreFromArchive(t.Context(), vfs.NewMem(), dataDirectory, source, node.RestoreMode{})
+		restored, err := node.RestoreFromArchive(t.Context(), vfs.NewMem(), dataDirectory, source, node.RestoreMode{IsTrial: true})
 		require.NoError(t, err)
 		require.True(t, restored.CompleteUntil.After(stalledAt))
 	}

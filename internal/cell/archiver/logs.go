@@ -33,6 +33,9 @@ func (a *Archiver) uploadLogs(ctx context.Context, target destination) error {
 	if err != nil {
 		return err
 	}
+	if err := target.timeline.CheckFence(ctx, target.store); err != nil {
+		return err
+	}
 	if current.Destination != target.getDigest() {
 		return a.startLogs(ctx, target, current, cut)
 	}
@@ -84,17 +87,25 @@ func (a *Archiver) uploadSegment(ctx context.Context, target destination, curren
 	if err == nil {
 		err = target.timeline.PutSegment(ctx, target.store, segment)
 	}
-	if err == nil {
-		// The store may have been replaced during the upload.
-		err = target.timeline.CheckStart(ctx, target.store, current.StartIndexes)
-	}
 	if err != nil {
 		return next, err
 	}
 	if !segment.IsPartial {
 		next.recordCut(cut)
 	}
-	return next, a.propose(ctx, MachineName, encodeJSON(command{Advance: &next}))
+	return next, a.advanceCursor(ctx, target, next)
+}
+
+// advanceCursor commits next, which lets the sources drop actions. During the upload, the store may have been emptied,
+// or a restore may have started that does not see it.
+func (a *Archiver) advanceCursor(ctx context.Context, target destination, next cursor) error {
+	if err := target.timeline.CheckStart(ctx, target.store, next.StartIndexes); err != nil {
+		return err
+	}
+	if err := target.timeline.CheckFence(ctx, target.store); err != nil {
+		return err
+	}
+	return a.propose(ctx, MachineName, encodeJSON(command{Advance: &next}))
 }
 
 func (c *cursor) recordCut(cut node.Cut) {

@@ -24,7 +24,7 @@ type ArchiveSource struct {
 	// Timelines are those of one cell, oldest first. The last one that has started by Until wins.
 	Timelines []archive.Timeline
 	Until     time.Time
-	// Warn gets the reason for passing over a timeline or a checkpoint.
+	// Warn gets the reason for passing over a timeline or a checkpoint, and a failure to fence one.
 	Warn func(error)
 }
 
@@ -41,6 +41,12 @@ type ArchiveRestore struct {
 // also those of the control log. So the new cell has the alerts, incidents and deliveries of the old one, and raises none again.
 func RestoreFromArchive(ctx context.Context, disk vfs.FS, dataDirectory string, source ArchiveSource, mode RestoreMode) (restored ArchiveRestore, err error) {
 	_, err = fillDataDirectory(disk, dataDirectory, mode, func(checkpoints *checkpoint.Directory) (*checkpoint.Checkpoint, error) {
+		// With a time, the further nodes of a replacement would fence that replacement.
+		if !mode.IsTrial && source.Until.Equal(archive.EndOfTime) && len(source.Timelines) > 0 {
+			if err := source.Timelines[len(source.Timelines)-1].Fence(ctx, source.Store); err != nil {
+				source.Warn(fmt.Errorf("cannot fence the old cell, so what it archives from now on is lost if it still runs: %w", err))
+			}
+		}
 		err := source.UseNewestCheckpoint(ctx, func(timeline archive.Timeline, index *archive.Checkpoint) (err error) {
 			restored, err = restoreCheckpoint(ctx, disk, checkpoints, source, index)
 			restored.Timeline = timeline
