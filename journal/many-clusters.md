@@ -73,19 +73,25 @@ Renewals that arrive while four commands are uncommitted now share one. The form
 
 ## Results
 
-Three nodes pinned to 8 cores each of a quiet 32-core machine, on loopback, `bench --preset many-clusters --seed 1 --duration 15s`, one run each, all verified. They precede the last three single changes above.
+Three nodes pinned to 8 cores each of a quiet 32-core machine, on loopback, `bench --preset many-clusters --seed 1 --duration 15s`, one run each, all verified. The first three precede the last three single changes above.
+During the fourth and the fifth the host withheld 100 s of CPU time from the machine. No run alternated with release 0.2.0.
 
 | Sender | p50; p99; latest, ms |
 |---|---|
 | Relay, 5 ms | 23; 102; 171 |
 | JSON every 2 ms, hedged after 100 ms | 24; 151; 206 |
 | Relay, leader killed after 7 s | 23; 207; 304 |
+| Hedged JSON, leader killed after 7 s | 25; 192; 255 |
+| Relay for 45 s, with a checkpoint every 30 s | 26; 232; 329 |
+| **One connection for each agent, all to the leader** | **197; 1,227; 1,578**, and a p99 of 398 in the last 5 s |
 
 ## What still stands in the way
 
 - **Garbage collection** is the tail: 96% of the slowest 1% of the first run were due during one.
 - **One connection for each agent.** Admitting and acknowledging 37,000 requests a second was 5.3 of the 8.4 s that the leader's loop took in 12 s, and replies took half a core of system calls.
-  Before the new admission and the larger headroom, the quiet machine gave a p99 of 443 ms.
+  The leader's loop is saturated, and a follower's is a third busy, so this misses the target. An earlier build had 443 ms on another machine.
+  A worker now wakes the connections' writers, which was 0.67 of the 5.6 s of the loop in a profile; its effect on the p99 is not measured.
+  What would close the gap is to spread the agents over the nodes, or to admit on a loop of its own. A leader kill was not run, because three connections for each agent exceed the generator's 20,000 descriptors.
 - **A quiet cluster is not nearly free.** With heartbeats alone a follower takes 0.8 of a core on the busy machine. A sixth of a core serves the benchmark's scrape of 50,000 series each second, and 0.07 the reviewer.
   The rest is 55 µs for each heartbeat: 14 in its step, 8 in the publisher, 5 in the log's writer, and much of the remainder in waking threads for entries that hold few heartbeats.
   Gathering heartbeats for 100 ms before they are proposed would remove the last two without touching the state machine, and should come before heartbeats without steps.

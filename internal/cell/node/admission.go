@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/cell/status"
@@ -20,13 +21,17 @@ const refusalMemory = 2 * time.Second
 // deletionDelay is how long a deletion waits after its publication. By then each node knows of it, or acknowledges nothing.
 const deletionDelay = 3 * time.Second
 
+// From minOffloadedReplyEpochs on, a worker passes outcomes to the callers. With a connection for each of 10,000 clusters,
+// waking their writers is an eighth of the loop's work (journal/many-clusters.md).
+const minOffloadedReplyEpochs = 1024
+
 // Submit returns nil once all of request is synced on a majority. The node uses request until then, even if ctx
 // has ended.
 func (n *Node) Submit(ctx context.Context, request *ingest.Request) error {
 	return waitForCallback(ctx, func(done func(error)) { n.SubmitAsync(request, done) })
 }
 
-// SubmitAsync is Submit with a callback, which runs on the loop and must not block.
+// SubmitAsync is Submit with a callback, which runs on the loop or a worker, and must not block.
 func (n *Node) SubmitAsync(request *ingest.Request, done func(error)) {
 	startedAt := n.Clock.Elapsed()
 	n.Loop.Dispatch(func() {
@@ -35,9 +40,16 @@ func (n *Node) SubmitAsync(request *ingest.Request, done func(error)) {
 			request.DateHeartbeats(origin.Add(startedAt))
 		}
 		n.admission.submit(request, func(err error) {
-			err = classifyError(err)
-			n.metrics.observeSubmit(request.CountActions(), n.Clock.Elapsed()-startedAt, err)
-			done(err)
+			reply := func() {
+				err = classifyError(err)
+				n.metrics.observeSubmit(request.CountActions(), n.Clock.Elapsed()-startedAt, err)
+				done(err)
+			}
+			if n.tracker.CountEpochs() < minOffloadedReplyEpochs {
+				reply()
+			} else {
+				n.admission.replyWorker.Submit(reply, nil)
+			}
 		})
 	})
 }
@@ -75,9 +87,10 @@ func (n *Node) newCopyFilter() func(data []byte) []byte {
 type admission struct {
 	*environment
 	*status.Tracker
-	freshness *freshness
-	disk      *diskMonitor
-	ingester  *ingest.Ingester
+	freshness   *freshness
+	disk        *diskMonitor
+	ingester    *ingest.Ingester
+	replyWorker platform.Worker
 
 	lastRefusal error
 	refusedAt   time.Duration
@@ -86,7 +99,7 @@ type admission struct {
 }
 
 func (a *admission) assemble(shared *environment, freshness *freshness, disk *diskMonitor, clock *cellClock) {
-	*a = admission{environment: shared, Tracker: shared.tracker, freshness: freshness, disk: disk}
+	*a = admission{environment: shared, Tracker: shared.tracker, freshness: freshness, disk: disk, replyWorker: shared.Loop.NewWorker("reply", 1)}
 	a.ingester = ingest.NewIngester(ingest.Options{
 		Platform: shared.Platform, Log: shared.log, Routing: shared.options.Routing, Cell: a, GetCellTime: clock.getTime,
 		CoreCount: shared.options.CoreCount,
