@@ -90,7 +90,8 @@ During the fourth and the fifth the host withheld 100 s of CPU time from the mac
 - **Garbage collection** is the tail: 96% of the slowest 1% of the first run were due during one.
 - **One connection for each agent.** Admitting and acknowledging 37,000 requests a second was 5.3 of the 8.4 s that the leader's loop took in 12 s, and replies took half a core of system calls.
   The leader's loop is saturated, and a follower's is a third busy, so this misses the target. An earlier build had 443 ms on another machine.
-  A worker now wakes the connections' writers, which was 0.67 of the 5.6 s of the loop in a profile; its effect on the p99 is not measured.
+  A worker now wakes the connections' writers, which was 0.67 of the 5.6 s of the loop in a profile; its effect on the quiet machine is not measured.
+  On the busy one, where the leader got 3.4 cores, the p99 was 4.6 s without it and 3.7 s with it, in one run each.
   What would close the gap is to spread the agents over the nodes, or to admit on a loop of its own. A leader kill was not run, because three connections for each agent exceed the generator's 20,000 descriptors.
 - **A quiet cluster is not nearly free.** With heartbeats alone a follower takes 0.8 of a core on the busy machine. A sixth of a core serves the benchmark's scrape of 50,000 series each second, and 0.07 the reviewer.
   The rest is 55 µs for each heartbeat: 14 in its step, 8 in the publisher, 5 in the log's writer, and much of the remainder in waking threads for entries that hold few heartbeats.
