@@ -96,6 +96,17 @@ Decoding, the store and the incidents summed to about 80% of one core before any
 
 Only the incident tracker trails the store. Ownership and leases stay in the first stage, since a read compares ownership before and after it reads the store.
 
+Against release 0.2.0, alternately, with `bench --preset bad-release --seed 1 --cpu-sets 0-7,8-15,16-23 --duration 7s --release-after 2s --release-duration 4s` and the generator on 8 further cores.
+The last build also lets the feed run up to 16 MiB ahead of the incidents. Each cell has p99 in ms for the largest, the other affected and the healthy clusters, and then the CPU seconds that the host withheld during that round's runs.
+
+| Round | 0.2.0 | Now | Now, with a release of 12 s |
+|---|---|---|---|
+| 1 | 35,220; 15,991; 6,146 (307 s) | 12,358; 8,449; 4,457 (639 s) | 7,348; 2,819; 683 |
+| 2 | 17,503; 5,572; 437 (10 s) | 906; 302; 194 (47 s) | With the leader killed: 737; 231; 189 |
+| 3 | 14,540; 4,614; 601 (3 s) | 198; 139; 123 (6 s) | |
+
+So the target of 1 s is met unless the host withholds much of the CPU time, also through a leader kill. That of 100 ms for healthy clusters was met in one run only, and never with a kill. No run of 12 s without a kill had a quiet host.
+
 ### Pacing
 
 The old pacer bounded each cluster by itself, so 150 storms could queue 150 times 64 KiB ahead of a healthy cluster, while one large storm starved. Now a leaky bucket of each cluster's steps with alerts says whether it is in a storm,
