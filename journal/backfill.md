@@ -36,3 +36,9 @@ even an orderly rolling restart reached the old reconstruction, which listed the
 - **Holes times kinds.** With 20,000 pods and 100 holes a second, 3,742 revisions took 76 s for 16 kinds, at a load average of about 100 on 32 cores. The rate limit alone would allow about 26 s.
   No read-only request shows that a hole was another kind's write, except a watch of that kind, which the default permissions lack.
 - **The floor after a power loss** is the ping's 1.5 s, and then 1 to 2.25 s for the first bookmark of a new watch. A shorter ping timeout would close healthy connections on a slow link.
+
+## Traces waited behind counts
+
+After a restart of the API server, the pods' backfill ended last: after 68 s, and the quiet kinds after 35 s. A trace makes its requests one after another, and each waited behind 16 counts of each of 20 kinds.
+On an overloaded machine the pods' watch cache had dropped history by then, and the further backfills were hardly faster than the cluster's writes.
+Counts now have their own queue before the shared limit, so a read or a list waits only for the counts that run. The limits are the same.

@@ -21,19 +21,33 @@ const (
 	objectsPerCountWeight = 5000
 )
 
-// limitedStore admits requests in the order of their arrival, so that a large kind starves no other.
+const countRequest = "count"
+
+// limitedStore admits counts, and other requests, each in the order of their arrival, so that a large kind starves no other.
 type limitedStore struct {
-	store        Store
-	limiter      *rate.Limiter
-	weights      *semaphore.Weighted
+	store   Store
+	limiter *rate.Limiter
+	weights *semaphore.Weighted
+	// countWeights queues the counts before weights. A trace makes its requests one after another, and each would otherwise wait
+	// for the pending counts of every kind, while the watch cache of its own kind drops history.
+	countWeights *semaphore.Weighted
 	requestCount *prometheus.CounterVec
 }
 
 func newLimitedStore(store Store, requestCount *prometheus.CounterVec) *limitedStore {
-	return &limitedStore{store, rate.NewLimiter(maxRequestsPerSecond, maxRequestsPerSecond), semaphore.NewWeighted(maxConcurrentWeight), requestCount}
+	return &limitedStore{
+		store: store, limiter: rate.NewLimiter(maxRequestsPerSecond, maxRequestsPerSecond), requestCount: requestCount,
+		weights: semaphore.NewWeighted(maxConcurrentWeight), countWeights: semaphore.NewWeighted(maxConcurrentWeight),
+	}
 }
 
 func (s *limitedStore) runRequest(ctx context.Context, requestType string, weight int64, request func() error) error {
+	if requestType == countRequest {
+		if err := s.countWeights.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		defer s.countWeights.Release(weight)
+	}
 	if err := s.weights.Acquire(ctx, weight); err != nil {
 		return err
 	}
@@ -50,7 +64,7 @@ func (s *limitedStore) listMetadata(ctx context.Context, kind *commit.Kind, name
 }
 
 func (s *limitedStore) countObjects(ctx context.Context, kind *commit.Kind, revision int64, estimate int) (count int, err error) {
-	err = s.runRequest(ctx, "count", min(listWeight, 1+int64(estimate/objectsPerCountWeight)), func() (err error) {
+	err = s.runRequest(ctx, countRequest, min(listWeight, 1+int64(estimate/objectsPerCountWeight)), func() (err error) {
 		count, err = s.store.CountObjects(ctx, kind, revision)
 		return err
 	})
