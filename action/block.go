@@ -2,7 +2,7 @@ package action
 
 import "math/bits"
 
-// The block format is described in docs/formats/action-block.md.
+// The block format is described in docs/internals/formats/action-block.md.
 
 const (
 	blockFormatVersion = 5

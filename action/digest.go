@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// The digest is described in docs/formats/action-block.md. Both factors are odd.
+// The digest is described in docs/internals/formats/action-block.md. Both factors are odd.
 const (
 	digestValueFactor  = 0x9e3779b97f4a7c15
 	digestNumberFactor = 0xc2b2ae3d27d4eb4f

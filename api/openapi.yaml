@@ -85,7 +85,7 @@ paths:
   /v1/actions/stream:
     get:
       operationId: openActionStream
-      summary: Upgrade the connection to a stream of small batches, which docs/formats/action-stream.md describes.
+      summary: Upgrade the connection to a stream of small batches, which docs/internals/formats/action-stream.md describes.
       x-role: write
       parameters:
         - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [plimsoll-actions/1]}}
@@ -95,7 +95,7 @@ paths:
   /v1/actions/watermark:
     get:
       operationId: getWatermark
-      summary: Say which acknowledged actions are in the archive, as docs/archive.md describes.
+      summary: Say which acknowledged actions are in the archive, as docs/guides/archive.md describes.
       x-role: write
       responses:
         "200":
@@ -389,7 +389,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/clusterInPath"
       responses:
-        "200": {description: See docs/own-counters.md., content: {application/json: {schema: {type: array, items: {type: object}}}}}
+        "200": {description: See docs/guides/own-counters.md., content: {application/json: {schema: {type: array, items: {type: object}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/clusters/{name}:
     parameters:
@@ -541,7 +541,7 @@ paths:
       parameters:
         - {name: digest, in: query, schema: {type: string}}
       responses:
-        "200": {description: The report of docs/formats/moves.md., content: {application/json: {schema: {type: object}}}}
+        "200": {description: The report of docs/internals/formats/moves.md., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: updateDirectory
@@ -578,7 +578,7 @@ paths:
       summary: Called by another cell, for the sizes of this cell's clusters.
       x-role: admin
       responses:
-        "200": {description: The load of docs/formats/moves.md., content: {application/json: {schema: {type: object}}}}
+        "200": {description: The load of docs/internals/formats/moves.md., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/moves/{cluster}/history:
     get:
@@ -681,7 +681,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/clusterInPath"
       responses:
-        "200": {description: The cluster state of docs/formats/moves.md., content: {application/json: {schema: {type: object}}}}
+        "200": {description: The cluster state of docs/internals/formats/moves.md., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: acceptMove
@@ -716,7 +716,7 @@ paths:
         - $ref: "#/components/parameters/clusterInPath"
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, description: The hand_over command of docs/formats/incidents.md.}}}
+        content: {application/json: {schema: {type: object, description: The hand_over command of docs/internals/formats/incidents.md.}}}
       responses:
         "200": {description: The records of the incidents., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -954,8 +954,8 @@ components:
     Reason:
       type: string
       enum: [no-quorum, catching-up, disputed, superseded, ledger-limit, needs-snapshot, gap, behind, source-behind, source-silent, moving, cell-unreachable, awaiting-directory, directory-unreachable, replaced]
-    Rule: {type: string, description: "The name of a rule in docs/rules.md, such as counter-overcommit. Releases add rules."}
-    Config: {type: object, description: See docs/configuration.md.}
+    Rule: {type: string, description: "The name of a rule in docs/reference/rules.md, such as counter-overcommit. Releases add rules."}
+    Config: {type: object, description: See docs/reference/configuration.md.}
     LimitStatus:
       type: object
       required: [name, state, limit, unit]

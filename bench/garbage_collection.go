@@ -23,7 +23,7 @@ const (
 
 // startManualCollection replaces automatic garbage collection, until ctx ends, with one explicit collection now and
 // one after each garbageBytes of allocation. An automatic collection has a heap goal, which it meets by making
-// every goroutine that allocates mark the simulated fleet, so it delays requests (journal/baseline.md).
+// every goroutine that allocates mark the simulated fleet, so it delays requests (journal/studies/baseline.md).
 // The load is expected to allocate expectedBytes.
 func startManualCollection(ctx context.Context, garbageBytes, expectedBytes uint64) {
 	previousPercent := debug.SetGCPercent(-1)

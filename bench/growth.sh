@@ -1,5 +1,5 @@
 #!/bin/bash
-# Grows a fleet under load while random nodes fail. See docs/simulator.md.
+# Grows a fleet under load while random nodes fail. See docs/internals/simulator.md.
 #
 # Run it at once on every machine with the same options, and with the roles of that machine:
 #   growth.sh OPTIONS node INDEX | generator INDEX | operator

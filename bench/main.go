@@ -1,5 +1,5 @@
 // Command bench measures a cell under a simulated fleet, and checks every verdict and alert on every node.
-// It exits with code 1 if an answer is wrong. See docs/simulator.md.
+// It exits with code 1 if an answer is wrong. See docs/internals/simulator.md.
 package main
 
 import (

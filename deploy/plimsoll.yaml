@@ -1,4 +1,4 @@
-# An example of every setting. All are optional: see docs/configuration.md.
+# An example of every setting. All are optional: see docs/reference/configuration.md.
 rules:
   quota-exceeded: {severity: critical}
   capacity-shrunk: {mode: record}

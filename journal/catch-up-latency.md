@@ -2,7 +2,7 @@
 
 ## Problem
 
-On [separate machines](separate-machine-faults.md), p99 during a catch-up was 100 to 132 ms in 5 of 12 cases, against a limit of 100.
+On [separate machines](studies/separate-machine-faults.md), p99 during a catch-up was 100 to 132 ms in 5 of 12 cases, against a limit of 100.
 The logs suggested three causes: the return of a leadership to a cold node, two nodes that write checkpoints at once, and a download
 faster than the link.
 

@@ -82,7 +82,7 @@ nearly identical.
 With 0.1% loss, 10 to 12 requests a second took 100 to 190 ms, and none did without loss. A request is alone on its connection,
 so only TCP's 200 ms timeout or the hedge at 150 ms recovered it, and its cluster's chain waited meanwhile. Small batches are now
 hedged after 40 ms. A node used to be avoided after one lost hedge, which at this rate would leave every node avoided, so it
-now takes two in a row. [The runs on separate machines](separate-machine-faults.md) have the figures.
+now takes two in a row. [The runs on separate machines](studies/separate-machine-faults.md) have the figures.
 
 ## Untrusted certificates
 

@@ -18,7 +18,7 @@ Independent checks found what that costs:
 ## Options
 
 Prototypes on 0.1.0, p50 / p99 from commit to alert in ms, two short runs each. They verified every verdict but ran no fault
-([cluster-state-machines-commits.patch](cluster-state-machines-commits.patch), against release 0.1.0).
+([cluster-state-machines-commits.patch](studies/cluster-state-machines-commits.patch), against release 0.1.0).
 
 | Variant | Loopback | Peers 3 ms apart | |
 |---|---|---|---|
@@ -32,7 +32,7 @@ Keeping a cluster spread over logs with only two commits was rejected on paper: 
 Several logs also isolate no hardware, since they share one file, loop and connection. They remain so that one stalled group delays a quarter of the clusters.
 
 A model of the protocol on the real chain and ledger, with Raft assumed, passed 10,000 schedules, and five mutants of it failed. In one process on two cores, the other clusters' p99
-beside a snapshot of 1.5M pods fell from 2.4-3.1 s to 42-174 ms ([cluster-state-machines.patch](cluster-state-machines.patch), against release 0.1.0).
+beside a snapshot of 1.5M pods fell from 2.4-3.1 s to 42-174 ms ([cluster-state-machines.patch](studies/cluster-state-machines.patch), against release 0.1.0).
 
 ## Where the built core differs from the plan
 

@@ -1,7 +1,7 @@
 # A replicated directory
 
 Every node read the cell map from a file. An edit could give a cluster two owners, a new cell needed a restart of all nodes, a restored cell believed that it
-still owned what had left, and a move whose command died stayed fenced. [docs/cells.md](../docs/cells.md) has the result.
+still owned what had left, and a move whose command died stayed fenced. [docs/guides/cells.md](../docs/guides/cells.md) has the result.
 
 ## Who decides
 

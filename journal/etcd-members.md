@@ -1,6 +1,6 @@
 # The etcd source uses one member at a time
 
-**Problem.** One frozen member of three [stopped the source](bug-paused-etcd-follower-stalls-source.md) for about 35 s, because one client sent requests and watches to all in turn.
+**Problem.** One frozen member of three [stopped the source](bugs/kubernetes-source.md#one-paused-etcd-follower-stops-the-etcd-source-for-about-35-s) for about 35 s, because one client sent requests and watches to all in turn.
 
 | Option | Result |
 |---|---|

@@ -1,7 +1,7 @@
 # A custom kind that fails is a coverage gap
 
-**Problem.** One unreadable custom kind stopped the merge of all kinds. A deleted definition lost a window of all of them ([1](bug-deleted-definition-skips-events.md), [2](bug-restart-across-unserved-version.md)),
-and a failed conversion webhook [stopped all checking](bug-conversion-webhook-stalls-agent.md) for 80 s or without limit.
+**Problem.** One unreadable custom kind stopped the merge of all kinds. A deleted definition lost a window of all of them ([1](bugs/kubernetes-source.md#writes-just-before-the-deletion-of-their-definition-were-skipped), [2](bugs/ingest.md#a-restart-across-the-end-of-a-custom-kinds-version-loses-a-window)),
+and a failed conversion webhook [stopped all checking](bugs/pages.md#a-failing-conversion-webhook-still-stopped-all-checking) for 80 s or without limit.
 
 ## Options
 

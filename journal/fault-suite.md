@@ -41,7 +41,7 @@ defect was later adapted to a change of the log writer. All five were detected a
 ## Bugs found
 
 No run of a correct build has shown a lost, wrong or changed verdict, a missing or repeated alert, or a false `current` or `clear`.
-All findings are about time. The model tests found [one panic](trace-tests.md).
+All findings are about time. The model tests found [one panic](studies/trace-tests.md).
 
 | Finding | Before | Cause and fix | After |
 |---|---|---|---|
@@ -79,7 +79,7 @@ old disk returned.
   7 minutes and four passed scenarios. The `RandomFaults` run next to it (c20810f) failed in those minutes, with one alert after 2.6 s during a pause of 30 s,
   of which 1.6 s passed in the source. Its latest alert afterwards took 1.07 s. It was run once more, on the final code with one other cell.
 
-These changes were [reviewed independently](separate-machine-faults.md#review-of-the-changes-to-the-suite).
+These changes were [reviewed independently](studies/separate-machine-faults.md#review-of-the-changes-to-the-suite).
 
 ## Results
 

@@ -135,7 +135,7 @@ A build overlay recorded the time of each stage for each batch and result, and a
 | Or to the faster follower's reader | 3.9 / 9.9 | 3.5 / 9.9 | 0.5 / 3.4 |
 | **All** | **26.4 / 46.5** | **18.4 / 33.9** | **15.3 / 23.7** |
 
-**The floor.** [A program](latency-floor.patch) that only passes the same seven messages and makes the two syncs, on idle machines and without TLS, took 10.9 ms at the median and 15.0 at p99.
+**The floor.** [A program](studies/latency-floor.patch) that only passes the same seven messages and makes the two syncs, on idle machines and without TLS, took 10.9 ms at the median and 15.0 at p99.
 A commit is at that floor. The rest is the waiting that saves CPU time: up to 5 ms in the source, 2 ms for a round, and 1 ms in a burst of steps.
 
 ### What each change gained
@@ -143,7 +143,7 @@ A commit is at that floor. The rest is the waiting that saves CPU time: up to 5 
 | Change | Gain by itself | Cost |
 |---|---|---|
 | Batches every 5 ms instead of 10, and up to four in flight instead of two | Waiting in the source 5.5 / 10.8 to 2.7 / 6.0 ms. With two in flight its p99 stayed at 11 ms. | 10,300 batches a second instead of 6,000: about 0.3 cores, and 77 log bytes an action instead of 70 |
-| [Followers commit the control log by themselves](../docs/replication.md#commits) | From the leader's commit to the faster follower's reader: 3.0 / 7.9 to 0.5 / 3.4 ms | One more message for each follower and entry. Reads must wait for those entries. |
+| [Followers commit the control log by themselves](../docs/internals/replication.md#commits) | From the leader's commit to the faster follower's reader: 3.0 / 7.9 to 0.5 / 3.4 ms | One more message for each follower and entry. Reads must wait for those entries. |
 | Collections three times rarer, for at most 384 MiB | Alerts that met a collection took 16.3 instead of 9.8 ms on the leader, and were 2% of all. Without them the p99 was 25.1 instead of 27.2. The change itself was not measured apart. | About 200 MiB on the leader |
 | A step with an alert leaves its burst | That stage 1.2 / 2.4 to 1.0 / 2.1 ms | |
 | Rounds up to 7 ms apart under a light load | At 3,000 actions/s, 3.1 and 3.4 cores became 2.6 and 2.8, with a limit of 6 ms | 3 ms at the median, at that load |
@@ -176,7 +176,7 @@ On one idle machine with 8 vCPUs for each node, over loopback with TLS, three al
 
 ### Leaders and logs
 
-[The prototype](spread-leaders.patch) spreads the logs' leaders, sends each cluster to the leader of its log, and tells the control leader of each commit at once. One run each, from builds some minutes apart:
+[The prototype](studies/spread-leaders.patch) spreads the logs' leaders, sends each cluster to the leader of its log, and tells the control leader of each commit at once. One run each, from builds some minutes apart:
 
 | | One leader, 4 logs | Spread leaders | 1 log | 16 logs |
 |---|---|---|---|---|

@@ -24,4 +24,4 @@ from such an outage, or ends with held writes, is a loss that pages. A process t
 
 An older cell refuses unknown fields, so the agent sends the new one only after a reply has offered it.
 
-[A dropped event](bug-dropped-audit-event.md) leaves no trace in the stream. The coverage always says so, and a test now compares the two histories.
+[A dropped event](bugs/kubernetes-source.md#an-audit-event-that-the-api-server-drops-is-not-noticed) leaves no trace in the stream. The coverage always says so, and a test now compares the two histories.

@@ -2,7 +2,7 @@
 
 Raft assumes that a disk never forgets. A restored volume, a replaced disk or a cut log breaks that: the node votes twice
 in a term, or elects a peer that lacks an entry which it once acknowledged. Without recovery, 12 of 40 whole-cell seeds
-fail. [docs/replication.md](../docs/replication.md#starting) has the protocol, and
+fail. [docs/internals/replication.md](../docs/internals/replication.md#starting) has the protocol, and
 [recovery-with-a-peer-down.md](recovery-with-a-peer-down.md) its later changes.
 
 ## Options

@@ -2,7 +2,7 @@
 
 In release 0.1.0 a rebooted node of three needed both peers, so one failure and one reboot, or one replaced pod, stopped the cell until an operator
 accepted data loss. The opposite fault existed too: after two of three disks returned empty, the cell served on without acknowledged actions.
-[docs/replication.md](../docs/replication.md#when-the-cell-waits) has the protocol, and the argument that no protocol can continue after a crash and a reboot.
+[docs/internals/replication.md](../docs/internals/replication.md#when-the-cell-waits) has the protocol, and the argument that no protocol can continue after a crash and a reboot.
 
 ## Options
 

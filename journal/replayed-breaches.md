@@ -1,7 +1,7 @@
 # Breaches of unknown duration
 
 **Problem.** A rule's delay is measured between the times of two actions, and the agent states when it received a commit. After an outage it receives all of them within
-milliseconds, so [a breach of 10 s never paged](bug-replayed-breach-never-pages.md). That entry shows that a brief and a long breach give the same events.
+milliseconds, so [a breach of 10 s never paged](bugs/pages.md#a-breach-that-began-and-ended-while-the-agent-was-down-never-pages-open). That entry shows that a brief and a long breach give the same events.
 
 The duration cannot be known, but it has a bound: the breach began after the source's last heartbeat. If the time since then reaches the delay, the cell pages one warning
 for each rule, which names both explanations. It is a warning because the breach has ended. One that still stands pages as before.

@@ -39,5 +39,5 @@ The chain compared only the heartbeats that came before it passed a version. It 
 
 ## A near stray version, and an operation that times out
 
-Both are [the same input](bug-near-stray-version.md) in [two histories](bug-operation-commits-after-loss-of-quorum.md). The first reads as a lost window and asks for a snapshot. The second now
+Both are [the same input](bugs/ingest.md#a-near-stray-version-loses-the-versions-below-it-open) in [two histories](bugs/nodes.md#a-silence-that-got-503-applies-when-the-quorum-returns). The first reads as a lost window and asks for a snapshot. The second now
 fails with "the outcome is unknown". The client adds that by itself, since its last error can come from another node than the one that proposed.

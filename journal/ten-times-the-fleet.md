@@ -1,7 +1,7 @@
 # Ten times the fleet on one cell
 
 The goal was 600 clusters, 15M live objects and 300,000 actions/s on three 8-core nodes, with a p99 of 50 ms in 4 GiB. **Both are missed.**
-The cell has a p99 of 2.3 to 2.4 s [over 20 minutes](#twenty-minutes) at that size, in 5.0 GiB at its peak. In a run of under a minute, 0.1.0 had a p99 of 28 to 51 s. [Performance](../docs/performance.md#ten-times-the-fleet) has the current figures.
+The cell has a p99 of 2.3 to 2.4 s [over 20 minutes](#twenty-minutes) at that size, in 5.0 GiB at its peak. In a run of under a minute, 0.1.0 had a p99 of 28 to 51 s. [Performance](../docs/reference/performance.md#ten-times-the-fleet) has the current figures.
 
 ## Method
 
@@ -57,7 +57,7 @@ replayed the logs, which were a minute old, and was ready after 31 s; the copy o
 - **The first guess, that garbage collection was the whole tail.** A median of a second cannot come from a collector that runs a fifth of the time. The larger causes were feedback loops.
 - **A low hedge budget by itself** broke failover. With the leader paused at the reference size, the latest alert took 1.0 s: a client avoids a node after two lost hedges, and each now waited 500 ms.
   That build (run 11) also gave credit for acknowledgements, which does not help, since a paused leader gives none. Refunding a hedge that wins gave 97 to 144 ms.
-- **Starting collections early** with `runtime.GC` under a distant heap goal, to save memory without assists ([patch](ten-times-the-fleet.patch)). Resident memory did not fall
+- **Starting collections early** with `runtime.GC` under a distant heap goal, to save memory without assists ([patch](studies/ten-times-the-fleet.patch)). Resident memory did not fall
   (runs 6 and 8), because with its duty bounded the runtime's own cycles still came, and it took CPU that the leader lacks. It also counted unswept garbage, and so started too often.
 - **Transparent huge pages** shortened marking by a fifth at most, and lengthened the pauses from under 2 to about 8 ms. That was in the collapsed runs 2 and 3, so it deserves another try.
 - **`MaxConnsPerHost`** against the 9,100 connections. They came from 600 clients with 15 each.

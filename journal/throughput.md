@@ -1,7 +1,7 @@
 # A cell on separate machines: top throughput and latency
 
 The targets were 2M checked actions a second, and a p99 of 50 ms at 30,000 a second, on three 8-core machines.
-[Performance](../docs/performance.md) has the final figures. This entry has the limits, and each step.
+[Performance](../docs/reference/performance.md) has the final figures. This entry has the limits, and each step.
 
 The machines were Firecracker VMs with 8 vCPUs of an AMD EPYC, on hosts shared with other work (0 to 20% steal time),
 connected by a user-space tunnel. Three such cells ran side by side. **Every figure below is one run unless it says
@@ -119,7 +119,7 @@ That is 50 ms on average, as measured. Runs of 20 s on three cells, as p50 / p99
 - **Padding.** A synced append of 4 KiB took 1.0 to 2.6 ms, and a synced overwrite 0.24 to 0.45 ms, because only the append
   commits ext4's journal. Small frames now overwrite zeros that an earlier frame wrote. The first version padded segments of
   any size, and three tests failed because their random bit flips hit the padding. Those flips now skip it, and the simulation
-  tears the overwrites ([review](design-review-cell.md#padded-log-segments)).
+  tears the overwrites ([review](studies/design-review-cell.md#padded-log-segments)).
 - **A shorter batch interval** costs 7 more log bytes an action and about 0.2 core. It stays a flag.
 
 The node's CPU at this load is 1.4 to 1.6 cores here, against 1.0 on one machine. System calls and futexes are 24% of the

@@ -8,7 +8,7 @@ Release 0.1.0 imported a cluster through the target's control log, and made it l
 | A gap of 400,000 actions fills just before the move | Two pages, and one never resolves | The incidents left before the source had raised its last alert |
 | A cluster with an open gap moves | `current` for 0.7 s | The target took the gap for a new one |
 
-[docs/formats/moves.md](../docs/formats/moves.md) has the steps that replace it. The [directory](directory.md), cancellation and the early copy of the history came later.
+[docs/internals/formats/moves.md](../docs/internals/formats/moves.md) has the steps that replace it. The [directory](directory.md), cancellation and the early copy of the history came later.
 
 ## When the target's gap timer starts
 

@@ -17,6 +17,6 @@ A partial gap does not count: it concerns optional kinds. The known share still 
 
 ## Alerts that a storm has pushed out
 
-[Each cluster's copies](bug-alert-storm-expires-other-clusters.md) were read only with the filter `cluster`. Lists now merge them. Serving them to every cursor was rejected, because a follower must learn that it has missed alerts.
+[Each cluster's copies](bugs/other.md#one-clusters-alerts-expired-those-of-other-clusters) were read only with the filter `cluster`. Lists now merge them. Serving them to every cursor was rejected, because a follower must learn that it has missed alerts.
 Serving them to every reader that starts at 0 was rejected too: the client's second connection resumes from the first line, between expired alerts, and would get 410.
 So a plain list includes them, and other readers ask with a header. An archive read from its start now passes over gaps, so a drain keeps the copies.

@@ -16,7 +16,7 @@ bench/phases.sh bin/bench bin/plimsoll /tmp/phases     # six minutes; SEED=2 and
 One VM with 32 vCPUs of an AMD EPYC host and 64 GiB. Each of three nodes is pinned to 8 cores, and the generator to the other 8. They share
 loopback and one disk, without TLS, so **a real network's round trips are not in these figures**. The host stole up to 4 of the 32 cores for single seconds, and mostly under 1.
 Each load ran with seeds 1, 2 and 3. Every verdict and alert on every node matched the ground truth. A range covers the three runs; a single figure is from seed 1.
-[The manual](../docs/simulator.md#phases) defines the phases. Commit 26cbf0a has no stamps, so it was built with cfc10c30, which adds only them, picked onto it. The CPU profiler ran throughout.
+[The manual](../docs/internals/simulator.md#phases) defines the phases. Commit 26cbf0a has no stamps, so it was built with cfc10c30, which adds only them, picked onto it. The CPU profiler ran throughout.
 
 | Load | Clusters | Actions/s | Sources | Measured |
 |---|---|---|---|---|
@@ -105,7 +105,7 @@ One run each with seed 1. The last column is 42b67c6f with room for 12,000 conne
 
 ## NATS JetStream as a peer
 
-`bench/jetstream` sends the same batches through three servers. [The results](../docs/performance.md#compared-with-nats-jetstream) are from the same machine, alternated with dc56bba6.
+`bench/jetstream` sends the same batches through three servers. [The results](../docs/reference/performance.md#compared-with-nats-jetstream) are from the same machine, alternated with dc56bba6.
 Twelve streams instead of six raised its median with 60 sources from 14 to 16 ms to 19 to 21, and lowered its p99 from 75 to 105 ms to 43 to 56. No other setting was tuned.
 The aim was half of its p99 and all of its uncompressed throughput. The throughput is met. The p99 is met with 60 sources in two runs of three, and missed with a relay, where
 the sender's own batching takes 5 ms of JetStream's 12.

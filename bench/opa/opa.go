@@ -20,7 +20,7 @@ import (
 var policy string
 
 // opaEngine runs a prepared query on parsed input. Its store holds Go values: a write to a store of AST values
-// takes time in proportion to the size of the enclosing object (journal/opa-comparison.md).
+// takes time in proportion to the size of the enclosing object (journal/studies/opa-comparison.md).
 type opaEngine struct {
 	store storage.Store
 	query rego.PreparedEvalQuery

@@ -1,4 +1,4 @@
-# The least that the agent needs of the API server's --audit-policy-file. See docs/audit.md.
+# The least that the agent needs of the API server's --audit-policy-file. See docs/guides/audit.md.
 apiVersion: audit.k8s.io/v1
 kind: Policy
 omitStages: [RequestReceived, ResponseStarted]

@@ -4,7 +4,7 @@
 #   plimsoll agent --print-etcd-prefixes | deploy/etcd/create-reader.sh USER
 #
 # USER is the common name of the agent's client certificate. etcdctl takes its endpoints and an administrator's
-# certificate from the ETCDCTL_* variables. The role has no effect until etcd's authentication is enabled; see docs/kubernetes.md.
+# certificate from the ETCDCTL_* variables. The role has no effect until etcd's authentication is enabled; see docs/start/kubernetes.md.
 set -eu
 user=${1:?usage: plimsoll agent --print-etcd-prefixes | $0 USER}
 

@@ -12,7 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/codec"
 )
 
-// The binary form is described in docs/formats/result.md. It reads back as the value that a round trip through JSON
+// The binary form is described in docs/internals/formats/result.md. It reads back as the value that a round trip through JSON
 // gives, except that every time is in UTC.
 
 // AppendBinary appends the binary form of what visit visits.

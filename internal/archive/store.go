@@ -1,4 +1,4 @@
-// Package archive has the layout and the formats of a cell's archive, which docs/formats/archive.md describes. It treats
+// Package archive has the layout and the formats of a cell's archive, which docs/internals/formats/archive.md describes. It treats
 // log entries and the files of checkpoints as opaque bytes.
 //
 // The name of every object ends in the checksum of its contents. So two writers of one name write the same bytes, and

@@ -14,7 +14,7 @@ import (
 // formatVersion is that of a command and of a snapshot. A snapshot of version 1, which a migration writes, has only moves.
 const formatVersion = 2
 
-// state is a cell's replicated copy of the directory, and what only that cell knows. See docs/formats/moves.md.
+// state is a cell's replicated copy of the directory, and what only that cell knows. See docs/internals/formats/moves.md.
 // Its maps and slices are replaced, never modified.
 //
 // Invariants:

@@ -9,6 +9,6 @@
 //  3. a last entry, legacy.CommandMigrated.
 //
 // Every node has the same state at that entry, and converts it there, in memory. The migration changes no checkpoint
-// and deletes no log entry, so a node that crashes starts it again. docs/formats/release-0.1.0.md has the formats, and
+// and deletes no log entry, so a node that crashes starts it again. docs/internals/formats/release-0.1.0.md has the formats, and
 // journal/migration.md the reasons.
 package migrate

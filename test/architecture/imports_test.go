@@ -1,4 +1,4 @@
-// Package architecture_test checks the import rules of docs/architecture.md. Test files are exempt.
+// Package architecture_test checks the import rules of docs/internals/architecture.md. Test files are exempt.
 package architecture_test
 
 import (

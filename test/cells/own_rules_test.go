@@ -15,7 +15,7 @@ import (
 
 func TestOwnRulesAndFleetLimitsFollowAMove(t *testing.T) {
 	fleet, operator := startFleet(t, regions, localcell.Options{NodeCount: 1})
-	settings := harness.ListManualExamples(t, "own-rules.md", "A tenant in one region")[0] + "fleet_limits: [{name: gpus, resource: gpu, limit: 8}]"
+	settings := harness.ListManualExamples(t, "guides/own-rules.md", "A tenant in one region")[0] + "fleet_limits: [{name: gpus, resource: gpu, limit: 8}]"
 	harness.RunCommand(t, 0, append([]string{"config", "apply", "--fleet", harness.WriteFile(t, "plimsoll.yaml", settings)}, fleet.Cells[0].ClientArguments()...)...)
 	const (
 		node = `"put_node":{"name":%q,"capacity":{"gpu":8},"labels":{"topology.kubernetes.io/region":%q}}`

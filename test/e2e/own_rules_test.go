@@ -37,7 +37,7 @@ const acmeNamespace = `"put_namespace":{"name":"acme","tenant":"acme"}`
 func TestOwnRuleIsTestedAppliedAndSurvivesARestartAndAnEpoch(t *testing.T) {
 	t.Parallel()
 	cell, cellClient := harness.StartCell(t, localcell.Options{Arguments: []string{"--checkpoint-interval", "1s"}})
-	example := harness.ListManualExamples(t, "own-rules.md", "A tenant in one region")[0]
+	example := harness.ListManualExamples(t, "guides/own-rules.md", "A tenant in one region")[0]
 	path := harness.WriteFile(t, "config.yaml", example+"incidents: {resolve_after: 1s}")
 	requireVerdicts := func(cluster string, from int64, expected ...api.Outcome) {
 		t.Helper()
@@ -123,7 +123,7 @@ func TestOwnRulesHaveModesForEachClusterAndExceptions(t *testing.T) {
 	t.Parallel()
 	cell, cellClient := harness.StartCell(t, localcell.Options{NodeCount: 1})
 	// A critical rule pages without a delay.
-	example := strings.Replace(harness.ListManualExamples(t, "own-rules.md", "More examples")[0], "    mode: record\n", "    mode: record\n    severity: critical\n", 1)
+	example := strings.Replace(harness.ListManualExamples(t, "guides/own-rules.md", "More examples")[0], "    mode: record\n", "    mode: record\n    severity: critical\n", 1)
 	runOnCell(t, cell, 0, "config", "apply", harness.WriteFile(t, "config.yaml", example))
 	formatGPUBind := func(namespace string) string {
 		return fmt.Sprintf(`"bind":{"pod":%q,"namespace":%[1]q,"node":"gpu","requests":{"nvidia.com/gpu":8},"ingress":"closed"}`, namespace)

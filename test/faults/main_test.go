@@ -1,7 +1,7 @@
 //go:build faults
 
 // Package faults_test injects faults into cells of real processes under load, and checks the recorded history
-// against the promises of docs/guarantees.md. It needs Linux.
+// against the promises of docs/concepts/guarantees.md. It needs Linux.
 //
 // With -short it runs the scenarios that have a shortNodeCount, under a load in proportion to the core count, and
 // checks safety and progress but no time limit.

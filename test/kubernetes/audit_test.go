@@ -24,11 +24,11 @@ import (
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
-// startAuditedEnvironment follows docs/audit.md, with a loopback address in place of the Service.
+// startAuditedEnvironment follows docs/guides/audit.md, with a loopback address in place of the Service.
 func startAuditedEnvironment(t *testing.T) *environment {
 	directory, address := t.TempDir(), controlplane.ReserveAddress(t)
 	harness.RunCommand(t, 0, "certs", "--dir", directory, "agent=10.96.0.77")
-	manual, err := os.ReadFile("../../docs/audit.md")
+	manual, err := os.ReadFile("../../docs/guides/audit.md")
 	require.NoError(t, err)
 	webhook := strings.NewReplacer("10.96.0.77:7423", address, "TOKEN", "audit-token").Replace(regexp.MustCompile("(?s)```yaml\n(.*?)```").FindStringSubmatch(string(manual))[1])
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "audit-webhook.yaml"), []byte(webhook), 0o600))

@@ -21,7 +21,7 @@ import (
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
-// TestEtcdUserReadsOnlyFollowedKinds follows the recipe of docs/kubernetes.md.
+// TestEtcdUserReadsOnlyFollowedKinds follows the recipe of docs/start/kubernetes.md.
 func TestEtcdUserReadsOnlyFollowedKinds(t *testing.T) {
 	t.Parallel()
 	const user = "plimsoll-agent"

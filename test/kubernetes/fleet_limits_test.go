@@ -119,7 +119,7 @@ func TestLimitAcrossTwoCellsWorksFromTheManual(t *testing.T) {
 	eu.waitUntilCurrent("eu-1")
 	us.waitUntilCurrent("us-1")
 
-	settings := harness.ListManualExamples(t, "fleet-limits.md", "At most 8 H100s a tenant")[0] +
+	settings := harness.ListManualExamples(t, "guides/fleet-limits.md", "At most 8 H100s a tenant")[0] +
 		fmt.Sprintf("\nincidents: {resolve_after: 1s}\nreceivers: [{name: pager, webhook: {url: '%s', signing_secret: key}}]", server.URL)
 	harness.RunCommand(t, 0, "config", "apply", "--fleet", harness.WriteFile(t, "plimsoll.yaml", settings), "--server="+eu.servers)
 	us.waitForLimit(api.LimitWithin, 8)

@@ -35,7 +35,7 @@ const (
 
 var cellPods = []string{"plimsoll-0", "plimsoll-1", "plimsoll-2"}
 
-// TestChartsInstallWorkingCellAndAgents follows docs/helm.md. There is no container runtime, so the test runs the
+// TestChartsInstallWorkingCellAndAgents follows docs/start/helm.md. There is no container runtime, so the test runs the
 // arguments of each container as a process, with directories for its volumes and loopback addresses for its hosts.
 func TestChartsInstallWorkingCellAndAgents(t *testing.T) {
 	t.Parallel()

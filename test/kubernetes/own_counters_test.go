@@ -26,7 +26,7 @@ func (e *environment) waitForCoverage(cluster, text string, isExpected bool) {
 
 func TestOwnCounterOnACustomResourceWorksFromTheManual(t *testing.T) {
 	t.Parallel()
-	example := harness.ListManualExamples(t, "own-counters.md", "The seats of a license")[0]
+	example := harness.ListManualExamples(t, "guides/own-counters.md", "The seats of a license")[0]
 	e := startEnvironment(t, controlplane.Options{})
 	e.CreateObjects(kubetest.NewNode("node", "8"))
 	e.startBothAgents()
@@ -64,7 +64,7 @@ func TestOwnCounterOnACustomResourceWorksFromTheManual(t *testing.T) {
 
 func TestChartGrantsTheResourcesOfOwnCounters(t *testing.T) {
 	t.Parallel()
-	values := harness.WriteFile(t, "values.yaml", harness.ListManualExamples(t, "own-counters.md", "The seats of a license")[1])
+	values := harness.WriteFile(t, "values.yaml", harness.ListManualExamples(t, "guides/own-counters.md", "The seats of a license")[1])
 	directory := t.TempDir()
 	runHelm(t, 0, "template", "agent", "../../deploy/helm/plimsoll-agent", "--values="+values,
 		"--set=cluster=eu-1,image.repository=plimsoll,servers={https://cell},credentialsSecret=credentials", "--output-dir="+directory)

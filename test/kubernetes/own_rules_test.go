@@ -41,7 +41,7 @@ func (e *environment) listAlertSummaries(cluster string) (summaries []string) {
 
 func TestTenantInOneRegionWorksFromTheManual(t *testing.T) {
 	t.Parallel()
-	example := harness.ListManualExamples(t, "own-rules.md", "A tenant in one region")[0]
+	example := harness.ListManualExamples(t, "guides/own-rules.md", "A tenant in one region")[0]
 	e := startEnvironment(t, controlplane.Options{})
 	setRegion := func(node, region string) {
 		patch := fmt.Sprintf(`{"metadata": {"labels": {%q: %q}}}`, corev1.LabelTopologyRegion, region)

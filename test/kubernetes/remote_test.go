@@ -15,7 +15,7 @@ import (
 	"github.com/to-harbor/plimsoll/test/kubernetes/controlplane"
 )
 
-// These flags give a benchmark control planes and a cell on other machines. docs/testing.md has an example.
+// These flags give a benchmark control planes and a cell on other machines. docs/internals/testing.md has an example.
 var (
 	kubeconfigsFlag   = flag.String("kubeconfigs", "", "comma-separated kubeconfig `files` of control planes that start_control_plane.sh runs")
 	etcdEndpointsFlag = flag.String("etcd-endpoints", "", "comma-separated `URLs` of their etcd, in the same order")

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs etcd, kube-apiserver, kube-scheduler and kube-controller-manager from PATH, until it is interrupted, for the
-# benchmarks that take a control plane on another machine. docs/testing.md describes them.
+# benchmarks that take a control plane on another machine. docs/internals/testing.md describes them.
 #
 # CERTIFICATE is the path, without .crt and .key, of a result of `plimsoll certs` that is valid for HOST. Its directory
 # has ca.crt. The token in TOKEN_FILE is an administrator's. DIRECTORY gets the data, the logs and a kubeconfig.

@@ -55,7 +55,7 @@ var violationName = regexp.MustCompile(`fault-\d{5}`)
 // The caller adds other load, and makes nodes and agents fail.
 func BenchmarkWholePath(b *testing.B) {
 	if *clustersFlag == "" {
-		b.Skip("needs running control planes, agents and a cell: see docs/testing.md")
+		b.Skip("needs running control planes, agents and a cell: see docs/internals/testing.md")
 	}
 	environments, clusters := connectRemoteEnvironments(b), strings.Split(*clustersFlag, ",")
 	require.Len(b, clusters, len(environments), "-clusters needs one name for each of -kubeconfigs")

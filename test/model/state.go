@@ -20,7 +20,7 @@ const (
 	// PricingFrozen is the specified behavior: a charge is fixed when its device gains its first hold.
 	PricingFrozen Pricing = iota
 	// PricingCurrentInventory is a baseline for comparison. Like a scheduler or an audit of current state, it
-	// prices held devices from the newest put_pool, so it misses capacity resurrection. See journal/trace-tests.md.
+	// prices held devices from the newest put_pool, so it misses capacity resurrection. See journal/studies/trace-tests.md.
 	PricingCurrentInventory
 )
 

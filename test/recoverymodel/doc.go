@@ -1,4 +1,4 @@
-// Package recoverymodel model-checks the start-up protocol of docs/replication.md, with membership changes.
+// Package recoverymodel model-checks the start-up protocol of docs/internals/replication.md, with membership changes.
 //
 // The model has one Raft group, atomic message deliveries and durable writes. A leader writes one entry, and may then
 // write one membership change. A search fails if a committed entry is replaced, if a term has two leaders or, where the

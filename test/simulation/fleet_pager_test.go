@@ -16,7 +16,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
 )
 
-// pager is the webhook of a fleet. It deduplicates and reconciles as docs/notifications.md describes.
+// pager is the webhook of a fleet. It deduplicates and reconciles as docs/concepts/notifications.md describes.
 type pager struct {
 	t              *testing.T
 	world          *simulated.World

@@ -40,7 +40,7 @@ revisionProof:
   # Every resource in the API server's --etcd-servers-overrides, as in [events].
   separateResources: []
 
-# Receives the API server's audit webhook, so that writes across tenants page. See docs/audit.md.
+# Receives the API server's audit webhook, so that writes across tenants page. See docs/guides/audit.md.
 audit:
   # A Secret with the keys tls.crt, tls.key and token. Setting it turns the webhook on.
   secret: ""

@@ -12,7 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
-// formatVersion covers State and command: see docs/formats/incidents.md.
+// formatVersion covers State and command: see docs/internals/formats/incidents.md.
 const formatVersion = 3
 
 // State is what a checkpoint stores of a Tracker. It is exported for the conversion of earlier formats.

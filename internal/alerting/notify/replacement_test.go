@@ -23,7 +23,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
 
-// pagedCell is a cell whose receivers behave as docs/notifications.md describes, and outlive its replacements.
+// pagedCell is a cell whose receivers behave as docs/concepts/notifications.md describes, and outlive its replacements.
 type pagedCell struct {
 	*fixture
 	seenMessageIDs map[string]bool

@@ -17,7 +17,7 @@ import (
 // An alert stays in the feed of the cell that raised it, and a copy moves with the cluster's verdicts. A restored cell
 // recovers its lost alerts from the copies, and an alert that has a copy is a repetition.
 
-// movedAlertsFormat is described in docs/formats/store.md.
+// movedAlertsFormat is described in docs/internals/formats/store.md.
 const movedAlertsFormat = "plimsoll-moved-alerts/1"
 
 // movedAlert is the value of a copy. Cell has Alert in its feed.

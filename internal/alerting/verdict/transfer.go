@@ -12,7 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
 
-// transferFormat is described in docs/formats/store.md.
+// transferFormat is described in docs/internals/formats/store.md.
 const transferFormat = "plimsoll-verdict-transfer/1"
 
 // SealedEnds says, for each epoch, up to which versions the blocks of its two large tables are final. The cluster only

@@ -1,5 +1,5 @@
 // Package actionstream has the frames in which a client sends batches of actions over one connection, and a node
-// answers them. docs/formats/action-stream.md describes the bytes.
+// answers them. docs/internals/formats/action-stream.md describes the bytes.
 package actionstream
 
 import (

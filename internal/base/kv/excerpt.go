@@ -10,7 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/codec"
 )
 
-// The entries of a checkpoint's directory, besides its state and those of its backend. docs/formats/store.md describes them.
+// The entries of a checkpoint's directory, besides its state and those of its backend. docs/internals/formats/store.md describes them.
 const (
 	// ExcerptFileName has the entries that are not sealed, and the list of the sealed spans. With the state, it is all
 	// that another node needs to start.

@@ -17,7 +17,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
 
-// The entries of a data directory. docs/formats/data-directory.md describes them.
+// The entries of a data directory. docs/internals/formats/data-directory.md describes them.
 const (
 	lockFileName             = "LOCK"
 	restoreMarkerFileName    = "RESTORED"

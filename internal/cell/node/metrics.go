@@ -14,7 +14,7 @@ import (
 // latencyBuckets includes the 50 ms target and the 3 s promise.
 var latencyBuckets = []float64{.002, .005, .01, .02, .035, .05, .1, .15, .25, .5, 1, 1.5, 3, 10, 60}
 
-// Collector returns the node's metrics. docs/metrics.md lists them.
+// Collector returns the node's metrics. docs/reference/metrics.md lists them.
 func (n *Node) Collector() prometheus.Collector { return n.metrics.registry }
 
 // AdjustStatusMetrics makes the metrics show the status as the API does, which knows of moves. It must precede the first scrape.

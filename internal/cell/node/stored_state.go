@@ -21,7 +21,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
 
-// The entries of a checkpoint, besides the files of its clusters. docs/formats/checkpoint.md describes them.
+// The entries of a checkpoint, besides the files of its clusters. docs/internals/formats/checkpoint.md describes them.
 const (
 	stateFileName         = "state.json"
 	blocksDirectoryName   = "blocks"

@@ -10,7 +10,7 @@ import (
 )
 
 // digestInput collects the verdict data of a step. It leaves out wording, evidence, sizes and encodings, so that two
-// releases of one feature version agree. docs/formats/result.md lists what it covers.
+// releases of one feature version agree. docs/internals/formats/result.md lists what it covers.
 type digestInput []byte
 
 // computeDigest returns Position.Digest after the step that result describes.

@@ -12,7 +12,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
 
-// fileFormat is described in docs/formats/cluster.md.
+// fileFormat is described in docs/internals/formats/cluster.md.
 const fileFormat = "plimsoll-cluster/1"
 
 // Header is the start of a cluster's file.

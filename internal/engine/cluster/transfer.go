@@ -10,7 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
 
-// transferFormat is described in docs/formats/cluster.md.
+// transferFormat is described in docs/internals/formats/cluster.md.
 const transferFormat = "plimsoll-cluster-transfer/1"
 
 // WriteTransfer writes the cluster's file with its blocks, for another cell. It fails if a checkpoint deletes

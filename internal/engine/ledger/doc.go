@@ -13,5 +13,5 @@
 //  3. owner holds nodes and pools, sharded by their index. Each shard merges its charges in version order and prices them.
 //
 // At the end of an action, each stage evaluates the rules on the subjects that it touched. Package report merges those
-// results into alerts, and keeps the active conditions. This package runs the stages. docs/ledger.md has the details.
+// results into alerts, and keeps the active conditions. This package runs the stages. docs/reference/ledger.md has the details.
 package ledger

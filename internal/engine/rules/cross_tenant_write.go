@@ -33,7 +33,7 @@ var _ = register(Rule{
 			"| `put_node`, `delete_node`, `put_pool`, `delete_pool` | The tenant that it is dedicated to, if any. While an earlier `cross-tenant-write` " +
 			"of it has not cleared, the tenant that it was dedicated to before that write, so that a writer cannot make itself the owner. |\n" +
 			"\n" +
-			"On Kubernetes no action has a `tenant`. There the [audit stream](audit.md) opens incidents of this rule, without an alert.",
+			"On Kubernetes no action has a `tenant`. There the [audit stream](../guides/audit.md) opens incidents of this rule, without an alert.",
 		Check: "the actor's credentials and permissions, and its other writes: `plimsoll alerts --actor NAME`.",
 		Fix:   "undo the write.",
 		Clears: "for a pod or claim when it is gone. For any other object it clears when the object is gone, its " +

@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	documentPath    = "../../../docs/rules.md"
+	documentPath    = "../../../docs/reference/rules.md"
 	generatedMarker = "<!-- The rest is generated from internal/engine/rules by: go test ./internal/engine/rules -rewrite -->\n"
 )
 
-var shouldRewrite = flag.Bool("rewrite", false, "rewrite the generated part of docs/rules.md")
+var shouldRewrite = flag.Bool("rewrite", false, "rewrite the generated part of docs/reference/rules.md")
 
 func describeSnapshotMode(rule *Rule) string {
 	check := reflect.ValueOf(rule.Checks[0])

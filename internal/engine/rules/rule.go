@@ -1,5 +1,5 @@
 // Package rules defines the safety rules. Each is one value in one file, from which alerts, findings, the resolution of
-// incidents, the verdicts of snapshots and docs/rules.md all derive.
+// incidents, the verdicts of snapshots and docs/reference/rules.md all derive.
 //
 // A rule reads its subject through a view (views.go). The ledger's stage that owns such subjects implements the view,
 // and evaluates every rule of that view on the subjects that an action has touched.

@@ -1,6 +1,6 @@
 // Package ledgerv2 reads the ledger checkpoints of release 0.1.0, whose format has version 2.
 //
-// It converts them record by record to the current format. docs/formats/ledger.md lists the differences.
+// It converts them record by record to the current format. docs/internals/formats/ledger.md lists the differences.
 package ledgerv2
 
 import (

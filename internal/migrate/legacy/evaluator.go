@@ -1,5 +1,5 @@
 // Package legacy holds the state machines of release 0.1.0, as far as the replay of its logs needs them: the control
-// log, and the evaluation of cuts. They run on today's ledger. docs/formats/release-0.1.0.md describes the formats.
+// log, and the evaluation of cuts. They run on today's ledger. docs/internals/formats/release-0.1.0.md describes the formats.
 package legacy
 
 import (

@@ -1,5 +1,5 @@
 // Package recovery holds the decisions of the start-up protocol for a node that cannot prove that its disk is
-// current. It is pure: package replica sends the messages and stores the results. docs/replication.md has the protocol.
+// current. It is pure: package replica sends the messages and stores the results. docs/internals/replication.md has the protocol.
 //
 // Such a node may have forgotten votes and acknowledgements. Before it takes part in Raft again it
 //

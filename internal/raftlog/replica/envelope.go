@@ -9,7 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/raftlog/recovery"
 )
 
-// An envelope is one network message: a header and any number of items. docs/formats/peer-protocol.md has the bytes.
+// An envelope is one network message: a header and any number of items. docs/internals/formats/peer-protocol.md has the bytes.
 
 // header identifies the sender's cell and the incarnations that it knows.
 type header struct {

@@ -1,5 +1,5 @@
 // Package wal stores the logs of several Raft groups in one sequence of checksummed segment files, so that one
-// fdatasync commits the writes of all groups. docs/formats/log.md describes the bytes.
+// fdatasync commits the writes of all groups. docs/internals/formats/log.md describes the bytes.
 //
 // A Log belongs to the platform.Loop. A change is visible to readers at once, and durable when a later Sync calls
 // back. Changes become durable in order, and those made in one loop callback between two calls of Sync do so

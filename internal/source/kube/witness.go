@@ -15,7 +15,7 @@ import (
 )
 
 // The digest of the objects misses a restore after which both histories have only short-lived objects. Each of those was written
-// once, so the newest write differs. See journal/bug-restore-with-equal-objects.md.
+// once, so the newest write differs. See journal/bugs/restores.md.
 
 var errRevisionReached = errors.New("the watches have reached the revision of the state")
 

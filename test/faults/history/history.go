@@ -1,5 +1,5 @@
 // Package history defines the record of what clients sent to a cell and got back, and checks such a record
-// against the promises of docs/guarantees.md. It uses the public API types only, and does no I/O.
+// against the promises of docs/concepts/guarantees.md. It uses the public API types only, and does no I/O.
 //
 // Every time in a History is an offset from History.Start on the monotonic clock of the recording process.
 package history

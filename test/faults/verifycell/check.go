@@ -70,7 +70,7 @@ func newCheckCommand() *cobra.Command {
 			return checkHistory(&recorded, expectations)
 		},
 	}
-	command.Flags().StringVar(&faultsPath, "faults", "", "YAML `file` that lists the injected faults (see docs/testing.md)")
+	command.Flags().StringVar(&faultsPath, "faults", "", "YAML `file` that lists the injected faults (see docs/internals/testing.md)")
 	cobra.CheckErr(command.MarkFlagRequired("faults"))
 	return command
 }

@@ -1,4 +1,4 @@
-// Command verifycell checks a running cell against the promises of docs/guarantees.md, while faults are injected
+// Command verifycell checks a running cell against the promises of docs/concepts/guarantees.md, while faults are injected
 // from outside. `record` loads an empty cell and saves the history; `check` evaluates a saved history.
 package main
 

@@ -107,7 +107,7 @@ spec:
         {{- end }}
         - name: credentials
           secret:
-            secretName: {{ required "credentialsSecret is required; see docs/helm.md" .Values.credentialsSecret | quote }}
+            secretName: {{ required "credentialsSecret is required; see docs/start/helm.md" .Values.credentialsSecret | quote }}
             defaultMode: 0440
         {{- if .Values.etcd.endpoints }}
         - name: etcd

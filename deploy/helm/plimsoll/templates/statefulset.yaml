@@ -103,11 +103,11 @@ spec:
           emptyDir: {medium: Memory, sizeLimit: 16Mi}
         - name: tls
           secret:
-            secretName: {{ required "tlsSecret is required; see docs/helm.md" .Values.tlsSecret | quote }}
+            secretName: {{ required "tlsSecret is required; see docs/start/helm.md" .Values.tlsSecret | quote }}
             defaultMode: 0440
         - name: tokens
           secret:
-            secretName: {{ required "tokensSecret is required; see docs/helm.md" .Values.tokensSecret | quote }}
+            secretName: {{ required "tokensSecret is required; see docs/start/helm.md" .Values.tokensSecret | quote }}
             defaultMode: 0440
         {{- with .Values.receiversSecret }}
         - name: receivers

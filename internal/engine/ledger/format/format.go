@@ -1,4 +1,4 @@
-// Package format encodes the fields of a ledger's checkpoint. docs/formats/ledger.md describes it.
+// Package format encodes the fields of a ledger's checkpoint. docs/internals/formats/ledger.md describes it.
 //
 // The format has neither checksums nor compression, because the stream that embeds it has both.
 package format

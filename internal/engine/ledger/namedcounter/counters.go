@@ -1,5 +1,5 @@
 // Package namedcounter holds the named counters of one cluster: their definitions, the charges of their holders, and the
-// sums. docs/ledger.md specifies them.
+// sums. docs/reference/ledger.md specifies them.
 //
 // Changes take effect at once, and FinishAction evaluates the difference that a whole action made. The cost of a change
 // is that of its body times the depth of the counter, except that a new parent visits the counter's descendants.

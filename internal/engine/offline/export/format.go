@@ -2,7 +2,7 @@
 //
 // Write replays the retained log on a private copy of the cluster, so it never delays the live one. Evaluate computes
 // the verdict and the alert of each evaluated action anew. The order of evaluation and the verdicts of the other actions,
-// which are unchecked, are copied from the cell, since they record what it had received. docs/formats/export.md describes the file.
+// which are unchecked, are copied from the cell, since they record what it had received. docs/internals/formats/export.md describes the file.
 package export
 
 import (

@@ -19,7 +19,7 @@ import (
 )
 
 func readAllocatorOptions(t *testing.T) adapters.Options {
-	settings, err := config.Read(strings.NewReader(harness.ListManualExamples(t, "own-counters.md", "An in-house allocator")[0]))
+	settings, err := config.Read(strings.NewReader(harness.ListManualExamples(t, "guides/own-counters.md", "An in-house allocator")[0]))
 	require.NoError(t, err)
 	options := adapters.NewDefaultOptions()
 	options.OwnCounters = settings.ListOwnCounters("eu-1")
