@@ -459,6 +459,7 @@ paths:
     get:
       operationId: getCellMap
       summary: The cell map. It has no cells in a deployment of one cell.
+      description: A node without quorum answers 503.
       x-role: any
       parameters:
         - {name: cluster, in: query, description: Limits `moves` to the record of this cluster., schema: {type: string}}

@@ -306,7 +306,7 @@ scenario, and left out promises that other pages make. It now names the test of 
 | Signatures of webhooks; pushes of incidents | Not histories. The recorder accepts both unchecked, and counts only the keys of alerts. |
 | [Retention](../../docs/reference/retention.md) by age and size, the same on every node; 410 for expired data | Tests of `internal/verdict`. No history reaches a retention limit. |
 | [Lowering a vote floor](../../docs/internals/replication.md#starting); `plimsoll recover`; a cell forms only with all its nodes | Tests of `internal/replica`. No scenario runs the override, and a history shows only whether data or progress was lost. |
-| [Feature versions](../../docs/guides/operations.md#upgrading); refusing an unreadable format | Package tests and `test/compatibility`. No history mixes releases. |
+| [Feature versions](../../docs/guides/upgrading.md); refusing an unreadable format | Package tests and `test/compatibility`. No history mixes releases. |
 | Gaps and lost windows; overload; full disks; membership; backups | Histories on one machine only |
 | Moves between cells, and the fleet's status | `test/cells` |
 | Time until a push arrives; latency after a loss of quorum or an overload; a reader that stays on the failed node | Nothing promises a limit. The suite requires only progress. |

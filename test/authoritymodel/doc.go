@@ -1,4 +1,4 @@
-// Package authoritymodel model-checks the grants and terms of docs/guides/cells.md. Each decision is that of package membership.
+// Package authoritymodel model-checks the grants and terms of docs/concepts/authority.md. Each decision is that of package membership.
 //
 // The model has the instances of one cell, the directory's record of its term, and one source. An instance comes from a
 // restore, from empty disks, or from an old copy of a single node's disk. Any two parties can exchange terms at any time or
