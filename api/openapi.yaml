@@ -321,6 +321,37 @@ paths:
       responses:
         "200": {description: The export., content: {application/x-ndjson: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/holders:
+    get:
+      operationId: listHolders
+      summary: The pods and claims of a cluster with their frozen charges, now, at a time or after a version. It answers 410, with the oldest time, beyond the node's history.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - {name: node, in: query, description: "Only the pods on this node, and the claims in its pools.", schema: {type: string}}
+        - {name: pool, in: query, description: Only the claims in this pool., schema: {type: string}}
+        - {name: device, in: query, description: Only the claims on a device of this name., schema: {type: string}}
+        - {name: tenant, in: query, description: Only the holders of this tenant., schema: {type: string}}
+        - {name: at, in: query, description: The cell's time. It excludes version., schema: {type: string, format: date-time}}
+        - {name: version, in: query, description: The last action to apply., schema: {type: integer, format: int64, minimum: 1}}
+        - {name: former_owner, in: query, description: "With at or version: answer from this cell's history, even if the cluster has moved away.", schema: {type: boolean}}
+      responses:
+        "200": {description: The holders., content: {application/json: {schema: {$ref: "#/components/schemas/HolderList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/resource-hours:
+    get:
+      operationId: getResourceHours
+      summary: What a tenant held in this cell's clusters during a time. It answers 410, with the oldest time, beyond the node's history.
+      x-role: read
+      parameters:
+        - {name: tenant, in: query, required: true, schema: {type: string}}
+        - {name: since, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: The default is now., schema: {type: string, format: date-time}}
+        - {name: cluster, in: query, description: "Only this cluster, without an epoch suffix.", schema: {type: string}}
+        - {name: pool_prefix, in: query, description: Only the claims in pools whose name starts with this., schema: {type: string}}
+      responses:
+        "200": {description: The resource-hours., content: {application/json: {schema: {$ref: "#/components/schemas/UsageReport"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/limits:
     get:
       operationId: listLimits
@@ -1350,6 +1381,82 @@ components:
         id: {type: string}
         verdict: {type: string, enum: [safe, violation, unchecked]}
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+    HolderList:
+      type: object
+      required: [cluster, version, followed_version, holders]
+      properties:
+        cluster: {$ref: "#/components/schemas/Cluster"}
+        version: {type: integer, format: int64, description: The last action that the ledger had applied.}
+        time: {type: string, format: date-time, description: "The time that was asked for, or that of version."}
+        followed_version: {type: integer, format: int64, description: A holder without end_version has lasted at least until this version.}
+        gaps: {type: array, items: {$ref: "#/components/schemas/HistoryGap"}}
+        holders: {type: array, items: {$ref: "#/components/schemas/Holding"}}
+    Holding:
+      type: object
+      required: [namespace, start_version]
+      properties:
+        pod: {type: string}
+        claim: {type: string}
+        namespace: {type: string}
+        name: {type: string}
+        tenant: {type: string}
+        node: {type: string}
+        requests: {type: object, additionalProperties: {type: integer, format: int64}}
+        units: {type: object, additionalProperties: {type: string}}
+        devices:
+          type: array
+          description: The entries of a claim that match the filter.
+          items:
+            type: object
+            required: [pool, device, hold, start_version]
+            properties:
+              pool: {type: string}
+              device: {type: string}
+              node: {type: string}
+              hold: {type: string, enum: [exclusive, share, pending, admin]}
+              consumes: {type: object, description: The frozen charge on the pool's counters., additionalProperties: {type: integer, format: int64}}
+              amounts: {type: object, description: The charge of a share on its device., additionalProperties: {type: integer, format: int64}}
+              units: {type: object, additionalProperties: {type: string}}
+              start_version: {type: integer, format: int64}
+        start_version: {type: integer, format: int64, description: It is 0 for an earlier epoch.}
+        start_time: {type: string, format: date-time, description: It is absent if the replay began after start_version.}
+        end_version: {type: integer, format: int64}
+        end_cluster: {type: string, description: "The epoch of end_version, if that is a later one."}
+        end_time: {type: string, format: date-time}
+        uncertain: {type: boolean, description: The holder's interval touches one of gaps.}
+    HistoryGap:
+      type: object
+      description: A period in which the ledger may have lacked changes.
+      required: [reason]
+      properties:
+        cluster: {$ref: "#/components/schemas/Cluster"}
+        cell: {type: string, description: "Only the Go client sets it, for the reason removed-cell."}
+        reason: {type: string, enum: [lost-window, delayed, needs-snapshot, retired, moved, unobserved, removed-cell]}
+        from: {type: integer, format: int64}
+        to: {type: integer, format: int64}
+        since: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+    UsageReport:
+      type: object
+      required: [tenant, since, until, rows]
+      properties:
+        tenant: {type: string}
+        since: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        oldest_time: {type: string, format: date-time, description: The start of the node's history. It is after since only if the cell has no earlier past.}
+        rows:
+          type: array
+          items:
+            type: object
+            required: [cluster, kind, resource, unit, hours]
+            properties:
+              cluster: {$ref: "#/components/schemas/Cluster"}
+              kind: {type: string, enum: [request, device, counter, share]}
+              resource: {type: string}
+              unit: {type: string, enum: [count, bytes]}
+              hours: {type: number}
+              uncertain: {type: boolean}
+        gaps: {type: array, items: {$ref: "#/components/schemas/HistoryGap"}}
     Window:
       type: object
       required: [result]

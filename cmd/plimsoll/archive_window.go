@@ -20,6 +20,8 @@ import (
 // archiveLag is how long after its time an action is in a healthy archive.
 const archiveLag = 5 * time.Second
 
+var errNoArchive = errors.New("--since needs an archive, and the cell's configuration has no archive.url")
+
 // archiveWindowFlags holds the flags that select a window of time in an archive.
 type archiveWindowFlags struct {
 	since, until  timeFlag
@@ -29,8 +31,13 @@ type archiveWindowFlags struct {
 func (f *archiveWindowFlags) register(command *cobra.Command) {
 	command.Flags().Var(&f.since, "since", "read the archive from this `time` on, such as \"2027-03-01 14:30\" or 7d")
 	command.Flags().Var(&f.until, "until", "with --since: the `time` at which to stop (default: the end of the archive)")
-	command.Flags().StringVar(&f.url, "archive", "", "with --since: the `URL` of the archive, so that no cell is needed (default: the cell's archive.url)")
-	command.Flags().StringVar(&f.timeline, "timeline", "", "with --since: the `CELL[/FLEET[/TIMELINE]]` to read, if the archive has several")
+	f.registerSource(command, "with --since")
+}
+
+// registerSource adds the flags that select the archive. condition starts their usage.
+func (f *archiveWindowFlags) registerSource(command *cobra.Command, condition string) {
+	command.Flags().StringVar(&f.url, "archive", "", condition+": the `URL` of the archive, so that no cell is needed (default: the cell's archive.url)")
+	command.Flags().StringVar(&f.timeline, "timeline", "", condition+": the `CELL[/FLEET[/TIMELINE]]` to read, if the archive has several")
 }
 
 func (f *archiveWindowFlags) isSet() bool {
@@ -76,7 +83,7 @@ func (f *archiveWindowFlags) askCell(ctx context.Context, flags *clientFlags, cl
 		return fmt.Errorf("ask the cell for archive.url, which --archive can replace: %w", err)
 	}
 	if f.url = settings.Archive.URL; f.url == "" {
-		return errors.New("--since needs an archive, and the cell's configuration has no archive.url")
+		return errNoArchive
 	}
 	var status api.Status
 	if cluster == "" {

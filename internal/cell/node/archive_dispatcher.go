@@ -35,6 +35,11 @@ type checkpointReplay struct {
 	newObserver func(name string) ClusterObserver
 	until       time.Time
 	blocks      *cluster.BlockStore
+	// options lacks Blocks and ApplyWork. workerCount bounds the clusters that evaluate in parallel, and 0 selects all cores.
+	options     cluster.Options
+	workerCount int
+	// absentIndex is the covered index of a cluster that has no file.
+	absentIndex uint64
 	// logs is indexed by group, and hasEnded says that a group has passed until.
 	logs     []pipeline.LogState
 	hasEnded []bool
@@ -58,7 +63,9 @@ type replayedInput struct {
 }
 
 func (r *checkpointReplay) buildOptions(observer ClusterObserver) cluster.Options {
-	return cluster.Options{Blocks: r.blocks, ApplyWork: observer.ApplyWork}
+	options := r.options
+	options.Blocks, options.ApplyWork = r.blocks, observer.ApplyWork
+	return options
 }
 
 func (r *checkpointReplay) load(ctx context.Context, files *archive.FileReader, manifest *checkpoint.Manifest, directory string) error {
@@ -97,9 +104,7 @@ func (r *checkpointReplay) load(ctx context.Context, files *archive.FileReader, 
 			if loaded.machine, err = cluster.Load(input, r.buildOptions(observer)); err != nil {
 				return err
 			}
-			// A correction restates what holds for each epoch, such as a lost coverage.
-			restated, _ := loaded.machine.NewCorrection().Split().TakeNext()
-			return cmp.Or(observer.ObserveOutcome(&restated, time.Time{}), loaded.runSteps(time.Time{}))
+			return loaded.resume()
 		})
 	}
 	var saved savedState
@@ -200,6 +205,7 @@ func (r *checkpointReplay) ensureCluster(epoch string, group int) *replayedClust
 	if !isKnown {
 		if observer := r.newObserver(name); observer != nil {
 			target = &replayedCluster{machine: cluster.New(name, r.logs[group].Configure, r.buildOptions(observer)), observer: observer, group: group}
+			target.coveredIndex = r.absentIndex
 		}
 		r.clusters[name] = target
 	}
@@ -225,7 +231,7 @@ func (r *checkpointReplay) startRound(isLast bool) error {
 	r.queuedBytes = 0
 	r.round.Go(func() error {
 		var workers errgroup.Group
-		workers.SetLimit(runtime.GOMAXPROCS(0))
+		workers.SetLimit(cmp.Or(r.workerCount, runtime.GOMAXPROCS(0)))
 		for _, next := range tasks {
 			workers.Go(func() error { return next.evaluateInputs(next.inputs, isLast) })
 		}
@@ -253,11 +259,23 @@ func (r *checkpointReplay) close() {
 	}
 }
 
+// resume follows the loading of the cluster's file, and runs the work that it has left.
+func (c *replayedCluster) resume() error {
+	// A correction restates what holds for each epoch, such as a lost coverage.
+	restated, _ := c.machine.NewCorrection().Split().TakeNext()
+	return cmp.Or(c.observer.ObserveOutcome(&restated, time.Time{}), c.runSteps(time.Time{}))
+}
+
 func (c *replayedCluster) evaluateInputs(inputs []replayedInput, isLast bool) error {
 	for _, input := range inputs {
 		decoded, err := input.Decode()
 		if err != nil {
 			return err
+		}
+		if observer, observesInput := c.observer.(inputObserver); observesInput {
+			if err := observer.ObserveInput(c.machine, input.Time); err != nil {
+				return err
+			}
 		}
 		c.machine.AddInput(input.index, decoded)
 		if err := c.runSteps(input.Time); err != nil {

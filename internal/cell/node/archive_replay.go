@@ -27,6 +27,12 @@ type ClusterObserver interface {
 	Finish(final *cluster.Cluster) error
 }
 
+// inputObserver is a ClusterObserver that also reads the cluster between two inputs.
+type inputObserver interface {
+	// ObserveInput precedes an input of the time at.
+	ObserveInput(machine *cluster.Cluster, at time.Time) error
+}
+
 // ArchiveReplay evaluates a window of an archive on this machine.
 type ArchiveReplay struct {
 	// ArchiveSource.Until is the end of the window.

@@ -32,8 +32,12 @@ func (n *Node) WriteExport(ctx context.Context, window export.Window, output io.
 	if published, isKnown := source.Verdicts.FindCluster(window.Cluster); isKnown && published.Highest < window.To && window.To != math.MaxInt64 {
 		return fmt.Errorf("version %d of cluster %s: %w; its last known version is %d", window.To, window.Cluster, verdict.ErrNotFound, published.Highest)
 	}
-	if source.Histories, err = n.listHistories(ctx); err != nil {
+	histories, err := n.listHistories(ctx)
+	if err != nil {
 		return err
+	}
+	for _, retained := range histories {
+		source.Histories = append(source.Histories, retained)
 	}
 	err = export.Write(output, source, window)
 	if err != nil && n.store.Load() != source.Verdicts {

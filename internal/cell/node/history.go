@@ -10,7 +10,6 @@ import (
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
-	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
 
@@ -27,11 +26,11 @@ type history struct {
 
 // listHistories returns every retained state from which the logs are complete, oldest first. They stay on disk until
 // ctx ends, unless a peer's checkpoint replaces them.
-func (n *Node) listHistories(ctx context.Context) (histories []export.History, err error) {
+func (n *Node) listHistories(ctx context.Context) (histories []*history, err error) {
 	readEntries := func(log *carryingLog, group int, first uint64) ([]replica.Entry, error) {
 		return n.readEntries(ctx, log, group, first)
 	}
-	var listed []export.History
+	var listed []*history
 	err = n.runOperation(ctx, func(done func(error)) {
 		truncatedIndexes := n.listTruncatedIndexes()
 		if isLegacy, isDecided := n.loader.probe.Poll(); slices.Max(truncatedIndexes) == 0 && isDecided && !isLegacy {
@@ -83,6 +82,10 @@ func (h *history) findFile(name string) (checkpoint.Cluster, bool) {
 
 // readLogState returns the state of the log of the cluster name.
 func (h *history) readLogState(name string) (pipeline.LogState, error) {
+	return h.readGroupState(h.node.options.Routing.SelectShard(name))
+}
+
+func (h *history) readGroupState(group int) (pipeline.LogState, error) {
 	if h.start == nil {
 		return pipeline.LogState{}, nil
 	}
@@ -90,7 +93,7 @@ func (h *history) readLogState(name string) (pipeline.LogState, error) {
 	if err != nil {
 		return pipeline.LogState{}, err
 	}
-	return saved.Logs[h.node.options.Routing.SelectShard(name)-1], nil
+	return saved.Logs[group-1], nil
 }
 
 func (h *history) ReadHeader(name string) (cluster.Header, error) {
@@ -101,17 +104,26 @@ func (h *history) ReadHeader(name string) (cluster.Header, error) {
 	return h.node.readClusterHeader(h.start, listed)
 }
 
+// openBlocks returns a private copy of the block store in the live directory storeName. deleteFiles must follow its Close.
+func (h *history) openBlocks(storeName string) (blocks *cluster.BlockStore, deleteFiles func() error, err error) {
+	n, storageOptions := h.node, h.node.buildStorageOptions(storeName)
+	blocks, err = cluster.OpenBlockStore(n.getStorePath(h.start, blocksDirectoryName), storageOptions)
+	return blocks, func() error {
+		if storageOptions.Directory == "" {
+			return nil
+		}
+		return n.Disk.RemoveAll(storageOptions.Directory)
+	}, err
+}
+
 func (h *history) OpenCluster(name string, options cluster.Options) (opened *cluster.Cluster, release func(), err error) {
-	n, storageOptions := h.node, h.node.buildStorageOptions("export")
-	if options.Blocks, err = cluster.OpenBlockStore(n.getStorePath(h.start, blocksDirectoryName), storageOptions); err != nil {
+	n := h.node
+	var deleteFiles func() error
+	if options.Blocks, deleteFiles, err = h.openBlocks("export"); err != nil {
 		return nil, nil, err
 	}
 	release = func() {
-		err := options.Blocks.Close()
-		if storageOptions.Directory != "" {
-			err = errors.Join(err, n.Disk.RemoveAll(storageOptions.Directory))
-		}
-		if err != nil {
+		if err := errors.Join(options.Blocks.Close(), deleteFiles()); err != nil {
 			n.logger.Warn("cannot delete the store of an export", "error", err)
 		}
 	}

@@ -30,6 +30,8 @@ type Node struct {
 	*environment
 	lock        io.Closer
 	exportMutex sync.Mutex
+	// historySlot is held by the one query for holders or usage that has a copy of a ledger.
+	historySlot chan struct{}
 
 	admission      admission
 	freshness      freshness
@@ -83,6 +85,7 @@ func Open(host platform.Platform, options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{lock: lock, environment: &environment{Platform: host, options: options, logger: options.Logger, checkpoints: checkpoints}}
+	n.historySlot = make(chan struct{}, 1)
 	n.tracker = status.NewTracker(n.countGroups(), options.Routing.SelectShard)
 	n.logged = newLoggedVersions(n.environment)
 	if n.log, err = n.openLog(); err != nil {

@@ -23,6 +23,8 @@ type Operations interface {
 	WriteBackup(ctx context.Context, output io.Writer) error
 	WriteState(ctx context.Context, name string, output io.Writer) error
 	WriteExport(ctx context.Context, window export.Window, output io.Writer) error
+	ListHolders(ctx context.Context, query api.HolderQuery) (api.HolderList, error)
+	MeasureUsage(ctx context.Context, query api.UsageQuery) (api.UsageReport, error)
 }
 
 func (s *Server) putMember(w http.ResponseWriter, r *http.Request) error {

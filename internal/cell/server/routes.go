@@ -31,6 +31,8 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/alerts", accessRead, s.limitConcurrency(s.getAlerts)},
 		{"GET /v1/alerts/{id}", accessRead, refuseParameters(s.limitConcurrency(s.getAlert))},
 		{"GET /v1/findings", accessRead, s.limitConcurrency(s.getFindings)},
+		{"GET /v1/holders", accessRead, s.limitHistoryQueries(s.getHolders)},
+		{"GET /v1/resource-hours", accessRead, s.limitHistoryQueries(s.getResourceHours)},
 		{"GET /v1/incidents", accessRead, s.limitConcurrency(s.getIncidents)},
 		{"GET /v1/incidents/{id}", accessRead, refuseParameters(s.limitConcurrency(s.getIncident))},
 		{"POST /v1/incidents/{id}/acknowledge", accessOperator, s.postAcknowledgement},

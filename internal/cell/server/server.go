@@ -105,6 +105,7 @@ type Server struct {
 	followerCount      atomic.Int64
 	slowReaderCount    atomic.Int64
 	downloadCount      atomic.Int64
+	historyQueryCount  atomic.Int64
 	fleetRequestCount  atomic.Int64
 	requestCounter     *prometheus.CounterVec
 }

@@ -282,3 +282,6 @@ func compareEpochs(a, b string) int {
 	_, bNumber := action.SplitEpoch(b)
 	return cmp.Or(cmp.Compare(aNumber, bNumber), cmp.Compare(a, b))
 }
+
+// CompareEpochs orders two epochs of one name, oldest first.
+func CompareEpochs(a, b string) int { return compareEpochs(a, b) }

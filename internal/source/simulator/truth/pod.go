@@ -17,6 +17,7 @@ type pod struct {
 	tenant    string
 	quota     *counterSet
 	node      *node
+	nodeName  string
 	requests  action.Amounts
 	claims    []string
 }
@@ -75,7 +76,7 @@ func (m *Model) bindPod(writer string, body *action.Bind) {
 	target := m.getNode(body.Node)
 	m.reportIf(target != bound.node && isAnotherTenant(target.tenant, bound.tenant), api.RuleDedicatedResource)
 	target.referenceCount++
-	bound.node, bound.requests, bound.claims = target, body.Requests, body.Claims
+	bound.node, bound.nodeName, bound.requests, bound.claims = target, body.Node, body.Requests, body.Claims
 	m.addCharges(&target.counters, bound.requests, +1)
 	m.addCharges(bound.quota, bound.requests, +1)
 }

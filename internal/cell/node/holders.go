@@ -1,0 +1,284 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
+)
+
+const (
+	// maxLiveHolderCount bounds how long a query pauses a cluster, to about a millisecond. A larger one reads a copy.
+	maxLiveHolderCount = 1000
+	// maxDatingBytes bounds the log and the cluster file that a query about the present replays for its start times.
+	maxDatingBytes = 32 << 20
+	// futureTolerance is how far a client's "now", or the time of an entry, may be ahead of this node's cell time.
+	futureTolerance = 10 * time.Second
+)
+
+const retentionAdvice = "A node has no history from before a restore or a copy of a peer's checkpoint, and otherwise keeps it within --history-age and --history-size"
+
+// acquireHistorySlot waits until no other query has a copy of a ledger. The caller must call releaseHistorySlot.
+func (n *Node) acquireHistorySlot(ctx context.Context) error {
+	select {
+	case n.historySlot <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *Node) releaseHistorySlot() { <-n.historySlot }
+
+// readHistories passes read the retained histories, oldest first, and the verdicts that belong to them. The caller
+// must hold historySlot.
+func (n *Node) readHistories(ctx context.Context, read func([]*history, *verdict.Store) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	verdicts, err := n.Verdicts()
+	if err != nil {
+		return err
+	}
+	histories, err := n.listHistories(ctx)
+	if err == nil {
+		err = read(histories, verdicts)
+	}
+	if n.store.Load() != verdicts {
+		return errCatchingUp // A peer's checkpoint has replaced the logs during the replay.
+	}
+	return err
+}
+
+// ListHolders answers query with every action that was acknowledged before the call. It replays the retained logs on
+// the caller's goroutine, unless the query is about the present.
+func (n *Node) ListHolders(ctx context.Context, query api.HolderQuery) (list api.HolderList, err error) {
+	name, _ := action.SplitEpoch(query.Cluster)
+	if now := n.GetCellTime(); query.Time.After(now.Add(futureTolerance)) {
+		return list, fmt.Errorf("%w: the time %s is after the cell's time %s", ErrInvalid, intervals.FormatTime(query.Time), intervals.FormatTime(now))
+	}
+	if err := n.SyncCluster(ctx, name); err != nil {
+		return list, err
+	}
+	if query.IsPresent() {
+		return n.listPresentHolders(ctx, name, query)
+	}
+	if err := n.acquireHistorySlot(ctx); err != nil {
+		return list, err
+	}
+	defer n.releaseHistorySlot()
+	err = n.readHistories(ctx, func(histories []*history, verdicts *verdict.Store) (err error) {
+		// The oldest history dates the most starts.
+		list, err = n.searchHolders(histories[0], verdicts, query)
+		return err
+	})
+	if errors.Is(err, verdict.ErrExpired) {
+		err = fmt.Errorf("%w. %s", err, retentionAdvice)
+	}
+	return list, err
+}
+
+func (n *Node) searchHolders(start *history, verdicts *verdict.Store, query api.HolderQuery) (api.HolderList, error) {
+	name, _ := action.SplitEpoch(query.Cluster)
+	search := intervals.NewHolderSearch(query, start.getStartTime())
+	err := start.replayGroup(n.options.Routing.SelectShard(name), n.GetCellTime().Add(futureTolerance), func(replayed string) ClusterObserver {
+		if replayed != name {
+			return nil
+		}
+		return search
+	})
+	if err != nil && !errors.Is(err, intervals.ErrComplete) {
+		return api.HolderList{}, err
+	}
+	return search.GetList(func(epoch string) []api.VersionRange {
+		published, _ := verdicts.FindCluster(epoch)
+		return published.LostWindows
+	})
+}
+
+// ledgerHolders is what a ledger had at a version.
+type ledgerHolders struct {
+	epoch   string
+	version int64
+	holders []*api.Holding
+}
+
+func (n *Node) listPresentHolders(ctx context.Context, name string, query api.HolderQuery) (api.HolderList, error) {
+	present, isComplete, err := n.readLiveHolders(ctx, name, query.HolderFilter)
+	if err == nil && !isComplete {
+		present, err = n.readCopiedHolders(ctx, name, query.HolderFilter)
+	}
+	if err != nil {
+		return api.HolderList{}, err
+	}
+	if !action.SelectsCluster(query.Cluster, present.epoch) {
+		return api.HolderList{}, fmt.Errorf("the present ledger of epoch %s: %w; it is that of %s", query.Cluster, verdict.ErrNotFound, present.epoch)
+	}
+	verdicts, err := n.Verdicts()
+	if err != nil {
+		return api.HolderList{}, err
+	}
+	now := n.GetCellTime()
+	published, _ := verdicts.FindCluster(present.epoch)
+	published.Cluster = present.epoch
+	if err := n.addStartTimes(ctx, name, query.HolderFilter, present); err != nil {
+		n.logger.Debug("cannot date the present holders", "cluster", name, "error", err)
+	}
+	return intervals.DescribePresent(published, present.version, now, present.holders), nil
+}
+
+func (n *Node) readLiveHolders(ctx context.Context, name string, filter api.HolderFilter) (_ ledgerHolders, isComplete bool, err error) {
+	// The task can outlast ctx, so it must not write the results.
+	var present ledgerHolders
+	var hasAll bool
+	err = n.WithCluster(ctx, name, func(machine *cluster.Cluster) error {
+		return machine.ReadLedger(func(epoch string, current *ledger.Ledger) {
+			present.epoch, present.version = epoch, current.Version()
+			present.holders, hasAll = current.ListHolders(filter, maxLiveHolderCount)
+		})
+	})
+	if err != nil {
+		return ledgerHolders{}, false, err
+	}
+	return present, hasAll, nil
+}
+
+func (n *Node) readCopiedHolders(ctx context.Context, name string, filter api.HolderFilter) (ledgerHolders, error) {
+	if err := n.acquireHistorySlot(ctx); err != nil {
+		return ledgerHolders{}, err
+	}
+	defer n.releaseHistorySlot()
+	var state cluster.LedgerState
+	err := n.WithCluster(ctx, name, func(machine *cluster.Cluster) (err error) {
+		state, err = machine.FreezeLedger()
+		return err
+	})
+	if err != nil {
+		return ledgerHolders{}, err
+	}
+	copied, err := state.Ledger.Thaw()
+	if err != nil {
+		return ledgerHolders{}, err
+	}
+	defer copied.Close()
+	holders, _ := copied.ListHolders(filter, math.MaxInt)
+	return ledgerHolders{state.Epoch, state.Version, holders}, nil
+}
+
+// addStartTimes sets the start times that a replay of at most maxDatingBytes yields. It does not wait for another query.
+func (n *Node) addStartTimes(ctx context.Context, name string, filter api.HolderFilter, present ledgerHolders) error {
+	if len(present.holders) == 0 {
+		return nil
+	}
+	select {
+	case n.historySlot <- struct{}{}:
+		defer n.releaseHistorySlot()
+	default:
+		return nil
+	}
+	var logBytes int64
+	err := n.runOperation(ctx, func(done func(error)) {
+		if n.pipeline == nil {
+			done(errCatchingUp)
+			return
+		}
+		logBytes = n.pipeline.GetVolume().LogBytes
+		done(nil)
+	})
+	if err != nil {
+		return err
+	}
+	return n.readHistories(ctx, func(histories []*history, verdicts *verdict.Store) error {
+		index := slices.IndexFunc(histories, func(start *history) bool { return start.measureReplay(name, logBytes) <= maxDatingBytes })
+		if index < 0 {
+			return nil
+		}
+		dated, err := n.searchHolders(histories[index], verdicts, api.HolderQuery{Cluster: present.epoch, HolderFilter: filter, Version: present.version})
+		timesByVersion := map[int64]time.Time{}
+		for _, holding := range dated.Holders {
+			timesByVersion[holding.StartVersion] = holding.StartTime
+		}
+		for _, holding := range present.holders {
+			holding.StartTime = timesByVersion[holding.StartVersion]
+		}
+		return err
+	})
+}
+
+// measureReplay returns the size of the file of the cluster name, and of the cell's logs from it until their volume is logBytes.
+func (h *history) measureReplay(name string, logBytes int64) int64 {
+	if h.start == nil {
+		return logBytes
+	}
+	if listed, hasFile := h.findFile(name); hasFile {
+		logBytes += h.start.GetClusterSize(listed)
+	}
+	return logBytes - h.start.Volume.LogBytes
+}
+
+// MeasureUsage answers query for the time in which this cell had each cluster. It replays one action log after another.
+func (n *Node) MeasureUsage(ctx context.Context, query api.UsageQuery) (report api.UsageReport, err error) {
+	if now := n.GetCellTime(); query.Until.IsZero() || query.Until.After(now) {
+		query.Until = now
+	}
+	if !query.Since.Before(query.Until) {
+		return report, fmt.Errorf("%w: since is %s, expected a time before until or the cell's time, %s", ErrInvalid, intervals.FormatTime(query.Since), intervals.FormatTime(query.Until))
+	}
+	groups := n.listGroups()[1:]
+	if query.Cluster != "" {
+		groups = []int{n.options.Routing.SelectShard(query.Cluster)}
+	}
+	// A replay needs the committed input, but no results, so it waits for no cluster.
+	if err := n.syncLogs(ctx, groups); err != nil {
+		return report, err
+	}
+	if err := n.acquireHistorySlot(ctx); err != nil {
+		return report, err
+	}
+	defer n.releaseHistorySlot()
+	var meters []*intervals.UsageMeter
+	var oldestTime time.Time
+	newMeter := func(name string) ClusterObserver {
+		if !action.SelectsCluster(query.Cluster, name) {
+			return nil
+		}
+		meters = append(meters, intervals.NewUsageMeter(name, query))
+		return meters[len(meters)-1]
+	}
+	err = n.readHistories(ctx, func(histories []*history, _ *verdict.Store) (err error) {
+		startCount := len(histories)
+		for startCount > 0 && histories[startCount-1].getStartTime().After(query.Since) {
+			startCount--
+		}
+		if startCount == 0 {
+			return fmt.Errorf("the history at %s has %w: the oldest retained time is %s. %s",
+				intervals.FormatTime(query.Since), verdict.ErrExpired, intervals.FormatTime(histories[0].getStartTime()), retentionAdvice)
+		}
+		oldestTime, err = histories[0].findOldestTime()
+		for index := 0; err == nil && index < len(groups); index++ {
+			err = histories[startCount-1].replayGroup(groups[index], query.Until, newMeter)
+		}
+		return err
+	})
+	if err != nil {
+		return report, err
+	}
+	report = intervals.BuildReport(query, meters)
+	report.OldestTime = oldestTime.UTC()
+	return report, nil
+}
+
+// syncLogs waits until this node has every entry of groups that was committed before the call.
+func (n *Node) syncLogs(ctx context.Context, groups []int) error {
+	return n.runOperation(ctx, func(done func(error)) {
+		n.freshness.syncGroups(groups, func(group int, index uint64) bool { return n.log.GetCommitIndex(group) >= index }, done)
+	})
+}

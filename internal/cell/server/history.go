@@ -1,0 +1,66 @@
+package server
+
+import (
+	"math"
+	"net/http"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// maxHistoryQueries bounds the queries for holders and usage that run or wait for the node's one replay.
+const maxHistoryQueries = 16
+
+func (s *Server) limitHistoryQueries(handle handler) handler {
+	return limitRequestCount(&s.historyQueryCount, maxHistoryQueries, "queries for holders and usage", handle)
+}
+
+func (s *Server) getHolders(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	p.require("cluster")
+	query := api.HolderQuery{
+		Cluster:      p.getCluster(),
+		HolderFilter: api.HolderFilter{Node: p.getString("node"), Pool: p.getString("pool"), Device: p.getString("device"), Tenant: p.getString("tenant")},
+		Time:         p.getTime("at"), Version: p.getInteger("version", 0, 1, math.MaxInt64),
+	}
+	ownedCluster := query.Cluster
+	if p.getBool("former_owner") && !query.IsPresent() {
+		ownedCluster = ""
+	}
+	if p.values.Get("at") != "" && (query.Version != 0 || query.Time.IsZero()) {
+		p.reject("parameter at must be after the year 1, and excludes parameter version")
+	}
+	var list api.HolderList
+	err := s.readCluster(r, p, ownedCluster, nil, func() (err error) {
+		list, err = s.node.ListHolders(r.Context(), query)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, list)
+}
+
+// getResourceHours does not redirect, because a cell also counts the time before a cluster moved away.
+func (s *Server) getResourceHours(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	p.require("tenant", "since")
+	query := api.UsageQuery{
+		Tenant: p.getString("tenant"), Since: p.getTime("since"), Until: p.getTime("until"), Cluster: p.getString("cluster"), PoolPrefix: p.getString("pool_prefix"),
+	}
+	if err := action.ValidateClusterName(query.Cluster); query.Cluster != "" && err != nil {
+		p.reject("parameter cluster: %v", err)
+	}
+	if err := p.check(); err != nil {
+		return err
+	}
+	report, err := s.node.MeasureUsage(r.Context(), query)
+	if err != nil {
+		return err
+	}
+	// In a fleet, another cell can be older.
+	if err := report.CheckCoverage(); err != nil && s.options.Ownership.Cell() == "" {
+		return newHTTPError(http.StatusGone, "%w", err)
+	}
+	return writeJSON(w, report)
+}

@@ -1,0 +1,63 @@
+package cells_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+func TestHoldersAndUsageSpanAMove(t *testing.T) {
+	_, operator := startFleet(t, []api.Cell{{Name: "a", Default: true}, {Name: "b"}}, localcell.Options{NodeCount: 1})
+	ctx, version := t.Context(), 0
+	sendBody := func(body string) {
+		version++
+		actions, err := action.ParseJSONLines(fmt.Appendf(nil, `{"cluster":"eu-1","version":%d,%s}`, version, body))
+		require.NoError(t, err)
+		require.NoError(t, operator.Send(ctx, actions))
+	}
+	listHolders := func(query api.HolderQuery) (list api.HolderList) {
+		query.Cluster = "eu-1"
+		harness.WaitUntil(t, func(t *assert.CollectT) {
+			var err error
+			list, err = operator.ListHolders(ctx, query)
+			require.NoError(t, err)
+		})
+		return list
+	}
+	sendBody(`"put_namespace":{"name":"web","tenant":"acme"}`)
+	sendBody(`"bind":{"pod":"ended","namespace":"web","node":"n","requests":{"cpu":1}}`)
+	sendBody(`"bind":{"pod":"moved","namespace":"web","node":"n","requests":{"gpu":1}}`)
+	sendBody(`"unbind":{"pod":"ended"}`)
+	before := listHolders(api.HolderQuery{Version: 3})
+	_, err := operator.MoveCluster(ctx, "eu-1", "b")
+	require.NoError(t, err)
+	require.Equal(t, int64(3), listHolders(api.HolderQuery{}).Holders[0].StartVersion)
+	sendBody(`"put_node":{"name":"other"}`)
+	sendBody(`"unbind":{"pod":"moved"}`)
+
+	require.Equal(t, before, listHolders(api.HolderQuery{Version: 3}))
+	require.Equal(t, before.Holders, listHolders(api.HolderQuery{Time: before.Holders[0].EndTime.Add(-time.Microsecond)}).Holders)
+	after := listHolders(api.HolderQuery{Version: 5}).Holders[0]
+	require.Equal(t, int64(6), after.EndVersion)
+
+	var report api.UsageReport
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		report, err = operator.MeasureUsage(ctx, api.UsageQuery{Tenant: "acme", Since: before.Holders[0].StartTime})
+		require.NoError(t, err)
+		require.True(t, report.Until.After(after.EndTime))
+	})
+	require.Len(t, report.Gaps, 2)
+	fenced, unfenced := report.Gaps[0], report.Gaps[1]
+	require.Equal(t, []api.GapReason{api.GapMoved, api.GapMoved}, []api.GapReason{fenced.Reason, unfenced.Reason})
+	require.Len(t, report.Rows, 2)
+	require.InEpsilon(t, before.Holders[0].EndTime.Sub(before.Holders[0].StartTime).Hours(), report.Rows[0].Hours, 1e-9)
+	require.InEpsilon(t, (fenced.Since.Sub(before.Holders[1].StartTime) + after.EndTime.Sub(unfenced.Until)).Hours(), report.Rows[1].Hours, 1e-9)
+}
