@@ -1020,6 +1020,7 @@ components:
         name: {$ref: "#/components/schemas/Cluster"}
         generation: {$ref: "#/components/schemas/Count"}
         epochs: {type: array, items: {$ref: "#/components/schemas/Cluster"}}
+        identity: {type: string, description: The first identity that a source has stated.}
         ledger_bytes: {$ref: "#/components/schemas/Count"}
         reserved_bytes: {$ref: "#/components/schemas/Count"}
 

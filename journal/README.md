@@ -76,6 +76,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [Peer transport](peer-transport.md)
 - [Recovery from an old or empty disk](recovery-protocol.md)
 - [Rebooting a node while a peer is down](recovery-with-a-peer-down.md)
+- [Plans and reports from a copy of the ledger](remediation.md)
 - [Breaches of unknown duration](replayed-breaches.md)
 - [Requests that do not name their history](requests-and-their-history.md)
 - [Connections and retries during a stall](retry-storm.md)

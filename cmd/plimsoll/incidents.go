@@ -23,7 +23,7 @@ func newIncidentsCommand() *cobra.Command {
 	var f incidentsFlags
 	command := &cobra.Command{
 		Use:   "incidents",
-		Short: "List, acknowledge and close incidents: the breaches that have paged",
+		Short: "List, report on, acknowledge and close incidents: the breaches that have paged",
 		Args:  cobra.NoArgs,
 		RunE:  f.client.runWithClient(f.listIncidents),
 	}
@@ -32,6 +32,7 @@ func newIncidentsCommand() *cobra.Command {
 	registerIncidentFilter(command, &f.filter, "only those")
 	command.Flags().BoolVar(&f.includeResolved, "resolved", false, "also list the most recently resolved incidents")
 	command.AddCommand(
+		newIncidentReportCommand(&f.client),
 		f.newChangeCommand("acknowledge", "Record that you work on an incident", (*client.Client).AcknowledgeIncident),
 		f.newChangeCommand("close", "Resolve an incident whether or not it still stands; its next alert pages again", (*client.Client).CloseIncident))
 	return command

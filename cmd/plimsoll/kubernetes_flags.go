@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"k8s.io/apimachinery/pkg/api/validate/content"
+	"k8s.io/client-go/rest"
 	"k8s.io/client-go/tools/clientcmd"
 	"k8s.io/klog/v2"
 
@@ -28,14 +29,19 @@ type kubernetesFlags struct {
 func (f *kubernetesFlags) register(command *cobra.Command) {
 	defaults := adapters.NewDefaultOptions()
 	flags := command.Flags()
-	flags.StringVar(&f.kubeconfig, "kubeconfig", "", "kubeconfig `file` (default $KUBECONFIG, ~/.kube/config or the pod's service account)")
-	flags.StringVar(&f.context, "context", "", "`name` of the kubeconfig context (default the current one)")
+	f.registerConnection(command)
 	flags.StringSliceVar(&f.mapping.TenantLabels, "tenant-label", defaults.TenantLabels, "namespace `labels` that name the tenant, in order of precedence")
 	flags.StringVar(&f.mapping.DedicatedLabel, "dedicated-label", defaults.DedicatedLabel, "`label` that dedicates a node or a ResourceSlice's pool to a tenant")
 	flags.StringSliceVar(&f.mapping.SystemNamespaces, "system-namespace", defaults.SystemNamespaces, "`namespaces` that are trusted and must have no tenant")
 	flags.StringSliceVar(&f.podCIDRs, "pod-cidr", nil, "pod address `ranges`, in addition to the nodes' spec.podCIDRs")
 	flags.StringSliceVar(&f.mapping.IgnoredResources, "ignore-resource", nil, "`names` of pod requests that are not compared with their node, although some node publishes them")
 	flags.Uint32Var(&f.mapping.HAMiMemoryFactor, "hami-memory-factor", 0, "`memoryFactor` of HAMi's scheduler, for quotas (default inferred from pods that request nvidia.com/gpumem)")
+}
+
+func (f *kubernetesFlags) registerConnection(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.kubeconfig, "kubeconfig", "", "kubeconfig `file` (default $KUBECONFIG, ~/.kube/config or the pod's service account)")
+	flags.StringVar(&f.context, "context", "", "`name` of the kubeconfig context (default the current one)")
 }
 
 func (f *kubernetesFlags) buildMappingOptions() (adapters.Options, error) {
@@ -56,6 +62,14 @@ func (f *kubernetesFlags) buildMappingOptions() (adapters.Options, error) {
 }
 
 func (f *kubernetesFlags) newSource() (*apiserver.Source, error) {
+	restConfig, err := f.loadRESTConfig()
+	if err != nil {
+		return nil, err
+	}
+	return apiserver.New(restConfig)
+}
+
+func (f *kubernetesFlags) loadRESTConfig() (*rest.Config, error) {
 	klog.SetSlogLogger(slog.Default())
 	rules := clientcmd.NewDefaultClientConfigLoadingRules()
 	rules.ExplicitPath = f.kubeconfig
@@ -66,5 +80,5 @@ func (f *kubernetesFlags) newSource() (*apiserver.Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the kubeconfig: %w", err)
 	}
-	return apiserver.New(restConfig)
+	return restConfig, nil
 }

@@ -155,7 +155,7 @@ func (n *Node) DescribeCluster(ctx context.Context, name string) (api.Cluster, e
 	if err != nil {
 		return api.Cluster{}, err
 	}
-	described := api.Cluster{Name: name, Generation: state.Generation, LedgerBytes: state.LedgerBytes, ReservedBytes: state.WaitingBytes}
+	described := api.Cluster{Name: name, Generation: state.Generation, Identity: state.Identity, LedgerBytes: state.LedgerBytes, ReservedBytes: state.WaitingBytes}
 	for _, epoch := range n.Status().Clusters {
 		if baseName, _ := action.SplitEpoch(epoch.Cluster); baseName == name {
 			described.Epochs = append(described.Epochs, epoch.Cluster)

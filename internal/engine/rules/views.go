@@ -25,6 +25,12 @@ type LocatedView interface {
 	AppendNodes(nodes []string, rule *Rule) []string
 }
 
+// ChargedView is a View that can list more holders than evidence has.
+type ChargedView interface {
+	// ListHolders returns every holder that charges the subject directly, in no order.
+	ListHolderKeys() []api.Holder
+}
+
 // CounterKind says what a counter limits.
 type CounterKind uint8
 

@@ -171,6 +171,19 @@ func (v *view) DescribeUsage(evidence *api.Evidence) {
 	}
 }
 
+func (v *view) ListHolderKeys() (holders []api.Holder) {
+	for holder, amounts := range v.source.IterateHolders(v.change.scope) {
+		for name, value := range amounts.All() {
+			if value > 0 && name == v.getName() {
+				described := v.source.DescribeHolder(v.change.scope, holder)
+				described.Charge = value
+				holders = append(holders, described)
+			}
+		}
+	}
+	return holders
+}
+
 func (v *view) DescribeCharge(evidence *api.Evidence) {
 	if holder := v.change.raisedBy; holder.Charge != 0 && v.context.Purpose != batch.Snapshot {
 		v.source.DescribeCharge(v.change.scope, holder, uint128.New(holder.Charge).Format(v.getUnit()), evidence)

@@ -198,6 +198,14 @@ func (s *Set) restoreHolder(key, value string) error {
 	return nil
 }
 
+// ListHolderKeys returns copies of the identifiers of all holders.
+func (s *Set) ListHolderKeys() (ids []string) {
+	for _, id := range s.holders.ListKeys() {
+		ids = append(ids, strings.Clone(id))
+	}
+	return ids
+}
+
 // DeleteCharges removes a holder.
 func (s *Set) DeleteCharges(id string) {
 	record := s.holders.Find(id)

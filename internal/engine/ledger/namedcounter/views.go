@@ -168,6 +168,17 @@ func (s *Set) viewAccount(change accountChange) rules.CounterView {
 	return &s.accountView
 }
 
+func (v *accountView) ListHolderKeys() (holders []api.Holder) {
+	key := action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}
+	for record := range v.set.holderLinks.All(v.getCounter().holders) {
+		examined := v.set.readHolder(record, &v.set.subject)
+		if amount := examined.getAmount(&key, v.resource); amount > 0 {
+			holders = append(holders, v.describeHolder(examined, amount))
+		}
+	}
+	return holders
+}
+
 func (v *accountView) GetKind() rules.CounterKind {
 	switch v.GetFamily() {
 	case action.FamilyQuota:

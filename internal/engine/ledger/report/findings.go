@@ -22,6 +22,8 @@ type Query struct {
 	onsets      *summary
 	uncertainty rules.Uncertainty
 	evidence    api.Evidence
+	// listsAllHolders lifts the bound on the holders of a rules.ChargedView.
+	listsAllHolders bool
 }
 
 // Finder offers a query to each stage, until one has called Answer with success. It runs between batches.
@@ -44,6 +46,11 @@ func Answer[V rules.View](query *Query, checks rules.Checks[V], view V) bool {
 		check.Describe(view, evidence)
 		if query.onsets == nil {
 			evidence.Tenants = limitTenants(view.AppendTenants(evidence.Tenants)) // A finding has no other list of tenants.
+		}
+		if query.listsAllHolders {
+			if charged, isCharged := any(view).(rules.ChargedView); isCharged {
+				evidence.Holders = charged.ListHolderKeys()
+			}
 		}
 		evidence.Uncertainty = query.uncertainty.Describe()
 		finishCondition(evidence)
@@ -100,7 +107,7 @@ func (t *Tracker) ListFindings(query FindingQuery, header Header) (findings []ap
 				next = t.formatCursor(last)
 				return false
 			}
-			findings = append(findings, t.buildFinding(handle, header))
+			findings = append(findings, t.buildFinding(handle, header, false))
 			last = handle
 			return true
 		})
@@ -125,14 +132,23 @@ func parseCursor(cursor string) (rule api.Rule, encodedSubject string) {
 func (t *Tracker) GetFinding(key api.ConditionKey, header Header) (api.Finding, bool) {
 	id, _ := rules.ParseConditionKey(key)
 	if handle := t.find(id); handle != 0 && t.IsActive(key) {
-		return t.buildFinding(handle, header), true
+		return t.buildFinding(handle, header, false), true
 	}
 	return api.Finding{}, false
 }
 
-func (t *Tracker) buildFinding(handle store.Handle, header Header) api.Finding {
+// InspectCondition returns the finding of the condition with key, reported or not, with all holders of a counter.
+func (t *Tracker) InspectCondition(key api.ConditionKey, header Header) (api.Finding, bool) {
+	id, _ := rules.ParseConditionKey(key)
+	if handle := t.find(id); handle != 0 {
+		return t.buildFinding(handle, header, true), true
+	}
+	return api.Finding{}, false
+}
+
+func (t *Tracker) buildFinding(handle store.Handle, header Header, listsAllHolders bool) api.Finding {
 	stored := t.getCondition(handle)
-	query := Query{Rule: t.getRule(stored.rule), Subject: decodeSubject(t.getEncodedSubject(handle))}
+	query := Query{Rule: t.getRule(stored.rule), Subject: decodeSubject(t.getEncodedSubject(handle)), listsAllHolders: listsAllHolders}
 	if stored.recordCount == 0 && t.context.Settings.IsUncovered(query.Rule) {
 		query.evidence = newEvidence(query.Rule, query.Subject)
 		query.evidence.Summary = "a coverage gap hides whether this condition has ended"

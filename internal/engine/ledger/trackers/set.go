@@ -86,6 +86,9 @@ type Set struct {
 	byteCount int64
 }
 
+// ListHolderKeys returns the identifiers of the holders of named counters.
+func (s *Set) ListHolderKeys() []string { return s.counters.ListHolders() }
+
 // New returns an empty set.
 func New(shared *batch.Context, host Host) *Set {
 	s := &Set{context: context{Context: shared, host: host}}

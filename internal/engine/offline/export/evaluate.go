@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/codec"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
@@ -30,6 +31,9 @@ type Options struct {
 	ReadLedger func(final *ledger.Ledger, evaluation *config.Evaluation)
 	// ReportUncheckedWindow, unless it is nil, is called if the cell read the requested versions as unchecked.
 	ReportUncheckedWindow func(Window)
+	// ObserveAction, unless it is nil, is called after each action, which is then applied by itself. applied is the first
+	// part of an action that has several, and nil after a change of the clock or the configuration. An error ends the evaluation.
+	ObserveAction func(after *ledger.Ledger, applied *action.Action, alerts []api.Alert, evaluatedAt time.Time) error
 }
 
 // Evaluate evaluates the export in input and passes each outcome to handle. The checksum comes last, so the outcomes
@@ -243,17 +247,19 @@ func (r *reader) evaluateActions(now time.Time, replacesAction bool) error {
 		r.configure.ApplyTo(r.ledger)
 		r.isConfigured = true
 	}
-	var output ledger.Output
-	versions := (&cluster.Work{Actions: r.actions}).ListVersions()
-	if len(r.parts) == 0 {
-		output = r.ledger.Apply(r.actions, now)
-	} else {
-		var err error
-		output, err = r.ledger.ApplyParts(r.partCount, r.readPart, now)
-		if err != nil {
+	if observe := r.options.ObserveAction; observe != nil {
+		r.ledger.Apply(nil, now)
+		if err := observe(r.ledger, nil, nil, now); err != nil {
 			return err
 		}
-		versions = []int64{r.lastVersion}
+	}
+	apply, versions := r.applyActions, (&cluster.Work{Actions: r.actions}).ListVersions()
+	if len(r.parts) > 0 {
+		apply, versions = r.applyParts, []int64{r.lastVersion}
+	}
+	output, err := apply(now)
+	if err != nil {
+		return err
 	}
 	if replacesAction {
 		cluster.MarkReplaced(&output, r.lastVersion)
@@ -271,6 +277,33 @@ func (r *reader) evaluateActions(now time.Time, replacesAction bool) error {
 	outcome.HasCoverage = true
 	outcome.Coverage = r.ledger.Coverage()
 	return r.handleOutcome(outcome)
+}
+
+// applyActions returns at least the alerts and the unchecked versions of r.actions.
+func (r *reader) applyActions(now time.Time) (output ledger.Output, err error) {
+	if r.options.ObserveAction == nil {
+		return r.ledger.Apply(r.actions, now), nil
+	}
+	for index, applied := range r.actions {
+		added := r.ledger.Apply(r.actions[index:index+1], now)
+		output.Alerts, output.Unchecked = append(output.Alerts, added.Alerts...), append(output.Unchecked, added.Unchecked...)
+		if err := r.options.ObserveAction(r.ledger, applied, added.Alerts, now); err != nil {
+			return output, err
+		}
+	}
+	return output, nil
+}
+
+func (r *reader) applyParts(now time.Time) (ledger.Output, error) {
+	output, err := r.ledger.ApplyParts(r.partCount, r.readPart, now)
+	if err != nil || r.options.ObserveAction == nil {
+		return output, err
+	}
+	first, err := r.readPart(0)
+	if err != nil {
+		return output, err
+	}
+	return output, r.options.ObserveAction(r.ledger, first, output.Alerts, now)
 }
 
 func (r *reader) readPart(index int) (*action.Action, error) {

@@ -1,0 +1,352 @@
+package response
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/big"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// Report is the history of one incident.
+type Report struct {
+	Incident string       `json:"incident"`
+	Rule     api.Rule     `json:"rule"`
+	Severity api.Severity `json:"severity"`
+	// Tenant is set in a report that SelectTenant has reduced.
+	Tenant    string     `json:"tenant,omitempty"`
+	Summary   string     `json:"summary,omitempty"`
+	Timeline  []Event    `json:"timeline"`
+	Exposures []Exposure `json:"exposures,omitempty"`
+	// Limitations says in sentences what the report may lack. They quote nothing of the cluster.
+	Limitations []string `json:"limitations,omitempty"`
+}
+
+// EventType classifies an Event.
+type EventType string
+
+// The event types. The first three are actions, and the others concern the incident.
+const (
+	EventBegan        EventType = "began"
+	EventAlerted      EventType = "alerted"
+	EventEnded        EventType = "ended"
+	EventOpened       EventType = "opened"
+	EventAcknowledged EventType = "acknowledged"
+	EventResolved     EventType = "resolved"
+)
+
+// KindNoAction is the Event.Kind of a condition that began or ended with the configuration or the clock, or that stood
+// before the first action of the replay.
+const KindNoAction = "no action"
+
+// Event is one line of a timeline.
+type Event struct {
+	// Time is the commit time of an action, or the time of its evaluation if it states none.
+	Time time.Time `json:"time"`
+	Type EventType `json:"type"`
+	// Action is the ID of the action, and Kind its body key.
+	Action  string `json:"action,omitempty"`
+	Kind    string `json:"kind,omitempty"`
+	Actor   string `json:"actor,omitempty"`
+	Details string `json:"details,omitempty"`
+}
+
+// Exposure is an interval in which a tenant, or one of its objects, was part of a condition.
+type Exposure struct {
+	Tenant string `json:"tenant,omitempty"`
+	// Object is text such as "pod acme-prod/train-4". It is empty if the evidence names only the tenant.
+	Object string `json:"object,omitempty"`
+	// Subject is the summary of the condition when the interval began.
+	Subject string `json:"subject,omitempty"`
+	Charge  string `json:"charge,omitempty"`
+	// IsOffender reports that an alert of the incident is for the action that added the object.
+	IsOffender bool      `json:"offender"`
+	From       time.Time `json:"from"`
+	// Until is absent if no end is known.
+	Until time.Time `json:"until,omitzero"`
+}
+
+// maxRepeatedAlerts bounds the events of the type EventAlerted.
+const maxRepeatedAlerts = 100
+
+var errBreachEnded = errors.New("every condition of the incident has ended")
+
+// ReportBuilder builds a Report from a replay of the incident's actions, or else from its alerts.
+type ReportBuilder struct {
+	report   Report
+	incident *api.Incident
+	scopes   scopeSet
+	// firstVersion is that of the action that opened the incident, and lastVersion that of its last alert in the same epoch.
+	firstVersion, lastVersion int64
+	// conditions has the incident's conditions that have been named so far, and is nil for one that does not stand.
+	conditions    map[api.ConditionKey]*standingCondition
+	alertVersions map[int64]bool
+	repeatedCount int
+}
+
+type standingCondition struct {
+	summary string
+	// exposures has the indexes of its open exposures in Report.Exposures.
+	exposures map[exposureKey]int
+}
+
+type exposureKey struct{ tenant, holder, pod, claim, device string }
+
+// NewReportBuilder returns a builder that knows only the incident's own record.
+func NewReportBuilder(incident *api.Incident) *ReportBuilder {
+	b := &ReportBuilder{
+		report:   Report{Incident: incident.ID, Rule: incident.Rule, Severity: incident.Severity, Summary: incident.Summary},
+		incident: incident, scopes: newScopeSet(incident),
+		conditions: map[api.ConditionKey]*standingCondition{}, alertVersions: map[int64]bool{},
+	}
+	if fields := strings.SplitN(incident.ID, ":", 3); len(fields) == 3 && len(b.scopes) > 0 {
+		b.firstVersion = cmp.Or(getAlertVersion(incident.FirstAlertID, incident.Cluster), getAlertVersion(fields[0]+":"+fields[1], incident.Cluster))
+	}
+	b.lastVersion = max(b.firstVersion, getAlertVersion(incident.LastAlertID, incident.Cluster))
+	return b
+}
+
+// GetFirstVersion returns the version from which Replay needs the actions, or 0 if the incident has no condition in the ledger.
+func (b *ReportBuilder) GetFirstVersion() int64 { return b.firstVersion }
+
+// Replay evaluates an export that starts at GetFirstVersion, until the incident's conditions have ended.
+func (b *ReportBuilder) Replay(exported io.Reader) error {
+	for _, listed := range b.incident.Subjects {
+		if rules.Find(listed.Rule) != nil {
+			b.conditions[rules.NewConditionKey(listed.Rule, listed.Subject)] = nil
+		}
+	}
+	options := export.Options{ObserveAction: b.observeAction, ReportUncheckedWindow: func(window export.Window) {
+		b.addLimitation("Some versions from %d to %d are unchecked, so a condition may have begun earlier or ended at another time.", window.From, window.To)
+	}}
+	var version int64
+	err := export.Evaluate(exported, options, func(outcome *cluster.EpochOutcome) error {
+		version = outcome.State.End
+		return nil
+	})
+	if errors.Is(err, errBreachEnded) {
+		return nil
+	}
+	if err == nil && b.hasStandingCondition() {
+		b.addLimitation("A condition still stood at %s, the last action that was replayed.", action.FormatID(b.incident.Cluster, version))
+	}
+	return err
+}
+
+func (b *ReportBuilder) hasStandingCondition() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(b.conditions)), func(condition *standingCondition) bool { return condition != nil })
+}
+
+func (b *ReportBuilder) addLimitation(format string, arguments ...any) {
+	b.report.Limitations = append(b.report.Limitations, fmt.Sprintf(format, arguments...))
+}
+
+func (b *ReportBuilder) observeAction(after *ledger.Ledger, applied *action.Action, alerts []api.Alert, evaluatedAt time.Time) error {
+	event := Event{Time: evaluatedAt.UTC(), Kind: KindNoAction}
+	if applied != nil {
+		event.Action, event.Kind, event.Actor = applied.ID(), applied.Body.Kind().String(), applied.Actor
+		if applied.Time != 0 {
+			event.Time = time.Unix(0, applied.Time).UTC()
+		}
+	}
+	var alerted []api.Evidence
+	if len(alerts) > 0 && after.Version() <= b.lastVersion {
+		alerted = b.selectEvidence(&alerts[0])
+	}
+	for index := range alerted {
+		key := getConditionKey(&alerted[index])
+		if _, isNamed := b.conditions[key]; !isNamed {
+			b.conditions[key] = nil
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(b.conditions)) {
+		var evidence *api.Evidence
+		if index := slices.IndexFunc(alerted, func(item api.Evidence) bool { return getConditionKey(&item) == key }); index >= 0 {
+			evidence = &alerted[index]
+		}
+		finding, isStanding := after.InspectCondition(key)
+		switch {
+		case isStanding:
+			b.updateCondition(key, event, &finding.Evidence, evidence)
+		case evidence != nil: // The rule is about an event, which leaves no condition.
+			b.updateCondition(key, event, evidence, evidence)
+			b.endCondition(key, event)
+		case b.conditions[key] != nil:
+			b.endCondition(key, event)
+		}
+	}
+	if after.Version() >= b.lastVersion && len(b.report.Timeline) > 0 && b.incident.ActiveCount == 0 && !b.hasStandingCondition() {
+		return errBreachEnded
+	}
+	return nil
+}
+
+// selectEvidence returns the evidence of alert that belongs to the incident.
+func (b *ReportBuilder) selectEvidence(alert *api.Alert) (selected []api.Evidence) {
+	for _, evidence := range alert.Evidence {
+		if b.scopes.contains(&evidence) {
+			selected = append(selected, evidence)
+			// A snapshot gives one version to all the holders that it reveals.
+			b.alertVersions[alert.Version] = alert.Kind != action.KindSnapshot.String()
+		}
+	}
+	return selected
+}
+
+// AddAlerts replaces Replay if the actions are not available. It gives no exposure an end.
+func (b *ReportBuilder) AddAlerts(alerts []api.Alert) {
+	b.addLimitation("The actions could not be replayed. The report has only the first and the last alert with their largest holders, and not the end of the breach.")
+	for index := range alerts {
+		alert := &alerts[index]
+		event := Event{Time: cmp.Or(alert.Time, alert.RaisedAt).UTC(), Action: alert.ID, Kind: alert.Kind, Actor: alert.Actor}
+		for _, evidence := range b.selectEvidence(alert) {
+			key := getConditionKey(&evidence)
+			// An alert lists only the largest holders, so one that it omits has not ended.
+			b.openExposures(b.recordAlert(key, event, &evidence, &evidence), event, &evidence)
+		}
+	}
+}
+
+// recordAlert adds the event of a condition that begins, or that has an alert. alerted may be nil.
+func (b *ReportBuilder) recordAlert(key api.ConditionKey, event Event, standing, alerted *api.Evidence) *standingCondition {
+	event.Type, event.Details = EventAlerted, standing.Summary
+	if alerted != nil && alerted.Change != "" {
+		event.Details = alerted.Change + ": " + standing.Summary
+	}
+	switch {
+	case b.conditions[key] == nil:
+		b.conditions[key] = &standingCondition{exposures: map[exposureKey]int{}}
+		event.Type = EventBegan
+		for _, republish := range standing.Republishes {
+			event.Details += fmt.Sprintf("; likely cause: the republish %s (%s)", action.FormatID(b.incident.Cluster, republish.Version), republish.Effect)
+		}
+		b.report.Timeline = append(b.report.Timeline, event)
+	case alerted != nil:
+		if b.repeatedCount++; b.repeatedCount <= maxRepeatedAlerts {
+			b.report.Timeline = append(b.report.Timeline, event)
+		}
+	}
+	b.conditions[key].summary = standing.Summary
+	return b.conditions[key]
+}
+
+func (b *ReportBuilder) updateCondition(key api.ConditionKey, event Event, standing, alerted *api.Evidence) {
+	condition := b.recordAlert(key, event, standing, alerted)
+	current := b.openExposures(condition, event, standing)
+	// Evidence that lists only some holders does not show that another has ended.
+	if len(standing.Holders) < standing.HolderCount {
+		if limitation := "A condition had more holders than its evidence lists, so an exposure may be missing or too long."; !slices.Contains(b.report.Limitations, limitation) {
+			b.addLimitation("%s", limitation)
+		}
+		return
+	}
+	for key, index := range condition.exposures {
+		if !current[key] {
+			b.report.Exposures[index].Until = event.Time
+			delete(condition.exposures, key)
+		}
+	}
+}
+
+// openExposures starts those of the exposures in evidence that are new, and returns the keys of all.
+func (b *ReportBuilder) openExposures(condition *standingCondition, event Event, evidence *api.Evidence) map[exposureKey]bool {
+	current, hasHolder := map[exposureKey]bool{}, map[string]bool{"": true}
+	isNew := func(key exposureKey) bool {
+		current[key] = true
+		_, isOpen := condition.exposures[key]
+		if !isOpen {
+			condition.exposures[key] = len(b.report.Exposures)
+		}
+		return !isOpen
+	}
+	for _, holder := range evidence.Holders {
+		hasHolder[holder.Tenant] = true
+		if !isNew(exposureKey{holder.Tenant, holder.Holder, holder.Pod, holder.Claim, holder.Device}) {
+			continue
+		}
+		added := Exposure{Tenant: holder.Tenant, Object: formatHolder(holder), Subject: evidence.Summary, IsOffender: b.alertVersions[holder.Version], From: event.Time}
+		if evidence.Counter != nil {
+			added.Charge = action.FormatAmount(big.NewInt(holder.Charge), evidence.Counter.Unit)
+		}
+		b.report.Exposures = append(b.report.Exposures, added)
+	}
+	for _, tenant := range append(slices.Clone(evidence.Tenants), evidence.Subject.Tenant) {
+		if !hasHolder[tenant] && isNew(exposureKey{tenant: tenant}) {
+			b.report.Exposures = append(b.report.Exposures, Exposure{Tenant: tenant, Subject: evidence.Summary, From: event.Time})
+		}
+	}
+	return current
+}
+
+func (b *ReportBuilder) endCondition(key api.ConditionKey, event Event) {
+	event.Type, event.Details = EventEnded, "before it: "+b.conditions[key].summary
+	for _, index := range b.conditions[key].exposures {
+		b.report.Exposures[index].Until = event.Time
+	}
+	b.conditions[key] = nil
+	b.report.Timeline = append(b.report.Timeline, event)
+}
+
+// Finish adds the events of the incident itself, and returns the report.
+func (b *ReportBuilder) Finish() *Report {
+	incident, report := b.incident, &b.report
+	report.Timeline = append(report.Timeline, Event{Time: incident.OpenedAt, Type: EventOpened})
+	if note := incident.Acknowledged; note != nil {
+		report.Timeline = append(report.Timeline, Event{Time: note.At, Type: EventAcknowledged, Actor: note.By, Details: note.Comment})
+	}
+	if incident.Resolution != "" {
+		resolved := Event{Time: incident.ResolvedAt, Type: EventResolved, Details: string(incident.Resolution)}
+		if incident.Closed != nil {
+			resolved.Actor, resolved.Details = incident.Closed.By, "closed "+display.DescribeNote(incident.Closed)
+		}
+		report.Timeline = append(report.Timeline, resolved)
+	}
+	if b.repeatedCount > maxRepeatedAlerts {
+		b.addLimitation("The timeline omits %d further alerts.", b.repeatedCount-maxRepeatedAlerts)
+	}
+	if incident.AlertCount > len(b.alertVersions) {
+		b.addLimitation("The report covers %d of the incident's %d alerts.", len(b.alertVersions), incident.AlertCount)
+	}
+	slices.SortStableFunc(report.Timeline, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(report.Exposures, func(a, b Exposure) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), a.From.Compare(b.From), cmp.Compare(a.Object, b.Object))
+	})
+	return report
+}
+
+// SelectTenant returns the report for one tenant. It copies only fields that cannot name another tenant, so it has no
+// summary, actor, node or comment.
+func (r *Report) SelectTenant(tenant string) (*Report, error) {
+	selected := &Report{Incident: r.Incident, Rule: r.Rule, Severity: r.Severity, Tenant: tenant, Limitations: r.Limitations}
+	for _, exposure := range r.Exposures {
+		if exposure.Tenant == tenant {
+			selected.Exposures = append(selected.Exposures, Exposure{
+				Tenant: tenant, Object: exposure.Object, Charge: exposure.Charge, IsOffender: exposure.IsOffender, From: exposure.From, Until: exposure.Until,
+			})
+		}
+	}
+	if len(selected.Exposures) == 0 {
+		return nil, errors.New(strings.Join(append([]string{fmt.Sprintf("the report of %s has no exposure of tenant %q.", r.Incident, tenant)}, r.Limitations...), " "))
+	}
+	for _, event := range r.Timeline {
+		isDuringExposure := slices.ContainsFunc(selected.Exposures, func(exposure Exposure) bool {
+			return !event.Time.Before(exposure.From) && (exposure.Until.IsZero() || !event.Time.After(exposure.Until))
+		})
+		if event.Kind == "" || isDuringExposure {
+			selected.Timeline = append(selected.Timeline, Event{Time: event.Time, Type: event.Type, Action: event.Action, Kind: event.Kind})
+		}
+	}
+	return selected, nil
+}

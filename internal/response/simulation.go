@@ -1,0 +1,93 @@
+package response
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
+)
+
+// simulation is a private copy of a ledger, to which evictions are applied as the agent would report them.
+type simulation struct {
+	*ledger.Ledger
+	// podHolders has the holders of named counters by the pod that they end with.
+	podHolders map[string][]string
+	// alerts has those that the evictions have raised.
+	alerts []api.Alert
+}
+
+// simulate passes run a new copy of the ledger in state, which is an export.
+func simulate(state []byte, run func(*simulation)) error {
+	err := errors.New("the cluster's state has no ledger")
+	options := export.Options{ReadLedger: func(copied *ledger.Ledger, _ *config.Evaluation) {
+		s := &simulation{Ledger: copied, podHolders: map[string][]string{}}
+		for _, holder := range copied.ListHolderKeys() {
+			pod := getHolderPod(holder)
+			s.podHolders[pod] = append(s.podHolders[pod], holder)
+		}
+		run(s)
+		err = nil
+	}}
+	if err := export.Evaluate(bytes.NewReader(state), options, func(*cluster.EpochOutcome) error { return nil }); err != nil {
+		return err
+	}
+	return err
+}
+
+// getHolderPod returns the pod of a holder that the agent names UID/PURPOSE. For any other holder the result is no live pod.
+func getHolderPod(holder string) string {
+	pod, _, _ := strings.Cut(holder, "/")
+	return pod
+}
+
+// listPods returns the live pods that must all end for holder to end. It is empty if no eviction ends holder.
+func (s *simulation) listPods(holder api.Holder) []string {
+	pod := holder.Pod
+	switch {
+	case holder.Holder != "":
+		pod = getHolderPod(holder.Holder)
+	case pod == "":
+		return s.ListClaimPods(holder.Claim)
+	}
+	if _, isLive := s.FindPod(pod); isLive {
+		return []string{pod}
+	}
+	return nil
+}
+
+// evictPods ends pods, and then releases each of their claims that has no other pod, as Kubernetes does.
+func (s *simulation) evictPods(pods []string) {
+	var changes []action.Body
+	var claims []string
+	for _, id := range pods {
+		pod, _ := s.FindPod(id)
+		claims = append(claims, pod.Claims...)
+		changes = append(changes, &action.Unbind{Pod: id})
+		for _, holder := range s.podHolders[id] {
+			changes = append(changes, &action.DeleteCharges{Holder: holder})
+		}
+	}
+	s.applyChanges(changes)
+	changes = nil
+	slices.Sort(claims)
+	for _, claim := range slices.Compact(claims) {
+		if len(s.ListClaimPods(claim)) == 0 {
+			changes = append(changes, &action.Release{Claim: claim})
+		}
+	}
+	s.applyChanges(changes)
+}
+
+func (s *simulation) applyChanges(changes []action.Body) {
+	if len(changes) > 0 {
+		applied := &action.Action{Version: s.Version() + 1, PrevVersion: s.Version(), Body: &action.Transaction{Parts: 1, Changes: changes}}
+		s.alerts = append(s.alerts, s.Apply([]*action.Action{applied}, s.GetTime()).Alerts...)
+	}
+}
