@@ -28,7 +28,7 @@ func simulate(state []byte, run func(*simulation)) error {
 	err := errors.New("the cluster's state has no ledger")
 	options := export.Options{ReadLedger: func(copied *ledger.Ledger, _ *config.Evaluation) {
 		s := &simulation{Ledger: copied, podHolders: map[string][]string{}}
-		for _, holder := range copied.ListHolderKeys() {
+		for _, holder := range copied.ListHolderIDs() {
 			pod := getHolderPod(holder)
 			s.podHolders[pod] = append(s.podHolders[pod], holder)
 		}

@@ -58,9 +58,9 @@ func cloneSorted(ids []string) (cloned []string) {
 	return slices.Compact(cloned)
 }
 
-// ListHolderKeys returns the identifiers of the holders of named counters, in no order.
-func (l *Ledger) ListHolderKeys() []string {
-	ids := l.trackers.ListHolderKeys()
+// ListHolderIDs returns the identifiers of the holders of named counters, in no order.
+func (l *Ledger) ListHolderIDs() []string {
+	ids := l.trackers.ListHolders()
 	l.finishRead(&ids)
 	return ids
 }

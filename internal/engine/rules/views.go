@@ -28,7 +28,7 @@ type LocatedView interface {
 // ChargedView is a View that can list more holders than evidence has.
 type ChargedView interface {
 	// ListHolders returns every holder that charges the subject directly, in no order.
-	ListHolderKeys() []api.Holder
+	ListHolders() []api.Holder
 }
 
 // CounterKind says what a counter limits.

@@ -171,7 +171,7 @@ func (v *view) DescribeUsage(evidence *api.Evidence) {
 	}
 }
 
-func (v *view) ListHolderKeys() (holders []api.Holder) {
+func (v *view) ListHolders() (holders []api.Holder) {
 	for holder, amounts := range v.source.IterateHolders(v.change.scope) {
 		for name, value := range amounts.All() {
 			if value > 0 && name == v.getName() {

@@ -198,8 +198,8 @@ func (s *Set) restoreHolder(key, value string) error {
 	return nil
 }
 
-// ListHolderKeys returns copies of the identifiers of all holders.
-func (s *Set) ListHolderKeys() (ids []string) {
+// ListHolders returns copies of the identifiers of all holders.
+func (s *Set) ListHolders() (ids []string) {
 	for _, id := range s.holders.ListKeys() {
 		ids = append(ids, strings.Clone(id))
 	}

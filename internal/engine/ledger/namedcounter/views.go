@@ -168,7 +168,7 @@ func (s *Set) viewAccount(change accountChange) rules.CounterView {
 	return &s.accountView
 }
 
-func (v *accountView) ListHolderKeys() (holders []api.Holder) {
+func (v *accountView) ListHolders() (holders []api.Holder) {
 	key := action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}
 	for record := range v.set.holderLinks.All(v.getCounter().holders) {
 		examined := v.set.readHolder(record, &v.set.subject)

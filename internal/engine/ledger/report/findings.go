@@ -49,7 +49,7 @@ func Answer[V rules.View](query *Query, checks rules.Checks[V], view V) bool {
 		}
 		if query.listsAllHolders {
 			if charged, isCharged := any(view).(rules.ChargedView); isCharged {
-				evidence.Holders = charged.ListHolderKeys()
+				evidence.Holders = charged.ListHolders()
 			}
 		}
 		evidence.Uncertainty = query.uncertainty.Describe()

@@ -86,8 +86,8 @@ type Set struct {
 	byteCount int64
 }
 
-// ListHolderKeys returns the identifiers of the holders of named counters.
-func (s *Set) ListHolderKeys() []string { return s.counters.ListHolders() }
+// ListHolders returns the identifiers of the holders of named counters.
+func (s *Set) ListHolders() []string { return s.counters.ListHolders() }
 
 // New returns an empty set.
 func New(shared *batch.Context, host Host) *Set {
