@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -78,6 +79,31 @@ func (c *Client) CanResend(cluster string) bool {
 	defer c.retention.mutex.Unlock()
 	queue := c.retention.queues[pool]
 	return queue != nil && !queue.hasEvicted
+}
+
+// CanResendSince reports whether the client sends the present instance of the cell of cluster every action that was acknowledged
+// since acknowledgedAt, without relying on the archive for any. It is false for an unrelated cell, such as nodes that have started empty.
+func (c *Client) CanResendSince(ctx context.Context, cluster string, acknowledgedAt time.Time) (bool, error) {
+	pool := c.findPool(cluster)
+	oldest, isKept := c.retention.findOldestBatch(pool)
+	if !isKept || oldest.keptAt.After(acknowledgedAt) {
+		return false, nil
+	}
+	_, grant, err := fetchWatermark(ctx, pool)
+	if err != nil && IsRetryable(err) {
+		return false, err
+	}
+	return err == nil && grant.FleetID == oldest.grant.FleetID, nil
+}
+
+// findOldestBatch returns a copy.
+func (r *retention) findOldestBatch(pool *nodePool) (_ keptBatch, isKept bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if queue := r.queues[pool]; queue != nil && len(queue.batches) > 0 {
+		return *queue.batches[0], true
+	}
+	return keptBatch{}, false
 }
 
 // WaitForResend returns once the cell of cluster answers, and has every action that the client keeps for its archive. A
@@ -214,6 +240,23 @@ func (c *Client) resendMovedBatches(ctx context.Context, pool *nodePool, queue *
 	queue.deleteBatches(func(kept *keptBatch) bool { return isResent[kept] })
 }
 
+// fetchWatermark returns a retryable error if the cell has no grant.
+func fetchWatermark(ctx context.Context, pool *nodePool) (watermark api.Watermark, grant membership.Token, err error) {
+	body, err := pool.execute(ctx, &request{method: http.MethodGet, path: "/v1/actions/watermark", timeout: watermarkInterval, roundRobin: true})
+	if err != nil {
+		return watermark, grant, err
+	}
+	defer body.Close()
+	if err := decodeDocument(&timedReader{body, queryTimeout}, &watermark); err != nil {
+		return watermark, grant, err
+	}
+	grant, hasGrant := membership.ParseToken(watermark.Grant)
+	if !hasGrant {
+		return watermark, grant, fmt.Errorf("the watermark of %s has no grant", body.node.url)
+	}
+	return watermark, grant, nil
+}
+
 // applyWatermark drops the batches that are archived, and sends again those that an earlier instance has acknowledged.
 // It reports false if a further call may have something to send.
 func (c *Client) applyWatermark(ctx context.Context, pool *nodePool, queue *keptQueue) bool {
@@ -222,16 +265,9 @@ func (c *Client) applyWatermark(ctx context.Context, pool *nodePool, queue *kept
 	}
 	defer queue.polling.Unlock()
 	batches := c.retention.listBatches(queue)
-	var watermark api.Watermark
-	body, err := pool.execute(ctx, &request{method: http.MethodGet, path: "/v1/actions/watermark", timeout: watermarkInterval, roundRobin: true})
+	watermark, grant, err := fetchWatermark(ctx, pool)
 	if err != nil {
 		return !IsRetryable(err)
-	}
-	err = decodeDocument(&timedReader{body, queryTimeout}, &watermark)
-	body.Close()
-	grant, hasGrant := membership.ParseToken(watermark.Grant)
-	if err != nil || !hasGrant {
-		return false
 	}
 	c.retention.mutex.Lock()
 	for _, kept := range batches {

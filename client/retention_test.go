@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -181,4 +182,24 @@ func TestSnapshotFollowsResentActions(t *testing.T) {
 	c.send("eu-1", 2)
 	require.NoError(t, c.client.Send(t.Context(), []action.Action{{Cluster: "eu-1", Version: 3, PrevVersion: 2, Body: &action.Snapshot{}}}))
 	c.requireResent(2, 0, 1, 3)
+}
+
+func TestCanResendSinceNeedsEveryBatchAndSameFleet(t *testing.T) {
+	c := startArchivingCell(t, 0)
+	c.send("eu-1", 1)
+	acknowledgedAt := time.Now()
+	canResend := func() bool {
+		result, err := c.client.CanResendSince(t.Context(), "eu-1", acknowledgedAt)
+		require.NoError(t, err)
+		return result
+	}
+	c.startInstance("unrelated", 5, false)
+	require.False(t, canResend())
+	c.startInstance("fleet", 2, true)
+	require.True(t, canResend())
+	c.requireResent(1)
+	c.archiveCut()
+	c.send("eu-1", 2)
+	c.archiveCut()
+	require.False(t, canResend(), "version 1 is archived and dropped")
 }

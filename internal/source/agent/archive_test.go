@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,12 +12,16 @@ import (
 
 func (a *testAgent) CanResend(string) bool { return a.canResend }
 
+func (a *testAgent) CanResendSince(context.Context, string, time.Time) (bool, error) {
+	return !a.hasDroppedFirstBatch, nil
+}
+
 func (*testAgent) WaitForResend(context.Context, string) error { return nil }
 
 // The cell keeps its actions here, as if the client had sent them again.
 func TestHolderContinuesFromOutboxAfterRestoreFromArchive(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		holder, standby := f.startAgent(func(a *testAgent) { a.canResend = true }), f.startAgent()
+		holder, standby := f.startAgent(enableResend), f.startAgent()
 		windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
 		archivedLeases := f.leases.Freeze()()
 		f.commitNodes(3, time.Second)
@@ -30,18 +36,57 @@ func TestHolderContinuesFromOutboxAfterRestoreFromArchive(t *testing.T) {
 	})
 }
 
-// TestOpenBugLeaseMissingFromArchiveDiscardsBuffer is an expected failure. The archive ends before the cluster's first lease.
-func TestOpenBugLeaseMissingFromArchiveDiscardsBuffer(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		archivedLeases := f.leases.Freeze()()
-		holder := f.startAgent(func(a *testAgent) { a.canResend = true })
-		windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
-		holder.isDisconnected.Store(true)
-		f.commitNodes(30, 10*time.Second)
-		require.NoError(t, f.leases.Restore(archivedLeases))
-		holder.isDisconnected.Store(false)
-		f.committed = nil
-		require.Greater(t, len(f.requireCurrent(testCluster, 2, 0).LostWindows), windowCount, "the bug is fixed")
-	})
-	t.Skip("expected failure: the commits of the outage are in a lost window")
+// loseLease commits during an outage of the cell, after which that has no lease. The agents reconnect in their order, delay apart.
+func (f *fixture) loseLease(delay time.Duration, agents ...*testAgent) {
+	for _, running := range agents {
+		running.isDisconnected.Store(true)
+	}
+	f.commitNodes(30, 10*time.Second)
+	f.store.CompactHistory()
+	require.NoError(f.t, f.leases.Restore(nil))
+	for _, running := range agents {
+		running.isDisconnected.Store(false)
+		time.Sleep(delay)
+	}
+}
+
+func enableResend(a *testAgent) { a.canResend = true }
+
+// The archive ends before the cluster's first lease.
+func TestHolderContinuesFromOutboxIfArchiveLacksLease(t *testing.T) {
+	for standbyCount := range 3 {
+		t.Run(fmt.Sprint("standbyCount=", standbyCount), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				agents := []*testAgent{f.startAgent(enableResend)}
+				for range standbyCount {
+					agents = slices.Insert(agents, 0, f.startAgent())
+				}
+				windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
+				f.loseLease(2*takeoverTimeout, agents...)
+				require.Len(t, f.requireCurrent(testCluster, 1, 0).LostWindows, windowCount)
+			})
+		})
+	}
+}
+
+func TestMissingLeaseLeadsToSnapshotIfNoAgentResendsChain(t *testing.T) {
+	for _, isHolderStopped := range []bool{false, true} {
+		t.Run(fmt.Sprint("isHolderStopped=", isHolderStopped), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				holder := f.startAgent(enableResend, func(a *testAgent) { a.hasDroppedFirstBatch = true })
+				agents := []*testAgent{f.startAgent(), holder}
+				f.requireCurrent(testCluster, 1, 0)
+				if isHolderStopped {
+					holder.isDisconnected.Store(true)
+					agents[0].isDisconnected.Store(true)
+					_ = holder.stop() // It cannot release the lease.
+				}
+				f.loseLease(reconnectionTimeout/2, agents...)
+				// A snapshot needs a revision that no former holder can have used.
+				f.commitNodes(2, convergenceTime)
+				f.committed = nil
+				f.requireCurrent(testCluster, 2, 0)
+			})
+		})
+	}
 }

@@ -67,6 +67,7 @@ func (c *cellCaller) getStoredCursor() cursor {
 // resender is a Cell that keeps actions until they are archived.
 type resender interface {
 	CanResend(cluster string) bool
+	CanResendSince(ctx context.Context, cluster string, acknowledgedAt time.Time) (bool, error)
 	WaitForResend(ctx context.Context, cluster string) error
 }
 
@@ -75,6 +76,13 @@ var _ resender = (*client.Client)(nil)
 func (c *cellCaller) canResend() bool {
 	cell, isResender := c.cell.(resender)
 	return isResender && cell.CanResend(c.cluster)
+}
+
+func (c *cellCaller) canResendSince(ctx context.Context, acknowledgedAt time.Time) (bool, error) {
+	if cell, isResender := c.cell.(resender); isResender {
+		return cell.CanResendSince(ctx, c.cluster, acknowledgedAt)
+	}
+	return false, nil
 }
 
 func (c *cellCaller) waitForResend(ctx context.Context) error {

@@ -61,6 +61,13 @@ type leaseRecord struct {
 	// RenewsFast reports that the holder renews once per fastRenewInterval, and that the cell has feature.FastTakeover.
 	RenewsFast  bool        `json:"renews_fast,omitempty"`
 	HolderState holderState `json:"holder_state,omitempty"`
+	// KeepsActions reports that the cell has an archive, and that the holder keeps what that lacks.
+	KeepsActions bool `json:"keeps_actions,omitempty"`
+}
+
+// hasChain is false until a holder has stored a cursor for its first snapshot, which it does before it sends a part.
+func (r *leaseRecord) hasChain() bool {
+	return r.Version != 0 || r.Fingerprint != 0 || r.SnapshotFingerprint != 0
 }
 
 // decodeLeaseRecord returns the zero record, which leads to a snapshot, if encoded is empty or from another kind of source.

@@ -172,11 +172,11 @@ type testAgent struct {
 	// skipsRenewals makes every request for the lease fail.
 	skipsRenewals atomic.Bool
 	// discardsBatches makes the cell acknowledge a batch without storing it.
-	discardsBatches atomic.Bool
-	canResend       bool
-	beforeFirstSend func()
-	monitor         *Monitor
-	stop            func() error
+	discardsBatches                 atomic.Bool
+	canResend, hasDroppedFirstBatch bool
+	beforeFirstSend                 func()
+	monitor                         *Monitor
+	stop                            func() error
 }
 
 func (f *fixture) startAgent(edits ...func(*testAgent)) *testAgent {

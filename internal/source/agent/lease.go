@@ -37,6 +37,8 @@ type lease struct {
 	// cursor is what the next renewal stores.
 	cursor    atomic.Pointer[cursor]
 	renewedAt atomic.Pointer[time.Time]
+	// firstAcknowledgedAt is nil until the cell has acknowledged a batch of this holder.
+	firstAcknowledgedAt atomic.Pointer[time.Time]
 
 	// mutex serializes swaps and guards generation.
 	mutex      sync.Mutex
@@ -67,6 +69,23 @@ func (l *lease) release(ctx context.Context, record leaseRecord) error {
 	return l.storeHolder(ctx, "", "", record)
 }
 
+// canContinueAfterRestore reports whether current is from a cell that was restored from its archive, and the client supplies
+// what that lacks. The chain then continues from the outbox.
+func (l *lease) canContinueAfterRestore(ctx context.Context, current api.Lease) (bool, error) {
+	record, acknowledgedAt := decodeLeaseRecord(current.Cursor), l.firstAcknowledgedAt.Load()
+	switch {
+	case current.Generation >= l.generation || !l.calls.canResend():
+		return false, nil
+	case current.Holder == l.holder:
+		return true, nil
+	case record.hasChain() || current.DeletedEpoch != l.deletedEpoch || acknowledgedAt == nil:
+		return false, nil
+	default:
+		// The archive ends before the cluster's first snapshot. An agent that has taken the lease since has sent nothing.
+		return l.calls.canResendSince(ctx, *acknowledgedAt)
+	}
+}
+
 func (l *lease) storeHolder(ctx context.Context, holder, note string, record leaseRecord) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -81,8 +100,9 @@ func (l *lease) storeHolder(ctx context.Context, holder, note string, record lea
 		if err != nil {
 			return err
 		}
-		if current.Generation < l.generation && current.Holder == l.holder && l.calls.canResend() {
-			// The cell was restored from its archive. The client supplies what that lacks, so the chain continues from the outbox.
+		if canContinue, err := l.canContinueAfterRestore(ctx, current); err != nil {
+			return err
+		} else if canContinue {
 			l.generation = current.Generation
 			continue
 		}

@@ -163,7 +163,7 @@ func (s *session) renewPeriodically(ctx context.Context) error {
 
 func (s *session) renewLease(ctx context.Context) error {
 	queue := s.follower.outbox
-	record := leaseRecord{RenewsFast: s.canRenewFast.Load()}
+	record := leaseRecord{RenewsFast: s.canRenewFast.Load(), KeepsActions: s.calls.canResend()}
 	if s.isOffering.Load() {
 		record.HolderState = holderLosingWindow
 	} else if queue.getProofAge() > stalledProofAge && !s.follower.isLoadingSnapshot.Load() && queue.getQueuedBytes() == 0 {
@@ -223,6 +223,7 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 		if err := s.calls.cell.SendBatch(ctx, client.Batch{Body: next.body, Cluster: next.cursor.Cluster, LeaseHolder: s.lease.holder}); err != nil {
 			return err
 		}
+		s.lease.firstAcknowledgedAt.CompareAndSwap(nil, new(time.Now()))
 	}
 	s.lease.cursor.Store(&next.cursor)
 	s.history.recordCursor(next.cursor)

@@ -32,6 +32,21 @@ type leaseObserver struct {
 	// have been unable to renew for the same cause.
 	changedAt      time.Time
 	unchangedCount int
+	// missingSince is when a poll first returned a lease without the chain of lease. A failed poll restarts it too.
+	missingSince time.Time
+}
+
+// shouldWaitForHolder reports whether current is from a restore that has lost the whole chain, which the holder of o.lease can
+// send again. A snapshot of this agent would skip the commits that the holder has buffered.
+func (o *leaseObserver) shouldWaitForHolder(current api.Lease, record leaseRecord) bool {
+	if record.hasChain() || current.Generation >= o.lease.Generation || current.DeletedEpoch != o.lease.DeletedEpoch ||
+		!decodeLeaseRecord(o.lease.Cursor).KeepsActions {
+		return false
+	}
+	if o.missingSince.IsZero() {
+		o.missingSince = time.Now()
+	}
+	return time.Since(o.missingSince) < reconnectionTimeout
 }
 
 func (o *leaseObserver) recordPoll(current api.Lease) {
@@ -86,7 +101,8 @@ func (a *cellAgent) standBy(ctx context.Context, identity string) (*lease, error
 		if err := verifyIdentity(a.options.Cluster, record.Identity, identity); err != nil {
 			return nil, err
 		}
-		if err == nil && current.Holder != holder {
+		isWaiting := err == nil && observer.shouldWaitForHolder(current, record)
+		if err == nil && !isWaiting && current.Holder != holder {
 			observer.recordPoll(current)
 			position, alignErr := a.alignFollower(record.cursor)
 			if alignErr != nil {
@@ -103,13 +119,13 @@ func (a *cellAgent) standBy(ctx context.Context, identity string) (*lease, error
 				current, err = a.calls.swapLease(ctx, api.Lease{Generation: current.Generation, Holder: holder, Cursor: current.Cursor})
 			}
 		}
-		if err == nil && current.Holder == holder {
+		if err == nil && !isWaiting && current.Holder == holder {
 			a.options.Logger.Info("took the lease", "cluster", a.options.Cluster, "former_holder", observer.lease.Holder, "former_holder_state", record.HolderState)
 			return newLease(a.calls, current, validUntil), nil
 		}
 		delay := observer.getPollDelay(record)
 		if err != nil {
-			observer.changedAt = time.Time{}
+			observer.changedAt, observer.missingSince = time.Time{}, time.Time{}
 			delay = fastRenewInterval
 		}
 		if err = a.calls.filterRetryable(ctx, err); err == nil {
