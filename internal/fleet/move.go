@@ -51,7 +51,7 @@ type Node interface {
 //  1. The target copies the verdicts that are final, while the source goes on checking the cluster.
 //  2. The source records the move, tells the directory, and fences the cluster.
 //  3. The target records the move, and copies the other verdicts, the state, the lease and the incidents. It is
-//     fenced there too.
+//     fenced there too. If the target has an archive, it waits until that has them.
 //  4. The source records the move as done, or its cancellation. This is the decision. It tells the directory.
 //  5. The new owner unfences the cluster, and accepts its actions from that result on. The other cell drops its copy.
 //
@@ -72,7 +72,7 @@ type Mover struct {
 	recoveryInstance recoveredInstance
 }
 
-// MoverOptions has everything that a Mover waits for or draws, so that a simulation can run it. All but Logger are required.
+// MoverOptions has everything that a Mover waits for or draws, so that a simulation can run it. All but Logger and FlushArchive are required.
 type MoverOptions struct {
 	Node Node
 	// Ownership, Incidents and Leases must be the state machines that Node runs.
@@ -84,6 +84,8 @@ type MoverOptions struct {
 	DrawAttemptID func() uint64
 	CoreCount     int
 	Logger        *slog.Logger
+	// FlushArchive is archiver.Archiver.Flush.
+	FlushArchive func(ctx context.Context, timeout time.Duration) error
 	// GetTime measures durations. CallsCellsInOrder keeps the Mover from starting goroutines.
 	GetTime           func() time.Time
 	CallsCellsInOrder bool

@@ -61,7 +61,7 @@ func (m *Mover) decideMove(ctx context.Context, name string, move api.Move) erro
 		return fmt.Errorf("%w: cluster %s has reached generation %d during move %d", ErrUnavailable, name, ownership.Generation, move.Generation)
 	}
 	if err := m.cells.AcceptMove(ctx, move.To, name, move); err != nil {
-		return err
+		return m.cancelRefusedMove(ctx, name, move, err)
 	}
 	// Concurrent moves have not seen each other in their first check.
 	if err := m.checkEligibility(ctx, name, move.To); errors.Is(err, ErrConflict) {

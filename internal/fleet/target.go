@@ -55,7 +55,7 @@ func (m *Mover) CopyHistory(ctx context.Context, name string, request HistoryReq
 	if err := m.syncSharedConfig(ctx); err != nil {
 		return err
 	}
-	return m.options.Execute(ctx, fmt.Sprint(name, request), func(ctx context.Context) error {
+	err := m.options.Execute(ctx, fmt.Sprint(name, request), func(ctx context.Context) error {
 		store, err := m.node.Verdicts()
 		if err != nil {
 			return err
@@ -79,6 +79,11 @@ func (m *Mover) CopyHistory(ctx context.Context, name string, request HistoryReq
 			})
 		})
 	})
+	if err != nil {
+		return err
+	}
+	// A store that is down thus refuses the move before the cluster is paused.
+	return m.archiveArrival(ctx, name, move)
 }
 
 func buildExportRequest(name string, move api.Move, resource Resource, progress verdict.ImportProgress) ExportRequest {
@@ -113,7 +118,10 @@ func (i *inboundMove) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return incident.Adopt(ctx, i.node, handover)
+	if err := incident.Adopt(ctx, i.node, handover); err != nil {
+		return err
+	}
+	return i.archiveArrival(ctx, i.name, i.move)
 }
 
 // checkAdopted reports whether the Adopt of this move has taken effect. It fails if that would replace a live cluster.

@@ -350,34 +350,59 @@ func TestEachCellOfFleetIsRestoredFromSharedArchive(t *testing.T) {
 	require.Regexp(t, `select one with --timeline: c1/\w+ \(last checkpoint \S+\), c2/`, stderr)
 }
 
-// TestOpenBugLossOfTargetBeforeMoveIsArchivedLosesLedger is an expected failure. The ledger is only in the source's archive.
-func TestOpenBugLossOfTargetBeforeMoveIsArchivedLosesLedger(t *testing.T) {
-	t.Parallel()
+// startArchivedFleet returns c1, which has eu-1 with one breach, and c2. Both are archived in directory.
+func startArchivedFleet(t *testing.T) (source, target *localcell.Cell, directory string) {
 	definitions := []api.Cell{{Name: "c1", Default: true, Clusters: []string{"eu-1"}}, {Name: "c2"}}
 	fleet, err := localcell.StartFleet(t.Context(), definitions, localcell.Options{Binary: harness.Binary, NodeCount: 1})
 	require.NoError(t, err)
-	defer fleet.Close()
-	source, target := fleet.Cells[0], fleet.Cells[1]
-	directory := t.TempDir()
-	applyArchiveConfig(t, source, directory, "")
-	sendLines(t, source, formatBreach(1))
+	directory = t.TempDir()
+	t.Cleanup(func() { fleet.Close() })
+	applyArchiveConfig(t, fleet.Cells[0], directory, "")
+	sendLines(t, fleet.Cells[0], formatBreach(1))
 	for _, cell := range fleet.Cells {
 		admin, err := cell.NewClient()
 		require.NoError(t, err)
 		waitUntilArchived(t, admin)
 		admin.Close()
 	}
-	// The archive ends here for the restore, as if the target had uploaded nothing more.
-	until := time.Now().UTC().Format(time.RFC3339Nano)
-	runOnCell(t, source, 0, "cells", "move", "eu-1", "c2")
-	destroyCell(t, target)
-	restoreCell(t, target, "--replace", "c2", "--from", directory, "--until", until)
-	require.NoError(t, target.WaitUntilConfirmed(t.Context()))
-	sendLines(t, target, fmt.Sprintf(`{"cluster":"eu-1","version":3,%s}`, formatCPUBind("late", "node-1", 1)))
+	return fleet.Cells[0], fleet.Cells[1], directory
+}
+
+// waitForMove repeats the move of eu-1, which is refused if the machine is too slow to archive it in time.
+func waitForMove(t *testing.T, source *localcell.Cell, to string) {
+	admin, err := source.NewClient()
+	require.NoError(t, err)
+	defer admin.Close()
+	ctx := t.Context()
 	harness.WaitUntil(t, func(t *assert.CollectT) {
-		require.Contains(t, getBody(t, target.Nodes[0].URL+"/v1/status?cluster=eu-1"), `"checked_version":0,"unchecked_up_to_version":3`, "the bug is fixed")
+		_, err := admin.MoveCluster(ctx, "eu-1", to)
+		require.NoError(t, err)
 	})
-	t.Skip("expected failure: the cluster has no ledger until it gets a snapshot")
+}
+
+func TestLedgerSurvivesLossOfTargetRightAfterMove(t *testing.T) {
+	t.Parallel()
+	source, target, directory := startArchivedFleet(t)
+	waitForMove(t, source, "c2")
+	destroyCell(t, target)
+	restoreCell(t, target, "--replace", "c2", "--from", directory)
+	require.NoError(t, target.WaitUntilConfirmed(t.Context()))
+	// Only the frozen charge of 11 on node-1 makes this bind a violation.
+	sendLines(t, target, fmt.Sprintf(`{"cluster":"eu-1","version":3,%s}`, formatCPUBind("late", "node-1", 1)))
+	waitForAlert(t, target.Nodes[0], "eu-1:3")
+	require.NotContains(t, getBody(t, target.Nodes[0].URL+"/v1/status?cluster=eu-1"), `"lost_windows":[{`)
+	require.Contains(t, getBody(t, target.Nodes[0].URL+"/v1/incidents"), "eu-1:2:node-overcommit")
+}
+
+func TestMoveIsRefusedWhileTargetCannotArchive(t *testing.T) {
+	t.Parallel()
+	source, _, directory := startArchivedFleet(t)
+	targetDirectory := filepath.Join(directory, "c2")
+	require.NoError(t, os.Rename(targetDirectory, targetDirectory+"-unreachable"))
+	_, stderr := runOnCell(t, source, 2, "cells", "move", "eu-1", "c2")
+	require.Contains(t, stderr, "cell c2 cannot archive the arrival of cluster eu-1")
+	sendLines(t, source, formatBreach(3))
+	waitForAlert(t, source.Nodes[0], "eu-1:4")
 }
 
 // The old cell is only cut off from the operator. It acknowledges between the restore and the start of its replacement.

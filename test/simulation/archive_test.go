@@ -247,19 +247,56 @@ func TestCellIsRestoredFromArchiveThroughFaults(t *testing.T) {
 			replacedNames = append(replacedNames, c.GetMembers()...)
 			c.replaceInstance()
 		}
-		c.source.isStopping, c.isStoreDown, c.storeFaultRate = true, false, 0
-		c.waitForStatus(time.Minute, "current and archived", func(status api.Status) bool {
-			c.services[status.Node].Archiver.AnnotateStatus(&status)
-			isIncomplete := func(cluster api.ClusterStatus) bool {
-				return cluster.State != api.StateCurrent || cluster.ArchivedVersion != c.source.histories[cluster.Cluster].LastVersion() || len(cluster.DisputedWindows) > 0
-			}
-			isRunning := func(name string) bool { return !c.services[name].Ownership.IsSilenced() }
-			return c.source.isDrained() && status.Phase == api.PhaseServing && len(status.Clusters) == len(c.source.histories) &&
-				!slices.ContainsFunc(status.Clusters, isIncomplete) && !slices.ContainsFunc(replacedNames, isRunning)
-		})
-		for _, name := range c.GetMembers() {
-			c.checker.checkFinalState(c.processes[name])
+		c.requireCurrentAndArchived(replacedNames)
+	})
+}
+
+// requireCurrentAndArchived ends the load and the store's faults, and checks every node against the ground truth.
+func (c *archivedCell) requireCurrentAndArchived(replacedNames []string) {
+	c.source.isStopping, c.isStoreDown, c.storeFaultRate = true, false, 0
+	c.waitForStatus(time.Minute, "current and archived", func(status api.Status) bool {
+		c.services[status.Node].Archiver.AnnotateStatus(&status)
+		isIncomplete := func(cluster api.ClusterStatus) bool {
+			return cluster.State != api.StateCurrent || cluster.ArchivedVersion != c.source.histories[cluster.Cluster].LastVersion() || len(cluster.DisputedWindows) > 0
 		}
+		isRunning := func(name string) bool { return !c.services[name].Ownership.IsSilenced() }
+		return c.source.isDrained() && status.Phase == api.PhaseServing && len(status.Clusters) == len(c.source.histories) &&
+			!slices.ContainsFunc(status.Clusters, isIncomplete) && !slices.ContainsFunc(replacedNames, isRunning)
+	})
+	for _, name := range c.GetMembers() {
+		c.checker.checkFinalState(c.processes[name])
+	}
+}
+
+// flushPeriodically does what the targets of moves do, on any node of the first instance. The source keeps nothing that a flush covers.
+func (c *archivedCell) flushPeriodically(flushCount *int) {
+	if c.instanceCount > 1 {
+		return
+	}
+	c.world.Schedule(simulated.DrawDuration(c.random, 0, time.Second/2), func() { c.flushPeriodically(flushCount) })
+	served, batchCount := c.services[simulated.Pick(c.random, c.GetMembers())], len(c.source.acknowledged)
+	startCoroutine(c.t, c.world, func(ctx context.Context) {
+		if served.Archiver.Flush(ctx, 8*time.Second) == nil && c.instanceCount == 1 {
+			c.droppedCount = max(c.droppedCount, batchCount)
+			*flushCount++
+		}
+	})
+}
+
+func TestFlushedActionsSurviveRestoreThroughFaults(t *testing.T) {
+	replicatest.RunSeeds(t, 2, func(t *testing.T, seed uint64) {
+		world := simulated.NewWorld(seed)
+		c := startArchivedCell(t, world)
+		c.waitForStatus(time.Minute, "archived", func(api.Status) bool { return c.droppedCount > 0 })
+		flushCount := 0
+		c.flushPeriodically(&flushCount)
+		c.waitForStatus(time.Minute, "flushed", func(api.Status) bool { return flushCount > 10 })
+		c.ScheduleFaults(faultPeriod, false)
+		c.scheduleStoreFaults(faultPeriod)
+		world.RunFor(simulated.DrawDuration(c.random, 0, faultPeriod+simulated.MaxFaultDuration))
+		replacedNames := c.GetMembers()
+		c.replaceInstance()
+		c.requireCurrentAndArchived(replacedNames)
 	})
 }
 

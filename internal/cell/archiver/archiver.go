@@ -1,7 +1,7 @@
 // Package archiver copies the logs and checkpoints of a cell to its archive.
 //
-// Only the leader uploads, and only committed entries, so a deposed leader can at worst repeat what its successor
-// uploads. Nothing else in a node waits for the archive. The tasks block, and a simulation runs them in virtual time.
+// The leader uploads periodically, and any node for Flush. They upload only committed entries, so one can at worst repeat what
+// another uploads. Only a move waits for the archive. The tasks block, and a simulation runs them in virtual time.
 package archiver
 
 import (
@@ -58,6 +58,8 @@ type Archiver struct {
 	Options
 	// lastFailure is that of the last upload of the logs on this node, or nil.
 	lastFailure atomic.Pointer[error]
+	// isUploading is set while this node uploads the logs.
+	isUploading atomic.Bool
 
 	storeMutex sync.Mutex
 	storeURL   string
@@ -116,16 +118,24 @@ func (a *Archiver) findDestination() (_ destination, isFound bool) {
 }
 
 func (a *Archiver) runOnLeader(run func(context.Context, destination) error) func(context.Context) error {
-	return func(ctx context.Context) (err error) {
-		target, isFound := a.findDestination()
-		if !isFound || !a.Node.IsControlLeader() {
+	return func(ctx context.Context) error {
+		if !a.Node.IsControlLeader() {
 			return nil
 		}
-		if target.store, err = a.openStore(ctx, target.url); err != nil {
-			return fmt.Errorf("open the archive: %w", err)
-		}
-		return run(ctx, target)
+		return a.runWithStore(ctx, run)
 	}
+}
+
+// runWithStore does nothing if this instance does not archive.
+func (a *Archiver) runWithStore(ctx context.Context, run func(context.Context, destination) error) (err error) {
+	target, isFound := a.findDestination()
+	if !isFound {
+		return nil
+	}
+	if target.store, err = a.openStore(ctx, target.url); err != nil {
+		return fmt.Errorf("open the archive: %w", err)
+	}
+	return run(ctx, target)
 }
 
 func (a *Archiver) openStore(ctx context.Context, url string) (archive.Store, error) {

@@ -3,6 +3,7 @@ package archiver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
@@ -12,8 +13,13 @@ import (
 // defaultCheckpointLogBytes is the weight of logs after which a checkpoint is due. A restored node holds them in memory.
 const defaultCheckpointLogBytes = 256 << 20
 
+var errNeedsCheckpoint = errors.New("the leader has yet to archive a checkpoint that the logs continue")
+
 // startLogs archives a new standalone checkpoint, which includes cut, and makes the logs continue from it.
 func (a *Archiver) startLogs(ctx context.Context, target destination, next cursor, cut node.Cut) error {
+	if !a.Node.IsControlLeader() {
+		return errNeedsCheckpoint
+	}
 	// This also keeps the node from writing one checkpoint after another for a store that is down.
 	if err := target.timeline.Announce(ctx, target.store); err != nil {
 		return err

@@ -20,7 +20,14 @@ const (
 )
 
 func (a *Archiver) runUpload(ctx context.Context) error {
+	if !a.isUploading.CompareAndSwap(false, true) {
+		return nil
+	}
+	defer a.isUploading.Store(false)
 	err := a.runOnLeader(a.uploadLogs)(ctx)
+	if errors.Is(err, errStaleCommand) {
+		err = nil // Another node has advanced the cursor.
+	}
 	a.lastFailure.Store(&err)
 	return err
 }

@@ -3,6 +3,9 @@
 package service
 
 import (
+	"context"
+	"time"
+
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/alerting/notify"
 	"github.com/to-harbor/plimsoll/internal/alerting/paging"
@@ -57,6 +60,7 @@ func Open(environment platform.Platform, options Options) (_ *Service, err error
 	if options.AdaptNode != nil {
 		options.Mover.Node = options.AdaptNode(s.Node)
 	}
+	options.Mover.FlushArchive = func(ctx context.Context, timeout time.Duration) error { return s.Archiver.Flush(ctx, timeout) }
 	s.Mover = fleet.NewMover(options.Mover)
 	s.Mover.RequireFirstSync()
 	s.Incidents.SetDepartureCheck(s.Ownership.MayHaveLeft)
