@@ -6,6 +6,10 @@ import "time"
 // until the Watermark has passed them.
 const HeaderArchive = "Plimsoll-Archive"
 
+// HeaderExpectedGrant is an optional header of POST /v1/actions, with a value of HeaderGrant. A node answers 412 if its cell
+// has another grant of the same fleet, because it may then lack actions that the request would skip.
+const HeaderExpectedGrant = "Plimsoll-Expected-Grant"
+
 // ArchiveStatus says how far a cell is archived. Its times are zero until the archive has a checkpoint of this instance.
 type ArchiveStatus struct {
 	// Timeline is the directory of this instance below archive.url.

@@ -67,6 +67,10 @@ paths:
           in: header
           description: If it is set, the reply is 503 unless this is the holder of the lease of every cluster in the request.
           schema: {type: string}
+        - name: Plimsoll-Expected-Grant
+          in: header
+          description: If it is set, the reply is 412 if the cell has another grant of the same fleet, as after a restore.
+          schema: {type: string}
       requestBody:
         required: true
         content:

@@ -43,6 +43,11 @@ type Batch struct {
 	Cluster string
 	// LeaseHolder, if it is set, is sent as api.HeaderLeaseHolder.
 	LeaseHolder string
+	// SkipsActions must be set if Body has a snapshot or starts an epoch. A cell that is restored from its archive then gets the
+	// batch only after the actions that the client sends again. EncodeBatches sets it.
+	SkipsActions bool
+	// expectedGrant, if it is set, is sent as api.HeaderExpectedGrant.
+	expectedGrant string
 }
 
 // appendAction changes b to EncodingBinary if the JSON of a exceeds action.MaxLineBytes. That can be true of an action
@@ -82,6 +87,9 @@ func (b Batch) buildHeader() http.Header {
 	}
 	if b.LeaseHolder != "" {
 		header.Set(api.HeaderLeaseHolder, b.LeaseHolder)
+	}
+	if b.expectedGrant != "" {
+		header.Set(api.HeaderExpectedGrant, b.expectedGrant)
 	}
 	return header
 }
@@ -123,6 +131,7 @@ func (c *Client) encodeOrderedBatches(actions []action.Action) (batches []Batch,
 		}
 		cluster.addAction(tickets[index], a)
 		batches[index].appendAction(a)
+		batches[index].SkipsActions = tickets[index].skipsActions
 	}
 	return batches, tickets
 }

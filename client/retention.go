@@ -107,7 +107,7 @@ func (r *retention) findOldestBatch(pool *nodePool) (_ keptBatch, isKept bool) {
 }
 
 // WaitForResend returns once the cell of cluster answers, and has every action that the client keeps for its archive. A
-// snapshot must wait for that, because it would make a restored cell skip them. Send and a Sender call it by themselves.
+// snapshot must wait for that, because it would make a restored cell skip them. The client calls it for each batch with SkipsActions.
 func (c *Client) WaitForResend(ctx context.Context, cluster string) error {
 	for startTime := time.Now(); ctx.Value(resendKey{}) == nil; {
 		pool := c.findPool(cluster)
@@ -122,6 +122,28 @@ func (c *Client) WaitForResend(ctx context.Context, cluster string) error {
 		}
 	}
 	return nil
+}
+
+// postAfterResend is postBatch, except that a batch with SkipsActions is accepted only by an instance that has the kept batches.
+func (c *Client) postAfterResend(ctx context.Context, batch Batch) error {
+	if !batch.SkipsActions || ctx.Value(resendKey{}) != nil {
+		return c.postBatch(ctx, batch)
+	}
+	for startTime := time.Now(); ; {
+		if err := c.WaitForResend(ctx, batch.Cluster); err != nil {
+			return err
+		}
+		batch.expectedGrant = ""
+		if oldest, isKept := c.retention.findOldestBatch(c.findPool(batch.Cluster)); isKept {
+			batch.expectedGrant = oldest.grant.String()
+		}
+		if err := c.postBatch(ctx, batch); GetStatusCode(err) != http.StatusPreconditionFailed || batch.expectedGrant == "" {
+			return err
+		}
+		if err := waitBeforeRetry(ctx, startTime); err != nil {
+			return err
+		}
+	}
 }
 
 // findUnconfirmedQueue returns the queue of pool, unless it is empty or the instance that has all of it has just answered.

@@ -48,21 +48,15 @@ func (c *Client) sendBatches(ctx context.Context, batches []Batch, tickets []*or
 }
 
 func (c *Client) sendOrderedBatch(ctx context.Context, batch Batch, ticket *orderTicket) error {
-	return ticket.sendInOrder(ctx, func() error {
-		if ticket.skipsActions {
-			if err := c.WaitForResend(ctx, batch.Cluster); err != nil {
-				return err
-			}
-		}
-		return c.SendBatch(ctx, batch)
-	})
+	batch.SkipsActions = ticket.skipsActions
+	return ticket.sendInOrder(ctx, func() error { return c.SendBatch(ctx, batch) })
 }
 
 // SendBatch is Send for a body that is already encoded.
 func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 	startTime := time.Now()
 	for redirectCount := 0; ; redirectCount++ {
-		err := c.postBatch(ctx, batch)
+		err := c.postAfterResend(ctx, batch)
 		redirect := findRedirect(err)
 		if redirect == nil {
 			return err
@@ -76,7 +70,9 @@ func (c *Client) SendBatch(ctx context.Context, batch Batch) error {
 		}
 		batches, tickets := c.encodeOrderedBatches(actions)
 		for index := range batches {
-			batches[index].LeaseHolder = batch.LeaseHolder
+			// The start of an epoch is not evident from one batch.
+			tickets[index].skipsActions = tickets[index].skipsActions || batch.SkipsActions
+			batches[index].LeaseHolder, batches[index].SkipsActions = batch.LeaseHolder, tickets[index].skipsActions
 		}
 		if len(batches) != 1 {
 			return c.sendBatches(ctx, batches, tickets)

@@ -157,7 +157,7 @@ func (s *actionStream) readReplies() error {
 
 // isStreamable reports whether batch, sent with ctx, fits a frame. A stream has the token of the client's options.
 func isStreamable(ctx context.Context, batch *Batch) bool {
-	return len(batch.Body)+len(batch.LeaseHolder) < minBulkBytes && !batch.Compressed &&
+	return len(batch.Body)+len(batch.LeaseHolder) < minBulkBytes && !batch.Compressed && batch.expectedGrant == "" &&
 		cmp.Or(batch.Encoding, EncodingBinary) == EncodingBinary && ctx.Value(tokenKey{}) == nil
 }
 

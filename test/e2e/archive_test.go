@@ -1,13 +1,21 @@
 package e2e_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -427,4 +435,63 @@ func TestRestoreFencesArchiveOfCellThatStillRuns(t *testing.T) {
 	require.NoError(t, os.Rename(restoredDirectory, cell.Nodes[0].DataDirectory))
 	require.NoError(t, cell.Start(t.Context()))
 	waitForAlert(t, cell.Nodes[0], "eu-1:2")
+}
+
+// The proxy holds a snapshot from before the loss of the cell until its replacement runs, and the resent actions until the
+// snapshot has its reply.
+func TestSnapshotInFlightDoesNotOvertakeResentActions(t *testing.T) {
+	t.Parallel()
+	cell, admin := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	directory := t.TempDir()
+	applyArchiveConfig(t, cell, directory, "")
+	sendLines(t, cell, formatBreach(1))
+	waitUntilArchived(t, admin)
+	require.NoError(t, os.Rename(filepath.Join(directory, "standalone"), filepath.Join(directory, "unreachable")))
+
+	nodeURL, err := url.Parse(cell.Nodes[0].URL)
+	require.NoError(t, err)
+	forwarder := httputil.NewSingleHostReverseProxy(nodeURL)
+	var isSnapshotInFlight, isRestored atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		isSnapshot := bytes.Contains(body, []byte(`"snapshot"`))
+		switch {
+		case r.Header.Get("Upgrade") != "":
+			w.WriteHeader(http.StatusNotFound)
+		case isSnapshot && isRestored.Load():
+			recorder := httptest.NewRecorder()
+			forwarder.ServeHTTP(recorder, r)
+			isSnapshotInFlight.Store(recorder.Code >= http.StatusInternalServerError)
+			maps.Copy(w.Header(), recorder.Header())
+			w.WriteHeader(recorder.Code)
+			_, _ = w.Write(recorder.Body.Bytes())
+		case isSnapshot:
+			isSnapshotInFlight.Store(true)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		case isSnapshotInFlight.Load():
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			forwarder.ServeHTTP(w, r)
+		}
+	}))
+	defer proxy.Close()
+	source, err := client.New(client.Options{Servers: []string{proxy.URL}, Encoding: client.EncodingJSON})
+	require.NoError(t, err)
+	defer source.Close()
+	actions, err := action.ParseJSONLines([]byte(formatBreach(3) + `{"cluster":"eu-1","version":9,"prev_version":0,"snapshot":{"parts":1}}`))
+	require.NoError(t, err)
+	require.NoError(t, source.Send(t.Context(), actions[:2]))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.WaitTimeout)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- source.Send(ctx, actions[2:]) }()
+	harness.WaitUntil(t, func(t *assert.CollectT) { require.True(t, isSnapshotInFlight.Load()) })
+
+	destroyCell(t, cell)
+	require.NoError(t, os.Rename(filepath.Join(directory, "unreachable"), filepath.Join(directory, "standalone")))
+	restoreCell(t, cell, "--replace", "standalone", "--from", directory)
+	isRestored.Store(true)
+	require.NoError(t, <-result)
+	waitForAlert(t, cell.Nodes[0], "eu-1:4")
 }

@@ -115,6 +115,9 @@ func (s *Server) submitActions(r *http.Request, leaseHolder string, request *ing
 		return s.admitClusters(ctx, clusters)
 	})
 	if err == nil {
+		err = s.checkExpectedGrant(r)
+	}
+	if err == nil {
 		err = s.checkLeaseHolder(ctx, leaseHolder, clusters)
 	}
 	if err != nil {

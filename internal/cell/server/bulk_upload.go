@@ -49,7 +49,7 @@ func (s *Server) commitBulkBody(w http.ResponseWriter, r *http.Request, reserved
 	if token := getToken(r); token != nil {
 		tokenName = token.Name
 	}
-	sender := fmt.Sprintln(tokenName, r.ContentLength, r.Header[api.HeaderLeaseHolder], r.Header["Content-Type"], r.Header["Content-Encoding"])
+	sender := fmt.Sprintln(tokenName, r.ContentLength, r.Header[api.HeaderLeaseHolder], r.Header[api.HeaderExpectedGrant], r.Header["Content-Type"], r.Header["Content-Encoding"])
 	u.open = s.node.OpenBody(ingest.NewBodyKey(u.prefix, sender))
 	var issued *ingest.BodyReceipt
 	defer func() { u.open.Close(issued) }()

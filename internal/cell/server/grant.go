@@ -40,6 +40,24 @@ func (s *Server) exchangeGrants(w http.ResponseWriter, r *http.Request, required
 	return nil
 }
 
+// checkExpectedGrant implements api.HeaderExpectedGrant. It must follow the admission of r, before which a restored cell has
+// the grant of its predecessor.
+func (s *Server) checkExpectedGrant(r *http.Request) error {
+	text := r.Header.Get(api.HeaderExpectedGrant)
+	if text == "" {
+		return nil
+	}
+	expected, isValid := membership.ParseToken(text)
+	if !isValid {
+		return newHTTPError(http.StatusBadRequest, "%s %.100q is not a value of %s", api.HeaderExpectedGrant, text, api.HeaderGrant)
+	}
+	if own, _ := membership.ParseToken(s.options.Ownership.GetGrantToken()); own.FleetID == expected.FleetID && own != expected {
+		return newHTTPError(http.StatusPreconditionFailed, "the cell has term %d instead of term %d of %s; send the kept actions first",
+			own.Term, expected.Term, api.HeaderExpectedGrant)
+	}
+	return nil
+}
+
 // checkGrant fails once the cell has a term that the source has not seen. It learns that from its next upgrade.
 func (a *actionStream) checkGrant() error {
 	if term := a.server.options.Ownership.GetTerm(); term > max(a.term, membership.FirstTerm) {

@@ -220,7 +220,8 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 				return err
 			}
 		}
-		if err := s.calls.cell.SendBatch(ctx, client.Batch{Body: next.body, Cluster: next.cursor.Cluster, LeaseHolder: s.lease.holder}); err != nil {
+		batch := client.Batch{Body: next.body, Cluster: next.cursor.Cluster, LeaseHolder: s.lease.holder, SkipsActions: next.isSnapshot}
+		if err := s.calls.cell.SendBatch(ctx, batch); err != nil {
 			return err
 		}
 		s.lease.firstAcknowledgedAt.CompareAndSwap(nil, new(time.Now()))
