@@ -50,6 +50,8 @@ type archivedCell struct {
 	// the alerts which must survive. Both follow watermarks only.
 	droppedCount, archivedAlertCount int
 	marks                            []watermarkRequest
+	// beforeRestore, unless it is nil, precedes the restore of each node of a replacement.
+	beforeRestore func(nodeIndex int)
 }
 
 // watermarkRequest has the counts from before a request, and its api.Watermark.Pending.
@@ -212,7 +214,10 @@ func (c *archivedCell) replaceInstance() {
 	timelines, err := archive.SelectLineage(c.t.Context(), &c.objects, archive.StandaloneCellName)
 	require.NoError(c.t, err)
 	source := node.ArchiveSource{Store: &c.objects, Timelines: timelines, Until: archive.EndOfTime, Warn: func(err error) { c.options.Logger.Warn(err.Error()) }}
-	for _, name := range c.GetMembers() {
+	for index, name := range c.GetMembers() {
+		if c.beforeRestore != nil {
+			c.beforeRestore(index)
+		}
 		_, err := node.RestoreFromArchive(c.t.Context(), c.GetMachine(name).Start().Disk, dataDirectory, source, node.RestoreMode{})
 		require.NoError(c.t, err)
 		c.GetMachine(name).Kill()
@@ -342,4 +347,27 @@ func TestArchiveDoesNotAdvanceInStoreWithoutItsTimeline(t *testing.T) {
 	// A store that stays empty gets a new checkpoint.
 	emptyStore()
 	requireRestorable(11 * time.Minute)
+}
+
+// A checkpoint has the time of a cut that precedes its upload. So with one --until, a node that is restored later can start from
+// a later checkpoint.
+func TestNodesRestoredFromDifferentCheckpointsFormOneCell(t *testing.T) {
+	replicatest.RunSeeds(t, 2, func(t *testing.T, seed uint64) {
+		world := simulated.NewWorld(seed)
+		c := startArchivedCell(t, world)
+		c.waitForStatus(5*time.Minute, "archived in three checkpoints", func(api.Status) bool { return len(c.objects.ListKeys("/checkpoints/")) >= 3 })
+		world.RunFor(simulated.DrawDuration(c.random, 0, 5*time.Second))
+		keys, indexes := c.objects.ListKeys("/checkpoints/"), map[int][]byte{}
+		keys = keys[len(keys)-3:]
+		for nodeIndex, key := range keys {
+			indexes[nodeIndex], _ = c.objects.Get(t.Context(), key)
+			require.NoError(t, c.objects.DeleteAll(t.Context(), key))
+		}
+		c.beforeRestore = func(nodeIndex int) {
+			require.NoError(t, c.objects.Put(t.Context(), keys[nodeIndex], indexes[nodeIndex]))
+		}
+		replacedNames := c.GetMembers()
+		c.replaceInstance()
+		c.requireCurrentAndArchived(replacedNames)
+	})
 }
