@@ -30,6 +30,28 @@ A timeline's name is its signed term. Listing the directory thus became a fourth
 
 Each kept batch has the grant of its own acknowledgement. So nodes that start empty cannot release it, and a source whose first poll reaches the replacement still resends.
 
+## What no source can send again
+
+A source resends actions. Two other things were lost with the last seconds of a cell.
+
+**The ledger of a cluster that has just arrived.** The restored target had no ledger, and the source had freed its own.
+
+| Option | Result |
+|---|---|
+| The restored target replays the source's archive | Not built. It also needs the verdicts, the lease and the incidents, and the source's archive can be behind too. |
+| The source keeps the fenced ledger until the target has archived it | Not built. Moves would go on while the store is down, but the drop also hands over the incidents, and a second move or a drain would have to wait for it. |
+| The target archives its preparation before the decision | Chosen. A restore then finds a prepared move, which it already handled for backups. The cost is that no cluster moves while the store is down. |
+
+The leader's next upload would add up to 2 s to the pause, so the node that prepares uploads by itself. That is as safe as the upload of a deposed leader. The added pause was not measured.
+The first version skipped the upload if the node's configuration had no archive. In 5 of 16 seeds of the simulation it then reported success without an upload, in the seed that was traced because of that check.
+
+**The first lease.** The holder found no lease, discarded its buffer and sent a snapshot. It now takes a lease without a chain again, but only if its client still keeps its first batch and the cell is of the same fleet:
+otherwise nothing would supply the first snapshot. That alone failed with a standby, which took the free lease first. So the lease says that its holder keeps actions, and a standby that has seen that waits.
+
+A snapshot could also overtake the resent actions, because the client checked for a restore only before its first attempt. A check before each attempt would leave the time between the check and the connection, so the cell checks the grant.
+
+Nodes that restore different checkpoints under one `--until` reach the same log positions, and formed a correct cell in 16 of 16 seeds.
+
 ## Measurements
 
 Three nodes with 8 cores each on a quiet 32-core machine, the `reference` preset, seed 1, a directory on the nodes' disk as the store. The runs alternated, and every verdict was verified.

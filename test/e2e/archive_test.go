@@ -413,6 +413,35 @@ func TestMoveIsRefusedWhileTargetCannotArchive(t *testing.T) {
 	waitForAlert(t, source.Nodes[0], "eu-1:4")
 }
 
+// The store fails after the copy of the history, at the request that prepares the move of the fenced cluster.
+func TestMoveIsCancelledIfTargetCannotArchivePreparation(t *testing.T) {
+	t.Parallel()
+	source, target, directory := startArchivedFleet(t)
+	targetURL, err := url.Parse(target.Nodes[0].URL)
+	require.NoError(t, err)
+	forwarder, targetDirectory := httputil.NewSingleHostReverseProxy(targetURL), filepath.Join(directory, "c2")
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && r.URL.Path == "/v1/moves/eu-1" {
+			_ = os.Rename(targetDirectory, targetDirectory+"-unreachable") // It fails for a repeated request.
+		}
+		forwarder.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	runOnCell(t, source, 0, "cells", "add", "c2", proxy.URL)
+	admin, err := source.NewClient()
+	require.NoError(t, err)
+	defer admin.Close()
+	ctx := t.Context()
+	// A slow machine can refuse the move before the fence.
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		_, err := admin.MoveCluster(ctx, "eu-1", "c2")
+		require.Equal(t, http.StatusConflict, client.GetStatusCode(err), "%v", err)
+		require.DirExists(t, targetDirectory+"-unreachable")
+	})
+	sendLines(t, source, fmt.Sprintf(`{"cluster":"eu-1","version":3,%s}`, formatCPUBind("late", "node-1", 1)))
+	waitForAlert(t, source.Nodes[0], "eu-1:3")
+}
+
 // The old cell is only cut off from the operator. It acknowledges between the restore and the start of its replacement.
 func TestRestoreFencesArchiveOfCellThatStillRuns(t *testing.T) {
 	t.Parallel()

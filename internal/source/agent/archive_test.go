@@ -90,3 +90,15 @@ func TestMissingLeaseLeadsToSnapshotIfNoAgentResendsChain(t *testing.T) {
 		})
 	}
 }
+
+// TestOpenBugNewAgentSkipsBufferIfArchiveLacksLease is an expected failure. Nothing tells the new agent of the holder.
+func TestOpenBugNewAgentSkipsBufferIfArchiveLacksLease(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		holder := f.startAgent(enableResend)
+		windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
+		f.loseLease(time.Second, f.startAgent(func(a *testAgent) { a.isDisconnected.Store(true) }), holder)
+		f.committed = nil
+		require.Greater(t, len(f.requireCurrent(testCluster, 2, 0).LostWindows), windowCount, "the bug is fixed")
+	})
+	t.Skip("expected failure: the commits of the outage are in a lost window")
+}
