@@ -43,10 +43,11 @@ A source resends actions. Two other things were lost with the last seconds of a 
 | The target archives its preparation before the decision | Chosen. A restore then finds a prepared move, which it already handled for backups. The cost is that no cluster moves while the store is down. |
 
 The leader's next upload would add up to 2 s to the pause, so the node that prepares uploads by itself. That is as safe as the upload of a deposed leader. The added pause was not measured.
-The first version skipped the upload if the node's configuration had no archive. In 5 of 16 seeds of the simulation it then reported success without an upload, in the seed that was traced because of that check.
+The first version skipped the upload if the node's configuration had no archive. A node that has just restarted has no configuration yet, so it reported success without an upload, and 5 of 16 seeds of the simulation lost actions.
 
 **The first lease.** The holder found no lease, discarded its buffer and sent a snapshot. It now takes a lease without a chain again, but only if its client still keeps its first batch and the cell is of the same fleet:
 otherwise nothing would supply the first snapshot. That alone failed with a standby, which took the free lease first. So the lease says that its holder keeps actions, and a standby that has seen that waits.
+With real agents the holder still lost the lease: it required a lower generation than its own, and the standby took the lease between two of its swaps.
 
 A snapshot could also overtake the resent actions, because the client checked for a restore only before its first attempt. A check before each attempt would leave the time between the check and the connection, so the cell checks the grant.
 

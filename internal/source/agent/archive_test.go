@@ -13,6 +13,7 @@ import (
 func (a *testAgent) CanResend(string) bool { return a.canResend }
 
 func (a *testAgent) CanResendSince(context.Context, string, time.Time) (bool, error) {
+	time.Sleep(2 * renewInterval) // The client asks the cell.
 	return !a.hasDroppedFirstBatch, nil
 }
 
@@ -67,6 +68,15 @@ func TestHolderContinuesFromOutboxIfArchiveLacksLease(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHolderContinuesIfStandbyTakesMissingLeaseBetweenTwoSwaps(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		holder, standby := f.startAgent(enableResend), f.startAgent()
+		windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
+		f.loseLease(2*callRetryInterval, holder, standby)
+		require.Len(t, f.requireCurrent(testCluster, 1, 0).LostWindows, windowCount)
+	})
 }
 
 func TestMissingLeaseLeadsToSnapshotIfNoAgentResendsChain(t *testing.T) {

@@ -74,14 +74,15 @@ func (l *lease) release(ctx context.Context, record leaseRecord) error {
 func (l *lease) canContinueAfterRestore(ctx context.Context, current api.Lease) (bool, error) {
 	record, acknowledgedAt := decodeLeaseRecord(current.Cursor), l.firstAcknowledgedAt.Load()
 	switch {
-	case current.Generation >= l.generation || !l.calls.canResend():
+	case !l.calls.canResend():
 		return false, nil
-	case current.Holder == l.holder:
+	case current.Generation < l.generation && current.Holder == l.holder:
 		return true, nil
 	case record.hasChain() || current.DeletedEpoch != l.deletedEpoch || acknowledgedAt == nil:
 		return false, nil
 	default:
-		// The archive ends before the cluster's first snapshot. An agent that has taken the lease since has sent nothing.
+		// The archive ends before the cluster's first snapshot. An agent that has taken the lease since has sent nothing. It can
+		// do so between two swaps of this holder, so the generation is not compared.
 		return l.calls.canResendSince(ctx, *acknowledgedAt)
 	}
 }
