@@ -470,8 +470,8 @@ func TestRestoreFencesArchiveOfCellThatStillRuns(t *testing.T) {
 // snapshot has its reply.
 func TestSnapshotInFlightDoesNotOvertakeResentActions(t *testing.T) {
 	t.Parallel()
-	cell, admin := harness.StartCell(t, localcell.Options{NodeCount: 1})
 	directory := t.TempDir()
+	cell, admin := harness.StartCell(t, localcell.Options{NodeCount: 1})
 	applyArchiveConfig(t, cell, directory, "")
 	sendLines(t, cell, formatBreach(1))
 	waitUntilArchived(t, admin)
@@ -518,6 +518,8 @@ func TestSnapshotInFlightDoesNotOvertakeResentActions(t *testing.T) {
 	harness.WaitUntil(t, func(t *assert.CollectT) { require.True(t, isSnapshotInFlight.Load()) })
 
 	destroyCell(t, cell)
+	// An upload that was in flight can have created the directory again.
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "standalone")))
 	require.NoError(t, os.Rename(filepath.Join(directory, "unreachable"), filepath.Join(directory, "standalone")))
 	restoreCell(t, cell, "--replace", "standalone", "--from", directory)
 	isRestored.Store(true)

@@ -82,7 +82,7 @@ func TestHolderContinuesIfStandbyTakesMissingLeaseBetweenTwoSwaps(t *testing.T) 
 func TestMissingLeaseLeadsToSnapshotIfNoAgentResendsChain(t *testing.T) {
 	for _, isHolderStopped := range []bool{false, true} {
 		t.Run(fmt.Sprint("isHolderStopped=", isHolderStopped), func(t *testing.T) {
-			runFixture(t, func(t *testing.T, f *fixture) {
+			runFixture(t, func(_ *testing.T, f *fixture) {
 				holder := f.startAgent(enableResend, func(a *testAgent) { a.hasDroppedFirstBatch = true })
 				agents := []*testAgent{f.startAgent(), holder}
 				f.requireCurrent(testCluster, 1, 0)
