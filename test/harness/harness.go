@@ -71,6 +71,8 @@ func RunCommandWithInput(t testing.TB, stdin string, expectedExitCode int, argum
 // StartCell starts a cell that ends with the test, and returns it with a client of all its nodes.
 func StartCell(t testing.TB, options localcell.Options) (*localcell.Cell, *client.Client) {
 	t.Helper()
+	// The first call registers the removal of all temporary directories, which must follow the end of a cell that archives into one.
+	_ = t.TempDir()
 	options.Binary = Binary
 	cell, err := localcell.Start(t.Context(), options)
 	require.NoError(t, err)
