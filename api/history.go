@@ -49,7 +49,7 @@ type Holding struct {
 	// Node and Requests are those of a pod.
 	Node     string           `json:"node,omitempty"`
 	Requests map[string]int64 `json:"requests,omitempty"`
-	// Units has the unit of each request for which the node states one.
+	// Units has the unit of each request for which the node states one, or another node if this one is unknown.
 	Units map[string]string `json:"units,omitempty"`
 	// Devices has those entries of a claim that match the filter.
 	Devices []HeldDevice `json:"devices,omitempty"`
@@ -146,6 +146,8 @@ type UsageReport struct {
 	Until time.Time `json:"until"`
 	// OldestTime is the start of the node's history. It is after Since only if the cell has no earlier past.
 	OldestTime time.Time `json:"oldest_time,omitzero"`
+	// Clusters has the sorted names of the clusters that were counted during the time, also those without a row.
+	Clusters []string `json:"clusters,omitempty"`
 	// Rows is sorted by cluster, kind, resource and unit.
 	Rows []ResourceHours `json:"rows"`
 	Gaps []HistoryGap    `json:"gaps,omitempty"`
@@ -200,6 +202,7 @@ func (r *UsageReport) Add(other UsageReport) {
 		r.OldestTime = other.OldestTime
 	}
 	r.Gaps = append(r.Gaps, other.Gaps...)
+	r.Clusters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Clusters, other.Clusters))))
 	rows := slices.Concat(r.Rows, other.Rows)
 	SortResourceHours(rows)
 	r.Rows = make([]ResourceHours, 0, len(rows))

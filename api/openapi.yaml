@@ -1449,6 +1449,7 @@ components:
         since: {type: string, format: date-time}
         until: {type: string, format: date-time}
         oldest_time: {type: string, format: date-time, description: The start of the node's history. It is after since only if the cell has no earlier past.}
+        clusters: {type: array, items: {$ref: "#/components/schemas/Cluster"}, description: "The clusters that were counted during the time, also those without a row."}
         rows:
           type: array
           items:

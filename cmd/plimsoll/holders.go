@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +20,7 @@ import (
 
 func init() { rootCommand.AddCommand(newHoldersCommand()) }
 
-// archiveFollowTime is how far after --at a replay of the archive looks for the ends of the holders.
+// archiveFollowTime is how far after --at or --until a replay of the archive looks for ends of holders and for lost windows.
 const archiveFollowTime = time.Hour
 
 var errArchiveNeedsTime = errors.New("an archive is searched only by time, with --at")
@@ -71,11 +73,16 @@ func (f *holdersFlags) listHolders(command *cobra.Command, _ []string) error {
 		return errors.New("--archive and --timeline need --at, which must be after the year 1")
 	}
 	var list api.HolderList
+	var cells []api.Cell
 	err := f.window.queryCellOrArchive(&f.client, func(cell *client.Client) (err error) {
-		list, err = cell.ListHolders(command.Context(), f.query)
-		return err
+		if list, err = cell.ListHolders(command.Context(), f.query); client.GetStatusCode(err) != http.StatusGone {
+			return err
+		}
+		cellMap, mapErr := cell.CellMap(command.Context())
+		cells = cellMap.Cells
+		return cmp.Or(mapErr, err)
 	}, func() (err error) {
-		list, err = f.searchArchive(command)
+		list, err = f.searchArchives(command, cells)
 		return err
 	})
 	if err != nil {
@@ -89,6 +96,27 @@ func (f *holdersFlags) listHolders(command *cobra.Command, _ []string) error {
 	}
 	command.PrintErrln(display.SummarizeHolders(&list))
 	return display.WriteHolderTable(command.OutOrStdout(), list.Holders)
+}
+
+// searchArchives reads the archive of the cluster's owner, and then those of the other cells, which may have had it before a move.
+func (f *holdersFlags) searchArchives(command *cobra.Command, cells []api.Cell) (api.HolderList, error) {
+	list, err := f.searchArchive(command)
+	if err == nil || len(cells) < 2 || f.window.url == "" {
+		return list, err
+	}
+	owner, _, _ := strings.Cut(f.window.timeline, "/")
+	for _, cell := range cells {
+		if cell.Name == owner {
+			continue
+		}
+		f.window.timeline = cell.Name
+		list, cellErr := f.searchArchive(command)
+		if cellErr == nil {
+			return list, nil
+		}
+		err = fmt.Errorf("%w; cell %s: %w", err, cell.Name, cellErr)
+	}
+	return api.HolderList{}, err
 }
 
 func (f *holdersFlags) searchArchive(command *cobra.Command) (api.HolderList, error) {

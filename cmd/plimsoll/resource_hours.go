@@ -90,6 +90,9 @@ func (f *usageFlags) printUsage(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
+	if f.query.Cluster != "" && len(report.Clusters) == 0 && len(report.Gaps) == 0 {
+		return fmt.Errorf("--cluster: there was no ledger of cluster %s from %s until %s", f.query.Cluster, intervals.FormatTime(report.Since), intervals.FormatTime(report.Until))
+	}
 	if report.OldestTime.After(report.Since) {
 		command.PrintErrln("Warning: the oldest retained time is " + intervals.FormatTime(report.OldestTime) + ". Nothing was recorded before it.")
 	}
@@ -127,7 +130,13 @@ func (f *usageFlags) measureArchives(command *cobra.Command, windows []archiveWi
 			meters[name] = intervals.NewUsageMeter(name, f.query)
 			return meters[name]
 		}
-		if err := errors.Join(replay.Run(command.Context()), replay.Store.Close()); err != nil {
+		// Only the snapshot after a lost window declares it.
+		replay.Until = f.query.Until.Add(archiveFollowTime)
+		err = replay.Run(command.Context())
+		if missing, isMissing := errors.AsType[*node.MissingWindowError](err); isMissing && !missing.From.Before(f.query.Until) {
+			err = nil
+		}
+		if err := errors.Join(err, replay.Store.Close()); err != nil {
 			return total, err
 		}
 		total.Add(intervals.BuildReport(f.query, slices.Collect(maps.Values(meters))))

@@ -61,3 +61,32 @@ func TestHoldersAndUsageSpanAMove(t *testing.T) {
 	require.InEpsilon(t, before.Holders[0].EndTime.Sub(before.Holders[0].StartTime).Hours(), report.Rows[0].Hours, 1e-9)
 	require.InEpsilon(t, (fenced.Since.Sub(before.Holders[1].StartTime) + after.EndTime.Sub(unfenced.Until)).Hours(), report.Rows[1].Hours, 1e-9)
 }
+
+func TestHoldersAreFoundInTheArchiveOfAFormerCell(t *testing.T) {
+	url := t.TempDir()
+	fleet, operator := startFleet(t, []api.Cell{{Name: "a", Default: true}, {Name: "b"}}, localcell.Options{NodeCount: 1, Arguments: []string{"--checkpoint-interval", "1s"}})
+	ctx, directory, second := t.Context(), fleet.Cells[0], newClient(t, fleet.Cells[1])
+	waitUntilArchived := func() {
+		calledAt := time.Now()
+		harness.WaitUntil(t, func(t *assert.CollectT) {
+			status, err := second.Status(ctx)
+			require.NoError(t, err)
+			require.NotNil(t, status.Archive)
+			require.True(t, status.Archive.ArchivedUntil.After(calledAt))
+		})
+	}
+	runCommand(t, directory, 0, "config", "apply", harness.WriteFile(t, "config.yaml", fmt.Sprintf("archive: {url: '%s'}", url)))
+	waitUntilArchived()
+	actions, err := action.ParseJSONLines([]byte(`{"cluster":"returned","version":1,"bind":{"pod":"p","namespace":"web","node":"n"}}`))
+	require.NoError(t, err)
+	require.NoError(t, operator.Send(ctx, actions))
+	_, err = operator.MoveCluster(ctx, "returned", "b")
+	require.NoError(t, err)
+	waitUntilArchived()
+	at := time.Now().Format(time.RFC3339Nano)
+	waitUntilArchived()
+
+	runCommand(t, directory, 0, "cells", "drain", "b")
+	fleet.Cells[1].Kill()
+	require.Contains(t, runCommand(t, directory, 0, "holders", "--cluster", "returned", "--at", at), "web/p")
+}

@@ -180,3 +180,33 @@ func TestHistoryBeyondTheNodesIsReadFromTheArchive(t *testing.T) {
 	_, stderr := runOnCell(t, cell, 2, "holders", "--cluster", "eu-1", "--at", "2020-01-01")
 	require.Regexp(t, `the oldest retained time .* The archive has no answer either: the time from 2020.* until 20.* is missing from the archive`, stderr)
 }
+
+func TestUsageReportsALostWindowThatEndsLaterAndAnUnknownCluster(t *testing.T) {
+	cell, admin := harness.StartCell(t, localcell.Options{NodeCount: 1, Arguments: []string{"--checkpoint-interval", "1s"}})
+	url := t.TempDir()
+	t.Cleanup(cell.Kill) // The node writes to url.
+	applyArchiveConfig(t, cell, url, "")
+	waitUntilArchived(t, admin)
+	getCellTime := func() string {
+		list, err := admin.ListHolders(t.Context(), api.HolderQuery{Cluster: "eu-1"})
+		require.NoError(t, err)
+		return list.Time.Truncate(time.Microsecond).Format(time.RFC3339Nano)
+	}
+	sendHolders(t, cell)
+	since := getCellTime()
+	waitUntilArchived(t, admin)
+	until := getCellTime()
+	waitUntilArchived(t, admin)
+	sendBodies(t, cell, 20, `"prev_version":6,"snapshot":{}`)
+	getCellTime() // The snapshot is evaluated.
+	waitUntilArchived(t, admin)
+
+	for _, source := range [][]string{nil, {"--archive", url}} {
+		arguments := append([]string{"usage", "--tenant", formulaTenant, "--since", since, "--until", until}, source...)
+		output, stderr := runOnCell(t, cell, 0, arguments...)
+		require.Contains(t, stderr, "cluster eu-1 has a lost window, versions 7 to 19")
+		require.Contains(t, output, "(uncertain)")
+		_, stderr = runOnCell(t, cell, 2, append(arguments, "--cluster", "unknown")...)
+		require.Contains(t, stderr, "there was no ledger of cluster unknown")
+	}
+}

@@ -98,10 +98,14 @@ func (n *Node) searchHolders(start *history, verdicts *verdict.Store, query api.
 	if err != nil && !errors.Is(err, intervals.ErrComplete) {
 		return api.HolderList{}, err
 	}
-	return search.GetList(func(epoch string) []api.VersionRange {
+	return search.GetList(newLostWindowLister(verdicts))
+}
+
+func newLostWindowLister(verdicts *verdict.Store) func(epoch string) []api.VersionRange {
+	return func(epoch string) []api.VersionRange {
 		published, _ := verdicts.FindCluster(epoch)
 		return published.LostWindows
-	})
+	}
 }
 
 // ledgerHolders is what a ledger had at a version.
@@ -253,7 +257,7 @@ func (n *Node) MeasureUsage(ctx context.Context, query api.UsageQuery) (report a
 		meters = append(meters, intervals.NewUsageMeter(name, query))
 		return meters[len(meters)-1]
 	}
-	err = n.readHistories(ctx, func(histories []*history, _ *verdict.Store) (err error) {
+	err = n.readHistories(ctx, func(histories []*history, verdicts *verdict.Store) (err error) {
 		startCount := len(histories)
 		for startCount > 0 && histories[startCount-1].getStartTime().After(query.Since) {
 			startCount--
@@ -265,6 +269,9 @@ func (n *Node) MeasureUsage(ctx context.Context, query api.UsageQuery) (report a
 		oldestTime, err = histories[0].findOldestTime()
 		for index := 0; err == nil && index < len(groups); index++ {
 			err = histories[startCount-1].replayGroup(groups[index], query.Until, newMeter)
+		}
+		for _, meter := range meters {
+			meter.AddNextLostWindow(newLostWindowLister(verdicts))
 		}
 		return err
 	})

@@ -30,8 +30,23 @@ func copyAmounts(amounts amount.Packed, stated store.Labels, units *map[string]s
 func (s *State) DescribePlacement(handle store.Handle, holding *api.Holding) {
 	pod := s.directory.GetPod(handle)
 	holding.Node = strings.Clone(s.directory.GetNodeName(pod.GetNode()))
-	holding.Requests = copyAmounts(pod.GetRequests(), s.nodes[pod.GetNode()].definition.units, &holding.Units)
+	holding.Requests = copyAmounts(pod.GetRequests(), s.findRequestUnits(pod.GetNode()), &holding.Units)
 	holding.StartVersion = s.context.GetVersion(pod.GetOrigin().GetStamp())
+}
+
+// findRequestUnits returns the units of the node index. A node without a capacity, such as an unknown one, states none,
+// so its pods get those of the first node that has a capacity.
+func (s *State) findRequestUnits(index uint32) store.Labels {
+	own := &s.nodes[index].definition
+	if own.capacity.get() != "" || len(own.units.Elements()) > 0 {
+		return own.units
+	}
+	for otherIndex := range s.nodes {
+		if other := &s.nodes[otherIndex].definition; other.capacity.get() != "" {
+			return other.units
+		}
+	}
+	return own.units
 }
 
 // DescribeHold describes an entry of a live claim.

@@ -10,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
 )
 
 const (
@@ -177,4 +178,16 @@ func TestUsageFollowsAChangeOfUnit(t *testing.T) {
 	}
 	// The conversion rounds 500m up to 1.
 	require.Equal(t, map[string]float64{"cpu": 3}, listHours(t, log, api.UsageQuery{Tenant: "acme", Since: getHour(0), Until: getHour(5)}))
+}
+
+func TestPodOnAnUnknownNodeHasTheUnitsOfAnotherNode(t *testing.T) {
+	log := []entry{newEntry(t, 1, "eu", 1, putNamespace, formatBind("p"), `"put_node":{"name":"n2","capacity":{"cpu":8000},"units":{"cpu":"milli"}}`)}
+	require.Equal(t, map[string]float64{"cpu": 1}, listHours(t, log, api.UsageQuery{Tenant: "acme", Since: getHour(1), Until: getHour(3)}))
+}
+
+func TestMomentBeforeAHistoryWithoutTheClusterHasExpired(t *testing.T) {
+	for hour, expected := range map[int]error{1: verdict.ErrExpired, 3: verdict.ErrNotFound} {
+		_, err := intervals.NewHolderSearch(api.HolderQuery{Cluster: "deleted", Time: getHour(hour)}, getHour(2)).GetList(nil)
+		require.ErrorIs(t, err, expected)
+	}
 }

@@ -276,6 +276,9 @@ func (s *HolderSearch) GetList(listLostWindows func(epoch string) []api.VersionR
 	switch {
 	case s.list == nil && s.query.Version != 0 && s.epoch != "":
 		return api.HolderList{}, fmt.Errorf("version %d of cluster %s: %w; the last known version is %d of %s", s.query.Version, s.query.Cluster, verdict.ErrNotFound, s.state.Highest, s.epoch)
+	case s.list == nil && s.query.Version == 0 && s.query.Time.Before(s.completeSince):
+		// The cluster may have been deleted before the history starts.
+		return api.HolderList{}, fmt.Errorf("the history at %s has %w: the oldest retained time is %s, and has no cluster %s", FormatTime(s.query.Time), verdict.ErrExpired, FormatTime(s.completeSince), s.query.Cluster)
 	case s.list == nil:
 		return api.HolderList{}, fmt.Errorf("a ledger of cluster %s at that time or version: %w", s.query.Cluster, verdict.ErrNotFound)
 	}

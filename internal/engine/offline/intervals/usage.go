@@ -70,7 +70,7 @@ func (m *UsageMeter) startCounting(machine *cluster.Cluster, at time.Time) error
 		return nil
 	}
 	hasLedger, err := readLedger(machine, func(epoch string, current *ledger.Ledger) {
-		if at.After(m.query.Since) && !machine.Ownership().IsFenced {
+		if at.After(m.query.Since) && !m.now.After(m.query.Until) && !machine.Ownership().IsFenced {
 			m.readAllHolders(epoch, current)
 		}
 	})
@@ -203,6 +203,19 @@ func (m *UsageMeter) Finish(final *cluster.Cluster) error {
 	return err
 }
 
+// AddNextLostWindow takes the lost windows that the caller knows, and adds the one that follows the last replayed
+// action. A replay that ends inside a lost window does not see it, because only the snapshot at its end declares it.
+func (m *UsageMeter) AddNextLostWindow(listLostWindows func(epoch string) []api.VersionRange) {
+	if m.epoch == "" {
+		return
+	}
+	for _, lost := range listLostWindows(m.epoch) {
+		if lost.From > 1 && lost.From == m.state.End+1 {
+			m.extendGap(api.HistoryGap{Reason: api.GapLostWindow, From: lost.From, To: lost.To, Since: m.evaluatedAt})
+		}
+	}
+}
+
 // BuildReport returns the answer to query from its finished meters.
 func BuildReport(query api.UsageQuery, meters []*UsageMeter) api.UsageReport {
 	report := api.UsageReport{Tenant: query.Tenant, Since: query.Since.UTC(), Until: query.Until.UTC(), Rows: []api.ResourceHours{}}
@@ -213,6 +226,9 @@ func BuildReport(query api.UsageQuery, meters []*UsageMeter) api.UsageReport {
 			isBrief := gap.Reason == api.GapDelayed && gap.Until.IsZero() && query.Until.Sub(gap.Since) < minReportedDelay
 			return isBrief || !overlapsPeriod(gap, query.Since, query.Until)
 		})
+		if meter.ledgerEpoch != "" {
+			report.Clusters = append(report.Clusters, meter.name)
+		}
 		earlierCount := len(report.Rows)
 		for key, sum := range meter.sums {
 			if hours, _ := new(big.Rat).SetFrac(sum, divisor).Float64(); hours > 0 {
