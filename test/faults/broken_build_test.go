@@ -73,7 +73,7 @@ var brokenBuilds = map[string]brokenBuild{
 		failNodesUnderOperator, history.ErrConfig,
 	},
 	"ResolutionWithoutEvidence": {
-		[]substitution{{"internal/alerting/incident/review.go", "(member.Active || tracked.isHidden(member.Rule))", "tracked.isHidden(member.Rule)"}},
+		[]substitution{{"internal/alerting/incident/review.go", "open.members.slots[index].isActive && isChecked(", "false && isChecked("}},
 		failNodesUnderOperator, history.ErrPage,
 	},
 }
