@@ -103,6 +103,47 @@ One run each with seed 1. The last column is 42b67c6f with room for 12,000 conne
 | The leader's loop | | 100% | 72% | 95% |
 | Due during a collection: the slowest 1%, and all | | 59%, 17% | 81%, 13% | 83%, 19% |
 
+## The table after the redesigns, at 47e8073e
+
+The method and the limit are the same, on another VM of that size. Its host was busy: over all runs, the steal time was a fifth of the time that the VM computed.
+A cell has seed 1, then seed 2. Release 0.2.0 ran after each load, without the profiler. Times are in milliseconds. Every verdict and alert matched.
+
+| | Reference | Bad release | 10,000 clusters | Ten times |
+|---|---|---|---|---|
+| Commit to alert: median | 8.0, 13 | 41, 238 | 25, 54 | 56, 43 |
+| 90% | 11, 43 | 238, 3,700 | 66, 136 | 1,430, 67 |
+| **p99** | **16, 86** | **847, 4,130** | **190, 249** | **5,490, 177** |
+| Last | 40, 148 | 978, 4,210 | 303, 370 | 6,990, 425 |
+| p99 of release 0.2.0 | 30, 17 | 36,300, 45,400 | 1,190, 9,870 | 401, 553 |
+| The better p99 over its limit of 6.0 | 2.7 | 141 | 32 | 30 |
+| p99 of the sender | 5.8, 25 | 25, 53 | 15, 14 | 3,880, 52 |
+| Of the admission | 3.5, 17 | 16, 2,090 | 20, 27 | 250, 23 |
+| Of the log write and replication | 4.1, 24 | 27, 38 | 59, 67 | 98, 35 |
+| Of the evaluation | 2.1, 9.7 | **506, 3,370** | 44, 71 | 689, 32 |
+| Of the result's proposal | 0.3, 2.2 | **463, 983** | 18, 35 | 65, 21 |
+| Of the result's commit | 4.2, 23 | 27, 49 | 44, 60 | 88, 33 |
+| Of the publication | 1.3, 8.2 | 168, 353 | 37, 77 | 62, 14 |
+| Of the feed | 1.5, 14 | 13, 30 | 9.8, 7.4 | 4,050, 7.4 |
+| Of the last node after the first | 2.5, 19 | 198, 418 | 71, 124 | 3,220, 24 |
+| Of the leader's 8 cores: computing, with collecting and scheduling | 17%, 20% | 65%, 72% | 42%, 48% | 43%, 50% |
+| Sending and receiving | 4%, 7% | 5%, 5% | 1%, 2% | 6%, 7% |
+| System calls for the disk | 1%, 1% | 4%, 4% | 1%, 1% | 2%, 3% |
+| Waiting | 79%, 72% | 26%, 19% | 56%, 50% | 49%, 41% |
+| The event loop's share of one core | 39%, 57% | 70%, 74% | 81%, 92% | 69%, 82% |
+| Leader's CPU for an action, µs | 63, 77 | 39, 49 | 36, 42 | 14, 16 |
+
+In the bad release, the p99 was 884 and 4,150 in the largest cluster, 395 and 638 in the other affected ones, and 216 and 440 in the healthy ones.
+
+| Load | Why the slowest were slowest | What stands in the way |
+|---|---|---|
+| Reference | In the second run every phase was several times slower at p99, which suggests the host. | The leader's CPU goes to batches of about three actions. |
+| Bad release | All were in the largest cluster, and due within two seconds. Its results wait for their turn, and then its evaluation falls behind. | The nodes now compute, and no longer wait: steps, the store and the incidents take about 1.4, 1.3 and 0.6 cores on each. A slower host leaves no margin. |
+| 10,000 clusters | About 60% were due during a garbage collection, against 5% of all. | The leader's loop is still 81 to 92% busy. With a connection for each agent, one run had a p99 of 351. |
+| Ten times | In the first run the generator collected garbage and was up to 1.3 s late, and the delay is in its sending and reading. That run measures the generator. | The sources' pacing of 50 ms is most of the median. |
+
+Two runs of the bad release with the leader killed had a p99 of 2,040 and 1,310 in the largest cluster, and of 507 and 296 in the healthy ones. Their alerts matched, but `bench` did not verify their verdicts
+on the restarted node, which answered 503 while it was still fetching its history.
+
 ## NATS JetStream as a peer
 
 `bench/jetstream` sends the same batches through three servers. [The results](../docs/reference/performance.md#compared-with-nats-jetstream) are from the same machine, alternated with dc56bba6.
