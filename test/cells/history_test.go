@@ -2,6 +2,7 @@ package cells_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
@@ -69,10 +71,12 @@ func TestHoldersAreFoundInTheArchiveOfAFormerCell(t *testing.T) {
 	waitUntilArchived := func() {
 		calledAt := time.Now()
 		harness.WaitUntil(t, func(t *assert.CollectT) {
-			status, err := second.Status(ctx)
-			require.NoError(t, err)
-			require.NotNil(t, status.Archive)
-			require.True(t, status.Archive.ArchivedUntil.After(calledAt))
+			for _, cellClient := range []*client.Client{operator, second} {
+				status, err := cellClient.Status(ctx)
+				require.NoError(t, err)
+				require.NotNil(t, status.Archive)
+				require.True(t, status.Archive.ArchivedUntil.After(calledAt))
+			}
 		})
 	}
 	runCommand(t, directory, 0, "config", "apply", harness.WriteFile(t, "config.yaml", fmt.Sprintf("archive: {url: '%s'}", url)))
@@ -80,12 +84,21 @@ func TestHoldersAreFoundInTheArchiveOfAFormerCell(t *testing.T) {
 	actions, err := action.ParseJSONLines([]byte(`{"cluster":"returned","version":1,"bind":{"pod":"p","namespace":"web","node":"n"}}`))
 	require.NoError(t, err)
 	require.NoError(t, operator.Send(ctx, actions))
-	_, err = operator.MoveCluster(ctx, "returned", "b")
-	require.NoError(t, err)
+	// A move is cancelled if its target takes too long to archive it.
+	waitForMove := func(cell string) {
+		var moveErr error
+		harness.WaitUntil(t, func(t *assert.CollectT) {
+			_, moveErr = operator.MoveCluster(ctx, "returned", cell)
+			require.NotEqual(t, http.StatusConflict, client.GetStatusCode(moveErr), "%v", moveErr)
+		})
+		require.NoError(t, moveErr)
+	}
+	waitForMove("b")
 	waitUntilArchived()
 	at := time.Now().Format(time.RFC3339Nano)
 	waitUntilArchived()
 
+	waitForMove("a")
 	runCommand(t, directory, 0, "cells", "drain", "b")
 	fleet.Cells[1].Kill()
 	require.Contains(t, runCommand(t, directory, 0, "holders", "--cluster", "returned", "--at", at), "web/p")

@@ -279,16 +279,22 @@ func (r *changeRun) checkAlerts() {
 func (r *changeRun) checkPages() {
 	r.world.RunFor(reconciliationTimeout)
 	for deadline := r.world.GetElapsed() + time.Minute; ; r.world.RunFor(time.Second) {
-		var openIDs []string
+		var openIDs, repeatedIDs []string
+		isOpen := map[string]bool{}
 		for _, cell := range r.cellNames {
 			for _, open := range r.pickMember(cell).incidents.List(api.IncidentFilter{}, false) {
 				openIDs = append(openIDs, cmp.Or(open.Group, open.ID))
+				if isOpen[open.ID] {
+					repeatedIDs = append(repeatedIDs, open.ID)
+				}
+				isOpen[open.ID] = true
 			}
 		}
 		slices.Sort(openIDs)
 		openIDs = slices.Compact(openIDs)
 		pagedIDs := slices.Sorted(maps.Keys(r.pager.openPages))
-		if slices.Equal(openIDs, pagedIDs) || r.world.GetElapsed() > deadline {
+		if len(repeatedIDs) == 0 && slices.Equal(openIDs, pagedIDs) || r.world.GetElapsed() > deadline {
+			require.Empty(r.t, repeatedIDs, "incidents that are open in two cells")
 			require.Equal(r.t, openIDs, pagedIDs, "open incidents, and open pages")
 			return
 		}

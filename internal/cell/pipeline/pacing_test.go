@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -26,6 +27,10 @@ type pacedLeader struct {
 	now      time.Duration
 	// proposedNames has the cluster of each proposed result.
 	proposedNames []string
+	// callbacks has the completion of each proposal.
+	callbacks []func(uint64, error)
+	// timers has the callbacks of PostAfter, which run only if a test calls them.
+	timers []func()
 }
 
 func newPacedLeader(t *testing.T) *pacedLeader {
@@ -40,7 +45,9 @@ func newPacedLeader(t *testing.T) *pacedLeader {
 
 func (l *pacedLeader) Elapsed() time.Duration { return l.now }
 
-func (*pacedLeader) PostAfter(time.Duration, func()) {}
+func (l *pacedLeader) PostAfter(_ time.Duration, callback func()) {
+	l.timers = append(l.timers, callback)
+}
 
 func (l *pacedLeader) Submit(task, completion func()) {
 	task()
@@ -49,7 +56,8 @@ func (l *pacedLeader) Submit(task, completion func()) {
 
 func (*pacedLeader) GetLeadership(int) replica.Leadership { return replica.Leadership{IsLocal: true} }
 
-func (l *pacedLeader) Propose(_ int, data []byte, _ func(uint64, error)) {
+func (l *pacedLeader) Propose(_ int, data []byte, done func(uint64, error)) {
+	l.callbacks = append(l.callbacks, done)
 	entry, err := control.DecodeEntry(data)
 	require.NoError(l.t, err)
 	for _, result := range entry.Results {
@@ -107,6 +115,29 @@ func TestStormsFillTheirWindowInTurnsAndDelayNoOtherCluster(t *testing.T) {
 		leader.pipeline.proposer.open, leader.pipeline.control.publishingBytes = nil, stormQueueBytes
 		require.Empty(t, leader.advanceBy(time.Second), "what the publisher has yet to apply fills the window too")
 		leader.pipeline.control.publishingBytes = 0
+	}
+}
+
+func TestRefusedAndAppliedProposalsLeaveTheWindowOfStorms(t *testing.T) {
+	for _, outcome := range []error{nil, errors.New("the proposal was dropped")} {
+		leader := newPacedLeader(t)
+		for index := range 100 {
+			leader.addSteps(fmt.Sprint("storm-", index), 10, 30<<10)
+		}
+		require.NotEmpty(t, leader.advanceBy(stormInterval))
+		require.Empty(t, leader.advanceBy(time.Second), "the window is full")
+		proposalCount := len(leader.callbacks)
+		if outcome == nil {
+			leader.pipeline.control.appliedIndex = 1
+		}
+		for _, done := range leader.callbacks {
+			done(1, outcome)
+		}
+		for _, runTimer := range leader.timers {
+			runTimer()
+		}
+		leader.advanceBy(time.Second)
+		require.Greater(t, len(leader.callbacks), proposalCount, "after the outcome %v", outcome)
 	}
 }
 
