@@ -141,7 +141,11 @@ In the bad release, the p99 was 884 and 4,150 in the largest cluster, 395 and 63
 | 10,000 clusters | About 60% were due during a garbage collection, against 5% of all. | The leader's loop is still 81 to 92% busy. With a connection for each agent, one run had a p99 of 351. |
 | Ten times | In the first run the generator collected garbage and was up to 1.3 s late, and the delay is in its sending and reading. That run measures the generator. | The sources' pacing of 50 ms is most of the median. |
 
-Two runs of the bad release with the leader killed had a p99 of 2,040 and 1,310 in the largest cluster, and of 507 and 296 in the healthy ones. Their alerts matched, but `bench` did not verify their verdicts
+A third run, with seed 3, had a p99 of 52 at the reference load (0.2.0: 13), **17,500** in the bad release (42,800), 118 with 10,000 clusters (8,940) and 974 at ten times (417).
+In that bad release the healthy clusters had 3,070, and the generator was up to 35 ms late, which suggests steal time. That was not measured for single runs.
+So this machine shows no gain at the reference load or at ten times, and cannot rule out a loss. Only the new build ran with the profiler. With a connection for each agent, seeds 2 and 3 had 569 and 275.
+
+Three runs of the bad release with the leader killed had a p99 of 2,040, 1,310 and 2,190 in the largest cluster, and of 507, 296 and 222 in the healthy ones. Their alerts matched, but `bench` did not verify their verdicts
 on the restarted node, which answered 503 while it was still fetching its history.
 
 ## NATS JetStream as a peer
