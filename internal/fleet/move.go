@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -70,6 +71,8 @@ type Mover struct {
 	// isRecovered holds the clusters whose alerts RecoverAlerts has recovered for recoveryInstance.
 	isRecovered      map[string]bool
 	recoveryInstance recoveredInstance
+	// stateCopyCount is the number of running calls of copyState.
+	stateCopyCount atomic.Int32
 }
 
 // MoverOptions has everything that a Mover waits for or draws, so that a simulation can run it. All but Logger and FlushArchive are required.

@@ -19,6 +19,8 @@ const (
 	// statePartWindow parts of the state are in flight at once, because the cluster is paused meanwhile. More would
 	// delay the other clusters of its log (journal/move-pause.md).
 	statePartWindow = 8
+	// The concurrent transfers of a node share maxStateParts, because the log makes several copies of a part in flight.
+	maxStateParts = 2 * statePartWindow
 )
 
 // inboundMove is one attempt at the target's steps.
@@ -166,7 +168,7 @@ func (i *inboundMove) adoptCluster(ctx context.Context) error {
 }
 
 func (i *inboundMove) copyVerdicts(ctx context.Context, input io.Reader) error {
-	return verdict.SplitTransfer(i.name, i.move.Generation, input, partBytes, func(payload []byte) error {
+	return verdict.SplitTransfer(i.name, i.move.Generation, i.node.GetFeatureVersion(), input, partBytes, func(payload []byte) error {
 		return i.node.Propose(ctx, verdict.TransferMachineName, payload)
 	})
 }
@@ -177,9 +179,12 @@ func (i *inboundMove) copyLease(ctx context.Context, input io.Reader) error {
 
 func (i *inboundMove) copyState(ctx context.Context, input io.Reader) error {
 	part := cluster.TransferPart{Name: i.name, Generation: i.move.Generation, AttemptID: i.options.DrawAttemptID()}
+	i.stateCopyCount.Add(1)
+	defer i.stateCopyCount.Add(-1)
 	for !part.IsLast {
 		var parts []cluster.TransferPart
-		for ; !part.IsLast && len(parts) < statePartWindow; part.Index++ {
+		window := max(1, min(statePartWindow, maxStateParts/int(i.stateCopyCount.Load())))
+		for ; !part.IsLast && len(parts) < window; part.Index++ {
 			var data bytes.Buffer
 			data.Grow(partBytes + bytes.MinRead)
 			if _, err := data.ReadFrom(io.LimitReader(input, partBytes)); err != nil {

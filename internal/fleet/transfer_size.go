@@ -5,13 +5,20 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/cell/control"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
-// checkTransferSize fails if the cell target could not take the transfer of the cluster name after its fence.
+// checkTransferSize fails if the cell target could not take the transfer of the cluster name after its fence. That
+// happens only until target has feature.StagedTransfers.
 func (m *Mover) checkTransferSize(ctx context.Context, name, target string) error {
+	load, err := m.cells.GetLoad(ctx, target)
+	// A cell of release 0.2.0 reports no feature version.
+	if err != nil || max(load.FeatureVersion, feature.Release020).Has(feature.StagedTransfers) {
+		return err
+	}
 	store, err := m.node.Verdicts()
 	if err != nil {
 		return err
@@ -21,12 +28,11 @@ func (m *Mover) checkTransferSize(ctx context.Context, name, target string) erro
 		return err
 	}
 	if headerBytes > control.MaxCommandBytes {
-		return fmt.Errorf("%w: cluster %s has too many epochs to move: their newest verdicts take %d bytes, and the limit is %d",
-			ErrConflict, name, headerBytes, control.MaxCommandBytes)
+		return fmt.Errorf("%w: cluster %s has too many epochs to move: their newest verdicts take %d bytes, and the limit is %d until all nodes of cell %s are upgraded",
+			ErrConflict, name, headerBytes, control.MaxCommandBytes, target)
 	}
-	load, err := m.cells.GetLoad(ctx, target)
-	if err != nil || load.LimitBytes <= 0 {
-		return err
+	if load.LimitBytes <= 0 {
+		return nil
 	}
 	var blocks cluster.StoredBlocks
 	err = m.node.WithCluster(ctx, name, func(state *cluster.Cluster) error {
@@ -51,7 +57,7 @@ func (m *Mover) checkTransferSize(ctx context.Context, name, target string) erro
 	}
 	if isExceeded {
 		return fmt.Errorf("%w: the waiting actions and digests of cluster %s exceed the %d MiB that cell %s can hold in memory for a move: "+
-			"end the cluster's gap and wait for a checkpoint, or raise that cell's --memory-limit", ErrConflict, name, limitBytes>>20, target)
+			"upgrade all its nodes, or end the cluster's gap and wait for a checkpoint", ErrConflict, name, limitBytes>>20, target)
 	}
 	return nil
 }

@@ -416,15 +416,16 @@ Plimsoll does not have, and was not built. Meanwhile the directory's missing wat
 - **Test.** `TestFleetConfigurationThatNoCellCouldReadIsRefused`.
 - **Cost.** None: `config apply` had the same limit.
 
-## A cluster with about 180 epochs cannot be moved (open)
+## A cluster with about 180 epochs could not be moved
 
 - **Found by** the tester of the core.
 - **Symptom.** The move failed with 400 after the fence, and actions got 503 for 7 s at each attempt.
 - **Cause.** The last part of the verdicts' transfer has all epochs with their unsealed verdicts, and a command has at most 2 MiB.
-- **Fix.** In part: the source measures that header and refuses the move before the fence.
-- **Test.** `TestMoveWithTooManyEpochsDoesNotFenceTheCluster`, and the expected failure `many_epochs_cannot_move.py`.
-- **Cost.** The epochs are encoded once more.
-- **Not fixed.** The cluster still cannot move, and a header up to 512 KiB below the limit can still fail after the fence. No code was tried for splitting the header, which would show queries a part of the epochs.
+- **First fix.** The source measured that header and refused the move before the fence. It still does so for a target without feature version 3.
+- **Fix.** Earlier parts store a large header as entries that no query reads, under its digest. The last part has only that digest, so all epochs still appear in one command.
+- **Rejected.** A few epochs in each part, which would show queries a part of them and mix the epochs of concurrent attempts. Sealing the tails before the move would change blocks that nodes must have in common.
+- **Tests.** `TestEpochsThatExceedOnePartAppearTogether`, `TestMoveWithManyEpochsWaitsForTheUpgradeWithoutFencingTheCluster`.
+- **Cost.** A header of over 512 KiB is written to the store and read once.
 
 ## A move was decided while the directory's cell was down
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/codec"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
 
@@ -32,6 +33,8 @@ type transferPart struct {
 	Epochs     []*epoch `json:"epochs,omitempty"`
 	// Segments accompanies Epochs.
 	Segments clusterSegments `json:"segments,omitzero"`
+	// HeaderDigest replaces Epochs and Segments if earlier parts have staged them.
+	HeaderDigest []byte `json:"header_digest,omitempty"`
 	// TotalBytes is the size of the entries of all parts of one export. Only its last part has it.
 	TotalBytes int64 `json:"total_bytes,omitempty"`
 	// Previous is set in the parts of a history, which no record of a move protects. They start a generation only if it
@@ -102,21 +105,26 @@ func decodeTransferPart(payload []byte) (*transferPart, error) {
 			return nil, fmt.Errorf("key %.100q is not of cluster %s", entry.Key, part.Name)
 		}
 	}
-	for _, imported := range part.Epochs {
-		if imported == nil || !action.SelectsCluster(part.Name, imported.Cluster) {
-			return nil, fmt.Errorf("an epoch is not of cluster %s", part.Name)
+	return part, part.checkEpochs()
+}
+
+func (p *transferPart) checkEpochs() error {
+	for _, imported := range p.Epochs {
+		if imported == nil || !action.SelectsCluster(p.Name, imported.Cluster) {
+			return fmt.Errorf("an epoch is not of cluster %s", p.Name)
 		}
 	}
-	return part, nil
+	return nil
 }
 
 // SplitTransfer passes commit the payloads, of about maxBytes each, that import what ExportCluster wrote for the move
-// generation of name. commit must return only once ApplyTransferPart has taken its payload.
-func SplitTransfer(name string, generation uint64, input io.Reader, maxBytes int, commit func(payload []byte) error) error {
-	return splitExport(transferPart{Name: name, Generation: generation}, input, maxBytes, commit)
+// generation of name. commit must return only once ApplyTransferPart has taken its payload. version is that of the importing cell.
+func SplitTransfer(name string, generation uint64, version feature.Version, input io.Reader, maxBytes int, commit func(payload []byte) error) error {
+	return splitExport(transferPart{Name: name, Generation: generation}, version.Has(feature.StagedTransfers), input, maxBytes, commit)
 }
 
-// MeasureTransferHeader returns the least size of the last payload of SplitTransfer, which has all epochs of the cluster name.
+// MeasureTransferHeader returns the least size of the last payload of SplitTransfer without feature.StagedTransfers.
+// It then has all epochs of the cluster name.
 func (s *Store) MeasureTransferHeader(name string) (int, error) {
 	epochs, segments, err := s.copyEpochs(name)
 	return len((&transferPart{Name: name, IsLast: true, Epochs: epochs, Segments: segments}).encode()), err
@@ -135,10 +143,10 @@ type History struct {
 func SplitHistory(history History, input io.Reader, maxBytes int, commit func(payload []byte) error) error {
 	previous := &ImportProgress{Generation: history.Previous.Generation, IsFinished: history.Previous.IsFinished}
 	part := transferPart{Name: history.Name, Generation: history.Generation, SourceID: history.SourceID, Previous: previous}
-	return splitExport(part, input, maxBytes, commit)
+	return splitExport(part, false, input, maxBytes, commit)
 }
 
-func splitExport(part transferPart, input io.Reader, maxBytes int, commit func(payload []byte) error) error {
+func splitExport(part transferPart, mayStageHeader bool, input io.Reader, maxBytes int, commit func(payload []byte) error) error {
 	reader, err := codec.NewStreamReader(input, transferFormat)
 	if err != nil {
 		return err
@@ -175,6 +183,11 @@ func splitExport(part transferPart, input io.Reader, maxBytes int, commit func(p
 			end := c.getSealedEnd()
 			end.AlertSeq, _ = binary.Uvarint(trailer)
 			last.Copied[c.Cluster] = end
+		}
+	}
+	if mayStageHeader {
+		if err := stageHeader(&last, &writer); err != nil {
+			return err
 		}
 	}
 	last.entries = writer.part.entries
@@ -230,10 +243,22 @@ func (s *Store) ApplyTransferPart(payload []byte) error {
 	if part.IsMovedAlerts {
 		return s.update(func() error { return s.writeEntries(part) })
 	}
-	if progress := s.GetImport(part.Name); part.Previous != nil && !part.continuesHistory(progress) {
+	progress := s.GetImport(part.Name)
+	if part.Previous != nil && !part.continuesHistory(progress) {
 		return fmt.Errorf("%w: another move of cluster %s has reached generation %d", ErrInvalidTransfer, part.Name, progress.Generation)
 	}
-	if err := s.update(func() error { return s.applyTransferPart(part) }); err != nil {
+	if part.HeaderDigest != nil && !part.isOutdated(progress) {
+		if err = s.loadStagedHeader(part); errors.Is(err, ErrInvalidTransfer) {
+			return err
+		}
+	}
+	applyPart := func() error {
+		if err != nil {
+			return err
+		}
+		return s.applyTransferPart(part)
+	}
+	if err := s.update(applyPart); err != nil {
 		return fmt.Errorf("import the verdicts of cluster %s: %w", part.Name, err)
 	}
 	return nil
@@ -246,10 +271,14 @@ func (p *transferPart) continuesHistory(progress ImportProgress) bool {
 	return p.Generation > progress.Generation && progress.Generation == p.Previous.Generation && progress.IsFinished == p.Previous.IsFinished
 }
 
+func (p *transferPart) isOutdated(progress ImportProgress) bool {
+	isFirstReset := p.IsReset && !progress.IsReset
+	return p.Generation < progress.Generation || p.Generation == progress.Generation && progress.IsFinished && !isFirstReset
+}
+
 func (s *Store) applyTransferPart(part *transferPart) error {
 	progress := s.state.Imports[part.Name]
-	isFirstReset := part.IsReset && !progress.IsReset
-	if part.Generation < progress.Generation || part.Generation == progress.Generation && progress.IsFinished && !isFirstReset {
+	if part.isOutdated(progress) {
 		return nil
 	}
 	if part.Generation > progress.Generation || part.IsReset {
@@ -261,6 +290,11 @@ func (s *Store) applyTransferPart(part *transferPart) error {
 	}
 	if err := s.writeEntries(part); err != nil {
 		return err
+	}
+	if part.HeaderDigest != nil {
+		if err := s.store.DeletePrefixes(getStagedHeadersPrefix(part.Name)); err != nil {
+			return err
+		}
 	}
 	for _, imported := range part.Epochs {
 		s.addImportedEpoch(imported)

@@ -3,6 +3,7 @@ package verdict
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/chain/chaintest"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster/clustertest"
@@ -36,7 +38,7 @@ func (s *testStore) exportCluster(name string) []byte {
 
 // importCluster applies each part twice, as the control log may.
 func (s *testStore) importCluster(name string, generation uint64, transfer []byte) error {
-	return SplitTransfer(name, generation, bytes.NewReader(transfer), 1, func(payload []byte) error {
+	return SplitTransfer(name, generation, feature.Release030, bytes.NewReader(transfer), 1, func(payload []byte) error {
 		return errors.Join(s.ApplyTransferPart(payload), s.ApplyTransferPart(payload))
 	})
 }
@@ -109,4 +111,30 @@ func TestLateTransferPartChangesNothing(t *testing.T) {
 	target.restoreFromCheckpoint()
 	require.NoError(t, errors.Join(target.importCluster("a", 1, transfer), target.importCluster("a", 2, transfer)))
 	require.Equal(t, source.Clusters(), target.Clusters())
+}
+
+func TestEpochsThatExceedOnePartAppearTogether(t *testing.T) {
+	const maxBytes, epochCount = 4 << 10, 40
+	source, target := newTestStore(t, Options{}), newTestStore(t, Options{})
+	for index := range epochCount {
+		source.appendActions(fmt.Sprint("a@", index+2), 100, 0)
+	}
+	var payloads [][]byte
+	require.NoError(t, SplitTransfer("a", 1, feature.Release030, bytes.NewReader(source.exportCluster("a")), maxBytes, func(payload []byte) error {
+		require.Less(t, len(payload), 2*maxBytes)
+		payloads = append(payloads, payload)
+		return nil
+	}))
+	last := payloads[len(payloads)-1]
+	for _, payload := range payloads[:len(payloads)-1] {
+		require.ErrorIs(t, target.ApplyTransferPart(last), ErrInvalidTransfer)
+		require.NoError(t, target.ApplyTransferPart(payload))
+		require.Empty(t, target.Clusters())
+	}
+	target.restoreFromCheckpoint()
+	require.NoError(t, errors.Join(target.ApplyTransferPart(last), target.ApplyTransferPart(payloads[0]), target.ApplyTransferPart(last)))
+	require.Equal(t, source.Clusters(), target.Clusters())
+	staged, err := target.store.GetFirst(getStagedHeadersPrefix("a"), getStagedHeadersPrefix("a").PrefixEnd())
+	require.NoError(t, err)
+	require.Nil(t, staged)
 }

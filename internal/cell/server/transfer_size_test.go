@@ -5,16 +5,35 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
-type lowMemoryNode struct{ Node }
+type lowMemoryNode struct {
+	Node
+	version *atomic.Uint64
+}
+
+func (n lowMemoryNode) GetFeatureVersion() feature.Version { return feature.Version(n.version.Load()) }
+
+// useLowMemoryNodes makes the movers of cells report version, which is that of release 0.2.0 at first.
+func useLowMemoryNodes(cells []*testServer) (version *atomic.Uint64) {
+	version = new(atomic.Uint64)
+	version.Store(feature.Release020)
+	for _, cell := range cells {
+		options := cell.handler.options
+		options.Node, options.Registry = lowMemoryNode{options.Node, version}, nil
+		cell.handler.mover = New(options).mover
+	}
+	return version
+}
 
 func (n lowMemoryNode) Status() api.Status {
 	status := n.Node.Status()
@@ -22,11 +41,9 @@ func (n lowMemoryNode) Status() api.Status {
 	return status
 }
 
-func TestMoveWithMoreWaitingActionsThanTheTargetCanHoldIsRefused(t *testing.T) {
+func TestMoveWithMoreWaitingActionsThanTheTargetCanHoldInMemoryWaitsForItsUpgrade(t *testing.T) {
 	cells := startCellsWithGapTimeout(t, 2, time.Hour)
-	options := cells[1].handler.options
-	options.Node, options.Registry = lowMemoryNode{options.Node}, nil
-	cells[1].handler.mover = New(options).mover
+	version := useLowMemoryNodes(cells)
 	for name, waitingCount := range map[string]int{"short": 100, "long": 8000} {
 		cells[0].checkActions(t, formatOvercommit(name, 1))
 		var lines strings.Builder
@@ -46,10 +63,15 @@ func TestMoveWithMoreWaitingActionsThanTheTargetCanHoldIsRefused(t *testing.T) {
 	require.False(t, cells[0].handler.options.Ownership.Index().FindMove("long").IsPending())
 	_, err = cells[0].client.MoveCluster(t.Context(), "short", "c2")
 	require.NoError(t, err)
+
+	version.Store(feature.Release030)
+	_, err = cells[0].client.MoveCluster(t.Context(), "long", "c2")
+	require.NoError(t, err)
 }
 
-func TestMoveWithTooManyEpochsDoesNotFenceTheCluster(t *testing.T) {
+func TestMoveWithManyEpochsWaitsForTheUpgradeWithoutFencingTheCluster(t *testing.T) {
 	cells := startCells(t, 2)
+	version := useLowMemoryNodes(cells)
 	const firstVersion = 1_000_000_000_000_000
 	for epoch := 1; epoch <= 140; epoch++ {
 		var lines strings.Builder
@@ -62,4 +84,14 @@ func TestMoveWithTooManyEpochsDoesNotFenceTheCluster(t *testing.T) {
 	_, err := cells[0].client.MoveCluster(t.Context(), "c", "c2")
 	require.ErrorContains(t, err, "too many epochs")
 	require.False(t, cells[0].handler.options.Ownership.Index().FindMove("c").IsPending())
+
+	version.Store(feature.Release030)
+	_, err = cells[0].client.MoveCluster(t.Context(), "c", "c2")
+	require.NoError(t, err)
+	store, err := cells[1].node.Verdicts()
+	require.NoError(t, err)
+	require.Len(t, store.Clusters(), 140)
+	for _, epoch := range store.Clusters() {
+		require.EqualValues(t, firstVersion+999, epoch.End, epoch.Cluster)
+	}
 }

@@ -14,7 +14,7 @@ import (
 
 const blockStoreFormat = "plimsoll-blocks/1"
 
-// BlockStore holds the spilled actions, parts and digests of all clusters. It is safe for concurrent use.
+// BlockStore holds the spilled actions, parts, digests and staged transfers of all clusters. It is safe for concurrent use.
 //
 // Each cluster's file has its own position, and the store is newer than all of them. That is sound because a block
 // that a file refers to never changes, and is deleted only once a newer file is durable.
@@ -115,14 +115,14 @@ func (k keySpace) getSpanOnwards() kv.Span {
 	return kv.Span{Start: kv.Key(k.getPrefix()), End: kv.Key(k.name + "#").PrefixEnd()}
 }
 
-// listSpansExcept returns all keys of the cluster but those of epochs in k.
-func (k keySpace) listSpansExcept(epochs []storedEpoch) (spans []kv.Span) {
-	var kept []kv.Key
+// listSpansExcept returns all keys of the cluster but those of epochs in k, and those of staged.
+func (k keySpace) listSpansExcept(epochs []storedEpoch, staged stagingArea) (spans []kv.Span) {
+	kept := staged.listPrefixes(k.name)
 	for index := range epochs {
 		kept = append(kept, kv.OwnerPrefix(k.getOwner(&epochs[index].epoch)))
 	}
 	slices.SortFunc(kept, func(a, b kv.Key) int { return bytes.Compare(a, b) })
-	for _, prefix := range []kv.Key{kv.OwnerPrefix(k.name), kv.Key(k.name + "#"), kv.Key(k.name + "@")} {
+	for _, prefix := range []kv.Key{kv.OwnerPrefix(k.name), kv.Key(k.name + "#"), getStagingPrefix(k.name), kv.Key(k.name + "@")} {
 		start := prefix
 		for ; len(kept) > 0 && bytes.HasPrefix(kept[0], prefix); kept = kept[1:] {
 			spans = append(spans, kv.Span{Start: start, End: kept[0]})

@@ -211,7 +211,7 @@ func Decode(input io.Reader, options Options) (*Unattached, error) {
 func (u *Unattached) Attach(blocks *BlockStore) (*Cluster, error) {
 	c := u.cluster
 	c.options.Blocks = blocks
-	unused := c.getKeySpace().listSpansExcept(u.stored.Epochs)
+	unused := c.getKeySpace().listSpansExcept(u.stored.Epochs, c.state.Staged)
 	if err := blocks.deleteSpans(c.name, slices.Concat(u.stored.Garbage, unused)); err != nil {
 		return nil, err
 	}

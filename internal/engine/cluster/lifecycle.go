@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -92,10 +93,13 @@ func (c *Cluster) applyLifecycle(change Lifecycle) (bool, error) {
 		if diskErr := c.options.Blocks.Err(); diskErr != nil {
 			return false, fmt.Errorf("adopt generation %d: %w", change.Generation, diskErr)
 		}
+		if errors.Is(err, errUnreadablePart) {
+			return false, fmt.Errorf("adopt generation %d: %w", change.Generation, err)
+		}
 		// Any other error follows from the log alone, and so is the same on every node.
 		if err != nil {
 			c.options.Logger.Error("refused the transfer of a cluster", "cluster", c.name, "generation", change.Generation, "error", err)
-			c.state.Staged = slices.DeleteFunc(slices.Clone(c.state.Staged), func(staged stagedTransfer) bool { return staged.IsComplete })
+			c.replaceStaged(slices.DeleteFunc(slices.Clone(c.state.Staged), func(staged stagedTransfer) bool { return staged.IsComplete }))
 			return false, nil
 		}
 		c.replaceContents(adopted.contents)
@@ -106,7 +110,7 @@ func (c *Cluster) applyLifecycle(change Lifecycle) (bool, error) {
 		c.replaceContents(contents{DeletedEpoch: max(c.DeletedEpoch, c.getNewestEpochNumber())})
 	}
 	c.state.Ownership = ownership
-	c.state.Staged = c.state.Staged.removeThrough(ownership.Generation)
+	c.replaceStaged(c.state.Staged.removeThrough(ownership.Generation))
 	return true, nil
 }
 
@@ -119,14 +123,15 @@ func (c *Cluster) readAdopted(generation uint64) (*Cluster, error) {
 	case transfer == nil:
 		return nil, errors.New("no attempt has all its parts")
 	}
-	adopted, err := readTransfer(transfer.newReader(), c.options, func(name string) (keySpace, error) {
+	reader := &partReader{cluster: c, transfer: transfer}
+	adopted, err := readTransfer(reader, c.options, func(name string) (keySpace, error) {
 		if name != c.name {
 			return keySpace{}, fmt.Errorf("the transfer is of cluster %q", name)
 		}
 		return c.getKeySpace().getNext(), nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(reader.err, err)
 	}
 	if expected := (Ownership{Generation: generation, IsFenced: true}); adopted.state.Ownership != expected {
 		return nil, fmt.Errorf("the transfer has ownership %+v, expected %+v", adopted.state.Ownership, expected)

@@ -2,11 +2,16 @@ package cluster_test
 
 import (
 	"bytes"
+	"math"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/internal/base/feature"
+	"github.com/to-harbor/plimsoll/internal/base/kv"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
@@ -65,4 +70,50 @@ func TestAdoptDoesNotReplaceALiveCluster(t *testing.T) {
 	target.applyParts(buildTransferParts(t, 1)...)
 	require.Nil(t, target.applyLifecycle(cluster.Adopt, 1).Lifecycle)
 	require.Equal(t, []int64{6}, target.applyActions(newSafeAction("a", 5, 6))[0].Evaluated)
+}
+
+func TestStagedPartsAreInTheBlockStoreUntilNoFileNeedsThem(t *testing.T) {
+	const partBytes, partCount = 64 << 10, 16
+	for version, isStored := range map[uint64]bool{feature.Release020: false, feature.Release030: true} {
+		target := newTestCluster(t, cluster.Options{})
+		target.apply(cluster.Input{Configure: &cluster.Configure{Revision: 1, FeatureVersion: version}})
+		for index := range uint64(partCount) {
+			data := make([]byte, partBytes)
+			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(data) // It never fails.
+			target.applyParts(&cluster.TransferPart{Name: "a", Generation: 1, AttemptID: 7, Index: index, Data: data})
+		}
+		target.reload()
+		require.Equal(t, isStored, len(writeFile(t, freezeCluster(t, target.Cluster))) < partBytes)
+		require.Equal(t, isStored, len(target.listKeys()) == partCount)
+
+		target.applyParts(buildTransferParts(t, 1)...)
+		earlierFile := writeFile(t, freezeCluster(t, target.Cluster))
+		require.NotNil(t, target.applyLifecycle(cluster.Adopt, 1).Lifecycle)
+		var err error
+		target.Cluster, err = cluster.Load(bytes.NewReader(earlierFile), target.options)
+		require.NoError(t, err)
+		require.NotNil(t, target.applyLifecycle(cluster.Adopt, 1).Lifecycle, "the replay from the earlier file lacks a part")
+		require.NoError(t, freezeCluster(t, target.Cluster).ReleaseBlocks())
+		require.NotContains(t, strings.Join(target.listKeys(), " "), "a%")
+	}
+}
+
+func TestAttemptThatStartsAgainKeepsItsParts(t *testing.T) {
+	target, parts := newTestCluster(t, cluster.Options{}), buildTransferParts(t, 1)
+	for attemptID := range uint64(4) {
+		target.applyParts(buildTransferParts(t, attemptID+1)[0])
+	}
+	target.applyParts(parts...)
+	require.NoError(t, freezeCluster(t, target.Cluster).ReleaseBlocks())
+	require.NotNil(t, target.applyLifecycle(cluster.Adopt, 1).Lifecycle)
+}
+
+func TestMissingStagedPartStopsTheClusterInsteadOfRefusingTheTransfer(t *testing.T) {
+	target := newTestCluster(t, cluster.Options{})
+	target.applyParts(buildTransferParts(t, 1)...)
+	require.NoError(t, target.options.Blocks.GetKeyValues().DeletePrefixes(kv.Key("a%")))
+	adoption := &cluster.Lifecycle{Kind: cluster.Adopt, Name: "a", Generation: 1}
+	target.AddInput(target.AddedIndex()+1, &cluster.DecodedInput{Input: cluster.Input{Lifecycle: adoption}})
+	_, err := target.RunSteps(math.MaxInt)
+	require.ErrorContains(t, err, "cannot read a part of the transfer")
 }

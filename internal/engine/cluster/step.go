@@ -70,12 +70,12 @@ func (c *Cluster) startInput(outcome *Outcome) error {
 	input := c.queue[0]
 	if c.state.Position.Step == 0 && c.epochs == nil && !c.isLoaded {
 		// An abandoned run of the cluster, of which no file became durable, may have left blocks.
-		if err := c.options.Blocks.deleteSpans(c.name, c.getKeySpace().listSpansExcept(nil)); err != nil {
+		if err := c.options.Blocks.deleteSpans(c.name, c.getKeySpace().listSpansExcept(nil, nil)); err != nil {
 			return err
 		}
 	}
 	previousConfigure := c.state.Configure
-	if err := c.applyCommands(input.DecodedInput, outcome); err != nil {
+	if err := c.applyCommands(input.DecodedInput, input.index, outcome); err != nil {
 		return err
 	}
 	c.queue[0] = indexedInput{}
@@ -127,7 +127,7 @@ func (c *Cluster) startInput(outcome *Outcome) error {
 }
 
 // applyCommands applies the Configure, Lifecycle or TransferPart of input. After an error the state is unchanged.
-func (c *Cluster) applyCommands(input *DecodedInput, outcome *Outcome) error {
+func (c *Cluster) applyCommands(input *DecodedInput, logIndex uint64, outcome *Outcome) error {
 	configure := c.state.Configure
 	if input.Configure != nil && input.Configure.Supersedes(configure) {
 		configure = input.Configure
@@ -145,7 +145,9 @@ func (c *Cluster) applyCommands(input *DecodedInput, outcome *Outcome) error {
 		}
 	}
 	if part := input.TransferPart; part != nil && part.Generation > c.state.Ownership.Generation {
-		c.state.Staged = c.state.Staged.addPart(part)
+		if err := c.stagePart(part, logIndex); err != nil {
+			return err
+		}
 	}
 	if configure != c.state.Configure {
 		c.state.Configure = configure
