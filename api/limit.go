@@ -3,6 +3,16 @@ package api
 // CellUsage is the reply of GET /v1/usage: what the tenants hold in the clusters of one cell.
 type CellUsage struct {
 	Clusters []ClusterUsage `json:"clusters"`
+	// IsStandby is set in a cell that pages for the limits if neither the directory's cell nor a standby with a lower name answers.
+	IsStandby bool `json:"is_standby,omitempty"`
+	// TakenOverBreaches are those for which it has paged, until they end.
+	TakenOverBreaches []LimitBreach `json:"taken_over_breaches,omitempty"`
+}
+
+// LimitBreach is a tenant that exceeds a limit across clusters.
+type LimitBreach struct {
+	Limit  string `json:"limit"`
+	Tenant string `json:"tenant"`
 }
 
 // ClusterUsage is the share of one cluster in the fleet's limits.

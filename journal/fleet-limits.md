@@ -19,8 +19,8 @@ A sum without some clusters is a lower bound: it can open an incident, and canno
 
 ## One page
 
-Only the leader of the directory's cell decides. Its timers are local, and its update names the number of the last one, so a former leader's update is refused.
-The cost is that nothing pages while that cell is down. Letting another cell decide would page twice in a partition.
+The leader of the directory's cell decides. Its timers are local, and its update names the number of the last one, so a former leader's update is refused.
+At first nothing paged while that cell was down, since letting another cell decide pages twice in a partition. A [standby now takes over](bugs/fleet.md#fleet-limits-did-not-page-while-the-directorys-cell-was-down).
 
 The first incident IDs had the index within an update and the time in seconds. Two updates in one second then put two tenants into one incident. The ID now has a count of all breaches.
 

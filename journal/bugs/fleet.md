@@ -108,12 +108,23 @@ when the source resends it. The handover would have to copy alerts into a cell t
 - **Test.** `TestClientOfAJoiningCellTakesNoCellMapWithoutIt`.
 - **Cost.** Until `cells add`, that client waits with a cluster whose owner is not in the file.
 
-## Accepted transfers can exceed the target's memory limit
+## Accepted transfers could exceed the target's memory limit
 
-- **Found by** an independent tester (a model). **Open;** no further code was tried.
+- **Found by** an independent tester (a model).
 - **Symptom.** Under `--memory-limit 256Mi`, a drain of 12 clusters with 40 MiB behind a gap each took 485 MiB, and one move of 120 MiB took about 300 MiB.
 - **Cause.** The [check of a transfer's size](#moving-a-cluster-with-a-long-gap-ran-the-target-out-of-memory) sees one cluster, and neither concurrent transfers nor overhead.
-- **Test.** The expected failure `drain_with_several_gaps_exceeds_memory.py`.
+- **Fix.** The target writes each part to the block store, and reads one at a time at the adoption. Concurrent transfers share 16 parts in flight instead of 8 each. The check of the size remains only for a target without feature version 3.
+- **Measured** as the peak of `RssAnon` in a target of one node, on a busy machine, during a drain of 12 clusters:
+
+  | Behind each gap | `--memory-limit` | Before | Parts on disk | Also the shared window |
+  |---|---|---|---|---|
+  | 40 MiB | 256 MiB | 485 MiB (the tester's run) | 405 and 429 MiB | 349 MiB |
+  | 80 MiB | 512 MiB | 1,256 MiB | not run | 449 MiB |
+
+- **A wrong guess.** The parts on disk were expected to suffice. A heap profile then showed 48 MiB in flight, in about four copies: the encoded input, Raft's clone, the log's frame and the dispatcher's parse.
+- **What remains** does not grow with the transfers: 64 MiB of the log's cache, the block store's cache and the collector's headroom. So a limit of 256 MiB is still exceeded; the manual asks for 1.5 GiB beside the ledgers.
+- **Tests.** `TestStagedPartsAreInTheBlockStoreUntilNoFileNeedsThem`, `TestAttemptThatStartsAgainKeepsItsParts`, `TestMissingStagedPartStopsTheClusterInsteadOfRefusingTheTransfer`, `TestMoveWithMoreWaitingActionsThanTheTargetCanHoldInMemoryWaitsForItsUpgrade`.
+- **Cost.** Each part is written to the block store and read once more. The effect on the pause of a move was not measured.
 
 ## A confirmed drain lists a deleted cluster, which could not be deleted again (partly open)
 
@@ -338,13 +349,15 @@ Found by an independent tester (a model).
 - **Fix.** None. No code was tried, for lack of time.
 - **Test.** `fleet_config_revision_differs_between_cells.py` is the expected failure.
 
-## Fleet limits do not page while the directory's cell is down (open)
+## Fleet limits did not page while the directory's cell was down
 
 - **Found by** the author of the [design](../fleet-limits.md#one-page).
 - **Symptom.** `plimsoll limits` reports the breach on the other cells, and no incident opens.
 - **Cause.** Only the directory's cell records breaches.
-- **Why it is open.** Another cell cannot tell a dead directory from a partitioned one that still pages, so a takeover would page twice.
-- **Test.** `limit_does_not_page_without_directory.py` is the expected failure.
+- **Fix.** A cell whose synchronization fails samples the limits too, and begins a breach unless the directory or a standby with a lower name answers. Each cell reports the breaches that it has taken over, so the returning directory does not repeat them.
+- **Rejected.** Remembering the directory's breaches, to omit them in the takeover. The directory may have committed one and died before it was delivered. Ending the standby's incident when the directory returns would resolve a breach that stands.
+- **Tests.** `TestFleetLimitPagesWhileTheDirectoryIsDown`, `TestStandbyPagesOnlyWhileNoPreferredCellAnswers`, `TestBreachThatAStandbyHasTakenOverDoesNotPageAgain`.
+- **Cost.** A breach can page once on each side of a partition, and once more if the cell with its incident is down. Without the directory, every cell reads the usage of every other each second; with it, nothing is added.
 
 ### Why two cells cannot page exactly once
 
@@ -352,8 +365,8 @@ Let a tenant exceed the limit in each of the cells A and B alone. If B is dead, 
 other were dead, so both page. The receiver cannot merge the two: a common key would have to name the breach, and the cells cannot agree where one breach ends and the next begins.
 A key without that would hide the tenant's next breach.
 
-A takeover would therefore replace a late page with a repeated one. With three or more cells, a majority of them could agree on each breach. That needs consensus between cells, which
-Plimsoll does not have, and was not built. Meanwhile the directory's missing watchdog pages, and a breach that lasts pages once that cell is back.
+So the choice is between a missing page and a repeated one, and the repeated one does less harm. A majority of three or more cells could agree on each breach, but that needs consensus between
+cells, and would not help a fleet of two.
 
 ## Queries for the newest fleet alerts ran a node out of memory
 

@@ -9,10 +9,7 @@ import (
 )
 
 // LimitBreach is a tenant that exceeds a limit across clusters.
-type LimitBreach struct {
-	Limit  string `json:"limit"`
-	Tenant string `json:"tenant"`
-}
+type LimitBreach api.LimitBreach
 
 func (b LimitBreach) getKey() api.ConditionKey {
 	return api.ConditionKey(string(api.IncidentFleetLimitExceeded) + "/" + b.Limit + "/" + b.Tenant)
@@ -32,6 +29,8 @@ type LimitUpdate struct {
 	Number uint64        `json:"number"`
 	Begun  []BegunBreach `json:"begun,omitempty"`
 	Ended  []LimitBreach `json:"ended,omitempty"`
+	// Standby is the name of this cell, if it begins breaches in place of the directory's cell.
+	Standby string `json:"standby,omitempty"`
 }
 
 // ListLimitBreaches returns the breaches that have begun and not ended, and the number of the update that can change
@@ -40,6 +39,18 @@ func (t *Tracker) ListLimitBreaches() (active []LimitBreach, nextNumber uint64) 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.state.LimitBreaches, t.state.LimitUpdateCount + 1
+}
+
+// ListTakenOverBreaches returns the active breaches, if this cell has begun them as a standby.
+func (t *Tracker) ListTakenOverBreaches() (breaches []api.LimitBreach) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, active := range t.state.LimitBreaches {
+		if t.state.AreLimitsTakenOver {
+			breaches = append(breaches, api.LimitBreach(active))
+		}
+	}
+	return breaches
 }
 
 // ProposeLimitUpdate returns once update is applied.
@@ -68,6 +79,10 @@ func (s *State) applyLimitUpdate(update *LimitUpdate) error {
 		added := &Record{Members: []Member{member}, Incident: api.Incident{
 			ID: fmt.Sprintf("cell:%d:%s:%d", s.LimitBreachCount, api.IncidentFleetLimitExceeded, s.Time.Unix()), Rule: member.Rule, Severity: begun.Severity, UpdatedAt: s.Time,
 		}}
+		// Another cell can have the same count in the same second.
+		if s.AreLimitsTakenOver = update.Standby != ""; s.AreLimitsTakenOver {
+			added.ID += ":" + update.Standby
+		}
 		added.AddTenants([]string{begun.Tenant})
 		s.pageBreach(tracked, newRecordBreach(added))
 		tracked.setCondition(member.Condition, true, instant{Cell: s.Time})

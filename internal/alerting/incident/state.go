@@ -45,6 +45,8 @@ type State struct {
 	Assignments map[string]Assignment `json:"assignments,omitempty"`
 	// LimitBreaches outlasts an incident that an operator closes. It is replaced, never modified.
 	LimitBreaches []LimitBreach `json:"limit_breaches,omitempty"`
+	// AreLimitsTakenOver is set if the last of those began with a LimitUpdate.Standby.
+	AreLimitsTakenOver bool `json:"are_limits_taken_over,omitempty"`
 	// UnreachableCells outlasts a closed incident too, and is replaced, never modified.
 	UnreachableCells        []string `json:"unreachable_cells,omitempty"`
 	ReachabilityUpdateCount uint64   `json:"reachability_update_count,omitempty"`

@@ -14,6 +14,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/fleet/limits"
@@ -40,7 +41,10 @@ func (s *Server) readUsage(ctx context.Context) (api.CellUsage, error) {
 	defer cancel()
 	clusters := slices.DeleteFunc(status.Clusters, func(listed api.ClusterStatus) bool { return listed.Retired })
 	reader := iter.Mapper[api.ClusterStatus, api.ClusterUsage]{MaxGoroutines: maxUsageReads}
-	return api.CellUsage{Clusters: reader.Map(clusters, func(listed *api.ClusterStatus) api.ClusterUsage { return s.readClusterUsage(ctx, listed) })}, nil
+	return api.CellUsage{
+		Clusters:  reader.Map(clusters, func(listed *api.ClusterStatus) api.ClusterUsage { return s.readClusterUsage(ctx, listed) }),
+		IsStandby: s.options.Ownership.IsLimitStandby(), TakenOverBreaches: s.options.Incidents.ListTakenOverBreaches(),
+	}, nil
 }
 
 func (s *Server) readClusterUsage(ctx context.Context, listed *api.ClusterStatus) api.ClusterUsage {
@@ -100,17 +104,28 @@ func (s *Server) getLimits(w http.ResponseWriter, r *http.Request) error {
 	return writeDocuments(s, w, r, statuses)
 }
 
-// watchLimits opens and ends the incidents of fleet limits, while this node leads its cell. Those of a shared configuration
-// belong to the directory's cell.
+// selectWatchedLimits returns the limits that this cell samples, and LimitUpdate.Standby. Those of a shared configuration
+// belong to the directory's cell. A standby samples them while that is silent, and until the breaches that it has taken
+// over have ended. It first ends those from before the configuration was shared.
+func (s *Server) selectWatchedLimits(hasBreaches bool) (watched []config.FleetLimit, standby string) {
+	ownership, configured := s.options.Ownership, s.node.Config().FleetLimits
+	if !ownership.HasSharedConfig() || ownership.Cell() == ownership.Index().CellMap().Directory {
+		return configured, ""
+	}
+	hasTakenOver := len(s.options.Incidents.ListTakenOverBreaches()) > 0
+	if ownership.IsLimitStandby() && (hasTakenOver || !hasBreaches && ownership.IsDirectorySilent()) {
+		return configured, ownership.Cell()
+	}
+	return nil, ""
+}
+
+// watchLimits opens and ends the incidents of fleet limits, while this node leads its cell.
 func (s *Server) watchLimits(ctx context.Context) {
 	var watcher limits.Watcher
 	startTime := time.Now()
 	wait.NonSlidingUntilWithContext(ctx, func(ctx context.Context) {
 		active, nextNumber := s.options.Incidents.ListLimitBreaches()
-		configured, cell := s.node.Config().FleetLimits, s.options.Ownership.Cell()
-		if s.options.Ownership.HasSharedConfig() && cell != s.options.Ownership.Index().CellMap().Directory {
-			configured = nil // This ends the breaches from before the configuration was shared.
-		}
+		configured, standby := s.selectWatchedLimits(len(active) > 0)
 		isDecided := len(configured) == 0
 		defer func() { s.options.Incidents.SetLimitsUndecided(!isDecided) }()
 		if len(configured)+len(active) == 0 || !s.node.IsControlLeader() {
@@ -127,7 +142,7 @@ func (s *Server) watchLimits(ctx context.Context) {
 		if len(update.Begun)+len(update.Ended) == 0 {
 			return
 		}
-		update.Number = nextNumber
+		update.Number, update.Standby = nextNumber, standby
 		ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 		defer cancel()
 		if err := incident.ProposeLimitUpdate(ctx, s.node, &update); err != nil {

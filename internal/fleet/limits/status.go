@@ -24,6 +24,8 @@ type CellReport struct {
 	Cell  string
 	Usage api.CellUsage
 	Err   error
+	// IsPreferred is set if that cell begins the breaches, instead of the one that asks, as long as it answers.
+	IsPreferred bool
 }
 
 // BuildStatus adds up the reports of all cells.

@@ -71,7 +71,7 @@ func (w *Watcher) AddSample(limits []config.FleetLimit, reports []CellReport, ac
 			}
 			if position := slices.Index(tenants, usage.Tenant); position >= 0 {
 				tenants = slices.Delete(tenants, position, position+1)
-			} else if hasLasted(change{breach, false}, limit.GetHold()) {
+			} else if !isPagedElsewhere(breach, reports) && hasLasted(change{breach, false}, limit.GetHold()) {
 				update.Begun = append(update.Begun, incident.BegunBreach{
 					LimitBreach: breach, Severity: cmp.Or(limit.Severity, api.SeverityCritical),
 					Summary: display.SummarizeUsage(&status, &usage), Details: display.DescribeShares(&status, &usage),
@@ -91,4 +91,10 @@ func (w *Watcher) AddSample(limits []config.FleetLimit, reports []CellReport, ac
 		}
 	}
 	return update
+}
+
+func isPagedElsewhere(breach incident.LimitBreach, reports []CellReport) bool {
+	return slices.ContainsFunc(reports, func(report CellReport) bool {
+		return report.Err == nil && (report.IsPreferred || slices.Contains(report.Usage.TakenOverBreaches, api.LimitBreach(breach)))
+	})
 }

@@ -140,3 +140,23 @@ func TestWatcherIsUndecidedWhileABreachMayBeUnpaged(t *testing.T) {
 	l.addSamples(2, newReport("prod-1", 9))
 	require.True(t, l.watcher.IsDecided())
 }
+
+func TestStandbyPagesOnlyWhileNoPreferredCellAnswers(t *testing.T) {
+	l, exceeded := newLeader(), newReport("prod-1", 9)
+	require.Empty(t, l.addSamples(100, exceeded, limits.CellReport{IsPreferred: true}))
+	silent := limits.CellReport{IsPreferred: true, Err: unreachableCell.Err}
+	require.Empty(t, l.addSamples(holdSeconds, exceeded, silent))
+	require.Len(t, l.addSamples(1, exceeded, silent), 1)
+
+	require.Empty(t, l.addSamples(100, exceeded, limits.CellReport{IsPreferred: true}), "the standby keeps its breach")
+	require.Equal(t, []string{"end of acme"}, l.addSamples(100, newReport("prod-1", 8), limits.CellReport{IsPreferred: true}))
+}
+
+func TestBreachThatAStandbyHasTakenOverDoesNotPageAgain(t *testing.T) {
+	l, standby := newLeader(), newReport("prod-1", 9)
+	standby.Usage.TakenOverBreaches = []api.LimitBreach{{Limit: "gpus", Tenant: "acme"}}
+	require.Empty(t, l.addSamples(100, standby))
+	require.True(t, l.watcher.IsDecided())
+	standby.Usage.TakenOverBreaches[0].Tenant = "other"
+	require.Len(t, l.addSamples(100, standby), 1)
+}
