@@ -128,6 +128,8 @@ func (s *feedSet) fetchStoredAlerts(ctx context.Context, source node) ([]api.Ale
 type sample struct {
 	dueOffset, latency time.Duration
 	cluster            *simulator.Cluster
+	// feedName is the node or the cell whose feed had the alert.
+	feedName string
 }
 
 func (s *feedSet) listSamples(fleet *simulator.Fleet, report load.Report) []sample {
@@ -139,7 +141,7 @@ func (s *feedSet) listSamples(fleet *simulator.Fleet, report load.Report) []samp
 	for _, f := range s.feeds {
 		for index, alert := range f.alerts {
 			if dueTime := alert.Time.Add(report.TimeShift); clusters[alert.Cluster] != nil {
-				samples = append(samples, sample{dueTime.Sub(report.Start), f.arrivalTimes[index].Sub(dueTime), clusters[alert.Cluster]})
+				samples = append(samples, sample{dueTime.Sub(report.Start), f.arrivalTimes[index].Sub(dueTime), clusters[alert.Cluster], f.source.url})
 			}
 		}
 	}
@@ -153,7 +155,7 @@ func writeSamples(path string, start time.Time, samples []sample) error {
 	}
 	var lines []byte
 	for _, s := range samples {
-		lines = fmt.Appendf(lines, "%.3f %.1f\n", toUnixSeconds(start.Add(s.dueOffset)), s.latency.Seconds()*1000)
+		lines = fmt.Appendf(lines, "%.3f %.1f %s\n", toUnixSeconds(start.Add(s.dueOffset)), s.latency.Seconds()*1000, s.feedName)
 	}
 	return os.WriteFile(path, lines, 0o600)
 }

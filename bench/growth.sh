@@ -20,6 +20,7 @@ end=320           # the second at which the load ends
 generators_per_cell=3
 load='--scale 3.3333 --rate 100000 --garbage-gib 12'
 faults=50,15,1    # the second of the first fault, the seconds between two, and the seed
+slow_cell=        # CELL@SECOND@CPUS: from that second, the leader of that cell, such as c5, runs only on those CPUs. The cell has no other fault.
 
 while [[ ${1:-} == --* ]]; do
   name=${1#--}
@@ -29,6 +30,7 @@ while [[ ${1:-} == --* ]]; do
   shift 2
 done
 IFS=, read -ra addresses <<< "$nodes"
+IFS=@ read -r slow_cell_name slow_second slow_cpus <<< "$slow_cell"
 client_flags=(--tls-ca "$credentials/ca.crt" --token-file "$credentials/admin.token")
 
 sleep_until() { sleep "$(awk -v due=$((start + $1)) -v now="$EPOCHREALTIME" 'BEGIN { printf "%.3f", (due > now ? due - now : 0) }')"; }
@@ -56,6 +58,7 @@ list_faults() {
     for _ in {1..100}; do
       index=$((RANDOM % ${#addresses[@]}))
       kind=$((RANDOM % 3))
+      [[ c$((index / 3 + 1)) != "$slow_cell_name" ]] || continue
       if ((second > $(find_stage_time 2 $((index / 3))) && second - ${last_fault[index / 3]:--45} >= 45)); then
         last_fault[index / 3]=$second
         ((kind == 0)) && echo "$second $index pause" || echo "$second $index kill"
@@ -78,6 +81,13 @@ start_node() {
   node_pid=$!
 }
 
+limit_cpus_of_leader() {
+  sleep_until "$slow_second"
+  "$binaries/plimsoll" status --server "https://${addresses[$1]}" "${client_flags[@]}" --output json | jq -e '.node == .control_leader' > /dev/null || return 0
+  log_event "limit node $1 of $slow_cell_name to the CPUs $slow_cpus"
+  taskset --all-tasks --cpu-list --pid "$slow_cpus" "$node_pid" > /dev/null
+}
+
 # run_node ends, with its node, on SIGTERM. A killed node is down for 5 s, and a paused one for 3 s.
 run_node() {
   local second index kind
@@ -85,6 +95,7 @@ run_node() {
   trap 'kill -KILL $node_pid' EXIT
   start_node "$1"
   (($1 > 0)) || until "$binaries/plimsoll" cells init --server "$(list_servers 0)" "${client_flags[@]}"; do sleep 0.5; done
+  [[ c$(($1 / 3 + 1)) != "$slow_cell_name" ]] || limit_cpus_of_leader "$1" &
   while read -r second index kind; do
     ((index == $1)) || continue
     sleep_until "$second" & wait $!
@@ -140,16 +151,19 @@ print_percentiles() {
 }
 
 print_summary() {
-  local from overlap_start
+  local from overlap_start cell
   mapfile -t results < <(find "$@" -name 'result-*.json')
   jq -rs --argjson start "$start" '"\(map(select(.verified)) | length) of '${#results[@]}' generators verified; \(map(.actions) | add) actions, " +
     "\(map(.checked_per_second) | add | round) checked a second; \(map(.statuses) | add) statuses; generators at most \(map(.max_generator_delay_ms) | max) ms late",
     "all loads ran from \(map(.start_time) | max - $start | ceil) s; the last verdict came at \(map(.start_time + .checked_seconds) | max - $start | . * 10 | round / 10) s"' "${results[@]}"
   overlap_start=$(jq -s --argjson start "$start" 'map(.start_time) | max - $start | ceil' "${results[@]}")
-  list_latencies() { find "${@:3}" -name 'samples-*' -exec awk -v from=$((start + $1)) -v to=$((start + $2)) '$1 >= from && $1 < to { print $2 }' {} +; }
+  list_latencies() { find "${@:3}" -name 'samples-*' -exec awk -v from=$((start + $1)) -v to=$((start + $2)) -v cell="${cell:-}" '$1 >= from && $1 < to && (cell == "" || $NF == cell) { print $2 }' {} +; }
   for ((from = 0; from < end; from += 10)); do list_latencies $from $((from + 10)) "$@" | print_percentiles "from $from s"; done
   list_latencies 0 $((end + 1)) "$@" | print_percentiles "whole run"
   list_latencies "$overlap_start" $((end + 1)) "$@" | print_percentiles "full load"
+  for cell in $(find "$@" -name 'samples-*' -exec awk '{ print $NF }' {} + | sort -uV); do
+    list_latencies "$overlap_start" $((end + 1)) "$@" | print_percentiles "  in $cell"
+  done
 }
 
 [[ ${1:-} == summary ]] || mkdir -p "$output" "$data"

@@ -50,7 +50,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.Int64Var(&o.startAt, "start-at", 0, "Unix time in seconds at which the load starts, to align several generators")
 	flags.Int64Var(&o.endAt, "end-at", 0, "Unix time in seconds at which the load ends; replaces --duration")
 	flags.BoolVar(&o.isFleet, "fleet", false, "--server is one cell of a fleet, whose cells can be added and whose clusters can move during the run")
-	flags.StringVar(&o.samplesPath, "samples", "", "`file` that gets the due time in Unix seconds and the latency in milliseconds of each alert")
+	flags.StringVar(&o.samplesPath, "samples", "", "`file` that gets the due time in Unix seconds, the latency in milliseconds and the node or cell of each alert")
 	flags.DurationVar(&o.killAfter, "kill-after", 0, "kill the local cell's control leader this long into the load, and restart it afterwards; implies --failover")
 	flags.BoolVar(&o.failover, "failover", false, "time alerts on one feed that moves between nodes, instead of on every node's feed")
 	flags.Int64Var(&o.garbageGiB, "garbage-gib", 8, "GiB that the generator allocates between two garbage collections during the load")

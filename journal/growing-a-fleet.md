@@ -105,3 +105,8 @@ the pauses were 3.2 to 8.0 s. The full run was too short to show this fully, so 
 | Copy the sealed blocks of digests before the fence, as the verdicts are | The right one. They never change, and a catch-up already fetches them apart from the state. The block store needs an import that is not tied to an adoption. |
 
 The plan's limit of 32 MiB and its slots count only the ledger, and so underrate a busy cluster.
+
+## Ten cells with automatic balancing
+
+**The question for many machines:** do ten cells at 3M actions/s keep a p99 of 250 ms while nodes fail, and does a cell whose leader has lost a third of its CPU stay under 3 s with no operator?
+One machine has the cores for one such cell. The rehearsal with four small cells could not show whether a move completes out of a cell that is overloaded at full size, into cells that are 70% busy.
