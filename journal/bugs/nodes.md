@@ -436,3 +436,33 @@ A first request to a node that has waited 1 s for a peer still revokes that peer
 - **Fix.** A linear pass first refuses a repeated key, a mapping of over 4,096 keys, an anchor that contains itself, and an expansion beyond 4 MiB.
 - **Test.** `TestDocumentThatIsCostlyToDecodeIsRefused`.
 - **Cost.** Those two limits are new.
+
+## A congested leader returned, or its successor stayed
+
+**Cause.** The peers saw only that a node was unhealthy, not why. So the preferred node got the groups back after its ten minutes, and a second congested leader
+counted the first as a follower that cannot keep up.
+
+**Fix.** The padding notice states whether its sender has stepped down for congestion. A healthy leader gives such a node no group, and counts it as a sound follower.
+The [earlier attempt](#a-leader-whose-uplink-was-slower-than-the-load-was-never-replaced) counted every ready follower, also one with a slow disk or link.
+
+**Test.** `TestCongestedPreferredNodeLeadsAgainOnlyAfterAFailure` and `TestSecondCongestedLeaderIsReplaced`, in the simulation. Real nodes were not measured.
+
+**Cost.** If all uplinks are too slow, every node but the last steps down once in ten minutes. A node whose uplink has recovered leads again only after a failure or its restart.
+
+## A frozen node learns the length of the freeze from its peers
+
+**Cause.** [No local clock shows such a pause](#a-node-that-was-frozen-with-its-clock-called-old-state-current-partly-open), but the tick count in a peer's heartbeat does.
+
+**Fix.** A heartbeat echoes a tick of its recipient, so it was sent between that tick and its arrival. That bounds the offset of the peer's ticks from the local clock from both sides.
+Ticks are never early, so the offset can only fall. If a lower bound exceeds an earlier upper bound, the local clock has stopped, and the node adds the difference to it.
+Proofs, heartbeats and leases then age as after any other pause, with no special case.
+
+| Rejected | Why |
+|---|---|
+| Compare consecutive heartbeats | The backlog after a freeze arrives one tick at a time, and so does that of a partition. |
+| Compare wall clocks | They may jump, and their reports come only ten times a second. |
+| Assume equal tick intervals | `--election-timeout` differs while it is being changed. The padding notice now states the interval. |
+
+**Test.** `TestSourceThatStopsDuringAFreezeReadsSilent` and `TestDelaysPausesAndRestartsAdvanceNoClock`, in the simulation. No real virtual machine was frozen.
+
+**Limit.** If every node of a cell is frozen with its clock, as the only node of a cell of one, no part of the cell has a clock that ran. Its input equals that of a history without the freeze.

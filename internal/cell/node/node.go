@@ -84,6 +84,8 @@ func Open(host platform.Platform, options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	clock := &correctedClock{Clock: host.Clock}
+	host.Clock, options.Replica.OnClockLoss = clock, clock.addLostDuration
 	n := &Node{lock: lock, environment: &environment{Platform: host, options: options, logger: options.Logger, checkpoints: checkpoints}}
 	n.historySlot = make(chan struct{}, 1)
 	n.tracker = status.NewTracker(n.countGroups(), options.Routing.SelectShard)

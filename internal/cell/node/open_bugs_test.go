@@ -8,7 +8,6 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
@@ -43,27 +42,5 @@ func TestOpenBugCopiedMemoryErrorHidesAViolation(t *testing.T) {
 		c.RunFor(10 * time.Second)
 	}
 	require.Equal(t, api.WindowClear, c.getWindow("n2", 3, 3), "the bug is fixed: remove its known issue")
-	t.Skip("expected failure")
-}
-
-// resumedClock has not counted a pause of the length frozenDuration.
-type resumedClock struct {
-	platform.Clock
-	frozenDuration time.Duration
-}
-
-func (c resumedClock) Elapsed() time.Duration { return c.Clock.Elapsed() - c.frozenDuration }
-func (c resumedClock) Now() time.Time         { return c.Clock.Now().Add(-c.frozenDuration) }
-
-func TestOpenBugSourceThatStopsDuringAFreezeReadsCurrent(t *testing.T) {
-	const frozenDuration = 20 * time.Second
-	c := startCell(t, 3, useDefaults)
-	c.sendHeartbeats(0, testCluster)
-	c.machines["n3"].Pause(frozenDuration)
-	c.nodes["n3"].Clock = resumedClock{c.nodes["n3"].Clock, frozenDuration}
-	c.RunFor(frozenDuration)
-	c.requireReason(api.ReasonSourceSilent, testCluster, "n1")
-	require.NoError(t, c.runRequest(c.nodes["n3"].ConfirmReadAsync))
-	require.Equal(t, api.StateCurrent, c.getClusterStatus("n3", testCluster).State, "the bug is fixed: remove its known issue")
 	t.Skip("expected failure")
 }

@@ -67,18 +67,20 @@ func TestCongestedNodeDoesNotSucceedAFailedLeader(t *testing.T) {
 	c.requireLeader("n3")
 }
 
-func TestOpenBugPreferredNodeLeadsAgainWithCongestedUplink(t *testing.T) {
+func TestCongestedPreferredNodeLeadsAgainOnlyAfterAFailure(t *testing.T) {
 	c := startTestCell(t, 1, 3)
 	c.world.Network.CongestedMachine = "n1"
 	c.runLoad(30 * time.Second)
 	c.requireLeader("n2")
 	c.world.Network.EntryQueueDelay = 0 // A follower sends no entries, so its queue drains.
 	c.world.RunFor(11 * time.Minute)
-	require.Equal(t, "n1", c.getLeader(1), "the bug is fixed: remove its known issue")
-	t.Skip("expected failure")
+	c.requireLeader("n2")
+	c.StopNode("n2")
+	c.world.RunFor(time.Second)
+	c.requireLeader("n1")
 }
 
-func TestOpenBugSecondCongestedLeaderStays(t *testing.T) {
+func TestSecondCongestedLeaderIsReplaced(t *testing.T) {
 	c := startTestCell(t, 1, 3)
 	for _, congested := range []string{"n1", "n2"} {
 		c.requireLeader(congested)
@@ -87,6 +89,5 @@ func TestOpenBugSecondCongestedLeaderStays(t *testing.T) {
 		c.world.Network.EntryQueueDelay = 0
 		c.world.RunFor(20 * time.Second)
 	}
-	require.Equal(t, "n2", c.getLeader(1), "the bug is fixed: remove its known issue")
-	t.Skip("expected failure")
+	c.requireLeader("n3")
 }

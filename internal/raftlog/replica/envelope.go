@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,6 +25,15 @@ type notice struct {
 	Membership Membership `json:"membership,omitzero"`
 	// Commits holds the commit position of each group that has no leader, by group.
 	Commits map[int]Position `json:"commits,omitempty"`
+	Traits  *traits          `json:"traits,omitempty"`
+}
+
+// traits holds the properties of a node that rarely change. They are zero for a peer of release 0.2.0.
+type traits struct {
+	// TickInterval is the least time between two ticks of the node.
+	TickInterval time.Duration `json:"tick_interval"`
+	// WasCongested says that the node has stepped down since its start because its uplink was slower than the load.
+	WasCongested bool `json:"congested,omitempty"`
 }
 
 // heartbeat is what a node tells each peer about itself at every tick.

@@ -26,6 +26,8 @@ type health struct {
 	// connectedCount leaves out the impaired links.
 	connectedCount uint64
 	isDiskSlow     bool
+	// wasCongested is traits.WasCongested.
+	wasCongested bool
 }
 
 // SetMayLead says whether the caller has caught up; initially false. Otherwise it leads only while no peer can.
@@ -139,6 +141,7 @@ func (s *Set) handleHeartbeat(p *peer, h heartbeat) {
 		}
 	}
 	s.recordRoundTrip(p, h)
+	s.detectClockLoss(p, h)
 	p.heartbeat = h
 	p.isProbing = false
 	// A peer that missed a membership change needs the new members' addresses in order to answer a new leader.

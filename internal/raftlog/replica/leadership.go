@@ -108,9 +108,9 @@ func (g *group) transferLeadership() {
 		candidates, requiredTicks = g.voters[:max(slices.Index(g.voters, s.options.Name), 0)], s.countTicks(rebalanceDelay)
 	}
 	successor := g.findSuccessor(candidates, func(p *peer) bool {
-		// A peer that has stalled gets a group only from an unhealthy leader, or to join the groups that it leads.
+		// A peer that has stalled or was congested gets a group only from an unhealthy leader, or to join the groups that it leads.
 		return p.heartbeat.isHealthy && p.healthyTicks >= requiredTicks &&
-			(!s.isHealthy() || len(p.heartbeat.ledGroups) > 0 || !s.history.hasStalled(p))
+			(!s.isHealthy() || len(p.heartbeat.ledGroups) > 0 || !s.history.hasStalled(p) && !p.traits.WasCongested)
 	})
 	if successor == nil && !s.isReady() {
 		successor = g.findSuccessor(candidates, func(p *peer) bool {

@@ -23,8 +23,11 @@ const (
 	resignationInterval = 10 * time.Second
 )
 
-// paddingNotice is an empty notice of over largeMessageBytes.
-var paddingNotice = append([]byte("{}"), bytes.Repeat([]byte{' '}, largeMessageBytes)...)
+// encodePaddingNotice returns a notice of over largeMessageBytes that has only the traits of this node.
+func (s *Set) encodePaddingNotice() []byte {
+	encoded := encodeJSON(notice{Traits: &traits{TickInterval: s.getTickInterval(), WasCongested: s.health.wasCongested}})
+	return append(encoded, bytes.Repeat([]byte{' '}, largeMessageBytes)...)
+}
 
 // link measures the connection to a peer. Its counters restart whenever the peer is not connected.
 type link struct {
@@ -39,8 +42,8 @@ func (s *Set) tickLink(p *peer) {
 		return
 	}
 	if s.tickCount%s.convertToTicks(largeMessageInterval) == 0 {
-		e := s.reserveItem(p, platform.LaneEntries, len(paddingNotice))
-		e.notices = append(e.notices, paddingNotice)
+		e := s.reserveItem(p, platform.LaneEntries, len(s.paddingNotice))
+		e.notices = append(e.notices, s.paddingNotice)
 	}
 	p.link.largeSilenceTicks++
 	p.link.overLimitTicks++

@@ -77,6 +77,10 @@ type Options struct {
 	// gets the data of each proposal, in log order, and returns what to append instead. That may be empty.
 	NewEntryFilter func() func(data []byte) []byte
 
+	// OnClockLoss, unless it is nil, reports that Platform.Clock has missed a pause of at least duration, which a peer has
+	// measured. It must add duration to Clock.Elapsed before it returns.
+	OnClockLoss func(duration time.Duration)
+
 	// OnCommit reports that GetCommitIndex(group) has risen to index. Required.
 	OnCommit func(group int, index uint64)
 	// OnLeaderChange reports that GetLeadership(group) has changed. Required.

@@ -35,6 +35,8 @@ type peer struct {
 	// heartbeat is the peer's last one. Its last heartbeat or Raft message was received at heardAtTick.
 	heartbeat   heartbeat
 	heardAtTick int64
+	traits      traits
+	clockOffset clockOffset
 	link        link
 	roundTrips  roundTripMeter
 	// healthyTicks is how long the peer has been connected and healthy without interruption.
@@ -221,6 +223,9 @@ func (s *Set) handleEnvelope(name string, data []byte) error {
 }
 
 func (s *Set) handleNotice(name string, sender header, n notice) {
+	if p := s.getPeer(name); p != nil && n.Traits != nil {
+		p.setTraits(*n.Traits)
+	}
 	if n.Answer != nil {
 		s.handleAnswer(name, sender, *n.Answer)
 	}

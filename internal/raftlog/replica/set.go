@@ -27,6 +27,8 @@ type Set struct {
 	state nodeState
 	// header is the encoded start of every message, derived from state.
 	header []byte
+	// paddingNotice is the result of encodePaddingNotice.
+	paddingNotice []byte
 	// checkpoint is the caller's checkpoint, which is verified when this node learns its cell.
 	checkpoint Positions
 	// initialPeerSettings holds the answers of the peers that have no cell either.
@@ -62,6 +64,8 @@ type Set struct {
 	requests      requestTable
 
 	tickCount int64
+	// tickTimes has Clock.Elapsed at each recent tick, indexed by the tick modulo its length.
+	tickTimes [256]time.Duration
 	// soleRecoveryTick is the first tick at which a recovery without peers may finish.
 	soleRecoveryTick      int64
 	nextCheckpointRequest int64
@@ -103,6 +107,7 @@ func Open(environment platform.Platform, options Options) (*Set, error) {
 		history:             stallHistory{silenceTicks: electionTicks, baseTicks: electionTicks},
 		requests:            requestTable{byID: map[uint64]*request{}},
 	}
+	s.paddingNotice = s.encodePaddingNotice()
 	s.log, err = openLog(environment, wal.Options{
 		Directory: options.Directory, GroupCount: options.GroupCount,
 		SegmentBytes: options.SegmentBytes, CacheBytes: options.CacheBytes, AfterSync: proof.write,
@@ -184,6 +189,7 @@ func (s *Set) countTicks(duration time.Duration) int64 {
 func (s *Set) tick() {
 	s.environment.Loop.PostAfter(s.getTickInterval(), s.tick)
 	s.tickCount++
+	s.tickTimes[s.tickCount%int64(len(s.tickTimes))] = s.environment.Clock.Elapsed()
 	if s.isActive() {
 		s.history.baseTicks = s.computeBaseTicks()
 		s.expireStalls()

@@ -28,6 +28,7 @@ type Machine struct {
 	disk, volatile *fileSystem
 	bootCount      int
 	clockOffset    atomic.Int64
+	frozenDuration atomic.Int64
 	diskHungUntil  time.Duration
 	isDiskFull     atomic.Bool
 }
@@ -84,6 +85,12 @@ func (m *Machine) Pause(duration time.Duration) {
 	}
 }
 
+// Freeze is a Pause that neither clock of the machine counts.
+func (m *Machine) Freeze(duration time.Duration) {
+	m.world.Schedule(duration, func() { m.frozenDuration.Add(int64(duration)) })
+	m.Pause(duration)
+}
+
 // JumpClock moves the wall clock by offset.
 func (m *Machine) JumpClock(offset time.Duration) { m.clockOffset.Add(int64(offset)) }
 
@@ -120,4 +127,6 @@ func (c clock) Now() time.Time {
 	return Epoch.Add(c.Elapsed() + time.Duration(c.machine.clockOffset.Load()))
 }
 
-func (c clock) Elapsed() time.Duration { return c.machine.world.GetElapsed() }
+func (c clock) Elapsed() time.Duration {
+	return c.machine.world.GetElapsed() - time.Duration(c.machine.frozenDuration.Load())
+}
