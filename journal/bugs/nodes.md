@@ -466,3 +466,15 @@ Proofs, heartbeats and leases then age as after any other pause, with no special
 **Test.** `TestSourceThatStopsDuringAFreezeReadsSilent` and `TestDelaysPausesAndRestartsAdvanceNoClock`, in the simulation. No real virtual machine was frozen.
 
 **Limit.** If every node of a cell is frozen with its clock, as the only node of a cell of one, no part of the cell has a clock that ran. Its input equals that of a history without the freeze.
+
+## A node with an unreadable segment repairs itself
+
+**Cause.** [Only the peers know](#an-unreadable-segment-or-one-wrong---shards-kept-a-node-down) whether a log is dispensable, and the node could not ask them without it.
+
+**Fix.** It starts with a log in memory, and probes the nodes in `--peers`. It answers no probe, so it never counts as an empty disk. Once every other voter
+has reported an intact log, it discards its own and joins as an empty disk does. Otherwise it exits after 10 s, with its log and its restart proof unchanged.
+Moving the log aside at once was rejected: the new incarnation would void the restart proof, and a transient error would then keep the node down while a peer is.
+
+**Test.** `unreadable_log_test.go` in `internal/raftlog/replica`, and `TestNodeWithAnUnreadableSegmentServesAgain`.
+
+**Cost.** A transient error at the start of one node makes it copy the logs again.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -36,4 +37,24 @@ func TestCellResumesAfterATransientReadErrorOnEveryNode(t *testing.T) {
 			c.requireEqualEvaluation()
 		})
 	}
+}
+
+func TestNodeWithAnUnreadableSegmentServesAgain(t *testing.T) {
+	c := startCell(t, 3, truncateEagerly)
+	c.appendActions("n1", 4*time.Second)
+	var hasFailed, isReplaced atomic.Bool
+	c.restartWithInjector("n3", func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, logDirectoryName) {
+			isReplaced.Store(true)
+		}
+		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".wal") && !isReplaced.Load() {
+			hasFailed.Store(true)
+			return &fs.PathError{Op: "open", Path: operation.Path, Err: syscall.EIO}
+		}
+		return nil
+	})
+	c.waitUntilServing("n3")
+	require.True(t, hasFailed.Load())
+	require.Empty(t, c.failures)
+	c.requireEqualEvaluation()
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
@@ -33,6 +34,7 @@ type testCell struct {
 	nodes  map[string]*testNode
 	// configure, if set, changes the options of each node that starts.
 	configure          func(*replica.Options)
+	wrapDisk           func(vfs.FS) vfs.FS
 	checkpointInterval time.Duration
 	// failures collects the calls of OnFailure if it is not nil. Otherwise they fail the test.
 	failures map[string]error

@@ -51,6 +51,9 @@ func (c *testCell) getOptions(n *testNode, peers map[string]string) replica.Opti
 }
 
 func (c *testCell) startNode(name string, environment platform.Platform, peers map[string]string) replicatest.Node {
+	if c.wrapDisk != nil {
+		environment.Disk = c.wrapDisk(environment.Disk)
+	}
 	n := &testNode{cell: c, name: name, environment: environment}
 	options := c.getOptions(n, peers)
 	var err error

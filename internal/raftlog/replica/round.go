@@ -46,7 +46,8 @@ func (s *Set) answerProbe(p *peer, received probe) {
 	p.wait, p.probedAtTick = received.Wait, s.tickCount
 	p.isProbing = true
 	// Two nodes that shut down together must not count on each other as witnesses.
-	if p.isAnswerPending || s.hasLeftRaft() {
+	// An unreadable log must not count as an empty one.
+	if p.isAnswerPending || s.hasLeftRaft() || s.unreadable != nil {
 		return
 	}
 	s.writeAndSend()
@@ -66,6 +67,8 @@ func (s *Set) answerProbe(p *peer, received probe) {
 func (s *Set) handleAnswer(name string, sender header, received answer) {
 	switch {
 	case received.RoundID != s.roundID:
+	case s.unreadable != nil:
+		s.addUnreadableLogReport(name, received)
 	case s.state.Cell == nil && received.Cell == nil:
 		s.addInitialMember(name, received.Settings)
 	case s.state.Cell == nil && s.isUndoingRestore(received.Cell, sender.Incarnations):

@@ -50,6 +50,8 @@ type Set struct {
 	// dependsOnRemainingLogs is set from a majority's loss or a forced recovery until this node has caught up with the
 	// logs that remained. ForceRecovery revokes no peer meanwhile. It is not stored, so a restart overrides it.
 	dependsOnRemainingLogs bool
+	// unreadable is not nil while log is a substitute in memory.
+	unreadable *unreadableLog
 	// shutdown is nil until Shutdown is called.
 	shutdown *shutdown
 
@@ -108,10 +110,10 @@ func Open(environment platform.Platform, options Options) (*Set, error) {
 		requests:            requestTable{byID: map[uint64]*request{}},
 	}
 	s.paddingNotice = s.encodePaddingNotice()
-	s.log, err = openLog(environment, wal.Options{
-		Directory: options.Directory, GroupCount: options.GroupCount,
-		SegmentBytes: options.SegmentBytes, CacheBytes: options.CacheBytes, AfterSync: proof.write,
-	})
+	s.log, err = openLog(environment, s.getLogOptions())
+	if wal.IsUnreadable(err) && len(s.getConfiguredNames()) > 1 {
+		err = s.openSubstituteLog(err)
+	}
 	if err == nil {
 		err = s.loadState()
 	}
@@ -119,6 +121,13 @@ func Open(environment platform.Platform, options Options) (*Set, error) {
 		return nil, errors.Join(err, proof.file.Close())
 	}
 	return s, nil
+}
+
+func (s *Set) getLogOptions() wal.Options {
+	return wal.Options{
+		Directory: s.options.Directory, GroupCount: s.options.GroupCount,
+		SegmentBytes: s.options.SegmentBytes, CacheBytes: s.options.CacheBytes, AfterSync: s.proof.write,
+	}
 }
 
 // Start handles LaneConsensus, LaneControl and LaneEntries, and from then on keeps Network.SetPeers up to date.
@@ -202,6 +211,7 @@ func (s *Set) tick() {
 		s.tickFloorCheck()
 	}
 	s.tickGrowthCheck()
+	s.tickUnreadableLog()
 	if !s.hasFailed {
 		s.tickSoleRound()
 		s.tickWait()

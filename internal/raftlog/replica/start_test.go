@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/internal/base/platform"
@@ -32,26 +30,6 @@ func TestCellOfOneRefusesADamagedLastFrame(t *testing.T) {
 
 	_, err = replica.Open(n.environment, c.getOptions(n, nil))
 	require.ErrorContains(t, err, "were synced")
-}
-
-type unreadableSegments struct{ vfs.FS }
-
-func (d unreadableSegments) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasSuffix(name, ".wal") {
-		return nil, syscall.EIO
-	}
-	return d.FS.Open(name, options...)
-}
-
-func TestTransientReadErrorKeepsTheLog(t *testing.T) {
-	c := startTestCell(t, 1, 3)
-	n := &testNode{name: "n1", environment: c.GetMachine("n1").Start()}
-	n.environment.Disk = unreadableSegments{n.environment.Disk}
-	_, err := replica.Open(n.environment, c.getOptions(n, map[string]string{"n2": "n2:1", "n3": "n3:1"}))
-	require.ErrorIs(t, err, syscall.EIO)
-	c.StopNode("n3")
-	c.StartNode("n1")
-	c.requireProgress()
 }
 
 func TestWrongGroupCountDoesNotStickToAnEmptyDisk(t *testing.T) {

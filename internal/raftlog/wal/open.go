@@ -102,11 +102,8 @@ func (l *Log) replaySegments(numbers []uint64) error {
 
 // replaySegment applies the frames of a segment that precede the first of laterNumbers.
 func (l *Log) replaySegment(reader *segmentReader, laterNumbers []uint64) error {
-	if isUnreadable(reader.err) {
-		// The error may be transient, so it must not count as damage, after which the segments are deleted.
-		return fmt.Errorf("%w; if that persists, and the other nodes are serving, empty the data directory", reader.err)
-	}
 	if reader.err != nil {
+		// The error may be transient, so it must not count as damage, after which the segments are deleted.
 		return reader.err
 	}
 	number, isLast := l.recordCount, len(laterNumbers) == 0
@@ -138,8 +135,8 @@ func (l *Log) replaySegment(reader *segmentReader, laterNumbers []uint64) error 
 	return nil
 }
 
-// isUnreadable reports whether err comes from a bad sector, or from a failed checksum of the file system.
-func isUnreadable(err error) bool {
+// IsUnreadable reports whether err comes from a bad sector, or from a failed checksum of the file system.
+func IsUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }
 
