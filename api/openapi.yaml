@@ -447,6 +447,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/clusters/{name}/stale-history:
+    parameters:
+      - {name: name, in: path, required: true, description: A cluster without an epoch suffix., schema: {type: string}}
+    delete:
+      operationId: deleteStaleHistory
+      summary: Delete this cell's own history of a cluster that another cell owns. It never redirects, and answers 409 at the owner.
+      x-role: admin
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/members/{name}:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string}}

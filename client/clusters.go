@@ -24,6 +24,13 @@ func (c *Client) DeleteCluster(ctx context.Context, name string, generation uint
 	return c.fetchDocument(ctx, name, &request{method: http.MethodDelete, path: path, timeout: queryTimeout}, nil)
 }
 
+// DeleteStaleHistory deletes what the addressed cell has of the cluster name, which another cell owns. It fails with status 409
+// at the owner.
+func (c *Client) DeleteStaleHistory(ctx context.Context, name string) error {
+	path := "/v1/clusters/" + url.PathEscape(name) + "/stale-history"
+	return c.fetchDocument(ctx, "", &request{method: http.MethodDelete, path: path, timeout: queryTimeout}, nil)
+}
+
 // DownloadState returns the present ledger of the cluster name as an export without actions. The caller must close it.
 func (c *Client) DownloadState(ctx context.Context, name string) (io.ReadCloser, error) {
 	return c.Download(ctx, name, "/v1/clusters/"+url.PathEscape(name)+"/state")

@@ -18,7 +18,7 @@ func newClustersCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{Use: "clusters", Short: "Describe or delete a cluster"}
 	flags.register(command)
-	var isConfirmed bool
+	var isConfirmed, isStale bool
 	deleteCommand := &cobra.Command{
 		Use:   "delete NAME",
 		Short: "Delete a cluster's ledger, verdicts and lease",
@@ -26,10 +26,14 @@ func newClustersCommand() *cobra.Command {
 			"Stop its agent first, or it creates the cluster again in the next epoch.",
 		Args: cobra.ExactArgs(1),
 		RunE: flags.runWithClient(func(command *cobra.Command, cell *client.Client, arguments []string) error {
+			if isStale {
+				return deleteStaleHistory(command, cell, arguments[0], isConfirmed)
+			}
 			return deleteCluster(command, cell, arguments[0], isConfirmed)
 		}),
 	}
 	deleteCommand.Flags().BoolVar(&isConfirmed, "yes", false, "confirm that the verdicts and frozen charges are lost for good")
+	deleteCommand.Flags().BoolVar(&isStale, "stale", false, "delete only the history that the cell at --server has of a cluster that another cell owns")
 	command.AddCommand(deleteCommand, &cobra.Command{
 		Use: "describe NAME", Short: "Print a cluster's epochs and the size of its ledger", Args: cobra.ExactArgs(1), RunE: flags.runWithClient(describeCluster),
 	})
@@ -62,6 +66,17 @@ func deleteCluster(command *cobra.Command, cell *client.Client, name string, isC
 		return err
 	}
 	command.PrintErrf("Cluster %s is deleted.\n", described.Name)
+	return nil
+}
+
+func deleteStaleHistory(command *cobra.Command, cell *client.Client, name string, isConfirmed bool) error {
+	if !isConfirmed {
+		return fmt.Errorf("this would delete the stale verdicts of %s for good; add --yes to confirm", name)
+	}
+	if err := cell.DeleteStaleHistory(command.Context(), name); err != nil {
+		return err
+	}
+	command.PrintErrf("The stale history of cluster %s is deleted.\n", name)
 	return nil
 }
 

@@ -629,3 +629,12 @@ An original that is down during that command and returns has [its own entry](res
 - **Fix.** It answers for the fleet, also in `GET /v1/limits`, only if the directory's cell shows that no directory exists yet.
 - **Test.** `TestUnregisteredCellAnswersNoFleetQuery`.
 - **Cost.** 503 from that cell until it has joined. While the directory is being formed, its fleet queries need the directory's cell.
+
+## A stale history could not be deleted
+
+**Cause.** Every request that names a cluster goes to its owner, so none could mean another cell's copy.
+
+**Fix.** `DELETE /v1/clusters/{name}/stale-history` never redirects, and applies only where another cell owns the cluster. A parameter of the ordinary deletion
+was rejected, since a client that knows the owner would send it there.
+
+**Test.** `TestDeletedStaleHistoryBlocksNoMove` in `test/cells`.

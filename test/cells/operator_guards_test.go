@@ -12,9 +12,10 @@ import (
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-func TestDeletionAtACellWithAStaleHistoryIsRefused(t *testing.T) {
+// startWithStaleHistory returns the owner of eu-1, and a cell that has another history of it.
+func startWithStaleHistory(t *testing.T) (europe, america *localcell.Cell) {
 	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
-	europe, america := running.Cells[0], running.Cells[1]
+	europe, america = running.Cells[0], running.Cells[1]
 	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
 	prepareStandaloneCell(t, europe, "eu-1:1")
 	prepareStandaloneCell(t, america, "eu-1:1")
@@ -28,7 +29,29 @@ func TestDeletionAtACellWithAStaleHistoryIsRefused(t *testing.T) {
 		require.NoError(c, err)
 		require.Contains(c, status.Warnings, "this cell has a history of cluster eu-1, but the cell map does not assign it here")
 	})
+	return europe, america
+}
 
+func TestDeletedStaleHistoryBlocksNoMove(t *testing.T) {
+	europe, america := startWithStaleHistory(t)
+	require.Contains(t, runCommand(t, europe, 2, "clusters", "delete", "eu-1", "--stale", "--yes"), "no stale history")
+	require.Contains(t, runCommand(t, america, 2, "clusters", "delete", "eu-1", "--stale"), "--yes")
+	runCommand(t, america, 0, "clusters", "delete", "eu-1", "--stale", "--yes")
+	require.NotContains(t, runCommand(t, america, 0, "status"), "has a history of cluster")
+	waitForReply(t, europe, "eu-1:3", "200")
+	runCommand(t, europe, 0, "cells", "move", "eu-1", "america")
+	waitForReply(t, america, "eu-1:4", "200")
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		status, err := newClient(t, america).ClusterStatus(t.Context(), "eu-1")
+		require.NoError(c, err)
+		require.Len(c, status.Clusters, 1)
+		require.EqualValues(c, 4, status.Clusters[0].CheckedVersion)
+	})
+}
+
+func TestDeletionAtACellWithAStaleHistoryIsRefused(t *testing.T) {
+	europe, america := startWithStaleHistory(t)
+	addressed := newClient(t, america)
 	require.Contains(t, runCommand(t, america, 2, "clusters", "delete", "eu-1", "--yes"), "its owner, cell europe")
 	require.Equal(t, http.StatusConflict, client.GetStatusCode(addressed.DeleteCluster(t.Context(), "eu-1", 0)))
 	waitForReply(t, europe, "eu-1:2", "200")

@@ -68,3 +68,28 @@ func (s *Server) deleteCluster(w http.ResponseWriter, r *http.Request) error {
 	}
 	return writeEmptyReply(w, s.node.DeleteCluster(r.Context(), name, uint64(generation)))
 }
+
+// deleteStaleHistory never redirects. It reads the generation before the owner, so that it cannot delete a cluster that has
+// arrived in between.
+func (s *Server) deleteStaleHistory(w http.ResponseWriter, r *http.Request) error {
+	if err := readParameters(r).check(); err != nil {
+		return err
+	}
+	name := r.PathValue("name")
+	described, err := s.node.DescribeCluster(r.Context(), name)
+	if err != nil {
+		return err
+	}
+	if err := s.node.ConfirmRead(r.Context()); err != nil {
+		return err
+	}
+	_, err = s.options.Ownership.CheckClusters([]string{name})
+	redirect, isRedirect := errors.AsType[*fleet.MisdirectedError](err)
+	if err != nil && !isRedirect {
+		return err
+	}
+	if !isRedirect || !fleet.HasStaleHistory(s.reader.GetClusterStatus(name), name, redirect.Route.Cell) {
+		return newHTTPError(http.StatusConflict, "this cell has no stale history of cluster %s: it owns the cluster, or has none of its actions", name)
+	}
+	return writeEmptyReply(w, s.node.DeleteCluster(r.Context(), name, described.Generation))
+}

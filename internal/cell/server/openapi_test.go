@@ -105,6 +105,7 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "GET /v1/clusters/eu-3"},
 		{requestLine: "GET /v1/clusters/eu-1/own-counters"},
 		{requestLine: "GET /v1/clusters/eu-1/state"},
+		{requestLine: "DELETE /v1/clusters/eu-3/stale-history", code: http.StatusConflict},
 		{requestLine: "DELETE /v1/clusters/eu-3?generation=0"},
 		{requestLine: "GET /v1/config"},
 		{requestLine: "GET /v1/backup"},

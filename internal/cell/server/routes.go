@@ -49,6 +49,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/clusters/{name}/state", accessAdmin, s.limitDownloads(s.getClusterState)},
 		{"GET /v1/clusters/{cluster}/own-counters", accessWrite, refuseParameters(s.getOwnCounters)},
 		{"DELETE /v1/clusters/{name}", accessAdmin, s.deleteCluster},
+		{"DELETE /v1/clusters/{name}/stale-history", accessAdmin, s.deleteStaleHistory},
 
 		{"GET /{$}", accessPublic, s.getConsoleAsset},
 		{"GET /console/assets/{name}", accessPublic, s.getConsoleAsset},
