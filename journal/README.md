@@ -64,6 +64,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [Shortening the pause of a move](move-pause.md)
 - [Nested volumes](nested-volumes.md)
 - [Network policies as ordered tiers](network-policy-tiers.md)
+- [Policy oracles](policy-oracles.md)
 - [The ledger outside the Go heap](off-heap-ledger.md)
 - [One configuration for a fleet](one-fleet-configuration.md)
 - [Recording commits during an outage of the cell](outage-recording.md)

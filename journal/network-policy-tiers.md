@@ -72,4 +72,4 @@ The table has three alternating runs of 4 commits, on 6 threads of a busy machin
 The first version of the change and its predecessor gave equal bodies and gaps in 37,500 random states of admin, Cilium, Calico and Kubernetes policies.
 The last three rows miss the target. An affected policy is decoded and compiled again, at about 60 µs, and egress recomputes each sender's grants. Namespaces with equal policies could share that work, which is not built.
 
-No result has been compared with Cilium's engine or with netpol-analyzer.
+[Policy oracles](policy-oracles.md) compares the results with other implementations.

@@ -9,7 +9,7 @@ NEWEST_API_SERVER := .tools/kubernetes-$(NEWEST_KUBERNETES)/bin/kube-apiserver
 # Each test runs an API server, which takes about 400 MB. Most of the time it waits for a page.
 KUBERNETES_PARALLELISM ?= 6
 
-.PHONY: kubernetes-tools newest-api-server test-kubernetes test-kubernetes-oldest test-kubernetes-newest test-quota bench-kubernetes
+.PHONY: kubernetes-tools newest-api-server test-kubernetes test-kubernetes-oldest test-kubernetes-newest test-quota policy-oracles test-policies test-policies-long bench-policies bench-kubernetes
 
 kubernetes-tools: .tools/kubernetes/installed .tools/etcd/etcd .tools/etcd/etcdctl
 
@@ -45,6 +45,23 @@ test-kubernetes-newest: .tools/etcd/etcd $(NEWEST_API_SERVER)
 # -mod=mod, because that module must follow every change of the main module's requirements.
 test-quota:
 	go test -C test/kubernetes/quota -mod=mod -count 1 -rapid.checks 20000 $(TEST_FLAGS) .
+
+# The oracles' modules do not require the main one, so its changes do not affect them.
+POLICY_ORACLES := $(CURDIR)/.tools/policy-oracles
+POLICY_TEST := go test -count 1 -v ./test/kubernetes/policies -oracles "$(POLICY_ORACLES)"
+
+policy-oracles:
+	go build -C test/kubernetes/policies/cilium -o "$(POLICY_ORACLES)/cilium" .
+	go build -C test/kubernetes/policies/analyzer -o "$(POLICY_ORACLES)/analyzer" .
+
+test-policies: policy-oracles
+	$(POLICY_TEST) -sets 2000 $(TEST_FLAGS)
+
+test-policies-long: policy-oracles
+	$(POLICY_TEST) -timeout 3h -sets 100000 $(TEST_FLAGS)
+
+bench-policies: policy-oracles
+	$(POLICY_TEST) -run '^$$' -bench . -benchtime 5x $(TEST_FLAGS)
 
 bench-kubernetes: kubernetes-tools
 	$(KUBERNETES_TEST) -timeout 60m -run '^$$' -bench . -benchtime 1x $(TEST_FLAGS) ./test/kubernetes

@@ -141,6 +141,9 @@ func (p Plan) FindAllowed(policy *Policy) (allowed Region, isComplete bool) {
 		for _, t := range p.tiers {
 			switch order := compareTiers(t.position, policy.Position); {
 			case order < 0:
+				if policy.IgnoresIsolation {
+					t.isolated = nil
+				}
 				region = e.leaveTier(region, &t)
 			case order == 0:
 				for _, s := range t.steps {

@@ -50,6 +50,8 @@ type Policy struct {
 	Rules   []Rule
 	// Isolates denies, at the end of the tier, each connection of Subject that the tier has not decided or passed.
 	Isolates bool
+	// IgnoresIsolation lets the allow rules match connections that the end of an earlier tier would deny.
+	IgnoresIsolation bool
 }
 
 // BindNamespace returns p for the subjects in a namespace with labels.

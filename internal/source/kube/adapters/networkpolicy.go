@@ -82,7 +82,7 @@ func adaptPolicy(c *Context, policy *networkingv1.NetworkPolicy) {
 func compileNetworkPolicy(c *Context, policy *networkingv1.NetworkPolicy) (policies []reachability.Policy) {
 	// Calico orders a NetworkPolicy among its own by this name.
 	position := defaultTier
-	position.Name = "knp.default." + policy.Name
+	position.Name = formatCalicoSortKey(policy.Name, policy.Namespace)
 	newPolicy := func(direction reachability.Direction) reachability.Policy {
 		return reachability.Policy{Position: position, Direction: direction, Subject: matchSelector(reachability.SubjectPod, &policy.Spec.PodSelector), Isolates: true}
 	}

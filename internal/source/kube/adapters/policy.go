@@ -31,7 +31,9 @@ var (
 // The labels that the evaluation adds to those of a pod. No valid key has a space.
 const (
 	serviceAccountLabel = "service account"
-	vpcLabel            = "virtual private cloud"
+	// calicoServiceAccountLabel is absent if the name is longer than maxCalicoServiceAccountBytes.
+	calicoServiceAccountLabel = "short service account"
+	vpcLabel                  = "virtual private cloud"
 )
 
 // unmodelledScope is the scope of the partial rules in the gap of a policy that is not evaluated exactly.

@@ -83,7 +83,14 @@ func init() {
 	const group = "policy.networking.k8s.io"
 	register(newDialect("admin network policies",
 		onPolicy(group, "adminnetworkpolicies", compileAdminPolicy),
-		onPolicy(group, "clusternetworkpolicies", compileAdminPolicy),
+		onPolicy(group, "clusternetworkpolicies", func(c *Context, policy *adminPolicy) []reachability.Policy {
+			policies := compileAdminPolicy(c, policy)
+			// Unlike the API's specification, Cilium applies the default denial of an isolated pod only after the baseline.
+			for index := range policies {
+				policies[index].IgnoresIsolation = policy.Spec.Tier == "Baseline" && isCiliumRunning(c)
+			}
+			return policies
+		}),
 		onPolicy(group, "baselineadminnetworkpolicies", func(c *Context, policy *adminPolicy) []reachability.Policy {
 			policy.Spec.Tier, policy.Spec.Priority = "Baseline", math.MaxFloat64
 			return compileAdminPolicy(c, policy)

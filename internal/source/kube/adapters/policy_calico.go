@@ -19,6 +19,11 @@ import (
 
 // Calico takes the first match: by the order of the tier, the order of the policy, its name, and the index of the rule.
 
+const calicoStorageGroup = "crd.projectcalico.org"
+
+// maxCalicoServiceAccountBytes is the longest name of a service account that Calico states in a label.
+const maxCalicoServiceAccountBytes = 62
+
 // calicoLastOrder stands for a missing order.
 const calicoLastOrder = math.MaxFloat64
 
@@ -82,7 +87,7 @@ type calicoEntity struct {
 
 func init() {
 	var policyHandlers, tierHandlers []Handler
-	for _, group := range []string{"crd.projectcalico.org", "projectcalico.org"} {
+	for _, group := range []string{calicoStorageGroup, "projectcalico.org"} {
 		tierKind := commit.NewCustomKind(group, "tiers")
 		compile := func(c *Context, policy *calicoPolicy) []reachability.Policy {
 			return compileCalicoPolicy(c, policy, tierKind)
@@ -119,14 +124,18 @@ func compileCalicoPolicy(c *Context, policy *calicoPolicy, tierKind *commit.Kind
 		return nil
 	}
 	position, isolates, isTierKnown := findCalicoTier(c, spec.Tier, tierKind)
-	position.Order, position.Name = ptr.Deref(spec.Order, calicoLastOrder), strings.TrimPrefix(policy.Name, position.TierName+".")
+	position.Order, position.Name = ptr.Deref(spec.Order, calicoLastOrder), formatCalicoSortKey(strings.TrimPrefix(policy.Name, position.TierName+"."), policy.Namespace)
 	subject := parseCalicoPodSelector(spec.Selector, reachability.SubjectNamespace, reachability.SubjectPod).
 		And(parseCalicoNamespaceSelector(spec.NamespaceSelector, reachability.SubjectNamespace))
 	if !isTierKnown || !isCalicoWildcard(spec.ServiceAccountSelector) {
 		subject = subject.And(reachability.Unknown)
 	}
-	// Without types, a policy applies to each direction that has rules, or else to ingress.
+	// Calico's API fills in absent types: each direction that has rules, or else ingress. An object that was written to the storage
+	// group directly keeps none, and Felix applies it to both.
 	applies := [...]bool{reachability.Ingress: len(spec.Ingress) > 0 || len(spec.Egress) == 0, reachability.Egress: len(spec.Egress) > 0}
+	if tierKind.Resource.Group == calicoStorageGroup {
+		applies = [...]bool{true, true}
+	}
 	if len(spec.Types) > 0 {
 		applies = [2]bool{}
 		for _, name := range spec.Types {
@@ -148,6 +157,9 @@ func compileCalicoPolicy(c *Context, policy *calicoPolicy, tierKind *commit.Kind
 	}
 	return policies
 }
+
+// formatCalicoSortKey returns the text by which Calico sorts the policies of one order.
+func formatCalicoSortKey(name, namespace string) string { return name + "/" + namespace + "/" }
 
 func isCalicoWildcard(selector string) bool {
 	return cmp.Or(strings.TrimSpace(selector), "all()") == "all()"
@@ -200,13 +212,13 @@ func (e *calicoEntity) matchPods(namespace string, namespaceScope, podScope reac
 	}
 	if accounts := e.ServiceAccounts; accounts != nil {
 		if len(accounts.Names) > 0 {
-			match = match.And(reachability.MatchLabel(podScope, serviceAccountLabel, action.OperatorIn, accounts.Names...))
+			match = match.And(reachability.MatchLabel(podScope, calicoServiceAccountLabel, action.OperatorIn, accounts.Names...))
 		}
 		if !isCalicoWildcard(accounts.Selector) {
 			match = match.And(reachability.Unknown)
 		}
 	}
-	if namespace != "" && e.NamespaceSelector == "" && (e.Selector != "" || e.NotSelector != "" || e.ServiceAccounts != nil) {
+	if namespace != "" && e.NamespaceSelector == "" && (e.Selector != "" || e.NotSelector != "" || e.ServiceAccounts != nil && (len(e.ServiceAccounts.Names) > 0 || e.ServiceAccounts.Selector != "")) {
 		match = match.And(matchNamespaceName(namespaceScope, action.OperatorIn, []string{namespace}))
 	}
 	return match

@@ -43,7 +43,7 @@ func parseCalicoPodSelector(expression string, namespaceScope, podScope reachabi
 		case strings.HasPrefix(key, "pcsa."):
 			return reachability.Unknown
 		case key == "projectcalico.org/serviceaccount":
-			return reachability.MatchLabel(podScope, serviceAccountLabel, operator, values...)
+			return reachability.MatchLabel(podScope, calicoServiceAccountLabel, operator, values...)
 		case key == "projectcalico.org/orchestrator":
 			return reachability.MatchLabel(podScope, key, operator, values...).Bind(podScope, map[string]string{key: "k8s"})
 		default:

@@ -32,12 +32,13 @@ var (
 
 type ciliumPolicy struct {
 	metav1.ObjectMeta `json:"metadata"`
-	Spec              ciliumSpec   `json:"spec"`
+	Spec              *ciliumSpec  `json:"spec"`
 	Specs             []ciliumSpec `json:"specs"`
 }
 
 type ciliumSpec struct {
 	EndpointSelector  *metav1.LabelSelector `json:"endpointSelector"`
+	NodeSelector      *metav1.LabelSelector `json:"nodeSelector"`
 	Ingress           []ciliumRule          `json:"ingress"`
 	IngressDeny       []ciliumRule          `json:"ingressDeny"`
 	Egress            []ciliumRule          `json:"egress"`
@@ -78,6 +79,11 @@ type ciliumCIDR struct {
 
 type ciliumPorts struct {
 	Ports []ciliumPort `json:"ports"`
+	// Rules narrows the requests of an allowed connection, so only its validity matters.
+	Rules struct {
+		HTTP []any `json:"http"`
+		DNS  []any `json:"dns"`
+	} `json:"rules"`
 }
 
 type ciliumPort struct {
@@ -110,10 +116,22 @@ func matchCiliumBlock(c *Context, rule blockRule, block reachability.Match) reac
 }
 
 func compileCiliumPolicy(c *Context, policy *ciliumPolicy) (policies []reachability.Policy) {
-	for _, spec := range append(policy.Specs, policy.Spec) {
+	specs := policy.Specs
+	if policy.Spec != nil {
+		specs = append(specs, *policy.Spec)
+	}
+	if slices.ContainsFunc(specs, func(spec ciliumSpec) bool { return spec.isRejected(policy.Namespace) }) {
+		c.AddObjectGap("Cilium rejects some policies, which are taken to have no effect, although its running agents keep an earlier valid version")
+		return nil
+	}
+	for _, spec := range specs {
 		// A policy with a nodeSelector instead applies to hosts.
 		if spec.EndpointSelector == nil {
 			continue
+		}
+		// Cilium overwrites exactly this key with the policy's namespace.
+		if policy.Namespace != "" {
+			delete(spec.EndpointSelector.MatchLabels, "k8s:"+ciliumNamespaceKey)
 		}
 		subject := matchCiliumEndpoints(spec.EndpointSelector, reachability.SubjectNamespace, reachability.SubjectPod)
 		addDirection := func(direction reachability.Direction, allowRules, denyRules []ciliumRule, enablesDefaultDeny *bool) {
@@ -159,12 +177,10 @@ func (r *ciliumRule) compile(c *Context, rule blockRule) reachability.Rule {
 		matchCiliumBlock(c, rule, matchPodAddresses(c, rule, []string{block.CIDR}, block.Except))
 	}
 	entities := slices.Concat(r.FromEntities, r.ToEntities)
-	// An empty list of peers admits nobody, and differs from an absent one.
-	hasPeers := r.FromEndpoints != nil || r.ToEndpoints != nil || r.FromEntities != nil || r.ToEntities != nil || r.FromCIDR != nil || r.ToCIDR != nil ||
-		r.FromCIDRSet != nil || r.ToCIDRSet != nil || r.FromNodes != nil || r.ToNodes != nil || r.FromGroups != nil || r.ToGroups != nil ||
-		r.ToFQDNs != nil || r.ToServices != nil
 	switch {
-	case !hasPeers && len(r.ToPorts) > 0, slices.Contains(entities, "all"), slices.Contains(entities, "cluster"), slices.Contains(entities, "cluster-mesh"):
+	case r.hasEmptyPeerList():
+		peers = reachability.Match{}
+	case r.countPeerLists() == 0 && len(r.ToPorts) > 0, slices.Contains(entities, "all"), slices.Contains(entities, "cluster"), slices.Contains(entities, "cluster-mesh"):
 		peers = reachability.Everything
 	case len(r.ToServices) > 0:
 		peers = peers.Or(reachability.Unknown)
@@ -172,8 +188,29 @@ func (r *ciliumRule) compile(c *Context, rule blockRule) reachability.Rule {
 	if len(r.ICMPs) > 0 && len(r.ToPorts) == 0 {
 		return reachability.Rule{Verdict: rule.verdict}
 	}
-	ports := matchAnyOrAll(r.ToPorts, func(ports ciliumPorts) reachability.Match { return matchAnyOrAll(ports.Ports, ciliumPort.matchPorts) })
+	ports := matchAnyOrAll(r.ToPorts, func(ports ciliumPorts) reachability.Match { return matchAny(ports.Ports, ciliumPort.matchPorts) })
 	return reachability.Rule{Verdict: rule.verdict, Match: peers.And(ports)}
+}
+
+// countPeerLists counts those that are not empty.
+func (r *ciliumRule) countPeerLists() (count int) {
+	for _, length := range []int{
+		len(r.FromEndpoints), len(r.ToEndpoints), len(r.FromEntities), len(r.ToEntities), len(r.FromCIDR), len(r.ToCIDR), len(r.FromCIDRSet), len(r.ToCIDRSet),
+		len(r.FromNodes), len(r.ToNodes), len(r.FromGroups), len(r.ToGroups), len(r.ToFQDNs), len(r.ToServices),
+	} {
+		count += min(length, 1)
+	}
+	return count
+}
+
+// hasEmptyPeerList reports whether r has one of the lists that make a rule match nobody if they are present and empty.
+func (r *ciliumRule) hasEmptyPeerList() bool {
+	return hasEmptyList(r.FromEndpoints, r.ToEndpoints) || hasEmptyList(r.FromEntities, r.ToEntities, r.FromCIDR, r.ToCIDR) ||
+		hasEmptyList(r.FromCIDRSet, r.ToCIDRSet) || hasEmptyList(r.FromNodes, r.ToNodes)
+}
+
+func hasEmptyList[Value any](lists ...[]Value) bool {
+	return slices.ContainsFunc(lists, func(list []Value) bool { return list != nil && len(list) == 0 })
 }
 
 func (p ciliumPort) matchPorts() reachability.Match {
@@ -218,7 +255,7 @@ func matchCiliumEndpoints(selector *metav1.LabelSelector, namespaceScope, podSco
 		case isNamespaceLabel:
 			return reachability.MatchLabel(namespaceScope, namespaceLabel, operator, values...)
 		case name == "io.cilium.k8s.policy.serviceaccount":
-			return reachability.MatchLabel(podScope, serviceAccountLabel, operator, values...)
+			return matchPresentLabel(podScope, serviceAccountLabel, operator, values)
 		case name == "io.cilium.k8s.policy.cluster" && operator == action.OperatorExists:
 			return reachability.Everything
 		case name == "io.cilium.k8s.policy.cluster": // Only Cilium's configuration has the name of this cluster.
@@ -231,12 +268,17 @@ func matchCiliumEndpoints(selector *metav1.LabelSelector, namespaceScope, podSco
 
 // matchNamespaceName matches a requirement on the name of a namespace, which it always has.
 func matchNamespaceName(scope reachability.Scope, operator action.Operator, values []string) reachability.Match {
+	return matchPresentLabel(scope, corev1.LabelMetadataName, operator, values)
+}
+
+// matchPresentLabel matches a requirement on a key that no object lacks.
+func matchPresentLabel(scope reachability.Scope, key string, operator action.Operator, values []string) reachability.Match {
 	switch operator {
 	case action.OperatorExists:
 		return reachability.Everything
 	case action.OperatorDoesNotExist:
 		return reachability.Match{}
 	default:
-		return reachability.MatchLabel(scope, corev1.LabelMetadataName, operator, values...)
+		return reachability.MatchLabel(scope, key, operator, values...)
 	}
 }

@@ -252,7 +252,12 @@ func selectSenders(c *Context, namespace string, allowed reachability.Region, re
 	}
 	var names []string
 	var hasConfinedSender bool
-	for _, selector := range allowed.ListSelectors(reachability.PeerNamespace) {
+	admitted := allowed.ListSelectors(reachability.PeerNamespace)
+	// A denial of some ports splits the senders of an open pod. A part that matches no tenant must not count as an open sender.
+	if receiver != nil && len(admitted) > 1 && allowed.CoversScope(reachability.PeerNamespace) {
+		admitted = []action.Selector{{}}
+	}
+	for _, selector := range admitted {
 		if slices.Contains(selector.MatchLabels, action.Label{Key: corev1.LabelMetadataName, Value: namespace}) {
 			continue
 		}

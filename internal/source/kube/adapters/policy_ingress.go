@@ -259,7 +259,11 @@ func getIngress(c *Context, pod *corev1.Pod) action.Ingress {
 
 // getPolicyLabels returns the labels by which policies select pod.
 func getPolicyLabels(c *Context, pod *corev1.Pod) map[string]string {
-	return labels.Merge(pod.Labels, labels.Set{serviceAccountLabel: pod.Spec.ServiceAccountName, vpcLabel: findVPC(c, pod, ovnProvider)})
+	merged := labels.Merge(pod.Labels, labels.Set{serviceAccountLabel: pod.Spec.ServiceAccountName, vpcLabel: findVPC(c, pod, ovnProvider)})
+	if len(pod.Spec.ServiceAccountName) <= maxCalicoServiceAccountBytes {
+		merged[calicoServiceAccountLabel] = pod.Spec.ServiceAccountName
+	}
+	return merged
 }
 
 // findUndecidedIngress returns the connections to pod that nothing denies.

@@ -1,0 +1,38 @@
+# Policy oracles
+
+## Problem
+
+The evaluation of [network policies](network-policy-tiers.md) had been compared only with an interpreter of its own compiled rules. A wrong belief about a dialect passed every test.
+
+## Design
+
+`test/kubernetes/policies` draws a set of policies, commits it with pods, relabelled namespaces and deleted policies in a random order, and compares the ledger's findings with what an oracle says of the final state.
+Each finding must also have had an alert. Plimsoll judges every pod that could exist, and an oracle only given ones, so each namespace has one pod of each class that the selectors can distinguish, and the ports are chosen alike.
+
+| Attempt | Outcome |
+|---|---|
+| One test module that imports Plimsoll and both oracles | It does not compile. Cilium 1.20.6 needs client-go 0.36, and Plimsoll has 0.37. netpol-analyzer 1.4.4 needs network-policy-api 0.1.5, and Cilium 0.2.1. |
+| One program for each oracle, in a module that does not require the main one | Chosen. No change of Plimsoll's requirements can break them. The test itself and the model of Calico run in every `go test`. |
+
+The model of Calico was written from its source before its author, a model, had read the adapter. It first lacked the rule on long names of service accounts, which the comparison brought up.
+
+## Disagreements
+
+All appeared within the first 1,400 sets. Each has a script in `dialects.txt`.
+
+| Oracle | Case | Plimsoll's error |
+|---|---|---|
+| All | All senders are confined, and an admin policy denies one port | False `network-unprotected`. The denial split the senders, and a part that matched no tenant counted as open. |
+| Cilium | `toPorts` with an entry that lists no port | It was taken as every port, so a denial hid a violation. It matches none. |
+| Cilium | A baseline `Accept` for a pod that a NetworkPolicy isolates | Missed. Cilium puts the default denial after the baseline, unlike the API's specification. |
+| Cilium | `DoesNotExist` on the label of the service account | False `network-exposed` |
+| Calico | A stored policy without `types` | False alerts. Felix applies it to both directions. |
+| Calico | `has(projectcalico.org/serviceaccount)` | The label is absent for a name of 63 bytes or more, so such a pod was taken as protected. |
+
+Reading the sources for the harness showed four more, which were fixed before the generator reached them: policies that Cilium rejects as a whole, an empty list of peers beside another list,
+the namespace that Cilium overwrites in a subject, and the name by which Calico orders a NetworkPolicy. Calico's older releases prefix that name, so at the order 1,000 exactly they can differ.
+
+One disagreement is specified, and the test counts it separately: a sender whose egress reaches namespaces without naming a label is open to all, even if its ports miss those that the receiver admits.
+Exact ports there need a grant from each such sender to every receiver, which is quadratic. The test accepts it only if the oracle says that the receiver admits the sender, and that the sender reaches a namespace which no policy names.
+
+Not generated: named ports, port 53, IPv6, blocks that cover a part of the pod range, equal priorities, services, and Calico's substring operators.
