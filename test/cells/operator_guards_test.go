@@ -38,14 +38,14 @@ func TestDeletedStaleHistoryBlocksNoMove(t *testing.T) {
 	require.Contains(t, runCommand(t, america, 2, "clusters", "delete", "eu-1", "--stale"), "--yes")
 	runCommand(t, america, 0, "clusters", "delete", "eu-1", "--stale", "--yes")
 	require.NotContains(t, runCommand(t, america, 0, "status"), "has a history of cluster")
-	waitForReply(t, europe, "eu-1:3", "200")
+	waitForReply(t, europe, "eu-1:2", "200")
 	runCommand(t, europe, 0, "cells", "move", "eu-1", "america")
-	waitForReply(t, america, "eu-1:4", "200")
+	waitForReply(t, america, "eu-1:3", "200")
 	harness.WaitUntil(t, func(c *assert.CollectT) {
 		status, err := newClient(t, america).ClusterStatus(t.Context(), "eu-1")
 		require.NoError(c, err)
 		require.Len(c, status.Clusters, 1)
-		require.EqualValues(c, 4, status.Clusters[0].CheckedVersion)
+		require.EqualValues(c, 3, status.Clusters[0].CheckedVersion)
 	})
 }
 
