@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
@@ -31,13 +33,19 @@ node reloads it within a second of a change.`,
 
 func newCreateTokenCommand(path *string) *cobra.Command {
 	var token security.Token
+	var expiry string
 	command := &cobra.Command{
 		Use:     "create NAME --role ROLE",
 		Short:   "Add a token and print its secret, which is stored nowhere",
 		Example: "  plimsoll tokens create agent-eu-1 --role write --cluster eu-1 > agent-eu-1.token",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, names []string) error {
+		RunE: func(command *cobra.Command, names []string) (err error) {
 			token.Name = names[0]
+			if command.Flags().Changed("expires") {
+				if token.Expires, err = parseExpiry(expiry, time.Now()); err != nil {
+					return err
+				}
+			}
 			secret, err := security.CreateToken(*path, token)
 			if err == nil {
 				_, err = fmt.Fprintln(command.OutOrStdout(), secret)
@@ -46,8 +54,21 @@ func newCreateTokenCommand(path *string) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar((*string)(&token.Role), "role", "", "write, read, operator or admin")
-	command.Flags().StringSliceVar(&token.Clusters, "cluster", nil, "`clusters` of a write token: names, or prefixes that end in *")
+	command.Flags().StringSliceVar(&token.Clusters, "cluster", nil, "`clusters` of a write token, or the only ones of a read token: names, or prefixes that end in *")
+	command.Flags().StringSliceVar(&token.Tenants, "tenant", nil, "the only `tenants` that a read token can see")
+	command.Flags().StringVar(&expiry, "expires", "", "`duration` such as 90d, or RFC 3339 time, after which the token is refused (default: never)")
 	return command
+}
+
+func parseExpiry(text string, now time.Time) (time.Time, error) {
+	expiry, err := time.Parse(time.RFC3339, text)
+	if duration, durationErr := model.ParseDuration(text); durationErr == nil {
+		expiry, err = now.Add(time.Duration(duration)).Truncate(time.Second), nil
+	}
+	if err != nil || !expiry.After(now) {
+		return time.Time{}, fmt.Errorf("--expires is %q: expected a duration such as 90d, or a future time such as %s", text, now.AddDate(1, 0, 0).UTC().Format(time.RFC3339))
+	}
+	return expiry.UTC(), nil
 }
 
 func newListTokensCommand(path *string) *cobra.Command {
@@ -60,9 +81,16 @@ func newListTokensCommand(path *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			rows := [][]string{{"NAME", "ROLE", "CLUSTERS"}}
+			rows := [][]string{{"NAME", "ROLE", "CLUSTERS", "TENANTS", "EXPIRES"}}
 			for _, token := range tokens {
-				rows = append(rows, []string{token.Name, string(token.Role), strings.Join(token.Clusters, ",")})
+				var expiry string
+				if !token.Expires.IsZero() {
+					expiry = token.Expires.UTC().Format(time.RFC3339)
+				}
+				if token.CheckExpiry() != nil {
+					expiry += " (expired)"
+				}
+				rows = append(rows, []string{token.Name, string(token.Role), strings.Join(token.Clusters, ","), strings.Join(token.Tenants, ","), expiry})
 			}
 			return display.WriteTable(command.OutOrStdout(), rows)
 		},

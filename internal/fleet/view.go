@@ -222,6 +222,9 @@ func (v *View) fetchReport(ctx context.Context, cell string) cellReport {
 		summary.Reason = api.ReasonAwaitingDirectory
 	default:
 		summary.State = api.StateCurrent
+		if hasPartialStatus(ctx) {
+			return cellReport{summary, status.Clusters, status.HasAllClusters(), status.LagsDirectory}
+		}
 		v.lastClusters[cell] = status.Clusters
 	}
 	// A node that is not ready may list only some of its clusters.

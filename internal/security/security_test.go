@@ -131,7 +131,10 @@ func TestCreateTokenValidates(t *testing.T) {
 	for expectedError, token := range map[string]Token{
 		"role must be":            {Name: "a", Role: "root"},
 		"at least one cluster":    {Name: "a", Role: RoleWrite},
-		"only a write token":      {Name: "a", Role: RoleRead, Clusters: []string{"eu-1"}},
+		"only a write token":      {Name: "a", Role: RoleOperator, Clusters: []string{"eu-1"}},
+		"only a read token":       {Name: "a", Role: RoleAdmin, Tenants: []string{"acme"}},
+		"tenants is empty":        {Name: "a", Role: RoleRead, Tenants: []string{}},
+		"clusters is empty":       {Name: "a", Role: RoleRead, Clusters: []string{}},
 		"invalid cluster pattern": {Name: "a", Role: RoleWrite, Clusters: []string{"EU"}},
 	} {
 		_, err := CreateToken(path, token)

@@ -47,6 +47,8 @@ type View struct {
 	OpenIncidents []api.Incident
 	// NameWarning is set if no ledger has the filter's tenant or node.
 	NameWarning string
+	// HasScope reports that the token is limited to some tenants or clusters, so the view has nothing about the cell.
+	HasScope bool
 }
 
 // Banner is the verdict at the top of a view. Nothing else on the page is green unless it is.

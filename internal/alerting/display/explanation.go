@@ -65,15 +65,18 @@ func (e *Explanation) LoadFindings(scan func(api.FindingQuery, func(api.FindingL
 		if rules.Find(evidence.Rule) != nil {
 			query.Condition = rules.NewConditionKey(evidence.Rule, evidence.Subject)
 		}
-		if query.Condition == "" {
-			continue
-		}
-		err := scan(query, func(line api.FindingLine) error {
-			findings[index] = cmp.Or(findings[index], &line.Finding)
-			return nil
-		})
-		if err != nil {
-			return err
+		// The subject lacks fields if the token is limited to a tenant. Condition is then that of the whole subject.
+		for _, query.Condition = range slices.Compact([]api.ConditionKey{query.Condition, evidence.Condition}) {
+			if query.Condition == "" || findings[index] != nil {
+				continue
+			}
+			err := scan(query, func(line api.FindingLine) error {
+				findings[index] = cmp.Or(findings[index], &line.Finding)
+				return nil
+			})
+			if err != nil {
+				return err
+			}
 		}
 	}
 	e.findings = findings

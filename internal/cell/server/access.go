@@ -60,6 +60,10 @@ func (s *Server) authorizeRequest(w http.ResponseWriter, r *http.Request, requir
 		}
 		return r, newHTTPError(http.StatusUnauthorized, "the bearer token is unknown or revoked")
 	}
+	if err := token.CheckExpiry(); err != nil {
+		w.Header().Set("WWW-Authenticate", `Bearer realm="plimsoll"`)
+		return r, newHTTPError(http.StatusUnauthorized, "%w", err)
+	}
 	isReadByOperator := required == accessRead && token.Role == security.RoleOperator
 	if token.Role != security.RoleAdmin && required != accessAnyToken && required != access(token.Role) && !isReadByOperator {
 		return r, newHTTPError(http.StatusForbidden,
@@ -114,7 +118,7 @@ func getToken(r *http.Request) *security.Token {
 // checkRevocation returns an error if token, which may be nil, was revoked after its request was authorized.
 func (s *Server) checkRevocation(token *security.Token) error {
 	if token != nil && !s.options.Tokens.Contains(token) {
-		return newHTTPError(http.StatusUnauthorized, "token %q is revoked", token.Name)
+		return newHTTPError(http.StatusUnauthorized, "token %q is revoked, changed or expired", token.Name)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func isMisdirected(err error) bool {
 
 // checkAlertOwner redirects a query for another cell's cluster, because an empty list would read as all-clear.
 // A former owner keeps the alerts that it raised, and answers if one of them matches.
-func (s *Server) checkAlertOwner(store *verdict.Store, query api.AlertQuery) error {
+func (s *Server) checkAlertOwner(ctx context.Context, store *verdict.Store, query api.AlertQuery) error {
 	if query.Cluster == "" || query.AllowAnyOwner {
 		return nil
 	}
@@ -34,7 +34,7 @@ func (s *Server) checkAlertOwner(store *verdict.Store, query api.AlertQuery) err
 		return nil
 	}
 	query.Limit, query.Newest = 1, 0
-	_, err := store.ScanAlerts(query, func(uint64, []byte) error {
+	_, err := scanAlerts(ctx, store, query, func(uint64, []byte) error {
 		refusal = nil
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"strconv"
@@ -91,7 +92,7 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkAlertGeneration(r, store, request); err != nil {
 		return err
 	}
-	if err := s.checkAlertOwner(store, request.query); err != nil {
+	if err := s.checkAlertOwner(r.Context(), store, request.query); err != nil {
 		return err
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
@@ -102,7 +103,7 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 				return s.followAlerts(ctx, stream, store, request.query, hasFeedPositions(r))
 			})
 		}
-		_, err := writeAlerts(stream, store, request.query, func(uint64) {})
+		_, err := writeAlerts(r.Context(), stream, store, request.query, func(uint64) {})
 		return err
 	})
 }
@@ -110,9 +111,9 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 var feedBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, feedWriteBytes) }}
 
 // writeAlerts writes the matches of query, many in one call, and passes each seq to observe. It returns the cursor of the scan.
-func writeAlerts(stream *lineStream, store *verdict.Store, query api.AlertQuery, observe func(seq uint64)) (uint64, error) {
+func writeAlerts(ctx context.Context, stream *lineStream, store *verdict.Store, query api.AlertQuery, observe func(seq uint64)) (uint64, error) {
 	var buffer *bufio.Writer
-	cursor, err := store.ScanAlerts(query, func(seq uint64, line []byte) error {
+	cursor, err := scanAlerts(ctx, store, query, func(seq uint64, line []byte) error {
 		if buffer == nil {
 			buffer = feedBuffers.Get().(*bufio.Writer)
 			buffer.Reset(streamWriter{stream})
@@ -200,7 +201,7 @@ func (s *Server) followAlerts(ctx context.Context, stream *lineStream, store *ve
 	for isFirstScan := true; ; isFirstScan = false {
 		_, nextAlert := store.WatchAlerts()
 		sentSeq := query.After
-		cursor, err := writeAlerts(stream, store, query, func(seq uint64) { query.Limit, sentSeq = max(query.Limit-1, 0), seq })
+		cursor, err := writeAlerts(ctx, stream, store, query, func(seq uint64) { query.Limit, sentSeq = max(query.Limit-1, 0), seq })
 		if err != nil || hasLimit && query.Limit == 0 {
 			return err
 		}
@@ -245,9 +246,19 @@ func (s *Server) findAlert(r *http.Request) (alert api.Alert, err error) {
 	if err != nil {
 		return alert, err
 	}
-	err = json.Unmarshal(line, &alert)
+	if err := json.Unmarshal(line, &alert); err != nil {
+		return alert, err
+	}
 	alert.DeletedBy = s.options.Incidents.FindDeleter(&alert)
-	return alert, err
+	return selectAlert(r.Context(), alert)
+}
+
+// selectAlert applies the scope of ctx. An alert outside it reads as absent.
+func selectAlert(ctx context.Context, alert api.Alert) (api.Alert, error) {
+	if selected, isVisible := getScope(ctx).SelectAlert(alert); isVisible {
+		return selected, nil
+	}
+	return api.Alert{}, fmt.Errorf("alert %s: %w", alert.ID, verdict.ErrNotFound)
 }
 
 func (s *Server) readAlertLine(r *http.Request) (json.RawMessage, error) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math"
 	"net/http"
@@ -29,9 +30,9 @@ func (s *Server) newView(ctx context.Context, filter api.IncidentFilter) *consol
 	ctx, cancel := context.WithTimeout(ctx, consoleTimeout)
 	defer cancel()
 	_, err := s.confirmRead(ctx)
-	view := &console.View{Status: s.reader.GetStatus(), Filter: filter}
+	view := &console.View{Status: s.selectStatus(ctx, s.reader.GetStatus()), Filter: filter, HasScope: getScope(ctx) != nil}
 	view.IsConfirmed = err == nil && view.Status.Ready
-	view.OpenIncidents = s.listIncidents(&view.Status, api.IncidentFilter{Cluster: filter.Cluster}, false)
+	view.OpenIncidents = s.listIncidents(ctx, &view.Status, api.IncidentFilter{Cluster: filter.Cluster}, false)
 	if view.IsConfirmed {
 		view.NameWarning = s.describeUnknownNames(ctx, &view.Status, filter)
 	}
@@ -63,8 +64,8 @@ func (s *Server) getConsoleOverview(w http.ResponseWriter, r *http.Request) erro
 		return err
 	}
 	overview := console.Overview{View: view, Incidents: console.IncidentList{View: view}}
-	overview.Incidents.SetRows(s.listIncidents(&view.Status, view.Filter, false))
-	if overview.Alerts, err = s.listConsoleAlerts(view, 0); err != nil {
+	overview.Incidents.SetRows(s.listIncidents(r.Context(), &view.Status, view.Filter, false))
+	if overview.Alerts, err = s.listConsoleAlerts(r.Context(), view, 0); err != nil {
 		return err
 	}
 	if overview.ShowsCounters() && view.IsConfirmed && !view.IsClusterUnknown() {
@@ -98,11 +99,11 @@ func (s *Server) readConsoleCounters(ctx context.Context, overview *console.Over
 		counters = current.ListCounterUsage(filter.Node, filter.Tenant)
 	})
 	if err == nil {
-		overview.SetCounters(counters)
+		overview.SetCounters(getScope(ctx).SelectCounters(counters))
 	}
 }
 
-func (s *Server) listConsoleAlerts(view *console.View, before uint64) (console.AlertList, error) {
+func (s *Server) listConsoleAlerts(ctx context.Context, view *console.View, before uint64) (console.AlertList, error) {
 	list := console.AlertList{View: view}
 	store, err := s.node.Verdicts()
 	if err != nil {
@@ -110,7 +111,12 @@ func (s *Server) listConsoleAlerts(view *console.View, before uint64) (console.A
 		return list, nil
 	}
 	filter := api.AlertFilter{Cluster: view.Filter.Cluster, Tenant: view.Filter.Tenant, Node: view.Filter.Node, Rule: view.Filter.Rule}
-	alerts, err := store.ListAlerts(api.AlertQuery{AlertFilter: filter, Before: before, Newest: console.PageLength + 1, SkipExpired: true})
+	query := api.AlertQuery{AlertFilter: filter, Before: before, Newest: console.PageLength + 1, SkipExpired: true}
+	var alerts []api.Alert
+	_, err = scanAlerts(ctx, store, query, func(_ uint64, line []byte) error {
+		alerts = append(alerts, api.Alert{})
+		return json.Unmarshal(line, &alerts[len(alerts)-1])
+	})
 	list.SetRows(alerts)
 	return list, err
 }
@@ -122,7 +128,7 @@ func (s *Server) getConsoleAlerts(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
-	list, err := s.listConsoleAlerts(view, uint64(before))
+	list, err := s.listConsoleAlerts(r.Context(), view, uint64(before))
 	if err != nil {
 		return err
 	}
@@ -138,7 +144,7 @@ func (s *Server) findConsoleAlert(w http.ResponseWriter, r *http.Request) (api.A
 	fleetErr := s.readFleet(func(_ http.ResponseWriter, r *http.Request) error {
 		found, err := s.fleetView.FindAlert(r.Context(), r.PathValue("id"))
 		if err == nil {
-			alert = *found
+			alert, err = selectAlert(r.Context(), *found)
 		}
 		return err
 	})(w, r)
@@ -157,7 +163,7 @@ func (s *Server) getConsoleAlert(w http.ResponseWriter, r *http.Request) error {
 	name, _ := action.SplitEpoch(explanation.Alert.Cluster)
 	view := s.newView(r.Context(), api.IncidentFilter{Cluster: name})
 	explanation.Cluster = view.Status.IndexNewestEpochs()[name]
-	explanation.Incidents = s.options.Incidents.List(view.Filter, true)
+	explanation.Incidents = getScope(r.Context()).SelectIncidents(s.options.Incidents.List(view.Filter, true))
 	if view.IsConfirmed {
 		ctx, cancel := context.WithTimeout(r.Context(), consoleTimeout)
 		defer cancel()
@@ -177,7 +183,7 @@ func (s *Server) getConsoleIncidents(w http.ResponseWriter, r *http.Request) (er
 	if list.View, err = s.readView(r, p); err != nil {
 		return err
 	}
-	list.SetRows(s.listIncidents(&list.Status, list.Filter, list.IncludeResolved))
+	list.SetRows(s.listIncidents(r.Context(), &list.Status, list.Filter, list.IncludeResolved))
 	list.MayOmitResolved = list.IncludeResolved && s.options.Incidents.IsResolvedHistoryFull()
 	return console.WriteView(w, "incidents", &list)
 }
@@ -190,7 +196,7 @@ func (s *Server) getConsoleIncident(w http.ResponseWriter, r *http.Request) erro
 		name = ""
 	}
 	view := s.newView(r.Context(), api.IncidentFilter{Cluster: name})
-	found, err := s.findIncident(r.PathValue("id"))
+	found, err := s.findIncident(r.Context(), r.PathValue("id"))
 	if err != nil && !view.IsConfirmed {
 		return errUnconfirmed
 	}

@@ -89,7 +89,13 @@ func (s *Server) getArchivedAlerts(w http.ResponseWriter, r *http.Request) error
 		return newHTTPError(http.StatusNotFound, "this cell does not have the alerts of a removed cell %.100q", name)
 	}
 	return s.streamLines(w, r, func(stream *lineStream) error {
-		return store.ScanArchive(name, after, filter, func(line []byte) error { return stream.writeLines(line) })
+		return store.ScanArchive(name, after, filter, func(line []byte) error {
+			selected, err := selectAlertLine(getScope(r.Context()), &filter, line)
+			if selected == nil {
+				return err
+			}
+			return stream.writeLines(selected)
+		})
 	})
 }
 

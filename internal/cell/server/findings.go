@@ -12,6 +12,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/cell/scope"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
@@ -43,7 +44,7 @@ func (s *Server) getFindings(w http.ResponseWriter, r *http.Request) error {
 
 // scanFindings passes the matching findings to visit, cluster by cluster.
 func (s *Server) scanFindings(ctx context.Context, query api.FindingQuery, visit func(api.FindingLine) error) error {
-	status := s.reader.GetStatus()
+	status := getScope(ctx).SelectStatus(s.reader.GetStatus())
 	newestEpochs := status.IndexNewestEpochs()
 	selectedName, _ := action.SplitEpoch(query.Cluster)
 	if _, isKnown := newestEpochs[selectedName]; selectedName != "" && !isKnown {
@@ -79,6 +80,8 @@ type findingScan struct {
 	visit  func(api.FindingLine) error
 	held   *api.FindingLine
 	count  int
+	// hidesCursor reports that the ledger's cursor, which encodes a subject, may name what the scope withholds.
+	hidesCursor bool
 }
 
 func (f *findingScan) flush() error {
@@ -97,13 +100,14 @@ func (f *findingScan) add(finding *api.Finding) error {
 
 // getPageLength never reads past the limit, because a ledger has a cursor only for the end of a page.
 func (f *findingScan) getPageLength() int {
-	if f.query.Limit == 0 {
+	if f.query.Limit == 0 || f.hidesCursor && f.count >= f.query.Limit {
 		return findingsPageLength
 	}
 	return min(f.query.Limit-f.count, findingsPageLength)
 }
 
 func (f *findingScan) scanCluster(ctx context.Context, name string, listed *api.ClusterStatus, cursor string) error {
+	f.hidesCursor = false
 	for isFirstPage := cursor == ""; isFirstPage || cursor != ""; isFirstPage = false {
 		if f.getPageLength() <= 0 {
 			f.held.Next = name + ":" + cursor
@@ -113,7 +117,7 @@ func (f *findingScan) scanCluster(ctx context.Context, name string, listed *api.
 		if err != nil && !errors.Is(err, cluster.ErrNoLedger) || errors.Is(err, cluster.ErrDropped) && listed.HasReported() {
 			return fmt.Errorf("read the findings of cluster %s: %w", name, err)
 		}
-		page = slices.DeleteFunc(page, func(finding api.Finding) bool { return !f.query.Matches(&finding) })
+		page = f.selectFindings(getScope(ctx), page)
 		if isFirstPage && (listed.EvaluationFailed || listed.LedgerOverLimit) {
 			page = append(page, describeStoppedLedger(listed))
 		}
@@ -125,6 +129,19 @@ func (f *findingScan) scanCluster(ctx context.Context, name string, listed *api.
 		cursor = next
 	}
 	return nil
+}
+
+// selectFindings returns the findings of page that own covers and that match the query.
+func (f *findingScan) selectFindings(own *scope.Scope, page []api.Finding) []api.Finding {
+	matches := page[:0]
+	for _, finding := range page {
+		selected, isVisible := own.SelectFinding(finding)
+		f.hidesCursor = !isVisible || selected.Subject != finding.Subject
+		if isVisible && f.query.Matches(&selected) {
+			matches = append(matches, selected)
+		}
+	}
+	return matches
 }
 
 func (f *findingScan) readPage(ctx context.Context, name, cursor string) ([]api.Finding, string, error) {

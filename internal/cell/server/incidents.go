@@ -30,7 +30,7 @@ func (s *Server) getIncidents(w http.ResponseWriter, r *http.Request) error {
 	filter, includeResolved, allowStale := p.getIncidentFilter(), p.getBool("resolved"), p.getBool("allow_stale")
 	var incidents []api.Incident
 	err := s.readCluster(r, p, filter.Cluster, s.selectConfirmation(allowStale), func() error {
-		incidents = s.listIncidents(new(s.reader.GetStatus()), filter, includeResolved)
+		incidents = s.listIncidents(r.Context(), new(s.reader.GetStatus()), filter, includeResolved)
 		return nil
 	})
 	if err != nil {
@@ -39,10 +39,10 @@ func (s *Server) getIncidents(w http.ResponseWriter, r *http.Request) error {
 	return writeDocuments(s, w, r, incidents)
 }
 
-func (s *Server) listIncidents(status *api.Status, filter api.IncidentFilter, includeResolved bool) []api.Incident {
+func (s *Server) listIncidents(ctx context.Context, status *api.Status, filter api.IncidentFilter, includeResolved bool) []api.Incident {
 	incidents := s.options.Incidents.List(filter, includeResolved)
 	incident.AnnotateIncidents(incidents, status)
-	return incidents
+	return getScope(ctx).SelectIncidents(incidents)
 }
 
 func (s *Server) annotateIncident(found api.Incident) api.Incident {
@@ -55,7 +55,7 @@ func (s *Server) getIncident(w http.ResponseWriter, r *http.Request) error {
 	if _, err := s.confirmRead(r.Context()); err != nil {
 		return err
 	}
-	found, err := s.findIncident(r.PathValue("id"))
+	found, err := s.findIncident(r.Context(), r.PathValue("id"))
 	if err != nil {
 		return err
 	}
@@ -63,8 +63,11 @@ func (s *Server) getIncident(w http.ResponseWriter, r *http.Request) error {
 }
 
 // findIncident redirects to the cell that continues an incident. None continues a group.
-func (s *Server) findIncident(id string) (api.Incident, error) {
+func (s *Server) findIncident(ctx context.Context, id string) (api.Incident, error) {
 	found, isKnown := s.options.Incidents.Find(id)
+	if isKnown {
+		found, isKnown = getScope(ctx).SelectIncident(found)
+	}
 	if isKnown && (found.Resolution != api.ResolutionMoved || len(found.Clusters) > 0) {
 		return s.annotateIncident(found), nil
 	}
@@ -120,7 +123,7 @@ func (s *Server) changeIncident(w http.ResponseWriter, r *http.Request, change f
 	if err != nil {
 		return err
 	}
-	found, err := s.findIncident(r.PathValue("id"))
+	found, err := s.findIncident(r.Context(), r.PathValue("id"))
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,10 @@ const writeTimeout = 30 * time.Second
 
 // writeJSON replies 200 with document.
 func writeJSON(w http.ResponseWriter, document any) error {
+	document, isVisible := selectDocument(w, document)
+	if !isVisible {
+		return newHTTPError(http.StatusNotFound, "the tenants and clusters of the token have no such record")
+	}
 	return writeJSONWithCode(w, http.StatusOK, document)
 }
 
@@ -84,6 +88,10 @@ func (l *lineStream) writeLines(lines []byte) error {
 }
 
 func (l *lineStream) writeDocument(document any) error {
+	document, isVisible := selectDocument(l.writer, document)
+	if !isVisible {
+		return nil
+	}
 	line, err := json.Marshal(document)
 	if err != nil {
 		return err

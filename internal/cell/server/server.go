@@ -2,7 +2,8 @@
 //
 // To add an endpoint, add its handler in a file of its own, a row to listRoutes and a path to
 // api/openapi.yaml. A handler returns an error only before it has written anything; errors.go maps the error to
-// a status code. Authentication, cross-origin protection and metrics apply to every row.
+// a status code. Authentication, cross-origin protection and metrics apply to every row. A token with a scope is
+// refused unless scope.go lists the route.
 package server
 
 import (
@@ -180,6 +181,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) serveRoute(w http.ResponseWriter, r *http.Request, route route) {
 	r, err := s.authorizeRequest(w, r, route.access)
+	if err == nil {
+		w, r, err = applyScope(w, r)
+	}
 	if err == nil {
 		err = s.exchangeGrants(w, r, route.access)
 	}

@@ -39,7 +39,7 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 			}
 		}
 		s.waitForNewProof(r.Context())
-		status = s.reader.GetClusterStatus(selectedName)
+		status = s.selectStatus(r.Context(), s.reader.GetClusterStatus(selectedName))
 		return nil
 	})
 	if err != nil {

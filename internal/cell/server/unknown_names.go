@@ -37,6 +37,9 @@ var (
 // describeUnknownNames returns a warning if no ledger of the filter's clusters has its tenant or its node, which is
 // usually a typing error. It returns "" if the ledgers cannot all be read before ctx ends.
 func (s *Server) describeUnknownNames(ctx context.Context, status *api.Status, filter api.IncidentFilter) string {
+	if getScope(ctx).HasTenants() {
+		return "" // The warning lists similar names.
+	}
 	selectedName, _ := action.SplitEpoch(filter.Cluster)
 	clusters := slices.DeleteFunc(slices.Sorted(maps.Keys(status.IndexNewestEpochs())), func(name string) bool {
 		return selectedName != "" && name != selectedName

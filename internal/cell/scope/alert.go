@@ -1,0 +1,149 @@
+package scope
+
+import (
+	"cmp"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// SelectAlert returns the evidence of alert that involves a covered tenant, or all of it if one has committed the action.
+func (s *Scope) SelectAlert(alert api.Alert) (api.Alert, bool) {
+	if !s.HasTenants() {
+		return alert, s.CoversCluster(alert.Cluster)
+	}
+	selected := api.Alert{
+		Seq: alert.Seq, Generation: alert.Generation, ID: alert.ID, Cluster: alert.Cluster, Version: alert.Version, Severity: alert.Severity,
+		Time: alert.Time, RaisedAt: alert.RaisedAt, Kind: alert.Kind, FirstSnapshot: alert.FirstSnapshot, FirstRaisedIn: alert.FirstRaisedIn,
+	}
+	if s.CoversTenant(alert.Tenant) {
+		selected.Tenant = alert.Tenant
+	}
+	tenants := append(slices.Clone(alert.Tenants), alert.Tenant)
+	for _, evidence := range alert.Evidence {
+		if reduced := s.reduceEvidence(evidence, alert.Tenant); len(reduced.Tenants) > 0 || selected.Tenant != "" {
+			selected.Evidence, tenants = append(selected.Evidence, reduced), append(tenants, reduced.Tenants...)
+		}
+	}
+	if selected.Tenants, _ = s.selectTenants(tenants); len(selected.Tenants) == 0 || !s.CoversCluster(alert.Cluster) {
+		return api.Alert{}, false
+	}
+	if len(selected.Evidence) == 0 { // The tenant is in a subject that the alert omits.
+		for _, rule := range alert.Rules {
+			selected.Evidence = append(selected.Evidence, s.reduceEvidence(api.Evidence{Rule: rule, Tenants: selected.Tenants}, ""))
+		}
+	}
+	for _, evidence := range selected.Evidence {
+		selected.Rules, selected.Summary = append(selected.Rules, evidence.Rule), cmp.Or(selected.Summary, evidence.Summary)
+	}
+	slices.Sort(selected.Rules)
+	selected.Rules, selected.OmittedEvidenceCount = slices.Compact(selected.Rules), alert.OmittedEvidenceCount
+	return selected, true
+}
+
+func (s *Scope) selectFleetAlert(line api.FleetAlert) (api.FleetAlert, bool) {
+	if line.Alert == nil {
+		return line, true
+	}
+	alert, isVisible := s.SelectAlert(*line.Alert)
+	return api.FleetAlert{Cell: line.Cell, Cursor: line.Cursor, Alert: &alert}, isVisible
+}
+
+// SelectFinding accepts a finding that involves a covered tenant, and one that stands for a stopped ledger.
+func (s *Scope) SelectFinding(finding api.Finding) (api.Finding, bool) {
+	if !s.HasTenants() || finding.Rule == api.IncidentLedgerStopped {
+		return finding, s.CoversCluster(finding.Cluster)
+	}
+	selected := api.Finding{
+		Cluster: finding.Cluster, Version: finding.Version, Severity: finding.Severity, Excepted: finding.Excepted,
+		Evidence: s.reduceEvidence(finding.Evidence, ""),
+	}
+	return selected, len(selected.Tenants) > 0 && s.CoversCluster(finding.Cluster)
+}
+
+// SelectCounters returns the counters that a covered tenant owns or charges.
+func (s *Scope) SelectCounters(counters []api.Evidence) []api.Evidence {
+	if !s.HasTenants() {
+		return counters
+	}
+	return selectItems(counters, func(counter api.Evidence) (api.Evidence, bool) {
+		reduced := s.reduceEvidence(counter, "")
+		return reduced, len(reduced.Tenants) > 0
+	})
+}
+
+// reduceEvidence returns evidence without other tenants. Its Tenants is empty if it involves no covered one.
+// actingTenant is that of the action, or empty.
+func (s *Scope) reduceEvidence(evidence api.Evidence, actingTenant string) api.Evidence {
+	reduced := api.Evidence{Rule: evidence.Rule, Condition: evidence.Condition, Counter: evidence.Counter, HolderCount: evidence.HolderCount}
+	tenants := append(slices.Clone(evidence.Tenants), evidence.Subject.Tenant)
+	for _, holder := range evidence.Holders {
+		if tenants = append(tenants, holder.Tenant); s.CoversTenant(holder.Tenant) {
+			reduced.Holders = append(reduced.Holders, holder)
+		}
+	}
+	var hasOthers bool
+	reduced.Tenants, hasOthers = s.selectTenants(tenants)
+	isExclusive := len(reduced.Tenants) > 0 && !hasOthers && (actingTenant == "" || s.CoversTenant(actingTenant))
+	reduced.Subject = s.reduceSubject(evidence.Subject, isExclusive)
+	if reduced.Subject == evidence.Subject {
+		reduced.Node = evidence.Node
+	} else if rules.Find(evidence.Rule) != nil {
+		reduced.Condition = rules.NewConditionKey(evidence.Rule, evidence.Subject) // A reader can no longer derive it.
+	}
+	reduced.Summary = describeSubject(evidence.Rule, reduced.Subject)
+	if usage := evidence.Counter; usage != nil {
+		if used, isInteger := new(big.Int).SetString(usage.Used.String(), 10); isInteger {
+			reduced.Summary += fmt.Sprintf(": %s of %s", action.FormatAmount(used, usage.Unit), action.FormatAmount(big.NewInt(usage.Limit), usage.Unit))
+		}
+	}
+	if evidence.Uncertainty != nil {
+		reduced.Uncertainty = &api.Uncertainty{Reason: evidence.Uncertainty.Reason, IfViolated: "the rule is violated", IfSafe: "the input is misleading"}
+	}
+	return reduced
+}
+
+// reduceSubject keeps the names of hardware and of a covered tenant's objects. It keeps those of other objects, which
+// have no stated owner, only if isExclusive says that no other tenant is involved.
+func (s *Scope) reduceSubject(subject api.Subject, isExclusive bool) api.Subject {
+	switch {
+	case subject.Tenant != "" && !s.CoversTenant(subject.Tenant):
+		return api.Subject{}
+	case isExclusive:
+		return subject
+	case subject.Tenant != "":
+		if subject.Pod != "" {
+			subject.Claim = "" // A pod can list the claim of another tenant.
+		}
+		return subject
+	}
+	reduced := api.Subject{Node: subject.GetNode(), Pool: subject.Pool, Device: subject.Device, Family: subject.Family, Resource: subject.Resource}
+	if subject.Family == "" { // A named counter can be a queue, a volume or an address of another tenant.
+		reduced.Counter = subject.Counter
+	}
+	return reduced
+}
+
+// describeSubject returns text such as "node-overcommit at node n7, counter cpu".
+func describeSubject(rule api.Rule, subject api.Subject) string {
+	var parts []string
+	for _, field := range [][2]string{
+		{"tenant", subject.Tenant}, {"namespace", subject.Namespace}, {"workload", subject.Workload}, {"pod", subject.Pod}, {"claim", subject.Claim},
+		{"policy", subject.Policy}, {"role binding", subject.RoleBinding}, {"node", subject.Node}, {"pool", subject.Pool}, {"device", subject.Device},
+		{"family", subject.Family}, {"counter", subject.Counter}, {"resource", subject.Resource},
+	} {
+		if field[1] != "" {
+			parts = append(parts, field[0]+" "+field[1])
+		}
+	}
+	text := cmp.Or(strings.Join(parts, ", "), "a subject that is not shown")
+	if rule == "" {
+		return text
+	}
+	return string(rule) + " at " + text
+}

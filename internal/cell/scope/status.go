@@ -1,0 +1,54 @@
+package scope
+
+import (
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+)
+
+// withheldCoverageReason replaces the text of a coverage gap, which can name any object.
+const withheldCoverageReason = "a part of the cluster is not checked; the operator has the details"
+
+// SelectStatus returns the covered clusters, without the health of the cell. It leaves their counts of findings and
+// incidents as they are, so that they are never too low.
+func (s *Scope) SelectStatus(status api.Status) api.Status {
+	if s == nil {
+		return status
+	}
+	return api.Status{
+		Node: status.Node, Quorum: status.Quorum, Ready: status.Ready, BehindShards: status.BehindShards, Cell: status.Cell,
+		AwaitsDirectory: status.AwaitsDirectory, LagsDirectory: status.LagsDirectory, Replaced: status.Replaced,
+		Health:   api.Health{Phase: status.Phase, FeatureVersion: status.FeatureVersion},
+		Clusters: selectItems(status.Clusters, s.selectClusterStatus),
+	}
+}
+
+func (s *Scope) selectClusterStatus(status api.ClusterStatus) (api.ClusterStatus, bool) {
+	if !s.HasTenants() {
+		return status, s.CoversCluster(status.Cluster)
+	}
+	return api.ClusterStatus{
+		Cluster: status.Cluster, State: status.State, Reason: status.Reason, Shards: status.Shards, Retired: status.Retired,
+		CheckedVersion: status.CheckedVersion, UncheckedUpToVersion: status.UncheckedUpToVersion, Reattached: status.Reattached,
+		LostWindows: status.LostWindows, LostWindowCount: status.LostWindowCount, DisputedWindows: status.DisputedWindows,
+		UncoveredWindows: status.UncoveredWindows, CoverageLost: status.CoverageLost, HasAuditOutage: status.HasAuditOutage,
+		NeedsSnapshot: status.NeedsSnapshot, SourceFaults: status.SourceFaults, EvaluationFailed: status.EvaluationFailed,
+		ExpiredUpToVersion: status.ExpiredUpToVersion, WindowsExpiredUpToVersion: status.WindowsExpiredUpToVersion,
+		LedgerOverLimit: status.LedgerOverLimit, Findings: status.Findings, OpenIncidentCount: status.OpenIncidentCount,
+		Coverage: selectItems(status.Coverage, func(gap action.CoverageGap) (action.CoverageGap, bool) {
+			return action.CoverageGap{Reason: withheldCoverageReason, Rules: gap.Rules}, true
+		}),
+	}, s.CoversCluster(status.Cluster)
+}
+
+func (s *Scope) selectFleetStatus(status api.FleetStatus) api.FleetStatus {
+	return api.FleetStatus{
+		State: status.State,
+		Cells: selectItems(status.Cells, func(cell api.CellStatus) (api.CellStatus, bool) {
+			return api.CellStatus{Cell: cell.Cell, State: cell.State, Reason: cell.Reason, Node: cell.Node, Error: cell.Error}, true
+		}),
+		Clusters: selectItems(status.Clusters, func(listed api.FleetClusterStatus) (api.FleetClusterStatus, bool) {
+			selected, isVisible := s.selectClusterStatus(listed.ClusterStatus)
+			return api.FleetClusterStatus{Cell: listed.Cell, ClusterStatus: selected}, isVisible
+		}),
+	}
+}
