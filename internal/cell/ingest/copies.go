@@ -18,6 +18,7 @@ const (
 	// The table doubles between these sizes while originals displace each other. The largest takes 1 MiB, since each
 	// batch reads it on the loop.
 	minOriginalCount, maxOriginalCount = 1 << 6, 1 << 15
+	heartbeatSlotCount                 = 1 << 10
 )
 
 // CopyFilter removes from the entries of one leader, during one term of one log, the batches that equal an earlier one.
@@ -28,6 +29,9 @@ type CopyFilter struct {
 	// originals is a two-way associative cache. One that is displaced only lets its copies pass.
 	originals      []original
 	displacedCount int
+	// newestHeartbeats has, by a hash of the epoch's name, the digest of the newest batch with a heartbeat that was kept.
+	// A collision only lets a copy pass.
+	newestHeartbeats [heartbeatSlotCount]uint64
 }
 
 type original struct {
@@ -61,6 +65,7 @@ func (f *CopyFilter) FilterEntry(data []byte) (filtered []byte, removedCount int
 func (f *CopyFilter) recordBatch(name []byte, batch cluster.Batch, entryTime time.Time) bool {
 	// A block is relative to the name, the version and the time, so they belong to its content.
 	seed := xxh3.HashSeed(name, f.seed)
+	newestHeartbeat := &f.newestHeartbeats[seed%heartbeatSlotCount]
 	for _, field := range [...]int64{batch.HighestVersion, batch.FirstTime} {
 		seed = xxh3.HashSeed(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), uint64(field)), seed)
 	}
@@ -68,8 +73,13 @@ func (f *CopyFilter) recordBatch(name []byte, batch cluster.Batch, entryTime tim
 	slot := f.findSlot(digest)
 	now := entryTime.UnixMilli()
 	isLive := slot.isLive(now)
-	if isLive && slot.digest == digest && batch.HeartbeatTime-slot.heartbeatTime < maxHeartbeatCopyDelay {
+	// Without a time, a heartbeat that repeats an earlier one after a different one is a new statement.
+	isRestatement := batch.HeartbeatTime != 0 && batch.FirstTime == 0 && *newestHeartbeat != digest.Lo
+	if isLive && slot.digest == digest && batch.HeartbeatTime-slot.heartbeatTime < maxHeartbeatCopyDelay && !isRestatement {
 		return true
+	}
+	if batch.HeartbeatTime != 0 {
+		*newestHeartbeat = digest.Lo
 	}
 	if isLive && slot.digest != digest {
 		f.displacedCount++

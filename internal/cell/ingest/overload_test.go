@@ -126,6 +126,10 @@ func TestCopyFilterRemovesOnlyRecentIdenticalBatches(t *testing.T) {
 	requireKept("a heartbeat", heartbeat)
 	heartbeat.HeartbeatTime += maxHeartbeatCopyDelay
 	requireKept("the next heartbeat", heartbeat)
+	different := cluster.NewBatch("eu-1", []*action.Action{{Cluster: "eu-1", Version: 3, Body: &action.Heartbeat{}}})
+	different.HeartbeatTime = heartbeat.HeartbeatTime
+	requireKept("a different heartbeat", different)
+	requireKept("the first heartbeat after a different one", heartbeat)
 
 	var many []cluster.Batch
 	for index := range 10_000 {
