@@ -110,17 +110,21 @@ func (s *Source) backfillServedKind(ctx context.Context, kind *commit.Kind, rece
 	if oldestRevision, found := parseOldestRevision(cause); found {
 		endRevision = min(endRevision, oldestRevision+shared.backfillMargin.Load())
 	}
-	if bounded, isBounded := receiver.(commit.BoundedReceiver); isBounded {
-		endRevision = min(endRevision, bounded.EndRevision)
+	ahead := newAheadWatch(kind, endRevision)
+	defer ahead.stop()
+	if bounded, isBounded := receiver.(commit.BoundedReceiver); isBounded && bounded.EndRevision <= endRevision {
+		endRevision = bounded.EndRevision
+	} else {
+		ahead.start(ctx, s)
 	}
 	if err := s.backfiller.DeliverEvents(ctx, backfill.Request{Kind: kind, ListedKind: kind, EndRevision: endRevision, Receiver: receiver}); err != nil {
 		return err
 	}
-	// A busy cache drops history during the backfill. Without a growing margin, each backfill would end just before the cache's start.
+	// A busy cache drops history before the watch ahead opens. Without a growing margin, each backfill would end just before the cache's start.
 	shared.backfillMargin.Store(min(math.MaxInt32, 2*shared.backfillMargin.Load()+minBackfillMargin))
 	// The next watch must not read the watermark's revision again, which may be before the cache's start.
 	shared.eventRevision.Store(0)
-	return nil
+	return ahead.deliverEvents(ctx, receiver, shared)
 }
 
 // backfillUnservedKind is backfillServedKind for a kind whose version is not served. It lists another version, because events

@@ -98,11 +98,16 @@ func getProbeNamespace(kind *commit.Kind) string {
 }
 
 func (s *Source) openWatch(ctx context.Context, kind *commit.Kind, startRevision int64) (watch.Interface, error) {
+	return s.openWatchWithTimeout(ctx, kind, startRevision, new(watchTimeoutSeconds))
+}
+
+// openWatchWithTimeout uses the API server's default of at least 30 minutes if timeoutSeconds is nil.
+func (s *Source) openWatchWithTimeout(ctx context.Context, kind *commit.Kind, startRevision int64, timeoutSeconds *int64) (watch.Interface, error) {
 	options := metav1.ListOptions{
 		Watch:               true,
 		AllowWatchBookmarks: true,
 		ResourceVersion:     strconv.FormatInt(startRevision, 10),
-		TimeoutSeconds:      new(watchTimeoutSeconds),
+		TimeoutSeconds:      timeoutSeconds,
 	}
 	request := s.newProtobufRequest(kind, options).MaxRetries(0)
 	if kind.IsUnstructured() {

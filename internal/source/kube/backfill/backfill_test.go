@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -257,5 +258,20 @@ func TestEventsOfAnotherKindSaveCounts(t *testing.T) {
 		}
 		require.NoError(t, deliverAllKinds(t.Context(), New(store), store, merge.New(testKinds, 1)))
 		require.EqualValues(t, 4, claimRequestCount.Load(), "expected one list at each end of three windows")
+	})
+}
+
+func TestShortLivedObjectTakesFewReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newHistoryStore()
+		store.commitChange(commit.Pods, "transient", false)
+		store.commitChange(commit.Pods, "transient", true)
+		for range minWindowRevisions - 2 {
+			store.addHole()
+		}
+		backfiller, merger := New(store), merge.New(testKinds, 1)
+		require.NoError(t, backfiller.DeliverEvents(t.Context(), newRequest(store, commit.Pods, merger)))
+		require.Equal(t, formatEvents(store.events, 0), formatEvents(merger.ListQueuedEvents(), 0))
+		require.EqualValues(t, 5, testutil.ToFloat64(backfiller.requestCount.WithLabelValues("read")))
 	})
 }

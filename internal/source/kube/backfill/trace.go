@@ -14,6 +14,12 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
+// The search for the deletion of a transient object takes steps, in revisions, that grow until it has passed the deletion.
+const (
+	firstDeletionStep  = 4
+	deletionStepFactor = 4
+)
+
 // identity distinguishes an object from an earlier or later one with its name.
 type identity struct {
 	namespace, name string
@@ -114,15 +120,20 @@ func (w *window) traceObjects(ctx context.Context, presentRevisions map[identity
 // does not exist at the end, and a bisection finds its deletion.
 func (w *window) traceDeletion(ctx context.Context, id identity, presentRevision int64) (last commit.Object, err error) {
 	absentRevision := w.end.revision
+	step := absentRevision - presentRevision
+	if presentRevision > w.start.revision {
+		// Transient objects are traced one after another, and most are short-lived, so the search begins near the creation.
+		step = firstDeletionStep
+	}
 	for absentRevision-presentRevision > 1 {
-		middle := (presentRevision + absentRevision) / 2
+		middle := min(presentRevision+step, (presentRevision+absentRevision)/2)
 		switch object, err := w.readObject(ctx, id, middle); {
 		case err != nil:
 			return nil, err
 		case object == nil:
 			absentRevision = middle
 		default:
-			last, presentRevision = object, middle
+			last, presentRevision, step = object, middle, min(deletionStepFactor*step, absentRevision)
 		}
 	}
 	if last == nil {
