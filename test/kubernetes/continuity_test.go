@@ -87,7 +87,13 @@ func TestContinuityThroughFailuresOfAPIServers(t *testing.T) {
 // BenchmarkAPIServerFailure measures the time from each over-commit to its alert, and from the last server's readiness until the
 // cluster is current.
 func BenchmarkAPIServerFailure(b *testing.B) {
-	for _, fault := range serverFaults {
+	// In power-loss the second API server fails as soon as the first has returned, so one alert can wait through both failures.
+	isolatedPowerLoss := serverFault{name: "isolated-power-loss", interruptServer: func(_ testing.TB, backend *controlplane.Backend) {
+		time.Sleep(5 * time.Second)
+		backend.CutPower()
+		backend.APIServer.Start()
+	}}
+	for _, fault := range append(slices.Clone(serverFaults), isolatedPowerLoss) {
 		b.Run(fault.name, func(b *testing.B) {
 			delays, recoveryTimes := fault.measureDelays(b, faultLoad{podGroupCount: 5000, podCount: 20_000, holesPerSecond: 100, roundCount: 3, agentDowntime: 10 * time.Second})
 			b.ReportMetric(float64(len(delays)), "violations")

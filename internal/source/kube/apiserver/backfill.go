@@ -45,6 +45,8 @@ func (s *Source) backfillKind(ctx context.Context, kind *commit.Kind, receiver c
 		return errBackfillRunning
 	}
 	defer shared.backfillMutex.Unlock()
+	shared.backfillStartTime.Store(new(time.Now()))
+	defer shared.backfillStartTime.Store(nil)
 	err := cause
 	if !errors.Is(err, commit.ErrNotServed) {
 		err = s.backfillServedKind(ctx, kind, receiver, shared, cause)

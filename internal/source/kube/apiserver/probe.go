@@ -16,18 +16,25 @@ const (
 	probeInterval = 500 * time.Millisecond
 	// customProbeTimeout keeps a hung conversion webhook from delaying the probes of the other kinds.
 	customProbeTimeout = time.Second
+	// longBackfillDuration is the time after which a backfill suspends the probes of its kind. They only advance a cache whose
+	// bookmarks are of no use yet, and compete with the backfill on a slow API server.
+	longBackfillDuration = 2 * time.Second
 )
 
-func (s *Source) runProbes(ctx context.Context, kinds []*commit.Kind, receiver commit.Receiver) error {
+func (s *Source) runProbes(ctx context.Context, kinds []*commit.Kind, watches []kindWatch, receiver commit.Receiver) error {
 	return commit.RunProbes(ctx, receiver, probeInterval, func(ctx context.Context) (int64, error) {
 		lowestWatermark := int64(math.MaxInt64)
-		for _, kind := range kinds {
+		probedKinds := []*commit.Kind{commit.Pods}
+		for index, kind := range kinds {
 			lowestWatermark = min(lowestWatermark, receiver.GetWatermark(kind))
+			if startTime := watches[index].backfillStartTime.Load(); startTime == nil || time.Since(*startTime) < longBackfillDuration {
+				probedKinds = append(probedKinds, kind)
+			}
 		}
 		if _, isBounded := receiver.(commit.BoundedReceiver); !isBounded {
 			s.failedKinds.followedRevision.Store(lowestWatermark)
 		}
-		return s.readLowestRevision(ctx, kinds)
+		return s.readLowestRevision(ctx, probedKinds)
 	})
 }
 

@@ -32,8 +32,8 @@ const (
 // WatchCommits implements commit.Source.
 func (s *Source) WatchCommits(ctx context.Context, kinds []*commit.Kind, receiver commit.Receiver) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.runProbes(ctx, kinds, receiver) })
 	watches := make([]kindWatch, len(kinds))
+	group.Go(func() error { return s.runProbes(ctx, kinds, watches, receiver) })
 	for index, kind := range kinds {
 		if kind.IsCustom {
 			group.Go(func() error { return s.backfillStalls(ctx, kind, receiver, &watches[index]) })
@@ -78,6 +78,8 @@ type kindWatch struct {
 	contactTime atomic.Pointer[time.Time]
 	// backfillMutex is held while a backfill runs.
 	backfillMutex sync.Mutex
+	// backfillStartTime is nil unless a backfill runs.
+	backfillStartTime atomic.Pointer[time.Time]
 	// backfillMargin is how far the next backfill goes beyond the start of the cache. It grows with each, until a bookmark arrives.
 	backfillMargin atomic.Int64
 }
