@@ -48,6 +48,9 @@ The first version skipped the upload if the node's configuration had no archive.
 **The first lease.** The holder found no lease, discarded its buffer and sent a snapshot. It now takes a lease without a chain again, but only if its client still keeps its first batch and the cell is of the same fleet:
 otherwise nothing would supply the first snapshot. That alone failed with a standby, which took the free lease first. So the lease says that its holder keeps actions, and a standby that has seen that waits.
 With real agents the holder still lost the lease: it required a lower generation than its own, and the standby took the lease between two of its swaps.
+An agent that has started during the outage has seen no holder. It now delays its first snapshot by 30 s if the cell has an archive and was unavailable at its start. Its follower runs meanwhile, so the wait loses no commit.
+The holder still failed to take that lease: it asked the cell about its first batch between each read and swap, and the new agent renewed in that time. It now asks once.
+An agent that starts after the restore would need the time of the restore, which no status has. Waiting in every cell with an archive was rejected, since it delays each new cluster.
 
 A snapshot could also overtake the resent actions, because the client checked for a restore only before its first attempt. A check before each attempt would leave the time between the check and the connection, so the cell checks the grant.
 

@@ -80,7 +80,7 @@ func SendToCell(ctx context.Context, options Options, cell Cell) error {
 
 // serveCluster returns nil once ctx has ended, and otherwise the error for which it has released the lease or cannot stand by.
 func (a *cellAgent) serveCluster(ctx context.Context) error {
-	identity, err := waitForSource(ctx, a.options)
+	identity, err := a.waitForSource(ctx)
 	for err == nil {
 		var held *lease
 		var opened *session
@@ -124,8 +124,8 @@ func (a *cellAgent) stopFollower() {
 }
 
 // waitForSource blocks until the source is reachable, and returns its identity.
-func waitForSource(ctx context.Context, options Options) (identity string, err error) {
-	warning := rate.Sometimes{Interval: warningInterval}
+func (a *cellAgent) waitForSource(ctx context.Context) (identity string, err error) {
+	options, warning := a.options, rate.Sometimes{Interval: warningInterval}
 	err = pollUntil(ctx, retryInterval, func(ctx context.Context) (bool, error) {
 		connection, err := options.Source.Connect(ctx)
 		if err == nil {
@@ -138,6 +138,7 @@ func waitForSource(ctx context.Context, options Options) (identity string, err e
 		message := "the cluster is unreachable; retrying"
 		if errors.Is(err, stream.ErrCellUnavailable) {
 			message = "the cell is unavailable; retrying"
+			a.calls.hasFailedCall.Store(true)
 		}
 		warning.Do(func() { options.Logger.Warn(message, "error", err) })
 		return false, nil

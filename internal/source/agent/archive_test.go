@@ -51,7 +51,12 @@ func (f *fixture) loseLease(delay time.Duration, agents ...*testAgent) {
 	}
 }
 
-func enableResend(a *testAgent) { a.canResend = true }
+func enableResend(a *testAgent) {
+	a.canResend = true
+	a.hasArchive.Store(true)
+}
+
+func disconnectAgent(a *testAgent) { a.isDisconnected.Store(true) }
 
 // The archive ends before the cluster's first lease.
 func TestHolderContinuesFromOutboxIfArchiveLacksLease(t *testing.T) {
@@ -101,12 +106,46 @@ func TestMissingLeaseLeadsToSnapshotIfNoAgentResendsChain(t *testing.T) {
 	}
 }
 
-// TestOpenBugNewAgentSkipsBufferIfArchiveLacksLease is an expected failure. Nothing tells the new agent of the holder.
-func TestOpenBugNewAgentSkipsBufferIfArchiveLacksLease(t *testing.T) {
+func TestAgentThatStartsDuringOutageWaitsForHolderIfArchiveLacksLease(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, reconnectionTimeout - 5*time.Second} {
+		t.Run(fmt.Sprint("delay=", delay), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				holder := f.startAgent(enableResend)
+				windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
+				f.loseLease(delay, f.startAgent(disconnectAgent), holder)
+				require.Len(t, f.requireCurrent(testCluster, 1, 0).LostWindows, windowCount)
+			})
+		})
+	}
+}
+
+func TestFirstSnapshotAfterOutageWaitsOnlyIfCellHasArchive(t *testing.T) {
+	for _, hasArchive := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasArchive=", hasArchive), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				f.hasArchive.Store(hasArchive)
+				f.startAgent(disconnectAgent).isDisconnected.Store(false)
+				time.Sleep(5 * time.Second)
+				f.commitNodes(3, time.Second)
+				require.Equal(t, hasArchive, f.getRecord(testCluster).snapshotCount == 0)
+				f.requireCurrent(testCluster, 1, 0)
+			})
+		})
+	}
+}
+
+// TestOpenBugAgentThatStartsAfterRestoreSkipsBuffer is an expected failure. Nothing tells the new agent of the holder or the outage.
+func TestOpenBugAgentThatStartsAfterRestoreSkipsBuffer(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		holder := f.startAgent(enableResend)
 		windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
-		f.loseLease(time.Second, f.startAgent(func(a *testAgent) { a.isDisconnected.Store(true) }), holder)
+		disconnectAgent(holder)
+		f.commitNodes(30, 10*time.Second)
+		f.store.CompactHistory()
+		require.NoError(t, f.leases.Restore(nil))
+		f.startAgent()
+		time.Sleep(time.Second)
+		holder.isDisconnected.Store(false)
 		f.committed = nil
 		require.Greater(t, len(f.requireCurrent(testCluster, 2, 0).LostWindows), windowCount, "the bug is fixed")
 	})

@@ -41,6 +41,12 @@ type cellCaller struct {
 	retryWarning rate.Sometimes
 	// reconnectionTime is when the last outage of the cell ended, in Unix nanoseconds.
 	reconnectionTime atomic.Int64
+	// hasFailedCall reports that the cell has been unavailable to this agent.
+	hasFailedCall atomic.Bool
+	// delayedContactTime is that of the cell's first answer, or nil if no call had failed before it.
+	delayedContactTime atomic.Pointer[time.Time]
+	// hasArchive is that of the newest status.
+	hasArchive atomic.Bool
 	// storedRecord is the api.Lease.Cursor of the cell's last answer, or nil.
 	storedRecord atomic.Pointer[string]
 }
@@ -54,6 +60,8 @@ func (c *cellCaller) swapLease(ctx context.Context, lease api.Lease) (api.Lease,
 		now := time.Now().UnixNano()
 		if previous := c.monitor.cellContactTime.Swap(now); previous != 0 && time.Duration(now-previous) >= outageTimeout {
 			c.reconnectionTime.Store(now)
+		} else if previous == 0 && c.hasFailedCall.Load() {
+			c.delayedContactTime.Store(new(time.Now()))
 		}
 	}
 	return current, err
@@ -99,6 +107,9 @@ func (c *cellCaller) readNewestEpoch(ctx context.Context) (api.ClusterStatus, fe
 	if err == nil && !status.Ready {
 		err = errors.New("no node of the cell is ready")
 	}
+	if err == nil {
+		c.hasArchive.Store(status.Archive != nil)
+	}
 	newest := status.IndexNewestEpochs()[c.cluster]
 	newest.Cluster = cmp.Or(newest.Cluster, c.cluster)
 	// A node of release 0.2.0 omits the version.
@@ -110,6 +121,7 @@ func (c *cellCaller) filterRetryable(ctx context.Context, err error) error {
 	if err == nil || ctx.Err() != nil || errors.Is(err, errLeaseLost) || errors.Is(err, errActionsLost) || !client.IsRetryable(err) && !client.IsRedirect(err) {
 		return err
 	}
+	c.hasFailedCall.Store(true)
 	c.retryWarning.Do(func() { c.logger.Warn("the cell is unavailable; retrying", "error", err) })
 	return nil
 }

@@ -57,6 +57,7 @@ type fixture struct {
 	// committed holds the revision of each commitNodes write.
 	committed      []int64
 	featureVersion atomic.Uint64
+	hasArchive     atomic.Bool
 	// leaseCommandCount counts the requests that can change the lease.
 	leaseCommandCount atomic.Int64
 	// electionEnd is the time, in Unix nanoseconds, until which requests for the lease wait.
@@ -236,6 +237,9 @@ func (a *testAgent) ClusterStatus(context.Context, string) (api.Status, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	status := api.Status{Ready: true, Health: api.Health{FeatureVersion: a.featureVersion.Load()}}
+	if a.hasArchive.Load() {
+		status.Archive = &api.ArchiveStatus{}
+	}
 	for _, record := range a.clusters {
 		status.Clusters = append(status.Clusters, record.ClusterStatus)
 	}

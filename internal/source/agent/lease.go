@@ -70,20 +70,20 @@ func (l *lease) release(ctx context.Context, record leaseRecord) error {
 }
 
 // canContinueAfterRestore reports whether current is from a cell that was restored from its archive, and the client supplies
-// what that lacks. The chain then continues from the outbox.
-func (l *lease) canContinueAfterRestore(ctx context.Context, current api.Lease) (bool, error) {
-	record, acknowledgedAt := decodeLeaseRecord(current.Cursor), l.firstAcknowledgedAt.Load()
+// what that lacks. The chain then continues from the outbox. canResendChain reports whether it supplies even the first snapshot.
+func (l *lease) canContinueAfterRestore(current api.Lease, canResendChain func() (bool, error)) (bool, error) {
+	record := decodeLeaseRecord(current.Cursor)
 	switch {
 	case !l.calls.canResend():
 		return false, nil
 	case current.Generation < l.generation && current.Holder == l.holder:
 		return true, nil
-	case record.hasChain() || current.DeletedEpoch != l.deletedEpoch || acknowledgedAt == nil:
+	case record.hasChain() || current.DeletedEpoch != l.deletedEpoch || l.firstAcknowledgedAt.Load() == nil:
 		return false, nil
 	default:
 		// The archive ends before the cluster's first snapshot. An agent that has taken the lease since has sent nothing. It can
 		// do so between two swaps of this holder, so the generation is not compared.
-		return l.calls.canResendSince(ctx, *acknowledgedAt)
+		return canResendChain()
 	}
 }
 
@@ -95,13 +95,15 @@ func (l *lease) storeHolder(ctx context.Context, holder, note string, record lea
 	if err != nil {
 		return err
 	}
+	// The cell is asked once. Another agent that renews the lease during each such request would otherwise fail every swap.
+	canResendChain := sync.OnceValues(func() (bool, error) { return l.calls.canResendSince(ctx, *l.firstAcknowledgedAt.Load()) })
 	for {
 		startedAt := time.Now()
 		current, err := l.calls.swapLease(ctx, api.Lease{Generation: l.generation, Holder: holder, Cursor: string(encoded), Note: note})
 		if err != nil {
 			return err
 		}
-		if canContinue, err := l.canContinueAfterRestore(ctx, current); err != nil {
+		if canContinue, err := l.canContinueAfterRestore(current, canResendChain); err != nil {
 			return err
 		} else if canContinue {
 			l.generation = current.Generation

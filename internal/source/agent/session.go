@@ -209,6 +209,9 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 	// A successor that resumed from a cursor before this snapshot would link the next action to another prev_version.
 	// So the stored cursor must demand a snapshot before any part is sent.
 	if next.isSnapshot {
+		if err := s.waitForFormerHolder(ctx); err != nil {
+			return err
+		}
 		if err := s.calls.waitForResend(ctx); err != nil {
 			return err
 		}
@@ -229,6 +232,17 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 	s.lease.cursor.Store(&next.cursor)
 	s.history.recordCursor(next.cursor)
 	return nil
+}
+
+// waitForFormerHolder delays the first snapshot of an agent that has started during an outage of a cell with an archive. A restore
+// may have lost the lease of a holder that can send the whole chain again, and that holder takes a lease without a chain back.
+func (s *session) waitForFormerHolder(ctx context.Context) error {
+	contactTime := s.calls.delayedContactTime.Load()
+	if contactTime == nil || time.Since(*contactTime) >= reconnectionTimeout || s.lease.inherited.hasChain() || !s.calls.hasArchive.Load() {
+		return nil
+	}
+	s.calls.logger.Info("the cell may have been restored; waiting for an agent that has earlier commits", "cluster", s.startEpoch)
+	return sleepUntil(ctx, contactTime.Add(reconnectionTimeout), 0)
 }
 
 // offerLease gives an agent that has the commits after the lease's cursor the time to take over, since a lost window is final.
