@@ -164,12 +164,14 @@ It then reads the newest definition. If that has other defaults, and the mapping
 
 Recovering the stored value was rejected: `managedFields` have no owner for a default that server-side apply has stored, so a stored limit would be replaced.
 
-**Remaining.** An object that is written shortly before a change, and that a lagging agent reads after it, has the later default until the definition's commit.
-The wait proves nothing about another API server behind the same address, or about a load at the agent's start.
+The same check follows every load at a past revision, and precedes each event that a backfill has listed. An earlier version omitted both, so an agent that resumed or lagged used the later default until the definition's commit.
+The lost window is the only honest answer, because the information does not exist in the API: an object that stores the new default and one that stores nothing are served alike at every revision, and had different limits.
 
-**Test.** The three tests in `internal/source/kube/defaults_test.go` fail without the fix. In the tester's script all sources now agree on 20 changes. Its paused variant gives lost windows instead of wrong verdicts.
+**Remaining.** The wait proves nothing about another API server behind the same address.
 
-**Cost.** That lost window, also where the value was in fact stored. Each change of defaults needs one more list, and a watch every 0.3 s until the schema is loaded.
+**Test.** The tests in `internal/source/kube/defaults_test.go` fail without the fix. In the tester's script all sources now agree on 20 changes. Its paused variant gives lost windows instead of wrong verdicts.
+
+**Cost.** That lost window, also where the value was in fact stored. Each load, and each batch of a backfill, reads the definitions of its custom kinds again. Each change of defaults needs one more list, and a watch every 0.3 s until the schema is loaded.
 
 ## A lost permission raised false and repeated alerts
 
@@ -244,7 +246,7 @@ It sends the dependent bodies even if they look unchanged, because the API serve
 
 An independent tester (a model) showed that a first version gave an object that is stored as v1 the defaults of v2, in which the API server served it. That source now adds defaults only if all versions agree.
 
-**Remaining.** An API server source that resumes from before such a commit judges the commits up to it partly with the later defaults.
+**Limit.** An API server source that resumes from before such a commit [can lose a window](#after-a-change-of-a-schemas-default-the-api-server-source-kept-the-wrong-limit).
 
 **Test.** `TestDefaultThatDefinitionGainsIsApplied` in `internal/source/agent`, the tests in `internal/source/kube/commit`, and the tester's script.
 

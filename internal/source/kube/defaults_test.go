@@ -114,14 +114,44 @@ func TestLaterDefaultsThatChangeNoLimitLoseNoHistory(t *testing.T) {
 	}
 }
 
-// TestOpenBugEarlierRevisionIsLoadedWithALaterDefault is an expected failure.
-func TestOpenBugEarlierRevisionIsLoadedWithALaterDefault(t *testing.T) {
-	store := newDefaultingStore(t)
-	revision := store.commitDefinition(t, 0, "default: 1")
-	store.commitDefinition(t, 1, "default: 2")
-	for part := range store.loadState(t, revision).BuildSnapshot() {
-		limit, _ := part.(*action.Snapshot).Objects[0].(*action.PutCounter).Limits.Get("cpu")
-		require.EqualValues(t, 2000, limit, "the bug is fixed")
+// A served queue does not show whether its limit of 2 is stored, or is the later default.
+func TestEarlierRevisionIsNotLoadedWithALaterDefault(t *testing.T) {
+	for capability, expected := range map[string]error{"default: 2": stream.ErrHistoryLost, "default: 1": nil} {
+		store := newDefaultingStore(t)
+		revision := store.commitDefinition(t, 0, "default: 1")
+		store.commitDefinition(t, 1, capability)
+		store.loaded = store.newest
+		source := kube.Source{Store: store, Options: adapters.NewDefaultOptions()}
+		connection, err := source.Connect(t.Context())
+		require.NoError(t, err)
+		_, err = connection.LoadState(t.Context(), revision, stream.History{})
+		require.ErrorIs(t, err, expected, capability)
 	}
-	t.Skip("expected failure: the limit at that revision was 1000")
+}
+
+// listingReceiver passes each event on as a backfill derives it, with the newest defaults.
+type listingReceiver struct {
+	commit.Receiver
+	defaults commit.Defaults
+}
+
+func (r listingReceiver) AddEvent(ctx context.Context, event commit.Event) error {
+	if event.Kind.IsCustom {
+		event.Object, event.IsListed = r.defaults.ApplyDefaults(event.Object), true
+	}
+	return r.Receiver.AddEvent(ctx, event)
+}
+
+func (s *defaultingStore) WatchCommits(ctx context.Context, kinds []*commit.Kind, receiver commit.Receiver) error {
+	return s.Store.WatchCommits(ctx, kinds, listingReceiver{receiver, s.newest})
+}
+
+func TestBackfilledWriteIsNotJudgedWithALaterDefault(t *testing.T) {
+	for capability, expected := range map[string]error{"default: 2": stream.ErrHistoryLost, "": errCommitReceived} {
+		store := newDefaultingStore(t)
+		state := store.loadState(t, store.commitDefinition(t, 0, ""))
+		store.CommitChange(watch.Modified, kubetest.ParseObject(t, `{apiVersion: scheduling.volcano.sh/v1beta1, kind: Queue, metadata: {name: second}, spec: {}}`))
+		store.commitDefinition(t, 1, capability)
+		require.ErrorIs(t, state.FollowCommits(t.Context(), &firstCommitReceiver{}), expected, capability)
+	}
 }

@@ -72,6 +72,9 @@ func (r *recorder) recordSegment(ctx context.Context, c *connection, startRevisi
 	}
 	writer.state.sink = writer
 	err := writer.state.loadKinds(ctx)
+	if err == nil {
+		err = writer.state.verifyLoadedKinds(ctx)
+	}
 	if err == nil && ctx.Err() == nil {
 		added := recordedSegment{writer.segment, map[string]bool{}}
 		for _, kind := range c.listReadableKinds() {

@@ -74,6 +74,9 @@ func (c *connection) loadState(ctx context.Context, revision int64, history stre
 		return nil, err
 	}
 	s.FinishLoading()
+	if err := s.verifyLoadedKinds(ctx); err != nil {
+		return nil, err
+	}
 	return s, nil
 }
 
@@ -191,8 +194,12 @@ func (s *state) applyBatch(ctx context.Context, batch merge.Batch, receiver stre
 			return err
 		}
 	}
+	newestDefaults := map[*commit.Kind]*commit.Defaults{}
 	for index, event := range batch.Events {
 		if batch.Digests, err = s.verifyDigests(batch.Digests, event.Revision); err != nil {
+			return err
+		}
+		if err := s.verifyListedEvent(ctx, event, newestDefaults); err != nil {
 			return err
 		}
 		s.revision = event.Revision
@@ -267,5 +274,5 @@ func (s *state) applyDefinition(ctx context.Context, event commit.Event) (isChan
 	if hasNewDefaults {
 		return true, s.loadKindWithNewDefaults(ctx, current)
 	}
-	return true, s.loadKind(ctx, current)
+	return true, s.loadKindAtPastRevision(ctx, current)
 }

@@ -1,10 +1,12 @@
 package apiserver
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"k8s.io/client-go/rest"
@@ -43,4 +45,26 @@ func TestOpenBugRestartWithoutEventsIsMissed(t *testing.T) {
 	_, err = source.DiscoverScope(t.Context(), []*commit.Kind{commit.Pods})
 	require.ErrorIs(t, err, stream.ErrRevisionDecreased, "the bug is fixed")
 	t.Skip("expected failure: the agent stays stopped")
+}
+
+// TestOpenBugHungConversionWebhookDelaysOtherKinds is an expected failure. The watches of widgets are silent, and their lists hang.
+func TestOpenBugHungConversionWebhookDelaysOtherKinds(t *testing.T) {
+	t.Parallel()
+	f := startDefinitionFixture(t, "v1", func(_ http.ResponseWriter, r *http.Request) bool {
+		if !r.URL.Query().Has("resourceVersionMatch") {
+			return false
+		}
+		<-r.Context().Done()
+		return true
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	f.merger.AddProgress(commit.Definitions, currentRevision)
+	startedAt := time.Now()
+	go func() { _ = f.source.WatchCommits(ctx, []*commit.Kind{f.kind}, f.merger) }()
+	_, err := f.merger.ReadBatch(ctx)
+	require.ErrorIs(t, err, commit.ErrKindFailed)
+	// This is a lower bound, which a slow machine cannot violate.
+	require.Greater(t, time.Since(startedAt), 5*time.Second, "the bug is fixed")
+	t.Skip("expected failure: no commit is released until the failure is detected")
 }

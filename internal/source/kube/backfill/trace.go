@@ -80,7 +80,7 @@ func (w *window) addEvent(eventType watch.EventType, revision int64, object comm
 	if _, found := w.events[revision]; found {
 		return commit.NewSharedRevisionError(revision)
 	}
-	w.events[revision] = commit.Event{Kind: w.Kind, Type: eventType, Revision: revision, Object: object, ReceivedAt: time.Now()}
+	w.events[revision] = commit.Event{Kind: w.Kind, Type: eventType, Revision: revision, Object: object, ReceivedAt: time.Now(), IsListed: true}
 	return nil
 }
 

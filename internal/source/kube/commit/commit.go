@@ -44,6 +44,8 @@ type Event struct {
 	// Object is the committed state. For watch.Deleted, only its namespace and name are valid.
 	Object     Object
 	ReceivedAt time.Time
+	// IsListed reports that Object comes from a list at a past revision, and not from a watch.
+	IsListed bool
 }
 
 // Scope states what a source can and cannot observe.

@@ -28,9 +28,10 @@ type Backlog struct {
 type storedBatch struct {
 	merge.Batch
 	log recordLog
-	// kinds has the kind of each record of log.
-	kinds     []*commit.Kind
-	byteCount int
+	// kinds and listedFlags have the Kind and IsListed of each record of log.
+	kinds       []*commit.Kind
+	listedFlags []bool
+	byteCount   int
 }
 
 const (
@@ -76,7 +77,7 @@ func (b *Backlog) AddBatch(batch merge.Batch) {
 	if !isAwaited && len(batch.Events) > 0 {
 		for _, event := range batch.Events {
 			stored.byteCount += stored.log.appendRecord(&b.codec, encodeEvent(event))
-			stored.kinds = append(stored.kinds, event.Kind)
+			stored.kinds, stored.listedFlags = append(stored.kinds, event.Kind), append(stored.listedFlags, event.IsListed)
 		}
 		stored.byteCount += stored.log.compressOpenBlock(&b.codec)
 		stored.Events = nil
@@ -99,7 +100,9 @@ func (b *Backlog) Close(err error) {
 func (b *Backlog) RemoveBatch(ctx context.Context) (merge.Batch, error) {
 	stored, err := b.removeStoredBatch(ctx)
 	for index, next := range stored.log.iterateRecords(&b.codec, stored.Revision) {
-		stored.Events = append(stored.Events, next.decodeEvent(stored.kinds[index]))
+		event := next.decodeEvent(stored.kinds[index])
+		event.IsListed = stored.listedFlags[index]
+		stored.Events = append(stored.Events, event)
 	}
 	return stored.Batch, err
 }

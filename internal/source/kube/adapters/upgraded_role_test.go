@@ -1,0 +1,62 @@
+package adapters_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/util/sets"
+
+	"github.com/to-harbor/plimsoll/internal/base/feature"
+	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
+	"github.com/to-harbor/plimsoll/internal/source/kube/kubetest"
+	"github.com/to-harbor/plimsoll/internal/source/kube/mapping"
+	"github.com/to-harbor/plimsoll/internal/source/stream"
+)
+
+// listRulesThatUpgradeNames returns the rules that only the gaps of release 0.3.0 name, for each of which the cell pages. The agent
+// has the role of release 0.2.0, which permits neither CiliumNodes nor Calico's tiers. The cluster has a Calico policy in tier.
+func listRulesThatUpgradeNames(t *testing.T, tier string) []string {
+	forbidden := commit.Scope{Unreadable: map[string]string{"ciliumnodes.cilium.io": "forbidden", "tiers.crd.projectcalico.org": "forbidden"}}
+	formatDefinition := func(name, version string) string {
+		return fmt.Sprintf(`{apiVersion: apiextensions.k8s.io/v1, kind: CustomResourceDefinition, metadata: {name: %s},
+			spec: {versions: [{name: %s, served: true, storage: true}]}, status: {conditions: [{type: Established, status: "True"}]}}`, name, version)
+	}
+	listGapRules := func(version feature.Version) (rules sets.Set[string], reasons string) {
+		options := adapters.NewDefaultOptions()
+		options.FeatureVersion = version
+		mapper := mapping.New(options, forbidden, stream.History{})
+		for _, manifest := range []string{
+			formatDefinition("ciliumnodes.cilium.io", "v2"), formatDefinition("tiers.crd.projectcalico.org", "v1"),
+			formatDefinition("networkpolicies.crd.projectcalico.org", "v1"),
+			`{apiVersion: v1, kind: Namespace, metadata: {name: acme, labels: {plimsoll.io/tenant: acme}}}`,
+			`{apiVersion: crd.projectcalico.org/v1, kind: NetworkPolicy, metadata: {namespace: acme, name: policy}, spec: {types: [Ingress], tier: ` + tier + "}}",
+		} {
+			object := kubetest.ParseObject(t, manifest)
+			mapper.LoadObject(kubetest.FindKind(object), object)
+		}
+		mapper.FinishLoading()
+		rules = sets.New[string]()
+		for _, gap := range mapper.ListCoverageGaps() {
+			rules, reasons = rules.Insert(gap.Rules...), reasons+gap.Reason
+		}
+		return rules, reasons
+	}
+	formerRules, _ := listGapRules(feature.Release020)
+	rules, reasons := listGapRules(feature.Release030)
+	for name := range forbidden.Unreadable {
+		require.Contains(t, reasons, name, "the gap is stated")
+	}
+	return sets.List(rules.Difference(formerRules))
+}
+
+func TestUpgradeWithFormerRoleDoesNotPageForCiliumNodesOrTiers(t *testing.T) {
+	require.Empty(t, listRulesThatUpgradeNames(t, "default"))
+}
+
+// TestOpenBugUpgradeWithFormerRolePagesForPolicyInOwnTier is an expected failure.
+func TestOpenBugUpgradeWithFormerRolePagesForPolicyInOwnTier(t *testing.T) {
+	require.Equal(t, []string{"network-exposed/unmodelled", "network-unprotected/unmodelled"}, listRulesThatUpgradeNames(t, "security"), "the bug is fixed")
+	t.Skip("expected failure: the policy cannot be evaluated without its tier")
+}
