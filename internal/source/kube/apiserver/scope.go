@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/fields"
@@ -19,7 +20,8 @@ const (
 	discoveryTimeout = 30 * time.Second
 	// undefinedVersion is a version that no custom kind has. The API server authorizes a request before it routes it,
 	// so a request for this version shows the permission, whether or not the kind is defined.
-	undefinedVersion = "v0"
+	undefinedVersion      = "v0"
+	cacheStartConcurrency = 16
 )
 
 // DiscoverScope implements commit.Source.
@@ -28,6 +30,9 @@ func (s *Source) DiscoverScope(ctx context.Context, kinds []*commit.Kind) (commi
 	defer cancel()
 	if err := s.verifyCacheRebuilt(ctx, kinds); err != nil {
 		return commit.Scope{}, err
+	}
+	if !s.hasDiscoveredScope.Load() {
+		s.startCustomCaches(ctx, kinds)
 	}
 	scope := commit.Scope{Unreadable: map[string]string{}}
 	var err error
@@ -50,8 +55,37 @@ func (s *Source) DiscoverScope(ctx context.Context, kinds []*commit.Kind) (commi
 			scope.Unreadable[kind.String()] = reason
 		}
 	}
-	scope.Identity, err = s.readIdentity(ctx)
+	if scope.Identity, err = s.readIdentity(ctx); err == nil {
+		s.hasDiscoveredScope.Store(true)
+	}
 	return scope, err
+}
+
+// startCustomCaches requests each custom kind that is defined. Its watch cache begins at its first request, so after a restart of
+// the API server every revision until then needs a backfill. Later requests report the failures.
+func (s *Source) startCustomCaches(ctx context.Context, kinds []*commit.Kind) {
+	ctx, cancel := context.WithTimeout(ctx, commit.ContactTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(cacheStartConcurrency)
+	for _, kind := range kinds {
+		if !kind.IsCustom {
+			continue
+		}
+		group.Go(func() error {
+			definition, found, _ := s.readDefinition(ctx, kind)
+			if !found {
+				return nil
+			}
+			if resolved := commit.ParseDefinition(definition).ResolveKind(kind); resolved != nil {
+				ctx, cancel := context.WithTimeout(ctx, customProbeTimeout)
+				defer cancel()
+				_, _ = s.readKindRevision(ctx, resolved)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
 }
 
 func (s *Source) readMinorVersion(ctx context.Context) (int, error) {

@@ -38,6 +38,8 @@ type Source struct {
 	failedKinds  failedKinds
 	watchHistory watchHistory
 	backfiller   *backfill.Backfiller
+	// hasDiscoveredScope is set by the first successful DiscoverScope. From then on, the watches start the caches of a new API server.
+	hasDiscoveredScope atomic.Bool
 }
 
 // New returns a Source that connects with config.

@@ -5,12 +5,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"k8s.io/client-go/rest"
 
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
@@ -66,4 +68,19 @@ func TestEventsAfterFailedBackfillAreDiscarded(t *testing.T) {
 	watermark, _, err := runBackfillWithWatchAhead(t, formatWidgetEvent("ADDED", 30), http.StatusGone)
 	require.ErrorIs(t, err, stream.ErrHistoryLost)
 	require.EqualValues(t, 5, watermark)
+}
+
+func TestFirstDiscoveryStartsCacheOfCustomKind(t *testing.T) {
+	var requestCount atomic.Int64
+	f := startDefinitionFixture(t, "v1", func(http.ResponseWriter, *http.Request) bool {
+		requestCount.Add(1)
+		return false
+	})
+	require.Eventually(t, func() bool {
+		// A slow machine can exceed the timeout of that request.
+		f.source.hasDiscoveredScope.Store(false)
+		_, err := f.source.DiscoverScope(t.Context(), []*commit.Kind{f.kind})
+		return err == nil && requestCount.Load() > 0
+	}, time.Minute, time.Millisecond)
+	require.True(t, f.source.hasDiscoveredScope.Load())
 }
