@@ -4,6 +4,10 @@ package api
 // sends the token with the highest term back. An instance with a lower term then stops.
 const HeaderGrant = "Plimsoll-Grant"
 
+// HeaderFormerGrant accompanies HeaderGrant in a cell that was a single cell before it joined its fleet. It is a token of that
+// single cell, above the term of each of its instances.
+const HeaderFormerGrant = "Plimsoll-Former-Grant"
+
 // CellMap assigns clusters to cells. It is the reply of GET /v1/cells.
 type CellMap struct {
 	Cells []Cell `json:"cells"`

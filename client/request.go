@@ -209,6 +209,7 @@ func (c *Client) openReplyWithToken(ctx context.Context, server string, r *reque
 	if err != nil {
 		return nil, err
 	}
+	c.RecordGrant(response.Header.Get(api.HeaderFormerGrant))
 	if err := c.grants.checkToken(server, response.Header.Get(api.HeaderGrant)); err != nil {
 		response.Body.Close()
 		return nil, fmt.Errorf("%s: %w", server, err)

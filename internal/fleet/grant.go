@@ -53,6 +53,9 @@ func (o *Ownership) GetGrantToken() string {
 	}
 }
 
+// GetFormerToken returns the value of api.HeaderFormerGrant, or "" if the cell has never had a grant outside a fleet.
+func (o *Ownership) GetFormerToken() string { return o.current.Load().Authority.FormerToken }
+
 // GetTerm returns the term of this instance, or 0 if it has no grant.
 func (o *Ownership) GetTerm() uint64 {
 	s := o.current.Load()
@@ -88,6 +91,7 @@ func (m *Mover) mergeAuthority(ctx context.Context, report Report) error {
 		return m.mergeTerms(ctx, reported.Key, reported.Terms)
 	}
 	change := membership.Change{Key: reported.Key, ReplacedKey: s.Authority.Key, Terms: reported.Terms}
+	change.FormerToken = s.Authority.IssueFormerToken(m.node.GetCellTime())
 	if m.ownership.isConfirmed(s) {
 		change = m.addGrant(s, change) // In a second entry, the cell would refuse actions between the two.
 	}
@@ -105,6 +109,9 @@ func (m *Mover) addGrant(s *snapshot, change membership.Change) membership.Chang
 	}
 	if granting, isNeeded := s.Authority.ApplyChange(change).BuildGrant(expected, m.node.GetCellTime()); isNeeded {
 		change.Grant, change.ReplacedTerm = granting.Grant, granting.ReplacedTerm
+		if expected.Cell != "" {
+			change.FormerToken = s.Authority.IssueFormerToken(m.node.GetCellTime())
+		}
 	}
 	return change
 }

@@ -119,7 +119,7 @@ when the source resends it. The handover would have to copy alerts into a cell t
   | Behind each gap | `--memory-limit` | Before | Parts on disk | Also the shared window |
   |---|---|---|---|---|
   | 40 MiB | 256 MiB | 485 MiB (the tester's run) | 405 and 429 MiB | 349 MiB |
-  | 80 MiB | 512 MiB | 1,256 MiB | not run | 449 MiB |
+  | 80 MiB | 512 MiB | 1,256 and 1,092 MiB | not run | 449 and 406 MiB |
 
 - **A wrong guess.** The parts on disk were expected to suffice. A heap profile then showed 48 MiB in flight, in about four copies: the encoded input, Raft's clone, the log's frame and the dispatcher's parse.
 - **What remains** does not grow with the transfers: 64 MiB of the log's cache, the block store's cache and the collector's headroom. So a limit of 256 MiB is still exceeded; the manual asks for 1.5 GiB beside the ledgers.

@@ -471,7 +471,7 @@ The second alert also reports a real transfer: objects that the ledger does not 
 - **Cause.** No feed and no copy had the alert when it was raised again, so neither is marked as a repetition.
 - **Why it is open.** Two designs were rejected, and none was built. If the restored cell hid its alert, a copy that names that cell could later mark the other as a repetition too,
   and the fleet's feed would have neither. Dropping repeats while the feeds are merged needs every earlier ID, which a cursor does not have.
-- **Test.** `second_restore_repeats_alert.py` is the expected failure.
+- **Test.** `TestOpenBugSecondRestoreRepeatsAnAlert` is the expected failure.
 
 For a follower of the feed no fix is possible. It has read the first alert, and when the action is sent again, no running cell has any trace of that one. The state equals that of an action which
 was never evaluated, and which must alert. Only a later read from the start could omit one of the two. No code was attempted for that.
@@ -582,3 +582,12 @@ alerts.
 **Test:** `TestUnfinishedRestoreStartsNoEmptyCell`.
 
 **Cost:** none known.
+
+## A replaced single cell ignored the term of its replacement's fleet
+
+- **Symptom.** The replacement joined a fleet before any source had carried its term to the old nodes. Those then acknowledged a source that had been at the replacement.
+- **Cause.** Terms are comparable only for one key and one name. Joining gives the cell a name, and `cells add` also gives it the directory's key.
+- **Rejected.** Letting any named term supersede the cell without a name. The old nodes cannot verify a token under another fleet's key.
+- **Fix.** The entry that ends the grant without a name also stores a last token of that cell, under the old key. Every reply to a write carries it. A source then refuses the old nodes' acknowledgement, and its retry stops them.
+- **Tests.** `TestSourceOfAFleetStopsTheSingleCellThatItHasReplaced`, `TestFormerTokenSupersedesTheSingleCell`.
+- **Cost.** One header of about 80 bytes in such a cell. The old nodes can commit the first request of a source that has never called them, but the source does not count it as acknowledged.

@@ -73,21 +73,3 @@ func TestOpenBugRolledBackCellWithoutTheDirectoryAcknowledgesAClusterThatHasLeft
 	})
 	skipExpectedFailure(t, strings.HasPrefix(reply, "200"), "cell america acknowledges us-1:2, although cell europe owns us-1")
 }
-
-func TestOpenBugReplacedSingleCellIgnoresTheTermOfAFleet(t *testing.T) {
-	original, _ := harness.StartCell(t, localcell.Options{NodeCount: 1})
-	waitForReply(t, original, "c:1", "200")
-	waitForGrant(t, original, 0)
-	fleet, _ := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
-	replacement := fleet.Cells[0]
-	if *isControl {
-		replacement.Nodes[0].Arguments = nil
-	}
-	restoreCellInMode(t, replacement, backUpCell(t, original), "--replace=standalone")
-	if !*isControl {
-		runCommand(t, replacement, 0, "cells", "confirm", "c1")
-	}
-	waitForReply(t, replacement, "c:2", "200")
-	postWithGrant(t, original, waitForGrant(t, replacement, 0).String())
-	skipExpectedFailure(t, strings.HasPrefix(postViolation(t, original, "c:3"), "200"), "the replaced instance acknowledges a source that has the later term")
-}

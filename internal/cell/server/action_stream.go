@@ -88,6 +88,9 @@ func (s *Server) getActionStream(w http.ResponseWriter, r *http.Request) error {
 	if token, hasGrant := membership.ParseToken(w.Header().Get(api.HeaderGrant)); hasGrant {
 		reply, stream.term = reply+api.HeaderGrant+": "+token.String()+"\r\n", token.Term
 	}
+	if former := w.Header().Get(api.HeaderFormerGrant); former != "" {
+		reply += api.HeaderFormerGrant + ": " + former + "\r\n"
+	}
 	stream.write([]byte(reply + "\r\n"))
 	for err == nil {
 		err = stream.readFrame(w, r)

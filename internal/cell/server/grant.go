@@ -36,6 +36,9 @@ func (s *Server) exchangeGrants(w http.ResponseWriter, r *http.Request, required
 	}
 	if own := s.options.Ownership.GetGrantToken(); own != "" {
 		w.Header().Set(api.HeaderGrant, own)
+		if former := s.options.Ownership.GetFormerToken(); former != "" {
+			w.Header().Set(api.HeaderFormerGrant, former)
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"maps"
 	"time"
 )
@@ -27,6 +28,9 @@ type Authority struct {
 	Grant Grant `json:"grant,omitzero"`
 	// Terms holds the highest known term of each cell, by name.
 	Terms map[string]uint64 `json:"terms,omitempty"`
+	// FormerToken is set once the cell has joined a fleet. It supersedes the instances from before, whose terms belong to
+	// the cell without a name, and possibly to another key.
+	FormerToken string `json:"former_token,omitempty"`
 }
 
 // Change is a command for an Authority. A repeated or late one has no effect.
@@ -39,6 +43,8 @@ type Change struct {
 	// Grant, unless it is zero, replaces the one with ReplacedTerm.
 	Grant        Grant  `json:"grant,omitzero"`
 	ReplacedTerm uint64 `json:"replaced_term,omitempty"`
+	// FormerToken takes effect together with a new key or with Grant.
+	FormerToken string `json:"former_token,omitempty"`
 }
 
 // IsSuperseded reports whether the cell of a.Grant has a later term.
@@ -47,7 +53,7 @@ func (a Authority) IsSuperseded() bool { return a.Terms[a.Grant.Cell] > a.Grant.
 // ApplyChange returns the authority after change.
 func (a Authority) ApplyChange(change Change) Authority {
 	if a.Key != change.Key && a.Key == change.ReplacedKey {
-		a = Authority{Key: change.Key}
+		a = Authority{Key: change.Key, FormerToken: cmp.Or(change.FormerToken, a.FormerToken)}
 	}
 	if a.Key != change.Key {
 		return a
@@ -62,8 +68,26 @@ func (a Authority) ApplyChange(change Change) Authority {
 	isRevival := change.Grant.Instance == a.Grant.Instance && a.IsSuperseded()
 	if grant := change.Grant; grant.Term > terms[grant.Cell] && a.Grant.Term == change.ReplacedTerm && !isRevival {
 		a.Grant, terms[grant.Cell] = grant, grant.Term
+		a.FormerToken = cmp.Or(change.FormerToken, a.FormerToken)
+	}
+	// So the token stops no cell without a name that is restored from a later backup.
+	if former, _ := ParseToken(a.FormerToken); a.IsNewTerm(former) {
+		terms[former.Cell] = former.Term
 	}
 	return a
+}
+
+// IssueFormerToken returns the Change.FormerToken of a cell that joins a fleet now, or "" unless a.Grant is from outside one.
+func (a Authority) IssueFormerToken(now time.Time) string {
+	if a.Grant.Term == 0 || a.Grant.Cell != "" {
+		return ""
+	}
+	return a.IssueToken("", a.selectNextTerm("", now)).String()
+}
+
+// selectNextTerm uses the time, because two restores of one backup know the same terms.
+func (a Authority) selectNextTerm(cell string, now time.Time) uint64 {
+	return max(a.Terms[cell]+1, uint64(max(0, now.UnixMilli())))
 }
 
 // BuildMerge returns the change that adds the higher ones of terms, which are under key. isNeeded is false if there is none.
@@ -79,8 +103,7 @@ func (a Authority) BuildGrant(expected Grant, now time.Time) (change Change, isN
 	if a.Grant.Term > 0 && a.Grant.Instance == expected.Instance && a.Grant.Cell == expected.Cell && !hasGrown {
 		return Change{}, false
 	}
-	// Two restores of one backup know the same terms, so only the time orders them.
-	expected.Term = max(a.Terms[expected.Cell]+1, uint64(max(0, now.UnixMilli())))
+	expected.Term = a.selectNextTerm(expected.Cell, now)
 	if expected.Cell == "" && expected.DataLossID == 0 && len(a.Terms) == 0 {
 		expected.Term = FirstTerm
 	}
