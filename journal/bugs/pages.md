@@ -585,3 +585,13 @@ The first `put_node` cannot tell the two cases apart, so it is now the warning `
 
 **Failed attempt** to remove the warning. Exempting the retained resource as that of a replaced node made the returning node `safe`. A node that never publishes it then had a critical finding without an alert or an activation.
 Both have sent the same actions when that verdict is fixed, so no verdict is right for both. The attempt was not landed.
+
+## A late opening of a group opened its page again
+
+- **Found by** an independent tester (a model), by reading.
+- **Symptom.** The request with a group's opening timed out, an update replaced that opening, and the group resolved. The receiver then acted on the first request, and the page stayed open for good.
+- **Cause.** A late opening of an ordinary incident repeats an accepted `webhook-id`, because it is retried before the resolution. A replaced opening has a key of its own, and was never retried.
+- **Rejected.** Keeping the failed request in the sender: a timeout is just what assigns the URL to another node. Never withdrawing an opening: a receiver that was down would get every update.
+- **Fix.** The claim of a group's opening records the attempt in the webhook's cursor. Its acceptance, or a refusal by the receiver, removes it. What remains is sent again before the resolution, by whichever node delivers.
+- **Tests.** `TestLateOpeningOfAResolvedGroupIsARepetition`, `TestRefusedOpeningOfAGroupIsNotRepeatedAfterItsUpdate`.
+- **Cost.** About 200 bytes in the claim of such an opening, and no further commit unless it is refused. After timeouts, the resolution waits for one request for each opening that timed out.

@@ -6,7 +6,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"reflect"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +46,8 @@ type receivers struct {
 	pages      map[string]api.Notification
 	postedEnds map[string]time.Time
 	alertIDs   map[string]bool
+	// groupTenants has the tenants in the first delivery of each opening of a group, by its ID and the number of the update.
+	groupTenants map[string]map[int][]string
 	// earlierIDs has the incidents that were resolved before the receivers were configured.
 	earlierIDs map[string]bool
 }
@@ -52,7 +57,7 @@ func newReceivers(c *cell) *receivers {
 	return &receivers{
 		cell: c, random: random, failureRate: simulated.Pick(random, []float64{0, 0.05, 0.3}),
 		messageCounts: map[string]int{}, pages: map[string]api.Notification{}, postedEnds: map[string]time.Time{}, alertIDs: map[string]bool{},
-		earlierIDs: map[string]bool{},
+		earlierIDs: map[string]bool{}, groupTenants: map[string]map[int][]string{},
 	}
 }
 
@@ -139,11 +144,50 @@ func (r *receivers) acceptRequest(request *notify.Request) {
 		id := received.Data.Incident.ID
 		expectedPrevious := map[api.NotificationType]api.NotificationType{api.NotificationIncidentResolved: api.NotificationIncidentOpened}[received.Type]
 		require.Empty(t, received.Data.Incident.Group, "a webhook gets no member of a group")
-		if len(received.Data.Incident.Clusters) > 0 && r.pages[id].Type == api.NotificationIncidentOpened {
-			expectedPrevious = api.NotificationIncidentOpened // A group is sent again for further tenants.
+		if len(received.Data.Incident.Clusters) > 0 && received.Type == api.NotificationIncidentOpened {
+			r.recordGroupOpening(request.MessageID, received.Data.Incident)
+			if r.pages[id].Type == api.NotificationIncidentOpened {
+				expectedPrevious = api.NotificationIncidentOpened // checkGroupOpenings requires a further tenant for each.
+			}
 		}
 		require.Equal(t, expectedPrevious, r.pages[id].Type, "%s of %s is out of order", received.Type, id)
 		r.pages[id] = received
+	}
+}
+
+var updatePattern = regexp.MustCompile(`:update-(\d+):opened$`)
+
+func (r *receivers) recordGroupOpening(messageID string, group *api.Incident) {
+	updateNumber := 0
+	if match := updatePattern.FindStringSubmatch(messageID); match != nil {
+		updateNumber, _ = strconv.Atoi(match[1])
+	}
+	if r.groupTenants[group.ID] == nil {
+		r.groupTenants[group.ID] = map[int][]string{}
+	}
+	require.NotContains(r.cell.t, r.groupTenants[group.ID], updateNumber, "an opening of %s has two webhook IDs", group.ID)
+	r.groupTenants[group.ID][updateNumber] = group.Tenants
+}
+
+// checkGroupOpenings requires that update n of group has at least n tenants beyond those of its first alert. It cannot
+// require more than the previous opening has, because a body may be newer than its webhook ID.
+func (r *receivers) checkGroupOpenings(group *api.Incident) {
+	t := r.cell.t
+	// The ID of a group begins with that of its first member, and so with that of an alert.
+	firstIndex := slices.IndexFunc(r.cell.checker.alerts, func(alert api.Alert) bool { return strings.HasPrefix(group.ID, alert.ID+":") })
+	firstCount := 0
+	if firstIndex >= 0 && len(r.cell.checker.alerts[firstIndex].Rules) == 1 {
+		firstCount = min(len(r.cell.checker.alerts[firstIndex].Tenants), 1)
+	}
+	openings := r.groupTenants[group.ID]
+	for updateNumber, tenants := range openings {
+		require.GreaterOrEqual(t, len(tenants), firstCount+updateNumber, "update %d of %s adds no tenant", updateNumber, group.ID)
+		require.Subset(t, group.Tenants, tenants, group.ID)
+		for _, otherTenants := range openings {
+			if len(otherTenants) >= len(tenants) {
+				require.Subset(t, otherTenants, tenants, "an opening of %s has dropped a tenant", group.ID)
+			}
+		}
 	}
 }
 
@@ -245,6 +289,7 @@ func (r *receivers) checkIncidents(p *process, incidents []api.Incident) {
 		rule := rules.Find(open.Rule)
 		isOpenMember := func(member api.Incident) bool { return member.Group == open.ID && member.Resolution == "" }
 		if len(open.Clusters) > 0 {
+			r.checkGroupOpenings(&open)
 			require.Equal(t, open.Resolution == "", slices.ContainsFunc(incidents, isOpenMember), "the group %s must end with its last member", open.ID)
 			continue
 		}

@@ -40,6 +40,8 @@ type Cursor struct {
 	EarlierPolicies []AlertPolicy `json:"earlier_policies,omitempty"`
 	// Claims holds, by node, the positions that it may be sending. It is replaced, never modified.
 	Claims map[string]Claim `json:"claims,omitempty"`
+	// UnconfirmedOpenings is set only for a webhook. It is replaced, never modified.
+	UnconfirmedOpenings []UnconfirmedOpening `json:"unconfirmed_openings,omitempty"`
 	// PausedUntil is the cell time before which the endpoint has asked for no request.
 	PausedUntil time.Time `json:"paused_until,omitzero"`
 	// RestoredAt is when the cell last recorded a DataLoss.

@@ -22,6 +22,8 @@ type Event struct {
 	TenantLabel string
 	// IsOutdated marks an opening whose resolution is already waiting.
 	IsOutdated bool
+	// UnconfirmedOpenings is set in the resolution of a group. The endpoint must accept those first.
+	UnconfirmedOpenings []Event
 }
 
 // Delivery is what one destination knows of an incident.
@@ -67,6 +69,9 @@ func (r *Record) newEvent(position uint64, cursor *Cursor) Event {
 		if event.Incident = r.describeGroup(&cursor.Filter); r.Membership.UpdateCount > 0 {
 			event.Key += fmt.Sprintf(":update-%d", r.Membership.UpdateCount)
 		}
+	}
+	if position != r.OpenedEvent && r.Membership != nil {
+		event.UnconfirmedOpenings = r.listUnconfirmedOpenings(cursor)
 	}
 	if position == r.OpenedEvent && r.Resolution != "" {
 		event.IsOutdated = true

@@ -116,6 +116,10 @@ type ProgressReport struct {
 	Dropped  []uint64 `json:"dropped,omitempty"`
 	// Claimed, which is sorted, replaces the node's claim. It gets the positions that no other node has claimed.
 	Claimed []uint64 `json:"claimed,omitempty"`
+	// Attempts has the openings of groups that the node is about to send. Refused has the position of each such request
+	// that has ended without any effect.
+	Attempts []OpeningAttempt `json:"attempts,omitempty"`
+	Refused  []uint64         `json:"refused,omitempty"`
 	// PausedUntil, unless it is zero, replaces that of the cursor.
 	PausedUntil time.Time `json:"paused_until,omitzero"`
 	// Preempted names the nodes whose claims end first, because they appear to be down.
@@ -142,6 +146,7 @@ func (s *State) applyProgress(report *ProgressReport) {
 			s.withdrawPagedOpening(record, cursor)
 		}
 	}
+	s.trackOpenings(cursor, report)
 	for _, position := range report.Skipped {
 		if len(cursor.Accepted) < maxSkippedSpans || cursor.IsAccepted(position-1) || cursor.IsAccepted(position+1) {
 			cursor.AcceptPosition(position)

@@ -61,7 +61,7 @@ func (s *sender) sharePause() {
 func (s *sender) isReportDue() bool {
 	finished := &s.claims.finished
 	isUnrequested := func(queued item) bool { return !queued.isRequested }
-	if len(finished.Accepted)+len(finished.Skipped)+len(finished.Dropped) > 0 || !finished.PausedUntil.IsZero() ||
+	if len(finished.Accepted)+len(finished.Skipped)+len(finished.Dropped)+len(finished.Refused) > 0 || !finished.PausedUntil.IsZero() ||
 		slices.ContainsFunc(s.first.queue, isUnrequested) || slices.ContainsFunc(s.retry.queue, isUnrequested) {
 		return true
 	}
@@ -89,6 +89,9 @@ func (s *sender) commitProgress() {
 	}
 	for _, queue := range [][]item{s.first.queue, s.retry.queue} {
 		for index := range queue {
+			if queued := &queue[index]; queued.isTracked && !queued.isRequested {
+				report.Attempts = append(report.Attempts, incident.OpeningAttempt{Position: queued.position, Group: queued.event.Incident.ID, Key: queued.event.Key})
+			}
 			queue[index].isRequested = true
 		}
 	}
@@ -101,6 +104,7 @@ func (s *sender) finishCommit(report *incident.ProgressReport, err error) {
 	s.claims.retryTimer = retryTimer{}
 	if err != nil {
 		s.claims.retryTimer.schedule(s.Clock.Elapsed(), true, 0)
+		// The report may have been applied, and Refused must not count twice. So it is not repeated.
 		finished := &s.claims.finished
 		finished.Accepted = append(finished.Accepted, report.Accepted...)
 		finished.Skipped = append(finished.Skipped, report.Skipped...)
@@ -109,6 +113,13 @@ func (s *sender) finishCommit(report *incident.ProgressReport, err error) {
 	}
 	for _, position := range slices.Concat(report.Accepted, report.Skipped, report.Dropped) {
 		delete(s.held, position)
+	}
+	for _, queue := range [][]item{s.first.queue, s.retry.queue} {
+		for index := range queue {
+			queued := &queue[index]
+			isAttempt := func(attempt incident.OpeningAttempt) bool { return attempt.Position == queued.position }
+			queued.isRecorded = queued.isRecorded || queued.isTracked && queued.isRequested && slices.ContainsFunc(report.Attempts, isAttempt)
+		}
 	}
 	s.scheduleAdvance()
 }

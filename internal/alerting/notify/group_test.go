@@ -1,12 +1,15 @@
 package notify
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -188,5 +191,58 @@ func TestRefusedMessageDoesNotDelayAGroup(t *testing.T) {
 		c.world.RunFor(100 * time.Millisecond)
 		id := c.nodes[0].tracker.List(api.IncidentFilter{Cluster: "c1"}, false)[0].Group
 		require.Contains(t, c.webhookPages[id].Tenants, fmt.Sprint("tenant", version+2))
+	}
+}
+
+// failFirstOpening starts a group whose first opening gets reply until an update has replaced it, and then resolves the
+// group. It returns that request, and the IDs of the group's messages that the webhook has accepted.
+func (c *pagedCell) failFirstOpening(reply Reply, afterUpdate func()) (failed Request, acceptedIDs []string) {
+	receiveRequest, isFailing := c.answer, true
+	c.answer = func(request Request) *Reply {
+		_, suffix, isGroup := strings.Cut(request.MessageID, ":group:")
+		if isGroup && isFailing {
+			failed = request
+			return &reply
+		}
+		if isGroup {
+			_, suffix, _ = strings.Cut(suffix, ":")
+			acceptedIDs = append(acceptedIDs, suffix)
+		}
+		return receiveRequest(request)
+	}
+	c.startGroup()
+	c.world.RunFor(3 * time.Second)
+	c.applyReleaseStep(2, 2, 0)
+	isFailing = false
+	c.world.RunFor(10 * time.Second)
+	afterUpdate()
+	c.applyReleaseStep(1, 3, 1)
+	c.applyReleaseStep(2, 3, 2)
+	review := incident.Review{CheckedAt: c.GetCellTime().Add(time.Hour), Current: c.listCurrentNames()}
+	require.NoError(c.t, c.Propose(c.t.Context(), "", c.nodes[0].tracker.NewReviewCommand(review)))
+	c.world.RunFor(time.Minute)
+	return failed, acceptedIDs
+}
+
+func TestLateOpeningOfAResolvedGroupIsARepetition(t *testing.T) {
+	for _, reply := range []Reply{{Err: errors.New("timeout")}, {StatusCode: http.StatusGatewayTimeout}} {
+		for _, isRestarted := range []bool{false, true} {
+			c := newReleaseCell(t)
+			late, acceptedIDs := c.failFirstOpening(reply, func() {
+				if isRestarted {
+					c.replaceState(c.takeBackup())
+				}
+			})
+			c.receiveMessage(late)
+			require.Zero(t, c.countGroupPages(), "the late opening has opened the page again")
+			require.Equal(t, []string{"update-1:opened", "opened", "resolved"}, acceptedIDs)
+		}
+	}
+}
+
+func TestRefusedOpeningOfAGroupIsNotRepeatedAfterItsUpdate(t *testing.T) {
+	for _, reply := range []Reply{{StatusCode: http.StatusServiceUnavailable}, {Err: &net.OpError{Op: "dial", Err: errors.New("connection refused")}}} {
+		_, acceptedIDs := newReleaseCell(t).failFirstOpening(reply, func() {})
+		require.Equal(t, []string{"update-1:opened", "resolved"}, acceptedIDs)
 	}
 }

@@ -2,6 +2,7 @@ package notify
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -42,6 +43,8 @@ type item struct {
 	isRequested bool
 	// isReplaced marks the opening of a group that is sent without a claim, because an update has replaced it.
 	isReplaced bool
+	// isTracked marks the opening of a group for a webhook, which is sent only once its attempt isRecorded in the control log.
+	isTracked, isRecorded bool
 }
 
 func (i item) isGroupOpening() bool {
@@ -199,7 +202,8 @@ func (s *sender) selectWindow(current *lane, span incident.Span) uint64 {
 }
 
 // loadEvents passes over the resolution of a group while it holds a replaced opening, which the cursor no longer awaits.
-// That opening has a key of its own, so it would open the page again if it arrived later.
+// That opening has a key of its own, so it would open the page again if it arrived later. It loads the unconfirmed
+// openings of a group in place of its resolution, which the retries then select.
 func (s *sender) loadEvents(current *lane, positions []uint64) {
 	maps.DeleteFunc(s.groupOpenings, func(position uint64, _ string) bool { return !s.held[position] })
 	heldGroups := slices.Collect(maps.Values(s.groupOpenings))
@@ -207,13 +211,22 @@ func (s *sender) loadEvents(current *lane, positions []uint64) {
 		if event.Incident.Resolution != "" && slices.Contains(heldGroups, event.Incident.ID) {
 			continue
 		}
-		loaded := item{position: event.Position, event: &event}
-		if loaded.isGroupOpening() {
-			s.groupOpenings[event.Position] = event.Incident.ID
+		for _, opening := range event.UnconfirmedOpenings {
+			s.enqueueEvent(current, item{position: opening.Position, event: &opening, isRequested: true, isReplaced: true})
 		}
-		s.held[event.Position] = true
-		current.queue = append(current.queue, loaded)
+		if loaded := (item{position: event.Position, event: &event}); len(event.UnconfirmedOpenings) == 0 {
+			loaded.isTracked = loaded.isGroupOpening() && s.endpoint.Webhook != nil
+			s.enqueueEvent(current, loaded)
+		}
 	}
+}
+
+func (s *sender) enqueueEvent(current *lane, loaded item) {
+	if loaded.isGroupOpening() {
+		s.groupOpenings[loaded.position] = loaded.event.Incident.ID
+	}
+	s.held[loaded.position] = true
+	current.queue = append(current.queue, loaded)
 }
 
 func (s *sender) loadAlerts(current *lane, positions []uint64) {
@@ -265,7 +278,9 @@ func readAlerts(cell Cell, positions []uint64) (map[uint64]*api.Alert, error) {
 // startRequests sends the queued items whose claim is committed.
 func (s *sender) startRequests(current *lane) {
 	claim := s.progress.Claims[s.NodeName]
-	isAllowed := func(queued item) bool { return queued.isRequested && (queued.isReplaced || claim.Has(queued.position)) }
+	isAllowed := func(queued item) bool {
+		return queued.isRequested && queued.isRecorded == queued.isTracked && (queued.isReplaced || claim.Has(queued.position))
+	}
 	// If a claim takes longer than the interval between a group's updates, each opening is replaced before it is claimed.
 	for index := range current.queue {
 		if queued := &current.queue[index]; queued.isRequested && !s.claims.isCommitting && !isAllowed(*queued) && queued.isGroupOpening() {
@@ -317,6 +332,9 @@ func (s *sender) sendBatch(current *lane, batch []item) {
 func (s *sender) finishRequest(current *lane, batch []item, err error) {
 	current.requestCount--
 	if err != nil {
+		if batch[0].isRecorded && errors.Is(err, errWithoutEffect) {
+			s.claims.finished.Refused = append(s.claims.finished.Refused, batch[0].position)
+		}
 		s.releaseItems(batch)
 		s.recordFailure(current)
 		return

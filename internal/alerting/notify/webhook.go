@@ -3,7 +3,10 @@ package notify
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"strings"
 	"time"
 
@@ -78,7 +81,23 @@ func (w *webhook) sendMessage(kind api.NotificationType, key string, at time.Tim
 	// Standard Webhooks joins ID, timestamp and body with dots, so an ID has none.
 	id := strings.ReplaceAll(key, ".", "%2E") + ":" + event
 	body := encodeJSON(api.Notification{Type: kind, Timestamp: at, Data: data})
-	w.send(Request{URL: w.endpoint.URL, Body: body, MessageID: id}, func(reply Reply) { done(reply.Err) })
+	w.send(Request{URL: w.endpoint.URL, Body: body, MessageID: id}, func(reply Reply) {
+		if reply.isWithoutEffect() {
+			reply.Err = fmt.Errorf("%w: %w", errWithoutEffect, reply.Err)
+		}
+		done(reply.Err)
+	})
+}
+
+// errWithoutEffect marks the error of a request that cannot reach the receiver later.
+var errWithoutEffect = errors.New("the request has ended")
+
+// isWithoutEffect is false for the statuses with which a proxy reports that the receiver has not answered.
+func (r *Reply) isWithoutEffect() bool {
+	if failure, isNetworkError := errors.AsType[*net.OpError](r.Err); isNetworkError {
+		return failure.Op == "dial"
+	}
+	return errors.Is(r.Err, errRefused) && r.StatusCode != http.StatusBadGateway && r.StatusCode != http.StatusGatewayTimeout
 }
 
 // encodeJSON encodes values that were decoded from JSON or made from the cell's time, which cannot fail.
