@@ -95,8 +95,11 @@ func appendBinaryRepeated(dst []byte, number protowire.Number, f *field, list un
 	return dst
 }
 
-// appendTag appends the one-byte tag of a number below 16.
+// appendTag appends the tag of a number below 2048.
 func appendTag(dst []byte, number protowire.Number, wireType protowire.Type) []byte {
+	if number >= 16 {
+		return append(dst, byte(number)<<3|byte(wireType)|varintContinuation, byte(number>>4))
+	}
 	return append(dst, byte(number)<<3|byte(wireType))
 }
 

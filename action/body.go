@@ -140,6 +140,8 @@ type Bind struct {
 	Tentative bool
 	// Unreported says that Requests may omit what the node has granted: no amount of a live pod falls.
 	Unreported bool
+	// UnchargedRequests are compared with no node or quota. Own rules and fleet limits read them as further Requests.
+	UnchargedRequests Amounts
 }
 
 // Ingress says whether a pod needs an all_pods policy. If it is empty, its namespace needs one as a whole.

@@ -127,6 +127,7 @@ var bindSchema = defineSchema(func(m *Bind) []field {
 		newField("host_access", required|sinceFormat4, &m.HostAccess),
 		newField("tentative", sinceFormat5, &m.Tentative),
 		newField("unreported", sinceFormat5, &m.Unreported),
+		newField("uncharged_requests", sinceFormat5, &m.UnchargedRequests),
 	}
 }, checkIngress)
 

@@ -1237,6 +1237,7 @@ components:
             host_access: {$ref: "#/components/schemas/Strings"}
             tentative: {type: boolean}
             unreported: {type: boolean}
+            uncharged_requests: {$ref: "#/components/schemas/Amounts"}
         put_counter:
           type: object
           required: [family, name]

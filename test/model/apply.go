@@ -326,6 +326,7 @@ func (l *Ledger) bindPod(body *action.Bind, done *effects) {
 	if body.Ingress != action.IngressClosed || bound.ingress != action.IngressOpen || !l.arePoliciesStale() {
 		bound.ingress = body.Ingress
 	}
+	bound.unchargedRequests = body.UnchargedRequests
 	bound.node, bound.requests, bound.workload, bound.hostAccess = body.Node, requests, body.Workload, body.HostAccess
 	bound.isUntrusted = l.isAdoptable(bound.namespace) && !body.Infrastructure
 	l.updateReleasedClaims()

@@ -3,6 +3,7 @@ package model
 import (
 	"slices"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -40,7 +41,7 @@ func (l *Ledger) ListObjects() (objects [rules.ObjectKindCount]map[string]*rules
 	}
 	for id, live := range l.pods {
 		objects[rules.PodObject][id] = &rules.Object{
-			Tenant: live.tenant, Namespace: live.namespace, Node: live.node, Amounts: live.requests, Names: slices.Compact(slices.Sorted(slices.Values(live.claims))),
+			Tenant: live.tenant, Namespace: live.namespace, Node: live.node, Amounts: listAllRequests(live), Names: slices.Compact(slices.Sorted(slices.Values(live.claims))),
 		}
 	}
 	return objects
@@ -48,3 +49,11 @@ func (l *Ledger) ListObjects() (objects [rules.ObjectKindCount]map[string]*rules
 
 // IsAdoptable reports whether the next owner of a namespace adopts its objects.
 func (l *Ledger) IsAdoptable(name string) bool { return l.isAdoptable(name) }
+
+func listAllRequests(live *pod) action.Amounts {
+	values := map[string]int64{}
+	for _, request := range slices.Concat(live.unchargedRequests, live.requests) {
+		values[request.Name] = request.Value
+	}
+	return action.NewAmounts(values)
+}

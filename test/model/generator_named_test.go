@@ -183,6 +183,9 @@ func drawOptionalFields(t *rapid.T, body action.Body) {
 		body.Ungranted, body.Existing = rarelyTrue.Draw(t, "ungranted"), rarelyTrue.Draw(t, "existing")
 		body.Infrastructure, body.Tentative = rarelyTrue.Draw(t, "infrastructure"), rarelyTrue.Draw(t, "tentative")
 		body.Unreported = rarelyTrue.Draw(t, "unreported")
+		if rarelyTrue.Draw(t, "has_uncharged_requests") {
+			body.UnchargedRequests = amounts.Draw(t, "uncharged_requests")
+		}
 		body.Ingress = rapid.SampledFrom([]action.Ingress{action.IngressOpen, action.IngressClosed, ""}).Draw(t, "ingress")
 		body.Workload = rapid.SampledFrom([]string{"Deployment/web", ""}).Draw(t, "workload")
 		body.HostAccess = listOf(rapid.SampledFrom([]string{"hostPID", "privileged"}), 2).Draw(t, "host_access")

@@ -107,6 +107,7 @@ type published[Body any] struct {
 type pod struct {
 	namespace, tenant, node string
 	requests                action.Amounts
+	unchargedRequests       action.Amounts
 	claims                  []string
 	ingress                 action.Ingress
 	workload                string

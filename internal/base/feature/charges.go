@@ -3,6 +3,8 @@ package feature
 const (
 	// BlockFormat5 admits the action fields that a node of release 0.2.0 cannot decode.
 	BlockFormat5 Gate = Release030
+	// UnchargedRequests makes the agent state the requests that it does not charge to a node, for own rules and fleet limits.
+	UnchargedRequests Gate = Release030
 	// KeptCharges makes the agent state what it does not know: the pod, record and source of a holder, tentative binds, and the
 	// sources that a snapshot omits. Before it, an edited annotation or an unreadable kind lowered a charge.
 	KeptCharges Gate = Release030

@@ -84,11 +84,11 @@ func measureAction(measured *action.Action) int {
 	case *action.Unbind, *action.Release:
 		return smallActionBytes
 	case *action.Bind:
-		nameBytes := len(body.Pod) + len(body.Namespace) + len(body.Name) + len(body.Node) + measureNames(body.Requests)
+		nameBytes := len(body.Pod) + len(body.Namespace) + len(body.Name) + len(body.Node) + measureNames(body.Requests) + measureNames(body.UnchargedRequests)
 		for _, claim := range body.Claims {
 			nameBytes += len(claim)
 		}
-		if len(body.Requests)+len(body.Claims) <= maxSmallListLength && nameBytes <= maxSmallNameBytes {
+		if len(body.Requests)+len(body.UnchargedRequests)+len(body.Claims) <= maxSmallListLength && nameBytes <= maxSmallNameBytes {
 			return smallActionBytes
 		}
 	case *action.Allocate:

@@ -72,6 +72,7 @@ func (c contents) Read(kind rules.ObjectKind, key string, read *rules.Object) bo
 		return true
 	}
 	directory.ReadPlacement(handle, read)
+	read.Amounts = ownrules.MergeRequests(read.Amounts, c.router.GetTrackers().GetUnchargedRequests(key))
 	c.router.VisitListed(router.Pod, key, func(id string) { read.Names = append(read.Names, id) })
 	return true
 }

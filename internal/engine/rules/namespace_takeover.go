@@ -27,7 +27,8 @@ var _ = register(Rule{
 	}},
 	Runbook: Runbook{
 		Violation: "A `put_namespace` changes the owner, to or from none too, of a namespace that has a live pod or claim. An " +
-			"[adoption](ledger.md#adoption) is exempt, unless a pod or claim of another tenant is there.",
+			"[adoption](ledger.md#adoption) is exempt, unless a pod or claim of another tenant is there. That includes a change " +
+			"back to the former owner, who gains whatever the other tenant has written in the namespace meanwhile, such as Secrets.",
 		Check:  "who changed the tenant label.",
 		Fix:    "restore the owner, which is reported once more. To transfer a namespace, empty it first.",
 		Clears: "when every live pod and claim in the namespace has the current owner as its tenant.",

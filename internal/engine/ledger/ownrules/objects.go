@@ -68,10 +68,20 @@ func (s *Set) readSubject(kind rules.ObjectKind, key string) *rules.Object {
 func (s *Set) readBind(body *action.Bind) *rules.Object {
 	pod := s.resetSubject()
 	pod.Node = body.Node
-	pod.Amounts = body.Requests
+	pod.Amounts = MergeRequests(body.Requests, body.UnchargedRequests)
 	pod.Names = append(pod.Names, body.Claims...)
 	sortLists(pod)
 	return pod
+}
+
+// MergeRequests returns the requests that rules read of a pod. It modifies neither argument.
+func MergeRequests(requests, uncharged action.Amounts) action.Amounts {
+	if len(uncharged) == 0 {
+		return requests
+	}
+	merged := slices.Concat(requests, uncharged)
+	slices.SortStableFunc(merged, func(a, b action.Amount) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(merged, func(a, b action.Amount) bool { return a.Name == b.Name })
 }
 
 // readAllocate is readBind for a claim.

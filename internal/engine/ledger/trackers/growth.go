@@ -29,7 +29,7 @@ func EstimateGrowth(change action.Body) int64 {
 			return int64(accountBytes + len(body.Name))
 		}
 	case *action.Bind:
-		if len(body.HostAccess) == 0 {
+		if len(body.HostAccess)+len(body.UnchargedRequests) == 0 {
 			return 0
 		}
 	case *action.Allocate:

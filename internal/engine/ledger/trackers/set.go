@@ -73,6 +73,8 @@ type Set struct {
 	uuids        uuidTracker
 	roleBindings roleBindingTracker
 	hostAccess   hostAccessTracker
+	// unchargedRequests has the live pods with Bind.UnchargedRequests.
+	unchargedRequests records.Table
 
 	// trackers lists the above. The indexes of their tables are stored, so a new one goes at the end.
 	trackers   []tracker
@@ -107,6 +109,8 @@ func New(shared *batch.Context, host Host) *Set {
 		s.inventory.poolDedications.Add(key, value)
 		return nil
 	}})
+	s.tables = append(s.tables, records.StoredTable{Table: &s.unchargedRequests, Restore: s.restoreUnchargedRequests})
+	s.containers = append(s.containers, &s.unchargedRequests)
 	for _, container := range s.containers {
 		container.SetHeap(shared.Heap)
 	}
@@ -136,16 +140,20 @@ func (s *Set) Apply(body action.Body, stamp batch.Stamp) action.Body {
 	switch body := body.(type) {
 	case *action.Bind:
 		if body.Tentative {
-			if record := s.hostAccess.pods.Find(body.Pod); record != 0 {
-				s.hostAccess.pods.Mark(record)
+			for _, table := range []*records.Table{&s.hostAccess.pods, &s.unchargedRequests} {
+				if record := table.Find(body.Pod); record != 0 {
+					table.Mark(record)
+				}
 			}
 			return nil
 		}
 		s.inventory.observePod(body)
 		s.hostAccess.recordPlacement(body)
 		s.hostAccess.putPod(body)
+		s.putUnchargedRequests(body)
 	case *action.Unbind:
 		s.hostAccess.removePod(body.Pod)
+		s.unchargedRequests.RemoveKey(body.Pod)
 		s.counters.DeletePodHolders(body.Pod)
 	case *action.Allocate:
 		s.uuids.putClaim(body)
@@ -191,9 +199,10 @@ func (s *Set) Apply(body action.Body, stamp batch.Stamp) action.Body {
 func (s *Set) isIgnored(body action.Body) bool {
 	switch body := body.(type) {
 	case *action.Bind:
-		return !body.Tentative && len(body.HostAccess) == 0 && s.hostAccess.pods.Len() == 0 && len(s.inventory.unknownLimits) == 0
+		return !body.Tentative && len(body.HostAccess) == 0 && s.hostAccess.pods.Len() == 0 && len(s.inventory.unknownLimits) == 0 &&
+			len(body.UnchargedRequests) == 0 && s.unchargedRequests.Len() == 0
 	case *action.Unbind:
-		return s.hostAccess.pods.Len() == 0 && !s.counters.HasPodHolders()
+		return s.hostAccess.pods.Len() == 0 && !s.counters.HasPodHolders() && s.unchargedRequests.Len() == 0
 	case *action.Allocate:
 		return s.uuids.isIgnored(body)
 	case *action.Release:
@@ -254,6 +263,9 @@ func (s *Set) RemoveUnlisted(keepsClaims bool) {
 	}
 	for _, pod := range s.hostAccess.pods.ListUnmarked() {
 		s.hostAccess.removePod(pod)
+	}
+	for _, pod := range s.unchargedRequests.ListUnmarked() {
+		s.unchargedRequests.RemoveKey(pod)
 	}
 	s.inventory.routeUnknownLimits()
 }

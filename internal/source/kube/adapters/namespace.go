@@ -53,7 +53,7 @@ func adaptNamespace(c *Context, namespace *corev1.Namespace) {
 func describeTenancyGaps(c *Context) {
 	c.AddGap("a Kubernetes commit does not record the tenant that requested it", api.RuleCrossTenantWrite)
 	if c.Options.FeatureVersion.Has(feature.InlineVolumes) {
-		c.AddGap("no rule checks RoleBindings in a system namespace that name a Role, or storage that a pod mounts without a PersistentVolume, except for NFS, iSCSI, FC and some cloud disks")
+		c.AddGap("no rule checks storage that a pod mounts without a PersistentVolume, except for NFS, iSCSI, FC and some cloud disks")
 	} else {
 		c.AddGap("no rule checks RoleBindings in a system namespace, or network storage that a pod mounts without a PersistentVolume")
 	}

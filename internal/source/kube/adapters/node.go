@@ -9,11 +9,9 @@ import (
 	"k8s.io/apimachinery/pkg/util/sets"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
-
-// omittedRequestGap applies to a request that a bind omits, because it is charged to something else than the node.
-const omittedRequestGap = "own rules and fleet limits do not see the requests that a GPU scheduler or a claim serves"
 
 // publishedResources has a key for each extended resource that some node lists, even with an amount of 0.
 var publishedResources = NewIndex[struct{}]("published resources")
@@ -66,6 +64,14 @@ func getNodeUID(c *Context, name string) string {
 // isExtendedResource reports whether name is not one of the resources that every kubelet accounts for.
 func isExtendedResource(name corev1.ResourceName) bool { return strings.Contains(string(name), "/") }
 
+// getOmittedRequestGap returns the reason for a request that a bind omits, because it is charged to something else than the node.
+func getOmittedRequestGap(c *Context) string {
+	if c.Options.FeatureVersion.Has(feature.UnchargedRequests) {
+		return "own rules and fleet limits see the requests that a claim serves only as its devices"
+	}
+	return "own rules and fleet limits do not see the requests that a GPU scheduler or a claim serves"
+}
+
 // isChargedToNode reports whether a pod's request for name is compared with its node. If no node publishes a resource,
 // a scheduler extender manages it, and a limit of 0 would make every correct pod a violation.
 func isChargedToNode(c *Context, name corev1.ResourceName) bool {
@@ -75,7 +81,9 @@ func isChargedToNode(c *Context, name corev1.ResourceName) bool {
 	case !isExtendedResource(name):
 		return true
 	case claimedResources.Has(c, string(name)):
-		c.AddExampleGap(omittedRequestGap, string(name))
+		if !c.Options.FeatureVersion.Has(feature.UnchargedRequests) {
+			c.AddExampleGap(getOmittedRequestGap(c), string(name))
+		}
 		return false
 	case publishedResources.Has(c, string(name)):
 		return true

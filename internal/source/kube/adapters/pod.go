@@ -13,6 +13,7 @@ import (
 	"k8s.io/utils/ptr"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
@@ -39,15 +40,9 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 		return
 	}
 	requests, isWhollyGranted := computeGrantedRequests(pod)
-	maps.DeleteFunc(requests, func(name corev1.ResourceName, _ resource.Quantity) bool {
-		if isServedByClaim(c, pod, name) {
-			c.AddExampleGap(omittedRequestGap, string(name))
-			return true
-		}
-		return !isChargedToNode(c, name)
-	})
-	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
 	bind := newBind(pod)
+	bind.UnchargedRequests = removeUnchargedRequests(c, pod, requests)
+	requests[corev1.ResourcePods] = *resource.NewQuantity(1, resource.DecimalSI)
 	bind.Requests, bind.Claims, bind.Ingress = convertResources(requests), listClaims(c, pod), getIngress(c, pod)
 	// A snapshot cannot tell which pod exceeded a node, so it blames the kubelet only where no scheduler decided.
 	bind.Admitted = isAdmitted(pod) && (mayBeResized(pod) || BypassedScheduler(pod))
@@ -55,6 +50,25 @@ func adaptPod(c *Context, pod *corev1.Pod) {
 	bind.Unreported = keepsCharges(c) && isResizePending(pod) && omitsGrant(pod)
 	change := bindChange{bind: bind, isAdmitted: isAdmitted(pod), isWaiting: isWaitingForClaims(pod), isRunning: pod.Status.Phase == corev1.PodRunning}
 	c.Contribute(Contribution{Body: bind, Restate: change.restateBind})
+}
+
+// removeUnchargedRequests leaves in requests what the node of pod is charged. It returns the rest, except what a claim serves, which
+// a fleet limit would count twice.
+func removeUnchargedRequests(c *Context, pod *corev1.Pod, requests corev1.ResourceList) action.Amounts {
+	uncharged := corev1.ResourceList{}
+	for name, amount := range requests {
+		if isServedByClaim(c, pod, name) {
+			c.AddExampleGap(getOmittedRequestGap(c), string(name))
+			delete(requests, name)
+		} else if !isChargedToNode(c, name) {
+			uncharged[name] = amount
+			delete(requests, name)
+		}
+	}
+	if len(uncharged) == 0 || !c.Options.FeatureVersion.Has(feature.UnchargedRequests) {
+		return nil
+	}
+	return convertResources(uncharged)
 }
 
 // newBind returns the placement and the host access of pod, without any charge or ingress.

@@ -7,13 +7,16 @@ import (
 	rbacv1 "k8s.io/api/rbac/v1"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
+	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
 )
 
 // The service accounts of a system namespace control the cluster. So a RoleBinding that leads to their credentials is stated as
 // a cluster-wide one. Other bindings there are routine, such as for the API server's authentication settings.
 
-// credentialRoles has each ClusterRole that has a rule for which grantsCredentials is true.
+// credentialRoles has each role with a rule for which grantsCredentials is true: a ClusterRole under its name, and a Role of a
+// system namespace under "namespace/name".
 var credentialRoles = NewIndex[struct{}]("roles that reach credentials")
 
 // credentialResources lists the resources on which any verb but a read yields a service account of their namespace.
@@ -25,6 +28,16 @@ var credentialResources = map[string][]string{
 }
 
 var credentialSubresources = []string{"attach", "ephemeralcontainers", "exec", "token"}
+
+func init() {
+	register(Adapter{Name: "roles of system namespaces", Gate: feature.SystemRoleBindings, PartialRules: []api.Rule{api.RuleClusterRoleBinding}, Handlers: []Handler{
+		OnObject(commit.Roles, func(c *Context, role *rbacv1.Role) {
+			if slices.Contains(c.Options.SystemNamespaces, role.Namespace) && slices.ContainsFunc(role.Rules, grantsCredentials) {
+				credentialRoles.Publish(c, FormatKey(role.Namespace, role.Name), struct{}{})
+			}
+		}),
+	}})
+}
 
 func grantsCredentials(rule rbacv1.PolicyRule) bool {
 	isWrite := slices.ContainsFunc(rule.Verbs, isWriteVerb)
@@ -43,8 +56,11 @@ func grantsCredentials(rule rbacv1.PolicyRule) bool {
 
 // adaptSystemRoleBinding takes the body of binding.
 func adaptSystemRoleBinding(c *Context, binding *rbacv1.RoleBinding, body action.PutRoleBinding) {
-	if c.Options.FeatureVersion.Has(feature.SystemRoleBindings) && slices.Contains(c.Options.SystemNamespaces, binding.Namespace) &&
-		binding.RoleRef.Kind == "ClusterRole" && credentialRoles.Has(c, binding.RoleRef.Name) {
+	role := binding.RoleRef.Name
+	if binding.RoleRef.Kind == "Role" {
+		role = FormatKey(binding.Namespace, role)
+	}
+	if c.Options.FeatureVersion.Has(feature.SystemRoleBindings) && slices.Contains(c.Options.SystemNamespaces, binding.Namespace) && credentialRoles.Has(c, role) {
 		// The name of a ClusterRoleBinding has no slash.
 		body.Namespace, body.Name = "", ShortenName(FormatKey(binding.Namespace, binding.Name))
 		c.Emit(&body)

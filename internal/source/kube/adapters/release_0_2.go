@@ -46,6 +46,7 @@ var furtherKinds = []string{
 	"tlsroutes.gateway.networking.k8s.io", "devicetaintrules.resource.k8s.io", "network-attachment-definitions.k8s.cni.cncf.io",
 	"subnets.kubeovn.io", "vpcs.kubeovn.io", "userdefinednetworks.k8s.ovn.org", "clusteruserdefinednetworks.k8s.ovn.org",
 	"clusternetworkconnects.k8s.ovn.org", "ciliumnodes.cilium.io", "tiers.crd.projectcalico.org", "tiers.projectcalico.org",
+	"roles.rbac.authorization.k8s.io",
 }
 
 func newKindSet(kind *commit.Kind) KindSet {

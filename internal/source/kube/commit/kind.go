@@ -94,6 +94,10 @@ var (
 		Resource: rbacv1.SchemeGroupVersion.WithResource("clusterrolebindings"), StorageName: "clusterrolebindings",
 		NewObject: func() Object { return &rbacv1.ClusterRoleBinding{} },
 	}
+	Roles = &Kind{
+		Resource: rbacv1.SchemeGroupVersion.WithResource("roles"), StorageName: "roles", Namespaced: true,
+		NewObject: func() Object { return &rbacv1.Role{} },
+	}
 	RoleBindings = &Kind{
 		Resource: rbacv1.SchemeGroupVersion.WithResource("rolebindings"), StorageName: "rolebindings", Namespaced: true,
 		NewObject: func() Object { return &rbacv1.RoleBinding{} },
