@@ -40,4 +40,4 @@ Concurrent moves took the few cycles that the cell had left, so it now makes one
 
 ## What stands in the way
 
-A cell is relieved 15 to 20 s after its overload begins, and its alerts can be late until then. Ten cells at 3M actions/s were not run.
+A cell is relieved 15 to 20 s after its overload begins, and its alerts can be late until then. With [ten cells at 3M actions/s](growing-a-fleet.md#ten-cells-with-automatic-balancing) it did not relieve the slowest cell.

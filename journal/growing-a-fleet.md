@@ -110,3 +110,28 @@ The plan's limit of 32 MiB and its slots count only the ledger, and so underrate
 
 **The question for many machines:** do ten cells at 3M actions/s keep a p99 of 250 ms while nodes fail, and does a cell whose leader has lost a third of its CPU stay under 3 s with no operator?
 One machine has the cores for one such cell. The rehearsal with four small cells could not show whether a move completes out of a cell that is overloaded at full size, into cells that are 70% busy.
+
+The run had 30 nodes on VMs of 8 vCPUs and 30 generators on VMs of 4, with TLS, at commit 198df3b1. It took about 70 core-hours, of which a first attempt took a third: its data directories had 8 GiB, so one cell reached its reserve of free space and refused input.
+
+```sh
+bench/growth.sh ... --stages 10@0@10 --rebalances '' --end 290 --load '--scale 3.3333 --rate 100000 --garbage-gib 6' --faults 110,15,1 --slow-cell c5@140@0-4
+```
+
+From second 63, 6,000 clusters sent 3M actions/s. From second 110, a node was killed or paused every 15 s, eleven in all. From second 140, the leader of c5 had five of its eight CPUs. No operator acted.
+
+| Alerts | p50 | p99 | Latest |
+|---|---|---|---|
+| Before the first fault, by 10 s interval | 63 to 75 ms | 0.24 to 0.53 s | 2.0 s |
+| All at full load | 66 ms | **3.7 s** | 21 s |
+| The cell with the limited leader | 51 ms | 2.3 s | 13 s |
+| c2 and c4, which had the most clusters and two faults each | 112 and 82 ms | **7.0 and 8.5 s** | 21 s |
+| The other seven cells | 53 to 90 ms | **1.4 to 2.8 s** | 20 s |
+
+**The target of 250 ms was missed, and so was promise 3.** The earlier run had a p99 of 50 s, with a different schedule. Of the 30 generators, 26 verified every verdict, alert and recorded status, for 633M actions.
+The other four were still verifying 140 s after the load, when the machines were given back. They had reported no mismatch. Each had last been refused by a node of c2 that was restarted at second 245, so they probably waited for its history.
+
+- **The limited leader was not the problem.** It needed fewer than five CPUs, and its cell was not above the others. The host made a harder case by itself: it took 36% of the time of one node of c2, which led for 85 s.
+- **The tail is not separated by cell.** Every cell has its peaks in the same intervals, also c5, which had no fault. Seven generators were at times over 5 s late, and a generator sends to all ten cells.
+  It stops generating while one cluster's window is full, so one slow cell delays its other clusters. Real agents are independent. The figures of the healthy cells are therefore upper bounds, and the generator needs a queue for each cluster before this run can show more.
+- **Balancing did too little.** It moved 27 clusters off c3 and c4, none after second 140, and none off c2, whose p50 was 1 s for 40 s. The logs do not say why.
+- **A node that was down for 5 s downloaded 1.9 GB of checkpoint,** for 39 s, from a leader that was already short of CPU.
