@@ -2,7 +2,8 @@ package cells_test
 
 import (
 	"fmt"
-	"net/http"
+	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,21 +86,21 @@ func TestHoldersAreFoundInTheArchiveOfAFormerCell(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, operator.Send(ctx, actions))
 	// A move is cancelled if its target takes too long to archive it.
-	waitForMove := func(cell string) {
+	waitForMove := func(arguments ...string) {
+		var output []byte
 		var moveErr error
 		harness.WaitUntil(t, func(t *assert.CollectT) {
-			_, moveErr = operator.MoveCluster(ctx, "returned", cell)
-			require.NotEqual(t, http.StatusConflict, client.GetStatusCode(moveErr), "%v", moveErr)
+			output, moveErr = exec.CommandContext(ctx, harness.Binary, slices.Concat(arguments, directory.ClientArguments())...).CombinedOutput()
+			require.NotContains(t, string(output), "cannot archive the arrival")
 		})
-		require.NoError(t, moveErr)
+		require.NoError(t, moveErr, "%s", output)
 	}
-	waitForMove("b")
+	waitForMove("cells", "move", "returned", "b")
 	waitUntilArchived()
 	at := time.Now().Format(time.RFC3339Nano)
 	waitUntilArchived()
 
-	waitForMove("a")
-	runCommand(t, directory, 0, "cells", "drain", "b")
+	waitForMove("cells", "drain", "b")
 	fleet.Cells[1].Kill()
 	require.Contains(t, runCommand(t, directory, 0, "holders", "--cluster", "returned", "--at", at), "web/p")
 }

@@ -383,9 +383,10 @@ func waitForMove(t *testing.T, source *localcell.Cell, to string) {
 	defer admin.Close()
 	ctx := t.Context()
 	harness.WaitUntil(t, func(t *assert.CollectT) {
-		_, err := admin.MoveCluster(ctx, "eu-1", to)
-		require.NoError(t, err)
+		_, err = admin.MoveCluster(ctx, "eu-1", to)
+		require.NotContains(t, fmt.Sprint(err), "cannot archive the arrival")
 	})
+	require.NoError(t, err)
 }
 
 func TestLedgerSurvivesLossOfTargetRightAfterMove(t *testing.T) {
