@@ -1,5 +1,5 @@
 apiVersion: v2
 name: plimsoll
 description: A Plimsoll cell, which checks the actions of one or more clusters
-version: 0.1.0
-appVersion: 0.1.0
+version: 0.3.0
+appVersion: 0.3.0
