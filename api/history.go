@@ -51,6 +51,8 @@ type Holding struct {
 	Requests map[string]int64 `json:"requests,omitempty"`
 	// Units has the unit of each request for which the node states one, or another node if this one is unknown.
 	Units map[string]string `json:"units,omitempty"`
+	// UnitsUnknown says that the cluster has no known node, so nothing states the units of Requests.
+	UnitsUnknown bool `json:"units_unknown,omitempty"`
 	// Devices has those entries of a claim that match the filter.
 	Devices []HeldDevice `json:"devices,omitempty"`
 	// StartVersion is the bind that set Node and Requests, or the lowest StartVersion of Devices. It is 0 for an earlier epoch.
@@ -111,6 +113,12 @@ const (
 	GapMoved GapReason = "moved"
 	// GapUnobserved is for the time before the first action of a cluster.
 	GapUnobserved GapReason = "unobserved"
+	// GapSilent is for a source that sent neither an action nor a heartbeat. Only a Report has it.
+	GapSilent GapReason = "silent"
+	// GapUncheckedActions is for actions with the verdict unchecked. Only a Report has it.
+	GapUncheckedActions GapReason = "unchecked-actions"
+	// GapUnarchived is for a time that the archive lacks, or that a lost window declared in such a time would include.
+	GapUnarchived GapReason = "unarchived"
 	// GapRemovedCell is for a drained cell that did not answer. Only the client adds it, with Cell in place of Cluster.
 	GapRemovedCell GapReason = "removed-cell"
 )
@@ -168,16 +176,20 @@ const (
 	UsageShare UsageKind = "share"
 )
 
+// UnitUnknown is the unit of the requests in a cluster without a known node. Their amounts count as they are stated.
+const UnitUnknown = "unknown"
+
 // ResourceHours is the integral of a tenant's charges on one resource in one cluster.
 type ResourceHours struct {
 	// Cluster has no epoch suffix.
 	Cluster  string    `json:"cluster"`
 	Kind     UsageKind `json:"kind"`
 	Resource string    `json:"resource"`
-	// Unit is "bytes" or "count". Thousandths and millionths are converted to those.
+	// Unit is "bytes", "count" or UnitUnknown. Thousandths and millionths are converted to those.
 	Unit  string  `json:"unit"`
 	Hours float64 `json:"hours"`
-	// Uncertain says that UsageReport.Gaps has a period of the cluster other than GapUnobserved, or a GapRemovedCell.
+	// Uncertain says that UsageReport.Gaps has a period of the cluster other than GapUnobserved, or a GapRemovedCell,
+	// or that Unit is UnitUnknown.
 	Uncertain bool `json:"uncertain,omitempty"`
 }
 
@@ -189,11 +201,13 @@ func compareResources(a, b ResourceHours) int {
 }
 
 // CheckCoverage fails if the whole time of the report precedes OldestTime, so that it would read as no usage.
-func (r *UsageReport) CheckCoverage() error {
-	if r.Until.After(r.OldestTime) {
+func (r *UsageReport) CheckCoverage() error { return checkCoverage(r.Until, r.OldestTime) }
+
+func checkCoverage(until, oldestTime time.Time) error {
+	if until.After(oldestTime) {
 		return nil
 	}
-	return fmt.Errorf("there is no history until %s: the oldest retained time is %s", r.Until.Format(time.RFC3339Nano), r.OldestTime.Format(time.RFC3339Nano))
+	return fmt.Errorf("there is no history until %s: the oldest retained time is %s", until.Format(time.RFC3339Nano), oldestTime.Format(time.RFC3339Nano))
 }
 
 // Add adds the report of another cell for the same query. A cluster that has moved is in both.

@@ -356,6 +356,19 @@ paths:
       responses:
         "200": {description: The resource-hours., content: {application/json: {schema: {$ref: "#/components/schemas/UsageReport"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/report:
+    get:
+      operationId: getReport
+      summary: What this cell checked and found during a time. It answers 410, with the oldest time, beyond the node's history.
+      x-role: read
+      parameters:
+        - {name: since, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: The default is now., schema: {type: string, format: date-time}}
+        - {name: tenant, in: query, description: "Only what concerns this tenant, without any text that can name another.", schema: {type: string}}
+        - {name: cluster, in: query, description: "Only this cluster, without an epoch suffix.", schema: {type: string}}
+      responses:
+        "200": {description: The report., content: {application/json: {schema: {$ref: "#/components/schemas/Report"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/limits:
     get:
       operationId: listLimits
@@ -1439,6 +1452,7 @@ components:
         end_version: {type: integer, format: int64}
         end_cluster: {type: string, description: "The epoch of end_version, if that is a later one."}
         end_time: {type: string, format: date-time}
+        units_unknown: {type: boolean, description: "The cluster has no known node, so nothing states the units of requests."}
         uncertain: {type: boolean, description: The holder's interval touches one of gaps.}
     HistoryGap:
       type: object
@@ -1447,7 +1461,7 @@ components:
       properties:
         cluster: {$ref: "#/components/schemas/Cluster"}
         cell: {type: string, description: "Only the Go client sets it, for the reason removed-cell."}
-        reason: {type: string, enum: [lost-window, delayed, needs-snapshot, retired, moved, unobserved, removed-cell]}
+        reason: {type: string, enum: [lost-window, delayed, needs-snapshot, retired, moved, unobserved, silent, unchecked-actions, unarchived, removed-cell]}
         from: {type: integer, format: int64}
         to: {type: integer, format: int64}
         since: {type: string, format: date-time}
@@ -1470,10 +1484,61 @@ components:
               cluster: {$ref: "#/components/schemas/Cluster"}
               kind: {type: string, enum: [request, device, counter, share]}
               resource: {type: string}
-              unit: {type: string, enum: [count, bytes]}
+              unit: {type: string, enum: [count, bytes, unknown]}
               hours: {type: number}
               uncertain: {type: boolean}
         gaps: {type: array, items: {$ref: "#/components/schemas/HistoryGap"}}
+    Report:
+      type: object
+      required: [since, until, rules]
+      properties:
+        tenant: {type: string}
+        since: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        oldest_time: {type: string, format: date-time, description: As in UsageReport.}
+        clusters: {type: array, items: {$ref: "#/components/schemas/Cluster"}}
+        rules:
+          type: array
+          items:
+            type: object
+            required: [cluster, rule, checked_seconds, violation_count]
+            properties:
+              cluster: {$ref: "#/components/schemas/Cluster"}
+              rule: {type: string, description: "In the report of a tenant, own stands for all own rules."}
+              checked_seconds: {type: number}
+              violation_count: {type: integer, format: int64}
+        gaps: {type: array, items: {$ref: "#/components/schemas/HistoryGap"}}
+        rule_periods:
+          type: array
+          items:
+            type: object
+            description: A time in which a rule was not fully in force. The report of a tenant has no reason, actor and subject.
+            required: [cluster, rule, state, since, until]
+            properties:
+              cluster: {$ref: "#/components/schemas/Cluster"}
+              rule: {type: string}
+              state: {type: string, enum: ["off", uncovered, partly-covered, excepted]}
+              since: {type: string, format: date-time}
+              until: {type: string, format: date-time}
+              reason: {type: string}
+              actor: {type: string}
+              subject: {$ref: "#/components/schemas/Evidence/properties/subject"}
+        violations:
+          type: array
+          description: The first 100,000. The report of a tenant has no summary and actor, and no other tenant.
+          items:
+            type: object
+            required: [id, time, rule, severity]
+            properties:
+              id: {type: string}
+              time: {type: string, format: date-time}
+              rule: {type: string}
+              severity: {type: string, enum: [critical, warning]}
+              summary: {type: string}
+              actor: {type: string}
+              tenant: {type: string}
+              tenants: {type: array, items: {type: string}}
+        omitted_violation_count: {type: integer, format: int64}
     Window:
       type: object
       required: [result]

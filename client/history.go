@@ -60,39 +60,72 @@ func (c *Client) ListHolders(ctx context.Context, query api.HolderQuery) (api.Ho
 // removed. GetStatusCode is 410, and the error names the oldest time, if no node of a cell has retained query.Since.
 // A zero query.Until means now.
 func (c *Client) MeasureUsage(ctx context.Context, query api.UsageQuery) (api.UsageReport, error) {
-	cells, err := c.listCellPools(ctx)
-	if err != nil {
-		return api.UsageReport{}, err
-	}
 	var total api.UsageReport
-	var removedCells []api.HistoryGap
-	for _, cell := range cells {
+	removedCells, err := c.visitCells(ctx, func(pool *nodePool) error {
 		parameters := url.Values{
 			"tenant": {query.Tenant}, "since": {formatOptionalTime(query.Since)}, "until": {formatOptionalTime(query.Until)},
 			"cluster": {query.Cluster}, "pool_prefix": {query.PoolPrefix},
 		}
 		var report api.UsageReport
-		if err := c.fetchFromAnyNode(ctx, cell.pool, newReplayQuery("/v1/resource-hours", parameters), &report); err != nil {
-			if cell.isRemoved && ctx.Err() == nil {
-				removedCells = append(removedCells, api.HistoryGap{Cell: cell.name, Reason: api.GapRemovedCell})
-				continue
-			}
-			if cell.name != "" {
-				err = fmt.Errorf("cell %s: %w", cell.name, err)
-			}
-			return api.UsageReport{}, err
+		if err := c.fetchFromAnyNode(ctx, pool, newReplayQuery("/v1/resource-hours", parameters), &report); err != nil {
+			return err
 		}
-		if total.Tenant == "" {
+		if total.Until.IsZero() {
 			total, query.Until = report, report.Until
 		} else {
 			total.Add(report)
 		}
+		return nil
+	})
+	if err != nil {
+		return api.UsageReport{}, err
 	}
 	total.Gaps = append(total.Gaps, removedCells...)
 	for index := range total.Rows {
 		total.Rows[index].Uncertain = total.Rows[index].Uncertain || len(removedCells) > 0
 	}
 	return total, total.CheckCoverage()
+}
+
+// BuildReport returns what all cells have checked and found during a time. It fails as MeasureUsage does.
+func (c *Client) BuildReport(ctx context.Context, query api.ReportQuery) (api.Report, error) {
+	var total api.Report
+	removedCells, err := c.visitCells(ctx, func(pool *nodePool) error {
+		parameters := url.Values{
+			"tenant": {query.Tenant}, "since": {formatOptionalTime(query.Since)}, "until": {formatOptionalTime(query.Until)}, "cluster": {query.Cluster},
+		}
+		var report api.Report
+		if err := c.fetchFromAnyNode(ctx, pool, newReplayQuery("/v1/report", parameters), &report); err != nil {
+			return err
+		}
+		if total.Until.IsZero() {
+			total, query.Until = report, report.Until
+		} else {
+			total.Add(report)
+		}
+		return nil
+	})
+	if err != nil {
+		return api.Report{}, err
+	}
+	total.Gaps = append(total.Gaps, removedCells...)
+	return total, total.CheckCoverage()
+}
+
+// visitCells calls visit for one cell after another. It returns a gap for each removed cell for which that fails.
+func (c *Client) visitCells(ctx context.Context, visit func(*nodePool) error) (removedCells []api.HistoryGap, err error) {
+	cells, err := c.listCellPools(ctx)
+	for index := 0; err == nil && index < len(cells); index++ {
+		cell := cells[index]
+		switch err = visit(cell.pool); {
+		case err == nil:
+		case cell.isRemoved && ctx.Err() == nil:
+			removedCells, err = append(removedCells, api.HistoryGap{Cell: cell.name, Reason: api.GapRemovedCell}), nil
+		case cell.name != "":
+			err = fmt.Errorf("cell %s: %w", cell.name, err)
+		}
+	}
+	return removedCells, err
 }
 
 // cellPool has no name in a deployment of one cell.

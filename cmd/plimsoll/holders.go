@@ -14,13 +14,14 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/cell/archiveindex"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
 )
 
 func init() { rootCommand.AddCommand(newHoldersCommand()) }
 
-// archiveFollowTime is how far after --at or --until a replay of the archive looks for ends of holders and for lost windows.
+// archiveFollowTime is how far after --at a replay of the archive looks for the ends of holders.
 const archiveFollowTime = time.Hour
 
 var errArchiveNeedsTime = errors.New("an archive is searched only by time, with --at")
@@ -148,7 +149,15 @@ func (f *holdersFlags) searchArchive(command *cobra.Command) (api.HolderList, er
 	if err != nil {
 		return api.HolderList{}, err
 	}
-	return search.GetList(func(string) []api.VersionRange { return nil })
+	ends := map[string]intervals.ChainEnd{}
+	if end, isFound := search.FindUnconfirmedEnd(); isFound {
+		ends[name] = end
+	}
+	continuation := intervals.NewContinuation(f.at.Time, ends)
+	if err := archiveindex.NewReader(replay).RunContinuation(command.Context(), continuation, f.at.Time); err != nil {
+		return api.HolderList{}, err
+	}
+	return search.GetList(func(string) []api.VersionRange { return nil }, continuation.Gaps[name]...)
 }
 
 // queryCellOrArchive calls readArchive if the flags name an archive, or if the history of the cell has expired.

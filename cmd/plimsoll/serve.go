@@ -110,7 +110,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 
 	member.WaitForLoggedVersions(ctx)
 	go served.Mover.Run(ctx, logger)
-	go fleet.RunTasks(ctx, logger, served.Archiver.ListTasks())
+	go fleet.RunTasks(ctx, logger, append(served.Archiver.ListTasks(), served.Archiver.NewIndexTask(flags.indexPeriod, logger)))
 	err = endpoint.Serve(ctx, served, registry)
 	deliveryContext, finishDelivery := context.WithTimeout(context.Background(), deliveryDrainTimeout)
 	pager.Drain(finishDelivery)

@@ -7,11 +7,13 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/cell/archiveindex"
 	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
@@ -28,6 +30,7 @@ type serveFlags struct {
 	runtimeDirectory  string
 	profilingAddress  string
 	logLevel          slog.Level
+	indexPeriod       time.Duration
 }
 
 func (f *serveFlags) register(command *cobra.Command) {
@@ -55,6 +58,7 @@ func (f *serveFlags) register(command *cobra.Command) {
 	sizeVar(&options.CheckpointBytes, "checkpoint-log-size", node.DefaultCheckpointBytes, "log growth after which a checkpoint is written")
 	flags.DurationVar(&options.History.Age, "history-age", node.DefaultHistoryAge, "time for which older checkpoints and logs are kept for export")
 	sizeVar(&options.History.Bytes, "history-size", node.DefaultHistoryBytes, "limit on older checkpoints and logs")
+	flags.DurationVar(&f.indexPeriod, "archive-index-period", archiveindex.DefaultPeriod, "time that each set of Parquet files in the archive covers; with 0 this node writes none")
 	sizeVar(&options.DiskReserveBytes, "disk-reserve", node.DefaultDiskReserveBytes, "free space, besides two checkpoints, below which actions are refused (at most 10% of the disk)")
 	sizeVar(&options.CatchUpBytesPerSecond, "catch-up-rate", node.DefaultCatchUpBytesPerSecond, "bytes per second that a node which is behind copies from a peer")
 	flags.Int64Var(&options.MaxReplayActions, "max-replay-actions", node.DefaultMaxReplayActions, "lag above which a node copies a peer's checkpoint instead of replaying the logs")
@@ -71,6 +75,9 @@ func (f *serveFlags) validate(command *cobra.Command, _ []string) (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if f.indexPeriod != 0 && (f.indexPeriod < time.Second || time.Hour%f.indexPeriod != 0 || f.indexPeriod%time.Second != 0) {
+		return fmt.Errorf("--archive-index-period is %s, expected 0 or a whole number of seconds that divides 1h", f.indexPeriod)
 	}
 	if shardCount := f.node.Cluster.Ledger.Shards; shardCount > ledger.MaxShards {
 		return fmt.Errorf("--ledger-shards is %d, expected at most %d", shardCount, ledger.MaxShards)

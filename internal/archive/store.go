@@ -55,7 +55,7 @@ func getVerified(ctx context.Context, store Store, key string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read object %s: %w", key, err)
 	}
-	if checksum := computeChecksum(data); !strings.HasSuffix(key, checksum) {
+	if checksum := computeChecksum(data); !strings.HasSuffix(strings.TrimSuffix(key, tableSuffix), checksum) {
 		return nil, fmt.Errorf("object %s is %w: its %d bytes have the SHA-256 %s", key, ErrDamaged, len(data), checksum)
 	}
 	return data, nil

@@ -23,6 +23,7 @@ var gapDescriptions = map[api.GapReason]string{
 	api.GapRetired:       "was retired, so its holders never end",
 	api.GapMoved:         "was moving between cells",
 	api.GapUnobserved:    "was not observed yet",
+	api.GapUnarchived:    "has changed during a time that the archive lacks",
 }
 
 // DescribeHistoryGap returns a warning of one line.
@@ -66,7 +67,11 @@ func WriteHolderTable(w io.Writer, holders []api.Holding) error {
 			end += " (uncertain)"
 		}
 		if holding.Pod != "" {
-			rows = append(rows, []string{"pod", name, tenant, holding.Node, cmp.Or(strings.Join(formatCharges(holding.Requests, holding.Units), " "), "-"), start, end})
+			charges := formatCharges(holding.Requests, holding.Units)
+			if holding.UnitsUnknown {
+				charges = append(charges, "(units unknown)")
+			}
+			rows = append(rows, []string{"pod", name, tenant, holding.Node, cmp.Or(strings.Join(charges, " "), "-"), start, end})
 		}
 		for _, held := range holding.Devices {
 			charges := slices.Concat([]string{string(held.Hold)}, formatCharges(held.Amounts, held.Units))
@@ -125,6 +130,9 @@ func WriteUsageTable(w io.Writer, usage []api.ResourceHours) error {
 		hours, suffix := row.Hours, ""
 		if row.Unit == action.UnitBytes {
 			hours, suffix = hours/(1<<30), " GiB"
+		}
+		if row.Unit == api.UnitUnknown {
+			suffix = " in an unknown unit"
 		}
 		if row.Uncertain {
 			suffix += " (uncertain)"

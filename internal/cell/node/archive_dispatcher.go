@@ -81,7 +81,7 @@ func (r *checkpointReplay) load(ctx context.Context, files *archive.FileReader, 
 	if err != nil {
 		return err
 	}
-	r.round.SetLimit(runtime.GOMAXPROCS(0))
+	r.round.SetLimit(cmp.Or(r.workerCount, runtime.GOMAXPROCS(0)))
 	var path string
 	var contents []byte
 	for _, listed := range slices.SortedFunc(slices.Values(manifest.Clusters), func(a, b checkpoint.Cluster) int { return cmp.Compare(a.GetPath(), b.GetPath()) }) {

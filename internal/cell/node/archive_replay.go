@@ -40,6 +40,10 @@ type ArchiveReplay struct {
 	Since time.Time
 	// NewObserver returns nil for a cluster that is not to be replayed. name has no epoch suffix. Calls are serial.
 	NewObserver func(name string) ClusterObserver
+	// WorkerCount bounds the clusters that load or evaluate in parallel. 0 selects all cores.
+	WorkerCount int
+	// ScratchDirectory holds the temporary files. "" selects that of the system.
+	ScratchDirectory string
 }
 
 // MissingWindowError says that the archive lacks the time from From until To. To is zero if it has nothing later.
@@ -71,7 +75,7 @@ func (r ArchiveReplay) Run(ctx context.Context) error {
 	isReplayed := false
 	err := start.UseNewestCheckpoint(ctx, func(timeline archive.Timeline, index *archive.Checkpoint) error {
 		// The later timeline wins from its start on.
-		end, err := r.findNextStart(ctx, r.Timelines[slices.Index(r.Timelines, timeline)+1:], time.Time{})
+		end, err := r.FindTimelineEnd(ctx, slices.Index(r.Timelines, timeline))
 		if err != nil {
 			return err
 		}
@@ -110,6 +114,11 @@ func (r ArchiveReplay) Run(ctx context.Context) error {
 		missing.Cause = nil // It only repeats To.
 	}
 	return missing
+}
+
+// FindTimelineEnd returns the time from which a later timeline wins over Timelines[index], or the zero time.
+func (r ArchiveReplay) FindTimelineEnd(ctx context.Context, index int) (time.Time, error) {
+	return r.findNextStart(ctx, r.Timelines[index+1:], time.Time{})
 }
 
 // findNextStart returns the first time after after at which a replay of timelines can start, or the zero time.
@@ -156,12 +165,12 @@ func (r ArchiveReplay) replayCheckpoint(ctx context.Context, index *archive.Chec
 	if getReplayStart(index, manifest).After(r.Since) {
 		return reached, fmt.Errorf("the checkpoint was still being written: %w", archive.ErrExpired)
 	}
-	directory, err := os.MkdirTemp("", "plimsoll-replay-")
+	directory, err := os.MkdirTemp(r.ScratchDirectory, "plimsoll-replay-")
 	if err != nil {
 		return reached, err
 	}
 	defer os.RemoveAll(directory)
-	replay := &checkpointReplay{newObserver: r.NewObserver, until: until, clusters: map[string]*replayedCluster{}, round: new(errgroup.Group)}
+	replay := &checkpointReplay{newObserver: r.NewObserver, until: until, workerCount: r.WorkerCount, clusters: map[string]*replayedCluster{}, round: new(errgroup.Group)}
 	defer replay.close()
 	if err := replay.load(ctx, index.NewFileReader(r.Store), manifest, directory); err != nil {
 		return reached, err

@@ -85,6 +85,8 @@ func (s *Scope) SelectDocument(document any) (any, bool) {
 		return typed, s.CoversCluster(typed.Cluster)
 	case api.UsageReport:
 		return s.selectUsage(typed), s.CoversTenant(typed.Tenant)
+	case api.Report:
+		return s.selectReport(typed), s.CoversTenant(typed.Tenant)
 	case api.Cluster:
 		return typed, !s.HasTenants() && s.CoversCluster(typed.Name)
 	case api.Window, map[string]uint64: // The latter is a position in a feed.

@@ -8,7 +8,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 )
 
-// maxHistoryQueries bounds the queries for holders and usage that run or wait for the node's one replay.
+// maxHistoryQueries bounds the queries for holders, usage and reports that run or wait for the node's one replay.
 const maxHistoryQueries = 16
 
 func (s *Server) limitHistoryQueries(handle handler) handler {
@@ -46,10 +46,7 @@ func (s *Server) getResourceHours(w http.ResponseWriter, r *http.Request) error 
 	p := readParameters(r)
 	p.require("tenant", "since")
 	query := api.UsageQuery{
-		Tenant: p.getString("tenant"), Since: p.getTime("since"), Until: p.getTime("until"), Cluster: p.getString("cluster"), PoolPrefix: p.getString("pool_prefix"),
-	}
-	if err := action.ValidateClusterName(query.Cluster); query.Cluster != "" && err != nil {
-		p.reject("parameter cluster: %v", err)
+		Tenant: p.getString("tenant"), Since: p.getTime("since"), Until: p.getTime("until"), Cluster: p.getClusterName(), PoolPrefix: p.getString("pool_prefix"),
 	}
 	if err := p.check(); err != nil {
 		return err
@@ -58,9 +55,44 @@ func (s *Server) getResourceHours(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
+	return s.writeCoveredReport(w, report, report.CheckCoverage())
+}
+
+// getReport does not redirect, as getResourceHours.
+func (s *Server) getReport(w http.ResponseWriter, r *http.Request) error {
+	p := readParameters(r)
+	p.require("since")
+	query := api.ReportQuery{Since: p.getTime("since"), Until: p.getTime("until"), Tenant: p.getString("tenant"), Cluster: p.getClusterName()}
+	if p.values.Has("tenant") && query.Tenant == "" {
+		p.reject("parameter tenant is empty, expected a name or no such parameter")
+	}
+	if err := p.check(); err != nil {
+		return err
+	}
+	if query.Tenant == "" && getScope(r.Context()).HasTenants() {
+		return newHTTPError(http.StatusForbidden, "the token is limited to some tenants, so a report needs the parameter tenant")
+	}
+	report, err := s.node.BuildReport(r.Context(), query)
+	if err != nil {
+		return err
+	}
+	return s.writeCoveredReport(w, report, report.CheckCoverage())
+}
+
+// getClusterName reads the optional parameter cluster, which has no epoch suffix.
+func (p *parameters) getClusterName() string {
+	name := p.getString("cluster")
+	if err := action.ValidateClusterName(name); name != "" && err != nil {
+		p.reject("parameter cluster: %v", err)
+	}
+	return name
+}
+
+// writeCoveredReport takes the result of the report's CheckCoverage.
+func (s *Server) writeCoveredReport(w http.ResponseWriter, report any, coverageErr error) error {
 	// In a fleet, another cell can be older.
-	if err := report.CheckCoverage(); err != nil && s.options.Ownership.Cell() == "" {
-		return newHTTPError(http.StatusGone, "%w", err)
+	if coverageErr != nil && s.options.Ownership.Cell() == "" {
+		return newHTTPError(http.StatusGone, "%w", coverageErr)
 	}
 	return writeJSON(w, report)
 }

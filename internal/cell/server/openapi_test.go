@@ -84,6 +84,7 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "GET /v1/window?cluster=eu-1&from=1&to=2"},
 		{requestLine: "GET /v1/export?cluster=eu-1&from=2&to=2"},
 		{requestLine: "GET /v1/holders?cluster=eu-1&version=2"},
+		{requestLine: "GET /v1/report?since=2020-01-01T00:00:00Z"},
 		{requestLine: "GET /v1/resource-hours?tenant=acme&since=2020-01-01T00:00:00Z"},
 		{requestLine: "GET /v1/alerts?after=0"},
 		{requestLine: "GET /v1/alerts/eu-1:2"},
@@ -191,7 +192,7 @@ func TestOpenAPISchemasHaveEveryField(t *testing.T) {
 		api.Acknowledgement{}, api.AddMemberRequest{}, api.Alert{}, api.Error{}, api.Finding{}, api.FleetAlert{}, api.FleetStatus{},
 		api.FindingLine{}, api.Incident{}, api.IncidentChange{}, api.Silence{}, api.SilenceRequest{},
 		api.CellChange{}, api.Pin{}, api.Plan{}, api.Lease{}, api.AuditReport{}, api.AuditReply{}, api.MoveRequest{}, api.Status{}, api.Verdict{}, api.Window{},
-		api.HolderList{}, api.UsageReport{},
+		api.HolderList{}, api.UsageReport{}, api.Report{},
 	} {
 		goType := reflect.TypeOf(value)
 		requireSameFields(t, goType, document.Components.Schemas[goType.Name()].Value)

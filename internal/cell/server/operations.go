@@ -25,6 +25,7 @@ type Operations interface {
 	WriteExport(ctx context.Context, window export.Window, output io.Writer) error
 	ListHolders(ctx context.Context, query api.HolderQuery) (api.HolderList, error)
 	MeasureUsage(ctx context.Context, query api.UsageQuery) (api.UsageReport, error)
+	BuildReport(ctx context.Context, query api.ReportQuery) (api.Report, error)
 }
 
 func (s *Server) putMember(w http.ResponseWriter, r *http.Request) error {

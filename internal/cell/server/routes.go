@@ -33,6 +33,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/findings", accessRead, s.limitConcurrency(s.getFindings)},
 		{"GET /v1/holders", accessRead, s.limitHistoryQueries(s.getHolders)},
 		{"GET /v1/resource-hours", accessRead, s.limitHistoryQueries(s.getResourceHours)},
+		{"GET /v1/report", accessRead, s.limitHistoryQueries(s.getReport)},
 		{"GET /v1/incidents", accessRead, s.limitConcurrency(s.getIncidents)},
 		{"GET /v1/incidents/{id}", accessRead, refuseParameters(s.limitConcurrency(s.getIncident))},
 		{"POST /v1/incidents/{id}/acknowledge", accessOperator, s.postAcknowledgement},

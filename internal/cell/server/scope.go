@@ -22,7 +22,7 @@ const findingCountTimeout = 500 * time.Millisecond
 var (
 	tenantRoutes = []string{
 		"GET /v1/status", "GET /v1/alerts", "GET /v1/alerts/{id}", "GET /v1/findings", "GET /v1/holders", "GET /v1/resource-hours",
-		"GET /v1/incidents", "GET /v1/incidents/{id}", "GET /v1/window",
+		"GET /v1/incidents", "GET /v1/incidents/{id}", "GET /v1/window", "GET /v1/report",
 		"GET /v1/cells", "GET /v1/cells/{name}/alerts", "GET /v1/fleet/status", "GET /v1/fleet/alerts", "GET /v1/fleet/alerts/{id}",
 		"GET /console/overview", "GET /console/incidents", "GET /console/incidents/{id}", "GET /console/findings",
 		"GET /console/alerts", "GET /console/alerts/{id}",

@@ -214,6 +214,25 @@ func TestTenantSeesItsOwnRecords(t *testing.T) {
 	require.Contains(t, explanation.DescribeState(0), "still standing")
 }
 
+func TestReportKeepsToTheScope(t *testing.T) {
+	f := startScopedFleet(t)
+	const request = "GET /v1/report?since=2020-01-01T00:00:00Z"
+	own := f.sendRequest("acme", request+"&tenant=acme")
+	requireReply(t, own, http.StatusOK, `"id":"eu-1:6"`)
+	require.NotRegexp(t, "birch|globex|cedar|omitted", own.body)
+	requireReply(t, f.sendRequest("acme", request), http.StatusForbidden, "needs the parameter tenant")
+	requireReply(t, f.sendRequest("acme", request+"&tenant=birch"), http.StatusForbidden, "does not cover")
+	requireReply(t, f.sendRequest("europe", request), http.StatusOK, `"id":"eu-1:9"`)
+
+	report, err := f.cells[0].client.BuildReport(f.newContext(t, "admin"), api.ReportQuery{Since: time.Unix(1, 0)})
+	require.NoError(t, err)
+	require.Subset(t, report.Clusters, []string{"eu-1", "us-hidden"})
+	report, err = f.cells[0].client.BuildReport(f.newContext(t, "europe"), api.ReportQuery{Since: time.Unix(1, 0)})
+	require.NoError(t, err)
+	require.NotContains(t, fmt.Sprint(report), "us-hidden")
+	require.Zero(t, report.OmittedViolationCount)
+}
+
 func TestLimitsCountOnlyRecordsInTheScope(t *testing.T) {
 	f := startScopedFleet(t)
 	ctx, cell := f.newContext(t, "pair"), f.cells[0].client

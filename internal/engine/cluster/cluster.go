@@ -161,6 +161,9 @@ func (c *Cluster) AddedIndex() uint64 { return c.state.AddedIndex }
 // Ownership returns the ownership after the last step.
 func (c *Cluster) Ownership() Ownership { return c.state.Ownership }
 
+// GetConfigure returns the configuration after the last step.
+func (c *Cluster) GetConfigure() *Configure { return c.state.Configure }
+
 // IsLive reports whether this cell has input of the cluster and evaluates it.
 func (c *Cluster) IsLive() bool { return len(c.epochs) > 0 && !c.state.Ownership.IsFenced }
 

@@ -50,6 +50,33 @@ func (l *Ledger) ListHolders(filter api.HolderFilter, maxExaminedCount int) (hol
 	return holders, true
 }
 
+// IterateHolders is ListHolders without a bound, and without a list. The ledger must not change meanwhile.
+func (l *Ledger) IterateHolders(filter api.HolderFilter) iter.Seq[*api.Holding] {
+	return func(yield func(*api.Holding) bool) {
+		for kind, handle := range l.iterateCandidates(filter) {
+			if holding := l.describeHolder(kind, handle, filter); holding != nil && !yield(holding) {
+				return
+			}
+		}
+	}
+}
+
+// DescribeDefaultUnits returns a text that changes whenever the units of the pods on unknown nodes do.
+func (l *Ledger) DescribeDefaultUnits() string {
+	units, isKnown := l.pipeline.owners.FindDefaultUnits()
+	if !isKnown {
+		return ""
+	}
+	var text strings.Builder
+	text.WriteString("known")
+	for _, unit := range units.Unpack() {
+		text.WriteString("\x00" + unit.Key + "\x00" + unit.Value)
+	}
+	description := text.String()
+	l.finishRead(&description)
+	return description
+}
+
 // IsAdoptable reports whether a put_namespace can change the tenant of the objects in the namespace name.
 func (l *Ledger) IsAdoptable(name string) bool {
 	return l.pipeline.router.GetDirectory().IsAdoptable(name)

@@ -10,7 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/tenant"
 )
 
-// This file describes holders between batches. No result aliases the heap.
+// This file describes holders between batches. No description aliases the heap.
 
 var holdKinds = [...]api.HoldKind{entryPending: api.HoldPending, entryExclusive: api.HoldExclusive, entryShare: api.HoldShare, entryAdmin: api.HoldAdmin}
 
@@ -30,23 +30,24 @@ func copyAmounts(amounts amount.Packed, stated store.Labels, units *map[string]s
 func (s *State) DescribePlacement(handle store.Handle, holding *api.Holding) {
 	pod := s.directory.GetPod(handle)
 	holding.Node = strings.Clone(s.directory.GetNodeName(pod.GetNode()))
-	holding.Requests = copyAmounts(pod.GetRequests(), s.findRequestUnits(pod.GetNode()), &holding.Units)
+	units, isKnown := s.nodes[pod.GetNode()].definition.units, true
+	if s.nodes[pod.GetNode()].definition.capacity.get() == "" && len(units.Elements()) == 0 {
+		units, isKnown = s.FindDefaultUnits()
+	}
+	holding.Requests = copyAmounts(pod.GetRequests(), units, &holding.Units)
+	holding.UnitsUnknown = !isKnown && len(holding.Requests) > 0
 	holding.StartVersion = s.context.GetVersion(pod.GetOrigin().GetStamp())
 }
 
-// findRequestUnits returns the units of the node index. A node without a capacity, such as an unknown one, states none,
-// so its pods get those of the first node that has a capacity.
-func (s *State) findRequestUnits(index uint32) store.Labels {
-	own := &s.nodes[index].definition
-	if own.capacity.get() != "" || len(own.units.Elements()) > 0 {
-		return own.units
-	}
-	for otherIndex := range s.nodes {
-		if other := &s.nodes[otherIndex].definition; other.capacity.get() != "" {
-			return other.units
+// FindDefaultUnits returns the units of the first node that has a capacity, which alias the heap. A node without a
+// capacity, such as an unknown one, states none, so its pods get these.
+func (s *State) FindDefaultUnits() (units store.Labels, isKnown bool) {
+	for index := range s.nodes {
+		if definition := &s.nodes[index].definition; definition.capacity.get() != "" {
+			return definition.units, true
 		}
 	}
-	return own.units
+	return units, false
 }
 
 // DescribeHold describes an entry of a live claim.

@@ -45,7 +45,7 @@ func newEntry(t *testing.T, hour int, epoch string, version int, bodies ...strin
 	}
 	actions, err := action.ParseJSONLines(lines)
 	require.NoError(t, err)
-	return entry{getHour(hour), actions}
+	return entry{at: getHour(hour), actions: actions}
 }
 
 func listHours(t *testing.T, log []entry, query api.UsageQuery) map[string]float64 {

@@ -35,6 +35,10 @@ func (c *changeSet) addBody(change action.Body, target *ledger.Ledger) {
 		c.holders = append(c.holders, ledger.HolderID{ID: body.Claim, IsClaim: true})
 	case *action.PutNode:
 		c.nodes = append(c.nodes, body.Name)
+	case *action.DeleteNode:
+		c.nodes = append(c.nodes, body.Name)
+	case *action.DeletePool:
+		c.pools = append(c.pools, body.Name)
 	case *action.PutPool:
 		c.pools = append(c.pools, body.Name)
 	case *action.PutNamespace:

@@ -270,9 +270,15 @@ func (s *HolderSearch) Finish(final *cluster.Cluster) error {
 	return cmp.Or(err, captureErr)
 }
 
+// FindUnconfirmedEnd returns the end of the chain if the finished replay has nothing after the moment. A later snapshot
+// can then declare a lost window that includes the moment.
+func (s *HolderSearch) FindUnconfirmedEnd() (end ChainEnd, isFound bool) {
+	return s.getChainEnd(), s.list != nil && !s.hasLaterWork
+}
+
 // GetList returns the answer once the replay has finished or returned ErrComplete. listLostWindows returns those that
-// the caller knows, which can precede the replay.
-func (s *HolderSearch) GetList(listLostWindows func(epoch string) []api.VersionRange) (api.HolderList, error) {
+// the caller knows, which can precede the replay. laterGaps are those of a Continuation.
+func (s *HolderSearch) GetList(listLostWindows func(epoch string) []api.VersionRange, laterGaps ...api.HistoryGap) (api.HolderList, error) {
 	switch {
 	case s.list == nil && s.query.Version != 0 && s.epoch != "":
 		return api.HolderList{}, fmt.Errorf("version %d of cluster %s: %w; the last known version is %d of %s", s.query.Version, s.query.Cluster, verdict.ErrNotFound, s.state.Highest, s.epoch)
@@ -287,6 +293,7 @@ func (s *HolderSearch) GetList(listLostWindows func(epoch string) []api.VersionR
 	if s.momentGap != nil && !slices.ContainsFunc(gaps, s.isAtMoment) {
 		gaps = append(gaps, *s.momentGap)
 	}
+	gaps = mergeLaterGaps(gaps, laterGaps)
 	finishList(&list, s.holders, append(gaps, listEarlierGaps(list.Cluster, gaps, listLostWindows(list.Cluster))...), s.isAtMoment)
 	return list, nil
 }

@@ -1,5 +1,5 @@
-// Package intervals answers questions about past ledgers by observing the replay of a cluster. It stores nothing, so the
-// evaluation in a cell does not know of it. journal/history.md has the design.
+// Package intervals answers questions about past ledgers by observing the replay of a cluster, or from the stored results
+// of such replays. The evaluation in a cell does not know of it. journal/history.md has the design.
 //
 // The time of an action is that of the log entry whose steps evaluated it: the cell's time at which it had received the
 // action and all its predecessors.
@@ -40,6 +40,10 @@ func (p *progress) advanceClock(at time.Time) {
 	if at.After(p.now) {
 		p.now = at.UTC()
 	}
+}
+
+func (p *progress) getChainEnd() ChainEnd {
+	return ChainEnd{Epoch: p.epoch, Version: p.state.End, EvaluatedAt: p.evaluatedAt}
 }
 
 func (p *progress) observeWork(work *cluster.Work) { p.epoch, p.evaluatedAt = work.Cluster, p.now }

@@ -16,6 +16,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
+	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster/clustertest"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
@@ -30,6 +31,8 @@ var startTime = time.Date(2027, 3, 2, 0, 0, 0, 0, time.UTC)
 type entry struct {
 	at      time.Time
 	actions []action.Action
+	// evaluation, unless it is nil, makes the entry a configuration.
+	evaluation *config.Evaluation
 }
 
 type observer interface {
@@ -50,7 +53,11 @@ func replayLog(t *testing.T, log []entry, target observer) error {
 		if err := target.ObserveInput(machine, next.at); err != nil {
 			return err
 		}
-		results, err := clustertest.Evaluate(machine, uint64(index+1), clustertest.NewInput(next.at, next.actions...))
+		input := clustertest.NewInput(next.at, next.actions...)
+		if next.evaluation != nil {
+			input.Configure = &cluster.Configure{Revision: uint64(index + 1), FeatureVersion: cluster.MaxFeatureVersion, Evaluation: next.evaluation}
+		}
+		results, err := clustertest.Evaluate(machine, uint64(index+1), input)
 		if err != nil {
 			return err
 		}
@@ -70,14 +77,18 @@ func searchHolders(t *testing.T, log []entry, query api.HolderQuery) (api.Holder
 }
 
 func measureUsage(t *testing.T, log []entry, query api.UsageQuery) api.UsageReport {
+	return summarizeLog(t, log, intervals.NewUsageQuery(query)).BuildUsage()
+}
+
+func summarizeLog(t *testing.T, log []entry, query intervals.Query) *intervals.Summary {
 	name, _ := action.SplitEpoch(log[0].actions[0].Cluster)
-	meter := intervals.NewUsageMeter(name, query)
+	recorder := intervals.NewRecorder(name, query, nil)
 	count := len(log)
 	for count > 1 && log[count-1].at.After(query.Until) {
 		count--
 	}
-	require.NoError(t, replayLog(t, log[:count], meter))
-	return intervals.BuildReport(query, []*intervals.UsageMeter{meter})
+	require.NoError(t, replayLog(t, log[:count], recorder))
+	return recorder.GetSummary()
 }
 
 // state is the ground truth after one action.
@@ -92,10 +103,10 @@ func getKey(holding api.Holding) string { return holding.Pod + "|" + holding.Cla
 // simulateCluster returns a log with snapshots and bugs, and the truth after each of its actions.
 func simulateCluster(t *testing.T, preset simulator.Preset, random *rand.Rand) (log []entry, states []state) {
 	const actionCount = 1200
-	config, err := simulator.NewConfig(preset)
+	settings, err := simulator.NewConfig(preset)
 	require.NoError(t, err)
-	config.Seed, config.Bugs, config.SnapshotRate, config.LossRate = random.Uint64(), simulator.NewBugRates(0.005), 0.003, 0
-	fleet, err := simulator.NewFleet(config)
+	settings.Seed, settings.Bugs, settings.SnapshotRate, settings.LossRate = random.Uint64(), simulator.NewBugRates(0.005), 0.003, 0
+	fleet, err := simulator.NewFleet(settings)
 	require.NoError(t, err)
 	source, model, at := fleet.Clusters[0], truth.NewModel(), startTime
 	var snapshotObjects []action.Body

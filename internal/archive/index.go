@@ -1,0 +1,159 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// The directories of a day that have data which is derived from its logs.
+const (
+	indexDirectory = "index/"
+	// Each of these has a directory for each period, with Parquet files.
+	IntervalTable  Table = "intervals/"
+	ViolationTable Table = "violations/"
+	// TotalTable has those of days too.
+	TotalTable Table = "totals/"
+)
+
+const (
+	indexFormat = "plimsoll-archive-index/1"
+	tableSuffix = ".parquet"
+)
+
+var indexPattern = regexp.MustCompile(`^(period|day)-([0-9]{6}\.[0-9]{6})-([0-9]{1,15})-` + checksumPattern + `$`)
+
+// Table is a kind of Parquet files.
+type Table string
+
+// IndexName identifies the index of the time from Since until Until. All its objects belong to the day of Since.
+type IndexName struct {
+	Timeline     Timeline
+	Since, Until time.Time
+	// IsDay says that it joins the indexes of several periods.
+	IsDay bool
+	// key is set by ListIndexes.
+	key string
+}
+
+func (n IndexName) formatStart() string {
+	if n.IsDay {
+		return "day-" + n.Since.UTC().Format(timeOfDayLayout)
+	}
+	return "period-" + n.Since.UTC().Format(timeOfDayLayout)
+}
+
+func (n IndexName) getTablePath(table Table) string {
+	return n.Timeline.getDayPath(n.Since) + string(table) + n.formatStart() + "/"
+}
+
+// PutTableFile returns the key of a new file of table. Nothing refers to it until PutIndex.
+func (n IndexName) PutTableFile(ctx context.Context, store Store, table Table, data []byte) (key string, err error) {
+	key = n.getTablePath(table) + computeChecksum(data) + tableSuffix
+	return key, store.Put(ctx, key, data)
+}
+
+// DeleteTableFiles deletes what an unfinished attempt has left, which other engines would count twice.
+func (n IndexName) DeleteTableFiles(ctx context.Context, store Store) error {
+	for _, table := range []Table{IntervalTable, ViolationTable, TotalTable} {
+		if err := store.DeleteAll(ctx, n.getTablePath(table)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListTableFiles returns the sorted keys of the files of table that are stored under n.
+func (n IndexName) ListTableFiles(ctx context.Context, store Store, table Table) (keys []string, err error) {
+	names, err := store.List(ctx, n.getTablePath(table))
+	for _, name := range names {
+		if checksum, isTable := strings.CutSuffix(name, tableSuffix); isTable && partPattern.MatchString(checksum) {
+			keys = append(keys, n.getTablePath(table)+name)
+		}
+	}
+	return keys, err
+}
+
+// GetTableFile takes a result of PutTableFile.
+func GetTableFile(ctx context.Context, store Store, key string) ([]byte, error) {
+	return getVerified(ctx, store, key)
+}
+
+// indexHeader has the length of the time in microseconds as its Sequence.
+type indexHeader struct {
+	header
+	Contents any `json:"contents"`
+}
+
+func (n IndexName) getObject() Object {
+	return Object{Key: n.key, Sequence: uint64(n.Until.Sub(n.Since).Microseconds()), Time: n.Since}
+}
+
+// PutIndex stores contents as JSON.
+func (n IndexName) PutIndex(ctx context.Context, store Store, contents any) error {
+	microseconds := n.getObject().Sequence
+	data, err := encodeObject(indexFormat, indexHeader{n.Timeline.newHeader(microseconds, n.Since), contents})
+	if err != nil {
+		return err
+	}
+	return store.Put(ctx, fmt.Sprintf("%s%s%s-%d-%s", n.Timeline.getDayPath(n.Since), indexDirectory, n.formatStart(), microseconds, computeChecksum(data)), data)
+}
+
+// GetIndex decodes the contents of a result of ListIndexes into the pointer contents.
+func (n IndexName) GetIndex(ctx context.Context, store Store, contents any) error {
+	_, err := n.Timeline.openObject(ctx, store, n.getObject(), indexFormat, &indexHeader{Contents: contents})
+	return err
+}
+
+func (t Timeline) listDayIndexes(ctx context.Context, store Store, dayStart time.Time) (indexes []IndexName, err error) {
+	directory := t.getDayPath(dayStart) + indexDirectory
+	names, err := store.List(ctx, directory)
+	for _, name := range names {
+		fields := indexPattern.FindStringSubmatch(name)
+		if fields == nil {
+			continue
+		}
+		microseconds, _ := strconv.ParseInt(fields[3], 10, 64)
+		if since, err := time.Parse(time.DateOnly+timeOfDayLayout, dayStart.Format(time.DateOnly)+fields[2]); err == nil && microseconds > 0 {
+			indexes = append(indexes, IndexName{t, since, since.Add(time.Duration(microseconds) * time.Microsecond), fields[1] == "day", directory + name})
+		}
+	}
+	return indexes, err
+}
+
+// ListIndexes returns the indexes that overlap the time from since until until, in no order.
+func (t Timeline) ListIndexes(ctx context.Context, store Store, since, until time.Time) ([]IndexName, error) {
+	days, err := t.listDays(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	lists := make([][]IndexName, len(days))
+	var requests errgroup.Group
+	requests.SetLimit(prefetchCount)
+	for index, dayStart := range days {
+		// A period can reach into the next day.
+		if dayStart.Before(until) && dayStart.Add(2*day).After(since) {
+			requests.Go(func() (err error) {
+				lists[index], err = t.listDayIndexes(ctx, store, dayStart)
+				return err
+			})
+		}
+	}
+	err = requests.Wait()
+	return slices.DeleteFunc(slices.Concat(lists...), func(name IndexName) bool { return !name.Until.After(since) || !name.Since.Before(until) }), err
+}
+
+// ListLastIndexes returns the indexes of the last day that has any, in no order.
+func (t Timeline) ListLastIndexes(ctx context.Context, store Store) (indexes []IndexName, err error) {
+	days, err := t.listDays(ctx, store)
+	for index := len(days) - 1; err == nil && index >= 0 && len(indexes) == 0; index-- {
+		indexes, err = t.listDayIndexes(ctx, store, days[index])
+	}
+	return indexes, err
+}

@@ -1,0 +1,295 @@
+package archiveindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/archive"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
+)
+
+// DefaultPeriod bounds both the intervals that a query reads at each of its ends, and the recent time that it replays.
+const DefaultPeriod = 5 * time.Minute
+
+const dayDuration = 24 * time.Hour
+
+// Writer extends the index of a cell's archive. It keeps no state, so any node can continue after any other.
+type Writer struct {
+	// Source has the timelines up to the writer's own, which is the last. Its times and its observer are ignored.
+	Source node.ArchiveReplay
+	// Period divides an hour.
+	Period time.Duration
+	// PassCount, at least 1, is the number of replays among which the clusters are divided, to bound the memory.
+	PassCount int
+	// CheckTurn precedes each change of the store. It fails if another writer may have taken over.
+	CheckTurn func(context.Context) error
+}
+
+// getPeriodEnd returns the first multiple of Period that is at least Period after since.
+func (w *Writer) getPeriodEnd(since time.Time) time.Time {
+	return since.Add(2*w.Period - time.Microsecond).Truncate(w.Period)
+}
+
+func (w *Writer) getTimeline() archive.Timeline { return w.Source.Timelines[len(w.Source.Timelines)-1] }
+
+// WriteDuePeriods indexes each period that ends before archivedUntil. It returns the archivedUntil that the next one needs.
+func (w *Writer) WriteDuePeriods(ctx context.Context, archivedUntil time.Time) (dueTime time.Time, err error) {
+	reader := NewReader(w.Source)
+	last, err := w.findLastIndex(ctx, reader)
+	if err != nil {
+		return dueTime, err
+	}
+	// The first replay fails with the oldest time.
+	since := time.Unix(0, 0).UTC()
+	if last != nil {
+		since = last.Until
+	}
+	for {
+		name := archive.IndexName{Timeline: w.getTimeline(), Since: since, Until: w.getPeriodEnd(since)}
+		if last != nil && !last.Since.Truncate(dayDuration).Equal(since.Truncate(dayDuration)) {
+			if err := w.writeDay(ctx, reader, last.Since.Truncate(dayDuration)); err != nil {
+				return dueTime, err
+			}
+			last = nil
+		}
+		if !name.Until.Before(archivedUntil) {
+			return name.Until, nil
+		}
+		err := w.writePeriod(ctx, reader, name)
+		missing, isMissing := errors.AsType[*node.MissingWindowError](err)
+		hasStart := isMissing && missing.From.Truncate(time.Microsecond).After(since)
+		if hasStart && !missing.To.IsZero() {
+			name.Until = missing.From.Truncate(time.Microsecond)
+			err = w.writePeriod(ctx, reader, name)
+		}
+		switch {
+		case err == nil:
+			since, last = name.Until, &name
+		case isMissing && !hasStart && missing.To.After(since):
+			since = missing.To.Add(time.Microsecond - 1).Truncate(time.Microsecond)
+		default:
+			return dueTime, fmt.Errorf("index the time from %s: %w", archive.FormatTime(since), err)
+		}
+	}
+}
+
+// findLastIndex returns the valid index that ends last, or nil.
+func (w *Writer) findLastIndex(ctx context.Context, reader *Reader) (*archive.IndexName, error) {
+	names, err := reader.listValidIndexes(ctx, func(timeline archive.Timeline) ([]archive.IndexName, error) {
+		if timeline == w.getTimeline() {
+			return timeline.ListLastIndexes(ctx, w.Source.Store)
+		}
+		return nil, nil
+	})
+	if err == nil && len(names) == 0 {
+		// The last days of an earlier timeline can all be invalid.
+		names, err = reader.listIndexes(ctx, time.Time{}, archive.EndOfTime)
+	}
+	if err != nil || len(names) == 0 {
+		return nil, err
+	}
+	return new(slices.MaxFunc(names, func(a, b archive.IndexName) int { return a.Until.Compare(b.Until) })), nil
+}
+
+func newFullQuery(name archive.IndexName) intervals.Query {
+	return intervals.Query{UsageQuery: api.UsageQuery{Since: name.Since, Until: name.Until}, NeedsUsage: true, NeedsViolations: true}
+}
+
+// periodSink takes the rows of all clusters.
+type periodSink struct {
+	mutex      sync.Mutex
+	summary    *intervals.Summary
+	intervals  tableWriter[intervals.Interval]
+	violations tableWriter[intervals.Violation]
+}
+
+func (s *periodSink) AddInterval(row *intervals.Interval) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.summary.AddInterval(row)
+	s.intervals.addRow(row)
+}
+
+func (s *periodSink) AddViolation(row *intervals.Violation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.violations.addRow(row)
+}
+
+// periodOutput stores the files of one index.
+type periodOutput struct {
+	*Writer
+	name archive.IndexName
+}
+
+func (o periodOutput) newPut(ctx context.Context, table archive.Table) func([]byte) (string, error) {
+	return func(data []byte) (string, error) {
+		if err := o.CheckTurn(ctx); err != nil {
+			return "", err
+		}
+		return o.name.PutTableFile(ctx, o.Source.Store, table, data)
+	}
+}
+
+func (o periodOutput) start(ctx context.Context) error {
+	if err := o.CheckTurn(ctx); err != nil {
+		return err
+	}
+	return o.name.DeleteTableFiles(ctx, o.Source.Store)
+}
+
+func (o periodOutput) newSink(ctx context.Context) *periodSink {
+	return &periodSink{
+		summary: intervals.NewSummary(newFullQuery(o.name)),
+		intervals: tableWriter[intervals.Interval]{
+			getTenant: func(row *intervals.Interval) string { return row.Tenant }, groupRowCount: intervalGroupRowCount, put: o.newPut(ctx, archive.IntervalTable),
+		},
+		violations: tableWriter[intervals.Violation]{
+			getTenant: func(*intervals.Violation) string { return "" }, groupRowCount: intervalGroupRowCount, put: o.newPut(ctx, archive.ViolationTable),
+		},
+	}
+}
+
+// commitSink fails if the store has other files than those of sink, because another writer was at work.
+func (o periodOutput) commitSink(ctx context.Context, sink *periodSink) error {
+	var stored storedIndex
+	var intervalErr, violationErr error
+	stored.Intervals, intervalErr = sink.intervals.finish()
+	stored.Violations, violationErr = sink.violations.finish()
+	if err := errors.Join(intervalErr, violationErr); err != nil {
+		return err
+	}
+	for _, table := range []struct {
+		name archive.Table
+		keys []string
+	}{{archive.IntervalTable, stored.Intervals}, {archive.ViolationTable, stored.Violations}} {
+		listed, err := o.name.ListTableFiles(ctx, o.Source.Store, table.name)
+		if err != nil {
+			return err
+		}
+		if !slices.Equal(listed, table.keys) {
+			return fmt.Errorf("the store has %d files in %s, expected the %d that this node has written", len(listed), table.name, len(table.keys))
+		}
+	}
+	return o.commitIndex(ctx, sink.summary, stored)
+}
+
+// commitIndex adds the totals and the clusters of summary to stored, and writes it.
+func (o periodOutput) commitIndex(ctx context.Context, summary *intervals.Summary, stored storedIndex) (err error) {
+	totals := tableWriter[intervals.UsageTotal]{
+		getTenant: func(row *intervals.UsageTotal) string { return row.Tenant }, groupRowCount: totalGroupRowCount, put: o.newPut(ctx, archive.TotalTable),
+	}
+	for _, row := range summary.ListTotals() {
+		totals.addRow(&row)
+	}
+	if stored.Totals, err = totals.finish(); err != nil {
+		return err
+	}
+	if err := o.CheckTurn(ctx); err != nil {
+		return err
+	}
+	stored.Clusters = summary.Clusters
+	return o.name.PutIndex(ctx, o.Source.Store, &stored)
+}
+
+func (w *Writer) writePeriod(ctx context.Context, reader *Reader, name archive.IndexName) error {
+	output := periodOutput{w, name}
+	if err := output.start(ctx); err != nil {
+		return err
+	}
+	sink := output.newSink(ctx)
+	for pass := range w.PassCount {
+		// A replay that starts again does so before it reaches the period, unless the archive is damaged within it.
+		clusterSinks, hasRepeatedRows := map[string]*clusterSink{}, false
+		summary, err := reader.replay(ctx, newFullQuery(name), 0, func(clusterName string) bool {
+			return int(crc32.ChecksumIEEE([]byte(clusterName))%uint32(w.PassCount)) == pass
+		}, func(clusterName string) intervals.Sink {
+			hasRepeatedRows = hasRepeatedRows || clusterSinks[clusterName] != nil && clusterSinks[clusterName].hasRows
+			clusterSinks[clusterName] = &clusterSink{Sink: sink}
+			return clusterSinks[clusterName]
+		})
+		if err == nil && hasRepeatedRows {
+			err = errors.New("the replay has started again from an older checkpoint")
+		}
+		if err != nil {
+			return err
+		}
+		sink.summary.Add(summary)
+	}
+	return output.commitSink(ctx, sink)
+}
+
+// clusterSink notes whether the recorder of one cluster has passed a row.
+type clusterSink struct {
+	intervals.Sink
+	hasRows bool
+}
+
+func (s *clusterSink) AddInterval(row *intervals.Interval) {
+	s.hasRows = true
+	s.Sink.AddInterval(row)
+}
+
+func (s *clusterSink) AddViolation(row *intervals.Violation) {
+	s.hasRows = true
+	s.Sink.AddViolation(row)
+}
+
+// writeDay joins each run of adjacent periods that start in one day, unless that is done.
+func (w *Writer) writeDay(ctx context.Context, reader *Reader, dayStart time.Time) error {
+	names, err := reader.listIndexes(ctx, dayStart, dayStart.Add(dayDuration))
+	if err != nil {
+		return err
+	}
+	var runs [][]archive.IndexName
+	var end time.Time
+	for _, name := range names {
+		switch {
+		case name.Since.Before(dayStart) || name.Since.Before(end):
+			continue
+		case name.IsDay:
+			runs = append(runs, nil)
+		case name.Since.Equal(end):
+			runs[len(runs)-1] = append(runs[len(runs)-1], name)
+		default:
+			runs = append(runs, []archive.IndexName{name})
+		}
+		end = name.Until
+	}
+	for _, run := range runs {
+		if len(run) < 2 {
+			continue
+		}
+		// Without it, readers use the periods, and replay the damaged one.
+		if err := w.joinPeriods(ctx, reader, run); archive.IsContentError(err) {
+			w.Source.Warn(fmt.Errorf("cannot index the day %s: %w", dayStart.Format(time.DateOnly), err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *Writer) joinPeriods(ctx context.Context, reader *Reader, run []archive.IndexName) error {
+	output := periodOutput{w, archive.IndexName{Timeline: w.getTimeline(), Since: run[0].Since, Until: run[len(run)-1].Until, IsDay: true}}
+	if err := output.start(ctx); err != nil {
+		return err
+	}
+	total, joined := intervals.NewSummary(newFullQuery(output.name)), storedIndex{}
+	for _, name := range run {
+		summary, stored, err := reader.readIndex(ctx, name, intervals.NewUsageQuery(api.UsageQuery{Since: name.Since, Until: name.Until}))
+		if err != nil {
+			return err
+		}
+		total.Add(summary)
+		joined.Violations = append(joined.Violations, stored.Violations...)
+	}
+	return output.commitIndex(ctx, total, joined)
+}

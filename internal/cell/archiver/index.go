@@ -1,0 +1,114 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/platform"
+	"github.com/to-harbor/plimsoll/internal/cell/archiveindex"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/fleet"
+)
+
+// replayBytesPerLedgerByte is the memory of a replay: a copy of the ledger, its file, and the open intervals.
+const replayBytesPerLedgerByte = 4
+
+var errIndexTurnEnded = errors.New("another node has taken over the index")
+
+// NewIndexTask returns the task that writes the index of the archive in periods of the length period, or does nothing if
+// that is 0. It replays the archive on one goroutine and the host's disk, so a simulation does not run it.
+func (a *Archiver) NewIndexTask(period time.Duration, logger *slog.Logger) fleet.Task {
+	// The store is not asked again before the archive has reached dueTime.
+	var dueTime time.Time
+	run := func(ctx context.Context, target destination) (err error) {
+		current := a.Cursor.current.Load()
+		if current.Destination != target.getDigest() || !current.Time.After(dueTime) {
+			return nil
+		}
+		dueTime, err = a.writeIndex(ctx, target, period, current.Time, logger)
+		if err != nil {
+			// An attempt can be a whole replay.
+			dueTime = a.Cursor.current.Load().Time.Add(period / 5)
+		}
+		return err
+	}
+	return fleet.Task{Interval: uploadInterval, FailureMessage: "cannot write the index of the archive", Run: func(ctx context.Context) error {
+		if period == 0 || !a.IsEnabled() || !a.hasIndexTurn() {
+			return nil
+		}
+		return a.runWithStore(ctx, run)
+	}}
+}
+
+// hasIndexTurn reports whether this node is the one to write the index.
+func (a *Archiver) hasIndexTurn() bool {
+	health := a.Node.GetHealth()
+	return health != nil && health.ControlLeader != "" && health.Phase.IsCaughtUp() && selectIndexWriter(health) == a.Node.GetName()
+}
+
+// selectIndexWriter returns the last follower that is caught up, so that the leader spends nothing on the index, or else the leader.
+func selectIndexWriter(health *api.Health) string {
+	var followers []string
+	for _, member := range health.Members {
+		if member.Name != health.ControlLeader && member.Voter && member.IsCaughtUp() {
+			followers = append(followers, member.Name)
+		}
+	}
+	if len(followers) == 0 {
+		return health.ControlLeader
+	}
+	return slices.Max(followers)
+}
+
+// countIndexPasses returns the number of replays that each fit into half of what the ledgers leave of their memory. It
+// fails if the largest ledger cannot be replayed in all of that.
+func countIndexPasses(memory api.MemoryStatus, largestLedgerBytes int64) (int, error) {
+	freeBytes := memory.LimitBytes - memory.LedgerBytes - memory.ReservedBytes
+	if neededBytes := replayBytesPerLedgerByte * largestLedgerBytes; neededBytes >= freeBytes {
+		return 0, fmt.Errorf("the replay of the largest ledger needs %d bytes, but the ledgers leave %d; raise --memory-limit", neededBytes, freeBytes)
+	}
+	return int(2*replayBytesPerLedgerByte*memory.LedgerBytes/freeBytes) + 1, nil
+}
+
+func (a *Archiver) writeIndex(ctx context.Context, target destination, period time.Duration, archivedUntil time.Time, logger *slog.Logger) (dueTime time.Time, err error) {
+	lineage, err := target.timeline.ListLineage(ctx, target.store)
+	if err != nil || !slices.Contains(lineage, target.timeline) {
+		return dueTime, err
+	}
+	largestLedgerBytes, err := a.Node.MeasureLargestLedger(ctx)
+	if err != nil {
+		return dueTime, err
+	}
+	passCount, err := countIndexPasses(a.Node.GetHealth().Memory, largestLedgerBytes)
+	if err != nil {
+		return dueTime, err
+	}
+	directory := a.Node.GetScratchDirectory("archive-index")
+	// A crash leaves the files of its replay.
+	if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(directory, platform.DirectoryMode)); err != nil {
+		return dueTime, err
+	}
+	writer := archiveindex.Writer{
+		Source: node.ArchiveReplay{WorkerCount: 1, ScratchDirectory: directory, ArchiveSource: node.ArchiveSource{
+			Store: target.store, Timelines: lineage[:slices.Index(lineage, target.timeline)+1],
+			Warn: func(err error) { logger.Warn("the index of the archive has passed over an object", "error", err) },
+		}},
+		Period: period, PassCount: passCount,
+		CheckTurn: func(ctx context.Context) error {
+			if current, isFound := a.findDestination(); !isFound || current.getDigest() != target.getDigest() || !a.hasIndexTurn() {
+				return errIndexTurnEnded
+			}
+			return target.timeline.CheckFence(ctx, target.store)
+		},
+	}
+	if dueTime, err = writer.WriteDuePeriods(ctx, archivedUntil); errors.Is(err, errIndexTurnEnded) {
+		return dueTime, nil
+	}
+	return dueTime, err
+}

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
+)
+
+// MeasureUsage answers query for the time in which this cell had each cluster.
+func (n *Node) MeasureUsage(ctx context.Context, query api.UsageQuery) (api.UsageReport, error) {
+	summary, oldestTime, err := n.summarizeHistory(ctx, intervals.NewUsageQuery(query))
+	if err != nil {
+		return api.UsageReport{}, err
+	}
+	report := summary.BuildUsage()
+	report.OldestTime = oldestTime
+	return report, nil
+}
+
+// BuildReport answers query for the time in which this cell had each cluster.
+func (n *Node) BuildReport(ctx context.Context, query api.ReportQuery) (api.Report, error) {
+	summary, oldestTime, err := n.summarizeHistory(ctx, intervals.NewReportQuery(query))
+	if err != nil {
+		return api.Report{}, err
+	}
+	report := summary.BuildReport()
+	report.OldestTime = oldestTime
+	return report, nil
+}
+
+// summarizeHistory replays one action log after another. oldestTime is the start of the node's history.
+func (n *Node) summarizeHistory(ctx context.Context, query intervals.Query) (summary *intervals.Summary, oldestTime time.Time, err error) {
+	if now := n.GetCellTime(); query.Until.IsZero() || query.Until.After(now) {
+		query.Until = now
+	}
+	if !query.Since.Before(query.Until) {
+		return nil, oldestTime, fmt.Errorf("%w: since is %s, expected a time before until or the cell's time, %s", ErrInvalid, intervals.FormatTime(query.Since), intervals.FormatTime(query.Until))
+	}
+	groups := n.listGroups()[1:]
+	if query.Cluster != "" {
+		groups = []int{n.options.Routing.SelectShard(query.Cluster)}
+	}
+	// A replay needs the committed input, but no results, so it waits for no cluster.
+	if err := n.syncLogs(ctx, groups); err != nil {
+		return nil, oldestTime, err
+	}
+	if err := n.acquireHistorySlot(ctx); err != nil {
+		return nil, oldestTime, err
+	}
+	defer n.releaseHistorySlot()
+	var recorders []*intervals.Recorder
+	newRecorder := func(name string) ClusterObserver {
+		if !query.SelectsCluster(name) {
+			return nil
+		}
+		recorders = append(recorders, intervals.NewRecorder(name, query, nil))
+		return recorders[len(recorders)-1]
+	}
+	err = n.readHistories(ctx, func(histories []*history, verdicts *verdict.Store) (err error) {
+		startCount := len(histories)
+		for startCount > 0 && histories[startCount-1].getStartTime().After(query.Since) {
+			startCount--
+		}
+		if startCount == 0 {
+			return fmt.Errorf("the history at %s has %w: the oldest retained time is %s. %s",
+				intervals.FormatTime(query.Since), verdict.ErrExpired, intervals.FormatTime(histories[0].getStartTime()), retentionAdvice)
+		}
+		oldestTime, err = histories[0].findOldestTime()
+		for index := 0; err == nil && index < len(groups); index++ {
+			err = histories[startCount-1].replayGroup(groups[index], query.Until, newRecorder)
+		}
+		if err != nil {
+			return err
+		}
+		summary = intervals.NewSummary(query)
+		for _, recorder := range recorders {
+			summary.Add(recorder.GetSummary())
+		}
+		summary.AddNextLostWindows(newLostWindowLister(verdicts))
+		return nil
+	})
+	return summary, oldestTime.UTC(), err
+}
+
+// GetName returns the name of the node in its cell.
+func (n *Node) GetName() string { return n.options.Name }
+
+// MeasureLargestLedger returns the size of the largest ledger.
+func (n *Node) MeasureLargestLedger(ctx context.Context) (int64, error) {
+	var largestBytes int64
+	err := n.runOperation(ctx, func(done func(error)) {
+		if n.pipeline == nil {
+			done(errCatchingUp)
+			return
+		}
+		for _, info := range n.pipeline.ListClusters() {
+			largestBytes = max(largestBytes, info.LedgerBytes)
+		}
+		done(nil)
+	})
+	if err != nil {
+		return 0, err
+	}
+	return largestBytes, nil
+}
+
+// GetScratchDirectory returns a path in the data directory for temporary files. The caller creates and deletes it.
+func (n *Node) GetScratchDirectory(name string) string { return n.buildStorageOptions(name).Directory }
+
+// syncLogs waits until this node has every entry of groups that was committed before the call.
+func (n *Node) syncLogs(ctx context.Context, groups []int) error {
+	return n.runOperation(ctx, func(done func(error)) {
+		n.freshness.syncGroups(groups, func(group int, index uint64) bool { return n.log.GetCommitIndex(group) >= index }, done)
+	})
+}

@@ -1,0 +1,177 @@
+package intervals
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/config"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger/settings"
+	"github.com/to-harbor/plimsoll/internal/engine/rules"
+)
+
+// ChainEnd is the last version of an epoch that a replay has passed. EvaluatedAt is zero if it has evaluated nothing.
+type ChainEnd struct {
+	Epoch       string    `json:"epoch,omitempty"`
+	Version     int64     `json:"version,omitempty"`
+	EvaluatedAt time.Time `json:"evaluated_at,omitzero"`
+}
+
+// ClusterHistory is how one cluster was checked during a time. It is stored in the archive.
+type ClusterHistory struct {
+	// Start and End are those of the replay.
+	Start ChainEnd `json:"start,omitzero"`
+	End   ChainEnd `json:"end,omitzero"`
+	// FirstTime is that of the cluster's first action, if the replay has it.
+	FirstTime time.Time `json:"first_time,omitzero"`
+	// Observed has the time in which the cell had a ledger that was not fenced.
+	Observed periodSet `json:"observed,omitempty"`
+	// Contacts spans each run of evaluations and current heartbeats that are at most minReportedDelay apart.
+	Contacts periodSet `json:"contacts,omitempty"`
+	// Gaps is in the order of time. Only the last one can be open.
+	Gaps             []api.HistoryGap `json:"gaps,omitempty"`
+	UncheckedActions []api.HistoryGap `json:"unchecked_actions,omitempty"`
+	RuleSettings     []RuleSettings   `json:"rule_settings,omitempty"`
+}
+
+// RuleSettings is what applied to the rules of a cluster from Since until the next RuleSettings.
+type RuleSettings struct {
+	Since time.Time `json:"since"`
+	// Evaluated has the rules that are neither off nor uncovered.
+	Evaluated []api.Rule `json:"evaluated"`
+	// Restrictions has no cluster and Since. Its Until is the expiry of an exception.
+	Restrictions []api.RulePeriod `json:"restrictions,omitempty"`
+}
+
+func newRuleSettings(name string, since time.Time, configure *cluster.Configure, coverage []action.CoverageGap) RuleSettings {
+	evaluation, registry := cmp.Or(configure.Evaluation, &config.Evaluation{}), new(rules.Registry)
+	applied := settings.New(name, evaluation, int(configure.FeatureVersion), registry)
+	applied.SetCoverage(coverage)
+	described := RuleSettings{Since: since}
+	restrict := func(restriction api.RulePeriod) {
+		if !slices.Contains(described.Restrictions, restriction) {
+			described.Restrictions = append(described.Restrictions, restriction)
+		}
+	}
+	for _, rule := range registry.List() {
+		if applied.IsOff(rule) {
+			restrict(api.RulePeriod{Rule: rule.Name, State: api.RuleOff})
+			continue
+		}
+		if applied.IsEvaluated(rule) {
+			described.Evaluated = append(described.Evaluated, rule.Name)
+		}
+		for _, gap := range coverage {
+			for _, element := range gap.Rules {
+				switch named, isPartial := action.ParseGapRule(element); {
+				case isPartial && api.Rule(named) == rule.Name:
+					restrict(api.RulePeriod{Rule: rule.Name, State: api.RulePartlyCovered, Reason: gap.Reason})
+				case !isPartial && named != "" && (api.Rule(named) == rule.Name || api.Rule(named) == rule.Parent):
+					restrict(api.RulePeriod{Rule: rule.Name, State: api.RuleUncovered, Reason: gap.Reason})
+				}
+			}
+		}
+		for _, exception := range evaluation.Exceptions {
+			if (exception.Rule == rule.Name || exception.Rule == rule.Parent) && config.MatchGlob(exception.Cluster, name) {
+				restrict(api.RulePeriod{
+					Rule: rule.Name, State: api.RuleExcepted, Until: exception.Expires.UTC(), Reason: exception.Reason, Actor: exception.Actor, Subject: exception.Subject,
+				})
+			}
+		}
+	}
+	// The registry has no own rule that is off.
+	for _, own := range evaluation.OwnRules {
+		if !slices.ContainsFunc(applied.ListOwnRules(), func(active config.OwnRule) bool { return active.Name == own.Name }) {
+			restrict(api.RulePeriod{Rule: own.Name, State: api.RuleOff})
+		}
+	}
+	return described
+}
+
+func (h *ClusterHistory) addRuleSettings(added RuleSettings) {
+	if last := len(h.RuleSettings) - 1; last < 0 || !slices.Equal(h.RuleSettings[last].Evaluated, added.Evaluated) ||
+		!reflect.DeepEqual(h.RuleSettings[last].Restrictions, added.Restrictions) {
+		h.RuleSettings = append(h.RuleSettings, added)
+	}
+}
+
+func (h *ClusterHistory) addContact(at time.Time) {
+	if !at.IsZero() {
+		h.Contacts = h.Contacts.addPeriod(Period{at, at}, minReportedDelay)
+	}
+}
+
+func (h *ClusterHistory) hasContactAfter(at time.Time) bool {
+	return len(h.Contacts) > 0 && h.Contacts[len(h.Contacts)-1].Until.After(at)
+}
+
+// addUncheckedActions joins gap with the last one if that is of the same epoch, and recent.
+func (h *ClusterHistory) addUncheckedActions(gap api.HistoryGap) {
+	last := len(h.UncheckedActions) - 1
+	if last < 0 || h.UncheckedActions[last].Cluster != gap.Cluster || gap.Since.Sub(h.UncheckedActions[last].Until) > minReportedDelay {
+		h.UncheckedActions = append(h.UncheckedActions, gap)
+		return
+	}
+	joined := &h.UncheckedActions[last]
+	joined.From, joined.To, joined.Until = min(joined.From, gap.From), max(joined.To, gap.To), gap.Until
+}
+
+// appendLater adds the history of the time from boundary on. The result is that of one replay of both times.
+func (h *ClusterHistory) appendLater(later *ClusterHistory, boundary time.Time) {
+	if len(h.Observed) == 0 && h.FirstTime.IsZero() {
+		h.FirstTime = later.FirstTime
+	}
+	for _, period := range later.Observed {
+		h.Observed = h.Observed.addPeriod(period, 0)
+	}
+	for _, period := range later.Contacts {
+		h.Contacts = h.Contacts.addPeriod(period, minReportedDelay)
+	}
+	for _, gap := range later.UncheckedActions {
+		h.addUncheckedActions(gap)
+	}
+	for _, described := range later.RuleSettings {
+		h.addRuleSettings(described)
+	}
+	h.appendGaps(later.Gaps, boundary)
+	evaluatedAt := findLatest(h.End.EvaluatedAt, later.End.EvaluatedAt)
+	h.End, h.End.EvaluatedAt = later.End, evaluatedAt
+}
+
+// appendGaps passes the gaps of a later replay through the logic of a single one.
+func (h *ClusterHistory) appendGaps(gaps []api.HistoryGap, boundary time.Time) {
+	joined := progress{now: boundary, gaps: h.Gaps, hasOpenGap: len(h.Gaps) > 0 && h.Gaps[len(h.Gaps)-1].Until.IsZero()}
+	for _, gap := range gaps {
+		if gap.Since.IsZero() && gap.Reason == api.GapLostWindow {
+			gap.Since = h.End.EvaluatedAt // The later replay has started after the last evaluation.
+		}
+		until := gap.Until
+		if until.Equal(boundary) && !joined.hasOpenGap {
+			continue // Both replays have the input of that time.
+		}
+		if gap.Since.After(boundary) {
+			joined.closeGap()
+		}
+		joined.epoch, gap.Until = gap.Cluster, time.Time{}
+		if joined.extendGap(gap); until.IsZero() {
+			h.Gaps = joined.gaps
+			return
+		}
+		joined.now = until
+		joined.closeGap()
+	}
+	joined.closeGap()
+	h.Gaps = joined.gaps
+}
+
+// listGaps returns those that overlap the time of query.
+func (h *ClusterHistory) listGaps(query *Query) []api.HistoryGap {
+	return slices.DeleteFunc(slices.Clone(h.Gaps), func(gap api.HistoryGap) bool {
+		isBrief := gap.Reason == api.GapDelayed && gap.Until.IsZero() && query.Until.Sub(gap.Since) < minReportedDelay
+		return isBrief || !overlapsPeriod(gap, query.Since, query.Until)
+	})
+}
