@@ -60,6 +60,14 @@ The agent retains the groups that each such pod has named instead, which survive
 To close the first of the two cases above, a share in MiB was also charged to the family `fraction`, less 100 MiB for KAI's rounding. That found the over-commit, and was not kept:
 a replacement machine with smaller cards repriced the share, which turned one uncertain finding into a second, certain one in three scripts and one test.
 
+## Closing those cases
+
+- **The reset status.** The commit that finishes such a pod now sends an `unbind` before its `bind` without charges. That ends the kept holders at once, and the generator has the case again.
+- **The KAI label.** The ledger still has the size of a card that has a holder, so it derives the memory of a fraction that states none. Without a check of the node's UID, that made an uncertain finding on a replacement machine a certain one.
+  A group that is created later has no size, as on a node that never had the label, and the coverage says so. Its fractions are still checked, but their second finding in MiB is missing, so the generator still leaves the case out.
+- **The Volcano claim.** Its holder names the first of its pods, and has no `record`, so the agent still sends its ordinary changes and the ledger keeps it only through snapshots. The holder's name no longer has the queue:
+  a pod that began to terminate in a lost window must release it, and its PodGroup may be gone by then. If several pods share the claim and lose their annotations, it ends with the one that it names.
+
 ## What no input shows
 
 - What a record said before the agent first saw the pod bound. HAMi's requests give a lower bound, which the adapter applies.

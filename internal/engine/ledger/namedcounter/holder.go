@@ -157,7 +157,7 @@ func (s *Set) readHolder(record handle, buffer *holderBuffer) *holder {
 func (s *Set) PutCharges(body *action.PutCharges, stamp batch.Stamp) {
 	after := holder{
 		id: body.Holder, namespace: body.Namespace, name: body.Name, drawsFrom: body.DrawsFrom,
-		provenance: provenance{pod: body.Pod, record: body.Record, source: body.Source}, stamp: stamp, charges: normalizeCharges(body.Charges),
+		provenance: provenance{pod: body.Pod, record: body.Record, source: body.Source}, stamp: stamp, charges: s.addDeviceShares(normalizeCharges(body.Charges)),
 	}
 	for index := range body.Charges {
 		s.MarkListed(body.Charges[index].Family)

@@ -96,7 +96,7 @@ type Contribution struct {
 	// Restate is called for each new Source.
 	Source BodySource
 	// Restate, unless it is nil, returns the body to send when a commit has changed Body, or nil to send
-	// none. previous is the Contribution before the commit, with a nil Body if there was none. isOwnCommit reports that
+	// none. A Transaction stands for its changes, of which the last is the principal one. previous is the Contribution before the commit, with a nil Body if there was none. isOwnCommit reports that
 	// the commit wrote the object itself, or a publisher of the index key, and not something else that was read.
 	// It is not called for a body that takes over from another subject's without having been evaluated.
 	// Restate must be pure too. Without it, a

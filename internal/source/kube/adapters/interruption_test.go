@@ -101,17 +101,13 @@ func generateHistory(random *rand.Rand, interrupted interruption) (lines []strin
 				putHolder(live[index], selectOne(random, edits))
 			}
 		case choice == 6 && len(live[index].template.releases) > 0:
-			if live[index].template.kind == "Pod" {
-				// The kubelet restores a status that was reset before it reports anything else.
-				putHolder(live[index], "@running(a)")
-			}
 			putHolder(live[index], selectOne(random, live[index].template.releases))
 			live[index].template.edits, live[index].template.releases = nil, nil
 		case choice < 9:
 			lines = append(lines, fmt.Sprintf("delete %s %s", live[index].template.kind, live[index].name))
 			live = slices.Delete(live, index, index+1)
 		default:
-			// If the label's removal is lost, no input shows the memory of a later fraction.
+			// If the label's removal is lost, no input shows the memory of a later fraction in a new group.
 			if change := selectOne(random, inventoryChanges); !strings.Contains(change, "gpu.memory: null") || now >= interrupted.end || interrupted.revokedKind != "" {
 				lines = append(lines, change)
 			}

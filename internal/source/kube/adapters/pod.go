@@ -93,7 +93,14 @@ func adaptUnchargedPod(c *Context, pod *corev1.Pod) {
 		emitTentativeBind(c, pod)
 	case hasRun(pod):
 		if _, wasUnadmitted := unadmittedPods.Get(c, string(pod.UID)); wasUnadmitted {
-			c.Emit(newBind(pod))
+			bind, keepsHolders := newBind(pod), keepsCharges(c)
+			c.Contribute(Contribution{Body: bind, Restate: func(Contribution, bool) action.Body {
+				if !keepsHolders {
+					return bind
+				}
+				// If a client has erased its admission, the ledger has kept its holders, which only an unbind ends.
+				return &action.Transaction{Changes: []action.Body{&action.Unbind{Pod: bind.Pod}, bind}}
+			}})
 		}
 	}
 }

@@ -32,7 +32,15 @@ var (
 	volcanoClaims = NewIndex[volcanoClaim]("Volcano claims")
 	// volcanoClaimGroups maps the UID of a bound pod with claims to the PodGroups that it has named.
 	volcanoClaimGroups = newRetainedTextIndex("Volcano groups of pods with claims")
+	// volcanoClaimUses maps "namespace/name" of a claim to its pods that are in a queue or are leaving one.
+	volcanoClaimUses = NewIndex[volcanoClaimUse]("Volcano uses of claims")
 )
+
+type volcanoClaimUse struct {
+	pod string
+	// queues is empty for a pod that is leaving.
+	queues []string
+}
 
 type volcanoClaim struct {
 	uid     string
@@ -44,7 +52,7 @@ type volcanoClaim struct {
 func init() {
 	register(Adapter{
 		Name: "Volcano's limits of device classes", Gate: feature.VolcanoDeviceClasses, PartialRules: []api.Rule{api.RuleQueueExceeded},
-		Handlers: []Handler{OnObject(commit.ResourceClaims, publishVolcanoClaim)},
+		Handlers: []Handler{OnObject(commit.ResourceClaims, publishVolcanoClaim), OnIndexKey(volcanoClaimUses, chargeVolcanoClaim)},
 	})
 }
 
@@ -103,32 +111,47 @@ func publishVolcanoClaim(c *Context, claim *resourcev1.ResourceClaim) {
 	volcanoClaims.Publish(c, FormatKey(claim.Namespace, claim.Name), published)
 }
 
-// chargeVolcanoClaims charges the claims of pod to the queue of groupName, and of each group that its tenant has since removed
-// from the annotation.
-func chargeVolcanoClaims(c *Context, pod *corev1.Pod, groupName string) {
-	if len(pod.Spec.ResourceClaims) == 0 || !volcanoDeviceQueues.Has(c, "") {
+// publishVolcanoClaimUses states that the claims of pod count for the queue of groupName, and of each group that its tenant has since
+// removed from the annotation.
+func publishVolcanoClaimUses(c *Context, pod *corev1.Pod, groupName string) {
+	if len(pod.Spec.ResourceClaims) == 0 || !isCharged(pod) || !volcanoDeviceQueues.Has(c, "") {
 		return
 	}
-	for _, name := range sets.List(keepValues(c, volcanoClaimGroups, string(pod.UID), sets.New(groupName).Delete(""))) {
-		if queue, found := volcanoGroupQueues.Get(c, FormatKey(pod.Namespace, name)); found {
-			chargeClaimsToQueue(c, pod, queue)
+	use := volcanoClaimUse{pod: string(pod.UID)}
+	if !isLeavingQueue(pod) {
+		for _, name := range sets.List(keepValues(c, volcanoClaimGroups, use.pod, sets.New(groupName).Delete(""))) {
+			if queue, found := volcanoGroupQueues.Get(c, FormatKey(pod.Namespace, name)); found {
+				use.queues = append(use.queues, queue)
+			}
 		}
+		if len(use.queues) == 0 {
+			return
+		}
+	}
+	names, _ := listSpecifiedClaims(c, pod)
+	for _, name := range names {
+		volcanoClaimUses.Publish(c, FormatKey(pod.Namespace, name), use)
 	}
 }
 
-// chargeClaimsToQueue emits one holder for each claim of pod. The pods that share a claim emit the same holder.
-func chargeClaimsToQueue(c *Context, pod *corev1.Pod, queue string) {
-	names, _ := listSpecifiedClaims(c, pod)
-	for _, name := range names {
-		claim, _ := volcanoClaims.Get(c, FormatKey(pod.Namespace, name))
+// chargeVolcanoClaim emits the one holder of a claim. It names one of the pods, so that the ledger keeps it if that pod's
+// annotation is removed in a lost window. If all pods have left their queues, it has no charge, which releases such a holder.
+func chargeVolcanoClaim(c *Context, key string, uses []volcanoClaimUse) {
+	claim, _ := volcanoClaims.Get(c, key)
+	namespace, name, _ := strings.Cut(key, "/")
+	holder, queues := &action.PutCharges{Holder: claim.uid + "/volcano/queue", Namespace: namespace, Name: "claim " + name}, sets.New[string]()
+	for _, use := range uses {
+		if queues.Insert(use.queues...); len(use.queues) > 0 {
+			holder.Pod = cmp.Or(holder.Pod, use.pod)
+		}
+	}
+	for _, queue := range sets.List(queues) {
 		if claim.hasUncountedRequest {
 			c.AddExampleGap("queue-exceeded, like Volcano, does not count requests for all devices or with alternatives; queues", queue)
 		}
-		if len(claim.amounts) > 0 {
-			c.Emit(&action.PutCharges{
-				Holder: claim.uid + "/" + formatVolcanoQueue(queue), Namespace: pod.Namespace, Name: "claim " + name,
-				Charges: []action.Charge{{Family: action.FamilyQueue, Counter: formatVolcanoQueue(queue), Amounts: claim.amounts}},
-			})
-		}
+		holder.Charges = append(holder.Charges, action.Charge{Family: action.FamilyQueue, Counter: formatVolcanoQueue(queue), Amounts: claim.amounts})
+	}
+	if len(claim.amounts) > 0 {
+		c.Emit(holder)
 	}
 }

@@ -75,11 +75,11 @@ func handleVolcanoPodGroup(c *Context, group *volcanoPodGroup) {
 
 func handleVolcanoQueuedPod(c *Context, pod *corev1.Pod) {
 	groupName := pod.Annotations["scheduling.k8s.io/group-name"]
+	publishVolcanoClaimUses(c, pod, groupName)
 	if !isChargedToQueue(pod) {
 		releaseQueue(c, pod, "volcano/queue", groupName)
 		return
 	}
-	chargeVolcanoClaims(c, pod, groupName)
 	if groupName == "" {
 		return
 	}

@@ -163,9 +163,13 @@ func (t *bodyTable) collectChanges(committed *subject, definesSubject func(s, ot
 		if change == nil {
 			continue
 		}
-		changes = append(changes, change)
+		if several, isSeveral := change.(*action.Transaction); isSeveral {
+			changes = append(changes, several.Changes...)
+		} else {
+			changes = append(changes, change)
+		}
 		if isOwnCommit {
-			ownChanges = append(ownChanges, change)
+			ownChanges = append(ownChanges, changes[len(changes)-1])
 		}
 	}
 	slices.SortFunc(changes, compareChanges)
@@ -208,10 +212,10 @@ func (t *bodyTable) computeChange(previous, current bodyEntry, isOwnCommit bool)
 	return contribution.Body
 }
 
-// isKeptByPod reports whether body is a holder whose pod is still bound. That it is no longer stated is then no release.
+// isKeptByPod reports whether body is a holder with a record whose pod is still bound. That it is no longer stated is then no release.
 func (t *bodyTable) isKeptByPod(body action.Body) bool {
 	holder, isHolder := body.(*action.PutCharges)
-	return isHolder && holder.Pod != "" && t.owners[hashKey(action.Key{Kind: action.KindBind, Name: holder.Pod})] != nil
+	return isHolder && holder.Pod != "" && holder.Record != "" && t.owners[hashKey(action.Key{Kind: action.KindBind, Name: holder.Pod})] != nil
 }
 
 func isTentative(body action.Body) bool {
