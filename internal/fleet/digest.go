@@ -19,12 +19,17 @@ const bucketCount = 256
 type Digest struct {
 	ConfigRevision uint64
 	Buckets        [bucketCount]uint64
+	// Attachments comes last, because the digest of release 0.2.0 ends before it.
+	Attachments attachmentDigest
 }
 
 // ParseDigest is the inverse of Digest.String. An empty text is the zero value.
 func ParseDigest(text string) (*Digest, error) {
 	digest := &Digest{}
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	if attachmentBytes := binary.Size(digest.Attachments); len(encoded) == binary.Size(digest)-attachmentBytes {
+		encoded, _ = binary.Append(encoded, binary.LittleEndian, attachmentDigest{IsIgnored: true})
+	}
 	if err == nil && text != "" {
 		_, err = binary.Decode(encoded, binary.LittleEndian, digest)
 	}
@@ -42,7 +47,7 @@ func (d *Digest) String() string {
 func selectBucket(name string) int { return int(xxh3.HashString(name) % bucketCount) }
 
 func computeDigest(s *state) *Digest {
-	digest := &Digest{ConfigRevision: s.Config.Revision}
+	digest := &Digest{ConfigRevision: s.Config.Revision, Attachments: computeAttachmentDigest(s)}
 	for name, move := range s.Moves {
 		seed := 2*move.Generation + 1 // With a seed of 0, the hash would be the one that selects the bucket.
 		if move.Done {

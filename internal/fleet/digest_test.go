@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"encoding/base64"
 	"fmt"
 	"maps"
 	"testing"
@@ -27,4 +28,16 @@ func TestDigestSelectsFewRecordsAndEveryChangedOne(t *testing.T) {
 
 	_, err = ParseDigest("AAAA")
 	require.ErrorIs(t, err, ErrInvalid)
+}
+
+func TestCallerOfRelease020GetsNoAttachments(t *testing.T) {
+	own := computeDigest(&state{Attachments: attachments{"a": {Epoch: "a", Version: 10}}})
+	parsed, err := ParseDigest(own.String())
+	require.NoError(t, err)
+	require.Equal(t, own, parsed)
+	require.Len(t, own.Attachments.listDifferentBuckets(&attachmentDigest{}), 1)
+
+	parsed, err = ParseDigest(base64.RawURLEncoding.EncodeToString(make([]byte, 8+8*bucketCount)))
+	require.NoError(t, err)
+	require.Empty(t, own.Attachments.listDifferentBuckets(&parsed.Attachments))
 }

@@ -32,6 +32,9 @@ type Report struct {
 	Buckets []int        `json:"buckets,omitempty"`
 	CellMap api.CellMap  `json:"cell_map"`
 	Config  sharedConfig `json:"config,omitzero"`
+	// Attachments has those of the AttachmentBuckets, in which the caller's copy differs.
+	AttachmentBuckets []int       `json:"attachment_buckets,omitempty"`
+	Attachments       attachments `json:"attachments,omitempty"`
 	// Clusters lists the cell's own clusters while it has no copy yet, and so no record of them.
 	Clusters []string `json:"clusters,omitempty"`
 	// DeletedClusters lists those of which it has only the deletion. They yield to a cluster of that name in another cell.
@@ -49,6 +52,8 @@ type Update struct {
 	Registers bool                `json:"registers,omitempty"`
 	Moves     map[string]api.Move `json:"moves,omitempty"`
 	Config    sharedConfig        `json:"config,omitzero"`
+	// Attachments is sent only to a directory whose report has AttachmentBuckets.
+	Attachments attachments `json:"attachments,omitempty"`
 	// Layout is later than that of a directory which has lost data.
 	Layout *api.CellMap `json:"layout,omitempty"`
 }
@@ -67,6 +72,8 @@ func (m *Mover) GetReport(ctx context.Context, known *Digest) (Report, error) {
 		return Report{}, fmt.Errorf("%w: the node is starting", ErrUnavailable)
 	}
 	report.CellMap.Moves = selectBuckets(s.Moves, report.Buckets)
+	report.AttachmentBuckets = s.getDigest().Attachments.listDifferentBuckets(&known.Attachments)
+	report.Attachments = s.Attachments.selectBuckets(report.AttachmentBuckets)
 	if s.Config.Revision > known.ConfigRevision {
 		report.Config = s.Config
 	}
@@ -128,7 +135,7 @@ func (m *Mover) AcceptUpdate(ctx context.Context, update Update) error {
 	if update.Registers {
 		return m.registerCell(ctx, update.Sender)
 	}
-	accepted := command{Moves: update.Moves, Config: update.Config}
+	accepted := command{Moves: update.Moves, Config: update.Config, Attachments: update.Attachments}
 	if update.Sender != m.ownership.getIdentity() {
 		accepted.Sender = &update.Sender
 	}
@@ -244,7 +251,10 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 	if m.getState().getCellState(own.Cell) == api.CellRemoved {
 		return nil
 	}
-	return m.publishMoves(ctx, selectNewer(selectBuckets(m.getState().Moves, report.Buckets), report.CellMap.Moves))
+	if err := m.publishMoves(ctx, selectNewer(selectBuckets(m.getState().Moves, report.Buckets), report.CellMap.Moves)); err != nil {
+		return err
+	}
+	return m.publishAttachments(ctx, report)
 }
 
 // fetchDirectoryReport fails if this instance or the directory's has been replaced, or if the directory lacks a part of s.
@@ -426,7 +436,7 @@ func (m *Mover) confirmUpgradedCell(ctx context.Context) error {
 func (m *Mover) mergeReport(ctx context.Context, report Report) error {
 	s := m.getState()
 	// The moves come first: a cell that learns of a removal takes over the clusters that have no record.
-	err := errors.Join(m.mergeAuthority(ctx, report), m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, s.Moves)))
+	err := errors.Join(m.mergeAuthority(ctx, report), m.proposeMoves(ctx, selectNewer(report.CellMap.Moves, s.Moves)), m.mergeAttachments(ctx, report.Attachments))
 	var changes command
 	switch {
 	case m.isDirectory() && report.identity != m.ownership.getIdentity():

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/display"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
@@ -70,11 +71,13 @@ func (s *state) findLostCandidates(cell string) (names []string) {
 }
 
 // includeLostClusters adds each cluster that this cell owns, but lacks since a restore of this cell or of an earlier owner.
-func (o *Ownership) includeLostClusters(s *snapshot, clusters []api.ClusterStatus) []api.ClusterStatus {
-	node, candidates := o.node.Load(), s.listLostCandidates()
+// A backup does not show a later deletion, or later input of a deleted cluster, so the warning names both explanations.
+func (o *Ownership) includeLostClusters(s *snapshot, status *api.Status) {
+	node, candidates, clusters := o.node.Load(), s.listLostCandidates(), status.Clusters
 	if len(candidates) == 0 || node == nil {
-		return clusters
+		return
 	}
+	var silentNames []string
 	settings, _ := (*node).GetRevisedConfig()
 	listed, listedCount := (&api.Status{Clusters: clusters}).IndexNewestEpochs(), len(clusters)
 	for _, name := range candidates {
@@ -82,13 +85,23 @@ func (o *Ownership) includeLostClusters(s *snapshot, clusters []api.ClusterStatu
 			lost := api.ClusterStatus{Cluster: name, Retired: slices.Contains(settings.RetiredClusters, name)}
 			markUnchecked(&lost, api.ReasonSourceSilent)
 			clusters = append(clusters, lost)
+			if !lost.Retired {
+				silentNames = append(silentNames, name)
+			}
 		}
 	}
 	if len(clusters) > listedCount {
 		slices.SortFunc(clusters, func(a, b api.ClusterStatus) int { return strings.Compare(a.Cluster, b.Cluster) })
 	}
-	return clusters
+	status.Clusters = clusters
+	if len(silentNames) > 0 {
+		slices.Sort(silentNames)
+		status.Warnings = append(slices.Clip(status.Warnings), fmt.Sprintf("a restore has lost what became of %s, which no source has reported since: "+
+			"such a cluster is either unchecked or was deleted; list a deleted one in retired_clusters", display.JoinFirst(silentNames, maxWarnedClusters)))
+	}
 }
+
+const maxWarnedClusters = 10
 
 // FindLostCluster describes the cluster name, of which the node has no epoch, if includeLostClusters lists it.
 func (o *Ownership) FindLostCluster(name string) (api.Cluster, bool) {
@@ -107,13 +120,17 @@ func (m *Mover) DeleteLostCluster(ctx context.Context, lost api.Cluster) error {
 	return err
 }
 
-// markLostClusters keeps the next snapshot of each cluster of moves that this cell lacks from counting as its attachment.
+// markLostClusters keeps the next snapshot of each cluster of moves that this cell lacks from counting as its attachment,
+// unless it has the recorded version of that.
 func (m *Mover) markLostClusters(ctx context.Context, moves map[string]api.Move) error {
 	return forEachBatch(moves, func(batch map[string]api.Move) error {
-		generations := map[string]uint64{}
+		generations, known := map[string]uint64{}, attachments{}
 		for name, move := range batch {
 			generations[name] = move.Generation
+			if attachment, isKnown := m.getState().Attachments[name]; isKnown {
+				known[name] = attachment
+			}
 		}
-		return incident.ProposeLostClusters(ctx, m.node, generations)
+		return incident.ProposeLostClusters(ctx, m.node, generations, known)
 	})
 }

@@ -408,7 +408,8 @@ func (o *Ownership) AdjustStatus(status api.Status) api.Status {
 		}
 		clusters = append(clusters, cluster)
 	}
-	status.Cell, status.Clusters = o.cell, o.includeLostClusters(s, clusters)
+	status.Cell, status.Clusters = o.cell, clusters
+	o.includeLostClusters(s, &status)
 	return status
 }
 

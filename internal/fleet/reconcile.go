@@ -33,7 +33,7 @@ func (m *Mover) Reconcile(ctx context.Context) error {
 			failures, lacksAlerts = append(failures, err), lacksAlerts || errors.Is(err, errAlertsUnavailable)
 		}
 	}
-	return errors.Join(append(failures, m.recordRecreatedClusters(ctx, isListed), m.applySharedConfig(ctx), m.recordLostArchives(ctx))...)
+	return errors.Join(append(failures, m.recordRecreatedClusters(ctx, isListed), m.applySharedConfig(ctx), m.recordLostArchives(ctx), m.recordAttachments(ctx))...)
 }
 
 // recordLostArchives lets the notice about an archive that a restore has discarded expire, as the archive would have.

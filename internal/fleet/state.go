@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/alerting/incident"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
@@ -27,7 +28,8 @@ type state struct {
 	// ChangeCount counts the applied commands and lifecycle results.
 	ChangeCount uint64 `json:"change_count,omitempty"`
 	api.CellMap
-	Config sharedConfig `json:"config,omitzero"`
+	Config      sharedConfig `json:"config,omitzero"`
+	Attachments attachments  `json:"attachments,omitempty"`
 	// Instances holds the cell ID under which each other cell may publish. Only the directory has it.
 	Instances map[string]uint64 `json:"instances,omitempty"`
 
@@ -100,6 +102,8 @@ type command struct {
 	// Each of Moves replaces an older record, but only the one in Expected if that has its name.
 	Moves    map[string]api.Move `json:"moves,omitempty"`
 	Expected map[string]api.Move `json:"expected,omitempty"`
+	// Each of Attachments replaces a later one.
+	Attachments attachments `json:"attachments,omitempty"`
 	// Each of Instances replaces the one in ExpectedInstances.
 	Instances         map[string]uint64 `json:"instances,omitempty"`
 	ExpectedInstances map[string]uint64 `json:"expected_instances,omitempty"`
@@ -149,6 +153,7 @@ func (s *state) applyCommand(c *command) error {
 		}
 		return move.Supersedes(stored) && (c.Sender == nil || !move.IsPending() || !s.isClosed(move.To))
 	})
+	s.Attachments = mergeEntries(s.Attachments, c.Attachments, func(_ string, added, stored incident.Attachment) bool { return added.Precedes(stored) })
 	s.Instances = mergeEntries(s.Instances, c.Instances, func(cell string, _, stored uint64) bool { return stored == c.ExpectedInstances[cell] })
 	s.Local = mergeEntries(s.Local, c.Local, func(_ string, local, stored cluster.Ownership) bool { return isLater(local, stored) })
 	if c.Confirmation != nil {

@@ -126,7 +126,7 @@ when the source resends it. The handover would have to copy alerts into a cell t
 - **Tests.** `TestStagedPartsAreInTheBlockStoreUntilNoFileNeedsThem`, `TestAttemptThatStartsAgainKeepsItsParts`, `TestMissingStagedPartStopsTheClusterInsteadOfRefusingTheTransfer`, `TestMoveWithMoreWaitingActionsThanTheTargetCanHoldInMemoryWaitsForItsUpgrade`.
 - **Cost.** Each part is written to the block store and read once more. The effect on the pause of a move was not measured.
 
-## A confirmed drain lists a deleted cluster, which could not be deleted again (partly open)
+## A confirmed drain lists a deleted cluster, which could not be deleted again
 
 - **Found by** an independent tester (a model).
 - **Symptom.** After `cells confirm --drained`, a deleted cluster of that cell paged as `unchecked`, and `clusters delete` answered 409.
@@ -137,7 +137,9 @@ when the source resends it. The handover would have to copy alerts into a cell t
 - **Test.** `TestConfirmedDrainListsADeletedClusterUntilItIsDeletedAgain`.
 - **Cost.** None.
 
-**Still open.** It pages until that deletion. `TestOpenBugConfirmedDrainListsADeletedCluster` is the expected failure.
+**The information does not exist.** The drained cell is gone, and whatever it did after the backup is on no remaining disk. A deleted cluster may have reported again, and a live one may have been deleted.
+Publishing each deletion to the directory would change neither case. So the cluster stays `unchecked` and pages, and the status now names both explanations and the remedy. The test above has the first pair
+of histories, and `TestClusterThatMayHaveBeenDeletedInADrainedCellIsUncheckedUntilItIsRetired` the second.
 
 ## A deleted cluster counted as a ledger when its cell joined a fleet
 

@@ -166,7 +166,7 @@ In a finer unit the share keeps its charge, which its pod still uses. A postpone
 
 Another independent tester (a model) showed that `cells confirm --drained` dropped the number, which it now keeps (`TestConfirmedDrainKeepsADeletedEpochRefused`). It still lists a deleted
 cluster as `unchecked`, because the drained cell may have had a later epoch.
-That has [its own entry](fleet.md#a-confirmed-drain-lists-a-deleted-cluster-which-could-not-be-deleted-again-partly-open).
+That has [its own entry](fleet.md#a-confirmed-drain-lists-a-deleted-cluster-which-could-not-be-deleted-again).
 
 ## A restore across a move lost alerts, or listed them twice
 
@@ -201,16 +201,22 @@ alert was in the fleet's feed twice. The time is no longer compared (`TestOtherA
 - **Test.** `TestSnapshotOfAClusterThatARestoreHasLostReportsItsWindow`.
 - **Cost.** One command and two fields of the incidents' state, and `reattached` in the status. The window starts at version 1, because the earlier verdicts are lost too.
 
-**A bug of that fix (open),** found by an independent tester (a model): a source that resends its first snapshot and all later actions has lost nothing, and still gets the page. The version of
-the attachment is lost with the cell, so the cell cannot tell the two snapshots apart. The directory could record it; that was not built. The fix stays, because a hidden window is worse
-than one warning. `resent_first_snapshot_pages_lost_window.py` is the expected failure.
+**A bug of that fix,** found by an independent tester (a model): a source that resends its first snapshot and all later actions has lost nothing, and still gets the page. The version of
+the attachment is lost with the cell, so the cell cannot tell the two snapshots apart.
 
 Two ways to record it were examined, without code. The assignment cannot have it, because an agent's lease creates that record before any version is known. A later record needs a generation,
 which refuses the requests in flight and makes every cluster count as moved. A table of its own in the directory would work, except for the clusters of the directory's cell, and needs a new exchange between cells.
 
 **A failed attempt.** A result reported that its snapshot had `prev_version` 0, and the tracker then took that for the attachment. The script passed. But a source that starts again
 also sends `prev_version` 0: with a snapshot of version 2000 after the restore, the lost versions 1000 to 1999 no longer paged. That is the first bug again, so the code was dropped.
-Nothing in the snapshot tells the two apart. The table in the directory is still untried.
+Nothing in the snapshot tells the two apart.
+
+**The fix** is that table. The owner records the version of a first snapshot, and the copies exchange the table by 32 hashes in the digest that they already send. The earlier of two entries wins, so it
+needs no generation, and a restored directory gets the entries of its own clusters from the other cells. The mark of a lost cluster carries its entry, and only a window that reaches that version pages.
+
+- **Test.** `TestFirstSnapshotThatIsResentAfterARestoreLosesNoWindow` restores either cell, and has a resent snapshot beside a later one.
+- **Cost.** One entry for each cluster in every copy, 343 bytes more in each synchronization, and a second read of the node's status in it.
+- **Limit.** If the cell is lost before the next synchronization, no surviving disk has the version. A resent snapshot and a later one are then the same input, so the window pages, with both explanations.
 
 ## `restore` ignored the first SIGINT or SIGTERM
 
@@ -591,3 +597,9 @@ alerts.
 - **Fix.** The entry that ends the grant without a name also stores a last token of that cell, under the old key. Every reply to a write carries it. A source then refuses the old nodes' acknowledgement, and its retry stops them.
 - **Tests.** `TestSourceOfAFleetStopsTheSingleCellThatItHasReplaced`, `TestFormerTokenSupersedesTheSingleCell`.
 - **Cost.** One header of about 80 bytes in such a cell. The old nodes can commit the first request of a source that has never called them, but the source does not count it as acknowledged.
+
+## A standing breach is sent again after a restore (open)
+
+A page leaves before it is archived. So one backup or archive fits two histories: in one the page is still open at the webhook, and in the other the lost cell resolved it, because an operator closed it
+or the breach ended and recurred. The second needs a new `webhook-id`, and the first then gets the opening twice, with the same incident ID. A field such as `may_repeat` was considered, but would say no more
+than the suffix `:restored-TIME` does. `TestOpenBugStandingBreachIsSentAgainAfterARestore` is the expected failure.

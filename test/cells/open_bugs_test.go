@@ -4,7 +4,6 @@ import (
 	"flag"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -21,23 +20,6 @@ func skipExpectedFailure(t *testing.T, hasBug bool, description string) {
 	if hasBug {
 		t.Skip("expected failure: " + description)
 	}
-}
-
-func TestOpenBugConfirmedDrainListsADeletedCluster(t *testing.T) {
-	fleet, operator := startFleet(t, localcell.NewDefaultCells(1), localcell.Options{NodeCount: 1})
-	directory := fleet.Cells[0]
-	sendViolations(t, operator, "eu-1:1")
-	runCommand(t, directory, 0, "clusters", "delete", "eu-1", "--yes")
-	added := startAndAddCell(t, fleet, "added")
-	require.NoError(t, added.WaitUntilConfirmed(t.Context()))
-	if !*isControl {
-		moveCluster(t, operator, "eu-1", "added")
-	}
-	added.Kill()
-	restoreCell(t, directory, backUpCell(t, directory))
-	runCommand(t, directory, 0, "cells", "confirm", "c1", "--drained", "added")
-	time.Sleep(time.Second)
-	skipExpectedFailure(t, strings.Contains(runCommand(t, directory, 0, "status"), "eu-1"), "the status lists the deleted cluster eu-1")
 }
 
 func TestOpenBugReplacedSingleCellAcknowledgesARestartedSource(t *testing.T) {

@@ -57,3 +57,40 @@ func TestSnapshotOfAClusterThatARestoreHasLostReportsItsWindow(t *testing.T) {
 		require.NotRegexp(c, "us-(kept|new).*lost", status+incidents)
 	})
 }
+
+func TestFirstSnapshotThatIsResentAfterARestoreLosesNoWindow(t *testing.T) {
+	for restoredIndex, prefix := range []string{"eu-", "us-"} {
+		t.Run(regions[restoredIndex].Name, func(t *testing.T) {
+			fleet, operator := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
+			restored, other := fleet.Cells[restoredIndex], fleet.Cells[1-restoredIndex]
+			sendSnapshot := func(name string, version int) {
+				sendLines(t, operator, fmt.Sprintf(`{"cluster":%q,"version":%d,"prev_version":0,"snapshot":{}}`, prefix+name, version))
+			}
+			backupPath := backUpCell(t, restored)
+			sendSnapshot("resent", 1000)
+			sendSnapshot("restarted", 1000)
+			harness.WaitUntil(t, func(c *assert.CollectT) {
+				var report struct{ Attachments map[string]any }
+				getDocument(c, other, "/v1/directory", &report)
+				require.Len(c, report.Attachments, 2)
+			})
+
+			restoreCell(t, restored, backupPath)
+			sendSnapshot("resent", 1000)
+			waitUntilChecked := func(name string, version int64) {
+				harness.WaitUntil(t, func(c *assert.CollectT) {
+					status, err := operator.ClusterStatus(t.Context(), prefix+name)
+					require.NoError(c, err)
+					require.Equal(c, version, status.IndexNewestEpochs()[prefix+name].CheckedVersion)
+				})
+			}
+			waitUntilChecked("resent", 1000)
+			sendSnapshot("restarted", 1001)
+			harness.WaitUntil(t, func(c *assert.CollectT) {
+				require.Contains(c, runCommand(t, restored, 0, "incidents"), prefix+"restarted:1:window-lost")
+				require.Regexp(c, "restarted .*lost 1-1000", runCommand(t, restored, 0, "status"))
+			})
+			require.NotRegexp(t, "resent.*lost", runCommand(t, restored, 0, "status")+runCommand(t, restored, 0, "incidents"))
+		})
+	}
+}

@@ -24,6 +24,8 @@ type Cluster struct {
 	// IsLost is set from a restore that lacks the cluster until its next evaluated action, whose epoch becomes ReattachedEpoch.
 	IsLost          bool   `json:"is_lost,omitempty"`
 	ReattachedEpoch string `json:"reattached_epoch,omitempty"`
+	// LostAttachment accompanies IsLost. A source that starts from there again has lost nothing, and sets no ReattachedEpoch.
+	LostAttachment Attachment `json:"lost_attachment,omitzero"`
 	// HasPredecessor is set if the cluster has moved here from a cell with a predecessor.
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
 	// AttachedAt is when the cluster first reported.

@@ -38,6 +38,8 @@ type command struct {
 	Lost          map[string]uint64   `json:"lost,omitempty"`
 	IsReplacement bool                `json:"is_replacement,omitempty"`
 	Assignment    *AssignmentReport   `json:"assignment,omitempty"`
+	// LostAttachments accompanies Lost.
+	LostAttachments map[string]Attachment `json:"lost_attachments,omitempty"`
 }
 
 // NewEmptyCommand returns a command without effect, whose commit shows that the control log can be written.
@@ -88,7 +90,7 @@ func (t *Tracker) ApplyCommand(payload []byte, at time.Time) (err error) {
 		case committed.IsReplacement:
 			s.applyReplacement()
 		case committed.Lost != nil:
-			s.applyLostClusters(committed.Lost)
+			s.applyLostClusters(committed.Lost, committed.LostAttachments)
 		}
 	})
 	return err

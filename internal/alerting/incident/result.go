@@ -193,21 +193,23 @@ func (c *Cluster) HasFinding(name api.Rule) bool {
 
 func (s *State) reportLostWindows(tracked *Cluster, epoch *cluster.EpochOutcome) {
 	for _, window := range epoch.LostWindows {
-		isAttached := tracked.IsLost || tracked.AttachedEpoch == epoch.Cluster || len(epoch.Evaluated) > 0 && epoch.Evaluated[0] < window.From
+		isLost := tracked.IsLost && !tracked.LostAttachment.isAfter(epoch.Cluster, window.To)
+		isAttached := isLost || tracked.AttachedEpoch == epoch.Cluster || len(epoch.Evaluated) > 0 && epoch.Evaluated[0] < window.From
 		if isAttached && !epoch.State.Retired {
 			s.reportProblem(problem{
 				rule: api.IncidentWindowLost, severity: api.SeverityWarning, cluster: epoch.Cluster, version: window.From,
 				summary: fmt.Sprintf("%s lost versions %d to %d", epoch.Cluster, window.From, window.To),
-				advice:  "A violation in these versions is reported only if it still stands in the next snapshot. Read the source's log.",
+				advice:  s.adviseOnLostWindow(tracked, window),
 			})
 		}
 	}
 	if len(epoch.Evaluated) > 0 && !epoch.State.Retired {
 		s.recordAttachment(tracked)
 		tracked.AttachedEpoch = epoch.Cluster
-		if tracked.IsLost {
-			tracked.IsLost, tracked.ReattachedEpoch = false, epoch.Cluster
+		if tracked.IsLost && !tracked.LostAttachment.isAfter(epoch.Cluster, epoch.Evaluated[0]-1) {
+			tracked.ReattachedEpoch = epoch.Cluster
 		}
+		tracked.IsLost, tracked.LostAttachment = false, Attachment{}
 	}
 }
 

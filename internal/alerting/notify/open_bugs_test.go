@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +47,26 @@ func TestOpenBugEmptySingleCellKeepsThePageOfAPredecessorWhoseClockWasAhead(t *t
 		c.evaluateFirstVersion()
 		c.runReviews(3 * time.Minute)
 		require.Len(t, c.webhookPages, expectedPageCount)
+	}
+	t.Skip("expected failure")
+}
+
+// The backup is the same whether or not the lost cell went on to resolve the page, in which case it must be sent again.
+func TestOpenBugStandingBreachIsSentAgainAfterARestore(t *testing.T) {
+	for isRestored, expectedCount := range map[bool]int{false: 1, true: 2} {
+		c := newPagedCell(t)
+		c.breachPod(1, "a")
+		c.runReviews(20 * time.Second)
+		if isRestored {
+			c.restoreBackup(c.takeBackup())
+		}
+		c.runReviews(3 * time.Minute)
+		require.Equal(t, 1, c.requirePagesMatch())
+		openingCount := 0
+		for id := range c.seenMessageIDs {
+			openingCount += strings.Count(id, ":opened")
+		}
+		require.Equal(t, expectedCount, openingCount)
 	}
 	t.Skip("expected failure")
 }

@@ -252,7 +252,7 @@ func TestNewCellEndsThePagesOfItsPredecessor(t *testing.T) {
 	for name, replace := range map[string]func(c *pagedCell){
 		"empty in a fleet": func(c *pagedCell) {
 			startEmpty(c)
-			require.NoError(c.t, incident.ProposeLostClusters(c.t.Context(), c, map[string]uint64{"eu.1": 0}))
+			require.NoError(c.t, incident.ProposeLostClusters(c.t.Context(), c, map[string]uint64{"eu.1": 0}, nil))
 		},
 		"empty outside a fleet": func(c *pagedCell) {
 			startEmpty(c)
