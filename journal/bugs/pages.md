@@ -595,3 +595,10 @@ Both have sent the same actions when that verdict is fixed, so no verdict is rig
 - **Fix.** The claim of a group's opening records the attempt in the webhook's cursor. Its acceptance, or a refusal by the receiver, removes it. What remains is sent again before the resolution, by whichever node delivers.
 - **Tests.** `TestLateOpeningOfAResolvedGroupIsARepetition`, `TestRefusedOpeningOfAGroupIsNotRepeatedAfterItsUpdate`.
 - **Cost.** About 200 bytes in the claim of such an opening, and no further commit unless it is refused. After timeouts, the resolution waits for one request for each opening that timed out.
+
+## An earlier opening of a group followed its update with fewer tenants
+
+- **Found by** the simulation, in 4 of 60 seeds of `TestGroupsThroughRandomFaults` (51, 54, 55 and 57 at that commit).
+- **Cause.** A retry had loaded the opening and waited for its claim, while the other lane sent the update.
+- **Fix.** A webhook's opening of a group takes its body when it is sent. Only two nodes, or the network, can still reorder the tenants.
+- **Cost.** One more description of the group for each such request.

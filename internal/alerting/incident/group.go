@@ -290,6 +290,16 @@ func (t *Tracker) IsOpeningReplaced(endpoint *config.Endpoint, opening *Event) b
 	return cursor != nil && group != nil && group.Resolution == "" && group.OpenedEvent > opening.Position && t.state.isDeliveredHere(group, cursor.Destination)
 }
 
+// RefreshOpening gives opening, which is of a group, the present description. It may have waited for its claim while an
+// update was sent, and would otherwise follow that with fewer tenants.
+func (t *Tracker) RefreshOpening(endpoint *config.Endpoint, opening *Event) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if cursor, group := t.state.findCursor(endpoint), t.state.recordsByID[opening.Incident.ID]; cursor != nil && group != nil {
+		opening.Incident = group.newEvent(group.OpenedEvent, cursor).Incident
+	}
+}
+
 // requestGroupUpdates follows a change of a webhook's filter, which may now select further tenants of a group that it has.
 func (s *State) requestGroupUpdates(cursor *Cursor) {
 	for _, open := range cmp.Or(s.Clusters[""], &Cluster{}).Open {

@@ -311,6 +311,9 @@ func (s *sender) startRequests(current *lane) {
 
 func (s *sender) sendBatch(current *lane, batch []item) {
 	current.requestCount++
+	if batch[0].isTracked {
+		s.Tracker.RefreshOpening(&s.endpoint, batch[0].event)
+	}
 	var isFinished, isSlow bool
 	if current == &s.first {
 		s.Loop.PostAfter(slowRequestAge, func() {
