@@ -42,3 +42,36 @@ even an orderly rolling restart reached the old reconstruction, which listed the
 After a restart of the API server, the pods' backfill ended last: after 68 s, and the quiet kinds after 35 s. A trace makes its requests one after another, and each waited behind 16 counts of each of 20 kinds.
 On an overloaded machine the pods' watch cache had dropped history by then, and the further backfills were hardly faster than the cluster's writes.
 Counts now have their own queue before the shared limit, so a read or a list waits only for the counts that run. The limits are the same.
+
+## A slow backfill never ended
+
+**Problem.** `TestContinuityThroughFailuresOfAPIServers/only-server-and-agent` exceeded its 3 minutes twice at a load average of 300 to 420.
+It fails in the same way with all its processes on one core that two busy loops share. The API server then answers about 60 counts a second, and the test writes 115 revisions a second.
+
+| Step, each added to the former | The 400 revisions of the outage, for a quiet kind; for pods | After 3 minutes |
+|---|---|---|
+| Before, two runs | 123 s; 146 s. In the other run 147 s, and the pods had not ended. | Failed twice. The pods' cache had dropped history, and their second backfill had 8,167 of 8,296 revisions left. |
+| A watch from the backfill's end buffers events meanwhile, and the search for a transient's deletion begins near its creation | 120 s; 136 s | Failed. No second backfill, but 486 of 2,235 revisions of PodGroups were left. |
+| A kind is not probed once its backfill has run for 2 s | 94 s; 102 s | Failed, with 86 of 3,015 revisions of PodGroups left |
+| The agent requests each custom kind at its start, two runs | 84 s and 91 s; 93 s and 105 s | Passed twice. PodGroups needed 1,239 and 1,315 revisions, and the slowest alerts took 127 s and 147 s. |
+
+Each row is one run unless it says otherwise, on a machine with other load. The first step is the one that matters in principle: the work is now that of the outage, however slowly it is done.
+The search near the creation takes 5 reads for an object that lives for one revision, and bisection about 12.
+
+The benchmark with 20,000 pods and a downtime of 10 s ran for both builds at once, at a load average of 100 to 150. The former exceeded 3 minutes in its first recovery, in a second backfill of pods.
+The new one recovered twice, and exceeded them in the third, whose single backfill took 157 s.
+
+**Wrong guess.** The check for a restore of etcd was suspected. It took 1.4 to 2.4 s with 20,000 pods, almost all for two lists of them, and under 4 s on the shared core.
+It is slow only where no built-in followed kind was written for long, because it must count at each hole since that write. Doing that in the background was rejected: the cluster would read `current` before a restore is excluded.
+
+**Dropped.** Listing both ends of the first window concurrently showed no gain after a power loss (6.2 s against 5.5 and 5.9 s). It also made the revision of a failed conversion depend on a race.
+
+**What remains** is holes times kinds. At the limit of 2,000 requests a second, 100 holes a second and 20 kinds, an agent needs as long to recover as it was stopped.
+Listing Leases and Events would explain most holes with one request instead of 20, but needs further permissions.
+
+## The floor after a power loss
+
+A commit can wait up to 1.25 s for a bookmark that the failed server never sends, then 1.5 s for the ping, and then up to 2.25 s for the first bookmark of a new watch. That is 5 s.
+A watch gets no earlier bookmark: the API server sends one 2 s before a timeout, and none for a timeout of 2 s or less.
+The benchmark `power-loss` cuts the second server as soon as the first has returned, which can be before that bookmark, and gave 5.5 and 5.9 s. With 5 s between the failures, `isolated-power-loss` gave 4.7 s.
+Counting instead of waiting for the bookmark would take 1.5 s for 150 holes, so it gains nothing. A ping after 0.25 s would gain as much, but closes the connection after a shorter stall, and was not tried.

@@ -24,3 +24,4 @@ A kind recovers when it can be listed at the revision that the other kinds have 
 
 The aim was a gap within 2 s. With such a silent cache the next alert took 9.8 to 10.6 s in six runs on a busy machine: 2.5 s for the stall, 3 s for the list, 1 s until the agent connects again, a load, and a bookmark.
 Shorter timeouts would make a gap of a slow webhook. The start and the end of a gap each cost a load of the cluster.
+The other kinds cannot continue meanwhile, because any hole may be a commit of the silent kind. `TestOpenBugHungConversionWebhookDelaysOtherKinds` is the expected failure.

@@ -524,3 +524,17 @@ snapshot after a retraction wait. See `TestDelayedHeartbeatRetractsNothing`, `Te
 **Test.** `TestEventBeforeTheEndOfItsVersionIsDelivered` in `internal/source/kube/apiserver` fails without the fix. A [deleted definition](kubernetes-source.md#writes-just-before-the-deletion-of-their-definition-were-skipped) has no such version.
 
 **Cost.** Those lists. Their objects have the form of the served version.
+
+## The third of the heartbeats A, B, A was dropped
+
+**Found by** an independent tester (a model), by reading the code.
+
+**Symptom.** Heartbeat B stood until the next heartbeat, although its source had taken it back within 500 ms.
+
+**Cause.** The leader took a heartbeat without a time for a copy if it equalled any of the last 500 ms.
+
+**Fix.** It is a copy only of its epoch's newest heartbeat.
+
+**Test.** `TestCopyFilterRemovesOnlyRecentIdenticalBatches` in `internal/cell/ingest`.
+
+**Cost.** 8 KiB for each log that a node leads.
