@@ -11,6 +11,9 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 )
 
+// maxTransferHeaderBytes leaves room for the rest of the command, and for the verdicts that precede the fence.
+const maxTransferHeaderBytes = control.MaxCommandBytes / 4 * 3
+
 // checkTransferSize fails if the cell target could not take the transfer of the cluster name after its fence. That
 // happens only until target has feature.StagedTransfers.
 func (m *Mover) checkTransferSize(ctx context.Context, name, target string) error {
@@ -27,9 +30,9 @@ func (m *Mover) checkTransferSize(ctx context.Context, name, target string) erro
 	if err != nil {
 		return err
 	}
-	if headerBytes > control.MaxCommandBytes {
+	if headerBytes > maxTransferHeaderBytes {
 		return fmt.Errorf("%w: cluster %s has too many epochs to move: their newest verdicts take %d bytes, and the limit is %d until all nodes of cell %s are upgraded",
-			ErrConflict, name, headerBytes, control.MaxCommandBytes, target)
+			ErrConflict, name, headerBytes, maxTransferHeaderBytes, target)
 	}
 	if load.LimitBytes <= 0 {
 		return nil

@@ -478,3 +478,8 @@ Moving the log aside at once was rejected: the new incarnation would void the re
 **Test.** `unreadable_log_test.go` in `internal/raftlog/replica`, and `TestNodeWithAnUnreadableSegmentServesAgain`.
 
 **Cost.** A transient error at the start of one node makes it copy the logs again.
+
+## Every pod of the chart mounts all keys (open)
+
+A mount with `subPathExpr` would give each pod only its own key, but Kubernetes never updates such a mount, so a renewed certificate would not be reloaded.
+A StatefulSet for each node would rename the pods of a running cell. Neither was built. `TestOpenBugEveryNodeMountsAllKeys` is the expected failure.

@@ -218,3 +218,15 @@ that an exception covers for every actor is suppressed in the ledger instead, wh
 **Cost.** The conversion reads every finding once. The old ledger has no actors, so a finding that is excepted only for its actor, or under a related rule, pages once. The first version
 suppressed those too, and a second tester (a model) showed that this hid other actors' findings (`TestExceptionOfAnotherActorOrRuleHidesNoFindingAtTheUpgrade`).
 A critical incident with more than 64 subjects stands for all findings of its rule, as it did in 0.1.0.
+
+## Two facts that release 0.1.0 did not store
+
+Each pair of histories leaves equal ledgers, byte for byte, at feature version 1. `first_release_test.go` in `internal/engine/ledger` compares them.
+The logs cannot decide either, since a node truncates them. So the product states both.
+
+| One history | The other | The answer after the upgrade |
+|---|---|---|
+| A `bind` put a pod on an unknown node. | A snapshot listed that pod, which can belong to earlier hardware. | The node's first limit is `capacity-shrunk` with the uncertainty `first-limit`, and leaves the finding `node-overcommit`. This was so already. |
+| A claim was released in use, under an exception. | The first snapshot had a pod whose claim was never allocated. | It pages once, as before. The page now has both explanations (`TestPageForAClaimWhoseReleaseIsExceptedStatesBothHistories`). |
+
+The baselines and the tenants of that release stay known issues. Their ambiguous input reads `safe`, so an honest answer needs a stored mark on each counter and pod from before the upgrade.

@@ -267,3 +267,13 @@ func (e *environment) requireLeastPrivilege(release string) {
 		return strings.Contains(fmt.Sprint(status.Coverage), "do not permit watching networkpolicies")
 	})
 }
+
+func TestOpenBugEveryNodeMountsAllKeys(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runHelm(t, 0, "template", chartDirectory+"plimsoll", "--output-dir="+directory, "--set=image.repository=plimsoll,tlsSecret=tls,tokensSecret=tokens")
+	manifest, err := os.ReadFile(filepath.Join(directory, "plimsoll/templates/statefulset.yaml"))
+	require.NoError(t, err)
+	require.Contains(t, string(manifest), "{name: tls, mountPath: /etc/plimsoll/tls, readOnly: true}", "the bug is fixed: remove its known issue")
+	t.Skip("expected failure: the container mounts the whole Secret")
+}

@@ -80,6 +80,10 @@ func TestMoveWithManyEpochsWaitsForTheUpgradeWithoutFencingTheCluster(t *testing
 			fmt.Fprintf(&lines, `{"cluster":"c@%d","version":%d,"unbind":{"pod":"p"}}`+"\n", epoch, firstVersion+offset)
 		}
 		cells[0].checkActions(t, lines.String())
+		if epoch == 110 { // The header still fits a command, but can grow until the fence.
+			_, err := cells[0].client.MoveCluster(t.Context(), "c", "c2")
+			require.ErrorContains(t, err, "too many epochs")
+		}
 	}
 	_, err := cells[0].client.MoveCluster(t.Context(), "c", "c2")
 	require.ErrorContains(t, err, "too many epochs")

@@ -101,3 +101,9 @@ func (l *Ledger) rescan(purpose batch.Purpose, output *Output) {
 	l.finishBatch(output)
 	workspacePool.Put(work)
 }
+
+// IsReleaseExcepted reports whether an exception of release-in-use covers the claim of listing for every actor.
+func (l *Ledger) IsReleaseExcepted(listing api.Subject) bool {
+	rule := rules.Find(api.RuleReleaseInUse)
+	return l.context.Settings.MatchesException(rule, new(rules.SelectFields(listing, rule.SubjectFields)), "", l.context.Now)
+}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +17,28 @@ func TestOpenBugs(t *testing.T) {
 			s.requireSafe(formatTenantNamespace("acme"), formatNodeInUnit(9, "count"), formatTenantBind("a", "n", 3, false),
 				`"put_node":{"name":"m","capacity":{"cpu":9000},"units":{"cpu":"milli"}}`, `"put_quota":{"tenant":"acme","limits":{"cpu":4000},"units":{"cpu":"milli"}}`)
 			return s.applyAction(formatTenantBind("b", "m", 3000, false)).Rules != nil
+		},
+		"a resource without a unit is withdrawn, and returns in a finer one": func(s *script) bool {
+			s.requireSafe(`"put_node":{"name":"n","capacity":{"cpu":4}}`, formatBind("a", "n", 3))
+			s.applyAction(`"put_node":{"name":"n"}`)
+			s.requireSafe(formatNodeInUnit(4, "milli"))
+			return s.applyAction(formatBind("b", "n", 3000)).Rules != nil
+		},
+		"a limit is raised while its baseline is clamped": func(s *script) bool {
+			formatPool := func(limit int64, unit string) string {
+				return fmt.Sprintf(`"put_pool":{"name":"gpu","units":{"m":%q},"devices":[{"name":"d0","shareable":true,"capacity":{"m":%d}}]}`, unit, limit)
+			}
+			s.requireSafe(formatPool(1e17, "count"), formatShare("a", `"m":1`), formatPool(math.MaxInt64, "milli"), formatPool(3e17, "count"))
+			return s.applyAction(formatShare("b", `"m":200000000000000000`)).Rules != nil
+		},
+		"the history of a volume that is never erased is freed": func(s *script) bool {
+			s.requireSafe(formatSnapshot(formatTenantNamespace("acme")))
+			byteCount := s.CountBytes()
+			for index := range 100 {
+				s.requireSafe(fmt.Sprintf(`"put_charges":{"holder":"v","namespace":"acme","charges":[{"family":"volume","counter":"disk%d"}]}`, index))
+			}
+			s.requireSafe(formatSnapshot(formatTenantNamespace("acme")))
+			return s.CountBytes() < byteCount+1000
 		},
 		"a bind on an unknown node passes its pinned limit": func(s *script) bool {
 			s.Configure(&config.Evaluation{PinnedLimits: []config.PinnedLimit{{Node: "node1", Counter: "cpu"}}}, 0)

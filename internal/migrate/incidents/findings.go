@@ -14,6 +14,12 @@ import (
 
 const findingPageSize = 1024
 
+// exceptedRelease has two histories that leave equal ledgers in release 0.1.0.
+var exceptedRelease = api.Uncertainty{
+	Reason: "excepted-release", IfSafe: "the claim was released before the upgrade, under the exception of release-in-use",
+	IfViolated: "the claim was never allocated",
+}
+
 // hasUnknownSubjects reports whether r stands for as long as its rule has any finding.
 func (r *record) hasUnknownSubjects() bool {
 	return r.HasUnlistedSubjects || r.Rule == api.RuleReleaseInUse
@@ -62,6 +68,9 @@ func (t *Tracker) collectUnpagedFindings(name string, current *ledger.Ledger) *l
 				switch {
 				case isPaged[key] || isReleasePaged || current.SuppressExceptedCondition(key) || finding.Severity != api.SeverityCritical:
 				case listedCount < maxSubjects:
+					if finding.Rule == api.RuleUnallocatedClaim && current.IsReleaseExcepted(finding.Subject) {
+						finding.Uncertainty = &exceptedRelease
+					}
 					unpaged.Evidence = append(unpaged.Evidence, finding.Evidence)
 					listedCount++
 				default:
