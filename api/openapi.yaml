@@ -1545,6 +1545,7 @@ components:
       properties:
         result: {type: string, enum: [clear, violations, unchecked]}
         disabled_rules: {type: array, items: {type: string}, description: "The rules that were off at some version of the window."}
+        disabled_rules_incomplete: {type: boolean, description: "Further rules may have been off, because release 0.2.0 or earlier evaluated a part of the window."}
 
     Alert:
       type: object

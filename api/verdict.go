@@ -34,6 +34,8 @@ type Window struct {
 	Result WindowResult `json:"result"`
 	// DisabledRules were off at some version of the window, so Result says nothing about them there.
 	DisabledRules []Rule `json:"disabled_rules,omitempty"`
+	// DisabledRulesIncomplete says that further rules may have been off, because release 0.2.0 or earlier evaluated a part of the window.
+	DisabledRulesIncomplete bool `json:"disabled_rules_incomplete,omitempty"`
 }
 
 // VersionRange is the versions from From to To, both included.

@@ -230,3 +230,9 @@ The logs cannot decide either, since a node truncates them. So the product state
 | A claim was released in use, under an exception. | The first snapshot had a pod whose claim was never allocated. | It pages once, as before. The page now has both explanations (`TestPageForAClaimWhoseReleaseIsExceptedStatesBothHistories`). |
 
 The baselines and the tenants of that release stay known issues. Their ambiguous input reads `safe`, so an honest answer needs a stored mark on each counter and pod from before the upgrade.
+
+## A window did not name a rule that was off only under release 0.2.0
+
+**Cause.** That release kept only its newest configuration, and a rule that is off leaves no trace in a verdict. `TestRulesFromBeforeTheUpgradeAreIncomplete` shows two such histories with equal state.
+
+**Fix.** The windows from before the upgrade have `disabled_rules_incomplete`. They do not if the cell had at most one configuration and the cluster never moved, since nothing is unknown then.

@@ -38,7 +38,7 @@ func (s *Server) getWindow(w http.ResponseWriter, r *http.Request) error {
 		}
 		window.Result, err = store.Window(cluster, from, to)
 		state, _ := store.FindCluster(cluster)
-		window.DisabledRules = state.DisabledRules.ListRules(from, to)
+		window.DisabledRules, window.DisabledRulesIncomplete = state.DisabledRules.ListRules(from, to), state.DisabledRules.IsIncomplete(from)
 		return err
 	}
 	err := s.readCluster(r, p, cluster, nil, func() error {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -17,6 +18,8 @@ type DisabledRulePeriod struct {
 	From int64 `json:"from"`
 	// Rules is sorted.
 	Rules []api.Rule `json:"rules,omitempty"`
+	// IsIncomplete says that further rules may have been off, because the period precedes feature.DisabledRuleHistory.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 }
 
 // DisabledRuleHistory is sorted by From. No rule is known to have been off before its first period. It is immutable.
@@ -33,6 +36,11 @@ func (h DisabledRuleHistory) ListRules(from, to int64) (rules []api.Rule) {
 	return slices.Compact(rules)
 }
 
+// IsIncomplete reports whether ListRules can lack a rule for a range that starts at from.
+func (h DisabledRuleHistory) IsIncomplete(from int64) bool {
+	return len(h) > 1 && h[0].IsIncomplete && from < h[1].From
+}
+
 // trackDisabledRules records the rules that the configuration leaves out of the verdicts of e from version on.
 func (c *Cluster) trackDisabledRules(e *epoch, version int64, decided *EpochOutcome) {
 	if !c.hasFeature(feature.DisabledRuleHistory) {
@@ -44,7 +52,7 @@ func (c *Cluster) trackDisabledRules(e *epoch, version int64, decided *EpochOutc
 	}
 	history := slices.Concat(e.DisabledRules, DisabledRuleHistory{{From: version, Rules: disabled}})
 	if len(history) > maxDisabledRulePeriods {
-		history[1] = DisabledRulePeriod{From: history[0].From, Rules: history.ListRules(history[0].From, history[1].From)}
+		history[1] = DisabledRulePeriod{From: history[0].From, Rules: history.ListRules(history[0].From, history[1].From), IsIncomplete: history[0].IsIncomplete}
 		history = history[1:]
 	}
 	e.DisabledRules, decided.DisabledRules = history, history
@@ -52,14 +60,19 @@ func (c *Cluster) trackDisabledRules(e *epoch, version int64, decided *EpochOutc
 
 // startDisabledRuleHistories follows a change of the configuration from previous. If that activates the histories, the
 // rules that were off count as off at every earlier version, since nothing has recorded when they were switched off.
+// Nor has anything recorded the rules of an earlier configuration, or those of the cell that the cluster came from.
 func (c *Cluster) startDisabledRuleHistories(previous *Configure, outcome *Outcome) {
 	if feature.Version(previous.FeatureVersion).Has(feature.DisabledRuleHistory) || !c.hasFeature(feature.DisabledRuleHistory) {
 		return
 	}
 	disabled := c.listDisabledRules(previous)
+	isIncomplete := previous.Revision > 1 || c.state.Ownership.Generation > 0
 	for _, e := range c.epochs {
-		if len(disabled) > 0 && e.Reported.End > 0 {
-			e.DisabledRules = DisabledRuleHistory{{From: 1, Rules: disabled}}
+		if (len(disabled) > 0 || isIncomplete) && e.Reported.End > 0 {
+			e.DisabledRules = DisabledRuleHistory{{From: 1, Rules: disabled, IsIncomplete: isIncomplete}}
+			if isIncomplete {
+				e.DisabledRules = append(e.DisabledRules, DisabledRulePeriod{From: min(e.Reported.End, math.MaxInt64-1) + 1, Rules: disabled})
+			}
 			outcome.ensureEpoch(e.Name).DisabledRules = e.DisabledRules
 		}
 	}

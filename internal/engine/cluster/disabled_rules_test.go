@@ -56,9 +56,13 @@ func TestRuleThatIsOffAtTheUpgradeIsNamedForEarlierVersions(t *testing.T) {
 	require.Empty(t, c.getState().DisabledRules.ListRules(4, 4))
 }
 
-// Release 0.2.0 stored nothing that tells this history from one in which the rule was always on.
-func TestOpenBugRuleThatWasOffOnlyBeforeTheUpgradeIsNotNamed(t *testing.T) {
-	c := newUpgradedCluster(t, hostAccessOff, nil)
-	require.Empty(t, c.getState().DisabledRules.ListRules(3, 3), "the bug is fixed: make this a regular test")
-	t.Skip("expected failure")
+// Release 0.2.0 stored nothing that tells the two histories apart.
+func TestRulesFromBeforeTheUpgradeAreIncomplete(t *testing.T) {
+	ruleWasOff, ruleWasOn := newUpgradedCluster(t, hostAccessOff, nil), newUpgradedCluster(t, nil, nil)
+	require.Equal(t, ruleWasOn.getState(), ruleWasOff.getState())
+	ruleWasOff.sendActions(newSafeAction("a", 4, 5))
+	history := ruleWasOff.getState().DisabledRules
+	require.True(t, history.IsIncomplete(3))
+	require.True(t, history.IsIncomplete(4))
+	require.False(t, history.IsIncomplete(5))
 }
