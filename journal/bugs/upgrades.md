@@ -236,3 +236,12 @@ The baselines and the tenants of that release stay known issues. Their ambiguous
 **Cause.** That release kept only its newest configuration, and a rule that is off leaves no trace in a verdict. `TestRulesFromBeforeTheUpgradeAreIncomplete` shows two such histories with equal state.
 
 **Fix.** The windows from before the upgrade have `disabled_rules_incomplete`. They do not if the cell had at most one configuration and the cluster never moved, since nothing is unknown then.
+
+## An exceeded quota alerted again after the agent's upgrade
+
+**Cause.** The agent of release 0.1.0 stated one `put_quota` for each tenant, without the names of the quotas in it. Its successor states a named counter for each quota.
+An exceeded one is the excess that has alerted, or that of a quota which the tenant's sum did not show. The snapshot is the same.
+
+**Fix.** The alert stays, and has the uncertainty `restated-quota` with both explanations. Dropping it would hide the second history, and would leave the first without an incident, since the former condition clears.
+
+**Test.** `TestQuotaThatIsRestatedAsANamedCounterStatesBothHistories`.

@@ -46,6 +46,19 @@ func TestReleasedAndUnallocatedClaimLeaveEqualStateInTheFirstRelease(t *testing.
 	require.Equal(t, storedAfterRelease, storedWithoutAllocation)
 }
 
+// The named counter is the former quota, or one that the former agent left out of the tenant's sum. The input is the same.
+func TestQuotaThatIsRestatedAsANamedCounterStatesBothHistories(t *testing.T) {
+	namespace, pod := formatTenantNamespace("acme"), formatTenantBind("p1", "node1", 2, false)
+	for formerLimit, expectedReason := range map[string]string{"1": "restated-quota", "2": "unordered-limit"} {
+		s, _ := upgradeAfter(t, namespace, `"put_quota":{"tenant":"acme","limits":{"cpu":`+formerLimit+`}}`, pod)
+		s.requireAlertReason(formatSnapshot(namespace, pod, `"put_counter":{"family":"quota","name":"acme/q1","limits":{"cpu":1}}`,
+			`"put_charges":{"holder":"p1","namespace":"acme","charges":[{"family":"quota","counter":"acme/q1","amounts":{"cpu":2}}]}`),
+			api.RuleQuotaExceeded, expectedReason)
+		s.reloadLedger()
+		s.requireFindingReason(api.RuleQuotaExceeded, expectedReason)
+	}
+}
+
 func TestOpenBugBaselineOfTheFirstReleaseHidesARaise(t *testing.T) {
 	formatPool := func(limit int64) string { return formatPartitionedPool("memory", limit, 40, 40, 40) }
 	history := []string{formatPool(160), formatPool(80), formatClaim("a", "d0"), formatClaim("b", "d1")}

@@ -233,7 +233,7 @@ func (l *Ledger) finishBatch(output *Output) {
 	}
 	l.context.Purpose = batch.Actions
 	l.context.Actions = nil
-	l.context.SnapshotSubjects = nil
+	l.context.SnapshotSubjects, l.context.FormerQuotaTenants = nil, nil
 }
 
 func (l *Ledger) getHeader() report.Header {

@@ -25,6 +25,9 @@ func (l *Ledger) applySnapshot(work *workspace, source *partSource, output *Outp
 	if !l.context.Settings.Has(feature.SnapshotRules) {
 		l.context.SnapshotSubjects = l.tracker.IndexSnapshotSubjects()
 	}
+	if listed.hasKind(action.KindPutCounter) && !listed.hasKind(action.KindPutQuota) {
+		l.context.FormerQuotaTenants = l.tracker.IndexExceededQuotaTenants()
+	}
 	keepsClaims := l.mayOmitClaims(listed)
 	l.startBatch(work, batch.Snapshot, []*action.Action{source.header}, listed.objectCount)
 	l.trackers.BeginSnapshot(listed.omittedSources)

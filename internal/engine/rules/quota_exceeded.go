@@ -12,7 +12,7 @@ var _ = register(Rule{
 		IsCaused: CounterView.IsRaised,
 		// Lowering a quota below its use is routine.
 		IsExpected:          isAlways[CounterView],
-		FindUncertainty:     findHolderUncertainty,
+		FindUncertainty:     findQuotaUncertainty,
 		SnapshotUncertainty: unorderedLimit,
 		InSnapshots:         SnapshotAsUsual,
 		Describe:            newCounterDescriber("over quota"),
@@ -26,3 +26,14 @@ var _ = register(Rule{
 		Clears: clearsWithinLimit,
 	},
 })
+
+// The agent of release 0.1.0 stated one put_quota for each tenant, without the names of the quotas in it.
+var restatedQuota = registerUncertainty("restated-quota", MarkOnly,
+	"this is the excess of the tenant's former quota, which has alerted already", "another of its quotas is exceeded too")
+
+func findQuotaUncertainty(c CounterView) Uncertainty {
+	if found := findHolderUncertainty(c); found != 0 || !c.MayRestateQuota() {
+		return found
+	}
+	return restatedQuota
+}

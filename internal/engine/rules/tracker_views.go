@@ -25,6 +25,9 @@ func (PlainCounter) IsReplaced() bool { return false }
 // IsExcessUnconfirmed implements CounterView.
 func (PlainCounter) IsExcessUnconfirmed() bool { return false }
 
+// MayRestateQuota implements CounterView.
+func (PlainCounter) MayRestateQuota() bool { return false }
+
 // IsExcessStale implements CounterView.
 func (PlainCounter) IsExcessStale() bool { return false }
 

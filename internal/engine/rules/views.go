@@ -64,6 +64,8 @@ type CounterView interface {
 	IsAdmitted() bool
 	// IsReplaced reports whether the action replaced the counter's node or device by another of the same name.
 	IsReplaced() bool
+	// MayRestateQuota reports whether the action is a snapshot that replaces an exceeded put_quota of the charging tenant by named counters.
+	MayRestateQuota() bool
 	// IsExcessUnconfirmed reports whether the limit is exceeded only with the holders of a source that a snapshot has omitted.
 	IsExcessUnconfirmed() bool
 	// IsExcessStale reports whether the use would fit the limit without the holders that the last replacement found.

@@ -40,6 +40,8 @@ type Context struct {
 	Rules    rules.Registry
 	// SnapshotSubjects holds, during a Snapshot without feature.SnapshotRules, the conditions from before it, reduced to their SnapshotFields.
 	SnapshotSubjects map[rules.ConditionID]struct{}
+	// FormerQuotaTenants holds, during a Snapshot with named counters and no put_quota, the tenants whose put_quota was reported as exceeded.
+	FormerQuotaTenants map[string]bool
 	// EpochBase is the last Stamp of all earlier epochs.
 	EpochBase Stamp
 	// NewestVersion is that of the epoch's last action, in this batch or an earlier one.

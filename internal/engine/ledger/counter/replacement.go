@@ -49,5 +49,8 @@ func (v *view) IsFirstLimit() bool {
 
 func (v *view) IsRaiseUnconfirmed() bool { return false }
 
+// MayRestateQuota is false, because only a named counter replaces a put_quota.
+func (*view) MayRestateQuota() bool { return false }
+
 // IsExcessUnconfirmed is false, because only the holders of named counters have a source.
 func (*view) IsExcessUnconfirmed() bool { return false }

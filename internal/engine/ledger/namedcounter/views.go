@@ -277,3 +277,8 @@ func (v *accountView) DescribeLimitChange(evidence *api.Evidence) {
 		evidence.Change = "lowered the " + v.resource + " limit from " + v.formatAmount(v.limitBefore) + " to " + v.formatAmount(v.limit)
 	}
 }
+
+func (v *accountView) MayRestateQuota() bool {
+	tenants := v.set.context.FormerQuotaTenants
+	return len(tenants) > 0 && v.raisedBy != 0 && tenants[v.set.readHolder(v.raisedBy, &v.set.related).tenant]
+}

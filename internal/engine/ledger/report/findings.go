@@ -168,3 +168,13 @@ func (t *Tracker) buildFinding(handle store.Handle, header Header, listsAllHolde
 		Excepted: stored.isExcepted || stored.status == suppressed && !stored.isOverridden && t.context.Settings.IsEvaluated(query.Rule), Evidence: detached[0],
 	}
 }
+
+// IndexExceededQuotaTenants returns the tenants whose put_quota has a reported excess.
+func (t *Tracker) IndexExceededQuotaTenants() (tenants map[string]bool) {
+	for _, handle := range t.listHandles(getRuleIndex(rules.Find(api.RuleQuotaExceeded))) {
+		if subject := decodeSubject(t.getEncodedSubject(handle)); subject.Family == "" && t.getCondition(handle).status >= announced {
+			store.Put(&tenants, strings.Clone(subject.Tenant), true)
+		}
+	}
+	return tenants
+}
