@@ -83,6 +83,7 @@ type Client struct {
 	hasSeveralClusters atomic.Bool
 	grants             grantTracker
 	retention          retention
+	fleetCopy          fleetCopy
 
 	mutex sync.Mutex
 	// cellPools holds the nodes of each cell in routes.

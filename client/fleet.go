@@ -180,7 +180,13 @@ func (c *Client) reloadRoutes(ctx context.Context) {
 
 // checkRoute returns a redirect if cluster no longer belongs to the cell of pool, which has failed a request for it.
 func (c *Client) checkRoute(cluster string, pool *nodePool) error {
-	if cluster == "" || len(c.routes.Load().CellMap().Cells) == 0 {
+	if cluster == "" {
+		return nil
+	}
+	if len(c.routes.Load().CellMap().Cells) == 0 {
+		if copied := c.fleetCopy.current.Load(); copied != nil && c.routeRefreshLimiter.Allow() {
+			go c.findReplacedHome(context.Background(), cluster, copied)
+		}
 		return nil
 	}
 	if c.findPool(cluster).hasSameNodes(pool) {

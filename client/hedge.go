@@ -251,6 +251,9 @@ func (h *hedgedCall) sendToNode(ctx context.Context, n *node, isWritten *atomic.
 // acceptReply transfers the context of the winning attempt to its body, and avoids the nodes that were much slower.
 func (h *hedgedCall) acceptReply(result attemptResult) *replyBody {
 	result.node.restore()
+	if cell := result.body.grant.Cell; cell != "" && h.request.cluster != "" && h.pool == h.pool.client.homePool {
+		h.pool.client.refreshFleetCopy(h.request.cluster, cell)
+	}
 	result.body.cancel = h.inFlight[result.node].cancel
 	winnerStartTime := h.inFlight[result.node].startTime
 	delete(h.inFlight, result.node)
@@ -290,8 +293,9 @@ func (h *hedgedCall) handleFailure(result attemptResult) error {
 	} else {
 		result.node.avoid()
 	}
-	if h.request.retry && h.failureCount >= nodeCount && GetStatusCode(result.err) == 0 {
-		if err := h.pool.client.checkRoute(h.request.cluster, h.pool); err != nil {
+	// A replaced instance of a cell, and one without quorum, answer 503 for good.
+	if code := GetStatusCode(result.err); h.failureCount >= nodeCount && (code == 0 || code == http.StatusServiceUnavailable) {
+		if err := h.pool.client.checkRoute(h.request.cluster, h.pool); err != nil && h.request.retry {
 			return err
 		}
 	}

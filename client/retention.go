@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -45,10 +47,10 @@ type keptQueue struct {
 	bytes   int
 	// hasEvicted says that the limit has dropped a batch which may not be archived.
 	hasEvicted bool
-	// polling serializes applyWatermark.
-	polling sync.Mutex
-	wake    chan struct{}
-	stop    context.CancelFunc
+	// polling serializes applyWatermark, and moving resendMovedBatches.
+	polling, moving sync.Mutex
+	wake            chan struct{}
+	stop            context.CancelFunc
 }
 
 func (q *keptQueue) deleteBatches(isDeleted func(*keptBatch) bool) {
@@ -71,21 +73,33 @@ type retention struct {
 // resendKey marks the context of batches that are kept already.
 type resendKey struct{}
 
+// movedKey marks the context of batches that pass to another queue. Its value is a movedBatches.
+type movedKey struct{}
+
+// movedBatches is what those batches keep of their former queue.
+type movedBatches struct {
+	keptAt     time.Time
+	hasEvicted bool
+}
+
 // CanResend reports whether the cell of cluster has an archive, and the client keeps every action that it has sent there and
 // that the archive lacks. After a restore from the archive, the client sends those again by itself.
 func (c *Client) CanResend(cluster string) bool {
-	pool := c.findPool(cluster)
+	// A batch is in its new queue before it leaves the former one.
+	queues, pool := slices.Collect(maps.Values(c.listFormerQueues())), c.findPool(cluster)
 	c.retention.mutex.Lock()
 	defer c.retention.mutex.Unlock()
-	queue := c.retention.queues[pool]
-	return queue != nil && !queue.hasEvicted
+	if queue := c.retention.queues[pool]; queue != nil {
+		queues = append(queues, queue)
+	}
+	return len(queues) > 0 && !slices.ContainsFunc(queues, func(queue *keptQueue) bool { return queue.hasEvicted })
 }
 
 // CanResendSince reports whether the client sends the present instance of the cell of cluster every action that was acknowledged
 // since acknowledgedAt, without relying on the archive for any. It is false for an unrelated cell, such as nodes that have started empty.
 func (c *Client) CanResendSince(ctx context.Context, cluster string, acknowledgedAt time.Time) (bool, error) {
 	pool := c.findPool(cluster)
-	oldest, isKept := c.retention.findOldestBatch(pool)
+	oldest, isKept := c.retention.findOldestBatch(append(slices.Collect(maps.Keys(c.listFormerQueues())), pool)...)
 	if !isKept || oldest.keptAt.After(acknowledgedAt) {
 		return false, nil
 	}
@@ -97,13 +111,15 @@ func (c *Client) CanResendSince(ctx context.Context, cluster string, acknowledge
 }
 
 // findOldestBatch returns a copy.
-func (r *retention) findOldestBatch(pool *nodePool) (_ keptBatch, isKept bool) {
+func (r *retention) findOldestBatch(pools ...*nodePool) (oldest keptBatch, isKept bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if queue := r.queues[pool]; queue != nil && len(queue.batches) > 0 {
-		return *queue.batches[0], true
+	for _, pool := range pools {
+		if queue := r.queues[pool]; queue != nil && len(queue.batches) > 0 && (!isKept || queue.batches[0].keptAt.Before(oldest.keptAt)) {
+			oldest, isKept = *queue.batches[0], true
+		}
 	}
-	return keptBatch{}, false
+	return oldest, isKept
 }
 
 // WaitForResend returns once the cell of cluster answers, and has every action that the client keeps for its archive. A
@@ -111,8 +127,11 @@ func (r *retention) findOldestBatch(pool *nodePool) (_ keptBatch, isKept bool) {
 func (c *Client) WaitForResend(ctx context.Context, cluster string) error {
 	for startTime := time.Now(); ctx.Value(resendKey{}) == nil; {
 		pool := c.findPool(cluster)
-		if queue := c.retention.findUnconfirmedQueue(pool); queue == nil || c.applyWatermark(ctx, pool, queue) {
-			return nil
+		if c.resendFormerQueues(ctx) {
+			if queue := c.retention.findUnconfirmedQueue(pool); queue == nil || c.applyWatermark(ctx, pool, queue) {
+				return nil
+			}
+			_ = c.checkRoute(cluster, pool) // The next iteration takes the new route.
 		}
 		if c.routes.Load().CellMap().Revision > 0 && c.routeRefreshLimiter.Allow() {
 			go c.reloadRoutes(context.WithoutCancel(ctx))
@@ -187,7 +206,12 @@ func (c *Client) keepBatch(ctx context.Context, pool *nodePool, batch Batch, rep
 		}
 	}
 	kept := &keptBatch{Batch: batch, keptAt: time.Now(), grant: grant}
-	queue.batches, queue.bytes = append(queue.batches, kept), queue.bytes+kept.getWeight()
+	index := len(queue.batches)
+	if moved, isMoved := ctx.Value(movedKey{}).(movedBatches); isMoved {
+		kept.keptAt, queue.hasEvicted = moved.keptAt, queue.hasEvicted || moved.hasEvicted
+		index = sort.Search(index, func(index int) bool { return queue.batches[index].keptAt.After(moved.keptAt) })
+	}
+	queue.batches, queue.bytes = slices.Insert(queue.batches, index, kept), queue.bytes+kept.getWeight()
 	for queue.bytes > c.options.ArchiveBufferBytes {
 		queue.bytes, queue.hasEvicted = queue.bytes-queue.batches[0].getWeight(), true
 		queue.batches[0], queue.batches = nil, queue.batches[1:]
@@ -211,7 +235,10 @@ func (c *Client) startQueue(pool *nodePool) *keptQueue {
 				return
 			}
 			c.resendMovedBatches(ctx, pool, queue)
-			c.applyWatermark(ctx, pool, queue)
+			// A source that sends nothing further must still find the cell that has taken over.
+			if oldest, isKept := c.retention.findOldestBatch(pool); isKept && !c.applyWatermark(ctx, pool, queue) {
+				_ = c.checkRoute(oldest.Cluster, pool)
+			}
 			c.retention.expireBatches(pool, queue)
 		}
 	}()
@@ -246,8 +273,12 @@ func (r *retention) listBatches(queue *keptQueue) []*keptBatch {
 }
 
 // resendMovedBatches passes the batches whose clusters have other servers now to the queue of those. The archive of a cell
-// that has just taken over a cluster does not have it yet.
-func (c *Client) resendMovedBatches(ctx context.Context, pool *nodePool, queue *keptQueue) {
+// that has just taken over a cluster does not have it yet. It reports false if a further call may have something to send.
+func (c *Client) resendMovedBatches(ctx context.Context, pool *nodePool, queue *keptQueue) bool {
+	if !queue.moving.TryLock() {
+		return false
+	}
+	defer queue.moving.Unlock()
 	hasMoved := map[string]bool{}
 	moved := slices.DeleteFunc(c.retention.listBatches(queue), func(kept *keptBatch) bool {
 		if _, isKnown := hasMoved[kept.Cluster]; !isKnown {
@@ -255,11 +286,18 @@ func (c *Client) resendMovedBatches(ctx context.Context, pool *nodePool, queue *
 		}
 		return !hasMoved[kept.Cluster]
 	})
+	if len(moved) == 0 {
+		return true
+	}
+	c.retention.mutex.Lock()
+	ctx = context.WithValue(ctx, movedKey{}, movedBatches{moved[0].keptAt, queue.hasEvicted})
+	c.retention.mutex.Unlock()
 	isResent := map[*keptBatch]bool{}
-	c.resendBatches(ctx, moved, func(kept *keptBatch) { isResent[kept] = true })
+	isComplete := c.resendBatches(ctx, moved, func(kept *keptBatch) { isResent[kept] = true })
 	c.retention.mutex.Lock()
 	defer c.retention.mutex.Unlock()
 	queue.deleteBatches(func(kept *keptBatch) bool { return isResent[kept] })
+	return isComplete
 }
 
 // fetchWatermark returns a retryable error if the cell has no grant.

@@ -15,7 +15,7 @@ func init() { rootCommand.AddCommand(newCellsCommand()) }
 
 func newCellsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cells", Short: "Work with a deployment of several cells"}
-	command.AddCommand(newInitializeFleetCommand(), newListCellsCommand(), newAddCellCommand(), newDrainCellCommand(), newConfirmCellsCommand(), newRebalanceCommand(),
+	command.AddCommand(newInitializeFleetCommand(), newListCellsCommand(), newAddCellCommand(), newDrainCellCommand(), newFailoverCommand(), newConfirmCellsCommand(), newRebalanceCommand(),
 		newBalancingCommand(), newPinCommand(), newUnpinCommand(), newMoveClusterCommand(), newCancelMoveCommand(), newStartCellsCommand())
 	return command
 }

@@ -52,14 +52,19 @@ func (f *archiveRestoreFlags) restore(command *cobra.Command, dataDirectory, rep
 		return err
 	}
 	restored, err := node.RestoreFromArchive(command.Context(), vfs.Default, dataDirectory, source, mode)
-	if gap, isGap := errors.AsType[*archive.GapError](err); isGap && !gap.CompleteUntil.IsZero() {
-		return fmt.Errorf("%w; put the object back, or accept the loss of what follows it with --until %s", err, archive.FormatTime(gap.CompleteUntil))
-	}
 	if err != nil {
-		return err
+		return addGapHint(err)
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Restored every action that was acknowledged before %s, from timeline %s.\n"+
 		"If the old cell may still be running, restore the other nodes with --until %s. Start the node with --shards %d.\n",
 		archive.FormatTime(restored.CompleteUntil), restored.Timeline, archive.FormatTime(restored.Checkpoint.CreatedAt), len(restored.Checkpoint.Positions.Groups)-1)
+	return err
+}
+
+// addGapHint names the --until that avoids err, which is from node.RestoreFromArchive and can be nil.
+func addGapHint(err error) error {
+	if gap, isGap := errors.AsType[*archive.GapError](err); isGap && !gap.CompleteUntil.IsZero() {
+		return fmt.Errorf("%w; put the object back, or accept the loss of what follows it with --until %s", err, archive.FormatTime(gap.CompleteUntil))
+	}
 	return err
 }

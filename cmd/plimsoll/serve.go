@@ -65,13 +65,18 @@ func newServeCommand() *cobra.Command {
 }
 
 func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Logger) error {
-	ctx, fail := context.WithCancelCause(signalContext)
-	defer fail(nil)
 	endpoint, err := flags.api.open(logger)
 	if err != nil {
 		return err
 	}
 	defer endpoint.Close()
+	return runNode(signalContext, flags, endpoint, logger, func(*service.Service) {})
+}
+
+// runNode serves at endpoint until signalContext ends or the node fails. It calls onStart before the first request.
+func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndpoint, logger *slog.Logger, onStart func(*service.Service)) (err error) {
+	ctx, fail := context.WithCancelCause(signalContext)
+	defer fail(nil)
 	if err := serveProfiles(ctx, endpoint, flags.profilingAddress); err != nil {
 		return err
 	}
@@ -111,6 +116,7 @@ func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Log
 	member.WaitForLoggedVersions(ctx)
 	go served.Mover.Run(ctx, logger)
 	go fleet.RunTasks(ctx, logger, append(served.Archiver.ListTasks(), served.Archiver.NewIndexTask(flags.indexPeriod, logger)))
+	onStart(served)
 	err = endpoint.Serve(ctx, served, registry)
 	deliveryContext, finishDelivery := context.WithTimeout(context.Background(), deliveryDrainTimeout)
 	pager.Drain(finishDelivery)

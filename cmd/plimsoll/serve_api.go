@@ -60,11 +60,16 @@ type apiEndpoint struct {
 
 // open loads the credentials and the cell map and binds the API listener. The caller must close the endpoint.
 func (f *apiFlags) open(logger *slog.Logger) (*apiEndpoint, error) {
-	e := &apiEndpoint{insecure: f.insecure, serverOptions: server.Options{AllowAnyHost: f.insecure, Logger: logger}}
-	var err error
-	if e.serverOptions.Ownership, err = f.loadOwnership(); err != nil {
+	ownership, err := f.loadOwnership()
+	if err != nil {
 		return nil, err
 	}
+	return f.openWithOwnership(ownership, logger)
+}
+
+// openWithOwnership is open without the cell map file.
+func (f *apiFlags) openWithOwnership(ownership *fleet.Ownership, logger *slog.Logger) (_ *apiEndpoint, err error) {
+	e := &apiEndpoint{insecure: f.insecure, serverOptions: server.Options{AllowAnyHost: f.insecure, Logger: logger, Ownership: ownership}}
 	if f.certificates.Certificate != "" {
 		if e.identity, err = security.LoadNodeIdentity(f.certificates); err != nil {
 			return nil, err
@@ -87,7 +92,7 @@ func (f *apiFlags) open(logger *slog.Logger) (*apiEndpoint, error) {
 	if e.listener, err = server.LimitConnections(e.listener); err != nil {
 		return nil, err
 	}
-	if e.identity != nil && f.cell != "" {
+	if e.identity != nil && ownership.Cell() != "" {
 		e.listener = tls.NewListener(e.listener, e.identity.NewFleetAPIServerTLS())
 	} else if e.identity != nil {
 		e.listener = tls.NewListener(e.listener, e.identity.NewAPIServerTLS())

@@ -78,33 +78,34 @@ func runMove(ctx context.Context, operator *client.Client, move api.PlannedMove)
 	return nil
 }
 
-// DrainCell moves every cluster off cell and removes it from the fleet. It resumes a drain that was interrupted.
-func DrainCell(ctx context.Context, operator *client.Client, cell string, report func(api.PlannedMove)) error {
-	emptyCell := func() error {
-		plan, err := operator.GetPlan(ctx)
-		var moves []api.PlannedMove
-		for _, move := range plan.Moves {
-			if move.From == cell {
-				moves = append(moves, move)
-			}
-		}
-		if err != nil {
-			return err
-		}
-		return RunMoves(ctx, operator, moves, report)
+// emptyCell makes the planned moves off cell.
+func emptyCell(ctx context.Context, operator *client.Client, cell string, report func(api.PlannedMove)) error {
+	plan, err := operator.GetPlan(ctx)
+	if err != nil {
+		return err
 	}
+	return RunMoves(ctx, operator, slices.DeleteFunc(plan.Moves, func(move api.PlannedMove) bool { return move.From != cell }), report)
+}
+
+// closeCell is the part of DrainCell after which cell acknowledges no action.
+func closeCell(ctx context.Context, operator *client.Client, cell string, report func(api.PlannedMove)) error {
 	if err := operator.ChangeCell(ctx, cell, api.CellChange{State: api.CellDraining}); err != nil {
 		return err
 	}
-	if err := emptyCell(); err != nil {
+	if err := emptyCell(ctx, operator, cell, report); err != nil {
 		return err
 	}
-	if err := operator.ChangeCell(ctx, cell, api.CellChange{State: api.CellClosed}); err != nil {
+	return operator.ChangeCell(ctx, cell, api.CellChange{State: api.CellClosed})
+}
+
+// DrainCell moves every cluster off cell and removes it from the fleet. It resumes a drain that was interrupted.
+func DrainCell(ctx context.Context, operator *client.Client, cell string, report func(api.PlannedMove)) error {
+	if err := closeCell(ctx, operator, cell, report); err != nil {
 		return err
 	}
 	// The cell can have kept a new cluster until it was closed.
 	for deadline := time.Now().Add(removalTimeout); ; {
-		err := emptyCell()
+		err := emptyCell(ctx, operator, cell, report)
 		if err == nil {
 			err = operator.ChangeCell(ctx, cell, api.CellChange{State: api.CellRemoved})
 		}

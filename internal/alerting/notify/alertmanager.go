@@ -35,6 +35,7 @@ const (
 
 const (
 	incidentAlertName = "PlimsollIncident"
+	outageAlertName   = "PlimsollNoQuorum"
 	// cellLabel tells apart the alerts of cells whose configured labels are equal.
 	cellLabel = "plimsoll_cell"
 	// groupLabel has the ID of the group that pages for an incident. Only the alert of a group has memberCountAnnotation.
@@ -143,7 +144,7 @@ func (a *alertmanager) sendOutage(reported outage, done func(error)) {
 	}
 	alert := postableAlert{
 		Labels: labels.Merge(reported.labels, labels.Set{
-			"alertname": "PlimsollNoQuorum", "severity": string(api.SeverityCritical), "node": a.NodeName,
+			"alertname": outageAlertName, "severity": string(api.SeverityCritical), "node": a.NodeName,
 			cellLabel: a.Cell.Status().Cell, // A restore changes the ID, and must still end this alert.
 		}),
 		Annotations: map[string]string{"summary": summary},

@@ -1,0 +1,212 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/config"
+)
+
+// A failover restores a lost cell from the archive as a temporary instance of one node, and drains that instance. Each step
+// is one of a restore or of a drain, and the temporary instance archives like any other. So an interrupted failover leaves
+// a lost cell with a newer timeline, and the next failover starts from that (journal/failover.md).
+
+const (
+	failoverRetryInterval = 200 * time.Millisecond
+	// failoverWarningDelay is how long a step fails before the operator is told, and the time between two such warnings.
+	failoverWarningDelay = 10 * time.Second
+	closureComment       = "the cell was lost, and is being removed by a failover"
+)
+
+// ErrRemoved reports that a cell needs no failover.
+var ErrRemoved = errors.New("the cell is removed")
+
+// LostCell is what the surviving cells know of a cell that needs a failover.
+type LostCell struct {
+	Name    string
+	CellMap api.CellMap
+	// ArchiveURL is archive.url of the fleet, or "". FleetID selects the timelines of this fleet in it.
+	ArchiveURL, FleetID string
+}
+
+// DescribeLostCell asks the cell of survivor about the cell name, and changes nothing. It fails if that cell still serves.
+func DescribeLostCell(ctx context.Context, survivor *client.Client, name string) (lost LostCell, err error) {
+	var report Report
+	if err := survivor.Call(ctx, http.MethodGet, "/v1/directory", nil, &report); err != nil {
+		return lost, fmt.Errorf("ask a surviving cell for the cell map: %w", err)
+	}
+	lost = LostCell{Name: name, CellMap: report.CellMap}
+	switch {
+	case findCellIndex(&lost.CellMap, name) < 0:
+		return lost, fmt.Errorf("the cell map has no cell %.100q", name)
+	case isRemovedIn(&lost.CellMap, name):
+		return lost, ErrRemoved
+	case report.Cell == name:
+		return lost, fmt.Errorf("--server is cell %s itself: name a surviving cell, or if this one works, run 'plimsoll cells drain'", name)
+	case report.Authority.Key == "":
+		return lost, errors.New("a failover needs a fleet whose nodes are all upgraded, and whose directory exists")
+	}
+	lost.FleetID = report.Authority.IssueToken(name, 0).FleetID
+	status, err := survivor.FleetStatus(ctx)
+	if err != nil {
+		return lost, err
+	}
+	if slices.ContainsFunc(status.Cells, func(cell api.CellStatus) bool { return cell.Cell == name && cell.State == api.StateCurrent }) {
+		return lost, fmt.Errorf("cell %s is current, so it is not lost, or another failover of it is running; 'plimsoll cells drain' removes a cell that works", name)
+	}
+	if name == lost.CellMap.Directory {
+		return lost, fmt.Errorf("cell %s keeps the directory, so it cannot be failed over; restore it with 'plimsoll restore --replace %[1]s --from URL'", name)
+	}
+	var settings struct {
+		Archive config.Archive `json:"archive"`
+	}
+	err = survivor.Call(ctx, http.MethodGet, "/v1/config", nil, &settings)
+	lost.ArchiveURL = settings.Archive.URL
+	return lost, err
+}
+
+// UsesTLS reports whether the cell's servers do.
+func (l LostCell) UsesTLS() bool {
+	return slices.ContainsFunc(listServers(&l.CellMap, l.Name), func(server string) bool { return strings.HasPrefix(strings.ToLower(server), "https://") })
+}
+
+// NewOwnership returns that of a temporary instance. It finds the directory at the present servers, whichever the archive lists.
+func (l LostCell) NewOwnership() *Ownership {
+	directoryIndex := findCellIndex(&l.CellMap, l.CellMap.Directory)
+	others := slices.Delete(slices.Clone(l.CellMap.Cells), directoryIndex, directoryIndex+1)
+	return NewOwnership(l.Name, api.CellMap{Cells: slices.Insert(others, 0, l.CellMap.Cells[directoryIndex])})
+}
+
+// Failover moves the clusters of a lost cell off its temporary instance.
+type Failover struct {
+	LostCell
+	// Survivor calls a surviving cell, and Temporary the temporary instance, which is at TemporaryURL.
+	Survivor, Temporary *client.Client
+	TemporaryURL        string
+	// EndLostPages ends the pages without a cluster that the lost cell has sent after its last upload.
+	EndLostPages func(context.Context) error
+	// FlushArchive returns once the archive has all that the temporary instance has committed.
+	FlushArchive func(context.Context) error
+	// StepTimeout ends the attempts of one step.
+	StepTimeout time.Duration
+	ReportMove  func(api.PlannedMove)
+	// Report gets a sentence for each other change of the fleet, and Warn the error of a step that is being repeated.
+	Report func(string)
+	Warn   func(error)
+}
+
+// Run returns once the cell is removed.
+func (f *Failover) Run(ctx context.Context) error {
+	for _, step := range []struct {
+		description string
+		run         func(context.Context) error
+	}{
+		{"list the temporary instance at " + f.TemporaryURL, f.listTemporaryInstance},
+		{"wait for the temporary instance to join the fleet", f.checkJoined},
+		{"move the clusters", f.moveClusters},
+		{"end the pages of the cell", f.endPages},
+		{"remove the cell", f.removeCell},
+	} {
+		if err := f.repeatStep(ctx, step.description, step.run); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repeatStep also repeats a conflict, which the operator can resolve while the temporary instance checks the clusters.
+func (f *Failover) repeatStep(ctx context.Context, description string, run func(context.Context) error) error {
+	for startTime, warnedAt := time.Now(), time.Now(); ; {
+		err := run(ctx)
+		if err == nil || ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		err = fmt.Errorf("%s: %w", description, err)
+		if code := client.GetStatusCode(err); code == http.StatusUnauthorized || code == http.StatusForbidden || time.Since(startTime) > f.StepTimeout {
+			return err
+		}
+		if time.Since(warnedAt) > failoverWarningDelay {
+			warnedAt = time.Now()
+			f.Warn(err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(failoverRetryInterval):
+		}
+	}
+}
+
+func (f *Failover) listTemporaryInstance(ctx context.Context) error {
+	return f.Survivor.ChangeCell(ctx, f.Name, api.CellChange{Servers: []string{f.TemporaryURL}})
+}
+
+func (f *Failover) checkJoined(ctx context.Context) error {
+	err := f.Temporary.Call(ctx, http.MethodGet, "/v1/directory/load", nil, nil)
+	if err == nil {
+		f.Report(fmt.Sprintf("A temporary instance of cell %s checks its clusters at %s.", f.Name, f.TemporaryURL))
+	}
+	return err
+}
+
+func (f *Failover) moveClusters(ctx context.Context) error {
+	cellMap, err := f.Survivor.CellMap(ctx)
+	if err != nil {
+		return err
+	}
+	for _, pattern := range slices.Sorted(maps.Keys(cellMap.Pins)) {
+		if cellMap.Pins[pattern] != f.Name {
+			continue
+		}
+		if err := f.Survivor.SetPin(ctx, api.Pin{Pattern: pattern}); err != nil {
+			return err
+		}
+		f.Report(fmt.Sprintf("%s is no longer pinned to cell %s.", pattern, f.Name))
+	}
+	if err := closeCell(ctx, f.Survivor, f.Name, f.ReportMove); err != nil {
+		return err
+	}
+	return emptyCell(ctx, f.Survivor, f.Name, f.ReportMove)
+}
+
+// endPages follows the moves, which have taken the incidents of the clusters along.
+func (f *Failover) endPages(ctx context.Context) error {
+	if err := f.closeCellIncidents(ctx); err != nil {
+		return err
+	}
+	return f.EndLostPages(ctx)
+}
+
+// closeCellIncidents closes those that no other cell can resolve.
+func (f *Failover) closeCellIncidents(ctx context.Context) error {
+	incidents, err := f.Temporary.Incidents(ctx, "", false)
+	for _, open := range incidents {
+		if open.Cluster != "" {
+			continue
+		}
+		if _, err := f.Temporary.CloseIncident(ctx, open.ID, closureComment); err != nil {
+			return err
+		}
+		f.Report(fmt.Sprintf("Incident %s is closed.", open.ID))
+	}
+	return err
+}
+
+// removeCell archives first, because a later failover must continue the feed of which the directory has copied a part.
+func (f *Failover) removeCell(ctx context.Context) error {
+	// The reply to an earlier attempt may have been lost, and a removed cell archives nothing that is needed.
+	if cellMap, err := f.Survivor.CellMap(ctx); err != nil || isRemovedIn(&cellMap, f.Name) {
+		return err
+	}
+	if err := errors.Join(f.closeCellIncidents(ctx), f.FlushArchive(ctx)); err != nil {
+		return err
+	}
+	return DrainCell(ctx, f.Survivor, f.Name, f.ReportMove)
+}
