@@ -17,6 +17,8 @@ type CellMap struct {
 	Term uint64 `json:"term,omitempty"`
 	// Directory is the name of the cell that keeps the fleet's directory.
 	Directory string `json:"directory,omitempty"`
+	// FormerDirectories lists the cells that have kept the directory before a failover, oldest first.
+	FormerDirectories []string `json:"former_directories,omitempty"`
 	// Pins maps cluster names, and prefixes that end in "*", to the cell in which those clusters belong.
 	Pins map[string]string `json:"pins,omitempty"`
 	// Balancing makes the directory move clusters off overloaded cells.
@@ -66,6 +68,8 @@ type CellChange struct {
 	ConfirmedCells []string `json:"confirmed_cells,omitempty"`
 	// DrainedCells accompanies ConfirmedCells. It lists the cells that were drained after the backup.
 	DrainedCells []string `json:"drained_cells,omitempty"`
+	// ReplacesDirectory names the lost cell whose directory the cell takes over. The request must go to the latter.
+	ReplacesDirectory string `json:"replaces_directory,omitempty"`
 }
 
 // Pin is the body of POST /v1/pins.

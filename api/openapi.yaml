@@ -631,6 +631,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/directory/removed-cells/{name}:
+    get:
+      operationId: getRemovedCell
+      summary: Called by the cell that has taken over the directory, for the alerts of a removed cell.
+      x-role: admin
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The lines of docs/internals/formats/moves.md., content: {application/x-ndjson: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/directory/load:
     get:
       operationId: getLoad
@@ -1896,6 +1906,7 @@ components:
         revision: {$ref: "#/components/schemas/Count"}
         term: {$ref: "#/components/schemas/Count"}
         directory: {type: string}
+        former_directories: {$ref: "#/components/schemas/Strings"}
         balancing: {type: boolean, description: The directory moves clusters off overloaded cells.}
         pins: {type: object, additionalProperties: {type: string}}
         moves: {type: object, additionalProperties: {$ref: "#/components/schemas/Move"}}
@@ -1927,6 +1938,7 @@ components:
         initializes: {type: boolean, description: Create the directory of a new fleet. The name must be that of its cell.}
         confirmed_cells: {$ref: "#/components/schemas/Strings"}
         drained_cells: {$ref: "#/components/schemas/Strings"}
+        replaces_directory: {type: string, description: The lost cell whose directory the answering cell takes over.}
     Pin:
       type: object
       required: [pattern]

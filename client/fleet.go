@@ -126,6 +126,10 @@ func (c *Client) refreshRoutes(ctx context.Context, cluster string, failed *node
 	if !c.routeRefreshLimiter.Allow() {
 		return
 	}
+	if copied := c.fleetCopy.current.Load(); copied != nil && len(c.routes.Load().CellMap().Cells) == 0 {
+		c.findReplacedHome(ctx, cluster, copied)
+		return
+	}
 	c.mutex.Lock()
 	pools := []*nodePool{c.cellPools[c.routes.Load().CellMap().Directory], c.homePool}
 	pools = slices.AppendSeq(pools, maps.Values(c.cellPools))
@@ -180,13 +184,7 @@ func (c *Client) reloadRoutes(ctx context.Context) {
 
 // checkRoute returns a redirect if cluster no longer belongs to the cell of pool, which has failed a request for it.
 func (c *Client) checkRoute(cluster string, pool *nodePool) error {
-	if cluster == "" {
-		return nil
-	}
-	if len(c.routes.Load().CellMap().Cells) == 0 {
-		if copied := c.fleetCopy.current.Load(); copied != nil && c.routeRefreshLimiter.Allow() {
-			go c.findReplacedHome(context.Background(), cluster, copied)
-		}
+	if cluster == "" || len(c.routes.Load().CellMap().Cells) == 0 && c.fleetCopy.current.Load() == nil {
 		return nil
 	}
 	if c.findPool(cluster).hasSameNodes(pool) {

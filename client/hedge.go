@@ -293,9 +293,8 @@ func (h *hedgedCall) handleFailure(result attemptResult) error {
 	} else {
 		result.node.avoid()
 	}
-	// A replaced instance of a cell, and one without quorum, answer 503 for good.
-	if code := GetStatusCode(result.err); h.failureCount >= nodeCount && (code == 0 || code == http.StatusServiceUnavailable) {
-		if err := h.pool.client.checkRoute(h.request.cluster, h.pool); err != nil && h.request.retry {
+	if h.request.retry && h.failureCount >= nodeCount && mayBeLostCell(result.err) {
+		if err := h.pool.client.checkRoute(h.request.cluster, h.pool); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,12 @@ type copiedCellMap struct {
 	cells []api.Cell
 	// homeCell is the cell at Options.Servers.
 	homeCell string
+}
+
+// mayBeLostCell reports whether err can last for good. A replaced instance, and the last node of a lost cell, answer 503.
+func mayBeLostCell(err error) bool {
+	code := GetStatusCode(err)
+	return code == 0 || code == http.StatusServiceUnavailable
 }
 
 // refreshFleetCopy takes the cell that has replied at Options.Servers to a request for cluster. Only the first call

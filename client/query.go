@@ -47,7 +47,11 @@ func (c *Client) ClusterStatus(ctx context.Context, cluster string) (api.Status,
 	}
 	body, err := c.executeAtOwner(ctx, cluster, r)
 	if err == nil {
-		return *readyStatus.Load(), body.Close()
+		status := *readyStatus.Load()
+		if status.Replaced {
+			_ = c.checkRoute(cluster, c.findPool(cluster)) // A later call takes the route to the successor.
+		}
+		return status, body.Close()
 	}
 	if status := unreadyStatus.Load(); status != nil {
 		return *status, nil
@@ -153,9 +157,13 @@ func (c *Client) executeAtOwner(ctx context.Context, cluster string, r *request)
 	for redirectCount := 0; ; redirectCount++ {
 		pool := c.findPool(cluster)
 		body, err := pool.execute(ctx, r)
-		if err != nil && GetStatusCode(err) == 0 && cluster != "" && ctx.Err() == nil {
+		switch {
+		case err == nil || cluster == "" || !mayBeLostCell(err):
+		case ctx.Err() == nil && GetStatusCode(err) == 0:
 			c.refreshRoutes(ctx, cluster, pool)
 			err = cmp.Or(c.checkRoute(cluster, pool), err)
+		case !errors.Is(ctx.Err(), context.Canceled):
+			_ = c.checkRoute(cluster, pool) // The caller's next attempt takes a new route.
 		}
 		redirect := findRedirect(err)
 		if redirect == nil || cluster == "" || redirectCount == maxRedirects {

@@ -114,6 +114,8 @@ func (m *Mover) commitAssignments(ctx context.Context, assignments map[string]ap
 	switch {
 	case m.getState().Authority.Key == "":
 		err = m.assignWithoutDirectory(ctx, assignments)
+	case m.isDirectory() && m.getState().Confirmation.IsSuccessor:
+		err = m.checkDirectory(ctx)
 	case m.isDirectory():
 		err = m.proposeMoves(ctx, assignments)
 	default:

@@ -35,6 +35,8 @@ const (
 	ResourceState    Resource = "state"    // the chains and the ledger
 	ResourceLease    Resource = "lease"    // the holder and the cursor of its agents
 	ResourceAlerts   Resource = "alerts"   // the copies of one cell's alerts, for that cell after a restore
+	// ResourceRemovedCell is what a former directory has of the feed of the removed cell that ExportRequest.Cluster names.
+	ResourceRemovedCell Resource = "removed-cell"
 )
 
 // ExportRequest selects a part of a cluster that leaves its cell at Generation.
@@ -255,7 +257,11 @@ func (v *View) Download(ctx context.Context, cell string, request ExportRequest,
 	if request.RaisedIn != "" {
 		parameters.Set("raised_in", request.RaisedIn)
 	}
-	body, err := source.Download(ctx, "", fmt.Sprintf("/v1/moves/%s/%s?%s", request.Cluster, request.Resource, parameters.Encode()))
+	path := fmt.Sprintf("/v1/moves/%s/%s?%s", request.Cluster, request.Resource, parameters.Encode())
+	if request.Resource == ResourceRemovedCell {
+		path = "/v1/directory/removed-cells/" + request.Cluster
+	}
+	body, err := source.Download(ctx, "", path)
 	if err != nil {
 		return wrapCellError(cell, err)
 	}

@@ -166,6 +166,9 @@ func (m *Mover) acceptLaterLayout(ctx context.Context, sender identity, layout *
 	if err := m.checkLayoutSender(ctx, sender, layout); err != nil {
 		return err
 	}
+	if lacksSuccession(&m.getState().CellMap, layout) {
+		return m.proposeCommand(ctx, command{Layout: layout})
+	}
 	merge := m.getState().buildLayoutMerge(layout)
 	if !m.isDirectory() || layout.Directory != m.ownership.cell || merge.Layout == nil {
 		return nil
@@ -280,7 +283,8 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 	layout := *m.ownership.Index().CellMap()
 	isConfirmedByOperator := layout.Revision > 0 && layout.Revision == confirmedRevision
 	isAccepted := func(cell string) bool { return isConfirmedByOperator || m.getState().RestoredServers.hasCell(cell) }
-	isComplete := isConfirmedByOperator
+	// A successor has kept its data, and so is a witness itself.
+	isComplete := isConfirmedByOperator || m.getState().Confirmation.IsSuccessor && m.ownership.isConfirmed(m.getState())
 	var reports []Report
 	instances, holders, deleters := map[string]uint64{}, map[string][]string{}, map[string][]string{}
 	var failures []error
@@ -293,6 +297,9 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 		case err != nil:
 		case cell.Name == m.ownership.cell && report.identity != m.ownership.getIdentity():
 			err = newOtherInstanceError(cell.Name)
+		case lacksSuccession(&report.CellMap, &layout):
+			// The cell can still get records from the former directory, so its copy is not final.
+			err = cmp.Or(m.announceSuccession(ctx, cell.Name), fmt.Errorf("%w: cell %s is learning of the new directory", ErrUnavailable, cell.Name))
 		case layout.Revision == 0 && report.CellMap.Revision == 0 && !hasEqualCells(&layout, &report.CellMap):
 			err = fmt.Errorf("%w: cells %s and %s were started with different cell maps; restart them with one file that lists every cell", ErrConflict, m.ownership.cell, cell.Name)
 		default:
@@ -379,6 +386,10 @@ func buildFirstLayout(seed api.CellMap) *api.CellMap {
 // confirmCell lets this instance acknowledge actions, in one entry with completion. The copy must be up to date.
 func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 	own := m.ownership.getIdentity()
+	if s := m.getState(); s.Confirmation.IsSuccessor && m.ownership.isConfirmed(s) {
+		completion.Confirmation = s.buildCompletedSuccession()
+		return m.proposeCommand(ctx, completion)
+	}
 	// The target of an earlier instance's move may have copied a state that this instance does not have.
 	if !m.ownership.isConfirmed(m.getState()) {
 		for _, name := range m.listPendingMoves() {

@@ -31,8 +31,10 @@ var ErrRemoved = errors.New("the cell is removed")
 
 // LostCell is what the surviving cells know of a cell that needs a failover.
 type LostCell struct {
-	Name    string
-	CellMap api.CellMap
+	Name string
+	// SurvivorName is the cell that has answered. It takes over the directory, if the lost cell has that.
+	SurvivorName string
+	CellMap      api.CellMap
 	// ArchiveURL is archive.url of the fleet, or "". FleetID selects the timelines of this fleet in it.
 	ArchiveURL, FleetID string
 }
@@ -43,7 +45,7 @@ func DescribeLostCell(ctx context.Context, survivor *client.Client, name string)
 	if err := survivor.Call(ctx, http.MethodGet, "/v1/directory", nil, &report); err != nil {
 		return lost, fmt.Errorf("ask a surviving cell for the cell map: %w", err)
 	}
-	lost = LostCell{Name: name, CellMap: report.CellMap}
+	lost = LostCell{Name: name, SurvivorName: report.Cell, CellMap: report.CellMap}
 	switch {
 	case findCellIndex(&lost.CellMap, name) < 0:
 		return lost, fmt.Errorf("the cell map has no cell %.100q", name)
@@ -51,7 +53,7 @@ func DescribeLostCell(ctx context.Context, survivor *client.Client, name string)
 		return lost, ErrRemoved
 	case report.Cell == name:
 		return lost, fmt.Errorf("--server is cell %s itself: name a surviving cell, or if this one works, run 'plimsoll cells drain'", name)
-	case report.Authority.Key == "":
+	case report.Authority.Key == "" || findCellIndex(&lost.CellMap, report.Cell) < 0:
 		return lost, errors.New("a failover needs a fleet whose nodes are all upgraded, and whose directory exists")
 	}
 	lost.FleetID = report.Authority.IssueToken(name, 0).FleetID
@@ -62,8 +64,8 @@ func DescribeLostCell(ctx context.Context, survivor *client.Client, name string)
 	if slices.ContainsFunc(status.Cells, func(cell api.CellStatus) bool { return cell.Cell == name && cell.State == api.StateCurrent }) {
 		return lost, fmt.Errorf("cell %s is current, so it is not lost, or another failover of it is running; 'plimsoll cells drain' removes a cell that works", name)
 	}
-	if name == lost.CellMap.Directory {
-		return lost, fmt.Errorf("cell %s keeps the directory, so it cannot be failed over; restore it with 'plimsoll restore --replace %[1]s --from URL'", name)
+	if state := lost.CellMap.Cells[findCellIndex(&lost.CellMap, report.Cell)].State; state != api.CellActive {
+		return lost, fmt.Errorf("--server is cell %s, which is %s: name an active cell", report.Cell, state)
 	}
 	var settings struct {
 		Archive config.Archive `json:"archive"`
@@ -109,6 +111,7 @@ func (f *Failover) Run(ctx context.Context) error {
 		description string
 		run         func(context.Context) error
 	}{
+		{"move the directory to cell " + f.SurvivorName, f.moveDirectory},
 		{"list the temporary instance at " + f.TemporaryURL, f.listTemporaryInstance},
 		{"wait for the temporary instance to join the fleet", f.checkJoined},
 		{"move the clusters", f.moveClusters},
@@ -142,6 +145,21 @@ func (f *Failover) repeatStep(ctx context.Context, description string, run func(
 		case <-time.After(failoverRetryInterval):
 		}
 	}
+}
+
+func (f *Failover) moveDirectory(ctx context.Context) error {
+	if f.CellMap.Directory == f.Name {
+		if err := f.Survivor.ChangeCell(ctx, f.SurvivorName, api.CellChange{ReplacesDirectory: f.Name}); err != nil {
+			return err
+		}
+	} else if !slices.Contains(f.CellMap.FormerDirectories, f.Name) {
+		return nil
+	}
+	directory, err := f.Survivor.FindDirectory(ctx)
+	if err == nil {
+		f.Report(fmt.Sprintf("Cell %s keeps the directory now. List it first in the cell map file of every node.", directory))
+	}
+	return err
 }
 
 func (f *Failover) listTemporaryInstance(ctx context.Context) error {

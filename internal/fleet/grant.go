@@ -193,6 +193,9 @@ func (m *Mover) ExchangeTerms(ctx context.Context) error {
 		if isAccessDenied(err) || err == nil && report.CellMap.Revision < s.Revision && !slices.Equal(listServers(&report.CellMap, s.Directory), listed.Servers) {
 			_ = m.cells.AnnounceServers(ctx, cell, s.buildAnnouncement(cell, listed.Servers)) // The status of the fleet shows a lasting failure.
 		}
+		if err == nil && lacksSuccession(&report.CellMap, &s.CellMap) {
+			_ = m.announceSuccession(ctx, cell) // The cell was restored from before the failover, and its status shows that it waits.
+		}
 		return m.detectSuccessor(ctx, report)
 	})
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -26,6 +27,9 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 	}
 	if err := m.confirmFleetRead(ctx); err != nil {
 		return err
+	}
+	if change.ReplacesDirectory != "" {
+		return m.takeOverDirectory(ctx, name, change)
 	}
 	isConfirmation := len(change.ConfirmedCells)+len(change.DrainedCells) > 0 || change.Initializes
 	switch hasServers, hasState := len(change.Servers) > 0, change.State != api.CellActive; {
@@ -69,7 +73,9 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 // editRestoredLayout adds a cell, or replaces its servers, in the newest layout that a reachable cell has.
 func (m *Mover) editRestoredLayout(ctx context.Context, name string, change api.CellChange, expectedRevision uint64) error {
 	// The reachable cells may have a later layout. The rebuild fails because of the others.
-	_ = m.rebuildDirectory(ctx, 0)
+	if !m.getState().Confirmation.IsSuccessor {
+		_ = m.rebuildDirectory(ctx, 0)
+	}
 	s := m.getState()
 	if err := revision.Check(layoutSubject, s.Revision, expectedRevision); err != nil {
 		return err
@@ -123,7 +129,7 @@ func (m *Mover) setServers(ctx context.Context, layout *api.CellMap, index int, 
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	report, err := m.cells.ProbeServers(ctx, name, change.Servers)
-	if err == nil && (report.Cell != name || report.CellMap.Directory != layout.Directory) {
+	if err == nil && (report.Cell != name || report.CellMap.Directory != layout.Directory && !lacksSuccession(&report.CellMap, layout)) {
 		return fmt.Errorf("%w: the servers belong to cell %q with the directory in %q, expected %q and %q: check --cell, and list %[5]q first in "+
 			"their cell map", ErrInvalid, report.Cell, report.CellMap.Directory, name, layout.Directory)
 	}
@@ -180,6 +186,14 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 			"'plimsoll incidents close' at that cell, and repeat the drain", ErrConflict, cell, load.OpenIncidentID)
 	case load.HasUndelivered:
 		return fmt.Errorf("%w: cell %s has notifications that a receiver has yet to accept", ErrUnavailable, cell)
+	}
+	// An earlier instance of cell can return after the removal, and must then learn of the term of the last one.
+	report, err := m.fetchReport(ctx, cell, m.getState().getDigest())
+	if err == nil {
+		err = errors.Join(m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms), m.copyRemovedAlerts(ctx, cell))
+	}
+	if err != nil {
+		return err
 	}
 	store, err := m.node.Verdicts()
 	if err != nil {
@@ -260,5 +274,6 @@ func (m *Mover) copyLayout() *api.CellMap { return cloneLayout(m.getState().Cell
 func cloneLayout(original api.CellMap) *api.CellMap {
 	layout := &api.CellMap{Revision: original.Revision, Directory: original.Directory, Balancing: original.Balancing, Cells: slices.Clone(original.Cells), Pins: map[string]string{}}
 	maps.Copy(layout.Pins, original.Pins)
+	layout.FormerDirectories = slices.Clone(original.FormerDirectories)
 	return layout
 }

@@ -132,7 +132,7 @@ func (o *Ownership) publishState() {
 		cellMap.Moves = o.applied.Moves
 	}
 	if o.cell != "" {
-		cellMap.Term = o.applied.Authority.Terms[cellMap.Directory]
+		cellMap.Term = getDirectoryTerm(&cellMap, o.applied.Authority.Terms)
 	}
 	published := &snapshot{state: o.applied, index: cellmap.NewIndex(cellMap)}
 	published.getDigest = sync.OnceValue(func() *Digest { return computeDigest(&published.state) })

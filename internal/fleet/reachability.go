@@ -56,7 +56,7 @@ func (m *Mover) listWatchedCells(s *snapshot) []api.Cell {
 		if s.Directory != own {
 			return cell.Name != s.Directory || s.getCellState(own) != api.CellActive
 		}
-		return cell.Name == own || s.Instances[cell.Name] == 0 || cell.State == api.CellRemoved
+		return cell.Name == own || s.Instances[cell.Name] == 0 && !s.Confirmation.IsSuccessor || cell.State == api.CellRemoved
 	})
 }
 
@@ -64,7 +64,7 @@ func (m *Mover) listWatchedCells(s *snapshot) []api.Cell {
 // be destroyed, and then pages nobody.
 func (m *Mover) WatchCells(ctx context.Context) error {
 	s := m.getState()
-	if !m.ownership.isRegistered(s) || !m.node.GetFeatureVersion().Has(feature.UnreachableCells) {
+	if !m.ownership.isRegistered(s) && !s.Confirmation.IsSuccessor || !m.node.GetFeatureVersion().Has(feature.UnreachableCells) {
 		return nil
 	}
 	var mutex sync.Mutex

@@ -44,7 +44,7 @@ func (m *Mover) recordLostArchives(ctx context.Context) error {
 		}
 		store, err := m.node.Verdicts()
 		if err == nil && !store.HasArchive(cell.Name) {
-			err = m.node.Propose(ctx, verdict.TransferMachineName, verdict.EncodeArchiveLoss(cell.Name))
+			err = m.recoverArchive(ctx, cell.Name)
 		}
 		if err != nil {
 			return err

@@ -67,6 +67,9 @@ func recoverLayout(current, copied *api.CellMap) *api.CellMap {
 func mergeLayouts(current, copied *api.CellMap, keepsServers func(cell string) bool) *api.CellMap {
 	merged := cloneLayout(*copied)
 	merged.Revision = max(current.Revision, copied.Revision) + 1
+	if lacksSuccession(copied, current) {
+		merged.Directory, merged.FormerDirectories = current.Directory, current.FormerDirectories
+	}
 	for _, cell := range current.Cells {
 		switch index := findCellIndex(merged, cell.Name); {
 		case index < 0:

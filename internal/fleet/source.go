@@ -109,6 +109,8 @@ func (m *Mover) Export(ctx context.Context, request ExportRequest, output io.Wri
 		return m.exportState(ctx, name, request.Generation, output)
 	case ResourceAlerts:
 		return m.exportMovedAlerts(ctx, request, output)
+	case ResourceRemovedCell:
+		return m.exportRemovedAlerts(ctx, name, output)
 	case ResourceLease:
 		if err := m.checkFenced(ctx, name, request.Generation); err != nil {
 			return err

@@ -70,6 +70,8 @@ type confirmation struct {
 	Unknown map[string]api.Move `json:"unknown,omitempty"`
 	// IsRegistered is false in a cell that had clusters before the directory existed, until it has reached that.
 	IsRegistered bool `json:"is_registered,omitempty"`
+	// IsSuccessor is set, and IsRegistered is not, while the cell rebuilds the directory that it has taken over.
+	IsSuccessor bool `json:"is_successor,omitempty"`
 	// MayLackAlerts is set until the cell has recovered its alerts of the clusters that had moved by then.
 	MayLackAlerts bool `json:"may_lack_alerts,omitempty"`
 }
@@ -128,6 +130,9 @@ func (s *state) applyCommand(c *command) error {
 	s.ChangeCount++
 	if c.Layout != nil && c.Layout.Revision > s.Revision && (c.ReplacedRevision == 0 || c.ReplacedRevision == s.Revision) {
 		moves := s.Moves
+		if len(c.Layout.FormerDirectories) > 0 && c.Layout.Directory != s.Directory && c.Layout.Directory == s.Confirmation.Cell {
+			s.Confirmation.IsRegistered, s.Confirmation.IsSuccessor = false, true
+		}
 		s.CellMap = *c.Layout
 		s.Moves = moves
 		s.RestoredServers = c.RestoredServers
@@ -171,6 +176,9 @@ func (s *state) applyCommand(c *command) error {
 func (s *state) checkCommand(c *command) error {
 	if sender := c.Sender; sender != nil && (s.Instances[sender.Cell] != sender.Instance || s.getCellState(sender.Cell) == api.CellRemoved) {
 		return fmt.Errorf("cell %s has been removed, or restored since instance %x", sender.Cell, sender.Instance)
+	}
+	if (c.Sender != nil || c.IsEdit) && len(s.FormerDirectories) > 0 && s.Directory != s.Confirmation.Cell {
+		return fmt.Errorf("cell %s has taken over the directory", s.Directory)
 	}
 	if !c.IsEdit {
 		return nil

@@ -58,7 +58,7 @@ type archivedFleet struct {
 // runForEachLostCell runs test in parallel for the index of the directory's cell, and for that of another.
 func runForEachLostCell(t *testing.T, test func(t *testing.T, lostIndex int)) {
 	t.Parallel()
-	for name, lostIndex := range map[string]int{"other cell": 1} {
+	for name, lostIndex := range map[string]int{"directory": 0, "other cell": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, lostIndex)
@@ -156,6 +156,18 @@ func (f *archivedFleet) listAlerts(c *assert.CollectT) (alerts []api.Alert) {
 	return alerts
 }
 
+// waitForAlerts waits until the fleet's feed has exactly the expected IDs.
+func (f *archivedFleet) waitForAlerts(expected ...string) {
+	f.t.Helper()
+	harness.WaitUntil(f.t, func(c *assert.CollectT) {
+		var actual []string
+		for _, alert := range f.listAlerts(c) {
+			actual = append(actual, alert.ID)
+		}
+		require.ElementsMatch(c, expected, actual)
+	})
+}
+
 func TestFailoverUnderLoad(t *testing.T) {
 	runForEachLostCell(t, func(t *testing.T, lostIndex int) {
 		f := startArchivedFleet(t, lostIndex, localcell.Options{Secure: true}, "")
@@ -213,18 +225,15 @@ func TestKilledFailoverIsRepeatedAndKeepsFrozenCharges(t *testing.T) {
 		eraseNodes(t, f.lost.Nodes...)
 
 		f.killFailover("Restored every action")
+		if lostIndex == 0 {
+			f.killFailover("keeps the directory now")
+		}
 		f.killFailover("A temporary instance")
 		f.killFailover("owns cluster")
 		f.runFailover(0)
 		require.Equal(t, "Cell "+f.lostName+" is removed. Stop any of its nodes that still run.\n", f.runFailover(0))
 		f.waitUntilRemoved()
-		harness.WaitUntil(t, func(c *assert.CollectT) {
-			var actual []string
-			for _, alert := range f.listAlerts(c) {
-				actual = append(actual, alert.ID)
-			}
-			require.ElementsMatch(c, append(slices.Clip(expected), "lost-0:2"), actual)
-		})
+		f.waitForAlerts(append(expected, "lost-0:2")...)
 
 		require.NoError(t, f.operator.Send(t.Context(), actions[republishIndex+1:]))
 		query := api.AlertQuery{Limit: 1, AlertFilter: api.AlertFilter{Cluster: "lost-charged"}}
@@ -338,7 +347,6 @@ func TestFailoverOfCutOffCellKeepsAgentAndPages(t *testing.T) {
 
 		harness.PauseNode(t, f.lost.Nodes[0])
 		commitNode("buffered")
-		harness.WaitUntil(t, func(c *assert.CollectT) { require.NotEmpty(c, receiver.listOpenIDs("cell-unreachable")) })
 		f.runFailover(0, "--secrets-dir", secretsDirectory)
 		require.NoError(t, f.lost.Nodes[0].Resume())
 		harness.WaitUntil(t, func(c *assert.CollectT) {
@@ -360,7 +368,6 @@ func TestFailoverOfCutOffCellKeepsAgentAndPages(t *testing.T) {
 			}
 			require.Equal(c, expectedIDs, receiver.listOpenIDs("node-overcommit"))
 			require.Empty(c, receiver.listOpenIDs("archive-behind"))
-			require.Empty(c, receiver.listOpenIDs("cell-unreachable"))
 		})
 		for _, id := range expectedIDs {
 			_, err := f.operator.CloseIncident(t.Context(), id, "repaired")
@@ -411,4 +418,62 @@ func TestFailoverRefusesWhatWouldLoseData(t *testing.T) {
 	window, err := f.operator.Window(t.Context(), "lost-1", 2, 2)
 	require.NoError(t, err)
 	require.Equal(t, api.WindowUnchecked, window)
+}
+
+func TestNewDirectoryKeepsRemovedCellsAndServesARestoredCell(t *testing.T) {
+	t.Parallel()
+	f := startArchivedFleet(t, 0, localcell.Options{NodeCount: 1}, "")
+	drained, restored := addCell(t, f.Fleet, "drained"), f.Cells[1]
+	for _, cell := range []string{"drained", "c2", "c3"} {
+		runCommand(t, f.survivor, 0, "cells", "pin", "in-"+cell, cell)
+	}
+	expected := []string{"in-drained:1", "in-c2:1", "in-c3:1", "lost-1:1"}
+	sendViolations(t, f.operator, expected...)
+	runCommand(t, f.survivor, 0, "cells", "unpin", "in-drained")
+	f.waitUntilArchived(drained, restored, f.lost)
+	runCommand(t, f.survivor, 0, "cells", "drain", "drained")
+	drained.Kill()
+	f.Cells = f.Cells[:3]
+	t.Cleanup(func() { require.NoError(t, drained.Close()) })
+	backupPaths := map[*localcell.Cell]string{restored: backUpCell(t, restored), f.survivor: backUpCell(t, f.survivor)}
+	f.waitUntilArchived(f.lost)
+	eraseNodes(t, f.lost.Nodes...)
+
+	// The successor checks its own clusters while it waits for the lost cell's copy.
+	require.NoError(t, f.operator.ChangeCell(t.Context(), "c3", api.CellChange{ReplacesDirectory: "c1"}))
+	sendViolations(t, f.operator, "in-c3:2")
+	// The command follows that takeover, although it is given another cell.
+	f.survivor, restored = restored, f.survivor
+	require.Contains(t, f.runFailover(0), "Cell c3 keeps the directory now")
+	f.waitUntilRemoved()
+	f.waitForAlerts(append(expected, "in-c3:2")...)
+
+	// Each backup names the lost directory.
+	for index, cell := range []*localcell.Cell{f.survivor, restored} {
+		restoreCell(t, cell, backupPaths[cell])
+		f.waitUntilRemoved()
+		runCommand(t, cell, 0, "cells", "pin", fmt.Sprint("new-", index), "c2")
+		sendViolations(t, newClient(t, cell), fmt.Sprintf("new-%d:1", index))
+	}
+}
+
+func TestTwoLostCellsFailOverTogether(t *testing.T) {
+	t.Parallel()
+	f := startArchivedFleet(t, 0, localcell.Options{NodeCount: 1}, "incidents: {unchecked_after: 1s, resolve_after: 1s}")
+	second := *f
+	second.lostName, second.lost = "c2", f.Cells[1]
+	runCommand(t, f.survivor, 0, "cells", "pin", "in-c2", "c2")
+	sendViolations(t, f.operator, "lost-1:1", "in-c2:1")
+	f.waitUntilArchived(f.Cells...)
+	eraseNodes(t, f.lost.Nodes[0], second.lost.Nodes[0])
+	harness.WaitUntil(t, func(c *assert.CollectT) { require.Contains(c, runCommand(t, f.survivor, 0, "incidents"), "cell-unreachable:c1") })
+
+	command := exec.CommandContext(t.Context(), harness.Binary, second.buildFailoverArguments()...)
+	command.Stdout, command.Stderr = t.Output(), t.Output()
+	require.NoError(t, command.Start())
+	f.runFailover(0)
+	require.NoError(t, command.Wait())
+	sendViolations(t, f.operator, "lost-1:2", "in-c2:2")
+	f.waitForAlerts("lost-1:1", "in-c2:1", "lost-1:2", "in-c2:2")
+	harness.WaitUntil(t, func(c *assert.CollectT) { require.NotContains(c, runCommand(t, f.survivor, 0, "incidents"), "cell-unreachable") })
 }

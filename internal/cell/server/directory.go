@@ -131,3 +131,9 @@ func (s *Server) getLoad(w http.ResponseWriter, r *http.Request) error {
 	}
 	return writeJSON(w, load)
 }
+
+func (s *Server) getRemovedCell(w http.ResponseWriter, r *http.Request) error {
+	return s.streamLines(w, r, func(stream *lineStream) error {
+		return s.mover.Export(r.Context(), fleet.ExportRequest{Cluster: r.PathValue("name"), Resource: fleet.ResourceRemovedCell}, streamWriter{stream})
+	})
+}

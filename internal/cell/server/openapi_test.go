@@ -125,6 +125,7 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "POST /v1/directory/sync"},
 		{requestLine: "POST /v1/directory/servers", body: `{"revision":9,"servers":["http://127.0.0.1:1"],"signature":"invalid"}`, code: http.StatusBadRequest},
 		{requestLine: "GET /v1/directory/load"},
+		{requestLine: "GET /v1/directory/removed-cells/c2"},
 		{requestLine: "POST /v1/pins", body: `{"pattern":"eu-*","cell":"c1"}`},
 		{requestLine: "GET /v1/fleet/plan"},
 		{requestLine: "PUT /v1/cells/c2?revision=2", body: `{"state":"draining"}`},

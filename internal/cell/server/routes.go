@@ -81,6 +81,7 @@ func (s *Server) listRoutes() []route {
 		{"POST /v1/directory", accessAdmin, refuseParameters(s.requireCellMap(s.postDirectory))},
 		{"POST /v1/directory/sync", accessAdmin, refuseParameters(s.requireCellMap(s.postDirectorySync))},
 		{announcementPattern, accessAdmin, refuseParameters(s.requireCellMap(s.postAnnouncement))},
+		{"GET /v1/directory/removed-cells/{name}", accessAdmin, refuseParameters(s.requireCellMap(s.getRemovedCell))},
 		{"GET /v1/directory/load", accessAdmin, refuseParameters(s.requireCellMap(s.getLoad))},
 		{"DELETE /v1/moves/{cluster}", accessAdmin, s.requireCellMap(s.deleteMove)},
 		{"PUT /v1/moves/{cluster}/history", accessAdmin, refuseParameters(s.requireCellMap(s.putMoveHistory))},
