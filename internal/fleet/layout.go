@@ -163,10 +163,18 @@ func (m *Mover) setCellState(ctx context.Context, layout *api.CellMap, cell *api
 	if err := m.ensureSharedConfig(ctx); err != nil {
 		return err
 	}
-	if next == api.CellRemoved {
-		return m.archiveCell(ctx, cell.Name)
+	if next != api.CellRemoved {
+		return nil
 	}
-	return nil
+	if err := m.archiveCell(ctx, cell.Name); err != nil {
+		return err
+	}
+	// An earlier instance of the cell can return after the removal, and must then learn of the term of the last one.
+	report, err := m.fetchReport(ctx, cell.Name, m.getState().getDigest())
+	if err != nil {
+		return err
+	}
+	return errors.Join(m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms), m.copyRemovedAlerts(ctx, cell.Name))
 }
 
 // archiveCell copies the alerts of a closed cell to this one, once that cell can raise and must deliver no further one.
@@ -186,14 +194,6 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 			"'plimsoll incidents close' at that cell, and repeat the drain", ErrConflict, cell, load.OpenIncidentID)
 	case load.HasUndelivered:
 		return fmt.Errorf("%w: cell %s has notifications that a receiver has yet to accept", ErrUnavailable, cell)
-	}
-	// An earlier instance of cell can return after the removal, and must then learn of the term of the last one.
-	report, err := m.fetchReport(ctx, cell, m.getState().getDigest())
-	if err == nil {
-		err = errors.Join(m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms), m.copyRemovedAlerts(ctx, cell))
-	}
-	if err != nil {
-		return err
 	}
 	store, err := m.node.Verdicts()
 	if err != nil {

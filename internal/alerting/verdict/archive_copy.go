@@ -2,7 +2,6 @@ package verdict
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 
@@ -10,11 +9,14 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
 
-// archiveHeader is the first line of an exported archive. The others are its alerts.
+// archiveHeader is the first line of an exported archive. Its alerts follow, and then archiveTrailer.
 type archiveHeader struct {
 	LastSeq uint64 `json:"last_seq"`
 	IsLost  bool   `json:"is_lost,omitempty"`
 }
+
+// archiveTrailer decodes as an alert without a seq.
+const archiveTrailer = "{}\n"
 
 // ExportArchive writes all that the store has of the alerts of the removed cell, for ImportArchive.
 func (s *Store) ExportArchive(cell string, output io.Writer) error {
@@ -27,13 +29,17 @@ func (s *Store) ExportArchive(cell string, output io.Writer) error {
 	if err := json.NewEncoder(output).Encode(archiveHeader{LastSeq: stored.LastSeq, IsLost: !found || stored.IsLost && !stored.IsExpired}); err != nil {
 		return err
 	}
-	return s.store.Scan(span.Start, span.End, func(entry kv.Entry) error {
+	err := s.store.Scan(span.Start, span.End, func(entry kv.Entry) error {
 		lines, err := blockDecompressor.DecodeAll(entry.Value, nil)
 		if err == nil {
 			_, err = output.Write(lines)
 		}
 		return err
 	})
+	if err == nil {
+		_, err = io.WriteString(output, archiveTrailer)
+	}
+	return err
 }
 
 // ImportArchive passes commit the payloads that add what the store lacks of input, which is from ExportArchive.
@@ -50,7 +56,7 @@ func (s *Store) ImportArchive(cell string, input io.Reader, maxBytes int, commit
 	for {
 		var alert api.Alert
 		err := decoder.Decode(&alert)
-		if errors.Is(err, io.EOF) {
+		if err == nil && alert.Seq == 0 {
 			break
 		}
 		if err == nil {
