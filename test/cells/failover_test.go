@@ -466,7 +466,9 @@ func TestTwoLostCellsFailOverTogether(t *testing.T) {
 	sendViolations(t, f.operator, "lost-1:1", "in-c2:1")
 	f.waitUntilArchived(f.Cells...)
 	eraseNodes(t, f.lost.Nodes[0], second.lost.Nodes[0])
-	harness.WaitUntil(t, func(c *assert.CollectT) { require.Contains(c, runCommand(t, f.survivor, 0, "incidents"), "cell-unreachable:c1") })
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		require.Contains(c, runCommand(t, f.survivor, 0, "incidents"), "cell-unreachable:c1")
+	})
 
 	command := exec.CommandContext(t.Context(), harness.Binary, second.buildFailoverArguments()...)
 	command.Stdout, command.Stderr = t.Output(), t.Output()
@@ -475,5 +477,7 @@ func TestTwoLostCellsFailOverTogether(t *testing.T) {
 	require.NoError(t, command.Wait())
 	sendViolations(t, f.operator, "lost-1:2", "in-c2:2")
 	f.waitForAlerts("lost-1:1", "in-c2:1", "lost-1:2", "in-c2:2")
-	harness.WaitUntil(t, func(c *assert.CollectT) { require.NotContains(c, runCommand(t, f.survivor, 0, "incidents"), "cell-unreachable") })
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		require.NotContains(c, runCommand(t, f.survivor, 0, "incidents"), "cell-unreachable")
+	})
 }
