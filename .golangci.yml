@@ -1,7 +1,7 @@
 version: "2"
 run:
   allow-parallel-runners: true
-  build-tags: [kubernetes, faults, browser, alertmanager, invariants, schedulers, knownbugs]
+  build-tags: [kubernetes, faults, browser, alertmanager, invariants, schedulers]
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, errorlint, gocritic, misspell, nolintlint, revive, unconvert, usestdlibvars]
