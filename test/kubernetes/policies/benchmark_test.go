@@ -32,7 +32,7 @@ func BenchmarkPolicyChange(b *testing.B) {
 	var policies []object
 	for tenant := range 5000 {
 		name := fmt.Sprint("t", tenant)
-		u.addPod(newNamespace(name, ""), "web", "default")
+		u.addPod(newNamespace(name, name, ""), "web", "default")
 		for index := range 4 {
 			policies = append(policies, newPolicy(name, fmt.Sprint("p", index), name, 80+index))
 		}

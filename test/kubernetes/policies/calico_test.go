@@ -10,8 +10,15 @@ const calicoAPIVersion = "crd.projectcalico.org/v1"
 
 var calicoTierNames = []string{"platform", "security"}
 
-func TestVerdictsAgreeWithModelOfCalico(t *testing.T) {
-	runDifferentialTest(t, oracle{
+func TestVerdictsAgreeWithModelOfCalico(t *testing.T) { runDifferentialTest(t, newCalicoOracle(nil)) }
+
+func TestVerdictsAgreeIfATenantHasTwoNamespaces(t *testing.T) {
+	runDifferentialTest(t, newCalicoOracle(map[string]string{"c": "a"}))
+}
+
+func newCalicoOracle(owners map[string]string) oracle {
+	return oracle{
+		owners:        owners,
 		extraAccounts: []string{strings.Repeat("n", 63)},
 		drawPolicies: func(g *generator) []object {
 			policies := drawList(g, 1, 6, func() object { return drawOne(g, g.drawNetworkPolicy, g.drawCalicoPolicy, g.drawCalicoPolicy)() })
@@ -22,7 +29,7 @@ func TestVerdictsAgreeWithModelOfCalico(t *testing.T) {
 			return policies
 		},
 		newDecider: newCalicoDecider,
-	})
+	}
 }
 
 // omitFields removes each field of fields in percent of the cases, and returns it.

@@ -1,6 +1,7 @@
 package policies_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"runtime"
@@ -29,12 +30,16 @@ const maxReportedFailures = 3
 type oracle struct {
 	// setup has the objects by which Plimsoll recognizes the plug-in.
 	setup []object
+	// owners has the namespaces whose tenant has another name.
+	owners map[string]string
 	// extraAccounts has the service accounts that only this oracle distinguishes.
 	extraAccounts []string
 	// drawPolicies returns objects with distinct names.
 	drawPolicies func(*generator) []object
 	newDecider   func(*universe, []object) decider
 }
+
+func (o oracle) getOwner(namespace string) string { return cmp.Or(o.owners[namespace], namespace) }
 
 // policySet is a history of commits. An oracle sees only its final state: teams and policies.
 type policySet struct {
@@ -138,12 +143,19 @@ func (o oracle) findDisagreement(t *testing.T, set policySet, counts *tally) str
 		isUnprotected := findings[formatVerdict(api.RuleNetworkUnprotected, receiver, "")]
 		var hasSender bool
 		for _, sender := range tenantNames {
-			if sender == receiver {
+			// senders has the namespaces of the tenant sender.
+			senders := slices.DeleteFunc(slices.Clone(tenantNames), func(name string) bool { return o.getOwner(name) != sender })
+			if len(senders) == 0 || sender == o.getOwner(receiver) {
 				continue
 			}
-			isExposed, isConnected := findings[formatVerdict(api.RuleNetworkExposed, receiver, sender)], canConnect(sender, receiver, ingress, egress)
-			isAdmitted := canConnect(sender, receiver, ingress)
-			isOpen := isAdmitted && slices.ContainsFunc(sortKeys(probeTeams), func(probe string) bool { return canConnect(sender, probe, egress) })
+			isExposed := findings[formatVerdict(api.RuleNetworkExposed, receiver, sender)]
+			var isConnected, isAdmitted, isOpen bool
+			for _, name := range senders {
+				if canConnect(name, receiver, ingress) {
+					isAdmitted, isConnected = true, isConnected || canConnect(name, receiver, ingress, egress)
+					isOpen = isOpen || slices.ContainsFunc(sortKeys(probeTeams), func(probe string) bool { return canConnect(name, probe, egress) })
+				}
+			}
 			hasSender = hasSender || isConnected || isOpen
 			switch {
 			case isConnected && !isExposed && !isUnprotected:
@@ -199,8 +211,10 @@ func (o oracle) evaluateSet(t *testing.T, u *universe, set policySet) (findings,
 		// An alert with many subjects names only the tenants of the omitted ones.
 		if alert.OmittedEvidence != nil {
 			for _, rule := range alert.Rules {
-				for _, tenant := range alert.Tenants {
-					addVerdicts(alerts, api.Evidence{Rule: rule, Subject: api.Subject{Tenant: tenant, Namespace: tenant}, Tenants: alert.Tenants})
+				for _, name := range tenantNames {
+					if tenant := o.getOwner(name); slices.Contains(alert.Tenants, tenant) {
+						addVerdicts(alerts, api.Evidence{Rule: rule, Subject: api.Subject{Tenant: tenant, Namespace: name}, Tenants: alert.Tenants})
+					}
 				}
 			}
 		}
@@ -214,8 +228,8 @@ func (o oracle) evaluateSet(t *testing.T, u *universe, set policySet) (findings,
 	}
 	var commits []func()
 	for _, name := range tenantNames {
-		commitChange(watch.Modified, newNamespace(name, set.formerTeams[name]))
-		commits = append(commits, func() { commitChange(watch.Modified, newNamespace(name, set.teams[name])) })
+		commitChange(watch.Modified, newNamespace(name, o.getOwner(name), set.formerTeams[name]))
+		commits = append(commits, func() { commitChange(watch.Modified, newNamespace(name, o.getOwner(name), set.teams[name])) })
 		for _, member := range u.byNamespace[name] {
 			commits = append(commits, func() { commitChange(watch.Modified, member.pod) })
 		}

@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	// Each of tenantNames is a namespace and its tenant.
+	// Each of tenantNames is a namespace, and by default its tenant.
 	tenantNames = []string{"a", "b", "c"}
 	// probeTeams has the label team of two namespaces that only the oracles know. No policy names them or the value.
 	probeTeams = map[string]string{"probe-labelled": "other", "probe-unlabelled": ""}
@@ -53,7 +53,7 @@ func newUniverse(accounts []string, teams ...map[string]string) *universe {
 	u := &universe{byNamespace: map[string][]endpoint{}}
 	for _, group := range teams {
 		for _, name := range sortKeys(group) {
-			namespace := newNamespace(name, group[name])
+			namespace := newNamespace(name, name, group[name])
 			for _, app := range []string{"web", "other", ""} {
 				for _, account := range accounts {
 					u.addPod(namespace, app, account)
@@ -77,8 +77,8 @@ func (u *universe) addPod(namespace *corev1.Namespace, app, account string) {
 	u.endpoints, u.byNamespace[namespace.Name] = append(u.endpoints, added), append(u.byNamespace[namespace.Name], added)
 }
 
-func newNamespace(name, team string) *corev1.Namespace {
-	namespace := kubetest.NewNamespace(name, name)
+func newNamespace(name, tenant, team string) *corev1.Namespace {
+	namespace := kubetest.NewNamespace(name, tenant)
 	namespace.Labels[corev1.LabelMetadataName] = name
 	if team != "" {
 		namespace.Labels["team"] = team
