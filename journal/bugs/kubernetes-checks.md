@@ -177,7 +177,9 @@ then dropped charges that the ledger already had, which hid an over-commit. The 
 
 **Cost.** A limit that is raised while its baseline is clamped is believed.
 
-**Remaining.** The agent still clamps a share that is allocated while the slice is missing, which can be a false alert or a missed one, and a frozen pool charge of that size stays clamped. The first is an expected failure in `testdata/open-bugs.txt` of that package.
+The agent also retains the units of a generation while another of its slices exists, so a share that is allocated meanwhile is exact.
+
+**Remaining.** Without that value, as after a lost window, the agent still clamps such a share, which can be a false alert or a missed one, and a frozen pool charge of that size stays clamped. The first is an expected failure in `testdata/open-bugs.txt` of that package.
 
 **Failed attempt.** Such a share kept its capacity in whole units, as a limit of that size does. An independent tester (a model) showed that one 10P share of an 800m device then rounded
 the pool's other charges down to 0, so that 900m of 800m was `safe`. That is worse than the false alert, so it was undone. `TestScripts/incomplete-pools` has the tester's case.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	resourcev1 "k8s.io/api/resource/v1"
@@ -11,6 +12,7 @@ import (
 	"k8s.io/apimachinery/pkg/util/sets"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/quantity"
 )
 
@@ -19,6 +21,10 @@ var (
 	oversizedLimits = NewIndex[string]("oversized limits")
 	// poolUnits has their union, which changes less often.
 	poolUnits = NewIndex[deviceUnits]("pool units")
+	// generationLimits is oversizedLimits for the key "pool/generation" of several slices. generationUnits has their union, one on
+	// each line, which it keeps while the last slice with such a limit is missing.
+	generationLimits = NewIndex[string]("oversized limits of a generation")
+	generationUnits  = newRetainedTextIndex("generation units")
 )
 
 // deviceUnits lists the base names of the counters and capacities that one pool states in whole units, and not in thousandths.
@@ -41,9 +47,21 @@ func publishOversizedLimits(c *Context, poolName string, slice *resourcev1.Resou
 			addLimit(string(name), capacity.Value)
 		}
 	}
+	if pool := slice.Spec.Pool; pool.ResourceSliceCount > 1 && c.Options.FeatureVersion.Has(feature.ProvisionalPools) {
+		key := FormatKey(poolName, strconv.FormatInt(pool.Generation, 10))
+		for _, name := range sets.List(names) {
+			generationLimits.Publish(c, key, name)
+		}
+		kept, _ := generationUnits.Get(c, key)
+		names.Insert(strings.Fields(kept)...)
+	}
 	for _, name := range sets.List(names) {
 		oversizedLimits.Publish(c, poolName, name)
 	}
+}
+
+func publishGenerationUnits(c *Context, key string, names []string) {
+	replaceValues(c, generationUnits, key, sets.New(names...))
 }
 
 func publishPoolUnits(c *Context, poolName string, names []string) {

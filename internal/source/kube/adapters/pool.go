@@ -25,6 +25,7 @@ var deviceRules = []api.Rule{
 func init() {
 	register(Adapter{Name: "device pools", Rules: deviceRules, Handlers: []Handler{
 		OnObject(commit.ResourceSlices, adaptSlice), OnIndexKey(oversizedLimits, publishPoolUnits), OnIndexKey(poolSlices, adaptPool),
+		OnIndexKey(generationLimits, publishGenerationUnits),
 	}})
 }
 
