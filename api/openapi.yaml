@@ -409,6 +409,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Config"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    get:
+      operationId: getChanges
+      summary: The writes of administrators that this cell got, with their authors, oldest first.
+      x-role: admin
+      responses:
+        "200":
+          description: The newest 1,000 changes, or fewer if their text exceeds 2 MiB.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChangeList"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/config/revision:
     get:
       operationId: getConfigRevision
@@ -1049,6 +1059,17 @@ components:
         cluster: {$ref: "#/components/schemas/Cluster"}
         version: {$ref: "#/components/schemas/Count"}
         amount: {$ref: "#/components/schemas/Count"}
+    ChangeList: {type: object, required: [changes], properties: {changes: {type: array, items: {$ref: "#/components/schemas/Change"}}}}
+    Change:
+      type: object
+      required: [id, at, request, outcome]
+      properties:
+        id: {type: string}
+        at: {type: string, format: date-time}
+        by: {type: string, description: The name of the token or of the user.}
+        request: {type: string, description: The method and the target.}
+        details: {type: string, description: "The difference that a configuration makes, or the body of any other request."}
+        outcome: {type: string, enum: [applied, refused, unknown]}
     ConfigRevision: {type: object, required: [revision], properties: {revision: {$ref: "#/components/schemas/Count"}}}
     ClusterDescription:
       type: object

@@ -41,6 +41,7 @@ func newConfigCommand() *cobra.Command {
 		validateCommand,
 		newConfigTestCommand(&flags),
 		applyCommand,
+		newConfigHistoryCommand(&flags),
 		&cobra.Command{Use: "get", Short: "Print the cell's configuration", Args: cobra.NoArgs, RunE: flags.runWithClient(printConfig)},
 	)
 	return command

@@ -168,7 +168,7 @@ func (e *apiEndpoint) ConfigurePeers(ctx context.Context, options *transport.Opt
 func (e *apiEndpoint) Serve(ctx context.Context, served *service.Service, registry *prometheus.Registry) error {
 	options := e.serverOptions
 	options.Node, options.Incidents, options.Leases, options.Mover, options.Registry = served.Node, served.Incidents, served.Leases, served.Mover, registry
-	options.Archive = served.Archiver
+	options.Archive, options.Changes = served.Archiver, served.Changes
 	if e.identity != nil {
 		go e.identity.Watch(ctx, options.Logger)
 		go e.identity.WarnOfExpiry(ctx, options.Logger)

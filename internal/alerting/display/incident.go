@@ -181,10 +181,14 @@ func FormatRunbookText(markdown string) string {
 
 // WriteSilenceTable writes one row for each silence.
 func WriteSilenceTable(w io.Writer, silences []api.Silence) error {
-	rows := [][]string{{"SILENCE", "MATCHES", "ENDS (UTC)", "BY", "COMMENT"}}
+	rows := [][]string{{"SILENCE", "MATCHES", "ENDS (UTC)", "BY", "EXPIRED BY", "COMMENT"}}
 	for _, silence := range silences {
+		var expiredBy string
+		if silence.Expired != nil {
+			expiredBy = cmp.Or(silence.Expired.By, "an operator")
+		}
 		rows = append(rows, []string{
-			silence.ID, FormatFilter(silence.IncidentFilter), silence.End.UTC().Format(time.DateTime), silence.Created.By, silence.Created.Comment,
+			silence.ID, FormatFilter(silence.IncidentFilter), silence.End.UTC().Format(time.DateTime), silence.Created.By, expiredBy, silence.Created.Comment,
 		})
 	}
 	return WriteTable(w, rows)

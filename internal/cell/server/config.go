@@ -76,7 +76,12 @@ func (s *Server) putConfig(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	if err := s.mover.ApplyConfig(r.Context(), settings, expectedRevision, isForFleet); err != nil {
+	difference, err := config.FormatDifference(s.node.Config(), settings)
+	if err != nil {
+		return err
+	}
+	err = s.recordChange(r, difference, func() error { return s.mover.ApplyConfig(r.Context(), settings, expectedRevision, isForFleet) })
+	if err != nil {
 		return explainDefaultRevision(r, err, "revision", "GET /v1/config/revision")
 	}
 	return writeJSON(w, settings)

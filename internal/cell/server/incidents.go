@@ -92,10 +92,7 @@ func (s *Server) beginOperation(r *http.Request, comment string) (incident.Write
 		return incident.Write{}, err
 	}
 	_, err = s.confirmRead(r.Context())
-	write := incident.Write{ExpectedRevision: expectedRevision, Note: api.OperatorNote{At: s.node.GetCellTime().UTC(), Comment: comment}}
-	if token := getToken(r); token != nil {
-		write.Note.By = token.Name
-	}
+	write := incident.Write{ExpectedRevision: expectedRevision, Note: api.OperatorNote{By: getAuthor(r), At: s.node.GetCellTime().UTC(), Comment: comment}}
 	return write, err
 }
 

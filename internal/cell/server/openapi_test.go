@@ -109,6 +109,7 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "DELETE /v1/clusters/eu-3/stale-history", code: http.StatusConflict},
 		{requestLine: "DELETE /v1/clusters/eu-3?generation=0"},
 		{requestLine: "GET /v1/config"},
+		{requestLine: "GET /v1/changes"},
 		{requestLine: "GET /v1/backup"},
 		{requestLine: "POST /v1/moves", body: `{"cluster":"eu-2","to":"c2"}`},
 		{requestLine: "PUT /v1/moves/eu-2", body: `{"generation":1,"from":"c1","to":"c2","done":true}`},

@@ -59,6 +59,7 @@ func (s *Server) postForcedRecovery(w http.ResponseWriter, r *http.Request) erro
 	if err != nil {
 		return err
 	}
+	s.logChange(r)
 	return writeEmptyReply(w, s.node.ForceRecovery(r.Context(), expectedRevision))
 }
 

@@ -45,6 +45,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /v1/limits", accessRead, refuseParameters(limitRequestCount(&s.fleetRequestCount, maxFleetRequests, "requests that call other cells", s.getLimits))},
 		{"GET /v1/config", accessAdmin, refuseParameters(s.getConfig)},
 		{"PUT /v1/config", accessAdmin, s.putConfig},
+		{"GET /v1/changes", accessAdmin, refuseParameters(s.getChanges)},
 		{"GET /v1/config/revision", accessAdmin, refuseParameters(s.getConfigRevision)},
 		{"GET /v1/clusters/{name}", accessRead, refuseParameters(s.limitConcurrency(s.getCluster))},
 		{"GET /v1/clusters/{name}/state", accessAdmin, s.limitDownloads(s.getClusterState)},

@@ -21,6 +21,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/cell/changes"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/cell/query"
@@ -74,6 +75,8 @@ type Options struct {
 	CheckSecrets func(*config.Config) error
 	// Incidents must be the state machine that Node runs.
 	Incidents *incident.Tracker
+	// Changes must be the state machine that Node runs. If it is nil, no write is recorded.
+	Changes *changes.History
 	// Mover and FleetView are those of the service. If they are nil, the server makes its own.
 	Mover     *fleet.Mover
 	FleetView *fleet.View
@@ -139,6 +142,9 @@ func New(options Options) *Server {
 	s.assignments = fleet.NewAssignmentQueue(s.mover)
 	s.registerMetrics()
 	for _, route := range s.listRoutes() {
+		if isRecorded(route) {
+			route.handle = s.recordRequest(route.handle)
+		}
 		s.mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) { s.serveRoute(w, r, route) })
 	}
 	return s

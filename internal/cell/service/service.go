@@ -11,6 +11,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/alerting/paging"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/cell/archiver"
+	"github.com/to-harbor/plimsoll/internal/cell/changes"
 	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/fleet"
@@ -38,6 +39,7 @@ type Service struct {
 	Ownership *fleet.Ownership
 	Incidents *incident.Tracker
 	Leases    *lease.Table
+	Changes   *changes.History
 	Mover     *fleet.Mover
 	Paging    *paging.Service
 	Archiver  *archiver.Archiver
@@ -45,9 +47,10 @@ type Service struct {
 
 // Open starts the node and its paging.
 func Open(environment platform.Platform, options Options) (_ *Service, err error) {
-	s := &Service{Ownership: options.Ownership, Incidents: incident.NewTracker(), Leases: lease.NewTable()}
+	s := &Service{Ownership: options.Ownership, Incidents: incident.NewTracker(), Leases: lease.NewTable(), Changes: changes.NewHistory()}
 	options.Node.CellName = s.Ownership.Cell()
 	options.Node.StateMachines = map[string]node.StateMachine{fleet.MachineName: s.Ownership, incident.MachineName: s.Incidents, lease.MachineName: s.Leases}
+	options.Node.StateMachines[changes.MachineName] = s.Changes
 	cursor := archiver.NewCursorMachine()
 	options.Node.StateMachines[archiver.MachineName], options.Node.GetArchivedIndexes = cursor, cursor.GetArchivedIndexes
 	if s.Node, err = node.Open(environment, options.Node); err != nil {
