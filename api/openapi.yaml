@@ -409,6 +409,32 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Config"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sign-in:
+    get:
+      operationId: beginSignIn
+      summary: Begin a sign-in with the OpenID Connect provider.
+      x-role: public
+      security: []
+      parameters:
+        - {name: redirect_uri, in: query, description: "The address to which the provider sends the browser. Without it, the reply has only the issuer.", schema: {type: string}}
+      responses:
+        "200":
+          description: The provider's page, and the state that the client keeps. It is empty without a provider.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignIn"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createSession
+      summary: Redeem the code of a sign-in, or a refresh token, for a bearer token.
+      x-role: public
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SessionRequest"}}}
+      responses:
+        "200":
+          description: The session.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/changes:
     get:
       operationId: getChanges
@@ -1059,6 +1085,12 @@ components:
         cluster: {$ref: "#/components/schemas/Cluster"}
         version: {$ref: "#/components/schemas/Count"}
         amount: {$ref: "#/components/schemas/Count"}
+    SignIn: {type: object, properties: {issuer: {type: string}, url: {type: string}, state: {type: string}, verifier: {type: string}}}
+    SessionRequest: {type: object, properties: {code: {type: string}, verifier: {type: string}, redirect_uri: {type: string}, refresh_token: {type: string}}}
+    Session:
+      type: object
+      required: [token, name, role, expires]
+      properties: {token: {type: string}, refresh_token: {type: string}, name: {type: string}, role: {type: string}, expires: {type: string, format: date-time}}
     ChangeList: {type: object, required: [changes], properties: {changes: {type: array, items: {$ref: "#/components/schemas/Change"}}}}
     Change:
       type: object

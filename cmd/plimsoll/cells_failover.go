@@ -129,7 +129,7 @@ func (f *failoverFlags) openEndpoint(lost fleet.LostCell, logger *slog.Logger) (
 		return nil, nil, errors.New("the fleet uses tokens, so the temporary instance needs the nodes' file in --tokens")
 	}
 	api.certificates.Authority = f.caFile
-	endpoint, err := api.openWithOwnership(lost.NewOwnership(), logger)
+	endpoint, err := api.openWithOwnership(lost.NewOwnership(), "", logger)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -34,10 +34,14 @@ func (f *clientFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.tokenFile, "token-file", "", "`file` that contains the bearer token (or set $PLIMSOLL_TOKEN)")
 }
 
+func (f *clientFlags) listServers() []string {
+	return strings.Split(cmp.Or(strings.Join(f.servers, ","), defaultAPIAddress), ",")
+}
+
 // buildOptions returns the client options that the flags set, for callers that set further ones.
 func (f *clientFlags) buildOptions() (client.Options, error) {
 	options := client.Options{
-		Servers: strings.Split(cmp.Or(strings.Join(f.servers, ","), defaultAPIAddress), ","),
+		Servers: f.listServers(),
 		Token:   strings.TrimSpace(os.Getenv("PLIMSOLL_TOKEN")),
 		Logger:  slog.Default(),
 	}
@@ -54,7 +58,10 @@ func (f *clientFlags) buildOptions() (client.Options, error) {
 			return options, fmt.Errorf("--tls-ca: %w", err)
 		}
 	}
-	return options, nil
+	if options.Token == "" {
+		err = useSession(&options)
+	}
+	return options, err
 }
 
 func (f *clientFlags) newClient() (*client.Client, error) {

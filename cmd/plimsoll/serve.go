@@ -65,7 +65,7 @@ func newServeCommand() *cobra.Command {
 }
 
 func runServe(signalContext context.Context, flags *serveFlags, logger *slog.Logger) error {
-	endpoint, err := flags.api.open(logger)
+	endpoint, err := flags.api.open(flags.node.DataDirectory, logger)
 	if err != nil {
 		return err
 	}

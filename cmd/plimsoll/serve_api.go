@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -59,16 +60,16 @@ type apiEndpoint struct {
 }
 
 // open loads the credentials and the cell map and binds the API listener. The caller must close the endpoint.
-func (f *apiFlags) open(logger *slog.Logger) (*apiEndpoint, error) {
+func (f *apiFlags) open(dataDirectory string, logger *slog.Logger) (*apiEndpoint, error) {
 	ownership, err := f.loadOwnership()
 	if err != nil {
 		return nil, err
 	}
-	return f.openWithOwnership(ownership, logger)
+	return f.openWithOwnership(ownership, filepath.Join(dataDirectory, "issuers"), logger)
 }
 
-// openWithOwnership is open without the cell map file.
-func (f *apiFlags) openWithOwnership(ownership *fleet.Ownership, logger *slog.Logger) (_ *apiEndpoint, err error) {
+// openWithOwnership is open without the cell map file. With an empty keyCacheDirectory, fetched keys stay in memory.
+func (f *apiFlags) openWithOwnership(ownership *fleet.Ownership, keyCacheDirectory string, logger *slog.Logger) (_ *apiEndpoint, err error) {
 	e := &apiEndpoint{insecure: f.insecure, serverOptions: server.Options{AllowAnyHost: f.insecure, Logger: logger, Ownership: ownership}}
 	if f.certificates.Certificate != "" {
 		if e.identity, err = security.LoadNodeIdentity(f.certificates); err != nil {
@@ -77,7 +78,7 @@ func (f *apiFlags) openWithOwnership(ownership *fleet.Ownership, logger *slog.Lo
 		e.serverOptions.CellCredentials = fleet.Credentials{GetAuthorities: e.identity.Authorities, GetCertificate: e.identity.GetClientCertificate}
 	}
 	if f.tokensFile != "" {
-		if e.serverOptions.Tokens, err = security.LoadTokenSet(f.tokensFile); err != nil {
+		if e.serverOptions.Tokens, err = security.LoadTokenSetWithKeyCache(f.tokensFile, keyCacheDirectory); err != nil {
 			return nil, err
 		}
 	}

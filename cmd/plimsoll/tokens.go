@@ -22,7 +22,7 @@ func newTokensCommand() *cobra.Command {
 node reloads it within a second of a change.`,
 	}
 	path := command.PersistentFlags().String("file", "tokens.yaml", "token `file`")
-	command.AddCommand(newCreateTokenCommand(path), newListTokensCommand(path), &cobra.Command{
+	command.AddCommand(newCreateTokenCommand(path), newListTokensCommand(path), newBindCommand(path), newUnbindCommand(path), &cobra.Command{
 		Use:   "revoke NAME",
 		Short: "Remove a token",
 		Args:  cobra.ExactArgs(1),
@@ -77,12 +77,12 @@ func newListTokensCommand(path *string) *cobra.Command {
 		Short: "List the tokens",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			tokens, err := security.ReadTokenFile(*path)
+			file, err := security.ReadTokenFile(*path)
 			if err != nil {
 				return err
 			}
 			rows := [][]string{{"NAME", "ROLE", "CLUSTERS", "TENANTS", "EXPIRES"}}
-			for _, token := range tokens {
+			for _, token := range file.Tokens {
 				var expiry string
 				if !token.Expires.IsZero() {
 					expiry = token.Expires.UTC().Format(time.RFC3339)
@@ -91,6 +91,9 @@ func newListTokensCommand(path *string) *cobra.Command {
 					expiry += " (expired)"
 				}
 				rows = append(rows, []string{token.Name, string(token.Role), strings.Join(token.Clusters, ","), strings.Join(token.Tenants, ","), expiry})
+			}
+			for _, account := range file.ServiceAccounts {
+				rows = append(rows, []string{account.GetSubject(), string(security.RoleWrite), account.Cluster, "", ""})
 			}
 			return display.WriteTable(command.OutOrStdout(), rows)
 		},

@@ -41,9 +41,9 @@ func TestRevocationFollowsSymbolicLink(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Symlink(path, link))
 	require.NoError(t, RevokeToken(link, "leaked"))
-	tokens, err := ReadTokenFile(path)
+	file, err := ReadTokenFile(path)
 	require.NoError(t, err)
-	require.Empty(t, tokens)
+	require.Empty(t, file.Tokens)
 }
 
 func TestConcurrentTokenEditsAllApply(t *testing.T) {
@@ -63,9 +63,9 @@ func TestConcurrentTokenEditsAllApply(t *testing.T) {
 		})
 	}
 	require.NoError(t, edits.Wait())
-	tokens, err := ReadTokenFile(path)
+	file, err := ReadTokenFile(path)
 	require.NoError(t, err)
-	for _, token := range tokens {
+	for _, token := range file.Tokens {
 		names = append(names, token.Name)
 	}
 	require.ElementsMatch(t, expectedNames, names)

@@ -37,7 +37,11 @@ type Token struct {
 	// Expires is the time from which the token is refused, or zero.
 	Expires time.Time `json:"expires,omitzero"`
 	// SHA256 is the hexadecimal digest of the secret. The secret is random, so it needs no salt or slow hash.
+	// It is last in the file, so that a truncated copy cannot have a token without its limits.
 	SHA256 string `json:"sha256"`
+
+	// signature is set instead of SHA256 in a token that an issuer has signed.
+	signature *signature
 }
 
 // CoversCluster reports whether a write token lists cluster. It is true for the other roles.
@@ -96,52 +100,4 @@ func (t *Token) validatePermissions() error {
 func hashSecret(secret string) string {
 	digest := sha256.Sum256([]byte(secret))
 	return hex.EncodeToString(digest[:])
-}
-
-// TokenSet authenticates secrets against a token file.
-type TokenSet struct {
-	watchedFiles[map[string]*Token]
-}
-
-// LoadTokenSet reads the token file at path. Call Watch to keep the set up to date.
-func LoadTokenSet(path string) (*TokenSet, error) {
-	set := &TokenSet{}
-	set.paths = []string{path}
-	set.parse = func(contents [][]byte) (*map[string]*Token, error) {
-		tokens, err := parseTokenFile(path, contents[0])
-		if err == nil && tokens == nil && set.value.Load() != nil {
-			// A file is empty while it is being copied.
-			return nil, fmt.Errorf("token file %s is empty: write \"tokens: []\" to revoke every token", path)
-		}
-		tokenByDigest := make(map[string]*Token, len(tokens))
-		for i := range tokens {
-			tokenByDigest[tokens[i].SHA256] = &tokens[i]
-		}
-		return &tokenByDigest, err
-	}
-	if _, err := set.reload(); err != nil {
-		return nil, err
-	}
-	return set, nil
-}
-
-// Authenticate returns the token of secret, or nil. It looks up the digest, so its timing reveals nothing
-// about a secret.
-func (s *TokenSet) Authenticate(secret string) *Token {
-	if secret == "" {
-		return nil
-	}
-	return (*s.value.Load())[hashSecret(secret)]
-}
-
-// IsUnchanged reports whether the set has not been reloaded since Authenticate returned token, and token has not expired.
-func (s *TokenSet) IsUnchanged(token *Token) bool {
-	return (*s.value.Load())[token.SHA256] == token && token.CheckExpiry() == nil
-}
-
-// Contains reports whether token, which Authenticate returned, is still valid with the same role and read scope.
-func (s *TokenSet) Contains(token *Token) bool {
-	current := (*s.value.Load())[token.SHA256]
-	return current != nil && current.Role == token.Role && current.CheckExpiry() == nil &&
-		(token.Role != RoleRead || slices.Equal(current.Tenants, token.Tenants) && slices.Equal(current.Clusters, token.Clusters))
 }

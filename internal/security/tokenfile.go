@@ -1,7 +1,9 @@
 package security
 
 import (
+	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,9 +11,9 @@ import (
 	"slices"
 	"strings"
 
+	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-	"sigs.k8s.io/yaml"
 
 	"github.com/to-harbor/plimsoll/internal/base/strictyaml"
 )
@@ -19,12 +21,15 @@ import (
 // secretPrefix lets secret scanners recognize a leaked token.
 const secretPrefix = "plimsoll_"
 
-type tokenFile struct {
-	Tokens []Token `json:"tokens"`
+// TokenFile is the content of a token file.
+type TokenFile struct {
+	Provider        *provider        `json:"oidc,omitempty"`
+	ServiceAccounts []ServiceAccount `json:"service_accounts,omitempty"`
+	Tokens          []Token          `json:"tokens"`
 }
 
-// ReadTokenFile returns the tokens in the file at path.
-func ReadTokenFile(path string) ([]Token, error) {
+// ReadTokenFile returns the content of the file at path.
+func ReadTokenFile(path string) (*TokenFile, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -32,26 +37,41 @@ func ReadTokenFile(path string) ([]Token, error) {
 	return parseTokenFile(path, content)
 }
 
-// CreateToken adds token to the file at path, which it creates if necessary, and returns the new secret.
-func CreateToken(path string, token Token) (string, error) {
+// editTokenFile replaces the file at path with the result of edit, if that is valid.
+func editTokenFile(path string, mayCreate bool, edit func(*TokenFile) error) error {
 	unlock, err := lockFile(path)
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer unlock()
-	tokens, err := ReadTokenFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
+	file, err := ReadTokenFile(path)
+	if mayCreate && errors.Is(err, fs.ErrNotExist) {
+		file, err = &TokenFile{}, nil
 	}
-	if slices.ContainsFunc(tokens, func(existing Token) bool { return existing.Name == token.Name }) {
-		return "", fmt.Errorf("%s already has a token named %q", path, token.Name)
+	if err != nil {
+		return err
 	}
+	if err := edit(file); err != nil {
+		return err
+	}
+	if err := file.validate(); err != nil {
+		return err
+	}
+	return writeTokenFile(path, file)
+}
+
+// CreateToken adds token to the file at path, which it creates if necessary, and returns the new secret.
+func CreateToken(path string, token Token) (string, error) {
 	secret := secretPrefix + rand.Text()
 	token.SHA256 = hashSecret(secret)
-	if err := token.validate(); err != nil {
-		return "", err
-	}
-	if err := writeTokenFile(path, append(tokens, token)); err != nil {
+	err := editTokenFile(path, true, func(file *TokenFile) error {
+		if slices.ContainsFunc(file.Tokens, func(existing Token) bool { return existing.Name == token.Name }) {
+			return fmt.Errorf("%s already has a token named %q", path, token.Name)
+		}
+		file.Tokens = append(file.Tokens, token)
+		return token.validate()
+	})
+	if err != nil {
 		return "", err
 	}
 	return secret, nil
@@ -59,20 +79,14 @@ func CreateToken(path string, token Token) (string, error) {
 
 // RevokeToken removes the token with the given name from the file at path.
 func RevokeToken(path, name string) error {
-	unlock, err := lockFile(path)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	tokens, err := ReadTokenFile(path)
-	if err != nil {
-		return err
-	}
-	remaining := slices.DeleteFunc(tokens, func(token Token) bool { return token.Name == name })
-	if len(remaining) == len(tokens) {
-		return fmt.Errorf("%s has no token named %q", path, name)
-	}
-	return writeTokenFile(path, remaining)
+	return editTokenFile(path, false, func(file *TokenFile) error {
+		remaining := slices.DeleteFunc(file.Tokens, func(token Token) bool { return token.Name == name })
+		if len(remaining) == len(file.Tokens) {
+			return fmt.Errorf("%s has no token named %q", path, name)
+		}
+		file.Tokens = remaining
+		return nil
+	})
 }
 
 // ReadSecretFile returns the secret in the file at path, without surrounding white space.
@@ -94,23 +108,59 @@ func ReadSecretFile(path string) (string, error) {
 	return fields[0], nil
 }
 
-func parseTokenFile(path string, content []byte) ([]Token, error) {
-	var file tokenFile
-	if err := strictyaml.Unmarshal(content, &file); err != nil {
+func parseTokenFile(path string, content []byte) (*TokenFile, error) {
+	var file TokenFile
+	err := strictyaml.Unmarshal(content, &file)
+	if err == nil {
+		err = file.validate()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("token file %s: %w", path, err)
 	}
-	for i := range file.Tokens {
-		if err := file.Tokens[i].validate(); err != nil {
-			return nil, fmt.Errorf("token file %s: tokens[%d]: %w", path, i, err)
-		}
-	}
-	return file.Tokens, nil
+	return &file, nil
 }
 
-func writeTokenFile(path string, tokens []Token) error {
-	content, err := yaml.Marshal(tokenFile{tokens})
+func (f *TokenFile) validate() error {
+	for i := range f.Tokens {
+		if err := f.Tokens[i].validate(); err != nil {
+			return fmt.Errorf("tokens[%d]: %w", i, err)
+		}
+	}
+	usedAudiences := map[string]bool{}
+	if f.Provider != nil {
+		if err := f.Provider.validate(); err != nil {
+			return fmt.Errorf("oidc: %w", err)
+		}
+		usedAudiences[f.Provider.ClientID] = true
+	}
+	return validateServiceAccounts(f.ServiceAccounts, usedAudiences)
+}
+
+// writeTokenFile keeps the order of the fields, which sigs.k8s.io/yaml would sort.
+func writeTokenFile(path string, file *TokenFile) error {
+	file.Tokens = append([]Token{}, file.Tokens...)
+	content, err := json.Marshal(file)
 	if err != nil {
 		return err
 	}
-	return replaceFile(path, content, 0o600)
+	var document yaml.Node
+	if err := yaml.Unmarshal(content, &document); err != nil {
+		return err
+	}
+	clearStyles(&document)
+	var output bytes.Buffer
+	encoder := yaml.NewEncoder(&output)
+	encoder.SetIndent(2)
+	encoder.CompactSeqIndent()
+	if err := errors.Join(encoder.Encode(&document), encoder.Close()); err != nil {
+		return err
+	}
+	return replaceFile(path, output.Bytes(), 0o600)
+}
+
+func clearStyles(node *yaml.Node) {
+	node.Style = 0
+	for _, child := range node.Content {
+		clearStyles(child)
+	}
 }

@@ -44,8 +44,9 @@ func TestChartsInstallWorkingCellAndAgents(t *testing.T) {
 		Name: chartNamespace, Labels: map[string]string{"pod-security.kubernetes.io/enforce": "restricted"},
 	}})
 	clientOptions := e.createChartSecrets()
-	e.connectToCell(e.installCell(clientOptions))
-	e.installAgent(apiServerCluster)
+	clientOptions = e.installCell(clientOptions)
+	e.connectToCell(clientOptions)
+	e.installAgent(apiServerCluster, "serviceAccountToken.enabled=true")
 	e.installAgent(etcdCluster, "etcd.endpoints={"+e.Etcd.URL+"}", "etcd.tlsSecret=etcd", "etcd.allowSecretAccess=true")
 	address := e.installAgent(revisionsCluster, "orderProof=revisions", `revisionProof.extraResources.node\.k8s\.io={runtimeclasses}`)
 	status := waitForAgentStatus(t, address, "order proof: revisions, with watches of 27 other kinds")
@@ -65,6 +66,37 @@ func TestChartsInstallWorkingCellAndAgents(t *testing.T) {
 		}
 	}
 	e.requireLeastPrivilege(apiServerCluster)
+
+	// The agent of another release has the right keys, audience and namespace.
+	clientOptions.Token = e.createProjectedToken(etcdCluster, &corev1.ServiceAccountTokenProjection{Audience: "plimsoll:" + apiServerCluster})
+	intruder, err := client.New(clientOptions)
+	require.NoError(t, err)
+	defer intruder.Close()
+	_, err = intruder.Status(t.Context())
+	require.ErrorContains(t, err, "is not the service account of cluster")
+}
+
+// createProjectedToken returns what the kubelet would write for projection.
+func (e *environment) createProjectedToken(serviceAccount string, projection *corev1.ServiceAccountTokenProjection) string {
+	request := &authenticationv1.TokenRequest{Spec: authenticationv1.TokenRequestSpec{Audiences: []string{projection.Audience}, ExpirationSeconds: projection.ExpirationSeconds}}
+	token, err := e.Client.CoreV1().ServiceAccounts(chartNamespace).CreateToken(e.t.Context(), serviceAccount, request, metav1.CreateOptions{})
+	require.NoError(e.t, err)
+	return token.Status.Token
+}
+
+// writeProjectedVolume supports tokens, and selected keys of Secrets.
+func (e *environment) writeProjectedVolume(directory, serviceAccount string, volume *corev1.ProjectedVolumeSource) {
+	for _, source := range volume.Sources {
+		if token := source.ServiceAccountToken; token != nil {
+			require.NoError(e.t, os.WriteFile(filepath.Join(directory, token.Path), []byte(e.createProjectedToken(serviceAccount, token)), 0o600))
+			continue
+		}
+		secret, err := e.Client.CoreV1().Secrets(chartNamespace).Get(e.t.Context(), source.Secret.Name, metav1.GetOptions{})
+		require.NoError(e.t, err)
+		for _, item := range source.Secret.Items {
+			require.NoError(e.t, os.WriteFile(filepath.Join(directory, item.Path), secret.Data[item.Key], 0o600))
+		}
+	}
 }
 
 func TestAgentChartKeepsOneAgentThroughDrains(t *testing.T) {
@@ -139,6 +171,10 @@ func (e *environment) createChartSecrets() client.Options {
 	harness.RunCommand(e.t, 0, append([]string{"certs", "--dir=" + directory}, cellPods...)...)
 	writeToken, _ := harness.RunCommand(e.t, 0, "tokens", "create", "agent", "--file="+tokensFile, "--role=write", "--cluster="+strings.Join(allClusters, ","))
 	readToken, _ := harness.RunCommand(e.t, 0, "tokens", "create", "reader", "--file="+tokensFile, "--role=read")
+	keys, err := e.Client.CoreV1().RESTClient().Get().AbsPath("/openid/v1/jwks").DoRaw(e.t.Context())
+	require.NoError(e.t, err)
+	harness.RunCommand(e.t, 0, "tokens", "bind", apiServerCluster, "--file="+tokensFile, "--service-account="+chartNamespace+"/"+apiServerCluster,
+		"--issuer="+e.Config.Host, "--keys="+harness.WriteFile(e.t, "keys.json", string(keys)))
 	require.NoError(e.t, os.WriteFile(agentToken, []byte(writeToken), 0o600))
 
 	certificates := map[string]string{"ca.crt": authority}
@@ -222,6 +258,8 @@ func (e *environment) buildContainerCommand(spec corev1.PodSpec, replacements ..
 		if index < 0 {
 			// The StatefulSet controller adds the volume of a claim template.
 			spec.Volumes = append(slices.Clone(spec.Volumes), corev1.Volume{Name: mount.Name})
+		} else if source := spec.Volumes[index].Projected; source != nil {
+			e.writeProjectedVolume(directory, spec.ServiceAccountName, source)
 		} else if source := spec.Volumes[index].Secret; source != nil {
 			secret, err := e.Client.CoreV1().Secrets(chartNamespace).Get(e.t.Context(), source.SecretName, metav1.GetOptions{})
 			require.NoError(e.t, err)

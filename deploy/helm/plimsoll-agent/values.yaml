@@ -10,7 +10,18 @@ cluster: ""
 # Required. The API URLs of the cell's nodes.
 servers: []
 # Required. A Secret with the keys token (a write token for the cluster) and ca.crt (the cell's authority).
+# With serviceAccountToken.enabled it needs only ca.crt, and serviceAccountToken.ca can replace it.
 credentialsSecret: ""
+
+# Authenticates with a projected token of the agent's service account. The cell needs `plimsoll tokens bind` for this cluster.
+serviceAccountToken:
+  enabled: false
+  # The default is plimsoll:CLUSTER.
+  audience: ""
+  # The kubelet renews the token after 80% of this time. The rest is how long ingest outlasts an outage of the API server.
+  expirationSeconds: 86400
+  # The PEM certificate of the cell's authority, which is not a secret.
+  ca: ""
 
 # One agent sends. The others follow the cluster too, on other nodes, and take over within a second.
 replicas: 2

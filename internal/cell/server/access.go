@@ -52,17 +52,13 @@ func (s *Server) authorizeRequest(w http.ResponseWriter, r *http.Request, requir
 	if secret == "" && s.isFromFleetNode(r) {
 		return r, nil
 	}
-	token := s.options.Tokens.Authenticate(secret)
-	if token == nil {
+	token, err := s.options.Tokens.Verify(r.Context(), secret)
+	if err != nil {
 		w.Header().Set("WWW-Authenticate", `Bearer realm="plimsoll"`)
 		if secret == "" {
 			return r, newHTTPError(http.StatusUnauthorized, "the request has no bearer token")
 		}
-		return r, newHTTPError(http.StatusUnauthorized, "the bearer token is unknown or revoked")
-	}
-	if err := token.CheckExpiry(); err != nil {
-		w.Header().Set("WWW-Authenticate", `Bearer realm="plimsoll"`)
-		return r, newHTTPError(http.StatusUnauthorized, "%w", err)
+		return r, describeTokenError(err, http.StatusUnauthorized)
 	}
 	isReadByOperator := required == accessRead && token.Role == security.RoleOperator
 	if token.Role != security.RoleAdmin && required != accessAnyToken && required != access(token.Role) && !isReadByOperator {

@@ -52,7 +52,11 @@ func TestEveryRouteRefusesMissingWrongAndUnderPrivilegedTokens(t *testing.T) {
 		requestLine := pathParameters.Replace(route.pattern)
 		if route.access == accessPublic {
 			publicPatterns = append(publicPatterns, route.pattern)
-			require.Equal(t, http.StatusOK, s.sendRequest(requestLine, nil).code, requestLine)
+			expectedCode := http.StatusOK
+			if route.pattern == "POST /v1/sign-in" {
+				expectedCode = http.StatusBadRequest // The request has no body.
+			}
+			require.Equal(t, expectedCode, s.sendRequest(requestLine, nil).code, requestLine)
 			continue
 		}
 		admin := authorizations[security.RoleAdmin]
@@ -67,7 +71,7 @@ func TestEveryRouteRefusesMissingWrongAndUnderPrivilegedTokens(t *testing.T) {
 			require.Equal(t, slices.Contains(allowedRoles[route.access], role), code != http.StatusForbidden, "%s as %s", requestLine, role)
 		}
 	}
-	require.ElementsMatch(t, []string{"GET /healthz", "GET /readyz", "GET /{$}", "GET /console/assets/{name}"}, publicPatterns)
+	require.ElementsMatch(t, []string{"GET /healthz", "GET /readyz", "GET /{$}", "GET /console/assets/{name}", "GET /v1/sign-in", "POST /v1/sign-in"}, publicPatterns)
 }
 
 func TestWriteTokenIsLimitedToItsClusters(t *testing.T) {

@@ -70,6 +70,8 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "GET /healthz"},
 		{requestLine: "GET /readyz"},
 		{requestLine: "GET /metrics"},
+		{requestLine: "GET /v1/sign-in?redirect_uri=http://127.0.0.1:7429/"},
+		{requestLine: "POST /v1/sign-in", body: `{"refresh_token":"r"}`, code: http.StatusNotFound},
 		{requestLine: "GET /v1/actions/stream", code: http.StatusUpgradeRequired},
 		{requestLine: "GET /"},
 		{requestLine: "GET /console/assets/console.js"},

@@ -18,6 +18,8 @@ func (s *Server) listRoutes() []route {
 	return []route{
 		{"GET /healthz", accessPublic, s.getHealth},
 		{"GET /readyz", accessPublic, s.getReadiness},
+		{"GET /v1/sign-in", accessPublic, s.limitSignIns(s.getSignIn)},
+		{"POST /v1/sign-in", accessPublic, refuseParameters(s.limitSignIns(s.postSignIn))},
 		{"GET /metrics", accessRead, s.getMetrics},
 		{"GET /v1/status", accessAnyToken, s.getStatus},
 

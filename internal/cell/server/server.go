@@ -111,6 +111,7 @@ type Server struct {
 	downloadCount      atomic.Int64
 	historyQueryCount  atomic.Int64
 	fleetRequestCount  atomic.Int64
+	signInCount        atomic.Int64
 	requestCounter     *prometheus.CounterVec
 }
 

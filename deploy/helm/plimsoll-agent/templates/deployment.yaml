@@ -106,9 +106,26 @@ spec:
           secret: {secretName: {{ quote . }}, defaultMode: 0440}
         {{- end }}
         - name: credentials
+          {{- if .Values.serviceAccountToken.enabled }}
+          projected:
+            defaultMode: 0440
+            sources:
+              - serviceAccountToken:
+                  path: token
+                  audience: {{ .Values.serviceAccountToken.audience | default (print "plimsoll:" .Values.cluster) | quote }}
+                  expirationSeconds: {{ int64 .Values.serviceAccountToken.expirationSeconds }}
+              {{- if .Values.serviceAccountToken.ca }}
+              - configMap: {name: {{ print .Release.Name "-ca" | quote }}}
+              {{- else }}
+              - secret:
+                  name: {{ required "serviceAccountToken.ca or credentialsSecret is required" .Values.credentialsSecret | quote }}
+                  items: [{key: ca.crt, path: ca.crt}]
+              {{- end }}
+          {{- else }}
           secret:
             secretName: {{ required "credentialsSecret is required; see docs/start/helm.md" .Values.credentialsSecret | quote }}
             defaultMode: 0440
+          {{- end }}
         {{- if .Values.etcd.endpoints }}
         - name: etcd
           secret:

@@ -6,6 +6,9 @@ const POLL_INTERVAL_MS = 750;
 const MAX_AGE_MS = 2000;
 const REQUEST_TIMEOUT_MS = 8000;
 const TOKEN_KEY = "plimsoll-token";
+const REFRESH_TOKEN_KEY = "plimsoll-refresh-token";
+// The state of a sign-in while the browser is at the provider.
+const SIGN_IN_KEY = "plimsoll-sign-in";
 const VIEW_PATTERN = /^#\/(?:(incidents|alerts|findings|silences)(?:\/([^?]+))?)?(?:\?(.*))?$/;
 
 /** @type {(id: string) => HTMLElement} */
@@ -16,6 +19,9 @@ let viewRequestTime = Infinity;
 let viewExpiryTime = -Infinity;
 let requestCount = 0;
 let pollTimer = 0;
+let signInError = "";
+/** @type {Promise<void> | undefined} */
+let renewal;
 
 class ReplyError extends Error {
   /** @param {number} status @param {string} message */
@@ -40,9 +46,10 @@ function getViewPath() {
 /**
  * @param {string} path
  * @param {RequestInit} [options]
+ * @param {boolean} [mayRenew]
  * @returns {Promise<string>}
  */
-async function sendRequest(path, options) {
+async function sendRequest(path, options, mayRenew = true) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   const headers = token ? { Authorization: `Bearer ${token}` } : undefined;
   let reply, text;
@@ -55,6 +62,9 @@ async function sendRequest(path, options) {
   if (reply.type === "opaqueredirect") {
     throw new ReplyError(0, "The request was redirected. Reload the page.");
   }
+  if (reply.status === 401 && mayRenew && (await renewSession(token))) {
+    return sendRequest(path, options, false);
+  }
   if (!reply.ok) {
     const refusal = reply.headers.get("Content-Type") === "application/json" ? JSON.parse(text) : undefined;
     // A write names the revision that it replaces, and learns it from a refusal.
@@ -64,6 +74,84 @@ async function sendRequest(path, options) {
     throw new ReplyError(reply.status, refusal ? `The node answered: ${refusal.error}.` : `The answer had status ${reply.status}.`);
   }
   return text;
+}
+
+/** @type {(request: Record<string, string>) => Promise<void>} */
+async function createSession(request) {
+  const session = JSON.parse(await sendRequest("v1/sign-in", { method: "POST", body: JSON.stringify(request) }, false));
+  sessionStorage.setItem(TOKEN_KEY, session.token);
+  sessionStorage.setItem(REFRESH_TOKEN_KEY, session.refresh_token ?? "");
+}
+
+/**
+ * Reports whether there is another token than refusedToken. Requests share a renewal, since a refresh token may work only once.
+ * @param {string | null} refusedToken
+ * @returns {Promise<boolean>}
+ */
+async function renewSession(refusedToken) {
+  const refreshToken = sessionStorage.getItem(REFRESH_TOKEN_KEY);
+  if (refreshToken && refusedToken === sessionStorage.getItem(TOKEN_KEY)) {
+    renewal ??= createSession({ refresh_token: refreshToken })
+      .catch((error) => {
+        if ([400, 403, 404].includes(error.status)) {
+          sessionStorage.removeItem(REFRESH_TOKEN_KEY);
+        }
+      })
+      .finally(() => (renewal = undefined));
+    await renewal;
+  }
+  return refusedToken !== sessionStorage.getItem(TOKEN_KEY);
+}
+
+/** @type {() => string} */
+const getRedirectURI = () => location.origin + location.pathname;
+
+/** @returns {Promise<void>} */
+async function beginSignIn() {
+  const { url, state, verifier } = JSON.parse(await sendRequest(`v1/sign-in?${new URLSearchParams({ redirect_uri: getRedirectURI() })}`));
+  sessionStorage.setItem(SIGN_IN_KEY, JSON.stringify({ state, verifier, hash: location.hash }));
+  location.assign(url ?? getRedirectURI());
+}
+
+/**
+ * Redeems the code with which the provider has redirected here, if this tab began that sign-in.
+ * @returns {Promise<void>}
+ */
+async function finishSignIn() {
+  const parameters = new URLSearchParams(location.search);
+  if (!parameters.has("state")) {
+    return;
+  }
+  const begun = JSON.parse(sessionStorage.getItem(SIGN_IN_KEY) ?? "{}");
+  sessionStorage.removeItem(SIGN_IN_KEY);
+  history.replaceState(null, "", getRedirectURI() + (begun.hash ?? ""));
+  const code = parameters.get("code");
+  if (parameters.get("state") !== begun.state) {
+    throw new Error("This tab did not begin that sign-in.");
+  }
+  if (!code) {
+    throw new Error(`The provider refused the sign-in: ${parameters.get("error_description") ?? parameters.get("error")}.`);
+  }
+  await createSession({ code, verifier: begun.verifier, redirect_uri: getRedirectURI() });
+}
+
+/** @returns {Promise<void>} */
+async function offerSingleSignOn() {
+  const { issuer } = JSON.parse(await sendRequest("v1/sign-in"));
+  getElement("single-sign-on").hidden = !issuer;
+  getElement("single-sign-on").textContent = issuer ? `Sign in with ${new URL(issuer).host}` : "";
+}
+
+/** @type {(error: Error) => void} */
+function showSignInError(error) {
+  signInError = getElement("sign-in-error").textContent = error.message;
+}
+
+/** @returns {void} */
+function clearSession() {
+  signInError = "";
+  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.removeItem(REFRESH_TOKEN_KEY);
 }
 
 /**
@@ -94,7 +182,8 @@ function showFailure(error) {
   getElement("error").textContent = error.message;
   if (document.body.classList.contains("signed-out")) {
     getElement("view").replaceChildren();
-    getElement("sign-in-error").textContent = sessionStorage.getItem(TOKEN_KEY) ? error.message : "";
+    getElement("sign-in-error").textContent = signInError || (sessionStorage.getItem(TOKEN_KEY) ? error.message : "");
+    offerSingleSignOn().catch(() => {}); // The next poll tries again.
   }
 }
 
@@ -163,12 +252,15 @@ getElement("view").addEventListener("submit", (event) => {
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   const input = /** @type {HTMLInputElement} */ (getElement("token"));
+  clearSession();
   sessionStorage.setItem(TOKEN_KEY, input.value.trim());
   input.value = "";
   refreshView();
 });
-getElement("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem(TOKEN_KEY);
+getElement("single-sign-on").addEventListener("click", () => beginSignIn().catch(showSignInError));
+getElement("sign-out").addEventListener("click", async () => {
+  await renewal;
+  clearSession();
   restartView();
 });
 // A touch leaves :hover set after the finger has gone, so only a mouse may pause a list.
@@ -176,4 +268,4 @@ addEventListener("pointerover", (event) => document.body.classList.toggle("mouse
 addEventListener("hashchange", restartView);
 document.addEventListener("visibilitychange", updateFreshness);
 setInterval(updateFreshness, 100);
-refreshView();
+finishSignIn().catch(showSignInError).then(refreshView);
