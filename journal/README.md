@@ -4,6 +4,7 @@ Each top-level file records one design decision: the problem, every attempt with
 
 ## Decisions
 
+- [Scopes, sign-in and service accounts](access.md)
 - [Action encodings](action-encodings.md)
 - [The vocabulary for GPU clouds](action-vocabulary.md)
 - [Kubernetes agent: memory](agent-memory.md)

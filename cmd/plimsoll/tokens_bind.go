@@ -63,6 +63,8 @@ func newUnbindCommand(path *string) *cobra.Command {
 		Use:   "unbind CLUSTER",
 		Short: "Remove the service account of a cluster",
 		Args:  cobra.ExactArgs(1),
-		RunE:  func(_ *cobra.Command, clusters []string) error { return security.UnbindServiceAccount(*path, clusters[0]) },
+		RunE: func(_ *cobra.Command, clusters []string) error {
+			return security.UnbindServiceAccount(*path, clusters[0])
+		},
 	}
 }

@@ -121,20 +121,21 @@ func (s *TokenSet) Watch(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// Authenticate returns the static token of secret, expired or not, or nil. It looks up the digest, so its timing
-// reveals nothing about a secret.
+// Authenticate is Verify without the reason of a refusal, for which it returns nil.
 func (s *TokenSet) Authenticate(secret string) *Token {
-	if secret == "" {
-		return nil
-	}
-	return s.value.Load().tokenByDigest[hashSecret(secret)]
+	token, _ := s.Verify(context.Background(), secret)
+	return token
 }
 
 // Verify returns the static or signed token of secret. An error other than ErrNoRole and ErrIssuerUnavailable means that
-// secret is not valid.
+// secret is not valid. It looks up the digest, so its timing reveals nothing about a static secret.
 func (s *TokenSet) Verify(ctx context.Context, secret string) (token *Token, err error) {
-	if token = s.Authenticate(secret); token == nil {
-		if token, err = s.value.Load().verifySignedToken(ctx, secret, hashSecret(secret)); err != nil {
+	if secret == "" {
+		return nil, errUnknownToken
+	}
+	state, digest := s.value.Load(), hashSecret(secret)
+	if token = state.tokenByDigest[digest]; token == nil {
+		if token, err = state.verifySignedToken(ctx, secret, digest); err != nil {
 			return nil, err
 		}
 	}
@@ -160,7 +161,7 @@ func (s *TokenSet) Contains(token *Token) bool {
 	}
 	current := s.value.Load().tokenByDigest[token.SHA256]
 	if token.signature != nil {
-		current, _ = s.Verify(context.Background(), token.signature.secret)
+		current = s.Authenticate(token.signature.secret)
 	}
 	return current != nil && current.Role == token.Role && current.CheckExpiry() == nil &&
 		(token.Role != RoleRead || slices.Equal(current.Tenants, token.Tenants) && slices.Equal(current.Clusters, token.Clusters))

@@ -17,7 +17,7 @@ const (
 	colorCount = 8
 	// unlistedColor is the series of the holders that the evidence does not list.
 	unlistedColor  = -1
-	unlistedSeries = "(smaller holders of any tenant)"
+	unlistedSeries = "(other holders of any tenant)"
 )
 
 // plot shows how the charges that a counter had at an alert accumulated, with one column for each version.

@@ -98,7 +98,7 @@ func writeParagraph(w io.Writer, headline string, lines []string) error {
 // Change names at most one, so all stay if the action of alert added several, or is a snapshot.
 func listUndescribedHolders(alert *api.Alert, evidence *api.Evidence) []api.Holder {
 	earlier := slices.DeleteFunc(slices.Clone(evidence.Holders), func(holder api.Holder) bool { return holder.Version == alert.Version })
-	if len(evidence.Holders)-len(earlier) > 1 || alert.Kind == action.KindSnapshot.String() {
+	if len(evidence.Holders)-len(earlier) > 1 || evidence.Change == "" || alert.Kind == action.KindSnapshot.String() {
 		return evidence.Holders
 	}
 	return earlier

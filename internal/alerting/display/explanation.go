@@ -140,7 +140,7 @@ func (e *Explanation) describeSubject(index int) []string {
 		lines = append(lines, "  "+line)
 	}
 	if unlistedCount := evidence.HolderCount - len(evidence.Holders); unlistedCount > 0 {
-		lines = append(lines, "  ("+english.Plural(unlistedCount, "smaller holder", "")+" not listed)")
+		lines = append(lines, "  ("+english.Plural(unlistedCount, "other holder", "")+" not listed)")
 	}
 	width := len(e.Alert.ID)
 	for _, step := range ListSteps(&e.Alert, evidence) {
@@ -161,7 +161,7 @@ func (e *Explanation) describeSubject(index int) []string {
 
 // DescribeState returns an unescaped sentence on whether an item of the alert's evidence still holds.
 func (e *Explanation) DescribeState(index int) string {
-	if e.findings == nil {
+	if evidence := &e.Alert.Evidence[index]; e.findings == nil || evidence.Subject == (api.Subject{}) && evidence.Condition == "" {
 		return "Whether it still stands is unknown."
 	}
 	state := "no finding on this subject"

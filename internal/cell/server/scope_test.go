@@ -191,6 +191,7 @@ func TestTenantSeesItsOwnRecords(t *testing.T) {
 		"GET /v1/fleet/status":                     `"cluster":"us-hidden"`,
 		"GET /v1/status?cluster=eu-1":              `{"rule":"node-overcommit","severity":"critical","count":1}`,
 		"GET /console/alerts/eu-1:6":               "still standing",
+		"GET /console/alerts/eu-1:7":               "Granted to acme-prod/acme-pod",
 		"GET /console/overview?cluster=eu-1":       "node-overcommit: 1",
 		"GET /v1/window?cluster=eu-1&from=1&to=11": "violations",
 
@@ -200,6 +201,7 @@ func TestTenantSeesItsOwnRecords(t *testing.T) {
 	}
 	requireReply(t, f.sendRequest("admin", "GET /v1/status?cluster=eu-1"), http.StatusOK, `{"rule":"node-overcommit","severity":"critical","count":2}`)
 	require.NotRegexp(t, "findings|open_incident_count", f.sendRequest("absent", "GET /v1/status").body)
+	requireReply(t, f.sendRequest("birch", "GET /console/alerts/eu-1:6"), http.StatusOK, "Granted to birch-prod/birch-pod")
 	requireReply(t, f.sendRequest("acme", "GET /v1/alerts/eu-1:9"), http.StatusNotFound, "")
 	requireReply(t, f.sendRequest("europe", "GET /v1/alerts/eu-1:9"), http.StatusOK, "birch-pod-3")
 
