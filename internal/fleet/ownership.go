@@ -95,6 +95,8 @@ type Ownership struct {
 	isAccessDenied atomic.Bool
 	// configWarning is set by watchConfigs.
 	configWarning atomic.Pointer[string]
+	// hasStarted is set once the node has been found ready.
+	hasStarted atomic.Bool
 	// syncFailedAt is the time of the first of the periodic synchronizations that have failed since the last success, or nil.
 	syncFailedAt atomic.Pointer[time.Time]
 	// reloadedServers holds the directory's servers in the file, as of the last failed synchronization.
@@ -262,6 +264,22 @@ func (o *Ownership) checkConfirmed(s *snapshot) error {
 	}
 }
 
+// RecordStart notes that the node has been ready, so that a later loss of quorum does not read as its start.
+func (o *Ownership) RecordStart() { o.hasStarted.Store(true) }
+
+// checkStarted fails if the confirmation that s lacks may be in the part of the log that the node has yet to apply.
+func (o *Ownership) checkStarted(s *snapshot) error {
+	node, state := o.node.Load(), o.getMembership(s)
+	if node == nil || state != membership.Unconfirmed && state != membership.Ungranted || o.hasStarted.Load() {
+		return nil
+	}
+	if (*node).Status().Ready {
+		o.RecordStart()
+		return nil
+	}
+	return fmt.Errorf("%w: the node is starting, and has yet to load its state and catch up", ErrUnavailable)
+}
+
 // isUnfenced reports whether the action log has caught up with a record that makes this cell the owner of epoch. Before
 // that, it would ignore an action.
 func (s *snapshot) isUnfenced(epoch string) bool {
@@ -278,7 +296,7 @@ func (o *Ownership) CheckClusters(clusters []string) (*cellmap.Index, error) {
 		return nil, err
 	}
 	if err := o.checkConfirmed(s); err != nil {
-		return nil, err
+		return nil, cmp.Or(o.checkStarted(s), err)
 	}
 	if o.cell == "" {
 		return s.index, nil

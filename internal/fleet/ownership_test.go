@@ -110,3 +110,25 @@ func TestParseCursor(t *testing.T) {
 		require.ErrorIs(t, err, ErrInvalid, invalid)
 	}
 }
+
+// startingNode has only the methods that Ownership calls.
+type startingNode struct {
+	Node
+	isReady bool
+}
+
+func (n *startingNode) Status() api.Status  { return api.Status{Ready: n.isReady} }
+func (*startingNode) IsTrial() bool         { return false }
+func (*startingNode) GetDataLossID() uint64 { return 0 }
+
+func TestStartingNodeDoesNotCallItsCellNewOrRestored(t *testing.T) {
+	ownership, node := newInstance("b", testInstance), &startingNode{}
+	ownership.node.Store(new(Node(node)))
+	_, err := ownership.CheckClusters([]string{"us-1"})
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.ErrorContains(t, err, "the node is starting")
+	for _, node.isReady = range []bool{true, false} {
+		_, err = ownership.CheckClusters([]string{"us-1"})
+		require.ErrorContains(t, err, "is new or restored")
+	}
+}

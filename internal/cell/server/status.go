@@ -23,6 +23,7 @@ func (s *Server) getReadiness(w http.ResponseWriter, _ *http.Request) error {
 	if !s.node.Ready() {
 		return newHTTPError(http.StatusServiceUnavailable, "the node is catching up or has no quorum")
 	}
+	s.options.Ownership.RecordStart()
 	return writeJSON(w, probeReply{"ok", s.options.Ownership.GetInstanceDigests()})
 }
 
