@@ -1,12 +1,17 @@
 package main
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 )
 
@@ -70,6 +75,20 @@ func TestBenchmarkVerifiesAReleaseFromEachSender(t *testing.T) {
 		require.Positive(t, measured.Release.Largest.SampleCount)
 		require.Positive(t, measured.Release.OtherAffected.SampleCount)
 	}
+}
+
+func TestVerificationWaitsUntilANodeHasItsHistory(t *testing.T) {
+	phases := []api.Phase{api.PhaseCatchingUp, api.PhaseRepairing, api.PhaseServing}
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		phase := phases[min(int(requestCount.Add(1)), len(phases))-1]
+		_ = json.NewEncoder(w).Encode(api.Status{Ready: true, Health: api.Health{Phase: phase}})
+	}))
+	defer server.Close()
+	nodeClient, err := client.New(client.Options{Servers: []string{server.URL}})
+	require.NoError(t, err)
+	require.NoError(t, waitUntilServing(t.Context(), node{server.URL, nodeClient}))
+	require.GreaterOrEqual(t, int(requestCount.Load()), len(phases))
 }
 
 func TestPhasesAddUpToTheLatency(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/source/simulator"
@@ -20,6 +21,12 @@ import (
 
 // defaultMaxClusters is the default of --max-clusters in release 0.2.0.
 const defaultMaxClusters = 4096
+
+const (
+	// repairTimeout is how long a restarted node can take to fetch its history.
+	repairTimeout     = 5 * time.Minute
+	phasePollInterval = 200 * time.Millisecond
+)
 
 // benchmark is one run of a load against a cell.
 type benchmark struct {
@@ -259,8 +266,26 @@ func (b *benchmark) verifyAnswers(ctx context.Context, feeds *feedSet, measured 
 	return err
 }
 
+// waitUntilServing waits until member has its whole history. A node that has copied a peer's checkpoint is ready
+// earlier, and answers 503 for the verdicts and alerts that it has yet to fetch.
+func waitUntilServing(ctx context.Context, member node) error {
+	for start := time.Now(); ; time.Sleep(phasePollInterval) {
+		status, err := member.client.Status(ctx)
+		// Release 0.1.0 reports no phase.
+		if err == nil && cmp.Or(status.Phase, api.PhaseServing) == api.PhaseServing {
+			return nil
+		}
+		if ctx.Err() != nil || time.Since(start) > repairTimeout {
+			return errors.Join(fmt.Errorf("the phase is %q after %v, expected %q", status.Phase, time.Since(start).Round(time.Second), api.PhaseServing), err)
+		}
+	}
+}
+
 func verifyNode(ctx context.Context, member node, fleet *simulator.Fleet, feeds *feedSet) error {
 	if err := load.WaitUntilChecked(ctx, member.client, fleet); err != nil {
+		return err
+	}
+	if err := waitUntilServing(ctx, member); err != nil {
 		return err
 	}
 	stored, err := feeds.fetchStoredAlerts(ctx, member)
