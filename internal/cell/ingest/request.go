@@ -212,6 +212,11 @@ func (r *Request) DateHeartbeats(receivedAt time.Time) {
 // CountActions returns the number of actions, heartbeats included.
 func (r *Request) CountActions() int { return r.actionCount }
 
+// HasOnlyHeartbeats reports whether the request has no other action.
+func (r *Request) HasOnlyHeartbeats() bool {
+	return !slices.ContainsFunc(r.shares, func(s *share) bool { return len(s.runs) > 0 })
+}
+
 // ListClusters returns the distinct clusters, with their epoch suffixes, sorted.
 func (r *Request) ListClusters() []string {
 	clusters := make([]string, len(r.shares))

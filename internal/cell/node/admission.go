@@ -33,24 +33,30 @@ func (n *Node) Submit(ctx context.Context, request *ingest.Request) error {
 
 // SubmitAsync is Submit with a callback, which runs on the loop or a worker, and must not block.
 func (n *Node) SubmitAsync(request *ingest.Request, done func(error)) {
-	startedAt := n.Clock.Elapsed()
+	startedAt, hasOnlyHeartbeats := n.Clock.Elapsed(), request.HasOnlyHeartbeats()
+	finish := func(err error) {
+		reply := func() {
+			err = classifyError(err)
+			n.metrics.observeSubmit(request.CountActions(), n.Clock.Elapsed()-startedAt, err)
+			done(err)
+		}
+		if n.tracker.CountEpochs() < minOffloadedReplyEpochs {
+			reply()
+		} else {
+			n.admission.replyWorker.Submit(reply, nil)
+		}
+	}
 	n.Loop.Dispatch(func() {
-		// Without the cell's time the node is not ready, and refuses the request.
-		if origin := n.clock.origin.Load(); origin != nil {
+		// Without the cell's time the node is not ready, and refuses the request at once.
+		origin := n.clock.origin.Load()
+		if origin != nil {
 			request.DateHeartbeats(origin.Add(startedAt))
 		}
-		n.admission.submit(request, func(err error) {
-			reply := func() {
-				err = classifyError(err)
-				n.metrics.observeSubmit(request.CountActions(), n.Clock.Elapsed()-startedAt, err)
-				done(err)
-			}
-			if n.tracker.CountEpochs() < minOffloadedReplyEpochs {
-				reply()
-			} else {
-				n.admission.replyWorker.Submit(reply, nil)
-			}
-		})
+		if hasOnlyHeartbeats && origin != nil && n.pipeline != nil && n.pipeline.HasManyClusters() {
+			n.admission.heartbeats.AddRequest(request, startedAt, finish)
+		} else {
+			n.admission.submit(request, finish)
+		}
 	})
 }
 
@@ -90,6 +96,7 @@ type admission struct {
 	freshness   *freshness
 	disk        *diskMonitor
 	ingester    *ingest.Ingester
+	heartbeats  *ingest.HeartbeatQueue
 	replyWorker platform.Worker
 
 	lastRefusal error
@@ -104,6 +111,7 @@ func (a *admission) assemble(shared *environment, freshness *freshness, disk *di
 		Platform: shared.Platform, Log: shared.log, Routing: shared.options.Routing, Cell: a, GetCellTime: clock.getTime,
 		CoreCount: shared.options.CoreCount,
 	})
+	a.heartbeats = ingest.NewHeartbeatQueue(shared.Platform, a.submit)
 }
 
 func (a *admission) submit(request *ingest.Request, done func(error)) {

@@ -101,7 +101,7 @@ func (d *dispatcher) handleEntries(entries []replica.Entry, err error) {
 	switch p := d.pipeline; {
 	case err != nil:
 		d.dispatchEntries(nil, err)
-	case p.hasManyClusters():
+	case p.HasManyClusters():
 		p.submit(p.options.Workers.Split, splitAll, func(err error) { d.dispatchEntries(split, err) })
 	default:
 		err = splitAll()

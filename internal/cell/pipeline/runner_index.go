@@ -15,7 +15,8 @@ const DefaultManyClusterCount = 128
 // prefetchedRunnerCount is how many runners are loaded into the CPU cache together.
 const prefetchedRunnerCount = 8
 
-func (p *Pipeline) hasManyClusters() bool { return len(p.runners) >= p.options.ManyClusterCount }
+// HasManyClusters reports whether the pipeline has at least Options.ManyClusterCount clusters.
+func (p *Pipeline) HasManyClusters() bool { return len(p.runners) >= p.options.ManyClusterCount }
 
 // getRunner returns the runner of name, which it creates if necessary.
 func (p *Pipeline) getRunner(name string) *runner {
@@ -66,7 +67,7 @@ func (p *Pipeline) ensureRunner(found *runner, name string) *runner {
 func (p *Pipeline) prefetchRunners(count int, getRunner func(index int) *runner) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		prefetchedCount := 0
-		if !p.hasManyClusters() {
+		if !p.HasManyClusters() {
 			prefetchedCount = count
 		}
 		for index := range count {

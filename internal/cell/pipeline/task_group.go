@@ -26,7 +26,7 @@ type taskGrouper struct {
 
 // groupTasks groups the tasks that startTasks starts.
 func (g *taskGrouper) groupTasks(startTasks func()) {
-	g.isOpen = g.pipeline.hasManyClusters()
+	g.isOpen = g.pipeline.HasManyClusters()
 	startTasks()
 	g.isOpen = false
 	g.submitGroup()
