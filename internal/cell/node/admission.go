@@ -140,7 +140,7 @@ func (a *admission) submit(request *ingest.Request, done func(error)) {
 func (a *admission) acknowledge(request *ingest.Request, done func(error)) {
 	committedAt := a.Clock.Elapsed()
 	request.VisitHighestVersions(func(epoch string, version int64) { a.RecordCommit(epoch, version, committedAt) })
-	isInformed := func() bool { return committedAt-a.ListProgress()[replica.ControlGroup].AppliedAt <= deletionDelay }
+	isInformed := func() bool { return committedAt-a.GetProgress(replica.ControlGroup).AppliedAt <= deletionDelay }
 	if isInformed() {
 		done(a.ingester.CheckDeletions(request))
 		return

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/to-harbor/plimsoll/action"
@@ -82,6 +83,10 @@ type Tracker struct {
 	// visitedStates is reused by ListUnchecked, under reportMutex.
 	visitedStates []verdict.ClusterState
 
+	// confirmedAt is the highest GroupProgress.ConfirmedAt, and epochCount the size of epochs. They are written under mutex.
+	// Each request and reply reads them, and thousands of those would otherwise queue ahead of the event loop after a report.
+	confirmedAt, epochCount atomic.Int64
+
 	mutex    sync.Mutex
 	groups   []groupProofs // group 0 is the control log
 	clusters map[string]*clusterState
@@ -124,6 +129,7 @@ func NewTracker(groupCount int, selectShard func(cluster string) int) *Tracker {
 	for group := range tracker.groups {
 		tracker.groups[group].ConfirmedAt = Never
 	}
+	tracker.confirmedAt.Store(int64(Never))
 	tracker.Reset(func() []verdict.ClusterState { return nil })
 	return tracker
 }
@@ -146,6 +152,7 @@ func (t *Tracker) Reset(listStates func() []verdict.ClusterState) {
 		name, _ := action.SplitEpoch(state.Cluster)
 		t.updateEpoch(t.getEpoch(t.getCluster(name), state.Cluster), state.ChainState, Never, Never)
 	}
+	t.epochCount.Store(int64(len(t.epochs)))
 }
 
 // AddProof takes the answer to a ReadIndex request.
@@ -153,6 +160,7 @@ func (t *Tracker) AddProof(group int, requestedAt time.Duration, index uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.groups[group].add(proof{requestedAt, index})
+	t.confirmedAt.Store(max(t.confirmedAt.Load(), int64(requestedAt)))
 }
 
 // SetLoggedVersions takes the highest version of each epoch that a restarted node has found in its log. They count
@@ -205,6 +213,7 @@ func (t *Tracker) Apply(update Update) {
 	for group, index := range update.Indexes {
 		t.groups[group].advance(index)
 	}
+	t.epochCount.Store(int64(len(t.epochs)))
 }
 
 // prefetchClusters loads the states of the next few of count handles into the CPU cache, at every few values of index.
@@ -375,13 +384,7 @@ func (t *Tracker) IsPublished(group int, index uint64, name string) bool {
 
 // HasQuorum reports whether any group has a proof from the last MaxProofAge.
 func (t *Tracker) HasQuorum(now time.Duration) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.hasQuorum(now)
-}
-
-func (t *Tracker) hasQuorum(now time.Duration) bool {
-	return slices.ContainsFunc(t.groups, func(group groupProofs) bool { return group.IsAvailable(now) })
+	return GroupProgress{ConfirmedAt: time.Duration(t.confirmedAt.Load())}.IsAvailable(now)
 }
 
 // FindChain returns the published state of an epoch, and whether the epoch has any committed input.
@@ -395,11 +398,7 @@ func (t *Tracker) FindChain(epochName string) (cluster.ChainState, bool) {
 }
 
 // CountEpochs returns the number of epochs that FindChain finds.
-func (t *Tracker) CountEpochs() int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.epochs)
-}
+func (t *Tracker) CountEpochs() int { return int(t.epochCount.Load()) }
 
 // CountClusterEpochs is CountEpochs for the cluster name.
 func (t *Tracker) CountClusterEpochs(name string) int {
