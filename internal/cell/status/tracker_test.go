@@ -235,6 +235,22 @@ func TestReportDoesNotCombineEarlierProofsWithAReplacedStore(t *testing.T) {
 	require.Equal(t, api.StateUnchecked, clusters[0].State)
 }
 
+func TestQuorumAndEpochCountFollowEachChange(t *testing.T) {
+	tracker := NewTracker(2, func(string) int { return 1 })
+	require.False(t, tracker.HasQuorum(0))
+	tracker.AddProof(1, time.Minute, 0)
+	tracker.AddProof(0, time.Second, 0)
+	require.True(t, tracker.HasQuorum(time.Minute+MaxProofAge))
+	require.False(t, tracker.HasQuorum(time.Minute+MaxProofAge+1))
+
+	tracker.Reset(func() []verdict.ClusterState { return []verdict.ClusterState{{Cluster: "a"}, {Cluster: "a@2"}} })
+	require.Equal(t, 2, tracker.CountEpochs())
+	tracker.Apply(Update{Clusters: []ClusterProgress{{Name: "b", Acknowledged: []EpochVersion{{"b", 1}}}}})
+	require.Equal(t, 3, tracker.CountEpochs())
+	tracker.Apply(Update{Results: []*cluster.Result{{Name: "a", Outcome: cluster.Outcome{Lifecycle: &cluster.Lifecycle{}}}}})
+	require.Equal(t, 1, tracker.CountEpochs())
+}
+
 func TestFenceAndDeletionFollowTheLastProgress(t *testing.T) {
 	f := newFixture()
 	for _, progress := range []ClusterProgress{{IsFenced: true}, {}, {DeletedEpoch: 2}, {IsFenced: true, DeletedEpoch: 2}, {DeletedEpoch: 3}, {}, {IsFenced: true}} {
