@@ -58,6 +58,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.StringVar(&o.senderKind, "sender", senderAgents,
 		"agents (a Go client for each cluster), relay (mixed batches through a Go client) or http (mixed batches in plain POST requests)")
 	flags.DurationVar(&o.hedgeDelay, "hedge-after", 0, "with --sender http, the time after which a request also goes to the next node (default: never)")
+	flags.BoolVar(&o.load.Options.SpreadHeartbeats, "spread-heartbeats", false, "with --sender agents, spread the agents' heartbeats over each second (default: all at once)")
 	flags.BoolVar(&o.cell.isProfiled, "phases", false, "split the latency into phases, and profile the nodes of the local cell")
 	flags.StringVar(&o.profileDirectory, "profile-directory", "", "existing `directory` in which --phases saves each node's CPU profile")
 	flags.BoolVar(&o.printJSON, "json", false, "print the result as JSON")

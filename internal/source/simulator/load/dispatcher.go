@@ -59,6 +59,9 @@ func (d *dispatcher) getMaxGeneratorDelay() time.Duration { return d.maxGenerato
 func (d *dispatcher) dispatchRequests(ctx context.Context, flush <-chan struct{}, start time.Time) error {
 	heartbeats := time.NewTicker(heartbeatInterval)
 	defer heartbeats.Stop()
+	if d.stream.options.SpreadHeartbeats {
+		defer time.AfterFunc(d.stream.deriveHeartbeatPhase(), func() { heartbeats.Reset(heartbeatInterval) }).Stop()
+	}
 	receiveStart := time.Now()
 	for next := range d.stream.intervals {
 		d.stream.observeReceive()

@@ -37,6 +37,7 @@ type fakeCell struct {
 	delays         map[string]time.Duration
 	maxDelay       time.Duration
 	heartbeatCount int
+	heartbeatTimes []time.Time
 	batchCount     int
 	batchInterval  time.Duration
 }
@@ -60,6 +61,7 @@ func (c *fakeCell) SendBatch(ctx context.Context, batch client.Batch) error {
 	for _, received := range actions {
 		if received.IsHeartbeat() {
 			c.heartbeatCount++
+			c.heartbeatTimes = append(c.heartbeatTimes, time.Now())
 			continue
 		}
 		delay := time.Since(time.Unix(0, received.Time))
@@ -115,6 +117,25 @@ func TestRunKeepsTheBatchIntervalThatTheCellAsksFor(t *testing.T) {
 		require.InEpsilon(t, 2*100, cell.batchCount-cell.heartbeatCount, 0.05, "2 clusters for 5 s")
 		require.LessOrEqual(t, cell.maxDelay, cell.batchInterval+load.DefaultBatchInterval)
 	})
+}
+
+func TestHeartbeatsAreSpreadOnRequest(t *testing.T) {
+	for isSpread, expectedPhaseCount := range map[bool]int{false: 1, true: 20} {
+		bubble.RunTest(t, func(t *testing.T) {
+			fleet, options, err := parseFleet("--clusters=20", "--nodes=100")
+			require.NoError(t, err)
+			options.SpreadHeartbeats = isSpread
+			cell := fakeCell{delays: map[string]time.Duration{}}
+			_, err = load.Run(t.Context(), &cell, fleet, options)
+			require.NoError(t, err)
+			phases := map[int]bool{}
+			for _, arrivalTime := range cell.heartbeatTimes {
+				phases[arrivalTime.Nanosecond()] = true
+			}
+			require.Len(t, phases, expectedPhaseCount)
+			require.GreaterOrEqual(t, cell.heartbeatCount, 3*20)
+		})
+	}
 }
 
 func TestStalledCellDelaysNoCommit(t *testing.T) {

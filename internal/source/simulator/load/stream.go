@@ -73,7 +73,7 @@ func (s *stream) generateLoad(ctx context.Context) {
 	offset := -time.Duration(s.random.Int64N(int64(s.options.BatchInterval)))
 	heartbeatOffset := time.Duration(math.MaxInt64)
 	if s.options.Relay {
-		offset, heartbeatOffset = 0, time.Duration(s.cluster.DeriveSeed()%uint64(heartbeatInterval))
+		offset, heartbeatOffset = 0, s.deriveHeartbeatPhase()
 	}
 	for offset < end && ctx.Err() == nil {
 		offset = max(offset+s.options.BatchInterval, min(time.Duration(s.nextOffset), heartbeatOffset))
@@ -143,4 +143,9 @@ func (s *stream) observeReceive() {
 func (s *stream) close() {
 	s.markPregenerated()
 	close(s.intervals)
+}
+
+// deriveHeartbeatPhase returns a duration below heartbeatInterval.
+func (s *stream) deriveHeartbeatPhase() time.Duration {
+	return time.Duration(s.cluster.DeriveSeed() % uint64(heartbeatInterval))
 }
