@@ -10,12 +10,20 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/security"
+)
+
+const (
+	leaderTimeout = 30 * time.Second
+	// repairTimeout is how long a restarted node can take to fetch its history.
+	repairTimeout     = 5 * time.Minute
+	statePollInterval = 200 * time.Millisecond
 )
 
 type cellOptions struct {
@@ -150,14 +158,17 @@ func runWithClients(options client.Options, local *localcell.Cell, run func(*cel
 	return run(target)
 }
 
-// findControlLeader returns the index of the node that leads the control group.
+// findControlLeader returns the index of the node that leads the control group. It waits for an election, which the load of
+// the initial state can cause.
 func (c *cell) findControlLeader(ctx context.Context) (int, error) {
-	for index, member := range c.nodes {
-		if values, err := fetchMetrics(ctx, member); err == nil && values["plimsoll_control_leader"] == 1 {
-			return index, nil
+	for start := time.Now(); ctx.Err() == nil && time.Since(start) < leaderTimeout; time.Sleep(statePollInterval) {
+		for index, member := range c.nodes {
+			if values, err := fetchMetrics(ctx, member); err == nil && values["plimsoll_control_leader"] == 1 {
+				return index, nil
+			}
 		}
 	}
-	return 0, errors.New("no node is the control leader")
+	return 0, errors.Join(fmt.Errorf("no node was the control leader within %v", leaderTimeout), ctx.Err())
 }
 
 // killControlLeader kills the local node that leads the control group.

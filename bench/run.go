@@ -22,12 +22,6 @@ import (
 // defaultMaxClusters is the default of --max-clusters in release 0.2.0.
 const defaultMaxClusters = 4096
 
-const (
-	// repairTimeout is how long a restarted node can take to fetch its history.
-	repairTimeout     = 5 * time.Minute
-	phasePollInterval = 200 * time.Millisecond
-)
-
 // benchmark is one run of a load against a cell.
 type benchmark struct {
 	*options
@@ -269,7 +263,7 @@ func (b *benchmark) verifyAnswers(ctx context.Context, feeds *feedSet, measured 
 // waitUntilServing waits until member has its whole history. A node that has copied a peer's checkpoint is ready
 // earlier, and answers 503 for the verdicts and alerts that it has yet to fetch.
 func waitUntilServing(ctx context.Context, member node) error {
-	for start := time.Now(); ; time.Sleep(phasePollInterval) {
+	for start := time.Now(); ; time.Sleep(statePollInterval) {
 		status, err := member.client.Status(ctx)
 		// Release 0.1.0 reports no phase.
 		if err == nil && cmp.Or(status.Phase, api.PhaseServing) == api.PhaseServing {

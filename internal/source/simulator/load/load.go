@@ -46,8 +46,8 @@ type Options struct {
 	// have the faulty release share one relay, and the others another.
 	Relay bool
 	// SpreadHeartbeats gives the heartbeats of each cluster a phase of their own, as independent agents and a relay have.
-	// It is off by default, because heartbeats that all arrive together are the harder load. Set it for the usual
-	// latency of thousands of agents (journal/many-clusters.md).
+	// It is off by default, because heartbeats that all arrive together are a burst that a cell must take too. Set it to
+	// measure thousands of agents without that burst (journal/many-clusters.md).
 	SpreadHeartbeats bool
 	// DiscardState frees each cluster's simulated state once its load is generated, which leaves the garbage collector
 	// little to mark. The fleet can then be verified, but generates no further action.
