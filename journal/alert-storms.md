@@ -122,3 +122,20 @@ A test of the turns found that a served cluster could tie with one that was stil
 | A follower's publisher sends no backpressure | A slower follower's own feed lags. A client that follows two nodes gets the faster one. |
 | A leader kill | The healthy clusters' p99 includes the election, because they raise only 330 alerts in the run. |
 | The leader uses over 5 of its 8 cores | With steal time and the profiler, it had no margin: the third row. |
+
+### The leader killed, on a quiet machine
+
+`bench --preset bad-release --seed 1 --cpu-sets 0-7,8-15,16-23 --duration 20s --release-after 4s --kill-after 10s`, three runs, with every verdict verified on the restarted node too.
+The build had [one patch](studies/small-frames.patch) that was not kept.
+
+| Clusters | p99, ms | Latest alert, ms | Target for p99 |
+|---|---|---|---|
+| The largest | 213, 232, 236 | 268, 262, 297 | 1 s |
+| Other affected | 128, 128, 135 | 252, 239, 204 | |
+| Healthy | 78, 69, 86 | 165, 178, 203 | 100 ms |
+
+So the 1.3 to 2.2 s of [an earlier measurement](where-the-time-goes.md) were those of its busy host. Only the alerts of 0.4 to 0.6 s around the kill are late. The healthy clusters have 642 alerts, so their p99 is the seventh latest,
+and a kill that meets a few more of them would raise it above 100 ms.
+
+The worst cause is the election timeout of 90 to 105 ms. **Failed:** electing at once when the leader's connections close and a new one is refused. Linux frees the memory of a killed process before it closes its sockets.
+In a test on a VM of that kind, the peer saw the end after 1 ms for an empty process, 198 ms with 1 GiB, and 429 ms with 2 GiB. The leader has 1.6 GiB here, so the timeout is faster, and nothing was built.

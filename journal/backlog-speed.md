@@ -117,3 +117,20 @@ On 8 vCPUs of one idle machine, alternately, three times:
 | `Sender`, millions of actions/s: binary; JSON lines | 4.1 to 4.4; 1.3 to 1.6 | **3.4 to 4.1**; 1.4 to 1.6 |
 
 The regressions in this table were not profiled. The failover and closed-loop benchmarks of `make bench-api` were not run.
+
+## Against 3M actions/s
+
+`bench --seed 1 --cpu-sets 0-7,8-15,16-23 --backlog 8000000 --compress` on a quiet 32-core machine checked 1.84M, 2.06M and 2.08M actions/s, all verified. The target of 3M is **missed**, and nothing was changed for it.
+
+Each node took 2.95 to 3.45 µs an action, and used 6.1 to 6.4 of its 8 cores. So **even with every core busy, the limit is 2.3M to 2.7M/s**. At the present utilization, 3M/s needs 2.1 µs, or 30% less.
+Another machine had 2.41M/s at 2.5 to 2.7 µs, with this profile of its leader:
+
+| Part | µs an action |
+|---|---|
+| Ledger: the router 0.63, counter owners 0.37, tenant ledgers 0.24 | 1.28 |
+| Reading, decompressing, parsing and encoding a third of the requests | 0.46 |
+| Decoding blocks, with digests and growth estimates | 0.44 |
+| Raft, the log, the publisher, the chain and the runtime | 0.50 |
+
+No function of the product has more than 2.5% by itself. Blocks as the request format would save at most the second row, and evaluating them without decoding the third. Only both together, at their upper bounds, reach 30%.
+Each changes a public or stored format, so neither was built.

@@ -228,3 +228,31 @@ All runs here were back to back: the data was deleted and the next cell started 
 - **Connecting.** Sixty clients made their handshakes in the load's first 0.3 s, and alerts then took up to 230 ms. That is 1% of a run of 30 s, and so its p99: 38 ms with that second, 34 without. It explains why build B above had the worse tail. `bench` now connects first.
 - **Steal time**, as above. It changed between 0 and 21% within minutes, on the same machines.
 - **Fresh memory**, as with `GOGC=2000`. A new process touches each page for the first time, and so does a generator that collects only every 8 GiB.
+
+## The leader's CPU time against 20 µs
+
+The target is 20 µs an action at the reference load, and it is **missed**: the leader takes 52 to 55. A profile on a busy machine, where it took 65, has no part that could close that gap:
+
+| Part | µs an action |
+|---|---|
+| The event loop: Raft, admission, dispatch, results | 15 |
+| Steps, of which the ledger has half | 14 |
+| Go's scheduler, mostly waking and parking threads | 10 |
+| Reading frames and writing replies | 9 |
+| Parsing and encoding frames | 6 |
+| The log's writer, the peers' sockets and the publisher | 7 |
+| The rest | 4 |
+
+No function of the product has more than 1.5% by itself. Each part follows the 10,000 batches a second, or the 500 rounds. So the roofline was measured by making batches rarer, with
+`bench --seed 1 --cpu-sets 0-7,8-15,16-23 --duration 10s --pregenerate 10s --bugs all=0.0003 --garbage-gib 2 --batch-interval D` on a quiet 32-core machine, one verified run each:
+
+| Batch interval | Leader, µs | A follower, µs | p50; p99, ms |
+|---|---|---|---|
+| 5 ms, the default (two runs) | 54.5, 52.4 | 21 to 23 | 8.5; 14.7 and 8.3; 13.7 |
+| 10 ms | 44.4 | 19 | 11.3; 18.4 |
+| 20 ms | 30.4 | 15 to 16 | 17.9; 29.2 |
+| 30 ms | 30.8 | 16 | 23.4; 39.7 |
+| 50 ms | 25.2 | 14 to 15 | 32.6; 59.7 |
+
+**Even a follower, which reads no request and evaluates in bursts, is above 20 µs at the default interval.** Four times the latency would not bring the leader there. The 55 µs are 1.6 of 8 cores, and fall to 14 to 16 at ten times the load,
+so they limit no capacity. The default stays, since latency comes first.

@@ -98,3 +98,41 @@ During the fourth and the fifth the host withheld 100 s of CPU time from the mac
   Gathering heartbeats for 100 ms before they are proposed would remove the last two without touching the state machine, and should come before heartbeats without steps.
 - **The leader's CPU at the reference load** was 63 µs an action on 6 cores. The pipeline's part of the loop is 2.6 µs of that. The rest follows the 9,000 batches a second that the pacer allows there: sockets, admission and the Go scheduler.
 
+## One connection for each agent, again
+
+The load is `bench --preset many-clusters --sender agents --seed 1 --duration 15s --cpu-sets 0-7,8-15,16-23`, with the generator on 8 further cores of a quiet 32-core machine, on loopback.
+Every verdict and alert was verified. The agents knew only the leader, because of the generator's 20,000 descriptors. A series is one machine, on which its builds alternated. Series 1 and 2 ran with `--phases`.
+
+### The hard case
+
+The leader's loop is 81 to 97% busy, so the first guess was its mean load. But grouped by the tenth of a second in which they were due, the alerts had a mean of 78 to 132 ms in three adjacent tenths, and of 32 to 52 in the other seven.
+The benchmark's agents start together, and so send all 10,000 heartbeats at the same instant of each second. A request costs the loop about 16 µs, from its admission to the publication of its result, so that burst is 160 ms of work ahead of every action.
+Independent agents are rarely aligned like that, but an outage can align them, so the load stayed as it was.
+
+The roofline for the mean is those 16 µs at 37,000 requests a second, or 60% of the loop, and the sources' pacing of 50 ms at p99.
+
+### Attempts
+
+| Series | Build | p99, ms | 90% of the admission phase, ms |
+|---|---|---|---|
+| 1 | Before | 265, 184, 490 (41 s of steal time) | 29, 12, 80 |
+| 1 | **Failed:** [frames of up to 2 KiB wait for no parser](studies/small-frames.patch) | 258, 373, 215 | 19, 46, 15 |
+| 2 | The same | 779 (10 s of steal time), 447, 222 | 160, 51, 18 |
+| 2 | Also: requests and replies read the quorum and the number of epochs without the tracker's mutex | 228, 239, 383 | 25, 26, 30 |
+| 2 | Also: **heartbeats are admitted 32 at a time, behind the loop's other work** | 221, 250, 227 | 12, 14, 11 |
+| 3 | Before | 424, 446, 221 | |
+| 3 | The last two changes, without the first: **chosen** | 229, 203 | |
+| 3 | The same with `--spread-heartbeats` | 250, 207, 267 | |
+
+- **The parsers.** On a busy machine the admission phase took seconds while the loop's queue was short, so I took the two slots for frames for a lock convoy. One pair of runs there had 2,990 ms with them and 1,393 without, but a further one without had 3,674.
+  The quiet machine shows no gain, and the slots protect the loop from runnable goroutines, so they stay.
+- **The mutex.** Every reply took it, and a report holds it for milliseconds. The gain is within the noise. The change stays, since it also removes an allocation for each request.
+- **The queue of heartbeats** halves the admission phase at 90%, and none of its five runs had the outliers that every other build had. It lowers no mean load. A fixed rate was the alternative, but would delay heartbeats on an idle loop too, and clients then hedge them.
+  A heartbeat keeps the time of its arrival, and never overtakes an action. After 400 ms it is admitted in any case, so a saturated loop starves none.
+- One further run of the chosen build ended before its load, because `bench` asked once for the leader after the initial state, and found none. It now waits for one. The nodes' logs were not kept.
+
+### What still stands in the way
+
+The target of 250 ms is met with almost no margin, and only on a quiet host. **Spreading the heartbeats gained nothing further**, against my expectation.
+The leader takes 4.9 to 5.3 cores and the generator 4.5, whose own feed readers were up to 91 ms late at p99. So a garbage collection or a slower host still saturates the loop.
+Heartbeats still take a step. Removing that would save about half of the loop's work for a quarter of the requests, but it needs the second copy of the status logic that is described above.

@@ -146,7 +146,7 @@ In that bad release the healthy clusters had 3,070, and the generator was up to 
 So this machine shows no gain at the reference load or at ten times, and cannot rule out a loss. Only the new build ran with the profiler. With a connection for each agent, seeds 2 and 3 had 569 and 275.
 
 Three runs of the bad release with the leader killed had a p99 of 2,040, 1,310 and 2,190 in the largest cluster, and of 507, 296 and 222 in the healthy ones. Their alerts matched, but `bench` did not verify their verdicts
-on the restarted node, which answered 503 while it was still fetching its history.
+on the restarted node, which answered 503 while it was still fetching its history. It now waits for that. Later runs on a quiet host are with the [storms](alert-storms.md#the-leader-killed-on-a-quiet-machine) and the [10,000 agents](many-clusters.md#one-connection-for-each-agent-again).
 
 ## NATS JetStream as a peer
 
