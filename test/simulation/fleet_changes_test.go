@@ -39,6 +39,8 @@ type changeRun struct {
 	drainedCell string
 	// isArchiveLost is set if the directory's cell was replaced by one without the alerts of drainedCell.
 	isArchiveLost bool
+	// successor is the cell that has taken over the directory, or "".
+	successor string
 }
 
 // runOperation repeats attempt until it succeeds, as an operator repeats a command.
@@ -57,7 +59,7 @@ func (r *changeRun) runOperation(description string, attempt func(ctx context.Co
 }
 
 func (r *changeRun) changeCell(ctx context.Context, name string, change api.CellChange) error {
-	return r.callCell(ctx, directoryCellName, func(mover *fleet.Mover) error {
+	return r.callCell(ctx, cmp.Or(r.successor, directoryCellName), func(mover *fleet.Mover) error {
 		return writeAtCurrentRevision(func(expectedRevision uint64) error { return mover.ChangeCell(ctx, name, change, expectedRevision) })
 	})
 }
@@ -110,7 +112,7 @@ func (r *changeRun) addCell() {
 func (r *changeRun) drainCell(name string) {
 	emptyCell := func(ctx context.Context) error {
 		var plan api.Plan
-		err := r.callCell(ctx, directoryCellName, func(mover *fleet.Mover) (err error) {
+		err := r.callCell(ctx, cmp.Or(r.successor, directoryCellName), func(mover *fleet.Mover) (err error) {
 			plan, err = mover.GetPlan(ctx)
 			return err
 		})

@@ -18,6 +18,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/alerting/paging"
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/base/platform/simulated"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
@@ -69,6 +70,7 @@ type fleetMember struct {
 	ownership *fleet.Ownership
 	incidents *incident.Tracker
 	mover     *fleet.Mover
+	paging    *paging.Service
 	// isReplaced reports that another instance runs at the servers of the member's cell.
 	isReplaced func() bool
 	// isAssigning is set during a call of AssignClusters.
@@ -166,7 +168,7 @@ func (f *testFleet) startMember(cellName string, environment platform.Platform, 
 		},
 	})
 	require.NoError(f.t, err)
-	member.ownership, member.incidents, member.mover = served.Ownership, served.Incidents, served.Mover
+	member.ownership, member.incidents, member.mover, member.paging = served.Ownership, served.Incidents, served.Mover, served.Paging
 	member.process = &process{Set: member.GetLog(), name: options.Name, node: member.Node, checkedVersions: map[string]int64{}}
 	f.members[options.Name] = member
 	for _, task := range member.mover.ListTasks() {
