@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,19 +12,49 @@ import (
 
 	"github.com/to-harbor/plimsoll/internal/archive"
 	"github.com/to-harbor/plimsoll/internal/archive/bucket"
+	"github.com/to-harbor/plimsoll/internal/cell/checkpoint"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 )
+
+// restorePointFlag is a time, or the result of formatRestorePoint.
+type restorePointFlag struct {
+	timeFlag
+	lastIndexes []uint64
+}
+
+// formatRestorePoint returns TIME@INDEX,INDEX,..., which has the last index of each log.
+func formatRestorePoint(restored *checkpoint.Checkpoint) string {
+	var indexes []string
+	for _, index := range restored.ListIndexes() {
+		indexes = append(indexes, strconv.FormatUint(index, 10))
+	}
+	return archive.FormatTime(restored.CreatedAt) + "@" + strings.Join(indexes, ",")
+}
+
+func (f *restorePointFlag) Set(text string) error {
+	timeText, indexesText, hasIndexes := strings.Cut(text, "@")
+	if f.lastIndexes = nil; hasIndexes {
+		for field := range strings.SplitSeq(indexesText, ",") {
+			index, err := strconv.ParseUint(field, 10, 64)
+			if err != nil {
+				return errors.New("expected log indexes after the @, as the restore of the first node has printed them")
+			}
+			f.lastIndexes = append(f.lastIndexes, index)
+		}
+	}
+	return f.timeFlag.Set(timeText)
+}
 
 // archiveRestoreFlags holds the flags of restore that select a state in an archive.
 type archiveRestoreFlags struct {
 	url, timeline string
-	until         timeFlag
+	until         restorePointFlag
 }
 
 func (f *archiveRestoreFlags) register(command *cobra.Command) {
 	command.Flags().StringVar(&f.url, "from", "", "restore from the archive at this `URL`, the value of archive.url, instead of a file")
 	command.Flags().StringVar(&f.timeline, "timeline", "", "with --from: the `CELL[/FLEET[/TIMELINE]]` to restore, if the archive has several")
-	command.Flags().Var(&f.until, "until", "with --from: leave out what was archived after this `time`")
+	command.Flags().Var(&f.until, "until", "with --from: leave out what was archived after this `time`, or restore the state that another node has printed")
 }
 
 func (f *archiveRestoreFlags) checkArguments(_ *cobra.Command, arguments []string) error {
@@ -47,7 +78,7 @@ func (f *archiveRestoreFlags) restore(command *cobra.Command, dataDirectory, rep
 		return fmt.Errorf("--from: %w", err)
 	}
 	defer store.Close()
-	source := node.ArchiveSource{Store: store, Until: f.until.getOr(archive.EndOfTime), Warn: func(err error) { command.PrintErrln("Warning:", err) }}
+	source := node.ArchiveSource{Store: store, Until: f.until.getOr(archive.EndOfTime), LastIndexes: f.until.lastIndexes, Warn: func(err error) { command.PrintErrln("Warning:", err) }}
 	if source.Timelines, err = archive.SelectLineage(command.Context(), store, cmp.Or(f.timeline, replacedCell)); err != nil {
 		return err
 	}
@@ -57,7 +88,7 @@ func (f *archiveRestoreFlags) restore(command *cobra.Command, dataDirectory, rep
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Restored every action that was acknowledged before %s, from timeline %s.\n"+
 		"If the old cell may still be running, restore the other nodes with --until %s. Start the node with --shards %d.\n",
-		archive.FormatTime(restored.CompleteUntil), restored.Timeline, archive.FormatTime(restored.Checkpoint.CreatedAt), len(restored.Checkpoint.Positions.Groups)-1)
+		archive.FormatTime(restored.CompleteUntil), restored.Timeline, formatRestorePoint(restored.Checkpoint), len(restored.Checkpoint.Positions.Groups)-1)
 	return err
 }
 

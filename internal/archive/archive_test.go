@@ -194,22 +194,27 @@ func TestExpiryKeepsRetainedDaysAndOtherCells(t *testing.T) {
 	require.Equal(t, []archive.Timeline{earlier, own, later}, selected)
 }
 
-// TestOpenBugLateSegmentChangesStateAtOneTime is an expected failure. The segments of one cut have the same time.
-func TestOpenBugLateSegmentChangesStateAtOneTime(t *testing.T) {
+// The segments of one cut have the same time.
+func TestLateSegmentDoesNotChangeTheStateOfAnEarlierScan(t *testing.T) {
 	f := newFixture(t)
 	f.putSegment(1, 0, 1, "")
 	start, cutTime := f.putCheckpoint(1, getTime(1), 1), getTime(2)
-	putEntry := func(index uint64, isPartial bool) (lastIndex uint64) {
+	putEntry := func(index uint64, isPartial bool) {
 		segment := &archive.Segment{Sequence: index, Time: cutTime, IsPartial: isPartial, Entries: [][][]byte{{[]byte("entry")}}}
 		segment.Positions.Groups = []replica.Position{{Index: index}}
 		require.NoError(t, f.timeline.PutSegment(t.Context(), f.store, segment))
-		require.NoError(t, start.ScanLog(t.Context(), f.store, cutTime, func(scanned *archive.Segment) error {
+	}
+	scanLog := func(lastIndexes []uint64) (lastIndex uint64) {
+		require.NoError(t, start.ScanLogThrough(t.Context(), f.store, cutTime, lastIndexes, func(scanned *archive.Segment) error {
 			lastIndex = scanned.Positions.Groups[0].Index
 			return nil
 		}))
 		return lastIndex
 	}
-	require.Equal(t, uint64(2), putEntry(2, true))
-	require.Equal(t, uint64(3), putEntry(3, false), "the bug is fixed")
-	t.Skip("expected failure: two restores with one --until reach different log positions")
+	putEntry(2, true)
+	require.Equal(t, uint64(2), scanLog(nil))
+	putEntry(3, false)
+	require.Equal(t, uint64(3), scanLog(nil))
+	require.Equal(t, uint64(2), scanLog([]uint64{2}))
+	require.ErrorIs(t, start.ScanLogThrough(t.Context(), f.store, cutTime, []uint64{4}, func(*archive.Segment) error { return nil }), archive.ErrMissing)
 }

@@ -67,6 +67,12 @@ func (e *GapError) Unwrap() error { return e.Cause }
 // ScanLog passes visit the segments that continue c, through the last one up to until. Each starts exactly where the one
 // before has ended. It returns a GapError if an entry is missing, or else the first error of visit or of the store.
 func (c *Checkpoint) ScanLog(ctx context.Context, store Store, until time.Time, visit func(*Segment) error) error {
+	return c.ScanLogThrough(ctx, store, until, nil, visit)
+}
+
+// ScanLogThrough is ScanLog, except that the logs end exactly at lastIndexes, unless that is nil. Those are the ends of an
+// earlier scan up to until. A time alone does not repeat that scan, because an upload can finish after it.
+func (c *Checkpoint) ScanLogThrough(ctx context.Context, store Store, until time.Time, lastIndexes []uint64, visit func(*Segment) error) error {
 	objects, err := c.listSegments(ctx, store, until)
 	if err != nil {
 		return err
@@ -87,6 +93,9 @@ func (c *Checkpoint) ScanLog(ctx context.Context, store Store, until time.Time, 
 		if fetched.err != nil {
 			return fetched.err
 		}
+		if endsAfter(fetched.segment, lastIndexes) {
+			continue
+		}
 		trimmed, err := scan.addSegment(fetched.segment)
 		if err != nil {
 			return &GapError{scan.completeUntil, err}
@@ -98,7 +107,20 @@ func (c *Checkpoint) ScanLog(ctx context.Context, store Store, until time.Time, 
 	if scan.damagedSequence > scan.sequence || scan.sequence < c.Sequence {
 		return &GapError{scan.completeUntil, scan.describeGap(c.Sequence + 1)}
 	}
+	if lastIndexes != nil && !slices.Equal(scan.indexes, lastIndexes) {
+		return fmt.Errorf("the state with the log indexes %d is %w: the logs of timeline %s end at %d", lastIndexes, ErrMissing, c.timeline, scan.indexes)
+	}
 	return nil
+}
+
+// endsAfter reports whether segment has an entry after lastIndexes, which can be nil.
+func endsAfter(segment *Segment, lastIndexes []uint64) bool {
+	for group, position := range segment.Positions.Groups {
+		if group < len(lastIndexes) && position.Index > lastIndexes[group] {
+			return true
+		}
+	}
+	return false
 }
 
 // listSegments returns all that c may need, by Sequence.

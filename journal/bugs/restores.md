@@ -603,3 +603,9 @@ alerts.
 A page leaves before it is archived. So one backup or archive fits two histories: in one the page is still open at the webhook, and in the other the lost cell resolved it, because an operator closed it
 or the breach ended and recurred. The second needs a new `webhook-id`, and the first then gets the opening twice, with the same incident ID. A field such as `may_repeat` was considered, but would say no more
 than the suffix `:restored-TIME` does. `TestOpenBugStandingBreachIsSentAgainAfterARestore` is the expected failure.
+
+## Nodes restored different states under one `--until`
+
+- **Cause.** A time does not name a state. The segments of one cut share a time, and a deposed leader can finish the upload of an earlier cut at any moment.
+- **Fix.** The printed value also has the last index of each log. A later restore leaves out the segments that end after those, and fails unless it reaches exactly them. Distinct times for the segments of a cut would not have covered the deposed leader.
+- **Test.** `TestLateSegmentDoesNotChangeTheStateOfAnEarlierScan`.

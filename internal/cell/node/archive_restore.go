@@ -24,6 +24,8 @@ type ArchiveSource struct {
 	// Timelines are those of one cell, oldest first. The last one that has started by Until wins.
 	Timelines []archive.Timeline
 	Until     time.Time
+	// LastIndexes, unless it is nil, makes a restore end each log where an earlier restore with this Until has.
+	LastIndexes []uint64
 	// Warn gets the reason for passing over a timeline or a checkpoint, and a failure to fence one.
 	Warn func(error)
 }
@@ -33,7 +35,7 @@ type ArchiveRestore struct {
 	Checkpoint *checkpoint.Checkpoint
 	Timeline   archive.Timeline
 	// CompleteUntil is the time before which the state has every acknowledged action. It precedes Checkpoint.CreatedAt,
-	// which selects this state again, only if the cell was lost while the archive was catching up.
+	// which selects this state again with the indexes of Checkpoint, only if the cell was lost while the archive was catching up.
 	CompleteUntil time.Time
 }
 
@@ -146,7 +148,7 @@ func restoreCheckpoint(ctx context.Context, disk vfs.FS, checkpoints *checkpoint
 		}
 	}
 	manifest.CreatedAt, restored.CompleteUntil = index.Time, index.Time
-	err = index.ScanLog(ctx, source.Store, source.Until, func(segment *archive.Segment) error {
+	err = index.ScanLogThrough(ctx, source.Store, source.Until, source.LastIndexes, func(segment *archive.Segment) error {
 		for group, entries := range segment.Entries {
 			if carried[group].appendEntries(entries); len(entries) > 0 {
 				manifest.Positions.Groups[group] = segment.Positions.Groups[group]
