@@ -23,6 +23,8 @@ const (
 	failoverRetryInterval = 200 * time.Millisecond
 	// failoverWarningDelay is how long a step fails before the operator is told, and the time between two such warnings.
 	failoverWarningDelay = 10 * time.Second
+	lossProbeCount       = 3
+	lossProbeInterval    = 500 * time.Millisecond
 	closureComment       = "the cell was lost, and is being removed by a failover"
 )
 
@@ -57,12 +59,8 @@ func DescribeLostCell(ctx context.Context, survivor *client.Client, name string)
 		return lost, errors.New("a failover needs a fleet whose nodes are all upgraded, and whose directory exists")
 	}
 	lost.FleetID = report.Authority.IssueToken(name, 0).FleetID
-	status, err := survivor.FleetStatus(ctx)
-	if err != nil {
+	if err := checkCellIsLost(ctx, survivor, name); err != nil {
 		return lost, err
-	}
-	if slices.ContainsFunc(status.Cells, func(cell api.CellStatus) bool { return cell.Cell == name && cell.State == api.StateCurrent }) {
-		return lost, fmt.Errorf("cell %s is current, so it is not lost, or another failover of it is running; 'plimsoll cells drain' removes a cell that works", name)
 	}
 	if state := lost.CellMap.Cells[findCellIndex(&lost.CellMap, report.Cell)].State; state != api.CellActive {
 		return lost, fmt.Errorf("--server is cell %s, which is %s: name an active cell", report.Cell, state)
@@ -73,6 +71,20 @@ func DescribeLostCell(ctx context.Context, survivor *client.Client, name string)
 	err = survivor.Call(ctx, http.MethodGet, "/v1/config", nil, &settings)
 	lost.ArchiveURL = settings.Archive.URL
 	return lost, err
+}
+
+// checkCellIsLost asks several times, so that an election or one slow reply does not pass for a loss.
+func checkCellIsLost(ctx context.Context, survivor *client.Client, name string) error {
+	for probeCount := 1; ; probeCount++ {
+		status, err := survivor.FleetStatus(ctx)
+		if slices.ContainsFunc(status.Cells, func(cell api.CellStatus) bool { return cell.Cell == name && cell.State == api.StateCurrent }) {
+			return fmt.Errorf("cell %s is current, so it is not lost, or another failover of it is running; 'plimsoll cells drain' removes a cell that works", name)
+		}
+		if probeCount == lossProbeCount || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(lossProbeInterval)
+	}
 }
 
 // UsesTLS reports whether the cell's servers do.

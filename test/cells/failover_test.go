@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -37,6 +38,11 @@ import (
 	"github.com/to-harbor/plimsoll/internal/source/simulator/load"
 	"github.com/to-harbor/plimsoll/test/harness"
 	"github.com/to-harbor/plimsoll/test/recording"
+)
+
+var (
+	lostClusterCount = flag.Int("lost-clusters", movedClusterCount, "number of clusters that TestFailoverUnderLoad moves to the cell that it destroys")
+	timeBeforeLoss   = flag.Duration("time-before-loss", 0, "time for which that cell then runs, which lengthens the logs to replay")
 )
 
 // breachFormat is the format of a breach, whose argument is the cluster.
@@ -125,7 +131,8 @@ func (f *archivedFleet) killFailover(text string) {
 	require.NoError(f.t, command.Start())
 	isFound := false
 	for lines := bufio.NewScanner(stdout); !isFound && lines.Scan(); {
-		isFound = strings.Contains(lines.Text(), text)
+		// An earlier run can have got further before its signal arrived.
+		isFound = strings.Contains(lines.Text(), text) || strings.Contains(lines.Text(), "is removed")
 	}
 	_ = command.Process.Kill() // It fails only if the command has finished.
 	_ = command.Wait()
@@ -173,9 +180,10 @@ func TestFailoverUnderLoad(t *testing.T) {
 		f := startArchivedFleet(t, lostIndex, localcell.Options{Secure: true}, "")
 		running := startWorkload(t, newClient(t, f.lost))
 		fetchOwners(t, f.operator, running)
-		for _, cluster := range running.simulation.Clusters[:movedClusterCount] {
+		for _, cluster := range running.simulation.Clusters[:min(*lostClusterCount, len(running.simulation.Clusters))] {
 			moveCluster(t, f.operator, cluster.Name, f.lostName)
 		}
+		time.Sleep(*timeBeforeLoss)
 		f.waitUntilArchived(f.lost)
 		eraseNodes(t, f.lost.Nodes...)
 
@@ -380,6 +388,11 @@ func TestFailoverOfCutOffCellKeepsAgentAndPages(t *testing.T) {
 func TestFailoverRefusesWhatWouldLoseData(t *testing.T) {
 	t.Parallel()
 	f := startArchivedFleet(t, 1, localcell.Options{NodeCount: 1}, "")
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		status, err := f.operator.FleetStatus(t.Context())
+		require.NoError(c, err)
+		require.Equal(c, api.StateCurrent, status.State)
+	})
 	require.Contains(t, f.runFailover(2), "cell c2 is current")
 	require.Contains(t, runCommand(t, f.survivor, 2, "cells", "failover", "unknown"), `the cell map has no cell "unknown"`)
 	require.Contains(t, runCommand(t, f.lost, 2, "cells", "failover", "c2"), "--server is cell c2 itself")
