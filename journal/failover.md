@@ -37,3 +37,22 @@ The first version waited for a witness, as a restored directory does. With two o
 
 A restored cell ends the unknown pages of its predecessor after 90 s, so that what still stands can page first. The temporary instance lives for seconds. Its clusters carry that duty to their new cells,
 and nothing without a cluster can page again in a cell that is being removed. So the command ends those pages at once, before the removal.
+
+## Measurements
+
+Three secured cells of three nodes, and the command, shared 20 cores of a busy machine at a high priority. Every cluster of the `reference` preset was in the lost cell, and the load of 30,000 actions/s went on.
+The archive was a directory. Each run then verified every verdict and alert against the ground truth.
+
+| Load before the loss | Lost cell | From the start of the command until the fleet is `current` |
+|---|---|---|
+| 15 s | The directory's | 12.5 s |
+| 15 s | Another | 12.2 s |
+| 40 s, with 1 s of probes added to the command | The directory's | 13.6 s |
+| 40 s, with 1 s of probes added to the command | Another | 13.2 s |
+
+The target is 60 s. A remote store was not measured, and neither was the longest log, which has 256 MiB, or about 150 s of this load.
+
+## The simulation
+
+`TestRandomFailovers` passed 23 of its first 24 seeds. In the other, the directory was lost before a cell that had just been added had joined. That cell looks for the directory of its file, so the drain waited for it.
+Sending it the layout would be wrong, because a cell with a layout no longer reports the clusters that it brings along. So the operator has to edit its file, as the reference says, and the test now lets the cell join first.

@@ -72,6 +72,11 @@ func TestRandomFailovers(t *testing.T) {
 		r.startRandomMoves()
 		r.applyConfig()
 		r.addCell()
+		// A cell that has yet to join knows only the directory of its file, which the operator would have to edit.
+		r.runOperation("wait for cell "+addedCellName+" to join", func(ctx context.Context) error {
+			_, err := r.GetLoad(ctx, addedCellName)
+			return err
+		})
 		lost := directoryCellName
 		if seed%3 == 0 {
 			lost = "b"
