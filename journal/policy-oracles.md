@@ -36,3 +36,24 @@ One disagreement is specified, and the test counts it separately: a sender whose
 Exact ports there need a grant from each such sender to every receiver, which is quadratic. The test accepts it only if the oracle says that the receiver admits the sender, and that the sender reaches a namespace which no policy names.
 
 Not generated: named ports, port 53, IPv6, blocks that cover a part of the pod range, equal priorities, services, and Calico's substring operators.
+
+## Results
+
+After the fixes there is no disagreement. The table counts ordered pairs of tenants by their outcome.
+
+| Oracle | Sets | Isolated | Exposed | Unprotected | Open sender |
+|---|---|---|---|---|---|
+| Cilium 1.20.6 | 100,000 | 427,202 | 112,178 | 57,453 | 3,167 |
+| netpol-analyzer 1.4.4 | 2,000 | 8,280 | 2,397 | 1,251 | 72 |
+| Model of Calico | 4,000 | 17,859 | 3,376 | 2,653 | 112 |
+| The same, with a tenant that has two namespaces | 4,000 | 8,961 | 1,829 | 1,161 | 49 |
+
+`make bench-policies` adds one NetworkPolicy to 5,000 namespaces with 20,000 policies. These are the medians of five changes, in three runs on a busy machine of 32 cores.
+
+| Implementation | What it computes | Time | Ratio |
+|---|---|---|---|
+| Plimsoll | The action and the ledger's alert | 0.17 to 0.28 ms | 1 |
+| Cilium | The policy map of the affected pod, without a former map to start from | 3.7 to 4.4 ms | 16 to 22 |
+| netpol-analyzer | The connections from each pod to the affected one | 292 to 356 ms | 1,270 to 1,700 |
+
+Neither oracle is built to answer Plimsoll's question, so the ratios compare different amounts of work.
