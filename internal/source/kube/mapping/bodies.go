@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
@@ -212,10 +213,12 @@ func (t *bodyTable) computeChange(previous, current bodyEntry, isOwnCommit bool)
 	return contribution.Body
 }
 
-// isKeptByPod reports whether body is a holder with a record whose pod is still bound. That it is no longer stated is then no release.
+// isKeptByPod reports whether body is a holder of a pod that is still bound. That it is no longer stated is then no release.
+// The holder of a claim has no record, and names a pod only so that snapshots keep it.
 func (t *bodyTable) isKeptByPod(body action.Body) bool {
 	holder, isHolder := body.(*action.PutCharges)
-	return isHolder && holder.Pod != "" && holder.Record != "" && t.owners[hashKey(action.Key{Kind: action.KindBind, Name: holder.Pod})] != nil
+	return isHolder && holder.Pod != "" && (holder.Record != "" || strings.HasPrefix(holder.Holder, holder.Pod+"/")) &&
+		t.owners[hashKey(action.Key{Kind: action.KindBind, Name: holder.Pod})] != nil
 }
 
 func isTentative(body action.Body) bool {
