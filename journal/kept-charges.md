@@ -67,6 +67,9 @@ a replacement machine with smaller cards repriced the share, which turned one un
   A group that is created later has no size, as on a node that never had the label, and the coverage says so. Its fractions are still checked, but their second finding in MiB is missing, so the generator still leaves the case out.
 - **The Volcano claim.** Its holder names the first of its pods, and has no `record`, so the agent still sends its ordinary changes and the ledger keeps it only through snapshots. The holder's name no longer has the queue:
   a pod that began to terminate in a lost window must release it, and its PodGroup may be gone by then. If several pods share the claim and lose their annotations, it ends with the one that it names.
+  An annotation that names another group after a lost window replaces the queue.
+  The first version sent the removal of every holder without a `record`. The secondary addresses that Multus has reported have none either, so a tenant freed them by removing both of its annotations in one write.
+  The script "tenant removes both annotations of Multus in one write" covers that.
 
 ## What no input shows
 

@@ -465,7 +465,7 @@ Proofs, heartbeats and leases then age as after any other pause, with no special
 
 **Test.** `TestSourceThatStopsDuringAFreezeReadsSilent` and `TestDelaysPausesAndRestartsAdvanceNoClock`, in the simulation. No real virtual machine was frozen.
 
-**Limit.** If every node of a cell is frozen with its clock, as the only node of a cell of one, no part of the cell has a clock that ran. Its input equals that of a history without the freeze.
+**Limit.** If every node of a cell is frozen with its clock, as the only node of a cell of one, no part of the cell has a clock that ran. Its input equals that of a history without the freeze. The product does not state that doubt, so this remains a known issue.
 
 ## A node with an unreadable segment repairs itself
 

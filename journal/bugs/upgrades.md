@@ -229,7 +229,8 @@ The logs cannot decide either, since a node truncates them. So the product state
 | A `bind` put a pod on an unknown node. | A snapshot listed that pod, which can belong to earlier hardware. | The node's first limit is `capacity-shrunk` with the uncertainty `first-limit`, and leaves the finding `node-overcommit`. This was so already. |
 | A claim was released in use, under an exception. | The first snapshot had a pod whose claim was never allocated. | It pages once, as before. The page now has both explanations (`TestPageForAClaimWhoseReleaseIsExceptedStatesBothHistories`). |
 
-The baselines and the tenants of that release stay known issues. Their ambiguous input reads `safe`, so an honest answer needs a stored mark on each counter and pod from before the upgrade.
+The first pair stays a known issue: its alert is a warning, so an over-commit that may be active has no critical page.
+The baselines and the tenants of that release stay known issues too. Their ambiguous input reads `safe`, so an honest answer needs a stored mark on each counter and pod from before the upgrade.
 
 ## A window did not name a rule that was off only under release 0.2.0
 

@@ -44,3 +44,14 @@ func TestOpenBugCopiedMemoryErrorHidesAViolation(t *testing.T) {
 	require.Equal(t, api.WindowClear, c.getWindow("n2", 3, 3), "the bug is fixed: remove its known issue")
 	t.Skip("expected failure")
 }
+
+func TestOpenBugSourceThatStopsDuringAFreezeOfAllNodesReadsCurrent(t *testing.T) {
+	const frozenDuration = 20 * time.Second
+	c := startCell(t, 1, useDefaults)
+	c.sendHeartbeats(0, testCluster)
+	c.machines["n1"].Freeze(frozenDuration)
+	c.RunFor(frozenDuration)
+	require.NoError(t, c.runRequest(c.nodes["n1"].ConfirmReadAsync))
+	require.Equal(t, api.StateCurrent, c.getClusterStatus("n1", testCluster).State, "the bug is fixed: remove its known issue")
+	t.Skip("expected failure")
+}

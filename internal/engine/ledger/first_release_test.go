@@ -82,3 +82,14 @@ func TestOpenBugPodOfTheFirstReleaseKeepsNoTenant(t *testing.T) {
 	s.requireChecked(formatSnapshot(node, owned, pod), dedicatedNode)
 	t.Skip("expected failure: once the last action is not safe, remove its known issue")
 }
+
+func TestOpenBugOvercommitOfTheFirstReleaseIsOnlyAWarning(t *testing.T) {
+	pod, node := formatBind("p", "n", 2), `"put_node":{"name":"n","capacity":{"cpu":1}}`
+	control := newScript(t)
+	control.requireSafe(pod)
+	control.requireRules(node, api.RuleNodeOvercommit)
+
+	s, _ := upgradeAfter(t, pod)
+	s.requireRules(node, api.RuleCapacityShrunk)
+	t.Skip("expected failure: once the over-commit pages as critical, remove its known issue")
+}
