@@ -49,7 +49,7 @@ func TestChartsInstallWorkingCellAndAgents(t *testing.T) {
 	e.installAgent(apiServerCluster, "serviceAccountToken.enabled=true")
 	e.installAgent(etcdCluster, "etcd.endpoints={"+e.Etcd.URL+"}", "etcd.tlsSecret=etcd", "etcd.allowSecretAccess=true")
 	address := e.installAgent(revisionsCluster, "orderProof=revisions", `revisionProof.extraResources.node\.k8s\.io={runtimeclasses}`)
-	status := waitForAgentStatus(t, address, "order proof: revisions, with watches of 27 other kinds")
+	status := waitForAgentStatus(t, address, "order proof: revisions, with watches of 26 other kinds")
 	require.NotContains(t, status, "runtimeclasses")
 	waitForAgentStatus(t, address, "not watched: storageclasses.storage.k8s.io (forbidden)")
 	e.waitUntilCurrent(allClusters...)

@@ -14,7 +14,6 @@ coordination.k8s.io: [leases]
 flowcontrol.apiserver.k8s.io: [flowschemas, prioritylevelconfigurations]
 networking.k8s.io: [ipaddresses]
 policy: [poddisruptionbudgets]
-rbac.authorization.k8s.io: [roles]
 resource.k8s.io: [resourceclaimtemplates]
 storage.k8s.io: [csinodes, csistoragecapacities, volumeattachments]
 {{- end }}
