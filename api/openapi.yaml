@@ -931,6 +931,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/HTML"}
         default: {$ref: "#/components/responses/Error"}
+  /console/holders:
+    get:
+      operationId: getConsoleHolders
+      summary: A part of the console's page. It is not a stable interface.
+      x-role: read
+      parameters:
+        - {name: cluster, in: query, required: true, schema: {type: string}}
+        - {name: at, in: query, required: true, schema: {type: string, format: date-time}}
+        - {name: node, in: query, schema: {type: string}}
+        - {name: pool, in: query, schema: {type: string}}
+        - {name: device, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/HTML"}
+        default: {$ref: "#/components/responses/Error"}
   /console/silences:
     get:
       operationId: getConsoleSilences

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -20,6 +21,8 @@ const (
 
 // Overview is the first view. With a filter, it is the page of a cluster, a tenant, a node or a rule.
 type Overview struct {
+	// Now is the cell's time.
+	Now time.Time
 	*View
 	Incidents IncidentList
 	Alerts    AlertList

@@ -59,6 +59,14 @@ func SummarizeHolders(list *api.HolderList) string {
 
 // WriteHolderTable writes one row for each pod and each device of a claim, or nothing if there is none.
 func WriteHolderTable(w io.Writer, holders []api.Holding) error {
+	if len(holders) == 0 {
+		return nil
+	}
+	return WriteTable(w, ListHolderRows(holders))
+}
+
+// ListHolderRows returns the heading and the rows of WriteHolderTable, without escaping them.
+func ListHolderRows(holders []api.Holding) [][]string {
 	rows := [][]string{{"KIND", "HOLDER", "TENANT", "RESOURCE", "CHARGE", "START", "END"}}
 	for _, holding := range holders {
 		name, tenant := holding.Namespace+"/"+cmp.Or(holding.Name, holding.Pod, holding.Claim), cmp.Or(holding.Tenant, "-")
@@ -85,13 +93,10 @@ func WriteHolderTable(w io.Writer, holders []api.Holding) error {
 			rows = append(rows, []string{"claim", name, tenant, held.Pool + "/" + held.Device, strings.Join(charges, " "), deviceStart, end})
 		}
 	}
-	if len(holders) == 0 {
-		return nil
-	}
-	return WriteTable(w, rows)
+	return rows
 }
 
-// formatBound returns "" for version 0.
+// formatBound returns "" for version 0 without a time.
 func formatBound(epoch string, version int64, at time.Time) string {
 	text := "version " + strconv.FormatInt(version, 10)
 	if epoch != "" {
@@ -99,7 +104,7 @@ func formatBound(epoch string, version int64, at time.Time) string {
 	}
 	switch {
 	case version == 0:
-		return ""
+		return formatOptionalTime(at, "")
 	case at.IsZero():
 		return text
 	default:

@@ -55,6 +55,16 @@ func (h *history) findOldestTime() (time.Time, error) {
 	return oldest, nil
 }
 
+// replayCluster is replayGroup for the cluster name.
+func (h *history) replayCluster(name string, until time.Time, observer ClusterObserver) error {
+	return h.replayGroup(h.node.options.Routing.SelectShard(name), until, func(replayed string) ClusterObserver {
+		if replayed != name {
+			return nil
+		}
+		return observer
+	})
+}
+
 // replayGroup replays one action log up to until or its end, and finishes the observers. newObserver is as in ArchiveReplay.
 // The caller must hold Node.historySlot.
 func (h *history) replayGroup(group int, until time.Time, newObserver func(name string) ClusterObserver) error {

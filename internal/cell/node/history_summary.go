@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -61,17 +62,13 @@ func (n *Node) summarizeHistory(ctx context.Context, query intervals.Query) (sum
 		return recorders[len(recorders)-1]
 	}
 	err = n.readHistories(ctx, func(histories []*history, verdicts *verdict.Store) (err error) {
-		startCount := len(histories)
-		for startCount > 0 && histories[startCount-1].getStartTime().After(query.Since) {
-			startCount--
-		}
-		if startCount == 0 {
-			return fmt.Errorf("the history at %s has %w: the oldest retained time is %s. %s",
-				intervals.FormatTime(query.Since), verdict.ErrExpired, intervals.FormatTime(histories[0].getStartTime()), retentionAdvice)
+		start, err := findNewestHistory(histories, query.Since)
+		if err != nil {
+			return err
 		}
 		oldestTime, err = histories[0].findOldestTime()
 		for index := 0; err == nil && index < len(groups); index++ {
-			err = histories[startCount-1].replayGroup(groups[index], query.Until, newRecorder)
+			err = start.replayGroup(groups[index], query.Until, newRecorder)
 		}
 		if err != nil {
 			return err
@@ -84,6 +81,17 @@ func (n *Node) summarizeHistory(ctx context.Context, query intervals.Query) (sum
 		return nil
 	})
 	return summary, oldestTime.UTC(), err
+}
+
+// findNewestHistory returns the last of histories that has the time at.
+func findNewestHistory(histories []*history, at time.Time) (*history, error) {
+	for _, start := range slices.Backward(histories) {
+		if !start.getStartTime().After(at) {
+			return start, nil
+		}
+	}
+	return nil, fmt.Errorf("the history at %s has %w: the oldest retained time is %s. %s",
+		intervals.FormatTime(at), verdict.ErrExpired, intervals.FormatTime(histories[0].getStartTime()), retentionAdvice)
 }
 
 // GetName returns the name of the node in its cell.

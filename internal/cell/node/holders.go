@@ -89,12 +89,7 @@ func (n *Node) ListHolders(ctx context.Context, query api.HolderQuery) (list api
 func (n *Node) searchHolders(start *history, verdicts *verdict.Store, query api.HolderQuery) (api.HolderList, error) {
 	name, _ := action.SplitEpoch(query.Cluster)
 	search := intervals.NewHolderSearch(query, start.getStartTime())
-	err := start.replayGroup(n.options.Routing.SelectShard(name), n.GetCellTime().Add(futureTolerance), func(replayed string) ClusterObserver {
-		if replayed != name {
-			return nil
-		}
-		return search
-	})
+	err := start.replayCluster(name, n.GetCellTime().Add(futureTolerance), search)
 	if err != nil && !errors.Is(err, intervals.ErrComplete) {
 		return api.HolderList{}, err
 	}

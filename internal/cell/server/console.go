@@ -63,7 +63,7 @@ func (s *Server) getConsoleOverview(w http.ResponseWriter, r *http.Request) erro
 	if err != nil {
 		return err
 	}
-	overview := console.Overview{View: view, Incidents: console.IncidentList{View: view}}
+	overview := console.Overview{View: view, Now: s.node.GetCellTime(), Incidents: console.IncidentList{View: view}}
 	overview.Incidents.SetRows(s.listIncidents(r.Context(), &view.Status, view.Filter, false))
 	if overview.Alerts, err = s.listConsoleAlerts(r.Context(), view, 0); err != nil {
 		return err

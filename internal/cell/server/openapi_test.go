@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
@@ -86,6 +87,7 @@ func TestEveryOperationMatchesOpenAPI(t *testing.T) {
 		{requestLine: "GET /v1/window?cluster=eu-1&from=1&to=2"},
 		{requestLine: "GET /v1/export?cluster=eu-1&from=2&to=2"},
 		{requestLine: "GET /v1/holders?cluster=eu-1&version=2"},
+		{requestLine: "GET /console/holders?cluster=eu-1&node=node7&at=" + time.Now().UTC().Format(time.RFC3339)},
 		{requestLine: "GET /v1/report?since=2020-01-01T00:00:00Z"},
 		{requestLine: "GET /v1/resource-hours?tenant=acme&since=2020-01-01T00:00:00Z"},
 		{requestLine: "GET /v1/alerts?after=0"},

@@ -8,6 +8,7 @@ import (
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
+	"github.com/to-harbor/plimsoll/internal/engine/offline/intervals"
 )
 
 // Operations is the part of *node.Node that administrators use.
@@ -26,6 +27,7 @@ type Operations interface {
 	ListHolders(ctx context.Context, query api.HolderQuery) (api.HolderList, error)
 	MeasureUsage(ctx context.Context, query api.UsageQuery) (api.UsageReport, error)
 	BuildReport(ctx context.Context, query api.ReportQuery) (api.Report, error)
+	ReplayTimeline(ctx context.Context, query intervals.TimelineQuery) (intervals.Timeline, error)
 }
 
 func (s *Server) putMember(w http.ResponseWriter, r *http.Request) error {

@@ -61,6 +61,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /console/incidents", accessRead, s.limitConcurrency(s.getConsoleIncidents)},
 		{"GET /console/incidents/{id}", accessRead, s.limitConcurrency(s.getConsoleIncident)},
 		{"GET /console/findings", accessRead, s.limitConcurrency(s.getConsoleFindings)},
+		{"GET /console/holders", accessRead, s.limitHistoryQueries(s.getConsoleHolders)},
 		{"GET /console/silences", accessRead, s.limitConcurrency(s.getConsoleSilences)},
 		{"GET /console/alerts", accessRead, s.limitConcurrency(s.getConsoleAlerts)},
 		{"GET /console/alerts/{id}", accessRead, s.limitConcurrency(s.getConsoleAlert)},

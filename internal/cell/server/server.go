@@ -110,6 +110,7 @@ type Server struct {
 	slowReaderCount    atomic.Int64
 	downloadCount      atomic.Int64
 	historyQueryCount  atomic.Int64
+	timelines          timelineCache
 	fleetRequestCount  atomic.Int64
 	signInCount        atomic.Int64
 	requestCounter     *prometheus.CounterVec

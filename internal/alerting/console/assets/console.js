@@ -9,7 +9,7 @@ const TOKEN_KEY = "plimsoll-token";
 const REFRESH_TOKEN_KEY = "plimsoll-refresh-token";
 // The state of a sign-in while the browser is at the provider.
 const SIGN_IN_KEY = "plimsoll-sign-in";
-const VIEW_PATTERN = /^#\/(?:(incidents|alerts|findings|silences)(?:\/([^?]+))?)?(?:\?(.*))?$/;
+const VIEW_PATTERN = /^#\/(?:(incidents|alerts|findings|holders|silences)(?:\/([^?]+))?)?(?:\?(.*))?$/;
 
 /** @type {(id: string) => HTMLElement} */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));

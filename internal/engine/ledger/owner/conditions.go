@@ -78,14 +78,19 @@ func (s *State) VisitNodeCounters(node string, visit func(rules.CounterView) boo
 		counter.VisitViews(s.context, source, getNodeScope(index), visit)
 	}
 	for index := range uint32(len(s.pools)) {
-		if s.pools[index].node.String() != node {
-			continue
+		if s.pools[index].node.String() == node {
+			s.VisitPoolCounters(index, visit)
 		}
-		counter.VisitViews(s.context, source, getPoolScope(index), visit)
-		for deviceIndex, current := range s.pools[index].devices.All() {
-			if current.entryCount > 0 {
-				counter.VisitViews(s.context, source, getDeviceScope(index, deviceIndex), visit)
-			}
+	}
+}
+
+// VisitPoolCounters passes visit the counters of the pool index, and of its devices that are in use.
+func (s *State) VisitPoolCounters(index uint32, visit func(rules.CounterView) bool) {
+	source := &counters{State: s}
+	counter.VisitViews(s.context, source, getPoolScope(index), visit)
+	for deviceIndex, current := range s.pools[index].devices.All() {
+		if current.entryCount > 0 {
+			counter.VisitViews(s.context, source, getDeviceScope(index, deviceIndex), visit)
 		}
 	}
 }

@@ -168,6 +168,15 @@ func (h *ClusterHistory) appendGaps(gaps []api.HistoryGap, boundary time.Time) {
 	h.Gaps = joined.gaps
 }
 
+// addNextLostWindow adds the one of the known lost windows that follows End.
+func (h *ClusterHistory) addNextLostWindow(listLostWindows func(epoch string) []api.VersionRange) {
+	for _, lost := range listLostWindows(h.End.Epoch) {
+		if lost.From > 1 && lost.From == h.End.Version+1 {
+			h.Gaps = mergeLaterGaps(h.Gaps, []api.HistoryGap{{Cluster: h.End.Epoch, Reason: api.GapLostWindow, From: lost.From, To: lost.To, Since: h.End.EvaluatedAt}})
+		}
+	}
+}
+
 // listGaps returns those that overlap the time of query.
 func (h *ClusterHistory) listGaps(query *Query) []api.HistoryGap {
 	return slices.DeleteFunc(slices.Clone(h.Gaps), func(gap api.HistoryGap) bool {

@@ -169,12 +169,7 @@ func (s *Summary) AddLaterGaps(gaps map[string][]api.HistoryGap) {
 // AddNextLostWindows replaces a Continuation for a caller that knows the lost windows of each epoch.
 func (s *Summary) AddNextLostWindows(listLostWindows func(epoch string) []api.VersionRange) {
 	for _, history := range s.Clusters {
-		end := history.End
-		for _, lost := range listLostWindows(end.Epoch) {
-			if lost.From > 1 && lost.From == end.Version+1 {
-				history.Gaps = mergeLaterGaps(history.Gaps, []api.HistoryGap{{Cluster: end.Epoch, Reason: api.GapLostWindow, From: lost.From, To: lost.To, Since: end.EvaluatedAt}})
-			}
-		}
+		history.addNextLostWindow(listLostWindows)
 	}
 }
 

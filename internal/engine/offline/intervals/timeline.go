@@ -1,0 +1,141 @@
+package intervals
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
+)
+
+// maxTimelineStates bounds the states on each side of a timeline's moment.
+const maxTimelineStates = 100
+
+// TimelineQuery asks for the holders of a node or a pool from Since until Until, around the moment Time.
+type TimelineQuery struct {
+	// Cluster has no epoch suffix.
+	Cluster, Node, Pool string
+	Since, Time, Until  time.Time
+}
+
+// TimelineState is what a node or a pool had from Since until the next state.
+type TimelineState struct {
+	Since   time.Time
+	Holders []*api.Holding
+	// Counters has only Subject and Counter.
+	Counters []api.Evidence
+}
+
+// Timeline answers a TimelineQuery, or a part of its time if that has too many states.
+type Timeline struct {
+	States []TimelineState
+	Until  time.Time
+	Gaps   []api.HistoryGap
+}
+
+// TimelineRecorder observes the replay of one cluster, which must start at or before the Since of its query.
+type TimelineRecorder struct {
+	progress
+	query    TimelineQuery
+	timeline Timeline
+	// laterCount is the number of states after query.Time.
+	laterCount      int
+	evaluatedBefore time.Time
+	changes         changeSet
+}
+
+// NewTimelineRecorder returns the observer of query.Cluster.
+func NewTimelineRecorder(query TimelineQuery) *TimelineRecorder {
+	return &TimelineRecorder{query: query, timeline: Timeline{Until: query.Until}}
+}
+
+func (r *TimelineRecorder) getFilter() api.HolderFilter {
+	return api.HolderFilter{Node: r.query.Node, Pool: r.query.Pool}
+}
+
+// ObserveInput precedes an input of the time at.
+func (r *TimelineRecorder) ObserveInput(machine *cluster.Cluster, at time.Time) (err error) {
+	if len(r.timeline.States) == 0 && at.After(r.query.Since) {
+		_, err = readLedger(machine, func(_ string, current *ledger.Ledger) { r.addState(current) })
+	}
+	r.advanceClock(at)
+	r.evaluatedBefore = r.evaluatedAt
+	return err
+}
+
+func (r *TimelineRecorder) addState(current *ledger.Ledger) {
+	state := TimelineState{Since: findLatest(r.now, r.query.Since.UTC()), Holders: listHolders(current, r.getFilter())}
+	if !state.Since.Before(r.timeline.Until) {
+		return
+	}
+	for _, counter := range current.ListInventoryCounters(r.query.Node, r.query.Pool) {
+		state.Counters = append(state.Counters, api.Evidence{Subject: counter.Subject, Counter: counter.Counter})
+	}
+	states := r.timeline.States
+	switch last := len(states) - 1; {
+	case last >= 0 && reflect.DeepEqual(states[last].Counters, state.Counters) && reflect.DeepEqual(states[last].Holders, state.Holders):
+	case last >= 0 && states[last].Since.Equal(state.Since):
+		states[last] = state
+	case !state.Since.After(r.query.Time):
+		r.timeline.States = append(states[max(len(states)+1-maxTimelineStates, 0):], state)
+	case r.laterCount < maxTimelineStates:
+		r.timeline.States, r.laterCount = append(states, state), r.laterCount+1
+	default:
+		r.timeline.Until = state.Since
+	}
+}
+
+// ApplyWork implements cluster.Options.ApplyWork.
+func (r *TimelineRecorder) ApplyWork(work *cluster.Work, target *ledger.Ledger) (ledger.Output, error) {
+	isNewEpoch := r.epoch != work.Cluster
+	if r.observeWork(work); len(r.timeline.States) == 0 {
+		return work.ApplyTo(target)
+	}
+	isChanged := isNewEpoch || work.Assembled != nil
+	r.changes.reset()
+	for _, next := range work.Actions {
+		isChanged = isChanged || next.IsSnapshot()
+		r.changes.addBody(next.Body, target)
+	}
+	output, err := work.ApplyTo(target)
+	if err == nil && (isChanged || r.isAffected(target)) {
+		r.addState(target)
+	}
+	return output, err
+}
+
+// isAffected reports whether r.changes, which current has applied, can have changed the last state.
+func (r *TimelineRecorder) isAffected(current *ledger.Ledger) bool {
+	holders := r.timeline.States[len(r.timeline.States)-1].Holders
+	return r.changes.hasAdoption || len(r.changes.pools) > 0 || slices.Contains(r.changes.nodes, r.query.Node) ||
+		slices.ContainsFunc(r.changes.holders, func(id ledger.HolderID) bool {
+			return slices.ContainsFunc(holders, func(holding *api.Holding) bool { return ledger.GetHolderID(holding) == id }) || current.FindHolder(id, r.getFilter()) != nil
+		})
+}
+
+// ObserveOutcome takes the outcome of a step.
+func (r *TimelineRecorder) ObserveOutcome(outcome *cluster.Outcome, _ time.Time) error {
+	r.observeOutcome(outcome, r.evaluatedBefore)
+	if change := outcome.Lifecycle; change != nil && len(r.timeline.States) > 0 && (change.Kind == cluster.Drop || change.Kind == cluster.Delete) {
+		r.timeline.Until = findEarliest(r.timeline.Until, r.now)
+	}
+	return nil
+}
+
+// Finish takes the cluster at the end of the replay.
+func (r *TimelineRecorder) Finish(final *cluster.Cluster) error {
+	return r.ObserveInput(final, r.query.Until)
+}
+
+// GetTimeline returns the result once the replay has finished. It has no state if the cell had no ledger of the cluster.
+// listLostWindows is as in Summary.AddNextLostWindows.
+func (r *TimelineRecorder) GetTimeline(listLostWindows func(epoch string) []api.VersionRange) Timeline {
+	if len(r.timeline.States) > 0 {
+		history := ClusterHistory{Gaps: r.gaps, End: r.getChainEnd()}
+		history.addNextLostWindow(listLostWindows)
+		r.timeline.Gaps = history.listGaps(&Query{UsageQuery: api.UsageQuery{Since: r.timeline.States[0].Since, Until: r.timeline.Until}})
+	}
+	return r.timeline
+}
