@@ -17,6 +17,8 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/internal/source/simulator"
 	"github.com/to-harbor/plimsoll/internal/source/simulator/truth"
 )
@@ -67,10 +69,19 @@ func listTrueCharges(model *truth.Model, divisors map[string]float64) map[string
 	return charges
 }
 
+// killIndexWriter kills the last follower.
+func killIndexWriter(t *testing.T, cell *localcell.Cell, admin *client.Client) {
+	status, writer := waitUntilArchived(t, admin), cell.Nodes[len(cell.Nodes)-1]
+	if writer.Name == status.ControlLeader {
+		writer = cell.Nodes[len(cell.Nodes)-2]
+	}
+	writer.Kill()
+}
+
 func TestDuckDBReadsTheGroundTruth(t *testing.T) {
 	t.Parallel()
 	const batchCount, batchActionCount = 6, 400
-	cell, admin, url := startIndexingCell(t, 1, "")
+	cell, admin, url := startIndexingCell(t, 3, "")
 	settings, err := simulator.NewConfig(simulator.PresetTinyGPUCloud)
 	require.NoError(t, err)
 	settings.Seed, settings.Bugs, settings.SnapshotRate, settings.LossRate = 1, simulator.NewBugRates(0.005), 0.002, 0
@@ -113,6 +124,9 @@ func TestDuckDBReadsTheGroundTruth(t *testing.T) {
 		}
 		sendLines(t, cell, string(lines))
 		times, expectedCharges = append(times, getTimeAfterActions(t, admin, cluster)), append(expectedCharges, listTrueCharges(model, divisors))
+		if len(times) == batchCount/2 {
+			killIndexWriter(t, cell, admin)
+		}
 		if len(times)%2 == 0 {
 			waitUntilIndexed(t, url, times[len(times)-1]) // The next batch is in a later period.
 		}

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -16,7 +17,9 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/archive"
 	"github.com/to-harbor/plimsoll/internal/archive/bucket"
+	"github.com/to-harbor/plimsoll/internal/cell/archiveindex"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
@@ -90,6 +93,19 @@ func listArchivedFiles(t *testing.T, url, pattern string) []string {
 	return paths
 }
 
+// writeIndexInPasses indexes the archive up to until as a node would that is short of memory.
+func writeIndexInPasses(t *testing.T, url string, until time.Time) {
+	store, err := bucket.Open(t.Context(), url)
+	require.NoError(t, err)
+	defer store.Close()
+	source := node.ArchiveSource{Store: store, Warn: func(err error) { t.Log(err) }}
+	source.Timelines, err = archive.SelectLineage(t.Context(), store, "")
+	require.NoError(t, err)
+	writer := archiveindex.Writer{Source: node.ArchiveReplay{ArchiveSource: source}, Period: 2 * time.Second, PassCount: 3, CheckTurn: func(context.Context) error { return nil }}
+	_, err = writer.WriteDuePeriods(t.Context(), until)
+	require.NoError(t, err)
+}
+
 func TestIndexAnswersAsAReplayDoes(t *testing.T) {
 	t.Parallel()
 	cell, admin, url := startIndexingCell(t, 1, "rules: {quota-exceeded: {mode: 'off'}}\n")
@@ -101,7 +117,9 @@ func TestIndexAnswersAsAReplayDoes(t *testing.T) {
 	// The lost window is declared after the time that a replay looks ahead.
 	waitUntilIndexed(t, url, until.Add(6*time.Second))
 	sendBodies(t, cell, 20, `"prev_version":9,"snapshot":{}`)
-	waitUntilIndexed(t, url, getTimeAfterActions(t, admin, "eu-1"))
+	// A period is shorter than 4 s, so the one with the snapshot has ended by then.
+	indexedUntil := getTimeAfterActions(t, admin, "eu-1").Add(4 * time.Second)
+	waitUntilIndexed(t, url, indexedUntil)
 
 	window := listWindowFlags(since, until)
 	tenantFlags := slices.Concat(window, []string{"--tenant", formulaTenant})
@@ -131,7 +149,7 @@ func TestIndexAnswersAsAReplayDoes(t *testing.T) {
 		require.True(t, slices.ContainsFunc(report.Gaps, func(gap api.HistoryGap) bool { return gap.Reason == api.GapLostWindow && gap.To == 19 }), report.Gaps)
 		return stderr
 	}
-	copyArchiveWithout := func(pattern string) string {
+	copyArchiveWithout := func(url, pattern string) string {
 		copied := t.TempDir()
 		require.NoError(t, os.CopyFS(copied, os.DirFS(url)))
 		for _, path := range listArchivedFiles(t, copied, pattern) {
@@ -139,8 +157,11 @@ func TestIndexAnswersAsAReplayDoes(t *testing.T) {
 		}
 		return copied
 	}
-	require.NotContains(t, requireSameAnswers(copyArchiveWithout("log")), "replayed")
-	requireSameAnswers(copyArchiveWithout("index"))
+	require.NotContains(t, requireSameAnswers(copyArchiveWithout(url, "log")), "replayed")
+	unindexedURL := copyArchiveWithout(url, "index")
+	requireSameAnswers(unindexedURL)
+	writeIndexInPasses(t, unindexedURL, indexedUntil)
+	requireSameAnswers(copyArchiveWithout(unindexedURL, "log"))
 	for _, path := range listArchivedFiles(t, url, "*/*/*.parquet") {
 		require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
 	}

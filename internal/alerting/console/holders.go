@@ -78,16 +78,19 @@ func (p *HolderPage) GetX(at time.Time) float64 {
 	return plotWidth * min(max(share, 0), 1)
 }
 
+// GapBar is the horizontal extent of a gap in a plot.
+type GapBar struct{ X, Width float64 }
+
 // ListGapBars returns the shading of the gaps.
-func (p *HolderPage) ListGapBars() (bars []plotBar) {
+func (p *HolderPage) ListGapBars() (bars []GapBar) {
 	for _, gap := range p.Timeline.Gaps {
-		bars = append(bars, plotBar{X: p.GetX(gap.Since), Width: p.GetX(cmp.Or(gap.Until, p.Timeline.Until)) - p.GetX(gap.Since)})
+		bars = append(bars, GapBar{X: p.GetX(gap.Since), Width: p.GetX(cmp.Or(gap.Until, p.Timeline.Until)) - p.GetX(gap.Since)})
 	}
 	return bars
 }
 
-// timePlot shows one counter over time. Paths are SVG path data.
-type timePlot struct {
+// TimePlot shows one counter over time. Paths are SVG path data.
+type TimePlot struct {
 	Title, Limit, Peak, LimitPath string
 	LimitY, PeakY                 float64
 	Series                        []timeSeries
@@ -152,7 +155,7 @@ func (p *HolderPage) sampleCounters(state *intervals.TimelineState) map[api.Subj
 }
 
 // ListPlots returns those of the fullest counters. A tenant has the same color in all.
-func (p *HolderPage) ListPlots() (plots []timePlot) {
+func (p *HolderPage) ListPlots() (plots []TimePlot) {
 	states := p.Timeline.States
 	samples, names := map[api.Subject][]*counterSample{}, map[string]bool{}
 	for index := range states {
@@ -171,13 +174,13 @@ func (p *HolderPage) ListPlots() (plots []timePlot) {
 			plots = append(plots, built)
 		}
 	}
-	slices.SortStableFunc(plots, func(a, b timePlot) int { return cmp.Compare(b.fill, a.fill) })
+	slices.SortStableFunc(plots, func(a, b TimePlot) int { return cmp.Compare(b.fill, a.fill) })
 	return plots[:min(len(plots), maxTimePlots)]
 }
 
 // buildTimePlot takes one element of samples for each state, which is nil if that lacks the counter.
-func (p *HolderPage) buildTimePlot(subject api.Subject, samples []*counterSample, seriesNames []string) timePlot {
-	plotted := timePlot{Title: rules.FormatScope(subject) + " " + cmp.Or(subject.Counter, "exclusive holds")}
+func (p *HolderPage) buildTimePlot(subject api.Subject, samples []*counterSample, seriesNames []string) TimePlot {
+	plotted := TimePlot{Title: rules.FormatScope(subject) + " " + cmp.Or(subject.Counter, "exclusive holds")}
 	var peak, last counterSample
 	top := 1.0
 	for _, sample := range samples {

@@ -79,12 +79,14 @@ func (r *TimelineRecorder) addState(current *ledger.Ledger) {
 	case last >= 0 && states[last].Since.Equal(state.Since):
 		states[last] = state
 	case !state.Since.After(r.query.Time):
-		r.timeline.States = append(states[max(len(states)+1-maxTimelineStates, 0):], state)
+		states = append(states[max(len(states)+1-maxTimelineStates, 0):], state)
 	case r.laterCount < maxTimelineStates:
-		r.timeline.States, r.laterCount = append(states, state), r.laterCount+1
+		states = append(states, state)
+		r.laterCount++
 	default:
 		r.timeline.Until = state.Since
 	}
+	r.timeline.States = states
 }
 
 // ApplyWork implements cluster.Options.ApplyWork.
