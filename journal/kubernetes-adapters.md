@@ -57,3 +57,11 @@ The 237th random case found it. With a copy for each call, 20,000 cases with 23,
 
 With `podManagementPolicy: Parallel` the controller replaces the highest outdated pod whether or not a lower one is ready. `OrderedReady` waits, but a new cell is ready only once all its pods run, and the field is immutable.
 `maxUnavailable` is behind a feature gate in 1.34. So the strategy is `OnDelete`, and pods are replaced by eviction, which obeys the disruption budget.
+
+That left a GitOps sync without effect on the pods. Readiness cannot make `RollingUpdate` safe, since the controller does not look at the lower pods, and `minReadySeconds` only delays its next step.
+So `OnDelete` stays, and a hook runs `plimsoll rollout`. It is a command because the image has no shell or `kubectl`. It compares each pod's revision label with the StatefulSet's, so it stores nothing, and a sync that
+changes no pod restarts none. The loop that the chart used to print evicted all pods in index order. After a revision that did not start it would wait for ever at the first healthy pod, so unready pods go first.
+For Argo CD the hook is `Sync`, because `PostSync` waits for a healthy StatefulSet.
+
+The configuration is a second hook, and not a flag of `serve`: nodes with different files would overwrite each other during a rollout, and a restart would undo an operator's change.
+Its value is a string, because Helm's YAML parser reads `mode: off` as `false`.

@@ -132,7 +132,8 @@ func TestAgentChartKeepsOneAgentThroughDrains(t *testing.T) {
 func TestChartsRequireCredentials(t *testing.T) {
 	t.Parallel()
 	for chart, expectedMessage := range map[string]string{"plimsoll": "tlsSecret is required", "plimsoll-agent": "credentialsSecret is required"} {
-		message := runHelm(t, 1, "template", chartDirectory+chart, "--set=image.repository=plimsoll,cluster=eu-1,servers={https://cell}")
+		values := map[string]string{"plimsoll-agent": ",cluster=eu-1,servers={https://cell}"}[chart]
+		message := runHelm(t, 1, "template", chartDirectory+chart, "--set=image.repository=plimsoll"+values)
 		require.Contains(t, message, expectedMessage)
 	}
 }

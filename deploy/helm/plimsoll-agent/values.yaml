@@ -61,6 +61,14 @@ audit:
   tenantUsers: []
   tenantGroups: []
 
+# For the Prometheus Operator.
+podMonitor:
+  enabled: false
+  interval: 15s
+  labels: {}
+
+podAnnotations: {}
+
 # Further flags of `plimsoll agent`, such as --tenant-label=team or --pod-cidr=10.244.0.0/16.
 extraArgs: []
 

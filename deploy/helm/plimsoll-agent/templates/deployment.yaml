@@ -16,6 +16,7 @@ spec:
   template:
     metadata:
       labels: {{- include "plimsoll-agent.labels" . | nindent 8 }}
+      annotations: {{ toJson .Values.podAnnotations }}
     spec:
       serviceAccountName: {{ .Release.Name }}
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}

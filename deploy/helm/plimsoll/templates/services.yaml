@@ -4,7 +4,9 @@ kind: Service
 metadata:
   name: {{ .Release.Name }}-nodes
   namespace: {{ .Release.Namespace | quote }}
-  labels: {{- include "plimsoll.labels" . | nindent 4 }}
+  labels:
+    {{- include "plimsoll.labels" . | nindent 4 }}
+    app.kubernetes.io/component: nodes
 spec:
   clusterIP: None
   publishNotReadyAddresses: true
@@ -20,6 +22,7 @@ metadata:
   name: {{ .Release.Name }}
   namespace: {{ .Release.Namespace | quote }}
   labels: {{- include "plimsoll.labels" . | nindent 4 }}
+  annotations: {{ toJson .Values.serviceAnnotations }}
 spec:
   selector: {{- include "plimsoll.labels" . | nindent 4 }}
   ports:

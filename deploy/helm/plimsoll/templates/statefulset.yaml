@@ -1,6 +1,3 @@
-{{- if not (has (int .Values.replicas) (list 1 3 5)) }}
-{{- fail (printf "replicas is %v, expected 1, 3 or 5" .Values.replicas) }}
-{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -13,7 +10,7 @@ spec:
   # A new cell forms only when all its nodes run, so no pod may wait until another is ready.
   podManagementPolicy: Parallel
   # With that policy a rolling update replaces a pod even while another is down, which costs the cell its quorum.
-  # An eviction obeys the PodDisruptionBudget instead. See NOTES.txt.
+  # An eviction obeys the PodDisruptionBudget instead. See rollout.yaml.
   updateStrategy:
     type: OnDelete
   selector:
@@ -21,6 +18,7 @@ spec:
   template:
     metadata:
       labels: {{- include "plimsoll.labels" . | nindent 8 }}
+      annotations: {{ toJson .Values.podAnnotations }}
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -43,7 +41,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: plimsoll
-          image: "{{ required "image.repository is required" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
+          image: {{ include "plimsoll.image" . }}
           args:
             - serve
             - --name=$(POD_NAME)
@@ -102,9 +100,27 @@ spec:
         - name: runtime
           emptyDir: {medium: Memory, sizeLimit: 16Mi}
         - name: tls
+          {{- if .Values.certManager.enabled }}
+          {{- if .Values.tlsSecret }}{{ fail "tlsSecret does not apply with certManager.enabled" }}{{ end }}
+          projected:
+            defaultMode: 0440
+            sources:
+              {{- range $index := until (int .Values.replicas) }}
+              {{- $pod := printf "%s-%d" $.Release.Name $index }}
+              - secret:
+                  name: {{ $pod }}-tls
+                  items:
+                    - {key: tls.crt, path: {{ $pod }}.crt}
+                    - {key: tls.key, path: {{ $pod }}.key}
+                    {{- if not $index }}
+                    - {key: ca.crt, path: ca.crt}
+                    {{- end }}
+              {{- end }}
+          {{- else }}
           secret:
             secretName: {{ required "tlsSecret is required; see docs/start/helm.md" .Values.tlsSecret | quote }}
             defaultMode: 0440
+          {{- end }}
         - name: tokens
           secret:
             secretName: {{ required "tokensSecret is required; see docs/start/helm.md" .Values.tokensSecret | quote }}
