@@ -135,7 +135,9 @@ The build had [one patch](studies/small-frames.patch) that was not kept.
 | Healthy | 78, 69, 86 | 165, 178, 203 | 100 ms |
 
 So the 1.3 to 2.2 s of [an earlier measurement](where-the-time-goes.md) were those of its busy host. Only the alerts of 0.4 to 0.6 s around the kill are late. The healthy clusters have 642 alerts, so their p99 is the seventh latest,
-and a kill that meets a few more of them would raise it above 100 ms.
+and a kill that meets a few more of them raises it above 100 ms.
+Three further runs of the final build, with the preset's 30 s and `--kill-after 14s`, had 459, 229 and 236 ms in the largest cluster, and **151**, 75 and 81 in the healthy ones. The first had the most steal time, 6 s.
+So the healthy clusters met their target in five runs of six.
 
 The worst cause is the election timeout of 90 to 105 ms. **Failed:** electing at once when the leader's connections close and a new one is refused. Linux frees the memory of a killed process before it closes its sockets.
 In a test on a VM of that kind, the peer saw the end after 1 ms for an empty process, 198 ms with 1 GiB, and 429 ms with 2 GiB. The leader has 1.6 GiB here, so the timeout is faster, and nothing was built.

@@ -101,7 +101,7 @@ During the fourth and the fifth the host withheld 100 s of CPU time from the mac
 ## One connection for each agent, again
 
 The load is `bench --preset many-clusters --sender agents --seed 1 --duration 15s --cpu-sets 0-7,8-15,16-23`, with the generator on 8 further cores of a quiet 32-core machine, on loopback.
-Every verdict and alert was verified. The agents knew only the leader, because of the generator's 20,000 descriptors. A series is one machine, on which its builds alternated. Series 1 and 2 ran with `--phases`.
+Every verdict and alert was verified. The agents knew only the leader, because of the generator's 20,000 descriptors. A series is one machine, on which its builds alternated. Series 1, 2 and 4 ran with `--phases`.
 
 ### The hard case
 
@@ -123,16 +123,20 @@ The roofline for the mean is those 16 µs at 37,000 requests a second, or 60% of
 | 3 | Before | 424, 446, 221 | |
 | 3 | The last two changes, without the first: **chosen** | 229, 203 | |
 | 3 | The same with `--spread-heartbeats` | 250, 207, 267 | |
+| 4 | The same, with `--spread-heartbeats` too | 283, 250, 278 | 14, 7, 5 |
 
 - **The parsers.** On a busy machine the admission phase took seconds while the loop's queue was short, so I took the two slots for frames for a lock convoy. One pair of runs there had 2,990 ms with them and 1,393 without, but a further one without had 3,674.
   The quiet machine shows no gain, and the slots protect the loop from runnable goroutines, so they stay.
 - **The mutex.** Every reply took it, and a report holds it for milliseconds. The gain is within the noise. The change stays, since it also removes an allocation for each request.
-- **The queue of heartbeats** halves the admission phase at 90%, and none of its five runs had the outliers that every other build had. It lowers no mean load. A fixed rate was the alternative, but would delay heartbeats on an idle loop too, and clients then hedge them.
+- **The queue of heartbeats** halves the admission phase at 90%, and none of its runs had a p99 above 283 ms, as every other build did. It lowers no mean load. A fixed rate was the alternative, but would delay heartbeats on an idle loop too, and clients then hedge them.
   A heartbeat keeps the time of its arrival, and never overtakes an action. After 400 ms it is admitted in any case, so a saturated loop starves none.
 - One further run of the chosen build ended before its load, because `bench` asked once for the leader after the initial state, and found none. It now waits for one. The nodes' logs were not kept.
 
 ### What still stands in the way
 
-The target of 250 ms is met with almost no margin, and only on a quiet host. **Spreading the heartbeats gained nothing further**, against my expectation.
-The leader takes 4.9 to 5.3 cores and the generator 4.5, whose own feed readers were up to 91 ms late at p99. So a garbage collection or a slower host still saturates the loop.
+The p99 is 203 to 283 ms on a quiet host, so **the target of 250 ms is not reliably met**. Spreading the heartbeats lowered no p99, against my expectation, but it shows what is left.
+In series 4, the latest alert of most half seconds took 63 to 120 ms. Each run had two spikes of 289 to 448 ms, 7 to 9 s apart, and they are its p99.
+In two runs, 51 and 74% of the slowest alerts were due during a collection on the leader, against 3 to 4% of all. In the third the agents' node no longer led, and its collections were not recorded.
+So **garbage collection** is the next thing to remove. It has the stacks of 10,000 readers to scan, while the loop is almost 90% busy.
+The leader takes 4.9 to 5.3 cores and the generator 4.5, whose own feed readers were up to 91 ms late at p99. A slower host saturates the loop: the shared development machine had 1.4 to 3.8 s with every build.
 Heartbeats still take a step. Removing that would save about half of the loop's work for a quarter of the requests, but it needs the second copy of the status logic that is described above.
