@@ -39,6 +39,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [One page for a release in many clusters](groups-across-clusters.md)
 - [Growing a fleet to 6,000 clusters](growing-a-fleet.md)
 - [Past holders and usage](history.md)
+- [An index of the archive, and reports](archive-index.md)
 - [A hot standby, and changes of the mapping without a lost window](hot-standby.md)
 - [The HTTP server: bounded memory and many followers](http-server.md)
 - [The cost of incidents](incident-cost.md)

@@ -22,7 +22,7 @@ Only the third was built, so the others have no numbers. It was the one that cou
 
 - `HolderSearch` notes one time for each step until the moment, and then lists the holders. Their start versions are the stamps that the ledger keeps for evidence, so a start is known even if it precedes the history.
   After the moment it splits a step only at an action that names an open holder, and it stops once all have ended.
-- `UsageMeter` keeps the tenant's holders. After each step it reads again those that the step named, and those of a republished node or pool. A snapshot or an adoption reads all. Sums are exact integers, so their order does not matter.
+- `Recorder` keeps the selected holders. After each step it reads again those that the step named, and those of a republished node or pool. A snapshot or an adoption reads all.
 - The present is read from the live ledger if at most 1,000 objects have to be examined, and otherwise from a thawed copy of a frozen view. The cluster pauses for no more than that.
 - A time is that of the log entry whose steps evaluated the action. An action's own `time` is optional and can be wrong. The time of arrival would let a pod end before it starts, because actions arrive in any order.
 - A cell counts a cluster until its fence, and the next cell from the unfencing. Counting until the drop would count some time twice.
@@ -50,9 +50,20 @@ The effect of a running question on the latency of alerts was not measured, nor 
 
 ## What is missing
 
-- **A store of intervals.** Replay grows with the time that is asked about, so it cannot give `holders` in 1 s or a month of `usage` in 10 s for the reference fleet, and a node reaches back only minutes at that load.
-  The next step is the second option: run `UsageMeter`'s tracking for all tenants over each stretch of log before it is truncated, and write the closed intervals and the open ones at each checkpoint.
-- **Parquet in the archive**, which those files should be, and its check with DuckDB.
-- The holders of named counters, a search of the archive by version, the archive through the API, and the console's view.
-- Periods in which the source was silent or lacked the coverage of claims.
+- **`holders` in 1 s from the archive.** It still replays from a checkpoint. The [index](archive-index.md) has no versions, and is sorted by tenant, so it would not give the same answer.
+- The holders of named counters, a search of the archive by version, and the archive through the API and the console.
 - Faults during a question are tested only as a restart and a restore before it. The deterministic simulation does not run these reads.
+
+## Two later fixes
+
+**Units without a node.** A request has the unit that a node states. With no node in the ledger, 500 thousandths of a core counted as 500 cores. The same `bind` means cores from one source and thousandths from another,
+so the information does not exist. Remembering a deleted node's units would make the answer depend on where a replay starts. Such amounts now have a row of their own with the unit `unknown`.
+A pod on an unknown node also kept its old units when the first node appeared or the last was deleted, because no action named it.
+
+**A lost window that ends later.** Only the snapshot at its end declares it, and the replay stopped an hour after the query. Any fixed time has that fault. A `Continuation` now reads on, through the index where there is one,
+for just the clusters that have had no action or current heartbeat since. For a healthy cluster, the first replay's 5 s of look-ahead settle it, in place of an hour.
+
+## The console's view
+
+It replays four minutes around a moment, and reads the holders and the counters of one node or pool whenever an action names one of them. The limits come from the ledger, so they are those of the alerts.
+The page asks every 750 ms, so the server keeps 8 results, each for at least ten times as long as its replay took. Its cost at the reference load was not measured.
