@@ -98,8 +98,12 @@ func (m *Mover) confirmFleetRead(ctx context.Context) error {
 
 // fetchReport returns the report of the cell that answers at the servers of cell.
 func (m *Mover) fetchReport(ctx context.Context, cell string, known *Digest) (Report, error) {
+	announced := m.ownership.announcement.Load()
 	report, err := m.cells.GetReport(ctx, cell, known)
 	if err == nil && report.Cell != cell {
+		if cell == m.getDirectory() { // A former directory can have announced them. The present one repeats its announcement.
+			m.ownership.announcement.CompareAndSwap(announced, nil)
+		}
 		err = fmt.Errorf("%w: the servers of cell %s belong to cell %q", ErrUnavailable, cell, report.Cell)
 	}
 	return report, err

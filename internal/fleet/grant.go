@@ -190,7 +190,8 @@ func (m *Mover) ExchangeTerms(ctx context.Context) error {
 	}
 	listed, _ := s.index.FindCell(m.ownership.cell)
 	return m.visitReports(ctx, func(cell string, report Report, err error) error {
-		if isAccessDenied(err) || err == nil && report.CellMap.Revision < s.Revision && !slices.Equal(listServers(&report.CellMap, s.Directory), listed.Servers) {
+		lacksServers := isAccessDenied(err) || err == nil && report.CellMap.Revision < s.Revision && !slices.Equal(listServers(&report.CellMap, s.Directory), listed.Servers)
+		if lacksServers && s.Directory == m.ownership.cell { // A former directory still has the registered instances.
 			_ = m.cells.AnnounceServers(ctx, cell, s.buildAnnouncement(cell, listed.Servers)) // The status of the fleet shows a lasting failure.
 		}
 		if err == nil && lacksSuccession(&report.CellMap, &s.CellMap) {

@@ -640,3 +640,9 @@ An original that is down during that command and returns has [its own entry](res
 was rejected, since a client that knows the owner would send it there.
 
 **Test.** `TestDeletedStaleHistoryBlocksNoMove` in `test/cells`.
+
+## A former directory announced its own servers
+
+`cells failover` of the directory's cell hung once in `TestFailoverUnderLoad`, and a third cell logged for seven minutes that the new directory's servers belonged to the lost cell.
+The temporary instance still has the registered instances, so it visits the other cells as a directory does. It announced its own servers with the successor's revision to a cell that lagged, and that
+cell could then never reach the revision which ends the announcement. This path was derived from the log and the code, and only its effect was reproduced. Now only the directory announces, and a cell discards an announcement at which another cell answers.
