@@ -29,7 +29,7 @@ A damaged day falls back to its periods, and a damaged period to a replay. A tes
 
 ## Density and cost
 
-All runs were on a shared 32-core machine with a load average of 60 to 120, so times are high and latencies are weak evidence.
+Except where noted, the runs were on a shared 32-core machine with a load average of 60 to 120, so times are high and latencies are weak evidence.
 
 One node at the reference load wrote 6.4 million rows of 2.2 million holders for a period of 45 s: 104 MB, and 168,000 totals in 1.5 MB. A profile of 60 s had 50 s of the replay in it, 19 s of them for sorting and encoding rows.
 The 1.5 million live holders cost the same in every period, so the default period is 5 minutes. **Extrapolated** to that: 18 million rows and 290 MB a period, 80 GB a day, and half of a core. No run used that period.
@@ -42,7 +42,9 @@ Three nodes with `--memory-limit 3Gi`, which divides the clusters into several r
 | On | 50 s, 30 s, 30 s | **351**, 21.5, 26.1 ms | **493**, 42, **232** ms | 1.5 | 1.4 to 1.5 GiB |
 
 The runs alternated. Two of the three with the index had one stall, whose cause was not found. The archive was a directory on the nodes' disk, and the first of them started together with the month's benchmark below.
-So the target of no loss at p99 is not shown.
+
+On a quiet 32-core machine, with 8 cores for each node, a period of 2 s and three alternating runs of 20 s, there was no such stall. The p99 was 13.9, 14.8 and 14.8 ms without the index, and 15.3, 15.0 and 14.5 ms with it.
+The maximum was 19 to 36 ms, and 31 to 45 ms. The effect on throughput at a backlog was not measured.
 
 ## A month
 
