@@ -1,0 +1,24 @@
+#!/bin/bash
+# Runs loads of bench/loads.sh, by default all, and prints one line for each. It needs jq, and exits with code 1 if a run fails its verification.
+# Latencies are in milliseconds. cpu_us and rss_mib are the highest of the three nodes, and late_ms is the generator's longest delay.
+# Usage: [SEED=N] bench/figures.sh BENCH_EXECUTABLE PLIMSOLL_EXECUTABLE OUTPUT_DIRECTORY [LOAD...]
+set -euo pipefail
+source "$(dirname "$0")/loads.sh"
+bench=$1 binary=$2 output_directory=$3
+shift 3
+[ $# -gt 0 ] || set -- $(printf '%s\n' "${!flags_by_load[@]}" | sort)
+summary='"seed=\(.seed) verified=\(.verified) samples=\(.latency.samples) p50=\(.latency.p50_ms) p99=\(.latency.p99_ms) max=\(.latency.max_ms)"
+	+ (.release | if . then " p99_largest=\(.largest.p99_ms) p99_affected=\(.other_affected.p99_ms) p99_healthy=\(.healthy.p99_ms) violations/s=\(.violations_per_second | round)" else "" end)
+	+ (.disturbance | if . then " p99_quiet=\(.latency.p99_ms) relayed/s=\(.checked_per_second | round)" else "" end)
+	+ " checked/s=\(.checked_per_second | round) cpu_us=\([.nodes[].cpu_us_per_action] | max * 10 | round / 10)"
+	+ " rss_mib=\([.nodes[].peak_resident_mib] | max | round) late_ms=\(.max_generator_delay_ms)"'
+exit_code=0
+for load in "$@"; do
+	mkdir -p "$output_directory/$load"
+	result=$output_directory/$load/result.json failure= SECONDS=0
+	if ! (run_load "$bench" "$binary" "$output_directory" "$load" --json >"$result"); then
+		exit_code=1 failure=" FAILED: see $output_directory/$load/log.txt"
+	fi
+	echo "$load: $(jq -r "$summary" "$result") run_s=$SECONDS$failure"
+done
+exit $exit_code
