@@ -107,6 +107,7 @@ Each top-level file records one design decision: the problem, every attempt with
 These are reviews and measurements. The patches beside them hold designs that were built and not chosen.
 
 - [The baseline](studies/baseline.md)
+- [Figures of earlier builds](studies/earlier-figures.md)
 - [Review of the core](studies/core-review.md)
 - [What the correctness fixes cost in speed](studies/cost-of-correctness-fixes.md)
 - [Design review of the cell](studies/design-review-cell.md)

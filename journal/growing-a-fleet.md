@@ -1,7 +1,7 @@
 # Growing a fleet to 6,000 clusters
 
 The [directory](directory.md) had been tested with three cells and a dozen clusters. The goal was a fleet that grows from two cells to ten under load, and then checks 3M actions/s for 6,000 clusters with a
-p99 under 100 ms while nodes fail. [Performance](../docs/reference/performance.md#ten-cells) has the result.
+p99 under 100 ms while nodes fail. [The record of earlier builds](studies/earlier-figures.md#ten-cells) has the result.
 
 ## What did not scale
 
@@ -91,7 +91,7 @@ The full run was made before this change. A node that falls silent in the middle
 
 ## The pause of a move
 
-The goal was under 1 s for 100,000 objects. **It is missed**: narrowly for a new cluster, and by a factor of two to four for one that has been busy. [Performance](../docs/reference/performance.md#the-pause-of-a-move) has the figures.
+The goal was under 1 s for 100,000 objects. **It is missed**: narrowly for a new cluster, and by a factor of two to four for one that has been busy. [The record of earlier builds](studies/earlier-figures.md#the-pause-of-a-move) has the figures.
 The earlier 0.1 to 0.25 s came from cells of one node in one process, with uniform pods and no history.
 
 The guess was that only verdicts make a history expensive, and those are copied before the fence. That part works: after 3M actions, 3 MB of verdicts travelled before the fence and 14 KB under it, in 4 ms. But the chain keeps a digest of

@@ -1,7 +1,7 @@
 # Rules and counters in the configuration
 
 The goal was that 20 typical rules keep the p99 and 80% of the throughput, and that a cell without them pays nothing.
-[Performance](../docs/reference/performance.md#own-rules) has the result.
+[The record of earlier builds](studies/earlier-figures.md#own-rules) has the result.
 
 ## Where a rule runs
 

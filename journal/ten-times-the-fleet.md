@@ -1,7 +1,7 @@
 # Ten times the fleet on one cell
 
 The goal was 600 clusters, 15M live objects and 300,000 actions/s on three 8-core nodes, with a p99 of 50 ms in 4 GiB. **Both are missed.**
-The cell has a p99 of 2.3 to 2.4 s [over 20 minutes](#twenty-minutes) at that size, in 5.0 GiB at its peak. In a run of under a minute, 0.1.0 had a p99 of 28 to 51 s. [Performance](../docs/reference/performance.md#ten-times-the-fleet) has the current figures.
+The cell has a p99 of 2.3 to 2.4 s [over 20 minutes](#twenty-minutes) at that size, in 5.0 GiB at its peak. In a run of under a minute, 0.1.0 had a p99 of 28 to 51 s. [The record of earlier builds](studies/earlier-figures.md#ten-times-the-fleet) has the current figures.
 
 ## Method
 

@@ -1,7 +1,7 @@
 # A cell on separate machines: top throughput and latency
 
 The targets were 2M checked actions a second, and a p99 of 50 ms at 30,000 a second, on three 8-core machines.
-[Performance](../docs/reference/performance.md) has the final figures. This entry has the limits, and each step.
+[The record of earlier builds](studies/earlier-figures.md) has the final figures. This entry has the limits, and each step.
 
 The machines were Firecracker VMs with 8 vCPUs of an AMD EPYC, on hosts shared with other work (0 to 20% steal time),
 connected by a user-space tunnel. Three such cells ran side by side. **Every figure below is one run unless it says

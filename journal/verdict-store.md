@@ -14,7 +14,7 @@ Alerts are compressed 64 at a time, with one 64-bit bitmap for each filter value
 and lets retention delete one key range instead of reading every expired alert to find its keys.
 
 With 100 million actions and a million alerts, verdicts take 1.12 bytes an action and a window query 30 to 45 µs. The block size is a trade-off: a filter that matches one alert in each of several hundred blocks
-decompresses them all, and takes 65 to 86 ms. [Performance](../docs/reference/performance.md) has the other queries.
+decompresses them all, and takes 65 to 86 ms. [The record of earlier builds](studies/earlier-figures.md) has the other queries.
 
 ## Pebble without a log
 

@@ -150,7 +150,7 @@ on the restarted node, which answered 503 while it was still fetching its histor
 
 ## NATS JetStream as a peer
 
-`bench/jetstream` sends the same batches through three servers. [The results](../docs/reference/performance.md#compared-with-nats-jetstream) are from the same machine, alternated with dc56bba6.
+`bench/jetstream` sends the same batches through three servers. [The results](studies/earlier-figures.md#compared-with-nats-jetstream) are from the same machine, alternated with dc56bba6.
 Twelve streams instead of six raised its median with 60 sources from 14 to 16 ms to 19 to 21, and lowered its p99 from 75 to 105 ms to 43 to 56. No other setting was tuned.
 The aim was half of its p99 and all of its uncompressed throughput. The throughput is met. The p99 is met with 60 sources in two runs of three, and missed with a relay, where
 the sender's own batching takes 5 ms of JetStream's 12.

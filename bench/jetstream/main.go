@@ -1,5 +1,5 @@
 // Command jetstream sends the benchmark's load through NATS JetStream, as a peer that stores and delivers as a cell
-// does, and checks nothing. It is a module of its own, so that Plimsoll does not depend on NATS. See docs/reference/performance.md.
+// does, and checks nothing. It is a module of its own, so that Plimsoll does not depend on NATS. See journal/studies/earlier-figures.md.
 package main
 
 import (
