@@ -538,3 +538,18 @@ snapshot after a retraction wait. See `TestDelayedHeartbeatRetractsNothing`, `Te
 **Test.** `TestCopyFilterRemovesOnlyRecentIdenticalBatches` in `internal/cell/ingest`.
 
 **Cost.** 8 KiB for each log that a node leads.
+
+## A batch was dropped as a copy of another cluster's batch
+
+**Found by** an independent tester (a model), whose load sent the same actions to every cluster during a failover.
+
+**Symptom.** The target of two moves acknowledged batches of `a-1` that were in no log. That cluster had a gap, in 5 of 7 failovers of 15 clusters with names of mostly three bytes.
+
+**Cause.** The copy filter incremented its seed after each entry of another kind, such as the end of a move. XXH3 combines a name of up to three bytes with the seed by XOR alone, so `a-1`
+under one seed had the hash of `a-0` under the next. A batch that equalled a recent one of that cluster, at the same version and in the same log, counted as its copy.
+
+**Fix.** The next seed is a hash of the previous one.
+
+**Test.** `TestCopyFilterKeepsEqualBatchesOfSimilarlyNamedClusters` in `internal/cell/ingest`.
+
+**Cost.** None.

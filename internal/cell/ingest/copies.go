@@ -56,7 +56,8 @@ func (f *CopyFilter) FilterEntry(data []byte) (filtered []byte, removedCount int
 	filtered, removedCount, hasBatches := cluster.RemoveBatches(data, f.recordBatch)
 	if !hasBatches {
 		// After a deletion, a fence, a gap timeout or a configuration, a copy can have an effect that its original had not.
-		f.seed++
+		// An increment would not do: XXH3 gives two short names the same hash under adjacent seeds.
+		f.seed = xxh3.HashStringSeed("next seed", f.seed)
 	}
 	return filtered, removedCount
 }

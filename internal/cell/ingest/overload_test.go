@@ -262,3 +262,18 @@ func TestFullBacklogAdmitsOnlyTheActionsThatCommittedOnesWaitFor(t *testing.T) {
 	require.Equal(t, actions[5:10], f.commitAll(nil))
 	require.Empty(t, f.proposals)
 }
+
+// The hash of a short name under one seed can equal that of a similar name under an adjacent seed.
+func TestCopyFilterKeepsEqualBatchesOfSimilarlyNamedClusters(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	for seed := range uint64(16) {
+		filter := NewCopyFilter(seed)
+		for index := range 10 {
+			epoch := fmt.Sprint("a-", index)
+			batch := cluster.NewBatch(epoch, []*action.Action{{Cluster: epoch, Version: 2, PrevVersion: 1, Body: &action.Unbind{Pod: "p"}}})
+			_, removedCount := filter.FilterEntry((&cluster.Input{Time: now, Batches: []cluster.Batch{batch}}).Encode())
+			require.Zero(t, removedCount, "seed %d, cluster %s", seed, epoch)
+			filter.FilterEntry((&cluster.Input{Time: now, GapTimeout: &cluster.GapTimeout{Cluster: epoch}}).Encode())
+		}
+	}
+}
