@@ -62,11 +62,33 @@ func TestOpenBugStandingBreachIsSentAgainAfterARestore(t *testing.T) {
 		}
 		c.runReviews(3 * time.Minute)
 		require.Equal(t, 1, c.requirePagesMatch())
-		openingCount := 0
-		for id := range c.seenMessageIDs {
-			openingCount += strings.Count(id, ":opened")
-		}
-		require.Equal(t, expectedCount, openingCount)
+		require.Equal(t, expectedCount, c.countOpenings())
 	}
 	t.Skip("expected failure")
+}
+
+// A first cell has the same input as the empty replacement in TestRecurrenceHasAPageInAnEmptySingleCell, which must send the page again.
+func TestOpenBugNewCellRepeatsThePageOfARecurrenceWithoutTime(t *testing.T) {
+	// The control breaches after the ten minutes in which an action without a time may be a resent one.
+	for attachmentAge, expectedCount := range map[time.Duration]int{11 * time.Minute: 1, 0: 2} {
+		c := newPagedCell(t)
+		c.evaluateFirstVersion()
+		c.runReviews(attachmentAge)
+		c.breachPod(2, "a")
+		c.runReviews(20 * time.Second)
+		c.repairPod("a")
+		c.breachPod(4, "a")
+		c.runReviews(3 * time.Minute)
+		require.Equal(t, 1, c.requirePagesMatch())
+		require.Equal(t, expectedCount, c.countOpenings(), "attachmentAge %s", attachmentAge)
+	}
+	t.Skip("expected failure")
+}
+
+// countOpenings returns the number of distinct webhook-id values of openings.
+func (c *pagedCell) countOpenings() (openingCount int) {
+	for id := range c.seenMessageIDs {
+		openingCount += strings.Count(id, ":opened")
+	}
+	return openingCount
 }
