@@ -64,6 +64,7 @@ Each top-level file records one design decision: the problem, every attempt with
 - [10,000 clusters on one event loop](many-clusters.md)
 - [Keeping acknowledged input within memory](memory-admission.md)
 - [Migration from release 0.1.0](migration.md)
+- [Minimizing a recording, and filters that cannot hide what is unchecked](release-gate.md)
 - [Shortening the pause of a move](move-pause.md)
 - [Nested volumes](nested-volumes.md)
 - [Network policies as ordered tiers](network-policy-tiers.md)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -10,7 +11,10 @@ import (
 	"github.com/to-harbor/plimsoll/internal/engine/offline/check"
 )
 
-const checkProgressInterval = 2 * time.Second
+const (
+	checkProgressInterval = 2 * time.Second
+	formatJUnit           = "junit"
+)
 
 func init() { rootCommand.AddCommand(newCheckCommand()) }
 
@@ -27,11 +31,13 @@ func newCheckCommand() *cobra.Command {
 		Short: "Check recorded actions without a server",
 		Long: `Check recorded actions, in any order, without a server. "-" is standard input; .gz and .zst files work.
 
-Exit codes: 0 all safe; 1 a violation; 2 bad or empty input; 3 no violation, but something is unchecked.`,
+Exit codes: 0 all safe or ignored; 1 a violation; 2 bad or empty input; 3 no violation, but something is unchecked.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: f.runCheck,
 	}
-	f.output.register(command, formatText, formatJSON)
+	f.output.register(command, formatText, formatJSON, formatJUnit)
+	command.Flags().BoolVar(&f.options.Filter.IgnoreInitial, "ignore-initial", false, "ignore the violations of each cluster's first snapshot")
+	command.Flags().StringArrayVar(&f.options.Filter.Actors, "actor", nil, "ignore the violations that only actors other than this `name` caused; repeatable")
 	command.Flags().BoolVar(&f.options.IncludeSafe, "all", false, "also list the safe actions")
 	command.Flags().StringVar(&f.configFile, "config", "", "configuration `file`, as for 'plimsoll config apply'")
 	command.Flags().IntVar(&f.options.Shards, "ledger-shards", 0, "shards of each cluster's ledger (0: the default); verdicts do not depend on it")
@@ -58,10 +64,7 @@ func (f *checkFlags) runCheck(command *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
-	writeReport := report.WriteText
-	if f.output.format == formatJSON {
-		writeReport = report.WriteJSON
-	}
+	writeReport := map[string]func(io.Writer) error{formatText: report.WriteText, formatJSON: report.WriteJSON, formatJUnit: report.WriteJUnit}[f.output.format]
 	switch err := writeReport(command.OutOrStdout()); {
 	case err != nil:
 		return err

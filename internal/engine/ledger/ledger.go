@@ -35,6 +35,8 @@ type Options struct {
 	Shards int
 	// ParallelBatchSize is the smallest batch whose shards run in parallel, beside the router. 0 selects the default.
 	ParallelBatchSize int
+	// ReportUncheckedAlert, unless it is nil, is called for each action that Output.Unchecked omits only because it has an alert.
+	ReportUncheckedAlert func(cluster string, version int64) `json:"-"`
 }
 
 // Ledger is the state of one cluster. Its methods must not be called concurrently, and none may be called after one has
@@ -82,6 +84,7 @@ func New(cluster string, options Options) *Ledger {
 	p.tenants = tenant.NewState(&l.context, p.router.GetDirectory(), p.shardCount)
 	p.owners = owner.NewState(&l.context, p.router.GetDirectory(), p.tenants.GetRecords(), p.shardCount)
 	l.tracker = report.NewTracker(&l.context, l.answerQuery)
+	l.tracker.ReportUncheckedAlert = options.ReportUncheckedAlert
 	return l
 }
 

@@ -86,19 +86,21 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 		current.addActivation(CauseUncertainty, current.selectRevealed(takeSummaries(uncertainSummary)))
 	}
 	t.updateReleasedListings(batchEvents)
-	t.appendUnchecked(unchecked, output)
+	t.appendUnchecked(unchecked, header, output)
 	for _, reporter := range reporters {
 		reporter.reset()
 	}
 }
 
 // appendUnchecked adds those of the actions that have no alert.
-func (t *Tracker) appendUnchecked(actionIndexes []uint32, output *Output) {
+func (t *Tracker) appendUnchecked(actionIndexes []uint32, header Header, output *Output) {
 	slices.Sort(actionIndexes)
 	for _, index := range slices.Compact(actionIndexes) {
 		version := t.context.Actions[index].Version
 		if _, hasAlert := slices.BinarySearchFunc(output.Alerts, version, compareAlertVersion); !hasAlert {
 			output.Unchecked = append(output.Unchecked, version)
+		} else if t.ReportUncheckedAlert != nil {
+			t.ReportUncheckedAlert(header.Cluster, version)
 		}
 	}
 }

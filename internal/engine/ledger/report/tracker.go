@@ -96,6 +96,8 @@ type Tracker struct {
 	pivot string
 	// totals is nil after a change of the conditions or the settings. Every step of a cluster reads it.
 	totals *totals
+	// ReportUncheckedAlert is that of ledger.Options.
+	ReportUncheckedAlert func(cluster string, version int64)
 }
 
 // NewTracker returns a tracker without conditions. finder describes them on demand.

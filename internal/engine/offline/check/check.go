@@ -15,7 +15,6 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
-	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/engine/offline/recording"
 	"github.com/to-harbor/plimsoll/internal/source/actionfile"
 )
@@ -30,6 +29,8 @@ type Options struct {
 	Shards int
 	// IncludeSafe makes the report list safe verdicts too.
 	IncludeSafe bool
+	// Filter selects the violations that count.
+	Filter Filter
 	// ReportProgress, unless it is nil, is called with the number of lines read and of verdicts given so far.
 	// The calls are on any goroutine, but never concurrent.
 	ReportProgress func(readCount, verdictCount int)
@@ -43,6 +44,14 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	defer os.RemoveAll(directory)
 	c := checker{Options: options, directory: directory, copyPaths: map[int]string{}}
+	report, err := c.checkInput(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return report, c.applyFilter(report)
+}
+
+func (c *checker) checkInput(ctx context.Context) (*Report, error) {
 	if isExport, err := c.detectExport(); err != nil {
 		return nil, err
 	} else if isExport {
@@ -63,6 +72,8 @@ type checker struct {
 	copyPaths map[int]string
 	// firstInput is Paths[0], until a pass takes it.
 	firstInput io.ReadCloser
+	// seenActors has those of Filter.Actors that the input names, as keys.
+	seenActors sync.Map
 }
 
 // progress combines the counts of the reader and of the evaluation, which run on different goroutines.
@@ -88,7 +99,7 @@ func (c *checker) runPass(ctx context.Context, isUnordered bool) (*Report, error
 	counts := &progress{report: c.ReportProgress}
 	evaluation, err := recording.New(ctx, recording.Options{
 		Storage: kv.Options{FS: vfs.Default, Directory: filepath.Join(c.directory, "blocks")},
-		Cluster: cluster.Options{Ledger: ledger.Options{Shards: c.Shards}},
+		Cluster: cluster.Options{Ledger: c.buildLedgerOptions(report)},
 		Config:  c.Config, Now: time.Now(), Unordered: isUnordered,
 	}, func(result *cluster.Result) error {
 		for index := range result.Outcome.Epochs {
@@ -103,7 +114,8 @@ func (c *checker) runPass(ctx context.Context, isUnordered bool) (*Report, error
 	defer evaluation.Close()
 
 	var orderErr error
-	reader := actionfile.Reader[[]cluster.Group]{OpenInput: c.openInput, ParseLines: parseGroups, NewBuffer: takeBuffer}
+	parseLines := func(lines []byte) ([]cluster.Group, error) { return parseGroups(lines, c.recordActors) }
+	reader := actionfile.Reader[[]cluster.Group]{OpenInput: c.openInput, ParseLines: parseLines, NewBuffer: takeBuffer}
 	err = reader.Read(ctx, c.Paths, func(groups []cluster.Group) error {
 		for _, group := range groups {
 			readCount += group.CountActions()

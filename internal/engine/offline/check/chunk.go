@@ -33,7 +33,7 @@ func takeBuffer() *[actionfile.ChunkBytes]byte {
 
 func isReusable(lines []byte) bool { return cap(lines) == actionfile.ChunkBytes }
 
-func parseGroups(lines []byte) ([]cluster.Group, error) {
+func parseGroups(lines []byte, observeActions func([]action.Action)) ([]cluster.Group, error) {
 	var c *chunk
 	if isReusable(lines) {
 		c = chunkPool.Get().(*chunk)
@@ -46,6 +46,7 @@ func parseGroups(lines []byte) ([]cluster.Group, error) {
 	if err != nil {
 		return nil, err
 	}
+	observeActions(actions)
 	groups := c.grouper.GroupActions(actions, c)
 	c.groupCount.Store(int64(len(groups)))
 	return groups, nil

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
@@ -38,7 +41,15 @@ func (c *checker) checkExport(ctx context.Context) (*Report, error) {
 		return nil, errors.New("an export cannot be checked together with other files")
 	}
 	report := newReport(c.IncludeSafe)
-	options := export.Options{Ledger: ledger.Options{Shards: c.Shards}, Config: c.Config}
+	options := export.Options{Ledger: c.buildLedgerOptions(report), Config: c.Config}
+	if len(c.Filter.Actors) > 0 {
+		options.ObserveAction = func(_ *ledger.Ledger, applied *action.Action, _ []api.Alert, _ time.Time) error {
+			if applied != nil {
+				c.recordActors([]action.Action{*applied})
+			}
+			return nil
+		}
+	}
 	options.ReportUncheckedWindow = func(window export.Window) { report.uncheckedWindow = &window }
 	// The evaluation has its own goroutine, so that an interrupt need not wait for a slow action.
 	done := make(chan error, 1)

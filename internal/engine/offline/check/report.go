@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
@@ -17,20 +18,26 @@ import (
 // Report holds the verdicts of a recording.
 type Report struct {
 	SafeCount, ViolationCount, UncheckedCount int
+	// IgnoredCount is the number of violations that the Filter excludes. ViolationCount omits them.
+	IgnoredCount int
 
 	includeSafe bool
 	clusters    map[string]*clusterReport
 	// uncheckedWindow is set for an export of versions that the cell reads as unchecked.
 	uncheckedWindow *export.Window
+	// uncheckedAlerts has, as keys, the IDs of the violations on which a further rule is undecided.
+	uncheckedAlerts sync.Map
 }
 
 type clusterReport struct {
 	name        string
 	verdicts    []listedVerdict
 	lostWindows []api.VersionRange
-	faults      []api.SourceFault
-	coverage    []action.CoverageGap
-	state       cluster.ChainState
+	// uncoveredWindows has the versions at which the source had lost the coverage of a rule.
+	uncoveredWindows []api.VersionRange
+	faults           []api.SourceFault
+	coverage         []action.CoverageGap
+	state            cluster.ChainState
 	// hasFailedRule reports that the coverage has named an own rule that fails.
 	hasFailedRule bool
 	// hasUncertainty reports that an uncertain condition has begun. A later action that adds to it can be unchecked without evidence.
@@ -42,6 +49,10 @@ type listedVerdict struct {
 	version     int64
 	alert       *api.Alert
 	isUnchecked bool
+	// ignoreReason is set, and alert is nil, for a violation that the Filter excludes.
+	ignoreReason string
+	// ignoredAlert is the alert of such a violation.
+	ignoredAlert *api.Alert
 	// uncertainEvidence has the uncertain conditions that an unchecked action has begun.
 	uncertainEvidence []api.Evidence
 }
@@ -50,7 +61,9 @@ func newReport(includeSafe bool) *Report {
 	return &Report{includeSafe: includeSafe, clusters: map[string]*clusterReport{}}
 }
 
-func (r *Report) countVerdicts() int { return r.SafeCount + r.ViolationCount + r.UncheckedCount }
+func (r *Report) countVerdicts() int {
+	return r.SafeCount + r.ViolationCount + r.UncheckedCount + r.IgnoredCount
+}
 
 func (r *Report) addOutcome(added *cluster.EpochOutcome) {
 	if r.clusters[added.Cluster] == nil {
@@ -90,14 +103,17 @@ func (c *clusterReport) addOutcome(added *cluster.EpochOutcome, includeSafe bool
 		c.coverage = added.Coverage
 		c.hasFailedRule = c.hasFailedRule || slices.ContainsFunc(c.coverage, ownrules.IsFailureGap)
 	}
+	if added.UncoveredWindows != nil {
+		c.uncoveredWindows = added.UncoveredWindows
+	}
 	c.faults = append(c.faults, added.Faults...)
 	c.state = added.State
 }
 
-// IsComplete reports whether every action was evaluated, with no lost window, no source fault and no heartbeat beyond the chain.
+// IsComplete reports whether every action was evaluated, with no lost window, no loss of coverage, no source fault and no heartbeat beyond the chain.
 func (r *Report) IsComplete() bool {
 	for _, c := range r.clusters {
-		if len(c.lostWindows) > 0 || len(c.faults) > 0 || c.state.Highest > c.state.End {
+		if len(c.lostWindows) > 0 || len(c.uncoveredWindows) > 0 || len(c.faults) > 0 || c.state.Highest > c.state.End {
 			return false
 		}
 	}

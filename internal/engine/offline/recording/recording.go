@@ -19,6 +19,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/engine/ledger"
 )
 
 const (
@@ -51,6 +52,8 @@ type Options struct {
 	Unordered bool
 	// InputActionCount is the number of added actions at which their evaluation starts. 0 selects the default.
 	InputActionCount int
+	// ObserveWork, unless it is nil, is called on a cluster's goroutine with the actions that its ledger applies next.
+	ObserveWork func(*cluster.Work) error
 }
 
 // Recording evaluates its clusters in parallel. Its methods must not be called concurrently.
@@ -156,6 +159,17 @@ func (r *Recording) ensureWorker(epochName string) *worker {
 	if r.copies != nil {
 		options.ApplyWork = (&expiryClock{r.options.Config.Exceptions, r.options.Now, r.copies}).applyWork
 	}
+	if observe, apply := r.options.ObserveWork, options.ApplyWork; observe != nil {
+		options.ApplyWork = func(work *cluster.Work, target *ledger.Ledger) (ledger.Output, error) {
+			if err := observe(work); err != nil {
+				return ledger.Output{}, err
+			}
+			if apply == nil {
+				return work.ApplyTo(target)
+			}
+			return apply(work, target)
+		}
+	}
 	added := &worker{
 		cluster: cluster.New(name, &cluster.Configure{Evaluation: r.options.Config}, options),
 		tasks:   make(chan task, maxPendingInputCount),
@@ -189,6 +203,7 @@ func (r *Recording) submitPending(isLast bool) error {
 }
 
 func (r *Recording) runWorker(w *worker) {
+	defer w.cluster.Close()
 	for {
 		select {
 		case <-r.ctx.Done():
