@@ -160,3 +160,7 @@ loaded it in 10 s and caught up in 14 s. The large cluster's run was of build 24
 2. **Cheaper batches.** One connection that carries the batches of many clusters, from a regional relay, would share a read, a reply and a log entry among them.
 3. **No second encoding.** The leader parses a frame, encodes it for the log and decodes it again.
 4. **Nodes with 16 cores and a real network** are not measured. They would allow an interval of 25 ms, and give back the tunnels' core.
+
+## Twenty minutes after the redesigns
+
+**The question for several machines:** the short runs misled once. Over loopback, 30 s now have a p99 of 70 ms. Does the p99 or the memory still grow over twenty minutes, on the same kind of machines and network as the run above?
