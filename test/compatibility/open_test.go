@@ -1,4 +1,4 @@
-// Package compatibility_test opens the data directory, the backup and the export that each release has written.
+// Package compatibility_test opens the data directory, the backup, the export and the archive that each release has written.
 // The files of a published release never change. `make fixture RELEASE=NAME` writes those of a new one.
 package compatibility_test
 
@@ -28,6 +28,7 @@ import (
 // The entries of testdata/RELEASE.
 const (
 	dataDirectoryName    = "data"
+	archiveDirectoryName = "archive"
 	backupFileName       = "backup.tar"
 	exportFileName       = "export.jsonl.gz"
 	expectationsFileName = "expected.json.gz"

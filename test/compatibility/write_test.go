@@ -55,6 +55,7 @@ func TestWriteFixture(t *testing.T) {
 		source := os.DirFS(filepath.Join(cell.Nodes[0].DataDirectory, name))
 		require.NoError(t, os.CopyFS(filepath.Join(directory, dataDirectoryName, name), source))
 	}
+	writeArchive(t, directory, actions)
 	writeExpectations(t, directory, &expected)
 }
 
