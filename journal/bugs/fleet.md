@@ -639,6 +639,9 @@ An original that is down during that command and returns has [its own entry](res
 **Fix.** `DELETE /v1/clusters/{name}/stale-history` never redirects, and applies only where another cell owns the cluster. A parameter of the ordinary deletion
 was rejected, since a client that knows the owner would send it there.
 
+The first version resolved the stale history's incidents unconditionally. If both cells had received the same action, that ended the owner's page, which has the same ID.
+The cell now asks the owner for each of those IDs, and refuses while one is open.
+
 **Test.** `TestDeletedStaleHistoryBlocksNoMove` in `test/cells`.
 
 ## A former directory announced its own servers

@@ -12,13 +12,16 @@ import (
 )
 
 // prepareStandaloneCell leaves cell stopped, with only the action id, which it has acknowledged outside a fleet.
-func prepareStandaloneCell(t *testing.T, cell *localcell.Cell, id string) {
+func prepareStandaloneCell(t *testing.T, cell *localcell.Cell, id string, furtherLines ...string) {
 	node := cell.Nodes[0]
 	eraseNodes(t, node)
 	fleetArguments := node.Arguments
 	node.Arguments = nil
 	require.NoError(t, cell.Start(t.Context()))
 	waitForReply(t, cell, id, "200")
+	for _, line := range furtherLines {
+		sendLines(t, newClient(t, cell), line)
+	}
 	cell.Kill()
 	node.Arguments = fleetArguments
 }

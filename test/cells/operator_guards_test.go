@@ -2,23 +2,25 @@ package cells_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
 	"github.com/to-harbor/plimsoll/test/harness"
 )
 
-// startWithStaleHistory returns the owner of eu-1, and a cell that has another history of it.
-func startWithStaleHistory(t *testing.T) (europe, america *localcell.Cell) {
+// startWithStaleHistory returns the owner of eu-1, and a cell that has another history of it. Both have version 1 and furtherLines.
+func startWithStaleHistory(t *testing.T, furtherLines ...string) (europe, america *localcell.Cell) {
 	running, _ := startFleet(t, regions[:2], localcell.Options{NodeCount: 1})
 	europe, america = running.Cells[0], running.Cells[1]
 	eraseNodes(t, europe.Nodes[0], america.Nodes[0])
-	prepareStandaloneCell(t, europe, "eu-1:1")
-	prepareStandaloneCell(t, america, "eu-1:1")
+	prepareStandaloneCell(t, europe, "eu-1:1", furtherLines...)
+	prepareStandaloneCell(t, america, "eu-1:1", furtherLines...)
 	require.NoError(t, europe.Start(t.Context()))
 	require.NoError(t, america.Start(t.Context()))
 	waitForReply(t, america, "eu-1:2", "owned by cell europe")
@@ -47,6 +49,25 @@ func TestDeletedStaleHistoryBlocksNoMove(t *testing.T) {
 		require.Len(c, status.Clusters, 1)
 		require.EqualValues(c, 3, status.Clusters[0].CheckedVersion)
 	})
+}
+
+// A receiver identifies a page by the ID of its incident, which the two histories share.
+func TestDeletionOfAStaleHistoryEndsNoPageOfTheOwner(t *testing.T) {
+	europe, america := startWithStaleHistory(t, `{"cluster":"eu-1","version":2,"put_node":{"name":"node","capacity":{"cpu":1}}}`,
+		`{"cluster":"eu-1","version":3,"bind":{"pod":"pod","namespace":"default","node":"node","requests":{"cpu":2}}}`)
+	const sharedID = "eu-1:3:node-overcommit"
+	for _, cell := range []*localcell.Cell{america, europe} {
+		addressed := newClient(t, cell)
+		harness.WaitUntil(t, func(c *assert.CollectT) {
+			open, err := addressed.Incidents(t.Context(), "", false)
+			require.NoError(c, err)
+			require.True(c, slices.ContainsFunc(open, func(listed api.Incident) bool { return listed.ID == sharedID }), "open=%+v", open)
+		})
+	}
+	require.Contains(t, runCommand(t, america, 2, "clusters", "delete", "eu-1", "--stale", "--yes"), sharedID)
+	_, err := newClient(t, europe).CloseIncident(t.Context(), sharedID, "")
+	require.NoError(t, err)
+	runCommand(t, america, 0, "clusters", "delete", "eu-1", "--stale", "--yes")
 }
 
 func TestDeletionAtACellWithAStaleHistoryIsRefused(t *testing.T) {

@@ -91,5 +91,9 @@ func (s *Server) deleteStaleHistory(w http.ResponseWriter, r *http.Request) erro
 	if !isRedirect || !fleet.HasStaleHistory(s.reader.GetClusterStatus(name), name, redirect.Route.Cell) {
 		return newHTTPError(http.StatusConflict, "this cell has no stale history of cluster %s: it owns the cluster, or has none of its actions", name)
 	}
+	open := s.options.Incidents.List(api.IncidentFilter{Cluster: name}, false)
+	if err := s.fleetView.CheckStaleIncidents(r.Context(), redirect.Route.Cell, open); err != nil {
+		return err
+	}
 	return writeEmptyReply(w, s.node.DeleteCluster(r.Context(), name, described.Generation))
 }
