@@ -33,10 +33,8 @@ func (s *Scope) SelectAlert(alert api.Alert) (api.Alert, bool) {
 	if selected.Tenants, _ = s.selectTenants(tenants); len(selected.Tenants) == 0 || !s.CoversCluster(alert.Cluster) {
 		return api.Alert{}, false
 	}
-	if len(selected.Evidence) == 0 { // The tenant is in a subject that the alert omits.
-		for _, rule := range alert.Rules {
-			selected.Evidence = append(selected.Evidence, s.reduceEvidence(api.Evidence{Rule: rule, Tenants: selected.Tenants}, ""))
-		}
+	if len(selected.Evidence) == 0 {
+		selected.Evidence = s.inferEvidence(&alert)
 	}
 	for _, evidence := range selected.Evidence {
 		selected.Rules, selected.Summary = append(selected.Rules, evidence.Rule), cmp.Or(selected.Summary, evidence.Summary)
@@ -44,6 +42,37 @@ func (s *Scope) SelectAlert(alert api.Alert) (api.Alert, bool) {
 	slices.Sort(selected.Rules)
 	selected.Rules, selected.OmittedEvidenceCount = slices.Compact(selected.Rules), alert.OmittedEvidenceCount
 	return selected, true
+}
+
+// inferEvidence is for a covered tenant that only alert.Tenants names: it is not among the largest holders, or is in an omitted subject.
+func (s *Scope) inferEvidence(alert *api.Alert) (inferred []api.Evidence) {
+	if isOneBreach(alert) {
+		for _, evidence := range alert.Evidence {
+			evidence.Tenants = slices.Concat(evidence.Tenants, alert.Tenants)
+			inferred = append(inferred, s.reduceEvidence(evidence, alert.Tenant))
+		}
+		return inferred
+	}
+	names := alert.Rules
+	if len(names) > 1 { // Some of them may concern only other tenants.
+		names = reduceNames(names, reduceRule)
+	}
+	for _, rule := range names {
+		inferred = append(inferred, s.reduceEvidence(api.Evidence{Rule: rule, Tenants: alert.Tenants}, ""))
+	}
+	return inferred
+}
+
+// isOneBreach reports whether alert lists all its subjects, and they belong to one incident, as the counters of a node do.
+func isOneBreach(alert *api.Alert) bool {
+	if len(alert.Evidence) == 0 || alert.OmittedEvidenceCount > 0 {
+		return false
+	}
+	first := alert.Evidence[0]
+	rule := rules.Find(first.Rule)
+	return rule != nil && !slices.ContainsFunc(alert.Evidence, func(other api.Evidence) bool {
+		return other.Rule != first.Rule || rule.GetIncidentSubject(other.Subject) != rule.GetIncidentSubject(first.Subject)
+	})
 }
 
 func (s *Scope) selectFleetAlert(line api.FleetAlert) (api.FleetAlert, bool) {

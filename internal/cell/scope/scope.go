@@ -89,7 +89,12 @@ func (s *Scope) SelectDocument(document any) (any, bool) {
 		return s.selectReport(typed), s.CoversTenant(typed.Tenant)
 	case api.Cluster:
 		return typed, !s.HasTenants() && s.CoversCluster(typed.Name)
-	case api.Window, map[string]uint64: // The latter is a position in a feed.
+	case api.Window:
+		if s.HasTenants() {
+			typed.DisabledRules = reduceNames(typed.DisabledRules, reduceRule)
+		}
+		return typed, true
+	case map[string]uint64: // A position in a feed.
 		return typed, true
 	}
 	return nil, false

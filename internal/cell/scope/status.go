@@ -1,6 +1,8 @@
 package scope
 
 import (
+	"slices"
+
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 )
@@ -35,7 +37,7 @@ func (s *Scope) selectClusterStatus(status api.ClusterStatus) (api.ClusterStatus
 		ExpiredUpToVersion: status.ExpiredUpToVersion, WindowsExpiredUpToVersion: status.WindowsExpiredUpToVersion,
 		LedgerOverLimit: status.LedgerOverLimit, Findings: status.Findings, OpenIncidentCount: status.OpenIncidentCount,
 		Coverage: selectItems(status.Coverage, func(gap action.CoverageGap) (action.CoverageGap, bool) {
-			return action.CoverageGap{Reason: withheldCoverageReason, Rules: gap.Rules}, true
+			return action.CoverageGap{Reason: withheldCoverageReason, Rules: reduceNames(gap.Rules, reduceGapRule)}, true
 		}),
 	}, s.CoversCluster(status.Cluster)
 }
@@ -48,6 +50,11 @@ func (s *Scope) selectFleetStatus(status api.FleetStatus) api.FleetStatus {
 		}),
 		Clusters: selectItems(status.Clusters, func(listed api.FleetClusterStatus) (api.FleetClusterStatus, bool) {
 			selected, isVisible := s.selectClusterStatus(listed.ClusterStatus)
+			// The clusters of a cell that does not answer are those of its last reply to another token.
+			isCellCurrent := slices.ContainsFunc(status.Cells, func(cell api.CellStatus) bool { return cell.Cell == listed.Cell && cell.State == api.StateCurrent })
+			if s.HasTenants() && !isCellCurrent {
+				selected.Findings = ReduceFindingCounts(selected.Findings)
+			}
 			return api.FleetClusterStatus{Cell: listed.Cell, ClusterStatus: selected}, isVisible
 		}),
 	}

@@ -50,8 +50,11 @@ func (w scopedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // selectDocument returns the part of document that may be written to w, and false if there is none.
 func selectDocument(w http.ResponseWriter, document any) (any, bool) {
-	if scoped, isScoped := w.(scopedWriter); isScoped {
-		return scoped.scope.SelectDocument(document)
+	switch typed := w.(type) {
+	case scopedWriter:
+		return typed.scope.SelectDocument(document)
+	case interface{ Unwrap() http.ResponseWriter }: // limitConcurrency wraps a scopedWriter.
+		return selectDocument(typed.Unwrap(), document)
 	}
 	return document, true
 }
@@ -116,6 +119,8 @@ func (s *Server) selectStatus(ctx context.Context, status api.Status) api.Status
 		// After an error the counts stay those of the whole cluster, which are not too low.
 		if counts, err := s.countFindings(ctx, name, listed); err == nil {
 			listed.Findings = counts
+		} else {
+			listed.Findings = scope.ReduceFindingCounts(listed.Findings)
 		}
 	}
 	return status

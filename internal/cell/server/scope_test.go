@@ -16,11 +16,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
+	"github.com/to-harbor/plimsoll/internal/cell/scope"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/security"
 )
@@ -88,6 +90,16 @@ func startScopedFleet(t *testing.T) *scopedFleet {
 
 func (f *scopedFleet) sendRequest(token, requestLine string) reply {
 	return f.cells[0].sendRequest(requestLine, nil, "Authorization", "Bearer "+f.secrets[token])
+}
+
+// waitForReply repeats the request, because a slow machine can miss the timeout of a count, a view or a cell's status.
+func (f *scopedFleet) waitForReply(t *testing.T, token, requestLine, expectedText string) {
+	t.Helper()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		actual := f.sendRequest(token, requestLine)
+		require.Equal(collect, http.StatusOK, actual.code, actual.body)
+		require.Contains(collect, actual.body, expectedText)
+	}, waitTimeout, pollInterval, "%s as %s", requestLine, token)
 }
 
 func (f *scopedFleet) newContext(t *testing.T, token string) context.Context {
@@ -197,11 +209,15 @@ func TestTenantSeesItsOwnRecords(t *testing.T) {
 
 		"GET /v1/resource-hours?tenant=acme&since=2020-01-01T00:00:00Z": `"resource":"cpu"`,
 	} {
-		requireReply(t, f.sendRequest("acme", requestLine), http.StatusOK, expected)
+		f.waitForReply(t, "acme", requestLine, expected)
 	}
 	requireReply(t, f.sendRequest("admin", "GET /v1/status?cluster=eu-1"), http.StatusOK, `{"rule":"node-overcommit","severity":"critical","count":2}`)
-	require.NotRegexp(t, "findings|open_incident_count", f.sendRequest("absent", "GET /v1/status").body)
-	requireReply(t, f.sendRequest("birch", "GET /console/alerts/eu-1:6"), http.StatusOK, "Granted to birch-prod/birch-pod")
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		actual := f.sendRequest("absent", "GET /v1/status")
+		require.Contains(collect, actual.body, `"cluster":"eu-1"`)
+		require.NotRegexp(collect, "findings|open_incident_count", actual.body)
+	}, waitTimeout, pollInterval)
+	f.waitForReply(t, "birch", "GET /console/alerts/eu-1:6", "Granted to birch-prod/birch-pod")
 	requireReply(t, f.sendRequest("acme", "GET /v1/alerts/eu-1:9"), http.StatusNotFound, "")
 	requireReply(t, f.sendRequest("europe", "GET /v1/alerts/eu-1:9"), http.StatusOK, "birch-pod-3")
 
@@ -214,6 +230,17 @@ func TestTenantSeesItsOwnRecords(t *testing.T) {
 		return cell.ScanFindings(ctx, query, visit)
 	}))
 	require.Contains(t, explanation.DescribeState(0), "still standing")
+}
+
+func TestScopeAppliesBehindTheQueryLimit(t *testing.T) {
+	s := startServer(t, Options{})
+	writeWindow := s.handler.limitConcurrency(func(w http.ResponseWriter, _ *http.Request) error {
+		require.Equal(t, http.StatusNotFound, findStatusCode(writeJSON(w, api.Silence{})), "package scope has no projection for a silence")
+		return writeJSON(w, api.Window{DisabledRules: []api.Rule{"own-birch-in-eu"}})
+	})
+	recorder := httptest.NewRecorder()
+	require.NoError(t, writeWindow(scopedWriter{recorder, &scope.Scope{Tenants: []string{"acme"}}}, httptest.NewRequest(http.MethodGet, "/v1/window", nil)))
+	require.Contains(t, recorder.Body.String(), `"disabled_rules":["own"]`)
 }
 
 func TestReportKeepsToTheScope(t *testing.T) {
@@ -264,11 +291,8 @@ func TestLimitsCountOnlyRecordsInTheScope(t *testing.T) {
 
 func TestFleetViewKeepsScopesApart(t *testing.T) {
 	f := startScopedFleet(t)
-	// A slow machine can miss the timeout of a cell's status.
 	for _, token := range []string{"admin", "europe"} {
-		require.Eventually(t, func() bool {
-			return strings.Contains(f.sendRequest(token, "GET /v1/fleet/status").body, `{"cell":"c2","state":"current"`)
-		}, waitTimeout, pollInterval)
+		f.waitForReply(t, token, "GET /v1/fleet/status", `{"cell":"c2","state":"current"`)
 	}
 	f.cells[1].Close()
 	require.NotContains(t, f.sendRequest("europe", "GET /v1/fleet/status").body, "us-hidden")
