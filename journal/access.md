@@ -59,3 +59,4 @@ each write and an outcome after it covers every route for two commits. Its cost 
 | The reply's own check of the scope did not run on any route with a query limit. Those handlers select their records themselves, except that of the window. | The limit wraps the writer, and the check looked only at the outermost one. | It unwraps the writer. |
 | A tenant saw the name `own-birch-off` in a window, `host-access/birch-prod` in the status, and `own-birch-on` in the counts of an unreachable cell. | Names of rules were taken for fixed text, but an operator names an own rule, and a source names the scope of a gap. | They read `own` and `withheld`, as in a report. |
 | On a node of 40 tenants, the alert of one with a small pod read "a subject that is not shown", and its state was unknown. | Evidence names the five largest holders, and only the alert lists all tenants. | If the alert is one breach, its tenants belong to all its evidence. |
+| On a node of 1,200 tenants, the last one by name had no finding, and its `status --exit-code` was 0. | A finding lists the first 1,000 tenants. | A full list stands for every later name too. Alerts are indexed by the listed tenants, so they remain a known issue. |

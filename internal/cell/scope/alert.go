@@ -88,6 +88,10 @@ func (s *Scope) SelectFinding(finding api.Finding) (api.Finding, bool) {
 	if !s.HasTenants() || finding.Rule == api.IncidentLedgerStopped {
 		return finding, s.CoversCluster(finding.Cluster)
 	}
+	// A full list may omit any later name, and a tenant must not read such a finding as absent.
+	if listed := finding.Tenants; len(listed) >= api.MaxAlertTenants {
+		finding.Tenants = slices.Concat(listed, selectItems(s.Tenants, func(own string) (string, bool) { return own, own > listed[api.MaxAlertTenants-1] }))
+	}
 	selected := api.Finding{
 		Cluster: finding.Cluster, Version: finding.Version, Severity: finding.Severity, Excepted: finding.Excepted,
 		Evidence: s.reduceEvidence(finding.Evidence, ""),

@@ -232,6 +232,39 @@ func TestTenantSeesItsOwnRecords(t *testing.T) {
 	require.Contains(t, explanation.DescribeState(0), "still standing")
 }
 
+// overcommitCrowdedNode makes acme the smallest holder of an over-committed node of eu-2, after api.MaxAlertTenants tenants in name order.
+func (f *scopedFleet) overcommitCrowdedNode(t *testing.T) {
+	bodies := []string{fmt.Sprintf(`"put_node":{"name":"crowded","capacity":{"cpu":%d}}`, 2*api.MaxAlertTenants)}
+	for index := range api.MaxAlertTenants + 1 {
+		tenant, amount := fmt.Sprintf("a%04d", index), 2
+		if index == 0 {
+			tenant, amount = "acme", 1
+		}
+		bodies = append(bodies, fmt.Sprintf(`"put_namespace":{"name":%[1]q,"tenant":%[1]q}`, tenant),
+			fmt.Sprintf(`"bind":{"pod":%[1]q,"namespace":%[1]q,"node":"crowded","requests":{"cpu":%d},"ingress":"closed"}`, tenant, amount))
+	}
+	var lines strings.Builder
+	for index, body := range bodies {
+		fmt.Fprintf(&lines, "{\"cluster\":\"eu-2\",\"version\":%d,%s}\n", index+1, body)
+	}
+	f.cells[0].checkActions(t, lines.String())
+}
+
+func TestTenantAfterTheListedOnesSeesTheFinding(t *testing.T) {
+	f := startScopedFleet(t)
+	f.overcommitCrowdedNode(t)
+	f.waitForReply(t, "acme", "GET /v1/findings?cluster=eu-2", "node-overcommit at node crowded")
+	f.waitForReply(t, "acme", "GET /v1/status?cluster=eu-2", `{"rule":"node-overcommit","severity":"critical","count":1}`)
+}
+
+func TestOpenBugTenantAfterTheListedOnesMissesTheAlert(t *testing.T) {
+	f := startScopedFleet(t)
+	f.overcommitCrowdedNode(t)
+	f.waitForReply(t, "admin", "GET /v1/alerts?cluster=eu-2", "node-overcommit")
+	require.Empty(t, f.sendRequest("acme", "GET /v1/alerts?cluster=eu-2").body, "the bug is fixed: remove its known issue")
+	t.Skip("expected failure: the alert lists only the first api.MaxAlertTenants tenants")
+}
+
 func TestScopeAppliesBehindTheQueryLimit(t *testing.T) {
 	s := startServer(t, Options{})
 	writeWindow := s.handler.limitConcurrency(func(w http.ResponseWriter, _ *http.Request) error {
