@@ -580,3 +580,17 @@ Found by a developer (a model), who looked for the configuration's former mistak
 **Tests.** `TestReadFileKeepsTextOfUnquotedNames`, `TestReadTokenFileKeepsTextOfUnquotedClusters`.
 
 **Cost.** Each file is parsed twice. Not measured.
+
+## Over-commits after a republish had quadratic cost again
+
+Found by a tester (a model), with the reproducers of release 0.1.0.
+
+**Symptom.** A pool drops 30,000 held devices, and 30,000 further allocations over-commit it. `check` took 21.6 CPU seconds, where release 0.2.0 takes 1.3.
+
+**Cause.** To find its uncertainty, each violation searched all republished devices of the pool for one with an inferred rename.
+
+**Fix.** The pool counts those devices. The input takes 1.3 CPU seconds again, with the same output.
+
+**Test.** `TestNoInputHasQuadraticCost/OvercommitsAfterARepublish` has this input. It reached its timeout of 60 s only on an overloaded machine.
+
+**Remainder.** While a pool has a held device with an inferred rename, each violation of its counters still visits all their holders.

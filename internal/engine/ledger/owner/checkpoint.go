@@ -302,7 +302,8 @@ func (l *Loader) readPoolMember(tag format.Tag) {
 	case (tag == format.TagRepublish || tag == format.TagInheritedCharge) && (l.heldDevice == nil || l.scope.Kind != rules.DeviceCounter):
 		l.reader.Fail("record with tag %d does not follow a held device", tag)
 	case tag == format.TagInheritedCharge:
-		l.worker.pools[l.scope.Target].devices.Get(l.scope.Device).inference = rules.RenameInference(l.reader.ReadBounded(uint64(rules.StepwiseRename)))
+		target := &l.worker.pools[l.scope.Target]
+		target.setInference(target.devices.Get(l.scope.Device), rules.RenameInference(l.reader.ReadBounded(uint64(rules.StepwiseRename))))
 	case tag == format.TagProvisionalPool:
 		l.worker.pools[l.scope.Target].isProvisional = true
 	case tag == format.TagRepublish:

@@ -16,8 +16,18 @@ import (
 func (w *Worker) markInheritedCharge(target *pool, deviceIndex uint32, body *action.PutPool, inference rules.RenameInference) {
 	held := target.devices.Get(deviceIndex)
 	if w.context.Settings.Has(feature.UncertainVerdicts) && !isListedAfter(body, target.devices.Name(deviceIndex), held.isListed) {
-		held.inference = max(held.inference, inference)
+		target.setInference(held, max(held.inference, inference))
 	}
+}
+
+func (p *pool) setInference(member *device, inference rules.RenameInference) {
+	if member.inference != rules.NoRename {
+		p.inferredDeviceCount--
+	}
+	if inference != rules.NoRename {
+		p.inferredDeviceCount++
+	}
+	member.inference = inference
 }
 
 func isListedAfter(body *action.PutPool, name string, wasListed bool) bool {
@@ -32,15 +42,7 @@ func (c *counters) GetInference(scope counter.Scope, holder counter.Holder) rule
 	return c.pools[scope.Target].devices.Get(holder.Slot).inference
 }
 
+// MayHaveInference runs for every violation of a counter, so its cost must not depend on the number of devices.
 func (c *counters) MayHaveInference(scope counter.Scope) bool {
-	if scope.Kind != rules.PoolCounter {
-		return false
-	}
-	// Only a held device that is no longer listed has one, and each of those has a republish.
-	for index := range c.pools[scope.Target].republishes.GetMap() {
-		if c.pools[scope.Target].devices.Get(index).inference != rules.NoRename {
-			return true
-		}
-	}
-	return false
+	return scope.Kind == rules.PoolCounter && c.pools[scope.Target].inferredDeviceCount > 0
 }

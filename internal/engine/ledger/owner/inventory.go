@@ -57,6 +57,8 @@ type pool struct {
 	entries  store.Slab[poolEntry]
 	// adminCount is the number of admin entries.
 	adminCount int
+	// inferredDeviceCount is the number of devices whose inference is not rules.NoRename.
+	inferredDeviceCount int
 	// freezeCount equals batch.Context.FreezeCount unless a frozen view may share the pool's tables.
 	freezeCount        uint64
 	isKnown, isDeleted bool
@@ -100,7 +102,7 @@ type device struct {
 	isListed, isShareable bool
 	// isTouched reports that the device is in Worker.touchedDevices.
 	isTouched bool
-	// inference is rules.NoRename unless the device is held and not listed.
+	// inference is rules.NoRename unless the device is held and not listed. Only pool.setInference writes it.
 	inference rules.RenameInference
 	// counters is nil until the device has a capacity or a share, which most never have.
 	counters *counter.Table

@@ -224,7 +224,8 @@ func (w *Worker) publishDevice(poolIndex, deviceIndex uint32, definition *action
 			w.republishHeldDevice(poolIndex, deviceIndex, definition)
 		}
 		w.setConsumes(target, listed, consumes)
-		listed.isListed, listed.inference = true, rules.NoRename
+		target.setInference(listed, rules.NoRename)
+		listed.isListed = true
 		listed.isShareable = definition.Shareable
 	}
 	if listed.getCounters().Len() > 0 || len(definition.Capacity) > 0 {
