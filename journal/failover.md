@@ -56,3 +56,15 @@ The target is 60 s. A remote store was not measured, and neither was the longest
 
 `TestRandomFailovers` passed 23 of its first 24 seeds. In the other, the directory was lost before a cell that had just been added had joined. That cell looks for the directory of its file, so the drain waited for it.
 Sending it the layout would be wrong, because a cell with a layout no longer reports the clusters that it brings along. So the operator has to edit its file, as the reference says, and the test now lets the cell join first.
+
+## What an independent test found
+
+A tester (a model) destroyed loaded cells during moves and uploads, with the store down and behind a partition, killed the command, and compared the fleet's alerts and pages with the sequence that it had sent.
+
+| Found | Cause | Change |
+|---|---|---|
+| A cluster lost its ledger, although the archive had it. | The archive ended with its prepared arrival. A later move off the lost cell was pending, and its cancellation replaced the arrival's record, so the arrival counted as incomplete. | A restored cell first unfences such an arrival. |
+| The alerts of a removed cell were lost with the directory's cell. | The directory had the only copy until its next upload. | The directory archives them before the removal. So a drain also waits for the directory's store. |
+| With `--from`, the temporary instance uploaded to `archive.url`. | Only the restore used the flag. | The instance uses it too. |
+| `--timeout` did not end a move that got 503. | The client repeats such a move without a limit. | The command fails once no move has ended for that time. |
+| A target acknowledged actions that were in no log. | [The copy filter](bugs/ingest.md#a-batch-was-dropped-as-a-copy-of-another-clusters-batch) | Its seed |

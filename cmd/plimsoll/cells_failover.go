@@ -28,11 +28,11 @@ const failoverFlushTimeout = 5 * time.Second
 type failoverFlags struct {
 	clientFlags
 	// temporary configures the temporary instance. It has the defaults of serve.
-	temporary                 serveFlags
-	advertisedURL, archiveURL string
-	workDirectory             string
-	until                     timeFlag
-	stepTimeout               time.Duration
+	temporary     serveFlags
+	advertisedURL string
+	workDirectory string
+	until         timeFlag
+	stepTimeout   time.Duration
 }
 
 func newFailoverCommand() *cobra.Command {
@@ -67,7 +67,7 @@ credentials of a node, and an address that the other cells reach. If it is inter
 	flags.StringVar(&f.temporary.api.listenAddress, "listen", "127.0.0.1:0", "`HOST:PORT` of the API of the temporary instance")
 	flags.StringVar(&f.advertisedURL, "advertise-url", "", "`URL` at which the other cells reach the temporary instance (default: from --listen)")
 	flags.StringVar(&f.workDirectory, "work-dir", "", "`directory` below which the temporary instance keeps its data (default: $TMPDIR)")
-	flags.StringVar(&f.archiveURL, "from", "", "read the archive at this `URL` (default: archive.url)")
+	flags.StringVar(&f.temporary.archiveURL, "from", "", "read and write the archive at this `URL` (default: archive.url)")
 	flags.Var(&f.until, "until", "leave out what was archived after this `time`, to accept the loss of a damaged object")
 	flags.DurationVar(&f.stepTimeout, "timeout", 10*time.Minute, "time after which a step that keeps failing ends the command")
 	return command
@@ -157,7 +157,7 @@ func (f *failoverFlags) openEndpoint(lost fleet.LostCell, logger *slog.Logger) (
 
 // restoreCell fills the data directory of the temporary instance.
 func (f *failoverFlags) restoreCell(ctx context.Context, lost fleet.LostCell, warn func(error)) (restored node.ArchiveRestore, err error) {
-	url := cmp.Or(f.archiveURL, lost.ArchiveURL)
+	url := cmp.Or(f.temporary.archiveURL, lost.ArchiveURL)
 	if url == "" {
 		return restored, fmt.Errorf("the configuration has no archive.url; restore a backup of cell %s instead", lost.Name)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/internal/alerting/notify"
+	"github.com/to-harbor/plimsoll/internal/archive"
 	"github.com/to-harbor/plimsoll/internal/archive/bucket"
 	"github.com/to-harbor/plimsoll/internal/base/codec"
 	"github.com/to-harbor/plimsoll/internal/base/phasetrace"
@@ -101,7 +102,9 @@ func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndp
 	view := fleet.NewView(ownership, endpoint.serverOptions.CellCredentials)
 	served, err := service.Open(wrapPlatform(machine.Platform), service.Options{
 		Node: options, Ownership: ownership, Mover: fleet.NewHostOptions(view), PagingLoop: pagingLoop, Transport: delivery,
-		Archive: archiver.Environment{OpenStore: bucket.Open},
+		Archive: archiver.Environment{OpenStore: func(ctx context.Context, url string) (archive.Store, error) {
+			return bucket.Open(ctx, cmp.Or(flags.archiveURL, url))
+		}},
 	})
 	if err != nil {
 		pagingLoop.Stop()

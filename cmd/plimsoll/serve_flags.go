@@ -31,6 +31,8 @@ type serveFlags struct {
 	profilingAddress  string
 	logLevel          slog.Level
 	indexPeriod       time.Duration
+	// archiveURL, unless it is "", replaces archive.url in this process. Only cells failover sets it.
+	archiveURL string
 }
 
 func (f *serveFlags) register(command *cobra.Command) {

@@ -27,6 +27,11 @@ func (m *Mover) hasArchive() bool {
 
 // archiveArrival returns once the archive has what this cell has committed of move, or else ErrConflict.
 func (m *Mover) archiveArrival(ctx context.Context, name string, move api.Move) error {
+	return m.archiveCommits(ctx, move.To, "the arrival of cluster "+name)
+}
+
+// archiveCommits returns once the archive has what this cell, named cell, has committed, or else an ErrConflict that names subject.
+func (m *Mover) archiveCommits(ctx context.Context, cell, subject string) error {
 	if !m.hasArchive() {
 		return nil
 	}
@@ -40,7 +45,7 @@ func (m *Mover) archiveArrival(ctx context.Context, name string, move api.Move) 
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	return fmt.Errorf("%w: cell %s cannot archive the arrival of cluster %s within %s: %s", ErrConflict, move.To, name, archiveTimeout, err.Error())
+	return fmt.Errorf("%w: cell %s cannot archive %s within %s: %s", ErrConflict, cell, subject, archiveTimeout, err.Error())
 }
 
 // cancelRefusedMove takes the failure of the target's preparation. A retry would extend the pause by archiveTimeout.

@@ -200,10 +200,28 @@ func (f *Failover) moveClusters(ctx context.Context) error {
 		}
 		f.Report(fmt.Sprintf("%s is no longer pinned to cell %s.", pattern, f.Name))
 	}
-	if err := closeCell(ctx, f.Survivor, f.Name, f.ReportMove); err != nil {
-		return err
+	return f.runMoves(ctx, func(ctx context.Context, report func(api.PlannedMove)) error {
+		if err := closeCell(ctx, f.Survivor, f.Name, report); err != nil {
+			return err
+		}
+		return emptyCell(ctx, f.Survivor, f.Name, report)
+	})
+}
+
+// runMoves cancels run once no move has ended for StepTimeout, because a client repeats a move that gets 503 without a limit.
+func (f *Failover) runMoves(ctx context.Context, run func(ctx context.Context, report func(api.PlannedMove)) error) error {
+	movesContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(f.StepTimeout, cancel)
+	defer timer.Stop()
+	err := run(movesContext, func(move api.PlannedMove) {
+		timer.Reset(f.StepTimeout)
+		f.ReportMove(move)
+	})
+	if err != nil && movesContext.Err() != nil && ctx.Err() == nil {
+		return fmt.Errorf("no move has ended within %s: %w", f.StepTimeout, err)
 	}
-	return emptyCell(ctx, f.Survivor, f.Name, f.ReportMove)
+	return err
 }
 
 // endPages follows the moves, which have taken the incidents of the clusters along.
@@ -238,5 +256,7 @@ func (f *Failover) removeCell(ctx context.Context) error {
 	if err := errors.Join(f.closeCellIncidents(ctx), f.FlushArchive(ctx)); err != nil {
 		return err
 	}
-	return DrainCell(ctx, f.Survivor, f.Name, f.ReportMove)
+	return f.runMoves(ctx, func(ctx context.Context, report func(api.PlannedMove)) error {
+		return DrainCell(ctx, f.Survivor, f.Name, report)
+	})
 }

@@ -22,6 +22,9 @@ func (m *Mover) dropIncompleteArrivals(ctx context.Context) error {
 	if err := m.node.SyncVerdicts(ctx); err != nil {
 		return err
 	}
+	if err := m.openCommittedArrivals(ctx); err != nil {
+		return err
+	}
 	s := m.getState()
 	incomplete := m.options.Incidents.ListIncompleteArrivals(func(name string) uint64 { return s.Moves[name].Generation })
 	// Another node may have confirmed the cell meanwhile, and the list then has moves that are in progress.
@@ -40,6 +43,25 @@ func (m *Mover) dropIncompleteArrivals(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// openCommittedArrivals unfences each prepared arrival whose cluster has a later, cancelled move off this cell. That record
+// has replaced the arrival's own, so no finalization would install the verdicts, the lease and the incidents. The cluster then
+// goes on like any other that the restored state has from before its newest record.
+func (m *Mover) openCommittedArrivals(ctx context.Context) error {
+	s := m.getState()
+	for _, name := range slices.Sorted(maps.Keys(s.Moves)) {
+		move := s.Moves[name]
+		if !move.Cancelled || move.To != m.ownership.cell {
+			continue
+		}
+		if generation := m.options.Incidents.FindPreparedArrival(name); generation > 0 && generation < move.Generation {
+			if _, err := m.node.ProposeLifecycle(ctx, cluster.Lifecycle{Kind: cluster.Unfence, Name: name, Generation: generation}); err != nil {
+				return err
+			}
+		}
+	}
+	return m.node.SyncVerdicts(ctx)
 }
 
 // isDroppedByOwner reports that cell owns the cluster name under a generation at which no Unfence can take effect.

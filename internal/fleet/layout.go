@@ -174,7 +174,11 @@ func (m *Mover) setCellState(ctx context.Context, layout *api.CellMap, cell *api
 	if err != nil {
 		return err
 	}
-	return errors.Join(m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms), m.copyRemovedAlerts(ctx, cell.Name))
+	if err := errors.Join(m.mergeTerms(ctx, report.Authority.Key, report.Authority.Terms), m.copyRemovedAlerts(ctx, cell.Name)); err != nil {
+		return err
+	}
+	// After the removal, no other cell has those alerts.
+	return m.archiveCommits(ctx, m.ownership.cell, "the alerts of cell "+cell.Name)
 }
 
 // archiveCell copies the alerts of a closed cell to this one, once that cell can raise and must deliver no further one.

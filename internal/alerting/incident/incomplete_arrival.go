@@ -11,12 +11,24 @@ func (t *Tracker) ListIncompleteArrivals(getGeneration func(name string) uint64)
 	defer t.mutex.Unlock()
 	incomplete := map[string]cluster.Ownership{}
 	for name, tracked := range t.state.Clusters {
-		staged := t.state.Arrivals[name]
-		isPrepared := staged.Complete != nil && staged.Generation == getGeneration(name) &&
-			tracked.Ownership == cluster.Ownership{Generation: staged.Generation, IsFenced: true}
-		if tracked.AwaitsArrival && !isPrepared {
+		if generation := t.state.findPreparedArrival(name); tracked.AwaitsArrival && (generation == 0 || generation != getGeneration(name)) {
 			incomplete[name] = tracked.Ownership
 		}
 	}
 	return incomplete
+}
+
+// FindPreparedArrival returns the generation of a move of the cluster name that lacks only its Unfence in this cell, or 0.
+func (t *Tracker) FindPreparedArrival(name string) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.state.findPreparedArrival(name)
+}
+
+func (s *State) findPreparedArrival(name string) uint64 {
+	staged, tracked := s.Arrivals[name], s.Clusters[name]
+	if tracked == nil || staged.Complete == nil || tracked.Ownership != (cluster.Ownership{Generation: staged.Generation, IsFenced: true}) {
+		return 0
+	}
+	return staged.Generation
 }
