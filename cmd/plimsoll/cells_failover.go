@@ -93,7 +93,12 @@ func (f *failoverFlags) runFailover(command *cobra.Command, survivor *client.Cli
 	defer os.RemoveAll(directory)
 	options := &f.temporary.node
 	options.Name, options.DataDirectory, f.temporary.runtimeDirectory = "failover", filepath.Join(directory, "data"), filepath.Join(directory, "runtime")
-	restored, err := f.restoreCell(ctx, lost, warn)
+	store, err := f.openArchive(ctx, lost)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	restored, fenced, err := f.restoreCell(ctx, store, lost, warn)
 	if err != nil {
 		return err
 	}
@@ -103,6 +108,9 @@ func (f *failoverFlags) runFailover(command *cobra.Command, survivor *client.Cli
 	return f.runWithInstance(ctx, endpoint, logger, func(ctx context.Context, served *service.Service) error {
 		failover := fleet.Failover{
 			LostCell: lost, Survivor: survivor, Temporary: temporary, TemporaryURL: f.advertisedURL, StepTimeout: f.stepTimeout,
+			CheckArchive: func(ctx context.Context) error {
+				return checkNewestTimeline(ctx, store, fenced, served.Node.GetCellID())
+			},
 			EndLostPages: func(ctx context.Context) error { return node.WaitForCallback(ctx, served.Paging.EndLostPages) },
 			FlushArchive: func(ctx context.Context) error { return served.Archiver.Flush(ctx, failoverFlushTimeout) },
 			ReportMove:   newMovePrinter(command), Report: report, Warn: warn,
@@ -155,27 +163,48 @@ func (f *failoverFlags) openEndpoint(lost fleet.LostCell, logger *slog.Logger) (
 	return endpoint, temporary, nil
 }
 
-// restoreCell fills the data directory of the temporary instance.
-func (f *failoverFlags) restoreCell(ctx context.Context, lost fleet.LostCell, warn func(error)) (restored node.ArchiveRestore, err error) {
+func (f *failoverFlags) openArchive(ctx context.Context, lost fleet.LostCell) (archive.Store, error) {
 	url := cmp.Or(f.temporary.archiveURL, lost.ArchiveURL)
 	if url == "" {
-		return restored, fmt.Errorf("the configuration has no archive.url; restore a backup of cell %s instead", lost.Name)
+		return nil, fmt.Errorf("the configuration has no archive.url; restore a backup of cell %s instead", lost.Name)
 	}
 	store, err := bucket.Open(ctx, url)
 	if err != nil {
-		return restored, fmt.Errorf("open the archive: %w", err)
+		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	defer store.Close()
+	return store, nil
+}
+
+// restoreCell fills the data directory of the temporary instance. fenced is the newest timeline of the lost cell.
+func (f *failoverFlags) restoreCell(
+	ctx context.Context, store archive.Store, lost fleet.LostCell, warn func(error),
+) (restored node.ArchiveRestore, fenced archive.Timeline, err error) {
 	source := node.ArchiveSource{Store: store, Until: f.until.getOr(archive.EndOfTime), Warn: warn}
 	if source.Timelines, err = archive.SelectLineage(ctx, store, lost.Name+"/"+lost.FleetID); err != nil {
-		return restored, fmt.Errorf("read the archive: %w", err)
+		return restored, fenced, fmt.Errorf("read the archive: %w", err)
 	}
 	// A cell that is only cut off would otherwise let its sources drop actions that this restore does not have.
-	if err := source.Timelines[len(source.Timelines)-1].Fence(ctx, store); err != nil {
-		return restored, fmt.Errorf("write to the archive: %w", err)
+	fenced = source.Timelines[len(source.Timelines)-1]
+	if err := fenced.Fence(ctx, store); err != nil {
+		return restored, fenced, fmt.Errorf("write to the archive: %w", err)
 	}
 	restored, err = node.RestoreFromArchive(ctx, vfs.Default, f.temporary.node.DataDirectory, source, node.RestoreMode{ReplacedCell: lost.Name})
-	return restored, addGapHint(err)
+	return restored, fenced, addGapHint(err)
+}
+
+// checkNewestTimeline fails if an instance other than instanceID has started to archive since the restore began. Its sources drop what it has
+// archived, so an instance that lacks those actions must not replace it.
+func checkNewestTimeline(ctx context.Context, store archive.Store, fenced archive.Timeline, instanceID uint64) error {
+	lineage, err := fenced.ListLineage(ctx, store)
+	if err != nil {
+		return fmt.Errorf("read the archive: %w", err)
+	}
+	for _, timeline := range lineage {
+		if timeline.Grant.Term > fenced.Grant.Term && timeline.InstanceID != instanceID {
+			return fmt.Errorf("%w %s meanwhile, so let that end first", fleet.ErrOvertaken, timeline)
+		}
+	}
+	return nil
 }
 
 // runWithInstance calls run while the temporary instance serves. A failure of the instance ends the context of run.

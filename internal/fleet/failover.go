@@ -31,6 +31,9 @@ const (
 // ErrRemoved reports that a cell needs no failover.
 var ErrRemoved = errors.New("the cell is removed")
 
+// ErrOvertaken reports that the temporary instance lacks what a later instance has archived.
+var ErrOvertaken = errors.New("another failover or restore has started timeline")
+
 // LostCell is what the surviving cells know of a cell that needs a failover.
 type LostCell struct {
 	Name string
@@ -105,6 +108,8 @@ type Failover struct {
 	// Survivor calls a surviving cell, and Temporary the temporary instance, which is at TemporaryURL.
 	Survivor, Temporary *client.Client
 	TemporaryURL        string
+	// CheckArchive returns ErrOvertaken if the temporary instance must not be listed.
+	CheckArchive func(context.Context) error
 	// EndLostPages ends the pages without a cluster that the lost cell has sent after its last upload.
 	EndLostPages func(context.Context) error
 	// FlushArchive returns once the archive has all that the temporary instance has committed.
@@ -145,7 +150,8 @@ func (f *Failover) repeatStep(ctx context.Context, description string, run func(
 			return context.Cause(ctx)
 		}
 		err = fmt.Errorf("%s: %w", description, err)
-		if code := client.GetStatusCode(err); code == http.StatusUnauthorized || code == http.StatusForbidden || time.Since(startTime) > f.StepTimeout {
+		code := client.GetStatusCode(err)
+		if code == http.StatusUnauthorized || code == http.StatusForbidden || errors.Is(err, ErrOvertaken) || time.Since(startTime) > f.StepTimeout {
 			return err
 		}
 		if time.Since(warnedAt) > failoverWarningDelay {
@@ -175,6 +181,9 @@ func (f *Failover) moveDirectory(ctx context.Context) error {
 }
 
 func (f *Failover) listTemporaryInstance(ctx context.Context) error {
+	if err := f.CheckArchive(ctx); err != nil {
+		return err
+	}
 	return f.Survivor.ChangeCell(ctx, f.Name, api.CellChange{Servers: []string{f.TemporaryURL}})
 }
 

@@ -2,10 +2,13 @@ package cells_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -67,4 +70,45 @@ func TestAlertsOfARemovedCellSurviveTheLossOfTheDirectory(t *testing.T) {
 	eraseNodes(t, f.lost.Nodes...)
 	f.runFailover(0)
 	harness.WaitUntil(t, func(c *assert.CollectT) { require.Len(c, f.listAlerts(c), 1) })
+}
+
+// openFullPipe returns a pipe on which the next write blocks.
+func openFullPipe(t *testing.T) (reader, writer *os.File) {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	t.Cleanup(func() { reader.Close() })
+	connection, err := writer.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, connection.Write(func(descriptor uintptr) bool {
+		for err == nil {
+			_, err = syscall.Write(int(descriptor), make([]byte, 4096))
+		}
+		return true
+	}))
+	require.ErrorIs(t, err, syscall.EAGAIN)
+	return reader, writer
+}
+
+func TestSlowFailoverYieldsToOneThatHasOvertakenIt(t *testing.T) {
+	t.Parallel()
+	f := startArchivedFleet(t, 1, localcell.Options{NodeCount: 1}, "")
+	eraseNodes(t, f.lost.Nodes...)
+	// The slow command blocks when it reports its restore.
+	reader, writer := openFullPipe(t)
+	var stderr strings.Builder
+	slow := exec.CommandContext(t.Context(), harness.Binary, f.buildFailoverArguments("--timeout", "1s")...)
+	slow.Stdout, slow.Stderr = writer, &stderr
+	require.NoError(t, slow.Start())
+	require.NoError(t, writer.Close())
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		fences, err := filepath.Glob(filepath.Join(f.archiveDirectory, f.lostName, "*/*/fence-*"))
+		require.NoError(c, err)
+		require.NotEmpty(c, fences)
+	})
+
+	f.runFailover(0)
+	_, err := io.Copy(io.Discard, reader)
+	require.NoError(t, err)
+	require.Error(t, slow.Wait())
+	require.Contains(t, stderr.String(), "another failover or restore has started timeline")
 }
