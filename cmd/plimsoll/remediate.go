@@ -25,6 +25,7 @@ const (
 	kubernetesRequestTimeout = 30 * time.Second
 	// kubernetesRequestRate replaces the client's default of 5 a second, because every holder of a quota is read.
 	kubernetesRequestRate = 200
+	outdatedPlanNotice    = "The plan may be outdated, and --apply refuses it. Nothing was changed."
 )
 
 type remediateFlags struct {
@@ -46,7 +47,7 @@ kubectl commands. The plan is evaluated on a copy of the cluster's ledger, which
 
 Nothing changes without --apply, which uses your kubeconfig and the eviction API.
 
-The exit code is 0 if the plan clears the incident, 1 if it does not, and 3 if the cluster is unchecked.`,
+The exit code is 0 if the plan clears the incident, 1 if it does not, and 3 if the cluster is unchecked or has lost coverage.`,
 		Example: "  plimsoll remediate eu-1:1042:counter-overcommit\n  plimsoll remediate eu-1:1042:counter-overcommit --apply --plan 3f2a9c41d07e --context eu-1",
 		Args:    cobra.ExactArgs(1),
 		RunE:    f.client.runWithClient(f.remediateIncident),
@@ -85,7 +86,12 @@ func (f *remediateFlags) remediateIncident(command *cobra.Command, cell *client.
 	switch {
 	case status.State != api.StateCurrent || status.Retired:
 		printUncheckedCluster(command, &status)
-		command.PrintErrln("The plan may be outdated, and --apply refuses it. Nothing was changed.")
+		command.PrintErrln(outdatedPlanNotice)
+		return exitUnchecked
+	case status.CoverageLost:
+		// The ledger keeps the objects of a kind that the source cannot read, so a holder may have ended.
+		command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s has lost the coverage of a rule, and \"plimsoll status\" says why.", name)))
+		command.PrintErrln(outdatedPlanNotice)
 		return exitUnchecked
 	case f.planID != "" && f.planID != plan.ID:
 		return fmt.Errorf("the plan %s is stale: the ledger now gives the plan %s; nothing was changed", f.planID, plan.ID)

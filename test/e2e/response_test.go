@@ -135,3 +135,23 @@ func TestReportBlamesNoActionForConfigurationAndNeedsNoAdmin(t *testing.T) {
 	_, stderr = harness.RunCommand(t, 2, append([]string{"remediate", id}, asReader...)...)
 	require.Regexp(t, "download the ledger of cluster eu-1: .*admin", stderr)
 }
+
+func TestRemediateRefusesClusterThatHasLostCoverage(t *testing.T) {
+	t.Parallel()
+	const id = "eu-1:2:node-overcommit"
+	cell, cellClient := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	postActions(t, cell.Nodes[0], formatActions("eu-1", 1,
+		`"put_node":{"name":"n","capacity":{"cpu":10}}`, `"bind":{"pod":"p","namespace":"system","node":"n","requests":{"cpu":15}}`,
+		`"put_coverage":{"gaps":[{"reason":"no permission","rules":["device-conflict"]}]}`), http.StatusOK)
+	arguments := []string{"remediate", id, "--apply", "--server=" + cell.Nodes[0].URL, "--kubeconfig=" + harness.WriteFile(t, "kubeconfig", "not read")}
+	// The command is repeated if the heartbeat has expired before it.
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		postActions(t, cell.Nodes[0], `{"cluster":"eu-1","version":3,"heartbeat":{}}`, http.StatusOK)
+		_, err := cellClient.Incident(t.Context(), id)
+		require.NoError(c, err)
+		command := exec.CommandContext(t.Context(), harness.Binary, arguments...)
+		output, _ := command.CombinedOutput()
+		require.Regexp(c, `(?s)Cluster eu-1 has lost the coverage of a rule.*--apply refuses it`, string(output))
+		require.Equal(c, 3, command.ProcessState.ExitCode())
+	})
+}
