@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -51,18 +52,21 @@ func (f *auditReportFlags) printReport(command *cobra.Command, _ []string) error
 	}
 	f.query.Since, f.query.Until = f.window.since.Time, f.window.until.Time
 	var report api.Report
-	err := f.window.summarizeCellsOrArchives(command, &f.client, intervals.NewReportQuery(f.query), func(cell *client.Client) (err error) {
+	archived, err := f.window.summarizeCellsOrArchives(command, &f.client, intervals.NewReportQuery(f.query), func(cell *client.Client) (_ time.Time, _ []api.HistoryGap, err error) {
 		report, err = cell.BuildReport(command.Context(), f.query)
-		return err
-	}, func(summaries []*intervals.Summary) {
-		report = summaries[0].BuildReport()
-		for _, summary := range summaries[1:] {
-			report.Add(summary.BuildReport())
-		}
+		return report.Until, report.Gaps, err
 	})
 	if err != nil {
 		return err
 	}
+	for _, summary := range archived.summaries {
+		if report.Until.IsZero() {
+			report = summary.BuildReport()
+		} else {
+			report.Add(summary.BuildReport())
+		}
+	}
+	report.Gaps = archived.replaceRemovedCellGaps(report.Gaps)
 	if f.query.Cluster != "" && f.query.Tenant == "" && len(report.Clusters) == 0 && len(report.Gaps) == 0 {
 		return newUnknownClusterError(f.query.Cluster, report.Since, report.Until)
 	}

@@ -2,9 +2,12 @@ package main
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
@@ -54,18 +57,22 @@ func (f *usageFlags) printUsage(command *cobra.Command, _ []string) error {
 	}
 	f.query.Since, f.query.Until = f.window.since.Time, f.window.until.Time
 	var report api.UsageReport
-	err := f.window.summarizeCellsOrArchives(command, &f.client, intervals.NewUsageQuery(f.query), func(cell *client.Client) (err error) {
+	archived, err := f.window.summarizeCellsOrArchives(command, &f.client, intervals.NewUsageQuery(f.query), func(cell *client.Client) (_ time.Time, _ []api.HistoryGap, err error) {
 		report, err = cell.MeasureUsage(command.Context(), f.query)
-		return err
-	}, func(summaries []*intervals.Summary) {
-		report = summaries[0].BuildUsage()
-		for _, summary := range summaries[1:] {
-			report.Add(summary.BuildUsage())
-		}
+		return report.Until, report.Gaps, err
 	})
 	if err != nil {
 		return err
 	}
+	for _, summary := range archived.summaries {
+		if report.Until.IsZero() {
+			report = summary.BuildUsage()
+		} else {
+			report.Add(summary.BuildUsage())
+		}
+	}
+	report.Gaps = archived.replaceRemovedCellGaps(report.Gaps)
+	markUncertainRows(&report)
 	if f.query.Cluster != "" && len(report.Clusters) == 0 && len(report.Gaps) == 0 {
 		return newUnknownClusterError(f.query.Cluster, report.Since, report.Until)
 	}
@@ -81,5 +88,16 @@ func (f *usageFlags) printUsage(command *cobra.Command, _ []string) error {
 	default:
 		command.PrintErrln(display.SummarizeUsageReport(&report))
 		return display.WriteUsageTable(command.OutOrStdout(), report.Rows)
+	}
+}
+
+// markUncertainRows marks exactly the rows of an unknown unit, and those that a gap of any cell concerns.
+func markUncertainRows(report *api.UsageReport) {
+	for index := range report.Rows {
+		row := &report.Rows[index]
+		row.Uncertain = row.Unit == api.UnitUnknown || slices.ContainsFunc(report.Gaps, func(gap api.HistoryGap) bool {
+			name, _ := action.SplitEpoch(gap.Cluster)
+			return isRemovedCellGap(gap) || name == row.Cluster && gap.Reason != api.GapUnobserved
+		})
 	}
 }

@@ -49,6 +49,18 @@ func describeLineages(ctx context.Context, store Store, timelines []Timeline) st
 	return strings.Join(descriptions, ", ")
 }
 
+// FindLastSegmentTime returns the time in the name of the timeline's last segment, or the zero time.
+func (t Timeline) FindLastSegmentTime(ctx context.Context, store Store) (time.Time, error) {
+	days, err := t.listDays(ctx, store)
+	for index := len(days) - 1; err == nil && index >= 0; index-- {
+		var objects []Object
+		if objects, err = t.listObjects(ctx, store, days[index], segmentDirectory); len(objects) > 0 {
+			return slices.MaxFunc(objects, func(a, b Object) int { return a.Time.Compare(b.Time) }).Time, err
+		}
+	}
+	return time.Time{}, err
+}
+
 // HasSegment reports whether the timeline has a segment up to until.
 func (t Timeline) HasSegment(ctx context.Context, store Store, until time.Time) (bool, error) {
 	days, err := t.listDays(ctx, store)

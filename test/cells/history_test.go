@@ -1,6 +1,7 @@
 package cells_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -65,7 +66,7 @@ func TestHoldersAndUsageSpanAMove(t *testing.T) {
 	require.InEpsilon(t, (fenced.Since.Sub(before.Holders[1].StartTime) + after.EndTime.Sub(unfenced.Until)).Hours(), report.Rows[1].Hours, 1e-9)
 }
 
-func TestHoldersAreFoundInTheArchiveOfAFormerCell(t *testing.T) {
+func TestHistoryIsFoundInTheArchiveOfAFormerCell(t *testing.T) {
 	url := t.TempDir()
 	fleet, operator := startFleet(t, []api.Cell{{Name: "a", Default: true}, {Name: "b"}}, localcell.Options{NodeCount: 1, Arguments: []string{"--checkpoint-interval", "1s"}})
 	ctx, directory, second := t.Context(), fleet.Cells[0], newClient(t, fleet.Cells[1])
@@ -82,7 +83,8 @@ func TestHoldersAreFoundInTheArchiveOfAFormerCell(t *testing.T) {
 	}
 	runCommand(t, directory, 0, "config", "apply", harness.WriteFile(t, "config.yaml", fmt.Sprintf("archive: {url: '%s'}", url)))
 	waitUntilArchived()
-	actions, err := action.ParseJSONLines([]byte(`{"cluster":"returned","version":1,"bind":{"pod":"p","namespace":"web","node":"n"}}`))
+	actions, err := action.ParseJSONLines([]byte(`{"cluster":"returned","version":1,"put_namespace":{"name":"web","tenant":"acme"}}
+{"cluster":"returned","version":2,"bind":{"pod":"p","namespace":"web","node":"n","requests":{"gpu":3600}}}`))
 	require.NoError(t, err)
 	require.NoError(t, operator.Send(ctx, actions))
 	// A move is cancelled if its target takes too long to archive it.
@@ -97,10 +99,27 @@ func TestHoldersAreFoundInTheArchiveOfAFormerCell(t *testing.T) {
 	}
 	waitForMove("cells", "move", "returned", "b")
 	waitUntilArchived()
-	at := time.Now().Format(time.RFC3339Nano)
+	since := time.Now().Truncate(time.Microsecond)
+	at := since.Format(time.RFC3339Nano)
+	waitUntilArchived()
+	until := time.Now().Truncate(time.Microsecond)
 	waitUntilArchived()
 
 	waitForMove("cells", "drain", "b")
 	fleet.Cells[1].Kill()
 	require.Contains(t, runCommand(t, directory, 0, "holders", "--cluster", "returned", "--at", at), "web/p")
+
+	// Only the removed cell had the cluster from since until until.
+	stdout, stderr := harness.RunCommand(t, 0, slices.Concat(
+		[]string{"usage", "--tenant=acme", "--since", at, "--until", until.Format(time.RFC3339Nano), "--output=json"}, directory.ClientArguments())...)
+	require.Empty(t, stderr)
+	var row api.ResourceHours
+	require.NoError(t, json.Unmarshal([]byte(stdout), &row))
+	require.InEpsilon(t, until.Sub(since).Seconds(), row.Hours, 1e-9)
+	// This time starts before the archive of the removed cell, and ends after it.
+	for _, arguments := range [][]string{{"usage", "--tenant=acme"}, {"report"}} {
+		output := runCommand(t, directory, 0, append(arguments, "--since=1h")...)
+		require.Contains(t, output, "returned")
+		require.NotRegexp(t, "removed.cell", output)
+	}
 }

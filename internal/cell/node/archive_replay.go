@@ -116,6 +116,11 @@ func (r ArchiveReplay) Run(ctx context.Context) error {
 	return missing
 }
 
+// FindOldestTime returns the first time at which a replay can start, or the zero time.
+func (r ArchiveReplay) FindOldestTime(ctx context.Context) (time.Time, error) {
+	return r.findNextStart(ctx, r.Timelines, time.Time{})
+}
+
 // FindTimelineEnd returns the time from which a later timeline wins over Timelines[index], or the zero time.
 func (r ArchiveReplay) FindTimelineEnd(ctx context.Context, index int) (time.Time, error) {
 	return r.findNextStart(ctx, r.Timelines[index+1:], time.Time{})
