@@ -183,7 +183,7 @@ Up to the allocation, the commits of a move equal those of a withdrawal, so no v
 
 ## A drain left the cell's own incidents open for good
 
-- **Found by** the tester of the operator's tools.
+- **Found by** an independent tester (a model).
 - **Symptom.** The page for `data-loss` never resolved once its cell was drained and switched off.
 - **Cause.** The removal waited for undelivered notifications, but not for open incidents without a cluster, which no move takes along.
 - **Fix.** The removal is refused while such an incident matches a receiver. The error names it.
@@ -218,7 +218,7 @@ Up to the allocation, the commits of a move equal those of a withdrawal, so no v
 
 ## A drain shortened the retention of alerts
 
-- **Found by** the tester of the operator's tools.
+- **Found by** an independent tester (a model).
 - **Symptom.** Alerts that were due to stay for 90 days expired at the shorter `alert_age` of the directory's cell.
 - **Cause.** An archive expires by the settings of the cell that keeps it, and nothing compared the two.
 - **Fix.** The drain is refused, at its start and again before the removal.
@@ -433,7 +433,7 @@ cells, and would not help a fleet of two.
 
 ## A cluster with about 180 epochs could not be moved
 
-- **Found by** the tester of the core.
+- **Found by** an independent tester (a model).
 - **Symptom.** The move failed with 400 after the fence, and actions got 503 for 7 s at each attempt.
 - **Cause.** The last part of the verdicts' transfer has all epochs with their unsealed verdicts, and a command has at most 2 MiB.
 - **First fix.** The source measured that header and refused the move before the fence. It still does so for a target without feature version 3.
@@ -498,7 +498,7 @@ the directory stays behind.
 
 ## A move returned a cluster to the former fleet configuration
 
-- **Found by** the tester of the operator's tools.
+- **Found by** an independent tester (a model).
 - **Symptom.** Just after `config apply --fleet` removed an exception, a moved cluster's over-commit was `safe` in the target, in 4 of 8 moves. After the first such command, the target's former retention deleted the moved verdicts.
 - **Cause.** With one configuration a move compares no settings, and the target applied it only at its next reconciliation, up to 250 ms later.
 - **Fix.** The target synchronizes with the directory and applies the configuration before it copies verdicts, and again after the source's fence.
@@ -507,7 +507,7 @@ the directory stays behind.
 
 ## A move was accepted although the target could page for no incident
 
-- **Found by** the tester of the operator's tools.
+- **Found by** an independent tester (a model).
 - **Symptom.** A standing page resolved as `moved` and opened nowhere, and `cluster-unchecked` reached nobody.
 - **Cause.** The comparison of receivers counted a webhook in mode `alerts`, and omitted the incidents about checking.
 - **Fix.** It also compares the rules whose incidents are delivered, with `cluster-unchecked`, `ledger-stopped`, `window-disputed` and `window-lost`.
@@ -530,7 +530,7 @@ the directory stays behind.
 
 ## Moving a cluster with a long gap ran the target out of memory
 
-- **Found by** the tester of the core.
+- **Found by** an independent tester (a model).
 - **Symptom.** With 700 MiB of actions behind a gap, a target with `--memory-limit 256Mi` crashed.
 - **Cause.** The target keeps the parts of a transfer in memory until it adopts them, and the check of its memory counted only ledgers.
 - **Fix.** Before the fence, the source measures the cluster's stored blocks, and refuses the move if the target cannot hold them.

@@ -279,7 +279,7 @@ confirmed reads too.
 
 ## A new cluster was placed in a cell without a receiver
 
-- **Found by** the tester of the operator's tools.
+- **Found by** an independent tester (a model).
 - **Symptom.** After `cells add`, a new cluster went to the empty cell, and its critical incident reached nobody.
 - **Cause.** Placement went by load, pins and `expected_clusters` only.
 - **Fix.** Without one configuration, the home selects among the cells whose receivers get all that its own would.
