@@ -1,6 +1,6 @@
 # Where the time goes
 
-## The question for a borrowed machine
+## The question for a quiet machine
 
 Which phase holds the median and the slowest 1% of commit to alert on three 8-core nodes, and are the nodes computing or waiting then?
 The development machine cannot say: other work keeps most of its cores busy, and a node's threads waited there for a core longer than they ran.
