@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,9 +76,16 @@ func (f *holdersFlags) listHolders(command *cobra.Command, _ []string) error {
 	}
 	var list api.HolderList
 	var cells []api.Cell
+	var status api.Status
+	var statusErr error
 	err := f.window.queryCellOrArchive(&f.client, func(cell *client.Client) (err error) {
-		if list, err = cell.ListHolders(command.Context(), f.query); client.GetStatusCode(err) != http.StatusGone {
+		list, err = cell.ListHolders(command.Context(), f.query)
+		if err != nil && client.GetStatusCode(err) != http.StatusGone {
 			return err
+		}
+		name, _ := action.SplitEpoch(f.query.Cluster)
+		if status, statusErr = cell.ClusterStatus(command.Context(), name); err == nil {
+			return nil
 		}
 		cellMap, mapErr := cell.CellMap(command.Context())
 		cells = cellMap.Cells
@@ -92,11 +100,34 @@ func (f *holdersFlags) listHolders(command *cobra.Command, _ []string) error {
 	for _, gap := range list.Gaps {
 		command.PrintErrln(display.DescribeHistoryGap(gap))
 	}
+	if statusErr != nil {
+		command.PrintErrln(display.Escape(fmt.Sprintf("Warning: cannot read whether the cluster is checked: %v", statusErr)))
+	}
+	warnOfStaleHolders(command, &list, status.Clusters)
 	if f.output.format == formatJSON {
 		return writeJSONLines(command.OutOrStdout(), list.Holders)
 	}
 	command.PrintErrln(display.SummarizeHolders(&list))
 	return display.WriteHolderTable(command.OutOrStdout(), list.Holders)
+}
+
+// warnOfStaleHolders covers the cases in which the ledger of list has no gap, but its source may have missed changes.
+func warnOfStaleHolders(command *cobra.Command, list *api.HolderList, epochs []api.ClusterStatus) {
+	for _, epoch := range epochs {
+		if epoch.Cluster != list.Cluster {
+			continue
+		}
+		isNewest := list.Version >= epoch.CheckedVersion
+		if isNewest && epoch.IsUnchecked() {
+			printUncheckedCluster(command, &epoch)
+		}
+		if isNewest && epoch.CoverageLost || slices.ContainsFunc(epoch.UncoveredWindows, func(window api.VersionRange) bool {
+			return window.From <= list.Version && list.Version <= window.To
+		}) {
+			command.PrintErrln(display.Escape(fmt.Sprintf(
+				"Warning: cluster %s had lost the coverage of a rule at version %d. The result may lack what its source could not observe.", list.Cluster, list.Version)))
+		}
+	}
 }
 
 // searchArchives reads the archive of the cluster's owner, and then those of the other cells, which may have had it before a move.

@@ -360,3 +360,27 @@ The history checker no longer requires this of release 0.1.0. It checks every re
 **Test.** `TestStatusOfOneClusterDescribesNoOther`.
 
 **Cost.** Not measured.
+
+## remediate evicted a pod for a claim that had been released
+
+**Found by** an independent tester (a model), with the real kube-scheduler.
+
+**How it showed.** After an over-commit, the agent lost its permission to list claims, and the other holder's pod was deleted. The GPU was at 60Gi of 80Gi, but the plan still evicted the offender and had the exit code 0. `--apply` acted on such plans.
+
+**Cause.** The ledger keeps the objects of a kind that its source cannot read, and the cluster stays `current`. The check of the remaining holders reads only pods, and the released claim had none.
+
+**Fix.** A loss of coverage is refused like an unchecked cluster. The command could not confirm its outcome during one anyway. `holders`, which listed the released claim without a warning, now warns of a loss of coverage and of an unchecked cluster. `usage` still counts such a claim, and only a report shows why.
+
+**Tests.** `TestRemediateRefusesClusterThatHasLostCoverage` and `TestHoldersWarnsOfLostCoverageAndOfASilentSource`.
+
+## A fleet had no usage for a month in which a cell was added or drained
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After a drain, `usage` gave 0.42 GPU-hours for a cluster that had 1.12, with a warning. Once a node's history had expired, `usage` and `report` failed for each time that began before a cell's first archived moment.
+
+**Cause.** The commands read archives only after a 410, and then required the whole time from every cell of the map.
+
+**Fix.** They read the archive of each removed cell that does not answer. The time before an archive that starts without a ledger is empty, and so is the time after that of a removed cell. A cluster that the removed cell still had at the end of its archive gets the gap `unarchived`.
+
+**Test.** `TestHistoryIsFoundInTheArchiveOfAFormerCell`.

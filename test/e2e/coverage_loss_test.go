@@ -67,3 +67,21 @@ func TestRuleThatIsSwitchedOnDuringItsGapIsALossOfCoverage(t *testing.T) {
 	runOnCell(t, cell, 0, "status", "--exit-code")
 	require.Contains(t, getBody(t, cell.Nodes[0].URL+"/v1/window?cluster=eu-1&from=1&to=3"), `"clear"`)
 }
+
+func TestHoldersWarnsOfLostCoverageAndOfASilentSource(t *testing.T) {
+	t.Parallel()
+	cell, _ := harness.StartCell(t, localcell.Options{NodeCount: 1})
+	postActions(t, cell.Nodes[0], formatActions("eu-1", 1, `"put_node":{"name":"n"}`, `"bind":{"pod":"p","namespace":"system","node":"n"}`,
+		`"put_coverage":{"gaps":[{"reason":"no permission","rules":["device-conflict"]}]}`, `"put_coverage":{}`, `"put_node":{"name":"other"}`), http.StatusOK)
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		require.Regexp(c, `source-silent.*"checked_version":5`, getBody(c, cell.Nodes[0].URL+"/v1/status"))
+	})
+	for flag, expected := range map[string]string{
+		"--version=2": "^$",
+		"--version=3": "^Warning: cluster eu-1 had lost the coverage of a rule at version 3[^\n]*\n$",
+		"--node=n":    `^Cluster eu-1 is unchecked \(source-silent\) after version 5.\n$`,
+	} {
+		_, stderr := runOnCell(t, cell, 0, "holders", "--cluster=eu-1", "--output=json", flag)
+		require.Regexp(t, expected, stderr, flag)
+	}
+}
