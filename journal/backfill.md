@@ -75,3 +75,14 @@ A commit can wait up to 1.25 s for a bookmark that the failed server never sends
 A watch gets no earlier bookmark: the API server sends one 2 s before a timeout, and none for a timeout of 2 s or less.
 The benchmark `power-loss` cuts the second server as soon as the first has returned, which can be before that bookmark, and gave 5.5 and 5.9 s. With 5 s between the failures, `isolated-power-loss` gave 4.7 s.
 Counting instead of waiting for the bookmark would take 1.5 s for 150 holes, so it gains nothing. A ping after 0.25 s would gain as much, but closes the connection after a shorter stall, and was not tried.
+
+## Recovery times of earlier builds
+
+[Performance](../docs/reference/performance.md#kubernetes) has the current figures of `BenchmarkAPIServerFailure`. Each figure here is one run on 32 vCPUs that had other load, and the builds did not run at equal loads.
+
+| Failure | Measure | 198df3b1 | With the later changes |
+|---|---|---|---|
+| The only API server restarts, with 20,000 pods | From its readiness to `current` | 6.4 s at a load average of about 40 | 15 s at 70 |
+| The same, and the agent is stopped from 10 s before until that readiness | The same | 20 s at about 30 | 44 s at 70 |
+
+With 5,000 PodGroups on an overloaded machine, the restart or freeze of one of several API servers delayed a page by 5.3 s and 5.5 s in two earlier runs.
