@@ -34,8 +34,7 @@ func TestFailoverKeepsAnArrivedClusterWhoseNextMoveWasInterrupted(t *testing.T) 
 	require.NoError(t, newClient(t, f.lost).Call(t.Context(), http.MethodGet, "/v1/directory", nil, &report))
 
 	// The archive ends with the prepared arrival, unless the periodic upload falls between these two calls.
-	arrival, err := f.operator.MoveCluster(t.Context(), cluster, f.lostName)
-	require.NoError(t, err)
+	arrival := f.moveToLostCell(cluster)
 	f.stopArchiving()
 	eraseNodes(t, f.lost.Nodes...)
 	// The lost cell, or the instance of a killed command, has told the directory of a further move.

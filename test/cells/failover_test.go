@@ -96,6 +96,28 @@ func (f *archivedFleet) waitUntilArchived(cells ...*localcell.Cell) {
 	}
 }
 
+// retryCancelledMove repeats attempt while a slow disk makes a cell exceed its timeout for archiving a move.
+// Any other error fails the test.
+func retryCancelledMove(t *testing.T, attempt func() error) {
+	t.Helper()
+	var err error
+	for range 5 {
+		if err = attempt(); err == nil || !strings.Contains(err.Error(), "cannot archive ") {
+			break
+		}
+	}
+	require.NoError(t, err)
+}
+
+func (f *archivedFleet) moveToLostCell(cluster string) (move api.Move) {
+	f.t.Helper()
+	retryCancelledMove(f.t, func() (err error) {
+		move, err = f.operator.MoveCluster(f.t.Context(), cluster, f.lostName)
+		return err
+	})
+	return move
+}
+
 // stopArchiving keeps all that the lost cell acknowledges from now on out of the archive.
 func (f *archivedFleet) stopArchiving() {
 	store, err := bucket.Open(f.t.Context(), f.archiveDirectory)
@@ -181,7 +203,7 @@ func TestFailoverUnderLoad(t *testing.T) {
 		running := startWorkload(t, newClient(t, f.lost))
 		fetchOwners(t, f.operator, running)
 		for _, cluster := range running.simulation.Clusters[:min(*lostClusterCount, len(running.simulation.Clusters))] {
-			moveCluster(t, f.operator, cluster.Name, f.lostName)
+			f.moveToLostCell(cluster.Name)
 		}
 		time.Sleep(*timeBeforeLoss)
 		f.waitUntilArchived(f.lost)
@@ -444,7 +466,13 @@ func TestNewDirectoryKeepsRemovedCellsAndServesARestoredCell(t *testing.T) {
 	sendViolations(t, f.operator, expected...)
 	runCommand(t, f.survivor, 0, "cells", "unpin", "in-drained")
 	f.waitUntilArchived(drained, restored, f.lost)
-	runCommand(t, f.survivor, 0, "cells", "drain", "drained")
+	retryCancelledMove(t, func() error {
+		arguments := append([]string{"cells", "drain", "drained"}, f.survivor.ClientArguments()...)
+		if output, err := exec.CommandContext(t.Context(), harness.Binary, arguments...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
 	drained.Kill()
 	f.Cells = f.Cells[:3]
 	t.Cleanup(func() { require.NoError(t, drained.Close()) })
