@@ -41,9 +41,18 @@ and the ledger disagree (inventory-drift).`,
 const findingsPerWrite = 10_000
 
 func (f *findingsFlags) listFindings(command *cobra.Command, cell *client.Client, _ []string) error {
-	if err := warnIfUnchecked(command, cell, f.query.Cluster); err != nil {
+	status, err := getKnownClusterStatus(command, cell, f.query.Cluster)
+	if err != nil {
 		return err
 	}
+	printStatusWarnings(command, &status, f.query.Cluster)
+	if err := f.printMatches(command, cell); err != nil || status.RemoteClusterCount == 0 {
+		return err
+	}
+	return exitUnchecked
+}
+
+func (f *findingsFlags) printMatches(command *cobra.Command, cell *client.Client) error {
 	var findings []api.Finding
 	var next string
 	err := cell.ScanFindings(command.Context(), f.query, func(line api.FindingLine) (err error) {
@@ -92,9 +101,22 @@ func getKnownClusterStatus(command *cobra.Command, cell *client.Client, selected
 // warnIfUnchecked keeps a list from reading as complete for a cluster that is not being checked.
 func warnIfUnchecked(command *cobra.Command, cell *client.Client, selectedCluster string) error {
 	status, err := getKnownClusterStatus(command, cell, selectedCluster)
-	if err != nil {
-		return err
+	if err == nil {
+		printStatusWarnings(command, &status, selectedCluster)
 	}
+	return err
+}
+
+// warnOfRemoteClusters prints a warning if the token's scope includes clusters that the cell does not check.
+func warnOfRemoteClusters(command *cobra.Command, status *api.Status) {
+	if status.RemoteClusterCount > 0 {
+		command.PrintErrln(display.Escape(fmt.Sprintf("This result covers only cell %s, which does not check %d of the clusters in the token's scope. "+
+			"Pass --cluster, or run 'plimsoll status --fleet'.", status.Cell, status.RemoteClusterCount)))
+	}
+}
+
+func printStatusWarnings(command *cobra.Command, status *api.Status, selectedCluster string) {
+	warnOfRemoteClusters(command, status)
 	for _, cluster := range status.Clusters {
 		if cluster.IsUnchecked() {
 			printUncheckedCluster(command, &cluster)
@@ -111,7 +133,6 @@ func warnIfUnchecked(command *cobra.Command, cell *client.Client, selectedCluste
 	if newest := status.IndexNewestEpochs()[name]; newest.Retired {
 		command.PrintErrln(display.Escape(fmt.Sprintf("Cluster %s is retired, and unchecked after version %d.", newest.Cluster, newest.CheckedVersion)))
 	}
-	return nil
 }
 
 func printUncheckedCluster(command *cobra.Command, cluster *api.ClusterStatus) {

@@ -53,7 +53,8 @@ func (f *statusFlags) printCellStatus(command *cobra.Command, cell *client.Clien
 	if err != nil {
 		return exitFailure, err
 	}
-	code := selectStatusExitCode(status.HasAllClusters(), status.Clusters)
+	warnOfRemoteClusters(command, &status)
+	code := selectStatusExitCode(status.HasAllClusters() && status.RemoteClusterCount == 0, status.Clusters)
 	if f.output.format == formatJSON {
 		return code, json.NewEncoder(command.OutOrStdout()).Encode(status)
 	}

@@ -18,7 +18,7 @@ func (s *Scope) SelectStatus(status api.Status) api.Status {
 	}
 	return api.Status{
 		Node: status.Node, Quorum: status.Quorum, Ready: status.Ready, BehindShards: status.BehindShards, Cell: status.Cell,
-		AwaitsDirectory: status.AwaitsDirectory, LagsDirectory: status.LagsDirectory, Replaced: status.Replaced,
+		AwaitsDirectory: status.AwaitsDirectory, LagsDirectory: status.LagsDirectory, Replaced: status.Replaced, RemoteClusterCount: status.RemoteClusterCount,
 		Health:   api.Health{Phase: status.Phase, FeatureVersion: status.FeatureVersion},
 		Clusters: selectItems(status.Clusters, s.selectClusterStatus),
 	}
@@ -58,4 +58,14 @@ func (s *Scope) selectFleetStatus(status api.FleetStatus) api.FleetStatus {
 			return api.FleetClusterStatus{Cell: listed.Cell, ClusterStatus: selected}, isVisible
 		}),
 	}
+}
+
+// CountRemoteClusters returns the number of covered clusters that cellMap assigns to another cell than cellName, or lists as moving.
+func (s *Scope) CountRemoteClusters(cellMap *api.CellMap, cellName string) (count int) {
+	for name, move := range cellMap.Moves {
+		if (move.To != cellName || !move.Done) && (!move.Deleted || move.Lost) && s.CoversCluster(name) {
+			count++
+		}
+	}
+	return count
 }

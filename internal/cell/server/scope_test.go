@@ -265,6 +265,25 @@ func TestOpenBugTenantAfterTheListedOnesMissesTheAlert(t *testing.T) {
 	t.Skip("expected failure: the alert lists only the first api.MaxAlertTenants tenants")
 }
 
+func TestScopedStatusCountsRemoteClusters(t *testing.T) {
+	f := startScopedFleet(t)
+	const field = "remote_cluster_count"
+	require.NotContains(t, f.sendRequest("pair", "GET /v1/status").body, field)
+	_, err := f.cells[0].client.MoveCluster(t.Context(), "eu-1", "c2")
+	require.NoError(t, err)
+	for _, token := range []string{"pair", "europe"} {
+		f.waitForReply(t, token, "GET /v1/status", `"`+field+`":1,`)
+	}
+	f.waitForReply(t, "acme", "GET /v1/status", field)
+	require.NotContains(t, f.sendRequest("acme", "GET /v1/status?cluster=eu-hidden").body, field)
+	require.NotContains(t, f.sendRequest("admin", "GET /v1/status").body, field)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		actual := f.cells[1].sendRequest("GET /v1/status", nil, "Authorization", "Bearer "+f.secrets["pair"])
+		require.Contains(collect, actual.body, `"cluster":"eu-1"`)
+		require.NotContains(collect, actual.body, field)
+	}, waitTimeout, pollInterval)
+}
+
 func TestScopeAppliesBehindTheQueryLimit(t *testing.T) {
 	s := startServer(t, Options{})
 	writeWindow := s.handler.limitConcurrency(func(w http.ResponseWriter, _ *http.Request) error {

@@ -49,6 +49,9 @@ func (s *Server) getStatus(w http.ResponseWriter, r *http.Request) error {
 	status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
 		return !action.SelectsCluster(selectedName, cluster.Cluster) // The annotation adds the clusters that a restore has lost.
 	})
+	if own := getScope(r.Context()); own != nil && selectedCluster == "" && status.Cell != "" {
+		status.RemoteClusterCount = own.CountRemoteClusters(s.options.Ownership.Index().CellMap(), status.Cell)
+	}
 	if token := getWriteToken(r); token != nil {
 		status.Health = api.Health{FeatureVersion: status.FeatureVersion} // A source may send only what that version has.
 		status.Clusters = slices.DeleteFunc(status.Clusters, func(cluster api.ClusterStatus) bool {
