@@ -50,6 +50,11 @@ type Alert struct {
 // MaxAlertTenants bounds Alert.Tenants.
 const MaxAlertTenants = 1000
 
+// MayOmitTenant reports whether tenants, the sorted list of an alert or a finding, is full and ends before tenant.
+func MayOmitTenant(tenants []string, tenant string) bool {
+	return len(tenants) >= MaxAlertTenants && tenant > tenants[MaxAlertTenants-1]
+}
+
 // ConditionKey identifies a lasting condition of one cluster, through all its epochs.
 type ConditionKey string
 

@@ -11,7 +11,7 @@ import (
 type AlertFilter struct {
 	// Cluster without an epoch suffix matches every epoch of that cluster.
 	Cluster string
-	// Tenant matches the action's tenant and every tenant in the evidence.
+	// Tenant matches the action's tenant and every tenant in the evidence. An alert that lists MaxAlertTenants matches any tenant.
 	Tenant string
 	Rule   Rule
 	Node   string
@@ -49,11 +49,12 @@ func (f *AlertFilter) Matches(alert *Alert) bool {
 		(f.Actor == "" || alert.Actor == f.Actor) &&
 		(f.Since.IsZero() || !alert.RaisedAt.Before(f.Since)) &&
 		(f.Until.IsZero() || alert.RaisedAt.Before(f.Until)) &&
-		(f.Tenant == "" || alert.involvesTenant(f.Tenant)) &&
+		(f.Tenant == "" || len(alert.Tenants) >= MaxAlertTenants || alert.ListsTenant(f.Tenant)) &&
 		(f.Node == "" || alert.involvesNode(f.Node))
 }
 
-func (a *Alert) involvesTenant(tenant string) bool {
+// ListsTenant reports whether the alert or its evidence names tenant.
+func (a *Alert) ListsTenant(tenant string) bool {
 	return a.Tenant == tenant || slices.Contains(a.Tenants, tenant) || slices.ContainsFunc(a.Evidence, func(evidence Evidence) bool {
 		return evidence.Subject.Tenant == tenant || slices.Contains(evidence.Tenants, tenant)
 	})

@@ -1837,6 +1837,7 @@ components:
         awaits_directory: {type: boolean, description: The cell is new or restored and acknowledges nothing yet.}
         lags_directory: {type: boolean, description: The cell has not synchronized with the directory for 5 s.}
         replaced: {type: boolean, description: A later instance of the cell has replaced this one.}
+        remote_cluster_count: {type: integer, description: "For a read token with tenants or clusters, and without the parameter cluster: the clusters in its scope that are moving or in another cell."}
         archive: {$ref: "#/components/schemas/ArchiveStatus"}
         quorum: {type: boolean}
         ready: {type: boolean}

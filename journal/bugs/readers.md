@@ -384,3 +384,29 @@ The history checker no longer requires this of release 0.1.0. It checks every re
 **Fix.** They read the archive of each removed cell that does not answer. The time before an archive that starts without a ledger is empty, and so is the time after that of a removed cell. A cluster that the removed cell still had at the end of its archive gets the gap `unarchived`.
 
 **Test.** `TestHistoryIsFoundInTheArchiveOfAFormerCell`.
+
+## A tenant's commands gave an all-clear after its cluster had moved
+
+**How it showed.** With a tenant's token, plain `status --exit-code` and `findings` exited with 0 in the former cell.
+
+**Cause.** Both cover one cell, and the reply did not say that the token's scope has further clusters.
+
+**Fix.** The status of a scoped token has `remote_cluster_count`, from the cell map. While it is above 0, both commands warn and exit with 3.
+
+**Rejected.** Refusing only an empty list of clusters: a token without `--cluster` also sees the clusters that stay.
+
+**Test.** `TestScopedStatusCountsRemoteClusters` and `TestCommandsExitUncheckedForRemoteClustersInScope`.
+
+**Cost.** In a fleet, a tenant's token without `--cluster` covers the clusters of every cell, so its plain commands exit with 3.
+
+## A tenant after the first 1,000 of an alert missed it
+
+**Cause.** An alert lists 1,000 tenants, and the index, the filter and the scope read a name that is not listed as not affected.
+
+**Fix.** A full list matches every value of the filter `tenant`, as a full list of nodes does. A scope accepts it only for the names after the last listed one, as it does for findings. The index term needs a gate, because index entries are sealed. A silence used the same filter, and now tests its tenant separately, since it would otherwise cover every such alert.
+
+**Rejected.** Scanning without the index for a scoped token, which decodes every alert of the cell for each request.
+
+**Test.** `TestTenantAfterTheListedOnesSeesTheAlert` and `TestIndexFindsFullTenantListsOnceItsGateIsActive`.
+
+**Remaining.** This exchanges a missed alert for one that may not concern the tenant. Incidents still match only listed names, since theirs is a union of many lists and its length proves no omission. An exact answer needs all tenants in the stored alert.

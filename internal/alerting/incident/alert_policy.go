@@ -77,8 +77,9 @@ func (t *Tracker) IsAlertDelivered(alert *api.Alert, endpoint *config.Endpoint) 
 func (s *State) isAlertSilenced(alert *api.Alert, rule api.Rule) bool {
 	isSilenced := func(part *api.Alert) bool {
 		return slices.ContainsFunc(s.Silences, func(silence api.Silence) bool {
-			filter := api.AlertFilter{Cluster: silence.Cluster, Tenant: silence.Tenant, Node: silence.Node, Since: silence.Created.At, Until: silence.End}
-			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(part)
+			filter := api.AlertFilter{Cluster: silence.Cluster, Node: silence.Node, Since: silence.Created.At, Until: silence.End}
+			// filter.Tenant would match any alert whose list of tenants is full.
+			return cmp.Or(silence.Rule, rule) == rule && filter.Matches(part) && (silence.Tenant == "" || part.ListsTenant(silence.Tenant))
 		})
 	}
 	// A silence of one node does not cover a list of nodes.

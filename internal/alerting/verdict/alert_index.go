@@ -37,6 +37,8 @@ const (
 	fieldRule    = 'r'
 	fieldTenant  = 't'
 	fieldAnyNode = 'N'
+	// fieldAnyTenant is stored only with feature.AnyTenantIndex.
+	fieldAnyTenant = 'E'
 	// The entry of fieldTime holds the RaisedAt of each alert instead of a bitmap.
 	fieldTime = 'T'
 	// The value of fieldBucket is the number of a bucket, and its entry holds terms with their bitmaps.
@@ -71,6 +73,9 @@ func (t term) findBitmap(decoder *codec.Decoder) (bitmap uint64) {
 // anyNodeTerm selects the alerts that match every node.
 var anyNodeTerm = term{fieldAnyNode, "*"}
 
+// anyTenantTerm selects the alerts whose list of tenants is full, which match every tenant.
+var anyTenantTerm = term{fieldAnyTenant, "*"}
+
 // appendTerm appends field and value, unless value is empty.
 func appendTerm(terms []byte, field byte, value string) []byte {
 	if value == "" {
@@ -98,6 +103,9 @@ func appendAlertTerms(terms []byte, alert *api.Alert) []byte {
 	baseName, _ := action.SplitEpoch(alert.Cluster)
 	terms = appendTerm(appendTerms(terms, fieldCluster, alert.Cluster, baseName), fieldActor, alert.Actor)
 	terms = appendTerms(appendTerm(terms, fieldTenant, alert.Tenant), fieldTenant, alert.Tenants...)
+	if len(alert.Tenants) >= api.MaxAlertTenants {
+		terms = appendTerm(terms, anyTenantTerm.field, anyTenantTerm.value)
+	}
 	for _, rule := range alert.Rules {
 		terms = appendTerm(terms, fieldRule, string(rule))
 	}
@@ -137,12 +145,15 @@ type blockIndexer struct {
 	}
 }
 
-func (x *blockIndexer) collectPostings(entries []feedEntry) {
+func (x *blockIndexer) collectPostings(entries []feedEntry, hasAnyTenantIndex bool) {
 	if x.indexes == nil {
 		x.indexes = map[string]int{}
 	}
 	for alertIndex := range entries {
 		for encoded := range entries[alertIndex].iterateTerms() {
+			if encoded[0] == fieldAnyTenant && !hasAnyTenantIndex {
+				continue
+			}
 			key := unsafe.String(&encoded[0], len(encoded)) // An entry is immutable.
 			index, found := x.indexes[key]
 			if !found {
@@ -156,7 +167,7 @@ func (x *blockIndexer) collectPostings(entries []feedEntry) {
 }
 
 // appendIndexEntries appends the index entries of a full block.
-func (x *blockIndexer) appendIndexEntries(writes []kv.Entry, number uint64, entries []feedEntry) []kv.Entry {
+func (x *blockIndexer) appendIndexEntries(writes []kv.Entry, number uint64, entries []feedEntry, hasAnyTenantIndex bool) []kv.Entry {
 	firstIndex, prefix := len(writes), indexPrefix.WithNumber(number/partitionBlockCount)
 	addEntry := func(encodedTerm, value []byte) {
 		writes = append(writes, kv.Entry{Key: slices.Concat(prefix, encodedTerm, []byte{byte(number % partitionBlockCount)}), Value: value})
@@ -169,7 +180,7 @@ func (x *blockIndexer) appendIndexEntries(writes []kv.Entry, number uint64, entr
 	}
 	addEntry([]byte{fieldTime, 0}, times)
 
-	x.collectPostings(entries)
+	x.collectPostings(entries, hasAnyTenantIndex)
 	for _, listed := range x.postings {
 		if len(x.postings) <= bucketCount {
 			addEntry(listed.term, binary.AppendUvarint(nil, listed.bitmap))
@@ -251,8 +262,11 @@ func (f *feed) appendIndexedMatches(seqs []uint64, filter *api.AlertFilter, afte
 	for _, required := range listFilterTerms(filter) {
 		if required.value != "" {
 			readers := required.listReaders()
-			if required.field == fieldNode {
+			switch required.field {
+			case fieldNode:
 				readers = append(readers, anyNodeTerm.listReaders()...)
+			case fieldTenant:
+				readers = append(readers, anyTenantTerm.listReaders()...)
 			}
 			if err := matches.intersect(f.store, partition, readers...); err != nil {
 				return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
@@ -129,4 +130,33 @@ func TestIndexFindsTheNodesOfOmittedEvidence(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestIndexFindsFullTenantListsOnceItsGateIsActive(t *testing.T) {
+	var names []string
+	for index := range api.MaxAlertTenants {
+		names = append(names, fmt.Sprintf("a%04d", index))
+	}
+	for version, expected := range map[feature.Version][]uint64{feature.Release020: {129}, feature.Release030: {1, 65, 129}} {
+		store, random := newTestStore(t, Options{TailBytes: 1}), rand.New(rand.NewPCG(1, 2))
+		store.ApplyFeatureVersion(version)
+		store.restoreFromCheckpoint()
+		result := cluster.EpochOutcome{Cluster: "a"}
+		for index := range 2*blockAlertCount + 3 {
+			alert := newRandomAlert(random, "a", int64(index+1), 1)
+			if offset := index % blockAlertCount; offset < 2 {
+				alert.Tenants = names[offset:]
+			}
+			result.Alerts = append(result.Alerts, alert)
+		}
+		store.applyOutcomes(result)
+		store.restoreFromCheckpoint()
+		var actual []uint64
+		_, err := store.ScanAlerts(api.AlertQuery{AlertFilter: api.AlertFilter{Tenant: "omitted"}}, func(seq uint64, _ []byte) error {
+			actual = append(actual, seq)
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "feature version %d", version)
+	}
 }

@@ -26,6 +26,8 @@ type unwrittenBlock struct {
 	number  uint64
 	entries []feedEntry
 	copies  []copiedBlock
+	// hasAnyTenantIndex is that of the store when the block became full.
+	hasAnyTenantIndex bool
 	// writes is valid once encoding has ended.
 	writes   []kv.Entry
 	encoding sync.WaitGroup
@@ -61,7 +63,7 @@ func (b *unwrittenBlock) encode() {
 	defer blockEncoders.Put(encoder)
 	frame := encoder.compressEntries(b.entries)
 	b.writes = append(b.writes, kv.Entry{Key: blockPrefix.WithNumber(b.number), Value: frame})
-	b.writes = encoder.indexer.appendIndexEntries(b.writes, b.number, b.entries)
+	b.writes = encoder.indexer.appendIndexEntries(b.writes, b.number, b.entries, b.hasAnyTenantIndex)
 	for _, copied := range b.copies {
 		if len(copied.entries) < len(b.entries) {
 			frame = encoder.compressEntries(copied.entries)
@@ -79,6 +81,7 @@ func (s *Store) appendEntries(entries []feedEntry) error {
 			continue
 		}
 		block := &unwrittenBlock{number: f.LastSeq/blockAlertCount - 1, entries: keepLast(f.Tail, blockAlertCount)}
+		block.hasAnyTenantIndex = s.state.Retention.HasAnyTenantIndex
 		block.copies = s.copyBlock(block.entries, f.LastSeq-blockAlertCount+1)
 		block.encoding.Go(block.encode)
 		s.unwrittenBlocks = append(s.unwrittenBlocks, block)

@@ -99,7 +99,7 @@ func (f *entryFilter) matches(entry *feedEntry) bool {
 
 func (e *feedEntry) hasTerm(encoded []byte) bool {
 	for listed := range e.iterateTerms() {
-		if bytes.Equal(listed, encoded) || listed[0] == fieldAnyNode && encoded[0] == fieldNode {
+		if bytes.Equal(listed, encoded) || listed[0] == fieldAnyNode && encoded[0] == fieldNode || listed[0] == fieldAnyTenant && encoded[0] == fieldTenant {
 			return true
 		}
 	}

@@ -36,6 +36,8 @@ type retention struct {
 	// AgedSeq is the last alert that the age limit has removed from the feed, and CopiesCheckedAt the clock at the last expireCopies.
 	AgedSeq         uint64        `json:"aged_seq,omitempty"`
 	CopiesCheckedAt time.Duration `json:"copies_checked_at,omitempty"`
+	// HasAnyTenantIndex is set once feature.AnyTenantIndex is active.
+	HasAnyTenantIndex bool `json:"has_any_tenant_index,omitempty"`
 	// HasLargeSegments is set once feature.LargeSegments is active.
 	HasLargeSegments bool `json:"has_large_segments,omitempty"`
 
@@ -108,6 +110,7 @@ func (s *Store) SetRetention(limits config.Retention) {
 func (s *Store) ApplyFeatureVersion(version feature.Version) {
 	r := &s.state.Retention
 	r.HasLargeSegments = r.HasLargeSegments || version.Has(feature.LargeSegments)
+	r.HasAnyTenantIndex = r.HasAnyTenantIndex || version.Has(feature.AnyTenantIndex)
 }
 
 // isOpenSegmentFull is t.isOpenSegmentFull for the present clock and number of epochs.

@@ -24,6 +24,7 @@ func (s *Scope) SelectAlert(alert api.Alert) (api.Alert, bool) {
 	if s.CoversTenant(alert.Tenant) {
 		selected.Tenant = alert.Tenant
 	}
+	alert.Tenants = s.addOmittedTenants(alert.Tenants)
 	tenants := append(slices.Clone(alert.Tenants), alert.Tenant)
 	for _, evidence := range alert.Evidence {
 		if reduced := s.reduceEvidence(evidence, alert.Tenant); len(reduced.Tenants) > 0 || selected.Tenant != "" {
@@ -42,6 +43,14 @@ func (s *Scope) SelectAlert(alert api.Alert) (api.Alert, bool) {
 	slices.Sort(selected.Rules)
 	selected.Rules, selected.OmittedEvidenceCount = slices.Compact(selected.Rules), alert.OmittedEvidenceCount
 	return selected, true
+}
+
+// addOmittedTenants returns listed plus the covered tenants that it may omit, which must not read its record as absent.
+func (s *Scope) addOmittedTenants(listed []string) []string {
+	if len(listed) < api.MaxAlertTenants {
+		return listed
+	}
+	return slices.Concat(listed, selectItems(s.Tenants, func(own string) (string, bool) { return own, api.MayOmitTenant(listed, own) }))
 }
 
 // inferEvidence is for a covered tenant that only alert.Tenants names: it is not among the largest holders, or is in an omitted subject.
@@ -88,10 +97,7 @@ func (s *Scope) SelectFinding(finding api.Finding) (api.Finding, bool) {
 	if !s.HasTenants() || finding.Rule == api.IncidentLedgerStopped {
 		return finding, s.CoversCluster(finding.Cluster)
 	}
-	// A full list may omit any later name, and a tenant must not read such a finding as absent.
-	if listed := finding.Tenants; len(listed) >= api.MaxAlertTenants {
-		finding.Tenants = slices.Concat(listed, selectItems(s.Tenants, func(own string) (string, bool) { return own, own > listed[api.MaxAlertTenants-1] }))
-	}
+	finding.Tenants = s.addOmittedTenants(finding.Tenants)
 	selected := api.Finding{
 		Cluster: finding.Cluster, Version: finding.Version, Severity: finding.Severity, Excepted: finding.Excepted,
 		Evidence: s.reduceEvidence(finding.Evidence, ""),
