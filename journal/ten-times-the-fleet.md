@@ -164,3 +164,19 @@ loaded it in 10 s and caught up in 14 s. The large cluster's run was of build 24
 ## Twenty minutes after the redesigns
 
 **The question for several machines:** the short runs misled once. Over loopback, 30 s now have a p99 of 70 ms. Does the p99 or the memory still grow over twenty minutes, on the same kind of machines and network as the run above?
+
+One run at commit b0867117, with TLS and tokens: three nodes and three generators on VMs of 8 vCPUs each, with 7 to 10% of steal time on the nodes. Each generator ran
+`bench --server A,B,C --scale 3.3333 --rate 100000 --bugs all=0.0001 --duration 20m --garbage-gib 10`. All verdicts of 360M actions and all 427,601 alerts were right.
+
+| Generator | Its longest delay | p50 | p99 | Latest |
+|---|---|---|---|---|
+| 1 | 0.15 s | 54 ms | **385 ms** | 1.3 s |
+| 2 | 4.5 s | 63 ms | **1,191 ms** | 5.6 s |
+| 3 | 2.8 s | 55 ms | **422 ms** | 3.6 s |
+
+| Minutes | 0 | 2 | 4 | 6 | 8 | 10 | 12 | 14 | 16 | 18 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| p99 of generator 1, in ms | 143 | 177 | 109 | 347 | 220 | 236 | 326 | 253 | 257 | 674 |
+
+**The targets of 100 ms and 4 GiB were missed.** The p99 fell from 2.3 s, but it still grows with time, and so does the memory: a node had 3.4 GiB resident at the start and 4.8 to 4.9 GiB at the end, with a peak of 5.1 GiB.
+The peaks above 2 s were each seen by one generator only, and are as long as that generator's own delay. The leader's machine was 65% busy. No profile was taken, so the cause of the growth is not known; the open incidents are the suspect again.
