@@ -410,3 +410,19 @@ The history checker no longer requires this of release 0.1.0. It checks every re
 **Test.** `TestTenantAfterTheListedOnesSeesTheAlert` and `TestIndexFindsFullTenantListsOnceItsGateIsActive`.
 
 **Remaining.** This exchanges a missed alert for one that may not concern the tenant. Incidents still match only listed names, since theirs is a union of many lists and its length proves no omission. An exact answer needs all tenants in the stored alert.
+
+## Slow followers within the limit exhausted a node's memory
+
+Found by a tester (a model), with the reproducers of release 0.1.0.
+
+**Symptom.** 8,000 followers start at the oldest of 20,000 alerts and do not read. A node that is capped at 3 GiB exits, also with `--memory-limit`.
+
+**Cause.** The scan of each holds 380 KB: a decompressed block, the matching sequence numbers of a partition, and a write buffer.
+Release 0.2.0 peaked at 2.2 GiB, since it accepted only 5,000 connections under a limit of 20,000 open files.
+
+**Fix.** Followers with a backlog share 512 slots, and at most 1,024 slow ones stay connected, as with queries. The peak is 1.5 GiB.
+Closing stalled followers without the slots did not help, because all scans had started before the first ones stalled.
+
+**Test.** `TestStalledFollowersHoldBoundedScans` in `internal/cell/server`.
+
+**Cost.** While thousands of followers stall, one that is over 256 alerts behind waits about 250 ms for each 512 of them.

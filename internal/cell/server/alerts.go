@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"strconv"
@@ -103,7 +104,7 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 				return s.followAlerts(ctx, stream, store, request.query, hasFeedPositions(r))
 			})
 		}
-		_, err := writeAlerts(r.Context(), stream, store, request.query, func(uint64) {})
+		_, err := writeAlerts(r.Context(), streamWriter{stream}, store, request.query, func(uint64) {})
 		return err
 	})
 }
@@ -111,12 +112,12 @@ func (s *Server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 var feedBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, feedWriteBytes) }}
 
 // writeAlerts writes the matches of query, many in one call, and passes each seq to observe. It returns the cursor of the scan.
-func writeAlerts(ctx context.Context, stream *lineStream, store *verdict.Store, query api.AlertQuery, observe func(seq uint64)) (uint64, error) {
+func writeAlerts(ctx context.Context, output io.Writer, store *verdict.Store, query api.AlertQuery, observe func(seq uint64)) (uint64, error) {
 	var buffer *bufio.Writer
 	cursor, err := scanAlerts(ctx, store, query, func(seq uint64, line []byte) error {
 		if buffer == nil {
 			buffer = feedBuffers.Get().(*bufio.Writer)
-			buffer.Reset(streamWriter{stream})
+			buffer.Reset(output)
 		}
 		// A keep-alive must not split a line.
 		if len(line) > buffer.Available() {
@@ -199,9 +200,13 @@ func hasFeedPositions(r *http.Request) bool { return r.Header.Get(api.HeaderFeed
 func (s *Server) followAlerts(ctx context.Context, stream *lineStream, store *verdict.Store, query api.AlertQuery, hasPositions bool) error {
 	hasLimit := query.Limit > 0
 	for isFirstScan := true; ; isFirstScan = false {
-		_, nextAlert := store.WatchAlerts()
+		lastSeq, nextAlert := store.WatchAlerts()
 		sentSeq := query.After
-		cursor, err := writeAlerts(ctx, stream, store, query, func(seq uint64) { query.Limit, sentSeq = max(query.Limit-1, 0), seq })
+		var cursor uint64
+		err := s.backlogScans.runScan(ctx, stream, lastSeq > query.After+maxUnlimitedBacklog, func(output io.Writer) (err error) {
+			cursor, err = writeAlerts(ctx, output, store, query, func(seq uint64) { query.Limit, sentSeq = max(query.Limit-1, 0), seq })
+			return err
+		})
 		if err != nil || hasLimit && query.Limit == 0 {
 			return err
 		}

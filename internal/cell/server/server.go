@@ -108,6 +108,7 @@ type Server struct {
 	querySlots         *semaphore.Weighted
 	followerCount      atomic.Int64
 	slowReaderCount    atomic.Int64
+	backlogScans       backlogScans
 	downloadCount      atomic.Int64
 	historyQueryCount  atomic.Int64
 	timelines          timelineCache
@@ -134,6 +135,7 @@ func New(options Options) *Server {
 		encoders:           newEncoderQueue(runtime.GOMAXPROCS(0), func() bool { return options.Node.IsSaturated() }),
 		decompressionSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxDecompressions))),
 		querySlots:         semaphore.NewWeighted(maxConcurrentQueries),
+		backlogScans:       backlogScans{slots: semaphore.NewWeighted(maxBacklogScans)},
 	}
 	if s.mover == nil {
 		s.fleetView = fleet.NewView(options.Ownership, options.CellCredentials)
