@@ -10,6 +10,7 @@ import (
 	_ "net/http/pprof" // Registers on http.DefaultServeMux, which only --pprof-listen serves.
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -25,6 +26,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/base/platform/host"
 	"github.com/to-harbor/plimsoll/internal/cell/archiver"
+	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/cell/service"
 	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/raftlog/transport"
@@ -91,8 +93,12 @@ func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndp
 		return err
 	}
 	go host.LimitMemory(ctx, options.MemoryLimitBytes)
+	var openedNode atomic.Pointer[node.Node]
 	if os.Getenv("GOGC") == "" {
-		go host.TuneGarbageCollection(ctx, options.MemoryLimitBytes)
+		go host.TuneGarbageCollection(ctx, options.MemoryLimitBytes, func() bool {
+			member := openedNode.Load()
+			return member != nil && member.HasManyClusters()
+		})
 	}
 	machine, err := startHost(ctx, flags, endpoint, logger)
 	if err != nil {
@@ -112,6 +118,7 @@ func runNode(signalContext context.Context, flags *serveFlags, endpoint *apiEndp
 		return err
 	}
 	member, pager := served.Node, served.Paging
+	openedNode.Store(member)
 	endpoint.serverOptions.CheckSecrets, endpoint.serverOptions.FleetView = delivery.CheckSecrets, view
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(member.Collector(), pager.Collector(), served.Archiver, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

@@ -11,6 +11,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/cell/ingest"
 	"github.com/to-harbor/plimsoll/internal/cell/lease"
+	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/cell/status"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
@@ -74,6 +75,11 @@ func (n *Node) CheckOverload() error {
 // IsSaturated reports whether admitted actions wait because the node as a whole has too many. A server then holds large
 // requests back before it parses them.
 func (n *Node) IsSaturated() bool { return n.admission.isSaturated.Load() }
+
+// HasManyClusters reports whether the node knows at least pipeline.DefaultManyClusterCount epochs.
+func (n *Node) HasManyClusters() bool {
+	return n.tracker.CountEpochs() >= pipeline.DefaultManyClusterCount
+}
 
 // OpenBody announces a large request to the node's peers, so that its copies can wait for it.
 func (n *Node) OpenBody(key ingest.BodyKey) *ingest.OpenBody {

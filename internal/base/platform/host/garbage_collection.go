@@ -40,11 +40,12 @@ const (
 
 // TuneGarbageCollection adapts the process's GC percentage to its allocation rate until ctx ends. LimitMemory still
 // bounds the heap.
-func TuneGarbageCollection(ctx context.Context, limitBytes int64) {
+func TuneGarbageCollection(ctx context.Context, limitBytes int64, hasManyClusters func() bool) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	tuner := newGCTuner(runtime.GOMAXPROCS(0), limitBytes)
 	for currentPercent := 0; ctx.Err() == nil; time.Sleep(gcTuningInterval) {
 		metrics.Read(samples)
+		tuner.hasManyClusters = hasManyClusters()
 		tuner.observeScan(samples[2].Value.Uint64(), samples[3].Value.Uint64())
 		if percent := tuner.computePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()); percent != currentPercent {
 			currentPercent = percent
@@ -56,6 +57,8 @@ func TuneGarbageCollection(ctx context.Context, limitBytes int64) {
 type gcTuner struct {
 	// Only a heap with many pointers may exceed maxHeadroomBytes, up to maxScannedHeadroomBytes.
 	maxHeadroomBytes, maxScannedHeadroomBytes float64
+	// Without hasManyClusters, most scanned bytes are large requests in flight, and headroom would multiply their peak.
+	hasManyClusters bool
 	// scannedBytes is the first reading after the collection cycleCount.
 	scannedBytes  float64
 	cycleCount    uint64
@@ -86,7 +89,10 @@ func (t *gcTuner) computePercent(allocatedBytes, liveBytes uint64) int {
 	t.allocatedBytes[copy(t.allocatedBytes[:], t.allocatedBytes[1:])] = allocatedBytes
 	neededBytes := max(recentBytes, min(cheapIntervalFactor*recentBytes, maxCheapHeadroomBytes))
 	t.headroomBytes = min(max(neededBytes, t.headroomBytes*headroomDecay), t.maxHeadroomBytes)
-	scannedHeadroomBytes := min(scannedHeadroomFactor*t.scannedBytes, scannedIntervalFactor*recentBytes, t.maxScannedHeadroomBytes)
+	scannedHeadroomBytes := 0.0
+	if t.hasManyClusters {
+		scannedHeadroomBytes = min(scannedHeadroomFactor*t.scannedBytes, scannedIntervalFactor*recentBytes, t.maxScannedHeadroomBytes)
+	}
 	percent := int(100 * max(t.headroomBytes, scannedHeadroomBytes) / float64(max(liveBytes, minLiveBytes)))
 	percent = max(minGCPercent, percent-percent%gcPercentStep)
 	if 8*max(percent-t.percent, t.percent-percent) >= t.percent {

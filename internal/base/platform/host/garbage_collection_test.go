@@ -40,8 +40,10 @@ func TestHeapGoalStaysFarBelowTheMemoryLimitOnManyCores(t *testing.T) {
 
 func TestOnlyABusyHeapWithManyPointersGetsFurtherHeadroom(t *testing.T) {
 	const liveBytes = 1 << 30
+	hasManyClusters := true
 	computePercent := func(limitBytes int64, scannedBytes, recentBytes uint64) int {
 		tuner := newGCTuner(8, limitBytes)
+		tuner.hasManyClusters = hasManyClusters
 		tuner.observeScan(scannedBytes, 1)
 		tuner.observeScan(liveBytes*2, 1)
 		return tuner.computePercent(recentBytes, liveBytes)
@@ -50,4 +52,6 @@ func TestOnlyABusyHeapWithManyPointersGetsFurtherHeadroom(t *testing.T) {
 	require.Equal(t, minGCPercent, computePercent(64<<30, 64<<20, 512<<20), "the heap has few pointers")
 	require.Equal(t, minGCPercent, computePercent(64<<30, 512<<20, 8<<20), "the node is idle")
 	require.Equal(t, 100, computePercent(6<<30, 512<<20, 512<<20), "the memory limit bounds the headroom")
+	hasManyClusters = false
+	require.Equal(t, minGCPercent, computePercent(64<<30, 512<<20, 512<<20), "the pointers are those of large requests")
 }
