@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
@@ -16,4 +17,20 @@ func (o *Ownership) MayHaveLeft(name string) bool {
 	}
 	move := s.index.FindMove(name)
 	return move.Generation > 0 && move.Done && move.To != cell
+}
+
+// FindPeerStart returns the newest time before limit at which an instance of another cell got its grant, or zero. The
+// predecessor of that instance may have paged for the cluster name, so the result is also zero if no move of it has started.
+func (o *Ownership) FindPeerStart(name string, limit time.Time) (newest time.Time) {
+	s := o.current.Load()
+	if o.cell == "" || s.index.FindMove(name).Generation == 0 {
+		return newest
+	}
+	for cell, term := range s.Authority.Terms {
+		// The term of a named cell is the Unix time of its grant in milliseconds, or later.
+		if startTime := time.UnixMilli(int64(term)).UTC(); cell != "" && cell != o.cell && startTime.Before(limit) && startTime.After(newest) {
+			newest = startTime
+		}
+	}
+	return newest
 }

@@ -16,7 +16,7 @@ import (
 
 // Both cells of a slow move page cluster-unchecked, and only the sender resolves such a page. The backup of the lost cell
 // has neither the page nor the cluster.
-func TestOpenBugPageOfALostCellForAClusterOfAnotherCellStaysOpen(t *testing.T) {
+func TestOwnerEndsThePageThatALostCellSentDuringAMove(t *testing.T) {
 	world := simulated.NewWorld(1)
 	r := &changeRun{moveRun: &moveRun{testFleet: newFleet(t, world)}}
 	defer func() { r.isEnded = true }()
@@ -39,7 +39,6 @@ func TestOpenBugPageOfALostCellForAClusterOfAnotherCellStaysOpen(t *testing.T) {
 
 	r.failOverCell("b")
 	r.waitUntilComplete()
-	world.RunFor(reconciliationTimeout)
 	require.Contains(t, r.pager.openPages, page.ID)
-	t.Skip("expected failure")
+	r.checkPages()
 }

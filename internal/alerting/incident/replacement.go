@@ -74,6 +74,20 @@ func (t *Tracker) SetDepartureCheck(mayHaveLeft func(name string) bool) {
 	t.mayHaveLeft = mayHaveLeft
 }
 
+// SetPeerStartLookup sets the function that FindPeerStart calls. It must not block.
+func (t *Tracker) SetPeerStartLookup(findPeerStart func(name string, limit time.Time) time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.findPeerStart = findPeerStart
+}
+
+// FindPeerStart returns the last time before limit at which another cell may have lost a page of the cluster name, or zero.
+func (t *Tracker) FindPeerStart(name string, limit time.Time) time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.findPeerStart(name, limit)
+}
+
 // isWithheld reports whether the event at position would open a page that nobody might end. The cluster's owner may have
 // resolved the incident since the backup, and the Drop leaves the resolution to that cell. It requires mutex.
 func (t *Tracker) isWithheld(cursor *Cursor, position uint64) bool {

@@ -25,14 +25,19 @@ type Tracker struct {
 	listener func()
 	// mayHaveLeft is the last argument of SetDepartureCheck.
 	mayHaveLeft func(name string) bool
-	byteCount   atomic.Int64
+	// findPeerStart is the last argument of SetPeerStartLookup.
+	findPeerStart func(name string, limit time.Time) time.Time
+	byteCount     atomic.Int64
 
 	areLimitsUndecided atomic.Bool
 }
 
 // NewTracker returns an empty tracker.
 func NewTracker() *Tracker {
-	return &Tracker{state: NewState(), listener: func() {}, mayHaveLeft: func(string) bool { return false }}
+	return &Tracker{
+		state: NewState(), listener: func() {}, mayHaveLeft: func(string) bool { return false },
+		findPeerStart: func(string, time.Time) time.Time { return time.Time{} },
+	}
 }
 
 // SetListener makes the tracker call listener, which must not block, whenever there may be something new to deliver.

@@ -11,7 +11,7 @@ import (
 // reconcilable says that an endpoint may have incidents of a cluster, from before At, that no cell knows.
 type reconcilable struct {
 	incident.ClusterRestore
-	// isAttachment is set if At is only when the cluster first reported here. Nothing says that its former cell is lost.
+	// isAttachment is set if At is only when the cluster first reported here, or another cell started. Nothing says that a cell is lost.
 	isAttachment bool
 	// hasArrived is set if the cluster has moved here since the restore, so that At is from the clock of another cell.
 	hasArrived bool
@@ -43,6 +43,15 @@ func (p *poster) listReconcilable() map[string]reconcilable {
 			restores[name] = reconcilable{ClusterRestore: restore, hasArrived: true}
 		case isChecked(newest) || isServing && newest.Retired:
 			addRestore(name, restore)
+		}
+		if !isChecked(newest) {
+			continue
+		}
+		// Both cells of a slow move page, and only the owner can end the page that the other has lost. The limit keeps a
+		// clock that is ahead from producing an opened_before that covers a page which opens while the list is in flight.
+		if entry, startTime := restores[name], p.Tracker.FindPeerStart(name, now.Add(-reconciliationDelay)); startTime.After(entry.At) {
+			entry.At = startTime
+			restores[name] = entry
 		}
 	}
 	// A cluster that attached after the backup, and never reports again, is known only once the operator retires it.

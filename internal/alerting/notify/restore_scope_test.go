@@ -3,6 +3,7 @@ package notify
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"testing"
@@ -161,4 +162,33 @@ func TestListOfAnArrivedClusterCoversTheEarlierPagesOfItsTarget(t *testing.T) {
 	var received api.Notification
 	require.NoError(t, json.Unmarshal(requests[0].Body, &received))
 	require.WithinRange(t, received.Data.OpenedBefore, arrivalTime, received.Timestamp.Add(-reconciliationDelay))
+}
+
+func TestOwnerEndsOnlyTheLostPagesOnceAnotherCellHasStarted(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		c := newPagedCell(t)
+		if isRestored {
+			c.restoreBackup(c.takeBackup())
+		}
+		c.breachPod(1, "a")
+		c.runReviews(5 * time.Minute)
+		lost := api.Incident{ID: "lost", Cluster: "eu.1", OpenedAt: c.GetCellTime()}
+		c.webhookPages[lost.ID] = lost
+		labels := map[string]string{"alertname": incidentAlertName, "cluster": lost.Cluster, "incident": lost.ID}
+		c.firingAlerts[fmt.Sprint(labels)] = postableAlert{Labels: labels, StartsAt: lost.OpenedAt, UpdatedAt: lost.OpenedAt}
+		c.runReviews(5 * time.Minute)
+		require.Contains(t, c.webhookPages, lost.ID)
+
+		startTime := c.GetCellTime()
+		for _, node := range c.nodes {
+			node.tracker.SetPeerStartLookup(func(_ string, limit time.Time) time.Time {
+				if startTime.Before(limit) {
+					return startTime
+				}
+				return time.Time{}
+			})
+		}
+		c.runReviews(4 * time.Minute)
+		require.Equal(t, 1, c.requirePagesMatch(), "isRestored %t", isRestored)
+	}
 }

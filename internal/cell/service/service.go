@@ -67,6 +67,7 @@ func Open(environment platform.Platform, options Options) (_ *Service, err error
 	s.Mover = fleet.NewMover(options.Mover)
 	s.Mover.RequireFirstSync()
 	s.Incidents.SetDepartureCheck(s.Ownership.MayHaveLeft)
+	s.Incidents.SetPeerStartLookup(s.Ownership.FindPeerStart)
 	s.Archiver = archiver.New(archiver.Options{
 		Environment: options.Archive, Clock: environment.Clock, Node: s.Node, Cursor: cursor, Ownership: s.Ownership, Incidents: s.Incidents,
 		ObserveToken: s.Mover.ObserveToken,
