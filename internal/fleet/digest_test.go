@@ -41,3 +41,18 @@ func TestCallerOfRelease020GetsNoAttachments(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, own.Attachments.listDifferentBuckets(&parsed.Attachments))
 }
+
+// XXH3 combines a name of up to three bytes with its seed by XOR, so two such names can exchange their hashes.
+func TestOpenBugMovesOfTwoShortNamesCancelInTheDigest(t *testing.T) {
+	buildDigest := func(names [2]string, generation uint64) *Digest {
+		move := api.Move{Generation: generation, Done: true}
+		var copied state
+		copied.Moves = map[string]api.Move{names[0]: move, names[1]: move}
+		return computeDigest(&copied)
+	}
+	names := [2]string{"c40", "c46"}
+	require.Empty(t, buildDigest(names, 14).listDifferentBuckets(buildDigest(names, 17)))
+	// Control: other generations of the same names differ.
+	require.Len(t, buildDigest(names, 14).listDifferentBuckets(buildDigest(names, 15)), 1)
+	t.Skip("expected failure")
+}

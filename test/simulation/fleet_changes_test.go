@@ -172,13 +172,7 @@ func (r *changeRun) replaceCell(name string, backup []byte) {
 		r.pager.earlierMessageIDs = maps.Clone(r.pager.seenMessageIDs)
 	}
 	r.isArchiveLost = name == directoryCellName && r.drainedCell != ""
-	r.startInstance(name, func(machine *simulated.Machine) {
-		if backup != nil {
-			_, err := node.RestoreBackup(machine.Start().Disk, dataDirectory, bytes.NewReader(backup), node.RestoreOptions{RestoreMode: node.RestoreMode{ReplacedCell: name}})
-			require.NoError(r.t, err)
-			machine.Kill()
-		}
-	})
+	r.startRestoredInstance(name, backup)
 	r.resendActions()
 	if backup == nil {
 		r.runOperation("accept the empty cell "+name, func(ctx context.Context) error {
@@ -193,6 +187,17 @@ func (r *changeRun) replaceCell(name string, backup []byte) {
 		return nil
 	})
 	r.checkReplacedInstance(lost, token)
+}
+
+// startRestoredInstance starts the cell name from backup, or empty if that is nil.
+func (r *changeRun) startRestoredInstance(name string, backup []byte) {
+	r.startInstance(name, func(machine *simulated.Machine) {
+		if backup != nil {
+			_, err := node.RestoreBackup(machine.Start().Disk, dataDirectory, bytes.NewReader(backup), node.RestoreOptions{RestoreMode: node.RestoreMode{ReplacedCell: name}})
+			require.NoError(r.t, err)
+			machine.Kill()
+		}
+	})
 }
 
 func (r *changeRun) resendActions() {
