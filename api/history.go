@@ -119,9 +119,18 @@ const (
 	GapUncheckedActions GapReason = "unchecked-actions"
 	// GapUnarchived is for a time that the archive lacks, or that a lost window declared in such a time would include.
 	GapUnarchived GapReason = "unarchived"
+	// GapUncoveredClaims is for a source that could not observe claims or pools. A Report has rule periods instead.
+	GapUncoveredClaims GapReason = "uncovered-claims"
+	// GapUncoveredPods is GapUncoveredClaims for pods or nodes.
+	GapUncoveredPods GapReason = "uncovered-pods"
 	// GapRemovedCell is for a drained cell that did not answer. Only the client adds it, with Cell in place of Cluster.
 	GapRemovedCell GapReason = "removed-cell"
 )
+
+// AffectsHolders reports whether a gap of this reason makes the claims of its cluster uncertain, or its pods if isClaim is false.
+func (r GapReason) AffectsHolders(isClaim bool) bool {
+	return r != GapUnobserved && (r != GapUncoveredClaims || isClaim) && (r != GapUncoveredPods || !isClaim)
+}
 
 // HistoryGap is a period in which the ledger of a cluster may have lacked changes.
 type HistoryGap struct {
@@ -188,7 +197,7 @@ type ResourceHours struct {
 	// Unit is "bytes", "count" or UnitUnknown. Thousandths and millionths are converted to those.
 	Unit  string  `json:"unit"`
 	Hours float64 `json:"hours"`
-	// Uncertain says that UsageReport.Gaps has a period of the cluster other than GapUnobserved, or a GapRemovedCell,
+	// Uncertain says that UsageReport.Gaps has a period of the cluster that affects the holders of Kind, or a GapRemovedCell,
 	// or that Unit is UnitUnknown.
 	Uncertain bool `json:"uncertain,omitempty"`
 }

@@ -1538,7 +1538,7 @@ components:
       properties:
         cluster: {$ref: "#/components/schemas/Cluster"}
         cell: {type: string, description: "Only the Go client sets it, for the reason removed-cell."}
-        reason: {type: string, enum: [lost-window, delayed, needs-snapshot, retired, moved, unobserved, silent, unchecked-actions, unarchived, removed-cell]}
+        reason: {type: string, enum: [lost-window, delayed, needs-snapshot, retired, moved, unobserved, silent, unchecked-actions, unarchived, uncovered-claims, uncovered-pods, removed-cell]}
         from: {type: integer, format: int64}
         to: {type: integer, format: int64}
         since: {type: string, format: date-time}

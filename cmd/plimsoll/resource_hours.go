@@ -97,7 +97,7 @@ func markUncertainRows(report *api.UsageReport) {
 		row := &report.Rows[index]
 		row.Uncertain = row.Unit == api.UnitUnknown || slices.ContainsFunc(report.Gaps, func(gap api.HistoryGap) bool {
 			name, _ := action.SplitEpoch(gap.Cluster)
-			return isRemovedCellGap(gap) || name == row.Cluster && gap.Reason != api.GapUnobserved
+			return isRemovedCellGap(gap) || name == row.Cluster && gap.Reason.AffectsHolders(row.Kind != api.UsageRequest)
 		})
 	}
 }

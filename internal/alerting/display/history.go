@@ -24,6 +24,9 @@ var gapDescriptions = map[api.GapReason]string{
 	api.GapMoved:         "was moving between cells",
 	api.GapUnobserved:    "was not observed yet",
 	api.GapUnarchived:    "has changed during a time that the archive lacks",
+
+	api.GapUncoveredClaims: "had a source that could not observe its claims or pools",
+	api.GapUncoveredPods:   "had a source that could not observe its pods or nodes",
 }
 
 // DescribeHistoryGap returns a warning of one line.

@@ -105,9 +105,10 @@ func newLostWindowLister(verdicts *verdict.Store) func(epoch string) []api.Versi
 
 // ledgerHolders is what a ledger had at a version.
 type ledgerHolders struct {
-	epoch   string
-	version int64
-	holders []*api.Holding
+	epoch    string
+	version  int64
+	holders  []*api.Holding
+	coverage []action.CoverageGap
 }
 
 func (n *Node) listPresentHolders(ctx context.Context, name string, query api.HolderQuery) (api.HolderList, error) {
@@ -127,7 +128,7 @@ func (n *Node) listPresentHolders(ctx context.Context, name string, query api.Ho
 	}
 	now := n.GetCellTime()
 	published, _ := verdicts.FindCluster(present.epoch)
-	published.Cluster = present.epoch
+	published.Cluster, published.Coverage = present.epoch, present.coverage
 	if err := n.addStartTimes(ctx, name, query.HolderFilter, present); err != nil {
 		n.logger.Debug("cannot date the present holders", "cluster", name, "error", err)
 	}
@@ -140,7 +141,7 @@ func (n *Node) readLiveHolders(ctx context.Context, name string, filter api.Hold
 	var hasAll bool
 	err = n.WithCluster(ctx, name, func(machine *cluster.Cluster) error {
 		return machine.ReadLedger(func(epoch string, current *ledger.Ledger) {
-			present.epoch, present.version = epoch, current.Version()
+			present.epoch, present.version, present.coverage = epoch, current.Version(), current.Coverage()
 			present.holders, hasAll = current.ListHolders(filter, maxLiveHolderCount)
 		})
 	})
@@ -169,7 +170,7 @@ func (n *Node) readCopiedHolders(ctx context.Context, name string, filter api.Ho
 	}
 	defer copied.Close()
 	holders, _ := copied.ListHolders(filter, math.MaxInt)
-	return ledgerHolders{state.Epoch, state.Version, holders}, nil
+	return ledgerHolders{state.Epoch, state.Version, holders, copied.Coverage()}, nil
 }
 
 // addStartTimes sets the start times that a replay of at most maxDatingBytes yields. It does not wait for another query.

@@ -58,17 +58,20 @@ func newRuleSettings(name string, since time.Time, configure *cluster.Configure,
 		}
 	}
 	for _, rule := range registry.List() {
-		if applied.IsOff(rule) {
+		isOff := applied.IsOff(rule)
+		if isOff {
 			restrict(api.RulePeriod{Rule: rule.Name, State: api.RuleOff})
-			continue
-		}
-		if applied.IsEvaluated(rule) {
+		} else if applied.IsEvaluated(rule) {
 			described.Evaluated = append(described.Evaluated, rule.Name)
+		}
+		// listCoverageGaps needs the coverage of a holder rule, even if that is off.
+		if isOff && !isHolderRule(rule.Name) {
+			continue
 		}
 		for _, gap := range coverage {
 			for _, element := range gap.Rules {
 				switch named, isPartial := action.ParseGapRule(element); {
-				case isPartial && api.Rule(named) == rule.Name:
+				case isPartial && !isOff && api.Rule(named) == rule.Name:
 					restrict(api.RulePeriod{Rule: rule.Name, State: api.RulePartlyCovered, Reason: gap.Reason})
 				case !isPartial && named != "" && (api.Rule(named) == rule.Name || api.Rule(named) == rule.Parent):
 					restrict(api.RulePeriod{Rule: rule.Name, State: api.RuleUncovered, Reason: gap.Reason})
@@ -76,7 +79,7 @@ func newRuleSettings(name string, since time.Time, configure *cluster.Configure,
 			}
 		}
 		for _, exception := range evaluation.Exceptions {
-			if (exception.Rule == rule.Name || exception.Rule == rule.Parent) && config.MatchGlob(exception.Cluster, name) {
+			if !isOff && (exception.Rule == rule.Name || exception.Rule == rule.Parent) && config.MatchGlob(exception.Cluster, name) {
 				restrict(api.RulePeriod{
 					Rule: rule.Name, State: api.RuleExcepted, Until: exception.Expires.UTC(), Reason: exception.Reason, Actor: exception.Actor, Subject: exception.Subject,
 				})
@@ -97,6 +100,14 @@ func (h *ClusterHistory) addRuleSettings(added RuleSettings) {
 		!reflect.DeepEqual(h.RuleSettings[last].Restrictions, added.Restrictions) {
 		h.RuleSettings = append(h.RuleSettings, added)
 	}
+}
+
+// getSettingsPeriod returns the time of h.RuleSettings[index]. That of the last element ends at until.
+func (h *ClusterHistory) getSettingsPeriod(index int, until time.Time) Period {
+	if index+1 < len(h.RuleSettings) {
+		until = h.RuleSettings[index+1].Since
+	}
+	return Period{h.RuleSettings[index].Since, until}
 }
 
 func (h *ClusterHistory) addContact(at time.Time) {

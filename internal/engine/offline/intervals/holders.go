@@ -44,6 +44,10 @@ type HolderSearch struct {
 	// momentGap is the gap that was open at the moment, if any.
 	momentGap *api.HistoryGap
 	changes   changeSet
+
+	coverage coverageTracker
+	// momentCoverageGaps is coverage.open at the moment.
+	momentCoverageGaps []*api.HistoryGap
 }
 
 // NewHolderSearch returns the observer for a query with a time or a version.
@@ -89,6 +93,7 @@ func (s *HolderSearch) isAtOrAfterVersion() bool {
 func (s *HolderSearch) attachLedger(epoch string, current *ledger.Ledger) {
 	if s.ledger != current || s.ledgerEpoch != epoch {
 		s.ledger, s.ledgerEpoch, s.evaluations = current, epoch, []evaluation{{lastVersion: current.Version()}}
+		s.coverage.observeCoverage(epoch, current.Coverage(), s.now)
 	}
 }
 
@@ -130,7 +135,7 @@ func (s *HolderSearch) captureHolders() error {
 	if s.hasOpenGap && s.query.Version == 0 {
 		s.momentGap = new(s.gaps[len(s.gaps)-1])
 	}
-	s.evaluations = nil
+	s.evaluations, s.momentCoverageGaps = nil, slices.Clone(s.coverage.open[:])
 	return nil
 }
 
@@ -149,6 +154,7 @@ func (s *HolderSearch) recordEvaluation() {
 		recorded.microseconds = s.now.UnixMicro()
 	}
 	s.evaluations = append(s.evaluations, recorded)
+	s.coverage.observeCoverage(s.ledgerEpoch, s.ledger.Coverage(), s.now)
 }
 
 // ApplyWork implements cluster.Options.ApplyWork. The replay needs no alerts, so it returns none of a work that it splits.
@@ -180,6 +186,7 @@ func (s *HolderSearch) ApplyWork(work *cluster.Work, target *ledger.Ledger) (led
 // followHolders applies work, and looks at the open holders after each action that can end one.
 func (s *HolderSearch) followHolders(work *cluster.Work, target *ledger.Ledger) (output ledger.Output, err error) {
 	s.hasLaterWork = true
+	defer func() { s.coverage.observeCoverage(work.Cluster, target.Coverage(), s.now) }()
 	if s.ledger != target {
 		clear(s.open) // The cluster has moved away and back, or was deleted, so the ends are not known here.
 	}
@@ -295,6 +302,7 @@ func (s *HolderSearch) GetList(listLostWindows func(epoch string) []api.VersionR
 	}
 	gaps = mergeLaterGaps(gaps, laterGaps)
 	finishList(&list, s.holders, append(gaps, listEarlierGaps(list.Cluster, gaps, listLostWindows(list.Cluster))...), s.isAtMoment)
+	s.coverage.markHolders(&list, s.momentCoverageGaps)
 	return list, nil
 }
 
@@ -360,5 +368,8 @@ func DescribePresent(published verdict.ClusterState, version int64, now time.Tim
 	current.observeOutcome(&cluster.Outcome{}, time.Time{})
 	gaps := append(listEarlierGaps(list.Cluster, nil, published.LostWindows), current.gaps...)
 	finishList(&list, holders, gaps, func(gap api.HistoryGap) bool { return gap.Reason != api.GapLostWindow || gap.From > version })
+	var coverage coverageTracker
+	coverage.observeCoverage(list.Cluster, published.Coverage, time.Time{})
+	coverage.markHolders(&list, coverage.gaps)
 	return list
 }

@@ -68,10 +68,7 @@ func (s *Summary) addRules(report *api.Report, name string, observed, checked pe
 	evaluated, restricted := map[api.Rule][]Period{}, map[api.RulePeriod][]Period{}
 	var restrictions []api.RulePeriod
 	for index, applied := range history.RuleSettings {
-		period := Period{applied.Since, s.query.Until}
-		if index+1 < len(history.RuleSettings) {
-			period.Until = history.RuleSettings[index+1].Since
-		}
+		period := history.getSettingsPeriod(index, s.query.Until)
 		if len(observed.intersect(periodSet{period})) == 0 {
 			continue
 		}

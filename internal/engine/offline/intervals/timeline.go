@@ -44,6 +44,7 @@ type TimelineRecorder struct {
 	laterCount      int
 	evaluatedBefore time.Time
 	changes         changeSet
+	coverage        coverageTracker
 }
 
 // NewTimelineRecorder returns the observer of query.Cluster.
@@ -58,7 +59,10 @@ func (r *TimelineRecorder) getFilter() api.HolderFilter {
 // ObserveInput precedes an input of the time at.
 func (r *TimelineRecorder) ObserveInput(machine *cluster.Cluster, at time.Time) (err error) {
 	if len(r.timeline.States) == 0 && at.After(r.query.Since) {
-		_, err = readLedger(machine, func(_ string, current *ledger.Ledger) { r.addState(current) })
+		_, err = readLedger(machine, func(epoch string, current *ledger.Ledger) {
+			r.addState(current)
+			r.coverage.observeCoverage(epoch, current.Coverage(), findLatest(r.now, r.query.Since.UTC()))
+		})
 	}
 	r.advanceClock(at)
 	r.evaluatedBefore = r.evaluatedAt
@@ -102,6 +106,7 @@ func (r *TimelineRecorder) ApplyWork(work *cluster.Work, target *ledger.Ledger) 
 		r.changes.addBody(next.Body, target)
 	}
 	output, err := work.ApplyTo(target)
+	r.coverage.observeCoverage(work.Cluster, target.Coverage(), r.now)
 	if err == nil && (isChanged || r.isAffected(target)) {
 		r.addState(target)
 	}
@@ -137,6 +142,11 @@ func (r *TimelineRecorder) GetTimeline(listLostWindows func(epoch string) []api.
 	if len(r.timeline.States) > 0 {
 		history := ClusterHistory{Gaps: r.gaps, End: r.getChainEnd()}
 		history.addNextLostWindow(listLostWindows)
+		for _, gap := range r.coverage.gaps {
+			if r.query.Pool == "" || gap.Reason.AffectsHolders(true) {
+				history.Gaps = append(history.Gaps, *gap)
+			}
+		}
 		r.timeline.Gaps = history.listGaps(&Query{UsageQuery: api.UsageQuery{Since: r.timeline.States[0].Since, Until: r.timeline.Until}})
 	}
 	return r.timeline

@@ -1,6 +1,7 @@
 package intervals
 
 import (
+	"slices"
 	"time"
 
 	"github.com/to-harbor/plimsoll/api"
@@ -19,12 +20,13 @@ func (s *Summary) BuildUsage() api.UsageReport {
 	}
 	for _, name := range s.listClusterNames() {
 		history := s.Clusters[name]
-		gaps := history.listGaps(&s.query)
+		gaps := append(history.listGaps(&s.query), history.listCoverageGaps(name, s.getPeriod())...)
 		if len(history.Observed.intersect(s.getPeriod())) > 0 {
 			report.Clusters = append(report.Clusters, name)
 		}
 		for _, row := range rows[name] {
-			row.Uncertain = len(gaps) > 0 || row.Unit == api.UnitUnknown
+			row.Uncertain = row.Unit == api.UnitUnknown ||
+				slices.ContainsFunc(gaps, func(gap api.HistoryGap) bool { return gap.Reason.AffectsHolders(row.Kind != api.UsageRequest) })
 			report.Rows = append(report.Rows, row)
 		}
 		if history.FirstTime.After(report.Since) && len(rows[name]) > 0 {
