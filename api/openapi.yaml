@@ -322,6 +322,7 @@ paths:
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - {name: former_owner, in: query, description: "Answer from this cell's history, even if the cluster has moved away.", schema: {type: boolean}}
       responses:
         "200": {description: The export., content: {application/x-ndjson: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -54,6 +57,26 @@ func (c *Client) ListHolders(ctx context.Context, query api.HolderQuery) (api.Ho
 		}
 	}
 	return api.HolderList{}, ownerErr
+}
+
+// DownloadFormerExport is DownloadExport from the version from on, by the first cell that has retained that version,
+// whether or not it still owns cluster. The export ends where the cluster left that cell.
+func (c *Client) DownloadFormerExport(ctx context.Context, cluster string, from int64) (io.ReadCloser, error) {
+	cells, err := c.listCellPools(ctx)
+	if err != nil {
+		return nil, err
+	}
+	parameters := encodeRange(cluster, from, math.MaxInt64)
+	parameters.Set("former_owner", "true")
+	var failures []error
+	for _, cell := range cells {
+		body, err := cell.pool.execute(ctx, newReplayQuery("/v1/export", parameters))
+		if err == nil {
+			return body, nil
+		}
+		failures = append(failures, fmt.Errorf("cell %s: %w", cell.name, err))
+	}
+	return nil, errors.Join(failures...)
 }
 
 // MeasureUsage returns the resource-hours of a tenant in all cells. It fails unless each one answers that is not

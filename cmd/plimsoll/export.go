@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -80,7 +81,15 @@ func (f *exportFlags) writeArchivedExport(command *cobra.Command, path string) e
 	if err := action.ValidateCluster(f.cluster); err != nil {
 		return fmt.Errorf("--cluster: %w", err)
 	}
-	replay, err := f.window.open(command, &f.client, f.cluster)
+	return f.window.readArchivedExport(command, &f.client, f.cluster, 0, func(lines io.Reader) error {
+		return replaceFile(path, func(file io.Writer) error { return copyLines(file, path, lines) })
+	})
+}
+
+// readArchivedExport passes read the export of the epoch during the window. Unless fromVersion is 0, the export starts
+// at that version, and has as much of the window as the archive has without an interruption.
+func (f *archiveWindowFlags) readArchivedExport(command *cobra.Command, flags *clientFlags, epoch string, fromVersion int64, read func(io.Reader) error) error {
+	replay, err := f.open(command, flags, epoch)
 	if err != nil {
 		return err
 	}
@@ -90,24 +99,38 @@ func (f *exportFlags) writeArchivedExport(command *cobra.Command, path string) e
 		return err
 	}
 	defer spool.Close()
-	exported := export.NewReplay(f.cluster, replay.Since, spool)
+	newExport := func() *export.Replay {
+		if fromVersion > 0 {
+			return export.NewReplayFromVersion(epoch, fromVersion, spool)
+		}
+		return export.NewReplay(epoch, replay.Since, spool)
+	}
+	if fromVersion > 0 {
+		oldestTime, err := replay.FindOldestTime(command.Context())
+		if err != nil {
+			return err
+		}
+		if oldestTime.After(replay.Since) && oldestTime.Before(replay.Until) {
+			replay.Since = oldestTime
+		}
+	}
+	exported := newExport()
 	replay.NewObserver = func(name string) node.ClusterObserver {
-		if !action.SelectsCluster(name, f.cluster) {
+		if !action.SelectsCluster(name, epoch) {
 			return nil
 		}
 		// A replay can start again from an older checkpoint.
 		_, _ = spool.Seek(0, io.SeekStart)
 		_ = spool.Truncate(0)
-		exported = export.NewReplay(f.cluster, replay.Since, spool)
+		exported = newExport()
 		return exported
 	}
-	if err := replay.Run(command.Context()); err != nil {
+	err = replay.Run(command.Context())
+	if missing, isMissing := errors.AsType[*node.MissingWindowError](err); err != nil && (fromVersion == 0 || !isMissing || !missing.From.After(replay.Since)) {
 		return err
 	}
-	return replaceFile(path, func(file io.Writer) error {
-		lines, pipe := io.Pipe()
-		defer lines.Close()
-		go func() { pipe.CloseWithError(exported.Write(pipe)) }()
-		return copyLines(file, path, lines)
-	})
+	lines, pipe := io.Pipe()
+	defer lines.Close()
+	go func() { pipe.CloseWithError(exported.Write(pipe)) }()
+	return read(lines)
 }

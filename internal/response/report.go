@@ -72,18 +72,24 @@ type Exposure struct {
 	Subject string `json:"subject,omitempty"`
 	Charge  string `json:"charge,omitempty"`
 	// IsOffender reports that an alert of the incident is for the action that added the object.
-	IsOffender bool      `json:"offender"`
-	From       time.Time `json:"from"`
-	// Until is absent if no end is known.
-	Until time.Time `json:"until,omitzero"`
+	IsOffender bool `json:"offender"`
+	// IsRoleUnknown reports that the action which added the object may have raised an alert that the report lacks.
+	IsRoleUnknown bool      `json:"role_unknown,omitempty"`
+	From          time.Time `json:"from"`
+	// Until is absent if the exact end is not known. EndedBy is then an upper bound of the end, if one is known.
+	Until   time.Time `json:"until,omitzero"`
+	EndedBy time.Time `json:"ended_by,omitzero"`
 }
 
 // maxRepeatedAlerts bounds the events of the type EventAlerted.
 const maxRepeatedAlerts = 100
 
-var errBreachEnded = errors.New("every condition of the incident has ended")
+var (
+	errBreachEnded     = errors.New("every condition of the incident has ended")
+	errAfterResolution = errors.New("the replay has passed the resolution of the incident")
+)
 
-// ReportBuilder builds a Report from a replay of the incident's actions, or else from its alerts.
+// ReportBuilder builds a Report from replays of the incident's actions, and from its alerts for the versions that those lack.
 type ReportBuilder struct {
 	report   Report
 	incident *api.Incident
@@ -94,6 +100,17 @@ type ReportBuilder struct {
 	conditions    map[api.ConditionKey]*standingCondition
 	alertVersions map[int64]bool
 	repeatedCount int
+
+	// nextVersion follows the last replayed action. isReplaying says that an export has passed its starting ledger.
+	nextVersion int64
+	isReplaying bool
+	isComplete  bool
+	// pendingAlerts has those of AddAlert that the replays have not reached.
+	pendingAlerts []api.Alert
+	// missingVersions has the ranges that no replay had.
+	missingVersions []api.VersionRange
+	// holderVersions has Holder.Version by the index in Report.Exposures.
+	holderVersions map[int]int64
 }
 
 type standingCondition struct {
@@ -109,40 +126,52 @@ func NewReportBuilder(incident *api.Incident) *ReportBuilder {
 	b := &ReportBuilder{
 		report:   Report{Incident: incident.ID, Rule: incident.Rule, Severity: incident.Severity, Summary: incident.Summary},
 		incident: incident, scopes: newScopeSet(incident),
-		conditions: map[api.ConditionKey]*standingCondition{}, alertVersions: map[int64]bool{},
+		conditions: map[api.ConditionKey]*standingCondition{}, alertVersions: map[int64]bool{}, holderVersions: map[int]int64{},
 	}
 	if fields := strings.SplitN(incident.ID, ":", 3); len(fields) == 3 && len(b.scopes) > 0 {
 		b.firstVersion = cmp.Or(getAlertVersion(incident.FirstAlertID, incident.Cluster), getAlertVersion(fields[0]+":"+fields[1], incident.Cluster))
 	}
 	b.lastVersion = max(b.firstVersion, getAlertVersion(incident.LastAlertID, incident.Cluster))
+	b.nextVersion, b.isComplete = b.firstVersion, b.firstVersion == 0
 	return b
 }
 
-// GetFirstVersion returns the version from which Replay needs the actions, or 0 if the incident has no condition in the ledger.
-func (b *ReportBuilder) GetFirstVersion() int64 { return b.firstVersion }
+// GetNextVersion returns the version from which Replay needs the actions.
+func (b *ReportBuilder) GetNextVersion() int64 { return b.nextVersion }
 
-// Replay evaluates an export that starts at GetFirstVersion, until the incident's conditions have ended.
+// IsComplete reports whether the incident has no condition in the ledger, or a replay has reached the end of the last one.
+func (b *ReportBuilder) IsComplete() bool { return b.isComplete }
+
+// HasReplayed reports whether Replay has had an action of the incident's time.
+func (b *ReportBuilder) HasReplayed() bool { return b.nextVersion > b.firstVersion }
+
+// Replay evaluates an export until the incident's conditions have ended. If the export starts after GetNextVersion,
+// the alerts of AddAlert replace the versions in between.
 func (b *ReportBuilder) Replay(exported io.Reader) error {
 	for _, listed := range b.incident.Subjects {
 		if rules.Find(listed.Rule) != nil {
-			b.conditions[rules.NewConditionKey(listed.Rule, listed.Subject)] = nil
+			b.addCondition(rules.NewConditionKey(listed.Rule, listed.Subject))
 		}
 	}
 	options := export.Options{ObserveAction: b.observeAction, ReportUncheckedWindow: func(window export.Window) {
 		b.addLimitation("Some versions from %d to %d are unchecked, so a condition may have begun earlier or ended at another time.", window.From, window.To)
 	}}
-	var version int64
-	err := export.Evaluate(exported, options, func(outcome *cluster.EpochOutcome) error {
-		version = outcome.State.End
-		return nil
-	})
+	b.isReplaying = false
+	err := export.Evaluate(exported, options, func(*cluster.EpochOutcome) error { return nil })
 	if errors.Is(err, errBreachEnded) {
+		b.isComplete = true
 		return nil
 	}
-	if err == nil && b.hasStandingCondition() {
-		b.addLimitation("A condition still stood at %s, the last action that was replayed.", action.FormatID(b.incident.Cluster, version))
+	if errors.Is(err, errAfterResolution) {
+		return nil
 	}
 	return err
+}
+
+func (b *ReportBuilder) addCondition(key api.ConditionKey) {
+	if _, isNamed := b.conditions[key]; !isNamed {
+		b.conditions[key] = nil
+	}
 }
 
 func (b *ReportBuilder) hasStandingCondition() bool {
@@ -155,7 +184,20 @@ func (b *ReportBuilder) addLimitation(format string, arguments ...any) {
 
 func (b *ReportBuilder) observeAction(after *ledger.Ledger, applied *action.Action, alerts []api.Alert, evaluatedAt time.Time) error {
 	event := Event{Time: evaluatedAt.UTC(), Kind: KindNoAction}
+	skipsVersions := !b.isReplaying && after.Version() >= b.nextVersion
+	// The condition may have ended in skipped versions, and stand again as another incident.
+	if (skipsVersions || len(b.missingVersions) > 0) && b.incident.Resolution == api.ResolutionCleared && evaluatedAt.After(b.incident.ResolvedAt) {
+		return errAfterResolution
+	}
+	if skipsVersions {
+		b.skipVersions(after.Version())
+		b.boundEndedExposures(after, event.Time)
+	}
+	if b.isReplaying = true; b.HasReplayed() && after.Version() < b.nextVersion-1 || applied != nil && applied.Version < b.nextVersion {
+		return nil // The export starts before nextVersion.
+	}
 	if applied != nil {
+		b.nextVersion = applied.Version + 1
 		event.Action, event.Kind, event.Actor = applied.ID(), applied.Body.Kind().String(), applied.Actor
 		if applied.Time != 0 {
 			event.Time = time.Unix(0, applied.Time).UTC()
@@ -166,10 +208,7 @@ func (b *ReportBuilder) observeAction(after *ledger.Ledger, applied *action.Acti
 		alerted = b.selectEvidence(&alerts[0])
 	}
 	for index := range alerted {
-		key := getConditionKey(&alerted[index])
-		if _, isNamed := b.conditions[key]; !isNamed {
-			b.conditions[key] = nil
-		}
+		b.addCondition(getConditionKey(&alerted[index]))
 	}
 	for _, key := range slices.Sorted(maps.Keys(b.conditions)) {
 		var evidence *api.Evidence
@@ -203,20 +242,6 @@ func (b *ReportBuilder) selectEvidence(alert *api.Alert) (selected []api.Evidenc
 		}
 	}
 	return selected
-}
-
-// AddAlerts replaces Replay if the actions are not available. It gives no exposure an end.
-func (b *ReportBuilder) AddAlerts(alerts []api.Alert) {
-	b.addLimitation("The actions could not be replayed. The report has only the first and the last alert with their largest holders, and not the end of the breach.")
-	for index := range alerts {
-		alert := &alerts[index]
-		event := Event{Time: cmp.Or(alert.Time, alert.RaisedAt).UTC(), Action: alert.ID, Kind: alert.Kind, Actor: alert.Actor}
-		for _, evidence := range b.selectEvidence(alert) {
-			key := getConditionKey(&evidence)
-			// An alert lists only the largest holders, so one that it omits has not ended.
-			b.openExposures(b.recordAlert(key, event, &evidence, &evidence), event, &evidence)
-		}
-	}
 }
 
 // recordAlert adds the event of a condition that begins, or that has an alert. alerted may be nil.
@@ -280,6 +305,7 @@ func (b *ReportBuilder) openExposures(condition *standingCondition, event Event,
 		if evidence.Counter != nil {
 			added.Charge = action.FormatAmount(big.NewInt(holder.Charge), evidence.Counter.Unit)
 		}
+		b.holderVersions[len(b.report.Exposures)] = holder.Version
 		b.report.Exposures = append(b.report.Exposures, added)
 	}
 	for _, tenant := range append(slices.Clone(evidence.Tenants), evidence.Subject.Tenant) {
@@ -302,6 +328,7 @@ func (b *ReportBuilder) endCondition(key api.ConditionKey, event Event) {
 // Finish adds the events of the incident itself, and returns the report.
 func (b *ReportBuilder) Finish() *Report {
 	incident, report := b.incident, &b.report
+	b.finishConditions()
 	report.Timeline = append(report.Timeline, Event{Time: incident.OpenedAt, Type: EventOpened})
 	if note := incident.Acknowledged; note != nil {
 		report.Timeline = append(report.Timeline, Event{Time: note.At, Type: EventAcknowledged, Actor: note.By, Details: note.Comment})
@@ -333,7 +360,8 @@ func (r *Report) SelectTenant(tenant string) (*Report, error) {
 	for _, exposure := range r.Exposures {
 		if exposure.Tenant == tenant {
 			selected.Exposures = append(selected.Exposures, Exposure{
-				Tenant: tenant, Object: exposure.Object, Charge: exposure.Charge, IsOffender: exposure.IsOffender, From: exposure.From, Until: exposure.Until,
+				Tenant: tenant, Object: exposure.Object, Charge: exposure.Charge, IsOffender: exposure.IsOffender, IsRoleUnknown: exposure.IsRoleUnknown,
+				From: exposure.From, Until: exposure.Until, EndedBy: exposure.EndedBy,
 			})
 		}
 	}
@@ -342,7 +370,8 @@ func (r *Report) SelectTenant(tenant string) (*Report, error) {
 	}
 	for _, event := range r.Timeline {
 		isDuringExposure := slices.ContainsFunc(selected.Exposures, func(exposure Exposure) bool {
-			return !event.Time.Before(exposure.From) && (exposure.Until.IsZero() || !event.Time.After(exposure.Until))
+			end := cmp.Or(exposure.Until, exposure.EndedBy)
+			return !event.Time.Before(exposure.From) && (end.IsZero() || !event.Time.After(end))
 		})
 		if event.Kind == "" || isDuringExposure {
 			selected.Timeline = append(selected.Timeline, Event{Time: event.Time, Type: event.Type, Action: event.Action, Kind: event.Kind})

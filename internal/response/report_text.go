@@ -27,11 +27,15 @@ func (r *Report) WriteText(w io.Writer) error {
 	rows = [][]string{{"TENANT", "OBJECT", "CHARGE", "ROLE", "FROM", "UNTIL", "DURATION", "CONDITION"}}
 	for _, exposure := range r.Exposures {
 		role, until, duration := "", "no known end", ""
-		if exposure.Object != "" {
+		if exposure.IsRoleUnknown {
+			role = "unknown"
+		} else if exposure.Object != "" {
 			role = formatRole(exposure.IsOffender)
 		}
 		if !exposure.Until.IsZero() {
-			until, duration = display.FormatTime(exposure.Until), max(exposure.Until.Sub(exposure.From), 0).Round(time.Millisecond).String()
+			until, duration = display.FormatTime(exposure.Until), formatDuration(exposure.From, exposure.Until)
+		} else if !exposure.EndedBy.IsZero() {
+			until, duration = "by "+display.FormatTime(exposure.EndedBy), "at most "+formatDuration(exposure.From, exposure.EndedBy)
 		}
 		rows = append(rows, []string{exposure.Tenant, exposure.Object, exposure.Charge, role, display.FormatTime(exposure.From), until, duration, exposure.Subject})
 	}
@@ -45,6 +49,10 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	_, err := io.WriteString(w, text.String())
 	return err
+}
+
+func formatDuration(from, until time.Time) string {
+	return max(until.Sub(from), 0).Round(time.Millisecond).String()
 }
 
 // dropEmptyColumns removes each column that has only its header.

@@ -81,7 +81,11 @@ func (s *Server) getExport(w http.ResponseWriter, r *http.Request) error {
 	p.require("cluster")
 	window := export.Window{Cluster: p.getCluster()}
 	window.From, window.To = p.getVersionRange()
-	err := s.readCluster(r, p, window.Cluster, nil, func() error {
+	ownedCluster := window.Cluster
+	if p.getBool("former_owner") {
+		ownedCluster = ""
+	}
+	err := s.readCluster(r, p, ownedCluster, nil, func() error {
 		_, err := s.node.Verdicts()
 		return err
 	})

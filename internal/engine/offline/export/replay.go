@@ -28,6 +28,9 @@ type Replay struct {
 	uncovered    []api.VersionRange
 	isIncomplete bool
 	otherEpochs  []string
+	// fromVersion is that of NewReplayFromVersion, or 0. With it, isPaused is set outside the window.
+	fromVersion int64
+	isPaused    bool
 }
 
 // NewReplay returns the observer of the cluster of epoch. spool must be empty.
@@ -35,9 +38,20 @@ func NewReplay(epoch string, since time.Time, spool io.ReadWriteSeeker) *Replay 
 	return &Replay{epoch: epoch, since: since, spool: spool, body: writer{output: bufio.NewWriterSize(spool, writeBufferBytes)}}
 }
 
+// NewReplayFromVersion is NewReplay for the window from the evaluation of fromVersion on. That window ends without an
+// error where the cluster leaves the cell. It is empty unless the replay evaluates fromVersion.
+func NewReplayFromVersion(epoch string, fromVersion int64, spool io.ReadWriteSeeker) *Replay {
+	replay := NewReplay(epoch, time.Time{}, spool)
+	replay.fromVersion, replay.isPaused = fromVersion, true
+	return replay
+}
+
 // ApplyWork implements cluster.Options.ApplyWork.
 func (r *Replay) ApplyWork(work *cluster.Work, target *ledger.Ledger) (ledger.Output, error) {
-	if work.Cluster == r.epoch && !work.Now.Before(r.since) {
+	if r.isPaused && !r.body.hasLedger && work.Cluster == r.epoch && target.Version() < r.fromVersion {
+		r.isPaused = !slices.ContainsFunc(work.ListVersions(), func(version int64) bool { return version >= r.fromVersion })
+	}
+	if !r.isPaused && work.Cluster == r.epoch && !work.Now.Before(r.since) {
 		if err := r.body.writeEvaluation(work, target, math.MaxInt); err != nil {
 			return ledger.Output{}, err
 		}
@@ -51,8 +65,11 @@ func (r *Replay) addVersions(from, to int64) {
 
 // ObserveOutcome takes the outcome of an input of the time at.
 func (r *Replay) ObserveOutcome(outcome *cluster.Outcome, at time.Time) error {
-	isInWindow := !at.Before(r.since) || r.body.hasLedger
+	isInWindow := !r.isPaused && (!at.Before(r.since) || r.body.hasLedger)
 	if change := outcome.Lifecycle; isInWindow && change != nil && slices.Contains([]cluster.LifecycleKind{cluster.Adopt, cluster.Drop, cluster.Delete}, change.Kind) {
+		if r.isPaused = r.fromVersion > 0; r.isPaused {
+			return r.body.err
+		}
 		return fmt.Errorf("cluster %s moved between cells or was deleted at %s; export the time before and after that separately", r.epoch, at.Format(time.RFC3339Nano))
 	}
 	for index := range outcome.Epochs {
@@ -100,7 +117,7 @@ func (r *Replay) addOutcome(changed *cluster.EpochOutcome) {
 func (r *Replay) Finish(final *cluster.Cluster) error {
 	restated, _ := final.NewCorrection().Split().TakeNext()
 	for _, epoch := range restated.Epochs {
-		if epoch.Cluster == r.epoch && epoch.State.Gap {
+		if !r.isPaused && epoch.Cluster == r.epoch && epoch.State.Gap {
 			r.isIncomplete = true
 			r.addVersions(epoch.State.End+1, epoch.State.Highest)
 		}

@@ -1,0 +1,80 @@
+package cells_test
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/test/harness"
+)
+
+func sendTenantPod(t *testing.T, operator *client.Client, cluster string) {
+	actions, err := action.ParseJSONLines(fmt.Appendf(nil, `{"cluster":%[1]q,"version":1,"put_namespace":{"name":"web","tenant":"acme"}}
+{"cluster":%[1]q,"version":2,"bind":{"pod":"p","namespace":"web","node":"n","requests":{"gpu":1}}}`, cluster))
+	require.NoError(t, err)
+	require.NoError(t, operator.Send(t.Context(), actions))
+}
+
+func TestOpenBugUsageFailsAcrossARestore(t *testing.T) {
+	cell, operator := startArchivedCell(t)
+	sendTenantPod(t, operator, "eu-1")
+	since := time.Now()
+	waitUntilCellsAreArchived(t, operator)
+	if !*isControl {
+		restoreCellInMode(t, cell, backUpCell(t, cell), "--replace=standalone")
+	}
+	waitUntilCellsAreArchived(t, operator)
+	until := time.Now()
+	waitUntilCellsAreArchived(t, operator)
+	arguments := []string{"usage", "--tenant=acme", "--since", since.Format(time.RFC3339Nano), "--until", until.Format(time.RFC3339Nano)}
+	output, err := exec.CommandContext(t.Context(), harness.Binary, append(arguments, cell.ClientArguments()...)...).CombinedOutput()
+	if err != nil {
+		require.Regexp(t, "is missing from the archive|a window cannot span that", string(output))
+	}
+	skipExpectedFailure(t, err != nil, "usage fails for a time that spans a restore")
+}
+
+func runMove(t *testing.T, directory *localcell.Cell, arguments ...string) {
+	var err error
+	var output []byte
+	// A move is cancelled if its target takes too long to archive it.
+	harness.WaitUntil(t, func(c *assert.CollectT) {
+		output, err = exec.CommandContext(t.Context(), harness.Binary, append(arguments, directory.ClientArguments()...)...).CombinedOutput()
+		require.NotContains(c, string(output), "cannot archive the arrival")
+	})
+	require.NoError(t, err, "%s", output)
+}
+
+func TestOpenBugDrainedCellOmitsItsLastPeriodFromTheIndex(t *testing.T) {
+	url, period := t.TempDir(), "1h" // The first period is at least that long, so it is also the last.
+	if *isControl {
+		period = "2s"
+	}
+	fleet, operator := startFleet(t, []api.Cell{{Name: "europe", Default: true}, {Name: "america"}}, localcell.Options{NodeCount: 1, Arguments: []string{"--checkpoint-interval", "1s", "--archive-index-period", period}})
+	directory, america := fleet.Cells[0], newClient(t, fleet.Cells[1])
+	hasIntervals := func() bool {
+		paths, err := filepath.Glob(filepath.Join(url, "america/*/*/*/intervals/*/*.parquet"))
+		return err == nil && len(paths) > 0
+	}
+	runCommand(t, directory, 0, "config", "apply", harness.WriteFile(t, "config.yaml", fmt.Sprintf("archive: {url: '%s'}", url)))
+	waitUntilCellsAreArchived(t, operator, america)
+	sendTenantPod(t, operator, "us-1")
+	runMove(t, directory, "cells", "move", "us-1", "america")
+	waitUntilCellsAreArchived(t, america)
+	if *isControl {
+		harness.WaitUntil(t, func(c *assert.CollectT) { require.True(c, hasIntervals()) })
+	}
+
+	runMove(t, directory, "cells", "drain", "america")
+	fleet.Cells[1].Kill()
+	skipExpectedFailure(t, !hasIntervals(), "no Parquet file has the pod that the drained cell america had in its last period")
+}
