@@ -78,7 +78,7 @@ func TestHoldersWarnsOfLostCoverageAndOfASilentSource(t *testing.T) {
 	})
 	for flag, expected := range map[string]string{
 		"--version=2": "^$",
-		"--version=3": "^Warning: cluster eu-1 had lost the coverage of a rule at version 3[^\n]*\n$",
+		"--version=3": "^Warning: cluster eu-1 had a source that could not observe its claims[^\n]*\nWarning: cluster eu-1 had lost the coverage of a rule at version 3[^\n]*\n$",
 		"--node=n":    `^Cluster eu-1 is unchecked \(source-silent\) after version 5.\n$`,
 	} {
 		_, stderr := runOnCell(t, cell, 0, "holders", "--cluster=eu-1", "--output=json", flag)
