@@ -609,3 +609,13 @@ Both have sent the same actions when that verdict is fixed, so no verdict is rig
 - **Cause.** `mayBeResent` takes an action without a time, in the first ten minutes of its cluster, for one that an unknown predecessor may have had. A recurrence in its incident is then [sent once more](../pages-across-a-replacement.md).
 - **Why it stays.** A first single cell and an empty replacement have the same input, and the replacement would lose a page without the repetition. A cell of a fleet does know whether it replaces another, but the incidents' state does not record that the cell is in a fleet.
 - **Test.** `TestOpenBugNewCellRepeatsThePageOfARecurrenceWithoutTime`.
+
+## A `cluster-unchecked` page stayed open after a failover
+
+- **Found by** an independent tester (a model): 4 of 10 failovers during moves, with the store down, still had such a page after 135 s. There are two causes.
+- **First cause, a delay.** A webhook gets one list every 30 s, and clusters share a list only if they share a restore. The list of a cluster that the failover had moved came after that of the new clusters, and after that of an earlier run of the command. In three traced runs no list for the cluster had been sent at the tester's timeout, and a run with a longer timeout closed its pages after 141 s. This stays, and the manual states it.
+- **Second cause, for good.** Both cells of a slow move page, and only the sender resolves that page. If the sender is lost and the cluster is in another cell at the restore, no cell had a restore for that cluster. The owner's only list had the cluster's first report as `opened_before`, which precedes the page. With 7 s instead of 5 s between the store's failure and the cell's, 1 of 2 runs had three such pages after 230 s.
+- **Rejected.** A list from the temporary instance: it does not know the owner's incidents, and a plain restore has the same bug. A list after every move: a cell that is cut off can page after it, and every move would cost a message.
+- **Fix.** The term of a cell is the time of its grant, and every cell has the terms of the others. Once such a time is 90 s old, it becomes the `opened_before` of each current cluster that has a move, and the list is sent again. Nothing new is stored.
+- **Tests.** `TestOwnerEndsThePageThatALostCellSentDuringAMove` in the simulation, and `TestOwnerEndsOnlyTheLostPagesOnceAnotherCellHasStarted` in `notify`.
+- **Cost.** A cell that is added or grows also has a new term, so it causes the same lists, and for a week one query of each Alertmanager every 30 s.
