@@ -483,3 +483,9 @@ Moving the log aside at once was rejected: the new incarnation would void the re
 
 A mount with `subPathExpr` would give each pod only its own key, but Kubernetes never updates such a mount, so a renewed certificate would not be reloaded.
 A StatefulSet for each node would rename the pods of a running cell. Neither was built. `TestOpenBugEveryNodeMountsAllKeys` is the expected failure.
+
+## Large requests multiplied the heap
+
+The headroom for a heap with many pointers was meant for thousands of clusters. Decoded requests of 20 MB have as many pointers, so a node with one cluster peaked at 2.9 GiB, where release 0.2.0 had 1.6 GiB and a build without that headroom 1.3 GiB.
+That stayed within `--memory-limit`, but two reproducers cap the process at 3 GiB with `RLIMIT_DATA`, which the node does not read. Only a node with 128 or more epochs now gets that headroom, and both hold.
+A third reproducer with the same cap still ends a node on 32 cores, and also one of release 0.2.0: the ordinary headroom of 112 MiB for each core exceeds the cap. It holds with `GOMAXPROCS=8`.
