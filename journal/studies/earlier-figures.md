@@ -391,3 +391,17 @@ violations a second and no other load, and measure from the time at which each w
 
 `taskset -c 0-7 plimsoll check FILE` on the 10.6M actions of `plimsoll simulate --preset reference --rate 30000 --duration 300s --output FILE`,
 on the same machine: 2.35M to 2.91M actions/s in six runs. The target is 2M. [The journal](../backlog-speed.md#plimsoll-check) has the steps.
+
+## Seed 1, shortly before release 0.3.0
+
+The reference fleet has 60 simulated clusters with 1.5 million live pods and claims, and commits 30,000 actions/s.
+[`bench`](../../docs/internals/simulator.md#benchmark) times each alert from the moment at which its action was due, and compares every verdict and alert on every node with the ground truth.
+Three nodes and the generator had 8 cores each of an otherwise idle AMD EPYC virtual machine, over loopback and without TLS. Each load ran three times with seed 1, unless its row says otherwise.
+
+| Load | Measure | Result |
+|---|---|---|
+| Reference fleet | CPU time of the leader for an action | 52 to 55 µs |
+| `--preset bad-release --kill-after 14s` | p99 of the largest cluster | 229, 236 and 459 ms |
+| | p99 of the healthy clusters | 75, 81 and 151 ms |
+| `--preset many-clusters --sender agents --duration 15s`, 11 runs with small variations | p99 | 203 to 283 ms |
+| `--backlog 8000000 --compress` | Checked actions a second | 1.84M, 2.06M and 2.08M |
