@@ -49,7 +49,7 @@ func runMove(t *testing.T, directory *localcell.Cell, arguments ...string) {
 	// A move is cancelled if its target takes too long to archive it.
 	harness.WaitUntil(t, func(c *assert.CollectT) {
 		output, err = exec.CommandContext(t.Context(), harness.Binary, append(arguments, directory.ClientArguments()...)...).CombinedOutput()
-		require.NotContains(c, string(output), "cannot archive the arrival")
+		require.NotContains(c, string(output), "cannot archive ")
 	})
 	require.NoError(t, err, "%s", output)
 }

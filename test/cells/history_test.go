@@ -93,7 +93,7 @@ func TestHistoryIsFoundInTheArchiveOfAFormerCell(t *testing.T) {
 		var moveErr error
 		harness.WaitUntil(t, func(t *assert.CollectT) {
 			output, moveErr = exec.CommandContext(ctx, harness.Binary, slices.Concat(arguments, directory.ClientArguments())...).CombinedOutput()
-			require.NotContains(t, string(output), "cannot archive the arrival")
+			require.NotContains(t, string(output), "cannot archive ")
 		})
 		require.NoError(t, moveErr, "%s", output)
 	}
