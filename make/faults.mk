@@ -19,7 +19,8 @@ test-upgrade: .tools/plimsoll-0.2.0
 
 COMMIT_0.1.0 := ad1817f
 COMMIT_0.2.0 := 638c78a
-.tools/plimsoll-0.1.0 .tools/plimsoll-0.2.0: .tools/plimsoll-%:
+COMMIT_0.3.0 := 8ed5ffff
+.tools/plimsoll-0.1.0 .tools/plimsoll-0.2.0 .tools/plimsoll-0.3.0: .tools/plimsoll-%:
 	rm -rf $@-source && mkdir -p $@-source
 	git archive $(COMMIT_$*) | tar -x -C $@-source
 	go build -C $@-source -tags faults -buildvcs=false -o "$(CURDIR)/$@" ./cmd/plimsoll

@@ -17,6 +17,7 @@ const (
 	Release010 = 1
 	Release020 = 2
 	Release030 = 3
+	Release031 = 4
 )
 
 // Has reports whether gate is active at v.

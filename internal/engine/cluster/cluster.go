@@ -21,7 +21,7 @@ import (
 
 const (
 	// MaxFeatureVersion is the highest Configure.FeatureVersion that this release can evaluate.
-	MaxFeatureVersion = feature.Release030
+	MaxFeatureVersion = feature.Release031
 
 	defaultStepActionCount = 16384
 	defaultStepBytes       = 1 << 20

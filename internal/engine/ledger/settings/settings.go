@@ -120,7 +120,12 @@ func (s *Settings) Has(gate feature.Gate) bool { return s.featureVersion.Has(gat
 
 // HasSameGates reports whether s and other have the same active gates. If not, the conditions must be derived again.
 func (s *Settings) HasSameGates(other *Settings) bool {
-	return s.Has(feature.Release020) == other.Has(feature.Release020) && s.Has(feature.Release030) == other.Has(feature.Release030)
+	for _, gate := range []feature.Gate{feature.Release020, feature.Release030, feature.Release031} {
+		if s.Has(gate) != other.Has(gate) {
+			return false
+		}
+	}
+	return true
 }
 
 // IsUncovered reports whether a coverage gap names rule or its parent.
