@@ -73,7 +73,8 @@ func (w *CheckpointWriter) AddFile(ctx context.Context, path string, size int64,
 }
 
 // flushPart reads back a part that the day has already, and replaces it if it is damaged. Otherwise that damage would
-// spread to every later checkpoint of the day.
+// spread to every later checkpoint of the day. The first part is always written, which in a directory store also syncs
+// the entries of parts whose writer has died before it could.
 func (w *CheckpointWriter) flushPart(ctx context.Context) error {
 	if len(w.pending) == 0 {
 		return nil
@@ -82,7 +83,7 @@ func (w *CheckpointWriter) flushPart(ctx context.Context) error {
 	w.pending = nil
 	w.index.Parts = append(w.index.Parts, extent{checksum, int64(len(data))})
 	key := w.index.getPartKey(checksum)
-	if _, isStored := slices.BinarySearch(w.storedParts, checksum); isStored {
+	if _, isStored := slices.BinarySearch(w.storedParts, checksum); isStored && len(w.index.Parts) > 1 {
 		if _, err := getVerified(ctx, w.store, key); !IsContentError(err) {
 			return err
 		}

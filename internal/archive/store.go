@@ -25,14 +25,14 @@ var (
 
 // Store is an object store. It is safe for concurrent use.
 type Store interface {
-	// Put returns once data is durable.
+	// Put returns once data is durable. The object is never visible in part.
 	Put(ctx context.Context, key string, data []byte) error
-	// Get returns ErrMissing if there is no such object.
+	// Get returns ErrMissing only if the store has answered that there is no such object.
 	Get(ctx context.Context, key string) ([]byte, error)
 	// List returns the sorted names of the objects and directories directly below directory, which is "" or ends in a slash.
 	List(ctx context.Context, directory string) ([]string, error)
-	// DeleteAll deletes every object below directory.
-	DeleteAll(ctx context.Context, directory string) error
+	// DeleteAll deletes every object below prefix if that ends in a slash, and otherwise the object with that key.
+	DeleteAll(ctx context.Context, prefix string) error
 	Close() error
 }
 

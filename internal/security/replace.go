@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/to-harbor/plimsoll/internal/base/platform"
 )
 
 // resolvePath returns the file that path links to, or path itself if no such file exists.
@@ -20,28 +22,23 @@ func resolvePath(path string) (string, error) {
 	return resolved, err
 }
 
-// replaceFile writes content to path atomically. An existing file keeps its mode, owner and group, so that a node
+// replaceFile writes content to path atomically and durably. An existing file keeps its mode, owner and group, so that a node
 // which could read it still can. A new file gets mode.
 func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	path, err := resolvePath(path)
 	if err != nil {
 		return err
 	}
-	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(mode), renameio.WithExistingPermissions())
-	if err != nil {
-		return err
-	}
-	defer pending.Cleanup() //nolint:errcheck // It only removes the temporary file after another error.
-	if existing, err := os.Stat(path); err == nil {
-		owner := existing.Sys().(*syscall.Stat_t)
-		if err := pending.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
-			return fmt.Errorf("%s is unchanged, because its owner %d and group %d cannot be kept: %w", path, owner.Uid, owner.Gid, err)
+	return platform.ReplaceFile(path, func(pending *os.File) error {
+		if existing, err := os.Stat(path); err == nil {
+			owner := existing.Sys().(*syscall.Stat_t)
+			if err := pending.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+				return fmt.Errorf("%s is unchanged, because its owner %d and group %d cannot be kept: %w", path, owner.Uid, owner.Gid, err)
+			}
 		}
-	}
-	if _, err := pending.Write(content); err != nil {
+		_, err := pending.Write(content)
 		return err
-	}
-	return pending.CloseAtomicallyReplace()
+	}, renameio.WithPermissions(mode), renameio.WithExistingPermissions())
 }
 
 // lockFile waits until no other process edits the file at path. It locks the directory, because each edit replaces the file.

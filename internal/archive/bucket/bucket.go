@@ -2,41 +2,41 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"cloud.google.com/go/storage"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
+	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
 	_ "gocloud.dev/blob/azureblob" // Registers azblob://.
-	"gocloud.dev/blob/fileblob"
-	_ "gocloud.dev/blob/gcsblob" // Registers gs://.
-	_ "gocloud.dev/blob/s3blob"  // Registers s3://.
-	"gocloud.dev/gcerrors"
+	_ "gocloud.dev/blob/gcsblob"   // Registers gs://.
+	_ "gocloud.dev/blob/s3blob"    // Registers s3://.
 
 	"github.com/to-harbor/plimsoll/internal/archive"
-	"github.com/to-harbor/plimsoll/internal/base/platform"
 	"github.com/to-harbor/plimsoll/internal/config"
 )
 
 const (
-	// A request times out after requestTimeout, and an upload gets requestTimeoutPerMiB more for each MiB.
+	// A request times out after requestTimeout. An upload gets requestTimeoutPerMiB more for each MiB, and a download
+	// gets requestTimeout again for each downloadChunkBytes, because many share the bandwidth.
 	requestTimeout       = 10 * time.Second
 	requestTimeoutPerMiB = 2 * time.Second
-	downloadTimeout      = 2 * time.Minute
+	downloadChunkBytes   = 256 << 10
 	listPageSize         = 1000
 )
 
 type store struct {
 	bucket *blob.Bucket
-	// directory is empty unless the store is one.
-	directory string
+	// downloadTimeout is requestTimeout, except in tests.
+	downloadTimeout time.Duration
 }
 
 // Open returns the store at address, a valid archive.url. Credentials come from the environment.
@@ -46,12 +46,11 @@ func Open(ctx context.Context, address string) (archive.Store, error) {
 		return nil, err
 	}
 	if location.Scheme == "file" {
-		opened := &store{directory: filepath.Clean(location.Path)}
-		if err := opened.checkDirectory(); err != nil {
+		opened := directoryStore{root: filepath.Clean(location.Path)}
+		if err := opened.checkRoot(); err != nil {
 			return nil, err
 		}
-		opened.bucket, err = fileblob.OpenBucket(opened.directory, &fileblob.Options{NoTempDir: true, Metadata: fileblob.MetadataDontWrite, DirFileMode: platform.DirectoryMode})
-		return opened, err
+		return opened, nil
 	}
 	prefix := strings.Trim(location.Path, "/")
 	location.Path, location.RawPath = "", ""
@@ -59,72 +58,70 @@ func Open(ctx context.Context, address string) (archive.Store, error) {
 	if err == nil && prefix != "" {
 		opened = blob.PrefixedBucket(opened, prefix+"/")
 	}
-	return &store{bucket: opened}, err
+	return &store{bucket: opened, downloadTimeout: requestTimeout}, err
 }
 
-// checkDirectory keeps an archive whose volume is not mounted from being created on the disk below it.
-func (s *store) checkDirectory() error {
-	if s.directory == "" {
-		return nil
+// isObjectAbsent reports whether err is the store's own answer that the object does not exist. gcerrors.NotFound is not
+// that: it includes any S3 error whose text contains "301", a 403 of Google Cloud Storage, and a failed DNS lookup for Azure.
+func isObjectAbsent(err error) bool {
+	if answer, isS3 := errors.AsType[smithy.APIError](err); isS3 {
+		// The answer to a HEAD request, which precedes a deletion, has no body and so only the generic code.
+		return answer.ErrorCode() == "NoSuchKey" || answer.ErrorCode() == "NotFound"
 	}
-	info, err := os.Stat(s.directory)
-	if err == nil && !info.IsDir() {
-		return fmt.Errorf("%s is not a directory", s.directory)
-	}
-	return err
+	return errors.Is(err, storage.ErrObjectNotExist) || bloberror.HasCode(err, bloberror.BlobNotFound)
 }
 
 func (s *store) Put(ctx context.Context, key string, data []byte) error {
-	if err := s.checkDirectory(); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(data)>>20)*requestTimeoutPerMiB)
 	defer cancel()
-	err := s.bucket.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream"})
-	// fileblob syncs nothing.
-	for path := key; err == nil && s.directory != ""; path = filepath.Dir(path) {
-		if err = platform.SyncPath(vfs.Default, filepath.Join(s.directory, path)); path == "." {
-			break
-		}
-	}
-	return err
+	return s.bucket.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream"})
 }
 
 func (s *store) Get(ctx context.Context, key string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, downloadTimeout)
-	defer cancel()
-	data, err := s.bucket.ReadAll(ctx, key)
-	if gcerrors.Code(err) == gcerrors.NotFound {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(s.downloadTimeout, func() { cancel(fmt.Errorf("the download of %s has stalled for %s", key, s.downloadTimeout)) })
+	defer timer.Stop()
+	data, err := s.download(ctx, key, func() { timer.Reset(s.downloadTimeout) })
+	switch {
+	case err == nil:
+		return data, nil
+	case isObjectAbsent(err):
 		return nil, archive.ErrMissing
+	case ctx.Err() != nil:
+		return nil, context.Cause(ctx)
+	default:
+		return nil, err
 	}
-	return data, err
+}
+
+func (s *store) download(ctx context.Context, key string, onProgress func()) ([]byte, error) {
+	reader, err := s.bucket.NewReader(ctx, key, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	var data bytes.Buffer
+	for err == nil {
+		onProgress()
+		_, err = io.CopyN(&data, reader, downloadChunkBytes)
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if int64(data.Len()) < reader.Size() {
+		return nil, fmt.Errorf("the download of %s has ended after %d of %d bytes", key, data.Len(), reader.Size())
+	}
+	return data.Bytes(), nil
 }
 
 func (s *store) List(ctx context.Context, directory string) (names []string, err error) {
-	if s.directory != "" {
-		return s.listDirectory(directory)
-	}
 	err = s.visitKeys(ctx, &blob.ListOptions{Prefix: directory, Delimiter: "/"}, func(key string) error {
 		names = append(names, strings.TrimSuffix(strings.TrimPrefix(key, directory), "/"))
 		return nil
 	})
 	slices.Sort(names)
 	return slices.Compact(names), err
-}
-
-// listDirectory stands in for fileblob, which takes an unreadable directory for an empty one, and reads it again for each page.
-func (s *store) listDirectory(directory string) (names []string, err error) {
-	entries, err := os.ReadDir(filepath.Join(s.directory, directory))
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return nil, s.checkDirectory()
-	}
-	for _, entry := range entries {
-		// The root of a file system has this directory, which only its owner can read.
-		if entry.Name() != "lost+found" {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, err
 }
 
 func (s *store) visitKeys(ctx context.Context, options *blob.ListOptions, visit func(key string) error) error {
@@ -143,14 +140,11 @@ func (s *store) visitKeys(ctx context.Context, options *blob.ListOptions, visit 
 	return nil
 }
 
-func (s *store) DeleteAll(ctx context.Context, directory string) error {
-	if s.directory != "" {
-		return os.RemoveAll(filepath.Join(s.directory, directory))
-	}
-	return s.visitKeys(ctx, &blob.ListOptions{Prefix: directory}, func(key string) error {
+func (s *store) DeleteAll(ctx context.Context, prefix string) error {
+	return s.visitKeys(ctx, &blob.ListOptions{Prefix: prefix}, func(key string) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		if err := s.bucket.Delete(ctx, key); gcerrors.Code(err) != gcerrors.NotFound {
+		if err := s.bucket.Delete(ctx, key); !isObjectAbsent(err) {
 			return err
 		}
 		return nil
