@@ -66,7 +66,7 @@ func (i *Ingester) checkMemory(s *share, total Load, limits Limits, fillsGap boo
 			ErrOverloaded, s.name, formatBytes(load.LedgerBytes), formatBytes(reservedBytes), limits.describeLedgerLimit())
 	}
 	availableBytes := limits.TotalLedgerBytes
-	if reservedBytes+load.QueuedBytes > limits.getSmallGrowthBytes() {
+	if reservedBytes+load.QueuedBytes > limits.getSmallGrowthBytes() || load.LedgerBytes > availableBytes/10 {
 		availableBytes -= availableBytes / 10
 	}
 	totalReservedBytes := total.WaitingBytes + total.BacklogBytes + i.pendingGrowthBytes + otherBytes + addedBytes
@@ -120,8 +120,8 @@ func computeLedgerBudget(load, total Load, limits Limits, growthBytes int64) int
 	return max(cluster.RoundLedgerBudget(max(load.LedgerBytes+load.WaitingBytes+freeBytes, 1)), minBudget)
 }
 
-// getSmallGrowthBytes returns the growth up to which a cluster may use the last tenth of TotalLedgerBytes. So a long
-// gap or a large snapshot in one cluster does not refuse the others.
+// getSmallGrowthBytes returns the growth up to which a cluster with at most a tenth of TotalLedgerBytes may use the last
+// tenth. So a long gap, a large snapshot or a large ledger in one cluster does not refuse the others.
 func (l Limits) getSmallGrowthBytes() int64 { return min(maxSmallGrowthBytes, l.TotalLedgerBytes/100) }
 
 // isRestatement reports whether a snapshot is about as large as a ledger that is within the limits.

@@ -83,16 +83,28 @@ func TestGapsThatOutgrowTheMemoryStopWithinItAndLoseNothing(t *testing.T) {
 	require.Empty(t, c.getClusterStatus("n1", testCluster).LostWindows)
 }
 
-func TestFullNodeAdmitsTheActionThatFillsAGap(t *testing.T) {
-	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = 8 << 20 })
-	require.NoError(t, c.submitActions("n1", buildChurn(testCluster, 102, 102)...))
-	last := int64(0)
+// fillLedger submits pods until the cluster name is refused even 10, and returns its last version.
+func (c *testCell) fillLedger(name string) (last int64) {
 	for _, batchSize := range []int64{1000, 10} {
-		for ; c.submitActions("n1", buildBinds("other", last+1, last+batchSize)...) == nil; last += batchSize {
-			require.Less(t, last, int64(1_000_000), "nothing was refused")
+		for ; c.submitActions("n1", buildBinds(name, last+1, last+batchSize)...) == nil; last += batchSize {
+			require.Less(c.t, last, int64(1_000_000), "nothing was refused")
 			c.RunFor(100 * time.Millisecond)
 		}
 	}
+	return last
+}
+
+func TestLargeLedgerLeavesTheLastTenthToOtherClusters(t *testing.T) {
+	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = 8 << 20 })
+	c.fillLedger("large")
+	require.NoError(t, c.submitActions("n1", buildBinds(testCluster, 1, 100)...))
+}
+
+func TestFullNodeAdmitsTheActionThatFillsAGap(t *testing.T) {
+	c := startCell(t, 1, func(options *Options) { options.MemoryLimitBytes = 8 << 20 })
+	require.NoError(t, c.submitActions("n1", buildChurn(testCluster, 102, 102)...))
+	c.fillLedger("large")
+	c.fillLedger("small")
 	require.ErrorIs(t, c.submitActions("n1", buildBinds(testCluster, 103, 203)...), ErrOverloaded)
 	require.NoError(t, c.submitActions("n1", buildBinds(testCluster, 1, 101)...))
 	c.sendHeartbeats(102, testCluster)

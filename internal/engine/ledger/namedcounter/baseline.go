@@ -190,7 +190,7 @@ func (s *Set) hasOnlySnapshotHolders(device, target handle, resource string) boo
 	}
 	key := action.Charge{Family: action.FamilyDevice, Counter: s.getName(target)}
 	for record := range s.holderLinks.All(s.counters.Get(target).holders) {
-		if s.readHolder(record, &s.subject).getAmount(&key, resource) > 0 && s.hadCharge(record, device, resource) {
+		if s.readHolderOf(target, record, &s.subject).getAmount(&key, resource) > 0 && s.hadCharge(record, device, resource) {
 			return false
 		}
 	}

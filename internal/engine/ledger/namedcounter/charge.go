@@ -19,6 +19,9 @@ func (s *Set) addCharges(record handle, added *holder) {
 	if added.isUnconfirmed {
 		s.unconfirmedCount++
 	}
+	if added.replaceableBitmap != "" {
+		s.overflowedCount++
+	}
 	source := s.readSource(added)
 	for index := range added.charges {
 		charge := &added.charges[index]
@@ -52,6 +55,9 @@ func (s *Set) removeCharges(record handle, removed *holder) {
 	}
 	if removed.isUnconfirmed {
 		s.unconfirmedCount--
+	}
+	if removed.replaceableBitmap != "" {
+		s.overflowedCount--
 	}
 	source := s.readSource(removed)
 	for index := range removed.charges {

@@ -52,9 +52,12 @@ type Set struct {
 	podHolderCount int
 	// unconfirmedCount is the number of holders with isUnconfirmed.
 	unconfirmedCount int
-	volumeTree       volumeTree
-	// tenantIndexes is a cache, which CountBytes leaves out.
+	// overflowedCount is the number of holders with a replaceableBitmap.
+	overflowedCount int
+	volumeTree      volumeTree
+	// These are caches, which CountBytes leaves out.
 	tenantIndexes map[handle]tenantIndex
+	chargeOffsets chargeOffsets
 
 	// These belong to the current action.
 	holderChanges  records.Changes[string, holderChange]
@@ -107,7 +110,7 @@ func (s *Set) ListResourceTables() []records.StoredTable {
 func (s *Set) ListContainers() []records.Container {
 	return []records.Container{
 		&s.definitions, &s.holders, &s.volumeUsers, &s.counters, &s.accounts, &s.drawn,
-		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.podHolders, &s.volumeTree, &s.baselines, &s.uncheckedDevices, &s.formerLimits,
+		&s.childLinks, &s.accountLinks, &s.holderLinks, &s.userLinks, &s.unownedHolders, &s.podHolders, &s.chargeOffsets, &s.baselines, &s.uncheckedDevices, &s.formerLimits,
 		&s.replacements, &s.unconfirmedRaises,
 	}
 }
@@ -158,6 +161,8 @@ type counterChange struct {
 	erasure rules.Erasure
 	// isReplaced reports that the action defined the counter with a new UID.
 	isReplaced bool
+	// hasDroppedCharge reports that an edit has lowered a charge on the counter, which its holder had no room to keep.
+	hasDroppedCharge bool
 	// hadOtherUID reports that this UID was not its first.
 	hadOtherUID bool
 	// holderNodeUID is uncheckedDevice.nodeUID of a device that the action gave its first definition.
@@ -199,7 +204,7 @@ func (s *Set) ensureCounter(family action.Family, name string) handle {
 	countBefore := s.counters.Len()
 	target := s.counters.Ensure(s.encodeCounterKey(family, name), counter{family: uint8(slices.Index(action.Families, family))})
 	if family == action.FamilyVolume && s.counters.Len() > countBefore {
-		s.volumeTree.addVolume(name, target)
+		s.addVolume(target)
 	}
 	s.touchCounter(target)
 	return target

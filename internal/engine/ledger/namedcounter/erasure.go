@@ -38,7 +38,7 @@ func (s *Set) eraseVolume(target handle, erasure rules.Erasure) {
 	}
 	key := action.Charge{Family: action.FamilyVolume, Counter: s.getName(target)}
 	for record := range s.holderLinks.All(volume.holders) {
-		if present := s.readHolder(record, &s.related); present.tenant != "" {
+		if present := s.readHolderOf(target, record, &s.related); present.tenant != "" {
 			s.addVolumeUser(target, present.tenant, present.findCharge(&key))
 		}
 	}

@@ -48,6 +48,9 @@ func (s *Set) FinishAction(reporter *report.Reporter) {
 	for _, change := range s.counterChanges {
 		s.updateUncheckedDevice(change, reporter)
 		s.updateTimer(change.counter)
+		if change.hasDroppedCharge {
+			reporter.MarkUnchecked(rules.Find(familyRules[s.counters.Get(change.counter).getFamily()]), s.viewCounter(change))
+		}
 		report.Evaluate(reporter, counterChecks, s.viewCounter(change), &s.counters.Get(change.counter).conditions)
 	}
 	s.removeIdleRecords()
@@ -135,7 +138,7 @@ func (s *Set) VisitAccounts(node, tenant string, visit func(rules.CounterView) b
 	for target := range s.counters.All() {
 		current := s.counters.Get(target)
 		isSelected := node != "" && s.getNode(target) == node ||
-			node == "" && current.getFamily() == action.FamilyQuota && s.readHolder(s.holderLinks.GetNewest(current.holders), &s.subject).tenant == tenant
+			node == "" && current.getFamily() == action.FamilyQuota && s.readHolderOf(target, s.holderLinks.GetNewest(current.holders), &s.subject).tenant == tenant
 		if !isSelected {
 			continue
 		}
@@ -166,7 +169,7 @@ func (s *Set) removeIdleRecords() {
 		touched.changeIndex = 0
 		if touched.definition == 0 && touched.children.Len()+touched.accounts.Len()+touched.holders.Len()+touched.users.Len() == 0 {
 			if touched.getFamily() == action.FamilyVolume {
-				s.volumeTree.removeVolume(s.getName(change.counter), change.counter)
+				s.volumeTree.sorted.Delete(change.counter)
 			}
 			s.counters.Remove(change.counter)
 			delete(s.tenantIndexes, change.counter)

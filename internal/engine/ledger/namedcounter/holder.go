@@ -115,30 +115,50 @@ func (s *Set) encodeHolder(h *holder) string {
 	if h.provenance != (provenance{}) {
 		writer.WriteStrings(h.pod, h.record, h.source).WriteFlag(h.isUnconfirmed)
 	}
+	if h.replaceableBitmap != "" {
+		writer.WriteStrings(h.replaceableBitmap)
+	}
 	return writer.String()
 }
 
 func (b *holderBuffer) decode(id, value string) error {
 	reader := records.NewReader(value)
+	for range b.readHeader(id, &reader) {
+		b.readCharge(&reader)
+	}
+	return b.readProvenance(&reader)
+}
+
+// readHeader empties the buffer, reads the fields before the charges, and returns their count.
+func (b *holderBuffer) readHeader(id string, reader *records.Reader) int {
 	b.holder = holder{
 		id: id, stamp: reader.ReadStamp(), tenant: reader.ReadString(), namespace: reader.ReadString(),
 		name: reader.ReadString(), drawsFrom: reader.ReadString(), charges: b.charges[:0],
 	}
 	b.amounts = b.amounts[:0]
-	for range reader.ReadCount() {
-		charge := action.Charge{Family: readFamily(&reader), Counter: reader.ReadString()}
-		if charge.Family.HasHolds() {
-			charge.Shared = reader.ReadFlag()
-			decodeErasure(&charge, reader.ReadInteger())
-		} else {
-			start := len(b.amounts)
-			b.amounts = reader.AppendAmounts(b.amounts)
-			charge.Amounts = b.amounts[start:]
-		}
-		b.charges = append(b.charges, charge)
+	return reader.ReadCount()
+}
+
+func (b *holderBuffer) readCharge(reader *records.Reader) {
+	charge := action.Charge{Family: readFamily(reader), Counter: reader.ReadString()}
+	if charge.Family.HasHolds() {
+		charge.Shared = reader.ReadFlag()
+		decodeErasure(&charge, reader.ReadInteger())
+	} else {
+		start := len(b.amounts)
+		b.amounts = reader.AppendAmounts(b.amounts)
+		charge.Amounts = b.amounts[start:]
+	}
+	b.charges = append(b.charges, charge)
+}
+
+// readProvenance reads the fields after the charges.
+func (b *holderBuffer) readProvenance(reader *records.Reader) error {
+	if reader.HasFields() {
+		b.provenance = provenance{pod: reader.ReadString(), record: reader.ReadString(), source: reader.ReadString(), isUnconfirmed: reader.ReadFlag()}
 	}
 	if reader.HasFields() {
-		b.provenance = provenance{reader.ReadString(), reader.ReadString(), reader.ReadString(), reader.ReadFlag()}
+		b.replaceableBitmap = reader.ReadString()
 	}
 	return reader.Finish()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/batch"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger/uint128"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -19,7 +20,31 @@ type provenance struct {
 	pod, record, source string
 	// isUnconfirmed reports that a snapshot has omitted source, and nothing has stated the holder since.
 	isUnconfirmed bool
+	// replaceableBitmap is empty until edits exceed maxKeptWeight. It then has a bit for each charge, which is set if the next
+	// edit replaces that charge.
+	replaceableBitmap string
 }
+
+// The edits of a holder add charges that it keeps, until all weigh maxKeptWeight. That is about 200 addresses.
+const (
+	maxKeptWeight = 64 << 10
+	// chargeWeight is about what a charge or an amount takes in a ledger, besides its name.
+	chargeWeight = 256
+)
+
+func weighCharges(charges []action.Charge) (weight int) {
+	for _, charge := range charges {
+		weight += len(charge.Counter) + chargeWeight*(1+len(charge.Amounts))
+	}
+	return weight
+}
+
+func (p *provenance) isReplaceable(chargeIndex int) bool {
+	return chargeIndex/8 < len(p.replaceableBitmap) && p.replaceableBitmap[chargeIndex/8]>>(chargeIndex%8)&1 != 0
+}
+
+// HasOverflowedHolders reports whether the edits of some holder have exceeded what it keeps.
+func (s *Set) HasOverflowedHolders() bool { return s.overflowedCount > 0 }
 
 // keepCharges adds to stated, the new state of a holder, what it must not lose of stored.
 func (s *Set) keepCharges(stored, stated *holder, formerRecord string) {
@@ -30,30 +55,58 @@ func (s *Set) keepCharges(stored, stated *holder, formerRecord string) {
 	case isEdited && len(stored.charges) > 0:
 		// Drawing from another holder would lower the counter's use too.
 		stated.record, stated.drawsFrom = stored.record, stored.drawsFrom
-		stated.charges = raiseCharges(stated.charges, stored.charges)
+		s.keepEditedCharges(stored, stated)
 	case s.context.Purpose == batch.Snapshot && len(s.omittedSources) > 0:
 		stated.charges = raiseCharges(stated.charges, s.listChargesOfOmittedQuotas(stored))
 	}
 }
 
+// keepEditedCharges raises stated to the charges that stored keeps. Beyond maxKeptWeight, the further ones last until the next edit.
+func (s *Set) keepEditedCharges(stored, stated *holder) {
+	var kept holder
+	for index, charge := range stored.charges {
+		if !stored.isReplaceable(index) {
+			kept.charges = append(kept.charges, charge)
+		} else if restated := stated.findCharge(&charge); restated == nil || !areChargesEqual(*restated, raiseCharge(*restated, charge)) {
+			s.touchCounter(s.findCounter(charge.Family, charge.Counter)).hasDroppedCharge = true
+		}
+	}
+	stated.charges = raiseCharges(stated.charges, kept.charges)
+	isWithinBound := len(stated.charges) == len(kept.charges) || weighCharges(stated.charges) <= maxKeptWeight
+	if stored.replaceableBitmap == "" && (isWithinBound || !s.context.Settings.Has(feature.BoundedKeptCharges)) {
+		return
+	}
+	bitmap := make([]byte, len(stated.charges)/8+1)
+	for index := range stated.charges {
+		if kept.findCharge(&stated.charges[index]) == nil {
+			bitmap[index/8] |= 1 << (index % 8)
+		}
+	}
+	stated.replaceableBitmap = string(bitmap)
+}
+
 // raiseCharges returns charges with each hold of minimums, and at least each of its amounts. It modifies neither.
 func raiseCharges(charges, minimums []action.Charge) []action.Charge {
-	raised := slices.Clone(charges)
+	raised := make([]action.Charge, 0, len(charges)+len(minimums))
 	for _, minimum := range minimums {
-		index, found := slices.BinarySearchFunc(raised, minimum, compareCharges)
-		if !found {
-			raised = slices.Insert(raised, index, minimum)
-			continue
+		index, found := slices.BinarySearchFunc(charges, minimum, compareCharges)
+		raised, charges = append(raised, charges[:index]...), charges[index:]
+		if found {
+			minimum, charges = raiseCharge(charges[0], minimum), charges[1:]
 		}
-		amounts := map[string]int64{}
-		for _, amount := range slices.Concat(raised[index].Amounts, minimum.Amounts) {
-			amounts[amount.Name] = max(amounts[amount.Name], amount.Value)
-		}
-		raised[index].Amounts, raised[index].Shared = action.NewAmounts(amounts), raised[index].Shared && minimum.Shared
-		raised[index].Erases = raised[index].Erases || minimum.Erases
-		raised[index].ErasureUncertain = raised[index].ErasureUncertain || minimum.ErasureUncertain
+		raised = append(raised, minimum)
 	}
-	return raised
+	return append(raised, charges...)
+}
+
+func raiseCharge(charge, minimum action.Charge) action.Charge {
+	amounts := map[string]int64{}
+	for _, amount := range slices.Concat(charge.Amounts, minimum.Amounts) {
+		amounts[amount.Name] = max(amounts[amount.Name], amount.Value)
+	}
+	charge.Amounts, charge.Shared = action.NewAmounts(amounts), charge.Shared && minimum.Shared
+	charge.Erases, charge.ErasureUncertain = charge.Erases || minimum.Erases, charge.ErasureUncertain || minimum.ErasureUncertain
+	return charge
 }
 
 // listChargesOfOmittedQuotas returns the charges that the current snapshot cannot state: only a quota's definition says which
@@ -130,7 +183,7 @@ func (s *Set) RemoveUnlistedHolders(isPodLive func(pod string) bool) {
 			s.DeleteCharges(id)
 		} else if len(kept) < len(unlisted.charges) {
 			reduced := *unlisted
-			reduced.charges = kept
+			reduced.charges, reduced.replaceableBitmap = kept, ""
 			s.replaceHolder(record, unlisted, &reduced)
 		}
 	}
@@ -144,7 +197,7 @@ func (v *accountView) IsExcessUnconfirmed() bool {
 	}
 	key, unconfirmed := action.Charge{Family: v.GetFamily(), Counter: s.getName(v.target)}, uint128.Value{}
 	for record := range s.holderLinks.All(v.getCounter().holders) {
-		if examined := s.readHolder(record, &s.related); examined.isUnconfirmed {
+		if examined := s.readHolderOf(v.target, record, &s.related); examined.isUnconfirmed {
 			amount := action.Amount{Name: v.resource, Value: examined.getAmount(&key, v.resource)}
 			unconfirmed = unconfirmed.Add(s.getUndrawnAmount(examined.id, &key, amount))
 		}

@@ -2,23 +2,28 @@ package namedcounter
 
 import (
 	"iter"
-	"slices"
 	"strings"
+
+	"github.com/google/btree"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
-	"github.com/to-harbor/plimsoll/internal/engine/ledger/records"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
 // The name of a volume is a path. Whoever holds a volume also reaches the volumes below it, so the users of an outer volume
 // conflict with those of each inner one. Two inner volumes do not conflict with each other. The condition is the outer one's.
 
-// volumeTree lists each volume under every name that would contain it.
-type volumeTree struct{ records.Multimap }
+// volumeTree has the volumes in the order of their names, in which those below one volume are adjacent. It takes about 8 bytes
+// for each, which the overhead in the size of their counters covers.
+type volumeTree struct {
+	// sorted is nil until the first volume.
+	sorted *btree.BTreeG[handle]
+	// pivot is the name for which the zero handle stands in a search.
+	pivot string
+}
 
-// CountBytes leaves the tree out, because it is built at every feature version and release 0.2.0 must get the same size.
-func (*volumeTree) CountBytes() int64 { return 0 }
+const volumeTreeDegree = 32
 
 // iterateOuterNames yields the names that contain the volume name: each prefix that ends before or with a slash.
 func iterateOuterNames(name string) iter.Seq[string] {
@@ -31,24 +36,33 @@ func iterateOuterNames(name string) iter.Seq[string] {
 	}
 }
 
-func (t *volumeTree) addVolume(name string, target handle) {
-	for outer := range iterateOuterNames(name) {
-		t.Add(outer, target)
+func (s *Set) addVolume(target handle) {
+	if s.volumeTree.sorted == nil {
+		s.volumeTree.sorted = btree.NewG(volumeTreeDegree, func(a, b handle) bool { return s.getVolumeName(a) < s.getVolumeName(b) })
 	}
+	s.volumeTree.sorted.ReplaceOrInsert(target)
 }
 
-func (t *volumeTree) removeVolume(name string, target handle) {
-	for outer := range iterateOuterNames(name) {
-		t.Remove(outer, target)
+func (s *Set) getVolumeName(target handle) string {
+	if target == 0 {
+		return s.volumeTree.pivot
 	}
+	return s.getName(target)
 }
 
-// iterateInnerVolumes yields the volumes below outer, in no specified order.
+// iterateInnerVolumes yields the volumes below outer, in the order of their names. The loop body must not call it, nor add or
+// remove a volume.
 func (s *Set) iterateInnerVolumes(outer handle) iter.Seq[handle] {
-	if !s.context.Settings.Has(feature.NestedVolumes) {
-		return slices.Values([]handle(nil))
+	return func(yield func(handle) bool) {
+		if !s.context.Settings.Has(feature.NestedVolumes) || s.volumeTree.sorted == nil {
+			return
+		}
+		prefix := strings.TrimSuffix(s.getName(outer), "/") + "/"
+		s.volumeTree.pivot = prefix
+		s.volumeTree.sorted.AscendGreaterOrEqual(0, func(inner handle) bool {
+			return strings.HasPrefix(s.getName(inner), prefix) && (inner == outer || yield(inner))
+		})
 	}
-	return s.volumeTree.All(s.getName(outer))
 }
 
 // areInConflict reports whether a tenant holds one of two nested volumes, and their users differ and did not all only read.
@@ -69,22 +83,21 @@ func (s *Set) areInConflict(outer, inner handle) bool {
 }
 
 // findInnerConflict returns the first volume by name that outer is in conflict with, or 0.
-func (s *Set) findInnerConflict(outer handle) (first handle) {
+func (s *Set) findInnerConflict(outer handle) handle {
 	if s.counters.Get(outer).users.Len() == 0 {
 		return 0
 	}
 	for inner := range s.iterateInnerVolumes(outer) {
-		if (first == 0 || s.getName(inner) < s.getName(first)) && s.areInConflict(outer, inner) {
-			first = inner
+		if s.areInConflict(outer, inner) {
+			return inner
 		}
 	}
-	return first
+	return 0
 }
 
 // eraseInnerVolumes marks the volumes below an erased one as erased.
 func (s *Set) eraseInnerVolumes(outer handle, erasure rules.Erasure) {
-	compareNames := func(a, b handle) int { return strings.Compare(s.getName(a), s.getName(b)) }
-	for _, inner := range slices.SortedFunc(s.iterateInnerVolumes(outer), compareNames) {
+	for inner := range s.iterateInnerVolumes(outer) {
 		s.touchCounter(inner)
 		s.eraseVolume(inner, erasure)
 	}

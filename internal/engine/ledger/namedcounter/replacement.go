@@ -51,7 +51,7 @@ func (s *Set) findLastStaleStamp(target handle) batch.Stamp {
 
 // getStaleAmount returns what the holder in record charges to the account if it is no newer than lastStaleStamp, and otherwise 0.
 func (v *accountView) getStaleAmount(record handle, lastStaleStamp batch.Stamp) uint128.Value {
-	examined, key := v.set.readHolder(record, &v.set.related), action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}
+	examined, key := v.set.readHolderOf(v.target, record, &v.set.related), action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}
 	if record == 0 || v.set.context.CompareStamps(examined.stamp, lastStaleStamp) > 0 {
 		return uint128.Value{}
 	}

@@ -68,7 +68,7 @@ func (s *Set) visitCharges(target handle, visit func(tenant string, charge *acti
 	visited := s.counters.Get(target)
 	key, visitCount := action.Charge{Family: visited.getFamily(), Counter: s.getName(target)}, 1+visited.holders.Len()
 	for record := range s.holderLinks.All(visited.holders) {
-		examined := s.readHolder(record, &s.subject)
+		examined := s.readHolderOf(target, record, &s.subject)
 		if charge := examined.findCharge(&key); charge != nil { // A damaged checkpoint can have unsorted charges.
 			visit(examined.tenant, charge)
 		}

@@ -70,7 +70,7 @@ func (s *Set) takeUncheckedDevice(target handle) bool {
 		return false
 	}
 	for each := range s.holderLinks.All(s.counters.Get(target).holders) {
-		if s.context.CompareStamps(s.readHolder(each, &s.subject).stamp, stored.firstStamp) >= 0 {
+		if s.context.CompareStamps(s.readHolderOf(target, each, &s.subject).stamp, stored.firstStamp) >= 0 {
 			return true
 		}
 	}

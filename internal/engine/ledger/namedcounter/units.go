@@ -124,7 +124,7 @@ func (s *Set) updateFormerLimits(target handle, before, after *action.PutCounter
 
 func (s *Set) findLastStamp(target handle) (last batch.Stamp) {
 	for record := range s.holderLinks.All(s.counters.Get(target).holders) {
-		if stamp := s.readHolder(record, &s.subject).stamp; last == 0 || s.context.CompareStamps(stamp, last) > 0 {
+		if stamp := s.readHolderOf(target, record, &s.subject).stamp; last == 0 || s.context.CompareStamps(stamp, last) > 0 {
 			last = stamp
 		}
 	}

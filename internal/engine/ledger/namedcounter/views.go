@@ -52,7 +52,7 @@ func (v *subjectView) FormatName() string {
 func (v *subjectView) visitHolders(visit func(examined *holder, amount int64)) {
 	key, examinedCount := action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}, 0
 	for record := range v.set.holderLinks.All(v.getCounter().holders) {
-		examined := v.set.readHolder(record, &v.set.subject)
+		examined := v.set.readHolderOf(v.target, record, &v.set.subject)
 		if amount := examined.getAmount(&key, v.resource); amount > 0 || v.resource == "" {
 			visit(examined, amount)
 		}
@@ -147,7 +147,7 @@ func (v *counterView) DescribeHolders(evidence *api.Evidence) {
 
 func (v *counterView) DescribeNewHolder(evidence *api.Evidence) {
 	charged := subjectView{set: v.set, target: cmp.Or(v.innerVolume, v.target)}
-	rules.DescribeCharging(evidence, v.describeHolder(v.set.readHolder(v.addedBy, &v.set.subject), 0), charged.FormatName())
+	rules.DescribeCharging(evidence, v.describeHolder(v.set.readHolderOf(v.target, v.addedBy, &v.set.subject), 0), charged.FormatName())
 }
 
 // accountView implements rules.CounterView.
@@ -171,7 +171,7 @@ func (s *Set) viewAccount(change accountChange) rules.CounterView {
 func (v *accountView) ListHolders() (holders []api.Holder) {
 	key := action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}
 	for record := range v.set.holderLinks.All(v.getCounter().holders) {
-		examined := v.set.readHolder(record, &v.set.subject)
+		examined := v.set.readHolderOf(v.target, record, &v.set.subject)
 		if amount := examined.getAmount(&key, v.resource); amount > 0 {
 			holders = append(holders, v.describeHolder(examined, amount))
 		}
@@ -261,7 +261,7 @@ func (v *accountView) DescribeCharge(evidence *api.Evidence) {
 	if v.raisedBy == 0 {
 		return
 	}
-	raiser := v.set.readHolder(v.raisedBy, &v.set.subject)
+	raiser := v.set.readHolderOf(v.target, v.raisedBy, &v.set.subject)
 	described := v.describeHolder(raiser, v.raisedCharge)
 	if raiser.getAmount(&action.Charge{Family: v.GetFamily(), Counter: v.set.getName(v.target)}, v.resource) == 0 {
 		insertHolder(evidence, described)
@@ -280,5 +280,5 @@ func (v *accountView) DescribeLimitChange(evidence *api.Evidence) {
 
 func (v *accountView) MayRestateQuota() bool {
 	tenants := v.set.context.FormerQuotaTenants
-	return len(tenants) > 0 && v.raisedBy != 0 && tenants[v.set.readHolder(v.raisedBy, &v.set.related).tenant]
+	return len(tenants) > 0 && v.raisedBy != 0 && tenants[v.set.readHolderOf(v.target, v.raisedBy, &v.set.related).tenant]
 }

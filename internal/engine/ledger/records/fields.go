@@ -87,6 +87,9 @@ func (r *Reader) Fail() { *r = Reader{isMalformed: true} }
 // HasFields reports whether input is left.
 func (r *Reader) HasFields() bool { return r.rest != "" }
 
+// CountRemainingBytes returns the length of the input that is left.
+func (r *Reader) CountRemainingBytes() int { return len(r.rest) }
+
 // Finish returns ErrMalformed if a read failed or input is left.
 func (r *Reader) Finish() error {
 	if r.isMalformed || r.rest != "" {

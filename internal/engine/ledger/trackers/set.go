@@ -343,11 +343,14 @@ func evaluateSubject[V rules.View](reporter *report.Reporter, checks rules.Check
 }
 
 // ListGaps returns what the trackers cannot check.
-func (s *Set) ListGaps() []action.CoverageGap {
-	if !s.counters.HasDetachedCounters() {
-		return nil
+func (s *Set) ListGaps() (gaps []action.CoverageGap) {
+	if s.counters.HasDetachedCounters() {
+		gaps = append(gaps, action.CoverageGap{Reason: fmt.Sprintf("the parents of some named counters form a cycle or more than %d levels, so those counters have no limit", namedcounter.MaxDepth)})
 	}
-	return []action.CoverageGap{{Reason: fmt.Sprintf("the parents of some named counters form a cycle or more than %d levels, so those counters have no limit", namedcounter.MaxDepth)}}
+	if s.counters.HasOverflowedHolders() {
+		gaps = append(gaps, action.CoverageGap{Reason: "the edits of some holders have stated more charges than a holder keeps, so the charges of their intermediate edits are dropped"})
+	}
+	return gaps
 }
 
 // Reclaim frees what earlier actions removed. It must not be called during an action.
