@@ -29,3 +29,6 @@ type Watermark struct {
 	Pending  uint64 `json:"pending"`
 	Archived uint64 `json:"archived"`
 }
+
+// RestoreGracePeriod is how long the sources of a restored cell have to resend what it lacks, before a new source may attach their cluster.
+const RestoreGracePeriod = 30 * time.Second

@@ -1835,6 +1835,7 @@ components:
         node: {type: string}
         cell: {type: string}
         behind_shards: {type: array, items: {type: integer}, description: The action logs whose new clusters the list can omit.}
+        recently_restored: {type: boolean, description: The cell has an archive and was restored less than 30 s ago. Sources may still resend a cluster that it lacks.}
         awaits_directory: {type: boolean, description: The cell is new or restored and acknowledges nothing yet.}
         lags_directory: {type: boolean, description: The cell has not synchronized with the directory for 5 s.}
         replaced: {type: boolean, description: A later instance of the cell has replaced this one.}

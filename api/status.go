@@ -21,6 +21,8 @@ type Status struct {
 	LagsDirectory bool `json:"lags_directory,omitempty"`
 	// Replaced is set once this instance of the cell knows of a later one. It acknowledges nothing, and does not page.
 	Replaced bool `json:"replaced,omitempty"`
+	// RecentlyRestored is set in a cell with an archive for RestoreGracePeriod after a restore.
+	RecentlyRestored bool `json:"recently_restored,omitempty"`
 	// RemoteClusterCount is set only for a read token with tenants or clusters, in a request without a cluster. It counts the
 	// clusters in that scope which another cell owns or which are moving, so Clusters says nothing of their present state.
 	RemoteClusterCount int `json:"remote_cluster_count,omitempty"`

@@ -39,6 +39,13 @@ func (s *State) recordReplacement(at time.Time) {
 	}
 }
 
+// GetReplacementTime returns when the cell last recorded a restore or an empty start in place of another cell, or the zero time.
+func (t *Tracker) GetReplacementTime() time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.state.ReplacedAt
+}
+
 // hasPredecessor reports whether receivers may have events of tracked that no running cell knows.
 func (s *State) hasPredecessor(tracked *Cluster) bool {
 	return !s.ReplacedAt.IsZero() || tracked.HasPredecessor

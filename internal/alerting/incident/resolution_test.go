@@ -10,6 +10,7 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/alerting/incident"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/ledger"
@@ -114,6 +115,26 @@ func TestOnlyWindowLostAfterAttachmentPages(t *testing.T) {
 	c.requirePages(fmt.Sprintf("12:window-lost:%d", c.now.Unix()))
 	require.Equal(t, api.SeverityWarning, c.listOpen()[0].Severity)
 	require.Empty(t, c.reviewAfter(time.Hour))
+}
+
+func TestLaterEpochPagesUnlessItContinuesThePrecedingOne(t *testing.T) {
+	for _, isContinued := range []bool{false, true} {
+		c := newCell(t)
+		c.tracker.ApplyFeatureVersion(feature.Release031, c.now)
+		c.applyAction(cluster.Documents{})
+		c.epoch, c.version = "eu-1@2", 20
+		documents := cluster.Documents{LostWindows: []api.VersionRange{{From: 1, To: 20}}}
+		if isContinued {
+			documents.ReplayedWindows = documents.LostWindows
+		}
+		c.applyAction(documents)
+		if isContinued {
+			require.Empty(t, c.listOpen())
+		} else {
+			require.Len(t, c.listOpen(), 1)
+			require.Equal(t, "eu-1@2 lost versions 1 to 20", c.listOpen()[0].Summary)
+		}
+	}
 }
 
 func TestStoppedLedgerPagesOnceUntilItResumes(t *testing.T) {

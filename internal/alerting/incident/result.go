@@ -195,7 +195,9 @@ func (s *State) reportLostWindows(tracked *Cluster, epoch *cluster.EpochOutcome)
 	for _, window := range epoch.LostWindows {
 		isLost := tracked.IsLost && !tracked.LostAttachment.isAfter(epoch.Cluster, window.To)
 		isAttached := isLost || tracked.AttachedEpoch == epoch.Cluster || len(epoch.Evaluated) > 0 && epoch.Evaluated[0] < window.From
-		if isAttached && !epoch.State.Retired {
+		// Only the first attachment of a cluster may skip versions. A later epoch does so after a restore of its store, for example.
+		skipsCommits := tracked.AttachedEpoch != "" && s.hasFeature(feature.LaterEpochPages) && !slices.Contains(epoch.ReplayedWindows, window)
+		if (isAttached || skipsCommits) && !epoch.State.Retired {
 			s.reportProblem(problem{
 				rule: api.IncidentWindowLost, severity: api.SeverityWarning, cluster: epoch.Cluster, version: window.From,
 				summary: fmt.Sprintf("%s lost versions %d to %d", epoch.Cluster, window.From, window.To),

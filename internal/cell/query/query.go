@@ -49,6 +49,7 @@ func (r *Reader) completeStatus(status api.Status) api.Status {
 	r.Leases.AnnotateStatus(&status)
 	if r.Archive != nil {
 		r.Archive.AnnotateStatus(&status)
+		status.RecentlyRestored = status.Archive != nil && r.Node.GetCellTime().Sub(r.Incidents.GetReplacementTime()) < api.RestoreGracePeriod
 	}
 	return status
 }

@@ -19,8 +19,9 @@ func (s *Scope) SelectStatus(status api.Status) api.Status {
 	return api.Status{
 		Node: status.Node, Quorum: status.Quorum, Ready: status.Ready, BehindShards: status.BehindShards, Cell: status.Cell,
 		AwaitsDirectory: status.AwaitsDirectory, LagsDirectory: status.LagsDirectory, Replaced: status.Replaced, RemoteClusterCount: status.RemoteClusterCount,
-		Health:   api.Health{Phase: status.Phase, FeatureVersion: status.FeatureVersion},
-		Clusters: selectItems(status.Clusters, s.selectClusterStatus),
+		RecentlyRestored: status.RecentlyRestored,
+		Health:           api.Health{Phase: status.Phase, FeatureVersion: status.FeatureVersion},
+		Clusters:         selectItems(status.Clusters, s.selectClusterStatus),
 	}
 }
 

@@ -184,6 +184,13 @@ func (c *Cluster) applyWork(work *Work, versions []int64, decided *EpochOutcome)
 			return err
 		}
 	}
+	if previousEpoch != "" && previousEpoch != work.Cluster {
+		continued, err := listContinuedWindows(work)
+		if err != nil {
+			return err
+		}
+		decided.ReplayedWindows = append(decided.ReplayedWindows, continued...)
+	}
 	decided.addLedgerOutput(output)
 	previous := c.LedgerReport
 	c.reportLedger(decided)

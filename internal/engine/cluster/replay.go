@@ -5,6 +5,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
 
 // listReplayedWindows returns the range from the first to the last replayed action of work, if it has any.
@@ -26,4 +27,18 @@ func listReplayedWindows(work *Work) ([]api.VersionRange, error) {
 		last--
 	}
 	return []api.VersionRange{{From: actions[first].Version, To: actions[last].Version}}, nil
+}
+
+// listContinuedWindows returns the versions before work if that is a replayed snapshot. At the start of an epoch, its source
+// states thereby that the preceding epoch has their commits.
+func listContinuedWindows(work *Work) ([]api.VersionRange, error) {
+	assembled := work.Assembled
+	if assembled == nil || !assembled.IsSnapshot || assembled.Version == 1 || !feature.Version(work.Configure.FeatureVersion).Has(feature.LaterEpochPages) {
+		return nil, nil
+	}
+	first, err := assembled.ReadPart(0)
+	if err != nil || !first.Replayed {
+		return nil, err
+	}
+	return []api.VersionRange{{From: 1, To: assembled.Version - 1}}, nil
 }

@@ -90,7 +90,8 @@ type Documents struct {
 	UncoveredWindows []api.VersionRange `json:"uncovered_windows,omitempty"`
 	// CoverageLossVersion, unless it is 0, is the first version from which a further enabled rule had lost its coverage.
 	CoverageLossVersion int64 `json:"coverage_loss_version,omitempty"`
-	// ReplayedWindows spans the actions with action.Action.Replayed, in the steps that began or ended a condition.
+	// ReplayedWindows spans the actions with action.Action.Replayed, in the steps that began or ended a condition. It also has
+	// the versions before a replayed snapshot that starts a later epoch.
 	ReplayedWindows []api.VersionRange `json:"replayed_windows,omitempty"`
 	// DisabledRules, unless it is nil, replaces the history of the rules that were off.
 	DisabledRules DisabledRuleHistory `json:"disabled_rules,omitempty"`

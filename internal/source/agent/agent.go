@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,9 @@ type cellAgent struct {
 	recorder stream.Recorder
 	// follower is nil until the lease was read.
 	follower *follower
+	stalls   stallDetector
+	// isRecordingFull reports that the recorder has stopped at its size.
+	isRecordingFull atomic.Bool
 }
 
 // SendToCell sends the cluster's actions to cell until ctx ends. It stands by while another agent holds the lease.

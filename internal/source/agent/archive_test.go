@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/api"
 )
 
 func (a *testAgent) CanResend(string) bool { return a.canResend }
@@ -134,8 +136,7 @@ func TestFirstSnapshotAfterOutageWaitsOnlyIfCellHasArchive(t *testing.T) {
 	}
 }
 
-// TestOpenBugAgentThatStartsAfterRestoreSkipsBuffer is an expected failure. Nothing tells the new agent of the holder or the outage.
-func TestOpenBugAgentThatStartsAfterRestoreSkipsBuffer(t *testing.T) {
+func TestAgentThatStartsAfterRestoreWaitsForHolder(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		holder := f.startAgent(enableResend)
 		windowCount := len(f.requireCurrent(testCluster, 1, 0).LostWindows)
@@ -143,11 +144,10 @@ func TestOpenBugAgentThatStartsAfterRestoreSkipsBuffer(t *testing.T) {
 		f.commitNodes(30, 10*time.Second)
 		f.store.CompactHistory()
 		require.NoError(t, f.leases.Restore(nil))
+		f.restoreTime.Store(time.Now().UnixNano())
 		f.startAgent()
-		time.Sleep(time.Second)
+		time.Sleep(api.RestoreGracePeriod - 5*time.Second)
 		holder.isDisconnected.Store(false)
-		f.committed = nil
-		require.Greater(t, len(f.requireCurrent(testCluster, 2, 0).LostWindows), windowCount, "the bug is fixed")
+		require.Len(t, f.requireCurrent(testCluster, 1, 0).LostWindows, windowCount)
 	})
-	t.Skip("expected failure: the commits of the outage are in a lost window")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,8 +46,8 @@ type cellCaller struct {
 	hasFailedCall atomic.Bool
 	// delayedContactTime is that of the cell's first answer, or nil if no call had failed before it.
 	delayedContactTime atomic.Pointer[time.Time]
-	// hasArchive is that of the newest status.
-	hasArchive atomic.Bool
+	// hasArchive and isRecentlyRestored are those of the newest status.
+	hasArchive, isRecentlyRestored atomic.Bool
 	// storedRecord is the api.Lease.Cursor of the cell's last answer, or nil.
 	storedRecord atomic.Pointer[string]
 }
@@ -100,17 +101,26 @@ func (c *cellCaller) waitForResend(ctx context.Context) error {
 	return nil
 }
 
-// readNewestEpoch returns the status of the cluster's newest epoch, and the cell's feature version. For an unknown cluster
-// only its name is set.
-func (c *cellCaller) readNewestEpoch(ctx context.Context) (api.ClusterStatus, feature.Version, error) {
+// epochStatus is the status of a cluster's newest epoch. For an unknown cluster only its name is set.
+type epochStatus struct {
+	api.ClusterStatus
+	// evaluated is the newest epoch that has an evaluated action, or zero.
+	evaluated api.ClusterStatus
+}
+
+// readNewestEpoch also returns the cell's feature version.
+func (c *cellCaller) readNewestEpoch(ctx context.Context) (epochStatus, feature.Version, error) {
 	status, err := c.cell.ClusterStatus(ctx, c.cluster)
 	if err == nil && !status.Ready {
 		err = errors.New("no node of the cell is ready")
 	}
 	if err == nil {
 		c.hasArchive.Store(status.Archive != nil)
+		c.isRecentlyRestored.Store(status.RecentlyRestored)
 	}
-	newest := status.IndexNewestEpochs()[c.cluster]
+	newest := epochStatus{ClusterStatus: status.IndexNewestEpochs()[c.cluster]}
+	status.Clusters = slices.DeleteFunc(status.Clusters, func(epoch api.ClusterStatus) bool { return epoch.CheckedVersion == 0 })
+	newest.evaluated = status.IndexNewestEpochs()[c.cluster]
 	newest.Cluster = cmp.Or(newest.Cluster, c.cluster)
 	// A node of release 0.2.0 omits the version.
 	return newest, max(feature.Version(status.FeatureVersion), feature.Release020), err

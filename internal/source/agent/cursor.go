@@ -3,6 +3,7 @@ package agent
 import (
 	"encoding/json"
 
+	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/internal/source/stream"
 )
 
@@ -23,6 +24,8 @@ type cursor struct {
 	SnapshotVersion int64 `json:"snapshot_version,omitempty"`
 	// LinkedVersion is set only while a snapshot is being sent that follows an empty transaction. It is the prev_version of that.
 	LinkedVersion int64 `json:"linked_version,omitempty"`
+	// ContinuesEpoch is set only while a snapshot is being sent that starts an epoch where the preceding one has ended.
+	ContinuesEpoch bool `json:"continues_epoch,omitempty"`
 	// Flags are those of that mapping, from stream.Connection.EncodeFlags.
 	Flags string `json:"flags,omitempty"`
 	// StateDigest identifies the objects of the store at Revision.
@@ -31,6 +34,27 @@ type cursor struct {
 	Witness stream.Witness `json:"witness,omitzero"`
 	// History is that of the stream.State at Revision.
 	stream.History
+}
+
+// unknownFingerprint is that of no mapping, because their fingerprints are odd.
+const unknownFingerprint = 2
+
+// newReplayCursor returns a cursor from which any agent starts the epoch after newestEpoch with a snapshot at revision, and sends
+// the later commits. restored is the cursor of a restored cell that has evaluated up to revision, and lacks the start of the
+// chain that it has received since.
+func newReplayCursor(newestEpoch string, restored cursor, revision int64) cursor {
+	return cursor{
+		Cluster: newestEpoch, Identity: restored.Identity, Version: revision, Revision: revision,
+		SnapshotFingerprint: unknownFingerprint, History: restored.History,
+	}
+}
+
+// findReplayRevision returns the revision up to which a cell has every commit, given its cursor c and its newest evaluated epoch.
+func (c *cursor) findReplayRevision(evaluated *api.ClusterStatus) int64 {
+	if evaluated.Cluster == c.Cluster && evaluated.CheckedVersion >= c.Version {
+		return max(c.Revision, evaluated.CheckedVersion)
+	}
+	return evaluated.CheckedVersion
 }
 
 // advanceToRevision moves c to revision, at which the store has state.
@@ -47,8 +71,10 @@ func (c *cursor) hasSameOrigin(other *cursor) bool {
 type holderState string
 
 const (
-	// holderStalled has nothing to send, and no recent proof that it has read every commit.
+	// holderStalled cannot deliver its batch, or has nothing to send and no recent proof that it has read every commit.
 	holderStalled holderState = "stalled"
+	// holderStalledInSnapshot cannot deliver a part of a snapshot. No standby is ahead of that.
+	holderStalledInSnapshot holderState = "stalled-in-snapshot"
 	// holderLosingWindow is about to send a snapshot that ends a lost window.
 	holderLosingWindow holderState = "losing-window"
 )

@@ -41,6 +41,7 @@ type clusterRecord struct {
 	api.ClusterStatus
 	evaluated       []int64
 	alerts          []api.Alert
+	replayedWindows []api.VersionRange
 	snapshotCount   int
 	snapshotVersion int64
 	heartbeatAt     time.Time
@@ -58,6 +59,8 @@ type fixture struct {
 	committed      []int64
 	featureVersion atomic.Uint64
 	hasArchive     atomic.Bool
+	// restoreTime is that of the cell's last restore, in Unix nanoseconds.
+	restoreTime atomic.Int64
 	// leaseCommandCount counts the requests that can change the lease.
 	leaseCommandCount atomic.Int64
 	// electionEnd is the time, in Unix nanoseconds, until which requests for the lease wait.
@@ -66,6 +69,8 @@ type fixture struct {
 	mutex    sync.Mutex
 	cell     *clustertest.Cell
 	clusters map[string]clusterRecord
+	// batches has the arguments of applyActions.
+	batches [][]action.Action
 }
 
 func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -92,6 +97,7 @@ func (f *fixture) Propose(_ context.Context, _ string, payload []byte) error {
 func (f *fixture) applyActions(actions ...action.Action) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.batches = append(f.batches, actions)
 	results, err := f.cell.Append(clustertest.NewInput(time.Now(), actions...))
 	if err != nil {
 		return err
@@ -109,6 +115,7 @@ func (f *fixture) applyActions(actions ...action.Action) error {
 			record.Reason = api.ReasonGap
 		}
 		record.LostWindows = append(record.LostWindows, changed.LostWindows...)
+		record.replayedWindows = append(record.replayedWindows, changed.ReplayedWindows...)
 		record.SourceFaults = append(record.SourceFaults, changed.Faults...)
 		record.evaluated = append(record.evaluated, changed.Evaluated...)
 		record.alerts = append(record.alerts, changed.Alerts...)
@@ -172,6 +179,8 @@ type testAgent struct {
 	losesLeaseReplies atomic.Bool
 	// skipsRenewals makes every request for the lease fail.
 	skipsRenewals atomic.Bool
+	// blocksBatches makes every batch but a heartbeat wait.
+	blocksBatches atomic.Bool
 	// discardsBatches makes the cell acknowledge a batch without storing it.
 	discardsBatches                 atomic.Bool
 	canResend, hasDroppedFirstBatch bool
@@ -216,6 +225,9 @@ func (a *testAgent) SendBatch(ctx context.Context, batch client.Batch) error {
 		if a.isDisconnected.Load() || batch.LeaseHolder != "" && batch.LeaseHolder != a.leases.GetHolder(testCluster) {
 			return false, nil
 		}
+		if a.blocksBatches.Load() && !actions[0].IsHeartbeat() {
+			return false, nil
+		}
 		if a.discardsBatches.Load() {
 			return true, nil
 		}
@@ -239,6 +251,7 @@ func (a *testAgent) ClusterStatus(context.Context, string) (api.Status, error) {
 	status := api.Status{Ready: true, Health: api.Health{FeatureVersion: a.featureVersion.Load()}}
 	if a.hasArchive.Load() {
 		status.Archive = &api.ArchiveStatus{}
+		status.RecentlyRestored = time.Since(time.Unix(0, a.restoreTime.Load())) < api.RestoreGracePeriod
 	}
 	for _, record := range a.clusters {
 		status.Clusters = append(status.Clusters, record.ClusterStatus)

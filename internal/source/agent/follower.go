@@ -208,7 +208,8 @@ func (f *follower) isSnapshotDue() bool {
 // Its PrevVersion is 0, so that it depends on nothing but that state. linkedVersion is 0, or the version of the last action if
 // no commit between the two gave one. An empty transaction then keeps those versions out of a lost window.
 func (f *follower) appendSnapshot(ctx context.Context, state stream.State, version, linkedVersion int64) error {
-	f.cursor.LinkedVersion = 0
+	continuesEpoch := f.cursor.ContinuesEpoch
+	f.cursor.LinkedVersion, f.cursor.ContinuesEpoch = 0, false
 	f.cursor.Version, f.cursor.SnapshotVersion, f.ownVersion, f.snapshotVersion = version, version, version, version
 	f.needsLostWindow = false
 	f.options.Logger.Info("sending a snapshot", "id", action.FormatID(f.cursor.Cluster, f.cursor.Version))
@@ -218,7 +219,7 @@ func (f *follower) appendSnapshot(ctx context.Context, state stream.State, versi
 	}
 	// Until the last part is acknowledged, another agent can resume only by sending all parts again.
 	unfinished := f.cursor
-	unfinished.Fingerprint, unfinished.SnapshotFingerprint = 0, f.cursor.Fingerprint
+	unfinished.Fingerprint, unfinished.SnapshotFingerprint, unfinished.ContinuesEpoch = 0, f.cursor.Fingerprint, continuesEpoch
 	if linkedVersion > 0 && linkedVersion < version-1 {
 		unfinished.LinkedVersion = linkedVersion
 		link := &action.Action{Cluster: f.cursor.Cluster, Version: version - 1, PrevVersion: linkedVersion, Body: &action.Transaction{Parts: 1}}
@@ -229,7 +230,7 @@ func (f *follower) appendSnapshot(ctx context.Context, state stream.State, versi
 	isDelivering := true
 	for part := range state.BuildSnapshot() {
 		isDelivering = isDelivering && f.outbox.waitForShortQueue(ctx)
-		if err := f.outbox.addAction(ctx, &action.Action{Cluster: f.cursor.Cluster, Version: f.cursor.Version, Body: part}, unfinished); err != nil {
+		if err := f.outbox.addAction(ctx, &action.Action{Cluster: f.cursor.Cluster, Version: f.cursor.Version, Replayed: continuesEpoch, Body: part}, unfinished); err != nil {
 			return err
 		}
 	}

@@ -25,6 +25,7 @@ var errLeaseLost = errors.New("another agent holds the lease")
 // lease is a held api.Lease.
 type lease struct {
 	calls  *cellCaller
+	stalls *stallDetector
 	holder string
 	// deletedEpoch is that of api.Lease. A deletion ends the lease, so it does not change.
 	deletedEpoch int
@@ -39,6 +40,8 @@ type lease struct {
 	renewedAt atomic.Pointer[time.Time]
 	// firstAcknowledgedAt is nil until the cell has acknowledged a batch of this holder.
 	firstAcknowledgedAt atomic.Pointer[time.Time]
+	// restoredCursor is nil, or the cursor of a restored cell that this holder has replaced with its own.
+	restoredCursor atomic.Pointer[cursor]
 
 	// mutex serializes swaps and guards generation.
 	mutex      sync.Mutex
@@ -46,9 +49,9 @@ type lease struct {
 }
 
 // newLease returns the lease that the cell has just stored as acquired.
-func newLease(calls *cellCaller, acquired api.Lease, inheritedValidUntil time.Time) *lease {
+func newLease(calls *cellCaller, stalls *stallDetector, acquired api.Lease, inheritedValidUntil time.Time) *lease {
 	l := &lease{
-		calls: calls, holder: acquired.Holder, deletedEpoch: acquired.DeletedEpoch, inherited: decodeLeaseRecord(acquired.Cursor),
+		calls: calls, stalls: stalls, holder: acquired.Holder, deletedEpoch: acquired.DeletedEpoch, inherited: decodeLeaseRecord(acquired.Cursor),
 		isFirst: acquired.Generation == 1, inheritedValidUntil: inheritedValidUntil, generation: acquired.Generation,
 	}
 	l.cursor.Store(&l.inherited.cursor)
@@ -106,6 +109,10 @@ func (l *lease) storeHolder(ctx context.Context, holder, note string, record lea
 		if canContinue, err := l.canContinueAfterRestore(current, canResendChain); err != nil {
 			return err
 		} else if canContinue {
+			if restored := decodeLeaseRecord(current.Cursor); restored.hasChain() {
+				l.restoredCursor.Store(&restored.cursor)
+			}
+			l.stalls.recordRestore()
 			l.generation = current.Generation
 			continue
 		}

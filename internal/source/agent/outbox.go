@@ -204,6 +204,7 @@ func (o *outbox) discardFirstChunk() {
 	if first.isSnapshot {
 		// The chunks that remain are of use only once the lease has a cursor after the whole snapshot.
 		o.base.Fingerprint, o.base.SnapshotFingerprint, o.base.LinkedVersion = o.base.SnapshotFingerprint, 0, 0
+		o.base.ContinuesEpoch = false
 	}
 	o.retainedBytes -= len(first.body)
 	if o.deliveredCount == o.discardedCount {
@@ -235,6 +236,14 @@ func (o *outbox) resetDelivery() {
 	o.queuedBytes, o.isWindowLost = o.retainedBytes, false
 	// The next follower must load the cluster first, and misses commits if the store's history ends meanwhile.
 	o.provenAt = time.Time{}
+}
+
+// startsEpochBefore reports whether the chunks leave epoch for the next one at a revision below version.
+func (o *outbox) startsEpochBefore(epoch string, version int64) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	index := slices.IndexFunc(o.chunks, func(next *chunk) bool { return next.cursor.Cluster != epoch })
+	return index >= 0 && o.chunks[index].cursor.Revision < version
 }
 
 // isBasedOn reports whether the chunks start at exactly position.

@@ -31,6 +31,7 @@ func (a *cellAgent) recordOutages(ctx context.Context) {
 		cancel()
 		<-done
 		a.recorder.Clear()
+		a.isRecordingFull.Store(false)
 		monitor.recordedBytes.Set(0)
 	}
 }
@@ -43,8 +44,15 @@ func (a *cellAgent) recordCommits(ctx context.Context, startRevision int64) {
 		if ctx.Err() == nil {
 			a.options.Logger.Warn("the recording is interrupted", "revision", a.recorder.GetEndRevision(), "cause", err)
 		}
-		return errors.Is(err, stream.ErrRecordingFull), nil
+		a.isRecordingFull.Store(errors.Is(err, stream.ErrRecordingFull))
+		return a.isRecordingFull.Load(), nil
 	})
+}
+
+// canReadCommitsAfter reports whether a new follower would get the commits after revision that the present one has buffered. Without
+// a recording the outage has been too short for the store to compact them.
+func (a *cellAgent) canReadCommitsAfter(revision int64) bool {
+	return !a.isRecordingFull.Load() && (a.recorder.GetEndRevision() == 0 || a.recorder.FindRevision(revision) == revision)
 }
 
 // waitUntilRecordingIsObsolete blocks until the cell answers with a cursor that has passed the recent end of the recording, or ctx ends.

@@ -72,6 +72,7 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 	if f.cursor.Version > 0 {
 		f.outbox.markLostWindow()
 	}
+	f.cursor.ContinuesEpoch = false
 	return state, f.appendMappedSnapshot(ctx, connection, state, revision, revision, 0)
 }
 
@@ -79,6 +80,11 @@ func (f *follower) restoreState(ctx context.Context, connection stream.Connectio
 // epoch would leave those versions without an incident.
 func (f *follower) isLostWindowPending() bool {
 	return f.evaluatedVersion > 0 && f.evaluatedVersion < cmp.Or(f.cursor.LinkedVersion, f.cursor.Version-1)
+}
+
+// isFirstWindowPending reports whether the cursor's unfinished snapshot starts an epoch after missed commits, which the cell may not know yet.
+func (f *follower) isFirstWindowPending() bool {
+	return f.cursor.Fingerprint == 0 && !f.cursor.ContinuesEpoch && f.evaluatedVersion == 0
 }
 
 // loadCursorState returns the state at the cursor, or nil if the chain cannot continue from there. It appends the snapshot
@@ -172,10 +178,16 @@ func (f *follower) remapState(ctx context.Context, connection stream.Connection,
 		f.unreadRevision = revision
 		return nil, errUnreadCommit
 	}
+	var continuesEpoch bool
 	if !isUnused {
 		// The next epoch takes over the ledger, can use any version, and keeps late requests of this one from being evaluated.
-		f.startEpoch("the mapping has changed, the former one cannot be reproduced, and no version is unused")
+		isWindowPending := f.isFirstWindowPending()
+		// A replay cursor does not show whether the store has kept its history since, so the cell reports its first window.
+		isReplay := f.cursor.SnapshotFingerprint == unknownFingerprint
+		f.startEpoch("the mapping of the cell's chain cannot be reproduced, and no version is unused")
+		continuesEpoch = !isReplay && !isWindowPending && connection.CanMarkReplayed()
 	}
+	f.cursor.ContinuesEpoch = continuesEpoch
 	return state, f.appendMappedSnapshot(ctx, connection, state, revision, revision, f.cursor.Version)
 }
 

@@ -30,6 +30,8 @@ type deliveryHistory struct {
 	// gapCount is the number of consecutive statuses with a gap after gapVersion.
 	gapCount   int
 	gapVersion int64
+	// evaluated is that of the newest status.
+	evaluated api.ClusterStatus
 }
 
 func (h *deliveryHistory) recordCursor(acknowledged cursor) {
@@ -44,7 +46,7 @@ func (h *deliveryHistory) recordCursor(acknowledged cursor) {
 
 // verifyStatus returns errActionsLost if the cell keeps waiting for an action at or before acknowledged, which must have been
 // read before status. The agent sends in order, so that action will not arrive.
-func (h *deliveryHistory) verifyStatus(status *api.ClusterStatus, acknowledged cursor) error {
+func (h *deliveryHistory) verifyStatus(status *epochStatus, acknowledged cursor) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	isMissing := status.Reason == api.ReasonGap && status.Cluster == acknowledged.Cluster &&
@@ -52,7 +54,7 @@ func (h *deliveryHistory) verifyStatus(status *api.ClusterStatus, acknowledged c
 	if !isMissing || status.CheckedVersion != h.gapVersion {
 		h.gapCount, h.gapVersion = 0, status.CheckedVersion
 	}
-	if isMissing {
+	if h.evaluated = status.evaluated; isMissing {
 		h.gapCount++
 	}
 	canRewind := len(h.cursors) > 0 && h.cursors[0].Version <= h.gapVersion
@@ -62,14 +64,17 @@ func (h *deliveryHistory) verifyStatus(status *api.ClusterStatus, acknowledged c
 	return nil
 }
 
-// rewindCursor returns the newest cursor before the gap, or else current with a demand for a snapshot.
-func (h *deliveryHistory) rewindCursor(current cursor) cursor {
+// rewindCursor returns the newest cursor before the gap, or else one that demands a snapshot. restored is lease.restoredCursor.
+func (h *deliveryHistory) rewindCursor(current cursor, restored *cursor) cursor {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, earlier := range slices.Backward(h.cursors) {
 		if earlier.Version <= h.gapVersion {
 			return earlier
 		}
+	}
+	if restored != nil && h.evaluated.CheckedVersion > 0 {
+		return newReplayCursor(current.Cluster, *restored, restored.findReplayRevision(&h.evaluated))
 	}
 	current.Fingerprint, current.SnapshotFingerprint = 0, 0
 	return current

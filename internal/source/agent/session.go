@@ -7,8 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/to-harbor/plimsoll/action"
-	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/base/feature"
 )
@@ -47,7 +48,7 @@ type session struct {
 // openSession determines where the chain continues. The follower of the standby goes on if it can continue there.
 func (a *cellAgent) openSession(ctx context.Context, held *lease) (*session, error) {
 	s := &session{calls: a.calls, lease: held}
-	var status api.ClusterStatus
+	var status epochStatus
 	err := a.calls.retryCall(ctx, func(ctx context.Context) (err error) {
 		status, err = s.readStatus(ctx)
 		return err
@@ -57,13 +58,20 @@ func (a *cellAgent) openSession(ctx context.Context, held *lease) (*session, err
 	}
 	start := held.inherited.cursor
 	name, cursorEpoch := action.SplitEpoch(start.Cluster)
-	if _, newestEpoch := action.SplitEpoch(status.Cluster); name != a.options.Cluster || cursorEpoch < newestEpoch {
+	switch _, newestEpoch := action.SplitEpoch(status.Cluster); {
+	case name == a.options.Cluster && cursorEpoch >= newestEpoch:
+	case name == a.options.Cluster && status.evaluated.Cluster == start.Cluster:
+		// A batch of a later epoch has reached a restored cell, which lacks the start of that epoch.
+		start = newReplayCursor(status.Cluster, start, start.findReplayRevision(&status.evaluated))
+	default:
 		start = cursor{Cluster: status.Cluster}
 	}
 	if _, epoch := action.SplitEpoch(start.Cluster); epoch <= held.deletedEpoch {
 		start = cursor{Cluster: fmt.Sprintf("%s@%d", a.options.Cluster, held.deletedEpoch+1)}
 	}
-	if a.follower == nil || a.follower.outbox.alignWithCursor(start) < standingLevel && !a.follower.outbox.isBasedOn(start) {
+	if a.follower == nil || a.follower.outbox.alignWithCursor(start) < standingLevel && !a.follower.outbox.isBasedOn(start) ||
+		// An epoch that was started during an outage would repeat the alerts that the former holder has raised since its last renewal.
+		status.Cluster == start.Cluster && a.follower.outbox.startsEpochBefore(start.Cluster, status.CheckedVersion) && a.canReadCommitsAfter(status.CheckedVersion) {
 		a.replaceFollower(newOutbox(a.options, start))
 	}
 	s.follower, s.startEpoch = a.follower, start.Cluster
@@ -72,7 +80,7 @@ func (a *cellAgent) openSession(ctx context.Context, held *lease) (*session, err
 }
 
 // readStatus returns the status of the cluster's newest epoch, and updates s.canRenewFast.
-func (s *session) readStatus(ctx context.Context) (api.ClusterStatus, error) {
+func (s *session) readStatus(ctx context.Context) (epochStatus, error) {
 	status, version, err := s.calls.readNewestEpoch(ctx)
 	if err == nil {
 		s.canRenewFast.Store(version.Has(feature.FastTakeover))
@@ -95,7 +103,7 @@ func (s *session) run(ctx context.Context) error {
 			usedVersion = max(final.Version, s.follower.ownVersion, s.follower.foreignVersion)
 		}
 		if errors.Is(err, errActionsLost) {
-			final = s.history.rewindCursor(final)
+			final = s.history.rewindCursor(final, s.lease.restoredCursor.Load())
 			s.lease.cursor.Store(&final)
 		}
 	}
@@ -111,7 +119,7 @@ func (s *session) promoteFollower(ctx context.Context) error {
 	if err := sleepUntil(ctx, s.lease.inheritedValidUntil, 0); err != nil {
 		return err
 	}
-	var status api.ClusterStatus
+	var status epochStatus
 	err := s.calls.retryCall(ctx, func(ctx context.Context) (err error) {
 		status, err = s.readStatus(ctx)
 		return err
@@ -164,17 +172,21 @@ func (s *session) renewPeriodically(ctx context.Context) error {
 func (s *session) renewLease(ctx context.Context) error {
 	queue := s.follower.outbox
 	record := leaseRecord{RenewsFast: s.canRenewFast.Load(), KeepsActions: s.calls.canResend()}
-	if s.isOffering.Load() {
+	switch {
+	case s.isOffering.Load():
 		record.HolderState = holderLosingWindow
-	} else if queue.getProofAge() > stalledProofAge && !s.follower.isLoadingSnapshot.Load() && queue.getQueuedBytes() == 0 {
+	case queue.getProofAge() > stalledProofAge && !s.follower.isLoadingSnapshot.Load() && queue.getQueuedBytes() == 0:
 		// A successor would have to load the same snapshot, so that is no stall.
 		record.HolderState = holderStalled
+	default:
+		record.HolderState = s.lease.stalls.getHolderState()
 	}
 	// sendChunk sets the lease's cursor before a chunk counts as delivered.
 	deliveredCount := queue.getDeliveredCount()
 	err := s.lease.renew(ctx, record)
 	if err == nil {
 		queue.discardDelivered(deliveredCount)
+		s.lease.stalls.recordRenewal()
 	}
 	return err
 }
@@ -224,7 +236,10 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 			}
 		}
 		batch := client.Batch{Body: next.body, Cluster: next.cursor.Cluster, LeaseHolder: s.lease.holder, SkipsActions: next.isSnapshot}
-		if err := s.calls.cell.SendBatch(ctx, batch); err != nil {
+		s.lease.stalls.recordSendStart(next.isSnapshot)
+		err := s.calls.cell.SendBatch(ctx, batch)
+		s.lease.stalls.recordSendEnd(err == nil)
+		if err != nil {
 			return err
 		}
 		s.lease.firstAcknowledgedAt.CompareAndSwap(nil, new(time.Now()))
@@ -234,15 +249,25 @@ func (s *session) sendChunk(ctx context.Context, next chunk) error {
 	return nil
 }
 
-// waitForFormerHolder delays the first snapshot of an agent that has started during an outage of a cell with an archive. A restore
+// waitForFormerHolder delays the first snapshot after a restore, or an outage of a cell with an archive. A restore
 // may have lost the lease of a holder that can send the whole chain again, and that holder takes a lease without a chain back.
 func (s *session) waitForFormerHolder(ctx context.Context) error {
-	contactTime := s.calls.delayedContactTime.Load()
-	if contactTime == nil || time.Since(*contactTime) >= reconnectionTimeout || s.lease.inherited.hasChain() || !s.calls.hasArchive.Load() {
+	if s.lease.inherited.hasChain() || s.lease.cursor.Load().SnapshotVersion != 0 {
 		return nil
 	}
-	s.calls.logger.Info("the cell may have been restored; waiting for an agent that has earlier commits", "cluster", s.startEpoch)
-	return sleepUntil(ctx, contactTime.Add(reconnectionTimeout), 0)
+	// pollSnapshotRequest keeps the status fresh.
+	startedAt, message := time.Now(), rate.Sometimes{First: 1}
+	return pollUntil(ctx, callRetryInterval, func(context.Context) (bool, error) {
+		contactTime := s.calls.delayedContactTime.Load()
+		followsOutage := contactTime != nil && time.Since(*contactTime) < reconnectionTimeout && s.calls.hasArchive.Load()
+		if !followsOutage && !s.calls.isRecentlyRestored.Load() || time.Since(startedAt) >= reconnectionTimeout {
+			return true, nil
+		}
+		message.Do(func() {
+			s.calls.logger.Info("the cell may have been restored; waiting for an agent that has earlier commits", "cluster", s.startEpoch)
+		})
+		return false, nil
+	})
 }
 
 // offerLease gives an agent that has the commits after the lease's cursor the time to take over, since a lost window is final.
@@ -284,7 +309,7 @@ func (s *session) pollSnapshotRequest(ctx context.Context) error {
 		return err
 	}
 	if status.NeedsSnapshot {
-		s.follower.snapshotRequest.Store(&status)
+		s.follower.snapshotRequest.Store(&status.ClusterStatus)
 	}
 	return s.history.verifyStatus(&status, acknowledged)
 }

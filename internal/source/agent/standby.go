@@ -71,7 +71,7 @@ func (o *leaseObserver) getPollDelay(record leaseRecord) time.Duration {
 // isTakeoverDue decides for a standby with position, whose proof that it has read every commit has proofAge.
 func (o *leaseObserver) isTakeoverDue(record leaseRecord, position standing, proofAge time.Duration) bool {
 	switch {
-	case time.Since(o.changedAt) >= takeoverTimeout:
+	case time.Since(o.changedAt) >= takeoverTimeout, record.HolderState == holderStalledInSnapshot:
 		return true
 	case o.lease.Holder == "":
 		// To take it now, a standby that is about to reach the cursor would have to load the cluster again.
@@ -121,7 +121,7 @@ func (a *cellAgent) standBy(ctx context.Context, identity string) (*lease, error
 		}
 		if err == nil && !isWaiting && current.Holder == holder {
 			a.options.Logger.Info("took the lease", "cluster", a.options.Cluster, "former_holder", observer.lease.Holder, "former_holder_state", record.HolderState)
-			return newLease(a.calls, current, validUntil), nil
+			return newLease(a.calls, &a.stalls, current, validUntil), nil
 		}
 		delay := observer.getPollDelay(record)
 		if err != nil {

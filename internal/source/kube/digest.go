@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -35,6 +36,15 @@ func (s *state) computeKindDigest(kind *commit.Kind) (sum uint64) {
 		sum += hash
 	}
 	return sum
+}
+
+// readDigest lists the objects that store has of kind at revision.
+func readDigest(ctx context.Context, store commit.Source, kind *commit.Kind, revision int64) (commit.Digest, error) {
+	digest := commit.Digest{Kind: kind, Revision: revision}
+	err := store.ListObjects(ctx, kind, revision, func(object commit.Object) {
+		digest.Sum += commit.HashVersion(object.GetUID(), object.GetResourceVersion())
+	})
+	return digest, err
 }
 
 // verifyDigests verifies those of digests that precede nextRevision, the revision of the next event, and returns the others.

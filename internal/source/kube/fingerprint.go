@@ -65,11 +65,8 @@ func (s *state) MayEndWithUnreadCommit(ctx context.Context, formerFlags string) 
 		if former.Unreadable[kind.String()] == "" {
 			return false
 		}
-		var sum uint64
-		err := s.connection.Store.ListObjects(ctx, kind, max(1, s.revision-1), func(object commit.Object) {
-			sum += commit.HashVersion(object.GetUID(), object.GetResourceVersion())
-		})
-		return err != nil || sum != s.computeKindDigest(kind)
+		digest, err := readDigest(ctx, s.connection.Store, kind, max(1, s.revision-1))
+		return err != nil || digest.Sum != s.computeKindDigest(kind)
 	})
 }
 
@@ -91,6 +88,12 @@ func (c *connection) WithFlags(encoded string) stream.Connection {
 	maps.Copy(former.scope.Unreadable, c.scope.Unreadable)
 	maps.Copy(former.scope.Unreadable, inputs.Unreadable)
 	kinds := former.Options.ListKinds()
+	for _, kind := range kinds {
+		// During an upgrade of the control plane, the chain can come from a newer API server.
+		if former.scope.IsReadable(kind) && !c.scope.HasKind(kind) {
+			former.scope.Unreadable[kind.String()] = commit.FormatUnservedKind(kind)
+		}
+	}
 	maps.DeleteFunc(former.scope.Unreadable, func(name, _ string) bool {
 		return !slices.ContainsFunc(kinds, func(kind *commit.Kind) bool { return kind.String() == name })
 	})

@@ -53,6 +53,8 @@ type state struct {
 	completeAt time.Time
 	// isScopeChanged ends the watches once the version after actionRevision is unused, so that a snapshot can have it.
 	isScopeChanged atomic.Bool
+	// connectionCount is the result of countConnections up to which the history is verified.
+	connectionCount int64
 	// watches is nil unless they are running.
 	watches *watchSession
 	// unappliedEvents holds what the watches had delivered beyond revision when errKindsChanged ended them.
@@ -62,7 +64,7 @@ type state struct {
 func (c *connection) newState(revision int64) *state {
 	return &state{
 		connection: c, revision: revision, actionRevision: revision, witness: stream.Witness{Revision: revision},
-		customKinds: map[string]*commit.Kind{}, objectHashes: map[string]map[xxh3.Uint128]uint64{},
+		customKinds: map[string]*commit.Kind{}, objectHashes: map[string]map[xxh3.Uint128]uint64{}, connectionCount: countConnections(c.Store),
 	}
 }
 
@@ -173,7 +175,7 @@ func (s *state) setCustomKind(name string, kind *commit.Kind) {
 
 func (s *state) FollowCommits(ctx context.Context, receiver stream.Receiver) error {
 	for {
-		if err := s.followKinds(ctx, receiver); !errors.Is(err, errKindsChanged) {
+		if err := s.followKinds(ctx, receiver); !errors.Is(err, errKindsChanged) && !errors.Is(err, errReconnected) {
 			return err
 		}
 		if s.isRecordingEnded() {

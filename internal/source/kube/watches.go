@@ -47,20 +47,25 @@ func (s *state) startWatches(ctx context.Context) {
 	w.merger.RestoreCustomEvents(s.unappliedEvents)
 	s.watches, s.unappliedEvents = w, nil
 	// The goroutines do not refer to s, so that they keep no abandoned state in memory.
-	store := s.connection.Store
+	store, connectionCount := s.connection.Store, s.connectionCount
 	group.Go(func() error { return store.WatchCommits(ctx, kinds, w.merger) })
-	group.Go(func() error { return w.forwardBatches(ctx) })
+	group.Go(func() error { return w.forwardBatches(ctx, store, connectionCount) })
 	go func() {
 		defer close(w.done)
 		w.backlog.Close(group.Wait())
 	}()
 }
 
-func (w *watchSession) forwardBatches(ctx context.Context) error {
+// forwardBatches returns errReconnected once the connection count of store exceeds connectionCount.
+func (w *watchSession) forwardBatches(ctx context.Context, store commit.Source, connectionCount int64) error {
 	for {
 		// This returns after a failure of the watches, and the merger then releases what is proven complete.
 		w.backlog.WaitForSpace(ctx)
 		batch, err := w.merger.ReadBatch(ctx)
+		if countConnections(store) != connectionCount {
+			w.hasDroppedEvents = true
+			return errReconnected
+		}
 		if err != nil {
 			w.hasDroppedEvents = errors.Is(err, stream.ErrHistoryLost)
 			return err
@@ -92,6 +97,9 @@ func (s *state) countPods() int { return len(s.objectHashes[commit.Pods.StorageN
 // followKinds applies the commits of the kinds that exist at s.revision.
 func (s *state) followKinds(ctx context.Context, receiver stream.Receiver) error {
 	if s.watches == nil {
+		if err := s.verifyAfterReconnection(ctx); err != nil {
+			return err
+		}
 		s.startWatches(ctx)
 	}
 	w := s.watches

@@ -58,6 +58,8 @@ type Recorder interface {
 type Connection interface {
 	// GetIdentity returns a value that differs between clusters, and that a restore from a backup keeps.
 	GetIdentity() string
+	// CanMarkReplayed reports whether the cell accepts action.Action.Replayed.
+	CanMarkReplayed() bool
 	// GetFingerprint hashes every input of the actions other than the store's objects and the History. It is not 0.
 	GetFingerprint() uint64
 	// EncodeFlags returns the inputs of the fingerprint that another agent can adopt, or "" if they exceed MaxFlagBytes.

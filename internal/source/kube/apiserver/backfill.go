@@ -24,7 +24,7 @@ const (
 
 var (
 	errBackfillRunning    = errors.New("a backfill of the kind is running")
-	errContactInterrupted = errors.New("no watch of the kind was opened for a time in which etcd can have been restored")
+	errContactInterrupted = errors.New("etcd can have been restored since the last watch of the kind")
 )
 
 // expiryPattern matches the watch cache's message for status 410. It names the oldest revision at which a watch can start.
@@ -60,21 +60,31 @@ func (s *Source) backfillKind(ctx context.Context, kind *commit.Kind, receiver c
 	return err
 }
 
-// verifyHistory passes receiver the digest of kind before another watch may deliver. After a restore during a pause of the agent,
-// no probe has failed, and a new cache can have the watermark's revision in another history.
+// isHistoryUnverified reports a failed connection or a pause of the agent since the last watch that was known to continue the history.
+func (s *Source) isHistoryUnverified(shared *kindWatch) bool {
+	contactTime := shared.contactTime.Load()
+	return contactTime != nil && time.Since(*contactTime) > commit.ContactTimeout || shared.verifiedFailureCount.Load() != s.transport.failureCount.Load()
+}
+
+// verifyHistory passes receiver the digest of kind before another watch may deliver. After a quick restore, or one during a pause of the
+// agent, the probes go on, and a new cache can have the watermark's revision in another history.
 func (s *Source) verifyHistory(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch) error {
 	if !shared.backfillMutex.TryLock() {
 		return errBackfillRunning
 	}
 	defer shared.backfillMutex.Unlock()
-	revision := receiver.GetWatermark(kind)
-	// A watch cache outlasts a compaction, so that loses nothing yet.
-	if err := s.backfiller.DeliverDigest(ctx, kind, revision, receiver); err != nil && !isExpired(err) {
+	revision, failureCount := receiver.GetWatermark(kind), s.transport.failureCount.Load()
+	switch err := s.backfiller.DeliverDigest(ctx, kind, revision, receiver); {
+	case isExpired(err):
+		// A watch cache outlasts a compaction, so that loses nothing yet. The comparison is repeated at the next watermark.
+		shared.compactedRevision.Store(revision)
+		return nil
+	case err != nil:
 		return err
 	}
 	// A watch from before the pause can still raise the watermark, which voids the digest.
 	if receiver.GetWatermark(kind) == revision {
-		shared.contactTime.Store(new(time.Now()))
+		shared.recordVerification(failureCount)
 	}
 	return nil
 }

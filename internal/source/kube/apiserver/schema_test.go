@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,6 +18,10 @@ import (
 func TestSchemaIsVerifiedOnlyByANewWatchCache(t *testing.T) {
 	verifySchema := func(statusCode int, body string) error {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			// Status 429 starts a check of the connection.
+			if strings.Contains(r.URL.Path, probeNamespace) {
+				return
+			}
 			assert.Equal(t, "7", r.URL.Query().Get("resourceVersion"))
 			w.Header().Set("Content-Type", "application/json")
 			w.WriteHeader(statusCode)

@@ -5,6 +5,7 @@ package apiserver
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -29,6 +30,7 @@ const probeNamespace = "plimsoll-revision-probe"
 
 // Source implements commit.Source.
 type Source struct {
+	transport failoverTransport
 	// protobufClient reads the kinds that have a Go type, and jsonClient the others.
 	protobufClient *rest.RESTClient
 	jsonClient     dynamic.Interface
@@ -50,12 +52,14 @@ func New(config *rest.Config) (*Source, error) {
 	config.QPS = -1
 	// The warning about a deprecated version of a custom resource would be logged for every watch.
 	config.WarningHandler = rest.NoWarnings{}
-	enableHealthChecks(config)
-	httpClient, err := rest.HTTPClientFor(config)
-	if err != nil {
-		return nil, err
-	}
 	source := &Source{watchHistory: watchHistory{newestWatches: map[*commit.Kind]*watchRecord{}}}
+	var err error
+	for index := range source.transport.pools {
+		if source.transport.pools[index], err = newConnectionPool(config); err != nil {
+			return nil, err
+		}
+	}
+	httpClient := &http.Client{Transport: &source.transport, Timeout: config.Timeout}
 	source.backfiller = backfill.New(source)
 	if source.jsonClient, err = dynamic.NewForConfigAndClient(config, httpClient); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,13 +27,17 @@ const (
 	watchTimeoutSeconds int64 = 3
 	watchInterval             = 900 * time.Millisecond
 	// watchDeadline ends a watch that the server did not end, which bounds the number of concurrent watches.
-	watchDeadline = 5 * time.Second
+	watchDeadline       = 5 * time.Second
+	initialErrorTimeout = 50 * time.Millisecond
 )
 
 // WatchCommits implements commit.Source.
 func (s *Source) WatchCommits(ctx context.Context, kinds []*commit.Kind, receiver commit.Receiver) error {
 	group, ctx := errgroup.WithContext(ctx)
 	watches := make([]kindWatch, len(kinds))
+	for index := range watches {
+		watches[index].verifiedFailureCount.Store(s.transport.failureCount.Load())
+	}
 	group.Go(func() error { return s.runProbes(ctx, kinds, watches, receiver) })
 	for index, kind := range kinds {
 		if kind.IsCustom {
@@ -76,6 +81,10 @@ type kindWatch struct {
 	openedCount atomic.Int64
 	// contactTime is when a watch was last opened or the history verified, or nil before the first watch.
 	contactTime atomic.Pointer[time.Time]
+	// verifiedFailureCount is the failoverTransport.failureCount at the last verification of the history.
+	verifiedFailureCount atomic.Int64
+	// compactedRevision is the last watermark at which etcd could not answer that verification.
+	compactedRevision atomic.Int64
 	// backfillMutex is held while a backfill runs.
 	backfillMutex sync.Mutex
 	// backfillStartTime is nil unless a backfill runs.
@@ -84,18 +93,31 @@ type kindWatch struct {
 	backfillMargin atomic.Int64
 }
 
+func (w *kindWatch) recordVerification(failureCount int64) {
+	w.contactTime.Store(new(time.Now()))
+	w.verifiedFailureCount.Store(failureCount)
+}
+
 // watchKind runs one watch, and backfills the events that no watch can deliver.
 func (s *Source) watchKind(ctx context.Context, kind *commit.Kind, receiver commit.Receiver, shared *kindWatch) error {
 	err := classifyError(kind, s.watchUntilBookmark(ctx, kind, receiver, shared))
 	if errors.Is(err, errContactInterrupted) {
-		return s.verifyHistory(ctx, kind, receiver, shared)
+		if err := s.verifyHistory(ctx, kind, receiver, shared); err != nil {
+			return err
+		}
+		err = classifyError(kind, s.watchUntilBookmark(ctx, kind, receiver, shared))
 	}
 	// A cache that is being filled will lack the history up to now. A conversion webhook can keep it empty, which only a list shows.
 	if !isExpired(err) && !errors.Is(err, commit.ErrNotServed) && (!kind.IsCustom || !isInitializing(err)) {
 		return err
 	}
+	watermark, failureCount := receiver.GetWatermark(kind), s.transport.failureCount.Load()
 	if err := s.backfillKind(ctx, kind, receiver, shared, err); err != nil {
 		return err
+	}
+	// A backfill begins with the digest.
+	if receiver.GetWatermark(kind) > watermark {
+		shared.recordVerification(failureCount)
 	}
 	// This watch saves the wait for the next one, which repeats any failure but a shared revision.
 	if err := s.watchUntilBookmark(ctx, kind, receiver, shared); errors.Is(err, stream.ErrHistoryLost) {
@@ -128,10 +150,11 @@ func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, rece
 	}
 	defer watcher.Stop()
 	if !kind.IsCustom {
-		if contactTime := shared.contactTime.Load(); contactTime != nil && time.Since(*contactTime) > commit.ContactTimeout {
-			return errContactInterrupted
+		if !s.isHistoryUnverified(shared) {
+			shared.contactTime.Store(new(time.Now()))
+		} else if startRevision > shared.compactedRevision.Load() {
+			return cmp.Or(readInitialError(watcher), errContactInterrupted)
 		}
-		shared.contactTime.Store(new(time.Now()))
 		_, err := forwardEvents(ctx, kind, watcher, receiver, shared)
 		return err
 	}
@@ -141,6 +164,18 @@ func (s *Source) watchUntilBookmark(ctx context.Context, kind *commit.Kind, rece
 		return commit.ErrNotServed
 	}
 	return err
+}
+
+// readInitialError returns the error with which watcher begins at once, or nil. That of a new cache saves a separate verification.
+func readInitialError(watcher watch.Interface) error {
+	select {
+	case event := <-watcher.ResultChan():
+		if event.Type == watch.Error {
+			return apierrors.FromObject(event.Object)
+		}
+	case <-time.After(initialErrorTimeout):
+	}
+	return nil
 }
 
 // forwardEvents reports whether it has passed receiver all that watcher delivered until its end.

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/stats"
 	"k8s.io/apimachinery/pkg/util/wait"
 
 	"github.com/to-harbor/plimsoll/internal/source/kube/commit"
@@ -28,13 +31,30 @@ type member struct {
 	client   *clientv3.Client
 	// answeredAt is the time of the last successful health check. memberSet.mutex guards it.
 	answeredAt time.Time
+	set        *memberSet
 }
+
+// HandleConn implements stats.Handler. gRPC calls it before it uses a connection.
+func (m *member) HandleConn(_ context.Context, event stats.ConnStats) {
+	m.set.mutex.Lock()
+	defer m.set.mutex.Unlock()
+	if _, isNew := event.(*stats.ConnBegin); isNew && m == m.set.selected {
+		m.set.connectionCount.Add(1)
+	}
+}
+
+// The other methods of stats.Handler have no effect.
+func (*member) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
+func (*member) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   { return ctx }
+func (*member) HandleRPC(context.Context, stats.RPCStats)                         {}
 
 // memberSet sends all requests to one member, and selects another if only that one answers.
 type memberSet struct {
 	members    []*member
 	stopChecks context.CancelFunc
 	checks     sync.WaitGroup
+	// connectionCount counts the selections, and the new connections of the selected member.
+	connectionCount atomic.Int64
 
 	mutex    sync.Mutex
 	selected *member
@@ -51,15 +71,19 @@ func newMemberSet(options Options, healthKey string) (*memberSet, error) {
 	ctx, stopChecks := context.WithCancel(context.Background())
 	s := &memberSet{stopChecks: stopChecks}
 	for _, endpoint := range options.Endpoints {
+		added := &member{endpoint: endpoint, set: s}
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: []string{endpoint}, TLS: options.TLS, DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: commit.ContactTimeout, Logger: zap.NewNop(),
+			DialOptions: []grpc.DialOption{grpc.WithStatsHandler(added)},
 		})
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("create the client of etcd at %s: %w", endpoint, err), s.close())
 		}
-		s.members = append(s.members, &member{endpoint: endpoint, client: client})
+		added.client, s.members = client, append(s.members, added)
 	}
+	s.mutex.Lock()
 	s.selectMember(s.members[0])
+	s.mutex.Unlock()
 	if len(s.members) == 1 {
 		return s, nil
 	}
@@ -72,6 +96,7 @@ func newMemberSet(options Options, healthKey string) (*memberSet, error) {
 }
 
 func (s *memberSet) selectMember(m *member) {
+	s.connectionCount.Add(1)
 	s.selected = m
 	s.selection, s.endSelection = context.WithCancel(context.Background())
 }

@@ -56,6 +56,9 @@ func getSystemNamespaceKey(storePrefix string) string {
 // MarkStoredObjects implements commit.StoredObjectSource.
 func (*Source) MarkStoredObjects() {}
 
+// CountConnections increases before another connection answers a request. The etcd client resumes its watches on that without an error.
+func (s *Source) CountConnections() int64 { return s.members.connectionCount.Load() }
+
 // Close closes the connections.
 func (s *Source) Close() error { return s.members.close() }
 
