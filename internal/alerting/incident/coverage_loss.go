@@ -7,6 +7,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/config"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
@@ -15,8 +16,46 @@ import (
 // uncoveredCondition is the key of the condition that a cluster's source can no longer check some rule.
 const uncoveredCondition = api.ConditionKey(api.IncidentWindowLost)
 
-// reportUncoveredWindows must precede the update of tracked.AttachedEpoch.
-func (s *State) reportUncoveredWindows(tracked *Cluster, epoch *cluster.EpochOutcome) {
+// coverageChange compares the coverage of a result with that before it.
+type coverageChange struct {
+	// hasNewRule is the result of hasNewGapRule, and hasFurtherLoss is set if that was during a loss.
+	hasNewRule, hasFurtherLoss bool
+	// hasNewTenant is the result of reportUnevaluatedObjects.
+	hasNewTenant bool
+}
+
+// applyCoverage takes epoch.Coverage, if it is set.
+func (s *State) applyCoverage(tracked *Cluster, epoch *cluster.EpochOutcome) (change coverageChange) {
+	if !epoch.HasCoverage {
+		return change
+	}
+	change.hasNewRule = s.hasNewGapRule(tracked, epoch)
+	change.hasFurtherLoss = change.hasNewRule && tracked.IsCoverageLost
+	previousTenants := s.listUnevaluatedTenants(tracked)
+	tracked.SetCoverage(epoch.Coverage)
+	change.hasNewTenant = s.reportUnevaluatedObjects(tracked, epoch, previousTenants)
+	return change
+}
+
+// reportCoverageChange must precede the update of tracked.AttachedEpoch.
+func (s *State) reportCoverageChange(tracked *Cluster, epoch *cluster.EpochOutcome, change coverageChange) {
+	// Unevaluated objects have incidents of their own, but share the window of any other loss.
+	hasObjects := (len(epoch.UncoveredWindows) > 0 || epoch.CoverageLossVersion != 0) && len(s.listUnevaluatedTenants(tracked)) > 0
+	hasLostRule := epoch.CoverageLossVersion != 0 && (!change.hasNewTenant || change.hasNewRule && tracked.AttachedEpoch != "")
+	if hasLostRule && hasObjects && len(epoch.UncoveredWindows) == 0 && !epoch.State.Retired && !tracked.IsCoverageLost {
+		tracked.IsCoverageLost, tracked.isChanged = true, true
+		s.reportCoverageLoss(epoch.Cluster, epoch.CoverageLossVersion)
+	} else if hasLostRule { // The windows of the same result can end this loss.
+		s.reportFurtherLoss(tracked, epoch, epoch.CoverageLossVersion)
+	}
+	s.reportUncoveredWindows(tracked, epoch, hasObjects && !hasLostRule)
+	if change.hasFurtherLoss {
+		s.reportFurtherLoss(tracked, epoch, epoch.State.End)
+	}
+}
+
+// reportUncoveredWindows opens no incident for a window that isReported says has one.
+func (s *State) reportUncoveredWindows(tracked *Cluster, epoch *cluster.EpochOutcome, isReported bool) {
 	if epoch.State.Retired {
 		return
 	}
@@ -28,6 +67,10 @@ func (s *State) reportUncoveredWindows(tracked *Cluster, epoch *cluster.EpochOut
 		return
 	}
 	newest := epoch.UncoveredWindows[len(epoch.UncoveredWindows)-1]
+	if isReported && !tracked.IsCoverageLost {
+		tracked.UncoveredVersion, tracked.isChanged = max(tracked.UncoveredVersion, newest.From), true
+		return
+	}
 	if newest.To < newest.From { // The loss ended before its first version, at which another can begin.
 		tracked.UncoveredVersion = newest.To
 	} else if newest.From > tracked.UncoveredVersion {
@@ -56,6 +99,9 @@ func (s *State) hasNewGapRule(tracked *Cluster, epoch *cluster.EpochOutcome) boo
 	}
 	for _, gap := range epoch.Coverage {
 		for _, name := range gap.Rules {
+			if _, isUnevaluated := action.ParseUnevaluatedRule(name); isUnevaluated && s.hasFeature(feature.ObjectLimits) {
+				continue
+			}
 			rule, _ := action.ParseGapRule(name)
 			if s.Settings.GetMode(epoch.Cluster, api.Rule(rule)) != config.ModeOff && !slices.ContainsFunc(action.ListEnclosingGapRules(name), wasUncovered) {
 				return true

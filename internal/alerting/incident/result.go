@@ -63,23 +63,14 @@ func (s *State) applyEpoch(tracked *Cluster, epoch *cluster.EpochOutcome) {
 		tracked.trackHeartbeat(epoch, s.Time)
 	}
 
-	hasFurtherLoss := epoch.HasCoverage && tracked.IsCoverageLost && s.hasNewGapRule(tracked, epoch)
-	if epoch.HasCoverage {
-		tracked.SetCoverage(epoch.Coverage)
-	}
+	change := s.applyCoverage(tracked, epoch)
 	if epoch.HasFindingCounts {
 		tracked.setFindingCounts(epoch.FindingCounts)
 	}
 	if tracked.HasUntrackedMembers && !epoch.State.Failed && (epoch.HasFindingCounts || epoch.HasCoverage || epoch.SnapshotApplied) {
 		tracked.endUntrackedMembers(s.Time, len(epoch.Evaluated) > 0)
 	}
-	if epoch.CoverageLossVersion != 0 { // The windows of the same result can end this loss.
-		s.reportFurtherLoss(tracked, epoch, epoch.CoverageLossVersion)
-	}
-	s.reportUncoveredWindows(tracked, epoch)
-	if hasFurtherLoss {
-		s.reportFurtherLoss(tracked, epoch, epoch.State.End)
-	}
+	s.reportCoverageChange(tracked, epoch, change)
 	s.reportLostWindows(tracked, epoch)
 	s.reportStoppedLedger(tracked, epoch)
 }
@@ -301,7 +292,7 @@ func (s *State) reportProblem(reported problem) {
 			return false
 		}
 		condition := open.members.getSubject(0).Condition
-		return condition == reported.condition || condition != "" && reported.condition != "" && reported.qualifier == ""
+		return condition == reported.condition || condition != "" && reported.condition != "" && reported.qualifier == "" && !isUnevaluatedCondition(condition)
 	}
 	if open := tracked.findOpen(isSameKind); open != nil {
 		s.joinIncident(tracked, open, added)

@@ -139,7 +139,8 @@ func (s *State) mayStand(tracked *Cluster, open *Record) bool {
 			return true
 		}
 	}
-	return len(tracked.UncoveredRules) > 0 && open.hasMemberRule(func(rule api.Rule) bool { return isChecked(rule) && tracked.isHidden(rule) })
+	return len(tracked.UncoveredRules) > 0 &&
+		(open.hasMemberRule(func(rule api.Rule) bool { return isChecked(rule) && tracked.isHidden(rule) }) || s.mayHideMember(tracked, open, isChecked))
 }
 
 // isHidden reports whether the ledger may lack the objects that are in the condition of the rule name, because the source

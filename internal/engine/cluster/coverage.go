@@ -43,7 +43,7 @@ func (h *coverageHistory) startFromImport(gaps []action.CoverageGap) {
 			laterRules.Rules = append(laterRules.Rules, string(name))
 		}
 	}
-	h.recordGaps(0, append(slices.Clip(gaps), laterRules), nil)
+	h.recordGaps(0, append(slices.Clip(gaps), laterRules), nil, func(string) bool { return false })
 	h.IsImported = true
 }
 
@@ -76,7 +76,7 @@ func (c *Cluster) trackEnabledRules(decided *EpochOutcome) {
 	switch {
 	case !history.IsStarted || history.IsImported || c.IsLedgerStale:
 	case hasUncoveredVersion: // Only an action ends this window, or the loss of one of its rules.
-		if _, lostRules := history.classifyGaps(c.ledger.Coverage(), c.isRuleEnabled); history.hasNewLoss(lostRules) {
+		if _, lostRules := history.classifyGaps(c.ledger.Coverage(), c.isRuleEnabled, c.isAlwaysLoss); history.hasNewLoss(lostRules) {
 			history.LostRules = sortUniqueNames(append(lostRules, history.LostRules...))
 			decided.CoverageLossVersion = c.ledger.Version() + 1
 		}
@@ -106,9 +106,15 @@ func (c *Cluster) isRuleEnabled(rule api.Rule) bool {
 	return evaluation == nil || evaluation.GetMode(c.name, rule) != config.ModeOff
 }
 
+// isAlwaysLoss reports whether an element of a gap's rules counts as a loss even if the cluster has had it from its start.
+func (c *Cluster) isAlwaysLoss(name string) bool {
+	_, isUnevaluated := action.ParseUnevaluatedRule(name)
+	return isUnevaluated && c.hasFeature(feature.ObjectLimits)
+}
+
 func (c *Cluster) recordCoverage(history *coverageHistory, version int64, gaps []action.CoverageGap, decided *EpochOutcome) {
 	previous := *history
-	history.recordGaps(version, gaps, c.isRuleEnabled)
+	history.recordGaps(version, gaps, c.isRuleEnabled, c.isAlwaysLoss)
 	if decided.CoverageLossVersion == 0 && previous.hasNewLoss(history.LostRules) {
 		decided.CoverageLossVersion = version
 	}
@@ -133,10 +139,14 @@ func sortUniqueNames(names []string) []string {
 }
 
 // classifyGaps returns the rules of gaps that were never covered, and those of the others that are enabled, both sorted.
-func (h *coverageHistory) classifyGaps(gaps []action.CoverageGap, isEnabled func(api.Rule) bool) (neverCovered, lostRules []string) {
+func (h *coverageHistory) classifyGaps(gaps []action.CoverageGap, isEnabled func(api.Rule) bool, isAlwaysLoss func(string) bool) (neverCovered, lostRules []string) {
 	for _, gap := range gaps {
 		for _, name := range gap.Rules {
 			rule, isPartial := action.ParseGapRule(name)
+			if isAlwaysLoss(name) {
+				lostRules = append(lostRules, strings.Clone(name))
+				continue
+			}
 			// Release 0.1.0 read none of the kinds whose gap has only partial rules.
 			if includesGapRule(h.NeverCovered, name) || !h.IsStarted || isPartial && h.IsImported {
 				neverCovered = append(neverCovered, strings.Clone(name))
@@ -149,8 +159,8 @@ func (h *coverageHistory) classifyGaps(gaps []action.CoverageGap, isEnabled func
 }
 
 // recordGaps takes the gaps that hold from version on. The first call for h does not need isEnabled.
-func (h *coverageHistory) recordGaps(version int64, gaps []action.CoverageGap, isEnabled func(api.Rule) bool) {
-	h.NeverCovered, h.LostRules = h.classifyGaps(gaps, isEnabled)
+func (h *coverageHistory) recordGaps(version int64, gaps []action.CoverageGap, isEnabled func(api.Rule) bool, isAlwaysLoss func(string) bool) {
+	h.NeverCovered, h.LostRules = h.classifyGaps(gaps, isEnabled, isAlwaysLoss)
 	h.IsStarted, h.IsCurrent, h.IsImported = true, true, false
 	isLost := len(h.LostRules) > 0
 	if isLost == h.isLost() {

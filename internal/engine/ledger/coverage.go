@@ -6,6 +6,7 @@ import (
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/engine/rules"
 )
 
@@ -52,6 +53,13 @@ func appendGaps(coverage, gaps []action.CoverageGap) []action.CoverageGap {
 		}
 	}
 	return coverage
+}
+
+// hasUnevaluatedObjects reports whether the coverage says that the source could not evaluate some objects of tenant.
+func (l *Ledger) hasUnevaluatedObjects(tenant string) bool {
+	name := action.FormatUnevaluatedRule(tenant)
+	return l.context.Settings.Has(feature.ObjectLimits) &&
+		slices.ContainsFunc(l.coverage, func(gap action.CoverageGap) bool { return slices.Contains(gap.Rules, name) })
 }
 
 func measureGap(gap action.CoverageGap) int {

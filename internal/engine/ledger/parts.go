@@ -79,6 +79,7 @@ func (l *Ledger) applyParts(work *workspace, source *partSource, output *Output)
 	}
 	coverage, changeCount := l.coverage, 0
 	var allocations router.Allocations
+	var statesCoverage bool
 	for index := range source.partCount {
 		part, err := source.getPart(index)
 		if err != nil {
@@ -88,12 +89,15 @@ func (l *Ledger) applyParts(work *workspace, source *partSource, output *Output)
 			changeCount++
 			allocations.AddChange(change)
 			if stated, isCoverage := change.(*action.PutCoverage); isCoverage {
-				coverage = appendGaps(nil, stated.Gaps)
+				coverage, statesCoverage = appendGaps(nil, stated.Gaps), true
 			}
 		}
 	}
 	isWidened := l.setCoverage(coverage)
 	l.startBatch(work, batch.Actions, []*action.Action{source.header}, changeCount)
+	if statesCoverage && l.hasUnevaluatedObjects(source.header.Tenant) {
+		l.tracker.MarkActionUnchecked()
+	}
 	l.pipeline.router.StartTransaction(allocations)
 	if err := l.routeParts(source, func(int) bool { return true }, func(action.Body) bool { return true }); err != nil {
 		return err

@@ -32,6 +32,7 @@ func (l *Ledger) applySnapshot(work *workspace, source *partSource, output *Outp
 	l.startBatch(work, batch.Snapshot, []*action.Action{source.header}, listed.objectCount)
 	l.trackers.BeginSnapshot(listed.omittedSources)
 	l.pipeline.router.StartAction()
+	listed.keepsObjects = l.context.Settings.Has(feature.ObjectLimits) && listed.hasOmittedObjects
 	l.pipeline.router.RemoveUnlisted(listed, keepsClaims)
 	// The new objects take the memory of the removed ones and of the index.
 	keyCount := listed.keys.count
@@ -50,7 +51,7 @@ func (l *Ledger) applySnapshot(work *workspace, source *partSource, output *Outp
 			return err
 		}
 	}
-	l.trackers.RemoveUnlisted(keepsClaims)
+	l.trackers.RemoveUnlisted(keepsClaims, listed.isOmitted)
 	l.finishParts(isWidened, output)
 	return nil
 }

@@ -33,6 +33,10 @@ type snapshotIndex struct {
 	objectCount, bindCount int
 	coverage               []action.CoverageGap
 	omittedSources         map[string]bool
+	// hasOmittedObjects says that omittedSources has single objects, and keepsObjects that those now count as listed.
+	hasOmittedObjects, keepsObjects bool
+	// omittedIndexes has the elements of window that are such objects.
+	omittedIndexes []int
 	// window has the keys that wait to be added or looked up together.
 	window     []fingerprint
 	results    []bool
@@ -53,6 +57,7 @@ func indexSnapshot(source *partSource) (*snapshotIndex, error) {
 		x.coverage = appendGaps(x.coverage, snapshot.Coverage)
 		for _, name := range snapshot.OmittedSources {
 			store.Put(&x.omittedSources, strings.Clone(name), true)
+			x.hasOmittedObjects = x.hasOmittedObjects || action.IsOmittedObject(name)
 		}
 		for _, object := range snapshot.Objects {
 			x.partKinds[index] |= 1 << object.Kind()
@@ -96,7 +101,17 @@ func (x *snapshotIndex) addWindow() {
 }
 
 // QueueKey implements router.SnapshotKeys.
-func (x *snapshotIndex) QueueKey(key action.Key) { x.window = append(x.window, newFingerprint(key)) }
+func (x *snapshotIndex) QueueKey(key action.Key) {
+	if x.isOmitted(key) {
+		x.omittedIndexes = append(x.omittedIndexes, len(x.window))
+	}
+	x.window = append(x.window, newFingerprint(key))
+}
+
+// isOmitted reports whether the snapshot keeps the object with key, which its source could not evaluate.
+func (x *snapshotIndex) isOmitted(key action.Key) bool {
+	return x.keepsObjects && x.omittedSources[action.FormatOmittedObject(key)]
+}
 
 // LookUpQueued implements router.SnapshotKeys.
 func (x *snapshotIndex) LookUpQueued() (isListed []bool) {
@@ -105,7 +120,10 @@ func (x *snapshotIndex) LookUpQueued() (isListed []bool) {
 	for _, key := range x.window {
 		x.results = append(x.results, x.keys.has(key))
 	}
-	x.window = x.window[:0]
+	for _, index := range x.omittedIndexes {
+		x.results[index] = true
+	}
+	x.window, x.omittedIndexes = x.window[:0], x.omittedIndexes[:0]
 	return x.results
 }
 

@@ -36,7 +36,7 @@ func MatchLabel(scope Scope, key string, operator action.Operator, values ...str
 	// No namespace has a key or a value that an action cannot state, and one such term would invalidate the whole action.
 	isNamespace, isTooLong := scope == SubjectNamespace || scope == PeerNamespace, func(text string) bool { return len(text) > action.MaxNameBytes }
 	if isNamespace && (key == "" || isTooLong(key)) {
-		return MatchLabel(packetScope, key, operator, values...).Bind(packetScope, nil)
+		return MatchLabel(packetScope, key, operator, values...).Bind(Unmetered, packetScope, nil)
 	}
 	switch operator {
 	case action.OperatorIn, action.OperatorNotIn:
@@ -88,27 +88,49 @@ func newMatch(isApproximate bool, compute func(Bound) (region Region, isComplete
 }
 
 // And returns the intersection of m and other.
-func (m Match) And(other Match) Match {
+func (m Match) And(meter Meter, other Match) Match {
 	return newMatch(m.isApproximate || other.isApproximate, func(bound Bound) (Region, bool) {
-		return m.GetRegion(bound).Intersect(other.GetRegion(bound))
+		return m.GetRegion(bound).Intersect(meter, other.GetRegion(bound))
 	})
 }
 
+// IntersectAll returns the intersection of matches. It halves them, so that it copies no constraint for each later one.
+func IntersectAll(meter Meter, matches ...Match) Match {
+	switch len(matches) {
+	case 0:
+		return Everything
+	case 1:
+		return matches[0]
+	default:
+		return IntersectAll(meter, matches[:len(matches)/2]...).And(meter, IntersectAll(meter, matches[len(matches)/2:]...))
+	}
+}
+
 // Or returns the union of m and other.
-func (m Match) Or(other Match) Match {
-	return newMatch(m.isApproximate || other.isApproximate, func(bound Bound) (Region, bool) {
-		return slices.Concat(m.GetRegion(bound), other.GetRegion(bound)), true
+func (m Match) Or(meter Meter, other Match) Match { return UniteAll(meter, m, other) }
+
+// UniteAll returns the union of matches.
+func UniteAll(meter Meter, matches ...Match) Match {
+	return newMatch(slices.ContainsFunc(matches, Match.IsApproximate), func(bound Bound) (union Region, isComplete bool) {
+		for _, match := range matches {
+			match.GetRegion(bound).chargeScan(meter)
+			union = append(union, match.GetRegion(bound)...)
+		}
+		if meter.HasPortSets() {
+			union = union.mergePorts()
+		}
+		return slices.Clip(union), true
 	})
 }
 
 // Not returns the complement of m.
-func (m Match) Not() Match {
-	return newMatch(m.isApproximate, func(bound Bound) (Region, bool) { return AllConnections.subtract(m.GetRegion(!bound)) })
+func (m Match) Not(meter Meter) Match {
+	return newMatch(m.isApproximate, func(bound Bound) (Region, bool) { return AllConnections.subtract(meter, m.GetRegion(!bound)) })
 }
 
 // Bind is Region.Bind for both bounds.
-func (m Match) Bind(scope Scope, labels map[string]string) Match {
-	return newMatch(m.isApproximate, func(bound Bound) (Region, bool) { return m.GetRegion(bound).Bind(scope, labels), true })
+func (m Match) Bind(meter Meter, scope Scope, labels map[string]string) Match {
+	return newMatch(m.isApproximate, func(bound Bound) (Region, bool) { return m.GetRegion(bound).Bind(meter, scope, labels), true })
 }
 
 func (m Match) hasScope(scope Scope) bool { return m.lower.hasScope(scope) || m.upper.hasScope(scope) }

@@ -32,13 +32,14 @@ type step struct {
 }
 
 // NewPlan returns the plan of policies, which have one direction and are bound to one namespace.
-func NewPlan(bound Bound, policies []Policy) Plan {
+func NewPlan(meter Meter, bound Bound, policies []Policy) Plan {
 	rankTie := func(policy *Policy) int {
 		if policy.HasVerdict(Pass) {
 			return 0
 		}
 		return 1
 	}
+	meter.ChargeWork(len(policies) * 4 * boxUnits)
 	plan := Plan{bound: bound}
 	sorted := make([]*Policy, len(policies))
 	for index := range policies {
@@ -54,18 +55,18 @@ func NewPlan(bound Bound, policies []Policy) Plan {
 		if len(plan.tiers) == 0 || compareTiers(plan.tiers[len(plan.tiers)-1].position, policy.Position) != 0 {
 			plan.tiers = append(plan.tiers, tier{position: Position{TierOrder: policy.Position.TierOrder, TierName: policy.Position.TierName}})
 		}
-		plan.tiers[len(plan.tiers)-1].addPolicy(bound, policy)
+		plan.tiers[len(plan.tiers)-1].addPolicy(meter, bound, policy)
 	}
 	return plan
 }
 
-func (t *tier) addPolicy(bound Bound, policy *Policy) {
+func (t *tier) addPolicy(meter Meter, bound Bound, policy *Policy) {
 	for index, rule := range policy.Rules {
 		if rule.Verdict == Allow {
 			continue
 		}
 		// The fewest connections are allowed if the most leave the tier, and the fewest of those are passed.
-		match := policy.Subject.And(rule.Match)
+		match := policy.Subject.And(meter, rule.Match)
 		added := step{position: policy.Position, policyID: policy.ID, ruleIndex: index, region: match.GetRegion(!bound)}
 		if rule.Verdict == Pass {
 			added.passed = match.GetRegion(bound)
@@ -78,7 +79,7 @@ func (t *tier) addPolicy(bound Bound, policy *Policy) {
 		return
 	}
 	// One policy for all pods replaces the others, whose differences could be many.
-	if subject := policy.Subject.GetRegion(!bound); subject.CoversScope(SubjectPod) {
+	if subject := policy.Subject.GetRegion(!bound); subject.CoversScope(meter, SubjectPod) {
 		t.isolated = AllConnections
 	} else {
 		t.isolated = append(t.isolated, subject...)
@@ -99,13 +100,13 @@ func (t *tier) isolatesEveryPod() bool {
 }
 
 // MayRestrict reports whether FindAllowed can return other connections for policy than a plan with the same bound and no rule does.
-func (p Plan) MayRestrict(policy Policy) bool {
+func (p Plan) MayRestrict(meter Meter, policy Policy) bool {
 	return slices.ContainsFunc(policy.Rules, func(rule Rule) bool {
 		region := rule.Match.GetRegion(p.bound)
 		return rule.Verdict == Allow && slices.ContainsFunc(p.tiers, func(t tier) bool {
 			order := compareTiers(t.position, policy.Position)
-			return order < 0 && region.overlaps(t.isolated) ||
-				order <= 0 && slices.ContainsFunc(t.steps, func(s step) bool { return region.overlaps(s.region) || region.overlaps(s.passed) })
+			return order < 0 && region.overlaps(meter, t.isolated) ||
+				order <= 0 && slices.ContainsFunc(t.steps, func(s step) bool { return region.overlaps(meter, s.region) || region.overlaps(meter, s.passed) })
 		})
 	})
 }
@@ -116,14 +117,15 @@ func (p Plan) IsolatesEveryPod() bool {
 }
 
 // BindPod returns p for the one subject with labels.
-func (p Plan) BindPod(labels map[string]string) Plan {
+func (p Plan) BindPod(meter Meter, labels map[string]string) Plan {
 	p.tiers = slices.Clone(p.tiers)
 	for index := range p.tiers {
 		t := &p.tiers[index]
-		t.isolated, t.steps = t.isolated.Bind(SubjectPod, labels), slices.Clone(t.steps)
+		meter.ChargeWork(len(t.steps) * boxUnits)
+		t.isolated, t.steps = t.isolated.Bind(meter, SubjectPod, labels), slices.Clone(t.steps)
 		for stepIndex := range t.steps {
 			s := &t.steps[stepIndex]
-			s.region, s.passed = s.region.Bind(SubjectPod, labels), s.passed.Bind(SubjectPod, labels)
+			s.region, s.passed = s.region.Bind(meter, SubjectPod, labels), s.passed.Bind(meter, SubjectPod, labels)
 		}
 	}
 	return p
@@ -131,8 +133,8 @@ func (p Plan) BindPod(labels map[string]string) Plan {
 
 // FindAllowed returns the connections that match an allow rule of policy, and that nothing before that rule stops. policy is bound
 // to the plan's namespace. Unless isComplete is set, the evaluation was too large, and some of them are missing.
-func (p Plan) FindAllowed(policy *Policy) (allowed Region, isComplete bool) {
-	e := evaluation{isComplete: true}
+func (p Plan) FindAllowed(meter Meter, policy *Policy) (allowed Region, isComplete bool) {
+	e := evaluation{meter: meter, isComplete: true}
 	for index, rule := range policy.Rules {
 		if rule.Verdict != Allow {
 			continue
@@ -146,6 +148,7 @@ func (p Plan) FindAllowed(policy *Policy) (allowed Region, isComplete bool) {
 				}
 				region = e.leaveTier(region, &t)
 			case order == 0:
+				meter.ChargeWork(len(t.steps) * valueUnits)
 				for _, s := range t.steps {
 					order := comparePositions(s.position, policy.Position)
 					if order < 0 || order == 0 && s.policyID == policy.ID && s.ruleIndex < index {
@@ -160,8 +163,8 @@ func (p Plan) FindAllowed(policy *Policy) (allowed Region, isComplete bool) {
 }
 
 // FindUnrestricted is FindAllowed for the implicit rule after the last tier, which allows everything.
-func (p Plan) FindUnrestricted() (allowed Region, isComplete bool) {
-	e := evaluation{isComplete: true}
+func (p Plan) FindUnrestricted(meter Meter) (allowed Region, isComplete bool) {
+	e := evaluation{meter: meter, isComplete: true}
 	allowed = AllConnections
 	for _, t := range p.tiers {
 		allowed = e.leaveTier(allowed, &t)
@@ -170,16 +173,19 @@ func (p Plan) FindUnrestricted() (allowed Region, isComplete bool) {
 }
 
 // evaluation remembers whether all its operations were complete.
-type evaluation struct{ isComplete bool }
+type evaluation struct {
+	meter      Meter
+	isComplete bool
+}
 
 func (e *evaluation) intersect(a, b Region) Region {
-	common, isComplete := a.Intersect(b)
+	common, isComplete := a.Intersect(e.meter, b)
 	e.isComplete = e.isComplete && isComplete
 	return common
 }
 
 func (e *evaluation) subtract(a, b Region) Region {
-	rest, isComplete := a.subtract(b)
+	rest, isComplete := a.subtract(e.meter, b)
 	e.isComplete = e.isComplete && isComplete
 	return rest
 }

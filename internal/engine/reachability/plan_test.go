@@ -11,6 +11,11 @@ import (
 	"github.com/to-harbor/plimsoll/action"
 )
 
+// portSetMeter has no limit.
+type portSetMeter struct{ unmetered }
+
+func (portSetMeter) HasPortSets() bool { return true }
+
 // connection is one concrete TCP connection.
 type connection struct {
 	labels [4]map[string]string
@@ -25,9 +30,9 @@ type predicate struct {
 
 func (r Region) containsConnection(c connection) bool {
 	for scope, labels := range c.labels {
-		r = r.Bind(Scope(scope), labels)
+		r = r.Bind(portSetMeter{}, Scope(scope), labels)
 	}
-	common, _ := r.Intersect(MatchPorts("TCP", c.port, c.port).lower)
+	common, _ := r.Intersect(portSetMeter{}, MatchPorts("TCP", c.port, c.port).lower)
 	return len(common) > 0
 }
 
@@ -53,13 +58,13 @@ func drawPredicate(t *rapid.T, scopes []Scope, depth int) predicate {
 		}
 	case form == 4:
 		inner := drawPredicate(t, scopes, depth-1)
-		return predicate{inner.match.Not(), func(c connection) bool { return !inner.isMatch(c) }}
+		return predicate{inner.match.Not(portSetMeter{}), func(c connection) bool { return !inner.isMatch(c) }}
 	case form == 5:
 		a, b := drawPredicate(t, scopes, depth-1), drawPredicate(t, scopes, depth-1)
-		return predicate{a.match.And(b.match), func(c connection) bool { return a.isMatch(c) && b.isMatch(c) }}
+		return predicate{a.match.And(portSetMeter{}, b.match), func(c connection) bool { return a.isMatch(c) && b.isMatch(c) }}
 	default:
 		a, b := drawPredicate(t, scopes, depth-1), drawPredicate(t, scopes, depth-1)
-		return predicate{a.match.Or(b.match), func(c connection) bool { return a.isMatch(c) || b.isMatch(c) }}
+		return predicate{a.match.Or(portSetMeter{}, b.match), func(c connection) bool { return a.isMatch(c) || b.isMatch(c) }}
 	}
 }
 
@@ -84,10 +89,10 @@ func TestBoundsEncloseTheMatch(t *testing.T) {
 			isCertain, isPossible := drawn.match.GetRegion(Lower).containsConnection(c), drawn.match.GetRegion(Upper).containsConnection(c)
 			require.True(t, !isCertain || drawn.isMatch(c))
 			require.True(t, isPossible || !drawn.isMatch(c))
-			isSelected := slices.ContainsFunc(drawn.match.lower.ListSelectors(PeerNamespace), func(selector action.Selector) bool {
+			isSelected := slices.ContainsFunc(drawn.match.lower.ListSelectors(portSetMeter{}, PeerNamespace), func(selector action.Selector) bool {
 				return selector.Matches(action.NewLabels(c.labels[PeerNamespace]))
 			})
-			require.Equal(t, len(drawn.match.lower.Reverse().Bind(SubjectNamespace, c.labels[PeerNamespace])) > 0, isSelected)
+			require.Equal(t, len(drawn.match.lower.Reverse().Bind(portSetMeter{}, SubjectNamespace, c.labels[PeerNamespace])) > 0, isSelected)
 		}
 	})
 }
@@ -145,20 +150,20 @@ func TestPlanAgreesWithFirstMatch(t *testing.T) {
 					isExact = isExact && !rule.match.isApproximate
 				}
 				if policy.AppliesToEveryNamespace() {
-					require.Equal(t, policy.Subject.GetRegion(Upper), policy.Subject.Bind(SubjectNamespace, namespace).GetRegion(Upper))
+					require.Equal(t, policy.Subject.GetRegion(Upper), policy.Subject.Bind(portSetMeter{}, SubjectNamespace, namespace).GetRegion(Upper))
 				}
 				tiers[tierIndex] = append(tiers[tierIndex], policy)
-				policies = slices.Insert(policies, 0, policy.BindNamespace(namespace))
+				policies = slices.Insert(policies, 0, policy.BindNamespace(portSetMeter{}, namespace))
 			}
 		}
 		for _, bound := range []Bound{Lower, Upper} {
-			plan := NewPlan(bound, policies)
-			allowed, isComplete := plan.FindUnrestricted()
+			plan := NewPlan(portSetMeter{}, bound, policies)
+			allowed, isComplete := plan.FindUnrestricted(portSetMeter{})
 			require.False(t, plan.IsolatesEveryPod() && len(allowed) > 0, "an isolated pod has an unrestricted connection")
 			for _, policy := range policies {
-				region, isPolicyComplete := plan.FindAllowed(&policy)
-				if !plan.MayRestrict(policy) {
-					unrestricted, _ := Plan{bound: bound}.FindAllowed(&policy)
+				region, isPolicyComplete := plan.FindAllowed(portSetMeter{}, &policy)
+				if !plan.MayRestrict(portSetMeter{}, policy) {
+					unrestricted, _ := Plan{bound: bound}.FindAllowed(portSetMeter{}, &policy)
 					require.Equal(t, unrestricted, region)
 				}
 				allowed, isComplete = slices.Concat(allowed, region), isComplete && isPolicyComplete
@@ -183,17 +188,17 @@ func TestPlanAgreesWithFirstMatch(t *testing.T) {
 func TestExponentialDifferenceIsIncomplete(t *testing.T) {
 	policy := Policy{Subject: Everything}
 	for index := range 40 {
-		pair := MatchLabel(PeerPod, fmt.Sprint("a", index), action.OperatorExists).And(MatchLabel(PeerPod, fmt.Sprint("b", index), action.OperatorExists))
+		pair := MatchLabel(PeerPod, fmt.Sprint("a", index), action.OperatorExists).And(portSetMeter{}, MatchLabel(PeerPod, fmt.Sprint("b", index), action.OperatorExists))
 		policy.Rules = append(policy.Rules, Rule{Deny, pair})
 	}
-	allowed, isComplete := NewPlan(Lower, []Policy{policy}).FindUnrestricted()
+	allowed, isComplete := NewPlan(portSetMeter{}, Lower, []Policy{policy}).FindUnrestricted(portSetMeter{})
 	require.False(t, isComplete)
 	require.Len(t, allowed, maxBoxCount)
 }
 
 func TestNamedPortMayBeAnyNumber(t *testing.T) {
 	overlaps := func(a, b Match) bool {
-		common, _ := a.lower.Reverse().Intersect(b.lower)
+		common, _ := a.lower.Reverse().Intersect(portSetMeter{}, b.lower)
 		return len(common) > 0
 	}
 	require.True(t, overlaps(MatchNamedPort("TCP", "http"), MatchPorts("TCP", 80, 80)))

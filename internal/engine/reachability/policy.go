@@ -55,11 +55,12 @@ type Policy struct {
 }
 
 // BindNamespace returns p for the subjects in a namespace with labels.
-func (p *Policy) BindNamespace(labels map[string]string) Policy {
+func (p *Policy) BindNamespace(meter Meter, labels map[string]string) Policy {
+	meter.ChargeWork(len(p.Rules) * boxUnits)
 	bound := *p
-	bound.Subject, bound.Rules = p.Subject.Bind(SubjectNamespace, labels), nil
+	bound.Subject, bound.Rules = p.Subject.Bind(meter, SubjectNamespace, labels), nil
 	for _, rule := range p.Rules {
-		bound.Rules = append(bound.Rules, Rule{rule.Verdict, rule.Match.Bind(SubjectNamespace, labels)})
+		bound.Rules = append(bound.Rules, Rule{rule.Verdict, rule.Match.Bind(meter, SubjectNamespace, labels)})
 	}
 	return bound
 }
@@ -76,9 +77,9 @@ func (p *Policy) HasVerdict(verdict Verdict) bool {
 }
 
 // HasApproximateRestriction reports whether the Lower bound of a plan with p may lack connections that other policies allow.
-func (p *Policy) HasApproximateRestriction() bool {
+func (p *Policy) HasApproximateRestriction(meter Meter) bool {
 	return p.Isolates && p.Subject.IsApproximate() || slices.ContainsFunc(p.Rules, func(rule Rule) bool {
-		return rule.Verdict != Allow && p.Subject.And(rule.Match).IsApproximate()
+		return rule.Verdict != Allow && p.Subject.And(meter, rule.Match).IsApproximate()
 	})
 }
 

@@ -86,11 +86,17 @@ func (t *Tracker) Merge(reporters []*Reporter, header Header, output *Output) {
 		current.addActivation(CauseUncertainty, current.selectRevealed(takeSummaries(uncertainSummary)))
 	}
 	t.updateReleasedListings(batchEvents)
+	if t.isActionUnchecked {
+		unchecked, t.isActionUnchecked = append(unchecked, 0), false
+	}
 	t.appendUnchecked(unchecked, header, output)
 	for _, reporter := range reporters {
 		reporter.reset()
 	}
 }
+
+// MarkActionUnchecked makes the only action of the current batch unchecked, unless it has an alert.
+func (t *Tracker) MarkActionUnchecked() { t.isActionUnchecked = true }
 
 // appendUnchecked adds those of the actions that have no alert.
 func (t *Tracker) appendUnchecked(actionIndexes []uint32, header Header, output *Output) {

@@ -98,6 +98,8 @@ type Tracker struct {
 	totals *totals
 	// ReportUncheckedAlert is that of ledger.Options.
 	ReportUncheckedAlert func(cluster string, version int64)
+	// isActionUnchecked is set from MarkActionUnchecked until the end of its batch.
+	isActionUnchecked bool
 }
 
 // NewTracker returns a tracker without conditions. finder describes them on demand.

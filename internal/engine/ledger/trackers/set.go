@@ -237,8 +237,8 @@ func (s *Set) ChangeOwner(namespace string, isAdoption bool) {
 
 // RemoveUnlisted must be called after the last object of a snapshot. The ledger itself passes the deletions of the
 // unlisted nodes and pools to Apply.
-// If keepsClaims is set, it removes no claim.
-func (s *Set) RemoveUnlisted(keepsClaims bool) {
+// If keepsClaims is set, it removes no claim. Nor does it remove a claim or a role binding for which isOmitted holds.
+func (s *Set) RemoveUnlisted(keepsClaims bool, isOmitted func(action.Key) bool) {
 	s.isTouched = true
 	s.counters.RemoveUnlistedHolders(func(pod string) bool {
 		_, _, isLive := s.host.FindPod(pod)
@@ -249,15 +249,18 @@ func (s *Set) RemoveUnlisted(keepsClaims bool) {
 	}
 	if !keepsClaims {
 		for _, claim := range s.uuids.claims.ListUnmarked() {
-			s.uuids.removeClaim(claim)
+			if !isOmitted(action.Key{Kind: action.KindAllocate, Name: claim}) {
+				s.uuids.removeClaim(claim)
+			}
 		}
 	}
 	for _, key := range s.roleBindings.bindings.ListUnmarked() {
 		rule, reader := api.RuleForeignRoleBinding, records.NewReader(key)
-		if namespace := reader.ReadString(); namespace == "" {
+		binding := action.Key{Kind: action.KindPutRoleBinding, Scope: reader.ReadString(), Name: reader.ReadString()}
+		if binding.Scope == "" {
 			rule = api.RuleClusterRoleBinding
 		}
-		if !s.Settings.IsUncovered(rules.Find(rule)) {
+		if !s.Settings.IsUncovered(rules.Find(rule)) && !isOmitted(binding) {
 			s.roleBindings.removeBinding(key)
 		}
 	}

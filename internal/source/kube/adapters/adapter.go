@@ -5,6 +5,8 @@
 // stores each function's last output, calls it again when its object or something that it read has changed, and sends
 // the difference as the commit's action. What must outlast its object goes through NewRetainedIndex.
 // So two agents that start at different revisions send the same actions.
+//
+// Tenants write most objects. A call that exceeds its limit in budget.go, or panics, makes its object a coverage gap.
 package adapters
 
 import (
@@ -65,12 +67,29 @@ type Handler struct {
 	HandleObject func(c *Context, object commit.Object)
 	Index        *IndexID
 	HandleKey    func(c *Context, key string)
+	// HandleFailure, unless it is nil, follows a call that has exceeded its limit or panicked. object is nil for an index key. Its
+	// cost must be constant.
+	HandleFailure func(c *Context, object commit.Object)
+
+	// isKeyNamespace makes the tenant of the namespace that is the key pay for the call.
+	isKeyNamespace bool
+	// rules are those of the adapter.
+	rules []api.Rule
+}
+
+// onNamespaceKey returns handler for an index whose keys are namespaces, and whose cost depends on their objects.
+func onNamespaceKey(handler Handler, handleFailure func(*Context, commit.Object)) Handler {
+	handler.isKeyNamespace, handler.HandleFailure = true, handleFailure
+	return handler
 }
 
 var registry []Adapter
 
 // register adds adapter to those that always run. Call it from the init function of the adapter's file.
 func register(adapter Adapter) {
+	for index := range adapter.Handlers {
+		adapter.Handlers[index].rules = slices.Concat(adapter.Rules, adapter.PartialRules)
+	}
 	if adapter.Gate != 0 || adapter.ReplacedBy != 0 {
 		for index, handler := range adapter.Handlers {
 			adapter.Handlers[index] = adapter.guardHandler(handler)

@@ -81,6 +81,8 @@ type Output struct {
 	Publications  []Publication
 	Gaps          []Gap
 	FilterBits    Filter
+	// Placeholders follow Contributions. They have the ledger keep what it has under their keys, and are never sent.
+	Placeholders []Contribution
 }
 
 // Event is a body that states no object, and is sent by the commit that removes the object with the key Removed.
@@ -123,14 +125,18 @@ type Gap struct {
 	Example string
 	// Rules is as in action.CoverageGap.
 	Rules []api.Rule
-	// OmittedKinds names the kinds whose objects exist, but cannot be listed.
+	// OmittedKinds names the kinds whose objects exist, but cannot be listed, or single such objects. A gap without a Reason has only these.
 	OmittedKinds []string
+	// IsUnevaluated reports the gap of an object whose functions have failed.
+	IsUnevaluated bool
 }
 
 // Context is the input and the output of one call of an adapter's function.
 type Context struct {
 	Options *Options
 	State   State
+	// Group is the name of the kind or of the index.
+	Group string
 	// Subject is "namespace/name" or "name" of the object, or the index key.
 	Subject string
 	// Kind is that of the object, or nil.
@@ -138,6 +144,10 @@ type Context struct {
 	Output Output
 	// Memo is kept from one call for an index key to the next. It may make a call faster, and must not change its output.
 	Memo any
+
+	// namespace is that of the object or the index key, or empty.
+	namespace string
+	budget    budget
 }
 
 // Emit contributes body, which is one that a snapshot can list. Once no call emits a body with its identifier, the agent
@@ -157,6 +167,12 @@ func (c *Context) Emit(body action.Body) {
 
 // Contribute is Emit for a body whose changes need more than to be sent as they are.
 func (c *Context) Contribute(contribution Contribution) {
+	size := computeBodySize(contribution.Body)
+	// The charge may end the call. If it does not, the body takes precedence.
+	if !c.budget.hasRoom(size) {
+		c.KeepBody(contribution.Body)
+	}
+	c.chargeSize(size)
 	c.Output.Contributions = append(c.Output.Contributions, contribution)
 }
 
@@ -168,7 +184,7 @@ func (c *Context) EmitAtRemoval(removed action.Key, event action.Body) {
 // AddGap states that something is not checked. rules raise no alert in the whole cluster, so they are rarely right for
 // a fault of one object. reason must not depend on text that a tenant can vary freely.
 func (c *Context) AddGap(reason string, rules ...api.Rule) {
-	c.Output.Gaps = append(c.Output.Gaps, Gap{Reason: reason, Rules: rules})
+	c.addGap(Gap{Reason: reason, Rules: rules})
 }
 
 // AddObjectGap is AddGap for a fault of this object, such as an annotation that cannot be parsed. reason must not name
@@ -177,5 +193,10 @@ func (c *Context) AddObjectGap(reason string) { c.AddExampleGap(reason, c.Subjec
 
 // AddExampleGap is AddObjectGap with another example than the object, such as a resource name.
 func (c *Context) AddExampleGap(reason, example string) {
-	c.Output.Gaps = append(c.Output.Gaps, Gap{Reason: reason, Example: example})
+	c.addGap(Gap{Reason: reason, Example: example})
+}
+
+func (c *Context) addGap(gap Gap) {
+	c.chargeSize(publicationUnits + len(gap.Example))
+	c.Output.Gaps = append(c.Output.Gaps, gap)
 }

@@ -273,7 +273,7 @@ func listAdmittedNamespaces(c *Context, policy *networkingv1.NetworkPolicy) (sel
 	for _, rule := range policy.Spec.Ingress {
 		switch {
 		case len(rule.From) > 0:
-		case isVirtualClusterAPIRule(policy, &rule):
+		case isVirtualClusterAPIRule(c, policy, &rule):
 			c.AddObjectGap(virtualClusterGap)
 		default:
 			selectors = append(selectors, action.Selector{})

@@ -101,6 +101,7 @@ func onRoute(kind string, protocols ...string) Handler {
 			}
 			parent.Namespace = cmp.Or(parent.Namespace, route.Namespace)
 			listeners, _ := gatewayListeners.Get(c, FormatKey(parent.Namespace, parent.Name))
+			c.ChargeWork(len(listeners) * (elementUnits + 4*len(route.Spec.Hostnames)))
 			for _, listener := range listeners {
 				if !listener.isSelectedBy(parent) || !listener.admitsKind(kind, protocols) || !listener.admitsNamespace(c, parent.Namespace, route.Namespace) {
 					continue

@@ -15,7 +15,7 @@ import (
 const (
 	// maxPathDepth bounds the parent paths of a match. A longer path counts as the prefix of this many segments.
 	maxPathDepth = 8
-	// maxRouteMatches bounds the product of one object's listeners, hostnames and paths.
+	// maxRouteMatches bounds the product of one object's listeners, hostnames and paths before feature.ObjectLimits.
 	maxRouteMatches = 4096
 )
 
@@ -145,15 +145,24 @@ func (p *routePublisher) publishMatches(c *Context, scope routeScope, hostname s
 	publish := func(path pathMatch) {
 		if match := (routeMatch{scope, hostname, path}); !p.isPublished[match] {
 			p.isPublished[match] = true
+			// The function of its key looks up each parent path and each wildcard.
+			c.chargeSize((2 + strings.Count(path.path, "/") + strings.Count(hostname, ".")) * (readUnits + len(scope.name) + len(hostname) + len(path.path)))
 			routeClaims.Publish(c, match.formatKey(), routeClaim{match, p.claimant})
 		}
 	}
 	for _, path := range paths {
-		if p.matchCount++; p.matchCount == maxRouteMatches+1 {
+		c.ChargeWork(elementUnits + (len(scope.name)+len(hostname)+len(path.path))/4)
+		if !hasObjectLimits(c) {
+			p.matchCount++
+		}
+		if p.matchCount == maxRouteMatches+1 {
 			c.AddObjectGap(fmt.Sprintf("traffic-capture checks only the first %d combinations of a route's listeners, hostnames and paths", maxRouteMatches))
 		}
 		if p.matchCount > maxRouteMatches {
 			return
+		}
+		if p.isPublished[routeMatch{scope, hostname, path}] {
+			continue
 		}
 		publish(path)
 		if !isWildcard(hostname) {

@@ -59,8 +59,10 @@ func keepFirstValue(c *Context, index Index[string], key, value string) string {
 // keepValues adds to values each one that the caller has passed earlier for key of a retained index. Those are part of
 // stream.History only while values lacks one of them.
 func keepValues(c *Context, index Index[string], key string, values sets.Set[string]) sets.Set[string] {
-	if kept, _ := index.Get(c, key); kept != "" && !values.HasAll(strings.Split(kept, "\n")...) {
-		return values.Union(sets.New(strings.Split(kept, "\n")...))
+	if encoded, _ := index.Get(c, key); encoded != "" {
+		if kept := splitValues(encoded, "\n"); !values.HasAll(kept...) {
+			return values.Union(sets.New(kept...))
+		}
 	}
 	if values.Len() > 0 {
 		replaceValues(c, index, key, values)
@@ -70,16 +72,38 @@ func keepValues(c *Context, index Index[string], key string, values sets.Set[str
 
 // replaceValues makes keepValues forget what values lacks.
 func replaceValues(c *Context, index Index[string], key string, values sets.Set[string]) {
-	index.Publish(c, key, strings.Join(sets.List(values), "\n"))
+	index.Publish(c, key, joinValues(sets.List(values), "\n"))
+}
+
+// escapeByte is in no valid UTF-8, so text without it and without the separator is encoded as it is.
+const escapeByte = "\xff"
+
+// joinValues returns a text from which splitValues restores values, whatever bytes they have. separator is a punctuation character.
+func joinValues(values []string, separator string) string {
+	escaped := make([]string, len(values))
+	for index, value := range values {
+		escaped[index] = strings.ReplaceAll(strings.ReplaceAll(value, escapeByte, escapeByte+"e"), separator, escapeByte+"s")
+	}
+	return strings.Join(escaped, separator)
+}
+
+func splitValues(text, separator string) []string {
+	values := strings.Split(text, separator)
+	for index, value := range values {
+		values[index] = strings.ReplaceAll(strings.ReplaceAll(value, escapeByte+"s", separator), escapeByte+"e", escapeByte)
+	}
+	return values
 }
 
 // Publish adds value to key, for as long as the calls for this object do so.
 func (i Index[Value]) Publish(c *Context, key string, value Value) {
+	c.chargeSize(publicationUnits + len(key))
 	c.Output.Publications = append(c.Output.Publications, Publication{Index: i.id, Key: key, Value: value})
 }
 
 // Get returns the first value of key.
 func (i Index[Value]) Get(c *Context, key string) (value Value, found bool) {
+	c.chargeSize(readUnits + len(key))
 	value, found = c.State.GetFirstValue(i.id, key).(Value)
 	if !found && i.decodeValue != nil {
 		if encoded, isRetained := c.State.GetRetainedValue(i.id, key); isRetained {
@@ -91,7 +115,9 @@ func (i Index[Value]) Get(c *Context, key string) (value Value, found bool) {
 
 // List returns the values of key, in the order of their publishers' kinds and names.
 func (i Index[Value]) List(c *Context, key string) []Value {
+	c.chargeSize(readUnits + len(key))
 	stored := c.State.ListValues(i.id, key)
+	c.ChargeWork(len(stored) * 8)
 	values := make([]Value, len(stored))
 	for position, value := range stored {
 		values[position] = value.(Value)
@@ -100,7 +126,10 @@ func (i Index[Value]) List(c *Context, key string) []Value {
 }
 
 // Has reports whether key has a value. Unlike a caller of Get or List, its caller runs again only if that changes.
-func (i Index[Value]) Has(c *Context, key string) bool { return c.State.HasValue(i.id, key) }
+func (i Index[Value]) Has(c *Context, key string) bool {
+	c.chargeSize(readUnits + len(key))
+	return c.State.HasValue(i.id, key)
+}
 
 // FormatKey returns the index key of a namespaced object.
 func FormatKey(namespace, name string) string { return namespace + "/" + name }

@@ -63,6 +63,10 @@ func adaptIngress(c *Context, ingress *networkingv1.Ingress) {
 	if !isShared {
 		return
 	}
+	// Each key has the name, which can come from an annotation.
+	if hasObjectLimits(c) {
+		scope.name = ShortenName(scope.name)
+	}
 	for _, rule := range ingress.Spec.Rules {
 		// The default backend serves a rule without paths.
 		paths := []pathMatch{{}}

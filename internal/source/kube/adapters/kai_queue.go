@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"regexp"
 	"strconv"
-	"strings"
 
 	corev1 "k8s.io/api/core/v1"
 	schedulingv1 "k8s.io/api/scheduling/v1"
@@ -61,13 +60,13 @@ type kaiPodGroupSpec struct {
 }
 
 func encodeKAIPodGroup(group kaiPodGroupSpec) string {
-	return group.Queue + "/" + group.PriorityClassName + "/" + group.Preemptibility
+	return joinValues([]string{group.Queue, group.PriorityClassName, group.Preemptibility}, "/")
 }
 
-func decodeKAIPodGroup(encoded string) (group kaiPodGroupSpec) {
-	group.Queue, encoded, _ = strings.Cut(encoded, "/")
-	group.PriorityClassName, group.Preemptibility, _ = strings.Cut(encoded, "/")
-	return group
+func decodeKAIPodGroup(encoded string) kaiPodGroupSpec {
+	var fields [3]string
+	copy(fields[:], splitValues(encoded, "/"))
+	return kaiPodGroupSpec{Queue: fields[0], PriorityClassName: fields[1], Preemptibility: fields[2]}
 }
 
 type kaiPodGroup struct {

@@ -85,6 +85,12 @@ func tieHolder(c *Context, holder *action.PutCharges, pod *corev1.Pod, record po
 	}
 }
 
+// IsTiedToPod reports whether the ledger keeps holder for as long as its pod is bound. The holder of a claim has no record, and
+// names a pod only so that snapshots keep it.
+func IsTiedToPod(holder *action.PutCharges) bool {
+	return holder.Pod != "" && (holder.Record != "" || strings.HasPrefix(holder.Holder, holder.Pod+"/"))
+}
+
 // emitPodHolder emits holder, unless it has no charge, for as long as pod is bound.
 func emitPodHolder(c *Context, holder *action.PutCharges, pod *corev1.Pod, record podRecord) {
 	tieHolder(c, holder, pod, record)
@@ -113,8 +119,11 @@ func emitRelease(c *Context, pod *corev1.Pod, purpose string) {
 // emitTentativeBind states a pod that has a node and shows no admission. A client may have erased that from its status.
 func emitTentativeBind(c *Context, pod *corev1.Pod) {
 	if keepsCharges(c) {
-		bind := &action.Bind{Pod: string(pod.UID), Namespace: pod.Namespace, Node: pod.Spec.NodeName, Tentative: true}
-		// It changes nothing, so only a snapshot needs it.
-		c.Contribute(Contribution{Body: bind, Restate: func(Contribution, bool) action.Body { return nil }})
+		c.Contribute(newTentativeBind(string(pod.UID), pod.Namespace, pod.Spec.NodeName))
 	}
+}
+
+// newTentativeBind changes nothing, so only a snapshot needs it.
+func newTentativeBind(pod, namespace, node string) Contribution {
+	return Contribution{Body: &action.Bind{Pod: pod, Namespace: namespace, Node: node, Tentative: true}, Restate: func(Contribution, bool) action.Body { return nil }}
 }

@@ -33,8 +33,18 @@ var (
 )
 
 func init() {
+	policyHandler := OnObject(commit.NetworkPolicies, adaptPolicy)
+	policyHandler.HandleFailure = func(c *Context, object commit.Object) {
+		var directions []reachability.Direction
+		for direction, name := range [...]networkingv1.PolicyType{reachability.Ingress: networkingv1.PolicyTypeIngress, reachability.Egress: networkingv1.PolicyTypeEgress} {
+			if slices.Contains(object.(*networkingv1.NetworkPolicy).Spec.PolicyTypes, name) {
+				directions = append(directions, reachability.Direction(direction))
+			}
+		}
+		describeUnevaluatedPolicy(c, object.GetNamespace(), object.GetName(), directions...)
+	}
 	register(Adapter{Name: "network policies", Rules: networkRules, Handlers: append([]Handler{
-		OnObject(commit.NetworkPolicies, adaptPolicy),
+		policyHandler,
 		OnObject(commit.Nodes, func(c *Context, node *corev1.Node) {
 			for _, prefix := range parseCIDRs(node.Spec.PodCIDRs...) {
 				nodeRanges.Publish(c, "", prefix)
@@ -84,18 +94,18 @@ func compileNetworkPolicy(c *Context, policy *networkingv1.NetworkPolicy) (polic
 	position := defaultTier
 	position.Name = formatCalicoSortKey(policy.Name, policy.Namespace)
 	newPolicy := func(direction reachability.Direction) reachability.Policy {
-		return reachability.Policy{Position: position, Direction: direction, Subject: matchSelector(reachability.SubjectPod, &policy.Spec.PodSelector), Isolates: true}
+		return reachability.Policy{Position: position, Direction: direction, Subject: matchSelector(c, reachability.SubjectPod, &policy.Spec.PodSelector), Isolates: true}
 	}
 	addRule := func(compiled *reachability.Policy, peers []networkingv1.NetworkPolicyPeer, ports []networkingv1.NetworkPolicyPort) {
-		match := matchAnyOrAll(peers, func(peer networkingv1.NetworkPolicyPeer) reachability.Match {
+		match := matchAnyOrAll(c, peers, func(peer networkingv1.NetworkPolicyPeer) reachability.Match {
 			return matchPolicyPeer(c, blockRule{policy.Namespace, compiled.Direction, reachability.Allow}, peer)
 		})
-		compiled.Rules = append(compiled.Rules, reachability.Rule{Verdict: reachability.Allow, Match: match.And(matchAnyOrAll(ports, matchPolicyPort))})
+		compiled.Rules = append(compiled.Rules, reachability.Rule{Verdict: reachability.Allow, Match: match.And(c, matchAnyOrAll(c, ports, matchPolicyPort))})
 	}
 	if slices.Contains(policy.Spec.PolicyTypes, networkingv1.PolicyTypeIngress) {
 		compiled := newPolicy(reachability.Ingress)
 		for _, rule := range policy.Spec.Ingress {
-			if len(rule.From) == 0 && isVirtualClusterAPIRule(policy, &rule) {
+			if len(rule.From) == 0 && isVirtualClusterAPIRule(c, policy, &rule) {
 				c.AddObjectGap(virtualClusterGap)
 			} else {
 				addRule(&compiled, rule.From, rule.Ports)
@@ -119,9 +129,9 @@ func matchPolicyPeer(c *Context, rule blockRule, peer networkingv1.NetworkPolicy
 	case peer.IPBlock != nil:
 		return matchBlock(c, rule, []string{peer.IPBlock.CIDR}, peer.IPBlock.Except)
 	case peer.NamespaceSelector == nil:
-		return matchNamespaces(rule.namespace).And(matchSelector(reachability.PeerPod, peer.PodSelector))
+		return matchNamespaces(rule.namespace).And(c, matchSelector(c, reachability.PeerPod, peer.PodSelector))
 	default:
-		return matchSelector(reachability.PeerNamespace, peer.NamespaceSelector).And(matchSelector(reachability.PeerPod, peer.PodSelector))
+		return matchSelector(c, reachability.PeerNamespace, peer.NamespaceSelector).And(c, matchSelector(c, reachability.PeerPod, peer.PodSelector))
 	}
 }
 
@@ -166,7 +176,7 @@ func (s policySource) restatePolicy(previous Contribution, _ bool) action.Body {
 
 // isVirtualClusterAPIRule reports whether rule opens only the API port of a vCluster's control plane, which authenticates
 // its clients itself. That policy selects the control plane by its release, and admits the virtual cluster's pods.
-func isVirtualClusterAPIRule(policy *networkingv1.NetworkPolicy, rule *networkingv1.NetworkPolicyIngressRule) bool {
+func isVirtualClusterAPIRule(c *Context, policy *networkingv1.NetworkPolicy, rule *networkingv1.NetworkPolicyIngressRule) bool {
 	const apiPort = 8443
 	release := policy.Spec.PodSelector.MatchLabels["release"]
 	isOtherPort := func(port networkingv1.NetworkPolicyPort) bool {
@@ -176,6 +186,7 @@ func isVirtualClusterAPIRule(policy *networkingv1.NetworkPolicy, rule *networkin
 		return false
 	}
 	return slices.ContainsFunc(policy.Spec.Ingress, func(other networkingv1.NetworkPolicyIngressRule) bool {
+		c.ChargeWork((1 + len(other.From)) * 8)
 		return slices.ContainsFunc(other.From, func(peer networkingv1.NetworkPolicyPeer) bool {
 			return peer.PodSelector != nil && peer.PodSelector.MatchLabels["vcluster.loft.sh/managed-by"] == release
 		})

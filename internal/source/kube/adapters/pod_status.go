@@ -22,12 +22,14 @@ var (
 	resizedPodGrants = newRetainedTextIndex("resized pod grants")
 )
 
-// RestoreObject returns object as the adapters must see it. It does not modify object, which may be nil.
-func RestoreObject(c *Context, object commit.Object) commit.Object {
+// restoreObject returns object as the adapters must see it. It does not modify object, which may be nil.
+func restoreObject(c *Context, object commit.Object) commit.Object {
 	pod, isPod := object.(*corev1.Pod)
 	if !isPod || pod.Spec.NodeName == "" || isFinished(pod) {
 		return object
 	}
+	// Several functions look up the status of each container.
+	c.ChargeWork((len(pod.Spec.Containers) + len(pod.Spec.InitContainers)) * (len(pod.Status.ContainerStatuses) + len(pod.Status.InitContainerStatuses)) * 8)
 	return restoreGrants(c, restoreAdmission(c, pod))
 }
 

@@ -58,6 +58,12 @@ var (
 	}
 	// orderedNamespaces has each namespace with an object that does more than a NetworkPolicy for ingress can.
 	orderedNamespaces = NewIndex[struct{}]("namespaces with ordered policies")
+	// unevaluatedNamespaces has, for each direction, each namespace whose policies exceed the limits. Its pods are taken to be
+	// isolated, and to send everywhere.
+	unevaluatedNamespaces = [...]Index[struct{}]{
+		reachability.Ingress: NewIndex[struct{}]("namespaces with unevaluated ingress"),
+		reachability.Egress:  NewIndex[struct{}]("namespaces with unevaluated egress"),
+	}
 	// clusterPolicies has, for each direction, each cluster-wide object under the keys of listSelectorKeys. With one policy for each
 	// tenant, a commit of one then evaluates only that tenant's namespaces.
 	clusterPolicies = [...]Index[*policyObject]{
@@ -77,8 +83,14 @@ func newDialect(name string, handlers ...Handler) Adapter {
 // onPolicy is OnCustomResource for a kind of policy. An object that cannot be decoded may isolate or expose any pod in its scope.
 func onPolicy[Object any](group, plural string, compile func(*Context, *Object) []reachability.Policy) Handler {
 	kind := commit.NewCustomKind(group, plural)
-	return Handler{Kind: kind, HandleObject: func(c *Context, object commit.Object) {
-		compiled := newPolicyObject(kind, object, object.GetObjectKind().GroupVersionKind().GroupKind().String()+"/"+object.GetName())
+	formatName := func(object commit.Object) string {
+		return object.GetObjectKind().GroupVersionKind().GroupKind().String() + "/" + object.GetName()
+	}
+	handleFailure := func(c *Context, object commit.Object) {
+		describeUnevaluatedPolicy(c, object.GetNamespace(), formatName(object), reachability.Ingress, reachability.Egress)
+	}
+	return Handler{Kind: kind, HandleFailure: handleFailure, HandleObject: func(c *Context, object commit.Object) {
+		compiled := newPolicyObject(kind, object, formatName(object))
 		if decoded, isValid := decodeCustomResource[Object](c, kind, object); isValid {
 			compiled.policies = compile(c, decoded)
 		} else {
@@ -99,6 +111,18 @@ func newPolicyObject(kind *commit.Kind, object metav1.Object, name string) *poli
 	return &policyObject{kind: kind.String(), namespace: object.GetNamespace(), name: name, isPublic: object.GetAnnotations()[PublicAnnotation] == "true"}
 }
 
+// describeUnevaluatedPolicy keeps the put_policy name, and publishes that its object has unknown rules for directions. namespace is
+// empty for a cluster-wide object.
+func describeUnevaluatedPolicy(c *Context, namespace, name string, directions ...reachability.Direction) {
+	if namespace == "" {
+		return
+	}
+	c.KeepBody(&action.PutPolicy{Namespace: namespace, Name: name})
+	for _, direction := range directions {
+		unevaluatedNamespaces[direction].Publish(c, namespace, struct{}{})
+	}
+}
+
 // publishPolicy makes object part of the plans of the namespaces that it can select.
 func publishPolicy(c *Context, object *policyObject) {
 	for index := range object.policies {
@@ -112,7 +136,7 @@ func publishPolicy(c *Context, object *policyObject) {
 		}
 		var keys []string
 		for _, policy := range part.policies {
-			for _, selector := range policy.Subject.GetRegion(reachability.Upper).ListSelectors(reachability.SubjectNamespace) {
+			for _, selector := range policy.Subject.GetRegion(reachability.Upper).ListSelectors(c, reachability.SubjectNamespace) {
 				keys = append(keys, listSelectorKeys(c.Options, selector)...)
 			}
 		}
@@ -162,8 +186,8 @@ func listLabelKeys(labels map[string]string) []string {
 func formatLabel(key, value string) string { return key + "=" + value }
 
 // matchSelector returns reachability.Everything for a nil selector.
-func matchSelector(scope reachability.Scope, selector *metav1.LabelSelector) reachability.Match {
-	return matchRequirements(selector, func(key string, operator action.Operator, values ...string) reachability.Match {
+func matchSelector(c *Context, scope reachability.Scope, selector *metav1.LabelSelector) reachability.Match {
+	return matchRequirements(c, selector, func(key string, operator action.Operator, values ...string) reachability.Match {
 		return reachability.MatchLabel(scope, key, operator, values...)
 	})
 }
@@ -171,18 +195,19 @@ func matchSelector(scope reachability.Scope, selector *metav1.LabelSelector) rea
 // labelMatcher compiles one requirement, in a dialect in which its key decides whose label it tests.
 type labelMatcher func(key string, operator action.Operator, values ...string) reachability.Match
 
-func matchRequirements(selector *metav1.LabelSelector, matchLabel labelMatcher) reachability.Match {
-	match := reachability.Everything
+func matchRequirements(c *Context, selector *metav1.LabelSelector, matchLabel labelMatcher) reachability.Match {
 	if selector == nil {
-		return match
+		return reachability.Everything
 	}
+	c.ChargeWork((len(selector.MatchLabels) + len(selector.MatchExpressions)) * elementUnits)
+	var matches []reachability.Match
 	for _, key := range slices.Sorted(maps.Keys(selector.MatchLabels)) {
-		match = match.And(matchLabel(key, action.OperatorIn, selector.MatchLabels[key]))
+		matches = append(matches, matchLabel(key, action.OperatorIn, selector.MatchLabels[key]))
 	}
 	for _, required := range selector.MatchExpressions {
-		match = match.And(matchLabel(required.Key, action.Operator(required.Operator), required.Values...))
+		matches = append(matches, matchLabel(required.Key, action.Operator(required.Operator), required.Values...))
 	}
-	return match
+	return reachability.IntersectAll(c, matches...)
 }
 
 // matchNamespaces matches the peers in the namespaces with one of names.
@@ -191,25 +216,27 @@ func matchNamespaces(names ...string) reachability.Match {
 }
 
 // matchAny returns the union of the matches of values, which is empty if they are.
-func matchAny[Value any](values []Value, compile func(Value) reachability.Match) (match reachability.Match) {
-	for _, value := range values {
-		match = match.Or(compile(value))
+func matchAny[Value any](c *Context, values []Value, compile func(Value) reachability.Match) reachability.Match {
+	c.ChargeWork(len(values) * elementUnits)
+	matches := make([]reachability.Match, len(values))
+	for index, value := range values {
+		matches[index] = compile(value)
 	}
-	return match
+	return reachability.UniteAll(c, matches...)
 }
 
 // matchAnyOrAll is matchAny for a list that matches everything if it is empty.
-func matchAnyOrAll[Value any](values []Value, compile func(Value) reachability.Match) reachability.Match {
+func matchAnyOrAll[Value any](c *Context, values []Value, compile func(Value) reachability.Match) reachability.Match {
 	if len(values) == 0 {
 		return reachability.Everything
 	}
-	return matchAny(values, compile)
+	return matchAny(c, values, compile)
 }
 
 // addUnmodelledGap states that a policy of kind can keep rules from finding a violation in namespace.
 func addUnmodelledGap(c *Context, kind, namespace string, rules ...api.Rule) {
 	for _, rule := range rules {
-		c.Output.Gaps = append(c.Output.Gaps, Gap{
+		c.addGap(Gap{
 			Reason:  fmt.Sprintf("some %s cannot be evaluated, so %s can miss violations in these namespaces", kind, rule),
 			Example: namespace, Rules: []api.Rule{api.Rule(action.FormatPartialRule(string(rule), unmodelledScope))},
 		})

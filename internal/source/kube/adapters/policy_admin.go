@@ -107,22 +107,22 @@ func compileAdminPolicy(c *Context, policy *adminPolicy) (policies []reachabilit
 	for direction, rules := range [...][]adminRule{reachability.Ingress: policy.Spec.Ingress, reachability.Egress: policy.Spec.Egress} {
 		compiled := reachability.Policy{
 			Position: position, Direction: reachability.Direction(direction),
-			Subject: policy.Spec.Subject.matchPods(reachability.SubjectNamespace, reachability.SubjectPod),
+			Subject: policy.Spec.Subject.matchPods(c, reachability.SubjectNamespace, reachability.SubjectPod),
 		}
 		for _, rule := range rules {
 			verdict, isKnown := adminVerdicts[rule.Action]
-			peers := matchAny(slices.Concat(rule.From, rule.To), func(peer adminPeer) reachability.Match {
+			peers := matchAny(c, slices.Concat(rule.From, rule.To), func(peer adminPeer) reachability.Match {
 				if len(peer.Networks)+len(peer.DomainNames) > 0 || peer.Nodes != nil {
 					return matchBlock(c, blockRule{"", compiled.Direction, verdict}, peer.Networks, nil)
 				}
-				return peer.matchPods(reachability.PeerNamespace, reachability.PeerPod)
+				return peer.matchPods(c, reachability.PeerNamespace, reachability.PeerPod)
 			})
 			// The definitions require a peer, so the rule has fields of a version that is not known here.
 			if len(rule.From)+len(rule.To) == 0 {
 				peers = reachability.Unknown
 			}
-			match := peers.And(matchAnyOrAll(slices.Concat(rule.Ports, rule.Protocols), adminPort.matchPorts))
-			compiled.Rules = appendRule(compiled.Rules, verdict, isKnown, match)
+			match := peers.And(c, matchAnyOrAll(c, slices.Concat(rule.Ports, rule.Protocols), adminPort.matchPorts))
+			compiled.Rules = appendRule(c, compiled.Rules, verdict, isKnown, match)
 		}
 		if len(compiled.Rules) > 0 {
 			policies = append(policies, compiled)
@@ -132,32 +132,32 @@ func compileAdminPolicy(c *Context, policy *adminPolicy) (policies []reachabilit
 }
 
 // appendRule appends a rule for match. Unless isVerdictKnown is set, that may both deny and allow it.
-func appendRule(rules []reachability.Rule, verdict reachability.Verdict, isVerdictKnown bool, match reachability.Match) []reachability.Rule {
+func appendRule(c *Context, rules []reachability.Rule, verdict reachability.Verdict, isVerdictKnown bool, match reachability.Match) []reachability.Rule {
 	if isVerdictKnown {
 		return append(rules, reachability.Rule{Verdict: verdict, Match: match})
 	}
-	match = match.And(reachability.Unknown)
+	match = match.And(c, reachability.Unknown)
 	return append(rules, reachability.Rule{Verdict: reachability.Allow, Match: match}, reachability.Rule{Verdict: reachability.Deny, Match: match})
 }
 
-func (p adminPeer) matchPods(namespaceScope, podScope reachability.Scope) reachability.Match {
+func (p adminPeer) matchPods(c *Context, namespaceScope, podScope reachability.Scope) reachability.Match {
 	switch {
 	case p.Namespaces != nil:
-		return p.Namespaces.matchNamespaces(namespaceScope)
+		return p.Namespaces.matchNamespaces(c, namespaceScope)
 	case p.Pods == nil:
 		return reachability.Unknown
 	case p.Pods.Namespaces != nil:
-		return p.Pods.Namespaces.matchNamespaces(namespaceScope).And(matchSelector(podScope, p.Pods.PodSelector))
+		return p.Pods.Namespaces.matchNamespaces(c, namespaceScope).And(c, matchSelector(c, podScope, p.Pods.PodSelector))
 	default:
-		return matchSelector(namespaceScope, p.Pods.NamespaceSelector).And(matchSelector(podScope, p.Pods.PodSelector))
+		return matchSelector(c, namespaceScope, p.Pods.NamespaceSelector).And(c, matchSelector(c, podScope, p.Pods.PodSelector))
 	}
 }
 
-func (n *adminNamespaces) matchNamespaces(scope reachability.Scope) reachability.Match {
+func (n *adminNamespaces) matchNamespaces(c *Context, scope reachability.Scope) reachability.Match {
 	if n.SameLabels != nil || n.NotSameLabels != nil {
 		return reachability.Unknown
 	}
-	return matchSelector(scope, cmp.Or(n.NamespaceSelector, &n.LabelSelector))
+	return matchSelector(c, scope, cmp.Or(n.NamespaceSelector, &n.LabelSelector))
 }
 
 func (p adminPort) matchPorts() reachability.Match {

@@ -36,7 +36,7 @@ func init() {
 	register(newDialect("Antrea's policies", onPolicy(group, "networkpolicies", compileAntreaPolicy), onPolicy(group, "clusternetworkpolicies", compileAntreaPolicy)))
 }
 
-func compileAntreaPolicy(_ *Context, policy *antreaPolicy) (policies []reachability.Policy) {
+func compileAntreaPolicy(c *Context, policy *antreaPolicy) (policies []reachability.Policy) {
 	position := adminTier
 	if policy.Spec.Tier == "baseline" {
 		position = baselineTier
@@ -52,16 +52,16 @@ func compileAntreaPolicy(_ *Context, policy *antreaPolicy) (policies []reachabil
 			}
 			policies = append(policies, reachability.Policy{
 				Position: position, Direction: reachability.Direction(direction), Rules: []reachability.Rule{compiled},
-				Subject: matchAny(slices.Concat(policy.Spec.AppliedTo, rule.AppliedTo), antreaSubject.matchPods),
+				Subject: matchAny(c, slices.Concat(policy.Spec.AppliedTo, rule.AppliedTo), func(subject antreaSubject) reachability.Match { return subject.matchPods(c) }),
 			})
 		}
 	}
 	return policies
 }
 
-func (s antreaSubject) matchPods() reachability.Match {
+func (s antreaSubject) matchPods(c *Context) reachability.Match {
 	if s.NodeSelector != nil {
 		return reachability.Match{}
 	}
-	return matchSelector(reachability.SubjectNamespace, s.NamespaceSelector).And(matchSelector(reachability.SubjectPod, s.PodSelector))
+	return matchSelector(c, reachability.SubjectNamespace, s.NamespaceSelector).And(c, matchSelector(c, reachability.SubjectPod, s.PodSelector))
 }

@@ -41,7 +41,7 @@ func matchBlock(c *Context, rule blockRule, cidrs, exceptions []string) reachabi
 // matchPodAddresses matches the peers with an address in cidrs and outside exceptions. A pod can get any address of the pod
 // ranges, so a block admits everyone if it overlaps them, and certainly matches someone only if it contains them.
 func matchPodAddresses(c *Context, rule blockRule, cidrs, exceptions []string) reachability.Match {
-	block := buildIPSet(parseCIDRs(cidrs...), parseCIDRs(exceptions...))
+	block := parseBlock(c, cidrs, exceptions)
 	if len(block.Ranges()) == 0 {
 		return reachability.Match{}
 	}
@@ -50,13 +50,13 @@ func matchPodAddresses(c *Context, rule blockRule, cidrs, exceptions []string) r
 	}
 	possible := matchOverlappingPods(c, rule, block)
 	if isDualStack(c) {
-		possible = possible.And(matchAny(slices.DeleteFunc(slices.Clone(ipFamilies), func(family netip.Prefix) bool { return !block.OverlapsPrefix(family) }), matchDualStackFamily))
+		possible = possible.And(c, matchAny(c, slices.DeleteFunc(slices.Clone(ipFamilies), func(family netip.Prefix) bool { return !block.OverlapsPrefix(family) }), matchDualStackFamily))
 	}
 	if rule.verdict == reachability.Allow {
 		return possible
 	}
 	// The peers with another address stay in the tier, and can reach its later rules.
-	return matchContainedPods(c, rule, block).Or(possible.And(reachability.MatchProperty(fmt.Sprint("address in ", block.Prefixes()))))
+	return matchContainedPods(c, rule, block).Or(c, possible.And(c, reachability.MatchProperty(fmt.Sprint("address in ", listPrefixes(c, block)))))
 }
 
 // matchContainedPods matches the connections whose peer cannot have an address outside block. A plug-in with its own address
@@ -70,8 +70,8 @@ func matchContainedPods(c *Context, rule blockRule, block *netipx.IPSet) (match 
 		if !containsAllPrefixes(block, ranges) {
 			continue
 		}
-		outside := buildIPSet([]netip.Prefix{family}, block.Prefixes()).Prefixes()
-		match = match.Or(matchIPFamily(c, family).And(matchAddressHolders(c, rule, outside).Not()))
+		outside := listPrefixes(c, buildIPSet([]netip.Prefix{family}, listPrefixes(c, block)))
+		match = match.Or(c, matchIPFamily(c, family).And(c, matchAddressHolders(c, rule, outside).Not(c)))
 	}
 	return match
 }
@@ -92,7 +92,7 @@ func matchDualStackFamily(family netip.Prefix) reachability.Match {
 	if family.Addr().Is6() {
 		return reachability.MatchProperty("IPv6")
 	}
-	return reachability.MatchProperty("IPv6").Not()
+	return reachability.MatchProperty("IPv6").Not(reachability.Unmetered)
 }
 
 func isDualStack(c *Context) bool {
@@ -114,7 +114,7 @@ func matchOverlappingPods(c *Context, rule blockRule, block *netipx.IPSet) reach
 	if admitsPodAddresses(c, block) {
 		return reachability.Everything
 	}
-	return matchAddressHolders(c, rule, block.Prefixes())
+	return matchAddressHolders(c, rule, listPrefixes(c, block))
 }
 
 // matchAddressHolders matches the namespaces with a pod in prefixes, unless all are of the tenant of the rule's namespace.
@@ -133,7 +133,7 @@ func matchAddressHolders(c *Context, rule blockRule, prefixes []netip.Prefix) re
 
 // matchSubjectAddresses matches the subjects with an address in cidrs and outside exceptions.
 func matchSubjectAddresses(c *Context, cidrs, exceptions []string) reachability.Match {
-	switch block := buildIPSet(parseCIDRs(cidrs...), parseCIDRs(exceptions...)); {
+	switch block := parseBlock(c, cidrs, exceptions); {
 	case containsPodAddresses(c, block):
 		return reachability.Everything
 	case admitsPodAddresses(c, block):
@@ -171,6 +171,20 @@ func admitsPodAddresses(c *Context, block *netipx.IPSet) bool {
 
 func containsPrivateRanges(block *netipx.IPSet) bool {
 	return slices.ContainsFunc(privateRanges, func(family []netip.Prefix) bool { return containsAllPrefixes(block, family) })
+}
+
+func parseBlock(c *Context, cidrs, exceptions []string) *netipx.IPSet {
+	c.ChargeWork((len(cidrs) + len(exceptions)) * 4 * elementUnits)
+	return buildIPSet(parseCIDRs(cidrs...), parseCIDRs(exceptions...))
+}
+
+// listPrefixes charges for each range before it is split, since one can take two prefixes for each bit of an address.
+func listPrefixes(c *Context, block *netipx.IPSet) (prefixes []netip.Prefix) {
+	for _, addresses := range block.Ranges() {
+		c.ChargeWork(addresses.From().BitLen() * 8)
+		prefixes = addresses.AppendPrefixes(prefixes)
+	}
+	return prefixes
 }
 
 func buildIPSet(included, excluded []netip.Prefix) *netipx.IPSet {

@@ -125,10 +125,10 @@ func compileCalicoPolicy(c *Context, policy *calicoPolicy, tierKind *commit.Kind
 	}
 	position, isolates, isTierKnown := findCalicoTier(c, spec.Tier, tierKind)
 	position.Order, position.Name = ptr.Deref(spec.Order, calicoLastOrder), formatCalicoSortKey(strings.TrimPrefix(policy.Name, position.TierName+"."), policy.Namespace)
-	subject := parseCalicoPodSelector(spec.Selector, reachability.SubjectNamespace, reachability.SubjectPod).
-		And(parseCalicoNamespaceSelector(spec.NamespaceSelector, reachability.SubjectNamespace))
+	subject := parseCalicoPodSelector(c, spec.Selector, reachability.SubjectNamespace, reachability.SubjectPod).
+		And(c, parseCalicoNamespaceSelector(c, spec.NamespaceSelector, reachability.SubjectNamespace))
 	if !isTierKnown || !isCalicoWildcard(spec.ServiceAccountSelector) {
-		subject = subject.And(reachability.Unknown)
+		subject = subject.And(c, reachability.Unknown)
 	}
 	// Calico's API fills in absent types: each direction that has rules, or else ingress. An object that was written to the storage
 	// group directly keeps none, and Felix applies it to both.
@@ -150,7 +150,7 @@ func compileCalicoPolicy(c *Context, policy *calicoPolicy, tierKind *commit.Kind
 		compiled := reachability.Policy{Position: position, Direction: reachability.Direction(direction), Subject: subject, Isolates: isolates}
 		for _, rule := range rules {
 			if verdict, isKnown := adminVerdicts[rule.Action]; rule.Action != "Log" {
-				compiled.Rules = appendRule(compiled.Rules, verdict, isKnown, rule.compile(c, blockRule{policy.Namespace, compiled.Direction, verdict}))
+				compiled.Rules = appendRule(c, compiled.Rules, verdict, isKnown, rule.compile(c, blockRule{policy.Namespace, compiled.Direction, verdict}))
 			}
 		}
 		policies = append(policies, compiled)
@@ -170,28 +170,28 @@ func (r *calicoRule) compile(c *Context, rule blockRule) reachability.Match {
 	if rule.direction == reachability.Egress {
 		peer, subject = subject, peer
 	}
-	match := peer.matchPods(rule.namespace, reachability.PeerNamespace, reachability.PeerPod).
-		And(subject.matchPods(rule.namespace, reachability.SubjectNamespace, reachability.SubjectPod))
+	match := peer.matchPods(c, rule.namespace, reachability.PeerNamespace, reachability.PeerPod).
+		And(c, subject.matchPods(c, rule.namespace, reachability.SubjectNamespace, reachability.SubjectPod))
 	if len(peer.Nets)+len(peer.NotNets) > 0 {
-		match = match.And(matchPodAddresses(c, rule, peer.listNets(), peer.NotNets))
+		match = match.And(c, matchPodAddresses(c, rule, peer.listNets(), peer.NotNets))
 	}
 	if len(subject.Nets)+len(subject.NotNets) > 0 {
-		match = match.And(matchSubjectAddresses(c, subject.listNets(), subject.NotNets))
+		match = match.And(c, matchSubjectAddresses(c, subject.listNets(), subject.NotNets))
 	}
 	if r.IPVersion != 0 {
-		match = match.And(matchIPFamily(c, calicoFamilies[r.IPVersion]))
+		match = match.And(c, matchIPFamily(c, calicoFamilies[r.IPVersion]))
 	}
 	// The sender chooses its own port, and so whether the rule matches.
 	if len(r.Source.Ports)+len(r.Source.NotPorts) > 0 && rule.verdict != reachability.Allow {
-		match = match.And(reachability.MatchProperty(fmt.Sprint("source port ", r.Source.Ports, r.Source.NotPorts)))
+		match = match.And(c, reachability.MatchProperty(fmt.Sprint("source port ", r.Source.Ports, r.Source.NotPorts)))
 	}
 	if r.Protocol != nil {
-		match = match.And(matchCalicoProtocol(r.Protocol))
+		match = match.And(c, matchCalicoProtocol(r.Protocol))
 	}
 	if r.NotProtocol != nil {
-		match = match.And(matchCalicoProtocol(r.NotProtocol).Not())
+		match = match.And(c, matchCalicoProtocol(r.NotProtocol).Not(c))
 	}
-	return match.And(matchAnyOrAll(r.Destination.Ports, matchCalicoPort)).And(matchAny(r.Destination.NotPorts, matchCalicoPort).Not())
+	return match.And(c, matchAnyOrAll(c, r.Destination.Ports, matchCalicoPort)).And(c, matchAny(c, r.Destination.NotPorts, matchCalicoPort).Not(c))
 }
 
 func (e *calicoEntity) listNets() []string {
@@ -202,24 +202,24 @@ func (e *calicoEntity) listNets() []string {
 }
 
 // matchPods matches the selectors of e, in a policy of namespace, which is empty for a global one.
-func (e *calicoEntity) matchPods(namespace string, namespaceScope, podScope reachability.Scope) reachability.Match {
+func (e *calicoEntity) matchPods(c *Context, namespace string, namespaceScope, podScope reachability.Scope) reachability.Match {
 	if e.Services != nil {
-		return matchNamespaceName(namespaceScope, action.OperatorIn, []string{cmp.Or(e.Services.Namespace, namespace)}).And(reachability.Unknown)
+		return matchNamespaceName(namespaceScope, action.OperatorIn, []string{cmp.Or(e.Services.Namespace, namespace)}).And(c, reachability.Unknown)
 	}
-	match := parseCalicoPodSelector(e.Selector, namespaceScope, podScope).And(parseCalicoNamespaceSelector(e.NamespaceSelector, namespaceScope))
+	match := parseCalicoPodSelector(c, e.Selector, namespaceScope, podScope).And(c, parseCalicoNamespaceSelector(c, e.NamespaceSelector, namespaceScope))
 	if e.NotSelector != "" {
-		match = match.And(parseCalicoPodSelector(e.NotSelector, namespaceScope, podScope).Not())
+		match = match.And(c, parseCalicoPodSelector(c, e.NotSelector, namespaceScope, podScope).Not(c))
 	}
 	if accounts := e.ServiceAccounts; accounts != nil {
 		if len(accounts.Names) > 0 {
-			match = match.And(reachability.MatchLabel(podScope, calicoServiceAccountLabel, action.OperatorIn, accounts.Names...))
+			match = match.And(c, reachability.MatchLabel(podScope, calicoServiceAccountLabel, action.OperatorIn, accounts.Names...))
 		}
 		if !isCalicoWildcard(accounts.Selector) {
-			match = match.And(reachability.Unknown)
+			match = match.And(c, reachability.Unknown)
 		}
 	}
 	if namespace != "" && e.NamespaceSelector == "" && (e.Selector != "" || e.NotSelector != "" || e.ServiceAccounts != nil && (len(e.ServiceAccounts.Names) > 0 || e.ServiceAccounts.Selector != "")) {
-		match = match.And(matchNamespaceName(namespaceScope, action.OperatorIn, []string{namespace}))
+		match = match.And(c, matchNamespaceName(namespaceScope, action.OperatorIn, []string{namespace}))
 	}
 	return match
 }

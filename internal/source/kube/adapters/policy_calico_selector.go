@@ -17,13 +17,14 @@ var calicoToken = regexp.MustCompile(`"[^"]*"|'[^']*'|&&|\|\||==|!=|[\w./-]+|\S`
 
 // calicoParser compiles Calico's selector language. || binds less tightly than &&, and that less than !.
 type calicoParser struct {
+	meter      reachability.Meter
 	tokens     []string
 	matchLabel labelMatcher
 	isInvalid  bool
 }
 
-func parseCalicoNamespaceSelector(expression string, scope reachability.Scope) reachability.Match {
-	return parseCalicoSelector(expression, func(key string, operator action.Operator, values ...string) reachability.Match {
+func parseCalicoNamespaceSelector(c *Context, expression string, scope reachability.Scope) reachability.Match {
+	return parseCalicoSelector(c, expression, func(key string, operator action.Operator, values ...string) reachability.Match {
 		if key == "projectcalico.org/name" {
 			return matchNamespaceName(scope, operator, values)
 		}
@@ -31,8 +32,8 @@ func parseCalicoNamespaceSelector(expression string, scope reachability.Scope) r
 	})
 }
 
-func parseCalicoPodSelector(expression string, namespaceScope, podScope reachability.Scope) reachability.Match {
-	return parseCalicoSelector(expression, func(key string, operator action.Operator, values ...string) reachability.Match {
+func parseCalicoPodSelector(c *Context, expression string, namespaceScope, podScope reachability.Scope) reachability.Match {
+	return parseCalicoSelector(c, expression, func(key string, operator action.Operator, values ...string) reachability.Match {
 		// A pod inherits the labels of its namespace and of its service account under these prefixes.
 		namespaceLabel, isNamespaceLabel := strings.CutPrefix(key, "pcns.")
 		switch {
@@ -45,7 +46,7 @@ func parseCalicoPodSelector(expression string, namespaceScope, podScope reachabi
 		case key == "projectcalico.org/serviceaccount":
 			return reachability.MatchLabel(podScope, calicoServiceAccountLabel, operator, values...)
 		case key == "projectcalico.org/orchestrator":
-			return reachability.MatchLabel(podScope, key, operator, values...).Bind(podScope, map[string]string{key: "k8s"})
+			return reachability.MatchLabel(podScope, key, operator, values...).Bind(c, podScope, map[string]string{key: "k8s"})
 		default:
 			return reachability.MatchLabel(podScope, key, operator, values...)
 		}
@@ -53,8 +54,9 @@ func parseCalicoPodSelector(expression string, namespaceScope, podScope reachabi
 }
 
 // parseCalicoSelector returns reachability.Unknown if expression is invalid. An empty one matches everything.
-func parseCalicoSelector(expression string, matchLabel labelMatcher) reachability.Match {
-	parser := calicoParser{tokens: calicoToken.FindAllString(expression, maxCalicoTokens+1), matchLabel: matchLabel}
+func parseCalicoSelector(c *Context, expression string, matchLabel labelMatcher) reachability.Match {
+	c.ChargeWork(len(expression) * 8)
+	parser := calicoParser{meter: c, tokens: calicoToken.FindAllString(expression, maxCalicoTokens+1), matchLabel: matchLabel}
 	if len(parser.tokens) == 0 {
 		return reachability.Everything
 	}
@@ -109,7 +111,7 @@ func (p *calicoParser) readSet() (values []string) {
 func (p *calicoParser) parseUnion() reachability.Match {
 	match := p.parseIntersection()
 	for p.acceptTokens("||") {
-		match = match.Or(p.parseIntersection())
+		match = match.Or(p.meter, p.parseIntersection())
 	}
 	return match
 }
@@ -117,7 +119,7 @@ func (p *calicoParser) parseUnion() reachability.Match {
 func (p *calicoParser) parseIntersection() reachability.Match {
 	match := p.parseTerm()
 	for p.acceptTokens("&&") {
-		match = match.And(p.parseTerm())
+		match = match.And(p.meter, p.parseTerm())
 	}
 	return match
 }
@@ -125,7 +127,7 @@ func (p *calicoParser) parseIntersection() reachability.Match {
 func (p *calicoParser) parseTerm() reachability.Match {
 	switch {
 	case p.acceptTokens("!"):
-		return p.parseTerm().Not()
+		return p.parseTerm().Not(p.meter)
 	case p.acceptTokens("("):
 		defer p.requireToken(")")
 		return p.parseUnion()
@@ -148,7 +150,7 @@ func (p *calicoParser) parseTerm() reachability.Match {
 		return p.matchLabel(key, action.OperatorNotIn, p.readSet()...)
 	case p.acceptTokens("contains"), p.acceptTokens("starts", "with"), p.acceptTokens("ends", "with"):
 		// A value contains itself. No constraint states which other values do.
-		return p.matchLabel(key, action.OperatorIn, p.readString()).Or(p.matchLabel(key, action.OperatorExists).And(reachability.Unknown))
+		return p.matchLabel(key, action.OperatorIn, p.readString()).Or(p.meter, p.matchLabel(key, action.OperatorExists).And(p.meter, reachability.Unknown))
 	default:
 		p.isInvalid = true
 		return reachability.Unknown

@@ -133,7 +133,7 @@ func compileCiliumPolicy(c *Context, policy *ciliumPolicy) (policies []reachabil
 		if policy.Namespace != "" {
 			delete(spec.EndpointSelector.MatchLabels, "k8s:"+ciliumNamespaceKey)
 		}
-		subject := matchCiliumEndpoints(spec.EndpointSelector, reachability.SubjectNamespace, reachability.SubjectPod)
+		subject := matchCiliumEndpoints(c, spec.EndpointSelector, reachability.SubjectNamespace, reachability.SubjectPod)
 		addDirection := func(direction reachability.Direction, allowRules, denyRules []ciliumRule, enablesDefaultDeny *bool) {
 			if len(allowRules)+len(denyRules) == 0 {
 				return
@@ -162,10 +162,10 @@ func compileCiliumPolicy(c *Context, policy *ciliumPolicy) (policies []reachabil
 }
 
 func (r *ciliumRule) compile(c *Context, rule blockRule) reachability.Rule {
-	peers := matchAny(slices.Concat(r.FromEndpoints, r.ToEndpoints), func(selector metav1.LabelSelector) reachability.Match {
-		match := matchCiliumEndpoints(&selector, reachability.PeerNamespace, reachability.PeerPod)
-		if rule.namespace != "" && !namesCiliumNamespace(&selector) {
-			return match.And(matchNamespaces(rule.namespace))
+	peers := matchAny(c, slices.Concat(r.FromEndpoints, r.ToEndpoints), func(selector metav1.LabelSelector) reachability.Match {
+		match := matchCiliumEndpoints(c, &selector, reachability.PeerNamespace, reachability.PeerPod)
+		if rule.namespace != "" && !namesCiliumNamespace(c, &selector) {
+			return match.And(c, matchNamespaces(rule.namespace))
 		}
 		return match
 	})
@@ -183,13 +183,13 @@ func (r *ciliumRule) compile(c *Context, rule blockRule) reachability.Rule {
 	case r.countPeerLists() == 0 && len(r.ToPorts) > 0, slices.Contains(entities, "all"), slices.Contains(entities, "cluster"), slices.Contains(entities, "cluster-mesh"):
 		peers = reachability.Everything
 	case len(r.ToServices) > 0:
-		peers = peers.Or(reachability.Unknown)
+		peers = peers.Or(c, reachability.Unknown)
 	}
 	if len(r.ICMPs) > 0 && len(r.ToPorts) == 0 {
 		return reachability.Rule{Verdict: rule.verdict}
 	}
-	ports := matchAnyOrAll(r.ToPorts, func(ports ciliumPorts) reachability.Match { return matchAny(ports.Ports, ciliumPort.matchPorts) })
-	return reachability.Rule{Verdict: rule.verdict, Match: peers.And(ports)}
+	ports := matchAnyOrAll(c, r.ToPorts, func(ports ciliumPorts) reachability.Match { return matchAny(c, ports.Ports, ciliumPort.matchPorts) })
+	return reachability.Rule{Verdict: rule.verdict, Match: peers.And(c, ports)}
 }
 
 // countPeerLists counts those that are not empty.
@@ -234,8 +234,8 @@ func cutCiliumSource(key string) (name string, isPodLabel bool) {
 }
 
 // namesCiliumNamespace reports whether selector leaves the namespace of its policy.
-func namesCiliumNamespace(selector *metav1.LabelSelector) (isNamed bool) {
-	matchRequirements(selector, func(key string, _ action.Operator, _ ...string) reachability.Match {
+func namesCiliumNamespace(c *Context, selector *metav1.LabelSelector) (isNamed bool) {
+	matchRequirements(c, selector, func(key string, _ action.Operator, _ ...string) reachability.Match {
 		name, isPodLabel := cutCiliumSource(key)
 		isNamed = isNamed || isPodLabel && (name == ciliumNamespaceKey || strings.HasPrefix(name, ciliumNamespaceLabelPrefix))
 		return reachability.Everything
@@ -243,13 +243,13 @@ func namesCiliumNamespace(selector *metav1.LabelSelector) (isNamed bool) {
 	return isNamed
 }
 
-func matchCiliumEndpoints(selector *metav1.LabelSelector, namespaceScope, podScope reachability.Scope) reachability.Match {
-	return matchRequirements(selector, func(key string, operator action.Operator, values ...string) reachability.Match {
+func matchCiliumEndpoints(c *Context, selector *metav1.LabelSelector, namespaceScope, podScope reachability.Scope) reachability.Match {
+	return matchRequirements(c, selector, func(key string, operator action.Operator, values ...string) reachability.Match {
 		name, isPodLabel := cutCiliumSource(key)
 		namespaceLabel, isNamespaceLabel := strings.CutPrefix(name, ciliumNamespaceLabelPrefix)
 		switch {
 		case !isPodLabel: // Such as reserved:host, which no pod has.
-			return reachability.MatchLabel(podScope, key, operator, values...).Bind(podScope, nil)
+			return reachability.MatchLabel(podScope, key, operator, values...).Bind(c, podScope, nil)
 		case name == ciliumNamespaceKey:
 			return matchNamespaceName(namespaceScope, operator, values)
 		case isNamespaceLabel:

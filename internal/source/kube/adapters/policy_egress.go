@@ -26,7 +26,7 @@ const dnsPort = 53
 
 // nonDNSConnections has all egress but that which policies commonly allow to every namespace, in order to reach the cluster's DNS.
 var nonDNSConnections = reachability.MatchPorts("", dnsPort, dnsPort).
-	Or(reachability.MatchLabel(reachability.PeerPod, "k8s-app", action.OperatorIn, "kube-dns")).Not().GetRegion(reachability.Upper)
+	Or(reachability.Unmetered, reachability.MatchLabel(reachability.PeerPod, "k8s-app", action.OperatorIn, "kube-dns")).Not(reachability.Unmetered).GetRegion(reachability.Upper)
 
 type tenantNamespace struct {
 	name, tenant string
@@ -90,7 +90,7 @@ func init() {
 	register(Adapter{Name: "egress rules", Gate: orderedPoliciesGate, Handlers: []Handler{
 		OnFirstValue(senderQueries, answerSenderQuery),
 		OnObject(commit.Namespaces, publishSender),
-		OnFirstValue(egressNamespaces, evaluateEgress),
+		onNamespaceKey(OnFirstValue(egressNamespaces, evaluateEgress), nil),
 		OnObject(commit.Pods, func(c *Context, pod *corev1.Pod) {
 			if isReachable(pod) && !isFinished(pod) {
 				populatedNamespaces.Publish(c, pod.Namespace, struct{}{})
@@ -157,6 +157,9 @@ func hasOtherTenant(tenants []string, tenant string) bool {
 
 // evaluateEgress publishes what namespace can send.
 func evaluateEgress(c *Context, namespace tenantNamespace) {
+	if unevaluatedNamespaces[reachability.Egress].Has(c, namespace.name) {
+		return
+	}
 	if policies := listPolicies(listSelectingObjects(c, namespace, reachability.Egress)); len(policies) > 0 && publishGrants(c, namespace, policies) {
 		confinedNamespaces.Publish(c, namespace.name, struct{}{})
 	}
@@ -188,7 +191,7 @@ func publishSender(c *Context, object *corev1.Namespace) {
 			if granted.sender.tenant == namespace.tenant {
 				continue
 			}
-			if granted.region = granted.region.Bind(reachability.SubjectNamespace, namespace.labels); len(granted.region) > 0 {
+			if granted.region = granted.region.Bind(c, reachability.SubjectNamespace, namespace.labels); len(granted.region) > 0 {
 				inboundGrants.Publish(c, namespace.name, granted)
 			}
 		}
@@ -197,14 +200,14 @@ func publishSender(c *Context, object *corev1.Namespace) {
 
 // publishGrants reports whether policies confine namespace, and if so publishes its grants. Unknown egress is open.
 func publishGrants(c *Context, namespace tenantNamespace, policies []reachability.Policy) (isConfined bool) {
-	plan := reachability.NewPlan(reachability.Upper, policies)
-	allowed, isComplete := plan.FindUnrestricted()
+	plan := reachability.NewPlan(c, reachability.Upper, policies)
+	allowed, isComplete := plan.FindUnrestricted(c)
 	for index := 0; isComplete && index < len(policies); index++ {
 		var region reachability.Region
-		region, isComplete = plan.FindAllowed(&policies[index])
+		region, isComplete = plan.FindAllowed(c, &policies[index])
 		allowed = append(allowed, region...)
 	}
-	if !isComplete || !allowed.CanListSelectors(reachability.PeerNamespace) {
+	if !isComplete || !allowed.CanListSelectors(c, reachability.PeerNamespace) {
 		return false
 	}
 	var keys []string
@@ -213,7 +216,7 @@ func publishGrants(c *Context, namespace tenantNamespace, policies []reachabilit
 		part := allowed[index : index+1]
 		if partKeys, isOpen := listGrantKeys(c, namespace.tenant, part); !isOpen {
 			keys, named = append(keys, partKeys...), append(named, part...)
-		} else if rest, _ := part.Intersect(nonDNSConnections); len(rest) > 0 {
+		} else if rest, _ := part.Intersect(c, nonDNSConnections); len(rest) > 0 {
 			return false
 		}
 	}
@@ -229,7 +232,7 @@ func publishGrants(c *Context, namespace tenantNamespace, policies []reachabilit
 
 // listGrantKeys returns the keys of the receivers in allowed, or reports that it reaches other tenants without naming a label.
 func listGrantKeys(c *Context, tenant string, allowed reachability.Region) (keys []string, isOpen bool) {
-	for _, selector := range allowed.ListSelectors(reachability.PeerNamespace) {
+	for _, selector := range allowed.ListSelectors(c, reachability.PeerNamespace) {
 		selectorKeys := listSelectorKeys(c.Options, selector)
 		if selectorKeys[0] != "" {
 			keys = append(keys, selectorKeys...)
@@ -247,14 +250,14 @@ func isUnconstrained(selector action.Selector) bool {
 // selectSenders returns selectors of the other namespaces that have a connection in allowed, which is ingress of namespace, and
 // whose egress rules permit it. receiver is the pod that allowed is bound to, or nil.
 func selectSenders(c *Context, namespace string, allowed reachability.Region, receiver *corev1.Pod) (selectors []action.Selector) {
-	if !allowed.CanListSelectors(reachability.PeerNamespace) {
+	if !allowed.CanListSelectors(c, reachability.PeerNamespace) {
 		addUnmodelledGap(c, "combinations of selectors", namespace, api.RuleNetworkExposed)
 	}
 	var names []string
 	var hasConfinedSender bool
-	admitted := allowed.ListSelectors(reachability.PeerNamespace)
+	admitted := allowed.ListSelectors(c, reachability.PeerNamespace)
 	// A denial of some ports splits the senders of an open pod. A part that matches no tenant must not count as an open sender.
-	if receiver != nil && len(admitted) > 1 && allowed.CoversScope(reachability.PeerNamespace) {
+	if receiver != nil && len(admitted) > 1 && allowed.CoversScope(c, reachability.PeerNamespace) {
 		admitted = []action.Selector{{}}
 	}
 	for _, selector := range admitted {
@@ -272,15 +275,15 @@ func selectSenders(c *Context, namespace string, allowed reachability.Region, re
 	}
 	for _, granted := range inboundGrants.List(c, namespace) {
 		if receiver != nil {
-			granted.region = granted.region.Bind(reachability.SubjectPod, getPolicyLabels(c, receiver))
+			granted.region = granted.region.Bind(c, reachability.SubjectPod, getPolicyLabels(c, receiver))
 		} else if isNetworkUnknown(c, granted.sender.name) {
 			continue
 		}
-		if common, _ := allowed.Bind(reachability.PeerNamespace, granted.sender.labels).Intersect(granted.region); len(common) > 0 {
+		if common, _ := allowed.Bind(c, reachability.PeerNamespace, granted.sender.labels).Intersect(c, granted.region); len(common) > 0 {
 			names = append(names, granted.sender.name)
 		}
 	}
-	return append(selectors, matchNamespaces(names...).GetRegion(reachability.Lower).ListSelectors(reachability.PeerNamespace)...)
+	return append(selectors, matchNamespaces(names...).GetRegion(reachability.Lower).ListSelectors(c, reachability.PeerNamespace)...)
 }
 
 // listOpenSenders returns the open namespaces that selector matches, of other tenants than that of namespace. It returns false if

@@ -45,14 +45,16 @@ var (
 )
 
 // closedPlan stands for each plan that leaves no connection undecided, so that a change among those evaluates no pod.
-var closedPlan = &ingressPlan{plan: reachability.NewPlan(reachability.Lower, []reachability.Policy{{Subject: reachability.Everything, Isolates: true}})}
+var closedPlan = &ingressPlan{plan: reachability.NewPlan(reachability.Unmetered, reachability.Lower, []reachability.Policy{{Subject: reachability.Everything, Isolates: true}})}
 
 func init() {
 	register(Adapter{Name: "the order of network policies", Gate: orderedPoliciesGate, Handlers: []Handler{
 		OnObject(commit.Namespaces, func(c *Context, namespace *corev1.Namespace) {
 			namespaceLabels.Publish(c, namespace.Name, namespace.Labels)
 		}),
-		OnFirstValue(namespaceLabels, evaluateIngress),
+		onNamespaceKey(OnFirstValue(namespaceLabels, evaluateIngress), func(c *Context, _ commit.Object) {
+			unevaluatedNamespaces[reachability.Ingress].Publish(c, c.Subject, struct{}{})
+		}),
 		OnIndexKey(undecidedSenders, func(c *Context, namespace string, selectors []action.Selector) {
 			distinct := map[string]action.Selector{}
 			for _, selector := range selectors {
@@ -73,7 +75,7 @@ func listSelectingObjects(c *Context, namespace tenantNamespace, direction reach
 	addObjects := func(candidates []*policyObject) {
 		objects = slices.Grow(objects, len(candidates))
 		for _, object := range candidates {
-			if bound := object.bindNamespace(namespace.labels); len(bound.policies) > 0 {
+			if bound := object.bindNamespace(c, namespace.labels); len(bound.policies) > 0 {
 				objects = append(objects, bound)
 			}
 		}
@@ -96,14 +98,14 @@ func listSelectingObjects(c *Context, namespace tenantNamespace, direction reach
 }
 
 // bindNamespace returns o with the policies that can select a pod in a namespace with labels.
-func (o *policyObject) bindNamespace(labels map[string]string) *policyObject {
+func (o *policyObject) bindNamespace(c *Context, labels map[string]string) *policyObject {
 	if o.isBound {
 		return o
 	}
 	bound := *o
 	bound.policies = nil
 	for _, policy := range o.policies {
-		if policy = policy.BindNamespace(labels); len(policy.Subject.GetRegion(reachability.Upper)) > 0 {
+		if policy = policy.BindNamespace(c, labels); len(policy.Subject.GetRegion(reachability.Upper)) > 0 {
 			bound.policies = append(bound.policies, policy)
 		}
 	}
@@ -125,14 +127,15 @@ func evaluateIngress(c *Context, labels map[string]string) {
 	if len(objects) == 0 {
 		return
 	}
-	published := &ingressPlan{plan: reachability.NewPlan(reachability.Lower, listPolicies(objects))}
+	published := &ingressPlan{plan: reachability.NewPlan(c, reachability.Lower, listPolicies(objects))}
 	hasPass := published.plan.HasPass()
+	mayRestrict := func(policy reachability.Policy) bool { return published.plan.MayRestrict(c, policy) }
 	for _, object := range objects {
 		if namespace.tenant != "" {
 			describeRestrictionGaps(c, namespace.name, object)
 		}
 		if object.namespace != "" {
-			if object.name != "" && (hasPass || slices.ContainsFunc(object.policies, published.plan.MayRestrict)) {
+			if object.name != "" && (hasPass || slices.ContainsFunc(object.policies, mayRestrict)) {
 				restrictingPlans.Publish(c, FormatKey(namespace.name, object.name), &published.plan)
 			}
 			continue
@@ -155,7 +158,7 @@ func evaluateIngress(c *Context, labels map[string]string) {
 // selectExistingPods returns the connections of region to every pod of namespace, or to pods of which it has one. A cluster-wide
 // rule for some pods, such as those of the cluster's DNS, is not meant for each namespace.
 func (p *ingressPlan) selectExistingPods(c *Context, namespace string, region reachability.Region) (selected reachability.Region) {
-	groups := region.GroupByScope(reachability.SubjectPod)
+	groups := region.GroupByScope(c, reachability.SubjectPod)
 	for _, key := range slices.Sorted(maps.Keys(groups)) {
 		if key != "" {
 			if p.podSubjects == nil {
@@ -173,7 +176,7 @@ func (p *ingressPlan) selectExistingPods(c *Context, namespace string, region re
 // describeRestrictionGaps states a gap if object is assumed to deny more ingress than it may.
 func describeRestrictionGaps(c *Context, namespace string, object *policyObject) {
 	for _, policy := range object.policies {
-		if policy.HasApproximateRestriction() {
+		if policy.HasApproximateRestriction(c) {
 			addUnmodelledGap(c, object.kind, namespace, api.RuleNetworkExposed, api.RuleNetworkUnprotected)
 		}
 	}
@@ -186,7 +189,7 @@ func emitNamespacedPolicy(c *Context, object *policyObject, selectsAllPods bool)
 		plan = *restricting
 	}
 	labels, _ := namespaceLabels.Get(c, object.namespace)
-	body := buildPolicyBody(c, object.namespace, object.selectDirection(reachability.Ingress).bindNamespace(labels), plan, slices.Clip)
+	body := buildPolicyBody(c, object.namespace, object.selectDirection(reachability.Ingress).bindNamespace(c, labels), plan, slices.Clip)
 	body.AllPods = selectsAllPods && !plan.HasPass()
 	contributePolicy(c, body)
 }
@@ -197,13 +200,13 @@ func buildPolicyBody(c *Context, namespace string, object *policyObject, plan re
 	var allowed reachability.Region
 	var mayMissSenders bool
 	for _, policy := range object.policies {
-		region, isComplete := plan.FindAllowed(&policy)
+		region, isComplete := plan.FindAllowed(c, &policy)
 		allowed = append(allowed, region...)
 		mayMissSenders = mayMissSenders || !isComplete || slices.ContainsFunc(policy.Rules, func(rule reachability.Rule) bool {
 			if rule.Verdict != reachability.Allow {
 				return false
 			}
-			match := policy.Subject.And(rule.Match)
+			match := policy.Subject.And(c, rule.Match)
 			return match.IsApproximate() && admitsOtherTenant(c, namespace, selectPods(match.GetRegion(reachability.Upper)))
 		})
 	}
@@ -216,7 +219,7 @@ func buildPolicyBody(c *Context, namespace string, object *policyObject, plan re
 
 // admitsOtherTenant reports whether region has a peer of another tenant than that of namespace.
 func admitsOtherTenant(c *Context, namespace string, region reachability.Region) bool {
-	return slices.ContainsFunc(region.ListSelectors(reachability.PeerNamespace), func(selector action.Selector) bool {
+	return slices.ContainsFunc(region.ListSelectors(c, reachability.PeerNamespace), func(selector action.Selector) bool {
 		return hasOtherTenant(querySenders(c, senderQuery{selector: selector, ignoresEgress: true}).tenants, getOwner(c, namespace))
 	})
 }
@@ -246,7 +249,7 @@ func getIngress(c *Context, pod *corev1.Pod) action.Ingress {
 	undecided := findUndecidedIngress(c, pod)
 	switch selectors := selectSenders(c, pod.Namespace, undecided, pod); {
 	case len(selectors) == 0:
-	case undecided.CoversScope(reachability.PeerNamespace):
+	case undecided.CoversScope(c, reachability.PeerNamespace):
 		return action.IngressOpen
 	default:
 		// Some rule restricts the senders. Only the ledger knows whether another tenant is among the rest.
@@ -269,19 +272,19 @@ func getPolicyLabels(c *Context, pod *corev1.Pod) map[string]string {
 // findUndecidedIngress returns the connections to pod that nothing denies.
 func findUndecidedIngress(c *Context, pod *corev1.Pod) reachability.Region {
 	published, found := ingressPlans.Get(c, pod.Namespace)
+	if !found && isSelectedByNetworkPolicy(c, pod) || unevaluatedNamespaces[reachability.Ingress].Has(c, pod.Namespace) {
+		return nil
+	}
 	if !found {
-		if isSelectedByNetworkPolicy(c, pod) {
-			return nil
-		}
 		return reachability.AllConnections
 	}
 	podLabels := getPolicyLabels(c, pod)
 	for _, key := range slices.Sorted(maps.Keys(published.podSubjects)) {
-		if len(published.podSubjects[key].Bind(reachability.SubjectPod, podLabels)) > 0 {
+		if len(published.podSubjects[key].Bind(c, reachability.SubjectPod, podLabels)) > 0 {
 			populatedSubjects.Publish(c, FormatKey(pod.Namespace, key), struct{}{})
 		}
 	}
-	undecided, isComplete := published.plan.BindPod(podLabels).FindUnrestricted()
+	undecided, isComplete := published.plan.BindPod(c, podLabels).FindUnrestricted(c)
 	if !isComplete {
 		addUnmodelledGap(c, "combinations of deny rules", pod.Namespace, api.RuleNetworkUnprotected)
 	}

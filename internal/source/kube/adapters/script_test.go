@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -158,11 +159,15 @@ func (step *scriptStep) commitChange(store *kubetest.Store) commit.Event {
 }
 
 func loadMapper(t *testing.T, store *kubetest.Store, history stream.History) *mapping.Mapper {
+	revision, err := store.ReadRevision(t.Context())
+	require.NoError(t, err)
+	return loadMapperAt(t, store, revision, history)
+}
+
+func loadMapperAt(t *testing.T, store *kubetest.Store, revision int64, history stream.History) *mapping.Mapper {
 	scope, err := store.DiscoverScope(t.Context(), nil)
 	require.NoError(t, err)
 	mapper := mapping.New(adapters.NewDefaultOptions(), commit.Scope{ServerMinorVersion: kubetest.ServerMinorVersion, Unreadable: scope.Unreadable}, history)
-	revision, err := store.ReadRevision(t.Context())
-	require.NoError(t, err)
 	for _, kind := range adapters.ListKinds() {
 		if scope.Unreadable[kind.String()] == "" {
 			require.NoError(t, store.ListObjects(t.Context(), kind, revision, func(object commit.Object) { mapper.LoadObject(kind, object) }))
@@ -229,6 +234,9 @@ func (p *scriptParser) expandMacros(text string) string {
 	for macroCall.MatchString(text) {
 		text = macroCall.ReplaceAllStringFunc(text, func(call string) string {
 			match := macroCall.FindStringSubmatch(call)
+			if match[1] == "repeat" {
+				return p.expandRepetition(match[2])
+			}
 			body, found := p.macros[match[1]]
 			require.True(p.t, found, "undefined macro in %s", call)
 			arguments := append(strings.Split(match[2], "|"), make([]string, 9)...)
@@ -239,6 +247,18 @@ func (p *scriptParser) expandMacros(text string) string {
 		})
 	}
 	return text
+}
+
+// expandRepetition takes "COUNT|ELEMENT" or "COUNT|ELEMENT|SEPARATOR".
+func (p *scriptParser) expandRepetition(text string) string {
+	arguments := append(strings.Split(text, "|"), ", ")
+	count, err := strconv.Atoi(arguments[0])
+	require.NoError(p.t, err)
+	elements := make([]string, count)
+	for index := range elements {
+		elements[index] = strings.ReplaceAll(arguments[1], "#", strconv.Itoa(index+1))
+	}
+	return strings.Join(elements, arguments[2])
 }
 
 func (p *scriptParser) parseStep(location, line string) scriptStep {

@@ -89,7 +89,9 @@ type ovnTopology struct {
 	Role string `json:"role"`
 }
 
-func (s *ovnNetworkSpec) isPrimary() bool { return cmp.Or(s.Layer2.Role, s.Layer3.Role) == "Primary" }
+func (s *ovnNetworkSpec) isPrimary() bool {
+	return cmp.Or(s.Layer2.Role, s.Layer3.Role) == "Primary"
+}
 
 type ovnNetwork struct {
 	metav1.ObjectMeta `json:"metadata"`
@@ -243,7 +245,7 @@ func publishDistinctVPCs(c *Context, namespace string, vpcs []string) {
 func listNetworkBoundaries(c *Context, namespace tenantNamespace, direction reachability.Direction) (objects []*policyObject) {
 	addBoundary := func(kind *commit.Kind, subject, members reachability.Match) {
 		objects = append(objects, &policyObject{kind: kind.String(), namespace: namespace.name, policies: []reachability.Policy{{
-			Position: networkTier, Direction: direction, Subject: subject, Rules: []reachability.Rule{{Verdict: reachability.Deny, Match: members.Not()}},
+			Position: networkTier, Direction: direction, Subject: subject, Rules: []reachability.Rule{{Verdict: reachability.Deny, Match: members.Not(c)}},
 		}}})
 	}
 	vpcs, _ := distinctVPCs.Get(c, namespace.name)
@@ -296,8 +298,8 @@ func matchPrimaryNetwork(c *Context, namespace tenantNamespace) (members reachab
 	}
 	for _, key := range listLabelKeys(namespace.labels) {
 		for _, selector := range sharedNetworks.List(c, key) {
-			shared := matchSelector(reachability.PeerNamespace, selector).And(reachability.MatchLabel(reachability.PeerNamespace, primaryNetworkLabel, action.OperatorExists))
-			if len(shared.GetRegion(reachability.Lower).Bind(reachability.PeerNamespace, namespace.labels)) > 0 {
+			shared := matchSelector(c, reachability.PeerNamespace, selector).And(c, reachability.MatchLabel(reachability.PeerNamespace, primaryNetworkLabel, action.OperatorExists))
+			if len(shared.GetRegion(reachability.Lower).Bind(c, reachability.PeerNamespace, namespace.labels)) > 0 {
 				return shared, true
 			}
 		}

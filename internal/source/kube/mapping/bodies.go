@@ -3,13 +3,12 @@ package mapping
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/to-harbor/plimsoll/action"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/source/kube/adapters"
 )
 
@@ -25,6 +24,8 @@ type bodyEntry struct {
 	body    storedBody
 	source  adapters.BodySource
 }
+
+func (e bodyEntry) isPlaceholder() bool { return e.source == adapters.PlaceholderSource{} }
 
 // bodyTable knows whose contribution applies to each key, and what the current commit has changed. The contributions are in
 // subject.content.
@@ -65,9 +66,10 @@ func (t *bodyTable) getEntry(key keyHash) bodyEntry {
 	return bodyEntry{owner, owner.content.getBodies().findBody(key), t.sources[contributor{owner, key}]}
 }
 
-// replaceContributions makes those of output the only ones of s, and stores them with the encoded object. It returns
-// a gap for each one that the cell would refuse.
-func (t *bodyTable) replaceContributions(s *subject, output adapters.Output, encoded []byte) (gaps []adapters.Gap) {
+// replaceContributions makes those of call the only ones of s, and stores them with the encoded object. It returns the gaps of
+// those that the cell would refuse, and of the placeholders.
+func (t *bodyTable) replaceContributions(s *subject, call *adapters.Context, encode func() []byte) (gaps []adapters.Gap) {
+	output := &call.Output
 	if t.events != nil && len(output.Events)+len(t.events[s]) > 0 {
 		t.events[s] = output.Events
 	}
@@ -76,34 +78,49 @@ func (t *bodyTable) replaceContributions(s *subject, output adapters.Output, enc
 		t.removeContributor(contributor{s, body.getKey()})
 	}
 	t.buffer = t.buffer[:0]
+	keepsObjects := call.Options.FeatureVersion.Has(feature.ObjectLimits)
 	for _, contribution := range output.Contributions {
-		var extended storedBodies
-		if action.NormalizeBody(contribution.Body) == nil {
-			extended = t.buffer.appendBody(contribution.Body)
-		}
-		if extended == nil || len(extended)-len(t.buffer) > maxBodyBytes {
-			reason := fmt.Sprintf("some %s are not fully checked, because a name or value in them exceeds the limits of an action", s.group.name)
-			gaps = append(gaps, adapters.Gap{Reason: reason, Example: s.name})
-			continue
-		}
-		added := contributor{s, storedBody(extended[len(t.buffer):]).getKey()}
-		t.recordKey(added.key)
-		if !t.addContributor(added) {
-			continue
-		}
-		t.buffer = extended
-		if contribution.Source != nil {
-			t.sources[added] = contribution.Source
-		}
-		if t.evaluated != nil {
-			t.evaluated[added] = contribution
+		if _, isValid := t.addContribution(s, contribution); !isValid {
+			gaps = append(gaps, adapters.NewInvalidBodyGap(call))
+			if keepsObjects {
+				call.KeepBody(contribution.Body)
+			}
 		}
 	}
-	s.content, s.bodyKinds = t.templates.packContent(s, t.buffer, encoded, s.bodyKinds == 0), 0
+	for _, placeholder := range output.Placeholders {
+		if isAdded, _ := t.addContribution(s, placeholder); isAdded && placeholder.Source != nil && keepsObjects {
+			gaps = append(gaps, adapters.Gap{OmittedKinds: []string{action.FormatOmittedObject(action.GetKey(placeholder.Body))}})
+		}
+	}
+	s.content, s.bodyKinds = t.templates.packContent(s, t.buffer, encode(), s.bodyKinds == 0), 0
 	for body := range t.buffer.iterateBodies {
 		s.bodyKinds |= getKindBit(body.getKind())
 	}
 	return gaps
+}
+
+// addContribution appends the body to t.buffer, unless the cell would refuse it, or s already contributes to its key.
+func (t *bodyTable) addContribution(s *subject, contribution adapters.Contribution) (isAdded, isValid bool) {
+	if action.NormalizeBody(contribution.Body) != nil {
+		return false, false
+	}
+	extended := t.buffer.appendBody(contribution.Body)
+	if len(extended)-len(t.buffer) > maxBodyBytes {
+		return false, false
+	}
+	added := contributor{s, storedBody(extended[len(t.buffer):]).getKey()}
+	t.recordKey(added.key)
+	if !t.addContributor(added) {
+		return false, true
+	}
+	t.buffer = extended
+	if contribution.Source != nil {
+		t.sources[added] = contribution.Source
+	}
+	if t.evaluated != nil {
+		t.evaluated[added] = contribution
+	}
+	return true, true
 }
 
 // getKindBit is equal for some kinds.
@@ -197,6 +214,10 @@ func (t *bodyTable) computeChange(previous, current bodyEntry, isOwnCommit bool)
 			return nil
 		}
 		return action.NewRemoval(removed)
+	case current.isPlaceholder():
+		return nil
+	case previous.isPlaceholder():
+		previous = bodyEntry{}
 	}
 	contribution, isEvaluated := t.evaluated[contributor{current.subject, current.body.getKey()}]
 	if !isEvaluated { // A successor has taken over.
@@ -214,11 +235,9 @@ func (t *bodyTable) computeChange(previous, current bodyEntry, isOwnCommit bool)
 }
 
 // isKeptByPod reports whether body is a holder of a pod that is still bound. That it is no longer stated is then no release.
-// The holder of a claim has no record, and names a pod only so that snapshots keep it.
 func (t *bodyTable) isKeptByPod(body action.Body) bool {
 	holder, isHolder := body.(*action.PutCharges)
-	return isHolder && holder.Pod != "" && (holder.Record != "" || strings.HasPrefix(holder.Holder, holder.Pod+"/")) &&
-		t.owners[hashKey(action.Key{Kind: action.KindBind, Name: holder.Pod})] != nil
+	return isHolder && adapters.IsTiedToPod(holder) && t.owners[hashKey(action.Key{Kind: action.KindBind, Name: holder.Pod})] != nil
 }
 
 func isTentative(body action.Body) bool {
@@ -269,8 +288,10 @@ func (t *bodyTable) iterateBodies(subjects []*subject) iter.Seq[action.Body] {
 					continue
 				}
 				for body := range s.content.getBodies().iterateBodies {
-					if body.getKind() == kind && t.owners[body.getKey()] == s &&
-						!yield(bodyEntry{s, body, t.sources[contributor{s, body.getKey()}]}.buildBody()) {
+					if body.getKind() != kind || t.owners[body.getKey()] != s {
+						continue
+					}
+					if entry := (bodyEntry{s, body, t.sources[contributor{s, body.getKey()}]}); !entry.isPlaceholder() && !yield(entry.buildBody()) {
 						return
 					}
 				}

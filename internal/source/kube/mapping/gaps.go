@@ -40,24 +40,30 @@ func (t *gapTable) replaceGaps(previous, current []adapters.Gap) {
 	}
 	t.isChanged = true
 	for _, gap := range current {
+		for _, kind := range gap.OmittedKinds {
+			t.omittedKinds = insertSorted(t.omittedKinds, kind)
+		}
+		if gap.Reason == "" {
+			continue
+		}
 		record := cmp.Or(t.reasons[gap.Reason], &gapRecord{})
 		t.reasons[gap.Reason] = record
 		record.examples = insertSorted(record.examples, gap.Example)
 		for _, rule := range gap.Rules {
 			record.rules = insertSorted(record.rules, string(rule))
 		}
-		for _, kind := range gap.OmittedKinds {
-			t.omittedKinds = insertSorted(t.omittedKinds, kind)
-		}
 	}
 	for _, gap := range previous {
+		for _, kind := range gap.OmittedKinds {
+			t.omittedKinds = deleteSorted(t.omittedKinds, kind)
+		}
+		if gap.Reason == "" {
+			continue
+		}
 		record := t.reasons[gap.Reason]
 		record.examples = deleteSorted(record.examples, gap.Example)
 		for _, rule := range gap.Rules {
 			record.rules = deleteSorted(record.rules, string(rule))
-		}
-		for _, kind := range gap.OmittedKinds {
-			t.omittedKinds = deleteSorted(t.omittedKinds, kind)
 		}
 		if len(record.examples) == 0 {
 			delete(t.reasons, gap.Reason)

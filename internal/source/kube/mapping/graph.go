@@ -2,7 +2,6 @@ package mapping
 
 import (
 	"cmp"
-	"fmt"
 	"hash/maphash"
 	"slices"
 	"strconv"
@@ -15,7 +14,7 @@ import (
 )
 
 // maxEvaluationsPerSubject bounds how often one commit evaluates one subject. Only a cycle of indexes reaches it.
-const maxEvaluationsPerSubject = 1000
+const maxEvaluationsPerSubject = 100
 
 // subjectGroup is the subjects of one kind or of one index, with the functions that evaluate each of them.
 type subjectGroup struct {
@@ -52,6 +51,10 @@ type subjectExtras struct {
 }
 
 func (s *subject) getExtras() subjectExtras { return ptr.Deref(s.extras, subjectExtras{}) }
+
+func (s *subject) isUnevaluated() bool {
+	return slices.ContainsFunc(s.getExtras().gaps, func(gap adapters.Gap) bool { return gap.IsUnevaluated })
+}
 
 func compareSubjects(a, b *subject) int {
 	return cmp.Or(cmp.Compare(a.group.name, b.group.name), cmp.Compare(a.name, b.name))
@@ -127,60 +130,66 @@ func (g *graph) evaluateQueue() {
 			continue
 		}
 		evaluationCounts[s]++
-		if evaluationCounts[s] > maxEvaluationsPerSubject {
-			panic(fmt.Sprintf("mapping: the output of %s %q depends on itself", s.group.name, s.name))
-		}
+		var object commit.Object
+		var encoded []byte
 		switch {
 		case s.group.kind != nil:
-			_, encoded := s.content.unpack(true)
-			g.evaluateSubject(s, commit.DecodeObject(s.group.kind, encoded), encoded)
-		case s.group.handlers[0].Index == nil, g.findCell(cellKey{s.group.handlers[0].Index, s.name}).hasValue():
-			g.evaluateSubject(s, nil, nil)
-		default:
+			_, encoded = s.content.unpack(true)
+			object = commit.DecodeObject(s.group.kind, encoded)
+		case s.group.handlers[0].Index != nil && !g.findCell(cellKey{s.group.handlers[0].Index, s.name}).hasValue():
 			g.removeSubject(s)
+			continue
+		}
+		if evaluationCounts[s] > maxEvaluationsPerSubject {
+			g.evaluateSubject(s, object, encoded, skipCycle)
+		} else {
+			g.evaluateSubject(s, object, encoded, adapters.CallHandlers)
 		}
 	}
 	g.queue = nil
 }
 
+// handlerCaller is adapters.CallHandlers or skipCycle.
+type handlerCaller func(*adapters.Context, []adapters.Handler, commit.Object)
+
+func skipCycle(call *adapters.Context, handlers []adapters.Handler, object commit.Object) {
+	adapters.SkipHandlers(call, handlers, object, adapters.ErrCycle)
+}
+
 // evaluateSubject runs the functions of s. object is nil for an index key. encoded is nil, or the encoding of object.
-func (g *graph) evaluateSubject(s *subject, object commit.Object, encoded []byte) {
+func (g *graph) evaluateSubject(s *subject, object commit.Object, encoded []byte, callHandlers handlerCaller) {
 	previousReads := g.detachReads(s)
-	output, memo := g.callHandlers(s, object)
-	if object != nil && encoded == nil && len(s.reads) > 0 {
-		encoded = encodeObject(object)
-	}
+	call := g.newContext(s)
+	callHandlers(call, s.group.handlers, object)
+	g.replaceOutput(s, call, func() []byte {
+		if object != nil && encoded == nil && len(s.reads) > 0 {
+			return encodeObject(object)
+		}
+		return encoded
+	})
 	s.reads = slices.Clone(s.reads) // The clone has no spare capacity.
-	g.replaceOutput(s, output, memo, encoded)
 	for _, c := range previousReads {
 		g.deleteUnusedCell(c)
 	}
 }
 
-// callHandlers returns the output of the functions of s, and makes s a reader of what they read.
-func (g *graph) callHandlers(s *subject, object commit.Object) (output adapters.Output, memo any) {
-	call := adapters.Context{Options: g.options, State: reader{g, s}, Subject: s.name, Kind: s.group.kind, Memo: s.getExtras().memo}
-	object = adapters.RestoreObject(&call, object)
-	for _, handler := range s.group.handlers {
-		if object != nil {
-			handler.HandleObject(&call, object)
-		} else {
-			handler.HandleKey(&call, s.name)
-		}
-	}
-	return call.Output, call.Memo
+// newContext returns a context that makes s a reader of what its functions read.
+func (g *graph) newContext(s *subject) *adapters.Context {
+	return &adapters.Context{Options: g.options, State: reader{g, s}, Group: s.group.name, Subject: s.name, Kind: s.group.kind, Memo: s.getExtras().memo}
 }
 
 func (g *graph) removeSubject(s *subject) {
 	for _, c := range g.detachReads(s) {
 		g.deleteUnusedCell(c)
 	}
-	g.replaceOutput(s, adapters.Output{}, nil, nil)
+	g.replaceOutput(s, &adapters.Context{Options: g.options}, func() []byte { return nil })
 	g.subjects.removeValue(hashSubjectKey(s.group, s.name), s.id)
 }
 
-func (g *graph) replaceOutput(s *subject, output adapters.Output, memo any, encoded []byte) {
-	gaps := slices.Concat(output.Gaps, g.bodies.replaceContributions(s, output, encoded))
+// replaceOutput takes the result of call. It calls encode, which returns the object to store, after the last read of s.
+func (g *graph) replaceOutput(s *subject, call *adapters.Context, encode func() []byte) {
+	output, memo := &call.Output, call.Memo
+	gaps := slices.Concat(output.Gaps, g.bodies.replaceContributions(s, call, encode))
 	g.gaps.replaceGaps(s.getExtras().gaps, gaps)
 
 	var published []uint32

@@ -23,17 +23,24 @@ import (
 
 // Version identifies the mapping rules. Increment it when the same objects give different actions, so that an
 // upgraded agent sends a snapshot instead of continuing the chain of its predecessor.
-const Version = 15
+const Version = 16
 
-// release020Version is the Version of release 0.2.0.
-const release020Version = 14
+// The Version of earlier releases.
+const (
+	release020Version = 14
+	release030Version = 15
+)
 
 // GetVersion returns the version of the rules that apply at featureVersion.
 func GetVersion(featureVersion feature.Version) int {
-	if featureVersion.Has(feature.KeptCharges) {
+	switch {
+	case featureVersion.Has(feature.ObjectLimits):
 		return Version
+	case featureVersion.Has(feature.KeptCharges):
+		return release030Version
+	default:
+		return release020Version
 	}
-	return release020Version
 }
 
 // Mapper holds the mapped state of one cluster. The bodies that it returns are immutable.
@@ -87,7 +94,7 @@ func (m *Mapper) LoadObject(kind *commit.Kind, object commit.Object) {
 	if kind == commit.Pods {
 		m.advanceClock(object.GetCreationTimestamp().Unix())
 	}
-	m.evaluateSubject(m.loadSubject(m.kindGroups[kind.String()], formatSubject(object)), adapters.TrimObject(object), nil)
+	m.evaluateSubject(m.loadSubject(m.kindGroups[kind.String()], formatSubject(object)), adapters.TrimObject(object), nil, adapters.CallHandlers)
 }
 
 // AreEquivalent reports whether the adapters give equal outputs for two objects of kind. It does not change the state.
@@ -95,13 +102,14 @@ func (m *Mapper) AreEquivalent(kind *commit.Kind, first, second commit.Object) b
 	temporary := &subject{group: m.kindGroups[kind.String()], name: formatSubject(first)}
 	temporary.id = m.subjects.addValue(0, temporary)
 	defer m.subjects.removeValue(0, temporary.id)
-	firstOutput, _ := m.callHandlers(temporary, first)
-	secondOutput, _ := m.callHandlers(temporary, second)
+	firstCall, secondCall := m.newContext(temporary), m.newContext(temporary)
+	adapters.CallHandlers(firstCall, temporary.group.handlers, first)
+	adapters.CallHandlers(secondCall, temporary.group.handlers, second)
 	for _, c := range m.detachReads(temporary) {
 		m.deleteUnusedCell(c)
 	}
 	// Outputs with a Contribution.Restate are never deeply equal.
-	return reflect.DeepEqual(first, second) || reflect.DeepEqual(firstOutput, secondOutput)
+	return reflect.DeepEqual(first, second) || reflect.DeepEqual(firstCall.Output, secondCall.Output)
 }
 
 // RemoveKind removes every object of kind, as part of the next event.
@@ -150,7 +158,8 @@ func (m *Mapper) MapEvent(event commit.Event) []action.Action {
 	m.updateRetention()
 	m.bodies.isAdopting = wasUnowned && adapters.GetOwner(m.peekValues, name) != ""
 	changes, principal := m.bodies.collectChanges(committed, m.definesSubject)
-	if m.gaps.updateCoverage() {
+	// The coverage is what makes the commit of an unevaluated object read unchecked, so it is sent even if it is unchanged.
+	if m.gaps.updateCoverage() || event.Type != watch.Deleted && committed.isUnevaluated() {
 		changes = slices.Insert(changes, 0, action.Body(&action.PutCoverage{Gaps: m.gaps.coverage}))
 	}
 	if len(changes) == 0 {
@@ -199,7 +208,8 @@ func (m *Mapper) iterateObjects() iter.Seq[action.Body] {
 // BuildSnapshot yields the parts of a snapshot of the current state, which must not change meanwhile. It holds one part at a time.
 func (m *Mapper) BuildSnapshot() iter.Seq[action.Body] {
 	return func(yield func(action.Body) bool) {
-		groups := splitBodies(m.iterateObjects())
+		omittedGroups := slices.Collect(slices.Chunk(m.ListOmittedSources(), maxOmittedSourcesPerPart))
+		groups := appendEmptyGroups(splitBodies(m.iterateObjects()), len(omittedGroups))
 		var upload uploadDigest
 		for objects := range groups {
 			upload.addPart(objects)
@@ -209,7 +219,10 @@ func (m *Mapper) BuildSnapshot() iter.Seq[action.Body] {
 			part := &action.Snapshot{Part: index, Parts: upload.partCount, Objects: objects, Identity: m.identity}
 			part.Upload = upload.formatUpload(m.options.FeatureVersion)
 			if index == 0 {
-				part.Coverage, part.OmittedSources = m.gaps.coverage, m.ListOmittedSources()
+				part.Coverage = m.gaps.coverage
+			}
+			if index < len(omittedGroups) {
+				part.OmittedSources = omittedGroups[index]
 			}
 			if !yield(part) {
 				return

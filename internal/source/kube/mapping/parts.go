@@ -12,6 +12,9 @@ import (
 // every byte is escaped.
 const maxBodyBytes = action.MaxLineBytes / 8
 
+// maxOmittedSourcesPerPart keeps those of a part within 256 KiB. Each object that is not evaluated can add one.
+const maxOmittedSourcesPerPart = 4096
+
 // buildTransaction returns the parts of a transaction with changes, or the only change if it can stand alone.
 func buildTransaction(changes []action.Body, version feature.Version) []action.Body {
 	groups := slices.Collect(splitBodies(slices.Values(changes)))
@@ -67,6 +70,21 @@ func splitBodies(bodies iter.Seq[action.Body]) iter.Seq[[]action.Body] {
 			}
 		}
 		yield(group)
+	}
+}
+
+// appendEmptyGroups yields groups, and then empty ones up to minCount in all.
+func appendEmptyGroups(groups iter.Seq[[]action.Body], minCount int) iter.Seq[[]action.Body] {
+	return func(yield func([]action.Body) bool) {
+		var count int
+		for group := range groups {
+			if count++; !yield(group) {
+				return
+			}
+		}
+		for count < minCount && yield(nil) {
+			count++
+		}
 	}
 }
 

@@ -1,0 +1,43 @@
+package reachability
+
+// Meter accounts for the work of the operations on regions, whose size can be a product or a power of their input's.
+type Meter interface {
+	// ChargeWork precedes units of work, each of a few nanoseconds. It panics to end an evaluation that costs too much.
+	ChargeWork(units int)
+	// HasPortSets reports whether a union of ports is one box, and an intersection can have maxIntersectionBoxCount boxes.
+	HasPortSets() bool
+}
+
+// Unmetered is the Meter of operations on constants.
+var Unmetered Meter = unmetered{}
+
+type unmetered struct{}
+
+func (unmetered) ChargeWork(int) {}
+
+func (unmetered) HasPortSets() bool { return false }
+
+// The units of work for copying a box, a constraint, and one value or port range.
+const (
+	boxUnits        = 16
+	constraintUnits = 12
+	valueUnits      = 4
+)
+
+// computeCost returns the units of work for copying b.
+func (b box) computeCost() int {
+	cost := boxUnits + len(b.ports)*valueUnits
+	for index := range b.constraints {
+		cost += constraintUnits + len(b.constraints[index].values)*valueUnits
+	}
+	return cost
+}
+
+// chargeScan charges for one pass over r.
+func (r Region) chargeScan(meter Meter) {
+	var cost int
+	for _, b := range r {
+		cost += b.computeCost()
+	}
+	meter.ChargeWork(cost)
+}
