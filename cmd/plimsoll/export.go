@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/to-harbor/plimsoll/action"
 	"github.com/to-harbor/plimsoll/client"
+	"github.com/to-harbor/plimsoll/internal/archive"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/engine/offline/export"
 	"github.com/to-harbor/plimsoll/internal/source/actionfile"
@@ -113,6 +115,10 @@ func (f *archiveWindowFlags) readArchivedExport(command *cobra.Command, flags *c
 		if oldestTime.After(replay.Since) && oldestTime.Before(replay.Until) {
 			replay.Since = oldestTime
 		}
+	}
+	if fromVersion == 0 && !replay.Until.Equal(archive.EndOfTime) {
+		// An action of exactly that time belongs to the next window.
+		replay.Until = replay.Until.Add(-time.Nanosecond)
 	}
 	exported := newExport()
 	replay.NewObserver = func(name string) node.ClusterObserver {

@@ -180,7 +180,7 @@ func TestExpiryKeepsRetainedDaysAndOtherCells(t *testing.T) {
 			f.putCheckpoint(1, startTime.AddDate(0, 0, days), 0, []byte("state"))
 		}
 	}
-	require.NoError(t, own.DeleteExpired(t.Context(), f.store, time.Date(2027, 3, 4, 0, 0, 1, 0, time.UTC)))
+	require.NoError(t, own.DeleteExpired(t.Context(), f.store, time.Date(2027, 3, 5, 0, 0, 1, 0, time.UTC), 24*time.Hour))
 	for timeline, expected := range map[archive.Timeline]string{earlier: "03 04 05", own: "03 04 05", later: "01 02 03 04 05", unrelated: "01 02 03 04 05"} {
 		days, err := f.store.List(t.Context(), timeline.String()+"/")
 		require.NoError(t, err)

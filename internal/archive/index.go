@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // The directories of a day that have data which is derived from its logs.
@@ -133,20 +131,10 @@ func (t Timeline) ListIndexes(ctx context.Context, store Store, since, until tim
 	if err != nil {
 		return nil, err
 	}
-	lists := make([][]IndexName, len(days))
-	var requests errgroup.Group
-	requests.SetLimit(prefetchCount)
-	for index, dayStart := range days {
-		// A period can reach into the next day.
-		if dayStart.Before(until) && dayStart.Add(2*day).After(since) {
-			requests.Go(func() (err error) {
-				lists[index], err = t.listDayIndexes(ctx, store, dayStart)
-				return err
-			})
-		}
-	}
-	err = requests.Wait()
-	return slices.DeleteFunc(slices.Concat(lists...), func(name IndexName) bool { return !name.Until.After(since) || !name.Since.Before(until) }), err
+	// A period can reach into the next day.
+	days = slices.DeleteFunc(days, func(dayStart time.Time) bool { return !dayStart.Before(until) || !dayStart.Add(2*day).After(since) })
+	indexes, err := listInParallel(days, func(dayStart time.Time) ([]IndexName, error) { return t.listDayIndexes(ctx, store, dayStart) })
+	return slices.DeleteFunc(indexes, func(name IndexName) bool { return !name.Until.After(since) || !name.Since.Before(until) }), err
 }
 
 // ListLastIndexes returns the indexes of the last day that has any, in no order.

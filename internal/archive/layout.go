@@ -208,25 +208,3 @@ func (h header) checkName(timeline Timeline, object Object) error {
 
 // FormatTime returns a time that selects exactly the objects up to at.
 func FormatTime(at time.Time) string { return at.UTC().Format(time.RFC3339Nano) }
-
-// DeleteExpired deletes, in every timeline of t's cell up to t, each day that no time from oldestTime on needs.
-func (t Timeline) DeleteExpired(ctx context.Context, store Store, oldestTime time.Time) error {
-	lineage, err := t.ListLineage(ctx, store)
-	if err != nil {
-		return err
-	}
-	for _, timeline := range lineage[:slices.Index(lineage, t)+1] {
-		days, err := timeline.listDays(ctx, store)
-		// The first minutes of a day need the checkpoint of the day before.
-		for ; err == nil && len(days) > 0 && days[0].Add(2*day).Before(oldestTime); days = days[1:] {
-			// An interrupted deletion then leaves no checkpoint without its parts.
-			if err = store.DeleteAll(ctx, timeline.getDayPath(days[0])+checkpointDirectory); err == nil {
-				err = store.DeleteAll(ctx, timeline.getDayPath(days[0]))
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // prefetchCount is the number of segments that a scan reads at a time.
@@ -17,26 +19,56 @@ const prefetchCount = 16
 // EndOfTime selects all objects.
 var EndOfTime = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// ListCheckpoints yields the checkpoints up to until, newest first.
+// ListCheckpoints yields the checkpoints up to until, newest first. For EndOfTime only their sequences decide that, because
+// a clock that was wrong has left checkpoints in other days.
 func (t Timeline) ListCheckpoints(ctx context.Context, store Store, until time.Time) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		days, err := t.listDays(ctx, store)
-		for index := len(days) - 1; err == nil && index >= 0; index-- {
-			if days[index].After(until) {
-				continue
+		days = slices.DeleteFunc(days, func(dayStart time.Time) bool { return dayStart.After(until) })
+		for err == nil && len(days) > 0 {
+			first := len(days) - 1
+			if until.Equal(EndOfTime) {
+				first = 0
 			}
 			var objects []Object
-			objects, err = t.listObjects(ctx, store, days[index], checkpointDirectory)
+			objects, err = t.listCheckpointsOfDays(ctx, store, days[first:])
 			for _, object := range slices.Backward(objects) {
 				if !object.Time.After(until) && !yield(object, nil) {
 					return
 				}
 			}
+			days = days[:first]
 		}
 		if err != nil {
 			yield(Object{}, err)
 		}
 	}
+}
+
+// listCheckpointsOfDays returns them by Sequence, or none with an error.
+func (t Timeline) listCheckpointsOfDays(ctx context.Context, store Store, days []time.Time) ([]Object, error) {
+	objects, err := listInParallel(days, func(dayStart time.Time) ([]Object, error) {
+		return t.listObjects(ctx, store, dayStart, checkpointDirectory)
+	})
+	slices.SortStableFunc(objects, compareObjects)
+	return objects, err
+}
+
+// listInParallel returns the concatenated results of list, or none with an error.
+func listInParallel[T any](days []time.Time, list func(dayStart time.Time) ([]T, error)) ([]T, error) {
+	lists := make([][]T, len(days))
+	var requests errgroup.Group
+	requests.SetLimit(prefetchCount)
+	for index, dayStart := range days {
+		requests.Go(func() (err error) {
+			lists[index], err = list(dayStart)
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(lists...), nil
 }
 
 // ListCheckpointsAfter returns the checkpoints after after, oldest first, up to the end of the day after the first one.
@@ -73,11 +105,21 @@ func (c *Checkpoint) ScanLog(ctx context.Context, store Store, until time.Time, 
 // ScanLogThrough is ScanLog, except that the logs end exactly at lastIndexes, unless that is nil. Those are the ends of an
 // earlier scan up to until. A time alone does not repeat that scan, because an upload can finish after it.
 func (c *Checkpoint) ScanLogThrough(ctx context.Context, store Store, until time.Time, lastIndexes []uint64, visit func(*Segment) error) error {
-	objects, err := c.listSegments(ctx, store, until)
+	// The marker is read first, so the listing has its segment.
+	end, err := c.timeline.findEndMarker(ctx, store)
 	if err != nil {
 		return err
 	}
-	if objects, err = c.skipCoveredSegments(ctx, store, objects); err != nil {
+	needsEnd := until.Equal(EndOfTime) || lastIndexes != nil
+	if !needsEnd && (end.Time.After(until) || end.Time.Before(c.Time)) {
+		end = Object{}
+	}
+	listed, err := c.listSegments(ctx, store, until, end, needsEnd)
+	if err != nil {
+		return err
+	}
+	objects, err := c.skipCoveredSegments(ctx, store, orderSegments(listed))
+	if err != nil {
 		return err
 	}
 	scan := logScan{start: c, indexes: slices.Clone(c.Indexes)}
@@ -107,6 +149,10 @@ func (c *Checkpoint) ScanLogThrough(ctx context.Context, store Store, until time
 	if scan.damagedSequence > scan.sequence || scan.sequence < c.Sequence {
 		return &GapError{scan.completeUntil, scan.describeGap(c.Sequence + 1)}
 	}
+	if lastIndexes == nil && scan.sequence < end.Sequence {
+		return &GapError{scan.completeUntil, fmt.Errorf("the end of timeline %s is %w: its logs stop after segment %d, but it has archived number %d, of %s",
+			c.timeline, ErrMissing, scan.sequence, end.Sequence, FormatTime(end.Time))}
+	}
 	if lastIndexes != nil && !slices.Equal(scan.indexes, lastIndexes) {
 		return fmt.Errorf("the state with the log indexes %d is %w: the logs of timeline %s end at %d", lastIndexes, ErrMissing, c.timeline, scan.indexes)
 	}
@@ -123,27 +169,8 @@ func endsAfter(segment *Segment, lastIndexes []uint64) bool {
 	return false
 }
 
-// listSegments returns all that c may need, by Sequence.
-func (c *Checkpoint) listSegments(ctx context.Context, store Store, until time.Time) (objects []Object, err error) {
-	days, err := c.timeline.listDays(ctx, store)
-	for index := 0; err == nil && index < len(days) && !days[index].After(until); index++ {
-		// The position of a checkpoint precedes its time by a few of the node's checkpoint intervals.
-		if index == len(days)-1 || days[index+1].After(c.Time.Add(-day/4)) {
-			var listed []Object
-			listed, err = c.timeline.listObjects(ctx, store, days[index], segmentDirectory)
-			objects = append(objects, listed...)
-		}
-	}
-	slices.SortStableFunc(objects, func(a, b Object) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	// The cell's time can step back, so an earlier segment may have a later time.
-	for len(objects) > 0 && objects[len(objects)-1].Time.After(until) {
-		objects = objects[:len(objects)-1]
-	}
-	return objects, err
-}
-
 // skipCoveredSegments searches backwards, in doubling steps, for a segment that starts before c in every group.
-func (c *Checkpoint) skipCoveredSegments(ctx context.Context, store Store, objects []Object) ([]Object, error) {
+func (c *Checkpoint) skipCoveredSegments(ctx context.Context, store Store, objects []orderedObject) ([]orderedObject, error) {
 	end := sort.Search(len(objects), func(index int) bool { return objects[index].Sequence > c.Sequence })
 	if c.IsStandalone {
 		// Another leader may have continued the logs under the number of c.
@@ -153,13 +180,13 @@ func (c *Checkpoint) skipCoveredSegments(ctx context.Context, store Store, objec
 		return objects[end:], nil
 	}
 	for distance := 1; distance < end; distance *= 2 {
-		segment, err := c.timeline.getSegment(ctx, store, objects[end-distance])
+		segment, err := c.timeline.getSegment(ctx, store, objects[end-distance].Object)
 		if err != nil && !IsContentError(err) {
 			return nil, err
 		}
 		if err == nil && continuesIndexes(segment, c.Indexes) {
 			// The next segment may continue another attempt of the same number.
-			return objects[slices.IndexFunc(objects, func(object Object) bool { return object.Sequence == segment.Sequence }):], nil
+			return objects[slices.IndexFunc(objects, func(object orderedObject) bool { return object.Sequence == segment.Sequence }):], nil
 		}
 	}
 	return objects, nil
@@ -182,7 +209,7 @@ type fetchedSegment struct {
 }
 
 // fetchSegments yields objects in their order.
-func (t Timeline) fetchSegments(ctx context.Context, store Store, objects []Object) iter.Seq[fetchedSegment] {
+func (t Timeline) fetchSegments(ctx context.Context, store Store, objects []orderedObject) iter.Seq[fetchedSegment] {
 	return func(yield func(fetchedSegment) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		var started []chan fetchedSegment
@@ -197,8 +224,11 @@ func (t Timeline) fetchSegments(ctx context.Context, store Store, objects []Obje
 				object, result := objects[0], make(chan fetchedSegment, 1)
 				started = append(started, result)
 				go func() {
-					segment, err := t.getSegment(ctx, store, object)
-					result <- fetchedSegment{object, segment, err}
+					segment, err := t.getSegment(ctx, store, object.Object)
+					if err == nil {
+						segment.MonotonicTime, segment.MaxEntryTime = object.monotonicTime, object.maxEntryTime
+					}
+					result <- fetchedSegment{object.Object, segment, err}
 				}()
 			}
 			next := <-started[0]

@@ -26,6 +26,10 @@ type Segment struct {
 	Positions replica.Positions
 	// Entries has the data of the consecutive entries up to Positions, by group.
 	Entries [][][]byte
+
+	// A scan sets these two, which are not stored. MonotonicTime is Time, corrected for the steps of the cell's clock.
+	// An entry after MaxEntryTime is from a clock that was ahead. That is zero at the end of the archive.
+	MonotonicTime, MaxEntryTime time.Time
 }
 
 // GetPreviousIndex returns the index after which the entries of group start.

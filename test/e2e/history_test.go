@@ -78,13 +78,15 @@ func TestHoldersAndUsageNeedNoConfiguration(t *testing.T) {
 		require.False(t, present[0].StartTime.IsZero())
 	})
 
+	// In one command with the pods, a later batch could overtake these, and the moment before them would be in a gap.
+	sendBodies(t, cell, 7, `"unbind":{"pod":"p"}`, `"release":{"claim":"c"}`)
 	// So many pods are listed from a copy of the ledger.
 	const podCount = 1100
-	bodies := []string{`"unbind":{"pod":"p"}`, `"release":{"claim":"c"}`}
+	var bodies []string
 	for index := range podCount {
 		bodies = append(bodies, fmt.Sprintf(`"bind":{"pod":"q%d","namespace":"batch","node":"n2"}`, index))
 	}
-	sendBodies(t, cell, 7, bodies...)
+	sendBodies(t, cell, 9, bodies...)
 	past := runHolders(t, cell, "--version", "6")
 	require.Equal(t, []int64{7, 8}, []int64{past[0].EndVersion, past[1].EndVersion})
 	start, end := past[0].StartTime, past[0].EndTime

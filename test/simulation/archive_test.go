@@ -101,7 +101,7 @@ func (s faultyStore) List(ctx context.Context, directory string) (names []string
 	return names, err
 }
 
-func startArchivedCell(t *testing.T, world *simulated.World) *archivedCell {
+func startArchivedCell(t *testing.T, world *simulated.World, edits ...func(*simulator.Config)) *archivedCell {
 	options := drawOptions(world.NewRandom())
 	options.DataDirectory, options.InMemoryStores, options.CoreCount, options.Logger = dataDirectory, true, 2, replicatest.NewLogger(t, world)
 	c := &archivedCell{
@@ -109,7 +109,12 @@ func startArchivedCell(t *testing.T, world *simulated.World) *archivedCell {
 		helpers: newFleet(t, world), services: map[string]*service.Service{},
 	}
 	// A snapshot that overtakes the resent actions would skip them.
-	c.source = newSourceWith(c.cell, func(fleet *simulator.Config) { fleet.SnapshotRate, fleet.LossRate = 0, 0 })
+	c.source = newSourceWith(c.cell, func(fleet *simulator.Config) {
+		fleet.SnapshotRate, fleet.LossRate = 0, 0
+		for _, edit := range edits {
+			edit(fleet)
+		}
+	})
 	c.checker = &checker{t: t, world: world, source: c.source, random: world.NewRandom()}
 	c.createInstance()
 	c.StartAll()
@@ -313,11 +318,6 @@ func TestArchiveDoesNotAdvanceInStoreWithoutItsTimeline(t *testing.T) {
 	c.waitForStatus(time.Minute, "archived", func(api.Status) bool { return c.droppedCount > 0 })
 	c.source.isStopping = true
 	c.waitForStatus(time.Minute, "drained", func(api.Status) bool { return c.source.isDrained() })
-	getArchivedTime := func() time.Time {
-		var status api.Status
-		c.services[c.GetMembers()[0]].Archiver.AnnotateStatus(&status)
-		return status.Archive.ArchivedUntil
-	}
 	emptyStore := func() (objects map[string][]byte) {
 		objects = map[string][]byte{}
 		for _, key := range c.objects.ListKeys("") {
@@ -326,15 +326,14 @@ func TestArchiveDoesNotAdvanceInStoreWithoutItsTimeline(t *testing.T) {
 		require.NoError(t, c.objects.DeleteAll(t.Context(), ""))
 		emptiedAt := simulated.Epoch.Add(world.GetElapsed())
 		world.RunFor(20 * time.Second)
-		require.Less(t, getArchivedTime().Sub(emptiedAt), 10*time.Second)
+		require.Less(t, c.getArchivedTime().Sub(emptiedAt), 10*time.Second)
 		return objects
 	}
 	requireRestorable := func(timeout time.Duration) {
-		stalledAt := getArchivedTime()
-		c.waitForStatus(timeout, "archived again", func(api.Status) bool { return getArchivedTime().After(stalledAt) })
-		timelines, err := archive.SelectLineage(t.Context(), &c.objects, archive.StandaloneCellName)
-		require.NoError(t, err)
-		source := node.ArchiveSource{Store: &c.objects, Timelines: timelines, Until: archive.EndOfTime, Warn: func(err error) { t.Error(err) }}
+		stalledAt := c.getArchivedTime()
+		c.waitForStatus(timeout, "archived again", func(api.Status) bool { return c.getArchivedTime().After(stalledAt) })
+		source := c.newArchiveSource()
+		source.Warn = func(err error) { t.Error(err) }
 		restored, err := node.RestoreFromArchive(t.Context(), vfs.NewMem(), dataDirectory, source, node.RestoreMode{IsTrial: true})
 		require.NoError(t, err)
 		require.True(t, restored.CompleteUntil.After(stalledAt))

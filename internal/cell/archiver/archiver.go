@@ -1,6 +1,6 @@
 // Package archiver copies the logs and checkpoints of a cell to its archive.
 //
-// The leader uploads periodically, and any node for Flush. They upload only committed entries, so one can at worst repeat what
+// The leader uploads periodically, and any node for Flush or for a leader that lacks the logs. They upload only committed entries, so one can at worst repeat what
 // another uploads. Only a move waits for the archive. The tasks block, and a simulation runs them in virtual time.
 package archiver
 
@@ -60,6 +60,8 @@ type Archiver struct {
 	lastFailure atomic.Pointer[error]
 	// isUploading is set while this node uploads the logs.
 	isUploading atomic.Bool
+	// followerWait belongs to the holder of isUploading.
+	followerWait followerWait
 
 	storeMutex sync.Mutex
 	storeURL   string
@@ -195,5 +197,5 @@ func (a *Archiver) deleteExpired(ctx context.Context, target destination) error 
 		return err
 	}
 	a.hasExpired, a.expiredAt = true, a.Clock.Elapsed()
-	return target.timeline.DeleteExpired(ctx, target.store, current.Checkpoint.Time.Add(-a.Node.Config().Archive.GetRetention()))
+	return target.timeline.DeleteExpired(ctx, target.store, current.Checkpoint.Time, a.Node.Config().Archive.GetRetention())
 }

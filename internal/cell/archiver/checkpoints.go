@@ -40,7 +40,7 @@ func (a *Archiver) startLogs(ctx context.Context, target destination, next curso
 	if err := target.timeline.MarkStart(ctx, target.store, next.StartIndexes); err != nil {
 		return err
 	}
-	return a.advanceCursor(ctx, target, next)
+	return a.advanceCursor(ctx, target, next, cut)
 }
 
 // uploadDueCheckpoint archives a checkpoint that the node has written anyway, so it costs the checking nothing. Its files

@@ -11,8 +11,13 @@ import (
 // MachineName is the name under which a CursorMachine is a state machine of a node.
 const MachineName = "archive"
 
-// logHoldDuration is how long the nodes keep their logs for an archive that has stopped, beyond their own history.
-const logHoldDuration = 10 * time.Minute
+const (
+	// logHoldDuration is how long the nodes keep their logs for an archive that has stopped, beyond their own history. A
+	// replay looks as far for the entries of a time.
+	logHoldDuration = 24 * time.Hour
+	// shortHoldDuration replaces it on a node without the capacity, and in an instance that does not continue that archive.
+	shortHoldDuration = 10 * time.Minute
+)
 
 var errStaleCommand = errors.New("the archive's cursor has changed")
 
@@ -37,6 +42,8 @@ type cursor struct {
 	Versions    map[string]int64 `json:"versions,omitempty"`
 	// Checkpoint is the newest in Destination.
 	Checkpoint checkpointRecord `json:"checkpoint,omitzero"`
+	// NeedsFollower says that the leader's logs do not reach back to Indexes.
+	NeedsFollower bool `json:"needs_follower,omitempty"`
 }
 
 // checkpointRecord has the fields of the cursor with which a checkpoint was complete.
@@ -56,10 +63,16 @@ type command struct {
 	// Advance replaces the cursor of the Sequence before its own.
 	Advance    *cursor           `json:"advance,omitempty"`
 	Checkpoint *checkpointRecord `json:"checkpoint,omitempty"`
+	// RequestFollower is the Sequence of the cursor in which to set NeedsFollower.
+	RequestFollower uint64 `json:"request_follower,omitempty"`
 }
 
 // CursorMachine keeps the cursor in the control log, so that a new leader continues the archive. It is safe for concurrent use.
-type CursorMachine struct{ current atomic.Pointer[cursor] }
+type CursorMachine struct {
+	current atomic.Pointer[cursor]
+	// isUnused says that this instance archives elsewhere, or not at all. It is local to the node.
+	isUnused atomic.Bool
+}
 
 // NewCursorMachine returns the machine of a cell that has archived nothing.
 func NewCursorMachine() *CursorMachine {
@@ -83,6 +96,8 @@ func (m *CursorMachine) ApplyCommand(payload []byte, _ time.Time) error {
 		}
 	case record != nil && record.Destination == current.Destination && record.Sequence > current.Checkpoint.Sequence:
 		next.Checkpoint = *record
+	case committed.RequestFollower > 0 && committed.RequestFollower == current.Sequence:
+		next.NeedsFollower = true
 	default:
 		return errStaleCommand
 	}
@@ -107,8 +122,12 @@ func (m *CursorMachine) Restore(snapshot []byte) error {
 }
 
 // GetArchivedIndexes implements node.Options.GetArchivedIndexes.
-func (m *CursorMachine) GetArchivedIndexes(now time.Time) []uint64 {
-	if current := m.current.Load(); now.Sub(current.Time) < logHoldDuration {
+func (m *CursorMachine) GetArchivedIndexes(now time.Time, hasCapacity bool) []uint64 {
+	holdDuration := logHoldDuration
+	if !hasCapacity || m.isUnused.Load() {
+		holdDuration = shortHoldDuration
+	}
+	if current := m.current.Load(); now.Sub(current.Time) < holdDuration {
 		return current.Indexes
 	}
 	return nil

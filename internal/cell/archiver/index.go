@@ -28,13 +28,14 @@ func (a *Archiver) NewIndexTask(period time.Duration, logger *slog.Logger) fleet
 	var dueTime time.Time
 	run := func(ctx context.Context, target destination) (err error) {
 		current := a.Cursor.current.Load()
-		if current.Destination != target.getDigest() || !current.Time.After(dueTime) {
+		settledUntil := current.Time.Add(-node.MaxEntryDelay)
+		if current.Destination != target.getDigest() || !settledUntil.After(dueTime) {
 			return nil
 		}
-		dueTime, err = a.writeIndex(ctx, target, period, current.Time, logger)
+		dueTime, err = a.writeIndex(ctx, target, period, settledUntil, logger)
 		if err != nil {
 			// An attempt can be a whole replay.
-			dueTime = a.Cursor.current.Load().Time.Add(period / 5)
+			dueTime = a.Cursor.current.Load().Time.Add(period/5 - node.MaxEntryDelay)
 		}
 		return err
 	}
@@ -77,6 +78,7 @@ func countIndexPasses(memory api.MemoryStatus, largestLedgerBytes int64) (int, e
 }
 
 func (a *Archiver) writeIndex(ctx context.Context, target destination, period time.Duration, archivedUntil time.Time, logger *slog.Logger) (dueTime time.Time, err error) {
+	defer node.RecoverReplayPanic(&err)
 	lineage, err := target.timeline.ListLineage(ctx, target.store)
 	if err != nil || !slices.Contains(lineage, target.timeline) {
 		return dueTime, err

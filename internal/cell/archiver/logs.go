@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/to-harbor/plimsoll/internal/archive"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/cell/node"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
 )
@@ -17,6 +19,8 @@ const (
 	readBytes           = 1 << 20
 	// entryOverheadBytes is what an entry weighs in memory besides its data.
 	entryOverheadBytes = 64
+	// emptyStoreTimeout is how long a store may lack the timeline before the archive starts again in it.
+	emptyStoreTimeout = 10 * time.Minute
 )
 
 func (a *Archiver) runUpload(ctx context.Context) error {
@@ -24,9 +28,12 @@ func (a *Archiver) runUpload(ctx context.Context) error {
 		return nil
 	}
 	defer a.isUploading.Store(false)
-	err := a.runOnLeader(a.uploadLogs)(ctx)
-	if errors.Is(err, errStaleCommand) {
-		err = nil // Another node has advanced the cursor.
+	var err error
+	if a.Node.IsControlLeader() || a.Cursor.current.Load().NeedsFollower {
+		err = a.runWithStore(ctx, a.uploadLogs)
+	}
+	if errors.Is(err, errStaleCommand) || errors.Is(err, errNeedsCheckpoint) {
+		err = nil // Another node has advanced the cursor, or has to.
 	}
 	a.lastFailure.Store(&err)
 	return err
@@ -46,9 +53,9 @@ func (a *Archiver) uploadLogs(ctx context.Context, target destination) error {
 	if current.Destination != target.getDigest() {
 		return a.startLogs(ctx, target, current, cut)
 	}
-	// The store can still return with its objects, so the archive starts again only once the logs are no longer held for it.
+	// The store can still return with its objects, so the archive does not start again at once.
 	err = target.timeline.CheckStart(ctx, target.store, current.StartIndexes)
-	if errors.Is(err, archive.ErrMissing) && cut.Time.Sub(current.Time) >= logHoldDuration {
+	if errors.Is(err, archive.ErrMissing) && cut.Time.Sub(current.Time) >= emptyStoreTimeout {
 		return a.startLogs(ctx, target, current, cut)
 	}
 	if err != nil {
@@ -57,6 +64,9 @@ func (a *Archiver) uploadLogs(ctx context.Context, target destination) error {
 	for cutCount := current.CutCount; current.CutCount == cutCount; {
 		next, err := a.uploadSegment(ctx, target, current, cut)
 		if errors.Is(err, replica.ErrCompacted) {
+			if err := a.waitForFollowers(ctx, current); err != nil {
+				return err
+			}
 			return a.startLogs(ctx, target, current, cut)
 		}
 		if err != nil {
@@ -100,18 +110,24 @@ func (a *Archiver) uploadSegment(ctx context.Context, target destination, curren
 	if !segment.IsPartial {
 		next.recordCut(cut)
 	}
-	return next, a.advanceCursor(ctx, target, next)
+	return next, a.advanceCursor(ctx, target, next, cut)
 }
 
 // advanceCursor commits next, which lets the sources drop actions. During the upload, the store may have been emptied,
 // or a restore may have started that does not see it.
-func (a *Archiver) advanceCursor(ctx context.Context, target destination, next cursor) error {
+func (a *Archiver) advanceCursor(ctx context.Context, target destination, next cursor, cut node.Cut) error {
+	if a.Node.GetFeatureVersion().Has(feature.ArchiveEndMarkers) {
+		if err := target.timeline.MarkEnd(ctx, target.store, next.Sequence, cut.Time); err != nil {
+			return err
+		}
+	}
 	if err := target.timeline.CheckStart(ctx, target.store, next.StartIndexes); err != nil {
 		return err
 	}
 	if err := target.timeline.CheckFence(ctx, target.store); err != nil {
 		return err
 	}
+	next.NeedsFollower = false
 	return a.propose(ctx, MachineName, encodeJSON(command{Advance: &next}))
 }
 

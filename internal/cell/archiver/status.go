@@ -94,9 +94,11 @@ func (a *Archiver) AnnotateStatus(status *api.Status) {
 // election does not restart the delay.
 func (a *Archiver) reportLag(ctx context.Context) error {
 	var lag string
-	if _, current := a.findCursor(); current != nil {
+	_, current := a.findCursor()
+	if current != nil {
 		lag = a.describeLag(current)
 	}
+	a.Cursor.isUnused.Store(a.Node.Ready() && (current == nil || current.Destination == ""))
 	if lag == "" || !a.Node.Ready() {
 		a.healthyAt = a.Clock.Elapsed()
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -40,8 +41,9 @@ type checkpointReplay struct {
 	workerCount int
 	// absentIndex is the covered index of a cluster that has no file.
 	absentIndex uint64
-	// logs is indexed by group, and hasEnded says that a group has passed until.
+	// logs and clocks are indexed by group, and hasEnded says that a group has passed until.
 	logs     []pipeline.LogState
+	clocks   []entryClock
 	hasEnded []bool
 	// clusters has nil for one that is not replayed.
 	clusters    map[string]*replayedCluster
@@ -59,6 +61,8 @@ type replayedCluster struct {
 
 type replayedInput struct {
 	index uint64
+	// at is the result of entryClock.advance. The cluster itself gets the stamp, as it did in the cell.
+	at time.Time
 	*cluster.Input
 }
 
@@ -68,15 +72,19 @@ func (r *checkpointReplay) buildOptions(observer ClusterObserver) cluster.Option
 	return options
 }
 
-func (r *checkpointReplay) load(ctx context.Context, files *archive.FileReader, manifest *checkpoint.Manifest, directory string) error {
+func (r *checkpointReplay) load(ctx context.Context, files *archive.FileReader, manifest *checkpoint.Manifest, directory string, inMemoryStores bool) error {
 	readFile := func(path string) ([]byte, error) {
 		var contents bytes.Buffer
 		err := files.CopyFile(ctx, path, &contents)
 		return contents.Bytes(), err
 	}
+	storageOptions := kv.Options{FS: vfs.Default}
+	if !inMemoryStores {
+		storageOptions.Directory = filepath.Join(directory, liveDirectoryName)
+	}
 	err := downloadBlocks(ctx, files, manifest, directory)
 	if err == nil {
-		r.blocks, err = cluster.OpenBlockStore(filepath.Join(directory, blocksDirectoryName), kv.Options{FS: vfs.Default, Directory: filepath.Join(directory, liveDirectoryName)})
+		r.blocks, err = cluster.OpenBlockStore(filepath.Join(directory, blocksDirectoryName), storageOptions)
 	}
 	if err != nil {
 		return err
@@ -101,6 +109,7 @@ func (r *checkpointReplay) load(ctx context.Context, files *archive.FileReader, 
 		}
 		r.clusters[listed.Name] = loaded
 		r.round.Go(func() (err error) {
+			defer RecoverReplayPanic(&err)
 			if loaded.machine, err = cluster.Load(input, r.buildOptions(observer)); err != nil {
 				return err
 			}
@@ -112,6 +121,7 @@ func (r *checkpointReplay) load(ctx context.Context, files *archive.FileReader, 
 		err = json.Unmarshal(contents, &saved)
 	}
 	r.logs, r.hasEnded = append([]pipeline.LogState{{}}, saved.Logs...), make([]bool, len(saved.Logs)+1)
+	r.clocks = slices.Repeat([]entryClock{newCheckpointClock(manifest.CreatedAt, manifest.CreatedAt.Add(archive.MaxClockDifference))}, len(r.logs))
 	for group := 1; err == nil && group < len(r.logs); group++ {
 		var carried carriedInput
 		carried, err = readArchivedInput(ctx, files, manifest, group)
@@ -144,11 +154,13 @@ func downloadBlocks(ctx context.Context, files *archive.FileReader, manifest *ch
 
 func (r *checkpointReplay) addSegment(segment *archive.Segment) error {
 	for group := 1; group < len(r.logs); group++ {
+		r.clocks[group].startSegment(segment)
 		for offset, data := range segment.Entries[group] {
 			if err := r.addEntry(group, segment.GetPreviousIndex(group)+uint64(offset)+1, data); err != nil {
 				return err
 			}
 		}
+		r.clocks[group].finishSegment(segment)
 	}
 	if r.queuedBytes < replayRoundBytes {
 		return nil
@@ -164,7 +176,8 @@ func (r *checkpointReplay) addEntry(group int, index uint64, data []byte) error 
 	if err != nil {
 		return fmt.Errorf("entry %d of log %d: %w", index, group, err)
 	}
-	if r.hasEnded[group] = input.Time.After(r.until); r.hasEnded[group] {
+	at := r.clocks[group].advance(input.Time)
+	if r.hasEnded[group] = at.After(r.until); r.hasEnded[group] {
 		return nil
 	}
 	r.queuedBytes += len(data)
@@ -175,7 +188,7 @@ func (r *checkpointReplay) addEntry(group int, index uint64, data []byte) error 
 			last := target.queue[len(target.queue)-1]
 			last.Batches = append(last.Batches, batch)
 		default:
-			target.queue = append(target.queue, replayedInput{index, &cluster.Input{Time: input.Time, Batches: []cluster.Batch{batch}}})
+			target.queue = append(target.queue, replayedInput{index, at, &cluster.Input{Time: input.Time, Batches: []cluster.Batch{batch}}})
 		}
 	}
 	switch {
@@ -193,7 +206,7 @@ func (r *checkpointReplay) addEntry(group int, index uint64, data []byte) error 
 			continue
 		}
 		if selected := input.Select(name); selected != nil {
-			target.queue = append(target.queue, replayedInput{index, selected})
+			target.queue = append(target.queue, replayedInput{index, at, selected})
 		}
 	}
 	return nil
@@ -259,6 +272,14 @@ func (r *checkpointReplay) close() {
 	}
 }
 
+// RecoverReplayPanic turns a panic into an error, if it is deferred. Every node would replay the same input in its turn, so
+// a panic of an observer would stop the cell.
+func RecoverReplayPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("the replay has panicked: %v\n%s", cause, debug.Stack())
+	}
+}
+
 // resume follows the loading of the cluster's file, and runs the work that it has left.
 func (c *replayedCluster) resume() error {
 	// A correction restates what holds for each epoch, such as a lost coverage.
@@ -266,19 +287,20 @@ func (c *replayedCluster) resume() error {
 	return cmp.Or(c.observer.ObserveOutcome(&restated, time.Time{}), c.runSteps(time.Time{}))
 }
 
-func (c *replayedCluster) evaluateInputs(inputs []replayedInput, isLast bool) error {
+func (c *replayedCluster) evaluateInputs(inputs []replayedInput, isLast bool) (err error) {
+	defer RecoverReplayPanic(&err)
 	for _, input := range inputs {
 		decoded, err := input.Decode()
 		if err != nil {
 			return err
 		}
 		if observer, observesInput := c.observer.(inputObserver); observesInput {
-			if err := observer.ObserveInput(c.machine, input.Time); err != nil {
+			if err := observer.ObserveInput(c.machine, input.at); err != nil {
 				return err
 			}
 		}
 		c.machine.AddInput(input.index, decoded)
-		if err := c.runSteps(input.Time); err != nil {
+		if err := c.runSteps(input.at); err != nil {
 			return err
 		}
 	}

@@ -44,6 +44,8 @@ type ArchiveReplay struct {
 	WorkerCount int
 	// ScratchDirectory holds the temporary files. "" selects that of the system.
 	ScratchDirectory string
+	// InMemoryStores must equal that of the Options of the cell that wrote the archive.
+	InMemoryStores bool
 }
 
 // MissingWindowError says that the archive lacks the time from From until To. To is zero if it has nothing later.
@@ -72,8 +74,8 @@ func (e *MissingWindowError) Error() string {
 func (r ArchiveReplay) Run(ctx context.Context) error {
 	start, missing := r.ArchiveSource, &MissingWindowError{From: r.Since}
 	start.Until = r.Since
-	isReplayed := false
-	err := start.UseNewestCheckpoint(ctx, func(timeline archive.Timeline, index *archive.Checkpoint) error {
+	isReplayed, avoidsRecent, hasAvoidedRecent := false, true, false
+	replayFrom := func(timeline archive.Timeline, index *archive.Checkpoint) error {
 		// The later timeline wins from its start on.
 		end, err := r.FindTimelineEnd(ctx, slices.Index(r.Timelines, timeline))
 		if err != nil {
@@ -83,7 +85,8 @@ func (r ArchiveReplay) Run(ctx context.Context) error {
 		if !end.IsZero() && end.Before(until) {
 			until = end
 		}
-		reached, err := r.replayCheckpoint(ctx, index, until)
+		reached, err := r.replayCheckpoint(ctx, index, until, avoidsRecent)
+		hasAvoidedRecent = hasAvoidedRecent || errors.Is(err, errCheckpointIsRecent)
 		if isReplayed = !reached.Before(r.Since); isReplayed {
 			if missing.From, missing.Cause = reached, err; reached.Equal(end) {
 				missing.To = end
@@ -91,7 +94,12 @@ func (r ArchiveReplay) Run(ctx context.Context) error {
 			return nil
 		}
 		return err
-	})
+	}
+	err := start.UseNewestCheckpoint(ctx, replayFrom)
+	if !isReplayed && hasAvoidedRecent && (err == nil || archive.IsContentError(err)) {
+		avoidsRecent = false
+		err = start.UseNewestCheckpoint(ctx, replayFrom)
+	}
 	if !isReplayed {
 		missing.Cause = err
 	}
@@ -159,16 +167,23 @@ func getReplayStart(index *archive.Checkpoint, manifest *checkpoint.Manifest) ti
 	return index.Time
 }
 
-var errWindowReplayed = errors.New("the window is replayed")
+var (
+	errWindowReplayed     = errors.New("the window is replayed")
+	errCheckpointIsRecent = fmt.Errorf("the checkpoint may have input of the window: %w", archive.ErrExpired)
+)
 
-// replayCheckpoint returns the time up to which it has replayed, also with an error.
-func (r ArchiveReplay) replayCheckpoint(ctx context.Context, index *archive.Checkpoint, until time.Time) (reached time.Time, err error) {
+// replayCheckpoint returns the time up to which it has replayed, also with an error. With avoidsRecent it refuses a
+// checkpoint that may have input from Since on, unless the logs start with it.
+func (r ArchiveReplay) replayCheckpoint(ctx context.Context, index *archive.Checkpoint, until time.Time, avoidsRecent bool) (reached time.Time, err error) {
 	manifest, err := decodeArchivedManifest(index)
 	if err != nil {
 		return reached, err
 	}
 	if getReplayStart(index, manifest).After(r.Since) {
 		return reached, fmt.Errorf("the checkpoint was still being written: %w", archive.ErrExpired)
+	}
+	if avoidsRecent && !index.IsStandalone && mayHaveInputSince(manifest.CreatedAt, r.Since) {
+		return reached, errCheckpointIsRecent
 	}
 	directory, err := os.MkdirTemp(r.ScratchDirectory, "plimsoll-replay-")
 	if err != nil {
@@ -177,7 +192,7 @@ func (r ArchiveReplay) replayCheckpoint(ctx context.Context, index *archive.Chec
 	defer os.RemoveAll(directory)
 	replay := &checkpointReplay{newObserver: r.NewObserver, until: until, workerCount: r.WorkerCount, clusters: map[string]*replayedCluster{}, round: new(errgroup.Group)}
 	defer replay.close()
-	if err := replay.load(ctx, index.NewFileReader(r.Store), manifest, directory); err != nil {
+	if err := replay.load(ctx, index.NewFileReader(r.Store), manifest, directory, r.InMemoryStores); err != nil {
 		return reached, err
 	}
 	if index.IsStandalone {
@@ -185,14 +200,18 @@ func (r ArchiveReplay) replayCheckpoint(ctx context.Context, index *archive.Chec
 	}
 	// After an outage of the store, the entries of a time are in segments of a later one.
 	err = index.ScanLog(ctx, r.Store, until.Add(24*time.Hour), func(segment *archive.Segment) error {
-		if err := replay.addSegment(segment); err != nil {
+		if segment.Sequence == index.Sequence && segment.Time.Equal(index.Time) && segment.MonotonicTime.After(r.Since) {
+			reached = time.Time{}
+			return fmt.Errorf("the clock was behind at the checkpoint: %w", archive.ErrExpired)
+		}
+		if err := replay.addSegment(segment); err != nil || segment.IsPartial {
 			return err
 		}
-		if !segment.IsPartial && segment.Time.After(reached) {
-			reached = segment.Time
+		if segment.MonotonicTime.After(reached) {
+			reached = slices.MinFunc([]time.Time{segment.MonotonicTime, until}, time.Time.Compare)
 		}
-		if reached.After(until) {
-			reached = until
+		// An entry that was stamped before a cut can be committed after it.
+		if segment.MonotonicTime.Add(-MaxEntryDelay).After(until) {
 			return errWindowReplayed
 		}
 		return nil

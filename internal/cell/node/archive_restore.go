@@ -157,7 +157,8 @@ func restoreCheckpoint(ctx context.Context, disk vfs.FS, checkpoints *checkpoint
 		if segment.Time.After(manifest.CreatedAt) {
 			manifest.CreatedAt = segment.Time
 		}
-		if !segment.IsPartial && segment.Time.After(restored.CompleteUntil) {
+		// A further attempt of an earlier segment can have a later time. A far later one is from a clock that was ahead.
+		if distance := segment.Time.Sub(restored.CompleteUntil); !segment.IsPartial && segment.Sequence >= index.Sequence && (distance > 0 || distance < -archive.MaxClockDifference) {
 			restored.CompleteUntil = segment.Time
 		}
 		return nil

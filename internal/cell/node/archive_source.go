@@ -78,13 +78,27 @@ func (n *Node) ReadCheckpointFile(source *checkpoint.Checkpoint, path string, re
 	return err
 }
 
+const (
+	// maxHeldEntryCount bounds the memory of the log's index during a long outage of the archive's store.
+	maxHeldEntryCount = 4 << 20
+	// minHoldReserveCount is the free disk space, in reserves, that such an outage leaves. The node's history needs two.
+	minHoldReserveCount = 4
+)
+
 // keepUnarchivedEntries returns positions, lowered to what the archive has, for a truncation of the logs.
 func (c *checkpointer) keepUnarchivedEntries(positions replica.Positions) replica.Positions {
 	if c.options.GetArchivedIndexes == nil || c.disk.isNearReserve() {
 		return positions
 	}
+	indexes, heldCount := c.options.GetArchivedIndexes(c.loader.getCellTime(), true), uint64(0)
+	for group, index := range indexes {
+		heldCount += max(positions.Groups[group].Index, index) - index
+	}
+	if disk := c.disk.status; heldCount > maxHeldEntryCount || disk.AvailableBytes < minHoldReserveCount*disk.ReserveBytes {
+		indexes = c.options.GetArchivedIndexes(c.loader.getCellTime(), false)
+	}
 	positions.Groups = slices.Clone(positions.Groups)
-	for group, index := range c.options.GetArchivedIndexes(c.loader.getCellTime()) {
+	for group, index := range indexes {
 		positions.Groups[group].Index = min(positions.Groups[group].Index, index)
 	}
 	return positions

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/to-harbor/plimsoll/internal/archive"
 	"github.com/to-harbor/plimsoll/internal/cell/pipeline"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
 	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
@@ -81,6 +82,7 @@ func (h *history) replayGroup(group int, until time.Time, newObserver func(name 
 		newObserver: newObserver, until: until, blocks: blocks, clusters: map[string]*replayedCluster{}, round: new(errgroup.Group),
 		options: n.loader.pipelineOptions.Cluster, workerCount: max(runtime.GOMAXPROCS(0)/coresPerReplayWorker, 1), absentIndex: state.Index,
 		logs: make([]pipeline.LogState, group+1), hasEnded: make([]bool, group+1),
+		clocks: slices.Repeat([]entryClock{newCheckpointClock(h.getStartTime(), n.GetCellTime().Add(archive.MaxClockDifference))}, group+1),
 	}
 	replay.logs[group] = state
 	replay.options.Panics = nil // A panic in an observer must not mark a step of the live cluster.

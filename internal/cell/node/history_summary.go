@@ -83,10 +83,10 @@ func (n *Node) summarizeHistory(ctx context.Context, query intervals.Query) (sum
 	return summary, oldestTime.UTC(), err
 }
 
-// findNewestHistory returns the last of histories that has the time at.
+// findNewestHistory returns the last of histories that has the time at, and if possible all input from then on in its logs.
 func findNewestHistory(histories []*history, at time.Time) (*history, error) {
-	for _, start := range slices.Backward(histories) {
-		if !start.getStartTime().After(at) {
+	for index, start := range slices.Backward(histories) {
+		if !start.getStartTime().After(at) && (index == 0 || !mayHaveInputSince(start.getStartTime(), at) || histories[index-1].getStartTime().After(at)) {
 			return start, nil
 		}
 	}

@@ -91,8 +91,8 @@ type Options struct {
 	// CheckSecrets, unless it is nil, fails if the node cannot read a secret that the configuration names.
 	CheckSecrets func(*config.Config) error
 	// GetArchivedIndexes, unless it is nil, returns the index of each group after which the archive still needs the log at
-	// the cell time now, or nil.
-	GetArchivedIndexes func(now time.Time) []uint64
+	// the cell time now, or nil. hasCapacity says that the node can afford to keep the log for a long time.
+	GetArchivedIndexes func(now time.Time, hasCapacity bool) []uint64
 	// FeatureVersion replaces the constant of that name, to test upgrades.
 	FeatureVersion uint64
 	// CoreCount sizes the pools of workers. The default is GOMAXPROCS.

@@ -19,9 +19,10 @@ import (
 // only at the end, so the other lines wait in a spool.
 type Replay struct {
 	epoch string
-	since time.Time
-	spool io.ReadWriteSeeker
-	body  writer
+	// now is the time of the current input.
+	since, now time.Time
+	spool      io.ReadWriteSeeker
+	body       writer
 	// versions spans those that got a verdict or were lost in the window, and is zero while there is none.
 	versions     api.VersionRange
 	unchecked    []int64
@@ -46,12 +47,18 @@ func NewReplayFromVersion(epoch string, fromVersion int64, spool io.ReadWriteSee
 	return replay
 }
 
+// ObserveInput precedes an input of the time at.
+func (r *Replay) ObserveInput(_ *cluster.Cluster, at time.Time) error {
+	r.now = at
+	return nil
+}
+
 // ApplyWork implements cluster.Options.ApplyWork.
 func (r *Replay) ApplyWork(work *cluster.Work, target *ledger.Ledger) (ledger.Output, error) {
 	if r.isPaused && !r.body.hasLedger && work.Cluster == r.epoch && target.Version() < r.fromVersion {
 		r.isPaused = !slices.ContainsFunc(work.ListVersions(), func(version int64) bool { return version >= r.fromVersion })
 	}
-	if !r.isPaused && work.Cluster == r.epoch && !work.Now.Before(r.since) {
+	if !r.isPaused && work.Cluster == r.epoch && !r.now.Before(r.since) {
 		if err := r.body.writeEvaluation(work, target, math.MaxInt); err != nil {
 			return ledger.Output{}, err
 		}

@@ -1,0 +1,111 @@
+package archive_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/to-harbor/plimsoll/internal/archive"
+	"github.com/to-harbor/plimsoll/internal/raftlog/replica"
+)
+
+const day = 24 * time.Hour
+
+// putEntryAt adds the segment sequence, whose one entry has that index, and its end marker.
+func (f *fixture) putEntryAt(sequence uint64, at time.Time) {
+	segment := &archive.Segment{Sequence: sequence, Time: at, Entries: [][][]byte{{{}}}}
+	segment.Positions.Groups = []replica.Position{{Index: sequence}}
+	require.NoError(f.t, f.timeline.PutSegment(f.t.Context(), f.store, segment))
+	require.NoError(f.t, f.timeline.MarkEnd(f.t.Context(), f.store, sequence, at))
+}
+
+func (f *fixture) scanSegments(start *archive.Checkpoint) (segments []*archive.Segment) {
+	require.NoError(f.t, start.ScanLog(f.t.Context(), f.store, archive.EndOfTime, func(segment *archive.Segment) error {
+		segments = append(segments, segment)
+		return nil
+	}))
+	return segments
+}
+
+func TestScanReachesTheEndWhateverTheClockDid(t *testing.T) {
+	const segmentCount = 40
+	for seed := range uint64(100) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+		var offset time.Duration
+		var newest *archive.Checkpoint
+		for sequence := uint64(1); sequence <= segmentCount; sequence++ {
+			if random.IntN(6) == 0 {
+				offset = []time.Duration{0, 0, time.Hour, day, 10 * day, 700 * day}[random.IntN(6)] * time.Duration(1-2*random.IntN(2))
+			}
+			f.putEntryAt(sequence, getTime(sequence).Add(offset))
+			if sequence == 1 || random.IntN(10) == 0 {
+				newest = f.putCheckpoint(sequence, getTime(sequence).Add(offset), sequence)
+			}
+		}
+		for object, err := range f.timeline.ListCheckpoints(t.Context(), f.store, archive.EndOfTime) {
+			require.NoError(t, err)
+			require.Equal(t, newest.Sequence, object.Sequence)
+			break
+		}
+		if seed%2 == 0 {
+			require.NoError(t, f.store.DeleteAll(t.Context(), f.timeline.String()+"/ends/"))
+		}
+		segments := f.scanSegments(newest)
+		require.EqualValues(t, segmentCount, segments[len(segments)-1].Sequence, "seed %d", seed)
+		for index := 1; index < len(segments); index++ {
+			require.False(t, segments[index].MonotonicTime.Before(segments[index-1].MonotonicTime), "seed %d", seed)
+		}
+	}
+}
+
+func TestScanCorrectsAClockThatWasAhead(t *testing.T) {
+	for _, offset := range []time.Duration{20 * time.Second, time.Hour, 10 * day, 700 * day} {
+		f := newFixture(t)
+		for sequence := uint64(1); sequence <= 60; sequence++ {
+			if sequence > 10 && sequence <= 50 {
+				f.putEntryAt(sequence, getTime(sequence).Add(offset))
+			} else {
+				f.putEntryAt(sequence, getTime(sequence))
+			}
+		}
+		for _, segment := range f.scanSegments(f.putCheckpoint(1, getTime(1), 1)) {
+			require.WithinDuration(t, getTime(segment.Sequence), segment.MonotonicTime, time.Second, "offset %s", offset)
+		}
+	}
+}
+
+func TestScanFailsIfTheLastSegmentsAreDeleted(t *testing.T) {
+	f := newFixture(t)
+	for sequence := uint64(1); sequence <= 5; sequence++ {
+		f.putEntryAt(sequence, getTime(sequence))
+	}
+	start := f.putCheckpoint(1, getTime(1), 1)
+	require.NoError(t, f.store.DeleteAll(t.Context(), f.findSegment(5)))
+	err := f.scanLog(start)
+	require.ErrorContains(t, err, "its logs stop after segment 4, but it has archived number 5")
+	gap, _ := errors.AsType[*archive.GapError](err)
+	require.NoError(t, start.ScanLog(t.Context(), f.store, gap.CompleteUntil, func(*archive.Segment) error { return nil }))
+}
+
+func TestExpiryDistrustsTheClock(t *testing.T) {
+	const retention = 5 * day
+	f := newFixture(t)
+	deleteExpired := func(now time.Time) (segmentCount int) {
+		require.NoError(t, f.timeline.DeleteExpired(t.Context(), f.store, now, retention))
+		return len(f.store.ListKeys("/log/"))
+	}
+	for sequence := range uint64(10) {
+		f.putEntryAt(1000*sequence, startTime.Add(time.Duration(sequence)*day))
+	}
+	require.Equal(t, 7, deleteExpired(startTime.Add(9*day)))
+	require.Len(t, f.store.ListKeys("/ends/"), 2)
+	// A clock that is behind writes the newest segment to an expired day.
+	f.putEntryAt(9001, startTime.Add(-700*day))
+	require.Equal(t, 8, deleteExpired(startTime.Add(9*day)))
+	// A jump of years counts as one day.
+	f.putEntryAt(9002, startTime.Add(700*day))
+	require.Equal(t, 8, deleteExpired(startTime.Add(700*day)))
+}

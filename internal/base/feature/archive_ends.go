@@ -1,0 +1,9 @@
+package feature
+
+// ArchiveEndMarkers writes an end marker after each segment of the archive. A leader of an earlier release writes none, so
+// a restore could take an old marker for the end of the logs.
+const ArchiveEndMarkers Gate = Release031
+
+// ArchiveFollowerUploads lets a leader that lacks the logs after the archive's cursor ask the followers to upload them. An
+// earlier release would refuse the command.
+const ArchiveFollowerUploads Gate = Release031
