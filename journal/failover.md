@@ -13,7 +13,7 @@ A cluster's ledger can be replayed by itself, but its verdicts, lease, incidents
 | The command hosts the restored cell, and drains it | Chosen. Every step is one of a restore or of a move. The cost is that the command needs the credentials of a node, and an address. |
 
 The temporary instance archives like any other, and a move archives its arrival. So a killed command leaves a lost cell with a newer timeline, and the command has no state of its own.
-The instance acknowledges actions with one disk. Agents and the Go client keep those until they are archived; a source that keeps nothing can lose the last 2 s if the command's machine is lost too.
+The instance has one disk, so it [acknowledges only what it has archived](bugs/temporary-instance-acknowledged-with-one-disk.md).
 
 ## The directory
 
@@ -65,7 +65,7 @@ A tester (a model) destroyed loaded cells during moves and uploads, with the sto
 |---|---|---|
 | A cluster lost its ledger, although the archive had it. | The archive ended with its prepared arrival. A later move off the lost cell was pending, and its cancellation replaced the arrival's record, so the arrival counted as incomplete. | A restored cell first unfences such an arrival. |
 | The alerts of a removed cell were lost with the directory's cell. | The directory had the only copy until its next upload. | The directory archives them before the removal. So a drain also waits for the directory's store. |
-| A slow command replaced the instance of a second one, and lost what that had archived. | Only the timeline that was newest at the start is fenced. | The command looks for a later timeline before each request that lists its instance. A pause of seconds between the two is not covered. |
+| A slow command replaced the instance of a second one, and lost what that had archived. | Only the timeline that was newest at the start is fenced. | The command looks for a later timeline before each request that lists its instance. A pause between the two needed [a compare-and-set](bugs/paused-failover-replaced-a-later-one.md). |
 | With `--from`, the temporary instance uploaded to `archive.url`. | Only the restore used the flag. | The instance uses it too. |
 | `--timeout` did not end a move that got 503. | The client repeats such a move without a limit. | The command fails once no move has ended for that time. |
 | A target acknowledged actions that were in no log. | [The copy filter](bugs/ingest.md#a-batch-was-dropped-as-a-copy-of-another-clusters-batch) | Its seed |

@@ -9,6 +9,7 @@ import (
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/display"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
 func init() { rootCommand.AddCommand(newCellsCommand()) }
@@ -54,7 +55,7 @@ func newMoveClusterCommand() *cobra.Command {
 then go to the new cell by themselves. A move that is interrupted is finished or cancelled by its cell.`,
 		Args: cobra.ExactArgs(2),
 		RunE: flags.runWithClient(func(command *cobra.Command, cell *client.Client, arguments []string) error {
-			if _, err := cell.MoveCluster(command.Context(), arguments[0], arguments[1]); err != nil {
+			if _, err := fleet.MoveCluster(command.Context(), cell, arguments[0], arguments[1]); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Cell %s owns cluster %s.\n", arguments[1], arguments[0])

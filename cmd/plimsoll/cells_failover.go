@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -105,15 +106,27 @@ func (f *failoverFlags) runFailover(command *cobra.Command, survivor *client.Cli
 	options.Routing.ShardCount = len(restored.Checkpoint.Positions.Groups) - 1
 	report := func(sentence string) { fmt.Fprintln(command.OutOrStdout(), sentence) }
 	report(fmt.Sprintf("Restored every action that was acknowledged before %s, from timeline %s.", archive.FormatTime(restored.CompleteUntil), restored.Timeline))
+	var acknowledging atomic.Pointer[service.Service]
+	// The instance has one disk, which ends with the command.
+	endpoint.serverOptions.ConfirmActions = func(ctx context.Context) error {
+		err := errors.New("the temporary instance of a failover has yet to be confirmed")
+		if served := acknowledging.Load(); served != nil {
+			if err = served.Archiver.Flush(ctx, failoverFlushTimeout); err == nil {
+				return nil
+			}
+		}
+		return fmt.Errorf("%w: the actions are not archived: %s", fleet.ErrUnavailable, err.Error())
+	}
 	return f.runWithInstance(ctx, endpoint, logger, func(ctx context.Context, served *service.Service) error {
 		failover := fleet.Failover{
 			LostCell: lost, Survivor: survivor, Temporary: temporary, TemporaryURL: f.advertisedURL, StepTimeout: f.stepTimeout,
 			CheckArchive: func(ctx context.Context) error {
 				return checkNewestTimeline(ctx, store, fenced, served.Node.GetCellID())
 			},
-			EndLostPages: func(ctx context.Context) error { return node.WaitForCallback(ctx, served.Paging.EndLostPages) },
-			FlushArchive: func(ctx context.Context) error { return served.Archiver.Flush(ctx, failoverFlushTimeout) },
-			ReportMove:   newMovePrinter(command), Report: report, Warn: warn,
+			EndLostPages:          func(ctx context.Context) error { return node.WaitForCallback(ctx, served.Paging.EndLostPages) },
+			FlushArchive:          func(ctx context.Context) error { return served.Archiver.Flush(ctx, failoverFlushTimeout) },
+			AllowAcknowledgements: func() { acknowledging.Store(served) },
+			ReportMove:            newMovePrinter(command), Report: report, Warn: warn,
 		}
 		return failover.Run(ctx)
 	})

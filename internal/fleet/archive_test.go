@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -8,17 +9,22 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/to-harbor/plimsoll/api"
 	"github.com/to-harbor/plimsoll/client"
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
 
 type archivingNode struct {
 	Node
-	store *verdict.Store
+	store   *verdict.Store
+	version feature.Version
 }
+
+func (n archivingNode) GetFeatureVersion() feature.Version { return n.version }
 
 func (n archivingNode) Verdicts() (*verdict.Store, error) { return n.store, nil }
 
@@ -30,6 +36,9 @@ func (n archivingNode) Propose(_ context.Context, _ string, payload []byte) erro
 type closedCell struct {
 	Cells
 	firstSeq, lastSeq uint64
+	// The alerts above restoredSeq have generation.
+	restoredSeq uint64
+	generation  uint32
 }
 
 func (c closedCell) GetLoad(context.Context, string) (Load, error) {
@@ -41,7 +50,11 @@ func (c closedCell) ScanAlerts(_ context.Context, _ string, after uint64, visit 
 		return &client.StatusError{StatusCode: http.StatusGone}
 	}
 	for seq := max(after+1, c.firstSeq); seq <= c.lastSeq && err == nil; seq++ {
-		err = visit(api.Alert{Seq: seq})
+		alert := api.Alert{Seq: seq}
+		if seq > c.restoredSeq {
+			alert.Generation = c.generation
+		}
+		err = visit(alert)
 	}
 	return err
 }
@@ -115,4 +128,58 @@ func TestArchiveOfACellWithOnlyExpiredAlertsHasItsLastSeq(t *testing.T) {
 			require.Equal(t, 1, alertCount)
 		})
 	}
+}
+
+func openAlertStore(t require.TestingT) *verdict.Store {
+	store, err := verdict.Open("", verdict.Options{Storage: kv.Options{FS: vfs.NewMem()}})
+	require.NoError(t, err)
+	return store
+}
+
+func TestEachDrainCopiesThePresentFeedOfARestoredCell(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		store := openAlertStore(t)
+		defer store.Close()
+		commonSeq := rapid.Uint64Range(0, 3).Draw(t, "commonSeq")
+		cell := closedCell{firstSeq: 1, lastSeq: commonSeq, restoredSeq: commonSeq}
+		for range 4 {
+			if rapid.Bool().Draw(t, "isRestored") {
+				cell.generation, cell.lastSeq = cell.generation+1, commonSeq
+			}
+			cell.lastSeq += rapid.Uint64Range(0, 3).Draw(t, "alertCount")
+			require.NoError(t, (&Mover{node: archivingNode{store: store}, cells: cell}).archiveCell(t.Context(), "b"))
+			var expected, actual []api.Alert
+			require.NoError(t, cell.ScanAlerts(t.Context(), "b", 0, func(alert api.Alert) error {
+				expected = append(expected, alert)
+				return nil
+			}))
+			require.NoError(t, store.ScanArchive("b", 0, api.AlertFilter{}, func(line []byte) error {
+				actual = append(actual, api.Alert{})
+				return json.Unmarshal(line, &actual[len(actual)-1])
+			}))
+			require.Equal(t, expected, actual)
+		}
+	})
+}
+
+func TestDirectoryOfAnEarlierReleaseRefusesToDrainOntoAStaleCopy(t *testing.T) {
+	store := openAlertStore(t)
+	defer store.Close()
+	mover := &Mover{node: archivingNode{store: store, version: feature.Release030}, ownership: NewOwnership("a", api.CellMap{})}
+	mover.cells = closedCell{firstSeq: 1, lastSeq: 2}
+	require.NoError(t, mover.archiveCell(t.Context(), "b"))
+	mover.cells = closedCell{firstSeq: 1, lastSeq: 3, generation: 1}
+	require.ErrorContains(t, mover.archiveCell(t.Context(), "b"), "upgrade all nodes of cell a")
+}
+
+func TestImportOfNoAlertsClearsTheRecordOfTheirLoss(t *testing.T) {
+	former, successor := openAlertStore(t), openAlertStore(t)
+	defer former.Close()
+	defer successor.Close()
+	require.NoError(t, former.ContinueArchive("b", 1, former.ApplyTransferPart).Flush())
+	require.NoError(t, successor.ApplyTransferPart(verdict.EncodeArchiveLoss("b")))
+	var exported bytes.Buffer
+	require.NoError(t, former.ExportArchive("b", &exported))
+	require.NoError(t, successor.ImportArchive("b", feature.Release031, &exported, 1, successor.ApplyTransferPart))
+	require.NoError(t, successor.ScanArchive("b", 0, api.AlertFilter{}, nil))
 }

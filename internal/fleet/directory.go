@@ -41,6 +41,8 @@ type Report struct {
 	DeletedClusters []string `json:"deleted_clusters,omitempty"`
 	// HasLostData accompanies Clusters. It is set after a restore or a forced recovery, which may have discarded a copy.
 	HasLostData bool `json:"has_lost_data,omitempty"`
+	// IsEmpty is set in an instance that has started with empty disks, and has only another cell's copy.
+	IsEmpty bool `json:"is_empty,omitempty"`
 	// ConfigDigest accompanies Clusters. It is that of the cell's own configuration.
 	ConfigDigest string `json:"config_digest,omitempty"`
 }
@@ -66,7 +68,7 @@ func (m *Mover) GetReport(ctx context.Context, known *Digest) (Report, error) {
 	s := m.getState()
 	report := Report{
 		identity: m.ownership.getIdentity(), IsRegistered: m.ownership.isRegistered(s), Instances: s.Instances, Authority: s.Authority,
-		CellMap: *s.index.CellMap(), Buckets: s.getDigest().listDifferentBuckets(known),
+		CellMap: *s.index.CellMap(), Buckets: s.getDigest().listDifferentBuckets(known), IsEmpty: m.ownership.isEmptyDirectory(s),
 	}
 	if report.Instance == 0 {
 		return Report{}, fmt.Errorf("%w: the node is starting", ErrUnavailable)
@@ -177,7 +179,8 @@ func (m *Mover) acceptLaterLayout(ctx context.Context, sender identity, layout *
 	if !m.isDirectory() || layout.Directory != m.ownership.cell || merge.Layout == nil {
 		return nil
 	}
-	merge.Confirmation = m.getState().buildRevocation()
+	revocation := m.getState().buildRevocation()
+	merge.Confirmation, merge.UnknownSource = revocation.Confirmation, revocation.UnknownSource
 	return m.proposeCommand(ctx, merge)
 }
 
@@ -245,7 +248,7 @@ func (m *Mover) SyncDirectory(ctx context.Context) error {
 	case !report.IsRegistered:
 		return fmt.Errorf("%w: the directory in cell %s has yet to hear from every cell", ErrUnavailable, directory)
 	case report.Instances[own.Cell] != own.Instance:
-		return errors.Join(newOtherInstanceError(own.Cell), m.proposeCommand(ctx, command{Confirmation: m.getState().buildRevocation()}))
+		return errors.Join(newOtherInstanceError(own.Cell), m.proposeCommand(ctx, m.getState().buildRevocation()))
 	}
 	if err := m.mergeReport(ctx, report); err != nil {
 		return err
@@ -306,6 +309,9 @@ func (m *Mover) rebuildDirectory(ctx context.Context, confirmedRevision uint64) 
 			err = cmp.Or(m.announceSuccession(ctx, cell.Name), fmt.Errorf("%w: cell %s is learning of the new directory", ErrUnavailable, cell.Name))
 		case layout.Revision == 0 && report.CellMap.Revision == 0 && !hasEqualCells(&layout, &report.CellMap):
 			err = fmt.Errorf("%w: cells %s and %s were started with different cell maps; restart them with one file that lists every cell", ErrConflict, m.ownership.cell, cell.Name)
+		case m.getState().Confirmation.IsSuccessor && m.getState().isEmptyReplacement(report) && !isAccepted(cell.Name):
+			// The archive or a backup has the records that only this cell had.
+			err = newEmptyCellError(ErrUnavailable, cell.Name)
 		default:
 			err = errors.Join(m.resolveSecondOwners(ctx, report, ""), m.mergeReport(ctx, report))
 		}
@@ -391,7 +397,7 @@ func buildFirstLayout(seed api.CellMap) *api.CellMap {
 func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 	own := m.ownership.getIdentity()
 	if s := m.getState(); s.Confirmation.IsSuccessor && m.ownership.isConfirmed(s) {
-		completion.Confirmation = s.buildCompletedSuccession()
+		completion.Confirmation, completion.UnknownSource = s.buildCompletedSuccession(), unknownKept
 		return m.proposeCommand(ctx, completion)
 	}
 	// The target of an earlier instance's move may have copied a state that this instance does not have.
@@ -419,21 +425,17 @@ func (m *Mover) confirmCell(ctx context.Context, completion command) error {
 		}
 	}
 	completion.Confirmation.MayLackAlerts = len(s.listMovedClusters()) > 0
-	completion.Confirmation.Unknown = maps.Clone(s.Moves)
-	maps.DeleteFunc(completion.Confirmation.Unknown, func(name string, move api.Move) bool {
-		local, isTracked := s.Local[name]
-		return move.To != own.Cell || isTracked && local.Generation >= move.Generation && !s.isUnknown(name) && !move.Recreated
-	})
-	if err := m.markLostClusters(ctx, completion.Confirmation.Unknown); err != nil {
+	if err := m.markLostClusters(ctx, s.selectMoves(func(name string) bool { return s.mayLackCluster(own.Cell, name) })); err != nil {
 		return err
 	}
+	completion.UnknownSource = unknownDerived
 	return m.proposeCommand(ctx, completion)
 }
 
-// buildRevocation returns the confirmation of no instance. It keeps Unknown, which confirmCell could not derive again,
+// buildRevocation returns the command that confirms no instance. It keeps Unknown, which confirmCell could not derive again,
 // and the name, which a restore compares.
-func (s *state) buildRevocation() *confirmation {
-	return &confirmation{Cell: s.Confirmation.Cell, Unknown: s.Confirmation.Unknown}
+func (s *state) buildRevocation() command {
+	return command{Confirmation: &confirmation{Cell: s.Confirmation.Cell}, UnknownSource: unknownKept}
 }
 
 // confirmUpgradedCell lets a cell that had clusters before there was a directory go on under the file's cell map, so that

@@ -65,6 +65,17 @@ func RunMoves(ctx context.Context, operator *client.Client, moves []api.PlannedM
 	}
 }
 
+// MoveCluster is client.Client.MoveCluster. It starts the move again if a slow archive has cancelled it. Each attempt waits for
+// the archive before it pauses the cluster, so a store that is down refuses the second.
+func MoveCluster(ctx context.Context, operator *client.Client, cluster, to string) (api.Move, error) {
+	const maxAttempts = 5
+	for attemptCount := 1; ; attemptCount++ {
+		if move, err := operator.MoveCluster(ctx, cluster, to); !isCancelledByArchive(err) || attemptCount == maxAttempts {
+			return move, err
+		}
+	}
+}
+
 func runMove(ctx context.Context, operator *client.Client, move api.PlannedMove) error {
 	if move.Refusal != "" {
 		return fmt.Errorf("no cell can take cluster %s of cell %s: %s", move.Cluster, move.From, move.Refusal)
@@ -72,7 +83,7 @@ func runMove(ctx context.Context, operator *client.Client, move api.PlannedMove)
 	if move.To == "" {
 		return fmt.Errorf("no cell can take cluster %s of cell %s: add a cell, or pin the cluster", move.Cluster, move.From)
 	}
-	if _, err := operator.MoveCluster(ctx, move.Cluster, move.To); err != nil {
+	if _, err := MoveCluster(ctx, operator, move.Cluster, move.To); err != nil {
 		return fmt.Errorf("move cluster %s to cell %s: %w", move.Cluster, move.To, err)
 	}
 	return nil

@@ -14,7 +14,9 @@ import (
 // directory has yet to accept.
 func (s *state) isEmptyReplacement(report Report) bool {
 	hasPredecessor := s.Instances[report.Cell] != 0 || s.Authority.Terms[report.Cell] > 0
-	return hasPredecessor && s.Instances[report.Cell] != report.Instance && report.CellMap.Revision == 0 && !report.HasLostData
+	// The directory's cell copies the cell map before it is accepted, and keeps that copy if another cell takes over.
+	isEmpty := report.IsEmpty || report.CellMap.Revision == 0 && !report.HasLostData
+	return hasPredecessor && s.Instances[report.Cell] != report.Instance && isEmpty
 }
 
 // isEmptyDirectory reports that this instance has only another cell's copy of the directory.
@@ -32,11 +34,11 @@ func newEmptyCellError(kind error, cell string) error {
 		"run 'plimsoll cells add %[2]s URLS'", kind, cell)
 }
 
-// acceptEmptyReplacement lets the instance that 'cells add' has just listed register.
-func (m *Mover) acceptEmptyReplacement(ctx context.Context, cell string) error {
+// acceptEmptyReplacement lets the instance at servers, which 'cells add' has just listed, register.
+func (m *Mover) acceptEmptyReplacement(ctx context.Context, cell string, servers []string) error {
 	s := m.getState()
-	report, err := m.fetchReport(ctx, cell, s.getDigest())
-	if err != nil || !s.isEmptyReplacement(report) {
+	report, err := m.cells.ProbeServers(ctx, cell, servers)
+	if err != nil || report.Cell != cell || !s.isEmptyReplacement(report) {
 		return err
 	}
 	return m.proposeCommand(ctx, command{Instances: map[string]uint64{cell: report.Instance}, ExpectedInstances: map[string]uint64{cell: s.Instances[cell]}})

@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -23,6 +25,7 @@ const (
 	failoverRetryInterval = 200 * time.Millisecond
 	// failoverWarningDelay is how long a step fails before the operator is told, and the time between two such warnings.
 	failoverWarningDelay = 10 * time.Second
+	listingTimeout       = 30 * time.Second
 	lossProbeCount       = 3
 	lossProbeInterval    = 500 * time.Millisecond
 	closureComment       = "the cell was lost, and is being removed by a failover"
@@ -114,6 +117,8 @@ type Failover struct {
 	EndLostPages func(context.Context) error
 	// FlushArchive returns once the archive has all that the temporary instance has committed.
 	FlushArchive func(context.Context) error
+	// AllowAcknowledgements is called once no earlier failover can replace the temporary instance, which refuses actions until then.
+	AllowAcknowledgements func()
 	// StepTimeout ends the attempts of one step.
 	StepTimeout time.Duration
 	ReportMove  func(api.PlannedMove)
@@ -131,6 +136,7 @@ func (f *Failover) Run(ctx context.Context) error {
 		{"move the directory to cell " + f.SurvivorName, f.moveDirectory},
 		{"list the temporary instance at " + f.TemporaryURL, f.listTemporaryInstance},
 		{"wait for the temporary instance to join the fleet", f.checkJoined},
+		{"archive the temporary instance", f.claimCell},
 		{"move the clusters", f.moveClusters},
 		{"end the pages of the cell", f.endPages},
 		{"remove the cell", f.removeCell},
@@ -180,19 +186,54 @@ func (f *Failover) moveDirectory(ctx context.Context) error {
 	return err
 }
 
+// listTemporaryInstance reads the revision of the cell map before the archive, and claimCell writes the archive before it takes a
+// revision. So a failover that lacks the timeline of an instance which acknowledges actions cannot list its own.
 func (f *Failover) listTemporaryInstance(ctx context.Context) error {
+	// No cell map has this revision, so the directory only names its own. The survivor's copy can lag during a rebuild.
+	err := f.writeServers(ctx, math.MaxInt64)
+	refusal, isRefusal := errors.AsType[*client.StatusError](err)
+	if !isRefusal || refusal.Reply.Revision == 0 {
+		return cmp.Or(f.CheckArchive(ctx), err)
+	}
 	if err := f.CheckArchive(ctx); err != nil {
 		return err
 	}
-	return f.Survivor.ChangeCell(ctx, f.Name, api.CellChange{Servers: []string{f.TemporaryURL}})
+	return f.writeServers(ctx, refusal.Reply.Revision)
+}
+
+// writeServers lists the temporary instance in the cell map of expectedRevision.
+func (f *Failover) writeServers(ctx context.Context, expectedRevision uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	path := fmt.Sprintf("/v1/cells/%s?revision=%d", f.Name, expectedRevision)
+	return f.Survivor.Call(ctx, http.MethodPut, path, api.CellChange{Servers: []string{f.TemporaryURL}}, nil)
 }
 
 func (f *Failover) checkJoined(ctx context.Context) error {
-	err := f.Temporary.Call(ctx, http.MethodGet, "/v1/directory/load", nil, nil)
-	if err == nil {
-		f.Report(fmt.Sprintf("A temporary instance of cell %s checks its clusters at %s.", f.Name, f.TemporaryURL))
+	if err := f.Temporary.Call(ctx, http.MethodGet, "/v1/directory/load", nil, nil); err != nil {
+		return cmp.Or(f.CheckArchive(ctx), err)
 	}
-	return err
+	return nil
+}
+
+// claimCell lets the temporary instance acknowledge actions, if it is still listed once the archive has its timeline.
+func (f *Failover) claimCell(ctx context.Context) error {
+	if err := f.FlushArchive(ctx); err != nil {
+		return cmp.Or(f.CheckArchive(ctx), err)
+	}
+	cellMap, err := f.Survivor.CellMap(ctx)
+	if err != nil {
+		return err
+	}
+	if servers := listServers(&cellMap, f.Name); !slices.Equal(servers, []string{f.TemporaryURL}) {
+		return cmp.Or(f.CheckArchive(ctx), fmt.Errorf("the cell map lists cell %s at %s: another failover may be running", f.Name, servers))
+	}
+	if err := f.writeServers(ctx, cellMap.Revision); err != nil {
+		return err
+	}
+	f.AllowAcknowledgements()
+	f.Report(fmt.Sprintf("A temporary instance of cell %s checks its clusters at %s.", f.Name, f.TemporaryURL))
+	return nil
 }
 
 func (f *Failover) moveClusters(ctx context.Context) error {

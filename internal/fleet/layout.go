@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"reflect"
 	"slices"
 
 	"github.com/to-harbor/plimsoll/api"
-	"github.com/to-harbor/plimsoll/client"
-	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/base/revision"
 	"github.com/to-harbor/plimsoll/internal/fleet/cellmap"
 )
@@ -62,7 +59,7 @@ func (m *Mover) ChangeCell(ctx context.Context, name string, change api.CellChan
 		return m.setCellState(ctx, layout, &layout.Cells[index], change.State)
 	})
 	if err == nil && len(change.Servers) > 0 && name != m.ownership.cell {
-		err = m.acceptEmptyReplacement(ctx, name)
+		err = m.acceptEmptyReplacement(ctx, name, change.Servers)
 	}
 	if err == nil && len(change.Servers) > 0 && m.getState().Instances[name] == 0 {
 		return m.announceAddedCell(ctx, name)
@@ -178,7 +175,7 @@ func (m *Mover) setCellState(ctx context.Context, layout *api.CellMap, cell *api
 		return err
 	}
 	// After the removal, no other cell has those alerts.
-	return m.archiveCommits(ctx, m.ownership.cell, "the alerts of cell "+cell.Name)
+	return m.archiveCommits(ctx, m.ownership.cell, "the alerts of cell "+cell.Name, slowArchiveTimeout)
 }
 
 // archiveCell copies the alerts of a closed cell to this one, once that cell can raise and must deliver no further one.
@@ -199,24 +196,7 @@ func (m *Mover) archiveCell(ctx context.Context, cell string) error {
 	case load.HasUndelivered:
 		return fmt.Errorf("%w: cell %s has notifications that a receiver has yet to accept", ErrUnavailable, cell)
 	}
-	store, err := m.node.Verdicts()
-	if err != nil {
-		return err
-	}
-	copyAlerts := func(after uint64) error {
-		writer := verdict.NewArchiveWriter(cell, store.GetArchivedSeq(cell), partBytes, func(payload []byte) error {
-			return m.node.Propose(ctx, verdict.TransferMachineName, payload)
-		})
-		if err := m.cells.ScanAlerts(ctx, cell, after, writer.Add); err != nil {
-			return err
-		}
-		return writer.Finish(load.LastAlertSeq)
-	}
-	if err := copyAlerts(store.GetArchivedSeq(cell)); client.GetStatusCode(err) != http.StatusGone {
-		return err
-	}
-	// The retention of cell has passed the end of the archive of an interrupted drain.
-	return copyAlerts(0)
+	return m.copyAlerts(ctx, cell, load.LastAlertSeq)
 }
 
 // SetPin adds, replaces or removes a pin. It moves no cluster.

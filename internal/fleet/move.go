@@ -112,6 +112,9 @@ func (m *Mover) proposeCommand(ctx context.Context, proposed command) error {
 	if s := m.getState(); proposed.Layout != nil && s.Authority.Key != "" && m.ownership.GetTerm() == 0 {
 		proposed.FormerServers = listServers(&s.CellMap, m.ownership.cell)
 	}
+	if proposed.UnknownSource != "" && !m.node.GetFeatureVersion().Has(feature.DerivedUnknownClusters) {
+		proposed.Confirmation, proposed.UnknownSource = new(m.getState().resolveConfirmation(*proposed.Confirmation, proposed.UnknownSource)), ""
+	}
 	return m.node.Propose(ctx, MachineName, encodeJSON(proposed))
 }
 

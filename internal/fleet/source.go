@@ -30,7 +30,7 @@ func (m *Mover) runSourceSteps(ctx context.Context, name string, move api.Move) 
 			return cmp.Or(err, ErrUnavailable)
 		case buildCancellation(move):
 			if errors.Is(err, ErrConflict) {
-				return fmt.Errorf("%w; the move has been cancelled", err)
+				return fmt.Errorf("%w; %s", err, cancellationText)
 			}
 			return fmt.Errorf("%w: the move of cluster %s to cell %s has been cancelled", ErrConflict, name, move.To)
 		default:

@@ -66,7 +66,8 @@ type confirmation struct {
 	Instance uint64 `json:"instance"`
 	// DataLossID is that of the cell at the confirmation. After a further loss, its copy may lack what other cells rely on.
 	DataLossID uint64 `json:"data_loss_id,omitempty"`
-	// Unknown has the records of the clusters that the cell owned or was receiving then, without the matching lifecycle entry. It may lack them.
+	// Unknown has the records of the clusters that the cell owned or was receiving then, without the matching lifecycle entry, and those
+	// of all undecided moves to it. It may lack them.
 	Unknown map[string]api.Move `json:"unknown,omitempty"`
 	// IsRegistered is false in a cell that had clusters before the directory existed, until it has reached that.
 	IsRegistered bool `json:"is_registered,omitempty"`
@@ -113,6 +114,9 @@ type command struct {
 	ConfigChange configChange                 `json:"config_change,omitzero"`
 	Confirmation *confirmation                `json:"confirmation,omitempty"`
 	Local        map[string]cluster.Ownership `json:"local,omitempty"`
+
+	// UnknownSource, unless it is empty, replaces the Unknown of Confirmation, whose size has no bound that a command could hold.
+	UnknownSource unknownSource `json:"unknown_source,omitempty"`
 
 	RecoveredInstance recoveredInstance `json:"recovered_instance,omitzero"`
 
@@ -162,7 +166,7 @@ func (s *state) applyCommand(c *command) error {
 	s.Instances = mergeEntries(s.Instances, c.Instances, func(cell string, _, stored uint64) bool { return stored == c.ExpectedInstances[cell] })
 	s.Local = mergeEntries(s.Local, c.Local, func(_ string, local, stored cluster.Ownership) bool { return isLater(local, stored) })
 	if c.Confirmation != nil {
-		s.Confirmation = *c.Confirmation
+		s.Confirmation = s.resolveConfirmation(*c.Confirmation, c.UnknownSource)
 		if s.Confirmation.IsRegistered {
 			s.RestoredServers = nil
 		}

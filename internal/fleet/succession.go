@@ -94,7 +94,7 @@ func (m *Mover) announceSuccession(ctx context.Context, cell string) error {
 // buildCompletedSuccession returns the confirmation after the rebuild. Unlike a restored cell, a successor has lost nothing.
 func (s *state) buildCompletedSuccession() *confirmation {
 	completed := s.Confirmation
-	completed.IsRegistered, completed.IsSuccessor = true, false
+	completed.IsRegistered, completed.IsSuccessor, completed.Unknown = true, false, nil
 	return &completed
 }
 
@@ -132,7 +132,7 @@ func (m *Mover) copyArchive(ctx context.Context, source, cell string) error {
 		return err
 	}
 	return m.cells.Download(ctx, source, ExportRequest{Cluster: cell, Resource: ResourceRemovedCell}, func(ctx context.Context, input io.Reader) error {
-		return store.ImportArchive(cell, input, partBytes, func(payload []byte) error {
+		return store.ImportArchive(cell, m.node.GetFeatureVersion(), input, partBytes, func(payload []byte) error {
 			return m.node.Propose(ctx, verdict.TransferMachineName, payload)
 		})
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/alerting/verdict"
 	"github.com/to-harbor/plimsoll/internal/cell/lease"
 	"github.com/to-harbor/plimsoll/internal/engine/cluster"
+	"github.com/to-harbor/plimsoll/internal/fleet/membership"
 )
 
 const (
@@ -85,7 +86,7 @@ func (m *Mover) CopyHistory(ctx context.Context, name string, request HistoryReq
 		return err
 	}
 	// A store that is down thus refuses the move before the cluster is paused.
-	return m.archiveArrival(ctx, name, move)
+	return m.archiveArrival(ctx, name, move, slowArchiveTimeout)
 }
 
 func buildExportRequest(name string, move api.Move, resource Resource, progress verdict.ImportProgress) ExportRequest {
@@ -98,10 +99,14 @@ func buildExportRequest(name string, move api.Move, resource Resource, progress 
 
 // prepare leaves the cluster fenced in this cell, with everything that its Unfence needs.
 func (i *inboundMove) prepare(ctx context.Context) error {
+	instance := i.ownership.buildObservation(i.getState()).Instance
 	// The first check keeps a refused move from blocking the cluster here. The second follows the record, after which
 	// this cell acknowledges no action of the cluster.
-	if _, err := i.checkAdopted(ctx); err != nil {
+	if isAdopted, err := i.checkAdopted(ctx); err != nil {
 		return err
+	} else if isAdopted && i.getState().isUnknown(i.name) {
+		// A node that found the arrival incomplete after the loss of data may have yet to commit its Drop.
+		return i.newDiscardedError()
 	}
 	if err := i.recordMove(ctx, i.name, i.move); err != nil {
 		return err
@@ -123,7 +128,27 @@ func (i *inboundMove) prepare(ctx context.Context) error {
 	if err := incident.Adopt(ctx, i.node, handover); err != nil {
 		return err
 	}
-	return i.archiveArrival(ctx, i.name, i.move)
+	if err := i.archiveArrival(ctx, i.name, i.move, archiveTimeout); err != nil {
+		return err
+	}
+	return i.checkPrepared(ctx, instance)
+}
+
+// checkPrepared fails unless the instance that began the preparation still is the cell, and has the ledger. The source frees
+// its own after a success, and a forced recovery can have discarded any of the earlier steps.
+func (i *inboundMove) checkPrepared(ctx context.Context, instance membership.Instance) error {
+	if err := i.syncCluster(ctx, i.name); err != nil {
+		return err
+	}
+	isAdopted, err := i.checkAdopted(ctx)
+	if err == nil && (!isAdopted || i.ownership.buildObservation(i.getState()).Instance != instance) {
+		return i.newDiscardedError()
+	}
+	return err
+}
+
+func (i *inboundMove) newDiscardedError() error {
+	return fmt.Errorf("%w: a restore or a forced recovery of cell %s has discarded move %d of cluster %s", ErrUnavailable, i.move.To, i.move.Generation, i.name)
 }
 
 // checkAdopted reports whether the Adopt of this move has taken effect. It fails if that would replace a live cluster.
@@ -134,7 +159,7 @@ func (i *inboundMove) checkAdopted(ctx context.Context) (bool, error) {
 		return false, fmt.Errorf("%w: move %d of cluster %s has ended", ErrUnavailable, i.move.Generation, i.name)
 	}
 	if isAdopted && local.IsDropped {
-		return false, fmt.Errorf("%w: a restore of cell %s has discarded move %d of cluster %s", ErrUnavailable, i.move.To, i.move.Generation, i.name)
+		return false, i.newDiscardedError()
 	}
 	if !isAdopted && (local.IsLive || local.Generation > i.move.Generation) {
 		return false, newOwnHistoryError(i.move.To, i.name)

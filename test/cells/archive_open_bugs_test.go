@@ -43,17 +43,6 @@ func TestOpenBugUsageFailsAcrossARestore(t *testing.T) {
 	skipExpectedFailure(t, err != nil, "usage fails for a time that spans a restore")
 }
 
-func runMove(t *testing.T, directory *localcell.Cell, arguments ...string) {
-	var err error
-	var output []byte
-	// A move is cancelled if its target takes too long to archive it.
-	harness.WaitUntil(t, func(c *assert.CollectT) {
-		output, err = exec.CommandContext(t.Context(), harness.Binary, append(arguments, directory.ClientArguments()...)...).CombinedOutput()
-		require.NotContains(c, string(output), "cannot archive ")
-	})
-	require.NoError(t, err, "%s", output)
-}
-
 func TestOpenBugDrainedCellOmitsItsLastPeriodFromTheIndex(t *testing.T) {
 	url, period := t.TempDir(), "1h" // The first period is at least that long, so it is also the last.
 	if *isControl {
@@ -68,13 +57,13 @@ func TestOpenBugDrainedCellOmitsItsLastPeriodFromTheIndex(t *testing.T) {
 	runCommand(t, directory, 0, "config", "apply", harness.WriteFile(t, "config.yaml", fmt.Sprintf("archive: {url: '%s'}", url)))
 	waitUntilCellsAreArchived(t, operator, america)
 	sendTenantPod(t, operator, "us-1")
-	runMove(t, directory, "cells", "move", "us-1", "america")
+	runCommand(t, directory, 0, "cells", "move", "us-1", "america")
 	waitUntilCellsAreArchived(t, america)
 	if *isControl {
 		harness.WaitUntil(t, func(c *assert.CollectT) { require.True(c, hasIntervals()) })
 	}
 
-	runMove(t, directory, "cells", "drain", "america")
+	runCommand(t, directory, 0, "cells", "drain", "america")
 	fleet.Cells[1].Kill()
 	skipExpectedFailure(t, !hasIntervals(), "no Parquet file has the pod that the drained cell america had in its last period")
 }

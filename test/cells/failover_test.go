@@ -30,6 +30,7 @@ import (
 	"github.com/to-harbor/plimsoll/internal/archive"
 	"github.com/to-harbor/plimsoll/internal/archive/bucket"
 	"github.com/to-harbor/plimsoll/internal/cell/localcell"
+	"github.com/to-harbor/plimsoll/internal/fleet"
 	"github.com/to-harbor/plimsoll/internal/security"
 	"github.com/to-harbor/plimsoll/internal/source/agent"
 	"github.com/to-harbor/plimsoll/internal/source/kube"
@@ -96,25 +97,10 @@ func (f *archivedFleet) waitUntilArchived(cells ...*localcell.Cell) {
 	}
 }
 
-// retryCancelledMove repeats attempt while a slow disk makes a cell exceed its timeout for archiving a move.
-// Any other error fails the test.
-func retryCancelledMove(t *testing.T, attempt func() error) {
-	t.Helper()
-	var err error
-	for range 5 {
-		if err = attempt(); err == nil || !strings.Contains(err.Error(), "cannot archive ") {
-			break
-		}
-	}
-	require.NoError(t, err)
-}
-
-func (f *archivedFleet) moveToLostCell(cluster string) (move api.Move) {
+func (f *archivedFleet) moveToLostCell(cluster string) api.Move {
 	f.t.Helper()
-	retryCancelledMove(f.t, func() (err error) {
-		move, err = f.operator.MoveCluster(f.t.Context(), cluster, f.lostName)
-		return err
-	})
+	move, err := fleet.MoveCluster(f.t.Context(), f.operator, cluster, f.lostName)
+	require.NoError(f.t, err)
 	return move
 }
 
@@ -466,13 +452,7 @@ func TestNewDirectoryKeepsRemovedCellsAndServesARestoredCell(t *testing.T) {
 	sendViolations(t, f.operator, expected...)
 	runCommand(t, f.survivor, 0, "cells", "unpin", "in-drained")
 	f.waitUntilArchived(drained, restored, f.lost)
-	retryCancelledMove(t, func() error {
-		arguments := append([]string{"cells", "drain", "drained"}, f.survivor.ClientArguments()...)
-		if output, err := exec.CommandContext(t.Context(), harness.Binary, arguments...).CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, output)
-		}
-		return nil
-	})
+	runCommand(t, f.survivor, 0, "cells", "drain", "drained")
 	drained.Kill()
 	f.Cells = f.Cells[:3]
 	t.Cleanup(func() { require.NoError(t, drained.Close()) })

@@ -3,7 +3,6 @@ package cells_test
 import (
 	"encoding/json"
 	"fmt"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -87,17 +86,7 @@ func TestHistoryIsFoundInTheArchiveOfAFormerCell(t *testing.T) {
 {"cluster":"returned","version":2,"bind":{"pod":"p","namespace":"web","node":"n","requests":{"gpu":3600}}}`))
 	require.NoError(t, err)
 	require.NoError(t, operator.Send(ctx, actions))
-	// A move is cancelled if its target takes too long to archive it.
-	waitForMove := func(arguments ...string) {
-		var output []byte
-		var moveErr error
-		harness.WaitUntil(t, func(t *assert.CollectT) {
-			output, moveErr = exec.CommandContext(ctx, harness.Binary, slices.Concat(arguments, directory.ClientArguments())...).CombinedOutput()
-			require.NotContains(t, string(output), "cannot archive ")
-		})
-		require.NoError(t, moveErr, "%s", output)
-	}
-	waitForMove("cells", "move", "returned", "b")
+	runCommand(t, directory, 0, "cells", "move", "returned", "b")
 	waitUntilArchived()
 	since := time.Now().Truncate(time.Microsecond)
 	at := since.Format(time.RFC3339Nano)
@@ -105,7 +94,7 @@ func TestHistoryIsFoundInTheArchiveOfAFormerCell(t *testing.T) {
 	until := time.Now().Truncate(time.Microsecond)
 	waitUntilArchived()
 
-	waitForMove("cells", "drain", "b")
+	runCommand(t, directory, 0, "cells", "drain", "b")
 	fleet.Cells[1].Kill()
 	require.Contains(t, runCommand(t, directory, 0, "holders", "--cluster", "returned", "--at", at), "web/p")
 

@@ -376,23 +376,10 @@ func startArchivedFleet(t *testing.T) (source, target *localcell.Cell, directory
 	return fleet.Cells[0], fleet.Cells[1], directory
 }
 
-// waitForMove repeats the move of eu-1, which is refused if the machine is too slow to archive it in time.
-func waitForMove(t *testing.T, source *localcell.Cell, to string) {
-	admin, err := source.NewClient()
-	require.NoError(t, err)
-	defer admin.Close()
-	ctx := t.Context()
-	harness.WaitUntil(t, func(t *assert.CollectT) {
-		_, err = admin.MoveCluster(ctx, "eu-1", to)
-		require.NotContains(t, fmt.Sprint(err), "cannot archive the arrival")
-	})
-	require.NoError(t, err)
-}
-
 func TestLedgerSurvivesLossOfTargetRightAfterMove(t *testing.T) {
 	t.Parallel()
 	source, target, directory := startArchivedFleet(t)
-	waitForMove(t, source, "c2")
+	runOnCell(t, source, 0, "cells", "move", "eu-1", "c2")
 	destroyCell(t, target)
 	restoreCell(t, target, "--replace", "c2", "--from", directory)
 	require.NoError(t, target.WaitUntilConfirmed(t.Context()))
@@ -432,13 +419,9 @@ func TestMoveIsCancelledIfTargetCannotArchivePreparation(t *testing.T) {
 	admin, err := source.NewClient()
 	require.NoError(t, err)
 	defer admin.Close()
-	ctx := t.Context()
-	// A slow machine can refuse the move before the fence.
-	harness.WaitUntil(t, func(t *assert.CollectT) {
-		_, err := admin.MoveCluster(ctx, "eu-1", "c2")
-		require.Equal(t, http.StatusConflict, client.GetStatusCode(err), "%v", err)
-		require.DirExists(t, targetDirectory+"-unreachable")
-	})
+	_, err = admin.MoveCluster(t.Context(), "eu-1", "c2")
+	require.Equal(t, http.StatusConflict, client.GetStatusCode(err), "%v", err)
+	require.DirExists(t, targetDirectory+"-unreachable")
 	sendLines(t, source, fmt.Sprintf(`{"cluster":"eu-1","version":3,%s}`, formatCPUBind("late", "node-1", 1)))
 	waitForAlert(t, source.Nodes[0], "eu-1:3")
 }

@@ -25,6 +25,8 @@ type archive struct {
 	IsExpired bool          `json:"is_expired,omitempty"`
 	// IsLost marks an archive that a restore from before the cell's removal has discarded.
 	IsLost bool `json:"is_lost,omitempty"`
+	// CopyNumber counts the copies that this one has replaced. Each has its own keys, because a sealed block never changes.
+	CopyNumber uint64 `json:"copy_number,omitempty"`
 }
 
 // archiveBlock is the header of a command whose only entry holds the alerts of Cell above After, as compressed lines.
@@ -36,6 +38,8 @@ type archiveBlock struct {
 	IsLost  bool   `json:"is_lost,omitempty"`
 	// FollowsGap reports that the alert after the seq After has expired in Cell since an interrupted drain.
 	FollowsGap bool `json:"follows_gap,omitempty"`
+	// CopyNumber is that of the stored archive, or else the next, with which the block replaces that archive.
+	CopyNumber uint64 `json:"copy_number,omitempty"`
 }
 
 // EncodeArchiveLoss returns the payload that starts the expiry of the archive of cell, if the store lacks it.
@@ -43,7 +47,12 @@ func EncodeArchiveLoss(cell string) []byte {
 	return (&transferPart{Archive: &archiveBlock{Cell: cell, IsLost: true}, entries: []kv.Entry{{}}}).encode()
 }
 
-func getArchivePrefix(cell string) kv.Key { return kv.NewPrefix(archiveOwner+cell, 'b') }
+func (a archive) getPrefix(cell string) kv.Key {
+	if a.CopyNumber > 0 {
+		cell = fmt.Sprint(cell, "/", a.CopyNumber)
+	}
+	return kv.NewPrefix(archiveOwner+cell, 'b')
+}
 
 // ArchiveWriter turns the alerts of another cell into payloads for ApplyTransferPart.
 type ArchiveWriter struct {
@@ -56,6 +65,22 @@ type ArchiveWriter struct {
 // NewArchiveWriter continues the archive of cell after the seq after. It passes commit payloads of about maxBytes of alerts.
 func NewArchiveWriter(cell string, after uint64, maxBytes int, commit func(payload []byte) error) *ArchiveWriter {
 	return &ArchiveWriter{block: archiveBlock{Cell: cell, After: after}, maxBytes: maxBytes, commit: commit}
+}
+
+// ContinueArchive is NewArchiveWriter for the end of the store's archive of cell.
+func (s *Store) ContinueArchive(cell string, maxBytes int, commit func(payload []byte) error) *ArchiveWriter {
+	stored, _ := s.findArchive(cell)
+	writer := NewArchiveWriter(cell, stored.LastSeq, maxBytes, commit)
+	writer.block.CopyNumber = stored.CopyNumber
+	return writer
+}
+
+// GetLastSeq returns the seq that the next alert must exceed.
+func (w *ArchiveWriter) GetLastSeq() uint64 { return w.block.After }
+
+// Restart makes the next payload replace the archive. It must precede Add, and needs feature.ReplacedAlertCopies.
+func (w *ArchiveWriter) Restart() {
+	w.block = archiveBlock{Cell: w.block.Cell, CopyNumber: w.block.CopyNumber + 1}
 }
 
 // Add takes the alerts in order of Seq, and skips those that the archive has.
@@ -114,6 +139,39 @@ func (s *Store) HasArchive(cell string) bool {
 	return found
 }
 
+// HasArchivedAlert reports whether the archive of cell has alert, and not one of another generation, at the seq of alert.
+func (s *Store) HasArchivedAlert(cell string, alert api.Alert) (isArchived bool, err error) {
+	stored, _ := s.findArchive(cell)
+	err = s.scanArchiveBlocks(stored.getPrefix(cell), alert.Seq, func(archived *api.Alert, _ []byte) error {
+		isArchived = isArchived || archived.Seq == alert.Seq && archived.Generation == alert.Generation && archived.ID == alert.ID
+		return nil
+	})
+	return isArchived, err
+}
+
+// scanArchiveBlocks passes visit each alert of the blocks below prefix that end at firstSeq or later.
+func (s *Store) scanArchiveBlocks(prefix kv.Key, firstSeq uint64, visit func(alert *api.Alert, line []byte) error) error {
+	if err := s.store.CheckFetched(kv.Span{Start: prefix.WithNumber(firstSeq), End: prefix.PrefixEnd()}); err != nil {
+		return err
+	}
+	return s.store.Scan(prefix.WithNumber(firstSeq), prefix.PrefixEnd(), func(entry kv.Entry) error {
+		lines, err := blockDecompressor.DecodeAll(entry.Value, nil)
+		if err != nil {
+			return err
+		}
+		for line := range bytes.Lines(lines) {
+			var alert api.Alert
+			if err := json.Unmarshal(line, &alert); err != nil {
+				return err
+			}
+			if err := visit(&alert, slices.Clip(line)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 func (s *Store) findArchive(cell string) (archive, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -123,6 +181,9 @@ func (s *Store) findArchive(cell string) (archive, bool) {
 
 // applyArchiveBlock ignores a repeated block. A block of a concurrent attempt is equal, or is refused.
 func (s *Store) applyArchiveBlock(block *archiveBlock, lines []byte) error {
+	if err := s.selectArchiveCopy(block); err != nil {
+		return err
+	}
 	switch lastSeq := s.GetArchivedSeq(block.Cell); {
 	case block.LastSeq == 0 && !s.HasArchive(block.Cell):
 		return s.update(func() error {
@@ -135,7 +196,7 @@ func (s *Store) applyArchiveBlock(block *archiveBlock, lines []byte) error {
 		return fmt.Errorf("%w: the archive of cell %s ends at seq %d, expected %d", ErrInvalidTransfer, block.Cell, lastSeq, block.After)
 	}
 	return s.update(func() error {
-		extended := archive{LastSeq: block.LastSeq, ExpiredSeq: s.state.Archives[block.Cell].ExpiredSeq, Age: s.state.Retention.Clock.Age}
+		extended := archive{LastSeq: block.LastSeq, ExpiredSeq: s.state.Archives[block.Cell].ExpiredSeq, Age: s.state.Retention.Clock.Age, CopyNumber: block.CopyNumber}
 		if block.FollowsGap {
 			extended.ExpiredSeq = block.After
 		}
@@ -146,13 +207,28 @@ func (s *Store) applyArchiveBlock(block *archiveBlock, lines []byte) error {
 		if len(lines) == 0 {
 			return nil
 		}
-		prefix := getArchivePrefix(block.Cell)
+		prefix := extended.getPrefix(block.Cell)
 		if err := s.store.Write(kv.Entry{Key: prefix.WithNumber(block.LastSeq), Value: lines}); err != nil {
 			return err
 		}
 		s.store.Seal(kv.SealedSpan{Span: getNumberSpan(prefix, block.After+1, block.LastSeq+1)})
 		return nil
 	})
+}
+
+// selectArchiveCopy empties the archive if block starts the next copy, and refuses a block of any other copy than the stored one.
+func (s *Store) selectArchiveCopy(block *archiveBlock) error {
+	switch stored, _ := s.findArchive(block.Cell); {
+	case block.CopyNumber == stored.CopyNumber || block.IsLost:
+		return nil
+	case block.CopyNumber != stored.CopyNumber+1 || block.After > 0:
+		return fmt.Errorf("%w: the archive of cell %s is copy %d, expected %d", ErrInvalidTransfer, block.Cell, stored.CopyNumber, block.CopyNumber)
+	default:
+		return s.update(func() error {
+			s.state.Archives = cloneWithEntry(s.state.Archives, block.Cell, archive{Age: s.state.Retention.Clock.Age, CopyNumber: block.CopyNumber})
+			return s.store.DeletePrefixes(stored.getPrefix(block.Cell))
+		})
+	}
 }
 
 // expireArchives requires mutex.
@@ -164,7 +240,7 @@ func (s *Store) expireArchives() error {
 		}
 		stored.IsExpired = true
 		s.state.Archives = cloneWithEntry(s.state.Archives, cell, stored)
-		if err := s.store.DeletePrefixes(getArchivePrefix(cell)); err != nil {
+		if err := s.store.DeletePrefixes(stored.getPrefix(cell)); err != nil {
 			return err
 		}
 	}
@@ -182,34 +258,18 @@ func (s *Store) ScanArchive(cell string, after uint64, filter api.AlertFilter, v
 		return fmt.Errorf("the alerts of cell %s end at seq %d, so cursor %d is from a lost history and counts as %w; "+
 			"read that cell again from the start, and deduplicate by id", cell, stored.LastSeq, after, ErrExpired)
 	}
-	prefix := getArchivePrefix(cell)
-	if err := s.store.CheckFetched(kv.Span{Start: prefix.WithNumber(after + 1), End: prefix.PrefixEnd()}); err != nil {
-		return err
-	}
 	lastSeq := after
 	firstSeq := after + 1
 	if after > 0 { // A cursor before a known gap fails before its first line, while the reply can still say why.
 		firstSeq = max(after, stored.ExpiredSeq) + 1
 	}
-	err := s.store.Scan(prefix.WithNumber(firstSeq), prefix.PrefixEnd(), func(entry kv.Entry) error {
-		lines, err := blockDecompressor.DecodeAll(entry.Value, nil)
-		if err != nil {
-			return err
+	err := s.scanArchiveBlocks(stored.getPrefix(cell), firstSeq, func(alert *api.Alert, line []byte) error {
+		if after > 0 && alert.Seq > lastSeq+1 {
+			return newArchiveExpiryError(cell, lastSeq+1, alert.Seq-1)
 		}
-		for line := range bytes.Lines(lines) {
-			var alert api.Alert
-			if err := json.Unmarshal(line, &alert); err != nil {
-				return err
-			}
-			if after > 0 && alert.Seq > lastSeq+1 {
-				return newArchiveExpiryError(cell, lastSeq+1, alert.Seq-1)
-			}
-			lastSeq = max(lastSeq, alert.Seq)
-			if alert.Seq > after && alert.FirstRaisedIn == "" && filter.Matches(&alert) {
-				if err := visit(slices.Clip(line)); err != nil {
-					return err
-				}
-			}
+		lastSeq = max(lastSeq, alert.Seq)
+		if alert.Seq > after && alert.FirstRaisedIn == "" && filter.Matches(alert) {
+			return visit(line)
 		}
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/to-harbor/plimsoll/api"
+	"github.com/to-harbor/plimsoll/internal/base/feature"
 	"github.com/to-harbor/plimsoll/internal/base/kv"
 )
 
@@ -21,7 +22,7 @@ const archiveTrailer = "{}\n"
 // ExportArchive writes all that the store has of the alerts of the removed cell, for ImportArchive.
 func (s *Store) ExportArchive(cell string, output io.Writer) error {
 	stored, found := s.findArchive(cell)
-	prefix := getArchivePrefix(cell)
+	prefix := stored.getPrefix(cell)
 	span := kv.Span{Start: prefix.WithNumber(1), End: prefix.PrefixEnd()}
 	if err := s.store.CheckFetched(span); err != nil {
 		return err
@@ -43,7 +44,7 @@ func (s *Store) ExportArchive(cell string, output io.Writer) error {
 }
 
 // ImportArchive passes commit the payloads that add what the store lacks of input, which is from ExportArchive.
-func (s *Store) ImportArchive(cell string, input io.Reader, maxBytes int, commit func(payload []byte) error) error {
+func (s *Store) ImportArchive(cell string, version feature.Version, input io.Reader, maxBytes int, commit func(payload []byte) error) error {
 	decoder := json.NewDecoder(input)
 	var header archiveHeader
 	if err := decoder.Decode(&header); err != nil {
@@ -52,7 +53,11 @@ func (s *Store) ImportArchive(cell string, input io.Reader, maxBytes int, commit
 	if header.IsLost {
 		return commit(EncodeArchiveLoss(cell))
 	}
-	writer := NewArchiveWriter(cell, s.GetArchivedSeq(cell), maxBytes, commit)
+	writer := s.ContinueArchive(cell, maxBytes, commit)
+	// Only a new copy clears the record of a loss if input has no alert.
+	if stored, _ := s.findArchive(cell); stored.IsLost && version.Has(feature.ReplacedAlertCopies) {
+		writer.Restart()
+	}
 	for {
 		var alert api.Alert
 		err := decoder.Decode(&alert)
@@ -70,5 +75,6 @@ func (s *Store) ImportArchive(cell string, input io.Reader, maxBytes int, commit
 		return err
 	}
 	// The newest alerts can have expired.
-	return NewArchiveWriter(cell, writer.block.After, maxBytes, commit).Finish(header.LastSeq)
+	writer.block = archiveBlock{Cell: cell, After: writer.block.After, CopyNumber: writer.block.CopyNumber}
+	return writer.Finish(header.LastSeq)
 }

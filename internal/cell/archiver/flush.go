@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/to-harbor/plimsoll/internal/cell/node"
+	"github.com/to-harbor/plimsoll/internal/fleet"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // leader's next upload, and starts no attempt after timeout. It fails in a cell without an archive.
 func (a *Archiver) Flush(ctx context.Context, timeout time.Duration) error {
 	var cut node.Cut
-	failure := errors.New("an upload has not finished")
+	failure := fleet.ErrUploadPending
 	for deadline := a.Clock.Elapsed() + timeout; a.Clock.Elapsed() < deadline; {
 		var err error
 		if cut.Indexes == nil {

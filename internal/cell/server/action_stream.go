@@ -196,7 +196,7 @@ func (a *actionStream) startBatch(r *http.Request, header actionstream.Header, r
 	}
 	finish := func(err error) {
 		reserved.release()
-		a.reply(header, err)
+		a.reply(header, a.withholdAcknowledgement(err))
 	}
 	leaseHolder := string((*buffer)[:header.Code])
 	request, err := encodeFrame((*buffer)[header.Code:header.PayloadBytes], reserved)

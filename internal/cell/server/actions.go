@@ -32,6 +32,7 @@ func (s *Server) postActions(w http.ResponseWriter, r *http.Request) error {
 		commit = s.commitBulkBody
 	}
 	reply, err := commit(w, r, reserved)
+	s.addGrantHeaders(w)
 	if err != nil {
 		return err
 	}
@@ -129,7 +130,8 @@ func (s *Server) submitActions(r *http.Request, leaseHolder string, request *ing
 	}
 	// A move exports only what was committed before its fence. If the control log has no fence after the
 	// commit, every later export includes these actions.
-	if err := s.controlBarrier.wait(ctx, s.node.ConfirmRead); err != nil {
+	barrier, confirm := s.selectActionBarrier()
+	if err := barrier.wait(ctx, confirm); err != nil {
 		return err
 	}
 	return cmp.Or(ownership.RecheckClusters(clusters, admittedBy), outcome)
@@ -154,7 +156,8 @@ func (s *Server) commitActionsAsync(r *http.Request, request *ingest.Request, do
 			done(outcome)
 			return
 		}
-		s.controlBarrier.waitAsync(s.node.ConfirmRead, func(err error) {
+		barrier, confirm := s.selectActionBarrier()
+		barrier.waitAsync(confirm, func(err error) {
 			if err == nil {
 				err = ownership.RecheckClusters(clusters, admittedBy)
 			}

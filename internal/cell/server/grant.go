@@ -34,13 +34,19 @@ func (s *Server) exchangeGrants(w http.ResponseWriter, r *http.Request, required
 		defer cancel()
 		_ = s.mover.SyncGrant(ctx) // This only saves the source a retry. The handler refuses the request after a failure.
 	}
-	if own := s.options.Ownership.GetGrantToken(); own != "" {
+	s.addGrantHeaders(w)
+	return nil
+}
+
+// addGrantHeaders keeps the token that the reply has. A source resends what an earlier term has acknowledged, but keeps nothing that
+// was acknowledged without a grant. So a handler of actions calls this again after the commit.
+func (s *Server) addGrantHeaders(w http.ResponseWriter) {
+	if own := s.options.Ownership.GetGrantToken(); own != "" && w.Header().Get(api.HeaderGrant) == "" {
 		w.Header().Set(api.HeaderGrant, own)
 		if former := s.options.Ownership.GetFormerToken(); former != "" {
 			w.Header().Set(api.HeaderFormerGrant, former)
 		}
 	}
-	return nil
 }
 
 // checkExpectedGrant implements api.HeaderExpectedGrant. It must follow the admission of r, before which a restored cell has
@@ -69,6 +75,14 @@ func (a *actionStream) checkGrant() error {
 	return nil
 }
 
+// withholdAcknowledgement returns outcome, unless that acknowledges actions under a term that the source has not seen.
+func (a *actionStream) withholdAcknowledgement(outcome error) error {
+	if acknowledgesAny(outcome) && a.checkGrant() != nil {
+		return newHTTPError(http.StatusServiceUnavailable, "%w; send the batch again on a new stream", errGrantChanged)
+	}
+	return outcome
+}
+
 func (s *Server) postAnnouncement(w http.ResponseWriter, r *http.Request) error {
 	var announcement fleet.Announcement
 	if err := readJSON(w, r, &announcement); err != nil {
@@ -77,4 +91,17 @@ func (s *Server) postAnnouncement(w http.ResponseWriter, r *http.Request) error 
 	// Without a token, authorizeRequest has verified the certificate.
 	isFromAdmin := s.options.Tokens == nil || getToken(r) != nil || s.isTrustedHost(r.TLS.PeerCertificates[0])
 	return writeEmptyReply(w, s.mover.AcceptAnnouncement(r.Context(), announcement, isFromAdmin))
+}
+
+// selectActionBarrier returns the barrier, and its read, between the commit of a fleet's actions and their acknowledgement.
+func (s *Server) selectActionBarrier() (*sharedBarrier, func(context.Context) error) {
+	if s.options.ConfirmActions == nil {
+		return &s.controlBarrier, s.node.ConfirmRead
+	}
+	return &s.actionBarrier, func(ctx context.Context) error {
+		if err := s.options.ConfirmActions(ctx); err != nil {
+			return err
+		}
+		return s.node.ConfirmRead(ctx)
+	}
 }

@@ -38,7 +38,7 @@ func (s *testServer) waitForReservation(t *testing.T) {
 }
 
 // A client keeps a batch until it is archived only if the acknowledgement has a grant.
-func TestOpenBugBatchThatSpansTheGrantIsAcknowledgedWithoutIt(t *testing.T) {
+func TestBatchThatSpansTheGrantIsNotAcknowledgedWithoutIt(t *testing.T) {
 	t.Run("request", func(t *testing.T) {
 		s, confirmCell := startUnconfirmedCell(t)
 		const line = `{"cluster":"eu-1","version":100,"unbind":{"pod":"p"}}` + "\n"
@@ -53,9 +53,7 @@ func TestOpenBugBatchThatSpansTheGrantIsAcknowledgedWithoutIt(t *testing.T) {
 		require.NoError(t, writer.Close())
 		acknowledgement := <-replies
 		requireReply(t, acknowledgement, http.StatusOK, "")
-		require.Empty(t, acknowledgement.header.Get(api.HeaderGrant))
-		// Control: the next request gets the grant.
-		require.NotEmpty(t, s.postActions(line).header.Get(api.HeaderGrant))
+		require.Equal(t, s.handler.options.Ownership.GetGrantToken(), acknowledgement.header.Get(api.HeaderGrant))
 	})
 	t.Run("stream", func(t *testing.T) {
 		s, confirmCell := startUnconfirmedCell(t)
@@ -66,11 +64,10 @@ func TestOpenBugBatchThatSpansTheGrantIsAcknowledgedWithoutIt(t *testing.T) {
 		confirmCell()
 		_, err = stream.Write(payload)
 		require.NoError(t, err)
-		requireReplyFrame(t, stream, 1, http.StatusOK, "")
-		// Control: the next frame ends the stream, because its upgrade had no grant.
+		requireReplyFrame(t, stream, 1, http.StatusServiceUnavailable, "new term")
+		// The next frame ends the stream, because its upgrade had no grant.
 		writeBatchFrame(t, stream, 2, "", payload)
 		_, err = actionstream.ReadHeader(stream)
 		require.Error(t, err)
 	})
-	t.Skip("expected failure")
 }

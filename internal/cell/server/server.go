@@ -82,6 +82,8 @@ type Options struct {
 	FleetView *fleet.View
 	// Archive is that of the service, or nil.
 	Archive Archive
+	// ConfirmActions, unless it is nil, must succeed between the commit of a fleet's actions and their acknowledgement.
+	ConfirmActions func(context.Context) error
 	// Registry gets the server's metrics and is served at /metrics.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
@@ -102,6 +104,7 @@ type Server struct {
 	pacer              batchPacer
 	readBarrier        sharedBarrier
 	controlBarrier     sharedBarrier
+	actionBarrier      sharedBarrier
 	decompressionSlots *semaphore.Weighted
 	uploads            uploadQueue
 	encoders           *encoderQueue

@@ -1,0 +1,9 @@
+package feature
+
+// DerivedUnknownClusters lets the confirmation of a cell leave out the records of the clusters that it may lack, which every
+// node derives. An earlier release would confirm the cell without them.
+const DerivedUnknownClusters Gate = Release031
+
+// ReplacedAlertCopies lets the directory replace its copy of another cell's alerts. An earlier release would ignore the new
+// copy, or append it to the former one.
+const ReplacedAlertCopies Gate = Release031
